@@ -1,0 +1,66 @@
+// Package eventloop is the only source of time and concurrency for protocol
+// code. A component that uses nothing but a Loop, network links and a vfs.FS
+// runs unchanged in a node and, deterministically, in the simulator.
+package eventloop
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Loop runs callbacks one at a time. Every method is safe for concurrent use
+// and none blocks.
+type Loop interface {
+	// Now returns the current time.
+	Now() time.Time
+	// Post runs callback on the loop, after the callbacks posted before it.
+	Post(callback func())
+	// PostAfter runs callback on the loop once delay has passed.
+	PostAfter(delay time.Duration, callback func())
+	// Offload runs job off the loop, concurrently with the loop and with other
+	// jobs, and then runs done on the loop. It is meant for fsync and for long
+	// computations. The caller bounds the number of jobs in flight.
+	Offload(job, done func())
+}
+
+// Trigger coalesces requests to run one callback. The callback runs at once
+// when it has not run for the interval, and otherwise when the interval ends.
+type Trigger struct {
+	loop      Loop
+	callback  func()
+	interval  atomic.Int64
+	scheduled atomic.Bool
+	lastRun   atomic.Pointer[time.Time]
+}
+
+// NewTrigger returns a Trigger that runs callback on loop at most once per interval.
+func NewTrigger(loop Loop, interval time.Duration, callback func()) *Trigger {
+	trigger := &Trigger{loop: loop, callback: callback}
+	trigger.SetInterval(interval)
+	return trigger
+}
+
+// SetInterval changes the interval for runs that are not yet scheduled.
+func (t *Trigger) SetInterval(interval time.Duration) { t.interval.Store(int64(interval)) }
+
+// Fire guarantees that the callback starts after this call. It is safe for
+// concurrent use, and costs one atomic load while a run is already scheduled.
+func (t *Trigger) Fire() {
+	if t.scheduled.Load() || t.scheduled.Swap(true) {
+		return
+	}
+	if lastRun := t.lastRun.Load(); lastRun != nil {
+		if delay := time.Duration(t.interval.Load()) - t.loop.Now().Sub(*lastRun); delay > 0 {
+			t.loop.PostAfter(delay, t.run)
+			return
+		}
+	}
+	t.loop.Post(t.run)
+}
+
+func (t *Trigger) run() {
+	now := t.loop.Now()
+	t.lastRun.Store(&now)
+	t.scheduled.Store(false)
+	t.callback()
+}
