@@ -1,0 +1,101 @@
+// Package cli implements the lace command. Results go to standard output and
+// diagnostics to standard error; a command reports failure by returning an error.
+package cli
+
+import (
+	"context"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// profileVariable is the environment variable that supplies the default of --profile.
+const profileVariable = "LACE_PROFILE"
+
+// environment holds the global flags and standard streams of one invocation.
+type environment struct {
+	stdin       io.Reader
+	stdout      io.Writer
+	stderr      io.Writer
+	isJSON      bool
+	profilePath string
+}
+
+// Main runs the command named by the process arguments and returns its exit
+// code. SIGINT and SIGTERM cancel the command; a second signal ends the process.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	return Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
+}
+
+// Run executes one command line and returns its exit code.
+func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	env := &environment{stdin: stdin, stdout: stdout, stderr: stderr}
+	root := newRootCommand(env)
+	root.SetArgs(append([]string{}, arguments...)) // cobra reads os.Args if this is nil
+	if err := root.ExecuteContext(ctx); err != nil {
+		env.printError(err)
+		return 1
+	}
+	return 0
+}
+
+func newRootCommand(env *environment) *cobra.Command {
+	root := &cobra.Command{
+		Use:           "lace",
+		Short:         "A shared, tamper-evident record of decisions among organizations",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetIn(env.stdin)
+	root.SetOut(env.stdout)
+	root.SetErr(env.stderr)
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return withHint(err, "run '"+command.CommandPath()+" --help' for usage")
+	})
+	flags := root.PersistentFlags()
+	flags.BoolVar(&env.isJSON, "json", false, "print results and errors as JSON")
+	flags.StringVar(&env.profilePath, "profile", os.Getenv(profileVariable),
+		"client profile `file` with the organization's API addresses and token (or $"+profileVariable+")")
+
+	addGroup(root, "Decisions", newDataCommands(env))
+	addGroup(root, "Operation", newOperationCommands(env))
+	addGroup(root, "Membership and verification", newGovernanceCommands(env))
+	root.AddCommand(newVersionCommand(env))
+	return root
+}
+
+func addGroup(root *cobra.Command, title string, commands []*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+// newParentCommand returns a command that only groups subcommands. Unlike
+// cobra's default, it fails when given an unknown subcommand.
+func newParentCommand(use, short string, subcommands ...*cobra.Command) *cobra.Command {
+	parent := &cobra.Command{
+		Use:   use,
+		Short: short,
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	parent.AddCommand(subcommands...)
+	return parent
+}
+
+// requireFlags marks flags of command as required. It panics if one is not defined.
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := command.MarkFlagRequired(name); err != nil {
+			panic(err)
+		}
+	}
+}

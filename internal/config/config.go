@@ -1,0 +1,106 @@
+// Package config reads and validates a node's configuration file.
+package config
+
+import (
+	"log/slog"
+	"time"
+)
+
+// DefaultDegree is the default number of peer organizations derived from the roster.
+const DefaultDegree = 20
+
+// Config is the configuration of one node. The node's member and index come
+// from its mesh certificate. docs/configuration.md describes every key.
+type Config struct {
+	// Genesis is the path of the network's genesis file.
+	Genesis string `toml:"genesis"`
+	// Amendments are paths of signed amendments to apply at start. A member
+	// admitted after the founding lists its admission here.
+	Amendments []string `toml:"amendments,omitempty"`
+	// DataDirectory holds everything that the node stores.
+	DataDirectory string `toml:"data_directory"`
+
+	Mesh       Mesh       `toml:"mesh"`
+	Signing    Signing    `toml:"signing"`
+	API        API        `toml:"api"`
+	Monitoring Monitoring `toml:"monitoring"`
+	Log        Log        `toml:"log"`
+}
+
+// Mesh configures the links to siblings and to other organizations.
+type Mesh struct {
+	Listen      string `toml:"listen"`
+	Certificate string `toml:"certificate"`
+	Key         string `toml:"key"`
+	// Siblings are the addresses of the organization's three nodes, by node
+	// index. Empty means the member's endpoints in the roster.
+	Siblings []string `toml:"siblings,omitempty"`
+	// Degree is the number of peers derived from the roster. With 0, only Peers are linked.
+	Degree int `toml:"degree"`
+	// FlushInterval is the period of link writes and fsync under load; 0 selects the default.
+	FlushInterval Duration `toml:"flush_interval,omitempty"`
+	// RedundantEntry makes each creator's blocks enter the organization at two nodes.
+	RedundantEntry bool `toml:"redundant_entry,omitempty"`
+	// Peers add to the derived peers, or override them.
+	Peers []Peer `toml:"peers,omitempty"`
+}
+
+// Peer is an explicit link to another organization, which needs the matching entry.
+type Peer struct {
+	// Member is a member's ID or name.
+	Member string `toml:"member"`
+	// PrimaryNodeIndex selects the pair of nodes that holds the primary link.
+	PrimaryNodeIndex int `toml:"primary_node_index"`
+	// Address is where this node dials the peer's node of equal index. Empty
+	// means that node's endpoint in the roster.
+	Address string `toml:"address,omitempty"`
+}
+
+// Signing configures the organization's own chain.
+type Signing struct {
+	// KeyDirectory holds the signing keys.
+	KeyDirectory string `toml:"key_directory"`
+	// PublishInterval is the least time between two signed ranges; 0 selects the default.
+	PublishInterval Duration `toml:"publish_interval,omitempty"`
+}
+
+// API configures the client API and the console.
+type API struct {
+	Listen      string `toml:"listen"`
+	Certificate string `toml:"certificate"`
+	Key         string `toml:"key"`
+	// Tokens is the path of the file of token hashes and rights.
+	Tokens string `toml:"tokens"`
+}
+
+// Monitoring configures the unauthenticated plain HTTP listeners.
+type Monitoring struct {
+	// Listen serves /metrics, /livez and /readyz. Empty disables them.
+	Listen string `toml:"listen,omitempty"`
+	// PprofListen serves /debug/pprof/. Empty disables it.
+	PprofListen string `toml:"pprof_listen,omitempty"`
+}
+
+// Log configures the log on standard error.
+type Log struct {
+	Level slog.Level `toml:"level"`
+	// Format is "json" or "text".
+	Format string `toml:"format"`
+}
+
+// Default returns the values of the keys that a file may omit.
+func Default() Config {
+	return Config{Mesh: Mesh{Degree: DefaultDegree}, Log: Log{Level: slog.LevelInfo, Format: "json"}}
+}
+
+// Duration is a time.Duration that is written as a string such as "125ms".
+type Duration struct{ time.Duration }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}

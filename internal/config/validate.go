@@ -1,0 +1,90 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"time"
+)
+
+const (
+	nodeCount   = 3
+	maxDegree   = 100
+	maxInterval = 2 * time.Second
+)
+
+// problemList collects every problem of a file, so that one run reports them all.
+type problemList []error
+
+func (p *problemList) add(format string, arguments ...any) {
+	*p = append(*p, fmt.Errorf(format, arguments...))
+}
+
+func (p *problemList) checkAddress(key, address string, isRequired bool) {
+	if address == "" {
+		if isRequired {
+			p.add("%s is required", key)
+		}
+		return
+	}
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	if err != nil {
+		p.add("%s is %q, expected host:port", key, address)
+	}
+}
+
+func (p *problemList) checkInterval(key string, interval Duration) {
+	if interval.Duration < 0 || interval.Duration > maxInterval {
+		p.add("%s is %s, expected 0 to %s", key, interval, maxInterval)
+	}
+}
+
+func (c *Config) validate() error {
+	var problems problemList
+	for _, setting := range c.listPaths() {
+		if *setting.value == "" {
+			problems.add("%s is required", setting.key)
+		}
+	}
+	c.Mesh.validate(&problems)
+	problems.checkInterval("signing.publish_interval", c.Signing.PublishInterval)
+	problems.checkAddress("api.listen", c.API.Listen, true)
+	problems.checkAddress("monitoring.listen", c.Monitoring.Listen, false)
+	problems.checkAddress("monitoring.pprof_listen", c.Monitoring.PprofListen, false)
+	if c.Log.Format != "json" && c.Log.Format != "text" {
+		problems.add(`log.format is %q, expected "json" or "text"`, c.Log.Format)
+	}
+	return errors.Join(problems...)
+}
+
+func (m *Mesh) validate(problems *problemList) {
+	problems.checkAddress("mesh.listen", m.Listen, true)
+	problems.checkInterval("mesh.flush_interval", m.FlushInterval)
+	if m.Degree < 0 || m.Degree > maxDegree {
+		problems.add("mesh.degree is %d, expected 0 to %d", m.Degree, maxDegree)
+	}
+	if len(m.Siblings) != 0 && len(m.Siblings) != nodeCount {
+		problems.add("mesh.siblings has %d addresses, expected %d: one per node index, this node included", len(m.Siblings), nodeCount)
+	}
+	for i, address := range m.Siblings {
+		problems.checkAddress(fmt.Sprintf("mesh.siblings[%d]", i), address, true)
+	}
+	isListed := make(map[string]bool)
+	for i, peer := range m.Peers {
+		key := fmt.Sprintf("mesh.peers[%d]", i)
+		if peer.Member == "" {
+			problems.add("%s.member is required", key)
+		} else if isListed[peer.Member] {
+			problems.add("%s.member %q is listed twice", key, peer.Member)
+		}
+		isListed[peer.Member] = true
+		if peer.PrimaryNodeIndex < 0 || peer.PrimaryNodeIndex >= nodeCount {
+			problems.add("%s.primary_node_index is %d, expected 0, 1 or 2", key, peer.PrimaryNodeIndex)
+		}
+		problems.checkAddress(key+".address", peer.Address, false)
+	}
+}
