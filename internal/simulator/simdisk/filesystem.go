@@ -1,0 +1,228 @@
+package simdisk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"path"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// reportedCapacityBytes is the size that GetDiskUsage reports.
+const reportedCapacityBytes = 1 << 40
+
+// fileSystem is one process's view of a Disk. It implements vfs.FS.
+type fileSystem struct {
+	disk        *Disk
+	root        *inode
+	faults      *faults
+	lockedPaths map[string]bool
+	readBytes   int64
+}
+
+func splitPath(name string) []string {
+	return strings.FieldsFunc(path.Clean("/"+name), func(character rune) bool { return character == '/' })
+}
+
+func newPathError(operation, name string, cause error) error {
+	return &fs.PathError{Op: operation, Path: name, Err: cause}
+}
+
+func (f *fileSystem) findInode(operation, name string) (*inode, error) {
+	found := f.root
+	for _, element := range splitPath(name) {
+		if found = found.entries[element]; found == nil {
+			return nil, newPathError(operation, name, syscall.ENOENT)
+		}
+	}
+	return found, nil
+}
+
+func (f *fileSystem) findParent(operation, name string) (*inode, error) {
+	parent, err := f.findInode(operation, path.Dir(path.Clean("/"+name)))
+	if err == nil && !parent.isDirectory() {
+		return nil, newPathError(operation, name, syscall.ENOTDIR)
+	}
+	return parent, err
+}
+
+// addEntry gives child a name, replacing the inode that has it.
+func (f *fileSystem) addEntry(operation, name string, child *inode) error {
+	parent, err := f.findParent(operation, name)
+	if err != nil {
+		return err
+	}
+	if f.faults.isFull {
+		return newPathError(operation, name, syscall.ENOSPC)
+	}
+	parent.changeEntries(directoryEntries{path.Base(name): child})
+	return nil
+}
+
+func (f *fileSystem) createFile(name string) (vfs.File, error) {
+	created := &inode{}
+	if err := f.addEntry("create", name, created); err != nil {
+		return nil, err
+	}
+	return &file{fileSystem: f, inode: created, name: name, isWritable: true}, nil
+}
+
+func (f *fileSystem) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
+	defer f.disk.lock()()
+	return f.createFile(name)
+}
+
+func (f *fileSystem) Link(oldName, newName string) error {
+	defer f.disk.lock()()
+	linked, err := f.findInode("link", oldName)
+	if err != nil {
+		return err
+	}
+	if _, err := f.findInode("link", newName); err == nil {
+		return newPathError("link", newName, syscall.EEXIST)
+	}
+	return f.addEntry("link", newName, linked)
+}
+
+func (f *fileSystem) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
+	defer f.disk.lock()()
+	opened, err := f.findInode("open", name)
+	if err != nil {
+		return nil, err
+	}
+	return &file{fileSystem: f, inode: opened, name: name}, nil
+}
+
+func (f *fileSystem) OpenReadWrite(name string, _ vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+	defer f.disk.lock()()
+	opened, err := f.findInode("open", name)
+	if err != nil {
+		return f.createFile(name)
+	}
+	return &file{fileSystem: f, inode: opened, name: name, isWritable: true}, nil
+}
+
+func (f *fileSystem) OpenDir(name string) (vfs.File, error) { return f.Open(name) }
+
+func (f *fileSystem) Remove(name string) error { return f.removeEntry(name, false) }
+
+func (f *fileSystem) RemoveAll(name string) error {
+	if err := f.removeEntry(name, true); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (f *fileSystem) removeEntry(name string, isRecursive bool) error {
+	defer f.disk.lock()()
+	removed, err := f.findInode("remove", name)
+	if err != nil {
+		return err
+	}
+	if len(removed.entries) > 0 && !isRecursive {
+		return newPathError("remove", name, syscall.ENOTEMPTY)
+	}
+	parent, err := f.findParent("remove", name)
+	if err == nil {
+		parent.changeEntries(directoryEntries{path.Base(name): nil})
+	}
+	return err
+}
+
+func (f *fileSystem) Rename(oldName, newName string) error {
+	defer f.disk.lock()()
+	moved, findErr := f.findInode("rename", oldName)
+	oldParent, oldErr := f.findParent("rename", oldName)
+	newParent, newErr := f.findParent("rename", newName)
+	if err := errors.Join(findErr, oldErr, newErr); err != nil {
+		return err
+	}
+	change := directoryEntries{path.Base(oldName): nil}
+	if oldParent != newParent {
+		oldParent.changeEntries(change)
+		change = directoryEntries{}
+	}
+	change[path.Base(newName)] = moved
+	newParent.changeEntries(change)
+	return nil
+}
+
+func (f *fileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := f.Rename(oldName, newName); err != nil {
+		return nil, err
+	}
+	return f.OpenReadWrite(newName, category)
+}
+
+func (f *fileSystem) MkdirAll(directory string, _ fs.FileMode) error {
+	defer f.disk.lock()()
+	prefix := "/"
+	for _, element := range splitPath(directory) {
+		prefix = path.Join(prefix, element)
+		if _, err := f.findInode("mkdir", prefix); err == nil {
+			continue
+		}
+		if err := f.addEntry("mkdir", prefix, newDirectory()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *fileSystem) Lock(name string) (io.Closer, error) {
+	if _, err := f.OpenReadWrite(name, vfs.WriteCategoryUnspecified); err != nil {
+		return nil, err
+	}
+	defer f.disk.lock()()
+	if f.lockedPaths[name] {
+		return nil, newPathError("lock", name, syscall.EAGAIN)
+	}
+	f.lockedPaths[name] = true
+	return fileLock{f, name}, nil
+}
+
+type fileLock struct {
+	fileSystem *fileSystem
+	name       string
+}
+
+func (l fileLock) Close() error {
+	defer l.fileSystem.disk.lock()()
+	delete(l.fileSystem.lockedPaths, l.name)
+	return nil
+}
+
+func (f *fileSystem) List(directory string) ([]string, error) {
+	defer f.disk.lock()()
+	listed, err := f.findInode("list", directory)
+	if err != nil {
+		return nil, err
+	}
+	return listed.entries.listNames(), nil
+}
+
+func (f *fileSystem) Stat(name string) (vfs.FileInfo, error) {
+	opened, err := f.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return opened.Stat()
+}
+
+func (f *fileSystem) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	defer f.disk.lock()()
+	var usedBytes uint64 = reportedCapacityBytes
+	if !f.faults.isFull {
+		usedBytes = 0
+		f.root.walkFiles("", func(_ string, file *inode) { usedBytes += uint64(len(file.data)) })
+	}
+	return vfs.DiskUsage{AvailBytes: reportedCapacityBytes - usedBytes, TotalBytes: reportedCapacityBytes, UsedBytes: usedBytes}, nil
+}
+
+func (*fileSystem) PathBase(name string) string        { return path.Base(name) }
+func (*fileSystem) PathJoin(elements ...string) string { return path.Join(elements...) }
+func (*fileSystem) PathDir(name string) string         { return path.Dir(name) }
+func (*fileSystem) Unwrap() vfs.FS                     { return nil }
