@@ -1,0 +1,139 @@
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// validator collects every problem of a workload, each with the path of its field.
+type validator struct {
+	workload *Workload
+	path     string
+	problems []error
+}
+
+func (v *validator) require(condition bool, format string, arguments ...any) {
+	if !condition {
+		v.problems = append(v.problems, errors.New(v.path+fmt.Sprintf(format, arguments...)))
+	}
+}
+
+func (v *validator) requireDefined(field string, selectors ...Selector) {
+	for _, selector := range selectors {
+		if len(selector) > 0 {
+			v.require(slices.Max(selector) < v.workload.OrganizationCount,
+				"%s lists organization %d, but organization_count is %d", field, slices.Max(selector), v.workload.OrganizationCount)
+		}
+	}
+}
+
+func (v *validator) requireRunning(selector Selector) {
+	if i := slices.IndexFunc(selector, func(index int) bool { return !v.workload.Running.Contains(index) }); i >= 0 {
+		v.require(false, "organizations lists %d, which is not running", selector[i])
+	}
+}
+
+func (v *validator) requireFraction(field string, value float64) {
+	v.require(value >= 0 && value <= 1, "%s is %v, expected 0 to 1", field, value)
+}
+
+func (w *Workload) validate() error {
+	v := &validator{workload: w}
+	v.require(w.Duration > 0, "duration_s is %v, expected a positive number", w.Duration)
+	v.requireDefined("running", w.Running)
+	if resources := w.NodeResources; resources != nil {
+		v.require(resources.Cores > 0 && resources.MemoryGiB > 0, "node_resources is %+v, expected positive numbers", *resources)
+	}
+	v.path = "network."
+	v.checkNetwork(&w.Network)
+	for i := range w.History {
+		v.path = fmt.Sprintf("history[%d].", i)
+		v.checkSegment(&w.History[i])
+	}
+	for i := range w.Streams {
+		v.path = fmt.Sprintf("streams[%d].", i)
+		v.checkStream(&w.Streams[i])
+	}
+	for i := range w.Faults {
+		v.path = fmt.Sprintf("faults[%d].", i)
+		v.checkFault(&w.Faults[i])
+	}
+	for i := range w.Limits {
+		v.path = fmt.Sprintf("limits[%d].", i)
+		v.checkLimit(&w.Limits[i])
+	}
+	return errors.Join(v.problems...)
+}
+
+func (v *validator) checkNetwork(n *Network) {
+	runningCount := len(v.workload.Running)
+	v.require(n.Degree >= 0, "degree is %d, expected at least 0", n.Degree)
+	switch n.Topology {
+	case TopologyRandom:
+		v.require(n.Degree < runningCount && n.Degree*runningCount%2 == 0,
+			"degree is %d, but no such regular graph of %d running organizations exists", n.Degree, runningCount)
+	case TopologyRing:
+		v.require(n.Degree < runningCount && n.Degree%2 == 0,
+			"degree is %d, expected an even number below the %d running organizations", n.Degree, runningCount)
+	case TopologyProduct:
+	default:
+		v.require(false, "topology is %q, expected random, ring or product", n.Topology)
+	}
+	v.requireDefined("sites", n.Sites...)
+	siteCounts := map[int]int{}
+	for _, organization := range slices.Concat(n.Sites...) {
+		siteCounts[organization]++
+	}
+	if i := slices.IndexFunc(v.workload.Running, func(index int) bool { return siteCounts[index] != 1 }); i >= 0 {
+		organization := v.workload.Running[i]
+		v.require(false, "sites lists organization %d %d times, expected once", organization, siteCounts[organization])
+	}
+	isInvalidRow := func(row []float64) bool { return len(row) != len(n.Sites) || slices.Min(row) < 0 }
+	v.require(len(n.RoundTripMS) == len(n.Sites) && !slices.ContainsFunc(n.RoundTripMS, isInvalidRow),
+		"rtt_ms is %v, expected %d rows of as many non-negative numbers", n.RoundTripMS, len(n.Sites))
+	v.require(n.InternalRoundTripMS >= 0, "internal_rtt_ms is %v, expected at least 0", n.InternalRoundTripMS)
+}
+
+func (v *validator) checkSegment(s *Segment) {
+	v.requireDefined("creators", s.Creators)
+	v.requireDefined("missing_at", s.MissingAt)
+	v.require(s.BlockCount > 0 && s.Span > 0, "block_count is %d and span_s is %v, expected positive numbers", s.BlockCount, s.Span)
+	v.require(s.PayloadBytes.sumWeights() > 0, "payload_bytes has no row with a positive weight")
+	v.requireFraction("erased_fraction", s.ErasedFraction)
+}
+
+func (v *validator) checkStream(s *Stream) {
+	v.requireRunning(s.Organizations)
+	v.requireDefined("target_creators", s.TargetCreators)
+	isSorted := slices.IsSortedFunc(s.Rate, func(a, b RatePoint) int { return int(a.Time.Duration() - b.Time.Duration()) })
+	v.require(len(s.Rate) >= 2 && isSorted, "rate is %v, expected at least two points in time order", s.Rate)
+	v.require(s.Arrival == ArrivalPoisson || s.Arrival == ArrivalUniform, "arrival is %q, expected poisson or uniform", s.Arrival)
+	v.require(s.BatchSize > 0, "batch_size is %d, expected at least 1", s.BatchSize)
+	v.require(s.TargetAge.Min >= 0 && s.TargetAge.Min <= s.TargetAge.Max, "target_age_s is %v, expected 0 <= min <= max", s.TargetAge)
+	v.require(s.Operation != Append || s.PayloadBytes.sumWeights() > 0, "payload_bytes has no row with a positive weight")
+	v.require(s.PayloadPool >= 0, "payload_pool is %d, expected at least 0", s.PayloadPool)
+	v.requireFraction("reference_fraction", s.ReferenceFraction)
+	v.require(s.Operation != Scan || s.ScanLength > 0, "scan_length is %d, expected at least 1", s.ScanLength)
+}
+
+func (v *validator) checkFault(f *Fault) {
+	v.requireRunning(f.Organizations)
+	v.requireDefined("others", f.Others)
+	v.requireDefined("recipients", f.Recipients...)
+	v.require(f.At >= 0 && f.At < v.workload.Duration, "at_s is %v, expected a time within duration_s %v", f.At, v.workload.Duration)
+	v.require(f.Duration >= 0, "duration_s is %v, expected at least 0", f.Duration)
+	v.require(f.Age >= 0, "age_s is %v, expected at least 0", f.Age)
+	needsCount := f.Action == Corrupt || f.Action == Equivocate || f.Action == Forge
+	v.require(!needsCount || f.Count > 0, "count is %d, expected at least 1", f.Count)
+	v.require(f.Depth > 0, "depth is %d, expected at least 1", f.Depth)
+	v.require(f.DelayMS >= 0 && f.MbitPerSecond >= 0, "delay_ms is %v and mbit_s is %v, expected at least 0", f.DelayMS, f.MbitPerSecond)
+}
+
+func (v *validator) checkLimit(l *Limit) {
+	v.requireDefined("organizations", l.Organizations)
+	v.requireDefined("observers", l.Observers)
+	v.require(l.Percentile() > 0, "statistic is %q, expected p50, p99 or max", l.Statistic)
+	v.require(l.From >= 0 && l.From <= l.To && l.To <= v.workload.Duration,
+		"from_s is %v and to_s is %v, expected a window within duration_s %v", l.From, l.To, v.workload.Duration)
+}
