@@ -1,0 +1,5 @@
+// Package lacev1 is the API of a lace node, generated from the .proto files in this directory.
+// One definition serves gRPC and HTTP with JSON; docs/api.md is its manual.
+package lacev1
+
+//go:generate go run -C .. github.com/bufbuild/buf/cmd/buf@v1.74.0 generate

@@ -1,0 +1,23 @@
+package lacev1
+
+import "time"
+
+// Limits on one request. The limits on one record are in package block.
+const (
+	// MaxRequestBytes limits one encoded request message.
+	MaxRequestBytes = 16 << 20
+	// MaxResponseBytes limits one encoded response message.
+	MaxResponseBytes = 128 << 20
+	// MaxBatchRecords limits the records of one batch.
+	MaxBatchRecords = 4096
+	// MaxEraseIDs limits the block IDs of one Erase call.
+	MaxEraseIDs = 4096
+	// DefaultPageSize applies to a list request whose limit is 0.
+	DefaultPageSize = 1000
+	// MaxPageSize limits the items of one page.
+	MaxPageSize = 10_000
+	// MaxExportBlocks limits the sequence interval of one Export call.
+	MaxExportBlocks = 100_000
+	// MaxWait limits the wait field of a request.
+	MaxWait = 5 * time.Minute
+)

@@ -1,0 +1,187 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/salvora/blocklace/api/lacev1"
+)
+
+const (
+	// targetBatchBytes is the size at which a batch takes no further calls.
+	targetBatchBytes = 256 << 10
+	// recordFramingBytes bounds what a record adds to a batch beyond its own encoding.
+	recordFramingBytes = 16
+)
+
+// appendStream multiplexes append calls over one StreamAppend call. A call is sent at once if the
+// stream is idle; calls that arrive while a batch is being written share the next batch.
+type appendStream struct {
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+	wake    chan struct{}
+
+	mutex       sync.Mutex
+	unsent      []*batch
+	unanswered  map[uint64]*batch
+	lastBatchID uint64
+	err         error
+}
+
+type batch struct {
+	request lacev1.StreamAppendRequest
+	size    int
+	// Closing done publishes results and err.
+	done    chan struct{}
+	results []*lacev1.AppendResult
+	err     error
+}
+
+// getAppendStream returns the node's stream, and opens one if there is none or it has failed.
+func (c *Client) getAppendStream(n *node) *appendStream {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.appends == nil || n.appends.hasFailed() {
+		ctx, cancel := context.WithCancel(c.lifetime)
+		s := &appendStream{cancel: cancel, wake: make(chan struct{}, 1), unanswered: map[uint64]*batch{}}
+		s.workers.Go(func() { s.fail(s.run(ctx, n.service, c.followLeaderHint)) })
+		n.appends = s
+	}
+	return n.appends
+}
+
+// submit sends records, whose encoded size is size, and waits for their results.
+func (s *appendStream) submit(ctx context.Context, records []*lacev1.AppendRequest, size int) ([]*lacev1.AppendResult, error) {
+	b, offset, err := s.enqueue(records, size)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-b.done:
+		if b.err != nil {
+			return nil, b.err
+		}
+		end := offset + len(records)
+		return b.results[offset:end:end], nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// enqueue adds records to an unsent batch and returns it with the offset of the first record.
+func (s *appendStream) enqueue(records []*lacev1.AppendRequest, size int) (*batch, int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err != nil {
+		return nil, 0, s.err
+	}
+	var b *batch
+	if len(s.unsent) > 0 {
+		b = s.unsent[len(s.unsent)-1]
+	}
+	if b == nil || b.size+size > targetBatchBytes || len(b.request.Records)+len(records) > lacev1.MaxBatchRecords {
+		s.lastBatchID++
+		b = &batch{done: make(chan struct{})}
+		b.request.BatchId = s.lastBatchID
+		s.unsent = append(s.unsent, b)
+		s.unanswered[s.lastBatchID] = b
+		select {
+		case s.wake <- struct{}{}:
+		default:
+		}
+	}
+	offset := len(b.request.Records)
+	b.request.Records = append(b.request.Records, records...)
+	b.size += size
+	return b, offset, nil
+}
+
+func (s *appendStream) takeUnsent() *batch {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.unsent) == 0 {
+		return nil
+	}
+	b := s.unsent[0]
+	s.unsent[0] = nil
+	s.unsent = s.unsent[1:]
+	return b
+}
+
+// run opens the stream and delivers responses until it fails.
+func (s *appendStream) run(ctx context.Context, service lacev1.LaceServiceClient, onLeaderHint func(uint32)) error {
+	stream, err := service.StreamAppend(ctx)
+	if err != nil {
+		return err
+	}
+	defer stream.Close() //nolint:errcheck // The stream has already failed.
+	s.workers.Go(func() { s.sendBatches(ctx, stream) })
+	for {
+		response, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		if response.LeaderIndex != nil {
+			onLeaderHint(response.GetLeaderIndex())
+		}
+		if err := s.deliver(response); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *appendStream) sendBatches(ctx context.Context, stream lacev1.LaceServiceStreamAppendClientStream) {
+	for {
+		select {
+		case <-s.wake:
+		case <-ctx.Done():
+			return
+		}
+		for b := s.takeUnsent(); b != nil; b = s.takeUnsent() {
+			if err := stream.Send(&b.request); err != nil {
+				// After io.EOF, Receive reports the node's reason.
+				if !errors.Is(err, io.EOF) {
+					s.fail(err)
+				}
+				return
+			}
+		}
+	}
+}
+
+func (s *appendStream) deliver(response *lacev1.StreamAppendResponse) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	b := s.unanswered[response.GetBatchId()]
+	if b == nil || len(response.GetResults()) != len(b.request.GetRecords()) {
+		return fmt.Errorf("response to batch %d with %d results matches no request", response.GetBatchId(), len(response.GetResults()))
+	}
+	delete(s.unanswered, response.GetBatchId())
+	b.results = response.GetResults()
+	close(b.done)
+	return nil
+}
+
+func (s *appendStream) fail(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err != nil {
+		return
+	}
+	s.err = err
+	s.cancel()
+	for _, b := range s.unanswered {
+		b.err = err
+		close(b.done)
+	}
+	s.unanswered, s.unsent = nil, nil
+}
+
+func (s *appendStream) hasFailed() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.err != nil
+}

@@ -1,0 +1,113 @@
+// Package client is the Go client of a lace organization.
+//
+// A [Client] has every method of [lacev1.LaceServiceClient]. It sends each unary call to one of the
+// organization's nodes and repeats it on another if that node is down, paused or not ready. Appends
+// get an idempotency key if they have none, so a repetition never creates a second block.
+// [Client.Watch] and [Client.FollowFrontier] resume their streams in the same way.
+//
+// Errors are [*connect.Error] values; classify them with [connect.CodeOf].
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/api/lacev1"
+)
+
+const (
+	defaultFailoverTimeout = 500 * time.Millisecond
+	defaultRetryTimeout    = 30 * time.Second
+	clusterSize            = 3
+)
+
+// Options adjusts a Client. The zero value suits a client in the same data center as its nodes.
+type Options struct {
+	// FailoverTimeout is how long a node may stay silent before the client tries another.
+	// It must be well above the round-trip time. 0 selects 500 ms.
+	FailoverTimeout time.Duration
+	// RetryTimeout is how long a call is repeated after its first failure. 0 selects 30 s;
+	// a negative value repeats until the call's context ends.
+	RetryTimeout time.Duration
+	// FirstNode is the index of the endpoint that is tried first.
+	FirstNode int
+	// IgnoreLeaderHint keeps the client on its current node instead of moving to the Raft leader.
+	IgnoreLeaderHint bool
+}
+
+// Client talks to the nodes of one organization. It is safe for concurrent use.
+type Client struct {
+	lacev1.LaceServiceClient
+
+	options   Options
+	nodes     []*node
+	preferred atomic.Int32
+	lifetime  context.Context
+	cancel    context.CancelFunc
+
+	keyPrefix string
+	keyCount  atomic.Uint64
+}
+
+// Open returns a client for a profile file, with default options. It does not connect yet.
+func Open(profilePath string) (*Client, error) {
+	profile, err := LoadProfile(profilePath)
+	if err != nil {
+		return nil, err
+	}
+	return New(profile, Options{})
+}
+
+// New returns a client for a profile. It does not connect yet.
+func New(profile Profile, options Options) (*Client, error) {
+	if len(profile.Endpoints) == 0 {
+		return nil, errors.New("profile has no endpoints")
+	}
+	if options.FirstNode < 0 || options.FirstNode >= len(profile.Endpoints) {
+		return nil, fmt.Errorf("node index %d is outside the profile's %d endpoints", options.FirstNode, len(profile.Endpoints))
+	}
+	token, err := profile.LoadToken()
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig, err := profile.LoadTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	options.FailoverTimeout = cmp.Or(options.FailoverTimeout, defaultFailoverTimeout)
+	options.RetryTimeout = cmp.Or(options.RetryTimeout, defaultRetryTimeout)
+	c := &Client{options: options, keyPrefix: rand.Text()}
+	for _, endpoint := range profile.Endpoints {
+		baseURL, err := parseEndpoint(endpoint)
+		if err != nil {
+			return nil, err
+		}
+		c.nodes = append(c.nodes, newNode(baseURL, token, tlsConfig, options.FailoverTimeout))
+	}
+	c.preferred.Store(int32(options.FirstNode))
+	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.LaceServiceClient = lacev1.NewLaceServiceClient(connect.NewClient(failoverTransport{c}))
+	return c, nil
+}
+
+// NodeCount returns the number of endpoints in the profile.
+func (c *Client) NodeCount() int { return len(c.nodes) }
+
+// Node returns a client of the endpoint at index that neither fails over nor retries.
+// Use it for calls about one node: status, access log, overrides, reload and backup.
+func (c *Client) Node(index int) lacev1.LaceServiceClient { return c.nodes[index].service }
+
+// Close fails the appends in progress and closes the idle connections.
+func (c *Client) Close() {
+	c.cancel()
+	for _, node := range c.nodes {
+		node.close()
+	}
+}

@@ -1,0 +1,161 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"connectrpc.com/connect/v2"
+)
+
+const (
+	// avoidDuration outlasts an election, during which followers still name a failed leader.
+	avoidDuration = 2 * time.Second
+	minBackoff    = 5 * time.Millisecond
+	maxBackoff    = 100 * time.Millisecond
+)
+
+var errClosed = connect.NewError(connect.CodeCanceled, "client is closed")
+
+// retrier selects the node for each attempt of one call.
+type retrier struct {
+	client       *Client
+	index        int
+	failureCount int
+	firstFailure time.Time
+}
+
+func (c *Client) newRetrier() retrier {
+	return retrier{client: c, index: int(c.preferred.Load())}
+}
+
+func (r *retrier) node() *node { return r.client.nodes[r.index] }
+
+// advance moves to the next node after a failed attempt. It returns the call's final error
+// if there is to be no further attempt.
+func (r *retrier) advance(ctx context.Context, failure error) error {
+	c := r.client
+	if c.lifetime.Err() != nil {
+		return errClosed
+	}
+	if ctx.Err() != nil {
+		return describeContextError(ctx, nil)
+	}
+	connectionFailed := isConnectionError(failure)
+	if !connectionFailed && connect.CodeOf(failure) != connect.CodeUnavailable {
+		return failure
+	}
+	now := time.Now()
+	if r.failureCount++; r.failureCount == 1 {
+		r.firstFailure = now
+	}
+	triedAll := r.failureCount >= len(c.nodes)
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](failure)
+	if triedAll && (untrusted || c.options.RetryTimeout > 0 && now.Sub(r.firstFailure) > c.options.RetryTimeout) {
+		return connect.Errorf(connect.CodeUnavailable, "no node succeeded in %d attempts; %s: %v",
+			r.failureCount, r.node().baseURL, failure).WithCause(failure)
+	}
+	if connectionFailed {
+		r.node().avoidUntil.Store(now.Add(avoidDuration).UnixNano())
+	}
+	next := c.selectNodeAfter(r.index, now)
+	c.preferred.CompareAndSwap(int32(r.index), int32(next))
+	r.index = next
+	if !triedAll {
+		return nil
+	}
+	backoff := min(maxBackoff, minBackoff*time.Duration(r.failureCount))
+	select {
+	case <-time.After(backoff/2 + rand.N(backoff/2)):
+		return nil
+	case <-ctx.Done():
+		return describeContextError(ctx, failure)
+	}
+}
+
+// selectNodeAfter returns the next node in rotation that is not avoided, or else simply the next.
+func (c *Client) selectNodeAfter(index int, now time.Time) int {
+	for step := 1; step <= len(c.nodes); step++ {
+		if candidate := (index + step) % len(c.nodes); !c.nodes[candidate].isAvoided(now) {
+			return candidate
+		}
+	}
+	return (index + 1) % len(c.nodes)
+}
+
+func (c *Client) followLeaderHint(index uint32) {
+	if c.options.IgnoreLeaderHint || len(c.nodes) != clusterSize || index >= clusterSize {
+		return
+	}
+	if c.preferred.Load() != int32(index) && !c.nodes[index].isAvoided(time.Now()) {
+		c.preferred.Store(int32(index))
+	}
+}
+
+// isConnectionError reports whether err arose in the client's transport. An error that a server
+// sent has no cause, because causes are never serialized.
+func isConnectionError(err error) bool {
+	rpcError, ok := errors.AsType[*connect.Error](err)
+	return !ok || rpcError.Unwrap() != nil && rpcError.Code() != connect.CodeResourceExhausted
+}
+
+func describeContextError(ctx context.Context, lastFailure error) error {
+	code := connect.CodeCanceled
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		code = connect.CodeDeadlineExceeded
+	}
+	message := ctx.Err().Error()
+	if lastFailure != nil {
+		message += "; last attempt: " + lastFailure.Error()
+	}
+	return connect.NewError(code, message).WithCause(ctx.Err())
+}
+
+// failoverTransport repeats unary calls across nodes. It opens streams on the preferred node.
+type failoverTransport struct{ client *Client }
+
+func (t failoverTransport) NewClientStream(ctx context.Context, spec connect.Spec) (connect.ClientStream, error) {
+	if spec.StreamType != connect.StreamTypeUnary {
+		return t.client.nodes[t.client.preferred.Load()].rpc.CallClientStream(ctx, spec)
+	}
+	return &unaryCall{client: t.client, ctx: ctx, spec: spec}, nil
+}
+
+// unaryCall holds its request until Receive, which makes all attempts.
+type unaryCall struct {
+	client   *Client
+	ctx      context.Context
+	spec     connect.Spec
+	request  any
+	received bool
+}
+
+func (u *unaryCall) SendHeaders() error { return nil }
+func (u *unaryCall) CloseSend() error   { return nil }
+func (u *unaryCall) Close() error       { return nil }
+
+func (u *unaryCall) Send(request any) error {
+	u.request = request
+	return nil
+}
+
+func (u *unaryCall) Receive(response any) error {
+	if u.received {
+		return io.EOF
+	}
+	u.received = true
+	for retry := u.client.newRetrier(); ; {
+		// An abandoned attempt can still touch its CallInfo, so each attempt has its own.
+		ctx, _ := connect.NewClientContext(u.ctx)
+		err := retry.node().rpc.CallUnary(ctx, u.spec, u.request, response)
+		if err == nil {
+			return nil
+		}
+		if err := retry.advance(u.ctx, err); err != nil {
+			return err
+		}
+	}
+}

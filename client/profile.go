@@ -1,0 +1,111 @@
+package client
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// Profile tells a client how to reach one organization. Its file format is TOML.
+type Profile struct {
+	// Endpoints are the nodes' API addresses ("https://host:port"), in node index order.
+	Endpoints []string `toml:"endpoints"`
+	// CAFile holds the PEM certificates that the nodes' API certificates chain to.
+	// Empty selects the system's roots.
+	CAFile string `toml:"ca_file,omitempty"`
+	// ServerName replaces the endpoint's host name in certificate verification.
+	ServerName string `toml:"server_name,omitempty"`
+	// Token is the bearer token. Set either Token or TokenFile.
+	Token string `toml:"token,omitempty"`
+	// TokenFile is the path of a file that holds the bearer token.
+	TokenFile string `toml:"token_file,omitempty"`
+}
+
+var byteOrderMark = []byte("\ufeff")
+
+// LoadProfile reads a profile file. Relative paths in it are resolved against its directory.
+func LoadProfile(path string) (Profile, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return Profile{}, fmt.Errorf("read profile: %w", err)
+	}
+	var profile Profile
+	decoder := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, byteOrderMark)))
+	if err := decoder.DisallowUnknownFields().Decode(&profile); err != nil {
+		if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
+			line, _ := syntax.Position()
+			return Profile{}, fmt.Errorf("profile %s, line %d, key %q: %w", path, line, strings.Join(syntax.Key(), "."), syntax)
+		}
+		return Profile{}, fmt.Errorf("profile %s: %w", path, err)
+	}
+	for _, file := range []*string{&profile.CAFile, &profile.TokenFile} {
+		if *file != "" && !filepath.IsAbs(*file) {
+			*file = filepath.Join(filepath.Dir(path), *file)
+		}
+	}
+	return profile, nil
+}
+
+// Save writes the profile to a file that only its owner can read.
+func (p Profile) Save(path string) error {
+	data, err := toml.Marshal(p)
+	if err != nil {
+		return fmt.Errorf("encode profile: %w", err)
+	}
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		return fmt.Errorf("write profile: %w", err)
+	}
+	return nil
+}
+
+// LoadToken returns the bearer token, from TokenFile if that is set.
+func (p Profile) LoadToken() (string, error) {
+	if (p.Token == "") == (p.TokenFile == "") {
+		return "", errors.New("profile must set exactly one of token and token_file")
+	}
+	if p.Token != "" {
+		return p.Token, nil
+	}
+	data, err := os.ReadFile(p.TokenFile)
+	if err != nil {
+		return "", fmt.Errorf("read token_file: %w", err)
+	}
+	return string(bytes.TrimSpace(bytes.TrimPrefix(data, byteOrderMark))), nil
+}
+
+// LoadTLSConfig returns the TLS configuration that verifies the profile's nodes.
+func (p Profile) LoadTLSConfig() (*tls.Config, error) {
+	config := &tls.Config{MinVersion: tls.VersionTLS13, ServerName: p.ServerName}
+	if p.CAFile == "" {
+		return config, nil
+	}
+	data, err := os.ReadFile(p.CAFile)
+	if err != nil {
+		return nil, fmt.Errorf("read ca_file: %w", err)
+	}
+	config.RootCAs = x509.NewCertPool()
+	if !config.RootCAs.AppendCertsFromPEM(bytes.TrimPrefix(data, byteOrderMark)) {
+		return nil, fmt.Errorf("ca_file %s holds no PEM certificate", p.CAFile)
+	}
+	return config, nil
+}
+
+// parseEndpoint returns the base URL of an endpoint, whose scheme is optional.
+func parseEndpoint(endpoint string) (string, error) {
+	if !strings.Contains(endpoint, "://") {
+		endpoint = "https://" + endpoint
+	}
+	parsed, err := url.Parse(endpoint)
+	if err != nil || parsed.Scheme != "https" || parsed.Host == "" {
+		return "", fmt.Errorf("endpoint %q is not of the form https://host:port", endpoint)
+	}
+	return strings.TrimSuffix(parsed.String(), "/"), nil
+}

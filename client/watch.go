@@ -1,0 +1,98 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/salvora/blocklace/api/lacev1"
+)
+
+// List yields every block that ListBlocks returns for request, page after page.
+// It stops after the first error.
+func (c *Client) List(ctx context.Context, request *lacev1.ListBlocksRequest) iter.Seq2[*lacev1.Block, error] {
+	return func(yield func(*lacev1.Block, error) bool) {
+		request := proto.CloneOf(request)
+		for {
+			page, err := c.ListBlocks(ctx, request)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, header := range page.GetBlocks() {
+				if !yield(header, nil) {
+					return
+				}
+			}
+			if !page.GetHasMore() {
+				return
+			}
+			request.Cursor = page.GetCursor()
+		}
+	}
+}
+
+// Watch yields the responses of WatchBlocks. When a node fails it resumes on another from the last
+// cursor, so each block arrives exactly once; evidence is announced again. It stops after the first error.
+func (c *Client) Watch(ctx context.Context, request *lacev1.WatchBlocksRequest) iter.Seq2[*lacev1.WatchBlocksResponse, error] {
+	return func(yield func(*lacev1.WatchBlocksResponse, error) bool) {
+		request := proto.CloneOf(request)
+		open := func(service lacev1.LaceServiceClient) (receiver[lacev1.WatchBlocksResponse], error) {
+			return service.WatchBlocks(ctx, request)
+		}
+		followStream(ctx, c, open, func(response *lacev1.WatchBlocksResponse, err error) bool {
+			request.Cursor = response.GetCursor()
+			return yield(response, err)
+		})
+	}
+}
+
+// FollowFrontier yields the responses of WatchFrontier. When a node fails it continues on another,
+// whose first response holds all heads and can be older than the last. It stops after the first error.
+func (c *Client) FollowFrontier(ctx context.Context, request *lacev1.WatchFrontierRequest) iter.Seq2[*lacev1.WatchFrontierResponse, error] {
+	return func(yield func(*lacev1.WatchFrontierResponse, error) bool) {
+		open := func(service lacev1.LaceServiceClient) (receiver[lacev1.WatchFrontierResponse], error) {
+			return service.WatchFrontier(ctx, request)
+		}
+		followStream(ctx, c, open, yield)
+	}
+}
+
+type receiver[T any] interface {
+	Receive() (*T, error)
+	Close() error
+}
+
+// followStream passes responses to yield and reopens the stream after each retryable failure.
+func followStream[T any](ctx context.Context, c *Client, open func(lacev1.LaceServiceClient) (receiver[T], error), yield func(*T, error) bool) {
+	retry := c.newRetrier()
+	// receiveAll returns nil if yield asks to stop.
+	receiveAll := func() error {
+		stream, err := open(retry.node().service)
+		if err != nil {
+			return err
+		}
+		defer stream.Close() //nolint:errcheck // The stream is abandoned or has already failed.
+		for {
+			response, err := stream.Receive()
+			if err != nil {
+				return err
+			}
+			retry.failureCount = 0
+			if !yield(response, nil) {
+				return nil
+			}
+		}
+	}
+	for {
+		err := receiveAll()
+		if err == nil {
+			return
+		}
+		if err := retry.advance(ctx, err); err != nil {
+			yield(nil, err)
+			return
+		}
+	}
+}

@@ -1,0 +1,106 @@
+// Package auth authenticates API callers by bearer token. A node stores only the SHA-256 of each
+// token; tokens are random, so a slow password hash would add nothing.
+package auth
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// secretPrefix lets secret scanners recognize a leaked token.
+const secretPrefix = "lace_"
+
+// Errors of [Authenticator.Authenticate].
+var (
+	ErrMissingToken = errors.New(`request has no "Authorization: Bearer TOKEN" header`)
+	ErrUnknownToken = errors.New("bearer token is unknown")
+	ErrExpiredToken = errors.New("bearer token has expired")
+)
+
+// Token describes one credential without its secret. Tokens may share a name, as during a rotation.
+type Token struct {
+	// Name identifies the caller in the access log.
+	Name string `toml:"name" json:"name"`
+	// SHA256 is the hexadecimal hash of the secret.
+	SHA256 string  `toml:"sha256" json:"sha256"`
+	Rights []Right `toml:"rights" json:"rights"`
+	// Expires is when the token stops working; the zero time means never.
+	Expires time.Time `toml:"expires,omitempty" json:"expires,omitzero"`
+}
+
+// Has reports whether the token grants right.
+func (t *Token) Has(right Right) bool { return slices.Contains(t.Rights, right) }
+
+// GenerateToken returns a new secret and the description that a node stores.
+func GenerateToken(name string, rights ...Right) (secret string, token Token) {
+	secret = secretPrefix + rand.Text()
+	hash := sha256.Sum256([]byte(secret))
+	return secret, Token{Name: name, SHA256: hex.EncodeToString(hash[:]), Rights: rights}
+}
+
+// Authenticator maps secrets to tokens. It is safe for concurrent use; its zero value refuses everyone.
+type Authenticator struct {
+	tokens atomic.Pointer[map[[sha256.Size]byte]*Token]
+}
+
+// NewAuthenticator returns an Authenticator that accepts tokens.
+func NewAuthenticator(tokens []Token) (*Authenticator, error) {
+	a := new(Authenticator)
+	if err := a.Replace(tokens); err != nil {
+		return nil, err
+	}
+	return a, nil
+}
+
+// Replace swaps the accepted tokens atomically. After an error the previous ones stay in effect.
+func (a *Authenticator) Replace(tokens []Token) error {
+	byHash := make(map[[sha256.Size]byte]*Token, len(tokens))
+	for i, token := range tokens {
+		if token.Name == "" {
+			return fmt.Errorf("token %d has no name", i+1)
+		}
+		hash, err := hex.DecodeString(token.SHA256)
+		if err != nil || len(hash) != sha256.Size {
+			return fmt.Errorf("token %q: sha256 must be %d hexadecimal digits", token.Name, 2*sha256.Size)
+		}
+		if other, exists := byHash[[sha256.Size]byte(hash)]; exists {
+			return fmt.Errorf("tokens %q and %q have the same sha256", other.Name, token.Name)
+		}
+		token.Rights = slices.Clone(token.Rights)
+		for j, name := range token.Rights {
+			if token.Rights[j], err = ParseRight(string(name)); err != nil {
+				return fmt.Errorf("token %q: %w", token.Name, err)
+			}
+		}
+		byHash[[sha256.Size]byte(hash)] = &token
+	}
+	a.tokens.Store(&byHash)
+	return nil
+}
+
+// Authenticate returns the token for the value of an Authorization header. The caller must not modify it.
+func (a *Authenticator) Authenticate(authorization string) (*Token, error) {
+	scheme, secret, _ := strings.Cut(authorization, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return nil, ErrMissingToken
+	}
+	var token *Token
+	if tokens := a.tokens.Load(); tokens != nil {
+		// The look-up's timing depends only on the hash, which reveals nothing about a valid secret.
+		token = (*tokens)[sha256.Sum256([]byte(strings.TrimSpace(secret)))]
+	}
+	if token == nil {
+		return nil, ErrUnknownToken
+	}
+	if !token.Expires.IsZero() && time.Now().After(token.Expires) {
+		return nil, ErrExpiredToken
+	}
+	return token, nil
+}
