@@ -1,0 +1,111 @@
+package block
+
+import (
+	"crypto/sha256"
+	"fmt"
+)
+
+// HashedRange is a well-formed range with the hash of each block. Its signature
+// is not necessarily verified. Treat it as immutable.
+type HashedRange struct {
+	Range
+	// Hashes[i] is the hash of the block at First+i.
+	Hashes []Hash
+	// Credentials are those that the blocks carry, in order. If there is one,
+	// the last names the key that signs the range.
+	Credentials []Credential
+	// CredentialSequences[i] is the sequence of the block that carries Credentials[i].
+	CredentialSequences []uint64
+	// LastRecordSequence is the sequence of the last block that is not Empty, or 0.
+	LastRecordSequence uint64
+}
+
+// HashRange validates and hashes every block of r. It verifies no signature.
+// The result aliases r.Bodies.
+func HashRange(r Range) (*HashedRange, error) {
+	if err := r.checkLimits(); err != nil {
+		return nil, err
+	}
+	hashed := &HashedRange{Range: r, Hashes: make([]Hash, r.Count)}
+	var buffer [hashBufferSize]byte
+	input := buffer[:0]
+	data, previousHash := r.Bodies, r.PreviousHash
+	for i := range hashed.Hashes {
+		sequence := r.First + uint64(i)
+		size := plainBodySize
+		if len(data) < plainBodySize || data[0] != plainFlags || sequence == 1 {
+			var err error
+			if size, err = validateBody(data, r.Creator, sequence); err != nil {
+				return nil, err
+			}
+		}
+		if data[0]&flagEmpty == 0 {
+			hashed.LastRecordSequence = sequence
+		}
+		if data[0]&flagCredential != 0 {
+			hashed.Credentials = append(hashed.Credentials, parseCredential(data[size-CredentialSize:]))
+			hashed.CredentialSequences = append(hashed.CredentialSequences, sequence)
+		}
+		input = append(appendHashPrefix(input[:0], r.Creator, sequence, previousHash), data[:size]...)
+		previousHash = sha256.Sum256(input)
+		hashed.Hashes[i] = previousHash
+		data = data[size:]
+	}
+	if len(data) > 0 {
+		return nil, fmt.Errorf("%w: %d bytes follow the body of block %s:%d", ErrMalformed, len(data), r.Creator, r.Last())
+	}
+	return hashed, nil
+}
+
+// LastID returns the ID of the signed block.
+func (r *HashedRange) LastID() ID { return ID{r.Creator, r.Last(), r.Hashes[r.Count-1]} }
+
+// HashAt returns the hash that the range attests at sequence, from First-1 to Last.
+func (r *HashedRange) HashAt(sequence uint64) (Hash, bool) {
+	switch {
+	case sequence == r.First-1:
+		return r.PreviousHash, true
+	case sequence < r.First || sequence > r.Last():
+		return Hash{}, false
+	}
+	return r.Hashes[sequence-r.First], true
+}
+
+// TrimBefore returns the blocks from sequence on, which the same signature
+// covers. It returns r if sequence is at most First, and nil if it exceeds Last.
+func (r *HashedRange) TrimBefore(sequence uint64) *HashedRange {
+	if sequence <= r.First {
+		return r
+	}
+	if sequence > r.Last() {
+		return nil
+	}
+	trimCount := int(sequence - r.First)
+	trimmed := *r
+	trimmed.First, trimmed.Count = sequence, r.Count-trimCount
+	trimmed.PreviousHash, trimmed.Hashes = r.Hashes[trimCount-1], r.Hashes[trimCount:]
+	for range trimCount {
+		trimmed.Bodies, _ = skipBody(trimmed.Bodies, func(Pointer) bool { return true })
+	}
+	for len(trimmed.Credentials) > 0 && trimmed.CredentialSequences[0] < sequence {
+		trimmed.Credentials, trimmed.CredentialSequences = trimmed.Credentials[1:], trimmed.CredentialSequences[1:]
+	}
+	if len(trimmed.Credentials) == 0 {
+		trimmed.Credentials, trimmed.CredentialSequences = nil, nil
+	}
+	if trimmed.LastRecordSequence < sequence {
+		trimmed.LastRecordSequence = 0
+	}
+	return &trimmed
+}
+
+// ParseHeaders returns the header of each block without hashing again.
+func (r *HashedRange) ParseHeaders() []Header {
+	headers := make([]Header, r.Count)
+	data, previousHash := r.Bodies, r.PreviousHash
+	for i := range headers {
+		headers[i] = Header{Creator: r.Creator, Sequence: r.First + uint64(i), PreviousHash: previousHash}
+		data, previousHash = parseBody(data, &headers[i]), r.Hashes[i]
+	}
+	return headers
+}

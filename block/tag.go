@@ -1,0 +1,92 @@
+package block
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Verdict is a member's answer to a proposal.
+type Verdict uint8
+
+// Verdicts. Counterparties approve or reject; the proposer commits, cancels or supersedes.
+const (
+	VerdictApprove Verdict = iota + 1
+	VerdictReject
+	VerdictCommit
+	VerdictCancel
+	VerdictSupersede
+)
+
+var verdictNames = []string{"approve", "reject", "commit", "cancel", "supersede"}
+
+// ParseVerdict parses the name of a verdict in any letter case.
+func ParseVerdict(text string) (Verdict, error) {
+	index := slices.Index(verdictNames, strings.ToLower(text))
+	if index < 0 {
+		return 0, fmt.Errorf("verdict is %.40q, expected one of %s", text, strings.Join(verdictNames, ", "))
+	}
+	return Verdict(index + 1), nil
+}
+
+func (v Verdict) String() string {
+	if v < VerdictApprove || v > VerdictSupersede {
+		return fmt.Sprintf("Verdict(%d)", uint8(v))
+	}
+	return verdictNames[v-1]
+}
+
+// MarshalText returns the verdict's name.
+func (v Verdict) MarshalText() ([]byte, error) { return []byte(v.String()), nil }
+
+// UnmarshalText parses the verdict's name.
+func (v *Verdict) UnmarshalText(text []byte) (err error) {
+	*v, err = ParseVerdict(string(text))
+	return err
+}
+
+// IsAllowed reports whether member may give verdict v on proposal.
+func (v Verdict) IsAllowed(proposal ID, member MemberID) bool {
+	if member == proposal.Creator {
+		return v >= VerdictCommit && v <= VerdictSupersede
+	}
+	return v == VerdictApprove || v == VerdictReject
+}
+
+// VerdictTag returns the tag by which member gives verdict on proposal. Only
+// holders of the proposal's terms salt can compute or recognize it.
+func VerdictTag(termsSalt Salt, proposal ID, member MemberID, verdict Verdict) Tag {
+	return computeTag(termsSalt, append(append(proposal.appendFixed([]byte(verdictDomain)), member[:]...), byte(verdict)))
+}
+
+// FindVerdict returns the verdict that the block gives on proposal. The block
+// must have a PointerReference to the proposal. If several tags match, the
+// first counts.
+func (h *Header) FindVerdict(termsSalt Salt, proposal ID) (Verdict, bool) {
+	if len(h.Tags) == 0 || !slices.Contains(h.Pointers, Pointer{proposal, PointerReference}) {
+		return 0, false
+	}
+	found, foundIndex := Verdict(0), len(h.Tags)
+	for verdict := VerdictApprove; verdict <= VerdictSupersede; verdict++ {
+		if !verdict.IsAllowed(proposal, h.Creator) {
+			continue
+		}
+		if index := slices.Index(h.Tags[:foundIndex], VerdictTag(termsSalt, proposal, h.Creator, verdict)); index >= 0 {
+			found, foundIndex = verdict, index
+		}
+	}
+	return found, found != 0
+}
+
+// ErasureTag returns the tag by which a creator records, in a later block of
+// its chain, that it erased the record with this metadata salt.
+func ErasureTag(metadataSalt Salt) Tag { return computeTag(metadataSalt, []byte(erasureDomain)) }
+
+func computeTag(key Salt, message []byte) (tag Tag) {
+	mac := hmac.New(sha256.New, key[:])
+	mac.Write(message)
+	mac.Sum(tag[:0])
+	return tag
+}
