@@ -101,7 +101,7 @@ func New(profile Profile, options Options) (*Client, error) {
 func (c *Client) NodeCount() int { return len(c.nodes) }
 
 // Node returns a client of the endpoint at index that neither fails over nor retries.
-// Use it for calls about one node: status, access log, overrides, reload and backup.
+// Use it for calls about one node: status, access log, overrides and reload.
 func (c *Client) Node(index int) lacev1.LaceServiceClient { return c.nodes[index].service }
 
 // Close fails the appends in progress and closes the idle connections.

@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/salvora/blocklace/internal/config"
 )
 
 // Profile tells a client how to reach one organization. Its file format is TOML.
@@ -33,18 +35,9 @@ var byteOrderMark = []byte("\ufeff")
 
 // LoadProfile reads a profile file. Relative paths in it are resolved against its directory.
 func LoadProfile(path string) (Profile, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return Profile{}, fmt.Errorf("read profile: %w", err)
-	}
 	var profile Profile
-	decoder := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, byteOrderMark)))
-	if err := decoder.DisallowUnknownFields().Decode(&profile); err != nil {
-		if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
-			line, _ := syntax.Position()
-			return Profile{}, fmt.Errorf("profile %s, line %d, key %q: %w", path, line, strings.Join(syntax.Key(), "."), syntax)
-		}
-		return Profile{}, fmt.Errorf("profile %s: %w", path, err)
+	if err := config.DecodeFile(path, &profile); err != nil {
+		return Profile{}, fmt.Errorf("read profile: %w", err)
 	}
 	for _, file := range []*string{&profile.CAFile, &profile.TokenFile} {
 		if *file != "" && !filepath.IsAbs(*file) {
@@ -83,19 +76,19 @@ func (p Profile) LoadToken() (string, error) {
 
 // LoadTLSConfig returns the TLS configuration that verifies the profile's nodes.
 func (p Profile) LoadTLSConfig() (*tls.Config, error) {
-	config := &tls.Config{MinVersion: tls.VersionTLS13, ServerName: p.ServerName}
+	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS13, ServerName: p.ServerName}
 	if p.CAFile == "" {
-		return config, nil
+		return tlsConfig, nil
 	}
 	data, err := os.ReadFile(p.CAFile)
 	if err != nil {
 		return nil, fmt.Errorf("read ca_file: %w", err)
 	}
-	config.RootCAs = x509.NewCertPool()
-	if !config.RootCAs.AppendCertsFromPEM(bytes.TrimPrefix(data, byteOrderMark)) {
+	tlsConfig.RootCAs = x509.NewCertPool()
+	if !tlsConfig.RootCAs.AppendCertsFromPEM(bytes.TrimPrefix(data, byteOrderMark)) {
 		return nil, fmt.Errorf("ca_file %s holds no PEM certificate", p.CAFile)
 	}
-	return config, nil
+	return tlsConfig, nil
 }
 
 // parseEndpoint returns the base URL of an endpoint, whose scheme is optional.

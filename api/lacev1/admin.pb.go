@@ -443,87 +443,6 @@ func (*OverrideRecoveryResponse) Descriptor() ([]byte, []int) {
 	return file_lacev1_admin_proto_rawDescGZIP(), []int{6}
 }
 
-type BackupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BackupRequest) Reset() {
-	*x = BackupRequest{}
-	mi := &file_lacev1_admin_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BackupRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BackupRequest) ProtoMessage() {}
-
-func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_admin_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
-func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_lacev1_admin_proto_rawDescGZIP(), []int{7}
-}
-
-type BackupResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The next bytes of the archive.
-	Data          []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BackupResponse) Reset() {
-	*x = BackupResponse{}
-	mi := &file_lacev1_admin_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BackupResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BackupResponse) ProtoMessage() {}
-
-func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_admin_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
-func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_lacev1_admin_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *BackupResponse) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
 type ReloadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -532,7 +451,7 @@ type ReloadRequest struct {
 
 func (x *ReloadRequest) Reset() {
 	*x = ReloadRequest{}
-	mi := &file_lacev1_admin_proto_msgTypes[9]
+	mi := &file_lacev1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +463,7 @@ func (x *ReloadRequest) String() string {
 func (*ReloadRequest) ProtoMessage() {}
 
 func (x *ReloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_admin_proto_msgTypes[9]
+	mi := &file_lacev1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +476,7 @@ func (x *ReloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReloadRequest.ProtoReflect.Descriptor instead.
 func (*ReloadRequest) Descriptor() ([]byte, []int) {
-	return file_lacev1_admin_proto_rawDescGZIP(), []int{9}
+	return file_lacev1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 type ReloadResponse struct {
@@ -568,7 +487,7 @@ type ReloadResponse struct {
 
 func (x *ReloadResponse) Reset() {
 	*x = ReloadResponse{}
-	mi := &file_lacev1_admin_proto_msgTypes[10]
+	mi := &file_lacev1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +499,7 @@ func (x *ReloadResponse) String() string {
 func (*ReloadResponse) ProtoMessage() {}
 
 func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_admin_proto_msgTypes[10]
+	mi := &file_lacev1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +512,7 @@ func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReloadResponse.ProtoReflect.Descriptor instead.
 func (*ReloadResponse) Descriptor() ([]byte, []int) {
-	return file_lacev1_admin_proto_rawDescGZIP(), []int{10}
+	return file_lacev1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 type RotateSigningKeyRequest struct {
@@ -606,7 +525,7 @@ type RotateSigningKeyRequest struct {
 
 func (x *RotateSigningKeyRequest) Reset() {
 	*x = RotateSigningKeyRequest{}
-	mi := &file_lacev1_admin_proto_msgTypes[11]
+	mi := &file_lacev1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +537,7 @@ func (x *RotateSigningKeyRequest) String() string {
 func (*RotateSigningKeyRequest) ProtoMessage() {}
 
 func (x *RotateSigningKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_admin_proto_msgTypes[11]
+	mi := &file_lacev1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +550,7 @@ func (x *RotateSigningKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateSigningKeyRequest.ProtoReflect.Descriptor instead.
 func (*RotateSigningKeyRequest) Descriptor() ([]byte, []int) {
-	return file_lacev1_admin_proto_rawDescGZIP(), []int{11}
+	return file_lacev1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RotateSigningKeyRequest) GetCredential() []byte {
@@ -649,7 +568,7 @@ type RotateSigningKeyResponse struct {
 
 func (x *RotateSigningKeyResponse) Reset() {
 	*x = RotateSigningKeyResponse{}
-	mi := &file_lacev1_admin_proto_msgTypes[12]
+	mi := &file_lacev1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +580,7 @@ func (x *RotateSigningKeyResponse) String() string {
 func (*RotateSigningKeyResponse) ProtoMessage() {}
 
 func (x *RotateSigningKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_admin_proto_msgTypes[12]
+	mi := &file_lacev1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +593,7 @@ func (x *RotateSigningKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateSigningKeyResponse.ProtoReflect.Descriptor instead.
 func (*RotateSigningKeyResponse) Descriptor() ([]byte, []int) {
-	return file_lacev1_admin_proto_rawDescGZIP(), []int{12}
+	return file_lacev1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 var File_lacev1_admin_proto protoreflect.FileDescriptor
@@ -703,9 +622,6 @@ const file_lacev1_admin_proto_rawDesc = "" +
 	"\x17OverrideRecoveryRequest\x12,\n" +
 	"\x05scope\x18\x01 \x01(\x0e2\x16.lace.v1.RecoveryScopeR\x05scope\"\x1a\n" +
 	"\x18OverrideRecoveryResponse\"\x0f\n" +
-	"\rBackupRequest\"$\n" +
-	"\x0eBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\x0f\n" +
 	"\rReloadRequest\"\x10\n" +
 	"\x0eReloadResponse\"9\n" +
 	"\x17RotateSigningKeyRequest\x12\x1e\n" +
@@ -731,7 +647,7 @@ func file_lacev1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_lacev1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_lacev1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_lacev1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_lacev1_admin_proto_goTypes = []any{
 	(RecoveryScope)(0),               // 0: lace.v1.RecoveryScope
 	(*SubmitUpdateRequest)(nil),      // 1: lace.v1.SubmitUpdateRequest
@@ -741,17 +657,15 @@ var file_lacev1_admin_proto_goTypes = []any{
 	(*AccessLogEntry)(nil),           // 5: lace.v1.AccessLogEntry
 	(*OverrideRecoveryRequest)(nil),  // 6: lace.v1.OverrideRecoveryRequest
 	(*OverrideRecoveryResponse)(nil), // 7: lace.v1.OverrideRecoveryResponse
-	(*BackupRequest)(nil),            // 8: lace.v1.BackupRequest
-	(*BackupResponse)(nil),           // 9: lace.v1.BackupResponse
-	(*ReloadRequest)(nil),            // 10: lace.v1.ReloadRequest
-	(*ReloadResponse)(nil),           // 11: lace.v1.ReloadResponse
-	(*RotateSigningKeyRequest)(nil),  // 12: lace.v1.RotateSigningKeyRequest
-	(*RotateSigningKeyResponse)(nil), // 13: lace.v1.RotateSigningKeyResponse
-	(*timestamppb.Timestamp)(nil),    // 14: google.protobuf.Timestamp
+	(*ReloadRequest)(nil),            // 8: lace.v1.ReloadRequest
+	(*ReloadResponse)(nil),           // 9: lace.v1.ReloadResponse
+	(*RotateSigningKeyRequest)(nil),  // 10: lace.v1.RotateSigningKeyRequest
+	(*RotateSigningKeyResponse)(nil), // 11: lace.v1.RotateSigningKeyResponse
+	(*timestamppb.Timestamp)(nil),    // 12: google.protobuf.Timestamp
 }
 var file_lacev1_admin_proto_depIdxs = []int32{
 	5,  // 0: lace.v1.ListAccessLogResponse.entries:type_name -> lace.v1.AccessLogEntry
-	14, // 1: lace.v1.AccessLogEntry.time:type_name -> google.protobuf.Timestamp
+	12, // 1: lace.v1.AccessLogEntry.time:type_name -> google.protobuf.Timestamp
 	0,  // 2: lace.v1.OverrideRecoveryRequest.scope:type_name -> lace.v1.RecoveryScope
 	3,  // [3:3] is the sub-list for method output_type
 	3,  // [3:3] is the sub-list for method input_type
@@ -771,7 +685,7 @@ func file_lacev1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lacev1_admin_proto_rawDesc), len(file_lacev1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,4 +2,4 @@
 // One definition serves gRPC and HTTP with JSON; docs/api.md is its manual.
 package lacev1
 
-//go:generate go run -C .. github.com/bufbuild/buf/cmd/buf@v1.74.0 generate
+//go:generate go -C .. tool -modfile=../tools/go.mod buf generate

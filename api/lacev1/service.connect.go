@@ -69,8 +69,6 @@ const (
 	// LaceServiceOverrideRecoveryProcedure is the procedure name of the LaceService's OverrideRecovery
 	// RPC.
 	LaceServiceOverrideRecoveryProcedure = "/lace.v1.LaceService/OverrideRecovery"
-	// LaceServiceBackupProcedure is the procedure name of the LaceService's Backup RPC.
-	LaceServiceBackupProcedure = "/lace.v1.LaceService/Backup"
 	// LaceServiceReloadProcedure is the procedure name of the LaceService's Reload RPC.
 	LaceServiceReloadProcedure = "/lace.v1.LaceService/Reload"
 	// LaceServiceRotateSigningKeyProcedure is the procedure name of the LaceService's RotateSigningKey
@@ -233,13 +231,6 @@ var (
 			Procedure:  LaceServiceOverrideRecoveryProcedure,
 		}
 	})
-	laceServiceBackupSpec = sync.OnceValue(func() connect.Spec {
-		return connect.Spec{
-			StreamType: connect.StreamTypeServer,
-			Schema:     File_lacev1_service_proto.Services().ByName("LaceService").Methods().ByName("Backup"),
-			Procedure:  LaceServiceBackupProcedure,
-		}
-	})
 	laceServiceReloadSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -303,8 +294,6 @@ type LaceServiceClient interface {
 	ListAccessLog(context.Context, *ListAccessLogRequest) (*ListAccessLogResponse, error)
 	// OverrideRecovery makes the answering node stop waiting for unreachable nodes. Right: administer.
 	OverrideRecovery(context.Context, *OverrideRecoveryRequest) (*OverrideRecoveryResponse, error)
-	// Backup streams an archive of the answering node's data directory. Right: administer.
-	Backup(context.Context, *BackupRequest) (LaceServiceBackupClientStream, error)
 	// Reload makes the answering node read its tokens, certificates and keys again. Right: administer.
 	Reload(context.Context, *ReloadRequest) (*ReloadResponse, error)
 	// RotateSigningKey puts a new signing key into effect. Right: administer.
@@ -394,26 +383,6 @@ func (s LaceServiceWatchFrontierClientStream) Close() error {
 	return s.stream.Close()
 }
 
-// LaceServiceBackupClientStream is the client stream for the LaceService's Backup RPC.
-type LaceServiceBackupClientStream struct {
-	stream connect.ClientStream
-}
-
-// Receive returns the next response message from the server.
-func (s LaceServiceBackupClientStream) Receive() (*BackupResponse, error) {
-	var res BackupResponse
-	if err := s.stream.Receive(&res); err != nil {
-		return nil, err
-	}
-	return &res, nil
-}
-
-// Close releases the stream's resources. It is idempotent and is typically deferred to clean up a
-// stream abandoned before io.EOF.
-func (s LaceServiceBackupClientStream) Close() error {
-	return s.stream.Close()
-}
-
 // LaceServiceHandler is an implementation of the lace.v1.LaceService service.
 type LaceServiceHandler interface {
 	// Append adds one record to the own chain and returns once it is durable on two nodes. Right: append.
@@ -461,8 +430,6 @@ type LaceServiceHandler interface {
 	ListAccessLog(context.Context, *ListAccessLogRequest) (*ListAccessLogResponse, error)
 	// OverrideRecovery makes the answering node stop waiting for unreachable nodes. Right: administer.
 	OverrideRecovery(context.Context, *OverrideRecoveryRequest) (*OverrideRecoveryResponse, error)
-	// Backup streams an archive of the answering node's data directory. Right: administer.
-	Backup(context.Context, *BackupRequest, LaceServiceBackupServerStream) error
 	// Reload makes the answering node read its tokens, certificates and keys again. Right: administer.
 	Reload(context.Context, *ReloadRequest) (*ReloadResponse, error)
 	// RotateSigningKey puts a new signing key into effect. Right: administer.
@@ -495,7 +462,6 @@ func RegisterLaceServiceHandler(server *connect.Server, svc LaceServiceHandler) 
 		connect.Method{Spec: laceServiceSubmitUpdateSpec(), Handler: adapter.submitUpdate},
 		connect.Method{Spec: laceServiceListAccessLogSpec(), Handler: adapter.listAccessLog},
 		connect.Method{Spec: laceServiceOverrideRecoverySpec(), Handler: adapter.overrideRecovery},
-		connect.Method{Spec: laceServiceBackupSpec(), Handler: adapter.backup},
 		connect.Method{Spec: laceServiceReloadSpec(), Handler: adapter.reload},
 		connect.Method{Spec: laceServiceRotateSigningKeySpec(), Handler: adapter.rotateSigningKey},
 	)
@@ -553,21 +519,6 @@ func (s LaceServiceWatchFrontierServerStream) SendHeaders() error {
 
 // Send sends a response message to the client.
 func (s LaceServiceWatchFrontierServerStream) Send(res *WatchFrontierResponse) error {
-	return s.stream.Send(res)
-}
-
-// LaceServiceBackupServerStream is the server stream for the LaceService's Backup RPC.
-type LaceServiceBackupServerStream struct {
-	stream connect.ServerStream
-}
-
-// SendHeaders flushes the response headers without a message. The first Send does this implicitly.
-func (s LaceServiceBackupServerStream) SendHeaders() error {
-	return s.stream.SendHeaders()
-}
-
-// Send sends a response message to the client.
-func (s LaceServiceBackupServerStream) Send(res *BackupResponse) error {
 	return s.stream.Send(res)
 }
 
@@ -660,10 +611,6 @@ func (UnimplementedLaceServiceHandler) ListAccessLog(context.Context, *ListAcces
 
 func (UnimplementedLaceServiceHandler) OverrideRecovery(context.Context, *OverrideRecoveryRequest) (*OverrideRecoveryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "lace.v1.LaceService.OverrideRecovery is not implemented")
-}
-
-func (UnimplementedLaceServiceHandler) Backup(context.Context, *BackupRequest, LaceServiceBackupServerStream) error {
-	return connect.NewError(connect.CodeUnimplemented, "lace.v1.LaceService.Backup is not implemented")
 }
 
 func (UnimplementedLaceServiceHandler) Reload(context.Context, *ReloadRequest) (*ReloadResponse, error) {
@@ -852,14 +799,6 @@ func (c *laceServiceClient) OverrideRecovery(ctx context.Context, req *OverrideR
 		return nil, err
 	}
 	return &res, nil
-}
-
-func (c *laceServiceClient) Backup(ctx context.Context, req *BackupRequest) (LaceServiceBackupClientStream, error) {
-	stream, err := c.client.CallServerStream(ctx, laceServiceBackupSpec(), req)
-	if err != nil {
-		return LaceServiceBackupClientStream{}, err
-	}
-	return LaceServiceBackupClientStream{stream: stream}, nil
 }
 
 func (c *laceServiceClient) Reload(ctx context.Context, req *ReloadRequest) (*ReloadResponse, error) {
@@ -1126,14 +1065,6 @@ func (h laceServiceHandler) overrideRecovery(ctx context.Context, _ connect.Spec
 		return err
 	}
 	return stream.Send(res)
-}
-
-func (h laceServiceHandler) backup(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-	var req BackupRequest
-	if err := stream.Receive(&req); err != nil {
-		return err
-	}
-	return h.svc.Backup(ctx, &req, LaceServiceBackupServerStream{stream: stream})
 }
 
 func (h laceServiceHandler) reload(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {

@@ -24,7 +24,7 @@ var File_lacev1_service_proto protoreflect.FileDescriptor
 
 const file_lacev1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x14lacev1/service.proto\x12\alace.v1\x1a\x12lacev1/admin.proto\x1a\x13lacev1/blocks.proto\x1a\x16lacev1/decisions.proto\x1a\x14lacev1/records.proto\x1a\x13lacev1/status.proto2\xaa\x0e\n" +
+	"\x14lacev1/service.proto\x12\alace.v1\x1a\x12lacev1/admin.proto\x1a\x13lacev1/blocks.proto\x1a\x16lacev1/decisions.proto\x1a\x14lacev1/records.proto\x1a\x13lacev1/status.proto2\xed\r\n" +
 	"\vLaceService\x129\n" +
 	"\x06Append\x12\x16.lace.v1.AppendRequest\x1a\x17.lace.v1.AppendResponse\x12H\n" +
 	"\vBatchAppend\x12\x1b.lace.v1.BatchAppendRequest\x1a\x1c.lace.v1.BatchAppendResponse\x12O\n" +
@@ -49,8 +49,7 @@ const file_lacev1_service_proto_rawDesc = "" +
 	"\fListEvidence\x12\x1c.lace.v1.ListEvidenceRequest\x1a\x1d.lace.v1.ListEvidenceResponse\x12K\n" +
 	"\fSubmitUpdate\x12\x1c.lace.v1.SubmitUpdateRequest\x1a\x1d.lace.v1.SubmitUpdateResponse\x12N\n" +
 	"\rListAccessLog\x12\x1d.lace.v1.ListAccessLogRequest\x1a\x1e.lace.v1.ListAccessLogResponse\x12W\n" +
-	"\x10OverrideRecovery\x12 .lace.v1.OverrideRecoveryRequest\x1a!.lace.v1.OverrideRecoveryResponse\x12;\n" +
-	"\x06Backup\x12\x16.lace.v1.BackupRequest\x1a\x17.lace.v1.BackupResponse0\x01\x129\n" +
+	"\x10OverrideRecovery\x12 .lace.v1.OverrideRecoveryRequest\x1a!.lace.v1.OverrideRecoveryResponse\x129\n" +
 	"\x06Reload\x12\x16.lace.v1.ReloadRequest\x1a\x17.lace.v1.ReloadResponse\x12W\n" +
 	"\x10RotateSigningKey\x12 .lace.v1.RotateSigningKeyRequest\x1a!.lace.v1.RotateSigningKeyResponseB)Z'github.com/salvora/blocklace/api/lacev1b\x06proto3"
 
@@ -77,34 +76,32 @@ var file_lacev1_service_proto_goTypes = []any{
 	(*SubmitUpdateRequest)(nil),      // 19: lace.v1.SubmitUpdateRequest
 	(*ListAccessLogRequest)(nil),     // 20: lace.v1.ListAccessLogRequest
 	(*OverrideRecoveryRequest)(nil),  // 21: lace.v1.OverrideRecoveryRequest
-	(*BackupRequest)(nil),            // 22: lace.v1.BackupRequest
-	(*ReloadRequest)(nil),            // 23: lace.v1.ReloadRequest
-	(*RotateSigningKeyRequest)(nil),  // 24: lace.v1.RotateSigningKeyRequest
-	(*AppendResponse)(nil),           // 25: lace.v1.AppendResponse
-	(*BatchAppendResponse)(nil),      // 26: lace.v1.BatchAppendResponse
-	(*StreamAppendResponse)(nil),     // 27: lace.v1.StreamAppendResponse
-	(*GetContentResponse)(nil),       // 28: lace.v1.GetContentResponse
-	(*EraseResponse)(nil),            // 29: lace.v1.EraseResponse
-	(*GetBlockResponse)(nil),         // 30: lace.v1.GetBlockResponse
-	(*ListBlocksResponse)(nil),       // 31: lace.v1.ListBlocksResponse
-	(*WatchBlocksResponse)(nil),      // 32: lace.v1.WatchBlocksResponse
-	(*GetFrontierResponse)(nil),      // 33: lace.v1.GetFrontierResponse
-	(*WatchFrontierResponse)(nil),    // 34: lace.v1.WatchFrontierResponse
-	(*GetWitnessesResponse)(nil),     // 35: lace.v1.GetWitnessesResponse
-	(*DiscloseResponse)(nil),         // 36: lace.v1.DiscloseResponse
-	(*CheckDisclosureResponse)(nil),  // 37: lace.v1.CheckDisclosureResponse
-	(*RecordVerdictResponse)(nil),    // 38: lace.v1.RecordVerdictResponse
-	(*ListVerdictsResponse)(nil),     // 39: lace.v1.ListVerdictsResponse
-	(*ExportResponse)(nil),           // 40: lace.v1.ExportResponse
-	(*GetStatusResponse)(nil),        // 41: lace.v1.GetStatusResponse
-	(*GetRosterResponse)(nil),        // 42: lace.v1.GetRosterResponse
-	(*ListEvidenceResponse)(nil),     // 43: lace.v1.ListEvidenceResponse
-	(*SubmitUpdateResponse)(nil),     // 44: lace.v1.SubmitUpdateResponse
-	(*ListAccessLogResponse)(nil),    // 45: lace.v1.ListAccessLogResponse
-	(*OverrideRecoveryResponse)(nil), // 46: lace.v1.OverrideRecoveryResponse
-	(*BackupResponse)(nil),           // 47: lace.v1.BackupResponse
-	(*ReloadResponse)(nil),           // 48: lace.v1.ReloadResponse
-	(*RotateSigningKeyResponse)(nil), // 49: lace.v1.RotateSigningKeyResponse
+	(*ReloadRequest)(nil),            // 22: lace.v1.ReloadRequest
+	(*RotateSigningKeyRequest)(nil),  // 23: lace.v1.RotateSigningKeyRequest
+	(*AppendResponse)(nil),           // 24: lace.v1.AppendResponse
+	(*BatchAppendResponse)(nil),      // 25: lace.v1.BatchAppendResponse
+	(*StreamAppendResponse)(nil),     // 26: lace.v1.StreamAppendResponse
+	(*GetContentResponse)(nil),       // 27: lace.v1.GetContentResponse
+	(*EraseResponse)(nil),            // 28: lace.v1.EraseResponse
+	(*GetBlockResponse)(nil),         // 29: lace.v1.GetBlockResponse
+	(*ListBlocksResponse)(nil),       // 30: lace.v1.ListBlocksResponse
+	(*WatchBlocksResponse)(nil),      // 31: lace.v1.WatchBlocksResponse
+	(*GetFrontierResponse)(nil),      // 32: lace.v1.GetFrontierResponse
+	(*WatchFrontierResponse)(nil),    // 33: lace.v1.WatchFrontierResponse
+	(*GetWitnessesResponse)(nil),     // 34: lace.v1.GetWitnessesResponse
+	(*DiscloseResponse)(nil),         // 35: lace.v1.DiscloseResponse
+	(*CheckDisclosureResponse)(nil),  // 36: lace.v1.CheckDisclosureResponse
+	(*RecordVerdictResponse)(nil),    // 37: lace.v1.RecordVerdictResponse
+	(*ListVerdictsResponse)(nil),     // 38: lace.v1.ListVerdictsResponse
+	(*ExportResponse)(nil),           // 39: lace.v1.ExportResponse
+	(*GetStatusResponse)(nil),        // 40: lace.v1.GetStatusResponse
+	(*GetRosterResponse)(nil),        // 41: lace.v1.GetRosterResponse
+	(*ListEvidenceResponse)(nil),     // 42: lace.v1.ListEvidenceResponse
+	(*SubmitUpdateResponse)(nil),     // 43: lace.v1.SubmitUpdateResponse
+	(*ListAccessLogResponse)(nil),    // 44: lace.v1.ListAccessLogResponse
+	(*OverrideRecoveryResponse)(nil), // 45: lace.v1.OverrideRecoveryResponse
+	(*ReloadResponse)(nil),           // 46: lace.v1.ReloadResponse
+	(*RotateSigningKeyResponse)(nil), // 47: lace.v1.RotateSigningKeyResponse
 }
 var file_lacev1_service_proto_depIdxs = []int32{
 	0,  // 0: lace.v1.LaceService.Append:input_type -> lace.v1.AppendRequest
@@ -129,36 +126,34 @@ var file_lacev1_service_proto_depIdxs = []int32{
 	19, // 19: lace.v1.LaceService.SubmitUpdate:input_type -> lace.v1.SubmitUpdateRequest
 	20, // 20: lace.v1.LaceService.ListAccessLog:input_type -> lace.v1.ListAccessLogRequest
 	21, // 21: lace.v1.LaceService.OverrideRecovery:input_type -> lace.v1.OverrideRecoveryRequest
-	22, // 22: lace.v1.LaceService.Backup:input_type -> lace.v1.BackupRequest
-	23, // 23: lace.v1.LaceService.Reload:input_type -> lace.v1.ReloadRequest
-	24, // 24: lace.v1.LaceService.RotateSigningKey:input_type -> lace.v1.RotateSigningKeyRequest
-	25, // 25: lace.v1.LaceService.Append:output_type -> lace.v1.AppendResponse
-	26, // 26: lace.v1.LaceService.BatchAppend:output_type -> lace.v1.BatchAppendResponse
-	27, // 27: lace.v1.LaceService.StreamAppend:output_type -> lace.v1.StreamAppendResponse
-	28, // 28: lace.v1.LaceService.GetContent:output_type -> lace.v1.GetContentResponse
-	29, // 29: lace.v1.LaceService.Erase:output_type -> lace.v1.EraseResponse
-	30, // 30: lace.v1.LaceService.GetBlock:output_type -> lace.v1.GetBlockResponse
-	31, // 31: lace.v1.LaceService.ListBlocks:output_type -> lace.v1.ListBlocksResponse
-	32, // 32: lace.v1.LaceService.WatchBlocks:output_type -> lace.v1.WatchBlocksResponse
-	33, // 33: lace.v1.LaceService.GetFrontier:output_type -> lace.v1.GetFrontierResponse
-	34, // 34: lace.v1.LaceService.WatchFrontier:output_type -> lace.v1.WatchFrontierResponse
-	35, // 35: lace.v1.LaceService.GetWitnesses:output_type -> lace.v1.GetWitnessesResponse
-	36, // 36: lace.v1.LaceService.Disclose:output_type -> lace.v1.DiscloseResponse
-	37, // 37: lace.v1.LaceService.CheckDisclosure:output_type -> lace.v1.CheckDisclosureResponse
-	38, // 38: lace.v1.LaceService.RecordVerdict:output_type -> lace.v1.RecordVerdictResponse
-	39, // 39: lace.v1.LaceService.ListVerdicts:output_type -> lace.v1.ListVerdictsResponse
-	40, // 40: lace.v1.LaceService.Export:output_type -> lace.v1.ExportResponse
-	41, // 41: lace.v1.LaceService.GetStatus:output_type -> lace.v1.GetStatusResponse
-	42, // 42: lace.v1.LaceService.GetRoster:output_type -> lace.v1.GetRosterResponse
-	43, // 43: lace.v1.LaceService.ListEvidence:output_type -> lace.v1.ListEvidenceResponse
-	44, // 44: lace.v1.LaceService.SubmitUpdate:output_type -> lace.v1.SubmitUpdateResponse
-	45, // 45: lace.v1.LaceService.ListAccessLog:output_type -> lace.v1.ListAccessLogResponse
-	46, // 46: lace.v1.LaceService.OverrideRecovery:output_type -> lace.v1.OverrideRecoveryResponse
-	47, // 47: lace.v1.LaceService.Backup:output_type -> lace.v1.BackupResponse
-	48, // 48: lace.v1.LaceService.Reload:output_type -> lace.v1.ReloadResponse
-	49, // 49: lace.v1.LaceService.RotateSigningKey:output_type -> lace.v1.RotateSigningKeyResponse
-	25, // [25:50] is the sub-list for method output_type
-	0,  // [0:25] is the sub-list for method input_type
+	22, // 22: lace.v1.LaceService.Reload:input_type -> lace.v1.ReloadRequest
+	23, // 23: lace.v1.LaceService.RotateSigningKey:input_type -> lace.v1.RotateSigningKeyRequest
+	24, // 24: lace.v1.LaceService.Append:output_type -> lace.v1.AppendResponse
+	25, // 25: lace.v1.LaceService.BatchAppend:output_type -> lace.v1.BatchAppendResponse
+	26, // 26: lace.v1.LaceService.StreamAppend:output_type -> lace.v1.StreamAppendResponse
+	27, // 27: lace.v1.LaceService.GetContent:output_type -> lace.v1.GetContentResponse
+	28, // 28: lace.v1.LaceService.Erase:output_type -> lace.v1.EraseResponse
+	29, // 29: lace.v1.LaceService.GetBlock:output_type -> lace.v1.GetBlockResponse
+	30, // 30: lace.v1.LaceService.ListBlocks:output_type -> lace.v1.ListBlocksResponse
+	31, // 31: lace.v1.LaceService.WatchBlocks:output_type -> lace.v1.WatchBlocksResponse
+	32, // 32: lace.v1.LaceService.GetFrontier:output_type -> lace.v1.GetFrontierResponse
+	33, // 33: lace.v1.LaceService.WatchFrontier:output_type -> lace.v1.WatchFrontierResponse
+	34, // 34: lace.v1.LaceService.GetWitnesses:output_type -> lace.v1.GetWitnessesResponse
+	35, // 35: lace.v1.LaceService.Disclose:output_type -> lace.v1.DiscloseResponse
+	36, // 36: lace.v1.LaceService.CheckDisclosure:output_type -> lace.v1.CheckDisclosureResponse
+	37, // 37: lace.v1.LaceService.RecordVerdict:output_type -> lace.v1.RecordVerdictResponse
+	38, // 38: lace.v1.LaceService.ListVerdicts:output_type -> lace.v1.ListVerdictsResponse
+	39, // 39: lace.v1.LaceService.Export:output_type -> lace.v1.ExportResponse
+	40, // 40: lace.v1.LaceService.GetStatus:output_type -> lace.v1.GetStatusResponse
+	41, // 41: lace.v1.LaceService.GetRoster:output_type -> lace.v1.GetRosterResponse
+	42, // 42: lace.v1.LaceService.ListEvidence:output_type -> lace.v1.ListEvidenceResponse
+	43, // 43: lace.v1.LaceService.SubmitUpdate:output_type -> lace.v1.SubmitUpdateResponse
+	44, // 44: lace.v1.LaceService.ListAccessLog:output_type -> lace.v1.ListAccessLogResponse
+	45, // 45: lace.v1.LaceService.OverrideRecovery:output_type -> lace.v1.OverrideRecoveryResponse
+	46, // 46: lace.v1.LaceService.Reload:output_type -> lace.v1.ReloadResponse
+	47, // 47: lace.v1.LaceService.RotateSigningKey:output_type -> lace.v1.RotateSigningKeyResponse
+	24, // [24:48] is the sub-list for method output_type
+	0,  // [0:24] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -41,8 +41,13 @@ func (t *Token) Has(right Right) bool { return slices.Contains(t.Rights, right) 
 // GenerateToken returns a new secret and the description that a node stores.
 func GenerateToken(name string, rights ...Right) (secret string, token Token) {
 	secret = secretPrefix + rand.Text()
+	return secret, DescribeToken(secret, name, rights...)
+}
+
+// DescribeToken returns the description of an existing secret.
+func DescribeToken(secret, name string, rights ...Right) Token {
 	hash := sha256.Sum256([]byte(secret))
-	return secret, Token{Name: name, SHA256: hex.EncodeToString(hash[:]), Rights: rights}
+	return Token{Name: name, SHA256: hex.EncodeToString(hash[:]), Rights: rights}
 }
 
 // Authenticator maps secrets to tokens. It is safe for concurrent use; its zero value refuses everyone.

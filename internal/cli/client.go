@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/blocklace/client"
+)
+
+// commandRetryTimeout covers a leader election, and is short enough for a person who waits.
+const commandRetryTimeout = 10 * time.Second
+
+// newClient returns a client for --profile. The caller closes it.
+func (e *environment) newClient() (*client.Client, error) {
+	if e.profilePath == "" {
+		return nil, withHint(errors.New("no client profile is set"), "pass --profile FILE or set $"+profileVariable)
+	}
+	profile, err := client.LoadProfile(e.profilePath)
+	if err != nil {
+		return nil, err
+	}
+	return client.New(profile, client.Options{RetryTimeout: commandRetryTimeout})
+}
+
+// withClient adapts a function that needs a client to cobra.Command.RunE.
+func (e *environment) withClient(run func(command *cobra.Command, api *client.Client, arguments []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		api, err := e.newClient()
+		if err != nil {
+			return err
+		}
+		defer api.Close()
+		return run(command, api, arguments)
+	}
+}
