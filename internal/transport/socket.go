@@ -1,0 +1,162 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// unsentLimitBytes is TCP_NOTSENT_LOWAT. Without it the kernel accepts
+	// megabytes of bulk data, and a live frame waits behind all of them.
+	unsentLimitBytes = 64 << 10
+	// maxBufferedBytes exceeds one batch by far. Only a peer that requests TLS
+	// key updates and does not read the replies reaches it.
+	maxBufferedBytes = 1 << 20
+)
+
+// socket is the net.Conn below TLS. After the handshake, Write only buffers.
+// That turns several TLS records into one system call, and lets a sender try
+// the write itself although tls.Conn cannot resume a partial one.
+type socket struct {
+	net.Conn
+	raw     syscall.RawConn
+	traffic *Traffic
+
+	// Progress since the last timer tick.
+	hasReceived atomic.Bool
+	hasSent     atomic.Bool
+
+	// The arguments and results of the two callbacks for raw, which are
+	// created once so that a read or write allocates nothing.
+	reading struct {
+		callback func(uintptr) bool
+		buffer   []byte
+		count    int
+		err      error
+	}
+	writing struct {
+		callback  func(uintptr) bool
+		mayBlock  bool
+		remaining []byte // the unwritten suffix of buffer
+		buffer    []byte
+		err       error
+	}
+
+	isBuffering bool
+	mutex       sync.Mutex // TLS also writes while it reads: alerts and key updates
+	buffered    []byte
+}
+
+func newSocket(connection net.Conn) (*socket, error) {
+	tcp, ok := connection.(*net.TCPConn)
+	if !ok {
+		return nil, fmt.Errorf("connection is a %T, expected TCP", connection)
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	err = raw.Control(func(descriptor uintptr) {
+		// A kernel without the option costs only latency during catch-up.
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimitBytes)
+	})
+	if err != nil {
+		return nil, err
+	}
+	s := &socket{Conn: connection, raw: raw, traffic: new(Traffic)}
+	s.reading.callback, s.writing.callback = s.tryRead, s.tryWrite
+	return s, nil
+}
+
+// startBuffering ends the handshake, whose bytes it adds to traffic.
+func (s *socket) startBuffering(traffic *Traffic) {
+	traffic.SentBytes.Add(s.traffic.SentBytes.Load())
+	traffic.ReceivedBytes.Add(s.traffic.ReceivedBytes.Load())
+	s.traffic, s.isBuffering = traffic, true
+}
+
+func (s *socket) Read(buffer []byte) (int, error) {
+	if len(buffer) == 0 {
+		return 0, nil
+	}
+	s.reading.buffer = buffer
+	if err := s.raw.Read(s.reading.callback); err != nil {
+		return 0, err
+	}
+	if s.reading.err != nil {
+		return 0, fmt.Errorf("read: %w", s.reading.err)
+	}
+	if s.reading.count == 0 {
+		return 0, io.EOF
+	}
+	s.hasReceived.Store(true)
+	s.traffic.ReceivedBytes.Add(uint64(s.reading.count))
+	return s.reading.count, nil
+}
+
+func (s *socket) tryRead(descriptor uintptr) (isDone bool) {
+	for {
+		s.reading.count, s.reading.err = readNonblocking(descriptor, s.reading.buffer)
+		if !errors.Is(s.reading.err, syscall.EINTR) {
+			return !errors.Is(s.reading.err, syscall.EAGAIN)
+		}
+	}
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	if !s.isBuffering {
+		count, err := s.Conn.Write(data)
+		s.traffic.SentBytes.Add(uint64(count))
+		return count, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.buffered) > maxBufferedBytes {
+		return 0, fmt.Errorf("over %d bytes of TLS records are unsent", maxBufferedBytes)
+	}
+	s.buffered = append(s.buffered, data...)
+	return len(data), nil
+}
+
+// flush writes the rest of the previous incomplete flush or, if there is none,
+// the buffered records. It reports whether it wrote all of them, which is
+// always so with mayBlock. Only one goroutine may call it at a time.
+func (s *socket) flush(mayBlock bool) (isComplete bool, err error) {
+	w := &s.writing
+	if len(w.remaining) == 0 {
+		s.mutex.Lock()
+		w.buffer, s.buffered = s.buffered, w.buffer[:0]
+		s.mutex.Unlock()
+		w.remaining = w.buffer
+	}
+	w.mayBlock = mayBlock
+	if err := s.raw.Write(w.callback); err != nil {
+		return false, err
+	}
+	return len(w.remaining) == 0, w.err
+}
+
+func (s *socket) tryWrite(descriptor uintptr) (isDone bool) {
+	w := &s.writing
+	for len(w.remaining) > 0 {
+		switch count, err := writeNonblocking(descriptor, w.remaining); {
+		case err == nil:
+			w.remaining = w.remaining[count:]
+			s.hasSent.Store(true)
+			s.traffic.SentBytes.Add(uint64(count))
+		case errors.Is(err, syscall.EAGAIN):
+			return !w.mayBlock
+		case !errors.Is(err, syscall.EINTR):
+			w.err = fmt.Errorf("write: %w", err)
+			return true
+		}
+	}
+	return true
+}
