@@ -1,0 +1,170 @@
+package wire
+
+// List limits. A message that exceeds one is malformed.
+const (
+	// MaxMemberCount limits the entries of Members, Progress and Routes, and
+	// the members announced on one link.
+	MaxMemberCount = 1 << 14
+	// MaxHeadCount limits the entries of Heads.
+	MaxHeadCount = 8
+	// MaxDocumentKeyCount limits the keys of DocumentOffer and DocumentRequest.
+	MaxDocumentKeyCount = 1024
+	// MaxHeldCount limits FetchRequest.Held.
+	MaxHeldCount = 1 << 18
+	// MaxAttestationCount limits RestoreReply.Attestations.
+	MaxAttestationCount = 1 << 16
+)
+
+const (
+	typeMembers byte = iota + 1
+	typeProgress
+	typeRoutes
+	typeHeads
+	typeState
+	typeSubscribe
+	typeUnsubscribe
+	typeRange
+	typeConflict
+	typeDocumentOffer
+	typeDocumentRequest
+	typeDocument
+	typeFetchRequest
+	typeFetchCredit
+	typeFetchCancel
+	typePack
+	typeFetchEnd
+	typeRestoreRequest
+	typeRestoreReply
+)
+
+var constructors = [...]func() Message{
+	typeMembers:         func() Message { return new(Members) },
+	typeProgress:        func() Message { return new(Progress) },
+	typeRoutes:          func() Message { return new(Routes) },
+	typeHeads:           func() Message { return new(Heads) },
+	typeState:           func() Message { return new(State) },
+	typeSubscribe:       func() Message { return new(Subscribe) },
+	typeUnsubscribe:     func() Message { return new(Unsubscribe) },
+	typeRange:           func() Message { return new(Range) },
+	typeConflict:        func() Message { return new(Conflict) },
+	typeDocumentOffer:   func() Message { return new(DocumentOffer) },
+	typeDocumentRequest: func() Message { return new(DocumentRequest) },
+	typeDocument:        func() Message { return new(Document) },
+	typeFetchRequest:    func() Message { return new(FetchRequest) },
+	typeFetchCredit:     func() Message { return new(FetchCredit) },
+	typeFetchCancel:     func() Message { return new(FetchCancel) },
+	typePack:            func() Message { return new(Pack) },
+	typeFetchEnd:        func() Message { return new(FetchEnd) },
+	typeRestoreRequest:  func() Message { return new(RestoreRequest) },
+	typeRestoreReply:    func() Message { return new(RestoreReply) },
+}
+
+func (*Members) messageType() byte         { return typeMembers }
+func (*Progress) messageType() byte        { return typeProgress }
+func (*Routes) messageType() byte          { return typeRoutes }
+func (*Heads) messageType() byte           { return typeHeads }
+func (*State) messageType() byte           { return typeState }
+func (*Subscribe) messageType() byte       { return typeSubscribe }
+func (*Unsubscribe) messageType() byte     { return typeUnsubscribe }
+func (*Range) messageType() byte           { return typeRange }
+func (*Conflict) messageType() byte        { return typeConflict }
+func (*DocumentOffer) messageType() byte   { return typeDocumentOffer }
+func (*DocumentRequest) messageType() byte { return typeDocumentRequest }
+func (*Document) messageType() byte        { return typeDocument }
+func (*FetchRequest) messageType() byte    { return typeFetchRequest }
+func (*FetchCredit) messageType() byte     { return typeFetchCredit }
+func (*FetchCancel) messageType() byte     { return typeFetchCancel }
+func (*Pack) messageType() byte            { return typePack }
+func (*FetchEnd) messageType() byte        { return typeFetchEnd }
+func (*RestoreRequest) messageType() byte  { return typeRestoreRequest }
+func (*RestoreReply) messageType() byte    { return typeRestoreReply }
+
+func (m *Members) code(c *codec) { codeList(c, &m.IDs, MaxMemberCount, c.codeMemberID) }
+
+// Each Creator is coded as its difference from the previous entry's, modulo
+// MaxMemberCount, which takes one byte for entries in ascending order.
+func (m *Progress) code(c *codec) {
+	previous := 0
+	codeList(c, &m.Entries, MaxMemberCount, func(entry *ProgressEntry) {
+		difference := (entry.Creator - previous + MaxMemberCount) % MaxMemberCount
+		c.codeIndex(&difference)
+		previous = (previous + difference) % MaxMemberCount
+		if c.isDecoding {
+			entry.Creator = previous
+		}
+		c.codeInteger(&entry.Increase)
+	})
+}
+
+func (m *Routes) code(c *codec) {
+	codeList(c, &m.Entries, MaxMemberCount, func(entry *RouteEntry) {
+		c.codeIndex(&entry.Creator)
+		c.codeBounded(&entry.Distance, Unreachable, "distance")
+	})
+}
+
+func (m *Heads) code(c *codec) { codeList(c, &m.IDs, MaxHeadCount, c.codeID) }
+
+func (m *State) code(c *codec) {
+	c.codeBool(&m.IsRecovered)
+	c.codeBool(&m.IsFetchingBacklog)
+	c.codeArray(m.BarredDigest[:])
+}
+
+func (m *Subscribe) code(c *codec) {
+	c.codeIndex(&m.Creator)
+	c.codeInteger(&m.After)
+}
+
+func (m *Unsubscribe) code(c *codec) { c.codeIndex(&m.Creator) }
+
+func (m *Range) code(c *codec) { c.codeRange(&m.Range) }
+
+func (m *Conflict) code(c *codec) { c.codeAttestation(&m.Attestation) }
+
+func (m *DocumentOffer) code(c *codec) {
+	codeList(c, &m.Keys, MaxDocumentKeyCount, c.codeDocumentKey)
+}
+
+func (m *DocumentRequest) code(c *codec) {
+	codeList(c, &m.Keys, MaxDocumentKeyCount, c.codeDocumentKey)
+}
+
+func (m *Document) code(c *codec) {
+	c.codeDocumentKind(&m.Kind)
+	length := uint64(len(m.Encoding))
+	c.codeInteger(&length)
+	c.codeSlice(&m.Encoding, length)
+}
+
+func (m *FetchRequest) code(c *codec) {
+	c.codeInteger(&m.FetchID)
+	c.codeInteger(&m.Credit)
+	codeList(c, &m.Held, MaxHeldCount, c.codeID)
+	codeList(c, &m.Forked, MaxMemberCount, c.codeMemberID)
+}
+
+func (m *FetchCredit) code(c *codec) {
+	c.codeInteger(&m.FetchID)
+	c.codeInteger(&m.Credit)
+}
+
+func (m *FetchCancel) code(c *codec) { c.codeInteger(&m.FetchID) }
+
+func (m *Pack) code(c *codec) {
+	c.codeInteger(&m.FetchID)
+	c.codeSlice(&m.Data, uint64(len(c.data)))
+}
+
+func (m *FetchEnd) code(c *codec) { c.codeInteger(&m.FetchID) }
+
+func (m *RestoreRequest) code(c *codec) {
+	c.codeMemberID(&m.Creator)
+	c.codeInteger(&m.First)
+	c.codeInteger(&m.Last)
+}
+
+func (m *RestoreReply) code(c *codec) {
+	m.Request.code(c)
+	codeList(c, &m.Attestations, MaxAttestationCount, c.codeAttestation)
+}

@@ -1,0 +1,145 @@
+// Package wire defines every message that crosses an organization's boundary.
+// No message has a free-form field, so this package and the block format are
+// all that an audit of what leaves an organization has to read.
+//
+// A frame is a concatenation of messages, each a type byte and its fields.
+// Integers are unsigned varints. docs/protocol.md describes the exchanges.
+package wire
+
+import "github.com/salvora/blocklace/block"
+
+// Message is a pointer to one of this package's message types.
+type Message interface {
+	// code reads or writes the message's fields, so that each layout is stated once.
+	code(c *codec)
+	messageType() byte
+}
+
+// Unreachable is the distance of a creator to which the sender has no route.
+const Unreachable = 8000
+
+// Members extends the sender's list of the members it knows. The fields named
+// Creator below that have type int are indexes into the RECEIVER's list, so a
+// node hears only about members that it has announced.
+type Members struct{ IDs []block.MemberID }
+
+// Progress advertises committed sequences.
+type Progress struct{ Entries []ProgressEntry }
+
+// ProgressEntry raises the sequence last advertised on this link, initially 0.
+type ProgressEntry struct {
+	Creator  int
+	Increase uint64
+}
+
+// Routes advertises distances, initially Unreachable. A peer is told the
+// sender's distance from each creator; a sibling is told the distance over the
+// sender's best link to another organization.
+type Routes struct{ Entries []RouteEntry }
+
+// RouteEntry is one distance, in milliseconds.
+type RouteEntry struct {
+	Creator  int
+	Distance uint64
+}
+
+// Heads advertises head hashes, which reveal forks that no block points to.
+type Heads struct{ IDs []block.ID }
+
+// State follows the sender's first Progress and every change of its fields.
+type State struct {
+	// IsRecovered reports that the sender holds what its siblings held when it started.
+	IsRecovered bool
+	// IsFetchingBacklog tells a sibling that the sender is fetching a large
+	// backlog from another organization.
+	IsFetchingBacklog bool
+	// BarredDigest tells a sibling which heads of barred creators the sender
+	// holds. It is zero on links to other organizations.
+	BarredDigest block.Hash
+}
+
+// Subscribe asks for a creator's ranges after a sequence, now and from now on.
+type Subscribe struct {
+	Creator int
+	After   uint64
+}
+
+// Unsubscribe ends a subscription.
+type Unsubscribe struct{ Creator int }
+
+// Range carries one signed range that the sender has committed.
+type Range struct{ Range block.Range }
+
+// Conflict answers a Heads entry that differs from the sender's block at the
+// same sequence with the signed range that holds that block.
+type Conflict struct{ Attestation block.Attestation }
+
+// DocumentKind distinguishes the documents that spread to every node.
+type DocumentKind uint64
+
+// The document kinds.
+const (
+	RosterUpdate DocumentKind = iota + 1
+	EquivocationProof
+)
+
+// DocumentKey names a document: a roster update by its hash, and a proof by
+// its offender's ID followed by zeros, since one proof per offender suffices.
+type DocumentKey struct {
+	Kind DocumentKind
+	Name block.Hash
+}
+
+// DocumentOffer lists documents that the sender holds durably, dependencies first.
+type DocumentOffer struct{ Keys []DocumentKey }
+
+// DocumentRequest asks for offered documents.
+type DocumentRequest struct{ Keys []DocumentKey }
+
+// Document carries an encoded roster update or equivocation proof.
+type Document struct {
+	Kind     DocumentKind
+	Encoding []byte
+}
+
+// FetchRequest asks for every block outside Held, as packs. It replaces the
+// sender's earlier request on this link.
+type FetchRequest struct {
+	FetchID uint64
+	// Credit is the initial number of bytes. The server sends another pack
+	// while its credit is positive.
+	Credit uint64
+	// Held is the sender's frontier, plus some ancestors for creators in Forked.
+	Held []block.ID
+	// Forked lists the creators for which a held sequence says nothing about
+	// the server's block at that sequence.
+	Forked []block.MemberID
+}
+
+// FetchCredit adds to a fetch's credit.
+type FetchCredit struct{ FetchID, Credit uint64 }
+
+// FetchCancel ends a fetch early.
+type FetchCancel struct{ FetchID uint64 }
+
+// Pack carries encoded ranges that are causally closed against the requester's
+// frontier and the fetch's earlier packs. It extends to the end of its frame.
+type Pack struct {
+	FetchID uint64
+	Data    []byte
+}
+
+// FetchEnd follows a fetch's last pack.
+type FetchEnd struct{ FetchID uint64 }
+
+// RestoreRequest asks for blocks that the sender has lost to disk corruption.
+type RestoreRequest struct {
+	Creator     block.MemberID
+	First, Last uint64
+}
+
+// RestoreReply answers a RestoreRequest with the ranges that cover it.
+type RestoreReply struct {
+	Request      RestoreRequest
+	Attestations []block.Attestation
+}

@@ -1,0 +1,10 @@
+package wire
+
+// Outbox queues messages for one neighbor.
+type Outbox interface {
+	// Send encodes message for the link's next frame.
+	Send(message Message)
+	// IsFull reports that the neighbor reads more slowly than messages are
+	// queued. Whatever can be sent later instead must wait.
+	IsFull() bool
+}
