@@ -1,0 +1,103 @@
+// DOM construction. Strings only ever become text nodes or attribute values, never markup.
+
+/**
+ * @typedef {Node | string} Child
+ * @typedef {Record<string, string | number>} Attributes
+ */
+
+/** @param {string} namespace */
+function createFactory(namespace) {
+  /**
+   * @param {string} tagName
+   * @param {Attributes} attributes
+   * @param {Child[]} children
+   */
+  return (tagName, attributes = {}, ...children) => {
+    const element = document.createElementNS(namespace, tagName);
+    for (const [name, value] of Object.entries(attributes)) {
+      element.setAttribute(name, String(value));
+    }
+    element.append(...children);
+    return element;
+  };
+}
+
+export const createElement = createFactory("http://www.w3.org/1999/xhtml");
+export const createSvgElement = createFactory("http://www.w3.org/2000/svg");
+
+/** @param {string} id */
+export function getElement(id) {
+  const element = document.getElementById(id);
+  if (!element) {
+    throw new Error(`the page has no element with id "${id}"`);
+  }
+  return element;
+}
+
+/** @param {string} id */
+export function getInput(id) {
+  return /** @type {HTMLInputElement} */ (getElement(id));
+}
+
+/**
+ * Makes the children of parent equal to children. Unchanged nodes stay, so focus, text selection and scroll
+ * offsets survive a refresh.
+ * @param {Node} parent
+ * @param {Node[]} children
+ */
+export function updateChildren(parent, children) {
+  const existing = [...parent.childNodes];
+  children.forEach((child, index) => {
+    const current = existing[index];
+    if (!current) {
+      parent.appendChild(child);
+    } else if (!current.isEqualNode(child)) {
+      if (current.cloneNode().isEqualNode(child.cloneNode())) {
+        updateChildren(current, [...child.childNodes]);
+      } else {
+        current.replaceWith(child);
+      }
+    }
+  });
+  for (const node of existing.slice(children.length)) {
+    node.remove();
+  }
+}
+
+/**
+ * @param {string} text
+ * @param {"good" | "warning" | "bad"} severity
+ */
+export function createBadge(text, severity) {
+  return createElement("span", { class: `badge ${severity}` }, text);
+}
+
+/** @param {string} text */
+export function createEmptyMessage(text) {
+  return createElement("p", { class: "empty" }, text);
+}
+
+/**
+ * @param {string} id the block that a click looks up
+ * @param {Child[]} children
+ */
+export function createBlockLink(id, ...children) {
+  return createElement("button", { type: "button", class: "link", "data-block": id }, ...children);
+}
+
+/**
+ * @param {Record<string, string>} columns the class of each column, by title
+ * @param {Child[][]} rows
+ */
+export function createTable(columns, rows) {
+  const classes = Object.values(columns);
+  /** @type {(tagName: string, cells: Child[]) => Element} */
+  const createRow = (tagName, cells) =>
+    createElement("tr", {}, ...cells.map((cell, index) => createElement(tagName, { class: classes[index] ?? "" }, cell)));
+  return createElement(
+    "table",
+    {},
+    createElement("thead", {}, createRow("th", Object.keys(columns))),
+    createElement("tbody", {}, ...rows.map((cells) => createRow("td", cells))),
+  );
+}

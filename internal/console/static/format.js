@@ -1,0 +1,32 @@
+const integerFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+const fractionFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 1 });
+
+/** @param {number | string | undefined} value */
+export function formatNumber(value) {
+  const number = Number(value ?? 0);
+  return (number < 10 ? fractionFormat : integerFormat).format(number);
+}
+
+/**
+ * @param {number} count
+ * @param {string} noun in the singular
+ */
+export function formatCount(count, noun) {
+  return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** @param {string | undefined} duration a protobuf duration, such as "0.040s" */
+export function formatRoundTrip(duration) {
+  const milliseconds = Number.parseFloat(duration ?? "0") * 1000;
+  return milliseconds > 0 ? `${formatNumber(milliseconds)} ms` : "–";
+}
+
+/** @param {number} time milliseconds since the Unix epoch */
+export function formatTimestamp(time) {
+  return new Date(time).toISOString().replace("T", " ").replace("Z", " UTC");
+}
+
+/** @param {unknown} error */
+export function formatError(error) {
+  return error instanceof Error ? error.message : String(error);
+}

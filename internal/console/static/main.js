@@ -1,0 +1,103 @@
+// Sign-in, event handlers and the refresh loop.
+
+import { Client } from "./api.js";
+import { Dashboard } from "./dashboard.js";
+import { getElement, getInput } from "./dom.js";
+import { formatError } from "./format.js";
+
+const REFRESH_INTERVAL_MS = 1000;
+const TOKEN_KEY = "token";
+const SIGN_OUT_REASON_KEY = "signOutReason";
+
+/**
+ * Reloading removes the token and everything that was read with it from the page.
+ * @param {string} reason
+ */
+function signOut(reason) {
+  sessionStorage.removeItem(TOKEN_KEY);
+  sessionStorage.setItem(SIGN_OUT_REASON_KEY, reason);
+  location.reload();
+}
+
+/** @param {string} message */
+function showSignIn(message) {
+  getElement("sign-in-error").textContent = message;
+  getElement("sign-in").hidden = false;
+  getElement("token").focus();
+}
+
+/** @param {Dashboard} dashboard */
+function addEventListeners(dashboard) {
+  /** @param {boolean} isPaused */
+  const setPaused = (isPaused) => {
+    dashboard.isGraphPaused = isPaused;
+    getElement("pause").ariaPressed = String(isPaused);
+  };
+  getElement("pause").addEventListener("click", () => setPaused(!dashboard.isGraphPaused));
+  getElement("sign-out").addEventListener("click", () => signOut(""));
+  getElement("member-filter").addEventListener("input", () => dashboard.renderMembers());
+  getElement("lookup").addEventListener("submit", (event) => {
+    event.preventDefault();
+    void dashboard.lookUpBlock(getInput("lookup-id").value.trim());
+  });
+  getElement("console").addEventListener("click", ({ target }) => {
+    const element = target instanceof Element ? target.closest("[data-block], [data-pin]") : null;
+    const [blockId, memberId] = [element?.getAttribute("data-block"), element?.getAttribute("data-pin")];
+    if (blockId) {
+      if (element instanceof SVGElement) {
+        setPaused(true);
+      }
+      void dashboard.lookUpBlock(blockId);
+    } else if (memberId) {
+      setPaused(false);
+      dashboard.togglePin(memberId);
+    }
+  });
+  addEventListener("resize", () => dashboard.renderGraph());
+}
+
+/**
+ * Refreshes until the node refuses the token. Refreshes never overlap, and a hidden tab sends no requests.
+ * @param {Dashboard} dashboard
+ * @returns {Promise<never>}
+ */
+async function runRefreshLoop(dashboard) {
+  for (;;) {
+    const interval = new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+    if (!document.hidden) {
+      await dashboard.refreshPage();
+    }
+    await interval;
+  }
+}
+
+/** @param {string} token */
+async function signIn(token) {
+  getElement("sign-in").hidden = true;
+  getInput("token").value = "";
+  const client = new Client(token);
+  const status = await client.callMethod("GetStatus").catch((error) => showSignIn(formatError(error)));
+  if (!status) {
+    return;
+  }
+  sessionStorage.setItem(TOKEN_KEY, token);
+  getElement("console").hidden = false;
+  const dashboard = new Dashboard(client, status);
+  addEventListeners(dashboard);
+  await runRefreshLoop(dashboard).catch((error) => signOut(formatError(error)));
+}
+
+getElement("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  void signIn(getInput("token").value.trim());
+});
+
+const initialToken = new URLSearchParams(location.hash.slice(1)).get(TOKEN_KEY) ?? sessionStorage.getItem(TOKEN_KEY);
+const signOutReason = sessionStorage.getItem(SIGN_OUT_REASON_KEY) ?? "";
+sessionStorage.removeItem(SIGN_OUT_REASON_KEY);
+history.replaceState(null, "", location.pathname);
+if (initialToken) {
+  void signIn(initialToken);
+} else {
+  showSignIn(signOutReason);
+}

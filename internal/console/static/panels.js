@@ -1,0 +1,200 @@
+// The summary tiles and the tables.
+
+import { HISTORY_LENGTH } from "./activity.js";
+import {
+  createBadge,
+  createBlockLink,
+  createElement,
+  createEmptyMessage,
+  createSvgElement,
+  createTable,
+  getElement,
+  getInput,
+  updateChildren,
+} from "./dom.js";
+import { formatCount, formatNumber, formatRoundTrip } from "./format.js";
+
+/** @import { Activity } from "./activity.js" */
+/** @import { Evidence, Link, Member, Status } from "./api.js" */
+
+const NODE_INDEXES = [0, 1, 2];
+
+/** @param {Status} status */
+function getPeerLinks(status) {
+  return (status.links ?? []).filter((link) => link.member !== status.member);
+}
+
+/** @param {Link} link */
+function getLag(link) {
+  return Number(link.lagBlocks ?? 0);
+}
+
+/** @param {Status} status */
+export function renderIdentity(status) {
+  const name = status.memberName ?? status.member;
+  document.title = `${name} · lace console`;
+  updateChildren(getElement("identity"), [
+    createElement("strong", {}, name),
+    createElement("span", {}, `node ${status.nodeIndex ?? 0}`),
+    status.ready ? createBadge("Ready", "good") : createBadge("Not ready", "warning"),
+    createElement("span", { class: "muted", title: status.networkId }, `network ${status.networkId.slice(0, 12)}`),
+    createElement("span", { class: "muted" }, status.version ?? ""),
+  ]);
+}
+
+/**
+ * @param {Status | undefined} status
+ * @param {string | undefined} failure why the last refresh failed
+ */
+export function renderNotices(status, failure) {
+  const warnings = (status?.waitingFor ?? []).map((reason) => `Not ready: ${reason}`);
+  if (status?.catchUp?.active) {
+    const { source, remainingBlocks, blocksPerSecond } = status.catchUp;
+    const progress = `${formatNumber(remainingBlocks)} blocks left, ${formatNumber(blocksPerSecond)} blocks/s`;
+    warnings.push(`Catching up from ${source ?? "a peer"}: ${progress}`);
+  }
+  const notices = warnings.map((text) => createElement("p", { class: "warning" }, text));
+  if (failure) {
+    notices.unshift(createElement("p", { class: "bad" }, `The data below is stale. Refresh failed: ${failure}`));
+  }
+  getElement("console").classList.toggle("stale", failure !== undefined);
+  updateChildren(getElement("notices"), notices);
+}
+
+/** @param {number[]} values */
+function createSparkline(values) {
+  const maximum = Math.max(1, ...values);
+  const offset = HISTORY_LENGTH - values.length;
+  const points = values.map((value, index) => `${offset + index},${(19 - (18 * value) / maximum).toFixed(1)}`);
+  return createSvgElement(
+    "svg",
+    { class: "sparkline", viewBox: `0 0 ${HISTORY_LENGTH - 1} 20`, preserveAspectRatio: "none", "aria-hidden": "true" },
+    createSvgElement("polyline", { points: points.join(" ") }),
+  );
+}
+
+/**
+ * @param {string} title
+ * @param {string} value
+ * @param {string} detail
+ * @param {Element[]} decorations
+ */
+function createTile(title, value, detail, ...decorations) {
+  return createElement(
+    "div",
+    { class: "panel tile" },
+    createElement("h2", {}, title),
+    createElement("strong", {}, value),
+    createElement("span", { class: "muted" }, detail),
+    ...decorations,
+  );
+}
+
+/**
+ * @param {Status} status
+ * @param {Member[]} members
+ * @param {Activity} activity
+ */
+export function renderSummary(status, members, activity) {
+  const activeCount = members.filter(({ id }) => activity.getRate(id) > 0).length;
+  const links = getPeerLinks(status);
+  const maxLag = Math.max(0, ...links.map(getLag));
+  const rate = activity.rateHistory.at(-1);
+  const evidenceCount = status.evidenceCount ?? 0;
+  const evidenceTile = createTile("Equivocations", formatNumber(evidenceCount), "members with a proof against them");
+  evidenceTile.classList.toggle("alarm", evidenceCount > 0);
+  updateChildren(getElement("summary"), [
+    createTile(
+      "Blocks per second",
+      rate === undefined ? "–" : formatNumber(rate),
+      `${formatNumber(activity.getRate(status.member))} own`,
+      createSparkline(activity.rateHistory),
+    ),
+    createTile(
+      "Verified blocks",
+      formatNumber(status.blockCount),
+      `${formatNumber(activity.getHeadSequence(status.member))} own`,
+    ),
+    createTile("Members", formatNumber(members.length), `${formatNumber(activeCount)} creating blocks now`),
+    createTile("Connected peers", formatNumber(links.length), `largest lag ${formatCount(maxLag, "block")}`),
+    evidenceTile,
+  ]);
+}
+
+/**
+ * @param {Member[]} members
+ * @param {Activity} activity
+ * @param {Set<string>} pinnedIds
+ */
+export function renderMembers(members, activity, pinnedIds) {
+  const filter = getInput("member-filter").value.trim().toLowerCase();
+  const maxRate = Math.max(1, ...members.map(({ id }) => activity.getRate(id)));
+  const rows = members
+    .filter(({ id, name, role }) => `${id} ${name} ${role}`.toLowerCase().includes(filter))
+    .map(({ id, name, role, convicted, revokedAfter }) => {
+      const [headSequence, rate] = [activity.getHeadSequence(id), activity.getRate(id)];
+      const standing = convicted ? "convicted" : revokedAfter ? "revoked" : undefined;
+      const pinAttributes = { "data-pin": id, "aria-pressed": String(pinnedIds.has(id)), title: "Pin to the graph" };
+      return [
+        createElement("button", { type: "button", class: "pin", ...pinAttributes }, name),
+        standing ? createBadge(standing, "bad") : (role ?? ""),
+        headSequence > 0 ? createBlockLink(`${id}:${headSequence}`, formatNumber(headSequence)) : "–",
+        formatNumber(rate),
+        createElement("progress", { value: (rate / maxRate).toFixed(2), "aria-hidden": "true" }),
+      ];
+    });
+  const columns = { Name: "name", Role: "muted", Head: "number", "Blocks/s": "number", "": "bar" };
+  const content = rows.length > 0 ? createTable(columns, rows) : createEmptyMessage("No member matches the filter.");
+  updateChildren(getElement("members"), [content]);
+}
+
+/** @param {Status} status */
+export function renderPeers(status) {
+  /** @param {Link} link */
+  const getName = (link) => link.memberName ?? link.member;
+  const rows = getPeerLinks(status)
+    .toSorted((a, b) => Number(a.standby ?? false) - Number(b.standby ?? false) || getName(a).localeCompare(getName(b)))
+    .map((link) => [
+      getName(link),
+      link.standby ? "standby" : "primary",
+      formatRoundTrip(link.roundTrip),
+      formatNumber(link.lagBlocks),
+      formatNumber(link.subscriptionCount),
+    ]);
+  const columns = { Peer: "name", Link: "muted", RTT: "number", Lag: "number", Creators: "number" };
+  const content = rows.length > 0 ? createTable(columns, rows) : createEmptyMessage("No peer is connected.");
+  updateChildren(getElement("peers"), [content]);
+}
+
+/** @param {Status} status */
+export function renderCluster(status) {
+  const { role = "unknown", leaderIndex, term, committedSequence } = status.cluster ?? {};
+  const rows = NODE_INDEXES.map((index) => {
+    if (index === (status.nodeIndex ?? 0)) {
+      return [`node ${index} (this)`, createBadge(role, leaderIndex === undefined ? "warning" : "good"), "–", "–"];
+    }
+    const link = status.links?.find(({ member, nodeIndex = 0 }) => member === status.member && nodeIndex === index);
+    if (!link) {
+      return [`node ${index}`, createBadge("unreachable", "bad"), "–", "–"];
+    }
+    const state = createBadge(index === leaderIndex ? "leader" : "connected", "good");
+    return [`node ${index}`, state, formatRoundTrip(link.roundTrip), formatNumber(link.lagBlocks)];
+  });
+  const caption = `term ${formatNumber(term)}, committed sequence ${formatNumber(committedSequence)}`;
+  getElement("cluster-caption").textContent = leaderIndex === undefined ? `no leader, ${caption}` : caption;
+  updateChildren(getElement("cluster"), [createTable({ Node: "", State: "", RTT: "number", Lag: "number" }, rows)]);
+}
+
+/** @param {Evidence[]} evidence */
+export function renderEvidence(evidence) {
+  const rows = evidence.map(({ offender, offenderName, proof }) => [
+    offenderName ?? offender,
+    createElement("code", {}, offender),
+    formatCount(atob(proof).length, "byte"),
+  ]);
+  updateChildren(getElement("evidence"), [
+    rows.length > 0
+      ? createTable({ Offender: "name", ID: "", Proof: "number" }, rows)
+      : createEmptyMessage("This node holds no proof of equivocation."),
+  ]);
+}
