@@ -2,73 +2,50 @@ package wire
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
+	"math"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/binenc"
 )
-
-// ErrMalformed is wrapped by every error of Decode.
-var ErrMalformed = errors.New("malformed frame")
 
 // Append appends the encoding of message to frame.
 func Append(frame []byte, message Message) []byte {
-	c := codec{data: append(frame, message.messageType())}
+	c := codec{output: append(frame, message.messageType())}
 	message.code(&c)
-	return c.data
+	return c.output
 }
 
 // Decode returns the first message of frame and the bytes after it. The message
 // may alias frame. Decode allocates in proportion to the bytes that it consumes.
 func Decode(frame []byte) (message Message, rest []byte, err error) {
-	if len(frame) == 0 {
-		return nil, nil, fmt.Errorf("%w: no message", ErrMalformed)
-	}
-	messageType := int(frame[0])
+	c := codec{input: binenc.NewReader(frame), isDecoding: true}
+	messageType := int(c.input.ReadUint8("message type"))
 	if messageType >= len(constructors) || constructors[messageType] == nil {
-		return nil, nil, fmt.Errorf("%w: unknown message type %d", ErrMalformed, messageType)
+		return nil, nil, fmt.Errorf("%w: unknown message type %d", binenc.ErrMalformed, messageType)
 	}
 	message = constructors[messageType]()
-	c := codec{data: frame[1:], isDecoding: true}
-	if message.code(&c); c.err != nil {
-		return nil, nil, fmt.Errorf("%w: %T: %w", ErrMalformed, message, c.err)
+	if message.code(&c); c.input.Err() != nil {
+		return nil, nil, fmt.Errorf("decode %T: %w", message, c.input.Err())
 	}
-	return message, c.data, nil
+	return message, c.input.Rest(), nil
 }
 
-// codec appends fields to data or, when decoding, consumes them from it.
-// Encoding never writes to a field. After an error, decoding yields zeros.
+// codec appends fields to output or, when decoding, reads them from input.
+// Encoding never writes to a field.
 type codec struct {
-	data       []byte
+	output     []byte
+	input      binenc.Reader
 	isDecoding bool
-	err        error
 }
 
-func (c *codec) fail(err error) {
-	if c.err == nil {
-		c.err = err
-	}
-	c.data = nil
-}
-
-func (c *codec) codeInteger(value *uint64) {
-	if !c.isDecoding {
-		c.data = binary.AppendUvarint(c.data, *value)
-		return
-	}
-	decoded, length := binary.Uvarint(c.data)
-	if length <= 0 {
-		c.fail(errors.New("truncated or oversized integer"))
-		return
-	}
-	*value, c.data = decoded, c.data[length:]
-}
+func (c *codec) codeInteger(value *uint64) { c.codeBounded(value, math.MaxUint64, "integer") }
 
 func (c *codec) codeBounded(value *uint64, limit uint64, name string) {
-	if c.codeInteger(value); c.isDecoding && *value > limit {
-		c.fail(fmt.Errorf("%s %d exceeds %d", name, *value, limit))
-		*value = 0
+	if c.isDecoding {
+		*value = c.input.ReadUvarint(name, 0, limit)
+	} else {
+		c.output = binary.AppendUvarint(c.output, *value)
 	}
 }
 
@@ -90,21 +67,19 @@ func (c *codec) codeBool(flag *bool) {
 }
 
 // codeSlice codes bytes without a length prefix; length applies to decoding only.
-func (c *codec) codeSlice(slice *[]byte, length uint64) {
-	switch {
-	case !c.isDecoding:
-		c.data = append(c.data, *slice...)
-	case length > uint64(len(c.data)):
-		c.fail(io.ErrUnexpectedEOF)
-	default:
-		*slice, c.data = c.data[:length:length], c.data[length:]
+func (c *codec) codeSlice(slice *[]byte, length int) {
+	if c.isDecoding {
+		*slice = c.input.ReadBytes("bytes", length)
+	} else {
+		c.output = append(c.output, *slice...)
 	}
 }
 
 func (c *codec) codeArray(array []byte) {
-	coded := array
-	if c.codeSlice(&coded, uint64(len(array))); c.isDecoding {
-		copy(array, coded)
+	if c.isDecoding {
+		c.input.ReadInto("array", array)
+	} else {
+		c.output = append(c.output, array...)
 	}
 }
 
@@ -136,13 +111,16 @@ func (c *codec) codeAttestation(attestation *block.Attestation) {
 // codeNested codes a value whose encoding package block defines.
 func codeNested[T any](c *codec, value *T, encode func(*T, []byte) []byte, decode func([]byte) (T, []byte, error)) {
 	if !c.isDecoding {
-		c.data = encode(value, c.data)
+		c.output = encode(value, c.output)
 		return
 	}
-	var err error
-	if *value, c.data, err = decode(c.data); err != nil {
-		c.fail(err)
+	decoded, rest, err := decode(c.input.Rest())
+	if err != nil {
+		c.input.Failf("%v", err)
+		return
 	}
+	*value = decoded
+	c.input.ReadBytes("nested value", len(c.input.Rest())-len(rest))
 }
 
 // codeList codes a count and that many elements. A decoded list grows as its
@@ -150,7 +128,7 @@ func codeNested[T any](c *codec, value *T, encode func(*T, []byte) []byte, decod
 func codeList[T any](c *codec, list *[]T, limit uint64, codeElement func(*T)) {
 	count := uint64(len(*list))
 	c.codeBounded(&count, limit, "element count")
-	for index := uint64(0); index < count && c.err == nil; index++ {
+	for index := uint64(0); index < count && c.input.Err() == nil; index++ {
 		if c.isDecoding {
 			*list = append(*list, *new(T))
 		}

@@ -9,6 +9,8 @@ const (
 	MaxHeadCount = 8
 	// MaxDocumentKeyCount limits the keys of DocumentOffer and DocumentRequest.
 	MaxDocumentKeyCount = 1024
+	// MaxDocumentBytes limits Document.Encoding.
+	MaxDocumentBytes = 512 << 10
 	// MaxHeldCount limits FetchRequest.Held.
 	MaxHeldCount = 1 << 18
 	// MaxAttestationCount limits RestoreReply.Attestations.
@@ -133,8 +135,8 @@ func (m *DocumentRequest) code(c *codec) {
 func (m *Document) code(c *codec) {
 	c.codeDocumentKind(&m.Kind)
 	length := uint64(len(m.Encoding))
-	c.codeInteger(&length)
-	c.codeSlice(&m.Encoding, length)
+	c.codeBounded(&length, MaxDocumentBytes, "document length")
+	c.codeSlice(&m.Encoding, int(length))
 }
 
 func (m *FetchRequest) code(c *codec) {
@@ -153,7 +155,7 @@ func (m *FetchCancel) code(c *codec) { c.codeInteger(&m.FetchID) }
 
 func (m *Pack) code(c *codec) {
 	c.codeInteger(&m.FetchID)
-	c.codeSlice(&m.Data, uint64(len(c.data)))
+	c.codeSlice(&m.Data, len(c.input.Rest()))
 }
 
 func (m *FetchEnd) code(c *codec) { c.codeInteger(&m.FetchID) }
