@@ -1,0 +1,201 @@
+// Package jsonfile reads and writes the JSON documents that people exchange:
+// genesis, join, amendment and bundle files.
+//
+// Decoding is strict where encoding/json is lenient, so that two programs
+// cannot read different values from one signed document: unknown, duplicate and
+// missing fields and null values are errors. Every error names its line.
+package jsonfile
+
+import (
+	"bytes"
+	"encoding"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"reflect"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Encode returns value as indented JSON with a final newline.
+func Encode(value any) ([]byte, error) {
+	var buffer bytes.Buffer
+	encoder := json.NewEncoder(&buffer)
+	encoder.SetEscapeHTML(false)
+	encoder.SetIndent("", "  ")
+	err := encoder.Encode(value)
+	return buffer.Bytes(), err
+}
+
+// DecodeText converts text with a UTF-8 or UTF-16 byte order mark to plain
+// UTF-8, and returns other text unchanged.
+func DecodeText(data []byte) ([]byte, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	return text, err
+}
+
+// Decode parses data into the struct that target points to. A field is optional
+// if its tag has omitempty or omitzero. Each decoded struct that has a
+// Validate() error method is validated.
+func Decode(data []byte, target any) error {
+	text, err := DecodeText(data)
+	if err != nil {
+		return fmt.Errorf("decode text: %w", err)
+	}
+	if !json.Valid(text) {
+		err := json.Unmarshal(text, new(json.RawMessage))
+		if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
+			return fmt.Errorf("line %d: %w", countLines(text, max(syntaxError.Offset-1, 0)), err)
+		}
+		return err
+	}
+	d := decoder{text: text, tokens: json.NewDecoder(bytes.NewReader(text))}
+	return d.decodeValue("", reflect.ValueOf(target).Elem())
+}
+
+func countLines(text []byte, offset int64) int { return 1 + bytes.Count(text[:offset], []byte("\n")) }
+
+// decoder walks syntactically valid JSON along the structure of a Go value.
+type decoder struct {
+	text   []byte
+	tokens *json.Decoder
+}
+
+// findValueOffset returns the offset of the next token.
+func (d *decoder) findValueOffset() int64 {
+	return int64(len(d.text) - len(bytes.TrimLeft(d.text[d.tokens.InputOffset():], " \t\r\n,:")))
+}
+
+func (d *decoder) wrapError(offset int64, path string, err error) error {
+	if path == "" {
+		return fmt.Errorf("line %d: %w", countLines(d.text, offset), err)
+	}
+	return fmt.Errorf("line %d: %s: %w", countLines(d.text, offset), strings.TrimPrefix(path, "."), err)
+}
+
+func (d *decoder) decodeValue(path string, value reflect.Value) error {
+	offset := d.findValueOffset()
+	if d.text[offset] == 'n' {
+		return d.wrapError(offset, path, errors.New("value is null"))
+	}
+	if value.Kind() == reflect.Pointer {
+		value.Set(reflect.New(value.Type().Elem()))
+		value = value.Elem()
+	}
+	target := value.Addr().Interface()
+	_, isText := target.(encoding.TextUnmarshaler)
+	_, isBase64 := target.(*[]byte)
+	var err error
+	switch kind := value.Kind(); {
+	case (isText || isBase64) && d.text[offset] != '"':
+		err = errors.New("expected a string")
+	case !isText && kind == reflect.Struct:
+		return d.decodeObject(offset, path, value)
+	case !isText && !isBase64 && (kind == reflect.Slice || kind == reflect.Array):
+		return d.decodeArray(offset, path, value)
+	default:
+		err = d.tokens.Decode(target)
+	}
+	if err != nil {
+		return d.wrapError(offset, path, err)
+	}
+	return nil
+}
+
+// decodeElements consumes an object or array, calling decodeElement for each element.
+func (d *decoder) decodeElements(offset int64, path string, opening json.Delim, decodeElement func() error) error {
+	if d.text[offset] != byte(opening) {
+		return d.wrapError(offset, path, fmt.Errorf("expected a value that starts with %q", opening))
+	}
+	_, err := d.tokens.Token()
+	for err == nil && d.tokens.More() {
+		err = decodeElement()
+	}
+	if err == nil {
+		_, err = d.tokens.Token()
+	}
+	return err
+}
+
+func (d *decoder) decodeArray(offset int64, path string, value reflect.Value) error {
+	elements := reflect.MakeSlice(reflect.SliceOf(value.Type().Elem()), 0, 0)
+	err := d.decodeElements(offset, path, '[', func() error {
+		index := elements.Len()
+		elements = reflect.Append(elements, reflect.Zero(value.Type().Elem()))
+		return d.decodeValue(fmt.Sprintf("%s[%d]", path, index), elements.Index(index))
+	})
+	switch {
+	case err != nil:
+		return err
+	case value.Kind() == reflect.Slice:
+		value.Set(elements)
+	case elements.Len() != value.Len():
+		return d.wrapError(offset, path, fmt.Errorf("array has %d elements, expected %d", elements.Len(), value.Len()))
+	default:
+		reflect.Copy(value, elements)
+	}
+	return nil
+}
+
+func (d *decoder) decodeObject(offset int64, path string, value reflect.Value) error {
+	fields := listFields(value.Type())
+	err := d.decodeElements(offset, path, '{', func() error {
+		nameOffset := d.findValueOffset()
+		token, err := d.tokens.Token()
+		name, ok := token.(string)
+		if !ok {
+			return errors.Join(io.ErrUnexpectedEOF, err)
+		}
+		index := slices.IndexFunc(fields, func(f field) bool { return f.name == name })
+		if index < 0 {
+			return d.wrapError(nameOffset, path, fmt.Errorf("unknown field %.60q", name))
+		}
+		if fields[index].isPresent {
+			return d.wrapError(nameOffset, path, fmt.Errorf("duplicate field %q", name))
+		}
+		fields[index].isPresent = true
+		return d.decodeValue(path+"."+name, value.FieldByIndex(fields[index].index))
+	})
+	if err != nil {
+		return err
+	}
+	for _, field := range fields {
+		if !field.isPresent && !field.isOptional {
+			return d.wrapError(offset, path, fmt.Errorf("missing field %q", field.name))
+		}
+	}
+	if validator, ok := value.Addr().Interface().(interface{ Validate() error }); ok {
+		if err := validator.Validate(); err != nil {
+			return d.wrapError(offset, path, err)
+		}
+	}
+	return nil
+}
+
+type field struct {
+	name                  string
+	index                 []int
+	isOptional, isPresent bool
+}
+
+func listFields(structType reflect.Type) []field {
+	var fields []field
+	for _, visible := range reflect.VisibleFields(structType) {
+		if name, options, _ := strings.Cut(visible.Tag.Get("json"), ","); name != "" && name != "-" {
+			fields = append(fields, field{name: name, index: visible.Index, isOptional: strings.Contains(options, "omit")})
+		}
+	}
+	return fields
+}
+
+// CheckFormat checks the "format" field by which each document names its type and version.
+func CheckFormat(actual []byte, expected string) error {
+	if string(actual) != expected {
+		return fmt.Errorf("file has format %.60q, expected %q", actual, expected)
+	}
+	return nil
+}

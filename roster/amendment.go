@@ -1,0 +1,166 @@
+package roster
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/binenc"
+	"github.com/salvora/blocklace/internal/jsonfile"
+)
+
+// updateVersion is the first byte of every encoded update. The second is its kind.
+const updateVersion = 1
+
+const (
+	kindAdmit = iota + 1
+	kindRevoke
+	kindReplaceRootKey
+	kindChangeGovernors
+	kindActivateFormat
+	kindUpdateEndpoints
+)
+
+type amendmentFormat struct{}
+
+func (amendmentFormat) MarshalText() ([]byte, error) { return []byte("lace-amendment/1"), nil }
+func (*amendmentFormat) UnmarshalText(text []byte) error {
+	return jsonfile.CheckFormat(text, "lace-amendment/1")
+}
+
+// Amendment is one change of the roster with the signatures collected so far.
+// Endpoint updates share the form: their only signer is the member's root key.
+type Amendment struct {
+	Format  amendmentFormat `json:"format"`
+	Network block.Hash      `json:"network"`
+	// Authority identifies the governor set that must sign: the network ID, or
+	// the hash of the amendment that installed the set. In an endpoint update
+	// it is the network ID.
+	Authority block.Hash `json:"authority"`
+	Change
+	Signatures []Endorsement `json:"signatures,omitempty"`
+}
+
+// Endorsement is one signature on an amendment.
+type Endorsement struct {
+	Key       Key             `json:"key"`
+	Signature block.Signature `json:"signature"`
+}
+
+// Update is an encoded amendment or endpoint update.
+type Update struct {
+	// Hash excludes the signatures, so every sufficient set of them gives the same update.
+	Hash     block.Hash
+	Encoding []byte
+}
+
+// ParseAmendment parses an amendment file. It verifies no signature.
+func ParseAmendment(data []byte) (*Amendment, error) {
+	var amendment Amendment
+	if err := jsonfile.Decode(data, &amendment); err != nil {
+		return nil, err
+	}
+	return &amendment, nil
+}
+
+// ParseUpdateFile converts an amendment file to the argument of Roster.Apply.
+func ParseUpdateFile(data []byte) ([]byte, error) {
+	amendment, err := ParseAmendment(data)
+	if err != nil {
+		return nil, err
+	}
+	return amendment.AppendEncoding(nil), nil
+}
+
+// Encode returns the amendment file.
+func (a *Amendment) Encode() ([]byte, error) { return jsonfile.Encode(a) }
+
+// Validate checks that exactly one well-formed change is set.
+func (a *Amendment) Validate() error {
+	actions := a.listActions()
+	if len(actions) != 1 {
+		return fmt.Errorf("amendment has %d changes, expected exactly one", len(actions))
+	}
+	return actions[0].Validate()
+}
+
+// Hash identifies the amendment, which must pass Validate.
+func (a *Amendment) Hash() block.Hash { return sha256.Sum256(a.appendBody([]byte(updateDomain))) }
+
+// buildSignedMessage is short so that a hardware signer accepts it.
+func (a *Amendment) buildSignedMessage() []byte {
+	hash := a.Hash()
+	return append([]byte(updateDomain), hash[:]...)
+}
+
+// Sign adds the signer's signature, or replaces its earlier one.
+func (a *Amendment) Sign(signer crypto.Signer) error {
+	key, err := block.PublicKeyOf(signer)
+	if err != nil {
+		return err
+	}
+	signature, err := block.SignMessage(signer, a.buildSignedMessage())
+	if err != nil {
+		return err
+	}
+	a.AddSignature(Endorsement{Key(key), signature})
+	return nil
+}
+
+// AddSignature adds an endorsement, replacing any other by the same key.
+func (a *Amendment) AddSignature(endorsement Endorsement) {
+	a.Signatures = append(slices.DeleteFunc(a.Signatures, func(e Endorsement) bool { return e.Key == endorsement.Key }), endorsement)
+}
+
+func (a *Amendment) appendBody(dst []byte) []byte {
+	action := a.listActions()[0]
+	dst = append(append(dst, updateVersion, action.getKind()), a.Network[:]...)
+	return action.appendEncoding(append(dst, a.Authority[:]...))
+}
+
+// AppendEncoding appends the argument of Roster.Apply. The amendment must pass Validate.
+func (a *Amendment) AppendEncoding(dst []byte) []byte {
+	signatures := slices.SortedFunc(slices.Values(a.Signatures), func(a, b Endorsement) int { return compareKeys(a.Key, b.Key) })
+	signatures = slices.CompactFunc(signatures, func(a, b Endorsement) bool { return a.Key == b.Key })
+	dst = binary.AppendUvarint(a.appendBody(dst), uint64(len(signatures)))
+	for _, endorsement := range signatures {
+		dst = append(endorsement.Key.appendEncoding(dst), endorsement.Signature[:]...)
+	}
+	return dst
+}
+
+// DecodeUpdate decodes an update that fills data. It verifies no signature.
+func DecodeUpdate(data []byte) (*Amendment, error) {
+	if len(data) > MaxUpdateBytes {
+		return nil, fmt.Errorf("%w: update has %d bytes, the limit is %d", block.ErrMalformed, len(data), MaxUpdateBytes)
+	}
+	reader := binenc.NewReader(data)
+	if version := reader.ReadUint8("version"); version != updateVersion && reader.Err() == nil {
+		return nil, fmt.Errorf("decode update: %w %d", block.ErrUnsupportedVersion, version)
+	}
+	kind := reader.ReadUvarint("kind", kindAdmit, kindUpdateEndpoints)
+	var amendment Amendment
+	reader.ReadInto("network", amendment.Network[:])
+	reader.ReadInto("authority", amendment.Authority[:])
+	amendment.Change = readChange(&reader, kind)
+	for range reader.ReadCount("signature count", MaxGovernors, len(Key{})+len(block.Signature{})) {
+		endorsement := Endorsement{Key: readKey(&reader)}
+		reader.ReadInto("signature", endorsement.Signature[:])
+		amendment.Signatures = append(amendment.Signatures, endorsement)
+	}
+	if reader.Finish() == nil {
+		if err := amendment.Validate(); err != nil {
+			reader.Failf("%v", err)
+		} else if !bytes.Equal(amendment.AppendEncoding(nil), data) {
+			reader.Failf("a list is unsorted or has duplicates")
+		}
+	}
+	if err := reader.Err(); err != nil {
+		return nil, fmt.Errorf("decode update: %w", err)
+	}
+	return &amendment, nil
+}

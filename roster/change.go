@@ -1,0 +1,219 @@
+package roster
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/binenc"
+)
+
+const (
+	// maxCounter limits generations and serials to what JSON numbers hold exactly.
+	maxCounter = 1<<53 - 1
+	// maxFormatVersion is the highest version that a header's flags can express.
+	maxFormatVersion = 7
+)
+
+// Change says what an amendment does. Exactly one field is set.
+type Change struct {
+	Admit           *Admission        `json:"admit,omitempty"`
+	Revoke          *Revocation       `json:"revoke,omitempty"`
+	ReplaceRootKey  *RootKeyChange    `json:"replace_root_key,omitempty"`
+	ChangeGovernors *GovernorChange   `json:"change_governors,omitempty"`
+	ActivateFormat  *FormatActivation `json:"activate_format,omitempty"`
+	UpdateEndpoints *EndpointUpdate   `json:"update_endpoints,omitempty"`
+}
+
+// action is implemented by each field of Change.
+type action interface {
+	Validate() error
+	getKind() byte
+	appendEncoding(dst []byte) []byte
+	// apply changes a roster that is not yet shared. hash is the amendment's.
+	apply(r *Roster, hash block.Hash) error
+}
+
+func (c *Change) listActions() []action {
+	actions := appendIfSet(nil, c.Admit)
+	actions = appendIfSet(actions, c.Revoke)
+	actions = appendIfSet(actions, c.ReplaceRootKey)
+	actions = appendIfSet(actions, c.ChangeGovernors)
+	actions = appendIfSet(actions, c.ActivateFormat)
+	return appendIfSet(actions, c.UpdateEndpoints)
+}
+
+func appendIfSet[T interface {
+	comparable
+	action
+}](actions []action, field T) []action {
+	var unset T
+	if field == unset {
+		return actions
+	}
+	return append(actions, field)
+}
+
+// Admission adds a member.
+type Admission struct {
+	Member Description `json:"member"`
+	// Predecessor is the former ID of a member that is admitted again.
+	Predecessor *block.MemberID `json:"predecessor,omitempty"`
+}
+
+// Validate checks the description.
+func (a *Admission) Validate() error { return a.Member.Validate() }
+func (a *Admission) getKind() byte   { return kindAdmit }
+
+func (a *Admission) appendEncoding(dst []byte) []byte {
+	dst = a.Member.appendEncoding(dst)
+	if a.Predecessor == nil {
+		return append(dst, 0)
+	}
+	return append(append(dst, 1), a.Predecessor[:]...)
+}
+
+// Revocation ends a membership.
+type Revocation struct {
+	// LastGood is the member's last trusted block. Sequence 0, with the network
+	// ID as its hash, trusts none.
+	LastGood block.ID `json:"last_good_block"`
+}
+
+// Validate checks the sequence.
+func (r *Revocation) Validate() error {
+	return validateNumber("sequence", r.LastGood.Sequence, 0, block.MaxSequence)
+}
+func (r *Revocation) getKind() byte                    { return kindRevoke }
+func (r *Revocation) appendEncoding(dst []byte) []byte { return r.LastGood.AppendEncoding(dst) }
+
+// RootState is a member's root key and endpoints at one generation.
+type RootState struct {
+	Member     block.MemberID `json:"member"`
+	Generation uint64         `json:"generation"`
+	RootKey    Key            `json:"root_key"`
+	Endpoints  []string       `json:"endpoints,omitempty"`
+}
+
+func (s *RootState) validate(minGeneration uint64) error {
+	if err := validateNumber("generation", s.Generation, minGeneration, maxCounter); err != nil {
+		return err
+	}
+	if err := block.PublicKey(s.RootKey).Validate(); err != nil {
+		return err
+	}
+	return validateEndpoints(s.Endpoints)
+}
+
+func (s *RootState) appendEncoding(dst []byte) []byte {
+	dst = binary.AppendUvarint(append(dst, s.Member[:]...), s.Generation)
+	return appendEndpoints(s.RootKey.appendEncoding(dst), s.Endpoints)
+}
+
+// RootKeyChange gives a member a new root key. It restates the endpoints,
+// because whoever held the old key could have changed them.
+type RootKeyChange struct{ RootState }
+
+// Validate checks every field.
+func (c *RootKeyChange) Validate() error { return c.validate(1) }
+func (c *RootKeyChange) getKind() byte   { return kindReplaceRootKey }
+
+// EndpointUpdate changes a member's endpoints. Its current root key signs it.
+type EndpointUpdate struct {
+	RootState
+	// Serial orders the updates under one root key.
+	Serial uint64 `json:"serial"`
+}
+
+// Validate checks every field.
+func (u *EndpointUpdate) Validate() error {
+	if err := validateNumber("serial", u.Serial, 1, maxCounter); err != nil {
+		return err
+	}
+	return u.validate(0)
+}
+func (u *EndpointUpdate) getKind() byte { return kindUpdateEndpoints }
+
+func (u *EndpointUpdate) appendEncoding(dst []byte) []byte {
+	return binary.AppendUvarint(u.RootState.appendEncoding(dst), u.Serial)
+}
+
+// GovernorChange replaces the governors.
+type GovernorChange struct {
+	Governance Governance `json:"governance"`
+	// Ratified lists every other amendment of the outgoing governors. A node
+	// applies those first and accepts no more of theirs afterwards.
+	Ratified []block.Hash `json:"ratified,omitempty"`
+}
+
+// Validate checks the new governors.
+func (c *GovernorChange) Validate() error { return c.Governance.Validate() }
+func (c *GovernorChange) getKind() byte   { return kindChangeGovernors }
+
+func (c *GovernorChange) appendEncoding(dst []byte) []byte {
+	ratified := slices.Compact(slices.SortedFunc(slices.Values(c.Ratified), compareHashes))
+	dst = binary.AppendUvarint(c.Governance.appendEncoding(dst), uint64(len(ratified)))
+	for _, hash := range ratified {
+		dst = append(dst, hash[:]...)
+	}
+	return dst
+}
+
+// FormatActivation declares that members may create blocks of a later format
+// version. Governors sign it once all members run software that reads it.
+type FormatActivation struct {
+	Version uint64 `json:"version"`
+}
+
+// Validate checks the version.
+func (a *FormatActivation) Validate() error {
+	return validateNumber("version", a.Version, 1, maxFormatVersion)
+}
+func (a *FormatActivation) getKind() byte { return kindActivateFormat }
+
+func (a *FormatActivation) appendEncoding(dst []byte) []byte {
+	return binary.AppendUvarint(dst, a.Version)
+}
+
+func validateNumber(field string, value, minimum, maximum uint64) error {
+	if value < minimum || value > maximum {
+		return fmt.Errorf("%s is %d, expected %d to %d", field, value, minimum, maximum)
+	}
+	return nil
+}
+
+func compareHashes(a, b block.Hash) int { return bytes.Compare(a[:], b[:]) }
+
+// readChange leaves the limits of numbers to Validate.
+func readChange(reader *binenc.Reader, kind uint64) (change Change) {
+	readNumber := func(field string) uint64 { return reader.ReadUvarint(field, 0, math.MaxUint64) }
+	readMember := func() (id block.MemberID) { reader.ReadInto("member", id[:]); return id }
+	readHash := func() (hash block.Hash) { reader.ReadInto("hash", hash[:]); return hash }
+	readRootState := func() RootState {
+		return RootState{readMember(), readNumber("generation"), readKey(reader), readEndpoints(reader)}
+	}
+	switch kind {
+	case kindAdmit:
+		change.Admit = &Admission{Member: readDescription(reader)}
+		if reader.ReadUvarint("predecessor flag", 0, 1) == 1 {
+			change.Admit.Predecessor = new(readMember())
+		}
+	case kindRevoke:
+		change.Revoke = &Revocation{block.ID{Creator: readMember(), Sequence: readNumber("sequence"), Hash: readHash()}}
+	case kindReplaceRootKey:
+		change.ReplaceRootKey = &RootKeyChange{readRootState()}
+	case kindChangeGovernors:
+		change.ChangeGovernors = &GovernorChange{Governance: readGovernance(reader)}
+		for range reader.ReadCount("ratified count", math.MaxInt32, len(block.Hash{})) {
+			change.ChangeGovernors.Ratified = append(change.ChangeGovernors.Ratified, readHash())
+		}
+	case kindActivateFormat:
+		change.ActivateFormat = &FormatActivation{readNumber("version")}
+	case kindUpdateEndpoints:
+		change.UpdateEndpoints = &EndpointUpdate{readRootState(), readNumber("serial")}
+	}
+	return change
+}

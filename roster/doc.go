@@ -1,0 +1,52 @@
+// Package roster defines who belongs to a network. The roster is the genesis
+// file plus updates: amendments, which a threshold of governors signs offline,
+// and endpoint updates, which a member signs with its own root key. Updates
+// merge by union, so no node is central and none has to be online.
+//
+// The package is pure. docs/format.md specifies every encoding and rule.
+package roster
+
+import "errors"
+
+// Limits of the format.
+const (
+	// MaxMembers limits the members of a genesis file.
+	MaxMembers = 4096
+	// MaxGovernors limits a governor set.
+	MaxGovernors = 1024
+	// MaxUpdateBytes limits an encoded amendment or endpoint update.
+	MaxUpdateBytes = 256 << 10
+	// EndpointCount is the number of nodes of a member.
+	EndpointCount = 3
+
+	maxTextBytes = 255
+)
+
+var (
+	// ErrMissingDependency reports input that cannot be judged until an earlier
+	// update arrives. The input may be valid.
+	ErrMissingDependency = errors.New("missing roster update")
+	// ErrUnknownMember wraps ErrMissingDependency.
+	ErrUnknownMember error = dependencyError("unknown member")
+	// ErrUnknownRootKey wraps ErrMissingDependency.
+	ErrUnknownRootKey error = dependencyError("unknown root key")
+	// ErrRetiredGovernors reports an amendment whose governor set was replaced
+	// by an amendment that does not list it. A peer that received the two in the
+	// other order holds both, so the sender is not at fault.
+	ErrRetiredGovernors = errors.New("amendment is signed by a retired governor set")
+	// ErrBelowThreshold reports an amendment with too few signatures.
+	ErrBelowThreshold = errors.New("too few governor signatures")
+)
+
+type dependencyError string
+
+func (e dependencyError) Error() string { return string(e) }
+func (e dependencyError) Unwrap() error { return ErrMissingDependency }
+
+// Domain separation prefixes.
+const (
+	genesisDomain = "lace/1/genesis\x00"
+	joinDomain    = "lace/1/join\x00"
+	updateDomain  = "lace/1/update\x00"
+	peerDomain    = "lace/1/peers\x00"
+)

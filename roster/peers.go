@@ -1,0 +1,168 @@
+package roster
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"github.com/salvora/blocklace/block"
+)
+
+// Peer is an organization to keep a link with.
+type Peer struct {
+	Member block.MemberID
+	// PrimaryNodeIndex is the index of the node, at both ends, that holds the primary link.
+	PrimaryNodeIndex int
+}
+
+// SelectPeers returns the peers of self, sorted by ID, in a mesh that every
+// member derives alike from the roster and the degree. The mesh is symmetric and
+// connected, excludes revoked members, and spreads each member's links over its
+// nodes. A degree below 2 counts as 2. A change of membership moves few links.
+func (r *Roster) SelectPeers(self block.MemberID, degree int) []Peer {
+	cache := r.topologies
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.peers == nil || cache.degree != degree {
+		cache.degree, cache.peers = degree, buildTopology(r.networkID, selectActive(r.members), degree)
+	}
+	return slices.Clone(cache.peers[self])
+}
+
+// topologyCache holds the mesh for the last degree requested.
+type topologyCache struct {
+	mutex  sync.Mutex
+	degree int
+	peers  map[block.MemberID][]Peer
+}
+
+type vertex struct {
+	id   block.MemberID
+	rank uint64
+	// links maps each neighbor to the primary node index.
+	links map[*vertex]int
+	loads [EndpointCount]int
+}
+
+// edge is a possible link. Its priority depends only on its two ends, which is
+// what keeps most links in place when other members come and go.
+type edge struct {
+	priority uint64
+	a, b     *vertex
+}
+
+func newEdge(a, b *vertex) edge {
+	// The SplitMix64 finalizer; the ranks are already SHA-256 output.
+	x := a.rank + b.rank
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return edge{x ^ x>>31, a, b}
+}
+
+// selectNodeIndex returns the edge's preferred index among those with fewer than
+// maxLoad links at both ends. If there is none, it returns the least loaded and false.
+func (e edge) selectNodeIndex(maxLoad int) (int, bool) {
+	getLoad := func(index int) int { return max(e.a.loads[index], e.b.loads[index]) }
+	best := int(e.priority % EndpointCount)
+	for step := 1; step < EndpointCount && getLoad(best) >= maxLoad; step++ {
+		if index := (int(e.priority%EndpointCount) + step) % EndpointCount; getLoad(index) < getLoad(best) {
+			best = index
+		}
+	}
+	return best, getLoad(best) < maxLoad
+}
+
+func (e edge) isLinked() bool {
+	_, ok := e.a.links[e.b]
+	return ok
+}
+
+func (e edge) link(maxLoad int) {
+	index, _ := e.selectNodeIndex(maxLoad)
+	e.a.links[e.b], e.b.links[e.a] = index, index
+	e.a.loads[index]++
+	e.b.loads[index]++
+}
+
+func (e edge) unlink() {
+	index := e.a.links[e.b]
+	e.a.loads[index]--
+	e.b.loads[index]--
+	delete(e.a.links, e.b)
+	delete(e.b.links, e.a)
+}
+
+// buildTopology starts from a ring, which guarantees connectivity, and adds
+// edges greedily by priority. It takes O(n² log n) time for n members.
+func buildTopology(networkID block.Hash, members []*Member, degree int) map[block.MemberID][]Peer {
+	degree = min(max(degree, 2), len(members)-1)
+	maxLoad := (degree + EndpointCount - 1) / EndpointCount
+	vertices := make([]*vertex, len(members))
+	for i, member := range members {
+		digest := sha256.Sum256(slices.Concat([]byte(peerDomain), networkID[:], member.ID[:]))
+		vertices[i] = &vertex{id: member.ID, rank: binary.BigEndian.Uint64(digest[:]), links: map[*vertex]int{}}
+	}
+	slices.SortStableFunc(vertices, func(a, b *vertex) int { return cmp.Compare(a.rank, b.rank) })
+	var edges []edge
+	for i, a := range vertices {
+		for j := i + 1; j < len(vertices); j++ {
+			if e := newEdge(a, vertices[j]); j == i+1 || j-i == len(vertices)-1 {
+				e.link(maxLoad)
+			} else {
+				edges = append(edges, e)
+			}
+		}
+	}
+	slices.SortFunc(edges, func(x, y edge) int {
+		if x.priority != y.priority {
+			return cmp.Compare(x.priority, y.priority)
+		}
+		return cmp.Or(x.a.id.Compare(y.a.id), x.b.id.Compare(y.b.id))
+	})
+	// The second pass gives up the balance between nodes to reach the degree.
+	for _, isBalanceRequired := range []bool{true, false} {
+		for _, e := range edges {
+			if len(e.a.links) < degree && len(e.b.links) < degree && !e.isLinked() {
+				if _, isBalanced := e.selectNodeIndex(maxLoad); isBalanced || !isBalanceRequired {
+					e.link(maxLoad)
+				}
+			}
+		}
+	}
+	fillDeficits(vertices, edges, degree, maxLoad)
+
+	peers := make(map[block.MemberID][]Peer, len(vertices))
+	for _, v := range vertices {
+		for neighbor, index := range v.links {
+			peers[v.id] = append(peers[v.id], Peer{neighbor.id, index})
+		}
+		slices.SortFunc(peers[v.id], func(a, b Peer) int { return a.Member.Compare(b.Member) })
+	}
+	return peers
+}
+
+// fillDeficits serves the few vertices that the greedy pass leaves below the
+// degree because they are already linked with each other. For two free slots, at
+// u and v, it replaces a link a-b outside the ring with u-a and v-b.
+func fillDeficits(vertices []*vertex, edges []edge, degree, maxLoad int) {
+	var slots []*vertex
+	for _, v := range vertices {
+		for range degree - len(v.links) {
+			slots = append(slots, v)
+		}
+	}
+	for ; len(slots) >= 2; slots = slots[2:] {
+		u, v := slots[0], slots[1]
+		for _, e := range slices.Backward(edges) {
+			first, second := newEdge(u, e.a), newEdge(v, e.b)
+			if e.isLinked() && e.a != u && e.b != v && !first.isLinked() && !second.isLinked() {
+				e.unlink()
+				first.link(maxLoad)
+				second.link(maxLoad)
+				break
+			}
+		}
+	}
+}

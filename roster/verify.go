@@ -1,0 +1,90 @@
+package roster
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/salvora/blocklace/block"
+)
+
+// VerifyCredential checks that a root key that the member ever had signed the
+// credential. An error that wraps ErrMissingDependency may go away with a later
+// roster; no other result does. Revocation has no effect on validity.
+func (r *Roster) VerifyCredential(credential *block.Credential) error {
+	member, err := r.requireMember(credential.Member)
+	if err != nil {
+		return err
+	}
+	// The signature comes first so that only a well-signed credential can wait for an update.
+	if err := credential.Verify(r.networkID, r.settings.SignatureRule); err != nil {
+		return err
+	}
+	if !slices.Contains(member.RootKeys, credential.RootKey) {
+		return fmt.Errorf("%w %s of member %s", ErrUnknownRootKey, credential.RootKey, member.ID)
+	}
+	return nil
+}
+
+// CheckRange checks the rules for a range that depend on the genesis: its
+// length, and that block 1 follows the network ID.
+func (r *Roster) CheckRange(signed *block.Range) error {
+	if signed.Count > r.settings.MaxBlocksPerSignature {
+		return fmt.Errorf("%w: range of member %s has %d blocks, max_blocks_per_signature is %d",
+			block.ErrMalformed, signed.Creator, signed.Count, r.settings.MaxBlocksPerSignature)
+	}
+	if signed.First == 1 && signed.PreviousHash != r.networkID {
+		return fmt.Errorf("%w: block %s:1 follows %s, expected network ID %s", block.ErrMalformed, signed.Creator, signed.PreviousHash, r.networkID)
+	}
+	return nil
+}
+
+// VerifyAttestation checks the range, all its credentials and its signature.
+func (r *Roster) VerifyAttestation(attestation *block.Attestation) (*block.HashedRange, error) {
+	if err := r.CheckRange(&attestation.Range); err != nil {
+		return nil, err
+	}
+	hashed, err := attestation.HashRange()
+	if err != nil {
+		return nil, err
+	}
+	check := block.SignatureCheck{Key: attestation.Credential.Key, ID: hashed.LastID(), Signature: hashed.Signature}
+	if !r.verifier.Verify([]block.SignatureCheck{check})[0] {
+		return nil, fmt.Errorf("block %s: %w", check.ID, block.ErrInvalidSignature)
+	}
+	credentials := hashed.Credentials
+	if len(credentials) == 0 {
+		credentials = []block.Credential{attestation.Credential}
+	}
+	for i := range credentials {
+		if err := r.VerifyCredential(&credentials[i]); err != nil {
+			return nil, err
+		}
+	}
+	return hashed, nil
+}
+
+// VerifyEquivocation checks that the proof convicts its offender.
+func (r *Roster) VerifyEquivocation(proof *block.EquivocationProof) error {
+	_, err := r.FindEquivocation(proof)
+	return err
+}
+
+// FindEquivocation verifies the proof and returns its two blocks at the lowest
+// sequence where they differ.
+func (r *Roster) FindEquivocation(proof *block.EquivocationProof) (conflict [2]block.ID, err error) {
+	var ranges [2]*block.HashedRange
+	for i, attestation := range []*block.Attestation{&proof.First, &proof.Second} {
+		if ranges[i], err = r.VerifyAttestation(attestation); err != nil {
+			return conflict, fmt.Errorf("attestation %d of the proof: %w", i+1, err)
+		}
+	}
+	sequence, found := block.FindConflict(ranges[0], ranges[1])
+	if !found {
+		return conflict, fmt.Errorf("%w: %s and %s", block.ErrNoConflict, ranges[0].LastID(), ranges[1].LastID())
+	}
+	for i, hashed := range ranges {
+		hash, _ := hashed.HashAt(sequence)
+		conflict[i] = block.ID{Creator: hashed.Creator, Sequence: sequence, Hash: hash}
+	}
+	return conflict, nil
+}
