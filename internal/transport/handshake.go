@@ -77,7 +77,7 @@ func (h *handshake) buildTLSConfig(channels ...Channel) *tls.Config {
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate, nil },
 		// Trust comes from the roster, not from host names and a CA pool.
 		ClientAuth:                  tls.RequireAnyClientCert,
-		InsecureSkipVerify:          true, //nolint:gosec // verifyConnection authenticates both directions.
+		InsecureSkipVerify:          true,
 		VerifyConnection:            h.verifyConnection,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,

@@ -21,7 +21,7 @@ func writeNonblocking(descriptor uintptr, data []byte) (int, error) {
 }
 
 func transferBytes(trap, descriptor uintptr, buffer []byte) (int, error) {
-	count, _, errno := syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer))) //nolint:gosec // The pointer lives only for the call.
+	count, _, errno := syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
 	if errno != 0 {
 		return 0, errno
 	}
