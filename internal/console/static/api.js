@@ -1,31 +1,30 @@
-// The client of the node's JSON API. Protobuf JSON omits zero values and writes 64-bit integers as strings.
+// The client of the node's JSON API, which writes 64-bit integers as strings.
 
 /**
  * @typedef {{id: string, kind: "POINTER_KIND_TIP" | "POINTER_KIND_REFERENCE"}} Pointer
- * @typedef {{id: string, creator: string, creatorName?: string, sequence: string, previousHash: string,
- *   commitment?: string, pointers?: Pointer[], tags?: string[], credential?: string, exposedAt: string,
- *   creatorConvicted?: boolean}} Block
- * @typedef {{id: string, name: string, role?: string, revokedAfter?: string, convicted?: boolean}} Member
- * @typedef {{offender: string, offenderName?: string, proof: string}} Evidence
- * @typedef {{member: string, memberName?: string, nodeIndex?: number, standby?: boolean, roundTrip?: string,
- *   lagBlocks?: string, subscriptionCount?: number}} Link
- * @typedef {{role?: string, leaderIndex?: number, term?: string, committedSequence?: string}} Cluster
- * @typedef {{active?: boolean, source?: string, remainingBlocks?: string, blocksPerSecond?: number}} CatchUp
- * @typedef {{networkId: string, member: string, memberName?: string, nodeIndex?: number, version?: string,
- *   ready?: boolean, waitingFor?: string[], cluster?: Cluster, blockCount?: string, memberCount?: number,
- *   evidenceCount?: number, links?: Link[], catchUp?: CatchUp}} Status
+ * @typedef {{id: string, creator: string, sequence: string, previous_hash: string, commitment: string,
+ *   pointers: Pointer[], tags: string[], credential: string, exposed_at: string, creator_convicted: boolean}} Block
+ * @typedef {{id: string, name: string, role: string, revoked_after: string, convicted: boolean}} Member
+ * @typedef {{offender: string, offender_name: string, proof: string}} Evidence
+ * @typedef {{member: string, member_name: string, node_index: number, standby: boolean, round_trip?: string,
+ *   lag_blocks: string, subscription_count: number}} Link
+ * @typedef {{role: string, leader_index?: number, term: string, committed_sequence: string}} Cluster
+ * @typedef {{active: boolean, source: string, remaining_blocks: string, blocks_per_second: number}} CatchUp
+ * @typedef {{network_id: string, member: string, member_name: string, node_index: number, version: string,
+ *   ready: boolean, waiting_for: string[], cluster?: Cluster, block_count: string, member_count: number,
+ *   evidence_count: number, links: Link[], catch_up?: CatchUp}} Status
  */
 
 /**
  * The response of each method that the console calls. All need only the right read_headers.
  * @typedef {object} Responses
  * @property {Status} GetStatus
- * @property {{members?: Member[]}} GetRoster
- * @property {{evidence?: Evidence[]}} ListEvidence
- * @property {{heads?: string[]}} GetFrontier
- * @property {{blocks?: Block[]}} ListBlocks
+ * @property {{members: Member[]}} GetRoster
+ * @property {{evidence: Evidence[]}} ListEvidence
+ * @property {{heads: string[]}} GetFrontier
+ * @property {{blocks: Block[]}} ListBlocks
  * @property {{block: Block}} GetBlock
- * @property {{witnesses?: unknown[], eligibleCount?: number, truncated?: boolean}} GetWitnesses
+ * @property {{witnesses: unknown[], eligible_count: number, truncated: boolean}} GetWitnesses
  */
 
 const REQUEST_TIMEOUT_MS = 5000;

@@ -13,8 +13,8 @@ function createHash(hash) {
 }
 
 /** @param {Responses["GetWitnesses"]} response */
-export function formatWitnesses({ witnesses = [], eligibleCount, truncated }) {
-  return `${truncated ? "at least " : ""}${formatNumber(witnesses.length)} of ${formatNumber(eligibleCount)} members`;
+export function formatWitnesses({ witnesses, eligible_count, truncated }) {
+  return `${truncated ? "at least " : ""}${formatNumber(witnesses.length)} of ${formatNumber(eligible_count)} members`;
 }
 
 /**
@@ -32,25 +32,25 @@ export function renderBlock(block, members, witnessText) {
   const createLink = (id) => createBlockLink(id, formatPosition(id));
   /** @param {string} kind */
   const createPointerLinks = (kind) =>
-    (block.pointers ?? []).filter((pointer) => pointer.kind === kind).map(({ id }) => createLink(id));
+    block.pointers.filter((pointer) => pointer.kind === kind).map(({ id }) => createLink(id));
   const previousSequence = Number(block.sequence) - 1;
 
   /** @type {Record<string, Child[]>} */
   const fields = {
     ID: [createHash(block.id)],
-    Stored: [formatTimestamp(Date.parse(block.exposedAt))],
+    Stored: [formatTimestamp(Date.parse(block.exposed_at))],
     Witnesses: [witnessText],
     Commitment: [block.commitment ? createHash(block.commitment) : "none (empty block)"],
-    Previous: previousSequence > 0 ? [createLink(`${block.creator}:${previousSequence}:${block.previousHash}`)] : [],
+    Previous: previousSequence > 0 ? [createLink(`${block.creator}:${previousSequence}:${block.previous_hash}`)] : [],
     References: createPointerLinks("POINTER_KIND_REFERENCE"),
     Tips: createPointerLinks("POINTER_KIND_TIP"),
-    Tags: (block.tags ?? []).map(createHash),
+    Tags: block.tags.map(createHash),
     Credential: block.credential ? ["a signing key takes effect here"] : [],
   };
   const entries = Object.entries(fields)
     .filter(([, values]) => values.length > 0)
     .flatMap(([name, values]) => [createElement("dt", {}, name), createElement("dd", {}, ...values)]);
-  const badge = block.creatorConvicted ? createBadge("creator convicted", "bad") : createBadge("verified", "good");
+  const badge = block.creator_convicted ? createBadge("creator convicted", "bad") : createBadge("verified", "good");
   updateChildren(getElement("block"), [
     createElement("h3", {}, createElement("span", {}, formatPosition(block.id)), badge),
     createElement("dl", {}, ...entries),

@@ -51,7 +51,7 @@ export class Dashboard {
       panels.renderCluster(this.#status);
       panels.renderPeers(this.#status);
       await this.#refreshRoster();
-      const { heads = [] } = await this.#client.callMethod("GetFrontier");
+      const { heads } = await this.#client.callMethod("GetFrontier");
       this.#activity.addFrontier(heads, performance.now());
       panels.renderSummary(this.#status, this.#members, this.#activity);
       this.renderMembers();
@@ -72,8 +72,7 @@ export class Dashboard {
   }
 
   renderGraph() {
-    getElement("graph-caption").textContent =
-      `${this.#lanes.length} of ${formatCount(this.#members.length, "member")}`;
+    getElement("graph-caption").textContent = `${this.#lanes.length} of ${formatCount(this.#members.length, "member")}`;
     renderGraph(this.#lanes, this.#status.member, this.#selectedId);
   }
 
@@ -111,12 +110,12 @@ export class Dashboard {
   }
 
   async #refreshRoster() {
-    const { member: ownId, memberCount, evidenceCount } = this.#status;
-    const version = `${memberCount}/${evidenceCount}`;
+    const { member: ownId, member_count, evidence_count } = this.#status;
+    const version = `${member_count}/${evidence_count}`;
     if (version === this.#rosterVersion && performance.now() - this.#rosterReadTime < ROSTER_REFRESH_INTERVAL_MS) {
       return;
     }
-    const [{ members = [] }, { evidence = [] }] = await Promise.all([
+    const [{ members }, { evidence }] = await Promise.all([
       this.#client.callMethod("GetRoster"),
       this.#client.callMethod("ListEvidence"),
     ]);

@@ -93,7 +93,11 @@ export function createTable(columns, rows) {
   const classes = Object.values(columns);
   /** @type {(tagName: string, cells: Child[]) => Element} */
   const createRow = (tagName, cells) =>
-    createElement("tr", {}, ...cells.map((cell, index) => createElement(tagName, { class: classes[index] ?? "" }, cell)));
+    createElement(
+      "tr",
+      {},
+      ...cells.map((cell, index) => createElement(tagName, { class: classes[index] ?? "" }, cell)),
+    );
   return createElement(
     "table",
     {},

@@ -32,8 +32,8 @@ export class Lane {
       return;
     }
     const firstSequence = Math.max(this.#lastReadSequence + 1, headSequence - MAX_BLOCKS_PER_REFRESH + 1);
-    const { blocks = [] } = await client.callMethod("ListBlocks", {
-      filter: { creators: [this.member.id], firstSequence, lastSequence: headSequence },
+    const { blocks } = await client.callMethod("ListBlocks", {
+      filter: { creators: [this.member.id], first_sequence: firstSequence, last_sequence: headSequence },
       limit: MAX_BLOCKS_PER_REFRESH,
     });
     this.#lastReadSequence = headSequence;
@@ -49,8 +49,8 @@ export class Lane {
   }
 
   /** @param {Block} block */
-  #addBlock({ id, sequence: sequenceText, exposedAt, pointers = [] }) {
-    const [sequence, time] = [Number(sequenceText), Date.parse(exposedAt)];
+  #addBlock({ id, sequence: sequenceText, exposed_at, pointers }) {
+    const [sequence, time] = [Number(sequenceText), Date.parse(exposed_at)];
     const mark = this.marks.at(-1);
     if (mark?.time === time && mark.last === sequence - 1) {
       mark.last = sequence;

@@ -15,43 +15,38 @@ import {
 import { formatCount, formatNumber, formatRoundTrip } from "./format.js";
 
 /** @import { Activity } from "./activity.js" */
-/** @import { Evidence, Link, Member, Status } from "./api.js" */
+/** @import { Evidence, Member, Status } from "./api.js" */
 
 const NODE_INDEXES = [0, 1, 2];
 
 /** @param {Status} status */
 function getPeerLinks(status) {
-  return (status.links ?? []).filter((link) => link.member !== status.member);
-}
-
-/** @param {Link} link */
-function getLag(link) {
-  return Number(link.lagBlocks ?? 0);
+  return status.links.filter((link) => link.member !== status.member);
 }
 
 /** @param {Status} status */
 export function renderIdentity(status) {
-  const name = status.memberName ?? status.member;
+  const name = status.member_name;
   document.title = `${name} · lace console`;
   updateChildren(getElement("identity"), [
     createElement("strong", {}, name),
-    createElement("span", {}, `node ${status.nodeIndex ?? 0}`),
+    createElement("span", {}, `node ${status.node_index}`),
     status.ready ? createBadge("Ready", "good") : createBadge("Not ready", "warning"),
-    createElement("span", { class: "muted", title: status.networkId }, `network ${status.networkId.slice(0, 12)}`),
-    createElement("span", { class: "muted" }, status.version ?? ""),
+    createElement("span", { class: "muted", title: status.network_id }, `network ${status.network_id.slice(0, 12)}`),
+    createElement("span", { class: "muted" }, status.version),
   ]);
 }
 
 /**
- * @param {Status | undefined} status
+ * @param {Status} status
  * @param {string | undefined} failure why the last refresh failed
  */
 export function renderNotices(status, failure) {
-  const warnings = (status?.waitingFor ?? []).map((reason) => `Not ready: ${reason}`);
-  if (status?.catchUp?.active) {
-    const { source, remainingBlocks, blocksPerSecond } = status.catchUp;
-    const progress = `${formatNumber(remainingBlocks)} blocks left, ${formatNumber(blocksPerSecond)} blocks/s`;
-    warnings.push(`Catching up from ${source ?? "a peer"}: ${progress}`);
+  const warnings = status.waiting_for.map((reason) => `Not ready: ${reason}`);
+  if (status.catch_up?.active) {
+    const { source, remaining_blocks, blocks_per_second } = status.catch_up;
+    const progress = `${formatNumber(remaining_blocks)} blocks left, ${formatNumber(blocks_per_second)} blocks/s`;
+    warnings.push(`Catching up from ${source}: ${progress}`);
   }
   const notices = warnings.map((text) => createElement("p", { class: "warning" }, text));
   if (failure) {
@@ -98,9 +93,9 @@ function createTile(title, value, detail, ...decorations) {
 export function renderSummary(status, members, activity) {
   const activeCount = members.filter(({ id }) => activity.getRate(id) > 0).length;
   const links = getPeerLinks(status);
-  const maxLag = Math.max(0, ...links.map(getLag));
+  const maxLag = Math.max(0, ...links.map((link) => Number(link.lag_blocks)));
   const rate = activity.rateHistory.at(-1);
-  const evidenceCount = status.evidenceCount ?? 0;
+  const evidenceCount = status.evidence_count;
   const evidenceTile = createTile("Equivocations", formatNumber(evidenceCount), "members with a proof against them");
   evidenceTile.classList.toggle("alarm", evidenceCount > 0);
   updateChildren(getElement("summary"), [
@@ -112,7 +107,7 @@ export function renderSummary(status, members, activity) {
     ),
     createTile(
       "Verified blocks",
-      formatNumber(status.blockCount),
+      formatNumber(status.block_count),
       `${formatNumber(activity.getHeadSequence(status.member))} own`,
     ),
     createTile("Members", formatNumber(members.length), `${formatNumber(activeCount)} creating blocks now`),
@@ -131,13 +126,13 @@ export function renderMembers(members, activity, pinnedIds) {
   const maxRate = Math.max(1, ...members.map(({ id }) => activity.getRate(id)));
   const rows = members
     .filter(({ id, name, role }) => `${id} ${name} ${role}`.toLowerCase().includes(filter))
-    .map(({ id, name, role, convicted, revokedAfter }) => {
+    .map(({ id, name, role, convicted, revoked_after }) => {
       const [headSequence, rate] = [activity.getHeadSequence(id), activity.getRate(id)];
-      const standing = convicted ? "convicted" : revokedAfter ? "revoked" : undefined;
+      const standing = convicted ? "convicted" : revoked_after ? "revoked" : undefined;
       const pinAttributes = { "data-pin": id, "aria-pressed": String(pinnedIds.has(id)), title: "Pin to the graph" };
       return [
         createElement("button", { type: "button", class: "pin", ...pinAttributes }, name),
-        standing ? createBadge(standing, "bad") : (role ?? ""),
+        standing ? createBadge(standing, "bad") : role,
         headSequence > 0 ? createBlockLink(`${id}:${headSequence}`, formatNumber(headSequence)) : "–",
         formatNumber(rate),
         createElement("progress", { value: (rate / maxRate).toFixed(2), "aria-hidden": "true" }),
@@ -150,16 +145,14 @@ export function renderMembers(members, activity, pinnedIds) {
 
 /** @param {Status} status */
 export function renderPeers(status) {
-  /** @param {Link} link */
-  const getName = (link) => link.memberName ?? link.member;
   const rows = getPeerLinks(status)
-    .toSorted((a, b) => Number(a.standby ?? false) - Number(b.standby ?? false) || getName(a).localeCompare(getName(b)))
+    .toSorted((a, b) => Number(a.standby) - Number(b.standby) || a.member_name.localeCompare(b.member_name))
     .map((link) => [
-      getName(link),
+      link.member_name,
       link.standby ? "standby" : "primary",
-      formatRoundTrip(link.roundTrip),
-      formatNumber(link.lagBlocks),
-      formatNumber(link.subscriptionCount),
+      formatRoundTrip(link.round_trip),
+      formatNumber(link.lag_blocks),
+      formatNumber(link.subscription_count),
     ]);
   const columns = { Peer: "name", Link: "muted", RTT: "number", Lag: "number", Creators: "number" };
   const content = rows.length > 0 ? createTable(columns, rows) : createEmptyMessage("No peer is connected.");
@@ -168,27 +161,27 @@ export function renderPeers(status) {
 
 /** @param {Status} status */
 export function renderCluster(status) {
-  const { role = "unknown", leaderIndex, term, committedSequence } = status.cluster ?? {};
+  const { role = "unknown", leader_index, term, committed_sequence } = status.cluster ?? {};
   const rows = NODE_INDEXES.map((index) => {
-    if (index === (status.nodeIndex ?? 0)) {
-      return [`node ${index} (this)`, createBadge(role, leaderIndex === undefined ? "warning" : "good"), "–", "–"];
+    if (index === status.node_index) {
+      return [`node ${index} (this)`, createBadge(role, leader_index === undefined ? "warning" : "good"), "–", "–"];
     }
-    const link = status.links?.find(({ member, nodeIndex = 0 }) => member === status.member && nodeIndex === index);
+    const link = status.links.find(({ member, node_index }) => member === status.member && node_index === index);
     if (!link) {
       return [`node ${index}`, createBadge("unreachable", "bad"), "–", "–"];
     }
-    const state = createBadge(index === leaderIndex ? "leader" : "connected", "good");
-    return [`node ${index}`, state, formatRoundTrip(link.roundTrip), formatNumber(link.lagBlocks)];
+    const state = createBadge(index === leader_index ? "leader" : "connected", "good");
+    return [`node ${index}`, state, formatRoundTrip(link.round_trip), formatNumber(link.lag_blocks)];
   });
-  const caption = `term ${formatNumber(term)}, committed sequence ${formatNumber(committedSequence)}`;
-  getElement("cluster-caption").textContent = leaderIndex === undefined ? `no leader, ${caption}` : caption;
+  const caption = `term ${formatNumber(term)}, committed sequence ${formatNumber(committed_sequence)}`;
+  getElement("cluster-caption").textContent = leader_index === undefined ? `no leader, ${caption}` : caption;
   updateChildren(getElement("cluster"), [createTable({ Node: "", State: "", RTT: "number", Lag: "number" }, rows)]);
 }
 
 /** @param {Evidence[]} evidence */
 export function renderEvidence(evidence) {
-  const rows = evidence.map(({ offender, offenderName, proof }) => [
-    offenderName ?? offender,
+  const rows = evidence.map(({ offender, offender_name, proof }) => [
+    offender_name,
     createElement("code", {}, offender),
     formatCount(atob(proof).length, "byte"),
   ]);
