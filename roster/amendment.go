@@ -27,16 +27,13 @@ const (
 
 type amendmentFormat struct{}
 
-func (amendmentFormat) MarshalText() ([]byte, error) { return []byte("lace-amendment/1"), nil }
-func (*amendmentFormat) UnmarshalText(text []byte) error {
-	return jsonfile.CheckFormat(text, "lace-amendment/1")
-}
+func (amendmentFormat) String() string { return "lace-amendment/1" }
 
 // Amendment is one change of the roster with the signatures collected so far.
 // Endpoint updates share the form: their only signer is the member's root key.
 type Amendment struct {
-	Format  amendmentFormat `json:"format"`
-	Network block.Hash      `json:"network"`
+	Format  jsonfile.Format[amendmentFormat] `json:"format"`
+	Network block.Hash                       `json:"network"`
 	// Authority identifies the governor set that must sign: the network ID, or
 	// the hash of the amendment that installed the set. In an endpoint update
 	// it is the network ID.

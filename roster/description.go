@@ -135,17 +135,14 @@ func readEndpoints(reader *binenc.Reader) (endpoints []string) {
 
 type joinFormat struct{}
 
-func (joinFormat) MarshalText() ([]byte, error) { return []byte("lace-join/1"), nil }
-func (*joinFormat) UnmarshalText(text []byte) error {
-	return jsonfile.CheckFormat(text, "lace-join/1")
-}
+func (joinFormat) String() string { return "lace-join/1" }
 
 // joinFile is a description signed by its own root key, which proves that the
 // applicant holds the key and that the file is unaltered.
 type joinFile struct {
-	Format    joinFormat      `json:"format"`
-	Member    Description     `json:"member"`
-	Signature block.Signature `json:"signature"`
+	Format    jsonfile.Format[joinFormat] `json:"format"`
+	Member    Description                 `json:"member"`
+	Signature block.Signature             `json:"signature"`
 }
 
 // EncodeJoinFile returns the public file that a member hands to the founders or governors.

@@ -46,18 +46,15 @@ func (s *Settings) Validate() error {
 
 type genesisFormat struct{}
 
-func (genesisFormat) MarshalText() ([]byte, error) { return []byte("lace-genesis/1"), nil }
-func (*genesisFormat) UnmarshalText(text []byte) error {
-	return jsonfile.CheckFormat(text, "lace-genesis/1")
-}
+func (genesisFormat) String() string { return "lace-genesis/1" }
 
 // Genesis founds a network.
 type Genesis struct {
-	Format     genesisFormat `json:"format"`
-	Name       string        `json:"name"`
-	Settings   Settings      `json:"settings"`
-	Members    []Description `json:"members"`
-	Governance Governance    `json:"governance"`
+	Format     jsonfile.Format[genesisFormat] `json:"format"`
+	Name       string                         `json:"name"`
+	Settings   Settings                       `json:"settings"`
+	Members    []Description                  `json:"members"`
+	Governance Governance                     `json:"governance"`
 }
 
 // NewGenesis returns a genesis with default settings, governed by a majority

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"reflect"
 	"slices"
 	"strings"
@@ -192,10 +193,33 @@ func listFields(structType reflect.Type) []field {
 	return fields
 }
 
-// CheckFormat checks the "format" field by which each document names its type and version.
-func CheckFormat(actual []byte, expected string) error {
-	if string(actual) != expected {
-		return fmt.Errorf("file has format %.60q, expected %q", actual, expected)
+// Format is the type of the "format" field by which a document names its kind
+// and version. Its only value is the String of Name.
+type Format[Name fmt.Stringer] struct{}
+
+// MarshalText returns the name.
+func (Format[Name]) MarshalText() ([]byte, error) {
+	var name Name
+	return []byte(name.String()), nil
+}
+
+// UnmarshalText checks the name.
+func (*Format[Name]) UnmarshalText(text []byte) error {
+	var expected Name
+	if string(text) != expected.String() {
+		return fmt.Errorf("file has format %.60q, expected %q", text, expected.String())
 	}
 	return nil
+}
+
+// ReadFile passes the content of a file to parse, and adds path to its error.
+func ReadFile[T any](path string, parse func([]byte) (T, error)) (value T, err error) {
+	data, err := os.ReadFile(path) //nolint:gosec // The operator names the path.
+	if err != nil {
+		return value, err
+	}
+	if value, err = parse(data); err != nil {
+		return value, fmt.Errorf("%s: %w", path, err)
+	}
+	return value, nil
 }

@@ -1,0 +1,186 @@
+package pki
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/salvora/blocklace/internal/hsm"
+	"github.com/salvora/blocklace/internal/jsonfile"
+)
+
+// File modes.
+const (
+	PrivateMode os.FileMode = 0o600
+	PublicMode  os.FileMode = 0o644
+)
+
+const (
+	privateKeyType  = "PRIVATE KEY"
+	publicKeyType   = "PUBLIC KEY"
+	certificateType = "CERTIFICATE"
+)
+
+// GenerateKey reads an Ed25519 seed from random.
+func GenerateKey(random io.Reader) (ed25519.PrivateKey, error) {
+	seed := make([]byte, ed25519.SeedSize)
+	if _, err := io.ReadFull(random, seed); err != nil {
+		return nil, fmt.Errorf("read key seed: %w", err)
+	}
+	return ed25519.NewKeyFromSeed(seed), nil
+}
+
+// WritePrivateKey creates a PKCS #8 PEM file that only its owner can read. It
+// never replaces a file: the error then wraps os.ErrExist.
+func WritePrivateKey(path string, key crypto.PrivateKey) error {
+	encoding, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return fmt.Errorf("encode key for %s: %w", path, err)
+	}
+	return CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: privateKeyType, Bytes: encoding}), PrivateMode)
+}
+
+// ReadPrivateKey reads a key file, which holds either a PKCS #8 PEM block or a
+// pkcs11: URI. It refuses a file that users outside its owner and group can access.
+func ReadPrivateKey(path string) (crypto.Signer, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if mode := info.Mode().Perm(); mode&0o007 != 0 {
+		return nil, fmt.Errorf("key file %s has mode %04o, which lets other users access it; expected %04o", path, mode, PrivateMode)
+	}
+	return readTextFile(path, parsePrivateKey)
+}
+
+func parsePrivateKey(text []byte) (crypto.Signer, error) {
+	if uri := bytes.TrimSpace(text); bytes.HasPrefix(uri, []byte(hsm.URIPrefix)) {
+		return hsm.OpenKey(string(uri))
+	}
+	key, err := parsePEM(text, privateKeyType, x509.ParsePKCS8PrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	signer, ok := key.(crypto.Signer)
+	if !ok {
+		return nil, fmt.Errorf("key of type %T cannot sign", key)
+	}
+	return signer, nil
+}
+
+// WritePublicKey creates or replaces a PKIX PEM file.
+func WritePublicKey(path string, key crypto.PublicKey) error {
+	encoding, err := x509.MarshalPKIXPublicKey(key)
+	if err != nil {
+		return fmt.Errorf("encode key for %s: %w", path, err)
+	}
+	return ReplaceFile(path, pem.EncodeToMemory(&pem.Block{Type: publicKeyType, Bytes: encoding}), PublicMode)
+}
+
+// ReadPublicKey reads the public key from a public key, certificate or private key file.
+func ReadPublicKey(path string) (crypto.PublicKey, error) {
+	return readTextFile(path, func(text []byte) (crypto.PublicKey, error) {
+		if key, err := parsePEM(text, publicKeyType, x509.ParsePKIXPublicKey); err == nil {
+			return key, nil
+		}
+		if certificate, err := parsePEM(text, certificateType, x509.ParseCertificate); err == nil {
+			return certificate.PublicKey, nil
+		}
+		signer, err := parsePrivateKey(text)
+		if err != nil {
+			return nil, fmt.Errorf("found no public key or certificate, and no private key: %w", err)
+		}
+		return signer.Public(), nil
+	})
+}
+
+// WriteCertificate creates or atomically replaces a PEM file.
+func WriteCertificate(path string, certificate *x509.Certificate) error {
+	return ReplaceFile(path, pem.EncodeToMemory(&pem.Block{Type: certificateType, Bytes: certificate.Raw}), PublicMode)
+}
+
+// ReadCertificate reads the first certificate of a PEM file.
+func ReadCertificate(path string) (*x509.Certificate, error) {
+	return readTextFile(path, func(text []byte) (*x509.Certificate, error) {
+		return parsePEM(text, certificateType, x509.ParseCertificate)
+	})
+}
+
+// LoadKeyPair reads a node's certificate and key. Leaf is set in the result.
+func LoadKeyPair(certificatePath, keyPath string) (*tls.Certificate, error) {
+	certificate, err := ReadCertificate(certificatePath)
+	if err != nil {
+		return nil, err
+	}
+	key, err := ReadPrivateKey(keyPath)
+	if err != nil {
+		return nil, err
+	}
+	if public, ok := key.Public().(interface{ Equal(crypto.PublicKey) bool }); !ok || !public.Equal(certificate.PublicKey) {
+		return nil, fmt.Errorf("certificate %s does not certify the key in %s", certificatePath, keyPath)
+	}
+	return &tls.Certificate{Certificate: [][]byte{certificate.Raw}, PrivateKey: key, Leaf: certificate}, nil
+}
+
+func readTextFile[T any](path string, parse func([]byte) (T, error)) (T, error) {
+	return jsonfile.ReadFile(path, func(data []byte) (value T, err error) {
+		if data, err = jsonfile.DecodeText(data); err != nil {
+			return value, err
+		}
+		return parse(data)
+	})
+}
+
+func parsePEM[T any](text []byte, blockType string, parse func([]byte) (T, error)) (value T, err error) {
+	pemBlock, _ := pem.Decode(text)
+	if pemBlock == nil || pemBlock.Type != blockType {
+		return value, fmt.Errorf("expected a PEM block of type %q", blockType)
+	}
+	return parse(pemBlock.Bytes)
+}
+
+// CreateFile writes a complete, synced file, or fails with os.ErrExist.
+func CreateFile(path string, data []byte, mode os.FileMode) error {
+	return installFile(path, data, mode, func(temporaryPath, path string) error {
+		// Removable media often lack hard links, so the name is reserved first.
+		placeholder, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, mode) //nolint:gosec // The operator names the path.
+		if err != nil {
+			return err
+		}
+		return errors.Join(placeholder.Close(), os.Rename(temporaryPath, path))
+	})
+}
+
+// ReplaceFile atomically creates or replaces a file and syncs it.
+func ReplaceFile(path string, data []byte, mode os.FileMode) error {
+	return installFile(path, data, mode, os.Rename)
+}
+
+func installFile(path string, data []byte, mode os.FileMode, install func(temporaryPath, path string) error) error {
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	file, err := os.CreateTemp(directory.Name(), ".lace-*.tmp")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	if err := install(file.Name(), path); err != nil {
+		return err
+	}
+	return directory.Sync()
+}
