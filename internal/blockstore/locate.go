@@ -1,0 +1,264 @@
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/salvora/blocklace/block"
+)
+
+// directoryCacheBytes holds the directories of 2,700 segments of 300 creators.
+const directoryCacheBytes = 16 << 20
+
+// directoryCache keeps the directories that searches across segments read.
+type directoryCache struct {
+	mu    sync.Mutex
+	cache *lruCache[uint32, *directory]
+}
+
+func newDirectoryCache() *directoryCache {
+	return &directoryCache{cache: newLRUCache[uint32, *directory](directoryCacheBytes, nil)}
+}
+
+func (c *directoryCache) load(files *fileSet, segmentNumber uint32) (*directory, error) {
+	c.mu.Lock()
+	loaded, ok := c.cache.get(segmentNumber)
+	c.mu.Unlock()
+	if ok {
+		return loaded, nil
+	}
+	loaded, err := files.readDirectory(segmentNumber)
+	if err != nil {
+		return nil, err
+	}
+	const overheadBytes = 200
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cache.put(segmentNumber, loaded, len(loaded.rows)+overheadBytes)
+	return loaded, nil
+}
+
+// useIndex calls use with a sealed segment's directory. If the index turns out to
+// be corrupt, it rebuilds the index and calls use again.
+func (s *Store) useIndex(segmentNumber uint32, use func(*directory) error) error {
+	attempt := func() error {
+		loaded, err := s.directories.load(s.files, segmentNumber)
+		if err != nil {
+			return err
+		}
+		return use(loaded)
+	}
+	err := attempt()
+	if !errors.Is(err, errIndexCorrupt) {
+		return err
+	}
+	if err := s.rebuildSegment(segmentNumber, err); err != nil {
+		return err
+	}
+	return attempt()
+}
+
+// searchSegments returns the first sealed segment from low up to but excluding
+// high whose directory satisfies a monotonic predicate, or high. It gallops back
+// from high, so the cost depends on the result's age, not on the history's size.
+func (s *Store) searchSegments(low, high uint32, isAtOrAfter func(*directory) bool) (uint32, error) {
+	for step := uint32(1); low < high; {
+		probe := low + (high-low)/2
+		if step != 0 {
+			probe = high - min(step, high-low)
+		}
+		var isSatisfied bool
+		if err := s.useIndex(probe, func(d *directory) error { isSatisfied = isAtOrAfter(d); return nil }); err != nil {
+			return 0, err
+		}
+		if isSatisfied {
+			high, step = probe, step*2
+		} else {
+			low, step = probe+1, 0
+		}
+	}
+	return high, nil
+}
+
+// location is where a block's record is stored.
+type location struct {
+	segment uint32
+	extent
+}
+
+// findRecentEntry returns the in-memory entry of a committed main-branch block.
+// The caller holds mu.
+func (s *Store) findRecentEntry(owner *chain, sequence uint64) (uint32, *memoryEntry) {
+	for _, candidate := range slices.Backward(s.recent) {
+		if owner.slot >= len(candidate.rows) {
+			continue
+		}
+		if r := &candidate.rows[owner.slot]; len(r.entries) > 0 && r.first <= sequence {
+			return candidate.number, &r.entries[r.search(sequence)]
+		}
+	}
+	return 0, nil
+}
+
+// locateMain finds the record of a block on a main branch.
+func (v View) locateMain(creator block.MemberID, sequence uint64) (location, error) {
+	s := v.store
+	s.mu.RLock()
+	if sequence == 0 || sequence > s.graph.getMainHead(creator, v.level).sequence {
+		s.mu.RUnlock()
+		return location{}, ErrNotFound
+	}
+	if number, found := s.findRecentEntry(s.graph.chains[creator], sequence); found != nil {
+		defer s.mu.RUnlock()
+		return location{number, found.extent}, nil
+	}
+	firstRecent := s.recent[0].number
+	s.mu.RUnlock()
+
+	number, err := s.searchSegments(1, firstRecent, func(d *directory) bool { return d.findRow(creator).headSequence >= sequence })
+	if err != nil {
+		return location{}, err
+	}
+	if number == firstRecent {
+		return location{}, fmt.Errorf("no index lists block %d of %s: %w", sequence, creator, ErrCorrupt)
+	}
+	var found entry
+	err = s.useIndex(number, func(d *directory) (err error) {
+		r := d.findRow(creator)
+		found, _, err = d.getEntryTable().search(s.files, r.start, r.end, func(e entry) bool { return e.last >= sequence })
+		return err
+	})
+	return location{number, found.extent}, err
+}
+
+// locateFork finds a block on a fork branch. It returns mainBranch if no fork
+// branch of the view has the block. It searches only the segments that hold fork
+// blocks of the creator around that sequence.
+func (v View) locateFork(id block.ID) (uint32, location, error) {
+	s := v.store
+	s.mu.RLock()
+	owner := s.graph.chains[id.Creator]
+	if owner == nil || len(owner.forkSpans) == 0 {
+		s.mu.RUnlock()
+		return mainBranch, location{}, nil
+	}
+	for _, candidate := range s.recent {
+		if index, ok := candidate.forkIndexes[id.Hash]; ok && candidate.forks[index].id == id {
+			defer s.mu.RUnlock()
+			found := &candidate.forks[index]
+			if owner.branches[found.branch].heads[v.level].sequence < id.Sequence {
+				return mainBranch, location{}, nil
+			}
+			return found.branch, location{candidate.number, found.extent}, nil
+		}
+	}
+	var sealed []uint32
+	for _, span := range owner.forkSpans {
+		if span.segment < s.recent[0].number && span.first <= id.Sequence && id.Sequence <= span.last {
+			sealed = append(sealed, span.segment)
+		}
+	}
+	s.mu.RUnlock()
+
+	for _, number := range slices.Backward(sealed) {
+		var found forkEntry
+		err := s.useIndex(number, func(d *directory) (err error) {
+			found, _, err = d.getForkTable().search(s.files, 0, d.forkEntryCount, func(e forkEntry) bool { return e.id.Compare(id) >= 0 })
+			return err
+		})
+		if err != nil || found.id == id {
+			return found.branch, location{number, found.extent}, err
+		}
+	}
+	return mainBranch, location{}, nil
+}
+
+// locate finds the branch and record of a block on any branch.
+func (v View) locate(id block.ID) (uint32, location, error) {
+	number, found, err := v.locateFork(id)
+	if err != nil || number != mainBranch {
+		return number, found, err
+	}
+	if err := v.checkMainBlock(id); err != nil {
+		return 0, location{}, err
+	}
+	found, err = v.locateMain(id.Creator, id.Sequence)
+	return mainBranch, found, err
+}
+
+// findBranch is locate without the record. It reads nothing for a recent block.
+func (v View) findBranch(id block.ID) (uint32, error) {
+	if hash, isKnown, err := v.getRecentHash(id.Creator, id.Sequence); err == nil && isKnown && hash == id.Hash {
+		return mainBranch, nil
+	}
+	number, _, err := v.locateFork(id)
+	if err != nil || number != mainBranch {
+		return number, err
+	}
+	return mainBranch, v.checkMainBlock(id)
+}
+
+func (v View) checkMainBlock(id block.ID) error {
+	hash, err := v.HashAt(id.Creator, id.Sequence)
+	if err == nil && hash != id.Hash {
+		return ErrNotFound
+	}
+	return err
+}
+
+// getRecentHash looks a main-branch hash up in memory. isKnown is false if the
+// block is held but its hash must be read from disk.
+func (v View) getRecentHash(creator block.MemberID, sequence uint64) (hash block.Hash, isKnown bool, err error) {
+	s := v.store
+	if sequence == 0 {
+		return s.networkID, true, nil
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	owner := s.graph.chains[creator]
+	if owner == nil {
+		return hash, false, ErrNotFound
+	}
+	switch current := &owner.branches[mainBranch].heads[v.level]; {
+	case sequence > current.sequence:
+		return hash, false, ErrNotFound
+	case sequence == current.sequence:
+		return current.hash, true, nil
+	}
+	if _, found := s.findRecentEntry(owner, sequence); found != nil {
+		hash, isKnown = s.hashes.get(found.lastSerial, found.last-sequence)
+	}
+	return hash, isKnown, nil
+}
+
+// readLog fills dst from a segment's log, including its buffered end.
+func (s *Store) readLog(dst []byte, from position) error {
+	s.mu.RLock()
+	if active := s.recent[len(s.recent)-1]; active.number == from.segment {
+		bufferOffset := int(active.size) - len(s.buffer)
+		if flushedCount := max(bufferOffset-int(from.offset), 0); flushedCount < len(dst) {
+			copy(dst[flushedCount:], s.buffer[int(from.offset)+flushedCount-bufferOffset:])
+			dst = dst[:flushedCount]
+		}
+	}
+	s.mu.RUnlock()
+	if len(dst) == 0 {
+		return nil
+	}
+	return s.files.readAt(fileID{from.segment, logFile}, dst, int64(from.offset))
+}
+
+// readRecord reads and verifies one record.
+func (s *Store) readRecord(at location) (record, error) {
+	var result record
+	start, data := position{at.segment, at.offset}, make([]byte, at.length)
+	if err := s.readLog(data, start); err != nil {
+		return result, err
+	}
+	if !result.decode(data, start) {
+		return record{}, s.reportCorruptRecord(start)
+	}
+	return result, nil
+}

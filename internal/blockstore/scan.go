@@ -1,0 +1,224 @@
+package blockstore
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+)
+
+const (
+	// A scanner's read-ahead doubles from minReadAheadBytes, so that a short scan
+	// reads little and a long one makes few system calls.
+	minReadAheadBytes = 16 << 10
+	maxReadAheadBytes = 256 << 10
+	// maxGapBytes is the longest run of unneeded records that one read includes.
+	maxGapBytes = 2 << 10
+)
+
+// Group is the ranges that one Append stored, less those that a scan omits.
+type Group struct {
+	Ranges []block.Range
+	// HeldThrough gives, for each range, the last sequence that the scan's held
+	// frontier covers, or First-1 if it covers no block of the range.
+	HeldThrough []uint64
+	StoredAt    time.Time
+}
+
+// Scanner returns groups in log order. It selects records by index, so it reads
+// only what it returns. It holds no resource that needs closing, and it is not
+// safe for concurrent use.
+type Scanner struct {
+	view View
+	// heldMain and heldForks give the last omitted sequence of each branch.
+	heldMain  map[block.MemberID]uint64
+	heldForks map[branchKey]uint64
+	// firstForkSegment is a lower bound on the segment of any selected fork block.
+	firstForkSegment uint32
+
+	// cursor is where the selection of records continues.
+	cursor position
+	// selected lists records of selectedSegment in log order, and queue is its
+	// unconsumed end. The first len(starts) of them have been read into buffer.
+	selected, queue []extent
+	selectedSegment uint32
+	starts          []int
+	buffer          []byte
+	readAheadBytes  int
+	// peeked is the group that Peek has decoded, if any.
+	peeked Group
+}
+
+// Scan returns a scanner over all blocks except those in held and their
+// creators' earlier blocks on the same branch. An ID that the view does not
+// contain is ignored, even if it is ahead of the view, so the scan then includes
+// that creator's whole chain. Wholly held ranges are omitted, and partly held
+// ones are returned untrimmed.
+func (v View) Scan(held block.Frontier) (*Scanner, error) {
+	scanner := v.newScanner()
+	// partlyHeld gives the segment of the last held block of a fork branch.
+	partlyHeld := map[branchKey]uint32{}
+	for _, id := range held {
+		number, err := v.findBranch(id)
+		if errors.Is(err, ErrNotFound) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if number == mainBranch {
+			scanner.heldMain[id.Creator] = max(scanner.heldMain[id.Creator], id.Sequence)
+			continue
+		}
+		key := branchKey{id.Creator, number}
+		if scanner.markForkHeld(key, id.Sequence) {
+			_, found, err := v.locateFork(id)
+			if err != nil {
+				return nil, err
+			}
+			partlyHeld[key] = max(partlyHeld[key], found.segment)
+		}
+	}
+	scanner.findFirstForkSegment(partlyHeld)
+	return scanner, scanner.skipToSegment(1)
+}
+
+// ScanFrom returns a scanner over all groups from the one that holds a block.
+func (v View) ScanFrom(id block.ID) (*Scanner, error) {
+	_, found, err := v.locate(id)
+	if err != nil {
+		return nil, err
+	}
+	scanner := v.newScanner()
+	scanner.cursor = position{found.segment, found.groupOffset}
+	return scanner, nil
+}
+
+func (v View) newScanner() *Scanner {
+	return &Scanner{
+		view: v, heldMain: map[block.MemberID]uint64{}, heldForks: map[branchKey]uint64{},
+		readAheadBytes: minReadAheadBytes,
+	}
+}
+
+// markForkHeld omits a fork block and its ancestors on all parent branches. It
+// reports whether the branch continues after the block.
+func (s *Scanner) markForkHeld(key branchKey, sequence uint64) bool {
+	store := s.view.store
+	store.mu.RLock()
+	defer store.mu.RUnlock()
+	current := store.graph.chains[key.creator].branches[key.number]
+	continues := sequence < current.heads[committed].sequence
+	for ; current.parent != nil; current, sequence = current.parent, current.first-1 {
+		key.number = current.number
+		previous, isVisited := s.heldForks[key]
+		s.heldForks[key] = max(previous, sequence)
+		if isVisited {
+			return continues
+		}
+	}
+	s.heldMain[key.creator] = max(s.heldMain[key.creator], sequence)
+	return continues
+}
+
+func (s *Scanner) findFirstForkSegment(partlyHeld map[branchKey]uint32) {
+	store := s.view.store
+	store.mu.RLock()
+	defer store.mu.RUnlock()
+	s.firstForkSegment = store.recent[0].number
+	for _, owner := range store.graph.sorted {
+		for _, b := range owner.branches[1:] {
+			if key := (branchKey{owner.creator, b.number}); s.heldForks[key] < b.heads[committed].sequence {
+				s.firstForkSegment = min(s.firstForkSegment, max(b.firstSegment, partlyHeld[key]))
+			}
+		}
+	}
+}
+
+// Next returns the next group, in memory that the caller owns. At the current end
+// of the view it returns io.EOF. After that or ErrCorrupt it may be called again.
+func (s *Scanner) Next() (Group, error) {
+	group, err := s.Peek()
+	if err != nil {
+		return Group{}, err
+	}
+	group.Ranges, group.HeldThrough = slices.Clone(group.Ranges), slices.Clone(group.HeldThrough)
+	for i := range group.Ranges {
+		group.Ranges[i].Bodies = slices.Clone(group.Ranges[i].Bodies)
+	}
+	s.Advance()
+	return group, nil
+}
+
+// Peek is Next without copying and without consuming the group. The result is
+// valid until Advance or Next.
+func (s *Scanner) Peek() (Group, error) {
+	if len(s.peeked.Ranges) == 0 {
+		if err := s.decodeGroup(); err != nil {
+			s.peeked, s.starts = Group{}, nil
+			return Group{}, err
+		}
+	}
+	return s.peeked, nil
+}
+
+// Advance consumes the group that Peek returned.
+func (s *Scanner) Advance() {
+	count := len(s.peeked.Ranges)
+	s.queue, s.starts = s.queue[count:], s.starts[count:]
+	s.peeked.Ranges, s.peeked.HeldThrough = s.peeked.Ranges[:0], s.peeked.HeldThrough[:0]
+}
+
+func (s *Scanner) decodeGroup() error {
+	for len(s.queue) == 0 {
+		if err := s.selectRecords(); err != nil {
+			return err
+		}
+	}
+	if len(s.starts) == 0 {
+		if err := s.readAhead(); err != nil {
+			return err
+		}
+	}
+	var decoded record
+	for i := 0; i < len(s.starts) && s.queue[i].groupOffset == s.queue[0].groupOffset; i++ {
+		at := position{s.selectedSegment, s.queue[i].offset}
+		if !decoded.decode(s.buffer[s.starts[i]:][:s.queue[i].length], at) {
+			return s.view.store.reportCorruptRecord(at)
+		}
+		held := s.heldMain[decoded.signed.Creator]
+		if decoded.branch != mainBranch {
+			held = s.heldForks[branchKey{decoded.signed.Creator, decoded.branch}]
+		}
+		s.peeked.Ranges = append(s.peeked.Ranges, decoded.signed)
+		s.peeked.HeldThrough = append(s.peeked.HeldThrough, max(held, decoded.signed.First-1))
+	}
+	s.peeked.StoredAt = time.Unix(0, decoded.storedAt)
+	return nil
+}
+
+// readAhead reads whole groups from the front of the queue into the buffer, with
+// one read per run of nearby records.
+func (s *Scanner) readAhead() error {
+	count, byteCount := 0, 0
+	for count < len(s.queue) && (byteCount < s.readAheadBytes || s.queue[count].groupOffset == s.queue[count-1].groupOffset) {
+		byteCount += int(s.queue[count].length)
+		count++
+	}
+	s.readAheadBytes = min(2*s.readAheadBytes, maxReadAheadBytes)
+	s.buffer, s.starts = s.buffer[:0], make([]int, 0, count)
+	for pending := s.queue[:count]; len(pending) > 0; {
+		runOffset, runStart := pending[0].offset, len(s.buffer)
+		runEnd := runOffset
+		for ; len(pending) > 0 && pending[0].offset-runEnd <= maxGapBytes; pending = pending[1:] {
+			s.starts = append(s.starts, runStart+int(pending[0].offset-runOffset))
+			runEnd = pending[0].offset + pending[0].length
+		}
+		runBytes := int(runEnd - runOffset)
+		s.buffer = slices.Grow(s.buffer, runBytes)[:runStart+runBytes]
+		if err := s.view.store.readLog(s.buffer[runStart:], position{s.selectedSegment, runOffset}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,145 @@
+package blockstore
+
+import (
+	"cmp"
+	"io"
+	"slices"
+	"sort"
+)
+
+// selectRecords fills the queue, possibly with nothing, from the segment at the
+// cursor and advances the cursor. It returns io.EOF at the end of the view.
+func (s *Scanner) selectRecords() error {
+	number := s.cursor.segment
+	s.selected = s.selected[:0]
+	isRecent, err := s.selectFromMemory()
+	if err == nil && !isRecent {
+		err = s.selectFromIndex()
+	}
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(s.selected, func(a, b extent) int { return cmp.Compare(a.offset, b.offset) })
+	// A fork range has one entry per block.
+	s.queue, s.selectedSegment = slices.Compact(s.selected), number
+	return nil
+}
+
+// selectFromMemory reports false if the cursor's segment is not in memory.
+func (s *Scanner) selectFromMemory() (bool, error) {
+	store := s.view.store
+	store.mu.RLock()
+	defer store.mu.RUnlock()
+	if s.cursor.segment < store.recent[0].number {
+		return false, nil
+	}
+	end := store.ends[s.view.level]
+	if s.cursor.segment > end.segment || s.cursor == end {
+		return true, io.EOF
+	}
+	source := store.recent[s.cursor.segment-store.recent[0].number]
+	from, limit := s.cursor.offset, source.size
+	if s.cursor.segment == end.segment {
+		limit, s.cursor = end.offset, end
+	} else {
+		s.cursor = position{segment: s.cursor.segment + 1}
+	}
+	for _, owner := range store.graph.sorted {
+		entries, held := source.getRow(owner.slot).entries, s.heldMain[owner.creator]
+		start := sort.Search(len(entries), func(i int) bool { return entries[i].last > held && entries[i].offset >= from })
+		for i := start; i < len(entries) && entries[i].offset < limit; i++ {
+			s.selected = append(s.selected, entries[i].extent)
+		}
+	}
+	start := sort.Search(len(source.forks), func(i int) bool { return source.forks[i].offset >= from })
+	for i := start; i < len(source.forks) && source.forks[i].offset < limit; i++ {
+		s.selectFork(&source.forks[i])
+	}
+	return true, nil
+}
+
+func (s *Scanner) selectFork(candidate *forkEntry) {
+	if candidate.id.Sequence > s.heldForks[branchKey{candidate.id.Creator, candidate.branch}] {
+		s.selected = append(s.selected, candidate.extent)
+	}
+}
+
+func (s *Scanner) selectFromIndex() error {
+	store, from := s.view.store, s.cursor.offset
+	err := store.useIndex(s.cursor.segment, func(d *directory) error {
+		s.selected = s.selected[:0]
+		for i := range d.getRowCount() {
+			if err := s.selectFromRow(d, d.getRow(i)); err != nil {
+				return err
+			}
+		}
+		if d.segment < s.firstForkSegment {
+			return nil
+		}
+		return d.getForkTable().visit(store.files, 0, d.forkEntryCount, func(e forkEntry) bool {
+			if e.offset >= from {
+				s.selectFork(&e)
+			}
+			return true
+		})
+	})
+	if err != nil {
+		return err
+	}
+	if len(s.selected) == 0 {
+		return s.skipToSegment(s.cursor.segment + 1)
+	}
+	s.cursor = position{segment: s.cursor.segment + 1}
+	return nil
+}
+
+func (s *Scanner) selectFromRow(d *directory, r directoryRow) error {
+	held, files, entries := s.heldMain[r.creator], s.view.store.files, d.getEntryTable()
+	if r.headSequence <= held {
+		return nil
+	}
+	// Each entry covers at least one block, which bounds how many can be selected.
+	start := r.end - int(min(r.headSequence-held, uint64(r.end-r.start)))
+	return entries.visit(files, start, r.end, func(e entry) bool {
+		if e.last > held && e.offset >= s.cursor.offset {
+			s.selected = append(s.selected, e.extent)
+		}
+		return true
+	})
+}
+
+// skipToSegment moves the cursor to the first segment from low that may hold a
+// selected record, without reading the segments before it.
+func (s *Scanner) skipToSegment(low uint32) error {
+	store := s.view.store
+	store.mu.RLock()
+	high := max(store.recent[0].number, low)
+	for _, owner := range store.graph.sorted {
+		spans := owner.forkSpans
+		if i := sort.Search(len(spans), func(i int) bool { return spans[i].segment >= max(low, s.firstForkSegment) }); i < len(spans) {
+			high = min(high, spans[i].segment)
+		}
+	}
+	store.mu.RUnlock()
+
+	// passed gives the heads before low, up to which nothing remains to select.
+	passed := &directory{}
+	if low > 1 {
+		if err := store.useIndex(low-1, func(d *directory) error { passed = d; return nil }); err != nil {
+			return err
+		}
+	}
+	number, err := store.searchSegments(low, high, func(d *directory) bool {
+		for i := range d.getRowCount() {
+			if r := d.getRow(i); r.headSequence > s.heldMain[r.creator] && r.headSequence > passed.findRow(r.creator).headSequence {
+				return true
+			}
+		}
+		return false
+	})
+	if err != nil {
+		return err
+	}
+	s.cursor = position{segment: number}
+	return nil
+}

@@ -1,0 +1,177 @@
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/salvora/blocklace/block"
+)
+
+// forkBlockCost is the size with which a fork block's index entry counts toward
+// SegmentBytes. It bounds the memory of a segment that is full of forks.
+const forkBlockCost = 256
+
+// extent locates a record in its segment.
+type extent struct {
+	offset, length uint32
+	// groupOffset is the offset of the first record of the group.
+	groupOffset uint32
+}
+
+// entry indexes one range of a main branch.
+type entry struct {
+	last uint64
+	extent
+}
+
+// memoryEntry is an entry of a recent segment.
+type memoryEntry struct {
+	entry
+	// lastSerial is the last block's serial number in the hash ring, or 0.
+	lastSerial uint64
+}
+
+// row holds one creator's main-branch entries in a segment, by sequence.
+type row struct {
+	first   uint64
+	entries []memoryEntry
+}
+
+// search returns the index of the first entry that ends at or after sequence.
+func (r *row) search(sequence uint64) int {
+	low, high := 0, len(r.entries)
+	for low < high {
+		if middle := (low + high) / 2; r.entries[middle].last < sequence {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// forkEntry indexes one block of a fork branch.
+type forkEntry struct {
+	id     block.ID
+	branch uint32
+	extent
+}
+
+// segment is the in-memory index of a recent segment, and its open files.
+type segment struct {
+	number uint32
+
+	// Guarded by Store.mu.
+	size        uint32 // log bytes, including buffered ones
+	groupOffset uint32 // of the next record
+	rows        []row  // by chain.slot
+	forks       []forkEntry
+	forkIndexes map[block.Hash]int // into forks
+	// ending is set once the last record is appended. The segment is then immutable.
+	ending   *segmentEnding
+	isSealed bool // the index file exists
+
+	// log is created by the first Flush and closed by Sync after the last.
+	log vfs.File
+
+	// Guarded by Store.syncMu.
+	journal                        vfs.File
+	journalSize, syncedJournalSize int64
+}
+
+// segmentEnding is the state of the graph at the end of a segment.
+type segmentEnding struct {
+	heads      []endingHead // by creator
+	checkpoint []byte
+}
+
+type endingHead struct {
+	creator  block.MemberID
+	slot     int
+	sequence uint64
+}
+
+func newSegment(number uint32) *segment {
+	return &segment{number: number, size: fileHeaderBytes, groupOffset: fileHeaderBytes}
+}
+
+func (s *segment) getRow(slot int) *row {
+	if slot >= len(s.rows) {
+		return &row{}
+	}
+	return &s.rows[slot]
+}
+
+// apply adds the next record to the graph, to the segment's index and, unless it
+// is nil, to the ring. It returns the record's branch.
+func (s *segment) apply(g *graph, d *descriptor, ring *hashRing) *branch {
+	extended := g.apply(d, s.number)
+	location := extent{d.offset, d.length, s.groupOffset}
+	if d.branch == mainBranch {
+		s.addMainEntry(extended.chain.slot, d, location, ring)
+	} else {
+		s.addForkEntries(d, location)
+	}
+	s.size = d.offset + d.length
+	if d.flags&flagGroupEnd != 0 {
+		s.groupOffset = s.size
+	}
+	if d.flags&flagSegmentEnd != 0 {
+		s.ending = &segmentEnding{checkpoint: g.appendCheckpoint(nil)}
+		for _, owner := range g.sorted {
+			sequence := owner.branches[mainBranch].heads[committed].sequence
+			s.ending.heads = append(s.ending.heads, endingHead{owner.creator, owner.slot, sequence})
+		}
+	}
+	return extended
+}
+
+func (s *segment) addMainEntry(slot int, d *descriptor, location extent, ring *hashRing) {
+	for slot >= len(s.rows) {
+		s.rows = append(s.rows, row{})
+	}
+	target := &s.rows[slot]
+	if len(target.entries) == 0 {
+		target.first = d.getFirst()
+	}
+	added := memoryEntry{entry: entry{d.last, location}}
+	if ring != nil && len(d.hashes) > 0 {
+		added.lastSerial = ring.add(d.hashes)
+	}
+	target.entries = append(target.entries, added)
+}
+
+func (s *segment) addForkEntries(d *descriptor, location extent) {
+	if s.forkIndexes == nil {
+		s.forkIndexes = map[block.Hash]int{}
+	}
+	for i, hash := range d.hashes {
+		s.forkIndexes[hash] = len(s.forks)
+		id := block.ID{Creator: d.creator, Sequence: d.getFirst() + uint64(i), Hash: hash}
+		s.forks = append(s.forks, forkEntry{id, d.branch, location})
+	}
+}
+
+func (s *segment) syncJournal() error {
+	if s.journal == nil || s.syncedJournalSize == s.journalSize {
+		return nil
+	}
+	if err := s.journal.SyncData(); err != nil {
+		return fmt.Errorf("sync %s: %w", fileID{s.number, journalFile}, err)
+	}
+	s.syncedJournalSize = s.journalSize
+	return nil
+}
+
+func (s *segment) closeFiles() error {
+	var err error
+	for _, file := range []*vfs.File{&s.log, &s.journal} {
+		if *file != nil {
+			err = errors.Join(err, (*file).Close())
+			*file = nil
+		}
+	}
+	return err
+}

@@ -1,0 +1,206 @@
+// Package blockstore keeps the verified header graph in an append-only,
+// segmented log whose order is a causal order.
+//
+// Each segment has three files:
+//
+//   - The log holds one checksummed record per signed range.
+//   - The journal holds one descriptor per record, written after the record is
+//     durable. It tells recovery which records were synced, and it holds the
+//     parts of a record that a neighbor cannot supply, so a corrupt record is
+//     restored byte for byte.
+//   - The index, written when the segment is sealed, maps each creator's
+//     sequences to offsets and holds a checkpoint of all heads.
+//
+// Open reads the newest checkpoint and replays the segments after it, so its
+// cost does not depend on the history's size. The package starts no goroutine,
+// reads no clock and does all I/O through vfs.FS. docs/storage.md specifies the
+// formats.
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/salvora/blocklace/block"
+)
+
+const (
+	// DefaultSegmentBytes is the log size at which a segment is sealed. It
+	// bounds the data that Open replays.
+	DefaultSegmentBytes = 32 << 20
+	// maxSegmentBytes limits segments and groups, so that offsets fit 32 bits.
+	maxSegmentBytes = 1 << 30
+)
+
+var (
+	// ErrNotFound reports a block that the view does not contain.
+	ErrNotFound = errors.New("block not found")
+	// ErrCorrupt reports stored data that fails its checksum. The lost blocks
+	// are listed by Store.Damage until Store.Repair restores them.
+	ErrCorrupt = errors.New("stored data is corrupt")
+	// ErrIncompatible reports a file of an unknown format version or of another
+	// network.
+	ErrIncompatible = errors.New("incompatible block store")
+	// ErrClosed reports an operation on a closed store.
+	ErrClosed = errors.New("block store is closed")
+)
+
+// Options configures Open.
+type Options struct {
+	FS vfs.FS
+	// Directory is created if it is missing. The caller ensures that no other
+	// store has it open.
+	Directory string
+	NetworkID block.Hash
+	// SegmentBytes is DefaultSegmentBytes if zero.
+	SegmentBytes int64
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Store is one node's copy of the header graph. Append, AppendAndSeal and Flush
+// belong to a single writer goroutine. All other methods, and all views, are
+// safe for concurrent use.
+type Store struct {
+	files        *fileSet
+	directories  *directoryCache
+	networkID    block.Hash
+	segmentBytes int64
+	logger       *slog.Logger
+
+	// Locks are taken in this order: rebuildMu, syncMu, mu. No I/O runs under mu.
+	rebuildMu sync.Mutex
+	syncMu    sync.Mutex
+	mu        sync.RWMutex
+
+	// Guarded by mu. Only the writer changes the committed state, so it reads
+	// that state without the lock.
+	graph    *graph
+	recent   []*segment // consecutive segments indexed in memory; the last is active
+	hashes   hashRing
+	buffer   []byte // the end of the active segment, not yet flushed
+	ends     [levelCount]position
+	versions [levelCount]Version
+	unsynced syncWork
+	// appendedBytes and syncedBytes count log bytes since Open.
+	appendedBytes, syncedBytes int64
+	changed                    chan struct{}
+	damage                     map[position]damagedRecord
+	failure                    error
+
+	// Owned by the writer.
+	active        *segment
+	planner       planner
+	journalBuffer []byte
+	dirtyBranches []*branch
+
+	scrubMu       sync.Mutex
+	scrubPosition position
+}
+
+// position is a byte offset in the log.
+type position struct {
+	segment uint32
+	offset  uint32
+}
+
+// Open opens or creates a store and recovers it from a crash. Every block that
+// it exposes is durable. Corrupt records are reported by Damage.
+func Open(options Options) (*Store, error) {
+	if options.SegmentBytes == 0 {
+		options.SegmentBytes = DefaultSegmentBytes
+	}
+	if options.SegmentBytes < 0 || options.SegmentBytes > maxSegmentBytes {
+		return nil, fmt.Errorf("SegmentBytes %d is outside 1 to %d", options.SegmentBytes, maxSegmentBytes)
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	s := &Store{
+		files:        newFileSet(options.FS, options.Directory, options.NetworkID),
+		directories:  newDirectoryCache(),
+		networkID:    options.NetworkID,
+		segmentBytes: options.SegmentBytes,
+		logger:       options.Logger,
+		changed:      make(chan struct{}),
+	}
+	if err := s.recoverLog(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open block store %s: %w", options.Directory, err), s.closeFiles())
+	}
+	return s, nil
+}
+
+// Close makes all appended groups durable, unless the store has failed, and
+// closes its files. The writer must have stopped.
+func (s *Store) Close() error {
+	var err error
+	switch failure := s.getFailure(); {
+	case errors.Is(failure, ErrClosed):
+		return nil
+	case failure == nil:
+		if err = s.Flush(); err == nil {
+			err = s.Sync()
+		}
+	}
+	s.rebuildMu.Lock()
+	defer s.rebuildMu.Unlock()
+	s.syncMu.Lock()
+	defer s.syncMu.Unlock()
+	if s.getFailure() == nil {
+		err = s.active.syncJournal()
+	}
+	s.mu.Lock()
+	s.failure = ErrClosed
+	s.mu.Unlock()
+	return errors.Join(err, s.closeFiles())
+}
+
+func (s *Store) closeFiles() error {
+	var err error
+	for _, segment := range s.recent {
+		err = errors.Join(err, segment.closeFiles())
+	}
+	s.files.close()
+	return err
+}
+
+// Committed returns the live view of all appended groups.
+func (s *Store) Committed() View { return View{store: s, level: committed} }
+
+// Durable returns the live view of the groups that survive a power loss.
+func (s *Store) Durable() View { return View{store: s, level: durable} }
+
+// Changed returns a channel that is closed when the durable view next advances.
+// Call it before reading the view, so that no change is missed.
+func (s *Store) Changed() <-chan struct{} {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.changed
+}
+
+// UnsyncedBytes returns the size of the appended records that are not durable.
+func (s *Store) UnsyncedBytes() int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.appendedBytes - s.syncedBytes
+}
+
+// recordFailure stops all later writes and returns the first failure.
+func (s *Store) recordFailure(err error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.failure == nil {
+		s.failure = err
+	}
+	return s.failure
+}
+
+func (s *Store) getFailure() error {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.failure
+}

@@ -1,0 +1,127 @@
+package blockstore
+
+import "fmt"
+
+// journalSyncBytes is how much of the journal may be unsynced. Losing that part
+// loses no block, only the ability to repair its records, and syncing it with
+// every batch would double the number of fsync calls.
+const journalSyncBytes = 256 << 10
+
+// syncWork is what Flush has written and Sync has yet to make durable.
+type syncWork struct {
+	segments      []segmentWork
+	heads         []headUpdate
+	end           position
+	appendedBytes int64
+}
+
+type segmentWork struct {
+	segment     *segment
+	descriptors []byte
+	isEnded     bool
+}
+
+type headUpdate struct {
+	branch *branch
+	head   head
+}
+
+func (w *syncWork) addSegment(flushed *segment, descriptors []byte) {
+	if len(w.segments) == 0 || w.segments[len(w.segments)-1].segment != flushed {
+		w.segments = append(w.segments, segmentWork{segment: flushed})
+	}
+	last := &w.segments[len(w.segments)-1]
+	last.descriptors = append(last.descriptors, descriptors...)
+	last.isEnded = flushed.ending != nil
+}
+
+// Sync makes the flushed groups durable, advances Durable and seals full
+// segments. After an error the store has failed for good: the kernel may have
+// dropped the unwritten pages, so a later fsync would prove nothing.
+func (s *Store) Sync() error {
+	s.syncMu.Lock()
+	defer s.syncMu.Unlock()
+	s.mu.Lock()
+	work, failure := s.unsynced, s.failure
+	s.unsynced = syncWork{}
+	s.mu.Unlock()
+	if failure != nil || len(work.segments) == 0 {
+		return failure
+	}
+	for _, item := range work.segments {
+		if err := s.syncSegment(item); err != nil {
+			return s.recordFailure(err)
+		}
+	}
+	s.advanceDurable(&work)
+	for _, item := range work.segments {
+		var err error
+		if item.isEnded {
+			err = s.sealSegment(item.segment)
+		} else if item.segment.journalSize-item.segment.syncedJournalSize >= journalSyncBytes {
+			err = item.segment.syncJournal()
+		}
+		if err != nil {
+			return s.recordFailure(err)
+		}
+	}
+	return nil
+}
+
+// syncSegment syncs the log and only then writes the descriptors, so a
+// descriptor proves that its record was durable.
+func (s *Store) syncSegment(item segmentWork) error {
+	target := item.segment
+	if err := target.log.SyncData(); err != nil {
+		return fmt.Errorf("sync %s: %w", fileID{target.number, logFile}, err)
+	}
+	id, data := fileID{target.number, journalFile}, item.descriptors
+	if target.journal == nil {
+		file, err := s.files.create(id)
+		if err != nil {
+			return fmt.Errorf("create %s: %w", id, err)
+		}
+		target.journal = file
+		if err := s.files.syncDirectory(); err != nil {
+			return err
+		}
+		data = append(s.files.appendHeader(nil, journalFile), data...)
+	}
+	if _, err := target.journal.WriteAt(data, target.journalSize); err != nil {
+		return fmt.Errorf("write %s: %w", id, err)
+	}
+	target.journalSize += int64(len(data))
+	return nil
+}
+
+func (s *Store) advanceDurable(work *syncWork) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.versions[durable]++
+	for _, update := range work.heads {
+		update.branch.heads[durable] = update.head
+		update.branch.chain.versions[durable] = s.versions[durable]
+	}
+	s.ends[durable], s.syncedBytes = work.end, work.appendedBytes
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// sealSegment writes the index of a segment whose log is complete and durable.
+// The directory is not synced, because Open rewrites an index that is lost.
+func (s *Store) sealSegment(ended *segment) error {
+	if err := ended.syncJournal(); err != nil {
+		return err
+	}
+	if err := ended.closeFiles(); err != nil {
+		return fmt.Errorf("close segment %d: %w", ended.number, err)
+	}
+	if err := s.files.replace(fileID{ended.number, indexFile}, s.encodeIndex(ended)); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ended.isSealed = true
+	s.dropSealedSegments()
+	return nil
+}

@@ -1,0 +1,168 @@
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+)
+
+// View reads the committed or the durable blocks of a store. It is live: later
+// calls see later blocks. It is safe for concurrent use.
+//
+// A creator's main branch is the one that this store held first. Other branches
+// exist only for a creator that has equivocated.
+type View struct {
+	store *Store
+	level level
+}
+
+// Version counts the changes of one view since Open. It is never 0.
+type Version uint64
+
+// StoredRange is a signed range and the time at which this node stored it.
+type StoredRange struct {
+	block.Range
+	StoredAt time.Time
+}
+
+// Head returns the last block of a creator's main branch, or sequence 0 and the
+// network ID if there is none.
+func (v View) Head(creator block.MemberID) block.ID {
+	v.store.mu.RLock()
+	defer v.store.mu.RUnlock()
+	current := v.store.graph.getMainHead(creator, v.level)
+	return block.ID{Creator: creator, Sequence: current.sequence, Hash: current.hash}
+}
+
+// Frontier returns the heads of all branches, sorted.
+func (v View) Frontier() block.Frontier {
+	heads, _ := v.AppendChangedHeads(nil, 0)
+	return heads
+}
+
+// AppendChangedHeads appends to dst, in frontier order, all heads of each creator
+// that changed after version since, and returns the current version. With since 0
+// it appends the whole frontier. It does not allocate if dst is large enough.
+func (v View) AppendChangedHeads(dst block.Frontier, since Version) (block.Frontier, Version) {
+	s := v.store
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if since == s.versions[v.level] {
+		return dst, since
+	}
+	if since == 0 {
+		dst = slices.Grow(dst, len(s.graph.sorted))
+	}
+	for _, owner := range s.graph.sorted {
+		if owner.versions[v.level] <= since {
+			continue
+		}
+		start := len(dst)
+		for _, b := range owner.branches {
+			if current := &b.heads[v.level]; current.sequence > 0 {
+				dst = append(dst, block.ID{Creator: owner.creator, Sequence: current.sequence, Hash: current.hash})
+			}
+		}
+		if len(owner.branches) > 1 {
+			slices.SortFunc(dst[start:], block.ID.Compare)
+		}
+	}
+	return dst, s.versions[v.level]
+}
+
+// HashAt returns the hash of a block on a main branch, or ErrNotFound. Sequence 0
+// gives the network ID. Heads and recent blocks are answered from memory.
+func (v View) HashAt(creator block.MemberID, sequence uint64) (block.Hash, error) {
+	hash, isKnown, err := v.getRecentHash(creator, sequence)
+	if isKnown || err != nil {
+		return hash, err
+	}
+	stored, err := v.ReadRangeAt(creator, sequence)
+	if err != nil {
+		return hash, err
+	}
+	hashed, err := block.HashRange(stored.Range)
+	if err != nil {
+		return hash, fmt.Errorf("hash the range of block %d of %s: %w", sequence, creator, err)
+	}
+	hash, _ = hashed.HashAt(sequence)
+	return hash, nil
+}
+
+// Contains reports whether a block is held on any branch. The ID that Head
+// returns for a creator without blocks counts as held.
+func (v View) Contains(id block.ID) (bool, error) {
+	_, err := v.findBranch(id)
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// ReadRangeAt returns the range that holds a main-branch block, or ErrNotFound.
+func (v View) ReadRangeAt(creator block.MemberID, sequence uint64) (StoredRange, error) {
+	found, err := v.locateMain(creator, sequence)
+	if err != nil {
+		return StoredRange{}, err
+	}
+	return v.store.readStoredRange(found)
+}
+
+// ReadRange returns the range that holds a block on any branch, or ErrNotFound.
+func (v View) ReadRange(id block.ID) (StoredRange, error) {
+	_, found, err := v.locate(id)
+	if err != nil {
+		return StoredRange{}, err
+	}
+	return v.store.readStoredRange(found)
+}
+
+func (s *Store) readStoredRange(at location) (StoredRange, error) {
+	stored, err := s.readRecord(at)
+	if err != nil {
+		return StoredRange{}, err
+	}
+	return StoredRange{stored.signed, time.Unix(0, stored.storedAt)}, nil
+}
+
+// CredentialAt returns the credential in effect at a held block, or ErrNotFound.
+func (v View) CredentialAt(id block.ID) (block.Credential, error) {
+	number, err := v.findBranch(id)
+	if err != nil {
+		return block.Credential{}, err
+	}
+	v.store.mu.RLock()
+	defer v.store.mu.RUnlock()
+	if owner := v.store.graph.chains[id.Creator]; owner != nil {
+		if credential, ok := owner.branches[number].findCredential(id.Sequence); ok {
+			return credential, nil
+		}
+	}
+	return block.Credential{}, ErrNotFound
+}
+
+// IsChainAncestor reports whether ancestor is descendant or precedes it on their
+// creator's chain. It returns ErrNotFound unless both blocks are held.
+func (v View) IsChainAncestor(ancestor, descendant block.ID) (bool, error) {
+	ancestorBranch, err := v.findBranch(ancestor)
+	if err != nil {
+		return false, err
+	}
+	descendantBranch, err := v.findBranch(descendant)
+	if err != nil || ancestor.Creator != descendant.Creator || ancestor.Sequence > descendant.Sequence {
+		return false, err
+	}
+	if ancestor.Sequence == 0 {
+		return true, nil
+	}
+	v.store.mu.RLock()
+	defer v.store.mu.RUnlock()
+	current := v.store.graph.chains[descendant.Creator].branches[descendantBranch]
+	for current.first > ancestor.Sequence {
+		current = current.parent
+	}
+	return current.number == ancestorBranch, nil
+}
