@@ -2,8 +2,16 @@ package lacev1
 
 import "time"
 
-// Limits on one request. The limits on one record are in package block.
+// Limits on one request.
 const (
+	// MaxPayloadBytes limits the payload of one record.
+	MaxPayloadBytes = 4 << 20
+	// MaxTermsBytes limits the terms of one record.
+	MaxTermsBytes = 1 << 20
+	// MaxReferences limits the references of one record.
+	MaxReferences = 60
+	// MaxIdempotencyKeyBytes limits an idempotency key.
+	MaxIdempotencyKeyBytes = 256
 	// MaxRequestBytes limits one encoded request message.
 	MaxRequestBytes = 16 << 20
 	// MaxResponseBytes limits one encoded response message.

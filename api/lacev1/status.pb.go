@@ -79,9 +79,13 @@ type GetStatusResponse struct {
 	// Bytes of verified ranges that wait for a predecessor.
 	PendingBytes uint64 `protobuf:"varint,14,opt,name=pending_bytes,json=pendingBytes,proto3" json:"pending_bytes,omitempty"`
 	// Totals since the node opened its data directory.
-	Counters      map[string]uint64 `protobuf:"bytes,15,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Counters map[string]uint64 `protobuf:"bytes,15,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The counter received_blocks by creator ID.
+	ReceivedBlocksByCreator map[string]uint64 `protobuf:"bytes,16,rep,name=received_blocks_by_creator,json=receivedBlocksByCreator,proto3" json:"received_blocks_by_creator,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Corrupt ranges of the block store that no neighbor has replaced yet.
+	DamagedRangeCount uint64 `protobuf:"varint,17,opt,name=damaged_range_count,json=damagedRangeCount,proto3" json:"damaged_range_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -219,6 +223,20 @@ func (x *GetStatusResponse) GetCounters() map[string]uint64 {
 	return nil
 }
 
+func (x *GetStatusResponse) GetReceivedBlocksByCreator() map[string]uint64 {
+	if x != nil {
+		return x.ReceivedBlocksByCreator
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetDamagedRangeCount() uint64 {
+	if x != nil {
+		return x.DamagedRangeCount
+	}
+	return 0
+}
+
 // ClusterStatus describes the Raft group that orders the own chain.
 type ClusterStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -228,8 +246,17 @@ type ClusterStatus struct {
 	// The last own block that the node has applied, and the last that it exposes.
 	CommittedSequence uint64 `protobuf:"varint,4,opt,name=committed_sequence,json=committedSequence,proto3" json:"committed_sequence,omitempty"`
 	ExposedSequence   uint64 `protobuf:"varint,5,opt,name=exposed_sequence,json=exposedSequence,proto3" json:"exposed_sequence,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The public key that signs since block signing_key_sequence.
+	SigningKey         string `protobuf:"bytes,6,opt,name=signing_key,json=signingKey,proto3" json:"signing_key,omitempty"`
+	SigningKeySequence uint64 `protobuf:"varint,7,opt,name=signing_key_sequence,json=signingKeySequence,proto3" json:"signing_key_sequence,omitempty"`
+	// Why the node has stopped signing, if it has.
+	Alarm string `protobuf:"bytes,8,opt,name=alarm,proto3" json:"alarm,omitempty"`
+	// Erased regions of the node's disk that are not yet overwritten.
+	PendingErasures uint64 `protobuf:"varint,9,opt,name=pending_erasures,json=pendingErasures,proto3" json:"pending_erasures,omitempty"`
+	// Corrupt regions of own records that no sibling has replaced yet.
+	PendingRepairs uint64 `protobuf:"varint,10,opt,name=pending_repairs,json=pendingRepairs,proto3" json:"pending_repairs,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -293,6 +320,41 @@ func (x *ClusterStatus) GetCommittedSequence() uint64 {
 func (x *ClusterStatus) GetExposedSequence() uint64 {
 	if x != nil {
 		return x.ExposedSequence
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetSigningKey() string {
+	if x != nil {
+		return x.SigningKey
+	}
+	return ""
+}
+
+func (x *ClusterStatus) GetSigningKeySequence() uint64 {
+	if x != nil {
+		return x.SigningKeySequence
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetAlarm() string {
+	if x != nil {
+		return x.Alarm
+	}
+	return ""
+}
+
+func (x *ClusterStatus) GetPendingErasures() uint64 {
+	if x != nil {
+		return x.PendingErasures
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetPendingRepairs() uint64 {
+	if x != nil {
+		return x.PendingRepairs
 	}
 	return 0
 }
@@ -821,7 +883,7 @@ var File_lacev1_status_proto protoreflect.FileDescriptor
 const file_lacev1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x13lacev1/status.proto\x12\alace.v1\x1a\x1egoogle/protobuf/duration.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xfe\x04\n" +
+	"\x10GetStatusRequest\"\xf0\x06\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x16\n" +
@@ -843,16 +905,28 @@ const file_lacev1_status_proto_rawDesc = "" +
 	"\x05links\x18\f \x03(\v2\x13.lace.v1.LinkStatusR\x05links\x121\n" +
 	"\bcatch_up\x18\r \x01(\v2\x16.lace.v1.CatchUpStatusR\acatchUp\x12#\n" +
 	"\rpending_bytes\x18\x0e \x01(\x04R\fpendingBytes\x12D\n" +
-	"\bcounters\x18\x0f \x03(\v2(.lace.v1.GetStatusResponse.CountersEntryR\bcounters\x1a;\n" +
+	"\bcounters\x18\x0f \x03(\v2(.lace.v1.GetStatusResponse.CountersEntryR\bcounters\x12t\n" +
+	"\x1areceived_blocks_by_creator\x18\x10 \x03(\v27.lace.v1.GetStatusResponse.ReceivedBlocksByCreatorEntryR\x17receivedBlocksByCreator\x12.\n" +
+	"\x13damaged_range_count\x18\x11 \x01(\x04R\x11damagedRangeCount\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xca\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aJ\n" +
+	"\x1cReceivedBlocksByCreatorEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x87\x03\n" +
 	"\rClusterStatus\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12&\n" +
 	"\fleader_index\x18\x02 \x01(\rH\x00R\vleaderIndex\x88\x01\x01\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12-\n" +
 	"\x12committed_sequence\x18\x04 \x01(\x04R\x11committedSequence\x12)\n" +
-	"\x10exposed_sequence\x18\x05 \x01(\x04R\x0fexposedSequenceB\x0f\n" +
+	"\x10exposed_sequence\x18\x05 \x01(\x04R\x0fexposedSequence\x12\x1f\n" +
+	"\vsigning_key\x18\x06 \x01(\tR\n" +
+	"signingKey\x120\n" +
+	"\x14signing_key_sequence\x18\a \x01(\x04R\x12signingKeySequence\x12\x14\n" +
+	"\x05alarm\x18\b \x01(\tR\x05alarm\x12)\n" +
+	"\x10pending_erasures\x18\t \x01(\x04R\x0fpendingErasures\x12'\n" +
+	"\x0fpending_repairs\x18\n" +
+	" \x01(\x04R\x0ependingRepairsB\x0f\n" +
 	"\r_leader_index\"\x86\x02\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
@@ -909,7 +983,7 @@ func file_lacev1_status_proto_rawDescGZIP() []byte {
 	return file_lacev1_status_proto_rawDescData
 }
 
-var file_lacev1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_lacev1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_lacev1_status_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),     // 0: lace.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),    // 1: lace.v1.GetStatusResponse
@@ -923,21 +997,23 @@ var file_lacev1_status_proto_goTypes = []any{
 	(*ListEvidenceResponse)(nil), // 9: lace.v1.ListEvidenceResponse
 	(*Evidence)(nil),             // 10: lace.v1.Evidence
 	nil,                          // 11: lace.v1.GetStatusResponse.CountersEntry
-	(*durationpb.Duration)(nil),  // 12: google.protobuf.Duration
+	nil,                          // 12: lace.v1.GetStatusResponse.ReceivedBlocksByCreatorEntry
+	(*durationpb.Duration)(nil),  // 13: google.protobuf.Duration
 }
 var file_lacev1_status_proto_depIdxs = []int32{
 	2,  // 0: lace.v1.GetStatusResponse.cluster:type_name -> lace.v1.ClusterStatus
 	3,  // 1: lace.v1.GetStatusResponse.links:type_name -> lace.v1.LinkStatus
 	4,  // 2: lace.v1.GetStatusResponse.catch_up:type_name -> lace.v1.CatchUpStatus
 	11, // 3: lace.v1.GetStatusResponse.counters:type_name -> lace.v1.GetStatusResponse.CountersEntry
-	12, // 4: lace.v1.LinkStatus.round_trip:type_name -> google.protobuf.Duration
-	7,  // 5: lace.v1.GetRosterResponse.members:type_name -> lace.v1.Member
-	10, // 6: lace.v1.ListEvidenceResponse.evidence:type_name -> lace.v1.Evidence
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	12, // 4: lace.v1.GetStatusResponse.received_blocks_by_creator:type_name -> lace.v1.GetStatusResponse.ReceivedBlocksByCreatorEntry
+	13, // 5: lace.v1.LinkStatus.round_trip:type_name -> google.protobuf.Duration
+	7,  // 6: lace.v1.GetRosterResponse.members:type_name -> lace.v1.Member
+	10, // 7: lace.v1.ListEvidenceResponse.evidence:type_name -> lace.v1.Evidence
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_lacev1_status_proto_init() }
@@ -952,7 +1028,7 @@ func file_lacev1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lacev1_status_proto_rawDesc), len(file_lacev1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
