@@ -15,7 +15,7 @@ Model: 300 runs in which neighbors deliver the same chains with different range 
 | Hold ranges in a bounded pending set until they close | 176 |
 | The same, with a size limit on groups and a fallback to packs | 0 |
 
-An unbounded pending set was not considered, since one dishonest creator could fill it with blocks whose predecessors
+An unbounded pending set was ruled out, since one dishonest creator could fill it with blocks whose predecessors
 do not exist.
 
 ## Decision

@@ -47,6 +47,7 @@ function addEventListeners(dashboard) {
       if (element instanceof SVGElement) {
         setPaused(true);
       }
+      getInput("lookup-id").value = "";
       void dashboard.lookUpBlock(blockId);
     } else if (memberId) {
       setPaused(false);

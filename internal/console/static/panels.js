@@ -96,7 +96,7 @@ export function renderSummary(status, members, activity) {
   const maxLag = Math.max(0, ...links.map((link) => Number(link.lag_blocks)));
   const rate = activity.rateHistory.at(-1);
   const evidenceCount = status.evidence_count;
-  const evidenceTile = createTile("Equivocations", formatNumber(evidenceCount), "members with a proof against them");
+  const evidenceTile = createTile("Equivocations", formatNumber(evidenceCount), "at most one proof per member");
   evidenceTile.classList.toggle("alarm", evidenceCount > 0);
   updateChildren(getElement("summary"), [
     createTile(

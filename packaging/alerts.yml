@@ -1,0 +1,92 @@
+# Prometheus alert rules for one organization's nodes. Scrape them every 15 s or more often, as the job "lace".
+groups:
+  - name: lace
+    rules:
+      - alert: LaceNodeDown
+        expr: up{job="lace"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+          action: Restart or replace the node. Appends stop if a second node fails or restarts.
+
+      - alert: LaceNodeNotReady
+        expr: lace_ready == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is not ready."
+          action: Read /readyz on the node, which names what it waits for.
+
+      - alert: LaceQuorumLost
+        expr: max by (job) (lace_quorum) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No node has a quorum, so appends fail.
+          action: Bring back the stopped nodes, or restore the network between the nodes.
+
+      - alert: LacePeerLag
+        # The minimum ignores bursts. At peak load, 45,000 blocks are one second of traffic.
+        expr: min_over_time(lace_peer_lag_blocks[1m]) > 45000
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The link between {{ $labels.instance }} and {{ $labels.peer }} lags by {{ $value | humanize }} blocks."
+          action: Run lace status, and check the node's CPU, disk and network.
+
+      - alert: LaceNoPeers
+        expr: sum by (job) (lace_links{kind!="sibling"}) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No node is connected to another organization.
+          action: Check the firewall, the mesh certificates and the organization's standing in the roster.
+
+      - alert: LaceEquivocation
+        # Proofs never expire, so the alert covers the hour after the count grows. Comparing with the
+        # earlier maximum keeps a restart from firing it again.
+        expr: >
+          max by (job) (lace_evidence_proofs)
+          > max by (job) (max_over_time(lace_evidence_proofs[1d] offset 1h) or 0 * lace_evidence_proofs)
+        labels: { severity: critical }
+        annotations:
+          summary: A member signed conflicting blocks.
+          action: Run lace evidence, and review the decisions that reference the offender's blocks.
+
+      - alert: LaceCertificateExpiresSoon
+        expr: (lace_certificate_expiry_timestamp_seconds - time()) / 86400 < 30
+        labels: { severity: warning }
+        annotations: &certificate_annotations
+          summary: 'The {{ $labels.certificate }} certificate of {{ $labels.instance }} has {{ $value | printf "%.0f" }} days left.'
+          action: Issue a new certificate and reload the node.
+
+      - alert: LaceCertificateExpiresSoon
+        expr: (lace_certificate_expiry_timestamp_seconds - time()) / 86400 < 7
+        labels: { severity: critical }
+        annotations: *certificate_annotations
+
+      # Absent while the available space does not shrink. The 6-hour window smooths catch-up and compaction.
+      - record: instance:lace_disk_days_left:ratio
+        expr: lace_disk_available_bytes / (-deriv(lace_disk_available_bytes[6h]) > 0) / 86400
+
+      - alert: LaceDiskFillsSoon
+        expr: instance:lace_disk_days_left:ratio < 14
+        for: 1h
+        labels: { severity: warning }
+        annotations: &disk_annotations
+          summary: 'The disk of {{ $labels.instance }} has {{ $value | printf "%.0f" }} days left.'
+          action: Enlarge the data directory's file system. Headers are never pruned.
+
+      - alert: LaceDiskFillsSoon
+        expr: instance:lace_disk_days_left:ratio < 2
+        for: 10m
+        labels: { severity: critical }
+        annotations: *disk_annotations
+
+      - alert: LaceStorageFailure
+        expr: increase(lace_storage_failures_total[10m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A write or fsync failed on {{ $labels.instance }}."
+          action: Read the node's log, and free space or replace the disk. The node retries by itself.

@@ -1,0 +1,61 @@
+# Run with: promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: a healthy cluster raises no alert through a failover, a burst, a restart and an old proof
+    interval: 1m
+    input_series:
+      - { series: 'up{job="lace",instance="a"}', values: 1x70 0 1x60 }
+      - { series: 'lace_ready{job="lace",instance="a"}', values: 1x70 0 0 1x60 }
+      - { series: 'lace_quorum{job="lace",instance="a"}', values: 1x70 0 0 1x60 }
+      - { series: 'lace_quorum{job="lace",instance="b"}', values: 1x70 0 1x60 }
+      - { series: 'lace_peer_lag_blocks{job="lace",instance="a",peer="p"}', values: 900x70 90000 900x60 }
+      - { series: 'lace_links{job="lace",instance="a",kind="primary"}', values: 0x130 }
+      - { series: 'lace_links{job="lace",instance="b",kind="standby"}', values: 1x130 }
+      - { series: 'lace_evidence_proofs{job="lace",instance="a"}', values: 1x65 0 1x65 }
+      - { series: 'lace_certificate_expiry_timestamp_seconds{job="lace",instance="a"}', values: 3000000x130 }
+      - { series: 'lace_disk_available_bytes{job="lace",instance="a"}', values: 100000-1x130 }
+      - { series: 'lace_disk_available_bytes{job="lace",instance="b"}', values: 1000+1x130 }
+      - { series: 'lace_storage_failures_total{job="lace",instance="a"}', values: 0x130 }
+    promql_expr_test:
+      - { expr: 'max_over_time(ALERTS{alertstate="firing"}[68m])', eval_time: 130m, exp_samples: [] }
+      - expr: ALERTS{alertstate="firing"} # The proof is new in the first hour of monitoring.
+        eval_time: 30m
+        exp_samples: [{ labels: 'ALERTS{alertname="LaceEquivocation",alertstate="firing",job="lace",severity="critical"}', value: 1 }]
+
+  - name: each failure raises its alert
+    interval: 1m
+    input_series:
+      - { series: 'up{job="lace",instance="c"}', values: 0x90 }
+      - { series: 'lace_ready{job="lace",instance="a"}', values: 0x90 }
+      - { series: 'lace_quorum{job="lace",instance="a"}', values: 0x90 }
+      - { series: 'lace_peer_lag_blocks{job="lace",instance="a",peer="p"}', values: 50000x90 }
+      - { series: 'lace_links{job="lace",instance="a",kind="sibling"}', values: 1x90 }
+      - { series: 'lace_links{job="lace",instance="a",kind="primary"}', values: 0x90 }
+      - { series: 'lace_evidence_proofs{job="lace",instance="a"}', values: 1x80 2x10 }
+      - { series: 'lace_certificate_expiry_timestamp_seconds{job="lace",instance="a",certificate="api"}', values: 1728000x90 }
+      - { series: 'lace_certificate_expiry_timestamp_seconds{job="lace",instance="a",certificate="mesh"}', values: 86400x90 }
+      - { series: 'lace_disk_available_bytes{job="lace",instance="a"}', values: 14490-1x90 }
+      - { series: 'lace_disk_available_bytes{job="lace",instance="b"}', values: 1530-1x90 }
+      - { series: 'lace_storage_failures_total{job="lace",instance="a"}', values: 0x85 1x5 }
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples:
+          - { labels: '{alertname="LaceNodeDown",severity="warning"}', value: 1 }
+          - { labels: '{alertname="LaceNodeNotReady",severity="warning"}', value: 1 }
+          - { labels: '{alertname="LaceQuorumLost",severity="critical"}', value: 1 }
+          - { labels: '{alertname="LacePeerLag",severity="warning"}', value: 1 }
+          - { labels: '{alertname="LaceNoPeers",severity="critical"}', value: 1 }
+          - { labels: '{alertname="LaceEquivocation",severity="critical"}', value: 1 }
+          - { labels: '{alertname="LaceCertificateExpiresSoon",severity="warning"}', value: 2 }
+          - { labels: '{alertname="LaceCertificateExpiresSoon",severity="critical"}', value: 1 }
+          - { labels: '{alertname="LaceDiskFillsSoon",severity="warning"}', value: 2 }
+          - { labels: '{alertname="LaceDiskFillsSoon",severity="critical"}', value: 1 }
+          - { labels: '{alertname="LaceStorageFailure",severity="critical"}', value: 1 }
+      - expr: round(instance:lace_disk_days_left:ratio)
+        eval_time: 90m
+        exp_samples:
+          - { labels: '{job="lace",instance="a"}', value: 10 }
+          - { labels: '{job="lace",instance="b"}', value: 1 }

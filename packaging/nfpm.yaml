@@ -1,0 +1,25 @@
+# Read by build-deb, which sets the variables and fills dist/staging.
+name: lace
+version: ${VERSION}
+version_schema: none
+arch: ${GOARCH}
+section: net
+maintainer: Salvora Clearing Consortium
+description: |
+  Shared, tamper-evident record of a consortium's joint decisions
+  Each member signs its own chain of blocks and syncs the others' chains with a
+  few peers. Only hashes, signatures and credentials leave an organization.
+depends:
+  - passwd
+umask: 0o022
+contents:
+  - { src: dist/staging/lace, dst: /usr/bin/lace }
+  - { src: packaging/lace.service, dst: /lib/systemd/system/lace.service }
+  - { src: packaging/alerts.yml, dst: /usr/share/lace/alerts.yml }
+  - { src: dist/staging/bash, dst: /usr/share/bash-completion/completions/lace }
+  - { src: dist/staging/zsh, dst: /usr/share/zsh/vendor-completions/_lace }
+  - { src: dist/staging/fish, dst: /usr/share/fish/vendor_completions.d/lace.fish }
+  - { src: docs, dst: /usr/share/doc/lace, type: tree }
+scripts:
+  postinstall: packaging/postinst
+  preremove: packaging/prerm
