@@ -50,5 +50,6 @@ const (
 	partDomain       = "lace/1/part\x00"
 	commitmentDomain = "lace/1/commitment\x00"
 	verdictDomain    = "lace/1/verdict\x00"
+	erasureKeyDomain = "lace/1/erasure-key\x00"
 	erasureDomain    = "lace/1/erasure\x00"
 )

@@ -32,7 +32,7 @@ func (p Part) String() string {
 // Opening is the content of one part with the salt that hides it.
 type Opening struct {
 	Salt    Salt   `json:"salt"`
-	Content []byte `json:"content"`
+	Content []byte `json:"content,omitempty"`
 }
 
 // Digest returns the digest of the opening as the given part.

@@ -3,6 +3,7 @@ package block
 import (
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -80,9 +81,22 @@ func (h *Header) FindVerdict(termsSalt Salt, proposal ID) (Verdict, bool) {
 	return found, found != 0
 }
 
+// ErasureKey derives the key of a record's erasure tag. Revealing it proves an
+// erasure without revealing the metadata salt.
+func ErasureKey(metadataSalt Salt) Salt {
+	return Salt(computeTag(metadataSalt, []byte(erasureKeyDomain)))
+}
+
 // ErasureTag returns the tag by which a creator records, in a later block of
-// its chain, that it erased the record with this metadata salt.
-func ErasureTag(metadataSalt Salt) Tag { return computeTag(metadataSalt, []byte(erasureDomain)) }
+// its chain, that it erased the record of its block at sequence.
+func ErasureTag(metadataSalt Salt, sequence uint64) Tag {
+	return ErasureTagFromKey(ErasureKey(metadataSalt), sequence)
+}
+
+// ErasureTagFromKey is ErasureTag for a holder of the ErasureKey.
+func ErasureTagFromKey(erasureKey Salt, sequence uint64) Tag {
+	return computeTag(erasureKey, binary.BigEndian.AppendUint64([]byte(erasureDomain), sequence))
+}
 
 func computeTag(key Salt, message []byte) (tag Tag) {
 	mac := hmac.New(sha256.New, key[:])

@@ -15,6 +15,14 @@ import (
 // yields r.
 func (r *Roster) Updates() []Update { return slices.Clip(r.updates) }
 
+// Amendments returns Updates without the endpoint updates.
+func (r *Roster) Amendments() []Update {
+	return slices.DeleteFunc(slices.Clone(r.updates), func(update Update) bool {
+		_, isAmendment := r.authorityByAmendment[update.Hash]
+		return !isAmendment
+	})
+}
+
 // Apply verifies an update and returns the roster with it. It returns r itself
 // if the update is known or superseded, and does not retain update.
 //

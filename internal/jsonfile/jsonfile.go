@@ -9,6 +9,7 @@ package jsonfile
 import (
 	"bytes"
 	"encoding"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -89,14 +90,16 @@ func (d *decoder) decodeValue(path string, value reflect.Value) error {
 	}
 	target := value.Addr().Interface()
 	_, isText := target.(encoding.TextUnmarshaler)
-	_, isBase64 := target.(*[]byte)
+	binary, isBase64 := target.(*[]byte)
 	var err error
 	switch kind := value.Kind(); {
 	case (isText || isBase64) && d.text[offset] != '"':
 		err = errors.New("expected a string")
+	case isBase64:
+		*binary, err = d.decodeBase64()
 	case !isText && kind == reflect.Struct:
 		return d.decodeObject(offset, path, value)
-	case !isText && !isBase64 && (kind == reflect.Slice || kind == reflect.Array):
+	case !isText && (kind == reflect.Slice || kind == reflect.Array):
 		return d.decodeArray(offset, path, value)
 	default:
 		err = d.tokens.Decode(target)
@@ -105,6 +108,18 @@ func (d *decoder) decodeValue(path string, value reflect.Value) error {
 		return d.wrapError(offset, path, err)
 	}
 	return nil
+}
+
+// decodeBase64 rejects nonzero padding bits, so that no two texts have one value.
+func (d *decoder) decodeBase64() ([]byte, error) {
+	var text string
+	if err := d.tokens.Decode(&text); err != nil {
+		return nil, err
+	}
+	if strings.ContainsAny(text, "\r\n") {
+		return nil, errors.New("base64 text has a line break")
+	}
+	return base64.StdEncoding.Strict().DecodeString(text)
 }
 
 // decodeElements consumes an object or array, calling decodeElement for each element.

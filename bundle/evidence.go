@@ -1,0 +1,130 @@
+package bundle
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/roster"
+)
+
+// evidence is the verified content of a decision or interval bundle.
+type evidence struct {
+	members *roster.Roster
+	blocks  map[block.ID]*attestedBlock
+	// hashes holds every attested hash, to detect forks within the bundle.
+	hashes map[position]block.Hash
+	// tagSequences holds the highest sequence at which a creator used a tag.
+	tagSequences map[creatorTag]uint64
+}
+
+type attestedBlock struct {
+	id         block.ID
+	header     *block.Header
+	disclosure *block.Disclosure
+	metadata   *Metadata
+	isErased   bool
+}
+
+type position struct {
+	creator  block.MemberID
+	sequence uint64
+}
+
+type creatorTag struct {
+	creator block.MemberID
+	tag     block.Tag
+}
+
+func verifyEvidence(members *roster.Roster, attestations []block.Attestation, disclosures []*block.Disclosure, erasures []Erasure) (*evidence, error) {
+	e := &evidence{members, map[block.ID]*attestedBlock{}, map[position]block.Hash{}, map[creatorTag]uint64{}}
+	for i := range attestations {
+		if err := e.addAttestation(&attestations[i]); err != nil {
+			return nil, fmt.Errorf("attestations[%d]: %w", i, err)
+		}
+	}
+	for i, disclosure := range disclosures {
+		if err := e.addDisclosure(disclosure); err != nil {
+			return nil, fmt.Errorf("disclosures[%d]: %w", i, err)
+		}
+	}
+	for i, erasure := range erasures {
+		if err := e.addErasure(erasure); err != nil {
+			return nil, fmt.Errorf("erasures[%d]: %w", i, err)
+		}
+	}
+	return e, nil
+}
+
+func (e *evidence) findBlock(id block.ID) (*attestedBlock, error) {
+	attested, ok := e.blocks[id]
+	if !ok {
+		return nil, fmt.Errorf("no attestation holds block %s", id)
+	}
+	return attested, nil
+}
+
+func (e *evidence) addAttestation(attestation *block.Attestation) error {
+	hashed, err := e.members.VerifyAttestation(attestation)
+	if err != nil {
+		return err
+	}
+	for sequence := hashed.First - 1; sequence <= hashed.Last(); sequence++ {
+		hash, _ := hashed.HashAt(sequence)
+		if known, ok := e.hashes[position{hashed.Creator, sequence}]; ok && known != hash {
+			return fmt.Errorf("member %s signed two blocks at sequence %d", hashed.Creator, sequence)
+		}
+		e.hashes[position{hashed.Creator, sequence}] = hash
+	}
+	headers := hashed.ParseHeaders()
+	for i := range headers {
+		header := &headers[i]
+		id := block.ID{Creator: header.Creator, Sequence: header.Sequence, Hash: hashed.Hashes[i]}
+		e.blocks[id] = &attestedBlock{id: id, header: header}
+		for _, tag := range header.Tags {
+			key := creatorTag{id.Creator, tag}
+			e.tagSequences[key] = max(e.tagSequences[key], id.Sequence)
+		}
+	}
+	return nil
+}
+
+func (e *evidence) addDisclosure(disclosure *block.Disclosure) error {
+	attested, err := e.findBlock(disclosure.Block)
+	if err != nil {
+		return err
+	}
+	if attested.disclosure != nil {
+		return fmt.Errorf("block %s has an earlier disclosure", attested.id)
+	}
+	if err := disclosure.Verify(attested.header); err != nil {
+		return err
+	}
+	attested.disclosure = disclosure
+	if disclosure.Metadata != nil {
+		metadata, err := block.DecodeMetadata(disclosure.Metadata.Content)
+		if err != nil {
+			return err
+		}
+		attested.metadata = new(Metadata(metadata))
+	}
+	return nil
+}
+
+func (e *evidence) addErasure(erasure Erasure) error {
+	attested, err := e.findBlock(erasure.Block)
+	if err != nil {
+		return err
+	}
+	id := attested.id
+	switch {
+	case attested.header.Empty:
+		return fmt.Errorf("block %s has no record to erase", id)
+	case e.tagSequences[creatorTag{id.Creator, block.ErasureTagFromKey(erasure.Key, id.Sequence)}] <= id.Sequence:
+		return fmt.Errorf("no later block of its creator holds the erasure tag of block %s", id)
+	case attested.metadata != nil && block.ErasureKey(attested.disclosure.Metadata.Salt) != erasure.Key:
+		return errors.New("key does not derive from the disclosed metadata salt")
+	}
+	attested.isErased = true
+	return nil
+}

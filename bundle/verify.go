@@ -1,0 +1,168 @@
+package bundle
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/roster"
+)
+
+// Verify checks everything in the bundle, whether or not its claim needs it,
+// and returns what it proves. trusted is the genesis roster, with any
+// amendments that the caller knows.
+func (b *Bundle) Verify(trusted *roster.Roster) (*Report, error) {
+	if err := b.Validate(); err != nil {
+		return nil, err
+	}
+	if b.Network != trusted.NetworkID() {
+		return nil, fmt.Errorf("bundle is for network %s, the genesis is of network %s", b.Network, trusted.NetworkID())
+	}
+	members, err := applyAmendments(trusted, b.Amendments)
+	if err != nil {
+		return nil, err
+	}
+	attestations, err := decodeAttestations(b.Attestations)
+	if err != nil {
+		return nil, err
+	}
+	report := &Report{Network: b.Network}
+	if b.Equivocation != nil {
+		report.Equivocation, err = verifyEquivocation(members, *b.Equivocation, attestations)
+	} else if verified, verifyErr := verifyEvidence(members, attestations, b.Disclosures, b.Erasures); verifyErr != nil {
+		err = verifyErr
+	} else if b.Decision != nil {
+		report.Decision, err = verified.reportDecision(*b.Decision)
+	} else {
+		report.Interval, err = verified.reportInterval(*b.Interval)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return report, nil
+}
+
+// applyAmendments refuses what Roster.Apply would skip without verifying it:
+// repeated amendments and endpoint updates.
+func applyAmendments(members *roster.Roster, amendments [][]byte) (*roster.Roster, error) {
+	isApplied := map[block.Hash]bool{}
+	for i, encoding := range amendments {
+		amendment, err := roster.DecodeUpdate(encoding)
+		if err != nil {
+			return nil, fmt.Errorf("amendments[%d]: %w", i, err)
+		}
+		if amendment.UpdateEndpoints != nil || isApplied[amendment.Hash()] {
+			return nil, fmt.Errorf("amendments[%d] is an endpoint update or a duplicate", i)
+		}
+		isApplied[amendment.Hash()] = true
+		if members, err = members.Apply(encoding); err != nil {
+			return nil, fmt.Errorf("amendments[%d]: %w", i, err)
+		}
+	}
+	return members, nil
+}
+
+func decodeAttestations(encodings [][]byte) ([]block.Attestation, error) {
+	attestations := make([]block.Attestation, len(encodings))
+	for i, encoding := range encodings {
+		attestation, rest, err := block.DecodeAttestation(encoding)
+		if err != nil {
+			return nil, fmt.Errorf("attestations[%d]: %w", i, err)
+		}
+		if len(rest) > 0 {
+			return nil, fmt.Errorf("attestations[%d]: %w: %d trailing bytes", i, block.ErrMalformed, len(rest))
+		}
+		attestations[i] = attestation
+	}
+	return attestations, nil
+}
+
+func verifyEquivocation(members *roster.Roster, accused block.MemberID, attestations []block.Attestation) (*EquivocationReport, error) {
+	proof := &block.EquivocationProof{First: attestations[0], Second: attestations[1]}
+	if proof.Offender() != accused {
+		return nil, fmt.Errorf("bundle accuses member %s, but its blocks are of member %s", accused, proof.Offender())
+	}
+	conflict, err := members.FindEquivocation(proof)
+	if err != nil {
+		return nil, err
+	}
+	offender, _ := members.Member(accused)
+	return &EquivocationReport{accused, offender.Name, conflict}, nil
+}
+
+func (e *evidence) reportDecision(id block.ID) (*DecisionReport, error) {
+	decision, err := e.findBlock(id)
+	if err != nil {
+		return nil, fmt.Errorf("decision: %w", err)
+	}
+	var terms *block.Opening
+	if decision.disclosure != nil {
+		terms = decision.disclosure.Terms
+	}
+	report := &DecisionReport{Block: e.reportBlock(decision), Answers: []Answer{}}
+	hasVerdict := map[block.MemberID]bool{}
+	for _, candidateID := range slices.SortedFunc(maps.Keys(e.blocks), block.ID.Compare) {
+		candidate := e.blocks[candidateID]
+		header := candidate.header
+		if len(header.Tags) == 0 || hasVerdict[header.Creator] || !slices.Contains(header.Pointers, block.Pointer{ID: id, Kind: block.PointerReference}) {
+			continue
+		}
+		answer := Answer{Block: e.reportBlock(candidate)}
+		if terms != nil {
+			answer.Verdict, hasVerdict[header.Creator] = header.FindVerdict(terms.Salt, id)
+		}
+		if terms == nil || answer.Verdict != 0 {
+			report.Answers = append(report.Answers, answer)
+		}
+	}
+	return report, nil
+}
+
+// reportInterval follows the previous hashes from the last block, so it misses no block.
+func (e *evidence) reportInterval(interval Interval) (*IntervalReport, error) {
+	report := &IntervalReport{Counts: map[Status]int{StatusDisclosed: 0, StatusWithheld: 0, StatusErased: 0, StatusEmpty: 0}}
+	for id := interval.LastBlock; id.Sequence >= interval.FirstSequence; {
+		attested, err := e.findBlock(id)
+		if err != nil {
+			return nil, fmt.Errorf("interval: %w", err)
+		}
+		entry := e.reportBlock(attested)
+		report.Blocks = append(report.Blocks, entry)
+		report.Counts[entry.Status]++
+		id.Sequence, id.Hash = id.Sequence-1, attested.header.PreviousHash
+	}
+	slices.Reverse(report.Blocks)
+	return report, nil
+}
+
+func (e *evidence) reportBlock(attested *attestedBlock) Block {
+	creator, _ := e.members.Member(attested.id.Creator)
+	entry := Block{ID: attested.id, CreatorName: creator.Name, Status: StatusWithheld, Metadata: attested.metadata}
+	if lastGood := creator.Revocation; lastGood != nil {
+		entry.IsRevoked = attested.id.Sequence >= lastGood.Sequence && attested.id != *lastGood
+	}
+	if disclosure := attested.disclosure; disclosure != nil {
+		entry.Terms, entry.Payload = getContent(disclosure.Terms), getContent(disclosure.Payload)
+	}
+	switch {
+	case attested.header.Empty:
+		entry.Status = StatusEmpty
+	case attested.isErased:
+		entry.Status = StatusErased
+	case entry.Metadata != nil || entry.Terms != nil || entry.Payload != nil:
+		entry.Status = StatusDisclosed
+	}
+	return entry
+}
+
+// getContent returns nil only for a part that is not opened.
+func getContent(opening *block.Opening) []byte {
+	switch {
+	case opening == nil:
+		return nil
+	case opening.Content == nil:
+		return []byte{}
+	}
+	return opening.Content
+}
