@@ -23,7 +23,10 @@ type Group struct {
 	// HeldThrough gives, for each range, the last sequence that the scan's held
 	// frontier covers, or First-1 if it covers no block of the range.
 	HeldThrough []uint64
-	StoredAt    time.Time
+	// Branches gives, for each range, the number of its branch among its creator's
+	// branches in this store. Consecutive ranges of one branch can be merged.
+	Branches []uint32
+	StoredAt time.Time
 }
 
 // Scanner returns groups in log order. It selects records by index, so it reads
@@ -143,6 +146,7 @@ func (s *Scanner) Next() (Group, error) {
 		return Group{}, err
 	}
 	group.Ranges, group.HeldThrough = slices.Clone(group.Ranges), slices.Clone(group.HeldThrough)
+	group.Branches = slices.Clone(group.Branches)
 	for i := range group.Ranges {
 		group.Ranges[i].Bodies = slices.Clone(group.Ranges[i].Bodies)
 	}
@@ -166,7 +170,7 @@ func (s *Scanner) Peek() (Group, error) {
 func (s *Scanner) Advance() {
 	count := len(s.peeked.Ranges)
 	s.queue, s.starts = s.queue[count:], s.starts[count:]
-	s.peeked.Ranges, s.peeked.HeldThrough = s.peeked.Ranges[:0], s.peeked.HeldThrough[:0]
+	s.peeked = Group{Ranges: s.peeked.Ranges[:0], HeldThrough: s.peeked.HeldThrough[:0], Branches: s.peeked.Branches[:0]}
 }
 
 func (s *Scanner) decodeGroup() error {
@@ -192,6 +196,7 @@ func (s *Scanner) decodeGroup() error {
 		}
 		s.peeked.Ranges = append(s.peeked.Ranges, decoded.signed)
 		s.peeked.HeldThrough = append(s.peeked.HeldThrough, max(held, decoded.signed.First-1))
+		s.peeked.Branches = append(s.peeked.Branches, decoded.branch)
 	}
 	s.peeked.StoredAt = time.Unix(0, decoded.storedAt)
 	return nil

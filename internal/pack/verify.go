@@ -1,0 +1,198 @@
+package pack
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/blockstore"
+	"github.com/salvora/blocklace/roster"
+)
+
+var (
+	// ErrInvalid reports a pack that no honest node sends.
+	ErrInvalid = errors.New("invalid pack")
+	// ErrNotClosed reports a pack that depends on a block, a roster update or a
+	// format version that this node lacks. Its sender may be honest.
+	ErrNotClosed = errors.New("pack has a missing dependency")
+)
+
+// Pack is a decoded and hashed pack. Only Close establishes that it may be stored.
+type Pack struct {
+	verifier   block.Verifier
+	ranges     []packedRange
+	blockCount int
+	// unresolved lists the pointer targets that were neither in the pack nor in
+	// the store during Verify.
+	unresolved []block.ID
+}
+
+type packedRange struct {
+	*block.HashedRange
+	// parentIndex is the earlier range that holds the parent block, or noRange.
+	parentIndex int
+	// parentKey is the key in effect at the parent block.
+	parentKey signingKey
+	// checkedKey is the key under which the signature was checked, if isChecked.
+	checkedKey         block.PublicKey
+	isChecked, isValid bool
+}
+
+// signingKey is the key that a chain requires at some block.
+type signingKey struct {
+	key       block.PublicKey
+	certainty certainty
+}
+
+type certainty uint8
+
+const (
+	// keyUnknown: the store has no block of the creator yet.
+	keyUnknown certainty = iota
+	// keyLikely: the parent is not held yet, and the key is that of the stored head.
+	keyLikely
+	keyCertain
+)
+
+// getKeyAt returns the key in effect at one of the range's blocks.
+func (r *packedRange) getKeyAt(sequence uint64) signingKey {
+	key := r.parentKey
+	for i, credentialSequence := range r.CredentialSequences {
+		if credentialSequence <= sequence {
+			key = signingKey{r.Credentials[i].Key, keyCertain}
+		}
+	}
+	return key
+}
+
+// Verify decodes and hashes a pack, verifies its credentials, checks each
+// signature under the most likely key, and resolves the pointers that it can. It
+// may run before earlier packs are committed, and concurrently with them. The
+// result aliases data. Errors wrap ErrInvalid or ErrNotClosed.
+func Verify(data []byte, members *roster.Roster, verifier block.Verifier, view blockstore.View) (*Pack, error) {
+	if limit := members.Settings().MaxGroupBytes; len(data) == 0 || len(data) > limit {
+		return nil, fmt.Errorf("%w: %d bytes, expected 1 to %d", ErrInvalid, len(data), limit)
+	}
+	p, index := &Pack{verifier: verifier}, blockIndex{}
+	for len(data) > 0 {
+		hashed, rest, err := decodeRange(data, members)
+		if errors.Is(err, roster.ErrMissingDependency) || errors.Is(err, block.ErrUnsupportedVersion) {
+			return nil, fmt.Errorf("%w: %w", ErrNotClosed, err)
+		}
+		parentIndex := noRange
+		if err == nil {
+			parentIndex, err = index.add(hashed, len(p.ranges))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w: range %d: %w", ErrInvalid, len(p.ranges), err)
+		}
+		p.ranges = append(p.ranges, packedRange{HashedRange: hashed, parentIndex: parentIndex})
+		p.blockCount, data = p.blockCount+hashed.Count, rest
+	}
+	for i := range p.ranges {
+		if p.resolveParentKey(&p.ranges[i], view) != nil {
+			p.guessParentKey(&p.ranges[i], view)
+		}
+	}
+	if err := p.checkSignatures(); err != nil {
+		return nil, err
+	}
+	p.resolvePointers(index, view)
+	return p, nil
+}
+
+func decodeRange(data []byte, members *roster.Roster) (*block.HashedRange, []byte, error) {
+	signed, rest, err := block.DecodeRange(data)
+	if err == nil {
+		err = members.CheckRange(&signed)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	hashed, err := block.HashRange(signed)
+	if err != nil {
+		return nil, nil, err
+	}
+	for i := range hashed.Credentials {
+		if err := members.VerifyCredential(&hashed.Credentials[i]); err != nil {
+			return nil, nil, err
+		}
+	}
+	return hashed, rest, nil
+}
+
+// resolveParentKey sets r.parentKey from the pack or from the stored parent. It
+// returns blockstore.ErrNotFound if the parent is in neither.
+func (p *Pack) resolveParentKey(r *packedRange, view blockstore.View) error {
+	switch {
+	case r.parentKey.certainty == keyCertain || r.First == 1: // block 1 carries a credential
+	case r.parentIndex != noRange:
+		r.parentKey = p.ranges[r.parentIndex].getKeyAt(r.First - 1)
+	default:
+		credential, err := view.CredentialAt(r.ParentID())
+		if err != nil {
+			return err
+		}
+		r.parentKey = signingKey{credential.Key, keyCertain}
+	}
+	return nil
+}
+
+func (p *Pack) guessParentKey(r *packedRange, view blockstore.View) {
+	if credential, err := view.CredentialAt(view.Head(r.Creator)); err == nil {
+		r.parentKey = signingKey{credential.Key, keyLikely}
+	}
+}
+
+// checkSignatures checks, in one batch, each signature that has not been checked
+// under its range's current key. A failure is an error only under a certain key.
+func (p *Pack) checkSignatures() error {
+	var checks []block.SignatureCheck
+	var checked []*packedRange
+	for i := range p.ranges {
+		r := &p.ranges[i]
+		if key := r.getKeyAt(r.Last()); key.certainty != keyUnknown && (!r.isChecked || r.checkedKey != key.key) {
+			checks = append(checks, block.SignatureCheck{Key: key.key, ID: r.LastID(), Signature: r.Signature})
+			checked = append(checked, r)
+		}
+	}
+	if len(checks) > 0 {
+		for i, isValid := range p.verifier.Verify(checks) {
+			checked[i].checkedKey, checked[i].isChecked, checked[i].isValid = checks[i].Key, true, isValid
+		}
+	}
+	for i := range p.ranges {
+		if r := &p.ranges[i]; !r.isValid && r.getKeyAt(r.Last()).certainty == keyCertain {
+			return fmt.Errorf("%w: block %s: %w", ErrInvalid, r.LastID(), block.ErrInvalidSignature)
+		}
+	}
+	return nil
+}
+
+// resolvePointers relies on the store never losing a block while it is open. It
+// leaves read errors for Close to meet again.
+func (p *Pack) resolvePointers(index blockIndex, view blockstore.View) {
+	for i := range p.ranges {
+		for _, pointer := range p.ranges[i].Pointers() {
+			if index.find(&pointer.ID) != noRange {
+				continue
+			}
+			if isHeld, _ := view.Contains(pointer.ID); !isHeld {
+				p.unresolved = append(p.unresolved, pointer.ID)
+			}
+		}
+	}
+}
+
+// BlockCount returns the number of blocks in the pack, held ones included.
+func (p *Pack) BlockCount() int { return p.blockCount }
+
+// Ranges returns all ranges of the pack, untrimmed. Their signatures are only
+// known to be valid once Close has succeeded.
+func (p *Pack) Ranges() []*block.HashedRange {
+	ranges := make([]*block.HashedRange, len(p.ranges))
+	for i := range p.ranges {
+		ranges[i] = p.ranges[i].HashedRange
+	}
+	return ranges
+}
