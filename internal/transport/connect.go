@@ -25,14 +25,10 @@ const (
 )
 
 // keepDialing keeps the endpoint linked until ctx ends.
-func (t *Transport) keepDialing(ctx context.Context, key endpoint) {
+func (t *Transport) keepDialing(ctx context.Context, key endpoint, address string) {
 	failureLog := rate.Sometimes{Interval: failureLogInterval}
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		target, ok := t.findTarget(key)
-		if !ok {
-			return
-		}
-		if l, err := t.dial(ctx, key, target.Address); err == nil {
+		if l, err := t.dial(ctx, key, address); err == nil {
 			t.serveLink(l)
 			// A link that closes at once does not reset the backoff.
 			if time.Since(l.openedAt) > maxBackoff {
@@ -41,7 +37,7 @@ func (t *Transport) keepDialing(ctx context.Context, key endpoint) {
 		} else if ctx.Err() == nil && backoff == maxBackoff {
 			failureLog.Do(func() {
 				t.options.Logger.Warn("cannot connect", "channel", key.channel, "peer", key.peer.String(),
-					"address", target.Address, "error", err)
+					"address", address, "error", err)
 			})
 		}
 		if !sleep(ctx, backoff/2+rand.N(backoff/2)) {

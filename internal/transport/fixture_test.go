@@ -137,8 +137,14 @@ func startNode(t testing.TB, self network.Peer, adjustments ...func(*Options)) *
 // withoutTimer disables keepalives and timeouts, so that a test can drive them.
 func withoutTimer(options *Options) { options.KeepaliveInterval = time.Hour }
 
+func (n *testNode) getAddress() string { return n.options.Listener.Addr().String() }
+
+// getTarget returns the Target that names n. Nodes other than node 0 of member 1 are dialed.
 func (n *testNode) getTarget() Target {
-	return Target{Peer: n.options.Self, Address: n.options.Listener.Addr().String()}
+	if n.options.Self == makePeer(1, 0) {
+		return Target{Peer: n.options.Self}
+	}
+	return Target{Peer: n.options.Self, Address: n.getAddress()}
 }
 
 // linkedPair is two nodes of different organizations and their link.

@@ -26,8 +26,8 @@ type handshake struct {
 	tls       *tls.Conn
 
 	// Set by verifyConnection.
-	endpoint       endpoint
-	offeredStandby bool
+	endpoint endpoint
+	target   Target
 	// Set by exchangeHellos.
 	isPeerStandby bool
 	roundTrip     time.Duration
@@ -105,10 +105,10 @@ func (h *handshake) verifyConnection(state tls.ConnectionState) error {
 	if !ok {
 		return fmt.Errorf("node %s is not a peer for protocol %q", peer, h.endpoint.channel)
 	}
-	if h.dialed == nil && IsDialer(h.transport.options.Self, peer) {
+	if h.dialed == nil && target.Address != "" {
 		return fmt.Errorf("node %s dialed a link that this node dials", peer)
 	}
-	h.offeredStandby = target.IsStandby
+	h.target = target
 	return nil
 }
 
@@ -135,7 +135,7 @@ func (h *handshake) exchangeHellos() error {
 func (h *handshake) writeHello() error {
 	var hello [helloBytes]byte
 	copy(hello[:], h.transport.options.NetworkID[:])
-	if h.offeredStandby {
+	if h.target.IsStandby {
 		hello[helloBytes-1] = 1
 	}
 	_, err := h.tls.Write(hello[:])

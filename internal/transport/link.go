@@ -20,12 +20,12 @@ const (
 // link implements network.Link.
 type link struct {
 	endpoint
-	certificate    *x509.Certificate
-	offeredStandby bool // this node's view at the handshake
-	isStandby      bool
-	openedAt       time.Time
-	socket         *socket
-	tls            *tls.Conn
+	certificate *x509.Certificate
+	target      Target // as of the handshake
+	isStandby   bool
+	openedAt    time.Time
+	socket      *socket
+	tls         *tls.Conn
 
 	ctx      context.Context // ends when the link closes; the cause is the reason
 	cancel   context.CancelCauseFunc
@@ -42,11 +42,11 @@ type link struct {
 
 func newLink(h *handshake, socket *socket) *link {
 	l := &link{
-		endpoint:       h.endpoint,
-		certificate:    h.tls.ConnectionState().PeerCertificates[0],
-		offeredStandby: h.offeredStandby,
+		endpoint:    h.endpoint,
+		certificate: h.tls.ConnectionState().PeerCertificates[0],
+		target:      h.target,
 		// While two rosters differ, a link that either end relies on is primary.
-		isStandby: h.offeredStandby && h.isPeerStandby,
+		isStandby: h.target.IsStandby && h.isPeerStandby,
 		openedAt:  time.Now(),
 		socket:    socket,
 		tls:       h.tls,

@@ -2,8 +2,8 @@
 //
 // One listening port serves two channels, which ALPN tells apart: the mesh
 // channel reaches siblings and other organizations, and the cluster channel
-// only siblings. Of the two nodes of a link, IsDialer selects the one that
-// connects. chunk.go defines the bytes inside TLS.
+// only siblings. Only one of the two nodes of a link dials, so connections
+// never cross. chunk.go defines the bytes inside TLS.
 package transport
 
 import (
@@ -42,10 +42,10 @@ const (
 )
 
 var (
-	errShutdown    = errors.New("transport closed")
-	errReplaced    = errors.New("replaced by a new connection")
-	errPeerRemoved = errors.New("no longer a peer")
-	errRoleChanged = errors.New("primary node index changed")
+	errShutdown      = errors.New("transport closed")
+	errReplaced      = errors.New("replaced by a new connection")
+	errPeerRemoved   = errors.New("no longer a peer")
+	errTargetChanged = errors.New("address or primary node index changed")
 )
 
 // Options configures a Transport.
@@ -72,7 +72,7 @@ type Options struct {
 // Target is a node to keep linked.
 type Target struct {
 	Peer network.Peer
-	// Address is used only if this node is the dialer.
+	// Address is where to dial. It is empty if the peer dials.
 	Address   string
 	IsStandby bool
 }
@@ -126,14 +126,6 @@ func (t *Transport) Close() {
 	t.goroutines.Wait()
 }
 
-// IsDialer reports whether self opens the connections between self and peer.
-func IsDialer(self, peer network.Peer) bool {
-	if self.Member == peer.Member {
-		return self.NodeIndex < peer.NodeIndex
-	}
-	return slices.Compare(self.Member[:], peer.Member[:]) < 0
-}
-
 // SetTargets replaces the set of nodes to keep linked; every other node is
 // refused. It also closes the links whose certificate Authenticate no longer accepts.
 func (t *Transport) SetTargets(targets []Target) {
@@ -148,8 +140,8 @@ func (t *Transport) SetTargets(targets []Target) {
 	for _, l := range t.listLinks() {
 		if target, ok := expected[l.endpoint]; !ok {
 			l.Close(errPeerRemoved)
-		} else if target.IsStandby != l.offeredStandby {
-			l.Close(errRoleChanged)
+		} else if target != l.target {
+			l.Close(errTargetChanged)
 		} else if _, err := t.options.Authenticate(l.certificate); err != nil {
 			l.Close(fmt.Errorf("certificate no longer valid: %w", err))
 		}
@@ -163,7 +155,7 @@ func (t *Transport) replaceRoutes(expected map[endpoint]Target) {
 		return
 	}
 	for key, existing := range t.routes {
-		if _, ok := expected[key]; !ok {
+		if target, ok := expected[key]; !ok || target.Address != existing.Address {
 			existing.stopDialing()
 			delete(t.routes, key)
 		}
@@ -175,8 +167,8 @@ func (t *Transport) replaceRoutes(expected map[endpoint]Target) {
 		}
 		ctx, cancel := context.WithCancel(t.ctx)
 		t.routes[key] = &route{Target: target, stopDialing: cancel}
-		if IsDialer(t.options.Self, key.peer) {
-			t.goroutines.Go(func() { t.keepDialing(ctx, key) })
+		if target.Address != "" {
+			t.goroutines.Go(func() { t.keepDialing(ctx, key, target.Address) })
 		}
 	}
 }
@@ -227,8 +219,8 @@ func (t *Transport) registerLink(l *link) (previous *link, err error) {
 		return nil, errShutdown
 	case existing == nil:
 		return nil, errPeerRemoved
-	case existing.IsStandby != l.offeredStandby:
-		return nil, errRoleChanged
+	case existing.Target != l.target:
+		return nil, errTargetChanged
 	}
 	previous = t.links[l.endpoint]
 	t.links[l.endpoint] = l

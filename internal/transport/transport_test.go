@@ -52,7 +52,7 @@ func TestAcceptorRefusesInvalidConnections(t *testing.T) {
 	for name, testCase := range testCases {
 		t.Run(name, func(t *testing.T) {
 			acceptor := startNode(t, makePeer(2, 0))
-			acceptor.SetTargets([]Target{{Peer: makePeer(1, 0)}, {Peer: makePeer(3, 0)}})
+			acceptor.SetTargets([]Target{{Peer: makePeer(1, 0)}, {Peer: makePeer(3, 0), Address: "127.0.0.1:0"}})
 			dialer := startNode(t, makePeer(testCase.member, 0), func(options *Options) { options.NetworkID = testCase.networkID })
 			if testCase.isExpired {
 				dialer.certificate.Store(issueCertificate(t, dialer.options.Self, time.Now().Add(-time.Hour)))
@@ -62,7 +62,7 @@ func TestAcceptorRefusesInvalidConnections(t *testing.T) {
 			dialer.mutex.Lock()
 			dialer.routes[key] = &route{}
 			dialer.mutex.Unlock()
-			if _, err := dialer.dial(t.Context(), key, acceptor.getTarget().Address); err == nil {
+			if _, err := dialer.dial(t.Context(), key, acceptor.getAddress()); err == nil {
 				t.Fatal("connection became a link")
 			}
 			waitUntil(t, "the refusal is counted", func() bool { return acceptor.options.Counters.FailedHandshakes.Load() == 1 })
@@ -75,7 +75,7 @@ func TestAcceptorRefusesInvalidConnections(t *testing.T) {
 
 func TestAcceptorRefusesClientWithoutCertificate(t *testing.T) {
 	acceptor := startNode(t, makePeer(2, 0))
-	connection, err := tls.Dial("tcp", acceptor.getTarget().Address, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{string(Mesh)}})
+	connection, err := tls.Dial("tcp", acceptor.getAddress(), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{string(Mesh)}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -87,7 +87,7 @@ func TestAcceptorRefusesClientWithoutCertificate(t *testing.T) {
 
 func TestDialerRefusesAnotherNodeAtTheAddress(t *testing.T) {
 	dialer, other := startNode(t, makePeer(1, 0)), startNode(t, makePeer(3, 0))
-	_, err := dialer.dial(t.Context(), endpoint{Mesh, makePeer(2, 0)}, other.getTarget().Address)
+	_, err := dialer.dial(t.Context(), endpoint{Mesh, makePeer(2, 0)}, other.getAddress())
 	if err == nil || !strings.Contains(err.Error(), "expected node "+makePeer(2, 0).String()) {
 		t.Errorf("dial returned %v, expected it to name the intended node", err)
 	}
@@ -95,7 +95,7 @@ func TestDialerRefusesAnotherNodeAtTheAddress(t *testing.T) {
 
 func TestNewConnectionReplacesOldLink(t *testing.T) {
 	p := startPair(t, withoutTimer)
-	replacement, err := p.dialer.dial(t.Context(), p.dialerLink.endpoint, p.acceptor.getTarget().Address)
+	replacement, err := p.dialer.dial(t.Context(), p.dialerLink.endpoint, p.acceptor.getAddress())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -164,7 +164,7 @@ func TestIdleConnectionsAreBoundedAndDoNotLockOutPeers(t *testing.T) {
 	p := startPair(t)
 	var idle []net.Conn
 	for range 2 * maxInboundHandshakes {
-		connection, err := net.Dial("tcp", p.acceptor.getTarget().Address)
+		connection, err := net.Dial("tcp", p.acceptor.getAddress())
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -1,0 +1,104 @@
+// Package datadir defines the layout of a node's data directory and its lock.
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// The subdirectories of a data directory.
+const (
+	// Graph holds the block store.
+	Graph = "graph"
+	// Membership holds roster updates and equivocation proofs.
+	Membership = "membership"
+	// Own holds the organization's own chain and content.
+	Own = "own"
+	// API holds the access log and the API's indexes.
+	API = "api"
+)
+
+const (
+	lockName      = "LOCK"
+	bootstrapName = "BOOTSTRAP"
+)
+
+// ErrLocked reports that another process has locked the data directory.
+var ErrLocked = errors.New("in use by another process")
+
+// Directory is a data directory that this process has locked.
+type Directory struct {
+	Path string
+	lock *os.File
+}
+
+// Lock creates the directory if needed, restricts it to its owner and locks
+// it. The kernel releases the lock when the process ends.
+func Lock(path string) (*Directory, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	if err := os.Chmod(path, 0o700); err != nil {
+		return nil, fmt.Errorf("restrict data directory: %w", err)
+	}
+	lock, err := os.OpenFile(filepath.Join(path, lockName), os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("lock data directory: %w", err)
+	}
+	if err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+		err = ErrLocked
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("lock data directory %s: %w", path, err), lock.Close())
+	}
+	return &Directory{Path: path, lock: lock}, nil
+}
+
+// Unlock releases the lock.
+func (d *Directory) Unlock() { _ = d.lock.Close() }
+
+// RequireEmpty returns an error if the directory holds a node's data.
+func (d *Directory) RequireEmpty() error {
+	for _, name := range []string{Own, Graph, Membership, API} {
+		if _, err := os.Lstat(filepath.Join(d.Path, name)); err == nil {
+			return fmt.Errorf("data directory %s is not empty: it contains %s", d.Path, name)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// MarkBootstrap permits the node to start a new own chain together with two
+// equally empty siblings. The permission lives in the data directory and not in
+// the configuration, so that a wiped disk never looks like a first start.
+func MarkBootstrap(path string) error {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return fmt.Errorf("create data directory: %w", err)
+	}
+	return os.WriteFile(filepath.Join(path, bootstrapName), nil, 0o600)
+}
+
+// IsBootstrap reports whether the directory has the mark of MarkBootstrap.
+func (d *Directory) IsBootstrap() bool {
+	_, err := os.Stat(filepath.Join(d.Path, bootstrapName))
+	return err == nil
+}
+
+// ClearBootstrap removes the mark of MarkBootstrap, if there is one.
+func (d *Directory) ClearBootstrap() error {
+	return os.RemoveAll(filepath.Join(d.Path, bootstrapName))
+}
+
+// MeasureSpace returns the available and total bytes of the directory's file system.
+func (d *Directory) MeasureSpace() (availableBytes, totalBytes uint64, err error) {
+	var stat syscall.Statfs_t
+	if err := syscall.Statfs(d.Path, &stat); err != nil {
+		return 0, 0, fmt.Errorf("measure space of %s: %w", d.Path, err)
+	}
+	return stat.Bavail * uint64(stat.Bsize), stat.Blocks * uint64(stat.Bsize), nil
+}
