@@ -1,0 +1,204 @@
+package raftlog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// The file grows by an eighth of its size within these bounds, filled with
+	// zeros. An fdatasync inside written extents needs no file system journal
+	// commit. See journal/own-chain-log.md.
+	minGrowthBytes = 16 << 10
+	maxGrowthBytes = 1 << 20
+	// largeWriteBytes is the size from which a write amortizes its own journal
+	// commit, so that zero-filling ahead would only double the bytes written.
+	largeWriteBytes = 64 << 10
+	// maxOverwritesPerWrite bounds the delay that erasure adds to one append.
+	maxOverwritesPerWrite = 512
+	// maxSpareBytes bounds the frame buffer that is kept for reuse.
+	maxSpareBytes = 1 << 20
+)
+
+var zeros [maxGrowthBytes]byte
+
+// overwrite replaces a region with data, or with zeros if data is nil.
+type overwrite struct {
+	offset int64
+	length int64
+	data   []byte
+}
+
+// writeQueue holds the changes that no Write has taken yet.
+type writeQueue struct {
+	// frames ends at Log.endOffset.
+	frames      []byte
+	spareFrames []byte
+	// truncatedEnd ends the replaced frames that the file may still hold.
+	truncatedEnd int64
+	fileBytes    int64
+	overwrites   []overwrite
+	// queuedOverwriteCount and durableOverwriteCount are totals since Open.
+	queuedOverwriteCount  uint64
+	durableOverwriteCount uint64
+	dueOverwriteCount     uint64
+	activeWrite           *Write
+}
+
+// Write is a batch of changes to the files.
+type Write struct {
+	log          *Log
+	state        *state
+	truncation   overwrite
+	overwrites   []overwrite
+	frames       []byte
+	framesOffset int64
+	growth       overwrite
+	last         Position
+	endOffset    int64
+}
+
+// discardFrames drops the frames after offset, where the entry at last ends.
+func (l *Log) discardFrames(last Position, offset int64) {
+	framesOffset := l.endOffset - int64(len(l.frames))
+	l.frames = l.frames[:max(offset-framesOffset, 0)]
+	if offset < framesOffset {
+		l.truncatedEnd = max(l.truncatedEnd, framesOffset)
+	}
+	if write := l.activeWrite; write != nil && write.endOffset > offset {
+		write.last, write.endOffset = last, offset
+	}
+}
+
+// Erase queues the overwriting of a region of a committed entry with zeros.
+func (l *Log) Erase(offset int64, length uint32) {
+	l.overwrites = append(l.overwrites, overwrite{offset: offset, length: int64(length)})
+	l.queuedOverwriteCount++
+}
+
+// Restore queues the overwriting of a region of a committed entry with data.
+func (l *Log) Restore(offset int64, data []byte) {
+	l.overwrites = append(l.overwrites, overwrite{offset, int64(len(data)), data})
+	l.queuedOverwriteCount++
+}
+
+// ReleaseOverwrites lets the following writes perform the overwrites queued so
+// far. They are durable once DurableOverwriteCount reaches the result.
+func (l *Log) ReleaseOverwrites() uint64 {
+	l.dueOverwriteCount = l.queuedOverwriteCount
+	return l.dueOverwriteCount
+}
+
+// DurableOverwriteCount returns the number of completed overwrites.
+func (l *Log) DurableOverwriteCount() uint64 { return l.durableOverwriteCount }
+
+// PendingOverwriteCount returns the number of overwrites that are not durable.
+func (l *Log) PendingOverwriteCount() int {
+	return int(l.queuedOverwriteCount - l.durableOverwriteCount)
+}
+
+// Protect records with the next write that the log up to offset is committed,
+// as far as it is durable. Open then keeps those entries whatever their content.
+func (l *Log) Protect(offset int64) {
+	if offset = min(offset, l.durableOffset); offset > l.state.protectedOffset {
+		l.state.protectedOffset, l.isStateChanged = offset, true
+	}
+}
+
+// HasUnwrittenEntries reports whether an entry or a vote awaits the next write.
+func (l *Log) HasUnwrittenEntries() bool { return len(l.frames) > 0 || l.isStateChanged }
+
+// BeginWrite returns the pending changes, or nil if there are none or a write
+// is active. committedOffset is the end of the last committed entry. Run the
+// result on any goroutine and then call EndWrite.
+func (l *Log) BeginWrite(committedOffset int64) *Write {
+	if l.activeWrite != nil {
+		return nil
+	}
+	overwrites := l.takeOverwrites(committedOffset)
+	if !l.HasUnwrittenEntries() && len(overwrites) == 0 {
+		return nil
+	}
+	write := &Write{
+		log: l, overwrites: overwrites, last: l.last, endOffset: l.endOffset,
+		frames: l.frames, framesOffset: l.endOffset - int64(len(l.frames)),
+	}
+	if l.isStateChanged {
+		l.state.generation++
+		write.state, l.isStateChanged = new(l.state), false
+	}
+	if l.truncatedEnd > 0 {
+		write.truncation = overwrite{offset: write.framesOffset, length: l.truncatedEnd - write.framesOffset}
+	}
+	if l.endOffset > l.fileBytes && len(l.frames) < largeWriteBytes {
+		write.growth = overwrite{offset: l.endOffset, length: min(max(l.endOffset/8, minGrowthBytes), maxGrowthBytes)}
+	}
+	l.fileBytes = max(l.fileBytes, l.endOffset+write.growth.length)
+	l.frames, l.spareFrames, l.truncatedEnd, l.activeWrite = l.spareFrames, nil, 0, write
+	return write
+}
+
+// takeOverwrites removes the due overwrites whose entries are already durable.
+func (l *Log) takeOverwrites(committedOffset int64) []overwrite {
+	limit, count := min(int(l.dueOverwriteCount-l.durableOverwriteCount), maxOverwritesPerWrite), 0
+	for ; count < limit && l.overwrites[count].offset < min(committedOffset, l.durableOffset); count++ {
+		if l.overwrites[count].offset >= l.state.protectedOffset {
+			l.Protect(committedOffset)
+		}
+	}
+	taken := slices.Clone(l.overwrites[:count])
+	clear(l.overwrites[:count])
+	l.overwrites = l.overwrites[count:]
+	return taken
+}
+
+// Run performs the write and syncs it. After an error the Log must be reopened.
+func (w *Write) Run() error {
+	if w.state != nil {
+		if err := writeState(w.log.stateFile, w.log.identity, *w.state); err != nil {
+			return err
+		}
+	}
+	// Replaced frames go first: after a power loss none may follow a new frame.
+	if w.truncation.length > 0 {
+		if err := writeAndSync(w.log.file, w.truncation); err != nil {
+			return err
+		}
+	}
+	if len(w.frames) == 0 && len(w.overwrites) == 0 {
+		return nil
+	}
+	return writeAndSync(w.log.file, append(slices.Clip(w.overwrites), overwrite{w.framesOffset, int64(len(w.frames)), w.frames}, w.growth)...)
+}
+
+// EndWrite records that the active write has succeeded.
+func (l *Log) EndWrite() {
+	write := l.activeWrite
+	l.durable, l.durableOffset, l.activeWrite = write.last, write.endOffset, nil
+	l.durableOverwriteCount += uint64(len(write.overwrites))
+	if cap(write.frames) <= maxSpareBytes {
+		l.spareFrames = write.frames[:0]
+	}
+	l.trimCache()
+}
+
+func writeAndSync(file vfs.File, regions ...overwrite) error {
+	for _, region := range regions {
+		for offset, end := region.offset, region.offset+region.length; offset < end; {
+			data := region.data
+			if data == nil {
+				data = zeros[:min(end-offset, int64(len(zeros)))]
+			}
+			if _, err := file.WriteAt(data, offset); err != nil {
+				return fmt.Errorf("write %d bytes at offset %d of the log: %w", len(data), offset, err)
+			}
+			offset += int64(len(data))
+		}
+	}
+	if err := file.SyncData(); err != nil {
+		return fmt.Errorf("sync the log: %w", err)
+	}
+	return nil
+}

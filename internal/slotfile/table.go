@@ -1,0 +1,71 @@
+package slotfile
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// chunkBytes bounds one read or write of consecutive slots.
+const chunkBytes = 256 << 10
+
+// Table is a File whose changes stay in memory until a flush, so that an event
+// loop never waits for a write. Its own methods belong to one goroutine.
+type Table struct {
+	*File
+	changed  map[uint64][]byte
+	flushing map[uint64][]byte
+}
+
+// OpenTable opens or creates a Table.
+func OpenTable(fs vfs.FS, path string, slotBytes int) (*Table, error) {
+	file, err := Open(fs, path, slotBytes)
+	if err != nil {
+		return nil, err
+	}
+	return &Table{File: file, changed: map[uint64][]byte{}}, nil
+}
+
+// Get returns the used slot at index. The caller must not modify it.
+func (t *Table) Get(index uint64) ([]byte, error) {
+	if slot, isChanged := t.changed[index]; isChanged {
+		return slot, nil
+	}
+	if slot, isFlushing := t.flushing[index]; isFlushing {
+		return slot, nil
+	}
+	slot := make([]byte, t.slotBytes)
+	return slot, t.ReadUsed(index, slot)
+}
+
+// Put sets the slot at index, which is at least 1, and retains slot.
+func (t *Table) Put(index uint64, slot []byte) { t.changed[index] = slot }
+
+// ChangedCount returns the number of slots that the next flush would write.
+func (t *Table) ChangedCount() int { return len(t.changed) }
+
+// BeginFlush returns a job, for any goroutine, that makes the changes so far
+// durable under stamp. Call EndFlush after it has succeeded.
+func (t *Table) BeginFlush(stamp uint64) func() error {
+	flushing := t.changed
+	t.flushing, t.changed = flushing, map[uint64][]byte{}
+	return func() error {
+		var run []byte
+		indexes := slices.Sorted(maps.Keys(flushing))
+		for i, index := range indexes {
+			run = append(run, flushing[index]...)
+			if i+1 < len(indexes) && indexes[i+1] == index+1 && len(run) < chunkBytes {
+				continue
+			}
+			if err := t.Write(index+1-uint64(len(run)/t.slotBytes), run); err != nil {
+				return err
+			}
+			run = run[:0]
+		}
+		return t.Sync(stamp)
+	}
+}
+
+// EndFlush releases the memory of the flushed changes.
+func (t *Table) EndFlush() { t.flushing = nil }
