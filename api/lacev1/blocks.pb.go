@@ -987,7 +987,7 @@ func (x *WatchFrontierRequest) GetPacked() bool {
 	return false
 }
 
-// A response holds the heads that are new since the previous one. The first holds all heads.
+// A response holds all heads of each creator that changed since the previous one. The first holds every head.
 type WatchFrontierResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Heads []string               `protobuf:"bytes,1,rep,name=heads,proto3" json:"heads,omitempty"`

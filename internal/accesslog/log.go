@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"github.com/salvora/blocklace/internal/atomicfile"
 )
 
 const (
@@ -145,7 +147,7 @@ func (l *Log) openSegment(segment int) error {
 	}
 	size, err := terminateLastLine(file)
 	if err == nil && size == 0 {
-		err = syncDirectory(l.directory)
+		err = atomicfile.SyncDirectory(l.directory)
 	}
 	if err != nil {
 		return errors.Join(err, file.Close())
@@ -169,14 +171,6 @@ func terminateLastLine(file *os.File) (int64, error) {
 	}
 	_, err = file.WriteString("\n")
 	return size + 1, err
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (l *Log) closeSegment() error {

@@ -1,13 +1,11 @@
 package auth
 
 import (
-	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/salvora/blocklace/internal/atomicfile"
 	"github.com/salvora/blocklace/internal/config"
 )
 
@@ -36,16 +34,5 @@ func SaveFile(path string, tokens []Token) error {
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	temporary, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
-	if err != nil {
-		return err
-	}
-	_, err = temporary.Write(data)
-	if err = errors.Join(err, temporary.Sync(), temporary.Close()); err == nil {
-		err = os.Rename(temporary.Name(), path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(temporary.Name()))
-	}
-	return nil
+	return atomicfile.Write(path, data)
 }

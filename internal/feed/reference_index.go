@@ -1,0 +1,267 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/blockstore"
+)
+
+const (
+	// indexInterval is the period of background indexing. A query first indexes the rest, so this
+	// trades the latency of a rare query against wake-ups.
+	indexInterval = time.Second
+	// saveInterval bounds how much of the log is indexed again after a crash.
+	saveInterval = time.Minute
+	// indexStepBytes is how much of the log is indexed per hold of the mutex.
+	indexStepBytes = 256 << 10
+	// idleFactor keeps background work to a fifth of one core.
+	idleFactor = 4
+	// mergeStepEntries is how many entries a merge copies between two pauses.
+	mergeStepEntries = 16 << 10
+	// defaultMaxPendingEntries bounds the entries in memory to about 10 MiB.
+	defaultMaxPendingEntries = 64 << 10
+	// maxQueryIndexing is how long a query indexes a backlog before it gives up.
+	maxQueryIndexing = 2 * time.Second
+)
+
+// ErrIndexBehind reports that the reference index has too much of the log left to answer now.
+var ErrIndexBehind = errors.New("reference index is still being built")
+
+// ReferenceIndex maps each block to the blocks that reference it. It follows the durable log off
+// the path of incoming blocks, and rebuilds itself from the log if its files are lost or corrupt.
+// It is safe for concurrent use.
+type ReferenceIndex struct {
+	directory         string
+	view              blockstore.View
+	logger            *slog.Logger
+	maxPendingEntries uint64
+	stop              context.CancelFunc
+	worker            sync.WaitGroup
+
+	mutex sync.Mutex
+	// table is nil until the first step, and after it was found corrupt.
+	table *referenceTable
+	// heads ends the indexed blocks. It is always at the end of a group, so that a rebuilt
+	// index has the same ordinals.
+	heads    headSet
+	scanner  *blockstore.Scanner
+	lastSave time.Time
+}
+
+// OpenReferenceIndex returns the index of view in directory and starts to follow the log.
+func OpenReferenceIndex(directory string, view blockstore.View, logger *slog.Logger) *ReferenceIndex {
+	ctx, stop := context.WithCancel(context.Background())
+	x := &ReferenceIndex{directory: directory, view: view, logger: logger, maxPendingEntries: defaultMaxPendingEntries, stop: stop}
+	x.worker.Go(func() { x.follow(ctx) })
+	return x
+}
+
+// Close saves the index. No other call may be in progress.
+func (x *ReferenceIndex) Close() error {
+	x.stop()
+	x.worker.Wait()
+	if x.table == nil {
+		return nil
+	}
+	return errors.Join(x.table.save(x.heads.toFrontier()), x.table.close())
+}
+
+// FindReferencesTo returns up to limit blocks of source that reference any block of target, in chain order.
+func (x *ReferenceIndex) FindReferencesTo(ctx context.Context, target, source block.MemberID, limit int) (sources []block.ID, isTruncated bool, err error) {
+	err = x.query(ctx, func() error {
+		return x.table.visitCreator(target, func(e *entry) bool {
+			if id := e.getSource(); id.Creator == source {
+				if isTruncated = len(sources) == limit; !isTruncated {
+					sources = append(sources, id)
+				}
+			}
+			return !isTruncated && ctx.Err() == nil
+		})
+	})
+	return block.NewFrontier(sources), isTruncated, errors.Join(err, ctx.Err())
+}
+
+// findSources returns, in causal order, the blocks that reference target's creator and sequence and
+// whose ordinal is at least firstOrdinal. It also returns the ordinal that continues the query.
+func (x *ReferenceIndex) findSources(ctx context.Context, target block.ID, firstOrdinal uint64) (sources []block.ID, nextOrdinal uint64, err error) {
+	err = x.query(ctx, func() (err error) {
+		nextOrdinal = x.table.nextOrdinal
+		sources, err = x.table.findSources(target, firstOrdinal)
+		return err
+	})
+	return slices.Compact(sources), nextOrdinal, err
+}
+
+// query indexes the rest of the log and then calls read with the mutex held.
+func (x *ReferenceIndex) query(ctx context.Context, read func() error) error {
+	for deadline := time.Now().Add(maxQueryIndexing); time.Now().Before(deadline) && ctx.Err() == nil; {
+		x.mutex.Lock()
+		isComplete, err := x.step()
+		if isComplete {
+			err = x.discardIfCorrupt(read())
+		}
+		x.mutex.Unlock()
+		if isComplete || err != nil {
+			return err
+		}
+	}
+	return errors.Join(ErrIndexBehind, ctx.Err())
+}
+
+func (x *ReferenceIndex) follow(ctx context.Context) {
+	for pause := indexInterval; pauseFor(ctx, pause) == nil; {
+		x.mutex.Lock()
+		start := time.Now()
+		isComplete, err := x.step()
+		pause = idleFactor * time.Since(start)
+		x.mutex.Unlock()
+		if err == nil {
+			err = x.mergeFiles(ctx)
+		}
+		if isComplete {
+			pause = indexInterval
+		}
+		if err != nil && ctx.Err() == nil {
+			x.logger.Warn("indexing references failed and will be retried", "error", err)
+			pause = 10 * indexInterval
+		}
+	}
+}
+
+func pauseFor(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// step indexes the next part of the log and reports whether it reached the end.
+func (x *ReferenceIndex) step() (isComplete bool, err error) {
+	if x.table == nil {
+		if err := x.load(); err != nil {
+			return false, fmt.Errorf("open reference index: %w", err)
+		}
+	}
+	if x.table.nextOrdinal-x.table.getSavedCount() >= x.maxPendingEntries || time.Since(x.lastSave) > saveInterval {
+		if err := x.table.save(x.heads.toFrontier()); err != nil {
+			return false, fmt.Errorf("save reference index: %w", err)
+		}
+		x.lastSave = time.Now()
+	}
+	for byteCount := 0; byteCount < indexStepBytes; x.scanner.Advance() {
+		group, err := x.scanner.Peek()
+		if errors.Is(err, io.EOF) {
+			return true, nil
+		}
+		if err == nil {
+			err = x.indexGroup(group)
+		}
+		if err != nil {
+			return false, err
+		}
+		for i := range group.Ranges {
+			byteCount += group.Ranges[i].EncodedSize()
+		}
+	}
+	return false, nil
+}
+
+func (x *ReferenceIndex) indexGroup(group blockstore.Group) error {
+	runs, err := orderGroup(group, func(block.MemberID) bool { return true })
+	for _, r := range runs {
+		for _, reference := range r.signed.getReferences(r.first, r.last) {
+			x.table.add(reference.target, r.signed.getID(reference.sequence))
+		}
+		x.heads.advance(r.signed.getID(r.first-1), r.signed.getID(r.last))
+	}
+	return err
+}
+
+// load opens the table. It starts anew if the table is unreadable or covers blocks that the log
+// lacks, as after the log was restored from a backup.
+func (x *ReferenceIndex) load() error {
+	table, err := openReferenceTable(x.directory)
+	for i := 0; err == nil && i < len(table.savedHeads); i++ {
+		if isHeld, readError := x.view.Contains(table.savedHeads[i]); readError != nil {
+			return errors.Join(readError, table.close())
+		} else if !isHeld {
+			err = errors.Join(fmt.Errorf("the log lacks indexed block %s", table.savedHeads[i]), table.close())
+		}
+	}
+	if err != nil {
+		if err := x.removeFiles(err); err != nil {
+			return err
+		}
+		if table, err = openReferenceTable(x.directory); err != nil {
+			return err
+		}
+	}
+	if x.scanner, err = x.view.Scan(table.savedHeads); err != nil {
+		return errors.Join(err, table.close())
+	}
+	x.table, x.heads, x.lastSave = table, newHeadSet(table.savedHeads), time.Now()
+	return nil
+}
+
+func (x *ReferenceIndex) removeFiles(cause error) error {
+	x.logger.Warn("rebuilding the reference index from the log", "cause", cause)
+	return os.RemoveAll(x.directory)
+}
+
+// discardIfCorrupt starts a rebuild if err reports corruption, and then returns ErrIndexBehind.
+func (x *ReferenceIndex) discardIfCorrupt(err error) error {
+	if !errors.Is(err, errIndexCorrupt) {
+		return err
+	}
+	table := x.table
+	x.table = nil
+	return errors.Join(ErrIndexBehind, table.close(), x.removeFiles(err))
+}
+
+// mergeFiles runs one merge if one is due. It holds the mutex only at the start and the end.
+func (x *ReferenceIndex) mergeFiles(ctx context.Context) error {
+	x.mutex.Lock()
+	table := x.table
+	var sources []*sortedFile
+	if table != nil {
+		sources = table.selectMerge()
+	}
+	x.mutex.Unlock()
+	if len(sources) == 0 {
+		return nil
+	}
+	merged, err := createSortedFile(x.directory, sources[0].first, sources[len(sources)-1].end, func(yield func(*entry, error) bool) {
+		count, start := 0, time.Now()
+		for next, err := range mergeEntries(sources) {
+			if count++; count%mergeStepEntries == 0 && err == nil {
+				err = pauseFor(ctx, idleFactor*time.Since(start))
+				start = time.Now()
+			}
+			if !yield(next, err) {
+				return
+			}
+		}
+	})
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	switch {
+	case x.table != table && err == nil: // a query has discarded the table
+		return merged.file.Close()
+	case x.table != table:
+		return nil
+	case err != nil:
+		return x.discardIfCorrupt(err)
+	}
+	return table.replaceFiles(sources, merged)
+}

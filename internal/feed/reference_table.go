@@ -1,0 +1,210 @@
+package feed
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/atomicfile"
+	"github.com/salvora/blocklace/internal/binenc"
+)
+
+const (
+	// The checkpoint file names the sorted files and the blocks that they cover:
+	//
+	//	version | file count | each file's end ordinal | frontier | CRC-32C
+	checkpointName    = "checkpoint"
+	checkpointVersion = 1
+	// mergeFactor is the number of files of one size that are merged into one.
+	mergeFactor = 4
+)
+
+// referenceTable is a log-structured merge table of entries. Its owner serializes all calls.
+type referenceTable struct {
+	directory string
+	// files have consecutive intervals of ordinals, and cover the blocks up to savedHeads.
+	files      []*sortedFile
+	savedHeads block.Frontier
+	// pending holds the later entries, up to nextOrdinal.
+	pending     map[targetKey][]entry
+	nextOrdinal uint64
+}
+
+// openReferenceTable opens the table in directory, and deletes the files that its checkpoint omits.
+func openReferenceTable(directory string) (*referenceTable, error) {
+	t := &referenceTable{directory: directory, pending: map[targetKey][]entry{}}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	data, err := os.ReadFile(filepath.Join(directory, checkpointName))
+	if err == nil {
+		err = t.loadCheckpoint(data)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	if err == nil {
+		err = t.removeUnlistedFiles()
+	}
+	if err != nil {
+		return nil, errors.Join(err, t.close())
+	}
+	return t, nil
+}
+
+func (t *referenceTable) loadCheckpoint(data []byte) error {
+	if !hasValidChecksum(data) || data[0] != checkpointVersion {
+		return fmt.Errorf("%w: the checkpoint has a wrong checksum or is not of version %d", errIndexCorrupt, checkpointVersion)
+	}
+	reader := binenc.NewReader(data[1:])
+	for range reader.ReadCount("file count", math.MaxInt32, 8) {
+		file, err := openSortedFile(t.directory, t.nextOrdinal, reader.ReadUint64("end ordinal"))
+		if err != nil {
+			return err
+		}
+		t.files, t.nextOrdinal = append(t.files, file), file.end
+	}
+	var err error
+	t.savedHeads, _, err = block.DecodeFrontier(reader.Rest())
+	return errors.Join(reader.Err(), err)
+}
+
+func (t *referenceTable) writeCheckpoint(files []*sortedFile, heads block.Frontier) error {
+	data := binary.AppendUvarint([]byte{checkpointVersion}, uint64(len(files)))
+	for _, file := range files {
+		data = binary.BigEndian.AppendUint64(data, file.end)
+	}
+	if err := atomicfile.Write(filepath.Join(t.directory, checkpointName), appendChecksum(heads.AppendEncoding(data))); err != nil {
+		return err
+	}
+	t.files, t.savedHeads = files, heads
+	return nil
+}
+
+func (t *referenceTable) removeUnlistedFiles() error {
+	present, err := os.ReadDir(t.directory)
+	for _, file := range present {
+		isListed := slices.ContainsFunc(t.files, func(f *sortedFile) bool { return getSortedFileName(f.first, f.end) == file.Name() })
+		if !isListed && file.Name() != checkpointName {
+			err = errors.Join(err, os.Remove(filepath.Join(t.directory, file.Name())))
+		}
+	}
+	return err
+}
+
+func (t *referenceTable) close() (err error) {
+	for _, file := range t.files {
+		err = errors.Join(err, file.file.Close())
+	}
+	return err
+}
+
+func (t *referenceTable) add(target, source block.ID) {
+	key := getTargetKey(target)
+	t.pending[key] = append(t.pending[key], newEntry(key, t.nextOrdinal, source))
+	t.nextOrdinal++
+}
+
+// getSavedCount returns the number of entries in files, which is the first pending ordinal.
+func (t *referenceTable) getSavedCount() uint64 {
+	if len(t.files) == 0 {
+		return 0
+	}
+	return t.files[len(t.files)-1].end
+}
+
+// save writes the pending entries, which are those of the blocks up to heads.
+func (t *referenceTable) save(heads block.Frontier) error {
+	if len(t.pending) == 0 {
+		if slices.Equal(heads, t.savedHeads) {
+			return nil
+		}
+		return t.writeCheckpoint(t.files, heads)
+	}
+	keys := slices.SortedFunc(maps.Keys(t.pending), func(a, b targetKey) int { return bytes.Compare(a[:], b[:]) })
+	file, err := createSortedFile(t.directory, t.getSavedCount(), t.nextOrdinal, func(yield func(*entry, error) bool) {
+		for _, key := range keys {
+			for entries := t.pending[key]; len(entries) > 0; entries = entries[1:] {
+				if !yield(&entries[0], nil) {
+					return
+				}
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if err := t.writeCheckpoint(append(slices.Clip(t.files), file), heads); err != nil {
+		return errors.Join(err, file.file.Close())
+	}
+	t.pending = map[targetKey][]entry{}
+	return nil
+}
+
+// selectMerge returns the newest files if they should be merged. Merging whenever a file is small
+// next to its successors keeps both the file count and the rewrites per entry logarithmic.
+func (t *referenceTable) selectMerge() []*sortedFile {
+	for i, file := range t.files {
+		if laterCount := t.getSavedCount() - file.end; laterCount >= (mergeFactor-1)*(file.end-file.first) {
+			return slices.Clone(t.files[i:])
+		}
+	}
+	return nil
+}
+
+// replaceFiles installs merged in place of the consecutive files in sources.
+func (t *referenceTable) replaceFiles(sources []*sortedFile, merged *sortedFile) error {
+	start := slices.Index(t.files, sources[0])
+	if err := t.writeCheckpoint(slices.Replace(slices.Clone(t.files), start, start+len(sources), merged), t.savedHeads); err != nil {
+		return errors.Join(err, merged.file.Close())
+	}
+	var err error
+	for _, source := range sources {
+		err = errors.Join(err, source.remove())
+	}
+	return err
+}
+
+// findSources returns the sources of target's entries from firstOrdinal on, by ascending ordinal.
+func (t *referenceTable) findSources(target block.ID, firstOrdinal uint64) (sources []block.ID, err error) {
+	key := getTargetKey(target)
+	collect := func(e *entry) bool {
+		if e.getOrdinal() >= firstOrdinal {
+			sources = append(sources, e.getSource())
+		}
+		return true
+	}
+	for _, file := range t.files {
+		if file.end > firstOrdinal {
+			if err := file.visitPrefix(key[:], collect); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for entries := t.pending[key]; len(entries) > 0; entries = entries[1:] {
+		collect(&entries[0])
+	}
+	return sources, nil
+}
+
+// visitCreator visits the entries for all targets of creator. visit returns false to skip some of the rest.
+func (t *referenceTable) visitCreator(creator block.MemberID, visit func(*entry) bool) error {
+	for _, file := range t.files {
+		if err := file.visitPrefix(creator[:], visit); err != nil {
+			return err
+		}
+	}
+	for key, entries := range t.pending {
+		for ; len(entries) > 0 && block.MemberID(key[:]) == creator; entries = entries[1:] {
+			visit(&entries[0])
+		}
+	}
+	return nil
+}
