@@ -18,6 +18,7 @@ var ErrRepairMismatch = errors.New("ranges do not contain the lost blocks")
 type Damage struct {
 	Creator     block.MemberID
 	First, Last uint64
+	LastHash    block.Hash
 }
 
 // damagedRecord is what Repair needs to rewrite a record, except its bodies.
@@ -26,7 +27,6 @@ type damagedRecord struct {
 	at        position
 	length    uint32
 	header    recordHeader
-	lastHash  block.Hash
 	signature block.Signature
 }
 
@@ -62,7 +62,7 @@ func (s *Store) addDamage(segmentNumber uint32, descriptors ...descriptor) {
 			s.damage = map[position]damagedRecord{}
 		}
 		_, isKnown := s.damage[at]
-		s.damage[at] = damagedRecord{Damage{d.creator, d.getFirst(), d.last}, at, d.length, d.recordHeader, d.lastHash, d.signature}
+		s.damage[at] = damagedRecord{Damage{d.creator, d.getFirst(), d.last, d.lastHash}, at, d.length, d.recordHeader, d.signature}
 		s.mu.Unlock()
 		if !isKnown {
 			s.logger.Error("a stored range is corrupt and needs repair", "creator", d.creator,
@@ -110,7 +110,6 @@ func (s *Store) Repair(damage Damage, ranges []*block.HashedRange) error {
 	if err := s.getFailure(); err != nil {
 		return err
 	}
-	// Ranges on different fork branches can have equal Damage values.
 	var mismatch error
 	for _, damaged := range s.listDamagedRecords() {
 		if damaged.Damage != damage {
@@ -151,7 +150,7 @@ func (s *Store) overwriteLog(at position, data []byte) error {
 // the bodies that it passes.
 func (damage *damagedRecord) assembleRange(ranges []*block.HashedRange) (block.Range, error) {
 	restored := block.Range{
-		Creator: damage.Creator, First: damage.Last + 1, PreviousHash: damage.lastHash,
+		Creator: damage.Creator, First: damage.Last + 1, PreviousHash: damage.LastHash,
 		Count: int(damage.Last - damage.First + 1), Signature: damage.signature,
 	}
 	for restored.First > damage.First {
@@ -174,7 +173,7 @@ func (damage *damagedRecord) assembleRange(ranges []*block.HashedRange) (block.R
 		restored.First, restored.PreviousHash = source.First, source.PreviousHash
 		restored.Bodies = slices.Concat(bodies, restored.Bodies)
 	}
-	if hashed, err := block.HashRange(restored); err != nil || hashed.LastID().Hash != damage.lastHash {
+	if hashed, err := block.HashRange(restored); err != nil || hashed.LastID().Hash != damage.LastHash {
 		return block.Range{}, errors.Join(ErrRepairMismatch, err)
 	}
 	return restored, nil

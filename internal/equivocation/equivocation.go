@@ -16,11 +16,11 @@ func AttestMainBranch(view blockstore.View, creator block.MemberID, sequence uin
 	if err != nil {
 		return block.Attestation{}, fmt.Errorf("read block %d of %s: %w", sequence, creator, err)
 	}
-	return Attest(view, stored.Range)
+	return attest(view, stored.Range)
 }
 
-// Attest adds to a stored range the credential of the key that signed it.
-func Attest(view blockstore.View, stored block.Range) (block.Attestation, error) {
+// attest adds to a stored range the credential of the key that signed it.
+func attest(view blockstore.View, stored block.Range) (block.Attestation, error) {
 	hashed, err := block.HashRange(stored)
 	if err != nil {
 		return block.Attestation{}, err
@@ -64,7 +64,7 @@ func ProveBranch(view blockstore.View, id block.ID) (*block.EquivocationProof, e
 	if proof.First, err = AttestMainBranch(view, id.Creator, sequence); err != nil {
 		return nil, err
 	}
-	if proof.Second, err = Attest(view, stored.Range); err != nil {
+	if proof.Second, err = attest(view, stored.Range); err != nil {
 		return nil, err
 	}
 	return &proof, nil

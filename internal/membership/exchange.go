@@ -41,7 +41,7 @@ func (e *Exchange) Handle(message wire.Message) error {
 			}
 		}
 	case *wire.Document:
-		if err := e.registry.Add(message); !isMissingDependency(err) {
+		if err := e.registry.Add(message); !IsUndecidable(err) {
 			return err
 		}
 	default:

@@ -82,33 +82,20 @@ type Registry struct {
 	waiters  []func(error) // run when latest is durable
 }
 
-// Open loads the documents in options.Directory. It removes corrupted ones,
-// which neighbors then offer again.
+// Open loads the documents in options.Directory.
 func Open(options Options) (*Registry, error) {
-	documents, err := loadDocuments(options.FS, options.Directory, options.Logger)
-	if err != nil {
-		return nil, err
-	}
 	registry := &Registry{options: options, latest: newState(options.Genesis, nil)}
-	for count := -1; count != len(documents); {
-		count = len(documents)
-		documents = slices.DeleteFunc(documents, func(document wire.Document) bool {
-			addErr := registry.add(&document)
-			if addErr != nil && !isMissingDependency(addErr) {
-				err = errors.Join(err, addErr)
-			}
-			return !isMissingDependency(addErr)
-		})
-	}
-	if err != nil {
-		return nil, fmt.Errorf("load %s: %w", options.Directory, err)
+	if err := registry.load(); err != nil {
+		return nil, fmt.Errorf("load %s: %w", registry.getPath(), err)
 	}
 	registry.durable.Store(registry.latest)
 	return registry, nil
 }
 
-func isMissingDependency(err error) bool {
-	return errors.Is(err, roster.ErrMissingDependency) || errors.Is(err, roster.ErrUnknownMember) || errors.Is(err, roster.ErrUnknownRootKey)
+// IsUndecidable reports that err rejects a document, credential or range that an
+// honest node with other documents, or of a later release, may have sent.
+func IsUndecidable(err error) bool {
+	return errors.Is(err, roster.ErrMissingDependency) || errors.Is(err, roster.ErrRetiredGovernors) || errors.Is(err, block.ErrUnsupportedVersion)
 }
 
 // State returns the documents in effect.
@@ -158,23 +145,27 @@ func (r *Registry) add(document *wire.Document) error {
 	return nil
 }
 
-// WaitUntilDurable calls done once every document added so far is in effect.
-func (r *Registry) WaitUntilDurable(done func(error)) {
-	if r.latest == r.State() {
-		done(nil)
+// SubmitUpdate adds an operator's roster update and calls done once it is in effect.
+func (r *Registry) SubmitUpdate(update []byte, done func(error)) {
+	err := r.latest.Roster.CheckSubmission(update)
+	if err == nil {
+		err = r.Add(&wire.Document{Kind: wire.RosterUpdate, Encoding: update})
+	}
+	if err != nil || r.latest == r.State() {
+		done(err)
 		return
 	}
 	r.waiters = append(r.waiters, done)
 }
 
 func (r *Registry) save() {
-	previous, next := r.State(), r.latest
-	if r.isSaving || previous == next {
+	next := r.latest
+	if r.isSaving || next == r.State() {
 		return
 	}
 	r.isSaving = true
 	var err error
-	r.options.Loop.Offload(func() { err = saveDocuments(r.options.FS, r.options.Directory, previous, next) }, func() {
+	r.options.Loop.Offload(func() { err = r.writeFile(next) }, func() {
 		if err != nil {
 			r.options.OnFailure(fmt.Errorf("save membership documents: %w", err))
 		} else {

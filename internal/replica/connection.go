@@ -36,7 +36,6 @@ type connection struct {
 	sentState         *wire.State
 	nextAdvertisement time.Time
 	isAdvertising     bool // the last advertisement was not empty, so more may be due
-	restoreRequests   []wire.RestoreRequest
 }
 
 // Send implements wire.Outbox.

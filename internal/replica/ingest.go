@@ -1,13 +1,12 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/causal"
-	"github.com/salvora/blocklace/roster"
+	"github.com/salvora/blocklace/internal/membership"
 )
 
 // stagedRange is a hashed range that waits for the step's signature batch.
@@ -31,11 +30,13 @@ func (r *Replica) stageRange(sender *connection, signed block.Range) error {
 	if signed.First > r.table.Limit(creator) || r.registry.HasProof(signed.Creator) {
 		return nil
 	}
-	if limit := r.options.Roster.Settings().MaxBlocksPerSignature; signed.Count > limit {
-		return fmt.Errorf("range of %d blocks exceeds max_blocks_per_signature %d", signed.Count, limit)
+	if err := r.options.Roster.CheckRange(&signed); err != nil {
+		return err
 	}
 	hashed, err := block.HashRange(signed)
-	if err != nil {
+	if membership.IsUndecidable(err) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	r.staged = append(r.staged, stagedRange{sender: sender, creator: creator, hashed: hashed})
@@ -112,11 +113,12 @@ func (r *Replica) admit(staged *stagedRange, now time.Time) error {
 		return nil
 	}
 	if relation == causal.Conflict {
-		return r.handleConflictingRange(staged.sender, signed, sequence)
+		r.handleConflictingRange(staged.sender, signed, sequence)
+		return nil
 	}
 
 	for index := range signed.Credentials {
-		if err := r.Roster().VerifyCredential(&signed.Credentials[index]); isUnknownToRoster(err) {
+		if err := r.Roster().VerifyCredential(&signed.Credentials[index]); membership.IsUndecidable(err) {
 			return nil
 		} else if err != nil {
 			return err
@@ -139,10 +141,6 @@ func (r *Replica) admit(staged *stagedRange, now time.Time) error {
 		r.recordDelivery(staged, true, now)
 	}
 	return nil
-}
-
-func isUnknownToRoster(err error) bool {
-	return errors.Is(err, roster.ErrUnknownMember) || errors.Is(err, roster.ErrUnknownRootKey)
 }
 
 func (r *Replica) recordDelivery(staged *stagedRange, isFresh bool, now time.Time) {

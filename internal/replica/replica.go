@@ -23,7 +23,6 @@ import (
 	"github.com/salvora/blocklace/internal/membership"
 	"github.com/salvora/blocklace/internal/network"
 	"github.com/salvora/blocklace/internal/routing"
-	"github.com/salvora/blocklace/internal/wire"
 	"github.com/salvora/blocklace/roster"
 )
 
@@ -145,10 +144,8 @@ func (r *Replica) SubmitUpdate(update []byte, done func(error)) {
 	r.options.Loop.Post(func() {
 		if r.hasFailed {
 			done(ErrStopped)
-		} else if err := r.registry.Add(&wire.Document{Kind: wire.RosterUpdate, Encoding: update}); err != nil {
-			done(err)
 		} else {
-			r.registry.WaitUntilDurable(done)
+			r.registry.SubmitUpdate(update, done)
 		}
 	})
 }
@@ -159,7 +156,7 @@ func (r *Replica) SubmitUpdate(update []byte, done func(error)) {
 func (r *Replica) Publish(signed block.Range) {
 	r.post(func() {
 		if err := r.stageRange(nil, signed); err != nil {
-			r.options.Logger.Error("the published range is invalid", "first", signed.First, "error", err)
+			r.reject(nil, err)
 		}
 	})
 }

@@ -6,8 +6,6 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/blockstore"
-	"github.com/salvora/blocklace/internal/equivocation"
-	"github.com/salvora/blocklace/internal/network"
 	"github.com/salvora/blocklace/internal/wire"
 )
 
@@ -16,8 +14,10 @@ const (
 	scrubBytes    = 4 << 20
 	scrubInterval = 10 * time.Second
 
-	// maxRestoreRequestCount limits the requests per heartbeat, and those queued for a link.
+	// maxRestoreRequestCount limits the requests per heartbeat.
 	maxRestoreRequestCount = 512
+	// maxRestoreReplyBytes exceeds any cover of one range by other ranges.
+	maxRestoreReplyBytes = 512 << 10
 )
 
 // restorer is the state of scrubbing and of restoring corrupted ranges from neighbors.
@@ -64,68 +64,44 @@ func (r *Replica) restoreDamage() {
 	r.options.Logger.Error("restoring corrupted ranges", "range_count", len(damages), "peer", source.link.Peer())
 	r.restorer.requested = map[wire.RestoreRequest]*connection{}
 	for _, damage := range damages[:min(len(damages), maxRestoreRequestCount)] {
-		request := wire.RestoreRequest(damage)
+		request := wire.RestoreRequest{First: damage.First, Last: block.ID{Creator: damage.Creator, Sequence: damage.Last, Hash: damage.LastHash}}
 		r.restorer.requested[request] = source
 		source.Send(&request)
 	}
 }
 
-// serveRestore answers a link's requests one at a time, off the loop.
+// serveRestore answers with the ranges that hold the requested blocks, last first.
 func (r *Replica) serveRestore(requester *connection, request *wire.RestoreRequest) {
-	if len(requester.restoreRequests) < maxRestoreRequestCount {
-		if requester.restoreRequests = append(requester.restoreRequests, *request); len(requester.restoreRequests) == 1 {
-			r.serveNextRestore(requester)
-		}
-	}
-}
-
-func (r *Replica) serveNextRestore(requester *connection) {
-	request := requester.restoreRequests[0]
-	var frame []byte
-	r.options.Loop.Offload(func() {
-		if _, queued := requester.link.QueuedBytes(); queued < network.MaxBulkFrameBytes {
-			frame = buildRestoreReply(r.view, request)
-		}
-	}, func() {
-		if frame != nil {
-			requester.link.SendBulk(frame)
-		}
-		if requester.restoreRequests = requester.restoreRequests[1:]; len(requester.restoreRequests) > 0 {
-			r.serveNextRestore(requester)
-		}
-	})
-}
-
-// buildRestoreReply returns nil if the blocks are not held or do not fit in a frame.
-func buildRestoreReply(view blockstore.View, request wire.RestoreRequest) []byte {
-	const attestationOverheadBytes = 256
-	reply, size := &wire.RestoreReply{Request: request}, 0
-	for sequence := request.First; sequence <= request.Last; {
-		attestation, err := equivocation.AttestMainBranch(view, request.Creator, sequence)
-		size += attestation.Range.EncodedSize() + attestationOverheadBytes
-		if err != nil || size > network.MaxBulkFrameBytes || len(reply.Attestations) == wire.MaxAttestationCount {
-			return nil
-		}
-		reply.Attestations, sequence = append(reply.Attestations, attestation), attestation.Range.Last()+1
-	}
-	return wire.Append(nil, reply)
-}
-
-func (r *Replica) handleRestoreReply(sender *connection, reply *wire.RestoreReply) {
-	if r.restorer.requested[reply.Request] != sender {
+	if request.Last.Sequence-request.First >= uint64(r.options.Roster.Settings().MaxBlocksPerSignature) || requester.IsFull() {
 		return
 	}
-	delete(r.restorer.requested, reply.Request)
-	members := r.Roster()
+	reply, byteCount := &wire.RestoreReply{Request: *request}, 0
+	for id := request.Last; id.Sequence >= request.First; {
+		stored, err := r.view.ReadRange(id)
+		if byteCount += stored.EncodedSize(); err != nil || byteCount > maxRestoreReplyBytes {
+			return
+		}
+		reply.Ranges, id = append(reply.Ranges, stored.Range), stored.ParentID()
+	}
+	requester.Send(reply)
+}
+
+// handleRestoreReply needs no signature: the store kept the hash of the last lost block.
+func (r *Replica) handleRestoreReply(sender *connection, reply *wire.RestoreReply) {
+	request := reply.Request
+	if r.restorer.requested[request] != sender {
+		return
+	}
+	delete(r.restorer.requested, request)
 	var err error
 	r.options.Loop.Offload(func() {
-		ranges := make([]*block.HashedRange, len(reply.Attestations))
+		ranges := make([]*block.HashedRange, len(reply.Ranges))
 		for index := range ranges {
-			if ranges[index], err = members.VerifyAttestation(&reply.Attestations[index]); err != nil {
+			if ranges[index], err = block.HashRange(reply.Ranges[index]); err != nil {
 				return
 			}
 		}
-		err = r.options.Store.Repair(blockstore.Damage(reply.Request), ranges)
+		err = r.options.Store.Repair(blockstore.Damage{Creator: request.Last.Creator, First: request.First, Last: request.Last.Sequence, LastHash: request.Last.Hash}, ranges)
 	}, func() {
 		if err != nil {
 			r.options.Logger.Error("cannot restore a corrupted range", "peer", sender.link.Peer(), "error", err)

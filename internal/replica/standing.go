@@ -3,12 +3,12 @@ package replica
 import (
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/causal"
 	"github.com/salvora/blocklace/internal/equivocation"
+	"github.com/salvora/blocklace/internal/membership"
 	"github.com/salvora/blocklace/internal/wire"
 )
 
@@ -108,7 +108,7 @@ func (r *Replica) handleConflict(attestation *block.Attestation) error {
 		return nil
 	}
 	hashed, err := r.Roster().VerifyAttestation(attestation)
-	if isUnknownToRoster(err) {
+	if membership.IsUndecidable(err) {
 		return nil
 	} else if err != nil {
 		return err
@@ -121,10 +121,7 @@ func (r *Replica) handleConflict(attestation *block.Attestation) error {
 
 // handleConflictingRange convicts the creator of a live range that contradicts
 // the local chain at sequence. The range's signature is not yet verified.
-func (r *Replica) handleConflictingRange(sender *connection, signed *block.HashedRange, sequence uint64) error {
-	if sequence == 0 {
-		return fmt.Errorf("block 1 of %s belongs to another network", signed.Creator)
-	}
+func (r *Replica) handleConflictingRange(sender *connection, signed *block.HashedRange, sequence uint64) {
 	credential, err := r.gate.FindCredential(signed)
 	if err == nil {
 		err = r.convict(block.Attestation{Range: signed.Range, Credential: credential}, sequence)
@@ -137,7 +134,6 @@ func (r *Replica) handleConflictingRange(sender *connection, signed *block.Hashe
 			sender.Send(&wire.Heads{IDs: []block.ID{{Creator: signed.Creator, Sequence: sequence, Hash: hash}}})
 		}
 	}
-	return nil
 }
 
 // convict pairs other with the local range at sequence and records the proof, if it verifies.

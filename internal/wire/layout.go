@@ -13,8 +13,8 @@ const (
 	MaxDocumentBytes = 512 << 10
 	// MaxHeldCount limits FetchRequest.Held.
 	MaxHeldCount = 1 << 18
-	// MaxAttestationCount limits RestoreReply.Attestations.
-	MaxAttestationCount = 1 << 16
+	// MaxRestoredRangeCount limits RestoreReply.Ranges.
+	MaxRestoredRangeCount = 1 << 12
 )
 
 const (
@@ -161,12 +161,11 @@ func (m *Pack) code(c *codec) {
 func (m *FetchEnd) code(c *codec) { c.codeInteger(&m.FetchID) }
 
 func (m *RestoreRequest) code(c *codec) {
-	c.codeMemberID(&m.Creator)
 	c.codeInteger(&m.First)
-	c.codeInteger(&m.Last)
+	c.codeID(&m.Last)
 }
 
 func (m *RestoreReply) code(c *codec) {
 	m.Request.code(c)
-	codeList(c, &m.Attestations, MaxAttestationCount, c.codeAttestation)
+	codeList(c, &m.Ranges, MaxRestoredRangeCount, c.codeRange)
 }

@@ -134,12 +134,12 @@ type FetchEnd struct{ FetchID uint64 }
 
 // RestoreRequest asks for blocks that the sender has lost to disk corruption.
 type RestoreRequest struct {
-	Creator     block.MemberID
-	First, Last uint64
+	First uint64
+	Last  block.ID
 }
 
 // RestoreReply answers a RestoreRequest with the ranges that cover it.
 type RestoreReply struct {
-	Request      RestoreRequest
-	Attestations []block.Attestation
+	Request RestoreRequest
+	Ranges  []block.Range
 }

@@ -35,8 +35,8 @@ func listSampleMessages() []Message {
 		&FetchCredit{FetchID: 1, Credit: 1 << 20},
 		&FetchCancel{FetchID: 1},
 		&FetchEnd{FetchID: 1},
-		&RestoreRequest{Creator: member, First: 1, Last: 2},
-		&RestoreReply{Request: RestoreRequest{member, 1, 2}, Attestations: []block.Attestation{attestation}},
+		&RestoreRequest{First: 1, Last: id},
+		&RestoreReply{Request: RestoreRequest{1, id}, Ranges: []block.Range{signed}},
 		&Pack{FetchID: 1, Data: []byte{1, 2, 3}},
 	}
 }
