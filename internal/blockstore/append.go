@@ -63,20 +63,20 @@ func (s *Store) commitGroup(group []*block.HashedRange, headers []recordHeader) 
 	if active.size == fileHeaderBytes {
 		s.buffer = s.files.appendHeader(s.buffer, logFile)
 	}
-	s.versions[committed]++
+	s.versions[committedLevel]++
 	for i, hashed := range group {
 		d := describeRange(headers[i], active.size, hashed)
 		s.buffer = appendRecord(s.buffer, position{active.number, d.offset}, &d.recordHeader, &hashed.Range)
 		s.journalBuffer = appendDescriptor(s.journalBuffer, active.number, &d)
 		s.appendedBytes += int64(d.length)
 		extended := active.apply(s.graph, &d, &s.hashes)
-		extended.chain.versions[committed] = s.versions[committed]
+		extended.chain.versions[committedLevel] = s.versions[committedLevel]
 		if !extended.isDirty {
 			extended.isDirty = true
 			s.dirtyBranches = append(s.dirtyBranches, extended)
 		}
 	}
-	s.ends[committed] = position{active.number, active.size}
+	s.ends[committedLevel] = position{active.number, active.size}
 }
 
 // rotateSegment starts the next segment. Sync seals the previous one.
@@ -118,10 +118,10 @@ func (s *Store) Flush() error {
 	s.journalBuffer = s.journalBuffer[:0]
 	for _, dirty := range s.dirtyBranches {
 		dirty.isDirty = false
-		s.unsynced.heads = append(s.unsynced.heads, headUpdate{dirty, dirty.heads[committed]})
+		s.unsynced.heads = append(s.unsynced.heads, headUpdate{dirty, dirty.heads[committedLevel]})
 	}
 	s.dirtyBranches = s.dirtyBranches[:0]
-	s.unsynced.end, s.unsynced.appendedBytes = s.ends[committed], s.appendedBytes
+	s.unsynced.end, s.unsynced.appendedBytes = s.ends[committedLevel], s.appendedBytes
 	return nil
 }
 

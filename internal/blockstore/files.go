@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/durable"
 )
 
 // Every file starts with this header, whose layout is the same in all versions:
@@ -259,21 +260,10 @@ func (f *fileSet) createDirectory() error {
 	if err := f.fs.MkdirAll(f.directory, 0o750); err != nil {
 		return fmt.Errorf("create directory %s: %w", f.directory, err)
 	}
-	return syncPath(f.fs, f.fs.PathDir(f.directory))
+	return durable.SyncDirectory(f.fs, f.fs.PathDir(f.directory))
 }
 
-func (f *fileSet) syncDirectory() error { return syncPath(f.fs, f.directory) }
-
-func syncPath(fileSystem vfs.FS, directory string) error {
-	file, err := fileSystem.OpenDir(directory)
-	if err == nil {
-		err = errors.Join(file.Sync(), file.Close())
-	}
-	if err != nil {
-		return fmt.Errorf("sync directory %s: %w", directory, err)
-	}
-	return nil
-}
+func (f *fileSet) syncDirectory() error { return durable.SyncDirectory(f.fs, f.directory) }
 
 func (f *fileSet) dropHandle(id fileID) {
 	f.mu.Lock()

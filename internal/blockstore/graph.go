@@ -13,8 +13,8 @@ import (
 type level uint8
 
 const (
-	committed level = iota
-	durable
+	committedLevel level = iota
+	durableLevel
 	levelCount
 )
 
@@ -100,7 +100,7 @@ func (g *graph) apply(d *descriptor, segmentNumber uint32) *branch {
 		})
 	}
 	extended := owner.branches[d.branch]
-	extended.heads[committed] = head{d.last, d.lastHash}
+	extended.heads[committedLevel] = head{d.last, d.lastHash}
 	extended.keyChanges = append(extended.keyChanges, d.keyChanges...)
 	if d.branch != mainBranch {
 		if len(owner.forkSpans) == 0 || owner.forkSpans[len(owner.forkSpans)-1].segment != segmentNumber {
@@ -119,7 +119,7 @@ func (g *graph) canApply(d *descriptor) bool {
 	case owner == nil:
 		return d.branch == mainBranch && d.getFirst() == 1
 	case int(d.branch) < len(owner.branches):
-		return owner.branches[d.branch].heads[committed].sequence+1 == d.getFirst()
+		return owner.branches[d.branch].heads[committedLevel].sequence+1 == d.getFirst()
 	default:
 		return int(d.branch) == len(owner.branches) && d.parentBranch < d.branch
 	}
@@ -146,8 +146,8 @@ func (g *graph) appendCheckpoint(dst []byte) []byte {
 			if b.parent != nil {
 				dst = appendUvarints(dst, uint64(b.parent.number), b.first, uint64(b.firstSegment))
 			}
-			dst = appendUvarints(dst, b.heads[committed].sequence)
-			dst = append(dst, b.heads[committed].hash[:]...)
+			dst = appendUvarints(dst, b.heads[committedLevel].sequence)
+			dst = append(dst, b.heads[committedLevel].hash[:]...)
 			dst = appendKeyChanges(dst, b.keyChanges)
 		}
 		dst = appendUvarints(dst, uint64(len(owner.forkSpans)))
@@ -174,8 +174,8 @@ func decodeCheckpoint(data []byte, networkID block.Hash) (*graph, error) {
 				})
 			}
 			b := owner.branches[number]
-			b.heads[committed].sequence = readSequence(&fields)
-			fields.ReadInto("head hash", b.heads[committed].hash[:])
+			b.heads[committedLevel].sequence = readSequence(&fields)
+			fields.ReadInto("head hash", b.heads[committedLevel].hash[:])
 			b.keyChanges = readKeyChanges(&fields)
 		}
 		for range fields.ReadCount("fork span count", math.MaxInt32, 1) {

@@ -55,9 +55,9 @@ func (p *planner) getHead(s *Store, key branchKey) head {
 		return planned
 	}
 	if key.number == mainBranch {
-		return s.graph.getMainHead(key.creator, committed)
+		return s.graph.getMainHead(key.creator, committedLevel)
 	}
-	return s.graph.chains[key.creator].branches[key.number].heads[committed]
+	return s.graph.chains[key.creator].branches[key.number].heads[committedLevel]
 }
 
 // assignFork handles a range that does not extend its creator's main branch.
@@ -96,7 +96,7 @@ func (p *planner) findBranch(s *Store, id block.ID) (uint32, error) {
 	number, err := s.Committed().findBranch(id)
 	// The caller's guarantee decides for a main-branch block that cannot be read:
 	// one in a corrupt record, or one that this group adds.
-	isAddedToMain := id.Sequence > s.graph.getMainHead(id.Creator, committed).sequence &&
+	isAddedToMain := id.Sequence > s.graph.getMainHead(id.Creator, committedLevel).sequence &&
 		id.Sequence <= p.getHead(s, branchKey{id.Creator, mainBranch}).sequence
 	if errors.Is(err, ErrCorrupt) || (errors.Is(err, ErrNotFound) && isAddedToMain) {
 		return mainBranch, nil

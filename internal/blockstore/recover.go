@@ -42,7 +42,7 @@ func (s *Store) recoverLog() error {
 	for _, owner := range s.graph.sorted {
 		owner.versions = s.versions
 		for _, b := range owner.branches {
-			b.heads[durable] = b.heads[committed]
+			b.heads[durableLevel] = b.heads[committedLevel]
 		}
 	}
 	return nil
@@ -187,7 +187,7 @@ func (s *Store) abandonLog(at position) error {
 	err := s.recordFailure(fmt.Errorf("the record at offset %d of %s and its descriptor are both lost; "+
 		"reopen the store to discard the log from there", at.offset, fileID{at.segment, logFile}))
 	s.mu.RLock()
-	last := s.ends[committed].segment
+	last := s.ends[committedLevel].segment
 	s.mu.RUnlock()
 	for number := last; number >= at.segment; number-- {
 		if removeErr := s.files.remove(fileID{number, indexFile}); removeErr != nil {

@@ -18,7 +18,8 @@ var ErrRepairMismatch = errors.New("ranges do not contain the lost blocks")
 type Damage struct {
 	Creator     block.MemberID
 	First, Last uint64
-	LastHash    block.Hash
+	// LastHash is the hash of block Last. It names the branch after a fork.
+	LastHash block.Hash
 }
 
 // damagedRecord is what Repair needs to rewrite a record, except its bodies.
@@ -83,7 +84,7 @@ func (s *Store) reportCorruptRecord(at position) error {
 func (s *Store) identifyCorruptRecord(at position) error {
 	s.mu.RLock()
 	_, isKnown := s.damage[at]
-	end := s.ends[durable]
+	end := s.ends[durableLevel]
 	s.mu.RUnlock()
 	// A record that is not durable has no descriptor yet. The next read finds it.
 	if isKnown || at.segment > end.segment || (at.segment == end.segment && at.offset >= end.offset) {
@@ -110,26 +111,24 @@ func (s *Store) Repair(damage Damage, ranges []*block.HashedRange) error {
 	if err := s.getFailure(); err != nil {
 		return err
 	}
-	var mismatch error
-	for _, damaged := range s.listDamagedRecords() {
-		if damaged.Damage != damage {
-			continue
-		}
-		restored, err := damaged.assembleRange(ranges)
-		if err != nil {
-			mismatch = fmt.Errorf("repair blocks %d to %d of %s: %w", damage.First, damage.Last, damage.Creator, err)
-			continue
-		}
-		if err := s.overwriteLog(damaged.at, appendRecord(nil, damaged.at, &damaged.header, &restored)); err != nil {
-			return err
-		}
-		s.mu.Lock()
-		delete(s.damage, damaged.at)
-		s.mu.Unlock()
-		s.logger.Info("repaired a stored range", "creator", damage.Creator, "first", damage.First, "last", damage.Last)
+	records := s.listDamagedRecords()
+	index := slices.IndexFunc(records, func(r damagedRecord) bool { return r.Damage == damage })
+	if index < 0 {
 		return nil
 	}
-	return mismatch
+	damaged := &records[index]
+	restored, err := damaged.assembleRange(ranges)
+	if err != nil {
+		return fmt.Errorf("repair blocks %d to %d of %s: %w", damage.First, damage.Last, damage.Creator, err)
+	}
+	if err := s.overwriteLog(damaged.at, appendRecord(nil, damaged.at, &damaged.header, &restored)); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	delete(s.damage, damaged.at)
+	s.mu.Unlock()
+	s.logger.Info("repaired a stored range", "creator", damage.Creator, "first", damage.First, "last", damage.Last)
+	return nil
 }
 
 // overwriteLog durably restores bytes of a log file. It excludes Sync and Close,

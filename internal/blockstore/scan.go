@@ -111,7 +111,7 @@ func (s *Scanner) markForkHeld(key branchKey, sequence uint64) bool {
 	store.mu.RLock()
 	defer store.mu.RUnlock()
 	current := store.graph.chains[key.creator].branches[key.number]
-	continues := sequence < current.heads[committed].sequence
+	continues := sequence < current.heads[committedLevel].sequence
 	for ; current.parent != nil; current, sequence = current.parent, current.first-1 {
 		key.number = current.number
 		previous, isVisited := s.heldForks[key]
@@ -131,7 +131,7 @@ func (s *Scanner) findFirstForkSegment(partlyHeld map[branchKey]uint32) {
 	s.firstForkSegment = store.recent[0].number
 	for _, owner := range store.graph.sorted {
 		for _, b := range owner.branches[1:] {
-			if key := (branchKey{owner.creator, b.number}); s.heldForks[key] < b.heads[committed].sequence {
+			if key := (branchKey{owner.creator, b.number}); s.heldForks[key] < b.heads[committedLevel].sequence {
 				s.firstForkSegment = min(s.firstForkSegment, max(b.firstSegment, partlyHeld[key]))
 			}
 		}

@@ -12,44 +12,58 @@ import (
 func (s *Store) Scrub(maxBytes int64) error {
 	s.scrubMu.Lock()
 	defer s.scrubMu.Unlock()
+	isFinished, err := s.scrubFrom(&s.scrubPosition, maxBytes)
+	if isFinished {
+		s.scrubPosition = position{}
+	}
+	return err
+}
+
+// scrubFrom advances at by about maxBytes, and reports whether it reached the end.
+func (s *Store) scrubFrom(at *position, maxBytes int64) (bool, error) {
 	for maxBytes > 0 {
 		s.mu.RLock()
-		end, failure := s.ends[durable], s.failure
+		end, failure := s.ends[durableLevel], s.failure
 		s.mu.RUnlock()
 		if failure != nil {
-			return failure
+			return false, failure
 		}
-		at := &s.scrubPosition
 		at.segment = max(at.segment, 1)
 		if *at == end || (at.segment == end.segment && end.offset == fileHeaderBytes) {
-			*at = position{}
-			return nil
+			return true, nil
 		}
 		checkedBytes, err := s.scrubNext(at, end, maxBytes)
 		if err != nil {
-			return fmt.Errorf("scrub segment %d: %w", at.segment, err)
+			return false, fmt.Errorf("scrub segment %d: %w", at.segment, err)
 		}
 		maxBytes -= checkedBytes
 	}
-	return nil
+	return false, nil
+}
+
+// getDurableLength returns the length of a segment's log up to end, which is a
+// durable position, and whether the segment is sealed.
+func (s *Store) getDurableLength(number uint32, end position) (length uint32, isSealed bool, err error) {
+	s.mu.RLock()
+	first := s.recent[0].number
+	if isSealed = true; number >= first {
+		length, isSealed = s.recent[number-first].size, s.recent[number-first].isSealed
+	}
+	s.mu.RUnlock()
+	if number == end.segment {
+		return end.offset, isSealed, nil
+	}
+	if number < first {
+		err = s.useIndex(number, func(d *directory) error { length = d.logBytes; return nil })
+	}
+	return length, isSealed, err
 }
 
 // scrubNext advances at, which is before end, and returns the bytes that it read.
 func (s *Store) scrubNext(at *position, end position, maxBytes int64) (int64, error) {
-	s.mu.RLock()
-	var inMemory *segment
-	if first := s.recent[0].number; at.segment >= first {
-		inMemory = s.recent[at.segment-first]
-	}
-	isSealed, limit := inMemory == nil || inMemory.isSealed, end.offset
-	if inMemory != nil && at.segment < end.segment {
-		limit = inMemory.size
-	}
-	s.mu.RUnlock()
-	if inMemory == nil {
-		if err := s.useIndex(at.segment, func(d *directory) error { limit = d.logBytes; return nil }); err != nil {
-			return 0, err
-		}
+	limit, isSealed, err := s.getDurableLength(at.segment, end)
+	if err != nil {
+		return 0, err
 	}
 	switch at.offset {
 	case 0:

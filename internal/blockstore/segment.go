@@ -121,7 +121,7 @@ func (s *segment) apply(g *graph, d *descriptor, ring *hashRing) *branch {
 	if d.flags&flagSegmentEnd != 0 {
 		s.ending = &segmentEnding{checkpoint: g.appendCheckpoint(nil)}
 		for _, owner := range g.sorted {
-			sequence := owner.branches[mainBranch].heads[committed].sequence
+			sequence := owner.branches[mainBranch].heads[committedLevel].sequence
 			s.ending.heads = append(s.ending.heads, endingHead{owner.creator, owner.slot, sequence})
 		}
 	}

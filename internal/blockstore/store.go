@@ -12,7 +12,7 @@
 //     sequences to offsets and holds a checkpoint of all heads.
 //
 // Open reads the newest checkpoint and replays the segments after it, so its
-// cost does not depend on the history's size. The package starts no goroutine,
+// cost does not depend on the history's size. A Store starts no goroutine,
 // reads no clock and does all I/O through vfs.FS. docs/storage.md specifies the
 // formats.
 package blockstore
@@ -169,10 +169,10 @@ func (s *Store) closeFiles() error {
 }
 
 // Committed returns the live view of all appended groups.
-func (s *Store) Committed() View { return View{store: s, level: committed} }
+func (s *Store) Committed() View { return View{store: s, level: committedLevel} }
 
 // Durable returns the live view of the groups that survive a power loss.
-func (s *Store) Durable() View { return View{store: s, level: durable} }
+func (s *Store) Durable() View { return View{store: s, level: durableLevel} }
 
 // Changed returns a channel that is closed when the durable view next advances.
 // Call it before reading the view, so that no change is missed.

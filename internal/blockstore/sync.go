@@ -97,12 +97,12 @@ func (s *Store) syncSegment(item segmentWork) error {
 func (s *Store) advanceDurable(work *syncWork) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.versions[durable]++
+	s.versions[durableLevel]++
 	for _, update := range work.heads {
-		update.branch.heads[durable] = update.head
-		update.branch.chain.versions[durable] = s.versions[durable]
+		update.branch.heads[durableLevel] = update.head
+		update.branch.chain.versions[durableLevel] = s.versions[durableLevel]
 	}
-	s.ends[durable], s.syncedBytes = work.end, work.appendedBytes
+	s.ends[durableLevel], s.syncedBytes = work.end, work.appendedBytes
 	close(s.changed)
 	s.changed = make(chan struct{})
 }
