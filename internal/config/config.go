@@ -9,6 +9,9 @@ import (
 // DefaultDegree is the default number of peer organizations derived from the roster.
 const DefaultDegree = 20
 
+// MaxDegree limits Mesh.Degree.
+const MaxDegree = 100
+
 // Config is the configuration of one node. The node's member and index come
 // from its mesh certificate. docs/configuration.md describes every key.
 type Config struct {

@@ -10,7 +10,6 @@ import (
 
 const (
 	nodeCount   = 3
-	maxDegree   = 100
 	maxInterval = 2 * time.Second
 )
 
@@ -64,8 +63,8 @@ func (c *Config) validate() error {
 func (m *Mesh) validate(problems *problemList) {
 	problems.checkAddress("mesh.listen", m.Listen, true)
 	problems.checkInterval("mesh.flush_interval", m.FlushInterval)
-	if m.Degree < 0 || m.Degree > maxDegree {
-		problems.add("mesh.degree is %d, expected 0 to %d", m.Degree, maxDegree)
+	if m.Degree < 0 || m.Degree > MaxDegree {
+		problems.add("mesh.degree is %d, expected 0 to %d", m.Degree, MaxDegree)
 	}
 	if len(m.Siblings) != 0 && len(m.Siblings) != nodeCount {
 		problems.add("mesh.siblings has %d addresses, expected %d: one per node index, this node included", len(m.Siblings), nodeCount)

@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
 )
@@ -22,7 +23,7 @@ func FindFreeAddresses(count int) ([]string, error) {
 		if offset == portCount {
 			return nil, fmt.Errorf("found %d of %d free ports: %w", len(addresses), count, lastErr)
 		}
-		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", firstPort+(start+offset)%portCount))
+		listener, err := net.Listen("tcp", formatAddress(firstPort+(start+offset)%portCount))
 		if err != nil {
 			lastErr = err
 			continue
@@ -32,3 +33,20 @@ func FindFreeAddresses(count int) ([]string, error) {
 	}
 	return addresses, nil
 }
+
+// listAddresses returns count loopback addresses from port start on, or free ones if start is 0.
+func listAddresses(start, count int) ([]string, error) {
+	if start == 0 {
+		return FindFreeAddresses(count)
+	}
+	if start < 0 || start+count-1 > math.MaxUint16 {
+		return nil, fmt.Errorf("%d ports from %d on do not fit in 1 to %d", count, start, math.MaxUint16)
+	}
+	addresses := make([]string, count)
+	for i := range addresses {
+		addresses[i] = formatAddress(start + i)
+	}
+	return addresses, nil
+}
+
+func formatAddress(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
