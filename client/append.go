@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"slices"
 	"strconv"
+	"unicode/utf8"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
@@ -40,10 +42,14 @@ func (c *Client) appendRecords(ctx context.Context, requests []*lacev1.AppendReq
 	records := make([]*lacev1.AppendRequest, len(requests))
 	size := 0
 	for i, request := range requests {
+		// Encoding fails on such a string, which would fail the other calls on the stream.
+		if !hasValidStrings(request) {
+			return nil, connect.Errorf(connect.CodeInvalidArgument, "kind, idempotency_key or a reference of record %d is not UTF-8", i)
+		}
 		records[i] = c.withIdempotencyKey(request)
 		size += proto.Size(records[i]) + recordFramingBytes
 	}
-	// A message that the node refuses as a whole would fail the other calls on the stream.
+	// A message that the node refuses as a whole would fail the other calls on the stream too.
 	if len(records) > lacev1.MaxBatchRecords || size > lacev1.MaxRequestBytes {
 		return nil, connect.Errorf(connect.CodeResourceExhausted, "request of %d records and %d bytes exceeds the limit of %d records or %d bytes",
 			len(records), size, lacev1.MaxBatchRecords, lacev1.MaxRequestBytes)
@@ -74,6 +80,11 @@ func (c *Client) withIdempotencyKey(request *lacev1.AppendRequest) *lacev1.Appen
 		References:     request.GetReferences(),
 		IdempotencyKey: c.keyPrefix + strconv.FormatUint(c.keyCount.Add(1), 36),
 	}
+}
+
+func hasValidStrings(request *lacev1.AppendRequest) bool {
+	return utf8.ValidString(request.GetKind()) && utf8.ValidString(request.GetIdempotencyKey()) &&
+		!slices.ContainsFunc(request.GetReferences(), func(reference string) bool { return !utf8.ValidString(reference) })
 }
 
 func findRetryableError(results []*lacev1.AppendResult) error {

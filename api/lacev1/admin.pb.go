@@ -287,6 +287,7 @@ type AccessLogEntry struct {
 	Action        string   `protobuf:"bytes,4,opt,name=action,proto3" json:"action,omitempty"`
 	Ids           []string `protobuf:"bytes,5,rep,name=ids,proto3" json:"ids,omitempty"`
 	Detail        string   `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
+	NodeIndex     uint32   `protobuf:"varint,7,opt,name=node_index,json=nodeIndex,proto3" json:"node_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +362,13 @@ func (x *AccessLogEntry) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *AccessLogEntry) GetNodeIndex() uint32 {
+	if x != nil {
+		return x.NodeIndex
+	}
+	return 0
 }
 
 type OverrideRecoveryRequest struct {
@@ -611,14 +619,16 @@ const file_lacev1_admin_proto_rawDesc = "" +
 	"\x15ListAccessLogResponse\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.lace.v1.AccessLogEntryR\aentries\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
-	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\xc7\x01\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\xe6\x01\n" +
 	"\x0eAccessLogEntry\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12%\n" +
 	"\x0eremote_address\x18\x03 \x01(\tR\rremoteAddress\x12\x16\n" +
 	"\x06action\x18\x04 \x01(\tR\x06action\x12\x10\n" +
 	"\x03ids\x18\x05 \x03(\tR\x03ids\x12\x16\n" +
-	"\x06detail\x18\x06 \x01(\tR\x06detail\"G\n" +
+	"\x06detail\x18\x06 \x01(\tR\x06detail\x12\x1d\n" +
+	"\n" +
+	"node_index\x18\a \x01(\rR\tnodeIndex\"G\n" +
 	"\x17OverrideRecoveryRequest\x12,\n" +
 	"\x05scope\x18\x01 \x01(\x0e2\x16.lace.v1.RecoveryScopeR\x05scope\"\x1a\n" +
 	"\x18OverrideRecoveryResponse\"\x0f\n" +

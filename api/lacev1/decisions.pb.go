@@ -614,7 +614,7 @@ func (x *ListVerdictsRequest) GetWait() *durationpb.Duration {
 type ListVerdictsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Verdicts []*MemberVerdict       `protobuf:"bytes,1,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
-	// IDs of the requested members that have no verdict yet.
+	// The elements of the request's members that have no verdict yet.
 	PendingMembers []string `protobuf:"bytes,2,rep,name=pending_members,json=pendingMembers,proto3" json:"pending_members,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -748,7 +748,7 @@ func (x *MemberVerdict) GetMemberConvicted() bool {
 	return false
 }
 
-// ExportRequest selects either one decision or an interval of the own chain.
+// ExportRequest selects one decision, an interval of the own chain, or an equivocation.
 type ExportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One block with the tagged blocks that reference it. A disclosure is copied into the bundle.
@@ -757,7 +757,9 @@ type ExportRequest struct {
 	FirstSequence uint64 `protobuf:"varint,2,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	LastSequence  uint64 `protobuf:"varint,3,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	// The parts of own records to open. Unset opens none.
-	Parts         *Parts `protobuf:"bytes,4,opt,name=parts,proto3" json:"parts,omitempty"`
+	Parts *Parts `protobuf:"bytes,4,opt,name=parts,proto3" json:"parts,omitempty"`
+	// A convicted member.
+	Offender      string `protobuf:"bytes,5,opt,name=offender,proto3" json:"offender,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -818,6 +820,13 @@ func (x *ExportRequest) GetParts() *Parts {
 		return x.Parts
 	}
 	return nil
+}
+
+func (x *ExportRequest) GetOffender() string {
+	if x != nil {
+		return x.Offender
+	}
+	return ""
 }
 
 type ExportResponse struct {
@@ -920,12 +929,13 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\bblock_id\x18\x04 \x01(\tR\ablockId\x129\n" +
 	"\n" +
 	"exposed_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texposedAt\x12)\n" +
-	"\x10member_convicted\x18\x06 \x01(\bR\x0fmemberConvicted\"\xb0\x01\n" +
+	"\x10member_convicted\x18\x06 \x01(\bR\x0fmemberConvicted\"\xcc\x01\n" +
 	"\rExportRequest\x12-\n" +
 	"\bproposal\x18\x01 \x01(\v2\x11.lace.v1.ProposalR\bproposal\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12$\n" +
-	"\x05parts\x18\x04 \x01(\v2\x0e.lace.v1.PartsR\x05parts\"(\n" +
+	"\x05parts\x18\x04 \x01(\v2\x0e.lace.v1.PartsR\x05parts\x12\x1a\n" +
+	"\boffender\x18\x05 \x01(\tR\boffender\"(\n" +
 	"\x0eExportResponse\x12\x16\n" +
 	"\x06bundle\x18\x01 \x01(\fR\x06bundle*\x8a\x01\n" +
 	"\aVerdict\x12\x17\n" +

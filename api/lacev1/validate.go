@@ -1,0 +1,31 @@
+package lacev1
+
+import (
+	"cmp"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/block"
+)
+
+// Validate checks the record against the limits that every node applies.
+func (r *AppendRequest) Validate() error {
+	if r.GetEffectiveAt() != nil && !r.GetEffectiveAt().IsValid() {
+		return connect.NewError(connect.CodeInvalidArgument, "effective_at is outside the years 1 to 9999")
+	}
+	return cmp.Or(
+		CheckLimit("kind size in bytes", len(r.GetKind()), block.MaxKindBytes),
+		CheckLimit("payload size in bytes", len(r.GetPayload()), MaxPayloadBytes),
+		CheckLimit("terms size in bytes", len(r.GetTerms()), MaxTermsBytes),
+		CheckLimit("idempotency_key size in bytes", len(r.GetIdempotencyKey()), MaxIdempotencyKeyBytes),
+		CheckLimit("number of references", len(r.GetReferences()), MaxReferences),
+	)
+}
+
+// CheckLimit returns the error "resource_exhausted" if value exceeds limit. name says what the value counts.
+func CheckLimit(name string, value, limit int) error {
+	if value > limit {
+		return connect.Errorf(connect.CodeResourceExhausted, "%s is %d, which exceeds the limit of %d", name, value, limit)
+	}
+	return nil
+}

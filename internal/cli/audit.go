@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/client"
+)
+
+func newExportCommand(env *environment) *cobra.Command {
+	var request lacev1.ExportRequest
+	var partNames []string
+	var disclosurePath string
+	command := &cobra.Command{
+		Use:   "export [ID]",
+		Short: "Write a proof bundle for a decision, or for an interval of the own chain",
+		Long: `Write a bundle that 'lace verify' checks with only the genesis file. It holds no private part
+unless --parts or --disclosure asks for one. Verdicts are readable only if the terms are opened.`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) (err error) {
+			if request.Parts, err = parsePartNames(partNames); err != nil {
+				return err
+			}
+			disclosure, err := env.readInput(disclosurePath, maxDisclosureBytes)
+			if err != nil {
+				return err
+			}
+			if len(arguments) > 0 || disclosure != nil {
+				request.Proposal = &lacev1.Proposal{Id: strings.Join(arguments, ""), Disclosure: disclosure}
+			}
+			if (request.GetProposal() != nil) == (request.GetLastSequence() != 0) {
+				return errors.New("give either a block ID, or --first and --last")
+			}
+			return env.printBundle(command.Context(), api, &request)
+		}),
+	}
+	command.Flags().StringSliceVar(&partNames, "parts", nil, "`parts` of own records to open: metadata, terms, payload")
+	command.Flags().StringVar(&disclosurePath, "disclosure", "", "disclosure `file` of another member's decision, to include")
+	command.Flags().Uint64Var(&request.FirstSequence, "first", 0, "first own `sequence` of the interval")
+	command.Flags().Uint64Var(&request.LastSequence, "last", 0, "last own `sequence` of the interval")
+	command.MarkFlagsRequiredTogether("first", "last")
+	return command
+}
+
+func (e *environment) printBundle(ctx context.Context, api *client.Client, request *lacev1.ExportRequest) error {
+	response, err := api.Export(ctx, request)
+	if err == nil {
+		_, err = e.stdout.Write(response.GetBundle())
+	}
+	return err
+}
+
+func newEvidenceCommand(env *environment) *cobra.Command {
+	list := env.withClient(func(command *cobra.Command, api *client.Client, _ []string) error {
+		response, err := api.ListEvidence(command.Context(), &lacev1.ListEvidenceRequest{IncludeOwnReferences: true})
+		if err != nil {
+			return err
+		}
+		return env.printResult(response, func(w io.Writer) {
+			if len(response.GetEvidence()) == 0 {
+				fmt.Fprintln(w, "no member is convicted")
+			}
+			for _, evidence := range response.GetEvidence() {
+				writeEvidence(w, evidence)
+			}
+		})
+	})
+	const summary = "List equivocation proofs, with the own blocks that reference each offender"
+	command := &cobra.Command{Use: "evidence", Short: summary, Args: cobra.NoArgs, RunE: list}
+	command.AddCommand(&cobra.Command{Use: "list", Short: summary, Args: cobra.NoArgs, RunE: list}, &cobra.Command{
+		Use:   "export MEMBER",
+		Short: "Write the proof against a member as a bundle for 'lace verify'",
+		Args:  cobra.ExactArgs(1),
+		RunE: env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) error {
+			return env.printBundle(command.Context(), api, &lacev1.ExportRequest{Offender: arguments[0]})
+		}),
+	})
+	return command
+}
+
+func writeEvidence(w io.Writer, evidence *lacev1.Evidence) {
+	fmt.Fprintf(w, "%s (%s) is convicted of equivocation\n", evidence.GetOffenderName(), evidence.GetOffender())
+	for _, id := range evidence.GetOwnReferences() {
+		fmt.Fprintf(w, "  referenced by own block %s\n", id)
+	}
+	if evidence.GetOwnReferencesTruncated() {
+		fmt.Fprintln(w, "  and by more own blocks")
+	}
+}
+
+func newAccessLogCommand(env *environment) *cobra.Command {
+	var id string
+	command := &cobra.Command{
+		Use:   "access-log",
+		Short: "Show who read, disclosed or erased what, node by node",
+		Args:  cobra.NoArgs,
+		RunE: env.withClient(func(command *cobra.Command, api *client.Client, _ []string) error {
+			var failures []error
+			for index := range api.NodeCount() {
+				if err := env.printAccessLog(command.Context(), api.Node(index), id); err != nil {
+					failures = append(failures, fmt.Errorf("the log of node %d is missing or incomplete: %w", index, err))
+				}
+			}
+			return errors.Join(failures...)
+		}),
+	}
+	command.Flags().StringVar(&id, "id", "", "only the entries that name this block `ID`")
+	return command
+}
+
+func (e *environment) printAccessLog(ctx context.Context, node lacev1.LaceServiceClient, id string) error {
+	for request := (&lacev1.ListAccessLogRequest{Id: id}); ; {
+		page, err := node.ListAccessLog(ctx, request)
+		if err != nil {
+			return err
+		}
+		for _, entry := range page.GetEntries() {
+			err := e.printResult(entry, func(w io.Writer) {
+				fmt.Fprintf(w, "%s  node %d  %q  %s  %s", formatTimestamp(entry.GetTime()), entry.GetNodeIndex(), entry.GetPrincipal(), entry.GetRemoteAddress(), entry.GetAction())
+				if entry.GetDetail() != "" {
+					fmt.Fprintf(w, "  %q", entry.GetDetail())
+				}
+				fmt.Fprintln(w, "", strings.Join(entry.GetIds(), " "))
+			})
+			if err != nil {
+				return err
+			}
+		}
+		if request.Cursor = page.GetCursor(); !page.GetHasMore() {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/client"
+	"github.com/salvora/blocklace/internal/atomicfile"
+)
+
+// feedFlags collects the flags that list and watch share.
+type feedFlags struct {
+	filter     lacev1.Filter
+	cursorPath string
+}
+
+func addFeedFlags(command *cobra.Command) *feedFlags {
+	f, flags := new(feedFlags), command.Flags()
+	flags.StringArrayVar(&f.filter.Creators, "creator", nil, "only blocks of this `member`, by name or ID; repeatable")
+	flags.Uint64Var(&f.filter.FirstSequence, "first", 0, "lowest `sequence`; needs one --creator or --own")
+	flags.Uint64Var(&f.filter.LastSequence, "last", 0, "highest `sequence`; needs one --creator or --own")
+	flags.StringVar(&f.filter.References, "references", "", "only blocks that reference this block `ID`")
+	flags.BoolVar(&f.filter.OwnRecords, "own", false, "only own records, with their metadata")
+	flags.StringVar(&f.filter.Kind, "kind", "", "only own records of this `kind`")
+	flags.Var(timestampFlag{&f.filter.RecordedFrom}, "from", "only own records recorded at or after this date or time")
+	flags.Var(timestampFlag{&f.filter.RecordedBefore}, "before", "only own records recorded before this date or time")
+	flags.StringVar(&f.cursorPath, "cursor-file", "", "resume from the cursor in this `file`, if it exists, and keep it current")
+	return f
+}
+
+func (f *feedFlags) loadCursor() (string, error) {
+	if f.cursorPath == "" {
+		return "", nil
+	}
+	data, err := os.ReadFile(f.cursorPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return strings.TrimSpace(string(data)), err
+}
+
+// printPage writes one line per block and then saves the cursor that follows them.
+func (f *feedFlags) printPage(env *environment, blocks []*lacev1.Block, cursor string) error {
+	output := bufio.NewWriterSize(env.stdout, 64<<10)
+	for _, header := range blocks {
+		if env.isJSON {
+			if err := writeJSON(output, header); err != nil {
+				return err
+			}
+			continue
+		}
+		fmt.Fprintf(output, "%s  %s  %s", formatTimestamp(header.GetExposedAt()), header.GetId(), formatMemberName(header.GetCreatorName(), header.GetCreatorConvicted()))
+		if metadata := header.GetMetadata(); metadata != nil {
+			fmt.Fprintf(output, "  %q", metadata.GetKind())
+		}
+		fmt.Fprintln(output)
+	}
+	if err := output.Flush(); err != nil || f.cursorPath == "" {
+		return err
+	}
+	return atomicfile.Write(f.cursorPath, []byte(cursor+"\n"))
+}
+
+func newListCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List blocks in causal order, one per line", Args: cobra.NoArgs}
+	flags := addFeedFlags(command)
+	limit := command.Flags().Uint64("limit", 0, "stop after this many blocks; 0 lists all")
+	command.RunE = env.withClient(func(command *cobra.Command, api *client.Client, _ []string) error {
+		cursor, err := flags.loadCursor()
+		if err != nil {
+			return err
+		}
+		request := &lacev1.ListBlocksRequest{Filter: &flags.filter, Cursor: cursor, Limit: lacev1.MaxPageSize}
+		for blockCount := uint64(0); *limit == 0 || blockCount < *limit; {
+			if *limit != 0 {
+				request.Limit = uint32(min(*limit-blockCount, lacev1.MaxPageSize))
+			}
+			page, err := api.ListBlocks(command.Context(), request)
+			if err != nil {
+				return err
+			}
+			if err := flags.printPage(env, page.GetBlocks(), page.GetCursor()); err != nil || !page.GetHasMore() {
+				return err
+			}
+			request.Cursor = page.GetCursor()
+			blockCount += uint64(len(page.GetBlocks()))
+		}
+		return nil
+	})
+	return command
+}
+
+func newWatchCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{Use: "watch", Short: "List blocks and evidence, and keep following them", Args: cobra.NoArgs}
+	flags := addFeedFlags(command)
+	fromNow := command.Flags().Bool("from-now", false, "skip the blocks that are already exposed")
+	command.RunE = env.withClient(func(command *cobra.Command, api *client.Client, _ []string) error {
+		cursor, err := flags.loadCursor()
+		if err != nil {
+			return err
+		}
+		announced := map[string]bool{}
+		for response, err := range api.Watch(command.Context(), &lacev1.WatchBlocksRequest{Filter: &flags.filter, Cursor: cursor, FromNow: *fromNow}) {
+			for _, evidence := range response.GetEvidence() {
+				if err == nil && !announced[evidence.GetOffender()] {
+					announced[evidence.GetOffender()] = true
+					err = env.printResult(&lacev1.ListEvidenceResponse{Evidence: []*lacev1.Evidence{evidence}}, func(w io.Writer) { writeEvidence(w, evidence) })
+				}
+			}
+			if err == nil {
+				err = flags.printPage(env, response.GetBlocks(), response.GetCursor())
+			}
+			if err != nil && command.Context().Err() == nil {
+				return err
+			}
+		}
+		return nil // an interrupt is the normal end
+	})
+	return command
+}

@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/blocklace/client"
+	"github.com/salvora/blocklace/internal/importer"
+)
+
+type importOptions struct {
+	path, name, receiptsPath string
+}
+
+func newImportCommand(env *environment) *cobra.Command {
+	var options importOptions
+	command := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Append the records of a JSON Lines file; running it again resumes",
+		Long: `Append the records of a JSON Lines file in order. Each line is an object with the fields
+kind, effective_at, terms, payload, references and idempotency_key, of which payload or terms
+is required. Binary content goes in terms_base64 and payload_base64.
+
+A file is checked completely before the first append. A record without idempotency_key is
+identified by --name and its position, so running an import again duplicates nothing.`,
+		Args: cobra.ExactArgs(1),
+		RunE: env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) error {
+			options.path = arguments[0]
+			summary, err := env.importFile(command.Context(), api, options)
+			if summary == nil {
+				return err
+			}
+			return errors.Join(err, env.printImportSummary(options.path, summary))
+		}),
+	}
+	command.Flags().StringVar(&options.name, "name", "", "`name` that identifies this import (default: the file's base name)")
+	command.Flags().StringVar(&options.receiptsPath, "receipts", "", "write each record's line number and block ID to this JSON Lines `file`")
+	return command
+}
+
+func (e *environment) importFile(ctx context.Context, api *client.Client, options importOptions) (summary *importer.Summary, err error) {
+	input, err := e.openInput(options.path)
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
+	size := int64(-1)
+	if info, err := os.Stat(options.path); err == nil && options.path != "-" && info.Mode().IsRegular() {
+		size = info.Size()
+	}
+	if options.name == "" {
+		if size < 0 {
+			return nil, withHint(fmt.Errorf("%s is not a regular file, so its name cannot identify the import", options.path), "pass --name")
+		}
+		options.name = filepath.Base(options.path)
+	}
+	if file, isFile := input.(io.ReaderAt); isFile && size >= 0 {
+		bar := e.newProgressBar("checking", size, progressbar.OptionShowBytes(true))
+		failures, err := importer.Check(ctx, io.TeeReader(io.NewSectionReader(file, 0, size), bar))
+		if err != nil || len(failures) > 0 {
+			return &importer.Summary{Failures: failures}, err
+		}
+	}
+	var onReceipt func(int, string) error
+	if options.receiptsPath != "" {
+		file, createError := os.Create(options.receiptsPath)
+		if createError != nil {
+			return nil, createError
+		}
+		receipts := bufio.NewWriter(file)
+		defer func() { err = errors.Join(err, receipts.Flush(), file.Close()) }()
+		onReceipt = func(lineNumber int, id string) error {
+			_, err := fmt.Fprintf(receipts, "{\"line\":%d,\"id\":%q}\n", lineNumber, id)
+			return err
+		}
+	}
+	bar := e.newProgressBar("importing", size, progressbar.OptionShowBytes(true))
+	defer bar.Finish() //nolint:errcheck // The bar is only a diagnostic.
+	if summary, err = importer.Import(ctx, api, io.TeeReader(input, bar), options.name, onReceipt); err != nil {
+		err = withHint(err, "run the same command again to resume")
+	}
+	return summary, err
+}
+
+// printImportSummary returns an error if a line failed.
+func (e *environment) printImportSummary(path string, summary *importer.Summary) error {
+	err := e.printResult(summary, func(w io.Writer) {
+		for _, failure := range summary.Failures {
+			e.printNote("%s:%d: %s", path, failure.Line, failure.Message)
+		}
+		fmt.Fprintf(w, "appended:\t%d\nalready present:\t%d\n", summary.AppendedCount, summary.DuplicateCount)
+	})
+	if err != nil || len(summary.Failures) == 0 {
+		return err
+	}
+	hint := "correct the lines and run the same command again"
+	if slices.ContainsFunc(summary.Failures, func(f importer.LineError) bool { return f.Code == connect.CodeAlreadyExists.String() }) {
+		hint = "an earlier import of this name had other content; if this is a new file, pass a new --name"
+	}
+	return withHint(fmt.Errorf("import stopped: %s:%d: %s", path, summary.Failures[0].Line, summary.Failures[0].Message), hint)
+}

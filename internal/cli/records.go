@@ -1,0 +1,174 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/client"
+	"github.com/salvora/blocklace/internal/jsonfile"
+)
+
+// maxIDListBytes admits a list of about ten million block IDs.
+const maxIDListBytes = 1 << 30
+
+// recordFlags collects the flags that describe a record.
+type recordFlags struct {
+	record                 lacev1.AppendRequest
+	termsPath, payloadPath string
+}
+
+func addRecordFlags(command *cobra.Command) *recordFlags {
+	f := new(recordFlags)
+	command.Flags().StringVar(&f.record.Kind, "kind", "", "private `name` of the record's type")
+	command.Flags().Var(timestampFlag{&f.record.EffectiveAt}, "effective-at", "private date or time at which the decision takes effect")
+	command.Flags().StringSliceVar(&f.record.References, "reference", nil, "`ID` of a block that the record refers to; repeatable")
+	return f
+}
+
+func (f *recordFlags) addKeyFlag(command *cobra.Command) {
+	command.Flags().StringVar(&f.record.IdempotencyKey, "idempotency-key", "", "`key` that makes repeating this command safe")
+}
+
+func (f *recordFlags) addPayloadFlag(command *cobra.Command) {
+	command.Flags().StringVar(&f.payloadPath, "payload", "", "`file` with the private payload")
+}
+
+// load returns the record with the content of its files.
+func (f *recordFlags) load(env *environment) (record *lacev1.AppendRequest, err error) {
+	if f.termsPath == "-" && f.payloadPath == "-" {
+		return nil, errors.New("terms and payload cannot both come from standard input")
+	}
+	if f.record.Terms, err = env.readInput(f.termsPath, lacev1.MaxTermsBytes); err != nil {
+		return nil, fmt.Errorf("terms: %w", err)
+	}
+	if f.record.Payload, err = env.readInput(f.payloadPath, lacev1.MaxPayloadBytes); err != nil {
+		return nil, fmt.Errorf("payload: %w", err)
+	}
+	return &f.record, nil
+}
+
+func (e *environment) printReceipt(receipt *lacev1.AppendResponse) error {
+	if receipt.GetDuplicate() && !e.isJSON {
+		e.printNote("an earlier request already created this block")
+	}
+	return e.printResult(receipt, func(w io.Writer) { fmt.Fprintln(w, receipt.GetId()) })
+}
+
+func newAppendCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "append FILE",
+		Short: "Append a record whose payload is FILE (- for standard input)",
+		Args:  cobra.ExactArgs(1),
+	}
+	flags := addRecordFlags(command)
+	flags.addKeyFlag(command)
+	command.Flags().StringVar(&flags.termsPath, "terms", "", "`file` with the terms that counterparties may be shown")
+	command.RunE = env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) error {
+		if flags.payloadPath = arguments[0]; flags.payloadPath == "" {
+			return errors.New("FILE is the empty string")
+		}
+		record, err := flags.load(env)
+		if err != nil {
+			return err
+		}
+		receipt, err := api.Append(command.Context(), record)
+		if err != nil {
+			return err
+		}
+		return env.printReceipt(receipt)
+	})
+	return command
+}
+
+var missingContentReasons = map[lacev1.ContentState]string{
+	lacev1.ContentState_CONTENT_STATE_ERASED:         "is erased",
+	lacev1.ContentState_CONTENT_STATE_LOST:           "is lost",
+	lacev1.ContentState_CONTENT_STATE_HELD_ELSEWHERE: "is held by another organization",
+	lacev1.ContentState_CONTENT_STATE_EMPTY:          "does not exist: the block is empty",
+}
+
+func newContentCommand(env *environment) *cobra.Command {
+	var printsTerms bool
+	command := &cobra.Command{
+		Use:   "content ID",
+		Short: "Write the payload of an own record to standard output",
+		Args:  cobra.ExactArgs(1),
+		RunE: env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) error {
+			content, err := api.GetContent(command.Context(), &lacev1.GetContentRequest{Id: arguments[0]})
+			if err != nil {
+				return err
+			}
+			switch {
+			case env.isJSON:
+				err = writeJSON(env.stdout, content)
+			case printsTerms:
+				_, err = env.stdout.Write(content.GetTerms())
+			default:
+				_, err = env.stdout.Write(content.GetPayload())
+			}
+			if reason, isMissing := missingContentReasons[content.GetState()]; isMissing {
+				return fmt.Errorf("the content of block %s %s", arguments[0], reason)
+			}
+			return err
+		}),
+	}
+	command.Flags().BoolVar(&printsTerms, "terms", false, "write the terms instead of the payload")
+	return command
+}
+
+func newEraseCommand(env *environment) *cobra.Command {
+	var listPath string
+	command := &cobra.Command{
+		Use:   "erase ID...",
+		Short: "Destroy the terms and payload of own records on all three nodes",
+		RunE: env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) error {
+			listed, err := env.readIDList(listPath)
+			if err != nil {
+				return err
+			}
+			ids := slices.Concat(arguments, listed)
+			if len(ids) == 0 {
+				return withHint(errors.New("no block ID was given"), "pass IDs as arguments, or a list with --from-file")
+			}
+			bar, erasedCount := env.newProgressBar("erasing", int64(len(ids))), 0
+			for chunk := range slices.Chunk(ids, lacev1.MaxEraseIDs) {
+				if _, err := api.Erase(command.Context(), &lacev1.EraseRequest{Ids: chunk}); err != nil {
+					return fmt.Errorf("after %d of %d records: %w", erasedCount, len(ids), err)
+				}
+				erasedCount += len(chunk)
+				_ = bar.Set(erasedCount) // the bar is only a diagnostic
+			}
+			return env.printResult(map[string]int{"erased": erasedCount}, func(w io.Writer) { fmt.Fprintf(w, "records erased: %d\n", erasedCount) })
+		}),
+	}
+	command.Flags().StringVar(&listPath, "from-file", "", "`file` with one block ID per line (- for standard input)")
+	return command
+}
+
+// readIDList returns the block IDs of a file that has one per line.
+func (e *environment) readIDList(path string) ([]string, error) {
+	data, err := e.readInput(path, maxIDListBytes)
+	if err == nil {
+		data, err = jsonfile.DecodeText(data)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var ids []string
+	for index, line := range strings.Split(string(data), "\n") {
+		if line = strings.TrimSpace(line); line != "" {
+			if _, err := block.ParseID(line); err != nil {
+				return nil, fmt.Errorf("%s:%d: %w", path, index+1, err)
+			}
+			ids = append(ids, line)
+		}
+	}
+	return ids, nil
+}

@@ -1,0 +1,116 @@
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"runtime"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/salvora/blocklace/api/lacev1"
+)
+
+const (
+	// A batch is small enough that the organization's other appends do not queue behind it for long.
+	batchLines = 1024
+	batchBytes = 1 << 20
+	// maxLineBytes admits the largest record in base64, or as text with many escapes.
+	maxLineBytes = 32 << 20
+	// maxParsedAhead bounds the batches in memory.
+	maxParsedAhead = 8
+)
+
+// batch is a run of non-blank lines.
+type batch struct {
+	lineNumbers []int
+	lines       [][]byte
+	// readError ended the input after these lines.
+	readError error
+	// Closing parsed publishes records and failures. records has an element per line unless there are failures.
+	parsed   chan struct{}
+	records  []*lacev1.AppendRequest
+	failures []LineError
+}
+
+func (b *batch) parse() {
+	defer close(b.parsed)
+	for i, text := range b.lines {
+		if record, err := parseLine(text); err != nil {
+			b.failures = append(b.failures, LineError{Line: b.lineNumbers[i], Message: err.Error()})
+		} else {
+			b.records = append(b.records, record)
+		}
+	}
+	b.lines = nil
+}
+
+// readBatches yields the batches of input in order, and parses later ones concurrently.
+func readBatches(ctx context.Context, input io.Reader) iter.Seq2[*batch, error] {
+	return func(yield func(*batch, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		batches := make(chan *batch, min(runtime.GOMAXPROCS(0), maxParsedAhead))
+		// The reader is not awaited, because a read from a pipe cannot be interrupted.
+		go splitBatches(input, func(next *batch) bool {
+			select {
+			case batches <- next:
+				go next.parse()
+				return true
+			case <-ctx.Done():
+				return false
+			}
+		})
+		for {
+			select {
+			case next := <-batches:
+				<-next.parsed
+				if len(next.lineNumbers) > 0 && !yield(next, nil) || errors.Is(next.readError, io.EOF) {
+					return
+				}
+				if next.readError != nil {
+					yield(nil, next.readError)
+					return
+				}
+			case <-ctx.Done():
+				yield(nil, ctx.Err())
+				return
+			}
+		}
+	}
+}
+
+// splitBatches calls emit until it returns false or a batch has a readError, which is io.EOF at the end.
+func splitBatches(input io.Reader, emit func(*batch) bool) {
+	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
+	scanner.Buffer(make([]byte, batchBytes), maxLineBytes)
+	current, byteCount, lineNumber := &batch{parsed: make(chan struct{})}, 0, 1
+	for ; scanner.Scan(); lineNumber++ {
+		text := bytes.TrimSpace(scanner.Bytes())
+		if len(text) == 0 {
+			continue
+		}
+		if len(current.lines) == batchLines || byteCount > batchBytes {
+			if !emit(current) {
+				return
+			}
+			current, byteCount = &batch{parsed: make(chan struct{})}, 0
+		}
+		current.lines, current.lineNumbers = append(current.lines, bytes.Clone(text)), append(current.lineNumbers, lineNumber)
+		byteCount += len(text)
+	}
+	switch err := scanner.Err(); {
+	case err == nil:
+		current.readError = io.EOF
+	case errors.Is(err, bufio.ErrTooLong):
+		current.readError = fmt.Errorf("line %d exceeds the limit of %d bytes", lineNumber, maxLineBytes)
+	default:
+		current.readError = fmt.Errorf("read line %d: %w", lineNumber, err)
+	}
+	emit(current)
+}
