@@ -72,6 +72,26 @@ func (c *Checker) AddMember(member block.MemberID, rootKey block.PublicKey, isHo
 // FindBlock returns a block that some node has exposed, or nil.
 func (c *Checker) FindBlock(id block.ID) *Block { return c.blocksByID[id] }
 
+// HasTag reports whether some node has exposed a block with tag.
+func (c *Checker) HasTag(tag block.Tag) bool {
+	return slices.ContainsFunc(c.blocks, func(exposed *Block) bool { return slices.Contains(exposed.Tags, tag) })
+}
+
+// IsOneChain reports whether exposed blocks of one creator all lie on one chain.
+func (c *Checker) IsOneChain(ids []block.ID) bool {
+	ids = slices.SortedFunc(slices.Values(ids), block.ID.Compare)
+	for index := 1; index < len(ids); index++ {
+		ancestor := ids[index]
+		for ancestor.Sequence > ids[index-1].Sequence {
+			ancestor = c.blocksByID[ancestor].Predecessors[0]
+		}
+		if ancestor != ids[index-1] {
+			return false
+		}
+	}
+	return true
+}
+
 // CheckSigning records a message that a member's key is about to sign, and
 // fails if an honest member thereby equivocates.
 func (c *Checker) CheckSigning(message []byte) error {

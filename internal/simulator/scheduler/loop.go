@@ -20,6 +20,8 @@ type Loop struct {
 	MaxJobDelay time.Duration
 	// ClockOffset is added to the time that Now returns.
 	ClockOffset time.Duration
+	// AfterJob, if set, runs right after each offloaded job.
+	AfterJob func()
 
 	scheduler      *Scheduler
 	queue          []func()
@@ -65,7 +67,9 @@ func (l *Loop) Offload(job, done func()) {
 		case l.isPaused || l.areJobsHanging:
 			l.blockedJobs = append(l.blockedJobs, func() { l.Offload(job, done) })
 		default:
-			job()
+			if job(); l.AfterJob != nil {
+				l.AfterJob()
+			}
 			l.PostAfter(l.drawJobDelay(), done)
 		}
 	})

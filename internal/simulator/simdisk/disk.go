@@ -143,6 +143,12 @@ func (d *Disk) FindBytes(pattern []byte) []string {
 	return paths
 }
 
+// HoldsDurably reports whether some file is sure to contain pattern after a power loss.
+func (d *Disk) HoldsDurably(pattern []byte) bool {
+	defer d.lock()()
+	return d.current.root.holdsDurably(pattern)
+}
+
 // GetReadBytes returns the number of bytes that the current process has read.
 func (d *Disk) GetReadBytes() int64 {
 	defer d.lock()()

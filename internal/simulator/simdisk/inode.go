@@ -164,3 +164,12 @@ func (n *inode) walkFiles(prefix string, visit func(path string, file *inode)) {
 		n.entries[name].walkFiles(path.Join(prefix, name), visit)
 	}
 }
+
+func (n *inode) holdsDurably(pattern []byte) bool {
+	for _, child := range n.durableEntries {
+		if child.holdsDurably(pattern) {
+			return true
+		}
+	}
+	return bytes.Contains(n.durableData, pattern)
+}
