@@ -3,16 +3,13 @@ package blockstore
 import (
 	"context"
 	"fmt"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Backup copies the blocks that are durable at the call into an empty or missing
-// directory, while the store keeps running. The copy is a store of its own, which
-// shares no file with this one. Every record is verified on the way, and a corrupt
-// one fails the backup with ErrCorrupt. onProgress, unless nil, receives the number
-// of segments copied and their total.
-func (s *Store) Backup(ctx context.Context, fileSystem vfs.FS, directory string, onProgress func(copiedCount, totalCount int)) error {
+// Backup passes the blocks that are durable at the call to writeFile, while the
+// store keeps running. The files, put into an empty directory, are a store of
+// their own. Every record is verified on the way, and a corrupt one fails the
+// backup with ErrCorrupt.
+func (s *Store) Backup(ctx context.Context, writeFile func(name string, data []byte) error) error {
 	s.mu.RLock()
 	end := s.ends[durableLevel]
 	s.mu.RUnlock()
@@ -20,31 +17,19 @@ func (s *Store) Backup(ctx context.Context, fileSystem vfs.FS, directory string,
 	if end.offset == fileHeaderBytes {
 		lastSegment--
 	}
-	target := newFileSet(fileSystem, directory, s.networkID)
-	if err := target.createDirectory(); err != nil {
-		return err
-	}
-	if names, err := fileSystem.List(directory); err != nil {
-		return fmt.Errorf("list backup directory %s: %w", directory, err)
-	} else if len(names) > 0 {
-		return fmt.Errorf("backup directory %s is not empty", directory)
-	}
 	for number := uint32(1); number <= lastSegment; number++ {
 		err := ctx.Err()
 		if err == nil {
-			err = s.backUpSegment(target, number, end)
+			err = s.backUpSegment(writeFile, number, end)
 		}
 		if err != nil {
 			return fmt.Errorf("back up segment %d: %w", number, err)
 		}
-		if onProgress != nil {
-			onProgress(int(number), int(lastSegment))
-		}
 	}
-	return target.syncDirectory()
+	return nil
 }
 
-func (s *Store) backUpSegment(target *fileSet, number uint32, end position) error {
+func (s *Store) backUpSegment(writeFile func(name string, data []byte) error, number uint32, end position) error {
 	logBytes, isSealed, err := s.getDurableLength(number, end)
 	if err != nil {
 		return err
@@ -60,7 +45,7 @@ func (s *Store) backUpSegment(target *fileSet, number uint32, end position) erro
 			return s.reportCorruptRecord(at)
 		}
 	}
-	if err := target.replace(fileID{number, logFile}, logData); err != nil {
+	if err := writeFile(fileID{number, logFile}.String(), logData); err != nil {
 		return err
 	}
 	// Open derives the other files of an unsealed segment from its log.
@@ -73,7 +58,7 @@ func (s *Store) backUpSegment(target *fileSet, number uint32, end position) erro
 	for _, kind := range []fileKind{journalFile, indexFile} {
 		data, err := s.files.readAll(fileID{number, kind})
 		if err == nil {
-			err = target.replace(fileID{number, kind}, data)
+			err = writeFile(fileID{number, kind}.String(), data)
 		}
 		if err != nil {
 			return err
