@@ -45,7 +45,7 @@ var (
 const (
 	headerDomain     = "lace/1/header\x00"
 	signatureDomain  = "lace/1/signature\x00"
-	credentialDomain = "lace/1/credential\x00" //nolint:gosec // A domain prefix, not a secret.
+	credentialDomain = "lace/1/credential\x00"
 	memberDomain     = "lace/1/member\x00"
 	partDomain       = "lace/1/part\x00"
 	commitmentDomain = "lace/1/commitment\x00"

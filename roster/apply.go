@@ -61,8 +61,8 @@ func (r *Roster) Apply(update []byte) (*Roster, error) {
 
 // checkNew reports whether the update is neither known nor superseded.
 func (r *Roster) checkNew(amendment *Amendment, hash block.Hash) (bool, error) {
-	if amendment.Network != r.networkID {
-		return false, fmt.Errorf("it is for network %s, expected %s", amendment.Network, r.networkID)
+	if err := r.checkNetwork(amendment); err != nil {
+		return false, err
 	}
 	update := amendment.UpdateEndpoints
 	if update == nil {
@@ -80,6 +80,13 @@ func (r *Roster) checkNew(amendment *Amendment, hash block.Hash) (bool, error) {
 	return cmp.Or(order, cmp.Compare(update.Serial, member.EndpointSerial), compareHashes(hash, member.endpointUpdate)) > 0, nil
 }
 
+func (r *Roster) checkNetwork(amendment *Amendment) error {
+	if amendment.Network != r.networkID {
+		return fmt.Errorf("amendment is for network %s, expected %s", amendment.Network, r.networkID)
+	}
+	return nil
+}
+
 // compareRootKey orders a root key against the member's current one.
 func compareRootKey(state *RootState, member *Member) int {
 	return cmp.Or(cmp.Compare(state.Generation, member.RootGeneration), compareKeys(state.RootKey, Key(member.CurrentRootKey())))
@@ -88,6 +95,9 @@ func compareRootKey(state *RootState, member *Member) int {
 // CheckSignatures verifies every signature of an amendment against those who
 // may sign it. If all are valid but too few, the error wraps ErrBelowThreshold.
 func (r *Roster) CheckSignatures(amendment *Amendment) error {
+	if err := r.checkNetwork(amendment); err != nil {
+		return err
+	}
 	signers, authority := r.governance, r.authority
 	if update := amendment.UpdateEndpoints; update != nil {
 		signers, authority = NewGovernance([]Governor{{Key: update.RootKey}}), r.networkID
@@ -105,7 +115,7 @@ func (r *Roster) CheckSignatures(amendment *Amendment) error {
 	hasSigned := map[Key]bool{}
 	for _, endorsement := range amendment.Signatures {
 		if _, ok := signers.FindGovernor(endorsement.Key); !ok {
-			return fmt.Errorf("%w: key %s may not sign this update", block.ErrInvalidSignature, endorsement.Key)
+			return fmt.Errorf("%w: key %s is not among those that may sign this update", block.ErrInvalidSignature, endorsement.Key)
 		}
 		if !r.settings.SignatureRule.Verify(block.PublicKey(endorsement.Key), message, endorsement.Signature) {
 			return fmt.Errorf("key %s: %w", endorsement.Key, block.ErrInvalidSignature)

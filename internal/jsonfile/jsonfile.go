@@ -229,7 +229,7 @@ func (*Format[Name]) UnmarshalText(text []byte) error {
 
 // ReadFile passes the content of a file to parse, and adds path to its error.
 func ReadFile[T any](path string, parse func([]byte) (T, error)) (value T, err error) {
-	data, err := os.ReadFile(path) //nolint:gosec // The operator names the path.
+	data, err := os.ReadFile(path)
 	if err != nil {
 		return value, err
 	}

@@ -76,13 +76,13 @@ func parsePrivateKey(text []byte) (crypto.Signer, error) {
 	return signer, nil
 }
 
-// WritePublicKey creates or replaces a PKIX PEM file.
+// WritePublicKey creates a PKIX PEM file.
 func WritePublicKey(path string, key crypto.PublicKey) error {
 	encoding, err := x509.MarshalPKIXPublicKey(key)
 	if err != nil {
 		return fmt.Errorf("encode key for %s: %w", path, err)
 	}
-	return ReplaceFile(path, pem.EncodeToMemory(&pem.Block{Type: publicKeyType, Bytes: encoding}), PublicMode)
+	return CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: publicKeyType, Bytes: encoding}), PublicMode)
 }
 
 // ReadPublicKey reads the public key from a public key, certificate or private key file.
@@ -151,7 +151,7 @@ func parsePEM[T any](text []byte, blockType string, parse func([]byte) (T, error
 func CreateFile(path string, data []byte, mode os.FileMode) error {
 	return installFile(path, data, mode, func(temporaryPath, path string) error {
 		// Removable media often lack hard links, so the name is reserved first.
-		placeholder, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, mode) //nolint:gosec // The operator names the path.
+		placeholder, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, mode)
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,218 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/client"
+	"github.com/salvora/blocklace/internal/jsonfile"
+	"github.com/salvora/blocklace/internal/pki"
+	"github.com/salvora/blocklace/roster"
+)
+
+func newAmendmentCommand(env *environment) *cobra.Command {
+	return newParentCommand("amendment", "Change the roster: propose, sign offline, submit at any node",
+		newAmendmentProposeCommand(env), newAmendmentShowCommand(env), newAmendmentSignCommand(env),
+		newAmendmentMergeCommand(env), newAmendmentSubmitCommand(env), newAmendmentExportCommand(env))
+}
+
+// bindAmendment makes command run with the roster and the amendment that its first argument names.
+func bindAmendment(command *cobra.Command, run func(members *roster.Roster, amendment *roster.Amendment, arguments []string) error) {
+	source := addRosterFlags(command)
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		members, err := source.loadRoster()
+		if err != nil {
+			return err
+		}
+		amendment, err := jsonfile.ReadFile(arguments[0], roster.ParseAmendment)
+		if err != nil {
+			return err
+		}
+		return run(members, amendment, arguments)
+	}
+}
+
+func newAmendmentShowCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{Use: "show FILE", Short: "Check an amendment and print what it does and who signed it", Args: cobra.ExactArgs(1)}
+	bindAmendment(command, func(members *roster.Roster, amendment *roster.Amendment, _ []string) error {
+		return printAmendment(env, members, amendment, func() error { return nil })
+	})
+	return command
+}
+
+func newAmendmentSignCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{Use: "sign FILE", Short: "Add a governor's signature to an amendment file", Args: cobra.ExactArgs(1)}
+	keyPath := command.Flags().String("key", "", "the governor's key `file`")
+	requireFlags(command, "key")
+	bindAmendment(command, func(members *roster.Roster, amendment *roster.Amendment, arguments []string) error {
+		governor, _, err := readEd25519Key(*keyPath)
+		if err != nil {
+			return err
+		}
+		if err := amendment.Sign(governor); err != nil {
+			return err
+		}
+		return printAmendment(env, members, amendment, func() error { return replaceAmendment(arguments[0], amendment) })
+	})
+	return command
+}
+
+func newAmendmentMergeCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{Use: "merge FILE...", Short: "Combine copies of one amendment that governors signed separately", Args: cobra.MinimumNArgs(2)}
+	outputPath := addOutputFlag(command, "amendment `file` to create")
+	bindAmendment(command, func(members *roster.Roster, merged *roster.Amendment, paths []string) error {
+		for _, path := range paths[1:] {
+			other, err := jsonfile.ReadFile(path, roster.ParseAmendment)
+			if err != nil {
+				return err
+			}
+			if other.Hash() != merged.Hash() {
+				return fmt.Errorf("%s and %s are different amendments: %s and %s", paths[0], path, merged.Hash(), other.Hash())
+			}
+			for _, endorsement := range other.Signatures {
+				merged.AddSignature(endorsement)
+			}
+		}
+		return createAmendment(env, members, merged, *outputPath)
+	})
+	return command
+}
+
+func newAmendmentSubmitCommand(env *environment) *cobra.Command {
+	return &cobra.Command{
+		Use:   "submit FILE",
+		Short: "Hand a fully signed amendment or endpoint update to the network",
+		Args:  cobra.ExactArgs(1),
+		RunE: env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) error {
+			amendment, err := jsonfile.ReadFile(arguments[0], roster.ParseAmendment)
+			if err != nil {
+				return err
+			}
+			if _, err := api.SubmitUpdate(command.Context(), &lacev1.SubmitUpdateRequest{Update: amendment.AppendEncoding(nil)}); err != nil {
+				return err
+			}
+			return env.printResult(map[string]any{"hash": amendment.Hash()}, func(w io.Writer) { fmt.Fprintf(w, "submitted %s\n", amendment.Hash()) })
+		}),
+	}
+}
+
+func newAmendmentExportCommand(env *environment) *cobra.Command {
+	return &cobra.Command{
+		Use:   "export DIRECTORY",
+		Short: "Save the cluster's roster updates as files, for offline hosts and new members",
+		Args:  cobra.ExactArgs(1),
+		RunE: env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) error {
+			response, err := api.GetRoster(command.Context(), &lacev1.GetRosterRequest{})
+			if err != nil {
+				return err
+			}
+			if err := os.MkdirAll(arguments[0], 0o755); err != nil {
+				return err
+			}
+			paths := []string{}
+			for _, update := range response.GetUpdates() {
+				amendment, err := roster.DecodeUpdate(update)
+				if err != nil {
+					return err
+				}
+				path := filepath.Join(arguments[0], fmt.Sprintf("%05d-%.16s.json", len(paths)+1, amendment.Hash()))
+				if err := replaceAmendment(path, amendment); err != nil {
+					return err
+				}
+				paths = append(paths, path)
+			}
+			return env.printResult(map[string]any{"files": paths}, func(w io.Writer) { fmt.Fprintf(w, "saved %d updates in %s\n", len(paths), arguments[0]) })
+		}),
+	}
+}
+
+func createAmendment(env *environment, members *roster.Roster, amendment *roster.Amendment, path string) error {
+	return printAmendment(env, members, amendment, func() error { return createDocument(path, amendment.Encode) })
+}
+
+func replaceAmendment(path string, amendment *roster.Amendment) error {
+	data, err := amendment.Encode()
+	if err != nil {
+		return err
+	}
+	return pki.ReplaceFile(path, data, pki.PublicMode)
+}
+
+// printAmendment calls save and prints the amendment, unless a signature is invalid.
+func printAmendment(env *environment, members *roster.Roster, amendment *roster.Amendment, save func() error) error {
+	err := members.CheckSignatures(amendment)
+	isComplete := err == nil
+	if isComplete || errors.Is(err, roster.ErrBelowThreshold) {
+		err = save()
+	}
+	if err != nil {
+		return hintMissingAmendments(err)
+	}
+	governance, signers := members.Governance(), []string{}
+	for _, endorsement := range amendment.Signatures {
+		governor, _ := governance.FindGovernor(endorsement.Key)
+		signers = append(signers, governor.Name)
+	}
+	if amendment.UpdateEndpoints != nil {
+		governance.Threshold, signers = 1, []string{"the member's root key"}[:min(len(signers), 1)]
+	}
+	return env.printResult(map[string]any{
+		"hash": amendment.Hash(), "change": amendment.Change, "signers": signers, "threshold": governance.Threshold, "complete": isComplete,
+	}, func(w io.Writer) {
+		fmt.Fprintf(w, "hash\t%s\nnetwork\t%s\n", amendment.Hash(), members.Name())
+		describeChange(w, members, amendment.Change)
+		fmt.Fprintf(w, "signatures\t%d of the required %d\n", len(signers), governance.Threshold)
+		for _, signer := range signers {
+			fmt.Fprintf(w, "signed by\t%s\n", signer)
+		}
+	})
+}
+
+// describeChange prints every value that a governor's signature would cover.
+func describeChange(w io.Writer, members *roster.Roster, change roster.Change) {
+	formatMember := func(id block.MemberID) string {
+		if member, ok := members.Member(id); ok {
+			return fmt.Sprintf("%s (%s)", member.Name, id)
+		}
+		return id.String() + " (not in the given roster)"
+	}
+	describeKey := func(key roster.Key, endpoints []string) {
+		fmt.Fprintf(w, "root key\t%s\nendpoints\t%s\n", key, strings.Join(endpoints, " "))
+	}
+	switch {
+	case change.Admit != nil:
+		member := change.Admit.Member
+		fmt.Fprintf(w, "admit\t%s (%s)\nrole\t%s\n", member.Name, member.ID(), member.Role)
+		describeKey(member.RootKey, member.Endpoints)
+		if predecessor := change.Admit.Predecessor; predecessor != nil {
+			fmt.Fprintf(w, "predecessor\t%s\n", formatMember(*predecessor))
+		}
+	case change.Revoke != nil:
+		fmt.Fprintf(w, "revoke\t%s\nlast good block\t%s\n", formatMember(change.Revoke.LastGood.Creator), change.Revoke.LastGood)
+	case change.ReplaceRootKey != nil:
+		fmt.Fprintf(w, "replace root key\t%s\ngeneration\t%d\n", formatMember(change.ReplaceRootKey.Member), change.ReplaceRootKey.Generation)
+		describeKey(change.ReplaceRootKey.RootKey, change.ReplaceRootKey.Endpoints)
+	case change.ChangeGovernors != nil:
+		governance := change.ChangeGovernors.Governance
+		fmt.Fprintf(w, "change governors\t%d of %d must sign\n", governance.Threshold, len(governance.Governors))
+		for _, governor := range governance.Governors {
+			fmt.Fprintf(w, "governor\t%s %s\n", governor.Key, governor.Name)
+		}
+		for _, hash := range change.ChangeGovernors.Ratified {
+			fmt.Fprintf(w, "ratifies\t%s\n", hash)
+		}
+	case change.ActivateFormat != nil:
+		fmt.Fprintf(w, "activate format\tversion %d\n", change.ActivateFormat.Version)
+	case change.UpdateEndpoints != nil:
+		fmt.Fprintf(w, "update endpoints\t%s\n", formatMember(change.UpdateEndpoints.Member))
+		describeKey(change.UpdateEndpoints.RootKey, change.UpdateEndpoints.Endpoints)
+	}
+}
