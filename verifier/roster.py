@@ -1,0 +1,269 @@
+"""The genesis file and roster updates."""
+
+import re
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import ed25519
+from codec import (
+    KEY_ALGORITHM,
+    MAX_SEQUENCE,
+    BlockID,
+    Reader,
+    check_ascending,
+    check_bounds,
+    check_type,
+    compute_hash,
+    decode_whole,
+    encode_domain,
+    encode_list,
+    encode_text,
+    encode_varint,
+    match_string,
+    parse_hex,
+    parse_json,
+    parse_list,
+    parse_object,
+    require,
+)
+
+ADMIT, REVOKE, REPLACE_ROOT_KEY, CHANGE_GOVERNORS, ACTIVATE_FORMAT, UPDATE_ENDPOINTS = range(1, 7)
+MAX_UPDATE_BYTES = 262_144
+
+
+class Description(NamedTuple):
+    name: str
+    role: str
+    root_key: bytes
+    endpoints: list[str]
+
+    def compute_member_id(self) -> bytes:
+        return compute_hash("member", self.root_key)[:8]
+
+
+class Governance(NamedTuple):
+    threshold: int
+    keys: list[bytes]
+
+
+class KeyStatement(NamedTuple):
+    """A root key with its endpoints. The greatest statement about a member is in effect."""
+
+    generation: int
+    root_key: bytes
+    serial: int
+    update_hash: bytes
+    endpoints: list[str]
+
+
+class KeyChange(NamedTuple):
+    member_id: bytes
+    statement: KeyStatement
+
+
+class GovernorChange(NamedTuple):
+    governance: Governance
+    ratified_hashes: list[bytes]
+
+
+Change = Description | BlockID | KeyChange | GovernorChange | int
+
+
+class Update(NamedTuple):
+    kind: int
+    network_id: bytes
+    authority: bytes
+    change: Change
+    hash: bytes
+    signatures: list[tuple[bytes, bytes]]
+
+
+@dataclass
+class Member:
+    description: Description
+    admission_hash: bytes  # Empty for a founder, which therefore wins over any admission.
+    statements: list[KeyStatement] = field(default_factory=list)
+    last_good_block: BlockID | None = None
+
+    def list_root_keys(self) -> set[bytes]:
+        return {self.description.root_key, *(statement.root_key for statement in self.statements)}
+
+    def get_current_statement(self) -> KeyStatement:
+        return max([KeyStatement(0, self.description.root_key, 0, b"", self.description.endpoints), *self.statements])
+
+
+def read_valid_key(reader: Reader) -> bytes:
+    key = reader.read_key()
+    require(ed25519.decode_key(key), f"key {key.hex()} is not a valid key")
+    return key
+
+
+def read_endpoints(reader: Reader) -> list[str]:
+    endpoints = reader.read_list("endpoints", 0, 3, lambda reader: reader.read_text("endpoint"))
+    require(len(endpoints) in (0, 3), f"member has {len(endpoints)} endpoints, expected 0 or 3")
+    for endpoint in endpoints:
+        match = re.fullmatch(r"(?:[^ /\[\]:]+|\[[^ /\[\]]+\]):([0-9]+)", endpoint)
+        require(match and 1 <= int(match[1]) <= 65535, f"endpoint {endpoint!r} is not HOST:PORT")
+    return endpoints
+
+
+def read_description(reader: Reader) -> Description:
+    return Description(
+        reader.read_text("name"), reader.read_text("role"), read_valid_key(reader), read_endpoints(reader)
+    )
+
+
+def read_governance(reader: Reader) -> Governance:
+    threshold = reader.read_varint("threshold")
+    governors = reader.read_list(
+        "governors", 1, 1024, lambda reader: (reader.read_text("name"), read_valid_key(reader))
+    )
+    keys = [key for _, key in governors]
+    check_ascending("governor keys", keys)
+    return Governance(check_bounds("threshold", threshold, len(keys) // 2 + 1, len(keys)), keys)
+
+
+def read_change(reader: Reader, kind: int) -> Change:
+    if kind == ADMIT:
+        description = read_description(reader)
+        reader.read_fixed(8 * check_bounds("predecessor flag", reader.read_u8(), 0, 1))
+        return description
+    if kind == REVOKE:
+        return BlockID(reader.read_fixed(8), reader.read_varint("sequence", 0, MAX_SEQUENCE), reader.read_fixed(32))
+    if kind == CHANGE_GOVERNORS:
+        governance = read_governance(reader)
+        hashes = reader.read_list("ratified amendments", 0, MAX_UPDATE_BYTES, lambda reader: reader.read_fixed(32))
+        check_ascending("ratified amendments", hashes)
+        return GovernorChange(governance, hashes)
+    if kind == ACTIVATE_FORMAT:
+        return reader.read_varint("format version", 1, 7)
+    member_id = reader.read_fixed(8)
+    generation = reader.read_varint("generation", 1 if kind == REPLACE_ROOT_KEY else 0, 2**53 - 1)
+    root_key, endpoints = read_valid_key(reader), read_endpoints(reader)
+    serial = reader.read_varint("serial", 1, 2**53 - 1) if kind == UPDATE_ENDPOINTS else 0
+    return KeyChange(member_id, KeyStatement(generation, root_key, serial, b"", endpoints))
+
+
+def read_update(reader: Reader) -> Update:
+    require(reader.read_u8() == 1, "update has an unknown version")
+    kind = check_bounds("update kind", reader.read_u8(), ADMIT, UPDATE_ENDPOINTS)
+    network_id, authority, change = reader.read_fixed(32), reader.read_fixed(32), read_change(reader, kind)
+    update_hash = compute_hash("update", reader.data[: reader.offset])
+    signatures = reader.read_list("signatures", 0, 1024, lambda reader: (reader.read_key(), reader.read_fixed(64)))
+    check_ascending("keys of the signatures", [key for key, _ in signatures])
+    return Update(kind, network_id, authority, change, update_hash, signatures)
+
+
+def encode_json_text(value: object) -> bytes:
+    return encode_text(check_type(value, str))
+
+
+def encode_json_integer(value: object) -> bytes:
+    return encode_varint(check_bounds("integer", check_type(value, int), 0, 2**64 - 1))
+
+
+def encode_json_key(value: object) -> bytes:
+    return KEY_ALGORITHM + parse_hex(match_string(value, "ed25519:(.*)", "an Ed25519 key")[1])
+
+
+def encode_json_member(value: object) -> tuple[bytes, bytes]:
+    """Return the member's sort key and its description."""
+    fields = parse_object(value, "name role root_key", "endpoints")
+    key, endpoints = encode_json_key(fields["root_key"]), parse_list(fields.get("endpoints", []), encode_json_text)
+    return key, encode_json_text(fields["name"]) + encode_json_text(fields["role"]) + key + encode_list(endpoints)
+
+
+def encode_json_governor(value: object) -> tuple[bytes, bytes]:
+    """Return the governor's sort key and its encoding."""
+    fields = parse_object(value, "name key")
+    key = encode_json_key(fields["key"])
+    return key, encode_json_text(fields["name"]) + key
+
+
+def encode_genesis(data: bytes) -> bytes:
+    """Translate a genesis file to the input of its hash. The binary reader then checks the limits."""
+    genesis = parse_object(parse_json(data), "format name settings members governance")
+    require(genesis["format"] == "lace-genesis/1", f"genesis has the format {genesis['format']!r}")
+    settings = parse_object(genesis["settings"], "max_blocks_per_signature max_group_bytes signature_rule")
+    rule = match_string(settings["signature_rule"], "|".join(ed25519.RULES), "a signature rule")[0]
+    governance = parse_object(genesis["governance"], "threshold governors")
+    return (
+        encode_json_text(genesis["name"])
+        + encode_json_integer(settings["max_blocks_per_signature"])
+        + encode_json_integer(settings["max_group_bytes"])
+        + bytes([ed25519.RULES.index(rule.lower())])
+        + encode_list([encoding for _, encoding in sorted(parse_list(genesis["members"], encode_json_member))])
+        + encode_json_integer(governance["threshold"])
+        + encode_list([encoding for _, encoding in sorted(parse_list(governance["governors"], encode_json_governor))])
+    )
+
+
+class Roster:
+    def __init__(self, genesis_file: bytes) -> None:
+        reader = Reader(encode_genesis(genesis_file))
+        self.network_id = self.authority = compute_hash("genesis", reader.data)
+        reader.read_text("network name")
+        self.max_blocks_per_signature = reader.read_varint("max_blocks_per_signature", 1, 2048)
+        reader.read_varint("max_group_bytes", 131_072, 16_777_216)
+        self.signature_rule = ed25519.RULES[reader.read_u8()]
+        founders = reader.read_list("members", 1, 4096, read_description)
+        self.governance = read_governance(reader)
+        self.amendment_hashes: set[bytes] = set()
+        self.members: dict[bytes, Member] = {}
+        for description in founders:
+            self.admit_member(description, b"")
+        name_count = len({description.name for description in founders})
+        require(name_count == len(self.members) == len(founders), "genesis repeats a member's name or ID")
+
+    def check_signature(self, key: bytes, domain: str, message: bytes, signature: bytes) -> None:
+        is_valid = ed25519.verify_signature(self.signature_rule, key, encode_domain(domain) + message, signature)
+        require(is_valid, f"signature by {key.hex()} in the domain {domain!r} is invalid")
+
+    def get_member(self, member_id: bytes) -> Member:
+        require(member_id in self.members, f"member {member_id.hex()} is unknown")
+        return self.members[member_id]
+
+    def is_revoked(self, block_id: BlockID) -> bool:
+        last_good = self.get_member(block_id.creator).last_good_block
+        return last_good is not None and block_id.sequence >= last_good.sequence and block_id != last_good
+
+    def admit_member(self, description: Description, admission_hash: bytes) -> None:
+        member = self.members.setdefault(description.compute_member_id(), Member(description, admission_hash))
+        require(description.root_key in member.list_root_keys(), f"ID of {description.name!r} is another member's")
+        if admission_hash < member.admission_hash:
+            member.description, member.admission_hash = description, admission_hash
+
+    def apply_update(self, encoding: bytes) -> bool:
+        """Apply an update and report whether it is a new amendment."""
+        check_bounds("size of the update", len(encoding), 0, MAX_UPDATE_BYTES)
+        update = decode_whole(encoding, read_update)
+        if update.hash in self.amendment_hashes:
+            return False
+        require(update.network_id == self.network_id, "update belongs to another network")
+        authority, signers = self.authority, self.governance
+        if isinstance(update.change, KeyChange) and update.kind == UPDATE_ENDPOINTS:
+            authority, signers = self.network_id, Governance(1, [update.change.statement.root_key])
+        require(update.authority == authority, f"update has the authority {update.authority.hex()}")
+        check_bounds("signature count", len(update.signatures), signers.threshold, len(signers.keys))
+        for key, signature in update.signatures:
+            require(key in signers.keys, f"key {key.hex()} may not sign the update")
+            self.check_signature(key, "update", update.hash, signature)
+
+        match update.change:
+            case Description() as description:
+                self.admit_member(description, update.hash)
+            case BlockID() as block_id:
+                member = self.get_member(block_id.creator)
+                member.last_good_block = min(block_id, member.last_good_block or block_id)
+            case KeyChange(member_id, statement):
+                member = self.get_member(member_id)
+                if update.kind == UPDATE_ENDPOINTS:
+                    require(statement[:2] == member.get_current_statement()[:2], "root key is not the current one")
+                member.statements.append(statement._replace(update_hash=update.hash))
+            case GovernorChange(governance, ratified_hashes):
+                require(self.amendment_hashes.issuperset(ratified_hashes), "a ratified amendment is missing")
+                self.authority, self.governance = update.hash, governance
+        if update.kind == UPDATE_ENDPOINTS:
+            return False
+        self.amendment_hashes.add(update.hash)
+        return True
