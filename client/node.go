@@ -20,6 +20,7 @@ const idleConnectionTimeout = 30 * time.Second
 // node is the client's state for one endpoint.
 type node struct {
 	baseURL   string
+	token     string
 	transport *http.Transport
 	rpc       *connect.Client
 	service   lacev1.LaceServiceClient
@@ -53,7 +54,7 @@ func newNode(baseURL, token string, tlsConfig *tls.Config, failoverTimeout time.
 		connecthttp.NewTransport(&http.Client{Transport: transport}, baseURL,
 			connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(lacev1.MaxResponseBytes)),
 		addBearerToken(token))
-	return &node{baseURL: baseURL, transport: transport, rpc: rpc, service: lacev1.NewLaceServiceClient(rpc)}
+	return &node{baseURL: baseURL, token: token, transport: transport, rpc: rpc, service: lacev1.NewLaceServiceClient(rpc)}
 }
 
 func addBearerToken(token string) connect.ClientInterceptor {

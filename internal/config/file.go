@@ -20,6 +20,7 @@ func Load(path string) (*Config, error) {
 	if err := DecodeFile(path, &config); err != nil {
 		return nil, err
 	}
+	config.Log.Format = strings.ToLower(config.Log.Format)
 	if err := config.validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -77,10 +78,10 @@ func (m *Mesh) validate(problems *problemList) {
 		key := fmt.Sprintf("mesh.peers[%d]", i)
 		if peer.Member == "" {
 			problems.add("%s.member is required", key)
-		} else if isListed[peer.Member] {
+		} else if isListed[strings.ToLower(peer.Member)] {
 			problems.add("%s.member %q is listed twice", key, peer.Member)
 		}
-		isListed[peer.Member] = true
+		isListed[strings.ToLower(peer.Member)] = true
 		if peer.PrimaryNodeIndex < 0 || peer.PrimaryNodeIndex >= nodeCount {
 			problems.add("%s.primary_node_index is %d, expected 0, 1 or 2", key, peer.PrimaryNodeIndex)
 		}
