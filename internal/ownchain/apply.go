@@ -76,7 +76,7 @@ func (c *Chain) applyItem(item *storedItem, commandOffset int64) (outcome Outcom
 		}
 	}
 	for _, sequence := range item.ErasedSequences {
-		isErased, err := c.eraseRecord(sequence)
+		isErased, err := c.eraseRecord(sequence, max(outcome.ID.Sequence, item.TagSequence))
 		if err != nil {
 			return outcome, err
 		}
@@ -148,13 +148,21 @@ func (c *Chain) indexRecord(item *storedItem, slot *blockSlot) error {
 // eraseRecord destroys a record's content and reports whether it was available.
 // It overwrites an erased record again: replay can follow a crash that came
 // between the flush of the slot and the overwrite.
-func (c *Chain) eraseRecord(sequence uint64) (bool, error) {
+func (c *Chain) eraseRecord(sequence, tagSequence uint64) (bool, error) {
 	if sequence > c.head.Sequence {
 		return false, nil
 	}
 	slot, err := c.getSlot(sequence)
 	if err != nil || slot.contentBytes == 0 {
 		return false, err
+	}
+	key := getErasureKey(sequence)
+	earlierTagSequence, err := c.FindKey(key)
+	if err != nil {
+		return false, err
+	}
+	if earlierTagSequence == 0 || earlierTagSequence == tagSequence {
+		c.keys.add(key, tagSequence)
 	}
 	wasAvailable := slot.state == ContentAvailable
 	slot.state = ContentErased

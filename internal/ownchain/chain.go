@@ -33,6 +33,8 @@ type Options struct {
 	Directory string
 	NetworkID block.Hash
 	Member    block.MemberID
+	// CheckpointBytes is the growth of the log at which a checkpoint is due. The default is 32 MiB.
+	CheckpointBytes int64
 }
 
 func (o *Options) getIdentity() raftlog.Identity {

@@ -1,6 +1,7 @@
 package ownchain
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -109,7 +110,7 @@ func (c *Chain) DiscardCheckpoint() error { return discardCheckpoint(&c.options)
 // multiple of the amount at which the next one is due.
 func (c *Chain) GetCheckpointLoad() float64 {
 	slotCount := uint64(c.blocks.ChangedCount()) + c.appliedIndex - c.checkpointed.appliedIndex
-	return max(float64(slotCount)/checkpointSlots, float64(c.appliedOffset-c.checkpointed.appliedOffset)/checkpointBytes)
+	return max(float64(slotCount)/checkpointSlots, float64(c.appliedOffset-c.checkpointed.appliedOffset)/float64(cmp.Or(c.options.CheckpointBytes, checkpointBytes)))
 }
 
 // Checkpoint makes the indexes durable as of one applied entry.

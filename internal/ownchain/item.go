@@ -13,9 +13,6 @@ import (
 // MaxRecordBytes limits the terms and the payload of one record together.
 const MaxRecordBytes = 8 << 20
 
-// MaxErasedSequences limits Item.ErasedSequences.
-const MaxErasedSequences = 4096
-
 const (
 	saltBytes = len(block.Salt{})
 	// maxItemBytes is the limit of the length field of a block's slot.
@@ -36,19 +33,34 @@ const (
 	ItemAdopted
 	// ItemErasure appends no block. It repeats erasures that adopted blocks record.
 	ItemErasure
-	// ItemLastErasure is the ItemErasure that completes them.
+	// ItemLastErasure follows the last ItemErasure of an adoption.
 	ItemLastErasure
 )
 
+// IsNewBlock reports whether the item asks for a block that was never signed.
+func (k ItemKind) IsNewBlock() bool { return k == ItemRecord || k == ItemEmpty }
+
 // KeyDigest identifies an idempotency key. The zero value means no key.
 type KeyDigest [20]byte
+
+const (
+	keyDomainClient = iota
+	keyDomainErasure
+)
 
 // HashKey returns the digest of an idempotency key.
 func HashKey(key string) KeyDigest {
 	if key == "" {
 		return KeyDigest{}
 	}
-	digest := sha256.Sum256([]byte(key))
+	digest := sha256.Sum256(append([]byte{keyDomainClient}, key...))
+	return KeyDigest(digest[:])
+}
+
+// getErasureKey returns the key under which the key table has the block that
+// records the erasure of sequence.
+func getErasureKey(sequence uint64) KeyDigest {
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64([]byte{keyDomainErasure}, sequence))
 	return KeyDigest(digest[:])
 }
 
@@ -59,8 +71,10 @@ type Item struct {
 	// Header has the body of the block. Applying the item assigns the creator,
 	// the sequence and the previous hash; an ItemAdopted must match them.
 	Header block.Header
-	// ErasedSequences are the blocks whose content the item destroys.
+	// ErasedSequences are the blocks, at most block.MaxTags, whose content the item destroys.
 	ErasedSequences []uint64
+	// TagSequence is the adopted block that has the tags of an ItemErasure.
+	TagSequence uint64
 
 	// The remaining fields belong to an ItemRecord.
 	Key                        KeyDigest
@@ -138,6 +152,8 @@ func (i *Item) Encode() []byte {
 	switch i.Kind {
 	case ItemAdopted:
 		return append(data, header.PreviousHash[:]...)
+	case ItemErasure:
+		return binary.AppendUvarint(data, i.TagSequence)
 	case ItemRecord:
 		if i.Key != (KeyDigest{}) {
 			data[0] |= itemFlagKey
@@ -160,12 +176,14 @@ func DecodeItem(data []byte) (item Item, err error) {
 		reader.Failf("item kind %d is unknown", item.Kind)
 	}
 	readHeaderBody(&reader, flags, &item.Header)
-	for range reader.ReadCount("erased sequence count", MaxErasedSequences, 1) {
+	for range reader.ReadCount("erased sequence count", block.MaxTags, 1) {
 		item.ErasedSequences = append(item.ErasedSequences, reader.ReadUvarint("erased sequence", 1, block.MaxSequence))
 	}
 	switch item.Kind {
 	case ItemAdopted:
 		reader.ReadInto("previous hash", item.Header.PreviousHash[:])
+	case ItemErasure:
+		item.TagSequence = reader.ReadUvarint("tag sequence", 1, block.MaxSequence)
 	case ItemRecord:
 		if flags&itemFlagKey != 0 {
 			reader.ReadInto("idempotency key digest", item.Key[:])

@@ -21,6 +21,9 @@ type Content struct {
 	Metadata block.Metadata
 	// Digests outlive erasure, so that the metadata can still be disclosed.
 	Digests block.Digests
+	// ErasureSequence is the block that has the erasure tag of an erased record.
+	// It is 0 for a record that a Loader stored as erased.
+	ErasureSequence uint64
 }
 
 func (c *Chain) getSlot(sequence uint64) (blockSlot, error) {
@@ -102,6 +105,11 @@ func (c *Chain) readSlotContent(sequence uint64, slot *blockSlot, includesConten
 	var data []byte
 	if includesContent && slot.state == ContentAvailable {
 		if data, err = c.readExtent(Damage{slot.getContentExtent(&item), sequence}); err != nil {
+			return Content{}, err
+		}
+	}
+	if slot.state == ContentErased {
+		if content.ErasureSequence, err = c.FindKey(getErasureKey(sequence)); err != nil {
 			return Content{}, err
 		}
 	}

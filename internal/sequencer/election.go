@@ -1,0 +1,146 @@
+package sequencer
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/salvora/blocklace/internal/network"
+	"github.com/salvora/blocklace/internal/raftlog"
+)
+
+// Only a leader ticks the Raft library, whose election timer uses a global
+// random source. Timeouts count ticks, not time, so a node that was itself
+// paused does not blame its leader.
+const (
+	// leaseTicks of silence let a follower vote against its leader.
+	leaseTicks = 4
+	// campaignTicks of silence make the leader's successor campaign, and
+	// staggerTicks more the other follower.
+	campaignTicks = 6
+	staggerTicks  = 2
+	// quorumTicks without an answer make a leader step down.
+	quorumTicks = 8
+	// maxLeaderlessTicks without a leader fail the requests that wait for one.
+	maxLeaderlessTicks = 8
+	// A leader whose fsync takes slowWriteTicks yields to a follower that is
+	// ahead. After maxWriteTicks a node refuses requests.
+	slowWriteTicks = 4
+	maxWriteTicks  = 20
+	// disconnectDelay gives the other follower time to see its link close too.
+	disconnectDelay = 10 * time.Millisecond
+)
+
+type election struct {
+	silentTicks, leaderlessTicks int
+	ticksUntilCampaign           int
+}
+
+// getSuccessorRank returns 0 for the node after leaderIndex and 1 for the other.
+func (s *Sequencer) getSuccessorRank(leaderIndex int) int {
+	return (s.options.Self.NodeIndex - leaderIndex - 1 + network.NodeCount) % network.NodeCount
+}
+
+func (s *Sequencer) recordLeaderContact(isCurrent bool, leader *sibling) {
+	if isCurrent {
+		s.election = election{ticksUntilCampaign: campaignTicks + staggerTicks*s.getSuccessorRank(leader.nodeIndex)}
+	}
+}
+
+func (s *Sequencer) needsBootstrap() bool { return s.log.Last().Index == 0 && !s.options.Bootstrap }
+
+func (s *Sequencer) mayCampaign() bool {
+	return s.recovery.isComplete && !s.needsBootstrap() && s.confirmation.alarm == "" && s.getWriteTicks() < slowWriteTicks
+}
+
+func (s *Sequencer) mayVoteFor(candidate raftlog.Position) bool {
+	if !s.recovery.isComplete && candidate.IsBefore(s.getRecoveryTarget()) {
+		return false
+	}
+	if s.election.silentTicks >= leaseTicks {
+		s.forgetLeader()
+	}
+	return true
+}
+
+// forgetLeader ends the lease under which Raft ignores other candidates.
+func (s *Sequencer) forgetLeader() { _ = s.consensus.node.ForgetLeader() }
+
+func (s *Sequencer) startCampaign() {
+	if s.mayCampaign() {
+		s.election.ticksUntilCampaign = 1 + s.random.IntN(3)
+		_ = s.consensus.node.Campaign() // It fails only for a node that is not a voter.
+	}
+}
+
+func (s *Sequencer) tickElection() {
+	if s.isLeader() {
+		s.election = election{ticksUntilCampaign: campaignTicks}
+		s.consensus.node.Tick()
+		if s.getWriteTicks() >= slowWriteTicks {
+			s.transferLeadership(s.log.Durable().Index+1, "its fsync is slow")
+		}
+		return
+	}
+	s.election.silentTicks++
+	if s.consensus.leader == raft.None {
+		if s.election.leaderlessTicks++; s.election.leaderlessTicks == maxLeaderlessTicks {
+			s.failOperations(s.checkReady())
+		}
+	}
+	// A campaign cannot succeed while this node's vote or entries are being written.
+	if s.election.ticksUntilCampaign--; s.election.ticksUntilCampaign <= 0 && !s.consensus.isWriting {
+		s.startCampaign()
+	}
+}
+
+// handleLeaderDisconnect starts an election at once: a closed link usually means a dead process.
+func (s *Sequencer) handleLeaderDisconnect() {
+	rank, term := s.getSuccessorRank(int(s.consensus.leader)-1), s.consensus.term
+	s.forgetLeader()
+	s.options.Loop.PostAfter(disconnectDelay*time.Duration(1+4*rank), s.bind(func() {
+		if s.consensus.leader == raft.None && s.consensus.term == term {
+			s.startCampaign()
+		}
+	}))
+}
+
+// transferLeadership yields to the connected follower with the longest log, if it reaches minimumIndex.
+func (s *Sequencer) transferLeadership(minimumIndex uint64, reason string) {
+	var best *sibling
+	for _, peer := range s.siblings {
+		if match := s.getProgress(peer).Match; peer.link != nil && match >= minimumIndex {
+			best, minimumIndex = peer, match+1
+		}
+	}
+	if best != nil && s.consensus.node.BasicStatus().LeadTransferee == raft.None {
+		s.logger.Warn("the leader transfers leadership", "to_node", best.nodeIndex, "reason", reason)
+		s.consensus.node.TransferLeader(getRaftID(best.nodeIndex))
+	}
+}
+
+func (s *Sequencer) handleLeaderChange(isNewTerm bool) {
+	state := &s.consensus
+	if isNewTerm && state.leader == raft.None {
+		// Votes need an fsync, which may be slow.
+		s.election.ticksUntilCampaign = leaseTicks + s.random.IntN(leaseTicks)
+	}
+	if state.leader != raft.None {
+		s.election.leaderlessTicks = 0
+		s.counters.LeaderChanges++
+		s.logger.Info("the own chain has a leader", "leader_node", state.leader-1, "term", state.term)
+	}
+	if s.isLeader() {
+		state.termStartIndex = s.log.Last().Index
+	}
+	for _, peer := range s.siblings {
+		peer.follower = followerState{}
+	}
+	s.proposals.queue, s.proposals.lastSerials = nil, nil
+	s.confirmation.scan = nil
+	s.resetPublication()
+	s.restartBarriers()
+	if leader := s.getSibling(state.leader); leader != nil {
+		s.resendProposals(leader)
+	}
+}
