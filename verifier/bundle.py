@@ -2,7 +2,6 @@
 
 import base64
 import datetime
-from collections import Counter
 from functools import partial
 
 from blocks import Block, Range, find_conflict, read_verified_attestation
@@ -126,8 +125,9 @@ class AttestedBlocks:
         # No two attested hashes conflict, so the ID at a position is the previous_hash of the block after it.
         for sequence in range(last_sequence - 1, first_sequence - 1, -1):
             blocks.append(self.get_block(self.ids_by_position[creator, sequence]))
-        counts = Counter(map(self.get_status, blocks))
-        return {"counts": dict(counts), "blocks": [self.describe_block(block) for block in reversed(blocks)]}
+        statuses = [self.get_status(block) for block in blocks]
+        counts = {status: statuses.count(status) for status in ("disclosed", "empty", "erased", "withheld")}
+        return {"counts": counts, "blocks": [self.describe_block(block) for block in reversed(blocks)]}
 
 
 def describe_equivocation(roster: Roster, ranges: list[Range], value: object) -> Report:

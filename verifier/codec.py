@@ -173,5 +173,5 @@ def parse_base64(value: object) -> bytes:
 
 
 def parse_block_id(value: object) -> BlockID:
-    creator, sequence, block_hash = match_string(value, r"(\w+):(0|[1-9]\d{0,18}):(\w+)", "a block ID").groups()
+    creator, sequence, block_hash = match_string(value, r"(\w+):0*(\d{1,19}):(\w+)", "a block ID").groups()
     return BlockID(parse_hex(creator, 8), int(sequence), parse_hex(block_hash))
