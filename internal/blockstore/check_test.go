@@ -1,0 +1,79 @@
+package blockstore
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/simulator/simdisk"
+)
+
+func TestCheckAcceptsAValidStoreAndFindsCorruption(t *testing.T) {
+	m := newModel(21, 100)
+	fileSystem := takeModelSnapshot(t, m).restore(t)
+	store := openStore(t, fileSystem, 0)
+	var reported CheckProgress
+	result, err := Check(t.Context(), store, network.Roster, func(progress CheckProgress) { reported = progress })
+	if err != nil || result != reported || result.BlockCount != uint64(len(m.blocks)) || result.TotalBlockCount != result.BlockCount {
+		t.Fatalf("result is %+v, %v after progress %+v; expected %d blocks", result, err, reported, len(m.blocks))
+	}
+	flipBit(t, fileSystem, "00000001.log", 1000)
+	flipBit(t, fileSystem, "00000003.log", 1000)
+	if _, err := Check(t.Context(), store, network.Roster, nil); !errors.Is(err, ErrCorrupt) || len(store.Damage()) != 2 {
+		t.Fatalf("error is %v and damage %v, expected ErrCorrupt and two ranges", err, store.Damage())
+	}
+}
+
+func TestCheckFindsInvalidBlocksWithIntactChecksums(t *testing.T) {
+	target := network.Members[1].NewChain().Extend(2)
+	pointing := network.Members[0].NewChain().Extend(2, target.LastID())
+	forged := *target
+	forged.Signature[3] ^= 1
+	for expected, ranges := range map[string][]*block.HashedRange{
+		"invalid signature":                {&forged},
+		"block not found":                  {pointing},
+		"is stored before its predecessor": {pointing, target},
+		"unknown member":                   {network.NewApplicant(9).NewChain().Extend(1)},
+	} {
+		store := openStore(t, vfs.NewMem(), 0)
+		for _, hashed := range ranges {
+			appendRanges(t, store, hashed)
+		}
+		requireNoError(t, flushAndSync(store))
+		if _, err := Check(t.Context(), store, network.Roster, nil); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected one containing %q", err, expected)
+		}
+	}
+}
+
+func TestBackupHoldsTheDurableGroupsAtItsStart(t *testing.T) {
+	m := newModel(22, 60)
+	for durableCount := range 30 {
+		store, disk, count := openStore(t, vfs.NewMem(), 2500), simdisk.New(1), durableCount+2
+		requireNoError(t, m.appendGroups(store, 0, durableCount))
+		requireNoError(t, flushAndSync(store))
+		requireNoError(t, m.appendGroups(store, durableCount, count))
+		requireNoError(t, store.Backup(t.Context(), disk.FS(), testDirectory, func(int, int) {
+			requireNoError(t, m.appendGroups(store, count, count+1))
+			requireNoError(t, flushAndSync(store))
+			count++
+		}))
+		disk.DropUnsynced()
+		m.requireView(t, openStore(t, disk.FS(), 2500).Durable(), durableCount)
+	}
+}
+
+func TestBackupRefusesCorruptRecordsAndAUsedDirectory(t *testing.T) {
+	fileSystem := takeModelSnapshot(t, newModel(23, 30)).restore(t)
+	store := openStore(t, fileSystem, 0)
+	if err := store.Backup(t.Context(), fileSystem, testDirectory, nil); err == nil || !strings.Contains(err.Error(), "not empty") {
+		t.Errorf("error is %v, expected a refusal of the used directory", err)
+	}
+	flipBit(t, fileSystem, "00000002.log", 1000)
+	if err := store.Backup(t.Context(), fileSystem, "backup", nil); !errors.Is(err, ErrCorrupt) || len(store.Damage()) != 1 {
+		t.Errorf("error is %v and damage %v, expected ErrCorrupt and one range", err, store.Damage())
+	}
+}

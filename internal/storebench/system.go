@@ -1,0 +1,63 @@
+//go:build linux
+
+package main
+
+import (
+	"errors"
+	"math"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// usage is the process's resource use so far.
+type usage struct {
+	cpu time.Duration
+	// diskReadBytes counts what the kernel fetched from the device, read-ahead included.
+	diskReadBytes   int64
+	peakMemoryBytes int64
+}
+
+func getUsage() usage {
+	var raw unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &raw)                                                                           // fails only for invalid arguments
+	return usage{time.Duration(raw.Utime.Nano() + raw.Stime.Nano()), 512 * int64(raw.Inblock), 1024 * int64(raw.Maxrss)} //nolint:unconvert // 32 bits on some platforms
+}
+
+func visitFiles(directory string, visit func(path string) error) error {
+	entries, err := os.ReadDir(directory)
+	for i := 0; i < len(entries) && err == nil; i++ {
+		err = visit(filepath.Join(directory, entries[i].Name()))
+	}
+	return err
+}
+
+// evictFiles drops a directory's synced files from the page cache.
+func evictFiles(directory string) error {
+	return visitFiles(directory, func(path string) error {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close())
+	})
+}
+
+func linkFiles(source, target string) error {
+	return visitFiles(source, func(path string) error { return os.Link(path, filepath.Join(target, filepath.Base(path))) })
+}
+
+func sumFileSizes(directory string) (totalBytes int64, err error) {
+	err = visitFiles(directory, func(path string) error {
+		info, err := os.Stat(path)
+		if err == nil {
+			totalBytes += info.Size()
+		}
+		return err
+	})
+	return totalBytes, err
+}
+
+func roundFigure(value float64) float64 { return math.Round(value*1000) / 1000 }
