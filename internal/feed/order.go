@@ -21,7 +21,7 @@ type signedRange struct {
 	storedAt time.Time
 	headers  []block.Header
 	// references is set once referencesParsed is.
-	references    []outgoingReference
+	references       []outgoingReference
 	referencesParsed bool
 }
 

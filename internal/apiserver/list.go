@@ -1,0 +1,181 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/feed"
+)
+
+const (
+	// cursorWait is how long a node waits for the heads of a cursor that a sibling issued.
+	cursorWait = time.Second
+	// evidencePollInterval is how often a watch on an unchanged store looks for new evidence.
+	evidencePollInterval = 250 * time.Millisecond
+	// progressInterval is how often a watch without matches reports an advanced cursor.
+	progressInterval = 5 * time.Second
+	watchPageSize    = 2048
+)
+
+// page is a run of blocks in causal order.
+type page struct {
+	blocks []feed.Block
+	// metadata is empty, or has one element per block.
+	metadata []*lacev1.Metadata
+	hasMore  bool
+}
+
+// pager reads the blocks that one filter selects.
+type pager interface {
+	readPage(ctx context.Context, limit int) (page, error)
+	Cursor() block.Frontier
+}
+
+type headerPager struct{ *feed.Reader }
+
+func (p headerPager) readPage(ctx context.Context, limit int) (page, error) {
+	blocks, hasMore, err := p.Read(ctx, limit)
+	return page{blocks: blocks, hasMore: hasMore}, err
+}
+
+func (s *service) ListBlocks(ctx context.Context, request *lacev1.ListBlocksRequest) (*lacev1.ListBlocksResponse, error) {
+	limit, err := parsePageSize(request.GetLimit())
+	if err != nil {
+		return nil, err
+	}
+	cursor, err := s.waitForCursor(ctx, request.GetCursor())
+	if err != nil {
+		return nil, err
+	}
+	source, err := s.newPager(ctx, request.GetFilter(), cursor)
+	if err != nil {
+		return nil, err
+	}
+	next, err := source.readPage(ctx, limit)
+	if err != nil {
+		return nil, err
+	}
+	response := &lacev1.ListBlocksResponse{Cursor: feed.EncodeCursor(source.Cursor()), HasMore: next.hasMore}
+	response.Blocks, response.Attestations, err = s.describePage(next, request.GetIncludeAttestations())
+	return response, err
+}
+
+func (s *service) WatchBlocks(ctx context.Context, request *lacev1.WatchBlocksRequest, stream lacev1.LaceServiceWatchBlocksServerStream) error {
+	cursor, err := s.waitForCursor(ctx, request.GetCursor())
+	if err != nil {
+		return err
+	}
+	if request.GetCursor() == "" && request.GetFromNow() {
+		cursor = s.view.Frontier()
+	}
+	source, err := s.newPager(ctx, request.GetFilter(), cursor)
+	if err != nil {
+		return err
+	}
+	announced := map[block.MemberID]bool{}
+	evidenceTicker := time.NewTicker(evidencePollInterval)
+	defer evidenceTicker.Stop()
+	var lastCursor string
+	var lastReport time.Time
+	// The first response has no blocks: it fixes the starting cursor.
+	next, changed := page{hasMore: true}, s.Store.Changed()
+	for {
+		response := &lacev1.WatchBlocksResponse{Evidence: s.describeNewEvidence(announced)}
+		hasNews := len(next.blocks) > 0 || len(response.GetEvidence()) > 0
+		if hasNews || time.Since(lastReport) > progressInterval {
+			if response.Blocks, response.Attestations, err = s.describePage(next, request.GetIncludeAttestations()); err != nil {
+				return err
+			}
+			if response.Cursor = feed.EncodeCursor(source.Cursor()); hasNews || response.GetCursor() != lastCursor {
+				if err := stream.Send(response); err != nil {
+					return err
+				}
+			}
+			lastCursor, lastReport = response.GetCursor(), time.Now()
+		}
+		if !next.hasMore {
+			select {
+			case <-changed:
+			case <-evidenceTicker.C:
+			case <-ctx.Done():
+			}
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		changed = s.Store.Changed()
+		if next, err = source.readPage(ctx, watchPageSize); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *service) describePage(p page, includeAttestations bool) (blocks []*lacev1.Block, attestations []*lacev1.Attestation, err error) {
+	blocks = s.getStanding().describeBlocks(p.blocks)
+	for i, metadata := range p.metadata {
+		blocks[i].Metadata = metadata
+	}
+	if includeAttestations {
+		attestations, err = s.describeAttestations(p.blocks)
+	}
+	return blocks, attestations, err
+}
+
+func parsePageSize(limit uint32) (int, error) {
+	return cmp.Or(int(limit), lacev1.DefaultPageSize), lacev1.CheckLimit("limit", int(limit), lacev1.MaxPageSize)
+}
+
+// waitForCursor parses a cursor and waits until the node exposes its heads.
+func (s *service) waitForCursor(ctx context.Context, text string) (block.Frontier, error) {
+	cursor, err := feed.DecodeCursor(text)
+	if err != nil {
+		return nil, err
+	}
+	members := s.Replica.Roster()
+	missing := cursor
+	isHeld, err := s.waitUntil(ctx, time.Now().Add(cursorWait), func() (bool, error) {
+		for ; len(missing) > 0; missing = missing[1:] {
+			if isHeld, err := s.view.Contains(missing[0]); !isHeld {
+				return false, err
+			}
+		}
+		return true, nil
+	})
+	if err != nil || isHeld {
+		return cursor, err
+	}
+	if _, found := members.Member(missing[0].Creator); !found {
+		return nil, connect.Errorf(connect.CodeUnavailable, "cursor names block %s of an unknown member; it may belong to another network", missing[0])
+	}
+	return nil, connect.Errorf(connect.CodeUnavailable, "node does not yet expose block %s of the cursor", missing[0])
+}
+
+func (s *service) newPager(ctx context.Context, request *lacev1.Filter, cursor block.Frontier) (pager, error) {
+	creators, err := s.resolveMembers("filter.creators", request.GetCreators())
+	if err != nil {
+		return nil, err
+	}
+	filter := feed.Filter{Creators: creators, FirstSequence: request.GetFirstSequence(), LastSequence: request.GetLastSequence()}
+	if filter.LastSequence != 0 && filter.LastSequence < filter.FirstSequence {
+		return nil, newInvalidArgument("filter.last_sequence %d is below filter.first_sequence %d", filter.LastSequence, filter.FirstSequence)
+	}
+	if request.GetReferences() != "" {
+		target, err := parseID("filter.references", request.GetReferences())
+		if err != nil {
+			return nil, err
+		}
+		filter.References = &target
+	}
+	if request.GetOwnRecords() || request.GetKind() != "" || request.GetRecordedFrom() != nil || request.GetRecordedBefore() != nil {
+		return s.newRecordPager(ctx, request, filter, cursor)
+	}
+	if len(creators) != 1 && (filter.FirstSequence != 0 || filter.LastSequence != 0) {
+		return nil, newInvalidArgument("a sequence interval needs exactly one of filter.creators, not %d", len(creators))
+	}
+	return headerPager{feed.NewReader(s.view, s.references, cursor, filter)}, nil
+}

@@ -1,0 +1,122 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/salvora/blocklace/api/lacev1"
+)
+
+// fakeChain appends idempotently, and loses the response to the call with number failingCall.
+type fakeChain struct {
+	records                []*lacev1.AppendRequest
+	indexes                map[string]int
+	callCount, failingCall int
+}
+
+func (c *fakeChain) BatchAppend(_ context.Context, request *lacev1.BatchAppendRequest) (*lacev1.BatchAppendResponse, error) {
+	if c.indexes == nil {
+		c.indexes = map[string]int{}
+	}
+	response := &lacev1.BatchAppendResponse{}
+	for _, record := range request.GetRecords() {
+		index, isDuplicate := c.indexes[record.GetIdempotencyKey()]
+		if !isDuplicate {
+			index = len(c.records)
+			c.indexes[record.GetIdempotencyKey()], c.records = index, append(c.records, record)
+		}
+		result := &lacev1.AppendResult{Receipt: &lacev1.AppendResponse{Id: fmt.Sprint(index), Duplicate: isDuplicate}}
+		if !proto.Equal(c.records[index], record) {
+			result = &lacev1.AppendResult{Error: &lacev1.ItemError{Code: "already_exists"}}
+		}
+		response.Results = append(response.Results, result)
+	}
+	if c.callCount++; c.callCount == c.failingCall {
+		return nil, errors.New("connection lost")
+	}
+	return response, nil
+}
+
+func TestInterruptedImportResumesInOrder(t *testing.T) {
+	const recordCount = 3*batchLines + 7
+	var file strings.Builder
+	for i := range recordCount {
+		fmt.Fprintf(&file, "{\"payload\":%d}\n", i)
+	}
+	chain := &fakeChain{failingCall: 2}
+	if _, err := Import(t.Context(), chain, strings.NewReader(file.String()), "name", nil); err == nil {
+		t.Fatal("the first import did not fail")
+	}
+	summary, err := Import(t.Context(), chain, strings.NewReader(file.String()), "name", nil)
+	if err != nil || summary.DuplicateCount != 2*batchLines || summary.AppendedCount != batchLines+7 || len(chain.records) != recordCount {
+		t.Fatalf("Import = %+v, %v with %d records", summary, err, len(chain.records))
+	}
+	for i, record := range chain.records {
+		if string(record.GetPayload()) != fmt.Sprint(i) {
+			t.Fatalf("record %d has payload %q", i, record.GetPayload())
+		}
+	}
+	summary, err = Import(t.Context(), chain, strings.NewReader("\n{\"payload\":\"other\"}"), "name", nil)
+	if err != nil || len(summary.Failures) != 1 || summary.Failures[0].Line != 2 {
+		t.Errorf("Import of other content = %+v, %v, expected a failure of line 2", summary, err)
+	}
+}
+
+func TestSavedFormsGiveTheSameRecords(t *testing.T) {
+	const clean = `{"kind":"a","payload":"é\n","effective_at":"2027-01-31T00:00:00Z"}` + "\n" + `{"terms":{"b": 1.0},"payload_base64":"AP8="}` + "\n"
+	expected := []*lacev1.AppendRequest{
+		{Kind: "a", Payload: []byte("é\n"), EffectiveAt: timestamppb.New(time.Date(2027, 1, 31, 0, 0, 0, 0, time.UTC)), IdempotencyKey: "import/name/1"},
+		{Terms: []byte(`{"b": 1.0}`), Payload: []byte{0, 255}, IdempotencyKey: "import/name/2"},
+	}
+	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
+	for name, text := range map[string]string{
+		"clean":            clean,
+		"byte order mark":  "\ufeff" + clean,
+		"UTF-16":           utf16,
+		"CRLF":             strings.ReplaceAll(clean, "\n", "\r\n"),
+		"empty lines":      "\n" + strings.ReplaceAll(clean, "\n", " \n\n"),
+		"no final newline": strings.TrimSpace(clean),
+		"uppercase field":  strings.Replace(clean, "kind", "Kind", 1),
+		"date":             strings.Replace(clean, "T00:00:00Z", "", 1),
+		"offset":           strings.Replace(clean, "T00:00:00Z", " 01:00:00+0100", 1),
+	} {
+		chain := &fakeChain{}
+		summary, err := Import(t.Context(), chain, strings.NewReader(text), "name", nil)
+		if err != nil || !proto.Equal(&lacev1.BatchAppendRequest{Records: chain.records}, &lacev1.BatchAppendRequest{Records: expected}) {
+			t.Errorf("%s: records = %v with %+v, %v", name, chain.records, summary, err)
+		}
+	}
+}
+
+func TestCheckNamesLineAndCause(t *testing.T) {
+	for text, expected := range map[string]string{
+		`[{"payload":"a"}]`:                     "one JSON object per line",
+		`{"payload":"a"`:                        "does not end on this line",
+		`{"payload":"a"},`:                      "column 16",
+		`{"paylod":"a"}`:                        `unknown field "paylod"`,
+		`{"kind":"a"}`:                          "neither payload nor terms",
+		`{"payload":"a","payload_base64":""}`:   "both as text and as base64",
+		`{"payload":"a","references":["b"]}`:    "creator:sequence:hash",
+		`{"payload":1,"effective_at":"1/2/27"}`: "effective_at",
+		`{"payload":"\ud800"}`:                  "surrogate",
+		"{\"payload\":\"\xe9\"}":                "not UTF-8",
+
+		`{"payload":1,"kind":"` + strings.Repeat("k", 256) + `"}`: "limit of 255",
+	} {
+		failures, err := Check(t.Context(), strings.NewReader("{\"payload\":1}\n\n"+text))
+		if err != nil || len(failures) != 1 || failures[0].Line != 3 || !strings.Contains(failures[0].Message, expected) {
+			t.Errorf("Check(%q) = %+v, %v, expected line 3 and %q", text, failures, err, expected)
+		}
+	}
+	if _, err := Check(t.Context(), strings.NewReader("\n"+strings.Repeat("a", maxLineBytes+1))); err == nil || !strings.Contains(err.Error(), "line 2 exceeds") {
+		t.Errorf("Check of a long line = %v", err)
+	}
+}
