@@ -67,11 +67,11 @@ groups:
         annotations: *certificate_annotations
 
       # Absent while the available space does not shrink. The 6-hour window smooths catch-up and compaction.
-      - record: instance:lace_disk_days_left:ratio
+      - record: instance:lace_disk_left:days
         expr: lace_disk_available_bytes / (-deriv(lace_disk_available_bytes[6h]) > 0) / 86400
 
       - alert: LaceDiskFillsSoon
-        expr: instance:lace_disk_days_left:ratio < 14
+        expr: instance:lace_disk_left:days < 14
         for: 1h
         labels: { severity: warning }
         annotations: &disk_annotations
@@ -79,7 +79,7 @@ groups:
           action: Enlarge the data directory's file system. Headers are never pruned.
 
       - alert: LaceDiskFillsSoon
-        expr: instance:lace_disk_days_left:ratio < 2
+        expr: instance:lace_disk_left:days < 2
         for: 10m
         labels: { severity: critical }
         annotations: *disk_annotations

@@ -54,7 +54,7 @@ tests:
           - { labels: '{alertname="LaceDiskFillsSoon",severity="warning"}', value: 2 }
           - { labels: '{alertname="LaceDiskFillsSoon",severity="critical"}', value: 1 }
           - { labels: '{alertname="LaceStorageFailure",severity="critical"}', value: 1 }
-      - expr: round(instance:lace_disk_days_left:ratio)
+      - expr: round(instance:lace_disk_left:days)
         eval_time: 90m
         exp_samples:
           - { labels: '{job="lace",instance="a"}', value: 10 }
