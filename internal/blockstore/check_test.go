@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/simulator/simdisk"
 )
 
 func TestCheckAcceptsAValidStoreAndFindsCorruption(t *testing.T) {
@@ -50,30 +49,25 @@ func TestCheckFindsInvalidBlocksWithIntactChecksums(t *testing.T) {
 }
 
 func TestBackupHoldsTheDurableGroupsAtItsStart(t *testing.T) {
-	m := newModel(22, 60)
+	m := newModel(22, 80)
 	for durableCount := range 30 {
-		store, disk, count := openStore(t, vfs.NewMem(), 2500), simdisk.New(1), durableCount+2
+		store, backup, count := openStore(t, vfs.NewMem(), 2500), snapshot{}, durableCount+2
 		requireNoError(t, m.appendGroups(store, 0, durableCount))
 		requireNoError(t, flushAndSync(store))
 		requireNoError(t, m.appendGroups(store, durableCount, count))
-		requireNoError(t, store.Backup(t.Context(), disk.FS(), testDirectory, func(int, int) {
-			requireNoError(t, m.appendGroups(store, count, count+1))
-			requireNoError(t, flushAndSync(store))
-			count++
+		requireNoError(t, store.Backup(t.Context(), func(name string, data []byte) error {
+			backup[name], count = data, count+1
+			return errors.Join(m.appendGroups(store, count-1, count), flushAndSync(store))
 		}))
-		disk.DropUnsynced()
-		m.requireView(t, openStore(t, disk.FS(), 2500).Durable(), durableCount)
+		m.requireView(t, openStore(t, backup.restore(t), 2500).Durable(), durableCount)
 	}
 }
 
-func TestBackupRefusesCorruptRecordsAndAUsedDirectory(t *testing.T) {
+func TestBackupRefusesCorruptRecords(t *testing.T) {
 	fileSystem := takeModelSnapshot(t, newModel(23, 30)).restore(t)
 	store := openStore(t, fileSystem, 0)
-	if err := store.Backup(t.Context(), fileSystem, testDirectory, nil); err == nil || !strings.Contains(err.Error(), "not empty") {
-		t.Errorf("error is %v, expected a refusal of the used directory", err)
-	}
 	flipBit(t, fileSystem, "00000002.log", 1000)
-	if err := store.Backup(t.Context(), fileSystem, "backup", nil); !errors.Is(err, ErrCorrupt) || len(store.Damage()) != 1 {
+	if err := store.Backup(t.Context(), func(string, []byte) error { return nil }); !errors.Is(err, ErrCorrupt) || len(store.Damage()) != 1 {
 		t.Errorf("error is %v and damage %v, expected ErrCorrupt and one range", err, store.Damage())
 	}
 }
