@@ -27,7 +27,7 @@ const (
 	maxCachedKeys = 4096
 	// minBatchSize is the number of signatures from which a batch is faster
 	// than single verifications.
-	minBatchSize = 2
+	minBatchSize = 3
 )
 
 // NewVerifier returns the verifier for a network.

@@ -92,24 +92,34 @@ func compareRootKey(state *RootState, member *Member) int {
 	return cmp.Or(cmp.Compare(state.Generation, member.RootGeneration), compareKeys(state.RootKey, Key(member.CurrentRootKey())))
 }
 
-// CheckSignatures verifies every signature of an amendment against those who
-// may sign it. If all are valid but too few, the error wraps ErrBelowThreshold.
-func (r *Roster) CheckSignatures(amendment *Amendment) error {
+// FindSigners returns those who may sign an update: the governors of its
+// authority, or the root key that an endpoint update names.
+func (r *Roster) FindSigners(amendment *Amendment) (Governance, error) {
 	if err := r.checkNetwork(amendment); err != nil {
-		return err
+		return Governance{}, err
 	}
-	signers, authority := r.governance, r.authority
 	if update := amendment.UpdateEndpoints; update != nil {
-		signers, authority = NewGovernance([]Governor{{Key: update.RootKey}}), r.networkID
+		if amendment.Authority != r.networkID {
+			return Governance{}, fmt.Errorf("%w: authority of an endpoint update is %s, expected the network ID", block.ErrMalformed, amendment.Authority)
+		}
+		return NewGovernance([]Governor{{"the member's root key", update.RootKey}}), nil
 	}
-	switch {
-	case amendment.Authority == authority:
-	case amendment.UpdateEndpoints != nil:
-		return fmt.Errorf("%w: authority of an endpoint update is %s, expected the network ID", block.ErrMalformed, amendment.Authority)
-	case slices.Contains(r.retiredAuthorities, amendment.Authority):
-		return ErrRetiredGovernors
-	default:
-		return fmt.Errorf("%w: governor change %s", ErrMissingDependency, amendment.Authority)
+	governance, ok := r.governanceByAuthority[amendment.Authority]
+	if !ok {
+		return Governance{}, fmt.Errorf("%w: governor change %s", ErrMissingDependency, amendment.Authority)
+	}
+	if _, isHeld := r.authorityByAmendment[amendment.Hash()]; !isHeld && amendment.Authority != r.authority {
+		return Governance{}, ErrRetiredGovernors
+	}
+	return governance, nil
+}
+
+// CheckSignatures verifies every signature of an update against FindSigners. If
+// all are valid but too few, the error wraps ErrBelowThreshold.
+func (r *Roster) CheckSignatures(amendment *Amendment) error {
+	signers, err := r.FindSigners(amendment)
+	if err != nil {
+		return err
 	}
 	message := amendment.buildSignedMessage()
 	hasSigned := map[Key]bool{}
@@ -216,8 +226,8 @@ func (c *GovernorChange) apply(r *Roster, hash block.Hash) error {
 			return fmt.Errorf("%w: amendment %s", ErrMissingDependency, ratified)
 		}
 	}
-	r.retiredAuthorities = append(slices.Clip(r.retiredAuthorities), r.authority)
-	r.authority, r.governance = hash, c.Governance
+	r.authority, r.governanceByAuthority = hash, maps.Clone(r.governanceByAuthority)
+	r.governanceByAuthority[hash] = c.Governance
 	return nil
 }
 

@@ -144,8 +144,7 @@ func buildTopology(networkID block.Hash, members []*Member, degree int) map[bloc
 }
 
 // fillDeficits serves the few vertices that the greedy pass leaves below the
-// degree because they are already linked with each other. For two free slots, at
-// u and v, it replaces a link a-b outside the ring with u-a and v-b.
+// degree because they are already linked with each other. edges excludes the ring.
 func fillDeficits(vertices []*vertex, edges []edge, degree, maxLoad int) {
 	var slots []*vertex
 	for _, v := range vertices {
@@ -154,15 +153,22 @@ func fillDeficits(vertices []*vertex, edges []edge, degree, maxLoad int) {
 		}
 	}
 	for ; len(slots) >= 2; slots = slots[2:] {
-		u, v := slots[0], slots[1]
-		for _, e := range slices.Backward(edges) {
-			first, second := newEdge(u, e.a), newEdge(v, e.b)
-			if e.isLinked() && e.a != u && e.b != v && !first.isLinked() && !second.isLinked() {
-				e.unlink()
-				first.link(maxLoad)
-				second.link(maxLoad)
-				break
-			}
+		if !replaceLink(edges, slots[0], slots[1], maxLoad) {
+			replaceLink(edges, slots[1], slots[0], maxLoad)
 		}
 	}
+}
+
+// replaceLink replaces one link a-b among edges with u-a and v-b, if any permits it.
+func replaceLink(edges []edge, u, v *vertex, maxLoad int) bool {
+	for _, e := range slices.Backward(edges) {
+		first, second := newEdge(u, e.a), newEdge(v, e.b)
+		if e.isLinked() && e.a != u && e.b != v && !first.isLinked() && !second.isLinked() {
+			e.unlink()
+			first.link(maxLoad)
+			second.link(maxLoad)
+			return true
+		}
+	}
+	return false
 }

@@ -57,11 +57,10 @@ type Roster struct {
 	authorityByAmendment map[block.Hash]block.Hash
 	// authority identifies the current governor set: the network ID, or the
 	// hash of the amendment that installed it.
-	authority          block.Hash
-	retiredAuthorities []block.Hash
-	governance         Governance
-	formatVersion      uint64
-	topologies         *topologyCache
+	authority             block.Hash
+	governanceByAuthority map[block.Hash]Governance
+	formatVersion         uint64
+	topologies            *topologyCache
 }
 
 // New returns the roster of a network without updates.
@@ -72,13 +71,13 @@ func New(genesis *Genesis) (*Roster, error) {
 	networkID := genesis.NetworkID()
 	r := &Roster{
 		networkID: networkID, name: genesis.Name, settings: genesis.Settings,
-		verifier:             block.NewVerifier(networkID, genesis.Settings.SignatureRule),
-		memberByID:           map[block.MemberID]*Member{},
-		authorityByAmendment: map[block.Hash]block.Hash{},
-		authority:            networkID,
-		governance:           Governance{genesis.Governance.Threshold, genesis.Governance.sortGovernors()},
-		formatVersion:        block.FormatVersion,
-		topologies:           &topologyCache{},
+		verifier:              block.NewVerifier(networkID, genesis.Settings.SignatureRule),
+		memberByID:            map[block.MemberID]*Member{},
+		authorityByAmendment:  map[block.Hash]block.Hash{},
+		authority:             networkID,
+		governanceByAuthority: map[block.Hash]Governance{networkID: {genesis.Governance.Threshold, genesis.Governance.sortGovernors()}},
+		formatVersion:         block.FormatVersion,
+		topologies:            &topologyCache{},
 	}
 	for i := range genesis.Members {
 		r.putMember(newMember(&genesis.Members[i]))
@@ -110,7 +109,7 @@ func (r *Roster) Settings() Settings { return r.settings }
 func (r *Roster) Verifier() block.Verifier { return r.verifier }
 
 // Governance returns the current governors.
-func (r *Roster) Governance() Governance { return r.governance }
+func (r *Roster) Governance() Governance { return r.governanceByAuthority[r.authority] }
 
 // FormatVersion returns the highest block format version that the governors
 // have activated. If it exceeds block.FormatVersion, this software is outdated.

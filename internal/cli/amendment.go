@@ -148,7 +148,10 @@ func replaceAmendment(path string, amendment *roster.Amendment) error {
 
 // printAmendment calls save and prints the amendment, unless a signature is invalid.
 func printAmendment(env *environment, members *roster.Roster, amendment *roster.Amendment, save func() error) error {
-	err := members.CheckSignatures(amendment)
+	governance, err := members.FindSigners(amendment)
+	if err == nil {
+		err = members.CheckSignatures(amendment)
+	}
 	isComplete := err == nil
 	if isComplete || errors.Is(err, roster.ErrBelowThreshold) {
 		err = save()
@@ -156,13 +159,10 @@ func printAmendment(env *environment, members *roster.Roster, amendment *roster.
 	if err != nil {
 		return hintMissingAmendments(err)
 	}
-	governance, signers := members.Governance(), []string{}
+	signers := []string{}
 	for _, endorsement := range amendment.Signatures {
 		governor, _ := governance.FindGovernor(endorsement.Key)
 		signers = append(signers, governor.Name)
-	}
-	if amendment.UpdateEndpoints != nil {
-		governance.Threshold, signers = 1, []string{"the member's root key"}[:min(len(signers), 1)]
 	}
 	return env.printResult(map[string]any{
 		"hash": amendment.Hash(), "change": amendment.Change, "signers": signers, "threshold": governance.Threshold, "complete": isComplete,

@@ -103,6 +103,9 @@ func (d *decoder) decodeValue(path string, value reflect.Value) error {
 		return d.decodeArray(offset, path, value)
 	default:
 		err = d.tokens.Decode(target)
+		if typeError, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+			err = fmt.Errorf("value is a JSON %s, expected %s", typeError.Value, typeError.Type)
+		}
 	}
 	if err != nil {
 		return d.wrapError(offset, path, err)

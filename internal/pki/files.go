@@ -11,8 +11,8 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 
+	"github.com/salvora/blocklace/internal/atomicfile"
 	"github.com/salvora/blocklace/internal/hsm"
 	"github.com/salvora/blocklace/internal/jsonfile"
 )
@@ -147,40 +147,22 @@ func parsePEM[T any](text []byte, blockType string, parse func([]byte) (T, error
 	return parse(pemBlock.Bytes)
 }
 
-// CreateFile writes a complete, synced file, or fails with os.ErrExist.
+// CreateFile is ReplaceFile, but fails with os.ErrExist instead of replacing a file.
 func CreateFile(path string, data []byte, mode os.FileMode) error {
-	return installFile(path, data, mode, func(temporaryPath, path string) error {
-		// Removable media often lack hard links, so the name is reserved first.
-		placeholder, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, mode)
-		if err != nil {
-			return err
-		}
-		return errors.Join(placeholder.Close(), os.Rename(temporaryPath, path))
-	})
+	placeholder, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, mode)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(placeholder.Close(), ReplaceFile(path, data, mode)); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
 }
 
 // ReplaceFile atomically creates or replaces a file and syncs it.
 func ReplaceFile(path string, data []byte, mode os.FileMode) error {
-	return installFile(path, data, mode, os.Rename)
-}
-
-func installFile(path string, data []byte, mode os.FileMode, install func(temporaryPath, path string) error) error {
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
+	if err := atomicfile.Write(path, data); err != nil || mode == PrivateMode {
 		return err
 	}
-	defer directory.Close()
-	file, err := os.CreateTemp(directory.Name(), ".lace-*.tmp")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	if err := install(file.Name(), path); err != nil {
-		return err
-	}
-	return directory.Sync()
+	return os.Chmod(path, mode)
 }

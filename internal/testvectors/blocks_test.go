@@ -2,6 +2,7 @@ package testvectors
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -106,7 +107,7 @@ func TestRanges(t *testing.T) {
 	}, func(encoding []byte) ([]block.ID, error) {
 		decoded, rest, err := block.DecodeRange(encoding)
 		if err != nil || len(rest) > 0 {
-			return nil, errors.Join(err, errTrailingBytes)
+			return nil, cmp.Or(err, errTrailingBytes)
 		}
 		hashed, err := block.HashRange(decoded)
 		if err != nil {
@@ -169,7 +170,7 @@ func TestAttestations(t *testing.T) {
 	}, func(encoding []byte) ([]block.ID, error) {
 		attestation, rest, err := block.DecodeAttestation(encoding)
 		if err != nil || len(rest) > 0 {
-			return nil, errors.Join(err, errTrailingBytes)
+			return nil, cmp.Or(err, errTrailingBytes)
 		}
 		hashed, err := network.Roster.VerifyAttestation(&attestation)
 		if err != nil {

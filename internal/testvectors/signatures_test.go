@@ -127,7 +127,7 @@ func TestSignatures(t *testing.T) {
 			}
 			checkBatch(vector.Name, vector)
 			for _, other := range vectors {
-				checkBatch(vector.Name+" with "+other.Name, vector, other)
+				checkBatch(vector.Name+" with "+other.Name, vector, other, vectors[0])
 			}
 			// The library changes its multiplication algorithm for large batches.
 			checkBatch(vector.Name+" in a large batch", append(slices.Repeat(vectors[:1], 200), vector)...)
