@@ -1,0 +1,140 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/network"
+	"github.com/salvora/blocklace/internal/simulator/simdisk"
+)
+
+const recoveryPollInterval = 100 * time.Millisecond
+
+type partition struct{ isBlocked func(from, to *Node) bool }
+
+// Partition silently stops the traffic for which isBlocked returns true, on
+// top of other partitions, until heal is called.
+func (s *Simulation) Partition(isBlocked func(from, to *Node) bool) (heal func()) {
+	added := &partition{isBlocked}
+	s.partitions = append(s.partitions, added)
+	return func() {
+		s.partitions = slices.DeleteFunc(s.partitions, func(other *partition) bool { return other == added })
+	}
+}
+
+// Isolate cuts nodes off from all other nodes.
+func (s *Simulation) Isolate(nodes ...*Node) (heal func()) {
+	s.logf("%v are isolated", nodes)
+	return s.Partition(func(from, to *Node) bool { return slices.Contains(nodes, from) != slices.Contains(nodes, to) })
+}
+
+func (s *Simulation) isBlocked(from, to network.Peer) bool {
+	return slices.ContainsFunc(s.partitions, func(active *partition) bool { return active.isBlocked(s.nodes[from], s.nodes[to]) })
+}
+
+// SetDiskFull makes the node's writes fail with ENOSPC, or ends that fault.
+func (n *Node) SetDiskFull(isFull bool) {
+	n.simulation.logf("%v has a full disk: %v", n, isFull)
+	n.mayFail = true
+	n.Disk.SetFull(isFull)
+}
+
+// FailNextSync makes one fsync of the node fail with EIO.
+func (n *Node) FailNextSync() {
+	n.simulation.logf("%v will fail an fsync", n)
+	n.mayFail = true
+	n.Disk.SetNextSyncFailing(true)
+}
+
+// Wipe kills the node and deletes its data.
+func (n *Node) Wipe() {
+	n.loseData("is wiped")
+	n.Disk.Wipe()
+}
+
+// RollBack kills the node and restores a snapshot of its disk.
+func (n *Node) RollBack(snapshot *simdisk.Snapshot) {
+	n.loseData("is rolled back")
+	n.Disk.Restore(snapshot)
+}
+
+// Corrupt inverts bitCount bits in the files whose path isEligible accepts.
+// A running node keeps running.
+func (n *Node) Corrupt(bitCount int, isEligible func(path string) bool) {
+	n.exposure.IsDiskCorrupt, n.mayFail = true, true
+	n.simulation.logf("%v has flipped bits in %v", n, n.Disk.FlipBits(bitCount, isEligible))
+}
+
+func (n *Node) loseData(cause string) {
+	n.Kill()
+	n.simulation.logf("%v %s", n, cause)
+	n.hasLostData, n.promisedFrontier, n.promisedProofs = true, nil, nil
+}
+
+// IsReady reports whether the node runs and tells its operator that it has recovered.
+func (n *Node) IsReady() bool {
+	return n.process != nil && n.Core().Replica.IsRecovered() && n.Core().Sequencer.Status().WaitingFor == ""
+}
+
+func (s *Simulation) noteRecoveries() {
+	for _, organization := range s.Organizations {
+		for _, node := range organization.Nodes {
+			node.hasLostData = node.hasLostData && !node.IsReady()
+		}
+	}
+}
+
+// isDiskSuspect reports whether the node uses up its organization's allowance
+// of one bad disk. Corruption can stay latent, so it never stops counting.
+func (n *Node) isDiskSuspect() bool { return n.hasLostData || n.exposure.IsDiskCorrupt }
+
+// mayLoseDisk reports whether the fault model allows damage to the node's disk now.
+func (n *Node) mayLoseDisk() bool {
+	return !slices.ContainsFunc(n.organization.Nodes, func(sibling *Node) bool { return sibling != n && sibling.isDiskSuspect() })
+}
+
+// Backup is a snapshot of each of an organization's disks.
+type Backup [network.NodeCount]*simdisk.Snapshot
+
+// TakeBackup snapshots all three disks.
+func (o *Organization) TakeBackup() (backup Backup) {
+	for index, node := range o.Nodes {
+		backup[index] = node.Disk.TakeSnapshot()
+	}
+	return backup
+}
+
+// isChainSafeAtPeers reports whether most peers of a stopped organization hold
+// all that it has published. Otherwise no protocol can keep a restore of all
+// three nodes from forking its chain, short of waiting for every member.
+func (o *Organization) isChainSafeAtPeers() bool {
+	holderCount := 0
+	for _, peer := range o.peers {
+		nodeCount := 0
+		for _, node := range peer.organization.listRunning() {
+			if !node.isDiskSuspect() && node.Core().Store.Durable().Head(o.ID).Sequence >= o.publishedSequence {
+				nodeCount++
+			}
+		}
+		if nodeCount >= 2 && peer.organization.isHonest {
+			holderCount++
+		}
+	}
+	return 2*holderCount > len(o.peers)
+}
+
+// RestoreAll kills all three nodes and restores a backup. Afterwards the checks
+// expect only what the organization had published: its blocks and erasure tags.
+func (o *Organization) RestoreAll(backup Backup) {
+	for index, node := range o.Nodes {
+		node.RollBack(backup[index])
+	}
+	o.restoreCount, o.restoredSequence, o.pendingOperationCount = o.restoreCount+1, o.publishedSequence, 0
+	o.simulation.checker.ForgetChainAfter(o.ID, o.restoredSequence)
+	for _, record := range o.records {
+		record.mayBeLost = true
+		record.isAbandoned = record.isAbandoned || !record.IsAcknowledged() || record.ID.Sequence > o.restoredSequence
+		record.isErased = record.isErased && record.Content != nil && o.simulation.checker.HasTag(block.ErasureTag(record.Content.Metadata.Salt))
+	}
+}

@@ -1,0 +1,269 @@
+package simulator
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/salvora/blocklace/internal/adversary"
+	"github.com/salvora/blocklace/internal/simulator/simnet"
+)
+
+// faultKind is one way to disturb a target node or its organization. inject
+// returns the function that ends the fault, or nil if the fault model or the
+// state of the run does not allow the fault now.
+type faultKind struct {
+	name   string
+	inject func(i *injector, target *Node) (end func())
+}
+
+var faultKinds = []faultKind{
+	{"kill", func(_ *injector, target *Node) func() { target.Kill(); return target.Start }},
+	{"power loss", func(_ *injector, target *Node) func() { target.PowerOff(); return target.Start }},
+	{"power loss on several nodes", (*injector).powerOffSeveral},
+	{"pause", toggleFault((*Node).SetPaused)},
+	{"hanging fsync", toggleFault((*Node).SetJobsHanging)},
+	{"full disk", toggleFault((*Node).SetDiskFull)},
+	{"failed fsync", func(_ *injector, target *Node) func() {
+		target.FailNextSync()
+		return func() { target.Disk.SetNextSyncFailing(false) }
+	}},
+	{"wipe", damageDisk(func(_ *injector, target *Node) { target.Wipe() })},
+	{"rollback", damageDisk(func(i *injector, target *Node) {
+		target.RollBack(selectOne(i.random, i.backups[target.organization]...)[target.peer.NodeIndex])
+	})},
+	{"corruption", damageDisk((*injector).corruptDisk)},
+	{"restore of all nodes", (*injector).restoreOrganization},
+	{"isolated node", func(i *injector, target *Node) func() { return i.Isolate(target) }},
+	{"isolated organization", func(i *injector, target *Node) func() { return i.Isolate(target.organization.Nodes...) }},
+	{"partial partition", (*injector).blockSomePairs},
+	{"link reset", (*injector).resetLinks},
+	{"key rotation", (*injector).rotateKey},
+	{"dishonest relaying", (*injector).relayDishonestly},
+	{"dishonest blocks", (*injector).sendDishonestBlocks},
+}
+
+// injector draws the faults of one seed.
+type injector struct {
+	*Simulation
+	// kinds is a random subset of faultKinds, so that each seed concentrates on a few interactions.
+	kinds   []faultKind
+	meanGap time.Duration
+	// victim gets most faults, since faults in one organization interact most.
+	victim      *Organization
+	backups     map[*Organization][]Backup
+	hasRestored bool
+	pendingEnds []func()
+	counts      map[string]int
+}
+
+func newInjector(s *Simulation) *injector {
+	i := &injector{Simulation: s, victim: selectOne(s.random, s.ListHonest()...), backups: map[*Organization][]Backup{}, counts: map[string]int{}}
+	i.meanGap = selectOne(s.random, 100*time.Millisecond, 400*time.Millisecond, time.Second)
+	share := selectOne(s.random, 0.2, 0.5, 1)
+	for len(i.kinds) == 0 {
+		i.kinds = slices.DeleteFunc(slices.Clone(faultKinds), func(faultKind) bool { return s.random.Float64() >= share })
+	}
+	for _, organization := range s.Organizations {
+		i.backups[organization] = []Backup{organization.TakeBackup()}
+	}
+	return i
+}
+
+// injectFaults runs the simulation for duration with random faults, and then ends them all.
+func (i *injector) injectFaults(duration time.Duration) {
+	for end := i.Clock.Elapsed() + duration; i.Clock.Elapsed() < end; {
+		i.Clock.RunFor(min(time.Duration(i.random.ExpFloat64()*float64(i.meanGap)), end-i.Clock.Elapsed()))
+		target := i.selectTarget()
+		if o := target.organization; i.random.IntN(4) == 0 && !slices.ContainsFunc(o.Nodes, (*Node).isDiskSuspect) {
+			i.logf("%v is backed up", o)
+			i.backups[o] = append(i.backups[o], o.TakeBackup())
+		}
+		kind := selectOne(i.random, i.kinds...)
+		if endFault := kind.inject(i, target); endFault != nil {
+			i.counts[kind.name]++
+			endOnce := sync.OnceFunc(endFault)
+			i.pendingEnds = append(i.pendingEnds, endOnce)
+			i.Clock.Schedule(i.drawFaultDuration(), endOnce)
+		}
+	}
+	i.logf("all faults end")
+	for _, endFault := range i.pendingEnds {
+		endFault()
+	}
+	i.pendingEnds = nil
+	for _, organization := range i.Organizations {
+		organization.Start()
+	}
+}
+
+func (i *injector) selectTarget() *Node {
+	organization := selectOne(i.random, i.victim, i.victim, selectOne(i.random, i.Organizations...))
+	if leader := organization.FindLeader(); leader != nil && i.random.IntN(3) == 0 {
+		return leader
+	}
+	return selectOne(i.random, organization.Nodes...)
+}
+
+func (i *injector) drawFaultDuration() time.Duration {
+	return i.Clock.DrawDuration(0, selectOne(i.random, 20*time.Millisecond, 500*time.Millisecond, 2*time.Second, 2*simnet.SilenceTimeout))
+}
+
+func toggleFault(set func(*Node, bool)) func(*injector, *Node) func() {
+	return func(_ *injector, target *Node) func() {
+		set(target, true)
+		return func() { set(target, false) }
+	}
+}
+
+func damageDisk(damage func(*injector, *Node)) func(*injector, *Node) func() {
+	return func(i *injector, target *Node) func() {
+		if !target.mayLoseDisk() {
+			return nil
+		}
+		damage(i, target)
+		return target.Start
+	}
+}
+
+func (i *injector) corruptDisk(target *Node) {
+	if i.random.IntN(2) == 0 {
+		target.Kill()
+	}
+	target.Corrupt(selectOne(i.random, 1, 3, 20), nil)
+}
+
+func (i *injector) powerOffSeveral(target *Node) func() {
+	spared := selectOne(i.random, nil, target)
+	for _, node := range target.organization.Nodes {
+		if node != spared {
+			node.PowerOff()
+			i.Clock.Schedule(i.drawFaultDuration(), node.Start)
+		}
+	}
+	return func() {}
+}
+
+// restoreOrganization restores at most one organization per run, because each
+// relies on the others for its chain.
+func (i *injector) restoreOrganization(target *Node) func() {
+	o := target.organization
+	if i.hasRestored || !o.isHonest {
+		return nil
+	}
+	o.PowerOff()
+	if i.Clock.RunFor(i.config.RoundTrip + 100*time.Millisecond); len(o.listRunning()) > 0 || !o.isChainSafeAtPeers() {
+		o.Start()
+		return nil
+	}
+	backup := selectOne(i.random, i.backups[o]...)
+	i.hasRestored, i.backups[o] = true, []Backup{backup}
+	o.RestoreAll(backup)
+	return o.Start
+}
+
+// blockSomePairs blocks random directed pairs, so most partitions are one-way and not transitive.
+func (i *injector) blockSomePairs(target *Node) func() {
+	isBlocked, share := map[[2]*Node]bool{}, selectOne(i.random, 0.2, 0.5)
+	for _, organization := range i.Organizations {
+		for _, other := range organization.Nodes {
+			for _, node := range target.organization.Nodes {
+				isBlocked[[2]*Node{node, other}] = i.random.Float64() < share
+				isBlocked[[2]*Node{other, node}] = i.random.Float64() < share
+			}
+		}
+	}
+	i.logf("%v is partly partitioned", target.organization)
+	return i.Partition(func(from, to *Node) bool { return isBlocked[[2]*Node{from, to}] })
+}
+
+func (i *injector) resetLinks(target *Node) func() {
+	i.logf("%v has links reset", target)
+	for _, channel := range []*simnet.Network{i.mesh, i.cluster} {
+		for _, link := range channel.ListLinks(target.peer) {
+			if i.random.IntN(2) == 0 {
+				channel.ResetLink(link)
+			}
+		}
+	}
+	return func() {}
+}
+
+func (i *injector) rotateKey(target *Node) func() {
+	if !target.organization.isHonest {
+		return nil
+	}
+	target.organization.RotateKey()
+	return func() {}
+}
+
+func (i *injector) selectDishonest() *Organization {
+	if len(i.config.Dishonest) == 0 {
+		return nil
+	}
+	return i.Organizations[selectOne(i.random, i.config.Dishonest...)]
+}
+
+// relayDishonestly does not end, because the promises hold regardless.
+func (i *injector) relayDishonestly(*Node) func() {
+	o := i.selectDishonest()
+	if o == nil {
+		return nil
+	}
+	behaviors := adversary.Behavior(i.random.Uint()&i.random.Uint()) & adversary.AllBehaviors
+	i.logf("%v has behaviors %b", o, behaviors)
+	o.SetBehaviors(behaviors)
+	return func() {}
+}
+
+func (i *injector) sendDishonestBlocks(*Node) func() {
+	o := i.selectDishonest()
+	if o == nil {
+		return nil
+	}
+	attack, name := drawAttack(i.random, i.selectDishonest().GetIdentity(), i.drawFaultDuration())
+	i.logf("%v attacks: %s", o, name)
+	o.Attack(attack)
+	return func() {}
+}
+
+func drawAttack(random *rand.Rand, offender adversary.Identity, duration time.Duration) (attack func(*adversary.Adversary), name string) {
+	count, depth := selectOne(random, 1, 2, 3, 20), selectOne(random, 1, 2, 10)
+	switch random.IntN(6) {
+	case 0:
+		return func(a *adversary.Adversary) { a.Forge(3*count, duration) }, "forge"
+	case 1:
+		return (*adversary.Adversary).PointToNothing, "point to nothing"
+	case 2:
+		return func(a *adversary.Adversary) { a.SendNewestFirst(count) }, "newest first"
+	case 3:
+		return func(a *adversary.Adversary) { a.ImportForks(offender, count, duration) }, "import forks"
+	default:
+		return func(a *adversary.Adversary) {
+			a.Equivocate(adversary.Equivocation{Count: count, Depth: depth, Duration: duration})
+		}, "equivocate"
+	}
+}
+
+// checkDegradedService requires appends and convergence while one node of some
+// organizations stays down. The same node index is down everywhere, because
+// links join equal indexes, and two indexes remain.
+func (i *injector) checkDegradedService() {
+	nodeIndex := i.random.IntN(len(i.victim.Nodes))
+	for _, organization := range i.ListHonest() {
+		if node := organization.Nodes[nodeIndex]; node.mayLoseDisk() && (organization == i.victim || i.random.IntN(2) == 0) {
+			i.counts["lasting node failure"]++
+			selectOne(i.random, node.Kill, node.PowerOff)()
+		}
+	}
+	var records []*Record
+	for _, organization := range i.ListHonest() {
+		records = append(records, organization.AppendMany(1)...)
+	}
+	i.WaitForAcknowledgment(records...)
+	i.WaitForSync()
+	for _, organization := range i.Organizations {
+		organization.Start()
+	}
+}

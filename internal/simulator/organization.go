@@ -1,0 +1,171 @@
+package simulator
+
+import (
+	"crypto"
+	"crypto/ed25519"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/adversary"
+	"github.com/salvora/blocklace/internal/network"
+	"github.com/salvora/blocklace/internal/sequencer"
+	"github.com/salvora/blocklace/internal/signer"
+	"github.com/salvora/blocklace/internal/simulator/simdisk"
+	"github.com/salvora/blocklace/internal/testnetwork"
+)
+
+// Organization is one member: three nodes, its keys and its clients' records.
+type Organization struct {
+	ID    block.MemberID
+	Nodes []*Node
+
+	simulation *Simulation
+	index      int
+	member     *testnetwork.Member
+	isHonest   bool
+	isAbsent   bool
+	peers      []peering
+	keys       []signer.Key
+	keyring    *signer.Keyring
+	records    []*Record
+	// publishedSequence is the highest own sequence that a stopped node had in its store.
+	publishedSequence uint64
+	// restoredSequence is the last own block that survived a restore of all three nodes.
+	restoredSequence      uint64
+	restoreCount          int
+	pendingOperationCount int
+	behaviors             adversary.Behavior
+}
+
+type peering struct {
+	organization     *Organization
+	primaryNodeIndex int
+}
+
+func (s *Simulation) newOrganization(index int, member *testnetwork.Member) *Organization {
+	o := &Organization{
+		ID: member.ID, simulation: s, index: index, member: member, keyring: signer.New(),
+		isHonest: !slices.Contains(s.config.Dishonest, index), isAbsent: slices.Contains(s.config.Absent, index),
+	}
+	s.checker.AddMember(o.ID, testnetwork.PublicKey(member.RootKey), o.isHonest)
+	o.addKey(member.SigningKey)
+	for nodeIndex := range network.NodeCount {
+		node := &Node{
+			Disk: simdisk.New(s.random.Uint64()), simulation: s, organization: o,
+			peer: network.Peer{Member: o.ID, NodeIndex: nodeIndex}, exposure: s.checker.AddNode(o.ID),
+		}
+		for _, sibling := range o.Nodes {
+			s.mesh.Connect(node.peer, sibling.peer, false)
+			s.cluster.Connect(node.peer, sibling.peer, false)
+		}
+		o.Nodes, s.nodes[node.peer] = append(o.Nodes, node), node
+	}
+	return o
+}
+
+func (o *Organization) String() string { return fmt.Sprintf("organization %d", o.index) }
+
+// Start starts the nodes that are not running.
+func (o *Organization) Start() {
+	o.isAbsent = false
+	for _, node := range o.Nodes {
+		node.Start()
+	}
+}
+
+// PowerOff cuts the power of all three nodes.
+func (o *Organization) PowerOff() {
+	for _, node := range o.Nodes {
+		node.PowerOff()
+	}
+}
+
+// FindLeader returns the running node that leads the highest term, or nil.
+func (o *Organization) FindLeader() (leader *Node) {
+	var term uint64
+	for _, node := range o.listRunning() {
+		if status := node.Core().Sequencer.Status(); status.Role == sequencer.RoleLeader && status.Term >= term {
+			leader, term = node, status.Term
+		}
+	}
+	return leader
+}
+
+func (o *Organization) listRunning() []*Node {
+	return slices.DeleteFunc(slices.Clone(o.Nodes), func(node *Node) bool { return node.process == nil })
+}
+
+// RotateKey installs a new signing key on all three nodes and asks one of them
+// to start using it. It makes one attempt.
+func (o *Organization) RotateKey() {
+	key := o.simulation.keys.DeriveKey(fmt.Sprintf("%v rotation %d", o.ID, len(o.keys)))
+	o.addKey(key)
+	if running := o.listRunning(); len(running) > 0 {
+		node := selectOne(o.simulation.random, running...)
+		node.Core().Sequencer.RotateKey(testnetwork.PublicKey(key), func(_ block.ID, err error) {
+			o.simulation.logf("%v has rotated its key: error %v", node, err)
+		})
+	}
+}
+
+func (o *Organization) addKey(key ed25519.PrivateKey) {
+	o.keys = append(o.keys, signer.Key{Signer: checkedSigner{key, o}, Credential: o.member.Certify(key, uint64(len(o.keys)+1))})
+	o.keyring.SetKeys(o.keys...)
+}
+
+func (o *Organization) listPublicKeys() (keys []block.PublicKey) {
+	for _, key := range o.keys {
+		keys = append(keys, key.Credential.Key)
+	}
+	return keys
+}
+
+// checkedSigner shows the checker everything that an organization signs, sent or not.
+type checkedSigner struct {
+	crypto.Signer
+	organization *Organization
+}
+
+func (c checkedSigner) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	s := c.organization.simulation
+	s.check(c.organization, s.checker.CheckSigning(message))
+	return c.Signer.Sign(random, message, options)
+}
+
+// GetIdentity returns the organization's first signing key for an adversary.
+func (o *Organization) GetIdentity() adversary.Identity {
+	return adversary.Identity{
+		NetworkID: o.simulation.keys.ID, Signer: o.member.SigningKey, Credential: o.member.Credential,
+		MaxRangeBlocks: o.simulation.config.Settings.MaxBlocksPerSignature,
+	}
+}
+
+// Attack calls attack with the adversary of each running node of a dishonest organization.
+func (o *Organization) Attack(attack func(*adversary.Adversary)) {
+	for _, node := range o.listRunning() {
+		attack(node.process.adversary)
+	}
+}
+
+// SetBehaviors sets how a dishonest organization relays, also after restarts.
+func (o *Organization) SetBehaviors(behaviors adversary.Behavior) {
+	o.behaviors = behaviors
+	o.Attack(func(a *adversary.Adversary) { a.SetBehaviors(behaviors) })
+}
+
+// StopSequencing cuts the cluster links for good, so that a dishonest
+// organization creates only the blocks of its adversaries.
+func (o *Organization) StopSequencing() {
+	for index, node := range o.Nodes {
+		o.simulation.cluster.Disconnect(node.peer, o.Nodes[(index+1)%len(o.Nodes)].peer)
+	}
+}
+
+func (o *Organization) listPeerIDs() (ids []block.MemberID) {
+	for _, peer := range o.peers {
+		ids = append(ids, peer.organization.ID)
+	}
+	return ids
+}
