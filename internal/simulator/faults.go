@@ -135,6 +135,6 @@ func (o *Organization) RestoreAll(backup Backup) {
 	for _, record := range o.records {
 		record.mayBeLost = true
 		record.isAbandoned = record.isAbandoned || !record.IsAcknowledged() || record.ID.Sequence > o.restoredSequence
-		record.isErased = record.isErased && record.Content != nil && o.simulation.checker.HasTag(block.ErasureTag(record.Content.Metadata.Salt))
+		record.isErased = record.isErased && record.Content != nil && o.simulation.checker.HasTag(block.ErasureTag(record.Content.Metadata.Salt, record.ID.Sequence))
 	}
 }

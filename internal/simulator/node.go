@@ -82,7 +82,7 @@ func (n *Node) Start() {
 		ReplicaLoop: started.loops[0], SequencerLoop: started.loops[1], FS: n.Disk.FS(), Directory: dataDirectory,
 		Roster: s.keys.Roster, Self: n.peer, Keyring: o.keyring, Verifier: s.verifier, Logger: n.newLogger(),
 		ReplicaRandom: s.Clock.NewRandom(), SequencerRandom: s.newChaCha8(),
-		Bootstrap: true, SegmentBytes: s.config.SegmentBytes, RedundantEntry: s.config.RedundantEntry,
+		Bootstrap: true, SegmentBytes: s.config.SegmentBytes, CheckpointBytes: s.config.CheckpointBytes, RedundantEntry: s.config.RedundantEntry,
 		OnFailure:   func(err error) { s.Clock.Schedule(0, func() { n.handleFailure(started, err) }) },
 		UpdatePeers: n.updatePeers,
 	})

@@ -104,7 +104,7 @@ func (o *Organization) RotateKey() {
 	o.addKey(key)
 	if running := o.listRunning(); len(running) > 0 {
 		node := selectOne(o.simulation.random, running...)
-		node.Core().Sequencer.RotateKey(testnetwork.PublicKey(key), func(_ block.ID, err error) {
+		node.Core().Sequencer.RotateKey(o.keys[len(o.keys)-1].Credential, func(err error) {
 			o.simulation.logf("%v has rotated its key: error %v", node, err)
 		})
 	}
