@@ -75,7 +75,7 @@ func (o *Organization) loadRanges(ranges []block.Range) {
 	s := o.simulation
 	for _, node := range o.Nodes {
 		node.Kill()
-		store, err := blockstore.Open(blockstore.Options{FS: node.Disk.FS(), Directory: dataDirectory + "/" + datadir.Graph, NetworkID: s.keys.ID})
+		store, err := blockstore.Open(blockstore.Options{FS: node.Disk.FS(), Directory: dataDirectory + datadir.Graph, NetworkID: s.keys.ID})
 		s.check(node, err)
 		for _, signed := range ranges {
 			hashed, err := block.HashRange(signed)

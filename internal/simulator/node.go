@@ -18,7 +18,8 @@ import (
 	"github.com/salvora/blocklace/internal/simulator/simnet"
 )
 
-const dataDirectory = "data"
+// dataDirectory is the root of the disk, because a real node creates its own before it opens its core.
+const dataDirectory = "/"
 
 // reopenDelay is how long a node waits after a storage error before it opens its core again.
 const reopenDelay = 500 * time.Millisecond

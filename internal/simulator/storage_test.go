@@ -35,7 +35,7 @@ func TestCorruptNodeServesOnlyRepairedDataAsLeader(t *testing.T) {
 				stopLoad()
 				s.WaitForSync()
 				node := s.Organizations[0].Nodes[0]
-				node.Corrupt(30, func(path string) bool { return strings.Contains(path, "/"+directory+"/") })
+				node.Corrupt(30, func(path string) bool { return strings.HasPrefix(path, directory) })
 				if isRestarted {
 					node.Kill()
 					node.Start()
