@@ -3,7 +3,6 @@ package checker
 import (
 	"errors"
 	"fmt"
-	"math/big"
 	"slices"
 
 	"github.com/salvora/blocklace/block"
@@ -26,8 +25,18 @@ type Node struct {
 
 	checker  *Checker
 	frontier block.Frontier
-	// exposed and everExposed are sets of Block.index: since the last Restart, and ever.
-	exposed, everExposed big.Int
+	// exposed has the blocks seen since the last Restart.
+	exposed, everExposed blockSet
+}
+
+// blockSet is indexed by Block.index.
+type blockSet []bool
+
+func (s blockSet) contains(member *Block) bool { return member.index < len(s) && s[member.index] }
+
+func (s *blockSet) add(member *Block) {
+	*s = append(*s, make([]bool, max(member.index+1-len(*s), 0))...)
+	(*s)[member.index] = true
 }
 
 // AddNode registers a node of an honest member.
@@ -38,23 +47,20 @@ func (c *Checker) AddNode(member block.MemberID) *Node {
 }
 
 // Restart forgets what the node has exposed, so that Inspect reads all of it again.
-func (n *Node) Restart() {
-	n.frontier = nil
-	n.exposed.SetInt64(0)
-}
+func (n *Node) Restart() { n.frontier, n.exposed = nil, nil }
 
 // Frontier returns the heads that the last successful Inspect saw.
 func (n *Node) Frontier() block.Frontier { return n.frontier }
 
 // IsExposing reports whether Inspect has seen a block since the last Restart.
-func (n *Node) IsExposing(id block.ID) bool { return n.checker.isInSet(&n.exposed, id) }
+func (n *Node) IsExposing(id block.ID) bool { return n.checker.isInSet(n.exposed, id) }
 
-func (c *Checker) isInSet(set *big.Int, id block.ID) bool {
+func (c *Checker) isInSet(set blockSet, id block.ID) bool {
 	if id.Sequence == 0 {
 		return id.Hash == c.networkID
 	}
 	found := c.blocksByID[id]
-	return found != nil && set.Bit(found.index) == 1
+	return found != nil && set.contains(found)
 }
 
 // Inspect verifies the blocks that view has gained since the last call, and
@@ -72,9 +78,9 @@ func (n *Node) Inspect(view View) ([]*Block, error) {
 			return nil, fmt.Errorf("P2: exposed range after %v: %w", getParentID(&ranges[index]), err)
 		}
 		for _, exposed := range blocks {
-			if n.exposed.Bit(exposed.index) == 0 {
-				n.exposed.SetBit(&n.exposed, exposed.index, 1)
-				n.everExposed.SetBit(&n.everExposed, exposed.index, 1)
+			if !n.exposed.contains(exposed) {
+				n.exposed.add(exposed)
+				n.everExposed.add(exposed)
 				added = append(added, exposed)
 			}
 		}
@@ -132,7 +138,7 @@ func (n *Node) checkPredecessors(exposed *Block) error {
 		}
 		holderCount := 0
 		for _, holder := range creator.nodes {
-			if holder.IsDiskCorrupt || n.checker.isInSet(&holder.everExposed, predecessor) {
+			if holder.IsDiskCorrupt || n.checker.isInSet(holder.everExposed, predecessor) {
 				holderCount++
 			}
 		}
