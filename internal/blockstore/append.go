@@ -25,7 +25,7 @@ func (s *Store) AppendAndSeal(group []*block.HashedRange, now time.Time) error {
 }
 
 func (s *Store) appendGroup(group []*block.HashedRange, now time.Time, endsSegment bool) error {
-	if err := s.getFailure(); err != nil || len(group) == 0 {
+	if err := s.Err(); err != nil || len(group) == 0 {
 		return err
 	}
 	headers, err := s.planner.assignBranches(s, group)
@@ -104,7 +104,7 @@ func (s *Store) dropSealedSegments() {
 // Flush writes the buffered groups with one system call and does not sync them.
 // After an error the store has failed for good.
 func (s *Store) Flush() error {
-	if err := s.getFailure(); err != nil || len(s.buffer) == 0 {
+	if err := s.Err(); err != nil || len(s.buffer) == 0 {
 		return err
 	}
 	active := s.active

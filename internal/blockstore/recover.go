@@ -148,7 +148,7 @@ func (s *Store) discardTail(last *replayedSegment, existing []fileID) error {
 func (s *Store) rebuildSegment(number uint32, cause error) error {
 	s.rebuildMu.Lock()
 	defer s.rebuildMu.Unlock()
-	if err := s.getFailure(); err != nil {
+	if err := s.Err(); err != nil {
 		return err
 	}
 	s.logger.Warn("rebuilding a segment's journal and index", "segment", number, "cause", cause)
@@ -181,7 +181,7 @@ func (s *Store) rebuildSegment(number uint32, cause error) error {
 func (s *Store) abandonLog(at position) error {
 	s.syncMu.Lock()
 	defer s.syncMu.Unlock()
-	if err := s.getFailure(); err != nil {
+	if err := s.Err(); err != nil {
 		return err
 	}
 	err := s.recordFailure(fmt.Errorf("the record at offset %d of %s and its descriptor are both lost; "+

@@ -108,7 +108,7 @@ func (s *Store) identifyCorruptRecord(at position) error {
 // rewritten byte for byte and the log's causal order is unchanged. Repairing a
 // range that is not damaged does nothing.
 func (s *Store) Repair(damage Damage, ranges []*block.HashedRange) error {
-	if err := s.getFailure(); err != nil {
+	if err := s.Err(); err != nil {
 		return err
 	}
 	records := s.listDamagedRecords()
@@ -136,7 +136,7 @@ func (s *Store) Repair(damage Damage, ranges []*block.HashedRange) error {
 func (s *Store) overwriteLog(at position, data []byte) error {
 	s.syncMu.Lock()
 	defer s.syncMu.Unlock()
-	if err := s.getFailure(); err != nil {
+	if err := s.Err(); err != nil {
 		return err
 	}
 	if err := s.files.overwrite(fileID{at.segment, logFile}, data, int64(at.offset)); err != nil {

@@ -138,7 +138,7 @@ func Open(options Options) (*Store, error) {
 // closes its files. The writer must have stopped.
 func (s *Store) Close() error {
 	var err error
-	switch failure := s.getFailure(); {
+	switch failure := s.Err(); {
 	case errors.Is(failure, ErrClosed):
 		return nil
 	case failure == nil:
@@ -150,7 +150,7 @@ func (s *Store) Close() error {
 	defer s.rebuildMu.Unlock()
 	s.syncMu.Lock()
 	defer s.syncMu.Unlock()
-	if s.getFailure() == nil {
+	if s.Err() == nil {
 		err = s.active.syncJournal()
 	}
 	s.mu.Lock()
@@ -199,7 +199,9 @@ func (s *Store) recordFailure(err error) error {
 	return s.failure
 }
 
-func (s *Store) getFailure() error {
+// Err returns the error that has failed or closed the store, or nil. A read can
+// fail the store too, so a writer that is idle must poll it.
+func (s *Store) Err() error {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.failure

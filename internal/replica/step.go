@@ -73,6 +73,9 @@ func (r *Replica) step() {
 }
 
 func (r *Replica) runHeartbeat() {
+	if err := r.options.Store.Err(); err != nil {
+		r.fail(err)
+	}
 	if r.hasFailed {
 		return
 	}
