@@ -72,7 +72,8 @@ func (o *Organization) retryOperation(attempt func(node *Node, reply func(isSucc
 
 // NewRecord returns a record with a unique payload of at least payloadBytes.
 func (o *Organization) NewRecord(payloadBytes int, references ...block.ID) *Record {
-	name := fmt.Sprintf("%d-%d;", o.index, len(o.records))
+	// The random part keeps a flipped bit from turning one record's bytes into another's.
+	name := fmt.Sprintf("%d-%d-%08x", o.index, len(o.records), o.simulation.random.Uint32())
 	payload := []byte(privateMarker + "payload-" + name)
 	record := &Record{Request: sequencer.AppendRequest{
 		Kind: privateMarker + "kind", IdempotencyKey: privateMarker + "key-" + name, References: references,
