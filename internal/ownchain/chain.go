@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/durable"
 	"github.com/salvora/blocklace/internal/raftlog"
 	"github.com/salvora/blocklace/internal/slotfile"
 )
@@ -42,17 +43,6 @@ func (o *Options) getIdentity() raftlog.Identity {
 }
 
 func (o *Options) getPath(name string) string { return o.FS.PathJoin(o.Directory, name) }
-
-func (o *Options) syncDirectory(directory string) error {
-	file, err := o.FS.OpenDir(directory)
-	if err == nil {
-		err = errors.Join(file.Sync(), file.Close())
-	}
-	if err != nil {
-		return fmt.Errorf("sync directory %s: %w", directory, err)
-	}
-	return nil
-}
 
 func (o *Options) removeFile(name string) error {
 	if err := o.FS.Remove(o.getPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -138,7 +128,7 @@ func openAt(options Options, checkpoint state) (_ *Chain, err error) {
 		}
 		c.summary = decodeSummary(slot)
 	}
-	return c, errors.Join(options.syncDirectory(options.Directory), options.syncDirectory(options.FS.PathDir(options.Directory)))
+	return c, errors.Join(durable.SyncDirectory(options.FS, options.Directory), durable.SyncDirectory(options.FS, options.FS.PathDir(options.Directory)))
 }
 
 // openIndex opens an index that is no older than the checkpoint and no newer than the log.

@@ -3,15 +3,12 @@ package ownchain
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
 	"math"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/binenc"
+	"github.com/salvora/blocklace/internal/durable"
 	"github.com/salvora/blocklace/internal/slotfile"
 )
 
@@ -53,12 +50,8 @@ func (s *state) encode() []byte {
 }
 
 func readCheckpoint(options *Options) (stored state, err error) {
-	file, err := options.FS.Open(options.getPath(checkpointFileName))
+	data, err := durable.ReadFile(options.FS, options.getPath(checkpointFileName))
 	if err != nil {
-		return state{}, err
-	}
-	data, err := io.ReadAll(file)
-	if err := errors.Join(err, file.Close()); err != nil {
 		return state{}, err
 	}
 	reader := binenc.NewReader(data)
@@ -77,29 +70,11 @@ func readCheckpoint(options *Options) (stored state, err error) {
 	return stored, nil
 }
 
-func writeCheckpoint(options *Options, value *state) error {
-	temporaryPath := options.getPath(checkpointFileName + ".tmp")
-	file, err := options.FS.Create(temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if _, err = file.Write(value.encode()); err == nil {
-		err = file.Sync()
-	}
-	if err := errors.Join(err, file.Close()); err != nil {
-		return fmt.Errorf("write %s: %w", temporaryPath, err)
-	}
-	if err := options.FS.Rename(temporaryPath, options.getPath(checkpointFileName)); err != nil {
-		return err
-	}
-	return options.syncDirectory(options.Directory)
-}
-
 func discardCheckpoint(options *Options) error {
 	if err := options.removeFile(checkpointFileName); err != nil {
 		return err
 	}
-	return options.syncDirectory(options.Directory)
+	return durable.SyncDirectory(options.FS, options.Directory)
 }
 
 // DiscardCheckpoint makes the next Open rebuild the indexes. Call it after an
@@ -148,7 +123,7 @@ func (p *Checkpoint) Run() error {
 			return err
 		}
 	}
-	return writeCheckpoint(&p.chain.options, &p.state)
+	return durable.ReplaceFile(p.chain.options.FS, p.chain.options.getPath(checkpointFileName), p.state.encode())
 }
 
 // End records that Run has succeeded.

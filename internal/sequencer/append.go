@@ -109,10 +109,21 @@ func (s *Sequencer) startAppend(batch *appendBatch) {
 		s.refuseOperation(batch.operation, fmt.Sprintf("more than %d own blocks are not yet published", maxUnpublishedBlocks))
 		return
 	}
-	if _, err := s.getSigner(s.chain.Head().Sequence + 1); err != nil {
-		batch.operation.fail(err)
+	if _, err := s.getSigner(s.chain.Head().Sequence + 1); err == nil {
+		s.checkRecords(batch)
 		return
 	}
+	// This node may not have applied the rotation that retired the key.
+	s.awaitBarrier(batch.operation, func() {
+		if _, err := s.getSigner(s.chain.Head().Sequence + 1); err != nil {
+			batch.operation.fail(err)
+		} else {
+			s.checkRecords(batch)
+		}
+	})
+}
+
+func (s *Sequencer) checkRecords(batch *appendBatch) {
 	var references []block.ID
 	for i := range batch.records {
 		// A retry that is recognized here leaves no copy of its content in the log.

@@ -1,0 +1,220 @@
+package sequencer_test
+
+import (
+	"bytes"
+	"errors"
+	"path"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/durable"
+	"github.com/salvora/blocklace/internal/sequencer"
+	"github.com/salvora/blocklace/internal/testnetwork"
+)
+
+// flipBitAt inverts a bit at the first occurrence of pattern in a stopped node's log.
+func (n *node) flipBitAt(pattern []byte) {
+	logPath := path.Join(ownDirectory, "log")
+	data := testnetwork.Must(durable.ReadFile(n.disk.FS(), logPath))
+	data[bytes.Index(data, pattern)] ^= 1
+	n.cluster.checkError(durable.ReplaceFile(n.disk.FS(), logPath, data), nil)
+}
+
+func (n *node) checkOffline() sequencer.CheckReport {
+	report, err := sequencer.Check(n.disk.FS(), ownDirectory, n.cluster.consortium.ID, n.peer.Member, nil)
+	n.cluster.checkError(err, nil)
+	return report
+}
+
+func TestScrubRepairsRandomBitFlips(t *testing.T) {
+	for seed := range uint64(30) {
+		c := startCluster(t, seed)
+		ids := c.nodes[0].appendRecords(300)
+		c.nodes[1].eraseRecords(ids[:30]...)
+		c.clock.RunFor(time.Second)
+		victim := c.nodes[seed%3]
+		victim.kill()
+		victim.disk.FlipBits(8, func(name string) bool { return seed%2 == 0 || path.Base(name) == "log" })
+		victim.start()
+		c.clock.RunFor(10 * time.Second)
+		c.waitUntilReady()
+		if status := victim.Status(); status.PendingRepairs != 0 {
+			t.Fatalf("seed %d: %d repairs are pending", seed, status.PendingRepairs)
+		}
+		victim.appendRecords(10)
+		c.checkAcknowledged()
+	}
+}
+
+func TestReadRepairsCorruptRecordAndKeepsLaterOnes(t *testing.T) {
+	c := startCluster(t, 1)
+	ids := c.nodes[0].appendRecords(5000) // The scrub reaches the last ones after the reads do.
+	record, other := testnetwork.Must(c.nodes[0].readContent(ids[4500])).Record, testnetwork.Must(c.nodes[0].readContent(ids[4000])).Record
+	c.clock.RunFor(time.Second)
+	victim := c.nodes[2]
+	victim.kill()
+	victim.flipBitAt(record.Payload.Content)
+	if report := victim.checkOffline(); len(report.Problems) != 1 {
+		t.Fatalf("offline check reports %q, expected one problem", report.Problems)
+	}
+	victim.flipBitAt(other.Metadata.Salt[:])
+	victim.start()
+	c.checkAcknowledged()
+	if repairCount := victim.Status().Counters.Repairs; repairCount != 2 || len(victim.failures) > 0 {
+		t.Fatalf("%d repairs and failures %v, expected 2 and none", repairCount, victim.failures)
+	}
+	victim.kill()
+	if report := victim.checkOffline(); len(report.Problems) != 0 || report.RecordCount != 5000 {
+		t.Fatalf("offline check reports %+v, expected 5000 intact records", report)
+	}
+}
+
+func TestRecordCorruptEverywhereIsUnavailableAndErasable(t *testing.T) {
+	c := startCluster(t, 1)
+	ids := c.nodes[0].appendRecords(300)
+	c.clock.RunFor(time.Second)
+	for _, member := range c.nodes {
+		member.kill()
+		member.flipBitAt(c.acknowledged[ids[0]])
+	}
+	c.startAll()
+	c.waitUntilReady()
+	_, err := c.nodes[0].readContent(ids[0])
+	c.checkError(err, sequencer.ErrUnavailable)
+	c.nodes[0].eraseRecords(ids[0])
+	c.checkAcknowledged()
+	c.clock.RunFor(time.Second)
+	for _, member := range c.nodes {
+		if count := member.Status().PendingRepairs; count != 0 {
+			t.Fatalf("node %d still requests %d regions", member.peer.NodeIndex, count)
+		}
+	}
+}
+
+func TestLeaderRepairsCorruptEntryForWipedFollower(t *testing.T) {
+	c := startCluster(t, 1)
+	record := testnetwork.Must(c.nodes[0].readContent(c.nodes[0].appendRecords(300)[0])).Record
+	c.clock.RunFor(time.Second)
+	c.killAll()
+	c.nodes[0].flipBitAt(record.Metadata.Salt[:])
+	c.nodes[1].flipBitAt(record.Payload.Content)
+	c.nodes[2].disk.Wipe()
+	c.startAll()
+	c.checkAcknowledged()
+}
+
+func TestStorageErrorsCountAsNotDurable(t *testing.T) {
+	for _, fault := range []error{syscall.ENOSPC, syscall.EIO} {
+		for seed := range uint64(6) {
+			c := startCluster(t, seed)
+			victim, healthy := c.nodes[seed%3], c.nodes[(seed+1)%3]
+			victim.disk.SetFull(fault == syscall.ENOSPC)
+			victim.disk.SetNextSyncFailing(fault == syscall.EIO)
+			healthy.appendRecords(200)
+			c.clock.RunFor(3 * time.Second)
+			if len(victim.failures) == 0 || !errors.Is(victim.failures[0], fault) {
+				t.Fatalf("failures are %v, expected %v", victim.failures, fault)
+			}
+			victim.disk.SetFull(false)
+			c.checkAcknowledged()
+			victim.powerOff()
+			if report := victim.checkOffline(); report.RecordCount != 200 || len(report.Problems) > 0 {
+				t.Fatalf("after %v and a power loss the disk has %+v, expected 200 intact records", fault, report)
+			}
+		}
+	}
+}
+
+func TestTwoNodesCarryOnPastHangingSync(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, follower, _ := c.getRoles()
+	leader.loop.SetJobsHanging(true)
+	ids := follower.appendRecords(10)
+	c.waitUntil("publication by another leader", func() bool { return c.getPublishedSequence() == ids[9].Sequence })
+	c.clock.RunFor(5 * time.Second)
+	leader.checkWaiting("fsync")
+	leader.loop.SetJobsHanging(false)
+	c.checkAcknowledged()
+}
+
+func TestNoAcknowledgementWithOneWorkingDisk(t *testing.T) {
+	for index := range 3 {
+		c := startCluster(t, 1)
+		c.nodes[(index+1)%3].loop.SetJobsHanging(true)
+		c.nodes[(index+2)%3].loop.SetJobsHanging(true)
+		if c.checkError(c.nodes[index].tryAppend(c.newRequest()).Err, sequencer.ErrUnavailable); len(c.signedHashes) > 0 {
+			t.Fatalf("node %d signed a block that is durable on one node", index)
+		}
+	}
+}
+
+func TestErasureDestroysEveryCopy(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, follower, stale := c.getRoles()
+	request := c.newRequest()
+	// The isolated leader keeps an uncommitted copy, and concurrent retries commit two.
+	c.isolate(leader)
+	leader.startAppend(request)
+	retry := stale.startAppend(request)
+	id := follower.tryAppend(request).ID
+	c.waitForResults(retry)
+	record := testnetwork.Must(follower.readContent(id)).Record
+	others := follower.appendRecords(200)
+	snapshot := stale.disk.TakeSnapshot()
+	follower.eraseRecords(append(others[:100:100], id)...)
+	c.links.Heal()
+	c.clock.RunFor(3 * time.Second)
+	secrets := [][]byte{request.Payload, request.Terms, record.Terms.Salt[:], record.Payload.Salt[:]}
+	c.checkAbsent(secrets...)
+
+	stale.kill()
+	stale.disk.Restore(snapshot)
+	stale.start()
+	c.checkAcknowledged()
+	c.clock.RunFor(time.Second)
+	c.checkAbsent(secrets...)
+
+	content := testnetwork.Must(stale.readContent(id))
+	tagHeader := c.getPublishedHeader(content.ErasureSequence)
+	if content.Digests != record.Digests() || content.Metadata.Kind != request.Kind || tagHeader.Tags[0] != block.ErasureTag(record.Metadata.Salt, id.Sequence) {
+		t.Fatalf("erased content %+v lacks its metadata, its digests or its tag", content)
+	}
+	if result := follower.tryAppend(request); !result.IsDuplicate || result.ID != id {
+		t.Fatalf("retry after the erasure has result %+v, expected a duplicate", result)
+	}
+	head := follower.Status().Head
+	follower.eraseRecords(id)
+	c.checkError(c.waitForError(func(done func(error)) { follower.Erase([]block.ID{others[150], {Sequence: 1}}, done) }), sequencer.ErrNotFound)
+	if c.checkAbsent(secrets...); follower.Status().Head != head {
+		t.Fatal("a repeated or refused erasure has appended a block")
+	}
+}
+
+func TestErasureCompletesAcrossPowerLoss(t *testing.T) {
+	for step := range 60 {
+		c := startCluster(t, uint64(step))
+		request := c.newRequest()
+		request.Payload = bytes.Repeat(request.Payload, 200)
+		c.nodes[0].eraseRecords(c.nodes[0].tryAppend(request).ID)
+		c.waitUntil("the overwrite", func() bool { return len(c.nodes[0].disk.FindBytes(request.Payload)) == 0 || c.random.IntN(20) == 0 })
+		for _, member := range c.nodes {
+			member.powerOff()
+		}
+		c.startAll()
+		c.checkAcknowledged()
+		c.clock.RunFor(time.Second)
+		c.checkAbsent(request.Payload[:24])
+	}
+}
+
+func TestReadAtAnyNodeReflectsErasureAtFollower(t *testing.T) {
+	c := startCluster(t, 1)
+	for i, id := range c.nodes[0].appendRecords(90) {
+		c.nodes[i%3].eraseRecords(id)
+		if content, err := c.nodes[i/3%3].readContent(id); err != nil || content.State != sequencer.ContentErased {
+			t.Fatalf("read after erasure %d has state %d and error %v", i, content.State, err)
+		}
+	}
+}

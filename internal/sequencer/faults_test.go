@@ -1,0 +1,144 @@
+package sequencer_test
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/sequencer"
+	"github.com/salvora/blocklace/internal/simulator/simdisk"
+)
+
+var seedCount = flag.Uint64("seeds", 40, "number of seeds of TestRandomFaults")
+
+// client retries each append at random nodes until it is acknowledged, and erases some records.
+type client struct {
+	*cluster
+	pendingCount, appendCount int
+	erasedPayloads            [][]byte
+}
+
+func (c *client) retryAtAnyNode(attempt func(member *node, done func(error))) {
+	member := c.nodes[c.random.IntN(3)]
+	c.pendingCount++
+	attempt(member, func(err error) {
+		if err == nil {
+			c.pendingCount--
+			return
+		}
+		c.checkError(err, sequencer.ErrUnavailable)
+		c.clock.Schedule(200*time.Millisecond, func() {
+			c.pendingCount--
+			c.retryAtAnyNode(attempt)
+		})
+	})
+}
+
+func (c *client) startRequest() {
+	request := c.newRequest()
+	c.appendCount++
+	c.retryAtAnyNode(func(member *node, done func(error)) {
+		member.Append([]sequencer.AppendRequest{request}, func(results []sequencer.AppendResult) {
+			if id := results[0].ID; results[0].Err == nil {
+				if c.acknowledged[id] = request.Payload; c.random.IntN(4) == 0 {
+					c.acknowledged[id], c.erasedPayloads = nil, append(c.erasedPayloads, request.Payload)
+					c.retryAtAnyNode(func(member *node, done func(error)) { member.Erase([]block.ID{id}, done) })
+				}
+			}
+			done(results[0].Err)
+		})
+	})
+}
+
+// injectFault applies a random fault, and returns its undo function. It damages
+// a disk only while all three nodes are ready, which is the fault model.
+func (c *cluster) injectFault(snapshots []*simdisk.Snapshot) (undo func()) {
+	victim := c.nodes[c.random.IntN(3)]
+	if leader := c.findLeader(); leader != nil && c.random.IntN(2) == 0 {
+		victim = leader
+	}
+	switch fault := c.random.IntN(10); {
+	case fault == 0:
+		c.isolate(victim)
+		return c.links.Heal
+	case fault == 1 && victim.isRunning:
+		victim.setPaused(true)
+		return func() { victim.setPaused(false) }
+	case fault == 2:
+		victim.loop.SetJobsHanging(true)
+		return func() { victim.loop.SetJobsHanging(false) }
+	case fault == 3:
+		victim.disk.SetNextSyncFailing(true)
+		return func() { victim.disk.SetNextSyncFailing(false) }
+	case fault == 4:
+		victim.disk.SetFull(true)
+		return func() { victim.disk.SetFull(false) }
+	case fault == 5:
+		for _, index := range c.random.Perm(3)[:1+c.random.IntN(3)] {
+			c.nodes[index].powerOff()
+		}
+	default:
+		c.waitUntilReady()
+		victim.kill()
+		switch fault {
+		case 6:
+			victim.disk.Wipe()
+		case 7:
+			victim.disk.Restore(snapshots[victim.peer.NodeIndex])
+		case 8:
+			victim.disk.FlipBits(8, nil)
+			// Corruption stays latent until the scrub has passed.
+			return func() { c.startAll(); c.clock.RunFor(8 * time.Second) }
+		}
+	}
+	return c.startAll
+}
+
+func runRandomFaults(t *testing.T, seed uint64) *cluster {
+	c := &client{cluster: startCluster(t, seed)}
+	isLoaded := true
+	c.clock.Repeat(50*time.Millisecond, func() {
+		for range c.random.IntN(3) {
+			if isLoaded && c.pendingCount < 20 {
+				c.startRequest()
+			}
+		}
+	})
+	var snapshots []*simdisk.Snapshot
+	for round := range 9 {
+		c.clock.RunFor(c.clock.DrawDuration(0, time.Second))
+		if round%3 == 0 {
+			snapshots = []*simdisk.Snapshot{c.nodes[0].disk.TakeSnapshot(), c.nodes[1].disk.TakeSnapshot(), c.nodes[2].disk.TakeSnapshot()}
+		}
+		undo := c.injectFault(snapshots)
+		c.clock.RunFor(c.clock.DrawDuration(0, 2*time.Second))
+		undo()
+	}
+	isLoaded = false
+	c.waitUntil("all requests", func() bool { return c.pendingCount == 0 })
+	c.clock.RunFor(10 * time.Second)
+	c.checkAcknowledged()
+	c.checkAbsent(c.erasedPayloads...)
+	if records, err := c.nodes[0].listRecords(sequencer.RecordFilter{Kind: "test"}); err != nil || len(records) != c.appendCount {
+		t.Fatalf("the chain has %d records with error %v, expected %d", len(records), err, c.appendCount)
+	}
+	return c.cluster
+}
+
+func TestRandomFaults(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runRandomFaults(t, seed)
+		})
+	}
+}
+
+func TestSeedDeterminesTheRun(t *testing.T) {
+	first, second := runRandomFaults(t, 1), runRandomFaults(t, 1)
+	if first.nodes[0].Status() != second.nodes[0].Status() || first.clock.EventCount() != second.clock.EventCount() {
+		t.Fatalf("two runs of one seed end in %+v and %+v", first.nodes[0].Status(), second.nodes[0].Status())
+	}
+}
