@@ -117,7 +117,11 @@ func (s *appendStream) run(ctx context.Context, service lacev1.LaceServiceClient
 	if err != nil {
 		return err
 	}
-	defer stream.Close() //nolint:errcheck // The stream has already failed.
+	// The end of ctx alone does not interrupt Receive while the request body is open.
+	s.workers.Go(func() {
+		<-ctx.Done()
+		_ = stream.Close() // the stream has already failed
+	})
 	s.workers.Go(func() { s.sendBatches(ctx, stream) })
 	for {
 		response, err := stream.Receive()

@@ -1,6 +1,10 @@
 package lacev1
 
-import "time"
+import (
+	"time"
+
+	"github.com/salvora/blocklace/block"
+)
 
 // Limits on one request.
 const (
@@ -9,7 +13,7 @@ const (
 	// MaxTermsBytes limits the terms of one record.
 	MaxTermsBytes = 1 << 20
 	// MaxReferences limits the references of one record.
-	MaxReferences = 60
+	MaxReferences = block.MaxPointers
 	// MaxIdempotencyKeyBytes limits an idempotency key.
 	MaxIdempotencyKeyBytes = 256
 	// MaxRequestBytes limits one encoded request message.

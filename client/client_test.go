@@ -1,0 +1,176 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"go.uber.org/goleak"
+
+	"github.com/salvora/blocklace/api/lacev1"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func mustAppend(t *testing.T, api *Client, kind string) *lacev1.AppendResponse {
+	t.Helper()
+	receipt, err := api.Append(t.Context(), &lacev1.AppendRequest{Kind: kind})
+	if err != nil || !strings.HasPrefix(receipt.GetId(), kind+":") {
+		t.Errorf("Append(%q) = %v, %v", kind, receipt, err)
+	}
+	return receipt
+}
+
+func TestCallsFailOver(t *testing.T) {
+	for name, fail := range map[string]func(*testing.T, *fakeNode){
+		"killed":      func(_ *testing.T, n *fakeNode) { n.kill() },
+		"unavailable": func(_ *testing.T, n *fakeNode) { n.isUnavailable.Store(true) },
+		"paused": func(t *testing.T, n *fakeNode) {
+			n.pause.Lock()
+			t.Cleanup(n.pause.Unlock)
+		},
+	} {
+		for _, isConnected := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, connected %t", name, isConnected), func(t *testing.T) {
+				t.Parallel()
+				cluster := startFakeCluster(t)
+				writer, reader := cluster.newClient(t, Options{}), cluster.newClient(t, Options{})
+				if isConnected {
+					mustAppend(t, writer, "before")
+					if _, err := reader.GetStatus(t.Context(), &lacev1.GetStatusRequest{}); err != nil {
+						t.Fatal(err)
+					}
+				}
+				fail(t, cluster.nodes[0])
+				mustAppend(t, writer, "after")
+				if status, err := reader.GetStatus(t.Context(), &lacev1.GetStatusRequest{}); err != nil || status.GetNodeIndex() == 0 {
+					t.Errorf("GetStatus = %v, %v, expected an answer from another node", status, err)
+				}
+			})
+		}
+	}
+}
+
+func TestLostResponseCreatesOneBlock(t *testing.T) {
+	cluster := startFakeCluster(t)
+	cluster.nodes[0].dropsResponses.Store(true)
+	if receipt := mustAppend(t, cluster.newClient(t, Options{}), "once"); !receipt.GetDuplicate() || cluster.getBlockCount() != 1 {
+		t.Errorf("receipt = %v with %d blocks, expected a duplicate and 1 block", receipt, cluster.getBlockCount())
+	}
+}
+
+func TestConcurrentCallersGetTheirOwnResults(t *testing.T) {
+	const callerCount, appendCount = 64, 50
+	cluster := startFakeCluster(t)
+	api := cluster.newClient(t, Options{})
+	var callers sync.WaitGroup
+	for caller := range callerCount {
+		callers.Go(func() {
+			for i := range appendCount {
+				if caller == 0 && i == appendCount/2 {
+					cluster.nodes[0].kill()
+				}
+				mustAppend(t, api, fmt.Sprint(caller, "-", i))
+			}
+		})
+	}
+	for expected, request := range map[connect.Code]*lacev1.AppendRequest{
+		connect.CodeNotFound:          {Kind: "refused"},
+		connect.CodeInvalidArgument:   {Kind: "\xff"},
+		connect.CodeResourceExhausted: {Payload: make([]byte, lacev1.MaxRequestBytes)},
+	} {
+		if _, err := api.Append(t.Context(), request); connect.CodeOf(err) != expected {
+			t.Errorf("Append = %v, expected code %v", err, expected)
+		}
+	}
+	callers.Wait()
+	if count := cluster.getBlockCount(); count != callerCount*appendCount {
+		t.Errorf("chain has %d blocks, expected %d", count, callerCount*appendCount)
+	}
+}
+
+func TestLeaderHint(t *testing.T) {
+	for _, isIgnored := range []bool{false, true} {
+		cluster := startFakeCluster(t)
+		cluster.leader.Store(2)
+		api := cluster.newClient(t, Options{IgnoreLeaderHint: isIgnored, FailoverTimeout: time.Minute})
+		mustAppend(t, api, "first")
+		mustAppend(t, api, "second")
+		if reachedLeader := cluster.nodes[2].recordCount.Load() == 1; reachedLeader == isIgnored {
+			t.Errorf("with IgnoreLeaderHint %t, the second append reached the leader: %t", isIgnored, reachedLeader)
+		}
+	}
+}
+
+func TestWatchResumesFromLastCursor(t *testing.T) {
+	expected := uint64(1)
+	for response, err := range startFakeCluster(t).newClient(t, Options{}).Watch(t.Context(), &lacev1.WatchBlocksRequest{}) {
+		if err != nil || response.GetBlocks()[0].GetSequence() != expected {
+			t.Fatalf("response = %v, %v, expected sequence %d", response, err, expected)
+		}
+		if expected++; expected == 20 {
+			break
+		}
+	}
+}
+
+func TestFinalErrors(t *testing.T) {
+	cluster := startFakeCluster(t)
+	for _, node := range cluster.nodes {
+		node.isUnavailable.Store(true)
+	}
+	appendWith := func(ctx context.Context, api *Client) error {
+		_, err := api.Append(ctx, &lacev1.AppendRequest{})
+		return err
+	}
+	unlimitedOptions := Options{RetryTimeout: -1, FailoverTimeout: time.Minute}
+	if err := appendWith(t.Context(), cluster.newClient(t, Options{RetryTimeout: time.Millisecond, FailoverTimeout: time.Minute})); connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "no leader") {
+		t.Errorf("after the retry timeout: %v", err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if err := appendWith(ctx, cluster.newClient(t, unlimitedOptions)); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("after the deadline: %v", err)
+	}
+	closed := cluster.newClient(t, unlimitedOptions)
+	closed.Close()
+	if err := appendWith(t.Context(), closed); connect.CodeOf(err) != connect.CodeCanceled {
+		t.Errorf("after Close: %v", err)
+	}
+	cluster.profile.Token = "wrong"
+	if err := appendWith(t.Context(), cluster.newClient(t, unlimitedOptions)); connect.CodeOf(err) != connect.CodeUnauthenticated {
+		t.Errorf("with a wrong token: %v", err)
+	}
+	cluster.profile.ServerName = "other.invalid"
+	if err := appendWith(t.Context(), cluster.newClient(t, unlimitedOptions)); err == nil || !strings.Contains(err.Error(), "certificate") {
+		t.Errorf("with a wrong server name: %v", err)
+	}
+}
+
+func TestLoadProfile(t *testing.T) {
+	directory := t.TempDir()
+	load := func(text string) (Profile, error) {
+		path := filepath.Join(directory, "profile.toml")
+		if err := errors.Join(os.WriteFile(path, []byte(text), 0o600), os.WriteFile(filepath.Join(directory, "token"), []byte("\ufeffsecret\r\n"), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		return LoadProfile(path)
+	}
+	profile, err := load("\ufeffendpoints = ['a:1']\r\ntoken_file = 'token'\r\n")
+	if token, tokenError := profile.LoadToken(); err != nil || token != "secret" {
+		t.Errorf("token = %q, %v", token, errors.Join(err, tokenError))
+	}
+	if _, err := load("endpoints = ['a:1']\ntokn = 'x'\n"); err == nil || !strings.Contains(err.Error(), `:2: unknown key "tokn"`) {
+		t.Errorf("unknown key: %v", err)
+	}
+	if _, err := New(Profile{Endpoints: []string{"http://a:1"}, Token: "x"}, Options{}); err == nil {
+		t.Error("an endpoint without TLS was accepted")
+	}
+}

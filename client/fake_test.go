@@ -1,0 +1,183 @@
+package client
+
+import (
+	"context"
+	"encoding/pem"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
+	"github.com/salvora/blocklace/api/lacev1"
+)
+
+const testToken = "secret"
+
+// fakeCluster is three servers that share one idempotent chain.
+type fakeCluster struct {
+	nodes   [clusterSize]*fakeNode
+	profile Profile
+	leader  atomic.Uint32
+
+	mutex sync.Mutex
+	ids   map[string]string
+}
+
+type fakeNode struct {
+	lacev1.UnimplementedLaceServiceHandler
+	cluster *fakeCluster
+	index   uint32
+	server  *httptest.Server
+	// pause blocks the node's socket reads while it is locked, as SIGSTOP would.
+	pause sync.RWMutex
+
+	isUnavailable  atomic.Bool
+	dropsResponses atomic.Bool
+	recordCount    atomic.Int64
+}
+
+func startFakeCluster(t *testing.T) *fakeCluster {
+	t.Helper()
+	c := &fakeCluster{ids: map[string]string{}, profile: Profile{Token: testToken, CAFile: filepath.Join(t.TempDir(), "ca.pem")}}
+	for index := range c.nodes {
+		n := &fakeNode{cluster: c, index: uint32(index)}
+		dispatcher, routes := connect.NewServer(requireToken), http.NewServeMux()
+		lacev1.RegisterLaceServiceHandler(dispatcher, n)
+		connecthttp.Mount(routes, dispatcher, connecthttp.WithReadMaxBytes(lacev1.MaxRequestBytes))
+		n.server = httptest.NewUnstartedServer(routes)
+		n.server.EnableHTTP2, n.server.Config.ErrorLog = true, log.New(io.Discard, "", 0)
+		n.server.Listener = pausableListener{n.server.Listener, &n.pause}
+		n.server.StartTLS()
+		t.Cleanup(n.kill)
+		c.nodes[index], c.profile.Endpoints = n, append(c.profile.Endpoints, n.server.URL)
+	}
+	if err := os.WriteFile(c.profile.CAFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: c.nodes[0].server.Certificate().Raw}), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func (c *fakeCluster) newClient(t *testing.T, options Options) *Client {
+	t.Helper()
+	api, err := New(c.profile, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(api.Close)
+	return api
+}
+
+func (c *fakeCluster) getBlockCount() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.ids)
+}
+
+func requireToken(next connect.ServerFunc) connect.ServerFunc {
+	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+		if info, _ := connect.CallInfoForServerContext(ctx); info.RequestHeader().Get("Authorization") != "Bearer "+testToken {
+			return connect.NewError(connect.CodeUnauthenticated, "unknown token")
+		}
+		return next(ctx, spec, stream)
+	}
+}
+
+func (n *fakeNode) kill() {
+	n.server.Listener.Close()
+	n.server.CloseClientConnections()
+	n.server.Close()
+}
+
+func (n *fakeNode) GetStatus(context.Context, *lacev1.GetStatusRequest) (*lacev1.GetStatusResponse, error) {
+	if n.isUnavailable.Load() {
+		return nil, connect.NewError(connect.CodeUnavailable, "recovering")
+	}
+	return &lacev1.GetStatusResponse{NodeIndex: n.index}, nil
+}
+
+// StreamAppend returns block IDs that start with the record's kind.
+func (n *fakeNode) StreamAppend(_ context.Context, stream lacev1.LaceServiceStreamAppendServerStream) error {
+	for {
+		request, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		response := &lacev1.StreamAppendResponse{BatchId: request.GetBatchId(), LeaderIndex: new(n.cluster.leader.Load())}
+		for _, record := range request.GetRecords() {
+			response.Results = append(response.Results, n.appendRecord(record))
+		}
+		if n.dropsResponses.Load() {
+			panic(http.ErrAbortHandler)
+		}
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+	}
+}
+
+func (n *fakeNode) appendRecord(record *lacev1.AppendRequest) *lacev1.AppendResult {
+	n.recordCount.Add(1)
+	switch {
+	case n.isUnavailable.Load():
+		return &lacev1.AppendResult{Error: &lacev1.ItemError{Code: "unavailable", Message: "no leader"}}
+	case record.GetKind() == "refused":
+		return &lacev1.AppendResult{Error: &lacev1.ItemError{Code: "not_found", Message: "unknown reference"}}
+	}
+	c := n.cluster
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	id, isDuplicate := c.ids[record.GetIdempotencyKey()]
+	if !isDuplicate {
+		id = fmt.Sprint(record.GetKind(), ":", len(c.ids))
+		c.ids[record.GetIdempotencyKey()] = id
+	}
+	return &lacev1.AppendResult{Receipt: &lacev1.AppendResponse{Id: id, Duplicate: isDuplicate}}
+}
+
+// WatchBlocks sends the three sequences after the cursor and then fails.
+func (n *fakeNode) WatchBlocks(_ context.Context, request *lacev1.WatchBlocksRequest, stream lacev1.LaceServiceWatchBlocksServerStream) error {
+	sequence, _ := strconv.ParseUint(request.GetCursor(), 10, 64)
+	for range 3 {
+		sequence++
+		if err := stream.Send(&lacev1.WatchBlocksResponse{Blocks: []*lacev1.Block{{Sequence: sequence}}, Cursor: fmt.Sprint(sequence)}); err != nil {
+			return err
+		}
+	}
+	if n.index == 0 {
+		panic(http.ErrAbortHandler)
+	}
+	return connect.NewError(connect.CodeUnavailable, "stopping")
+}
+
+type pausableListener struct {
+	net.Listener
+	pause *sync.RWMutex
+}
+
+func (l pausableListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	return pausableConnection{connection, l.pause}, err
+}
+
+type pausableConnection struct {
+	net.Conn
+	pause *sync.RWMutex
+}
+
+func (c pausableConnection) Read(data []byte) (int, error) {
+	size, err := c.Conn.Read(data)
+	c.pause.RLock()
+	defer c.pause.RUnlock()
+	return size, err
+}
