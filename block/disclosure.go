@@ -36,7 +36,7 @@ func (d *Disclosure) Verify(header *Header) error {
 		return fmt.Errorf("%w: its digests do not yield the commitment of block %s", ErrDisclosureMismatch, d.Block)
 	}
 	for part, opening := range d.Openings() {
-		if opening != nil && opening.Digest(Part(part)) != d.Digests[part] {
+		if opening != nil && opening.Digest(header.Creator, Part(part)) != d.Digests[part] {
 			return fmt.Errorf("%w: %s of block %s does not yield its digest", ErrDisclosureMismatch, Part(part), d.Block)
 		}
 	}

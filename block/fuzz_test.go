@@ -58,7 +58,7 @@ func FuzzEquivocationProof(f *testing.F) {
 		if err != nil {
 			return nil, nil, err
 		}
-		if conflict, err := network.Roster.FindEquivocation(proof); err == nil && !(slices.Contains(expected[:], conflict[0]) && slices.Contains(expected[:], conflict[1])) {
+		if conflict, err := network.Roster.FindEquivocation(proof); err == nil && conflict != expected && conflict != [2]block.ID{expected[1], expected[0]} {
 			t.Errorf("proof convicts with blocks %v, expected %v", conflict, expected)
 		}
 		return proof, nil, nil

@@ -35,11 +35,14 @@ type Opening struct {
 	Content []byte `json:"content,omitempty"`
 }
 
-// Digest returns the digest of the opening as the given part.
-func (o *Opening) Digest(part Part) (digest Hash) {
-	var prefix [len(partDomain) + 1 + len(Salt{})]byte
+// Digest returns the digest of the opening as the given part. It binds the
+// creator, so that a member who copies the digests from a disclosure cannot open
+// them as its own once it learns the content.
+func (o *Opening) Digest(creator MemberID, part Part) (digest Hash) {
+	var prefix [len(partDomain) + len(MemberID{}) + 1 + len(Salt{})]byte
 	hasher := sha256.New()
-	hasher.Write(append(append(append(prefix[:0], partDomain...), byte(part)), o.Salt[:]...))
+	input := append(append(prefix[:0], partDomain...), creator[:]...)
+	hasher.Write(append(append(input, byte(part)), o.Salt[:]...))
 	hasher.Write(o.Content)
 	hasher.Sum(digest[:0])
 	return digest
@@ -50,8 +53,7 @@ func (o *Opening) Digest(part Part) (digest Hash) {
 // the metadata needs all three.
 type Digests [PartCount]Hash
 
-// Commitment returns the value for Header.Commitment. It binds the creator, so
-// that a member who copies another's commitment cannot open it.
+// Commitment returns the value for Header.Commitment.
 func (d Digests) Commitment(creator MemberID) Hash {
 	var buffer [len(commitmentDomain) + len(MemberID{}) + PartCount*len(Hash{})]byte
 	input := append(append(buffer[:0], commitmentDomain...), creator[:]...)
@@ -83,16 +85,16 @@ func NewRecord(random io.Reader, metadata Metadata, terms, payload []byte) (*Rec
 }
 
 // Digests hashes the three parts.
-func (r *Record) Digests() Digests {
-	return Digests{r.Metadata.Digest(PartMetadata), r.Terms.Digest(PartTerms), r.Payload.Digest(PartPayload)}
+func (r *Record) Digests(creator MemberID) Digests {
+	return Digests{r.Metadata.Digest(creator, PartMetadata), r.Terms.Digest(creator, PartTerms), r.Payload.Digest(creator, PartPayload)}
 }
 
-// Commitment is r.Digests().Commitment(creator).
-func (r *Record) Commitment(creator MemberID) Hash { return r.Digests().Commitment(creator) }
+// Commitment is r.Digests(creator).Commitment(creator).
+func (r *Record) Commitment(creator MemberID) Hash { return r.Digests(creator).Commitment(creator) }
 
 // Disclose opens the given parts of the record of block id. The disclosure aliases r.
 func (r *Record) Disclose(id ID, parts ...Part) *Disclosure {
-	disclosure := &Disclosure{Block: id, Digests: r.Digests()}
+	disclosure := &Disclosure{Block: id, Digests: r.Digests(id.Creator)}
 	for _, part := range parts {
 		switch part {
 		case PartMetadata:

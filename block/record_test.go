@@ -20,7 +20,7 @@ func newRecord() *block.Record {
 func TestEqualContentHasUnrelatedDigests(t *testing.T) {
 	seen := map[block.Hash]bool{}
 	for range 2 {
-		for _, digest := range newRecord().Digests() {
+		for _, digest := range newRecord().Digests(block.MemberID{}) {
 			seen[digest] = true
 		}
 	}
@@ -59,10 +59,12 @@ func TestDisclosureOpensExactlyItsParts(t *testing.T) {
 	}
 }
 
-func TestCopiedCommitmentCannotBeOpened(t *testing.T) {
+func TestCopiedDigestsCannotBeOpened(t *testing.T) {
 	record := newRecord()
-	header := network.Members[1].NewChain().AppendHeader(block.Header{Commitment: record.Commitment(network.Members[0].ID)})
-	if err := record.Disclose(header.ID(), allParts...).Verify(&header); !errors.Is(err, block.ErrDisclosureMismatch) {
+	copied, copier := record.Digests(network.Members[0].ID), network.Members[1]
+	header := copier.NewChain().AppendHeader(block.Header{Commitment: copied.Commitment(copier.ID)})
+	disclosure := &block.Disclosure{Block: header.ID(), Digests: copied, Payload: &record.Payload}
+	if err := disclosure.Verify(&header); !errors.Is(err, block.ErrDisclosureMismatch) {
 		t.Errorf("error is %v, expected ErrDisclosureMismatch", err)
 	}
 }

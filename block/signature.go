@@ -21,7 +21,7 @@ const (
 	// single verification always agree.
 	RuleZIP215 SignatureRule = iota
 	// RuleCofactorless is the rule of crypto/ed25519. It cannot be batched and
-	// costs about three times the CPU, so it is not the default. Choose it when
+	// costs two to four times the CPU, so it is not the default. Choose it when
 	// verification must run in Go's FIPS 140-3 module. See journal/signature-rule.md.
 	RuleCofactorless
 )

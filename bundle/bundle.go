@@ -38,7 +38,8 @@ type Bundle struct {
 	Disclosures  []*block.Disclosure `json:"disclosures,omitempty"`
 	Erasures     []Erasure           `json:"erasures,omitempty"`
 
-	hasAttestation map[block.Signature]bool
+	// firstBySignature holds the lowest first sequence added under each signature.
+	firstBySignature map[block.Signature]uint64
 }
 
 // Interval names the ancestors of LastBlock in its own chain from FirstSequence on.
@@ -87,13 +88,14 @@ func newBundle(members *roster.Roster) *Bundle {
 	return bundle
 }
 
-// AddAttestation adds a signed range, unless one with its signature was added.
+// AddAttestation adds a signed range, unless it is a suffix of one that was added.
 func (b *Bundle) AddAttestation(attestation *block.Attestation) {
-	if b.hasAttestation == nil {
-		b.hasAttestation = map[block.Signature]bool{}
+	if b.firstBySignature == nil {
+		b.firstBySignature = map[block.Signature]uint64{}
 	}
-	if !b.hasAttestation[attestation.Range.Signature] {
-		b.hasAttestation[attestation.Range.Signature] = true
+	signed := &attestation.Range
+	if first, ok := b.firstBySignature[signed.Signature]; !ok || signed.First < first {
+		b.firstBySignature[signed.Signature] = signed.First
 		b.Attestations = append(b.Attestations, attestation.AppendEncoding(nil))
 	}
 }

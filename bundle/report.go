@@ -36,6 +36,10 @@ type Block struct {
 	ID          block.ID `json:"id"`
 	CreatorName string   `json:"creator_name"`
 	Status      Status   `json:"status"`
+	// IsCreatorRevoked reports that the creator is revoked. If its key leaked, a
+	// block of any sequence may be forged, unless it is an ancestor of the last
+	// good block. An interval that ends at that block proves the ancestry.
+	IsCreatorRevoked bool `json:"creator_revoked,omitempty"`
 	// IsRevoked reports that the block lies past the last good block of a revoked creator.
 	IsRevoked bool `json:"revoked,omitempty"`
 	// The parts that are not opened are nil.

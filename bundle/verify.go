@@ -30,17 +30,25 @@ func (b *Bundle) Verify(trusted *roster.Roster) (*Report, error) {
 	report := &Report{Network: b.Network}
 	if b.Equivocation != nil {
 		report.Equivocation, err = verifyEquivocation(members, *b.Equivocation, attestations)
-	} else if verified, verifyErr := verifyEvidence(members, attestations, b.Disclosures, b.Erasures); verifyErr != nil {
-		err = verifyErr
-	} else if b.Decision != nil {
-		report.Decision, err = verified.reportDecision(*b.Decision)
 	} else {
-		report.Interval, err = verified.reportInterval(*b.Interval)
+		report.Decision, report.Interval, err = b.verifyBlocks(members, attestations)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return report, nil
+}
+
+func (b *Bundle) verifyBlocks(members *roster.Roster, attestations []block.Attestation) (decision *DecisionReport, interval *IntervalReport, err error) {
+	verified, err := verifyEvidence(members, attestations, b.Disclosures, b.Erasures)
+	switch {
+	case err != nil:
+	case b.Decision != nil:
+		decision, err = verified.reportDecision(*b.Decision)
+	default:
+		interval, err = verified.reportInterval(*b.Interval)
+	}
+	return decision, interval, err
 }
 
 // applyAmendments refuses what Roster.Apply would skip without verifying it:
@@ -140,6 +148,7 @@ func (e *evidence) reportBlock(attested *attestedBlock) Block {
 	creator, _ := e.members.Member(attested.id.Creator)
 	entry := Block{ID: attested.id, CreatorName: creator.Name, Status: StatusWithheld, Metadata: attested.metadata}
 	if lastGood := creator.Revocation; lastGood != nil {
+		entry.IsCreatorRevoked = true
 		entry.IsRevoked = attested.id.Sequence >= lastGood.Sequence && attested.id != *lastGood
 	}
 	if disclosure := attested.disclosure; disclosure != nil {

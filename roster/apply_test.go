@@ -161,6 +161,18 @@ func TestGovernorChangeMustRatifyKnownAmendments(t *testing.T) {
 	}
 }
 
+func TestConcurrentAdmissionsCannotShareAName(t *testing.T) {
+	var updates [][]byte
+	for index, name := range []string{"Bank", "bank"} {
+		description := network.NewApplicant(3 + index).Description
+		description.Name = name
+		updates = append(updates, network.Amend(network.Roster, roster.Change{Admit: &roster.Admission{Member: description}}))
+	}
+	if err := must(network.Roster.Apply(updates[0])).CheckSubmission(updates[1]); !errors.Is(err, roster.ErrNameInUse) {
+		t.Errorf("error is %v, expected ErrNameInUse", err)
+	}
+}
+
 func FuzzUpdate(f *testing.F) {
 	isSigned := map[block.Hash]bool{}
 	for _, update := range buildConcurrentUpdates() {

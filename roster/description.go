@@ -95,7 +95,7 @@ func validateText(field, text string) error {
 		return fmt.Errorf("%s has %d bytes, expected 1 to %d", field, len(text), maxTextBytes)
 	case strings.ContainsRune(text, utf8.RuneError):
 		return fmt.Errorf("%s %q is not valid UTF-8", field, text)
-	case strings.ContainsFunc(text, unicode.IsControl) || strings.Trim(text, " ") != text:
+	case strings.ContainsFunc(text, func(r rune) bool { return unicode.In(r, unicode.Cc, unicode.Bidi_Control) }) || strings.Trim(text, " ") != text:
 		return fmt.Errorf("%s %q has a control character or a leading or trailing space", field, text)
 	}
 	return nil

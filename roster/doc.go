@@ -34,6 +34,8 @@ var (
 	// by an amendment that does not list it. A peer that received the two in the
 	// other order holds both, so the sender is not at fault.
 	ErrRetiredGovernors = errors.New("amendment is signed by a retired governor set")
+	// ErrNameInUse reports an admission under the name of a member that is not its predecessor.
+	ErrNameInUse = errors.New("name is in use")
 	// ErrBelowThreshold reports an amendment with too few signatures.
 	ErrBelowThreshold = errors.New("too few governor signatures")
 )

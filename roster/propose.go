@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/salvora/blocklace/block"
 )
@@ -17,8 +18,8 @@ func (r *Roster) Propose(change Change) (*Amendment, error) {
 	var member *Member
 	var err error
 	switch {
-	case change.Admit != nil && change.Admit.Predecessor != nil:
-		_, err = r.requireMember(*change.Admit.Predecessor)
+	case change.Admit != nil:
+		err = r.checkNameIsFree(change.Admit)
 	case change.Revoke != nil:
 		_, err = r.requireMember(change.Revoke.LastGood.Creator)
 	case change.ReplaceRootKey != nil:
@@ -55,23 +56,42 @@ func (r *Roster) listCurrentAmendments() (hashes []block.Hash) {
 }
 
 // CheckSubmission is for the node at which an operator submits an update. On
-// top of Apply's checks, it refuses a governor change that omits an amendment
-// that r holds: nodes that lack the omitted amendment could never obtain it.
+// top of Apply's checks, it refuses two mistakes that Apply cannot refuse without
+// depending on order: an admission under a member's name, and a governor change
+// that omits an amendment of r, which nodes that lack it could then never obtain.
 func (r *Roster) CheckSubmission(update []byte) error {
 	next, err := r.Apply(update)
-	if err != nil || next.authority == r.authority {
+	if err != nil || next == r {
 		return err
 	}
 	amendment, err := DecodeUpdate(update)
 	if err != nil {
 		return err
 	}
-	for _, hash := range r.listCurrentAmendments() {
-		if !slices.Contains(amendment.ChangeGovernors.Ratified, hash) {
-			return fmt.Errorf("governor change does not ratify amendment %s; propose it again from the current roster", hash)
+	if amendment.Admit != nil {
+		return r.checkNameIsFree(amendment.Admit)
+	}
+	if change := amendment.ChangeGovernors; change != nil {
+		for _, hash := range r.listCurrentAmendments() {
+			if !slices.Contains(change.Ratified, hash) {
+				return fmt.Errorf("governor change does not ratify amendment %s; propose it again from the current roster", hash)
+			}
 		}
 	}
 	return nil
+}
+
+// checkNameIsFree lets an admission reuse a name only if its predecessor has that name.
+func (r *Roster) checkNameIsFree(admission *Admission) (err error) {
+	for _, member := range r.members {
+		if strings.EqualFold(member.Name, admission.Member.Name) && member.ID != admission.Member.ID() {
+			if admission.Predecessor != nil && *admission.Predecessor == member.ID {
+				return nil
+			}
+			err = fmt.Errorf("%w: %q is member %s", ErrNameInUse, member.Name, member.ID)
+		}
+	}
+	return err
 }
 
 // ApplyAll applies updates in any order that satisfies their dependencies.

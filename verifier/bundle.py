@@ -97,6 +97,8 @@ class AttestedBlocks:
     def describe_block(self, block: Block) -> Report:
         name = self.roster.get_member(block.id.creator).description.name
         report: Report = {"id": str(block.id), "creator_name": name, "status": self.get_status(block)}
+        if self.roster.get_member(block.id.creator).last_good_block is not None:
+            report["creator_revoked"] = True
         if self.roster.is_revoked(block.id):
             report["revoked"] = True
         for part_name, (_, content) in self.opened_parts.get(block.id, {}).items():

@@ -103,7 +103,8 @@ class Reader:
 
     def read_text(self, name: str) -> str:
         text = decode_utf8(self.read_bytes(name, 1, 255))
-        require(not re.search("[\0-\x1f\x7f-\x9f\ufffd]|^ | $", text), f"{name} {text!r} has a forbidden character")
+        forbidden = "[\0-\x1f\x7f-\x9f\u061c\u200e\u200f\u202a-\u202e\u2066-\u2069\ufffd]|^ | $"
+        require(not re.search(forbidden, text), f"{name} {text!r} has a forbidden character")
         return text
 
     def read_list(self, name: str, minimum: int, maximum: int, read_item: Callable[["Reader"], T]) -> list[T]:

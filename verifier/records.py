@@ -59,7 +59,7 @@ def parse_disclosure(value: object) -> Disclosure:
         if name in fields:
             opening = parse_object(fields[name], "salt", "content")
             parts[name] = Part(parse_hex(opening["salt"]), parse_base64(opening.get("content", "")))
-            digest = compute_hash("part", bytes([index]), *parts[name])
+            digest = compute_hash("part", block_id.creator, bytes([index]), *parts[name])
             require(digest == digests[index], f"{name} of {block_id} does not yield its digest")
     return Disclosure(block_id, compute_hash("commitment", block_id.creator, *digests), parts)
 

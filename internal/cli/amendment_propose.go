@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -70,6 +71,9 @@ func bindProposal(env *environment, command *cobra.Command, build func(members *
 			return hintMissingAmendments(err)
 		}
 		amendment, err := members.Propose(change)
+		if errors.Is(err, roster.ErrNameInUse) {
+			return withHint(err, "pass --predecessor if this is the same organization under a new key")
+		}
 		if err != nil {
 			return err
 		}
@@ -100,9 +104,6 @@ func buildAdmission(members *roster.Roster, joinPath, predecessor string) (*rost
 			return nil, fmt.Errorf("--predecessor: %w", err)
 		}
 		admission.Predecessor = &member.ID
-	} else if member, err := members.FindMember(description.Name); err == nil {
-		return nil, withHint(fmt.Errorf("member %s is already named %q", member.ID, member.Name),
-			"pass --predecessor if this is the same organization under a new key")
 	}
 	return admission, nil
 }

@@ -163,7 +163,9 @@ func TestVerifyCommand(t *testing.T) {
 	c := ceremony{t}
 	const command = "verify --genesis genesis.json bundles/"
 	c.expectSuccess(command+"decision.json", `terms "pay 100 EUR" (11 bytes)`)
-	c.expectSuccess(command+"decision.json", "reject Autorité des marchés (after its revocation)")
+	c.expectSuccess(command+"decision.json", "reject Autorité des marchés")
+	c.expectSuccess(command+"decision.json", "AFTER ITS REVOCATION")
+	c.expectSuccess(command+"decision-without-terms.json", "REVOKED")
 	c.expectSuccess(command+"decision-without-terms.json", "verdicts are unreadable")
 	c.expectSuccess(command+"interval.json", "disclosed 1 withheld 2 erased 1 empty 1")
 	c.expectSuccess(command+"equivocation.json", "equivocation of member-1")

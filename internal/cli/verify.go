@@ -84,10 +84,13 @@ func describeBundleReport(w io.Writer, networkName string, report *bundle.Report
 }
 
 func formatBundleCreator(entry bundle.Block) string {
-	if entry.IsRevoked {
-		return entry.CreatorName + " (after its revocation)"
+	switch {
+	case entry.IsRevoked:
+		return fmt.Sprintf("%s (%s, AFTER ITS REVOCATION)", entry.CreatorName, entry.ID.Creator)
+	case entry.IsCreatorRevoked:
+		return fmt.Sprintf("%s (%s, REVOKED)", entry.CreatorName, entry.ID.Creator)
 	}
-	return entry.CreatorName
+	return fmt.Sprintf("%s (%s)", entry.CreatorName, entry.ID.Creator)
 }
 
 // describeBundleBlock quotes disclosed content, which could hold terminal escape sequences.

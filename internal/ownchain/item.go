@@ -93,7 +93,7 @@ func NewRecordItem(creator block.MemberID, record *block.Record) (Item, []byte) 
 	content := make([]byte, 0, 2*saltBytes+len(record.Terms.Content)+len(record.Payload.Content))
 	content = append(append(content, record.Terms.Salt[:]...), record.Payload.Salt[:]...)
 	content = append(append(content, record.Terms.Content...), record.Payload.Content...)
-	digests := record.Digests()
+	digests := record.Digests(creator)
 	return Item{
 		Kind: ItemRecord, Header: block.Header{Commitment: digests.Commitment(creator)},
 		Metadata: record.Metadata, TermsDigest: digests[block.PartTerms], PayloadDigest: digests[block.PartPayload],
@@ -113,8 +113,8 @@ func (i *Item) GetRecord(content []byte) block.Record {
 }
 
 // GetDigests returns the digests of an ItemRecord's parts.
-func (i *Item) GetDigests() block.Digests {
-	return block.Digests{i.Metadata.Digest(block.PartMetadata), i.TermsDigest, i.PayloadDigest}
+func (i *Item) GetDigests(creator block.MemberID) block.Digests {
+	return block.Digests{i.Metadata.Digest(creator, block.PartMetadata), i.TermsDigest, i.PayloadDigest}
 }
 
 const (

@@ -114,7 +114,7 @@ func (c *Chain) readSlotContent(sequence uint64, slot *blockSlot, includesConten
 		}
 	}
 	item.Metadata.Content = bytes.Clone(item.Metadata.Content)
-	content.Record, content.Digests = item.GetRecord(bytes.Clone(data)), item.GetDigests()
+	content.Record, content.Digests = item.GetRecord(bytes.Clone(data)), item.GetDigests(content.ID.Creator)
 	content.Metadata, err = block.DecodeMetadata(item.Metadata.Content)
 	return content, err
 }

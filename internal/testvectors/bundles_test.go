@@ -80,7 +80,8 @@ func (s *scenario) buildInterval() *bundle.Bundle {
 	b := bundle.NewInterval(s.network.Roster, 1, chain.Head())
 	b.AddAttestation(new(chain.Attest(1, 2)))
 	b.AddAttestation(new(chain.Attest(3, 3)))
-	b.AddAttestation(new(chain.Attest(4, 5)))
+	b.AddAttestation(new(chain.Attest(5, 5)))
+	b.AddAttestation(new(chain.Attest(4, 5))) // Extends the range before it, under the same signature.
 	b.AddDisclosure(s.proposal.Disclose(chain.IDAt(1), block.PartMetadata, block.PartTerms, block.PartPayload))
 	b.AddErasure(chain.IDAt(2), s.erased.Metadata.Salt)
 	return b

@@ -65,6 +65,7 @@ func TestGeneses(t *testing.T) {
 		newInvalid("duplicate governor", `"key": "`+firstKey, `"key": "`+secondKey),
 		newInvalid("duplicate name", "member-0", "member-1"),
 		newInvalid("control character in a name", "member-0", `member\n0`),
+		newInvalid("bidirectional override in a name", "member-0", `member\u202e0`),
 		newInvalid("two endpoints", `"192.0.2.1:7400",`, ""),
 		newInvalid("endpoint without a port", "192.0.2.1:7400", "192.0.2.1"),
 	}) {

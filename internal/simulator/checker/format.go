@@ -130,7 +130,7 @@ func (c *Checker) verifySignature(check block.SignatureCheck) error {
 func ComputeCommitment(creator block.MemberID, record *block.Record) block.Hash {
 	input := slices.Concat([]byte(commitmentDomain), creator[:])
 	for part, opening := range []block.Opening{record.Metadata, record.Terms, record.Payload} {
-		digest := sha256.Sum256(slices.Concat([]byte(partDomain), []byte{byte(part)}, opening.Salt[:], opening.Content))
+		digest := sha256.Sum256(slices.Concat([]byte(partDomain), creator[:], []byte{byte(part)}, opening.Salt[:], opening.Content))
 		input = append(input, digest[:]...)
 	}
 	return sha256.Sum256(input)
