@@ -4,6 +4,7 @@ package apiserver
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"path/filepath"
@@ -69,6 +70,8 @@ type Options struct {
 	Logger    *slog.Logger
 	// Reload reads the node's tokens, certificates and keys again. It may be nil.
 	Reload func() error
+	// WriteBackup streams a backup archive. If it is nil, the server offers no backups.
+	WriteBackup func(ctx context.Context, w io.Writer, includesGraph bool) error
 }
 
 // Server is the http.Handler of the API. It needs HTTP/2 for gRPC and for StreamAppend.
@@ -126,6 +129,9 @@ func New(options Options) (*Server, error) {
 		connecthttp.WithCompressors(), // hashes do not compress
 		connecthttp.WithReadMaxBytes(lacev1.MaxRequestBytes),
 		connecthttp.WithSendMaxBytes(lacev1.MaxResponseBytes))
+	if options.WriteBackup != nil {
+		s.routes.HandleFunc("GET "+lacev1.BackupPath, s.service.serveBackup)
+	}
 	return s, nil
 }
 

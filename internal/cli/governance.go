@@ -5,16 +5,13 @@ import (
 	"crypto"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/jsonfile"
 	"github.com/salvora/blocklace/internal/pki"
+	"github.com/salvora/blocklace/internal/rosterfile"
 	"github.com/salvora/blocklace/roster"
 )
 
@@ -41,28 +38,7 @@ func addRosterFlags(command *cobra.Command) *rosterFlags {
 
 // loadRoster applies the amendment files, and any further updates, to the genesis.
 func (f *rosterFlags) loadRoster(updates ...[]byte) (*roster.Roster, error) {
-	genesis, err := jsonfile.ReadFile(f.genesisPath, roster.ParseGenesis)
-	if err != nil {
-		return nil, err
-	}
-	members, err := roster.New(genesis)
-	if err != nil {
-		return nil, err
-	}
-	for _, path := range f.amendmentPaths {
-		files, err := listJSONFiles(path)
-		if err != nil {
-			return nil, err
-		}
-		for _, file := range files {
-			update, err := jsonfile.ReadFile(file, roster.ParseUpdateFile)
-			if err != nil {
-				return nil, err
-			}
-			updates = append(updates, update)
-		}
-	}
-	members, err = members.ApplyAll(updates)
+	members, err := rosterfile.Load(f.genesisPath, f.amendmentPaths, updates...)
 	return members, hintMissingAmendments(err)
 }
 
@@ -85,21 +61,6 @@ func (f *rosterFlags) loadCurrentRoster(ctx context.Context, env *environment) (
 		return nil, fmt.Errorf("%s is of network %s, but the profile's cluster is in network %s", f.genesisPath, members.NetworkID(), response.GetNetworkId())
 	}
 	return members, err
-}
-
-// listJSONFiles returns the .json files of a directory, or else path itself.
-func listJSONFiles(path string) ([]string, error) {
-	if info, err := os.Stat(path); err != nil || !info.IsDir() {
-		return []string{path}, err
-	}
-	entries, err := os.ReadDir(path)
-	var files []string
-	for _, entry := range entries {
-		if strings.EqualFold(filepath.Ext(entry.Name()), ".json") && !strings.HasPrefix(entry.Name(), ".") {
-			files = append(files, filepath.Join(path, entry.Name()))
-		}
-	}
-	return files, err
 }
 
 func hintMissingAmendments(err error) error {

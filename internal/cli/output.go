@@ -67,15 +67,18 @@ func (e *environment) newProgressBar(description string, total int64, options ..
 // its JSON mapping, with the field names of the API definition.
 func writeJSON(w io.Writer, value any) error {
 	if message, ok := value.(proto.Message); ok {
-		encoding, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
-		if err != nil {
-			return fmt.Errorf("encode result: %w", err)
-		}
-		value = json.RawMessage(encoding)
+		value = protoJSON[proto.Message]{message}
 	}
 	encoder := json.NewEncoder(w)
 	encoder.SetEscapeHTML(false)
 	return encoder.Encode(value)
+}
+
+// protoJSON embeds a protocol buffer message in a value that encoding/json writes.
+type protoJSON[M proto.Message] struct{ message M }
+
+func (p protoJSON[M]) MarshalJSON() ([]byte, error) {
+	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(p.message)
 }
 
 // hintedError is an error with the action that corrects it.

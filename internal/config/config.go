@@ -17,7 +17,8 @@ const MaxDegree = 100
 type Config struct {
 	// Genesis is the path of the network's genesis file.
 	Genesis string `toml:"genesis"`
-	// Amendments are paths of signed amendments to apply at start. A member
+	// Amendments are signed amendment files, or directories of them, to apply at start.
+	// A member
 	// admitted after the founding lists its admission here.
 	Amendments []string `toml:"amendments,omitempty"`
 	// DataDirectory holds everything that the node stores.

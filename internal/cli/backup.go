@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/blocklace/client"
+	"github.com/salvora/blocklace/internal/atomicfile"
+	"github.com/salvora/blocklace/internal/backup"
+	"github.com/salvora/blocklace/internal/config"
+	"github.com/salvora/blocklace/internal/datadir"
+	"github.com/salvora/blocklace/internal/node"
+)
+
+func newBackupCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Download and verify a backup of a running node",
+		Long: `Download and verify a backup of a running node. FILE appears only once it is complete.
+It holds the organization's content, unencrypted, and no key. The token needs the rights
+administer and read_content.`,
+		Args: cobra.ExactArgs(1),
+	}
+	nodeIndex := command.Flags().Int("node", 0, "`index` of the node to back up")
+	omitsGraph := command.Flags().Bool("without-graph", false, "leave out the shared graph, which a restored node fetches from peers")
+	command.RunE = env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) error {
+		if err := checkNodeIndex(*nodeIndex, api.NodeCount()); err != nil {
+			return err
+		}
+		manifest, err := downloadBackup(command.Context(), env, api, *nodeIndex, !*omitsGraph, arguments[0])
+		if err != nil {
+			return err
+		}
+		return env.printResult(manifest, func(w io.Writer) { fmt.Fprintf(w, "wrote %s: %s\n", arguments[0], describeBackup(manifest)) })
+	})
+	return command
+}
+
+func downloadBackup(ctx context.Context, env *environment, api *client.Client, nodeIndex int, includesGraph bool, path string) (manifest backup.Manifest, err error) {
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.partial")
+	if err != nil {
+		return manifest, err
+	}
+	defer os.Remove(file.Name()) //nolint:errcheck // The file is gone after a successful rename.
+	stream, err := api.OpenBackup(ctx, nodeIndex, includesGraph)
+	if err == nil {
+		defer stream.Close()
+		bar := env.newProgressBar("downloading", -1, progressbar.OptionShowBytes(true))
+		defer func() { _ = bar.Finish() }()
+		saved := io.TeeReader(stream, io.MultiWriter(file, bar))
+		if manifest, err = backup.Verify(saved); err == nil {
+			_, err = io.Copy(io.Discard, saved)
+		}
+	}
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return manifest, err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return manifest, err
+	}
+	return manifest, atomicfile.SyncDirectory(filepath.Dir(path))
+}
+
+func describeBackup(manifest backup.Manifest) string {
+	return fmt.Sprintf("node %d of member %s at %s", manifest.NodeIndex, manifest.Member, manifest.CreatedAt.Format(time.RFC3339))
+}
+
+func newRestoreCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore FILE --config FILE",
+		Short: "Fill a stopped node's empty data directory from a backup",
+		Long: `Fill a stopped node's empty data directory from a backup of any node of its organization.
+This is needed only when all three nodes have lost their data: one empty node recovers from its siblings.`,
+		Args: cobra.ExactArgs(1),
+	}
+	return runOffline(command, func(directory *datadir.Directory, setup *node.Setup, arguments []string) error {
+		file, err := os.Open(arguments[0])
+		if err != nil {
+			return err
+		}
+		defer file.Close() //nolint:errcheck // The file is only read.
+		info, err := file.Stat()
+		if err != nil {
+			return err
+		}
+		bar := env.newProgressBar("restoring", max(info.Size(), 1), progressbar.OptionShowBytes(true))
+		manifest, err := backup.Restore(io.TeeReader(file, bar), directory, setup.Roster.NetworkID(), setup.Self)
+		_ = bar.Finish()
+		if err != nil {
+			return err
+		}
+		return env.printResult(manifest, func(w io.Writer) { fmt.Fprintf(w, "restored %s from %s\n", directory.Path, describeBackup(manifest)) })
+	})
+}
+
+// runOffline is runWithConfig for a command that needs the data directory of a stopped node.
+func runOffline(command *cobra.Command, run func(directory *datadir.Directory, setup *node.Setup, arguments []string) error) *cobra.Command {
+	return runWithConfig(command, func(settings *config.Config, arguments []string) error {
+		setup, err := node.LoadSetup(settings)
+		if err != nil {
+			return err
+		}
+		directory, err := datadir.Lock(settings.DataDirectory)
+		if errors.Is(err, datadir.ErrLocked) {
+			return withHint(err, "stop the node first")
+		} else if err != nil {
+			return err
+		}
+		defer directory.Unlock()
+		return run(directory, setup, arguments)
+	})
+}

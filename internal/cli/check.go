@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/blocklace/internal/core"
+	"github.com/salvora/blocklace/internal/datadir"
+	"github.com/salvora/blocklace/internal/node"
+)
+
+func newCheckCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "check --config FILE",
+		Short: "Verify the whole data directory of a stopped node",
+		Long: `Verify the whole data directory of a stopped node: every checksum, hash, credential and
+signature of the graph, the presence of every predecessor, and each own record against its commitment.`,
+		Args: cobra.NoArgs,
+	}
+	return runOffline(command, func(directory *datadir.Directory, setup *node.Setup, _ []string) error {
+		if _, err := os.Stat(filepath.Join(directory.Path, datadir.Own)); err != nil {
+			return fmt.Errorf("%s holds no node's data: %w", directory.Path, err)
+		}
+		bar := env.newProgressBar("opening", 1)
+		report, err := core.Check(command.Context(), core.CheckOptions{
+			FS: vfs.Default, Directory: directory.Path, Roster: setup.Roster, Member: setup.Self.Member,
+			Logger: slog.New(slog.NewTextHandler(env.stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
+			OnProgress: func(stage string, done, total int64) {
+				if bar.State().Description != stage {
+					_ = bar.Finish()
+					bar = env.newProgressBar(stage, max(total, 1))
+				}
+				_ = bar.Set64(done)
+			},
+		})
+		_ = bar.Finish()
+		if err != nil {
+			return err
+		}
+		err = env.printResult(report, func(w io.Writer) {
+			fmt.Fprintf(w, "roster\t%d updates, %d equivocation proofs\n", report.UpdateCount, report.ProofCount)
+			fmt.Fprintf(w, "graph\t%d blocks under %d signatures\n", report.BlockCount, report.SignatureCount)
+			fmt.Fprintf(w, "own chain\t%d records, %d erased\n", report.RecordCount, report.ErasedCount)
+			for _, problem := range report.Problems {
+				fmt.Fprintf(w, "problem\t%s\n", problem)
+			}
+		})
+		if err == nil && len(report.Problems) > 0 {
+			return withHint(fmt.Errorf("%s has %d problems", directory.Path, len(report.Problems)),
+				"start the node, which repairs corruption from its siblings and peers")
+		}
+		return err
+	})
+}

@@ -1,0 +1,216 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/client"
+)
+
+const (
+	nodeCallTimeout    = 5 * time.Second
+	statusPollInterval = 250 * time.Millisecond
+)
+
+// nodeStatus is one node's answer, or why there is none.
+type nodeStatus struct {
+	NodeIndex int                                   `json:"node_index"`
+	Status    *protoJSON[*lacev1.GetStatusResponse] `json:"status,omitempty"`
+	Error     string                                `json:"error,omitempty"`
+}
+
+func (s nodeStatus) get() *lacev1.GetStatusResponse {
+	if s.Status == nil {
+		return nil
+	}
+	return s.Status.message
+}
+
+type clusterStatus struct {
+	// Ready means that every node is ready.
+	Ready bool         `json:"ready"`
+	Nodes []nodeStatus `json:"nodes"`
+}
+
+func newStatusCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the state of the organization's nodes",
+		Long: `Show the state of each node of the profile. It fails if no node answers or, with --wait,
+if the nodes are not all ready and caught up in time.`,
+		Args: cobra.NoArgs,
+	}
+	wait := command.Flags().Duration("wait", 0, "wait this long until every node is ready and has caught up")
+	showsLinks := command.Flags().Bool("links", false, "list every link")
+	command.RunE = env.withClient(func(command *cobra.Command, api *client.Client, _ []string) error {
+		status, err := getClusterStatus(command.Context(), api)
+		if *wait > 0 {
+			status, err = waitForCluster(command.Context(), env, api, *wait)
+		}
+		if status == nil {
+			return err
+		}
+		return errors.Join(err, env.printResult(status, func(w io.Writer) {
+			status.writeNodes(w)
+			if *showsLinks {
+				status.writeLinks(w)
+			}
+		}))
+	})
+	return command
+}
+
+// callNodes calls every node at once, without failover, and returns the errors by node index.
+func callNodes(ctx context.Context, api *client.Client, call func(ctx context.Context, nodeIndex int) error) []error {
+	ctx, cancel := context.WithTimeout(ctx, nodeCallTimeout)
+	defer cancel()
+	errs := make([]error, api.NodeCount())
+	var calls sync.WaitGroup
+	for nodeIndex := range errs {
+		calls.Go(func() {
+			if err := call(ctx, nodeIndex); err != nil {
+				errs[nodeIndex] = fmt.Errorf("node %d: %w", nodeIndex, err)
+			}
+		})
+	}
+	calls.Wait()
+	return errs
+}
+
+// getClusterStatus fails only if no node answers.
+func getClusterStatus(ctx context.Context, api *client.Client) (*clusterStatus, error) {
+	status := &clusterStatus{Ready: true, Nodes: make([]nodeStatus, api.NodeCount())}
+	errs := callNodes(ctx, api, func(ctx context.Context, nodeIndex int) error {
+		response, err := api.Node(nodeIndex).GetStatus(ctx, &lacev1.GetStatusRequest{})
+		if status.Nodes[nodeIndex].NodeIndex = nodeIndex; err != nil {
+			status.Nodes[nodeIndex].Error = err.Error()
+		} else {
+			status.Nodes[nodeIndex].Status = &protoJSON[*lacev1.GetStatusResponse]{response}
+		}
+		return err
+	})
+	if status.findAnswer() == nil {
+		return nil, errors.Join(errs...)
+	}
+	for _, node := range status.Nodes {
+		status.Ready = status.Ready && node.get().GetReady()
+	}
+	return status, nil
+}
+
+func waitForCluster(ctx context.Context, env *environment, api *client.Client, timeout time.Duration) (*clusterStatus, error) {
+	bar := env.newProgressBar("waiting", -1)
+	defer func() { _ = bar.Finish() }()
+	for deadline := time.Now().Add(timeout); ; {
+		status, err := getClusterStatus(ctx, api)
+		if err == nil {
+			if err = status.findObstacle(); err == nil {
+				return status, nil
+			}
+			bar.Describe(err.Error())
+		}
+		if time.Now().After(deadline) {
+			return status, fmt.Errorf("not ready after %s: %w", timeout, err)
+		}
+		select {
+		case <-ctx.Done():
+			return status, ctx.Err()
+		case <-time.After(statusPollInterval):
+		}
+	}
+}
+
+func (c *clusterStatus) findAnswer() *lacev1.GetStatusResponse {
+	for _, node := range c.Nodes {
+		if node.Status != nil {
+			return node.get()
+		}
+	}
+	return nil
+}
+
+func (c *clusterStatus) findObstacle() error {
+	for _, node := range c.Nodes {
+		if !node.get().GetReady() || node.get().GetCatchUp().GetActive() {
+			return fmt.Errorf("node %d: %s", node.NodeIndex, node.describeState())
+		}
+	}
+	return nil
+}
+
+func (s nodeStatus) describeState() string {
+	status := s.get()
+	if status == nil {
+		return "no answer: " + s.Error
+	}
+	var parts []string
+	if status.GetReady() {
+		parts = append(parts, "ready")
+	}
+	if alarm := status.GetCluster().GetAlarm(); alarm != "" {
+		parts = append(parts, "ALARM: "+alarm)
+	}
+	for _, reason := range status.GetWaitingFor() {
+		parts = append(parts, "waiting for "+reason)
+	}
+	if status.GetCatchUp().GetActive() {
+		parts = append(parts, describeCatchUp(status))
+	}
+	if count := status.GetDamagedRangeCount() + status.GetCluster().GetPendingRepairs(); count > 0 {
+		parts = append(parts, fmt.Sprintf("repairing %d corrupted regions", count))
+	}
+	return strings.Join(parts, "; ")
+}
+
+func describeCatchUp(status *lacev1.GetStatusResponse) string {
+	held, remaining := float64(status.GetBlockCount()), float64(status.GetCatchUp().GetRemainingBlocks())
+	description := fmt.Sprintf("catching up: %d%% held, %.0f blocks left", int(100*held/max(held+remaining, 1)), remaining)
+	if rate := status.GetCatchUp().GetBlocksPerSecond(); rate >= 1 {
+		description += fmt.Sprintf(", about %s at %.0f blocks/s", time.Duration(remaining/rate+1)*time.Second, rate)
+	}
+	return description
+}
+
+func (c *clusterStatus) writeNodes(w io.Writer) {
+	first := c.findAnswer()
+	fmt.Fprintf(w, "%s (%s) in network %.16s: %d members, %d convicted\n\n",
+		first.GetMemberName(), first.GetMember(), first.GetNetworkId(), first.GetMemberCount(), first.GetEvidenceCount())
+	fmt.Fprintln(w, "NODE\tROLE\tOWN BLOCKS\tALL BLOCKS\tLINKS\tLAG\tSTATE")
+	for _, node := range c.Nodes {
+		status := node.get()
+		if status == nil {
+			fmt.Fprintf(w, "%d\t-\t-\t-\t-\t-\t%s\n", node.NodeIndex, node.describeState())
+			continue
+		}
+		var lagBlocks uint64
+		for _, link := range status.GetLinks() {
+			lagBlocks = max(lagBlocks, link.GetLagBlocks())
+		}
+		fmt.Fprintf(w, "%d\t%s\t%d\t%d\t%d\t%d\t%s\n", node.NodeIndex, status.GetCluster().GetRole(),
+			status.GetCluster().GetCommittedSequence(), status.GetBlockCount(), len(status.GetLinks()), lagBlocks, node.describeState())
+	}
+}
+
+func (c *clusterStatus) writeLinks(w io.Writer) {
+	fmt.Fprintln(w, "\nNODE\tNEIGHBOR\tKIND\tROUND TRIP\tLAG\tSUBSCRIPTIONS")
+	for _, node := range c.Nodes {
+		for _, link := range node.get().GetLinks() {
+			kind := "primary"
+			if link.GetMember() == node.get().GetMember() {
+				kind = "sibling"
+			} else if link.GetStandby() {
+				kind = "standby"
+			}
+			fmt.Fprintf(w, "%d\t%s/%d\t%s\t%s\t%d\t%d\n", node.NodeIndex, link.GetMemberName(), link.GetNodeIndex(), kind,
+				link.GetRoundTrip().AsDuration().Round(10*time.Microsecond), link.GetLagBlocks(), link.GetSubscriptionCount())
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/blocklace/internal/auth"
+)
+
+// tokenIDLength is the number of hexadecimal digits of a token's hash that identify it.
+const tokenIDLength = 12
+
+func addTokenFileFlag(command *cobra.Command) *string {
+	defer requireFlags(command, "file")
+	return command.Flags().String("file", "", "the token `file` that api.tokens names")
+}
+
+func getTokenID(token auth.Token) string { return strings.ToLower(token.SHA256[:tokenIDLength]) }
+
+func newTokenCreateCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "create NAME --rights RIGHTS --file FILE",
+		Short: "Add a token and print its secret, which is not stored",
+		Long:  "Add a token and print its secret, which is not stored. Copy the file to all three nodes and reload them.",
+		Args:  cobra.ExactArgs(1),
+	}
+	path := addTokenFileFlag(command)
+	rightNames := command.Flags().StringSlice("rights", nil, fmt.Sprintf("all, or any of %v", auth.AllRights()))
+	days := command.Flags().Uint16("days", 0, "days until the token expires (default: never)")
+	requireFlags(command, "rights")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		rights, err := parseRights(*rightNames)
+		if err != nil {
+			return err
+		}
+		tokens, err := auth.LoadFile(*path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		secret, token := auth.GenerateToken(arguments[0], rights...)
+		if *days > 0 {
+			token.Expires = time.Now().UTC().AddDate(0, 0, int(*days)).Truncate(time.Second)
+		}
+		if err := auth.SaveFile(*path, append(tokens, token)); err != nil {
+			return err
+		}
+		return env.printResult(map[string]string{"id": getTokenID(token), "secret": secret}, func(w io.Writer) { fmt.Fprintln(w, secret) })
+	}
+	return command
+}
+
+func parseRights(names []string) ([]auth.Right, error) {
+	if len(names) == 0 {
+		return nil, errors.New("--rights is empty")
+	}
+	if len(names) == 1 && strings.EqualFold(names[0], "all") {
+		return auth.AllRights(), nil
+	}
+	rights := make([]auth.Right, len(names))
+	for i, name := range names {
+		var err error
+		if rights[i], err = auth.ParseRight(name); err != nil {
+			return nil, err
+		}
+	}
+	return rights, nil
+}
+
+func newTokenListCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{Use: "list --file FILE", Short: "List the tokens", Args: cobra.NoArgs}
+	path := addTokenFileFlag(command)
+	command.RunE = func(*cobra.Command, []string) error {
+		tokens, err := auth.LoadFile(*path)
+		if err != nil {
+			return err
+		}
+		return env.printResult(map[string]any{"tokens": append([]auth.Token{}, tokens...)}, func(w io.Writer) {
+			fmt.Fprintln(w, "ID\tNAME\tRIGHTS\tEXPIRES")
+			for _, token := range tokens {
+				expiry := "never"
+				if !token.Expires.IsZero() {
+					expiry = token.Expires.Format(time.RFC3339)
+				}
+				fmt.Fprintf(w, "%s\t%q\t%v\t%s\n", getTokenID(token), token.Name, token.Rights, expiry)
+			}
+		})
+	}
+	return command
+}
+
+func newTokenRevokeCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "revoke ID|NAME --file FILE",
+		Short: "Remove a token",
+		Long:  "Remove a token. Copy the file to all three nodes and reload them.",
+		Args:  cobra.ExactArgs(1),
+	}
+	path := addTokenFileFlag(command)
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		tokens, err := auth.LoadFile(*path)
+		if err != nil {
+			return err
+		}
+		kept := slices.DeleteFunc(slices.Clone(tokens), func(token auth.Token) bool {
+			return token.Name == arguments[0] || strings.EqualFold(getTokenID(token), arguments[0])
+		})
+		if matchCount := len(tokens) - len(kept); matchCount != 1 {
+			return withHint(fmt.Errorf("%d tokens in %s match %q, expected 1", matchCount, *path, arguments[0]), "use an ID from 'lace token list'")
+		}
+		if err := auth.SaveFile(*path, kept); err != nil {
+			return err
+		}
+		return env.printResult(map[string]string{"revoked": arguments[0]}, func(w io.Writer) { fmt.Fprintf(w, "revoked %s\n", arguments[0]) })
+	}
+	return command
+}

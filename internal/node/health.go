@@ -1,0 +1,110 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/internal/eventloop"
+	"github.com/salvora/blocklace/internal/metrics"
+)
+
+const loopTimeout = 5 * time.Second
+
+// check is the result of one named health check; err is nil if it passed.
+type check struct {
+	name string
+	err  error
+}
+
+func hasFailure(checks []check) bool {
+	return slices.ContainsFunc(checks, func(c check) bool { return c.err != nil })
+}
+
+// serveChecks answers 200 or 503, with one line per check.
+func serveChecks(runChecks func() []check) http.HandlerFunc {
+	return func(response http.ResponseWriter, _ *http.Request) {
+		checks := runChecks()
+		response.Header().Set("Content-Type", "text/plain; charset=utf-8")
+		if hasFailure(checks) {
+			response.WriteHeader(http.StatusServiceUnavailable)
+		}
+		for _, c := range checks {
+			if c.err != nil {
+				fmt.Fprintf(response, "failed %s: %v\n", c.name, c.err)
+			} else {
+				fmt.Fprintf(response, "ok %s\n", c.name)
+			}
+		}
+	}
+}
+
+// checkLiveness fails only where a restart helps. A closed core passes, since the node reopens it.
+func (n *node) checkLiveness() []check {
+	opened := n.instance.Load()
+	if opened != nil {
+		checks := []check{{"replica_loop", probeLoop(opened.replicaLoop)}, {"sequencer_loop", probeLoop(opened.sequencerLoop)}}
+		if n.instance.Load() == opened {
+			return checks
+		}
+	}
+	return []check{{name: "process"}}
+}
+
+func probeLoop(loop eventloop.Loop) error {
+	hasRun := make(chan struct{})
+	loop.Post(func() { close(hasRun) })
+	select {
+	case <-hasRun:
+		return nil
+	case <-time.After(loopTimeout):
+		return fmt.Errorf("no response within %s", loopTimeout)
+	}
+}
+
+// checkReadiness passes when the node serves reads and appends. Lag behind
+// other organizations does not fail it: appends continue in a partition.
+func (n *node) checkReadiness() []check {
+	opened, err := n.getInstance()
+	if err != nil {
+		return []check{{"storage", err}}
+	}
+	ownChain := opened.Sequencer.Status()
+	var signingErr error
+	if ownChain.Alarm != "" {
+		signingErr = errors.New(ownChain.Alarm)
+	}
+	checks := []check{
+		{"storage", nil},
+		{"graph", describeWait(opened.Replica.Status().WaitingFor)},
+		{"own_chain", describeWait(ownChain.WaitingFor)},
+		{"signing", signingErr},
+	}
+	// Open links outlast the certificate's replacement, so it only explains another failure.
+	if hasFailure(checks) {
+		_, err := verifyCertificate(opened.Replica.Roster(), n.setup.Load().MeshCertificate.Leaf)
+		checks = append(checks, check{"mesh_certificate", err})
+	}
+	return checks
+}
+
+func describeWait(waitingFor string) error {
+	if waitingFor == "" {
+		return nil
+	}
+	return errors.New("waiting for " + waitingFor)
+}
+
+func (n *node) takeSnapshot() metrics.Snapshot {
+	setup := n.setup.Load()
+	snapshot := metrics.Snapshot{
+		Self: setup.Self, IsReady: !hasFailure(n.checkReadiness()), Directory: n.directory, Traffic: &n.traffic,
+		MeshCertificateExpiry: setup.MeshCertificate.Leaf.NotAfter, APICertificateExpiry: setup.APICertificate.Leaf.NotAfter,
+	}
+	if opened := n.instance.Load(); opened != nil {
+		snapshot.Core = opened.Core
+	}
+	return snapshot
+}

@@ -1,0 +1,159 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"github.com/salvora/blocklace/internal/apiserver"
+	"github.com/salvora/blocklace/internal/backup"
+	"github.com/salvora/blocklace/internal/core"
+	"github.com/salvora/blocklace/internal/datadir"
+	"github.com/salvora/blocklace/internal/eventloop"
+	"github.com/salvora/blocklace/internal/network"
+	"github.com/salvora/blocklace/internal/replica"
+	"github.com/salvora/blocklace/internal/transport"
+)
+
+const bootstrapPollInterval = 100 * time.Millisecond
+
+// instance is one opening of the data directory, with everything that depends on it.
+type instance struct {
+	*core.Core
+	node          *node
+	replicaLoop   *eventloop.Runner
+	sequencerLoop *eventloop.Runner
+	transport     *transport.Transport
+	api           *apiserver.Server
+
+	isBootstrap bool
+	failures    chan error
+	targets     chan []transport.Target // holds the latest value that the transport lacks
+}
+
+func (n *node) openInstance() (*instance, error) {
+	i := &instance{
+		node: n, replicaLoop: eventloop.Start(), sequencerLoop: eventloop.Start(),
+		isBootstrap: n.directory.IsBootstrap(), failures: make(chan error, 1), targets: make(chan []transport.Target, 1),
+	}
+	for _, start := range []func() error{i.openCore, i.startAPI, i.startTransport} {
+		if err := start(); err != nil {
+			return nil, errors.Join(err, i.close())
+		}
+	}
+	i.logSetupProblems()
+	return i, nil
+}
+
+func (i *instance) openCore() (err error) {
+	n, setup := i.node, i.node.setup.Load()
+	i.Core, err = core.Open(core.Options{
+		ReplicaLoop: i.replicaLoop, SequencerLoop: i.sequencerLoop, FS: n.options.FS, Directory: n.directory.Path,
+		Roster: setup.Roster, Self: setup.Self, Keyring: (*currentKeyring)(n), Logger: n.logger,
+		UpdatePeers: i.updatePeers, OnFailure: i.reportFailure,
+		ReplicaRandom: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		FlushInterval: n.config.Mesh.FlushInterval.Duration, RedundantEntry: n.config.Mesh.RedundantEntry,
+		PackJobLimit: runtime.GOMAXPROCS(0) / 2,
+		Bootstrap:    i.isBootstrap, PublishInterval: n.config.Signing.PublishInterval.Duration,
+	})
+	return err
+}
+
+func (i *instance) startAPI() (err error) {
+	n := i.node
+	i.api, err = apiserver.New(apiserver.Options{
+		Store: i.Store, Replica: i.Replica, Sequencer: i.Sequencer, Self: n.setup.Load().Self, Tokens: &n.tokens,
+		Directory: filepath.Join(n.directory.Path, datadir.API), Logger: n.logger.With("component", "api"), Reload: n.reload,
+		WriteBackup: backup.Source{Core: i.Core, Self: n.setup.Load().Self, DataDirectory: n.directory.Path}.Write,
+	})
+	return err
+}
+
+func (i *instance) startTransport() error {
+	n, setup := i.node, i.node.setup.Load()
+	listener, err := net.Listen("tcp", n.config.Mesh.Listen)
+	if err != nil {
+		return fmt.Errorf("mesh.listen: %w", err)
+	}
+	var meshHandler network.Handler = i.Replica
+	if n.options.WrapMeshHandler != nil {
+		meshHandler = n.options.WrapMeshHandler(i.Core, i.replicaLoop)
+	}
+	i.transport = transport.Start(transport.Options{
+		Listener: listener, Self: setup.Self, NetworkID: setup.Roster.NetworkID(),
+		Certificate: func() *tls.Certificate { return n.setup.Load().MeshCertificate },
+		Authenticate: func(certificate *x509.Certificate) (network.Peer, error) {
+			return verifyCertificate(i.Replica.Roster(), certificate)
+		},
+		MeshHandler: meshHandler, ClusterHandler: i.Sequencer,
+		Counters: &n.traffic, Logger: n.logger.With("component", "transport"),
+	})
+	i.transport.SetTargets(<-i.targets)
+	return nil
+}
+
+// updatePeers implements core.Options.UpdatePeers. It leaves the transport to
+// run, because SetTargets verifies certificates and must not stall the loop.
+func (i *instance) updatePeers(graph *replica.Replica) int {
+	siblings, peers := selectTargets(&i.node.config.Mesh, i.node.setup.Load().Self, graph.Roster(), graph.IsBarred)
+	select {
+	case <-i.targets:
+	default:
+	}
+	i.targets <- append(siblings, peers...)
+	return len(peers)
+}
+
+func (i *instance) reportFailure(err error) {
+	select {
+	case i.failures <- err:
+	default:
+	}
+}
+
+// run returns when a component fails or ctx ends.
+func (i *instance) run(ctx context.Context) error {
+	for {
+		var bootstrapPoll <-chan time.Time
+		if i.isBootstrap {
+			bootstrapPoll = time.After(bootstrapPollInterval)
+		}
+		select {
+		case <-ctx.Done():
+			return errors.New("the node is stopping")
+		case err := <-i.failures:
+			return err
+		case targets := <-i.targets:
+			i.transport.SetTargets(targets)
+		case <-bootstrapPoll:
+			if i.Sequencer.Status().WaitingFor != "" {
+				continue
+			}
+			if err := i.node.directory.ClearBootstrap(); err != nil {
+				return err
+			}
+			i.isBootstrap = false
+		}
+	}
+}
+
+// close stops the parts that have started, callers before callees.
+func (i *instance) close() error {
+	var err error
+	if i.api != nil {
+		err = i.api.Close()
+	}
+	if i.transport != nil {
+		i.transport.Close()
+	}
+	i.sequencerLoop.Stop()
+	i.replicaLoop.Stop()
+	return errors.Join(err, i.Core.Close())
+}

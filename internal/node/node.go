@@ -1,0 +1,145 @@
+// Package node wires one running node: core, transport, API and monitoring.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/salvora/blocklace/internal/auth"
+	"github.com/salvora/blocklace/internal/buildinfo"
+	"github.com/salvora/blocklace/internal/config"
+	"github.com/salvora/blocklace/internal/core"
+	"github.com/salvora/blocklace/internal/datadir"
+	"github.com/salvora/blocklace/internal/eventloop"
+	"github.com/salvora/blocklace/internal/metrics"
+	"github.com/salvora/blocklace/internal/network"
+	"github.com/salvora/blocklace/internal/transport"
+)
+
+const (
+	minReopenBackoff = 250 * time.Millisecond
+	maxReopenBackoff = 5 * time.Second
+)
+
+// Options holds what a configuration file does not. The zero value suits production.
+type Options struct {
+	// Logger defaults to one that follows the configuration and writes to standard error.
+	Logger *slog.Logger
+	// FS holds the core's files; the default is the operating system's.
+	FS vfs.FS
+	// WrapMeshHandler returns a handler that takes the place of opened.Replica,
+	// for test tools. It is called each time that the core opens.
+	WrapMeshHandler func(opened *core.Core, replicaLoop eventloop.Loop) network.Handler
+}
+
+// node is the state that outlives a storage failure.
+type node struct {
+	config    *config.Config
+	options   Options
+	logger    *slog.Logger
+	directory *datadir.Directory
+
+	reloadMutex sync.Mutex
+	setup       atomic.Pointer[Setup]
+	tokens      auth.Authenticator
+
+	traffic   transport.Counters
+	metrics   *metrics.Registry
+	instance  atomic.Pointer[instance] // nil while the core is closed
+	lastError atomic.Pointer[error]    // why the core last closed
+}
+
+// Run runs a node until ctx ends, and reloads its credentials on SIGHUP. It
+// also applies the process-wide settings of tuneProcess.
+func Run(ctx context.Context, settings *config.Config, options Options) error {
+	defer tuneProcess()()
+	setup, err := LoadSetup(settings)
+	if err != nil {
+		return err
+	}
+	n := &node{config: settings, options: options}
+	n.options.FS = cmp.Or(options.FS, vfs.Default)
+	n.logger = cmp.Or(options.Logger, newLogger(settings.Log)).With("node", setup.Self.String())
+	if err := n.applySetup(setup); err != nil {
+		return err
+	}
+	defer n.reloadOnSignal()()
+	if n.directory, err = datadir.Lock(settings.DataDirectory); err != nil {
+		return err
+	}
+	defer n.directory.Unlock()
+	n.metrics = metrics.NewRegistry(n.takeSnapshot)
+	n.options.FS = n.metrics.InstrumentFS(n.options.FS, n.directory.Path)
+
+	stopServers, err := n.startServers()
+	if err != nil {
+		return err
+	}
+	defer stopServers()
+	n.logger.Info("node started", "version", buildinfo.Version(), "network", setup.Roster.NetworkID().String(),
+		"mesh_address", settings.Mesh.Listen, "api_address", settings.API.Listen, "data_directory", settings.DataDirectory)
+	defer n.logger.Info("node stopped")
+	return n.superviseCore(ctx)
+}
+
+// superviseCore reopens the core after each storage failure. Reopening runs
+// the same recovery as a restart, so nothing trusts the state that failed.
+func (n *node) superviseCore(ctx context.Context) error {
+	backoff := minReopenBackoff
+	for isFirst := true; ; isFirst = false {
+		opened, err := n.openInstance()
+		if err != nil && isFirst && !isTransient(err) {
+			return err
+		}
+		if err == nil {
+			openedAt := time.Now()
+			n.instance.Store(opened)
+			err = opened.run(ctx)
+			n.lastError.Store(&err)
+			n.instance.Store(nil)
+			closeErr := opened.close()
+			if ctx.Err() != nil {
+				return closeErr
+			}
+			if time.Since(openedAt) > maxReopenBackoff {
+				backoff = minReopenBackoff
+			}
+		} else {
+			n.lastError.Store(&err)
+		}
+		n.metrics.CountStorageFailure()
+		n.logger.Error("storage failed", "error", err, "reopen_after", backoff.String())
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(backoff):
+		}
+		backoff = min(2*backoff, maxReopenBackoff)
+	}
+}
+
+// isTransient tells a disk that may recover from a mistake that needs an
+// operator, such as another network's data directory.
+func isTransient(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO)
+}
+
+// getInstance returns the open core, or why there is none.
+func (n *node) getInstance() (*instance, error) {
+	if opened := n.instance.Load(); opened != nil {
+		return opened, nil
+	}
+	if err := n.lastError.Load(); err != nil {
+		return nil, fmt.Errorf("the data directory is closed: %w", *err)
+	}
+	return nil, errors.New("the data directory is opening")
+}

@@ -1,0 +1,76 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/config"
+	"github.com/salvora/blocklace/internal/network"
+	"github.com/salvora/blocklace/internal/transport"
+	"github.com/salvora/blocklace/roster"
+)
+
+// selectTargets returns the nodes that self links to: its siblings, and the
+// node of equal index at each peer organization that is not barred.
+func selectTargets(mesh *config.Mesh, self network.Peer, members *roster.Roster, isBarred func(block.MemberID) bool) (siblings, peers []transport.Target) {
+	own, _ := members.Member(self.Member)
+	siblingAddresses := mesh.Siblings
+	if len(siblingAddresses) == 0 {
+		siblingAddresses = own.Endpoints
+	}
+	for nodeIndex := range network.NodeCount {
+		target := transport.Target{Peer: network.Peer{Member: self.Member, NodeIndex: nodeIndex}}
+		if nodeIndex > self.NodeIndex {
+			target.Address = getEndpoint(siblingAddresses, nodeIndex)
+		}
+		if nodeIndex != self.NodeIndex {
+			siblings = append(siblings, target)
+		}
+	}
+
+	selected := make(map[*roster.Member]config.Peer)
+	if mesh.Degree > 0 {
+		for _, derived := range members.SelectPeers(self.Member, mesh.Degree) {
+			member, _ := members.Member(derived.Member)
+			selected[member] = config.Peer{PrimaryNodeIndex: derived.PrimaryNodeIndex}
+		}
+	}
+	for _, override := range mesh.Peers {
+		// An unknown member may be admitted later; Setup.Check reports it.
+		if member, err := members.FindMember(override.Member); err == nil {
+			selected[member] = override
+		}
+	}
+	for member, peer := range selected {
+		if member == own || isBarred(member.ID) {
+			continue
+		}
+		target := transport.Target{
+			Peer:      network.Peer{Member: member.ID, NodeIndex: self.NodeIndex},
+			IsStandby: peer.PrimaryNodeIndex != self.NodeIndex,
+		}
+		if IsDialer(own, member) {
+			target.Address = cmp.Or(peer.Address, getEndpoint(member.Endpoints, self.NodeIndex))
+		}
+		peers = append(peers, target)
+	}
+	return siblings, peers
+}
+
+// IsDialer reports whether the nodes of self open the links to those of peer.
+// A member without endpoints dials one that has them; otherwise the lower ID
+// dials. Between siblings, the lower node index dials.
+func IsDialer(self, peer *roster.Member) bool {
+	if len(self.Endpoints) != len(peer.Endpoints) {
+		return len(self.Endpoints) == 0
+	}
+	return slices.Compare(self.ID[:], peer.ID[:]) < 0
+}
+
+func getEndpoint(endpoints []string, nodeIndex int) string {
+	if len(endpoints) == 0 {
+		return ""
+	}
+	return endpoints[nodeIndex]
+}

@@ -1,0 +1,78 @@
+package node
+
+import (
+	"crypto"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/salvora/blocklace/block"
+)
+
+// reload reads certificates, signing keys and tokens again. After an error all
+// previous ones stay in effect.
+func (n *node) reload() error {
+	n.reloadMutex.Lock()
+	defer n.reloadMutex.Unlock()
+	setup, err := LoadSetup(n.config)
+	if err == nil {
+		err = n.applySetup(setup)
+	}
+	if err != nil {
+		n.logger.Error("reload failed", "error", err)
+		return err
+	}
+	n.logger.Info("reloaded credentials", "mesh_certificate_expiry", setup.MeshCertificate.Leaf.NotAfter,
+		"api_certificate_expiry", setup.APICertificate.Leaf.NotAfter,
+		"signing_key_count", len(setup.Keyring.Credentials()), "token_count", len(setup.Tokens))
+	if opened := n.instance.Load(); opened != nil {
+		opened.logSetupProblems()
+	}
+	return nil
+}
+
+func (n *node) applySetup(setup *Setup) error {
+	if current := n.setup.Load(); current != nil && (setup.Self != current.Self || setup.Roster.NetworkID() != current.Roster.NetworkID()) {
+		return fmt.Errorf("the files describe node %s of network %s, but this is node %s of network %s",
+			setup.Self, setup.Roster.NetworkID(), current.Self, current.Roster.NetworkID())
+	}
+	if err := n.tokens.Replace(setup.Tokens); err != nil {
+		return err
+	}
+	n.setup.Store(setup)
+	return nil
+}
+
+func (i *instance) logSetupProblems() {
+	if err := i.node.setup.Load().Check(i.Replica.Roster()); err != nil {
+		i.node.logger.Warn("the configuration has problems", "error", err)
+	}
+}
+
+func (n *node) reloadOnSignal() (stop func()) {
+	signals, done := make(chan os.Signal, 1), make(chan struct{})
+	signal.Notify(signals, syscall.SIGHUP)
+	go func() {
+		defer close(done)
+		for range signals {
+			_ = n.reload() // logs its error
+		}
+	}()
+	return func() {
+		signal.Stop(signals)
+		close(signals)
+		<-done
+	}
+}
+
+// currentKeyring is the sequencer's view of the latest Setup's signing keys.
+type currentKeyring node
+
+func (k *currentKeyring) Credentials() []block.Credential {
+	return k.setup.Load().Keyring.Credentials()
+}
+
+func (k *currentKeyring) Signer(key block.PublicKey) (crypto.Signer, bool) {
+	return k.setup.Load().Keyring.Signer(key)
+}

@@ -1,0 +1,111 @@
+package node
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync"
+	"time"
+
+	"github.com/salvora/blocklace/internal/console"
+)
+
+const (
+	readHeaderTimeout    = 10 * time.Second
+	idleTimeout          = 5 * time.Minute
+	maxHeaderBytes       = 64 << 10
+	maxConcurrentStreams = 4096
+	// HTTP/2 pings end the streams of clients that vanished.
+	http2PingInterval = 30 * time.Second
+)
+
+// startServers opens the HTTP listeners, which stay open while the core reopens.
+func (n *node) startServers() (stop func(), err error) {
+	var servers []*http.Server
+	var serving sync.WaitGroup
+	stop = func() {
+		for _, server := range servers {
+			_ = server.Close()
+		}
+		serving.Wait()
+	}
+	apiTLS := &tls.Config{
+		MinVersion:     tls.VersionTLS13,
+		NextProtos:     []string{"h2", "http/1.1"},
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return n.setup.Load().APICertificate, nil },
+	}
+	for _, endpoint := range []struct {
+		key, address string
+		handler      http.Handler
+		tls          *tls.Config
+	}{
+		{"api.listen", n.config.API.Listen, n.newAPIHandler(), apiTLS},
+		{"monitoring.listen", n.config.Monitoring.Listen, n.newMonitoringHandler(), nil},
+		{"monitoring.pprof_listen", n.config.Monitoring.PprofListen, newPprofHandler(), nil},
+	} {
+		if endpoint.address == "" {
+			continue
+		}
+		listener, err := net.Listen("tcp", endpoint.address)
+		if err != nil {
+			stop()
+			return nil, fmt.Errorf("%s: %w", endpoint.key, err)
+		}
+		if endpoint.tls != nil {
+			listener = tls.NewListener(listener, endpoint.tls)
+		}
+		server := &http.Server{
+			Handler: endpoint.handler, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+			HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, SendPingTimeout: http2PingInterval},
+			ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelInfo),
+		}
+		servers = append(servers, server)
+		serving.Go(func() {
+			if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+				n.logger.Error("listener failed", "setting", endpoint.key, "error", err)
+			}
+		})
+	}
+	return stop, nil
+}
+
+func (n *node) newAPIHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(console.Path, console.NewHandler())
+	mux.Handle("/{$}", http.RedirectHandler(console.Path, http.StatusFound))
+	mux.HandleFunc("/", func(response http.ResponseWriter, request *http.Request) {
+		if opened := n.instance.Load(); opened != nil {
+			opened.api.ServeHTTP(response, request)
+			return
+		}
+		// The caller is not authenticated yet, so the cause goes to /readyz only.
+		response.Header().Set("Content-Type", "application/json")
+		response.WriteHeader(http.StatusServiceUnavailable)
+		_ = json.NewEncoder(response).Encode(map[string]string{
+			"code": "unavailable", "message": "the node's data directory is not open; /readyz names the cause",
+		})
+	})
+	return mux
+}
+
+func (n *node) newMonitoringHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", n.metrics.NewHandler())
+	mux.Handle("GET /livez", serveChecks(n.checkLiveness))
+	mux.Handle("GET /readyz", serveChecks(n.checkReadiness))
+	return mux
+}
+
+func newPprofHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return mux
+}

@@ -1,0 +1,119 @@
+package node
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/auth"
+	"github.com/salvora/blocklace/internal/config"
+	"github.com/salvora/blocklace/internal/network"
+	"github.com/salvora/blocklace/internal/pki"
+	"github.com/salvora/blocklace/internal/rosterfile"
+	"github.com/salvora/blocklace/internal/signer"
+	"github.com/salvora/blocklace/roster"
+)
+
+// Setup is the contents of the files that a configuration names.
+type Setup struct {
+	// Roster is the genesis with the configured amendments.
+	Roster          *roster.Roster
+	Self            network.Peer
+	MeshCertificate *tls.Certificate
+	APICertificate  *tls.Certificate
+	Keyring         *signer.Keyring
+	Tokens          []auth.Token
+
+	mesh *config.Mesh
+}
+
+// LoadSetup reads the files and refuses those that no later event can make
+// usable. It accepts an expired certificate, so that a node starts and can say why it has no links.
+func LoadSetup(settings *config.Config) (*Setup, error) {
+	s := &Setup{mesh: &settings.Mesh}
+	var err error
+	if s.Roster, err = rosterfile.Load(settings.Genesis, settings.Amendments); err != nil {
+		return nil, fmt.Errorf("genesis or amendments: %w", err)
+	}
+	if s.MeshCertificate, err = pki.LoadKeyPair(settings.Mesh.Certificate, settings.Mesh.Key); err != nil {
+		return nil, fmt.Errorf("mesh.certificate: %w", err)
+	}
+	if s.Self, err = pki.Identify(s.MeshCertificate.Leaf); err != nil {
+		return nil, fmt.Errorf("mesh.certificate %s: %w", settings.Mesh.Certificate, err)
+	}
+	own, ok := s.Roster.Member(s.Self.Member)
+	if !ok {
+		return nil, fmt.Errorf("mesh.certificate names member %s, which is neither in the genesis nor admitted by a file in amendments", s.Self.Member)
+	}
+	if len(own.Endpoints) == 0 && len(settings.Mesh.Siblings) == 0 {
+		return nil, fmt.Errorf("mesh.siblings is required, because the roster has no endpoints for %q", own.Name)
+	}
+	// Unlike a mesh certificate, this one may come with intermediates.
+	apiCertificate, err := tls.LoadX509KeyPair(settings.API.Certificate, settings.API.Key)
+	if err != nil {
+		return nil, fmt.Errorf("api.certificate %s with api.key %s: %w", settings.API.Certificate, settings.API.Key, err)
+	}
+	s.APICertificate = &apiCertificate
+	if s.Tokens, err = auth.LoadFile(settings.API.Tokens); err != nil {
+		return nil, fmt.Errorf("api.tokens: %w", err)
+	}
+	if s.Keyring, err = signer.Open(settings.Signing.KeyDirectory); err == nil {
+		err = s.checkCredentials()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("signing.key_directory: %w", err)
+	}
+	return s, nil
+}
+
+func (s *Setup) checkCredentials() error {
+	for _, credential := range s.Keyring.Credentials() {
+		if credential.Member != s.Self.Member {
+			return fmt.Errorf("key %s belongs to member %s, but mesh.certificate names %s", credential.Key, credential.Member, s.Self.Member)
+		}
+		// The data directory may hold the amendment with a root key that s.Roster lacks.
+		if err := s.Roster.VerifyCredential(&credential); err != nil && !errors.Is(err, roster.ErrMissingDependency) {
+			return fmt.Errorf("credential of key %s is not valid in network %s: %w", credential.Key, s.Roster.NetworkID(), err)
+		}
+	}
+	return nil
+}
+
+// Check reports what does not stop a node from starting, but keeps it from
+// working under members: invalid certificates and unknown peers.
+func (s *Setup) Check(members *roster.Roster) error {
+	var problems []error
+	if _, err := pki.Verify(members, s.MeshCertificate.Leaf, time.Now()); err != nil {
+		problems = append(problems, fmt.Errorf("mesh.certificate: %w", err))
+	}
+	if expiry := s.APICertificate.Leaf.NotAfter; time.Now().After(expiry) {
+		problems = append(problems, fmt.Errorf("api.certificate expired at %s", expiry.Format(time.RFC3339)))
+	}
+	for i, peer := range s.mesh.Peers {
+		if member, err := members.FindMember(peer.Member); err != nil {
+			problems = append(problems, fmt.Errorf("mesh.peers[%d].member: %w", i, err))
+		} else if member.ID == s.Self.Member {
+			problems = append(problems, fmt.Errorf("mesh.peers[%d].member %q is this node's own organization", i, peer.Member))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+// CountPeers returns the number of organizations that the node links to under s.Roster.
+func (s *Setup) CountPeers() int {
+	_, peers := selectTargets(s.mesh, s.Self, s.Roster, func(block.MemberID) bool { return false })
+	return len(peers)
+}
+
+// verifyCertificate leaves revocation to selectTargets, which keeps siblings
+// linked: a revoked member must still be able to read and erase its content.
+func verifyCertificate(members *roster.Roster, certificate *x509.Certificate) (network.Peer, error) {
+	peer, err := pki.Verify(members, certificate, time.Now())
+	if errors.Is(err, pki.ErrRevoked) {
+		return peer, nil
+	}
+	return peer, err
+}
