@@ -32,8 +32,8 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "The link between {{ $labels.instance }} and {{ $labels.peer }} lags by {{ $value | humanize }} blocks."
-          action: Run lace status, and check the node's CPU, disk and network.
+          summary: "{{ $labels.instance }} lacks {{ $value | humanize }} blocks that {{ $labels.peer }} advertises."
+          action: Check the node's CPU, disk and network. If only one peer is ahead, its claim may be false.
 
       - alert: LaceNoPeers
         expr: sum by (job) (lace_links{kind!="sibling"}) == 0
@@ -83,6 +83,21 @@ groups:
         for: 10m
         labels: { severity: critical }
         annotations: *disk_annotations
+
+      - alert: LaceSigningStopped
+        expr: lace_signing_alarm == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has stopped signing."
+          action: Run lace status for the cause. Check for a second cluster or another holder of the signing key.
+
+      - alert: LaceCorruptionNotRepaired
+        expr: lace_damaged_ranges + lace_pending_content_repairs > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has corrupted data that no other node has supplied."
+          action: Check the links to its siblings, and replace its disk.
 
       - alert: LaceStorageFailure
         expr: increase(lace_storage_failures_total[10m]) > 0

@@ -18,6 +18,9 @@ tests:
       - { series: 'lace_disk_available_bytes{job="lace",instance="a"}', values: 100000-1x130 }
       - { series: 'lace_disk_available_bytes{job="lace",instance="b"}', values: 1000+1x130 }
       - { series: 'lace_storage_failures_total{job="lace",instance="a"}', values: 0x130 }
+      - { series: 'lace_signing_alarm{job="lace",instance="a"}', values: 0x130 }
+      - { series: 'lace_damaged_ranges{job="lace",instance="a"}', values: 0x70 1 0x60 }
+      - { series: 'lace_pending_content_repairs{job="lace",instance="a"}', values: 0x130 }
     promql_expr_test:
       - { expr: 'max_over_time(ALERTS{alertstate="firing"}[68m])', eval_time: 130m, exp_samples: [] }
       - expr: ALERTS{alertstate="firing"} # The proof is new in the first hour of monitoring.
@@ -39,6 +42,9 @@ tests:
       - { series: 'lace_disk_available_bytes{job="lace",instance="a"}', values: 14490-1x90 }
       - { series: 'lace_disk_available_bytes{job="lace",instance="b"}', values: 1530-1x90 }
       - { series: 'lace_storage_failures_total{job="lace",instance="a"}', values: 0x85 1x5 }
+      - { series: 'lace_signing_alarm{job="lace",instance="a"}', values: 1x90 }
+      - { series: 'lace_damaged_ranges{job="lace",instance="a"}', values: 0x90 }
+      - { series: 'lace_pending_content_repairs{job="lace",instance="a"}', values: 1x90 }
     promql_expr_test:
       - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
         eval_time: 90m
@@ -54,6 +60,8 @@ tests:
           - { labels: '{alertname="LaceDiskFillsSoon",severity="warning"}', value: 2 }
           - { labels: '{alertname="LaceDiskFillsSoon",severity="critical"}', value: 1 }
           - { labels: '{alertname="LaceStorageFailure",severity="critical"}', value: 1 }
+          - { labels: '{alertname="LaceSigningStopped",severity="critical"}', value: 1 }
+          - { labels: '{alertname="LaceCorruptionNotRepaired",severity="warning"}', value: 1 }
       - expr: round(instance:lace_disk_left:days)
         eval_time: 90m
         exp_samples:
