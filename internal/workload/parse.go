@@ -11,7 +11,9 @@ import (
 	"strings"
 )
 
-// Load reads and parses a workload file.
+var byteOrderMark = []byte("\uFEFF")
+
+// Load reads and parses a workload file, and also returns its JSON text.
 func Load(path string) (*Workload, []byte, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
@@ -21,7 +23,7 @@ func Load(path string) (*Workload, []byte, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("workload %s: %w", path, err)
 	}
-	return parsed, data, nil
+	return parsed, bytes.TrimPrefix(data, byteOrderMark), nil
 }
 
 // Parse decodes and validates a workload. A missing field, an unknown field
@@ -29,7 +31,7 @@ func Load(path string) (*Workload, []byte, error) {
 func Parse(data []byte) (*Workload, error) {
 	type plain Workload
 	w := &Workload{}
-	err := decodeObject(bytes.TrimPrefix(data, []byte("\uFEFF")), (*plain)(w), "the workload", fieldSet{
+	err := decodeObject(bytes.TrimPrefix(data, byteOrderMark), (*plain)(w), "the workload", fieldSet{
 		required: "name seed duration_s organization_count network streams limits",
 		optional: "running node_resources history faults",
 	})

@@ -106,7 +106,9 @@ func (m *merger) diagnose() Diagnosis {
 		diagnosis.Windows = append(diagnosis.Windows, Window{from, window.visibility.Summarize(), window.ack.Summarize()})
 	}
 
-	slices.SortFunc(samples, func(a, b timedSample) int { return cmp.Or(cmp.Compare(b.last, a.last), cmp.Compare(a.Scheduled, b.Scheduled)) })
+	slices.SortFunc(samples, func(a, b timedSample) int {
+		return cmp.Or(cmp.Compare(b.last, a.last), cmp.Compare(a.Scheduled, b.Scheduled))
+	})
 	diagnosis.LastNodes = tallySamples(samples, func(sample timedSample) string { return sample.lastNode.ID.String() })
 	diagnosis.SlowCreators = tallySamples(samples, func(sample timedSample) string { return fmt.Sprint(sample.creator) })
 	diagnosis.SlowBlocks = listSlowBlocks(samples)
@@ -214,7 +216,7 @@ func (m *merger) computeFigures() map[string]histogram.Summary {
 			longest[stall.Kind] = max(longest[stall.Kind], stall.Duration)
 		}
 		for kind, duration := range longest {
-			getHistogram("machine_longest_" + kind + "_ms").Add(toMilliseconds(duration), 1)
+			getHistogram("machine_longest_"+kind+"_ms").Add(toMilliseconds(duration), 1)
 		}
 	}
 	figures := map[string]histogram.Summary{}

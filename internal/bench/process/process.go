@@ -1,0 +1,180 @@
+// Package process starts, signals and measures node processes on Linux.
+package process
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// clockTick is the unit of the times in /proc, which Linux fixes for user space.
+const clockTick = 10 * time.Millisecond
+
+// Options describes a process.
+type Options struct {
+	Arguments []string
+	// Environment holds defaults for variables that this process's environment lacks.
+	Environment []string
+	// LogPath is the file to which both output streams are appended.
+	LogPath string
+	// Cores, if not nil, are the only cores on which the process runs.
+	Cores []int
+}
+
+// Process is a child process. The kernel kills it if this process dies.
+type Process struct {
+	command *exec.Cmd
+	done    chan struct{}
+}
+
+// Start starts a process in a process group of its own.
+func Start(options Options) (*Process, error) {
+	log, err := os.OpenFile(options.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	p := &Process{command: exec.Command(options.Arguments[0], options.Arguments[1:]...), done: make(chan struct{})}
+	p.command.Env = slices.Concat(options.Environment, os.Environ())
+	p.command.Stdout, p.command.Stderr = log, log
+	p.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	started := make(chan error)
+	go func() {
+		// The child inherits this thread's cores and is killed when this thread
+		// ends. The thread stays locked, so it ends with the goroutine.
+		runtime.LockOSThread()
+		err := setCores(options.Cores)
+		if err == nil {
+			err = p.command.Start()
+		}
+		started <- err
+		if err == nil {
+			_ = p.command.Wait() // ProcessState has the outcome
+			close(p.done)
+		}
+	}()
+	if err := errors.Join(<-started, log.Close()); err != nil {
+		return nil, fmt.Errorf("start %s: %w", options.Arguments[0], err)
+	}
+	return p, nil
+}
+
+func setCores(cores []int) error {
+	if cores == nil {
+		return nil
+	}
+	var set unix.CPUSet
+	for _, core := range cores {
+		set.Set(core)
+	}
+	return unix.SchedSetaffinity(0, &set)
+}
+
+// ListCores returns the cores that this process could use when first called.
+var ListCores = sync.OnceValues(func() (cores []int, err error) {
+	var set unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &set); err != nil {
+		return nil, fmt.Errorf("read CPU affinity: %w", err)
+	}
+	for core := 0; len(cores) < set.Count(); core++ {
+		if set.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	return cores, nil
+})
+
+// Done is closed when the process has exited.
+func (p *Process) Done() <-chan struct{} { return p.done }
+
+// DescribeExit says how the process exited. Call it after Done is closed.
+func (p *Process) DescribeExit() string { return p.command.ProcessState.String() }
+
+// Signal sends a signal, unless the process has exited.
+func (p *Process) Signal(signal syscall.Signal) { _ = p.command.Process.Signal(signal) }
+
+// Kill ends the process and waits for its exit.
+func (p *Process) Kill() {
+	p.Signal(syscall.SIGKILL)
+	<-p.done
+}
+
+// WaitUntilStopped waits until a signal has stopped the process.
+func (p *Process) WaitUntilStopped(timeout time.Duration) error {
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		fields, err := p.readStatFields()
+		if err != nil {
+			return err
+		}
+		if string(fields[0]) == "T" {
+			return nil
+		}
+	}
+	return fmt.Errorf("process %d did not stop within %v", p.command.Process.Pid, timeout)
+}
+
+// readStatFields returns the fields of /proc/PID/stat from the state on.
+func (p *Process) readStatFields() ([][]byte, error) {
+	data, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.command.Process.Pid))
+	if err != nil {
+		return nil, err
+	}
+	return bytes.Fields(data[bytes.LastIndexByte(data, ')')+1:]), nil
+}
+
+// GetCPUTime returns the user and system time that the process has used.
+func (p *Process) GetCPUTime() time.Duration {
+	fields, err := p.readStatFields()
+	if err != nil {
+		<-p.done
+		return p.command.ProcessState.UserTime() + p.command.ProcessState.SystemTime()
+	}
+	const userTimeIndex, systemTimeIndex = 11, 12
+	return time.Duration(parseInteger(fields[userTimeIndex])+parseInteger(fields[systemTimeIndex])) * clockTick
+}
+
+// GetAnonymousBytes returns the resident memory that no file backs, or 0 after the exit.
+func (p *Process) GetAnonymousBytes() int64 {
+	data, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", p.command.Process.Pid))
+	if err != nil {
+		return 0
+	}
+	const residentIndex, sharedIndex = 1, 2
+	fields := bytes.Fields(data)
+	return (parseInteger(fields[residentIndex]) - parseInteger(fields[sharedIndex])) * int64(os.Getpagesize())
+}
+
+// GetOwnCPUTime returns the user and system time that this process has used.
+func GetOwnCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for invalid arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// GetMachineBusyTime returns the time, summed over all cores, in which the machine
+// was neither idle nor waiting for a disk. It is 0 if /proc/stat is unreadable.
+func GetMachineBusyTime() (total time.Duration) {
+	data, _ := os.ReadFile("/proc/stat")
+	const idleIndex, diskWaitIndex, stolenIndex = 4, 5, 8
+	line, _, _ := bytes.Cut(data, []byte("\n"))
+	for i, field := range bytes.Fields(line) {
+		if i > 0 && i != idleIndex && i != diskWaitIndex && i <= stolenIndex {
+			total += time.Duration(parseInteger(field)) * clockTick
+		}
+	}
+	return total
+}
+
+func parseInteger(field []byte) int64 {
+	value, _ := strconv.ParseInt(string(field), 10, 64) // the kernel writes these fields
+	return value
+}
