@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/client"
 	"github.com/salvora/blocklace/internal/bench/histogram"
 	"github.com/salvora/blocklace/internal/bench/result"
 	"github.com/salvora/blocklace/internal/bench/trial"
@@ -30,7 +30,7 @@ type Options struct {
 	// NodeIndexes selects the share: node i issues every third arrival, from the i-th.
 	NodeIndexes []int
 	// Client must retry until its context ends.
-	Client *client.Client
+	Client lacev1.LaceServiceClient
 	// OnPayload, if not nil, receives each payload before it is sent.
 	OnPayload func(payload []byte)
 }

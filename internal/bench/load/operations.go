@@ -121,12 +121,13 @@ func (g *Generator) scanChain(ctx context.Context, t target, length int) error {
 	request := &lacev1.ListBlocksRequest{Filter: &lacev1.Filter{Creators: []string{t.Creator.String()}, FirstSequence: first, LastSequence: last}}
 	var messages []*lacev1.Block
 	if err := retry(ctx, func() error {
-		messages = messages[:0]
-		for message, err := range g.options.Client.List(ctx, request) {
+		messages, request.Cursor = messages[:0], ""
+		for hasMore := true; hasMore; {
+			page, err := g.options.Client.ListBlocks(ctx, request)
 			if err != nil {
 				return err
 			}
-			messages = append(messages, message)
+			messages, request.Cursor, hasMore = append(messages, page.GetBlocks()...), page.GetCursor(), page.GetHasMore()
 		}
 		if uint64(len(messages)) <= last-first {
 			return fmt.Errorf("the node listed %d of the blocks %d to %d of organization %d", len(messages), first, last, creator)

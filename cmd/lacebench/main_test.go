@@ -1,0 +1,216 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/salvora/blocklace/internal/bench/verdict"
+)
+
+// binaryDirectory holds lace and lacebench, built from this module.
+var binaryDirectory string
+
+func TestMain(m *testing.M) {
+	var err error
+	var output []byte
+	if binaryDirectory, err = os.MkdirTemp("", "lacebench-test-"); err == nil {
+		output, err = exec.Command("go", "build", "-o", binaryDirectory, ".", "../lace").CombinedOutput()
+	}
+	exitCode := 1
+	if err == nil {
+		exitCode = m.Run()
+	} else {
+		fmt.Fprintf(os.Stderr, "build the binaries: %v\n%s", err, output)
+	}
+	os.RemoveAll(binaryDirectory)
+	os.Exit(exitCode)
+}
+
+// writeWorkload writes a three-second workload with appends and the given further fields.
+func writeWorkload(t *testing.T, organizationCount int, streams, fields string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "workload.json")
+	text := fmt.Sprintf(`{"name": "test", "seed": 1, "duration_s": 3, "organization_count": %d,
+	 "network": {"topology": "random", "degree": %d, "sites": ["0-%[2]d"], "rtt_ms": [[10]], "internal_rtt_ms": 0},
+	 "streams": [{"operation": "append", "organizations": "0-%[2]d", "rate": [[0, 40], [3, 40]], "payload_bytes": [[1, 50, 500]], "reference_fraction": 0.2} %s], %s}`,
+		organizationCount, organizationCount-1, streams, fields)
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// newCommand returns a lacebench command that is interrupted when the test ends.
+func newCommand(t *testing.T, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, "lacebench"), arguments...)
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	command.Stderr = t.Output()
+	return command
+}
+
+func runForReport(t *testing.T, expectedExitCode int, arguments ...string) *verdict.Report {
+	t.Helper()
+	command := newCommand(t, append(arguments, "--json")...)
+	output, _ := command.Output()
+	report := &verdict.Report{}
+	if err := json.Unmarshal(output, report); err != nil || command.ProcessState.ExitCode() != expectedExitCode {
+		t.Fatalf("exit code is %d, expected %d; decoding error %v; report:\n%s", command.ProcessState.ExitCode(), expectedExitCode, err, output)
+	}
+	return report
+}
+
+func generateHosts(count int) string {
+	prefix, hosts := fmt.Sprintf("127.%d.%d.", 128+rand.N(127), rand.N(256)), make([]string, count)
+	for i := range hosts {
+		hosts[i] = prefix + strconv.Itoa(i+1)
+	}
+	return strings.Join(hosts, ",")
+}
+
+// The bounds only separate complete from incomplete, so that no test depends on speed.
+const completionLimits = `{"metric": "visibility_ms", "at_most": 1e6}, {"metric": "duplicate_count", "at_most": 0}`
+
+func TestRunAppliesFaultsAndMeasuresEveryMetric(t *testing.T) {
+	limits := completionLimits + `, {"metric": "residual_count", "at_most": 1e6, "from_s": 3}`
+	for metric := range strings.FieldsSeq("ack_ms read_ms scan_ms erase_ms catch_up_s proof_s fork_block_count cpu_cores memory_mib received_bytes_per_s") {
+		limits += fmt.Sprintf(`, {"metric": %q, "at_most": 1e9}`, metric)
+	}
+	streams := `, {"operation": "scan", "organizations": "0-1", "rate": [[0, 10], [3, 10]], "scan_length": 20, "target_creators": "0-1"}`
+	for operation := range strings.FieldsSeq("read_block read_content erase") {
+		streams += fmt.Sprintf(`, {"operation": %q, "organizations": "0-1", "rate": [[0, 10], [3, 10]], "target_creators": "0-1"}`, operation)
+	}
+	directory := t.TempDir()
+	report := runForReport(t, 0, "run", "--data-directory", directory, writeWorkload(t, 3, streams, `
+	 "history": [{"creators": "0-2", "block_count": 600, "span_s": 60, "payload_bytes": [[1, 20, 40]], "erased_fraction": 0.1}],
+	 "faults": [
+	  {"at_s": 1, "duration_s": 0.5, "action": "power_loss", "organizations": "0", "nodes": "leader"},
+	  {"at_s": 1, "duration_s": 0.5, "action": "rollback", "organizations": "1", "nodes": [1], "age_s": 0.5},
+	  {"at_s": 2, "duration_s": 0.5, "action": "equivocate", "organizations": "2", "count": 20}],
+	 "limits": [`+limits+`]`))
+	if checks := report.Checks; checks.InspectedBytes == 0 || checks.VerifiedReceipts != checks.Acknowledged || checks.VerifiedContents < checks.Acknowledged {
+		t.Errorf("the checks cover %+v, expected the traffic and every append", checks)
+	}
+	if entries, err := os.ReadDir(directory); len(entries) > 0 || err != nil {
+		t.Errorf("the run left %v behind, error %v", entries, err)
+	}
+}
+
+func TestExceededLimitFailsAndInapplicableFieldInvalidates(t *testing.T) {
+	t.Parallel()
+	report := runForReport(t, exitFailed, "run", "--time-scale", "0.3", writeWorkload(t, 1, "", `"limits": [{"metric": "ack_ms", "at_most": 0}]`))
+	if report.Verdict != verdict.Failed || report.Limits[0].Holds {
+		t.Errorf("the verdict is %s with the limit %+v, expected a failure", report.Verdict, report.Limits[0])
+	}
+	report = runForReport(t, exitError, "run", "--time-scale", "0.3",
+		writeWorkload(t, 1, "", `"node_resources": {"cores": 5000, "memory_gib": 1}, "limits": [`+completionLimits+`]`))
+	if report.Verdict != verdict.Invalid || !strings.Contains(report.Invalid[0], "node_resources") {
+		t.Errorf("the verdict is %s because of %q, expected node_resources to make it invalid", report.Verdict, report.Invalid)
+	}
+}
+
+func TestMachinesProduceMergeableResults(t *testing.T) {
+	t.Parallel()
+	const machineCount = 6
+	path := writeWorkload(t, 2, "", `"limits": [`+completionLimits+`],
+	 "faults": [{"at_s": 1, "duration_s": 1, "action": "kill", "organizations": "1", "nodes": "leader"}]`)
+	hosts, startTime, output := generateHosts(machineCount), strconv.FormatInt(time.Now().Unix()+9, 10), t.TempDir()
+	var group errgroup.Group
+	for index := range machineCount {
+		group.Go(newCommand(t, "machine", path, "--hosts", hosts, "--index", strconv.Itoa(index), "--start-time", startTime,
+			"--data-directory", t.TempDir(), "--output-directory", output, "--sample-interval", "5", "--audit-timeout", "3s").Run)
+	}
+	if err := group.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	report := runForReport(t, 0, "merge", output)
+	if killCount := strings.Count(strings.Join(report.Notes, "\n"), "hit the leader"); killCount != 1 || report.Checks.ComparedHeads == 0 {
+		t.Errorf("%d nodes were killed and %d heads compared, expected 1 and some", killCount, report.Checks.ComparedHeads)
+	}
+}
+
+func TestServedNodesSurviveRestartUnderLoad(t *testing.T) {
+	t.Parallel()
+	path, hosts, directory := writeWorkload(t, 1, "", `"limits": [`+completionLimits+`]`), generateHosts(1), t.TempDir()
+	serve := func() *exec.Cmd {
+		command := newCommand(t, "serve", path, "--hosts", hosts, "--index", "0", "--data-directory", directory)
+		if err := command.Start(); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = command.Wait() })
+		return command
+	}
+	first := serve()
+	run := newCommand(t, "run", path, "--hosts", hosts)
+	progress, report := newTrigger("msg=running"), &bytes.Buffer{}
+	run.Stderr, run.Stdout = progress, report
+	if err := run.Start(); err != nil {
+		t.Fatal(err)
+	}
+	progress.wait(t)
+	time.Sleep(2 * time.Second)
+	_ = first.Process.Kill()
+	_ = first.Wait()
+	serve()
+	if err := run.Wait(); err != nil {
+		t.Errorf("the run ended with %v:\n%s", err, report)
+	}
+}
+
+func TestInterruptionRemovesProcessesAndData(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	run := newCommand(t, "run", "--time-scale", "100", "--data-directory", directory, writeWorkload(t, 1, "", `"limits": []`))
+	progress := newTrigger("msg=running")
+	run.Stderr = progress
+	if err := run.Start(); err != nil {
+		t.Fatal(err)
+	}
+	progress.wait(t)
+	_ = run.Process.Signal(os.Interrupt)
+	_ = run.Wait()
+	if entries, err := os.ReadDir(directory); run.ProcessState.ExitCode() != exitError || len(entries) > 0 || err != nil {
+		t.Errorf("exit code is %d and %v is left, error %v; expected %d and nothing", run.ProcessState.ExitCode(), entries, err, exitError)
+	}
+	paths, _ := filepath.Glob("/proc/[0-9]*/cmdline")
+	for _, path := range paths {
+		if commandLine, _ := os.ReadFile(path); bytes.Contains(commandLine, []byte(directory)) {
+			t.Errorf("the process %q is still running", commandLine)
+		}
+	}
+}
+
+// trigger is a writer that signals when it is given a text.
+type trigger struct {
+	text    string
+	matched chan struct{}
+}
+
+func newTrigger(text string) *trigger { return &trigger{text, make(chan struct{}, 1)} }
+
+func (g *trigger) Write(data []byte) (int, error) {
+	if bytes.Contains(data, []byte(g.text)) {
+		g.matched <- struct{}{}
+	}
+	return len(data), nil
+}
+
+func (g *trigger) wait(t *testing.T) {
+	t.Helper()
+	select {
+	case <-g.matched:
+	case <-time.After(2 * time.Minute):
+		t.Fatalf("the command did not print %q", g.text)
+	}
+}
