@@ -67,13 +67,30 @@ func NewGenesis(name string, members []Description) *Genesis {
 	return &Genesis{Name: name, Settings: DefaultSettings(), Members: members, Governance: NewGovernance(governors)}
 }
 
+// genesisFile may state its own network ID. A copy in which an editor changed
+// a value, even invisibly, then fails to load instead of founding another network.
+type genesisFile struct {
+	Genesis
+	StatedID *block.Hash `json:"network_id,omitempty"`
+}
+
+func (f *genesisFile) Validate() error {
+	if err := f.Genesis.Validate(); err != nil {
+		return err
+	}
+	if actual := f.NetworkID(); f.StatedID != nil && *f.StatedID != actual {
+		return fmt.Errorf("network_id is %s, but the values yield %s: a name, key or setting was changed after the file was written", f.StatedID, actual)
+	}
+	return nil
+}
+
 // ParseGenesis parses and validates a genesis file.
 func ParseGenesis(data []byte) (*Genesis, error) {
-	var genesis Genesis
-	if err := jsonfile.Decode(data, &genesis); err != nil {
+	var file genesisFile
+	if err := jsonfile.Decode(data, &file); err != nil {
 		return nil, err
 	}
-	return &genesis, nil
+	return &file.Genesis, nil
 }
 
 // Encode validates the genesis and returns its file.
@@ -81,12 +98,12 @@ func (g *Genesis) Encode() ([]byte, error) {
 	if err := g.Validate(); err != nil {
 		return nil, err
 	}
-	return jsonfile.Encode(g)
+	return jsonfile.Encode(genesisFile{*g, new(g.NetworkID())})
 }
 
 // Validate checks every field, and that member names and IDs are distinct.
 func (g *Genesis) Validate() error {
-	if err := validateText("network name", g.Name); err != nil {
+	if err := validateText("name", g.Name); err != nil {
 		return err
 	}
 	if err := g.Settings.Validate(); err != nil {

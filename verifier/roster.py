@@ -182,12 +182,12 @@ def encode_json_governor(value: object) -> tuple[bytes, bytes]:
 
 def encode_genesis(data: bytes) -> bytes:
     """Translate a genesis file to the input of its hash. The binary reader then checks the limits."""
-    genesis = parse_object(parse_json(data), "format name settings members governance")
+    genesis = parse_object(parse_json(data), "format name settings members governance", "network_id")
     require(genesis["format"] == "lace-genesis/1", f"genesis has the format {genesis['format']!r}")
     settings = parse_object(genesis["settings"], "max_blocks_per_signature max_group_bytes signature_rule")
     rule = match_string(settings["signature_rule"], "|".join(ed25519.RULES), "a signature rule")[0]
     governance = parse_object(genesis["governance"], "threshold governors")
-    return (
+    encoding = (
         encode_json_text(genesis["name"])
         + encode_json_integer(settings["max_blocks_per_signature"])
         + encode_json_integer(settings["max_group_bytes"])
@@ -196,6 +196,9 @@ def encode_genesis(data: bytes) -> bytes:
         + encode_json_integer(governance["threshold"])
         + encode_list([encoding for _, encoding in sorted(parse_list(governance["governors"], encode_json_governor))])
     )
+    if "network_id" in genesis:
+        require(parse_hex(genesis["network_id"]) == compute_hash("genesis", encoding), "network_id does not match")
+    return encoding
 
 
 class Roster:

@@ -42,7 +42,8 @@ func DecodeText(data []byte) ([]byte, error) {
 
 // Decode parses data into the struct that target points to. A field is optional
 // if its tag has omitempty or omitzero. Each decoded struct that has a
-// Validate() error method is validated.
+// Validate() error method is validated. An error that starts with the name of a
+// field is reported at that field's line.
 func Decode(data []byte, target any) error {
 	text, err := DecodeText(data)
 	if err != nil {
@@ -176,7 +177,7 @@ func (d *decoder) decodeObject(offset int64, path string, value reflect.Value) e
 		if fields[index].isPresent {
 			return d.wrapError(nameOffset, path, fmt.Errorf("duplicate field %q", name))
 		}
-		fields[index].isPresent = true
+		fields[index].isPresent, fields[index].offset = true, nameOffset
 		return d.decodeValue(path+"."+name, value.FieldByIndex(fields[index].index))
 	})
 	if err != nil {
@@ -189,6 +190,11 @@ func (d *decoder) decodeObject(offset int64, path string, value reflect.Value) e
 	}
 	if validator, ok := value.Addr().Interface().(interface{ Validate() error }); ok {
 		if err := validator.Validate(); err != nil {
+			for _, field := range fields {
+				if field.isPresent && strings.HasPrefix(err.Error(), field.name) {
+					offset = field.offset
+				}
+			}
 			return d.wrapError(offset, path, err)
 		}
 	}
@@ -198,6 +204,7 @@ func (d *decoder) decodeObject(offset int64, path string, value reflect.Value) e
 type field struct {
 	name                  string
 	index                 []int
+	offset                int64
 	isOptional, isPresent bool
 }
 

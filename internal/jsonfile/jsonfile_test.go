@@ -50,7 +50,7 @@ func TestDecodeNamesLineAndCause(t *testing.T) {
 		{"[1, 2]", "[1]", "line 2: pair: array has 1 elements, expected 2"},
 		{"[1, 2]", `[1, "2"]`, "line 2: pair[1]: value is a JSON string, expected int"},
 		{"[1, 2]", "{}", `line 2: pair: expected a value that starts with "["`},
-		{`"é"`, `""`, "line 4: entries[0]: name is empty"},
+		{`"name": "é"`, "\n" + `"name": ""`, "line 5: entries[0]: name is empty"},
 		{`"value"`, `"name"`, `line 5: entries[0]: duplicate field "name"`},
 		{`"value"`, `"Value"`, `line 5: entries[0]: unknown field "Value"`},
 		{`"name": "é",`, "", `line 4: entries[0]: missing field "name"`},

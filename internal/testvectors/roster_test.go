@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/jsonfile"
 	"github.com/salvora/blocklace/internal/testnetwork"
 	"github.com/salvora/blocklace/roster"
 )
@@ -22,7 +23,9 @@ type genesisVector struct {
 
 func TestGeneses(t *testing.T) {
 	network := newNetwork()
-	text := string(syncFile(t, "genesis.json", must(network.Genesis.Encode())))
+	written := string(syncFile(t, "genesis.json", must(network.Genesis.Encode())))
+	// Without the stated ID, each invalid vector breaks only its own rule.
+	text := string(must(jsonfile.Encode(network.Genesis)))
 	replace := func(old, replacement string) string {
 		if !strings.Contains(text, old) {
 			t.Fatalf("genesis does not contain %q", old)
@@ -40,7 +43,9 @@ func TestGeneses(t *testing.T) {
 	firstKey, secondKey := network.Members[0].Description.RootKey.String(), network.Members[1].Description.RootKey.String()
 
 	for _, vector := range syncVectors(t, "geneses.json", []genesisVector{
-		newValid("as written", text),
+		newValid("as written", written),
+		newValid("without network_id", text),
+		{Name: "decomposed accent contradicts network_id", Text: strings.ReplaceAll(written, "é", "e\u0301")},
 		newValid("byte order mark and CRLF", "\ufeff"+strings.ReplaceAll(text, "\n", "\r\n")),
 		newValid("escaped characters", replace("é", `\u00e9`)),
 		newValid("uppercase key", replace(firstKey, strings.ToUpper(firstKey))),
