@@ -38,7 +38,7 @@ const (
 	// tickInterval is the heartbeat interval and the unit of the election timeouts.
 	tickInterval = 150 * time.Millisecond
 
-	defaultPublishInterval = 100 * time.Millisecond
+	DefaultPublishInterval = 100 * time.Millisecond
 	defaultWitnessInterval = 5 * time.Second
 )
 
@@ -137,7 +137,7 @@ func New(options Options) (*Sequencer, error) {
 	if options.Random == nil {
 		options.Random = cryptorand.Reader
 	}
-	options.PublishInterval = cmp.Or(options.PublishInterval, defaultPublishInterval)
+	options.PublishInterval = cmp.Or(options.PublishInterval, DefaultPublishInterval)
 	options.WitnessInterval = cmp.Or(options.WitnessInterval, defaultWitnessInterval)
 	var seed [32]byte
 	if _, err := io.ReadFull(options.Random, seed[:]); err != nil {
