@@ -45,6 +45,7 @@ type Scanner struct {
 	// selected lists records of selectedSegment in log order, and queue is its
 	// unconsumed end. The first len(starts) of them have been read into buffer.
 	selected, queue []extent
+	sortBuffer      []extent
 	selectedSegment uint32
 	starts          []int
 	buffer          []byte
@@ -170,7 +171,7 @@ func (s *Scanner) Peek() (Group, error) {
 func (s *Scanner) Advance() {
 	count := len(s.peeked.Ranges)
 	s.queue, s.starts = s.queue[count:], s.starts[count:]
-	s.peeked = Group{Ranges: s.peeked.Ranges[:0], HeldThrough: s.peeked.HeldThrough[:0], Branches: s.peeked.Branches[:0]}
+	s.peeked.Ranges, s.peeked.HeldThrough, s.peeked.Branches = s.peeked.Ranges[:0], s.peeked.HeldThrough[:0], s.peeked.Branches[:0]
 }
 
 func (s *Scanner) decodeGroup() error {

@@ -19,10 +19,37 @@ func (s *Scanner) selectRecords() error {
 	if err != nil {
 		return err
 	}
-	slices.SortFunc(s.selected, func(a, b extent) int { return cmp.Compare(a.offset, b.offset) })
+	s.sortSelected()
 	// A fork range has one entry per block.
 	s.queue, s.selectedSegment = slices.Compact(s.selected), number
 	return nil
+}
+
+// sortSelected sorts by offset. A segment of one-block ranges has 130,000 entries,
+// for which a radix sort is several times faster than a comparison sort.
+func (s *Scanner) sortSelected() {
+	const digitBits, minRadixLength = 11, 1 << 10
+	if len(s.selected) < minRadixLength {
+		slices.SortFunc(s.selected, func(a, b extent) int { return cmp.Compare(a.offset, b.offset) })
+		return
+	}
+	s.sortBuffer = slices.Grow(s.sortBuffer[:0], len(s.selected))[:len(s.selected)]
+	for shift := 0; shift < 32; shift += digitBits {
+		var starts [1 << digitBits]int32
+		for i := range s.selected {
+			starts[s.selected[i].offset>>shift%(1<<digitBits)]++
+		}
+		total := int32(0)
+		for digit, count := range starts {
+			starts[digit], total = total, total+count
+		}
+		for _, selected := range s.selected {
+			start := &starts[selected.offset>>shift%(1<<digitBits)]
+			s.sortBuffer[*start] = selected
+			*start++
+		}
+		s.selected, s.sortBuffer = s.sortBuffer, s.selected
+	}
 }
 
 // selectFromMemory reports false if the cursor's segment is not in memory.
