@@ -1,0 +1,43 @@
+package endtoend
+
+import "testing"
+
+func TestKillingEveryProcessKeepsAcknowledgedBlocksAndContent(t *testing.T) {
+	t.Parallel()
+	organizations := createOrganizations(t, 2)
+	startAll(organizations...)
+	loads := []*load{startLoad(organizations[0]), startLoad(organizations[1])}
+	for range 2 {
+		for _, l := range loads {
+			l.waitForProgress()
+		}
+		for _, o := range organizations {
+			o.killNodes(0, 1, 2)
+		}
+		startAll(organizations...)
+	}
+	for _, l := range loads {
+		l.waitForProgress()
+		l.stop()
+		l.checkContent(l.listAcknowledged())
+		l.checkBlocks(organizations...)
+	}
+}
+
+func TestKillingTheLeaderUnderLoadLosesAndDuplicatesNothing(t *testing.T) {
+	t.Parallel()
+	organizations := createOrganizations(t, 2)
+	startAll(organizations...)
+	l := startLoad(organizations[0])
+	for range 3 {
+		l.waitForProgress()
+		leaderIndex := l.findLeader()
+		l.killNodes(leaderIndex)
+		l.waitForProgress()
+		l.startNodes(leaderIndex)
+		l.waitUntilReady()
+	}
+	l.stop()
+	l.checkContent(l.listAcknowledged())
+	l.checkBlocks(organizations...)
+}
