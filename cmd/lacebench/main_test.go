@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -154,7 +155,7 @@ func TestServedNodesSurviveRestartUnderLoad(t *testing.T) {
 	first := serve()
 	run := newCommand(t, "run", path, "--hosts", hosts)
 	progress, report := newTrigger("msg=running"), &bytes.Buffer{}
-	run.Stderr, run.Stdout = progress, report
+	run.Stderr, run.Stdout = io.MultiWriter(progress, run.Stderr), report
 	if err := run.Start(); err != nil {
 		t.Fatal(err)
 	}

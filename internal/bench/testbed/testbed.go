@@ -13,8 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/salvora/blocklace/client"
 	"github.com/salvora/blocklace/internal/bench/fingerprint"
 	"github.com/salvora/blocklace/internal/bench/proxy"
@@ -155,14 +153,6 @@ func (b *Testbed) prepareData(ctx context.Context, logger *slog.Logger) error {
 	}
 	if err := b.generateHistory(ctx, b.Nodes, logger); err != nil {
 		return fmt.Errorf("generate history: %w", err)
-	}
-	// This also keeps the write-back of a large history out of the measurement.
-	directory, err := os.Open(b.options.Directory)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(unix.Syncfs(int(directory.Fd())), directory.Close()); err != nil {
-		return fmt.Errorf("sync %s: %w", b.options.Directory, err)
 	}
 	return pki.CreateFile(b.getPath(preparedName), nil, pki.PublicMode)
 }
