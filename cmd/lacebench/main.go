@@ -31,7 +31,8 @@ var errRunFailed = errors.New("the run failed")
 type output struct{ isJSON, isVerbose bool }
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	signal.Ignore(syscall.SIGPIPE) // a closed output must not prevent the cleanup
 	out := &output{}
 	err := newRootCommand(out).ExecuteContext(ctx)
 	stop()
