@@ -55,6 +55,11 @@ func newKeyCommand(env *environment) *cobra.Command {
 
 func exportPublicKey(env *environment, keyPath, outputPath string) error {
 	key, err := readEd25519PublicKey(keyPath)
+	if errors.Is(err, pki.ErrTokenKey) {
+		var public block.PublicKey
+		_, public, err = readEd25519Key(keyPath)
+		key = roster.Key(public)
+	}
 	if err == nil && outputPath != "" {
 		err = pki.WritePublicKey(outputPath, ed25519.PublicKey(key[:]))
 	}

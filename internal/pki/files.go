@@ -29,6 +29,9 @@ const (
 	certificateType = "CERTIFICATE"
 )
 
+// ErrTokenKey reports a pkcs11: URI where a public key is expected.
+var ErrTokenKey = errors.New("file names a PKCS #11 key, expected its public key")
+
 // GenerateKey reads an Ed25519 seed from random.
 func GenerateKey(random io.Reader) (ed25519.PrivateKey, error) {
 	seed := make([]byte, ed25519.SeedSize)
@@ -58,13 +61,19 @@ func ReadPrivateKey(path string) (crypto.Signer, error) {
 	if mode := info.Mode().Perm(); mode&0o007 != 0 {
 		return nil, fmt.Errorf("key file %s has mode %04o, which lets other users access it; expected %04o", path, mode, PrivateMode)
 	}
-	return readTextFile(path, parsePrivateKey)
+	return readTextFile(path, func(text []byte) (crypto.Signer, error) {
+		if isTokenURI(text) {
+			return hsm.OpenKey(string(bytes.TrimSpace(text)))
+		}
+		return parsePrivateKey(text)
+	})
+}
+
+func isTokenURI(text []byte) bool {
+	return bytes.HasPrefix(bytes.TrimSpace(text), []byte(hsm.URIPrefix))
 }
 
 func parsePrivateKey(text []byte) (crypto.Signer, error) {
-	if uri := bytes.TrimSpace(text); bytes.HasPrefix(uri, []byte(hsm.URIPrefix)) {
-		return hsm.OpenKey(string(uri))
-	}
 	key, err := parsePEM(text, privateKeyType, x509.ParsePKCS8PrivateKey)
 	if err != nil {
 		return nil, err
@@ -85,9 +94,14 @@ func WritePublicKey(path string, key crypto.PublicKey) error {
 	return CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: publicKeyType, Bytes: encoding}), PublicMode)
 }
 
-// ReadPublicKey reads the public key from a public key, certificate or private key file.
+// ReadPublicKey reads the public key from a public key, certificate or private
+// key file. Such files come from other hosts, so it never loads the library that
+// a pkcs11: URI names, and returns ErrTokenKey instead.
 func ReadPublicKey(path string) (crypto.PublicKey, error) {
 	return readTextFile(path, func(text []byte) (crypto.PublicKey, error) {
+		if isTokenURI(text) {
+			return nil, ErrTokenKey
+		}
 		if key, err := parsePEM(text, publicKeyType, x509.ParsePKIXPublicKey); err == nil {
 			return key, nil
 		}

@@ -84,6 +84,17 @@ func TestMaterialIsAFunctionOfItsSeed(t *testing.T) {
 	}
 }
 
+func TestReadPublicKeyLoadsNoModule(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "node.pub")
+	must(0, os.WriteFile(path, []byte("pkcs11:token=a;object=b?module-path=missing.so&pin-source=pin\n"), PrivateMode))
+	if _, err := ReadPublicKey(path); !errors.Is(err, ErrTokenKey) {
+		t.Errorf("error is %v, expected ErrTokenKey", err)
+	}
+	if _, err := ReadPrivateKey(path); err == nil || !strings.Contains(err.Error(), "PKCS #11") || errors.Is(err, ErrTokenKey) {
+		t.Errorf("error is %v, expected an attempt to open the token", err)
+	}
+}
+
 func TestKeyFiles(t *testing.T) {
 	material, directory := generateMaterial(1), t.TempDir()
 	keyPath, certificatePath := filepath.Join(directory, "node.key"), filepath.Join(directory, "node.crt")
