@@ -178,7 +178,7 @@ func TestErasureDestroysEveryCopy(t *testing.T) {
 
 	content := testnetwork.Must(stale.readContent(id))
 	tagHeader := c.getPublishedHeader(content.ErasureSequence)
-	if content.Digests != record.Digests() || content.Metadata.Kind != request.Kind || tagHeader.Tags[0] != block.ErasureTag(record.Metadata.Salt, id.Sequence) {
+	if content.Digests != record.Digests(c.member.ID) || content.Metadata.Kind != request.Kind || tagHeader.Tags[0] != block.ErasureTag(record.Metadata.Salt, id.Sequence) {
 		t.Fatalf("erased content %+v lacks its metadata, its digests or its tag", content)
 	}
 	if result := follower.tryAppend(request); !result.IsDuplicate || result.ID != id {
