@@ -175,17 +175,22 @@ func (s *Store) rebuildSegment(number uint32, cause error) error {
 	return s.files.syncDirectory()
 }
 
-// abandonLog handles a record that cannot be identified because its descriptor is
-// corrupt too. It fails the store and removes the checkpoints from that segment
-// on, so that the next Open ends the log before the record.
+// abandonLog handles a record that cannot be identified because its descriptor is corrupt too.
 func (s *Store) abandonLog(at position) error {
+	return s.truncateAtReopen(at, "and its descriptor are both lost")
+}
+
+// truncateAtReopen fails the store and removes the journal of a corrupt record's
+// segment and the checkpoints from there on, so that the next Open ends the log
+// before the record.
+func (s *Store) truncateAtReopen(at position, reason string) error {
 	s.syncMu.Lock()
 	defer s.syncMu.Unlock()
 	if err := s.Err(); err != nil {
 		return err
 	}
-	err := s.recordFailure(fmt.Errorf("the record at offset %d of %s and its descriptor are both lost; "+
-		"reopen the store to discard the log from there", at.offset, fileID{at.segment, logFile}))
+	err := s.recordFailure(fmt.Errorf("the record at offset %d of %s %s; reopen the store to discard the log from there",
+		at.offset, fileID{at.segment, logFile}, reason))
 	s.mu.RLock()
 	last := s.ends[committedLevel].segment
 	s.mu.RUnlock()
@@ -194,5 +199,5 @@ func (s *Store) abandonLog(at position) error {
 			return errors.Join(err, removeErr)
 		}
 	}
-	return errors.Join(err, s.files.syncDirectory())
+	return errors.Join(err, s.files.remove(fileID{at.segment, journalFile}), s.files.syncDirectory())
 }

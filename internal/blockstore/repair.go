@@ -131,6 +131,18 @@ func (s *Store) Repair(damage Damage, ranges []*block.HashedRange) error {
 	return nil
 }
 
+// Abandon gives up a damaged range that no neighbor holds. It fails the store and
+// returns the failure; the next Open discards the log from that range on, like a
+// rollback. Abandoning a range that is not damaged does nothing.
+func (s *Store) Abandon(damage Damage) error {
+	for _, damaged := range s.listDamagedRecords() {
+		if damaged.Damage == damage {
+			return s.truncateAtReopen(damaged.at, "is corrupt and no neighbor holds its blocks")
+		}
+	}
+	return nil
+}
+
 // overwriteLog durably restores bytes of a log file. It excludes Sync and Close,
 // and an error fails the store, because its fsync covers the writer's pages too.
 func (s *Store) overwriteLog(at position, data []byte) error {

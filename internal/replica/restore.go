@@ -6,6 +6,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/blockstore"
+	"github.com/salvora/blocklace/internal/network"
 	"github.com/salvora/blocklace/internal/wire"
 )
 
@@ -18,6 +19,9 @@ const (
 	maxRestoreRequestCount = 512
 	// maxRestoreReplyBytes exceeds any cover of one range by other ranges.
 	maxRestoreReplyBytes = 512 << 10
+	// abandonAttemptCount is how many neighbors are asked for a range that the
+	// siblings may lack, before the log is discarded from there and fetched again.
+	abandonAttemptCount = 4
 )
 
 // restorer is the state of scrubbing and of restoring corrupted ranges from neighbors.
@@ -27,6 +31,9 @@ type restorer struct {
 	// requested maps each open request to the neighbor that was asked.
 	requested    map[wire.RestoreRequest]*connection
 	attemptCount int
+	// oldestDamage and siblingCount have been the same for attemptCount attempts.
+	oldestDamage blockstore.Damage
+	siblingCount int
 }
 
 func (r *Replica) scrub() {
@@ -59,6 +66,15 @@ func (r *Replica) restoreDamage() {
 			peers = append(peers, open)
 		}
 	}
+	if state := &r.restorer; state.oldestDamage != damages[0] || state.siblingCount != len(siblings) {
+		state.oldestDamage, state.siblingCount, state.attemptCount = damages[0], len(siblings), 0
+	}
+	if r.restorer.attemptCount >= abandonAttemptCount && r.mayBeOnlyCopy(damages[0], siblings) {
+		if err := r.options.Store.Abandon(damages[0]); err != nil {
+			r.fail(err)
+		}
+		return
+	}
 	source := slices.Concat(siblings, peers)[r.restorer.attemptCount%len(r.connections)]
 	r.restorer.attemptCount++
 	r.options.Logger.Error("restoring corrupted ranges", "range_count", len(damages), "peer", source.link.Peer())
@@ -68,6 +84,15 @@ func (r *Replica) restoreDamage() {
 		r.restorer.requested[request] = source
 		source.Send(&request)
 	}
+}
+
+// mayBeOnlyCopy reports whether neither sibling is known to hold a damaged range.
+// A dishonest creator can give a block to one node only, and never send it again.
+func (r *Replica) mayBeOnlyCopy(damage blockstore.Damage, siblings []*connection) bool {
+	creator, isKnown := r.table.FindCreator(damage.Creator)
+	return isKnown && len(siblings) == network.NodeCount-1 && !slices.ContainsFunc(siblings, func(sibling *connection) bool {
+		return !sibling.hasReceivedState || !r.IsBarred(damage.Creator) && sibling.neighbor.Advertised(creator) >= damage.Last
+	})
 }
 
 // serveRestore answers with the ranges that hold the requested blocks, last first.
