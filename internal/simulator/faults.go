@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/network"
 	"github.com/salvora/blocklace/internal/simulator/simdisk"
 )
@@ -79,6 +78,7 @@ func (n *Node) IsReady() bool {
 
 func (s *Simulation) noteRecoveries() {
 	for _, organization := range s.Organizations {
+		organization.handleDivergence()
 		for _, node := range organization.Nodes {
 			node.hasLostData = node.hasLostData && !node.IsReady()
 		}
@@ -92,49 +92,4 @@ func (n *Node) isDiskSuspect() bool { return n.hasLostData || n.exposure.IsDiskC
 // mayLoseDisk reports whether the fault model allows damage to the node's disk now.
 func (n *Node) mayLoseDisk() bool {
 	return !slices.ContainsFunc(n.organization.Nodes, func(sibling *Node) bool { return sibling != n && sibling.isDiskSuspect() })
-}
-
-// Backup is a snapshot of each of an organization's disks.
-type Backup [network.NodeCount]*simdisk.Snapshot
-
-// TakeBackup snapshots all three disks.
-func (o *Organization) TakeBackup() (backup Backup) {
-	for index, node := range o.Nodes {
-		backup[index] = node.Disk.TakeSnapshot()
-	}
-	return backup
-}
-
-// isChainSafeAtPeers reports whether most peers of a stopped organization hold
-// all that it has published. Otherwise no protocol can keep a restore of all
-// three nodes from forking its chain, short of waiting for every member.
-func (o *Organization) isChainSafeAtPeers() bool {
-	holderCount := 0
-	for _, peer := range o.peers {
-		nodeCount := 0
-		for _, node := range peer.organization.listRunning() {
-			if !node.isDiskSuspect() && node.Core().Store.Durable().Head(o.ID).Sequence >= o.publishedSequence {
-				nodeCount++
-			}
-		}
-		if nodeCount >= 2 && peer.organization.isHonest {
-			holderCount++
-		}
-	}
-	return 2*holderCount > len(o.peers)
-}
-
-// RestoreAll kills all three nodes and restores a backup. Afterwards the checks
-// expect only what the organization had published: its blocks and erasure tags.
-func (o *Organization) RestoreAll(backup Backup) {
-	for index, node := range o.Nodes {
-		node.RollBack(backup[index])
-	}
-	o.restoreCount, o.restoredSequence, o.pendingOperationCount = o.restoreCount+1, o.publishedSequence, 0
-	o.simulation.checker.ForgetChainAfter(o.ID, o.restoredSequence)
-	for _, record := range o.records {
-		record.mayBeLost = true
-		record.isAbandoned = record.isAbandoned || !record.IsAcknowledged() || record.ID.Sequence > o.restoredSequence
-		record.isErased = record.isErased && record.Content != nil && o.simulation.checker.HasTag(block.ErasureTag(record.Content.Metadata.Salt, record.ID.Sequence))
-	}
 }

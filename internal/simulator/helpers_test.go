@@ -72,19 +72,23 @@ func (o *Organization) signChain(blockCount int) (ranges []block.Range, head blo
 
 // loadRanges stops the organization's nodes and adds ranges to their stores.
 func (o *Organization) loadRanges(ranges []block.Range) {
-	s := o.simulation
 	for _, node := range o.Nodes {
-		node.Kill()
-		store, err := blockstore.Open(blockstore.Options{FS: node.Disk.FS(), Directory: dataDirectory + datadir.Graph, NetworkID: s.keys.ID})
-		s.check(node, err)
-		for _, signed := range ranges {
-			hashed, err := block.HashRange(signed)
-			s.check(node, err)
-			s.check(node, store.Append([]*block.HashedRange{hashed}, scheduler.Epoch))
-			s.check(node, store.Flush())
-		}
-		s.check(node, store.Close())
+		node.loadRanges(ranges)
 	}
+}
+
+func (n *Node) loadRanges(ranges []block.Range) {
+	s := n.simulation
+	n.Kill()
+	store, err := blockstore.Open(blockstore.Options{FS: n.Disk.FS(), Directory: dataDirectory + datadir.Graph, NetworkID: s.keys.ID})
+	s.check(n, err)
+	for _, signed := range ranges {
+		hashed, err := block.HashRange(signed)
+		s.check(n, err)
+		s.check(n, store.Append([]*block.HashedRange{hashed}, scheduler.Epoch))
+		s.check(n, store.Flush())
+	}
+	s.check(n, store.Close())
 }
 
 // waitForExposure requires every node of the organizations to expose a block within SyncTimeout.

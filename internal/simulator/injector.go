@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/internal/adversary"
+	"github.com/salvora/blocklace/internal/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/simulator/simnet"
 )
 
@@ -31,7 +32,7 @@ var faultKinds = []faultKind{
 	}},
 	{"wipe", damageDisk(func(_ *injector, target *Node) { target.Wipe() })},
 	{"rollback", damageDisk(func(i *injector, target *Node) {
-		target.RollBack(selectOne(i.random, i.backups[target.organization]...)[target.peer.NodeIndex])
+		target.RollBack(selectOne(i.random, i.backups[target.organization]...).Disks[target.peer.NodeIndex])
 	})},
 	{"corruption", damageDisk((*injector).corruptDisk)},
 	{"restore of all nodes", (*injector).restoreOrganization},
@@ -66,7 +67,7 @@ func newInjector(s *Simulation) *injector {
 		i.kinds = slices.DeleteFunc(slices.Clone(faultKinds), func(faultKind) bool { return s.random.Float64() >= share })
 	}
 	for _, organization := range s.Organizations {
-		i.backups[organization] = []Backup{organization.TakeBackup()}
+		i.backups[organization] = []Backup{newBackup(simdisk.New(0))}
 	}
 	return i
 }
@@ -76,10 +77,7 @@ func (i *injector) injectFaults(duration time.Duration) {
 	for end := i.Clock.Elapsed() + duration; i.Clock.Elapsed() < end; {
 		i.Clock.RunFor(min(time.Duration(i.random.ExpFloat64()*float64(i.meanGap)), end-i.Clock.Elapsed()))
 		target := i.selectTarget()
-		if o := target.organization; i.random.IntN(4) == 0 && !slices.ContainsFunc(o.Nodes, (*Node).isDiskSuspect) {
-			i.logf("%v is backed up", o)
-			i.backups[o] = append(i.backups[o], o.TakeBackup())
-		}
+		i.takeBackup(target)
 		kind := selectOne(i.random, i.kinds...)
 		if endFault := kind.inject(i, target); endFault != nil {
 			i.counts[kind.name]++
@@ -95,6 +93,24 @@ func (i *injector) injectFaults(duration time.Duration) {
 	i.pendingEnds = nil
 	for _, organization := range i.Organizations {
 		organization.Start()
+	}
+}
+
+// takeBackup sometimes adds a backup of an organization whose disks are all sound.
+func (i *injector) takeBackup(target *Node) {
+	o := target.organization
+	if slices.ContainsFunc(o.Nodes, (*Node).isDiskSuspect) {
+		return
+	}
+	addBackup := func(backup Backup) {
+		i.logf("%v is backed up; snapshots: %v", o, backup.mayDiverge)
+		i.backups[o] = append(i.backups[o], backup)
+	}
+	switch choice := i.random.IntN(6); {
+	case choice == 0:
+		addBackup(o.SnapshotDisks())
+	case choice == 1 && target.process != nil:
+		target.BackUpOwnChain(addBackup)
 	}
 }
 
@@ -158,7 +174,7 @@ func (i *injector) restoreOrganization(target *Node) func() {
 		return nil
 	}
 	backup := selectOne(i.random, i.backups[o]...)
-	i.hasRestored, i.backups[o] = true, []Backup{backup}
+	i.hasRestored, i.backups[o] = true, []Backup{newBackup(simdisk.New(0))}
 	o.RestoreAll(backup)
 	return o.Start
 }

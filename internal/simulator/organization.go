@@ -34,6 +34,7 @@ type Organization struct {
 	publishedSequence uint64
 	// restoredSequence is the last own block that survived a restore of all three nodes.
 	restoredSequence      uint64
+	mayDiverge            bool
 	restoreCount          int
 	pendingOperationCount int
 	behaviors             adversary.Behavior

@@ -21,7 +21,7 @@ func TestErasureReachesOfflineNodesAndLeavesNoRequests(t *testing.T) {
 	// The offline node holds the first half of the records and never sees the second.
 	records := organization.appendAndWait(500)
 	s.WaitForSync()
-	beforeErasure := organization.TakeBackup()
+	beforeErasure := organization.SnapshotDisks()
 	offline.PowerOff()
 	records = append(records, organization.appendAndWait(500)...)
 	var erased []*Record
@@ -47,7 +47,7 @@ func TestErasureReachesOfflineNodesAndLeavesNoRequests(t *testing.T) {
 	expectAtMost(t, "requests in the minute after convergence", countRequests()-startCount, 0)
 
 	// Neither one stale disk nor three bring the content back.
-	offline.RollBack(beforeErasure[offline.peer.NodeIndex])
+	offline.RollBack(beforeErasure.Disks[offline.peer.NodeIndex])
 	offline.Start()
 	s.CheckFinalState()
 	organization.RestoreAll(beforeErasure)

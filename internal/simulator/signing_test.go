@@ -14,7 +14,7 @@ func TestRestoredOrganizationSignsNothingUntilPeersReturnItsChain(t *testing.T) 
 	s := startScenario(t, Config{OrganizationCount: 3})
 	restored := s.Organizations[0]
 	restored.appendAndWait(5)
-	backup := restored.TakeBackup()
+	backup := restored.SnapshotDisks()
 	lost := restored.appendAndWait(1000)
 	s.WaitForSync()
 

@@ -95,3 +95,19 @@ func TestWritesOfAFailedFsyncSurviveALaterPowerLoss(t *testing.T) {
 	stopLoad()
 	s.CheckFinalState()
 }
+
+func TestCorruptBlockThatNoNeighborHoldsIsAbandoned(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 3, Dishonest: []int{2}, Absent: []int{2}})
+	node := s.Organizations[0].Nodes[0]
+	ranges, head := s.Organizations[2].signChain(200)
+	node.loadRanges(ranges)
+	node.Corrupt(1, func(path string) bool { return strings.HasSuffix(path, ".log") })
+	node.Start()
+	if count := len(node.Core().Store.Damage()); count != 1 {
+		t.Fatalf("the store has %d damaged ranges, expected the one that ends in %v", count, head)
+	}
+	s.WaitUntilReady()
+	s.Organizations[0].appendAndWait(1)
+	s.CheckFinalState()
+}

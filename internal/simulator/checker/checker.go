@@ -114,10 +114,16 @@ func (c *Checker) ForgetChainAfter(member block.MemberID, last uint64) {
 	maps.DeleteFunc(c.organizations[member].chain, func(sequence uint64, _ block.Hash) bool { return sequence > last })
 }
 
+// IsContradicting reports whether id's creator has signed another hash at its sequence.
+func (c *Checker) IsContradicting(id block.ID) bool {
+	known, isKnown := c.organizations[id.Creator].chain[id.Sequence]
+	return isKnown && known != id.Hash
+}
+
 func (c *Checker) extendChain(id block.ID) error {
 	creator := c.organizations[id.Creator]
-	if known, isKnown := creator.chain[id.Sequence]; isKnown && known != id.Hash && creator.isHonest {
-		return fmt.Errorf("P1: an honest chain has forked: %v conflicts with hash %v", id, known)
+	if creator.isHonest && c.IsContradicting(id) {
+		return fmt.Errorf("P1: an honest chain has forked: %v conflicts with hash %v", id, creator.chain[id.Sequence])
 	}
 	creator.chain[id.Sequence] = id.Hash
 	return nil
