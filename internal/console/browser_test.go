@@ -124,6 +124,7 @@ func (p *page) submitInput(selector, text string) {
 }
 
 func (p *page) saveScreenshot(path string) {
+	evaluateScript[bool](p, "document.activeElement.blur(), true")
 	image, err := chromedp.Run(p.context, chromedp.FullScreenshot(100))
 	if err == nil {
 		err = os.WriteFile(path, image, 0o644)

@@ -111,7 +111,7 @@ func TestLookupFollowsPointers(t *testing.T) {
 	page.clickElement("#graph .lane:nth-child(2) .mark:last-child")
 	page.waitForText("#block h3", "bank-1 #")
 	page.waitForText("#graph .mark.selected", "bank-1")
-	page.waitForText(`#pause[aria-pressed="true"]`, "")
+	page.waitForText("#pause", "Resume")
 }
 
 func TestFailuresAreShownAndClear(t *testing.T) {

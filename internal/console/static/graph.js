@@ -49,7 +49,7 @@ function createEdge(source, target, className) {
  */
 function createMark(lane, mark, { x, y }, isSelected) {
   const blockCount = mark.last - mark.first + 1;
-  const radius = Math.min(7, 3 + Math.sqrt(blockCount) / 2).toFixed(1);
+  const radius = Math.min(8, 2.8 + 0.8 * Math.sqrt(blockCount)).toFixed(1);
   const title = `${lane.member.name}: ${formatCount(blockCount, "block")} from sequence ${formatNumber(mark.first)}`;
   return createSvgElement(
     "circle",

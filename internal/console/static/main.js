@@ -31,7 +31,8 @@ function addEventListeners(dashboard) {
   /** @param {boolean} isPaused */
   const setPaused = (isPaused) => {
     dashboard.isGraphPaused = isPaused;
-    getElement("pause").ariaPressed = String(isPaused);
+    getElement("pause").textContent = isPaused ? "Resume" : "Pause";
+    getElement("pause").classList.toggle("primary", isPaused);
   };
   getElement("pause").addEventListener("click", () => setPaused(!dashboard.isGraphPaused));
   getElement("sign-out").addEventListener("click", () => signOut(""));
