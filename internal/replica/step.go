@@ -173,15 +173,17 @@ func (r *Replica) sendMessages(recipient *connection, now time.Time) (isBusy boo
 	isBusy = recipient.exchange.Flush()
 	neighbor.Replay(routingStore{r.view}, replayRangeBudget)
 	if neighbor.HasAnnounced() {
-		if !now.Before(recipient.nextAdvertisement) {
-			r.advertise(recipient, now)
-		}
-		// The first State follows the first Progress, which lets the neighbor rely on that.
 		state := wire.State{IsRecovered: r.IsRecovered()}
 		if neighbor.IsSibling() {
 			state.IsFetchingBacklog, state.BarredDigest = r.fetcher.IsFetchingBacklog(), r.barred.digest
 		}
-		if recipient.sentState == nil || state != *recipient.sentState {
+		// A State follows a current Progress. A neighbor that took an older one for
+		// the holdings of a recovered node could sign a used sequence again.
+		hasStateChanged := recipient.sentState == nil || state != *recipient.sentState
+		if hasStateChanged || !now.Before(recipient.nextAdvertisement) {
+			r.advertise(recipient, now)
+		}
+		if hasStateChanged {
 			recipient.sentState = new(state)
 			recipient.Send(recipient.sentState)
 		}
