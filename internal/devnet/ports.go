@@ -1,10 +1,12 @@
 package devnet
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"net"
+	"sync"
 )
 
 // Ports come from below the kernel's ephemeral range, so that no outgoing
@@ -14,7 +16,16 @@ const (
 	portCount = 22000
 )
 
-// FindFreeAddresses returns count loopback addresses that nothing listens on now.
+// reservations holds a UDP socket for each port that this process has handed
+// out. That leaves the TCP port free for the node, while other processes that
+// call FindFreeAddresses skip it, also when the node is not running.
+var reservations struct {
+	mutex   sync.Mutex
+	sockets []net.PacketConn
+}
+
+// FindFreeAddresses returns count loopback addresses that nothing listens on,
+// and reserves them until the process ends.
 func FindFreeAddresses(count int) ([]string, error) {
 	var addresses []string
 	var lastErr error
@@ -23,15 +34,27 @@ func FindFreeAddresses(count int) ([]string, error) {
 		if offset == portCount {
 			return nil, fmt.Errorf("found %d of %d free ports: %w", len(addresses), count, lastErr)
 		}
-		listener, err := net.Listen("tcp", formatAddress(firstPort+(start+offset)%portCount))
-		if err != nil {
-			lastErr = err
-			continue
+		address := formatAddress(firstPort + (start+offset)%portCount)
+		if lastErr = reserveAddress(address); lastErr == nil {
+			addresses = append(addresses, address)
 		}
-		addresses = append(addresses, listener.Addr().String())
-		listener.Close()
 	}
 	return addresses, nil
+}
+
+func reserveAddress(address string) error {
+	socket, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return errors.Join(err, socket.Close())
+	}
+	reservations.mutex.Lock()
+	defer reservations.mutex.Unlock()
+	reservations.sockets = append(reservations.sockets, socket)
+	return listener.Close()
 }
 
 // listAddresses returns count loopback addresses from port start on, or free ones if start is 0.

@@ -1,0 +1,166 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/client"
+	"github.com/salvora/blocklace/internal/config"
+	"github.com/salvora/blocklace/internal/devnet"
+)
+
+const testTimeout = time.Minute
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func createOrganization(t *testing.T) (devnet.OrganizationManifest, []*config.Config) {
+	manifest, err := devnet.Create(t.TempDir(), devnet.Options{Organizations: devnet.ListOrganizations(1)})
+	requireNoError(t, err)
+	var configs []*config.Config
+	for _, described := range manifest.Organizations[0].Nodes {
+		settings, err := config.Load(described.Config)
+		requireNoError(t, err)
+		configs = append(configs, settings)
+	}
+	return manifest.Organizations[0], configs
+}
+
+// startNode runs a node in this process until stop is called or the test ends.
+func startNode(t *testing.T, settings *config.Config, fs vfs.FS) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if err := Run(ctx, settings, Options{FS: fs, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}); err != nil {
+			t.Errorf("node ended with %v", err)
+		}
+	}()
+	stop = func() {
+		cancel()
+		<-done
+	}
+	t.Cleanup(stop)
+	return stop
+}
+
+func openClient(t *testing.T, profilePath string) *client.Client {
+	profile, err := client.LoadProfile(profilePath)
+	requireNoError(t, err)
+	api, err := client.New(profile, client.Options{FailoverTimeout: 3 * time.Second})
+	requireNoError(t, err)
+	t.Cleanup(api.Close)
+	return api
+}
+
+// waitForAnswer polls url until its status code, a space and its body contain expected.
+func waitForAnswer(t *testing.T, url, expected string) {
+	t.Helper()
+	var answer string
+	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		if response, err := http.Get(url); err == nil {
+			body, _ := io.ReadAll(response.Body)
+			response.Body.Close()
+			if answer = fmt.Sprintf("%d %s", response.StatusCode, body); strings.Contains(answer, expected) {
+				return
+			}
+		}
+	}
+	t.Fatalf("%s answers %q, expected %q", url, answer, expected)
+}
+
+func TestNodeReportsAFullDiskAndRecoversWithoutARestart(t *testing.T) {
+	organization, configs := createOrganization(t)
+	var isFull atomic.Bool
+	startNode(t, configs[0], errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFull.Load() && operation.Kind != errorfs.OpFileClose && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	startNode(t, configs[1], nil)
+	startNode(t, configs[2], nil)
+	for _, described := range organization.Nodes {
+		waitForAnswer(t, described.MonitoringURL+"/readyz", "200 ok")
+	}
+	monitoringURL, api := organization.Nodes[0].MonitoringURL, openClient(t, organization.Profile)
+
+	isFull.Store(true)
+	receipt, err := api.Append(t.Context(), &lacev1.AppendRequest{Payload: []byte("written while one disk is full")})
+	requireNoError(t, err)
+	waitForAnswer(t, monitoringURL+"/readyz", "no space left on device")
+	waitForAnswer(t, monitoringURL+"/livez", "200 ok")
+	waitForAnswer(t, monitoringURL+"/metrics", "\nlace_ready 0\n")
+	if _, err := api.Node(0).GetBlock(t.Context(), &lacev1.GetBlockRequest{Id: receipt.GetId()}); err == nil || !strings.Contains(err.Error(), "unavailable") {
+		t.Errorf("the failed node answered a read with %v, expected unavailable", err)
+	}
+
+	isFull.Store(false)
+	waitForAnswer(t, monitoringURL+"/readyz", "200 ok")
+	_, err = api.Node(0).GetBlock(t.Context(), &lacev1.GetBlockRequest{Id: receipt.GetId(), Wait: durationpb.New(testTimeout)})
+	requireNoError(t, err)
+}
+
+func TestFailedReloadKeepsThePreviousCredentials(t *testing.T) {
+	organization, configs := createOrganization(t)
+	startNode(t, configs[0], nil)
+	waitForAnswer(t, organization.Nodes[0].MonitoringURL+"/readyz", "ok storage")
+	first := openClient(t, organization.Profile).Node(0)
+	for _, testCase := range []struct{ source, target, expected string }{
+		{configs[1].Mesh.Certificate, configs[0].Mesh.Certificate, "does not certify the key"},
+		{configs[1].Mesh.Key, configs[0].Mesh.Key, "but this is node"},
+		{configs[1].API.Certificate, configs[0].API.Tokens, "api.tokens"},
+	} {
+		requireNoError(t, os.Rename(testCase.source, testCase.target))
+		if _, err := first.Reload(t.Context(), &lacev1.ReloadRequest{}); err == nil || !strings.Contains(err.Error(), testCase.expected) {
+			t.Errorf("reload returned %v, expected %q", err, testCase.expected)
+		}
+	}
+	_, err := openClient(t, organization.Profile).Node(0).GetStatus(t.Context(), &lacev1.GetStatusRequest{})
+	requireNoError(t, err)
+}
+
+func TestNodeRefusesFilesOfAnotherNetwork(t *testing.T) {
+	organization, configs := createOrganization(t)
+	for _, settings := range configs {
+		defer startNode(t, settings, nil)()
+	}
+	_, err := openClient(t, organization.Profile).Append(t.Context(), &lacev1.AppendRequest{})
+	requireNoError(t, err)
+	copied := t.TempDir()
+	requireNoError(t, os.CopyFS(copied, os.DirFS(configs[0].DataDirectory)))
+
+	for expected, mix := range map[string]func(*config.Config){
+		"neither in the genesis": func(settings *config.Config) { settings.Genesis = configs[0].Genesis },
+		"belongs to member":      func(settings *config.Config) { settings.Signing = configs[0].Signing },
+		"belongs to network":     func(settings *config.Config) { settings.DataDirectory = copied },
+	} {
+		_, others := createOrganization(t)
+		mix(others[0])
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		err := errors.Join(Run(ctx, others[0], Options{Logger: slog.New(slog.DiscardHandler)}), ctx.Err())
+		cancel()
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("Run returned %v, expected %q", err, expected)
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/config"
+	"github.com/salvora/blocklace/internal/devnet"
+	"github.com/salvora/blocklace/internal/network"
+	"github.com/salvora/blocklace/internal/transport"
+)
+
+// createNetwork returns 12 organizations, of which the first has no endpoints.
+func createNetwork(t *testing.T) *devnet.Network {
+	plans := devnet.ListOrganizations(12)
+	for i := 1; i < len(plans); i++ {
+		for nodeIndex := range network.NodeCount {
+			plans[i].Nodes[nodeIndex].Mesh = fmt.Sprintf("%s.example:%d", plans[i].Name, 7400+nodeIndex)
+		}
+	}
+	n, err := devnet.NewNetwork(devnet.Plan{Name: "test", Organizations: plans})
+	requireNoError(t, err)
+	return n
+}
+
+func isNeverBarred(block.MemberID) bool { return false }
+
+func TestBothEndsAgreeOnEveryLink(t *testing.T) {
+	n := createNetwork(t)
+	mesh := &config.Mesh{Degree: 4, Siblings: []string{"a:1", "b:1", "c:1"}}
+	targets := map[[2]network.Peer]transport.Target{}
+	primaryCounts := map[[2]block.MemberID]int{}
+	for _, organization := range n.Organizations {
+		for nodeIndex := range network.NodeCount {
+			self := network.Peer{Member: organization.ID, NodeIndex: nodeIndex}
+			siblings, peers := selectTargets(mesh, self, n.Roster, isNeverBarred)
+			if len(siblings) != 2 || len(peers) < 2 || len(peers) > mesh.Degree {
+				t.Fatalf("%s has %d siblings and %d peers", self, len(siblings), len(peers))
+			}
+			for _, target := range append(siblings, peers...) {
+				targets[[2]network.Peer{self, target.Peer}] = target
+			}
+			for _, target := range peers {
+				if !target.IsStandby {
+					primaryCounts[[2]block.MemberID{self.Member, target.Peer.Member}]++
+				}
+			}
+		}
+	}
+	for ends, target := range targets {
+		reverse, ok := targets[[2]network.Peer{ends[1], ends[0]}]
+		if !ok || reverse.IsStandby != target.IsStandby || (reverse.Address == "") == (target.Address == "") {
+			t.Errorf("%s has %+v, but the other end has %+v", ends[0], target, reverse)
+		}
+		if pair := [2]block.MemberID{ends[0].Member, ends[1].Member}; pair[0] != pair[1] && primaryCounts[pair] != 1 {
+			t.Errorf("members %s have %d primary links, expected 1", pair, primaryCounts[pair])
+		}
+	}
+}
+
+func TestOverridesApplyExceptToBarredAndUnknownMembers(t *testing.T) {
+	n := createNetwork(t)
+	mesh := &config.Mesh{Peers: []config.Peer{
+		{Member: "ORG-1", PrimaryNodeIndex: 2, Address: "proxy:1"},
+		{Member: n.Organizations[2].ID.String()},
+		{Member: "org-3"}, {Member: "org-0"}, {Member: "not yet admitted"},
+	}}
+	isBarred := func(member block.MemberID) bool { return member == n.Organizations[3].ID }
+	_, actual := selectTargets(mesh, network.Peer{Member: n.Organizations[0].ID, NodeIndex: 2}, n.Roster, isBarred)
+	expected := []transport.Target{
+		{Peer: network.Peer{Member: n.Organizations[1].ID, NodeIndex: 2}, Address: "proxy:1"},
+		{Peer: network.Peer{Member: n.Organizations[2].ID, NodeIndex: 2}, Address: "org-2.example:7402", IsStandby: true},
+	}
+	if len(actual) != 2 || !slices.Contains(actual, expected[0]) || !slices.Contains(actual, expected[1]) {
+		t.Errorf("targets are %+v, expected %+v", actual, expected)
+	}
+}
