@@ -63,7 +63,7 @@ func TestOnlyAValidTokenShowsData(t *testing.T) {
 }
 
 func TestPeakLoadHasBoundedRequestsAndElements(t *testing.T) {
-	const maxLanes, maxBlocksPerLane, maxMarksPerLane = 10, 256, 48
+	const maxLanes, maxBlocksPerLane, maxMarksPerLane, maxInitialRows = 10, 256, 48, 50
 	node := startFakeNode(t, "bank-")
 	page := openPage(t, node.url+"#token="+validToken)
 	page.waitForText("#summary", "300 creating blocks now")
@@ -75,8 +75,11 @@ func TestPeakLoadHasBoundedRequestsAndElements(t *testing.T) {
 	if url := evaluateScript[string](page, "location.href"); url != node.url {
 		t.Errorf("the address is %q, expected %q without the token", url, node.url)
 	}
-	if rowCount := page.countElements("#members tbody tr"); rowCount != memberCount {
-		t.Errorf("the member table has %d rows, expected %d", rowCount, memberCount)
+	if rowCount := page.countElements("#members tbody tr"); rowCount > maxInitialRows {
+		t.Errorf("the member table has %d rows before scrolling, expected at most %d", rowCount, maxInitialRows)
+	}
+	for page.countElements("#members tbody tr") < memberCount {
+		evaluateScript[int](page, `document.querySelector("#members").scrollTop = 1e6`)
 	}
 
 	page.submitInput("#member-filter", "BANK-299")

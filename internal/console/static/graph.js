@@ -9,7 +9,8 @@ import { MAX_MARKS_PER_LANE } from "./lanes.js";
 /** @typedef {{x: number, y: number}} Point */
 
 const LABEL_WIDTH = 150;
-const MAX_LABEL_LENGTH = 19;
+const LABEL_END_LENGTH = 9;
+const MAX_LABEL_LENGTH = 2 * LABEL_END_LENGTH + 1;
 const RIGHT_MARGIN = 34;
 const AXIS_HEIGHT = 26;
 const TICK_COUNT = 5;
@@ -53,7 +54,7 @@ function createMark(lane, mark, { x, y }, isSelected) {
   const title = `${lane.member.name}: ${formatCount(blockCount, "block")} from sequence ${formatNumber(mark.first)}`;
   return createSvgElement(
     "circle",
-    { class: isSelected ? "mark selected" : "mark", cx: x, cy: y, r: radius, "data-block": mark.firstId },
+    { class: isSelected ? "mark selected" : "mark", cx: x, cy: y, r: radius, "data-block": mark.blockId },
     createSvgElement("title", {}, title),
   );
 }
@@ -64,7 +65,10 @@ function createMark(lane, mark, { x, y }, isSelected) {
  * @param {number} endX
  */
 function createLaneAxis({ member }, y, endX) {
-  const label = member.name.length > MAX_LABEL_LENGTH ? `${member.name.slice(0, MAX_LABEL_LENGTH - 1)}…` : member.name;
+  const label =
+    member.name.length > MAX_LABEL_LENGTH
+      ? `${member.name.slice(0, LABEL_END_LENGTH)}…${member.name.slice(-LABEL_END_LENGTH)}`
+      : member.name;
   return [
     createSvgElement("text", { class: "label", x: 16, y }, label, createSvgElement("title", {}, member.name)),
     createSvgElement("line", { class: "chain", x1: LABEL_WIDTH, x2: endX, y1: y, y2: y }),

@@ -5,7 +5,8 @@
 
 /**
  * Consecutive blocks of one creator that the node stored at the same time; normally one signed range.
- * @typedef {{firstId: string, first: number, last: number, time: number, pointers: Pointer[]}} Mark
+ * blockId is the first of them that has pointers, or else the first.
+ * @typedef {{blockId: string, first: number, last: number, time: number, pointers: Pointer[]}} Mark
  */
 
 export const MAX_LANE_COUNT = 10;
@@ -54,9 +55,12 @@ export class Lane {
     const mark = this.marks.at(-1);
     if (mark?.time === time && mark.last === sequence - 1) {
       mark.last = sequence;
+      if (mark.pointers.length === 0 && pointers.length > 0) {
+        mark.blockId = id;
+      }
       mark.pointers.push(...pointers);
     } else if (!mark || sequence > mark.last) {
-      this.marks.push({ firstId: id, first: sequence, last: sequence, time, pointers });
+      this.marks.push({ blockId: id, first: sequence, last: sequence, time, pointers });
     }
   }
 }

@@ -37,6 +37,7 @@ function addEventListeners(dashboard) {
   getElement("pause").addEventListener("click", () => setPaused(!dashboard.isGraphPaused));
   getElement("sign-out").addEventListener("click", () => signOut(""));
   getElement("member-filter").addEventListener("input", () => dashboard.renderMembers());
+  getElement("members").addEventListener("scroll", () => dashboard.renderMembers());
   getElement("lookup").addEventListener("submit", (event) => {
     event.preventDefault();
     void dashboard.lookUpBlock(getInput("lookup-id").value.trim());

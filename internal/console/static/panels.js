@@ -18,10 +18,17 @@ import { formatCount, formatNumber, formatRoundTrip } from "./format.js";
 /** @import { Evidence, Member, Status } from "./api.js" */
 
 const NODE_INDEXES = [0, 1, 2];
+const MIN_ROW_HEIGHT = 26;
+const EXTRA_ROW_COUNT = 25;
 
 /** @param {Status} status */
 function getPeerLinks(status) {
   return status.links.filter((link) => link.member !== status.member);
+}
+
+/** @param {string} name which a narrow column may truncate */
+function createName(name) {
+  return createElement("span", { title: name }, name);
 }
 
 /** @param {Status} status */
@@ -96,7 +103,7 @@ export function renderSummary(status, members, activity) {
   const maxLag = Math.max(0, ...links.map((link) => Number(link.lag_blocks)));
   const rate = activity.rateHistory.at(-1);
   const evidenceCount = status.evidence_count;
-  const evidenceTile = createTile("Equivocations", formatNumber(evidenceCount), "at most one proof per member");
+  const evidenceTile = createTile("Equivocations", formatNumber(evidenceCount), "proven against members");
   evidenceTile.classList.toggle("alarm", evidenceCount > 0);
   updateChildren(getElement("summary"), [
     createTile(
@@ -124,23 +131,29 @@ export function renderSummary(status, members, activity) {
 export function renderMembers(members, activity, pinnedIds) {
   const filter = getInput("member-filter").value.trim().toLowerCase();
   const maxRate = Math.max(1, ...members.map(({ id }) => activity.getRate(id)));
-  const rows = members
-    .filter(({ id, name, role }) => `${id} ${name} ${role}`.toLowerCase().includes(filter))
-    .map(({ id, name, role, convicted, revoked_after }) => {
-      const [headSequence, rate] = [activity.getHeadSequence(id), activity.getRate(id)];
-      const standing = convicted ? "convicted" : revoked_after ? "revoked" : undefined;
-      const pinAttributes = { "data-pin": id, "aria-pressed": String(pinnedIds.has(id)), title: "Pin to the graph" };
-      return [
-        createElement("button", { type: "button", class: "pin", ...pinAttributes }, name),
-        standing ? createBadge(standing, "bad") : role,
-        headSequence > 0 ? createBlockLink(`${id}:${headSequence}`, formatNumber(headSequence)) : "–",
-        formatNumber(rate),
-        createElement("progress", { value: (rate / maxRate).toFixed(2), "aria-hidden": "true" }),
-      ];
-    });
+  const matches = members.filter(({ id, name, role }) => `${id} ${name} ${role}`.toLowerCase().includes(filter));
+  // Rows far below the visible ones are left out until scrolling nears them.
+  const container = getElement("members");
+  const rowLimit = Math.ceil((container.scrollTop + container.clientHeight) / MIN_ROW_HEIGHT) + EXTRA_ROW_COUNT;
+  const rows = matches.slice(0, rowLimit).map(({ id, name, role, convicted, revoked_after }) => {
+    const [headSequence, rate] = [activity.getHeadSequence(id), activity.getRate(id)];
+    const standing = convicted ? "convicted" : revoked_after ? "revoked" : undefined;
+    const pinAttributes = {
+      "data-pin": id,
+      "aria-pressed": String(pinnedIds.has(id)),
+      title: `Pin ${name} to the graph`,
+    };
+    return [
+      createElement("button", { type: "button", class: "pin", ...pinAttributes }, name),
+      standing ? createBadge(standing, "bad") : role,
+      headSequence > 0 ? createBlockLink(`${id}:${headSequence}`, formatNumber(headSequence)) : "–",
+      formatNumber(rate),
+      createElement("progress", { value: (rate / maxRate).toFixed(2), "aria-hidden": "true" }),
+    ];
+  });
   const columns = { Name: "name", Role: "muted", Head: "number", "Blocks/s": "number", "": "bar" };
   const content = rows.length > 0 ? createTable(columns, rows) : createEmptyMessage("No member matches the filter.");
-  updateChildren(getElement("members"), [content]);
+  updateChildren(container, [content]);
 }
 
 /** @param {Status} status */
@@ -148,7 +161,7 @@ export function renderPeers(status) {
   const rows = getPeerLinks(status)
     .toSorted((a, b) => Number(a.standby) - Number(b.standby) || a.member_name.localeCompare(b.member_name))
     .map((link) => [
-      link.member_name,
+      createName(link.member_name),
       link.standby ? "standby" : "primary",
       formatRoundTrip(link.round_trip),
       formatNumber(link.lag_blocks),
@@ -173,7 +186,7 @@ export function renderCluster(status) {
     const state = createBadge(index === leader_index ? "leader" : "connected", "good");
     return [`node ${index}`, state, formatRoundTrip(link.round_trip), formatNumber(link.lag_blocks)];
   });
-  const caption = `term ${formatNumber(term)}, committed sequence ${formatNumber(committed_sequence)}`;
+  const caption = `term ${formatNumber(term)}, sequence ${formatNumber(committed_sequence)}`;
   getElement("cluster-caption").textContent = leader_index === undefined ? `no leader, ${caption}` : caption;
   updateChildren(getElement("cluster"), [createTable({ Node: "", State: "", RTT: "number", Lag: "number" }, rows)]);
 }
@@ -181,7 +194,7 @@ export function renderCluster(status) {
 /** @param {Evidence[]} evidence */
 export function renderEvidence(evidence) {
   const rows = evidence.map(({ offender, offender_name, proof }) => [
-    offender_name,
+    createName(offender_name),
     createElement("code", {}, offender),
     formatCount(atob(proof).length, "byte"),
   ]);
