@@ -46,6 +46,19 @@ func (n *Node) FailNextSync() {
 	n.Disk.SetNextSyncFailing(true)
 }
 
+// StopBeforeSync calls stop, Kill or PowerOff, right before the node's sync
+// number count from now. That can be in the middle of a job or of a start.
+func (n *Node) StopBeforeSync(count int, stop func()) (cancel func()) {
+	cancel = func() { n.Disk.SetBeforeSync(nil) }
+	n.Disk.SetBeforeSync(func() {
+		if count--; count == 0 {
+			cancel()
+			stop()
+		}
+	})
+	return cancel
+}
+
 // Wipe kills the node and deletes its data.
 func (n *Node) Wipe() {
 	n.loseData("is wiped")

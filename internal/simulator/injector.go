@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/internal/adversary"
+	"github.com/salvora/blocklace/internal/network"
 	"github.com/salvora/blocklace/internal/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/simulator/simnet"
 )
@@ -23,6 +24,7 @@ var faultKinds = []faultKind{
 	{"kill", func(_ *injector, target *Node) func() { target.Kill(); return target.Start }},
 	{"power loss", func(_ *injector, target *Node) func() { target.PowerOff(); return target.Start }},
 	{"power loss on several nodes", (*injector).powerOffSeveral},
+	{"crash before an fsync", (*injector).stopBeforeSync},
 	{"pause", toggleFault((*Node).SetPaused)},
 	{"hanging fsync", toggleFault((*Node).SetJobsHanging)},
 	{"full disk", toggleFault((*Node).SetDiskFull)},
@@ -41,6 +43,8 @@ var faultKinds = []faultKind{
 	{"partial partition", (*injector).blockSomePairs},
 	{"link reset", (*injector).resetLinks},
 	{"key rotation", (*injector).rotateKey},
+	{"burst of appends", (*injector).appendBurst},
+	{"revocation", (*injector).revokeDishonest},
 	{"dishonest relaying", (*injector).relayDishonestly},
 	{"dishonest blocks", (*injector).sendDishonestBlocks},
 }
@@ -150,6 +154,22 @@ func (i *injector) corruptDisk(target *Node) {
 	target.Corrupt(selectOne(i.random, 1, 3, 20), nil)
 }
 
+// stopBeforeSync sometimes restarts the node first, so that the crash hits its recovery.
+func (i *injector) stopBeforeSync(target *Node) func() {
+	isRestarted := i.random.IntN(2) == 0
+	if isRestarted {
+		selectOne(i.random, target.Kill, target.PowerOff)()
+	}
+	cancel := target.StopBeforeSync(1+i.random.IntN(selectOne(i.random, 2, 20)), selectOne(i.random, target.Kill, target.PowerOff))
+	if isRestarted {
+		target.Start()
+	}
+	return func() {
+		cancel()
+		target.Start()
+	}
+}
+
 func (i *injector) powerOffSeveral(target *Node) func() {
 	spared := selectOne(i.random, nil, target)
 	for _, node := range target.organization.Nodes {
@@ -211,6 +231,29 @@ func (i *injector) rotateKey(target *Node) func() {
 		return nil
 	}
 	target.organization.RotateKey()
+	return target.organization.DestroyRetiredKeys
+}
+
+func (i *injector) appendBurst(target *Node) func() {
+	const maxBurstCount = 2
+	o := target.organization
+	if i.counts["burst of appends"] >= maxBurstCount {
+		return nil
+	}
+	if i.config.Link.BytesPerSecond == 0 && i.random.IntN(8) == 0 {
+		o.Append(o.NewRecord(network.MaxFrameBytes))
+	} else {
+		o.AppendMany(1 + i.random.IntN(selectOne(i.random, 30, 300)))
+	}
+	return func() {}
+}
+
+func (i *injector) revokeDishonest(target *Node) func() {
+	o := i.selectDishonest()
+	if o == nil || target.process == nil || target.Core().Replica.IsBarred(o.ID) || i.random.IntN(4) > 0 {
+		return nil
+	}
+	o.Revoke(target)
 	return func() {}
 }
 

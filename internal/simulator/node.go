@@ -87,6 +87,10 @@ func (n *Node) Start() {
 		OnFailure:   func(err error) { s.Clock.Schedule(0, func() { n.handleFailure(started, err) }) },
 		UpdatePeers: n.updatePeers,
 	})
+	if !n.isPoweredOn {
+		started.killLoops() // stopped in the middle of Open
+		return
+	}
 	if err != nil {
 		started.killLoops()
 		n.reopenLater(errors.Join(err, started.core.Close()))
@@ -97,7 +101,9 @@ func (n *Node) Start() {
 	s.cluster.Attach(n.peer, started.core.Sequencer)
 	n.exposure.Restart()
 	n.inspectBlocks()
-	n.checkNothingRetracted()
+	if n.process != nil {
+		n.checkNothingRetracted()
+	}
 }
 
 func (n *Node) wrapMeshHandler(honest network.Handler) network.Handler {
@@ -191,6 +197,9 @@ func (n *Node) reopenLater(cause error) {
 // keeps links only to the peers that are not barred.
 func (n *Node) updatePeers(graph *replica.Replica) (peerCount int) {
 	s, o := n.simulation, n.organization
+	if !n.isPoweredOn {
+		return 0
+	}
 	for _, proof := range graph.Evidence() {
 		if !slices.Contains(n.promisedProofs, proof.Offender()) {
 			s.check(n, s.checker.CheckProof(proof))
@@ -217,6 +226,9 @@ func (n *Node) refusesLinks(peer *Organization) bool {
 
 // inspectBlocks checks what the node exposes. Only a job can change that.
 func (n *Node) inspectBlocks() {
+	if n.process == nil {
+		return
+	}
 	_, err := n.exposure.Inspect(exposedView{n.Core().Store.Durable()})
 	if errors.Is(err, checker.ErrUnreadable) && n.exposure.IsDiskCorrupt {
 		return

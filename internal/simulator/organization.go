@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/blocklace/internal/signer"
 	"github.com/salvora/blocklace/internal/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/testnetwork"
+	"github.com/salvora/blocklace/roster"
 )
 
 // Organization is one member: three nodes, its keys and its clients' records.
@@ -21,15 +22,16 @@ type Organization struct {
 	ID    block.MemberID
 	Nodes []*Node
 
-	simulation *Simulation
-	index      int
-	member     *testnetwork.Member
-	isHonest   bool
-	isAbsent   bool
-	peers      []peering
-	keys       []signer.Key
-	keyring    *signer.Keyring
-	records    []*Record
+	simulation        *Simulation
+	index             int
+	member            *testnetwork.Member
+	isHonest          bool
+	isAbsent          bool
+	peers             []peering
+	keys              []signer.Key
+	destroyedKeyCount int
+	keyring           *signer.Keyring
+	records           []*Record
 	// publishedSequence is the highest own sequence that a stopped node had in its store.
 	publishedSequence uint64
 	// restoredSequence is the last own block that survived a restore of all three nodes.
@@ -111,9 +113,27 @@ func (o *Organization) RotateKey() {
 	}
 }
 
+// DestroyRetiredKeys removes the keys before the one that all three nodes have
+// durably published, as an operator does after a rotation.
+func (o *Organization) DestroyRetiredKeys() {
+	keepFrom := len(o.keys)
+	for _, node := range o.Nodes {
+		if !node.IsReady() {
+			return
+		}
+		status := node.Core().Sequencer.Status()
+		if node.Core().Store.Durable().Head(o.ID).Sequence < status.SigningKeySequence {
+			return
+		}
+		keepFrom = min(keepFrom, slices.Index(o.listPublicKeys(), status.SigningKey))
+	}
+	o.destroyedKeyCount = max(o.destroyedKeyCount, keepFrom)
+	o.keyring.SetKeys(o.keys[o.destroyedKeyCount:]...)
+}
+
 func (o *Organization) addKey(key ed25519.PrivateKey) {
 	o.keys = append(o.keys, signer.Key{Signer: checkedSigner{key, o}, Credential: o.member.Certify(key, uint64(len(o.keys)+1))})
-	o.keyring.SetKeys(o.keys...)
+	o.keyring.SetKeys(o.keys[o.destroyedKeyCount:]...)
 }
 
 func (o *Organization) listPublicKeys() (keys []block.PublicKey) {
@@ -133,6 +153,15 @@ func (c checkedSigner) Sign(random io.Reader, message []byte, options crypto.Sig
 	s := c.organization.simulation
 	s.check(c.organization, s.checker.CheckSigning(message))
 	return c.Signer.Sign(random, message, options)
+}
+
+// Revoke submits a revocation of the organization, after its head at node, to that node.
+func (o *Organization) Revoke(node *Node) {
+	graph := node.Core().Replica
+	change := roster.Change{Revoke: &roster.Revocation{LastGood: node.Core().Store.Durable().Head(o.ID)}}
+	graph.SubmitUpdate(o.simulation.keys.Amend(graph.Roster(), change), func(err error) {
+		o.simulation.logf("%v has revoked %v: error %v", node, o, err)
+	})
 }
 
 // GetIdentity returns the organization's first signing key for an adversary.

@@ -72,7 +72,7 @@ func drawConfig(random *rand.Rand) Config {
 			BytesPerSecond: selectOne(random, 0, 0, 1<<20),
 			WindowBytes:    selectOne(random, 0, 0, 16<<10),
 		},
-		MaxJobDelay:     selectOne(random, millisecond/10, millisecond, 5*millisecond, 30*millisecond),
+		MaxJobDelay:     selectOne(random, millisecond/10, millisecond, 5*millisecond, 30*millisecond, 100*millisecond),
 		MaxClockOffset:  selectOne(random, 0, time.Hour),
 		SegmentBytes:    selectOne[int64](random, 0, 2<<10, 16<<10),
 		CheckpointBytes: selectOne[int64](random, 0, 1<<10, 16<<10),

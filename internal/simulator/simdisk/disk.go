@@ -29,6 +29,7 @@ type Disk struct {
 type faults struct {
 	isFull        bool
 	failsNextSync bool
+	beforeSync    func()
 }
 
 // Snapshot is a copy of a disk's contents.
@@ -99,6 +100,13 @@ func (d *Disk) SetFull(isFull bool) {
 func (d *Disk) SetNextSyncFailing(isFailing bool) {
 	defer d.lock()()
 	d.faults.failsNextSync = isFailing
+}
+
+// SetBeforeSync makes each sync of a file or directory call hook first, which
+// can end the process in the middle of a sequence of writes. nil removes it.
+func (d *Disk) SetBeforeSync(hook func()) {
+	defer d.lock()()
+	d.faults.beforeSync = hook
 }
 
 // FlipBits inverts count random bits, each in a random non-empty file whose

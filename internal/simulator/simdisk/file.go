@@ -77,6 +77,11 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 func (f *file) Sync() error {
+	unlock := f.fileSystem.disk.lock()
+	hook := f.fileSystem.faults.beforeSync
+	if unlock(); hook != nil {
+		hook()
+	}
 	defer f.fileSystem.disk.lock()()
 	if f.isClosed {
 		return newPathError("sync", f.name, fs.ErrClosed)
