@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 var (
@@ -25,39 +28,47 @@ func getLog() io.Writer {
 	return nil
 }
 
+// runSeeds runs a subtest for each of count seeds, in ascending order and one per processor.
+func runSeeds(t *testing.T, count uint64, run func(t *testing.T, seed uint64)) {
+	t.Helper()
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
+		workers.Go(func() error {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				defer func() {
+					if cause := recover(); cause != nil {
+						t.Fatalf("seed %d: panic: %v\n%s", seed, cause, debug.Stack())
+					}
+				}()
+				run(t, seed)
+			})
+			return nil
+		})
+	}
+	_ = workers.Wait() // The subtests report their own failures.
+}
+
 func TestSeeds(t *testing.T) {
 	var mutex sync.Mutex
 	total := Result{FaultCounts: map[string]int{}}
-	t.Cleanup(func() {
-		t.Logf("%v simulated, %d records, faults %v", total.SimulatedTime.Round(time.Second), total.RecordCount, total.FaultCounts)
+	runSeeds(t, *seedCount, func(t *testing.T, seed uint64) {
+		result := RunSeed(t, seed, getLog())
+		mutex.Lock()
+		defer mutex.Unlock()
+		total.SimulatedTime += result.SimulatedTime
+		total.RecordCount += result.RecordCount
+		for name, count := range result.FaultCounts {
+			total.FaultCounts[name] += count
+		}
 	})
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			defer func() {
-				if cause := recover(); cause != nil {
-					t.Fatalf("seed %d: panic: %v\n%s", seed, cause, debug.Stack())
-				}
-			}()
-			result := RunSeed(t, seed, getLog())
-			mutex.Lock()
-			defer mutex.Unlock()
-			total.SimulatedTime += result.SimulatedTime
-			total.RecordCount += result.RecordCount
-			for name, count := range result.FaultCounts {
-				total.FaultCounts[name] += count
-			}
-		})
-	}
+	t.Logf("%v simulated, %d records, faults %v", total.SimulatedTime.Round(time.Second), total.RecordCount, total.FaultCounts)
 }
 
 func TestSeedReproducesRun(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/8, 1); seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			if first, second := RunSeed(t, seed, nil).TraceDigest, RunSeed(t, seed, nil).TraceDigest; first != second || first == 0 {
-				t.Errorf("trace digests are %08x and %08x, expected one nonzero value", first, second)
-			}
-		})
-	}
+	runSeeds(t, max(*seedCount/8, 1), func(t *testing.T, seed uint64) {
+		if first, second := RunSeed(t, seed, nil).TraceDigest, RunSeed(t, seed, nil).TraceDigest; first != second || first == 0 {
+			t.Errorf("trace digests are %08x and %08x, expected one nonzero value", first, second)
+		}
+	})
 }

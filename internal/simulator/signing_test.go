@@ -221,3 +221,32 @@ func TestHistoryAcrossKeyRotationsIsFetchedOnce(t *testing.T) {
 		expectAtMost(t, "blocks received", node.countReceivedBlocks(rotating), 2*int(status.Head.Sequence))
 	}
 }
+
+// A restored organization takes a recovered peer's progress for all that the peer holds.
+func TestWipedNodeAdvertisesItsBlocksBeforeItReportsRecovery(t *testing.T) {
+	t.Parallel()
+	const blockCount = 5
+	s := startScenario(t, Config{OrganizationCount: 2, RoundTrip: 2 * time.Millisecond})
+	s.Organizations[0].appendAndWait(blockCount)
+	s.WaitForSync()
+	for _, wiped := range s.Organizations[1].Nodes {
+		advertisedCount, reportCount := uint64(0), 0
+		s.observeMessages(func(from, _ *Node, message wire.Message) {
+			if progress, isProgress := message.(*wire.Progress); isProgress && from == wiped {
+				for _, entry := range progress.Entries {
+					advertisedCount += entry.Increase
+				}
+			}
+			if state, isState := message.(*wire.State); isState && from == wiped && state.IsRecovered {
+				if reportCount++; advertisedCount < blockCount {
+					t.Errorf("%v reports recovery after advertising %d blocks, expected %d", wiped, advertisedCount, blockCount)
+				}
+			}
+		})
+		wiped.Wipe()
+		wiped.Start()
+		if s.Clock.RunFor(2 * time.Second); reportCount == 0 {
+			t.Errorf("%v has not reported recovery", wiped)
+		}
+	}
+}
