@@ -111,8 +111,8 @@ func parseCredential(data []byte) Credential {
 }
 
 // skipBody returns the bytes after the body at the start of data. It passes
-// each pointer to visit, and returns false as soon as visit does.
-func skipBody(data []byte, visit func(Pointer) bool) ([]byte, bool) {
+// the bytes from each pointer on to visit, and returns false as soon as visit does.
+func skipBody(data []byte, visit func([]byte) bool) ([]byte, bool) {
 	flags := data[0]
 	data = data[1:]
 	if flags&flagEmpty == 0 {
@@ -122,10 +122,11 @@ func skipBody(data []byte, visit func(Pointer) bool) ([]byte, bool) {
 		count := data[0]
 		data = data[1:]
 		for range count {
-			var pointer Pointer
-			if pointer, data = parsePointer(data); !visit(pointer) {
+			if !visit(data) {
 				return nil, false
 			}
+			_, size := binary.Uvarint(data[len(MemberID{}):])
+			data = data[len(MemberID{})+size+len(Hash{}):]
 		}
 	}
 	if flags&flagTags != 0 {

@@ -26,35 +26,56 @@ func HashRange(r Range) (*HashedRange, error) {
 	if err := r.checkLimits(); err != nil {
 		return nil, err
 	}
-	hashed := &HashedRange{Range: r, Hashes: make([]Hash, r.Count)}
+	hashed := &HashedRange{Range: r, Hashes: make([]Hash, 0, r.Count)}
+	if err := hashed.hashBodies(r.Bodies, r.PreviousHash, r.Count); err != nil {
+		return nil, err
+	}
+	if len(hashed.Hashes) < r.Count {
+		return nil, fmt.Errorf("%w: range ends before the body of block %s:%d", ErrMalformed, r.Creator, r.First+uint64(len(hashed.Hashes)))
+	}
+	return hashed, nil
+}
+
+// Extend validates, hashes and appends the bodies of the blocks that follow r. It
+// is for assembling a range that no one else uses yet: it appends to r.Bodies and
+// r.Hashes, and keeps r.Signature. After an error r must be discarded.
+func (r *HashedRange) Extend(bodies []byte) error {
+	if err := r.hashBodies(bodies, r.Hashes[r.Count-1], MaxRangeBlocks); err != nil {
+		return err
+	}
+	r.Count, r.Bodies = len(r.Hashes), append(r.Bodies, bodies...)
+	return r.checkLimits()
+}
+
+// hashBodies appends the hash of each body in data to r.Hashes, whose length may
+// reach maxCount.
+func (r *HashedRange) hashBodies(data []byte, previousHash Hash, maxCount int) error {
 	var buffer [hashBufferSize]byte
 	input := buffer[:0]
-	data, previousHash := r.Bodies, r.PreviousHash
-	for i := range hashed.Hashes {
-		sequence := r.First + uint64(i)
+	for sequence := r.First + uint64(len(r.Hashes)); len(data) > 0; sequence++ {
+		if len(r.Hashes) == maxCount {
+			return fmt.Errorf("%w: %d bytes follow the body of block %s:%d", ErrMalformed, len(data), r.Creator, sequence-1)
+		}
 		size := plainBodySize
 		if len(data) < plainBodySize || data[0] != plainFlags || sequence == 1 {
 			var err error
 			if size, err = validateBody(data, r.Creator, sequence); err != nil {
-				return nil, err
+				return err
 			}
 		}
 		if data[0]&flagEmpty == 0 {
-			hashed.LastRecordSequence = sequence
+			r.LastRecordSequence = sequence
 		}
 		if data[0]&flagCredential != 0 {
-			hashed.Credentials = append(hashed.Credentials, parseCredential(data[size-CredentialSize:]))
-			hashed.CredentialSequences = append(hashed.CredentialSequences, sequence)
+			r.Credentials = append(r.Credentials, parseCredential(data[size-CredentialSize:]))
+			r.CredentialSequences = append(r.CredentialSequences, sequence)
 		}
 		input = append(appendHashPrefix(input[:0], r.Creator, sequence, previousHash), data[:size]...)
 		previousHash = sha256.Sum256(input)
-		hashed.Hashes[i] = previousHash
+		r.Hashes = append(r.Hashes, previousHash)
 		data = data[size:]
 	}
-	if len(data) > 0 {
-		return nil, fmt.Errorf("%w: %d bytes follow the body of block %s:%d", ErrMalformed, len(data), r.Creator, r.Last())
-	}
-	return hashed, nil
+	return nil
 }
 
 // LastID returns the ID of the signed block.
@@ -85,7 +106,7 @@ func (r *HashedRange) TrimBefore(sequence uint64) *HashedRange {
 	trimmed.First, trimmed.Count = sequence, r.Count-trimCount
 	trimmed.PreviousHash, trimmed.Hashes = r.Hashes[trimCount-1], r.Hashes[trimCount:]
 	for range trimCount {
-		trimmed.Bodies, _ = skipBody(trimmed.Bodies, func(Pointer) bool { return true })
+		trimmed.Bodies, _ = skipBody(trimmed.Bodies, func([]byte) bool { return true })
 	}
 	for len(trimmed.Credentials) > 0 && trimmed.CredentialSequences[0] < sequence {
 		trimmed.Credentials, trimmed.CredentialSequences = trimmed.Credentials[1:], trimmed.CredentialSequences[1:]

@@ -33,6 +33,13 @@ type Pointer struct {
 	Kind PointerKind
 }
 
+// AppendEncoding appends the pointer as it appears in a body.
+func (p *Pointer) AppendEncoding(dst []byte) []byte {
+	dst = append(dst, p.ID.Creator[:]...)
+	dst = binary.AppendUvarint(dst, p.ID.Sequence<<1|uint64(p.Kind))
+	return append(dst, p.ID.Hash[:]...)
+}
+
 // Header is everything about a block that leaves its organization.
 type Header struct {
 	Creator  MemberID
@@ -64,10 +71,7 @@ func (h *Header) AppendBody(dst []byte) []byte {
 		dst[flagsIndex] |= flagPointers
 		dst = append(dst, byte(len(h.Pointers)))
 		for i := range h.Pointers {
-			pointer := &h.Pointers[i]
-			dst = append(dst, pointer.ID.Creator[:]...)
-			dst = binary.AppendUvarint(dst, pointer.ID.Sequence<<1|uint64(pointer.Kind))
-			dst = append(dst, pointer.ID.Hash[:]...)
+			dst = h.Pointers[i].AppendEncoding(dst)
 		}
 	}
 	if len(h.Tags) > 0 {

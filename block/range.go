@@ -94,7 +94,10 @@ func (r *Range) Headers() ([]Header, error) {
 func (r *Range) Pointers() iter.Seq2[uint64, Pointer] {
 	return func(yield func(uint64, Pointer) bool) {
 		sequence := r.First
-		visit := func(pointer Pointer) bool { return yield(sequence, pointer) }
+		visit := func(data []byte) bool {
+			pointer, _ := parsePointer(data)
+			return yield(sequence, pointer)
+		}
 		for data, ok := r.Bodies, true; ok && len(data) > 0; sequence++ {
 			if data[0] == plainFlags {
 				data = data[plainBodySize:]

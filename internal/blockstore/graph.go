@@ -63,6 +63,8 @@ type graph struct {
 	networkID block.Hash
 	chains    map[block.MemberID]*chain
 	sorted    []*chain // by creator
+	// forked lists the creators with fork branches. It is only appended to.
+	forked []block.MemberID
 }
 
 func newGraph(networkID block.Hash) *graph {
@@ -89,15 +91,21 @@ func (g *graph) getMainHead(creator block.MemberID, at level) head {
 	return head{hash: g.networkID}
 }
 
+func (g *graph) addFork(owner *chain, parent uint32, first uint64, firstSegment uint32) {
+	if len(owner.branches) == 1 {
+		g.forked = append(g.forked, owner.creator)
+	}
+	owner.branches = append(owner.branches, &branch{
+		chain: owner, number: uint32(len(owner.branches)), parent: owner.branches[parent], first: first, firstSegment: firstSegment,
+	})
+}
+
 // apply advances the committed head of the descriptor's branch, which it creates
 // if the descriptor is its first, and returns the branch.
 func (g *graph) apply(d *descriptor, segmentNumber uint32) *branch {
 	owner := g.getOrCreateChain(d.creator)
 	if int(d.branch) == len(owner.branches) {
-		owner.branches = append(owner.branches, &branch{
-			chain: owner, number: d.branch, parent: owner.branches[d.parentBranch],
-			first: d.getFirst(), firstSegment: segmentNumber,
-		})
+		g.addFork(owner, d.parentBranch, d.getFirst(), segmentNumber)
 	}
 	extended := owner.branches[d.branch]
 	extended.heads[committedLevel] = head{d.last, d.lastHash}
@@ -166,12 +174,8 @@ func decodeCheckpoint(data []byte, networkID block.Hash) (*graph, error) {
 		owner := g.getOrCreateChain(creator)
 		for number := range uint32(fields.ReadCount("branch count", math.MaxInt32, 1)) {
 			if number != mainBranch {
-				owner.branches = append(owner.branches, &branch{
-					chain: owner, number: number,
-					parent:       owner.branches[fields.ReadUvarint("parent branch", 0, uint64(number-1))],
-					first:        readSequence(&fields),
-					firstSegment: readUvarint32(&fields, "first segment"),
-				})
+				parent := uint32(fields.ReadUvarint("parent branch", 0, uint64(number-1)))
+				g.addFork(owner, parent, readSequence(&fields), readUvarint32(&fields, "first segment"))
 			}
 			b := owner.branches[number]
 			b.heads[committedLevel].sequence = readSequence(&fields)

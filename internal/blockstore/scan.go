@@ -40,6 +40,9 @@ type Scanner struct {
 	// firstForkSegment is a lower bound on the segment of any selected fork block.
 	firstForkSegment uint32
 
+	// forked is graph.forked at the last selection.
+	forked []block.MemberID
+
 	// cursor is where the selection of records continues.
 	cursor position
 	// selected lists records of selectedSegment in log order, and queue is its
@@ -173,6 +176,10 @@ func (s *Scanner) Advance() {
 	s.queue, s.starts = s.queue[count:], s.starts[count:]
 	s.peeked.Ranges, s.peeked.HeldThrough, s.peeked.Branches = s.peeked.Ranges[:0], s.peeked.HeldThrough[:0], s.peeked.Branches[:0]
 }
+
+// HasForks reports whether a creator has fork branches. If not, all pointers to
+// that creator in the groups returned so far lead to its main branch.
+func (s *Scanner) HasForks(creator block.MemberID) bool { return slices.Contains(s.forked, creator) }
 
 func (s *Scanner) decodeGroup() error {
 	for len(s.queue) == 0 {

@@ -57,6 +57,7 @@ func (s *Scanner) selectFromMemory() (bool, error) {
 	store := s.view.store
 	store.mu.RLock()
 	defer store.mu.RUnlock()
+	s.forked = store.graph.forked
 	if s.cursor.segment < store.recent[0].number {
 		return false, nil
 	}

@@ -1,15 +1,7 @@
-// Package pack builds and verifies the batches in which a node catches up.
-//
-// A pack is a concatenation of range encodings. It holds whole groups in the
-// sender's log order, so it is causally closed over what the receiver held before
-// it. Each creator's consecutive ranges are merged, which drops all but the last
-// signature: the receiver hashes every block but verifies few signatures.
-//
-// Builder and Verify do the CPU-heavy work and run on any goroutine. Pack.Close
-// does only what depends on earlier packs being committed.
 package pack
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -18,28 +10,47 @@ import (
 	"github.com/salvora/blocklace/roster"
 )
 
+const (
+	// These bound what merging adds to the bodies, in the encoded and in the merged
+	// form alike: once per merged range, and once per extension. A derived pointer
+	// is smaller than a literal one. Together they are smaller than the signature
+	// that an extension drops, so a group never grows.
+	mergedRangeBytes = 32
+	extensionBytes   = 10
+	// maxTargetHops bounds the search for a pointer's target among its creator's ranges.
+	maxTargetHops = 8
+)
+
 // Builder turns a scan into packs. It is not safe for concurrent use.
 type Builder struct {
 	scanner  *blockstore.Scanner
 	settings roster.Settings
 
-	// ranges are those of the pack being built, in the order of their first
-	// blocks in the log. Their buffers are reused by the next pack.
-	ranges []block.Range
+	// The pack being built. Its buffers are reused by the next one.
+	ranges             []mergedRange
+	starts, extensions []byte
 	// openMain and openForks index the last range of each branch.
 	openMain  map[block.MemberID]int
 	openForks map[forkKey]int
-	// size is an upper bound on the encoded size of ranges.
-	size int
+	// sizeBound is at least the size of the pack, and of its merged ranges.
+	sizeBound int
+}
+
+type mergedRange struct {
+	first                  uint64
+	count, bodyBytes       int
+	addedCount, addedBytes int // by extensions
+	// previous indexes the preceding range of the same branch, or is noRange.
+	previous int
+	// signatureOffset locates the start's signature in Builder.starts.
+	signatureOffset int
+	signature       block.Signature
 }
 
 type forkKey struct {
 	creator block.MemberID
 	branch  uint32
 }
-
-// mergeSlackBytes bounds the growth of a range's two length varints by merging.
-const mergeSlackBytes = 3
 
 // NewBuilder returns a builder that consumes scanner.
 func NewBuilder(scanner *blockstore.Scanner, settings roster.Settings) *Builder {
@@ -50,38 +61,30 @@ func NewBuilder(scanner *blockstore.Scanner, settings roster.Settings) *Builder 
 // with the group that reaches targetBytes, and never exceeds MaxGroupBytes. At the
 // current end of the log it returns dst and io.EOF, and may be called again.
 func (b *Builder) AppendNext(dst []byte, targetBytes int) ([]byte, error) {
-	b.ranges, b.size = b.ranges[:0], 0
+	b.ranges, b.starts, b.extensions, b.sizeBound = b.ranges[:0], b.starts[:0], b.extensions[:0], 0
 	clear(b.openMain)
 	clear(b.openForks)
-	for b.size == 0 || b.size < targetBytes {
+	for len(b.ranges) == 0 || len(b.starts)+len(b.extensions) < targetBytes {
 		group, err := b.scanner.Peek()
-		if err != nil {
-			if b.size == 0 {
-				return dst, err
-			}
-			break // the next call meets the error again
-		}
 		groupBytes := 0
 		for i := range group.Ranges {
 			groupBytes += group.Ranges[i].EncodedSize()
 		}
-		// Merging only shrinks a group, since it drops a signature.
-		if b.size+groupBytes > b.settings.MaxGroupBytes {
-			if b.size == 0 {
-				return dst, fmt.Errorf("stored group of %d bytes exceeds max_group_bytes %d", groupBytes, b.settings.MaxGroupBytes)
+		if err != nil || b.sizeBound+groupBytes > b.settings.MaxGroupBytes {
+			if len(b.ranges) > 0 {
+				break // the next call meets the group or the error again
 			}
-			break
+			if err == nil {
+				err = fmt.Errorf("stored group of %d bytes exceeds max_group_bytes %d", groupBytes, b.settings.MaxGroupBytes)
+			}
+			return dst, err
 		}
 		for i := range group.Ranges {
 			b.addRange(&group.Ranges[i], group.Branches[i])
 		}
 		b.scanner.Advance()
 	}
-	dst = slices.Grow(dst, b.size)
-	for i := range b.ranges {
-		dst = b.ranges[i].AppendEncoding(dst)
-	}
-	return dst, nil
+	return b.appendPack(dst), nil
 }
 
 func (b *Builder) addRange(next *block.Range, branch uint32) {
@@ -89,24 +92,87 @@ func (b *Builder) addRange(next *block.Range, branch uint32) {
 	if branch != 0 {
 		index, isOpen = b.openForks[forkKey{next.Creator, branch}]
 	}
-	if isOpen {
-		open := &b.ranges[index]
-		if open.Count+next.Count <= b.settings.MaxBlocksPerSignature && len(open.Bodies)+len(next.Bodies) <= block.MaxRangeBytes {
-			open.Count += next.Count
-			open.Bodies, open.Signature = append(open.Bodies, next.Bodies...), next.Signature
-			b.size += len(next.Bodies) + mergeSlackBytes
-			return
+	if !isOpen {
+		index = noRange
+	} else if open := &b.ranges[index]; open.count+next.Count <= b.settings.MaxBlocksPerSignature &&
+		open.bodyBytes+len(next.Bodies) <= block.MaxRangeBytes {
+		b.extendRange(index, next)
+		return
+	}
+	if branch == 0 {
+		b.openMain[next.Creator] = len(b.ranges)
+	} else {
+		b.openForks[forkKey{next.Creator, branch}] = len(b.ranges)
+	}
+	b.starts, b.sizeBound = next.AppendEncoding(b.starts), b.sizeBound+next.EncodedSize()
+	b.ranges = append(b.ranges, mergedRange{
+		first: next.First, count: next.Count, bodyBytes: len(next.Bodies), previous: index,
+		signatureOffset: len(b.starts) - len(next.Signature), signature: next.Signature,
+	})
+}
+
+func (b *Builder) extendRange(index int, next *block.Range) {
+	// derivedCount is written last, into one reserved byte.
+	const maxDerivedCount = 127
+	dst := append(binary.AppendUvarint(b.extensions, uint64(index)), 0)
+	countOffset, literalStart := len(dst)-1, 0
+	for span := range block.FindPointers(next.Bodies) {
+		pointer := span.Parse(next.Bodies)
+		targetIndex, distance := b.findTarget(pointer.ID.Creator, pointer.ID.Sequence)
+		if targetIndex == noRange || dst[countOffset] == maxDerivedCount {
+			continue
+		}
+		dst = append(binary.AppendUvarint(dst, uint64(span.Start-literalStart)), next.Bodies[literalStart:span.Start]...)
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(targetIndex)<<1|uint64(pointer.Kind)), distance)
+		dst[countOffset]++
+		literalStart = span.End
+	}
+	b.extensions = append(binary.AppendUvarint(dst, uint64(len(next.Bodies)-literalStart)), next.Bodies[literalStart:]...)
+
+	open := &b.ranges[index]
+	if open.addedCount == 0 {
+		b.sizeBound += mergedRangeBytes
+	}
+	b.sizeBound += len(next.Bodies) + extensionBytes
+	open.count, open.addedCount = open.count+next.Count, open.addedCount+next.Count
+	open.bodyBytes, open.addedBytes = open.bodyBytes+len(next.Bodies), open.addedBytes+len(next.Bodies)
+	open.signature = next.Signature
+}
+
+// findTarget returns the range that already holds a pointer's target, or noRange,
+// and the target's distance from that range's last block. The builder hashes
+// nothing, so it needs the creator and sequence alone to identify the block.
+func (b *Builder) findTarget(creator block.MemberID, sequence uint64) (index int, distance uint64) {
+	index, isOpen := b.openMain[creator]
+	if !isOpen || b.scanner.HasForks(creator) {
+		return noRange, 0
+	}
+	for hop := 0; hop < maxTargetHops && index != noRange; hop++ {
+		r := &b.ranges[index]
+		if offset := sequence - r.first; offset < uint64(r.count) {
+			return index, uint64(r.count) - 1 - offset
+		}
+		index = r.previous
+	}
+	return noRange, 0
+}
+
+func (b *Builder) appendPack(dst []byte) []byte {
+	var sizes []byte
+	sizeCount := uint64(0)
+	for i := range b.ranges {
+		if r := &b.ranges[i]; r.addedCount > 0 {
+			copy(b.starts[r.signatureOffset:], r.signature[:])
+			for _, field := range [...]int{i, r.addedCount, r.addedBytes} {
+				sizes = binary.AppendUvarint(sizes, uint64(field))
+			}
+			sizeCount++
 		}
 	}
-	index = len(b.ranges)
-	if branch == 0 {
-		b.openMain[next.Creator] = index
-	} else {
-		b.openForks[forkKey{next.Creator, branch}] = index
+	dst = append(slices.Grow(dst, len(b.starts)+mergedRangeBytes+len(sizes)+len(b.extensions)), b.starts...)
+	if sizeCount == 0 {
+		return dst
 	}
-	b.ranges = slices.Grow(b.ranges, 1)[:index+1]
-	bodies := append(b.ranges[index].Bodies[:0], next.Bodies...)
-	b.ranges[index] = *next
-	b.ranges[index].Bodies = bodies
-	b.size += next.EncodedSize()
+	dst = binary.AppendUvarint(append(dst, separator[:]...), sizeCount)
+	return append(append(dst, sizes...), b.extensions...)
 }

@@ -178,7 +178,7 @@ func TestBuilderMergesRangesWithinTheLimits(t *testing.T) {
 		sender.appendGroup(first.Extend(1, second.Head()))
 	}
 	for _, c := range []struct{ maxBlocks, maxGroupBytes, expectedPacks, expectedSignatures int }{
-		{256, 4 << 20, 1, 6}, {1, 4 << 20, 1, 1201}, {256, 10_000, 10, 20},
+		{256, 4 << 20, 1, 6}, {1, 4 << 20, 1, 1201}, {256, 10_000, 11, 22},
 	} {
 		receiver := newNode(t)
 		packs := sender.buildPacks(nil, roster.Settings{MaxBlocksPerSignature: c.maxBlocks, MaxGroupBytes: c.maxGroupBytes}, 1<<30)

@@ -3,6 +3,7 @@ package pack
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/blockstore"
@@ -74,20 +75,10 @@ func Verify(data []byte, members *roster.Roster, verifier block.Verifier, view b
 		return nil, fmt.Errorf("%w: %d bytes, expected 1 to %d", ErrInvalid, len(data), limit)
 	}
 	p, index := &Pack{verifier: verifier}, blockIndex{}
-	for len(data) > 0 {
-		hashed, rest, err := decodeRange(data, members)
-		if errors.Is(err, roster.ErrMissingDependency) || errors.Is(err, block.ErrUnsupportedVersion) {
-			return nil, fmt.Errorf("%w: %w", ErrNotClosed, err)
-		}
-		parentIndex := noRange
-		if err == nil {
-			parentIndex, err = index.add(hashed, len(p.ranges))
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%w: range %d: %w", ErrInvalid, len(p.ranges), err)
-		}
-		p.ranges = append(p.ranges, packedRange{HashedRange: hashed, parentIndex: parentIndex})
-		p.blockCount, data = p.blockCount+hashed.Count, rest
+	if err := p.decode(data, members, index); errors.Is(err, roster.ErrMissingDependency) || errors.Is(err, block.ErrUnsupportedVersion) {
+		return nil, fmt.Errorf("%w: %w", ErrNotClosed, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	for i := range p.ranges {
 		if p.resolveParentKey(&p.ranges[i], view) != nil {
@@ -97,28 +88,39 @@ func Verify(data []byte, members *roster.Roster, verifier block.Verifier, view b
 	if err := p.checkSignatures(); err != nil {
 		return nil, err
 	}
-	p.resolvePointers(index, view)
+	// An open store never loses a block. Close meets read errors again.
+	p.unresolved = slices.DeleteFunc(p.unresolved, func(id block.ID) bool {
+		if index.find(&id) != noRange {
+			return true
+		}
+		isHeld, _ := view.Contains(id)
+		return isHeld
+	})
 	return p, nil
 }
 
-func decodeRange(data []byte, members *roster.Roster) (*block.HashedRange, []byte, error) {
-	signed, rest, err := block.DecodeRange(data)
-	if err == nil {
-		err = members.CheckRange(&signed)
+// decode fills in the ranges and the index, and lists as unresolved the targets of
+// all pointers that were not derived.
+func (p *Pack) decode(data []byte, members *roster.Roster, index blockIndex) error {
+	var d decoder
+	if err := d.decodePack(data, members.Settings().MaxGroupBytes); err != nil {
+		return err
 	}
-	if err != nil {
-		return nil, nil, err
-	}
-	hashed, err := block.HashRange(signed)
-	if err != nil {
-		return nil, nil, err
-	}
-	for i := range hashed.Credentials {
-		if err := members.VerifyCredential(&hashed.Credentials[i]); err != nil {
-			return nil, nil, err
+	p.unresolved, p.ranges = d.targets, make([]packedRange, len(d.ranges))
+	for i, hashed := range d.ranges {
+		err := members.CheckRange(&hashed.Range)
+		for j := 0; j < len(hashed.Credentials) && err == nil; j++ {
+			err = members.VerifyCredential(&hashed.Credentials[j])
 		}
+		if err == nil {
+			p.ranges[i].parentIndex, err = index.add(hashed, i)
+		}
+		if err != nil {
+			return fmt.Errorf("range %d: %w", i, err)
+		}
+		p.ranges[i].HashedRange, p.blockCount = hashed, p.blockCount+hashed.Count
 	}
-	return hashed, rest, nil
+	return nil
 }
 
 // resolveParentKey sets r.parentKey from the pack or from the stored parent. It
@@ -167,21 +169,6 @@ func (p *Pack) checkSignatures() error {
 		}
 	}
 	return nil
-}
-
-// resolvePointers relies on the store never losing a block while it is open. It
-// leaves read errors for Close to meet again.
-func (p *Pack) resolvePointers(index blockIndex, view blockstore.View) {
-	for i := range p.ranges {
-		for _, pointer := range p.ranges[i].Pointers() {
-			if index.find(&pointer.ID) != noRange {
-				continue
-			}
-			if isHeld, _ := view.Contains(pointer.ID); !isHeld {
-				p.unresolved = append(p.unresolved, pointer.ID)
-			}
-		}
-	}
 }
 
 // BlockCount returns the number of blocks in the pack, held ones included.
