@@ -77,6 +77,8 @@ linters:
         - name: waitgroup-by-value
     sloglint:
       key-naming-case: snake
+    staticcheck:
+      checks: [all, -QF*, -ST1000, -ST1003, -ST1016, -ST1020, -ST1021, -ST1022] # Refactoring hints, and what revive covers.
     usetesting:
       os-mkdir-temp: false
   exclusions:
