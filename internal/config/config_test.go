@@ -117,3 +117,35 @@ func TestErrorsNameTheLineOrKeyAndTheCause(t *testing.T) {
 		}
 	}
 }
+
+func listKeys(prefix string, section reflect.Type) (keys []string) {
+	for field := range section.Fields() {
+		name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+		if prefix == "" && field.Type.Kind() == reflect.Struct {
+			keys = append(keys, listKeys(name+".", field.Type)...)
+		} else {
+			keys = append(keys, prefix+name)
+		}
+	}
+	return keys
+}
+
+func TestManualHasEveryKeyAndAValidExample(t *testing.T) {
+	manual, err := os.ReadFile("../../docs/configuration.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, key := range listKeys("", reflect.TypeFor[Config]()) {
+		if !strings.Contains(string(manual), "`"+key+"`") {
+			t.Errorf("docs/configuration.md lacks %s", key)
+		}
+	}
+	var example strings.Builder
+	for _, rest := range strings.Split(string(manual), "```toml")[1:] {
+		text, _, _ := strings.Cut(rest, "```")
+		example.WriteString(text)
+	}
+	if config, err := loadText(t, t.TempDir(), example.String()); err != nil || len(config.Mesh.Peers) != 1 {
+		t.Errorf("example loads as %+v, %v", config, err)
+	}
+}

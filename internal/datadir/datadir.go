@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"github.com/salvora/blocklace/internal/atomicfile"
 )
 
 // The subdirectories of a data directory.
@@ -39,7 +41,7 @@ type Directory struct {
 // Lock creates the directory if needed, restricts it to its owner and locks
 // it. The kernel releases the lock when the process ends.
 func Lock(path string) (*Directory, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := createDurably(path); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
 	if err := os.Chmod(path, 0o700); err != nil {
@@ -56,6 +58,26 @@ func Lock(path string) (*Directory, error) {
 		return nil, errors.Join(fmt.Errorf("lock data directory %s: %w", path, err), lock.Close())
 	}
 	return &Directory{Path: path, lock: lock}, nil
+}
+
+// createDurably is os.MkdirAll with a sync of each parent. Without it, a power
+// loss could drop the directory together with the synced files in it. It also
+// syncs the parent of an existing path, which its creator may not have done.
+func createDurably(path string) error {
+	parent := filepath.Dir(filepath.Clean(path))
+	if _, err := os.Stat(parent); errors.Is(err, fs.ErrNotExist) {
+		if err := createDurably(parent); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	// A parent that the node may not read was set up by an administrator.
+	if err := atomicfile.SyncDirectory(parent); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) {
+		return err
+	}
+	return nil
 }
 
 // Unlock releases the lock.
@@ -77,7 +99,7 @@ func (d *Directory) RequireEmpty() error {
 // equally empty siblings. The permission lives in the data directory and not in
 // the configuration, so that a wiped disk never looks like a first start.
 func MarkBootstrap(path string) error {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := createDurably(path); err != nil {
 		return fmt.Errorf("create data directory: %w", err)
 	}
 	return os.WriteFile(filepath.Join(path, bootstrapName), nil, 0o600)
@@ -91,7 +113,10 @@ func (d *Directory) IsBootstrap() bool {
 
 // ClearBootstrap removes the mark of MarkBootstrap, if there is one.
 func (d *Directory) ClearBootstrap() error {
-	return os.RemoveAll(filepath.Join(d.Path, bootstrapName))
+	if err := os.RemoveAll(filepath.Join(d.Path, bootstrapName)); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(d.Path)
 }
 
 // MeasureSpace returns the available and total bytes of the directory's file system.

@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/internal/auth"
+)
+
+func runCommandLine(t *testing.T, arguments ...string) (stdout, stderr string, exitCode int) {
+	var output, diagnostics bytes.Buffer
+	exitCode = Run(t.Context(), arguments, strings.NewReader(""), &output, &diagnostics)
+	return output.String(), diagnostics.String(), exitCode
+}
+
+func TestManualListsEveryCommand(t *testing.T) {
+	manual, err := os.ReadFile("../../docs/cli.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, command := range newRootCommand(&environment{}).Commands() {
+		for _, listed := range append([]*cobra.Command{command}, command.Commands()...) {
+			if !bytes.Contains(manual, []byte("`"+listed.CommandPath())) {
+				t.Errorf("docs/cli.md lacks %q", listed.CommandPath())
+			}
+		}
+	}
+}
+
+func TestMistakesExitWithAJSONErrorThatNamesTheCause(t *testing.T) {
+	t.Setenv(profileVariable, "")
+	directory := t.TempDir()
+	for commandLine, expected := range map[string]string{
+		"nodes":                      `unknown command "nodes"`,
+		"token delete":               `unknown command "delete"`,
+		"node":                       `"config" not set`,
+		"node --config missing.toml": "missing.toml",
+		"status":                     "no client profile",
+		"status --wait soon":         `invalid argument "soon"`,
+		"devnet --organizations 0":   "--organizations is 0",
+		"devnet --first-port 65530 --directory " + directory:               "do not fit",
+		"token create name --rights write --file " + directory + "/t.toml": `right "write"`,
+	} {
+		stdout, stderr, exitCode := runCommandLine(t, strings.Fields("--json "+commandLine)...)
+		var report struct{ Error string }
+		if err := json.Unmarshal([]byte(stderr), &report); err != nil || exitCode != 1 || stdout != "" || !strings.Contains(report.Error, expected) {
+			t.Errorf("lace %s: exit code %d, output %q, diagnostics %q; expected an error with %q", commandLine, exitCode, stdout, stderr, expected)
+		}
+	}
+}
+
+func TestTokensOfOneNameAreRevokedByID(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "tokens.toml")
+	var created [2]struct{ ID, Secret string }
+	for i := range created {
+		stdout, stderr, _ := runCommandLine(t, "token", "create", "ledger", "--rights", "Append,read-headers", "--days", "30", "--file", path, "--json")
+		if err := json.Unmarshal([]byte(stdout), &created[i]); err != nil {
+			t.Fatal(err, stderr)
+		}
+	}
+	if stdout, _, _ := runCommandLine(t, "token", "list", "--file", path); !strings.Contains(stdout, created[1].ID) || strings.Contains(stdout, created[1].Secret) {
+		t.Errorf("list is %q, expected IDs and no secret", stdout)
+	}
+	if _, stderr, _ := runCommandLine(t, "token", "revoke", "ledger", "--file", path); !strings.Contains(stderr, "2 tokens") {
+		t.Errorf("revoking an ambiguous name printed %q", stderr)
+	}
+	runCommandLine(t, "token", "revoke", created[0].ID, "--file", path)
+	tokens, err := auth.LoadFile(path)
+	if err != nil || len(tokens) != 1 {
+		t.Fatalf("tokens are %v, %v; expected one", tokens, err)
+	}
+	if token := tokens[0]; token.SHA256 != auth.DescribeToken(created[1].Secret, "").SHA256 ||
+		!token.Has(auth.ReadHeaders) || token.Has(auth.Erase) || token.Expires.IsZero() {
+		t.Errorf("remaining token is %+v", token)
+	}
+}
+
+func TestStatusShowsCatchUpProgressAndTimeLeft(t *testing.T) {
+	status := &clusterStatus{Nodes: []nodeStatus{{Status: &protoJSON[*lacev1.GetStatusResponse]{&lacev1.GetStatusResponse{
+		Ready: true, BlockCount: 1_000_000, CatchUp: &lacev1.CatchUpStatus{Active: true, RemainingBlocks: 3_000_000, BlocksPerSecond: 40_100},
+	}}}}}
+	const expected = "node 0: ready; catching up: 25% held, 3000000 blocks left, about 1m15s at 40100 blocks/s"
+	if err := status.findObstacle(); err == nil || err.Error() != expected {
+		t.Errorf("obstacle is %v, expected %q", err, expected)
+	}
+}
