@@ -46,18 +46,12 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 }
 
 func newRootCommand(env *environment) *cobra.Command {
-	root := &cobra.Command{
-		Use:           "lace",
-		Short:         "A shared, tamper-evident record of decisions among organizations",
-		SilenceUsage:  true,
-		SilenceErrors: true,
-	}
+	root := newParentCommand("lace", "A shared, tamper-evident record of decisions among organizations")
+	root.SilenceUsage, root.SilenceErrors = true, true
 	root.SetIn(env.stdin)
 	root.SetOut(env.stdout)
 	root.SetErr(env.stderr)
-	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
-		return withHint(err, "run '"+command.CommandPath()+" --help' for usage")
-	})
+	root.SetFlagErrorFunc(hintUsage)
 	flags := root.PersistentFlags()
 	flags.BoolVar(&env.isJSON, "json", false, "print results and errors as JSON")
 	flags.StringVar(&env.profilePath, "profile", os.Getenv(profileVariable),
@@ -82,13 +76,29 @@ func addGroup(root *cobra.Command, title string, commands []*cobra.Command) {
 // cobra's default, it fails when given an unknown subcommand.
 func newParentCommand(use, short string, subcommands ...*cobra.Command) *cobra.Command {
 	parent := &cobra.Command{
-		Use:   use,
-		Short: short,
-		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+		Use:                        use,
+		Short:                      short,
+		Args:                       refuseSubcommand,
+		SuggestionsMinimumDistance: 2,
+		RunE:                       func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	parent.AddCommand(subcommands...)
 	return parent
+}
+
+func refuseSubcommand(command *cobra.Command, arguments []string) error {
+	err := cobra.NoArgs(command, arguments)
+	if err == nil {
+		return nil
+	}
+	if suggestions := command.SuggestionsFor(arguments[0]); len(suggestions) > 0 {
+		return withHint(err, "did you mean '"+command.CommandPath()+" "+suggestions[0]+"'?")
+	}
+	return hintUsage(command, err)
+}
+
+func hintUsage(command *cobra.Command, err error) error {
+	return withHint(err, "run '"+command.CommandPath()+" --help' for usage")
 }
 
 // requireFlags marks flags of command as required. It panics if one is not defined.

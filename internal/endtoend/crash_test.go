@@ -1,6 +1,10 @@
 package endtoend
 
-import "testing"
+import (
+	"net/http"
+	"syscall"
+	"testing"
+)
 
 func TestKillingEveryProcessKeepsAcknowledgedBlocksAndContent(t *testing.T) {
 	t.Parallel()
@@ -40,4 +44,21 @@ func TestKillingTheLeaderUnderLoadLosesAndDuplicatesNothing(t *testing.T) {
 	l.stop()
 	l.checkContent(l.listAcknowledged())
 	l.checkBlocks(organizations...)
+}
+
+func TestPausedLeaderIsTimedOutAndRejoins(t *testing.T) {
+	t.Parallel()
+	o := createOrganizations(t, 1)[0]
+	startAll(o)
+	l := startLoad(o)
+	l.waitForProgress()
+	leaderIndex := o.findLeader()
+	o.processes[leaderIndex].Signal(syscall.SIGSTOP)
+	o.waitForMonitoring((leaderIndex+1)%3, "/metrics", http.StatusOK, `lace_links{kind="sibling"} 1`)
+	l.waitForProgress()
+	o.processes[leaderIndex].Signal(syscall.SIGCONT)
+	l.waitForProgress()
+	l.stop()
+	l.checkContent(l.listAcknowledged())
+	l.checkBlocks(o)
 }
