@@ -5,10 +5,11 @@ and nothing was proved formally.
 
 ## Method
 
-The reviewer first wrote the [second verifier](../docs/verifier.md) from docs/format.md, without reading the Go packages `block`, `roster`
-and `bundle`. It saw the layout of the test vectors only after writing everything but the bundle's report and the endpoint updates. The
-verifier passed all eight vector files on its first run. The reviewer then read the code for records, tags and bundles, and the code that
-calls it, and reproduced each numbered finding in a test.
+The reviewer first wrote the [second verifier](../docs/verifier.md) from docs/format.md, without reading the Go packages `block`,
+`roster` and `bundle`. The report's field names came from the test vectors, since the specification lacked them. The verifier
+passed all eight vector files on its first run. The reviewer then read the code for records, tags and bundles, and the code that
+calls it, and reproduced each numbered finding in a throwaway test. The format's author made the resulting five-line change to the
+second verifier, and the reviewer read it.
 
 ## Findings
 
