@@ -134,6 +134,12 @@ func (r *Replica) handleRestoreReply(sender *connection, reply *wire.RestoreRepl
 		}
 		r.counters.RestoredRanges++
 		// Pending ranges may point into what was restored.
-		r.post(func() { r.drainGate(r.options.Loop.Now()) })
+		r.post(func() {
+			r.drainGate(r.options.Loop.Now())
+			// A reader finds one corrupted range after another, and must not wait a heartbeat for each.
+			if len(r.restorer.requested) == 0 {
+				r.restoreDamage()
+			}
+		})
 	})
 }
