@@ -31,7 +31,7 @@ func (s *service) Disclose(ctx context.Context, request *lacev1.DiscloseRequest)
 	if err != nil {
 		return nil, err
 	}
-	return &lacev1.DiscloseResponse{Disclosure: document}, s.logAccess(ctx, "disclose", fmt.Sprint(parts), id)
+	return &lacev1.DiscloseResponse{Disclosure: document}, s.logAccess(ctx, "disclose", fmt.Sprintf("parts %v", parts), id)
 }
 
 func (s *service) CheckDisclosure(ctx context.Context, request *lacev1.CheckDisclosureRequest) (*lacev1.CheckDisclosureResponse, error) {
