@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -18,7 +19,12 @@ import (
 //
 // The client may read request until a successful return, and for a moment after a failed one.
 func (c *Client) Append(ctx context.Context, request *lacev1.AppendRequest) (*lacev1.AppendResponse, error) {
-	results, err := c.appendRecords(ctx, []*lacev1.AppendRequest{request})
+	if ctx.Err() != nil {
+		return nil, describeContextError(ctx, nil)
+	}
+	call := appendCall{retry: c.newRetrier()}
+	call.start([]*lacev1.AppendRequest{request})
+	results, err := call.wait(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -31,40 +37,79 @@ func (c *Client) Append(ctx context.Context, request *lacev1.AppendRequest) (*la
 // BatchAppend adds several records, as Append does. Each result has a receipt or an error.
 // The records keep their order in the chain unless some of them have to be repeated.
 func (c *Client) BatchAppend(ctx context.Context, request *lacev1.BatchAppendRequest) (*lacev1.BatchAppendResponse, error) {
-	results, err := c.appendRecords(ctx, request.GetRecords())
-	if err != nil {
-		return nil, err
+	if ctx.Err() != nil {
+		return nil, describeContextError(ctx, nil)
 	}
-	return &lacev1.BatchAppendResponse{Results: results}, nil
+	return c.StartBatchAppend(request)(ctx)
 }
 
-func (c *Client) appendRecords(ctx context.Context, requests []*lacev1.AppendRequest) ([]*lacev1.AppendResult, error) {
-	records := make([]*lacev1.AppendRequest, len(requests))
-	size := 0
-	for i, request := range requests {
-		// Encoding fails on such a string, which would fail the other calls on the stream.
-		if !hasValidStrings(request) {
-			return nil, connect.Errorf(connect.CodeInvalidArgument, "kind, idempotency_key or a reference of record %d is not UTF-8", i)
+// StartBatchAppend sends a batch and returns a function that completes it as BatchAppend does, so
+// that one goroutine can keep several batches in progress. Batches enter the chain in the order of
+// these calls, unless the client changes nodes meanwhile or an earlier batch has references.
+func (c *Client) StartBatchAppend(request *lacev1.BatchAppendRequest) (wait func(context.Context) (*lacev1.BatchAppendResponse, error)) {
+	call := &appendCall{retry: c.newRetrier()}
+	call.start(request.GetRecords())
+	return func(ctx context.Context) (*lacev1.BatchAppendResponse, error) {
+		results, err := call.wait(ctx)
+		if err != nil {
+			return nil, err
 		}
-		records[i] = c.withIdempotencyKey(request)
-		size += proto.Size(records[i]) + recordFramingBytes
+		return &lacev1.BatchAppendResponse{Results: results}, nil
 	}
-	// A message that the node refuses as a whole would fail the other calls on the stream too.
-	if len(records) > lacev1.MaxBatchRecords || size > lacev1.MaxRequestBytes {
-		return nil, connect.Errorf(connect.CodeResourceExhausted, "request of %d records and %d bytes exceeds the limit of %d records or %d bytes",
-			len(records), size, lacev1.MaxBatchRecords, lacev1.MaxRequestBytes)
+}
+
+// appendCall is records on their way to the chain, through one attempt after another.
+type appendCall struct {
+	retry   retrier
+	records []*lacev1.AppendRequest
+	size    int
+	// refusal is set if no node would accept the records.
+	refusal error
+	// The current attempt is the records from offset in batch.
+	batch  *batch
+	offset int
+}
+
+func (a *appendCall) start(requests []*lacev1.AppendRequest) {
+	// A message that cannot be encoded, or that the node refuses as a whole, would fail the
+	// other calls on the stream too.
+	a.records = make([]*lacev1.AppendRequest, len(requests))
+	for i, request := range requests {
+		if !hasValidStrings(request) {
+			a.refusal = connect.Errorf(connect.CodeInvalidArgument, "kind, idempotency_key or a reference of record %d is not UTF-8", i)
+		}
+		a.records[i] = a.retry.client.withIdempotencyKey(request)
+		a.size += proto.Size(a.records[i]) + recordFramingBytes
 	}
-	for retry := c.newRetrier(); ; {
-		// Repeating the whole batch is safe: the records that succeeded return their receipts again.
-		results, err := c.getAppendStream(retry.node()).submit(ctx, records, size)
+	a.refusal = cmp.Or(a.refusal,
+		lacev1.CheckLimit("number of records", len(a.records), lacev1.MaxBatchRecords),
+		lacev1.CheckLimit("request size in bytes", a.size, lacev1.MaxRequestBytes))
+	if a.refusal == nil {
+		a.send()
+	}
+}
+
+func (a *appendCall) send() {
+	a.batch, a.offset = a.retry.client.getAppendStream(a.retry.node()).enqueue(a.records, a.size)
+}
+
+func (a *appendCall) wait(ctx context.Context) ([]*lacev1.AppendResult, error) {
+	if a.refusal != nil {
+		return nil, a.refusal
+	}
+	for {
+		results, err := a.batch.wait(ctx)
 		if err == nil {
+			results = slices.Clip(results[a.offset:][:len(a.records)])
 			if err = findRetryableError(results); err == nil {
 				return results, nil
 			}
 		}
-		if err := retry.advance(ctx, err); err != nil {
+		if err := a.retry.advance(ctx, err); err != nil {
 			return nil, err
 		}
+		// Repeating all records is safe: those that succeeded return their receipts again.
+		a.send()
 	}
 }
 

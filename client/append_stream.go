@@ -53,30 +53,24 @@ func (c *Client) getAppendStream(n *node) *appendStream {
 	return n.appends
 }
 
-// submit sends records, whose encoded size is size, and waits for their results.
-func (s *appendStream) submit(ctx context.Context, records []*lacev1.AppendRequest, size int) ([]*lacev1.AppendResult, error) {
-	b, offset, err := s.enqueue(records, size)
-	if err != nil {
-		return nil, err
-	}
+func (b *batch) wait(ctx context.Context) ([]*lacev1.AppendResult, error) {
 	select {
 	case <-b.done:
-		if b.err != nil {
-			return nil, b.err
-		}
-		end := offset + len(records)
-		return b.results[offset:end:end], nil
+		return b.results, b.err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 }
 
-// enqueue adds records to an unsent batch and returns it with the offset of the first record.
-func (s *appendStream) enqueue(records []*lacev1.AppendRequest, size int) (*batch, int, error) {
+// enqueue adds records, whose encoded size is size, to an unsent batch. It returns the batch and
+// the offset of the first record.
+func (s *appendStream) enqueue(records []*lacev1.AppendRequest, size int) (*batch, int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.err != nil {
-		return nil, 0, s.err
+		failed := &batch{done: make(chan struct{}), err: s.err}
+		close(failed.done)
+		return failed, 0
 	}
 	var b *batch
 	if len(s.unsent) > 0 {
@@ -96,7 +90,7 @@ func (s *appendStream) enqueue(records []*lacev1.AppendRequest, size int) (*batc
 	offset := len(b.request.Records)
 	b.request.Records = append(b.request.Records, records...)
 	b.size += size
-	return b, offset, nil
+	return b, offset
 }
 
 func (s *appendStream) takeUnsent() *batch {

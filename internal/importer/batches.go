@@ -18,8 +18,8 @@ import (
 
 const (
 	// A batch is small enough that the organization's other appends do not queue behind it for long.
-	batchLines = 1024
-	batchBytes = 1 << 20
+	batchLines = 256
+	batchBytes = 512 << 10
 	// maxLineBytes admits the largest record in base64, or as text with many escapes.
 	maxLineBytes = 32 << 20
 	// maxParsedAhead bounds the batches in memory.

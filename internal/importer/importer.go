@@ -3,6 +3,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -11,12 +12,16 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 )
 
-// maxFailures is the number of failed lines after which Check stops.
-const maxFailures = 100
+const (
+	// maxFailures limits the failed lines that are reported.
+	maxFailures = 100
+	// maxBatchesInProgress lets a node hash, replicate and sign different batches at the same time.
+	maxBatchesInProgress = 8
+)
 
 // Appender is the part of a client that an import needs.
 type Appender interface {
-	BatchAppend(ctx context.Context, request *lacev1.BatchAppendRequest) (*lacev1.BatchAppendResponse, error)
+	StartBatchAppend(request *lacev1.BatchAppendRequest) (wait func(context.Context) (*lacev1.BatchAppendResponse, error))
 }
 
 // LineError is the failure of one line.
@@ -51,42 +56,79 @@ func Check(ctx context.Context, input io.Reader) ([]LineError, error) {
 	return failures, nil
 }
 
-// Import appends the records of input. It stops after the first batch in which a line fails.
+// Import appends the records of input. It sends no further batch once it learns that a line failed.
 //
 // A record without an idempotency key gets one from name and its position among the records. The
 // key does not depend on content, because a key's digest outlives erasure. onReceipt may be nil.
 func Import(ctx context.Context, api Appender, input io.Reader, name string, onReceipt func(lineNumber int, id string) error) (*Summary, error) {
-	summary, recordCount := &Summary{}, 0
+	p := &pipeline{onReceipt: onReceipt}
+	recordCount := 0
+	var malformed []LineError
+	var readError error
 	for next, err := range readBatches(ctx, input) {
-		if err != nil {
-			return summary, err
-		}
-		if summary.Failures = next.failures; len(summary.Failures) > 0 {
+		if readError = err; err != nil {
 			break
 		}
+		if malformed = next.failures; len(malformed) > 0 {
+			break
+		}
+		// The first response moves the client to the leader, and references are confirmed before
+		// they are ordered. In both cases a later batch could overtake this one.
+		mayBeOvertaken := recordCount == 0
 		for _, record := range next.records {
 			if recordCount++; record.GetIdempotencyKey() == "" {
 				record.IdempotencyKey = "import/" + name + "/" + strconv.Itoa(recordCount)
 			}
+			mayBeOvertaken = mayBeOvertaken || len(record.GetReferences()) > 0
 		}
-		response, err := api.BatchAppend(ctx, &lacev1.BatchAppendRequest{Records: next.records})
-		if err != nil {
-			return summary, fmt.Errorf("append from line %d: %w", next.lineNumbers[0], err)
+		p.inProgress = append(p.inProgress, sentBatch{next.lineNumbers, api.StartBatchAppend(&lacev1.BatchAppendRequest{Records: next.records})})
+		remainingCount := maxBatchesInProgress - 1
+		if mayBeOvertaken {
+			remainingCount = 0
 		}
-		for i, result := range response.GetResults() {
-			summary.addResult(next.lineNumbers[i], result)
-			if onReceipt != nil && result.GetError() == nil {
-				if err := onReceipt(next.lineNumbers[i], result.GetReceipt().GetId()); err != nil {
-					return summary, err
-				}
-			}
+		if err := p.completeBatches(ctx, remainingCount); err != nil {
+			return &p.summary, err
 		}
-		if len(summary.Failures) > 0 {
+		if len(p.summary.Failures) > 0 {
 			break
 		}
 	}
-	summary.Failures = summary.Failures[:min(len(summary.Failures), maxFailures)]
-	return summary, nil
+	err := p.completeBatches(ctx, 0)
+	failures := append(p.summary.Failures, malformed...)
+	p.summary.Failures = failures[:min(len(failures), maxFailures)]
+	return &p.summary, cmp.Or(err, readError)
+}
+
+// pipeline collects the results of batches in the order in which they were sent.
+type pipeline struct {
+	onReceipt  func(lineNumber int, id string) error
+	inProgress []sentBatch
+	summary    Summary
+}
+
+type sentBatch struct {
+	lineNumbers []int
+	wait        func(context.Context) (*lacev1.BatchAppendResponse, error)
+}
+
+// completeBatches waits for the oldest batches until remainingCount are in progress.
+func (p *pipeline) completeBatches(ctx context.Context, remainingCount int) error {
+	for ; len(p.inProgress) > remainingCount; p.inProgress = p.inProgress[1:] {
+		oldest := p.inProgress[0]
+		response, err := oldest.wait(ctx)
+		if err != nil {
+			return fmt.Errorf("append from line %d: %w", oldest.lineNumbers[0], err)
+		}
+		for i, result := range response.GetResults() {
+			p.summary.addResult(oldest.lineNumbers[i], result)
+			if p.onReceipt != nil && result.GetError() == nil {
+				if err := p.onReceipt(oldest.lineNumbers[i], result.GetReceipt().GetId()); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }
 
 func (s *Summary) addResult(lineNumber int, result *lacev1.AppendResult) {

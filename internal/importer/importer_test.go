@@ -22,7 +22,7 @@ type fakeChain struct {
 	callCount, failingCall int
 }
 
-func (c *fakeChain) BatchAppend(_ context.Context, request *lacev1.BatchAppendRequest) (*lacev1.BatchAppendResponse, error) {
+func (c *fakeChain) StartBatchAppend(request *lacev1.BatchAppendRequest) func(context.Context) (*lacev1.BatchAppendResponse, error) {
 	if c.indexes == nil {
 		c.indexes = map[string]int{}
 	}
@@ -39,14 +39,15 @@ func (c *fakeChain) BatchAppend(_ context.Context, request *lacev1.BatchAppendRe
 		}
 		response.Results = append(response.Results, result)
 	}
+	var err error
 	if c.callCount++; c.callCount == c.failingCall {
-		return nil, errors.New("connection lost")
+		response, err = nil, errors.New("connection lost")
 	}
-	return response, nil
+	return func(context.Context) (*lacev1.BatchAppendResponse, error) { return response, err }
 }
 
 func TestInterruptedImportResumesInOrder(t *testing.T) {
-	const recordCount = 3*batchLines + 7
+	const recordCount = (maxBatchesInProgress+2)*batchLines + 7
 	var file strings.Builder
 	for i := range recordCount {
 		fmt.Fprintf(&file, "{\"payload\":%d}\n", i)
@@ -56,7 +57,7 @@ func TestInterruptedImportResumesInOrder(t *testing.T) {
 		t.Fatal("the first import did not fail")
 	}
 	summary, err := Import(t.Context(), chain, strings.NewReader(file.String()), "name", nil)
-	if err != nil || summary.DuplicateCount != 2*batchLines || summary.AppendedCount != batchLines+7 || len(chain.records) != recordCount {
+	if err != nil || summary.DuplicateCount != (maxBatchesInProgress+1)*batchLines || summary.AppendedCount != batchLines+7 || len(chain.records) != recordCount {
 		t.Fatalf("Import = %+v, %v with %d records", summary, err, len(chain.records))
 	}
 	for i, record := range chain.records {
