@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"os"
 	"os/exec"
 	"strings"
@@ -29,7 +30,8 @@ func TestMain(m *testing.M) {
 	}
 	var err error
 	if executable, err = os.Executable(); err == nil {
-		err = os.Setenv(commandVariable, "1")
+		// By default the race detector delays the exit of each command by a second.
+		err = errors.Join(os.Setenv(commandVariable, "1"), os.Setenv("GORACE", "atexit_sleep_ms=0"))
 	}
 	if err != nil {
 		panic(err)
