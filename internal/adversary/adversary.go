@@ -53,6 +53,7 @@ type Adversary struct {
 	behaviors Behavior
 	// importedPacks answer every fetch once ImportForks has started.
 	importedPacks [][]byte
+	remembered    [][]byte // encoded messages
 }
 
 // New returns an Adversary that wraps options.Inner.

@@ -26,6 +26,8 @@ type Branch struct {
 	BlockCount int
 	// Pointers go into the last block.
 	Pointers []block.Pointer
+	// HasCredential puts the signer's credential into the first block, as in a key rotation.
+	HasCredential bool
 
 	isForged bool
 }
@@ -44,7 +46,7 @@ func (i Identity) SignBranch(branch Branch) (ranges []block.Range, head block.ID
 			if branch.isForged {
 				copy(header.Commitment[:], forgedPrefix)
 			}
-			if header.Sequence == 1 {
+			if header.Sequence == 1 || branch.HasCredential && head == branch.Parent {
 				header.Credential = &i.Credential
 			}
 			if remaining == 1 {

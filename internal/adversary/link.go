@@ -25,6 +25,9 @@ const (
 	StopReading
 	// CorruptFrames inverts a random bit in one of corruptionPeriod frames.
 	CorruptFrames
+	// MutateMessages precedes one of mutationPeriod messages with a variation of it
+	// or of an earlier one, which usually decodes and so reaches the protocol's logic.
+	MutateMessages
 
 	// AllBehaviors is the union of the behaviors above.
 	AllBehaviors Behavior = 1<<iota - 1
@@ -79,6 +82,7 @@ func (l *link) Receive() []byte {
 
 // inspectReceived reports whether the honest replica gets the message.
 func (l *link) inspectReceived(message wire.Message) bool {
+	l.adversary.rememberMessage(message)
 	switch message := message.(type) {
 	case *wire.Members:
 		l.memberCount += len(message.IDs)
@@ -130,6 +134,10 @@ func (l *link) filterFrame(frame []byte, send func([]byte)) {
 // inspectSent reports whether the honest replica's message is sent now.
 func (l *link) inspectSent(message wire.Message, send func([]byte)) bool {
 	behaviors := l.adversary.behaviors
+	l.adversary.rememberMessage(message)
+	if behaviors&MutateMessages != 0 && l.adversary.random.IntN(mutationPeriod) == 0 {
+		l.Link.SendBulk(l.adversary.drawMutatedMessage(message))
+	}
 	switch message := message.(type) {
 	case *wire.Routes:
 		return behaviors&UnderstateDistance == 0

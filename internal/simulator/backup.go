@@ -73,7 +73,9 @@ func (o *Organization) isChainSafeAtPeers() bool {
 				nodeCount++
 			}
 		}
-		if nodeCount >= 2 && peer.organization.isHonest {
+		// A restored roster may lack the applicant, which the nodes then cannot ask.
+		_, isFounder := o.simulation.keys.Roster.Member(peer.organization.ID)
+		if nodeCount >= 2 && peer.organization.isHonest && isFounder {
 			holderCount++
 		}
 	}

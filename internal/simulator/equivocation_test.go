@@ -63,7 +63,8 @@ func TestManyForksCostABoundedAmountOfTraffic(t *testing.T) {
 }
 
 // forkScenario has the honest path 0-1-2-3 and two dishonest organizations,
-// each linked to both ends of the path. Organization 6 is absent and linked to 1.
+// each linked to both ends of the path. Organization 6 is an absent
+// applicant with a link to 1.
 type forkScenario struct {
 	*Simulation
 	left, right, offender, colluder, newcomer *Organization
@@ -72,7 +73,7 @@ type forkScenario struct {
 func startForkScenario(t *testing.T) forkScenario {
 	t.Helper()
 	s := startScenario(t, Config{
-		OrganizationCount: 7, Dishonest: []int{4, 5}, Absent: []int{6},
+		OrganizationCount: 7, Dishonest: []int{4, 5}, Absent: []int{6}, Applicant: 6,
 		Edges: [][2]int{{0, 1}, {1, 2}, {2, 3}, {0, 2}, {1, 3}, {0, 4}, {3, 4}, {0, 5}, {3, 5}, {1, 6}},
 	})
 	scenario := forkScenario{s, s.Organizations[0], s.Organizations[3], s.Organizations[4], s.Organizations[5], s.Organizations[6]}
@@ -86,6 +87,11 @@ func startForkScenario(t *testing.T) forkScenario {
 	scenario.offender.SetBehaviors(adversary.StopReading)
 	scenario.colluder.SetBehaviors(adversary.StopReading)
 	return scenario
+}
+
+func (s forkScenario) admitNewcomer() {
+	s.AdmitApplicant()
+	s.newcomer.Start()
 }
 
 // separateEnds cuts both ends of the path off from the other honest organizations.
@@ -140,7 +146,7 @@ func TestForksOfAnyHeightsAreProvedAndTheirDependentsExposed(t *testing.T) {
 			s.WaitForSync()
 
 			// The newcomer learns the proof first, and then needs both branches.
-			s.newcomer.Start()
+			s.admitNewcomer()
 			s.waitForProof(s.offender)
 			s.CheckFinalState()
 			if fork.isReferenced {
@@ -180,7 +186,7 @@ func TestBlocksThatPointIntoTheForksOfTwoColludersAreExposed(t *testing.T) {
 		heads = append(heads, colluderHead)
 	}
 	heal()
-	s.newcomer.Start()
+	s.admitNewcomer()
 	s.waitForProof(s.offender)
 	s.waitForProof(s.colluder)
 	s.CheckFinalState()
@@ -210,7 +216,7 @@ func TestProofSurvivesPowerLossAtEveryHolderAndReachesANewcomer(t *testing.T) {
 	s.left.Start()
 	s.waitForProof(s.offender)
 
-	s.newcomer.Start()
+	s.admitNewcomer()
 	s.waitForProof(s.offender)
 	s.CheckFinalState()
 	s.Isolate(s.newcomer.Nodes...)
@@ -234,7 +240,7 @@ func TestAccompliceThatImportsForksDoesNotStallHonestBlocks(t *testing.T) {
 	expectAtMost(t, "honest visibility", latency, SyncTimeout/2)
 	s.waitForProof(s.offender)
 	stopLoad()
-	s.newcomer.Start()
+	s.admitNewcomer()
 	s.CheckFinalState()
 	maxForkCount := 0
 	for _, node := range s.ListHonestNodes() {

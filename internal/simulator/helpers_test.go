@@ -147,10 +147,3 @@ func expectAtMost[T ~int | ~int64 | ~uint64 | ~float64](t *testing.T, name strin
 
 // getHead returns the organization's own head at its first node.
 func (o *Organization) getHead() block.ID { return o.Nodes[0].Core().Store.Committed().Head(o.ID) }
-
-// sendRanges makes a dishonest organization send ranges to some of its peers.
-func (o *Organization) sendRanges(ranges []block.Range, recipients ...*Organization) {
-	for _, recipient := range recipients {
-		o.Attack(func(a *adversary.Adversary) { a.SendRanges([]block.MemberID{recipient.ID}, ranges) })
-	}
-}

@@ -1,12 +1,10 @@
 package simulator
 
 import (
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/salvora/blocklace/internal/adversary"
 	"github.com/salvora/blocklace/internal/network"
 	"github.com/salvora/blocklace/internal/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/simulator/simnet"
@@ -43,10 +41,12 @@ var faultKinds = []faultKind{
 	{"partial partition", (*injector).blockSomePairs},
 	{"link reset", (*injector).resetLinks},
 	{"key rotation", (*injector).rotateKey},
+	{"operator override", (*injector).overrideRecovery},
 	{"burst of appends", (*injector).appendBurst},
 	{"revocation", (*injector).revokeDishonest},
 	{"dishonest relaying", (*injector).relayDishonestly},
 	{"dishonest blocks", (*injector).sendDishonestBlocks},
+	{"dishonest branches", (*injector).sendRandomBranches},
 }
 
 // injector draws the faults of one seed.
@@ -78,6 +78,7 @@ func newInjector(s *Simulation) *injector {
 
 // injectFaults runs the simulation for duration with random faults, and then ends them all.
 func (i *injector) injectFaults(duration time.Duration) {
+	i.Clock.Schedule(i.Clock.DrawDuration(0, duration), i.AdmitApplicant)
 	for end := i.Clock.Elapsed() + duration; i.Clock.Elapsed() < end; {
 		i.Clock.RunFor(min(time.Duration(i.random.ExpFloat64()*float64(i.meanGap)), end-i.Clock.Elapsed()))
 		target := i.selectTarget()
@@ -98,6 +99,7 @@ func (i *injector) injectFaults(duration time.Duration) {
 	for _, organization := range i.Organizations {
 		organization.Start()
 	}
+	i.AdmitApplicant()
 }
 
 // takeBackup sometimes adds a backup of an organization whose disks are all sound.
@@ -226,6 +228,18 @@ func (i *injector) resetLinks(target *Node) func() {
 	return func() {}
 }
 
+// overrideRecovery uses an override only where the documentation calls it safe: no disk has lost data.
+func (i *injector) overrideRecovery(target *Node) func() {
+	if target.process == nil || slices.ContainsFunc(target.organization.Nodes, (*Node).isDiskSuspect) {
+		return nil
+	}
+	overrides := []func(){target.Core().Sequencer.OverrideSiblings, target.Core().Sequencer.OverridePeers, target.Core().Replica.OverrideRecovery}
+	index := i.random.IntN(len(overrides))
+	i.logf("%v gets override %d", target, index)
+	overrides[index]()
+	return func() {}
+}
+
 func (i *injector) rotateKey(target *Node) func() {
 	if !target.organization.isHonest {
 		return nil
@@ -246,63 +260,6 @@ func (i *injector) appendBurst(target *Node) func() {
 		o.AppendMany(1 + i.random.IntN(selectOne(i.random, 30, 300)))
 	}
 	return func() {}
-}
-
-func (i *injector) revokeDishonest(target *Node) func() {
-	o := i.selectDishonest()
-	if o == nil || target.process == nil || target.Core().Replica.IsBarred(o.ID) || i.random.IntN(4) > 0 {
-		return nil
-	}
-	o.Revoke(target)
-	return func() {}
-}
-
-func (i *injector) selectDishonest() *Organization {
-	if len(i.config.Dishonest) == 0 {
-		return nil
-	}
-	return i.Organizations[selectOne(i.random, i.config.Dishonest...)]
-}
-
-// relayDishonestly does not end, because the promises hold regardless.
-func (i *injector) relayDishonestly(*Node) func() {
-	o := i.selectDishonest()
-	if o == nil {
-		return nil
-	}
-	behaviors := adversary.Behavior(i.random.Uint()&i.random.Uint()) & adversary.AllBehaviors
-	i.logf("%v has behaviors %b", o, behaviors)
-	o.SetBehaviors(behaviors)
-	return func() {}
-}
-
-func (i *injector) sendDishonestBlocks(*Node) func() {
-	o := i.selectDishonest()
-	if o == nil {
-		return nil
-	}
-	attack, name := drawAttack(i.random, i.selectDishonest().GetIdentity(), i.drawFaultDuration())
-	i.logf("%v attacks: %s", o, name)
-	o.Attack(attack)
-	return func() {}
-}
-
-func drawAttack(random *rand.Rand, offender adversary.Identity, duration time.Duration) (attack func(*adversary.Adversary), name string) {
-	count, depth := selectOne(random, 1, 2, 3, 20), selectOne(random, 1, 2, 10)
-	switch random.IntN(6) {
-	case 0:
-		return func(a *adversary.Adversary) { a.Forge(3*count, duration) }, "forge"
-	case 1:
-		return (*adversary.Adversary).PointToNothing, "point to nothing"
-	case 2:
-		return func(a *adversary.Adversary) { a.SendNewestFirst(count) }, "newest first"
-	case 3:
-		return func(a *adversary.Adversary) { a.ImportForks(offender, count, duration) }, "import forks"
-	default:
-		return func(a *adversary.Adversary) {
-			a.Equivocate(adversary.Equivocation{Count: count, Depth: depth, Duration: duration})
-		}, "equivocate"
-	}
 }
 
 // checkDegradedService requires appends and convergence while one node of some

@@ -81,7 +81,7 @@ func (n *Node) Start() {
 	var err error
 	started.core, err = core.Open(core.Options{
 		ReplicaLoop: started.loops[0], SequencerLoop: started.loops[1], FS: n.Disk.FS(), Directory: dataDirectory,
-		Roster: s.keys.Roster, Self: n.peer, Keyring: o.keyring, Verifier: s.verifier, Logger: n.newLogger(),
+		Roster: o.roster, Self: n.peer, Keyring: o.keyring, Verifier: s.verifier, Logger: n.newLogger(),
 		ReplicaRandom: s.Clock.NewRandom(), SequencerRandom: s.newChaCha8(),
 		Bootstrap: true, SegmentBytes: s.config.SegmentBytes, CheckpointBytes: s.config.CheckpointBytes, RedundantEntry: s.config.RedundantEntry,
 		OnFailure:   func(err error) { s.Clock.Schedule(0, func() { n.handleFailure(started, err) }) },
@@ -194,7 +194,7 @@ func (n *Node) reopenLater(cause error) {
 }
 
 // updatePeers checks the node's evidence and, like a real node,
-// keeps links only to the peers that are not barred.
+// keeps links only to the peers in good standing.
 func (n *Node) updatePeers(graph *replica.Replica) (peerCount int) {
 	s, o := n.simulation, n.organization
 	if !n.isPoweredOn {
@@ -208,10 +208,10 @@ func (n *Node) updatePeers(graph *replica.Replica) (peerCount int) {
 	}
 	for _, peer := range o.peers {
 		remote := peer.organization.Nodes[n.peer.NodeIndex]
-		if !graph.IsBarred(peer.organization.ID) {
+		if isInGoodStanding(graph, peer.organization) {
 			peerCount++
 		}
-		if graph.IsBarred(peer.organization.ID) || remote.refusesLinks(o) {
+		if !isInGoodStanding(graph, peer.organization) || remote.process != nil && !isInGoodStanding(remote.Core().Replica, o) {
 			s.mesh.Disconnect(n.peer, remote.peer)
 		} else {
 			s.mesh.Connect(n.peer, remote.peer, peer.primaryNodeIndex != n.peer.NodeIndex)
@@ -220,8 +220,9 @@ func (n *Node) updatePeers(graph *replica.Replica) (peerCount int) {
 	return peerCount
 }
 
-func (n *Node) refusesLinks(peer *Organization) bool {
-	return n.process != nil && n.Core().Replica.IsBarred(peer.ID)
+func isInGoodStanding(graph *replica.Replica, peer *Organization) bool {
+	_, isMember := graph.Roster().Member(peer.ID)
+	return isMember && !graph.IsBarred(peer.ID)
 }
 
 // inspectBlocks checks what the node exposes. Only a job can change that.

@@ -25,6 +25,7 @@ type Organization struct {
 	simulation        *Simulation
 	index             int
 	member            *testnetwork.Member
+	roster            *roster.Roster // the one that its nodes start with
 	isHonest          bool
 	isAbsent          bool
 	peers             []peering
@@ -53,6 +54,9 @@ func (s *Simulation) newOrganization(index int, member *testnetwork.Member) *Org
 		isHonest: !slices.Contains(s.config.Dishonest, index), isAbsent: slices.Contains(s.config.Absent, index),
 	}
 	s.checker.AddMember(o.ID, testnetwork.PublicKey(member.RootKey), o.isHonest)
+	if o.roster = s.keys.Roster; index > 0 && index == s.config.Applicant {
+		o.roster = testnetwork.Must(o.roster.Apply(s.admission))
+	}
 	o.addKey(member.SigningKey)
 	for nodeIndex := range network.NodeCount {
 		node := &Node{

@@ -31,7 +31,7 @@ func RunSeed(reporter Reporter, seed uint64, log io.Writer) Result {
 	s := New(reporter, config)
 	s.logf("configuration: %+v", config)
 	injector := newInjector(s)
-	if random.IntN(4) > 0 {
+	if random.IntN(4) > 0 && config.Applicant == 0 {
 		s.WaitUntilReady()
 	}
 	var stops []func()
@@ -84,6 +84,9 @@ func drawConfig(random *rand.Rand) Config {
 	honestCount := config.OrganizationCount
 	if honestCount >= 3 && random.IntN(2) == 0 {
 		honestCount -= 1 + random.IntN(honestCount/2)
+	}
+	if random.IntN(5) == 0 {
+		config.Applicant = honestCount - 1
 	}
 	honestMargins, density := make([]int, honestCount), selectOne(random, 0, 0.3, 1)
 	for second := 1; second < config.OrganizationCount; second++ {

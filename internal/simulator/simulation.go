@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -38,8 +39,10 @@ type Config struct {
 	// Dishonest lists the organizations whose nodes have an adversary.
 	Dishonest []int
 	// Absent lists the organizations that New does not start.
-	Absent   []int
-	Settings roster.Settings
+	Absent []int
+	// Applicant, if not 0, is an organization that the genesis lacks. See AdmitApplicant.
+	Applicant int
+	Settings  roster.Settings
 
 	// RoundTrip is the round-trip time between organizations; the default is 40 ms.
 	RoundTrip time.Duration
@@ -75,6 +78,7 @@ type Simulation struct {
 	mesh, cluster *simnet.Network
 	nodes         map[network.Peer]*Node
 	traceDigest   uint32
+	admission     []byte
 	partitions    []*partition
 }
 
@@ -87,6 +91,13 @@ func New(reporter Reporter, config Config) *Simulation {
 	s := &Simulation{Clock: scheduler.New(config.Seed), config: config, reporter: reporter, nodes: map[network.Peer]*Node{}}
 	s.random = s.Clock.NewRandom()
 	s.keys = testnetwork.New(config.Seed, config.OrganizationCount, func(genesis *roster.Genesis) { genesis.Settings = config.Settings })
+	members := s.keys.Members
+	if config.Applicant > 0 {
+		applicant := s.keys.NewApplicant(config.OrganizationCount)
+		members = slices.Clone(members)
+		members[config.Applicant] = applicant
+		s.admission = s.keys.Amend(s.keys.Roster, roster.Change{Admit: &roster.Admission{Member: applicant.Description}})
+	}
 	s.checker = checker.New(s.keys.ID)
 	s.verifier = &cachingVerifier{inner: s.keys.Roster.Verifier(), results: map[block.SignatureCheck]bool{}}
 
@@ -96,7 +107,7 @@ func New(reporter Reporter, config Config) *Simulation {
 	s.mesh.Partition(s.isBlocked)
 	s.cluster.Partition(s.isBlocked)
 
-	for index, member := range s.keys.Members {
+	for index, member := range members {
 		s.Organizations = append(s.Organizations, s.newOrganization(index, member))
 	}
 	s.selectPeers()
@@ -122,6 +133,16 @@ func (s *Simulation) selectPeers() {
 		for _, peer := range s.keys.Roster.SelectPeers(organization.ID, s.config.Degree) {
 			organization.peers = append(organization.peers, peering{s.findOrganization(peer.Member), peer.PrimaryNodeIndex})
 		}
+	}
+}
+
+// AdmitApplicant starts an operator who submits the applicant's admission to
+// organization 0. Only the applicant's own nodes start with it.
+func (s *Simulation) AdmitApplicant() {
+	if s.admission != nil {
+		s.Organizations[0].retryOperation(func(node *Node, reply func(bool)) {
+			node.Core().Replica.SubmitUpdate(s.admission, func(err error) { reply(err == nil) })
+		})
 	}
 }
 
