@@ -121,6 +121,7 @@ func openAt(options Options, checkpoint state) (_ *Chain, err error) {
 		return nil, err
 	}
 	c.keys = keyTable{file: keys.File, storedCount: c.keyCount}
+	c.keys.growFilters()
 	if c.head.Sequence%summaryBlocks != 0 {
 		slot, err := c.summaries.Get(getSummaryIndex(c.head.Sequence))
 		if err != nil {

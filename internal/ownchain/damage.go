@@ -91,14 +91,11 @@ func (s *Scrub) PrepareStep() func() error {
 }
 
 func (s *Scrub) checkKeys(keyCount uint64) (isComplete bool, err error) {
-	end := firstKeyGeneration
-	for end.firstOrdinal < keyCount {
-		end = end.getNext()
-	}
-	count := min(end.firstSlot-s.keySlot, scrubKeySlots)
+	end := getKeySlotEnd(keyCount)
+	count := min(end-s.keySlot, scrubKeySlots)
 	err = s.chain.keys.file.Read(s.keySlot, make([]byte, count*keySlotBytes))
 	s.keySlot += count
-	return s.keySlot == end.firstSlot, err
+	return s.keySlot == end, err
 }
 
 func (s *Scrub) checkEntries(lastIndex uint64) error {

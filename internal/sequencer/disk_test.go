@@ -110,8 +110,8 @@ func TestStorageErrorsCountAsNotDurable(t *testing.T) {
 		for seed := range uint64(6) {
 			c := startCluster(t, seed)
 			victim, healthy := c.nodes[seed%3], c.nodes[(seed+1)%3]
-			victim.disk.SetFull(fault == syscall.ENOSPC)
-			victim.disk.SetNextSyncFailing(fault == syscall.EIO)
+			victim.disk.SetFull(errors.Is(fault, syscall.ENOSPC))
+			victim.disk.SetNextSyncFailing(errors.Is(fault, syscall.EIO))
 			healthy.appendRecords(200)
 			c.clock.RunFor(3 * time.Second)
 			if len(victim.failures) == 0 || !errors.Is(victim.failures[0], fault) {

@@ -11,7 +11,7 @@ import (
 )
 
 // receiptsPerJob spreads the signatures of a large batch over the cores.
-const receiptsPerJob = 64
+const receiptsPerJob = 8
 
 // findFirstCredential returns a credential for block 1, or nil.
 func (s *Sequencer) findFirstCredential() *block.Credential {
