@@ -16,7 +16,10 @@ const (
 	// largeWriteBytes is the size from which a write amortizes its own journal
 	// commit, so that zero-filling ahead would only double the bytes written.
 	largeWriteBytes = 64 << 10
-	// maxOverwritesPerWrite bounds the delay that erasure adds to one append.
+	// Scattered overwrites delay the appends that share their fdatasync. The
+	// number per write doubles within these bounds for as long as some remain,
+	// so the delay is small unless erasure falls behind.
+	minOverwritesPerWrite = 16
 	maxOverwritesPerWrite = 512
 	// maxSpareBytes bounds the frame buffer that is kept for reuse.
 	maxSpareBytes = 1 << 20
@@ -44,7 +47,9 @@ type writeQueue struct {
 	queuedOverwriteCount  uint64
 	durableOverwriteCount uint64
 	dueOverwriteCount     uint64
-	activeWrite           *Write
+	// lastOverwriteCount is the share of the last write, if it left due overwrites.
+	lastOverwriteCount int
+	activeWrite        *Write
 }
 
 // Write is a batch of changes to the files.
@@ -142,11 +147,15 @@ func (l *Log) BeginWrite(committedOffset int64) *Write {
 
 // takeOverwrites removes the due overwrites whose entries are already durable.
 func (l *Log) takeOverwrites(committedOffset int64) []overwrite {
-	limit, count := min(int(l.dueOverwriteCount-l.durableOverwriteCount), maxOverwritesPerWrite), 0
+	dueCount := int(l.dueOverwriteCount - l.durableOverwriteCount)
+	limit, count := min(dueCount, max(2*l.lastOverwriteCount, minOverwritesPerWrite), maxOverwritesPerWrite), 0
 	for ; count < limit && l.overwrites[count].offset < min(committedOffset, l.durableOffset); count++ {
 		if l.overwrites[count].offset >= l.state.protectedOffset {
 			l.Protect(committedOffset)
 		}
+	}
+	if l.lastOverwriteCount = count; count == dueCount {
+		l.lastOverwriteCount = 0
 	}
 	taken := slices.Clone(l.overwrites[:count])
 	clear(l.overwrites[:count])

@@ -298,3 +298,14 @@ func TestForwardedAppendCostsOneSyncPerNodeAndFewFrames(t *testing.T) {
 		t.Fatalf("%d appends took %d frames and %d syncs", appendCount, frameCount, syncCount)
 	}
 }
+
+func TestIsolatedNodeFailsItsRequestsPromptly(t *testing.T) {
+	for index := range 3 {
+		c := startCluster(t, 1)
+		c.isolate(c.nodes[index])
+		start := c.clock.Elapsed()
+		if c.checkError(c.nodes[index].tryAppend(c.newRequest()).Err, sequencer.ErrUnavailable); c.clock.Elapsed()-start > 1400*time.Millisecond {
+			t.Fatalf("node %d held an append for %s of simulated time", index, c.clock.Elapsed()-start)
+		}
+	}
+}

@@ -100,7 +100,9 @@ func (s *Sequencer) handleRaftMessage(peer *sibling, body *binenc.Reader) {
 		}
 		s.recordLeaderContact(isCurrent, peer)
 	case raftpb.MsgHeartbeatResp:
-		peer.follower.isProbeDue = true
+		if peer.follower.isProbeDue = true; s.isLeader() {
+			s.election.silentTicks = 0
+		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if !s.mayVoteFor(raftlog.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}) {
 			return

@@ -11,7 +11,7 @@ import (
 
 // maxPendingErasures refuses erasures while the disk cannot keep up, which
 // bounds the time until an acknowledged one has left it.
-const maxPendingErasures = 1 << 16
+const maxPendingErasures = 1 << 14
 
 // ReadContent returns the record of an own block. It reflects every append and
 // erasure that was acknowledged before the call.

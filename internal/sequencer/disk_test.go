@@ -218,3 +218,25 @@ func TestReadAtAnyNodeReflectsErasureAtFollower(t *testing.T) {
 		}
 	}
 }
+
+func TestEquallySlowDisksKeepTheirLeader(t *testing.T) {
+	c := newCluster(t, 1)
+	c.configure = func(options *sequencer.Options) { options.CheckpointBytes = 0 }
+	c.startAll()
+	c.waitUntilReady()
+	ids := c.nodes[0].appendRecords(3000)
+	term := c.nodes[0].Status().Term
+	for _, member := range c.nodes {
+		member.loop.MaxJobDelay = 450 * time.Millisecond
+	}
+	for i := range 3000 {
+		c.nodes[i%3].startAppend(c.newRequest())
+		c.nodes[i%3].Erase(ids[i:i+1], func(err error) { c.checkError(err, nil) })
+		c.clock.RunFor(7 * time.Millisecond)
+	}
+	c.clock.RunFor(5 * time.Second)
+	if status := c.nodes[0].Status(); status.Term != term || len(c.acknowledged) != 6000 {
+		t.Fatalf("%d of 6000 appends are acknowledged in term %d, expected term %d", len(c.acknowledged), status.Term, term)
+	}
+	c.waitUntil("the overwrites", func() bool { return c.nodes[0].Status().PendingErasures == 0 })
+}

@@ -21,19 +21,22 @@ const (
 	staggerTicks  = 2
 	// quorumTicks without an answer make a leader step down.
 	quorumTicks = 8
-	// maxLeaderlessTicks without a leader fail the requests that wait for one.
-	maxLeaderlessTicks = 8
-	// A leader whose fsync takes slowWriteTicks yields to a follower that is
-	// ahead. After maxWriteTicks a node refuses requests.
-	slowWriteTicks = 4
-	maxWriteTicks  = 20
+	// maxSilentTicks without contact to a leader, or of a leader to a follower,
+	// fail the node's requests, so that clients move to the other nodes.
+	maxSilentTicks = 9
+	// A node whose fsync takes hangingWriteTicks gives up leadership, and after
+	// maxWriteTicks refuses requests. Until then the other two disks commit. A
+	// lower limit made leadership circle among three equally slow disks.
+	hangingWriteTicks = 14
+	maxWriteTicks     = 20
 	// disconnectDelay gives the other follower time to see its link close too.
 	disconnectDelay = 10 * time.Millisecond
 )
 
 type election struct {
-	silentTicks, leaderlessTicks int
-	ticksUntilCampaign           int
+	// silentTicks count from the last message of the leader or, at the leader, of a follower.
+	silentTicks        int
+	ticksUntilCampaign int
 }
 
 // getSuccessorRank returns 0 for the node after leaderIndex and 1 for the other.
@@ -50,7 +53,7 @@ func (s *Sequencer) recordLeaderContact(isCurrent bool, leader *sibling) {
 func (s *Sequencer) needsBootstrap() bool { return s.log.Last().Index == 0 && !s.options.Bootstrap }
 
 func (s *Sequencer) mayCampaign() bool {
-	return s.recovery.isComplete && !s.needsBootstrap() && s.confirmation.alarm == "" && s.getWriteTicks() < slowWriteTicks
+	return s.recovery.isComplete && !s.needsBootstrap() && s.confirmation.alarm == "" && s.getWriteTicks() < hangingWriteTicks
 }
 
 func (s *Sequencer) mayVoteFor(candidate raftlog.Position) bool {
@@ -59,6 +62,9 @@ func (s *Sequencer) mayVoteFor(candidate raftlog.Position) bool {
 	}
 	if s.election.silentTicks >= leaseTicks {
 		s.forgetLeader()
+		if candidate.IsBefore(s.log.Last()) && s.consensus.role == raft.StateFollower {
+			s.startCampaign() // The candidate cannot get this node's vote.
+		}
 	}
 	return true
 }
@@ -74,22 +80,20 @@ func (s *Sequencer) startCampaign() {
 }
 
 func (s *Sequencer) tickElection() {
+	if s.election.silentTicks++; s.election.silentTicks == maxSilentTicks {
+		s.failOperations(s.checkReady())
+	}
 	if s.isLeader() {
-		s.election = election{ticksUntilCampaign: campaignTicks}
+		s.election.ticksUntilCampaign = campaignTicks
 		s.consensus.node.Tick()
-		if s.getWriteTicks() >= slowWriteTicks {
-			s.transferLeadership(s.log.Durable().Index+1, "its fsync is slow")
+		if s.getWriteTicks() >= hangingWriteTicks {
+			s.transferLeadership(s.log.Durable().Index+1, "its fsync hangs")
 		}
 		return
 	}
-	s.election.silentTicks++
-	if s.consensus.leader == raft.None {
-		if s.election.leaderlessTicks++; s.election.leaderlessTicks == maxLeaderlessTicks {
-			s.failOperations(s.checkReady())
-		}
-	}
-	// A campaign cannot succeed while this node's vote or entries are being written.
-	if s.election.ticksUntilCampaign--; s.election.ticksUntilCampaign <= 0 && !s.consensus.isWriting {
+	// A new campaign would only discard the votes that are being written.
+	isVoting := s.consensus.isWriting && len(s.consensus.queuedResponses)+len(s.consensus.writingResponses) > 0
+	if s.election.ticksUntilCampaign--; s.election.ticksUntilCampaign <= 0 && !isVoting {
 		s.startCampaign()
 	}
 }
@@ -126,7 +130,7 @@ func (s *Sequencer) handleLeaderChange(isNewTerm bool) {
 		s.election.ticksUntilCampaign = leaseTicks + s.random.IntN(leaseTicks)
 	}
 	if state.leader != raft.None {
-		s.election.leaderlessTicks = 0
+		s.election.silentTicks = 0
 		s.counters.LeaderChanges++
 		s.logger.Info("the own chain has a leader", "leader_node", state.leader-1, "term", state.term)
 	}

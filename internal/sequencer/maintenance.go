@@ -12,6 +12,8 @@ import (
 const (
 	// checkpointTicks is the longest time for which an applied entry stays outside a checkpoint.
 	checkpointTicks = uint64(time.Minute / tickInterval)
+	// overwriteTicks lets erasures accumulate: each round can cost one extra fsync.
+	overwriteTicks = 4
 	// The scrub takes a step per scrubStepTicks and rests for scrubRestTicks between passes.
 	scrubStepTicks = uint64(time.Second / tickInterval)
 	scrubRestTicks = uint64(10 * time.Minute / tickInterval)
@@ -32,8 +34,9 @@ type maintenance struct {
 
 func (s *Sequencer) tickMaintenance() {
 	state := &s.maintenance
-	// Overwrites share the next append's fdatasync, or get one per tick.
-	s.log.ReleaseOverwrites()
+	if s.tickCount%overwriteTicks == 0 {
+		s.log.ReleaseOverwrites()
+	}
 	if s.tickCount-state.checkpointTick >= checkpointTicks && s.chain.GetCheckpointLoad() > 0 {
 		s.beginCheckpoint()
 	}

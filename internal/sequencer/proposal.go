@@ -13,10 +13,10 @@ const (
 	// maxEntryBytes ends an entry after the proposal that reaches it.
 	maxEntryBytes = 512 << 10
 	// maxUncommittedEntries lets proposals accumulate while the disks are busy,
-	// so that a batch costs one packet and one fsync. See journal/own-chain-log.md.
-	maxUncommittedEntries = 1
+	// so that a batch costs one packet. See journal/own-chain-log.md.
+	maxUncommittedEntries = 4
 	// maxUncommittedFullEntries is the limit for entries of maxEntryBytes.
-	maxUncommittedFullEntries = 4
+	maxUncommittedFullEntries = 16
 	// maxUnsyncedBytes stops a leader whose own disk lags behind its followers'.
 	maxUnsyncedBytes = 32 << 20
 )

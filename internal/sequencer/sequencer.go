@@ -38,6 +38,7 @@ const (
 	// tickInterval is the heartbeat interval and the unit of the election timeouts.
 	tickInterval = 150 * time.Millisecond
 
+	// DefaultPublishInterval applies when Options.PublishInterval is 0.
 	DefaultPublishInterval = 100 * time.Millisecond
 	defaultWitnessInterval = 5 * time.Second
 )

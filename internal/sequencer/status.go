@@ -58,8 +58,8 @@ func (s *Sequencer) findObstacle() string {
 		return s.findRecoveryObstacle()
 	case s.consensus.leader == raft.None && s.needsBootstrap():
 		return "a node with the bootstrap setting, because all three own chains are empty"
-	case s.consensus.leader == raft.None && (!s.consensus.isCaughtUp || s.election.leaderlessTicks >= maxLeaderlessTicks):
-		return "the election of a leader, which needs a link to one sibling"
+	case s.consensus.leader == raft.None && !s.consensus.isCaughtUp || s.election.silentTicks >= maxSilentTicks:
+		return "a leader with a quorum, which needs a link to one sibling"
 	case !s.consensus.isCaughtUp:
 		return "the application of the committed log"
 	case !s.confirmation.isConfirmed:
