@@ -66,7 +66,7 @@ func newMachineCommand() *cobra.Command {
 				return err
 			}
 			flags.options.Run.MachineCount = len(flags.options.Testbed.Placement.Hosts)
-			flags.options.Testbed.SkipsInspection = true
+			flags.options.Testbed.SkipsInspection, flags.options.Testbed.AbridgesLogs = true, true
 			_, err := runShare(command.Context(), flags.options, isKept)
 			return err
 		},

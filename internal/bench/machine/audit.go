@@ -3,6 +3,7 @@ package machine
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -52,7 +53,8 @@ func (r *runner) audit(ctx context.Context) {
 
 // auditNode checks a node's proofs, and the blocks that it exposes of forging organizations.
 func (r *runner) auditNode(ctx context.Context, n *testbed.Node) {
-	r.testbed.CheckRoundTrips(ctx, n)
+	record := r.record.Nodes[slices.Index(r.testbed.Nodes, n)]
+	record.SiblingRoundTrip, record.PeerRoundTrip = r.testbed.CheckRoundTrips(ctx, n)
 	for {
 		err := errors.Join(r.meters[n].observer.AuditEvidence(ctx), r.auditForgeries(ctx, n))
 		if err == nil {

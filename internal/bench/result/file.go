@@ -40,16 +40,23 @@ func (s *Series) UnmarshalJSON(data []byte) error {
 
 // Save writes the record into directory and returns the file's path.
 func (m *Machine) Save(directory string) (string, error) {
-	var buffer bytes.Buffer
-	compressor := gzip.NewWriter(&buffer)
-	if err := errors.Join(json.NewEncoder(compressor).Encode(m), compressor.Close()); err != nil {
+	data, err := json.Marshal(m)
+	if err != nil {
 		return "", fmt.Errorf("encode result: %w", err)
 	}
 	path := filepath.Join(directory, fmt.Sprintf("result-%d.json.gz", m.Index))
-	if err := os.WriteFile(path, buffer.Bytes(), 0o600); err != nil {
-		return "", fmt.Errorf("save result: %w", err)
+	return path, WriteCompressed(path, data)
+}
+
+// WriteCompressed writes data to a gzip file.
+func WriteCompressed(path string, data []byte) error {
+	var buffer bytes.Buffer
+	compressor := gzip.NewWriter(&buffer)
+	_, err := compressor.Write(data)
+	if err := errors.Join(err, compressor.Close()); err != nil {
+		return fmt.Errorf("compress %s: %w", path, err)
 	}
-	return path, nil
+	return os.WriteFile(path, buffer.Bytes(), 0o600)
 }
 
 // LoadAll reads the records at or below the given paths.

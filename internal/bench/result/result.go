@@ -92,6 +92,9 @@ type Node struct {
 	// ForeignBlockCounts holds, by limit index, the other creators' blocks newly exposed in the window.
 	ForeignBlockCounts map[int]uint64 `json:"foreign_block_counts,omitempty"`
 	Usage              Usage          `json:"usage"`
+	// SiblingRoundTrip and PeerRoundTrip are those of the node's slowest links after the run.
+	SiblingRoundTrip time.Duration `json:"sibling_round_trip"`
+	PeerRoundTrip    time.Duration `json:"peer_round_trip"`
 }
 
 // Usage summarizes a node's work during the whole run.

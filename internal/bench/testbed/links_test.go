@@ -31,7 +31,7 @@ func TestLinkConditionsFollowFaults(t *testing.T) {
 		isPartitioned         bool
 	}
 	for _, test := range []struct {
-		second   time.Duration
+		second   int
 		from, to workload.NodeID
 		expected state
 	}{
@@ -45,7 +45,7 @@ func TestLinkConditionsFollowFaults(t *testing.T) {
 		{450, makeID(0, 1), makeID(0, 0), state{limiterCount: 1}},
 		{450, makeID(0, 1), makeID(1, 1), state{delayMS: 5}},
 	} {
-		model.trial.Clock.SetStart(time.Now().Add(-test.second * time.Second))
+		model.trial.Clock.SetStart(time.Now().Add(-time.Duration(test.second) * time.Second))
 		getConditions, _ := model.describeDirection(test.from, test.to)
 		conditions := getConditions()
 		if actual := (state{int(conditions.Delay.Milliseconds()), len(conditions.Limiters), conditions.IsPartitioned}); actual != test.expected {

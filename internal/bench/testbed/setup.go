@@ -27,8 +27,10 @@ import (
 
 const (
 	lacePackage = "github.com/salvora/blocklace/cmd/lace"
-	// observerFailoverTimeout is long, so that observers rarely ping an idle node.
-	observerFailoverTimeout = 10 * time.Second
+	// localObserverTimeout is long, so that observers rarely ping an idle node. Only
+	// a node on another machine can restart without closing their connections.
+	localObserverTimeout  = 10 * time.Second
+	remoteObserverTimeout = time.Second
 	// maxInspectedBacklog is the most missing history blocks with which traffic is
 	// inspected. With more, the inspection would limit the catch-up rate.
 	maxInspectedBacklog = 1_000_000
@@ -57,6 +59,9 @@ func (b *Testbed) findLace(ctx context.Context, logger *slog.Logger) error {
 func (b *Testbed) createNodes() error {
 	w := b.trial.Workload
 	setupDirectory, logDirectory := b.getPath(setupName), filepath.Join(cmp.Or(b.options.OutputDirectory, b.options.Directory), logsName)
+	if b.options.AbridgesLogs {
+		logDirectory = b.getPath(logsName)
+	}
 	if err := errors.Join(os.RemoveAll(setupDirectory), b.network.WriteGenesis(setupDirectory), os.MkdirAll(logDirectory, 0o700)); err != nil {
 		return err
 	}
@@ -107,7 +112,11 @@ func (b *Testbed) openClientsOf(id workload.NodeID) (observers *client.Client, e
 	if err != nil {
 		return nil, err
 	}
-	for _, options := range []client.Options{{RetryTimeout: -1, FirstNode: id.Index}, {FailoverTimeout: observerFailoverTimeout}} {
+	observerTimeout := localObserverTimeout
+	if b.settings.HasExternalNodes {
+		observerTimeout = remoteObserverTimeout
+	}
+	for _, options := range []client.Options{{RetryTimeout: -1, FirstNode: id.Index}, {FailoverTimeout: observerTimeout}} {
 		if observers, err = client.New(profile, options); err != nil {
 			return nil, err
 		}

@@ -65,8 +65,9 @@ func (n *Node) checkReadiness(ctx context.Context) error {
 }
 
 // CheckRoundTrips compares the round trips that a node measures with the workload's.
-// Shorter ones would flatter the product, so they make the run invalid.
-func (b *Testbed) CheckRoundTrips(ctx context.Context, n *Node) {
+// Shorter ones would flatter the product, so they make the run invalid. It returns
+// the longest round trip to a sibling and to another organization.
+func (b *Testbed) CheckRoundTrips(ctx context.Context, n *Node) (sibling, peer time.Duration) {
 	const tolerance = 0.1
 	status, _ := n.GetStatus(ctx, statusTimeout) // the audit reports a node that does not answer
 	for _, link := range status.GetLinks() {
@@ -79,10 +80,14 @@ func (b *Testbed) CheckRoundTrips(ctx context.Context, n *Node) {
 		expected := b.trial.Workload.Network.RoundTrip(n.ID.Organization, other.Organization)
 		if measured.Seconds() < expected.Seconds()*(1-tolerance) {
 			b.trial.Findings.AddInvalid("the round trip from node %v to %v is %v, expected %v", n.ID, other, measured, expected)
-		} else if b.settings.HasNetworkDelay && measured.Seconds() > expected.Seconds()*(1+tolerance)+0.005 {
-			b.trial.Findings.AddNote("the round trip from node %v to %v is %v, longer than %v", n.ID, other, measured, expected)
+		}
+		if other.Organization == n.ID.Organization {
+			sibling = max(sibling, measured)
+		} else {
+			peer = max(peer, measured)
 		}
 	}
+	return sibling, peer
 }
 
 // Indexes of Counters.

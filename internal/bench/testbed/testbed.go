@@ -42,6 +42,8 @@ type Options struct {
 	Directory string
 	// OutputDirectory, if set, receives the node logs.
 	OutputDirectory string
+	// AbridgesLogs gives OutputDirectory only the compressed end of each log, when the Testbed closes.
+	AbridgesLogs bool
 	// LacePath is the lace binary; empty means to find or build it.
 	LacePath string
 	// SkipsInspection leaves the traffic between organizations encrypted.
@@ -204,13 +206,29 @@ func (b *Testbed) GetInspectedBytes() (byteCount uint64) {
 func (b *Testbed) Close() {
 	var group sync.WaitGroup
 	for _, n := range b.Nodes {
-		group.Go(func() { _ = n.takeDown(func() error { return nil }) }) // only the callback can fail
+		group.Go(func() {
+			if err := n.takeDown(func() error { return b.saveAbridgedLog(n) }); err != nil {
+				b.trial.Findings.AddNote("the log of node %v was not saved: %v", n.ID, err)
+			}
+		})
 	}
 	group.Wait()
 	for _, open := range b.openClients {
 		open.Close()
 	}
 	b.proxy.Close()
+}
+
+func (b *Testbed) saveAbridgedLog(n *Node) error {
+	const tailBytes = 64 << 10
+	if !b.options.AbridgesLogs {
+		return nil
+	}
+	log, err := os.ReadFile(n.options.LogPath)
+	if err != nil {
+		return err
+	}
+	return result.WriteCompressed(filepath.Join(b.options.OutputDirectory, filepath.Base(n.options.LogPath)+".gz"), log[max(0, len(log)-tailBytes):])
 }
 
 // Serve runs the local nodes until ctx ends or one of them exits. It reuses

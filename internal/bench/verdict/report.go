@@ -67,7 +67,7 @@ func (r *Report) WriteText(output io.Writer, includesDiagnosis bool) error {
 			outcome += " (" + limit.Remark + ")"
 		}
 		fmt.Fprintf(table, "%s %s\t%.4g-%.4g\t%s\t%v\t%d\t%s\n",
-			limit.Metric, limit.Statistic, limit.From, limit.To, measured, limit.AtMost, limit.Samples.Count, outcome)
+			limit.Metric, limit.Statistic, limit.From, limit.To, measured, histogram.Value(limit.AtMost), limit.Samples.Count, outcome)
 	}
 	fmt.Fprintln(table)
 	writeMessages(table, "violation", r.Violations)
