@@ -91,3 +91,14 @@ func TestStatusShowsCatchUpProgressAndTimeLeft(t *testing.T) {
 		t.Errorf("obstacle is %v, expected %q", err, expected)
 	}
 }
+
+func TestStatusWaitsUntilANewSigningKeyIsPublished(t *testing.T) {
+	for exposedSequence, isPending := range map[uint64]bool{9: true, 10: false} {
+		status := &clusterStatus{Nodes: []nodeStatus{{Status: &protoJSON[*lacev1.GetStatusResponse]{&lacev1.GetStatusResponse{
+			Ready: true, Cluster: &lacev1.ClusterStatus{SigningKeySequence: 10, CommittedSequence: 12, ExposedSequence: exposedSequence},
+		}}}}}
+		if err := status.findObstacle(); (err != nil) != isPending {
+			t.Errorf("with block %d exposed, the obstacle is %v", exposedSequence, err)
+		}
+	}
+}

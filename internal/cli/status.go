@@ -139,11 +139,17 @@ func (c *clusterStatus) findAnswer() *lacev1.GetStatusResponse {
 
 func (c *clusterStatus) findObstacle() error {
 	for _, node := range c.Nodes {
-		if !node.get().GetReady() || node.get().GetCatchUp().GetActive() {
+		if !node.get().GetReady() || node.get().GetCatchUp().GetActive() || isPublishingKey(node.get().GetCluster()) {
 			return fmt.Errorf("node %d: %s", node.NodeIndex, node.describeState())
 		}
 	}
 	return nil
+}
+
+// isPublishingKey reports that the block with the current signing key is not
+// published yet. Until then, earlier blocks may still need the previous key.
+func isPublishingKey(cluster *lacev1.ClusterStatus) bool {
+	return cluster.GetExposedSequence() < min(cluster.GetSigningKeySequence(), cluster.GetCommittedSequence())
 }
 
 func (s nodeStatus) describeState() string {
@@ -163,6 +169,9 @@ func (s nodeStatus) describeState() string {
 	}
 	if status.GetCatchUp().GetActive() {
 		parts = append(parts, describeCatchUp(status))
+	}
+	if isPublishingKey(status.GetCluster()) {
+		parts = append(parts, "publishing a new signing key")
 	}
 	if count := status.GetDamagedRangeCount() + status.GetCluster().GetPendingRepairs(); count > 0 {
 		parts = append(parts, fmt.Sprintf("repairing %d corrupted regions", count))

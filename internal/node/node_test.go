@@ -141,18 +141,24 @@ func TestFailedReloadKeepsThePreviousCredentials(t *testing.T) {
 
 func TestNodeRefusesFilesOfAnotherNetwork(t *testing.T) {
 	organization, configs := createOrganization(t)
+	var stops []func()
 	for _, settings := range configs {
-		defer startNode(t, settings, nil)()
+		stops = append(stops, startNode(t, settings, nil))
 	}
-	_, err := openClient(t, organization.Profile).Append(t.Context(), &lacev1.AppendRequest{})
+	api := openClient(t, organization.Profile)
+	receipt, err := api.Append(t.Context(), &lacev1.AppendRequest{})
 	requireNoError(t, err)
-	copied := t.TempDir()
-	requireNoError(t, os.CopyFS(copied, os.DirFS(configs[0].DataDirectory)))
+	waitForAnswer(t, organization.Nodes[0].MonitoringURL+"/readyz", "200 ok")
+	_, err = api.Node(0).GetBlock(t.Context(), &lacev1.GetBlockRequest{Id: receipt.GetId(), Wait: durationpb.New(testTimeout)})
+	requireNoError(t, err)
+	for _, stop := range stops {
+		stop()
+	}
 
 	for expected, mix := range map[string]func(*config.Config){
 		"neither in the genesis": func(settings *config.Config) { settings.Genesis = configs[0].Genesis },
 		"belongs to member":      func(settings *config.Config) { settings.Signing = configs[0].Signing },
-		"belongs to network":     func(settings *config.Config) { settings.DataDirectory = copied },
+		"belongs to network":     func(settings *config.Config) { settings.DataDirectory = configs[0].DataDirectory },
 	} {
 		_, others := createOrganization(t)
 		mix(others[0])
