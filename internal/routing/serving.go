@@ -128,7 +128,7 @@ func (n *Neighbor) selectHeads(store Store) (heads []block.ID) {
 	for range n.routes {
 		n.headPosition = (n.headPosition + 1) % len(n.routes)
 		route, creator := &n.routes[n.headPosition], &n.table.creators[n.headPosition]
-		if route.remoteIndex >= 0 && creator.committed > route.sentHeadSequence && creator.limit != 0 {
+		if route.remoteIndex >= 0 && creator.committed > route.sentHeadSequence {
 			route.sentHeadSequence = creator.committed
 			if heads = append(heads, store.Head(creator.id)); len(heads) == headsPerAdvertisement {
 				break
