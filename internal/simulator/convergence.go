@@ -15,15 +15,17 @@ const (
 	ErasureTimeout = 60 * time.Second
 )
 
-// WaitUntilReady requires every running honest node to recover within SyncTimeout.
+// WaitUntilReady requires every honest node that has power to recover within SyncTimeout.
 func (s *Simulation) WaitUntilReady() {
 	s.WaitUntil(SyncTimeout, "recovery", s.findUnreadyNode)
 }
 
 func (s *Simulation) findUnreadyNode() error {
-	for _, node := range s.ListHonestNodes() {
-		if !node.IsReady() {
-			return fmt.Errorf("%v is not ready", node)
+	for _, organization := range s.ListHonest() {
+		for _, node := range organization.Nodes {
+			if node.isPoweredOn && !node.IsReady() {
+				return fmt.Errorf("%v is not ready", node)
+			}
 		}
 	}
 	return nil
@@ -59,10 +61,11 @@ func (s *Simulation) WaitForAcknowledgment(records ...*Record) {
 func (s *Simulation) WaitForSync() {
 	heads, offenders := s.listHonestHeads(), s.listOffenders()
 	s.WaitUntil(SyncTimeout, "convergence", func() error {
+		if err := s.findUnreadyNode(); err != nil {
+			return err
+		}
 		for _, node := range s.ListHonestNodes() {
-			if node.inspectBlocks(); !node.IsReady() {
-				return fmt.Errorf("%v is not ready", node)
-			}
+			node.inspectBlocks()
 			for _, head := range heads {
 				if !node.IsExposing(head) {
 					return fmt.Errorf("P3: %v does not expose %v", node, head)

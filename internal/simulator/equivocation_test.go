@@ -8,6 +8,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/adversary"
 	"github.com/salvora/blocklace/internal/causal"
+	"github.com/salvora/blocklace/internal/simulator/simnet"
 	"github.com/salvora/blocklace/internal/wire"
 )
 
@@ -62,8 +63,8 @@ func TestManyForksCostABoundedAmountOfTraffic(t *testing.T) {
 	t.Logf("bytes between organizations: %d of forks, %d of proofs, %d of offers and requests", forkBytes, proofBytes, offerBytes)
 }
 
-// forkScenario has the honest path 0-1-2-3 and two dishonest organizations,
-// each linked to both ends of the path. Organization 6 is an absent
+// forkScenario has the honest ring 0-1-2-3 and two dishonest organizations, each
+// linked to 0 and 3. Organization 6 is an absent
 // applicant with a link to 1.
 type forkScenario struct {
 	*Simulation
@@ -74,7 +75,7 @@ func startForkScenario(t *testing.T) forkScenario {
 	t.Helper()
 	s := startScenario(t, Config{
 		OrganizationCount: 7, Dishonest: []int{4, 5}, Absent: []int{6}, Applicant: 6,
-		Edges: [][2]int{{0, 1}, {1, 2}, {2, 3}, {0, 2}, {1, 3}, {0, 4}, {3, 4}, {0, 5}, {3, 5}, {1, 6}},
+		Edges: [][2]int{{0, 1}, {1, 2}, {2, 3}, {0, 3}, {0, 4}, {3, 4}, {0, 5}, {3, 5}, {1, 6}},
 	})
 	scenario := forkScenario{s, s.Organizations[0], s.Organizations[3], s.Organizations[4], s.Organizations[5], s.Organizations[6]}
 	for _, dishonest := range []*Organization{scenario.offender, scenario.colluder} {
@@ -94,8 +95,8 @@ func (s forkScenario) admitNewcomer() {
 	s.newcomer.Start()
 }
 
-// separateEnds cuts both ends of the path off from the other honest organizations.
-func (s forkScenario) separateEnds() (heal func()) {
+// separateHonest cuts the honest organizations off from each other.
+func (s forkScenario) separateHonest() (heal func()) {
 	return s.Partition(func(from, to *Node) bool {
 		return from.organization != to.organization && from.organization.isHonest && to.organization.isHonest
 	})
@@ -134,7 +135,7 @@ func TestForksOfAnyHeightsAreProvedAndTheirDependentsExposed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := startForkScenario(t)
-			heal, parent := s.separateEnds(), s.offender.getHead()
+			heal, parent := s.separateHonest(), s.offender.getHead()
 			leftHead := s.sendBranch(s.offender, s.left, adversary.Branch{Parent: parent, BlockCount: fork.leftCount})
 			rightHead := s.sendBranch(s.offender, s.right, adversary.Branch{Parent: parent, Index: 1, BlockCount: fork.rightCount})
 			if fork.isReferenced {
@@ -159,22 +160,32 @@ func TestForksOfAnyHeightsAreProvedAndTheirDependentsExposed(t *testing.T) {
 
 func TestForkIsProvedWithoutAnyHonestBlockPointingToIt(t *testing.T) {
 	t.Parallel()
-	s := startForkScenario(t)
-	// Without a leader, an organization appends no witness block.
-	for _, organization := range s.ListHonest() {
-		organization.StopSequencing()
+	for name, isRevoked := range map[string]bool{"member": false, "revoked member": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startForkScenario(t)
+			// Without a leader, an organization appends no witness block.
+			for _, organization := range s.ListHonest() {
+				organization.StopSequencing()
+			}
+			heal, parent := s.separateHonest(), s.offender.getHead()
+			for index, recipient := range []*Organization{s.left, s.right} {
+				s.sendBranch(s.offender, recipient, adversary.Branch{Parent: parent, Index: index, BlockCount: 5})
+				if isRevoked {
+					s.offender.Revoke(recipient.Nodes[0], block.ID{Creator: s.offender.ID, Hash: s.keys.ID})
+				}
+			}
+			s.Clock.RunFor(2 * simnet.SilenceTimeout)
+			heal()
+			s.waitForProof(s.offender)
+		})
 	}
-	heal, parent := s.separateEnds(), s.offender.getHead()
-	s.sendBranch(s.offender, s.left, adversary.Branch{Parent: parent, BlockCount: 5})
-	s.sendBranch(s.offender, s.right, adversary.Branch{Parent: parent, Index: 1, BlockCount: 5})
-	heal()
-	s.waitForProof(s.offender)
 }
 
 func TestBlocksThatPointIntoTheForksOfTwoColludersAreExposed(t *testing.T) {
 	t.Parallel()
 	s := startForkScenario(t)
-	heal := s.separateEnds()
+	heal := s.separateHonest()
 	var heads []block.ID
 	for index, recipient := range []*Organization{s.left, s.right} {
 		offenderHead, colluderHead := s.offender.getHead(), s.colluder.getHead()
@@ -198,7 +209,7 @@ func TestBlocksThatPointIntoTheForksOfTwoColludersAreExposed(t *testing.T) {
 func TestProofSurvivesPowerLossAtEveryHolderAndReachesANewcomer(t *testing.T) {
 	t.Parallel()
 	s := startForkScenario(t)
-	heal := s.separateEnds()
+	heal := s.separateHonest()
 	s.offender.Attack(func(a *adversary.Adversary) {
 		a.Equivocate(adversary.Equivocation{Count: 2, Recipients: [][]block.MemberID{{s.left.ID}}})
 	})

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -109,7 +110,7 @@ func (s *Simulation) waitForExposure(id block.ID, organizations ...*Organization
 func (s *Simulation) waitForProof(offender *Organization) {
 	s.WaitUntil(SyncTimeout, "the conviction of "+offender.String(), func() error {
 		for _, node := range s.ListHonestNodes() {
-			if !node.Core().Replica.IsBarred(offender.ID) {
+			if !slices.ContainsFunc(node.Core().Replica.Evidence(), func(proof *block.EquivocationProof) bool { return proof.Offender() == offender.ID }) {
 				return nodeError{node}
 			}
 		}

@@ -65,7 +65,7 @@ type injector struct {
 
 func newInjector(s *Simulation) *injector {
 	i := &injector{Simulation: s, victim: selectOne(s.random, s.ListHonest()...), backups: map[*Organization][]Backup{}, counts: map[string]int{}}
-	i.meanGap = selectOne(s.random, 100*time.Millisecond, 400*time.Millisecond, time.Second)
+	i.meanGap = selectOne(s.random, 25*time.Millisecond, 100*time.Millisecond, 400*time.Millisecond, time.Second)
 	share := selectOne(s.random, 0.2, 0.5, 1)
 	for len(i.kinds) == 0 {
 		i.kinds = slices.DeleteFunc(slices.Clone(faultKinds), func(faultKind) bool { return s.random.Float64() >= share })
@@ -129,7 +129,8 @@ func (i *injector) selectTarget() *Node {
 }
 
 func (i *injector) drawFaultDuration() time.Duration {
-	return i.Clock.DrawDuration(0, selectOne(i.random, 20*time.Millisecond, 500*time.Millisecond, 2*time.Second, 2*simnet.SilenceTimeout))
+	// Frequent faults are mostly short, or the nodes would never recover between them.
+	return i.Clock.DrawDuration(0, selectOne(i.random, 20*time.Millisecond, i.meanGap, 4*i.meanGap, min(40*i.meanGap, 2*simnet.SilenceTimeout)))
 }
 
 func toggleFault(set func(*Node, bool)) func(*injector, *Node) func() {

@@ -14,7 +14,7 @@ func (i *injector) revokeDishonest(target *Node) func() {
 	if o == nil || target.process == nil || target.Core().Replica.IsBarred(o.ID) || i.random.IntN(4) > 0 {
 		return nil
 	}
-	o.Revoke(target)
+	o.Revoke(target, selectOne(i.random, target.Core().Store.Durable().Head(o.ID), block.ID{Creator: o.ID, Hash: i.keys.ID}))
 	return func() {}
 }
 

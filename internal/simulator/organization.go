@@ -159,10 +159,10 @@ func (c checkedSigner) Sign(random io.Reader, message []byte, options crypto.Sig
 	return c.Signer.Sign(random, message, options)
 }
 
-// Revoke submits a revocation of the organization, after its head at node, to that node.
-func (o *Organization) Revoke(node *Node) {
+// Revoke submits to node a revocation of the organization after its block lastGood.
+func (o *Organization) Revoke(node *Node, lastGood block.ID) {
 	graph := node.Core().Replica
-	change := roster.Change{Revoke: &roster.Revocation{LastGood: node.Core().Store.Durable().Head(o.ID)}}
+	change := roster.Change{Revoke: &roster.Revocation{LastGood: lastGood}}
 	graph.SubmitUpdate(o.simulation.keys.Amend(graph.Roster(), change), func(err error) {
 		o.simulation.logf("%v has revoked %v: error %v", node, o, err)
 	})

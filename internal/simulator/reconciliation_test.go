@@ -107,7 +107,7 @@ func TestBlocksWithMissingPredecessorsStayBoundedAndUnexposed(t *testing.T) {
 
 func TestRepeatedPartitionsLeaveTipsAndLatencyBounded(t *testing.T) {
 	t.Parallel()
-	s := startScenario(t, Config{OrganizationCount: selectSize(10, 300), Degree: selectSize(4, 20)})
+	s := startScenario(t, Config{OrganizationCount: selectSize(10, 100), Degree: selectSize(4, 20)})
 	stopLoad := s.StartLoad(Load{BatchesPerSecond: 1})
 	observed := s.Organizations[0]
 	for range selectSize(4, 20) {

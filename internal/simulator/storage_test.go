@@ -111,3 +111,24 @@ func TestCorruptBlockThatNoNeighborHoldsIsAbandoned(t *testing.T) {
 	s.Organizations[0].appendAndWait(1)
 	s.CheckFinalState()
 }
+
+func TestIdleNodeRepairsHeavyCorruption(t *testing.T) {
+	t.Parallel()
+	cases := map[string]func(path string) bool{
+		"records":                 func(path string) bool { return strings.HasSuffix(path, ".log") },
+		"records and descriptors": func(path string) bool { return strings.HasPrefix(path, datadir.Graph) },
+	}
+	for name, isEligible := range cases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startScenario(t, Config{OrganizationCount: 1})
+			organization := s.Organizations[0]
+			for range 50 {
+				organization.appendAndWait(1)
+				s.WaitForSync()
+			}
+			organization.Nodes[0].Corrupt(60, isEligible)
+			s.CheckFinalState()
+		})
+	}
+}

@@ -3,10 +3,12 @@ package simulator
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"log/slog"
 	"strings"
+	"syscall"
 
 	"github.com/salvora/blocklace/internal/network"
 )
@@ -32,13 +34,18 @@ func (s *Simulation) inspectFrame(from, to network.Peer, frame []byte) {
 	}
 }
 
-// recordClose fails the run if honest nodes accuse each other of a protocol violation.
+// recordClose fails the run if an honest node closes a link to another for any
+// reason but its own disk.
 func (s *Simulation) recordClose(local, remote network.Peer, reason error) {
 	closer, peer := s.nodes[local], s.nodes[remote]
 	s.logf("%v closes its link to %v: %v", closer, peer, reason)
-	if closer.organization.isHonest && peer.organization.isHonest && strings.Contains(reason.Error(), "protocol violation") {
+	if closer.organization.isHonest && peer.organization.isHonest && !closer.hasFailedStorage(reason) {
 		s.failf("%v has rejected the honest node %v: %v", closer, peer, reason)
 	}
+}
+
+func (n *Node) hasFailedStorage(reason error) bool {
+	return n.exposure.IsDiskCorrupt || n.mayFail && (errors.Is(reason, syscall.ENOSPC) || errors.Is(reason, syscall.EIO))
 }
 
 func (s *Simulation) logf(format string, arguments ...any) {
