@@ -35,6 +35,7 @@ var faultKinds = []faultKind{
 		target.RollBack(selectOne(i.random, i.backups[target.organization]...).Disks[target.peer.NodeIndex])
 	})},
 	{"corruption", damageDisk((*injector).corruptDisk)},
+	{"stale majority", (*injector).leaveStaleMajority},
 	{"restore of all nodes", (*injector).restoreOrganization},
 	{"isolated node", func(i *injector, target *Node) func() { return i.Isolate(target) }},
 	{"isolated organization", func(i *injector, target *Node) func() { return i.Isolate(target.organization.Nodes...) }},
@@ -182,6 +183,29 @@ func (i *injector) powerOffSeveral(target *Node) func() {
 		}
 	}
 	return func() {}
+}
+
+// leaveStaleMajority lets one follower lag, wipes the other and then isolates
+// the leader, the only node with the latest appends. Independent faults rarely
+// line up like this.
+func (i *injector) leaveStaleMajority(target *Node) func() {
+	o := target.organization
+	leader := o.FindLeader()
+	if leader == nil || leader == target || !target.mayLoseDisk() {
+		return nil
+	}
+	healLagging := i.Isolate(o.Nodes[slices.IndexFunc(o.Nodes, func(node *Node) bool { return node != leader && node != target })])
+	record := o.NewRecord(0)
+	leader.Append([]*Record{record}, func(bool) {})
+	o.Append(record)
+	i.Clock.RunUntil(time.Second, record.IsAcknowledged)
+	target.Wipe()
+	target.Start()
+	i.Clock.RunFor(i.Clock.DrawDuration(0, 2*simnet.MaxReconnectDelay))
+	healLagging()
+	healLeader := i.Isolate(leader)
+	i.Clock.RunFor(i.Clock.DrawDuration(0, simnet.SilenceTimeout))
+	return healLeader
 }
 
 // restoreOrganization restores at most one organization per run, because each

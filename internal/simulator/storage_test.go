@@ -123,11 +123,20 @@ func TestIdleNodeRepairsHeavyCorruption(t *testing.T) {
 			t.Parallel()
 			s := startScenario(t, Config{OrganizationCount: 1})
 			organization := s.Organizations[0]
-			for range 50 {
+			for range 20 {
 				organization.appendAndWait(1)
 				s.WaitForSync()
 			}
-			organization.Nodes[0].Corrupt(60, isEligible)
+			node, head := organization.Nodes[0], organization.getHead()
+			node.Corrupt(60, isEligible)
+			node.exposure.Restart()
+			// The timeout ends before the next step of the scrub.
+			s.WaitUntil(3*time.Second, "a read of the whole chain", func() error {
+				if node.inspectBlocks(); !node.IsExposing(head) {
+					return nodeError{node}
+				}
+				return nil
+			})
 			s.CheckFinalState()
 		})
 	}

@@ -14,7 +14,7 @@ import (
 var isEnabled = flag.Bool("mutations", false, "build the simulator with each planted bug and run its seeds")
 
 // maxSeedCount is the number of seeds within which a planted bug must be caught.
-const maxSeedCount = "10000"
+const maxSeedCount = "1000"
 
 // mutation replaces the only occurrence of original in a package's source.
 type mutation struct {
@@ -63,7 +63,7 @@ var mutations = []mutation{
 		name: "vote with a stale disk", directory: "sequencer",
 		original:    "if !s.recovery.isComplete && candidate.IsBefore(s.getRecoveryTarget()) {",
 		replacement: "if false {",
-		expected:    `P1: |lacks entries that this node has committed`,
+		expected:    `P1: |lacks entries that this node has committed|block is not in the own chain`,
 	},
 }
 
