@@ -119,6 +119,10 @@ func (s *Source) HandleEnd(message *wire.FetchEnd) {
 // advanceFetch commits verified packs in order, and verifies the next ones off the loop.
 func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 	current := source.fetch
+	// Verifiers start first, so that they run during the commits.
+	for ; current.jobCount < f.options.JobLimit && current.startedCount < len(current.packs); current.startedCount++ {
+		f.verifyPack(source, current.packs[current.startedCount])
+	}
 	for len(current.packs) > 0 && current.packs[0].isDone && f.options.Store.UnsyncedBytes() < MaxUnsyncedBytes {
 		received := current.packs[0]
 		current.packs[0], current.packs = nil, current.packs[1:]
@@ -134,10 +138,6 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 		f.endFetch(source, now)
 	case now.Sub(current.progressAt) > fetchTimeout, f.mustYield(current, now):
 		f.endFetch(source, now)
-	default:
-		for ; current.jobCount < f.options.JobLimit && current.startedCount < len(current.packs); current.startedCount++ {
-			f.verifyPack(source, current.packs[current.startedCount])
-		}
 	}
 }
 

@@ -60,7 +60,7 @@ func (i *instance) openCore() (err error) {
 		UpdatePeers: i.updatePeers, OnFailure: i.reportFailure,
 		ReplicaRandom: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		FlushInterval: n.config.Mesh.FlushInterval.Duration, RedundantEntry: n.config.Mesh.RedundantEntry,
-		PackJobLimit: runtime.GOMAXPROCS(0) / 2,
+		PackJobLimit: runtime.GOMAXPROCS(0) * 3 / 4,
 		Bootstrap:    i.isBootstrap, PublishInterval: n.config.Signing.PublishInterval.Duration,
 	})
 	return err
