@@ -143,6 +143,11 @@ func locateFrame(frame []byte, prefixBytes int, offset int64) location {
 	}
 }
 
+func hasIntactContent(frame []byte, prefixBytes int) bool {
+	contentEnd := len(frame) - trailerBytes
+	return binary.LittleEndian.Uint32(frame[contentEnd:]) == slotfile.Checksum(frame[prefixBytes:contentEnd])
+}
+
 func getFrameData(frame []byte) []byte { return frame[headerBytes : len(frame)-trailerBytes] }
 
 func getCommandOffset(frameOffset int64) int64 { return frameOffset + headerBytes + commandLengthBytes }

@@ -193,6 +193,17 @@ func (l *Log) GetOffsets(index uint64) (commandOffset, endOffset int64, err erro
 // ReadEntry returns an entry. Its content is unverified, and has zeros where it
 // was erased. With ErrChecksum it returns the extent that needs repair.
 func (l *Log) ReadEntry(index uint64) (*raftpb.Entry, Extent, error) {
+	return l.readEntry(index, false)
+}
+
+// ReadUnappliedEntry is ReadEntry that also verifies the content, unless erasure
+// may have overwritten it. The entry may be the only copy, which must not commit
+// corrupt. After ErrChecksum, Open ends the log before it.
+func (l *Log) ReadUnappliedEntry(index uint64) (*raftpb.Entry, Extent, error) {
+	return l.readEntry(index, true)
+}
+
+func (l *Log) readEntry(index uint64, verifiesContent bool) (*raftpb.Entry, Extent, error) {
 	if cached, isCached := l.getCached(index); isCached {
 		return cached.entry, cached.prefix, nil
 	}
@@ -203,6 +214,9 @@ func (l *Log) ReadEntry(index uint64) (*raftpb.Entry, Extent, error) {
 	frame, err := l.ReadStored(stored.prefix.Offset, stored.frameBytes)
 	if err == nil {
 		err = stored.prefix.Verify(frame[:stored.prefix.Length])
+	}
+	if err == nil && verifiesContent && stored.prefix.Offset >= l.state.protectedOffset && !hasIntactContent(frame, int(stored.prefix.Length)) {
+		err = fmt.Errorf("%w: the content of entry %d", ErrChecksum, index)
 	}
 	if err != nil {
 		return nil, stored.prefix, err

@@ -160,7 +160,7 @@ func (s *scanner) scanFrame() bool {
 	if err != nil || binary.LittleEndian.Uint32(s.frame) != slotfile.Checksum(s.frame[4:prefixBytes]) {
 		return false
 	}
-	if s.offset >= s.protectedOffset && binary.LittleEndian.Uint32(s.frame[len(s.frame)-trailerBytes:]) != slotfile.Checksum(content) {
+	if s.offset >= s.protectedOffset && !hasIntactContent(s.frame, prefixBytes) {
 		return false
 	}
 	s.index, s.location, s.offset = s.index+1, locateFrame(s.frame, prefixBytes, s.offset), s.offset+frameBytes

@@ -30,7 +30,11 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 func (s raftStorage) Entries(first, end, maxBytes uint64) (entries []*raftpb.Entry, _ error) {
 	const entryOverheadBytes = 32 // At least what Raft's own accounting adds.
 	for index, byteCount := first, uint64(0); index < end; index++ {
-		entry, prefix, err := s.log.ReadEntry(index)
+		readEntry := s.log.ReadEntry
+		if index > s.chain.AppliedIndex() {
+			readEntry = s.log.ReadUnappliedEntry
+		}
+		entry, prefix, err := readEntry(index)
 		if errors.Is(err, raftlog.ErrChecksum) && index <= s.chain.AppliedIndex() {
 			// Only a lagging follower needs an applied entry. Raft answers this
 			// error by looking for a snapshot, and tries again later.
