@@ -33,6 +33,7 @@ type connection struct {
 	isClosed bool
 
 	hasReceivedState  bool
+	hasSetTarget      bool // of recovery
 	sentState         *wire.State
 	nextAdvertisement time.Time
 	isAdvertising     bool // the last advertisement was not empty, so more may be due

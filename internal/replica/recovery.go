@@ -42,7 +42,11 @@ func (r *Replica) OwnChainReport() (agreeingCount, peerCount int) {
 }
 
 func (r *Replica) handleState(sender *connection, state *wire.State) {
-	if !sender.hasReceivedState && sender.neighbor.IsSibling() && !r.IsRecovered() {
+	// A disk that was wiped or rolled back can lack admissions too. A sibling
+	// advertises those members' blocks only after this node has announced them.
+	if !sender.hasSetTarget && sender.neighbor.IsSibling() && !r.IsRecovered() &&
+		state.MemberCount == uint64(r.table.CreatorCount()) && !sender.neighbor.HasUnknownMembers() {
+		sender.hasSetTarget = true
 		target := make([]uint64, r.table.CreatorCount())
 		for creator := range target {
 			target[creator] = sender.neighbor.Advertised(creator)
@@ -69,7 +73,7 @@ func (r *Replica) findRecoveryObstacle() string {
 			continue
 		}
 		if target == nil {
-			return fmt.Sprintf("a link to node %d", nodeIndex)
+			return fmt.Sprintf("a link to node %d and its roster updates", nodeIndex)
 		}
 		var missingCount uint64
 		for creator, sequence := range target {
@@ -94,7 +98,7 @@ func (r *Replica) countAgreeingPeers(now time.Time) (count int) {
 	isHeldBack := false
 	for _, open := range r.connections {
 		switch peer := open.link.Peer().Member; {
-		case open.neighbor.IsSibling() || !open.hasReceivedState:
+		case open.neighbor.IsSibling() || open.source.State.MemberCount <= uint64(self):
 		case open.neighbor.Advertised(self) > r.table.Committed(self):
 			if r.recovery.firstDisagreements[peer].IsZero() {
 				r.recovery.firstDisagreements[peer] = now

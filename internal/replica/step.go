@@ -173,7 +173,7 @@ func (r *Replica) sendMessages(recipient *connection, now time.Time) (isBusy boo
 	isBusy = recipient.exchange.Flush()
 	neighbor.Replay(routingStore{r.view}, replayRangeBudget)
 	if neighbor.HasAnnounced() {
-		state := wire.State{IsRecovered: r.IsRecovered()}
+		state := wire.State{MemberCount: uint64(neighbor.MemberCount()), IsRecovered: r.IsRecovered()}
 		if neighbor.IsSibling() {
 			state.IsFetchingBacklog, state.BarredDigest = r.fetcher.IsFetchingBacklog(), r.barred.digest
 		}

@@ -3,6 +3,7 @@ package routing
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -69,6 +70,17 @@ func (n *Neighbor) IsSibling() bool { return n.isSibling }
 // HasAnnounced reports whether the neighbor has announced its members, without
 // which nothing can be advertised to it.
 func (n *Neighbor) HasAnnounced() bool { return n.hasAnnounced }
+
+// MemberCount returns the number of members that the neighbor has announced.
+func (n *Neighbor) MemberCount() int { return len(n.members) }
+
+// HasUnknownMembers reports whether the neighbor has announced a member that is not a creator.
+func (n *Neighbor) HasUnknownMembers() bool {
+	return slices.ContainsFunc(n.members, func(id block.MemberID) bool {
+		_, isKnown := n.table.indexes[id]
+		return !isKnown
+	})
+}
 
 // Advertised returns the sequence that the neighbor has advertised for a creator.
 func (n *Neighbor) Advertised(creator int) uint64 { return n.routes[creator].advertised }

@@ -108,6 +108,7 @@ func (m *Routes) code(c *codec) {
 func (m *Heads) code(c *codec) { codeList(c, &m.IDs, MaxHeadCount, c.codeID) }
 
 func (m *State) code(c *codec) {
+	c.codeBounded(&m.MemberCount, MaxMemberCount, "member count")
 	c.codeBool(&m.IsRecovered)
 	c.codeBool(&m.IsFetchingBacklog)
 	c.codeArray(m.BarredDigest[:])

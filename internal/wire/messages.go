@@ -46,8 +46,12 @@ type RouteEntry struct {
 // Heads advertises head hashes, which reveal forks that no block points to.
 type Heads struct{ IDs []block.ID }
 
-// State follows the sender's first Progress and every change of its fields.
+// State is sent on a new link and at every change of its fields, right after a
+// current Progress.
 type State struct {
+	// MemberCount is how many of the receiver's members the sender has heard of,
+	// and so the part of that list which its Progress covers.
+	MemberCount uint64
 	// IsRecovered reports that the sender holds what its siblings held when it started.
 	IsRecovered bool
 	// IsFetchingBacklog tells a sibling that the sender is fetching a large

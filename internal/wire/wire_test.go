@@ -23,7 +23,7 @@ func listSampleMessages() []Message {
 		&Progress{Entries: []ProgressEntry{{5, 1}, {2, 1 << 40}, {MaxMemberCount - 1, 3}}},
 		&Routes{Entries: []RouteEntry{{0, 0}, {299, Unreachable}}},
 		&Heads{IDs: []block.ID{id}},
-		&State{IsRecovered: true, BarredDigest: block.Hash{1}},
+		&State{MemberCount: 3, IsRecovered: true, BarredDigest: block.Hash{1}},
 		&Subscribe{Creator: 3, After: 99},
 		&Unsubscribe{Creator: 3},
 		&Range{Range: signed},
