@@ -141,3 +141,39 @@ func TestIdleNodeRepairsHeavyCorruption(t *testing.T) {
 		})
 	}
 }
+
+func TestCorruptOnlyCopyOfAnEntryIsNotCommitted(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 1})
+	organization := s.Organizations[0]
+	leader, record := organization.FindLeader(), organization.NewRecord(1<<20)
+	heal := s.Isolate(leader)
+	leader.Append([]*Record{record}, func(bool) {})
+	s.Clock.RunFor(50 * time.Millisecond)
+	organization.PowerOff()
+	heal()
+	// After the restart the entry has passed the check of the log's tail, and is not in memory.
+	organization.Start()
+	leader.Corrupt(1, func(path string) bool { return strings.HasSuffix(path, "/log") })
+	s.WaitUntilReady()
+	organization.Append(record)
+	s.CheckFinalState()
+}
+
+func TestWipedNodeRecoversTheBlocksOfAdmittedMembersToo(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 2, Edges: [][2]int{{0, 1}}, Applicant: 1, Absent: []int{1}})
+	s.AdmitApplicant()
+	s.Organizations[1].Start()
+	last := s.Organizations[1].appendAndWait(1)[0]
+	s.WaitForSync()
+	// A slow disk delays the admission, which takes effect once it is durable.
+	wiped := s.Organizations[0].Nodes[0]
+	wiped.Wipe()
+	wiped.SetJobsHanging(true)
+	wiped.Start()
+	s.Clock.Schedule(3*time.Second, func() { wiped.SetJobsHanging(false) })
+	if !s.Clock.RunUntil(SyncTimeout, wiped.Core().Replica.IsRecovered) || !wiped.IsExposing(last.ID) {
+		t.Errorf("IsRecovered is %v and the exposure of the admitted member's block is %v, expected both", wiped.Core().Replica.IsRecovered(), wiped.IsExposing(last.ID))
+	}
+}
