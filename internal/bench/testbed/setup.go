@@ -153,7 +153,11 @@ func (b *Testbed) configureNode(n *Node) error {
 	}
 	for _, assignment := range b.settings.NodeConfig {
 		if err := applyAssignment(assignment, func(key, value string) error {
-			return toml.NewDecoder(strings.NewReader(key + " = " + value)).DisallowUnknownFields().Decode(settings)
+			err := toml.NewDecoder(strings.NewReader(key + " = " + value)).DisallowUnknownFields().Decode(settings)
+			if _, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
+				return fmt.Errorf("the node configuration has no key %q", key)
+			}
+			return err
 		}); err != nil {
 			return err
 		}
