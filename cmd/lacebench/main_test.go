@@ -84,6 +84,7 @@ func generateHosts(count int) string {
 const completionLimits = `{"metric": "visibility_ms", "at_most": 1e6}, {"metric": "duplicate_count", "at_most": 0}`
 
 func TestRunAppliesFaultsAndMeasuresEveryMetric(t *testing.T) {
+	t.Parallel()
 	limits := completionLimits + `, {"metric": "residual_count", "at_most": 1e6, "from_s": 3}`
 	for metric := range strings.FieldsSeq("ack_ms read_ms scan_ms erase_ms catch_up_s proof_s fork_block_count cpu_cores memory_mib received_bytes_per_s") {
 		limits += fmt.Sprintf(`, {"metric": %q, "at_most": 1e9}`, metric)
