@@ -7,6 +7,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/salvora/blocklace/internal/bench/result"
@@ -103,14 +104,28 @@ func (m *merger) collectRecords(machineCount int, clockOffsets map[int]time.Dura
 	}
 }
 
-// appendMessages adds the messages that are new, up to a bound for large runs.
+// appendMessages adds the messages that are new. It bounds their number by kind,
+// so that a problem on hundreds of machines does not hide a rare one.
 func appendMessages(merged *[]string, messages []string) {
-	const maxMessageCount = 60
+	const maxMessagesPerKind = 10
 	for _, message := range messages {
-		if len(*merged) < maxMessageCount && !slices.Contains(*merged, message) {
+		kind, kindCount := getMessageKind(message), 0
+		for _, other := range *merged {
+			if getMessageKind(other) == kind {
+				kindCount++
+			}
+		}
+		if kindCount < maxMessagesPerKind && !slices.Contains(*merged, message) {
 			*merged = append(*merged, message)
 		}
 	}
+}
+
+// getMessageKind returns the message's first words that hold no number or ID.
+func getMessageKind(message string) string {
+	const wordCount = 6
+	words := slices.DeleteFunc(strings.Fields(message), func(word string) bool { return strings.ContainsAny(word, "0123456789") })
+	return strings.Join(words[:min(len(words), wordCount)], " ")
 }
 
 // selectObservers returns the nodes that count toward the limit.

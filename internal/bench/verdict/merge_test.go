@@ -195,3 +195,14 @@ func TestRecordsThatMustNotPass(t *testing.T) {
 		}
 	}
 }
+
+func TestFrequentMessagesDoNotHideRareOnes(t *testing.T) {
+	var merged []string
+	for index := range 900 {
+		appendMessages(&merged, []string{fmt.Sprintf("organization %d does not serve its chain after the run", index)})
+	}
+	appendMessages(&merged, []string{"node 3/1 accuses the honest organization 7"})
+	if len(merged) != 11 || !strings.Contains(merged[10], "accuses") {
+		t.Errorf("merged messages are %q, expected ten of the frequent kind and the rare one", merged)
+	}
+}
