@@ -32,12 +32,13 @@ import (
 const warmup = 2 * time.Second
 
 var (
-	profilePath  = flag.String("profile", "", "client profile of the organization")
-	rate         = flag.Int("rate", 0, "appends per second, timed from their schedule; 0 runs -clients in a closed loop")
-	clientCount  = flag.Int("clients", 256, "concurrent callers of the closed loop")
-	payloadBytes = flag.Int("payload-bytes", 1024, "payload size")
-	duration     = flag.Duration("duration", 10*time.Second, "measured time after the warm-up")
-	verifyEvery  = flag.Int("verify-every", 1, "read back every n-th record")
+	profilePath     = flag.String("profile", "", "client profile of the organization")
+	rate            = flag.Int("rate", 0, "appends per second, timed from their schedule; 0 runs -clients in a closed loop")
+	clientCount     = flag.Int("clients", 256, "concurrent callers of the closed loop")
+	connectionCount = flag.Int("connections", 1, "connections that the callers share")
+	payloadBytes    = flag.Int("payload-bytes", 1024, "payload size")
+	duration        = flag.Duration("duration", 10*time.Second, "measured time after the warm-up")
+	verifyEvery     = flag.Int("verify-every", 1, "read back every n-th record")
 )
 
 type sample struct {
@@ -48,21 +49,25 @@ type sample struct {
 }
 
 type run struct {
-	client     *client.Client
-	start      time.Time
-	lastSerial atomic.Uint64
-	mutex      sync.Mutex
-	samples    []sample
+	connections []*client.Client
+	start       time.Time
+	lastSerial  atomic.Uint64
+	mutex       sync.Mutex
+	samples     []sample
 }
 
 func main() {
 	flag.Parse()
-	connection, err := client.Open(*profilePath)
-	if err != nil {
-		log.Fatal(err)
+	current := &run{}
+	for range *connectionCount {
+		connection, err := client.Open(*profilePath)
+		if err != nil {
+			log.Fatal(err)
+		}
+		current.connections = append(current.connections, connection)
 	}
-	current := &run{client: connection, start: time.Now()}
-	err = current.appendRecords()
+	current.start = time.Now()
+	err := current.appendRecords()
 	elapsed := time.Since(current.start) - warmup
 	if err = errors.Join(err, current.verifyRecords()); err != nil {
 		log.Fatal(err)
@@ -91,7 +96,7 @@ func createPayload(serial uint64) []byte {
 
 func (r *run) appendRecord(scheduled time.Time) error {
 	serial := r.lastSerial.Add(1)
-	receipt, err := r.client.Append(context.Background(), &lacev1.AppendRequest{Payload: createPayload(serial)})
+	receipt, err := r.connections[serial%uint64(len(r.connections))].Append(context.Background(), &lacev1.AppendRequest{Payload: createPayload(serial)})
 	result := sample{serial, receipt.GetId(), time.Since(scheduled), scheduled.Sub(r.start) >= warmup}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -128,7 +133,7 @@ func (r *run) verifyRecords() error {
 	group.SetLimit(64)
 	for i := 0; i < len(r.samples); i += *verifyEvery {
 		group.Go(func() error {
-			content, err := r.client.GetContent(context.Background(), &lacev1.GetContentRequest{Id: r.samples[i].id})
+			content, err := r.connections[0].GetContent(context.Background(), &lacev1.GetContentRequest{Id: r.samples[i].id})
 			if err == nil && !bytes.Equal(content.GetPayload(), createPayload(r.samples[i].serial)) {
 				err = fmt.Errorf("block %s has another payload than was appended", r.samples[i].id)
 			}
