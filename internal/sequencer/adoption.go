@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/ownchain"
@@ -41,15 +42,23 @@ func (s *Sequencer) adoptBlocks(lastSequence uint64) {
 // proposeRecovery commits items although the chain is unconfirmed, and then calls next.
 func (s *Sequencer) proposeRecovery(items [][]byte, next func()) {
 	state := &s.confirmation
-	state.isProposing = true
-	internal := s.newInternalOperation(func(error) { state.isProposing, state.scan = false, nil })
-	s.propose(internal, ownchain.Proposal{Items: items}, func([]ownchain.Outcome) {
+	internal := s.newInternalOperation(func(error) { state.adoption, state.scan = nil, nil })
+	state.adoption = internal
+	pending := s.propose(internal, ownchain.Proposal{Items: items}, func([]ownchain.Outcome) {
 		if internal.finish() {
-			if state.isProposing = false; s.isLeader() {
-				next()
-			}
+			state.adoption = nil
+			next()
 		}
 	})
+	pending.isRecovery = true
+}
+
+// abandonAdoption leaves the rest of an adoption to the next leader, which starts from what is committed.
+func (s *Sequencer) abandonAdoption() {
+	if s.confirmation.adoption != nil {
+		s.confirmation.adoption.finish()
+	}
+	s.confirmation.adoption, s.confirmation.scan = nil, nil
 }
 
 // erasureScan finds the records that adopted blocks have erased. A tag can only
@@ -80,7 +89,7 @@ func (s *Sequencer) continueErasureScan(scan *erasureScan) {
 	}
 	next := func() { s.continueErasureScan(scan) }
 	items, err := s.stepErasureScan(scan)
-	delay := 0 * tickInterval
+	var delay time.Duration
 	if s.isDamaged(err, nil) {
 		delay = tickInterval
 	} else if scan.tagCursor > scan.lastSequence && (scan.recordCursor > scan.lastSequence || len(scan.tagSequences) == 0) {

@@ -30,9 +30,9 @@ type confirmation struct {
 	// isOverridden skips the peers' report until the next withdrawal.
 	isOverridden bool
 	waitingFor   string
-	// isProposing is set while adopted blocks or their erasures are being committed.
-	isProposing bool
-	scan        *erasureScan
+	// adoption is set while adopted blocks or their erasures are being committed.
+	adoption *operation
+	scan     *erasureScan
 
 	alarm string
 	// checkedHead is the store's last own block that matched the chain.
@@ -119,7 +119,7 @@ func (s *Sequencer) tickConfirmation() {
 // confirmChain takes the leader's next step toward confirmation.
 func (s *Sequencer) confirmChain() {
 	state := &s.confirmation
-	if state.isProposing || state.alarm != "" || s.consensus.appliedTerm != s.consensus.term {
+	if state.adoption != nil || state.alarm != "" || s.consensus.appliedTerm != s.consensus.term {
 		return
 	}
 	// The report refers to a head of the store, so the head is read after it.

@@ -141,7 +141,7 @@ func (s *Sequencer) handleLeaderChange(isNewTerm bool) {
 		peer.follower = followerState{}
 	}
 	s.proposals.queue, s.proposals.lastSerials = nil, nil
-	s.confirmation.scan = nil
+	s.abandonAdoption()
 	s.resetPublication()
 	s.restartBarriers()
 	if leader := s.getSibling(state.leader); leader != nil {

@@ -41,20 +41,26 @@ type pendingProposal struct {
 	ownchain.Proposal
 	operation *operation
 	term      uint64
-	outcomes  []ownchain.Outcome
-	done      func([]ownchain.Outcome)
+	// isRecovery lets a leader commit its own proposal while it is unconfirmed.
+	isRecovery bool
+	outcomes   []ownchain.Outcome
+	done       func([]ownchain.Outcome)
 }
 
 type queuedProposal struct {
 	*ownchain.Proposal
-	// follower is the origin, unless that is the leader.
-	follower *sibling
-	tick     uint64
+	// origin is nil for the leader's own proposals.
+	origin     *sibling
+	size       int
+	tick       uint64
+	isRecovery bool
 }
 
 // propose calls done with the outcome of each item, unless the operation fails first.
-func (s *Sequencer) propose(request *operation, proposal ownchain.Proposal, done func([]ownchain.Outcome)) {
-	s.proposals.unsent = append(s.proposals.unsent, &pendingProposal{Proposal: proposal, operation: request, done: done})
+func (s *Sequencer) propose(request *operation, proposal ownchain.Proposal, done func([]ownchain.Outcome)) *pendingProposal {
+	pending := &pendingProposal{Proposal: proposal, operation: request, done: done}
+	s.proposals.unsent = append(s.proposals.unsent, pending)
+	return pending
 }
 
 func (p *pendingProposal) isAbandoned() bool { return p.operation.isFinished.Load() }
@@ -74,7 +80,7 @@ func (s *Sequencer) submitProposals() {
 		if leader := s.getSibling(s.consensus.leader); leader != nil {
 			leader.sendFields(messageProposal, ownchain.EncodeEntry(&pending.Proposal), pending.term)
 		} else {
-			state.queue = append(state.queue, queuedProposal{new(pending.Proposal), nil, s.tickCount})
+			state.queue = append(state.queue, queuedProposal{new(pending.Proposal), nil, pending.Size(), s.tickCount, pending.isRecovery})
 		}
 	}
 	state.sent, state.unsent = append(state.sent, state.unsent...), nil
@@ -117,48 +123,49 @@ func (s *Sequencer) handleProposal(peer *sibling, body *binenc.Reader) {
 		state.lastSerials = map[uint64]uint64{}
 	}
 	state.lastSerials[proposal.Origin] = proposal.Serial
-	state.queue = append(state.queue, queuedProposal{proposal, peer, s.tickCount})
+	state.queue = append(state.queue, queuedProposal{proposal, peer, proposal.Size(), s.tickCount, false})
 }
 
-// proposeEntry appends the leader's queue to the log as one entry.
+// proposeEntry appends the front of the leader's queue to the log as one entry.
 func (s *Sequencer) proposeEntry() {
 	state := &s.proposals
-	if len(state.queue) == 0 {
-		return
-	}
-	// An unconfirmed leader orders only its own recovery. Other proposals wait, until their origins have given up.
-	const maxQueuedTicks = uint64(requestTimeout / tickInterval)
-	state.queue = slices.DeleteFunc(state.queue, func(queued queuedProposal) bool { return s.tickCount-queued.tick > maxQueuedTicks })
-	var batch []*ownchain.Proposal
-	var remaining, taken []queuedProposal
-	size := 0
-	for _, queued := range state.queue {
-		if size >= maxEntryBytes || !s.maySign() && !isRecoveryProposal(queued.Proposal) {
-			remaining = append(remaining, queued)
-			continue
-		}
-		batch, taken, size = append(batch, queued.Proposal), append(taken, queued), size+queued.Size()
-	}
 	uncommittedCount := s.log.Last().Index - s.consensus.commit
-	if len(batch) == 0 || uncommittedCount >= maxUncommittedFullEntries || uncommittedCount >= maxUncommittedEntries && size < maxEntryBytes ||
-		s.log.UnsyncedBytes() > maxUnsyncedBytes || s.consensus.node.BasicStatus().LeadTransferee != raft.None {
+	if len(state.queue) == 0 || uncommittedCount >= maxUncommittedFullEntries || s.log.UnsyncedBytes() > maxUnsyncedBytes {
 		return
+	}
+	eligible := state.queue
+	if !s.maySign() {
+		// An unconfirmed leader orders only its own recovery.
+		i := slices.IndexFunc(state.queue, func(queued queuedProposal) bool { return queued.isRecovery })
+		if i < 0 {
+			return
+		}
+		eligible = state.queue[i : i+1]
+	}
+	count, size := 0, 0
+	for ; count < len(eligible) && size < maxEntryBytes; count++ {
+		size += eligible[count].size
+	}
+	if uncommittedCount >= maxUncommittedEntries && size < maxEntryBytes || s.consensus.node.BasicStatus().LeadTransferee != raft.None {
+		return
+	}
+	batch := make([]*ownchain.Proposal, count)
+	for i, queued := range eligible[:count] {
+		if batch[i] = queued.Proposal; queued.origin != nil {
+			queued.origin.follower.awaitedIndex = s.log.Last().Index + 1
+		}
 	}
 	batch[0] = s.completeFirstBlock(batch[0])
-	if s.consensus.node.Propose(ownchain.EncodeEntry(batch...)) != nil {
-		return
-	}
-	state.queue = remaining
-	for _, queued := range taken {
-		if queued.follower != nil {
-			queued.follower.follower.awaitedIndex = s.log.Last().Index + 1
-		}
+	if s.consensus.node.Propose(ownchain.EncodeEntry(batch...)) == nil {
+		clear(eligible[:count])
+		state.queue = slices.DeleteFunc(state.queue, func(queued queuedProposal) bool { return queued.Proposal == nil })
 	}
 }
 
-func isRecoveryProposal(proposal *ownchain.Proposal) bool {
-	item, err := ownchain.DecodeItem(proposal.Items[0])
-	return err == nil && !item.Kind.IsNewBlock()
+// expireQueuedProposals drops the proposals whose origins have given up.
+func (s *Sequencer) expireQueuedProposals() {
+	const maxQueuedTicks = uint64(requestTimeout / tickInterval)
+	s.proposals.queue = slices.DeleteFunc(s.proposals.queue, func(queued queuedProposal) bool { return s.tickCount-queued.tick > maxQueuedTicks })
 }
 
 // completeFirstBlock adds what only the leader knows: tips, and the credential of block 1.

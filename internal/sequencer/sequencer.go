@@ -279,6 +279,7 @@ func (s *Sequencer) handleTick() {
 	}
 	s.tickElection()
 	s.tickConfirmation()
+	s.expireQueuedProposals()
 	s.tickBarriers()
 	s.tickPublication()
 	s.tickRepairs()
