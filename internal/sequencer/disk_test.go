@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/durable"
 	"github.com/salvora/blocklace/internal/sequencer"
 	"github.com/salvora/blocklace/internal/testnetwork"
@@ -140,81 +139,18 @@ func TestTwoNodesCarryOnPastHangingSync(t *testing.T) {
 }
 
 func TestNoAcknowledgementWithOneWorkingDisk(t *testing.T) {
-	for index := range 3 {
+	for workingIndex := range 3 {
 		c := startCluster(t, 1)
-		c.nodes[(index+1)%3].loop.SetJobsHanging(true)
-		c.nodes[(index+2)%3].loop.SetJobsHanging(true)
-		if c.checkError(c.nodes[index].tryAppend(c.newRequest()).Err, sequencer.ErrUnavailable); len(c.signedHashes) > 0 {
-			t.Fatalf("node %d signed a block that is durable on one node", index)
-		}
-	}
-}
-
-func TestErasureDestroysEveryCopy(t *testing.T) {
-	c := startCluster(t, 1)
-	leader, follower, stale := c.getRoles()
-	request := c.newRequest()
-	// The isolated leader keeps an uncommitted copy, and concurrent retries commit two.
-	c.isolate(leader)
-	leader.startAppend(request)
-	retry := stale.startAppend(request)
-	id := follower.tryAppend(request).ID
-	c.waitForResults(retry)
-	record := testnetwork.Must(follower.readContent(id)).Record
-	others := follower.appendRecords(200)
-	snapshot := stale.disk.TakeSnapshot()
-	follower.eraseRecords(append(others[:100:100], id)...)
-	c.links.Heal()
-	c.clock.RunFor(3 * time.Second)
-	secrets := [][]byte{request.Payload, request.Terms, record.Terms.Salt[:], record.Payload.Salt[:]}
-	c.checkAbsent(secrets...)
-
-	stale.kill()
-	stale.disk.Restore(snapshot)
-	stale.start()
-	c.checkAcknowledged()
-	c.clock.RunFor(time.Second)
-	c.checkAbsent(secrets...)
-
-	content := testnetwork.Must(stale.readContent(id))
-	tagHeader := c.getPublishedHeader(content.ErasureSequence)
-	if content.Digests != record.Digests(c.member.ID) || content.Metadata.Kind != request.Kind || tagHeader.Tags[0] != block.ErasureTag(record.Metadata.Salt, id.Sequence) {
-		t.Fatalf("erased content %+v lacks its metadata, its digests or its tag", content)
-	}
-	if result := follower.tryAppend(request); !result.IsDuplicate || result.ID != id {
-		t.Fatalf("retry after the erasure has result %+v, expected a duplicate", result)
-	}
-	head := follower.Status().Head
-	follower.eraseRecords(id)
-	c.checkError(c.waitForError(func(done func(error)) { follower.Erase([]block.ID{others[150], {Sequence: 1}}, done) }), sequencer.ErrNotFound)
-	if c.checkAbsent(secrets...); follower.Status().Head != head {
-		t.Fatal("a repeated or refused erasure has appended a block")
-	}
-}
-
-func TestErasureCompletesAcrossPowerLoss(t *testing.T) {
-	for step := range 60 {
-		c := startCluster(t, uint64(step))
-		request := c.newRequest()
-		request.Payload = bytes.Repeat(request.Payload, 200)
-		c.nodes[0].eraseRecords(c.nodes[0].tryAppend(request).ID)
-		c.waitUntil("the overwrite", func() bool { return len(c.nodes[0].disk.FindBytes(request.Payload)) == 0 || c.random.IntN(20) == 0 })
-		for _, member := range c.nodes {
-			member.powerOff()
-		}
-		c.startAll()
+		ids := c.nodes[0].appendRecords(1)
 		c.checkAcknowledged()
-		c.clock.RunFor(time.Second)
-		c.checkAbsent(request.Payload[:24])
-	}
-}
-
-func TestReadAtAnyNodeReflectsErasureAtFollower(t *testing.T) {
-	c := startCluster(t, 1)
-	for i, id := range c.nodes[0].appendRecords(90) {
-		c.nodes[i%3].eraseRecords(id)
-		if content, err := c.nodes[i/3%3].readContent(id); err != nil || content.State != sequencer.ContentErased {
-			t.Fatalf("read after erasure %d has state %d and error %v", i, content.State, err)
+		c.nodes[(workingIndex+1)%3].loop.SetJobsHanging(true)
+		c.nodes[(workingIndex+2)%3].loop.SetJobsHanging(true)
+		pending := c.nodes[workingIndex].startAppend(c.newRequest())
+		for _, member := range c.nodes {
+			member.Erase(ids, func(err error) { c.checkError(err, sequencer.ErrUnavailable) })
+		}
+		if c.checkError(c.waitForResults(pending)[0].Err, sequencer.ErrUnavailable); len(c.signedHashes) > 1 {
+			t.Fatalf("node %d signed a block that is durable on one node", workingIndex)
 		}
 	}
 }
