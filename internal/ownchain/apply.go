@@ -3,6 +3,7 @@ package ownchain
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -92,6 +93,9 @@ func (c *Chain) appendBlock(item *storedItem, commandOffset int64) (block.ID, er
 	if item.Kind == ItemAdopted && header.PreviousHash != c.head.Hash {
 		return block.ID{}, errNotContinuing
 	}
+	if item.Kind == ItemEmpty && header.Credential != nil && c.isRetired(header.Credential.Key) {
+		return block.ID{}, fmt.Errorf("signing key %s is retired", header.Credential.Key)
+	}
 	header.Creator, header.Sequence, header.PreviousHash = c.head.Creator, c.head.Sequence+1, c.head.Hash
 	if err := header.Validate(); err != nil {
 		return block.ID{}, err
@@ -124,6 +128,12 @@ func (c *Chain) appendBlock(item *storedItem, commandOffset int64) (block.ID, er
 		c.summary = emptySummary
 	}
 	return c.head, nil
+}
+
+// isRetired reports whether key has signed and was replaced. A delayed retry of
+// its rotation must not bring it back, because it may be destroyed by then.
+func (c *Chain) isRetired(key block.PublicKey) bool {
+	return key != c.GetSigningKey(c.head.Sequence).Key && slices.ContainsFunc(c.signingKeys, func(used SigningKey) bool { return used.Key == key })
 }
 
 func (c *Chain) indexRecord(item *storedItem, slot *blockSlot) error {
