@@ -89,7 +89,7 @@ func (o *Organization) RestoreAll(backup Backup) {
 		node.RollBack(backup.Disks[index])
 	}
 	o.restoreCount, o.restoredSequence, o.pendingOperationCount = o.restoreCount+1, o.publishedSequence, 0
-	o.mayDiverge = backup.mayDiverge
+	o.mayDiverge, o.isRotating = backup.mayDiverge, false
 	o.simulation.checker.ForgetChainAfter(o.ID, o.restoredSequence)
 	for _, record := range o.records {
 		record.mayBeLost = true

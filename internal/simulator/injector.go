@@ -266,10 +266,9 @@ func (i *injector) overrideRecovery(target *Node) func() {
 }
 
 func (i *injector) rotateKey(target *Node) func() {
-	if !target.organization.isHonest {
+	if !target.organization.isHonest || !target.organization.RotateKey() {
 		return nil
 	}
-	target.organization.RotateKey()
 	return target.organization.DestroyRetiredKeys
 }
 

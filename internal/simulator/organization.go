@@ -3,6 +3,7 @@ package simulator
 import (
 	"crypto"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -30,6 +31,7 @@ type Organization struct {
 	isAbsent          bool
 	peers             []peering
 	keys              []signer.Key
+	isRotating        bool
 	destroyedKeyCount int
 	keyring           *signer.Keyring
 	records           []*Record
@@ -104,17 +106,27 @@ func (o *Organization) listRunning() []*Node {
 	return slices.DeleteFunc(slices.Clone(o.Nodes), func(node *Node) bool { return node.process == nil })
 }
 
-// RotateKey installs a new signing key on all three nodes and asks one of them
-// to start using it. It makes one attempt.
-func (o *Organization) RotateKey() {
-	key := o.simulation.keys.DeriveKey(fmt.Sprintf("%v rotation %d", o.ID, len(o.keys)))
-	o.addKey(key)
-	if running := o.listRunning(); len(running) > 0 {
-		node := selectOne(o.simulation.random, running...)
-		node.Core().Sequencer.RotateKey(o.keys[len(o.keys)-1].Credential, func(err error) {
-			o.simulation.logf("%v has rotated its key: error %v", node, err)
-		})
+// RotateKey starts an operator who installs a new signing key on all three nodes
+// and retries the rotation until its outcome is certain. It reports false, and
+// does nothing, while an earlier rotation is undecided.
+func (o *Organization) RotateKey() bool {
+	if o.isRotating {
+		return false
 	}
+	o.addKey(o.simulation.keys.DeriveKey(fmt.Sprintf("%v rotation %d", o.ID, len(o.keys))))
+	o.isRotating = true
+	keyCount, credential := len(o.keys), o.keys[len(o.keys)-1].Credential
+	o.retryOperation(func(node *Node, reply func(bool)) {
+		node.Core().Sequencer.RotateKey(credential, func(err error) {
+			o.simulation.logf("%v has rotated to key %d: error %v", node, keyCount-1, err)
+			isDecided := err == nil || errors.Is(err, sequencer.ErrInvalid)
+			if isDecided && keyCount == len(o.keys) {
+				o.isRotating = false
+			}
+			reply(isDecided)
+		})
+	})
+	return true
 }
 
 // DestroyRetiredKeys removes the keys before the one that all three nodes have

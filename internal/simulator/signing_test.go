@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -215,6 +216,11 @@ func TestHistoryAcrossKeyRotationsIsFetchedOnce(t *testing.T) {
 	status := rotating.FindLeader().Core().Sequencer.Status()
 	if expected := rotating.listPublicKeys()[3]; status.SigningKey != expected {
 		t.Errorf("the signing key is %v, expected %v", status.SigningKey, expected)
+	}
+	var err error
+	rotating.Nodes[0].Core().Sequencer.RotateKey(rotating.keys[1].Credential, func(result error) { err = result })
+	if s.Clock.RunFor(time.Second); !errors.Is(err, sequencer.ErrInvalid) {
+		t.Errorf("a rotation back to a retired key has returned %v, expected ErrInvalid", err)
 	}
 	// While routes settle, a second neighbor can send the same small history.
 	for _, node := range offline.Nodes {
