@@ -101,7 +101,7 @@ func (l *line) toRequest() (*lacev1.AppendRequest, error) {
 // ParseTime parses an ISO 8601 time with a zone, or a date, which stands for midnight UTC.
 func ParseTime(text string) (time.Time, error) {
 	normalized := strings.Replace(strings.ToUpper(strings.TrimSpace(text)), " ", "T", 1)
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07", "2006-01-02T15:04Z07:00", time.DateOnly} {
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07", "2006-01-02T15:04Z07:00", time.DateOnly, "2006/01/02"} {
 		if parsed, err := time.Parse(layout, normalized); err == nil {
 			return parsed, nil
 		}
