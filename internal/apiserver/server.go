@@ -2,6 +2,7 @@
 package apiserver
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -32,6 +33,8 @@ const (
 	maxCalls = 8192
 	// closeGracePeriod is how long Close lets a call write its final error.
 	closeGracePeriod = time.Second
+	// streamBufferBytes is the read buffer of an append stream.
+	streamBufferBytes = 256 << 10
 )
 
 // Replica is what the API needs from a *replica.Replica.
@@ -161,7 +164,12 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		}
 	}()
 	w.Header().Set("Cache-Control", "no-store")
-	s.routes.ServeHTTP(w, request.WithContext(ctx))
+	request = request.WithContext(ctx)
+	if request.URL.Path == lacev1.LaceServiceStreamAppendProcedure {
+		// Each read of an HTTP/2 body wakes the connection's goroutine, and most send a window update.
+		request.Body = io.NopCloser(bufio.NewReaderSize(request.Body, streamBufferBytes))
+	}
+	s.routes.ServeHTTP(w, request)
 }
 
 func (s *Server) beginCall() error {
