@@ -38,8 +38,10 @@ type Organization struct {
 	// publishedSequence is the highest own sequence that a stopped node had in its store.
 	publishedSequence uint64
 	// restoredSequence is the last own block that survived a restore of all three nodes.
-	restoredSequence      uint64
-	mayDiverge            bool
+	restoredSequence uint64
+	// mayDiverge is that of the restored Backup.
+	mayDiverge bool
+	// restoreCount ends the retries of operations from before a restore.
 	restoreCount          int
 	pendingOperationCount int
 	behaviors             adversary.Behavior

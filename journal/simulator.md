@@ -1,0 +1,73 @@
+# The deterministic simulator and the bugs that it found
+
+## Problem
+
+A forked honest chain or a lost acknowledged append needs several faults in a narrow order. Unit tests cover the orders
+that their authors thought of, and runs of real processes are too slow to search and cannot be replayed.
+
+## Choices
+
+| Choice | Alternative | Why |
+|---|---|---|
+| An own simulated disk | Pebble's `MemFS.CrashClone` | It draws random numbers while it iterates over a map, so a seed does not reproduce it (from reading v2.1.7). It also has no failed fsync |
+| One goroutine and an event queue | `testing/synctest` | Its goroutine scheduling is not deterministic |
+| Look for the payload in two disks' synced bytes at each acknowledgment | Wait for a power loss to lose it | The planted early acknowledgment shows in the first few seeds |
+| Check every message that a key signs | Check only published blocks | A receipt convicts too, and a fork shows before it spreads |
+| Each seed uses a random subset of the fault kinds | All kinds in every seed | Not measured separately. With all kinds, kills keep nodes out of the states that other faults need |
+| Bugs planted with `go test -overlay` | Hooks in the product | No test code ships. The cost is that a mutation must follow edits of its line |
+
+A seed simulates about 10 s and costs 0.15 to 0.2 s of CPU on a shared AMD EPYC VM.
+
+## Bugs found
+
+The first 200 seeds passed, and so did every scenario at its first run. The bugs below took hundreds to thousands
+of seeds, and several appeared only after a new kind of fault was added. Numbers 1 to 8 have a scenario.
+
+| | Bug | Effect | Rate | Fix |
+|---|---|---|---|---|
+| 1 | `State{IsRecovered}` overtook the rate-limited `Progress` | A wiped peer looked recovered and empty, so a restored organization **signed a used sequence** | 1 in 4,000 | A changed `State` follows a current `Progress` |
+| 2 | A wiped node fixed its recovery target before it knew of later admissions | It reported recovery without those members' blocks, and a restored member **confirmed a chain of 1 block where 23 were published** | 1 in 10,000 | `State.MemberCount`; the target waits for the sibling's members |
+| 3 | An uncommitted entry was read from disk and replicated without its content checksum | One flipped bit in the only copy was **committed on all three nodes** | 1 in 10,000 | `ReadUnappliedEntry` |
+| 4 | A delayed rotation committed after a later one | The chain moved to a key that had been destroyed and **could never be signed again** | 1 in 10,000 | Applying a rotation refuses a retired key. That does not cover a key that has never signed: an operator must keep it until its rotation's outcome is certain, and the simulated one now does |
+| 5 | A read that failed the store was noticed only by the next write | An idle node never reopened and never converged | 5 in 3,000 | The heartbeat polls `Store.Err` |
+| 6 | A corrupt range that no neighbor held waited for restoration forever | The node never recovered. A dishonest creator can give a block to one node only | 1 in 6,000 | `Store.Abandon` discards the log from there |
+| 7 | Corrupt ranges were requested once per second, and a reader finds them one by one | 20 flipped bits kept a node unavailable for over 10 s | 1 in 10,000 | The next request follows each repair |
+| 8 | Heads were not compared for a member revoked at sequence 0 | Its forks were never proved | 1 in 10,000 | Heads are always compared |
+| 9 | The node did not sync the parent of a new data directory | An early power loss could remove all data | Every seed | `datadir` syncs it. The simulator does not run that package; it showed the loss with a new directory of its own |
+
+## Limits of the design that it showed
+
+- Volume snapshots of all three disks can hold an entry that a later leader replaced. After a restore it commits, and
+  the log contradicts the published chain (3 in 6,000 seeds). The nodes raise the alarm and sign nothing. The online
+  backup holds only committed entries and does not have this problem.
+- A restored organization asks the peers of its restored roster. If all its peers were admitted after the backup, it
+  asks no one and forks (4 in 4,000 seeds, before the simulator excluded that case).
+
+## Mistakes in the simulator
+
+- Payloads named `1-44` and `1-46` differ in one bit, so a bit flip produced a false residue of an erased payload.
+  Payloads now have a random part.
+- Convergence skipped a node that was between a storage error and its reopening.
+- Offloaded jobs run atomically, so at first no crash fell between a write and its fsync. A hook before each fsync adds those.
+- The planted vote with a stale disk was caught at seed 130, and after unrelated changes at seed 1,902: it needs a lagging
+  follower, a wiped follower and an isolated leader in that order. With that sequence as one fault kind it shows at seed 1.
+
+## The fork attack at 300 organizations
+
+`go test ./internal/simulator -run TestManyForks -full-size`: 900 nodes, degree 20, 40 ms round trips, 50,000 forks
+scheduled over 15 s, and one append per second per organization (not the peak load). One run, 430 s and 11.4 GB.
+
+| | |
+|---|---|
+| Simulated time until all 897 honest nodes hold the proof | at most 250 ms (polled every 50 ms) |
+| Worst visibility of honest probe blocks during the attack | 212 ms |
+| Offender's blocks received by the worst node, its 3 earlier blocks included | 6 |
+| Bytes between organizations: forks and conflicting ranges | 55,695 |
+| Proofs: 4,288 transfers | 2,452,736 |
+| Offers and requests | 775,880 |
+
+The total is 3.3 MB, or 11 kB per organization. The conviction closes the offender's links, so almost none of the forks
+is sent. The proof enters an organization 14 times on average, over its 60 primary and standby links.
+
+An accomplice costs more. With 50,000 forks imported in 5 s among 7 organizations, honest visibility reached 0.9 s, and
+the worst node received each fork 4.2 times from an accomplice that answers every fetch with all of them.
