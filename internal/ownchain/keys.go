@@ -14,14 +14,14 @@ const (
 	keySlotBytes = 32
 	// probeSlots is the number of slots that one read of a probe covers.
 	probeSlots = 8
-	// maxFilteredSlots covers the first 2.3 million keys with 2.3 MiB of filters.
-	maxFilteredSlots = 5 << 20
+	// maxFilteredSlots covers the first 2.8 million keys with at most 3 MiB of filters.
+	maxFilteredSlots = 6 << 20
 )
 
 // keyTable maps idempotency keys to sequences. It is a series of linear-probing
 // hash tables in one sparse file. Each takes keys until it is half full and is
-// never rehashed, and the next is eight times as large, so a lookup among 100
-// million keys reads six small regions.
+// never rehashed, and the next is four times as large. With the filters, a new
+// key among 100 million costs three small reads.
 type keyTable struct {
 	file *slotfile.File
 	// storedCount keys are in the file. The others are in flushing, then in added.
@@ -45,7 +45,7 @@ type keyGeneration struct{ firstSlot, slotCount, firstOrdinal uint64 }
 var firstKeyGeneration = keyGeneration{firstSlot: probeSlots, slotCount: 512}
 
 func (g keyGeneration) getNext() keyGeneration {
-	return keyGeneration{g.firstSlot + g.slotCount, max(8*g.slotCount, 1<<16), g.firstOrdinal + g.slotCount/2}
+	return keyGeneration{g.firstSlot + g.slotCount, max(4*g.slotCount, 1<<16), g.firstOrdinal + g.slotCount/2}
 }
 
 // getKeySlotEnd returns the slot after the hash tables that keyCount keys use.
