@@ -147,6 +147,23 @@ func TestLosingARecordAndItsDescriptorEndsTheLogThere(t *testing.T) {
 	}
 }
 
+func TestAbandonedRangeEndsTheLogThere(t *testing.T) {
+	m := newModel(16, 40)
+	fileSystem := takeModelSnapshot(t, m).restore(t)
+	flipBit(t, fileSystem, "00000002.log", 8*(fileHeaderBytes+100))
+	store := openStore(t, fileSystem, corruptionSegmentBytes)
+	requireNoError(t, store.Scrub(math.MaxInt64))
+	damage := store.Damage()[0]
+	if err := store.Abandon(damage); err == nil || store.Err() == nil {
+		t.Fatalf("Abandon gave %v and the store's error is %v, expected a failed store", err, store.Err())
+	}
+	requireNoError(t, store.Close())
+	expected := m.blocks[block.ID{Creator: damage.Creator, Sequence: damage.Last, Hash: damage.LastHash}].groupIndex
+	if count := requireRecovery(t, m, fileSystem, corruptionSegmentBytes, 0); count != expected {
+		t.Fatalf("%d groups remain, expected the %d before the abandoned range", count, expected)
+	}
+}
+
 func TestOtherFormatVersionsAndNetworksAreRefused(t *testing.T) {
 	original := takeModelSnapshot(t, newModel(11, 18))
 	last := uint32(len(original)+2) / 3
