@@ -42,6 +42,9 @@ of seeds, and several appeared only after a new kind of fault was added. Numbers
   backup holds only committed entries and does not have this problem.
 - A restored organization asks the peers of its restored roster. If all its peers were admitted after the backup, it
   asks no one and forks (4 in 4,000 seeds, before the simulator excluded that case).
+- Blocks after a revocation are not relayed. If two organizations that are not peers hold conflicting ones, no node sees
+  both and the fork is never proved (1 in 10,000 seeds). The member is barred anyway. The check of P4 demanded such a proof
+  at first, and now ends at the revocation.
 
 ## Mistakes in the simulator
 

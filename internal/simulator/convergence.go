@@ -59,7 +59,7 @@ func (s *Simulation) WaitForAcknowledgment(records ...*Record) {
 // ready, exposes every honest block that is exposed or acknowledged now, and
 // holds a proof against every member that one of them can convict now.
 func (s *Simulation) WaitForSync() {
-	heads, offenders := s.listHonestHeads(), s.listOffenders()
+	heads, suspects := s.listHonestHeads(), s.listSuspects()
 	s.WaitUntil(SyncTimeout, "convergence", func() error {
 		if err := s.findUnreadyNode(); err != nil {
 			return err
@@ -71,9 +71,9 @@ func (s *Simulation) WaitForSync() {
 					return fmt.Errorf("P3: %v does not expose %v", node, head)
 				}
 			}
-			for _, offender := range offenders {
-				if !slices.Contains(node.promisedProofs, offender) {
-					return fmt.Errorf("P4: %v has no proof against %v", node, offender)
+			for _, accused := range suspects {
+				if !slices.Contains(node.promisedProofs, accused.member) && node.mustConvict(accused) {
+					return fmt.Errorf("P4: %v has no proof against %v", node, accused.member)
 				}
 			}
 		}
@@ -103,22 +103,34 @@ func (s *Simulation) listHonestHeads() (heads []block.ID) {
 	return heads
 }
 
-// listOffenders returns the members against which an honest node holds a
-// proof, or of which honest nodes expose two blocks that ignore each other.
-func (s *Simulation) listOffenders() (offenders []block.MemberID) {
+// suspect is what the honest nodes hold against a dishonest member at one time.
+type suspect struct {
+	member      block.MemberID
+	heads       []block.ID
+	isConvicted bool
+}
+
+func (s *Simulation) listSuspects() (suspects []suspect) {
 	for _, index := range s.config.Dishonest {
-		suspect := s.Organizations[index].ID
-		var heads []block.ID
-		isConvicted := false
+		next := suspect{member: s.Organizations[index].ID}
 		for _, node := range s.ListHonestNodes() {
-			heads = append(heads, node.exposure.Frontier().HeadsOf(suspect)...)
-			isConvicted = isConvicted || slices.Contains(node.promisedProofs, suspect)
+			next.heads = append(next.heads, node.exposure.Frontier().HeadsOf(next.member)...)
+			next.isConvicted = next.isConvicted || slices.Contains(node.promisedProofs, next.member)
 		}
-		if isConvicted || !s.checker.IsOneChain(heads) {
-			offenders = append(offenders, suspect)
-		}
+		suspects = append(suspects, next)
 	}
-	return offenders
+	return suspects
+}
+
+// mustConvict reports whether an honest node had a proof against the suspect, or
+// honest nodes exposed two of its blocks that ignore each other. Blocks after a
+// revocation do not count: they are not relayed, so no node may ever see both.
+func (n *Node) mustConvict(accused suspect) bool {
+	lastSequence := uint64(block.MaxSequence)
+	if member, _ := n.Core().Replica.Roster().Member(accused.member); member.Revocation != nil {
+		lastSequence = member.Revocation.Sequence
+	}
+	return accused.isConvicted || !n.simulation.checker.IsOneChain(accused.heads, lastSequence)
 }
 
 // CheckFinalState ends a run whose faults and load have ended. It requires

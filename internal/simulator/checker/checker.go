@@ -77,15 +77,19 @@ func (c *Checker) HasTag(tag block.Tag) bool {
 	return slices.ContainsFunc(c.blocks, func(exposed *Block) bool { return slices.Contains(exposed.Tags, tag) })
 }
 
-// IsOneChain reports whether exposed blocks of one creator all lie on one chain.
-func (c *Checker) IsOneChain(ids []block.ID) bool {
+// IsOneChain reports whether exposed blocks of one creator and their ancestors
+// form one chain up to lastSequence.
+func (c *Checker) IsOneChain(ids []block.ID, lastSequence uint64) bool {
+	findAncestor := func(id block.ID, sequence uint64) block.ID {
+		for id.Sequence > sequence {
+			id = c.blocksByID[id].Predecessors[0]
+		}
+		return id
+	}
 	ids = slices.SortedFunc(slices.Values(ids), block.ID.Compare)
 	for index := 1; index < len(ids); index++ {
-		ancestor := ids[index]
-		for ancestor.Sequence > ids[index-1].Sequence {
-			ancestor = c.blocksByID[ancestor].Predecessors[0]
-		}
-		if ancestor != ids[index-1] {
+		sequence := min(ids[index-1].Sequence, lastSequence)
+		if findAncestor(ids[index-1], sequence) != findAncestor(ids[index], sequence) {
 			return false
 		}
 	}
