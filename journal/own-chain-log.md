@@ -84,3 +84,6 @@ Letting the client hold a batch back while 16 are unanswered gave 31,965, 42,059
 - **Key tables that grow eightfold.** 500,000 keys occupied 153 MB. They now grow fourfold.
 - **Trusting the content of an entry that is read back.** The simulator flipped a bit in the only copy of an uncommitted
   entry, and all three nodes committed it. Such an entry is now verified when it is read.
+- **An ordinary election timeout after a rollback.** A rolled-back node raises the term, which deposes the leader. In
+  `workloads/erasure.json` the slowest append took 0.9 s, the length of that timeout. The deposed leader now campaigns
+  at once.

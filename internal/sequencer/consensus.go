@@ -113,9 +113,14 @@ func (s *Sequencer) handleRaftMessage(peer *sibling, body *binenc.Reader) {
 		}
 	default:
 	}
+	wasLeader := s.isLeader()
 	s.stepRaft(message)
 	// The handlers of the next message rely on the mirrored state and the log.
 	s.processReady()
+	if wasLeader && !s.isLeader() && message.GetType() == raftpb.MsgAppResp {
+		// A recovering node has raised the term, and nobody else is campaigning.
+		s.startCampaign()
+	}
 }
 
 // conflictsWithCommitted reports what only the loss of two disks or an override

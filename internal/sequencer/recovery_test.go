@@ -245,7 +245,13 @@ func TestWipedFollowerCatchesUpUnderLiveLeader(t *testing.T) {
 	leader.appendRecords(3000)
 	follower.kill()
 	follower.disk.Wipe()
+	term := leader.Status().Term
 	follower.start()
+	c.waitUntil("a new term", func() bool { return leader.Status().Term > term })
+	start := c.clock.Elapsed()
+	if leader.appendRecords(1); c.clock.Elapsed()-start > 100*time.Millisecond {
+		t.Fatalf("the new term delayed an append by %s of simulated time", c.clock.Elapsed()-start)
+	}
 	c.checkAcknowledged()
 }
 
