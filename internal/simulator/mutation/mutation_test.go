@@ -34,9 +34,9 @@ var mutations = []mutation{
 	},
 	{
 		name: "sign before commit", directory: "sequencer",
-		original: "state.queue = remaining",
+		original: "clear(eligible[:count])",
 		// The prediction is right unless the leader fails before the entry commits.
-		replacement: `state.queue = remaining
+		replacement: `clear(eligible[:count])
 			if item, _ := ownchain.DecodeItem(batch[0].Items[0]); item.Kind == ownchain.ItemRecord &&
 				s.chain.AppliedIndex() == s.log.Last().Index && must(s.chain.FindKey(item.Key)) == 0 {
 				head := s.chain.Head()
