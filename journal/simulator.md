@@ -45,6 +45,8 @@ of seeds, and several appeared only after a new kind of fault was added. Numbers
 - Blocks after a revocation are not relayed. If two organizations that are not peers hold conflicting ones, no node sees
   both and the fork is never proved (1 in 10,000 seeds). The member is barred anyway. The check of P4 demanded such a proof
   at first, and now ends at the revocation.
+- A proof is lost if the disk of its only holder is wiped or corrupted before any neighbor has it. The simulator at first
+  allowed that for a wipe only, and went on crediting a corrupt node with the proof (1 in 20,000 seeds).
 
 ## Mistakes in the simulator
 

@@ -69,6 +69,9 @@ func (n *Node) Start() {
 	}
 	s, o := n.simulation, n.organization
 	s.logf("%v starts", n)
+	if n.exposure.IsDiskCorrupt {
+		n.promisedProofs = nil // updatePeers lists those that have survived
+	}
 	started := &process{}
 	clockOffset := s.Clock.DrawDuration(-s.config.MaxClockOffset, s.config.MaxClockOffset)
 	for index := range started.loops {
