@@ -34,6 +34,7 @@ of seeds, and several appeared only after a new kind of fault was added. Numbers
 | 7 | Corrupt ranges were requested once per second, and a reader finds them one by one | 20 flipped bits kept a node unavailable for over 10 s | 1 in 10,000 | The next request follows each repair |
 | 8 | Heads were not compared for a member revoked at sequence 0 | Its forks were never proved | 1 in 10,000 | Heads are always compared |
 | 9 | The node did not sync the parent of a new data directory | An early power loss could remove all data | Every seed | `datadir` syncs it. The simulator does not run that package; it showed the loss with a new directory of its own |
+| 10 | Raft repeated a probe, with its entries, for each of the heartbeat responses that a stalled link delivered at once | 17 MB of duplicates kept a wiped node from recovering within 10 s on a 1 MiB/s link | 1 in 10,000 | One copy of a probe per tick |
 
 ## Limits of the design that it showed
 

@@ -215,6 +215,13 @@ func (s *Sequencer) sendRaftMessage(message *raftpb.Message) {
 		if len(message.GetEntries()) == 0 && !isProbeDue && s.getProgress(peer).State == tracker.StateReplicate {
 			return
 		}
+		// Raft repeats a probe, with its entries, for each heartbeat response, and
+		// a link that was stalled delivers many of those at once.
+		sent := sentAppend{message.GetIndex(), len(message.GetEntries()), s.tickCount}
+		if sent.entryCount > 0 && sent == peer.follower.lastAppend && s.getProgress(peer).State == tracker.StateProbe {
+			return
+		}
+		peer.follower.lastAppend = sent
 	}
 	peer.send(messageRaft, func(dst []byte) []byte { return must(proto.MarshalOptions{}.MarshalAppend(dst, message)) })
 }

@@ -20,6 +20,14 @@ type followerState struct {
 	sent         progress
 	// isProbeDue lets the next empty append through, which detects lost entries.
 	isProbeDue bool
+	lastAppend sentAppend
+}
+
+// sentAppend identifies an append message within one tick.
+type sentAppend struct {
+	previousIndex uint64
+	entryCount    int
+	tick          uint64
 }
 
 func (s *Sequencer) sendProgress() {
