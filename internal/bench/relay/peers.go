@@ -150,7 +150,7 @@ func (p *peers) greet(link *peerLink, members []block.MemberID) {
 		}
 	}
 	link.send(&routes)
-	link.send(&wire.State{IsRecovered: true})
+	link.send(&wire.State{MemberCount: uint64(len(members)), IsRecovered: true})
 	p.advertise(link)
 }
 
