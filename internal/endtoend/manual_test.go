@@ -12,7 +12,7 @@ import (
 	"github.com/salvora/blocklace/internal/testtool"
 )
 
-func TestShellExamplesOfTheAPIManual(t *testing.T) {
+func TestShellExamplesOfTheManual(t *testing.T) {
 	testtool.FindProgram(t, "curl")
 	testtool.FindProgram(t, "jq")
 	directory, binaries := t.TempDir(), t.TempDir()
@@ -24,12 +24,13 @@ func TestShellExamplesOfTheAPIManual(t *testing.T) {
 	requireNoError(t, os.Symlink(executable, filepath.Join(binaries, "lace")))
 
 	for page, expected := range map[string]string{
-		"api.md":       `(?s)"creator_name": "org-0".*hello$`,
-		"decisions.md": `(?s)terms +"\{\\"amount.*org-1 +approve.*org-0 +commit.*records erased: 1`,
+		"README.md":         `(?s)"creator_name": "org-0".*CONTENT_STATE_HELD_ELSEWHERE\nhello$`,
+		"docs/decisions.md": `(?s)terms +"\{\\"amount.*org-1 +approve.*org-0 +commit.*records erased: 1`,
 	} {
-		text, err := os.ReadFile(filepath.Join("..", "..", "docs", page))
+		text, err := os.ReadFile(filepath.Join("..", "..", page))
 		requireNoError(t, err)
-		script := regexp.MustCompile("(?s)```sh\n(.*?)```").FindStringSubmatch(string(text))[1]
+		// The example is the first sh block that starts by defining a function.
+		script := regexp.MustCompile("(?s)```sh\n(\\w+\\(\\) .*?)```").FindStringSubmatch(string(text))[1]
 		command := exec.CommandContext(newContext(t), "bash", "-euo", "pipefail", "-c", strings.ReplaceAll(script, "/tmp/net", directory))
 		command.Dir, command.Env = t.TempDir(), append(os.Environ(), "PATH="+binaries+":"+os.Getenv("PATH"))
 		if output, err := command.CombinedOutput(); err != nil || !regexp.MustCompile(expected).Match(output) {
