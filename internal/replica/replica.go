@@ -95,6 +95,7 @@ type Replica struct {
 	isPollScheduled   bool
 	hasChanged        bool // something happened since the last housekeeping
 	nextHousekeeping  time.Time
+	syncedAt          time.Time
 }
 
 // New returns a running replica.

@@ -188,7 +188,9 @@ func (r *Replica) sendMessages(recipient *connection, now time.Time) (isBusy boo
 			recipient.Send(recipient.sentState)
 		}
 	}
-	recipient.flush()
+	if neighbor.IsSibling() || r.isSlowTaskDue(&recipient.flushedAt, len(recipient.unsent) > 0, now) {
+		recipient.flush()
+	}
 	return isBusy || neighbor.IsLagging() || recipient.isAdvertising
 }
 
@@ -208,6 +210,21 @@ func (r *Replica) advertise(recipient *connection, now time.Time) {
 	}
 }
 
+// isSlowTaskDue limits a task to every second step under load, and records its
+// run in lastRun. The tasks are writes to peers and fsync, which make up most of
+// a step's cost but only three of the seven hops of a block and its last wait.
+func (r *Replica) isSlowTaskDue(lastRun *time.Time, hasWork bool, now time.Time) bool {
+	if !hasWork {
+		return false
+	}
+	if now.Sub(*lastRun) < r.options.FlushInterval*3/2 {
+		r.trigger.Fire()
+		return false
+	}
+	*lastRun = now
+	return true
+}
+
 // startSync writes the step's groups and starts an fsync unless one is running.
 func (r *Replica) startSync() {
 	if !r.hasUnsyncedBlocks {
@@ -217,12 +234,12 @@ func (r *Replica) startSync() {
 		r.fail(err)
 		return
 	}
-	if r.isSyncing {
+	startedAt := r.options.Loop.Now()
+	if r.isSyncing || !r.isSlowTaskDue(&r.syncedAt, true, startedAt) {
 		return
 	}
 	r.isSyncing, r.hasUnsyncedBlocks = true, false
 	var err error
-	startedAt := r.options.Loop.Now()
 	r.options.Loop.Offload(func() { err = r.options.Store.Sync() }, func() {
 		r.isSyncing, r.hasChanged = false, true
 		r.counters.Syncs++

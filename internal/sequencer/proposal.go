@@ -129,6 +129,7 @@ func (s *Sequencer) handleProposal(peer *sibling, body *binenc.Reader) {
 // proposeEntry appends the front of the leader's queue to the log as one entry.
 func (s *Sequencer) proposeEntry() {
 	state := &s.proposals
+	s.measureCommitLatency()
 	uncommittedCount := s.log.Last().Index - s.consensus.commit
 	if len(state.queue) == 0 || uncommittedCount >= maxUncommittedFullEntries || s.log.UnsyncedBytes() > maxUnsyncedBytes {
 		return
@@ -142,11 +143,14 @@ func (s *Sequencer) proposeEntry() {
 		}
 		eligible = state.queue[i : i+1]
 	}
-	count, size := 0, 0
+	count, itemCount, size := 0, 0, 0
 	for ; count < len(eligible) && size < maxEntryBytes; count++ {
-		size += eligible[count].size
+		itemCount, size = itemCount+len(eligible[count].Items), size+eligible[count].size
 	}
 	if uncommittedCount >= maxUncommittedEntries && size < maxEntryBytes || s.consensus.node.BasicStatus().LeadTransferee != raft.None {
+		return
+	}
+	if size < maxEntryBytes && !s.admitRound(itemCount, count > 1 || uncommittedCount > 0) {
 		return
 	}
 	batch := make([]*ownchain.Proposal, count)

@@ -102,6 +102,7 @@ type Sequencer struct {
 	inboxMutex sync.Mutex
 	inbox      []event
 	wakeup     *eventloop.Trigger
+	pacing     pacing
 	isStopped  atomic.Bool
 
 	statusMutex        sync.Mutex
