@@ -55,13 +55,6 @@ func (m *MemberID) UnmarshalText(text []byte) error { return decodeHex("member I
 // Signature is an Ed25519 signature.
 type Signature [64]byte
 
-// ParseSignature parses the hexadecimal form of a signature.
-func ParseSignature(text string) (Signature, error) {
-	var value Signature
-	err := value.UnmarshalText([]byte(text))
-	return value, err
-}
-
 func (s Signature) String() string { return hex.EncodeToString(s[:]) }
 
 // MarshalText returns lowercase hexadecimal text.
@@ -72,13 +65,6 @@ func (s *Signature) UnmarshalText(text []byte) error { return decodeHex("signatu
 
 // PublicKey is an Ed25519 public key.
 type PublicKey [32]byte
-
-// ParsePublicKey parses the hexadecimal form of a public key.
-func ParsePublicKey(text string) (PublicKey, error) {
-	var value PublicKey
-	err := value.UnmarshalText([]byte(text))
-	return value, err
-}
 
 func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
 
@@ -108,13 +94,6 @@ func (t *Tag) UnmarshalText(text []byte) error { return decodeHex("tag", t[:], t
 
 // Salt is the random secret that hides one part of a record.
 type Salt [32]byte
-
-// ParseSalt parses the hexadecimal form of a salt.
-func ParseSalt(text string) (Salt, error) {
-	var value Salt
-	err := value.UnmarshalText([]byte(text))
-	return value, err
-}
 
 func (s Salt) String() string { return hex.EncodeToString(s[:]) }
 

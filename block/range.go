@@ -23,9 +23,6 @@ type Range struct {
 	Signature Signature
 }
 
-// MinEncodedRangeSize is a lower bound of Range.EncodedSize.
-const MinEncodedRangeSize = fixedRangeSize + 4
-
 const fixedRangeSize = len(MemberID{}) + len(Hash{}) + len(Signature{})
 
 // Last returns the sequence of the signed block.

@@ -12,7 +12,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/salvora/blocklace/internal/atomicfile"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/salvora/blocklace/internal/durable"
 )
 
 const (
@@ -147,7 +149,7 @@ func (l *Log) openSegment(segment int) error {
 	}
 	size, err := terminateLastLine(file)
 	if err == nil && size == 0 {
-		err = atomicfile.SyncDirectory(l.directory)
+		err = durable.SyncDirectory(vfs.Default, l.directory)
 	}
 	if err != nil {
 		return errors.Join(err, file.Close())

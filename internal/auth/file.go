@@ -5,8 +5,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/salvora/blocklace/internal/atomicfile"
 	"github.com/salvora/blocklace/internal/config"
+	"github.com/salvora/blocklace/internal/durable"
 )
 
 type tokenFile struct {
@@ -34,5 +34,5 @@ func SaveFile(path string, tokens []Token) error {
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return atomicfile.Write(path, data)
+	return durable.WriteFile(path, data, durable.PrivateMode)
 }

@@ -10,9 +10,11 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/atomicfile"
 	"github.com/salvora/blocklace/internal/datadir"
+	"github.com/salvora/blocklace/internal/durable"
 	"github.com/salvora/blocklace/internal/network"
 )
 
@@ -71,7 +73,7 @@ func extractFile(target string, data io.Reader) error {
 func install(staging string, directory *datadir.Directory) error {
 	err := filepath.WalkDir(staging, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.IsDir() {
-			return atomicfile.SyncDirectory(path)
+			return durable.SyncDirectory(vfs.Default, path)
 		}
 		return err
 	})
@@ -87,5 +89,5 @@ func install(staging string, directory *datadir.Directory) error {
 			return err
 		}
 	}
-	return atomicfile.SyncDirectory(directory.Path)
+	return durable.SyncDirectory(vfs.Default, directory.Path)
 }

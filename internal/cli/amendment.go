@@ -13,8 +13,8 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/client"
+	"github.com/salvora/blocklace/internal/durable"
 	"github.com/salvora/blocklace/internal/jsonfile"
-	"github.com/salvora/blocklace/internal/pki"
 	"github.com/salvora/blocklace/roster"
 )
 
@@ -143,7 +143,7 @@ func replaceAmendment(path string, amendment *roster.Amendment) error {
 	if err != nil {
 		return err
 	}
-	return pki.ReplaceFile(path, data, pki.PublicMode)
+	return durable.WriteFile(path, data, durable.PublicMode)
 }
 
 // printAmendment calls save and prints the amendment, unless a signature is invalid.

@@ -6,17 +6,16 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/blocklace/client"
-	"github.com/salvora/blocklace/internal/atomicfile"
 	"github.com/salvora/blocklace/internal/backup"
 	"github.com/salvora/blocklace/internal/config"
 	"github.com/salvora/blocklace/internal/datadir"
+	"github.com/salvora/blocklace/internal/durable"
 	"github.com/salvora/blocklace/internal/node"
 )
 
@@ -45,13 +44,11 @@ administer and read_content.`,
 }
 
 func downloadBackup(ctx context.Context, env *environment, api *client.Client, nodeIndex int, includesGraph bool, path string) (manifest backup.Manifest, err error) {
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.partial")
-	if err != nil {
-		return manifest, err
-	}
-	defer os.Remove(file.Name()) //nolint:errcheck // The file is gone after a successful rename.
-	stream, err := api.OpenBackup(ctx, nodeIndex, includesGraph)
-	if err == nil {
+	err = durable.StreamFile(path, durable.PrivateMode, func(file io.Writer) error {
+		stream, err := api.OpenBackup(ctx, nodeIndex, includesGraph)
+		if err != nil {
+			return err
+		}
 		defer stream.Close()
 		bar := env.newProgressBar("downloading", -1, progressbar.OptionShowBytes(true))
 		defer func() { _ = bar.Finish() }()
@@ -59,14 +56,9 @@ func downloadBackup(ctx context.Context, env *environment, api *client.Client, n
 		if manifest, err = backup.Verify(saved); err == nil {
 			_, err = io.Copy(io.Discard, saved)
 		}
-	}
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return manifest, err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return manifest, err
-	}
-	return manifest, atomicfile.SyncDirectory(filepath.Dir(path))
+		return err
+	})
+	return manifest, err
 }
 
 func describeBackup(manifest backup.Manifest) string {

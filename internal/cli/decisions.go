@@ -16,7 +16,7 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/client"
-	"github.com/salvora/blocklace/internal/atomicfile"
+	"github.com/salvora/blocklace/internal/durable"
 )
 
 // maxDisclosureBytes admits a disclosure of the largest record.
@@ -56,7 +56,7 @@ func setUpProposal(env *environment, command *cobra.Command, propose proposeFunc
 		if err := env.printResult(result, func(w io.Writer) { fmt.Fprintln(w, proposal.GetId()) }); err != nil || *outputPath == "" {
 			return err
 		}
-		if err := atomicfile.Write(*outputPath, proposal.GetDisclosure()); err != nil {
+		if err := durable.WriteFile(*outputPath, proposal.GetDisclosure(), durable.PrivateMode); err != nil {
 			return withHint(err, "the proposal exists; run 'lace disclose "+proposal.GetId()+"'")
 		}
 		return nil

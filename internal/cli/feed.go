@@ -13,7 +13,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/client"
-	"github.com/salvora/blocklace/internal/atomicfile"
+	"github.com/salvora/blocklace/internal/durable"
 )
 
 // feedFlags collects the flags that list and watch share.
@@ -66,7 +66,7 @@ func (f *feedFlags) printPage(env *environment, blocks []*lacev1.Block, cursor s
 	if err := output.Flush(); err != nil || f.cursorPath == "" {
 		return err
 	}
-	return atomicfile.Write(f.cursorPath, []byte(cursor+"\n"))
+	return durable.WriteFile(f.cursorPath, []byte(cursor+"\n"), durable.PrivateMode)
 }
 
 func newListCommand(env *environment) *cobra.Command {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/durable"
 	"github.com/salvora/blocklace/internal/pki"
 	"github.com/salvora/blocklace/internal/rosterfile"
 	"github.com/salvora/blocklace/roster"
@@ -123,5 +124,5 @@ func createDocument(path string, encode func() ([]byte, error)) error {
 	if err != nil {
 		return err
 	}
-	return pki.CreateFile(path, data, pki.PublicMode)
+	return durable.CreateFile(path, data, durable.PublicMode)
 }

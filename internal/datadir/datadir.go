@@ -9,7 +9,9 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"github.com/salvora/blocklace/internal/atomicfile"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/salvora/blocklace/internal/durable"
 )
 
 // The subdirectories of a data directory.
@@ -74,7 +76,7 @@ func createDurably(path string) error {
 		return err
 	}
 	// A parent that the node may not read was set up by an administrator.
-	if err := atomicfile.SyncDirectory(parent); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) {
+	if err := durable.SyncDirectory(vfs.Default, parent); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) {
 		return err
 	}
 	return nil
@@ -116,7 +118,7 @@ func (d *Directory) ClearBootstrap() error {
 	if err := os.RemoveAll(filepath.Join(d.Path, bootstrapName)); err != nil {
 		return err
 	}
-	return atomicfile.SyncDirectory(d.Path)
+	return durable.SyncDirectory(vfs.Default, d.Path)
 }
 
 // MeasureSpace returns the available and total bytes of the directory's file system.

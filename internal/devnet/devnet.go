@@ -8,9 +8,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/salvora/blocklace/internal/atomicfile"
 	"github.com/salvora/blocklace/internal/config"
 	"github.com/salvora/blocklace/internal/console"
+	"github.com/salvora/blocklace/internal/durable"
 	"github.com/salvora/blocklace/internal/jsonfile"
 	"github.com/salvora/blocklace/internal/network"
 )
@@ -179,5 +179,5 @@ func (m *Manifest) write(path string) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(path, data)
+	return durable.WriteFile(path, data, durable.PrivateMode)
 }

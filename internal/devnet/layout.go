@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/blocklace/internal/auth"
 	"github.com/salvora/blocklace/internal/config"
 	"github.com/salvora/blocklace/internal/datadir"
+	"github.com/salvora/blocklace/internal/durable"
 	"github.com/salvora/blocklace/internal/pki"
 	"github.com/salvora/blocklace/internal/signer"
 )
@@ -51,7 +52,7 @@ func (n *Network) WriteGenesis(directory string) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(directory, GenesisName), data, pki.PublicMode)
+	return os.WriteFile(filepath.Join(directory, GenesisName), data, durable.PublicMode)
 }
 
 // WriteProfile writes the organization's client profile and root key under the
@@ -66,7 +67,7 @@ func (o *Organization) WriteProfile(directory string) (string, error) {
 		os.MkdirAll(locate(""), 0o700),
 		pki.WritePrivateKey(locate("root.key"), o.RootKey),
 		pki.WriteCertificate(locate(authorityName), o.APIAuthority.Leaf),
-		os.WriteFile(locate(tokenName), []byte(o.Token+"\n"), pki.PrivateMode),
+		os.WriteFile(locate(tokenName), []byte(o.Token+"\n"), durable.PrivateMode),
 		profile.Save(locate(profileName)),
 	)
 }

@@ -13,8 +13,8 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/atomicfile"
 	"github.com/salvora/blocklace/internal/binenc"
+	"github.com/salvora/blocklace/internal/durable"
 )
 
 const (
@@ -81,7 +81,7 @@ func (t *referenceTable) writeCheckpoint(files []*sortedFile, heads block.Fronti
 	for _, file := range files {
 		data = binary.BigEndian.AppendUint64(data, file.end)
 	}
-	if err := atomicfile.Write(filepath.Join(t.directory, checkpointName), appendChecksum(heads.AppendEncoding(data))); err != nil {
+	if err := durable.WriteFile(filepath.Join(t.directory, checkpointName), appendChecksum(heads.AppendEncoding(data)), durable.PrivateMode); err != nil {
 		return err
 	}
 	t.files, t.savedHeads = files, heads

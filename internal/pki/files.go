@@ -12,15 +12,9 @@ import (
 	"io"
 	"os"
 
-	"github.com/salvora/blocklace/internal/atomicfile"
+	"github.com/salvora/blocklace/internal/durable"
 	"github.com/salvora/blocklace/internal/hsm"
 	"github.com/salvora/blocklace/internal/jsonfile"
-)
-
-// File modes.
-const (
-	PrivateMode os.FileMode = 0o600
-	PublicMode  os.FileMode = 0o644
 )
 
 const (
@@ -48,7 +42,7 @@ func WritePrivateKey(path string, key crypto.PrivateKey) error {
 	if err != nil {
 		return fmt.Errorf("encode key for %s: %w", path, err)
 	}
-	return CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: privateKeyType, Bytes: encoding}), PrivateMode)
+	return durable.CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: privateKeyType, Bytes: encoding}), durable.PrivateMode)
 }
 
 // ReadPrivateKey reads a key file, which holds either a PKCS #8 PEM block or a
@@ -59,7 +53,7 @@ func ReadPrivateKey(path string) (crypto.Signer, error) {
 		return nil, err
 	}
 	if mode := info.Mode().Perm(); mode&0o007 != 0 {
-		return nil, fmt.Errorf("key file %s has mode %04o, which lets other users access it; expected %04o", path, mode, PrivateMode)
+		return nil, fmt.Errorf("key file %s has mode %04o, which lets other users access it; expected %04o", path, mode, durable.PrivateMode)
 	}
 	return readTextFile(path, func(text []byte) (crypto.Signer, error) {
 		if isTokenURI(text) {
@@ -91,7 +85,7 @@ func WritePublicKey(path string, key crypto.PublicKey) error {
 	if err != nil {
 		return fmt.Errorf("encode key for %s: %w", path, err)
 	}
-	return CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: publicKeyType, Bytes: encoding}), PublicMode)
+	return durable.CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: publicKeyType, Bytes: encoding}), durable.PublicMode)
 }
 
 // ReadPublicKey reads the public key from a public key, certificate or private
@@ -118,7 +112,7 @@ func ReadPublicKey(path string) (crypto.PublicKey, error) {
 
 // WriteCertificate creates or atomically replaces a PEM file.
 func WriteCertificate(path string, certificate *x509.Certificate) error {
-	return ReplaceFile(path, pem.EncodeToMemory(&pem.Block{Type: certificateType, Bytes: certificate.Raw}), PublicMode)
+	return durable.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: certificateType, Bytes: certificate.Raw}), durable.PublicMode)
 }
 
 // ReadCertificate reads the first certificate of a PEM file.
@@ -159,24 +153,4 @@ func parsePEM[T any](text []byte, blockType string, parse func([]byte) (T, error
 		return value, fmt.Errorf("expected a PEM block of type %q", blockType)
 	}
 	return parse(pemBlock.Bytes)
-}
-
-// CreateFile is ReplaceFile, but fails with os.ErrExist instead of replacing a file.
-func CreateFile(path string, data []byte, mode os.FileMode) error {
-	placeholder, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, mode)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(placeholder.Close(), ReplaceFile(path, data, mode)); err != nil {
-		return errors.Join(err, os.Remove(path))
-	}
-	return nil
-}
-
-// ReplaceFile atomically creates or replaces a file and syncs it.
-func ReplaceFile(path string, data []byte, mode os.FileMode) error {
-	if err := atomicfile.Write(path, data); err != nil || mode == PrivateMode {
-		return err
-	}
-	return os.Chmod(path, mode)
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/durable"
 	"github.com/salvora/blocklace/internal/network"
 	"github.com/salvora/blocklace/internal/testnetwork"
 	"github.com/salvora/blocklace/roster"
@@ -86,7 +87,7 @@ func TestMaterialIsAFunctionOfItsSeed(t *testing.T) {
 
 func TestReadPublicKeyLoadsNoModule(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "node.pub")
-	must(0, os.WriteFile(path, []byte("pkcs11:token=a;object=b?module-path=missing.so&pin-source=pin\n"), PrivateMode))
+	must(0, os.WriteFile(path, []byte("pkcs11:token=a;object=b?module-path=missing.so&pin-source=pin\n"), durable.PrivateMode))
 	if _, err := ReadPublicKey(path); !errors.Is(err, ErrTokenKey) {
 		t.Errorf("error is %v, expected ErrTokenKey", err)
 	}
@@ -99,7 +100,7 @@ func TestKeyFiles(t *testing.T) {
 	material, directory := generateMaterial(1), t.TempDir()
 	keyPath, certificatePath := filepath.Join(directory, "node.key"), filepath.Join(directory, "node.crt")
 	must(0, errors.Join(WritePrivateKey(keyPath, material.NodeKeys[0]), WriteCertificate(certificatePath, material.Certificates[1])))
-	if mode := must(os.Stat(keyPath)).Mode(); mode != PrivateMode {
+	if mode := must(os.Stat(keyPath)).Mode(); mode != durable.PrivateMode {
 		t.Errorf("key file has mode %s", mode)
 	}
 	if err := WritePrivateKey(keyPath, material.RootKey); !errors.Is(err, os.ErrExist) {
@@ -111,12 +112,12 @@ func TestKeyFiles(t *testing.T) {
 
 	must(0, WriteCertificate(certificatePath, material.Certificates[0]))
 	savedOnWindows := append([]byte("\ufeff"), bytes.ReplaceAll(must(os.ReadFile(certificatePath)), []byte("\n"), []byte("\r\n"))...)
-	must(0, os.WriteFile(certificatePath, savedOnWindows, PublicMode))
+	must(0, os.WriteFile(certificatePath, savedOnWindows, durable.PublicMode))
 	if pair, err := LoadKeyPair(certificatePath, keyPath); err != nil || !material.NodeKeys[0].Equal(pair.PrivateKey) {
 		t.Errorf("LoadKeyPair returned another key, or %v", err)
 	}
 
-	must(0, os.Chmod(keyPath, PublicMode))
+	must(0, os.Chmod(keyPath, durable.PublicMode))
 	if _, err := ReadPrivateKey(keyPath); err == nil || !strings.Contains(err.Error(), "mode 0644") {
 		t.Errorf("reading a world-readable key returned %v", err)
 	}

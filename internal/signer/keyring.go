@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/durable"
 	"github.com/salvora/blocklace/internal/jsonfile"
 	"github.com/salvora/blocklace/internal/pki"
 )
@@ -151,7 +152,7 @@ func WriteCredential(path string, credential block.Credential) error {
 	if err != nil {
 		return err
 	}
-	return pki.ReplaceFile(path, data, pki.PublicMode)
+	return durable.WriteFile(path, data, durable.PublicMode)
 }
 
 // ReadCredential reads a credential file. It verifies no signature.

@@ -17,7 +17,7 @@ type Chain struct {
 	// branch makes the commitments of forks differ.
 	branch    uint64
 	forkCount uint64
-	// base is the block before blocks[0].
+	// base stands for sequence 0, the parent of blocks[0].
 	base        block.ID
 	blocks      []chainBlock
 	bodies      []byte
@@ -43,14 +43,14 @@ func (m *Member) NewChain() *Chain {
 }
 
 // Head returns the last block, or sequence 0 with the network ID.
-func (c *Chain) Head() block.ID { return c.IDAt(c.base.Sequence + uint64(len(c.blocks))) }
+func (c *Chain) Head() block.ID { return c.IDAt(uint64(len(c.blocks))) }
 
 // IDAt returns the ID of the block at sequence.
 func (c *Chain) IDAt(sequence uint64) block.ID {
-	if sequence == c.base.Sequence {
+	if sequence == 0 {
 		return c.base
 	}
-	return block.ID{Creator: c.base.Creator, Sequence: sequence, Hash: c.blocks[sequence-c.base.Sequence-1].hash}
+	return block.ID{Creator: c.base.Creator, Sequence: sequence, Hash: c.blocks[sequence-1].hash}
 }
 
 // AppendHeader appends a block with the Commitment, Pointers, Tags and Empty
@@ -130,24 +130,17 @@ func (c *Chain) Fork(sequence uint64) *Chain {
 	return &Chain{
 		member: c.member, branch: binary.BigEndian.Uint64(digest[:]), base: c.base, signedUntil: sequence,
 		// Clipping makes the fork copy the shared prefix at its first append.
-		blocks: slices.Clip(c.blocks[:sequence-c.base.Sequence]),
+		blocks: slices.Clip(c.blocks[:sequence]),
 		bodies: slices.Clip(c.bodies[:c.getBodyEnd(sequence)]),
 		keys:   slices.DeleteFunc(slices.Clone(c.keys), func(key chainKey) bool { return key.sequence > max(sequence, 1) }),
 	}
 }
 
-// Discard frees all blocks, so that a long history needs constant memory and
-// forks from the head are cheap. Only Head remains accessible.
-func (c *Chain) Discard() {
-	c.base, c.blocks, c.bodies = c.Head(), nil, nil
-	c.signedUntil = c.base.Sequence
-}
-
 func (c *Chain) getBodyEnd(sequence uint64) int {
-	if sequence == c.base.Sequence {
+	if sequence == 0 {
 		return 0
 	}
-	return c.blocks[sequence-c.base.Sequence-1].bodyEnd
+	return c.blocks[sequence-1].bodyEnd
 }
 
 func (c *Chain) findKey(sequence uint64) *chainKey {

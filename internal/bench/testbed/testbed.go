@@ -21,8 +21,8 @@ import (
 	"github.com/salvora/blocklace/internal/bench/trial"
 	"github.com/salvora/blocklace/internal/datadir"
 	"github.com/salvora/blocklace/internal/devnet"
+	"github.com/salvora/blocklace/internal/durable"
 	"github.com/salvora/blocklace/internal/network"
-	"github.com/salvora/blocklace/internal/pki"
 	"github.com/salvora/blocklace/internal/workload"
 )
 
@@ -156,7 +156,7 @@ func (b *Testbed) prepareData(ctx context.Context, logger *slog.Logger) error {
 	if err := b.generateHistory(ctx, b.Nodes, logger); err != nil {
 		return fmt.Errorf("generate history: %w", err)
 	}
-	return pki.CreateFile(b.getPath(preparedName), nil, pki.PublicMode)
+	return durable.CreateFile(b.getPath(preparedName), nil, durable.PublicMode)
 }
 
 // StartNodes starts the process of every local node.
@@ -181,7 +181,7 @@ func (b *Testbed) AnnounceStart(run *result.Run) error {
 	if err != nil {
 		return fmt.Errorf("encode plan: %w", err)
 	}
-	return pki.ReplaceFile(b.getPath(setupName, planName), data, pki.PublicMode)
+	return durable.WriteFile(b.getPath(setupName, planName), data, durable.PublicMode)
 }
 
 // WatchForPayload makes it a violation if the payload, or its unsalted digest,

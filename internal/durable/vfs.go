@@ -1,5 +1,3 @@
-// Package durable reads and replaces small files so that a crash leaves either
-// the old or the new contents.
 package durable
 
 import (

@@ -1,0 +1,56 @@
+package durable
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// File modes.
+const (
+	PrivateMode os.FileMode = 0o600
+	PublicMode  os.FileMode = 0o644
+)
+
+// WriteFile creates or replaces the file at path.
+func WriteFile(path string, data []byte, mode os.FileMode) error {
+	return StreamFile(path, mode, func(file io.Writer) error {
+		_, err := file.Write(data)
+		return err
+	})
+}
+
+// CreateFile is WriteFile, but fails with os.ErrExist instead of replacing a file.
+func CreateFile(path string, data []byte, mode os.FileMode) error {
+	placeholder, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, mode)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(placeholder.Close(), WriteFile(path, data, mode)); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}
+
+// StreamFile is WriteFile for contents that write produces. If write fails, the
+// file at path is unchanged.
+func StreamFile(path string, mode os.FileMode, write func(io.Writer) error) error {
+	directory := filepath.Dir(path)
+	temporary, err := os.CreateTemp(directory, filepath.Base(path)+".*.partial")
+	if err != nil {
+		return err
+	}
+	if err = write(temporary); err == nil && mode != PrivateMode {
+		err = temporary.Chmod(mode)
+	}
+	if err = errors.Join(err, temporary.Sync(), temporary.Close()); err == nil {
+		err = os.Rename(temporary.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(temporary.Name()))
+	}
+	return SyncDirectory(vfs.Default, directory)
+}
