@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -122,19 +123,44 @@ func TestExceededLimitFailsAndInapplicableFieldInvalidates(t *testing.T) {
 	}
 }
 
+var errLateStart = errors.New("the nodes were not ready at the start time")
+
+// runMachines runs each machine's share of a workload, starting after leadTime.
+func runMachines(t *testing.T, path string, machineCount int, leadTime time.Duration, outputDirectory string) error {
+	hosts, startTime := generateHosts(machineCount), time.Now().Add(leadTime).Format(time.RFC3339Nano)
+	var group errgroup.Group
+	for index := range machineCount {
+		group.Go(newCommand(t, "machine", path, "--hosts", hosts, "--index", strconv.Itoa(index), "--start-time", startTime,
+			"--data-directory", t.TempDir(), "--output-directory", outputDirectory, "--sample-interval", "5",
+			"--audit-timeout", (leadTime * 3 / 4).String()).Run)
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	// The test checks the exit code of the final merge.
+	if report, _ := newCommand(t, "merge", outputDirectory).Output(); bytes.Contains(report, []byte("at the start time")) {
+		return errLateStart
+	}
+	return nil
+}
+
 func TestMachinesProduceMergeableResults(t *testing.T) {
 	t.Parallel()
 	const machineCount = 6
 	path := writeWorkload(t, 2, "", `"limits": [`+completionLimits+`],
 	 "faults": [{"at_s": 1, "duration_s": 1, "action": "kill", "organizations": "1", "nodes": "leader"}]`)
-	hosts, startTime, output := generateHosts(machineCount), strconv.FormatInt(time.Now().Unix()+9, 10), t.TempDir()
-	var group errgroup.Group
-	for index := range machineCount {
-		group.Go(newCommand(t, "machine", path, "--hosts", hosts, "--index", strconv.Itoa(index), "--start-time", startTime,
-			"--data-directory", t.TempDir(), "--output-directory", output, "--sample-interval", "5", "--audit-timeout", "3s").Run)
-	}
-	if err := group.Wait(); err != nil {
-		t.Fatal(err)
+	// The machines agree on a start time in advance, so a slow computer needs a later one.
+	var output string
+	for leadTime := 8 * time.Second; ; leadTime *= 2 {
+		output = t.TempDir()
+		err := runMachines(t, path, machineCount, leadTime, output)
+		if err == nil {
+			break
+		}
+		if !errors.Is(err, errLateStart) || leadTime > time.Minute {
+			t.Fatal(err)
+		}
+		t.Logf("with a lead time of %v: %v", leadTime, err)
 	}
 	report := runForReport(t, 0, "merge", output)
 	if killCount := strings.Count(strings.Join(report.Notes, "\n"), "hit the leader"); killCount != 1 || report.Checks.ComparedHeads == 0 {
