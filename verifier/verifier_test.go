@@ -21,7 +21,7 @@ import (
 
 const vectorDirectory = "../testdata/vectors"
 
-func checkError(t *testing.T, err error) {
+func requireNoError(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -31,7 +31,7 @@ func checkError(t *testing.T, err error) {
 func readFile(t *testing.T, elements ...string) []byte {
 	t.Helper()
 	data, err := os.ReadFile(filepath.Join(elements...))
-	checkError(t, err)
+	requireNoError(t, err)
 	return data
 }
 
@@ -40,7 +40,7 @@ func newPythonCommand(t *testing.T, arguments ...string) *exec.Cmd {
 	t.Helper()
 	python := testtool.FindProgram(t, "python3.11", "python3.12", "python3.13", "python3.14")
 	scripts, err := filepath.Glob("*.py")
-	checkError(t, err)
+	requireNoError(t, err)
 	for _, script := range scripts {
 		readFile(t, script)
 	}
@@ -56,21 +56,21 @@ type outcome struct {
 // verifyMutants gives every mutant of every valid bundle in the test vectors to both verifiers.
 func verifyMutants(t *testing.T, mutate mutator) []outcome {
 	genesisPath, err := filepath.Abs(filepath.Join(vectorDirectory, "genesis.json"))
-	checkError(t, err)
+	requireNoError(t, err)
 	verifierPath, err := filepath.Abs(".")
-	checkError(t, err)
+	requireNoError(t, err)
 	command := newPythonCommand(t, verifierPath, "--genesis", genesisPath)
 	command.Dir, command.Stderr = t.TempDir(), t.Output()
 
 	genesis, err := roster.ParseGenesis(readFile(t, genesisPath))
-	checkError(t, err)
+	requireNoError(t, err)
 	members, err := roster.New(genesis)
-	checkError(t, err)
+	requireNoError(t, err)
 	var vectors []struct {
 		File  string
 		Valid bool
 	}
-	checkError(t, json.Unmarshal(readFile(t, vectorDirectory, "bundles.json"), &vectors))
+	requireNoError(t, json.Unmarshal(readFile(t, vectorDirectory, "bundles.json"), &vectors))
 
 	var outcomes []outcome
 	for _, vector := range vectors {
@@ -78,10 +78,10 @@ func verifyMutants(t *testing.T, mutate mutator) []outcome {
 			continue
 		}
 		var root any
-		checkError(t, json.Unmarshal(readFile(t, vectorDirectory, vector.File), &root))
+		requireNoError(t, json.Unmarshal(readFile(t, vectorDirectory, vector.File), &root))
 		for description, mutant := range mutateTree(root, mutate) {
 			name := strconv.Itoa(len(outcomes))
-			checkError(t, os.WriteFile(filepath.Join(command.Dir, name), mutant, 0o600))
+			requireNoError(t, os.WriteFile(filepath.Join(command.Dir, name), mutant, 0o600))
 			command.Args = append(command.Args, name)
 			outcomes = append(outcomes, outcome{description: vector.File + description, goReport: verifyInGo(t, members, mutant)})
 		}
@@ -97,7 +97,7 @@ func verifyMutants(t *testing.T, mutate mutator) []outcome {
 	}
 	for index, line := range lines {
 		var report map[string]any
-		checkError(t, json.Unmarshal(line, &report))
+		requireNoError(t, json.Unmarshal(line, &report))
 		if report["error"] == nil {
 			outcomes[index].pythonReport = report
 		}
@@ -116,8 +116,8 @@ func verifyInGo(t *testing.T, members *roster.Roster, data []byte) (fields map[s
 		return nil
 	}
 	encoding, err := json.Marshal(report)
-	checkError(t, err)
-	checkError(t, json.Unmarshal(encoding, &fields))
+	requireNoError(t, err)
+	requireNoError(t, json.Unmarshal(encoding, &fields))
 	return fields
 }
 

@@ -197,10 +197,10 @@ func FuzzOverwrittenFile(f *testing.F) {
 	for i, name := range names {
 		f.Add(uint8(i), uint16(fileHeaderBytes), original[name][fileHeaderBytes+7:])
 	}
-	f.Fuzz(func(t *testing.T, fileIndex uint8, offset uint16, garbage []byte) {
+	f.Fuzz(func(t *testing.T, fileIndex uint8, offset uint16, corruption []byte) {
 		name, fileSystem := names[int(fileIndex)%len(names)], original.restore(t)
 		data := slices.Clone(original[name])
-		copy(data[int(offset)%len(data):], garbage)
+		copy(data[int(offset)%len(data):], corruption)
 		writeFile(t, fileSystem, name, data)
 		requireFullRepair(t, m, fileSystem, original)
 	})

@@ -90,7 +90,7 @@ func (d *descriptor) decode(data []byte, segmentNumber uint32) int {
 	}
 	fieldBytes := int(binary.LittleEndian.Uint32(data) & (1<<24 - 1))
 	length := descriptorPrefixBytes + fieldBytes + checksumBytes
-	// The last two tests keep a search through garbage from computing long
+	// The last two tests keep a search through corrupt bytes from computing long
 	// checksums: only forks and credentials make a descriptor long.
 	flags := recordFlags(data[descriptorPrefixBytes])
 	if fieldBytes == 0 || length > len(data) || flags >= flagCredentials<<1 ||
@@ -152,8 +152,8 @@ func newJournalReader(file []byte, segmentNumber uint32) *journalReader {
 	return &journalReader{data: file[min(len(file), fileHeaderBytes):], segmentNumber: segmentNumber}
 }
 
-// next reads the next surviving descriptor into current.
-func (r *journalReader) next() bool {
+// readNext reads the next surviving descriptor into current.
+func (r *journalReader) readNext() bool {
 	for isAligned := true; len(r.data) > 0; isAligned, r.data = false, r.data[1:] {
 		length := r.current.decode(r.data, r.segmentNumber)
 		if length == 0 && isAligned {
@@ -172,7 +172,7 @@ func (r *journalReader) next() bool {
 // whether one exists. Offsets must not decrease between calls.
 func (r *journalReader) seek(offset uint32) bool {
 	for r.current.offset < offset {
-		if !r.next() {
+		if !r.readNext() {
 			return false
 		}
 	}

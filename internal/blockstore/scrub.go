@@ -117,7 +117,7 @@ func (f *fileSet) verifyJournal(number, logBytes uint32) (int, error) {
 		return len(data), err
 	}
 	journal, offset := newJournalReader(data, number), uint32(fileHeaderBytes)
-	for journal.next() && journal.current.offset == offset {
+	for journal.readNext() && journal.current.offset == offset {
 		offset += journal.current.length
 	}
 	if journal.sawCorruption || offset != logBytes {

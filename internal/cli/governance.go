@@ -72,31 +72,45 @@ func hintMissingAmendments(err error) error {
 }
 
 // rootKeyFlags selects the member on whose behalf a root key signs.
-type rootKeyFlags struct{ keyPath, member string }
+type rootKeyFlags struct {
+	*rosterFlags
+	keyPath, member string
+}
+
+// memberRootKey is a root key with its member and that member's roster.
+type memberRootKey struct {
+	signer crypto.Signer
+	member block.MemberID
+	roster *roster.Roster
+}
 
 func addRootKeyFlags(command *cobra.Command) *rootKeyFlags {
-	flags := &rootKeyFlags{}
+	flags := &rootKeyFlags{rosterFlags: addRosterFlags(command)}
 	command.Flags().StringVar(&flags.keyPath, "root-key", "", "the member's root key `file`")
 	command.Flags().StringVar(&flags.member, "member", "", "member `ID`, if the roster does not have this root key yet")
 	requireFlags(command, "root-key")
 	return flags
 }
 
-func (f *rootKeyFlags) loadRootKey(members *roster.Roster) (crypto.Signer, block.MemberID, error) {
+func (f *rootKeyFlags) loadRootKey() (*memberRootKey, error) {
+	members, err := f.loadRoster()
+	if err != nil {
+		return nil, err
+	}
 	root, key, err := readEd25519Key(f.keyPath)
 	if err != nil {
-		return nil, block.MemberID{}, err
+		return nil, err
 	}
 	if f.member != "" {
 		id, err := block.ParseMemberID(f.member)
-		return root, id, err
+		return &memberRootKey{root, id, members}, err
 	}
 	for _, member := range members.Members() {
 		if member.CurrentRootKey() == key {
-			return root, member.ID, nil
+			return &memberRootKey{root, member.ID, members}, nil
 		}
 	}
-	return nil, block.MemberID{}, withHint(fmt.Errorf("%s is not the current root key of any member", f.keyPath),
+	return nil, withHint(fmt.Errorf("%s is not the current root key of any member", f.keyPath),
 		"pass the amendment that introduces the key with --amendment, or name the member with --member ID")
 }
 

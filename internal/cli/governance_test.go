@@ -17,24 +17,24 @@ import (
 	"github.com/salvora/blocklace/roster"
 )
 
-// ceremony runs offline commands in a temporary working directory.
-type ceremony struct{ *testing.T }
+// offlineNetwork runs offline commands in a temporary working directory.
+type offlineNetwork struct{ *testing.T }
 
-func (c ceremony) execute(commandLine string) (output string, exitCode int) {
+func (c offlineNetwork) execute(commandLine string) (output string, exitCode int) {
 	var buffer bytes.Buffer
 	exitCode = Run(c.Context(), strings.Fields(commandLine), strings.NewReader(""), &buffer, &buffer)
 	return buffer.String(), exitCode
 }
 
 // expectSuccess checks that the output has expected, ignoring column alignment.
-func (c ceremony) expectSuccess(commandLine, expected string) {
+func (c offlineNetwork) expectSuccess(commandLine, expected string) {
 	c.Helper()
 	if output, exitCode := c.execute(commandLine); exitCode != 0 || !strings.Contains(strings.Join(strings.Fields(output), " "), expected) {
 		c.Fatalf("lace %s: exit code %d, expected 0 and %q:\n%s", commandLine, exitCode, expected, output)
 	}
 }
 
-func (c ceremony) expectFailure(commandLine, expected string) {
+func (c offlineNetwork) expectFailure(commandLine, expected string) {
 	c.Helper()
 	if output, exitCode := c.execute(commandLine); exitCode == 0 || !strings.Contains(output, expected) {
 		c.Errorf("lace %s: exit code %d, expected a failure with %q:\n%s", commandLine, exitCode, expected, output)
@@ -42,18 +42,18 @@ func (c ceremony) expectFailure(commandLine, expected string) {
 }
 
 // createApplicant writes FILE.key and FILE.join.
-func (c ceremony) createApplicant(file, name string) {
+func (c offlineNetwork) createApplicant(file, name string) {
 	c.expectSuccess("key generate "+file+".key", "ed25519:")
 	c.expectSuccess(fmt.Sprintf("member join-file --name %s --role bank --root-key %s.key --endpoint %[2]s:1,%[2]s:2 --endpoint %[2]s:3 -o %[2]s.join", name, file), "member ID")
 }
 
 const rosterArguments = " --genesis genesis.json --amendment signed"
 
-// foundNetwork creates a network of the members a, b and c.
-func foundNetwork(t *testing.T) ceremony {
+// createNetwork creates a network of the members a, b and c.
+func createNetwork(t *testing.T) offlineNetwork {
 	t.Chdir(t.TempDir())
 	t.Setenv(profileVariable, "")
-	c := ceremony{t}
+	c := offlineNetwork{t}
 	testnetwork.Must(0, os.Mkdir("signed", 0o700))
 	for _, name := range []string{"a", "b", "c"} {
 		c.createApplicant(name, name)
@@ -62,8 +62,8 @@ func foundNetwork(t *testing.T) ceremony {
 	return c
 }
 
-// enact proposes an amendment, signs it with each key and moves it to the directory of signed ones.
-func (c ceremony) enact(file, proposal string, keys ...string) {
+// passAmendment proposes an amendment, signs it with each key and moves it to the directory of signed ones.
+func (c offlineNetwork) passAmendment(file, proposal string, keys ...string) {
 	c.Helper()
 	c.expectSuccess("amendment propose "+proposal+" -o "+file+rosterArguments, "signatures 0 of")
 	for i, key := range keys {
@@ -72,25 +72,25 @@ func (c ceremony) enact(file, proposal string, keys ...string) {
 	testnetwork.Must(0, os.Rename(file, filepath.Join("signed", file)))
 }
 
-func (c ceremony) loadRoster() *roster.Roster {
+func (c offlineNetwork) loadRoster() *roster.Roster {
 	return testnetwork.Must((&rosterFlags{"genesis.json", []string{"signed"}}).loadRoster())
 }
 
 func TestEveryAmendmentKindFromTheCommandLine(t *testing.T) {
-	c := foundNetwork(t)
+	c := createNetwork(t)
 	c.createApplicant("d", "d")
 	c.createApplicant("d2", "d")
 	c.createApplicant("c2", "c")
 	c.expectSuccess("key generate secretariat.key", "")
 
 	// The file names sort against the order of their dependencies.
-	c.enact("5.json", "admit d.join", "a", "b")
-	c.enact("4.json", "replace-root-key d d2.join", "b", "c")
-	c.enact("3.json", "change-governors --governor a --governor secretariat=secretariat.key.pub", "a", "c")
-	c.enact("2.json", "revoke C --last-good-block none", "a", "secretariat")
+	c.passAmendment("5.json", "admit d.join", "a", "b")
+	c.passAmendment("4.json", "replace-root-key d d2.join", "b", "c")
+	c.passAmendment("3.json", "change-governors --governor a --governor secretariat=secretariat.key.pub", "a", "c")
+	c.passAmendment("2.json", "revoke C --last-good-block none", "a", "secretariat")
 	c.expectFailure("amendment propose admit c2.join -o x.json"+rosterArguments, "--predecessor")
-	c.enact("1.json", "admit c2.join --predecessor c", "a", "secretariat")
-	c.enact("0.json", "activate-format 2", "a", "secretariat")
+	c.passAmendment("1.json", "admit c2.join --predecessor c", "a", "secretariat")
+	c.passAmendment("0.json", "activate-format 2", "a", "secretariat")
 	c.expectFailure("member update-endpoints --root-key d.key --endpoint x:1,y:1,z:1 -o x.json"+rosterArguments, "not the current root key")
 	c.expectSuccess("member update-endpoints --root-key d2.key --endpoint x:1,y:1,z:1 -o signed/endpoints.json"+rosterArguments, "1 of the required 1")
 
@@ -103,7 +103,7 @@ func TestEveryAmendmentKindFromTheCommandLine(t *testing.T) {
 }
 
 func TestGovernorsSignCopiesInParallel(t *testing.T) {
-	c := foundNetwork(t)
+	c := createNetwork(t)
 	for _, governor := range []string{"a", "b"} {
 		c.expectSuccess("amendment propose revoke c --last-good-block none -o "+governor+".json"+rosterArguments, "")
 		c.expectSuccess("amendment sign "+governor+".json --key "+governor+".key"+rosterArguments, "1 of the required 2")
@@ -119,7 +119,7 @@ func TestGovernorsSignCopiesInParallel(t *testing.T) {
 }
 
 func TestIssuedCertificatesAndCredentialsVerify(t *testing.T) {
-	c := foundNetwork(t)
+	c := createNetwork(t)
 	c.expectSuccess("key generate node.key", "")
 	c.expectSuccess("key generate keys/signing.key", "")
 	const issuer = " --root-key b.key" + rosterArguments
@@ -144,7 +144,7 @@ func TestIssuedCertificatesAndCredentialsVerify(t *testing.T) {
 }
 
 func TestFoundersAssembleTheSameGenesis(t *testing.T) {
-	c := foundNetwork(t)
+	c := createNetwork(t)
 	networkID := c.loadRoster().NetworkID().String()
 	c.expectSuccess("genesis create --name consortium -o reordered.json c.join a.join b.join", networkID)
 	c.expectSuccess("genesis show reordered.json", networkID)
@@ -160,7 +160,7 @@ func TestFoundersAssembleTheSameGenesis(t *testing.T) {
 
 func TestVerifyCommand(t *testing.T) {
 	t.Chdir("../../testdata/vectors")
-	c := ceremony{t}
+	c := offlineNetwork{t}
 	const command = "verify --genesis genesis.json bundles/"
 	c.expectSuccess(command+"decision.json", `terms "pay 100 EUR" (11 bytes)`)
 	c.expectSuccess(command+"decision.json", "reject Autorité des marchés")

@@ -93,7 +93,7 @@ func newMeshCertificateCommand(env *environment) *cobra.Command {
 			"KEY is the node's public key file. To renew a certificate, pass the certificate itself.",
 		Args: cobra.ExactArgs(1),
 	}
-	source, rootKey := addRosterFlags(issue), addRootKeyFlags(issue)
+	rootKey := addRootKeyFlags(issue)
 	nodeIndex := issue.Flags().Int("node-index", 0, "the node's `index`: 0, 1 or 2")
 	dayCount := issue.Flags().Uint16("days", 365, "validity period in days")
 	outputPath := addOutputFlag(issue, "certificate `file` to create or replace")
@@ -102,11 +102,7 @@ func newMeshCertificateCommand(env *environment) *cobra.Command {
 		if *dayCount == 0 {
 			return errors.New("--days is 0, expected at least 1")
 		}
-		members, err := source.loadRoster()
-		if err != nil {
-			return err
-		}
-		root, member, err := rootKey.loadRootKey(members)
+		root, err := rootKey.loadRootKey()
 		if err != nil {
 			return err
 		}
@@ -114,8 +110,8 @@ func newMeshCertificateCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		node, now := network.Peer{Member: member, NodeIndex: *nodeIndex}, time.Now()
-		certificate, err := pki.IssueCertificate(root, node, key, now.Add(-meshCertificateBackdating), now.AddDate(0, 0, int(*dayCount)))
+		node, now := network.Peer{Member: root.member, NodeIndex: *nodeIndex}, time.Now()
+		certificate, err := pki.IssueCertificate(root.signer, node, key, now.Add(-meshCertificateBackdating), now.AddDate(0, 0, int(*dayCount)))
 		if err != nil {
 			return err
 		}
@@ -125,7 +121,7 @@ func newMeshCertificateCommand(env *environment) *cobra.Command {
 		if err := pki.WriteCertificate(*outputPath, certificate); err != nil {
 			return err
 		}
-		return env.printResult(map[string]any{"member": member, "node_index": node.NodeIndex, "not_after": certificate.NotAfter}, func(w io.Writer) {
+		return env.printResult(map[string]any{"member": root.member, "node_index": node.NodeIndex, "not_after": certificate.NotAfter}, func(w io.Writer) {
 			fmt.Fprintf(w, "certified node %s until %s\n", node, certificate.NotAfter.Format(time.RFC3339))
 		})
 	}
@@ -149,15 +145,11 @@ func newSigningKeyCommand(env *environment) *cobra.Command {
 			"KEY is the public key file. Put the credential beside NAME.key in each node's key directory, as NAME.credential.",
 		Args: cobra.ExactArgs(1),
 	}
-	source, rootKey := addRosterFlags(certify), addRootKeyFlags(certify)
+	rootKey := addRootKeyFlags(certify)
 	firstSequence := certify.Flags().Uint64("first-sequence", 1, "the lowest `sequence` at which the key may take effect")
 	outputPath := addOutputFlag(certify, "credential `file` to create or replace")
 	certify.RunE = func(_ *cobra.Command, arguments []string) error {
-		members, err := source.loadRoster()
-		if err != nil {
-			return err
-		}
-		root, member, err := rootKey.loadRootKey(members)
+		root, err := rootKey.loadRootKey()
 		if err != nil {
 			return err
 		}
@@ -165,7 +157,7 @@ func newSigningKeyCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		credential, err := block.SignCredential(root, members.NetworkID(), member, block.PublicKey(key), *firstSequence)
+		credential, err := block.SignCredential(root.signer, root.roster.NetworkID(), root.member, block.PublicKey(key), *firstSequence)
 		if err != nil {
 			return err
 		}

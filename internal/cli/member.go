@@ -59,27 +59,23 @@ func newMemberListCommand(env *environment) *cobra.Command {
 
 func newUpdateEndpointsCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{Use: "update-endpoints", Short: "Sign new mesh addresses, for 'lace amendment submit'", Args: cobra.NoArgs}
-	source, rootKey := addRosterFlags(command), addRootKeyFlags(command)
+	rootKey := addRootKeyFlags(command)
 	endpoints := command.Flags().StringSlice("endpoint", nil, endpointUsage)
 	outputPath := addOutputFlag(command, "update `file` to create")
 	requireFlags(command, "endpoint")
 	command.RunE = func(*cobra.Command, []string) error {
-		members, err := source.loadRoster()
-		if err != nil {
-			return err
-		}
-		root, member, err := rootKey.loadRootKey(members)
+		root, err := rootKey.loadRootKey()
 		if err != nil {
 			return err
 		}
 		// With the time as its serial, the update supersedes earlier ones that this offline host has not seen.
-		update, err := members.Propose(roster.Change{UpdateEndpoints: &roster.EndpointUpdate{
-			RootState: roster.RootState{Member: member, Endpoints: *endpoints}, Serial: uint64(time.Now().UnixMilli()),
+		update, err := root.roster.Propose(roster.Change{UpdateEndpoints: &roster.EndpointUpdate{
+			RootState: roster.RootState{Member: root.member, Endpoints: *endpoints}, Serial: uint64(time.Now().UnixMilli()),
 		}})
 		if err != nil {
 			return hintMissingAmendments(err)
 		}
-		if err := update.Sign(root); err != nil {
+		if err := update.Sign(root.signer); err != nil {
 			return err
 		}
 		return createAmendment(env, members, update, *outputPath)

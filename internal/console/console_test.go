@@ -26,11 +26,11 @@ func TestHandlerServesOnlyStaticFilesUnderThePolicy(t *testing.T) {
 		console.NewHandler().ServeHTTP(recorder, httptest.NewRequest(testCase.method, console.Path+testCase.path, nil))
 		contentType := recorder.Header().Get("Content-Type")
 		if recorder.Code != testCase.expectedStatus || !strings.HasPrefix(contentType, testCase.expectedType) {
-			t.Errorf("%+v: got status %d and content type %q", testCase, recorder.Code, contentType)
+			t.Errorf("%+v: status %d and content type %q", testCase, recorder.Code, contentType)
 		}
 		policy := recorder.Header().Get("Content-Security-Policy")
 		if recorder.Code == http.StatusOK && (!strings.Contains(policy, "default-src 'none'") || strings.Contains(policy, "unsafe")) {
-			t.Errorf("%+v: got policy %q", testCase, policy)
+			t.Errorf("%+v: policy %q", testCase, policy)
 		}
 	}
 }

@@ -85,7 +85,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	return &s.report, nil
 }
 
-func (s *scenario) narrate(actor *client.Client, format string, arguments ...any) {
+func (s *scenario) printAction(actor *client.Client, format string, arguments ...any) {
 	fmt.Fprintf(s.Output, "   %s %s\n", s.getName(actor), fmt.Sprintf(format, arguments...))
 }
 
@@ -106,13 +106,13 @@ func (s *scenario) propose(ctx context.Context) (err error) {
 		return err
 	}
 	s.report.VisibilityMilliseconds = time.Since(start).Milliseconds()
-	s.narrate(s.Proposer, "proposes %s", terms)
+	s.printAction(s.Proposer, "proposes %s", terms)
 	fmt.Fprintf(s.Output, "     in block %s\n", s.proposal.GetId())
-	s.narrate(s.Regulator, "has no link to %s, and has verified the block %d ms later", s.getName(s.Proposer), s.report.VisibilityMilliseconds)
+	s.printAction(s.Regulator, "has no link to %s, and has verified the block %d ms later", s.getName(s.Proposer), s.report.VisibilityMilliseconds)
 	if err := s.expectContentState(ctx, s.Regulator, lacev1.ContentState_CONTENT_STATE_HELD_ELSEWHERE); err != nil {
 		return err
 	}
-	s.narrate(s.Regulator, "holds only hashes and a signature: the content stays with %s", s.getName(s.Proposer))
+	s.printAction(s.Regulator, "holds only hashes and a signature: the content stays with %s", s.getName(s.Proposer))
 	return nil
 }
 
@@ -128,7 +128,7 @@ func (s *scenario) approve(ctx context.Context) error {
 		if _, err := party.Approve(ctx, s.proposal.GetDisclosure(), nil); err != nil {
 			return err
 		}
-		s.narrate(party, "receives the terms outside the network, checks them against the block and approves")
+		s.printAction(party, "receives the terms outside the network, checks them against the block and approves")
 	}
 	return nil
 }
@@ -150,13 +150,13 @@ func (s *scenario) commit(ctx context.Context) error {
 		return err
 	}
 	s.report.CommitID = receipt.GetId()
-	s.narrate(s.Proposer, "sees %d approvals and commits", len(verdicts))
+	s.printAction(s.Proposer, "sees %d approvals and commits", len(verdicts))
 	witnesses, err := s.Proposer.GetWitnesses(ctx, &lacev1.GetWitnessesRequest{Id: s.proposal.GetId(), MinCount: 2, Wait: wait})
 	if err != nil {
 		return err
 	}
 	s.report.WitnessCount = len(witnesses.GetWitnesses())
-	s.narrate(s.Proposer, "cannot deny the proposal: the signed chains of %d other members contain it", s.report.WitnessCount)
+	s.printAction(s.Proposer, "cannot deny the proposal: the signed chains of %d other members contain it", s.report.WitnessCount)
 	return nil
 }
 
@@ -172,8 +172,8 @@ func (s *scenario) audit(ctx context.Context) error {
 	for _, answer := range decision.Answers {
 		s.report.Verdicts[answer.CreatorName] = answer.Verdict
 	}
-	s.narrate(s.Regulator, "is shown the terms, and exports a %d-byte proof from its own nodes", len(encoding))
-	s.narrate(s.Regulator, "verifies the proof offline, with only the genesis file:")
+	s.printAction(s.Regulator, "is shown the terms, and exports a %d-byte proof from its own nodes", len(encoding))
+	s.printAction(s.Regulator, "verifies the proof offline, with only the genesis file:")
 	for _, party := range []*client.Client{s.Counterparties[0], s.Counterparties[1], s.Proposer} {
 		expected := block.VerdictApprove
 		if party == s.Proposer {
@@ -193,7 +193,7 @@ func (s *scenario) audit(ctx context.Context) error {
 	if _, err := altered.Verify(s.Genesis); err == nil {
 		return errors.New("a bundle with an altered amount was accepted")
 	}
-	s.narrate(s.Regulator, "changes one digit of the amount, and verification fails")
+	s.printAction(s.Regulator, "changes one digit of the amount, and verification fails")
 	return nil
 }
 
@@ -204,7 +204,7 @@ func (s *scenario) erase(ctx context.Context) error {
 	if err := s.expectContentState(ctx, s.Proposer, lacev1.ContentState_CONTENT_STATE_ERASED); err != nil {
 		return err
 	}
-	s.narrate(s.Proposer, "erases the terms and the payload")
+	s.printAction(s.Proposer, "erases the terms and the payload")
 	_, decision, err := s.exportDecision(ctx, s.Proposer, &lacev1.Proposal{Id: s.proposal.GetId()})
 	if err != nil {
 		return err
@@ -212,7 +212,7 @@ func (s *scenario) erase(ctx context.Context) error {
 	if s.report.FinalStatus = decision.Status; decision.Status != bundle.StatusErased {
 		return fmt.Errorf("bundle shows the record as %s, expected erased", decision.Status)
 	}
-	s.narrate(s.Proposer, "exports the decision again: it still verifies, and proves the erasure")
+	s.printAction(s.Proposer, "exports the decision again: it still verifies, and proves the erasure")
 	return nil
 }
 

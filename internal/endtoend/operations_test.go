@@ -14,7 +14,7 @@ func TestOperatorsGuide(t *testing.T) {
 	t.Parallel()
 	g := loadGuide(t)
 	alder, birch, cedar := createSite(g, "alder"), createSite(g, "birch"), createSite(g, "cedar")
-	foundNetwork(g, alder, birch, cedar)
+	createNetwork(g, alder, birch, cedar)
 	governors := []*site{birch, cedar}
 	alderLoad, birchLoad, cedarLoad := startSiteLoad(alder), startSiteLoad(birch), startSiteLoad(cedar)
 
@@ -52,7 +52,7 @@ func TestOperatorsGuide(t *testing.T) {
 	g.requireEveryStepHasRun()
 }
 
-func foundNetwork(g *guide, founders ...*site) {
+func createNetwork(g *guide, founders ...*site) {
 	const title = "Found a network"
 	var offlineHosts []*host
 	for _, founder := range founders {

@@ -30,7 +30,7 @@ func (r *Registry) NewExchange(outbox wire.Outbox) *Exchange {
 func (e *Exchange) Handle(message wire.Message) error {
 	switch message := message.(type) {
 	case *wire.DocumentOffer:
-		if missing := slices.DeleteFunc(message.Keys, e.registry.latest.holds); len(missing) > 0 {
+		if missing := slices.DeleteFunc(message.Keys, e.registry.latest.hasDocument); len(missing) > 0 {
 			e.outbox.Send(&wire.DocumentRequest{Keys: missing})
 		}
 	case *wire.DocumentRequest:
@@ -56,7 +56,7 @@ func (e *Exchange) Flush() (hasRemaining bool) {
 	state := e.registry.State()
 	if state != e.offered {
 		e.offered = state
-		maps.DeleteFunc(e.isSendable, func(key wire.DocumentKey, _ bool) bool { return !state.holds(key) })
+		maps.DeleteFunc(e.isSendable, func(key wire.DocumentKey, _ bool) bool { return !state.hasDocument(key) })
 		var added []wire.DocumentKey
 		for _, key := range state.keys {
 			if _, isOffered := e.isSendable[key]; !isOffered {
@@ -69,7 +69,7 @@ func (e *Exchange) Flush() (hasRemaining bool) {
 		}
 	}
 	for ; len(e.requested) > 0 && !e.outbox.IsFull(); e.requested = e.requested[1:] {
-		if key := e.requested[0]; state.holds(key) {
+		if key := e.requested[0]; state.hasDocument(key) {
 			e.outbox.Send(&wire.Document{Kind: key.Kind, Encoding: state.encodings[key]})
 		}
 	}

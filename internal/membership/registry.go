@@ -49,10 +49,10 @@ func makeProofKey(offender block.MemberID) wire.DocumentKey {
 	return key
 }
 
-func (s *State) holds(key wire.DocumentKey) bool { return s.encodings[key] != nil }
+func (s *State) hasDocument(key wire.DocumentKey) bool { return s.encodings[key] != nil }
 
 // IsConvicted reports whether a proof against member is held.
-func (s *State) IsConvicted(member block.MemberID) bool { return s.holds(makeProofKey(member)) }
+func (s *State) IsConvicted(member block.MemberID) bool { return s.hasDocument(makeProofKey(member)) }
 
 // IsBarred reports whether member is convicted or revoked.
 func (s *State) IsBarred(member block.MemberID) bool {

@@ -82,7 +82,7 @@ func Verify(data []byte, members *roster.Roster, verifier block.Verifier, view b
 	}
 	for i := range p.ranges {
 		if p.resolveParentKey(&p.ranges[i], view) != nil {
-			p.guessParentKey(&p.ranges[i], view)
+			p.predictParentKey(&p.ranges[i], view)
 		}
 	}
 	if err := p.checkSignatures(); err != nil {
@@ -140,7 +140,7 @@ func (p *Pack) resolveParentKey(r *packedRange, view blockstore.View) error {
 	return nil
 }
 
-func (p *Pack) guessParentKey(r *packedRange, view blockstore.View) {
+func (p *Pack) predictParentKey(r *packedRange, view blockstore.View) {
 	if credential, err := view.CredentialAt(view.Head(r.Creator)); err == nil {
 		r.parentKey = signingKey{credential.Key, keyLikely}
 	}

@@ -83,7 +83,7 @@ func (w *Workload) GenerateArrivals(streamIndex, organization int) iter.Seq[Arri
 			end = fault.At
 		}
 		// meanGap is the number of operations of the whole stream between two arrivals here.
-		meanGap := float64(stream.BatchSize) / stream.Organizations.Weights(stream.Zipf)[rank]
+		meanGap := float64(stream.BatchSize) / stream.Organizations.ComputeWeights(stream.Zipf)[rank]
 		random := w.NewRandom("arrivals", streamIndex, organization)
 		poolSeed := w.NewRandom("payload pool", streamIndex).Uint64()
 		count := 0.0

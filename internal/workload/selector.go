@@ -59,9 +59,9 @@ func (s Selector) Contains(organization int) bool {
 	return slices.Contains(s, organization)
 }
 
-// Weights returns each listed organization's share of a total, where the k-th
+// ComputeWeights returns each listed organization's share of a total, where the k-th
 // has a weight of k^-zipf.
-func (s Selector) Weights(zipf float64) []float64 {
+func (s Selector) ComputeWeights(zipf float64) []float64 {
 	weights := make([]float64, len(s))
 	total := 0.0
 	for i := range weights {

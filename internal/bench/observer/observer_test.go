@@ -62,7 +62,7 @@ func TestRetractedOrReplacedHeadIsViolation(t *testing.T) {
 func TestRecordOfOneOf900MachinesIsSmall(t *testing.T) {
 	o := newObserver(t, "peak-300", 900)
 	w, random := o.trial.Workload, rand.New(rand.NewPCG(1, 1))
-	weights := w.Streams[0].Organizations.Weights(w.Streams[0].Zipf)
+	weights := w.Streams[0].Organizations.ComputeWeights(w.Streams[0].Zipf)
 	heads := make(block.Frontier, len(weights))
 	for at := time.Duration(0); at < w.Duration.Duration(); at += 125 * time.Millisecond {
 		for creator, weight := range weights {

@@ -115,7 +115,7 @@ func (p *peers) receive(link *peerLink) {
 			frame = rest
 			switch message := message.(type) {
 			case *wire.Members:
-				p.greet(link, message.IDs)
+				p.handleMembers(link, message.IDs)
 			case *wire.Subscribe:
 				link.isSubscribed[message.Creator] = true
 				for _, past := range p.retained[message.Creator] {
@@ -132,8 +132,8 @@ func (p *peers) receive(link *peerLink) {
 	}
 }
 
-// greet sends the routes and subscriptions, which never change, and starts advertising.
-func (p *peers) greet(link *peerLink, members []block.MemberID) {
+// handleMembers sends the routes and subscriptions, which never change, and starts advertising.
+func (p *peers) handleMembers(link *peerLink, members []block.MemberID) {
 	var routes wire.Routes
 	for index, each := range p.creators {
 		remoteIndex := slices.Index(members, each.organization.ID)

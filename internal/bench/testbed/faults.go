@@ -123,13 +123,13 @@ func (b *Testbed) startFault(n *Node, faultIndex int) (end func() error, err err
 	case workload.Pause:
 		return n.resume, n.pause()
 	case workload.PowerLoss:
-		return n.bringUp, n.cutPower()
+		return n.endOutage, n.cutPower()
 	case workload.Partition, workload.Degrade:
 		// The link model follows the clock by itself, once it knows the leader.
 		b.links.leaders.Store(leaderKey{fault, n.ID}, true)
 		return func() error { return nil }, nil
 	default:
-		return n.bringUp, n.takeDown(func() error { return b.damageData(n, faultIndex) })
+		return n.endOutage, n.beginOutage(func() error { return b.damageData(n, faultIndex) })
 	}
 }
 

@@ -31,7 +31,7 @@ func (b *Testbed) generateHistory(ctx context.Context, nodes []*Node, logger *sl
 	for _, segment := range w.History {
 		blockCount += segment.BlockCount
 		options.Segments = append(options.Segments, history.Segment{
-			Creators: segment.Creators, Weights: segment.Creators.Weights(segment.Zipf), BlockCount: segment.BlockCount,
+			Creators: segment.Creators, Weights: segment.Creators.ComputeWeights(segment.Zipf), BlockCount: segment.BlockCount,
 			Span: segment.Span.Duration(), DrawPayloadSize: segment.PayloadBytes.Draw,
 			ErasedFraction: segment.ErasedFraction, MissingAt: segment.MissingAt,
 		})

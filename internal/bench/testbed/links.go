@@ -54,7 +54,7 @@ func (m *linkModel) isInForce(fault *workload.Fault, now time.Duration) bool {
 	return (fault.At == 0 || now >= fault.At.Duration()) && now < min(fault.End().Duration(), m.trial.GetDeadline())
 }
 
-func (m *linkModel) separates(fault *workload.Fault, from, to workload.NodeID) bool {
+func (m *linkModel) isSeparated(fault *workload.Fault, from, to workload.NodeID) bool {
 	isFromSelected, isToSelected := m.isSelected(fault, from), m.isSelected(fault, to)
 	return isFromSelected && !isToSelected && fault.Others.Contains(to.Organization) ||
 		isToSelected && !isFromSelected && fault.Others.Contains(from.Organization)
@@ -75,7 +75,7 @@ func (m *linkModel) listRules(from, to workload.NodeID) (rules []linkRule) {
 			continue
 		}
 		switch {
-		case fault.Action == workload.Partition && (fault.Nodes.IsLeader || m.separates(fault, from, to)),
+		case fault.Action == workload.Partition && (fault.Nodes.IsLeader || m.isSeparated(fault, from, to)),
 			fault.Action == workload.Degrade && fault.MbitPerSecond == 0 && from.Organization != to.Organization:
 			rules = append(rules, linkRule{fault: fault})
 		case fault.MbitPerSecond > 0:
@@ -114,7 +114,7 @@ func (m *linkModel) describeDirection(from, to workload.NodeID) (getConditions f
 
 func (m *linkModel) applyRule(conditions *proxy.Conditions, rule linkRule, from, to workload.NodeID) {
 	if rule.fault.Action == workload.Partition {
-		conditions.IsPartitioned = conditions.IsPartitioned || m.separates(rule.fault, from, to)
+		conditions.IsPartitioned = conditions.IsPartitioned || m.isSeparated(rule.fault, from, to)
 		return
 	}
 	isFromSelected, isToSelected := m.isSelected(rule.fault, from), m.isSelected(rule.fault, to)

@@ -95,8 +95,8 @@ func (n *Node) signalLocked(signal syscall.Signal) {
 	}
 }
 
-// takeDown kills the process, calls damage, and keeps the node down until bringUp.
-func (n *Node) takeDown(damage func() error) error {
+// beginOutage kills the process, calls damage, and keeps the node down until endOutage.
+func (n *Node) beginOutage(damage func() error) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.downCount++
@@ -105,7 +105,7 @@ func (n *Node) takeDown(damage func() error) error {
 }
 
 // cutPower makes the process discard its unsynced writes and stop itself. It is
-// killed only by bringUp, so its connections stay open and silent until then.
+// killed only by endOutage, so its connections stay open and silent until then.
 func (n *Node) cutPower() error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -124,7 +124,7 @@ func (n *Node) cutPower() error {
 	return n.process.WaitUntilStopped(stopTimeout)
 }
 
-func (n *Node) bringUp() error {
+func (n *Node) endOutage() error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.downCount--; n.downCount > 0 {

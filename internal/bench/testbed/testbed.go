@@ -207,7 +207,7 @@ func (b *Testbed) Close() {
 	var group sync.WaitGroup
 	for _, n := range b.Nodes {
 		group.Go(func() {
-			if err := n.takeDown(func() error { return b.saveAbridgedLog(n) }); err != nil {
+			if err := n.beginOutage(func() error { return b.saveAbridgedLog(n) }); err != nil {
 				b.trial.Findings.AddNote("the log of node %v was not saved: %v", n.ID, err)
 			}
 		})
