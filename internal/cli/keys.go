@@ -168,7 +168,7 @@ func newSigningKeyCommand(env *environment) *cobra.Command {
 			return err
 		}
 		return env.printResult(credential, func(w io.Writer) {
-			fmt.Fprintf(w, "certified signing key %s of member %s\n", key, member)
+			fmt.Fprintf(w, "certified signing key %s of member %s\n", key, root.member)
 		})
 	}
 	activate := &cobra.Command{

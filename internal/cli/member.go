@@ -78,7 +78,7 @@ func newUpdateEndpointsCommand(env *environment) *cobra.Command {
 		if err := update.Sign(root.signer); err != nil {
 			return err
 		}
-		return createAmendment(env, members, update, *outputPath)
+		return createAmendment(env, root.roster, update, *outputPath)
 	}
 	return command
 }
