@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/salvora/blocklace/api/lacev1"
 )
@@ -15,10 +16,16 @@ const (
 	targetBatchBytes = 256 << 10
 	// recordFramingBytes bounds what a record adds to a batch beyond its own encoding.
 	recordFramingBytes = 16
+	// sendInterval is the least time between two batches while an earlier one is unanswered. A
+	// node pays more for a packet than for a record. See journal/append-hot-path.md.
+	sendInterval = 2 * time.Millisecond
+	// A batch with this many records or bytes amortizes its packet and is sent at once.
+	undelayedRecordCount = 32
+	undelayedBytes       = 64 << 10
 )
 
-// appendStream multiplexes append calls over one StreamAppend call. A call is sent at once if the
-// stream is idle; calls that arrive while a batch is being written share the next batch.
+// appendStream multiplexes append calls over one StreamAppend call. A call is sent at once if no
+// batch is unanswered. Otherwise it shares the next batch, which waits for at most sendInterval.
 type appendStream struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
@@ -28,6 +35,7 @@ type appendStream struct {
 	unsent      []*batch
 	unanswered  map[uint64]*batch
 	lastBatchID uint64
+	lastSentAt  time.Time
 	err         error
 }
 
@@ -82,27 +90,43 @@ func (s *appendStream) enqueue(records []*lacev1.AppendRequest, size int) (*batc
 		b.request.BatchId = s.lastBatchID
 		s.unsent = append(s.unsent, b)
 		s.unanswered[s.lastBatchID] = b
-		select {
-		case s.wake <- struct{}{}:
-		default:
-		}
 	}
 	offset := len(b.request.Records)
 	b.request.Records = append(b.request.Records, records...)
 	b.size += size
+	if offset == 0 || b.isLarge() {
+		s.wakeSender()
+	}
 	return b, offset
 }
 
-func (s *appendStream) takeUnsent() *batch {
+func (b *batch) isLarge() bool {
+	return len(b.request.GetRecords()) >= undelayedRecordCount || b.size >= undelayedBytes
+}
+
+func (s *appendStream) wakeSender() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// takeUnsent returns the next batch if it is due. Otherwise delay is the time until it is, or 0
+// if there is no batch.
+func (s *appendStream) takeUnsent() (b *batch, delay time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.unsent) == 0 {
-		return nil
+		return nil, 0
 	}
-	b := s.unsent[0]
+	b, now := s.unsent[0], time.Now()
+	if delay = sendInterval - now.Sub(s.lastSentAt); delay > 0 && len(s.unsent) == 1 && len(s.unanswered) > 1 && !b.isLarge() {
+		return nil, delay
+	}
+	s.lastSentAt = now
 	s.unsent[0] = nil
 	s.unsent = s.unsent[1:]
-	return b
+	return b, 0
 }
 
 // run opens the stream and delivers responses until it fails.
@@ -132,13 +156,11 @@ func (s *appendStream) run(ctx context.Context, service lacev1.LaceServiceClient
 }
 
 func (s *appendStream) sendBatches(ctx context.Context, stream lacev1.LaceServiceStreamAppendClientStream) {
+	timer := time.AfterFunc(sendInterval, s.wakeSender)
+	defer timer.Stop()
 	for {
-		select {
-		case <-s.wake:
-		case <-ctx.Done():
-			return
-		}
-		for b := s.takeUnsent(); b != nil; b = s.takeUnsent() {
+		b, delay := s.takeUnsent()
+		if b != nil {
 			if err := stream.Send(&b.request); err != nil {
 				// After io.EOF, Receive reports the node's reason.
 				if !errors.Is(err, io.EOF) {
@@ -146,6 +168,15 @@ func (s *appendStream) sendBatches(ctx context.Context, stream lacev1.LaceServic
 				}
 				return
 			}
+			continue
+		}
+		if delay > 0 {
+			timer.Reset(delay)
+		}
+		select {
+		case <-s.wake:
+		case <-ctx.Done():
+			return
 		}
 	}
 }
@@ -160,6 +191,9 @@ func (s *appendStream) deliver(response *lacev1.StreamAppendResponse) error {
 	delete(s.unanswered, response.GetBatchId())
 	b.results = response.GetResults()
 	close(b.done)
+	if len(s.unsent) > 0 && len(s.unsent) == len(s.unanswered) {
+		s.wakeSender()
+	}
 	return nil
 }
 

@@ -89,6 +89,8 @@ func (s *service) StreamAppend(ctx context.Context, stream lacev1.LaceServiceStr
 }
 
 func (s *service) sendResults(ctx context.Context, stream lacev1.LaceServiceStreamAppendServerStream, completed <-chan *appendBatch, window *semaphore.Weighted) {
+	writer := getCoalescingWriter(ctx)
+	defer func() { writer.isFlushDeferred = false }()
 	for {
 		select {
 		case <-ctx.Done():
@@ -98,6 +100,7 @@ func (s *service) sendResults(ctx context.Context, stream lacev1.LaceServiceStre
 			if index, isKnown := s.Sequencer.LeaderIndex(); isKnown {
 				response.LeaderIndex = new(uint32(index))
 			}
+			writer.isFlushDeferred = len(completed) > 0
 			if stream.Send(response) != nil {
 				return
 			}

@@ -168,6 +168,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	if request.URL.Path == lacev1.LaceServiceStreamAppendProcedure {
 		// Each read of an HTTP/2 body wakes the connection's goroutine, and most send a window update.
 		request.Body = io.NopCloser(bufio.NewReaderSize(request.Body, streamBufferBytes))
+		writer := &coalescingWriter{ResponseWriter: w}
+		s.routes.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, coalescingWriterKey{}, writer)))
+		return
 	}
 	s.routes.ServeHTTP(w, request)
 }

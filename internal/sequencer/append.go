@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"bytes"
+	"crypto"
 	"fmt"
 	"slices"
 	"time"
@@ -18,7 +19,9 @@ type appendBatch struct {
 	operation *operation
 	records   []appendRecord
 	results   []AppendResult
-	done      func([]AppendResult)
+	// signers has the signer of each result that gets a receipt.
+	signers []crypto.Signer
+	done    func([]AppendResult)
 }
 
 type appendRecord struct {
@@ -158,6 +161,9 @@ func (s *Sequencer) checkReferences(request *operation, ids []block.ID, done fun
 			if !must(s.chain.Contains(id)) {
 				errs[id] = fmt.Errorf("%w: %s", ErrUnknownReference, id)
 			}
+		}
+		if len(foreign) > 0 {
+			s.pointers.headsQueryEndTick = s.tickCount + headsQueryTicks
 		}
 		s.confirmPointers(foreign, func(foreignErrs []error) {
 			for i, id := range foreign {

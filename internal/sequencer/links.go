@@ -45,6 +45,8 @@ const (
 	messageRepairAnswer
 	messageKeyQuery
 	messageKeyAnswer
+	messageHeadsQuery
+	messageHeadsAnswer
 )
 
 // sibling is another node of the organization.
@@ -56,6 +58,7 @@ type sibling struct {
 
 	answer   *recoveryAnswer
 	follower followerState
+	heads    siblingHeads
 	// keyQueries are the rotations that wait for this sibling's answer.
 	keyQueries []*rotation
 }
@@ -81,7 +84,7 @@ func (s *Sequencer) HandleOpen(link network.Link) {
 		return
 	}
 	isPosted := s.post(event{run: func() {
-		peer.link, peer.outgoing, peer.incoming, peer.follower = link, nil, nil, followerState{}
+		peer.link, peer.outgoing, peer.incoming, peer.follower, peer.heads = link, nil, nil, followerState{}, siblingHeads{}
 		s.queryRecovery(peer)
 		if s.consensus.node != nil {
 			s.consensus.node.ReportUnreachable(getRaftID(peer.nodeIndex))
@@ -110,7 +113,7 @@ func (s *Sequencer) HandleClose(link network.Link) {
 }
 
 func (s *Sequencer) dropLink(peer *sibling) {
-	peer.link, peer.outgoing, peer.incoming = nil, nil, nil
+	peer.link, peer.outgoing, peer.incoming, peer.heads = nil, nil, nil, siblingHeads{}
 	if s.consensus.node == nil {
 		return
 	}
@@ -265,6 +268,10 @@ func (s *Sequencer) handleMessage(peer *sibling, kind messageType, body *binenc.
 		s.handleKeyQuery(peer, body)
 	case messageKeyAnswer:
 		s.handleKeyAnswer(peer, body)
+	case messageHeadsQuery:
+		s.handleHeadsQuery(peer)
+	case messageHeadsAnswer:
+		s.handleHeadsAnswer(peer, body)
 	default:
 		body.Failf("message type is unknown")
 	}

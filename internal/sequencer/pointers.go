@@ -26,6 +26,8 @@ const (
 type pointerQueries struct {
 	active     map[uint64]*pointerQuery
 	lastSerial uint64
+	// headsQueryEndTick ends the questions of tickSiblingHeads.
+	headsQueryEndTick uint64
 }
 
 type pointerQuery struct {
@@ -49,6 +51,11 @@ func (s *Sequencer) confirmPointers(ids []block.ID, done func(errs []error)) {
 	query := &pointerQuery{
 		serial: state.lastSerial, ids: ids, holders: make([]uint8, len(ids)),
 		delay: minPointerDelay, deadline: s.options.Loop.Now().Add(maxPointerWait), done: done,
+	}
+	for i, id := range ids {
+		if index := slices.IndexFunc(s.siblings[:], func(peer *sibling) bool { return s.isReportedDurable(peer, id) }); index >= 0 {
+			query.holders[i] = 1 << s.siblings[index].nodeIndex
+		}
 	}
 	state.active[query.serial] = query
 	s.askForPointers(query)

@@ -111,10 +111,11 @@ type Sequencer struct {
 	overloadErrorCount atomic.Uint64
 
 	// The remaining fields belong to the loop.
-	counters   Counters
-	tickCount  uint64
-	operations []*operation
-	siblings   [network.NodeCount - 1]*sibling
+	counters        Counters
+	tickCount       uint64
+	operations      []*operation
+	unsignedBatches []*appendBatch
+	siblings        [network.NodeCount - 1]*sibling
 
 	consensus    consensus
 	election     election
@@ -252,6 +253,7 @@ func (s *Sequencer) bind(callback func()) func() {
 		s.advanceConsensus()
 		s.advanceMaintenance()
 		s.flushFrames()
+		s.startSigning()
 		s.dropFinishedOperations()
 		s.updateStatus()
 	}
@@ -282,6 +284,7 @@ func (s *Sequencer) handleTick() {
 	s.tickConfirmation()
 	s.expireQueuedProposals()
 	s.tickBarriers()
+	s.tickSiblingHeads()
 	s.tickPublication()
 	s.tickRepairs()
 	s.tickMaintenance()

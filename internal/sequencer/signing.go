@@ -11,7 +11,7 @@ import (
 )
 
 // receiptsPerJob spreads the signatures of a large batch over the cores.
-const receiptsPerJob = 8
+const receiptsPerJob = 16
 
 // findFirstCredential returns a credential for block 1, or nil.
 func (s *Sequencer) findFirstCredential() *block.Credential {
@@ -40,7 +40,7 @@ func (s *Sequencer) getSigner(sequence uint64) (crypto.Signer, error) {
 	return signer, nil
 }
 
-// signReceipts signs the committed blocks of a batch off the loop, and completes it there.
+// signReceipts queues the committed blocks of a batch for startSigning.
 func (s *Sequencer) signReceipts(batch *appendBatch) {
 	if !s.maySign() {
 		batch.operation.fail(s.checkReady())
@@ -57,18 +57,45 @@ func (s *Sequencer) signReceipts(batch *appendBatch) {
 			}
 		}
 	}
+	batch.signers = signers
+	s.unsignedBatches = append(s.unsignedBatches, batch)
+}
+
+// startSigning signs the receipts of the last callback off the loop. Small
+// batches share a job and complete together, so their responses share a packet.
+func (s *Sequencer) startSigning() {
+	batches := s.unsignedBatches
+	for s.unsignedBatches = nil; len(batches) > 0; {
+		count, receiptCount := 1, len(batches[0].results)
+		for ; count < len(batches) && receiptCount+len(batches[count].results) <= receiptsPerJob; count++ {
+			receiptCount += len(batches[count].results)
+		}
+		s.offloadReceipts(batches[:count], receiptCount)
+		batches = batches[count:]
+	}
+}
+
+// offloadReceipts signs and completes batches, which are either one or fit one job.
+func (s *Sequencer) offloadReceipts(batches []*appendBatch, receiptCount int) {
 	var remainingJobs atomic.Int64
-	jobCount := max((len(results)+receiptsPerJob-1)/receiptsPerJob, 1)
+	jobCount := max((receiptCount+receiptsPerJob-1)/receiptsPerJob, 1)
 	remainingJobs.Store(int64(jobCount))
 	for job := range jobCount {
 		s.options.Loop.Offload(func() {
-			for i := job * receiptsPerJob; i < min((job+1)*receiptsPerJob, len(results)); i++ {
-				if signers[i] != nil {
-					s.signReceipt(signers[i], &results[i])
+			for _, batch := range batches {
+				for i := job; i < len(batch.results); i += jobCount {
+					if batch.signers[i] != nil {
+						s.signReceipt(batch.signers[i], &batch.results[i])
+					}
 				}
 			}
-			if remainingJobs.Add(-1) == 0 && batch.operation.finish() {
-				batch.done(results)
+			if remainingJobs.Add(-1) > 0 {
+				return
+			}
+			for _, batch := range batches {
+				if batch.operation.finish() {
+					batch.done(batch.results)
+				}
 			}
 		}, func() {})
 	}
