@@ -1,0 +1,223 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/salvora/blocklace/internal/checker/load"
+	"github.com/salvora/blocklace/internal/checker/trace"
+)
+
+// scenario applies one fault to the nodes of one organization. After the first error its steps do nothing.
+type scenario struct {
+	ctx    context.Context
+	devnet *Devnet
+	random *rand.Rand
+	name   string
+	nodes  []trace.Node // Shuffled. Half of the time the leader is first.
+	err    error
+}
+
+const faultKillNetwork = "kill-network"
+
+// scenarios holds the faults. Each damages at most one disk, that of nodes[0], as docs/fault-model.md requires.
+var scenarios = map[string]func(s *scenario){
+	"kill-one":       func(s *scenario) { s.restart(1, syscall.SIGKILL, nil) },
+	"kill-two":       func(s *scenario) { s.restart(2, syscall.SIGKILL, nil) },
+	"kill-all":       func(s *scenario) { s.restart(3, syscall.SIGKILL, nil) },
+	faultKillNetwork: func(s *scenario) { s.restart(3, syscall.SIGKILL, nil) },
+	"terminate-one":  func(s *scenario) { s.restart(1, syscall.SIGTERM, nil) },
+	"pause-one":      func(s *scenario) { s.pause(1, nil) },
+	"pause-all":      func(s *scenario) { s.pause(3, nil) },
+	"wipe-one":       func(s *scenario) { s.restart(1, syscall.SIGKILL, s.wipeDisk) },
+	"kill-all-wipe":  func(s *scenario) { s.restart(3, syscall.SIGKILL, s.wipeDisk) },
+	"rollback-one":   func(s *scenario) { s.restart(1, syscall.SIGKILL, s.takeSnapshot()) },
+	"kill-all-rollback": func(s *scenario) {
+		s.restart(3, syscall.SIGKILL, s.takeSnapshot())
+	},
+	// While nodes[1] is paused, only nodes[0] and nodes[2] store appends. Then nodes[0] loses them.
+	"pause-and-rollback": func(s *scenario) {
+		restore := s.takeSnapshot()
+		s.signal(s.nodes[1:2], syscall.SIGSTOP)
+		s.sleep(2 * time.Second)
+		s.signal(s.nodes[2:], syscall.SIGSTOP)
+		s.restart(1, syscall.SIGKILL, restore)
+		s.signal(s.nodes[1:2], syscall.SIGCONT)
+		s.sleep(3 * time.Second)
+		s.signal(s.nodes[2:], syscall.SIGCONT)
+	},
+	"kill-in-recovery": func(s *scenario) {
+		s.restart(1, syscall.SIGKILL, s.wipeDisk)
+		s.sleep(300 * time.Millisecond)
+		s.restart(1, syscall.SIGKILL, nil)
+	},
+	"corrupt-own":   func(s *scenario) { s.restart(1, syscall.SIGKILL, func() error { return s.corruptDisk("own") }) },
+	"corrupt-graph": func(s *scenario) { s.restart(1, syscall.SIGKILL, func() error { return s.corruptDisk("graph") }) },
+	"corrupt-running": func(s *scenario) {
+		s.pause(1, func() error { return errors.Join(s.corruptDisk("own"), s.corruptDisk("graph")) })
+	},
+}
+
+// ListNames returns the names of all faults.
+func ListNames() []string { return slices.Sorted(maps.Keys(scenarios)) }
+
+// Schedule is a seeded sequence of rounds. A round applies faults to half of the organizations and waits for their recovery.
+type Schedule struct {
+	Seed            uint64
+	Names           []string // The faults, which the rounds use in shuffled cycles.
+	Duration        time.Duration
+	RecoveryTimeout time.Duration
+}
+
+// Run starts rounds until Duration has passed and every fault was applied. It stops early if a node does not recover,
+// which the trace then shows.
+func (s Schedule) Run(ctx context.Context, devnet *Devnet, client *load.Client) error {
+	for _, name := range s.Names {
+		if scenarios[name] == nil {
+			return fmt.Errorf("unknown fault %q, expected one of %s", name, strings.Join(ListNames(), ", "))
+		}
+	}
+	random := rand.New(rand.NewPCG(s.Seed, 0))
+	var queue []string
+	appliedCount := 0
+	selectName := func() string {
+		if len(queue) == 0 {
+			queue = slices.Clone(s.Names)
+			random.Shuffle(len(queue), func(a, b int) { queue[a], queue[b] = queue[b], queue[a] })
+		}
+		name := queue[0]
+		queue = queue[1:]
+		appliedCount++
+		return name
+	}
+	for deadline := time.Now().Add(s.Duration); load.Sleep(ctx, time.Second) && (time.Now().Before(deadline) || appliedCount < len(s.Names)); {
+		names := make([]string, len(devnet.Organizations))
+		for _, organization := range random.Perm(len(names))[:(len(names)+1)/2] {
+			names[organization] = selectName()
+		}
+		hasNetworkFault := slices.Contains(names, faultKillNetwork)
+		var group sync.WaitGroup
+		errs := make([]error, len(names))
+		for organization, name := range names {
+			if name == "" && hasNetworkFault {
+				name = faultKillNetwork
+			}
+			if name != "" {
+				entry := &scenario{ctx: ctx, devnet: devnet, name: name, random: rand.New(rand.NewPCG(random.Uint64(), 0))}
+				group.Go(func() { errs[organization] = entry.run(client, organization) })
+			}
+		}
+		group.Wait()
+		if err := errors.Join(errs...); err != nil {
+			return err
+		}
+		for _, node := range client.ListNodes() {
+			if _, err := client.WaitUntilReady(ctx, node, s.RecoveryTimeout); err != nil {
+				return ctx.Err()
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *scenario) run(client *load.Client, organization int) error {
+	for _, index := range s.random.Perm(trace.NodesPerOrganization) {
+		s.nodes = append(s.nodes, trace.Node{Organization: organization, Index: index})
+	}
+	if s.random.IntN(2) == 0 {
+		for index, node := range s.nodes {
+			if status, _ := client.GetStatus(s.ctx, node); status.Cluster.Role == "leader" {
+				s.nodes[0], s.nodes[index] = node, s.nodes[0]
+			}
+		}
+	}
+	s.devnet.trace.Add(trace.Event{Method: trace.MethodFault, Node: s.nodes[0], Message: s.name})
+	scenarios[s.name](s)
+	if s.err != nil {
+		return fmt.Errorf("apply %s to %s: %w", s.name, s.nodes[0], s.err)
+	}
+	return nil
+}
+
+func (s *scenario) recordStep(node trace.Node, description string) {
+	s.devnet.trace.Add(trace.Event{Method: trace.MethodStep, Node: node, Message: description})
+}
+
+func (s *scenario) runStep(step func() error) {
+	if s.err == nil && step != nil {
+		s.err = step()
+	}
+}
+
+// sleep waits for a random time between a tenth of limit and limit.
+func (s *scenario) sleep(limit time.Duration) {
+	load.Sleep(s.ctx, time.Duration(float64(limit)*(0.1+0.9*s.random.Float64())))
+}
+
+func (s *scenario) signal(nodes []trace.Node, signal syscall.Signal) {
+	for _, node := range nodes {
+		s.devnet.signalNode(node, signal)
+	}
+	for _, node := range nodes {
+		s.recordStep(node, "signal: "+signal.String())
+	}
+}
+
+// restart stops the first count nodes at once, runs damage if it is not nil, and starts them one by one in random order.
+func (s *scenario) restart(count int, signal syscall.Signal, damage func() error) {
+	s.signal(s.nodes[:count], signal)
+	for _, node := range s.nodes[:count] {
+		<-s.devnet.getProcess(node).exited
+	}
+	s.runStep(damage)
+	for _, index := range s.random.Perm(count) {
+		s.sleep(2 * time.Second / time.Duration(count))
+		s.runStep(func() error { return s.devnet.startNode(s.nodes[index]) })
+	}
+}
+
+// pause suspends the first count nodes, and runs damage before it resumes them.
+func (s *scenario) pause(count int, damage func() error) {
+	s.signal(s.nodes[:count], syscall.SIGSTOP)
+	s.sleep(4 * time.Second)
+	s.runStep(damage)
+	s.signal(s.nodes[:count], syscall.SIGCONT)
+}
+
+func (s *scenario) getDataDirectory() string { return s.devnet.getProcess(s.nodes[0]).DataDirectory }
+
+func (s *scenario) wipeDisk() error {
+	s.recordStep(s.nodes[0], "data directory removed")
+	return os.RemoveAll(s.getDataDirectory())
+}
+
+// takeSnapshot copies the data directory of the suspended node, lets it run on, and returns the step that restores the copy.
+func (s *scenario) takeSnapshot() func() error {
+	directory := s.getDataDirectory()
+	s.signal(s.nodes[:1], syscall.SIGSTOP)
+	s.sleep(100 * time.Millisecond)
+	s.runStep(func() error { return os.CopyFS(directory+".snapshot", os.DirFS(directory)) })
+	s.recordStep(s.nodes[0], "snapshot taken")
+	s.signal(s.nodes[:1], syscall.SIGCONT)
+	s.sleep(3 * time.Second)
+	return func() error {
+		s.recordStep(s.nodes[0], "snapshot restored")
+		return errors.Join(os.RemoveAll(directory), os.Rename(directory+".snapshot", directory))
+	}
+}
+
+func (s *scenario) corruptDisk(subdirectory string) error {
+	regions, err := corruptFiles(filepath.Join(s.getDataDirectory(), subdirectory), s.random)
+	s.recordStep(s.nodes[0], fmt.Sprintf("inverted in %s/: %s", subdirectory, strings.Join(regions, "; ")))
+	return err
+}

@@ -1,0 +1,118 @@
+// Package checker is the independent check: it records what clients send and receive while nodes fail.
+// Package promises then checks that trace. Both are written from the documents and import nothing of the product.
+package checker
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"os"
+	"time"
+
+	"github.com/salvora/blocklace/internal/checker/faults"
+	"github.com/salvora/blocklace/internal/checker/load"
+	"github.com/salvora/blocklace/internal/checker/trace"
+)
+
+// Options configures a run.
+type Options struct {
+	TracePath       string
+	Seed            uint64
+	Rate            float64 // Appends per second of an average organization.
+	Duration        time.Duration
+	RecoveryTimeout time.Duration // The time in which nodes must be ready, and converge, after a fault.
+}
+
+// Local describes a network that the checker starts and damages itself.
+type Local struct {
+	Binary            string // The lace program.
+	Directory         string // Must not exist.
+	OrganizationCount int
+	Faults            []string
+}
+
+// External describes a network that someone else starts and damages.
+type External struct {
+	GenesisPath  string
+	ProfilePaths []string // One per organization under test.
+	Partitioned  bool     // As in trace.Setup.
+}
+
+// RecordLocal writes the trace of a run against a new devnet.
+func RecordLocal(ctx context.Context, options Options, local Local) (err error) {
+	writer, err := trace.Create(options.TracePath)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, writer.Close()) }()
+	devnet, err := faults.StartDevnet(ctx, local.Binary, local.Directory, local.OrganizationCount, writer)
+	if err != nil {
+		return err
+	}
+	defer devnet.Stop()
+	schedule := faults.Schedule{Seed: options.Seed, Names: local.Faults, Duration: options.Duration, RecoveryTimeout: options.RecoveryTimeout}
+	network := External{GenesisPath: devnet.Genesis, ProfilePaths: devnet.ListProfiles()}
+	workload, err := runWorkload(ctx, options, network, writer, true, func(client *load.Client) error { return schedule.Run(ctx, devnet, client) })
+	if err != nil {
+		return err
+	}
+	if err := devnet.ScanDisks(ctx, workload.GetSecrets()); err != nil {
+		return err
+	}
+	return finishTrace(ctx, writer)
+}
+
+// RecordExternal writes the trace of a run against nodes that are already running.
+func RecordExternal(ctx context.Context, options Options, network External) (err error) {
+	writer, err := trace.Create(options.TracePath)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, writer.Close()) }()
+	waitForDuration := func(*load.Client) error {
+		load.Sleep(ctx, options.Duration)
+		return ctx.Err()
+	}
+	if _, err := runWorkload(ctx, options, network, writer, false, waitForDuration); err != nil {
+		return err
+	}
+	return finishTrace(ctx, writer)
+}
+
+// runWorkload runs the clients until injectFaults returns, and then audits the nodes.
+func runWorkload(ctx context.Context, options Options, network External, writer *trace.Writer, isExclusive bool, injectFaults func(*load.Client) error) (*load.Workload, error) {
+	genesis, err := os.ReadFile(network.GenesisPath)
+	if err != nil {
+		return nil, err
+	}
+	client, err := load.NewClient(network.ProfilePaths, writer)
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	setup := trace.Setup{Genesis: genesis, Kind: "check-" + rand.Text()[:8], Exclusive: isExclusive, Partitioned: network.Partitioned}
+	for _, node := range client.ListNodes() {
+		status, err := client.WaitUntilReady(ctx, node, options.RecoveryTimeout)
+		if err != nil {
+			return nil, err
+		}
+		if node.Index == 0 {
+			setup.Members = append(setup.Members, status.Member)
+		}
+	}
+	writer.Add(trace.Event{Method: trace.MethodSetup, Request: trace.Encode(setup)})
+	workload := load.Start(ctx, client, setup, options.Seed, options.Rate)
+	if err := injectFaults(client); err != nil {
+		workload.Stop()
+		return nil, err
+	}
+	workload.Audit(ctx, options.RecoveryTimeout)
+	return workload, nil
+}
+
+func finishTrace(ctx context.Context, writer *trace.Writer) error {
+	if ctx.Err() == nil {
+		writer.Add(trace.Event{Method: trace.MethodAuditDone})
+	}
+	return ctx.Err()
+}
