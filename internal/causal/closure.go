@@ -12,7 +12,11 @@ func (g *Gate) findGroup(root *queue) []*Entry {
 	groupBytes := group[0].Range.EncodedSize()
 	var includedCounts map[block.MemberID]int // nil while group has one entry
 	for next := 0; next < len(group); next++ {
-		for _, pointer := range group[next].Range.Pointers() {
+		dependent, pointerCount := group[next], 0
+		for _, pointer := range dependent.Range.Pointers() {
+			if pointerCount++; pointerCount <= dependent.storedPointerCount {
+				continue
+			}
 			target := pointer.ID
 			entry, index := g.findPending(target.Creator, target.Sequence)
 			if entry == nil || !holds(entry, target) {
@@ -20,6 +24,9 @@ func (g *Gate) findGroup(root *queue) []*Entry {
 				if isHeld, err := g.view.Contains(target); err != nil || !isHeld {
 					root.missing = target
 					return nil
+				}
+				if dependent.storedPointerCount == pointerCount-1 {
+					dependent.storedPointerCount++
 				}
 				continue
 			}

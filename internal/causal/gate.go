@@ -30,6 +30,9 @@ type Entry struct {
 	ArrivedAt  time.Time
 
 	ownsBodies bool // Range.Bodies no longer aliases a received frame
+	// storedPointerCount is how many leading pointers are known to be in the
+	// store, where a second lookup could cost a disk read.
+	storedPointerCount int
 }
 
 func (e *Entry) size() int {
@@ -163,7 +166,7 @@ func (g *Gate) findPending(creator block.MemberID, sequence uint64) (entry *Entr
 func (g *Gate) Add(entry *Entry) bool {
 	creator := entry.Range.Creator
 	if tail := g.Tail(creator); entry.Range.First <= tail.Sequence {
-		entry.Range = entry.Range.TrimBefore(tail.Sequence + 1)
+		entry.Range, entry.storedPointerCount = entry.Range.TrimBefore(tail.Sequence+1), 0
 	}
 	pending := g.queues[creator]
 	if g.bytesBySource[entry.Source]+entry.size() > MaxPendingBytesPerSource ||
