@@ -21,6 +21,7 @@ func tuneProcess() (release func()) {
 	if runtime.GOMAXPROCS(0) < 2 {
 		runtime.GOMAXPROCS(2)
 	}
+	_ = slowMonitorThread() // An unprivileged node only spends more CPU.
 	ballast := make([]byte, heapBallastBytes)
 	return func() { runtime.KeepAlive(ballast) }
 }

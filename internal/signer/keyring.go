@@ -122,7 +122,7 @@ func readKey(basePath string) (Key, error) {
 	if public, err := block.PublicKeyOf(signer); err != nil || public != credential.Key {
 		return Key{}, fmt.Errorf("%s does not certify the key in %s", basePath+CredentialExtension, basePath+KeyExtension)
 	}
-	return Key{signer, credential}, nil
+	return Key{accelerateKey(signer), credential}, nil
 }
 
 // WriteKey adds a key to a directory, which it creates if necessary.
