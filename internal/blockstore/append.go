@@ -2,9 +2,18 @@ package blockstore
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/block"
+)
+
+const (
+	// The number of segments that are indexed in memory, the active one included.
+	minRecentSegments, maxRecentSegments = 2, 6
+	// logGrowthBytes of zeros follow a small write that extends the log, so that
+	// the next fsyncs need not write the file's size and extents too.
+	logGrowthBytes = 256 << 10
 )
 
 // Append adds a causally closed group atomically and exposes it in Committed.
@@ -92,10 +101,13 @@ func (s *Store) rotateSegment() error {
 	return nil
 }
 
-// dropSealedSegments frees the in-memory index of sealed segments. The one before
-// the active segment stays, because it locates the older half of the hash ring.
+// dropSealedSegments frees the in-memory index of sealed segments, except for
+// those that locate the hashes in the ring.
 func (s *Store) dropSealedSegments() {
-	for len(s.recent) > 2 && s.recent[0].isSealed {
+	for len(s.recent) > minRecentSegments && s.recent[0].isSealed {
+		if len(s.recent) <= maxRecentSegments && s.hashes.getCount() > minHashCount && s.recent[0].lastSerial > s.hashes.evictedCount {
+			return
+		}
 		s.recent[0] = nil
 		s.recent = s.recent[1:]
 	}
@@ -133,6 +145,11 @@ func (s *Store) writeBuffer(active *segment) error {
 		}
 		active.log = file
 	}
-	_, err := active.log.WriteAt(s.buffer, int64(active.size)-int64(len(s.buffer)))
+	data, end := s.buffer, int64(active.size)
+	if end > active.logFileSize && len(data) < logGrowthBytes/8 && active.ending == nil {
+		active.logFileSize = min(end+logGrowthBytes, s.segmentBytes)
+		data = append(slices.Clip(data), make([]byte, active.logFileSize-end)...)
+	}
+	_, err := active.log.WriteAt(data, end-int64(len(s.buffer)))
 	return err
 }

@@ -23,6 +23,8 @@ func takeModelSnapshot(t testing.TB, m *model) snapshot {
 	t.Helper()
 	fileSystem := vfs.NewMem()
 	m.writeStore(t, fileSystem, corruptionSegmentBytes)
+	// Open removes the zeros after the active log's records.
+	requireNoError(t, openStore(t, fileSystem, corruptionSegmentBytes).Close())
 	return takeSnapshot(fileSystem)
 }
 

@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -14,8 +15,8 @@ type replayedSegment struct {
 	// logData and journalData are the files of that prefix.
 	logData, journalData []byte
 	damaged              []descriptor
-	// discardedBytes counts the log bytes after the prefix. wasDiscardSynced is
-	// set if the journal proves that they were durable, so not a torn write.
+	// discardedBytes counts the log bytes after the prefix, without trailing zeros.
+	// wasDiscardSynced is set if the journal proves that they were durable, so not a torn write.
 	discardedBytes   int
 	wasDiscardSynced bool
 }
@@ -58,7 +59,7 @@ func (f *fileSet) replaySegment(number uint32, g *graph, ring *hashRing) (*repla
 	}
 
 	size := int(result.size)
-	result.discardedBytes = max(len(logData)-size, 0)
+	result.discardedBytes = max(len(bytes.TrimRight(logData, "\x00"))-size, 0)
 	result.logData = append(logData, make([]byte, max(size-len(logData), 0))...)[:size]
 	f.appendHeader(result.logData[:0], logFile)
 	return result, nil

@@ -69,12 +69,15 @@ type segment struct {
 	rows        []row  // by chain.slot
 	forks       []forkEntry
 	forkIndexes map[block.Hash]int // into forks
+	lastSerial  uint64             // of the last hash in the ring
 	// ending is set once the last record is appended. The segment is then immutable.
 	ending   *segmentEnding
 	isSealed bool // the index file exists
 
 	// log is created by the first Flush and closed by Sync after the last.
 	log vfs.File
+	// logFileSize includes the zeros after the records. The writer owns it.
+	logFileSize int64
 
 	// Guarded by Store.syncMu.
 	journal                        vfs.File
@@ -138,7 +141,8 @@ func (s *segment) addMainEntry(slot int, d *descriptor, location extent, ring *h
 	}
 	added := memoryEntry{entry: entry{d.last, location}}
 	if ring != nil && len(d.hashes) > 0 {
-		added.lastSerial = ring.add(d.hashes)
+		added.lastSerial = ring.add(d.hashes, d.storedAt)
+		s.lastSerial = added.lastSerial
 	}
 	target.entries = append(target.entries, added)
 }

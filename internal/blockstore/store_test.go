@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -130,18 +131,33 @@ func TestChangedHeadsFollowTheDurableView(t *testing.T) {
 	}
 }
 
-func TestHashRingForgetsOverwrittenHashes(t *testing.T) {
+func TestHashRingRetainsByAgeWithinItsBounds(t *testing.T) {
 	var ring hashRing
-	hashes := make([]block.Hash, hashRingCapacity+5)
-	for i := range hashes {
-		hashes[i] = block.Hash{byte(i), byte(i >> 8), byte(i >> 16)}
+	addHashes := func(count int, at time.Duration) {
+		hashes := make([]block.Hash, count)
+		for i := range hashes {
+			binary.LittleEndian.PutUint64(hashes[i][:], ring.addedCount+uint64(i)+1)
+		}
+		ring.add(hashes[:7], int64(at))
+		ring.add(hashes[7:], int64(at))
 	}
-	ring.add(hashes[:7])
-	last := ring.add(hashes[7:])
-	for distance := range uint64(len(hashes)) + 2 {
-		hash, ok := ring.get(last, distance)
-		if ok != (distance < hashRingCapacity) || (ok && hash != hashes[last-1-distance]) {
-			t.Fatalf("distance %d gave %s, %t", distance, hash, ok)
+	for _, step := range []struct {
+		addedCount    int
+		at            time.Duration
+		expectedCount uint64
+	}{
+		{2 * minHashCount, 0, 2 * minHashCount},
+		{minHashCount, hashRetention, 3 * minHashCount},
+		{hashChunkLength, hashRetention + 1, minHashCount + hashChunkLength},
+		{hashChunkLength, time.Hour, minHashCount},
+		{maxHashCount + hashChunkLength, time.Hour, maxHashCount},
+	} {
+		addHashes(step.addedCount, step.at)
+		for _, distance := range []uint64{0, hashChunkLength + 3, step.expectedCount - 1, step.expectedCount} {
+			hash, ok := ring.get(ring.addedCount, distance)
+			if ok != (distance < step.expectedCount) || (ok && binary.LittleEndian.Uint64(hash[:]) != ring.addedCount-distance) {
+				t.Errorf("after step %+v, get at distance %d = %s, %t", step, distance, hash, ok)
+			}
 		}
 	}
 }
