@@ -123,7 +123,9 @@ func (d *Disk) FlipBits(count int, isEligible func(path string) bool) []string {
 	for ; count > 0 && len(files) > 0; count-- {
 		index := d.random.IntN(len(files))
 		file := files[index]
-		offset, mask := d.random.IntN(len(file.data)), byte(1)<<d.random.IntN(8)
+		// Preallocated zeros hold nothing to corrupt.
+		usedLength := max(len(bytes.TrimRight(file.data, "\x00")), 1)
+		offset, mask := d.random.IntN(usedLength), byte(1)<<d.random.IntN(8)
 		file.data[offset] ^= mask
 		if offset < len(file.durableData) {
 			file.durableData[offset] ^= mask
