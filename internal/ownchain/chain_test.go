@@ -188,3 +188,33 @@ func BenchmarkLoader(b *testing.B) {
 	options.Directory = b.TempDir()
 	loadChain(b, options, uint64(b.N))
 }
+
+func runScrub(t testing.TB, chain *Chain) (stepCount int) {
+	for scrub := chain.NewScrub(); !scrub.IsComplete; stepCount++ {
+		if requireNoError(t, scrub.PrepareStep()()); len(scrub.Damages)+len(scrub.Remnants) > 0 {
+			t.Fatalf("an intact chain has damages %v and remnants %v", scrub.Damages, scrub.Remnants)
+		}
+	}
+	return stepCount
+}
+
+func TestScrubCoversThousandsOfRecordsPerStep(t *testing.T) {
+	options := getOptions(simdisk.New(1).FS())
+	loadChain(t, options, 40_000)
+	if stepCount := runScrub(t, testnetwork.Must(Open(options))); stepCount > 5 {
+		t.Fatalf("40,000 records took %d steps, expected at most 5", stepCount)
+	}
+}
+
+func BenchmarkScrub(b *testing.B) {
+	const recordCount = 200_000
+	options := getOptions(vfs.Default)
+	options.Directory = b.TempDir()
+	loadChain(b, options, recordCount)
+	chain := testnetwork.Must(Open(options))
+	defer chain.Close()
+	for b.Loop() {
+		runScrub(b, chain)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*recordCount), "ns/record")
+}

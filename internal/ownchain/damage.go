@@ -56,10 +56,14 @@ func (c *Chain) ReadForRepair(damage Damage) ([]byte, error) {
 }
 
 const (
-	// One step of a scrub covers at most this many entries and blocks, and about this many bytes of each.
-	scrubStepCount = 1024
+	// One step of a scrub covers at most this many entries and blocks, and reads about this many bytes for each.
+	scrubStepCount = 8192
 	scrubStepBytes = 4 << 20
-	scrubKeySlots  = 4096
+	scrubKeySlots  = 32768
+	// scrubStepDamages ends a step early, so that the repairs keep up with it.
+	scrubStepDamages = 256
+	// scrubWindowBytes is the least size of a read, which then serves the following extents.
+	scrubWindowBytes = 128 << 10
 )
 
 // Scrub is one pass over the checkpointed part of a chain.
@@ -73,6 +77,40 @@ type Scrub struct {
 	Remnants []raftlog.Extent
 	// IsComplete reports that the last step reached the end.
 	IsComplete bool
+}
+
+// windowReader reads nearby regions of the log with few system calls.
+type windowReader struct {
+	log *raftlog.Log
+	// An entry has its items before its contents, so each has its own window.
+	windows   [2]logWindow
+	readBytes int
+}
+
+type logWindow struct {
+	offset int64
+	data   []byte
+}
+
+// The indexes of windowReader.windows.
+const (
+	commandWindow = iota
+	contentWindow
+)
+
+func (r *windowReader) read(windowIndex int, offset int64, length uint32) ([]byte, error) {
+	for _, held := range r.windows {
+		if start := offset - held.offset; start >= 0 && start+int64(length) <= int64(len(held.data)) {
+			return held.data[start:][:length], nil
+		}
+	}
+	data, err := r.log.ReadStored(offset, max(length, scrubWindowBytes))
+	if err != nil {
+		return nil, err
+	}
+	r.windows[windowIndex] = logWindow{offset, data}
+	r.readBytes += len(data)
+	return data[:length], nil
 }
 
 // NewScrub returns a pass that starts at the first block.
@@ -100,9 +138,9 @@ func (s *Scrub) checkKeys(keyCount uint64) (isComplete bool, err error) {
 
 func (s *Scrub) checkEntries(lastIndex uint64) error {
 	prefixes, err := s.chain.log.ListStoredPrefixes(s.index+1, int(min(lastIndex-s.index, scrubStepCount)))
-	for i, byteCount := 0, 0; err == nil && i < len(prefixes) && byteCount < scrubStepBytes; i++ {
-		_, err = s.checkExtent(Damage{Extent: prefixes[i]})
-		byteCount += int(prefixes[i].Length)
+	reader := &windowReader{log: s.chain.log}
+	for i := 0; err == nil && i < len(prefixes) && s.hasBudget(reader); i++ {
+		_, err = s.checkExtent(reader, Damage{Extent: prefixes[i]})
 		s.index++
 	}
 	return err
@@ -111,31 +149,34 @@ func (s *Scrub) checkEntries(lastIndex uint64) error {
 func (s *Scrub) checkContents(lastSequence uint64) error {
 	slots := make([]byte, min(lastSequence-s.sequence, scrubStepCount)*blockSlotBytes)
 	err := s.chain.blocks.ReadUsed(s.sequence+1, slots)
-	for byteCount := 0; err == nil && len(slots) > 0 && byteCount < scrubStepBytes; slots = slots[blockSlotBytes:] {
+	for reader := (&windowReader{log: s.chain.log}); err == nil && len(slots) > 0 && s.hasBudget(reader); slots = slots[blockSlotBytes:] {
 		slot := decodeBlockSlot(slots)
-		byteCount += int(slot.contentBytes)
 		s.sequence++
-		err = s.checkContent(&slot)
+		err = s.checkContent(reader, &slot)
 	}
 	return err
 }
 
-func (s *Scrub) checkContent(slot *blockSlot) error {
+func (s *Scrub) hasBudget(reader *windowReader) bool {
+	return reader.readBytes < scrubStepBytes && len(s.Damages) < scrubStepDamages
+}
+
+func (s *Scrub) checkContent(reader *windowReader, slot *blockSlot) error {
 	switch slot.state {
 	case ContentErased:
-		data, err := s.chain.log.ReadStored(slot.contentOffset, slot.contentBytes)
+		data, err := reader.read(contentWindow, slot.contentOffset, slot.contentBytes)
 		if !slotfile.IsZero(data) {
 			s.Remnants = append(s.Remnants, raftlog.Extent{Offset: slot.contentOffset, Length: slot.contentBytes})
 		}
 		return err
 	case ContentAvailable:
-		encoding, err := s.checkExtent(Damage{Extent: slot.item})
+		encoding, err := s.checkExtent(reader, Damage{Extent: slot.item})
 		if encoding == nil {
 			return err
 		}
 		item, err := DecodeItem(encoding)
 		if err == nil {
-			_, err = s.checkExtent(Damage{slot.getContentExtent(&item), s.sequence})
+			_, err = s.checkExtent(reader, Damage{slot.getContentExtent(&item), s.sequence})
 		}
 		return err
 	default:
@@ -144,8 +185,12 @@ func (s *Scrub) checkContent(slot *blockSlot) error {
 }
 
 // checkExtent returns the bytes of candidate if they are intact, and otherwise records it.
-func (s *Scrub) checkExtent(candidate Damage) ([]byte, error) {
-	data, err := s.chain.log.ReadStored(candidate.Extent.Offset, candidate.Extent.Length)
+func (s *Scrub) checkExtent(reader *windowReader, candidate Damage) ([]byte, error) {
+	windowIndex := commandWindow
+	if candidate.Sequence != 0 {
+		windowIndex = contentWindow
+	}
+	data, err := reader.read(windowIndex, candidate.Extent.Offset, candidate.Extent.Length)
 	if err == nil && candidate.Extent.Verify(data) != nil {
 		s.Damages, data = append(s.Damages, candidate), nil
 	}

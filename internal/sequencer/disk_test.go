@@ -33,40 +33,40 @@ func TestScrubRepairsRandomBitFlips(t *testing.T) {
 		ids := c.nodes[0].appendRecords(300)
 		c.nodes[1].eraseRecords(ids[:30]...)
 		c.clock.RunFor(time.Second)
-		victim := c.nodes[seed%3]
-		victim.kill()
-		victim.disk.FlipBits(8, func(name string) bool { return seed%2 == 0 || path.Base(name) == "log" })
-		victim.start()
+		faulty := c.nodes[seed%3]
+		faulty.kill()
+		faulty.disk.FlipBits(8, func(name string) bool { return seed%2 == 0 || path.Base(name) == "log" })
+		faulty.start()
 		c.clock.RunFor(10 * time.Second)
 		c.waitUntilReady()
-		if status := victim.Status(); status.PendingRepairs != 0 {
+		if status := faulty.Status(); status.PendingRepairs != 0 {
 			t.Fatalf("seed %d: %d repairs are pending", seed, status.PendingRepairs)
 		}
-		victim.appendRecords(10)
+		faulty.appendRecords(10)
 		c.checkAcknowledged()
 	}
 }
 
 func TestReadRepairsCorruptRecordAndKeepsLaterOnes(t *testing.T) {
 	c := startCluster(t, 1)
-	ids := c.nodes[0].appendRecords(5000) // The scrub reaches the last ones after the reads do.
-	record, other := testnetwork.Must(c.nodes[0].readContent(ids[4500])).Record, testnetwork.Must(c.nodes[0].readContent(ids[4000])).Record
+	ids := c.nodes[0].appendRecords(25_000) // The scrub reaches the last ones after the reads do.
+	record, other := testnetwork.Must(c.nodes[0].readContent(ids[24_500])).Record, testnetwork.Must(c.nodes[0].readContent(ids[24_000])).Record
 	c.clock.RunFor(time.Second)
-	victim := c.nodes[2]
-	victim.kill()
-	victim.flipBitAt(record.Payload.Content)
-	if report := victim.checkOffline(); len(report.Problems) != 1 {
+	faulty := c.nodes[2]
+	faulty.kill()
+	faulty.flipBitAt(record.Payload.Content)
+	if report := faulty.checkOffline(); len(report.Problems) != 1 {
 		t.Fatalf("offline check reports %q, expected one problem", report.Problems)
 	}
-	victim.flipBitAt(other.Metadata.Salt[:])
-	victim.start()
+	faulty.flipBitAt(other.Metadata.Salt[:])
+	faulty.start()
 	c.checkAcknowledged()
-	if repairCount := victim.Status().Counters.Repairs; repairCount != 2 || len(victim.failures) > 0 {
-		t.Fatalf("%d repairs and failures %v, expected 2 and none", repairCount, victim.failures)
+	if repairCount := faulty.Status().Counters.Repairs; repairCount != 2 || len(faulty.failures) > 0 {
+		t.Fatalf("%d repairs and failures %v, expected 2 and none", repairCount, faulty.failures)
 	}
-	victim.kill()
-	if report := victim.checkOffline(); len(report.Problems) != 0 || report.RecordCount != 5000 {
-		t.Fatalf("offline check reports %+v, expected 5000 intact records", report)
+	faulty.kill()
+	if report := faulty.checkOffline(); len(report.Problems) != 0 || report.RecordCount != 25_000 {
+		t.Fatalf("offline check reports %+v, expected 25,000 intact records", report)
 	}
 }
 
@@ -108,18 +108,18 @@ func TestStorageErrorsCountAsNotDurable(t *testing.T) {
 	for _, fault := range []error{syscall.ENOSPC, syscall.EIO} {
 		for seed := range uint64(6) {
 			c := startCluster(t, seed)
-			victim, healthy := c.nodes[seed%3], c.nodes[(seed+1)%3]
-			victim.disk.SetFull(errors.Is(fault, syscall.ENOSPC))
-			victim.disk.SetNextSyncFailing(errors.Is(fault, syscall.EIO))
+			faulty, healthy := c.nodes[seed%3], c.nodes[(seed+1)%3]
+			faulty.disk.SetFull(errors.Is(fault, syscall.ENOSPC))
+			faulty.disk.SetNextSyncFailing(errors.Is(fault, syscall.EIO))
 			healthy.appendRecords(200)
 			c.clock.RunFor(3 * time.Second)
-			if len(victim.failures) == 0 || !errors.Is(victim.failures[0], fault) {
-				t.Fatalf("failures are %v, expected %v", victim.failures, fault)
+			if len(faulty.failures) == 0 || !errors.Is(faulty.failures[0], fault) {
+				t.Fatalf("failures are %v, expected %v", faulty.failures, fault)
 			}
-			victim.disk.SetFull(false)
+			faulty.disk.SetFull(false)
 			c.checkAcknowledged()
-			victim.powerOff()
-			if report := victim.checkOffline(); report.RecordCount != 200 || len(report.Problems) > 0 {
+			faulty.powerOff()
+			if report := faulty.checkOffline(); report.RecordCount != 200 || len(report.Problems) > 0 {
 				t.Fatalf("after %v and a power loss the disk has %+v, expected 200 intact records", fault, report)
 			}
 		}

@@ -15,7 +15,7 @@ const (
 	// overwriteTicks lets erasures accumulate: each round can cost one extra fsync.
 	overwriteTicks = 4
 	// The scrub takes a step per scrubStepTicks and rests for scrubRestTicks between passes.
-	scrubStepTicks = uint64(time.Second / tickInterval)
+	scrubStepTicks = 2
 	scrubRestTicks = uint64(10 * time.Minute / tickInterval)
 )
 
