@@ -200,8 +200,19 @@ func (f *fileSet) readAll(id fileID) ([]byte, error) {
 	return data, f.readAt(id, data, 0)
 }
 
-func (f *fileSet) create(id fileID) (vfs.File, error) {
-	return f.fs.Create(f.getPath(id), vfs.WriteCategoryUnspecified)
+func (f *fileSet) create(id fileID) (vfs.File, error) { return f.createFile(f.getPath(id)) }
+
+// createFile returns an empty file in a new inode. It reopens the file because
+// vfs supports WriteAt only after OpenReadWrite.
+func (f *fileSet) createFile(path string) (vfs.File, error) {
+	file, err := f.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = file.Close()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return f.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 }
 
 func (f *fileSet) openForWriting(id fileID) (vfs.File, error) {
@@ -212,7 +223,7 @@ func (f *fileSet) openForWriting(id fileID) (vfs.File, error) {
 // the old content are unaffected. The rename is durable after syncDirectory.
 func (f *fileSet) replace(id fileID, data []byte) error {
 	path := f.getPath(id)
-	file, err := f.fs.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
+	file, err := f.createFile(path + temporarySuffix)
 	if err == nil {
 		err = writeAndClose(file, data, 0)
 	}
