@@ -83,6 +83,10 @@ func (s *Sequencer) handleRaftMessage(peer *sibling, body *binenc.Reader) {
 		body.Failf("Raft message is not from node %d: %v", peer.nodeIndex, err)
 		return
 	}
+	if err := s.validateRaftMessage(message); err != nil {
+		body.Failf("Raft message %s: %v", message.GetType(), err)
+		return
+	}
 	isCurrent := message.GetTerm() >= s.consensus.term
 	switch message.GetType() {
 	case raftpb.MsgApp:
