@@ -49,8 +49,8 @@ func TestRestoreInstallsFilesOnlyIntoAnEmptyDirectory(t *testing.T) {
 		if err := datadir.MarkBootstrap(directory.Path); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := Restore(bytes.NewReader(archive), directory, testNetwork, self); err != nil || directory.IsBootstrap() {
-			t.Fatalf("Restore returned %v; bootstrap mark: %t", err, directory.IsBootstrap())
+		if _, err := Restore(bytes.NewReader(archive), directory, testNetwork, self); err != nil || directory.IsBootstrap() || !directory.IsRestored() {
+			t.Fatalf("Restore returned %v; bootstrap mark: %t, restored mark: %t", err, directory.IsBootstrap(), directory.IsRestored())
 		}
 		for _, name := range testNames {
 			data, _ := os.ReadFile(filepath.Join(directory.Path, name))

@@ -77,7 +77,7 @@ func install(staging string, directory *datadir.Directory) error {
 		}
 		return err
 	})
-	if err := errors.Join(err, directory.ClearBootstrap()); err != nil {
+	if err := errors.Join(err, directory.MarkRestored()); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(staging)

@@ -56,6 +56,7 @@ type Options struct {
 
 	SequencerRandom io.Reader
 	Bootstrap       bool
+	IsRestored      bool
 	PublishInterval time.Duration
 	CheckpointBytes int64
 }
@@ -90,7 +91,7 @@ func Open(options Options) (*Core, error) {
 		Loop: options.SequencerLoop, FS: options.FS, Directory: options.FS.PathJoin(options.Directory, datadir.Own),
 		NetworkID: options.Roster.NetworkID(), Self: options.Self, Store: c.Store, Graph: c.Replica,
 		Keyring: options.Keyring, Random: options.SequencerRandom, Logger: logger.With("component", "sequencer"),
-		Bootstrap: options.Bootstrap, PublishInterval: options.PublishInterval,
+		Bootstrap: options.Bootstrap, IsRestored: options.IsRestored, PublishInterval: options.PublishInterval,
 		CheckpointBytes: options.CheckpointBytes, OnFailure: options.OnFailure,
 	})
 	if err != nil {

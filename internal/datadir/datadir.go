@@ -29,6 +29,7 @@ const (
 const (
 	lockName      = "LOCK"
 	bootstrapName = "BOOTSTRAP"
+	restoredName  = "RESTORED"
 )
 
 // ErrLocked reports that another process has locked the data directory.
@@ -113,10 +114,29 @@ func (d *Directory) IsBootstrap() bool {
 	return err == nil
 }
 
-// ClearBootstrap removes the mark of MarkBootstrap, if there is one.
-func (d *Directory) ClearBootstrap() error {
-	if err := os.RemoveAll(filepath.Join(d.Path, bootstrapName)); err != nil {
+// MarkRestored durably records that the directory's data comes from a backup,
+// and removes the mark of MarkBootstrap.
+func (d *Directory) MarkRestored() error {
+	if err := os.WriteFile(filepath.Join(d.Path, restoredName), nil, 0o600); err != nil {
 		return err
+	}
+	return d.removeMarks(bootstrapName)
+}
+
+// IsRestored reports whether the directory may have the mark of MarkRestored.
+func (d *Directory) IsRestored() bool {
+	_, err := os.Stat(filepath.Join(d.Path, restoredName))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// ClearMarks removes the marks of MarkBootstrap and MarkRestored, if there are any.
+func (d *Directory) ClearMarks() error { return d.removeMarks(bootstrapName, restoredName) }
+
+func (d *Directory) removeMarks(names ...string) error {
+	for _, name := range names {
+		if err := os.RemoveAll(filepath.Join(d.Path, name)); err != nil {
+			return err
+		}
 	}
 	return durable.SyncDirectory(vfs.Default, d.Path)
 }

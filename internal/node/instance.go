@@ -22,7 +22,11 @@ import (
 	"github.com/salvora/blocklace/internal/transport"
 )
 
-const bootstrapPollInterval = 100 * time.Millisecond
+const (
+	markPollInterval = 100 * time.Millisecond
+	// resignTimeout bounds the wait of a stopping leader for its successor.
+	resignTimeout = time.Second
+)
 
 // instance is one opening of the data directory, with everything that depends on it.
 type instance struct {
@@ -33,15 +37,18 @@ type instance struct {
 	transport     *transport.Transport
 	api           *apiserver.Server
 
-	isBootstrap bool
-	failures    chan error
-	targets     chan []transport.Target // holds the latest value that the transport lacks
+	// These mirror the marks of the data directory, which last until the node is first ready.
+	isBootstrap, isRestored bool
+
+	failures chan error
+	targets  chan []transport.Target // holds the latest value that the transport lacks
 }
 
 func (n *node) openInstance() (*instance, error) {
 	i := &instance{
 		node: n, replicaLoop: eventloop.Start(), sequencerLoop: eventloop.Start(),
-		isBootstrap: n.directory.IsBootstrap(), failures: make(chan error, 1), targets: make(chan []transport.Target, 1),
+		isBootstrap: n.directory.IsBootstrap(), isRestored: n.directory.IsRestored(),
+		failures: make(chan error, 1), targets: make(chan []transport.Target, 1),
 	}
 	for _, start := range []func() error{i.openCore, i.startAPI, i.startTransport} {
 		if err := start(); err != nil {
@@ -61,7 +68,7 @@ func (i *instance) openCore() (err error) {
 		ReplicaRandom: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		FlushInterval: n.config.Mesh.FlushInterval.Duration, RedundantEntry: n.config.Mesh.RedundantEntry,
 		PackJobLimit: runtime.GOMAXPROCS(0) * 3 / 4,
-		Bootstrap:    i.isBootstrap, PublishInterval: n.config.Signing.PublishInterval.Duration,
+		Bootstrap:    i.isBootstrap, IsRestored: i.isRestored, PublishInterval: n.config.Signing.PublishInterval.Duration,
 	})
 	return err
 }
@@ -121,25 +128,31 @@ func (i *instance) reportFailure(err error) {
 // run returns when a component fails or ctx ends.
 func (i *instance) run(ctx context.Context) error {
 	for {
-		var bootstrapPoll <-chan time.Time
-		if i.isBootstrap {
-			bootstrapPoll = time.After(bootstrapPollInterval)
+		var markPoll <-chan time.Time
+		if i.isBootstrap || i.isRestored {
+			markPoll = time.After(markPollInterval)
 		}
 		select {
 		case <-ctx.Done():
+			resigned := make(chan struct{})
+			i.Sequencer.Resign(func() { close(resigned) })
+			select {
+			case <-resigned:
+			case <-time.After(resignTimeout):
+			}
 			return errors.New("the node is stopping")
 		case err := <-i.failures:
 			return err
 		case targets := <-i.targets:
 			i.transport.SetTargets(targets)
-		case <-bootstrapPoll:
+		case <-markPoll:
 			if i.Sequencer.Status().WaitingFor != "" {
 				continue
 			}
-			if err := i.node.directory.ClearBootstrap(); err != nil {
+			if err := i.node.directory.ClearMarks(); err != nil {
 				return err
 			}
-			i.isBootstrap = false
+			i.isBootstrap, i.isRestored = false, false
 		}
 	}
 }

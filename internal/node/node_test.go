@@ -21,7 +21,9 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/client"
 	"github.com/salvora/blocklace/internal/config"
+	"github.com/salvora/blocklace/internal/datadir"
 	"github.com/salvora/blocklace/internal/devnet"
+	"github.com/salvora/blocklace/internal/testnetwork"
 )
 
 const testTimeout = time.Minute
@@ -88,15 +90,20 @@ func waitForAnswer(t *testing.T, url, expected string) {
 	t.Fatalf("%s answers %q, expected %q", url, answer, expected)
 }
 
-func TestNodeReportsAFullDiskAndRecoversWithoutARestart(t *testing.T) {
-	organization, configs := createOrganization(t)
-	var isFull atomic.Bool
-	startNode(t, configs[0], errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+// newFillableFS returns a file system whose writes fail while isFull is set.
+func newFillableFS(isFull *atomic.Bool) vfs.FS {
+	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if isFull.Load() && operation.Kind != errorfs.OpFileClose && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			return syscall.ENOSPC
 		}
 		return nil
-	})))
+	}))
+}
+
+func TestNodeReportsAFullDiskAndRecoversWithoutARestart(t *testing.T) {
+	organization, configs := createOrganization(t)
+	var isFull atomic.Bool
+	startNode(t, configs[0], newFillableFS(&isFull))
 	startNode(t, configs[1], nil)
 	startNode(t, configs[2], nil)
 	for _, described := range organization.Nodes {
@@ -169,4 +176,78 @@ func TestNodeRefusesFilesOfAnotherNetwork(t *testing.T) {
 			t.Errorf("Run returned %v, expected %q", err, expected)
 		}
 	}
+}
+
+func TestInterruptedHTTP1ConnectionServesLaterCallsOrCloses(t *testing.T) {
+	organization, configs := createOrganization(t)
+	var isFull atomic.Bool
+	startNode(t, configs[0], newFillableFS(&isFull))
+	startNode(t, configs[1], nil)
+	startNode(t, configs[2], nil)
+	readinessURL := organization.Nodes[0].MonitoringURL + "/readyz"
+	waitForAnswer(t, readinessURL, "200 ok")
+	profile := testnetwork.Must(client.LoadProfile(organization.Profile))
+	transport := &http.Transport{TLSClientConfig: testnetwork.Must(profile.LoadTLSConfig())}
+	defer transport.CloseIdleConnections()
+	startCall := func(method, contentType, body string) (finish func() string) {
+		url := "https://" + configs[0].API.Listen + "/" + lacev1.LaceServiceName + "/" + method
+		request := testnetwork.Must(http.NewRequestWithContext(t.Context(), http.MethodPost, url, strings.NewReader(body)))
+		request.Header = http.Header{"Content-Type": {contentType}, "Authorization": {"Bearer " + testnetwork.Must(profile.LoadToken())}}
+		response, err := transport.RoundTrip(request) //nolint:bodyclose // The result closes it.
+		requireNoError(t, err)
+		return func() string {
+			defer response.Body.Close()
+			return string(testnetwork.Must(io.ReadAll(response.Body)))
+		}
+	}
+
+	finishWatch := startCall("WatchFrontier", "application/connect+json", "\x00\x00\x00\x00\x02{}")
+	isFull.Store(true)
+	_, err := openClient(t, organization.Profile).Append(t.Context(), &lacev1.AppendRequest{})
+	requireNoError(t, err)
+	finishWatch()
+	isFull.Store(false)
+	waitForAnswer(t, readinessURL, "200 ok")
+	answer := startCall("Append", "application/json", "{}")()
+	if strings.Contains(answer, "unavailable") {
+		answer = startCall("Append", "application/json", "{}")()
+	}
+	if !strings.Contains(answer, "signature") {
+		t.Fatalf("the reopened node answers %s, expected a receipt", answer)
+	}
+}
+
+func TestRestoredOrganizationWithoutPeersWaitsForAnOverride(t *testing.T) {
+	organization, configs := createOrganization(t)
+	startAll := func(expected string) (stops []func()) {
+		for _, settings := range configs {
+			stops = append(stops, startNode(t, settings, nil))
+		}
+		for _, described := range organization.Nodes {
+			waitForAnswer(t, described.MonitoringURL+"/readyz", expected)
+		}
+		return stops
+	}
+	stopAll := func(stops []func()) {
+		for _, stop := range stops {
+			stop()
+		}
+	}
+	stopAll(startAll("200 ok"))
+	directory := testnetwork.Must(datadir.Lock(configs[1].DataDirectory))
+	requireNoError(t, directory.MarkRestored())
+	directory.Unlock()
+
+	stops := startAll("no later own block")
+	api := openClient(t, organization.Profile)
+	if _, err := api.Node(0).Append(t.Context(), &lacev1.AppendRequest{}); err == nil {
+		t.Fatal("a restored organization without peers accepted an append")
+	}
+	_, err := api.Node(0).OverrideRecovery(t.Context(), &lacev1.OverrideRecoveryRequest{Scope: lacev1.RecoveryScope_RECOVERY_SCOPE_PEERS})
+	requireNoError(t, err)
+	for deadline := time.Now().Add(testTimeout); directory.IsRestored() && time.Now().Before(deadline); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	stopAll(stops)
+	startAll("200 ok")
 }

@@ -79,16 +79,20 @@ func (n *node) newAPIHandler() http.Handler {
 	mux.Handle(console.Path, console.NewHandler())
 	mux.Handle("/{$}", http.RedirectHandler(console.Path, http.StatusFound))
 	mux.HandleFunc("/", func(response http.ResponseWriter, request *http.Request) {
-		if opened := n.instance.Load(); opened != nil {
+		message := "the node's data directory is not open; /readyz names the cause"
+		if request.ProtoMajor == 1 && request.Context().Err() != nil {
+			// The read deadline with which the API ends a call also cancels the
+			// context of an HTTP/1 connection, and so of each later request on it.
+			response.Header().Set("Connection", "close")
+			message = "the node has reopened its data directory; repeat the call on a new connection"
+		} else if opened := n.instance.Load(); opened != nil {
 			opened.api.ServeHTTP(response, request)
 			return
 		}
 		// The caller is not authenticated yet, so the cause goes to /readyz only.
 		response.Header().Set("Content-Type", "application/json")
 		response.WriteHeader(http.StatusServiceUnavailable)
-		_ = json.NewEncoder(response).Encode(map[string]string{
-			"code": "unavailable", "message": "the node's data directory is not open; /readyz names the cause",
-		})
+		_ = json.NewEncoder(response).Encode(map[string]string{"code": "unavailable", "message": message})
 	})
 	return mux
 }

@@ -39,7 +39,9 @@ type cluster struct {
 	// published is what the peers hold of the own chain.
 	published         []*block.HashedRange
 	arePeersReachable bool
+	hasNoPeers        bool
 	barredMember      block.MemberID
+	areOthersBarred   bool
 	// acknowledged has the payload of each acknowledged append, or nil after its erasure.
 	acknowledged map[block.ID][]byte
 	frameCount   int
@@ -183,11 +185,17 @@ func (n *node) fetchPublished() {
 	}
 }
 
-func (n *node) Roster() *roster.Roster              { return n.cluster.consortium.Roster }
-func (n *node) IsBarred(member block.MemberID) bool { return member == n.cluster.barredMember }
-func (n *node) IsRecovered() bool                   { return true }
+func (n *node) Roster() *roster.Roster { return n.cluster.consortium.Roster }
+func (n *node) IsBarred(member block.MemberID) bool {
+	return member == n.cluster.barredMember || n.cluster.areOthersBarred && member != n.peer.Member
+}
+
+func (n *node) IsRecovered() bool { return true }
 
 func (n *node) OwnChainReport() (agreeingCount, peerCount int) {
+	if n.cluster.hasNoPeers {
+		return 0, 0
+	}
 	if n.cluster.arePeersReachable && n.fetchedCount == len(n.cluster.published) {
 		return 2, 2
 	}

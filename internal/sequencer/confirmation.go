@@ -6,6 +6,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/binenc"
+	"github.com/salvora/blocklace/roster"
 )
 
 const (
@@ -29,7 +30,9 @@ type confirmation struct {
 	round uint64
 	// isOverridden skips the peers' report until the next withdrawal.
 	isOverridden bool
-	waitingFor   string
+	// isRestored reports that this node or a sibling started from a backup since the last confirmation.
+	isRestored bool
+	waitingFor string
 	// adoption is set while adopted blocks or their erasures are being committed.
 	adoption *operation
 	scan     *erasureScan
@@ -108,7 +111,9 @@ func (s *Sequencer) handleConfirmationAnswer(body *binenc.Reader) {
 
 func (s *Sequencer) tickConfirmation() {
 	s.checkOwnBlocks()
-	if s.isLeader() && !s.confirmation.isConfirmed {
+	if s.confirmation.isConfirmed && s.recovery.isComplete {
+		s.confirmation.isRestored = false
+	} else if s.isLeader() && !s.confirmation.isConfirmed {
 		s.confirmChain()
 	}
 	for _, peer := range s.siblings {
@@ -135,6 +140,8 @@ func (s *Sequencer) confirmChain() {
 		state.waitingFor = "the recovery of the graph, which may hold later own blocks"
 	case 2*agreeingCount < peerCount && !state.isOverridden:
 		state.waitingFor = fmt.Sprintf("half of the %d peers to report no later own block; %d have", peerCount, agreeingCount)
+	case peerCount == 0 && !state.isOverridden && s.mayHaveUnknownPeers():
+		state.waitingFor = "peers to report no later own block; this node has none, so give it the missing amendments or peer settings"
 	case s.chain.UnresolvedSequence() != 0:
 		state.waitingFor = "the repetition of the erasures that adopted blocks record"
 		s.startErasureScan()
@@ -143,6 +150,17 @@ func (s *Sequencer) confirmChain() {
 		s.logger.Info("the end of the own chain is confirmed", "sequence", s.chain.Head().Sequence)
 		s.schedulePublication()
 	}
+}
+
+// mayHaveUnknownPeers reports whether a node without peers must assume that
+// other members hold own blocks: a backup lacks the members admitted after it,
+// and the configuration can have lost the peers that the chain was published to.
+func (s *Sequencer) mayHaveUnknownPeers() bool {
+	graph := s.options.Graph
+	isPossiblePeer := func(member *roster.Member) bool {
+		return member.ID != s.options.Self.Member && !graph.IsBarred(member.ID)
+	}
+	return s.confirmation.isRestored || s.chain.Head().Sequence > 0 && slices.ContainsFunc(graph.Roster().Members(), isPossiblePeer)
 }
 
 func (s *Sequencer) findConfirmationObstacle() string {

@@ -31,6 +31,8 @@ const (
 	maxWriteTicks     = 20
 	// disconnectDelay gives the other follower time to see its link close too.
 	disconnectDelay = 10 * time.Millisecond
+	// successorPollInterval is how often a resigning leader checks for its successor.
+	successorPollInterval = 2 * time.Millisecond
 )
 
 type election struct {
@@ -53,7 +55,8 @@ func (s *Sequencer) recordLeaderContact(isCurrent bool, leader *sibling) {
 func (s *Sequencer) needsBootstrap() bool { return s.log.Last().Index == 0 && !s.options.Bootstrap }
 
 func (s *Sequencer) mayCampaign() bool {
-	return s.recovery.isComplete && !s.needsBootstrap() && s.confirmation.alarm == "" && s.getWriteTicks() < hangingWriteTicks
+	return s.recovery.isComplete && !s.needsBootstrap() && !s.hasResigned &&
+		s.confirmation.alarm == "" && s.getWriteTicks() < hangingWriteTicks
 }
 
 func (s *Sequencer) mayVoteFor(candidate raftlog.Position) bool {
@@ -120,6 +123,28 @@ func (s *Sequencer) transferLeadership(minimumIndex uint64, reason string) {
 	if best != nil && s.consensus.node.BasicStatus().LeadTransferee == raft.None {
 		s.logger.Warn("the leader transfers leadership", "to_node", best.nodeIndex, "reason", reason)
 		s.consensus.node.TransferLeader(getRaftID(best.nodeIndex))
+	}
+}
+
+// Resign prepares a planned stop. The node campaigns no more and, if it leads,
+// transfers leadership to a sibling. done runs once the node has a new leader
+// or no sibling can take over, and at the latest after requestTimeout.
+func (s *Sequencer) Resign(done func()) {
+	s.startOperation(0, func(error) { done() }, func(request *operation) {
+		if s.hasResigned = true; s.isLeader() {
+			s.transferLeadership(s.consensus.commit, "the node is stopping")
+		}
+		s.awaitSuccessor(request, done)
+	})
+}
+
+func (s *Sequencer) awaitSuccessor(request *operation, done func()) {
+	transferee := s.getSibling(s.consensus.node.BasicStatus().LeadTransferee)
+	isElecting := s.consensus.leader == raft.None && s.siblings[0].link != nil && s.siblings[1].link != nil
+	if isPending := transferee != nil && transferee.link != nil || isElecting; isPending && !request.isFinished.Load() {
+		s.options.Loop.PostAfter(successorPollInterval, s.bind(func() { s.awaitSuccessor(request, done) }))
+	} else if request.finish() {
+		done()
 	}
 }
 

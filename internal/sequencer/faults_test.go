@@ -55,40 +55,40 @@ func (c *client) startRequest() {
 // injectFault applies a random fault, and returns its undo function. It damages
 // a disk only while all three nodes are ready, which is the fault model.
 func (c *cluster) injectFault(snapshots []*simdisk.Snapshot) (undo func()) {
-	victim := c.nodes[c.random.IntN(3)]
+	faulty := c.nodes[c.random.IntN(3)]
 	if leader := c.findLeader(); leader != nil && c.random.IntN(2) == 0 {
-		victim = leader
+		faulty = leader
 	}
 	switch fault := c.random.IntN(10); {
 	case fault == 0:
-		c.isolate(victim)
+		c.isolate(faulty)
 		return c.links.Heal
-	case fault == 1 && victim.isRunning:
-		victim.setPaused(true)
-		return func() { victim.setPaused(false) }
+	case fault == 1 && faulty.isRunning:
+		faulty.setPaused(true)
+		return func() { faulty.setPaused(false) }
 	case fault == 2:
-		victim.loop.SetJobsHanging(true)
-		return func() { victim.loop.SetJobsHanging(false) }
+		faulty.loop.SetJobsHanging(true)
+		return func() { faulty.loop.SetJobsHanging(false) }
 	case fault == 3:
-		victim.disk.SetNextSyncFailing(true)
-		return func() { victim.disk.SetNextSyncFailing(false) }
+		faulty.disk.SetNextSyncFailing(true)
+		return func() { faulty.disk.SetNextSyncFailing(false) }
 	case fault == 4:
-		victim.disk.SetFull(true)
-		return func() { victim.disk.SetFull(false) }
+		faulty.disk.SetFull(true)
+		return func() { faulty.disk.SetFull(false) }
 	case fault == 5:
 		for _, index := range c.random.Perm(3)[:1+c.random.IntN(3)] {
 			c.nodes[index].powerOff()
 		}
 	default:
 		c.waitUntilReady()
-		victim.kill()
+		faulty.kill()
 		switch fault {
 		case 6:
-			victim.disk.Wipe()
+			faulty.disk.Wipe()
 		case 7:
-			victim.disk.Restore(snapshots[victim.peer.NodeIndex])
+			faulty.disk.Restore(snapshots[faulty.peer.NodeIndex])
 		case 8:
-			victim.disk.FlipBits(8, nil)
+			faulty.disk.FlipBits(8, nil)
 			// Corruption stays latent until the scrub has passed.
 			return func() { c.startAll(); c.clock.RunFor(8 * time.Second) }
 		}

@@ -68,14 +68,17 @@ func (s *Sequencer) handleRecoveryQuery(peer *sibling) {
 		match.Term = must(s.log.GetTerm(match.Index))
 	}
 	last, isConfirmed := s.log.Last(), s.recovery.isComplete && s.confirmation.isConfirmed
-	peer.sendFields(messageRecoveryAnswer, nil, term, last.Term, last.Index, match.Term, match.Index, encodeBool(isConfirmed))
+	peer.sendFields(messageRecoveryAnswer, nil, term, last.Term, last.Index, match.Term, match.Index,
+		encodeBool(isConfirmed), encodeBool(s.confirmation.isRestored && !s.confirmation.isConfirmed))
 }
 
 func (s *Sequencer) handleRecoveryAnswer(peer *sibling, body *binenc.Reader) {
 	var answer recoveryAnswer
-	var isConfirmed uint64
-	if readFields(body, &answer.term, &answer.last.Term, &answer.last.Index, &answer.match.Term, &answer.match.Index, &isConfirmed) {
+	var isConfirmed, isRestored uint64
+	if readFields(body, &answer.term, &answer.last.Term, &answer.last.Index, &answer.match.Term, &answer.match.Index, &isConfirmed, &isRestored) {
 		answer.isConfirmed = isConfirmed != 0
+		// An empty node can copy a restored sibling's log and then lead.
+		s.confirmation.isRestored = s.confirmation.isRestored || isRestored != 0
 		peer.answer = &answer
 		s.adoptTerm()
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -103,6 +104,79 @@ func TestThreeRestoredNodesSignNothingUntilPeersAnswer(t *testing.T) {
 	c.clock.RunFor(time.Second)
 	c.checkAbsent(erasedContent.Record.Payload.Content)
 	c.checkAcknowledged()
+}
+
+func TestEmptyPeerSetConfirmsOnlyAChainThatNoOtherMemberCanHold(t *testing.T) {
+	for name, test := range map[string]struct {
+		isSoleMember  bool
+		restoredCount int
+		isWaiting     bool
+	}{
+		"restart of a sole member":            {true, 0, false},
+		"restart without configured peers":    {false, 0, true},
+		"restore of a sole member":            {true, 3, true},
+		"restore of one node, two left empty": {true, 1, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(10) {
+				c := newCluster(t, seed)
+				c.hasNoPeers, c.areOthersBarred = true, test.isSoleMember
+				c.startAll()
+				c.waitUntilReady()
+				c.nodes[0].appendRecords(3)
+				if backup := c.nodes[0].takeBackup(); test.restoredCount > 0 {
+					c.restoreAll(backup)
+					for _, member := range c.nodes[test.restoredCount:] {
+						member.disk.Wipe()
+					}
+				}
+				c.configure = func(options *sequencer.Options) { options.IsRestored = options.Self.NodeIndex < test.restoredCount }
+				// After the first round, each node has the log and can lead.
+				for range 2 {
+					c.killAll()
+					c.startAll()
+					if c.clock.RunFor(5 * time.Second); test.isWaiting {
+						c.findLeader().checkWaiting("this node has none")
+					}
+				}
+				if test.isWaiting {
+					c.nodes[1].OverridePeers()
+				}
+				c.waitUntilReady()
+				c.nodes[0].appendRecords(1)
+				c.checkAcknowledged()
+			}
+		})
+	}
+}
+
+func TestResigningLeaderHasASuccessorBeforeItStops(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, follower, _ := c.getRoles()
+	pending := follower.startAppend(c.newRequest())
+	isDone := false
+	leader.Resign(func() { isDone = true })
+	c.waitUntil("the resignation", func() bool { return isDone })
+	successor := c.findLeader()
+	if successor == nil || successor == leader {
+		t.Fatalf("node %d has no successor", leader.peer.NodeIndex)
+	}
+	term := successor.Status().Term
+	leader.kill()
+	c.checkError(c.waitForResults(pending)[0].Err, nil)
+	if follower.appendRecords(1); successor.Status().Term != term {
+		t.Fatalf("term is %d after the stop, expected %d", successor.Status().Term, term)
+	}
+}
+
+func TestResignationEndsIfAllNodesStop(t *testing.T) {
+	c := startCluster(t, 1)
+	for _, member := range c.nodes {
+		member.Resign(func() { c.clock.Schedule(0, member.kill) })
+	}
+	if !c.clock.RunUntil(100*time.Millisecond, func() bool { return !slices.ContainsFunc(c.nodes[:], func(n *node) bool { return n.isRunning }) }) {
+		t.Fatal("a node still waits for a successor")
+	}
 }
 
 func TestThreeWipedNodesWithBootstrapContinueThePublishedChain(t *testing.T) {

@@ -77,6 +77,9 @@ type Options struct {
 	// Bootstrap lets the node become the leader of three empty logs. It skips
 	// no recovery rule, so it is safe to leave it set.
 	Bootstrap bool
+	// IsRestored states that Directory comes from a backup and that the node
+	// has not been ready since. An empty peer set then confirms nothing.
+	IsRestored bool
 	// PublishInterval is the least time between publications. The default is 100 ms.
 	PublishInterval time.Duration
 	// WitnessInterval is how long the chain stays idle before an empty block
@@ -113,6 +116,7 @@ type Sequencer struct {
 	// The remaining fields belong to the loop.
 	counters        Counters
 	tickCount       uint64
+	hasResigned     bool
 	operations      []*operation
 	unsignedBatches []*appendBatch
 	siblings        [network.NodeCount - 1]*sibling
@@ -156,7 +160,7 @@ func New(options Options) (*Sequencer, error) {
 		options: options, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		random: rand.New(rand.NewChaCha8(seed)), chain: chain, log: chain.Log(),
 	}
-	s.incarnation = s.random.Uint64() | 1
+	s.incarnation, s.confirmation.isRestored = s.random.Uint64()|1, options.IsRestored
 	for i := range s.siblings {
 		s.siblings[i] = &sibling{nodeIndex: (options.Self.NodeIndex + 1 + i) % network.NodeCount}
 	}
