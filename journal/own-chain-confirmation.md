@@ -34,3 +34,14 @@ node still holds records whose erasure only the peers remember.
 | Keep the term although the leader counts on a lost entry | No. The check of each heartbeat's commit index raises the term in that case too |
 
 The random test caught none of the six at its default of 40 seeds, so the directed tests matter.
+
+## An empty peer set
+
+Half of no peers is zero, so the first rule confirmed a restored chain at once if the backup's roster had no other member,
+or the configuration no peer.
+
+| Rule | Flaw |
+|---|---|
+| Always wait for an override, except at bootstrap | A network of one member would need an operator after every power loss |
+| Wait if the leader's directory was restored | An empty sibling copies the restored log, leads, and confirms |
+| **`lace restore` marks the directory until the node is first ready, and recovery answers pass the mark on. The leader also waits if the chain has blocks and the roster has another active member** | A volume snapshot of a sole member has no mark |

@@ -87,3 +87,21 @@ Letting the client hold a batch back while 16 are unanswered gave 31,965, 42,059
 - **An ordinary election timeout after a rollback.** A rolled-back node raises the term, which deposes the leader. In
   `workloads/erasure.json` the slowest append took 0.9 s, the length of that timeout. The deposed leader now campaigns
   at once.
+
+## Scrub rate
+
+The first scrub checked 1,024 records per 0.9 s with up to three reads each: over three hours for one day at 150 blocks/s.
+Raising only the rate would have cost 3.3 µs per record, 9% of a core at 27,000 records/s. Reading 128 KiB windows costs
+1.0 µs per record (`BenchmarkScrub`, small records in the page cache, one run each on a busy machine). A step now takes 8,192
+records or 4 MiB every 300 ms, and ends after 256 damages so that the list of pending repairs does not overflow.
+
+## Digest of an idempotency key
+
+The digest outlives erasure, so a key that a client derived from the payload lets a guess of the payload be confirmed.
+
+| Option | Flaw |
+|---|---|
+| Salt it per record | A lookup by key would have to try every record |
+| HMAC with a secret of the organization | The secret is on the same three disks and in each backup, and `Append` answers the same question without it |
+| Erase it with the content | A late retry would append the erased content again |
+| **Keep it, generate no key from content, and document the limit** | Relies on the application |
