@@ -70,7 +70,7 @@ func newRunCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			options.TracePath, local.Directory = filepath.Join(directory, "trace.jsonl.gz"), filepath.Join(directory, "devnet")
+			options.TracePath, local.Directory = filepath.Join(directory, "trace.jsonl.zst"), filepath.Join(directory, "devnet")
 			if _, err := os.Stat(local.Directory); err == nil {
 				return fmt.Errorf("--directory %s holds an earlier run", directory)
 			}
@@ -112,7 +112,7 @@ func newObserveCommand() *cobra.Command {
 	addOptionFlags(command, &options)
 	flags := command.Flags()
 	flags.StringVar(&network.GenesisPath, "genesis", "genesis.json", "the network's genesis file")
-	flags.StringVar(&options.TracePath, "trace", "trace.jsonl.gz", "file to write")
+	flags.StringVar(&options.TracePath, "trace", "trace.jsonl.zst", "file to write")
 	flags.BoolVar(&network.Partitioned, "partitioned", false, "nodes will be cut off from each other while they answer; omits the visibility check")
 	return command
 }

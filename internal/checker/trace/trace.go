@@ -1,8 +1,7 @@
-// Package trace defines the record of a check: every request, response and fault, as gzipped JSON Lines.
+// Package trace defines the record of a check: every request, response and fault, as JSON Lines compressed with Zstandard.
 package trace
 
 import (
-	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +10,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/salvora/blocklace/internal/checker/spec"
 )
@@ -79,7 +80,7 @@ type Writer struct {
 	origin     time.Time
 	mutex      sync.Mutex
 	file       *os.File
-	compressor *gzip.Writer
+	compressor *zstd.Encoder
 	queue      chan Event
 	done       chan error
 }
@@ -90,7 +91,7 @@ func Create(path string) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	compressor, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // Fails only for an invalid level.
+	compressor, _ := zstd.NewWriter(file) // Fails only for an invalid option.
 	w := &Writer{origin: time.Now(), file: file, compressor: compressor, queue: make(chan Event, 4096), done: make(chan error, 1)}
 	go func() {
 		encoder := json.NewEncoder(compressor)
@@ -137,10 +138,11 @@ func readEvents(path string, yield func(Event, error) bool) error {
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	decompressor, err := gzip.NewReader(file)
+	decompressor, err := zstd.NewReader(file)
 	if err != nil {
 		return err
 	}
+	defer decompressor.Close()
 	for decoder := json.NewDecoder(decompressor); ; {
 		var event Event
 		if err := decoder.Decode(&event); errors.Is(err, io.EOF) {
