@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/salvora/blocklace/api/lacev1"
@@ -16,6 +17,7 @@ import (
 
 const (
 	loadWorkerCount = 4
+	readerCount     = 64
 	appendInterval  = 20 * time.Millisecond
 )
 
@@ -85,13 +87,19 @@ func (l *load) waitForProgress() {
 // checkContent requires that each of the given appends can be read back.
 func (o *organization) checkContent(payloadByID map[string]string) {
 	o.t.Helper()
-	ctx := newContext(o.t)
+	group, ctx := errgroup.WithContext(newContext(o.t))
+	// Each read needs a round among the nodes, which concurrent reads share.
+	group.SetLimit(readerCount)
 	for id, expected := range payloadByID {
-		content, err := o.api.GetContent(ctx, &lacev1.GetContentRequest{Id: id})
-		if err != nil || string(content.GetPayload()) != expected {
-			o.t.Fatalf("content of %s is %v, %v; expected %q", id, content, err, expected)
-		}
+		group.Go(func() error {
+			content, err := o.api.GetContent(ctx, &lacev1.GetContentRequest{Id: id})
+			if err == nil && string(content.GetPayload()) != expected {
+				err = fmt.Errorf("it is %v, expected %q", content, expected)
+			}
+			return wrapError(err, "content of %s", id)
+		})
 	}
+	requireNoError(o.t, group.Wait())
 }
 
 // checkBlocks requires of a stopped load that every node of the observers
