@@ -138,14 +138,14 @@ func (f *Fetcher) Advance(now time.Time) (isBusy bool) {
 	}
 	if len(ready) > 0 {
 		f.startFetch(slices.MinFunc(ready, func(a, b *Source) int {
-			return cmp.Or(cmp.Compare(a.failureCount, b.failureCount), cmp.Compare(a.rank(), b.rank()))
+			return cmp.Or(cmp.Compare(a.failureCount, b.failureCount), cmp.Compare(a.computeRank(), b.computeRank()))
 		}), now)
 	}
 	return isBusy
 }
 
-// rank orders sources that have failed equally often: siblings, then primary links.
-func (s *Source) rank() int {
+// computeRank orders sources that have failed equally often: siblings, then primary links.
+func (s *Source) computeRank() int {
 	switch {
 	case s.neighbor.IsSibling():
 		return 0

@@ -19,7 +19,7 @@ func (g *Gate) findGroup(root *queue) []*Entry {
 			}
 			target := pointer.ID
 			entry, index := g.findPending(target.Creator, target.Sequence)
-			if entry == nil || !holds(entry, target) {
+			if entry == nil || !containsBlock(entry, target) {
 				// A block that cannot be read is as good as missing until it is restored.
 				if isHeld, err := g.view.Contains(target); err != nil || !isHeld {
 					root.missing = target
@@ -45,7 +45,7 @@ func (g *Gate) findGroup(root *queue) []*Entry {
 	return group
 }
 
-func holds(entry *Entry, id block.ID) bool {
+func containsBlock(entry *Entry, id block.ID) bool {
 	hash, _ := entry.Range.HashAt(id.Sequence)
 	return hash == id.Hash
 }

@@ -35,7 +35,7 @@ type Entry struct {
 	storedPointerCount int
 }
 
-func (e *Entry) size() int {
+func (e *Entry) countBytes() int {
 	return entryOverheadBytes + len(e.Range.Bodies) + len(e.Range.Hashes)*len(block.Hash{})
 }
 
@@ -169,8 +169,8 @@ func (g *Gate) Add(entry *Entry) bool {
 		entry.Range, entry.storedPointerCount = entry.Range.TrimBefore(tail.Sequence+1), 0
 	}
 	pending := g.queues[creator]
-	if g.bytesBySource[entry.Source]+entry.size() > MaxPendingBytesPerSource ||
-		pending != nil && pending.bytes+entry.size() > MaxPendingBytesPerCreator {
+	if g.bytesBySource[entry.Source]+entry.countBytes() > MaxPendingBytesPerSource ||
+		pending != nil && pending.bytes+entry.countBytes() > MaxPendingBytesPerCreator {
 		return false
 	}
 	if pending == nil {
@@ -179,11 +179,11 @@ func (g *Gate) Add(entry *Entry) bool {
 		g.order = append(g.order, pending)
 	}
 	pending.entries = append(pending.entries, entry)
-	g.account(pending, entry, entry.size())
+	g.updateByteCounts(pending, entry, entry.countBytes())
 	return true
 }
 
-func (g *Gate) account(pending *queue, entry *Entry, size int) {
+func (g *Gate) updateByteCounts(pending *queue, entry *Entry, size int) {
 	pending.bytes += size
 	g.pendingBytes += size
 	if g.bytesBySource[entry.Source] += size; g.bytesBySource[entry.Source] == 0 {
@@ -229,7 +229,7 @@ func (g *Gate) Drain(commit func(group []*Entry) error) error {
 func (g *Gate) remove(group []*Entry) {
 	for _, entry := range group {
 		pending := g.queues[entry.Range.Creator]
-		g.account(pending, entry, -entry.size())
+		g.updateByteCounts(pending, entry, -entry.countBytes())
 		pending.entries[0], pending.entries, pending.missing = nil, pending.entries[1:], block.ID{}
 		if len(pending.entries) == 0 {
 			delete(g.queues, pending.creator)

@@ -11,7 +11,7 @@ import (
 
 // ownChainGracePeriod is how long one peer's report of a later own block holds
 // back the whole report, so that the block can be fetched. It applies once per
-// peer, which keeps a liar from blocking appends.
+// peer, which keeps a dishonest one from blocking appends.
 const ownChainGracePeriod = 5 * time.Second
 
 // recovery tracks what a starting node must hold before it serves reads. It

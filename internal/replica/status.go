@@ -23,7 +23,6 @@ type Counters struct {
 	// RestoredRanges counts corrupted ranges restored from neighbors.
 	RestoredRanges uint64
 	Syncs          uint64
-	SyncTime       time.Duration
 }
 
 // LinkStatus describes one open link.

@@ -243,7 +243,6 @@ func (r *Replica) startSync() {
 	r.options.Loop.Offload(func() { err = r.options.Store.Sync() }, func() {
 		r.isSyncing, r.hasChanged = false, true
 		r.counters.Syncs++
-		r.counters.SyncTime += r.options.Loop.Now().Sub(startedAt)
 		if err != nil {
 			r.fail(err)
 		} else if r.hasUnsyncedBlocks {

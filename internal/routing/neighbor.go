@@ -141,7 +141,7 @@ func (n *Neighbor) updateCost() {
 	}
 }
 
-func (n *Neighbor) cost() int {
+func (n *Neighbor) computeCost() int {
 	switch {
 	case n.isSibling:
 		return n.delay + siblingCost

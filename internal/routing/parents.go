@@ -67,7 +67,7 @@ func (t *Table) findNearest(index int, now time.Time) *Neighbor {
 		}
 		option := candidate{neighbor: neighbor, distance: int(route.distance), tieBreak: t.hashTieBreak(index, neighbor.link.Peer())}
 		if !neighbor.isSibling || t.isEntryRedundant {
-			option.distance += neighbor.cost()
+			option.distance += neighbor.computeCost()
 		}
 		if neighbor.isSibling {
 			inside.replaceIfNearer(option)
@@ -107,7 +107,7 @@ func (t *Table) computeDistance(index int, recipient *Neighbor) uint16 {
 	case creator.parent == nil:
 		return wire.Unreachable
 	default:
-		return uint16(min(int(creator.parent.routes[index].distance)+creator.parent.cost(), wire.Unreachable))
+		return uint16(min(int(creator.parent.routes[index].distance)+creator.parent.computeCost(), wire.Unreachable))
 	}
 }
 
