@@ -18,8 +18,7 @@ type Config struct {
 	// Genesis is the path of the network's genesis file.
 	Genesis string `toml:"genesis"`
 	// Amendments are signed amendment files, or directories of them, to apply at start.
-	// A member
-	// admitted after the founding lists its admission here.
+	// A member admitted after the founding lists its admission here.
 	Amendments []string `toml:"amendments,omitempty"`
 	// DataDirectory holds everything that the node stores.
 	DataDirectory string `toml:"data_directory"`
@@ -43,7 +42,7 @@ type Mesh struct {
 	Degree int `toml:"degree"`
 	// FlushInterval is the period of link writes and fsync under load; 0 selects the default.
 	FlushInterval Duration `toml:"flush_interval,omitempty"`
-	// RedundantEntry makes each creator's blocks enter the organization at two nodes.
+	// RedundantEntry lets several of the organization's nodes take the same creator from outside.
 	RedundantEntry bool `toml:"redundant_entry,omitempty"`
 	// Peers add to the derived peers, or override them.
 	Peers []Peer `toml:"peers,omitempty"`
