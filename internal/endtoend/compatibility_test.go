@@ -103,7 +103,10 @@ func verifyFixtureBundle(t *testing.T, fixture, name string) bundle.Report {
 // checkFixtureData starts node 0 on the fixture's data directory, and its siblings on the backup.
 func checkFixtureData(t *testing.T, fixture string, expected fixtureContents) {
 	directory := t.TempDir()
-	o := installFixtureMember(t, directory, newFixtureNetwork(t, directory).Organizations[0])
+	members := newFixtureNetwork(t, directory).Organizations
+	o := installFixtureMember(t, directory, members[0], members[1])
+	// The peer starts empty. It only has to confirm the end of the chain.
+	peer := installFixtureMember(t, directory, members[1], members[0])
 	copyFile(t, filepath.Join(fixture, devnet.GenesisName), filepath.Join(directory, devnet.GenesisName))
 	for nodeIndex, node := range o.Nodes {
 		requireNoError(t, os.RemoveAll(node.DataDirectory))
@@ -120,7 +123,7 @@ func checkFixtureData(t *testing.T, fixture string, expected fixtureContents) {
 		}
 	}
 
-	startAll(o)
+	startAll(o, peer)
 	listed := o.listIDs(t, nil)
 	for _, id := range expected.BlockIDs {
 		if !slices.Contains(listed, id) {
