@@ -174,3 +174,13 @@ func TestLoadProfile(t *testing.T) {
 		t.Error("an endpoint without TLS was accepted")
 	}
 }
+
+func TestUnencodableRequestIsNotRetried(t *testing.T) {
+	api := startFakeCluster(t).newClient(t, Options{FailoverTimeout: time.Minute})
+	if _, err := api.GetBlock(t.Context(), &lacev1.GetBlockRequest{Id: "\xff"}); connect.CodeOf(err) != connect.CodeInvalidArgument {
+		t.Errorf("GetBlock = %v, expected code %v", err, connect.CodeInvalidArgument)
+	}
+	if api.nodes[0].isAvoided(time.Now()) {
+		t.Error("node 0 is avoided although it did not fail")
+	}
+}

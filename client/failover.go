@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -153,6 +154,12 @@ func (u *unaryCall) Receive(response any) error {
 		err := retry.node().rpc.CallUnary(ctx, u.spec, u.request, response)
 		if err == nil {
 			return nil
+		}
+		// Connect reports a request that it cannot encode like a failed connection.
+		if message, isMessage := u.request.(proto.Message); isMessage && connect.CodeOf(err) == connect.CodeInternal {
+			if _, err := proto.Marshal(message); err != nil {
+				return connect.Errorf(connect.CodeInvalidArgument, "encode the request: %v", err)
+			}
 		}
 		if err := retry.advance(u.ctx, err); err != nil {
 			return err
