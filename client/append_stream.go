@@ -16,32 +16,36 @@ const (
 	targetBatchBytes = 256 << 10
 	// recordFramingBytes bounds what a record adds to a batch beyond its own encoding.
 	recordFramingBytes = 16
-	// sendInterval is the least time between two batches while an earlier one is unanswered. A
-	// node pays more for a packet than for a record. See journal/append-hot-path.md.
-	sendInterval = 2 * time.Millisecond
+	// While a batch is unanswered, the next waits for half the node's recent response time, within
+	// these bounds. A node pays more for a packet than for a record, so a node that slows down
+	// gets fewer packets. See journal/append-hot-path.md and journal/one-core-machines.md.
+	minSendInterval = 2 * time.Millisecond
+	maxSendInterval = 20 * time.Millisecond
 	// A batch with this many records or bytes amortizes its packet and is sent at once.
 	undelayedRecordCount = 32
 	undelayedBytes       = 64 << 10
 )
 
 // appendStream multiplexes append calls over one StreamAppend call. A call is sent at once if no
-// batch is unanswered. Otherwise it shares the next batch, which waits for at most sendInterval.
+// batch is unanswered. Otherwise it shares the next batch, which waits for at most maxSendInterval.
 type appendStream struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 	wake    chan struct{}
 
-	mutex       sync.Mutex
-	unsent      []*batch
-	unanswered  map[uint64]*batch
-	lastBatchID uint64
-	lastSentAt  time.Time
-	err         error
+	mutex        sync.Mutex
+	unsent       []*batch
+	unanswered   map[uint64]*batch
+	lastBatchID  uint64
+	lastSentAt   time.Time
+	responseTime time.Duration // smoothed
+	err          error
 }
 
 type batch struct {
 	request lacev1.StreamAppendRequest
 	size    int
+	sentAt  time.Time
 	// Closing done publishes results and err.
 	done    chan struct{}
 	results []*lacev1.AppendResult
@@ -120,10 +124,10 @@ func (s *appendStream) takeUnsent() (b *batch, delay time.Duration) {
 		return nil, 0
 	}
 	b, now := s.unsent[0], time.Now()
-	if delay = sendInterval - now.Sub(s.lastSentAt); delay > 0 && len(s.unsent) == 1 && len(s.unanswered) > 1 && !b.isLarge() {
+	if delay = min(max(s.responseTime/2, minSendInterval), maxSendInterval) - now.Sub(s.lastSentAt); delay > 0 && len(s.unsent) == 1 && len(s.unanswered) > 1 && !b.isLarge() {
 		return nil, delay
 	}
-	s.lastSentAt = now
+	s.lastSentAt, b.sentAt = now, now
 	s.unsent[0] = nil
 	s.unsent = s.unsent[1:]
 	return b, 0
@@ -156,7 +160,7 @@ func (s *appendStream) run(ctx context.Context, service lacev1.LaceServiceClient
 }
 
 func (s *appendStream) sendBatches(ctx context.Context, stream lacev1.LaceServiceStreamAppendClientStream) {
-	timer := time.AfterFunc(sendInterval, s.wakeSender)
+	timer := time.AfterFunc(minSendInterval, s.wakeSender)
 	defer timer.Stop()
 	for {
 		b, delay := s.takeUnsent()
@@ -189,6 +193,8 @@ func (s *appendStream) deliver(response *lacev1.StreamAppendResponse) error {
 		return fmt.Errorf("response to batch %d with %d results matches no request", response.GetBatchId(), len(response.GetResults()))
 	}
 	delete(s.unanswered, response.GetBatchId())
+	const smoothing = 8
+	s.responseTime += (min(time.Since(b.sentAt), 2*maxSendInterval) - s.responseTime) / smoothing
 	b.results = response.GetResults()
 	close(b.done)
 	if len(s.unsent) > 0 && len(s.unsent) == len(s.unanswered) {

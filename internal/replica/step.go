@@ -60,6 +60,7 @@ func (r *Replica) step() {
 		isBusy = r.sendMessages(open, now) || isBusy
 	}
 	r.startSync()
+	r.adaptInterval(r.options.Loop.Now().Sub(now))
 
 	if hasBacklog {
 		r.options.Loop.Post(r.step)
@@ -70,6 +71,17 @@ func (r *Replica) step() {
 			r.trigger.Fire()
 		})
 	}
+}
+
+// adaptInterval stretches the time between steps when they take long, as they
+// do on a saturated core: fewer, larger frames then free the core, and delay a
+// block less than its queues would. See journal/one-core-machines.md.
+func (r *Replica) adaptInterval(stepDuration time.Duration) {
+	const smoothing, intervalPerStep, maxStretch = 8, 3, 3
+	limit := maxStretch * r.options.FlushInterval
+	r.stepDuration += (min(stepDuration, limit) - r.stepDuration) / smoothing
+	r.interval = min(max(intervalPerStep*r.stepDuration, r.options.FlushInterval), limit)
+	r.trigger.SetInterval(r.interval)
 }
 
 func (r *Replica) runHeartbeat() {
@@ -217,7 +229,7 @@ func (r *Replica) isSlowTaskDue(lastRun *time.Time, hasWork bool, now time.Time)
 	if !hasWork {
 		return false
 	}
-	if now.Sub(*lastRun) < r.options.FlushInterval*3/2 {
+	if now.Sub(*lastRun) < r.interval*3/2 {
 		r.trigger.Fire()
 		return false
 	}

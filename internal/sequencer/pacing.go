@@ -6,7 +6,7 @@ const (
 	// roundSpacingFactor keeps rounds to half of the time, which leaves a small
 	// machine's core to the rest of the node. See journal/one-core-machines.md.
 	roundSpacingFactor = 2
-	maxRoundSpacing    = 12 * time.Millisecond
+	maxRoundSpacing    = 25 * time.Millisecond
 	// unpacedItemCount is the size from which an entry amortizes its round.
 	unpacedItemCount = 32
 )
