@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"sync"
 	"time"
 
@@ -150,76 +149,4 @@ func (c *clusterStatus) findObstacle() error {
 // published yet. Until then, earlier blocks may still need the previous key.
 func isPublishingKey(cluster *lacev1.ClusterStatus) bool {
 	return cluster.GetExposedSequence() < min(cluster.GetSigningKeySequence(), cluster.GetCommittedSequence())
-}
-
-func (s nodeStatus) describeState() string {
-	status := s.get()
-	if status == nil {
-		return "no answer: " + s.Error
-	}
-	var parts []string
-	if status.GetReady() {
-		parts = append(parts, "ready")
-	}
-	if alarm := status.GetCluster().GetAlarm(); alarm != "" {
-		parts = append(parts, "ALARM: "+alarm)
-	}
-	for _, reason := range status.GetWaitingFor() {
-		parts = append(parts, "waiting for "+reason)
-	}
-	if status.GetCatchUp().GetActive() {
-		parts = append(parts, describeCatchUp(status))
-	}
-	if isPublishingKey(status.GetCluster()) {
-		parts = append(parts, "publishing a new signing key")
-	}
-	if count := status.GetDamagedRangeCount() + status.GetCluster().GetPendingRepairs(); count > 0 {
-		parts = append(parts, fmt.Sprintf("repairing %d corrupted regions", count))
-	}
-	return strings.Join(parts, "; ")
-}
-
-func describeCatchUp(status *lacev1.GetStatusResponse) string {
-	held, remaining := float64(status.GetBlockCount()), float64(status.GetCatchUp().GetRemainingBlocks())
-	description := fmt.Sprintf("catching up: %d%% held, %.0f blocks left", int(100*held/max(held+remaining, 1)), remaining)
-	if rate := status.GetCatchUp().GetBlocksPerSecond(); rate >= 1 {
-		description += fmt.Sprintf(", about %s at %.0f blocks/s", time.Duration(remaining/rate+1)*time.Second, rate)
-	}
-	return description
-}
-
-func (c *clusterStatus) writeNodes(w io.Writer) {
-	first := c.findAnswer()
-	fmt.Fprintf(w, "%s (%s) in network %.16s: %d members, %d convicted\n\n",
-		first.GetMemberName(), first.GetMember(), first.GetNetworkId(), first.GetMemberCount(), first.GetEvidenceCount())
-	fmt.Fprintln(w, "NODE\tROLE\tOWN BLOCKS\tALL BLOCKS\tLINKS\tLAG\tSTATE")
-	for _, node := range c.Nodes {
-		status := node.get()
-		if status == nil {
-			fmt.Fprintf(w, "%d\t-\t-\t-\t-\t-\t%s\n", node.NodeIndex, node.describeState())
-			continue
-		}
-		var lagBlocks uint64
-		for _, link := range status.GetLinks() {
-			lagBlocks = max(lagBlocks, link.GetLagBlocks())
-		}
-		fmt.Fprintf(w, "%d\t%s\t%d\t%d\t%d\t%d\t%s\n", node.NodeIndex, status.GetCluster().GetRole(),
-			status.GetCluster().GetCommittedSequence(), status.GetBlockCount(), len(status.GetLinks()), lagBlocks, node.describeState())
-	}
-}
-
-func (c *clusterStatus) writeLinks(w io.Writer) {
-	fmt.Fprintln(w, "\nNODE\tNEIGHBOR\tKIND\tROUND TRIP\tLAG\tSUBSCRIPTIONS")
-	for _, node := range c.Nodes {
-		for _, link := range node.get().GetLinks() {
-			kind := "primary"
-			if link.GetMember() == node.get().GetMember() {
-				kind = "sibling"
-			} else if link.GetStandby() {
-				kind = "standby"
-			}
-			fmt.Fprintf(w, "%d\t%s/%d\t%s\t%s\t%d\t%d\n", node.NodeIndex, link.GetMemberName(), link.GetNodeIndex(), kind,
-				link.GetRoundTrip().AsDuration().Round(10*time.Microsecond), link.GetLagBlocks(), link.GetSubscriptionCount())
-		}
-	}
 }
