@@ -105,3 +105,7 @@ The digest outlives erasure, so a key that a client derived from the payload let
 | HMAC with a secret of the organization | The secret is on the same three disks and in each backup, and `Append` answers the same question without it |
 | Erase it with the content | A late retry would append the erased content again |
 | **Keep it, generate no key from content, and document the limit** | Relies on the application |
+
+The independent check then found that the key of an erased record accepted any payload as a duplicate, and that a lagging node
+still compared the erased bytes. Refusing every such request would stop a repeated import or verdict for good, so the sizes are
+compared instead, after a read barrier. Other content of equal size still counts as a duplicate.

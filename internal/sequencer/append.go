@@ -193,7 +193,8 @@ func (s *Sequencer) proposeRecords(batch *appendBatch, referenceErrs map[block.I
 		}
 	}
 	if len(proposed) == 0 {
-		s.resolveDuplicates(batch)
+		// The comparison must reflect every acknowledged erasure, as it does after a proposal.
+		s.awaitBarrier(batch.operation, func() { s.resolveDuplicates(batch) })
 		return
 	}
 	s.propose(batch.operation, proposal, func(outcomes []ownchain.Outcome) {
@@ -223,7 +224,7 @@ func (s *Sequencer) resolveDuplicates(batch *appendBatch) {
 		if s.isDamaged(err, &repairWaiter{batch.operation, func() { s.resolveDuplicates(batch) }}) {
 			return
 		}
-		if batch.results[i].ID = original.ID; record.isRetryOf(&original, &item.Header) {
+		if batch.results[i].ID = original.ID; record.isRetryOf(&original, &item) {
 			batch.results[i].IsDuplicate = true
 		} else {
 			batch.results[i].Err = fmt.Errorf("%w: it created block %s", ErrKeyConflict, original.ID)
@@ -233,8 +234,13 @@ func (s *Sequencer) resolveDuplicates(batch *appendBatch) {
 }
 
 // isRetryOf compares what remains of the original. Nothing that could identify
-// erased terms or an erased payload is kept, so those count as equal.
-func (r *appendRecord) isRetryOf(original *Content, header *block.Header) bool {
+// erased terms or an erased payload is kept, so only their sizes are compared.
+func (r *appendRecord) isRetryOf(original *Content, item *ownchain.Item) bool {
+	// A record that was erased before it was loaded has no sizes.
+	if item.ContentBytes != 0 && (item.ContentBytes != r.item.ContentBytes || item.TermsBytes != r.item.TermsBytes) {
+		return false
+	}
+	header := &item.Header
 	references := slices.DeleteFunc(header.Pointers, func(pointer block.Pointer) bool { return pointer.Kind != block.PointerReference })
 	retried := r.item.GetRecord(r.content)
 	return r.metadata.Kind == original.Metadata.Kind && r.metadata.EffectiveAt.UnixMicro() == original.Metadata.EffectiveAt.UnixMicro() &&

@@ -98,3 +98,24 @@ func TestReadAtAnyNodeReflectsErasureAtFollower(t *testing.T) {
 		}
 	}
 }
+
+func TestRetryAfterErasureComparesSizesOnEveryNode(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, lagging, _ := c.getRoles()
+	request := sequencer.AppendRequest{IdempotencyKey: "key", Terms: []byte("terms"), Payload: []byte("pay 100")}
+	original := lagging.tryAppend(request)
+	c.isolate(lagging)
+	leader.eraseRecords(original.ID)
+	// A conflict for equal sizes would show that the node still compares the erased bytes.
+	request.Payload = []byte("pay 999")
+	pending := lagging.startAppend(request)
+	c.clock.RunFor(10 * time.Millisecond)
+	c.links.Heal()
+	if retry := c.waitForResults(pending)[0]; retry.Err != nil || !retry.IsDuplicate || retry.ID != original.ID {
+		t.Fatalf("retry has result %+v, expected a duplicate of %s", retry, original.ID)
+	}
+	request.Payload = []byte("pay 9999")
+	c.checkError(leader.tryAppend(request).Err, sequencer.ErrKeyConflict)
+	request.Terms = []byte("term")
+	c.checkError(leader.tryAppend(request).Err, sequencer.ErrKeyConflict)
+}
