@@ -151,7 +151,7 @@ func TestNearerNeighborBecomesParentOnlyByDelivering(t *testing.T) {
 	f.addPeer("honest", 60)
 	f.deliver("honest", 10)
 	f.addPeer("dishonest", 0)
-	f.expectSubscriptions("honest", "dishonest")
+	f.expectSubscriptions("dishonest", "honest")
 	f.deliver("honest", 20)
 	f.advance(300 * time.Millisecond)
 	f.SelectParents(f.now)
