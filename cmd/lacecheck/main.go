@@ -40,7 +40,7 @@ func main() {
 func addOptionFlags(command *cobra.Command, options *checker.Options) {
 	flags := command.Flags()
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the clients' choices and of the fault schedule")
-	flags.Float64Var(&options.Rate, "rate", 150, "appends per second of an average organization")
+	flags.Float64Var(&options.Rate, "rate", 150, "target appends per second of an average organization")
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "duration of the load")
 	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", time.Minute, "time in which nodes must be ready and converge after a fault")
 	command.PreRunE = func(*cobra.Command, []string) error {

@@ -74,9 +74,14 @@ func (a *actor) appendRecords(ctx context.Context) {
 	case 0:
 		a.callOnce(ctx, "Append", record, nil)
 	case 1:
-		changed := record
-		changed.Payload = generateBytes(32)
-		a.callOnce(ctx, "Append", changed, nil)
+		if a.random.IntN(3) == 0 {
+			a.sendErasure(ctx, trace.Erasure{IDs: []spec.ID{receipt.ID}})
+		}
+		for extraSize := range 2 {
+			changed := record
+			changed.Payload = generateBytes(len(record.Payload) + extraSize)
+			a.callOnce(ctx, "Append", changed, nil)
+		}
 	case 2, 3:
 		a.callOnce(ctx, "GetContent", trace.Lookup{ID: receipt.ID}, nil)
 	case 4:
@@ -139,14 +144,18 @@ func (a *actor) eraseRecords(ctx context.Context) {
 		a.callOnce(ctx, "Erase", erasure, nil)
 		return
 	}
+	a.sendErasure(ctx, erasure)
+	a.callOnce(ctx, "GetContent", trace.Lookup{ID: erasure.IDs[0]}, nil)
+	a.callOnce(ctx, "Disclose", trace.Lookup{ID: erasure.IDs[0], Parts: allParts}, nil)
+}
+
+func (a *actor) sendErasure(ctx context.Context, erasure trace.Erasure) {
 	a.mutex.Lock()
 	for _, id := range erasure.IDs {
 		a.erased[id] = true
 	}
 	a.mutex.Unlock()
 	a.callWithFailover(ctx, "Erase", erasure, nil)
-	a.callOnce(ctx, "GetContent", trace.Lookup{ID: erasure.IDs[0]}, nil)
-	a.callOnce(ctx, "Disclose", trace.Lookup{ID: erasure.IDs[0], Parts: allParts}, nil)
 }
 
 // recordVerdicts obtains a disclosure from a block's creator, and sends both verdicts on it in random order.

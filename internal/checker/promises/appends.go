@@ -17,6 +17,7 @@ import (
 type request struct {
 	kind           string
 	terms, payload spec.Hash // Digests.
+	sizes          [2]int    // Of the terms and the payload.
 	references     []spec.ID
 	verdict        string
 	verdictTag     spec.Hash
@@ -25,7 +26,8 @@ type request struct {
 
 func newRequest(record trace.Record) *request {
 	r := &request{kind: record.Kind, terms: sha256.Sum256(record.Terms), payload: sha256.Sum256(record.Payload), references: record.References}
-	for _, content := range [][]byte{record.Terms, record.Payload} {
+	for index, content := range [][]byte{record.Terms, record.Payload} {
+		r.sizes[index] = len(content)
 		if len(content) >= len(spec.Hash{}) {
 			r.secrets = append(r.secrets, spec.Hash(content))
 		}
@@ -34,8 +36,12 @@ func newRequest(record trace.Record) *request {
 }
 
 func (r *request) equals(other *request) bool {
-	return r.kind == other.kind && r.terms == other.terms && r.payload == other.payload &&
-		r.verdict == other.verdict && slices.Equal(r.references, other.references)
+	return r.terms == other.terms && r.payload == other.payload && r.equalsAfterErasure(other)
+}
+
+// equalsAfterErasure compares what an erasure keeps.
+func (r *request) equalsAfterErasure(other *request) bool {
+	return r.kind == other.kind && r.sizes == other.sizes && r.verdict == other.verdict && slices.Equal(r.references, other.references)
 }
 
 // attempt is one call's outcome for one record. It has a receipt or an error code.
@@ -231,11 +237,15 @@ func (c *checker) checkKey(key string, attempts []attempt) {
 		if trace.IsRetryable(entry.code) {
 			unknownCount++
 		}
+		if erased, ok := c.erasedBy[id]; ok && erased < entry.start && entry.code == "already_exists" {
+			c.assert(Erasure, !entry.request.equalsAfterErasure(r.request), "%s compared a request with the erased content of %s", entry.call, id)
+		}
 		if entry.receipt == nil {
 			continue
 		}
-		c.assert(Idempotency, entry.receipt.ID == id && entry.request.equals(r.request), "%s returned %s for key %q, which has %s; same content: %t",
-			entry.call, entry.receipt.ID, key, id, entry.request.equals(r.request))
+		erasureSent, mayBeErased := c.erasureSent[id]
+		isSame := entry.request.equals(r.request) || mayBeErased && erasureSent < entry.end && entry.request.equalsAfterErasure(r.request)
+		c.assert(Idempotency, entry.receipt.ID == id && isSame, "%s returned %s for key %q, which has %s; same content: %t", entry.call, entry.receipt.ID, key, id, isSame)
 		if !entry.receipt.Duplicate {
 			originalCount++
 			c.assert(Idempotency, entry.start < winner.end, "%s repeats the acknowledged key %q, but duplicate is not set", entry.call, key)

@@ -12,7 +12,7 @@ import (
 	"github.com/salvora/blocklace/internal/checker/trace"
 )
 
-// fixture is a copy of testdata/trace.jsonl.zst, the trace of
+// fixture is a copy of testdata/trace.jsonl.zst, a trace of
 // "lacecheck run --organizations 2 --seed 5 --rate 15 --duration 0s --faults kill-one".
 type fixture struct {
 	*testing.T
@@ -209,6 +209,15 @@ var doctoredTraces = []struct {
 	{Erasure, "of the erased", func(f *fixture) {
 		event, disclosure := f.findErasedDisclosure()
 		f.insert(trace.Event{Method: trace.MethodScanDisk, Node: event.Node, Response: trace.Encode(trace.DiskScan{Found: []spec.Hash{disclosure.Terms.Salt}})}, 0)
+	}},
+	{Erasure, "compared a request", func(f *fixture) {
+		event := *f.findLast("Append", `"duplicate":true`)
+		erasure := trace.Erasure{IDs: []spec.ID{decode[trace.Receipt](f, event.Response).ID}}
+		f.insert(trace.Event{Method: "Erase", Node: event.Node, Request: trace.Encode(erasure)}, 0)
+		record := decode[trace.Record](f, event.Request)
+		record.Payload[0]++
+		event.Request, event.Response, event.Code = trace.Encode(record), nil, "already_exists"
+		f.insert(event, time.Millisecond)
 	}},
 	{Erasure, "erasure tag", func(f *fixture) {
 		f.deleteEvents(func(event trace.Event) bool { return event.Method == trace.MethodScanDisk })
