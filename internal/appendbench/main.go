@@ -34,6 +34,7 @@ const warmup = 2 * time.Second
 var (
 	profilePath     = flag.String("profile", "", "client profile of the organization")
 	rate            = flag.Int("rate", 0, "appends per second, timed from their schedule; 0 runs -clients in a closed loop")
+	isPoisson       = flag.Bool("poisson", false, "draw the gaps of -rate from an exponential distribution")
 	clientCount     = flag.Int("clients", 256, "concurrent callers of the closed loop")
 	connectionCount = flag.Int("connections", 1, "connections that the callers share")
 	payloadBytes    = flag.Int("payload-bytes", 1024, "payload size")
@@ -104,11 +105,19 @@ func (r *run) appendRecord(scheduled time.Time) error {
 	return err
 }
 
+func drawGap() time.Duration {
+	gap := time.Second / time.Duration(*rate)
+	if *isPoisson {
+		return time.Duration(rand.ExpFloat64() * float64(gap))
+	}
+	return gap
+}
+
 func (r *run) appendRecords() error {
 	var group errgroup.Group
 	end := r.start.Add(warmup + *duration)
 	if *rate > 0 {
-		for scheduled := r.start; scheduled.Before(end); scheduled = scheduled.Add(time.Second / time.Duration(*rate)) {
+		for scheduled := r.start; scheduled.Before(end); scheduled = scheduled.Add(drawGap()) {
 			// time.Sleep can return a millisecond late, which is most of an append.
 			for remaining := time.Until(scheduled); remaining > 0; remaining = time.Until(scheduled) {
 				_ = syscall.Nanosleep(new(syscall.NsecToTimespec(int64(remaining))), nil) // The loop resumes an interrupted sleep.
