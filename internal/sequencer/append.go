@@ -165,7 +165,7 @@ func (s *Sequencer) checkReferences(request *operation, ids []block.ID, done fun
 		if len(foreign) > 0 {
 			s.pointers.headsQueryEndTick = s.tickCount + headsQueryTicks
 		}
-		s.confirmPointers(foreign, func(foreignErrs []error) {
+		s.confirmPointers(messagePointerQuery, foreign, func(foreignErrs []error) {
 			for i, id := range foreign {
 				errs[id] = foreignErrs[i]
 			}

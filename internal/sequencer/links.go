@@ -47,7 +47,15 @@ const (
 	messageKeyAnswer
 	messageHeadsQuery
 	messageHeadsAnswer
+	messageTipQuery
+	messageTipAnswer
 )
+
+// isDeferrable reports whether a message waits to share the packet of another.
+// No request waits for it, and the next heartbeat or its response carries it at the latest.
+func (kind messageType) isDeferrable() bool {
+	return kind == messageTipQuery || kind == messageTipAnswer
+}
 
 // sibling is another node of the organization.
 type sibling struct {
@@ -55,6 +63,8 @@ type sibling struct {
 	link      network.Link
 	// outgoing is the next frame, and incoming the start of a continued one.
 	outgoing, incoming []byte
+	// isFlushDue is set if outgoing has a message that is not deferrable.
+	isFlushDue bool
 
 	answer   *recoveryAnswer
 	follower followerState
@@ -136,6 +146,7 @@ func (peer *sibling) send(kind messageType, appendBody func(dst []byte) []byte) 
 	if len(peer.outgoing) == 0 {
 		peer.outgoing = append(make([]byte, 0, 64), protocolVersion)
 	}
+	peer.isFlushDue = peer.isFlushDue || !kind.isDeferrable()
 	start := len(peer.outgoing) + 5
 	peer.outgoing = appendBody(append(peer.outgoing, byte(kind), 0, 0, 0, 0))
 	binary.BigEndian.PutUint32(peer.outgoing[start-4:], uint32(len(peer.outgoing)-start))
@@ -169,10 +180,10 @@ func encodeBool(value bool) uint64 {
 func (s *Sequencer) flushFrames() {
 	for _, peer := range s.siblings {
 		frame := peer.outgoing
-		if len(frame) == 0 {
+		if len(frame) == 0 || !peer.isFlushDue {
 			continue
 		}
-		peer.outgoing = nil
+		peer.outgoing, peer.isFlushDue = nil, false
 		if queuedBytes, _ := peer.link.QueuedBytes(); queuedBytes > maxLinkBufferBytes {
 			s.closeLink(peer, fmt.Errorf("%d bytes are queued for node %d", queuedBytes, peer.nodeIndex))
 			continue
@@ -257,8 +268,10 @@ func (s *Sequencer) handleMessage(peer *sibling, kind messageType, body *binenc.
 	case messageBarrierAnswer:
 		s.handleBarrierAnswer(body)
 	case messagePointerQuery:
-		s.handlePointerQuery(peer, body)
-	case messagePointerAnswer:
+		s.handlePointerQuery(peer, body, messagePointerAnswer)
+	case messageTipQuery:
+		s.handlePointerQuery(peer, body, messageTipAnswer)
+	case messagePointerAnswer, messageTipAnswer:
 		s.handlePointerAnswer(peer, body)
 	case messageRepairQuery:
 		s.handleRepairQuery(peer, body)

@@ -32,6 +32,7 @@ type pointerQueries struct {
 
 type pointerQuery struct {
 	serial uint64
+	kind   messageType
 	ids    []block.ID
 	// holders has a bit per node index for each ID, and answered for the current question.
 	holders  []uint8
@@ -42,15 +43,19 @@ type pointerQuery struct {
 }
 
 // confirmPointers calls done with nil for each ID that is durable on two nodes.
-func (s *Sequencer) confirmPointers(ids []block.ID, done func(errs []error)) {
+// kind is messagePointerQuery if a request waits, and otherwise messageTipQuery.
+func (s *Sequencer) confirmPointers(kind messageType, ids []block.ID, done func(errs []error)) {
 	state := &s.pointers
 	if state.active == nil {
 		state.active = map[uint64]*pointerQuery{}
 	}
 	state.lastSerial++
 	query := &pointerQuery{
-		serial: state.lastSerial, ids: ids, holders: make([]uint8, len(ids)),
+		serial: state.lastSerial, kind: kind, ids: ids, holders: make([]uint8, len(ids)),
 		delay: minPointerDelay, deadline: s.options.Loop.Now().Add(maxPointerWait), done: done,
+	}
+	if kind.isDeferrable() {
+		query.delay = tipQueryDelay
 	}
 	for i, id := range ids {
 		if index := slices.IndexFunc(s.siblings[:], func(peer *sibling) bool { return s.isReportedDurable(peer, id) }); index >= 0 {
@@ -74,7 +79,7 @@ func (s *Sequencer) askForPointers(query *pointerQuery) {
 		return
 	}
 	for _, peer := range s.siblings {
-		peer.send(messagePointerQuery, func(dst []byte) []byte {
+		peer.send(query.kind, func(dst []byte) []byte {
 			dst = binary.AppendUvarint(dst, query.serial)
 			for _, id := range query.ids {
 				dst = id.AppendEncoding(dst)
@@ -98,14 +103,14 @@ func (s *Sequencer) findDurableBlocks(ids []block.ID) []byte {
 }
 
 // handlePointerQuery reads a serial and then block IDs. The answer has the serial and a byte per ID.
-func (s *Sequencer) handlePointerQuery(peer *sibling, body *binenc.Reader) {
+func (s *Sequencer) handlePointerQuery(peer *sibling, body *binenc.Reader, answerKind messageType) {
 	var serial uint64
 	var ids []block.ID
 	for readFields(body, &serial); len(body.Rest()) > 0; {
 		ids = append(ids, ownchain.ReadID(body))
 	}
 	if body.Err() == nil {
-		peer.sendFields(messagePointerAnswer, s.findDurableBlocks(ids), serial)
+		peer.sendFields(answerKind, s.findDurableBlocks(ids), serial)
 	}
 }
 

@@ -183,7 +183,7 @@ func (s *Sequencer) selectTips(limit int, recordsOnly bool, done func()) {
 	}
 	state.isSelectingTips = true
 	s.options.Loop.PostAfter(tipQueryDelay, s.bind(func() {
-		s.confirmPointers(candidates, func(errs []error) {
+		s.confirmPointers(messageTipQuery, candidates, func(errs []error) {
 			for i, id := range candidates {
 				if errs[i] == nil {
 					state.tips = append(slices.DeleteFunc(state.tips, func(held block.ID) bool { return held.Creator == id.Creator }), id)
