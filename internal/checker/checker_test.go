@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"math/rand/v2"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -40,6 +41,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	local := Local{
 		Binary: filepath.Join(directory, "lace"), Directory: filepath.Join(directory, "devnet"),
 		OrganizationCount: 2, Faults: []string{"kill-all-rollback", "pause-one", "wipe-one"},
+		// Other tests take any free port below 32,000, including that of a stopped node, and the kernel any from 32,768.
+		FirstPort: 32000 + 18*rand.N(42),
 	}
 	if output, err := exec.Command("go", "build", "-o", local.Binary, modulePath+"/cmd/lace").CombinedOutput(); err != nil {
 		t.Fatalf("build lace: %v\n%s", err, output)

@@ -28,6 +28,7 @@ type Local struct {
 	Binary            string // The lace program.
 	Directory         string // Must not exist.
 	OrganizationCount int
+	FirstPort         int // 0 selects free ports.
 	Faults            []string
 }
 
@@ -45,7 +46,7 @@ func RecordLocal(ctx context.Context, options Options, local Local) (err error) 
 		return err
 	}
 	defer func() { err = errors.Join(err, writer.Close()) }()
-	devnet, err := faults.StartDevnet(ctx, local.Binary, local.Directory, local.OrganizationCount, writer)
+	devnet, err := faults.StartDevnet(ctx, local.Binary, local.Directory, local.OrganizationCount, local.FirstPort, writer)
 	if err != nil {
 		return err
 	}

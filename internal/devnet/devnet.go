@@ -20,7 +20,10 @@ const (
 	ManifestName = "devnet.json"
 	// MaxOrganizations limits a devnet, whose nodes share one machine.
 	MaxOrganizations = 300
+	// PortsPerOrganization is the length of an organization's run of ports.
+	PortsPerOrganization = network.NodeCount * portsPerNode
 
+	portsPerNode = 3
 	// layoutName is the Manifest without process IDs. It is written last, so it
 	// marks a complete layout.
 	layoutName = "layout.json"
@@ -126,8 +129,7 @@ func Create(directory string, options Options) (*Manifest, error) {
 }
 
 func assignAddresses(plans []OrganizationPlan, firstPort int) error {
-	const portsPerNode = 3
-	addresses, err := listAddresses(firstPort, len(plans)*network.NodeCount*portsPerNode)
+	addresses, err := listAddresses(firstPort, len(plans)*PortsPerOrganization)
 	if err != nil {
 		return err
 	}

@@ -42,6 +42,24 @@ func FindFreeAddresses(count int) ([]string, error) {
 	return addresses, nil
 }
 
+// ReservePortRange is FindFreeAddresses for count consecutive ports. It lets a
+// process hold the ports of a devnet that outlives the process that creates it.
+func ReservePortRange(count int) (first int, err error) {
+	start, freeCount := rand.N(portCount), 0
+	for offset := range portCount {
+		port := firstPort + (start+offset)%portCount
+		if port == firstPort {
+			freeCount = 0
+		}
+		if reserveErr := reserveAddress(formatAddress(port)); reserveErr != nil {
+			freeCount, err = 0, reserveErr
+		} else if freeCount++; freeCount == count {
+			return port - count + 1, nil
+		}
+	}
+	return 0, errors.Join(fmt.Errorf("found no %d consecutive free ports", count), err)
+}
+
 func reserveAddress(address string) error {
 	socket, err := net.ListenPacket("udp", address)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -30,7 +31,10 @@ func TestDemoVerifiesADecisionAndCleansUp(t *testing.T) {
 
 // startDevnetCommand runs `lace devnet` until the returned function interrupts it.
 func startDevnetCommand(t *testing.T, directory string) (manifest devnet.Manifest, interrupt func()) {
-	command := exec.CommandContext(t.Context(), executable, "devnet", "--organizations", "1", "--directory", directory, "--json")
+	firstPort, err := devnet.ReservePortRange(devnet.PortsPerOrganization)
+	requireNoError(t, err)
+	command := exec.CommandContext(t.Context(), executable, "devnet", "--organizations", "1", "--directory", directory,
+		"--first-port", strconv.Itoa(firstPort), "--json")
 	command.Stderr = t.Output()
 	stdout, err := command.StdoutPipe()
 	requireNoError(t, err)

@@ -40,11 +40,11 @@ type process struct {
 }
 
 // StartDevnet creates a network in the new directory and starts its nodes.
-func StartDevnet(ctx context.Context, binary, directory string, organizationCount int, writer *trace.Writer) (*Devnet, error) {
+func StartDevnet(ctx context.Context, binary, directory string, organizationCount, firstPort int, writer *trace.Writer) (*Devnet, error) {
 	if err := os.Mkdir(directory, 0o700); err != nil {
 		return nil, err
 	}
-	manifest, err := createDevnet(ctx, binary, directory, organizationCount)
+	manifest, err := createDevnet(ctx, binary, directory, organizationCount, firstPort)
 	if err != nil {
 		return nil, err
 	}
@@ -62,10 +62,11 @@ func StartDevnet(ctx context.Context, binary, directory string, organizationCoun
 }
 
 // createDevnet runs "lace devnet" until it is ready, stops it, and returns its devnet.json.
-func createDevnet(ctx context.Context, binary, directory string, organizationCount int) ([]byte, error) {
+func createDevnet(ctx context.Context, binary, directory string, organizationCount, firstPort int) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	command := exec.CommandContext(ctx, binary, "devnet", "--organizations", strconv.Itoa(organizationCount), "--directory", directory)
+	command := exec.CommandContext(ctx, binary, "devnet", "--organizations", strconv.Itoa(organizationCount), "--directory", directory,
+		"--first-port", strconv.Itoa(firstPort))
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	manifest := make(chan []byte, 1)
 	go func() {
