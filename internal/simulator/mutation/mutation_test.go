@@ -63,7 +63,7 @@ var mutations = []mutation{
 		name: "vote with a stale disk", directory: "sequencer",
 		original:    "if !s.recovery.isComplete && candidate.IsBefore(s.getRecoveryTarget()) {",
 		replacement: "if false {",
-		expected:    `P1: |lacks entries that this node has committed|block is not in the own chain`,
+		expected:    `P1: |lacks entries that this node has committed|block is not in the own chain|the graph holds own block .* beyond the committed sequence`,
 	},
 }
 
