@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// targetBatchBytes is the size at which a batch takes no further calls.
-	targetBatchBytes = 256 << 10
+	// A batch takes no further calls beyond these sizes, so that the node works on several at once.
+	targetBatchRecords = 64
+	targetBatchBytes   = 256 << 10
 	// recordFramingBytes bounds what a record adds to a batch beyond its own encoding.
 	recordFramingBytes = 16
 	// While a batch is unanswered, the next waits for half the node's recent response time, within
@@ -88,7 +89,7 @@ func (s *appendStream) enqueue(records []*lacev1.AppendRequest, size int) (*batc
 	if len(s.unsent) > 0 {
 		b = s.unsent[len(s.unsent)-1]
 	}
-	if b == nil || b.size+size > targetBatchBytes || len(b.request.Records)+len(records) > lacev1.MaxBatchRecords {
+	if b == nil || b.size+size > targetBatchBytes || len(b.request.Records)+len(records) > targetBatchRecords {
 		s.lastBatchID++
 		b = &batch{done: make(chan struct{})}
 		b.request.BatchId = s.lastBatchID

@@ -120,6 +120,7 @@ func (c *Chain) appendBlock(item *storedItem, commandOffset int64) (block.ID, er
 	}
 	c.head.Sequence, c.head.Hash = header.Sequence, slot.hash
 	c.blocks.Put(header.Sequence, slot.encode())
+	c.recentBodies.add(header)
 	if header.Credential != nil && header.Credential.Key != c.GetSigningKey(header.Sequence).Key {
 		c.signingKeys = append(c.signingKeys, SigningKey{header.Sequence, header.Credential.Key})
 	}

@@ -66,7 +66,8 @@ type Chain struct {
 	// checkpointed is the state that the index files hold.
 	checkpointed state
 	// suspects are damages that Apply has seen since TakeSuspects.
-	suspects []Damage
+	suspects     []Damage
+	recentBodies recentBodies
 }
 
 // Open opens or creates the chain at its last checkpoint. The caller applies

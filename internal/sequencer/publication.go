@@ -107,11 +107,10 @@ func (s *Sequencer) collectRanges(first, last uint64) (ranges []unsignedRange) {
 	maxBlocks := s.options.Graph.Roster().Settings().MaxBlocksPerSignature
 	var body []byte
 	for sequence, byteCount := first, 0; sequence <= last && byteCount < maxJobBytes && len(ranges) < maxJobRanges; sequence++ {
-		item, _, err := s.chain.ReadItem(sequence)
-		if s.isDamaged(err, nil) {
+		var err error
+		if body, err = s.chain.AppendBody(body[:0], sequence); s.isDamaged(err, nil) {
 			break
 		}
-		body = item.Header.AppendBody(body[:0])
 		byteCount += len(body)
 		if count := len(ranges); count == 0 || ranges[count-1].Count == maxBlocks || len(ranges[count-1].Bodies)+len(body) > block.MaxRangeBytes {
 			previous := must(s.chain.GetID(sequence - 1))
