@@ -1,0 +1,65 @@
+# The independent check
+
+## Problem
+
+The product's tests and the simulator were written with knowledge of the code, so they share its assumptions. The simulator also
+leaves out TLS, the API server and process management. `lacecheck` was written by a model that read only the requirements,
+`docs/`, the `.proto` files and the names of the tests. [docs/promises.md](../docs/promises.md) describes it.
+
+## Choices
+
+| Question | Choice | Why |
+|---|---|---|
+| Check during the run, or afterwards? | Afterwards, from a trace of the raw JSON | Timing is not reproducible, so the trace is the evidence. Each check can be tested on a doctored trace |
+| A general linearizability search? | No | A record only goes from available to erased, and sequences give the order of appends. Comparing intervals is enough. Not tried |
+| Who restarts nodes? | `lace devnet` creates the network and is stopped; the nodes then run as children of the check | A node that exits by itself is noticed |
+| Compression | Zstandard | With gzip, a 60 s run took 280 MB, and 2 s runs took 0.8 to 1.9 MB. A 2 s run with Zstandard took 0.27 MB |
+
+`docs/format.md` was sufficient: the network ID, hashes, attestations, commitments and both kinds of tag matched at the first run.
+
+## Runs
+
+All ran on 8 cores of a shared machine with a load average of 25 to 66, up to three at a time. Rates are targets per organization.
+
+| Seed | Organizations | Rate | Fault kinds | Faults | Records | Longest visibility delay | Result |
+|---|---|---|---|---|---|---|---|
+| 1 | 4 | 150 | all | 34 | 29,062 | 0.22 s | passed |
+| 2 | 4 | 60 | all | 26 | 10,669 | 0.46 s | passed |
+| 3 | 4 | 60 | all | 30 | 12,247 | 0.29 s | erased key, once |
+| 4 | 3 | 400 | all | 23 | 19,484 | 0.27 s | passed |
+| 5 | 7 | 20 | all | 95 | 13,344 | 0.81 s | erased key, 4 times |
+| 11 | 3 | 40 | corruption | 32 | 7,009 | 0.48 s | passed |
+| 12 | 3 | 40 | corruption, wipe, kill | 40 | 7,447 | 0.65 s | passed |
+| 13 | 2 | 15 | corruption, wipe, rollback | 33 | 3,747 | 0.74 s | erased key, 3 times |
+| 21 | 3 | 40 | wipe, rollback | 22 | 6,548 | 0.80 s | erased key, once |
+| 22 | 2 | 40 | wipe, rollback, kill | 20 | 4,817 | 0.90 s | passed |
+| After the fix | | | | | | | |
+| 6 | 4 | 150 | all | 18 | 29,921 | 0.21 s | failed: a port was taken; see below |
+| 7 | 3 | 40 | all | 49 | 9,959 | 0.42 s | passed |
+| 8 | 6 | 30 | all | 48 | 10,649 | 0.21 s | passed |
+| 23 | 3 | 40 | wipe, rollback, kill, SIGTERM | 36 | 9,503 | 0.65 s | passed |
+
+## Findings
+
+**An erased record's idempotency key accepted any content.** The manual said that other content fails. After an erasure, the node
+instead returned the first receipt as a success and stored nothing. For a moment after the erasure was acknowledged, a node
+could also still compare a request with the erased bytes. No fault was needed. The workload met it by accident, when a client chose
+the same proposal twice and the first verdict's record had been erased in between.
+
+Comparing the bytes would let a client test guesses of erased content, so the promise could not be kept as written. The node now
+compares what an erasure keeps, including the sizes, and the manual says so. The check follows the new text and provokes the case
+on purpose: a 5 s run has 17 violations with the old program and none with the new one. Other bytes of equal size still get a success.
+
+**Four statements of the manual differed from the product**, and were corrected: the codes for a `wait` over the limit and for erasing
+an unknown own block, the state of another member's empty block, and the record size limit in the fault model.
+
+**A one-off script on a devnet** confirmed what `lacecheck` does not inject. Three nodes restored from a backup adopted their later
+blocks and repeated an erasure. With all peers down and `override peers`, they forked the chain. Within 5 s of the peers' return
+every running node had the proof; it survived a kill of all nodes, reached the organization that had been down, and verified offline.
+
+## False alarms
+
+- A node answers `canceled` to a stream that the client has just closed. That now counts as the client's own timeout.
+- `GetContent` of another member's empty block is `EMPTY`. The check expected `HELD_ELSEWHERE`, and now compares with the header.
+- In seed 6 a restarted node exited with `address already in use`, and the 9,602 violations followed from its absence. Other devnets
+  were choosing free ports on that machine; which program held the port was not established. `--first-port` avoids it.
