@@ -43,6 +43,7 @@ type fixture struct {
 	profile   client.Profile
 	// api has all rights and does not retry.
 	api         lacev1.LaceServiceClient
+	server      *Server
 	closeServer func() error
 }
 
@@ -98,7 +99,7 @@ func newFixture(t *testing.T) *fixture {
 		Store: f.store, Replica: f.replica, Sequencer: f.sequencer, Tokens: f.tokens,
 		Self: network.Peer{Member: f.network.Members[0].ID}, Directory: t.TempDir(),
 	}))
-	f.closeServer = sync.OnceValue(server.Close)
+	f.server, f.closeServer = server, sync.OnceValue(server.Close)
 	f.listener = httptest.NewUnstartedServer(server)
 	f.listener.EnableHTTP2, f.listener.Config.ErrorLog = true, log.New(io.Discard, "", 0)
 	f.listener.StartTLS()

@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 	"connectrpc.com/connect/v2/connectproto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
@@ -79,8 +80,9 @@ type Options struct {
 
 // Server is the http.Handler of the API. It needs HTTP/2 for gRPC and for StreamAppend.
 type Server struct {
-	service *service
-	routes  *http.ServeMux
+	service    *service
+	routes     *http.ServeMux
+	bodyBudget *semaphore.Weighted
 
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -111,7 +113,7 @@ func New(options Options) (*Server, error) {
 		return nil, err
 	}
 	view := options.Store.Durable()
-	s := &Server{routes: http.NewServeMux(), service: &service{
+	s := &Server{routes: http.NewServeMux(), bodyBudget: semaphore.NewWeighted(maxBodyBytesInProgress), service: &service{
 		Options:     options,
 		view:        view,
 		accessLog:   accessLog,
@@ -172,6 +174,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		s.routes.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, coalescingWriterKey{}, writer)))
 		return
 	}
+	body := &budgetedBody{ReadCloser: request.Body, budget: s.bodyBudget, contentLength: request.ContentLength}
+	defer body.release()
+	request.Body = body
 	s.routes.ServeHTTP(w, request)
 }
 
