@@ -5,9 +5,9 @@ bin=$1 data=$(mktemp -d -p "$2")
 devnet=$!
 trap 'kill $devnet; wait; rm -rf "$data"' EXIT
 until [ -e "$data/net/devnet.json" ]; do kill -0 $devnet && sleep 0.2 || exit 1; done
-profiles=($(grep -oP '"profile": *"\K[^"]+' "$data/net/devnet.json"))
+mapfile -t profiles < <(grep -oP '"profile": *"\K[^"]+' "$data/net/devnet.json")
 pids=$(grep -oP '"pid": *\K[0-9]+' "$data/net/devnet.json" | head -3)
-print_peak_memory() { echo "peak MiB:" $(for pid in $pids; do awk '/VmHWM/ {print int($2 / 1024)}' "/proc/$pid/status"; done); }
+print_peak_memory() { echo "peak MiB: $(for pid in $pids; do awk '/VmHWM/ {print int($2 / 1024)}' "/proc/$pid/status"; done | xargs)"; }
 
 "$bin/feature-timing" -mode features "${profiles[@]}"
 head -c 384000000 /dev/urandom | base64 -w 1024 | sed 's/.*/{"payload":"&"}/' >"$data/import.jsonl"
