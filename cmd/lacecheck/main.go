@@ -91,6 +91,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&local.Binary, "lace", "lace", "path of the lace program")
 	flags.StringVar(&directory, "directory", "", "directory for the trace and the devnet (default: a temporary one, removed if the check passes)")
 	flags.IntVar(&local.OrganizationCount, "organizations", 4, "number of organizations")
+	flags.IntVar(&local.FirstPort, "first-port", 0, "first of the devnet's consecutive ports (default: any free ports)")
 	flags.StringSliceVar(&local.Faults, "faults", faults.ListNames(), "faults to inject; the load lasts until each was injected")
 	return command
 }
