@@ -35,6 +35,7 @@ All ran on 8 cores of a shared machine with a load average of 25 to 66, up to th
 | 22 | 2 | 40 | wipe, rollback, kill | 20 | 4,817 | 0.90 s | passed |
 | After the fix | | | | | | | |
 | 6 | 4 | 150 | all | 18 | 29,921 | 0.21 s | failed: a port was taken; see below |
+| 6, with `--first-port` | 4 | 150 | all | 30 | 26,402 | 0.59 s | passed |
 | 7 | 3 | 40 | all | 49 | 9,959 | 0.42 s | passed |
 | 8 | 6 | 30 | all | 48 | 10,649 | 0.21 s | passed |
 | 23 | 3 | 40 | wipe, rollback, kill, SIGTERM | 36 | 9,503 | 0.65 s | passed |
