@@ -70,7 +70,7 @@ Neither variant is clearly better, and the second doubles the bytes written. `GO
 rate was not reached**: the ratio is 1.15 to 1.9. A receipt costs 28 µs of signing, and the client's batches averaged
 three records, so HTTP/2 took as much CPU as the signatures. Eight connections made that worse (24,355 against 34,224).
 Letting the client hold a batch back while 16 are unanswered gave 31,965, 42,059 and 36,406 against 29,258, 30,586 and
-28,455, with etcd at 21,457, 22,748 and 21,420.
+28,455, with etcd at 21,457, 22,748 and 21,420. [append-hot-path.md](append-hot-path.md) continues from here.
 
 ## What failed
 
