@@ -13,7 +13,7 @@ until the new one has delivered. One mechanism serves repair and route changes, 
 
 **A pointer counts as an advertisement.** A neighbor sends only what it has committed, so a pending range proves that its sender holds
 everything that the range points to. The plan said that a missing predecessor must never move a subscription, for fear of churn. With
-trials it moves only if the parent is over 50 ms plus a round trip late. The runs below had no repair at all without faults.
+trials it moves only if the parent is over the repair delay, then 50 ms, plus a round trip late. The runs below had no repair at all without faults.
 
 **Standby links instead of link takeover.** Handing a dead node's links to its siblings needs agreement between two organizations.
 Keeping all three links open, two of them at one advertisement per second, needs none. It costs 13 more connections per node.

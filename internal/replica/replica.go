@@ -96,7 +96,7 @@ type Replica struct {
 	hasChanged        bool // something happened since the last housekeeping
 	nextHousekeeping  time.Time
 	syncedAt          time.Time
-	interval          time.Duration // between steps
+	meanStretch       time.Duration // of the time between steps
 	stepDuration      time.Duration // smoothed
 }
 
@@ -120,7 +120,6 @@ func New(options Options) (*Replica, error) {
 	r.recovery.firstDisagreements = map[block.MemberID]time.Time{}
 	settings := options.Roster.Settings()
 	r.trigger = eventloop.NewTrigger(options.Loop, options.FlushInterval, r.step)
-	r.interval = options.FlushInterval
 	r.tips = newTipSelector(options.Random, options.Loop.Now())
 	r.gate = causal.NewGate(r.view, settings.MaxGroupBytes)
 	r.server = catchup.NewServer(options.Loop, r.view, settings, options.PackJobLimit, options.Logger)

@@ -80,8 +80,12 @@ func (r *Replica) adaptInterval(stepDuration time.Duration) {
 	const smoothing, intervalPerStep, maxStretch = 8, 3, 3
 	limit := maxStretch * r.options.FlushInterval
 	r.stepDuration += (min(stepDuration, limit) - r.stepDuration) / smoothing
-	r.interval = min(max(intervalPerStep*r.stepDuration, r.options.FlushInterval), limit)
-	r.trigger.SetInterval(r.interval)
+	interval := min(max(intervalPerStep*r.stepDuration, r.options.FlushInterval), limit)
+	r.trigger.SetInterval(interval)
+	// Routes follow the mean over a few seconds. A range waits about twice the stretch.
+	const routeSmoothing = 128
+	r.meanStretch += (interval - r.options.FlushInterval - r.meanStretch) / routeSmoothing
+	r.table.SetOwnDelay(2 * r.meanStretch)
 }
 
 func (r *Replica) runHeartbeat() {
@@ -229,7 +233,7 @@ func (r *Replica) isSlowTaskDue(lastRun *time.Time, hasWork bool, now time.Time)
 	if !hasWork {
 		return false
 	}
-	if now.Sub(*lastRun) < r.interval*3/2 {
+	if now.Sub(*lastRun) < r.options.FlushInterval*3/2 {
 		r.trigger.Fire()
 		return false
 	}

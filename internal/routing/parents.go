@@ -75,6 +75,7 @@ func (t *Table) findNearest(index int, now time.Time) *Neighbor {
 			outside.replaceIfNearer(option)
 		}
 	}
+	outside.distance = min(outside.distance+t.ownDelay, wire.Unreachable)
 	creator.entryDistance = uint16(outside.distance)
 	outside.tieBreak = t.hashTieBreak(index, t.self)
 	if inside.neighbor != nil {
@@ -99,7 +100,7 @@ func (t *Table) hashTieBreak(index int, peer network.Peer) uint64 {
 func (t *Table) computeDistance(index int, recipient *Neighbor) uint16 {
 	switch creator := &t.creators[index]; {
 	case creator.id == t.self.Member:
-		return 0
+		return uint16(t.ownDelay)
 	case creator.committed >= creator.limit:
 		return wire.Unreachable
 	case recipient.isSibling:
@@ -107,7 +108,7 @@ func (t *Table) computeDistance(index int, recipient *Neighbor) uint16 {
 	case creator.parent == nil:
 		return wire.Unreachable
 	default:
-		return uint16(min(int(creator.parent.routes[index].distance)+creator.parent.computeCost(), wire.Unreachable))
+		return uint16(min(int(creator.parent.routes[index].distance)+creator.parent.computeCost()+t.ownDelay, wire.Unreachable))
 	}
 }
 

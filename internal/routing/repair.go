@@ -3,11 +3,16 @@ package routing
 import "time"
 
 const (
-	// RepairDelay is how long a neighbor must be ahead before it is asked.
-	RepairDelay = 50 * time.Millisecond
+	// RepairDelay is how long a neighbor must be ahead before it is asked. It
+	// exceeds the ordinary difference between two paths on loaded machines.
+	RepairDelay = 120 * time.Millisecond
+	// A creator whose ranges have stopped for interruptionPeriod is repaired at
+	// the first check, so that the delay does not add up over several hops.
+	claimCheckInterval = RepairDelay / 3
+	interruptionPeriod = 400 * time.Millisecond
 	// stallDelay is how long a neighbor must be ahead, despite repairs, before
 	// packs are fetched from it.
-	stallDelay = 600 * time.Millisecond
+	stallDelay = 900 * time.Millisecond
 )
 
 // claim records that a neighbor was ahead at one moment. It stays open until
@@ -27,7 +32,7 @@ func (n *Neighbor) RecordClaim(index int, sequence uint64, now time.Time) {
 	route.claimed = max(route.claimed, sequence)
 	if target := min(route.claimed, creator.limit); target > creator.committed && !route.hasClaim {
 		route.hasClaim = true
-		n.table.claims = append(n.table.claims, claim{n, index, target, now, now.Add(RepairDelay)})
+		n.table.claims = append(n.table.claims, claim{n, index, target, now, now.Add(claimCheckInterval)})
 	}
 }
 
@@ -50,16 +55,18 @@ func (t *Table) Repair(now time.Time) {
 			neighbor.RecordClaim(open.creator, 0, now)
 			continue
 		}
-		open.checkAt = now.Add(RepairDelay)
+		open.checkAt = now.Add(claimCheckInterval)
 		t.claims = append(t.claims, open)
 
 		canServeLive := neighbor.canServeLive(open.creator)
-		if !canServeLive || now.Sub(open.openedAt) >= stallDelay+neighbor.link.RoundTrip() {
+		age := now.Sub(open.openedAt)
+		if !canServeLive || age >= stallDelay+neighbor.link.RoundTrip() {
 			neighbor.stalledAt = now
 		}
 		// The parent itself is asked again only after a trial's timeout, since
 		// what it has advertised is normally already in flight.
-		isDue := neighbor != creator.parent || now.Sub(open.openedAt) >= trialTimeout
+		isInterrupted := !creator.lastFreshAt.IsZero() && now.Sub(creator.lastFreshAt) >= interruptionPeriod
+		isDue := age >= trialTimeout || neighbor != creator.parent && (age >= RepairDelay || isInterrupted)
 		if canServeLive && isDue && creator.received < open.target && !creator.trial.isRepair && !route.isBackingOff(now, repairBackoff) {
 			t.startTrial(open.creator, trial{neighbor: neighbor, isRepair: true})
 			t.setTrialTarget(open.creator, open.target, now)

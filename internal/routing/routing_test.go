@@ -224,3 +224,17 @@ func TestUnannouncedIndexIsAProtocolViolation(t *testing.T) {
 		t.Error("Handle accepted member index 2 of 2")
 	}
 }
+
+func TestSaturatedNodeLeavesTheEntryToASibling(t *testing.T) {
+	f := newFixture(t)
+	f.addPeer("peer", 30) // 60 with the link's cost
+	f.addNeighbor("sibling", network.Peer{Member: selfID, NodeIndex: 1}, 70)
+	for _, step := range []struct {
+		delayMs  int
+		expected string
+	}{{19, "peer"}, {20, "sibling"}, {11, "sibling"}, {9, "peer"}} {
+		f.SetOwnDelay(time.Duration(step.delayMs) * time.Millisecond)
+		f.SelectParents(f.now)
+		f.expectSubscriptions(step.expected)
+	}
+}

@@ -53,6 +53,8 @@ type Table struct {
 	neighbors        []*Neighbor
 	claims           []claim // in order of checkAt
 	trialCreators    []int   // a superset of the creators whose trial has a deadline
+	// ownDelay is the delay that this node adds beyond an unloaded one, in milliseconds.
+	ownDelay int
 	// RepairCount counts the subscriptions opened because a neighbor was ahead.
 	RepairCount uint64
 }
@@ -103,6 +105,17 @@ func (t *Table) AddCreators(ids []block.MemberID) {
 // including pending ranges.
 func (t *Table) SetProgress(creator int, committed, received uint64) {
 	t.creators[creator].committed, t.creators[creator].received = committed, received
+}
+
+// SetOwnDelay reports how much longer than an unloaded node this one holds a
+// range. The delay is added to the distances that the node advertises, so
+// traffic avoids a saturated node, which also relieves it. It is rounded, with
+// hysteresis, because every change moves subscriptions.
+func (t *Table) SetOwnDelay(delay time.Duration) {
+	const step = 2 * costStep
+	if measured := int(delay.Milliseconds()); measured >= t.ownDelay+step || measured < t.ownDelay-step/2 {
+		t.ownDelay = measured / step * step
+	}
 }
 
 // SetLimit stops live traffic of a barred creator after a sequence.
