@@ -52,5 +52,5 @@ for good; the node now abandons such a range.
 | `fallocate`, size extended | 535 µs (497-580) | 906 µs (809-1,110) | 593 µs (587-652) |
 | Filled with zeros first | 452 µs (386-453) | 697 µs (646-737) | 559 µs (504-565) |
 
-`fallocate` gains nothing. Zero-filling saves 0.1-0.2 ms of a visibility of over 100 ms, and writes every byte twice. The log is not
-preallocated.
+`fallocate` gains nothing. Zero-filling saves 0.1-0.2 ms of a visibility of over 100 ms, and writes every byte twice. It was
+adopted later; see [shared-disk.md](shared-disk.md).

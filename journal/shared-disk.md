@@ -1,0 +1,26 @@
+# Run 90 nodes on one disk
+
+## Problem
+
+`peak-30.json` failed on a busy machine, with a visibility p99 of 347 ms and an acknowledgement p99 of 56 ms. The guess was that
+each fsync of a growing block log forces a commit of the ext4 journal.
+
+## Measurements
+
+A dedicated 32-core VM, three alternating rounds, all shown. In the first, its host withheld 3 to 4 cores.
+
+| Code | Visibility p99, limit 300 ms | Acknowledgement p99, limit 20 ms | Passed |
+|---|---|---|---|
+| Commit f66e98d | 336, 287, 282 | 56, 28, 27 | 0 of 3 |
+| Commit 0c888cf | 311, 292, 293 | 31, 16, 19 | 2 of 3 |
+| The same without zeros after the log, 14 s instead of 40 | 308, 308, 292 | 30, 36, 15 | 1 of 3 |
+
+The guess was wrong: this file system has no journal. The disk took about 44,000 writes and 200 MB per second, and the results
+follow the CPU time that the host withheld.
+
+## Decision
+
+A small write that extends the block log also writes 256 KiB of zeros, so the following fsyncs change no file size. In this workload
+the gain is within the noise, and the improvement over f66e98d comes from other changes. It stays because the
+[microbenchmark](block-repair.md#preallocation) shows an fsync p99 of 0.70 ms against 0.92. It writes live traffic twice; catch-up's
+large writes are exempt.
