@@ -43,6 +43,7 @@ type fetch struct {
 	digest           block.Hash // the source's BarredDigest at the request
 	startedAt        time.Time
 	progressAt       time.Time
+	queuedAt         time.Time // when a pack last waited for verification or commit
 	window, credit   int64
 	packs            []*receivedPack
 	startedCount     int // how many of packs have been given to a job
@@ -119,6 +120,9 @@ func (s *Source) HandleEnd(message *wire.FetchEnd) {
 // advanceFetch commits verified packs in order, and verifies the next ones off the loop.
 func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 	current := source.fetch
+	if len(current.packs) > 0 {
+		current.queuedAt = now
+	}
 	// Verifiers start first, so that they run during the commits.
 	for ; current.jobCount < f.options.JobLimit && current.startedCount < len(current.packs); current.startedCount++ {
 		f.verifyPack(source, current.packs[current.startedCount])

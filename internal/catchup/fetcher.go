@@ -27,6 +27,9 @@ const (
 	backlogCheckPeriod   = 3 * time.Second
 	// hedgeInterval separates the starts of concurrent fetches.
 	hedgeInterval = 300 * time.Millisecond
+	// busyHedgeInterval applies while packs wait for this node's own CPU. It is
+	// finite, so that a source cannot exclude the others by flooding.
+	busyHedgeInterval = 5 * time.Second
 
 	initialRetryDelay = 200 * time.Millisecond
 	maxRetryDelay     = 3200 * time.Millisecond
@@ -132,7 +135,7 @@ func (f *Fetcher) Advance(now time.Time) (isBusy bool) {
 		}
 		isBusy = true
 		if lead := source.neighbor.Lead(); !now.Before(source.retryAt) &&
-			(!f.isCoveredByOtherFetch(source, lead) || source.isStarved(lead, now) && now.Sub(f.lastStartAt) >= hedgeInterval) {
+			(!f.isCoveredByOtherFetch(source, lead) || source.isStarved(lead, now) && f.mayHedge(now)) {
 			ready = append(ready, source)
 		}
 	}
@@ -154,6 +157,21 @@ func (s *Source) computeRank() int {
 	default:
 		return 2
 	}
+}
+
+// mayHedge reports whether a fetch may start beside the running ones. While
+// received packs wait for this node, a lead that does not shrink is no source's
+// fault, and each further fetch would take CPU from the one that can close it.
+// See journal/one-core-machines.md.
+func (f *Fetcher) mayHedge(now time.Time) bool {
+	busyCount := 0
+	for _, source := range f.sources {
+		if source.fetch != nil && now.Sub(source.fetch.queuedAt) < hedgeInterval {
+			busyCount++
+		}
+	}
+	elapsed := now.Sub(f.lastStartAt)
+	return busyCount == 0 && elapsed >= hedgeInterval || busyCount == 1 && elapsed >= busyHedgeInterval
 }
 
 // isCoveredByOtherFetch reports whether the source's lead can be expected to

@@ -74,11 +74,15 @@ func (r *Replica) admitStaged(now time.Time) {
 func (r *Replica) verifyStaged() {
 	checks := make([]block.SignatureCheck, 0, len(r.staged))
 	checked := make([]*stagedRange, 0, len(r.staged))
+	stagedTails := map[int]uint64{}
 	for index := range r.staged {
 		staged := &r.staged[index]
-		if staged.hashed.Last() <= r.gate.Tail(staged.hashed.Creator).Sequence {
+		// Duplicates, and ranges after a gap, are dropped: a node that has fallen behind gets many.
+		tail := r.gate.Tail(staged.hashed.Creator).Sequence
+		if staged.hashed.Last() <= tail || staged.hashed.First-1 > max(tail, stagedTails[staged.creator]) {
 			continue
 		}
+		stagedTails[staged.creator] = max(stagedTails[staged.creator], staged.hashed.Last())
 		if credential, err := r.gate.FindCredential(staged.hashed); err == nil {
 			checks, checked = append(checks, makeCheck(staged.hashed, credential.Key)), append(checked, staged)
 		}

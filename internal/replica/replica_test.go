@@ -230,3 +230,25 @@ func TestTipsAdvanceAtABoundedRateWithoutStarvingOtherCreators(t *testing.T) {
 		t.Errorf("tips are %v, expected only %s", tips, m.chains[1].Head())
 	}
 }
+
+func TestSlowNodeDoesNotFetchTheSameBlocksFromSeveralNeighbors(t *testing.T) {
+	m := newMesh(t, 7, 3)
+	slow := m.getNode(0, 1)
+	m.cutPower(slow)
+	runLoad := func(duration time.Duration) {
+		for end := m.Elapsed() + duration; m.Elapsed() < end; m.RunFor(50 * time.Millisecond) {
+			for organization := 1; organization < 7; organization++ {
+				m.publish(organization, 250)
+			}
+		}
+	}
+	runLoad(2 * time.Second)
+	m.start(slow)
+	slow.loop.MaxJobDelay = 2 * time.Second // verifying a pack takes seconds
+	runLoad(6 * time.Second)
+	if count := slow.Status().Counters.Fetches; count > 2 {
+		t.Errorf("the node started %d fetches although it could not keep up with one", count)
+	}
+	slow.loop.MaxJobDelay = time.Millisecond
+	m.expectConvergence(10 * time.Second)
+}
