@@ -64,3 +64,12 @@ every running node had the proof; it survived a kill of all nodes, reached the o
 - `GetContent` of another member's empty block is `EMPTY`. The check expected `HELD_ELSEWHERE`, and now compares with the header.
 - In seed 6 a restarted node exited with `address already in use`, and the 9,602 violations followed from its absence. Other devnets
   were choosing free ports on that machine; which program held the port was not established. `--first-port` avoids it.
+
+## On the code of `8d481c5`
+
+| Run | Faults | Acknowledged records | Violations | Longest visibility delay |
+|---|---|---|---|---|
+| `lacecheck run --seed 90125`, one machine | 32 | 28,269 | 0 | 0.31 s |
+| `lacecheck observe --seed 4711`, 12 one-core VMs and a client machine, 70 s | Real power loss: twice all three nodes of one organization at once, once one node of every organization, once the other nine nodes at once | 35,943 | 0 | 0.38 s |
+
+The `catch-up` check makes no assertion in the second mode, because the checker does not know when a node restarts.
