@@ -226,8 +226,9 @@ func (r *Replica) advertise(recipient *connection, now time.Time) {
 	}
 }
 
-// isSlowTaskDue limits a task to every second step under load, and records its
-// run in lastRun. The tasks are writes to peers and fsync, which make up most of
+// isSlowTaskDue limits a task to one run per 1.5 flush intervals, which is every
+// second step unless steps are stretched, and records its run in lastRun.
+// The tasks are writes to peers and fsync, which make up most of
 // a step's cost but only three of the seven hops of a block and its last wait.
 func (r *Replica) isSlowTaskDue(lastRun *time.Time, hasWork bool, now time.Time) bool {
 	if !hasWork {
