@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"go.uber.org/goleak"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/salvora/blocklace/api/lacev1"
 )
@@ -119,6 +121,70 @@ func TestWatchResumesFromLastCursor(t *testing.T) {
 			break
 		}
 	}
+}
+
+func TestFollowFrontierContinuesOnTheNextNode(t *testing.T) {
+	follow := func(t *testing.T, api *Client, onHead func(head string) (isLast bool)) (heads []string, err error) {
+		for response, err := range api.FollowFrontier(t.Context(), &lacev1.WatchFrontierRequest{Interval: durationpb.New(time.Second)}) {
+			if err != nil {
+				return heads, err
+			}
+			if heads = append(heads, response.GetHeads()...); onHead(heads[len(heads)-1]) {
+				break
+			}
+		}
+		return heads, nil
+	}
+	t.Run("dropped connection, then stopping node", func(t *testing.T) {
+		cluster := startFakeCluster(t)
+		heads, err := follow(t, cluster.newClient(t, Options{FailoverTimeout: time.Minute}), func(head string) bool { return head == "2:1:1s" })
+		// A reset of node 0's stream can discard its responses.
+		if expected := []string{"1:0:1s", "1:1:1s", "2:0:1s", "2:1:1s"}; err != nil || len(heads) < 4 || !slices.Equal(heads[len(heads)-4:], expected) {
+			t.Fatalf("heads = %v, %v, expected them to end with %v", heads, err, expected)
+		}
+		// Leaving the loop must end the call on the node.
+		for cluster.nodes[2].frontierStreamCount.Load() != 0 {
+			time.Sleep(time.Millisecond)
+		}
+	})
+	t.Run("paused node", func(t *testing.T) {
+		cluster := startFakeCluster(t)
+		var pauseOnce sync.Once
+		_, err := follow(t, cluster.newClient(t, Options{FirstNode: 2}), func(head string) bool {
+			if head == "2:1:1s" {
+				pauseOnce.Do(func() {
+					cluster.nodes[2].pause.Lock()
+					t.Cleanup(cluster.nodes[2].pause.Unlock)
+				})
+			}
+			return head == "1:1:1s"
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	})
+	t.Run("no node left", func(t *testing.T) {
+		cluster := startFakeCluster(t)
+		api := cluster.newClient(t, Options{FirstNode: 2, RetryTimeout: time.Millisecond, FailoverTimeout: time.Minute})
+		heads, err := follow(t, api, func(head string) bool {
+			if head == "2:1:1s" {
+				for _, node := range cluster.nodes {
+					node.kill()
+				}
+			}
+			return false
+		})
+		if connect.CodeOf(err) != connect.CodeUnavailable || len(heads) != 2 {
+			t.Fatalf("heads = %v, %v, expected 2 heads and code %v", heads, err, connect.CodeUnavailable)
+		}
+	})
+	t.Run("wrong token", func(t *testing.T) {
+		cluster := startFakeCluster(t)
+		cluster.profile.Token = "wrong"
+		if _, err := follow(t, cluster.newClient(t, Options{FailoverTimeout: time.Minute}), nil); connect.CodeOf(err) != connect.CodeUnauthenticated {
+			t.Fatalf("error = %v, expected code %v", err, connect.CodeUnauthenticated)
+		}
+	})
 }
 
 func TestFinalErrors(t *testing.T) {

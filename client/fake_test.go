@@ -45,6 +45,8 @@ type fakeNode struct {
 	isUnavailable  atomic.Bool
 	dropsResponses atomic.Bool
 	recordCount    atomic.Int64
+	// frontierStreamCount counts the open calls of WatchFrontier.
+	frontierStreamCount atomic.Int64
 }
 
 func startFakeCluster(t *testing.T) *fakeCluster {
@@ -158,6 +160,27 @@ func (n *fakeNode) WatchBlocks(_ context.Context, request *lacev1.WatchBlocksReq
 		panic(http.ErrAbortHandler)
 	}
 	return connect.NewError(connect.CodeUnavailable, "stopping")
+}
+
+// WatchFrontier sends two responses that name the node and the requested interval. Node 0 then
+// drops the connection, node 1 stops, and node 2 keeps the stream open.
+func (n *fakeNode) WatchFrontier(ctx context.Context, request *lacev1.WatchFrontierRequest, stream lacev1.LaceServiceWatchFrontierServerStream) error {
+	n.frontierStreamCount.Add(1)
+	defer n.frontierStreamCount.Add(-1)
+	for step := range 2 {
+		head := fmt.Sprintf("%d:%d:%v", n.index, step, request.GetInterval().AsDuration())
+		if err := stream.Send(&lacev1.WatchFrontierResponse{Heads: []string{head}}); err != nil {
+			return err
+		}
+	}
+	switch n.index {
+	case 0:
+		panic(http.ErrAbortHandler)
+	case 1:
+		return connect.NewError(connect.CodeUnavailable, "stopping")
+	}
+	<-ctx.Done()
+	return ctx.Err()
 }
 
 type pausableListener struct {
