@@ -15,7 +15,8 @@ import (
 
 // Append adds one record and returns its receipt once it is durable on two nodes. Concurrent calls
 // share batches on one stream. After the error "unavailable" or the end of ctx, the record may
-// or may not exist; set IdempotencyKey to repeat such a call safely.
+// or may not exist; set IdempotencyKey to repeat such a call safely. If the key's record has been
+// erased since, the error wraps a [*lacev1.ErasedKeyError].
 //
 // The client may read request until a successful return, and for a moment after a failed one.
 func (c *Client) Append(ctx context.Context, request *lacev1.AppendRequest) (*lacev1.AppendResponse, error) {

@@ -51,6 +51,11 @@ Comparing the bytes would let a client test guesses of erased content, so the pr
 compares what an erasure keeps, including the sizes, and the manual says so. The check follows the new text and provokes the case
 on purpose: a 5 s run has 17 violations with the old program and none with the new one. Other bytes of equal size still get a success.
 
+That fix still answered `duplicate` for other bytes of equal size, which reads as "saved". Two ways to make the answer true were considered.
+A flag in the receipt keeps retries successful, but a client that does not know the flag is still misled. An error misleads no client, so a
+request with an erased record's key now fails with `failed_precondition` and names the block. `lace import` counts such lines apart and continues.
+The check again requires equal bytes for every receipt, and forbids a receipt after an acknowledged erasure.
+
 **Four statements of the manual differed from the product**, and were corrected: the codes for a `wait` over the limit and for erasing
 an unknown own block, the state of another member's empty block, and the record size limit in the fault model.
 

@@ -2,6 +2,14 @@ package lacev1
 
 import "connectrpc.com/connect/v2"
 
+// ErasedKeyError is the cause of an [ItemError] whose idempotency key belongs to an erased record.
+type ErasedKeyError struct {
+	// ID is the block that has the key.
+	ID string
+}
+
+func (e *ErasedKeyError) Error() string { return "the record of block " + e.ID + " is erased" }
+
 // Err returns the item's failure as a [*connect.Error], or nil if e is nil.
 func (e *ItemError) Err() error {
 	if e == nil {
@@ -11,5 +19,9 @@ func (e *ItemError) Err() error {
 	if code.UnmarshalText([]byte(e.GetCode())) != nil {
 		code = connect.CodeUnknown
 	}
-	return connect.NewError(code, e.GetMessage())
+	err := connect.NewError(code, e.GetMessage())
+	if id := e.GetErasedId(); id != "" {
+		return err.WithCause(&ErasedKeyError{ID: id})
+	}
+	return err
 }

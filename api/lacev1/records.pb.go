@@ -97,6 +97,7 @@ type AppendRequest struct {
 	// IDs of blocks that become predecessors of the new block. Public.
 	References []string `protobuf:"bytes,5,rep,name=references,proto3" json:"references,omitempty"`
 	// A retry with the same key and content returns the first receipt and creates no block.
+	// Once the record is erased, a retry fails instead; see ItemError.erased_id.
 	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -383,8 +384,11 @@ func (x *AppendResult) GetError() *ItemError {
 type ItemError struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A Connect error code, such as "invalid_argument".
-	Code          string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
-	Message       string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Code    string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// With "failed_precondition": the block that has the record's idempotency key, if that block's
+	// record is erased. The request may be a retry or have other content, and was not stored.
+	ErasedId      string `protobuf:"bytes,3,opt,name=erased_id,json=erasedId,proto3" json:"erased_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +433,13 @@ func (x *ItemError) GetCode() string {
 func (x *ItemError) GetMessage() string {
 	if x != nil {
 		return x.Message
+	}
+	return ""
+}
+
+func (x *ItemError) GetErasedId() string {
+	if x != nil {
+		return x.ErasedId
 	}
 	return ""
 }
@@ -828,10 +839,11 @@ const file_lacev1_records_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x15.lace.v1.AppendResultR\aresults\"k\n" +
 	"\fAppendResult\x121\n" +
 	"\areceipt\x18\x01 \x01(\v2\x17.lace.v1.AppendResponseR\areceipt\x12(\n" +
-	"\x05error\x18\x02 \x01(\v2\x12.lace.v1.ItemErrorR\x05error\"9\n" +
+	"\x05error\x18\x02 \x01(\v2\x12.lace.v1.ItemErrorR\x05error\"V\n" +
 	"\tItemError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"b\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1b\n" +
+	"\terased_id\x18\x03 \x01(\tR\berasedId\"b\n" +
 	"\x13StreamAppendRequest\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\x04R\abatchId\x120\n" +
 	"\arecords\x18\x02 \x03(\v2\x16.lace.v1.AppendRequestR\arecords\"\x9b\x01\n" +

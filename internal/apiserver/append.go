@@ -157,15 +157,18 @@ func (s *service) describeResults(batch *appendBatch) []*lacev1.AppendResult {
 	outcomes := batch.outcomes
 	for i, err := range batch.refusals {
 		results[i] = &storage[i]
+		var erasedID string
 		if err == nil {
 			if err = outcomes[0].Err; err == nil {
 				results[i].Receipt = describeReceipt(&outcomes[0])
+			} else if errors.Is(err, sequencer.ErrKeyErased) {
+				erasedID = outcomes[0].ID.String()
 			}
 			outcomes = outcomes[1:]
 		}
 		if err != nil {
 			translated := s.translateError(err)
-			results[i].Error = &lacev1.ItemError{Code: translated.Code().String(), Message: translated.Message()}
+			results[i].Error = &lacev1.ItemError{Code: translated.Code().String(), Message: translated.Message(), ErasedId: erasedID}
 		}
 	}
 	return results

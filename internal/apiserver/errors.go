@@ -26,6 +26,7 @@ var errorCodes = []struct {
 	{sequencer.ErrSigningStopped, connect.CodeUnavailable},
 	{sequencer.ErrInvalid, connect.CodeInvalidArgument},
 	{sequencer.ErrKeyConflict, connect.CodeAlreadyExists},
+	{sequencer.ErrKeyErased, connect.CodeFailedPrecondition},
 	{sequencer.ErrUnknownReference, connect.CodeNotFound},
 	{sequencer.ErrNotFound, connect.CodeNotFound},
 	{sequencer.ErrBarredReference, connect.CodeFailedPrecondition},

@@ -55,6 +55,10 @@ func (s *service) RecordVerdict(ctx context.Context, request *lacev1.RecordVerdi
 	if errors.Is(result.Err, sequencer.ErrKeyConflict) {
 		return nil, connect.Errorf(connect.CodeAlreadyExists, "this member's verdict on %s is final: block %s holds another verdict or record", proposal.Block, result.ID)
 	}
+	if errors.Is(result.Err, sequencer.ErrKeyErased) {
+		return nil, connect.Errorf(connect.CodeFailedPrecondition,
+			"block %s already holds this verdict, and its record is erased; this request's record is neither compared nor stored", result.ID)
+	}
 	if err = cmp.Or(err, result.Err); err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -71,7 +72,7 @@ func (e *environment) importFile(ctx context.Context, api *client.Client, option
 			return &importer.Summary{Failures: failures}, err
 		}
 	}
-	var onReceipt func(int, string) error
+	var onReceipt func(importer.Receipt) error
 	if options.receiptsPath != "" {
 		file, createError := os.Create(options.receiptsPath)
 		if createError != nil {
@@ -79,10 +80,8 @@ func (e *environment) importFile(ctx context.Context, api *client.Client, option
 		}
 		receipts := bufio.NewWriter(file)
 		defer func() { err = errors.Join(err, receipts.Flush(), file.Close()) }()
-		onReceipt = func(lineNumber int, id string) error {
-			_, err := fmt.Fprintf(receipts, "{\"line\":%d,\"id\":%q}\n", lineNumber, id)
-			return err
-		}
+		encoder := json.NewEncoder(receipts)
+		onReceipt = func(receipt importer.Receipt) error { return encoder.Encode(receipt) }
 	}
 	bar := e.newProgressBar("importing", size, progressbar.OptionShowBytes(true))
 	defer bar.Finish() //nolint:errcheck // The bar is only a diagnostic.
@@ -99,6 +98,10 @@ func (e *environment) printImportSummary(path string, summary *importer.Summary)
 			e.printNote("%s:%d: %s", path, failure.Line, failure.Message)
 		}
 		fmt.Fprintf(w, "appended:\t%d\nalready present:\t%d\n", summary.AppendedCount, summary.DuplicateCount)
+		if summary.ErasedCount > 0 {
+			fmt.Fprintf(w, "erased:\t%d\n", summary.ErasedCount)
+			e.printNote("the keys of %d lines belong to erased records, so these lines were neither compared nor stored; if this is a new file, pass a new --name", summary.ErasedCount)
+		}
 	})
 	if err != nil || len(summary.Failures) == 0 {
 		return err

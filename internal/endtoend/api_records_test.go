@@ -1,6 +1,7 @@
 package endtoend
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -105,6 +106,22 @@ func checkRecordLifecycle(t *testing.T, own, other *organization) {
 		t.Errorf("access log lacks the read or the erasure:\n%.1000s", accesses)
 	}
 
+	_, err := own.api.Append(newContext(t), &lacev1.AppendRequest{Kind: "kind-3", Payload: []byte("payload 99"), IdempotencyKey: "import/records.jsonl/14"})
+	requireCode(t, err, connect.CodeFailedPrecondition)
+	if erased, isErased := errors.AsType[*lacev1.ErasedKeyError](err); !isErased || erased.ID != selected[1] {
+		t.Errorf("append with an erased record's key failed with %v, expected an ErasedKeyError with %s", err, selected[1])
+	}
+	receiptsPath := filepath.Join(t.TempDir(), "receipts")
+	resumed := runLaceJSON[importer.Summary](t, profile, "import", writeTemporaryFile(t, "records.jsonl", lines.String()+`{"payload": "new"}`), "--receipts", receiptsPath)
+	if resumed.ErasedCount != len(selected) || resumed.DuplicateCount != recordCount-len(selected) || resumed.AppendedCount != 1 {
+		t.Errorf("import after the erasure = %+v, expected %d erased records and 1 new one", resumed, len(selected))
+	}
+	receipts, err := os.ReadFile(receiptsPath)
+	requireNoError(t, err)
+	if expected := fmt.Sprintf(`{"line":14,"id":%q,"erased":true}`, selected[1]); !strings.Contains(string(receipts), expected) {
+		t.Errorf("receipts lack %s", expected)
+	}
+
 	last, err := block.ParseID(first.LastID)
 	requireNoError(t, err)
 	for parts, status := range map[string]bundle.Status{"": bundle.StatusWithheld, "metadata": bundle.StatusDisclosed, "terms,payload": bundle.StatusDisclosed} {
@@ -132,6 +149,12 @@ func checkVerdictRules(t *testing.T, proposer, counterparty *organization) {
 		t.Fatalf("repeated rejection = %v, %v, expected block %s", again, err, rejection.GetId())
 	}
 	// The same kind leaves only the tag to tell the two verdicts apart.
+	_, err = counterparty.api.Approve(ctx, original.GetDisclosure(), &lacev1.AppendRequest{Kind: "reject"})
+	requireCode(t, err, connect.CodeAlreadyExists)
+
+	runLace(t, "--profile", counterparty.Profile, "erase", rejection.GetId())
+	_, err = counterparty.api.Reject(ctx, original.GetDisclosure(), nil)
+	requireCode(t, err, connect.CodeFailedPrecondition)
 	_, err = counterparty.api.Approve(ctx, original.GetDisclosure(), &lacev1.AppendRequest{Kind: "reject"})
 	requireCode(t, err, connect.CodeAlreadyExists)
 

@@ -32,14 +32,24 @@ type LineError struct {
 	Message string `json:"message"`
 }
 
+// Receipt names the block that has the idempotency key of one line.
+type Receipt struct {
+	Line int    `json:"line"`
+	ID   string `json:"id"`
+	// IsErased means that the block's record is erased, so it may have differed from the line.
+	IsErased bool `json:"erased,omitempty"`
+}
+
 // Summary is the outcome of an import.
 type Summary struct {
 	AppendedCount int `json:"appended"`
 	// DuplicateCount counts the records that an earlier run appended.
-	DuplicateCount int         `json:"duplicates"`
-	FirstID        string      `json:"first_id,omitempty"`
-	LastID         string      `json:"last_id,omitempty"`
-	Failures       []LineError `json:"failures,omitempty"`
+	DuplicateCount int `json:"duplicates"`
+	// ErasedCount counts the records whose key belongs to an erased record. They are not stored.
+	ErasedCount int         `json:"erased"`
+	FirstID     string      `json:"first_id,omitempty"`
+	LastID      string      `json:"last_id,omitempty"`
+	Failures    []LineError `json:"failures,omitempty"`
 }
 
 // Check parses input without appending, and returns its first malformed lines.
@@ -60,7 +70,7 @@ func Check(ctx context.Context, input io.Reader) ([]LineError, error) {
 //
 // A record without an idempotency key gets one from name and its position among the records. The
 // key does not depend on content, because a key's digest outlives erasure. onReceipt may be nil.
-func Import(ctx context.Context, api Appender, input io.Reader, name string, onReceipt func(lineNumber int, id string) error) (*Summary, error) {
+func Import(ctx context.Context, api Appender, input io.Reader, name string, onReceipt func(Receipt) error) (*Summary, error) {
 	p := &pipeline{onReceipt: onReceipt}
 	recordCount := 0
 	var malformed []LineError
@@ -101,7 +111,7 @@ func Import(ctx context.Context, api Appender, input io.Reader, name string, onR
 
 // pipeline collects the results of batches in the order in which they were sent.
 type pipeline struct {
-	onReceipt  func(lineNumber int, id string) error
+	onReceipt  func(Receipt) error
 	inProgress []sentBatch
 	summary    Summary
 }
@@ -120,9 +130,8 @@ func (p *pipeline) completeBatches(ctx context.Context, remainingCount int) erro
 			return fmt.Errorf("append from line %d: %w", oldest.lineNumbers[0], err)
 		}
 		for i, result := range response.GetResults() {
-			p.summary.addResult(oldest.lineNumbers[i], result)
-			if p.onReceipt != nil && result.GetError() == nil {
-				if err := p.onReceipt(oldest.lineNumbers[i], result.GetReceipt().GetId()); err != nil {
+			if receipt, hasBlock := p.summary.addResult(oldest.lineNumbers[i], result); hasBlock && p.onReceipt != nil {
+				if err := p.onReceipt(receipt); err != nil {
 					return err
 				}
 			}
@@ -131,17 +140,20 @@ func (p *pipeline) completeBatches(ctx context.Context, remainingCount int) erro
 	return nil
 }
 
-func (s *Summary) addResult(lineNumber int, result *lacev1.AppendResult) {
-	if failure := result.GetError(); failure != nil {
+func (s *Summary) addResult(lineNumber int, result *lacev1.AppendResult) (receipt Receipt, hasBlock bool) {
+	receipt = Receipt{Line: lineNumber, ID: result.GetReceipt().GetId()}
+	switch failure := result.GetError(); {
+	case failure.GetErasedId() != "":
+		receipt.ID, receipt.IsErased = failure.GetErasedId(), true
+		s.ErasedCount++
+	case failure != nil:
 		s.Failures = append(s.Failures, LineError{Line: lineNumber, Code: failure.GetCode(), Message: failure.GetMessage()})
-		return
-	}
-	if result.GetReceipt().GetDuplicate() {
+		return receipt, false
+	case result.GetReceipt().GetDuplicate():
 		s.DuplicateCount++
-	} else {
+	default:
 		s.AppendedCount++
 	}
-	if s.LastID = result.GetReceipt().GetId(); s.FirstID == "" {
-		s.FirstID = s.LastID
-	}
+	s.FirstID, s.LastID = cmp.Or(s.FirstID, receipt.ID), receipt.ID
+	return receipt, true
 }

@@ -224,18 +224,22 @@ func (s *Sequencer) resolveDuplicates(batch *appendBatch) {
 		if s.isDamaged(err, &repairWaiter{batch.operation, func() { s.resolveDuplicates(batch) }}) {
 			return
 		}
-		if batch.results[i].ID = original.ID; record.isRetryOf(&original, &item) {
-			batch.results[i].IsDuplicate = true
-		} else {
-			batch.results[i].Err = fmt.Errorf("%w: it created block %s", ErrKeyConflict, original.ID)
+		result := &batch.results[i]
+		switch result.ID = original.ID; {
+		case !record.mayBeRetryOf(&original, &item):
+			result.Err = fmt.Errorf("%w: it created block %s", ErrKeyConflict, original.ID)
+		case original.State == ContentErased:
+			result.Err = fmt.Errorf("%w: it created block %s; this request's content is neither compared nor stored", ErrKeyErased, original.ID)
+		default:
+			result.IsDuplicate = true
 		}
 	}
 	s.signReceipts(batch)
 }
 
-// isRetryOf compares what remains of the original. Nothing that could identify
+// mayBeRetryOf compares what remains of the original. Nothing that could identify
 // erased terms or an erased payload is kept, so only their sizes are compared.
-func (r *appendRecord) isRetryOf(original *Content, item *ownchain.Item) bool {
+func (r *appendRecord) mayBeRetryOf(original *Content, item *ownchain.Item) bool {
 	// A record that was erased before it was loaded has no sizes.
 	if item.ContentBytes != 0 && (item.ContentBytes != r.item.ContentBytes || item.TermsBytes != r.item.TermsBytes) {
 		return false

@@ -2,6 +2,7 @@ package sequencer_test
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
@@ -61,8 +62,8 @@ func TestErasureDestroysEveryCopy(t *testing.T) {
 	if content.Digests != record.Digests(c.member.ID) || content.Metadata.Kind != request.Kind || tagHeader.Tags[0] != block.ErasureTag(record.Metadata.Salt, id.Sequence) {
 		t.Fatalf("erased content %+v lacks its metadata, its digests or its tag", content)
 	}
-	if result := follower.tryAppend(request); !result.IsDuplicate || result.ID != id {
-		t.Fatalf("retry after the erasure has result %+v, expected a duplicate", result)
+	if result := follower.tryAppend(request); !errors.Is(result.Err, sequencer.ErrKeyErased) || result.ID != id {
+		t.Fatalf("retry after the erasure has result %+v, expected ErrKeyErased with %s", result, id)
 	}
 	head := follower.Status().Head
 	follower.eraseRecords(id)
@@ -99,7 +100,7 @@ func TestReadAtAnyNodeReflectsErasureAtFollower(t *testing.T) {
 	}
 }
 
-func TestRetryAfterErasureComparesSizesOnEveryNode(t *testing.T) {
+func TestRetryAfterErasureGetsNoReceiptOnAnyNode(t *testing.T) {
 	c := startCluster(t, 1)
 	leader, lagging, _ := c.getRoles()
 	request := sequencer.AppendRequest{IdempotencyKey: "key", Terms: []byte("terms"), Payload: []byte("pay 100")}
@@ -111,8 +112,14 @@ func TestRetryAfterErasureComparesSizesOnEveryNode(t *testing.T) {
 	pending := lagging.startAppend(request)
 	c.clock.RunFor(10 * time.Millisecond)
 	c.links.Heal()
-	if retry := c.waitForResults(pending)[0]; retry.Err != nil || !retry.IsDuplicate || retry.ID != original.ID {
-		t.Fatalf("retry has result %+v, expected a duplicate of %s", retry, original.ID)
+	if retry := c.waitForResults(pending)[0]; !errors.Is(retry.Err, sequencer.ErrKeyErased) || retry.IsDuplicate || retry.ID != original.ID {
+		t.Fatalf("retry has result %+v, expected ErrKeyErased with %s", retry, original.ID)
+	}
+	head := leader.Status().Head
+	guess := leader.tryAppend(request)
+	request.Payload = []byte("pay 100")
+	if retry := leader.tryAppend(request); retry.Err == nil || retry.Err.Error() != guess.Err.Error() || leader.Status().Head != head {
+		t.Fatalf("the erased payload has result %+v and another has %+v, expected equal errors and no block", retry, guess)
 	}
 	request.Payload = []byte("pay 9999")
 	c.checkError(leader.tryAppend(request).Err, sequencer.ErrKeyConflict)

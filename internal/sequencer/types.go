@@ -32,6 +32,9 @@ var (
 	ErrInvalid = errors.New("invalid request")
 	// ErrKeyConflict means that an idempotency key was used with other content.
 	ErrKeyConflict = errors.New("idempotency key was used with other content")
+	// ErrKeyErased means that an idempotency key belongs to a block whose record is
+	// erased. The request may be a retry or have other content; it is not stored.
+	ErrKeyErased = errors.New("idempotency key belongs to an erased record")
 	// ErrUnknownReference means that no node of the organization holds a referenced block.
 	ErrUnknownReference = errors.New("referenced block is unknown")
 	// ErrBarredReference means that a referenced block's creator is convicted or revoked.
@@ -60,8 +63,8 @@ type AppendRequest struct {
 
 // AppendResult is the receipt or the error of one AppendRequest.
 type AppendResult struct {
-	// ID is the new block. With IsDuplicate or ErrKeyConflict, it is the block
-	// that first used the idempotency key.
+	// ID is the new block. With IsDuplicate, ErrKeyConflict or ErrKeyErased, it is
+	// the block that first used the idempotency key.
 	ID block.ID
 	// Signature is the block's own signature. It is zero only for a duplicate
 	// whose signing key has been retired and destroyed.

@@ -125,6 +125,7 @@ func (n *Node) checkAppendResult(record *Record, result sequencer.AppendResult) 
 		record.Request.References, record.hasDroppedReferences = nil, true
 		return false
 	case errors.Is(err, sequencer.ErrKeyConflict) && record.hasDroppedReferences:
+	case errors.Is(err, sequencer.ErrKeyErased) && record.isErasureRequested:
 	case err != nil:
 		n.checkRetryable(err)
 		return false

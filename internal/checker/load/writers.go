@@ -76,6 +76,7 @@ func (a *actor) appendRecords(ctx context.Context) {
 	case 1:
 		if a.random.IntN(3) == 0 {
 			a.sendErasure(ctx, trace.Erasure{IDs: []spec.ID{receipt.ID}})
+			a.callOnce(ctx, "Append", record, nil)
 		}
 		for extraSize := range 2 {
 			changed := record

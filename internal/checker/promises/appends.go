@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/salvora/blocklace/internal/checker/spec"
@@ -50,6 +51,8 @@ type attempt struct {
 	request *request
 	receipt *trace.Receipt
 	code    string
+	// message is the text of the error.
+	message string
 }
 
 // record is an acknowledged append.
@@ -78,7 +81,7 @@ func (c *checker) addAttempt(key string, entry attempt) {
 }
 
 func (c *checker) addAppend(at call, event trace.Event, sent trace.Record, receipt trace.Receipt) error {
-	c.addAttempt(sent.IdempotencyKey, attempt{at, newRequest(sent), &receipt, event.Code})
+	c.addAttempt(sent.IdempotencyKey, attempt{at, newRequest(sent), &receipt, event.Code, event.Message})
 	return nil
 }
 
@@ -88,14 +91,14 @@ func (c *checker) addBatch(at call, event trace.Event, batch trace.Batch, respon
 	}
 	var previous uint64
 	for index, sent := range batch.Records {
-		entry := attempt{call: at, request: newRequest(sent), code: event.Code}
+		entry := attempt{call: at, request: newRequest(sent), code: event.Code, message: event.Message}
 		if event.Code == "" {
 			result := response.Results[index]
 			if !c.assert(Receipts, (result.Receipt == nil) != (result.Error == nil), "result %d of %s has not exactly one of receipt and error", index, at) {
 				continue
 			}
 			if entry.receipt = result.Receipt; result.Error != nil {
-				entry.code = result.Error.Code
+				entry.code, entry.message = result.Error.Code, result.Error.Message
 				c.assert(ErrorCodes, trace.IsRetryable(entry.code) || slices.Contains(expectedCodes["Append"], entry.code), "result %d of %s is %v", index, at, *result.Error)
 			} else if !result.Receipt.Duplicate {
 				c.assert(AppendOrder, result.Receipt.ID.Sequence > previous, "result %d of %s is %s, after sequence %d", index, at, result.Receipt.ID, previous)
@@ -134,7 +137,7 @@ func (c *checker) addVerdict(at call, event trace.Event, sent trace.VerdictReque
 	member, r := c.getMember(at.node), newRequest(*sent.Record)
 	r.references, r.verdict = []spec.ID{proposal.Block}, sent.Verdict
 	r.verdictTag = spec.ComputeVerdictTag(proposal.Terms.Salt, proposal.Block, member, trace.VerdictValues[sent.Verdict])
-	c.addAttempt(formatVerdictKey(member, proposal.Block), attempt{at, r, result.Receipt, event.Code})
+	c.addAttempt(formatVerdictKey(member, proposal.Block), attempt{at, r, result.Receipt, event.Code, event.Message})
 	return nil
 }
 
@@ -217,6 +220,9 @@ func (c *checker) checkKey(key string, attempts []attempt) {
 			c.assert(ErrorCodes, !c.holdsReferences(entry), "%s failed with not_found for key %q, but the organization had exposed all of %v", entry.call, key, entry.request.references)
 		case entry.code == "already_exists":
 			c.assert(Idempotency, winnerIndex >= 0 && !entry.request.equals(attempts[winnerIndex].request), "%s failed with already_exists, but no other content has key %q", entry.call, key)
+		case entry.code == "failed_precondition":
+			c.assert(Idempotency, winnerIndex >= 0 && c.isRefusedAsErased(entry, attempts[winnerIndex]),
+				"%s failed with %q, but key %q has no such erased record", entry.call, entry.message, key)
 		case trace.IsRetryable(entry.code) && c.holdsReferences(entry):
 			c.assert(Recovery, winnerIndex >= 0, "key %q, sent in %s, was never acknowledged", key, entry.call)
 		}
@@ -237,14 +243,14 @@ func (c *checker) checkKey(key string, attempts []attempt) {
 		if trace.IsRetryable(entry.code) {
 			unknownCount++
 		}
-		if erased, ok := c.erasedBy[id]; ok && erased < entry.start && entry.code == "already_exists" {
-			c.assert(Erasure, !entry.request.equalsAfterErasure(r.request), "%s compared a request with the erased content of %s", entry.call, id)
+		if erased, ok := c.erasedBy[id]; ok && erased < entry.start {
+			c.assert(Erasure, entry.code != "already_exists" || !entry.request.equalsAfterErasure(r.request), "%s compared a request with the erased content of %s", entry.call, id)
+			c.assert(Erasure, entry.receipt == nil, "%s returned a receipt for the erased %s", entry.call, id)
 		}
 		if entry.receipt == nil {
 			continue
 		}
-		erasureSent, mayBeErased := c.erasureSent[id]
-		isSame := entry.request.equals(r.request) || mayBeErased && erasureSent < entry.end && entry.request.equalsAfterErasure(r.request)
+		isSame := entry.request.equals(r.request)
 		c.assert(Idempotency, entry.receipt.ID == id && isSame, "%s returned %s for key %q, which has %s; same content: %t", entry.call, entry.receipt.ID, key, id, isSame)
 		if !entry.receipt.Duplicate {
 			originalCount++
@@ -257,6 +263,12 @@ func (c *checker) checkKey(key string, attempts []attempt) {
 	}
 	c.assert(Idempotency, originalCount == 1 || originalCount == 0 && unknownCount > 0,
 		"key %q of %s has %d receipts without duplicate and %d calls of unknown outcome; the first receipt is from %s", key, id, originalCount, unknownCount, winner.call)
+}
+
+// isRefusedAsErased reports whether entry's error names the block of winner, which may have been erased by then and may equal entry.
+func (c *checker) isRefusedAsErased(entry, winner attempt) bool {
+	erasureSent, mayBeErased := c.erasureSent[winner.receipt.ID]
+	return mayBeErased && erasureSent < entry.end && entry.request.equalsAfterErasure(winner.request) && strings.Contains(entry.message, winner.receipt.ID.String())
 }
 
 // holdsReferences reports whether nodes of the organization had exposed all references before the attempt.

@@ -145,8 +145,8 @@ func (c *checker) assert(check Check, holds bool, format string, arguments ...an
 // expectedCodes lists the errors, apart from retryable ones, that some request of the workload may get.
 // The handler of each method checks the precondition of the error.
 var expectedCodes = map[string][]string{
-	"Append":        {"already_exists", "not_found"},
-	"RecordVerdict": {"already_exists", "not_found"},
+	"Append":        {"already_exists", "failed_precondition", "not_found"},
+	"RecordVerdict": {"already_exists", "failed_precondition", "not_found"},
 	"ListVerdicts":  {"not_found"},
 	"GetBlock":      {"not_found"},
 	"GetContent":    {"not_found"},

@@ -109,6 +109,14 @@ func (f *fixture) findErasedDisclosure() (trace.Event, spec.Disclosure) {
 	return event, decode[spec.Disclosure](f, decode[trace.Disclosed](f, event.Response).Disclosure)
 }
 
+// eraseDuplicate adds an erasure of the block of the last duplicate, and returns a copy of that Append.
+func (f *fixture) eraseDuplicate() trace.Event {
+	event := *f.findLast("Append", `"duplicate":true`)
+	erasure := trace.Erasure{IDs: []spec.ID{decode[trace.Receipt](f, event.Response).ID}}
+	f.insert(trace.Event{Method: "Erase", Node: event.Node, Request: trace.Encode(erasure)}, 0)
+	return event
+}
+
 func (f *fixture) deleteEvents(matches func(trace.Event) bool) {
 	f.events = slices.DeleteFunc(f.events, matches)
 }
@@ -140,6 +148,7 @@ var doctoredTraces = []struct {
 		event.Request = bytes.Replace(event.Request, []byte(`"kind":"`), []byte(`"kind":"other`), 1)
 	}},
 	{Idempotency, "no other content", func(f *fixture) { f.findLast("Append", `"duplicate":true`).Code = "already_exists" }},
+	{Idempotency, "no such erased record", func(f *fixture) { f.findLast("Append", `"duplicate":true`).Code = "failed_precondition" }},
 	{Idempotency, "a record but no receipt", func(f *fixture) {
 		f.deleteEvents(func(event trace.Event) bool { return event.Method == "BatchAppend" })
 	}},
@@ -211,14 +220,13 @@ var doctoredTraces = []struct {
 		f.insert(trace.Event{Method: trace.MethodScanDisk, Node: event.Node, Response: trace.Encode(trace.DiskScan{Found: []spec.Hash{disclosure.Terms.Salt}})}, 0)
 	}},
 	{Erasure, "compared a request", func(f *fixture) {
-		event := *f.findLast("Append", `"duplicate":true`)
-		erasure := trace.Erasure{IDs: []spec.ID{decode[trace.Receipt](f, event.Response).ID}}
-		f.insert(trace.Event{Method: "Erase", Node: event.Node, Request: trace.Encode(erasure)}, 0)
+		event := f.eraseDuplicate()
 		record := decode[trace.Record](f, event.Request)
 		record.Payload[0]++
 		event.Request, event.Response, event.Code = trace.Encode(record), nil, "already_exists"
 		f.insert(event, time.Millisecond)
 	}},
+	{Erasure, "a receipt for the erased", func(f *fixture) { f.insert(f.eraseDuplicate(), time.Millisecond) }},
 	{Erasure, "erasure tag", func(f *fixture) {
 		f.deleteEvents(func(event trace.Event) bool { return event.Method == trace.MethodScanDisk })
 		read := f.findLast("GetContent", trace.StateAvailable)
