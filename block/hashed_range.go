@@ -3,6 +3,7 @@ package block
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 )
 
 // HashedRange is a well-formed range with the hash of each block. Its signature
@@ -22,12 +23,16 @@ type HashedRange struct {
 
 // HashRange validates and hashes every block of r. It verifies no signature.
 // The result aliases r.Bodies.
-func HashRange(r Range) (*HashedRange, error) {
+func HashRange(r Range) (*HashedRange, error) { return RestoreHashedRange(r, nil) }
+
+// RestoreHashedRange is HashRange for a range that was hashed before. It trusts
+// knownHashes to be those of the first blocks of r, and takes ownership of them.
+func RestoreHashedRange(r Range, knownHashes []Hash) (*HashedRange, error) {
 	if err := r.checkLimits(); err != nil {
 		return nil, err
 	}
-	hashed := &HashedRange{Range: r, Hashes: make([]Hash, 0, r.Count)}
-	if err := hashed.hashBodies(r.Bodies, r.PreviousHash, r.Count); err != nil {
+	hashed := &HashedRange{Range: r, Hashes: slices.Grow(knownHashes[:0], r.Count)}
+	if err := hashed.hashBodies(r.Bodies, r.PreviousHash, r.Count, knownHashes); err != nil {
 		return nil, err
 	}
 	if len(hashed.Hashes) < r.Count {
@@ -40,7 +45,7 @@ func HashRange(r Range) (*HashedRange, error) {
 // is for assembling a range that no one else uses yet: it appends to r.Bodies and
 // r.Hashes, and keeps r.Signature. After an error r must be discarded.
 func (r *HashedRange) Extend(bodies []byte) error {
-	if err := r.hashBodies(bodies, r.Hashes[r.Count-1], MaxRangeBlocks); err != nil {
+	if err := r.hashBodies(bodies, r.Hashes[r.Count-1], MaxRangeBlocks, nil); err != nil {
 		return err
 	}
 	r.Count, r.Bodies = len(r.Hashes), append(r.Bodies, bodies...)
@@ -48,8 +53,8 @@ func (r *HashedRange) Extend(bodies []byte) error {
 }
 
 // hashBodies appends the hash of each body in data to r.Hashes, whose length may
-// reach maxCount.
-func (r *HashedRange) hashBodies(data []byte, previousHash Hash, maxCount int) error {
+// reach maxCount. It computes only those that knownHashes lacks.
+func (r *HashedRange) hashBodies(data []byte, previousHash Hash, maxCount int, knownHashes []Hash) error {
 	var buffer [hashBufferSize]byte
 	input := buffer[:0]
 	for sequence := r.First + uint64(len(r.Hashes)); len(data) > 0; sequence++ {
@@ -70,8 +75,12 @@ func (r *HashedRange) hashBodies(data []byte, previousHash Hash, maxCount int) e
 			r.Credentials = append(r.Credentials, parseCredential(data[size-CredentialSize:]))
 			r.CredentialSequences = append(r.CredentialSequences, sequence)
 		}
-		input = append(appendHashPrefix(input[:0], r.Creator, sequence, previousHash), data[:size]...)
-		previousHash = sha256.Sum256(input)
+		if index := len(r.Hashes); index < len(knownHashes) {
+			previousHash = knownHashes[index]
+		} else {
+			input = append(appendHashPrefix(input[:0], r.Creator, sequence, previousHash), data[:size]...)
+			previousHash = sha256.Sum256(input)
+		}
 		r.Hashes = append(r.Hashes, previousHash)
 		data = data[size:]
 	}

@@ -71,3 +71,39 @@ func (r *hashRing) get(last, distance uint64) (block.Hash, bool) {
 	index := last - distance - r.evictedCount - 1
 	return r.chunks[index/hashChunkLength].hashes[index%hashChunkLength], true
 }
+
+// copyRun returns a copy of the count hashes that end at serial number last, or
+// nil if one was evicted or last is 0.
+func (r *hashRing) copyRun(last uint64, count int) []block.Hash {
+	if last < uint64(count)+r.evictedCount {
+		return nil
+	}
+	hashes := make([]block.Hash, count)
+	for index, rest := last-uint64(count)-r.evictedCount, hashes; len(rest) > 0; {
+		copiedCount := copy(rest, r.chunks[index/hashChunkLength].hashes[index%hashChunkLength:])
+		index, rest = index+uint64(copiedCount), rest[copiedCount:]
+	}
+	return hashes
+}
+
+// HashStoredRange is block.HashRange for a range that was read from this store.
+// It takes the hashes of a recent range from the ring.
+func (v View) HashStoredRange(stored block.Range) (*block.HashedRange, error) {
+	return block.RestoreHashedRange(stored, v.store.copyRecentHashes(&stored))
+}
+
+// copyRecentHashes returns the hashes of a stored range, or nil unless the ring has them.
+func (s *Store) copyRecentHashes(stored *block.Range) []block.Hash {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	// After a fork, sequences do not identify a range.
+	owner := s.graph.chains[stored.Creator]
+	if owner == nil || len(owner.branches) > 1 {
+		return nil
+	}
+	_, found := s.findRecentEntry(owner, stored.First)
+	if found == nil || found.last != stored.Last() {
+		return nil
+	}
+	return s.hashes.copyRun(found.lastSerial, stored.Count)
+}

@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"errors"
+	"io"
 	"slices"
 	"time"
 
@@ -164,10 +165,21 @@ func (s *Scanner) Peek() (Group, error) {
 	if len(s.peeked.Ranges) == 0 {
 		if err := s.decodeGroup(); err != nil {
 			s.peeked, s.starts = Group{}, nil
+			if errors.Is(err, io.EOF) {
+				s.releaseLargeBuffers()
+			}
 			return Group{}, err
 		}
 	}
 	return s.peeked, nil
+}
+
+// releaseLargeBuffers keeps a scanner that waits at the end of the log small, whatever it read before.
+func (s *Scanner) releaseLargeBuffers() {
+	const maxIdleRecords, maxIdleBytes = 512, 64 << 10
+	if cap(s.selected) > maxIdleRecords || cap(s.buffer) > maxIdleBytes {
+		s.selected, s.queue, s.sortBuffer, s.buffer = nil, nil, nil, nil
+	}
 }
 
 // Advance consumes the group that Peek returned.

@@ -30,8 +30,8 @@ type outgoingReference struct {
 	target   block.ID
 }
 
-func newSignedRange(stored block.Range, storedAt time.Time) (*signedRange, error) {
-	hashed, err := block.HashRange(stored)
+func newSignedRange(view blockstore.View, stored block.Range, storedAt time.Time) (*signedRange, error) {
+	hashed, err := view.HashStoredRange(stored)
 	if err != nil {
 		return nil, fmt.Errorf("hash stored range %s:%d: %w", stored.Creator, stored.First, err)
 	}
@@ -68,13 +68,13 @@ func (r *signedRange) getReferences(first, last uint64) []outgoingReference {
 
 // orderGroup returns the blocks of a group that the scan's frontier does not hold and whose creator
 // is selected, as runs in causal order.
-func orderGroup(group blockstore.Group, isSelected func(block.MemberID) bool) ([]run, error) {
+func orderGroup(view blockstore.View, group blockstore.Group, isSelected func(block.MemberID) bool) ([]run, error) {
 	if !containsCreator(group, isSelected) {
 		return nil, nil
 	}
 	runs := make([]run, len(group.Ranges))
 	for i, stored := range group.Ranges {
-		signed, err := newSignedRange(stored, group.StoredAt)
+		signed, err := newSignedRange(view, stored, group.StoredAt)
 		if err != nil {
 			return nil, err
 		}

@@ -44,7 +44,7 @@ func (l *Loader) Load(id block.ID) (Block, error) {
 		if err != nil {
 			return Block{}, err
 		}
-		if l.latest, err = newSignedRange(stored.Range, stored.StoredAt); err != nil {
+		if l.latest, err = newSignedRange(l.View, stored.Range, stored.StoredAt); err != nil {
 			return Block{}, err
 		}
 	}
@@ -174,7 +174,7 @@ func (r *Reader) selectSource() (func() error, error) {
 func (r *Reader) loadGroup() error {
 	group, err := r.scanner.Next()
 	if err == nil {
-		r.queue, err = orderGroup(group, r.filter.selectsCreator)
+		r.queue, err = orderGroup(r.view, group, r.filter.selectsCreator)
 	}
 	return err
 }
@@ -198,7 +198,7 @@ func (r *Reader) loadChainRange(heads block.Frontier) error {
 	if err != nil {
 		return err
 	}
-	signed, err := newSignedRange(stored.Range, stored.StoredAt)
+	signed, err := newSignedRange(r.view, stored.Range, stored.StoredAt)
 	if err != nil {
 		return err
 	}

@@ -43,11 +43,10 @@ func getTargetKey(target block.ID) (key targetKey) {
 	return key
 }
 
-func newEntry(target targetKey, ordinal uint64, source block.ID) (e entry) {
+func (e *entry) set(target targetKey, ordinal uint64, source block.ID) {
 	data := binary.BigEndian.AppendUint64(append(e[:0], target[:]...), ordinal)
 	data = binary.BigEndian.AppendUint64(append(data, source.Creator[:]...), source.Sequence)
 	appendChecksum(append(data, source.Hash[:]...))
-	return e
 }
 
 func (e *entry) getOrdinal() uint64 { return binary.BigEndian.Uint64(e[16:]) }

@@ -27,7 +27,7 @@ const (
 	idleFactor = 4
 	// mergeStepEntries is how many entries a merge copies between two pauses.
 	mergeStepEntries = 16 << 10
-	// defaultMaxPendingEntries bounds the entries in memory to about 10 MiB.
+	// defaultMaxPendingEntries bounds the entries in memory to about 5 MiB.
 	defaultMaxPendingEntries = 64 << 10
 	// maxQueryIndexing is how long a query indexes a backlog before it gives up.
 	maxQueryIndexing = 2 * time.Second
@@ -178,7 +178,7 @@ func (x *ReferenceIndex) step() (isComplete bool, err error) {
 }
 
 func (x *ReferenceIndex) indexGroup(group blockstore.Group) error {
-	runs, err := orderGroup(group, func(block.MemberID) bool { return true })
+	runs, err := orderGroup(x.view, group, func(block.MemberID) bool { return true })
 	for _, r := range runs {
 		for _, reference := range r.signed.getReferences(r.first, r.last) {
 			x.table.add(reference.target, r.signed.getID(reference.sequence))

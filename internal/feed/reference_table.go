@@ -1,12 +1,11 @@
 package feed
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -33,14 +32,15 @@ type referenceTable struct {
 	// files have consecutive intervals of ordinals, and cover the blocks up to savedHeads.
 	files      []*sortedFile
 	savedHeads block.Frontier
-	// pending holds the later entries, up to nextOrdinal.
-	pending     map[targetKey][]entry
+	// pending holds the later entries by ordinal, up to nextOrdinal. Queries are rare next to
+	// additions, so they search it linearly.
+	pending     []entry
 	nextOrdinal uint64
 }
 
 // openReferenceTable opens the table in directory, and deletes the files that its checkpoint omits.
 func openReferenceTable(directory string) (*referenceTable, error) {
-	t := &referenceTable{directory: directory, pending: map[targetKey][]entry{}}
+	t := &referenceTable{directory: directory}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -107,8 +107,8 @@ func (t *referenceTable) close() (err error) {
 }
 
 func (t *referenceTable) add(target, source block.ID) {
-	key := getTargetKey(target)
-	t.pending[key] = append(t.pending[key], newEntry(key, t.nextOrdinal, source))
+	t.pending = append(t.pending, entry{})
+	t.pending[len(t.pending)-1].set(getTargetKey(target), t.nextOrdinal, source)
 	t.nextOrdinal++
 }
 
@@ -128,13 +128,10 @@ func (t *referenceTable) save(heads block.Frontier) error {
 		}
 		return t.writeCheckpoint(t.files, heads)
 	}
-	keys := slices.SortedFunc(maps.Keys(t.pending), func(a, b targetKey) int { return bytes.Compare(a[:], b[:]) })
 	file, err := createSortedFile(t.directory, t.getSavedCount(), t.nextOrdinal, func(yield func(*entry, error) bool) {
-		for _, key := range keys {
-			for entries := t.pending[key]; len(entries) > 0; entries = entries[1:] {
-				if !yield(&entries[0], nil) {
-					return
-				}
+		for _, key := range sortEntries(t.pending) {
+			if !yield(&t.pending[key.index], nil) {
+				return
 			}
 		}
 	})
@@ -144,8 +141,32 @@ func (t *referenceTable) save(heads block.Frontier) error {
 	if err := t.writeCheckpoint(append(slices.Clip(t.files), file), heads); err != nil {
 		return errors.Join(err, file.file.Close())
 	}
-	t.pending = map[targetKey][]entry{}
+	t.pending = t.pending[:0]
 	return nil
+}
+
+// sortKey orders entries[index] as its bytes do, at a fraction of the cost of comparing and moving them.
+type sortKey struct {
+	creator, sequence uint64
+	index             int
+}
+
+// sortEntries returns the order of entries, which have ascending ordinals, in a sorted file.
+func sortEntries(entries []entry) []sortKey {
+	keys := make([]sortKey, len(entries))
+	for index := range entries {
+		keys[index] = sortKey{binary.BigEndian.Uint64(entries[index][:]), binary.BigEndian.Uint64(entries[index][8:]), index}
+	}
+	slices.SortFunc(keys, func(a, b sortKey) int {
+		switch {
+		case a.creator != b.creator:
+			return cmp.Compare(a.creator, b.creator)
+		case a.sequence != b.sequence:
+			return cmp.Compare(a.sequence, b.sequence)
+		}
+		return a.index - b.index
+	})
+	return keys
 }
 
 // selectMerge returns the newest files if they should be merged. Merging whenever a file is small
@@ -188,8 +209,11 @@ func (t *referenceTable) findSources(target block.ID, firstOrdinal uint64) (sour
 			}
 		}
 	}
-	for entries := t.pending[key]; len(entries) > 0; entries = entries[1:] {
-		collect(&entries[0])
+	savedCount := t.getSavedCount()
+	for entries := t.pending[min(max(firstOrdinal, savedCount), t.nextOrdinal)-savedCount:]; len(entries) > 0; entries = entries[1:] {
+		if targetKey(entries[0][:]) == key {
+			collect(&entries[0])
+		}
 	}
 	return sources, nil
 }
@@ -201,8 +225,8 @@ func (t *referenceTable) visitCreator(creator block.MemberID, visit func(*entry)
 			return err
 		}
 	}
-	for key, entries := range t.pending {
-		for ; len(entries) > 0 && block.MemberID(key[:]) == creator; entries = entries[1:] {
+	for entries := t.pending; len(entries) > 0; entries = entries[1:] {
+		if block.MemberID(entries[0][:]) == creator {
 			visit(&entries[0])
 		}
 	}
