@@ -46,6 +46,9 @@ type Scanner struct {
 
 	// cursor is where the selection of records continues.
 	cursor position
+	// A result of Split has no cursor. It takes its records from selections.
+	isSplit    bool
+	selections []selection
 	// selected lists records of selectedSegment in log order, and queue is its
 	// unconsumed end. The first len(starts) of them have been read into buffer.
 	selected, queue []extent
@@ -194,10 +197,8 @@ func (s *Scanner) Advance() {
 func (s *Scanner) HasForks(creator block.MemberID) bool { return slices.Contains(s.forked, creator) }
 
 func (s *Scanner) decodeGroup() error {
-	for len(s.queue) == 0 {
-		if err := s.selectRecords(); err != nil {
-			return err
-		}
+	if err := s.fillQueue(); err != nil {
+		return err
 	}
 	if len(s.starts) == 0 {
 		if err := s.readAhead(); err != nil {

@@ -167,7 +167,11 @@ func (f *Fetcher) commitPack(source *Source, received *receivedPack, now time.Ti
 		group, err = received.verified.Close(f.options.Store.Committed())
 	}
 	if err == nil && len(group) > 0 {
-		if err = f.options.Host.CommitPack(source.link.Peer(), group); err != nil {
+		var relayable []byte
+		if slices.Equal(group, received.verified.Ranges()) && f.hasBacklog() {
+			relayable = received.data
+		}
+		if err = f.options.Host.CommitPack(source.link.Peer(), group, relayable); err != nil {
 			source.link.Close(err)
 			return false
 		}

@@ -44,8 +44,9 @@ type Host interface {
 	BarredDigest() block.Hash
 	// RecordPack reports a verified pack, whether or not it is new.
 	RecordPack(ranges []*block.HashedRange)
-	// CommitPack appends a closed group. An error is the source's fault.
-	CommitPack(source network.Peer, group []*block.HashedRange) error
+	// CommitPack appends a closed group. An error is the source's fault. Unless
+	// it is nil, relayable is a pack of a backlog that encodes exactly the group.
+	CommitPack(source network.Peer, group []*block.HashedRange, relayable []byte) error
 }
 
 // FetcherOptions configures a Fetcher.
@@ -135,7 +136,7 @@ func (f *Fetcher) Advance(now time.Time) (isBusy bool) {
 		}
 		isBusy = true
 		if lead := source.neighbor.Lead(); !now.Before(source.retryAt) &&
-			(!f.isCoveredByOtherFetch(source, lead) || source.isStarved(lead, now) && f.mayHedge(now)) {
+			(!f.isCoveredByOtherFetch(source, lead) || source.isStarved(lead, now) && f.mayHedge(now) && !f.isRelayedBySibling(source, now)) {
 			ready = append(ready, source)
 		}
 	}
@@ -172,6 +173,19 @@ func (f *Fetcher) mayHedge(now time.Time) bool {
 	}
 	elapsed := now.Sub(f.lastStartAt)
 	return busyCount == 0 && elapsed >= hedgeInterval || busyCount == 1 && elapsed >= busyHedgeInterval
+}
+
+// isRelayedBySibling reports that the source is a sibling whose backlog is arriving
+// through the other sibling. Its lead stays constant for as long as it fetches.
+func (f *Fetcher) isRelayedBySibling(source *Source, now time.Time) bool {
+	return source.neighbor.IsSibling() && source.State.IsFetchingBacklog && slices.ContainsFunc(f.sources, func(other *Source) bool {
+		return other.neighbor.IsSibling() && other.fetch != nil && other.fetch.isUseful && now.Sub(other.fetch.progressAt) < smallLeadCheckPeriod
+	})
+}
+
+// hasBacklog reports whether some neighbor is ahead by a backlog.
+func (f *Fetcher) hasBacklog() bool {
+	return slices.ContainsFunc(f.sources, func(source *Source) bool { return source.neighbor.Lead() >= backlogBlockCount })
 }
 
 // isCoveredByOtherFetch reports whether the source's lead can be expected to

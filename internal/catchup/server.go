@@ -8,13 +8,11 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"time"
 
-	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/blockstore"
-	"github.com/salvora/blocklace/internal/equivocation"
 	"github.com/salvora/blocklace/internal/eventloop"
 	"github.com/salvora/blocklace/internal/network"
-	"github.com/salvora/blocklace/internal/pack"
 	"github.com/salvora/blocklace/internal/wire"
 	"github.com/salvora/blocklace/roster"
 )
@@ -26,28 +24,28 @@ const (
 	minPackCredit = 16 << 10
 	// maxQueuedPackBytes stops a fetch whose requester grants credit but does not read.
 	maxQueuedPackBytes = 8 << 20
+	// maxPartCount bounds the parts that one fetch holds in memory.
+	maxPartCount = 4
+	// followPeriod is how long after this node's last pack of a backlog a response
+	// at the end of the log waits for the next, so that the requester keeps its window.
+	followPeriod = 250 * time.Millisecond
+	// followInterval is the least time between two selections of a waiting response.
+	followInterval = 10 * time.Millisecond
 )
 
 func computePackCredit(packBytes int) int64 { return int64(max(packBytes, minPackCredit)) }
 
-// response is the state of one fetch at the server.
-type response struct {
-	link    network.Link
-	request *wire.FetchRequest
-	credit  int64
-	builder *pack.Builder // nil before the first job
-}
-
 // Server answers fetch requests, one per link, in round-robin order. It is not
 // safe for concurrent use.
 type Server struct {
-	loop      eventloop.Loop
-	view      blockstore.View
-	settings  roster.Settings
-	logger    *slog.Logger
-	jobLimit  int
-	responses []*response    // the next to be served first
-	busyLinks []network.Link // links with a job in flight
+	loop               eventloop.Loop
+	view               blockstore.View
+	settings           roster.Settings
+	logger             *slog.Logger
+	jobCount, jobLimit int
+	responses          []*response // the next to be served first
+	relayed            relayCache
+	lastPackAt         time.Time // of the last RetainPack
 }
 
 // NewServer returns a server of the committed view that runs at most jobLimit jobs at once.
@@ -55,10 +53,18 @@ func NewServer(loop eventloop.Loop, view blockstore.View, settings roster.Settin
 	return &Server{loop: loop, view: view, settings: settings, jobLimit: jobLimit, logger: logger}
 }
 
+// RetainPack keeps a received pack of a backlog for passing on. The caller is about
+// to append all of its rangeCount ranges, untrimmed, as the group at position.
+func (s *Server) RetainPack(position blockstore.GroupPosition, rangeCount int, data []byte) {
+	s.lastPackAt = s.loop.Now()
+	s.relayed.add(relayedPack{position, rangeCount, data, s.lastPackAt})
+}
+
 // HandleRequest starts a fetch and ends the link's earlier one.
 func (s *Server) HandleRequest(link network.Link, request *wire.FetchRequest) {
 	s.RemoveLink(link)
-	s.responses = append(s.responses, &response{link: link, request: request, credit: int64(min(request.Credit, maxWindowBytes))})
+	credit := int64(min(request.Credit, maxWindowBytes))
+	s.responses = append(s.responses, &response{link: link, request: request, credit: credit, targetBytes: int(max(credit, minPackTargetBytes))})
 }
 
 // HandleCredit adds to a fetch's credit.
@@ -89,89 +95,107 @@ func (s *Server) find(link network.Link, fetchID uint64) *response {
 	return nil
 }
 
-// Serve starts the jobs that can start. It reports whether a fetch is waiting
-// for its link's queue to drain, in which case it must be called again soon.
+// Serve sends the packs that are built and starts the jobs that can start. It
+// reports whether a fetch is waiting for its link's queue to drain or for the log
+// to grow, in which case it must be called again soon.
 func (s *Server) Serve() (isWaiting bool) {
-	for _, current := range s.responses {
-		if len(s.busyLinks) == s.jobLimit || current.credit <= 0 || slices.Contains(s.busyLinks, current.link) {
-			continue
-		}
-		if _, queued := current.link.QueuedBytes(); queued > maxQueuedPackBytes {
-			isWaiting = true
-			continue
-		}
-		s.startJob(current)
+	s.relayed.evict(s.loop.Now())
+	for _, current := range slices.Clone(s.responses) {
+		isWaiting = s.advanceResponse(current) || isWaiting
 	}
 	return isWaiting
 }
 
-func (s *Server) startJob(current *response) {
-	s.busyLinks = append(s.busyLinks, current.link)
-	fetchID := current.request.FetchID
-	frame := wire.Append(nil, &wire.Pack{FetchID: fetchID})
-	prefixBytes, targetBytes := len(frame), int(max(current.credit, minPackTargetBytes))
+func (s *Server) advanceResponse(current *response) (isWaiting bool) {
+	if err := current.sendFrames(); err != nil {
+		s.endResponse(current, err)
+		return false
+	}
+	for _, next := range current.parts {
+		if next.scanner != nil && s.jobCount < s.jobLimit {
+			s.startBuild(current, next)
+		}
+	}
+	if current.isSelecting {
+		return false
+	}
+	// A requester that was ahead by a backlog would receive blocks that it holds.
+	if errors.Is(current.selectionError, io.EOF) && current.requesterLead < backlogBlockCount && current.selectedAt.Sub(s.lastPackAt) < followPeriod {
+		if s.loop.Now().Sub(current.selectedAt) < followInterval {
+			return true
+		}
+		current.selectionError = nil
+	}
+	if current.selectionError != nil {
+		if len(current.parts) == 0 {
+			s.endResponse(current, current.selectionError)
+		}
+		return false
+	}
+	if _, queued := current.link.QueuedBytes(); queued > maxQueuedPackBytes {
+		return true
+	}
+	// Parts are built ahead only as far as the credit would cover them.
+	coveredCount := int((current.credit + int64(current.targetBytes) - 1) / int64(current.targetBytes))
+	if count := min(coveredCount, s.jobLimit+1, maxPartCount) - len(current.parts); count > 0 && s.jobCount < s.jobLimit {
+		s.startSelection(current, count)
+	}
+	return false
+}
+
+// sendFrames sends the built packs in order while credit remains. It returns a
+// part's error once the packs before it are sent.
+func (r *response) sendFrames() error {
+	for len(r.parts) > 0 && r.parts[0].isBuilt {
+		first := r.parts[0]
+		for len(first.frames) > 0 && r.credit > 0 {
+			r.credit -= first.frames[0].credit
+			r.link.SendBulk(first.frames[0].data)
+			first.frames[0], first.frames = packFrame{}, first.frames[1:]
+		}
+		if len(first.frames) > 0 {
+			return nil
+		}
+		if first.err != nil {
+			return first.err
+		}
+		r.parts = slices.Delete(r.parts, 0, 1)
+	}
+	return nil
+}
+
+func (s *Server) endResponse(current *response, cause error) {
+	if !errors.Is(cause, io.EOF) {
+		s.logger.Error("cannot build a pack", "peer", current.link.Peer(), "error", cause)
+	}
+	s.RemoveLink(current.link)
+	current.link.SendBulk(wire.Append(nil, &wire.FetchEnd{FetchID: current.request.FetchID}))
+}
+
+func (s *Server) startSelection(current *response, count int) {
+	current.isSelecting, current.selectedAt = true, s.loop.Now()
+	var parts []*part
 	var err error
-	s.loop.Offload(func() {
-		if current.builder == nil {
-			if current.builder, err = s.openBuilder(current); err != nil {
-				return
-			}
-		}
-		frame, err = current.builder.AppendNext(frame, min(targetBytes, s.settings.MaxGroupBytes))
-	}, func() {
-		s.busyLinks = slices.DeleteFunc(s.busyLinks, func(link network.Link) bool { return link == current.link })
-		if slices.Contains(s.responses, current) {
-			s.RemoveLink(current.link)
-			if err == nil {
-				current.credit -= computePackCredit(len(frame) - prefixBytes)
-				s.responses = append(s.responses, current)
-			} else {
-				if !errors.Is(err, io.EOF) {
-					s.logger.Error("cannot build a pack", "peer", current.link.Peer(), "error", err)
-				}
-				frame = wire.Append(nil, &wire.FetchEnd{FetchID: fetchID})
-			}
-			current.link.SendBulk(frame)
-		}
-		s.Serve()
+	s.startJob(current, func() { parts, err = s.selectParts(current, count) }, func() {
+		current.isSelecting, current.selectionError, current.parts = false, err, append(current.parts, parts...)
 	})
 }
 
-// openBuilder translates the requester's frontier into blocks of this store.
-// Unless a creator is known to have forked, holding a sequence means holding
-// this store's chain up to it. A head that contradicts this reveals a fork, and
-// is answered with the conflicting range, from which the requester makes a proof.
-func (s *Server) openBuilder(current *response) (*pack.Builder, error) {
-	isForked := map[block.MemberID]bool{}
-	for _, creator := range current.request.Forked {
-		isForked[creator] = true
-	}
-	var held block.Frontier
-	hasSentConflict := false
-	for _, id := range current.request.Held {
-		if isForked[id.Creator] {
-			held = append(held, id)
-			continue
+func (s *Server) startBuild(current *response, built *part) {
+	scanner := built.scanner
+	built.scanner = nil
+	s.startJob(current, func() { built.frames, built.err = s.buildFrames(scanner, current.request.FetchID) }, func() { built.isBuilt = true })
+}
+
+// startJob offloads a job. When it ends, its response moves behind the others.
+func (s *Server) startJob(current *response, job, done func()) {
+	s.jobCount++
+	s.loop.Offload(job, func() {
+		s.jobCount--
+		done()
+		if index := slices.Index(s.responses, current); index >= 0 {
+			s.responses = append(slices.Delete(s.responses, index, index+1), current)
 		}
-		local := s.view.Head(id.Creator)
-		if id.Sequence < local.Sequence {
-			hash, err := s.view.HashAt(id.Creator, id.Sequence)
-			if err != nil {
-				return nil, err
-			}
-			local.Sequence, local.Hash = id.Sequence, hash
-		}
-		held = append(held, local)
-		if local.Sequence == id.Sequence && local.Hash != id.Hash && !hasSentConflict {
-			if conflict, err := equivocation.FindConflict(s.view, id); err == nil && conflict != nil {
-				current.link.SendBulk(wire.Append(nil, &wire.Conflict{Attestation: *conflict}))
-				hasSentConflict = true
-			}
-		}
-	}
-	scanner, err := s.view.Scan(held)
-	if err != nil {
-		return nil, err
-	}
-	return pack.NewBuilder(scanner, s.settings), nil
+		s.Serve()
+	})
 }

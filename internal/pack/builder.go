@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/blockstore"
@@ -52,9 +53,19 @@ type forkKey struct {
 	branch  uint32
 }
 
+var builderPool = sync.Pool{New: func() any { return &Builder{openMain: map[block.MemberID]int{}, openForks: map[forkKey]int{}} }}
+
 // NewBuilder returns a builder that consumes scanner.
 func NewBuilder(scanner *blockstore.Scanner, settings roster.Settings) *Builder {
-	return &Builder{scanner: scanner, settings: settings, openMain: map[block.MemberID]int{}, openForks: map[forkKey]int{}}
+	b, _ := builderPool.Get().(*Builder)
+	b.scanner, b.settings = scanner, settings
+	return b
+}
+
+// Release gives the builder's buffers to a later builder. It must be the last call.
+func (b *Builder) Release() {
+	b.scanner = nil
+	builderPool.Put(b)
 }
 
 // AppendNext appends the next pack to dst. The pack holds at least one group, ends

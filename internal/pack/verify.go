@@ -89,13 +89,17 @@ func Verify(data []byte, members *roster.Roster, verifier block.Verifier, view b
 		return nil, err
 	}
 	// An open store never loses a block. Close meets read errors again.
-	p.unresolved = slices.DeleteFunc(p.unresolved, func(id block.ID) bool {
-		if index.find(&id) != noRange {
+	// Each target is looked up once: a silent creator's last block is the target
+	// of many pointers, and finding an old block reads and hashes its range.
+	isSeen := map[block.ID]bool{}
+	p.unresolved = slices.Clone(slices.DeleteFunc(p.unresolved, func(id block.ID) bool {
+		if index.find(&id) != noRange || isSeen[id] {
 			return true
 		}
+		isSeen[id] = true
 		isHeld, _ := view.Contains(id)
 		return isHeld
-	})
+	}))
 	return p, nil
 }
 

@@ -25,7 +25,7 @@ func (h *fetchHost) RecordPack(ranges []*block.HashedRange) {
 	}
 }
 
-func (h *fetchHost) CommitPack(source network.Peer, group []*block.HashedRange) error {
+func (h *fetchHost) CommitPack(source network.Peer, group []*block.HashedRange, relayable []byte) error {
 	r := (*Replica)(h)
 	if r.hasFailed {
 		return ErrStopped
@@ -37,6 +37,11 @@ func (h *fetchHost) CommitPack(source network.Peer, group []*block.HashedRange) 
 	}
 	now := r.options.Loop.Now()
 	pending := r.gate.TakeAll()
+	// A server job may reach the group as soon as it is appended. A failed append
+	// stops the replica, so no other group takes the position.
+	if relayable != nil {
+		r.server.RetainPack(r.options.Store.GetNextGroupPosition(), len(group), relayable)
+	}
 	if err := r.appendGroup(group, now); err != nil {
 		r.fail(err)
 		return err

@@ -1,0 +1,84 @@
+package blockstore
+
+import (
+	"io"
+	"slices"
+)
+
+// GroupPosition identifies a group in the log of an open store.
+type GroupPosition position
+
+// GetNextGroupPosition returns the position that the next Append gives its group.
+// It belongs to the writer goroutine.
+func (s *Store) GetNextGroupPosition() GroupPosition {
+	return GroupPosition{s.active.number, s.active.size}
+}
+
+// GroupSummary is what the index knows of a group, less the ranges that a scan omits.
+type GroupSummary struct {
+	Position   GroupPosition
+	RangeCount int
+	// RangeBytes is at least the encoded size of the ranges.
+	RangeBytes int
+}
+
+// selection lists records of one segment in log order.
+type selection struct {
+	segment uint32
+	records []extent
+}
+
+// Split moves groups from the front of the scan to a new scanner, until accept
+// refuses one or the view ends. It reads indexes only, so the results of
+// consecutive calls can read and decode the log concurrently. It returns io.EOF if
+// no group is left, and may then be called again. It must not follow a Peek
+// without Advance.
+func (s *Scanner) Split(accept func(GroupSummary) bool) (*Scanner, error) {
+	part := &Scanner{view: s.view, heldMain: s.heldMain, heldForks: s.heldForks, readAheadBytes: maxReadAheadBytes, isSplit: true}
+	for s.starts = nil; ; {
+		if err := s.fillQueue(); err != nil && len(part.selections) == 0 {
+			return nil, err
+		} else if err != nil {
+			break // the next call meets the error again
+		}
+		count := s.countAcceptedRecords(accept)
+		if count > 0 {
+			part.selections = append(part.selections, selection{s.selectedSegment, slices.Clone(s.queue[:count])})
+		}
+		if s.queue = s.queue[count:]; len(s.queue) > 0 {
+			break
+		}
+	}
+	part.forked = s.forked
+	return part, nil
+}
+
+func (s *Scanner) countAcceptedRecords(accept func(GroupSummary) bool) (count int) {
+	for count < len(s.queue) {
+		group := GroupSummary{Position: GroupPosition{s.selectedSegment, s.queue[count].groupOffset}}
+		for rest := s.queue[count:]; len(rest) > 0 && rest[0].groupOffset == group.Position.offset; rest = rest[1:] {
+			group.RangeCount++
+			group.RangeBytes += int(rest[0].length) - recordHeaderBytes - checksumBytes
+		}
+		if !accept(group) {
+			break
+		}
+		count += group.RangeCount
+	}
+	return count
+}
+
+// fillQueue selects records until the queue holds one, or returns io.EOF.
+func (s *Scanner) fillQueue() (err error) {
+	for len(s.queue) == 0 && err == nil {
+		switch {
+		case !s.isSplit:
+			err = s.selectRecords()
+		case len(s.selections) == 0:
+			err = io.EOF
+		default:
+			s.selectedSegment, s.queue, s.selections = s.selections[0].segment, s.selections[0].records, s.selections[1:]
+		}
+	}
+	return err
+}
