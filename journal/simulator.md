@@ -57,6 +57,9 @@ of seeds, and several appeared only after a new kind of fault was added. Numbers
 - Offloaded jobs run atomically, so at first no crash fell between a write and its fsync. A hook before each fsync adds those.
 - The planted vote with a stale disk was caught at seed 130, and after unrelated changes at seed 1,902: it needs a lagging
   follower, a wiped follower and an isolated leader in that order. With that sequence as one fault kind it shows at seed 1.
+- The test of that bug stopped at the first failing seed, so its expected report was widened to the product's own alarms. Of 1,000 seeds,
+  116 fail with the bug and none without it, but only 26 through a check of P1; 89 end at a signing alarm. The test would have passed
+  with those checks removed. It now runs on past other symptoms and requires a violation of P1.
 
 ## The fork attack at 300 organizations
 
