@@ -213,6 +213,12 @@ func (s *Sequencer) proposeRecords(batch *appendBatch, referenceErrs map[block.I
 func (s *Sequencer) resolveDuplicates(batch *appendBatch) {
 	for i := range batch.records {
 		record := &batch.records[i]
+		if batch.results[i].Err != nil && batch.results[i].ID.Sequence == 0 {
+			// The references of a retry were checked if this node had not yet applied the original.
+			if record.duplicateOf = must(s.chain.FindKey(record.item.Key)); record.duplicateOf != 0 {
+				batch.results[i].Err = nil
+			}
+		}
 		if !batch.isUndecided(i) {
 			continue
 		}

@@ -176,6 +176,27 @@ func TestReferenceWaitsUntilDurableOnTwoNodes(t *testing.T) {
 	}
 }
 
+func TestRetryAtLaggingNodeIgnoresLaterConviction(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, lagging, _ := c.getRoles()
+	foreign := c.consortium.Members[1].NewChain().Extend(1)
+	for _, member := range c.nodes {
+		member.storeRange(foreign)
+	}
+	request := c.newRequest()
+	request.References = []block.ID{foreign.LastID()}
+	c.isolate(lagging)
+	original := leader.tryAppend(request)
+	c.checkError(original.Err, nil)
+	c.barredMember = foreign.Creator
+	pending := lagging.startAppend(request)
+	c.clock.RunFor(10 * time.Millisecond)
+	c.links.Heal()
+	if retry := c.waitForResults(pending)[0]; retry.Err != nil || !retry.IsDuplicate || retry.ID != original.ID {
+		t.Fatalf("retry has result %+v, expected a duplicate of %s", retry, original.ID)
+	}
+}
+
 func TestTipsAreDurableOnTwoNodes(t *testing.T) {
 	c := startCluster(t, 1)
 	leader, follower, _ := c.getRoles()
