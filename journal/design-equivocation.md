@@ -26,4 +26,6 @@ Conviction affects only live traffic: links close, and honest members neither su
 Validity depends on a block and its causal past alone, so a branch that an honest block needs is still fetched, and an
 exposed block is never retracted. Honest members directly need at most 299 branches.
 
-An accomplice can import more branches by pointing to them. They count against its own share of bandwidth.
+An accomplice can import more branches by pointing to them. The plan was to charge them to its share of bandwidth. That is not
+built: links have budgets but creators have no quota, so there is no share to charge, and delaying the accomplice's blocks would delay
+the honest blocks that point to them. Nodes count the imported ranges and log the peer that delivered them, which may be an honest relay.
