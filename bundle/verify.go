@@ -147,10 +147,7 @@ func (e *evidence) reportInterval(interval Interval) (*IntervalReport, error) {
 func (e *evidence) reportBlock(attested *attestedBlock) Block {
 	creator, _ := e.members.Member(attested.id.Creator)
 	entry := Block{ID: attested.id, CreatorName: creator.Name, Status: StatusWithheld, Metadata: attested.metadata}
-	if lastGood := creator.Revocation; lastGood != nil {
-		entry.IsCreatorRevoked = true
-		entry.IsRevoked = attested.id.Sequence >= lastGood.Sequence && attested.id != *lastGood
-	}
+	entry.IsCreatorRevoked, entry.IsRevoked = creator.Revocation != nil, e.members.IsRevoked(attested.id)
 	if disclosure := attested.disclosure; disclosure != nil {
 		entry.Terms, entry.Payload = getContent(disclosure.Terms), getContent(disclosure.Payload)
 	}

@@ -124,6 +124,12 @@ func (r *Roster) Member(id block.MemberID) (*Member, bool) {
 	return member, ok
 }
 
+// IsRevoked reports whether id is a block of a revoked member that is not its last good block and has no lower sequence.
+func (r *Roster) IsRevoked(id block.ID) bool {
+	member, isKnown := r.Member(id.Creator)
+	return isKnown && member.Revocation != nil && id.Sequence >= member.Revocation.Sequence && id != *member.Revocation
+}
+
 func (r *Roster) requireMember(id block.MemberID) (*Member, error) {
 	member, ok := r.memberByID[id]
 	if !ok {

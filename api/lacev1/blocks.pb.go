@@ -93,7 +93,9 @@ type Block struct {
 	// Whether the answering node holds an equivocation proof against the creator.
 	CreatorConvicted bool `protobuf:"varint,12,opt,name=creator_convicted,json=creatorConvicted,proto3" json:"creator_convicted,omitempty"`
 	// Set for own records if the filter has a kind or a time, or sets own_records.
-	Metadata      *Metadata `protobuf:"bytes,13,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Metadata *Metadata `protobuf:"bytes,13,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// Whether the creator is revoked and this block lies past its last good block.
+	Revoked       bool `protobuf:"varint,14,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +219,13 @@ func (x *Block) GetMetadata() *Metadata {
 		return x.Metadata
 	}
 	return nil
+}
+
+func (x *Block) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
 }
 
 type Pointer struct {
@@ -1239,7 +1248,7 @@ var File_lacev1_blocks_proto protoreflect.FileDescriptor
 
 const file_lacev1_blocks_proto_rawDesc = "" +
 	"\n" +
-	"\x13lacev1/blocks.proto\x12\alace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14lacev1/records.proto\x1a\x13lacev1/status.proto\"\xc4\x03\n" +
+	"\x13lacev1/blocks.proto\x12\alace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14lacev1/records.proto\x1a\x13lacev1/status.proto\"\xde\x03\n" +
 	"\x05Block\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acreator\x18\x02 \x01(\tR\acreator\x12!\n" +
@@ -1259,7 +1268,8 @@ const file_lacev1_blocks_proto_rawDesc = "" +
 	"\n" +
 	"exposed_at\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\texposedAt\x12+\n" +
 	"\x11creator_convicted\x18\f \x01(\bR\x10creatorConvicted\x12-\n" +
-	"\bmetadata\x18\r \x01(\v2\x11.lace.v1.MetadataR\bmetadata\"C\n" +
+	"\bmetadata\x18\r \x01(\v2\x11.lace.v1.MetadataR\bmetadata\x12\x18\n" +
+	"\arevoked\x18\x0e \x01(\bR\arevoked\"C\n" +
 	"\aPointer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.lace.v1.PointerKindR\x04kind\"\x8f\x01\n" +

@@ -665,15 +665,18 @@ func (x *ListVerdictsResponse) GetPendingMembers() []string {
 }
 
 type MemberVerdict struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Member          string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
-	MemberName      string                 `protobuf:"bytes,2,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
-	Verdict         Verdict                `protobuf:"varint,3,opt,name=verdict,proto3,enum=lace.v1.Verdict" json:"verdict,omitempty"`
-	BlockId         string                 `protobuf:"bytes,4,opt,name=block_id,json=blockId,proto3" json:"block_id,omitempty"`
-	ExposedAt       *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=exposed_at,json=exposedAt,proto3" json:"exposed_at,omitempty"`
-	MemberConvicted bool                   `protobuf:"varint,6,opt,name=member_convicted,json=memberConvicted,proto3" json:"member_convicted,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Member     string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	MemberName string                 `protobuf:"bytes,2,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
+	Verdict    Verdict                `protobuf:"varint,3,opt,name=verdict,proto3,enum=lace.v1.Verdict" json:"verdict,omitempty"`
+	BlockId    string                 `protobuf:"bytes,4,opt,name=block_id,json=blockId,proto3" json:"block_id,omitempty"`
+	ExposedAt  *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=exposed_at,json=exposedAt,proto3" json:"exposed_at,omitempty"`
+	// Whether the answering node holds an equivocation proof against the member.
+	MemberConvicted bool `protobuf:"varint,6,opt,name=member_convicted,json=memberConvicted,proto3" json:"member_convicted,omitempty"`
+	// Whether the member is revoked and the verdict's block lies past its last good block.
+	Revoked       bool `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberVerdict) Reset() {
@@ -744,6 +747,13 @@ func (x *MemberVerdict) GetExposedAt() *timestamppb.Timestamp {
 func (x *MemberVerdict) GetMemberConvicted() bool {
 	if x != nil {
 		return x.MemberConvicted
+	}
+	return false
+}
+
+func (x *MemberVerdict) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
 	}
 	return false
 }
@@ -920,7 +930,7 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\x04wait\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"s\n" +
 	"\x14ListVerdictsResponse\x122\n" +
 	"\bverdicts\x18\x01 \x03(\v2\x16.lace.v1.MemberVerdictR\bverdicts\x12'\n" +
-	"\x0fpending_members\x18\x02 \x03(\tR\x0ependingMembers\"\xf5\x01\n" +
+	"\x0fpending_members\x18\x02 \x03(\tR\x0ependingMembers\"\x8f\x02\n" +
 	"\rMemberVerdict\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x1f\n" +
 	"\vmember_name\x18\x02 \x01(\tR\n" +
@@ -929,7 +939,8 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\bblock_id\x18\x04 \x01(\tR\ablockId\x129\n" +
 	"\n" +
 	"exposed_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texposedAt\x12)\n" +
-	"\x10member_convicted\x18\x06 \x01(\bR\x0fmemberConvicted\"\xcc\x01\n" +
+	"\x10member_convicted\x18\x06 \x01(\bR\x0fmemberConvicted\x12\x18\n" +
+	"\arevoked\x18\a \x01(\bR\arevoked\"\xcc\x01\n" +
 	"\rExportRequest\x12-\n" +
 	"\bproposal\x18\x01 \x01(\v2\x11.lace.v1.ProposalR\bproposal\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +

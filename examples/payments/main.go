@@ -15,6 +15,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -94,7 +95,13 @@ func settleOrder(ctx context.Context, api *client.Client, payment order, outbox 
 	}
 	// A member has one verdict per proposal, so committing or canceling again changes nothing.
 	for _, verdict := range verdicts {
-		if verdict.GetMemberName() == payment.Payee && verdict.GetVerdict() == lacev1.Verdict_VERDICT_APPROVE {
+		// A node accepts a member's ID, or its name in any letter case.
+		isPayee := strings.EqualFold(verdict.GetMemberName(), payment.Payee) || strings.EqualFold(verdict.GetMember(), payment.Payee)
+		if isPayee && verdict.GetVerdict() == lacev1.Verdict_VERDICT_APPROVE {
+			if verdict.GetMemberConvicted() || verdict.GetRevoked() {
+				log.Printf("order %q needs a review: its payee is convicted or revoked", payment.Reference)
+				return nil
+			}
 			_, err := api.Commit(ctx, proposal.GetId(), &lacev1.AppendRequest{Kind: releaseKind, Payload: terms})
 			return err
 		}

@@ -31,7 +31,7 @@ func (s *service) GetContent(ctx context.Context, request *lacev1.GetContentRequ
 		return nil, err
 	}
 	response := &lacev1.GetContentResponse{State: contentStates[content.State]}
-	if !hasMetadata(&content) {
+	if !content.State.HasMetadata() {
 		return response, nil
 	}
 	response.Metadata = describeMetadata(content.Metadata)
@@ -101,8 +101,4 @@ func (s *service) readContent(ctx context.Context, id block.ID) (sequencer.Conte
 
 func (s *service) listRecords(ctx context.Context, filter sequencer.RecordFilter) (sequencer.RecordPage, error) {
 	return await(ctx, func(done func(sequencer.RecordPage, error)) { s.Sequencer.ListRecords(filter, done) })
-}
-
-func hasMetadata(content *sequencer.Content) bool {
-	return content.State == sequencer.ContentAvailable || content.State == sequencer.ContentErased
 }

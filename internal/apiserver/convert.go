@@ -107,7 +107,7 @@ func (s standing) describeBlocks(blocks []feed.Block) []*lacev1.Block {
 			message.ExposedAt = timestamppb.New(stored.ExposedAt)
 		}
 		message.Id, message.Sequence, message.PreviousHash = stored.ID.String(), header.Sequence, header.PreviousHash.String()
-		message.Tags, message.Empty = formatAll(header.Tags), header.Empty
+		message.Tags, message.Empty, message.Revoked = formatAll(header.Tags), header.Empty, s.roster.IsRevoked(stored.ID)
 		if !header.Empty {
 			message.Commitment = header.Commitment.String()
 		}

@@ -29,7 +29,7 @@ const (
 func (s *service) Export(ctx context.Context, request *lacev1.ExportRequest) (*lacev1.ExportResponse, error) {
 	isInterval := request.GetFirstSequence() != 0 || request.GetLastSequence() != 0
 	if request.GetOffender() != "" && !isInterval && request.GetProposal() == nil {
-		return s.exportEquivocation(request.GetOffender())
+		return s.exportEquivocation(ctx, request.GetOffender())
 	}
 	if request.GetOffender() != "" || isInterval == (request.GetProposal() != nil) {
 		return nil, newInvalidArgument("set exactly one of proposal, offender and the pair of first_sequence and last_sequence")
@@ -66,7 +66,7 @@ func (s *service) Export(ctx context.Context, request *lacev1.ExportRequest) (*l
 	return &lacev1.ExportResponse{Bundle: encoding}, s.logAccess(ctx, "export", detail, export.opened...)
 }
 
-func (s *service) exportEquivocation(name string) (*lacev1.ExportResponse, error) {
+func (s *service) exportEquivocation(ctx context.Context, name string) (*lacev1.ExportResponse, error) {
 	offender, err := s.resolveMember("offender", name)
 	if err != nil {
 		return nil, err
@@ -74,7 +74,10 @@ func (s *service) exportEquivocation(name string) (*lacev1.ExportResponse, error
 	for _, proof := range s.Replica.Evidence() {
 		if proof.Offender() == offender {
 			encoding, err := bundle.NewEquivocation(s.Replica.Roster(), proof).Encode()
-			return &lacev1.ExportResponse{Bundle: encoding}, err
+			if err != nil {
+				return nil, err
+			}
+			return &lacev1.ExportResponse{Bundle: encoding}, s.logAccess(ctx, "export", "proof against "+offender.String())
 		}
 	}
 	return nil, connect.Errorf(connect.CodeNotFound, "node holds no proof against member %s", offender)
@@ -122,16 +125,29 @@ func (e *exporter) addDecision(ctx context.Context, proposal *lacev1.Proposal) e
 			return err
 		}
 	}
-	err = visitAll(ctx, feed.NewReader(e.view, e.references, nil, feed.Filter{References: &id}), func(answer feed.Block) error {
-		if len(answer.Header.Tags) == 0 {
-			return nil
-		}
-		return e.attest(answer.Range)
-	})
-	if err != nil {
+	if err := e.attestAnswers(ctx, decision); err != nil {
 		return err
 	}
 	return e.attestErasures(ctx)
+}
+
+// attestAnswers adds the tagged blocks that reference decision. A bundle with two blocks at one
+// sequence is invalid, so of a forked chain it adds only the branch that comes first in the log.
+func (e *exporter) attestAnswers(ctx context.Context, decision feed.Block) error {
+	lastAttested := map[block.MemberID]block.ID{decision.ID.Creator: decision.Range.LastID()}
+	return visitAll(ctx, feed.NewReader(e.view, e.references, nil, feed.Filter{References: &decision.ID}), func(answer feed.Block) error {
+		last := answer.Range.LastID()
+		if len(answer.Header.Tags) == 0 || e.attested[last] {
+			return nil
+		}
+		if previous, found := lastAttested[last.Creator]; found {
+			if isAncestor, err := e.view.IsChainAncestor(previous, last); !isAncestor || err != nil {
+				return err
+			}
+		}
+		lastAttested[last.Creator] = last
+		return e.attest(answer.Range)
+	})
 }
 
 func (e *exporter) addInterval(ctx context.Context, first, last uint64) error {
@@ -172,7 +188,7 @@ func (e *exporter) addRecord(content *sequencer.Content) error {
 		e.bundle.AddErasure(content.ID, content.Record.Metadata.Salt)
 		e.erasureSequences = append(e.erasureSequences, content.ErasureSequence)
 	}
-	if !hasMetadata(content) {
+	if !content.State.HasMetadata() {
 		return nil
 	}
 	disclosure, size := discloseContent(content, e.parts), 0

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"crypto/rand"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/salvora/blocklace/bundle"
 	"github.com/salvora/blocklace/internal/jsonfile"
 	"github.com/salvora/blocklace/internal/testnetwork"
+	"github.com/salvora/blocklace/roster"
 )
 
 var longWait = durationpb.New(time.Minute)
@@ -130,30 +132,80 @@ func TestConvictionReachesWatchEvidenceAndWitnesses(t *testing.T) {
 	}
 }
 
-func TestOnlyAMembersFirstValidVerdictCounts(t *testing.T) {
-	f := newFixture(t)
+// exposeProposal exposes a block of member-1 with terms, and returns its disclosure and the tag of each verdict on it.
+func (f *fixture) exposeProposal() (proposal *lacev1.Proposal, id block.ID, getTag func(member int, verdict block.Verdict) block.Tag) {
 	record := testnetwork.Must(block.NewRecord(rand.Reader, block.Metadata{}, []byte("terms"), nil))
 	header := f.chains[1].AppendHeader(block.Header{Commitment: record.Commitment(f.network.Members[1].ID)})
 	f.expose(f.chains[1].Publish())
-	id := header.ID()
-	getTag := func(member int, verdict block.Verdict) block.Tag {
-		return block.VerdictTag(record.Terms.Salt, id, f.network.Members[member].ID, verdict)
+	id = header.ID()
+	return &lacev1.Proposal{Disclosure: testnetwork.Must(jsonfile.Encode(record.Disclose(id, block.PartTerms)))}, id,
+		func(member int, verdict block.Verdict) block.Tag {
+			return block.VerdictTag(record.Terms.Salt, id, f.network.Members[member].ID, verdict)
+		}
+}
+
+func TestExportWithForkedVerdictsVerifies(t *testing.T) {
+	f := newFixture(t)
+	proposal, id, getTag := f.exposeProposal()
+	f.expose(f.chains[2].Extend(1))
+	fork := f.chains[2].Fork(1)
+	first := f.exposeReference(2, id, getTag(2, block.VerdictApprove))
+	f.chains[2] = fork
+	f.exposeReference(2, id, getTag(2, block.VerdictReject))
+	honest := f.exposeReference(3, id, getTag(3, block.VerdictReject))
+
+	exported := testnetwork.Must(f.api.Export(t.Context(), &lacev1.ExportRequest{Proposal: proposal}))
+	report, err := testnetwork.Must(bundle.Parse(exported.GetBundle())).Verify(f.network.Roster)
+	f.check(err)
+	verdicts := map[block.ID]block.Verdict{}
+	for _, answer := range report.Decision.Answers {
+		verdicts[answer.ID] = answer.Verdict
 	}
+	if expected := map[block.ID]block.Verdict{first: block.VerdictApprove, honest: block.VerdictReject}; !maps.Equal(verdicts, expected) {
+		t.Errorf("bundle has the verdicts %v, expected %v", verdicts, expected)
+	}
+}
+
+func TestBlocksAndVerdictsAfterARevocationAreMarked(t *testing.T) {
+	f := newFixture(t)
+	proposal, id, getTag := f.exposeProposal()
+	lastGood := f.chains[2].Append()
+	forged := f.exposeReference(2, id, getTag(2, block.VerdictApprove))
+	f.exposeReference(3, id, getTag(3, block.VerdictApprove))
+	f.replica.roster = testnetwork.Must(f.network.Roster.Apply(f.network.Amend(f.network.Roster, roster.Change{Revoke: &roster.Revocation{LastGood: lastGood}})))
+
+	blocks := testnetwork.Must(f.api.ListBlocks(t.Context(), &lacev1.ListBlocksRequest{})).GetBlocks()
+	verdicts := testnetwork.Must(f.api.ListVerdicts(t.Context(), &lacev1.ListVerdictsRequest{Proposal: proposal})).GetVerdicts()
+	if len(blocks) != 4 || len(verdicts) != 2 {
+		t.Fatalf("node lists %d blocks and %d verdicts, expected 4 and 2", len(blocks), len(verdicts))
+	}
+	for _, listed := range blocks {
+		if listed.GetRevoked() != (listed.GetId() == forged.String()) {
+			t.Errorf("block %s has revoked %t, expected true only for %s", listed.GetId(), listed.GetRevoked(), forged)
+		}
+	}
+	if !verdicts[0].GetRevoked() || verdicts[1].GetRevoked() {
+		t.Errorf("verdicts = %v, expected only the first to be revoked", verdicts)
+	}
+}
+
+func TestOnlyAMembersFirstValidVerdictCounts(t *testing.T) {
+	f := newFixture(t)
+	proposal, id, getTag := f.exposeProposal()
 	f.exposeReference(3, id, getTag(2, block.VerdictApprove)) // copied from another member
 	f.exposeReference(3, id, getTag(3, block.VerdictCommit))  // reserved for the proposer
 	first := f.exposeReference(2, id, getTag(2, block.VerdictReject))
 	f.exposeReference(2, id, getTag(2, block.VerdictApprove))
 
-	disclosure := record.Disclose(id, block.PartTerms)
-	request := &lacev1.ListVerdictsRequest{
-		Proposal: &lacev1.Proposal{Disclosure: testnetwork.Must(jsonfile.Encode(disclosure))}, Members: []string{"member-2", "member-3"},
-	}
+	request := &lacev1.ListVerdictsRequest{Proposal: proposal, Members: []string{"member-2", "member-3"}}
 	response := testnetwork.Must(f.api.ListVerdicts(t.Context(), request))
 	if verdicts := response.GetVerdicts(); len(verdicts) != 1 || verdicts[0].GetBlockId() != first.String() ||
 		verdicts[0].GetVerdict() != lacev1.Verdict_VERDICT_REJECT || !slices.Equal(response.GetPendingMembers(), []string{"member-3"}) {
 		t.Errorf("ListVerdicts = %v, expected one rejection and member-3 pending", response)
 	}
 
+	var disclosure block.Disclosure
+	f.check(jsonfile.Decode(proposal.GetDisclosure(), &disclosure))
 	disclosure.Terms.Content = []byte("other terms")
 	_, err := f.api.RecordVerdict(t.Context(), &lacev1.RecordVerdictRequest{
 		Proposal: &lacev1.Proposal{Disclosure: testnetwork.Must(jsonfile.Encode(disclosure))}, Verdict: lacev1.Verdict_VERDICT_APPROVE,

@@ -82,7 +82,7 @@ func (p *recordPager) readPage(ctx context.Context, limit int) (page, error) {
 }
 
 func (p *recordPager) addRecord(result *page, loader *feed.Loader, record *sequencer.Content) error {
-	if !hasMetadata(record) {
+	if !record.State.HasMetadata() {
 		return nil
 	}
 	stored, err := loader.Load(record.ID)

@@ -109,7 +109,7 @@ func (s *service) ListVerdicts(ctx context.Context, request *lacev1.ListVerdicts
 func (s *service) describeVerdict(stored feed.Block, verdict block.Verdict) *lacev1.MemberVerdict {
 	current, member := s.getStanding(), stored.ID.Creator
 	return &lacev1.MemberVerdict{
-		Member: member.String(), MemberName: current.getName(member), MemberConvicted: current.convicted[member],
+		Member: member.String(), MemberName: current.getName(member), MemberConvicted: current.convicted[member], Revoked: current.roster.IsRevoked(stored.ID),
 		Verdict: lacev1.Verdict(verdict), BlockId: stored.ID.String(), ExposedAt: timestamppb.New(stored.ExposedAt),
 	}
 }

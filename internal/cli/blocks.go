@@ -34,7 +34,7 @@ func newGetCommand(env *environment) *cobra.Command {
 }
 
 func writeHeader(w io.Writer, header *lacev1.Block) {
-	fmt.Fprintf(w, "id\t%s\ncreator\t%s\n", header.GetId(), formatMemberName(header.GetCreatorName(), header.GetCreatorConvicted()))
+	fmt.Fprintf(w, "id\t%s\ncreator\t%s\n", header.GetId(), formatMemberName(header.GetCreatorName(), header.GetCreatorConvicted(), header.GetRevoked()))
 	fmt.Fprintf(w, "sequence\t%d\nprevious hash\t%s\n", header.GetSequence(), header.GetPreviousHash())
 	if header.GetEmpty() {
 		fmt.Fprintln(w, "commitment\tnone: the block is empty")
@@ -53,9 +53,12 @@ func writeHeader(w io.Writer, header *lacev1.Block) {
 	fmt.Fprintf(w, "exposed at\t%s\n", formatTimestamp(header.GetExposedAt()))
 }
 
-func formatMemberName(name string, isConvicted bool) string {
+func formatMemberName(name string, isConvicted, isRevoked bool) string {
 	if isConvicted {
-		return name + " (convicted)"
+		name += " (convicted)"
+	}
+	if isRevoked {
+		name += " (after its revocation)"
 	}
 	return name
 }

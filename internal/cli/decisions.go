@@ -192,7 +192,7 @@ func newVerdictsCommand(env *environment) *cobra.Command {
 					fmt.Fprintln(w, "no verdicts")
 				}
 				for _, verdict := range response.GetVerdicts() {
-					name := formatMemberName(verdict.GetMemberName(), verdict.GetMemberConvicted())
+					name := formatMemberName(verdict.GetMemberName(), verdict.GetMemberConvicted(), verdict.GetRevoked())
 					fmt.Fprintf(w, "%s\t%s\t%s\n", name, formatEnum(verdict.GetVerdict(), "VERDICT_"), verdict.GetBlockId())
 				}
 			})

@@ -57,7 +57,7 @@ func (f *feedFlags) printPage(env *environment, blocks []*lacev1.Block, cursor s
 			}
 			continue
 		}
-		fmt.Fprintf(output, "%s  %s  %s", formatTimestamp(header.GetExposedAt()), header.GetId(), formatMemberName(header.GetCreatorName(), header.GetCreatorConvicted()))
+		fmt.Fprintf(output, "%s  %s  %s", formatTimestamp(header.GetExposedAt()), header.GetId(), formatMemberName(header.GetCreatorName(), header.GetCreatorConvicted(), header.GetRevoked()))
 		if metadata := header.GetMetadata(); metadata != nil {
 			fmt.Fprintf(output, "  %q", metadata.GetKind())
 		}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -37,7 +38,7 @@ func TestExampleReleasesEachPaymentOnceAcrossRestartsAndFailovers(t *testing.T) 
 	payer, payee := organizations[0], organizations[1]
 	var orders []map[string]string
 	for i := range orderCount {
-		orders = append(orders, map[string]string{"reference": fmt.Sprint(i), "payee": payee.Name, "amount": "1.00"})
+		orders = append(orders, map[string]string{"reference": fmt.Sprint(i), "payee": []string{payee.Name, strings.ToUpper(payee.Name)}[i%3%2], "amount": "1.00"})
 	}
 	encoding, err := json.Marshal(orders)
 	requireNoError(t, err)

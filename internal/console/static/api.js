@@ -3,7 +3,8 @@
 /**
  * @typedef {{id: string, kind: "POINTER_KIND_TIP" | "POINTER_KIND_REFERENCE"}} Pointer
  * @typedef {{id: string, creator: string, sequence: string, previous_hash: string, commitment: string,
- *   pointers: Pointer[], tags: string[], credential: string, exposed_at: string, creator_convicted: boolean}} Block
+ *   pointers: Pointer[], tags: string[], credential: string, exposed_at: string, creator_convicted: boolean,
+ *   revoked: boolean}} Block
  * @typedef {{id: string, name: string, role: string, revoked_after: string, convicted: boolean}} Member
  * @typedef {{offender: string, offender_name: string, proof: string}} Evidence
  * @typedef {{member: string, member_name: string, node_index: number, standby: boolean, round_trip?: string,

@@ -50,7 +50,8 @@ export function renderBlock(block, members, witnessText) {
   const entries = Object.entries(fields)
     .filter(([, values]) => values.length > 0)
     .flatMap(([name, values]) => [createElement("dt", {}, name), createElement("dd", {}, ...values)]);
-  const badge = block.creator_convicted ? createBadge("creator convicted", "bad") : createBadge("verified", "good");
+  const warning = block.creator_convicted ? "creator convicted" : block.revoked ? "after revocation" : undefined;
+  const badge = warning ? createBadge(warning, "bad") : createBadge("verified", "good");
   updateChildren(getElement("block"), [
     createElement("h3", {}, createElement("span", {}, formatPosition(block.id)), badge),
     createElement("dl", {}, ...entries),
