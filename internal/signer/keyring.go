@@ -35,8 +35,7 @@ type Key struct {
 
 // Keyring is a set of keys. It is safe for concurrent use.
 type Keyring struct {
-	directory string
-	keys      atomic.Pointer[[]Key]
+	keys atomic.Pointer[[]Key]
 }
 
 // New returns a keyring that is not backed by files.
@@ -48,38 +47,24 @@ func New(keys ...Key) *Keyring {
 
 // Open loads a key directory, which must hold at least one certified key.
 func Open(directory string) (*Keyring, error) {
-	keyring := &Keyring{directory: directory}
-	if err := keyring.Reload(); err != nil {
-		return nil, err
-	}
-	return keyring, nil
-}
-
-// Reload reads the directory again, so that added keys become usable and
-// deleted ones are forgotten. After an error the previous keys stay in use.
-func (k *Keyring) Reload() error {
-	if k.directory == "" {
-		return nil
-	}
-	entries, err := os.ReadDir(k.directory)
+	entries, err := os.ReadDir(directory)
 	if err != nil {
-		return fmt.Errorf("read key directory: %w", err)
+		return nil, fmt.Errorf("read key directory: %w", err)
 	}
 	var keys []Key
 	for _, entry := range entries {
 		if name, ok := strings.CutSuffix(entry.Name(), CredentialExtension); ok {
-			key, err := readKey(filepath.Join(k.directory, name))
+			key, err := readKey(filepath.Join(directory, name))
 			if err != nil {
-				return err
+				return nil, err
 			}
 			keys = append(keys, key)
 		}
 	}
 	if len(keys) == 0 {
-		return fmt.Errorf("key directory %s holds no pair of NAME%s and NAME%s", k.directory, KeyExtension, CredentialExtension)
+		return nil, fmt.Errorf("key directory %s holds no pair of NAME%s and NAME%s", directory, KeyExtension, CredentialExtension)
 	}
-	k.SetKeys(keys...)
-	return nil
+	return New(keys...), nil
 }
 
 // SetKeys replaces all keys.

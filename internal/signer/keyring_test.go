@@ -13,17 +13,20 @@ import (
 	"github.com/salvora/blocklace/internal/testnetwork"
 )
 
-func TestReloadFollowsARotation(t *testing.T) {
+func TestOpenFollowsARotation(t *testing.T) {
 	network, directory := testnetwork.New(1, 1), filepath.Join(t.TempDir(), "keys")
 	member, newKey := network.Members[0], network.DeriveKey("next")
 	newCredential, newPath := member.Certify(newKey, 2), filepath.Join(directory, "next")
 	testnetwork.Must(0, WriteKey(directory, member.SigningKey, member.Credential))
-	keyring := testnetwork.Must(Open(directory))
-	checkReload := func(stepErr error, expectedError string, expected ...block.Credential) {
+	checkOpen := func(stepErr error, expectedError string, expected ...block.Credential) {
 		t.Helper()
 		testnetwork.Must(0, stepErr)
-		if err := keyring.Reload(); (err == nil) != (expectedError == "") || err != nil && !strings.Contains(err.Error(), expectedError) {
-			t.Errorf("Reload returned %v, expected %q", err, expectedError)
+		keyring, err := Open(directory)
+		if (err == nil) != (expectedError == "") || err != nil && !strings.Contains(err.Error(), expectedError) {
+			t.Errorf("Open returned %v, expected %q", err, expectedError)
+		}
+		if err != nil {
+			return
 		}
 		if actual := keyring.Credentials(); !slices.Equal(actual, expected) {
 			t.Errorf("credentials are %v, expected %v", actual, expected)
@@ -36,10 +39,10 @@ func TestReloadFollowsARotation(t *testing.T) {
 		}
 	}
 
-	checkReload(pki.WritePrivateKey(newPath+KeyExtension, newKey), "", member.Credential)
-	checkReload(WriteCredential(newPath+CredentialExtension, member.Credential), "does not certify", member.Credential)
-	checkReload(WriteCredential(newPath+CredentialExtension, newCredential), "", member.Credential, newCredential)
+	checkOpen(pki.WritePrivateKey(newPath+KeyExtension, newKey), "", member.Credential)
+	checkOpen(WriteCredential(newPath+CredentialExtension, member.Credential), "does not certify")
+	checkOpen(WriteCredential(newPath+CredentialExtension, newCredential), "", member.Credential, newCredential)
 	oldPaths := testnetwork.Must(filepath.Glob(filepath.Join(directory, "signing-*")))
-	checkReload(errors.Join(os.Remove(oldPaths[0]), os.Remove(oldPaths[1])), "", newCredential)
-	checkReload(os.Remove(newPath+CredentialExtension), "holds no pair", newCredential)
+	checkOpen(errors.Join(os.Remove(oldPaths[0]), os.Remove(oldPaths[1])), "", newCredential)
+	checkOpen(os.Remove(newPath+CredentialExtension), "holds no pair")
 }
