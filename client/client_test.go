@@ -236,6 +236,9 @@ func TestLoadProfile(t *testing.T) {
 	if _, err := load("endpoints = ['a:1']\ntokn = 'x'\n"); err == nil || !strings.Contains(err.Error(), `:2: unknown key "tokn"`) {
 		t.Errorf("unknown key: %v", err)
 	}
+	if _, err := (Profile{TokenFile: os.DevNull}).LoadToken(); err == nil || !strings.Contains(err.Error(), "is empty") {
+		t.Errorf("empty token file: %v", err)
+	}
 	if _, err := New(Profile{Endpoints: []string{"http://a:1"}, Token: "x"}, Options{}); err == nil {
 		t.Error("an endpoint without TLS was accepted")
 	}

@@ -71,7 +71,11 @@ func (p Profile) LoadToken() (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("read token_file: %w", err)
 	}
-	return string(bytes.TrimSpace(bytes.TrimPrefix(data, byteOrderMark))), nil
+	token := string(bytes.TrimSpace(bytes.TrimPrefix(data, byteOrderMark)))
+	if token == "" {
+		return "", fmt.Errorf("token_file %s is empty", p.TokenFile)
+	}
+	return token, nil
 }
 
 // LoadTLSConfig returns the TLS configuration that verifies the profile's nodes.
