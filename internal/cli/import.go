@@ -58,6 +58,9 @@ func (e *environment) importFile(ctx context.Context, api *client.Client, option
 	size := int64(-1)
 	if info, err := os.Stat(options.path); err == nil && options.path != "-" && info.Mode().IsRegular() {
 		size = info.Size()
+		if receiptsInfo, err := os.Stat(options.receiptsPath); err == nil && os.SameFile(info, receiptsInfo) {
+			return nil, fmt.Errorf("--receipts %s would overwrite the file to import", options.receiptsPath)
+		}
 	}
 	if options.name == "" {
 		if size < 0 {

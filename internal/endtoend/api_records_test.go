@@ -76,6 +76,7 @@ func checkRecordLifecycle(t *testing.T, own, other *organization) {
 	profile := "--profile=" + own.Profile
 	requireLaceFails(t, "records.jsonl:2501: ", profile, "import", writeTemporaryFile(t, "records.jsonl", lines.String()+"{"))
 	path := writeTemporaryFile(t, "records.jsonl", lines.String())
+	requireLaceFails(t, "would overwrite", profile, "import", path, "--receipts", path)
 	first, second := runLaceJSON[importer.Summary](t, profile, "import", path), runLaceJSON[importer.Summary](t, profile, "import", path)
 	if first.AppendedCount != recordCount || second.DuplicateCount != recordCount || first.LastID != second.LastID {
 		t.Fatalf("imports = %+v and %+v, expected %d new and then %[3]d duplicate records", first, second, recordCount)

@@ -99,16 +99,23 @@ func TestSavedFormsGiveTheSameRecords(t *testing.T) {
 
 func TestCheckNamesLineAndCause(t *testing.T) {
 	for text, expected := range map[string]string{
-		`[{"payload":"a"}]`:                     "one JSON object per line",
-		`{"payload":"a"`:                        "does not end on this line",
-		`{"payload":"a"},`:                      "column 16",
-		`{"paylod":"a"}`:                        `unknown field "paylod"`,
-		`{"kind":"a"}`:                          "neither payload nor terms",
-		`{"payload":"a","payload_base64":""}`:   "both as text and as base64",
-		`{"payload":"a","references":["b"]}`:    "creator:sequence:hash",
-		`{"payload":1,"effective_at":"1/2/27"}`: "effective_at",
-		`{"payload":"\ud800"}`:                  "surrogate",
-		"{\"payload\":\"\xe9\"}":                "not UTF-8",
+		`[{"payload":"a"}]`:                        "one JSON object per line",
+		`{"payload":"a"`:                           "does not end on this line",
+		`{"payload":"a"},`:                         "column 16",
+		`{"paylod":"a"}`:                           `unknown field "paylod"`,
+		`{"payload":"a","Payload":"b"}`:            `duplicate field "Payload"`,
+		`{"payload":1,"idempotency_key":"\ud800"}`: "idempotency_key: string has an unpaired surrogate",
+		`{"payload_base64":" AA=="}`:               "payload_base64: illegal base64",
+		`{"payload":1,}`:                           "invalid character '}'",
+		`{"payload":1 "kind":"a"}`:                 "invalid character",
+		`{"payload":1]`:                            "invalid character ']'",
+		`{"payload":`:                              "does not end on this line",
+		`{"kind":"a"}`:                             "neither payload nor terms",
+		`{"payload":"a","payload_base64":""}`:      "both as text and as base64",
+		`{"payload":"a","references":["b"]}`:       "creator:sequence:hash",
+		`{"payload":1,"effective_at":"1/2/27"}`:    "effective_at",
+		`{"payload":"\ud800"}`:                     "surrogate",
+		"{\"payload\":\"\xe9\"}":                   "not UTF-8",
 
 		`{"payload":1,"kind":"` + strings.Repeat("k", 256) + `"}`: "limit of 255",
 	} {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -18,14 +19,80 @@ import (
 
 // line is one record of an import file.
 type line struct {
-	Kind           string     `json:"kind"`
-	EffectiveAt    string     `json:"effective_at"`
-	Terms          content    `json:"terms"`
-	TermsBase64    []byte     `json:"terms_base64"`
-	Payload        content    `json:"payload"`
-	PayloadBase64  []byte     `json:"payload_base64"`
-	References     []block.ID `json:"references"`
-	IdempotencyKey string     `json:"idempotency_key"`
+	Kind           text
+	EffectiveAt    string
+	Terms          content
+	TermsBase64    []byte
+	Payload        content
+	PayloadBase64  []byte
+	References     []block.ID
+	IdempotencyKey text
+}
+
+// findField returns a pointer to the field that a lowercase JSON name selects, or nil.
+func (l *line) findField(name string) any {
+	switch name {
+	case "kind":
+		return &l.Kind
+	case "effective_at":
+		return &l.EffectiveAt
+	case "terms":
+		return &l.Terms
+	case "terms_base64":
+		return &l.TermsBase64
+	case "payload":
+		return &l.Payload
+	case "payload_base64":
+		return &l.PayloadBase64
+	case "references":
+		return &l.References
+	case "idempotency_key":
+		return &l.IdempotencyKey
+	}
+	return nil
+}
+
+// decode reads one JSON object field by field, because encoding/json keeps only the last of two equal names.
+func (l *line) decode(decoder *json.Decoder) error {
+	if _, err := decoder.Token(); err != nil {
+		return err
+	}
+	var decoded []any
+	for decoder.More() {
+		token, err := decoder.Token()
+		if err != nil {
+			return err
+		}
+		name, _ := token.(string)
+		field := l.findField(strings.ToLower(name))
+		if field == nil {
+			return fmt.Errorf("unknown field %.64q", name)
+		}
+		if slices.Contains(decoded, field) {
+			return fmt.Errorf("duplicate field %q", name)
+		}
+		decoded = append(decoded, field)
+		if err := decoder.Decode(field); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	_, err := decoder.Token()
+	return err
+}
+
+// text is a JSON string that decodes without loss.
+type text string
+
+func (t *text) UnmarshalJSON(data []byte) error {
+	if err := json.Unmarshal(data, (*string)(t)); err != nil {
+		return err
+	}
+	// The decoder substitutes U+FFFD for half of a surrogate pair.
+	const replacement = string(utf8.RuneError)
+	if count := strings.Count(string(*t), replacement); count > 0 && count > bytes.Count(data, []byte(replacement))+bytes.Count(bytes.ToLower(data), []byte(`\ufffd`)) {
+		return errors.New("string has an unpaired surrogate escape")
+	}
+	return nil
 }
 
 // content is the text of a JSON string, or any other JSON value byte for byte.
@@ -39,36 +106,30 @@ func (c *content) UnmarshalJSON(data []byte) error {
 	case !bytes.ContainsRune(data, '\\'):
 		*c = bytes.Clone(data[1 : len(data)-1])
 	default:
-		var text string
-		if err := json.Unmarshal(data, &text); err != nil {
+		var unescaped text
+		if err := unescaped.UnmarshalJSON(data); err != nil {
 			return err
 		}
-		// The decoder substitutes U+FFFD for half of a surrogate pair.
-		const replacement = string(utf8.RuneError)
-		if count := strings.Count(text, replacement); count > 0 && count > bytes.Count(data, []byte(replacement))+bytes.Count(bytes.ToLower(data), []byte(`\ufffd`)) {
-			return errors.New("a string has an unpaired surrogate escape")
-		}
-		*c = []byte(text)
+		*c = []byte(unescaped)
 	}
 	return nil
 }
 
-func parseLine(text []byte) (*lacev1.AppendRequest, error) {
-	if !utf8.Valid(text) {
+func parseLine(data []byte) (*lacev1.AppendRequest, error) {
+	if !utf8.Valid(data) {
 		return nil, errors.New("text is not UTF-8; save the file as UTF-8, and put binary content in payload_base64")
 	}
-	if text[0] != '{' {
+	if data[0] != '{' {
 		return nil, errors.New("expected one JSON object per line")
 	}
 	var parsed line
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&parsed); errors.Is(err, io.ErrUnexpectedEOF) {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	if err := parsed.decode(decoder); errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
 		return nil, errors.New("JSON object does not end on this line")
 	} else if err != nil {
 		return nil, err
 	}
-	if end := decoder.InputOffset(); end != int64(len(text)) {
+	if end := decoder.InputOffset(); end != int64(len(data)) {
 		return nil, fmt.Errorf("text follows the JSON object at column %d; expected one object per line", end+1)
 	}
 	return parsed.toRequest()
@@ -82,7 +143,7 @@ func (l *line) toRequest() (*lacev1.AppendRequest, error) {
 		return nil, errors.New("record has neither payload nor terms")
 	}
 	request := &lacev1.AppendRequest{
-		Kind: l.Kind, IdempotencyKey: l.IdempotencyKey,
+		Kind: string(l.Kind), IdempotencyKey: string(l.IdempotencyKey),
 		Terms: append(l.Terms, l.TermsBase64...), Payload: append(l.Payload, l.PayloadBase64...),
 	}
 	for _, reference := range l.References {
