@@ -76,6 +76,11 @@ func (r *Reader) ReadUint64(field string) uint64 {
 
 // ReadUvarint returns a minimally encoded varint in [minimum, maximum].
 func (r *Reader) ReadUvarint(field string, minimum, maximum uint64) uint64 {
+	// Most values take one byte.
+	if data := r.data; len(data) > 0 && data[0] < 0x80 && minimum <= uint64(data[0]) && uint64(data[0]) <= maximum {
+		r.data = data[1:]
+		return uint64(data[0])
+	}
 	value, size := binary.Uvarint(r.data)
 	if size <= 0 || size != UvarintSize(value) {
 		r.Failf("%s is not a minimal varint", field)

@@ -15,7 +15,10 @@ const (
 	// The window starts small and grows with each pack that holds new blocks,
 	// so a source that delivers nothing useful ties up little memory.
 	initialWindowBytes = 1 << 20
-	maxWindowBytes     = 24 << 20
+	// A node with one job is bound by its CPU. With more, the window must cover
+	// their rate over the round trip and the steps of both loops.
+	windowBytesPerJob = 20 << 20
+	maxWindowBytes    = 2 * windowBytesPerJob
 
 	// MaxUnsyncedBytes is how far the store's writes may run ahead of fsync
 	// before the node stops taking blocks.
@@ -28,14 +31,6 @@ const (
 	yieldPeriod = time.Second
 )
 
-// receivedPack is a pack between its arrival and its commit.
-type receivedPack struct {
-	data     []byte
-	isDone   bool // verified or err is set
-	verified *pack.Pack
-	err      error
-}
-
 // fetch is the state of one request at the requester.
 type fetch struct {
 	id               uint64
@@ -46,8 +41,9 @@ type fetch struct {
 	queuedAt         time.Time // when a pack last waited for verification or commit
 	window, credit   int64
 	packs            []*receivedPack
-	startedCount     int // how many of packs have been given to a job
-	jobCount         int
+	startedCount     int // how many of packs have been given to unverified
+	unverified       verificationQueue
+	isCommitPosted   bool
 	isUseful         bool
 	hasEnded         bool
 }
@@ -123,18 +119,18 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 	if len(current.packs) > 0 {
 		current.queuedAt = now
 	}
-	// Verifiers start first, so that they run during the commits.
-	for ; current.jobCount < f.options.JobLimit && current.startedCount < len(current.packs); current.startedCount++ {
-		f.verifyPack(source, current.packs[current.startedCount])
+	// Each job has one pack waiting. More would only pile up in decoded form.
+	for ; current.startedCount < min(len(current.packs), 2*f.options.JobLimit); current.startedCount++ {
+		f.startVerification(source, current.packs[current.startedCount])
 	}
-	for len(current.packs) > 0 && current.packs[0].isDone && f.options.Store.UnsyncedBytes() < MaxUnsyncedBytes {
-		received := current.packs[0]
-		current.packs[0], current.packs = nil, current.packs[1:]
-		current.startedCount--
-		if !f.commitPack(source, received, now) {
-			f.endFetch(source, now)
-			return
-		}
+	// One commit per turn of the loop lets steps, and so credit and relayed packs, pass between them.
+	if !current.isCommitPosted && len(current.packs) > 0 && current.packs[0].isDone && f.options.Store.UnsyncedBytes() < MaxUnsyncedBytes {
+		current.isCommitPosted = true
+		f.options.Loop.Post(func() {
+			if current.isCommitPosted = false; source.fetch == current {
+				f.commitFirstPack(source, f.options.Loop.Now())
+			}
+		})
 	}
 	switch {
 	case current.hasEnded && len(current.packs) == 0:
@@ -145,17 +141,16 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 	}
 }
 
-func (f *Fetcher) verifyPack(source *Source, received *receivedPack) {
-	current, members := source.fetch, f.options.Host.Roster()
-	current.jobCount++
-	f.options.Loop.Offload(func() {
-		received.verified, received.err = pack.Verify(received.data, members, f.options.Verifier, f.options.Store.Committed())
-	}, func() {
-		current.jobCount--
-		if received.isDone = true; source.fetch == current {
-			f.advanceFetch(source, f.options.Loop.Now())
-		}
-	})
+func (f *Fetcher) commitFirstPack(source *Source, now time.Time) {
+	current := source.fetch
+	received := current.packs[0]
+	current.packs[0], current.packs = nil, current.packs[1:]
+	current.startedCount--
+	if f.commitPack(source, received, now) {
+		f.advanceFetch(source, now)
+	} else {
+		f.endFetch(source, now)
+	}
 }
 
 // commitPack reports whether the fetch should continue.
@@ -188,7 +183,7 @@ func (f *Fetcher) commitPack(source *Source, received *receivedPack, now time.Ti
 	current := source.fetch
 	credit := computePackCredit(len(received.data))
 	if len(group) > 0 {
-		growth := min(2*credit, maxWindowBytes-current.window)
+		growth := min(2*credit, min(int64(f.options.JobLimit)*windowBytesPerJob, maxWindowBytes)-current.window)
 		current.window, credit = current.window+growth, credit+growth
 		current.isUseful, current.progressAt = true, now
 	} else if slices.ContainsFunc(f.sources, func(other *Source) bool { return other != source && other.fetch != nil && other.fetch.isUseful }) {
@@ -212,7 +207,7 @@ func (f *Fetcher) mustYield(current *fetch, now time.Time) bool {
 
 func (f *Fetcher) endFetch(source *Source, now time.Time) {
 	current := source.fetch
-	source.fetch = nil
+	source.dropFetch()
 	if !current.hasEnded {
 		source.link.Send(wire.Append(nil, &wire.FetchCancel{FetchID: current.id}))
 	}
@@ -222,4 +217,11 @@ func (f *Fetcher) endFetch(source *Source, now time.Time) {
 	}
 	source.retryAt = now.Add(min(initialRetryDelay<<min(source.failureCount, 8), maxRetryDelay))
 	source.failureCount++
+}
+
+func (s *Source) dropFetch() {
+	if s.fetch != nil {
+		s.fetch.unverified.discardPacks()
+		s.fetch = nil
+	}
 }

@@ -99,7 +99,7 @@ func (f *Fetcher) AddSource(link network.Link, neighbor *routing.Neighbor) *Sour
 
 // RemoveSource removes the source of a closed link.
 func (f *Fetcher) RemoveSource(source *Source) {
-	source.fetch = nil
+	source.dropFetch()
 	f.sources = slices.DeleteFunc(f.sources, func(other *Source) bool { return other == source })
 }
 
@@ -130,7 +130,7 @@ func (f *Fetcher) Advance(now time.Time) (isBusy bool) {
 		}
 		digest := source.State.BarredDigest
 		hasOtherBranches := source.neighbor.IsSibling() && digest != source.fetchedDigest && digest != f.options.Host.BarredDigest()
-		if !hasOtherBranches && !source.neighbor.IsStalled(now) {
+		if !hasOtherBranches && (!source.neighbor.IsStalled(now) || source.neighbor.Lead() == 0) {
 			source.checkedAt = time.Time{}
 			continue
 		}
