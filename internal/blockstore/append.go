@@ -41,10 +41,11 @@ func (s *Store) appendGroup(group []*block.HashedRange, now time.Time, endsSegme
 	if err != nil {
 		return err
 	}
-	var groupBytes, forkBlockCount int64
+	var groupBytes, blockCount, forkBlockCount int64
 	for i, hashed := range group {
 		headers[i].storedAt = now.UnixNano()
 		groupBytes += int64(getRecordLength(headers[i].flags, &hashed.Range))
+		blockCount += int64(hashed.Count)
 		if headers[i].branch != mainBranch {
 			forkBlockCount += int64(hashed.Count)
 		}
@@ -58,14 +59,14 @@ func (s *Store) appendGroup(group []*block.HashedRange, now time.Time, endsSegme
 	if endsSegment {
 		headers[len(group)-1].flags |= flagSegmentEnd
 	}
-	s.commitGroup(group, headers)
+	s.commitGroup(group, headers, blockCount >= bulkGroupBlockCount)
 	if endsSegment {
 		return s.rotateSegment()
 	}
 	return nil
 }
 
-func (s *Store) commitGroup(group []*block.HashedRange, headers []recordHeader) {
+func (s *Store) commitGroup(group []*block.HashedRange, headers []recordHeader, isBulk bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	active := s.active
@@ -73,6 +74,7 @@ func (s *Store) commitGroup(group []*block.HashedRange, headers []recordHeader) 
 		s.buffer = s.files.appendHeader(s.buffer, logFile)
 	}
 	s.versions[committedLevel]++
+	s.hashes.isBulk = isBulk
 	for i, hashed := range group {
 		d := describeRange(headers[i], active.size, hashed)
 		s.buffer = appendRecord(s.buffer, position{active.number, d.offset}, &d.recordHeader, &hashed.Range)

@@ -14,6 +14,10 @@ const (
 	// maxHashCount (80 MiB) is 5.8 s at 450,000.
 	minHashCount = 1 << 18
 	maxHashCount = 10 * minHashCount
+	// bulkHashCount (24 MiB) is the bound while groups of at least bulkGroupBlockCount
+	// arrive. They are a backlog's packs, whose arrival rate says nothing of their age.
+	bulkHashCount       = 3 * minHashCount
+	bulkGroupBlockCount = 1 << 14
 	// hashChunkLength is the unit in which the ring is allocated.
 	hashChunkLength = 1 << 8
 )
@@ -30,6 +34,7 @@ type hashChunk struct {
 type hashRing struct {
 	chunks                   []hashChunk // oldest first
 	addedCount, evictedCount uint64
+	isBulk                   bool // bulkHashCount applies
 }
 
 // add stores hashes and returns the serial number of the last one.
@@ -49,7 +54,11 @@ func (r *hashRing) add(hashes []block.Hash, storedAt int64) uint64 {
 // appendChunk evicts the expired chunks and reuses the memory of one.
 func (r *hashRing) appendChunk(storedAt int64) {
 	added := hashChunk{storedAt: storedAt}
-	for r.getCount() >= maxHashCount || r.getCount() >= minHashCount && storedAt-r.chunks[0].storedAt > int64(hashRetention) {
+	maxCount := uint64(maxHashCount)
+	if r.isBulk {
+		maxCount = bulkHashCount
+	}
+	for r.getCount() >= maxCount || r.getCount() >= minHashCount && storedAt-r.chunks[0].storedAt > int64(hashRetention) {
 		added.hashes, r.chunks[0].hashes = r.chunks[0].hashes, nil
 		r.chunks = r.chunks[1:]
 		r.evictedCount += hashChunkLength

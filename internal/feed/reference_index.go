@@ -33,6 +33,9 @@ const (
 	maxQueryIndexing = 2 * time.Second
 )
 
+// ReferenceDirectoryName names the index's directory within a node's API directory.
+const ReferenceDirectoryName = "references"
+
 // ErrIndexBehind reports that the reference index has too much of the log left to answer now.
 var ErrIndexBehind = errors.New("reference index is still being built")
 
@@ -63,6 +66,15 @@ func OpenReferenceIndex(directory string, view blockstore.View, logger *slog.Log
 	x := &ReferenceIndex{directory: directory, view: view, logger: logger, maxPendingEntries: defaultMaxPendingEntries, stop: stop}
 	x.worker.Go(func() { x.follow(ctx) })
 	return x
+}
+
+// CreateEmptyReferenceIndex writes the index of a log that ends at heads and holds no reference.
+func CreateEmptyReferenceIndex(directory string, heads block.Frontier) error {
+	table, err := openReferenceTable(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(table.writeCheckpoint(nil, heads), table.close())
 }
 
 // Close saves the index. No other call may be in progress.

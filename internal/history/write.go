@@ -10,6 +10,7 @@ import (
 
 	"github.com/salvora/blocklace/internal/blockstore"
 	"github.com/salvora/blocklace/internal/durable"
+	"github.com/salvora/blocklace/internal/feed"
 )
 
 // Node names the directories to write for one node. They must be empty or missing.
@@ -22,6 +23,9 @@ type Node struct {
 	// OwnDirectory, unless empty, receives the organization's own chain and
 	// content, in files that no other node shares. It requires HasContent.
 	OwnDirectory string
+	// ReferenceDirectory, unless empty, receives the reference index of a node that
+	// has followed the history. Without it the node reads its whole log once.
+	ReferenceDirectory string
 }
 
 // Write generates the history into the directories of the given nodes.
@@ -54,7 +58,24 @@ func (h *History) Write(ctx context.Context, fileSystem vfs.FS, nodes []Node) er
 			}
 		}
 	}
+	for _, node := range nodes {
+		if err := h.writeReferenceIndex(fileSystem, node); err != nil {
+			return fmt.Errorf("write the reference index %s: %w", node.ReferenceDirectory, err)
+		}
+	}
 	return h.writeOwnChains(ctx, fileSystem, nodes)
+}
+
+// writeReferenceIndex writes an index without entries, since generated blocks point only to tips.
+func (h *History) writeReferenceIndex(fileSystem vfs.FS, node Node) error {
+	if node.ReferenceDirectory == "" {
+		return nil
+	}
+	store, err := h.openStore(fileSystem, node)
+	if err != nil {
+		return err
+	}
+	return errors.Join(feed.CreateEmptyReferenceIndex(node.ReferenceDirectory, store.Durable().Frontier()), store.Close())
 }
 
 func (h *History) prepareNode(fileSystem vfs.FS, node Node) error {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/bench/pagecache"
 	"github.com/salvora/blocklace/internal/blockstore"
 )
 
@@ -54,7 +55,7 @@ func measureStores(ctx context.Context, directory string, options measureOptions
 		if !options.isCold {
 			return nil
 		}
-		return evictFiles(path)
+		return pagecache.EvictFiles(path)
 	}
 
 	if err := evict(senderPath); err != nil {

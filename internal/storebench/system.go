@@ -3,7 +3,6 @@
 package main
 
 import (
-	"errors"
 	"math"
 	"os"
 	"path/filepath"
@@ -32,17 +31,6 @@ func visitFiles(directory string, visit func(path string) error) error {
 		err = visit(filepath.Join(directory, entries[i].Name()))
 	}
 	return err
-}
-
-// evictFiles drops a directory's synced files from the page cache.
-func evictFiles(directory string) error {
-	return visitFiles(directory, func(path string) error {
-		file, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		return errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close())
-	})
 }
 
 func linkFiles(source, target string) error {

@@ -141,7 +141,7 @@ func (s *Segment) UnmarshalJSON(data []byte) error {
 	type plain Segment
 	return decodeObject(data, (*plain)(s), "a history segment", fieldSet{
 		required: "creators block_count span_s payload_bytes",
-		optional: "zipf erased_fraction missing_at",
+		optional: "zipf erased_fraction missing_at full_ranges",
 	})
 }
 

@@ -88,6 +88,7 @@ type Segment struct {
 	PayloadBytes   SizeDistribution `json:"payload_bytes"`
 	ErasedFraction float64          `json:"erased_fraction"`
 	MissingAt      Selector         `json:"missing_at"`
+	HasFullRanges  bool             `json:"full_ranges"`
 }
 
 // Operation is the kind of request that a stream issues.

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/salvora/blocklace/internal/datadir"
+	"github.com/salvora/blocklace/internal/feed"
 	"github.com/salvora/blocklace/internal/history"
 )
 
@@ -33,7 +34,7 @@ func (b *Testbed) generateHistory(ctx context.Context, nodes []*Node, logger *sl
 		options.Segments = append(options.Segments, history.Segment{
 			Creators: segment.Creators, Weights: segment.Creators.ComputeWeights(segment.Zipf), BlockCount: segment.BlockCount,
 			Span: segment.Span.Duration(), DrawPayloadSize: segment.PayloadBytes.Draw,
-			ErasedFraction: segment.ErasedFraction, MissingAt: segment.MissingAt,
+			ErasedFraction: segment.ErasedFraction, MissingAt: segment.MissingAt, HasFullRanges: segment.HasFullRanges,
 		})
 	}
 	generated, err := history.New(options)
@@ -51,6 +52,7 @@ func (b *Testbed) generateHistory(ctx context.Context, nodes []*Node, logger *sl
 		directories = append(directories, history.Node{
 			Organization:   n.ID.Organization,
 			GraphDirectory: filepath.Join(n.DataDirectory, datadir.Graph), OwnDirectory: filepath.Join(n.DataDirectory, datadir.Own),
+			ReferenceDirectory: filepath.Join(n.DataDirectory, datadir.API, feed.ReferenceDirectoryName),
 		})
 	}
 	return generated.Write(ctx, vfs.Default, directories)

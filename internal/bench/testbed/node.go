@@ -189,6 +189,16 @@ func (n *Node) GetAnonymousBytes() int64 {
 	return n.process.GetAnonymousBytes()
 }
 
+// GetDiskReadBytes returns what the running process has read from disk, read-ahead included.
+func (n *Node) GetDiskReadBytes() (int64, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.process == nil {
+		return 0, errors.New("the process is down")
+	}
+	return n.process.GetDiskReadBytes()
+}
+
 // GetStatus asks the node for its status.
 func (n *Node) GetStatus(ctx context.Context, timeout time.Duration) (*lacev1.GetStatusResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)

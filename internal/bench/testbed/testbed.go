@@ -175,6 +175,18 @@ func (b *Testbed) StartNodes() error {
 	return nil
 }
 
+// RestartNodes kills the processes of nodes, if they run, calls whileDown, and starts new ones.
+func (b *Testbed) RestartNodes(nodes []*Node, whileDown func() error) (err error) {
+	for _, n := range nodes {
+		err = errors.Join(err, n.beginOutage(func() error { return nil }))
+	}
+	err = errors.Join(err, whileDown())
+	for _, n := range nodes {
+		err = errors.Join(err, n.endOutage())
+	}
+	return err
+}
+
 // AnnounceStart tells the local nodes of dishonest organizations when the run starts.
 func (b *Testbed) AnnounceStart(run *result.Run) error {
 	data, err := json.Marshal(testnode.Plan{Run: *run, MemberIDs: b.trial.MemberIDs})
