@@ -162,6 +162,22 @@ func TestHashRingRetainsByAgeWithinItsBounds(t *testing.T) {
 	}
 }
 
+func TestHashRingShrinksForTheGroupsOfABacklog(t *testing.T) {
+	store := openStore(t, vfs.NewMem(), 0)
+	parent := store.Committed().Head(block.MemberID{1})
+	for range bulkHashCount/bulkGroupBlockCount + 2 {
+		group := make([]*block.HashedRange, bulkGroupBlockCount/256)
+		for i := range group {
+			group[i] = extendUnsigned(parent, 256, 0)
+			parent = group[i].LastID()
+		}
+		requireNoError(t, store.Append(group, time.Unix(1, 0)))
+	}
+	if count := store.hashes.getCount(); count != bulkHashCount {
+		t.Errorf("the ring holds %d of %d hashes, expected %d", count, parent.Sequence, bulkHashCount)
+	}
+}
+
 func TestReadersSyncAndScrubRunBesideTheWriter(t *testing.T) {
 	m, fileSystem := newModel(3, 400), &observedFS{FS: vfs.NewMem()}
 	store := openStore(t, fileSystem, 1500)
