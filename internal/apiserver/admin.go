@@ -21,7 +21,7 @@ func (s *service) SubmitUpdate(ctx context.Context, request *lacev1.SubmitUpdate
 	return &lacev1.SubmitUpdateResponse{}, awaitError(ctx, func(done func(error)) { s.Replica.SubmitUpdate(request.GetUpdate(), done) })
 }
 
-func (s *service) ListAccessLog(_ context.Context, request *lacev1.ListAccessLogRequest) (*lacev1.ListAccessLogResponse, error) {
+func (s *service) ListAccessLog(ctx context.Context, request *lacev1.ListAccessLogRequest) (*lacev1.ListAccessLogResponse, error) {
 	limit, err := parsePageSize(request.GetLimit())
 	if err != nil {
 		return nil, err
@@ -37,6 +37,9 @@ func (s *service) ListAccessLog(_ context.Context, request *lacev1.ListAccessLog
 			return nil, err
 		}
 		canonicalID = id.String()
+	}
+	if err := s.acquireQuerySlot(ctx); err != nil {
+		return nil, err
 	}
 	next, err := s.accessLog.Read(start, limit, canonicalID)
 	if err != nil {

@@ -80,7 +80,7 @@ func (s *service) StreamAppend(ctx context.Context, stream lacev1.LaceServiceStr
 			}
 			return err
 		}
-		batch.id = request.GetBatchId()
+		batch.id, batch.memory = request.GetBatchId(), getCallMemory(ctx).lastRequest
 		if err := window.Acquire(sendContext, batch.getWeight()); err != nil {
 			return err
 		}
@@ -104,6 +104,7 @@ func (s *service) sendResults(ctx context.Context, stream lacev1.LaceServiceStre
 			if stream.Send(response) != nil {
 				return
 			}
+			batch.memory.release()
 			window.Release(batch.getWeight())
 		}
 	}
@@ -111,7 +112,8 @@ func (s *service) sendResults(ctx context.Context, stream lacev1.LaceServiceStre
 
 // appendBatch is a batch on its way through the sequencer.
 type appendBatch struct {
-	id uint64
+	id     uint64
+	memory requestMemory
 	// refusals has one element per record of the request; a nil one stands for the next of records.
 	refusals     []error
 	records      []sequencer.AppendRequest
@@ -120,7 +122,7 @@ type appendBatch struct {
 }
 
 func (b *appendBatch) getWeight() int64 {
-	return int64(min(max(b.contentBytes, maxStreamBytes/maxStreamBatches), maxStreamBytes))
+	return int64(min(max(b.contentBytes, 2*messageElementBytes*len(b.refusals), maxStreamBytes/maxStreamBatches), maxStreamBytes))
 }
 
 func (s *service) parseBatch(requests []*lacev1.AppendRequest) (*appendBatch, error) {

@@ -18,23 +18,25 @@ type policy struct {
 	// readsBlocks refuses the call until the node has recovered, because it could otherwise
 	// deny a block that it exposed before a restart.
 	readsBlocks bool
+	// keepsBuffers marks a long call that keeps up to about 100 KiB while it is idle.
+	keepsBuffers bool
 }
 
 // policies lists every procedure. One that is missing is refused for everyone.
 var policies = map[string]policy{
 	lacev1.LaceServiceAppendProcedure:           {right: auth.Append},
 	lacev1.LaceServiceBatchAppendProcedure:      {right: auth.Append},
-	lacev1.LaceServiceStreamAppendProcedure:     {right: auth.Append},
+	lacev1.LaceServiceStreamAppendProcedure:     {right: auth.Append, keepsBuffers: true},
 	lacev1.LaceServiceRecordVerdictProcedure:    {right: auth.Append, readsBlocks: true},
 	lacev1.LaceServiceGetContentProcedure:       {right: auth.ReadContent},
 	lacev1.LaceServiceDiscloseProcedure:         {right: auth.ReadContent},
 	lacev1.LaceServiceEraseProcedure:            {right: auth.Erase},
 	lacev1.LaceServiceGetBlockProcedure:         {right: auth.ReadHeaders, readsBlocks: true},
 	lacev1.LaceServiceListBlocksProcedure:       {right: auth.ReadHeaders, readsBlocks: true},
-	lacev1.LaceServiceWatchBlocksProcedure:      {right: auth.ReadHeaders, readsBlocks: true},
+	lacev1.LaceServiceWatchBlocksProcedure:      {right: auth.ReadHeaders, readsBlocks: true, keepsBuffers: true},
 	lacev1.LaceServiceGetFrontierProcedure:      {right: auth.ReadHeaders, readsBlocks: true},
-	lacev1.LaceServiceWatchFrontierProcedure:    {right: auth.ReadHeaders, readsBlocks: true},
-	lacev1.LaceServiceGetWitnessesProcedure:     {right: auth.ReadHeaders, readsBlocks: true},
+	lacev1.LaceServiceWatchFrontierProcedure:    {right: auth.ReadHeaders, readsBlocks: true, keepsBuffers: true},
+	lacev1.LaceServiceGetWitnessesProcedure:     {right: auth.ReadHeaders, readsBlocks: true, keepsBuffers: true},
 	lacev1.LaceServiceCheckDisclosureProcedure:  {right: auth.ReadHeaders, readsBlocks: true},
 	lacev1.LaceServiceListVerdictsProcedure:     {right: auth.ReadHeaders, readsBlocks: true},
 	lacev1.LaceServiceExportProcedure:           {right: auth.ReadHeaders, readsBlocks: true},
@@ -55,7 +57,9 @@ func (s *Server) intercept(next connect.ServerFunc) connect.ServerFunc {
 		if _, err := s.service.authorize(ctx, required.right); err != nil {
 			return err
 		}
-		if spec.StreamType != connect.StreamTypeUnary {
+		memory, isStream := getCallMemory(ctx), spec.StreamType != connect.StreamTypeUnary
+		stream = &budgetedStream{ServerStream: stream, ctx: ctx, memory: memory, isStream: isStream, sendsReceipts: required.right == auth.Append}
+		if isStream {
 			stream = &authorizedStream{ServerStream: stream, checksSends: spec.StreamType == connect.StreamTypeServer, authorize: func() error {
 				_, err := s.service.authorize(ctx, required.right)
 				return err
@@ -73,6 +77,10 @@ func (s *Server) intercept(next connect.ServerFunc) connect.ServerFunc {
 			return nil
 		case s.lifetime.Err() != nil:
 			return errClosing
+		case connect.CodeOf(context.Cause(ctx)) == connect.CodeUnavailable:
+			return context.Cause(ctx) // the call was evicted
+		case memory.decodingRefusal != nil:
+			return memory.decodingRefusal
 		}
 		return s.service.translateError(err)
 	}

@@ -96,6 +96,11 @@ func (s *service) GetWitnesses(ctx context.Context, request *lacev1.GetWitnesses
 		return nil, err
 	}
 	_, err = s.waitUntil(ctx, deadline, func() (bool, error) {
+		// A tracker has large buffers until it reaches the end of the log.
+		if err := s.acquireQuerySlot(ctx); err != nil {
+			return false, err
+		}
+		defer getCallMemory(ctx).releaseSlot()
 		err := tracker.Advance()
 		return tracker.CountWitnesses() >= int(request.GetMinCount()), err
 	})

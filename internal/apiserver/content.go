@@ -92,8 +92,33 @@ func (s *service) checkOwnBlock(id block.ID) error {
 	return nil
 }
 
+// readContent reserves the record's size from the response budget. If that must wait, it drops
+// the record meanwhile and reads it again.
 func (s *service) readContent(ctx context.Context, id block.ID) (sequencer.Content, error) {
 	if err := s.checkOwnBlock(id); err != nil {
+		return sequencer.Content{}, err
+	}
+	responses := &getCallMemory(ctx).responses
+	type reading struct {
+		content      sequencer.Content
+		refusedBytes int64
+	}
+	first, err := await(ctx, func(done func(reading, error)) {
+		// The callback decides, so that the records of many calls never wait for their goroutines.
+		s.Sequencer.ReadContent(id, func(content sequencer.Content, err error) {
+			// A disclosure holds the content in Base64.
+			size := int64(len(content.Record.Terms.Content)+len(content.Record.Payload.Content))*4/3 + 2*disclosureOverheadBytes
+			if _, refusal := responses.tryReserve(size); refusal != nil {
+				done(reading{refusedBytes: size}, err)
+			} else {
+				done(reading{content: content}, err)
+			}
+		})
+	})
+	if err != nil || first.refusedBytes == 0 {
+		return first.content, err
+	}
+	if _, err := responses.reserve(ctx, first.refusedBytes); err != nil {
 		return sequencer.Content{}, err
 	}
 	return await(ctx, func(done func(sequencer.Content, error)) { s.Sequencer.ReadContent(id, done) })

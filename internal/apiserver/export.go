@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	maxConcurrentExports = 2
 	// maxExportBytes limits the evidence in a bundle, so that its encoding fits a response.
 	maxExportBytes = 64 << 20
 	// disclosureOverheadBytes is about what a disclosure adds to the content that it opens.
@@ -40,11 +39,8 @@ func (s *service) Export(ctx context.Context, request *lacev1.ExportRequest) (*l
 			return nil, err
 		}
 	}
-	select {
-	case s.exportSlots <- struct{}{}:
-		defer func() { <-s.exportSlots }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	if _, err := getCallMemory(ctx).exports.reserve(ctx, 1); err != nil {
+		return nil, err
 	}
 	var err error
 	if isInterval {

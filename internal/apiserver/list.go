@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
@@ -20,6 +21,8 @@ const (
 	// progressInterval is how often a watch without matches reports an advanced cursor.
 	progressInterval = 5 * time.Second
 	watchPageSize    = 2048
+	// backlogReaderBytes is about what a reader keeps of the log while it has more to return.
+	backlogReaderBytes = 512 << 10
 )
 
 // page is a run of blocks in causal order.
@@ -34,6 +37,8 @@ type page struct {
 type pager interface {
 	readPage(ctx context.Context, limit int) (page, error)
 	Cursor() block.Frontier
+	// ReleaseBuffers frees what the pager has read ahead.
+	ReleaseBuffers()
 }
 
 type headerPager struct{ *feed.Reader }
@@ -54,6 +59,9 @@ func (s *service) ListBlocks(ctx context.Context, request *lacev1.ListBlocksRequ
 	}
 	source, err := s.newPager(ctx, request.GetFilter(), cursor)
 	if err != nil {
+		return nil, err
+	}
+	if err := getCallMemory(ctx).acquireSlot(ctx, s.selectSlots(request.GetFilter()), nil); err != nil {
 		return nil, err
 	}
 	next, err := source.readPage(ctx, limit)
@@ -84,6 +92,7 @@ func (s *service) WatchBlocks(ctx context.Context, request *lacev1.WatchBlocksRe
 	var lastReport time.Time
 	// The first response has no blocks: it fixes the starting cursor.
 	next, changed := page{hasMore: true}, s.Store.Changed()
+	memory := getCallMemory(ctx)
 	for {
 		response := &lacev1.WatchBlocksResponse{Evidence: s.describeNewEvidence(announced)}
 		hasNews := len(next.blocks) > 0 || len(response.GetEvidence()) > 0
@@ -92,13 +101,21 @@ func (s *service) WatchBlocks(ctx context.Context, request *lacev1.WatchBlocksRe
 				return err
 			}
 			if response.Cursor = feed.EncodeCursor(source.Cursor()); hasNews || response.GetCursor() != lastCursor {
+				if next = (page{hasMore: next.hasMore}); next.hasMore && !lastReport.IsZero() {
+					memory.retainedBytes = backlogReaderBytes
+				}
 				if err := stream.Send(response); err != nil {
 					return err
 				}
 			}
 			lastCursor, lastReport = response.GetCursor(), time.Now()
 		}
-		if !next.hasMore {
+		memory.retainedBytes = 0
+		memory.releaseSlot()
+		var onWait func()
+		if next.hasMore {
+			onWait = source.ReleaseBuffers
+		} else {
 			select {
 			case <-changed:
 			case <-evidenceTicker.C:
@@ -108,11 +125,29 @@ func (s *service) WatchBlocks(ctx context.Context, request *lacev1.WatchBlocksRe
 		if err := ctx.Err(); err != nil {
 			return err
 		}
+		if err := memory.acquireSlot(ctx, s.selectSlots(request.GetFilter()), onWait); err != nil {
+			return err
+		}
 		changed = s.Store.Changed()
 		if next, err = source.readPage(ctx, watchPageSize); err != nil {
 			return err
 		}
 	}
+}
+
+func (s *service) acquireQuerySlot(ctx context.Context) error {
+	return getCallMemory(ctx).acquireSlot(ctx, s.limits.querySlots, nil)
+}
+
+func (s *service) selectSlots(filter *lacev1.Filter) *semaphore.Weighted {
+	if selectsRecords(filter) || filter.GetReferences() != "" {
+		return s.limits.querySlots
+	}
+	return s.limits.logSlots
+}
+
+func selectsRecords(filter *lacev1.Filter) bool {
+	return filter.GetOwnRecords() || filter.GetKind() != "" || filter.GetRecordedFrom() != nil || filter.GetRecordedBefore() != nil
 }
 
 func (s *service) describePage(p page, includeAttestations bool) (blocks []*lacev1.Block, attestations []*lacev1.Attestation, err error) {
@@ -171,7 +206,7 @@ func (s *service) newPager(ctx context.Context, request *lacev1.Filter, cursor b
 		}
 		filter.References = &target
 	}
-	if request.GetOwnRecords() || request.GetKind() != "" || request.GetRecordedFrom() != nil || request.GetRecordedBefore() != nil {
+	if selectsRecords(request) {
 		return s.newRecordPager(ctx, request, filter, cursor)
 	}
 	if len(creators) != 1 && (filter.FirstSequence != 0 || filter.LastSequence != 0) {

@@ -32,6 +32,9 @@ func encodeUpdates(current standing) [][]byte {
 }
 
 func (s *service) ListEvidence(ctx context.Context, request *lacev1.ListEvidenceRequest) (*lacev1.ListEvidenceResponse, error) {
+	if err := s.acquireQuerySlot(ctx); err != nil {
+		return nil, err
+	}
 	response := &lacev1.ListEvidenceResponse{}
 	for _, proof := range s.Replica.Evidence() {
 		evidence := s.describeEvidence(proof)

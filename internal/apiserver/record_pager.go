@@ -44,6 +44,8 @@ func (s *service) newRecordPager(ctx context.Context, request *lacev1.Filter, fi
 
 func (p *recordPager) Cursor() block.Frontier { return p.cursor }
 
+func (p *recordPager) ReleaseBuffers() {}
+
 func (p *recordPager) readPage(ctx context.Context, limit int) (page, error) {
 	s, filter := p.service, p.filter
 	if _, err := s.authorize(ctx, auth.ReadContent); err != nil {

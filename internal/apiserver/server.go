@@ -14,8 +14,6 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
-	"connectrpc.com/connect/v2/connectproto"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
@@ -30,12 +28,16 @@ import (
 )
 
 const (
-	// maxCalls limits the calls in progress, streams included.
-	maxCalls = 8192
-	// closeGracePeriod is how long Close lets a call write its final error.
+	// maxCalls limits the calls in progress, streams included. maxBufferedCalls
+	// limits those of them whose policy has keepsBuffers.
+	maxCalls, maxBufferedCalls = 4096, 512
+	// closeGracePeriod is how long an interrupted or refused call may take to write its error.
 	closeGracePeriod = time.Second
+	// finalWriteTimeout limits the write of a response's buffered end, which follows ServeHTTP
+	// and so counts against no limit.
+	finalWriteTimeout = 5 * time.Second
 	// streamBufferBytes is the read buffer of an append stream.
-	streamBufferBytes = 256 << 10
+	streamBufferBytes = 64 << 10
 )
 
 // Replica is what the API needs from a *replica.Replica.
@@ -80,16 +82,15 @@ type Options struct {
 
 // Server is the http.Handler of the API. It needs HTTP/2 for gRPC and for StreamAppend.
 type Server struct {
-	service    *service
-	routes     *http.ServeMux
-	bodyBudget *semaphore.Weighted
+	service *service
+	routes  *http.ServeMux
 
 	lifetime context.Context
 	cancel   context.CancelFunc
 	calls    sync.WaitGroup
 
-	mutex     sync.Mutex
-	callCount int
+	mutex                        sync.Mutex
+	callCount, bufferedCallCount int
 }
 
 // service implements lacev1.LaceServiceHandler. Its methods return plain errors, which the
@@ -99,8 +100,7 @@ type service struct {
 	view       blockstore.View
 	accessLog  *accesslog.Log
 	references *feed.ReferenceIndex
-	// exportSlots bounds the memory of concurrent exports.
-	exportSlots chan struct{}
+	limits     *memoryLimits
 }
 
 // New opens the access log and the reference index, and returns the handler.
@@ -113,24 +113,19 @@ func New(options Options) (*Server, error) {
 		return nil, err
 	}
 	view := options.Store.Durable()
-	s := &Server{routes: http.NewServeMux(), bodyBudget: semaphore.NewWeighted(maxBodyBytesInProgress), service: &service{
-		Options:     options,
-		view:        view,
-		accessLog:   accessLog,
-		references:  feed.OpenReferenceIndex(filepath.Join(options.Directory, "references"), view, options.Logger),
-		exportSlots: make(chan struct{}, maxConcurrentExports),
+	s := &Server{routes: http.NewServeMux(), service: &service{
+		Options:    options,
+		view:       view,
+		accessLog:  accessLog,
+		references: feed.OpenReferenceIndex(filepath.Join(options.Directory, "references"), view, options.Logger),
+		limits:     newMemoryLimits(),
 	}}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 
-	jsonCodec := connectproto.NewJSONCodec()
-	jsonCodec.MarshalOptions.UseProtoNames = true
-	jsonCodec.MarshalOptions.EmitDefaultValues = true
-	// A misspelled field, such as the idempotency key, must not be dropped silently.
-	jsonCodec.UnmarshalOptions.DiscardUnknown = false
 	dispatcher := connect.NewServer(s.intercept)
 	lacev1.RegisterLaceServiceHandler(dispatcher, s.service)
 	connecthttp.Mount(s.routes, dispatcher,
-		connecthttp.WithCodecs(connectproto.NewBinaryCodec(), jsonCodec),
+		connecthttp.WithCodecs(newCodecs()...),
 		connecthttp.WithCompressors(), // hashes do not compress
 		connecthttp.WithReadMaxBytes(lacev1.MaxRequestBytes),
 		connecthttp.WithSendMaxBytes(lacev1.MaxResponseBytes))
@@ -142,62 +137,83 @@ func New(options Options) (*Server, error) {
 
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
-	if err := s.beginCall(); err != nil {
-		_ = connecthttp.NewErrorWriter().Write(w, request, err) // fails only if the caller is gone
+	keepsBuffers := policies[request.URL.Path].keepsBuffers
+	if err := s.beginCall(keepsBuffers); err != nil {
+		WriteRefusal(w, request, err)
 		return
 	}
-	defer s.endCall()
+	defer s.endCall(keepsBuffers)
 
-	ctx, cancel := context.WithCancel(request.Context())
-	defer cancel()
-	interrupted := make(chan struct{})
-	stop := context.AfterFunc(s.lifetime, func() {
+	// Close and eviction interrupt a call by ending its lifetime.
+	lifetime, interrupt := context.WithCancelCause(s.lifetime)
+	defer interrupt(nil)
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	controller, interrupted := http.NewResponseController(w), make(chan struct{})
+	stop := context.AfterFunc(lifetime, func() {
 		defer close(interrupted)
-		cancel()
+		cancel(context.Cause(lifetime))
 		// A context does not interrupt a blocked read or write.
-		controller := http.NewResponseController(w)
 		_ = controller.SetReadDeadline(time.Now())
 		_ = controller.SetWriteDeadline(time.Now().Add(closeGracePeriod))
 	})
 	defer func() {
-		if !stop() {
+		if stop() {
+			_ = controller.SetWriteDeadline(time.Now().Add(finalWriteTimeout))
+		} else {
 			<-interrupted // w is invalid once ServeHTTP returns
-			_ = http.NewResponseController(w).Flush()
+			_ = controller.Flush()
 		}
 	}()
+	memory := s.service.limits.newCallMemory(interrupt)
+	defer memory.close()
+	ctx = context.WithValue(ctx, callMemoryKey{}, memory)
+
+	w = progressWriter{w, &memory.progress}
 	w.Header().Set("Cache-Control", "no-store")
-	request = request.WithContext(ctx)
+	body := request.Body
 	if request.URL.Path == lacev1.LaceServiceStreamAppendProcedure {
 		// Each read of an HTTP/2 body wakes the connection's goroutine, and most send a window update.
-		request.Body = io.NopCloser(bufio.NewReaderSize(request.Body, streamBufferBytes))
+		body = io.NopCloser(bufio.NewReaderSize(body, streamBufferBytes))
 		writer := &coalescingWriter{ResponseWriter: w}
-		s.routes.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, coalescingWriterKey{}, writer)))
-		return
+		w, ctx = writer, context.WithValue(ctx, coalescingWriterKey{}, writer)
 	}
-	body := &budgetedBody{ReadCloser: request.Body, budget: s.bodyBudget, contentLength: request.ContentLength}
-	defer body.release()
-	request.Body = body
+	request = request.WithContext(ctx)
+	memory.body = newBudgetedBody(request, body)
+	request.Body = memory.body
 	s.routes.ServeHTTP(w, request)
 }
 
-func (s *Server) beginCall() error {
+// WriteRefusal answers a call with err, in the call's own protocol, without reading its request.
+func WriteRefusal(w http.ResponseWriter, request *http.Request, err error) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(closeGracePeriod))
+	_ = connecthttp.NewErrorWriter().Write(w, request, err) // fails only if the caller is gone
+}
+
+func (s *Server) beginCall(keepsBuffers bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.lifetime.Err() != nil {
+	switch {
+	case s.lifetime.Err() != nil:
 		return errClosing
-	}
-	if s.callCount == maxCalls {
+	case s.callCount == maxCalls:
 		return connect.Errorf(connect.CodeUnavailable, "node has reached its limit of %d calls in progress", maxCalls)
+	case keepsBuffers && s.bufferedCallCount == maxBufferedCalls:
+		return connect.Errorf(connect.CodeUnavailable, "node has reached its limit of %d streams and GetWitnesses calls in progress", maxBufferedCalls)
+	case keepsBuffers:
+		s.bufferedCallCount++
 	}
 	s.callCount++
 	s.calls.Add(1)
 	return nil
 }
 
-func (s *Server) endCall() {
+func (s *Server) endCall(keepsBuffers bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.callCount--
+	if s.callCount--; keepsBuffers {
+		s.bufferedCallCount--
+	}
 	s.calls.Done()
 }
 

@@ -99,6 +99,9 @@ func NewReader(view blockstore.View, index *ReferenceIndex, cursor block.Frontie
 // Cursor returns the cursor that resumes after the blocks returned so far.
 func (r *Reader) Cursor() block.Frontier { return r.heads.toFrontier() }
 
+// ReleaseBuffers frees what the reader has read ahead. The next Read resumes from the cursor.
+func (r *Reader) ReleaseBuffers() { r.scanner, r.queue = nil, nil }
+
 // Read returns up to limit blocks. hasMore is false if it reached the current end of the store;
 // a later call returns the blocks stored since. After an error the reader must not be used.
 func (r *Reader) Read(ctx context.Context, limit int) (blocks []Block, hasMore bool, err error) {

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/salvora/blocklace/internal/config"
@@ -14,6 +15,10 @@ import (
 // and unlike a higher GOGC it does not multiply a large heap.
 const heapBallastBytes = 32 << 20
 
+// softMemoryLimit makes the collector run more often as the process nears 512 MiB. By default it
+// lets the heap grow to twice its live size.
+const softMemoryLimit = 416<<20 + heapBallastBytes
+
 // tuneProcess applies process-wide settings. The result releases the ballast.
 func tuneProcess() (release func()) {
 	syscall.Umask(0o077)
@@ -22,6 +27,9 @@ func tuneProcess() (release func()) {
 		runtime.GOMAXPROCS(2)
 	}
 	_ = slowMonitorThread() // An unprivileged node only spends more CPU.
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(softMemoryLimit)
+	}
 	ballast := make([]byte, heapBallastBytes)
 	return func() { runtime.KeepAlive(ballast) }
 }

@@ -12,23 +12,25 @@ import (
 	"sync"
 	"time"
 
+	"github.com/salvora/blocklace/internal/apiport"
 	"github.com/salvora/blocklace/internal/console"
 )
 
 const (
-	readHeaderTimeout    = 10 * time.Second
-	idleTimeout          = 5 * time.Minute
-	maxHeaderBytes       = 64 << 10
-	maxConcurrentStreams = 4096
-	// HTTP/2 pings end the streams of clients that vanished.
-	http2PingInterval = 30 * time.Second
+	readHeaderTimeout = 10 * time.Second
+	idleTimeout       = 5 * time.Minute
+	maxHeaderBytes    = 8 << 10
 )
 
 // startServers opens the HTTP listeners, which stay open while the core reopens.
 func (n *node) startServers() (stop func(), err error) {
 	var servers []*http.Server
+	var listeners []net.Listener
 	var serving sync.WaitGroup
 	stop = func() {
+		for _, listener := range listeners {
+			_ = listener.Close()
+		}
 		for _, server := range servers {
 			_ = server.Close()
 		}
@@ -39,14 +41,21 @@ func (n *node) startServers() (stop func(), err error) {
 		NextProtos:     []string{"h2", "http/1.1"},
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return n.setup.Load().APICertificate, nil },
 	}
+	newServer := func(handler http.Handler) *http.Server {
+		server := &http.Server{
+			Handler: handler, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+			ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelInfo),
+		}
+		servers = append(servers, server)
+		return server
+	}
 	for _, endpoint := range []struct {
 		key, address string
-		handler      http.Handler
-		tls          *tls.Config
+		serve        func(net.Listener) error
 	}{
-		{"api.listen", n.config.API.Listen, n.newAPIHandler(), apiTLS},
-		{"monitoring.listen", n.config.Monitoring.Listen, n.newMonitoringHandler(), nil},
-		{"monitoring.pprof_listen", n.config.Monitoring.PprofListen, newPprofHandler(), nil},
+		{"api.listen", n.config.API.Listen, apiport.New(apiport.DefaultLimits, apiTLS, n.newAPIHandler(), newServer).Serve},
+		{"monitoring.listen", n.config.Monitoring.Listen, newServer(n.newMonitoringHandler()).Serve},
+		{"monitoring.pprof_listen", n.config.Monitoring.PprofListen, newServer(newPprofHandler()).Serve},
 	} {
 		if endpoint.address == "" {
 			continue
@@ -56,17 +65,9 @@ func (n *node) startServers() (stop func(), err error) {
 			stop()
 			return nil, fmt.Errorf("%s: %w", endpoint.key, err)
 		}
-		if endpoint.tls != nil {
-			listener = tls.NewListener(listener, endpoint.tls)
-		}
-		server := &http.Server{
-			Handler: endpoint.handler, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-			HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, SendPingTimeout: http2PingInterval},
-			ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelInfo),
-		}
-		servers = append(servers, server)
+		listeners = append(listeners, listener)
 		serving.Go(func() {
-			if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			if err := endpoint.serve(listener); !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, net.ErrClosed) {
 				n.logger.Error("listener failed", "setting", endpoint.key, "error", err)
 			}
 		})
@@ -84,7 +85,7 @@ func (n *node) newAPIHandler() http.Handler {
 			// The read deadline with which the API ends a call also cancels the
 			// context of an HTTP/1 connection, and so of each later request on it.
 			response.Header().Set("Connection", "close")
-			message = "the node has reopened its data directory; repeat the call on a new connection"
+			message = "the node interrupted an earlier call on this connection; repeat the call on a new connection"
 		} else if opened := n.instance.Load(); opened != nil {
 			opened.api.ServeHTTP(response, request)
 			return

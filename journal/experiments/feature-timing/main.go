@@ -4,7 +4,7 @@
 //
 //	-mode features    median time of each call, per protocol, at a usual size and at ten times that
 //	-mode visibility  time from an append at organization 1 until all nodes expose it
-//	-mode overload    outcomes of more concurrent batches than organization 0 can take
+//	-mode overload    outcomes of more concurrent calls than organization 0 can take
 package main
 
 import (
@@ -66,9 +66,9 @@ func (a authorizer) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func dial(profile client.Profile, usesHTTP2 bool, option connecthttp.Option) lacev1.LaceServiceClient {
-	transport := &http.Transport{TLSClientConfig: must(profile.LoadTLSConfig()), ForceAttemptHTTP2: usesHTTP2}
+	transport := &http.Transport{TLSClientConfig: must(profile.LoadTLSConfig()), ForceAttemptHTTP2: usesHTTP2, MaxConnsPerHost: 1}
 	httpClient := &http.Client{Transport: authorizer{transport, must(profile.LoadToken())}}
-	return lacev1.NewLaceServiceClient(connect.NewClient(connecthttp.NewTransport(httpClient, profile.Endpoints[0], option, connecthttp.WithReadMaxBytes(64<<20))))
+	return lacev1.NewLaceServiceClient(connect.NewClient(connecthttp.NewTransport(httpClient, profile.Endpoints[0], option, connecthttp.WithReadMaxBytes(lacev1.MaxResponseBytes))))
 }
 
 func newPayload(size int) []byte {
@@ -204,38 +204,4 @@ func timeVisibility(clients []*client.Client) {
 	appends.Wait()
 	slices.Sort(times)
 	fmt.Println("visibility: count", len(times), "p50", times[len(times)/2], "p99", times[len(times)*99/100], "max", times[len(times)-1])
-}
-
-func overload(profile client.Profile, own *client.Client) {
-	var mutex sync.Mutex
-	counts, examples := map[string]int{}, map[string]error{}
-	var callers sync.WaitGroup
-	batch, end := newBatch(1000, 1024), time.Now().Add(*duration)
-	for range 512 {
-		service := dial(profile, true, connecthttp.WithGRPC())
-		callers.Go(func() {
-			for time.Now().Before(end) {
-				response, err := service.BatchAppend(ctx, batch)
-				mutex.Lock()
-				if err != nil {
-					code := connect.CodeOf(err).String()
-					counts["batches "+code]++
-					examples[code] = err
-				}
-				for _, result := range response.GetResults() {
-					if result.GetError() != nil {
-						counts["records refused"]++
-						examples["record"] = fmt.Errorf("%v", result.GetError())
-					} else {
-						counts["records acknowledged"]++
-					}
-				}
-				mutex.Unlock()
-			}
-		})
-	}
-	callers.Wait()
-	start := time.Now()
-	appendRecords(own, 1, 1)
-	fmt.Println("overload:", counts, examples, "drained after", start.Sub(end).Round(time.Millisecond), "next append exposed in", time.Since(start).Round(time.Millisecond))
 }

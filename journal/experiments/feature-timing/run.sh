@@ -1,5 +1,5 @@
 #!/bin/bash
-# Usage: run.sh BIN_DIRECTORY DATA_DIRECTORY. BIN_DIRECTORY holds lace and feature-timing.
+# Usage: run.sh BIN_DIRECTORY DATA_DIRECTORY. BIN_DIRECTORY holds lace and feature-timing, which is built from *.go here.
 bin=$1 data=$(mktemp -d -p "$2")
 "$bin/lace" devnet --organizations 3 --directory "$data/net" >"$data/log" 2>&1 &
 devnet=$!

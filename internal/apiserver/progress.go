@@ -1,0 +1,52 @@
+package apiserver
+
+import (
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+// progressBytes is the least transfer that counts as progress.
+const progressBytes = 64 << 10
+
+// progress tells a slow client from a stalled one. It is safe for concurrent use.
+type progress struct {
+	byteCount atomic.Int64
+	// madeAt is nil until the call has transferred progressBytes.
+	madeAt atomic.Pointer[time.Time]
+}
+
+func (p *progress) recordTransfer(count int) {
+	if total := p.byteCount.Add(int64(count)); total/progressBytes != (total-int64(count))/progressBytes {
+		p.madeAt.Store(new(time.Now()))
+	}
+}
+
+func (p *progress) isMadeAfter(start time.Time) bool {
+	madeAt := p.madeAt.Load()
+	return madeAt != nil && madeAt.After(start)
+}
+
+// progressWriter splits large writes to record their progress.
+type progressWriter struct {
+	http.ResponseWriter
+	progress *progress
+}
+
+func (w progressWriter) Write(data []byte) (total int, err error) {
+	for isFirst := true; err == nil && (isFirst || total < len(data)); isFirst = false {
+		var count int
+		count, err = w.ResponseWriter.Write(data[total:min(total+progressBytes, len(data))])
+		total += count
+		w.progress.recordTransfer(count)
+	}
+	return total, err
+}
+
+// Flush implements http.Flusher.
+func (w progressWriter) Flush() {
+	_ = http.NewResponseController(w.ResponseWriter).Flush() // the next write reports a failure
+}
+
+// Unwrap serves http.ResponseController.
+func (w progressWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
