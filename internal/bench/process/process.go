@@ -99,6 +99,9 @@ func (p *Process) Done() <-chan struct{} { return p.done }
 // DescribeExit says how the process exited. Call it after Done is closed.
 func (p *Process) DescribeExit() string { return p.command.ProcessState.String() }
 
+// GetID returns the process ID.
+func (p *Process) GetID() int { return p.command.Process.Pid }
+
 // Signal sends a signal, unless the process has exited.
 func (p *Process) Signal(signal syscall.Signal) { _ = p.command.Process.Signal(signal) }
 

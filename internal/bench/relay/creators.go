@@ -26,7 +26,7 @@ const (
 // publication is the ranges that a creator signs at one time.
 type publication struct {
 	creator int
-	ranges  []block.Range
+	ranges  []*block.HashedRange
 	head    block.ID
 }
 
@@ -34,35 +34,35 @@ type publication struct {
 type creator struct {
 	index        int
 	organization *devnet.Organization
-	rate         float64 // blocks per second
+	share        float64 // of the total rate
 	head         block.ID
 	owedBlocks   float64
 	// targets are the heads of its publications that have been delivered, latest last.
 	targets atomic.Pointer[[]block.ID]
 }
 
-func newCreators(network *devnet.Network, totalRate float64) []*creator {
+func newCreators(network *devnet.Network) []*creator {
 	var creators []*creator
 	var totalWeight float64
 	for index, organization := range network.Organizations {
 		weight := math.Pow(float64(max(index, 1)), -zipfExponent)
-		added := &creator{index: index, organization: organization, rate: weight, head: block.ID{Creator: organization.ID, Hash: network.Roster.NetworkID()}}
+		added := &creator{index: index, organization: organization, share: weight, head: block.ID{Creator: organization.ID, Hash: network.Roster.NetworkID()}}
 		added.targets.Store(new([]block.ID))
 		if creators = append(creators, added); index != realIndex {
 			totalWeight += weight
 		}
 	}
 	for _, each := range creators {
-		each.rate *= totalRate / totalWeight
+		each.share /= totalWeight
 	}
 	return creators
 }
 
 // run publishes once per interval, from a random phase, until ctx ends.
-func (c *creator) run(ctx context.Context, all []*creator, members *roster.Roster, interval time.Duration, deliver func(publication)) error {
+func (c *creator) run(ctx context.Context, all []*creator, members *roster.Roster, interval time.Duration, getTotalRate func(time.Time) float64, deliver func(publication)) error {
 	random := rand.New(rand.NewPCG(uint64(c.index), 0))
 	for next := time.Now().Add(time.Duration(random.Int64N(int64(interval)))); trial.Sleep(ctx, time.Until(next)); next = next.Add(interval) {
-		c.owedBlocks += c.rate * interval.Seconds()
+		c.owedBlocks += c.share * getTotalRate(next) * interval.Seconds()
 		blockCount := int(c.owedBlocks)
 		if c.owedBlocks -= float64(blockCount); blockCount == 0 {
 			continue
@@ -76,8 +76,9 @@ func (c *creator) run(ctx context.Context, all []*creator, members *roster.Roste
 	return nil
 }
 
-func (c *creator) sign(random *rand.Rand, all []*creator, members *roster.Roster, blockCount int) (ranges []block.Range, err error) {
+func (c *creator) sign(random *rand.Rand, all []*creator, members *roster.Roster, blockCount int) (ranges []*block.HashedRange, err error) {
 	var open block.Range
+	var hashes []block.Hash
 	for index := range blockCount {
 		header := block.Header{Creator: c.head.Creator, Sequence: c.head.Sequence + 1, PreviousHash: c.head.Hash}
 		for offset := 0; offset < len(header.Commitment); offset += 8 {
@@ -99,11 +100,16 @@ func (c *creator) sign(random *rand.Rand, all []*creator, members *roster.Roster
 			open = block.Range{Creator: header.Creator, First: header.Sequence, PreviousHash: header.PreviousHash}
 		}
 		open.Bodies, open.Count, c.head = header.AppendBody(open.Bodies), open.Count+1, header.ID()
+		hashes = append(hashes, c.head.Hash)
 		if open.Count == members.Settings().MaxBlocksPerSignature || index == blockCount-1 {
 			if open.Signature, err = block.SignBlock(c.organization.SigningKey, members.NetworkID(), c.head); err != nil {
 				return nil, err
 			}
-			ranges, open = append(ranges, open), block.Range{}
+			hashed, err := block.RestoreHashedRange(open, hashes)
+			if err != nil {
+				return nil, err
+			}
+			ranges, open, hashes = append(ranges, hashed), block.Range{}, nil
 		}
 	}
 	return ranges, nil

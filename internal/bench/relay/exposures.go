@@ -10,6 +10,9 @@ import (
 	"github.com/salvora/blocklace/internal/network"
 )
 
+// lateDelay is the exposure time from which a node counts as behind.
+const lateDelay = time.Second
+
 // exposures times each publication from its delivery until all three nodes
 // expose it. It is safe for concurrent use.
 type exposures struct {
@@ -18,6 +21,8 @@ type exposures struct {
 	isTimed bool
 	delays  histogram.Histogram // in milliseconds
 	err     error
+	// lastLateAt is when the last publication was exposed that took over lateDelay.
+	lastLateAt time.Time
 }
 
 type chainExposures struct {
@@ -60,6 +65,9 @@ func (e *exposures) recordHeads(nodeIndex int, heads block.Frontier, at time.Tim
 			continue // the real organization's own chain
 		}
 		for _, sent := range chain.waiting {
+			if sent.head.Sequence > head.Sequence {
+				break
+			}
 			if sent.head.Sequence == head.Sequence && sent.head != head {
 				e.err = fmt.Errorf("node %d exposes %s, but %s was sent", nodeIndex, head, sent.head)
 			}
@@ -69,9 +77,30 @@ func (e *exposures) recordHeads(nodeIndex int, heads block.Frontier, at time.Tim
 		for ; len(chain.waiting) > 0 && chain.waiting[0].head.Sequence <= everywhere; chain.waiting = chain.waiting[1:] {
 			if sent := chain.waiting[0]; sent.isTimed {
 				e.delays.Add(toMilliseconds(at.Sub(sent.at)), 1)
+				if at.Sub(sent.at) > lateDelay {
+					e.lastLateAt = at
+				}
 			}
 		}
 	}
+}
+
+// getLag returns the age of the oldest publication that some node does not expose.
+func (e *exposures) getLag(now time.Time) (lag time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, chain := range e.chains {
+		if len(chain.waiting) > 0 {
+			lag = max(lag, now.Sub(chain.waiting[0].at))
+		}
+	}
+	return lag
+}
+
+func (e *exposures) summarize() (delays histogram.Summary, lastLateAt time.Time) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.delays.Summarize(), e.lastLateAt
 }
 
 // check returns an error unless all three nodes expose every delivered block, with its hash.

@@ -37,7 +37,7 @@ type NodeReport struct {
 	MemoryMiB float64 `json:"memory_mib"`
 }
 
-// Report is the outcome of a run in which every block was exposed at every node.
+// Report is the outcome of a run.
 type Report struct {
 	Nodes [network.NodeCount]NodeReport `json:"nodes"`
 	// ExposureMs runs from a range's delivery to a simulated peer until the last node exposes it.
@@ -46,6 +46,11 @@ type Report struct {
 	// ReceivedBytesPerBlock includes advertisements and TLS.
 	ReceivedBytesPerBlock  float64 `json:"received_bytes_per_block"`
 	RelayedBlocksPerSecond float64 `json:"relayed_blocks_per_s"`
+	// FetchCount is the number of fetches of packs from the simulated peers, the warm-up included.
+	FetchCount uint64 `json:"fetch_count"`
+	// RecoverySeconds runs from the end of the burst until the last exposure that took over 1 s.
+	RecoverySeconds float64  `json:"recovery_s,omitempty"`
+	Samples         []Sample `json:"samples,omitempty"`
 }
 
 func (b *bench) measure(ctx context.Context, exposures *exposures) (*Report, error) {
@@ -62,10 +67,18 @@ func (b *bench) measure(ctx context.Context, exposures *exposures) (*Report, err
 
 	loadContext, stopLoad := context.WithTimeout(ctx, warmUpTime+b.options.Duration)
 	defer stopLoad()
+	burstStart := time.Now().Add(warmUpTime)
+	burstEnd := burstStart.Add(b.options.BurstDuration)
+	getTotalRate := func(at time.Time) float64 {
+		if b.options.BurstRate > 0 && !at.Before(burstStart) && at.Before(burstEnd) {
+			return b.options.BurstRate
+		}
+		return b.options.Rate
+	}
 	var load errgroup.Group
 	for _, each := range b.peers.creators[realIndex+1:] {
 		load.Go(func() error {
-			return each.run(loadContext, b.peers.creators, b.network.Roster, b.options.PublishInterval, b.peers.deliver)
+			return each.run(loadContext, b.peers.creators, b.network.Roster, b.options.PublishInterval, getTotalRate, b.peers.deliver)
 		})
 	}
 	report := &Report{}
@@ -75,22 +88,29 @@ func (b *bench) measure(ctx context.Context, exposures *exposures) (*Report, err
 	})
 	trial.Sleep(ctx, warmUpTime)
 	exposures.setTimed(true)
+	load.Go(func() error {
+		report.Samples = b.collectSamples(loadContext, exposures)
+		return nil
+	})
 	if err := errors.Join(b.measureCosts(ctx, report), load.Wait(), ctx.Err()); err != nil {
 		return nil, err
 	}
 	for deadline := time.Now().Add(completionTimeout); trial.Sleep(ctx, 100*time.Millisecond) && exposures.check() != nil && time.Now().Before(deadline); {
 	}
-	if err := exposures.check(); err != nil {
-		return nil, err
+	if failure := b.peers.failure.Load(); failure != nil {
+		return nil, fmt.Errorf("store of the simulated peers: %w", *failure)
 	}
-	report.ExposureMs = exposures.delays.Summarize()
-	return report, nil
+	var lastLateAt time.Time
+	report.FetchCount = b.peers.fetchCount.Load()
+	if report.ExposureMs, lastLateAt = exposures.summarize(); b.options.BurstRate > 0 && lastLateAt.After(burstEnd) {
+		report.RecoverySeconds = lastLateAt.Sub(burstEnd).Seconds()
+	}
+	return report, exposures.check()
 }
 
 func (b *bench) measureCosts(ctx context.Context, report *Report) error {
 	var profiler errgroup.Group
-	var startCPUTimes [network.NodeCount]time.Duration
-	for nodeIndex, started := range b.processes {
+	for nodeIndex := range b.processes {
 		status, err := b.client.Node(nodeIndex).GetStatus(ctx, &lacev1.GetStatusRequest{})
 		if err != nil {
 			return err
@@ -99,8 +119,8 @@ func (b *bench) measureCosts(ctx context.Context, report *Report) error {
 		if report.Nodes[nodeIndex].IsLeader && b.options.ProfilePath != "" {
 			profiler.Go(func() error { return b.saveProfile(ctx, nodeIndex) })
 		}
-		startCPUTimes[nodeIndex] = started.GetCPUTime()
 	}
+	startCPUTimes, startBlockCount := b.getCPUTimes(), b.peers.deliveredBlockCount.Load()
 	start, startBytes, startRelayed := time.Now(), b.counters.External.SentBytes.Load(), b.peers.relayedBlockCount.Load()
 	for time.Since(start) < b.options.Duration && trial.Sleep(ctx, 100*time.Millisecond) {
 		for nodeIndex, started := range b.processes {
@@ -111,8 +131,8 @@ func (b *bench) measureCosts(ctx context.Context, report *Report) error {
 	for nodeIndex, started := range b.processes {
 		report.Nodes[nodeIndex].CPUCores = (started.GetCPUTime() - startCPUTimes[nodeIndex]).Seconds() / seconds
 	}
-	if b.options.Rate > 0 {
-		report.ReceivedBytesPerBlock = float64(b.counters.External.SentBytes.Load()-startBytes) / seconds / b.options.Rate
+	if blockCount := b.peers.deliveredBlockCount.Load() - startBlockCount; blockCount > 0 {
+		report.ReceivedBytesPerBlock = float64(b.counters.External.SentBytes.Load()-startBytes) / float64(blockCount)
 	}
 	report.RelayedBlocksPerSecond = float64(b.peers.relayedBlockCount.Load()-startRelayed) / seconds
 	return profiler.Wait()

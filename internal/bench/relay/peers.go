@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/blockstore"
+	"github.com/salvora/blocklace/internal/catchup"
 	"github.com/salvora/blocklace/internal/eventloop"
 	"github.com/salvora/blocklace/internal/network"
 	"github.com/salvora/blocklace/internal/wire"
@@ -17,9 +19,7 @@ const (
 	// advertiseLag is how long after its delivery a publication is advertised
 	// and pointed to, as if it took a longer path to the other peers.
 	advertiseLag = 30 * time.Millisecond
-	// retainedCount is the number of publications per creator that a late subscription can get.
-	retainedCount = 100
-	headCount     = 4
+	headCount    = 4
 
 	nearDistance, farDistance = 30, 60
 )
@@ -33,12 +33,16 @@ type peers struct {
 	creators      []*creator
 	peerCount     int
 	links         []*peerLink
-	retained      [][]publication
-	advertised    []block.ID
+	// The peers share one store, in memory, from which they replay ranges and serve packs.
+	store      *blockstore.Store
+	server     *catchup.Server
+	stored     []uint64 // the last sequence of each creator
+	advertised []block.ID
 	// record is told when each publication is handed to the links.
 	record func(publication, time.Time)
 
-	relayedBlockCount atomic.Uint64
+	deliveredBlockCount, relayedBlockCount, fetchCount atomic.Uint64
+	failure                                            atomic.Pointer[error] // of the store
 }
 
 // peerLink is a simulated node's link to a real one.
@@ -47,7 +51,7 @@ type peerLink struct {
 	peerIndex     int
 	remoteIndexes []int // by creator; nil before the real node's Members
 	sentSequences []uint64
-	isSubscribed  []bool
+	subscriptions []subscription
 	headPosition  int
 	unsent        []byte
 	flush         *eventloop.Trigger
@@ -62,7 +66,7 @@ type peerHandler struct {
 
 func (h peerHandler) HandleOpen(link network.Link) {
 	h.loop.Post(func() {
-		opened := &peerLink{Link: link, peerIndex: h.peerIndex, sentSequences: make([]uint64, len(h.creators)), isSubscribed: make([]bool, len(h.creators))}
+		opened := &peerLink{Link: link, peerIndex: h.peerIndex, sentSequences: make([]uint64, len(h.creators)), subscriptions: make([]subscription, len(h.creators))}
 		opened.flush = eventloop.NewTrigger(h.loop, h.flushInterval, func() {
 			if len(opened.unsent) > 0 {
 				link.Send(opened.unsent)
@@ -84,6 +88,7 @@ func (h peerHandler) HandleReadable(link network.Link) { h.withLink(link, h.rece
 func (h peerHandler) HandleClose(link network.Link) {
 	h.withLink(link, func(closed *peerLink) {
 		closed.isClosed = true
+		h.server.RemoveLink(link)
 		h.links = slices.DeleteFunc(h.links, func(open *peerLink) bool { return open.isClosed })
 	})
 }
@@ -117,14 +122,20 @@ func (p *peers) receive(link *peerLink) {
 			case *wire.Members:
 				p.handleMembers(link, message.IDs)
 			case *wire.Subscribe:
-				link.isSubscribed[message.Creator] = true
-				for _, past := range p.retained[message.Creator] {
-					if past.head.Sequence > message.After {
-						link.sendPublication(past)
-					}
-				}
+				link.subscriptions[message.Creator].isActive, link.subscriptions[message.Creator].cursor = true, message.After
 			case *wire.Unsubscribe:
-				link.isSubscribed[message.Creator] = false
+				link.subscriptions[message.Creator].isActive = false
+			case *wire.Progress:
+				for _, entry := range message.Entries {
+					link.subscriptions[entry.Creator].advertised += entry.Increase
+				}
+			case *wire.FetchRequest:
+				p.fetchCount.Add(1)
+				p.server.HandleRequest(link.Link, message)
+			case *wire.FetchCredit:
+				p.server.HandleCredit(link.Link, message)
+			case *wire.FetchCancel:
+				p.server.HandleCancel(link.Link, message)
 			case *wire.Range:
 				p.relayedBlockCount.Add(uint64(message.Range.Count))
 			}
@@ -180,30 +191,4 @@ func (p *peers) advertise(link *peerLink) {
 		interval = standbyAdvertiseInterval
 	}
 	p.loop.PostAfter(interval, func() { p.advertise(link) })
-}
-
-func (l *peerLink) sendPublication(published publication) {
-	for _, signed := range published.ranges {
-		l.send(&wire.Range{Range: signed})
-	}
-}
-
-// deliver sends a publication to the real nodes that have subscribed to its creator.
-func (p *peers) deliver(published publication) {
-	p.loop.Post(func() {
-		p.record(published, p.loop.Now())
-		retained := p.retained[published.creator]
-		p.retained[published.creator] = append(retained[max(0, len(retained)-retainedCount+1):], published)
-		for _, link := range p.links {
-			if link.isSubscribed[published.creator] {
-				link.sendPublication(published)
-			}
-		}
-		p.loop.PostAfter(advertiseLag, func() {
-			if published.head.Sequence > p.advertised[published.creator].Sequence {
-				p.advertised[published.creator] = published.head
-				p.creators[published.creator].addTarget(published.head)
-			}
-		})
-	})
 }

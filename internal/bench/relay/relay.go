@@ -16,9 +16,13 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/client"
 	"github.com/salvora/blocklace/internal/bench/process"
+	"github.com/salvora/blocklace/internal/blockstore"
+	"github.com/salvora/blocklace/internal/catchup"
 	"github.com/salvora/blocklace/internal/config"
 	"github.com/salvora/blocklace/internal/devnet"
 	"github.com/salvora/blocklace/internal/eventloop"
@@ -33,6 +37,8 @@ const (
 	peerCount         = 20
 	// realIndex is the organization with real nodes. Its peers follow it.
 	realIndex = 0
+	// packJobLimit is how many packs the peers together build at once.
+	packJobLimit = 3
 )
 
 // Options configures a run.
@@ -42,6 +48,11 @@ type Options struct {
 	Directory string
 	// Rate is the simulated members' total, and AppendRate the real one's, in blocks per second.
 	Rate, AppendRate float64
+	// BurstRate, unless it is 0, replaces Rate during the first BurstDuration of the measured time.
+	BurstRate     float64
+	BurstDuration time.Duration
+	// SampleInterval, unless it is 0, is the period of Report.Samples.
+	SampleInterval time.Duration
 	// Duration is the measured time, which follows a warm-up.
 	Duration time.Duration
 	// PublishInterval and FlushInterval apply to real and simulated nodes alike.
@@ -64,6 +75,7 @@ type bench struct {
 }
 
 // Run starts the nodes and peers, applies the load and checks that every node ends with every block.
+// It returns a report, besides the error, if only that check fails.
 func Run(ctx context.Context, options Options) (*Report, error) {
 	b := &bench{options: options}
 	loop := eventloop.Start()
@@ -137,10 +149,17 @@ func (b *bench) configureNode(settings *config.Config, nodeIndex int) {
 // startPeers starts a transport per simulated node. Having no endpoints, they dial.
 func (b *bench) startPeers(loop eventloop.Loop, exposures *exposures) error {
 	members, target := b.network.Roster, b.network.Organizations[realIndex]
-	b.peers = &peers{
-		loop: loop, flushInterval: b.options.FlushInterval, creators: newCreators(b.network, b.options.Rate), peerCount: peerCount,
-		retained: make([][]publication, organizationCount), advertised: make([]block.ID, organizationCount), record: exposures.recordDelivery,
+	store, err := blockstore.Open(blockstore.Options{FS: vfs.NewMem(), Directory: "graph", NetworkID: members.NetworkID()})
+	if err != nil {
+		return err
 	}
+	b.peers = &peers{
+		loop: loop, flushInterval: b.options.FlushInterval, creators: newCreators(b.network), peerCount: peerCount,
+		stored: make([]uint64, organizationCount), advertised: make([]block.ID, organizationCount), record: exposures.recordDelivery,
+		store: store, server: catchup.NewServer(loop, store.Committed(), members.Settings(), packJobLimit, slog.Default()),
+	}
+	loop.Post(b.peers.serve)
+	loop.Post(b.peers.syncStore)
 	for peerIndex := range peerCount {
 		organization := b.network.Organizations[realIndex+1+peerIndex]
 		for nodeIndex := range network.NodeCount {
