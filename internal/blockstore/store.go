@@ -68,6 +68,7 @@ type Options struct {
 type Store struct {
 	files        *fileSet
 	directories  *directoryCache
+	samples      sampleCache
 	networkID    block.Hash
 	segmentBytes int64
 	logger       *slog.Logger

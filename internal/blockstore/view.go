@@ -2,7 +2,6 @@ package blockstore
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -80,16 +79,7 @@ func (v View) HashAt(creator block.MemberID, sequence uint64) (block.Hash, error
 	if isKnown || err != nil {
 		return hash, err
 	}
-	stored, err := v.ReadRangeAt(creator, sequence)
-	if err != nil {
-		return hash, err
-	}
-	hashed, err := block.HashRange(stored.Range)
-	if err != nil {
-		return hash, fmt.Errorf("hash the range of block %d of %s: %w", sequence, creator, err)
-	}
-	hash, _ = hashed.HashAt(sequence)
-	return hash, nil
+	return v.computeHash(creator, sequence)
 }
 
 // Contains reports whether a block is held on any branch. The ID that Head
