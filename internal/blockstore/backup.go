@@ -35,7 +35,7 @@ func (s *Store) backUpSegment(writeFile func(name string, data []byte) error, nu
 		return err
 	}
 	logData := make([]byte, logBytes)
-	if err := s.readLog(logData, position{segment: number}); err != nil {
+	if err := s.readLog(logData, position{segment: number}, sequentialAccess); err != nil {
 		return err
 	}
 	s.files.appendHeader(logData[:0], logFile)

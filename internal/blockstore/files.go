@@ -91,6 +91,20 @@ func parseFileName(name string) (fileID, bool) {
 	return fileID{}, false
 }
 
+// accessPattern selects one of a file's two read handles. The kernel's read-ahead,
+// which can be megabytes, serves scans and only delays the lookup of one block.
+type accessPattern uint8
+
+const (
+	sequentialAccess accessPattern = iota
+	randomAccess
+)
+
+type handleKey struct {
+	id      fileID
+	pattern accessPattern
+}
+
 // fileSet is a store's directory, with a bounded cache of read handles.
 type fileSet struct {
 	fs        vfs.FS
@@ -98,7 +112,7 @@ type fileSet struct {
 	networkID block.Hash
 
 	mu       sync.Mutex
-	handles  *lruCache[fileID, *readHandle]
+	handles  *lruCache[handleKey, *readHandle]
 	isClosed bool
 }
 
@@ -117,7 +131,7 @@ func (h *readHandle) release() {
 func newFileSet(fileSystem vfs.FS, directory string, networkID block.Hash) *fileSet {
 	return &fileSet{
 		fs: fileSystem, directory: directory, networkID: networkID,
-		handles: newLRUCache[fileID](maxOpenFiles, (*readHandle).release),
+		handles: newLRUCache[handleKey](maxOpenFiles, (*readHandle).release),
 	}
 }
 
@@ -148,20 +162,24 @@ func (f *fileSet) checkHeader(id fileID, data []byte) error {
 	return nil
 }
 
-func (f *fileSet) acquireHandle(id fileID) (*readHandle, error) {
+func (f *fileSet) acquireHandle(key handleKey) (*readHandle, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.isClosed {
 		return nil, ErrClosed
 	}
-	handle, ok := f.handles.get(id)
+	handle, ok := f.handles.get(key)
 	if !ok {
-		file, err := f.fs.Open(f.getPath(id))
+		var options []vfs.OpenOption
+		if key.pattern == randomAccess {
+			options = append(options, vfs.RandomReadsOption)
+		}
+		file, err := f.fs.Open(f.getPath(key.id), options...)
 		if err != nil {
 			return nil, err
 		}
 		handle = &readHandle{file: file, referenceCount: 1}
-		f.handles.put(id, handle, 1)
+		f.handles.put(key, handle, 1)
 	}
 	handle.referenceCount++
 	return handle, nil
@@ -169,8 +187,8 @@ func (f *fileSet) acquireHandle(id fileID) (*readHandle, error) {
 
 // readAt fills dst. Bytes past the end of the file, or of a missing file, read
 // as zeros and so fail their checksum like any other loss.
-func (f *fileSet) readAt(id fileID, dst []byte, offset int64) error {
-	handle, err := f.acquireHandle(id)
+func (f *fileSet) readAt(id fileID, dst []byte, offset int64, pattern accessPattern) error {
+	handle, err := f.acquireHandle(handleKey{id, pattern})
 	if errors.Is(err, fs.ErrNotExist) {
 		clear(dst)
 		return nil
@@ -197,7 +215,7 @@ func (f *fileSet) readAll(id fileID) ([]byte, error) {
 		return nil, fmt.Errorf("stat %s: %w", id, err)
 	}
 	data := make([]byte, info.Size())
-	return data, f.readAt(id, data, 0)
+	return data, f.readAt(id, data, 0, sequentialAccess)
 }
 
 func (f *fileSet) create(id fileID) (vfs.File, error) { return f.createFile(f.getPath(id)) }
@@ -279,7 +297,8 @@ func (f *fileSet) syncDirectory() error { return durable.SyncDirectory(f.fs, f.d
 func (f *fileSet) dropHandle(id fileID) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.handles.remove(id)
+	f.handles.remove(handleKey{id, sequentialAccess})
+	f.handles.remove(handleKey{id, randomAccess})
 }
 
 func (f *fileSet) close() {

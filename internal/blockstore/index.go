@@ -161,7 +161,7 @@ func stripSection(data []byte, segmentNumber uint32, offset int) ([]byte, error)
 
 func (f *fileSet) readDirectory(segmentNumber uint32) (*directory, error) {
 	id, data := fileID{segmentNumber, indexFile}, make([]byte, directoryReadBytes)
-	if err := f.readAt(id, data, 0); err != nil {
+	if err := f.readAt(id, data, 0, randomAccess); err != nil {
 		return nil, err
 	}
 	if err := f.checkHeader(id, data); errors.Is(err, ErrCorrupt) {
@@ -176,7 +176,7 @@ func (f *fileSet) readDirectory(segmentNumber uint32) (*directory, error) {
 	getField := func(index int) int { return int(binary.LittleEndian.Uint32(summary[4*index:])) }
 	rows := make([]byte, getField(0)*directoryRowBytes+checksumBytes)
 	if copy(rows, data[directoryOffset:]) < len(rows) {
-		if err := f.readAt(id, rows, directoryOffset); err != nil {
+		if err := f.readAt(id, rows, directoryOffset, randomAccess); err != nil {
 			return nil, err
 		}
 	}
@@ -194,7 +194,7 @@ func (f *fileSet) readCheckpoint(segmentNumber uint32) (*graph, error) {
 	}
 	id, offset := fileID{segmentNumber, indexFile}, d.getForkTable().offset+d.forkEntryCount*forkEntryBytes
 	data := make([]byte, d.checkpointBytes+checksumBytes)
-	if err := f.readAt(id, data, int64(offset)); err != nil {
+	if err := f.readAt(id, data, int64(offset), sequentialAccess); err != nil {
 		return nil, err
 	}
 	if data, err = stripSection(data, segmentNumber, offset); err != nil {
@@ -216,12 +216,12 @@ type table[E any] struct {
 
 // visit calls yield for the elements from start up to but excluding end, until it
 // returns false.
-func (t table[E]) visit(f *fileSet, start, end int, yield func(E) bool) error {
+func (t table[E]) visit(f *fileSet, start, end int, pattern accessPattern, yield func(E) bool) error {
 	if start >= end {
 		return nil
 	}
 	offset, data := t.offset+start*t.elementBytes, make([]byte, (end-start)*t.elementBytes)
-	if err := f.readAt(fileID{t.segment, indexFile}, data, int64(offset)); err != nil {
+	if err := f.readAt(fileID{t.segment, indexFile}, data, int64(offset), pattern); err != nil {
 		return err
 	}
 	for ; len(data) > 0; data, offset = data[t.elementBytes:], offset+t.elementBytes {
@@ -247,7 +247,7 @@ func (t table[E]) search(f *fileSet, start, end int, isAtOrAfter func(E) bool) (
 			low = (start + high) / 2
 			limit = low + 1
 		}
-		err = t.visit(f, low, limit, func(element E) bool {
+		err = t.visit(f, low, limit, randomAccess, func(element E) bool {
 			if isAtOrAfter(element) {
 				found, high = element, low
 				return false

@@ -234,7 +234,7 @@ func (v View) getRecentHash(creator block.MemberID, sequence uint64) (hash block
 }
 
 // readLog fills dst from a segment's log, including its buffered end.
-func (s *Store) readLog(dst []byte, from position) error {
+func (s *Store) readLog(dst []byte, from position, pattern accessPattern) error {
 	s.mu.RLock()
 	if active := s.recent[len(s.recent)-1]; active.number == from.segment {
 		bufferOffset := int(active.size) - len(s.buffer)
@@ -247,14 +247,14 @@ func (s *Store) readLog(dst []byte, from position) error {
 	if len(dst) == 0 {
 		return nil
 	}
-	return s.files.readAt(fileID{from.segment, logFile}, dst, int64(from.offset))
+	return s.files.readAt(fileID{from.segment, logFile}, dst, int64(from.offset), pattern)
 }
 
 // readRecord reads and verifies one record.
 func (s *Store) readRecord(at location) (record, error) {
 	var result record
 	start, data := position{at.segment, at.offset}, make([]byte, at.length)
-	if err := s.readLog(data, start); err != nil {
+	if err := s.readLog(data, start, randomAccess); err != nil {
 		return result, err
 	}
 	if !result.decode(data, start) {

@@ -104,7 +104,7 @@ func (s *Scanner) selectFromIndex() error {
 		if d.segment < s.firstForkSegment {
 			return nil
 		}
-		return d.getForkTable().visit(store.files, 0, d.forkEntryCount, func(e forkEntry) bool {
+		return d.getForkTable().visit(store.files, 0, d.forkEntryCount, sequentialAccess, func(e forkEntry) bool {
 			if e.offset >= from {
 				s.selectFork(&e)
 			}
@@ -128,7 +128,7 @@ func (s *Scanner) selectFromRow(d *directory, r directoryRow) error {
 	}
 	// Each entry covers at least one block, which bounds how many can be selected.
 	start := r.end - int(min(r.headSequence-held, uint64(r.end-r.start)))
-	return entries.visit(files, start, r.end, func(e entry) bool {
+	return entries.visit(files, start, r.end, sequentialAccess, func(e entry) bool {
 		if e.last > held && e.offset >= s.cursor.offset {
 			s.selected = append(s.selected, e.extent)
 		}

@@ -83,7 +83,7 @@ func (s *Store) scrubNext(at *position, end position, maxBytes int64) (int64, er
 // scrubMetadata checks the log's header and a sealed segment's other files.
 func (s *Store) scrubMetadata(number uint32, isSealed bool, logBytes uint32) (int64, error) {
 	id, header := fileID{number, logFile}, make([]byte, fileHeaderBytes)
-	err := s.files.readAt(id, header, 0)
+	err := s.files.readAt(id, header, 0, sequentialAccess)
 	if err == nil {
 		err = s.files.checkHeader(id, header)
 	}
@@ -134,8 +134,8 @@ func (f *fileSet) verifyIndex(number uint32) (int, error) {
 	}
 	_, err = f.readCheckpoint(number)
 	return d.getForkTable().offset + d.forkEntryCount*forkEntryBytes + d.checkpointBytes, errors.Join(err,
-		d.getEntryTable().visit(f, 0, d.entryCount, func(entry) bool { return true }),
-		d.getForkTable().visit(f, 0, d.forkEntryCount, func(forkEntry) bool { return true }))
+		d.getEntryTable().visit(f, 0, d.entryCount, sequentialAccess, func(entry) bool { return true }),
+		d.getForkTable().visit(f, 0, d.forkEntryCount, sequentialAccess, func(forkEntry) bool { return true }))
 }
 
 // scrubRecords checks the records that start in the next maxBytes before limit.
@@ -144,7 +144,7 @@ func (s *Store) scrubRecords(at *position, limit uint32, maxBytes int64) (int64,
 	start := at.offset
 	stepBytes := uint32(min(maxBytes, maxReadBytes, int64(limit-start)))
 	data := make([]byte, min(stepBytes+maxRecordBytes, limit-start))
-	if err := s.readLog(data, *at); err != nil {
+	if err := s.readLog(data, *at, sequentialAccess); err != nil {
 		return 0, err
 	}
 	var decoded record
