@@ -117,7 +117,7 @@ func New(options Options) (*Server, error) {
 		Options:    options,
 		view:       view,
 		accessLog:  accessLog,
-		references: feed.OpenReferenceIndex(filepath.Join(options.Directory, "references"), view, options.Logger),
+		references: feed.OpenReferenceIndex(filepath.Join(options.Directory, feed.ReferenceDirectoryName), view, options.Logger),
 		limits:     newMemoryLimits(),
 	}}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())

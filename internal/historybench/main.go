@@ -16,6 +16,7 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"os/signal"
 
@@ -37,6 +38,8 @@ const workloadFormat = `{
 	"streams": [], "limits": []
 }`
 
+const basePort = 12000
+
 type options struct {
 	testbed                          testbed.Options
 	blockCount, backlogCount         uint64
@@ -47,7 +50,6 @@ func main() {
 	var o options
 	flag.StringVar(&o.testbed.Directory, "directory", os.TempDir(), "directory below which the nodes' files go, 36 bytes per block")
 	flag.StringVar(&o.testbed.LacePath, "lace", "", "path of the lace binary (default: beside this one, or built from the current module)")
-	flag.IntVar(&o.testbed.Placement.BasePort, "base-port", 12000, "first of 25 ports")
 	flag.Uint64Var(&o.blockCount, "blocks", 20_000_000, "stored blocks, the backlog included")
 	flag.Uint64Var(&o.backlogCount, "backlog", 13_000_000, "blocks that the returning organization lacks")
 	flag.IntVar(&o.coreCount, "cores", 4, "cores of each of the six nodes, or 0 to share all")
@@ -79,7 +81,9 @@ func run(ctx context.Context, o options, report func(roundResult) error) (err er
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(o.testbed.Directory)) }()
-	o.testbed.Placement.Hosts, o.testbed.SkipsInspection = []string{"127.0.0.1"}, true
+	// A random loopback address keeps concurrent runs apart.
+	host := fmt.Sprintf("127.%d.%d.1", 128+rand.N(127), rand.N(256))
+	o.testbed.Placement, o.testbed.SkipsInspection = testbed.Placement{Hosts: []string{host}, BasePort: basePort}, true
 	network, err := testbed.New(ctx, t, result.Settings{}, o.testbed, slog.Default())
 	if err != nil {
 		return err

@@ -31,9 +31,11 @@ type roundResult struct {
 	BlockCount uint64 `json:"blocks"`
 	// The catch-up runs from the end of the partition until all three nodes expose the backlog.
 	CatchUpMS int64 `json:"catch_up_ms"`
-	// SentMB crossed between the organizations, and all six nodes read DiskReadMB.
-	SentMB     int64 `json:"sent_mb"`
-	DiskReadMB int64 `json:"disk_read_mb"`
+	// SentMB crossed between the organizations. The others are each organization's reads from
+	// disk meanwhile, which include the scrub of its own chain.
+	SentMB         int64 `json:"sent_mb"`
+	SenderReadMB   int64 `json:"sender_read_mb"`
+	ReceiverReadMB int64 `json:"receiver_read_mb"`
 	// CatchUpMemoryMiB is the peak of any node, and MemoryMiB that of the restarted one.
 	CatchUpMemoryMiB int64 `json:"catch_up_mib"`
 	// RestartMS runs from the start of a killed node until it is ready and exposes every block.
@@ -133,16 +135,19 @@ func (b *benchmark) measureCatchUp(ctx context.Context, measured *roundResult) e
 		counters, counterErr := n.ReadCounters(ctx)
 		sentBytes, err = sentBytes+counters[testbed.PeerBytes], errors.Join(err, counterErr)
 	}
-	measured.SentMB, measured.DiskReadMB = int64(sentBytes/1e6), (readAfter-readBefore)/1e6
+	measured.SentMB = int64(sentBytes / 1e6)
+	measured.ReceiverReadMB, measured.SenderReadMB = (readAfter[0]-readBefore[0])/1e6, (readAfter[1]-readBefore[1])/1e6
 	return err
 }
 
-func (b *benchmark) sumDiskReadBytes() (total int64, err error) {
+// sumDiskReadBytes returns the total of each organization.
+func (b *benchmark) sumDiskReadBytes() (totals [2]int64, err error) {
 	for _, n := range b.network.Nodes {
 		byteCount, readErr := n.GetDiskReadBytes()
-		total, err = total+byteCount, errors.Join(err, readErr)
+		totals[n.ID.Organization] += byteCount
+		err = errors.Join(err, readErr)
 	}
-	return total, err
+	return totals, err
 }
 
 func (b *benchmark) measureRestart(ctx context.Context, measured *roundResult) error {

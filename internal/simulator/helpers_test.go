@@ -81,7 +81,7 @@ func (o *Organization) loadRanges(ranges []block.Range) {
 func (n *Node) loadRanges(ranges []block.Range) {
 	s := n.simulation
 	n.Kill()
-	store, err := blockstore.Open(blockstore.Options{FS: n.Disk.FS(), Directory: dataDirectory + datadir.Graph, NetworkID: s.keys.ID})
+	store, err := blockstore.Open(blockstore.Options{FS: n.Disk.FS(), Directory: dataDirectory + datadir.Graph, NetworkID: s.keys.ID, SegmentBytes: s.config.SegmentBytes})
 	s.check(n, err)
 	for _, signed := range ranges {
 		hashed, err := block.HashRange(signed)
