@@ -125,7 +125,7 @@ func (s *Store) hashBetweenSamples(sampled *sampledRange, sequence uint64) (hash
 	start, end := &sampled.samples[index], &sampled.samples[index+1]
 	run := block.Range{Creator: sampled.creator, First: sampled.first + index*sampleInterval, PreviousHash: start.previousHash}
 	run.Count, run.Bodies = int(min(sampleInterval, sampled.last+1-run.First)), make([]byte, end.offset-start.offset)
-	if s.readLog(run.Bodies, position{sampled.segment, start.offset}) != nil {
+	if s.readLog(run.Bodies, position{sampled.segment, start.offset}, randomAccess) != nil {
 		return hash, false
 	}
 	hashed, err := block.HashRange(run)
