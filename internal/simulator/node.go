@@ -89,6 +89,8 @@ func (n *Node) Start() {
 		Bootstrap: true, SegmentBytes: s.config.SegmentBytes, CheckpointBytes: s.config.CheckpointBytes, RedundantEntry: s.config.RedundantEntry,
 		OnFailure:   func(err error) { s.Clock.Schedule(0, func() { n.handleFailure(started, err) }) },
 		UpdatePeers: n.updatePeers,
+		// Every run covers both sequential and concurrent pack jobs.
+		PackJobLimit: 1 + n.peer.NodeIndex,
 	})
 	if !n.isPoweredOn {
 		started.killLoops() // stopped in the middle of Open
