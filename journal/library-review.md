@@ -40,6 +40,8 @@ Ten minutes each, on a busy machine. None found a failure, apart from the Raft p
 | `transport.FuzzFrameDecoder` | 1.8 million |
 | `ownchain.FuzzDecodeEntry` | 2.9 million |
 | `block.FuzzRange` | 5.8 million |
+| `block.FuzzEquivocationProof` | 5.5 million |
+| `roster.FuzzUpdate` | 4.9 million |
 | `sequencer.FuzzClusterMessage`, after the fix, four workers | 1.1 million |
 
 By default Go minimizes each new input for up to 60 s, during which a single worker stood still. These runs set
