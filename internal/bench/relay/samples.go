@@ -6,6 +6,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/internal/bench/testbed"
 	"github.com/salvora/blocklace/internal/bench/trial"
 	"github.com/salvora/blocklace/internal/network"
@@ -21,6 +22,8 @@ type Sample struct {
 	MemoryMiB  [network.NodeCount]int64   `json:"memory_mib"`
 	Goroutines [network.NodeCount]int     `json:"goroutines"`
 	OpenFiles  [network.NodeCount]int     `json:"open_files"`
+	// Counters are those of GetStatus.
+	Counters [network.NodeCount]map[string]uint64 `json:"counters"`
 }
 
 // collectSamples samples once per SampleInterval until ctx ends.
@@ -36,6 +39,8 @@ func (b *bench) collectSamples(ctx context.Context, exposures *exposures) (sampl
 			// A count that cannot be read stays 0.
 			files, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", started.GetID()))
 			sample.OpenFiles[nodeIndex] = len(files)
+			status, _ := b.client.Node(nodeIndex).GetStatus(ctx, &lacev1.GetStatusRequest{})
+			sample.Counters[nodeIndex] = status.GetCounters()
 			stacks, _ := testbed.Download(ctx, fmt.Sprintf("http://%s/debug/pprof/goroutine?debug=1", b.pprofAddresses[nodeIndex]))
 			_, _ = fmt.Sscanf(string(stacks), "goroutine profile: total %d", &sample.Goroutines[nodeIndex])
 		}
