@@ -2,9 +2,9 @@ package block
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"sync"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
@@ -32,16 +32,16 @@ const (
 
 // NewVerifier returns the verifier for a network.
 func NewVerifier(networkID Hash, rule SignatureRule) Verifier {
-	return &verifier{networkID: networkID, rule: rule, keys: map[PublicKey]*voi.ExpandedPublicKey{}}
+	return &verifier{networkID: networkID, rule: rule, keys: map[PublicKey]*expandedKey{}}
 }
 
 type verifier struct {
 	networkID Hash
 	rule      SignatureRule
-	batches   sync.Pool // of *voi.BatchVerifier
+	batches   sync.Pool // of *signatureBatch
 
 	mutex sync.RWMutex
-	keys  map[PublicKey]*voi.ExpandedPublicKey // keys that passed Validate
+	keys  map[PublicKey]*expandedKey // keys that passed Validate
 }
 
 func (v *verifier) Verify(checks []SignatureCheck) []bool {
@@ -60,7 +60,7 @@ func (v *verifier) Verify(checks []SignatureCheck) []bool {
 		switch {
 		case key == nil:
 		case v.rule == RuleZIP215:
-			results[i] = voi.VerifyExpandedWithOptions(key, message, check.Signature[:], zip215Options)
+			results[i] = voi.VerifyExpandedWithOptions(key.single, message, check.Signature[:], zip215Options)
 		default:
 			results[i] = ed25519.Verify(check.Key[:], message, check.Signature[:])
 		}
@@ -70,37 +70,47 @@ func (v *verifier) Verify(checks []SignatureCheck) []bool {
 
 // verifyBatch reports whether all checks are valid under RuleZIP215.
 func (v *verifier) verifyBatch(checks []SignatureCheck) bool {
-	batch, ok := v.batches.Get().(*voi.BatchVerifier)
+	batch, ok := v.batches.Get().(*signatureBatch)
 	if !ok {
-		batch = voi.NewBatchVerifier()
+		batch = &signatureBatch{}
 	}
-	defer func() { v.batches.Put(batch.Reset()) }()
+	defer v.batches.Put(batch)
+	batch.reset(len(checks))
 	message := make([]byte, 0, signedMessageSize)
 	for i := range checks {
 		key := v.expandKey(checks[i].Key)
-		if key == nil {
+		message = appendSignedMessage(message[:0], v.networkID, checks[i].ID)
+		if key == nil || !batch.add(key, message, &checks[i].Signature) {
 			return false
 		}
-		message = appendSignedMessage(message[:0], v.networkID, checks[i].ID)
-		batch.AddExpandedWithOptions(key, message, checks[i].Signature[:], zip215Options)
 	}
-	// The random coefficients do not affect the result, except with probability 2^-128.
-	return batch.VerifyBatchOnly(rand.Reader)
+	return batch.verify()
 }
 
-// expandKey returns the decompressed key with its multiplication table, or nil
-// if the key is invalid.
-func (v *verifier) expandKey(key PublicKey) *voi.ExpandedPublicKey {
+// expandedKey is a valid key with multiplication tables for single and for batch verification.
+type expandedKey struct {
+	encoding PublicKey
+	single   *voi.ExpandedPublicKey
+	point    *curve.ExpandedEdwardsPoint
+}
+
+// expandKey returns nil if the key is invalid.
+func (v *verifier) expandKey(key PublicKey) *expandedKey {
 	v.mutex.RLock()
 	expanded := v.keys[key]
 	v.mutex.RUnlock()
 	if expanded != nil || key.Validate() != nil {
 		return expanded
 	}
-	expanded, err := voi.NewExpandedPublicKey(append([]byte(nil), key[:]...))
+	single, err := voi.NewExpandedPublicKey(append([]byte(nil), key[:]...))
 	if err != nil {
 		return nil
 	}
+	point, err := curve.NewEdwardsPoint().SetCompressedY(new(curve.CompressedEdwardsY(key)))
+	if err != nil {
+		return nil
+	}
+	expanded = &expandedKey{encoding: key, single: single, point: curve.NewExpandedEdwardsPoint(point)}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if len(v.keys) >= maxCachedKeys {
