@@ -14,7 +14,7 @@ const (
 	// maxHashCount (80 MiB) is 5.8 s at 450,000.
 	minHashCount = 1 << 18
 	maxHashCount = 10 * minHashCount
-	// bulkHashCount (24 MiB) is the bound while groups of at least bulkGroupBlockCount
+	// bulkHashCount (24 MiB) bounds growth while groups of at least bulkGroupBlockCount
 	// arrive. They are a backlog's packs, whose arrival rate says nothing of their age.
 	bulkHashCount       = 3 * minHashCount
 	bulkGroupBlockCount = 1 << 14
@@ -56,7 +56,7 @@ func (r *hashRing) appendChunk(storedAt int64) {
 	added := hashChunk{storedAt: storedAt}
 	maxCount := uint64(maxHashCount)
 	if r.isBulk {
-		maxCount = bulkHashCount
+		maxCount = max(bulkHashCount, r.getCount()) // a node that fell behind at a high rate still needs them
 	}
 	for r.getCount() >= maxCount || r.getCount() >= minHashCount && storedAt-r.chunks[0].storedAt > int64(hashRetention) {
 		added.hashes, r.chunks[0].hashes = r.chunks[0].hashes, nil

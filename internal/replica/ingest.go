@@ -33,6 +33,13 @@ func (r *Replica) stageRange(sender *connection, signed block.Range) error {
 	if err := r.options.Roster.CheckRange(&signed); err != nil {
 		return err
 	}
+	// A node that has fallen behind gets many ranges after a gap, and must not spend its CPU on them.
+	if signed.First-1 > max(r.gate.Tail(signed.Creator).Sequence, r.stagedTails[creator]) {
+		if sender != nil {
+			sender.neighbor.RecordClaim(creator, signed.Last(), r.options.Loop.Now())
+		}
+		return nil
+	}
 	hashed, err := block.HashRange(signed)
 	if membership.IsUndecidable(err) {
 		return nil
@@ -40,6 +47,7 @@ func (r *Replica) stageRange(sender *connection, signed block.Range) error {
 		return err
 	}
 	r.staged = append(r.staged, stagedRange{sender: sender, creator: creator, hashed: hashed})
+	r.stagedTails[creator] = max(r.stagedTails[creator], signed.Last())
 	return nil
 }
 
@@ -66,6 +74,7 @@ func (r *Replica) admitStaged(now time.Time) {
 		r.recordImpliedClaims(&r.staged[index], now)
 	}
 	clear(r.staged)
+	clear(r.stagedTails)
 	r.staged = r.staged[:0]
 }
 
@@ -74,15 +83,11 @@ func (r *Replica) admitStaged(now time.Time) {
 func (r *Replica) verifyStaged() {
 	checks := make([]block.SignatureCheck, 0, len(r.staged))
 	checked := make([]*stagedRange, 0, len(r.staged))
-	stagedTails := map[int]uint64{}
 	for index := range r.staged {
 		staged := &r.staged[index]
-		// Duplicates, and ranges after a gap, are dropped: a node that has fallen behind gets many.
-		tail := r.gate.Tail(staged.hashed.Creator).Sequence
-		if staged.hashed.Last() <= tail || staged.hashed.First-1 > max(tail, stagedTails[staged.creator]) {
-			continue
+		if staged.hashed.Last() <= r.gate.Tail(staged.hashed.Creator).Sequence {
+			continue // a duplicate or a conflict, whose proof is verified separately
 		}
-		stagedTails[staged.creator] = max(stagedTails[staged.creator], staged.hashed.Last())
 		if credential, err := r.gate.FindCredential(staged.hashed); err == nil {
 			checks, checked = append(checks, makeCheck(staged.hashed, credential.Key)), append(checked, staged)
 		}

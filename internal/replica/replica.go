@@ -82,6 +82,7 @@ type Replica struct {
 	server      *catchup.Server
 	connections []*connection
 	staged      []stagedRange
+	stagedTails map[int]uint64 // the last staged sequence, by creator
 	recovery    recovery
 	restorer    restorer
 	barred      barredMembers
@@ -117,6 +118,7 @@ func New(options Options) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.stagedTails = map[int]uint64{}
 	r.recovery.firstDisagreements = map[block.MemberID]time.Time{}
 	settings := options.Roster.Settings()
 	r.trigger = eventloop.NewTrigger(options.Loop, options.FlushInterval, r.step)

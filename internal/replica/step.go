@@ -46,6 +46,9 @@ func (r *Replica) step() {
 		}
 	}
 	r.admitStaged(now)
+	if hasBacklog {
+		r.table.RecordBacklog(now)
+	}
 	r.table.Repair(now)
 	r.updateBarredDigest()
 	isBusy := r.fetcher.Advance(now)

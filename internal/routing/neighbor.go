@@ -56,12 +56,13 @@ type Neighbor struct {
 	routes    []route
 	delay     int // one-way, in milliseconds, rounded to costStep
 
-	hasAnnounced   bool // its first Members has arrived
-	isFarAhead     bool // its lead exceeds MaxLiveGap
-	isLagging      bool // some subscription's cursor may be behind the committed head
-	replayPosition int
-	headPosition   int
-	stalledAt      time.Time // when one of its claims was last found stalled
+	hasAnnounced    bool // its first Members has arrived
+	isFarAhead      bool // its lead exceeds the live gap
+	isLagging       bool // some subscription's cursor may be behind the committed head
+	replayPosition  int
+	advertisedTotal uint64 // the sum of advertised at the last measurement of the load
+	headPosition    int
+	stalledAt       time.Time // when one of its claims was last found stalled
 }
 
 // IsSibling reports whether the neighbor belongs to the same organization.
@@ -125,7 +126,7 @@ func (n *Neighbor) updateLead() {
 	_, live := n.sumGaps(func(route *route, creator *creatorState) (uint64, uint64) {
 		return min(route.claimed, creator.limit), creator.received
 	})
-	n.isFarAhead = live > MaxLiveGap
+	n.isFarAhead = live > n.table.getLiveGap()
 }
 
 // canServeLive reports whether a subscription can close the gap to the neighbor.

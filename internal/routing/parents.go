@@ -27,6 +27,7 @@ func (c *candidate) replaceIfNearer(other candidate) {
 
 // SelectParents moves each creator's subscription toward its nearest neighbor.
 func (t *Table) SelectParents(now time.Time) {
+	t.measureLoad(now)
 	for _, neighbor := range t.neighbors {
 		neighbor.updateCost()
 		neighbor.updateLead()

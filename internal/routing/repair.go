@@ -60,6 +60,9 @@ func (t *Table) Repair(now time.Time) {
 
 		canServeLive := neighbor.canServeLive(open.creator)
 		age := now.Sub(open.openedAt)
+		if t.isRepairDeferred(age, now) {
+			continue
+		}
 		if !canServeLive || age >= stallDelay+neighbor.link.RoundTrip() {
 			neighbor.stalledAt = now
 		}

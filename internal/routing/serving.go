@@ -53,7 +53,7 @@ func (n *Neighbor) Replay(store Store, rangeLimit int) {
 	_, liveGap := n.sumGaps(func(route *route, creator *creatorState) (uint64, uint64) {
 		return min(creator.committed, creator.limit), max(route.advertised, route.cursor)
 	})
-	if liveGap > 2*MaxLiveGap {
+	if liveGap > 2*n.table.getLiveGap() {
 		return
 	}
 	hasDormant := false

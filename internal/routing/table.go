@@ -23,6 +23,7 @@ const (
 	// MaxLiveGapPerCreator is the limit for one creator.
 	MaxLiveGapPerCreator = 16384
 	// MaxLiveGap is the limit for the sum of the gaps within MaxLiveGapPerCreator.
+	// It grows with the load beyond the consortium's peak; see ComputeLiveGap.
 	MaxLiveGap = 32768
 )
 
@@ -55,6 +56,7 @@ type Table struct {
 	trialCreators    []int   // a superset of the creators whose trial has a deadline
 	// ownDelay is the delay that this node adds beyond an unloaded one, in milliseconds.
 	ownDelay int
+	load     load
 	// RepairCount counts the subscriptions opened because a neighbor was ahead.
 	RepairCount uint64
 }

@@ -75,6 +75,7 @@ func (b *bench) measure(ctx context.Context, exposures *exposures) (*Report, err
 		}
 		return b.options.Rate
 	}
+	b.peers.loop.Post(func() { b.peers.getTotalRate = getTotalRate })
 	var load errgroup.Group
 	for _, each := range b.peers.creators[realIndex+1:] {
 		load.Go(func() error {

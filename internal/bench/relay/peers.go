@@ -34,10 +34,11 @@ type peers struct {
 	peerCount     int
 	links         []*peerLink
 	// The peers share one store, in memory, from which they replay ranges and serve packs.
-	store      *blockstore.Store
-	server     *catchup.Server
-	stored     []uint64 // the last sequence of each creator
-	advertised []block.ID
+	store        *blockstore.Store
+	server       *catchup.Server
+	stored       []uint64 // the last sequence of each creator
+	advertised   []block.ID
+	getTotalRate func(time.Time) float64 // in blocks per second
 	// record is told when each publication is handed to the links.
 	record func(publication, time.Time)
 

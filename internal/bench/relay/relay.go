@@ -156,7 +156,7 @@ func (b *bench) startPeers(loop eventloop.Loop, exposures *exposures) error {
 	b.peers = &peers{
 		loop: loop, flushInterval: b.options.FlushInterval, creators: newCreators(b.network), peerCount: peerCount,
 		stored: make([]uint64, organizationCount), advertised: make([]block.ID, organizationCount), record: exposures.recordDelivery,
-		store: store, server: catchup.NewServer(loop, store.Committed(), members.Settings(), packJobLimit, slog.Default()),
+		getTotalRate: func(time.Time) float64 { return 0 }, store: store, server: catchup.NewServer(loop, store.Committed(), members.Settings(), packJobLimit, slog.Default()),
 	}
 	loop.Post(b.peers.serve)
 	loop.Post(b.peers.syncStore)

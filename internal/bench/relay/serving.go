@@ -61,7 +61,7 @@ func (p *peers) replay(link *peerLink) {
 			liveGap += gap
 		}
 	}
-	for hasSent := liveGap <= 2*routing.MaxLiveGap; hasSent; {
+	for hasSent := liveGap <= 2*routing.ComputeLiveGap(p.getTotalRate(p.loop.Now())); hasSent; {
 		hasSent = false
 		for index := range link.subscriptions {
 			current := &link.subscriptions[index]

@@ -1,0 +1,54 @@
+package routing
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOwnBacklogDefersRepairsForALimitedTime(t *testing.T) {
+	f := newFixture(t)
+	f.addPeer("parent", 30)
+	other := f.addPeer("other", 60)
+	f.advertise("other", 10)
+	advanceWithBacklog := func(duration time.Duration) {
+		for range duration / (backlogMemory / 2) {
+			f.RecordBacklog(f.now)
+			f.advance(backlogMemory / 2)
+		}
+	}
+	advanceWithBacklog(maxRepairDeferral - backlogMemory)
+	if f.expectSubscriptions("parent"); other.IsStalled(f.now) {
+		t.Error("the neighbor counts as stalled while the node has unread messages")
+	}
+	advanceWithBacklog(2 * backlogMemory)
+	if f.RepairCount == 0 || !other.IsStalled(f.now) {
+		t.Errorf("%d repairs and IsStalled %t after the longest deferral, expected a repair and a stall", f.RepairCount, other.IsStalled(f.now))
+	}
+}
+
+func TestLiveGapFollowsTheMedianAdvertisedRate(t *testing.T) {
+	f := newFixture(t)
+	sequences := map[string]uint64{}
+	for _, name := range []string{"a", "b", "c"} {
+		f.addPeer(name, 30)
+	}
+	for _, second := range []struct {
+		increases map[string]uint64
+		expected  uint64
+	}{
+		{map[string]uint64{"a": 1e9, "b": 1e9, "c": 1e9}, MaxLiveGap}, // the history
+		{map[string]uint64{"a": 45_000, "b": 45_000, "c": 1e9}, MaxLiveGap},
+		{map[string]uint64{"a": 200_000, "b": 200_000, "c": 1}, 140_000},
+		{map[string]uint64{"a": 1e9, "b": 1e9, "c": 1e9}, maxScaledLiveGap},
+		{nil, MaxLiveGap},
+	} {
+		for name, increase := range second.increases {
+			sequences[name] += increase
+			f.advertise(name, sequences[name])
+		}
+		f.now = f.now.Add(loadInterval)
+		if f.SelectParents(f.now); f.getLiveGap() != second.expected {
+			t.Errorf("live gap is %d after increases of %v, expected %d", f.getLiveGap(), second.increases, second.expected)
+		}
+	}
+}
