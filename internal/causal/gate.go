@@ -208,7 +208,7 @@ func (g *Gate) Drain(commit func(group []*Entry) error) error {
 	for hasProgressed := true; hasProgressed; {
 		hasProgressed = false
 		for _, pending := range g.order {
-			for len(pending.entries) > 0 && g.Tail(pending.missing.Creator).Sequence >= pending.missing.Sequence {
+			for len(pending.entries) > 0 && (pending.missing.Sequence == 0 || g.Tail(pending.missing.Creator).Sequence >= pending.missing.Sequence) {
 				group := g.findGroup(pending)
 				if group == nil {
 					break

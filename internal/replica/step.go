@@ -112,7 +112,7 @@ func (r *Replica) runHousekeeping(now time.Time) {
 	}
 	r.table.SelectParents(now)
 	r.updateRecovery()
-	r.tips.advance(r.options.Store.Durable(), now)
+	r.tips.advance(r.options.Store.Durable(), r.table.GetMeshRate(), now)
 	r.publishStatus(now)
 }
 

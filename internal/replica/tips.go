@@ -14,7 +14,9 @@ import (
 // tipBlocksPerSecond, twice the consortium's peak, limits how fast tips
 // advance. A member that ingested someone's backlog quickly and pointed to its
 // end would stall its own blocks at every member that is still fetching it.
-const tipBlocksPerSecond = 90_000
+// The limit of all creators together grows with the mesh's rate, up to
+// maxTipBlocksPerSecond; tips would otherwise fall behind for good.
+const tipBlocksPerSecond, maxTipBlocksPerSecond = 90_000, 900_000
 
 type tipCreator struct {
 	id block.MemberID
@@ -69,10 +71,12 @@ func (s *tipSelector) recordGroup(group []*block.HashedRange) {
 
 // advance shares the blocks allowed since its last call among the creators:
 // those with few new blocks get all of them, and the others equal parts.
-func (s *tipSelector) advance(durable blockstore.View, now time.Time) {
+func (s *tipSelector) advance(durable blockstore.View, meshBlocksPerSecond float64, now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	budget := uint64(min(now.Sub(s.advancedAt), heartbeatInterval).Seconds() * tipBlocksPerSecond)
+	seconds := min(now.Sub(s.advancedAt), heartbeatInterval).Seconds()
+	creatorBudget := uint64(seconds * tipBlocksPerSecond)
+	budget := uint64(seconds * min(max(2*meshBlocksPerSecond, tipBlocksPerSecond), maxTipBlocksPerSecond))
 	s.advancedAt = now
 	type lag struct {
 		creator    *tipCreator
@@ -86,7 +90,7 @@ func (s *tipSelector) advance(durable blockstore.View, now time.Time) {
 	}
 	slices.SortFunc(lags, func(a, b lag) int { return cmp.Compare(a.blockCount, b.blockCount) })
 	for index, next := range lags {
-		share := min(next.blockCount, budget/uint64(len(lags)-index))
+		share := min(next.blockCount, creatorBudget, budget/uint64(len(lags)-index))
 		next.creator.eligible += share
 		budget -= share
 	}

@@ -30,6 +30,9 @@ func ComputeLiveGap(blocksPerSecond float64) uint64 {
 	return uint64(min(max(blocksPerSecond*liveGapPeriod.Seconds(), MaxLiveGap), maxScaledLiveGap))
 }
 
+// GetMeshRate returns the blocks per second that the median peer has recently advertised.
+func (t *Table) GetMeshRate() float64 { return t.load.blocksPerSecond }
+
 func (t *Table) getLiveGap() uint64 { return ComputeLiveGap(t.load.blocksPerSecond) }
 
 // measureLoad takes the median rate at which other organizations advertise blocks.
