@@ -77,6 +77,9 @@ func openSortedFile(directory string, first, end uint64) (*sortedFile, error) {
 	return &sortedFile{file, first, end}, err
 }
 
+// syncStepEntries (about 1 MB) bounds the unsynced part of a file, whose fsync delays those of the logs.
+const syncStepEntries = 12 << 10
+
 // createSortedFile writes and syncs a file of entries, which are sorted.
 func createSortedFile(directory string, first, end uint64, entries iter.Seq2[*entry, error]) (*sortedFile, error) {
 	file, err := os.OpenFile(filepath.Join(directory, getSortedFileName(first, end)), os.O_CREATE|os.O_TRUNC|os.O_RDWR, 0o600)
@@ -84,9 +87,13 @@ func createSortedFile(directory string, first, end uint64, entries iter.Seq2[*en
 		return nil, err
 	}
 	created, writer := &sortedFile{file, first, end}, bufio.NewWriterSize(file, 256<<10)
+	count := 0
 	for next, readError := range entries {
 		if err = readError; err == nil {
 			_, err = writer.Write(next[:])
+		}
+		if count++; err == nil && count%syncStepEntries == 0 {
+			err = file.Sync()
 		}
 		if err != nil {
 			break

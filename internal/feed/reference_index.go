@@ -16,19 +16,21 @@ import (
 )
 
 const (
-	// indexInterval is the period of background indexing. A query first indexes the rest, so this
-	// trades the latency of a rare query against wake-ups.
-	indexInterval = time.Second
+	// idleInterval is the pause of background indexing when the log has not grown, and busyInterval
+	// when it has. A query first indexes the rest.
+	idleInterval = time.Second
+	busyInterval = 100 * time.Millisecond
 	// saveInterval bounds how much of the log is indexed again after a crash.
 	saveInterval = time.Minute
-	// indexStepBytes is how much of the log is indexed per hold of the mutex.
-	indexStepBytes = 256 << 10
+	// indexStepBytes is how much of the log is indexed per hold of the mutex. This and the following
+	// sizes keep each burst of work near a millisecond: on one core, live ranges wait for it.
+	indexStepBytes = 128 << 10
 	// idleFactor keeps background work to a fifth of one core.
 	idleFactor = 4
 	// mergeStepEntries is how many entries a merge copies between two pauses.
-	mergeStepEntries = 16 << 10
-	// defaultMaxPendingEntries bounds the entries in memory to about 5 MiB.
-	defaultMaxPendingEntries = 64 << 10
+	mergeStepEntries = 2 << 10
+	// defaultMaxPendingEntries bounds the entries in memory, which are sorted and written at once.
+	defaultMaxPendingEntries = 8 << 10
 	// maxQueryIndexing is how long a query indexes a backlog before it gives up.
 	maxQueryIndexing = 2 * time.Second
 )
@@ -55,9 +57,10 @@ type ReferenceIndex struct {
 	table *referenceTable
 	// heads ends the indexed blocks. It is always at the end of a group, so that a rebuilt
 	// index has the same ordinals.
-	heads    headSet
-	scanner  *blockstore.Scanner
-	lastSave time.Time
+	heads            headSet
+	scanner          *blockstore.Scanner
+	lastSave         time.Time
+	indexedByteCount int
 }
 
 // OpenReferenceIndex returns the index of view in directory and starts to follow the log.
@@ -130,21 +133,22 @@ func (x *ReferenceIndex) query(ctx context.Context, read func() error) error {
 }
 
 func (x *ReferenceIndex) follow(ctx context.Context) {
-	for pause := indexInterval; pauseFor(ctx, pause) == nil; {
+	for pause := idleInterval; pauseFor(ctx, pause) == nil; {
 		x.mutex.Lock()
-		start := time.Now()
+		start, previousByteCount := time.Now(), x.indexedByteCount
 		isComplete, err := x.step()
-		pause = idleFactor * time.Since(start)
+		if pause = idleFactor * time.Since(start); isComplete && x.indexedByteCount == previousByteCount {
+			pause = idleInterval
+		} else if isComplete {
+			pause = busyInterval
+		}
 		x.mutex.Unlock()
 		if err == nil {
 			err = x.mergeFiles(ctx)
 		}
-		if isComplete {
-			pause = indexInterval
-		}
 		if err != nil && ctx.Err() == nil {
 			x.logger.Warn("indexing references failed and will be retried", "error", err)
-			pause = 10 * indexInterval
+			pause = 10 * idleInterval
 		}
 	}
 }
@@ -171,7 +175,7 @@ func (x *ReferenceIndex) step() (isComplete bool, err error) {
 		}
 		x.lastSave = time.Now()
 	}
-	for byteCount := 0; byteCount < indexStepBytes; x.scanner.Advance() {
+	for limit := x.indexedByteCount + indexStepBytes; x.indexedByteCount < limit; x.scanner.Advance() {
 		group, err := x.scanner.Peek()
 		if errors.Is(err, io.EOF) {
 			return true, nil
@@ -183,7 +187,7 @@ func (x *ReferenceIndex) step() (isComplete bool, err error) {
 			return false, err
 		}
 		for i := range group.Ranges {
-			byteCount += group.Ranges[i].EncodedSize()
+			x.indexedByteCount += group.Ranges[i].EncodedSize()
 		}
 	}
 	return false, nil

@@ -60,6 +60,8 @@ const (
 	scrubStepCount = 8192
 	scrubStepBytes = 4 << 20
 	scrubKeySlots  = 32768
+	// scrubThrottleShift divides those limits by 16, to about a millisecond of work.
+	scrubThrottleShift = 4
 	// scrubStepDamages ends a step early, so that the repairs keep up with it.
 	scrubStepDamages = 256
 	// scrubWindowBytes is the least size of a read, which then serves the following extents.
@@ -77,6 +79,8 @@ type Scrub struct {
 	Remnants []raftlog.Extent
 	// IsComplete reports that the last step reached the end.
 	IsComplete bool
+	// IsThrottled makes the next step small.
+	IsThrottled bool
 }
 
 // windowReader reads nearby regions of the log with few system calls.
@@ -128,16 +132,23 @@ func (s *Scrub) PrepareStep() func() error {
 	}
 }
 
+func (s *Scrub) scaleLimit(limit uint64) uint64 {
+	if s.IsThrottled {
+		return limit >> scrubThrottleShift
+	}
+	return limit
+}
+
 func (s *Scrub) checkKeys(keyCount uint64) (isComplete bool, err error) {
 	end := getKeySlotEnd(keyCount)
-	count := min(end-s.keySlot, scrubKeySlots)
+	count := min(end-s.keySlot, s.scaleLimit(scrubKeySlots))
 	err = s.chain.keys.file.Read(s.keySlot, make([]byte, count*keySlotBytes))
 	s.keySlot += count
 	return s.keySlot == end, err
 }
 
 func (s *Scrub) checkEntries(lastIndex uint64) error {
-	prefixes, err := s.chain.log.ListStoredPrefixes(s.index+1, int(min(lastIndex-s.index, scrubStepCount)))
+	prefixes, err := s.chain.log.ListStoredPrefixes(s.index+1, int(min(lastIndex-s.index, s.scaleLimit(scrubStepCount))))
 	reader := &windowReader{log: s.chain.log}
 	for i := 0; err == nil && i < len(prefixes) && s.hasBudget(reader); i++ {
 		_, err = s.checkExtent(reader, Damage{Extent: prefixes[i]})
@@ -147,7 +158,7 @@ func (s *Scrub) checkEntries(lastIndex uint64) error {
 }
 
 func (s *Scrub) checkContents(lastSequence uint64) error {
-	slots := make([]byte, min(lastSequence-s.sequence, scrubStepCount)*blockSlotBytes)
+	slots := make([]byte, min(lastSequence-s.sequence, s.scaleLimit(scrubStepCount))*blockSlotBytes)
 	err := s.chain.blocks.ReadUsed(s.sequence+1, slots)
 	for reader := (&windowReader{log: s.chain.log}); err == nil && len(slots) > 0 && s.hasBudget(reader); slots = slots[blockSlotBytes:] {
 		slot := decodeBlockSlot(slots)
@@ -158,7 +169,7 @@ func (s *Scrub) checkContents(lastSequence uint64) error {
 }
 
 func (s *Scrub) hasBudget(reader *windowReader) bool {
-	return reader.readBytes < scrubStepBytes && len(s.Damages) < scrubStepDamages
+	return uint64(reader.readBytes) < s.scaleLimit(scrubStepBytes) && len(s.Damages) < scrubStepDamages
 }
 
 func (s *Scrub) checkContent(reader *windowReader, slot *blockSlot) error {

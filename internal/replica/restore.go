@@ -11,9 +11,12 @@ import (
 )
 
 const (
-	// The scrub reads 70 GB, two billion blocks, in about two days.
-	scrubBytes    = 4 << 20
+	// The scrub reads 70 GB, two billion blocks, in about two days. It pauses between
+	// the jobs of a round, because on one core live ranges wait for a job.
 	scrubInterval = 10 * time.Second
+	scrubJobCount = 16
+	scrubJobBytes = 256 << 10
+	scrubJobPause = 40 * time.Millisecond
 
 	// maxRestoreRequestCount limits the requests per heartbeat.
 	maxRestoreRequestCount = 512
@@ -42,10 +45,17 @@ func (r *Replica) scrub() {
 		return
 	}
 	r.restorer.isScrubbing, r.restorer.nextScrub = true, now.Add(scrubInterval)
+	r.runScrubJobs(scrubJobCount)
+}
+
+func (r *Replica) runScrubJobs(count int) {
 	var err error
-	r.options.Loop.Offload(func() { err = r.options.Store.Scrub(scrubBytes) }, func() {
-		if r.restorer.isScrubbing = false; err != nil {
+	r.options.Loop.Offload(func() { err = r.options.Store.Scrub(scrubJobBytes) }, func() {
+		if err != nil {
 			r.options.Logger.Error("the scrub failed", "error", err)
+		}
+		if r.restorer.isScrubbing = err == nil && count > 1; r.restorer.isScrubbing {
+			r.options.Loop.PostAfter(scrubJobPause, func() { r.runScrubJobs(count - 1) })
 		}
 	})
 }
