@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/salvora/blocklace/internal/config"
+	"github.com/salvora/blocklace/internal/monitorthread"
 )
 
 // heapBallastBytes keeps the garbage collector from running many times a second
@@ -26,7 +27,7 @@ func tuneProcess() (release func()) {
 	if runtime.GOMAXPROCS(0) < 2 {
 		runtime.GOMAXPROCS(2)
 	}
-	_ = slowMonitorThread() // An unprivileged node only spends more CPU.
+	_ = monitorthread.SlowPolling() // An unprivileged node only spends more CPU.
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(softMemoryLimit)
 	}

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/salvora/blocklace/internal/bench/process"
 	"github.com/salvora/blocklace/internal/bench/result"
 	"github.com/salvora/blocklace/internal/bench/trial"
@@ -20,7 +22,7 @@ import (
 
 const (
 	timerInterval  = 20 * time.Millisecond
-	syncInterval   = 100 * time.Millisecond
+	syncInterval   = 250 * time.Millisecond
 	stallsPerProbe = 5
 )
 
@@ -38,7 +40,7 @@ func Monitor(ctx context.Context, clock *trial.Clock, end time.Duration, directo
 	group.Go(func() { timerStalls = findStalls(ctx, clock, end, "timer_delay", timerInterval, func() {}) })
 	syncStalls := findStalls(ctx, clock, end, "fsync", syncInterval, func() {
 		if _, writeErr := file.WriteAt([]byte{1}, 0); err == nil {
-			err = errors.Join(writeErr, file.Sync())
+			err = errors.Join(writeErr, unix.Fdatasync(int(file.Fd())))
 		}
 	})
 	group.Wait()

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/salvora/blocklace/internal/bench/result"
 	"github.com/salvora/blocklace/internal/bench/testbed"
 	"github.com/salvora/blocklace/internal/bench/trial"
+	"github.com/salvora/blocklace/internal/monitorthread"
 	"github.com/salvora/blocklace/internal/workload"
 )
 
@@ -71,6 +73,11 @@ func Run(ctx context.Context, options Options) (*result.Machine, error) {
 	t, err := NewTrial(&options)
 	if err != nil {
 		return nil, err
+	}
+	// On a small machine, the nodes wait for whatever CPU time this process takes.
+	_ = monitorthread.SlowPolling() // Without the privilege it only takes more.
+	if options.Run.MachineCount > 1 {
+		debug.SetGCPercent(400)
 	}
 	r := &runner{options: options, trial: t, generators: map[int]*load.Generator{}, meters: map[*testbed.Node]*meter{}}
 	r.record = &result.Machine{Index: max(0, options.Testbed.Placement.Index), Findings: &t.Findings}

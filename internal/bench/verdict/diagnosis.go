@@ -20,10 +20,11 @@ const (
 // Diagnosis says when and where a run was slow. Its visibility figures cover
 // the sampled appends and all honest nodes, whatever the limits select.
 type Diagnosis struct {
-	// FirstNodeMS, MedianNodeMS and LastNodeMS are the times until the first
-	// node, half of the nodes and all nodes exposed a block.
+	// FirstNodeMS, MedianNodeMS, MostNodesMS and LastNodeMS are the times until the
+	// first node, half of the nodes, 99% of them and all exposed a block.
 	FirstNodeMS  histogram.Summary `json:"first_node_ms"`
 	MedianNodeMS histogram.Summary `json:"median_node_ms"`
+	MostNodesMS  histogram.Summary `json:"most_nodes_ms"`
 	LastNodeMS   histogram.Summary `json:"last_node_ms"`
 	Windows      []Window          `json:"windows"`
 	// LastNodes are the nodes that were last most often for the slowest 2% of the blocks.
@@ -60,25 +61,28 @@ type Event struct {
 // timedSample is a sample with the times that the nodes took to expose it.
 type timedSample struct {
 	*result.Sample
-	creator             int
-	first, median, last time.Duration
-	lastNode            *node
+	creator                   int
+	first, median, most, last time.Duration
+	lastNode                  *node
 }
 
 func (m *merger) timeSamples(c *client) []timedSample {
 	timed := make([]timedSample, len(c.Samples))
-	exposures := make([]time.Duration, len(m.nodes))
+	exposures, visibilities := make([]time.Duration, len(m.nodes)), make([]time.Duration, len(m.nodes))
 	for i := range c.Samples {
 		sample := &c.Samples[i]
 		scheduled := sample.Scheduled + c.clockOffset
 		for j, n := range m.nodes {
 			exposures[j] = m.findExposure(n, c.Organization, sample.Sequence)
+			visibilities[j] = m.findVisibility(n, c.Organization, sample.Sequence, scheduled)
 		}
 		slices.Sort(exposures)
+		slices.Sort(visibilities)
 		lastNode, last := m.findLastNode(m.nodes, c.Organization, sample.Sequence, scheduled)
 		timed[i] = timedSample{
 			Sample: sample, creator: c.Organization, lastNode: lastNode, last: getElapsed(scheduled, last),
 			first: getElapsed(scheduled, exposures[0]), median: getElapsed(scheduled, exposures[len(exposures)/2]),
+			most: getElapsed(scheduled, visibilities[(len(visibilities)*99-1)/100]),
 		}
 	}
 	return timed
@@ -90,17 +94,19 @@ func (m *merger) diagnose() Diagnosis {
 		return diagnosis
 	}
 	samples := slices.Concat(mapClients(m.clients, m.timeSamples)...)
-	var first, median, last histogram.Histogram
+	var first, median, most, last histogram.Histogram
 	windows := make([]struct{ visibility, ack histogram.Histogram }, (m.workload.Duration.Duration()-1)/windowDuration+1)
 	for _, sample := range samples {
 		first.Add(toMilliseconds(sample.first), 1)
 		median.Add(toMilliseconds(sample.median), 1)
+		most.Add(toMilliseconds(sample.most), 1)
 		last.Add(toMilliseconds(sample.last), 1)
 		window := &windows[sample.Scheduled/windowDuration]
 		window.visibility.Add(toMilliseconds(sample.last), 1)
 		window.ack.Add(toMilliseconds(sample.Acknowledged-sample.Scheduled), 1)
 	}
 	diagnosis.FirstNodeMS, diagnosis.MedianNodeMS, diagnosis.LastNodeMS = first.Summarize(), median.Summarize(), last.Summarize()
+	diagnosis.MostNodesMS = most.Summarize()
 	for i, window := range windows {
 		from := workload.Seconds(float64(i) * windowDuration.Seconds())
 		diagnosis.Windows = append(diagnosis.Windows, Window{from, window.visibility.Summarize(), window.ack.Summarize()})

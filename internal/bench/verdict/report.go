@@ -83,6 +83,7 @@ func (r *Report) writeFigures(table io.Writer) {
 	fmt.Fprintln(table, "whole run\tp50\tp99\tmax\tsamples")
 	writeSummary("visibility_first_node_ms", r.Diagnosis.FirstNodeMS)
 	writeSummary("visibility_median_node_ms", r.Diagnosis.MedianNodeMS)
+	writeSummary("visibility_99_percent_of_nodes_ms", r.Diagnosis.MostNodesMS)
 	writeSummary("visibility_last_node_ms", r.Diagnosis.LastNodeMS)
 	for _, name := range slices.Sorted(maps.Keys(r.Figures)) {
 		writeSummary(name, r.Figures[name])

@@ -1,4 +1,5 @@
-package node
+// Package monitorthread adjusts the Go runtime's monitor thread.
+package monitorthread
 
 import (
 	"fmt"
@@ -10,13 +11,13 @@ import (
 // monitorTimerSlack is how much longer than requested the Go runtime's monitor thread may sleep.
 const monitorTimerSlack = time.Millisecond
 
-// slowMonitorThread lowers the polling rate of the Go runtime's monitor thread.
+// SlowPolling lowers the polling rate of the Go runtime's monitor thread.
 // After a system call ends an idle period, that thread wakes about every 70 µs
 // until the process is idle again, so a dozen times per fsync. See
 // journal/append-hot-path.md.
 //
-// It needs Linux and CAP_SYS_NICE. The node behaves the same without it.
-func slowMonitorThread() error {
+// It needs Linux and CAP_SYS_NICE. The process behaves the same without it.
+func SlowPolling() error {
 	tasks, err := os.Open("/proc/self/task")
 	if err != nil {
 		return err
