@@ -31,6 +31,11 @@ type Trigger struct {
 	interval  atomic.Int64
 	scheduled atomic.Bool
 	lastRun   atomic.Pointer[time.Time]
+	// dueAt belongs to the caller of Fire that sets scheduled, and then to the loop, as lateness does.
+	dueAt    time.Time
+	lateness time.Duration
+	// wasRestarted is set if RunNow has come before the scheduled run.
+	wasRestarted bool
 }
 
 // NewTrigger returns a Trigger that runs callback on loop at most once per interval.
@@ -49,8 +54,10 @@ func (t *Trigger) Fire() {
 	if t.scheduled.Load() || t.scheduled.Swap(true) {
 		return
 	}
+	t.dueAt = t.loop.Now()
 	if lastRun := t.lastRun.Load(); lastRun != nil {
-		if delay := time.Duration(t.interval.Load()) - t.loop.Now().Sub(*lastRun); delay > 0 {
+		if delay := time.Duration(t.interval.Load()) - t.dueAt.Sub(*lastRun); delay > 0 {
+			t.dueAt = t.dueAt.Add(delay)
 			t.loop.PostAfter(delay, t.run)
 			return
 		}
@@ -58,8 +65,25 @@ func (t *Trigger) Fire() {
 	t.loop.Post(t.run)
 }
 
+// GetLateness returns how long after it was due the last run started. Call it on the loop.
+func (t *Trigger) GetLateness() time.Duration { return t.lateness }
+
+// RunNow runs the callback and restarts the interval. Call it on the loop.
+func (t *Trigger) RunNow() {
+	t.lastRun.Store(new(t.loop.Now()))
+	t.lateness, t.wasRestarted = 0, t.scheduled.Load()
+	t.callback()
+}
+
 func (t *Trigger) run() {
 	now := t.loop.Now()
+	if t.wasRestarted {
+		t.wasRestarted = false
+		t.scheduled.Store(false)
+		t.Fire()
+		return
+	}
+	t.lateness = max(now.Sub(t.dueAt), 0)
 	t.lastRun.Store(&now)
 	t.scheduled.Store(false)
 	t.callback()

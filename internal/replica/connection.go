@@ -28,10 +28,9 @@ type connection struct {
 	source   *catchup.Source
 	exchange *membership.Exchange
 
-	unread    []byte // the rest of a received frame
-	unsent    []byte // the next frame
-	flushedAt time.Time
-	isClosed  bool
+	unread   []byte // the rest of a received frame
+	unsent   []byte // the next frame
+	isClosed bool
 
 	hasReceivedState  bool
 	hasSetTarget      bool // of recovery

@@ -27,7 +27,7 @@ import (
 )
 
 // DefaultFlushInterval is the default of Options.FlushInterval.
-const DefaultFlushInterval = 10 * time.Millisecond
+const DefaultFlushInterval = 15 * time.Millisecond
 
 // ErrStopped is returned once a storage error has stopped the replica.
 var ErrStopped = errors.New("the replica has stopped after a storage error")
@@ -73,6 +73,8 @@ type Replica struct {
 	isRecovered atomic.Bool
 	peerCount   atomic.Int64
 	status      atomic.Pointer[Status]
+	publication publication
+	pacing      pacing
 
 	// The fields below belong to the loop, except that registry.State is safe anywhere.
 	registry    *membership.Registry
@@ -90,15 +92,13 @@ type Replica struct {
 	// receivedCounts has the blocks received of each creator, with repeats.
 	receivedCounts []uint64
 
-	hasFailed         bool
-	hasUnsyncedBlocks bool
-	isSyncing         bool
-	isPollScheduled   bool
-	hasChanged        bool // something happened since the last housekeeping
-	nextHousekeeping  time.Time
-	syncedAt          time.Time
-	meanStretch       time.Duration // of the time between steps
-	stepDuration      time.Duration // smoothed
+	hasFailed           bool
+	hasUnsyncedBlocks   bool
+	isSyncing           bool
+	isBacklogStepPosted bool
+	isPollScheduled     bool
+	hasChanged          bool // something happened since the last housekeeping
+	nextHousekeeping    time.Time
 }
 
 // New returns a running replica.
@@ -155,17 +155,6 @@ func (r *Replica) SubmitUpdate(update []byte, done func(error)) {
 	})
 }
 
-// Publish submits a signed range of the organization's own chain. It is
-// verified and gated like any other and may be dropped, so the caller publishes
-// it again if the store's own head does not advance.
-func (r *Replica) Publish(signed block.Range) {
-	r.post(func() {
-		if err := r.stageRange(nil, signed); err != nil {
-			r.reject(nil, err)
-		}
-	})
-}
-
 // HandleOpen implements network.Handler.
 func (r *Replica) HandleOpen(link network.Link) {
 	r.post(func() {
@@ -178,15 +167,13 @@ func (r *Replica) HandleOpen(link network.Link) {
 	})
 }
 
-// HandleReadable implements network.Handler.
-func (r *Replica) HandleReadable(network.Link) { r.trigger.Fire() }
-
 // HandleClose implements network.Handler.
 func (r *Replica) HandleClose(link network.Link) {
 	r.post(func() {
 		index := slices.IndexFunc(r.connections, func(open *connection) bool { return open.link == link })
 		closed := r.connections[index]
 		r.connections = slices.Delete(r.connections, index, index+1)
+		closed.isClosed, closed.unread = true, nil
 		r.server.RemoveLink(link)
 		r.fetcher.RemoveSource(closed.source)
 		r.table.RemoveNeighbor(closed.neighbor, r.options.Loop.Now())

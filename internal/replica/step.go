@@ -30,6 +30,8 @@ const (
 	otherMessageCost  = 32
 	bytesPerCostUnit  = 512
 	replayRangeBudget = 256
+	// siblingShare is how many budgets a sibling gets: it carries the ranges of its seven peers.
+	siblingShare = 7
 )
 
 // step is one turn of the loop. Its cost is mostly fixed (a write per link, a
@@ -40,12 +42,13 @@ func (r *Replica) step() {
 	}
 	now := r.options.Loop.Now()
 	hasBacklog := false
-	if r.options.Store.UnsyncedBytes() < catchup.MaxUnsyncedBytes {
+	if r.mayReceive() {
 		for _, open := range r.connections {
 			hasBacklog = r.receiveMessages(open, now) || hasBacklog
 		}
 	}
 	r.admitStaged(now)
+	r.publication.isStaged = false
 	if hasBacklog {
 		r.table.RecordBacklog(now)
 	}
@@ -63,10 +66,14 @@ func (r *Replica) step() {
 		isBusy = r.sendMessages(open, now) || isBusy
 	}
 	r.startSync()
-	r.adaptInterval(r.options.Loop.Now().Sub(now))
+	r.recordStep(now)
 
-	if hasBacklog {
-		r.options.Loop.Post(r.step)
+	if hasBacklog && !r.isBacklogStepPosted {
+		r.isBacklogStepPosted = true
+		r.options.Loop.Post(func() {
+			r.isBacklogStepPosted = false
+			r.step()
+		})
 	} else if (isBusy || r.hasChanged || r.table.HasDeadlines()) && !r.isPollScheduled {
 		r.isPollScheduled = true
 		r.options.Loop.PostAfter(pollInterval, func() {
@@ -74,21 +81,6 @@ func (r *Replica) step() {
 			r.trigger.Fire()
 		})
 	}
-}
-
-// adaptInterval stretches the time between steps when they take long, as they
-// do on a saturated core: fewer, larger frames then free the core, and delay a
-// block less than its queues would. See journal/one-core-machines.md.
-func (r *Replica) adaptInterval(stepDuration time.Duration) {
-	const smoothing, intervalPerStep, maxStretch = 8, 3, 3
-	limit := maxStretch * r.options.FlushInterval
-	r.stepDuration += (min(stepDuration, limit) - r.stepDuration) / smoothing
-	interval := min(max(intervalPerStep*r.stepDuration, r.options.FlushInterval), limit)
-	r.trigger.SetInterval(interval)
-	// Routes follow the mean over a few seconds. A range waits about twice the stretch.
-	const routeSmoothing = 128
-	r.meanStretch += (interval - r.options.FlushInterval - r.meanStretch) / routeSmoothing
-	r.table.SetOwnDelay(2 * r.meanStretch)
 }
 
 func (r *Replica) runHeartbeat() {
@@ -116,9 +108,17 @@ func (r *Replica) runHousekeeping(now time.Time) {
 	r.publishStatus(now)
 }
 
+func (r *Replica) mayReceive() bool {
+	return r.options.Store.UnsyncedBytes() < catchup.MaxUnsyncedBytes
+}
+
 // receiveMessages reports whether the link's budget ran out before its queue did.
 func (r *Replica) receiveMessages(sender *connection, now time.Time) (hasBacklog bool) {
-	for budget := receiveBudget; budget > 0; {
+	budget := receiveBudget
+	if sender.neighbor.IsSibling() {
+		budget *= siblingShare
+	}
+	for budget > 0 {
 		message, size, err := sender.readMessage()
 		if message == nil && err == nil {
 			return false
@@ -131,6 +131,7 @@ func (r *Replica) receiveMessages(sender *connection, now time.Time) (hasBacklog
 			return false
 		}
 		r.hasChanged = true
+		sender.neighbor.RecordActivity(now)
 		switch message.(type) {
 		case *wire.Range:
 			budget -= rangeCost + size/bytesPerCostUnit
@@ -146,6 +147,7 @@ func (r *Replica) receiveMessages(sender *connection, now time.Time) (hasBacklog
 func (r *Replica) handleMessage(sender *connection, message wire.Message, now time.Time) error {
 	switch message := message.(type) {
 	case *wire.Range:
+		r.recordPublisher(sender, &message.Range)
 		return r.stageRange(sender, message.Range)
 	case *wire.State:
 		r.handleState(sender, message)
@@ -207,9 +209,7 @@ func (r *Replica) sendMessages(recipient *connection, now time.Time) (isBusy boo
 			recipient.Send(recipient.sentState)
 		}
 	}
-	if neighbor.IsSibling() || r.isSlowTaskDue(&recipient.flushedAt, len(recipient.unsent) > 0, now) {
-		recipient.flush()
-	}
+	recipient.flush()
 	return isBusy || neighbor.IsLagging() || recipient.isAdvertising
 }
 
@@ -229,22 +229,6 @@ func (r *Replica) advertise(recipient *connection, now time.Time) {
 	}
 }
 
-// isSlowTaskDue limits a task to one run per 1.5 flush intervals, which is every
-// second step unless steps are stretched, and records its run in lastRun.
-// The tasks are writes to peers and fsync, which make up most of
-// a step's cost but only three of the seven hops of a block and its last wait.
-func (r *Replica) isSlowTaskDue(lastRun *time.Time, hasWork bool, now time.Time) bool {
-	if !hasWork {
-		return false
-	}
-	if now.Sub(*lastRun) < r.options.FlushInterval*3/2 {
-		r.trigger.Fire()
-		return false
-	}
-	*lastRun = now
-	return true
-}
-
 // startSync writes the step's groups and starts an fsync unless one is running.
 func (r *Replica) startSync() {
 	if !r.hasUnsyncedBlocks {
@@ -254,8 +238,7 @@ func (r *Replica) startSync() {
 		r.fail(err)
 		return
 	}
-	startedAt := r.options.Loop.Now()
-	if r.isSyncing || !r.isSlowTaskDue(&r.syncedAt, true, startedAt) {
+	if r.isSyncing {
 		return
 	}
 	r.isSyncing, r.hasUnsyncedBlocks = true, false

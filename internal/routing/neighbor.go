@@ -63,6 +63,7 @@ type Neighbor struct {
 	advertisedTotal uint64 // the sum of advertised at the last measurement of the load
 	headPosition    int
 	stalledAt       time.Time // when one of its claims was last found stalled
+	heardAt         time.Time // when its last message arrived
 }
 
 // IsSibling reports whether the neighbor belongs to the same organization.

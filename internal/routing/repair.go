@@ -6,9 +6,11 @@ const (
 	// RepairDelay is how long a neighbor must be ahead before it is asked. It
 	// exceeds the ordinary difference between two paths on loaded machines.
 	RepairDelay = 120 * time.Millisecond
-	// A creator whose ranges have stopped for interruptionPeriod is repaired at
-	// the first check, so that the delay does not add up over several hops.
+	// A creator is repaired at the first check if its parent has sent nothing at
+	// all for silencePeriod, or if its ranges have stopped for interruptionPeriod,
+	// so that the delay does not add up over several hops.
 	claimCheckInterval = RepairDelay / 3
+	silencePeriod      = 80 * time.Millisecond
 	interruptionPeriod = 400 * time.Millisecond
 	// stallDelay is how long a neighbor must be ahead, despite repairs, before
 	// packs are fetched from it.
@@ -36,11 +38,21 @@ func (n *Neighbor) RecordClaim(index int, sequence uint64, now time.Time) {
 	}
 }
 
+// RecordActivity reports that a message has arrived from the neighbor.
+func (n *Neighbor) RecordActivity(now time.Time) { n.heardAt = now }
+
 // IsStalled reports that subscriptions do not close the gap to the neighbor.
 func (n *Neighbor) IsStalled(now time.Time) bool { return now.Sub(n.stalledAt) < RepairDelay }
 
 // HasDeadlines reports whether Repair has work to do in the near future.
 func (t *Table) HasDeadlines() bool { return len(t.claims)+len(t.trialCreators) > 0 }
+
+// getAllowance returns what a slow node adds to each deadline of its neighbors. What
+// it misses is mostly in its own queues, and a second copy would slow it further.
+func (t *Table) getAllowance() time.Duration {
+	const allowancePerDelay, maxAllowance = 4, 2 * time.Second
+	return min(time.Duration(allowancePerDelay*t.ownDelay)*time.Millisecond, maxAllowance)
+}
 
 // Repair ends overdue trials and subscribes at neighbors that stay ahead.
 func (t *Table) Repair(now time.Time) {
@@ -59,7 +71,7 @@ func (t *Table) Repair(now time.Time) {
 		t.claims = append(t.claims, open)
 
 		canServeLive := neighbor.canServeLive(open.creator)
-		age := now.Sub(open.openedAt)
+		age := now.Sub(open.openedAt) - t.getAllowance()
 		if t.isRepairDeferred(age, now) {
 			continue
 		}
@@ -68,8 +80,9 @@ func (t *Table) Repair(now time.Time) {
 		}
 		// The parent itself is asked again only after a trial's timeout, since
 		// what it has advertised is normally already in flight.
-		isInterrupted := !creator.lastFreshAt.IsZero() && now.Sub(creator.lastFreshAt) >= interruptionPeriod
-		isDue := age >= trialTimeout || neighbor != creator.parent && (age >= RepairDelay || isInterrupted)
+		isInterrupted := !creator.lastFreshAt.IsZero() && now.Sub(creator.lastFreshAt) >= interruptionPeriod ||
+			creator.parent != nil && now.Sub(creator.parent.heardAt) >= silencePeriod
+		isDue := age >= trialTimeout || neighbor != creator.parent && (age >= RepairDelay || isInterrupted && age >= 0)
 		if canServeLive && isDue && creator.received < open.target && !creator.trial.isRepair && !route.isBackingOff(now, repairBackoff) {
 			t.startTrial(open.creator, trial{neighbor: neighbor, isRepair: true})
 			t.setTrialTarget(open.creator, open.target, now)

@@ -23,6 +23,7 @@ type fakeNeighbor struct {
 	*Neighbor
 	peer         network.Peer
 	isFull       bool
+	isSilent     bool
 	isSubscribed bool
 	sentLasts    []uint64
 }
@@ -110,6 +111,11 @@ func (f *fixture) ReadSignedRange(creator block.MemberID, sequence uint64) (bloc
 func (f *fixture) advance(duration time.Duration) {
 	for end := f.now.Add(duration); f.now.Before(end); {
 		f.now = f.now.Add(10 * time.Millisecond)
+		for _, neighbor := range f.neighbors {
+			if !neighbor.isSilent {
+				neighbor.RecordActivity(f.now)
+			}
+		}
 		f.Repair(f.now)
 	}
 }
@@ -236,5 +242,34 @@ func TestSaturatedNodeLeavesTheEntryToASibling(t *testing.T) {
 		f.SetOwnDelay(time.Duration(step.delayMs) * time.Millisecond)
 		f.SelectParents(f.now)
 		f.expectSubscriptions(step.expected)
+	}
+}
+
+func TestSilentParentIsRepairedAtTheFirstCheck(t *testing.T) {
+	f := newFixture(t)
+	parent := f.addPeer("parent", 0)
+	f.addPeer("witness", 60)
+	f.advance(10 * time.Millisecond)
+	f.deliver("parent", 10)
+	parent.isSilent = true
+	f.advance(silencePeriod - claimCheckInterval)
+	f.advertise("witness", 20)
+	f.advance(claimCheckInterval - 10*time.Millisecond)
+	f.expectSubscriptions("parent")
+	f.advance(10 * time.Millisecond)
+	f.expectSubscriptions("parent", "witness")
+}
+
+func TestSlowNodeRepairsLaterButWithinABound(t *testing.T) {
+	for ownDelay, allowance := range map[time.Duration]time.Duration{100 * time.Millisecond: 400 * time.Millisecond, time.Hour: 2 * time.Second} {
+		f := newFixture(t)
+		f.addPeer("parent", 0)
+		f.addPeer("witness", 60)
+		f.SetOwnDelay(ownDelay)
+		f.advertise("witness", 30)
+		f.advance(allowance + RepairDelay - 10*time.Millisecond)
+		f.expectSubscriptions("parent")
+		f.advance(10 * time.Millisecond)
+		f.expectSubscriptions("parent", "witness")
 	}
 }

@@ -1,0 +1,119 @@
+package replica_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/blockstore"
+	"github.com/salvora/blocklace/internal/network"
+	"github.com/salvora/blocklace/internal/replica"
+	"github.com/salvora/blocklace/internal/testnetwork"
+	"github.com/salvora/blocklace/internal/wire"
+)
+
+// manualLoop is an eventloop.Loop on which each callback takes a millisecond.
+type manualLoop struct {
+	now    time.Time
+	queue  []func()
+	timers map[int64][]func()
+}
+
+func (l *manualLoop) Now() time.Time           { return l.now }
+func (l *manualLoop) Post(callback func())     { l.queue = append(l.queue, callback) }
+func (l *manualLoop) Offload(job, done func()) { job(); l.Post(done) }
+
+func (l *manualLoop) PostAfter(delay time.Duration, callback func()) {
+	due := l.now.Add(delay).UnixMilli() + 1
+	l.timers[due] = append(l.timers[due], callback)
+}
+
+func (l *manualLoop) runFor(milliseconds int) {
+	for range milliseconds {
+		l.now = l.now.Add(time.Millisecond)
+		if l.queue = append(l.queue, l.timers[l.now.UnixMilli()]...); len(l.queue) > 0 {
+			callback := l.queue[0]
+			l.queue = l.queue[1:]
+			callback()
+		}
+	}
+}
+
+// scriptedLink is a link that receives whatever receive returns.
+type scriptedLink struct {
+	network.Link
+	peer    network.Peer
+	receive func() []byte
+}
+
+func (l *scriptedLink) Peer() network.Peer            { return l.peer }
+func (l *scriptedLink) IsStandby() bool               { return false }
+func (l *scriptedLink) RoundTrip() time.Duration      { return 0 }
+func (l *scriptedLink) Send([]byte)                   {}
+func (l *scriptedLink) QueuedBytes() (live, bulk int) { return 0, 0 }
+func (l *scriptedLink) Receive() []byte               { return l.receive() }
+
+func startManualReplica(t *testing.T, consortium *testnetwork.Network, flushInterval time.Duration) (*replica.Replica, *manualLoop, blockstore.View) {
+	loop, fs := &manualLoop{now: time.Unix(1e9, 0), timers: map[int64][]func(){}}, vfs.NewMem()
+	store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: fs, Directory: "graph", NetworkID: consortium.ID}))
+	return testnetwork.Must(replica.New(replica.Options{
+		Loop: loop, FS: fs, Directory: "membership", Store: store, Roster: consortium.Roster, FlushInterval: flushInterval,
+		Self: network.Peer{Member: consortium.Members[0].ID}, Random: rand.New(rand.NewPCG(1, 1)), OnFailure: func(err error) { t.Fatal(err) },
+	})), loop, store.Committed()
+}
+
+func TestEndlessBacklogDoesNotAccumulateSteps(t *testing.T) {
+	consortium := testnetwork.New(1, 2)
+	node, loop, _ := startManualReplica(t, consortium, 0)
+	frame := wire.Append(nil, &wire.Range{Range: consortium.Members[1].NewChain().Extend(1).Range})
+	link := &scriptedLink{peer: network.Peer{Member: consortium.Members[1].ID}}
+	link.receive = func() []byte {
+		node.HandleReadable(link)
+		return frame
+	}
+	node.HandleOpen(link)
+	if loop.runFor(1000); len(loop.queue) > 3 {
+		t.Errorf("%d callbacks are queued, expected at most 3", len(loop.queue))
+	}
+}
+
+func TestOwnRangesDoNotWaitForAStep(t *testing.T) {
+	const flushMilliseconds = 100
+	consortium := testnetwork.New(1, 2)
+	node, loop, view := startManualReplica(t, consortium, flushMilliseconds*time.Millisecond)
+	var frame []byte
+	sibling := &scriptedLink{peer: network.Peer{Member: consortium.Members[0].ID, NodeIndex: 1}}
+	sibling.receive = func() (received []byte) {
+		received, frame = frame, nil
+		return received
+	}
+	node.HandleOpen(sibling)
+	send := func(signed block.Range) {
+		frame = wire.Append(nil, &wire.Range{Range: signed})
+		node.HandleReadable(sibling)
+	}
+	own, foreign := consortium.Members[0].NewChain(), consortium.Members[1].NewChain()
+	// isExpedited submits a range just after a step.
+	isExpedited := func(submit func(block.Range), signed *block.HashedRange) bool {
+		marker := foreign.Extend(1)
+		for send(marker.Range); view.Head(marker.Creator) != marker.LastID(); {
+			loop.runFor(1)
+		}
+		submit(signed.Range)
+		loop.runFor(flushMilliseconds / 10)
+		return view.Head(signed.Creator) == signed.LastID()
+	}
+	if !isExpedited(node.Publish, own.Extend(1)) {
+		t.Error("a published range waited for a step")
+	}
+	if isExpedited(send, own.Extend(1)) {
+		t.Error("two ranges in a row were expedited")
+	}
+	loop.runFor(10 * flushMilliseconds)
+	if !isExpedited(send, own.Extend(1)) {
+		t.Error("the leader's range waited for a step")
+	}
+}
