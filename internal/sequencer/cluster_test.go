@@ -57,11 +57,12 @@ type node struct {
 	loop    *scheduler.Loop
 	store   *blockstore.Store
 	// fetchedCount of cluster.published are in store.
-	fetchedCount int
-	isRunning    bool
-	isGateClosed bool
-	tips         []block.ID
-	failures     []error
+	fetchedCount    int
+	isRunning       bool
+	isGateClosed    bool
+	tips            []block.ID
+	failures        []error
+	processingDelay time.Duration
 }
 
 func newCluster(t *testing.T, seed uint64, edits ...func(*roster.Genesis)) *cluster {
@@ -190,7 +191,8 @@ func (n *node) IsBarred(member block.MemberID) bool {
 	return member == n.cluster.barredMember || n.cluster.areOthersBarred && member != n.peer.Member
 }
 
-func (n *node) IsRecovered() bool { return true }
+func (n *node) IsRecovered() bool                 { return true }
+func (n *node) GetProcessingDelay() time.Duration { return n.processingDelay }
 
 func (n *node) OwnChainReport() (agreeingCount, peerCount int) {
 	if n.cluster.hasNoPeers {

@@ -103,6 +103,7 @@ func (s *Sequencer) handleRaftMessage(peer *sibling, body *binenc.Reader) {
 			return
 		}
 		s.recordLeaderContact(isCurrent, peer)
+		s.reportDelay(peer)
 	case raftpb.MsgHeartbeatResp:
 		if peer.follower.isProbeDue = true; s.isLeader() {
 			s.election.silentTicks = 0
@@ -227,7 +228,11 @@ func (s *Sequencer) sendRaftMessage(message *raftpb.Message) {
 		}
 		peer.follower.lastAppend = sent
 	}
+	wasFlushDue := peer.isFlushDue
 	peer.send(messageRaft, func(dst []byte) []byte { return must(proto.MarshalOptions{}.MarshalAppend(dst, message)) })
+	if len(message.GetEntries()) > 0 && s.batchEntries(peer) {
+		peer.isFlushDue, peer.hasBatchedEntries = wasFlushDue, true
+	}
 }
 
 func (s *Sequencer) deliverResponses(responses []*raftpb.Message) {

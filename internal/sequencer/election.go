@@ -121,9 +121,14 @@ func (s *Sequencer) transferLeadership(minimumIndex uint64, reason string) {
 		}
 	}
 	if best != nil && s.consensus.node.BasicStatus().LeadTransferee == raft.None {
-		s.logger.Warn("the leader transfers leadership", "to_node", best.nodeIndex, "reason", reason)
-		s.consensus.node.TransferLeader(getRaftID(best.nodeIndex))
+		s.startTransfer(best, reason)
 	}
+}
+
+func (s *Sequencer) startTransfer(successor *sibling, reason string) {
+	s.logger.Warn("the leader transfers leadership", "to_node", successor.nodeIndex, "reason", reason)
+	successor.isFlushDue = true // It may lack batched entries.
+	s.consensus.node.TransferLeader(getRaftID(successor.nodeIndex))
 }
 
 // Resign prepares a planned stop. The node campaigns no more and, if it leads,
@@ -165,7 +170,7 @@ func (s *Sequencer) handleLeaderChange(isNewTerm bool) {
 	for _, peer := range s.siblings {
 		peer.follower = followerState{}
 	}
-	s.proposals.queue, s.proposals.lastSerials = nil, nil
+	s.proposals.queue, s.proposals.lastSerials, s.balancing.batchedFollower = nil, nil, nil
 	s.abandonAdoption()
 	s.resetPublication()
 	s.restartBarriers()

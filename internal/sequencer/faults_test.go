@@ -96,8 +96,11 @@ func (c *cluster) injectFault(snapshots []*simdisk.Snapshot) (undo func()) {
 	return c.startAll
 }
 
-func runRandomFaults(t *testing.T, seed uint64) *cluster {
+func runRandomFaults(t *testing.T, seed uint64, preparations ...func(*cluster)) *cluster {
 	c := &client{cluster: startCluster(t, seed)}
+	for _, prepare := range preparations {
+		prepare(c.cluster)
+	}
 	isLoaded := true
 	c.clock.Repeat(50*time.Millisecond, func() {
 		for range c.random.IntN(3) {

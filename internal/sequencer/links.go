@@ -49,12 +49,13 @@ const (
 	messageHeadsAnswer
 	messageTipQuery
 	messageTipAnswer
+	messageDelayReport
 )
 
 // isDeferrable reports whether a message waits to share the packet of another.
 // No request waits for it, and the next heartbeat or its response carries it at the latest.
 func (kind messageType) isDeferrable() bool {
-	return kind == messageTipQuery || kind == messageTipAnswer
+	return kind == messageTipQuery || kind == messageTipAnswer || kind == messageDelayReport
 }
 
 // sibling is another node of the organization.
@@ -65,6 +66,8 @@ type sibling struct {
 	outgoing, incoming []byte
 	// isFlushDue is set if outgoing has a message that is not deferrable.
 	isFlushDue bool
+	// hasBatchedEntries is set if outgoing has entries that wait for batchingInterval.
+	hasBatchedEntries bool
 
 	answer   *recoveryAnswer
 	follower followerState
@@ -183,7 +186,7 @@ func (s *Sequencer) flushFrames() {
 		if len(frame) == 0 || !peer.isFlushDue {
 			continue
 		}
-		peer.outgoing, peer.isFlushDue = nil, false
+		peer.outgoing, peer.isFlushDue, peer.hasBatchedEntries = nil, false, false
 		if queuedBytes, _ := peer.link.QueuedBytes(); queuedBytes > maxLinkBufferBytes {
 			s.closeLink(peer, fmt.Errorf("%d bytes are queued for node %d", queuedBytes, peer.nodeIndex))
 			continue
@@ -285,6 +288,8 @@ func (s *Sequencer) handleMessage(peer *sibling, kind messageType, body *binenc.
 		s.handleHeadsQuery(peer)
 	case messageHeadsAnswer:
 		s.handleHeadsAnswer(peer, body)
+	case messageDelayReport:
+		s.handleDelayReport(peer, body)
 	default:
 		body.Failf("message type is unknown")
 	}

@@ -21,6 +21,7 @@ type followerState struct {
 	// isProbeDue lets the next empty append through, which detects lost entries.
 	isProbeDue bool
 	lastAppend sentAppend
+	report     delayReport
 }
 
 // sentAppend identifies an append message within one tick.

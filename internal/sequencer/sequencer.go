@@ -49,6 +49,7 @@ type Graph interface {
 	Roster() *roster.Roster
 	IsBarred(member block.MemberID) bool
 	IsRecovered() bool
+	GetProcessingDelay() time.Duration
 	OwnChainReport() (agreeingCount, peerCount int)
 	Publish(signed block.Range)
 	SelectTips(limit int, recordsOnly bool) []block.ID
@@ -123,6 +124,7 @@ type Sequencer struct {
 
 	consensus    consensus
 	election     election
+	balancing    balancing
 	recovery     recovery
 	confirmation confirmation
 	proposals    proposals
@@ -285,6 +287,7 @@ func (s *Sequencer) handleTick() {
 		return
 	}
 	s.tickElection()
+	s.tickBalancing()
 	s.tickConfirmation()
 	s.expireQueuedProposals()
 	s.tickBarriers()
