@@ -13,6 +13,8 @@ import (
 type run struct {
 	signed      *signedRange
 	first, last uint64
+	// isOnMainBranch is set only by orderGroup.
+	isOnMainBranch bool
 }
 
 // signedRange is a stored range whose headers are parsed on first use.
@@ -78,7 +80,7 @@ func orderGroup(view blockstore.View, group blockstore.Group, isSelected func(bl
 		if err != nil {
 			return nil, err
 		}
-		runs[i] = run{signed: signed, first: group.HeldThrough[i] + 1, last: signed.Last()}
+		runs[i] = run{signed: signed, first: group.HeldThrough[i] + 1, last: signed.Last(), isOnMainBranch: group.Branches[i] == 0}
 	}
 	if len(runs) > 1 {
 		runs = sortCausally(runs)
@@ -121,8 +123,8 @@ func sortCausally(runs []run) []run {
 	ordered := make([]run, 0, len(runs))
 	emitThrough := func(index int, last uint64) {
 		if remaining := &runs[index]; remaining.first <= last {
-			ordered = append(ordered, run{signed: remaining.signed, first: remaining.first, last: last})
-			remaining.first = last + 1
+			ordered = append(ordered, *remaining)
+			ordered[len(ordered)-1].last, remaining.first = last, last+1
 		}
 	}
 	var stack []position

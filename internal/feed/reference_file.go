@@ -2,13 +2,14 @@ package feed
 
 import (
 	"bufio"
-	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"iter"
+	"math"
 	"os"
 	"path/filepath"
 	"sort"
@@ -16,43 +17,45 @@ import (
 	"github.com/salvora/blocklace/block"
 )
 
-// entry is one reference. Integers are big-endian, so byte order is order by target, then ordinal.
-//
-//	target creator | target sequence | ordinal | source creator | source sequence | source hash | CRC-32C
-//	       8                8             8            8                 8               32          4
-//
-// Ordinals number the references of the log in causal order.
-type entry [entrySize]byte
-
 const (
-	targetKeySize = 16
-	checksumSize  = 4
-	entrySize     = 76
+	checksumSize = 4
+	// syncStepPages (1 MiB) bounds the unsynced part of a file, whose fsync delays those of the logs.
+	syncStepPages = 256
 )
-
-// targetKey is the creator and sequence of a referenced block.
-type targetKey [targetKeySize]byte
 
 var (
 	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 	errIndexCorrupt = errors.New("reference index is corrupt")
 )
 
-func getTargetKey(target block.ID) (key targetKey) {
-	binary.BigEndian.AppendUint64(append(key[:0], target.Creator[:]...), target.Sequence)
-	return key
+// targetKey is the creator, as a big-endian integer, and sequence of a referenced block.
+type targetKey struct{ creator, sequence uint64 }
+
+func getTargetKey(target block.ID) targetKey {
+	return targetKey{binary.BigEndian.Uint64(target.Creator[:]), target.Sequence}
 }
 
-func (e *entry) set(target targetKey, ordinal uint64, source block.ID) {
-	data := binary.BigEndian.AppendUint64(append(e[:0], target[:]...), ordinal)
-	data = binary.BigEndian.AppendUint64(append(data, source.Creator[:]...), source.Sequence)
-	appendChecksum(append(data, source.Hash[:]...))
+func (k targetKey) compare(other targetKey) int {
+	if k.creator != other.creator {
+		return cmp.Compare(k.creator, other.creator)
+	}
+	return cmp.Compare(k.sequence, other.sequence)
 }
 
-func (e *entry) getOrdinal() uint64 { return binary.BigEndian.Uint64(e[16:]) }
+// entry is one reference. Entries are sorted by target, then by ordinal.
+type entry struct {
+	target targetKey
+	// ordinal numbers the references of the log in causal order.
+	ordinal uint64
+	// source has a zero hash if it is on its creator's main branch, where the store can supply it.
+	source block.ID
+}
 
-func (e *entry) getSource() block.ID {
-	return block.ID{Creator: block.MemberID(e[24:]), Sequence: binary.BigEndian.Uint64(e[32:]), Hash: block.Hash(e[40:])}
+func (e *entry) hasSourceHash() bool { return e.source.Hash != block.Hash{} }
+
+func (e *entry) precedes(other *entry) bool {
+	order := e.target.compare(other.target)
+	return order < 0 || order == 0 && e.ordinal < other.ordinal
 }
 
 func appendChecksum(data []byte) []byte {
@@ -64,7 +67,7 @@ func hasValidChecksum(data []byte) bool {
 	return size >= 0 && crc32.Checksum(data[:size], castagnoliTable) == binary.BigEndian.Uint32(data[size:])
 }
 
-// sortedFile is an immutable file of the entries with ordinals from first up to end, in byte order.
+// sortedFile is an immutable file of the sorted entries with ordinals from first up to end. It is never empty.
 type sortedFile struct {
 	file       *os.File
 	first, end uint64
@@ -77,86 +80,103 @@ func openSortedFile(directory string, first, end uint64) (*sortedFile, error) {
 	return &sortedFile{file, first, end}, err
 }
 
-// syncStepEntries (about 1 MB) bounds the unsynced part of a file, whose fsync delays those of the logs.
-const syncStepEntries = 12 << 10
-
 // createSortedFile writes and syncs a file of entries, which are sorted.
 func createSortedFile(directory string, first, end uint64, entries iter.Seq2[*entry, error]) (*sortedFile, error) {
 	file, err := os.OpenFile(filepath.Join(directory, getSortedFileName(first, end)), os.O_CREATE|os.O_TRUNC|os.O_RDWR, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	created, writer := &sortedFile{file, first, end}, bufio.NewWriterSize(file, 256<<10)
-	count := 0
-	for next, readError := range entries {
-		if err = readError; err == nil {
-			_, err = writer.Write(next[:])
-		}
-		if count++; err == nil && count%syncStepEntries == 0 {
-			err = file.Sync()
-		}
-		if err != nil {
-			break
-		}
-	}
-	if err = errors.Join(err, writer.Flush(), file.Sync()); err != nil {
+	created := &sortedFile{file, first, end}
+	if err := created.writeEntries(entries); err != nil {
 		return nil, errors.Join(err, created.remove())
 	}
 	return created, nil
 }
 
-func (f *sortedFile) getEntryCount() int { return int(f.end - f.first) }
+func (f *sortedFile) writeEntries(entries iter.Seq2[*entry, error]) error {
+	page, writer, pageCount := pageEncoder{firstOrdinal: f.first}, bufio.NewWriterSize(f.file, 64<<10), 0
+	writePage := func(isLast bool) error {
+		_, err := writer.Write(page.finish(isLast))
+		if pageCount++; err == nil && (isLast || pageCount%syncStepPages == 0) {
+			err = errors.Join(writer.Flush(), f.file.Sync())
+		}
+		return err
+	}
+	for next, err := range entries {
+		for err == nil && !page.add(next) {
+			err = writePage(false)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return writePage(true)
+}
 
 func (f *sortedFile) remove() error { return errors.Join(f.file.Close(), os.Remove(f.file.Name())) }
 
 // entryReader reads consecutive entries of a sortedFile.
 type entryReader struct {
-	source    io.Reader
-	remaining int
-	current   entry
-	err       error
+	source       io.Reader
+	firstOrdinal uint64
+	page         [pageBytes]byte
+	isLastPage   bool
+	entries      []entry // of the page
+	nextIndex    int
+	current      *entry
+	err          error
 }
 
-func (f *sortedFile) newReader(index, bufferBytes int) *entryReader {
-	remaining := f.getEntryCount() - index
-	section := io.NewSectionReader(f.file, int64(index)*entrySize, int64(remaining)*entrySize)
-	return &entryReader{source: bufio.NewReaderSize(section, bufferBytes), remaining: remaining}
+func (f *sortedFile) newReader(pageIndex, bufferBytes int) *entryReader {
+	section := io.NewSectionReader(f.file, int64(pageIndex)*pageBytes, math.MaxInt64)
+	return &entryReader{source: bufio.NewReaderSize(section, bufferBytes), firstOrdinal: f.first}
 }
 
-// advance reads the next entry into current. It returns false at the end, or after setting err.
+// advance points current to the next entry. It returns false at the end, or after setting err.
 func (r *entryReader) advance() bool {
-	if r.remaining == 0 {
-		return false
+	if r.nextIndex == len(r.entries) {
+		if r.isLastPage {
+			return false
+		}
+		if _, err := io.ReadFull(r.source, r.page[:]); err != nil {
+			r.err = fmt.Errorf("%w: %w", errIndexCorrupt, err)
+			return false
+		}
+		r.nextIndex = 0
+		if r.entries, r.isLastPage, r.err = decodePage(r.entries[:0], r.page[:], r.firstOrdinal); r.err != nil {
+			return false
+		}
 	}
-	r.remaining--
-	if _, err := io.ReadFull(r.source, r.current[:]); err != nil {
-		r.err = fmt.Errorf("%w: %w", errIndexCorrupt, err)
-	} else if !hasValidChecksum(r.current[:]) {
-		r.err = fmt.Errorf("%w: an entry has a wrong checksum", errIndexCorrupt)
-	}
-	return r.err == nil
+	r.current = &r.entries[r.nextIndex]
+	r.nextIndex++
+	return true
 }
 
-// visitPrefix visits the entries that start with prefix, until visit returns false.
-func (f *sortedFile) visitPrefix(prefix []byte, visit func(*entry) bool) error {
-	var searchError error
-	start := sort.Search(f.getEntryCount(), func(index int) bool {
-		probe := f.newReader(index, entrySize)
+// visitTargets visits the entries with targets from low to high, until visit returns false.
+func (f *sortedFile) visitTargets(low, high targetKey, visit func(*entry) bool) error {
+	info, err := f.file.Stat()
+	if err != nil {
+		return err
+	}
+	// The entries start in the page before the first that starts at or after low.
+	start := sort.Search(int(info.Size()/pageBytes), func(pageIndex int) bool {
+		probe := f.newReader(pageIndex, pageBytes)
 		if !probe.advance() {
-			searchError = probe.err
+			err = probe.err
+			return true
 		}
-		return bytes.Compare(probe.current[:len(prefix)], prefix) >= 0
+		return probe.current.target.compare(low) >= 0
 	})
-	reader := f.newReader(start, 4<<10)
-	for searchError == nil && reader.advance() {
-		if !bytes.HasPrefix(reader.current[:], prefix) || !visit(&reader.current) {
+	reader := f.newReader(max(start-1, 0), pageBytes)
+	for err == nil && reader.advance() {
+		if target := reader.current.target; target.compare(high) > 0 || target.compare(low) >= 0 && !visit(reader.current) {
 			break
 		}
 	}
-	return errors.Join(searchError, reader.err)
+	return errors.Join(err, reader.err)
 }
 
-// mergeEntries yields the entries of a few files in byte order. An entry is valid until the next.
+// mergeEntries yields the entries of a few files in order. An entry is valid until the next.
 func mergeEntries(files []*sortedFile) iter.Seq2[*entry, error] {
 	return func(yield func(*entry, error) bool) {
 		var readers []*entryReader
@@ -172,12 +192,12 @@ func mergeEntries(files []*sortedFile) iter.Seq2[*entry, error] {
 					yield(nil, reader.err)
 					return
 				}
-				if bytes.Compare(reader.current[:], readers[least].current[:]) < 0 {
+				if reader.current.precedes(readers[least].current) {
 					least = i
 				}
 			}
 			reader := readers[least]
-			if !yield(&reader.current, nil) {
+			if !yield(reader.current, nil) {
 				return
 			}
 			if !reader.advance() && reader.err == nil {

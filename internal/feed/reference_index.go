@@ -77,7 +77,7 @@ func CreateEmptyReferenceIndex(directory string, heads block.Frontier) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(table.writeCheckpoint(nil, heads), table.close())
+	return errors.Join(table.writeCheckpoint(nil, heads, nil), table.close())
 }
 
 // Close saves the index. No other call may be in progress.
@@ -94,7 +94,7 @@ func (x *ReferenceIndex) Close() error {
 func (x *ReferenceIndex) FindReferencesTo(ctx context.Context, target, source block.MemberID, limit int) (sources []block.ID, isTruncated bool, err error) {
 	err = x.query(ctx, func() error {
 		return x.table.visitCreator(target, func(e *entry) bool {
-			if id := e.getSource(); id.Creator == source {
+			if id := e.source; id.Creator == source {
 				if isTruncated = len(sources) == limit; !isTruncated {
 					sources = append(sources, id)
 				}
@@ -102,11 +102,23 @@ func (x *ReferenceIndex) FindReferencesTo(ctx context.Context, target, source bl
 			return !isTruncated && ctx.Err() == nil
 		})
 	})
+	for i := 0; i < len(sources) && err == nil; i++ {
+		sources[i], err = x.completeSource(sources[i])
+	}
 	return block.NewFrontier(sources), isTruncated, errors.Join(err, ctx.Err())
+}
+
+// completeSource adds the hash that an entry omits for a source on a main branch.
+func (x *ReferenceIndex) completeSource(source block.ID) (_ block.ID, err error) {
+	if source.Hash == (block.Hash{}) {
+		source.Hash, err = x.view.HashAt(source.Creator, source.Sequence)
+	}
+	return source, err
 }
 
 // findSources returns, in causal order, the blocks that reference target's creator and sequence and
 // whose ordinal is at least firstOrdinal. It also returns the ordinal that continues the query.
+// The blocks need completeSource.
 func (x *ReferenceIndex) findSources(ctx context.Context, target block.ID, firstOrdinal uint64) (sources []block.ID, nextOrdinal uint64, err error) {
 	err = x.query(ctx, func() (err error) {
 		nextOrdinal = x.table.nextOrdinal
@@ -197,7 +209,7 @@ func (x *ReferenceIndex) indexGroup(group blockstore.Group) error {
 	runs, err := orderGroup(x.view, group, func(block.MemberID) bool { return true })
 	for _, r := range runs {
 		for _, reference := range r.signed.getReferences(r.first, r.last) {
-			x.table.add(reference.target, r.signed.getID(reference.sequence))
+			x.table.add(reference.target, r.signed.getID(reference.sequence), r.isOnMainBranch)
 		}
 		x.heads.advance(r.signed.getID(r.first-1), r.signed.getID(r.last))
 	}
@@ -205,7 +217,7 @@ func (x *ReferenceIndex) indexGroup(group blockstore.Group) error {
 }
 
 // load opens the table. It starts anew if the table is unreadable or covers blocks that the log
-// lacks, as after the log was restored from a backup.
+// lacks or holds on other branches, as after the log was restored from a backup.
 func (x *ReferenceIndex) load() error {
 	table, err := openReferenceTable(x.directory)
 	for i := 0; err == nil && i < len(table.savedHeads); i++ {
@@ -213,6 +225,14 @@ func (x *ReferenceIndex) load() error {
 			return errors.Join(readError, table.close())
 		} else if !isHeld {
 			err = errors.Join(fmt.Errorf("the log lacks indexed block %s", table.savedHeads[i]), table.close())
+		}
+	}
+	for i := 0; err == nil && i < len(table.savedMainSources); i++ {
+		source := table.savedMainSources[i]
+		if hash, readError := x.view.HashAt(source.Creator, source.Sequence); readError != nil && !errors.Is(readError, blockstore.ErrNotFound) {
+			return errors.Join(readError, table.close())
+		} else if hash != source.Hash {
+			err = errors.Join(fmt.Errorf("indexed block %s is no longer on a main branch", source), table.close())
 		}
 	}
 	if err != nil {

@@ -81,7 +81,7 @@ func TestDamagedIndexIsRebuilt(t *testing.T) {
 		apply   func(path string) error
 	}{
 		"flipped entry":      {"0-*", flipBit},
-		"truncated file":     {"0-*", func(path string) error { return os.Truncate(path, entrySize+1) }},
+		"truncated file":     {"0-*", func(path string) error { return os.Truncate(path, pageBytes/2) }},
 		"missing file":       {"0-*", os.Remove},
 		"flipped checkpoint": {checkpointName, flipBit},
 		"missing checkpoint": {checkpointName, os.Remove},
@@ -106,6 +106,69 @@ func TestIndexAheadOfRestoredLogIsRebuilt(t *testing.T) {
 	restored.appendGroups(t, graph.DrawLog(rand.New(rand.NewPCG(3, 4)), 10))
 	node.reopenIndex(t, func(string) { node.store = restored.store })
 	checkAllTargets(t, graph, node)
+}
+
+func TestIndexOfALogWithOtherMainBranchesIsRebuilt(t *testing.T) {
+	network := testnetwork.New(1, 2)
+	target, chain := network.Members[0].NewChain().Extend(1), network.Members[1].NewChain()
+	common, fork := chain.Extend(1), chain.Fork(1)
+	for i, branch := range []*testnetwork.Chain{chain, fork} {
+		branch.AppendHeader(block.Header{Commitment: block.Hash{byte(i)}, Pointers: []block.Pointer{{ID: target.LastID(), Kind: block.PointerReference}}})
+	}
+	first, second := chain.Publish(), fork.Publish()
+	node, restored := openNode(t, network.ID), openNode(t, network.ID)
+	node.appendGroups(t, [][]*block.HashedRange{{target}, {common}, {first}, {second}})
+	restored.appendGroups(t, [][]*block.HashedRange{{target}, {common}, {second}, {first}})
+	expected := block.NewFrontier([]block.ID{first.LastID(), second.LastID()})
+	for range 2 {
+		sources, _, err := node.index.FindReferencesTo(t.Context(), target.Creator, common.Creator, 10)
+		if err != nil || len(expected) != 2 || !slices.Equal(sources, expected) {
+			t.Errorf("FindReferencesTo = %v, %v, expected %v", sources, err, expected)
+		}
+		node.reopenIndex(t, func(string) { node.store = restored.store })
+	}
+}
+
+// With the store's 62 bytes per block, and a reference in every tenth block, a node has 20 bytes for an entry.
+func TestSortedFileOfALongHistoryIsCompactAndSearchable(t *testing.T) {
+	const entryCount, ordinalStep, maxSequence = 20_000, 10_000, 7_000_000
+	random, entries := rand.New(rand.NewPCG(1, 2)), make([]entry, entryCount)
+	for i, ordinal := range random.Perm(entryCount) {
+		// The targets are 10 blocks apart, and the last one has references on several pages.
+		target := min(i, entryCount-1000)
+		entries[i] = entry{targetKey{uint64(target / 5000), maxSequence + uint64(target%5000*10)}, 7 + uint64(ordinal*ordinalStep), block.ID{
+			Creator: block.MemberID{byte(i)}, Sequence: 1 + random.Uint64N(maxSequence),
+		}}
+	}
+	entries[100].source.Hash[0] = 1
+	file := testnetwork.Must(createSortedFile(t.TempDir(), 7, entryCount*ordinalStep, func(yield func(*entry, error) bool) {
+		for i := 0; i < len(entries) && yield(&entries[i], nil); i++ {
+		}
+	}))
+	defer file.file.Close()
+	size := testnetwork.Must(file.file.Stat()).Size()
+	if t.Logf("%.1f bytes per entry", float64(size)/entryCount); size > 20*entryCount {
+		t.Errorf("%d entries take %d bytes, expected at most 20 each", entryCount, size)
+	}
+	findEntries := func(target targetKey) (found []entry, err error) {
+		err = file.visitTargets(target, target, func(e *entry) bool { found = append(found, *e); return true })
+		return found, err
+	}
+	for i := range 1000 {
+		if found, err := findEntries(entries[i].target); err != nil || !slices.Equal(found, entries[i:i+1]) {
+			t.Fatalf("found %v, %v, expected %v", found, err, entries[i])
+		}
+	}
+	last := entries[entryCount-1].target
+	if found, err := findEntries(last); err != nil || !slices.Equal(found, entries[entryCount-1000:]) {
+		t.Errorf("found %d entries, %v, expected the last 1000", len(found), err)
+	}
+	if err := file.file.Truncate(size - pageBytes); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := findEntries(last); !errors.Is(err, errIndexCorrupt) {
+		t.Errorf("a file without its last page gives the error %v, expected errIndexCorrupt", err)
+	}
 }
 
 func TestFindReferencesToCreator(t *testing.T) {

@@ -36,6 +36,10 @@ func (r *Reader) readReferences(ctx context.Context, limit int) (blocks []Block,
 		if !r.filter.selectsCreator(id.Creator) || !r.filter.selectsSequence(id.Sequence) {
 			continue
 		}
+		id, err := query.index.completeSource(id)
+		if err != nil {
+			return nil, false, err
+		}
 		isPassed, err := r.isPassedAtStart(id, frontier)
 		if err != nil {
 			return nil, false, err

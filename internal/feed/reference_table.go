@@ -1,11 +1,11 @@
 package feed
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -19,9 +19,9 @@ import (
 const (
 	// The checkpoint file names the sorted files and the blocks that they cover:
 	//
-	//	version | file count | each file's end ordinal | frontier | CRC-32C
+	//	version | file count | each file's end ordinal | frontier | frontier of the main sources | CRC-32C
 	checkpointName    = "checkpoint"
-	checkpointVersion = 1
+	checkpointVersion = 2
 	// mergeFactor is the number of files of one size that are merged into one.
 	mergeFactor = 4
 )
@@ -32,6 +32,10 @@ type referenceTable struct {
 	// files have consecutive intervals of ordinals, and cover the blocks up to savedHeads.
 	files      []*sortedFile
 	savedHeads block.Frontier
+	// mainSources has each creator's last source whose hash the entries omit, and savedMainSources
+	// the same for the files. The entries are valid only for a store that has these on its main branches.
+	mainSources      map[block.MemberID]block.ID
+	savedMainSources block.Frontier
 	// pending holds the later entries by ordinal, up to nextOrdinal. Queries are rare next to
 	// additions, so they search it linearly.
 	pending     []entry
@@ -40,7 +44,7 @@ type referenceTable struct {
 
 // openReferenceTable opens the table in directory, and deletes the files that its checkpoint omits.
 func openReferenceTable(directory string) (*referenceTable, error) {
-	t := &referenceTable{directory: directory}
+	t := &referenceTable{directory: directory, mainSources: map[block.MemberID]block.ID{}}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -71,20 +75,26 @@ func (t *referenceTable) loadCheckpoint(data []byte) error {
 		}
 		t.files, t.nextOrdinal = append(t.files, file), file.end
 	}
-	var err error
-	t.savedHeads, _, err = block.DecodeFrontier(reader.Rest())
+	heads, rest, err := block.DecodeFrontier(reader.Rest())
+	if t.savedHeads = heads; err == nil {
+		t.savedMainSources, _, err = block.DecodeFrontier(rest)
+	}
+	for _, source := range t.savedMainSources {
+		t.mainSources[source.Creator] = source
+	}
 	return errors.Join(reader.Err(), err)
 }
 
-func (t *referenceTable) writeCheckpoint(files []*sortedFile, heads block.Frontier) error {
+func (t *referenceTable) writeCheckpoint(files []*sortedFile, heads, mainSources block.Frontier) error {
 	data := binary.AppendUvarint([]byte{checkpointVersion}, uint64(len(files)))
 	for _, file := range files {
 		data = binary.BigEndian.AppendUint64(data, file.end)
 	}
-	if err := durable.WriteFile(filepath.Join(t.directory, checkpointName), appendChecksum(heads.AppendEncoding(data)), durable.PrivateMode); err != nil {
+	data = appendChecksum(mainSources.AppendEncoding(heads.AppendEncoding(data)))
+	if err := durable.WriteFile(filepath.Join(t.directory, checkpointName), data, durable.PrivateMode); err != nil {
 		return err
 	}
-	t.files, t.savedHeads = files, heads
+	t.files, t.savedHeads, t.savedMainSources = files, heads, mainSources
 	return nil
 }
 
@@ -106,9 +116,12 @@ func (t *referenceTable) close() (err error) {
 	return err
 }
 
-func (t *referenceTable) add(target, source block.ID) {
-	t.pending = append(t.pending, entry{})
-	t.pending[len(t.pending)-1].set(getTargetKey(target), t.nextOrdinal, source)
+func (t *referenceTable) add(target, source block.ID, isOnMainBranch bool) {
+	if isOnMainBranch {
+		t.mainSources[source.Creator] = source
+		source.Hash = block.Hash{}
+	}
+	t.pending = append(t.pending, entry{getTargetKey(target), t.nextOrdinal, source})
 	t.nextOrdinal++
 }
 
@@ -126,7 +139,7 @@ func (t *referenceTable) save(heads block.Frontier) error {
 		if slices.Equal(heads, t.savedHeads) {
 			return nil
 		}
-		return t.writeCheckpoint(t.files, heads)
+		return t.writeCheckpoint(t.files, heads, t.savedMainSources)
 	}
 	file, err := createSortedFile(t.directory, t.getSavedCount(), t.nextOrdinal, func(yield func(*entry, error) bool) {
 		for _, key := range sortEntries(t.pending) {
@@ -138,31 +151,29 @@ func (t *referenceTable) save(heads block.Frontier) error {
 	if err != nil {
 		return err
 	}
-	if err := t.writeCheckpoint(append(slices.Clip(t.files), file), heads); err != nil {
+	mainSources := block.NewFrontier(slices.Collect(maps.Values(t.mainSources)))
+	if err := t.writeCheckpoint(append(slices.Clip(t.files), file), heads, mainSources); err != nil {
 		return errors.Join(err, file.file.Close())
 	}
 	t.pending = t.pending[:0]
 	return nil
 }
 
-// sortKey orders entries[index] as its bytes do, at a fraction of the cost of comparing and moving them.
+// sortKey stands for entries[index], at a fraction of the cost of moving it.
 type sortKey struct {
-	creator, sequence uint64
-	index             int
+	target targetKey
+	index  int
 }
 
 // sortEntries returns the order of entries, which have ascending ordinals, in a sorted file.
 func sortEntries(entries []entry) []sortKey {
 	keys := make([]sortKey, len(entries))
 	for index := range entries {
-		keys[index] = sortKey{binary.BigEndian.Uint64(entries[index][:]), binary.BigEndian.Uint64(entries[index][8:]), index}
+		keys[index] = sortKey{entries[index].target, index}
 	}
 	slices.SortFunc(keys, func(a, b sortKey) int {
-		switch {
-		case a.creator != b.creator:
-			return cmp.Compare(a.creator, b.creator)
-		case a.sequence != b.sequence:
-			return cmp.Compare(a.sequence, b.sequence)
+		if order := a.target.compare(b.target); order != 0 {
+			return order
 		}
 		return a.index - b.index
 	})
@@ -183,7 +194,7 @@ func (t *referenceTable) selectMerge() []*sortedFile {
 // replaceFiles installs merged in place of the consecutive files in sources.
 func (t *referenceTable) replaceFiles(sources []*sortedFile, merged *sortedFile) error {
 	start := slices.Index(t.files, sources[0])
-	if err := t.writeCheckpoint(slices.Replace(slices.Clone(t.files), start, start+len(sources), merged), t.savedHeads); err != nil {
+	if err := t.writeCheckpoint(slices.Replace(slices.Clone(t.files), start, start+len(sources), merged), t.savedHeads, t.savedMainSources); err != nil {
 		return errors.Join(err, merged.file.Close())
 	}
 	var err error
@@ -194,24 +205,25 @@ func (t *referenceTable) replaceFiles(sources []*sortedFile, merged *sortedFile)
 }
 
 // findSources returns the sources of target's entries from firstOrdinal on, by ascending ordinal.
+// Those on a main branch lack their hash.
 func (t *referenceTable) findSources(target block.ID, firstOrdinal uint64) (sources []block.ID, err error) {
 	key := getTargetKey(target)
 	collect := func(e *entry) bool {
-		if e.getOrdinal() >= firstOrdinal {
-			sources = append(sources, e.getSource())
+		if e.ordinal >= firstOrdinal {
+			sources = append(sources, e.source)
 		}
 		return true
 	}
 	for _, file := range t.files {
 		if file.end > firstOrdinal {
-			if err := file.visitPrefix(key[:], collect); err != nil {
+			if err := file.visitTargets(key, key, collect); err != nil {
 				return nil, err
 			}
 		}
 	}
 	savedCount := t.getSavedCount()
 	for entries := t.pending[min(max(firstOrdinal, savedCount), t.nextOrdinal)-savedCount:]; len(entries) > 0; entries = entries[1:] {
-		if targetKey(entries[0][:]) == key {
+		if entries[0].target == key {
 			collect(&entries[0])
 		}
 	}
@@ -220,13 +232,14 @@ func (t *referenceTable) findSources(target block.ID, firstOrdinal uint64) (sour
 
 // visitCreator visits the entries for all targets of creator. visit returns false to skip some of the rest.
 func (t *referenceTable) visitCreator(creator block.MemberID, visit func(*entry) bool) error {
+	low := getTargetKey(block.ID{Creator: creator})
 	for _, file := range t.files {
-		if err := file.visitPrefix(creator[:], visit); err != nil {
+		if err := file.visitTargets(low, targetKey{low.creator, math.MaxUint64}, visit); err != nil {
 			return err
 		}
 	}
 	for entries := t.pending; len(entries) > 0; entries = entries[1:] {
-		if block.MemberID(entries[0][:]) == creator {
+		if entries[0].target.creator == low.creator {
 			visit(&entries[0])
 		}
 	}
