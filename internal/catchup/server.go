@@ -28,7 +28,7 @@ const (
 	maxPartCount = 4
 	// followPeriod is how long after this node's last pack of a backlog a response
 	// at the end of the log waits for the next, so that the requester keeps its window.
-	followPeriod = 250 * time.Millisecond
+	followPeriod = 600 * time.Millisecond
 	// followInterval is the least time between two selections of a waiting response.
 	followInterval = 10 * time.Millisecond
 )
