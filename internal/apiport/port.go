@@ -86,7 +86,7 @@ func (p *Port) Serve(listener net.Listener) error {
 	defer serving.Wait()
 	for _, each := range []*tier{p.wide, p.narrow, p.refused} {
 		each.address = listener.Addr()
-		defer each.Close()
+		defer func() { _ = each.Close() }()
 		serving.Go(func() { _ = each.server.Serve(each) }) // fails only once the tier or its server is closed
 	}
 	for {

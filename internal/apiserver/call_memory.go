@@ -29,8 +29,10 @@ var (
 
 const (
 	// The size of a response is known only once it is built, so few large ones are built at a time.
-	slotCount   = 4
-	maxSlotWait = 10 * time.Second
+	slotCount = 4
+	// contentSlotCount keeps reads of large records from occupying the sequencer for seconds.
+	contentSlotCount = 32
+	maxSlotWait      = 10 * time.Second
 )
 
 // memoryLimits bounds the memory of all calls. A call takes from the budgets in the order of
@@ -39,14 +41,15 @@ type memoryLimits struct {
 	requests, elements, exports *budget
 	// logSlots are for reads of the log. querySlots are for those that can take seconds, such as
 	// reads of an index or through the sequencer, which then do not delay watches.
-	logSlots, querySlots *semaphore.Weighted
-	responses            *budget
+	logSlots, querySlots, contentSlots *semaphore.Weighted
+	responses                          *budget
 }
 
 func newMemoryLimits() *memoryLimits {
 	return &memoryLimits{
 		requests: newBudget(requestLimits), elements: newBudget(elementLimits), responses: newBudget(responseLimits),
 		exports: newBudget(exportLimits), logSlots: semaphore.NewWeighted(slotCount), querySlots: semaphore.NewWeighted(slotCount),
+		contentSlots: semaphore.NewWeighted(contentSlotCount),
 	}
 }
 
@@ -110,7 +113,7 @@ func (m *callMemory) acquireSlot(ctx context.Context, slots *semaphore.Weighted,
 		waitContext, cancel := context.WithTimeout(ctx, maxSlotWait)
 		defer cancel()
 		if slots.Acquire(waitContext, 1) != nil {
-			return connect.Errorf(connect.CodeUnavailable, "node has been building other large responses for %v", maxSlotWait)
+			return connect.Errorf(connect.CodeUnavailable, "node has been building other responses for %v", maxSlotWait)
 		}
 	}
 	m.slot = slots

@@ -98,7 +98,11 @@ func (s *service) readContent(ctx context.Context, id block.ID) (sequencer.Conte
 	if err := s.checkOwnBlock(id); err != nil {
 		return sequencer.Content{}, err
 	}
-	responses := &getCallMemory(ctx).responses
+	memory := getCallMemory(ctx)
+	if err := memory.acquireSlot(ctx, s.limits.contentSlots, nil); err != nil {
+		return sequencer.Content{}, err
+	}
+	defer memory.releaseSlot()
 	type reading struct {
 		content      sequencer.Content
 		refusedBytes int64
@@ -108,7 +112,7 @@ func (s *service) readContent(ctx context.Context, id block.ID) (sequencer.Conte
 		s.Sequencer.ReadContent(id, func(content sequencer.Content, err error) {
 			// A disclosure holds the content in Base64.
 			size := int64(len(content.Record.Terms.Content)+len(content.Record.Payload.Content))*4/3 + 2*disclosureOverheadBytes
-			if _, refusal := responses.tryReserve(size); refusal != nil {
+			if _, refusal := memory.responses.tryReserve(size); refusal != nil {
 				done(reading{refusedBytes: size}, err)
 			} else {
 				done(reading{content: content}, err)
@@ -118,7 +122,8 @@ func (s *service) readContent(ctx context.Context, id block.ID) (sequencer.Conte
 	if err != nil || first.refusedBytes == 0 {
 		return first.content, err
 	}
-	if _, err := responses.reserve(ctx, first.refusedBytes); err != nil {
+	memory.releaseSlot() // small records can be read meanwhile
+	if _, err := memory.responses.reserve(ctx, first.refusedBytes); err != nil {
 		return sequencer.Content{}, err
 	}
 	return await(ctx, func(done func(sequencer.Content, error)) { s.Sequencer.ReadContent(id, done) })

@@ -3,6 +3,7 @@ package apiserver
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/salvora/blocklace/api/lacev1"
@@ -261,4 +263,15 @@ func TestStreamsBeyondTheLimitAreRefusedWhileUnaryCallsSucceed(t *testing.T) {
 	}
 	_, err := f.api.Append(ctx, &lacev1.AppendRequest{})
 	f.check(err)
+}
+
+func TestExportResponseInJSONHasAllItsFields(t *testing.T) {
+	expected, actual := &lacev1.ExportResponse{Bundle: []byte("\xff\xfe bundle")}, &lacev1.ExportResponse{}
+	var buffer bytes.Buffer
+	if err := errors.Join(newCodecs()[1].MarshalWrite(t.Context(), &buffer, expected), protojson.Unmarshal(buffer.Bytes(), actual)); err != nil {
+		t.Fatal(err)
+	}
+	if fieldCount := actual.ProtoReflect().Descriptor().Fields().Len(); fieldCount != 1 || !proto.Equal(actual, expected) {
+		t.Errorf("response of %d fields is encoded as %s, expected only its bundle", fieldCount, &buffer)
+	}
 }
