@@ -31,5 +31,4 @@ references. The hash ring held a fixed 262,144 hashes, under 1 s at that load, s
 
 The ring now keeps 6 s, in 8 to 80 MiB. In two runs on a busy machine, 300,000 blocks/s then took 0.60 and 0.80 core and 200 MiB,
 with an exposure p99 of 150 and 89 ms. On a VM whose host withheld a quarter of the CPU time, it missed the 10 s in all three runs.
-450,000 failed in every run, and was not profiled. The simulated peers serve no catch-up, so the benchmark cannot show how a node
-recovers once it is far behind.
+450,000 failed in every run. [ceiling.md](ceiling.md) continues from there.

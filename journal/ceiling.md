@@ -1,0 +1,51 @@
+# Carry 450,000 blocks/s, and recover from more
+
+## Problem
+
+450,000 blocks/s had failed in every run, and one node had once been 133 s behind at 45,000. The first profiled run passed, at 0.69
+core. The limit was therefore not the cost per block but what happened after a delay, which the benchmark could not show: its peers served no
+packs and never held a range back. They now do both, and `--burst-rate` provokes the delay.
+
+Unless stated, figures are single runs of `lacebench relay` on a shared 32-core VM, where the time of one hash varies by 2x.
+
+## Roofline
+
+| Work at 450,000 blocks/s | Unit cost | Cores |
+|---|---|---|
+| One hash per block, two SHA-256 compressions in a chain | 0.13 µs | 0.06 |
+| 3,500 signatures/s in batches | 17 µs | 0.06 |
+| 51,000 pointers/s, each a cache miss or two | 0.3 µs, estimated | 0.02 |
+| TLS, copies and disk writes of about 60 MB/s | 1 GB/s, estimated | 0.06 |
+| Steps, packets, fsync and own appends, from the profile at 45,000 | | 0.25 |
+| Sum | | 0.45 |
+
+The leader took 0.61 after the first change below: hashing and parsing 0.12, signatures 0.09, pointers 0.07, the reference index 0.07.
+
+## Changes
+
+| Change | Cause | Gain |
+|---|---|---|
+| The reference index and watches take hashes from the ring | Every range was hashed twice | Index 0.14 to 0.07 core; leader 0.69 to 0.61 |
+| Every 16th hash of a range that missed the ring is cached | A reference past the ring hashed a whole range. A node that is behind misses more, so it slowed down further, to 130,000 blocks/s | After 10 s at 1.5 million blocks/s: from a lag that still grew 19 s later, to recovery in 15 s |
+| The live gap follows the mesh's rate; repairs wait for unread messages; ranges after a gap are not hashed; packs do not shrink the ring | 32,768 blocks are 73 ms at this rate. A short delay started repairs and fetches, and the node received every block two to five times | After 1 s at 900,000 on top of 450,000, three runs side by side on tmpfs: exposure p99 from 4,924, 8,933 and 4,163 ms to 320, 378 and 421. The four were measured only together |
+| Tips may advance at twice the mesh's rate | At a fixed 90,000 blocks/s they would fall behind for good | Not measurable here, since the simulated members choose their own tips |
+| A signature batch adds up the terms of each key | The library multiplies a key once per signature | With one signature per block, 16.8 to 11.9 µs per signature. None with ranges, whose keys differ |
+
+The second and third are feedback loops that keep a node behind once it is. At 45,000 blocks/s the 133 s cannot be traced to them after the fact; there the
+old benchmark alone explains it, because a node that missed more than the peers' last 10 s could not fetch the rest.
+
+## Rejected
+
+- **A larger live gap alone** (400,000, fixed) carried 600,000 blocks/s in one run of two. With a gap of 262,144 and a full ring, a 2 s burst still left two nodes 8 s behind and falling.
+- **Growing the ring during packs when lookups miss**: recovery in 9.8, 10.8 and 25 s against 11.8, 10.0 and 14 s without.
+- **Short fingerprints in the ring** would cover four times the history, but would check less than the whole hash.
+- **Refusing appends while a node lags on others' blocks.** One member's bulk import would then stop everyone's appends. A node refuses
+  appends only when its own queue is full, so under a mesh-wide overload the backlog grows on the creators' disks.
+
+## What remains
+
+- The ring holds 2.6 million hashes, which is the references' 5 s at 520,000 blocks/s. Beyond that the misses take a fifth of the core, and the node falls back on packs.
+- Packs run at 550,000 to 750,000 blocks/s on one core, so a node recovers slowly while the load stays at 450,000: 14 s after 3 s at 900,000, and not
+  within 47 s in two runs whose cores were shared. Live ranges and packs race for the same blocks during the first seconds.
+- A node that is ahead of a fetching sibling with a lower index yields to it again and again, and idles until the sibling has passed it.
+- Signatures are a fifth of a node's CPU at 45,000 blocks/s, all of it in the library's field arithmetic. AVX-512 IFMA was not tried.
