@@ -31,8 +31,8 @@ The leader took 0.61 after the first change below: hashing and parsing 0.12, sig
 | Tips may advance at twice the mesh's rate | At a fixed 90,000 blocks/s they would fall behind for good | Not measurable here, since the simulated members choose their own tips |
 | A signature batch adds up the terms of each key | The library multiplies a key once per signature | With one signature per block, 16.8 to 11.9 µs per signature. None with ranges, whose keys differ |
 
-The second and third are feedback loops that keep a node behind once it is. At 45,000 blocks/s the 133 s cannot be traced to them after the fact; there the
-old benchmark alone explains it, because a node that missed more than the peers' last 10 s could not fetch the rest.
+The second and third are feedback loops that keep a node behind once it is. Whether they caused the 133 s cannot be established after the fact; the peers of
+that run kept only 10 s of blocks and served no packs.
 
 ## Rejected
 
