@@ -139,3 +139,17 @@ func (r *HashedRange) ParseHeaders() []Header {
 	}
 	return headers
 }
+
+// Join returns r followed by next, under next's signature. It returns nil unless next continues r,
+// neither carries a credential, and the result has at most maxCount blocks and MaxRangeBytes.
+func (r *HashedRange) Join(next *HashedRange, maxCount int) *HashedRange {
+	continues := r.LastID() == ID{Creator: next.Creator, Sequence: next.First - 1, Hash: next.PreviousHash}
+	if !continues || len(r.Credentials)+len(next.Credentials) > 0 || r.Count+next.Count > maxCount || len(r.Bodies)+len(next.Bodies) > MaxRangeBytes {
+		return nil
+	}
+	joined := *r
+	joined.Count, joined.Signature = r.Count+next.Count, next.Signature
+	joined.Bodies, joined.Hashes = slices.Concat(r.Bodies, next.Bodies), slices.Concat(r.Hashes, next.Hashes)
+	joined.LastRecordSequence = max(r.LastRecordSequence, next.LastRecordSequence)
+	return &joined
+}

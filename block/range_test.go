@@ -106,6 +106,27 @@ func TestTrimAndMergeEqualSigningDirectly(t *testing.T) {
 	})
 }
 
+func TestJoinEqualsSigningDirectly(t *testing.T) {
+	chain := network.Members[0].NewChain()
+	chain.Extend(9)
+	fork := chain.Fork(3)
+	fork.Extend(6)
+	first, second := chain.SignRange(2, 4), chain.SignRange(5, 9)
+	if joined, expected := first.Join(second, 8), chain.SignRange(2, 9); !reflect.DeepEqual(joined, expected) {
+		t.Errorf("Join is %+v, expected %+v", joined, expected)
+	}
+	for name, joined := range map[string]*block.HashedRange{
+		"over maxCount":     first.Join(second, 7),
+		"across a gap":      first.Join(chain.SignRange(6, 9), 9),
+		"of two branches":   first.Join(fork.SignRange(5, 9), 9),
+		"with a credential": chain.SignRange(1, 4).Join(second, 9),
+	} {
+		if joined != nil {
+			t.Errorf("a join %s returned a range", name)
+		}
+	}
+}
+
 func TestFindConflictMatchesForkPoint(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const length = 8

@@ -59,18 +59,50 @@ func (f *fixture) offer(signed *block.HashedRange) (groupSizes []int) {
 	return groupSizes
 }
 
+// drawGraph extends the chains at random, and returns a generator of them.
+func (f *fixture) drawGraph(t *rapid.T) *rapid.Generator[*testnetwork.Chain] {
+	drawChain := rapid.SampledFrom(f.chains)
+	for range 60 {
+		chain, other := drawChain.Draw(t, "creator"), drawChain.Draw(t, "target")
+		if other == chain || other.Head().Sequence == 0 {
+			chain.Append()
+		} else {
+			chain.Append(other.Head())
+		}
+	}
+	return drawChain
+}
+
+func TestPredictedHeadsAreThoseThatCommit(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f := newFixture(t, 1<<20)
+		drawChain, tails := f.drawGraph(t), map[*testnetwork.Chain]uint64{}
+		for range 4 {
+			var arriving []*block.HashedRange
+			for range 4 {
+				if chain := drawChain.Draw(t, "sender"); tails[chain] < chain.Head().Sequence {
+					first := tails[chain] + 1
+					tails[chain] = rapid.Uint64Range(first, chain.Head().Sequence).Draw(t, "last")
+					arriving = append(arriving, chain.SignRange(first, tails[chain]))
+				}
+			}
+			predicted := f.PredictHeads(arriving)
+			for _, signed := range arriving {
+				f.offer(signed)
+			}
+			for _, signed := range arriving {
+				if head := f.store.Committed().Head(signed.Creator); predicted != nil && head.Sequence != predicted[signed.Creator] {
+					t.Fatalf("head is %s, but sequence %d was predicted", head, predicted[signed.Creator])
+				}
+			}
+		}
+	})
+}
+
 func TestAnyBoundariesInAnyInterleavingCommitEveryBlockAfterItsPredecessors(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		f := newFixture(t, 1<<20)
-		drawChain := rapid.SampledFrom(f.chains)
-		for range 60 {
-			chain, other := drawChain.Draw(t, "creator"), drawChain.Draw(t, "target")
-			if other == chain || other.Head().Sequence == 0 {
-				chain.Append()
-			} else {
-				chain.Append(other.Head())
-			}
-		}
+		drawChain := f.drawGraph(t)
 		for range 60 {
 			chain := drawChain.Draw(t, "sender")
 			if tail, head := f.Tail(chain.Head().Creator).Sequence, chain.Head().Sequence; tail < head {

@@ -47,6 +47,9 @@ func (r *Replica) stageRange(sender *connection, signed block.Range) error {
 		return err
 	}
 	r.staged = append(r.staged, stagedRange{sender: sender, creator: creator, hashed: hashed})
+	if r.stagedTails[creator] > 0 {
+		r.successorCount++
+	}
 	r.stagedTails[creator] = max(r.stagedTails[creator], signed.Last())
 	return nil
 }
@@ -61,6 +64,7 @@ func (r *Replica) admitStaged(now time.Time) {
 	if len(r.staged) == 0 {
 		return
 	}
+	r.mergeStaged()
 	r.verifyStaged()
 	for index := range r.staged {
 		if staged := &r.staged[index]; staged.sender == nil || !staged.sender.isClosed {
@@ -75,7 +79,7 @@ func (r *Replica) admitStaged(now time.Time) {
 	}
 	clear(r.staged)
 	clear(r.stagedTails)
-	r.staged = r.staged[:0]
+	r.staged, r.successorCount = r.staged[:0], 0
 }
 
 // verifyStaged checks each new range under the key that probably signed it.
@@ -146,9 +150,13 @@ func (r *Replica) admit(staged *stagedRange, now time.Time) error {
 	if staged.sender != nil {
 		entry.Source = staged.sender.link.Peer()
 	}
-	if r.gate.Add(entry) {
-		r.recordDelivery(staged, true, now)
+	if !r.gate.Add(entry) {
+		// The step's earlier ranges may be what fills the quota.
+		if r.drainGate(now); r.hasFailed || !r.gate.Add(entry) {
+			return nil
+		}
 	}
+	r.recordDelivery(staged, true, now)
 	return nil
 }
 

@@ -89,6 +89,8 @@ type Replica struct {
 	restorer    restorer
 	barred      barredMembers
 	counters    Counters
+	// successorCount is the number of staged ranges that follow another of their creator.
+	successorCount int
 	// receivedCounts has the blocks received of each creator, with repeats.
 	receivedCounts []uint64
 

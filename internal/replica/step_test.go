@@ -53,6 +53,7 @@ func (l *scriptedLink) Peer() network.Peer            { return l.peer }
 func (l *scriptedLink) IsStandby() bool               { return false }
 func (l *scriptedLink) RoundTrip() time.Duration      { return 0 }
 func (l *scriptedLink) Send([]byte)                   {}
+func (l *scriptedLink) SendBulk([]byte)               {}
 func (l *scriptedLink) QueuedBytes() (live, bulk int) { return 0, 0 }
 func (l *scriptedLink) Receive() []byte               { return l.receive() }
 
@@ -115,5 +116,43 @@ func TestOwnRangesDoNotWaitForAStep(t *testing.T) {
 	loop.runFor(10 * flushMilliseconds)
 	if !isExpedited(send, own.Extend(1)) {
 		t.Error("the leader's range waited for a step")
+	}
+}
+
+func TestBacklogOfRangesIsMergedUnlessItIsForwardedOrOpen(t *testing.T) {
+	const rangeCount = 20
+	for name, expectedSignatures := range map[string]uint64{"closed": 2, "forwarded": 1 + rangeCount, "open from the eleventh": 2 + rangeCount/2} {
+		t.Run(name, func(t *testing.T) {
+			consortium := testnetwork.New(1, 3)
+			node, loop, view := startManualReplica(t, consortium, 0)
+			chain, absent := consortium.Members[1].NewChain(), consortium.Members[2].NewChain().Extend(1).LastID()
+			node.Publish(chain.Extend(1).Range) // The first block has the credential.
+			loop.runFor(100)
+			var frame []byte
+			for index := range rangeCount {
+				var tips []block.ID
+				if index == rangeCount/2 && name == "open from the eleventh" {
+					tips = append(tips, absent)
+				}
+				frame = wire.Append(frame, &wire.Range{Range: chain.Extend(2, tips...).Range})
+			}
+			for creator := 0; creator < len(consortium.Members) && name == "forwarded"; creator++ {
+				frame = wire.Append(frame, &wire.Subscribe{Creator: creator})
+			}
+			link := &scriptedLink{peer: network.Peer{Member: consortium.Members[1].ID}}
+			link.receive = func() (received []byte) {
+				received, frame = frame, nil
+				return received
+			}
+			node.HandleOpen(link)
+			loop.runFor(500)
+			expectedHead := chain.Head()
+			if name == "open from the eleventh" {
+				expectedHead = chain.IDAt(1 + rangeCount)
+			}
+			if head, count := view.Head(expectedHead.Creator), node.Status().Counters.Signatures; head != expectedHead || count != expectedSignatures {
+				t.Errorf("the head is %s after %d signatures, expected %s after %d", head, count, expectedHead, expectedSignatures)
+			}
+		})
 	}
 }

@@ -1,6 +1,8 @@
 package routing
 
 import (
+	"slices"
+
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/wire"
 )
@@ -31,6 +33,11 @@ func (t *Table) Forward(index int, signed *block.Range, isPublished bool) {
 			neighbor.isLagging = true
 		}
 	}
+}
+
+// HasSubscribers reports whether a neighbor takes a creator from this node.
+func (t *Table) HasSubscribers(index int) bool {
+	return slices.ContainsFunc(t.neighbors, func(neighbor *Neighbor) bool { return neighbor.routes[index].isSubscribed })
 }
 
 // MarkLagging reports that ranges were committed without Forward.

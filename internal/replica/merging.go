@@ -1,0 +1,38 @@
+package replica
+
+import "github.com/salvora/blocklace/block"
+
+// minMergeableCount is how many staged ranges must follow another of their creator
+// before merging is worth its pass over all pointers.
+const minMergeableCount = 16
+
+// mergeStaged joins each creator's consecutive ranges, so that only the last signature is verified and
+// stored. A node that lacks CPU time thereby spends less per block the further it falls behind.
+//
+// A joined range waits for the predecessors of all its parts, and ranges that are joined at
+// different sequences can wait for each other without end. So only ranges that commit in this
+// step are joined, and none that a neighbor subscribes to. See journal/slow-nodes.md.
+func (r *Replica) mergeStaged() {
+	if r.successorCount < minMergeableCount {
+		return
+	}
+	arriving := make([]*block.HashedRange, len(r.staged))
+	for index := range r.staged {
+		arriving[index] = r.staged[index].hashed
+	}
+	heads, maxCount := r.gate.PredictHeads(arriving), r.options.Roster.Settings().MaxBlocksPerSignature
+	kept, lastIndexes := r.staged[:0], map[int]int{}
+	for _, next := range r.staged {
+		index, hasPrevious := lastIndexes[next.creator]
+		if hasPrevious && next.sender != nil && kept[index].sender == next.sender &&
+			next.hashed.Last() <= heads[next.hashed.Creator] && !r.table.HasSubscribers(next.creator) {
+			if joined := kept[index].hashed.Join(next.hashed, maxCount); joined != nil {
+				kept[index].hashed = joined
+				continue
+			}
+		}
+		lastIndexes[next.creator], kept = len(kept), append(kept, next)
+	}
+	clear(r.staged[len(kept):])
+	r.staged = kept
+}
