@@ -52,7 +52,7 @@ func (s *Sequencer) handleDelayReport(peer *sibling, body *binenc.Reader) {
 
 // reportDelay tells the leader the node's delay, if the node could lead.
 func (s *Sequencer) reportDelay(leader *sibling) {
-	if s.mayCampaign() && s.checkReady() == nil {
+	if s.mayCampaign() && s.checkReady() == nil && s.options.Graph.IsRecovered() {
 		leader.sendFields(messageDelayReport, nil, uint64(min(s.options.Graph.GetProcessingDelay(), time.Hour).Microseconds()))
 	}
 }
