@@ -66,9 +66,4 @@ A variant of B with 15 ms steps and a 125 ms publish interval was run but its re
 - That longer repair delays were free. A ring that depended on standby links then missed its 2 s test, because the delay added up over hops.
   A creator whose ranges have stopped is now repaired after 40 ms.
 
-## What to try next
-
-- The slow nodes that were traced were leaders on slow machines. Leadership should move to the organization's fastest node, and a leader should leave the entries to its followers.
-- Raft and the mesh use separate connections between siblings, each with about 100 packets/s. One connection would halve that.
-- Half of the median node's 214 ms is waiting for a publication or a step. Neither can shrink until packets cost less.
-- The longer repair and stall delays may be why the sparse catch-up went from 7.9 s to 10.4 s; that is untested. Fetching again at once after a large fetch would skip them.
+[Slow nodes](slow-nodes.md) continues from here.

@@ -1,0 +1,81 @@
+# Shorten the slowest node's tail
+
+## Problem
+
+On 900 one-core VMs the median node exposed a block after 214 ms and the last after 571 ms, both at p50 ([earlier runs](one-core-machines.md)).
+With 900 nodes, something that delays a node for a thousandth of its time delays the last node most of the time. So the
+median of the result is each node's p99.9, and its p99 is the worst machine.
+
+## Method
+
+Smaller networks had hidden the causes, because they carry a ninth of the blocks. So the relay benchmark was spread over VMs: four
+organizations of one-core VMs, at 150, 150, 300 and 900 appends/s, each with its 20 simulated peers on another VM 40 ms away. That reproduced the full network's
+machines (0.6 to 0.9 busy) on 20 cores. `perf` sampled each whole machine, and the periods of over 40 ms without idle time were listed by function.
+
+Routing was then checked on 99 VMs: 33 organizations of degree 20, publishing every 11 ms for the full size's packet and signature rates. Each row below is one
+run. The host's steal time changed from run to run, so differences in p99 under a third mean little.
+
+## What the profile showed
+
+| Burst on every node | Period | Change | After |
+|---|---|---|---|
+| The reference index sorted and wrote 65,536 entries: 45 to 90 ms of CPU, and up to 315 ms until the core was idle again | 14 s, on all nodes at once | 8,192 entries, paced merges, an fsync per megabyte | At most 11 ms |
+| The scrub read 4 MiB: 25 ms | 10 s | 16 jobs with pauses; the own chain's scrub shrinks on a busy node | Not among the bursts |
+
+The step interval was three times the step's duration. But a longer interval makes a longer step, and at the 0.36 of wall time that a leader's loop takes, the
+rule ran away to its 30 ms limit: a leader sent 34 frames/s where its follower sent 84. A factor of 1.5 is stable. The leaders' exposure p50 fell from 63 to 53 ms, of which 30
+is the benchmark's own.
+
+After these the profile is flat. Of one core: signatures 0.09, the rest of a step 0.12, the rest of the node 0.14, the tunnel 0.10, kernel threads 0.06.
+
+## Each change
+
+| Twelve VMs at 45,000 blocks/s, means | Exposure p50 / p99 (ms) | Acknowledgement p50 (ms) | Busy | Disk writes/s |
+|---|---|---|---|---|
+| Start | 64 / 113 | 9.9 | 0.64 | 626 |
+| Short bursts, factor 1.5 | 56 / 142 (a noisy run; later 84 to 102) | 10.4 | 0.67 | 606 |
+| The slower follower gets entries every 40 ms | 55 / 113 | 12.1 | 0.61 | 474 |
+| A slow leader yields | 54 / 102 | 10.0 | 0.62 | 494 |
+
+A leader at 900 appends/s was 0.9 busy on a slow machine, with an exposure p99 of 175 to 235 ms, and 0.7 busy on a fast one, with 88 ms. That is what yielding selects for.
+
+| 99 VMs, visibility at the last node | p50 / p99 (ms) | The same with a process that takes 0.13 core |
+|---|---|---|
+| Start | 141 / 272 | |
+| The changes above | 128 / 211 | 137 / 267 |
+| **One kind of step, every 15 ms**, instead of siblings every 10 and peers and fsync every 20 | 126 / 182 | 134 / 233 |
+| `GOMAXPROCS=1` (in the first column with 10 and 20 ms) | 129 / 228 | 134 / 237 |
+| Steps every 11 ms | | 153 / 701, when one host began to take half of a VM's time |
+
+Own ranges start a step at once, at the leader and at its siblings, which saves two waits of up to 15 ms on every path. A test shows that; it was not timed by itself. The earlier
+repair from a silent parent was not either. With both, five leader failures among 33 organizations left the p99 at 218 ms.
+
+## A node that lacks CPU time
+
+That VM lost 55% of its time, in gaps of up to 90 ms. In one run it took 1.25 copies of each block and fell 3 s behind: its neighbors seemed to withhold what was really
+in its own queues. A node now extends their deadlines by its own delay. In three alternating runs afterwards the copies stayed within 1.011 with and without
+the extension, so its gain is unproven; it stays because a repair can only add to such a node's work.
+
+The real limit was that the cost per block did not fall with the lag. Now a lagging node merges consecutive ranges and verifies only the last signature.
+[take_cpu.py](experiments/slow-nodes/take_cpu.py) on one node's core of `lacebench relay --duration 20s`, exposure p50 / p99 in ms, one run each:
+
+| Share of the core that is left | Before | Merging | And no expedited steps while saturated |
+|---|---|---|---|
+| 30% | 58 / 206 | | |
+| 20% | 120 / 636 | 107 / 552 | 95 / 358 |
+| 14% | 4,565 / 10,118 | 266 / 2,345 | 186 / 866 |
+| 10% | | 8,192 / 18,061 | |
+
+Merging everything would be simpler and is wrong: ranges that two nodes cut at different sequences can wait for each other without end. So a node merges only what commits in the same step, and
+nothing that it forwards.
+
+## Wrong guesses
+
+- That BBR's pacing delayed frames. Reno looked 10 to 20 ms better at p99 in two runs and worse in the next two.
+- That `GOMAXPROCS=1` would win. It saved 0.03 core and 35 ms of the slowest nodes' exposure p99, but added 5 ms to acknowledgements at p50 and 15 at p99, and end to end it gained nothing.
+- That the garbage collector caused the long steps. It takes about 14 ms per cycle. The longest steps came while a node first touched new memory, which these hosts supply on demand.
+
+## Rejected on paper
+
+Rounds synchronized over the whole network, with a period of one link's delay, would remove the wait at each hop and half of the packets. But a range that misses a round waits a whole one, some path of 900 always
+does, and the gain needs equal round trips everywhere.
