@@ -24,3 +24,16 @@ A small write that extends the block log also writes 256 KiB of zeros, so the fo
 the gain is within the noise, and the improvement over f66e98d comes from other changes. It stays because the
 [microbenchmark](block-repair.md#preallocation) shows an fsync p99 of 0.70 ms against 0.92. It writes live traffic twice; catch-up's
 large writes are exempt.
+
+## Fewer fsyncs when commits are slow
+
+The [batching of the slower follower's entries](slow-nodes.md) saves a fifth of all fsyncs here, but it was tied to CPU load, which 32 cores do not have. Acknowledgement p99 in ms, in
+alternating 20 s runs beside other work:
+
+| Batching also when commits take | Runs |
+|---|---|
+| Never | 35, 25, 21, 33 |
+| 2 ms | 17, 20, 17, 18, 23 |
+| **4 ms** | 41, 17, 21 |
+
+2 ms looks better here, but ordinary network disks take that long, and separate disks gain from racing three fsyncs for two acknowledgements. So the limit is 4 ms.

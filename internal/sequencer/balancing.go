@@ -14,6 +14,9 @@ import (
 const (
 	// busyDelay is the processing delay from which a node's CPU time is worth saving.
 	busyDelay = 2 * time.Millisecond
+	// busyCommitLatency is the commit latency from which fsyncs are worth saving. Below both,
+	// the first two of three nodes commit an entry, which hides one slow fsync.
+	busyCommitLatency = 4 * time.Millisecond
 	// A follower that is not needed for the quorum gets its entries once per
 	// batchingInterval, or once they amount to maxBatchedBytes.
 	batchingInterval = 40 * time.Millisecond
@@ -35,41 +38,57 @@ type balancing struct {
 	batchedFollower *sibling
 	isFlushSet      bool
 	slowTicks       int
+	syncDuration    time.Duration // smoothed
 	yieldCount      int
 }
 
-// delayReport is a follower's Graph.GetProcessingDelay.
+// delayReport is a follower's Graph.GetProcessingDelay and the duration of its fsyncs.
 type delayReport struct {
-	delay      time.Duration
-	expiryTick uint64
+	delay, syncDuration time.Duration
+	expiryTick          uint64
 }
+
+const maxReportedDuration = time.Hour
 
 func (s *Sequencer) handleDelayReport(peer *sibling, body *binenc.Reader) {
-	if microseconds := body.ReadUvarint("delay", 0, uint64(time.Hour.Microseconds())); body.Err() == nil {
-		peer.follower.report = delayReport{time.Duration(microseconds) * time.Microsecond, s.tickCount + maxReportAgeTicks + 1}
+	readDuration := func() time.Duration {
+		return time.Duration(body.ReadUvarint("duration", 0, uint64(maxReportedDuration)))
+	}
+	if report := (delayReport{readDuration(), readDuration(), s.tickCount + maxReportAgeTicks + 1}); body.Err() == nil {
+		peer.follower.report = report
 	}
 }
 
-// reportDelay tells the leader the node's delay, if the node could lead.
+// reportDelay tells the leader the node's delays, if the node could lead.
 func (s *Sequencer) reportDelay(leader *sibling) {
-	if s.mayCampaign() && s.checkReady() == nil && s.options.Graph.IsRecovered() {
-		leader.sendFields(messageDelayReport, nil, uint64(min(s.options.Graph.GetProcessingDelay(), time.Hour).Microseconds()))
+	if s.mayCampaign() && s.checkReady() == nil && s.options.Graph.IsRecovered() && s.getWriteTicks() <= 1 {
+		encode := func(duration time.Duration) uint64 { return uint64(min(max(duration, 0), maxReportedDuration)) }
+		leader.sendFields(messageDelayReport, nil, encode(s.options.Graph.GetProcessingDelay()), encode(s.balancing.syncDuration))
 	}
+}
+
+func (s *Sequencer) recordSyncDuration(duration time.Duration) {
+	const smoothing = 16
+	s.balancing.syncDuration += (duration - s.balancing.syncDuration) / smoothing
+}
+
+// estimateResponseTime returns how long the follower takes to acknowledge an entry.
+func (peer *sibling) estimateResponseTime() time.Duration {
+	return peer.link.RoundTrip() + peer.follower.report.delay + peer.follower.report.syncDuration
 }
 
 func (s *Sequencer) tickBalancing() {
 	state := &s.balancing
 	faster, slower := s.siblings[0], s.siblings[1]
-	if slower.follower.report.delay < faster.follower.report.delay {
-		faster, slower = slower, faster
-	}
-	state.batchedFollower = nil
-	if !s.isLeader() || !s.hasCurrentReport(faster) || !s.hasCurrentReport(slower) {
+	if state.batchedFollower = nil; !s.isLeader() || !s.hasCurrentReport(faster) || !s.hasCurrentReport(slower) {
 		state.slowTicks = 0
 		return
 	}
+	if slower.estimateResponseTime() < faster.estimateResponseTime() {
+		faster, slower = slower, faster
+	}
 	ownDelay := s.options.Graph.GetProcessingDelay()
-	if max(ownDelay, slower.follower.report.delay) >= busyDelay {
+	if max(ownDelay, slower.follower.report.delay) >= busyDelay || s.pacing.commitLatency >= busyCommitLatency {
 		state.batchedFollower = slower
 	}
 	if ownDelay < max(slowLeaderDelay, time.Duration(slowLeaderFactor*float64(faster.follower.report.delay))) {

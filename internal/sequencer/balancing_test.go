@@ -86,3 +86,17 @@ func TestRandomFaultsOnNodesOfChangingSpeed(t *testing.T) {
 		})
 	}
 }
+
+func TestFollowerWithASlowDiskIsNotTheOneThatCompletesTheQuorum(t *testing.T) {
+	for slowIndex := range 2 {
+		c := startCluster(t, 1)
+		leader, first, second := c.getRoles()
+		slow, fast := []*node{first, second}[slowIndex], []*node{second, first}[slowIndex]
+		// The other follower has the longer processing delay.
+		slow.loop.MaxJobDelay, fast.processingDelay, leader.processingDelay = 20*time.Millisecond, 3*time.Millisecond, 3*time.Millisecond
+		c.appendSteadily(leader, 200)
+		if counts := c.appendSteadily(leader, 100); counts[fast] < 90 || counts[slow] > 50 {
+			t.Errorf("the fast and the slow disk made %d and %d fsyncs for 100 appends, expected one each and at most half", counts[fast], counts[slow])
+		}
+	}
+}

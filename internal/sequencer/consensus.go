@@ -271,6 +271,7 @@ func (s *Sequencer) startWrite() {
 	}, func() {
 		s.counters.SyncCount++
 		s.counters.SyncDuration += duration
+		s.recordSyncDuration(duration)
 		s.log.EndWrite()
 		state.isWriting = false
 		s.deliverResponses(state.writingResponses)
