@@ -264,6 +264,7 @@ func (s *Sequencer) startWrite() {
 	state.writingResponses, state.queuedResponses = state.queuedResponses, nil
 	state.isWriting, state.writeStartTick = true, s.tickCount
 	var duration time.Duration
+	offloadedAt := s.options.Loop.Now()
 	s.offload(func() error {
 		start := s.options.Loop.Now()
 		defer func() { duration = s.options.Loop.Now().Sub(start) }()
@@ -271,7 +272,7 @@ func (s *Sequencer) startWrite() {
 	}, func() {
 		s.counters.SyncCount++
 		s.counters.SyncDuration += duration
-		s.recordSyncDuration(duration)
+		s.recordSyncDuration(s.options.Loop.Now().Sub(offloadedAt))
 		s.log.EndWrite()
 		state.isWriting = false
 		s.deliverResponses(state.writingResponses)
