@@ -31,7 +31,10 @@ func RestoreHashedRange(r Range, knownHashes []Hash) (*HashedRange, error) {
 	if err := r.checkLimits(); err != nil {
 		return nil, err
 	}
-	hashed := &HashedRange{Range: r, Hashes: slices.Grow(knownHashes[:0], r.Count)}
+	hashed := &HashedRange{Range: r, Hashes: knownHashes[:0]}
+	if cap(knownHashes) < r.Count {
+		hashed.Hashes = make([]Hash, 0, r.Count)
+	}
 	if err := hashed.hashBodies(r.Bodies, r.PreviousHash, r.Count, knownHashes); err != nil {
 		return nil, err
 	}
