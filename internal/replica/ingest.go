@@ -9,6 +9,10 @@ import (
 	"github.com/salvora/blocklace/internal/membership"
 )
 
+// maxEarlyDrainCount bounds the drains of one step that make room in the gate's quotas.
+// Otherwise a neighbor could cause one with each range that it sends.
+const maxEarlyDrainCount = 8
+
 // stagedRange is a hashed range that waits for the step's signature batch.
 type stagedRange struct {
 	sender  *connection // nil for a published range
@@ -79,7 +83,7 @@ func (r *Replica) admitStaged(now time.Time) {
 	}
 	clear(r.staged)
 	clear(r.stagedTails)
-	r.staged, r.successorCount = r.staged[:0], 0
+	r.staged, r.successorCount, r.earlyDrainCount = r.staged[:0], 0, 0
 }
 
 // verifyStaged checks each new range under the key that probably signed it.
@@ -152,6 +156,9 @@ func (r *Replica) admit(staged *stagedRange, now time.Time) error {
 	}
 	if !r.gate.Add(entry) {
 		// The step's earlier ranges may be what fills the quota.
+		if r.earlyDrainCount++; r.earlyDrainCount > maxEarlyDrainCount {
+			return nil
+		}
 		if r.drainGate(now); r.hasFailed || !r.gate.Add(entry) {
 			return nil
 		}
@@ -167,7 +174,7 @@ func (r *Replica) recordDelivery(staged *stagedRange, isFresh bool, now time.Tim
 // recordImpliedClaims treats a range that did not commit as an advertisement:
 // a neighbor sends only what it has committed, so it holds all that the range points to.
 func (r *Replica) recordImpliedClaims(staged *stagedRange, now time.Time) {
-	if staged.sender == nil || staged.hashed.Last() <= r.table.Committed(staged.creator) {
+	if staged.sender == nil || staged.sender.isClosed || staged.hashed.Last() <= r.table.Committed(staged.creator) {
 		return
 	}
 	staged.sender.neighbor.RecordClaim(staged.creator, staged.hashed.Last(), now)

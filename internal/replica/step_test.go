@@ -1,14 +1,18 @@
 package replica_test
 
 import (
+	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/blockstore"
+	"github.com/salvora/blocklace/internal/causal"
 	"github.com/salvora/blocklace/internal/network"
 	"github.com/salvora/blocklace/internal/replica"
 	"github.com/salvora/blocklace/internal/testnetwork"
@@ -58,7 +62,11 @@ func (l *scriptedLink) QueuedBytes() (live, bulk int) { return 0, 0 }
 func (l *scriptedLink) Receive() []byte               { return l.receive() }
 
 func startManualReplica(t *testing.T, consortium *testnetwork.Network, flushInterval time.Duration) (*replica.Replica, *manualLoop, blockstore.View) {
-	loop, fs := &manualLoop{now: time.Unix(1e9, 0), timers: map[int64][]func(){}}, vfs.NewMem()
+	return startManualReplicaOn(t, vfs.NewMem(), consortium, flushInterval)
+}
+
+func startManualReplicaOn(t *testing.T, fs vfs.FS, consortium *testnetwork.Network, flushInterval time.Duration) (*replica.Replica, *manualLoop, blockstore.View) {
+	loop := &manualLoop{now: time.Unix(1e9, 0), timers: map[int64][]func(){}}
 	store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: fs, Directory: "graph", NetworkID: consortium.ID}))
 	return testnetwork.Must(replica.New(replica.Options{
 		Loop: loop, FS: fs, Directory: "membership", Store: store, Roster: consortium.Roster, FlushInterval: flushInterval,
@@ -154,5 +162,72 @@ func TestBacklogOfRangesIsMergedUnlessItIsForwardedOrOpen(t *testing.T) {
 				t.Errorf("the head is %s after %d signatures, expected %s after %d", head, count, expectedHead, expectedSignatures)
 			}
 		})
+	}
+}
+
+// openScriptedLink opens a link, and returns it with a function that delivers one frame of messages.
+func openScriptedLink(node *replica.Replica, peer network.Peer) (link *scriptedLink, send func(messages ...wire.Message)) {
+	var frame []byte
+	link = &scriptedLink{peer: peer, receive: func() (received []byte) {
+		received, frame = frame, nil
+		return received
+	}}
+	node.HandleOpen(link)
+	return link, func(messages ...wire.Message) {
+		for _, message := range messages {
+			frame = wire.Append(frame, message)
+		}
+		node.HandleReadable(link)
+	}
+}
+
+// The leader's link is read between steps, so it can close while its ranges are staged.
+func TestClosedLinkIsNotAskedForRepairs(t *testing.T) {
+	consortium := testnetwork.New(1, 2)
+	node, loop, _ := startManualReplica(t, consortium, 0)
+	own, foreign := consortium.Members[0], consortium.Members[1]
+	link, send := openScriptedLink(node, network.Peer{Member: own.ID, NodeIndex: 1})
+	send(&wire.Members{IDs: []block.MemberID{own.ID, foreign.ID}}, &wire.Range{Range: own.NewChain().Extend(1).Range})
+	loop.runFor(500)
+	send(&wire.Range{Range: foreign.NewChain().Extend(1).Range})
+	node.HandleClose(link)
+	if loop.runFor(5000); node.Status().Counters.Repairs != 0 {
+		t.Errorf("a node without links started %d repairs", node.Status().Counters.Repairs)
+	}
+}
+
+// Each drain of the gate looks up the blocked range's pointer on disk, which makes the drains countable.
+func TestRangesOverTheQuotaDoNotEachDrainTheGate(t *testing.T) {
+	const repeatCount = 200
+	consortium, readCount := testnetwork.New(1, 3), 0
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			readCount++
+		}
+		return nil
+	}))
+	store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: fs, Directory: "graph", NetworkID: consortium.ID}))
+	stored := consortium.Members[2].NewChain().Extend(4)
+	testnetwork.Must(0, errors.Join(store.AppendAndSeal([]*block.HashedRange{stored}, time.Unix(1, 0)), store.Flush(), store.Sync()))
+	store.Close()
+
+	node, loop, _ := startManualReplicaOn(t, fs, consortium, 0)
+	_, send := openScriptedLink(node, network.Peer{Member: consortium.Members[1].ID})
+	chain := consortium.Members[1].NewChain()
+	wrongHash, absent := block.ID{Creator: stored.Creator, Sequence: 2}, block.ID{Creator: stored.Creator, Sequence: 9} // absent prevents merging
+	send(&wire.Range{Range: chain.Extend(1, wrongHash, absent).Range})
+	// A pending range of one block counts as more than 512 bytes.
+	var ranges []wire.Message
+	for range causal.MaxPendingBytesPerCreator / 512 {
+		ranges = append(ranges, &wire.Range{Range: chain.Extend(1).Range})
+	}
+	send(ranges...)
+	loop.runFor(1500)
+	const rangeBytes = 512 + 33 + 32
+	next := ranges[node.Status().PendingBytes/rangeBytes-1]
+	readCount = 0
+	send(slices.Repeat([]wire.Message{next}, repeatCount)...)
+	if loop.runFor(50); readCount == 0 || readCount > repeatCount/4 {
+		t.Errorf("%d ranges over the quota caused %d reads, expected 1 to %d", repeatCount, readCount, repeatCount/4)
 	}
 }
