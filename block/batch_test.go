@@ -2,6 +2,11 @@ package block
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"os"
 	"slices"
 	"testing"
 )
@@ -32,6 +37,38 @@ func TestBatchWithRepeatedKeysAcceptsExactlyTheValidOnes(t *testing.T) {
 			}
 			if corrupt(batch); checker.verifyBatch(batch) {
 				t.Errorf("a batch of %d signatures with %s is accepted", count, name)
+			}
+		}
+	}
+}
+
+func TestBatchGivesTheResultOfEachEdgeCaseVector(t *testing.T) {
+	var vectors []struct {
+		Name      string
+		Key       PublicKey
+		Message   string
+		Signature Signature
+		ZIP215    bool
+	}
+	data, err := os.ReadFile("../testdata/vectors/signatures.json")
+	if err = errors.Join(err, json.Unmarshal(data, &vectors)); err != nil || len(vectors) == 0 {
+		t.Fatalf("read %d vectors: %v", len(vectors), err)
+	}
+	checks := make([]SignatureCheck, len(vectors))
+	for index, vector := range vectors {
+		// A message ends with the sequence and the hash. Its other fields are zero.
+		message, _ := hex.DecodeString(vector.Message)
+		sequence := binary.BigEndian.Uint64(message[len(message)-len(Hash{})-8:])
+		checks[index] = SignatureCheck{Key: vector.Key, Signature: vector.Signature, ID: ID{Sequence: sequence}}
+	}
+	checker, _ := NewVerifier(Hash{}, RuleZIP215).(*verifier)
+	for _, count := range []int{2, 100, 300, 600, 900} { // both algorithms, and each digit width of the second
+		for index, vector := range vectors {
+			// Repeats of the vector share the terms of its key.
+			for _, filler := range []int{0, index} {
+				if actual := checker.verifyBatch(append(slices.Repeat(checks[filler:filler+1], count), checks[index])); actual != vector.ZIP215 {
+					t.Errorf("%q after %d times %q: result is %t, expected %t", vector.Name, count, vectors[filler].Name, actual, vector.ZIP215)
+				}
 			}
 		}
 	}
