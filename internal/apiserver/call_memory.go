@@ -43,13 +43,14 @@ type memoryLimits struct {
 	// reads of an index or through the sequencer, which then do not delay watches.
 	logSlots, querySlots, contentSlots *semaphore.Weighted
 	responses                          *budget
+	uploads                            *uploadCounter
 }
 
 func newMemoryLimits() *memoryLimits {
 	return &memoryLimits{
 		requests: newBudget(requestLimits), elements: newBudget(elementLimits), responses: newBudget(responseLimits),
 		exports: newBudget(exportLimits), logSlots: semaphore.NewWeighted(slotCount), querySlots: semaphore.NewWeighted(slotCount),
-		contentSlots: semaphore.NewWeighted(contentSlotCount),
+		contentSlots: semaphore.NewWeighted(contentSlotCount), uploads: &uploadCounter{countsByAddress: map[string]int{}},
 	}
 }
 

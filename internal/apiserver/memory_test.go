@@ -116,6 +116,35 @@ func TestRequestsBeyondTheBudgetAreRefusedUnreadWhileSmallOnesSucceed(t *testing
 	f.check(err)
 }
 
+// A call that waited would fill its connection's window, and so stall the call that it waits for.
+func TestRequestWaitsOnlyIfItsConnectionSendsNoOther(t *testing.T) {
+	f := newFixture(t)
+	limits := f.server.service.limits
+	useBudget(&limits.requests, 5<<20, time.Hour, time.Hour)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	encoding := testnetwork.Must(proto.Marshal(&lacev1.AppendRequest{Payload: make([]byte, 3<<20)}))
+	postAppend := func(remoteAddress string, body io.Reader, expectedStatus int) {
+		request, recorder := httptest.NewRequestWithContext(ctx, http.MethodPost, lacev1.LaceServiceAppendProcedure, body), httptest.NewRecorder()
+		request.RemoteAddr, request.ContentLength = remoteAddress, int64(len(encoding))
+		request.Header = http.Header{"Content-Type": {"application/proto"}, "Authorization": {"Bearer " + f.profile.Token}}
+		if f.server.ServeHTTP(recorder, request); recorder.Code != expectedStatus || ctx.Err() != nil {
+			t.Errorf("call from %s has status %d and context error %v, expected %d and none", remoteAddress, recorder.Code, ctx.Err(), expectedStatus)
+		}
+	}
+	var callers sync.WaitGroup
+	body, bodyWriter := io.Pipe()
+	callers.Go(func() { postAppend("shared", body, http.StatusOK) })
+	testnetwork.Must(bodyWriter.Write(encoding[:1])) // returns once the call is admitted
+	callers.Go(func() { postAppend("separate", bytes.NewReader(encoding), http.StatusOK) })
+	postAppend("shared", bytes.NewReader(encoding), http.StatusServiceUnavailable)
+	testnetwork.Must(bodyWriter.Write(encoding[1:]))
+	f.check(bodyWriter.Close())
+	if callers.Wait(); len(limits.uploads.countsByAddress) != 0 {
+		t.Errorf("uploads are %v after all calls ended", limits.uploads.countsByAddress)
+	}
+}
+
 func TestUnreadResponsesStayWithinTheBudget(t *testing.T) {
 	for procedure, newRequest := range map[string]func(f *fixture) proto.Message{
 		lacev1.LaceServiceGetContentProcedure: func(f *fixture) proto.Message {
@@ -245,7 +274,7 @@ func TestBodyOfUnknownLengthIsReadWhole(t *testing.T) {
 	}
 }
 
-func TestStreamsBeyondTheLimitAreRefusedWhileUnaryCallsSucceed(t *testing.T) {
+func TestStreamsBeyondTheLimitAreRefusedWhileAppendsSucceed(t *testing.T) {
 	f := newFixture(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -262,6 +291,12 @@ func TestStreamsBeyondTheLimitAreRefusedWhileUnaryCallsSucceed(t *testing.T) {
 		}
 	}
 	_, err := f.api.Append(ctx, &lacev1.AppendRequest{})
+	f.check(err)
+	appends, err := f.api.StreamAppend(ctx)
+	f.check(err)
+	defer appends.Close()
+	_ = appends.Send(&lacev1.StreamAppendRequest{Records: []*lacev1.AppendRequest{{}}}) // Receive reports a failure
+	_, err = appends.Receive()
 	f.check(err)
 }
 

@@ -23,6 +23,10 @@ type budgetedBody struct {
 	// contentLength is -1 if it is unknown.
 	contentLength int64
 
+	uploads       *uploadCounter
+	remoteAddress string
+	isUploading   bool // the call counts in uploads
+
 	prefix       [envelopePrefixBytes]byte
 	unreadPrefix []byte
 	// allowedBytes may be read before the next reservation.
@@ -30,10 +34,11 @@ type budgetedBody struct {
 	err          error
 }
 
-func newBudgetedBody(request *http.Request, body io.ReadCloser) *budgetedBody {
+func newBudgetedBody(request *http.Request, body io.ReadCloser, uploads *uploadCounter) *budgetedBody {
 	contentType := strings.ToLower(request.Header.Get("Content-Type"))
 	return &budgetedBody{
 		ReadCloser: body, ctx: request.Context(), memory: getCallMemory(request.Context()), contentLength: request.ContentLength,
+		uploads: uploads, remoteAddress: request.RemoteAddr,
 		hasEnvelopes: strings.HasPrefix(contentType, "application/grpc") || strings.HasPrefix(contentType, "application/connect+"),
 	}
 }
@@ -42,7 +47,16 @@ func newBudgetedBody(request *http.Request, body io.ReadCloser) *budgetedBody {
 // returns its error. Connect would hold a pooled buffer of up to 8 MiB during that wait.
 func (b *budgetedBody) prepareMessage() {
 	if b.err == nil && len(b.unreadPrefix) == 0 && b.allowedBytes == 0 {
-		b.err = b.reserveMessage()
+		if b.err = b.reserveMessage(); b.allowedBytes == 0 {
+			b.endUpload()
+		}
+	}
+}
+
+func (b *budgetedBody) endUpload() {
+	if b.isUploading {
+		b.isUploading = false
+		b.uploads.addCount(b.remoteAddress, -1)
 	}
 }
 
@@ -56,7 +70,9 @@ func (b *budgetedBody) Read(buffer []byte) (int, error) {
 		return count, nil
 	}
 	count, err := b.ReadCloser.Read(buffer[:min(int64(len(buffer)), b.allowedBytes)])
-	b.allowedBytes -= int64(count)
+	if b.allowedBytes -= int64(count); b.allowedBytes == 0 || err != nil {
+		b.endUpload()
+	}
 	b.memory.progress.recordTransfer(count)
 	return count, err
 }
@@ -78,7 +94,7 @@ func (b *budgetedBody) reserveMessage() error {
 		size = lacev1.MaxRequestBytes
 	}
 	// Connect refuses a longer message without keeping it.
-	granted, err := b.memory.requests.reserve(b.ctx, min(size, lacev1.MaxRequestBytes))
+	granted, err := b.beginUpload(min(size, lacev1.MaxRequestBytes))
 	if err != nil {
 		return err
 	}
@@ -87,4 +103,12 @@ func (b *budgetedBody) reserveMessage() error {
 		b.unreadPrefix = b.prefix[:]
 	}
 	return nil
+}
+
+// beginUpload reserves size bytes. It waits only if the connection has no other upload.
+func (b *budgetedBody) beginUpload(size int64) (*reservation, error) {
+	if b.isUploading = true; b.uploads.addCount(b.remoteAddress, 1) > 1 {
+		return b.memory.requests.tryReserve(size)
+	}
+	return b.memory.requests.reserve(b.ctx, size)
 }

@@ -31,6 +31,8 @@ const (
 	// maxCalls limits the calls in progress, streams included. maxBufferedCalls
 	// limits those of them whose policy has keepsBuffers.
 	maxCalls, maxBufferedCalls = 4096, 512
+	// appendStreamReserve is how far append streams may exceed maxBufferedCalls, so that readers cannot exclude them.
+	appendStreamReserve = 64
 	// closeGracePeriod is how long an interrupted or refused call may take to write its error.
 	closeGracePeriod = time.Second
 	// finalWriteTimeout limits the write of a response's buffered end, which follows ServeHTTP
@@ -137,12 +139,12 @@ func New(options Options) (*Server, error) {
 
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
-	keepsBuffers := policies[request.URL.Path].keepsBuffers
-	if err := s.beginCall(keepsBuffers); err != nil {
+	required := policies[request.URL.Path]
+	if err := s.beginCall(required); err != nil {
 		WriteRefusal(w, request, err)
 		return
 	}
-	defer s.endCall(keepsBuffers)
+	defer s.endCall(required.keepsBuffers)
 
 	// Close and eviction interrupt a call by ending its lifetime.
 	lifetime, interrupt := context.WithCancelCause(s.lifetime)
@@ -179,7 +181,8 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		w, ctx = writer, context.WithValue(ctx, coalescingWriterKey{}, writer)
 	}
 	request = request.WithContext(ctx)
-	memory.body = newBudgetedBody(request, body)
+	memory.body = newBudgetedBody(request, body, s.service.limits.uploads)
+	defer memory.body.endUpload()
 	request.Body = memory.body
 	s.routes.ServeHTTP(w, request)
 }
@@ -190,7 +193,11 @@ func WriteRefusal(w http.ResponseWriter, request *http.Request, err error) {
 	_ = connecthttp.NewErrorWriter().Write(w, request, err) // fails only if the caller is gone
 }
 
-func (s *Server) beginCall(keepsBuffers bool) error {
+func (s *Server) beginCall(required policy) error {
+	bufferedLimit := maxBufferedCalls
+	if required.right == auth.Append {
+		bufferedLimit += appendStreamReserve
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
@@ -198,9 +205,9 @@ func (s *Server) beginCall(keepsBuffers bool) error {
 		return errClosing
 	case s.callCount == maxCalls:
 		return connect.Errorf(connect.CodeUnavailable, "node has reached its limit of %d calls in progress", maxCalls)
-	case keepsBuffers && s.bufferedCallCount == maxBufferedCalls:
-		return connect.Errorf(connect.CodeUnavailable, "node has reached its limit of %d streams and GetWitnesses calls in progress", maxBufferedCalls)
-	case keepsBuffers:
+	case required.keepsBuffers && s.bufferedCallCount >= bufferedLimit:
+		return connect.Errorf(connect.CodeUnavailable, "node has reached its limit of %d streams and GetWitnesses calls in progress", bufferedLimit)
+	case required.keepsBuffers:
 		s.bufferedCallCount++
 	}
 	s.callCount++
