@@ -44,14 +44,15 @@ func (r *Replica) step() {
 	hasBacklog := false
 	if r.mayReceive() {
 		for _, open := range r.connections {
-			hasBacklog = r.receiveMessages(open, now) || hasBacklog
+			isBehind := r.receiveMessages(open, now)
+			// A peer could cause a backlog at will, and so defer the repair of what it withholds.
+			if hasBacklog = hasBacklog || isBehind; isBehind && open.neighbor.IsSibling() {
+				r.table.RecordBacklog(now)
+			}
 		}
 	}
 	r.admitStaged(now)
 	r.publication.isStaged = false
-	if hasBacklog {
-		r.table.RecordBacklog(now)
-	}
 	r.table.Repair(now)
 	r.updateBarredDigest()
 	isBusy := r.fetcher.Advance(now)

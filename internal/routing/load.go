@@ -59,7 +59,7 @@ func (t *Table) measureLoad(now time.Time) {
 	}
 }
 
-// RecordBacklog reports that the node has left received messages unread.
+// RecordBacklog reports that the node has left a sibling's messages unread.
 func (t *Table) RecordBacklog(now time.Time) { t.load.backlogAt = now }
 
 // isRepairDeferred reports that a claim's blocks are probably in this node's own receive queues.

@@ -9,6 +9,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/adversary"
 	"github.com/salvora/blocklace/internal/causal"
+	"github.com/salvora/blocklace/internal/testnetwork"
 	"github.com/salvora/blocklace/internal/wire"
 )
 
@@ -189,6 +190,33 @@ func TestOneHonestPathIsEnough(t *testing.T) {
 			s.CheckFinalState()
 		})
 	}
+}
+
+// A node defers repairs while it has unread messages. A peer that could cause that would delay what it withholds.
+func TestFloodOfAWithholdingPeerDoesNotDelayRepairs(t *testing.T) {
+	t.Parallel()
+	const pathLength = 12
+	var edges [][2]int
+	var path []block.MemberID
+	for index := range pathLength {
+		if edges = append(edges, [2]int{index, pathLength}); index > 0 {
+			edges = append(edges, [2]int{index - 1, index})
+		}
+	}
+	s := startScenario(t, Config{OrganizationCount: pathLength + 1, Dishonest: []int{pathLength}, Edges: edges})
+	for _, honest := range s.Organizations[:pathLength] {
+		path = append(path, honest.ID)
+	}
+	shortcut := s.Organizations[pathLength]
+	shortcut.SetBehaviors(adversary.UnderstateDistance)
+	s.Organizations[0].measureVisibility()
+	s.Clock.RunFor(5 * time.Second)
+	shortcut.SetBehaviors(adversary.UnderstateDistance | adversary.StopReading) // It neither forwards nor advertises the block.
+	// Ranges of an unknown creator are dropped, but 300 of them exceed a link's budget for one step.
+	unknown := slices.Repeat([]block.Range{testnetwork.New(99, 1).Members[0].NewChain().Extend(1).Range}, 300)
+	s.Clock.Repeat(100*time.Millisecond, func() { shortcut.Attack(func(a *adversary.Adversary) { a.SendRanges(path, unknown) }) })
+	s.Clock.RunFor(200 * time.Millisecond)
+	expectAtMost(t, "visibility", s.Organizations[0].measureVisibility(), 5*time.Second)
 }
 
 func TestPeerThatStopsReadingCostsBoundedMemory(t *testing.T) {
