@@ -66,6 +66,33 @@ var scenarios = map[string]func(s *scenario){
 	"corrupt-running": func(s *scenario) {
 		s.pause(1, func() error { return errors.Join(s.corruptDisk("own"), s.corruptDisk("graph")) })
 	},
+	"throttle-one": func(s *scenario) { s.throttle(s.nodes[:1], s.sleepWhileThrottled) },
+	"throttle-two": func(s *scenario) { s.throttle(s.nodes[:2], s.sleepWhileThrottled) },
+	// A throttled leader transfers leadership after 1.5 s, so a sibling dies before, during or after the transfer.
+	"throttle-and-kill": func(s *scenario) {
+		s.throttle(s.nodes[:1], func() {
+			s.nodes = s.nodes[1:]
+			s.sleep(4 * time.Second)
+			s.restart(1, syscall.SIGKILL, nil)
+			s.sleep(3 * time.Second)
+		})
+	},
+	// The throttled node lags, so the rolled-back sibling loses appends that only the third node also holds.
+	"throttle-and-rollback": func(s *scenario) {
+		s.throttle(s.selectThrottledSibling(), func() {
+			s.sleep(2 * time.Second)
+			s.restart(1, syscall.SIGKILL, s.takeSnapshot())
+			s.sleep(3 * time.Second)
+		})
+	},
+	"throttle-kill-all-rollback": func(s *scenario) {
+		var restore func() error
+		s.throttle(s.selectThrottledSibling(), func() {
+			s.sleep(2 * time.Second)
+			restore = s.takeSnapshot()
+		})
+		s.restart(3, syscall.SIGKILL, restore)
+	},
 }
 
 // ListNames returns the names of all faults.
@@ -192,6 +219,42 @@ func (s *scenario) pause(count int, damage func() error) {
 	s.sleep(4 * time.Second)
 	s.runStep(damage)
 	s.signal(s.nodes[:count], syscall.SIGCONT)
+}
+
+// throttle starves nodes of CPU until action returns: they run for 10 to 30% of each period of 20 to 200 ms.
+// action must not signal or restart them.
+func (s *scenario) throttle(nodes []trace.Node, action func()) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	var group sync.WaitGroup
+	for _, node := range nodes {
+		period := time.Duration(20+s.random.IntN(181)) * time.Millisecond
+		runTime := period * time.Duration(10+s.random.IntN(21)) / 100
+		s.recordStep(node, fmt.Sprintf("throttled to %s in every %s", runTime, period))
+		group.Go(func() {
+			for load.Sleep(ctx, runTime) {
+				s.devnet.signalNode(node, syscall.SIGSTOP)
+				load.Sleep(ctx, period-runTime)
+				s.devnet.signalNode(node, syscall.SIGCONT)
+			}
+			s.recordStep(node, "no longer throttled")
+		})
+	}
+	action()
+	cancel()
+	group.Wait()
+}
+
+func (s *scenario) sleepWhileThrottled() {
+	load.Sleep(s.ctx, 3*time.Second)
+	s.sleep(5 * time.Second)
+}
+
+// selectThrottledSibling returns nodes[1:2], after swapping the first two nodes half of the time, so that either can be the leader.
+func (s *scenario) selectThrottledSibling() []trace.Node {
+	if s.random.IntN(2) == 0 {
+		s.nodes[0], s.nodes[1] = s.nodes[1], s.nodes[0]
+	}
+	return s.nodes[1:2]
 }
 
 func (s *scenario) getDataDirectory() string { return s.devnet.getProcess(s.nodes[0]).DataDirectory }
