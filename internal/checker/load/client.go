@@ -191,10 +191,10 @@ func (c *Client) WaitUntilReady(ctx context.Context, node trace.Node, timeout ti
 	}
 }
 
-// watchBlocks passes each message of one WatchBlocks stream to handle, until that returns false or the stream ends.
-func (c *Client) watchBlocks(ctx context.Context, event trace.Event, query trace.Query, handle func(*trace.Page) bool) {
-	event.Method, event.Request, event.Start = "WatchBlocks", trace.Encode(query), c.Trace.Now()
-	if err := c.readStream(ctx, event, handle); err != nil {
+// callStream passes each message of one server stream to handle, until that returns false or the stream ends.
+func callStream[Response any](ctx context.Context, c *Client, event trace.Event, request any, handle func(*Response) bool) {
+	event.Request, event.Start = trace.Encode(request), c.Trace.Now()
+	if err := readStream(ctx, c, event, handle); err != nil {
 		failure := &streamError{trace.Error{Code: trace.CodeTransport, Message: err.Error()}}
 		errors.As(err, &failure)
 		event.Code, event.Message = failure.Detail.Code, failure.Detail.Message
@@ -209,7 +209,7 @@ type streamError struct {
 
 func (e *streamError) Error() string { return e.Detail.Code + ": " + e.Detail.Message }
 
-func (c *Client) readStream(ctx context.Context, event trace.Event, handle func(*trace.Page) bool) error {
+func readStream[Response any](ctx context.Context, c *Client, event trace.Event, handle func(*Response) bool) error {
 	const endOfStreamFlag = 2
 	envelope := binary.BigEndian.AppendUint32([]byte{0}, uint32(len(event.Request)))
 	answer, err := c.post(ctx, &event, "application/connect+json", append(envelope, event.Request...))
@@ -233,13 +233,13 @@ func (c *Client) readStream(ctx context.Context, event trace.Event, handle func(
 			failure := &streamError{trace.Error{Code: "unexpected_end_of_stream"}}
 			return errors.Join(failure, json.Unmarshal(message, failure))
 		}
-		var page trace.Page
-		if err := json.Unmarshal(message, &page); err != nil {
+		var response Response
+		if err := json.Unmarshal(message, &response); err != nil {
 			return &streamError{trace.Error{Code: "malformed_response", Message: err.Error()}}
 		}
 		event.Response = message
 		c.Trace.Add(event)
-		if !handle(&page) {
+		if !handle(&response) {
 			return nil
 		}
 	}

@@ -19,20 +19,29 @@ func (w *Workload) pollFrontier(ctx context.Context, node trace.Node) {
 	}
 }
 
-// readRecord reads one header, record or disclosure from a random node.
+// watchFrontier reads one WatchFrontier stream of a random node for up to 2 s.
+func (a *actor) watchFrontier(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(100+a.random.IntN(1900))*time.Millisecond)
+	defer cancel()
+	callStream(ctx, a.client, a.newEvent("WatchFrontier"), struct{}{}, func(*trace.Frontier) bool { return true })
+}
+
+// readRecord reads one header, record, disclosure or list of witnesses from a random node.
 func (a *actor) readRecord(ctx context.Context) {
 	own, hasOwn := a.selectID(a.acknowledged, a.organization)
 	observed, hasObserved := a.selectID(a.observed, a.organization)
 	if !hasOwn || !hasObserved {
 		return
 	}
-	switch a.random.IntN(6) {
+	switch a.random.IntN(7) {
 	case 0, 1:
 		a.callOnce(ctx, "GetBlock", trace.Lookup{ID: observed, IncludeAttestation: true}, nil)
 	case 2:
 		a.callOnce(ctx, "GetContent", trace.Lookup{ID: observed}, nil)
 	case 3:
 		a.callOnce(ctx, "Disclose", trace.Lookup{ID: own, Parts: allParts}, nil)
+	case 4:
+		a.callOnce(ctx, "GetWitnesses", trace.Lookup{ID: observed}, nil)
 	default:
 		a.callOnce(ctx, "GetContent", trace.Lookup{ID: own}, nil)
 	}
@@ -66,8 +75,8 @@ func (a *actor) followBlocks(ctx context.Context, filter trace.Filter, watchShar
 		callContext, cancel := context.WithTimeout(ctx, time.Duration(100+a.random.IntN(900))*time.Millisecond)
 		var page trace.Page
 		if a.random.Float64() < watchShare {
-			query.Limit = 0
-			a.client.watchBlocks(callContext, event, query, handlePage)
+			event.Method, query.Limit = "WatchBlocks", 0
+			callStream(callContext, a.client, event, query, handlePage)
 		} else if query.Limit = 1 << a.random.IntN(11); a.client.call(callContext, event, query, &page) == "" {
 			handlePage(&page)
 		}

@@ -67,6 +67,7 @@ func Start(ctx context.Context, client *Client, setup trace.Setup, seed uint64, 
 		}
 		repeat(organization, 150*time.Millisecond, (*actor).eraseRecords)
 		repeat(organization, 300*time.Millisecond, (*actor).recordVerdicts)
+		repeat(organization, retryInterval, (*actor).watchFrontier)
 		watcher, filteredWatcher, lister := newActor(organization), newActor(organization), newActor(organization)
 		oneCreator := trace.Filter{Creators: []spec.Member{setup.Members[(organization+1)%len(setup.Members)]}}
 		w.followers.Go(func() { watcher.followBlocks(readContext, trace.Filter{}, 1) })

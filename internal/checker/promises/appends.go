@@ -164,6 +164,7 @@ func (c *checker) addVerdictList(at call, event trace.Event, sent trace.VerdictR
 			c.assert(Verdicts, r != nil && r.key == formatVerdictKey(verdict.Member, proposal.Block) && r.verdict == verdict.Verdict && !listed[verdict.BlockID],
 				"%s lists %v on %s, which was not recorded", at, verdict, proposal.Block)
 			listed[verdict.BlockID] = true
+			c.assert(NoFraming, !verdict.MemberConvicted && !verdict.Revoked, "%s marks the verdict %s of an honest member as convicted or revoked", at, verdict.BlockID)
 		}
 		for _, member := range c.setup.Members {
 			for _, entry := range c.attempts[formatVerdictKey(member, proposal.Block)] {

@@ -37,6 +37,7 @@ const (
 	Erasure      Check = "erasure"
 	Privacy      Check = "privacy"
 	Verdicts     Check = "verdicts"
+	Witnesses    Check = "witnesses"
 	ErrorCodes   Check = "error-codes"
 	Recovery     Check = "recovery"
 )
@@ -44,7 +45,7 @@ const (
 // Checks lists every check.
 var Checks = []Check{
 	Durability, NoFork, Idempotency, Receipts, AppendOrder, Hashes, Signatures, Closure, NoRetraction, CatchUp, Cursors,
-	Visibility, Convergence, NoFraming, Content, Commitments, Erasure, Privacy, Verdicts, ErrorCodes, Recovery,
+	Visibility, Convergence, NoFraming, Content, Commitments, Erasure, Privacy, Verdicts, Witnesses, ErrorCodes, Recovery,
 }
 
 const maxExamples = 5
@@ -150,6 +151,7 @@ var expectedCodes = map[string][]string{
 	"ListVerdicts":  {"not_found"},
 	"GetBlock":      {"not_found"},
 	"GetContent":    {"not_found"},
+	"GetWitnesses":  {"not_found"},
 	"Disclose":      {"failed_precondition"},
 	"Erase":         {"failed_precondition"},
 }
@@ -215,6 +217,10 @@ func (c *checker) addEvent(event trace.Event) error {
 		return dispatch(event, c.addPage)
 	case "GetFrontier":
 		return dispatch(event, c.addFrontier)
+	case "WatchFrontier":
+		return dispatch(event, c.addFrontierUpdate)
+	case "GetWitnesses":
+		return dispatch(event, c.addWitnesses)
 	case "GetStatus":
 		return dispatch(event, c.addStatus)
 	default:

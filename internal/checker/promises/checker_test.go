@@ -85,6 +85,15 @@ func editContent(state string, edit func(*trace.Content)) func(*fixture) {
 	return func(f *fixture) { editResponse(f, f.findLast("GetContent", state), edit) }
 }
 
+// editWitnesses repeats the last GetWitnesses that has a witness, with an edited response.
+func editWitnesses(edit func(*trace.Witnesses)) func(*fixture) {
+	return func(f *fixture) {
+		event := *f.findLast("GetWitnesses", "block_id")
+		editResponse(f, &event, edit)
+		f.insert(event, 0)
+	}
+}
+
 func editDisclosure(edit func(*spec.Disclosure)) func(*fixture) {
 	return func(f *fixture) {
 		editResponse(f, f.findLast("Disclose", `"payload":true`), func(response *trace.Disclosed) {
@@ -185,6 +194,18 @@ var doctoredTraces = []struct {
 		event.Code, event.Response = "not_found", nil
 		f.insert(event, 0)
 	}},
+	{NoRetraction, "moves the head of a stream back", func(f *fixture) {
+		editResponse(f, f.findLast("WatchFrontier", "heads"), func(frontier *trace.Frontier) {
+			older := frontier.Heads[0]
+			older.Sequence--
+			frontier.Heads = append(frontier.Heads, older)
+		})
+	}},
+	{NoRetraction, "WatchFrontier", func(f *fixture) {
+		event := f.createStaleFrontier()
+		event.Method = "WatchFrontier"
+		f.insert(event, 0)
+	}},
 	{CatchUp, "before the node started", func(f *fixture) {
 		stale := f.createStaleFrontier()
 		f.insert(trace.Event{Method: trace.MethodStart, Node: stale.Node}, 0)
@@ -203,6 +224,10 @@ var doctoredTraces = []struct {
 	}},
 	{Convergence, "expected at least", editListing(func(page *trace.Page) { page.Blocks = page.Blocks[:1] })},
 	{NoFraming, "convicted", editListing(func(page *trace.Page) { page.Blocks[0].CreatorConvicted = true })},
+	{NoFraming, "revoked", editListing(func(page *trace.Page) { page.Blocks[0].Revoked = true })},
+	{NoFraming, "marks the verdict", func(f *fixture) {
+		editResponse(f, f.findLast("ListVerdicts", "block_id"), func(list *trace.Verdicts) { list.Verdicts[0].Revoked = true })
+	}},
 	{NoFraming, "evidence", editListing(func(page *trace.Page) { page.Evidence = []json.RawMessage{[]byte("{}")} })},
 	{Content, "differs from the appended", editContent(trace.StateAvailable, func(content *trace.Content) { content.Payload[0]++ })},
 	{Content, "no valid erasure", editContent(trace.StateAvailable, func(content *trace.Content) { content.State = trace.StateErased })},
@@ -252,6 +277,9 @@ var doctoredTraces = []struct {
 			}
 		}
 	}},
+	{Witnesses, "first descendant", editWitnesses(func(list *trace.Witnesses) { list.Witnesses[0].BlockID.Sequence++ })},
+	{Witnesses, "first descendant", editWitnesses(func(list *trace.Witnesses) { list.Witnesses[0].BlockID.Sequence-- })},
+	{Witnesses, "omits the witness", editWitnesses(func(list *trace.Witnesses) { list.Witnesses = nil })},
 	{ErrorCodes, "internal", func(f *fixture) { f.findLast("GetBlock", "").Code = "internal" }},
 	{Recovery, "exited", func(f *fixture) { f.insert(trace.Event{Method: trace.MethodFailure, Message: "exited"}, 0) }},
 	{Recovery, "signing alarm", func(f *fixture) {

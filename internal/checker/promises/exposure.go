@@ -2,6 +2,7 @@ package promises
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -27,6 +28,12 @@ type exposure struct {
 // uptime is an interval in which a node answered every GetFrontier.
 type uptime struct{ start, end time.Duration }
 
+// stream identifies a streaming call, whose messages share its start time.
+type stream struct {
+	node  trace.Node
+	start time.Duration
+}
+
 // session is the state of one cursor.
 type session struct {
 	organization int
@@ -36,16 +43,17 @@ type session struct {
 }
 
 type exposureState struct {
-	exposures  map[chainAtNode][]exposure // Ascending in both fields.
-	uptimes    map[trace.Node]uptime
-	startTimes map[trace.Node]time.Duration
-	sessions   map[string]*session
+	exposures   map[chainAtNode][]exposure // Ascending in both fields.
+	uptimes     map[trace.Node]uptime
+	startTimes  map[trace.Node]time.Duration
+	sessions    map[string]*session
+	streamHeads map[stream]sequences
 }
 
 func newExposureState() exposureState {
 	return exposureState{
 		exposures: map[chainAtNode][]exposure{}, uptimes: map[trace.Node]uptime{},
-		startTimes: map[trace.Node]time.Duration{}, sessions: map[string]*session{},
+		startTimes: map[trace.Node]time.Duration{}, sessions: map[string]*session{}, streamHeads: map[stream]sequences{},
 	}
 }
 
@@ -111,8 +119,32 @@ func (c *checker) addFrontier(at call, event trace.Event, _ struct{}, frontier t
 	}
 	interval.end = at.end
 	c.uptimes[at.node] = interval
+	heads := c.addHeads(at, sequences{}, frontier.Heads)
+	if !c.setup.Partitioned {
+		for creator := range c.network.RootKeys {
+			c.checkVisibility(at, position{creator, heads[creator] + 1})
+		}
+	}
+	return nil
+}
+
+// addFrontierUpdate checks one message of WatchFrontier, which has only the heads that changed since the previous one.
+func (c *checker) addFrontierUpdate(at call, event trace.Event, _ struct{}, frontier trace.Frontier) error {
+	key := stream{at.node, at.start}
+	if event.Code != "" {
+		delete(c.streamHeads, key)
+		return nil
+	}
+	c.streamHeads[key] = c.addHeads(at, c.streamHeads[key], frontier.Heads)
+	return nil
+}
+
+// addHeads checks the frontier that results from applying changed to previous, and returns it.
+func (c *checker) addHeads(at call, previous sequences, changed []spec.ID) sequences {
 	heads := sequences{}
-	for _, head := range frontier.Heads {
+	maps.Copy(heads, previous)
+	for _, head := range changed {
+		c.assert(NoRetraction, head.Sequence >= heads[head.Creator], "%s moves the head of a stream back from sequence %d to %s", at, heads[head.Creator], head)
 		if head.Sequence > 0 {
 			heads[head.Creator] = head.Sequence
 			c.addID(at, head)
@@ -120,11 +152,7 @@ func (c *checker) addFrontier(at call, event trace.Event, _ struct{}, frontier t
 		}
 	}
 	for creator := range c.network.RootKeys {
-		missing := position{creator, heads[creator] + 1}
-		c.addAbsence(at, missing)
-		if !c.setup.Partitioned {
-			c.checkVisibility(at, missing)
-		}
+		c.addAbsence(at, position{creator, heads[creator] + 1})
 	}
 	c.deferred = append(c.deferred, func() {
 		for creator, sequence := range heads {
@@ -134,7 +162,7 @@ func (c *checker) addFrontier(at call, event trace.Event, _ struct{}, frontier t
 			}
 		}
 	})
-	return nil
+	return heads
 }
 
 // checkVisibility measures for how long the node of at and a node that exposes missing have both been answering.

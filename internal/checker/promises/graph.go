@@ -26,12 +26,14 @@ type graphState struct {
 	attestations     map[spec.Hash]*spec.Attestation // By the hash of the encoding; nil if invalid.
 	credentials      map[position][]byte             // The credential in effect at each block.
 	dependencies     map[position]sequences          // What the chain up to each block points to.
+	ancestors        map[position]sequences          // The cache of getAncestors.
 }
 
 func newGraphState() graphState {
 	return graphState{
 		hashes: map[position]spec.Hash{}, highestSequences: sequences{}, headers: map[position]*spec.Header{},
 		attestations: map[spec.Hash]*spec.Attestation{}, credentials: map[position][]byte{}, dependencies: map[position]sequences{},
+		ancestors: map[position]sequences{},
 	}
 }
 
@@ -76,7 +78,7 @@ func (c *checker) addBlocks(at call, blocks []trace.Block, attestations []trace.
 	for _, block := range blocks {
 		computed := block.ComputeID()
 		c.assert(Signatures, attested[block.ID], "%s returned %s without a valid attestation", at, block.ID)
-		c.assert(NoFraming, !block.CreatorConvicted, "%s marks the honest creator of %s as convicted", at, block.ID)
+		c.assert(NoFraming, !block.CreatorConvicted && !block.Revoked, "%s marks the honest creator of %s as convicted or revoked", at, block.ID)
 		if !c.assert(Hashes, computed == block.ID, "%s returned %s, whose header hashes to %s", at, block.ID, computed) {
 			continue
 		}

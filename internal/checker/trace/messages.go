@@ -51,7 +51,7 @@ type Parts struct {
 	Payload  bool `json:"payload"`
 }
 
-// Lookup is the request of GetBlock, GetContent and Disclose.
+// Lookup is the request of GetBlock, GetContent, GetWitnesses and Disclose.
 type Lookup struct {
 	ID                 spec.ID `json:"id"`
 	IncludeAttestation bool    `json:"include_attestation,omitempty"`
@@ -106,6 +106,7 @@ type Block struct {
 	spec.Header
 	ID               spec.ID `json:"id"`
 	CreatorConvicted bool    `json:"creator_convicted"`
+	Revoked          bool    `json:"revoked"`
 }
 
 // Attestation is an encoded signed range with its credential.
@@ -128,9 +129,21 @@ type Page struct {
 	HasMore      bool              `json:"has_more"`
 }
 
-// Frontier is the response of GetFrontier.
+// Frontier is the response of GetFrontier or WatchFrontier.
 type Frontier struct {
 	Heads []spec.ID `json:"heads"`
+}
+
+// Witness is a member's first block that has the requested block as an ancestor.
+type Witness struct {
+	Member  spec.Member `json:"member"`
+	BlockID spec.ID     `json:"block_id"`
+}
+
+// Witnesses is the response of GetWitnesses.
+type Witnesses struct {
+	Witnesses []Witness `json:"witnesses"`
+	Truncated bool      `json:"truncated"`
 }
 
 // Status is the response of GetStatus.
@@ -163,9 +176,11 @@ type VerdictRequest struct {
 
 // MemberVerdict is one member's verdict.
 type MemberVerdict struct {
-	Member  spec.Member `json:"member"`
-	Verdict string      `json:"verdict"`
-	BlockID spec.ID     `json:"block_id"`
+	Member          spec.Member `json:"member"`
+	Verdict         string      `json:"verdict"`
+	BlockID         spec.ID     `json:"block_id"`
+	MemberConvicted bool        `json:"member_convicted"`
+	Revoked         bool        `json:"revoked"`
 }
 
 // Verdicts is the response of ListVerdicts.
