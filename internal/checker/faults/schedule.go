@@ -45,17 +45,10 @@ var scenarios = map[string]func(s *scenario){
 	"kill-all-rollback": func(s *scenario) {
 		s.restart(3, syscall.SIGKILL, s.takeSnapshot())
 	},
-	// While nodes[1] is paused, only nodes[0] and nodes[2] store appends. Then nodes[0] loses them.
-	"pause-and-rollback": func(s *scenario) {
-		restore := s.takeSnapshot()
-		s.signal(s.nodes[1:2], syscall.SIGSTOP)
-		s.sleep(2 * time.Second)
-		s.signal(s.nodes[2:], syscall.SIGSTOP)
-		s.restart(1, syscall.SIGKILL, restore)
-		s.signal(s.nodes[1:2], syscall.SIGCONT)
-		s.sleep(3 * time.Second)
-		s.signal(s.nodes[2:], syscall.SIGCONT)
-	},
+	"pause-and-rollback":      func(s *scenario) { s.pauseAndRollBack(func() { s.sleep(3 * time.Second) }) },
+	"long-pause-and-rollback": func(s *scenario) { s.pauseAndRollBack(s.sleepPastVisibilityBound) },
+	"long-pause-one":          func(s *scenario) { s.suspend(s.nodes[:1], s.sleepPastVisibilityBound) },
+	"long-pause-two":          func(s *scenario) { s.suspend(s.nodes[:2], s.sleepPastVisibilityBound) },
 	"kill-in-recovery": func(s *scenario) {
 		s.restart(1, syscall.SIGKILL, s.wipeDisk)
 		s.sleep(300 * time.Millisecond)
@@ -213,13 +206,36 @@ func (s *scenario) restart(count int, signal syscall.Signal, damage func() error
 	}
 }
 
+// suspend keeps nodes stopped until action returns.
+func (s *scenario) suspend(nodes []trace.Node, action func()) {
+	s.signal(nodes, syscall.SIGSTOP)
+	action()
+	s.signal(nodes, syscall.SIGCONT)
+}
+
 // pause suspends the first count nodes, and runs damage before it resumes them.
 func (s *scenario) pause(count int, damage func() error) {
-	s.signal(s.nodes[:count], syscall.SIGSTOP)
-	s.sleep(4 * time.Second)
-	s.runStep(damage)
-	s.signal(s.nodes[:count], syscall.SIGCONT)
+	s.suspend(s.nodes[:count], func() {
+		s.sleep(4 * time.Second)
+		s.runStep(damage)
+	})
 }
+
+// pauseAndRollBack lets only nodes[0] and nodes[2] store appends, and then removes them from nodes[0].
+// nodes[2], their only holder, stays suspended until wait returns.
+func (s *scenario) pauseAndRollBack(wait func()) {
+	restore := s.takeSnapshot()
+	s.signal(s.nodes[1:2], syscall.SIGSTOP)
+	s.sleep(2 * time.Second)
+	s.suspend(s.nodes[2:], func() {
+		s.restart(1, syscall.SIGKILL, restore)
+		s.signal(s.nodes[1:2], syscall.SIGCONT)
+		wait()
+	})
+}
+
+// sleepPastVisibilityBound waits longer than the 10 s of P3, so that a node which depends on a suspended sibling violates it.
+func (s *scenario) sleepPastVisibilityBound() { load.Sleep(s.ctx, 13*time.Second) }
 
 // throttle starves nodes of CPU until action returns: they run for 10 to 30% of each period of 20 to 200 ms.
 // action must not signal or restart them.
