@@ -78,3 +78,45 @@ every running node had the proof; it survived a kill of all nodes, reached the o
 | `lacecheck observe --seed 4711`, 12 one-core VMs and a client machine, 70 s | Real power loss: twice all three nodes of one organization at once, once one node of every organization, once the other nine nodes at once | 35,943 | 0 | 0.38 s |
 
 The `catch-up` check makes no assertion in the second mode, because the checker does not know when a node restarts.
+
+## Slow nodes and long pauses
+
+Batching to a follower, the transfer of leadership and the merging of ranges act only on slow nodes. The existing faults rarely produced one:
+seed 31 logged a single transfer. The `throttle` faults starve a node with SIGSTOP and SIGCONT. From seed 33 on, the clients also call
+`GetWitnesses` and `WatchFrontier`.
+
+All runs had 16 cores of a shared machine with a load average of 8 to 31, up to three at a time. "Transfers" counts `a sibling is faster` in the nodes' logs.
+
+| Product | Seed | Organizations | Rate | Fault kinds | Faults | Records | Transfers | Longest visibility delay | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| `0722ad2` | 31 | 4 | 150 | the earlier 16 | 32 | 27,904 | 1 | 1.69 s | passed |
+| `0722ad2` | 32 | 4 | 150 | throttle | 28 | 49,598 | 15 | 0.34 s | passed |
+| `0722ad2` | 5 | 2 | 15 | `kill-one`; the tests' fixture | 1 | 130 | 0 | 0.02 s | passed |
+| `0722ad2` | 33 | 3 | 1,500 | all but long pauses | 23 | 106,970 | 1 | 2.16 s | passed |
+| `c093462` | 34 | 3 | 1,000 | throttle | 16 | 95,275 | 10 | 0.31 s | passed |
+| `c093462` | 35 | 4 | 30 | pause, throttle with kill or rollback | 56 | 20,970 | 19 | 2.56 s | passed |
+| `c093462` | 36 | 4 | 30 | `long-pause-and-rollback` | 6 | 3,808 | 0 | 1.74 s | passed |
+| `c093462` | 37 | 4 | 30 | `long-pause-one`, `long-pause-two` | 8 | 4,217 | 2 | 1.71 s | **failed**: 4 `error-codes`, 115 `recovery` |
+| `c093462` | 38 | 6 | 60 | `long-pause-two` | 21 | 21,699 | 6 | 1.75 s | **failed**: 14 `error-codes`, 172 `recovery` |
+| `c093462` | 39 | 7 | 40 | all | 43 | 24,714 | 8 | 1.75 s | passed |
+
+**A wrong guess led to the finding.** In seeds 33 and 35 a resumed node lagged until just the moment at which a paused sibling resumed,
+which suggested an unbounded wait. No pause lasted over 4 s, so such a wait could never have exceeded the 10 s of P3. With pauses of 13 s the lag
+stayed under 1.8 s, so the guess was not confirmed. The lag itself is new: earlier runs had at most 0.9 s. In seeds 31, 33, 35, 36 and 37 the longest was at
+a node that had just resumed. That fits the rule that a slow node extends its repair deadlines by up to 2 s, but the cause was not established.
+
+**A valid reference was refused with `not_found`.** In seed 37, two nodes were paused for 13 s while the third kept exposing other members'
+blocks. A resumed node, whose links to the third had timed out, answered appends that referenced those blocks with `referenced block is unknown`,
+36 ms after it resumed and 12.7 s after its sibling had exposed the block. That error is final, so the clients gave up; the `recovery` violations are
+their earlier attempts with the same keys. No acknowledged record was affected.
+
+## On separate machines, with the code of `70c5f8c`
+
+`lacecheck observe --seed 5813 --duration 85s` ran against 12 one-core VMs from a client machine, with 40 ms between organizations. The figures are
+that command's own output. Its trace of 241 MB could not be copied from there, so it was not verified a second time.
+
+| Real power loss, in order | Acknowledged records | Erased | Violations | Longest visibility delay |
+|---|---|---|---|---|
+| Node 0 of every organization; all 12 nodes within 2 s; nodes 0 and 1 of every organization while node 2's disk was capped at 300 IOPS; node 2 of every organization | 38,949 | 2,953 | 0 | 0.54 s |
+
+`catch-up` made no assertion, and that version of the check did not call `GetWitnesses` or `WatchFrontier`.
