@@ -64,6 +64,8 @@ the time. The receiver had two verifiers on four cores, and each waited for the 
 pack. With three verifiers, started before the commits, the slowest node went from 9.4 s (8.6-12.0) to 7.9 s (7.7-8.5) on the idle
 VM. The price is the p99 of acknowledgements during catch-up: 19 ms (17-27) instead of 13 ms (10-17), against a limit of 50.
 
+[A later entry](catch-up-pipeline.md) has the concurrent builder, and the relaying that replaced literal pointers between siblings.
+
 ## The generator
 
 It signs and stores 13 million one-block ranges in 23 s on 32 cores, a dense or deep backlog in 3-4 s, and 2 billion blocks at 256

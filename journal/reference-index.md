@@ -26,6 +26,13 @@ reported each range's branch would save that.
 
 `lace verdicts` took 20 ms with 50,000 later blocks and 13 ms with 500,000, process start included.
 
+## Packed pages
+
+Entries of 76 bytes took a node to 69.6 bytes per block, past the goal of 64. Files now consist of 4 KiB pages of varints with one checksum each, and an entry
+omits its source's hash unless the source is on a fork branch: 17 bytes per entry. A query reads the hash from the store instead. Which branch is the main one is local to a store, so
+the checkpoint names each creator's last such source, and the index is rebuilt if the store disagrees. The cost of indexing did not change measurably: 160, 223 and 253 ns per
+block against 171, 175 and 224 on a busy VM.
+
 ## Witnesses need no index
 
 At peak a block enters every chain within seconds, so the witness count scans forward from the block and stops once all
