@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/binenc"
+	"github.com/salvora/blocklace/internal/network"
 	"github.com/salvora/blocklace/internal/ownchain"
 )
 
@@ -34,12 +35,13 @@ type pointerQuery struct {
 	serial uint64
 	kind   messageType
 	ids    []block.ID
-	// holders has a bit per node index for each ID, and answered for the current question.
-	holders  []uint8
-	answered uint8
-	delay    time.Duration
-	deadline time.Time
-	done     func(errs []error)
+	// holders has a bit per node index for each ID, answered for the current question,
+	// and everAnswered for any.
+	holders                []uint8
+	answered, everAnswered uint8
+	delay                  time.Duration
+	deadline               time.Time
+	done                   func(errs []error)
 }
 
 // confirmPointers calls done with nil for each ID that is durable on two nodes.
@@ -126,6 +128,7 @@ func (s *Sequencer) handlePointerAnswer(peer *sibling, body *binenc.Reader) {
 // either on two nodes or on none of those that can answer.
 func (s *Sequencer) recordHolder(query *pointerQuery, nodeIndex int, flags []byte) bool {
 	query.answered |= 1 << nodeIndex
+	query.everAnswered |= query.answered
 	isFullyAnswered := bits.OnesCount8(query.answered) > 1 && !slices.ContainsFunc(s.siblings[:], func(peer *sibling) bool {
 		return peer.link != nil && query.answered&(1<<peer.nodeIndex) == 0
 	})
@@ -148,6 +151,8 @@ func (s *Sequencer) finishPointerQuery(query *pointerQuery) {
 		switch holderCount := bits.OnesCount8(query.holders[i]); {
 		case s.options.Graph.IsBarred(id.Creator):
 			errs[i] = fmt.Errorf("%w: %s", ErrBarredReference, id)
+		case holderCount == 0 && bits.OnesCount8(query.everAnswered) < network.NodeCount:
+			errs[i] = fmt.Errorf("%w: referenced block %s can only be on a node that does not answer", ErrUnavailable, id)
 		case holderCount == 0:
 			errs[i] = fmt.Errorf("%w: %s", ErrUnknownReference, id)
 		case holderCount == 1:

@@ -56,3 +56,22 @@ func TestReferenceToReportedBlockNeedsNoRoundTrip(t *testing.T) {
 	c.clock.RunFor(time.Second)
 	c.checkError(appendReference(), sequencer.ErrUnavailable)
 }
+
+func TestReferenceIsUnknownOnlyIfAllThreeNodesLackIt(t *testing.T) {
+	for name, cutOff := range map[string]func(*cluster, *node){
+		"paused": func(_ *cluster, holder *node) { holder.setPaused(true) },
+		"killed": func(_ *cluster, holder *node) { holder.kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1)
+			leader, holder, _ := c.getRoles()
+			foreign := c.consortium.Members[1].NewChain().Extend(1)
+			request := c.newRequest()
+			request.References = []block.ID{foreign.LastID()}
+			c.checkError(leader.tryAppend(request).Err, sequencer.ErrUnknownReference)
+			holder.storeRange(foreign)
+			cutOff(c, holder)
+			c.checkError(leader.tryAppend(request).Err, sequencer.ErrUnavailable)
+		})
+	}
+}
