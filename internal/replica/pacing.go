@@ -13,7 +13,8 @@ const (
 	intervalPerStep = 1.5
 	maxStretch      = 3
 	// delayWindow is the time constant of the processing delay.
-	delayWindow = 2 * time.Second
+	delayWindow    = 2 * time.Second
+	maxStallWeight = 1.0 / 8
 	// unloadedDelay is the part of the processing delay that every link's cost includes.
 	unloadedDelay = 4 * time.Millisecond
 )
@@ -44,6 +45,10 @@ func (r *Replica) recordStep(startedAt time.Time) {
 
 	delay, sample := r.GetProcessingDelay(), min(r.trigger.GetLateness()+duration, delayWindow/4)
 	weight := min(now.Sub(state.endedAt), delayWindow).Seconds() / delayWindow.Seconds()
+	if sample > delay {
+		// One pause must not pass for a slow machine, whose repairs are deferred.
+		weight = min(weight, maxStallWeight)
+	}
 	delay += time.Duration(weight * float64(sample-delay))
 	state.endedAt = now
 	state.processingDelay.Store(int64(delay))

@@ -231,3 +231,14 @@ func TestRangesOverTheQuotaDoNotEachDrainTheGate(t *testing.T) {
 		t.Errorf("%d ranges over the quota caused %d reads, expected 1 to %d", repeatCount, readCount, repeatCount/4)
 	}
 }
+
+func TestOnePauseAddsLittleToTheProcessingDelay(t *testing.T) {
+	node, loop, _ := startManualReplica(t, testnetwork.New(1, 2), 0)
+	loop.runFor(500)
+	node.HandleReadable(nil)
+	loop.now = loop.now.Add(10 * time.Second)
+	loop.runFor(1)
+	if delay := node.GetProcessingDelay(); delay < 10*time.Millisecond || delay > 100*time.Millisecond {
+		t.Errorf("the processing delay after a pause of 10 s is %v, expected 10 to 100 ms", delay)
+	}
+}
