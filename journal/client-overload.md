@@ -53,6 +53,8 @@ take the CPU. A well-behaved client's appends all succeeded, the slowest in 1.2 
 
 ## Wrong guesses
 
+- Every load above had at most eight callers per connection. With 24 large uploads on one connection, the waiting ones filled its window and
+  stalled those that had been admitted. A later review found that, and commit 70c5f8c fixed it.
 - Connect takes a buffer from its pool before it waits for a message, and the pool keeps buffers of up to 8 MiB. Idle streams therefore
   collected the large ones: 125 MB. The server now waits for a message's length first.
 - The accept loop first waited only for a slot among the refused connections, and so stayed blocked after the load had ended.

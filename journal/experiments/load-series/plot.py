@@ -69,6 +69,7 @@ def get_memory_y(mebibytes):
 
 add_text(LEFT, 22, "One organization of three one-core nodes (dots: runs; lines: medians)", 'font-size="15" font-weight="bold"')
 add_text(LEFT, 48, f'Exposure <tspan fill="{BLUE}">p99</tspan> and <tspan fill="{BROWN}">p50</tspan>')
+add_text(RIGHT, 48, "Past the ceiling the lag grows for as long as a run lasts (18 s)", 'text-anchor="end" fill="#555"')
 add_grid(get_latency_y, {10: "10 ms", 100: "100 ms", 1000: "1 s", 10_000: "10 s"})
 add_series("p50", get_latency_y, BROWN)
 add_series("p99", get_latency_y, BLUE)
