@@ -99,16 +99,24 @@ All runs had 16 cores of a shared machine with a load average of 8 to 31, up to 
 | `c093462` | 37 | 4 | 30 | `long-pause-one`, `long-pause-two` | 8 | 4,217 | 2 | 1.71 s | **failed**: 4 `error-codes`, 115 `recovery` |
 | `c093462` | 38 | 6 | 60 | `long-pause-two` | 21 | 21,699 | 6 | 1.75 s | **failed**: 14 `error-codes`, 172 `recovery` |
 | `c093462` | 39 | 7 | 40 | all | 43 | 24,714 | 8 | 1.75 s | passed |
+| `94187ce` | 37 | 4 | 30 | `long-pause-one`, `long-pause-two` | 8 | 4,229 | 1 | 0.46 s | passed |
+| `94187ce` | 38 | 6 | 60 | `long-pause-two` | 21 | 21,679 | 2 | 1.16 s | passed |
+| `94187ce` | 40 | 4 | 150 | all | 26 | 41,951 | 4 | 0.51 s | passed |
+| `94187ce` | 41 | 3 | 600 | throttle | 18 | 88,798 | 12 | 0.49 s | passed |
 
 **A wrong guess led to the finding.** In seeds 33 and 35 a resumed node lagged until just the moment at which a paused sibling resumed,
 which suggested an unbounded wait. No pause lasted over 4 s, so such a wait could never have exceeded the 10 s of P3. With pauses of 13 s the lag
 stayed under 1.8 s, so the guess was not confirmed. The lag itself is new: earlier runs had at most 0.9 s. In seeds 31, 33, 35, 36 and 37 the longest was at
-a node that had just resumed. That fits the rule that a slow node extends its repair deadlines by up to 2 s, but the cause was not established.
+a node that had just resumed. That fits the rule that a slow node extends its repair deadlines by up to 2 s. Since `94187ce` one pause no longer counts
+as a slow machine, and the longest delay was 1.16 s, at a node whose two siblings had just been paused.
 
 **A valid reference was refused with `not_found`.** In seed 37, two nodes were paused for 13 s while the third kept exposing other members'
 blocks. A resumed node, whose links to the third had timed out, answered appends that referenced those blocks with `referenced block is unknown`,
 36 ms after it resumed and 12.7 s after its sibling had exposed the block. That error is final, so the clients gave up; the `recovery` violations are
 their earlier attempts with the same keys. No acknowledged record was affected.
+
+Since `e554893` the answer is `not_found` only if all three nodes lack the block, and otherwise `unavailable`. The check was not changed, and each
+failed seed was repeated once. Seed 38 then got the new `unavailable` twice, so it reached the corrected path.
 
 ## On separate machines, with the code of `70c5f8c`
 
