@@ -69,6 +69,32 @@ The real limit was that the cost per block did not fall with the lag. Now a lagg
 Merging everything would be simpler and is wrong: ranges that two nodes cut at different sequences can wait for each other without end. So a node merges only what commits in the same step, and
 nothing that it forwards.
 
+A pause of 13 s first counted in full, so a resumed node took itself for a slow machine and put off its repairs by 2 s. The independent check saw its longest
+visibility rise from 0.9 to 2.6 s. One stall now has at most an eighth of the weight.
+
+## 900 machines
+
+`workloads/peak-300.json`, one run each, on different sets of VMs. The changes of this entry and of [the ceiling](ceiling.md) were measured together.
+
+| Version | Last node p50 / p99 / slowest (ms) | Median node p50 / p99 | Busiest machine | Bytes per block, p99 | Longest timer delay |
+|---|---|---|---|---|---|
+| A of [the earlier runs](one-core-machines.md) | 477 / 1,147 / 1,744 | 236 / 370 | | 81 | 162 ms |
+| C of those | 571 / 4,301 / 5,044 | 214 / 330 | 0.97 | 67 | 543 ms |
+| `0722ad2` | 288 / 777 / 1,716 | 157 / 241 | 0.84 | 57 | 235 ms |
+
+Part of the gain over C at p99 is a less bad worst machine. No single node dominates any more: the slowest 2% of blocks were last at more than ten nodes, two of the first five in the busiest
+organizations. For 99% of the nodes the p99 is 347 ms, of which up to 100 is the wait for a publication and 63 the network.
+
+The relay benchmark on small VMs also showed their ceiling. Exposure p99 of six nodes, with 30 ms of the benchmark's own: 88 to 149 ms at 45,000 blocks/s, 100 to 315 at 150,000,
+0.6 to 14.8 s at 300,000 and 1.0 to 15.6 s at 450,000. Its peers served no packs there.
+
+## What to try next
+
+- Bytes have room now, so publish every 80 ms: 20 ms less for about 0.04 core.
+- One connection between siblings for Raft and the mesh would save an estimated sixth of the packets.
+- A segment is sealed inside the fsync job, which delays exposure by 10 to 25 ms every 13 s.
+- The busiest organizations' nodes are slow whichever of them leads.
+
 ## Wrong guesses
 
 - That BBR's pacing delayed frames. Reno looked 10 to 20 ms better at p99 in two runs and worse in the next two.
