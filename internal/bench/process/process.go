@@ -136,13 +136,14 @@ func (p *Process) readStatFields() ([][]byte, error) {
 
 // GetCPUTime returns the user and system time that the process has used.
 func (p *Process) GetCPUTime() time.Duration {
-	fields, err := p.readStatFields()
-	if err != nil {
+	// Unlike a file in /proc, the process's clock needs no descriptor, of which a large run can have none left.
+	const schedulerClock = 2
+	var used unix.Timespec
+	if err := unix.ClockGettime(int32(^p.command.Process.Pid<<3|schedulerClock), &used); err != nil {
 		<-p.done
 		return p.command.ProcessState.UserTime() + p.command.ProcessState.SystemTime()
 	}
-	const userTimeIndex, systemTimeIndex = 11, 12
-	return time.Duration(parseInteger(fields[userTimeIndex])+parseInteger(fields[systemTimeIndex])) * clockTick
+	return time.Duration(used.Nano())
 }
 
 // GetAnonymousBytes returns the resident memory that no file backs, or 0 after the exit.
