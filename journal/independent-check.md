@@ -128,3 +128,11 @@ that command's own output. Its trace of 241 MB could not be copied from there, s
 | Node 0 of every organization; all 12 nodes within 2 s; nodes 0 and 1 of every organization while node 2's disk was capped at 300 IOPS; node 2 of every organization | 38,949 | 2,953 | 0 | 0.54 s |
 
 `catch-up` made no assertion, and that version of the check did not call `GetWitnesses` or `WatchFrontier`.
+
+## On separate machines, with the code of `94187ce`
+
+`lacecheck observe --seed 7207 --duration 85s`, in the same layout. Again the figures are the command's own output.
+
+| Faults, in order, in every organization | Acknowledged records | Erased | Violations | Longest visibility delay |
+|---|---|---|---|---|
+| Node 1 paused for 12 s, with a power loss of node 2 meanwhile; power loss of all 12 nodes within 1 s; of nodes 1 and 2 while node 0's disk was capped at 200 IOPS; of node 0 | 34,795 | 2,762 | 0 | 0.68 s |

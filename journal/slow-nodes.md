@@ -10,7 +10,7 @@ median of the result is each node's p99.9, and its p99 is the worst machine.
 
 Smaller networks had hidden the causes, because they carry a ninth of the blocks. So the relay benchmark was spread over VMs: four
 organizations of one-core VMs, at 150, 150, 300 and 900 appends/s, each with its 20 simulated peers on another VM 40 ms away. That reproduced the full network's
-machines (0.6 to 0.9 busy) on 20 cores. `perf` sampled each whole machine, and the periods of over 40 ms without idle time were listed by function.
+machines (0.6 to 0.9 busy) on 20 cores. `perf` sampled each whole machine, and the periods of over 40 ms without idle time were listed by function. That driver was a throwaway copy of the benchmark.
 
 Routing was then checked on 99 VMs: 33 organizations of degree 20, publishing every 11 ms for the full size's packet and signature rates. Each row below is one
 run. The host's steal time changed from run to run, so differences in p99 under a third mean little.
@@ -87,6 +87,10 @@ organizations. For 99% of the nodes the p99 is 347 ms, of which up to 100 is the
 
 The relay benchmark on small VMs also showed their ceiling. Exposure p99 of six nodes, with 30 ms of the benchmark's own: 88 to 149 ms at 45,000 blocks/s, 100 to 315 at 150,000,
 0.6 to 14.8 s at 300,000 and 1.0 to 15.6 s at 450,000. Its peers served no packs there.
+
+**900 processes on one 32-core machine** remain too many. With 20 appends/s in all, steps every 250 ms and tmpfs, the nodes took 0.028 core each, the machine's timers
+ran up to 6.5 s late, and half of the appends timed out. Any append makes all 300 members witness it, and a node's steps and advertisements probably cost about the same for few blocks as for many.
+A first attempt, in one `lacebench` process, hung in a failed read of `/proc`, probably for lack of descriptors; that read is gone.
 
 ## What to try next
 
