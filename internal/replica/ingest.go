@@ -51,9 +51,6 @@ func (r *Replica) stageRange(sender *connection, signed block.Range) error {
 		return err
 	}
 	r.staged = append(r.staged, stagedRange{sender: sender, creator: creator, hashed: hashed})
-	if r.stagedTails[creator] > 0 {
-		r.successorCount++
-	}
 	r.stagedTails[creator] = max(r.stagedTails[creator], signed.Last())
 	return nil
 }
@@ -83,7 +80,7 @@ func (r *Replica) admitStaged(now time.Time) {
 	}
 	clear(r.staged)
 	clear(r.stagedTails)
-	r.staged, r.successorCount, r.earlyDrainCount = r.staged[:0], 0, 0
+	r.staged, r.earlyDrainCount = r.staged[:0], 0
 }
 
 // verifyStaged checks each new range under the key that probably signed it.

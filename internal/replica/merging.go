@@ -13,7 +13,7 @@ const minMergeableCount = 16
 // different sequences can wait for each other without end. So only ranges that commit in this
 // step are joined, and none that a neighbor subscribes to. See journal/slow-nodes.md.
 func (r *Replica) mergeStaged() {
-	if r.successorCount < minMergeableCount {
+	if successorCount := len(r.staged) - len(r.stagedTails); successorCount < minMergeableCount {
 		return
 	}
 	arriving := make([]*block.HashedRange, len(r.staged))

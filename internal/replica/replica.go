@@ -89,8 +89,6 @@ type Replica struct {
 	restorer    restorer
 	barred      barredMembers
 	counters    Counters
-	// successorCount is the number of staged ranges that follow another of their creator.
-	successorCount int
 	// earlyDrainCount is the number of this step's ranges that exceeded a quota of the gate.
 	earlyDrainCount int
 	// receivedCounts has the blocks received of each creator, with repeats.

@@ -13,7 +13,7 @@ const (
 	loadInterval     = time.Second
 	// backlogMemory is how long a node counts as behind its own receive queues.
 	backlogMemory = 200 * time.Millisecond
-	// maxRepairDeferral limits what a neighbor that floods the node can delay.
+	// maxRepairDeferral limits the deferral while a sibling's backlog lasts.
 	maxRepairDeferral = 2 * time.Second
 )
 

@@ -112,8 +112,11 @@ func (s *Sequencer) hasCurrentReport(peer *sibling) bool {
 // wait, and if so schedules their flush.
 func (s *Sequencer) batchEntries(peer *sibling) bool {
 	state := &s.balancing
+	if peer != state.batchedFollower || len(peer.outgoing) >= maxBatchedBytes {
+		return false
+	}
 	isAwaited := peer.follower.awaitedIndex > s.consensus.commit || s.consensus.node.BasicStatus().LeadTransferee != raft.None
-	if peer != state.batchedFollower || isAwaited || len(peer.outgoing) >= maxBatchedBytes {
+	if isAwaited {
 		return false
 	}
 	if !state.isFlushSet {
