@@ -76,3 +76,8 @@ Hypercore's backlog was 300,000 entries.
 
 - The reference index takes a tenth of a single core during a catch-up, and falls behind anyway. It could wait for the end.
 - A node could derive pointers when it builds packs from merged groups, which would remove the cliff.
+
+## Unexplained
+
+At `b61792a` the sparse workload failed twice on the shared VM, with 17.0 and 12.1 s, where it had taken 5.9 s before the changes of [slow nodes](slow-nodes.md).
+In the second run timers and fsync were at most 4 ms late. Dense and deep took 5.5 s. Those changes are a suspect, above all the extended deadlines of a node with long steps; no bisection was made.
