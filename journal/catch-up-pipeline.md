@@ -80,4 +80,5 @@ Hypercore's backlog was 300,000 entries.
 ## Unexplained
 
 At `b61792a` the sparse workload failed twice on the shared VM, with 17.0 and 12.1 s, where it had taken 5.9 s before the changes of [slow nodes](slow-nodes.md).
-In the second run timers and fsync were at most 4 ms late. Dense and deep took 5.5 s. Those changes are a suspect, above all the extended deadlines of a node with long steps; no bisection was made.
+In the second run timers and fsync were at most 4 ms late. Dense and deep took 5.5 s. Those changes were the suspect, but `7ce9157`, which precedes them, then took 15.6 s on the same VM.
+So the cause is the state of that machine or an earlier commit. Its host's page faults remain untested.
