@@ -28,7 +28,10 @@ node on one core; CPU and context switches come from `/proc/PID/task/*/schedstat
 
 **The monitor thread** explained many of the wake-ups. A system call after an idle period wakes it, and it then polls about
 every 70 µs for as long as a processor is held, which includes all of an fsync. Setting another thread's timer slack needs
-`CAP_SYS_NICE`. The figures here are from nodes that ran as root; the packaged service has no capabilities and does not get this gain.
+`CAP_SYS_NICE`. The figures here are from nodes that ran as root. The packaged service first had no capability, because on the host this one lets
+a process change the priority of any other. But the kernel checks it in the target thread's user namespace, and the unit has `PrivateUsers=yes`.
+Under `unshare --user` and `setpriv`, as `nobody` with only this capability, setting the slack succeeded and `setpriority(-5)` was denied. The unit now
+grants it; `systemd-analyze security --offline` went from 1.4 to 1.5. The unit itself was not started, since the machine does not run systemd.
 
 **References** cost a question to both siblings, so four packets and a round trip before the append could start, and a
 tenth of the peak's appends have one. While references occur, a node now asks one sibling per heartbeat for its durable heads.

@@ -16,7 +16,7 @@ const monitorTimerSlack = time.Millisecond
 // until the process is idle again, so a dozen times per fsync. See
 // journal/append-hot-path.md.
 //
-// It needs Linux and CAP_SYS_NICE. The process behaves the same without it.
+// It needs Linux and CAP_SYS_NICE in the process's own user namespace. The process behaves the same without it.
 func SlowPolling() error {
 	tasks, err := os.Open("/proc/self/task")
 	if err != nil {
