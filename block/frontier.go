@@ -3,13 +3,11 @@ package block
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/salvora/blocklace/internal/binenc"
 )
-
-// MaxFrontierSize limits the IDs of a decoded frontier.
-const MaxFrontierSize = 1 << 18
 
 // Frontier summarizes a causally closed set of blocks by its heads. It is
 // sorted by ID.Compare and has no duplicates. A creator has several heads only
@@ -45,7 +43,7 @@ func (f Frontier) AppendEncoding(dst []byte) []byte {
 // is unsorted or has duplicates.
 func DecodeFrontier(data []byte) (f Frontier, rest []byte, err error) {
 	reader := binenc.NewReader(data)
-	f = make(Frontier, reader.ReadCount("head count", MaxFrontierSize, minEncodedIDSize))
+	f = make(Frontier, reader.ReadCount("head count", math.MaxInt32, minEncodedIDSize))
 	for i := 0; i < len(f) && reader.Err() == nil; i++ {
 		f[i] = readID(&reader)
 		if i > 0 && f[i-1].Compare(f[i]) >= 0 {

@@ -34,7 +34,8 @@ func (c *Client) List(ctx context.Context, request *lacev1.ListBlocksRequest) it
 }
 
 // Watch yields the responses of WatchBlocks. When a node fails it resumes on another from the last
-// cursor, so each block arrives exactly once; evidence is announced again. It stops after the first error.
+// cursor, so each block arrives exactly once, unless there are thousands of forks (docs/api.md); evidence
+// is announced again. It stops after the first error.
 func (c *Client) Watch(ctx context.Context, request *lacev1.WatchBlocksRequest) iter.Seq2[*lacev1.WatchBlocksResponse, error] {
 	return func(yield func(*lacev1.WatchBlocksResponse, error) bool) {
 		request := proto.CloneOf(request)

@@ -54,6 +54,13 @@ groups:
           summary: A member signed conflicting blocks.
           action: Run lace evidence, and review the decisions that reference the offender's blocks.
 
+      - alert: LaceForkImport
+        expr: max by (job, importer) (lace_conflicting_pointers_total) >= 16
+        labels: { severity: critical }
+        annotations:
+          summary: "Member {{ $labels.importer }} points to many conflicting blocks of an offender."
+          action: Ask the governors to revoke it.
+
       - alert: LaceCertificateExpiresSoon
         expr: (lace_certificate_expiry_timestamp_seconds - time()) / 86400 < 30
         labels: { severity: warning }

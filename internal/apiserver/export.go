@@ -131,7 +131,7 @@ func (e *exporter) addDecision(ctx context.Context, proposal *lacev1.Proposal) e
 // sequence is invalid, so of a forked chain it adds only the branch that comes first in the log.
 func (e *exporter) attestAnswers(ctx context.Context, decision feed.Block) error {
 	lastAttested := map[block.MemberID]block.ID{decision.ID.Creator: decision.Range.LastID()}
-	return visitAll(ctx, feed.NewReader(e.view, e.references, nil, feed.Filter{References: &decision.ID}), func(answer feed.Block) error {
+	return visitAll(ctx, feed.NewReader(e.view, e.references, feed.Cursor{}, feed.Filter{References: &decision.ID}), func(answer feed.Block) error {
 		last := answer.Range.LastID()
 		if len(answer.Header.Tags) == 0 || e.attested[last] {
 			return nil
@@ -159,7 +159,7 @@ func (e *exporter) addInterval(ctx context.Context, first, last uint64) error {
 	}
 	e.bundle = bundle.NewInterval(e.Replica.Roster(), first, end.ID)
 	chain := feed.Filter{Creators: []block.MemberID{e.Self.Member}, FirstSequence: first, LastSequence: last}
-	if err := visitAll(ctx, feed.NewReader(e.view, nil, nil, chain), func(own feed.Block) error { return e.attest(own.Range) }); err != nil {
+	if err := visitAll(ctx, feed.NewReader(e.view, nil, feed.Cursor{}, chain), func(own feed.Block) error { return e.attest(own.Range) }); err != nil {
 		return err
 	}
 	filter := sequencer.RecordFilter{FirstSequence: first, LastSequence: last, IncludesContent: hasErasablePart(e.parts)}

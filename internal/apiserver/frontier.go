@@ -15,8 +15,8 @@ import (
 const defaultFrontierInterval = 20 * time.Millisecond
 
 func (s *service) GetFrontier(context.Context, *lacev1.GetFrontierRequest) (*lacev1.GetFrontierResponse, error) {
-	frontier := s.view.Frontier()
-	return &lacev1.GetFrontierResponse{Heads: formatAll(frontier), Cursor: feed.EncodeCursor(frontier)}, nil
+	frontier, cursor := feed.GetEndCursor(s.view)
+	return &lacev1.GetFrontierResponse{Heads: formatAll(frontier), Cursor: s.cursors.Encode(cursor)}, nil
 }
 
 func (s *service) WatchFrontier(ctx context.Context, request *lacev1.WatchFrontierRequest, stream lacev1.LaceServiceWatchFrontierServerStream) error {

@@ -36,7 +36,7 @@ type page struct {
 // pager reads the blocks that one filter selects.
 type pager interface {
 	readPage(ctx context.Context, limit int) (page, error)
-	Cursor() block.Frontier
+	Cursor() feed.Cursor
 	// ReleaseBuffers frees what the pager has read ahead.
 	ReleaseBuffers()
 }
@@ -68,7 +68,7 @@ func (s *service) ListBlocks(ctx context.Context, request *lacev1.ListBlocksRequ
 	if err != nil {
 		return nil, err
 	}
-	response := &lacev1.ListBlocksResponse{Cursor: feed.EncodeCursor(source.Cursor()), HasMore: next.hasMore}
+	response := &lacev1.ListBlocksResponse{Cursor: s.cursors.Encode(source.Cursor()), HasMore: next.hasMore}
 	response.Blocks, response.Attestations, err = s.describePage(next, request.GetIncludeAttestations())
 	return response, err
 }
@@ -79,7 +79,7 @@ func (s *service) WatchBlocks(ctx context.Context, request *lacev1.WatchBlocksRe
 		return err
 	}
 	if request.GetCursor() == "" && request.GetFromNow() {
-		cursor = s.view.Frontier()
+		_, cursor = feed.GetEndCursor(s.view)
 	}
 	source, err := s.newPager(ctx, request.GetFilter(), cursor)
 	if err != nil {
@@ -100,7 +100,7 @@ func (s *service) WatchBlocks(ctx context.Context, request *lacev1.WatchBlocksRe
 			if response.Blocks, response.Attestations, err = s.describePage(next, request.GetIncludeAttestations()); err != nil {
 				return err
 			}
-			if response.Cursor = feed.EncodeCursor(source.Cursor()); hasNews || response.GetCursor() != lastCursor {
+			if response.Cursor = s.cursors.Encode(source.Cursor()); hasNews || response.GetCursor() != lastCursor {
 				if next = (page{hasMore: next.hasMore}); next.hasMore && !lastReport.IsZero() {
 					memory.retainedBytes = backlogReaderBytes
 				}
@@ -166,13 +166,13 @@ func parsePageSize(limit uint32) (int, error) {
 }
 
 // waitForCursor parses a cursor and waits until the node exposes its heads.
-func (s *service) waitForCursor(ctx context.Context, text string) (block.Frontier, error) {
-	cursor, err := feed.DecodeCursor(text)
+func (s *service) waitForCursor(ctx context.Context, text string) (feed.Cursor, error) {
+	cursor, err := s.cursors.Decode(text)
 	if err != nil {
-		return nil, err
+		return cursor, err
 	}
 	members := s.Replica.Roster()
-	missing := cursor
+	missing := cursor.Heads
 	isHeld, err := s.waitUntil(ctx, time.Now().Add(cursorWait), func() (bool, error) {
 		for ; len(missing) > 0; missing = missing[1:] {
 			if isHeld, err := s.view.Contains(missing[0]); !isHeld {
@@ -185,12 +185,12 @@ func (s *service) waitForCursor(ctx context.Context, text string) (block.Frontie
 		return cursor, err
 	}
 	if _, found := members.Member(missing[0].Creator); !found {
-		return nil, connect.Errorf(connect.CodeUnavailable, "cursor names block %s of an unknown member; it may belong to another network", missing[0])
+		return cursor, connect.Errorf(connect.CodeUnavailable, "cursor names block %s of an unknown member; it may belong to another network", missing[0])
 	}
-	return nil, connect.Errorf(connect.CodeUnavailable, "node does not yet expose block %s of the cursor", missing[0])
+	return cursor, connect.Errorf(connect.CodeUnavailable, "node does not yet expose block %s of the cursor", missing[0])
 }
 
-func (s *service) newPager(ctx context.Context, request *lacev1.Filter, cursor block.Frontier) (pager, error) {
+func (s *service) newPager(ctx context.Context, request *lacev1.Filter, cursor feed.Cursor) (pager, error) {
 	creators, err := s.resolveMembers("filter.creators", request.GetCreators())
 	if err != nil {
 		return nil, err
@@ -207,7 +207,7 @@ func (s *service) newPager(ctx context.Context, request *lacev1.Filter, cursor b
 		filter.References = &target
 	}
 	if selectsRecords(request) {
-		return s.newRecordPager(ctx, request, filter, cursor)
+		return s.newRecordPager(ctx, request, filter, cursor.Heads)
 	}
 	if len(creators) != 1 && (filter.FirstSequence != 0 || filter.LastSequence != 0) {
 		return nil, newInvalidArgument("a sequence interval needs exactly one of filter.creators, not %d", len(creators))

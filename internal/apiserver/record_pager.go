@@ -42,7 +42,7 @@ func (s *service) newRecordPager(ctx context.Context, request *lacev1.Filter, fi
 	return p, s.logAccess(ctx, "list_metadata", fmt.Sprintf("from sequence %d", p.filter.FirstSequence))
 }
 
-func (p *recordPager) Cursor() block.Frontier { return p.cursor }
+func (p *recordPager) Cursor() feed.Cursor { return feed.Cursor{Heads: p.cursor} }
 
 func (p *recordPager) ReleaseBuffers() {}
 

@@ -102,6 +102,7 @@ type service struct {
 	view       blockstore.View
 	accessLog  *accesslog.Log
 	references *feed.ReferenceIndex
+	cursors    feed.CursorCodec
 	limits     *memoryLimits
 }
 
@@ -120,6 +121,7 @@ func New(options Options) (*Server, error) {
 		view:       view,
 		accessLog:  accessLog,
 		references: feed.OpenReferenceIndex(filepath.Join(options.Directory, feed.ReferenceDirectoryName), view, options.Logger),
+		cursors:    feed.NewCursorCodec(),
 		limits:     newMemoryLimits(),
 	}}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())

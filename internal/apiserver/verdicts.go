@@ -84,7 +84,7 @@ func (s *service) ListVerdicts(ctx context.Context, request *lacev1.ListVerdicts
 		return nil, err
 	}
 	response := &lacev1.ListVerdictsResponse{}
-	reader := feed.NewReader(s.view, s.references, nil, feed.Filter{References: &proposal.Block})
+	reader := feed.NewReader(s.view, s.references, feed.Cursor{}, feed.Filter{References: &proposal.Block})
 	hasAnswered := map[block.MemberID]bool{}
 	_, err = s.waitUntil(ctx, deadline, func() (bool, error) {
 		err := visitAll(ctx, reader, func(stored feed.Block) error {

@@ -31,7 +31,11 @@ type branch struct {
 	chain  *chain
 	number uint32
 	// parent holds the block before first. It is nil for the main branch.
-	parent       *branch
+	parent *branch
+	// jump is an ancestor, chosen as in a skew-binary list so that findAncestor takes logarithmic time.
+	// depth counts the ancestors.
+	jump         *branch
+	depth        uint32
 	first        uint64
 	firstSegment uint32
 	heads        [levelCount]head
@@ -95,9 +99,26 @@ func (g *graph) addFork(owner *chain, parent uint32, first uint64, firstSegment 
 	if len(owner.branches) == 1 {
 		g.forked = append(g.forked, owner.creator)
 	}
+	above := owner.branches[parent]
+	jump := above
+	if next := above.jump; next != nil && next.jump != nil && above.depth-next.depth == next.depth-next.jump.depth {
+		jump = next.jump
+	}
 	owner.branches = append(owner.branches, &branch{
-		chain: owner, number: uint32(len(owner.branches)), parent: owner.branches[parent], first: first, firstSegment: firstSegment,
+		chain: owner, number: uint32(len(owner.branches)), parent: above, jump: jump, depth: above.depth + 1, first: first, firstSegment: firstSegment,
 	})
+}
+
+// findAncestor returns the branch, b or an ancestor, that holds b's chain at a positive sequence.
+func (b *branch) findAncestor(sequence uint64) *branch {
+	for b.first > sequence {
+		if b.jump.first > sequence {
+			b = b.jump
+		} else {
+			b = b.parent
+		}
+	}
+	return b
 }
 
 // apply advances the committed head of the descriptor's branch, which it creates

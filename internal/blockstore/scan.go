@@ -105,6 +105,34 @@ func (v View) ScanFrom(id block.ID) (*Scanner, error) {
 	return scanner, nil
 }
 
+// SkipTo omits the groups before start. It must precede the first read.
+func (s *Scanner) SkipTo(start GroupPosition) {
+	if start > s.cursor.toGroupPosition() {
+		s.cursor = position{uint32(start >> 32), uint32(start)}
+	}
+}
+
+// GetPosition returns the position of the group that Peek returned, or after io.EOF the end of the view.
+func (s *Scanner) GetPosition() GroupPosition {
+	if len(s.queue) == 0 {
+		return s.cursor.toGroupPosition()
+	}
+	return position{s.selectedSegment, s.queue[0].groupOffset}.toGroupPosition()
+}
+
+// OmitsBlock reports whether the scan's held frontier covers a block of the view.
+func (s *Scanner) OmitsBlock(id block.ID) (bool, error) {
+	number, err := s.view.findBranch(id)
+	return id.Sequence <= s.getHeldSequence(branchKey{id.Creator, number}), err
+}
+
+func (s *Scanner) getHeldSequence(key branchKey) uint64 {
+	if key.number == mainBranch {
+		return s.heldMain[key.creator]
+	}
+	return s.heldForks[key]
+}
+
 func (v View) newScanner() *Scanner {
 	return &Scanner{
 		view: v, heldMain: map[block.MemberID]uint64{}, heldForks: map[branchKey]uint64{},
@@ -211,10 +239,7 @@ func (s *Scanner) decodeGroup() error {
 		if !decoded.decode(s.buffer[s.starts[i]:][:s.queue[i].length], at) {
 			return s.view.store.reportCorruptRecord(at)
 		}
-		held := s.heldMain[decoded.signed.Creator]
-		if decoded.branch != mainBranch {
-			held = s.heldForks[branchKey{decoded.signed.Creator, decoded.branch}]
-		}
+		held := s.getHeldSequence(branchKey{decoded.signed.Creator, decoded.branch})
 		s.peeked.Ranges = append(s.peeked.Ranges, decoded.signed)
 		s.peeked.HeldThrough = append(s.peeked.HeldThrough, max(held, decoded.signed.First-1))
 		s.peeked.Branches = append(s.peeked.Branches, decoded.branch)

@@ -5,13 +5,17 @@ import (
 	"slices"
 )
 
-// GroupPosition identifies a group in the log of an open store.
-type GroupPosition position
+// GroupPosition identifies a group in the log of an open store. A later group has a greater position.
+type GroupPosition uint64
+
+func (p position) toGroupPosition() GroupPosition {
+	return GroupPosition(p.segment)<<32 | GroupPosition(p.offset)
+}
 
 // GetNextGroupPosition returns the position that the next Append gives its group.
 // It belongs to the writer goroutine.
 func (s *Store) GetNextGroupPosition() GroupPosition {
-	return GroupPosition{s.active.number, s.active.size}
+	return position{s.active.number, s.active.size}.toGroupPosition()
 }
 
 // GroupSummary is what the index knows of a group, less the ranges that a scan omits.
@@ -55,8 +59,9 @@ func (s *Scanner) Split(accept func(GroupSummary) bool) (*Scanner, error) {
 
 func (s *Scanner) countAcceptedRecords(accept func(GroupSummary) bool) (count int) {
 	for count < len(s.queue) {
-		group := GroupSummary{Position: GroupPosition{s.selectedSegment, s.queue[count].groupOffset}}
-		for rest := s.queue[count:]; len(rest) > 0 && rest[0].groupOffset == group.Position.offset; rest = rest[1:] {
+		start := position{s.selectedSegment, s.queue[count].groupOffset}
+		group := GroupSummary{Position: start.toGroupPosition()}
+		for rest := s.queue[count:]; len(rest) > 0 && rest[0].groupOffset == start.offset; rest = rest[1:] {
 			group.RangeCount++
 			group.RangeBytes += int(rest[0].length) - recordHeaderBytes - checksumBytes
 		}

@@ -42,13 +42,35 @@ func (v View) Frontier() block.Frontier {
 	return heads
 }
 
+// GetFrontierAndEnd returns the frontier and the position that follows its last group.
+func (v View) GetFrontierAndEnd() (block.Frontier, GroupPosition) {
+	v.store.mu.RLock()
+	defer v.store.mu.RUnlock()
+	heads, _ := v.appendChangedHeadsLocked(nil, 0)
+	return heads, v.store.ends[v.level].toGroupPosition()
+}
+
+// ListForked returns the creators with fork branches, durable or not. The caller must not modify the result.
+func (v View) ListForked() []block.MemberID {
+	v.store.mu.RLock()
+	defer v.store.mu.RUnlock()
+	return v.store.graph.forked
+}
+
+// HasForks reports whether ListForked includes creator.
+func (v View) HasForks(creator block.MemberID) bool { return slices.Contains(v.ListForked(), creator) }
+
 // AppendChangedHeads appends to dst, in frontier order, all heads of each creator
 // that changed after version since, and returns the current version. With since 0
 // it appends the whole frontier. It does not allocate if dst is large enough.
 func (v View) AppendChangedHeads(dst block.Frontier, since Version) (block.Frontier, Version) {
+	v.store.mu.RLock()
+	defer v.store.mu.RUnlock()
+	return v.appendChangedHeadsLocked(dst, since)
+}
+
+func (v View) appendChangedHeadsLocked(dst block.Frontier, since Version) (block.Frontier, Version) {
 	s := v.store
-	s.mu.RLock()
-	defer s.mu.RUnlock()
 	if since == s.versions[v.level] {
 		return dst, since
 	}
@@ -110,6 +132,12 @@ func (v View) ReadRange(id block.ID) (StoredRange, error) {
 	return v.store.readStoredRange(found)
 }
 
+// LocateGroup returns the position of the group that holds a block, or ErrNotFound.
+func (v View) LocateGroup(id block.ID) (GroupPosition, error) {
+	_, found, err := v.locate(id)
+	return position{found.segment, found.groupOffset}.toGroupPosition(), err
+}
+
 func (s *Store) readStoredRange(at location) (StoredRange, error) {
 	stored, err := s.readRecord(at)
 	if err != nil {
@@ -150,9 +178,5 @@ func (v View) IsChainAncestor(ancestor, descendant block.ID) (bool, error) {
 	}
 	v.store.mu.RLock()
 	defer v.store.mu.RUnlock()
-	current := v.store.graph.chains[descendant.Creator].branches[descendantBranch]
-	for current.first > ancestor.Sequence {
-		current = current.parent
-	}
-	return current.number == ancestorBranch, nil
+	return v.store.graph.chains[descendant.Creator].branches[descendantBranch].findAncestor(ancestor.Sequence).number == ancestorBranch, nil
 }

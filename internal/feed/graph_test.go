@@ -48,7 +48,7 @@ func (n *testNode) appendGroups(t testing.TB, groups [][]*block.HashedRange) {
 	}
 }
 
-func (n *testNode) newReader(cursor block.Frontier, filter Filter) *Reader {
+func (n *testNode) newReader(cursor Cursor, filter Filter) *Reader {
 	return NewReader(n.store.Durable(), n.index, cursor, filter)
 }
 

@@ -2,7 +2,8 @@
 //
 // A cursor is a frontier: it stands for its heads and their ancestors in the same chains. It does
 // not depend on the order or the range boundaries of one log, so any node that holds its heads
-// resumes from it without repeating or omitting a block.
+// resumes from it without repeating or omitting a block. Cursor describes the exception that keeps
+// its size bounded beside thousands of forks.
 package feed
 
 import (
@@ -76,9 +77,13 @@ func (f *Filter) selectsSequence(sequence uint64) bool {
 
 // Reader returns the blocks after a cursor. It holds no resource that needs closing.
 type Reader struct {
-	view   blockstore.View
-	filter Filter
-	heads  headSet
+	view     blockstore.View
+	filter   Filter
+	heads    headSet
+	maxHeads int
+	// position follows the groups that are wholly passed. The cursor includes it only if needsPosition.
+	position      blockstore.GroupPosition
+	needsPosition bool
 	// queue holds loaded runs whose blocks are not passed yet.
 	queue      []run
 	scanner    *blockstore.Scanner
@@ -87,17 +92,42 @@ type Reader struct {
 
 // NewReader returns a reader of the blocks that filter selects and that follow cursor. view must
 // contain the heads of cursor. index is used only if filter.References is set.
-func NewReader(view blockstore.View, index *ReferenceIndex, cursor block.Frontier, filter Filter) *Reader {
-	cursor = slices.DeleteFunc(slices.Clone(cursor), func(head block.ID) bool { return !filter.selectsCreator(head.Creator) })
-	r := &Reader{view: view, filter: filter, heads: newHeadSet(cursor)}
+func NewReader(view blockstore.View, index *ReferenceIndex, cursor Cursor, filter Filter) *Reader {
+	return newBoundedReader(view, index, cursor, filter, maxCursorHeads)
+}
+
+func newBoundedReader(view blockstore.View, index *ReferenceIndex, cursor Cursor, filter Filter, maxHeads int) *Reader {
+	cursor.Heads = slices.DeleteFunc(slices.Clone(cursor.Heads), func(head block.ID) bool { return !filter.selectsCreator(head.Creator) })
+	if cursor.Position == 0 && len(cursor.Heads) > maxHeads {
+		// Otherwise each change of node could add the heads of one more group.
+		cursor.Heads = selectHighestHeads(cursor.Heads)
+	}
+	r := &Reader{view: view, filter: filter, heads: newHeadSet(cursor.Heads), maxHeads: maxHeads, position: cursor.Position, needsPosition: cursor.Position != 0}
 	if filter.References != nil {
-		r.references = &referenceQuery{index: index, start: cursor}
+		r.references = newReferenceQuery(index, cursor)
 	}
 	return r
 }
 
 // Cursor returns the cursor that resumes after the blocks returned so far.
-func (r *Reader) Cursor() block.Frontier { return r.heads.toFrontier() }
+func (r *Reader) Cursor() Cursor {
+	cursor := Cursor{Heads: r.heads.toFrontier()}
+	if r.needsPosition || len(r.heads) > r.maxHeads {
+		cursor.Position = r.position
+	}
+	return cursor
+}
+
+// passGroupsBefore records that the reader continues in the group at position. If that is a later
+// group, the position covers all blocks passed so far, and can replace their heads.
+func (r *Reader) passGroupsBefore(position blockstore.GroupPosition) {
+	if position <= r.position {
+		return
+	}
+	if r.position = position; len(r.heads) > r.maxHeads {
+		r.heads, r.needsPosition = newHeadSet(selectHighestHeads(r.heads.toFrontier())), true
+	}
+}
 
 // ReleaseBuffers frees what the reader has read ahead. The next Read resumes from the cursor.
 func (r *Reader) ReleaseBuffers() { r.scanner, r.queue = nil, nil }
@@ -156,25 +186,33 @@ func (r *Reader) selectSource() (func() error, error) {
 	if r.scanner != nil {
 		return r.loadGroup, nil
 	}
-	held := r.Cursor()
+	if creators := r.filter.Creators; len(creators) == 1 && !r.view.HasForks(creators[0]) {
+		head := r.view.Head(creators[0])
+		return func() error { return r.loadChainRange(head) }, nil
+	}
+	held := r.heads.toFrontier()
 	if len(r.filter.Creators) > 0 {
-		frontier := r.view.Frontier()
-		if heads := frontier.HeadsOf(r.filter.Creators[0]); len(r.filter.Creators) == 1 && len(heads) <= 1 {
-			return func() error { return r.loadChainRange(heads) }, nil
-		}
 		// The scan starts at the first block that is not held, which is then a selected one.
-		for _, head := range frontier {
+		for _, head := range r.view.Frontier() {
 			if !r.filter.selectsCreator(head.Creator) {
 				held = append(held, head)
 			}
 		}
 	}
 	scanner, err := r.view.Scan(block.NewFrontier(held))
+	if err != nil {
+		return nil, err
+	}
+	scanner.SkipTo(r.position)
 	r.scanner, r.queue = scanner, nil
-	return r.loadGroup, err
+	return r.loadGroup, nil
 }
 
 func (r *Reader) loadGroup() error {
+	if _, err := r.scanner.Peek(); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	r.passGroupsBefore(r.scanner.GetPosition())
 	group, err := r.scanner.Next()
 	if err == nil {
 		r.queue, err = orderGroup(r.view, group, r.filter.selectsCreator)
@@ -182,12 +220,9 @@ func (r *Reader) loadGroup() error {
 	return err
 }
 
-// loadChainRange queues the next range of the only chain of a creator, whose head is in heads.
-func (r *Reader) loadChainRange(heads block.Frontier) error {
-	if len(heads) == 0 {
-		return io.EOF
-	}
-	first, last := max(r.filter.FirstSequence, 1), heads[0].Sequence
+// loadChainRange queues the next range of the only chain of a creator, which ends in head.
+func (r *Reader) loadChainRange(head block.ID) error {
+	first, last := max(r.filter.FirstSequence, 1), head.Sequence
 	for passed := range r.heads {
 		first = max(first, passed.Sequence+1)
 	}
@@ -197,7 +232,7 @@ func (r *Reader) loadChainRange(heads block.Frontier) error {
 	if first > last {
 		return io.EOF
 	}
-	stored, err := r.view.ReadRangeAt(heads[0].Creator, first)
+	stored, err := r.view.ReadRangeAt(head.Creator, first)
 	if err != nil {
 		return err
 	}

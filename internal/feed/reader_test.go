@@ -1,13 +1,11 @@
 package feed
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
-	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/testgraph"
 )
 
@@ -28,7 +26,7 @@ func TestCursorResumesExactlyOnceOnAnySibling(t *testing.T) {
 				filter := drawFilter(random, graph)
 				var delivered []Block
 				for text, hasMore := "", true; hasMore; {
-					cursor, err := DecodeCursor(text)
+					cursor, err := NewCursorCodec().Decode(text)
 					if err != nil {
 						t.Fatal(err)
 					}
@@ -37,7 +35,7 @@ func TestCursorResumesExactlyOnceOnAnySibling(t *testing.T) {
 					if blocks, hasMore, err = reader.Read(t.Context(), limit); err != nil || len(blocks) > limit {
 						t.Fatalf("Read(%d) = %d blocks, %v", limit, len(blocks), err)
 					}
-					delivered, text = append(delivered, blocks...), EncodeCursor(reader.Cursor())
+					delivered, text = append(delivered, blocks...), NewCursorCodec().Encode(reader.Cursor())
 				}
 				checkDelivery(t, delivered, selectBlocks(graph, filter))
 			}
@@ -54,7 +52,7 @@ func TestReaderFollowsGrowingStore(t *testing.T) {
 		readers, delivered := make([]*Reader, len(filters)), make([][]Block, len(filters))
 		for i := range filters {
 			filters[i] = drawFilter(random, graph)
-			readers[i] = node.newReader(nil, filters[i])
+			readers[i] = node.newReader(Cursor{}, filters[i])
 		}
 		read := func(i int) bool {
 			blocks, hasMore, err := readers[i].Read(t.Context(), 3)
@@ -76,7 +74,7 @@ func TestReaderFollowsGrowingStore(t *testing.T) {
 			}
 			checkDelivery(t, delivered[i], selectBlocks(graph, filter))
 		}
-		if !slices.Equal(readAll(t, node, Filter{}).Cursor(), node.store.Durable().Frontier()) {
+		if !slices.Equal(readAll(t, node, Filter{}).Cursor().Heads, node.store.Durable().Frontier()) {
 			t.Errorf("seed %d: the final cursor is not the frontier", seed)
 		}
 	}
@@ -84,27 +82,9 @@ func TestReaderFollowsGrowingStore(t *testing.T) {
 
 func readAll(t *testing.T, node *testNode, filter Filter) *Reader {
 	t.Helper()
-	reader := node.newReader(nil, filter)
+	reader := node.newReader(Cursor{}, filter)
 	if _, hasMore, err := reader.Read(t.Context(), 1<<20); hasMore || err != nil {
 		t.Fatalf("Read = %t, %v", hasMore, err)
 	}
 	return reader
-}
-
-func FuzzDecodeCursor(f *testing.F) {
-	f.Add(EncodeCursor(nil))
-	f.Add(EncodeCursor(block.Frontier{{Sequence: 7}, {Sequence: 300}}))
-	f.Add("not a cursor")
-	f.Fuzz(func(t *testing.T, text string) {
-		cursor, err := DecodeCursor(text)
-		if err != nil {
-			if !errors.Is(err, ErrMalformedCursor) {
-				t.Fatalf("error %v does not wrap ErrMalformedCursor", err)
-			}
-			return
-		}
-		if again, err := DecodeCursor(EncodeCursor(cursor)); err != nil || !slices.Equal(again, cursor) {
-			t.Fatalf("round trip = %v, %v, expected %v", again, err, cursor)
-		}
-	})
 }

@@ -36,9 +36,9 @@ func checkAllTargets(t *testing.T, graph *testgraph.Graph, node *testNode) {
 	t.Helper()
 	for _, header := range graph.Headers {
 		filter := Filter{References: new(header.ID())}
-		blocks, _, err := node.newReader(nil, filter).Read(t.Context(), 1000)
+		blocks, _, err := node.newReader(Cursor{}, filter).Read(t.Context(), 1000)
 		if errors.Is(err, ErrIndexBehind) {
-			blocks, _, err = node.newReader(nil, filter).Read(t.Context(), 1000)
+			blocks, _, err = node.newReader(Cursor{}, filter).Read(t.Context(), 1000)
 		}
 		if err != nil {
 			t.Fatal(err)

@@ -114,6 +114,9 @@ func (e emitter) collectGraph(s *Snapshot) {
 	e.emitCounter("fetches", "Catch-up requests sent.", counters.Fetches)
 	e.emitCounter("invalid_frames", "Links closed for a protocol violation.", counters.InvalidFrames)
 	e.emitCounter("imported_fork_ranges", "Ranges committed outside their creator's main branch.", counters.ImportedForkRanges)
+	for member, count := range status.ConflictingPointers {
+		e.emitCounter("conflicting_pointers", "Pointers of a member to another fork branch than its previous one.", count, "importer", member.String())
+	}
 	e.emitCounter("restored_ranges", "Corrupted ranges restored from neighbors.", counters.RestoredRanges)
 }
 

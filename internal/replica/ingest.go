@@ -210,6 +210,7 @@ func (r *Replica) appendGroup(group []*block.HashedRange, now time.Time) error {
 	}
 	r.hasUnsyncedBlocks, r.hasChanged = true, true
 	r.tips.recordGroup(group)
+	r.countForkImports(group)
 	for _, signed := range group {
 		r.counters.CommittedBlocks += uint64(signed.Count)
 		r.barred.recordCommit(signed.Creator)

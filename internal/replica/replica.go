@@ -19,6 +19,7 @@ import (
 	"github.com/salvora/blocklace/internal/blockstore"
 	"github.com/salvora/blocklace/internal/catchup"
 	"github.com/salvora/blocklace/internal/causal"
+	"github.com/salvora/blocklace/internal/equivocation"
 	"github.com/salvora/blocklace/internal/eventloop"
 	"github.com/salvora/blocklace/internal/membership"
 	"github.com/salvora/blocklace/internal/network"
@@ -89,6 +90,9 @@ type Replica struct {
 	restorer    restorer
 	barred      barredMembers
 	counters    Counters
+	imports     equivocation.ImportTracker
+	// conflictingPointers counts, for each member, the pointers that imports has found.
+	conflictingPointers map[block.MemberID]uint64
 	// earlyDrainCount is the number of this step's ranges that exceeded a quota of the gate.
 	earlyDrainCount int
 	// receivedCounts has the blocks received of each creator, with repeats.
@@ -120,7 +124,7 @@ func New(options Options) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.stagedTails = map[int]uint64{}
+	r.stagedTails, r.conflictingPointers = map[int]uint64{}, map[block.MemberID]uint64{}
 	r.recovery.firstDisagreements = map[block.MemberID]time.Time{}
 	settings := options.Roster.Settings()
 	r.trigger = eventloop.NewTrigger(options.Loop, options.FlushInterval, r.step)

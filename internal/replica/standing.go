@@ -159,6 +159,19 @@ func (r *Replica) addProof(proof *block.EquivocationProof) error {
 	return nil
 }
 
+// minLoggedConflictCount exceeds what an honest member reaches when its three nodes briefly hold different branches.
+const minLoggedConflictCount = 16
+
+// countForkImports attributes a stored group's pointers to conflicting blocks, and logs each doubling of a count.
+func (r *Replica) countForkImports(group []*block.HashedRange) {
+	for _, member := range r.imports.FindImporters(r.view, group) {
+		r.conflictingPointers[member]++
+		if count := r.conflictingPointers[member]; count >= minLoggedConflictCount && count&(count-1) == 0 {
+			r.options.Logger.Warn("a member imports forks", "importer", member, "conflicting_pointers", count)
+		}
+	}
+}
+
 // convictStoredForks makes a proof for each creator with a stored fork branch.
 // It covers branches that a pack brought, and a crash before a proof was saved.
 func (r *Replica) convictStoredForks() {

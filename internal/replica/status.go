@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -63,6 +64,9 @@ type Status struct {
 	Counters   Counters
 	// ReceivedBlocksByCreator divides Counters.ReceivedBlocks.
 	ReceivedBlocksByCreator []CreatorCount
+	// ConflictingPointers counts, by the member that signed them, the pointers to another fork branch
+	// than that member's previous one. It reveals who imports forks.
+	ConflictingPointers map[block.MemberID]uint64
 
 	takenAt           time.Time
 	agreeingPeerCount int
@@ -80,6 +84,7 @@ func (r *Replica) publishStatus(now time.Time) {
 		WaitingFor:              r.recovery.waitingFor,
 		Counters:                r.counters,
 		ReceivedBlocksByCreator: make([]CreatorCount, len(r.receivedCounts)),
+		ConflictingPointers:     maps.Clone(r.conflictingPointers),
 		takenAt:                 now,
 		agreeingPeerCount:       r.countAgreeingPeers(now),
 	}

@@ -253,9 +253,14 @@ func TestAccompliceThatImportsForksDoesNotStallHonestBlocks(t *testing.T) {
 	stopLoad()
 	s.admitNewcomer()
 	s.CheckFinalState()
+	s.Clock.RunFor(time.Second) // a status snapshot lags
 	maxForkCount := 0
 	for _, node := range s.ListHonestNodes() {
 		maxForkCount = max(maxForkCount, node.countReceivedBlocks(s.offender))
+		// The first fork becomes the main branch, and a pointer to the second has nothing to conflict with yet.
+		if counts := node.Core().Replica.Status().ConflictingPointers; len(counts) != 1 || counts[s.colluder.ID] < uint64(forkCount-2) {
+			t.Errorf("%v counts the conflicting pointers %v, expected about %d of %s", node, counts, forkCount, s.colluder.ID)
+		}
 	}
 	expectAtMost(t, "copies of each fork at the worst node", float64(maxForkCount)/float64(forkCount), 10)
 }
