@@ -7,8 +7,6 @@
 package bundle
 
 import (
-	"bytes"
-	"encoding/base64"
 	"errors"
 	"fmt"
 
@@ -119,39 +117,7 @@ func (b *Bundle) Encode() ([]byte, error) {
 	if err := b.Validate(); err != nil {
 		return nil, err
 	}
-	if len(b.Disclosures) == 0 {
-		return jsonfile.Encode(b)
-	}
-	// The JSON encoder makes several copies of its output, so it gets one disclosure at a time.
-	const placeholder, indentation, overheadBytes = "\"disclosures\": [\n    null", "\n    ", 1 << 10
-	outline := *b
-	outline.Disclosures = []*block.Disclosure{nil}
-	encodedOutline, err := jsonfile.Encode(&outline)
-	if err != nil {
-		return nil, err
-	}
-	size := len(encodedOutline)
-	for _, disclosure := range b.Disclosures {
-		size += overheadBytes
-		for _, opening := range disclosure.Openings() {
-			if opening != nil {
-				size += base64.StdEncoding.EncodedLen(len(opening.Content))
-			}
-		}
-	}
-	end := bytes.Index(encodedOutline, []byte(placeholder)) + len(placeholder)
-	file := append(make([]byte, 0, size), encodedOutline[:end-len(indentation+"null")]...)
-	for _, disclosure := range b.Disclosures {
-		encoding, err := jsonfile.Encode(disclosure)
-		if err != nil {
-			return nil, err
-		}
-		for line := range bytes.SplitSeq(bytes.TrimSpace(encoding), []byte("\n")) {
-			file = append(append(file, indentation...), line...)
-		}
-		file = append(file, ',')
-	}
-	return append(file[:len(file)-1], encodedOutline[end:]...), nil
+	return jsonfile.Encode(b)
 }
 
 // Parse parses a bundle file. It verifies nothing.

@@ -3,7 +3,8 @@
 // A [Client] has every method of [lacev1.LaceServiceClient]. It sends each unary call to one of the
 // organization's nodes and repeats it on another if that node is down, paused or not ready. Appends
 // get an idempotency key if they have none, so a repetition never creates a second block.
-// [Client.Watch] and [Client.FollowFrontier] resume their streams in the same way.
+// [Client.Watch] and [Client.FollowFrontier] resume their streams in the same way, and
+// [Client.ExportBundle] repeats its own.
 //
 // Errors are [*connect.Error] values; classify them with [connect.CodeOf].
 package client

@@ -253,3 +253,10 @@ func TestUnencodableRequestIsNotRetried(t *testing.T) {
 		t.Error("node 0 is avoided although it did not fail")
 	}
 }
+
+func TestExportBundleDiscardsTheChunksOfFailedNodes(t *testing.T) {
+	file, err := startFakeCluster(t).newClient(t, Options{FailoverTimeout: time.Minute}).ExportBundle(t.Context(), &lacev1.ExportRequest{})
+	if expected := "2:0 2:1 "; err != nil || string(file) != expected {
+		t.Errorf("file is %q with error %v, expected %q", file, err, expected)
+	}
+}

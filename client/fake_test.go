@@ -183,6 +183,22 @@ func (n *fakeNode) WatchFrontier(ctx context.Context, request *lacev1.WatchFront
 	return ctx.Err()
 }
 
+// Export sends two chunks that name the node. Node 0 then drops the connection, and node 1 stops.
+func (n *fakeNode) Export(_ context.Context, _ *lacev1.ExportRequest, stream lacev1.LaceServiceExportServerStream) error {
+	for step := range 2 {
+		if err := stream.Send(&lacev1.ExportResponse{Chunk: fmt.Appendf(nil, "%d:%d ", n.index, step)}); err != nil {
+			return err
+		}
+	}
+	switch n.index {
+	case 0:
+		panic(http.ErrAbortHandler)
+	case 1:
+		return connect.NewError(connect.CodeUnavailable, "stopping")
+	}
+	return nil
+}
+
 type pausableListener struct {
 	net.Listener
 	pause *sync.RWMutex

@@ -841,8 +841,9 @@ func (x *ExportRequest) GetOffender() string {
 
 type ExportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The input of "lace verify".
-	Bundle        []byte `protobuf:"bytes,1,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	// The next bytes of the bundle file, at most 64 KiB. If the stream ends without an error, its
+	// chunks in order are the input of "lace verify".
+	Chunk         []byte `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -877,9 +878,9 @@ func (*ExportResponse) Descriptor() ([]byte, []int) {
 	return file_lacev1_decisions_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *ExportResponse) GetBundle() []byte {
+func (x *ExportResponse) GetChunk() []byte {
 	if x != nil {
-		return x.Bundle
+		return x.Chunk
 	}
 	return nil
 }
@@ -946,9 +947,9 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12$\n" +
 	"\x05parts\x18\x04 \x01(\v2\x0e.lace.v1.PartsR\x05parts\x12\x1a\n" +
-	"\boffender\x18\x05 \x01(\tR\boffender\"(\n" +
-	"\x0eExportResponse\x12\x16\n" +
-	"\x06bundle\x18\x01 \x01(\fR\x06bundle*\x8a\x01\n" +
+	"\boffender\x18\x05 \x01(\tR\boffender\"&\n" +
+	"\x0eExportResponse\x12\x14\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk*\x8a\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fVERDICT_APPROVE\x10\x01\x12\x12\n" +

@@ -30,6 +30,8 @@ const (
 	MaxPageSize = 10_000
 	// MaxExportBlocks limits the sequence interval of one Export call.
 	MaxExportBlocks = 100_000
+	// MaxBundleBytes limits the file of one Export call, which a verifier reads into memory.
+	MaxBundleBytes = 256 << 20
 	// MaxWait limits the wait field of a request.
 	MaxWait = 5 * time.Minute
 )

@@ -184,7 +184,7 @@ var (
 	})
 	laceServiceExportSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
-			StreamType: connect.StreamTypeUnary,
+			StreamType: connect.StreamTypeServer,
 			Schema:     File_lacev1_service_proto.Services().ByName("LaceService").Methods().ByName("Export"),
 			Procedure:  LaceServiceExportProcedure,
 		}
@@ -280,8 +280,8 @@ type LaceServiceClient interface {
 	// ListVerdicts returns each member's first verdict on a proposal.
 	// Right: read_headers, and read_content if the request has no disclosure.
 	ListVerdicts(context.Context, *ListVerdictsRequest) (*ListVerdictsResponse, error)
-	// Export builds a bundle that verifies offline. Right: read_headers, and read_content to open own records.
-	Export(context.Context, *ExportRequest) (*ExportResponse, error)
+	// Export streams a bundle that verifies offline. Right: read_headers, and read_content to open own records.
+	Export(context.Context, *ExportRequest) (LaceServiceExportClientStream, error)
 	// GetStatus describes the node that answers. Right: read_headers.
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
 	// GetRoster returns the members and the roster updates. Right: read_headers.
@@ -383,6 +383,26 @@ func (s LaceServiceWatchFrontierClientStream) Close() error {
 	return s.stream.Close()
 }
 
+// LaceServiceExportClientStream is the client stream for the LaceService's Export RPC.
+type LaceServiceExportClientStream struct {
+	stream connect.ClientStream
+}
+
+// Receive returns the next response message from the server.
+func (s LaceServiceExportClientStream) Receive() (*ExportResponse, error) {
+	var res ExportResponse
+	if err := s.stream.Receive(&res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+// Close releases the stream's resources. It is idempotent and is typically deferred to clean up a
+// stream abandoned before io.EOF.
+func (s LaceServiceExportClientStream) Close() error {
+	return s.stream.Close()
+}
+
 // LaceServiceHandler is an implementation of the lace.v1.LaceService service.
 type LaceServiceHandler interface {
 	// Append adds one record to the own chain and returns once it is durable on two nodes. Right: append.
@@ -416,8 +436,8 @@ type LaceServiceHandler interface {
 	// ListVerdicts returns each member's first verdict on a proposal.
 	// Right: read_headers, and read_content if the request has no disclosure.
 	ListVerdicts(context.Context, *ListVerdictsRequest) (*ListVerdictsResponse, error)
-	// Export builds a bundle that verifies offline. Right: read_headers, and read_content to open own records.
-	Export(context.Context, *ExportRequest) (*ExportResponse, error)
+	// Export streams a bundle that verifies offline. Right: read_headers, and read_content to open own records.
+	Export(context.Context, *ExportRequest, LaceServiceExportServerStream) error
 	// GetStatus describes the node that answers. Right: read_headers.
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
 	// GetRoster returns the members and the roster updates. Right: read_headers.
@@ -522,6 +542,21 @@ func (s LaceServiceWatchFrontierServerStream) Send(res *WatchFrontierResponse) e
 	return s.stream.Send(res)
 }
 
+// LaceServiceExportServerStream is the server stream for the LaceService's Export RPC.
+type LaceServiceExportServerStream struct {
+	stream connect.ServerStream
+}
+
+// SendHeaders flushes the response headers without a message. The first Send does this implicitly.
+func (s LaceServiceExportServerStream) SendHeaders() error {
+	return s.stream.SendHeaders()
+}
+
+// Send sends a response message to the client.
+func (s LaceServiceExportServerStream) Send(res *ExportResponse) error {
+	return s.stream.Send(res)
+}
+
 // UnimplementedLaceServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedLaceServiceHandler struct{}
 
@@ -585,8 +620,8 @@ func (UnimplementedLaceServiceHandler) ListVerdicts(context.Context, *ListVerdic
 	return nil, connect.NewError(connect.CodeUnimplemented, "lace.v1.LaceService.ListVerdicts is not implemented")
 }
 
-func (UnimplementedLaceServiceHandler) Export(context.Context, *ExportRequest) (*ExportResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, "lace.v1.LaceService.Export is not implemented")
+func (UnimplementedLaceServiceHandler) Export(context.Context, *ExportRequest, LaceServiceExportServerStream) error {
+	return connect.NewError(connect.CodeUnimplemented, "lace.v1.LaceService.Export is not implemented")
 }
 
 func (UnimplementedLaceServiceHandler) GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error) {
@@ -745,12 +780,12 @@ func (c *laceServiceClient) ListVerdicts(ctx context.Context, req *ListVerdictsR
 	return &res, nil
 }
 
-func (c *laceServiceClient) Export(ctx context.Context, req *ExportRequest) (*ExportResponse, error) {
-	var res ExportResponse
-	if err := c.client.CallUnary(ctx, laceServiceExportSpec(), req, &res); err != nil {
-		return nil, err
+func (c *laceServiceClient) Export(ctx context.Context, req *ExportRequest) (LaceServiceExportClientStream, error) {
+	stream, err := c.client.CallServerStream(ctx, laceServiceExportSpec(), req)
+	if err != nil {
+		return LaceServiceExportClientStream{}, err
 	}
-	return &res, nil
+	return LaceServiceExportClientStream{stream: stream}, nil
 }
 
 func (c *laceServiceClient) GetStatus(ctx context.Context, req *GetStatusRequest) (*GetStatusResponse, error) {
@@ -988,11 +1023,7 @@ func (h laceServiceHandler) export(ctx context.Context, _ connect.Spec, stream c
 	if err := stream.Receive(&req); err != nil {
 		return err
 	}
-	res, err := h.svc.Export(ctx, &req)
-	if err != nil {
-		return err
-	}
-	return stream.Send(res)
+	return h.svc.Export(ctx, &req, LaceServiceExportServerStream{stream: stream})
 }
 
 func (h laceServiceHandler) getStatus(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {

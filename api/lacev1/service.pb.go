@@ -24,7 +24,7 @@ var File_lacev1_service_proto protoreflect.FileDescriptor
 
 const file_lacev1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x14lacev1/service.proto\x12\alace.v1\x1a\x12lacev1/admin.proto\x1a\x13lacev1/blocks.proto\x1a\x16lacev1/decisions.proto\x1a\x14lacev1/records.proto\x1a\x13lacev1/status.proto2\xed\r\n" +
+	"\x14lacev1/service.proto\x12\alace.v1\x1a\x12lacev1/admin.proto\x1a\x13lacev1/blocks.proto\x1a\x16lacev1/decisions.proto\x1a\x14lacev1/records.proto\x1a\x13lacev1/status.proto2\xef\r\n" +
 	"\vLaceService\x129\n" +
 	"\x06Append\x12\x16.lace.v1.AppendRequest\x1a\x17.lace.v1.AppendResponse\x12H\n" +
 	"\vBatchAppend\x12\x1b.lace.v1.BatchAppendRequest\x1a\x1c.lace.v1.BatchAppendResponse\x12O\n" +
@@ -42,8 +42,8 @@ const file_lacev1_service_proto_rawDesc = "" +
 	"\bDisclose\x12\x18.lace.v1.DiscloseRequest\x1a\x19.lace.v1.DiscloseResponse\x12T\n" +
 	"\x0fCheckDisclosure\x12\x1f.lace.v1.CheckDisclosureRequest\x1a .lace.v1.CheckDisclosureResponse\x12N\n" +
 	"\rRecordVerdict\x12\x1d.lace.v1.RecordVerdictRequest\x1a\x1e.lace.v1.RecordVerdictResponse\x12K\n" +
-	"\fListVerdicts\x12\x1c.lace.v1.ListVerdictsRequest\x1a\x1d.lace.v1.ListVerdictsResponse\x129\n" +
-	"\x06Export\x12\x16.lace.v1.ExportRequest\x1a\x17.lace.v1.ExportResponse\x12B\n" +
+	"\fListVerdicts\x12\x1c.lace.v1.ListVerdictsRequest\x1a\x1d.lace.v1.ListVerdictsResponse\x12;\n" +
+	"\x06Export\x12\x16.lace.v1.ExportRequest\x1a\x17.lace.v1.ExportResponse0\x01\x12B\n" +
 	"\tGetStatus\x12\x19.lace.v1.GetStatusRequest\x1a\x1a.lace.v1.GetStatusResponse\x12B\n" +
 	"\tGetRoster\x12\x19.lace.v1.GetRosterRequest\x1a\x1a.lace.v1.GetRosterResponse\x12K\n" +
 	"\fListEvidence\x12\x1c.lace.v1.ListEvidenceRequest\x1a\x1d.lace.v1.ListEvidenceResponse\x12K\n" +

@@ -38,10 +38,11 @@ func (s *service) ListAccessLog(ctx context.Context, request *lacev1.ListAccessL
 		}
 		canonicalID = id.String()
 	}
-	if err := s.acquireQuerySlot(ctx); err != nil {
-		return nil, err
-	}
-	next, err := s.accessLog.Read(start, limit, canonicalID)
+	return buildResponse(ctx, s.limits.querySlots, func() (*lacev1.ListAccessLogResponse, error) { return s.readAccessLog(start, limit, canonicalID) })
+}
+
+func (s *service) readAccessLog(start accesslog.Position, limit int, id string) (*lacev1.ListAccessLogResponse, error) {
+	next, err := s.accessLog.Read(start, limit, id)
 	if err != nil {
 		return nil, err
 	}

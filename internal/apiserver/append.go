@@ -84,7 +84,10 @@ func (s *service) StreamAppend(ctx context.Context, stream lacev1.LaceServiceStr
 		if err := window.Acquire(sendContext, batch.getWeight()); err != nil {
 			return err
 		}
-		s.submitBatch(batch, func() { completed <- batch })
+		s.submitBatch(batch, func() {
+			batch.memory.encoding.release() // a client that reads no results holds only their elements
+			completed <- batch
+		})
 	}
 }
 
@@ -104,7 +107,7 @@ func (s *service) sendResults(ctx context.Context, stream lacev1.LaceServiceStre
 			if stream.Send(response) != nil {
 				return
 			}
-			batch.memory.release()
+			batch.memory.elements.release()
 			window.Release(batch.getWeight())
 		}
 	}

@@ -39,7 +39,7 @@ var policies = map[string]policy{
 	lacev1.LaceServiceGetWitnessesProcedure:     {right: auth.ReadHeaders, readsBlocks: true, keepsBuffers: true},
 	lacev1.LaceServiceCheckDisclosureProcedure:  {right: auth.ReadHeaders, readsBlocks: true},
 	lacev1.LaceServiceListVerdictsProcedure:     {right: auth.ReadHeaders, readsBlocks: true},
-	lacev1.LaceServiceExportProcedure:           {right: auth.ReadHeaders, readsBlocks: true},
+	lacev1.LaceServiceExportProcedure:           {right: auth.ReadHeaders, readsBlocks: true, keepsBuffers: true},
 	lacev1.LaceServiceGetStatusProcedure:        {right: auth.ReadHeaders},
 	lacev1.LaceServiceGetRosterProcedure:        {right: auth.ReadHeaders},
 	lacev1.LaceServiceListEvidenceProcedure:     {right: auth.ReadHeaders},
@@ -58,6 +58,7 @@ func (s *Server) intercept(next connect.ServerFunc) connect.ServerFunc {
 			return err
 		}
 		memory, isStream := getCallMemory(ctx), spec.StreamType != connect.StreamTypeUnary
+		memory.setStreamType(spec.StreamType)
 		stream = &budgetedStream{ServerStream: stream, ctx: ctx, memory: memory, isStream: isStream, sendsReceipts: required.right == auth.Append}
 		if isStream {
 			stream = &authorizedStream{ServerStream: stream, checksSends: spec.StreamType == connect.StreamTypeServer, authorize: func() error {

@@ -64,8 +64,10 @@ func TestPrivatePartsNeedReadContent(t *testing.T) {
 	api, own := f.connect(f.addToken(auth.ReadHeaders)), &lacev1.Proposal{Id: f.chains[0].Head().String()}
 	_, err := api.ListBlocks(t.Context(), &lacev1.ListBlocksRequest{Filter: &lacev1.Filter{Kind: "a"}})
 	f.expectCode("filter by kind", err, connect.CodePermissionDenied)
-	_, err = api.Export(t.Context(), &lacev1.ExportRequest{Proposal: own, Parts: &lacev1.Parts{Metadata: true}})
+	_, err = receiveExport(t.Context(), api, &lacev1.ExportRequest{Proposal: own, Parts: &lacev1.Parts{Metadata: true}})
 	f.expectCode("export with a part", err, connect.CodePermissionDenied)
+	_, err = receiveExport(t.Context(), api, &lacev1.ExportRequest{FirstSequence: 1, LastSequence: 1, Parts: &lacev1.Parts{Metadata: true}})
+	f.expectCode("export of an interval with a part", err, connect.CodePermissionDenied)
 	_, err = api.ListVerdicts(t.Context(), &lacev1.ListVerdictsRequest{Proposal: own})
 	f.expectCode("verdicts without a disclosure", err, connect.CodePermissionDenied)
 }

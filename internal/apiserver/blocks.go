@@ -97,11 +97,7 @@ func (s *service) GetWitnesses(ctx context.Context, request *lacev1.GetWitnesses
 	}
 	_, err = s.waitUntil(ctx, deadline, func() (bool, error) {
 		// A tracker has large buffers until it reaches the end of the log.
-		if err := s.acquireQuerySlot(ctx); err != nil {
-			return false, err
-		}
-		defer getCallMemory(ctx).releaseSlot()
-		err := tracker.Advance()
+		err := runInSlot(ctx, s.limits.querySlots, nil, tracker.Advance)
 		return tracker.CountWitnesses() >= int(request.GetMinCount()), err
 	})
 	response := &lacev1.GetWitnessesResponse{EligibleCount: uint32(len(others)), Truncated: errors.Is(err, witness.ErrWorkLimit)}

@@ -6,15 +6,10 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
-	"golang.org/x/sync/semaphore"
 )
 
-const (
-	// smallCallBytes is how much of a budget's small pool one call may hold.
-	smallCallBytes = 64 << 10
-	// evictionInterval is how often a waiting call looks for calls to evict.
-	evictionInterval = 250 * time.Millisecond
-)
+// smallCallBytes is how much of a budget's small pool one call may hold.
+const smallCallBytes = 64 << 10
 
 // budgetLimits configures a budget.
 type budgetLimits struct {
@@ -24,35 +19,31 @@ type budgetLimits struct {
 	smallBytes, largeBytes int64
 	// maxWait is how long a call waits for the large pool before it is refused.
 	maxWait time.Duration
-	// maxStall is how long a call may hold part of the large pool without progress before a call
-	// that needs the pool evicts it. Otherwise a few stalled clients would keep the pool for good.
+	// maxStall is how long a call may hold part of a pool without progress before a call that
+	// needs the pool evicts it. Otherwise a few stalled clients would keep the pool for good.
 	maxStall time.Duration
 }
 
 // budget limits one kind of memory across all calls. It is safe for concurrent use.
 type budget struct {
 	budgetLimits
-	small, large *semaphore.Weighted
-
-	mutex sync.Mutex
-	// grantedAt has the reservations in the large pool.
-	grantedAt map[*reservation]time.Time
-	evictedAt time.Time
+	small, large *pool
 }
 
 func newBudget(limits budgetLimits) *budget {
-	return &budget{
-		budgetLimits: limits, grantedAt: map[*reservation]time.Time{},
-		small: semaphore.NewWeighted(limits.smallBytes), large: semaphore.NewWeighted(limits.largeBytes),
-	}
+	return &budget{budgetLimits: limits, small: newPool(limits.smallBytes), large: newPool(limits.largeBytes)}
 }
 
 // account is what one call holds of a budget. It is safe for concurrent use.
 type account struct {
 	budget *budget
+	// quotaBytes is how much the call may hold without using a pool.
+	quotaBytes int64
 	// evict ends the call with an error. It does not block.
 	evict    func(error)
 	progress *progress
+	// released signals the end of a reservation. It is nil unless the call pipelines its requests.
+	released chan struct{}
 
 	mutex        sync.Mutex
 	reservations map[*reservation]struct{}
@@ -61,29 +52,52 @@ type account struct {
 	isClosed bool
 }
 
-// reservation is a part of a pool. Its methods accept nil.
+// reservation is a part of a pool or, if pool is nil, of a quota. Its methods accept nil.
 type reservation struct {
 	account *account
-	pool    *semaphore.Weighted
+	pool    *pool
 	size    int64
 }
 
 // tryReserve reserves size bytes without waiting. A size above the large pool takes the whole pool.
 func (a *account) tryReserve(size int64) (*reservation, error) {
-	b := a.budget
-	if a.getHeldBytes()+size <= smallCallBytes && b.small.TryAcquire(size) {
-		return a.addReservation(b.small, size), nil
+	b, total := a.budget, a.getHeldBytes()+size
+	if total <= a.quotaBytes {
+		return a.addReservation(nil, size), nil
 	}
-	if size = min(size, b.largeBytes); b.large.TryAcquire(size) {
+	if total <= smallCallBytes {
+		if b.small.free.TryAcquire(size) {
+			return a.addReservation(b.small, size), nil
+		}
+		b.small.evictStalledCalls(a)
+	}
+	if size = min(size, b.largeBytes); b.large.free.TryAcquire(size) {
 		return a.addReservation(b.large, size), nil
 	}
-	b.evictStalledCalls()
+	b.large.evictStalledCalls(a)
 	return nil, connect.Errorf(connect.CodeUnavailable, "node has reached its limit of %s", b.description)
 }
 
-// reserve is tryReserve that waits, in order of arrival, for up to maxWait.
+// reserveAfterOwn is tryReserve, except that a call with pipelined requests is refused only once
+// it holds nothing. Until then it waits for its earlier requests, which is backpressure.
+func (a *account) reserveAfterOwn(ctx context.Context, size int64) (*reservation, error) {
+	for {
+		hasEarlier := a.released != nil && a.getHeldBytes() > 0
+		granted, refusal := a.tryReserve(size)
+		if refusal == nil || !hasEarlier {
+			return granted, refusal
+		}
+		select {
+		case <-a.released:
+		case <-ctx.Done():
+			return nil, refusal
+		}
+	}
+}
+
+// reserve is reserveAfterOwn that also waits for other calls, in order of arrival, for up to maxWait.
 func (a *account) reserve(ctx context.Context, size int64) (*reservation, error) {
-	granted, refusal := a.tryReserve(size)
+	granted, refusal := a.reserveAfterOwn(ctx, size)
 	if refusal == nil {
 		return granted, nil
 	}
@@ -92,10 +106,10 @@ func (a *account) reserve(ctx context.Context, size int64) (*reservation, error)
 	defer cancel()
 	go func() {
 		for sleep(waitContext, evictionInterval) == nil {
-			b.evictStalledCalls()
+			b.large.evictStalledCalls(a)
 		}
 	}()
-	if size = min(size, b.largeBytes); b.large.Acquire(waitContext, size) != nil {
+	if size = min(size, b.largeBytes); b.large.free.Acquire(waitContext, size) != nil {
 		return nil, refusal
 	}
 	return a.addReservation(b.large, size), nil
@@ -107,12 +121,15 @@ func (a *account) getHeldBytes() int64 {
 	return a.heldBytes
 }
 
-func (a *account) addReservation(pool *semaphore.Weighted, size int64) *reservation {
-	added := &reservation{account: a, pool: pool, size: size}
-	if b := a.budget; pool == b.large {
-		b.mutex.Lock()
-		b.grantedAt[added] = time.Now()
-		b.mutex.Unlock()
+// getMissingBytes returns what the call must still reserve to hold size bytes, or the whole large pool.
+func (a *account) getMissingBytes(size int64) int64 {
+	return max(min(size, a.budget.largeBytes)-a.getHeldBytes(), 0)
+}
+
+func (a *account) addReservation(source *pool, size int64) *reservation {
+	added := &reservation{account: a, pool: source, size: size}
+	if source != nil {
+		source.addReservation(added)
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -157,25 +174,11 @@ func (a *account) removeReservation(held *reservation) {
 	}
 	delete(a.reservations, held)
 	a.heldBytes -= held.size
-	if b := a.budget; held.pool == b.large {
-		b.mutex.Lock()
-		delete(b.grantedAt, held)
-		b.mutex.Unlock()
+	if held.pool != nil {
+		held.pool.removeReservation(held)
 	}
-	held.pool.Release(held.size)
-}
-
-func (b *budget) evictStalledCalls() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	now := time.Now()
-	if now.Sub(b.evictedAt) < evictionInterval/2 {
-		return
-	}
-	b.evictedAt = now
-	for held, grantedAt := range b.grantedAt {
-		if start := now.Add(-b.maxStall); grantedAt.Before(start) && !held.account.progress.isMadeAfter(start) {
-			held.account.evict(connect.Errorf(connect.CodeUnavailable, "node has reached its limit of %s, and the call made no progress for %v", b.description, b.maxStall))
-		}
+	select {
+	case a.released <- struct{}{}:
+	default:
 	}
 }

@@ -23,22 +23,18 @@ var (
 	responseLimits = budgetLimits{
 		description: "28 MiB of responses in progress", smallBytes: 4 << 20, largeBytes: 24 << 20, maxWait: 3 * time.Second, maxStall: 2 * time.Second,
 	}
-	// An export can exceed the response budget, so it takes the only unit of its own.
-	exportLimits = budgetLimits{description: "one export in progress", largeBytes: 1, maxWait: 30 * time.Second, maxStall: 20 * time.Second}
 )
 
 const (
-	// The size of a response is known only once it is built, so few large ones are built at a time.
-	slotCount = 4
-	// contentSlotCount keeps reads of large records from occupying the sequencer for seconds.
-	contentSlotCount = 32
-	maxSlotWait      = 10 * time.Second
+	// Each call has a quota in every budget, which stalled clients cannot take from it. The limits
+	// on calls and on streams bound the sum. A stream's quota also keeps it out of the small pools.
+	unaryQuotaBytes, streamQuotaBytes = 4 << 10, smallCallBytes
 )
 
 // memoryLimits bounds the memory of all calls. A call takes from the budgets in the order of
 // the fields, so that no calls wait for each other in a cycle.
 type memoryLimits struct {
-	requests, elements, exports *budget
+	requests, elements *budget
 	// logSlots are for reads of the log. querySlots are for those that can take seconds, such as
 	// reads of an index or through the sequencer, which then do not delay watches.
 	logSlots, querySlots, contentSlots *semaphore.Weighted
@@ -49,15 +45,15 @@ type memoryLimits struct {
 func newMemoryLimits() *memoryLimits {
 	return &memoryLimits{
 		requests: newBudget(requestLimits), elements: newBudget(elementLimits), responses: newBudget(responseLimits),
-		exports: newBudget(exportLimits), logSlots: semaphore.NewWeighted(slotCount), querySlots: semaphore.NewWeighted(slotCount),
+		logSlots: semaphore.NewWeighted(slotCount), querySlots: semaphore.NewWeighted(slotCount),
 		contentSlots: semaphore.NewWeighted(contentSlotCount), uploads: &uploadCounter{countsByAddress: map[string]int{}},
 	}
 }
 
 // callMemory is what one call holds of the memoryLimits.
 type callMemory struct {
-	requests, elements, exports, responses account
-	progress                               progress
+	requests, elements, responses account
+	progress                      progress
 
 	// The fields below belong to the handler's goroutine.
 
@@ -66,10 +62,6 @@ type callMemory struct {
 	lastRequest requestMemory
 	// decodingRefusal replaces the codec's error, which Connect reports as invalid_argument.
 	decodingRefusal error
-	// slot is held while the call builds a large response.
-	slot *semaphore.Weighted
-	// retainedBytes is what the handler keeps besides the response while it sends.
-	retainedBytes int64
 }
 
 type requestMemory struct{ encoding, elements *reservation }
@@ -83,11 +75,23 @@ type callMemoryKey struct{}
 
 func (l *memoryLimits) newCallMemory(evict func(error)) *callMemory {
 	m := &callMemory{}
-	m.requests = account{budget: l.requests, evict: evict, progress: &m.progress}
-	m.elements = account{budget: l.elements, evict: evict, progress: &m.progress}
-	m.exports = account{budget: l.exports, evict: evict, progress: &m.progress}
-	m.responses = account{budget: l.responses, evict: evict, progress: &m.progress}
+	m.requests = account{budget: l.requests, quotaBytes: unaryQuotaBytes, evict: evict, progress: &m.progress}
+	m.elements = account{budget: l.elements, quotaBytes: unaryQuotaBytes, evict: evict, progress: &m.progress}
+	m.responses = account{budget: l.responses, quotaBytes: unaryQuotaBytes, evict: evict, progress: &m.progress}
 	return m
+}
+
+// setStreamType adapts the accounts to a call, before it reserves anything.
+func (m *callMemory) setStreamType(streamType connect.StreamType) {
+	switch streamType {
+	case connect.StreamTypeServer:
+		m.responses.quotaBytes = streamQuotaBytes
+	case connect.StreamTypeBidi:
+		for _, pipelined := range []*account{&m.requests, &m.elements} {
+			pipelined.quotaBytes, pipelined.released = streamQuotaBytes, make(chan struct{}, 1)
+		}
+	default:
+	}
 }
 
 // getCallMemory returns what Server.ServeHTTP attached to the context of a call.
@@ -99,33 +103,7 @@ func getCallMemory(ctx context.Context) *callMemory {
 func (m *callMemory) close() {
 	m.requests.close()
 	m.elements.close()
-	m.exports.close()
 	m.responses.close()
-	m.releaseSlot()
-}
-
-// acquireSlot waits for one of slots. The call keeps it until its next response is reserved.
-// onWait, unless it is nil, runs before a wait.
-func (m *callMemory) acquireSlot(ctx context.Context, slots *semaphore.Weighted, onWait func()) error {
-	if !slots.TryAcquire(1) {
-		if onWait != nil {
-			onWait()
-		}
-		waitContext, cancel := context.WithTimeout(ctx, maxSlotWait)
-		defer cancel()
-		if slots.Acquire(waitContext, 1) != nil {
-			return connect.Errorf(connect.CodeUnavailable, "node has been building other responses for %v", maxSlotWait)
-		}
-	}
-	m.slot = slots
-	return nil
-}
-
-func (m *callMemory) releaseSlot() {
-	if m.slot != nil {
-		m.slot.Release(1)
-		m.slot = nil
-	}
 }
 
 // budgetedStream reserves each request before it is read, and each response until it is written.
@@ -147,23 +125,26 @@ func (s *budgetedStream) Send(message any) (err error) {
 	if s.sendsReceipts {
 		return s.ServerStream.Send(message)
 	}
-	memory := s.memory
-	memory.lastRequest.release()
-	defer memory.responses.releaseAll()
-	response, _ := message.(proto.Message)
-	size := int64(proto.Size(response)) + memory.retainedBytes
-	// A handler that reads content or exports has reserved its response already.
-	if size > memory.responses.getHeldBytes() && memory.exports.getHeldBytes() == 0 {
-		memory.responses.releaseAll()
+	s.memory.lastRequest.release()
+	responses := &s.memory.responses
+	// A handler that builds a large response has reserved it already.
+	if size := responses.getMissingBytes(measureMessage(message)); size > 0 {
+		var granted *reservation
 		// A waiting call keeps its response in memory, so only calls whose number is small may wait.
-		if memory.slot != nil || s.isStream {
-			_, err = memory.responses.reserve(s.ctx, size)
+		if s.isStream {
+			granted, err = responses.reserve(s.ctx, size)
 		} else {
-			_, err = memory.responses.tryReserve(size)
+			granted, err = responses.tryReserve(size)
 		}
-	}
-	if memory.releaseSlot(); err != nil {
-		return err
+		if err != nil {
+			return err
+		}
+		defer granted.release()
 	}
 	return s.ServerStream.Send(message)
+}
+
+func measureMessage(message any) int64 {
+	response, _ := message.(proto.Message)
+	return int64(proto.Size(response))
 }

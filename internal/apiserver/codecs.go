@@ -3,7 +3,6 @@ package apiserver
 import (
 	"bytes"
 	"context"
-	"encoding/base64"
 	"io"
 
 	"connectrpc.com/connect/v2"
@@ -68,14 +67,6 @@ func (c jsonCodec) UnmarshalRead(ctx context.Context, source io.Reader, message 
 
 func (c jsonCodec) MarshalWrite(ctx context.Context, destination io.Writer, message any) error {
 	defer shrinkBuffer(destination)
-	buffer, isBuffer := destination.(*bytes.Buffer)
-	if export, isExport := message.(*lacev1.ExportResponse); isExport && isBuffer {
-		// The general encoder would hold three copies of up to 120 MB.
-		const prefix, suffix = `{"bundle":"`, `"}`
-		buffer.Grow(len(prefix) + base64.StdEncoding.EncodedLen(len(export.GetBundle())) + len(suffix))
-		_, err := buffer.Write(append(base64.StdEncoding.AppendEncode(append(buffer.AvailableBuffer(), prefix...), export.GetBundle()), suffix...))
-		return err
-	}
 	return c.JSONCodec.MarshalWrite(ctx, destination, message)
 }
 

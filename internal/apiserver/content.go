@@ -99,34 +99,38 @@ func (s *service) readContent(ctx context.Context, id block.ID) (sequencer.Conte
 		return sequencer.Content{}, err
 	}
 	memory := getCallMemory(ctx)
-	if err := memory.acquireSlot(ctx, s.limits.contentSlots, nil); err != nil {
-		return sequencer.Content{}, err
-	}
-	defer memory.releaseSlot()
 	type reading struct {
 		content      sequencer.Content
 		refusedBytes int64
 	}
-	first, err := await(ctx, func(done func(reading, error)) {
-		// The callback decides, so that the records of many calls never wait for their goroutines.
-		s.Sequencer.ReadContent(id, func(content sequencer.Content, err error) {
-			// A disclosure holds the content in Base64.
-			size := int64(len(content.Record.Terms.Content)+len(content.Record.Payload.Content))*4/3 + 2*disclosureOverheadBytes
-			if _, refusal := memory.responses.tryReserve(size); refusal != nil {
-				done(reading{refusedBytes: size}, err)
-			} else {
-				done(reading{content: content}, err)
-			}
+	var first reading
+	err := runInSlot(ctx, s.limits.contentSlots, nil, func() (err error) {
+		first, err = await(ctx, func(done func(reading, error)) {
+			// The callback decides, so that the records of many calls never wait for their goroutines.
+			s.Sequencer.ReadContent(id, func(content sequencer.Content, err error) {
+				size := measureDisclosure(&content)
+				if _, refusal := memory.responses.tryReserve(size); refusal != nil {
+					done(reading{refusedBytes: size}, err)
+				} else {
+					done(reading{content: content}, err)
+				}
+			})
 		})
+		return err
 	})
 	if err != nil || first.refusedBytes == 0 {
 		return first.content, err
 	}
-	memory.releaseSlot() // small records can be read meanwhile
 	if _, err := memory.responses.reserve(ctx, first.refusedBytes); err != nil {
 		return sequencer.Content{}, err
 	}
 	return await(ctx, func(done func(sequencer.Content, error)) { s.Sequencer.ReadContent(id, done) })
+}
+
+// measureDisclosure returns about the size of a disclosure of all of content, which it holds in Base64.
+func measureDisclosure(content *sequencer.Content) int64 {
+	const overheadBytes = 1 << 10
+	return int64(len(content.Record.Terms.Content)+len(content.Record.Payload.Content))*4/3 + overheadBytes
 }
 
 func (s *service) listRecords(ctx context.Context, filter sequencer.RecordFilter) (sequencer.RecordPage, error) {

@@ -1,8 +1,10 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,84 +18,84 @@ import (
 	"github.com/salvora/blocklace/internal/sequencer"
 )
 
-const (
-	// maxExportBytes limits the evidence in a bundle, so that its encoding fits a response.
-	maxExportBytes = 64 << 20
-	// disclosureOverheadBytes is about what a disclosure adds to the content that it opens.
-	disclosureOverheadBytes = 512
-	// publicationWait is how long an export waits for an acknowledged own block to be exposed.
-	publicationWait = 2 * time.Second
-)
+// publicationWait is how long an export waits for an acknowledged own block to be exposed.
+const publicationWait = 2 * time.Second
 
-func (s *service) Export(ctx context.Context, request *lacev1.ExportRequest) (*lacev1.ExportResponse, error) {
-	isInterval := request.GetFirstSequence() != 0 || request.GetLastSequence() != 0
-	if request.GetOffender() != "" && !isInterval && request.GetProposal() == nil {
-		return s.exportEquivocation(ctx, request.GetOffender())
-	}
-	if request.GetOffender() != "" || isInterval == (request.GetProposal() != nil) {
-		return nil, newInvalidArgument("set exactly one of proposal, offender and the pair of first_sequence and last_sequence")
-	}
-	export := &exporter{service: s, parts: parseParts(request.GetParts()), attested: map[block.ID]bool{}}
-	if len(export.parts) > 0 {
-		if _, err := s.authorize(ctx, auth.ReadContent); err != nil {
-			return nil, err
-		}
-	}
-	if _, err := getCallMemory(ctx).exports.reserve(ctx, 1); err != nil {
-		return nil, err
-	}
-	var err error
-	if isInterval {
-		err = export.addInterval(ctx, request.GetFirstSequence(), request.GetLastSequence())
-	} else {
-		err = export.addDecision(ctx, request.GetProposal())
-	}
-	if err != nil {
-		return nil, err
-	}
-	encoding, err := export.bundle.Encode()
-	if err != nil {
-		return nil, err
-	}
-	detail := fmt.Sprintf("parts %v", export.parts)
-	if isInterval {
-		detail += fmt.Sprintf(" of sequences %d to %d", request.GetFirstSequence(), request.GetLastSequence())
-	}
-	return &lacev1.ExportResponse{Bundle: encoding}, s.logAccess(ctx, "export", detail, export.opened...)
-}
-
-func (s *service) exportEquivocation(ctx context.Context, name string) (*lacev1.ExportResponse, error) {
-	offender, err := s.resolveMember("offender", name)
-	if err != nil {
-		return nil, err
-	}
-	for _, proof := range s.Replica.Evidence() {
-		if proof.Offender() == offender {
-			encoding, err := bundle.NewEquivocation(s.Replica.Roster(), proof).Encode()
-			if err != nil {
-				return nil, err
-			}
-			return &lacev1.ExportResponse{Bundle: encoding}, s.logAccess(ctx, "export", "proof against "+offender.String())
-		}
-	}
-	return nil, connect.Errorf(connect.CodeNotFound, "node holds no proof against member %s", offender)
-}
-
-// exporter builds one bundle.
+// exporter streams one bundle. It holds one page of records or one range at a time.
 type exporter struct {
 	*service
 	parts  []block.Part
-	bundle *bundle.Bundle
-	// attested holds the last block of each range in the bundle.
-	attested  map[block.ID]bool
-	byteCount int
-	// opened lists the own records that the bundle discloses.
-	opened []block.ID
-	// erasureSequences lists the own blocks that hold the tags of the bundle's erasures.
-	erasureSequences []uint64
+	output chunkWriter
+	file   *bundle.Writer
+
+	// detail describes the export in the access log.
+	detail   string
+	isLogged bool
+	// unlogged lists the own records that are being disclosed and are not yet in the access log.
+	unlogged []block.ID
 }
 
-func (e *exporter) addDecision(ctx context.Context, proposal *lacev1.Proposal) error {
+func (s *service) Export(ctx context.Context, request *lacev1.ExportRequest, stream lacev1.LaceServiceExportServerStream) error {
+	e := &exporter{service: s, parts: parseParts(request.GetParts())}
+	e.output = chunkWriter{stream: stream, beforeSend: func() error { return e.logDisclosures(ctx) }}
+	e.detail = fmt.Sprintf("parts %v", e.parts)
+	isInterval := request.GetFirstSequence() != 0 || request.GetLastSequence() != 0
+	var err error
+	switch isDecision := request.GetProposal() != nil; {
+	case request.GetOffender() != "" && !isInterval && !isDecision:
+		err = e.writeEquivocation(request.GetOffender())
+	case request.GetOffender() != "" || isInterval == isDecision:
+		err = newInvalidArgument("set exactly one of proposal, offender and the pair of first_sequence and last_sequence")
+	case isInterval:
+		err = e.writeInterval(ctx, request.GetFirstSequence(), request.GetLastSequence())
+	default:
+		err = e.writeDecision(ctx, request.GetProposal())
+	}
+	if err != nil {
+		return err
+	}
+	return e.output.sendChunk()
+}
+
+// logDisclosures logs the export before its first byte is sent, and each record before any of its own.
+func (e *exporter) logDisclosures(ctx context.Context) error {
+	if e.isLogged && len(e.unlogged) == 0 {
+		return nil
+	}
+	ids := e.unlogged
+	e.isLogged, e.unlogged = true, nil
+	return e.logAccess(ctx, "export", e.detail, ids...)
+}
+
+func (e *exporter) authorizeParts(ctx context.Context) (err error) {
+	if len(e.parts) > 0 {
+		_, err = e.authorize(ctx, auth.ReadContent)
+	}
+	return err
+}
+
+func (e *exporter) writeEquivocation(name string) error {
+	offender, err := e.resolveMember("offender", name)
+	if err != nil {
+		return err
+	}
+	e.detail = "proof against " + offender.String()
+	for _, proof := range e.Replica.Evidence() {
+		if proof.Offender() == offender {
+			encoding, err := bundle.NewEquivocation(e.Replica.Roster(), proof).Encode()
+			if err == nil {
+				_, err = e.output.Write(encoding)
+			}
+			return err
+		}
+	}
+	return connect.Errorf(connect.CodeNotFound, "node holds no proof against member %s", offender)
+}
+
+func (e *exporter) writeDecision(ctx context.Context, proposal *lacev1.Proposal) error {
+	if err := e.authorizeParts(ctx); err != nil {
+		return err
+	}
 	id, disclosure, err := e.parseProposal(ctx, proposal, time.Now().Add(publicationWait))
 	if err != nil {
 		return err
@@ -101,136 +103,233 @@ func (e *exporter) addDecision(ctx context.Context, proposal *lacev1.Proposal) e
 	if disclosure != nil && len(e.parts) > 0 {
 		return newInvalidArgument("set either parts or proposal.disclosure")
 	}
-	decision, err := e.waitForBlock(ctx, id, time.Now().Add(publicationWait))
+	rangeEnds, err := e.findDecisionRanges(ctx, id)
 	if err != nil {
 		return err
 	}
-	e.bundle = bundle.NewDecision(e.Replica.Roster(), id)
-	if err := e.attest(decision.Range); err != nil {
+	var content sequencer.Content
+	if id.Creator == e.Self.Member || len(e.parts) > 0 {
+		if content, err = e.readContent(ctx, id); err != nil {
+			return err
+		}
+	}
+	// The first response ends the request's own reservation.
+	responses := &getCallMemory(ctx).responses
+	if _, err := responses.reserve(ctx, responses.getMissingBytes(int64(len(proposal.GetDisclosure())+len(rangeEnds)*idBytes))); err != nil {
+		return err
+	}
+	if e.file, err = bundle.NewWriter(&e.output, bundle.NewDecision(e.Replica.Roster(), id)); err != nil {
 		return err
 	}
 	if disclosure != nil {
-		e.bundle.AddDisclosure(disclosure)
+		err = e.file.WriteDisclosure(disclosure)
+	} else {
+		err = e.writeDisclosures([]sequencer.Content{content})
 	}
-	if id.Creator == e.Self.Member || len(e.parts) > 0 {
-		content, err := e.readContent(ctx, id)
+	if err != nil {
+		return err
+	}
+	if content.State == sequencer.ContentErased {
+		erasure, err := e.waitForErasure(ctx, content.ErasureSequence)
+		if err != nil {
+			return err
+		}
+		if last := erasure.Range.LastID(); !slices.Contains(rangeEnds, last) {
+			rangeEnds = append(rangeEnds, last)
+		}
+		if err := e.file.WriteErasure(id, content.Record.Metadata.Salt); err != nil {
+			return err
+		}
+	}
+	for _, last := range rangeEnds {
+		stored, err := e.waitForBlock(ctx, last, time.Time{})
 		if err == nil {
-			err = e.addRecord(&content)
+			err = e.writeAttestation(stored.Range)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	if err := e.attestAnswers(ctx, decision); err != nil {
-		return err
-	}
-	return e.attestErasures(ctx)
+	return e.file.Close()
 }
 
-// attestAnswers adds the tagged blocks that reference decision. A bundle with two blocks at one
-// sequence is invalid, so of a forked chain it adds only the branch that comes first in the log.
-func (e *exporter) attestAnswers(ctx context.Context, decision feed.Block) error {
-	lastAttested := map[block.MemberID]block.ID{decision.ID.Creator: decision.Range.LastID()}
-	return visitAll(ctx, feed.NewReader(e.view, e.references, feed.Cursor{}, feed.Filter{References: &decision.ID}), func(answer feed.Block) error {
+// idBytes is the size of a block.ID in memory.
+const idBytes = 48
+
+// findDecisionRanges returns the last block of the range of decision, and of each range with a tagged
+// block that references it. A bundle with two blocks at one sequence is invalid, so of a forked chain
+// it takes only the branch that comes first in the log.
+func (e *exporter) findDecisionRanges(ctx context.Context, id block.ID) ([]block.ID, error) {
+	decision, err := e.waitForBlock(ctx, id, time.Now().Add(publicationWait))
+	if err != nil {
+		return nil, err
+	}
+	rangeEnds := []block.ID{decision.Range.LastID()}
+	latest := map[block.MemberID]block.ID{id.Creator: rangeEnds[0]}
+	addAnswer := func(answer feed.Block) error {
 		last := answer.Range.LastID()
-		if len(answer.Header.Tags) == 0 || e.attested[last] {
+		previous, found := latest[last.Creator]
+		if len(answer.Header.Tags) == 0 || previous == last {
 			return nil
 		}
-		if previous, found := lastAttested[last.Creator]; found {
+		if found {
 			if isAncestor, err := e.view.IsChainAncestor(previous, last); !isAncestor || err != nil {
 				return err
 			}
 		}
-		lastAttested[last.Creator] = last
-		return e.attest(answer.Range)
+		latest[last.Creator], rangeEnds = last, append(rangeEnds, last)
+		return lacev1.CheckLimit("number of ranges that answer the decision", len(rangeEnds), lacev1.MaxExportBlocks)
+	}
+	err = runInSlot(ctx, e.limits.querySlots, nil, func() error {
+		return visitAll(ctx, feed.NewReader(e.view, e.references, feed.Cursor{}, feed.Filter{References: &id}), addAnswer)
 	})
+	return rangeEnds, err
 }
 
-func (e *exporter) addInterval(ctx context.Context, first, last uint64) error {
+func (e *exporter) writeInterval(ctx context.Context, first, last uint64) error {
+	if err := e.authorizeParts(ctx); err != nil {
+		return err
+	}
 	if first == 0 || last < first {
 		return newInvalidArgument("interval is %d to %d, expected 1 <= first_sequence <= last_sequence", first, last)
 	}
 	if err := lacev1.CheckLimit("number of blocks in the interval", int(min(last-first, block.MaxSequence))+1, lacev1.MaxExportBlocks); err != nil {
 		return err
 	}
+	e.detail += fmt.Sprintf(" of sequences %d to %d", first, last)
 	end, err := e.waitForSequence(ctx, e.Self.Member, last, time.Now().Add(publicationWait))
 	if err != nil {
 		return err
 	}
-	e.bundle = bundle.NewInterval(e.Replica.Roster(), first, end.ID)
-	chain := feed.Filter{Creators: []block.MemberID{e.Self.Member}, FirstSequence: first, LastSequence: last}
-	if err := visitAll(ctx, feed.NewReader(e.view, nil, feed.Cursor{}, chain), func(own feed.Block) error { return e.attest(own.Range) }); err != nil {
+	if e.file, err = bundle.NewWriter(&e.output, bundle.NewInterval(e.Replica.Roster(), first, end.ID)); err != nil {
 		return err
 	}
-	filter := sequencer.RecordFilter{FirstSequence: first, LastSequence: last, IncludesContent: hasErasablePart(e.parts)}
-	for {
-		records, err := e.listRecords(ctx, filter)
-		for i := 0; i < len(records.Records) && err == nil; i++ {
-			err = e.addRecord(&records.Records[i])
+	erasureSequences, err := e.writeRecords(ctx, first, last)
+	if err != nil {
+		return err
+	}
+	var attestedSequence uint64
+	for next := first; next <= last; next = attestedSequence + 1 {
+		stored, err := e.view.ReadRangeAt(e.Self.Member, next)
+		if err != nil {
+			return err
+		}
+		signed, err := e.view.HashStoredRange(stored.Range)
+		if err == nil {
+			err = e.writeAttestation(signed)
 		}
 		if err != nil {
 			return err
 		}
-		if !records.HasMore {
-			return e.attestErasures(ctx)
+		attestedSequence = signed.Last()
+	}
+	for _, sequence := range erasureSequences {
+		if sequence <= attestedSequence {
+			continue
 		}
-		filter.FirstSequence = records.NextSequence
-	}
-}
-
-// addRecord adds the requested parts of an own record and, if it is erased, the means to verify that.
-func (e *exporter) addRecord(content *sequencer.Content) error {
-	if content.State == sequencer.ContentErased {
-		e.bundle.AddErasure(content.ID, content.Record.Metadata.Salt)
-		e.erasureSequences = append(e.erasureSequences, content.ErasureSequence)
-	}
-	if !content.State.HasMetadata() {
-		return nil
-	}
-	disclosure, size := discloseContent(content, e.parts), 0
-	for _, opening := range disclosure.Openings() {
-		if opening != nil {
-			size = max(size, disclosureOverheadBytes) + len(opening.Content)
-		}
-	}
-	if size > 0 {
-		e.bundle.AddDisclosure(disclosure)
-		e.opened = append(e.opened, content.ID)
-	}
-	return e.countBytes(size)
-}
-
-func (e *exporter) attestErasures(ctx context.Context) error {
-	slices.Sort(e.erasureSequences)
-	for _, sequence := range slices.Compact(e.erasureSequences) {
-		erasure, err := e.waitForSequence(ctx, e.Self.Member, sequence, time.Now().Add(publicationWait))
-		if connect.CodeOf(err) == connect.CodeNotFound {
-			return connect.Errorf(connect.CodeUnavailable, "node does not yet expose own block %d, which records an erasure", sequence)
-		}
+		erasure, err := e.waitForErasure(ctx, sequence)
 		if err == nil {
-			err = e.attest(erasure.Range)
+			err = e.writeAttestation(erasure.Range)
 		}
 		if err != nil {
+			return err
+		}
+		attestedSequence = erasure.Range.Last()
+	}
+	return e.file.Close()
+}
+
+// writeRecords writes the disclosures and then the erasures of an interval. It returns the
+// sequences, in ascending order, of the blocks that hold the tags of those erasures.
+func (e *exporter) writeRecords(ctx context.Context, first, last uint64) ([]uint64, error) {
+	erased := sequencer.RecordFilter{FirstSequence: first, LastSequence: last}
+	if len(e.parts) > 0 {
+		// The second pass then covers only the span in which the first found erased records.
+		erased = sequencer.RecordFilter{}
+		disclosed := sequencer.RecordFilter{FirstSequence: first, LastSequence: last, IncludesContent: hasErasablePart(e.parts)}
+		err := e.visitRecords(ctx, disclosed, func(records []sequencer.Content) error {
+			for i := range records {
+				if sequence := records[i].ID.Sequence; records[i].State == sequencer.ContentErased {
+					erased.FirstSequence, erased.LastSequence = cmp.Or(erased.FirstSequence, sequence), sequence
+				}
+			}
+			return e.writeDisclosures(records)
+		})
+		if err != nil || erased.FirstSequence == 0 {
+			return nil, err
+		}
+	}
+	erasureSequences := map[uint64]struct{}{}
+	err := e.visitRecords(ctx, erased, func(records []sequencer.Content) error {
+		for i := range records {
+			if record := &records[i]; record.State == sequencer.ContentErased {
+				erasureSequences[record.ErasureSequence] = struct{}{}
+				if err := e.file.WriteErasure(record.ID, record.Record.Metadata.Salt); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	return slices.Sorted(maps.Keys(erasureSequences)), err
+}
+
+// visitRecords passes each page of records to visit, and holds its size in the response budget meanwhile.
+func (e *exporter) visitRecords(ctx context.Context, filter sequencer.RecordFilter, visit func([]sequencer.Content) error) error {
+	for hasMore := true; hasMore; {
+		records, err := buildReserved(ctx, e.limits.querySlots, nil, func() (records sequencer.RecordPage, size int64, err error) {
+			if err = e.authorizeParts(ctx); err == nil {
+				records, err = e.listRecords(ctx, filter)
+			}
+			for i := range records.Records {
+				size += measureDisclosure(&records.Records[i])
+			}
+			return records, size, err
+		})
+		if err == nil {
+			err = visit(records.Records)
+		}
+		if err != nil {
+			return err
+		}
+		getCallMemory(ctx).responses.releaseAll()
+		hasMore, filter.FirstSequence = records.HasMore, records.NextSequence
+	}
+	return nil
+}
+
+// writeDisclosures opens the requested parts that records still have.
+func (e *exporter) writeDisclosures(records []sequencer.Content) error {
+	var disclosures []*block.Disclosure
+	for i := range records {
+		if !records[i].State.HasMetadata() {
+			continue
+		}
+		if disclosure := discloseContent(&records[i], e.parts); disclosure.Openings() != [block.PartCount]*block.Opening{} {
+			disclosures, e.unlogged = append(disclosures, disclosure), append(e.unlogged, disclosure.Block)
+		}
+	}
+	for _, disclosure := range disclosures {
+		if err := e.file.WriteDisclosure(disclosure); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (e *exporter) attest(signed *block.HashedRange) error {
-	if e.attested[signed.LastID()] {
-		return nil
+// waitForErasure returns the own block at sequence, which records an erasure.
+func (e *exporter) waitForErasure(ctx context.Context, sequence uint64) (feed.Block, error) {
+	erasure, err := e.waitForSequence(ctx, e.Self.Member, sequence, time.Now().Add(publicationWait))
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		err = connect.Errorf(connect.CodeUnavailable, "node does not yet expose own block %d, which records an erasure", sequence)
 	}
-	e.attested[signed.LastID()] = true
+	return erasure, err
+}
+
+func (e *exporter) writeAttestation(signed *block.HashedRange) error {
 	attestation, err := feed.Attest(e.view, signed)
 	if err != nil {
 		return err
 	}
-	e.bundle.AddAttestation(&attestation)
-	return e.countBytes(signed.EncodedSize() + block.CredentialSize)
-}
-
-func (e *exporter) countBytes(size int) error {
-	e.byteCount += size
-	return lacev1.CheckLimit("bundle size in bytes", e.byteCount, maxExportBytes)
+	return e.file.WriteAttestation(&attestation)
 }

@@ -74,6 +74,11 @@ func (r *fakeReplica) Evidence() []*block.EquivocationProof {
 type fakeSequencer struct {
 	Sequencer
 	recordCount atomic.Uint64
+	// appendDelay is the time from an Append to its results.
+	appendDelay time.Duration
+	// records is the own chain. onList runs before each page of it is returned.
+	records []sequencer.Content
+	onList  func(sequencer.RecordFilter)
 }
 
 func (s *fakeSequencer) LeaderIndex() (int, bool) { return 0, true }
@@ -84,7 +89,7 @@ func (s *fakeSequencer) Append(requests []sequencer.AppendRequest, done func([]s
 	for i := range results {
 		results[i].ID.Sequence = s.recordCount.Add(1)
 	}
-	done(results)
+	time.AfterFunc(s.appendDelay, func() { done(results) })
 }
 
 func newFixture(t *testing.T) *fixture {

@@ -9,20 +9,12 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/salvora/blocklace/api/lacev1"
-	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/feed"
 )
 
 const (
 	// cursorWait is how long a node waits for the heads of a cursor that a sibling issued.
 	cursorWait = time.Second
-	// evidencePollInterval is how often a watch on an unchanged store looks for new evidence.
-	evidencePollInterval = 250 * time.Millisecond
-	// progressInterval is how often a watch without matches reports an advanced cursor.
-	progressInterval = 5 * time.Second
-	watchPageSize    = 2048
-	// backlogReaderBytes is about what a reader keeps of the log while it has more to return.
-	backlogReaderBytes = 512 << 10
 )
 
 // page is a run of blocks in causal order.
@@ -57,86 +49,19 @@ func (s *service) ListBlocks(ctx context.Context, request *lacev1.ListBlocksRequ
 	if err != nil {
 		return nil, err
 	}
-	source, err := s.newPager(ctx, request.GetFilter(), cursor)
-	if err != nil {
-		return nil, err
-	}
-	if err := getCallMemory(ctx).acquireSlot(ctx, s.selectSlots(request.GetFilter()), nil); err != nil {
-		return nil, err
-	}
-	next, err := source.readPage(ctx, limit)
-	if err != nil {
-		return nil, err
-	}
-	response := &lacev1.ListBlocksResponse{Cursor: s.cursors.Encode(source.Cursor()), HasMore: next.hasMore}
-	response.Blocks, response.Attestations, err = s.describePage(next, request.GetIncludeAttestations())
-	return response, err
-}
-
-func (s *service) WatchBlocks(ctx context.Context, request *lacev1.WatchBlocksRequest, stream lacev1.LaceServiceWatchBlocksServerStream) error {
-	cursor, err := s.waitForCursor(ctx, request.GetCursor())
-	if err != nil {
-		return err
-	}
-	if request.GetCursor() == "" && request.GetFromNow() {
-		_, cursor = feed.GetEndCursor(s.view)
-	}
-	source, err := s.newPager(ctx, request.GetFilter(), cursor)
-	if err != nil {
-		return err
-	}
-	announced := map[block.MemberID]bool{}
-	evidenceTicker := time.NewTicker(evidencePollInterval)
-	defer evidenceTicker.Stop()
-	var lastCursor string
-	var lastReport time.Time
-	// The first response has no blocks: it fixes the starting cursor.
-	next, changed := page{hasMore: true}, s.Store.Changed()
-	memory := getCallMemory(ctx)
-	for {
-		response := &lacev1.WatchBlocksResponse{Evidence: s.describeNewEvidence(announced)}
-		hasNews := len(next.blocks) > 0 || len(response.GetEvidence()) > 0
-		if hasNews || time.Since(lastReport) > progressInterval {
-			if response.Blocks, response.Attestations, err = s.describePage(next, request.GetIncludeAttestations()); err != nil {
-				return err
-			}
-			if response.Cursor = s.cursors.Encode(source.Cursor()); hasNews || response.GetCursor() != lastCursor {
-				if next = (page{hasMore: next.hasMore}); next.hasMore && !lastReport.IsZero() {
-					memory.retainedBytes = backlogReaderBytes
-				}
-				if err := stream.Send(response); err != nil {
-					return err
-				}
-			}
-			lastCursor, lastReport = response.GetCursor(), time.Now()
+	return buildResponse(ctx, s.selectSlots(request.GetFilter()), func() (*lacev1.ListBlocksResponse, error) {
+		source, err := s.newPager(ctx, request.GetFilter(), cursor)
+		if err != nil {
+			return nil, err
 		}
-		memory.retainedBytes = 0
-		memory.releaseSlot()
-		var onWait func()
-		if next.hasMore {
-			onWait = source.ReleaseBuffers
-		} else {
-			select {
-			case <-changed:
-			case <-evidenceTicker.C:
-			case <-ctx.Done():
-			}
+		next, err := source.readPage(ctx, limit)
+		if err != nil {
+			return nil, err
 		}
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		if err := memory.acquireSlot(ctx, s.selectSlots(request.GetFilter()), onWait); err != nil {
-			return err
-		}
-		changed = s.Store.Changed()
-		if next, err = source.readPage(ctx, watchPageSize); err != nil {
-			return err
-		}
-	}
-}
-
-func (s *service) acquireQuerySlot(ctx context.Context) error {
-	return getCallMemory(ctx).acquireSlot(ctx, s.limits.querySlots, nil)
+		response := &lacev1.ListBlocksResponse{Cursor: s.cursors.Encode(source.Cursor()), HasMore: next.hasMore}
+		response.Blocks, response.Attestations, err = s.describePage(next, request.GetIncludeAttestations())
+		return response, err
+	})
 }
 
 func (s *service) selectSlots(filter *lacev1.Filter) *semaphore.Weighted {

@@ -32,9 +32,10 @@ func encodeUpdates(current standing) [][]byte {
 }
 
 func (s *service) ListEvidence(ctx context.Context, request *lacev1.ListEvidenceRequest) (*lacev1.ListEvidenceResponse, error) {
-	if err := s.acquireQuerySlot(ctx); err != nil {
-		return nil, err
-	}
+	return buildResponse(ctx, s.limits.querySlots, func() (*lacev1.ListEvidenceResponse, error) { return s.readEvidence(ctx, request) })
+}
+
+func (s *service) readEvidence(ctx context.Context, request *lacev1.ListEvidenceRequest) (*lacev1.ListEvidenceResponse, error) {
 	response := &lacev1.ListEvidenceResponse{}
 	for _, proof := range s.Replica.Evidence() {
 		evidence := s.describeEvidence(proof)

@@ -3,7 +3,6 @@ package apiserver
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -14,7 +13,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/salvora/blocklace/api/lacev1"
@@ -189,10 +187,10 @@ func TestCallThatMakesProgressIsNotEvicted(t *testing.T) {
 	var evicted []string
 	for _, name := range []string{"slow", "stalled"} {
 		holder := &account{budget: shared, progress: &progress{}, evict: func(error) { evicted = append(evicted, name) }}
-		shared.grantedAt[testnetwork.Must(holder.tryReserve(1))] = time.Now().Add(-2 * time.Hour)
+		shared.large.grantedAt[testnetwork.Must(holder.tryReserve(1))] = time.Now().Add(-2 * time.Hour)
 		holder.progress.recordTransfer(map[string]int{"slow": progressBytes, "stalled": progressBytes - 1}[name])
 	}
-	shared.evictStalledCalls()
+	shared.large.evictStalledCalls(&account{budget: shared})
 	if len(evicted) != 1 || evicted[0] != "stalled" {
 		t.Errorf("evicted calls are %q, expected only the stalled one", evicted)
 	}
@@ -223,7 +221,7 @@ func TestStreamsReturnTheirReservations(t *testing.T) {
 		f.expose(f.chains[1].Extend(rangeBlocks))
 	}
 	var watchers sync.WaitGroup
-	for range 3 * slotCount { // they contend for slots, and so drop their buffers between pages
+	for range 3 * slotCount { // they contend for slots and the budget, and so drop their buffers and whole pages
 		watchers.Go(func() {
 			watch := testnetwork.Must(f.api.WatchBlocks(t.Context(), &lacev1.WatchBlocksRequest{}))
 			defer watch.Close()
@@ -298,15 +296,4 @@ func TestStreamsBeyondTheLimitAreRefusedWhileAppendsSucceed(t *testing.T) {
 	_ = appends.Send(&lacev1.StreamAppendRequest{Records: []*lacev1.AppendRequest{{}}}) // Receive reports a failure
 	_, err = appends.Receive()
 	f.check(err)
-}
-
-func TestExportResponseInJSONHasAllItsFields(t *testing.T) {
-	expected, actual := &lacev1.ExportResponse{Bundle: []byte("\xff\xfe bundle")}, &lacev1.ExportResponse{}
-	var buffer bytes.Buffer
-	if err := errors.Join(newCodecs()[1].MarshalWrite(t.Context(), &buffer, expected), protojson.Unmarshal(buffer.Bytes(), actual)); err != nil {
-		t.Fatal(err)
-	}
-	if fieldCount := actual.ProtoReflect().Descriptor().Fields().Len(); fieldCount != 1 || !proto.Equal(actual, expected) {
-		t.Errorf("response of %d fields is encoded as %s, expected only its bundle", fieldCount, &buffer)
-	}
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/bundle"
 	"github.com/salvora/blocklace/internal/jsonfile"
 	"github.com/salvora/blocklace/internal/testnetwork"
 	"github.com/salvora/blocklace/roster"
@@ -123,8 +122,7 @@ func TestConvictionReachesWatchEvidenceAndWitnesses(t *testing.T) {
 	if references := listed.GetEvidence()[0].GetOwnReferences(); !slices.Equal(references, []string{ownReference.String()}) {
 		t.Errorf("own references = %v, expected %s", references, ownReference)
 	}
-	exported := testnetwork.Must(f.api.Export(t.Context(), &lacev1.ExportRequest{Offender: "member-1"}))
-	if report, err := testnetwork.Must(bundle.Parse(exported.GetBundle())).Verify(f.network.Roster); err != nil || report.Equivocation.OffenderName != "member-1" {
+	if report, err := f.verifyExport(&lacev1.ExportRequest{Offender: "member-1"}); err != nil || report.Equivocation.OffenderName != "member-1" {
 		t.Errorf("exported proof gives %+v, %v", report, err)
 	}
 	if count := countWitnesses(); count != 0 {
@@ -154,8 +152,7 @@ func TestExportWithForkedVerdictsVerifies(t *testing.T) {
 	f.exposeReference(2, id, getTag(2, block.VerdictReject))
 	honest := f.exposeReference(3, id, getTag(3, block.VerdictReject))
 
-	exported := testnetwork.Must(f.api.Export(t.Context(), &lacev1.ExportRequest{Proposal: proposal}))
-	report, err := testnetwork.Must(bundle.Parse(exported.GetBundle())).Verify(f.network.Roster)
+	report, err := f.verifyExport(&lacev1.ExportRequest{Proposal: proposal})
 	f.check(err)
 	verdicts := map[block.ID]block.Verdict{}
 	for _, answer := range report.Decision.Answers {

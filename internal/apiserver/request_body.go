@@ -105,10 +105,10 @@ func (b *budgetedBody) reserveMessage() error {
 	return nil
 }
 
-// beginUpload reserves size bytes. It waits only if the connection has no other upload.
+// beginUpload reserves size bytes. It waits for other calls only if the connection has no other upload.
 func (b *budgetedBody) beginUpload(size int64) (*reservation, error) {
 	if b.isUploading = true; b.uploads.addCount(b.remoteAddress, 1) > 1 {
-		return b.memory.requests.tryReserve(size)
+		return b.memory.requests.reserveAfterOwn(b.ctx, size)
 	}
 	return b.memory.requests.reserve(b.ctx, size)
 }

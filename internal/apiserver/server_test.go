@@ -54,8 +54,6 @@ func TestBadRequestsGetClearErrorsAndChangeNothing(t *testing.T) {
 		{"Disclose", `{"id": "` + foreign + `"}`, 400, "another organization"},
 		{"RecordVerdict", `{"proposal": {"id": "` + foreign + `"}, "verdict": "VERDICT_APPROVE"}`, 400, "disclosure is required"},
 		{"RecordVerdict", `{"proposal": {"disclosure": "e30="}, "verdict": "VERDICT_APPROVE"}`, 400, "not a document from Disclose"},
-		{"Export", `{"first_sequence": 1, "last_sequence": "18446744073709551615"}`, 429, "limit of 100000"},
-		{"Export", `{"offender": "member-1"}`, 404, "no proof"},
 		{"SubmitUpdate", `{"update": "AAAA"}`, 400, "update"},
 	} {
 		if status, response := f.postJSON(c.method, c.body); status != c.status || !strings.Contains(response, c.message) {

@@ -49,9 +49,9 @@ unless --parts or --disclosure asks for one. Verdicts are readable only if the t
 }
 
 func (e *environment) printBundle(ctx context.Context, api *client.Client, request *lacev1.ExportRequest) error {
-	response, err := api.Export(ctx, request)
+	file, err := api.ExportBundle(ctx, request)
 	if err == nil {
-		_, err = e.stdout.Write(response.GetBundle())
+		_, err = e.stdout.Write(file)
 	}
 	return err
 }

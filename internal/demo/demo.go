@@ -217,11 +217,11 @@ func (s *scenario) erase(ctx context.Context) error {
 }
 
 func (s *scenario) exportDecision(ctx context.Context, api *client.Client, proposal *lacev1.Proposal) ([]byte, *bundle.DecisionReport, error) {
-	exported, err := api.Export(ctx, &lacev1.ExportRequest{Proposal: proposal})
+	exported, err := api.ExportBundle(ctx, &lacev1.ExportRequest{Proposal: proposal})
 	if err != nil {
 		return nil, nil, err
 	}
-	parsed, err := bundle.Parse(exported.GetBundle())
+	parsed, err := bundle.Parse(exported)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -229,7 +229,7 @@ func (s *scenario) exportDecision(ctx context.Context, api *client.Client, propo
 	if err != nil {
 		return nil, nil, err
 	}
-	return exported.GetBundle(), report.Decision, nil
+	return exported, report.Decision, nil
 }
 
 func (s *scenario) expectContentState(ctx context.Context, api *client.Client, expected lacev1.ContentState) error {

@@ -12,6 +12,7 @@ import (
 	"crypto/rand"
 	"flag"
 	"fmt"
+	"io"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -100,6 +101,23 @@ func waitForBlock(c *client.Client, id string) {
 	}
 }
 
+func countExportBytes(ctx context.Context, s lacev1.LaceServiceClient, request *lacev1.ExportRequest) (count int, err error) {
+	stream, err := s.Export(ctx, request)
+	if err != nil {
+		return 0, err
+	}
+	defer stream.Close()
+	for {
+		response, err := stream.Receive()
+		if err == io.EOF {
+			return count, nil
+		} else if err != nil {
+			return count, err
+		}
+		count += len(response.GetChunk())
+	}
+}
+
 type call func(lacev1.LaceServiceClient)
 
 func timeFeatures(profile client.Profile, clients []*client.Client) {
@@ -136,7 +154,7 @@ func timeFeatures(profile client.Profile, clients []*client.Client) {
 		}},
 		{"Export 1,000", func(scale int) call {
 			request := &lacev1.ExportRequest{FirstSequence: 1, LastSequence: uint64(scale * 1000)}
-			return func(s lacev1.LaceServiceClient) { must(s.Export(ctx, request)) }
+			return func(s lacev1.LaceServiceClient) { must(countExportBytes(ctx, s, request)) }
 		}},
 		{"Disclose 16 KiB", func(scale int) call {
 			request := &lacev1.DiscloseRequest{Id: propose(own, scale*16<<10).GetId(), Parts: &lacev1.Parts{Metadata: true, Terms: true}}
