@@ -1,10 +1,12 @@
 package metrics
 
 import (
+	"maps"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/buildinfo"
 	"github.com/salvora/blocklace/internal/sequencer"
 	"github.com/salvora/blocklace/internal/transport"
@@ -114,7 +116,10 @@ func (e emitter) collectGraph(s *Snapshot) {
 	e.emitCounter("fetches", "Catch-up requests sent.", counters.Fetches)
 	e.emitCounter("invalid_frames", "Links closed for a protocol violation.", counters.InvalidFrames)
 	e.emitCounter("imported_fork_ranges", "Ranges committed outside their creator's main branch.", counters.ImportedForkRanges)
-	for member, count := range status.ConflictingPointers {
+	// The own member's series makes the metric exist before any import.
+	pointerCounts := map[block.MemberID]uint64{s.Self.Member: 0}
+	maps.Copy(pointerCounts, status.ConflictingPointers)
+	for member, count := range pointerCounts {
 		e.emitCounter("conflicting_pointers", "Pointers of a member to another fork branch than its previous one.", count, "importer", member.String())
 	}
 	e.emitCounter("restored_ranges", "Corrupted ranges restored from neighbors.", counters.RestoredRanges)
