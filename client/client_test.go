@@ -98,6 +98,14 @@ func TestConcurrentCallersGetTheirOwnResults(t *testing.T) {
 	}
 }
 
+// The fake nodes do not implement Disclose.
+func TestProposalWhoseDisclosureFailsNamesItsBlock(t *testing.T) {
+	_, err := startFakeCluster(t).newClient(t, Options{FailoverTimeout: time.Minute}).Propose(t.Context(), &lacev1.AppendRequest{Kind: "offer", Terms: []byte("100")})
+	if connect.CodeOf(err) != connect.CodeUnimplemented || !strings.Contains(err.Error(), "offer:0") {
+		t.Errorf("Propose = %v, expected the error of Disclose and the block ID", err)
+	}
+}
+
 func TestLeaderHint(t *testing.T) {
 	for _, isIgnored := range []bool{false, true} {
 		cluster := startFakeCluster(t)
@@ -113,7 +121,7 @@ func TestLeaderHint(t *testing.T) {
 
 func TestWatchResumesFromLastCursor(t *testing.T) {
 	expected := uint64(1)
-	for response, err := range startFakeCluster(t).newClient(t, Options{}).Watch(t.Context(), &lacev1.WatchBlocksRequest{}) {
+	for response, err := range startFakeCluster(t).newClient(t, Options{}).Watch(t.Context(), nil) {
 		if err != nil || response.GetBlocks()[0].GetSequence() != expected {
 			t.Fatalf("response = %v, %v, expected sequence %d", response, err, expected)
 		}
@@ -232,6 +240,12 @@ func TestLoadProfile(t *testing.T) {
 	profile, err := load("\ufeffendpoints = ['a:1']\r\ntoken_file = 'token'\r\n")
 	if token, tokenError := profile.LoadToken(); err != nil || token != "secret" {
 		t.Errorf("token = %q, %v", token, errors.Join(err, tokenError))
+	}
+	if err := os.WriteFile(profile.TokenFile, []byte("\xff\xfeo\x00k\x00\n\x00"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if token, err := profile.LoadToken(); token != "ok" {
+		t.Errorf("token from UTF-16 = %q, %v", token, err)
 	}
 	if _, err := load("endpoints = ['a:1']\ntokn = 'x'\n"); err == nil || !strings.Contains(err.Error(), `:2: unknown key "tokn"`) {
 		t.Errorf("unknown key: %v", err)

@@ -81,7 +81,7 @@ func (c *Client) recordVerdict(ctx context.Context, proposal *lacev1.Proposal, v
 func (c *Client) discloseProposal(ctx context.Context, id string) (*lacev1.Proposal, error) {
 	response, err := c.Disclose(ctx, &lacev1.DiscloseRequest{Id: id, Parts: &lacev1.Parts{Metadata: true, Terms: true}})
 	if err != nil {
-		return nil, err
+		return nil, connect.Errorf(connect.CodeOf(err), "the proposal is recorded in block %s, but disclosing it failed: %v", id, err).WithCause(err)
 	}
 	return &lacev1.Proposal{Id: id, Disclosure: response.GetDisclosure()}, nil
 }

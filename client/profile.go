@@ -14,6 +14,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/salvora/blocklace/internal/config"
+	"github.com/salvora/blocklace/internal/jsonfile"
 )
 
 // Profile tells a client how to reach one organization. Its file format is TOML.
@@ -30,8 +31,6 @@ type Profile struct {
 	// TokenFile is the path of a file that holds the bearer token.
 	TokenFile string `toml:"token_file,omitempty"`
 }
-
-var byteOrderMark = []byte("\ufeff")
 
 // LoadProfile reads a profile file. Relative paths in it are resolved against its directory.
 func LoadProfile(path string) (Profile, error) {
@@ -67,11 +66,11 @@ func (p Profile) LoadToken() (string, error) {
 	if p.Token != "" {
 		return p.Token, nil
 	}
-	data, err := os.ReadFile(p.TokenFile)
+	data, err := jsonfile.ReadFile(p.TokenFile, jsonfile.DecodeText)
 	if err != nil {
 		return "", fmt.Errorf("read token_file: %w", err)
 	}
-	token := string(bytes.TrimSpace(bytes.TrimPrefix(data, byteOrderMark)))
+	token := string(bytes.TrimSpace(data))
 	if token == "" {
 		return "", fmt.Errorf("token_file %s is empty", p.TokenFile)
 	}
@@ -84,12 +83,12 @@ func (p Profile) LoadTLSConfig() (*tls.Config, error) {
 	if p.CAFile == "" {
 		return tlsConfig, nil
 	}
-	data, err := os.ReadFile(p.CAFile)
+	data, err := jsonfile.ReadFile(p.CAFile, jsonfile.DecodeText)
 	if err != nil {
 		return nil, fmt.Errorf("read ca_file: %w", err)
 	}
 	tlsConfig.RootCAs = x509.NewCertPool()
-	if !tlsConfig.RootCAs.AppendCertsFromPEM(bytes.TrimPrefix(data, byteOrderMark)) {
+	if !tlsConfig.RootCAs.AppendCertsFromPEM(data) {
 		return nil, fmt.Errorf("ca_file %s holds no PEM certificate", p.CAFile)
 	}
 	return tlsConfig, nil

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 
@@ -13,7 +14,7 @@ import (
 // It stops after the first error.
 func (c *Client) List(ctx context.Context, request *lacev1.ListBlocksRequest) iter.Seq2[*lacev1.Block, error] {
 	return func(yield func(*lacev1.Block, error) bool) {
-		request := proto.CloneOf(request)
+		request := proto.CloneOf(cmp.Or(request, new(lacev1.ListBlocksRequest)))
 		for {
 			page, err := c.ListBlocks(ctx, request)
 			if err != nil {
@@ -38,7 +39,7 @@ func (c *Client) List(ctx context.Context, request *lacev1.ListBlocksRequest) it
 // is announced again. It stops after the first error.
 func (c *Client) Watch(ctx context.Context, request *lacev1.WatchBlocksRequest) iter.Seq2[*lacev1.WatchBlocksResponse, error] {
 	return func(yield func(*lacev1.WatchBlocksResponse, error) bool) {
-		request := proto.CloneOf(request)
+		request := proto.CloneOf(cmp.Or(request, new(lacev1.WatchBlocksRequest)))
 		open := func(service lacev1.LaceServiceClient) (receiver[lacev1.WatchBlocksResponse], error) {
 			return service.WatchBlocks(ctx, request)
 		}
