@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"os"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -154,6 +155,20 @@ func (a *archiveReader) verifyChecksums() error {
 		return fmt.Errorf("backup is incomplete: %s lists entries that it lacks", checksumsName)
 	}
 	return nil
+}
+
+// ReadManifest returns the manifest of the archive at path, and verifies nothing.
+func ReadManifest(path string) (Manifest, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return Manifest{}, err
+	}
+	defer file.Close() //nolint:errcheck // The file is only read.
+	archive, err := newArchiveReader(file)
+	if err != nil {
+		return Manifest{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return archive.manifest, nil
 }
 
 // Verify reads an archive and checks that it is complete and intact.

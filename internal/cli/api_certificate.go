@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"os"
+	"regexp"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,6 +16,8 @@ import (
 	"github.com/salvora/blocklace/internal/apicert"
 	"github.com/salvora/blocklace/internal/pki"
 )
+
+var dnsNamePattern = regexp.MustCompile(`^(\*\.)?[\w-]+(\.[\w-]+)*$`)
 
 func newAPICertificateCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
@@ -31,6 +35,14 @@ does not exist; its PREFIX.crt is the ca_file of client profiles.`,
 	days := command.Flags().Uint16("days", 365, "days until the certificate expires")
 	requireFlags(command, "authority", "output")
 	command.RunE = func(_ *cobra.Command, hosts []string) error {
+		if *days == 0 {
+			return errZeroDays
+		}
+		for _, host := range hosts {
+			if net.ParseIP(host) == nil && !dnsNamePattern.MatchString(host) {
+				return fmt.Errorf("host %q is neither an IP address nor a DNS name; give it without a scheme or port", host)
+			}
+		}
 		authority, err := openAuthority(env, *authorityPrefix)
 		if err != nil {
 			return err

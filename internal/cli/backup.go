@@ -34,6 +34,9 @@ administer and read_content.`,
 		if err := checkNodeIndex(*nodeIndex, api.NodeCount()); err != nil {
 			return err
 		}
+		if err := checkReplaceable(arguments[0], backup.ReadManifest); err != nil {
+			return err
+		}
 		manifest, err := downloadBackup(command.Context(), env, api, *nodeIndex, !*omitsGraph, arguments[0])
 		if err != nil {
 			return err

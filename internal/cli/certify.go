@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,6 +20,8 @@ import (
 // meshCertificateBackdating tolerates peers whose clocks are behind the issuer's.
 const meshCertificateBackdating = time.Hour
 
+var errZeroDays = errors.New("--days is 0, expected at least 1")
+
 func newMeshCertificateCommand(env *environment) *cobra.Command {
 	issue := &cobra.Command{
 		Use:   "issue KEY",
@@ -36,7 +37,7 @@ func newMeshCertificateCommand(env *environment) *cobra.Command {
 	requireFlags(issue, "node-index")
 	issue.RunE = func(_ *cobra.Command, arguments []string) error {
 		if *dayCount == 0 {
-			return errors.New("--days is 0, expected at least 1")
+			return errZeroDays
 		}
 		root, err := rootKey.loadRootKey()
 		if err != nil {
@@ -62,15 +63,6 @@ func newMeshCertificateCommand(env *environment) *cobra.Command {
 		})
 	}
 	return newParentCommand("certificate", "Issue and renew the certificates of mesh nodes", issue)
-}
-
-// checkReplaceable keeps a mistyped output path from destroying a file of
-// another kind, such as a private key.
-func checkReplaceable[T any](path string, read func(string) (T, error)) error {
-	if _, err := read(path); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("refusing to replace a file of another kind: %w", err)
-	}
-	return nil
 }
 
 func newSigningKeyCommand(env *environment) *cobra.Command {

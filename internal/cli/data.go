@@ -2,8 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"io"
-	"os"
 	"strings"
 	"time"
 
@@ -20,31 +18,6 @@ func newDataCommands(env *environment) []*cobra.Command {
 		newGetCommand(env), newListCommand(env), newWatchCommand(env), newWitnessesCommand(env),
 		newExportCommand(env), newEvidenceCommand(env), newAccessLogCommand(env),
 	}, newDecisionCommands(env)...)
-}
-
-// openInput opens the file at path, or standard input for "-".
-func (e *environment) openInput(path string) (io.ReadCloser, error) {
-	if path == "-" {
-		return io.NopCloser(e.stdin), nil
-	}
-	return os.Open(path)
-}
-
-// readInput returns the unaltered bytes of the file at path, of standard input for "-", and nil for "".
-func (e *environment) readInput(path string, maxBytes int) ([]byte, error) {
-	if path == "" {
-		return nil, nil
-	}
-	input, err := e.openInput(path)
-	if err != nil {
-		return nil, err
-	}
-	defer input.Close()
-	data, err := io.ReadAll(io.LimitReader(input, int64(maxBytes)+1))
-	if err == nil && len(data) > maxBytes {
-		return nil, fmt.Errorf("%s exceeds the limit of %d bytes", path, maxBytes)
-	}
-	return data, err
 }
 
 // timestampFlag is a flag value that sets a timestamp field of a request.

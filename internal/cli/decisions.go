@@ -17,6 +17,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/client"
 	"github.com/salvora/blocklace/internal/durable"
+	"github.com/salvora/blocklace/internal/jsonfile"
 )
 
 // maxDisclosureBytes admits a disclosure of the largest record.
@@ -43,6 +44,9 @@ func setUpProposal(env *environment, command *cobra.Command, propose proposeFunc
 	flags.addPayloadFlag(command)
 	outputPath := command.Flags().String("disclosure", "", "write the disclosure for the counterparties to this `file`")
 	command.RunE = env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) error {
+		if err := checkReplaceable(*outputPath, readDisclosure); err != nil {
+			return err
+		}
 		flags.termsPath = arguments[len(arguments)-1]
 		record, err := flags.load(env)
 		if err != nil {
@@ -62,6 +66,13 @@ func setUpProposal(env *environment, command *cobra.Command, propose proposeFunc
 		return nil
 	})
 	return flags
+}
+
+func readDisclosure(path string) (block.Disclosure, error) {
+	return jsonfile.ReadFile(path, func(data []byte) (disclosure block.Disclosure, err error) {
+		err = jsonfile.Decode(data, &disclosure)
+		return disclosure, err
+	})
 }
 
 func newProposeCommand(env *environment) *cobra.Command {

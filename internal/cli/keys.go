@@ -24,6 +24,9 @@ func newKeyCommand(env *environment) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
 			path := arguments[0]
+			if _, err := os.Lstat(path + ".pub"); err == nil {
+				return fmt.Errorf("%s.pub: file exists", path)
+			}
 			key, err := pki.GenerateKey(rand.Reader)
 			if err != nil {
 				return err

@@ -38,13 +38,17 @@ func TestMistakesExitWithAJSONErrorThatNamesTheCause(t *testing.T) {
 	t.Setenv(profileVariable, "")
 	directory := t.TempDir()
 	for commandLine, expected := range map[string]string{
-		"nodes":                      `unknown command "nodes"`,
-		"token delete":               `unknown command "delete"`,
-		"node":                       `"config" not set`,
-		"node --config missing.toml": "missing.toml",
-		"status":                     "no client profile",
-		"status --wait soon":         `invalid argument "soon"`,
-		"devnet --organizations 0":   "--organizations is 0",
+		"nodes":                       `unknown command "nodes"`,
+		"token delete":                `unknown command "delete"`,
+		"node":                        `"config" not set`,
+		"node --config missing.toml":  "missing.toml",
+		"status":                      "no client profile",
+		"status --wait soon":          `invalid argument "soon"`,
+		"verdicts id --wait-for=":     "--wait-for is empty",
+		"append - --idempotency-key=": "--idempotency-key is empty",
+		"api-certificate host --days 0 --authority " + directory + "/ca --output " + directory + "/api":     "--days is 0",
+		"api-certificate https://host:7401 --authority " + directory + "/ca --output " + directory + "/api": "neither an IP address nor a DNS name",
+		"devnet --organizations 0":                                         "--organizations is 0",
 		"devnet --first-port 65530 --directory " + directory:               "do not fit",
 		"token create name --rights write --file " + directory + "/t.toml": `right "write"`,
 	} {
@@ -53,6 +57,17 @@ func TestMistakesExitWithAJSONErrorThatNamesTheCause(t *testing.T) {
 		if err := json.Unmarshal([]byte(stderr), &report); err != nil || exitCode != 1 || stdout != "" || !strings.Contains(report.Error, expected) {
 			t.Errorf("lace %s: exit code %d, output %q, diagnostics %q; expected an error with %q", commandLine, exitCode, stdout, stderr, expected)
 		}
+	}
+}
+
+func TestKeyIsNotGeneratedBesideAnotherPublicKey(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "root.key")
+	if err := os.WriteFile(path+".pub", nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	_, stderr, exitCode := runCommandLine(t, "key", "generate", path)
+	if _, err := os.Stat(path); exitCode != 1 || err == nil {
+		t.Errorf("exit code %d, diagnostics %q, private key created: %t; expected a refusal", exitCode, stderr, err == nil)
 	}
 }
 
@@ -87,8 +102,8 @@ func TestStatusShowsCatchUpProgressAndTimeLeft(t *testing.T) {
 		Ready: true, BlockCount: 1_000_000, CatchUp: &lacev1.CatchUpStatus{Active: true, RemainingBlocks: 3_000_000, BlocksPerSecond: 40_100},
 	}}}}}
 	const expected = "node 0: ready; catching up: 25% held, 3000000 blocks left, about 1m15s at 40100 blocks/s"
-	if err := status.findObstacle(); err == nil || err.Error() != expected {
-		t.Errorf("obstacle is %v, expected %q", err, expected)
+	if err := status.checkReadiness(); err == nil || err.Error() != expected {
+		t.Errorf("error is %v, expected %q", err, expected)
 	}
 }
 
@@ -97,8 +112,8 @@ func TestStatusWaitsUntilANewSigningKeyIsPublished(t *testing.T) {
 		status := &clusterStatus{Nodes: []nodeStatus{{Status: &protoJSON[*lacev1.GetStatusResponse]{&lacev1.GetStatusResponse{
 			Ready: true, Cluster: &lacev1.ClusterStatus{SigningKeySequence: 10, CommittedSequence: 12, ExposedSequence: exposedSequence},
 		}}}}}
-		if err := status.findObstacle(); (err != nil) != isPending {
-			t.Errorf("with block %d exposed, the obstacle is %v", exposedSequence, err)
+		if err := status.checkReadiness(); (err != nil) != isPending {
+			t.Errorf("with block %d exposed, the error is %v", exposedSequence, err)
 		}
 	}
 }

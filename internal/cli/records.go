@@ -42,9 +42,6 @@ func (f *recordFlags) addPayloadFlag(command *cobra.Command) {
 
 // load returns the record with the content of its files.
 func (f *recordFlags) load(env *environment) (record *lacev1.AppendRequest, err error) {
-	if f.termsPath == "-" && f.payloadPath == "-" {
-		return nil, errors.New("terms and payload cannot both come from standard input")
-	}
 	if f.record.Terms, err = env.readInput(f.termsPath, lacev1.MaxTermsBytes); err != nil {
 		return nil, fmt.Errorf("terms: %w", err)
 	}

@@ -4,12 +4,15 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 // profileVariable is the environment variable that supplies the default of --profile.
@@ -20,6 +23,7 @@ type environment struct {
 	stdin       io.Reader
 	stdout      io.Writer
 	stderr      io.Writer
+	isStdinOpen bool
 	isJSON      bool
 	profilePath string
 }
@@ -52,6 +56,7 @@ func newRootCommand(env *environment) *cobra.Command {
 	root.SetOut(env.stdout)
 	root.SetErr(env.stderr)
 	root.SetFlagErrorFunc(hintUsage)
+	root.PersistentPreRunE = refuseEmptyFlags
 	flags := root.PersistentFlags()
 	flags.BoolVar(&env.isJSON, "json", false, "print results and errors as JSON")
 	flags.StringVar(&env.profilePath, "profile", os.Getenv(profileVariable),
@@ -95,6 +100,21 @@ func refuseSubcommand(command *cobra.Command, arguments []string) error {
 		return withHint(err, "did you mean '"+command.CommandPath()+" "+suggestions[0]+"'?")
 	}
 	return hintUsage(command, err)
+}
+
+// refuseEmptyFlags keeps an unset shell variable from silently disabling a wait, a filter or an
+// idempotency key. An empty --profile overrides the environment, and an empty --parts opens none.
+func refuseEmptyFlags(command *cobra.Command, _ []string) (err error) {
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		isEmpty := flag.Value.Type() == "string" && flag.Value.String() == ""
+		if list, isList := flag.Value.(pflag.SliceValue); isList {
+			isEmpty = len(list.GetSlice()) == 0 || slices.Contains(list.GetSlice(), "")
+		}
+		if isEmpty && flag.Name != "profile" && flag.Name != "parts" {
+			err = fmt.Errorf("--%s is empty; give it a value or omit it", flag.Name)
+		}
+	})
+	return err
 }
 
 func hintUsage(command *cobra.Command, err error) error {

@@ -26,7 +26,7 @@ type nodeStatus struct {
 	Error     string                                `json:"error,omitempty"`
 }
 
-func (s nodeStatus) get() *lacev1.GetStatusResponse {
+func (s nodeStatus) getResponse() *lacev1.GetStatusResponse {
 	if s.Status == nil {
 		return nil
 	}
@@ -50,9 +50,12 @@ if the nodes are not all ready and caught up in time.`,
 	wait := command.Flags().Duration("wait", 0, "wait this long until every node is ready and has caught up")
 	showsLinks := command.Flags().Bool("links", false, "list every link")
 	command.RunE = env.withClient(func(command *cobra.Command, api *client.Client, _ []string) error {
-		status, err := getClusterStatus(command.Context(), api)
+		var status *clusterStatus
+		var err error
 		if *wait > 0 {
 			status, err = waitForCluster(command.Context(), env, api, *wait)
+		} else {
+			status, err = getClusterStatus(command.Context(), api)
 		}
 		if status == nil {
 			return err
@@ -96,11 +99,11 @@ func getClusterStatus(ctx context.Context, api *client.Client) (*clusterStatus, 
 		}
 		return err
 	})
-	if status.findAnswer() == nil {
+	if status.findFirstResponse() == nil {
 		return nil, errors.Join(errs...)
 	}
 	for _, node := range status.Nodes {
-		status.Ready = status.Ready && node.get().GetReady()
+		status.Ready = status.Ready && node.getResponse().GetReady()
 	}
 	return status, nil
 }
@@ -111,7 +114,7 @@ func waitForCluster(ctx context.Context, env *environment, api *client.Client, t
 	for deadline := time.Now().Add(timeout); ; {
 		status, err := getClusterStatus(ctx, api)
 		if err == nil {
-			if err = status.findObstacle(); err == nil {
+			if err = status.checkReadiness(); err == nil {
 				return status, nil
 			}
 			bar.Describe(err.Error())
@@ -127,18 +130,18 @@ func waitForCluster(ctx context.Context, env *environment, api *client.Client, t
 	}
 }
 
-func (c *clusterStatus) findAnswer() *lacev1.GetStatusResponse {
+func (c *clusterStatus) findFirstResponse() *lacev1.GetStatusResponse {
 	for _, node := range c.Nodes {
 		if node.Status != nil {
-			return node.get()
+			return node.getResponse()
 		}
 	}
 	return nil
 }
 
-func (c *clusterStatus) findObstacle() error {
+func (c *clusterStatus) checkReadiness() error {
 	for _, node := range c.Nodes {
-		if !node.get().GetReady() || node.get().GetCatchUp().GetActive() || isPublishingKey(node.get().GetCluster()) {
+		if !node.getResponse().GetReady() || node.getResponse().GetCatchUp().GetActive() || isPublishingKey(node.getResponse().GetCluster()) {
 			return fmt.Errorf("node %d: %s", node.NodeIndex, node.describeState())
 		}
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 func (s nodeStatus) describeState() string {
-	status := s.get()
+	status := s.getResponse()
 	if status == nil {
 		return "no answer: " + s.Error
 	}
@@ -46,12 +46,12 @@ func describeCatchUp(status *lacev1.GetStatusResponse) string {
 }
 
 func (c *clusterStatus) writeNodes(w io.Writer) {
-	first := c.findAnswer()
+	first := c.findFirstResponse()
 	fmt.Fprintf(w, "%s (%s) in network %.16s: %d members, %d convicted\n\n",
 		first.GetMemberName(), first.GetMember(), first.GetNetworkId(), first.GetMemberCount(), first.GetEvidenceCount())
 	fmt.Fprintln(w, "NODE\tROLE\tOWN BLOCKS\tALL BLOCKS\tLINKS\tLAG\tSTATE")
 	for _, node := range c.Nodes {
-		status := node.get()
+		status := node.getResponse()
 		if status == nil {
 			fmt.Fprintf(w, "%d\t-\t-\t-\t-\t-\t%s\n", node.NodeIndex, node.describeState())
 			continue
@@ -68,9 +68,9 @@ func (c *clusterStatus) writeNodes(w io.Writer) {
 func (c *clusterStatus) writeLinks(w io.Writer) {
 	fmt.Fprintln(w, "\nNODE\tNEIGHBOR\tKIND\tROUND TRIP\tLAG\tSUBSCRIPTIONS")
 	for _, node := range c.Nodes {
-		for _, link := range node.get().GetLinks() {
+		for _, link := range node.getResponse().GetLinks() {
 			kind := "primary"
-			if link.GetMember() == node.get().GetMember() {
+			if link.GetMember() == node.getResponse().GetMember() {
 				kind = "sibling"
 			} else if link.GetStandby() {
 				kind = "standby"

@@ -28,6 +28,21 @@ func TestRecordsAndDecisions(t *testing.T) {
 	own, other := organizations[0], organizations[1]
 	t.Run("import, filter, erase and export", func(t *testing.T) { checkRecordLifecycle(t, own, other) })
 	t.Run("verdicts", func(t *testing.T) { checkVerdictRules(t, own, other) })
+	t.Run("conflicting files", func(t *testing.T) { checkFileConflicts(t, own) })
+}
+
+func checkFileConflicts(t *testing.T, own *organization) {
+	profile, termsPath, outputPath := "--profile="+own.Profile, writeTemporaryFile(t, "terms", "100"), writeTemporaryFile(t, "output", "")
+	requireLaceFails(t, "refusing to replace", profile, "propose", termsPath, "--disclosure", termsPath)
+	requireLaceFails(t, "refusing to replace", profile, "backup", termsPath)
+	requireLaceFails(t, "standard input", profile, "approve", "-", "--payload", "-")
+	for range 2 {
+		runLace(t, profile, "propose", termsPath, "--disclosure", outputPath)
+	}
+	backupPath := filepath.Join(t.TempDir(), "backup.tar")
+	for range 2 {
+		runLace(t, profile, "backup", backupPath)
+	}
 }
 
 func writeTemporaryFile(t *testing.T, name, content string) string {
