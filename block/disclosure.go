@@ -3,9 +3,6 @@ package block
 import (
 	"errors"
 	"fmt"
-	"math"
-
-	"github.com/salvora/blocklace/internal/binenc"
 )
 
 // ErrDisclosureMismatch reports a disclosure that does not open a block's commitment.
@@ -41,40 +38,4 @@ func (d *Disclosure) Verify(header *Header) error {
 		}
 	}
 	return nil
-}
-
-// AppendEncoding appends the binary form of the disclosure.
-func (d *Disclosure) AppendEncoding(dst []byte) []byte {
-	dst = d.Block.AppendEncoding(append(dst, FormatVersion))
-	for part, opening := range d.Openings() {
-		dst = append(dst, d.Digests[part][:]...)
-		if opening == nil {
-			dst = append(dst, 0)
-		} else {
-			dst = binenc.AppendPrefixed(append(append(dst, 1), opening.Salt[:]...), opening.Content)
-		}
-	}
-	return dst
-}
-
-// DecodeDisclosure decodes a disclosure that fills data.
-func DecodeDisclosure(data []byte) (*Disclosure, error) {
-	reader := binenc.NewReader(data)
-	if version := reader.ReadUint8("version"); version != FormatVersion && reader.Err() == nil {
-		return nil, fmt.Errorf("decode disclosure: %w %d", ErrUnsupportedVersion, version)
-	}
-	disclosure := &Disclosure{Block: readID(&reader)}
-	for part, field := range []**Opening{&disclosure.Metadata, &disclosure.Terms, &disclosure.Payload} {
-		reader.ReadInto("digest", disclosure.Digests[part][:])
-		if reader.ReadUvarint("opened flag", 0, 1) == 1 {
-			opening := &Opening{}
-			reader.ReadInto("salt", opening.Salt[:])
-			opening.Content = reader.ReadPrefixed("content", math.MaxInt32)
-			*field = opening
-		}
-	}
-	if err := reader.Finish(); err != nil {
-		return nil, fmt.Errorf("decode disclosure: %w", err)
-	}
-	return disclosure, nil
 }

@@ -81,13 +81,6 @@ func FuzzFrontier(f *testing.F) {
 	})
 }
 
-func FuzzDisclosure(f *testing.F) {
-	fuzzCanonical(f, newRecord().Disclose(block.ID{Sequence: 1}, block.PartTerms), func(_ *testing.T, data []byte) (encoder, []byte, error) {
-		disclosure, err := block.DecodeDisclosure(data)
-		return disclosure, nil, err
-	})
-}
-
 func FuzzMetadata(f *testing.F) {
 	fuzzCanonical(f, &block.Metadata{Kind: "settlement"}, func(_ *testing.T, data []byte) (encoder, []byte, error) {
 		metadata, err := block.DecodeMetadata(data)

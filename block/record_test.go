@@ -39,8 +39,7 @@ func TestDisclosureOpensExactlyItsParts(t *testing.T) {
 				parts = append(parts, part)
 			}
 		}
-		encoding := record.Disclose(header.ID(), parts...).AppendEncoding(nil)
-		disclosure := testnetwork.Must(block.DecodeDisclosure(encoding))
+		disclosure := record.Disclose(header.ID(), parts...)
 		if err := disclosure.Verify(&header); err != nil {
 			t.Errorf("parts %v: %v", parts, err)
 		}
@@ -49,12 +48,20 @@ func TestDisclosureOpensExactlyItsParts(t *testing.T) {
 				t.Errorf("parts %v: %s has opening %v", parts, block.Part(part), opening)
 			}
 		}
-		for i := range encoding {
-			encoding[i] ^= 1
-			if changed, err := block.DecodeDisclosure(encoding); err == nil && changed.Verify(&header) == nil {
-				t.Errorf("parts %v: disclosure verifies with byte %d changed", parts, i)
+		fields := [][]byte{disclosure.Block.Creator[:], disclosure.Block.Hash[:]}
+		for part, opening := range disclosure.Openings() {
+			if fields = append(fields, disclosure.Digests[part][:]); opening != nil {
+				fields = append(fields, opening.Salt[:], opening.Content)
 			}
-			encoding[i] ^= 1
+		}
+		for fieldIndex, field := range fields {
+			for i := range field {
+				field[i] ^= 1
+				if disclosure.Verify(&header) == nil {
+					t.Errorf("parts %v: disclosure verifies with byte %d of field %d changed", parts, i, fieldIndex)
+				}
+				field[i] ^= 1
+			}
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package testvectors
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -18,7 +17,6 @@ type verdictTag struct {
 type recordVector struct {
 	Name        string            `json:"name"`
 	Disclosure  *block.Disclosure `json:"disclosure"`
-	Encoding    hexBytes          `json:"encoding"`
 	Commitment  block.Hash        `json:"commitment"`
 	ErasureKey  block.Salt        `json:"erasure_key"`
 	ErasureTag  block.Tag         `json:"erasure_tag"`
@@ -40,7 +38,7 @@ func TestRecords(t *testing.T) {
 		header := chain.AppendHeader(block.Header{Commitment: record.Commitment(proposer)})
 		disclosure := record.Disclose(header.ID(), block.PartMetadata, block.PartTerms, block.PartPayload)
 		vector := recordVector{
-			Name: name, Disclosure: disclosure, Encoding: disclosure.AppendEncoding(nil), Commitment: header.Commitment,
+			Name: name, Disclosure: disclosure, Commitment: header.Commitment,
 			ErasureKey: block.ErasureKey(record.Metadata.Salt), ErasureTag: block.ErasureTag(record.Metadata.Salt, header.Sequence),
 		}
 		for verdict := block.VerdictApprove; verdict <= block.VerdictSupersede; verdict++ {
@@ -56,13 +54,9 @@ func TestRecords(t *testing.T) {
 		newVector("all parts", newRecord(1, block.Metadata{Kind: "règlement", RecordedAt: recordTime, EffectiveAt: time.Unix(-1, 0)}, "pay 100 EUR", "\x00\xff")),
 		newVector("empty parts", newRecord(2, block.Metadata{RecordedAt: recordTime}, "", "")),
 	}) {
-		decoded, err := block.DecodeDisclosure(vector.Encoding)
-		if err != nil {
-			t.Fatalf("%s: %v", vector.Name, err)
-		}
-		record := block.Record{Metadata: *decoded.Metadata, Terms: *decoded.Terms, Payload: *decoded.Payload}
-		if record.Commitment(proposer) != vector.Commitment || !bytes.Equal(vector.Disclosure.AppendEncoding(nil), vector.Encoding) {
-			t.Errorf("%s: the binary and JSON disclosures do not both open commitment %s", vector.Name, vector.Commitment)
+		record := block.Record{Metadata: *vector.Disclosure.Metadata, Terms: *vector.Disclosure.Terms, Payload: *vector.Disclosure.Payload}
+		if record.Commitment(proposer) != vector.Commitment {
+			t.Errorf("%s: the disclosure does not open commitment %s", vector.Name, vector.Commitment)
 		}
 	}
 }
