@@ -22,7 +22,7 @@ type testNode struct {
 
 func openNode(t testing.TB, networkID block.Hash) *testNode {
 	t.Helper()
-	store, err := blockstore.Open(blockstore.Options{FS: vfs.NewMem(), Directory: "graph", NetworkID: networkID})
+	store, err := blockstore.Open(blockstore.Options{FS: vfs.NewMem(), Directory: "graph", NetworkID: networkID, SegmentBytes: 16 << 10})
 	if err != nil {
 		t.Fatal(err)
 	}

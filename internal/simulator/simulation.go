@@ -175,17 +175,17 @@ func (s *Simulation) getDelay(from, to network.Peer) time.Duration {
 	return s.config.RoundTrip / 2
 }
 
-// WaitUntil runs the simulation until findObstacle returns nil, and fails with
-// the last obstacle if that takes longer than timeout.
-func (s *Simulation) WaitUntil(timeout time.Duration, goal string, findObstacle func() error) {
+// WaitUntil runs the simulation until checkGoal returns nil, and fails with
+// its last error if that takes longer than timeout.
+func (s *Simulation) WaitUntil(timeout time.Duration, goal string, checkGoal func() error) {
 	const pollInterval = 50 * time.Millisecond
 	for deadline := s.Clock.Elapsed() + timeout; ; s.Clock.RunFor(pollInterval) {
-		obstacle := findObstacle()
-		if obstacle == nil {
+		err := checkGoal()
+		if err == nil {
 			return
 		}
 		if s.Clock.Elapsed() >= deadline {
-			s.failf("%s did not happen within %v: %v\n%s", goal, timeout, obstacle, s.describeNodes())
+			s.failf("%s did not happen within %v: %v\n%s", goal, timeout, err, s.describeNodes())
 		}
 	}
 }
