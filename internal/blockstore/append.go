@@ -74,7 +74,7 @@ func (s *Store) commitGroup(group []*block.HashedRange, headers []recordHeader, 
 		s.buffer = s.files.appendHeader(s.buffer, logFile)
 	}
 	s.versions[committedLevel]++
-	s.hashes.isBulk = isBulk
+	s.hashes.isBulk, active.hasBulkGroup = isBulk, active.hasBulkGroup || isBulk
 	for i, hashed := range group {
 		d := describeRange(headers[i], active.size, hashed)
 		s.buffer = appendRecord(s.buffer, position{active.number, d.offset}, &d.recordHeader, &hashed.Range)

@@ -71,8 +71,9 @@ type segment struct {
 	forkIndexes map[block.Hash]int // into forks
 	lastSerial  uint64             // of the last hash in the ring
 	// ending is set once the last record is appended. The segment is then immutable.
-	ending   *segmentEnding
-	isSealed bool // the index file exists
+	ending       *segmentEnding
+	isSealed     bool // the index file exists
+	hasBulkGroup bool
 
 	// log is created by the first Flush and closed by Sync after the last.
 	log vfs.File

@@ -99,6 +99,9 @@ type Store struct {
 	journalBuffer []byte
 	dirtyBranches []*branch
 
+	// cachedBulk lists the sealed segments of backlogs that are still cached. Guarded by syncMu.
+	cachedBulk []uint32
+
 	scrubMu       sync.Mutex
 	scrubPosition position
 }

@@ -119,6 +119,7 @@ func (s *Store) sealSegment(ended *segment) error {
 	if err := s.files.replace(fileID{ended.number, indexFile}, s.encodeIndex(ended)); err != nil {
 		return err
 	}
+	s.recyclePageCache(ended)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	ended.isSealed = true

@@ -15,11 +15,11 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/bench/pagecache"
 	"github.com/salvora/blocklace/internal/bench/testbed"
 	"github.com/salvora/blocklace/internal/bench/trial"
 	"github.com/salvora/blocklace/internal/datadir"
 	"github.com/salvora/blocklace/internal/feed"
+	"github.com/salvora/blocklace/internal/pagecache"
 )
 
 const (

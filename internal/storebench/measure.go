@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/bench/pagecache"
 	"github.com/salvora/blocklace/internal/blockstore"
+	"github.com/salvora/blocklace/internal/pagecache"
 )
 
 type measureOptions struct {

@@ -1,6 +1,5 @@
-//go:build linux
-
-// Package pagecache gives benchmarks a cold cache without privileges.
+// Package pagecache drops files from the kernel's page cache, without privileges.
+// It leaves dirty pages alone, so it never changes what a read returns.
 package pagecache
 
 import (
@@ -8,12 +7,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-
-	"golang.org/x/sys/unix"
 )
 
-// EvictFiles drops the synced pages of all files below directory from the page
-// cache. It ignores files that a running process removes meanwhile.
+// EvictFiles calls Evict for all files below directory. It ignores files that a
+// running process removes meanwhile.
 func EvictFiles(directory string) error {
 	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
@@ -31,5 +28,5 @@ func evictFile(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close())
+	return errors.Join(Evict(file.Fd()), file.Close())
 }
