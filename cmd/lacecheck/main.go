@@ -39,6 +39,7 @@ func main() {
 
 func addOptionFlags(command *cobra.Command, options *checker.Options) {
 	flags := command.Flags()
+	flags.StringVar(&options.Binary, "lace", "lace", "path of the lace program")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the clients' choices and of the fault schedule")
 	flags.Float64Var(&options.Rate, "rate", 150, "target appends per second of an average organization")
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "duration of the load")
@@ -88,10 +89,10 @@ func newRunCommand() *cobra.Command {
 	}
 	addOptionFlags(command, &options)
 	flags := command.Flags()
-	flags.StringVar(&local.Binary, "lace", "lace", "path of the lace program")
 	flags.StringVar(&directory, "directory", "", "directory for the trace and the devnet (default: a temporary one, removed if the check passes)")
 	flags.IntVar(&local.OrganizationCount, "organizations", 4, "number of organizations")
 	flags.IntVar(&local.FirstPort, "first-port", 0, "first of the devnet's consecutive ports (default: any free ports)")
+	flags.IntVar(&local.BacklogSize, "backlog", 100_000, "blocks that an organization misses in the fault kill-in-catch-up")
 	flags.StringSliceVar(&local.Faults, "faults", faults.ListNames(), "faults to inject; the load lasts until each was injected")
 	return command
 }
@@ -138,6 +139,8 @@ func verifyTrace(output io.Writer, path string) error {
 	}
 	fmt.Fprintf(output, "%d events, %d injected faults, %d blocks, %d acknowledged records, %d erased; longest visibility delay %.3f s\n",
 		report.EventCount, report.FaultCount, report.BlockCount, report.RecordCount, report.ErasureCount, report.MaxVisibilityDelay.Seconds())
+	fmt.Fprintf(output, "longest gap between appends %.3f s; longest stall of this host: CPU %.3f s, fsync %.3f s\n",
+		report.MaxAppendGap.Seconds(), report.MaxHostStalls[trace.StallCPU].Seconds(), report.MaxHostStalls[trace.StallFsync].Seconds())
 	if count := report.CountViolations(); count > 0 {
 		return fmt.Errorf("%d violations", count)
 	}

@@ -39,15 +39,15 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 	directory := t.TempDir()
 	local := Local{
-		Binary: filepath.Join(directory, "lace"), Directory: filepath.Join(directory, "devnet"),
-		OrganizationCount: 2, Faults: []string{"kill-all-rollback", "pause-one", "wipe-one"},
+		Directory:         filepath.Join(directory, "devnet"),
+		OrganizationCount: 2, Faults: []string{"kill-all-rollback", "pause-one", "wipe-one", "partition-sibling-inbound", "overload-calls", "kill-in-catch-up"}, BacklogSize: 2000,
 		// Other tests take any free port below 32,000, including that of a stopped node, and the kernel any from 32,768.
 		FirstPort: 32000 + 18*rand.N(42),
 	}
-	if output, err := exec.Command("go", "build", "-o", local.Binary, modulePath+"/cmd/lace").CombinedOutput(); err != nil {
+	options := Options{Binary: filepath.Join(directory, "lace"), TracePath: filepath.Join(directory, "trace.jsonl.zst"), Seed: 1, Rate: 40, RecoveryTimeout: time.Minute}
+	if output, err := exec.Command("go", "build", "-o", options.Binary, modulePath+"/cmd/lace").CombinedOutput(); err != nil {
 		t.Fatalf("build lace: %v\n%s", err, output)
 	}
-	options := Options{TracePath: filepath.Join(directory, "trace.jsonl.zst"), Seed: 1, Rate: 40, RecoveryTimeout: time.Minute}
 	if err := RecordLocal(t.Context(), options, local); err != nil {
 		t.Fatal(err)
 	}

@@ -16,6 +16,7 @@ import (
 
 // Options configures a run.
 type Options struct {
+	Binary          string // The lace program.
 	TracePath       string
 	Seed            uint64
 	Rate            float64 // Appends per second of an average organization.
@@ -25,11 +26,11 @@ type Options struct {
 
 // Local describes a network that the checker starts and damages itself.
 type Local struct {
-	Binary            string // The lace program.
 	Directory         string // Must not exist.
 	OrganizationCount int
 	FirstPort         int // 0 selects free ports.
 	Faults            []string
+	BacklogSize       int // As in faults.Schedule.
 }
 
 // External describes a network that someone else starts and damages.
@@ -46,14 +47,16 @@ func RecordLocal(ctx context.Context, options Options, local Local) (err error) 
 		return err
 	}
 	defer func() { err = errors.Join(err, writer.Close()) }()
-	devnet, err := faults.StartDevnet(ctx, local.Binary, local.Directory, local.OrganizationCount, local.FirstPort, writer)
+	devnet, err := faults.StartDevnet(ctx, options.Binary, local.Directory, local.OrganizationCount, local.FirstPort, writer)
 	if err != nil {
 		return err
 	}
 	defer devnet.Stop()
-	schedule := faults.Schedule{Seed: options.Seed, Names: local.Faults, Duration: options.Duration, RecoveryTimeout: options.RecoveryTimeout}
+	schedule := faults.Schedule{
+		Seed: options.Seed, Names: local.Faults, Duration: options.Duration, RecoveryTimeout: options.RecoveryTimeout, BacklogSize: local.BacklogSize,
+	}
 	network := External{GenesisPath: devnet.Genesis, ProfilePaths: devnet.ListProfiles()}
-	workload, err := runWorkload(ctx, options, network, writer, true, func(client *load.Client) error { return schedule.Run(ctx, devnet, client) })
+	workload, err := runWorkload(ctx, options, network, writer, true, func(workload *load.Workload) error { return schedule.Run(ctx, devnet, workload) })
 	if err != nil {
 		return err
 	}
@@ -70,7 +73,7 @@ func RecordExternal(ctx context.Context, options Options, network External) (err
 		return err
 	}
 	defer func() { err = errors.Join(err, writer.Close()) }()
-	waitForDuration := func(*load.Client) error {
+	waitForDuration := func(*load.Workload) error {
 		load.Sleep(ctx, options.Duration)
 		return ctx.Err()
 	}
@@ -81,12 +84,12 @@ func RecordExternal(ctx context.Context, options Options, network External) (err
 }
 
 // runWorkload runs the clients until injectFaults returns, and then audits the nodes.
-func runWorkload(ctx context.Context, options Options, network External, writer *trace.Writer, isExclusive bool, injectFaults func(*load.Client) error) (*load.Workload, error) {
+func runWorkload(ctx context.Context, options Options, network External, writer *trace.Writer, isExclusive bool, injectFaults func(*load.Workload) error) (_ *load.Workload, err error) {
 	genesis, err := os.ReadFile(network.GenesisPath)
 	if err != nil {
 		return nil, err
 	}
-	client, err := load.NewClient(network.ProfilePaths, writer)
+	client, err := load.NewClient(options.Binary, network.ProfilePaths, writer)
 	if err != nil {
 		return nil, err
 	}
@@ -102,8 +105,13 @@ func runWorkload(ctx context.Context, options Options, network External, writer 
 		}
 	}
 	writer.Add(trace.Event{Method: trace.MethodSetup, Request: trace.Encode(setup)})
+	stopProbes, err := recordHostStalls(ctx, options.TracePath, writer)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, stopProbes()) }()
 	workload := load.Start(ctx, client, setup, options.Seed, options.Rate)
-	if err := injectFaults(client); err != nil {
+	if err := injectFaults(workload); err != nil {
 		workload.Stop()
 		return nil, err
 	}

@@ -22,10 +22,12 @@ import (
 type Devnet struct {
 	Genesis       string `json:"genesis"`
 	Organizations []struct {
+		ID      string     `json:"id"`
 		Profile string     `json:"profile"`
 		Nodes   []*process `json:"nodes"`
 	} `json:"organizations"`
 	binary string
+	proxy  *proxy
 	trace  *trace.Writer
 }
 
@@ -48,9 +50,13 @@ func StartDevnet(ctx context.Context, binary, directory string, organizationCoun
 	if err != nil {
 		return nil, err
 	}
-	devnet := &Devnet{binary: binary, trace: writer}
+	devnet := &Devnet{binary: binary, proxy: newProxy(), trace: writer}
 	if err := json.Unmarshal(manifest, devnet); err != nil {
 		return nil, fmt.Errorf("parse devnet.json: %w", err)
+	}
+	if err := devnet.routeThroughProxy(); err != nil {
+		devnet.Stop()
+		return nil, err
 	}
 	for _, node := range devnet.listNodes() {
 		if err := devnet.startNode(node); err != nil {
@@ -93,11 +99,12 @@ func (d *Devnet) ListProfiles() []string {
 	return paths
 }
 
-// Stop kills all nodes.
+// Stop kills all nodes and closes the proxy.
 func (d *Devnet) Stop() {
 	for _, node := range d.listNodes() {
 		d.stopNode(node, syscall.SIGKILL)
 	}
+	d.proxy.close()
 }
 
 func (d *Devnet) listNodes() []trace.Node {

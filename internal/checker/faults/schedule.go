@@ -14,25 +14,33 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/salvora/blocklace/internal/checker/load"
 	"github.com/salvora/blocklace/internal/checker/trace"
 )
 
 // scenario applies one fault to the nodes of one organization. After the first error its steps do nothing.
 type scenario struct {
-	ctx    context.Context
-	devnet *Devnet
-	random *rand.Rand
-	name   string
-	nodes  []trace.Node // Shuffled. Half of the time the leader is first.
-	err    error
+	ctx         context.Context
+	devnet      *Devnet
+	workload    *load.Workload
+	backlogSize int
+	random      *rand.Rand
+	name        string
+	nodes       []trace.Node // Shuffled. Half of the time the leader is first.
+	err         error
 }
 
-const faultKillNetwork = "kill-network"
+// These faults affect every organization.
+const (
+	faultKillNetwork   = "kill-network"
+	faultKillInCatchUp = "kill-in-catch-up"
+)
 
 // scenarios holds the faults. Each damages at most one disk, that of nodes[0], as docs/fault-model.md requires.
 var scenarios = map[string]func(s *scenario){
-	"kill-one":       func(s *scenario) { s.restart(1, syscall.SIGKILL, nil) },
+	"kill-one":       func(s *scenario) { s.expectAppends(func() { s.restart(1, syscall.SIGKILL, nil) }) },
 	"kill-two":       func(s *scenario) { s.restart(2, syscall.SIGKILL, nil) },
 	"kill-all":       func(s *scenario) { s.restart(3, syscall.SIGKILL, nil) },
 	faultKillNetwork: func(s *scenario) { s.restart(3, syscall.SIGKILL, nil) },
@@ -47,7 +55,7 @@ var scenarios = map[string]func(s *scenario){
 	},
 	"pause-and-rollback":      func(s *scenario) { s.pauseAndRollBack(func() { s.sleep(3 * time.Second) }) },
 	"long-pause-and-rollback": func(s *scenario) { s.pauseAndRollBack(s.sleepPastVisibilityBound) },
-	"long-pause-one":          func(s *scenario) { s.suspend(s.nodes[:1], s.sleepPastVisibilityBound) },
+	"long-pause-one":          func(s *scenario) { s.suspend(s.nodes[:1], func() { s.expectAppends(s.sleepPastVisibilityBound) }) },
 	"long-pause-two":          func(s *scenario) { s.suspend(s.nodes[:2], s.sleepPastVisibilityBound) },
 	"kill-in-recovery": func(s *scenario) {
 		s.restart(1, syscall.SIGKILL, s.wipeDisk)
@@ -86,6 +94,32 @@ var scenarios = map[string]func(s *scenario){
 		})
 		s.restart(3, syscall.SIGKILL, restore)
 	},
+	"partition-organization":          func(s *scenario) { s.partition(addReverseLinks(s.listOutgoing(s.nodes, false))) },
+	"partition-organization-outbound": func(s *scenario) { s.partition(s.listOutgoing(s.nodes, false)) },
+	"partition-organization-inbound":  func(s *scenario) { s.partition(reverseLinks(s.listOutgoing(s.nodes, false))) },
+	"partition-peer":                  (*scenario).partitionPeer,
+	"partition-two-from-peers":        func(s *scenario) { s.partition(addReverseLinks(s.listOutgoing(s.nodes[:2], false))) },
+	"partition-node":                  func(s *scenario) { s.partition(addReverseLinks(s.listAllOutgoing(s.nodes[:1]))) },
+	"partition-sibling":               func(s *scenario) { s.partition(addReverseLinks(s.listOutgoing(s.nodes[:1], true))) },
+	"partition-sibling-outbound":      func(s *scenario) { s.partition(s.listOutgoing(s.nodes[:1], true)) },
+	"partition-sibling-inbound":       func(s *scenario) { s.partition(reverseLinks(s.listOutgoing(s.nodes[:1], true))) },
+	"partition-sibling-pair":          func(s *scenario) { s.partition(addReverseLinks([]trace.Link{{From: s.nodes[0], To: s.nodes[1]}})) },
+	"partition-all-siblings": func(s *scenario) {
+		defer s.cut(s.listOutgoing(s.nodes, true))()
+		s.sleepPastVisibilityBound()
+	},
+	"partition-flapping":     (*scenario).flapLinks,
+	"partition-and-rollback": (*scenario).partitionAndRollBack,
+	"partition-kill-all-rollback": func(s *scenario) {
+		defer s.cut(addReverseLinks(s.listOutgoing(s.nodes, false)))()
+		s.restart(3, syscall.SIGKILL, s.takeSnapshot())
+		s.sleep(5 * time.Second)
+	},
+	"overload-calls": func(s *scenario) { s.expectAppends(func() { s.workload.OverloadCalls(s.ctx, s.nodes[0]) }) },
+	"overload-connections": func(s *scenario) {
+		s.expectAppends(func() { s.err = s.workload.OverloadConnections(s.ctx, s.nodes[0]) })
+	},
+	faultKillInCatchUp: (*scenario).killInCatchUp,
 }
 
 // ListNames returns the names of all faults.
@@ -97,11 +131,12 @@ type Schedule struct {
 	Names           []string // The faults, which the rounds use in shuffled cycles.
 	Duration        time.Duration
 	RecoveryTimeout time.Duration
+	BacklogSize     int // The blocks that an organization misses in kill-in-catch-up.
 }
 
 // Run starts rounds until Duration has passed and every fault was applied. It stops early if a node does not recover,
 // which the trace then shows.
-func (s Schedule) Run(ctx context.Context, devnet *Devnet, client *load.Client) error {
+func (s Schedule) Run(ctx context.Context, devnet *Devnet, workload *load.Workload) error {
 	for _, name := range s.Names {
 		if scenarios[name] == nil {
 			return fmt.Errorf("unknown fault %q, expected one of %s", name, strings.Join(ListNames(), ", "))
@@ -125,38 +160,53 @@ func (s Schedule) Run(ctx context.Context, devnet *Devnet, client *load.Client) 
 		for _, organization := range random.Perm(len(names))[:(len(names)+1)/2] {
 			names[organization] = selectName()
 		}
-		hasNetworkFault := slices.Contains(names, faultKillNetwork)
-		var group sync.WaitGroup
-		errs := make([]error, len(names))
-		for organization, name := range names {
-			if name == "" && hasNetworkFault {
-				name = faultKillNetwork
+		for _, round := range splitRound(names) {
+			var group errgroup.Group
+			for organization, name := range round {
+				if name != "" {
+					entry := &scenario{
+						ctx: ctx, devnet: devnet, workload: workload, backlogSize: s.BacklogSize, name: name, random: rand.New(rand.NewPCG(random.Uint64(), 0)),
+					}
+					group.Go(func() error { return entry.run(organization) })
+				}
 			}
-			if name != "" {
-				entry := &scenario{ctx: ctx, devnet: devnet, name: name, random: rand.New(rand.NewPCG(random.Uint64(), 0))}
-				group.Go(func() { errs[organization] = entry.run(client, organization) })
+			if err := group.Wait(); err != nil {
+				return err
 			}
-		}
-		group.Wait()
-		if err := errors.Join(errs...); err != nil {
-			return err
-		}
-		for _, node := range client.ListNodes() {
-			if _, err := client.WaitUntilReady(ctx, node, s.RecoveryTimeout); err != nil {
-				return ctx.Err()
+			for _, node := range workload.Client.ListNodes() {
+				if _, err := workload.Client.WaitUntilReady(ctx, node, s.RecoveryTimeout); err != nil {
+					return ctx.Err()
+				}
 			}
 		}
 	}
 	return ctx.Err()
 }
 
-func (s *scenario) run(client *load.Client, organization int) error {
+// splitRound takes a fault name or "" for each organization. It moves each kill-in-catch-up to a round of its own,
+// and extends kill-network to the organizations without a fault.
+func splitRound(names []string) [][]string {
+	rounds := [][]string{slices.Clone(names)}
+	for organization, name := range names {
+		if name == faultKillInCatchUp {
+			alone := make([]string, len(names))
+			alone[organization], rounds[0][organization] = name, ""
+			rounds = append(rounds, alone)
+		}
+		if rounds[0][organization] == "" && slices.Contains(names, faultKillNetwork) {
+			rounds[0][organization] = faultKillNetwork
+		}
+	}
+	return rounds
+}
+
+func (s *scenario) run(organization int) error {
 	for _, index := range s.random.Perm(trace.NodesPerOrganization) {
 		s.nodes = append(s.nodes, trace.Node{Organization: organization, Index: index})
 	}
 	if s.random.IntN(2) == 0 {
 		for index, node := range s.nodes {
-			if status, _ := client.GetStatus(s.ctx, node); status.Cluster.Role == "leader" {
+			if status, _ := s.workload.Client.GetStatus(s.ctx, node); status.Cluster.Role == "leader" {
 				s.nodes[0], s.nodes[index] = node, s.nodes[0]
 			}
 		}
@@ -171,6 +221,13 @@ func (s *scenario) run(client *load.Client, organization int) error {
 
 func (s *scenario) recordStep(node trace.Node, description string) {
 	s.devnet.trace.Add(trace.Event{Method: trace.MethodStep, Node: node, Message: description})
+}
+
+// expectAppends records that the organization has a quorum while action runs.
+func (s *scenario) expectAppends(action func()) {
+	start := s.devnet.trace.Now()
+	action()
+	s.devnet.trace.Add(trace.Event{Method: trace.MethodQuorum, Node: s.nodes[0], Start: start, Message: s.name})
 }
 
 func (s *scenario) runStep(step func() error) {

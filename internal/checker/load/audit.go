@@ -23,7 +23,7 @@ func (w *Workload) Audit(ctx context.Context, timeout time.Duration) {
 	defer w.Stop()
 	w.stopWriting()
 	w.waitOrStop(&w.writers, timeout)
-	w.client.Trace.Add(trace.Event{Method: trace.MethodLoadEnd})
+	w.Client.Trace.Add(trace.Event{Method: trace.MethodLoadEnd})
 	heads := w.waitForConvergence(ctx, timeout)
 	w.mutex.Lock()
 	w.finalHeads = heads
@@ -32,7 +32,7 @@ func (w *Workload) Audit(ctx context.Context, timeout time.Duration) {
 	w.Stop()
 
 	var group sync.WaitGroup
-	for _, node := range w.client.ListNodes() {
+	for _, node := range w.Client.ListNodes() {
 		group.Go(func() { w.auditNode(ctx, node, timeout) })
 	}
 	group.Wait()
@@ -49,7 +49,7 @@ func (w *Workload) waitForConvergence(ctx context.Context, timeout time.Duration
 	target := map[spec.Member]uint64{}
 	getHeads := func(node trace.Node) map[spec.Member]uint64 {
 		var frontier trace.Frontier
-		w.client.call(ctx, trace.Event{Method: "GetFrontier", Node: node}, struct{}{}, &frontier)
+		w.Client.call(ctx, trace.Event{Method: "GetFrontier", Node: node}, struct{}{}, &frontier)
 		heads := map[spec.Member]uint64{}
 		for _, head := range frontier.Heads {
 			heads[head.Creator] = head.Sequence
@@ -57,14 +57,14 @@ func (w *Workload) waitForConvergence(ctx context.Context, timeout time.Duration
 		return heads
 	}
 	deadline := time.Now().Add(timeout)
-	for _, node := range w.client.ListNodes() {
-		status, _ := w.client.WaitUntilReady(ctx, node, time.Until(deadline)) // A failure is in the trace.
+	for _, node := range w.Client.ListNodes() {
+		status, _ := w.Client.WaitUntilReady(ctx, node, time.Until(deadline)) // A failure is in the trace.
 		target[status.Member] = max(target[status.Member], status.Cluster.CommittedSequence)
 		for creator, sequence := range getHeads(node) {
 			target[creator] = max(target[creator], sequence)
 		}
 	}
-	for _, node := range w.client.ListNodes() {
+	for _, node := range w.Client.ListNodes() {
 		for isBehind := true; isBehind && time.Now().Before(deadline) && Sleep(ctx, time.Millisecond); {
 			heads := getHeads(node)
 			isBehind = false
@@ -89,7 +89,7 @@ func (w *Workload) auditNode(ctx context.Context, node trace.Node, timeout time.
 		if ctx.Err() != nil {
 			return false
 		}
-		code := w.client.callUntilAnswered(ctx, trace.Event{Method: method, Node: node, Session: session}, request, response)
+		code := w.Client.callUntilAnswered(ctx, trace.Event{Method: method, Node: node, Session: session}, request, response)
 		timer.Reset(timeout)
 		return code == ""
 	}
@@ -130,6 +130,12 @@ func (w *Workload) auditNode(ctx context.Context, node trace.Node, timeout time.
 		group.Go(func() error { call("Append", "", record, nil); return nil })
 	}
 	_ = group.Wait() // The functions return no error.
+	if last := w.finalHeads[w.setup.Members[node.Organization]]; last > 0 {
+		export := trace.Export{FirstSequence: last - min(last, maxExportedBlocks) + 1, LastSequence: last, Parts: *allParts}
+		for trace.IsRetryable(w.Client.export(ctx, node, export)) && Sleep(ctx, retryInterval) {
+			continue
+		}
+	}
 	call("ListEvidence", "", struct{}{}, nil)
 	call("GetStatus", "", struct{}{}, nil)
 }

@@ -14,7 +14,7 @@ const frontierInterval = 50 * time.Millisecond
 func (w *Workload) pollFrontier(ctx context.Context, node trace.Node) {
 	for Sleep(ctx, frontierInterval) {
 		callContext, cancel := context.WithTimeout(ctx, time.Second)
-		w.client.call(callContext, trace.Event{Method: "GetFrontier", Node: node}, struct{}{}, nil)
+		w.Client.call(callContext, trace.Event{Method: "GetFrontier", Node: node}, struct{}{}, nil)
 		cancel()
 	}
 }
@@ -23,7 +23,7 @@ func (w *Workload) pollFrontier(ctx context.Context, node trace.Node) {
 func (a *actor) watchFrontier(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(100+a.random.IntN(1900))*time.Millisecond)
 	defer cancel()
-	callStream(ctx, a.client, a.newEvent("WatchFrontier"), struct{}{}, func(*trace.Frontier) bool { return true })
+	callStream(ctx, a.Client, a.newEvent("WatchFrontier"), struct{}{}, func(*trace.Frontier) bool { return true })
 }
 
 // readRecord reads one header, record, disclosure or list of witnesses from a random node.
@@ -76,8 +76,8 @@ func (a *actor) followBlocks(ctx context.Context, filter trace.Filter, watchShar
 		var page trace.Page
 		if a.random.Float64() < watchShare {
 			event.Method, query.Limit = "WatchBlocks", 0
-			callStream(callContext, a.client, event, query, handlePage)
-		} else if query.Limit = 1 << a.random.IntN(11); a.client.call(callContext, event, query, &page) == "" {
+			callStream(callContext, a.Client, event, query, handlePage)
+		} else if query.Limit = 1 << a.random.IntN(11); a.Client.call(callContext, event, query, &page) == "" {
 			handlePage(&page)
 		}
 		cancel()

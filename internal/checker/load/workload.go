@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/salvora/blocklace/internal/checker/spec"
@@ -15,8 +16,10 @@ const writersPerOrganization = 8
 
 // Workload is the set of concurrent clients of one run.
 type Workload struct {
-	client *Client
-	setup  trace.Setup
+	Client     *Client
+	seed       uint64
+	actorCount atomic.Uint64
+	setup      trace.Setup
 
 	stopWriting, stopReading context.CancelFunc
 	writers, readers         sync.WaitGroup
@@ -35,7 +38,7 @@ type Workload struct {
 // Start starts the clients. rate is the number of appends per second of an average organization.
 func Start(ctx context.Context, client *Client, setup trace.Setup, seed uint64, rate float64) *Workload {
 	w := &Workload{
-		client: client, setup: setup,
+		Client: client, seed: seed, setup: setup,
 		acknowledged: make([][]spec.ID, len(setup.Members)), observed: make([][]spec.ID, len(setup.Members)),
 		replays: make([][]trace.Record, len(setup.Members)), erased: map[spec.ID]bool{}, secrets: map[spec.Hash]spec.ID{},
 	}
@@ -43,13 +46,8 @@ func Start(ctx context.Context, client *Client, setup trace.Setup, seed uint64, 
 	readContext, stopReading := context.WithCancel(ctx)
 	writeContext, stopWriting := context.WithCancel(ctx)
 	w.stopReading, w.stopWriting = stopReading, stopWriting
-	var actorCount uint64
-	newActor := func(organization int) *actor {
-		actorCount++
-		return &actor{Workload: w, organization: organization, name: fmt.Sprintf("client-%d", actorCount), random: rand.New(rand.NewPCG(seed, actorCount))}
-	}
 	repeat := func(organization int, meanInterval time.Duration, operation func(*actor, context.Context)) {
-		a := newActor(organization)
+		a := w.newActor(organization)
 		w.writers.Go(func() {
 			for Sleep(writeContext, time.Duration(a.random.ExpFloat64()*float64(meanInterval))) {
 				operation(a, readContext)
@@ -62,13 +60,17 @@ func Start(ctx context.Context, client *Client, setup trace.Setup, seed uint64, 
 		for range writersPerOrganization {
 			repeat(organization, time.Duration(writersPerOrganization*meanRecordsPerOperation/(rate*share)*float64(time.Second)), (*actor).appendRecords)
 		}
+		for index := range trace.NodesPerOrganization {
+			repeat(organization, 300*time.Millisecond, func(a *actor, ctx context.Context) { a.appendAtNode(ctx, index, 32) })
+		}
 		for range 3 {
 			repeat(organization, 40*time.Millisecond, (*actor).readRecord)
 		}
 		repeat(organization, 150*time.Millisecond, (*actor).eraseRecords)
 		repeat(organization, 300*time.Millisecond, (*actor).recordVerdicts)
+		repeat(organization, 300*time.Millisecond, (*actor).exportBundle)
 		repeat(organization, retryInterval, (*actor).watchFrontier)
-		watcher, filteredWatcher, lister := newActor(organization), newActor(organization), newActor(organization)
+		watcher, filteredWatcher, lister := w.newActor(organization), w.newActor(organization), w.newActor(organization)
 		oneCreator := trace.Filter{Creators: []spec.Member{setup.Members[(organization+1)%len(setup.Members)]}}
 		w.followers.Go(func() { watcher.followBlocks(readContext, trace.Filter{}, 1) })
 		w.followers.Go(func() { filteredWatcher.followBlocks(readContext, oneCreator, 0.5) })
@@ -98,9 +100,15 @@ type actor struct {
 	recordCount  int
 }
 
-// newEvent addresses a call to a random node of the actor's organization.
+func (w *Workload) newActor(organization int) *actor {
+	number := w.actorCount.Add(1)
+	return &actor{Workload: w, organization: organization, name: fmt.Sprintf("client-%d", number), random: rand.New(rand.NewPCG(w.seed, number))}
+}
+
+// newEvent addresses a call to a random node of the actor's organization, over a random protocol.
 func (a *actor) newEvent(method string) trace.Event {
-	return trace.Event{Method: method, Node: trace.Node{Organization: a.organization, Index: a.random.IntN(trace.NodesPerOrganization)}}
+	node := trace.Node{Organization: a.organization, Index: a.random.IntN(trace.NodesPerOrganization)}
+	return trace.Event{Method: method, Node: node, GRPC: a.random.IntN(2) == 0}
 }
 
 // selectID returns an element of lists[organization]: half of the time one of the last few, which are the most likely to race.
@@ -128,7 +136,7 @@ func (a *actor) callOnce(ctx context.Context, method string, request, response a
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return a.client.call(ctx, a.newEvent(method), request, response)
+	return a.Client.call(ctx, a.newEvent(method), request, response)
 }
 
 // callWithFailover repeats callOnce while its outcome is retryable and ctx is live.

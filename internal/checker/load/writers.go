@@ -7,13 +7,18 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/salvora/blocklace/internal/checker/spec"
 	"github.com/salvora/blocklace/internal/checker/trace"
 )
 
-// One operation in four is a batch of 2 to 8 records.
+// On average, one operation in four appends a batch of 2 to 8 records.
 const meanRecordsPerOperation = 2
+
+// backlogTimeout ends a backlog that the nodes do not accept. The check then finds records that were never acknowledged.
+const backlogTimeout = 10 * time.Minute
 
 var allParts = &trace.Parts{Metadata: true, Terms: true, Payload: true}
 
@@ -23,16 +28,21 @@ func generateBytes(size int) []byte {
 	return data
 }
 
-func (a *actor) newRecord() trace.Record {
+// newPlainRecord returns a record without references.
+func (a *actor) newPlainRecord(payloadSize int) trace.Record {
 	a.recordCount++
+	return trace.Record{
+		Kind: a.setup.Kind, Terms: generateBytes(32 + a.random.IntN(32)), Payload: generateBytes(payloadSize),
+		IdempotencyKey: fmt.Sprintf("%s/%s/%d", a.setup.Kind, a.name, a.recordCount),
+	}
+}
+
+func (a *actor) newRecord() trace.Record {
 	payloadSize := 32 + a.random.IntN(300)
 	if a.random.IntN(200) == 0 {
 		payloadSize += a.random.IntN(100_000)
 	}
-	record := trace.Record{
-		Kind: a.setup.Kind, Terms: generateBytes(32 + a.random.IntN(32)), Payload: generateBytes(payloadSize),
-		IdempotencyKey: fmt.Sprintf("%s/%s/%d", a.setup.Kind, a.name, a.recordCount),
-	}
+	record := a.newPlainRecord(payloadSize)
 	for a.random.IntN(5) == 0 {
 		if id, ok := a.selectID(a.observed, a.organization); ok && !slices.Contains(record.References, id) {
 			record.References = append(record.References, id)
@@ -50,8 +60,12 @@ func (a *actor) addReceipt(record trace.Record, receipt *trace.Receipt) {
 
 // appendRecords appends one record or a batch, and then sometimes repeats or misuses the idempotency key.
 func (a *actor) appendRecords(ctx context.Context) {
-	if a.random.IntN(4) == 0 {
-		a.appendBatch(ctx)
+	switch a.random.IntN(16) {
+	case 0, 1:
+		a.appendBatch(ctx, a.newBatch())
+		return
+	case 2:
+		a.streamBatches(ctx, []trace.Batch{a.newBatch(), a.newBatch()})
 		return
 	}
 	record := a.newRecord()
@@ -63,7 +77,7 @@ func (a *actor) appendRecords(ctx context.Context) {
 	}
 	if a.random.IntN(8) == 0 { // The same request races on a second node.
 		event := a.newEvent("Append")
-		a.writers.Go(func() { a.client.call(ctx, event, record, nil) })
+		a.writers.Go(func() { a.Client.call(ctx, event, record, nil) })
 	}
 	var receipt trace.Receipt
 	if a.callWithFailover(ctx, "Append", record, &receipt) != "" {
@@ -92,27 +106,113 @@ func (a *actor) appendRecords(ctx context.Context) {
 	}
 }
 
-func (a *actor) appendBatch(ctx context.Context) {
-	var batch trace.Batch
+// appendAtNode appends a record without references, whose payload is padded with zeros to payloadSize, at the node with index.
+// Unlike appendRecords, it never waits for another node's failure or for a referenced block.
+func (a *actor) appendAtNode(ctx context.Context, index, payloadSize int) (spec.ID, bool) {
+	event, record := a.newEvent("Append"), a.newPlainRecord(32)
+	event.Node.Index, record.Payload = index, append(record.Payload, make([]byte, payloadSize-len(record.Payload))...)
+	var receipt trace.Receipt
+	if a.Client.callUntilAnswered(ctx, event, record, &receipt) != "" {
+		return spec.ID{}, false
+	}
+	a.addReceipt(record, &receipt)
+	return receipt.ID, true
+}
+
+// AppendBacklog appends at least recordCount records in all, at the organizations other than absent.
+func (w *Workload) AppendBacklog(ctx context.Context, absent, recordCount int) {
+	const batchSize = 250
+	ctx, cancel := context.WithTimeout(ctx, backlogTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for organization := range w.setup.Members {
+		if organization == absent {
+			continue
+		}
+		a := w.newActor(organization)
+		group.Go(func() {
+			for a.recordCount*(len(w.setup.Members)-1) < recordCount && ctx.Err() == nil {
+				var batch trace.Batch
+				for range batchSize {
+					batch.Records = append(batch.Records, a.newPlainRecord(32))
+				}
+				a.appendBatch(ctx, batch)
+			}
+		})
+	}
+	group.Wait()
+}
+
+func (a *actor) newBatch() (batch trace.Batch) {
 	for range 2 + a.random.IntN(7) {
 		batch.Records = append(batch.Records, a.newRecord())
 	}
+	return batch
+}
+
+// appendBatch repeats the records of batch until each has a final outcome.
+func (a *actor) appendBatch(ctx context.Context, batch trace.Batch) {
 	for len(batch.Records) > 0 {
 		var response trace.BatchResults
-		if a.callWithFailover(ctx, "BatchAppend", batch, &response) != "" || len(response.Results) != len(batch.Records) {
+		if a.callWithFailover(ctx, "BatchAppend", batch, &response) != "" {
 			return
 		}
-		var remaining []trace.Record
-		for index, result := range response.Results {
-			if result.Receipt != nil {
-				a.addReceipt(batch.Records[index], result.Receipt)
-			} else if result.Error != nil && trace.IsRetryable(result.Error.Code) {
-				remaining = append(remaining, batch.Records[index])
-			}
-		}
-		if batch.Records = remaining; len(remaining) > 0 && !Sleep(ctx, retryInterval) {
+		if batch.Records = a.addResults(batch, response); len(batch.Records) > 0 && !Sleep(ctx, retryInterval) {
 			return
 		}
+	}
+}
+
+// addResults registers the receipts in response, and returns the records of batch that must be repeated.
+func (a *actor) addResults(batch trace.Batch, response trace.BatchResults) (remaining []trace.Record) {
+	for index, result := range response.Results[:min(len(response.Results), len(batch.Records))] {
+		if result.Receipt != nil {
+			a.addReceipt(batch.Records[index], result.Receipt)
+		} else if result.Error != nil && trace.IsRetryable(result.Error.Code) {
+			remaining = append(remaining, batch.Records[index])
+		}
+	}
+	return remaining
+}
+
+// streamBatches pipelines batches on one StreamAppend and records each as a call. It then repeats the rest with BatchAppend.
+func (a *actor) streamBatches(ctx context.Context, batches []trace.Batch) {
+	event := a.newEvent("StreamAppend")
+	event.GRPC, event.Start = true, a.Client.Trace.Now()
+	var requests [][]byte
+	unanswered := map[uint64]int{}
+	for index, batch := range batches {
+		batch.BatchID = a.random.Uint64()
+		requests, unanswered[batch.BatchID] = append(requests, trace.Encode(batch)), index
+	}
+	callContext, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	err := a.Client.callGRPC(callContext, event, requests, func(message []byte) error {
+		var response trace.BatchResults
+		err := json.Unmarshal(message, &response)
+		index, ok := unanswered[response.BatchID]
+		if err != nil || !ok {
+			return newMalformedError("no unanswered batch matches %s", message)
+		}
+		delete(unanswered, response.BatchID)
+		answered := event
+		answered.Request, answered.Response = requests[index], message
+		a.Client.Trace.Add(answered)
+		batches[index].Records = a.addResults(batches[index], response)
+		return nil
+	})
+	if err == nil && len(unanswered) > 0 {
+		err = newMalformedError("the stream ended without an error, and with %d unanswered batches", len(unanswered))
+	}
+	for _, index := range unanswered {
+		event.Request = requests[index]
+		a.Client.addOutcome(callContext, event, err)
+	}
+	if err != nil && len(unanswered) == 0 {
+		a.Client.addOutcome(callContext, event, err)
+	}
+	for _, batch := range batches {
+		a.appendBatch(ctx, batch)
 	}
 }
 

@@ -76,6 +76,9 @@ func (c *checker) addAttempt(key string, entry attempt) {
 		entry.receipt = nil
 	} else {
 		c.addID(entry.call, entry.receipt.ID)
+		if organization := entry.node.Organization; !entry.receipt.Duplicate {
+			c.receiptTimes[organization] = append(c.receiptTimes[organization], entry.end)
+		}
 	}
 	c.attempts[key] = append(c.attempts[key], entry)
 }
@@ -166,15 +169,23 @@ func (c *checker) addVerdictList(at call, event trace.Event, sent trace.VerdictR
 			listed[verdict.BlockID] = true
 			c.assert(NoFraming, !verdict.MemberConvicted && !verdict.Revoked, "%s marks the verdict %s of an honest member as convicted or revoked", at, verdict.BlockID)
 		}
-		for _, member := range c.setup.Members {
-			for _, entry := range c.attempts[formatVerdictKey(member, proposal.Block)] {
-				if entry.receipt != nil && entry.receipt.ID.Sequence <= c.getExposedSequence(at.node, member, at.start) {
-					c.assert(Verdicts, listed[entry.receipt.ID], "%s omits the verdict %s, which that node had exposed", at, entry.receipt.ID)
-				}
-			}
+		for _, verdict := range c.listExposedVerdicts(at, proposal.Block) {
+			c.assert(Verdicts, listed[verdict], "%s omits the verdict %s, which that node had exposed", at, verdict)
 		}
 	})
 	return nil
+}
+
+// listExposedVerdicts returns the verdicts on proposal that the node of at had exposed before that call. It needs the whole trace.
+func (c *checker) listExposedVerdicts(at call, proposal spec.ID) (verdicts []spec.ID) {
+	for _, member := range c.setup.Members {
+		for _, entry := range c.attempts[formatVerdictKey(member, proposal)] {
+			if entry.receipt != nil && entry.receipt.ID.Sequence <= c.getExposedSequence(at.node, member, at.start) {
+				verdicts = append(verdicts, entry.receipt.ID)
+			}
+		}
+	}
+	return verdicts
 }
 
 func (c *checker) checkAppends() {

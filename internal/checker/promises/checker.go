@@ -30,6 +30,7 @@ const (
 	CatchUp      Check = "catch-up"
 	Cursors      Check = "cursors"
 	Visibility   Check = "visibility"
+	Availability Check = "availability"
 	Convergence  Check = "convergence"
 	NoFraming    Check = "no-framing"
 	Content      Check = "content"
@@ -38,6 +39,8 @@ const (
 	Privacy      Check = "privacy"
 	Verdicts     Check = "verdicts"
 	Witnesses    Check = "witnesses"
+	Exports      Check = "exports"
+	Overload     Check = "overload"
 	ErrorCodes   Check = "error-codes"
 	Recovery     Check = "recovery"
 )
@@ -45,7 +48,7 @@ const (
 // Checks lists every check.
 var Checks = []Check{
 	Durability, NoFork, Idempotency, Receipts, AppendOrder, Hashes, Signatures, Closure, NoRetraction, CatchUp, Cursors,
-	Visibility, Convergence, NoFraming, Content, Commitments, Erasure, Privacy, Verdicts, Witnesses, ErrorCodes, Recovery,
+	Visibility, Availability, Convergence, NoFraming, Content, Commitments, Erasure, Privacy, Verdicts, Witnesses, Exports, Overload, ErrorCodes, Recovery,
 }
 
 const maxExamples = 5
@@ -62,6 +65,9 @@ type Report struct {
 	EventCount, FaultCount, BlockCount, RecordCount, ErasureCount int
 	// MaxVisibilityDelay is the longest time for which one answering node was seen to lack a block of another.
 	MaxVisibilityDelay time.Duration
+	// MaxAppendGap is the longest time for which an organization with a fault and a quorum acknowledged no new record.
+	MaxAppendGap  time.Duration
+	MaxHostStalls map[string]time.Duration // By kind of stall.
 }
 
 // CountViolations returns the number of violations of all checks.
@@ -78,10 +84,15 @@ type call struct {
 	method     string
 	node       trace.Node
 	start, end time.Duration
+	isGRPC     bool
 }
 
 func (c call) String() string {
-	return fmt.Sprintf("%s at %s from %.3f s to %.3f s", c.method, c.node, c.start.Seconds(), c.end.Seconds())
+	method := c.method
+	if c.isGRPC {
+		method += " (gRPC)"
+	}
+	return fmt.Sprintf("%s at %s from %.3f s to %.3f s", method, c.node, c.start.Seconds(), c.end.Seconds())
 }
 
 type checker struct {
@@ -97,12 +108,13 @@ type checker struct {
 	exposureState
 	appendState
 	contentState
+	networkState
 }
 
 // Verify checks the events of one trace. It returns an error if the trace is unreadable or incomplete.
 func Verify(events iter.Seq2[trace.Event, error]) (*Report, error) {
 	c := &checker{
-		report:     &Report{Outcomes: map[Check]*Outcome{}},
+		report: &Report{Outcomes: map[Check]*Outcome{}, MaxHostStalls: map[string]time.Duration{}}, networkState: newNetworkState(),
 		graphState: newGraphState(), exposureState: newExposureState(), appendState: newAppendState(), contentState: newContentState(),
 	}
 	for _, check := range Checks {
@@ -123,6 +135,7 @@ func Verify(events iter.Seq2[trace.Event, error]) (*Report, error) {
 	c.checkGraph()
 	c.checkAppends()
 	c.checkSessions()
+	c.checkFinalExports()
 	for _, assertion := range c.deferred {
 		assertion()
 	}
@@ -152,6 +165,7 @@ var expectedCodes = map[string][]string{
 	"GetBlock":      {"not_found"},
 	"GetContent":    {"not_found"},
 	"GetWitnesses":  {"not_found"},
+	"Export":        {"not_found"},
 	"Disclose":      {"failed_precondition"},
 	"Erase":         {"failed_precondition"},
 }
@@ -170,7 +184,7 @@ func dispatch[Request, Response any](event trace.Event, handle func(call, trace.
 			return fmt.Errorf("decode response: %w", err)
 		}
 	}
-	return handle(call{event.Method, event.Node, event.Start, event.End}, event, request, response)
+	return handle(call{event.Method, event.Node, event.Start, event.End, event.GRPC}, event, request, response)
 }
 
 func (c *checker) addEvent(event trace.Event) error {
@@ -189,6 +203,14 @@ func (c *checker) addEvent(event trace.Event) error {
 	case trace.MethodStep:
 	case trace.MethodStart:
 		c.addStart(event)
+	case trace.MethodCut, trace.MethodHeal:
+		return dispatch(event, c.addLinkChange)
+	case trace.MethodQuorum:
+		c.addQuorum(event)
+	case trace.MethodOverload:
+		return dispatch(event, c.addOverload)
+	case trace.MethodHostStall:
+		c.addHostStall(event)
 	case trace.MethodFailure:
 		c.assert(Recovery, false, "at %.3f s: %s", event.End.Seconds(), event.Message)
 	case trace.MethodLoadEnd:
@@ -199,7 +221,7 @@ func (c *checker) addEvent(event trace.Event) error {
 		return dispatch(event, c.addDiskScan)
 	case "Append":
 		return dispatch(event, c.addAppend)
-	case "BatchAppend":
+	case "BatchAppend", "StreamAppend":
 		return dispatch(event, c.addBatch)
 	case "RecordVerdict":
 		return dispatch(event, c.addVerdict)
@@ -209,6 +231,8 @@ func (c *checker) addEvent(event trace.Event) error {
 		return dispatch(event, c.addContent)
 	case "Disclose":
 		return dispatch(event, c.addDisclosure)
+	case "Export":
+		return dispatch(event, c.addExport)
 	case "Erase":
 		return dispatch(event, c.addErasure)
 	case "GetBlock":

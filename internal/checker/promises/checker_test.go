@@ -104,6 +104,53 @@ func editDisclosure(edit func(*spec.Disclosure)) func(*fixture) {
 	}
 }
 
+// editBundle edits the last bundle that contains text.
+func editBundle(text string, edit func(*spec.Bundle)) func(*fixture) {
+	return func(f *fixture) { editResponse(f, f.findLast("Export", text), edit) }
+}
+
+func editExportRequest(edit func(*trace.Export)) func(*fixture) {
+	return func(f *fixture) {
+		event := f.findLast("Export", "interval")
+		export := decode[trace.Export](f, event.Request)
+		edit(&export)
+		event.Request = trace.Encode(export)
+	}
+}
+
+// eraseExportedRecord repeats the last export of an interval after an erasure of a record that it opens.
+func eraseExportedRecord(f *fixture) {
+	event := *f.findLast("Export", "interval")
+	disclosures := decode[spec.Bundle](f, event.Response).Disclosures
+	opened := disclosures[slices.IndexFunc(disclosures, func(disclosure spec.Disclosure) bool { return disclosure.Payload != nil })]
+	f.insert(trace.Event{Method: "Erase", Node: event.Node, Request: trace.Encode(trace.Erasure{IDs: []spec.ID{opened.Block}})}, 0)
+	f.insert(event, time.Millisecond)
+}
+
+// exportWithoutVerdicts adds an export of a proposal that has an exposed verdict, with only the range of the proposal.
+func exportWithoutVerdicts(f *fixture) {
+	list := f.findLast("ListVerdicts", "block_id")
+	proposal := decode[trace.VerdictRequest](f, list.Request).Proposal
+	disclosure := decode[spec.Disclosure](f, proposal.Disclosure)
+	network, err := spec.ParseGenesis(decode[trace.Setup](f, f.findLast(trace.MethodSetup, "").Request).Genesis)
+	if err != nil {
+		f.Fatal(err)
+	}
+	bundle := spec.Bundle{Format: "lace-bundle/1", Network: network.ID, Decision: &disclosure.Block, Disclosures: []spec.Disclosure{disclosure}}
+	for _, attestation := range decode[trace.Page](f, f.findLast("ListBlocks", "/all").Response).Attestations {
+		if bytes.HasPrefix(attestation.Encoding, disclosure.Block.Creator[:]) {
+			bundle.Attestations = append(bundle.Attestations, attestation.Encoding)
+		}
+	}
+	f.insert(trace.Event{Method: "Export", Node: list.Node, Request: trace.Encode(trace.Export{Proposal: &proposal}), Response: trace.Encode(bundle)}, 0)
+}
+
+func insertOverload(outcome trace.Overload) func(*fixture) {
+	return func(f *fixture) {
+		f.insert(trace.Event{Method: trace.MethodOverload, Response: trace.Encode(outcome)}, 0)
+	}
+}
+
 // createStaleFrontier returns a copy of the last GetFrontier that lacks one creator.
 func (f *fixture) createStaleFrontier() trace.Event {
 	event := *f.findLast("GetFrontier", "")
@@ -222,6 +269,12 @@ var doctoredTraces = []struct {
 		f.insert(current, visibilityBound)
 		f.insert(stale, 0)
 	}},
+	{Availability, "CPU 1ms, fsync 0s", func(f *fixture) {
+		start := f.events[len(f.events)-1].End
+		f.insert(trace.Event{Method: trace.MethodHostStall, Message: trace.StallCPU}, 0)
+		f.insert(trace.Event{Method: trace.MethodQuorum}, appendGapBound)
+		f.findLast(trace.MethodQuorum, "").Start = start
+	}},
 	{Convergence, "expected at least", editListing(func(page *trace.Page) { page.Blocks = page.Blocks[:1] })},
 	{NoFraming, "convicted", editListing(func(page *trace.Page) { page.Blocks[0].CreatorConvicted = true })},
 	{NoFraming, "revoked", editListing(func(page *trace.Page) { page.Blocks[0].Revoked = true })},
@@ -280,6 +333,31 @@ var doctoredTraces = []struct {
 	{Witnesses, "first descendant", editWitnesses(func(list *trace.Witnesses) { list.Witnesses[0].BlockID.Sequence++ })},
 	{Witnesses, "first descendant", editWitnesses(func(list *trace.Witnesses) { list.Witnesses[0].BlockID.Sequence-- })},
 	{Witnesses, "omits the witness", editWitnesses(func(list *trace.Witnesses) { list.Witnesses = nil })},
+	{Exports, "is not attested", editBundle("interval", func(bundle *spec.Bundle) { bundle.Interval.LastBlock.Hash[0]++ })},
+	{Exports, "signature of", editBundle("interval", func(bundle *spec.Bundle) { bundle.Attestations[0][len(bundle.Attestations[0])-144-64]++ })},
+	{Exports, "matches no attested block", editBundle("interval", func(bundle *spec.Bundle) { bundle.Disclosures[0].Metadata.Salt[0]++ })},
+	{Exports, "is not proved", editBundle("erasures", func(bundle *spec.Bundle) { bundle.Erasures[0].Key[0]++ })},
+	{Exports, "does not show the erasure", editBundle("erasures", func(bundle *spec.Bundle) { bundle.Erasures = nil })},
+	{Exports, "opens {Metadata:false", editBundle("interval", func(bundle *spec.Bundle) { bundle.Disclosures = bundle.Disclosures[1:] })},
+	{Exports, "Payload:true} of", editExportRequest(func(export *trace.Export) { export.Parts.Payload = false })},
+	{Exports, "but the request was", editExportRequest(func(export *trace.Export) { export.FirstSequence++ })},
+	{Exports, "the given disclosure", func(f *fixture) {
+		exportWithoutVerdicts(f)
+		editBundle("", func(bundle *spec.Bundle) { bundle.Disclosures = nil })(f)
+	}},
+	{Exports, "omits the verdict", exportWithoutVerdicts},
+	{Exports, "exported no bundle", func(f *fixture) { f.findLast("Export", "").Code = "unavailable" }},
+	{Erasure, "Export at", eraseExportedRecord},
+	{Privacy, "which was not requested", editBundle("interval", func(bundle *spec.Bundle) {
+		bundle.Interval.FirstSequence = bundle.Interval.LastBlock.Sequence
+	})},
+	{NoRetraction, "Export at", func(f *fixture) { f.findLast("Export", "").Code = "not_found" }},
+	{Overload, "513 open streams", insertOverload(trace.Overload{OpenStreamCount: 513, IsServed: true})},
+	{Overload, "refused 1 small", insertOverload(trace.Overload{RefusedSmallCallCount: 1, IsServed: true})},
+	{Overload, "did not end stalled calls", insertOverload(trace.Overload{})},
+	{Receipts, "StreamAppend (gRPC)", func(f *fixture) {
+		editResponse(f, f.findLast("StreamAppend", "receipt"), func(batch *trace.BatchResults) { batch.Results = batch.Results[1:] })
+	}},
 	{ErrorCodes, "internal", func(f *fixture) { f.findLast("GetBlock", "").Code = "internal" }},
 	{Recovery, "exited", func(f *fixture) { f.insert(trace.Event{Method: trace.MethodFailure, Message: "exited"}, 0) }},
 	{Recovery, "signing alarm", func(f *fixture) {
@@ -291,7 +369,9 @@ var doctoredTraces = []struct {
 }
 
 func TestUnchangedTracePasses(t *testing.T) {
-	report, err := readFixture(t).verify()
+	f := readFixture(t)
+	insertOverload(trace.Overload{OpenStreamCount: maxStreamCount, IsServed: true})(f) // A real one would make the fixture large.
+	report, err := f.verify()
 	if err != nil {
 		t.Fatal(err)
 	}

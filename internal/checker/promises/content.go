@@ -16,18 +16,20 @@ type recordAtNode struct {
 }
 
 type contentState struct {
-	erasureSent   map[spec.ID]time.Duration // The start of the first erasure that may have taken effect.
-	erasedBy      map[spec.ID]time.Duration // The end of the first call that showed the erasure.
-	metadataSalts map[spec.ID]spec.Hash
-	salts         map[spec.Hash]spec.ID // Of terms and payloads.
-	audited       map[recordAtNode]bool // Disclosed after the end of the load.
-	diskScans     map[trace.Node][]spec.Hash
+	erasureSent    map[spec.ID]time.Duration // The start of the first erasure that may have taken effect.
+	erasedBy       map[spec.ID]time.Duration // The end of the first call that showed the erasure.
+	metadataSalts  map[spec.ID]spec.Hash
+	salts          map[spec.Hash]spec.ID // Of terms and payloads.
+	audited        map[recordAtNode]bool // Disclosed after the end of the load.
+	hasFinalExport map[trace.Node]bool
+	diskScans      map[trace.Node][]spec.Hash
 }
 
 func newContentState() contentState {
 	return contentState{
 		erasureSent: map[spec.ID]time.Duration{}, erasedBy: map[spec.ID]time.Duration{}, metadataSalts: map[spec.ID]spec.Hash{},
 		salts: map[spec.Hash]spec.ID{}, audited: map[recordAtNode]bool{}, diskScans: map[trace.Node][]spec.Hash{},
+		hasFinalExport: map[trace.Node]bool{},
 	}
 }
 
@@ -116,6 +118,10 @@ func (c *checker) addContent(at call, event trace.Event, lookup trace.Lookup, co
 	return nil
 }
 
+func getOpenedParts(disclosure *spec.Disclosure) trace.Parts {
+	return trace.Parts{Metadata: disclosure.Metadata != nil, Terms: disclosure.Terms != nil, Payload: disclosure.Payload != nil}
+}
+
 func (c *checker) addDisclosure(at call, event trace.Event, lookup trace.Lookup, response trace.Disclosed) error {
 	id, parts := lookup.ID, lookup.Parts
 	if event.Code == "failed_precondition" && c.assert(Erasure, parts.Terms || parts.Payload, "%s refused to open the metadata of %s: %s", at, id, event.Message) {
@@ -139,7 +145,7 @@ func (c *checker) addDisclosure(at call, event trace.Event, lookup trace.Lookup,
 	if !c.assert(Commitments, err == nil && disclosure.Block == id, "%s returned an invalid disclosure for %s: block %s, error %v", at, id, disclosure.Block, err) {
 		return nil
 	}
-	opened := trace.Parts{Metadata: disclosure.Metadata != nil, Terms: disclosure.Terms != nil, Payload: disclosure.Payload != nil}
+	opened := getOpenedParts(&disclosure)
 	c.assert(Privacy, opened == *parts, "%s opened %+v of %s, expected %+v", at, opened, id, *parts)
 	c.addParts(at, id, kind, disclosure.Terms, disclosure.Payload)
 	for _, part := range []*spec.Part{disclosure.Terms, disclosure.Payload} {

@@ -121,6 +121,7 @@ func (c *checker) addFrontier(at call, event trace.Event, _ struct{}, frontier t
 	c.uptimes[at.node] = interval
 	heads := c.addHeads(at, sequences{}, frontier.Heads)
 	if !c.setup.Partitioned {
+		c.markSeparated(at.node, at.end)
 		for creator := range c.network.RootKeys {
 			c.checkVisibility(at, position{creator, heads[creator] + 1})
 		}
@@ -165,7 +166,7 @@ func (c *checker) addHeads(at call, previous sequences, changed []spec.ID) seque
 	return heads
 }
 
-// checkVisibility measures for how long the node of at and a node that exposes missing have both been answering.
+// checkVisibility measures for how long the node of at and a node that exposes missing have both been answering and connected.
 func (c *checker) checkVisibility(at call, missing position) {
 	var delay time.Duration
 	var source trace.Node
@@ -175,12 +176,14 @@ func (c *checker) checkVisibility(at call, missing position) {
 		if index == len(history) {
 			continue
 		}
-		if overlap := min(at.start, interval.end) - max(history[index].time, interval.start, c.uptimes[at.node].start); overlap > delay {
+		since := max(history[index].time, interval.start, c.uptimes[at.node].start, c.separatedAt[[2]trace.Node{at.node, node}])
+		if overlap := min(at.start, interval.end) - since; overlap > delay {
 			delay, source = overlap, node
 		}
 	}
 	c.report.MaxVisibilityDelay = max(c.report.MaxVisibilityDelay, delay)
-	c.assert(Visibility, delay <= visibilityBound, "%s lacks %s:%d, which %s has exposed for %s", at, missing.creator, missing.sequence, source, delay)
+	c.assert(Visibility, delay <= visibilityBound, "%s lacks %s:%d, which %s has exposed for %s; %s",
+		at, missing.creator, missing.sequence, source, delay, hostStalls{c, at.start - delay, at.start})
 }
 
 func (c *checker) addPage(at call, event trace.Event, query trace.Query, page trace.Page) error {

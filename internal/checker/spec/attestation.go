@@ -76,6 +76,11 @@ type Attestation struct {
 
 // VerifyAttestation decodes an attestation, hashes its blocks and verifies its credentials and signature.
 func (n *Network) VerifyAttestation(encoding []byte) (*Attestation, error) {
+	return n.verifyAttestation(encoding, func(ID, Header) {})
+}
+
+// verifyAttestation also passes each block to visit, before it has verified the signature.
+func (n *Network) verifyAttestation(encoding []byte, visit func(ID, Header)) (*Attestation, error) {
 	input := decoder{data: encoding}
 	creator, first, count := Member(input.readBytes(8)), input.readVarint(), input.readVarint()
 	previousHash := Hash(input.readBytes(32))
@@ -97,6 +102,7 @@ func (n *Network) VerifyAttestation(encoding []byte) (*Attestation, error) {
 			return nil, fmt.Errorf("body of block %s:%d is malformed", creator, sequence)
 		}
 		id := header.ComputeID()
+		visit(id, header)
 		if header.Credential != nil {
 			if err := n.verifyCredential(header.Credential, id); err != nil {
 				return nil, err

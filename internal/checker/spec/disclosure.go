@@ -44,7 +44,11 @@ func DecodeKind(metadata []byte) (string, error) {
 
 // ComputeErasureTag returns the tag that records the erasure of the block at sequence.
 func ComputeErasureTag(metadataSalt Hash, sequence uint64) Hash {
-	return computeHMAC(computeHMAC(metadataSalt, "erasure-key"), "erasure", encodeUint64(sequence))
+	return computeErasureTagFromKey(computeHMAC(metadataSalt, "erasure-key"), sequence)
+}
+
+func computeErasureTagFromKey(key Hash, sequence uint64) Hash {
+	return computeHMAC(key, "erasure", encodeUint64(sequence))
 }
 
 // ComputeVerdictTag returns the tag of member's verdict, from 1 to 5, on proposal.

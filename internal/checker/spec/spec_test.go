@@ -45,3 +45,39 @@ func TestAttestationVectors(t *testing.T) {
 		}
 	}
 }
+
+func TestBundleVectors(t *testing.T) {
+	network, err := ParseGenesis(readVectorFile(t, "genesis.json"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var vectors []struct {
+		Name, File string
+		Valid      bool
+	}
+	if err := json.Unmarshal(readVectorFile(t, "bundles.json"), &vectors); err != nil {
+		t.Fatal(err)
+	}
+	counts := map[bool]int{}
+	for _, vector := range vectors {
+		var bundle struct {
+			Bundle
+			Amendments   []string
+			Equivocation string
+		}
+		if err := json.Unmarshal(readVectorFile(t, vector.File), &bundle); err != nil {
+			t.Fatal(err)
+		}
+		// VerifyBundle supports neither field, and takes decoded bytes.
+		if len(bundle.Amendments) > 0 || bundle.Equivocation != "" || vector.Name == "base64-with-padding-bits" {
+			continue
+		}
+		counts[vector.Valid]++
+		if _, _, err := network.VerifyBundle(&bundle.Bundle); (err == nil) != vector.Valid {
+			t.Errorf("%s: error is %v, expected valid %t", vector.Name, err, vector.Valid)
+		}
+	}
+	if counts[true] == 0 || counts[false] == 0 {
+		t.Errorf("checked %d valid and %d invalid bundles, expected some of both", counts[true], counts[false])
+	}
+}

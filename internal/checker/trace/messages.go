@@ -28,8 +28,9 @@ type Error struct {
 	Message string `json:"message"`
 }
 
-// Batch is the request of BatchAppend.
+// Batch is the request of BatchAppend, or one message of StreamAppend.
 type Batch struct {
+	BatchID uint64   `json:"batch_id,omitempty,string"`
 	Records []Record `json:"records"`
 }
 
@@ -39,8 +40,9 @@ type Result struct {
 	Error   *Error   `json:"error"`
 }
 
-// BatchResults is the response of BatchAppend.
+// BatchResults is the response of BatchAppend, or one message of StreamAppend.
 type BatchResults struct {
+	BatchID uint64   `json:"batch_id,omitempty,string"`
 	Results []Result `json:"results"`
 }
 
@@ -157,6 +159,11 @@ type Status struct {
 		CommittedSequence uint64 `json:"committed_sequence,string"`
 		PendingRepairs    uint64 `json:"pending_repairs,string"`
 	} `json:"cluster"`
+	CatchUp struct {
+		Active          bool   `json:"active"`
+		Source          string `json:"source"`
+		RemainingBlocks uint64 `json:"remaining_blocks,string"`
+	} `json:"catch_up"`
 }
 
 // Proposal identifies a proposal by a disclosure of its terms.
@@ -186,4 +193,13 @@ type MemberVerdict struct {
 // Verdicts is the response of ListVerdicts.
 type Verdicts struct {
 	Verdicts []MemberVerdict `json:"verdicts"`
+}
+
+// Export holds the arguments of "lace export": an own Decision, any member's Proposal, or an interval of the own chain.
+type Export struct {
+	Decision      *spec.ID  `json:"decision,omitempty"`
+	Proposal      *Proposal `json:"proposal,omitempty"`
+	FirstSequence uint64    `json:"first_sequence,omitempty"`
+	LastSequence  uint64    `json:"last_sequence,omitempty"`
+	Parts         Parts     `json:"parts"`
 }

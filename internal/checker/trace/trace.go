@@ -28,6 +28,21 @@ type Node struct {
 // String names the node as a devnet does.
 func (n Node) String() string { return fmt.Sprintf("org-%d/node-%d", n.Organization, n.Index) }
 
+// Link is one direction of the mesh connections between two nodes.
+type Link struct {
+	From Node `json:"from"`
+	To   Node `json:"to"`
+}
+
+// Reverse returns the opposite direction.
+func (l Link) Reverse() Link { return Link{From: l.To, To: l.From} }
+
+// IsInternal reports whether both nodes belong to one organization.
+func (l Link) IsInternal() bool { return l.From.Organization == l.To.Organization }
+
+// Exists reports whether a full mesh has this link: it joins siblings, or nodes of equal index.
+func (l Link) Exists() bool { return l.IsInternal() != (l.From.Index == l.To.Index) }
+
 // Methods of events that are not API calls.
 const (
 	MethodSetup     = "setup"      // The first event. Request is a Setup.
@@ -35,9 +50,20 @@ const (
 	MethodStep      = "step"       // Message describes what a fault did to Node.
 	MethodStart     = "start"      // The process of Node is about to start.
 	MethodFailure   = "failure"    // Node exited by itself or did not recover; Message has the details.
+	MethodCut       = "cut"        // The Links in Request are about to be cut or slowed down.
+	MethodHeal      = "heal"       // An earlier cut of the Links in Request has ended.
+	MethodQuorum    = "quorum"     // From Start to End, the fault named in Message left the organization of Node able to append.
+	MethodOverload  = "overload"   // Clients exceeded the limits of Node from Start to End. Response is an Overload.
+	MethodHostStall = "host_stall" // The checker's host stalled from Start to End. Message is StallCPU or StallFsync.
 	MethodLoadEnd   = "load_end"   // Faults and writes have ended. Every reader must reach what precedes this event.
 	MethodScanDisk  = "scan_disk"  // Response is a DiskScan.
 	MethodAuditDone = "audit_done" // The last event.
+)
+
+// The kinds of host stalls.
+const (
+	StallCPU   = "cpu"
+	StallFsync = "fsync"
 )
 
 // CodeTransport is the code of a call without an answer: a timeout or a broken connection.
@@ -47,6 +73,7 @@ const CodeTransport = "transport"
 type Event struct {
 	Method   string          `json:"method"`
 	Node     Node            `json:"node"`
+	GRPC     bool            `json:"grpc,omitempty"`    // The call used gRPC. Request and Response are then the JSON forms of its messages.
 	Session  string          `json:"session,omitempty"` // Calls that pass one cursor along.
 	Start    time.Duration   `json:"start"`             // Monotonic time since the trace began.
 	End      time.Duration   `json:"end"`
@@ -73,6 +100,13 @@ type Setup struct {
 // DiskScan lists the secrets that occur in a node's files. A secret is a salt or the first 32 bytes of terms or a payload.
 type DiskScan struct {
 	Found []spec.Hash `json:"found"`
+}
+
+// Overload is what a node served while clients exceeded its limits.
+type Overload struct {
+	OpenStreamCount       int  `json:"open_stream_count"` // Streams that were open at the same time.
+	RefusedSmallCallCount int  `json:"refused_small_call_count"`
+	IsServed              bool `json:"is_served"` // The calls that needed the resources of stalled ones succeeded.
 }
 
 // Writer appends events to a file. It is safe for concurrent use.
