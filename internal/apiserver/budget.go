@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -39,6 +40,8 @@ type account struct {
 	budget *budget
 	// quotaBytes is how much the call may hold without using a pool.
 	quotaBytes int64
+	// maxWait replaces the budget's, unless it is 0.
+	maxWait time.Duration
 	// evict ends the call with an error. It does not block.
 	evict    func(error)
 	progress *progress
@@ -102,7 +105,7 @@ func (a *account) reserve(ctx context.Context, size int64) (*reservation, error)
 		return granted, nil
 	}
 	b := a.budget
-	waitContext, cancel := context.WithTimeout(ctx, b.maxWait)
+	waitContext, cancel := context.WithTimeout(ctx, cmp.Or(a.maxWait, b.maxWait))
 	defer cancel()
 	go func() {
 		for sleep(waitContext, evictionInterval) == nil {

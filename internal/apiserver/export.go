@@ -18,8 +18,15 @@ import (
 	"github.com/salvora/blocklace/internal/sequencer"
 )
 
-// publicationWait is how long an export waits for an acknowledged own block to be exposed.
-const publicationWait = 2 * time.Second
+const (
+	// publicationWait is how long an export waits for an acknowledged own block to be exposed.
+	publicationWait = 2 * time.Second
+	// exportMemoryWait is how long an export waits for the memory of a page. It exceeds the wait of
+	// other calls, because a refusal at any page discards the whole export.
+	exportMemoryWait = 30 * time.Second
+	// idBytes is the size of a block.ID in memory.
+	idBytes = 48
+)
 
 // exporter streams one bundle. It holds one page of records or one range at a time.
 type exporter struct {
@@ -36,6 +43,7 @@ type exporter struct {
 }
 
 func (s *service) Export(ctx context.Context, request *lacev1.ExportRequest, stream lacev1.LaceServiceExportServerStream) error {
+	getCallMemory(ctx).responses.maxWait = exportMemoryWait
 	e := &exporter{service: s, parts: parseParts(request.GetParts())}
 	e.output = chunkWriter{stream: stream, beforeSend: func() error { return e.logDisclosures(ctx) }}
 	e.detail = fmt.Sprintf("parts %v", e.parts)
@@ -152,9 +160,6 @@ func (e *exporter) writeDecision(ctx context.Context, proposal *lacev1.Proposal)
 	}
 	return e.file.Close()
 }
-
-// idBytes is the size of a block.ID in memory.
-const idBytes = 48
 
 // findDecisionRanges returns the last block of the range of decision, and of each range with a tagged
 // block that references it. A bundle with two blocks at one sequence is invalid, so of a forked chain

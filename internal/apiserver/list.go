@@ -49,18 +49,19 @@ func (s *service) ListBlocks(ctx context.Context, request *lacev1.ListBlocksRequ
 	if err != nil {
 		return nil, err
 	}
-	return buildResponse(ctx, s.selectSlots(request.GetFilter()), func() (*lacev1.ListBlocksResponse, error) {
+	return buildReserved(ctx, s.selectSlots(request.GetFilter()), nil, func() (*lacev1.ListBlocksResponse, int64, error) {
 		source, err := s.newPager(ctx, request.GetFilter(), cursor)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
-		next, err := source.readPage(ctx, limit)
+		size := selectPageSize(ctx, limit)
+		next, err := source.readPage(ctx, size.limit)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		response := &lacev1.ListBlocksResponse{Cursor: s.cursors.Encode(source.Cursor()), HasMore: next.hasMore}
 		response.Blocks, response.Attestations, err = s.describePage(next, request.GetIncludeAttestations())
-		return response, err
+		return response, size.estimateBytes(response, len(next.blocks)), err
 	})
 }
 

@@ -24,6 +24,9 @@ func newPool(size int64) *pool {
 	return &pool{free: semaphore.NewWeighted(size), grantedAt: map[*reservation]time.Time{}}
 }
 
+// hasWaitingCalls relies on a semaphore granting nothing, not even 0 bytes, ahead of its queue.
+func (p *pool) hasWaitingCalls() bool { return !p.free.TryAcquire(0) }
+
 // addReservation records a reservation whose size was acquired from p.free.
 func (p *pool) addReservation(added *reservation) {
 	p.mutex.Lock()

@@ -76,3 +76,27 @@ func buildResponse[T any](ctx context.Context, slots *semaphore.Weighted, build 
 		return response, measureMessage(response), err
 	})
 }
+
+// sampleBlocks is about the most blocks that a small response holds.
+const sampleBlocks = 256
+
+// pageSize is how many blocks a call asks for, and how many it reads.
+type pageSize struct{ requested, limit int }
+
+// selectPageSize reads only a sample if buildReserved would drop a large page. Otherwise the calls
+// that wait for the response budget would occupy the CPU with pages that nobody receives.
+func selectPageSize(ctx context.Context, requested int) pageSize {
+	if responses := &getCallMemory(ctx).responses; responses.getHeldBytes() == 0 && responses.budget.large.hasWaitingCalls() {
+		return pageSize{requested, min(requested, sampleBlocks)}
+	}
+	return pageSize{requested, requested}
+}
+
+// estimateBytes returns the size of a response of blockCount blocks or, if that is a full sample, of the requested page.
+func (p pageSize) estimateBytes(response any, blockCount int) int64 {
+	size := measureMessage(response)
+	if blockCount == p.limit {
+		return size * int64(p.requested) / int64(p.limit)
+	}
+	return size
+}

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/internal/sequencer"
 	"github.com/salvora/blocklace/internal/testnetwork"
 )
 
@@ -146,6 +147,28 @@ func TestStalledWatchesLeaveRoomForSmallReads(t *testing.T) {
 				t.Errorf("watch returned %d blocks, expected 10", len(response.GetBlocks()))
 			}
 		})
+	}
+}
+
+func TestListThatMustWaitReadsOnlyASample(t *testing.T) {
+	f := newFixture(t)
+	limits := f.server.service.limits
+	useBudget(&limits.responses, 1<<20, time.Hour, time.Hour)
+	f.exposeRecords(fakePageRecords, 1)
+	pageLimits := make(chan int, 2)
+	f.sequencer.onList = func(filter sequencer.RecordFilter) { pageLimits <- filter.Limit }
+	holder := &account{budget: limits.responses, progress: &progress{}}
+	testnetwork.Must(holder.tryReserve(1 << 20))
+	for _, expected := range []int{lacev1.MaxPageSize, sampleBlocks} {
+		_, err := f.api.ListBlocks(t.Context(), &lacev1.ListBlocksRequest{Limit: lacev1.MaxPageSize, Filter: &lacev1.Filter{OwnRecords: true}})
+		f.check(err)
+		if actual := <-pageLimits; actual != expected {
+			t.Errorf("list read up to %d blocks, expected %d", actual, expected)
+		}
+		go func() { _, _ = holder.reserve(t.Context(), 1<<20) }() // waits until the test ends
+		for !limits.responses.large.hasWaitingCalls() {
+			time.Sleep(time.Millisecond)
+		}
 	}
 }
 

@@ -103,7 +103,8 @@ func (w *watch) readResponse(ctx context.Context) (*lacev1.WatchBlocksResponse, 
 		}
 	}
 	w.changed = w.Store.Changed()
-	next, err := w.source.readPage(ctx, watchPageSize)
+	pageSize := selectPageSize(ctx, watchPageSize)
+	next, err := w.source.readPage(ctx, pageSize.limit)
 	w.hasMore, w.hasUnsentBlocks = next.hasMore, len(next.blocks) > 0
 	response := &lacev1.WatchBlocksResponse{}
 	if err != nil || !w.hasUnsentBlocks {
@@ -111,7 +112,7 @@ func (w *watch) readResponse(ctx context.Context) (*lacev1.WatchBlocksResponse, 
 	}
 	response.Cursor = w.cursors.Encode(w.source.Cursor())
 	response.Blocks, response.Attestations, err = w.describePage(next, w.request.GetIncludeAttestations())
-	size := measureMessage(response)
+	size := pageSize.estimateBytes(response, len(next.blocks))
 	if next.hasMore {
 		size += backlogReaderBytes
 	}

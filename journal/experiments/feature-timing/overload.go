@@ -97,8 +97,8 @@ func overload(profile client.Profile, own *client.Client) {
 		"waits": func(s lacev1.LaceServiceClient) error {
 			return getError(s.GetBlock(ctx, &lacev1.GetBlockRequest{Id: largeID[:17] + "999999999", Wait: durationpb.New(time.Minute)}))
 		},
-		"exports": func(s lacev1.LaceServiceClient) error { // 64 MiB of payloads
-			return getError(countExportBytes(ctx, s, &lacev1.ExportRequest{FirstSequence: 1, LastSequence: 3000, Parts: &lacev1.Parts{Payload: true}}))
+		"exports": func(s lacev1.LaceServiceClient) error { // 60 MiB of payloads
+			return getError(countExportBytes(ctx, s, &lacev1.ExportRequest{FirstSequence: 1, LastSequence: 15, Parts: &lacev1.Parts{Payload: true}}))
 		},
 	}
 	protocol := connecthttp.WithGRPC()
