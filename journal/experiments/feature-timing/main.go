@@ -2,7 +2,7 @@
 
 // Feature-timing measures a running devnet of at least three organizations.
 //
-//	-mode features    median time of each call, per protocol, at a usual size and at ten times that
+//	-mode features    median time of each call over JSON, gRPC, the Go client and the CLI, at a usual size and at ten times that
 //	-mode visibility  time from an append at organization 1 until all nodes expose it
 //	-mode overload    outcomes of more concurrent calls than organization 0 can take
 package main
@@ -16,7 +16,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -115,91 +114,6 @@ func countExportBytes(ctx context.Context, s lacev1.LaceServiceClient, request *
 			return count, err
 		}
 		count += len(response.GetChunk())
-	}
-}
-
-type call func(lacev1.LaceServiceClient)
-
-func timeFeatures(profile client.Profile, clients []*client.Client) {
-	own, other := clients[0], clients[1]
-	services := []lacev1.LaceServiceClient{dial(profile, false, connecthttp.WithProtoJSON()), dial(profile, true, connecthttp.WithGRPC()), own}
-	propose := func(c *client.Client, size int) *lacev1.Proposal {
-		proposal := must(c.Propose(ctx, &lacev1.AppendRequest{Terms: newPayload(size)}))
-		waitForBlock(own, proposal.GetId())
-		return proposal
-	}
-	const repeatCount = 5
-	for _, feature := range []struct {
-		name    string
-		prepare func(scale int) call // untimed; runs before every call
-	}{
-		{"GetBlock", func(int) call {
-			request := &lacev1.GetBlockRequest{Id: appendRecords(own, 1, 1)[0], IncludeAttestation: true}
-			return func(s lacev1.LaceServiceClient) { must(s.GetBlock(ctx, request)) }
-		}},
-		{"GetContent 64 KiB", func(scale int) call {
-			request := &lacev1.GetContentRequest{Id: appendRecords(own, 1, scale*64<<10)[0]}
-			return func(s lacev1.LaceServiceClient) { must(s.GetContent(ctx, request)) }
-		}},
-		{"Erase 400 IDs", func(scale int) call {
-			request := &lacev1.EraseRequest{Ids: appendRecords(own, scale*400, 1024)}
-			return func(s lacev1.LaceServiceClient) { must(s.Erase(ctx, request)) }
-		}},
-		{"ListBlocks 1,000", func(scale int) call {
-			return func(s lacev1.LaceServiceClient) {
-				if count := len(must(s.ListBlocks(ctx, &lacev1.ListBlocksRequest{Limit: uint32(scale * 1000)})).GetBlocks()); count != scale*1000 {
-					panic("ListBlocks returned " + strconv.Itoa(count) + " blocks")
-				}
-			}
-		}},
-		{"Export 1,000", func(scale int) call {
-			request := &lacev1.ExportRequest{FirstSequence: 1, LastSequence: uint64(scale * 1000)}
-			return func(s lacev1.LaceServiceClient) { must(countExportBytes(ctx, s, request)) }
-		}},
-		{"Disclose 16 KiB", func(scale int) call {
-			request := &lacev1.DiscloseRequest{Id: propose(own, scale*16<<10).GetId(), Parts: &lacev1.Parts{Metadata: true, Terms: true}}
-			return func(s lacev1.LaceServiceClient) { must(s.Disclose(ctx, request)) }
-		}},
-		{"CheckDisclosure 16 KiB", func(scale int) call {
-			request := &lacev1.CheckDisclosureRequest{Disclosure: propose(other, scale*16<<10).GetDisclosure()}
-			return func(s lacev1.LaceServiceClient) { must(s.CheckDisclosure(ctx, request)) }
-		}},
-		{"RecordVerdict 16 KiB", func(scale int) call {
-			request := &lacev1.RecordVerdictRequest{Proposal: propose(other, scale*16<<10), Verdict: lacev1.Verdict_VERDICT_APPROVE}
-			return func(s lacev1.LaceServiceClient) { must(s.RecordVerdict(ctx, request)) }
-		}},
-		{"ListVerdicts 16 KiB", func(scale int) call {
-			request := &lacev1.ListVerdictsRequest{Proposal: propose(other, scale*16<<10)}
-			waitForBlock(own, must(own.Approve(ctx, request.GetProposal().GetDisclosure(), nil)).GetId())
-			return func(s lacev1.LaceServiceClient) { must(s.ListVerdicts(ctx, request)) }
-		}},
-		{"GetWitnesses", func(int) call {
-			request := &lacev1.GetWitnessesRequest{Id: appendRecords(own, 1, 1)[0]}
-			return func(s lacev1.LaceServiceClient) { must(s.GetWitnesses(ctx, request)) }
-		}},
-		{"GetFrontier", func(int) call {
-			return func(s lacev1.LaceServiceClient) { must(s.GetFrontier(ctx, &lacev1.GetFrontierRequest{})) }
-		}},
-		{"GetStatus", func(int) call {
-			return func(s lacev1.LaceServiceClient) { must(s.GetStatus(ctx, &lacev1.GetStatusRequest{})) }
-		}},
-	} {
-		fmt.Print(feature.name)
-		for _, scale := range []int{1, 10} {
-			fmt.Print(" |")
-			for _, service := range services {
-				var times []time.Duration
-				for range repeatCount {
-					timed := feature.prepare(scale)
-					start := time.Now()
-					timed(service)
-					times = append(times, time.Since(start))
-				}
-				slices.Sort(times)
-				fmt.Printf(" %.1f", times[repeatCount/2].Seconds()*1000)
-			}
-		}
-		fmt.Println()
 	}
 }
 
