@@ -96,7 +96,7 @@ func (s *service) GetWitnesses(ctx context.Context, request *lacev1.GetWitnesses
 		return nil, err
 	}
 	_, err = s.waitUntil(ctx, deadline, func() (bool, error) {
-		// A tracker has large buffers until it reaches the end of the log.
+		// A tracker has large buffers while it reads the log.
 		err := runInSlot(ctx, s.limits.querySlots, nil, tracker.Advance)
 		return tracker.CountWitnesses() >= int(request.GetMinCount()), err
 	})

@@ -48,6 +48,7 @@ func TestTrackerMatchesTransitiveClosure(t *testing.T) {
 				trackers[target] = testnetwork.Must(NewTracker(store.Durable(), target, eligible))
 			}
 			for _, tracker := range trackers {
+				tracker.nextCheckBytes = 0 // these logs are shorter than checkIntervalBytes
 				if err := tracker.Advance(); err != nil {
 					t.Fatal(err)
 				}
@@ -69,5 +70,33 @@ func TestTrackerMatchesTransitiveClosure(t *testing.T) {
 	}
 	if witnessCount == 0 {
 		t.Error("no generated block has a witness")
+	}
+}
+
+func TestTrackerReadsOnlyUpToTheLastPossibleWitness(t *testing.T) {
+	network := testnetwork.New(1, 3)
+	creator, offline := network.Members[0].NewChain(), network.Members[1].NewChain()
+	store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: vfs.NewMem(), Directory: "graph", NetworkID: network.ID}))
+	defer store.Close()
+	expose := func(signed *block.HashedRange) block.ID {
+		if err := testgraph.Store(store, [][]*block.HashedRange{{signed}}, time.Unix(1, 0)); err != nil {
+			t.Fatal(err)
+		}
+		return signed.LastID()
+	}
+	target := expose(creator.Extend(1))
+	expose(offline.Extend(1))
+	for range 100 {
+		expose(creator.Extend(1000))
+	}
+	// Member 2 has no block at all.
+	tracker := testnetwork.Must(NewTracker(store.Durable(), target, []block.MemberID{network.Members[0].ID, network.Members[1].ID, network.Members[2].ID}))
+	if err := tracker.Advance(); err != nil || tracker.scannedBytes > 256<<10 {
+		t.Errorf("tracker read %d bytes with error %v, expected at most 256 KiB", tracker.scannedBytes, err)
+	}
+	offline.AppendHeader(block.Header{Empty: true, Pointers: []block.Pointer{{ID: creator.Head(), Kind: block.PointerTip}}})
+	expose(offline.Publish())
+	if err := tracker.Advance(); err != nil || tracker.CountWitnesses() != 1 {
+		t.Errorf("block has %d witnesses with error %v after a member returned, expected 1", tracker.CountWitnesses(), err)
 	}
 }
