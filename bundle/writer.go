@@ -83,7 +83,7 @@ func (w *Writer) writeElement(target list, element any) error {
 		prefix = fmt.Sprintf("\n  ],\n  %q: [", listNames[target])
 	}
 	w.current = target
-	encoding, err := json.MarshalIndent(element, indentation, "  ")
+	encoding, err := json.Marshal(element) // indenting would take most of the time
 	if err == nil {
 		_, err = io.WriteString(w.destination, prefix+"\n"+indentation)
 	}

@@ -67,6 +67,10 @@ func (c jsonCodec) UnmarshalRead(ctx context.Context, source io.Reader, message 
 
 func (c jsonCodec) MarshalWrite(ctx context.Context, destination io.Writer, message any) error {
 	defer shrinkBuffer(destination)
+	buffer, isBuffer := destination.(*bytes.Buffer)
+	if page, isPage := message.(blockPage); isPage && isBuffer {
+		return writePageJSON(buffer, c.MarshalOptions, page)
+	}
 	return c.JSONCodec.MarshalWrite(ctx, destination, message)
 }
 
