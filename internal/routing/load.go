@@ -13,8 +13,9 @@ const (
 	loadInterval     = time.Second
 	// backlogMemory is how long a node counts as behind its own receive queues.
 	backlogMemory = 200 * time.Millisecond
-	// maxRepairDeferral limits the deferral while a sibling's backlog lasts.
-	maxRepairDeferral = 2 * time.Second
+	// A slow node adds allowancePerDelay times its own delay to its neighbors' deadlines.
+	allowancePerDelay = 4
+	maxAllowance      = 2 * time.Second
 )
 
 // load is what a table knows about the mesh's block rate and the node's own backlog.
@@ -62,8 +63,11 @@ func (t *Table) measureLoad(now time.Time) {
 // RecordBacklog reports that the node has left a sibling's messages unread.
 func (t *Table) RecordBacklog(now time.Time) { t.load.backlogAt = now }
 
-// isRepairDeferred reports that a claim's blocks are probably in this node's own receive queues.
-// Asking for them again would add to the work that it cannot keep up with.
-func (t *Table) isRepairDeferred(claimAge time.Duration, now time.Time) bool {
-	return claimAge < maxRepairDeferral && now.Sub(t.load.backlogAt).Abs() < backlogMemory
+// getAllowance returns what the node adds to each deadline of its neighbors. What a slow
+// node misses is mostly in its own queues, and a second copy would slow it further.
+func (t *Table) getAllowance(now time.Time) time.Duration {
+	if now.Sub(t.load.backlogAt).Abs() < backlogMemory {
+		return maxAllowance
+	}
+	return min(time.Duration(allowancePerDelay*t.ownDelay)*time.Millisecond, maxAllowance)
 }

@@ -16,13 +16,15 @@ func TestOwnBacklogDefersRepairsForALimitedTime(t *testing.T) {
 			f.advance(backlogMemory / 2)
 		}
 	}
-	advanceWithBacklog(maxRepairDeferral - backlogMemory)
+	advanceWithBacklog(maxAllowance - backlogMemory)
 	if f.expectSubscriptions("parent"); other.IsStalled(f.now) {
 		t.Error("the neighbor counts as stalled while the node has unread messages")
 	}
-	advanceWithBacklog(2 * backlogMemory)
-	if f.RepairCount == 0 || !other.IsStalled(f.now) {
-		t.Errorf("%d repairs and IsStalled %t after the longest deferral, expected a repair and a stall", f.RepairCount, other.IsStalled(f.now))
+	if advanceWithBacklog(2 * backlogMemory); f.RepairCount == 0 {
+		t.Error("no repair has started after the allowance and RepairDelay")
+	}
+	if advanceWithBacklog(stallDelay); !other.IsStalled(f.now) {
+		t.Error("the neighbor does not count as stalled after the allowance and stallDelay")
 	}
 }
 

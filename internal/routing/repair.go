@@ -47,13 +47,6 @@ func (n *Neighbor) IsStalled(now time.Time) bool { return now.Sub(n.stalledAt) <
 // HasDeadlines reports whether Repair has work to do in the near future.
 func (t *Table) HasDeadlines() bool { return len(t.claims)+len(t.trialCreators) > 0 }
 
-// getAllowance returns what a slow node adds to each deadline of its neighbors. What
-// it misses is mostly in its own queues, and a second copy would slow it further.
-func (t *Table) getAllowance() time.Duration {
-	const allowancePerDelay, maxAllowance = 4, 2 * time.Second
-	return min(time.Duration(allowancePerDelay*t.ownDelay)*time.Millisecond, maxAllowance)
-}
-
 // Repair ends overdue trials and subscribes at neighbors that stay ahead.
 func (t *Table) Repair(now time.Time) {
 	t.expireTrials(now)
@@ -71,8 +64,8 @@ func (t *Table) Repair(now time.Time) {
 		t.claims = append(t.claims, open)
 
 		canServeLive := neighbor.canServeLive(open.creator)
-		age := now.Sub(open.openedAt) - t.getAllowance()
-		if t.isRepairDeferred(age, now) {
+		age := now.Sub(open.openedAt) - t.getAllowance(now)
+		if age < 0 {
 			continue
 		}
 		if !canServeLive || age >= stallDelay+neighbor.link.RoundTrip() {
@@ -82,7 +75,7 @@ func (t *Table) Repair(now time.Time) {
 		// what it has advertised is normally already in flight.
 		isInterrupted := !creator.lastFreshAt.IsZero() && now.Sub(creator.lastFreshAt) >= interruptionPeriod ||
 			creator.parent != nil && now.Sub(creator.parent.heardAt) >= silencePeriod
-		isDue := age >= trialTimeout || neighbor != creator.parent && (age >= RepairDelay || isInterrupted && age >= 0)
+		isDue := age >= trialTimeout || neighbor != creator.parent && (age >= RepairDelay || isInterrupted)
 		if canServeLive && isDue && creator.received < open.target && !creator.trial.isRepair && !route.isBackingOff(now, repairBackoff) {
 			t.startTrial(open.creator, trial{neighbor: neighbor, isRepair: true})
 			t.setTrialTarget(open.creator, open.target, now)

@@ -61,7 +61,7 @@ func (t *Table) startTrial(index int, started trial) {
 
 func (t *Table) setTrialTarget(index int, target uint64, now time.Time) {
 	running := &t.creators[index].trial
-	running.target, running.deadline = target, now.Add(running.neighbor.link.RoundTrip()+trialTimeout+t.getAllowance())
+	running.target, running.deadline = target, now.Add(running.neighbor.link.RoundTrip()+trialTimeout+t.getAllowance(now))
 	if !slices.Contains(t.trialCreators, index) {
 		t.trialCreators = append(t.trialCreators, index)
 	}
