@@ -60,13 +60,13 @@ func (r *Replica) updateRecovery() {
 	if r.recovery.waitingFor = ""; r.IsRecovered() {
 		return
 	}
-	if r.recovery.waitingFor = r.findRecoveryObstacle(); r.recovery.waitingFor == "" {
+	if r.recovery.waitingFor = r.describeRecoveryWait(); r.recovery.waitingFor == "" {
 		r.isRecovered.Store(true)
 		r.options.Logger.Info("the graph is recovered")
 	}
 }
 
-func (r *Replica) findRecoveryObstacle() string {
+func (r *Replica) describeRecoveryWait() string {
 	durable := r.options.Store.Durable()
 	for nodeIndex, target := range r.recovery.targets {
 		if nodeIndex == r.options.Self.NodeIndex {

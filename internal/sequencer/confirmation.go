@@ -163,7 +163,7 @@ func (s *Sequencer) mayHaveUnknownPeers() bool {
 	return s.confirmation.isRestored || s.chain.Head().Sequence > 0 && slices.ContainsFunc(graph.Roster().Members(), isPossiblePeer)
 }
 
-func (s *Sequencer) findConfirmationObstacle() string {
+func (s *Sequencer) describeConfirmationWait() string {
 	if s.isLeader() && s.confirmation.waitingFor != "" {
 		return s.confirmation.waitingFor
 	}

@@ -104,11 +104,15 @@ func (s *Sequencer) handleRaftMessage(peer *sibling, body *binenc.Reader) {
 		}
 		s.recordLeaderContact(isCurrent, peer)
 		s.reportDelay(peer)
-	case raftpb.MsgHeartbeatResp:
-		if peer.follower.isProbeDue = true; s.isLeader() {
+	case raftpb.MsgHeartbeatResp, raftpb.MsgAppResp:
+		peer.follower.isProbeDue = peer.follower.isProbeDue || message.GetType() == raftpb.MsgHeartbeatResp
+		if s.isLeader() {
 			s.election.silentTicks = 0
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if message.GetFrom() == s.consensus.leader && message.GetTerm() > s.consensus.term {
+			s.handleLeaderLoss()
+		}
 		if !s.mayVoteFor(raftlog.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}) {
 			return
 		}

@@ -89,7 +89,9 @@ func (s *Sequencer) tickElection() {
 	if s.isLeader() {
 		s.election.ticksUntilCampaign = campaignTicks
 		s.consensus.node.Tick()
-		if s.getWriteTicks() >= hangingWriteTicks {
+		if s.election.silentTicks >= quorumTicks {
+			s.stepDown()
+		} else if s.getWriteTicks() >= hangingWriteTicks {
 			s.transferLeadership(s.log.Durable().Index+1, "its fsync hangs")
 		}
 		return
@@ -101,8 +103,19 @@ func (s *Sequencer) tickElection() {
 	}
 }
 
-// handleLeaderDisconnect starts an election at once: a closed link usually means a dead process.
-func (s *Sequencer) handleLeaderDisconnect() {
+// stepDown ends the leadership of a node that hears no follower. The library checks its quorum
+// once per quorumTicks, so by itself it takes up to twice as long. The campaign tells
+// followers that still hear this node to elect another.
+func (s *Sequencer) stepDown() {
+	for s.consensus.node.BasicStatus().RaftState == raft.StateLeader {
+		s.consensus.node.Tick()
+	}
+	s.startCampaign()
+}
+
+// handleLeaderLoss starts an election at once, after the leader's link has closed, which
+// usually means a dead process, or after the leader has stepped down.
+func (s *Sequencer) handleLeaderLoss() {
 	rank, term := s.getSuccessorRank(int(s.consensus.leader)-1), s.consensus.term
 	s.forgetLeader()
 	s.options.Loop.PostAfter(disconnectDelay*time.Duration(1+4*rank), s.bind(func() {

@@ -132,7 +132,7 @@ func (s *Sequencer) dropLink(peer *sibling) {
 	}
 	s.consensus.node.ReportUnreachable(getRaftID(peer.nodeIndex))
 	if s.consensus.role == raft.StateFollower && s.consensus.leader == getRaftID(peer.nodeIndex) {
-		s.handleLeaderDisconnect()
+		s.handleLeaderLoss()
 	}
 }
 

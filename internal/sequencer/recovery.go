@@ -136,7 +136,7 @@ func (s *Sequencer) advanceRecovery() {
 	}
 }
 
-func (s *Sequencer) findRecoveryObstacle() string {
+func (s *Sequencer) describeRecoveryWait() string {
 	if s.consensus.node == nil {
 		return fmt.Sprintf("an answer from node %d, because this node cannot tell whether its disk was rolled back", s.findSilentSibling().nodeIndex)
 	}

@@ -28,7 +28,7 @@ func (s *Sequencer) updateStatus() {
 	key := s.chain.GetSigningKey(head.Sequence)
 	status := Status{
 		Role: s.getRole(), LeaderIndex: int(s.consensus.leader) - 1, Term: s.consensus.term, Head: head,
-		SigningKey: key.Key, SigningKeySequence: key.FirstSequence, WaitingFor: s.findObstacle(), Alarm: s.confirmation.alarm,
+		SigningKey: key.Key, SigningKeySequence: key.FirstSequence, WaitingFor: s.describeWait(), Alarm: s.confirmation.alarm,
 		PendingErasures: s.log.PendingOverwriteCount(), PendingRepairs: len(s.repairs.pending), Counters: s.counters,
 	}
 	s.statusMutex.Lock()
@@ -49,13 +49,13 @@ func (s *Sequencer) getRole() Role {
 	}
 }
 
-// findObstacle says why the node refuses requests, or returns "".
-func (s *Sequencer) findObstacle() string {
+// describeWait says why the node refuses requests, or returns "".
+func (s *Sequencer) describeWait() string {
 	switch {
 	case s.confirmation.alarm != "":
 		return "an operator, because signing has stopped: " + s.confirmation.alarm
 	case !s.recovery.isComplete:
-		return s.findRecoveryObstacle()
+		return s.describeRecoveryWait()
 	case s.consensus.leader == raft.None && s.needsBootstrap():
 		return "a node with the bootstrap setting, because all three own chains are empty"
 	case s.consensus.leader == raft.None && !s.consensus.isCaughtUp || s.election.silentTicks >= maxSilentTicks:
@@ -63,7 +63,7 @@ func (s *Sequencer) findObstacle() string {
 	case !s.consensus.isCaughtUp:
 		return "the application of the committed log"
 	case !s.confirmation.isConfirmed:
-		return s.findConfirmationObstacle()
+		return s.describeConfirmationWait()
 	case s.getWriteTicks() >= maxWriteTicks:
 		return "an fsync of the own chain's log that has not returned"
 	default:
@@ -76,8 +76,8 @@ func (s *Sequencer) checkReady() error {
 	if s.confirmation.alarm != "" {
 		return fmt.Errorf("%w: %s", ErrSigningStopped, s.confirmation.alarm)
 	}
-	if obstacle := s.findObstacle(); obstacle != "" {
-		return newUnavailableError(obstacle)
+	if waitingFor := s.describeWait(); waitingFor != "" {
+		return newUnavailableError(waitingFor)
 	}
 	return nil
 }
