@@ -90,7 +90,7 @@ func (s *Store) commitGroup(group []*block.HashedRange, headers []recordHeader, 
 	s.ends[committedLevel] = position{active.number, active.size}
 }
 
-// rotateSegment starts the next segment. Sync seals the previous one.
+// rotateSegment starts the next segment. SyncMetadata seals the previous one.
 func (s *Store) rotateSegment() error {
 	if err := s.Flush(); err != nil {
 		return err

@@ -13,7 +13,7 @@ const cachedBulkSegments = 3
 // recyclePageCache lets a backlog's writes reuse the pages of its earlier segments.
 // Otherwise they displace the cached files of the whole machine, and on a virtual
 // machine each page that is new to the guest costs a fault in the host. See
-// journal/catch-up-pipeline.md. The caller holds syncMu.
+// journal/catch-up-pipeline.md. The caller holds sealMu.
 func (s *Store) recyclePageCache(sealed *segment) {
 	if !sealed.hasBulkGroup {
 		return

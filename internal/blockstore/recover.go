@@ -106,7 +106,7 @@ func (s *Store) recoverSegment(number uint32, existing []fileID) error {
 		return s.sealSegment(recovered)
 	}
 	recovered.journalSize = int64(len(replayed.journalData))
-	recovered.syncedJournalSize = recovered.journalSize
+	recovered.queuedJournalSize = recovered.journalSize
 	if recovered.log, err = s.files.openForWriting(logID); err == nil {
 		recovered.journal, err = s.files.openForWriting(journalID)
 	}
@@ -184,6 +184,8 @@ func (s *Store) abandonLog(at position) error {
 // segment and the checkpoints from there on, so that the next Open ends the log
 // before the record.
 func (s *Store) truncateAtReopen(at position, reason string) error {
+	s.sealMu.Lock()
+	defer s.sealMu.Unlock()
 	s.syncMu.Lock()
 	defer s.syncMu.Unlock()
 	if err := s.Err(); err != nil {

@@ -75,14 +75,15 @@ type segment struct {
 	isSealed     bool // the index file exists
 	hasBulkGroup bool
 
-	// log is created by the first Flush and closed by Sync after the last.
+	// log is created by the first Flush and closed when the segment is sealed.
 	log vfs.File
 	// logFileSize includes the zeros after the records. The writer owns it.
 	logFileSize int64
 
-	// Guarded by Store.syncMu.
-	journal                        vfs.File
-	journalSize, syncedJournalSize int64
+	// Guarded by Store.syncMu. SyncMetadata uses journal once the segment is queued for it.
+	journal vfs.File
+	// queuedJournalSize is how much of the journal is synced or queued for SyncMetadata.
+	journalSize, queuedJournalSize int64
 }
 
 // segmentEnding is the state of the graph at the end of a segment.
@@ -160,13 +161,12 @@ func (s *segment) addForkEntries(d *descriptor, location extent) {
 }
 
 func (s *segment) syncJournal() error {
-	if s.journal == nil || s.syncedJournalSize == s.journalSize {
+	if s.journal == nil {
 		return nil
 	}
 	if err := s.journal.SyncData(); err != nil {
 		return fmt.Errorf("sync %s: %w", fileID{s.number, journalFile}, err)
 	}
-	s.syncedJournalSize = s.journalSize
 	return nil
 }
 

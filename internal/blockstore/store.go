@@ -73,20 +73,22 @@ type Store struct {
 	segmentBytes int64
 	logger       *slog.Logger
 
-	// Locks are taken in this order: rebuildMu, syncMu, mu. No I/O runs under mu.
+	// Locks are taken in this order: rebuildMu, sealMu, syncMu, mu. No I/O runs under mu.
 	rebuildMu sync.Mutex
+	sealMu    sync.Mutex
 	syncMu    sync.Mutex
 	mu        sync.RWMutex
 
 	// Guarded by mu. Only the writer changes the committed state, so it reads
 	// that state without the lock.
-	graph    *graph
-	recent   []*segment // consecutive segments indexed in memory; the last is active
-	hashes   hashRing
-	buffer   []byte // the end of the active segment, not yet flushed
-	ends     [levelCount]position
-	versions [levelCount]Version
-	unsynced syncWork
+	graph       *graph
+	recent      []*segment // consecutive segments indexed in memory; the last is active
+	hashes      hashRing
+	buffer      []byte // the end of the active segment, not yet flushed
+	ends        [levelCount]position
+	versions    [levelCount]Version
+	unsynced    syncWork
+	dueMetadata []metadataWork // oldest first
 	// appendedBytes and syncedBytes count log bytes since Open.
 	appendedBytes, syncedBytes int64
 	changed                    chan struct{}
@@ -99,7 +101,7 @@ type Store struct {
 	journalBuffer []byte
 	dirtyBranches []*branch
 
-	// cachedBulk lists the sealed segments of backlogs that are still cached. Guarded by syncMu.
+	// cachedBulk lists the sealed segments of backlogs that are still cached. Guarded by sealMu.
 	cachedBulk []uint32
 
 	scrubMu       sync.Mutex
@@ -152,6 +154,8 @@ func (s *Store) Close() error {
 	}
 	s.rebuildMu.Lock()
 	defer s.rebuildMu.Unlock()
+	s.sealMu.Lock()
+	defer s.sealMu.Unlock()
 	s.syncMu.Lock()
 	defer s.syncMu.Unlock()
 	if s.Err() == nil {

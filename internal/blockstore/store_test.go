@@ -193,6 +193,7 @@ func TestReadersSyncAndScrubRunBesideTheWriter(t *testing.T) {
 		})
 	}
 	runUntilDurable(store.Sync)
+	runUntilDurable(store.SyncMetadata)
 	runUntilDurable(func() error { return store.Scrub(5000) })
 	for _, view := range []View{store.Committed(), store.Durable()} {
 		scanner, index := must(view.Scan(nil)), 0

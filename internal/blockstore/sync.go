@@ -2,11 +2,6 @@ package blockstore
 
 import "fmt"
 
-// journalSyncBytes is how much of the journal may be unsynced. Losing that part
-// loses no block, only the ability to repair its records, and syncing it with
-// every batch would double the number of fsync calls.
-const journalSyncBytes = 256 << 10
-
 // syncWork is what Flush has written and Sync has yet to make durable.
 type syncWork struct {
 	segments      []segmentWork
@@ -35,10 +30,27 @@ func (w *syncWork) addSegment(flushed *segment, descriptors []byte) {
 	last.isEnded = flushed.ending != nil
 }
 
-// Sync makes the flushed groups durable, advances Durable and seals full
-// segments. After an error the store has failed for good: the kernel may have
-// dropped the unwritten pages, so a later fsync would prove nothing.
+// Sync is SyncLog followed by SyncMetadata.
 func (s *Store) Sync() error {
+	if _, err := s.SyncLog(); err != nil {
+		return err
+	}
+	return s.SyncMetadata()
+}
+
+// SyncLog makes the flushed groups durable and advances Durable. It reports whether
+// SyncMetadata has work. After an error the store has failed for good: the kernel
+// may have dropped the unwritten pages, so a later fsync would prove nothing.
+func (s *Store) SyncLog() (isMetadataDue bool, err error) {
+	dueCount, err := s.syncFlushedGroups()
+	if dueCount > maxDueMetadataCount {
+		return false, s.SyncMetadata()
+	}
+	return dueCount > 0, err
+}
+
+// syncFlushedGroups returns the length of dueMetadata.
+func (s *Store) syncFlushedGroups() (dueCount int, err error) {
 	s.syncMu.Lock()
 	defer s.syncMu.Unlock()
 	s.mu.Lock()
@@ -46,26 +58,15 @@ func (s *Store) Sync() error {
 	s.unsynced = syncWork{}
 	s.mu.Unlock()
 	if failure != nil || len(work.segments) == 0 {
-		return failure
+		return 0, failure
 	}
 	for _, item := range work.segments {
 		if err := s.syncSegment(item); err != nil {
-			return s.recordFailure(err)
+			return 0, s.recordFailure(err)
 		}
 	}
 	s.advanceDurable(&work)
-	for _, item := range work.segments {
-		var err error
-		if item.isEnded {
-			err = s.sealSegment(item.segment)
-		} else if item.segment.journalSize-item.segment.syncedJournalSize >= journalSyncBytes {
-			err = item.segment.syncJournal()
-		}
-		if err != nil {
-			return s.recordFailure(err)
-		}
-	}
-	return nil
+	return s.queueMetadata(work.segments), nil
 }
 
 // syncSegment syncs the log and only then writes the descriptors, so a
@@ -105,24 +106,4 @@ func (s *Store) advanceDurable(work *syncWork) {
 	s.ends[durableLevel], s.syncedBytes = work.end, work.appendedBytes
 	close(s.changed)
 	s.changed = make(chan struct{})
-}
-
-// sealSegment writes the index of a segment whose log is complete and durable.
-// The directory is not synced, because Open rewrites an index that is lost.
-func (s *Store) sealSegment(ended *segment) error {
-	if err := ended.syncJournal(); err != nil {
-		return err
-	}
-	if err := ended.closeFiles(); err != nil {
-		return fmt.Errorf("close segment %d: %w", ended.number, err)
-	}
-	if err := s.files.replace(fileID{ended.number, indexFile}, s.encodeIndex(ended)); err != nil {
-		return err
-	}
-	s.recyclePageCache(ended)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	ended.isSealed = true
-	s.dropSealedSegments()
-	return nil
 }

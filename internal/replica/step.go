@@ -230,31 +230,6 @@ func (r *Replica) advertise(recipient *connection, now time.Time) {
 	}
 }
 
-// startSync writes the step's groups and starts an fsync unless one is running.
-func (r *Replica) startSync() {
-	if !r.hasUnsyncedBlocks {
-		return
-	}
-	if err := r.options.Store.Flush(); err != nil {
-		r.fail(err)
-		return
-	}
-	if r.isSyncing {
-		return
-	}
-	r.isSyncing, r.hasUnsyncedBlocks = true, false
-	var err error
-	r.options.Loop.Offload(func() { err = r.options.Store.Sync() }, func() {
-		r.isSyncing, r.hasChanged = false, true
-		r.counters.Syncs++
-		if err != nil {
-			r.fail(err)
-		} else if r.hasUnsyncedBlocks {
-			r.trigger.Fire()
-		}
-	})
-}
-
 // routingStore adapts a view to routing.Store.
 type routingStore struct{ blockstore.View }
 

@@ -1,0 +1,73 @@
+package blockstore
+
+import "fmt"
+
+const (
+	// journalSyncBytes is how much of the journal may be unsynced. Losing that part
+	// loses no block, only the ability to repair its records, and syncing it with
+	// every batch would double the number of fsync calls.
+	journalSyncBytes = 256 << 10
+	// maxDueMetadataCount bounds how far SyncMetadata may fall behind SyncLog, and so
+	// the memory of unsealed segments and the log that Open replays.
+	maxDueMetadataCount = 4
+)
+
+// metadataWork is a journal to sync and, if isEnded, its segment to seal.
+type metadataWork struct {
+	segment *segment
+	isEnded bool
+}
+
+// queueMetadata returns the length of dueMetadata. The caller holds syncMu.
+func (s *Store) queueMetadata(synced []segmentWork) (dueCount int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, item := range synced {
+		if target := item.segment; item.isEnded || target.journalSize-target.queuedJournalSize >= journalSyncBytes {
+			target.queuedJournalSize = target.journalSize
+			s.dueMetadata = append(s.dueMetadata, metadataWork{target, item.isEnded})
+		}
+	}
+	return len(s.dueMetadata)
+}
+
+// SyncMetadata syncs the journals that are due and seals the full segments. No
+// block waits for it, so it runs beside SyncLog. An error fails the store.
+func (s *Store) SyncMetadata() error {
+	s.sealMu.Lock()
+	defer s.sealMu.Unlock()
+	s.mu.Lock()
+	work, failure := s.dueMetadata, s.failure
+	s.dueMetadata = nil
+	s.mu.Unlock()
+	if failure != nil {
+		return failure
+	}
+	for _, item := range work {
+		err := item.segment.syncJournal()
+		if err == nil && item.isEnded {
+			err = s.sealSegment(item.segment)
+		}
+		if err != nil {
+			return s.recordFailure(err)
+		}
+	}
+	return nil
+}
+
+// sealSegment writes the index of a segment whose log and journal are complete and
+// durable. The directory is not synced, because Open rewrites an index that is lost.
+func (s *Store) sealSegment(ended *segment) error {
+	if err := ended.closeFiles(); err != nil {
+		return fmt.Errorf("close segment %d: %w", ended.number, err)
+	}
+	if err := s.files.replace(fileID{ended.number, indexFile}, s.encodeIndex(ended)); err != nil {
+		return err
+	}
+	s.recyclePageCache(ended)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ended.isSealed = true
+	s.dropSealedSegments()
+	return nil
+}
