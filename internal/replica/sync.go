@@ -2,7 +2,7 @@ package replica
 
 // startSync writes the step's groups and starts an fsync unless one is running.
 func (r *Replica) startSync() {
-	if !r.hasUnsyncedBlocks {
+	if !r.hasUnsyncedBlocks || r.hasFailed {
 		return
 	}
 	if err := r.options.Store.Flush(); err != nil {
@@ -25,9 +25,8 @@ func (r *Replica) startSync() {
 		if isMetadataDue {
 			r.startMetadataSync()
 		}
-		if r.hasUnsyncedBlocks {
-			r.trigger.Fire()
-		}
+		// A step that ended meanwhile must not wait for the next, which is long on a saturated core.
+		r.startSync()
 	})
 }
 
