@@ -93,6 +93,7 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&local.OrganizationCount, "organizations", 4, "number of organizations")
 	flags.IntVar(&local.FirstPort, "first-port", 0, "first of the devnet's consecutive ports (default: any free ports)")
 	flags.IntVar(&local.BacklogSize, "backlog", 100_000, "blocks that an organization misses in the fault kill-in-catch-up")
+	flags.DurationVar(&options.MaxAppendGap, "max-append-gap", 2*time.Second, "longest time for which an organization with a quorum may acknowledge no new record")
 	flags.StringSliceVar(&local.Faults, "faults", faults.ListNames(), "faults to inject; the load lasts until each was injected")
 	return command
 }

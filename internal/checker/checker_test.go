@@ -44,7 +44,10 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		// Other tests take any free port below 32,000, including that of a stopped node, and the kernel any from 32,768.
 		FirstPort: 32000 + 18*rand.N(42),
 	}
-	options := Options{Binary: filepath.Join(directory, "lace"), TracePath: filepath.Join(directory, "trace.jsonl.zst"), Seed: 1, Rate: 40, RecoveryTimeout: time.Minute}
+	options := Options{
+		Binary: filepath.Join(directory, "lace"), TracePath: filepath.Join(directory, "trace.jsonl.zst"), Seed: 1, Rate: 40, RecoveryTimeout: time.Minute,
+		MaxAppendGap: 10 * time.Second, // Other tests share the machine.
+	}
 	if output, err := exec.Command("go", "build", "-o", options.Binary, modulePath+"/cmd/lace").CombinedOutput(); err != nil {
 		t.Fatalf("build lace: %v\n%s", err, output)
 	}

@@ -21,6 +21,7 @@ type Options struct {
 	Seed            uint64
 	Rate            float64 // Appends per second of an average organization.
 	Duration        time.Duration
+	MaxAppendGap    time.Duration // As in trace.Setup.
 	RecoveryTimeout time.Duration // The time in which nodes must be ready, and converge, after a fault.
 }
 
@@ -94,7 +95,9 @@ func runWorkload(ctx context.Context, options Options, network External, writer 
 		return nil, err
 	}
 	defer client.Close()
-	setup := trace.Setup{Genesis: genesis, Kind: "check-" + rand.Text()[:8], Exclusive: isExclusive, Partitioned: network.Partitioned}
+	setup := trace.Setup{
+		Genesis: genesis, Kind: "check-" + rand.Text()[:8], Exclusive: isExclusive, Partitioned: network.Partitioned, MaxAppendGap: options.MaxAppendGap,
+	}
 	for _, node := range client.ListNodes() {
 		status, err := client.WaitUntilReady(ctx, node, options.RecoveryTimeout)
 		if err != nil {

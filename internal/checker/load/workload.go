@@ -61,7 +61,10 @@ func Start(ctx context.Context, client *Client, setup trace.Setup, seed uint64, 
 			repeat(organization, time.Duration(writersPerOrganization*meanRecordsPerOperation/(rate*share)*float64(time.Second)), (*actor).appendRecords)
 		}
 		for index := range trace.NodesPerOrganization {
-			repeat(organization, 300*time.Millisecond, func(a *actor, ctx context.Context) { a.appendAtNode(ctx, index, 32) })
+			repeat(organization, 0, func(a *actor, ctx context.Context) {
+				a.appendAtNode(ctx, index, 32)
+				Sleep(ctx, 200*time.Millisecond) // A random interval would add to the measured gaps between appends.
+			})
 		}
 		for range 3 {
 			repeat(organization, 40*time.Millisecond, (*actor).readRecord)

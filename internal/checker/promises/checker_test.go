@@ -272,7 +272,7 @@ var doctoredTraces = []struct {
 	{Availability, "CPU 1ms, fsync 0s", func(f *fixture) {
 		start := f.events[len(f.events)-1].End
 		f.insert(trace.Event{Method: trace.MethodHostStall, Message: trace.StallCPU}, 0)
-		f.insert(trace.Event{Method: trace.MethodQuorum}, appendGapBound)
+		f.insert(trace.Event{Method: trace.MethodQuorum}, 2*time.Second)
 		f.findLast(trace.MethodQuorum, "").Start = start
 	}},
 	{Convergence, "expected at least", editListing(func(page *trace.Page) { page.Blocks = page.Blocks[:1] })},

@@ -8,9 +8,6 @@ import (
 	"github.com/salvora/blocklace/internal/checker/trace"
 )
 
-// appendGapBound is the longest time for which an organization with a quorum may acknowledge no new record.
-const appendGapBound = 10 * time.Second
-
 type networkState struct {
 	cutCounts map[trace.Link]int
 	// separatedAt holds the last time at which no path joined two nodes, which need not be neighbors.
@@ -64,7 +61,7 @@ func (c *checker) addQuorum(event trace.Event) {
 	previous := event.Start
 	for _, next := range append(times[first:len(times):len(times)], event.End) {
 		c.report.MaxAppendGap = max(c.report.MaxAppendGap, next-previous)
-		c.assert(Availability, next-previous <= appendGapBound, "org-%d acknowledged no new record from %.3f s to %.3f s during %s; %s",
+		c.assert(Availability, next-previous <= c.setup.MaxAppendGap, "org-%d acknowledged no new record from %.3f s to %.3f s during %s; %s",
 			event.Node.Organization, previous.Seconds(), next.Seconds(), event.Message, hostStalls{c, previous, next})
 		previous = next
 	}

@@ -95,6 +95,8 @@ type Setup struct {
 	Exclusive bool `json:"exclusive"`
 	// Partitioned means that nodes which answer may be cut off from each other, so that P3's premise is unknown.
 	Partitioned bool `json:"partitioned"`
+	// MaxAppendGap is the longest time for which an organization with a quorum may acknowledge no new record.
+	MaxAppendGap time.Duration `json:"max_append_gap"`
 }
 
 // DiskScan lists the secrets that occur in a node's files. A secret is a salt or the first 32 bytes of terms or a payload.
