@@ -22,6 +22,7 @@ var (
 	loads           = flag.String("loads", "batches", "the mode overload's concurrent loads: batches, streams, watches, lists, contents, waits, exports")
 	connectionCount = flag.Int("connections", 512, "connections per load, all to node 0")
 	callerCount     = flag.Int("callers", 1, "concurrent callers per connection")
+	batchRecords    = flag.Int("batch-records", 1000, "records of 1 KiB per batch of the loads batches and streams")
 	usesJSON        = flag.Bool("json", false, "overload with JSON instead of gRPC")
 )
 
@@ -42,7 +43,7 @@ func (o *outcomes) record(load string, err error) {
 
 // overload runs the loads while a well-behaved client appends ten records a second.
 func overload(profile client.Profile, own *client.Client) {
-	results, batch := &outcomes{counts: map[string]int{}}, newBatch(1000, 1024)
+	results, batch := &outcomes{counts: map[string]int{}}, newBatch(*batchRecords, 1024)
 	var largeID string
 	for range 15 {
 		largeID = appendRecords(own, 1, lacev1.MaxPayloadBytes)[0]
