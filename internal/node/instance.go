@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"github.com/salvora/blocklace/internal/apiserver"
@@ -67,7 +66,7 @@ func (i *instance) openCore() (err error) {
 		UpdatePeers: i.updatePeers, OnFailure: i.reportFailure,
 		ReplicaRandom: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		FlushInterval: n.config.Mesh.FlushInterval.Duration, RedundantEntry: n.config.Mesh.RedundantEntry,
-		PackJobLimit: runtime.GOMAXPROCS(0) * 3 / 4,
+		PackJobLimit: coreCount * 3 / 4,
 		Bootstrap:    i.isBootstrap, IsRestored: i.isRestored, PublishInterval: n.config.Signing.PublishInterval.Duration,
 	})
 	return err
