@@ -136,3 +136,53 @@ that command's own output. Its trace of 241 MB could not be copied from there, s
 | Faults, in order, in every organization | Acknowledged records | Erased | Violations | Longest visibility delay |
 |---|---|---|---|---|
 | Node 1 paused for 12 s, with a power loss of node 2 meanwhile; power loss of all 12 nodes within 1 s; of nodes 1 and 2 while node 0's disk was capped at 200 IOPS; of node 0 | 34,795 | 2,762 | 0 | 0.68 s |
+
+## Partitions, gRPC, exports, backlogs and overload
+
+The check reached none of these. They were added from the documents, the `.proto` files and the names of the tests, again without reading the implementation.
+
+| Question | Choice | Why |
+|---|---|---|
+| How to cut links without privileges? | One loopback proxy per dialer and target, set as `mesh.siblings` and `mesh.peers` | Only documented settings. The price: the check chooses the primary links itself, so the derived ones do not run |
+| Drop or hold data on a cut link? | Hold, also the end of a connection | That is what TCP shows a program. Old messages arrive after the heal |
+| When does P3 apply? | While a path of answering nodes and uncut links exists | It covers detours and standby links. Without cuts the rule is unchanged |
+| gRPC without importing the product? | An embedded descriptor set, and gRPC framing over `net/http` | The generated package imports `block`. Messages enter the trace as JSON, so every check applies to both protocols |
+| Exports through the API or the CLI? | `lace export`, with a profile that names one node three times | `Export` became a stream meanwhile, which needed no change in how it is called. The check verifies bundles with its own code |
+| How to kill during a catch-up, which lasts milliseconds? | Slow links | At 200 kB/s no pack arrived between two kills (seed 102). At 500 kB/s the kills came with 105,171, 46,750 and 15,970 blocks remaining, among others (seed 104) |
+
+To confirm that the proxies cut, the `cut` and `heal` events were removed from the passing trace of seed 108. It then had 171 violations of `visibility`,
+and a longest delay of 12.97 s. In seed 105 the node refused calls at each of the four limits that the overload faults aim at, and held 511 of the 600 streams open.
+
+All runs shared 8 cores with other work, up to three at a time, at a load average of 3 to 74. No run recorded a host stall of 200 ms.
+Seeds 101 and 102 had no gRPC or exports yet, and seed 104 no overload.
+
+| Product | Seed | Organizations | Rate | Fault kinds | Faults | Records | Longest visibility delay | Longest gap between appends | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| `9020c7f` | 101 | 4 | 60 | partitions | 14 | 25,403 | 0.99 s | 1.95 s | passed |
+| `9020c7f` | 102 | 3 | 60 | `kill-in-catch-up`, `partition-peer` | 2 | 107,396 | 0.26 s | 0.23 s | passed |
+| `9020c7f` | 103 | 3 | 60 | kill, rollback, partitions | 6 | 6,609 | 0.88 s | 0.18 s | passed |
+| `9020c7f` | 104 | 4 | 150 | all | 42 | 208,371 | 1.03 s | **3.07 s** | passed a bound of 10 s |
+| `9020c7f` | 105 | 2 | 30 | overload | 3 | 2,636 | 0.09 s | 0.30 s | passed |
+| `7bcf9af` | 106 | 3 | 60 | partitions, wipe, rollback, overload | 22 | 26,351 | 0.73 s | **2.70 s** | **failed**: 3 `exports`; see below |
+| `7bcf9af` | 107 | 4 | 40 | partitions | 24 | 32,561 | 0.88 s | **3.05 s** | passed a bound of 10 s |
+| `43f2ebc` | 108 | 2 | 20 | `partition-organization-inbound` | 1 | 922 | 0.10 s | 0.19 s | passed |
+| `43f2ebc` | 109 | 3 | 150 | `observe` of a devnet, with one pause of 12 s | 1 | 10,926 | 0.43 s | | passed |
+| `43f2ebc` | 110 | 4 | 40 | `kill-in-catch-up`, disk faults | 4 | 108,016 | 0.33 s | | passed |
+| `51cd954` | 111 | 6 | 30 | partitions, disk faults | 39 | 32,645 | 0.79 s | 0.44 s | passed |
+| `51cd954` | 112 | 2 | 400 | partitions, overload, throttle | 12 | 55,452 | 1.04 s | 0.54 s | passed |
+| With a bound of 2 s | | | | | | | | | |
+| `7bcf9af` | 1 | 2 | 40 | `partition-sibling-inbound` | 6 | 9,033 | 0.91 s | **3.01 s** | **failed**: 4 `availability` |
+| `51cd954` | 1 | 2 | 40 | `partition-sibling-inbound` | 6 | 9,016 | 1.04 s | 1.18 s | passed |
+| `51cd954` | 107 | 4 | 40 | partitions | 24 | 35,725 | 0.95 s | 1.21 s | passed |
+| `80f61ea` | 113 | 4 | 60 | all | 44 | 139,314 | 1.02 s | 0.89 s | passed |
+| `749a2d5` | 114 | 3 | 60 | `kill-in-catch-up`, overload, partitions, corruption, kill | 14 | 163,395 | 0.63 s | 1.14 s | passed |
+
+**A leader that could send but not receive stopped appends for up to 3.07 s.** The manual promises 2 s. Its followers still heard it, so they
+started no election; in seed 106 it stepped down after 1.9 s, and the election took 0.8 s more. No record was affected. Since `1171113` the longest gap was 1.21 s.
+The first bound of `availability`, 10 s, was a mistake: the check passed, and only its printed figure showed the fault. It now allows the documented 2 s.
+
+**Three streamed exports showed a record as both disclosed and erased** (seed 106). In each case the erasure was sent and acknowledged during the export.
+The check had been written for the earlier, unary `Export`, and the manual of the stream allows exactly this. The check follows that text, and the
+same trace then had no violation. Content whose erasure was acknowledged before the export started is still a violation.
+
+Not done: no independent run has a dishonest member, so P4 rests on the simulator, the workloads and the one-off script above.
