@@ -248,6 +248,8 @@ func (e *exporter) writeInterval(ctx context.Context, first, last uint64) error 
 // sequences, in ascending order, of the blocks that hold the tags of those erasures.
 func (e *exporter) writeRecords(ctx context.Context, first, last uint64) ([]uint64, error) {
 	erased := sequencer.RecordFilter{FirstSequence: first, LastSequence: last}
+	// isDisclosed keeps a record that is erased between the two passes from appearing as both.
+	isDisclosed := make([]bool, last-first+1)
 	if len(e.parts) > 0 {
 		// The second pass then covers only the span in which the first found erased records.
 		erased = sequencer.RecordFilter{}
@@ -256,6 +258,8 @@ func (e *exporter) writeRecords(ctx context.Context, first, last uint64) ([]uint
 			for i := range records {
 				if sequence := records[i].ID.Sequence; records[i].State == sequencer.ContentErased {
 					erased.FirstSequence, erased.LastSequence = cmp.Or(erased.FirstSequence, sequence), sequence
+				} else {
+					isDisclosed[sequence-first] = true
 				}
 			}
 			return e.writeDisclosures(records)
@@ -267,7 +271,7 @@ func (e *exporter) writeRecords(ctx context.Context, first, last uint64) ([]uint
 	erasureSequences := map[uint64]struct{}{}
 	err := e.visitRecords(ctx, erased, func(records []sequencer.Content) error {
 		for i := range records {
-			if record := &records[i]; record.State == sequencer.ContentErased {
+			if record := &records[i]; record.State == sequencer.ContentErased && !isDisclosed[record.ID.Sequence-first] {
 				erasureSequences[record.ErasureSequence] = struct{}{}
 				if err := e.file.WriteErasure(record.ID, record.Record.Metadata.Salt); err != nil {
 					return err

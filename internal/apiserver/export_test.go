@@ -143,6 +143,22 @@ func TestIntervalProvesErasuresOnEveryPage(t *testing.T) {
 	}
 }
 
+func TestRecordErasedAfterItsDisclosureIsNotAlsoShownAsErased(t *testing.T) {
+	f := newFixture(t)
+	request := f.exposeRecords(3, 10)
+	f.eraseRecord(1)
+	f.eraseRecord(3)
+	f.sequencer.onList = func(filter sequencer.RecordFilter) {
+		if !filter.IncludesContent { // the second pass
+			f.eraseRecord(2)
+		}
+	}
+	report, err := f.verifyExport(request)
+	if f.check(err); report.Interval.Counts[bundle.StatusErased] != 2 || report.Interval.Counts[bundle.StatusDisclosed] != 1 {
+		t.Errorf("the counts are %v, expected 2 erased records and 1 disclosed", report.Interval.Counts)
+	}
+}
+
 func TestBadExportsGetClearErrors(t *testing.T) {
 	f := newFixture(t)
 	for _, c := range []struct {
