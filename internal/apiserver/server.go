@@ -116,11 +116,12 @@ func New(options Options) (*Server, error) {
 		return nil, err
 	}
 	view := options.Store.Durable()
+	isCatchingUp := func() bool { return options.Replica.Status().CatchUp.IsBulk() }
 	s := &Server{routes: http.NewServeMux(), service: &service{
 		Options:    options,
 		view:       view,
 		accessLog:  accessLog,
-		references: feed.OpenReferenceIndex(filepath.Join(options.Directory, feed.ReferenceDirectoryName), view, options.Logger),
+		references: feed.OpenReferenceIndex(filepath.Join(options.Directory, feed.ReferenceDirectoryName), view, isCatchingUp, options.Logger),
 		cursors:    feed.NewCursorCodec(),
 		limits:     newMemoryLimits(),
 	}}

@@ -35,7 +35,7 @@ func openNode(t testing.TB, networkID block.Hash) *testNode {
 
 // openIndex opens an index that saves often, and whose merges only the test starts.
 func (n *testNode) openIndex(directory string) {
-	n.index = OpenReferenceIndex(directory, n.store.Durable(), slog.New(slog.DiscardHandler))
+	n.index = OpenReferenceIndex(directory, n.store.Durable(), func() bool { return false }, slog.New(slog.DiscardHandler))
 	n.index.stop()
 	n.index.worker.Wait()
 	n.index.maxPendingEntries = 3

@@ -47,6 +47,7 @@ var ErrIndexBehind = errors.New("reference index is still being built")
 type ReferenceIndex struct {
 	directory         string
 	view              blockstore.View
+	isCatchingUp      func() bool
 	logger            *slog.Logger
 	maxPendingEntries uint64
 	stop              context.CancelFunc
@@ -64,9 +65,11 @@ type ReferenceIndex struct {
 }
 
 // OpenReferenceIndex returns the index of view in directory and starts to follow the log.
-func OpenReferenceIndex(directory string, view blockstore.View, logger *slog.Logger) *ReferenceIndex {
+func OpenReferenceIndex(directory string, view blockstore.View, isCatchingUp func() bool, logger *slog.Logger) *ReferenceIndex {
 	ctx, stop := context.WithCancel(context.Background())
-	x := &ReferenceIndex{directory: directory, view: view, logger: logger, maxPendingEntries: defaultMaxPendingEntries, stop: stop}
+	x := &ReferenceIndex{
+		directory: directory, view: view, isCatchingUp: isCatchingUp, logger: logger, maxPendingEntries: defaultMaxPendingEntries, stop: stop,
+	}
 	x.worker.Go(func() { x.follow(ctx) })
 	return x
 }
@@ -149,7 +152,7 @@ func (x *ReferenceIndex) follow(ctx context.Context) {
 		x.mutex.Lock()
 		start, previousByteCount := time.Now(), x.indexedByteCount
 		isComplete, err := x.step()
-		if pause = idleFactor * time.Since(start); isComplete && x.indexedByteCount == previousByteCount {
+		if pause = x.computePause(time.Since(start)); isComplete && x.indexedByteCount == previousByteCount {
 			pause = idleInterval
 		} else if isComplete {
 			pause = busyInterval
@@ -163,6 +166,15 @@ func (x *ReferenceIndex) follow(ctx context.Context) {
 			pause = 10 * idleInterval
 		}
 	}
+}
+
+// computePause returns the pause that follows background work of the given duration. During
+// a catch-up the index falls behind in any case, so it leaves the CPU to the packs.
+func (x *ReferenceIndex) computePause(duration time.Duration) time.Duration {
+	if x.isCatchingUp() {
+		return idleFactor*duration + idleInterval
+	}
+	return idleFactor * duration
 }
 
 func pauseFor(ctx context.Context, duration time.Duration) error {
@@ -281,7 +293,7 @@ func (x *ReferenceIndex) mergeFiles(ctx context.Context) error {
 		count, start := 0, time.Now()
 		for next, err := range mergeEntries(sources) {
 			if count++; count%mergeStepEntries == 0 && err == nil {
-				err = pauseFor(ctx, idleFactor*time.Since(start))
+				err = pauseFor(ctx, x.computePause(time.Since(start)))
 				start = time.Now()
 			}
 			if !yield(next, err) {

@@ -46,6 +46,10 @@ type CatchUpStatus struct {
 	BlocksPerSecond float64
 }
 
+// IsBulk reports that a fetch delivers blocks at over twice the consortium's peak rate.
+// Unlike RemainingBlocks, a neighbor cannot feign that.
+func (s CatchUpStatus) IsBulk() bool { return s.Active && s.BlocksPerSecond > tipBlocksPerSecond }
+
 // CreatorCount is a number of blocks of one creator.
 type CreatorCount struct {
 	Creator    block.MemberID
