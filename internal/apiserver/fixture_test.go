@@ -56,6 +56,7 @@ type fakeReplica struct {
 
 func (r *fakeReplica) Roster() *roster.Roster { return r.roster }
 func (r *fakeReplica) IsRecovered() bool      { return !r.isRecovering.Load() }
+func (r *fakeReplica) IsCatchingUp() bool     { return false }
 func (r *fakeReplica) Status() replica.Status { return replica.Status{WaitingFor: "node 1"} }
 
 func (r *fakeReplica) IsBarred(member block.MemberID) bool {

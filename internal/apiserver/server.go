@@ -49,6 +49,7 @@ type Replica interface {
 	Evidence() []*block.EquivocationProof
 	IsBarred(member block.MemberID) bool
 	IsRecovered() bool
+	IsCatchingUp() bool
 	OverrideRecovery()
 	Status() replica.Status
 }
@@ -116,12 +117,11 @@ func New(options Options) (*Server, error) {
 		return nil, err
 	}
 	view := options.Store.Durable()
-	isCatchingUp := func() bool { return options.Replica.Status().CatchUp.IsBulk() }
 	s := &Server{routes: http.NewServeMux(), service: &service{
 		Options:    options,
 		view:       view,
 		accessLog:  accessLog,
-		references: feed.OpenReferenceIndex(filepath.Join(options.Directory, feed.ReferenceDirectoryName), view, isCatchingUp, options.Logger),
+		references: feed.OpenReferenceIndex(filepath.Join(options.Directory, feed.ReferenceDirectoryName), view, options.Replica.IsCatchingUp, options.Logger),
 		cursors:    feed.NewCursorCodec(),
 		limits:     newMemoryLimits(),
 	}}

@@ -46,10 +46,6 @@ type CatchUpStatus struct {
 	BlocksPerSecond float64
 }
 
-// IsBulk reports that a fetch delivers blocks at over twice the consortium's peak rate.
-// Unlike RemainingBlocks, a neighbor cannot feign that.
-func (s CatchUpStatus) IsBulk() bool { return s.Active && s.BlocksPerSecond > tipBlocksPerSecond }
-
 // CreatorCount is a number of blocks of one creator.
 type CreatorCount struct {
 	Creator    block.MemberID
@@ -78,6 +74,14 @@ type Status struct {
 
 // Status returns the latest snapshot. The caller must not modify its slices.
 func (r *Replica) Status() Status { return *r.status.Load() }
+
+// IsCatchingUp reports that a fetch delivers blocks at over twice the consortium's peak rate, so
+// background work should yield. A neighbor cannot feign that, as it could a lead.
+func (r *Replica) IsCatchingUp() bool {
+	const minBlocksPerSecond = 90_000
+	catchUp := r.status.Load().CatchUp
+	return catchUp.Active && catchUp.BlocksPerSecond > minBlocksPerSecond
+}
 
 func (r *Replica) publishStatus(now time.Time) {
 	r.counters.Repairs, r.counters.Fetches = r.table.RepairCount, r.fetcher.FetchCount

@@ -192,6 +192,7 @@ func (n *node) IsBarred(member block.MemberID) bool {
 }
 
 func (n *node) IsRecovered() bool                 { return true }
+func (n *node) IsCatchingUp() bool                { return false }
 func (n *node) GetProcessingDelay() time.Duration { return n.processingDelay }
 
 func (n *node) OwnChainReport() (agreeingCount, peerCount int) {

@@ -49,6 +49,7 @@ type Graph interface {
 	Roster() *roster.Roster
 	IsBarred(member block.MemberID) bool
 	IsRecovered() bool
+	IsCatchingUp() bool
 	GetProcessingDelay() time.Duration
 	OwnChainReport() (agreeingCount, peerCount int)
 	Publish(signed block.Range)
