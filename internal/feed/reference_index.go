@@ -45,8 +45,10 @@ var ErrIndexBehind = errors.New("reference index is still being built")
 // the path of incoming blocks, and rebuilds itself from the log if its files are lost or corrupt.
 // It is safe for concurrent use.
 type ReferenceIndex struct {
-	directory         string
-	view              blockstore.View
+	directory string
+	view      blockstore.View
+	// initialEnd is where the log ended when the index was opened.
+	initialEnd        blockstore.GroupPosition
 	isCatchingUp      func() bool
 	logger            *slog.Logger
 	maxPendingEntries uint64
@@ -65,11 +67,13 @@ type ReferenceIndex struct {
 }
 
 // OpenReferenceIndex returns the index of view in directory and starts to follow the log.
+// Call it before the store receives blocks from neighbors.
 func OpenReferenceIndex(directory string, view blockstore.View, isCatchingUp func() bool, logger *slog.Logger) *ReferenceIndex {
 	ctx, stop := context.WithCancel(context.Background())
 	x := &ReferenceIndex{
 		directory: directory, view: view, isCatchingUp: isCatchingUp, logger: logger, maxPendingEntries: defaultMaxPendingEntries, stop: stop,
 	}
+	_, x.initialEnd = view.GetFrontierAndEnd()
 	x.worker.Go(func() { x.follow(ctx) })
 	return x
 }
@@ -229,14 +233,15 @@ func (x *ReferenceIndex) indexGroup(group blockstore.Group) error {
 }
 
 // load opens the table. It starts anew if the table is unreadable or covers blocks that the log
-// lacks or holds on other branches, as after the log was restored from a backup.
+// lacked or held on other branches when it was opened, as after a restore from a backup. Blocks
+// that were fetched again are in another order, and a cursor's position relies on the log's.
 func (x *ReferenceIndex) load() error {
 	table, err := openReferenceTable(x.directory)
 	for i := 0; err == nil && i < len(table.savedHeads); i++ {
-		if isHeld, readError := x.view.Contains(table.savedHeads[i]); readError != nil {
+		if position, readError := x.view.LocateGroup(table.savedHeads[i]); readError != nil && !errors.Is(readError, blockstore.ErrNotFound) {
 			return errors.Join(readError, table.close())
-		} else if !isHeld {
-			err = errors.Join(fmt.Errorf("the log lacks indexed block %s", table.savedHeads[i]), table.close())
+		} else if readError != nil || position >= x.initialEnd {
+			err = errors.Join(fmt.Errorf("the log had lost indexed block %s", table.savedHeads[i]), table.close())
 		}
 	}
 	for i := 0; err == nil && i < len(table.savedMainSources); i++ {
