@@ -121,10 +121,17 @@ func (e *exporter) writeDecision(ctx context.Context, proposal *lacev1.Proposal)
 			return err
 		}
 	}
-	// The first response ends the request's own reservation.
+	// While the call holds its record, it must not queue behind calls that wait for that memory.
 	responses := &getCallMemory(ctx).responses
-	if _, err := responses.reserve(ctx, responses.getMissingBytes(int64(len(proposal.GetDisclosure())+len(rangeEnds)*idBytes))); err != nil {
-		return err
+	if len(e.parts) == 0 {
+		content.Record.Terms, content.Record.Payload = block.Opening{}, block.Opening{}
+		responses.releaseAll()
+	}
+	// The first response ends the request's own reservation.
+	if missing := responses.getMissingBytes(int64(len(proposal.GetDisclosure()) + len(rangeEnds)*idBytes)); missing > 0 {
+		if _, err := responses.reserve(ctx, missing); err != nil {
+			return err
+		}
 	}
 	if e.file, err = bundle.NewWriter(&e.output, bundle.NewDecision(e.Replica.Roster(), id)); err != nil {
 		return err

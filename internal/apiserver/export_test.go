@@ -20,6 +20,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/bundle"
 	"github.com/salvora/blocklace/internal/accesslog"
+	"github.com/salvora/blocklace/internal/jsonfile"
 	"github.com/salvora/blocklace/internal/sequencer"
 	"github.com/salvora/blocklace/internal/testnetwork"
 )
@@ -29,6 +30,10 @@ const fakePageRecords = 4
 func (s *fakeSequencer) ListRecords(filter sequencer.RecordFilter, done func(sequencer.RecordPage, error)) {
 	if s.onList != nil {
 		s.onList(filter)
+	}
+	if s.listError != nil && filter.FirstSequence > 1 {
+		done(sequencer.RecordPage{}, s.listError)
+		return
 	}
 	last := min(filter.FirstSequence+fakePageRecords-1, filter.LastSequence)
 	done(sequencer.RecordPage{Records: s.records[filter.FirstSequence-1 : last], NextSequence: last + 1, HasMore: last < filter.LastSequence}, nil)
@@ -126,6 +131,45 @@ func TestStalledExportHoldsOnePageAndHasLoggedIt(t *testing.T) {
 	}
 	if loggedCount != 10*fakePageRecords {
 		t.Errorf("access log names %d records, expected %d", loggedCount, 10*fakePageRecords)
+	}
+}
+
+func TestDecisionExportDoesNotWaitBehindACallThatNeedsItsMemory(t *testing.T) {
+	const largeBytes = 5 << 20
+	f := newFixture(t)
+	useBudget(&f.server.service.limits.responses, largeBytes, time.Hour, time.Hour)
+	responses := f.server.service.limits.responses
+	f.exposeRecords(1, 4<<20)
+	record := f.sequencer.records[0]
+	disclosure := testnetwork.Must(jsonfile.Encode(record.Record.Disclose(record.ID, block.PartPayload)))
+	var waiters sync.WaitGroup
+	f.sequencer.afterRead = func() {
+		waiters.Go(func() {
+			granted, _ := (&account{budget: responses}).reserve(t.Context(), largeBytes)
+			granted.release()
+		})
+		for !responses.large.hasWaitingCalls() {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	for _, request := range []*lacev1.ExportRequest{
+		{Proposal: &lacev1.Proposal{Id: record.ID.String()}},
+		{Proposal: &lacev1.Proposal{Id: record.ID.String()}, Parts: &lacev1.Parts{Payload: true}},
+		{Proposal: &lacev1.Proposal{Disclosure: disclosure}},
+	} {
+		if _, err := receiveExport(t.Context(), f.api, request); err != nil {
+			t.Errorf("with parts %v and a disclosure of %d bytes: %v", request.GetParts(), len(request.GetProposal().GetDisclosure()), err)
+		}
+		waiters.Wait()
+	}
+}
+
+// A client takes io.EOF for the end of a complete stream.
+func TestExportThatFailsWithEOFEndsWithAnError(t *testing.T) {
+	f := newFixture(t)
+	f.sequencer.listError = fmt.Errorf("read entry: %w", io.EOF)
+	if file, err := receiveExport(t.Context(), f.api, f.exposeRecords(2*fakePageRecords, 100<<10)); err == nil {
+		t.Errorf("export ended without an error after %d bytes", len(file))
 	}
 }
 

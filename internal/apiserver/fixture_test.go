@@ -80,6 +80,10 @@ type fakeSequencer struct {
 	// records is the own chain. onList runs before each page of it is returned.
 	records []sequencer.Content
 	onList  func(sequencer.RecordFilter)
+	// listError fails every page but the first.
+	listError error
+	// afterRead runs once ReadContent has delivered its record.
+	afterRead func()
 }
 
 func (s *fakeSequencer) LeaderIndex() (int, bool) { return 0, true }

@@ -92,6 +92,9 @@ func (s *fakeSequencer) ReadContent(_ block.ID, done func(sequencer.Content, err
 	content := sequencer.Content{State: sequencer.ContentAvailable}
 	content.Record.Payload.Content = make([]byte, 3<<20)
 	done(content, nil)
+	if s.afterRead != nil {
+		s.afterRead()
+	}
 }
 
 func TestRequestsBeyondTheBudgetAreRefusedUnreadWhileSmallOnesSucceed(t *testing.T) {
