@@ -17,6 +17,7 @@ import (
 
 	"github.com/salvora/blocklace/client"
 	"github.com/salvora/blocklace/internal/importer"
+	"github.com/salvora/blocklace/internal/jsonfile"
 )
 
 type importOptions struct {
@@ -58,8 +59,11 @@ func (e *environment) importFile(ctx context.Context, api *client.Client, option
 	size := int64(-1)
 	if info, err := os.Stat(options.path); err == nil && options.path != "-" && info.Mode().IsRegular() {
 		size = info.Size()
-		if receiptsInfo, err := os.Stat(options.receiptsPath); err == nil && os.SameFile(info, receiptsInfo) {
-			return nil, fmt.Errorf("--receipts %s would overwrite the file to import", options.receiptsPath)
+	}
+	// Receipts may also go to a pipe or a device.
+	if info, err := os.Stat(options.receiptsPath); err == nil && info.Mode().IsRegular() {
+		if err := checkReplaceable(options.receiptsPath, readFirstReceipt); err != nil {
+			return nil, err
 		}
 	}
 	if options.name == "" {
@@ -92,6 +96,20 @@ func (e *environment) importFile(ctx context.Context, api *client.Client, option
 		err = withHint(err, "run the same command again to resume")
 	}
 	return summary, err
+}
+
+// readFirstReceipt ignores the other lines, because an interrupted import can leave the last one incomplete.
+func readFirstReceipt(path string) (receipt importer.Receipt, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return receipt, err
+	}
+	defer file.Close() //nolint:errcheck // The file is only read.
+	lines := bufio.NewScanner(file)
+	if lines.Scan(); jsonfile.Decode(lines.Bytes(), &receipt) != nil {
+		return receipt, errors.Join(fmt.Errorf("%s does not start with a receipt", path), lines.Err())
+	}
+	return receipt, nil
 }
 
 // printImportSummary returns an error if a line failed.

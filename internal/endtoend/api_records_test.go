@@ -36,8 +36,12 @@ func checkFileConflicts(t *testing.T, own *organization) {
 	requireLaceFails(t, "refusing to replace", profile, "propose", termsPath, "--disclosure", termsPath)
 	requireLaceFails(t, "refusing to replace", profile, "backup", termsPath)
 	requireLaceFails(t, "standard input", profile, "approve", "-", "--payload", "-")
+	recordsPath, receiptsPath := writeTemporaryFile(t, "conflicts.jsonl", `{"payload": "1"}`+"\n"+`{"payload": "2"}`), filepath.Join(t.TempDir(), "receipts")
+	requireLaceFails(t, "refusing to replace", profile, "import", recordsPath, "--receipts", termsPath)
+	runLace(t, profile, "import", recordsPath, "--receipts", os.DevNull)
 	for range 2 {
 		runLace(t, profile, "propose", termsPath, "--disclosure", outputPath)
+		runLace(t, profile, "import", recordsPath, "--receipts", receiptsPath)
 	}
 	backupPath := filepath.Join(t.TempDir(), "backup.tar")
 	for range 2 {
@@ -91,7 +95,7 @@ func checkRecordLifecycle(t *testing.T, own, other *organization) {
 	profile := "--profile=" + own.Profile
 	requireLaceFails(t, "records.jsonl:2501: ", profile, "import", writeTemporaryFile(t, "records.jsonl", lines.String()+"{"))
 	path := writeTemporaryFile(t, "records.jsonl", lines.String())
-	requireLaceFails(t, "would overwrite", profile, "import", path, "--receipts", path)
+	requireLaceFails(t, "refusing to replace", profile, "import", path, "--receipts", path)
 	first, second := runLaceJSON[importer.Summary](t, profile, "import", path), runLaceJSON[importer.Summary](t, profile, "import", path)
 	if first.AppendedCount != recordCount || second.DuplicateCount != recordCount || first.LastID != second.LastID {
 		t.Fatalf("imports = %+v and %+v, expected %d new and then %[3]d duplicate records", first, second, recordCount)
