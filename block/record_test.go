@@ -63,6 +63,9 @@ func TestDisclosureOpensExactlyItsParts(t *testing.T) {
 				field[i] ^= 1
 			}
 		}
+		if disclosure.Block.Sequence++; disclosure.Verify(&header) == nil {
+			t.Errorf("parts %v: disclosure verifies with another sequence", parts)
+		}
 	}
 }
 

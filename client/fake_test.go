@@ -30,6 +30,8 @@ type fakeCluster struct {
 	profile Profile
 	leader  atomic.Uint32
 
+	truncatedBody atomic.Pointer[string]
+
 	mutex sync.Mutex
 	ids   map[string]string
 }
@@ -57,7 +59,7 @@ func startFakeCluster(t *testing.T) *fakeCluster {
 		dispatcher, routes := connect.NewServer(requireToken), http.NewServeMux()
 		lacev1.RegisterLaceServiceHandler(dispatcher, n)
 		connecthttp.Mount(routes, dispatcher, connecthttp.WithReadMaxBytes(lacev1.MaxRequestBytes))
-		n.server = httptest.NewUnstartedServer(routes)
+		n.server = httptest.NewUnstartedServer(c.serveTruncated(routes))
 		n.server.EnableHTTP2, n.server.Config.ErrorLog = true, log.New(io.Discard, "", 0)
 		n.server.Listener = pausableListener{n.server.Listener, &n.pause}
 		n.server.StartTLS()

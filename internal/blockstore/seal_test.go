@@ -1,6 +1,8 @@
 package blockstore
 
 import (
+	"errors"
+	"syscall"
 	"testing"
 
 	"github.com/salvora/blocklace/internal/simulator/simdisk"
@@ -28,5 +30,48 @@ func TestGroupsAreDurableBeforeTheirSegmentsAreSealed(t *testing.T) {
 		}
 		disk.PowerLoss()
 		requireRecovery(t, m, disk.FS(), segmentBytes, syncedCount)
+	}
+}
+
+// A log sync runs to its end before each change that SyncMetadata makes, and the fault precedes one of those changes.
+func TestDurableGroupsSurviveAFaultWhileSealingBesideTheLog(t *testing.T) {
+	const segmentBytes, initialCount = 1, 3
+	m := newModel(8, initialCount+maxDueMetadataCount)
+	for name, injectFault := range map[string]func(*simdisk.Disk){
+		"power loss": (*simdisk.Disk).PowerLoss, "kill": (*simdisk.Disk).Kill,
+		"failed fsync": func(disk *simdisk.Disk) { disk.SetNextSyncFailing(true) },
+	} {
+		for faultIndex, hasFault := 0, true; hasFault; faultIndex++ {
+			disk := simdisk.New(uint64(faultIndex))
+			fileSystem := &observedFS{FS: disk.FS()}
+			store := openStore(t, fileSystem, segmentBytes)
+			requireNoError(t, m.appendGroups(store, 0, initialCount))
+			must(store.SyncLog())
+			syncedCount, changeCount, isSyncingLog := initialCount, 0, false
+			fileSystem.beforeChange = func() {
+				if isSyncingLog || changeCount > faultIndex {
+					return
+				}
+				if isSyncingLog = true; syncedCount < len(m.groups) {
+					requireNoError(t, m.appendGroups(store, syncedCount, syncedCount+1))
+					must(store.SyncLog())
+					syncedCount++
+				}
+				if changeCount++; changeCount > faultIndex {
+					injectFault(disk)
+				}
+				isSyncingLog = false
+			}
+			err := store.SyncMetadata()
+			fileSystem.beforeChange, hasFault = nil, changeCount > faultIndex
+			if errors.Is(err, syscall.EIO) && !errors.Is(store.Flush(), syscall.EIO) {
+				t.Fatalf("%s at change %d: the store accepts writes after %v", name, faultIndex, err)
+			}
+			disk.SetNextSyncFailing(false)
+			disk.Kill()
+			m.requireView(t, openStore(t, disk.FS(), segmentBytes).Durable(), syncedCount)
+			disk.PowerLoss()
+			requireRecovery(t, m, disk.FS(), segmentBytes, syncedCount)
+		}
 	}
 }

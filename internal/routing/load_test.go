@@ -10,22 +10,23 @@ func TestOwnBacklogDefersRepairsForALimitedTime(t *testing.T) {
 	f.addPeer("parent", 30)
 	other := f.addPeer("other", 60)
 	f.advertise("other", 10)
-	advanceWithBacklog := func(duration time.Duration) {
-		for range duration / (backlogMemory / 2) {
-			f.RecordBacklog(f.now)
-			f.advance(backlogMemory / 2)
+	var repairAge, stallAge time.Duration
+	for start := f.now; stallAge == 0 && f.now.Sub(start) < 2*maxAllowance; {
+		f.RecordBacklog(f.now)
+		if f.advance(10 * time.Millisecond); repairAge == 0 && f.RepairCount > 0 {
+			repairAge = f.now.Sub(start)
+		}
+		if other.IsStalled(f.now) {
+			stallAge = f.now.Sub(start)
 		}
 	}
-	advanceWithBacklog(maxAllowance - backlogMemory)
-	if f.expectSubscriptions("parent"); other.IsStalled(f.now) {
-		t.Error("the neighbor counts as stalled while the node has unread messages")
+	expectAtNextCheck := func(event string, age, expected time.Duration) {
+		if age < expected || age >= expected+claimCheckInterval {
+			t.Errorf("the %s began after %v, expected the first check from %v on", event, age, expected)
+		}
 	}
-	if advanceWithBacklog(2 * backlogMemory); f.RepairCount == 0 {
-		t.Error("no repair has started after the allowance and RepairDelay")
-	}
-	if advanceWithBacklog(stallDelay); !other.IsStalled(f.now) {
-		t.Error("the neighbor does not count as stalled after the allowance and stallDelay")
-	}
+	expectAtNextCheck("repair", repairAge, maxAllowance+RepairDelay)
+	expectAtNextCheck("stall", stallAge, maxAllowance+stallDelay+other.RoundTrip())
 }
 
 func TestLiveGapFollowsTheMedianAdvertisedRate(t *testing.T) {
