@@ -74,6 +74,25 @@ func TestBacklogEntersTheOrganizationOnceInFewRoundTrips(t *testing.T) {
 	}
 }
 
+func TestOnlyANodeThatFetchesABacklogIsCatchingUp(t *testing.T) {
+	m := newMesh(t, 3, 1)
+	m.isolate(0)
+	for range 2400 {
+		m.publish(1, 250)
+		m.RunFor(5 * time.Millisecond)
+	}
+	returning, other := m.getNode(0, 0), m.getNode(2, 0)
+	returning.loop.MaxJobDelay = 200 * time.Millisecond
+	m.links.Heal()
+	if !m.RunUntil(5*time.Second, returning.IsCatchingUp) || other.IsCatchingUp() {
+		t.Errorf("IsCatchingUp is %t at the returning node and %t at another", returning.IsCatchingUp(), other.IsCatchingUp())
+	}
+	m.expectConvergence(5 * time.Second)
+	if m.RunFor(2 * time.Second); returning.IsCatchingUp() {
+		t.Error("IsCatchingUp is true after the catch-up")
+	}
+}
+
 func TestWipedNodeIsRecoveredOnlyWhenItHoldsWhatBothSiblingsHeld(t *testing.T) {
 	m := newMesh(t, 3, 1)
 	m.runLoad(2*time.Second, 0, 1, 2)

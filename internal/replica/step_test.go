@@ -24,11 +24,20 @@ type manualLoop struct {
 	now    time.Time
 	queue  []func()
 	timers map[int64][]func()
+	// jobDelay passes between an offloaded job and its callback.
+	jobDelay time.Duration
 }
 
-func (l *manualLoop) Now() time.Time           { return l.now }
-func (l *manualLoop) Post(callback func())     { l.queue = append(l.queue, callback) }
-func (l *manualLoop) Offload(job, done func()) { job(); l.Post(done) }
+func (l *manualLoop) Now() time.Time       { return l.now }
+func (l *manualLoop) Post(callback func()) { l.queue = append(l.queue, callback) }
+
+func (l *manualLoop) Offload(job, done func()) {
+	if job(); l.jobDelay > 0 {
+		l.PostAfter(l.jobDelay, done)
+	} else {
+		l.Post(done)
+	}
+}
 
 func (l *manualLoop) PostAfter(delay time.Duration, callback func()) {
 	due := l.now.Add(delay).UnixMilli() + 1
@@ -86,6 +95,29 @@ func TestEndlessBacklogDoesNotAccumulateSteps(t *testing.T) {
 	node.HandleOpen(link)
 	if loop.runFor(1000); len(loop.queue) > 3 {
 		t.Errorf("%d callbacks are queued, expected at most 3", len(loop.queue))
+	}
+}
+
+func TestStepThatEndsDuringAnFsyncDoesNotWaitForTheNextStep(t *testing.T) {
+	consortium := testnetwork.New(1, 2)
+	node, loop, _ := startManualReplica(t, consortium, 100*time.Millisecond)
+	loop.jobDelay = 110 * time.Millisecond
+	chain := consortium.Members[1].NewChain()
+	var frame []byte
+	link := &scriptedLink{peer: network.Peer{Member: consortium.Members[1].ID}}
+	link.receive = func() (received []byte) {
+		received, frame = frame, nil
+		return received
+	}
+	node.HandleOpen(link)
+	for range 2200 / 50 {
+		frame = wire.Append(frame, &wire.Range{Range: chain.Extend(1).Range})
+		node.HandleReadable(link)
+		loop.runFor(50)
+	}
+	// An fsync that started only at the end of a step would start at every second one.
+	if count := node.Status().Counters.Syncs; count < 16 {
+		t.Errorf("%d fsyncs ended in 22 steps, expected them back to back", count)
 	}
 }
 
