@@ -88,6 +88,7 @@ func TestPositionOmitsNoReferenceAfterTheLogIsRefetched(t *testing.T) {
 	node.reopenIndex(t, func(string) { node.store = truncated.store })
 	slices.Reverse(groups[1:])
 	node.appendGroups(t, groups[1:])
+	node.reopenIndex(t, func(string) {}) // The log now has all heads of the stale index.
 	checkPages()
 }
 

@@ -56,7 +56,7 @@ type ReferenceIndex struct {
 	worker            sync.WaitGroup
 
 	mutex sync.Mutex
-	// table is nil until the first step, and after it was found corrupt.
+	// table is nil after it failed to open or was found corrupt.
 	table *referenceTable
 	// heads ends the indexed blocks. It is always at the end of a group, so that a rebuilt
 	// index has the same ordinals.
@@ -74,6 +74,10 @@ func OpenReferenceIndex(directory string, view blockstore.View, isCatchingUp fun
 		directory: directory, view: view, isCatchingUp: isCatchingUp, logger: logger, maxPendingEntries: defaultMaxPendingEntries, stop: stop,
 	}
 	_, x.initialEnd = view.GetFrontierAndEnd()
+	// Once the store has fetched lost blocks again, the next start could not tell that the index is stale.
+	if err := x.load(); err != nil {
+		logger.Warn("opening the reference index failed and will be retried", "error", err)
+	}
 	x.worker.Go(func() { x.follow(ctx) })
 	return x
 }
