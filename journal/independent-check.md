@@ -182,7 +182,8 @@ started no election; in seed 106 it stepped down after 1.9 s, and the election t
 The first bound of `availability`, 10 s, was a mistake: the check passed, and only its printed figure showed the fault. It now allows the documented 2 s.
 
 **Three streamed exports showed a record as both disclosed and erased** (seed 106). In each case the erasure was sent and acknowledged during the export.
-The check had been written for the earlier, unary `Export`, and the manual of the stream allows exactly this. The check follows that text, and the
-same trace then had no violation. Content whose erasure was acknowledged before the export started is still a violation.
+The manual of the stream allowed this at the time, and `caad4a6` loosened the check to follow it. That was a mistake: a bundle that proves
+an erasure must not carry the erased content. `8679311` fixed the product and the manual, and the strict check is restored. Its doctored trace,
+a bundle that opens a record and proves its erasure, passes the loosened check and fails the strict one.
 
 Not done: no independent run has a dishonest member, so P4 rests on the simulator, the workloads and the one-off script above.

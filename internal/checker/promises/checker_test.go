@@ -127,6 +127,19 @@ func eraseExportedRecord(f *fixture) {
 	f.insert(event, time.Millisecond)
 }
 
+// discloseErasedRecord makes a bundle both open all requested parts of a record and prove its erasure.
+func discloseErasedRecord(f *fixture) {
+	_, disclosure := f.findErasedDisclosure()
+	event := f.findLast("Export", `{"block":`+string(trace.Encode(disclosure.Block))+`,"key"`)
+	if parts := decode[trace.Export](f, event.Request).Parts; parts != getOpenedParts(&disclosure) {
+		f.Fatalf("the export requests %+v, expected all parts", parts)
+	}
+	editResponse(f, event, func(bundle *spec.Bundle) {
+		bundle.Disclosures = slices.DeleteFunc(bundle.Disclosures, func(other spec.Disclosure) bool { return other.Block == disclosure.Block })
+		bundle.Disclosures = append(bundle.Disclosures, disclosure)
+	})
+}
+
 // exportWithoutVerdicts adds an export of a proposal that has an exposed verdict, with only the range of the proposal.
 func exportWithoutVerdicts(f *fixture) {
 	list := f.findLast("ListVerdicts", "block_id")
@@ -340,6 +353,7 @@ var doctoredTraces = []struct {
 	{Exports, "does not show the erasure", editBundle("erasures", func(bundle *spec.Bundle) { bundle.Erasures = nil })},
 	{Exports, "opens {Metadata:false", editBundle("interval", func(bundle *spec.Bundle) { bundle.Disclosures = bundle.Disclosures[1:] })},
 	{Exports, "Payload:true} of", editExportRequest(func(export *trace.Export) { export.Parts.Payload = false })},
+	{Exports, "expected {Metadata:true Terms:false Payload:false}", discloseErasedRecord},
 	{Exports, "but the request was", editExportRequest(func(export *trace.Export) { export.FirstSequence++ })},
 	{Exports, "the given disclosure", func(f *fixture) {
 		exportWithoutVerdicts(f)

@@ -77,9 +77,7 @@ func (c *checker) checkExportedRecords(at call, parts trace.Parts, bundle *spec.
 		}
 		expected := parts
 		if isShownErased[id] {
-			if opened[id] != parts { // A record that is erased during the export may be both. addParts has checked the time.
-				expected.Terms, expected.Payload = false, false
-			}
+			expected.Terms, expected.Payload = false, false
 			c.addErasedAnswer(at, id)
 		} else if erased, ok := c.erasedBy[id]; ok {
 			c.assert(Exports, erased > at.start, "%s does not show the erasure of %s, which was erased by %.3f s", at, id, erased.Seconds())
