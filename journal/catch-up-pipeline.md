@@ -7,8 +7,7 @@ four cores per node. "Shared" means that other jobs ran on it, and "idle" a fres
 
 The suspects were routing's repair and stall delays. They were the wrong guess: the logs showed each node's first fetch within 0.7 s of the link's opening. The
 same commit took 10.7, 7.5 and 7.3 s in three consecutive runs on an idle VM, so the step from 7.9 s to 10.4 s was probably no regression.
-The first run on a fresh VM is the slow one. The commit of a pack takes either 3 ms or 12 ms, which fits the host supplying pages that the guest
-has not touched yet; that cause was not tested.
+The first run on a fresh VM was the slow one; [the page cache](#the-page-cache) explains that.
 
 ## Roofline
 
@@ -72,13 +71,33 @@ Hypercore 11 ran directly before lace's dense workload, three times on the share
 without a delay. Lace took 3.5, 3.4 and 2.9 s on four cores, which is 495, 449 and 470 times that rate, and 11.2, 11.5 and 8.9 s on one, which is 154, 134 and 152 times.
 Hypercore's backlog was 300,000 entries.
 
+## The page cache
+
+The sparse workload later failed five times on the shared VM, with 10.1 to 17.0 s, where it had taken 5.9 s. The replica's recent changes were the wrong guess: a commit
+from before them took 15.6 s. Go's profiler had shown only a slow `pwrite`. `perf` showed 31% of a receiver's CPU time, all on its event loop, in the kernel's
+zeroing of new pages for the page cache: 19 µs per 4 KiB. The VM returns free memory to its host, so the first touch of a page faults there. A run was fast only when
+it happened to reuse pages that the host still backed. `dd` did not reproduce it just after a run, for that reason.
+
+The store now drops each sealed segment of a backlog from the cache, three segments later, and the next writes reuse its pages. Each row adds one change; the
+runs of two adjacent rows alternated, on the shared VM beside other work.
+
+| Change | Slowest node, s | Acknowledgement p99, ms (limit 50) |
+|---|---|---|
+| Start | 11.5, 12.0, 11.3 | 18, 17, 19 |
+| Evict the backlog's older segments | 6.3, 6.4, 5.5 | 44, 40, 46 |
+| Up to three more Ps than cores | 6.4, 6.8, 5.9 | 19, 27, 27 |
+| The reference index takes one step per second meanwhile | 6.9, 6.9, 6.7 (6.3, 6.7, 7.0 without) | 26, 23, 24 |
+| Rejected: four verifiers instead of three | 6.7, 6.6, 6.4 (6.7, 6.6, 7.0 without) | 36, 35, 34 |
+
+- The eviction made acknowledgements slower, since the verifiers no longer idled. Fsyncs took at most 12 ms, so the disk was not the cause. With every P busy, each of an append's
+  goroutine switches waited for Go's 10 ms time slice.
+- Pausing the index gained no time on four cores. On one core, with 8 million blocks, the times were 11.4, 16.2 and 15.6 s against 15.4, 15.7 and 14.7, and the acknowledgement p99 was
+  29, 47 and 49 ms against 58, 57 and 53. It stays for that, and because the index would otherwise read the evicted segments back from the disk at once.
+- The slowest run after the eviction took 8.5 s, while the host withheld 14% of all CPU time.
+- Evicting live traffic too was rejected on paper: a reference to a block older than a minute would then cost a disk read on the event loop.
+- `O_DIRECT` was rejected on paper: it would block the loop on the disk, and siblings would read the backlog from the disk.
+
 ## What to try next
 
-- The reference index takes a tenth of a single core during a catch-up, and falls behind anyway. It could wait for the end.
 - A node could derive pointers when it builds packs from merged groups, which would remove the cliff.
-
-## Unexplained
-
-At `b61792a` the sparse workload failed twice on the shared VM, with 17.0 and 12.1 s, where it had taken 5.9 s before the changes of [slow nodes](slow-nodes.md).
-In the second run timers and fsync were at most 4 ms late. Dense and deep took 5.5 s. Those changes were the suspect, but `7ce9157`, which precedes them, then took 15.6 s on the same VM.
-So the cause is the state of that machine or an earlier commit. Its host's page faults remain untested.
+- Parsing extensions and pointers takes about a quarter of a receiver's CPU time, spread over cache misses and varints.

@@ -74,7 +74,8 @@ on a disk that other jobs shared. Median (worst). From 600,000 on the lag grows 
 ## What remains
 
 - Acknowledgement p99 at 45,000 blocks/s on disk was 11, 7 and 34 ms at commit edeb794, 98, 102 and 109 at d6aaf69, and 25, 125 and 67 at 0722ad2, in alternating
-  runs; on tmpfs it is 10 ms. Both the node and the benchmark changed in between, and the runs meant to tell them apart were disturbed. The cause is not known.
+  runs; on tmpfs it is 10 ms. Both the node and the benchmark changed in between, and the runs meant to tell them apart were disturbed. The cause is probably the benchmark, whose peers
+  began to keep a growing store in memory: in one later run with a maximum of 94 ms, no step or fsync of a node took over 25 ms, while the peers were silent for up to 100 ms.
 - The ring holds 2.6 million hashes, which is the references' 5 s at 520,000 blocks/s. Beyond that the misses take a fifth of the core, and the node falls back on packs.
 - Packs run at 550,000 to 750,000 blocks/s on one core, so a node recovers slowly while the load stays at 450,000: 14 s after 3 s at 900,000, and not
   within 47 s in two runs whose cores were shared. Live ranges and packs race for the same blocks during the first seconds.
