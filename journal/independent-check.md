@@ -186,4 +186,29 @@ The manual of the stream allowed this at the time, and `caad4a6` loosened the ch
 an erasure must not carry the erased content. `8679311` fixed the product and the manual, and the strict check is restored. Its doctored trace,
 a bundle that opens a record and proves its erasure, passes the loosened check and fails the strict one.
 
+## With the strict `exports` check, on the code of `fc60804`
+
+Each seed ran once. The local runs shared 8 cores with other work, two at a time, at a load average of 10 to 73. No run recorded a host stall of 200 ms.
+
+| Seed | Organizations | Rate | `--backlog` | Fault kinds | Faults | Records | Erased | Longest visibility delay | Longest gap between appends | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 106 | 3 | 60 | | all 14 partitions, `wipe-one`, `rollback-one`, both overloads | 18 | 25,061 | 3,268 | 0.81 s | 1.19 s | 0 |
+| 1501 | 4 | 60 | 70,000 | all | 44 | 138,015 | 8,619 | 1.15 s | 1.13 s | 0 |
+| 1502 | 3 | 150 | 100,000 | all | 43 | 204,824 | 7,657 | 0.90 s | 0.82 s | 0 |
+| 1503 | 7 | 25 | 30,000 | all | 48 | 73,852 | 8,895 | 0.89 s | 0.85 s | 0 |
+
+The first run of seed 106 had 22 faults and its exact `--faults` was not recorded, so the schedules differ. The runs did reach the case that had failed:
+counting erasures that were sent and acknowledged within one `lace export` of that record, 111 appear as erased, 39 as disclosed and none as both.
+Seed 106 alone has 17 and 4.
+
+Two runs of `lacecheck observe` used 12 one-core VMs and a client machine, each on empty data directories: 4 organizations of degree 2, with 40 ms
+between nodes of equal index. The figures are the command's own output. The traces of 249 and 352 MB were not kept.
+
+| Options | Faults, in order | Records | Erased | Longest visibility delay | Violations |
+|---|---|---|---|---|---|
+| `--seed 1511 --duration 85s` | Real power loss of two single nodes in turn; of node 0 of every organization; of all 12; of every node 1, and 3 s later every node 2; of all 12 again | 43,135 | 2,819 | 0.45 s | 0 |
+| `--seed 1512 --duration 110s --partitioned` | For 12 or 13 s each: one organization cut off; every node 0 unable to send to nodes 1 and 2; every node 2 unable to receive from nodes 0 and 1; every node 1 paused; a one-way partition between two pairs of organizations, with a power loss of every node 0. Then all siblings separated for 6 s, and all 12 paused for 4 s | 52,423 | 3,639 | not checked | 0 |
+
+`observe` makes no assertion of `catch-up`, `availability` or `overload`, and does not search the disks.
+
 Not done: no independent run has a dishonest member, so P4 rests on the simulator, the workloads and the one-off script above.
