@@ -211,4 +211,14 @@ between nodes of equal index. The figures are the command's own output. The trac
 
 `observe` makes no assertion of `catch-up`, `availability` or `overload`, and does not search the disks.
 
+## On the code of `673afde`
+
+Since that commit a node keeps a `GOMAXPROCS` that is set, so `lacecheck run` was repeated with two new seeds. Each ran once, side by side on 16 cores
+of a shared machine, at a load average of 3 to 21. Neither recorded a host stall of 200 ms. `GOMAXPROCS` was not set in the check's environment.
+
+| Seed | Organizations | Rate | `--backlog` | Fault kinds | Faults | Records | Erased | Longest visibility delay | Longest gap between appends | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1601 | 4 | 60 | 70,000 | all | 44 | 140,429 | 9,544 | 0.49 s | 1.07 s | 0 |
+| 1602 | 5 | 40 | 70,000 | all | 44 | 126,168 | 9,950 | 0.82 s | 0.87 s | 0 |
+
 Not done: no independent run has a dishonest member, so P4 rests on the simulator, the workloads and the one-off script above.
