@@ -214,7 +214,7 @@ between nodes of equal index. The figures are the command's own output. The trac
 ## On the code of `673afde`
 
 Since that commit a node keeps a `GOMAXPROCS` that is set, so `lacecheck run` was repeated with two new seeds. Each ran once, side by side on 16 cores
-of a shared machine, at a load average of 3 to 21. Neither recorded a host stall of 200 ms. `GOMAXPROCS` was not set in the check's environment.
+of a shared machine, at a load average of 3 to 21. Neither recorded a host stall of 200 ms. The check starts every node with `GOMAXPROCS=2`.
 
 | Seed | Organizations | Rate | `--backlog` | Fault kinds | Faults | Records | Erased | Longest visibility delay | Longest gap between appends | Violations |
 |---|---|---|---|---|---|---|---|---|---|---|
