@@ -91,6 +91,8 @@ runs of two adjacent rows alternated, on the shared VM beside other work.
 
 - The eviction made acknowledgements slower, since the verifiers no longer idled. Fsyncs took at most 12 ms, so the disk was not the cause. With every P busy, each of an append's
   goroutine switches waited for Go's 10 ms time slice.
+- Spare Ps for nodes whose `GOMAXPROCS` is set seemed to slow `peak-30`, whose 90 nodes share 32 cores, and operators expect their setting to hold. So they apply only by default.
+- On a VM of its own, whose memory stays backed, the time did not change: 4.5, 5.3 and 4.7 s before all of these, and 5.1, 5.4 and 4.1 s after. The acknowledgement p99 fell from 27 to 39 ms to 11 to 13.
 - Pausing the index gained no time on four cores. On one core, with 8 million blocks, the times were 11.4, 16.2 and 15.6 s against 15.4, 15.7 and 14.7, and the acknowledgement p99 was
   29, 47 and 49 ms against 58, 57 and 53. It stays for that, and because the index would otherwise read the evicted segments back from the disk at once.
 - The slowest run after the eviction took 8.5 s, while the host withheld 14% of all CPU time.

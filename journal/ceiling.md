@@ -54,6 +54,7 @@ on a disk that other jobs shared. Median (worst). From 600,000 on the lag grows 
 | Run at that commit | Outcome |
 |---|---|
 | 450,000 for 180 s, tmpfs | Exposure p50 114 ms, **p99 5.7 s**, maximum 5.9 s; 414 MiB. The nodes fell back on packs for part of the run; the trigger is not known |
+| The same on disk at `4297401`, three runs | p99 10.9 s (42 fetches; other tests loaded the machine), 140 ms and 180 ms |
 | 1 s at 900,000 on top of 450,000 | p99 157 and 520 ms, without a fetch |
 | 10 s at 900,000, then 45,000 | 414 MiB; recovered in 5.1 and 6.0 s |
 | 45,000 for 30 minutes, tmpfs | p99 52 ms, maximum 442 ms; 84 to 99 MiB; 69 or 70 goroutines; open files level off near 120 |

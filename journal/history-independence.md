@@ -25,7 +25,11 @@ per signature and no references. The returning organization's own chain has 6.6 
 The receivers read at a steady rate of about 20 MB/s each, before, during and after the catch-up. That matches the scrub of their own chain, which starts with the
 process and is over at once on a short chain. With it, the total reads differ by 21, 18 and 14%.
 
-On the same VM with other jobs running, the read p99 was 4.3 to 5.7 ms at 600 million blocks. A read of one cached block takes 0.8 ms at p50.
+The scrub now takes a sixteenth of its usual step while the node catches up. At `4297401`, on another idle VM, the receivers read 57, 39 and 40 MB at 20 million blocks and 113, 102 and 93 MB at
+2 billion, so the totals differ by 9, 10 and 8%. The reference index now reads a few evicted segments back, which probably explains the rise at the smaller size; the remaining difference was not traced. A restart took 0.40 to 0.45 s,
+since the reference index is now checked against the log before the node connects.
+
+On the first VM with other jobs running, the read p99 was 4.3 to 5.7 ms at 600 million blocks. A read of one cached block takes 0.8 ms at p50.
 Turning off the kernel's read-ahead for lookups made no measurable difference to the p99; it stayed because the read-ahead of this VM is 8 MiB.
 
 ## Bytes per block

@@ -37,3 +37,16 @@ alternating 20 s runs beside other work:
 | **4 ms** | 41, 17, 21 |
 
 2 ms looks better here, but ordinary network disks take that long, and separate disks gain from racing three fsyncs for two acknowledgements. So the limit is 4 ms.
+
+## The host decides the verdict
+
+Acknowledgement p99 in ms, in alternating runs; the limit is 20.
+
+| Machine | `9020c7f` | `4297401` or `673afde` |
+|---|---|---|
+| A VM whose host withheld up to 4 cores | 46, 30, 13 | 55, 39, 17 |
+| A quiet VM | 16, 13, 14, 13, 13 | 23 (the only run with over 3 s of steal), 15, 13, 15, 13 |
+| The shared VM | 20, 32, 29 | 30, 31, 56, 31, 63, 19 |
+
+The newer code looked worse on the loaded machines, and [back-to-back fsyncs](slow-nodes.md#what-the-slowest-node-is-doing) were the suspect. Without them the quiet VM gave
+15, 16, 14, 27 and 17 ms, so they stayed. A small regression under contention is not ruled out.

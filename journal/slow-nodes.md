@@ -92,11 +92,55 @@ The relay benchmark on small VMs also showed their ceiling. Exposure p99 of six 
 ran up to 6.5 s late, and half of the appends timed out. Any append makes all 300 members witness it, and a node's steps and advertisements probably cost about the same for few blocks as for many.
 A first attempt, in one `lacebench` process, hung in a failed read of `/proc`, probably for lack of descriptors; that read is gone.
 
+## What the slowest node is doing
+
+A throwaway build recorded, every 200 ms on every node, the longest step and fsync, the pending set, repairs, TCP retransmissions and the machine's CPU time by process, with steal.
+On 99 VMs it showed two delays of the product's own:
+
+- A step that ended while an fsync ran started no fsync, and neither did the fsync's end. Its blocks waited for the whole next step, which takes 50 to 200 ms on a starved core.
+- Sealing a segment ran in the fsync job: up to 190 ms with 11 ms ranges, on all nodes at about the same time.
+
+Variants were then compared within one run, since runs differ more than variants do: each node ran each of four variants once, in four runs of 35 s. The figure is how much later than
+the median node a node exposed a block. The results of 8 of the 99 machines, the busiest, were too large to collect. The two fixes were measured together only.
+
+| Variant | Over 100 ms later | p99.9 | The same with two processes that spin for 0.4 s every 4 s |
+|---|---|---|---|
+| Before | 0.34% | 169 ms | 0.34%, 152 ms |
+| **Both fixes** | 0.21% | 131 ms | 0.21%, 125 ms |
+| Also `GOGC=300` | 0.11% | 104 ms | 0.21%, 120 ms |
+| Also `nice -5` | 0.22% | 137 ms | 0.13%, 106 ms |
+
+Each of the last two won in one column only, and a few VMs decide each cell, so neither became a default.
+
+On 900 VMs the fixes were lost in the difference between two sets of machines. `a9326df` had a last node p50 / p99 / slowest of **391 / 1,172 / 2,470 ms**, worse than `0722ad2`, with the median machine 67% busy
+instead of 62%. The two versions were not run on the same 900 VMs.
+
+| Last node among the VMs whose mean steal was | VMs | p50 / p99 without faults (ms) |
+|---|---|---|
+| Any (at most 38%) | 900 | 397 / 1,033 |
+| Under 20% | 891 | 320 / 574 |
+| Under 5% | 826 | 290 / 498 |
+| Under 2% | 587 | 267 / 448 |
+
+In the worst events a VM had 60 to 90% steal for 0.4 to 1 s. In others it had almost none, yet everything on it ran three to four times slower: the tunnel took twice the time for half of the packets.
+One such event, of 1.3 s, decided the p99 during the forks. Either way the VM has a tenth to a quarter of a normal core, against the 0.67 that the load takes. No event that was examined showed a range waiting
+for its predecessors, and retransmissions were few.
+
+The publish interval was varied on the same 900 VMs, in runs of 35 s with the recorder. A second run at 80 ms was lost to a crash of the recorder, and a second at 100 ms was too large to collect. A few
+machines in each run lacked a clock probe, so the runs are formally invalid.
+
+| Interval | Last node p50 / p99 (ms) | 99% of the nodes, p99 | Cores, median node | Bytes per block, p99 |
+|---|---|---|---|---|
+| 80 ms | 397 / 885 | 408 | 0.38 | 63 |
+| **100 ms** | 378 / 991 | 378 | 0.35 | 57 |
+| 130 ms | 378 / 1,135 and 388 / 894 | 380 and 399 | 0.32 | 54 |
+
+The expected gain of 20 ms at 80 did not appear: the extra CPU time costs as much as the shorter wait saves.
+
 ## What to try next
 
-- Bytes have room now, so publish every 80 ms: 20 ms less for about 0.04 core.
 - One connection between siblings for Raft and the mesh would save an estimated sixth of the packets.
-- A segment is sealed inside the fsync job, which delays exposure by 10 to 25 ms every 13 s.
+- Reading the sockets only at a step would save about 600 wake-ups per second, an estimated 0.03 core.
 - The busiest organizations' nodes are slow whichever of them leads.
 
 ## Wrong guesses
