@@ -123,7 +123,7 @@ instead of 62%. The two versions were not run on the same 900 VMs.
 | Under 2% | 587 | 267 / 448 |
 
 In the worst events a VM had 60 to 90% steal for 0.4 to 1 s. In others it had almost none, yet everything on it ran three to four times slower: the tunnel took twice the time for half of the packets.
-One such event, of 1.3 s, decided the p99 during the forks. Either way the VM has a tenth to a quarter of a normal core, against the 0.67 that the load takes. No event that was examined showed a range waiting
+In the full run, which had no recorder, a lag of 1.3 s at a VM with little steal caused almost half of the slowest 1% during the forks. Either way the VM has a tenth to a quarter of a normal core, against the 0.67 that the load takes. No event that was examined showed a range waiting
 for its predecessors, and retransmissions were few.
 
 The publish interval was varied on the same 900 VMs, in runs of 35 s with the recorder. A second run at 80 ms was lost to a crash of the recorder, and a second at 100 ms was too large to collect. A few
