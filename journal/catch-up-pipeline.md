@@ -102,4 +102,6 @@ runs of two adjacent rows alternated, on the shared VM beside other work.
 ## What to try next
 
 - A node could derive pointers when it builds packs from merged groups, which would remove the cliff.
+- In `returning-creator.json` one organization receives 66 to 70 bytes per block, where one copy has 34. The logs of a member behind 50 Mbit/s show further fetches from outside 3 and 4 s after
+  the first: its lead grows while its neighbors are themselves catching up, which probably passes for a source that trickles. That member took 35, 55, 37 and 34 s; the slow run had no logs.
 - Parsing extensions and pointers takes about a quarter of a receiver's CPU time, spread over cache misses and varints.
