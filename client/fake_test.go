@@ -175,11 +175,8 @@ func (n *fakeNode) WatchFrontier(ctx context.Context, request *lacev1.WatchFront
 			return err
 		}
 	}
-	switch n.index {
-	case 0:
-		panic(http.ErrAbortHandler)
-	case 1:
-		return connect.NewError(connect.CodeUnavailable, "stopping")
+	if err := n.interruptStream(); err != nil {
+		return err
 	}
 	<-ctx.Done()
 	return ctx.Err()
@@ -192,6 +189,11 @@ func (n *fakeNode) Export(_ context.Context, _ *lacev1.ExportRequest, stream lac
 			return err
 		}
 	}
+	return n.interruptStream()
+}
+
+// interruptStream drops the connection at node 0, and returns an error at node 1.
+func (n *fakeNode) interruptStream() error {
 	switch n.index {
 	case 0:
 		panic(http.ErrAbortHandler)
