@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/testnetwork"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 func reportPerItem(b *testing.B, itemCount int, unit string) {

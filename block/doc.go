@@ -10,7 +10,7 @@ package block
 import (
 	"errors"
 
-	"github.com/salvora/blocklace/internal/binenc"
+	"github.com/salvora/blocklace/internal/base/binenc"
 )
 
 // FormatVersion is the block format version that this package implements.

@@ -6,7 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/salvora/blocklace/internal/binenc"
+	"github.com/salvora/blocklace/internal/base/binenc"
 )
 
 // Frontier summarizes a causally closed set of blocks by its heads. It is

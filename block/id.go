@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/salvora/blocklace/internal/binenc"
+	"github.com/salvora/blocklace/internal/base/binenc"
 )
 
 // DeriveMemberID returns the ID of the member whose first root key is rootKey.

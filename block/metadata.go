@@ -6,7 +6,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/salvora/blocklace/internal/binenc"
+	"github.com/salvora/blocklace/internal/base/binenc"
 )
 
 // MaxKindBytes limits Metadata.Kind.

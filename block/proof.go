@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/salvora/blocklace/internal/binenc"
+	"github.com/salvora/blocklace/internal/base/binenc"
 )
 
 // ErrNoConflict reports an equivocation proof whose ranges can belong to one chain.

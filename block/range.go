@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/salvora/blocklace/internal/binenc"
+	"github.com/salvora/blocklace/internal/base/binenc"
 )
 
 // Range is a run of consecutive blocks of one creator with the creator's

@@ -10,7 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/testnetwork"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 var network = testnetwork.New(1, 3)

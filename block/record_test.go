@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/testnetwork"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 var allParts = []block.Part{block.PartMetadata, block.PartTerms, block.PartPayload}

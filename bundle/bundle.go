@@ -11,7 +11,7 @@ import (
 	"fmt"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/jsonfile"
+	"github.com/salvora/blocklace/internal/base/jsonfile"
 	"github.com/salvora/blocklace/roster"
 )
 

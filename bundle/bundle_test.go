@@ -7,7 +7,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/bundle"
-	"github.com/salvora/blocklace/internal/testnetwork"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/roster"
 )
 

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/testnetwork"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 func TestWriterProducesTheBundleOfItsEvidence(t *testing.T) {

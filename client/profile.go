@@ -13,8 +13,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/salvora/blocklace/internal/config"
-	"github.com/salvora/blocklace/internal/jsonfile"
+	"github.com/salvora/blocklace/internal/base/jsonfile"
+	"github.com/salvora/blocklace/internal/node/config"
 )
 
 // Profile tells a client how to reach one organization. Its file format is TOML.

@@ -7,7 +7,7 @@ The busiest organization of `peak-300.json` appends 900 records/s, and its leade
 its time in system calls, 28% in context switches alone, and 5% in receipts. The cost follows Raft rounds and packets, not records.
 
 All figures come from one shared 32-core VM with one disk and 1 KiB payloads. Other jobs kept the load average between 14
-and 130, so compare only within a row. "Pinned" is `internal/appendbench` against `lace devnet --organizations 1` with each
+and 130, so compare only within a row. "Pinned" is `internal/test/bench/appendbench` against `lace devnet --organizations 1` with each
 node on one core; CPU and context switches come from `/proc/PID/task/*/schedstat`, and TCP segments, both ways, from `ss`.
 
 ## Each change

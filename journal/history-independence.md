@@ -8,7 +8,7 @@ whole log. A node that has followed a history has that index, so the generator n
 
 ## Results
 
-`internal/historybench` at `0722ad2` on an idle 32-core VM: three rounds, a dense backlog of 13 million, four cores per node, 40 ms, a cold page cache. The history has 256 blocks
+`internal/test/bench/historybench` at `0722ad2` on an idle 32-core VM: three rounds, a dense backlog of 13 million, four cores per node, 40 ms, a cold page cache. The history has 256 blocks
 per signature and no references. The returning organization's own chain has 6.6 million records at the larger size.
 
 | | 20 million | 2 billion |

@@ -8,7 +8,7 @@ targets were a latency no worse than etcd's at 150 appends/s, and twice its thro
 Pebble. This entry replaces that decision.
 
 All figures: three nodes and the client on one shared 32-core VM with one ext4 disk, 1 KiB payloads, `GOMAXPROCS=8`,
-`internal/appendbench` against `lace devnet --organizations 1`. lace uses TLS and signs each receipt; etcd 3.7.4 ran
+`internal/test/bench/appendbench` against `lace devnet --organizations 1`. lace uses TLS and signs each receipt; etcd 3.7.4 ran
 without TLS. Variants alternated, three runs each of 3 or 4 s after a warm-up. Other work kept the load average between
 18 and 45, so compare only within one table.
 

@@ -19,7 +19,7 @@ long as it worked.
 
 ## Figures
 
-`go test ./internal/feed -bench IndexPeakLog` indexes 300 creators with a reference in every tenth block, on a busy shared VM:
+`go test ./internal/graph/feed -bench IndexPeakLog` indexes 300 creators with a reference in every tenth block, on a busy shared VM:
 440 and 478 ns per block in two runs, without merges. That is about 2% of a core at peak, and 7.6 bytes of disk per block.
 Over half of the time goes to hashing each range again. An entry needs its source's hash only after a fork, so a scanner that
 reported each range's branch would save that.

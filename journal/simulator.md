@@ -63,7 +63,7 @@ of seeds, and several appeared only after a new kind of fault was added. Numbers
 
 ## The fork attack at 300 organizations
 
-`go test ./internal/simulator -run TestManyForks -full-size`: 900 nodes, degree 20, 40 ms round trips, 50,000 forks
+`go test ./internal/test/simulator -run TestManyForks -full-size`: 900 nodes, degree 20, 40 ms round trips, 50,000 forks
 scheduled over 15 s, and one append per second per organization (not the peak load). One run, 430 s and 11.4 GB.
 
 | | |

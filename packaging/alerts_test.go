@@ -9,9 +9,9 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/salvora/blocklace/internal/devnet"
-	"github.com/salvora/blocklace/internal/testdevnet"
-	"github.com/salvora/blocklace/internal/testtool"
+	"github.com/salvora/blocklace/internal/cli/devnet"
+	"github.com/salvora/blocklace/internal/test/testdevnet"
+	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
 func TestMain(m *testing.M) { testdevnet.RunMain(m) }

@@ -9,8 +9,8 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/binenc"
-	"github.com/salvora/blocklace/internal/jsonfile"
+	"github.com/salvora/blocklace/internal/base/binenc"
+	"github.com/salvora/blocklace/internal/base/jsonfile"
 )
 
 // updateVersion is the first byte of every encoded update. The second is its kind.

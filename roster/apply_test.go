@@ -13,7 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/testnetwork"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/roster"
 )
 

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/binenc"
+	"github.com/salvora/blocklace/internal/base/binenc"
 )
 
 const (

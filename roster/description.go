@@ -11,8 +11,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/binenc"
-	"github.com/salvora/blocklace/internal/jsonfile"
+	"github.com/salvora/blocklace/internal/base/binenc"
+	"github.com/salvora/blocklace/internal/base/jsonfile"
 )
 
 // Key is a public key of a root or a governor. Its text form names the

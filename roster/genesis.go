@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/binenc"
-	"github.com/salvora/blocklace/internal/jsonfile"
+	"github.com/salvora/blocklace/internal/base/binenc"
+	"github.com/salvora/blocklace/internal/base/jsonfile"
 )
 
 // Limits of Settings.MaxGroupBytes.

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/binenc"
+	"github.com/salvora/blocklace/internal/base/binenc"
 )
 
 // Governor is a key that may sign amendments. It is often a member's root key,

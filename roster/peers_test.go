@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/testnetwork"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/roster"
 )
 

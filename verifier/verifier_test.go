@@ -15,7 +15,7 @@ import (
 	"testing"
 
 	"github.com/salvora/blocklace/bundle"
-	"github.com/salvora/blocklace/internal/testtool"
+	"github.com/salvora/blocklace/internal/test/testtool"
 	"github.com/salvora/blocklace/roster"
 )
 

@@ -13,9 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/salvora/blocklace/internal/bench/machine"
-	"github.com/salvora/blocklace/internal/network"
-	"github.com/salvora/blocklace/internal/workload"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/test/bench/machine"
+	"github.com/salvora/blocklace/internal/test/bench/workload"
 )
 
 // defaultBasePort leaves room for the ports of 900 nodes below 16384.

@@ -13,9 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/salvora/blocklace/internal/bench/result"
-	"github.com/salvora/blocklace/internal/bench/testnode"
-	"github.com/salvora/blocklace/internal/bench/verdict"
+	"github.com/salvora/blocklace/internal/test/bench/result"
+	"github.com/salvora/blocklace/internal/test/bench/testnode"
+	"github.com/salvora/blocklace/internal/test/bench/verdict"
 )
 
 // Exit codes other than 0, which means that the command succeeded and the run passed.

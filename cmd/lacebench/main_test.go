@@ -18,7 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/salvora/blocklace/internal/bench/verdict"
+	"github.com/salvora/blocklace/internal/test/bench/verdict"
 )
 
 // binaryDirectory holds lace and lacebench, built from this module.

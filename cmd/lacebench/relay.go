@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/salvora/blocklace/internal/bench/relay"
-	"github.com/salvora/blocklace/internal/replica"
-	"github.com/salvora/blocklace/internal/sequencer"
+	"github.com/salvora/blocklace/internal/graph/replica"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/internal/test/bench/relay"
 	"github.com/salvora/blocklace/roster"
 )
 

@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/salvora/blocklace/internal/bench/machine"
-	"github.com/salvora/blocklace/internal/bench/result"
-	"github.com/salvora/blocklace/internal/bench/testbed"
+	"github.com/salvora/blocklace/internal/test/bench/machine"
+	"github.com/salvora/blocklace/internal/test/bench/result"
+	"github.com/salvora/blocklace/internal/test/bench/testbed"
 )
 
 func newRunCommand(out *output) *cobra.Command {

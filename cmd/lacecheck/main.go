@@ -15,10 +15,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/salvora/blocklace/internal/checker"
-	"github.com/salvora/blocklace/internal/checker/faults"
-	"github.com/salvora/blocklace/internal/checker/promises"
-	"github.com/salvora/blocklace/internal/checker/trace"
+	"github.com/salvora/blocklace/internal/test/checker"
+	"github.com/salvora/blocklace/internal/test/checker/faults"
+	"github.com/salvora/blocklace/internal/test/checker/promises"
+	"github.com/salvora/blocklace/internal/test/checker/trace"
 )
 
 func main() {

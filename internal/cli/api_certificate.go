@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/salvora/blocklace/internal/apicert"
 	"github.com/salvora/blocklace/internal/pki"
+	"github.com/salvora/blocklace/internal/pki/apicert"
 )
 
 var dnsNamePattern = regexp.MustCompile(`^(\*\.)?[\w-]+(\.[\w-]+)*$`)

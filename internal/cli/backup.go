@@ -12,11 +12,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/blocklace/client"
-	"github.com/salvora/blocklace/internal/backup"
-	"github.com/salvora/blocklace/internal/config"
-	"github.com/salvora/blocklace/internal/datadir"
-	"github.com/salvora/blocklace/internal/durable"
+	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/node"
+	"github.com/salvora/blocklace/internal/node/backup"
+	"github.com/salvora/blocklace/internal/node/config"
+	"github.com/salvora/blocklace/internal/node/datadir"
 )
 
 func newBackupCommand(env *environment) *cobra.Command {

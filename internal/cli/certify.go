@@ -11,9 +11,9 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/client"
-	"github.com/salvora/blocklace/internal/network"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/own/signer"
 	"github.com/salvora/blocklace/internal/pki"
-	"github.com/salvora/blocklace/internal/signer"
 	"github.com/salvora/blocklace/roster"
 )
 

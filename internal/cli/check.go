@@ -10,9 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/salvora/blocklace/internal/core"
-	"github.com/salvora/blocklace/internal/datadir"
 	"github.com/salvora/blocklace/internal/node"
+	"github.com/salvora/blocklace/internal/node/core"
+	"github.com/salvora/blocklace/internal/node/datadir"
 )
 
 func newCheckCommand(env *environment) *cobra.Command {

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/salvora/blocklace/api/lacev1"
-	"github.com/salvora/blocklace/internal/importer"
+	"github.com/salvora/blocklace/internal/cli/importer"
 )
 
 func newDataCommands(env *environment) []*cobra.Command {

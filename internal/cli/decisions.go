@@ -16,8 +16,8 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/client"
-	"github.com/salvora/blocklace/internal/durable"
-	"github.com/salvora/blocklace/internal/jsonfile"
+	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/base/jsonfile"
 )
 
 // maxDisclosureBytes admits a disclosure of the largest record.

@@ -10,11 +10,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/blocklace/client"
-	"github.com/salvora/blocklace/internal/config"
-	"github.com/salvora/blocklace/internal/demo"
-	"github.com/salvora/blocklace/internal/devnet"
-	"github.com/salvora/blocklace/internal/network"
-	"github.com/salvora/blocklace/internal/rosterfile"
+	"github.com/salvora/blocklace/internal/cli/demo"
+	"github.com/salvora/blocklace/internal/cli/devnet"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/node/config"
+	"github.com/salvora/blocklace/internal/node/rosterfile"
 )
 
 // demoOrganizations form a ring, in which the regulator is opposite the proposer.

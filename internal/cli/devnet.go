@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/salvora/blocklace/internal/config"
-	"github.com/salvora/blocklace/internal/devnet"
+	"github.com/salvora/blocklace/internal/cli/devnet"
+	"github.com/salvora/blocklace/internal/node/config"
 )
 
 type devnetFlags struct {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/client"
-	"github.com/salvora/blocklace/internal/durable"
+	"github.com/salvora/blocklace/internal/base/durable"
 )
 
 // feedFlags collects the flags that list and watch share.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/salvora/blocklace/internal/jsonfile"
+	"github.com/salvora/blocklace/internal/base/jsonfile"
 	"github.com/salvora/blocklace/roster"
 )
 

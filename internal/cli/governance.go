@@ -10,9 +10,9 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/durable"
+	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/node/rosterfile"
 	"github.com/salvora/blocklace/internal/pki"
-	"github.com/salvora/blocklace/internal/rosterfile"
 	"github.com/salvora/blocklace/roster"
 )
 

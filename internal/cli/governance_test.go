@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/salvora/blocklace/internal/jsonfile"
+	"github.com/salvora/blocklace/internal/base/jsonfile"
+	"github.com/salvora/blocklace/internal/own/signer"
 	"github.com/salvora/blocklace/internal/pki"
-	"github.com/salvora/blocklace/internal/signer"
-	"github.com/salvora/blocklace/internal/testnetwork"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/roster"
 )
 

@@ -16,8 +16,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/blocklace/client"
-	"github.com/salvora/blocklace/internal/importer"
-	"github.com/salvora/blocklace/internal/jsonfile"
+	"github.com/salvora/blocklace/internal/base/jsonfile"
+	"github.com/salvora/blocklace/internal/cli/importer"
 )
 
 type importOptions struct {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/salvora/blocklace/internal/config"
-	"github.com/salvora/blocklace/internal/datadir"
 	"github.com/salvora/blocklace/internal/node"
+	"github.com/salvora/blocklace/internal/node/config"
+	"github.com/salvora/blocklace/internal/node/datadir"
 )
 
 func newNodeCommand() *cobra.Command {

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/salvora/blocklace/internal/config"
+	"github.com/salvora/blocklace/internal/node/config"
 )
 
 func newOperationCommands(env *environment) []*cobra.Command {

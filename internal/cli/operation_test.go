@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/blocklace/api/lacev1"
-	"github.com/salvora/blocklace/internal/auth"
+	"github.com/salvora/blocklace/internal/api/auth"
 )
 
 func runCommandLine(t *testing.T, arguments ...string) (stdout, stderr string, exitCode int) {

@@ -12,7 +12,7 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/client"
-	"github.com/salvora/blocklace/internal/jsonfile"
+	"github.com/salvora/blocklace/internal/base/jsonfile"
 )
 
 // maxIDListBytes admits a list of about ten million block IDs.

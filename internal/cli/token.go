@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/salvora/blocklace/internal/auth"
+	"github.com/salvora/blocklace/internal/api/auth"
 )
 
 // tokenIDLength is the number of hexadecimal digits of a token's hash that identify it.

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/blocklace/bundle"
-	"github.com/salvora/blocklace/internal/jsonfile"
+	"github.com/salvora/blocklace/internal/base/jsonfile"
 )
 
 // contentPreviewLength limits the characters of a part in text output. JSON output has all of it.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/salvora/blocklace/internal/buildinfo"
+	"github.com/salvora/blocklace/internal/base/buildinfo"
 )
 
 func newVersionCommand(env *environment) *cobra.Command {

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/salvora/blocklace/internal/eventloop"
-	"github.com/salvora/blocklace/internal/metrics"
+	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/node/metrics"
 )
 
 const loopTimeout = 5 * time.Second

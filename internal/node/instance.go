@@ -11,14 +11,14 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/salvora/blocklace/internal/apiserver"
-	"github.com/salvora/blocklace/internal/backup"
-	"github.com/salvora/blocklace/internal/core"
-	"github.com/salvora/blocklace/internal/datadir"
-	"github.com/salvora/blocklace/internal/eventloop"
-	"github.com/salvora/blocklace/internal/network"
-	"github.com/salvora/blocklace/internal/replica"
-	"github.com/salvora/blocklace/internal/transport"
+	"github.com/salvora/blocklace/internal/api/apiserver"
+	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/graph/replica"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/link/transport"
+	"github.com/salvora/blocklace/internal/node/backup"
+	"github.com/salvora/blocklace/internal/node/core"
+	"github.com/salvora/blocklace/internal/node/datadir"
 )
 
 const (

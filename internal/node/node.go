@@ -14,15 +14,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/salvora/blocklace/internal/auth"
-	"github.com/salvora/blocklace/internal/buildinfo"
-	"github.com/salvora/blocklace/internal/config"
-	"github.com/salvora/blocklace/internal/core"
-	"github.com/salvora/blocklace/internal/datadir"
-	"github.com/salvora/blocklace/internal/eventloop"
-	"github.com/salvora/blocklace/internal/metrics"
-	"github.com/salvora/blocklace/internal/network"
-	"github.com/salvora/blocklace/internal/transport"
+	"github.com/salvora/blocklace/internal/api/auth"
+	"github.com/salvora/blocklace/internal/base/buildinfo"
+	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/link/transport"
+	"github.com/salvora/blocklace/internal/node/config"
+	"github.com/salvora/blocklace/internal/node/core"
+	"github.com/salvora/blocklace/internal/node/datadir"
+	"github.com/salvora/blocklace/internal/node/metrics"
 )
 
 const (

@@ -20,10 +20,10 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/client"
-	"github.com/salvora/blocklace/internal/config"
-	"github.com/salvora/blocklace/internal/datadir"
-	"github.com/salvora/blocklace/internal/devnet"
-	"github.com/salvora/blocklace/internal/testnetwork"
+	"github.com/salvora/blocklace/internal/cli/devnet"
+	"github.com/salvora/blocklace/internal/node/config"
+	"github.com/salvora/blocklace/internal/node/datadir"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 const testTimeout = time.Minute

@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/config"
-	"github.com/salvora/blocklace/internal/network"
-	"github.com/salvora/blocklace/internal/transport"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/link/transport"
+	"github.com/salvora/blocklace/internal/node/config"
 	"github.com/salvora/blocklace/roster"
 )
 

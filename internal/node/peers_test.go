@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/config"
-	"github.com/salvora/blocklace/internal/devnet"
-	"github.com/salvora/blocklace/internal/network"
-	"github.com/salvora/blocklace/internal/transport"
+	"github.com/salvora/blocklace/internal/cli/devnet"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/link/transport"
+	"github.com/salvora/blocklace/internal/node/config"
 )
 
 // createNetwork returns 12 organizations, of which the first has no endpoints.

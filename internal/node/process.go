@@ -7,8 +7,8 @@ import (
 	"runtime/debug"
 	"syscall"
 
-	"github.com/salvora/blocklace/internal/config"
-	"github.com/salvora/blocklace/internal/monitorthread"
+	"github.com/salvora/blocklace/internal/base/monitorthread"
+	"github.com/salvora/blocklace/internal/node/config"
 )
 
 // heapBallastBytes keeps the garbage collector from running many times a second

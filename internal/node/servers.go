@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/salvora/blocklace/internal/apiport"
-	"github.com/salvora/blocklace/internal/console"
+	"github.com/salvora/blocklace/internal/api/apiport"
+	"github.com/salvora/blocklace/internal/api/console"
 )
 
 const (

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/auth"
-	"github.com/salvora/blocklace/internal/config"
-	"github.com/salvora/blocklace/internal/network"
+	"github.com/salvora/blocklace/internal/api/auth"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/node/config"
+	"github.com/salvora/blocklace/internal/node/rosterfile"
+	"github.com/salvora/blocklace/internal/own/signer"
 	"github.com/salvora/blocklace/internal/pki"
-	"github.com/salvora/blocklace/internal/rosterfile"
-	"github.com/salvora/blocklace/internal/signer"
 	"github.com/salvora/blocklace/roster"
 )
 

@@ -12,9 +12,9 @@ import (
 	"io"
 	"os"
 
-	"github.com/salvora/blocklace/internal/durable"
-	"github.com/salvora/blocklace/internal/hsm"
-	"github.com/salvora/blocklace/internal/jsonfile"
+	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/base/jsonfile"
+	"github.com/salvora/blocklace/internal/pki/hsm"
 )
 
 const (

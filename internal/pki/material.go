@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/network"
+	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/roster"
 )
 

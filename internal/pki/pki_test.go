@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/durable"
-	"github.com/salvora/blocklace/internal/network"
-	"github.com/salvora/blocklace/internal/testnetwork"
+	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/roster"
 )
 

@@ -22,9 +22,9 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/client"
-	"github.com/salvora/blocklace/internal/devnet"
-	"github.com/salvora/blocklace/internal/jsonfile"
-	"github.com/salvora/blocklace/internal/testnetwork"
+	"github.com/salvora/blocklace/internal/base/jsonfile"
+	"github.com/salvora/blocklace/internal/cli/devnet"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 var (

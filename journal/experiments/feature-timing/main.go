@@ -25,7 +25,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/client"
-	"github.com/salvora/blocklace/internal/testnetwork"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 var (

@@ -26,8 +26,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/blockstore"
-	"github.com/salvora/blocklace/internal/testnetwork"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 const batchRanges, lookupCount = 30, 3000

@@ -1,0 +1,144 @@
+// Package apiport bounds the memory of the API's connections. An HTTP/2 client decides how much
+// of its connection's receive window and frame buffer is used, before any handler runs, so the
+// port limits both the connections and their buffers.
+package apiport
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/internal/api/apiserver"
+)
+
+const (
+	// pingInterval ends the streams of clients that vanished, and writeTimeout those of clients
+	// that stopped reading their socket, which a stream's own deadline cannot interrupt.
+	pingInterval, writeTimeout = 30 * time.Second, 10 * time.Second
+	maxStreamsPerConnection    = 1024
+	// refusalTimeout is the lifetime of a connection beyond the limit.
+	refusalTimeout = 2 * time.Second
+	// acceptRetryDelay follows a failed accept, such as one without a free file descriptor.
+	acceptRetryDelay = 100 * time.Millisecond
+)
+
+// Limits are the numbers of connections in each tier. A new connection joins the first that has room.
+type Limits struct {
+	// Wide connections have a receive window of 1 MiB, and narrow ones of 64 KiB.
+	Wide, Narrow int
+	// Refused connections get "unavailable" and are closed. Any more wait in the listen queue.
+	Refused int
+	// MinIdleTime is how long a connection must have had no call before a full port closes it.
+	MinIdleTime time.Duration
+}
+
+// DefaultLimits take at most about 200 MiB.
+var DefaultLimits = Limits{Wide: 16, Narrow: 1008, Refused: 128, MinIdleTime: 5 * time.Second}
+
+// Port divides connections among HTTP servers with different buffer sizes.
+type Port struct {
+	limits                Limits
+	tlsConfig             *tls.Config
+	wide, narrow, refused *tier
+
+	mutex     sync.Mutex
+	idleSince map[net.Conn]time.Time
+}
+
+// New returns a port that serves handler. It completes the configuration of servers from
+// newServer, which the caller closes.
+func New(limits Limits, tlsConfig *tls.Config, handler http.Handler, newServer func(http.Handler) *http.Server) *Port {
+	p := &Port{limits: limits, tlsConfig: tlsConfig, idleSince: map[net.Conn]time.Time{}}
+	p.wide = p.newTier(newServer(handler), limits.Wide, 1<<20, 256<<10)
+	p.narrow = p.newTier(newServer(handler), limits.Narrow, 64<<10, 16<<10)
+	p.refused = p.newTier(newServer(http.HandlerFunc(p.refuseCall)), limits.Refused, 64<<10, 16<<10)
+	return p
+}
+
+func (p *Port) newTier(server *http.Server, connectionCount, windowBytes, frameBytes int) *tier {
+	created := &tier{server: server, slots: make(chan struct{}, connectionCount), accepted: make(chan net.Conn), closed: make(chan struct{})}
+	server.HTTP2 = &http.HTTP2Config{
+		MaxConcurrentStreams: maxStreamsPerConnection, SendPingTimeout: pingInterval, WriteByteTimeout: writeTimeout,
+		MaxReceiveBufferPerConnection: windowBytes, MaxReceiveBufferPerStream: windowBytes, MaxReadFrameSize: frameBytes,
+	}
+	server.ConnState = func(connection net.Conn, state http.ConnState) {
+		p.recordState(connection, state)
+		if state == http.StateClosed || state == http.StateHijacked {
+			<-created.slots
+		}
+	}
+	return created
+}
+
+func (p *Port) refuseCall(w http.ResponseWriter, request *http.Request) {
+	w.Header().Set("Connection", "close") // HTTP/2 sends GOAWAY instead
+	apiserver.WriteRefusal(w, request, connect.Errorf(connect.CodeUnavailable, "node has reached its limit of %d connections", p.limits.Wide+p.limits.Narrow))
+}
+
+// Serve accepts connections until listener is closed.
+func (p *Port) Serve(listener net.Listener) error {
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	for _, each := range []*tier{p.wide, p.narrow, p.refused} {
+		each.address = listener.Addr()
+		defer func() { _ = each.Close() }()
+		serving.Go(func() { _ = each.server.Serve(each) }) // fails only once the tier or its server is closed
+	}
+	for {
+		connection, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return err
+		} else if err != nil {
+			p.wide.server.ErrorLog.Printf("API port: %v", err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		p.selectTier(connection).serve(tls.Server(connection, p.tlsConfig))
+	}
+}
+
+// selectTier takes a slot for connection.
+func (p *Port) selectTier(connection net.Conn) *tier {
+	for _, each := range []*tier{p.wide, p.narrow} {
+		select {
+		case each.slots <- struct{}{}:
+			return each
+		default:
+		}
+	}
+	p.closeIdleConnections()
+	select { // waits for at most refusalTimeout
+	case p.narrow.slots <- struct{}{}:
+		return p.narrow
+	case p.refused.slots <- struct{}{}:
+		time.AfterFunc(refusalTimeout, func() { _ = connection.Close() })
+		return p.refused
+	}
+}
+
+func (p *Port) recordState(connection net.Conn, state http.ConnState) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if state == http.StateIdle {
+		p.idleSince[connection] = time.Now()
+	} else {
+		delete(p.idleSince, connection)
+	}
+}
+
+// closeIdleConnections makes room for the retries of refused clients.
+func (p *Port) closeIdleConnections() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for connection, since := range p.idleSince {
+		if secured, isTLS := connection.(*tls.Conn); isTLS && time.Since(since) >= p.limits.MinIdleTime {
+			_ = secured.NetConn().Close() // closing the TLS layer could block on a write
+			delete(p.idleSince, connection)
+		}
+	}
+}

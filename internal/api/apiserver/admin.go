@@ -1,0 +1,101 @@
+package apiserver
+
+import (
+	"context"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/api/accesslog"
+)
+
+func (s *service) SubmitUpdate(ctx context.Context, request *lacev1.SubmitUpdateRequest) (*lacev1.SubmitUpdateResponse, error) {
+	if err := s.Replica.Roster().CheckSubmission(request.GetUpdate()); err != nil {
+		return nil, newInvalidArgument("update: %v", err)
+	}
+	if err := s.logAccess(ctx, "submit_update", ""); err != nil {
+		return nil, err
+	}
+	return &lacev1.SubmitUpdateResponse{}, awaitError(ctx, func(done func(error)) { s.Replica.SubmitUpdate(request.GetUpdate(), done) })
+}
+
+func (s *service) ListAccessLog(ctx context.Context, request *lacev1.ListAccessLogRequest) (*lacev1.ListAccessLogResponse, error) {
+	limit, err := parsePageSize(request.GetLimit())
+	if err != nil {
+		return nil, err
+	}
+	start, err := accesslog.ParsePosition(request.GetCursor())
+	if err != nil {
+		return nil, newInvalidArgument("cursor: %v", err)
+	}
+	var canonicalID string
+	if request.GetId() != "" {
+		id, err := parseID("id", request.GetId())
+		if err != nil {
+			return nil, err
+		}
+		canonicalID = id.String()
+	}
+	return buildResponse(ctx, s.limits.querySlots, func() (*lacev1.ListAccessLogResponse, error) { return s.readAccessLog(start, limit, canonicalID) })
+}
+
+func (s *service) readAccessLog(start accesslog.Position, limit int, id string) (*lacev1.ListAccessLogResponse, error) {
+	next, err := s.accessLog.Read(start, limit, id)
+	if err != nil {
+		return nil, err
+	}
+	response := &lacev1.ListAccessLogResponse{Cursor: next.Next.String(), HasMore: next.HasMore}
+	for _, entry := range next.Entries {
+		response.Entries = append(response.Entries, &lacev1.AccessLogEntry{
+			Time: timestamppb.New(entry.Time), Principal: entry.Principal, RemoteAddress: entry.RemoteAddress,
+			Action: entry.Action, Ids: entry.IDs, Detail: entry.Detail, NodeIndex: uint32(s.Self.NodeIndex),
+		})
+	}
+	return response, nil
+}
+
+func (s *service) OverrideRecovery(ctx context.Context, request *lacev1.OverrideRecoveryRequest) (*lacev1.OverrideRecoveryResponse, error) {
+	scope := request.GetScope()
+	if scope != lacev1.RecoveryScope_RECOVERY_SCOPE_SIBLINGS && scope != lacev1.RecoveryScope_RECOVERY_SCOPE_PEERS {
+		return nil, newInvalidArgument("scope is %v, expected RECOVERY_SCOPE_SIBLINGS or RECOVERY_SCOPE_PEERS", scope)
+	}
+	if err := s.logAccess(ctx, "override_recovery", scope.String()); err != nil {
+		return nil, err
+	}
+	if scope == lacev1.RecoveryScope_RECOVERY_SCOPE_SIBLINGS {
+		s.Replica.OverrideRecovery()
+		s.Sequencer.OverrideSiblings()
+	} else {
+		s.Sequencer.OverridePeers()
+	}
+	return &lacev1.OverrideRecoveryResponse{}, nil
+}
+
+func (s *service) Reload(ctx context.Context, _ *lacev1.ReloadRequest) (*lacev1.ReloadResponse, error) {
+	if s.Options.Reload == nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, "node has no files to reload")
+	}
+	if err := s.logAccess(ctx, "reload", ""); err != nil {
+		return nil, err
+	}
+	if err := s.Options.Reload(); err != nil {
+		return nil, connect.Errorf(connect.CodeFailedPrecondition, "reload: %v", err)
+	}
+	return &lacev1.ReloadResponse{}, nil
+}
+
+func (s *service) RotateSigningKey(ctx context.Context, request *lacev1.RotateSigningKeyRequest) (*lacev1.RotateSigningKeyResponse, error) {
+	credential, rest, err := block.DecodeCredential(request.GetCredential())
+	if err != nil {
+		return nil, newInvalidArgument("credential: %v", err)
+	}
+	if len(rest) > 0 {
+		return nil, newInvalidArgument("credential: %d bytes follow its end", len(rest))
+	}
+	if err := s.logAccess(ctx, "rotate_signing_key", credential.Key.String()); err != nil {
+		return nil, err
+	}
+	return &lacev1.RotateSigningKeyResponse{}, awaitError(ctx, func(done func(error)) { s.Sequencer.RotateKey(credential, done) })
+}

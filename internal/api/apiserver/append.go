@@ -1,0 +1,204 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+)
+
+const (
+	// Each source of idempotency keys has its own prefix, so that a client cannot occupy a verdict's key.
+	clientKeyPrefix  = "client/"
+	verdictKeyPrefix = "verdict/"
+
+	// A stream is not read while it has this many batches or bytes unanswered.
+	maxStreamBatches = 1024
+	maxStreamBytes   = lacev1.MaxRequestBytes
+)
+
+func (s *service) Append(ctx context.Context, request *lacev1.AppendRequest) (*lacev1.AppendResponse, error) {
+	record, err := parseRecord(request)
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.appendRecord(ctx, record)
+	if err = cmp.Or(err, result.Err); err != nil {
+		return nil, err
+	}
+	return describeReceipt(&result), nil
+}
+
+func (s *service) appendRecord(ctx context.Context, record sequencer.AppendRequest) (sequencer.AppendResult, error) {
+	return await(ctx, func(done func(sequencer.AppendResult, error)) {
+		s.Sequencer.Append([]sequencer.AppendRequest{record}, func(results []sequencer.AppendResult) { done(results[0], nil) })
+	})
+}
+
+func (s *service) BatchAppend(ctx context.Context, request *lacev1.BatchAppendRequest) (*lacev1.BatchAppendResponse, error) {
+	batch, err := s.parseBatch(request.GetRecords())
+	if err != nil {
+		return nil, err
+	}
+	if err := awaitError(ctx, func(done func(error)) { s.submitBatch(batch, func() { done(nil) }) }); err != nil {
+		return nil, err
+	}
+	return &lacev1.BatchAppendResponse{Results: s.describeResults(batch)}, nil
+}
+
+func (s *service) StreamAppend(ctx context.Context, stream lacev1.LaceServiceStreamAppendServerStream) error {
+	// Every batch weighs at least 1/maxStreamBatches of the window, so completed never blocks the sequencer.
+	window := semaphore.NewWeighted(maxStreamBytes)
+	completed := make(chan *appendBatch, maxStreamBatches)
+	sendContext, stopSending := context.WithCancel(ctx)
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	defer stopSending()
+	sender.Go(func() {
+		defer stopSending()
+		s.sendResults(sendContext, stream, completed, window)
+	})
+
+	for {
+		request, err := stream.Receive()
+		var batch *appendBatch
+		if err == nil {
+			batch, err = s.parseBatch(request.GetRecords())
+		}
+		if err != nil {
+			// Answer the batches in progress first. This fails only if the stream is gone.
+			_ = window.Acquire(sendContext, maxStreamBytes)
+			if errors.Is(err, io.EOF) {
+				return nil
+			}
+			return err
+		}
+		batch.id, batch.memory = request.GetBatchId(), getCallMemory(ctx).lastRequest
+		if err := window.Acquire(sendContext, batch.getWeight()); err != nil {
+			return err
+		}
+		s.submitBatch(batch, func() {
+			batch.memory.encoding.release() // a client that reads no results holds only their elements
+			completed <- batch
+		})
+	}
+}
+
+func (s *service) sendResults(ctx context.Context, stream lacev1.LaceServiceStreamAppendServerStream, completed <-chan *appendBatch, window *semaphore.Weighted) {
+	writer := getCoalescingWriter(ctx)
+	defer func() { writer.isFlushDeferred = false }()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case batch := <-completed:
+			response := &lacev1.StreamAppendResponse{BatchId: batch.id, Results: s.describeResults(batch)}
+			if index, isKnown := s.Sequencer.LeaderIndex(); isKnown {
+				response.LeaderIndex = new(uint32(index))
+			}
+			writer.isFlushDeferred = len(completed) > 0
+			if stream.Send(response) != nil {
+				return
+			}
+			batch.memory.elements.release()
+			window.Release(batch.getWeight())
+		}
+	}
+}
+
+// appendBatch is a batch on its way through the sequencer.
+type appendBatch struct {
+	id     uint64
+	memory requestMemory
+	// refusals has one element per record of the request; a nil one stands for the next of records.
+	refusals     []error
+	records      []sequencer.AppendRequest
+	contentBytes int
+	outcomes     []sequencer.AppendResult
+}
+
+func (b *appendBatch) getWeight() int64 {
+	return int64(min(max(b.contentBytes, 2*messageElementBytes*len(b.refusals), maxStreamBytes/maxStreamBatches), maxStreamBytes))
+}
+
+func (s *service) parseBatch(requests []*lacev1.AppendRequest) (*appendBatch, error) {
+	if err := lacev1.CheckLimit("number of records", len(requests), lacev1.MaxBatchRecords); err != nil {
+		return nil, err
+	}
+	batch := &appendBatch{refusals: make([]error, len(requests)), records: make([]sequencer.AppendRequest, 0, len(requests))}
+	for i, request := range requests {
+		record, err := parseRecord(request)
+		if batch.refusals[i] = err; err == nil {
+			batch.records = append(batch.records, record)
+			batch.contentBytes += len(record.Terms) + len(record.Payload)
+		}
+	}
+	return batch, nil
+}
+
+func (s *service) submitBatch(batch *appendBatch, done func()) {
+	records := batch.records
+	batch.records = nil
+	if len(records) == 0 {
+		done()
+		return
+	}
+	s.Sequencer.Append(records, func(outcomes []sequencer.AppendResult) {
+		batch.outcomes = outcomes
+		done()
+	})
+}
+
+func (s *service) describeResults(batch *appendBatch) []*lacev1.AppendResult {
+	results := make([]*lacev1.AppendResult, len(batch.refusals))
+	storage := make([]lacev1.AppendResult, len(batch.refusals))
+	outcomes := batch.outcomes
+	for i, err := range batch.refusals {
+		results[i] = &storage[i]
+		var erasedID string
+		if err == nil {
+			if err = outcomes[0].Err; err == nil {
+				results[i].Receipt = describeReceipt(&outcomes[0])
+			} else if errors.Is(err, sequencer.ErrKeyErased) {
+				erasedID = outcomes[0].ID.String()
+			}
+			outcomes = outcomes[1:]
+		}
+		if err != nil {
+			translated := s.translateError(err)
+			results[i].Error = &lacev1.ItemError{Code: translated.Code().String(), Message: translated.Message(), ErasedId: erasedID}
+		}
+	}
+	return results
+}
+
+func parseRecord(request *lacev1.AppendRequest) (sequencer.AppendRequest, error) {
+	record := sequencer.AppendRequest{Kind: request.GetKind(), Terms: request.GetTerms(), Payload: request.GetPayload()}
+	err := request.Validate()
+	if err != nil {
+		return record, err
+	}
+	if effectiveAt := request.GetEffectiveAt(); effectiveAt != nil {
+		record.EffectiveAt = effectiveAt.AsTime()
+	}
+	if key := request.GetIdempotencyKey(); key != "" {
+		record.IdempotencyKey = clientKeyPrefix + key
+	}
+	record.References, err = parseIDs("references", request.GetReferences())
+	return record, err
+}
+
+func describeReceipt(result *sequencer.AppendResult) *lacev1.AppendResponse {
+	receipt := &lacev1.AppendResponse{Id: result.ID.String(), Duplicate: result.IsDuplicate}
+	if result.Signature != (block.Signature{}) {
+		receipt.Signature = result.Signature[:]
+	}
+	return receipt
+}

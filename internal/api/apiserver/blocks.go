@@ -1,0 +1,122 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/feed"
+	"github.com/salvora/blocklace/internal/graph/witness"
+)
+
+func (s *service) GetBlock(ctx context.Context, request *lacev1.GetBlockRequest) (*lacev1.GetBlockResponse, error) {
+	deadline, err := parseWait(request.GetWait())
+	if err != nil {
+		return nil, err
+	}
+	stored, err := s.locateBlock(ctx, request.GetId(), deadline)
+	if err != nil {
+		return nil, err
+	}
+	blocks := []feed.Block{stored}
+	response := &lacev1.GetBlockResponse{Block: s.getStanding().describeBlocks(blocks)[0]}
+	if request.GetIncludeAttestation() {
+		attestations, err := s.describeAttestations(blocks)
+		if err != nil {
+			return nil, err
+		}
+		response.Attestation = attestations[0]
+	}
+	return response, nil
+}
+
+// locateBlock waits for the block that text names, as an ID or as "member:sequence".
+func (s *service) locateBlock(ctx context.Context, text string, deadline time.Time) (feed.Block, error) {
+	name, number, _ := strings.Cut(strings.TrimSpace(text), ":")
+	sequence, err := strconv.ParseUint(number, 10, 64)
+	if err != nil || sequence == 0 {
+		id, err := parseID("id", text)
+		if err != nil {
+			return feed.Block{}, err
+		}
+		return s.waitForBlock(ctx, id, deadline)
+	}
+	creator, err := s.resolveMember("id", name)
+	if err != nil {
+		return feed.Block{}, err
+	}
+	return s.waitForSequence(ctx, creator, sequence, deadline)
+}
+
+// waitForSequence is waitForBlock for a position in a creator's main branch.
+func (s *service) waitForSequence(ctx context.Context, creator block.MemberID, sequence uint64, deadline time.Time) (feed.Block, error) {
+	isHeld, err := s.waitUntil(ctx, deadline, func() (bool, error) { return s.view.Head(creator).Sequence >= sequence, nil })
+	if err != nil {
+		return feed.Block{}, err
+	}
+	if !isHeld {
+		return feed.Block{}, connect.Errorf(connect.CodeNotFound, "node exposes %d blocks of %s, so none at sequence %d", s.view.Head(creator).Sequence, creator, sequence)
+	}
+	hash, err := s.view.HashAt(creator, sequence)
+	if err != nil {
+		return feed.Block{}, err
+	}
+	return s.waitForBlock(ctx, block.ID{Creator: creator, Sequence: sequence, Hash: hash}, deadline)
+}
+
+func (s *service) GetWitnesses(ctx context.Context, request *lacev1.GetWitnessesRequest) (*lacev1.GetWitnessesResponse, error) {
+	deadline, err := parseWait(request.GetWait())
+	if err != nil {
+		return nil, err
+	}
+	target, err := s.locateBlock(ctx, request.GetId(), deadline)
+	if err != nil {
+		return nil, err
+	}
+	current, frontier := s.getStanding(), s.view.Frontier()
+	var eligible, others []block.MemberID
+	for _, member := range current.roster.Members() {
+		if !s.Replica.IsBarred(member.ID) && len(frontier.HeadsOf(member.ID)) <= 1 {
+			if eligible = append(eligible, member.ID); member.ID != target.ID.Creator {
+				others = append(others, member.ID)
+			}
+		}
+	}
+	if int(request.GetMinCount()) > len(others) {
+		return nil, connect.Errorf(connect.CodeFailedPrecondition, "min_count is %d, but only %d members can witness the block", request.GetMinCount(), len(others))
+	}
+	tracker, err := witness.NewTracker(s.view, target.ID, eligible)
+	if err != nil {
+		return nil, err
+	}
+	_, err = s.waitUntil(ctx, deadline, func() (bool, error) {
+		// A tracker has large buffers while it reads the log.
+		err := runInSlot(ctx, s.limits.querySlots, nil, tracker.Advance)
+		return tracker.CountWitnesses() >= int(request.GetMinCount()), err
+	})
+	response := &lacev1.GetWitnessesResponse{EligibleCount: uint32(len(others)), Truncated: errors.Is(err, witness.ErrWorkLimit)}
+	if err != nil && !response.GetTruncated() {
+		return nil, err
+	}
+	// A member can have forked during the wait, and then a sequence does not identify its block.
+	frontier = s.view.Frontier()
+	for _, member := range others {
+		if sequence, found := tracker.GetFirstSequence(member); found && len(frontier.HeadsOf(member)) == 1 {
+			hash, err := s.view.HashAt(member, sequence)
+			if err != nil {
+				return nil, err
+			}
+			response.Witnesses = append(response.Witnesses, &lacev1.Witness{
+				Member: member.String(), MemberName: current.getName(member),
+				BlockId: block.ID{Creator: member, Sequence: sequence, Hash: hash}.String(),
+			})
+		}
+	}
+	return response, nil
+}

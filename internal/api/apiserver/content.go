@@ -1,0 +1,138 @@
+package apiserver
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+)
+
+var contentStates = map[sequencer.ContentState]lacev1.ContentState{
+	sequencer.ContentAvailable: lacev1.ContentState_CONTENT_STATE_AVAILABLE,
+	sequencer.ContentErased:    lacev1.ContentState_CONTENT_STATE_ERASED,
+	sequencer.ContentLost:      lacev1.ContentState_CONTENT_STATE_LOST,
+	sequencer.ContentEmpty:     lacev1.ContentState_CONTENT_STATE_EMPTY,
+}
+
+func (s *service) GetContent(ctx context.Context, request *lacev1.GetContentRequest) (*lacev1.GetContentResponse, error) {
+	id, err := parseID("id", request.GetId())
+	if err != nil {
+		return nil, err
+	}
+	if id.Creator != s.Self.Member {
+		return s.describeForeignContent(ctx, id)
+	}
+	content, err := s.readContent(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	response := &lacev1.GetContentResponse{State: contentStates[content.State]}
+	if !content.State.HasMetadata() {
+		return response, nil
+	}
+	response.Metadata = describeMetadata(content.Metadata)
+	response.Terms, response.Payload = content.Record.Terms.Content, content.Record.Payload.Content
+	return response, s.logAccess(ctx, "read", "", id)
+}
+
+func (s *service) describeForeignContent(ctx context.Context, id block.ID) (*lacev1.GetContentResponse, error) {
+	if err := s.waitUntilRecovered(ctx); err != nil {
+		return nil, err
+	}
+	stored, err := s.waitForBlock(ctx, id, time.Time{})
+	if err != nil {
+		return nil, err
+	}
+	if stored.Header.Empty {
+		return &lacev1.GetContentResponse{State: lacev1.ContentState_CONTENT_STATE_EMPTY}, nil
+	}
+	return &lacev1.GetContentResponse{State: lacev1.ContentState_CONTENT_STATE_HELD_ELSEWHERE}, nil
+}
+
+func (s *service) Erase(ctx context.Context, request *lacev1.EraseRequest) (*lacev1.EraseResponse, error) {
+	if err := lacev1.CheckLimit("number of ids", len(request.GetIds()), lacev1.MaxEraseIDs); err != nil {
+		return nil, err
+	}
+	ids, err := parseIDs("ids", request.GetIds())
+	if err != nil {
+		return nil, err
+	}
+	if len(ids) == 0 {
+		return nil, newInvalidArgument("ids is empty")
+	}
+	for _, id := range ids {
+		if err := s.checkOwnBlock(id); err != nil {
+			return nil, err
+		}
+	}
+	// The entry comes first, because an erasure that times out can still take effect.
+	if err := s.logAccess(ctx, "erase", "", ids...); err != nil {
+		return nil, err
+	}
+	var syncError error
+	err = awaitError(ctx, func(done func(error)) {
+		s.Sequencer.Erase(ids, done)
+		syncError = s.accessLog.Sync()
+	})
+	if err != nil {
+		_ = s.logAccess(ctx, "erase_failed", s.translateError(err).Error(), ids...) // err is the more useful error
+		return nil, err
+	}
+	return &lacev1.EraseResponse{}, syncError
+}
+
+func (s *service) checkOwnBlock(id block.ID) error {
+	if id.Creator != s.Self.Member {
+		return connect.Errorf(connect.CodeFailedPrecondition, "the record of block %s is held by another organization", id)
+	}
+	return nil
+}
+
+// readContent reserves the record's size from the response budget. If that must wait, it drops
+// the record meanwhile and reads it again.
+func (s *service) readContent(ctx context.Context, id block.ID) (sequencer.Content, error) {
+	if err := s.checkOwnBlock(id); err != nil {
+		return sequencer.Content{}, err
+	}
+	memory := getCallMemory(ctx)
+	type reading struct {
+		content      sequencer.Content
+		refusedBytes int64
+	}
+	var first reading
+	err := runInSlot(ctx, s.limits.contentSlots, nil, func() (err error) {
+		first, err = await(ctx, func(done func(reading, error)) {
+			// The callback decides, so that the records of many calls never wait for their goroutines.
+			s.Sequencer.ReadContent(id, func(content sequencer.Content, err error) {
+				size := measureDisclosure(&content)
+				if _, refusal := memory.responses.tryReserve(size); refusal != nil {
+					done(reading{refusedBytes: size}, err)
+				} else {
+					done(reading{content: content}, err)
+				}
+			})
+		})
+		return err
+	})
+	if err != nil || first.refusedBytes == 0 {
+		return first.content, err
+	}
+	if _, err := memory.responses.reserve(ctx, first.refusedBytes); err != nil {
+		return sequencer.Content{}, err
+	}
+	return await(ctx, func(done func(sequencer.Content, error)) { s.Sequencer.ReadContent(id, done) })
+}
+
+// measureDisclosure returns about the size of a disclosure of all of content, which it holds in Base64.
+func measureDisclosure(content *sequencer.Content) int64 {
+	const overheadBytes = 1 << 10
+	return int64(len(content.Record.Terms.Content)+len(content.Record.Payload.Content))*4/3 + overheadBytes
+}
+
+func (s *service) listRecords(ctx context.Context, filter sequencer.RecordFilter) (sequencer.RecordPage, error) {
+	return await(ctx, func(done func(sequencer.RecordPage, error)) { s.Sequencer.ListRecords(filter, done) })
+}

@@ -1,0 +1,127 @@
+package apiserver
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/jsonfile"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+)
+
+func (s *service) Disclose(ctx context.Context, request *lacev1.DiscloseRequest) (*lacev1.DiscloseResponse, error) {
+	id, err := parseID("id", request.GetId())
+	if err != nil {
+		return nil, err
+	}
+	parts := []block.Part{block.PartTerms}
+	if request.GetParts() != nil {
+		parts = parseParts(request.GetParts())
+	}
+	disclosure, err := s.discloseOwnRecord(ctx, id, parts)
+	if err != nil {
+		return nil, err
+	}
+	document, err := jsonfile.Encode(disclosure)
+	if err != nil {
+		return nil, err
+	}
+	return &lacev1.DiscloseResponse{Disclosure: document}, s.logAccess(ctx, "disclose", fmt.Sprintf("parts %v", parts), id)
+}
+
+func (s *service) CheckDisclosure(ctx context.Context, request *lacev1.CheckDisclosureRequest) (*lacev1.CheckDisclosureResponse, error) {
+	deadline, err := parseWait(request.GetWait())
+	if err != nil {
+		return nil, err
+	}
+	disclosure, err := s.verifyDisclosure(ctx, request.GetDisclosure(), deadline)
+	if err != nil {
+		return nil, err
+	}
+	response := &lacev1.CheckDisclosureResponse{
+		Id:          disclosure.Block.String(),
+		CreatorName: s.getStanding().getName(disclosure.Block.Creator),
+		Parts:       &lacev1.Parts{Metadata: disclosure.Metadata != nil, Terms: disclosure.Terms != nil, Payload: disclosure.Payload != nil},
+	}
+	if disclosure.Metadata != nil {
+		metadata, err := block.DecodeMetadata(disclosure.Metadata.Content)
+		if err != nil {
+			return nil, newInvalidArgument("disclosure: %v", err)
+		}
+		response.Metadata = describeMetadata(metadata)
+	}
+	if disclosure.Terms != nil {
+		response.Terms = disclosure.Terms.Content
+	}
+	if disclosure.Payload != nil {
+		response.Payload = disclosure.Payload.Content
+	}
+	return response, nil
+}
+
+// verifyDisclosure parses a disclosure, waits for its block and checks that it opens the commitment.
+func (s *service) verifyDisclosure(ctx context.Context, document []byte, deadline time.Time) (*block.Disclosure, error) {
+	disclosure := new(block.Disclosure)
+	if err := jsonfile.Decode(document, disclosure); err != nil {
+		return nil, newInvalidArgument("disclosure is not a document from Disclose: %v", err)
+	}
+	stored, err := s.waitForBlock(ctx, disclosure.Block, deadline)
+	if err != nil {
+		return nil, err
+	}
+	return disclosure, disclosure.Verify(stored.Header)
+}
+
+// discloseOwnRecord opens parts of an own record, all of which must still exist.
+func (s *service) discloseOwnRecord(ctx context.Context, id block.ID, parts []block.Part) (*block.Disclosure, error) {
+	content, err := s.readContent(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	switch {
+	case content.State == sequencer.ContentEmpty:
+		return nil, connect.Errorf(connect.CodeFailedPrecondition, "block %s has no record", id)
+	case content.State == sequencer.ContentLost:
+		return nil, connect.Errorf(connect.CodeFailedPrecondition, "the record of block %s is lost", id)
+	case content.State == sequencer.ContentErased && hasErasablePart(parts):
+		return nil, connect.Errorf(connect.CodeFailedPrecondition, "the terms and payload of block %s are erased", id)
+	}
+	return discloseContent(&content, parts), nil
+}
+
+// discloseContent opens those of parts that an available or erased record still has.
+func discloseContent(content *sequencer.Content, parts []block.Part) *block.Disclosure {
+	disclosure := &block.Disclosure{Block: content.ID, Digests: content.Digests}
+	open := func(part block.Part, opening block.Opening) *block.Opening {
+		if !slices.Contains(parts, part) || part != block.PartMetadata && content.State == sequencer.ContentErased {
+			return nil
+		}
+		if opening.Content == nil {
+			opening.Content = []byte{} // nil would be encoded as null
+		}
+		return &opening
+	}
+	disclosure.Metadata = open(block.PartMetadata, content.Record.Metadata)
+	disclosure.Terms = open(block.PartTerms, content.Record.Terms)
+	disclosure.Payload = open(block.PartPayload, content.Record.Payload)
+	return disclosure
+}
+
+func hasErasablePart(parts []block.Part) bool {
+	return slices.Contains(parts, block.PartTerms) || slices.Contains(parts, block.PartPayload)
+}
+
+func parseParts(selection *lacev1.Parts) []block.Part {
+	var parts []block.Part
+	for part, isSelected := range [block.PartCount]bool{selection.GetMetadata(), selection.GetTerms(), selection.GetPayload()} {
+		if isSelected {
+			parts = append(parts, block.Part(part))
+		}
+	}
+	return parts
+}

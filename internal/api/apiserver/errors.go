@@ -1,0 +1,56 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/feed"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+)
+
+var errClosing = connect.NewError(connect.CodeUnavailable, "node is stopping or reopening its data directory")
+
+// errorCodes lists the errors whose text is meant for clients.
+var errorCodes = []struct {
+	cause error
+	code  connect.Code
+}{
+	{context.Canceled, connect.CodeCanceled},
+	{context.DeadlineExceeded, connect.CodeDeadlineExceeded},
+	{sequencer.ErrUnavailable, connect.CodeUnavailable},
+	{sequencer.ErrOverloaded, connect.CodeUnavailable},
+	{sequencer.ErrSigningStopped, connect.CodeUnavailable},
+	{sequencer.ErrInvalid, connect.CodeInvalidArgument},
+	{sequencer.ErrKeyConflict, connect.CodeAlreadyExists},
+	{sequencer.ErrKeyErased, connect.CodeFailedPrecondition},
+	{sequencer.ErrUnknownReference, connect.CodeNotFound},
+	{sequencer.ErrNotFound, connect.CodeNotFound},
+	{sequencer.ErrBarredReference, connect.CodeFailedPrecondition},
+	{blockstore.ErrCorrupt, connect.CodeUnavailable},
+	{feed.ErrIndexBehind, connect.CodeUnavailable},
+	{feed.ErrMalformedCursor, connect.CodeInvalidArgument},
+	{block.ErrDisclosureMismatch, connect.CodeInvalidArgument},
+}
+
+// translateError returns the error that a client sees. Any unlisted error is a fault of this node,
+// such as a failed disk: its text goes to the log, and the client should try another node.
+func (s *service) translateError(err error) *connect.Error {
+	if rpcError, ok := errors.AsType[*connect.Error](err); ok {
+		return rpcError
+	}
+	for _, known := range errorCodes {
+		if errors.Is(err, known.cause) {
+			return connect.NewError(known.code, err.Error())
+		}
+	}
+	s.Logger.Error("API call failed", "error", err)
+	return connect.NewError(connect.CodeUnavailable, "node failed to serve the call; its log names the cause")
+}
+
+func newInvalidArgument(format string, arguments ...any) error {
+	return connect.Errorf(connect.CodeInvalidArgument, format, arguments...)
+}

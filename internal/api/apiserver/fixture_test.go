@@ -1,0 +1,169 @@
+package apiserver
+
+import (
+	"encoding/pem"
+	"io"
+	"log"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/client"
+	"github.com/salvora/blocklace/internal/api/auth"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/replica"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/internal/test/testgraph"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+	"github.com/salvora/blocklace/roster"
+)
+
+// fixture is a server of member-0 over a real store, whose blocks the test appends directly.
+// Package endtoend tests the calls that need a real sequencer.
+type fixture struct {
+	*testing.T
+	network   *testnetwork.Network
+	chains    []*testnetwork.Chain
+	store     *blockstore.Store
+	replica   *fakeReplica
+	sequencer *fakeSequencer
+	tokens    *auth.Authenticator
+	accepted  []auth.Token
+	listener  *httptest.Server
+	profile   client.Profile
+	// api has all rights and does not retry.
+	api         lacev1.LaceServiceClient
+	server      *Server
+	closeServer func() error
+}
+
+type fakeReplica struct {
+	Replica
+	roster       *roster.Roster
+	isRecovering atomic.Bool
+	proof        atomic.Pointer[block.EquivocationProof]
+}
+
+func (r *fakeReplica) Roster() *roster.Roster { return r.roster }
+func (r *fakeReplica) IsRecovered() bool      { return !r.isRecovering.Load() }
+func (r *fakeReplica) IsCatchingUp() bool     { return false }
+func (r *fakeReplica) Status() replica.Status { return replica.Status{WaitingFor: "node 1"} }
+
+func (r *fakeReplica) IsBarred(member block.MemberID) bool {
+	proof := r.proof.Load()
+	return proof != nil && proof.Offender() == member
+}
+
+func (r *fakeReplica) Evidence() []*block.EquivocationProof {
+	if proof := r.proof.Load(); proof != nil {
+		return []*block.EquivocationProof{proof}
+	}
+	return nil
+}
+
+// fakeSequencer numbers the records that it receives.
+type fakeSequencer struct {
+	Sequencer
+	recordCount atomic.Uint64
+	// appendDelay is the time from an Append to its results.
+	appendDelay time.Duration
+	// records is the own chain. onList runs before each page of it is returned.
+	records []sequencer.Content
+	onList  func(sequencer.RecordFilter)
+	// listError fails every page but the first.
+	listError error
+	// afterRead runs once ReadContent has delivered its record.
+	afterRead func()
+}
+
+func (s *fakeSequencer) LeaderIndex() (int, bool) { return 0, true }
+func (s *fakeSequencer) Status() sequencer.Status { return sequencer.Status{} }
+
+func (s *fakeSequencer) Append(requests []sequencer.AppendRequest, done func([]sequencer.AppendResult)) {
+	results := make([]sequencer.AppendResult, len(requests))
+	for i := range results {
+		results[i].ID.Sequence = s.recordCount.Add(1)
+	}
+	time.AfterFunc(s.appendDelay, func() { done(results) })
+}
+
+func newFixture(t *testing.T) *fixture {
+	t.Parallel()
+	f := &fixture{T: t, network: testnetwork.New(1, 4), sequencer: &fakeSequencer{}, tokens: &auth.Authenticator{}}
+	for _, member := range f.network.Members {
+		f.chains = append(f.chains, member.NewChain())
+	}
+	f.replica = &fakeReplica{roster: f.network.Roster}
+	f.store = testnetwork.Must(blockstore.Open(blockstore.Options{FS: vfs.NewMem(), Directory: "graph", NetworkID: f.network.ID}))
+	server := testnetwork.Must(New(Options{
+		Store: f.store, Replica: f.replica, Sequencer: f.sequencer, Tokens: f.tokens,
+		Self: network.Peer{Member: f.network.Members[0].ID}, Directory: t.TempDir(),
+	}))
+	f.server, f.closeServer = server, sync.OnceValue(server.Close)
+	f.listener = httptest.NewUnstartedServer(server)
+	f.listener.EnableHTTP2, f.listener.Config.ErrorLog = true, log.New(io.Discard, "", 0)
+	f.listener.StartTLS()
+	t.Cleanup(func() {
+		f.check(f.closeServer())
+		f.listener.Close()
+		f.store.Close()
+	})
+	f.profile = client.Profile{Endpoints: []string{f.listener.URL}, CAFile: filepath.Join(t.TempDir(), "ca.pem")}
+	f.check(os.WriteFile(f.profile.CAFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: f.listener.Certificate().Raw}), 0o600))
+	f.profile.Token = f.addToken(auth.AllRights()...)
+	f.api = f.connect(f.profile.Token)
+	return f
+}
+
+func (f *fixture) check(err error) {
+	f.Helper()
+	if err != nil {
+		f.Fatal(err)
+	}
+}
+
+func (f *fixture) expectCode(description string, err error, expected connect.Code) {
+	f.Helper()
+	if err == nil || connect.CodeOf(err) != expected {
+		f.Errorf("%s: error is %v, expected code %v", description, err, expected)
+	}
+}
+
+func (f *fixture) addToken(rights ...auth.Right) string {
+	secret, token := auth.GenerateToken("test", rights...)
+	f.accepted = append(f.accepted, token)
+	f.check(f.tokens.Replace(f.accepted))
+	return secret
+}
+
+func (f *fixture) connect(secret string) lacev1.LaceServiceClient {
+	profile := f.profile
+	profile.Token = secret
+	api := testnetwork.Must(client.New(profile, client.Options{FailoverTimeout: time.Minute}))
+	f.Cleanup(api.Close)
+	return api.Node(0)
+}
+
+// expose stores each range as its own durable group.
+func (f *fixture) expose(ranges ...*block.HashedRange) {
+	for _, signed := range ranges {
+		f.check(testgraph.Store(f.store, [][]*block.HashedRange{{signed}}, time.Now()))
+	}
+}
+
+// exposeReference exposes a block of a member that references target.
+func (f *fixture) exposeReference(member int, target block.ID, tags ...block.Tag) block.ID {
+	f.chains[member].AppendHeader(block.Header{Pointers: []block.Pointer{{ID: target, Kind: block.PointerReference}}, Tags: tags})
+	f.expose(f.chains[member].Publish())
+	return f.chains[member].Head()
+}

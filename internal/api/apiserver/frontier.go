@@ -1,0 +1,58 @@
+package apiserver
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/feed"
+)
+
+const defaultFrontierInterval = 20 * time.Millisecond
+
+func (s *service) GetFrontier(context.Context, *lacev1.GetFrontierRequest) (*lacev1.GetFrontierResponse, error) {
+	frontier, cursor := feed.GetEndCursor(s.view)
+	return &lacev1.GetFrontierResponse{Heads: formatAll(frontier), Cursor: s.cursors.Encode(cursor)}, nil
+}
+
+func (s *service) WatchFrontier(ctx context.Context, request *lacev1.WatchFrontierRequest, stream lacev1.LaceServiceWatchFrontierServerStream) error {
+	interval := defaultFrontierInterval
+	if request.GetInterval() != nil {
+		if interval = request.GetInterval().AsDuration(); interval < 0 || interval > lacev1.MaxWait {
+			return newInvalidArgument("interval is %v, expected 0 to %v", interval, lacev1.MaxWait)
+		}
+	}
+	var delta block.Frontier
+	var version blockstore.Version
+	var response lacev1.WatchFrontierResponse
+	for isFirst := true; ; isFirst = false {
+		changed := s.Store.Changed()
+		delta, version = s.view.AppendChangedHeads(delta[:0], version)
+		now := time.Now()
+		if len(delta) > 0 || isFirst {
+			if request.GetPacked() {
+				response.PackedHeads = delta.AppendEncoding(response.PackedHeads[:0])
+			} else {
+				response.Heads = formatAll(delta)
+			}
+			response.ObservedAt = timestamppb.New(now)
+			if err := stream.Send(&response); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if remaining := interval - time.Since(now); remaining > 0 {
+			if err := sleep(ctx, remaining); err != nil {
+				return err
+			}
+		}
+	}
+}

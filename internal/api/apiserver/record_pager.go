@@ -1,0 +1,99 @@
+package apiserver
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/api/auth"
+	"github.com/salvora/blocklace/internal/graph/feed"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+)
+
+// recordPager selects own blocks by their private metadata.
+type recordPager struct {
+	service    *service
+	filter     sequencer.RecordFilter
+	references *block.ID
+	cursor     block.Frontier
+}
+
+func (s *service) newRecordPager(ctx context.Context, request *lacev1.Filter, filter feed.Filter, cursor block.Frontier) (pager, error) {
+	if _, err := s.authorize(ctx, auth.ReadContent); err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(filter.Creators, func(creator block.MemberID) bool { return creator != s.Self.Member }) {
+		return nil, newInvalidArgument("kind and time are private to each creator, so filter.creators may name only %s", s.Self.Member)
+	}
+	p := &recordPager{service: s, references: filter.References, cursor: cursor.HeadsOf(s.Self.Member), filter: sequencer.RecordFilter{
+		FirstSequence: max(filter.FirstSequence, 1), LastSequence: filter.LastSequence, Kind: request.GetKind(),
+	}}
+	for _, head := range p.cursor {
+		p.filter.FirstSequence = max(p.filter.FirstSequence, head.Sequence+1)
+	}
+	if from := request.GetRecordedFrom(); from != nil {
+		p.filter.RecordedFrom = from.AsTime()
+	}
+	if before := request.GetRecordedBefore(); before != nil {
+		p.filter.RecordedBefore = before.AsTime()
+	}
+	return p, s.logAccess(ctx, "list_metadata", fmt.Sprintf("from sequence %d", p.filter.FirstSequence))
+}
+
+func (p *recordPager) Cursor() feed.Cursor { return feed.Cursor{Heads: p.cursor} }
+
+func (p *recordPager) ReleaseBuffers() {}
+
+func (p *recordPager) readPage(ctx context.Context, limit int) (page, error) {
+	s, filter := p.service, p.filter
+	if _, err := s.authorize(ctx, auth.ReadContent); err != nil {
+		return page{}, err
+	}
+	// The sequencer is ahead of the store by the blocks that are not yet published.
+	if exposed := s.view.Head(s.Self.Member).Sequence; filter.LastSequence == 0 || filter.LastSequence > exposed {
+		filter.LastSequence = exposed
+	}
+	if filter.FirstSequence > filter.LastSequence {
+		return page{}, nil
+	}
+	filter.Limit = limit
+	records, err := s.listRecords(ctx, filter)
+	if err != nil {
+		return page{}, err
+	}
+	result, loader := page{hasMore: records.HasMore}, feed.Loader{View: s.view}
+	for i := range records.Records {
+		if err := p.addRecord(&result, &loader, &records.Records[i]); err != nil {
+			return page{}, err
+		}
+	}
+	passed := filter.LastSequence
+	if records.HasMore {
+		passed = records.NextSequence - 1
+	}
+	if passed >= filter.FirstSequence {
+		hash, err := s.view.HashAt(s.Self.Member, passed)
+		if err != nil {
+			return page{}, err
+		}
+		p.cursor, p.filter.FirstSequence = block.Frontier{{Creator: s.Self.Member, Sequence: passed, Hash: hash}}, passed+1
+	}
+	return result, nil
+}
+
+func (p *recordPager) addRecord(result *page, loader *feed.Loader, record *sequencer.Content) error {
+	if !record.State.HasMetadata() {
+		return nil
+	}
+	stored, err := loader.Load(record.ID)
+	if err != nil {
+		return err
+	}
+	if p.references != nil && !slices.Contains(stored.Header.Pointers, block.Pointer{ID: *p.references, Kind: block.PointerReference}) {
+		return nil
+	}
+	result.blocks, result.metadata = append(result.blocks, stored), append(result.metadata, describeMetadata(record.Metadata))
+	return nil
+}

@@ -1,0 +1,124 @@
+package apiserver
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/feed"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+)
+
+func (f *fixture) postJSON(method, body string) (status int, response string) {
+	request := testnetwork.Must(http.NewRequestWithContext(f.Context(), http.MethodPost, f.listener.URL+"/"+lacev1.LaceServiceName+"/"+method, strings.NewReader(body)))
+	request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + f.profile.Token}}
+	result, err := f.listener.Client().Do(request)
+	f.check(err)
+	defer result.Body.Close()
+	return result.StatusCode, string(testnetwork.Must(io.ReadAll(result.Body)))
+}
+
+func TestBadRequestsGetClearErrorsAndChangeNothing(t *testing.T) {
+	f := newFixture(t)
+	f.expose(f.chains[1].Extend(1))
+	foreign, unknown := f.chains[1].Head().String(), f.chains[2].Extend(1).LastID()
+	for _, c := range []struct {
+		method, body string
+		status       int
+		message      string
+	}{
+		{"Append", `{"idempotency_ky": "a"}`, 400, "idempotency_ky"},
+		{"Append", `{"references": ["a:b"]}`, 400, "creator:sequence:hash"},
+		{"Append", `{"payload": "` + strings.Repeat("AAAA", lacev1.MaxPayloadBytes/3+1) + `"}`, 429, "limit of 4194304"},
+		{"Append", `{"kind": "` + strings.Repeat("a", 256) + `"}`, 429, "limit of 255"},
+		{"Append", `{"payload": "` + strings.Repeat("A", lacev1.MaxRequestBytes) + `"}`, 429, "16777216"},
+		{"BatchAppend", `{"records": [` + strings.Repeat("{},", lacev1.MaxBatchRecords) + `{}]}`, 429, "limit of 4096"},
+		{"GetBlock", `{"id": "member-1:2"}`, 404, "exposes 1 blocks"},
+		{"GetBlock", `{"id": "nobody:1"}`, 400, "nobody"},
+		{"GetBlock", `{"id": "` + unknown.String() + `"}`, 404, "does not expose"},
+		{"GetBlock", `{"id": "` + foreign + `", "wait": "301s"}`, 400, "5m0s"},
+		{"ListBlocks", `{"cursor": "!"}`, 400, "cursor is malformed"},
+		{"ListBlocks", `{"cursor": "` + feed.NewCursorCodec().Encode(feed.Cursor{Heads: block.Frontier{unknown}}) + `"}`, 503, "does not yet expose"},
+		{"ListBlocks", `{"limit": 10001}`, 429, "limit of 10000"},
+		{"ListBlocks", `{"filter": {"first_sequence": 1}}`, 400, "exactly one"},
+		{"ListBlocks", `{"filter": {"creators": ["member-1"], "kind": "a"}}`, 400, "private"},
+		{"GetWitnesses", `{"id": "` + foreign + `", "min_count": 4}`, 400, "only 3 members"},
+		{"Erase", `{"ids": ["` + foreign + `"]}`, 400, "another organization"},
+		{"Disclose", `{"id": "` + foreign + `"}`, 400, "another organization"},
+		{"RecordVerdict", `{"proposal": {"id": "` + foreign + `"}, "verdict": "VERDICT_APPROVE"}`, 400, "disclosure is required"},
+		{"RecordVerdict", `{"proposal": {"disclosure": "e30="}, "verdict": "VERDICT_APPROVE"}`, 400, "not a document from Disclose"},
+		{"SubmitUpdate", `{"update": "AAAA"}`, 400, "update"},
+	} {
+		if status, response := f.postJSON(c.method, c.body); status != c.status || !strings.Contains(response, c.message) {
+			t.Errorf("%s %.80s: %d %s, expected %d and %q", c.method, c.body, status, response, c.status, c.message)
+		}
+	}
+	if count := f.sequencer.recordCount.Load(); count != 0 {
+		t.Errorf("sequencer received %d records", count)
+	}
+}
+
+func TestBatchResultsKeepRequestOrderAroundRefusals(t *testing.T) {
+	f := newFixture(t)
+	refused := &lacev1.AppendRequest{References: []string{"bad"}}
+	response, err := f.api.BatchAppend(t.Context(), &lacev1.BatchAppendRequest{Records: []*lacev1.AppendRequest{refused, {}, refused, {}}})
+	f.check(err)
+	var outcomes []string
+	for _, result := range response.GetResults() {
+		outcomes = append(outcomes, result.GetError().GetCode()+result.GetReceipt().GetId())
+	}
+	if expected := []string{"invalid_argument", block.ID{Sequence: 1}.String(), "invalid_argument", block.ID{Sequence: 2}.String()}; !slices.Equal(outcomes, expected) {
+		t.Errorf("results = %q, expected %q", outcomes, expected)
+	}
+}
+
+func TestStreamAnswersEveryBatchBeforeItEnds(t *testing.T) {
+	const batchCount = 3 * maxStreamBatches
+	f := newFixture(t)
+	stream, err := f.api.StreamAppend(t.Context())
+	f.check(err)
+	defer stream.Close()
+	go func() {
+		for id := range uint64(batchCount) {
+			_ = stream.Send(&lacev1.StreamAppendRequest{BatchId: id, Records: []*lacev1.AppendRequest{{}}}) // Receive reports a failure
+		}
+		_ = stream.CloseSend()
+	}()
+	answered := map[uint64]bool{}
+	for response, err := stream.Receive(); err == nil; response, err = stream.Receive() {
+		answered[response.GetBatchId()] = true
+	}
+	if len(answered) != batchCount {
+		t.Errorf("%d of %d batches were answered", len(answered), batchCount)
+	}
+}
+
+func TestCloseEndsIdleAndBlockedStreams(t *testing.T) {
+	f := newFixture(t)
+	// More blocks than the flow control windows hold, for a watch that stops reading.
+	for range 200 {
+		f.expose(f.chains[1].Extend(256))
+	}
+	stalled, err := f.connect(f.profile.Token).WatchBlocks(t.Context(), &lacev1.WatchBlocksRequest{})
+	f.check(err)
+	defer stalled.Close()
+	_, err = stalled.Receive()
+	f.check(err)
+	frontiers, appends := f.openStreams(f.api)
+	time.Sleep(300 * time.Millisecond) // lets the watch fill the windows; the test holds either way
+
+	f.check(f.closeServer())
+	_, err = frontiers.Receive()
+	f.expectCode("WatchFrontier", err, connect.CodeUnavailable)
+	_, err = appends.Receive()
+	f.expectCode("StreamAppend", err, connect.CodeUnavailable)
+	_, err = f.api.GetBlock(t.Context(), &lacev1.GetBlockRequest{Id: "member-1:1"})
+	f.expectCode("GetBlock after Close", err, connect.CodeUnavailable)
+}

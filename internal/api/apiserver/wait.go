@@ -1,0 +1,106 @@
+package apiserver
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/feed"
+)
+
+const (
+	// recoveryWait is short, because a client is better served by another node.
+	recoveryWait         = 100 * time.Millisecond
+	recoveryPollInterval = 10 * time.Millisecond
+)
+
+// parseWait returns the deadline of a request's wait field.
+func parseWait(wait *durationpb.Duration) (time.Time, error) {
+	if duration := wait.AsDuration(); duration < 0 || duration > lacev1.MaxWait {
+		return time.Time{}, newInvalidArgument("wait is %v, expected 0 to %v", duration, lacev1.MaxWait)
+	}
+	return time.Now().Add(wait.AsDuration()), nil
+}
+
+// waitUntil calls condition now and after each change of the durable store, until it is met or
+// deadline passes. It reports whether the condition was met.
+func (s *service) waitUntil(ctx context.Context, deadline time.Time, condition func() (bool, error)) (bool, error) {
+	var timeout <-chan time.Time
+	for {
+		changed := s.Store.Changed()
+		if isMet, err := condition(); isMet || err != nil || !time.Now().Before(deadline) {
+			return isMet, err
+		}
+		if timeout == nil {
+			timeout = time.After(time.Until(deadline))
+		}
+		select {
+		case <-changed:
+		case <-timeout:
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
+	}
+}
+
+// waitForBlock returns a block once the node exposes it, or "not_found" at deadline.
+func (s *service) waitForBlock(ctx context.Context, id block.ID, deadline time.Time) (feed.Block, error) {
+	isHeld, err := s.waitUntil(ctx, deadline, func() (bool, error) { return s.view.Contains(id) })
+	if err != nil {
+		return feed.Block{}, err
+	}
+	if !isHeld {
+		return feed.Block{}, connect.Errorf(connect.CodeNotFound, "node does not expose block %s", id)
+	}
+	return (&feed.Loader{View: s.view}).Load(id)
+}
+
+func (s *service) waitUntilRecovered(ctx context.Context) error {
+	for waited := time.Duration(0); !s.Replica.IsRecovered(); waited += recoveryPollInterval {
+		if waited >= recoveryWait {
+			return connect.NewError(connect.CodeUnavailable, "node is recovering: "+s.Replica.Status().WaitingFor)
+		}
+		if err := sleep(ctx, recoveryPollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// await starts an operation that calls done exactly once, and returns its result.
+func await[T any](ctx context.Context, start func(done func(T, error))) (T, error) {
+	type outcome struct {
+		value T
+		err   error
+	}
+	outcomes := make(chan outcome, 1)
+	start(func(value T, err error) { outcomes <- outcome{value, err} })
+	select {
+	case result := <-outcomes:
+		return result.value, result.err
+	case <-ctx.Done():
+		var zero T
+		return zero, ctx.Err()
+	}
+}
+
+// awaitError is await for an operation without a result.
+func awaitError(ctx context.Context, start func(done func(error))) error {
+	_, err := await(ctx, func(done func(struct{}, error)) {
+		start(func(err error) { done(struct{}{}, err) })
+	})
+	return err
+}

@@ -1,0 +1,212 @@
+package blockstore
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/binenc"
+)
+
+// level selects the committed or the durable state.
+type level uint8
+
+const (
+	committedLevel level = iota
+	durableLevel
+	levelCount
+)
+
+const mainBranch = 0
+
+type head struct {
+	sequence uint64
+	hash     block.Hash
+}
+
+// branch is a run of consecutive blocks of one creator. A fork branch starts
+// beside an existing block, so every branch ends in a block without a successor.
+type branch struct {
+	chain  *chain
+	number uint32
+	// parent holds the block before first. It is nil for the main branch.
+	parent *branch
+	// jump is an ancestor, chosen as in a skew-binary list so that findAncestor takes logarithmic time.
+	// depth counts the ancestors.
+	jump         *branch
+	depth        uint32
+	first        uint64
+	firstSegment uint32
+	heads        [levelCount]head
+	// keyChanges are those in the branch's own blocks, by ascending sequence.
+	keyChanges []keyChange
+	// isDirty is set while the committed head awaits a Flush.
+	isDirty bool
+}
+
+// forkSpan bounds the sequences of one creator's fork blocks in one segment.
+type forkSpan struct {
+	segment     uint32
+	first, last uint64
+}
+
+// chain is all that the store keeps in memory about one creator.
+type chain struct {
+	creator block.MemberID
+	// slot is the chain's index in segment.rows.
+	slot      int
+	branches  []*branch // by branch number
+	forkSpans []forkSpan
+	// versions holds the version at which a head of the chain last changed.
+	versions [levelCount]Version
+}
+
+// graph holds the heads and credentials of all creators.
+type graph struct {
+	networkID block.Hash
+	chains    map[block.MemberID]*chain
+	sorted    []*chain // by creator
+	// forked lists the creators with fork branches. It is only appended to.
+	forked []block.MemberID
+}
+
+func newGraph(networkID block.Hash) *graph {
+	return &graph{networkID: networkID, chains: map[block.MemberID]*chain{}}
+}
+
+func (g *graph) getOrCreateChain(creator block.MemberID) *chain {
+	if existing := g.chains[creator]; existing != nil {
+		return existing
+	}
+	created := &chain{creator: creator, slot: len(g.sorted)}
+	genesis := head{hash: g.networkID}
+	created.branches = []*branch{{chain: created, first: 1, heads: [levelCount]head{genesis, genesis}}}
+	g.chains[creator] = created
+	index := sort.Search(len(g.sorted), func(i int) bool { return g.sorted[i].creator.Compare(creator) > 0 })
+	g.sorted = slices.Insert(g.sorted, index, created)
+	return created
+}
+
+func (g *graph) getMainHead(creator block.MemberID, at level) head {
+	if existing := g.chains[creator]; existing != nil {
+		return existing.branches[mainBranch].heads[at]
+	}
+	return head{hash: g.networkID}
+}
+
+func (g *graph) addFork(owner *chain, parent uint32, first uint64, firstSegment uint32) {
+	if len(owner.branches) == 1 {
+		g.forked = append(g.forked, owner.creator)
+	}
+	above := owner.branches[parent]
+	jump := above
+	if next := above.jump; next != nil && next.jump != nil && above.depth-next.depth == next.depth-next.jump.depth {
+		jump = next.jump
+	}
+	owner.branches = append(owner.branches, &branch{
+		chain: owner, number: uint32(len(owner.branches)), parent: above, jump: jump, depth: above.depth + 1, first: first, firstSegment: firstSegment,
+	})
+}
+
+// findAncestor returns the branch, b or an ancestor, that holds b's chain at a positive sequence.
+func (b *branch) findAncestor(sequence uint64) *branch {
+	for b.first > sequence {
+		if b.jump.first > sequence {
+			b = b.jump
+		} else {
+			b = b.parent
+		}
+	}
+	return b
+}
+
+// apply advances the committed head of the descriptor's branch, which it creates
+// if the descriptor is its first, and returns the branch.
+func (g *graph) apply(d *descriptor, segmentNumber uint32) *branch {
+	owner := g.getOrCreateChain(d.creator)
+	if int(d.branch) == len(owner.branches) {
+		g.addFork(owner, d.parentBranch, d.getFirst(), segmentNumber)
+	}
+	extended := owner.branches[d.branch]
+	extended.heads[committedLevel] = head{d.last, d.lastHash}
+	extended.keyChanges = append(extended.keyChanges, d.keyChanges...)
+	if d.branch != mainBranch {
+		if len(owner.forkSpans) == 0 || owner.forkSpans[len(owner.forkSpans)-1].segment != segmentNumber {
+			owner.forkSpans = append(owner.forkSpans, forkSpan{segmentNumber, d.getFirst(), d.last})
+		}
+		span := &owner.forkSpans[len(owner.forkSpans)-1]
+		span.first, span.last = min(span.first, d.getFirst()), max(span.last, d.last)
+	}
+	return extended
+}
+
+// canApply reports whether a descriptor read from disk continues its branch.
+func (g *graph) canApply(d *descriptor) bool {
+	owner := g.chains[d.creator]
+	switch {
+	case owner == nil:
+		return d.branch == mainBranch && d.getFirst() == 1
+	case int(d.branch) < len(owner.branches):
+		return owner.branches[d.branch].heads[committedLevel].sequence+1 == d.getFirst()
+	default:
+		return int(d.branch) == len(owner.branches) && d.parentBranch < d.branch
+	}
+}
+
+// findCredential returns the credential in effect at a sequence of the branch.
+func (b *branch) findCredential(sequence uint64) (block.Credential, bool) {
+	for ; b != nil; b, sequence = b.parent, b.first-1 {
+		index := sort.Search(len(b.keyChanges), func(i int) bool { return b.keyChanges[i].sequence > sequence })
+		if index > 0 {
+			return b.keyChanges[index-1].credential, true
+		}
+	}
+	return block.Credential{}, false
+}
+
+// appendCheckpoint encodes the committed state.
+func (g *graph) appendCheckpoint(dst []byte) []byte {
+	dst = appendUvarints(dst, uint64(len(g.sorted)))
+	for _, owner := range g.sorted {
+		dst = append(dst, owner.creator[:]...)
+		dst = appendUvarints(dst, uint64(len(owner.branches)))
+		for _, b := range owner.branches {
+			if b.parent != nil {
+				dst = appendUvarints(dst, uint64(b.parent.number), b.first, uint64(b.firstSegment))
+			}
+			dst = appendUvarints(dst, b.heads[committedLevel].sequence)
+			dst = append(dst, b.heads[committedLevel].hash[:]...)
+			dst = appendKeyChanges(dst, b.keyChanges)
+		}
+		dst = appendUvarints(dst, uint64(len(owner.forkSpans)))
+		for _, span := range owner.forkSpans {
+			dst = appendUvarints(dst, uint64(span.segment), span.first, span.last)
+		}
+	}
+	return dst
+}
+
+func decodeCheckpoint(data []byte, networkID block.Hash) (*graph, error) {
+	g, fields := newGraph(networkID), binenc.NewReader(data)
+	for range fields.ReadCount("creator count", math.MaxInt32, 1) {
+		var creator block.MemberID
+		fields.ReadInto("creator", creator[:])
+		owner := g.getOrCreateChain(creator)
+		for number := range uint32(fields.ReadCount("branch count", math.MaxInt32, 1)) {
+			if number != mainBranch {
+				parent := uint32(fields.ReadUvarint("parent branch", 0, uint64(number-1)))
+				g.addFork(owner, parent, readSequence(&fields), readUvarint32(&fields, "first segment"))
+			}
+			b := owner.branches[number]
+			b.heads[committedLevel].sequence = readSequence(&fields)
+			fields.ReadInto("head hash", b.heads[committedLevel].hash[:])
+			b.keyChanges = readKeyChanges(&fields)
+		}
+		for range fields.ReadCount("fork span count", math.MaxInt32, 1) {
+			span := forkSpan{readUvarint32(&fields, "segment"), readSequence(&fields), readSequence(&fields)}
+			owner.forkSpans = append(owner.forkSpans, span)
+		}
+	}
+	return g, fields.Finish()
+}

@@ -1,0 +1,227 @@
+package catchup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/pack"
+	"github.com/salvora/blocklace/internal/graph/wire"
+)
+
+const (
+	// The window starts small and grows with each pack that holds new blocks,
+	// so a source that delivers nothing useful ties up little memory.
+	initialWindowBytes = 1 << 20
+	// A node with one job is bound by its CPU. With more, the window must cover
+	// their rate over the round trip and the steps of both loops.
+	windowBytesPerJob = 20 << 20
+	maxWindowBytes    = 2 * windowBytesPerJob
+
+	// MaxUnsyncedBytes is how far the store's writes may run ahead of fsync
+	// before the node stops taking blocks.
+	MaxUnsyncedBytes = 128 << 20
+
+	// fetchTimeout ends a fetch that has delivered no new block for this long.
+	fetchTimeout = 8 * time.Second
+	// yieldPeriod is how long a backlog fetch gives way to a sibling's that
+	// started at about the same time.
+	yieldPeriod = time.Second
+)
+
+// fetch is the state of one request at the requester.
+type fetch struct {
+	id               uint64
+	isOutsideBacklog bool
+	digest           block.Hash // the source's BarredDigest at the request
+	startedAt        time.Time
+	progressAt       time.Time
+	queuedAt         time.Time // when a pack last waited for verification or commit
+	window, credit   int64
+	packs            []*receivedPack
+	startedCount     int // how many of packs have been given to unverified
+	unverified       verificationQueue
+	isCommitPosted   bool
+	isUseful         bool
+	hasEnded         bool
+}
+
+func (f *Fetcher) startFetch(source *Source, now time.Time) {
+	f.FetchCount++
+	f.lastStartAt, source.checkedAt = now, time.Time{}
+	lead := source.neighbor.Lead()
+	source.fetch = &fetch{
+		id:               f.FetchCount,
+		isOutsideBacklog: !source.neighbor.IsSibling() && lead >= backlogBlockCount,
+		digest:           source.State.BarredDigest,
+		startedAt:        now,
+		progressAt:       now,
+		window:           initialWindowBytes,
+		credit:           initialWindowBytes,
+	}
+	f.options.Logger.Debug("fetching packs", "peer", source.link.Peer(), "lead_blocks", lead)
+	request := &wire.FetchRequest{FetchID: f.FetchCount, Credit: initialWindowBytes, Forked: f.options.Host.ListBarred()}
+	request.Held = f.listHeld(request.Forked)
+	source.link.SendBulk(wire.Append(nil, request))
+}
+
+// listHeld returns the frontier and, for each forked creator, ancestors at
+// doubling distances, so that a source on another branch resends little of the
+// common prefix. Main branches come first, in case the list must be cut.
+func (f *Fetcher) listHeld(forked []block.MemberID) []block.ID {
+	view := f.options.Store.Committed()
+	var held, branches []block.ID
+	for _, id := range view.Frontier() {
+		if id == view.Head(id.Creator) {
+			held = append(held, id)
+		} else {
+			branches = append(branches, id)
+		}
+	}
+	for _, creator := range forked {
+		head := view.Head(creator).Sequence
+		for distance := uint64(1); distance < head; distance *= 2 {
+			if hash, err := view.HashAt(creator, head-distance); err == nil {
+				held = append(held, block.ID{Creator: creator, Sequence: head - distance, Hash: hash})
+			}
+		}
+	}
+	held = append(held, branches...)
+	return held[:min(len(held), wire.MaxHeldCount)]
+}
+
+// HandlePack queues a pack. An error means that the source has exceeded its credit.
+func (s *Source) HandlePack(message *wire.Pack) error {
+	current := s.fetch
+	if current == nil || current.id != message.FetchID {
+		return nil
+	}
+	if current.credit <= 0 {
+		return fmt.Errorf("pack of %d bytes sent with a credit of %d", len(message.Data), current.credit)
+	}
+	current.credit -= computePackCredit(len(message.Data))
+	current.packs = append(current.packs, &receivedPack{data: message.Data})
+	return nil
+}
+
+// HandleEnd records that the source has sent its last pack.
+func (s *Source) HandleEnd(message *wire.FetchEnd) {
+	if s.fetch != nil && s.fetch.id == message.FetchID {
+		s.fetch.hasEnded = true
+	}
+}
+
+// advanceFetch commits verified packs in order, and verifies the next ones off the loop.
+func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
+	current := source.fetch
+	if len(current.packs) > 0 {
+		current.queuedAt = now
+	}
+	// Each job has one pack waiting. More would only pile up in decoded form.
+	for ; current.startedCount < min(len(current.packs), 2*f.options.JobLimit); current.startedCount++ {
+		f.startVerification(source, current.packs[current.startedCount])
+	}
+	// One commit per turn of the loop lets steps, and so credit and relayed packs, pass between them.
+	if !current.isCommitPosted && len(current.packs) > 0 && current.packs[0].isDone && f.options.Store.UnsyncedBytes() < MaxUnsyncedBytes {
+		current.isCommitPosted = true
+		f.options.Loop.Post(func() {
+			if current.isCommitPosted = false; source.fetch == current {
+				f.commitFirstPack(source, f.options.Loop.Now())
+			}
+		})
+	}
+	switch {
+	case current.hasEnded && len(current.packs) == 0:
+		source.fetchedDigest = current.digest
+		f.endFetch(source, now)
+	case now.Sub(current.progressAt) > fetchTimeout, f.mustYield(current, now):
+		f.endFetch(source, now)
+	}
+}
+
+func (f *Fetcher) commitFirstPack(source *Source, now time.Time) {
+	current := source.fetch
+	received := current.packs[0]
+	current.packs[0], current.packs = nil, current.packs[1:]
+	current.startedCount--
+	if f.commitPack(source, received, now) {
+		f.advanceFetch(source, now)
+	} else {
+		f.endFetch(source, now)
+	}
+}
+
+// commitPack reports whether the fetch should continue.
+func (f *Fetcher) commitPack(source *Source, received *receivedPack, now time.Time) bool {
+	var group []*block.HashedRange
+	err := received.err
+	if err == nil {
+		f.options.Host.RecordPack(received.verified.Ranges())
+		group, err = received.verified.Close(f.options.Store.Committed())
+	}
+	if err == nil && len(group) > 0 {
+		var relayable []byte
+		if slices.Equal(group, received.verified.Ranges()) && f.hasBacklog() {
+			relayable = received.data
+		}
+		if err = f.options.Host.CommitPack(source.link.Peer(), group, relayable); err != nil {
+			source.link.Close(err)
+			return false
+		}
+	}
+	if errors.Is(err, pack.ErrInvalid) {
+		source.link.Close(err)
+		return false
+	}
+	if err != nil {
+		f.options.Logger.Info("a pack does not close", "peer", source.link.Peer(), "error", err)
+		return false
+	}
+
+	current := source.fetch
+	credit := computePackCredit(len(received.data))
+	if len(group) > 0 {
+		growth := min(2*credit, min(int64(f.options.JobLimit)*windowBytesPerJob, maxWindowBytes)-current.window)
+		current.window, credit = current.window+growth, credit+growth
+		current.isUseful, current.progressAt = true, now
+	} else if slices.ContainsFunc(f.sources, func(other *Source) bool { return other != source && other.fetch != nil && other.fetch.isUseful }) {
+		return false // a concurrent fetch is ahead of this one
+	}
+	if !current.hasEnded {
+		current.credit += credit
+		source.link.Send(wire.Append(nil, &wire.FetchCredit{FetchID: current.id, Credit: uint64(credit)}))
+	}
+	return true
+}
+
+// mustYield settles a tie between siblings that have both started to fetch a
+// backlog from outside: the lower node index continues.
+func (f *Fetcher) mustYield(current *fetch, now time.Time) bool {
+	return current.isOutsideBacklog && now.Sub(current.startedAt) < yieldPeriod &&
+		slices.ContainsFunc(f.sources, func(sibling *Source) bool {
+			return sibling.neighbor.IsSibling() && sibling.State.IsFetchingBacklog && sibling.link.Peer().NodeIndex < f.options.Self.NodeIndex
+		})
+}
+
+func (f *Fetcher) endFetch(source *Source, now time.Time) {
+	current := source.fetch
+	source.dropFetch()
+	if !current.hasEnded {
+		source.link.Send(wire.Append(nil, &wire.FetchCancel{FetchID: current.id}))
+	}
+	if current.isUseful && current.hasEnded {
+		source.failureCount = 0
+		return
+	}
+	source.retryAt = now.Add(min(initialRetryDelay<<min(source.failureCount, 8), maxRetryDelay))
+	source.failureCount++
+}
+
+func (s *Source) dropFetch() {
+	if s.fetch != nil {
+		s.fetch.unverified.discardPacks()
+		s.fetch = nil
+	}
+}

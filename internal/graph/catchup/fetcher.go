@@ -1,0 +1,232 @@
+package catchup
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/routing"
+	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/roster"
+)
+
+const (
+	// backlogBlockCount is the lead from which siblings coordinate, so that the
+	// blocks enter the organization once.
+	backlogBlockCount = 2 * routing.MaxLiveGap
+	// A source waits for another fetch only while its own lead shrinks by a
+	// quarter, or by minBlocksPerSecond, in each period. Otherwise it is fetched
+	// from as well, so a source that trickles cannot hold up an honest one.
+	minBlocksPerSecond   = 10_000
+	smallLeadCheckPeriod = 700 * time.Millisecond
+	backlogCheckPeriod   = 3 * time.Second
+	// hedgeInterval separates the starts of concurrent fetches.
+	hedgeInterval = 300 * time.Millisecond
+	// busyHedgeInterval applies while packs wait for this node's own CPU. It is
+	// finite, so that a source cannot exclude the others by flooding.
+	busyHedgeInterval = 5 * time.Second
+
+	initialRetryDelay = 200 * time.Millisecond
+	maxRetryDelay     = 3200 * time.Millisecond
+)
+
+// Host is what a Fetcher needs from the replica.
+type Host interface {
+	Roster() *roster.Roster
+	// ListBarred returns the convicted and revoked members.
+	ListBarred() []block.MemberID
+	// BarredDigest summarizes the heads of the barred members.
+	BarredDigest() block.Hash
+	// RecordPack reports a verified pack, whether or not it is new.
+	RecordPack(ranges []*block.HashedRange)
+	// CommitPack appends a closed group. An error is the source's fault. Unless
+	// it is nil, relayable is a pack of a backlog that encodes exactly the group.
+	CommitPack(source network.Peer, group []*block.HashedRange, relayable []byte) error
+}
+
+// FetcherOptions configures a Fetcher.
+type FetcherOptions struct {
+	Loop     eventloop.Loop
+	Store    *blockstore.Store
+	Verifier block.Verifier
+	Host     Host
+	Self     network.Peer
+	// JobLimit is the number of packs of one fetch that are verified at once.
+	JobLimit int
+	Logger   *slog.Logger
+}
+
+// Source is a neighbor that packs can be fetched from.
+type Source struct {
+	// State is the neighbor's last State message.
+	State wire.State
+
+	link     network.Link
+	neighbor *routing.Neighbor
+	fetch    *fetch
+	// fetchedDigest is the State.BarredDigest that the last complete fetch covered.
+	fetchedDigest block.Hash
+	failureCount  int
+	retryAt       time.Time
+	// checkedLead was the neighbor's lead at checkedAt, which is zero unless it is waiting.
+	checkedLead uint64
+	checkedAt   time.Time
+}
+
+// Fetcher decides when to fetch and from whom. It is not safe for concurrent use.
+type Fetcher struct {
+	options     FetcherOptions
+	sources     []*Source
+	lastStartAt time.Time
+	// FetchCount counts the fetches started; it is also the last fetch's ID.
+	FetchCount uint64
+}
+
+// NewFetcher returns a fetcher without sources.
+func NewFetcher(options FetcherOptions) *Fetcher { return &Fetcher{options: options} }
+
+// AddSource adds the neighbor behind a new link.
+func (f *Fetcher) AddSource(link network.Link, neighbor *routing.Neighbor) *Source {
+	source := &Source{link: link, neighbor: neighbor}
+	f.sources = append(f.sources, source)
+	return source
+}
+
+// RemoveSource removes the source of a closed link.
+func (f *Fetcher) RemoveSource(source *Source) {
+	source.dropFetch()
+	f.sources = slices.DeleteFunc(f.sources, func(other *Source) bool { return other == source })
+}
+
+// IsFetchingBacklog reports whether a backlog is being fetched from another organization.
+func (f *Fetcher) IsFetchingBacklog() bool {
+	return slices.ContainsFunc(f.sources, func(source *Source) bool { return source.fetch != nil && source.fetch.isOutsideBacklog })
+}
+
+// FindActiveSource returns the peer of a running fetch.
+func (f *Fetcher) FindActiveSource() (peer network.Peer, isActive bool) {
+	for _, source := range f.sources {
+		if source.fetch != nil {
+			return source.link.Peer(), true
+		}
+	}
+	return network.Peer{}, false
+}
+
+// Advance continues running fetches and starts at most one. It reports whether
+// it must be called again soon.
+func (f *Fetcher) Advance(now time.Time) (isBusy bool) {
+	var ready []*Source
+	for _, source := range f.sources {
+		if source.fetch != nil {
+			f.advanceFetch(source, now)
+			isBusy = true
+			continue
+		}
+		digest := source.State.BarredDigest
+		hasOtherBranches := source.neighbor.IsSibling() && digest != source.fetchedDigest && digest != f.options.Host.BarredDigest()
+		if !hasOtherBranches && (!source.neighbor.IsStalled(now) || source.neighbor.Lead() == 0) {
+			source.checkedAt = time.Time{}
+			continue
+		}
+		isBusy = true
+		if lead := source.neighbor.Lead(); !now.Before(source.retryAt) &&
+			(!f.isCoveredByOtherFetch(source, lead) || source.isStarved(lead, now) && f.mayHedge(now) && !f.isRelayedBySibling(source, now)) {
+			ready = append(ready, source)
+		}
+	}
+	if len(ready) > 0 {
+		f.startFetch(slices.MinFunc(ready, func(a, b *Source) int {
+			return cmp.Or(cmp.Compare(a.failureCount, b.failureCount), cmp.Compare(a.computeRank(), b.computeRank()))
+		}), now)
+	}
+	return isBusy
+}
+
+// computeRank orders sources that have failed equally often: siblings, then primary links.
+func (s *Source) computeRank() int {
+	switch {
+	case s.neighbor.IsSibling():
+		return 0
+	case !s.link.IsStandby():
+		return 1
+	default:
+		return 2
+	}
+}
+
+// mayHedge reports whether a fetch may start beside the running ones. While
+// received packs wait for this node, a lead that does not shrink is no source's
+// fault, and each further fetch would take CPU from the one that can close it.
+// See journal/one-core-machines.md.
+func (f *Fetcher) mayHedge(now time.Time) bool {
+	busyCount := 0
+	for _, source := range f.sources {
+		if source.fetch != nil && now.Sub(source.fetch.queuedAt) < hedgeInterval {
+			busyCount++
+		}
+	}
+	elapsed := now.Sub(f.lastStartAt)
+	return busyCount == 0 && elapsed >= hedgeInterval || busyCount == 1 && elapsed >= busyHedgeInterval
+}
+
+// isRelayedBySibling reports that the source is a sibling whose backlog is arriving
+// through the other sibling. Its lead stays constant for as long as it fetches.
+func (f *Fetcher) isRelayedBySibling(source *Source, now time.Time) bool {
+	return source.neighbor.IsSibling() && source.State.IsFetchingBacklog && slices.ContainsFunc(f.sources, func(other *Source) bool {
+		return other.neighbor.IsSibling() && other.fetch != nil && other.fetch.isUseful && now.Sub(other.fetch.progressAt) < smallLeadCheckPeriod
+	})
+}
+
+// hasBacklog reports whether some neighbor is ahead by a backlog.
+func (f *Fetcher) hasBacklog() bool {
+	return slices.ContainsFunc(f.sources, func(source *Source) bool { return source.neighbor.Lead() >= backlogBlockCount })
+}
+
+// isCoveredByOtherFetch reports whether the source's lead can be expected to
+// arrive without a fetch from it. A backlog passes through the organization as
+// a chain, from the node that fetches it to the next node index and on to the
+// third, so that no node sends it twice.
+func (f *Fetcher) isCoveredByOtherFetch(source *Source, lead uint64) bool {
+	if _, isActive := f.FindActiveSource(); isActive {
+		return true
+	}
+	if lead < backlogBlockCount {
+		return false
+	}
+	previousIndex := (f.options.Self.NodeIndex + network.NodeCount - 1) % network.NodeCount
+	return slices.ContainsFunc(f.sources, func(sibling *Source) bool {
+		switch {
+		case !sibling.neighbor.IsSibling() || sibling == source:
+			return false
+		case source.neighbor.IsSibling():
+			return source.State.IsFetchingBacklog && sibling.link.Peer().NodeIndex == previousIndex
+		default:
+			return sibling.State.IsFetchingBacklog || sibling.neighbor.Lead() > lead/2
+		}
+	})
+}
+
+// isStarved reports that the source's lead has not shrunk enough during its last check period.
+func (s *Source) isStarved(lead uint64, now time.Time) bool {
+	period := smallLeadCheckPeriod
+	if lead >= backlogBlockCount {
+		period = backlogCheckPeriod
+	}
+	if !s.checkedAt.IsZero() {
+		elapsed := now.Sub(s.checkedAt)
+		if elapsed < period {
+			return false
+		}
+		if required := min(s.checkedLead/4, uint64(elapsed.Seconds()*minBlocksPerSecond)); lead+required >= s.checkedLead {
+			return true
+		}
+	}
+	s.checkedLead, s.checkedAt = lead, now
+	return false
+}

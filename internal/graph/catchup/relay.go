@@ -1,0 +1,63 @@
+package catchup
+
+import (
+	"sync"
+	"time"
+
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+)
+
+const (
+	// minRelayedBytes spares the small groups of live traffic a search of the cache.
+	minRelayedBytes    = 64 << 10
+	maxRelayCacheBytes = 32 << 20
+	relayRetention     = 2 * time.Second
+)
+
+// relayCache keeps the last packs of a backlog as they were received. Passing one
+// on costs no read and no build, and keeps its derived pointers, which a pack
+// built from the stored group lacks. It is safe for concurrent use.
+type relayCache struct {
+	mutex     sync.Mutex
+	packs     []relayedPack // oldest first
+	byteCount int
+}
+
+type relayedPack struct {
+	position   blockstore.GroupPosition
+	rangeCount int
+	data       []byte
+	addedAt    time.Time
+}
+
+func (c *relayCache) add(added relayedPack) {
+	c.mutex.Lock()
+	c.packs, c.byteCount = append(c.packs, added), c.byteCount+len(added.data)
+	c.mutex.Unlock()
+	c.evict(added.addedAt)
+}
+
+func (c *relayCache) evict(now time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for len(c.packs) > 0 && (c.byteCount > maxRelayCacheBytes || now.Sub(c.packs[0].addedAt) > relayRetention) {
+		c.byteCount -= len(c.packs[0].data)
+		c.packs[0], c.packs = relayedPack{}, c.packs[1:]
+	}
+}
+
+// find returns the pack that a group was stored from, or nil. It also returns nil
+// if the scan omits some of the group's ranges.
+func (c *relayCache) find(group blockstore.GroupSummary) []byte {
+	if group.RangeBytes < minRelayedBytes {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for i := range c.packs {
+		if cached := &c.packs[i]; cached.position == group.Position && cached.rangeCount == group.RangeCount && len(cached.data) <= group.RangeBytes {
+			return cached.data
+		}
+	}
+	return nil
+}

@@ -1,0 +1,132 @@
+package catchup
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/equivocation"
+	"github.com/salvora/blocklace/internal/graph/pack"
+	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+// response is the state of one fetch at the server. One job at a time cuts the
+// scan into parts by index, and further jobs build the parts' packs concurrently.
+type response struct {
+	link    network.Link
+	request *wire.FetchRequest
+	credit  int64
+	// parts are not completely sent, and are in log order.
+	parts       []*part
+	isSelecting bool
+	// selectionError ends the selection. It is io.EOF at the end of the log.
+	selectionError error
+	selectedAt     time.Time // when the last selection started
+
+	// These belong to the selection job while it runs.
+	scanner     *blockstore.Scanner // nil before the first job
+	targetBytes int
+	// requesterLead counts the blocks that the requester held beyond this store.
+	requesterLead uint64
+}
+
+// part is a run of groups, which normally becomes one pack.
+type part struct {
+	scanner *blockstore.Scanner // nil once a job has taken it
+	isBuilt bool
+	frames  []packFrame
+	err     error // follows the frames
+}
+
+type packFrame struct {
+	data   []byte
+	credit int64
+}
+
+// selectParts cuts up to count parts from the scan. It runs off the loop.
+func (s *Server) selectParts(current *response, count int) (parts []*part, err error) {
+	if current.scanner == nil {
+		if current.scanner, err = s.openScanner(current); err != nil {
+			return nil, err
+		}
+	}
+	for len(parts) < count {
+		// A part is either one group whose pack is cached, or groups without one.
+		var relayed []byte
+		budget, isFirst := pack.NewBudget(min(current.targetBytes, s.settings.MaxGroupBytes)), true
+		scanner, err := current.scanner.Split(func(group blockstore.GroupSummary) bool {
+			cached := s.relayed.find(group)
+			if isFirst {
+				isFirst, relayed = false, cached
+			} else if relayed != nil || cached != nil {
+				return false
+			}
+			return budget.Accept(group)
+		})
+		if err != nil {
+			return parts, err
+		}
+		selected := &part{scanner: scanner}
+		if relayed != nil {
+			frame := wire.Append(nil, &wire.Pack{FetchID: current.request.FetchID, Data: relayed})
+			selected = &part{isBuilt: true, frames: []packFrame{{frame, computePackCredit(len(relayed))}}}
+		}
+		parts, current.targetBytes = append(parts, selected), min(2*current.targetBytes, s.settings.MaxGroupBytes)
+	}
+	return parts, nil
+}
+
+// buildFrames returns the packs of a part. It runs off the loop.
+func (s *Server) buildFrames(scanner *blockstore.Scanner, fetchID uint64) (frames []packFrame, err error) {
+	builder := pack.NewBuilder(scanner, s.settings)
+	defer builder.Release()
+	for {
+		prefix := wire.Append(nil, &wire.Pack{FetchID: fetchID})
+		frame, err := builder.AppendNext(prefix, s.settings.MaxGroupBytes)
+		if errors.Is(err, io.EOF) {
+			return frames, nil
+		} else if err != nil {
+			return frames, err
+		}
+		frames = append(frames, packFrame{frame, computePackCredit(len(frame) - len(prefix))})
+	}
+}
+
+// openScanner translates the requester's frontier into blocks of this store.
+// Unless a creator is known to have forked, holding a sequence means holding
+// this store's chain up to it. A head that contradicts this reveals a fork, and
+// is answered with the conflicting range, from which the requester makes a proof.
+func (s *Server) openScanner(current *response) (*blockstore.Scanner, error) {
+	isForked := map[block.MemberID]bool{}
+	for _, creator := range current.request.Forked {
+		isForked[creator] = true
+	}
+	var held block.Frontier
+	hasSentConflict := false
+	for _, id := range current.request.Held {
+		if isForked[id.Creator] {
+			held = append(held, id)
+			continue
+		}
+		local := s.view.Head(id.Creator)
+		if id.Sequence < local.Sequence {
+			hash, err := s.view.HashAt(id.Creator, id.Sequence)
+			if err != nil {
+				return nil, err
+			}
+			local.Sequence, local.Hash = id.Sequence, hash
+		}
+		current.requesterLead += min(id.Sequence-local.Sequence, backlogBlockCount)
+		held = append(held, local)
+		if local.Sequence == id.Sequence && local.Hash != id.Hash && !hasSentConflict {
+			if conflict, err := equivocation.FindConflict(s.view, id); err == nil && conflict != nil {
+				current.link.SendBulk(wire.Append(nil, &wire.Conflict{Attestation: *conflict}))
+				hasSentConflict = true
+			}
+		}
+	}
+	return s.view.Scan(held)
+}

@@ -1,0 +1,201 @@
+// Package catchup transfers, as packs, everything that a neighbor holds and a
+// node lacks: one request, then a stream under credit-based flow control. It
+// serves a gap of any size and is the fallback whenever subscriptions stall.
+package catchup
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/roster"
+)
+
+const (
+	minPackTargetBytes = 256 << 10
+	// minPackCredit is the least credit that a pack uses, which bounds the
+	// number of packs in flight.
+	minPackCredit = 16 << 10
+	// maxQueuedPackBytes stops a fetch whose requester grants credit but does not read.
+	maxQueuedPackBytes = 8 << 20
+	// maxPartCount bounds the parts that one fetch holds in memory.
+	maxPartCount = 4
+	// followPeriod is how long after this node's last pack of a backlog a response
+	// at the end of the log waits for the next, so that the requester keeps its window.
+	followPeriod = 600 * time.Millisecond
+	// followInterval is the least time between two selections of a waiting response.
+	followInterval = 10 * time.Millisecond
+)
+
+func computePackCredit(packBytes int) int64 { return int64(max(packBytes, minPackCredit)) }
+
+// Server answers fetch requests, one per link, in round-robin order. It is not
+// safe for concurrent use.
+type Server struct {
+	loop               eventloop.Loop
+	view               blockstore.View
+	settings           roster.Settings
+	logger             *slog.Logger
+	jobCount, jobLimit int
+	responses          []*response // the next to be served first
+	relayed            relayCache
+	lastPackAt         time.Time // of the last RetainPack
+}
+
+// NewServer returns a server of the committed view that runs at most jobLimit jobs at once.
+func NewServer(loop eventloop.Loop, view blockstore.View, settings roster.Settings, jobLimit int, logger *slog.Logger) *Server {
+	return &Server{loop: loop, view: view, settings: settings, jobLimit: jobLimit, logger: logger}
+}
+
+// RetainPack keeps a received pack of a backlog for passing on. The caller is about
+// to append all of its rangeCount ranges, untrimmed, as the group at position.
+func (s *Server) RetainPack(position blockstore.GroupPosition, rangeCount int, data []byte) {
+	s.lastPackAt = s.loop.Now()
+	s.relayed.add(relayedPack{position, rangeCount, data, s.lastPackAt})
+}
+
+// HandleRequest starts a fetch and ends the link's earlier one.
+func (s *Server) HandleRequest(link network.Link, request *wire.FetchRequest) {
+	s.RemoveLink(link)
+	credit := int64(min(request.Credit, maxWindowBytes))
+	s.responses = append(s.responses, &response{link: link, request: request, credit: credit, targetBytes: int(max(credit, minPackTargetBytes))})
+}
+
+// HandleCredit adds to a fetch's credit.
+func (s *Server) HandleCredit(link network.Link, message *wire.FetchCredit) {
+	if current := s.find(link, message.FetchID); current != nil {
+		current.credit = min(current.credit+int64(min(message.Credit, maxWindowBytes)), maxWindowBytes)
+	}
+}
+
+// HandleCancel ends a fetch.
+func (s *Server) HandleCancel(link network.Link, message *wire.FetchCancel) {
+	if s.find(link, message.FetchID) != nil {
+		s.RemoveLink(link)
+	}
+}
+
+// RemoveLink ends the link's fetch, if any.
+func (s *Server) RemoveLink(link network.Link) {
+	s.responses = slices.DeleteFunc(s.responses, func(current *response) bool { return current.link == link })
+}
+
+func (s *Server) find(link network.Link, fetchID uint64) *response {
+	for _, current := range s.responses {
+		if current.link == link && current.request.FetchID == fetchID {
+			return current
+		}
+	}
+	return nil
+}
+
+// Serve sends the packs that are built and starts the jobs that can start. It
+// reports whether a fetch is waiting for its link's queue to drain or for the log
+// to grow, in which case it must be called again soon.
+func (s *Server) Serve() (isWaiting bool) {
+	s.relayed.evict(s.loop.Now())
+	for _, current := range slices.Clone(s.responses) {
+		isWaiting = s.advanceResponse(current) || isWaiting
+	}
+	return isWaiting
+}
+
+func (s *Server) advanceResponse(current *response) (isWaiting bool) {
+	if err := current.sendFrames(); err != nil {
+		s.endResponse(current, err)
+		return false
+	}
+	for _, next := range current.parts {
+		if next.scanner != nil && s.jobCount < s.jobLimit {
+			s.startBuild(current, next)
+		}
+	}
+	if current.isSelecting {
+		return false
+	}
+	// A requester that was ahead by a backlog would receive blocks that it holds.
+	if errors.Is(current.selectionError, io.EOF) && current.requesterLead < backlogBlockCount && current.selectedAt.Sub(s.lastPackAt) < followPeriod {
+		if s.loop.Now().Sub(current.selectedAt) < followInterval {
+			return true
+		}
+		current.selectionError = nil
+	}
+	if current.selectionError != nil {
+		if len(current.parts) == 0 {
+			s.endResponse(current, current.selectionError)
+		}
+		return false
+	}
+	if _, queued := current.link.QueuedBytes(); queued > maxQueuedPackBytes {
+		return true
+	}
+	// Parts are built ahead only as far as the credit would cover them.
+	coveredCount := int((current.credit + int64(current.targetBytes) - 1) / int64(current.targetBytes))
+	if count := min(coveredCount, s.jobLimit+1, maxPartCount) - len(current.parts); count > 0 && s.jobCount < s.jobLimit {
+		s.startSelection(current, count)
+	}
+	return false
+}
+
+// sendFrames sends the built packs in order while credit remains. It returns a
+// part's error once the packs before it are sent.
+func (r *response) sendFrames() error {
+	for len(r.parts) > 0 && r.parts[0].isBuilt {
+		first := r.parts[0]
+		for len(first.frames) > 0 && r.credit > 0 {
+			r.credit -= first.frames[0].credit
+			r.link.SendBulk(first.frames[0].data)
+			first.frames[0], first.frames = packFrame{}, first.frames[1:]
+		}
+		if len(first.frames) > 0 {
+			return nil
+		}
+		if first.err != nil {
+			return first.err
+		}
+		r.parts = slices.Delete(r.parts, 0, 1)
+	}
+	return nil
+}
+
+func (s *Server) endResponse(current *response, cause error) {
+	if !errors.Is(cause, io.EOF) {
+		s.logger.Error("cannot build a pack", "peer", current.link.Peer(), "error", cause)
+	}
+	s.RemoveLink(current.link)
+	current.link.SendBulk(wire.Append(nil, &wire.FetchEnd{FetchID: current.request.FetchID}))
+}
+
+func (s *Server) startSelection(current *response, count int) {
+	current.isSelecting, current.selectedAt = true, s.loop.Now()
+	var parts []*part
+	var err error
+	s.startJob(current, func() { parts, err = s.selectParts(current, count) }, func() {
+		current.isSelecting, current.selectionError, current.parts = false, err, append(current.parts, parts...)
+	})
+}
+
+func (s *Server) startBuild(current *response, built *part) {
+	scanner := built.scanner
+	built.scanner = nil
+	s.startJob(current, func() { built.frames, built.err = s.buildFrames(scanner, current.request.FetchID) }, func() { built.isBuilt = true })
+}
+
+// startJob offloads a job. When it ends, its response moves behind the others.
+func (s *Server) startJob(current *response, job, done func()) {
+	s.jobCount++
+	s.loop.Offload(job, func() {
+		s.jobCount--
+		done()
+		if index := slices.Index(s.responses, current); index >= 0 {
+			s.responses = append(slices.Delete(s.responses, index, index+1), current)
+		}
+		s.Serve()
+	})
+}

@@ -1,0 +1,162 @@
+package catchup
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/pack"
+	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/test/simulator/scheduler"
+	"github.com/salvora/blocklace/internal/test/testgraph"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+	"github.com/salvora/blocklace/roster"
+)
+
+var members = testnetwork.New(1, 4)
+
+func must[T any](value T, err error) T { return testnetwork.Must(value, err) }
+
+// recordingLink keeps what a server sends.
+type recordingLink struct {
+	network.Link
+	packs    [][]byte
+	hasEnded bool
+}
+
+func (l *recordingLink) QueuedBytes() (live, bulk int) { return 0, 0 }
+
+func (l *recordingLink) SendBulk(frame []byte) {
+	message, _, _ := wire.Decode(frame)
+	switch message := message.(type) {
+	case *wire.Pack:
+		l.packs = append(l.packs, message.Data)
+	case *wire.FetchEnd:
+		l.hasEnded = true
+	}
+}
+
+// testServer is a server with three jobs, which finish in random order.
+type testServer struct {
+	*Server
+	*scheduler.Scheduler
+	store *blockstore.Store
+}
+
+func openStore(t *testing.T, networkID block.Hash) *blockstore.Store {
+	store := must(blockstore.Open(blockstore.Options{FS: vfs.NewMem(), Directory: "graph", NetworkID: networkID, SegmentBytes: 100_000}))
+	t.Cleanup(func() { store.Close() })
+	return store
+}
+
+func newTestServer(t *testing.T, networkID block.Hash, settings roster.Settings) *testServer {
+	s := &testServer{Scheduler: scheduler.New(1), store: openStore(t, networkID)}
+	loop := s.NewLoop()
+	loop.MaxJobDelay = 5 * time.Millisecond
+	s.Server = NewServer(loop, s.store.Committed(), settings, 3, slog.New(slog.DiscardHandler))
+	s.Repeat(10*time.Millisecond, func() { s.Serve() })
+	return s
+}
+
+func (s *testServer) startFetch(credit uint64, held ...block.ID) *recordingLink {
+	link := &recordingLink{}
+	s.HandleRequest(link, &wire.FetchRequest{FetchID: 1, Credit: credit, Held: held})
+	return link
+}
+
+// receiveBacklogPack appends a group as a fetch does, and returns the bytes that stand for its pack.
+func (s *testServer) receiveBacklogPack(t *testing.T, group ...*block.HashedRange) []byte {
+	data := fmt.Appendf(nil, "pack that ends in %s", group[len(group)-1].LastID())
+	s.RetainPack(s.store.GetNextGroupPosition(), len(group), data)
+	if err := s.store.Append(group, scheduler.Epoch); err != nil {
+		t.Fatal(err)
+	}
+	return data
+}
+
+// extendLargeGroup returns a group above minRelayedBytes.
+func extendLargeGroup(chain *testnetwork.Chain) (group []*block.HashedRange) {
+	for range 10 {
+		group = append(group, chain.Extend(256))
+	}
+	return group
+}
+
+func TestConcurrentlyBuiltPacksArriveInOrderAndWithinTheCredit(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	graph := testgraph.Generate(random, 5, 2, 6000)
+	settings := graph.Network.Roster.Settings()
+	settings.MaxGroupBytes = 20_000
+	s := newTestServer(t, graph.Network.ID, settings)
+	if err := testgraph.Store(s.store, graph.DrawLog(random, 20), scheduler.Epoch); err != nil {
+		t.Fatal(err)
+	}
+	const windowBytes = 4 * minPackCredit
+	link, receiver, packCount := s.startFetch(windowBytes), openStore(t, graph.Network.ID), 0
+	for ; !link.hasEnded && s.Elapsed() < time.Minute; link.packs = nil {
+		s.RunFor(100 * time.Millisecond)
+		var usedCredit int64
+		for _, data := range link.packs {
+			if usedCredit >= windowBytes || len(data) > settings.MaxGroupBytes {
+				t.Fatalf("a pack of %d bytes follows the use of %d of %d bytes of credit", len(data), usedCredit, windowBytes)
+			}
+			usedCredit += computePackCredit(len(data))
+			verified := must(pack.Verify(data, graph.Network.Roster, graph.Network.Roster.Verifier(), receiver.Committed()))
+			if err := errors.Join(receiver.Append(must(verified.Close(receiver.Committed())), scheduler.Epoch), receiver.Flush()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		packCount += len(link.packs)
+		s.HandleCredit(link, &wire.FetchCredit{FetchID: 1, Credit: uint64(usedCredit)})
+	}
+	if !link.hasEnded || packCount < 3*maxPartCount || !slices.Equal(receiver.Committed().Frontier(), s.store.Committed().Frontier()) {
+		t.Errorf("hasEnded is %t after %d packs; expected an end, at least %d packs and equal frontiers", link.hasEnded, packCount, 3*maxPartCount)
+	}
+}
+
+func TestBacklogPacksAreRelayedAsReceivedWhileTheyArrive(t *testing.T) {
+	s, chain := newTestServer(t, members.ID, members.Roster.Settings()), members.Members[0].NewChain()
+	first := extendLargeGroup(chain)
+	expected := [][]byte{s.receiveBacklogPack(t, first...)}
+	behind, partlyHolding := s.startFetch(maxWindowBytes), s.startFetch(maxWindowBytes, first[0].LastID())
+	ahead := s.startFetch(maxWindowBytes, block.ID{Creator: chain.Head().Creator, Sequence: 2 * backlogBlockCount})
+	for range 3 {
+		s.RunFor(followPeriod / 2)
+		live := chain.Extend(1)
+		if err := s.store.Append([]*block.HashedRange{live}, scheduler.Epoch); err != nil {
+			t.Fatal(err)
+		}
+		expected = append(expected, live.AppendEncoding(nil), s.receiveBacklogPack(t, extendLargeGroup(chain)...))
+	}
+	s.RunFor(2 * followPeriod)
+	if !behind.hasEnded || !slices.EqualFunc(behind.packs, expected, bytes.Equal) {
+		t.Errorf("hasEnded is %t after %d packs, expected an end after the %d received groups", behind.hasEnded, len(behind.packs), len(expected))
+	}
+	if len(partlyHolding.packs) == 0 || !bytes.HasPrefix(partlyHolding.packs[0], first[1].AppendEncoding(nil)) {
+		t.Error("a requester that holds the first range of a group did not get a pack that starts with the second")
+	}
+	if !ahead.hasEnded || len(ahead.packs) > 0 {
+		t.Errorf("a requester that was ahead got %d packs and hasEnded is %t, expected only an end", len(ahead.packs), ahead.hasEnded)
+	}
+}
+
+func TestRelayCacheIsBoundedBySizeAndAge(t *testing.T) {
+	s, data := newTestServer(t, members.ID, members.Roster.Settings()), make([]byte, maxRelayCacheBytes/4)
+	for range 10 {
+		s.RetainPack(s.store.GetNextGroupPosition(), 1, data)
+	}
+	fullCount := len(s.relayed.packs)
+	if s.RunFor(relayRetention + time.Second); fullCount != 4 || s.relayed.byteCount != 0 {
+		t.Errorf("the cache held %d packs and later %d bytes, expected 4 and 0", fullCount, s.relayed.byteCount)
+	}
+}

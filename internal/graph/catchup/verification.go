@@ -1,0 +1,78 @@
+package catchup
+
+import (
+	"sync"
+
+	"github.com/salvora/blocklace/internal/graph/pack"
+	"github.com/salvora/blocklace/roster"
+)
+
+// receivedPack is a pack between its arrival and its commit.
+type receivedPack struct {
+	data     []byte
+	members  *roster.Roster
+	isDone   bool // verified or err is set
+	verified *pack.Pack
+	err      error
+}
+
+// verificationQueue hands one fetch's packs to its jobs. A job takes its next
+// pack itself, because the loop is busy with commits for most of a catch-up. It is
+// safe for concurrent use.
+type verificationQueue struct {
+	mutex    sync.Mutex
+	packs    []*receivedPack
+	jobCount int
+}
+
+// push adds a pack, and reports whether the caller must start a job.
+func (q *verificationQueue) push(received *receivedPack, jobLimit int) (needsJob bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.packs = append(q.packs, received)
+	if needsJob = q.jobCount < jobLimit; needsJob {
+		q.jobCount++
+	}
+	return needsJob
+}
+
+// pop returns the next pack, or nil, after which the calling job must end.
+func (q *verificationQueue) pop() (next *receivedPack) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.packs) == 0 {
+		q.jobCount--
+		return nil
+	}
+	next, q.packs[0], q.packs = q.packs[0], nil, q.packs[1:]
+	return next
+}
+
+func (q *verificationQueue) discardPacks() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.packs = nil
+}
+
+// startVerification verifies a pack off the loop, and then advances its fetch.
+func (f *Fetcher) startVerification(source *Source, received *receivedPack) {
+	current, loop := source.fetch, f.options.Loop
+	received.members = f.options.Host.Roster()
+	if !current.unverified.push(received, f.options.JobLimit) {
+		return
+	}
+	loop.Offload(func() {
+		for {
+			next := current.unverified.pop()
+			if next == nil {
+				return
+			}
+			next.verified, next.err = pack.Verify(next.data, next.members, f.options.Verifier, f.options.Store.Committed())
+			loop.Post(func() {
+				if next.isDone = true; source.fetch == current {
+					f.advanceFetch(source, loop.Now())
+				}
+			})
+		}
+	}, func() {})
+}

@@ -1,0 +1,256 @@
+// Package causal is the gate between verified ranges and the store. A range
+// waits in a bounded pending set until every block it points to is held, and
+// then leaves in a causally closed group.
+package causal
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+// Quotas of the pending set. It is a cache: what does not fit is fetched again.
+const (
+	MaxPendingBytesPerCreator = 2 << 20
+	MaxPendingBytesPerSource  = 4 << 20
+
+	entryOverheadBytes = 512
+)
+
+// Entry is a range whose signature is verified with Credential's key.
+type Entry struct {
+	Range      *block.HashedRange
+	Credential block.Credential
+	Source     network.Peer
+	ArrivedAt  time.Time
+
+	ownsBodies bool // Range.Bodies no longer aliases a received frame
+	// storedPointerCount is how many leading pointers are known to be in the
+	// store, where a second lookup could cost a disk read.
+	storedPointerCount int
+}
+
+func (e *Entry) countBytes() int {
+	return entryOverheadBytes + len(e.Range.Bodies) + len(e.Range.Hashes)*len(block.Hash{})
+}
+
+// Relation says how a range relates to its creator's committed and pending blocks.
+type Relation int
+
+// The relations.
+const (
+	// Extends: the range continues the chain, possibly after an overlap.
+	Extends Relation = iota
+	// Duplicate: every block of the range is committed or pending.
+	Duplicate
+	// Gap: blocks are missing between the chain and the range.
+	Gap
+	// Conflict: the range attests another hash at a sequence of the chain.
+	Conflict
+)
+
+// queue holds one creator's pending ranges, which continue its committed chain.
+type queue struct {
+	creator block.MemberID
+	entries []*Entry
+	bytes   int
+	// missing is the dependency that last blocked entries[0]; its Sequence is 0 if unknown.
+	missing block.ID
+}
+
+// Gate holds the pending set. It is not safe for concurrent use.
+type Gate struct {
+	view          blockstore.View
+	maxGroupBytes int
+	queues        map[block.MemberID]*queue
+	order         []*queue // the values of queues, oldest first
+	bytesBySource map[network.Peer]int
+	pendingBytes  int
+}
+
+// NewGate returns an empty gate in front of the committed view of a store.
+func NewGate(view blockstore.View, maxGroupBytes int) *Gate {
+	return &Gate{
+		view:          view,
+		maxGroupBytes: maxGroupBytes,
+		queues:        map[block.MemberID]*queue{},
+		bytesBySource: map[network.Peer]int{},
+	}
+}
+
+// PendingBytes returns the memory that the pending set accounts for.
+func (g *Gate) PendingBytes() int { return g.pendingBytes }
+
+// Tail returns the creator's last block, committed or pending.
+func (g *Gate) Tail(creator block.MemberID) block.ID {
+	if pending := g.queues[creator]; pending != nil {
+		return pending.entries[len(pending.entries)-1].Range.LastID()
+	}
+	return g.view.Head(creator)
+}
+
+// Classify relates signed to its creator's chain. sequence is the highest at
+// which both have a hash, unless the relation is Gap.
+func (g *Gate) Classify(signed *block.HashedRange) (relation Relation, sequence uint64, err error) {
+	tail := g.Tail(signed.Creator)
+	if signed.First-1 > tail.Sequence {
+		return Gap, 0, nil
+	}
+	// Equal hashes at one sequence imply equal chains before it.
+	sequence, held := min(signed.Last(), tail.Sequence), tail.Hash
+	if sequence < tail.Sequence {
+		if entry, _ := g.findPending(signed.Creator, sequence); entry != nil {
+			held, _ = entry.Range.HashAt(sequence)
+		} else if held, err = g.view.HashAt(signed.Creator, sequence); err != nil {
+			return Gap, 0, err
+		}
+	}
+	switch attested, _ := signed.HashAt(sequence); {
+	case attested != held:
+		return Conflict, sequence, nil
+	case signed.Last() <= tail.Sequence:
+		return Duplicate, sequence, nil
+	default:
+		return Extends, sequence, nil
+	}
+}
+
+// FindCredential returns the credential whose key must have signed a range
+// that continues the chain: the range's own last one, or else the one in effect
+// at its parent. For a range after a gap it is the latest credential known.
+func (g *Gate) FindCredential(signed *block.HashedRange) (block.Credential, error) {
+	if count := len(signed.Credentials); count > 0 {
+		return signed.Credentials[count-1], nil
+	}
+	parent := g.Tail(signed.Creator)
+	if signed.First-1 < parent.Sequence {
+		parent.Sequence = signed.First - 1
+		if entry, _ := g.findPending(signed.Creator, parent.Sequence); entry != nil {
+			return entry.Credential, nil
+		}
+		var err error
+		if parent.Hash, err = g.view.HashAt(signed.Creator, parent.Sequence); err != nil {
+			return block.Credential{}, err
+		}
+	} else if entry, _ := g.findPending(signed.Creator, parent.Sequence); entry != nil {
+		return entry.Credential, nil
+	}
+	return g.view.CredentialAt(parent)
+}
+
+// FindPending returns the pending entry that holds a creator's block, or nil.
+func (g *Gate) FindPending(creator block.MemberID, sequence uint64) *Entry {
+	entry, _ := g.findPending(creator, sequence)
+	return entry
+}
+
+func (g *Gate) findPending(creator block.MemberID, sequence uint64) (entry *Entry, index int) {
+	pending := g.queues[creator]
+	if pending == nil || sequence < pending.entries[0].Range.First {
+		return nil, 0
+	}
+	index = sort.Search(len(pending.entries), func(i int) bool { return pending.entries[i].Range.Last() >= sequence })
+	if index == len(pending.entries) {
+		return nil, 0
+	}
+	return pending.entries[index], index
+}
+
+// Add queues an entry whose relation is Extends. It returns false, and queues
+// nothing, if the entry exceeds its creator's or its source's quota.
+func (g *Gate) Add(entry *Entry) bool {
+	creator := entry.Range.Creator
+	if tail := g.Tail(creator); entry.Range.First <= tail.Sequence {
+		entry.Range, entry.storedPointerCount = entry.Range.TrimBefore(tail.Sequence+1), 0
+	}
+	pending := g.queues[creator]
+	if g.bytesBySource[entry.Source]+entry.countBytes() > MaxPendingBytesPerSource ||
+		pending != nil && pending.bytes+entry.countBytes() > MaxPendingBytesPerCreator {
+		return false
+	}
+	if pending == nil {
+		pending = &queue{creator: creator}
+		g.queues[creator] = pending
+		g.order = append(g.order, pending)
+	}
+	pending.entries = append(pending.entries, entry)
+	g.updateByteCounts(pending, entry, entry.countBytes())
+	return true
+}
+
+func (g *Gate) updateByteCounts(pending *queue, entry *Entry, size int) {
+	pending.bytes += size
+	g.pendingBytes += size
+	if g.bytesBySource[entry.Source] += size; g.bytesBySource[entry.Source] == 0 {
+		delete(g.bytesBySource, entry.Source)
+	}
+}
+
+// TakeAll empties the pending set and returns its entries, each creator's in
+// order. The caller takes them out before it commits anything that did not pass
+// through Drain, and adds again those that still extend their chains.
+func (g *Gate) TakeAll() []*Entry {
+	var entries []*Entry
+	for _, pending := range g.order {
+		entries = append(entries, pending.entries...)
+	}
+	*g = *NewGate(g.view, g.maxGroupBytes)
+	return entries
+}
+
+// Drain passes every group that closes to commit, which must append it to the store.
+func (g *Gate) Drain(commit func(group []*Entry) error) error {
+	for hasProgressed := true; hasProgressed; {
+		hasProgressed = false
+		for _, pending := range g.order {
+			for len(pending.entries) > 0 && (pending.missing.Sequence == 0 || g.Tail(pending.missing.Creator).Sequence >= pending.missing.Sequence) {
+				group := g.findGroup(pending)
+				if group == nil {
+					break
+				}
+				if err := commit(group); err != nil {
+					return err
+				}
+				g.remove(group)
+				hasProgressed = true
+			}
+		}
+		g.order = slices.DeleteFunc(g.order, func(pending *queue) bool { return len(pending.entries) == 0 })
+	}
+	g.detachFromFrames()
+	return nil
+}
+
+func (g *Gate) remove(group []*Entry) {
+	for _, entry := range group {
+		pending := g.queues[entry.Range.Creator]
+		g.updateByteCounts(pending, entry, -entry.countBytes())
+		pending.entries[0], pending.entries, pending.missing = nil, pending.entries[1:], block.ID{}
+		if len(pending.entries) == 0 {
+			delete(g.queues, pending.creator)
+		}
+	}
+}
+
+// detachFromFrames copies the bodies of entries that stay pending, so that a
+// small entry cannot keep a large frame in memory.
+func (g *Gate) detachFromFrames() {
+	for _, pending := range g.order {
+		for _, entry := range slices.Backward(pending.entries) {
+			if entry.ownsBodies {
+				break
+			}
+			entry.Range.Bodies, entry.ownsBodies = bytes.Clone(entry.Range.Bodies), true
+		}
+	}
+}
+
+// HasEntryBefore reports whether a pending entry arrived before deadline.
+func (g *Gate) HasEntryBefore(deadline time.Time) bool {
+	return slices.ContainsFunc(g.order, func(pending *queue) bool { return pending.entries[0].ArrivedAt.Before(deadline) })
+}

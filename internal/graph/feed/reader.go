@@ -1,0 +1,248 @@
+// Package feed reads stored blocks in causal order from a cursor.
+//
+// A cursor is a frontier: it stands for its heads and their ancestors in the same chains. It does
+// not depend on the order or the range boundaries of one log, so any node that holds its heads
+// resumes from it without repeating or omitting a block. Cursor describes the exception that keeps
+// its size bounded beside thousands of forks.
+package feed
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+)
+
+const (
+	// maxReadSteps bounds the groups and ranges that one Read loads.
+	maxReadSteps = 50_000
+	// maxReadBytes bounds the ranges that one Read passes, and with them the size of its result.
+	maxReadBytes = 8 << 20
+)
+
+// Block is a stored block with the signed range that covers it.
+type Block struct {
+	ID        block.ID
+	Header    *block.Header
+	Range     *block.HashedRange
+	ExposedAt time.Time
+}
+
+// Loader reads blocks by ID. It keeps the last range, so that neighboring blocks cost one read.
+type Loader struct {
+	View   blockstore.View
+	latest *signedRange
+}
+
+// Load returns the stored block id, or an error that wraps blockstore.ErrNotFound.
+func (l *Loader) Load(id block.ID) (Block, error) {
+	if l.latest == nil || id.Sequence < l.latest.First || l.latest.getID(id.Sequence) != id || id.Sequence > l.latest.Last() {
+		stored, err := l.View.ReadRange(id)
+		if err != nil {
+			return Block{}, err
+		}
+		if l.latest, err = newSignedRange(l.View, stored.Range, stored.StoredAt); err != nil {
+			return Block{}, err
+		}
+	}
+	return l.latest.getBlock(id.Sequence), nil
+}
+
+// Attest returns the self-contained proof of a stored range.
+func Attest(view blockstore.View, signed *block.HashedRange) (block.Attestation, error) {
+	credential, err := view.CredentialAt(signed.LastID())
+	return block.Attestation{Range: signed.Range, Credential: credential}, err
+}
+
+// Filter selects the blocks that meet all of its conditions. The zero value selects every block.
+type Filter struct {
+	Creators []block.MemberID
+	// FirstSequence and LastSequence are inclusive; 0 is unbounded.
+	FirstSequence, LastSequence uint64
+	// References selects the blocks with a reference to this block.
+	References *block.ID
+}
+
+func (f *Filter) selectsCreator(creator block.MemberID) bool {
+	return len(f.Creators) == 0 || slices.Contains(f.Creators, creator)
+}
+
+func (f *Filter) selectsSequence(sequence uint64) bool {
+	return sequence >= f.FirstSequence && (f.LastSequence == 0 || sequence <= f.LastSequence)
+}
+
+// Reader returns the blocks after a cursor. It holds no resource that needs closing.
+type Reader struct {
+	view     blockstore.View
+	filter   Filter
+	heads    headSet
+	maxHeads int
+	// position follows the groups that are wholly passed. The cursor includes it only if needsPosition.
+	position      blockstore.GroupPosition
+	needsPosition bool
+	// queue holds loaded runs whose blocks are not passed yet.
+	queue      []run
+	scanner    *blockstore.Scanner
+	references *referenceQuery
+}
+
+// NewReader returns a reader of the blocks that filter selects and that follow cursor. view must
+// contain the heads of cursor. index is used only if filter.References is set.
+func NewReader(view blockstore.View, index *ReferenceIndex, cursor Cursor, filter Filter) *Reader {
+	return newBoundedReader(view, index, cursor, filter, maxCursorHeads)
+}
+
+func newBoundedReader(view blockstore.View, index *ReferenceIndex, cursor Cursor, filter Filter, maxHeads int) *Reader {
+	cursor.Heads = slices.DeleteFunc(slices.Clone(cursor.Heads), func(head block.ID) bool { return !filter.selectsCreator(head.Creator) })
+	if cursor.Position == 0 && len(cursor.Heads) > maxHeads {
+		// Otherwise each change of node could add the heads of one more group.
+		cursor.Heads = selectHighestHeads(cursor.Heads)
+	}
+	r := &Reader{view: view, filter: filter, heads: newHeadSet(cursor.Heads), maxHeads: maxHeads, position: cursor.Position, needsPosition: cursor.Position != 0}
+	if filter.References != nil {
+		r.references = newReferenceQuery(index, cursor)
+	}
+	return r
+}
+
+// Cursor returns the cursor that resumes after the blocks returned so far.
+func (r *Reader) Cursor() Cursor {
+	cursor := Cursor{Heads: r.heads.toFrontier()}
+	if r.needsPosition || len(r.heads) > r.maxHeads {
+		cursor.Position = r.position
+	}
+	return cursor
+}
+
+// passGroupsBefore records that the reader continues in the group at position. If that is a later
+// group, the position covers all blocks passed so far, and can replace their heads.
+func (r *Reader) passGroupsBefore(position blockstore.GroupPosition) {
+	if position <= r.position {
+		return
+	}
+	if r.position = position; len(r.heads) > r.maxHeads {
+		r.heads, r.needsPosition = newHeadSet(selectHighestHeads(r.heads.toFrontier())), true
+	}
+}
+
+// ReleaseBuffers frees what the reader has read ahead. The next Read resumes from the cursor.
+func (r *Reader) ReleaseBuffers() { r.scanner, r.queue = nil, nil }
+
+// Read returns up to limit blocks. hasMore is false if it reached the current end of the store;
+// a later call returns the blocks stored since. After an error the reader must not be used.
+func (r *Reader) Read(ctx context.Context, limit int) (blocks []Block, hasMore bool, err error) {
+	if r.references != nil {
+		return r.readReferences(ctx, limit)
+	}
+	load, err := r.selectSource()
+	if err != nil {
+		return nil, false, err
+	}
+	var previous *signedRange
+	for stepCount, byteCount := 0, 0; ; stepCount++ {
+		if len(r.queue) == 0 {
+			if err := load(); errors.Is(err, io.EOF) {
+				return blocks, false, nil
+			} else if err != nil {
+				return nil, false, err
+			}
+		}
+		if len(blocks) == limit || stepCount == maxReadSteps || byteCount > maxReadBytes {
+			return blocks, true, nil
+		}
+		if len(r.queue) > 0 {
+			if current := r.queue[0].signed; current != previous {
+				byteCount += len(current.Bodies)
+				previous = current
+			}
+			blocks = r.passRun(blocks, limit)
+		}
+	}
+}
+
+// passRun appends the selected blocks of the first queued run, until blocks has limit elements.
+func (r *Reader) passRun(blocks []Block, limit int) []Block {
+	current := &r.queue[0]
+	parent := current.signed.getID(current.first - 1)
+	for ; current.first <= current.last && len(blocks) < limit; current.first++ {
+		if r.filter.selectsSequence(current.first) {
+			blocks = append(blocks, current.signed.getBlock(current.first))
+		}
+	}
+	r.heads.advance(parent, current.signed.getID(current.first-1))
+	if current.first > current.last {
+		r.queue = r.queue[1:]
+	}
+	return blocks
+}
+
+// selectSource returns the function that refills the queue, or returns io.EOF. One creator without
+// a fork is read through the index; everything else in log order.
+func (r *Reader) selectSource() (func() error, error) {
+	if r.scanner != nil {
+		return r.loadGroup, nil
+	}
+	if creators := r.filter.Creators; len(creators) == 1 && !r.view.HasForks(creators[0]) {
+		head := r.view.Head(creators[0])
+		return func() error { return r.loadChainRange(head) }, nil
+	}
+	held := r.heads.toFrontier()
+	if len(r.filter.Creators) > 0 {
+		// The scan starts at the first block that is not held, which is then a selected one.
+		for _, head := range r.view.Frontier() {
+			if !r.filter.selectsCreator(head.Creator) {
+				held = append(held, head)
+			}
+		}
+	}
+	scanner, err := r.view.Scan(block.NewFrontier(held))
+	if err != nil {
+		return nil, err
+	}
+	scanner.SkipTo(r.position)
+	r.scanner, r.queue = scanner, nil
+	return r.loadGroup, nil
+}
+
+func (r *Reader) loadGroup() error {
+	if _, err := r.scanner.Peek(); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	r.passGroupsBefore(r.scanner.GetPosition())
+	group, err := r.scanner.Next()
+	if err == nil {
+		r.queue, err = orderGroup(r.view, group, r.filter.selectsCreator)
+	}
+	return err
+}
+
+// loadChainRange queues the next range of the only chain of a creator, which ends in head.
+func (r *Reader) loadChainRange(head block.ID) error {
+	first, last := max(r.filter.FirstSequence, 1), head.Sequence
+	for passed := range r.heads {
+		first = max(first, passed.Sequence+1)
+	}
+	if r.filter.LastSequence != 0 {
+		last = min(last, r.filter.LastSequence)
+	}
+	if first > last {
+		return io.EOF
+	}
+	stored, err := r.view.ReadRangeAt(head.Creator, first)
+	if err != nil {
+		return err
+	}
+	signed, err := newSignedRange(r.view, stored.Range, stored.StoredAt)
+	if err != nil {
+		return err
+	}
+	if first > 1 {
+		r.heads = headSet{signed.getID(first - 1): {}}
+	}
+	r.queue = append(r.queue, run{signed: signed, first: first, last: min(last, signed.Last())})
+	return nil
+}

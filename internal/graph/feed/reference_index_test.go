@@ -1,0 +1,229 @@
+package feed
+
+import (
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/test/testgraph"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+)
+
+// buildIndexedNode stores a graph step by step, so that its index is saved and merged many times.
+func buildIndexedNode(t *testing.T) (*testgraph.Graph, *testNode) {
+	random := rand.New(rand.NewPCG(1, 2))
+	graph := testgraph.Generate(random, 4, 1, 600)
+	node := openNode(t, graph.Network.ID)
+	for groups := range slices.Chunk(graph.DrawLog(random, 10), 2) {
+		node.appendGroups(t, groups)
+		if err := errors.Join(node.index.query(t.Context(), func() error { return nil }), node.index.mergeFiles(t.Context())); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return graph, node
+}
+
+// checkAllTargets repeats a query that reports a rebuild, as a client would.
+func checkAllTargets(t *testing.T, graph *testgraph.Graph, node *testNode) {
+	t.Helper()
+	for _, header := range graph.Headers {
+		filter := Filter{References: new(header.ID())}
+		blocks, _, err := node.newReader(Cursor{}, filter).Read(t.Context(), 1000)
+		if errors.Is(err, ErrIndexBehind) {
+			blocks, _, err = node.newReader(Cursor{}, filter).Read(t.Context(), 1000)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		checkDelivery(t, blocks, selectBlocks(graph, filter))
+	}
+}
+
+func (n *testNode) reopenIndex(t *testing.T, whileClosed func(directory string)) {
+	t.Helper()
+	if err := n.index.Close(); err != nil {
+		t.Fatal(err)
+	}
+	whileClosed(n.index.directory)
+	n.openIndex(n.index.directory)
+}
+
+func TestIndexMergesFilesAndSurvivesReopening(t *testing.T) {
+	graph, node := buildIndexedNode(t)
+	if files := node.index.table.files; len(files) < 2 || len(files) > 12 {
+		t.Errorf("index has %d files, expected 2 to 12", len(files))
+	}
+	checkAllTargets(t, graph, node)
+	entryCount := node.index.table.nextOrdinal
+	node.reopenIndex(t, func(string) {})
+	if err := node.index.load(); err != nil || node.index.table.getSavedCount() != entryCount {
+		t.Fatalf("load = %v, expected %d saved entries", err, entryCount)
+	}
+	checkAllTargets(t, graph, node)
+}
+
+func TestDamagedIndexIsRebuilt(t *testing.T) {
+	flipBit := func(path string) error {
+		data := testnetwork.Must(os.ReadFile(path))
+		data[len(data)/2] ^= 1
+		return os.WriteFile(path, data, 0o600)
+	}
+	for name, damage := range map[string]struct {
+		pattern string
+		apply   func(path string) error
+	}{
+		"flipped entry":      {"0-*", flipBit},
+		"truncated file":     {"0-*", func(path string) error { return os.Truncate(path, pageBytes/2) }},
+		"missing file":       {"0-*", os.Remove},
+		"flipped checkpoint": {checkpointName, flipBit},
+		"missing checkpoint": {checkpointName, os.Remove},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			graph, node := buildIndexedNode(t)
+			node.reopenIndex(t, func(directory string) {
+				if err := damage.apply(testnetwork.Must(filepath.Glob(filepath.Join(directory, damage.pattern)))[0]); err != nil {
+					t.Fatal(err)
+				}
+			})
+			checkAllTargets(t, graph, node)
+		})
+	}
+}
+
+func TestIndexAheadOfRestoredLogIsRebuilt(t *testing.T) {
+	graph, node := buildIndexedNode(t)
+	graph.Headers = graph.Headers[:200]
+	restored := openNode(t, graph.Network.ID)
+	restored.appendGroups(t, graph.DrawLog(rand.New(rand.NewPCG(3, 4)), 10))
+	node.reopenIndex(t, func(string) { node.store = restored.store })
+	checkAllTargets(t, graph, node)
+}
+
+func TestIndexOfALogWithOtherMainBranchesIsRebuilt(t *testing.T) {
+	network := testnetwork.New(1, 2)
+	target, chain := network.Members[0].NewChain().Extend(1), network.Members[1].NewChain()
+	common, fork := chain.Extend(1), chain.Fork(1)
+	for i, branch := range []*testnetwork.Chain{chain, fork} {
+		branch.AppendHeader(block.Header{Commitment: block.Hash{byte(i)}, Pointers: []block.Pointer{{ID: target.LastID(), Kind: block.PointerReference}}})
+	}
+	first, second := chain.Publish(), fork.Publish()
+	node, restored := openNode(t, network.ID), openNode(t, network.ID)
+	node.appendGroups(t, [][]*block.HashedRange{{target}, {common}, {first}, {second}})
+	restored.appendGroups(t, [][]*block.HashedRange{{target}, {common}, {second}, {first}})
+	expected := block.NewFrontier([]block.ID{first.LastID(), second.LastID()})
+	for range 2 {
+		sources, _, err := node.index.FindReferencesTo(t.Context(), target.Creator, common.Creator, 10)
+		if err != nil || len(expected) != 2 || !slices.Equal(sources, expected) {
+			t.Errorf("FindReferencesTo = %v, %v, expected %v", sources, err, expected)
+		}
+		node.reopenIndex(t, func(string) { node.store = restored.store })
+	}
+}
+
+// With the store's 62 bytes per block, and a reference in every tenth block, a node has 20 bytes for an entry.
+func TestSortedFileOfALongHistoryIsCompactAndSearchable(t *testing.T) {
+	const entryCount, ordinalStep, maxSequence = 20_000, 10_000, 7_000_000
+	random, entries := rand.New(rand.NewPCG(1, 2)), make([]entry, entryCount)
+	for i, ordinal := range random.Perm(entryCount) {
+		// The targets are 10 blocks apart, and the last one has references on several pages.
+		target := min(i, entryCount-1000)
+		entries[i] = entry{targetKey{uint64(target / 5000), maxSequence + uint64(target%5000*10)}, 7 + uint64(ordinal*ordinalStep), block.ID{
+			Creator: block.MemberID{byte(i)}, Sequence: 1 + random.Uint64N(maxSequence),
+		}}
+	}
+	entries[100].source.Hash[0] = 1
+	file := testnetwork.Must(createSortedFile(t.TempDir(), 7, entryCount*ordinalStep, func(yield func(*entry, error) bool) {
+		for i := 0; i < len(entries) && yield(&entries[i], nil); i++ {
+		}
+	}))
+	defer file.file.Close()
+	size := testnetwork.Must(file.file.Stat()).Size()
+	if t.Logf("%.1f bytes per entry", float64(size)/entryCount); size > 20*entryCount {
+		t.Errorf("%d entries take %d bytes, expected at most 20 each", entryCount, size)
+	}
+	findEntries := func(target targetKey) (found []entry, err error) {
+		err = file.visitTargets(target, target, func(e *entry) bool { found = append(found, *e); return true })
+		return found, err
+	}
+	for i := range 1000 {
+		if found, err := findEntries(entries[i].target); err != nil || !slices.Equal(found, entries[i:i+1]) {
+			t.Fatalf("found %v, %v, expected %v", found, err, entries[i])
+		}
+	}
+	last := entries[entryCount-1].target
+	if found, err := findEntries(last); err != nil || !slices.Equal(found, entries[entryCount-1000:]) {
+		t.Errorf("found %d entries, %v, expected the last 1000", len(found), err)
+	}
+	if err := file.file.Truncate(size - pageBytes); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := findEntries(last); !errors.Is(err, errIndexCorrupt) {
+		t.Errorf("a file without its last page gives the error %v, expected errIndexCorrupt", err)
+	}
+}
+
+func TestFindReferencesToCreator(t *testing.T) {
+	graph, node := buildIndexedNode(t)
+	offender, self := graph.Network.Members[0].ID, graph.Network.Members[1].ID
+	var expected []block.ID
+	for _, header := range graph.Headers {
+		if header.Creator == self && slices.ContainsFunc(header.Pointers, func(p block.Pointer) bool {
+			return p.Kind == block.PointerReference && p.ID.Creator == offender
+		}) {
+			expected = append(expected, header.ID())
+		}
+	}
+	sources, isTruncated, err := node.index.FindReferencesTo(t.Context(), offender, self, len(expected))
+	if err != nil || isTruncated || len(expected) < 2 || !slices.Equal(sources, expected) {
+		t.Errorf("FindReferencesTo = %v, %t, %v, expected %v", sources, isTruncated, err, expected)
+	}
+	if sources, isTruncated, err = node.index.FindReferencesTo(t.Context(), offender, self, 1); err != nil || !isTruncated || len(sources) != 1 {
+		t.Errorf("FindReferencesTo with limit 1 = %v, %t, %v", sources, isTruncated, err)
+	}
+}
+
+// BenchmarkIndexPeakLog indexes ten seconds of peak traffic: 300 creators, 15 blocks per range, and
+// a reference to a recent block in every tenth block.
+func BenchmarkIndexPeakLog(b *testing.B) {
+	const creatorCount, roundCount, rangeBlocks = 300, 100, 15
+	network := testnetwork.New(1, creatorCount)
+	store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: vfs.Default, Directory: b.TempDir(), NetworkID: network.ID}))
+	defer store.Close()
+	var chains []*testnetwork.Chain
+	for _, member := range network.Members {
+		chains = append(chains, member.NewChain())
+	}
+	var groups [][]*block.HashedRange
+	for round := range roundCount {
+		for i, chain := range chains {
+			for offset := range rangeBlocks {
+				header := block.Header{Commitment: block.Hash{1}}
+				if other := chains[(i+1+rand.IntN(creatorCount-1))%creatorCount]; round > 0 && (round*rangeBlocks+offset)%10 == 0 {
+					header.Pointers = []block.Pointer{{ID: other.IDAt(other.Head().Sequence - rand.Uint64N(rangeBlocks)), Kind: block.PointerReference}}
+				}
+				chain.AppendHeader(header)
+			}
+			groups = append(groups, []*block.HashedRange{chain.Publish()})
+		}
+	}
+	if err := testgraph.Store(store, groups, time.Now()); err != nil {
+		b.Fatal(err)
+	}
+	for node := (&testNode{store: store}); b.Loop(); {
+		node.openIndex(b.TempDir())
+		node.index.maxPendingEntries = defaultMaxPendingEntries
+		if err := errors.Join(node.index.query(b.Context(), func() error { return nil }), node.index.Close()); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*creatorCount*roundCount*rangeBlocks), "ns/block")
+}

@@ -1,0 +1,77 @@
+package membership
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/salvora/blocklace/internal/graph/wire"
+)
+
+// Exchange spreads documents over one link. Each is offered once, and sent at
+// most once and only on request, whatever the neighbor asks.
+type Exchange struct {
+	registry *Registry
+	outbox   wire.Outbox
+	offered  *State
+	// isSendable has a key for each held document that was offered.
+	// Its value is true while the neighbor may still request the document.
+	isSendable map[wire.DocumentKey]bool
+	requested  []wire.DocumentKey
+}
+
+// NewExchange returns the exchange of a new link.
+func (r *Registry) NewExchange(outbox wire.Outbox) *Exchange {
+	return &Exchange{registry: r, outbox: outbox, isSendable: map[wire.DocumentKey]bool{}}
+}
+
+// Handle applies a DocumentOffer, DocumentRequest or Document. An error means
+// that the neighbor has sent an invalid document.
+func (e *Exchange) Handle(message wire.Message) error {
+	switch message := message.(type) {
+	case *wire.DocumentOffer:
+		if missing := slices.DeleteFunc(message.Keys, e.registry.latest.hasDocument); len(missing) > 0 {
+			e.outbox.Send(&wire.DocumentRequest{Keys: missing})
+		}
+	case *wire.DocumentRequest:
+		for _, key := range message.Keys {
+			if e.isSendable[key] {
+				e.isSendable[key] = false
+				e.requested = append(e.requested, key)
+			}
+		}
+	case *wire.Document:
+		if err := e.registry.Add(message); !IsUndecidable(err) {
+			return err
+		}
+	default:
+		return fmt.Errorf("unexpected message %T", message)
+	}
+	return nil
+}
+
+// Flush offers new documents and sends requested ones while the outbox has
+// room. It reports whether any remain.
+func (e *Exchange) Flush() (hasRemaining bool) {
+	state := e.registry.State()
+	if state != e.offered {
+		e.offered = state
+		maps.DeleteFunc(e.isSendable, func(key wire.DocumentKey, _ bool) bool { return !state.hasDocument(key) })
+		var added []wire.DocumentKey
+		for _, key := range state.keys {
+			if _, isOffered := e.isSendable[key]; !isOffered {
+				e.isSendable[key] = true
+				added = append(added, key)
+			}
+		}
+		for keys := range slices.Chunk(added, wire.MaxDocumentKeyCount) {
+			e.outbox.Send(&wire.DocumentOffer{Keys: keys})
+		}
+	}
+	for ; len(e.requested) > 0 && !e.outbox.IsFull(); e.requested = e.requested[1:] {
+		if key := e.requested[0]; state.hasDocument(key) {
+			e.outbox.Send(&wire.Document{Kind: key.Kind, Encoding: state.encodings[key]})
+		}
+	}
+	return len(e.requested) > 0
+}

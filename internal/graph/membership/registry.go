@@ -1,0 +1,184 @@
+// Package membership keeps the documents that decide who belongs to the
+// network, roster updates and equivocation proofs, and spreads them to every
+// neighbor. A document takes effect, and is offered, once it is durable.
+package membership
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/roster"
+)
+
+// State is an immutable set of documents.
+type State struct {
+	Roster *roster.Roster
+	// Proofs holds one proof per offender.
+	Proofs []*block.EquivocationProof
+
+	keys      []wire.DocumentKey // dependencies first
+	encodings map[wire.DocumentKey][]byte
+}
+
+func newState(members *roster.Roster, proofs []*block.EquivocationProof) *State {
+	state := &State{Roster: members, Proofs: proofs, encodings: map[wire.DocumentKey][]byte{}}
+	add := func(key wire.DocumentKey, encoding []byte) {
+		state.keys, state.encodings[key] = append(state.keys, key), encoding
+	}
+	for _, update := range members.Updates() {
+		add(wire.DocumentKey{Kind: wire.RosterUpdate, Name: update.Hash}, update.Encoding)
+	}
+	for _, proof := range proofs {
+		add(makeProofKey(proof.Offender()), proof.AppendEncoding(nil))
+	}
+	return state
+}
+
+func makeProofKey(offender block.MemberID) wire.DocumentKey {
+	key := wire.DocumentKey{Kind: wire.EquivocationProof}
+	copy(key.Name[:], offender[:])
+	return key
+}
+
+func (s *State) hasDocument(key wire.DocumentKey) bool { return s.encodings[key] != nil }
+
+// IsConvicted reports whether a proof against member is held.
+func (s *State) IsConvicted(member block.MemberID) bool { return s.hasDocument(makeProofKey(member)) }
+
+// IsBarred reports whether member is convicted or revoked.
+func (s *State) IsBarred(member block.MemberID) bool {
+	entry, isKnown := s.Roster.Member(member)
+	return s.IsConvicted(member) || isKnown && entry.Revocation != nil
+}
+
+// Options configures a Registry.
+type Options struct {
+	Loop      eventloop.Loop
+	FS        vfs.FS
+	Directory string
+	Genesis   *roster.Roster
+	Logger    *slog.Logger
+	// OnChange runs on the loop when a new State has taken effect.
+	OnChange func()
+	// OnFailure runs on the loop when a document cannot be saved.
+	OnFailure func(error)
+}
+
+// Registry holds a node's documents. Only State is safe to call off the loop.
+type Registry struct {
+	options  Options
+	latest   *State // includes documents that are not yet durable
+	durable  atomic.Pointer[State]
+	isSaving bool
+	waiters  []func(error) // run when latest is durable
+}
+
+// Open loads the documents in options.Directory.
+func Open(options Options) (*Registry, error) {
+	registry := &Registry{options: options, latest: newState(options.Genesis, nil)}
+	if err := registry.load(); err != nil {
+		return nil, fmt.Errorf("load %s: %w", registry.getPath(), err)
+	}
+	registry.durable.Store(registry.latest)
+	return registry, nil
+}
+
+// IsUndecidable reports that err rejects a document, credential or range that an
+// honest node with other documents, or of a later release, may have sent.
+func IsUndecidable(err error) bool {
+	return errors.Is(err, roster.ErrMissingDependency) || errors.Is(err, roster.ErrRetiredGovernors) || errors.Is(err, block.ErrUnsupportedVersion)
+}
+
+// State returns the documents in effect.
+func (r *Registry) State() *State { return r.durable.Load() }
+
+// HasProof reports whether a proof against member is held, durably or not yet.
+func (r *Registry) HasProof(member block.MemberID) bool { return r.latest.IsConvicted(member) }
+
+// AddProof verifies a proof and keeps it unless its offender is already convicted.
+func (r *Registry) AddProof(proof *block.EquivocationProof) error {
+	return r.Add(&wire.Document{Kind: wire.EquivocationProof, Encoding: proof.AppendEncoding(nil)})
+}
+
+// Add verifies a document and starts saving it if it is new.
+func (r *Registry) Add(document *wire.Document) error {
+	err := r.add(document)
+	r.save()
+	return err
+}
+
+func (r *Registry) add(document *wire.Document) error {
+	encoding := bytes.Clone(document.Encoding)
+	switch document.Kind {
+	case wire.RosterUpdate:
+		members, err := r.latest.Roster.Apply(encoding)
+		if err != nil {
+			return fmt.Errorf("roster update: %w", err)
+		}
+		if members != r.latest.Roster {
+			r.latest = newState(members, r.latest.Proofs)
+		}
+	case wire.EquivocationProof:
+		proof, err := block.DecodeEquivocationProof(encoding)
+		if err != nil {
+			return fmt.Errorf("equivocation proof: %w", err)
+		}
+		if r.HasProof(proof.Offender()) {
+			return nil
+		}
+		if err := r.latest.Roster.VerifyEquivocation(proof); err != nil {
+			return fmt.Errorf("equivocation proof against %s: %w", proof.Offender(), err)
+		}
+		r.latest = newState(r.latest.Roster, append(slices.Clip(r.latest.Proofs), proof))
+	default:
+		return fmt.Errorf("unknown document kind %d", document.Kind)
+	}
+	return nil
+}
+
+// SubmitUpdate adds an operator's roster update and calls done once it is in effect.
+func (r *Registry) SubmitUpdate(update []byte, done func(error)) {
+	err := r.latest.Roster.CheckSubmission(update)
+	if err == nil {
+		err = r.Add(&wire.Document{Kind: wire.RosterUpdate, Encoding: update})
+	}
+	if err != nil || r.latest == r.State() {
+		done(err)
+		return
+	}
+	r.waiters = append(r.waiters, done)
+}
+
+func (r *Registry) save() {
+	next := r.latest
+	if r.isSaving || next == r.State() {
+		return
+	}
+	r.isSaving = true
+	var err error
+	r.options.Loop.Offload(func() { err = r.writeFile(next) }, func() {
+		if err != nil {
+			r.options.OnFailure(fmt.Errorf("save membership documents: %w", err))
+		} else {
+			r.isSaving = false
+			r.durable.Store(next)
+			r.options.OnChange()
+			r.save()
+		}
+		if err != nil || !r.isSaving {
+			for _, done := range r.waiters {
+				done(err)
+			}
+			r.waiters = nil
+		}
+	})
+}

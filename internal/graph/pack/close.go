@@ -1,0 +1,76 @@
+package pack
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+)
+
+// Close checks the pack against the store, and returns the blocks that the store
+// lacks as one group for Store.Append. The group is empty if all are held.
+//
+// It must run on the store's writer goroutine, with no Append between it and the
+// Append of its result. Its cost follows the number of ranges and of pointers into
+// packs that were uncommitted during Verify, not the number of blocks. Errors wrap
+// ErrNotClosed, ErrInvalid or a read error. After an error it may be called again.
+func (p *Pack) Close(view blockstore.View) ([]*block.HashedRange, error) {
+	for i := range p.ranges {
+		r := &p.ranges[i]
+		if err := p.resolveParentKey(r, view); errors.Is(err, blockstore.ErrNotFound) {
+			return nil, fmt.Errorf("%w: parent block %s", ErrNotClosed, r.ParentID())
+		} else if err != nil {
+			return nil, fmt.Errorf("read parent block %s: %w", r.ParentID(), err)
+		}
+	}
+	if err := p.checkSignatures(); err != nil {
+		return nil, err
+	}
+	for _, id := range p.unresolved {
+		if isHeld, err := view.Contains(id); err != nil {
+			return nil, fmt.Errorf("read pointer target %s: %w", id, err)
+		} else if !isHeld {
+			return nil, fmt.Errorf("%w: pointer target %s", ErrNotClosed, id)
+		}
+	}
+	return p.trimHeldBlocks(view)
+}
+
+func (p *Pack) trimHeldBlocks(view blockstore.View) ([]*block.HashedRange, error) {
+	group := make([]*block.HashedRange, 0, len(p.ranges))
+	heldCounts := make([]int, len(p.ranges))
+	for i := range p.ranges {
+		r := &p.ranges[i]
+		isParentNew := r.parentIndex != noRange && r.First > p.ranges[r.parentIndex].First+uint64(heldCounts[r.parentIndex])
+		// Neither a new block nor a head has a held successor.
+		if !isParentNew && view.Head(r.Creator) != r.ParentID() {
+			var err error
+			if heldCounts[i], err = countHeldBlocks(r.HashedRange, view); err != nil {
+				return nil, fmt.Errorf("find the held prefix of range %s: %w", r.LastID(), err)
+			}
+		}
+		if heldCounts[i] < r.Count {
+			group = append(group, r.TrimBefore(r.First+uint64(heldCounts[i])))
+		}
+	}
+	return group, nil
+}
+
+// countHeldBlocks searches for the end of the range's held prefix. It probes the
+// last block first, since overlapping fetches mostly repeat whole ranges.
+func countHeldBlocks(hashed *block.HashedRange, view blockstore.View) (int, error) {
+	low, high := 0, hashed.Count
+	for probe := high - 1; low < high; probe = (low + high) / 2 {
+		isHeld, err := view.Contains(block.ID{Creator: hashed.Creator, Sequence: hashed.First + uint64(probe), Hash: hashed.Hashes[probe]})
+		if err != nil {
+			return 0, err
+		}
+		if isHeld {
+			low = probe + 1
+		} else {
+			high = probe
+		}
+	}
+	return low, nil
+}

@@ -1,0 +1,129 @@
+package pack
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/binenc"
+)
+
+// decoder rebuilds and hashes the merged ranges of a pack.
+type decoder struct {
+	ranges []*block.HashedRange
+	// targets lists the targets of the pointers that were not derived.
+	targets []block.ID
+
+	// bodies holds the current extension, and derivedOffsets its derived pointers.
+	bodies         []byte
+	derivedOffsets []int
+}
+
+func (d *decoder) decodePack(data []byte, maxGroupBytes int) error {
+	packBytes := len(data)
+	for len(data) > 0 && !bytes.HasPrefix(data, separator[:]) {
+		signed, rest, err := block.DecodeRange(data)
+		var hashed *block.HashedRange
+		if err == nil {
+			hashed, err = block.HashRange(signed)
+		}
+		if err != nil {
+			return fmt.Errorf("range %d: %w", len(d.ranges), err)
+		}
+		d.ranges, data = append(d.ranges, hashed), rest
+		d.listTargets(signed.Bodies, nil)
+	}
+	if len(data) == 0 {
+		return nil
+	}
+	if len(d.ranges) == 0 {
+		return fmt.Errorf("%w: no range precedes the separator", block.ErrMalformed)
+	}
+	reader := binenc.NewReader(data[len(separator):])
+	d.reserveRanges(&reader, maxGroupBytes-(packBytes-len(data)))
+	for len(reader.Rest()) > 0 && reader.Err() == nil {
+		if err := d.decodeExtension(&reader); err != nil {
+			return err
+		}
+	}
+	groupBytes := 0
+	for _, hashed := range d.ranges {
+		groupBytes += hashed.EncodedSize()
+	}
+	if groupBytes > maxGroupBytes {
+		reader.Failf("the ranges take %d bytes, max_group_bytes is %d", groupBytes, maxGroupBytes)
+	}
+	return reader.Finish()
+}
+
+func (d *decoder) readRange(reader *binenc.Reader) *block.HashedRange {
+	return d.ranges[reader.ReadUvarint("range index", 0, uint64(len(d.ranges)-1))]
+}
+
+// reserveRanges gives each extended range buffers of its final size. The capacity
+// of Bodies then bounds its extensions, and so the memory that a pack can claim.
+func (d *decoder) reserveRanges(reader *binenc.Reader, remainingBytes int) {
+	for _, hashed := range d.ranges {
+		hashed.Bodies = slices.Clip(hashed.Bodies)
+	}
+	for range reader.ReadCount("size count", len(d.ranges), 3) {
+		hashed := d.readRange(reader)
+		addedCount := int(reader.ReadUvarint("added block count", 1, block.MaxRangeBlocks))
+		addedBytes := int(reader.ReadUvarint("added body bytes", uint64(addedCount), uint64(min(block.MaxRangeBytes, remainingBytes))))
+		if cap(hashed.Bodies) > len(hashed.Bodies) {
+			reader.Failf("range %s has two sizes", hashed.LastID())
+		}
+		if reader.Err() != nil {
+			return
+		}
+		remainingBytes -= addedBytes
+		hashed.Bodies = append(make([]byte, 0, len(hashed.Bodies)+addedBytes), hashed.Bodies...)
+		hashed.Hashes = slices.Grow(hashed.Hashes, addedCount)
+	}
+}
+
+func (d *decoder) decodeExtension(reader *binenc.Reader) error {
+	extended := d.readRange(reader)
+	bodies, derivedOffsets := d.bodies[:0], d.derivedOffsets[:0]
+	remainingBytes := cap(extended.Bodies) - len(extended.Bodies)
+	for derivedCount := reader.ReadUvarint("derived pointer count", 0, block.MaxRangeBytes); ; derivedCount-- {
+		bodies = append(bodies, reader.ReadPrefixed("literal", block.MaxRangeBytes)...)
+		if len(bodies) > remainingBytes {
+			reader.Failf("extension of range %s exceeds its size", extended.LastID())
+		}
+		if derivedCount == 0 || reader.Err() != nil {
+			break
+		}
+		indexAndKind := reader.ReadUvarint("target range and kind", 0, uint64(2*len(d.ranges)-1))
+		target := d.ranges[indexAndKind>>1]
+		offset := target.Count - 1 - int(reader.ReadUvarint("target distance", 0, uint64(target.Count-1)))
+		pointer := block.Pointer{
+			ID:   block.ID{Creator: target.Creator, Sequence: target.First + uint64(offset), Hash: target.Hashes[offset]},
+			Kind: block.PointerKind(indexAndKind & 1),
+		}
+		derivedOffsets, bodies = append(derivedOffsets, len(bodies)), pointer.AppendEncoding(bodies)
+	}
+	if d.bodies, d.derivedOffsets = bodies, derivedOffsets; reader.Err() != nil {
+		return reader.Err()
+	}
+	if err := extended.Extend(bodies); err != nil {
+		return err
+	}
+	d.listTargets(bodies, derivedOffsets)
+	return nil
+}
+
+// listTargets records the target of each pointer that does not start at a derived
+// offset. A sender may put derived bytes anywhere, so only the parse of the bodies
+// tells which pointers they are.
+func (d *decoder) listTargets(bodies []byte, derivedOffsets []int) {
+	for span := range block.FindPointers(bodies) {
+		for len(derivedOffsets) > 0 && derivedOffsets[0] < span.Start {
+			derivedOffsets = derivedOffsets[1:]
+		}
+		if len(derivedOffsets) == 0 || derivedOffsets[0] != span.Start {
+			d.targets = append(d.targets, span.Parse(bodies).ID)
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/salvora/blocklace/internal/graph/catchup"
+	"github.com/salvora/blocklace/internal/graph/membership"
+	"github.com/salvora/blocklace/internal/graph/routing"
+	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+const (
+	// splitFrameBytes leaves room in network.MaxFrameBytes for the largest message.
+	splitFrameBytes = 256 << 10
+	// fullQueueBytes is the queue length from which ranges are held back, to be
+	// replayed from the store when the neighbor has read the queue.
+	fullQueueBytes = 512 << 10
+	// maxQueueBytes closes a link whose neighbor does not even read control messages.
+	maxQueueBytes = 4 << 20
+)
+
+// connection is the state of one link. It implements wire.Outbox.
+type connection struct {
+	link     network.Link
+	neighbor *routing.Neighbor
+	source   *catchup.Source
+	exchange *membership.Exchange
+
+	unread   []byte // the rest of a received frame
+	unsent   []byte // the next frame
+	isClosed bool
+
+	hasReceivedState  bool
+	hasSetTarget      bool // of recovery
+	sentState         *wire.State
+	nextAdvertisement time.Time
+	isAdvertising     bool // the last advertisement was not empty, so more may be due
+}
+
+// Send implements wire.Outbox.
+func (c *connection) Send(message wire.Message) {
+	if c.unsent = wire.Append(c.unsent, message); len(c.unsent) >= splitFrameBytes {
+		c.flush()
+	}
+}
+
+// IsFull implements wire.Outbox.
+func (c *connection) IsFull() bool {
+	queued, _ := c.link.QueuedBytes()
+	return queued+len(c.unsent) >= fullQueueBytes
+}
+
+func (c *connection) flush() {
+	if len(c.unsent) == 0 {
+		return
+	}
+	if queued, _ := c.link.QueuedBytes(); queued > maxQueueBytes {
+		c.close(fmt.Errorf("the peer has left %d bytes unread", queued))
+	}
+	if !c.isClosed {
+		// The copy has the exact size, and the buffer is reused.
+		c.link.Send(append([]byte(nil), c.unsent...))
+	}
+	c.unsent = c.unsent[:0]
+}
+
+func (c *connection) close(reason error) {
+	c.isClosed, c.unread = true, nil
+	c.link.Close(reason)
+}
+
+// readMessage returns the next received message and its size, or nil.
+func (c *connection) readMessage() (message wire.Message, size int, err error) {
+	if len(c.unread) == 0 && !c.isClosed {
+		c.unread = c.link.Receive()
+	}
+	if size = len(c.unread); size == 0 {
+		c.unread = nil
+		return nil, 0, nil
+	}
+	message, c.unread, err = wire.Decode(c.unread)
+	return message, size - len(c.unread), err
+}
+
+// getNeighbor returns nil for the nil connection of a published range.
+func (c *connection) getNeighbor() *routing.Neighbor {
+	if c == nil {
+		return nil
+	}
+	return c.neighbor
+}

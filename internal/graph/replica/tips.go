@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+)
+
+// tipBlocksPerSecond, twice the consortium's peak, limits how fast tips
+// advance. A member that ingested someone's backlog quickly and pointed to its
+// end would stall its own blocks at every member that is still fetching it.
+// The limit of all creators together grows with the mesh's rate, up to
+// maxTipBlocksPerSecond; tips would otherwise fall behind for good.
+const tipBlocksPerSecond, maxTipBlocksPerSecond = 90_000, 900_000
+
+type tipCreator struct {
+	id block.MemberID
+	// eligible is the highest sequence that may be a tip, and selected the last that was.
+	eligible, selected uint64
+	// lastRecord is the last block that is not empty, or a later one.
+	lastRecord uint64
+}
+
+// tipSelector picks tips in a round-robin order that each node shuffles for
+// itself: members that all pick alike spread a block into every ancestry ten
+// times more slowly. It is safe for concurrent use.
+type tipSelector struct {
+	mutex      sync.Mutex
+	random     *rand.Rand
+	order      []*tipCreator
+	creators   map[block.MemberID]*tipCreator
+	position   int
+	advancedAt time.Time
+}
+
+func newTipSelector(random *rand.Rand, now time.Time) *tipSelector {
+	return &tipSelector{random: random, advancedAt: now}
+}
+
+// setCreators sets the members that may be pointed to.
+func (s *tipSelector) setCreators(ids []block.MemberID, durable blockstore.View) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previous := s.creators
+	s.order, s.creators = nil, map[block.MemberID]*tipCreator{}
+	for _, id := range ids {
+		creator := previous[id]
+		if creator == nil {
+			head := durable.Head(id).Sequence
+			creator = &tipCreator{id: id, eligible: head, lastRecord: head}
+		}
+		s.order, s.creators[id] = append(s.order, creator), creator
+	}
+	s.random.Shuffle(len(s.order), func(i, j int) { s.order[i], s.order[j] = s.order[j], s.order[i] })
+}
+
+func (s *tipSelector) recordGroup(group []*block.HashedRange) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, signed := range group {
+		if creator := s.creators[signed.Creator]; creator != nil {
+			creator.lastRecord = max(creator.lastRecord, signed.LastRecordSequence)
+		}
+	}
+}
+
+// advance shares the blocks allowed since its last call among the creators:
+// those with few new blocks get all of them, and the others equal parts.
+func (s *tipSelector) advance(durable blockstore.View, meshBlocksPerSecond float64, now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	seconds := min(now.Sub(s.advancedAt), heartbeatInterval).Seconds()
+	creatorBudget := uint64(seconds * tipBlocksPerSecond)
+	budget := uint64(seconds * min(max(2*meshBlocksPerSecond, tipBlocksPerSecond), maxTipBlocksPerSecond))
+	s.advancedAt = now
+	type lag struct {
+		creator    *tipCreator
+		blockCount uint64
+	}
+	var lags []lag
+	for _, creator := range s.order {
+		if head := durable.Head(creator.id).Sequence; head > creator.eligible {
+			lags = append(lags, lag{creator, head - creator.eligible})
+		}
+	}
+	slices.SortFunc(lags, func(a, b lag) int { return cmp.Compare(a.blockCount, b.blockCount) })
+	for index, next := range lags {
+		share := min(next.blockCount, creatorBudget, budget/uint64(len(lags)-index))
+		next.creator.eligible += share
+		budget -= share
+	}
+}
+
+// SelectTips returns up to limit durable blocks of other members, each later
+// than that member's last tip. With recordsOnly it skips members whose new
+// blocks are all empty, so that witnessing stops when the network is quiet.
+func (r *Replica) SelectTips(limit int, recordsOnly bool) []block.ID {
+	var tips []block.ID
+	for _, tip := range r.tips.selectSequences(limit, recordsOnly) {
+		var err error
+		if tip.Hash, err = r.options.Store.Durable().HashAt(tip.Creator, tip.Sequence); err == nil {
+			tips = append(tips, tip)
+		}
+	}
+	return tips
+}
+
+func (s *tipSelector) selectSequences(limit int, recordsOnly bool) (tips []block.ID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for count := 0; count < len(s.order) && len(tips) < limit; count++ {
+		s.position = (s.position + 1) % len(s.order)
+		creator := s.order[s.position]
+		if creator.eligible > creator.selected && (!recordsOnly || creator.lastRecord > creator.selected) {
+			creator.selected = creator.eligible
+			tips = append(tips, block.ID{Creator: creator.id, Sequence: creator.eligible})
+		}
+	}
+	return tips
+}

@@ -1,0 +1,146 @@
+package routing
+
+import (
+	"slices"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/wire"
+)
+
+// Store is the committed view of the node's store.
+type Store interface {
+	Head(creator block.MemberID) block.ID
+	// ReadSignedRange returns the range of the creator's main branch that holds sequence.
+	ReadSignedRange(creator block.MemberID, sequence uint64) (block.Range, error)
+}
+
+// Forward sends a range that was just committed through the gate to the
+// subscribers that are waiting for it. A range that this node published goes to
+// its siblings too.
+func (t *Table) Forward(index int, signed *block.Range, isPublished bool) {
+	creator := &t.creators[index]
+	creator.committed = signed.Last()
+	message := &wire.Range{Range: *signed}
+	for _, neighbor := range t.neighbors {
+		switch route := &neighbor.routes[index]; {
+		case isPublished && neighbor.isSibling && !neighbor.outbox.IsFull():
+			neighbor.outbox.Send(message)
+		case !route.isSubscribed || route.cursor >= signed.Last():
+		case route.cursor >= signed.First-1 && !neighbor.outbox.IsFull():
+			neighbor.outbox.Send(message)
+			route.cursor = signed.Last()
+		default:
+			neighbor.isLagging = true
+		}
+	}
+}
+
+// HasSubscribers reports whether a neighbor takes a creator from this node.
+func (t *Table) HasSubscribers(index int) bool {
+	return slices.ContainsFunc(t.neighbors, func(neighbor *Neighbor) bool { return neighbor.routes[index].isSubscribed })
+}
+
+// MarkLagging reports that ranges were committed without Forward.
+func (t *Table) MarkLagging() {
+	for _, neighbor := range t.neighbors {
+		neighbor.isLagging = true
+	}
+}
+
+// IsLagging reports whether Replay may have ranges to send.
+func (n *Neighbor) IsLagging() bool { return n.isLagging }
+
+// Replay sends up to rangeLimit stored ranges to the neighbor's subscriptions
+// that are behind, one creator after another. A neighbor that is far behind
+// gets none: it will fetch packs, and its advertisements then move its cursors.
+func (n *Neighbor) Replay(store Store, rangeLimit int) {
+	if !n.isLagging {
+		return
+	}
+	_, liveGap := n.sumGaps(func(route *route, creator *creatorState) (uint64, uint64) {
+		return min(creator.committed, creator.limit), max(route.advertised, route.cursor)
+	})
+	if liveGap > 2*n.table.getLiveGap() {
+		return
+	}
+	hasDormant := false
+	for idleCount := 0; idleCount < len(n.routes); idleCount++ {
+		if rangeLimit == 0 || n.outbox.IsFull() {
+			return
+		}
+		n.replayPosition = (n.replayPosition + 1) % len(n.routes)
+		route, creator := &n.routes[n.replayPosition], &n.table.creators[n.replayPosition]
+		if !route.isSubscribed || route.cursor >= min(creator.committed, creator.limit) {
+			continue
+		}
+		if route.cursor = max(route.cursor, route.advertised); route.cursor >= creator.committed {
+			continue
+		}
+		if creator.committed-route.cursor > 2*MaxLiveGapPerCreator {
+			hasDormant = true
+			continue
+		}
+		signed, err := store.ReadSignedRange(creator.id, route.cursor+1)
+		if err != nil {
+			// The store has recorded the damage; the neighbor repairs from another node.
+			route.cursor = creator.committed
+			continue
+		}
+		n.outbox.Send(&wire.Range{Range: signed})
+		route.cursor = signed.Last()
+		rangeLimit--
+		idleCount = -1
+	}
+	n.isLagging = hasDormant
+}
+
+// Advertise sends the neighbor the sequences and distances that have changed,
+// and the next few changed head hashes. It reports whether anything had changed.
+func (n *Neighbor) Advertise(store Store) (hasChanged bool) {
+	var progress wire.Progress
+	var routes wire.Routes
+	for index := range n.routes {
+		route, creator := &n.routes[index], &n.table.creators[index]
+		if route.remoteIndex < 0 {
+			continue
+		}
+		if creator.committed > route.sentSequence {
+			progress.Entries = append(progress.Entries, wire.ProgressEntry{Creator: int(route.remoteIndex), Increase: creator.committed - route.sentSequence})
+			route.sentSequence = creator.committed
+		}
+		if distance := n.table.computeDistance(index, n); distance != route.sentDistance {
+			routes.Entries = append(routes.Entries, wire.RouteEntry{Creator: int(route.remoteIndex), Distance: uint64(distance)})
+			route.sentDistance = distance
+		}
+	}
+	heads := n.selectHeads(store)
+	if len(progress.Entries) > 0 {
+		n.outbox.Send(&progress)
+	}
+	if len(routes.Entries) > 0 {
+		n.outbox.Send(&routes)
+	}
+	if len(heads) > 0 {
+		n.outbox.Send(&wire.Heads{IDs: heads})
+	}
+	return len(progress.Entries)+len(routes.Entries)+len(heads) > 0
+}
+
+// headsPerAdvertisement trades bytes against the time to find a fork that
+// neither a pointer nor a previous hash reveals: with 300 busy creators, each
+// link compares a creator's head every 7.5 seconds, in a phase of its own.
+const headsPerAdvertisement = 4
+
+func (n *Neighbor) selectHeads(store Store) (heads []block.ID) {
+	for range n.routes {
+		n.headPosition = (n.headPosition + 1) % len(n.routes)
+		route, creator := &n.routes[n.headPosition], &n.table.creators[n.headPosition]
+		if route.remoteIndex >= 0 && creator.committed > route.sentHeadSequence {
+			route.sentHeadSequence = creator.committed
+			if heads = append(heads, store.Head(creator.id)); len(heads) == headsPerAdvertisement {
+				break
+			}
+		}
+	}
+	return heads
+}

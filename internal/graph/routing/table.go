@@ -1,0 +1,172 @@
+// Package routing decides which neighbor sends a node each creator's new
+// ranges. Neighbors advertise their progress and their distance from each
+// creator; the node subscribes at the nearest, which forms one shortest-path
+// tree per creator, and moves a subscription when another neighbor proves, by
+// delivering, that it is the better parent.
+//
+// The package is a state machine: it reads no clock and performs no I/O.
+// Creators are indexes into the list that the node announces with wire.Members.
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+// A gap beyond these limits is closed with packs and not with subscriptions,
+// whose ranges arrive in no causal order and would overflow the pending set.
+const (
+	// MaxLiveGapPerCreator is the limit for one creator.
+	MaxLiveGapPerCreator = 16384
+	// MaxLiveGap is the limit for the sum of the gaps within MaxLiveGapPerCreator.
+	// It grows with the load beyond the consortium's peak; see ComputeLiveGap.
+	MaxLiveGap = 32768
+)
+
+// Unlimited is the live limit of a creator in good standing.
+const Unlimited = ^uint64(0)
+
+type creatorState struct {
+	id        block.MemberID
+	committed uint64
+	received  uint64 // committed or pending
+	limit     uint64 // the last sequence that is taken live
+	// lastFreshAt is when received last rose through a live range.
+	lastFreshAt time.Time
+	parent      *Neighbor
+	trial       trial
+	// entryDistance is the distance over this node's best link to another organization.
+	entryDistance uint16
+}
+
+// Table is a node's routing state. It is not safe for concurrent use.
+type Table struct {
+	self network.Peer
+	// isEntryRedundant lets each node take a creator from outside when that is
+	// nearer than a sibling, instead of electing one entry per organization.
+	isEntryRedundant bool
+	creators         []creatorState
+	indexes          map[block.MemberID]int
+	neighbors        []*Neighbor
+	claims           []claim // in order of checkAt
+	trialCreators    []int   // a superset of the creators whose trial has a deadline
+	// ownDelay is the delay that this node adds beyond an unloaded one, in milliseconds.
+	ownDelay int
+	load     load
+	// RepairCount counts the subscriptions opened because a neighbor was ahead.
+	RepairCount uint64
+}
+
+// NewTable returns a table without creators or neighbors.
+func NewTable(self network.Peer, isEntryRedundant bool) *Table {
+	return &Table{self: self, isEntryRedundant: isEntryRedundant, indexes: map[block.MemberID]int{}}
+}
+
+// CreatorCount returns the number of creators.
+func (t *Table) CreatorCount() int { return len(t.creators) }
+
+// CreatorID returns the member at index.
+func (t *Table) CreatorID(index int) block.MemberID { return t.creators[index].id }
+
+// FindCreator returns the index of a member.
+func (t *Table) FindCreator(id block.MemberID) (index int, isKnown bool) {
+	index, isKnown = t.indexes[id]
+	return index, isKnown
+}
+
+// Committed returns a creator's committed sequence.
+func (t *Table) Committed(creator int) uint64 { return t.creators[creator].committed }
+
+// Limit returns the last sequence of a creator that is taken live.
+func (t *Table) Limit(creator int) uint64 { return t.creators[creator].limit }
+
+// AddCreators appends the members that are not yet creators and announces them.
+func (t *Table) AddCreators(ids []block.MemberID) {
+	var added []block.MemberID
+	for _, id := range ids {
+		if _, isKnown := t.indexes[id]; !isKnown {
+			t.indexes[id] = len(t.creators)
+			t.creators = append(t.creators, creatorState{id: id, limit: Unlimited, entryDistance: wire.Unreachable})
+			added = append(added, id)
+		}
+	}
+	if len(added) == 0 {
+		return
+	}
+	for _, neighbor := range t.neighbors {
+		t.resolveMembers(neighbor)
+		neighbor.outbox.Send(&wire.Members{IDs: added})
+	}
+}
+
+// SetProgress records a creator's committed sequence and its last sequence
+// including pending ranges.
+func (t *Table) SetProgress(creator int, committed, received uint64) {
+	t.creators[creator].committed, t.creators[creator].received = committed, received
+}
+
+// SetOwnDelay reports how much longer than an unloaded node this one holds a
+// range. The delay is added to the distances that the node advertises, so
+// traffic avoids a saturated node, which also relieves it. It is rounded, with
+// hysteresis, because every change moves subscriptions.
+func (t *Table) SetOwnDelay(delay time.Duration) {
+	const step = 2 * costStep
+	if measured := int(delay.Milliseconds()); measured >= t.ownDelay+step || measured < t.ownDelay-step/2 {
+		t.ownDelay = measured / step * step
+	}
+}
+
+// SetLimit stops live traffic of a barred creator after a sequence.
+func (t *Table) SetLimit(creator int, limit uint64) {
+	t.creators[creator].limit = limit
+	if t.creators[creator].committed >= limit {
+		t.endTrial(creator)
+		t.setParent(creator, nil)
+	}
+}
+
+// AddNeighbor adds the neighbor behind a new link and announces the creators to it.
+func (t *Table) AddNeighbor(link network.Link, outbox wire.Outbox) *Neighbor {
+	neighbor := &Neighbor{table: t, link: link, outbox: outbox, isSibling: link.Peer().Member == t.self.Member}
+	neighbor.updateCost()
+	t.resolveMembers(neighbor)
+	t.neighbors = append(t.neighbors, neighbor)
+	ids := make([]block.MemberID, len(t.creators))
+	for index := range ids {
+		ids[index] = t.creators[index].id
+	}
+	outbox.Send(&wire.Members{IDs: ids})
+	return neighbor
+}
+
+// RemoveNeighbor removes the neighbor of a closed link and replaces it as a parent.
+func (t *Table) RemoveNeighbor(neighbor *Neighbor, now time.Time) {
+	t.neighbors = slices.DeleteFunc(t.neighbors, func(other *Neighbor) bool { return other == neighbor })
+	t.claims = slices.DeleteFunc(t.claims, func(open claim) bool { return open.neighbor == neighbor })
+	for index := range t.creators {
+		creator := &t.creators[index]
+		if creator.parent == neighbor {
+			creator.parent = nil
+		}
+		if creator.trial.neighbor == neighbor {
+			creator.trial = trial{}
+		}
+	}
+	t.SelectParents(now)
+}
+
+// resolveMembers matches the neighbor's announced members with the creators.
+func (t *Table) resolveMembers(neighbor *Neighbor) {
+	for len(neighbor.routes) < len(t.creators) {
+		neighbor.routes = append(neighbor.routes, route{remoteIndex: -1, distance: wire.Unreachable, sentDistance: wire.Unreachable})
+	}
+	for remoteIndex, id := range neighbor.members {
+		if index, isKnown := t.indexes[id]; isKnown {
+			neighbor.routes[index].remoteIndex = int16(remoteIndex)
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"reflect"
+	"runtime"
+	"testing"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/binenc"
+)
+
+func listSampleMessages() []Message {
+	member := block.MemberID{1, 2, 3}
+	id := block.ID{Creator: member, Sequence: 300, Hash: block.Hash{4}}
+	header := block.Header{Creator: member, Sequence: 7, Commitment: block.Hash{5}}
+	signed := block.Range{Creator: member, First: 7, Count: 1, PreviousHash: block.Hash{6}, Bodies: header.AppendBody(nil), Signature: block.Signature{7}}
+	attestation := block.Attestation{Range: signed, Credential: block.Credential{Member: member, FirstSequence: 1}}
+	keys := []DocumentKey{{RosterUpdate, block.Hash{8}}, {EquivocationProof, block.Hash{9}}}
+	return []Message{
+		&Members{IDs: []block.MemberID{member, {9}}},
+		&Progress{Entries: []ProgressEntry{{5, 1}, {2, 1 << 40}, {MaxMemberCount - 1, 3}}},
+		&Routes{Entries: []RouteEntry{{0, 0}, {299, Unreachable}}},
+		&Heads{IDs: []block.ID{id}},
+		&State{MemberCount: 3, IsRecovered: true, BarredDigest: block.Hash{1}},
+		&Subscribe{Creator: 3, After: 99},
+		&Unsubscribe{Creator: 3},
+		&Range{Range: signed},
+		&Conflict{Attestation: attestation},
+		&DocumentOffer{Keys: keys},
+		&DocumentRequest{Keys: keys},
+		&Document{Kind: RosterUpdate, Encoding: []byte{1, 2}},
+		&FetchRequest{FetchID: 1, Credit: 2, Held: []block.ID{id}, Forked: []block.MemberID{member}},
+		&FetchCredit{FetchID: 1, Credit: 1 << 20},
+		&FetchCancel{FetchID: 1},
+		&FetchEnd{FetchID: 1},
+		&RestoreRequest{First: 1, Last: id},
+		&RestoreReply{Request: RestoreRequest{1, id}, Ranges: []block.Range{signed}},
+		&Pack{FetchID: 1, Data: []byte{1, 2, 3}},
+	}
+}
+
+func TestEveryMessageTypeRoundTripsInOneFrame(t *testing.T) {
+	samples := listSampleMessages()
+	if len(samples) != len(constructors)-1 {
+		t.Fatalf("%d samples for %d message types", len(samples), len(constructors)-1)
+	}
+	var frame []byte
+	for _, message := range samples {
+		frame = Append(frame, message)
+	}
+	for _, expected := range samples {
+		message, rest, err := Decode(frame)
+		if err != nil || !reflect.DeepEqual(message, expected) {
+			t.Fatalf("Decode = %+v, %v; expected %+v", message, err, expected)
+		}
+		frame = rest
+	}
+	if len(frame) != 0 {
+		t.Errorf("%d bytes remain", len(frame))
+	}
+}
+
+func TestTruncatedMessagesAreMalformed(t *testing.T) {
+	for _, message := range listSampleMessages() {
+		if _, extendsToFrameEnd := message.(*Pack); extendsToFrameEnd {
+			continue
+		}
+		encoding := Append(nil, message)
+		for length := range encoding {
+			if _, _, err := Decode(encoding[:length]); !errors.Is(err, binenc.ErrMalformed) {
+				t.Errorf("%T cut to %d of %d bytes: error %v", message, length, len(encoding), err)
+			}
+		}
+	}
+}
+
+func TestAscendingProgressTakesTwoBytesPerCreator(t *testing.T) {
+	var progress Progress
+	for creator := range 300 {
+		progress.Entries = append(progress.Entries, ProgressEntry{Creator: creator, Increase: 15})
+	}
+	if size := len(Append(nil, &progress)); size != 3+2*300 {
+		t.Errorf("size = %d, expected 603", size)
+	}
+}
+
+// FuzzDecode checks that a decoded message encodes to the bytes that it came
+// from, and that decoding allocates in proportion to its input.
+func FuzzDecode(f *testing.F) {
+	for _, message := range listSampleMessages() {
+		f.Add(Append(nil, message))
+	}
+	f.Add([]byte{typeFetchRequest, 1, 1, 0xff, 0xff, 0x0f})
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		message, rest, err := Decode(frame)
+		runtime.ReadMemStats(&after)
+		if allocated, limit := after.TotalAlloc-before.TotalAlloc, uint64(64*len(frame)+1<<20); allocated > limit {
+			t.Fatalf("decoding %d bytes allocated %d", len(frame), allocated)
+		}
+		if err == nil && !bytes.Equal(Append(nil, message), frame[:len(frame)-len(rest)]) {
+			t.Fatalf("%+v does not encode to its input", message)
+		}
+	})
+}

@@ -1,0 +1,102 @@
+package witness
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/test/testgraph"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+)
+
+// findFirstSequences computes the expected result block by block, in the order of creation.
+func findFirstSequences(graph *testgraph.Graph, target block.ID, eligible []block.MemberID) map[block.MemberID]uint64 {
+	isDescendant, first := map[block.ID]bool{target: true}, map[block.MemberID]uint64{}
+	for _, header := range graph.Headers {
+		if slices.Contains(eligible, header.Creator) && slices.ContainsFunc(testgraph.ListPredecessors(&header), func(id block.ID) bool { return isDescendant[id] }) {
+			isDescendant[header.ID()] = true
+			if header.Creator != target.Creator && first[header.Creator] == 0 {
+				first[header.Creator] = header.Sequence
+			}
+		}
+	}
+	return first
+}
+
+func TestTrackerMatchesTransitiveClosure(t *testing.T) {
+	witnessCount := 0
+	for seed := range uint64(30) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		graph := testgraph.Generate(random, 8, 1, 300)
+		var eligible []block.MemberID
+		for _, member := range graph.Network.Members[1:] {
+			eligible = append(eligible, member.ID)
+		}
+		store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: vfs.NewMem(), Directory: "graph", NetworkID: graph.Network.ID}))
+		trackers := map[block.ID]*Tracker{}
+		for _, group := range graph.DrawLog(random, 1+random.IntN(200)) {
+			if err := testgraph.Store(store, [][]*block.HashedRange{group}, time.Unix(1, 0)); err != nil {
+				t.Fatal(err)
+			}
+			for _, stored := range group {
+				target := block.ID{Creator: stored.Creator, Sequence: stored.First, Hash: stored.Hashes[0]}
+				trackers[target] = testnetwork.Must(NewTracker(store.Durable(), target, eligible))
+			}
+			for _, tracker := range trackers {
+				tracker.nextCheckBytes = 0 // these logs are shorter than checkIntervalBytes
+				if err := tracker.Advance(); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		for target, tracker := range trackers {
+			expected := findFirstSequences(graph, target, eligible)
+			if tracker.CountWitnesses() != len(expected) {
+				t.Fatalf("seed %d: block %s has %d witnesses, expected %d", seed, target, tracker.CountWitnesses(), len(expected))
+			}
+			for member, expectedSequence := range expected {
+				if sequence, _ := tracker.GetFirstSequence(member); sequence != expectedSequence {
+					t.Fatalf("seed %d: %s witnesses %s from sequence %d, expected %d", seed, member, target, sequence, expectedSequence)
+				}
+			}
+			witnessCount += len(expected)
+		}
+		store.Close()
+	}
+	if witnessCount == 0 {
+		t.Error("no generated block has a witness")
+	}
+}
+
+func TestTrackerReadsOnlyUpToTheLastPossibleWitness(t *testing.T) {
+	network := testnetwork.New(1, 3)
+	creator, offline := network.Members[0].NewChain(), network.Members[1].NewChain()
+	store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: vfs.NewMem(), Directory: "graph", NetworkID: network.ID}))
+	defer store.Close()
+	expose := func(signed *block.HashedRange) block.ID {
+		if err := testgraph.Store(store, [][]*block.HashedRange{{signed}}, time.Unix(1, 0)); err != nil {
+			t.Fatal(err)
+		}
+		return signed.LastID()
+	}
+	target := expose(creator.Extend(1))
+	expose(offline.Extend(1))
+	for range 100 {
+		expose(creator.Extend(1000))
+	}
+	// Member 2 has no block at all.
+	tracker := testnetwork.Must(NewTracker(store.Durable(), target, []block.MemberID{network.Members[0].ID, network.Members[1].ID, network.Members[2].ID}))
+	if err := tracker.Advance(); err != nil || tracker.scannedBytes > 256<<10 {
+		t.Errorf("tracker read %d bytes with error %v, expected at most 256 KiB", tracker.scannedBytes, err)
+	}
+	offline.AppendHeader(block.Header{Empty: true, Pointers: []block.Pointer{{ID: creator.Head(), Kind: block.PointerTip}}})
+	expose(offline.Publish())
+	if err := tracker.Advance(); err != nil || tracker.CountWitnesses() != 1 {
+		t.Errorf("block has %d witnesses with error %v after a member returned, expected 1", tracker.CountWitnesses(), err)
+	}
+}

@@ -1,0 +1,260 @@
+// Package transport implements package network over TCP with mutual TLS 1.3.
+//
+// One listening port serves two channels, which ALPN tells apart: the mesh
+// channel reaches siblings and other organizations, and the cluster channel
+// only siblings. Only one of the two nodes of a link dials, so connections
+// never cross. chunk.go defines the bytes inside TLS.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+// Channel is the ALPN name of a protocol and its version.
+type Channel string
+
+// The channels. An incompatible change to a channel's frames changes its name.
+const (
+	Mesh    Channel = "lace-mesh/1"
+	Cluster Channel = "lace-cluster/1"
+)
+
+const (
+	defaultKeepaliveInterval = time.Second
+	// ticksPerKeepalive and timeoutTicks express the link timers in ticks of
+	// one shared timer. A paused process misses ticks, so on resuming it does
+	// not blame its peers for the pause.
+	ticksPerKeepalive = 2
+	timeoutTicks      = 3 * ticksPerKeepalive
+)
+
+var (
+	errShutdown      = errors.New("transport closed")
+	errReplaced      = errors.New("replaced by a new connection")
+	errPeerRemoved   = errors.New("no longer a peer")
+	errTargetChanged = errors.New("address or primary node index changed")
+)
+
+// Options configures a Transport.
+type Options struct {
+	// Listener accepts TCP connections. The Transport closes it.
+	Listener  net.Listener
+	Self      network.Peer
+	NetworkID block.Hash
+	// Certificate returns the node's current certificate. It is called for
+	// each handshake, so a renewal leaves open links untouched.
+	Certificate func() *tls.Certificate
+	// Authenticate returns the node that a certificate names, or an error if
+	// the certificate is not valid under the current roster.
+	Authenticate   func(*x509.Certificate) (network.Peer, error)
+	MeshHandler    network.Handler
+	ClusterHandler network.Handler
+	// Counters accumulates traffic. It may outlive the Transport.
+	Counters *Counters
+	Logger   *slog.Logger
+	// KeepaliveInterval is one third of the link timeout; 0 selects one second.
+	KeepaliveInterval time.Duration
+}
+
+// Target is a node to keep linked.
+type Target struct {
+	Peer network.Peer
+	// Address is where to dial. It is empty if the peer dials.
+	Address   string
+	IsStandby bool
+}
+
+// endpoint identifies a link.
+type endpoint struct {
+	channel Channel
+	peer    network.Peer
+}
+
+// route is the state of one endpoint that has a Target.
+type route struct {
+	Target
+	stopDialing context.CancelFunc
+}
+
+// Transport maintains the links of one node.
+type Transport struct {
+	options    Options
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	handshakes handshakeSet
+
+	mutex  sync.Mutex
+	routes map[endpoint]*route
+	links  map[endpoint]*link // the newest link of each endpoint
+}
+
+// Start returns a Transport that accepts connections. It has no links until SetTargets is called.
+func Start(options Options) *Transport {
+	if options.KeepaliveInterval == 0 {
+		options.KeepaliveInterval = defaultKeepaliveInterval
+	}
+	t := &Transport{options: options, routes: map[endpoint]*route{}, links: map[endpoint]*link{}}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.goroutines.Go(t.acceptConnections)
+	t.goroutines.Go(t.runTimer)
+	return t
+}
+
+// Close closes the listener and every link. No handler is called after it returns.
+func (t *Transport) Close() {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	_ = t.options.Listener.Close()
+	for _, l := range t.listLinks() {
+		l.Close(errShutdown)
+	}
+	t.goroutines.Wait()
+}
+
+// SetTargets replaces the set of nodes to keep linked; every other node is
+// refused. It also closes the links whose certificate Authenticate no longer accepts.
+func (t *Transport) SetTargets(targets []Target) {
+	expected := make(map[endpoint]Target)
+	for _, target := range targets {
+		expected[endpoint{Mesh, target.Peer}] = target
+		if target.Peer.Member == t.options.Self.Member {
+			expected[endpoint{Cluster, target.Peer}] = target
+		}
+	}
+	t.replaceRoutes(expected)
+	for _, l := range t.listLinks() {
+		if target, ok := expected[l.endpoint]; !ok {
+			l.Close(errPeerRemoved)
+		} else if target != l.target {
+			l.Close(errTargetChanged)
+		} else if _, err := t.options.Authenticate(l.certificate); err != nil {
+			l.Close(fmt.Errorf("certificate no longer valid: %w", err))
+		}
+	}
+}
+
+func (t *Transport) replaceRoutes(expected map[endpoint]Target) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.ctx.Err() != nil {
+		return
+	}
+	for key, existing := range t.routes {
+		if target, ok := expected[key]; !ok || target.Address != existing.Address {
+			existing.stopDialing()
+			delete(t.routes, key)
+		}
+	}
+	for key, target := range expected {
+		if existing, ok := t.routes[key]; ok {
+			existing.Target = target
+			continue
+		}
+		ctx, cancel := context.WithCancel(t.ctx)
+		t.routes[key] = &route{Target: target, stopDialing: cancel}
+		if target.Address != "" {
+			t.goroutines.Go(func() { t.keepDialing(ctx, key, target.Address) })
+		}
+	}
+}
+
+func (t *Transport) findTarget(key endpoint) (Target, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if existing, ok := t.routes[key]; ok {
+		return existing.Target, true
+	}
+	return Target{}, false
+}
+
+func (t *Transport) listLinks() []*link {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Values(t.links))
+}
+
+// serveLink makes l the link of its endpoint and returns once it has closed.
+func (t *Transport) serveLink(l *link) {
+	previous, err := t.registerLink(l)
+	if err != nil {
+		l.Close(err)
+		return
+	}
+	defer t.unregisterLink(l)
+	if previous != nil {
+		previous.Close(errReplaced)
+		<-previous.finished
+	}
+	logger := t.options.Logger.With("channel", l.channel, "peer", l.peer.String())
+	logger.Info("link opened", "standby", l.isStandby, "round_trip", l.RoundTrip().String())
+	handler := t.options.MeshHandler
+	if l.channel == Cluster {
+		handler = t.options.ClusterHandler
+	}
+	logger.Info("link closed", "reason", l.run(handler))
+}
+
+// registerLink repeats the handshake's check of the target, which SetTargets
+// or Close may have outdated since.
+func (t *Transport) registerLink(l *link) (previous *link, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch existing := t.routes[l.endpoint]; {
+	case t.ctx.Err() != nil:
+		return nil, errShutdown
+	case existing == nil:
+		return nil, errPeerRemoved
+	case existing.Target != l.target:
+		return nil, errTargetChanged
+	}
+	previous = t.links[l.endpoint]
+	t.links[l.endpoint] = l
+	return previous, nil
+}
+
+func (t *Transport) unregisterLink(l *link) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.links[l.endpoint] == l {
+		delete(t.links, l.endpoint)
+	}
+	close(l.finished)
+}
+
+// runTimer drives the timers of all links, so that they share one wake-up.
+func (t *Transport) runTimer() {
+	for tick := 0; sleep(t.ctx, t.options.KeepaliveInterval/ticksPerKeepalive); tick++ {
+		for _, l := range t.listLinks() {
+			if err := l.checkLiveness(); err != nil {
+				l.Close(err)
+			} else if tick%ticksPerKeepalive == 0 {
+				l.sendKeepalive()
+			}
+		}
+	}
+}
+
+// sleep waits for delay and reports whether ctx is still active.
+func sleep(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(delay):
+		return true
+	}
+}

@@ -1,0 +1,93 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/node/datadir"
+)
+
+const stagingName = "restoring"
+
+// entryDirectories are the only directories that an archive may write to.
+var entryDirectories = []string{datadir.Own, datadir.Graph, datadir.Membership, accessLogDirectory}
+
+// Restore fills an empty data directory of node self from an archive of any
+// node of the same organization. Nothing is installed unless the whole archive
+// verifies. The access log is restored only to the node that wrote it.
+func Restore(r io.Reader, directory *datadir.Directory, networkID block.Hash, self network.Peer) (_ Manifest, err error) {
+	archive, err := newArchiveReader(r)
+	if err != nil {
+		return Manifest{}, err
+	}
+	manifest := archive.manifest
+	if manifest.Network != networkID || manifest.Member != self.Member {
+		return manifest, fmt.Errorf("backup belongs to member %s of network %s, but the node to member %s of network %s",
+			manifest.Member, manifest.Network, self.Member, networkID)
+	}
+	staging := filepath.Join(directory.Path, stagingName)
+	if err := errors.Join(directory.RequireEmpty(), os.RemoveAll(staging)); err != nil {
+		return manifest, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(staging)) }()
+	err = archive.readFiles(func(name string, data io.Reader) error {
+		if !fs.ValidPath(name) || !slices.Contains(entryDirectories, path.Dir(name)) {
+			return fmt.Errorf("path is outside %v", entryDirectories)
+		}
+		if path.Dir(name) == accessLogDirectory && manifest.NodeIndex != self.NodeIndex {
+			return nil
+		}
+		return extractFile(filepath.Join(staging, name), data)
+	})
+	if err != nil {
+		return manifest, err
+	}
+	return manifest, install(staging, directory)
+}
+
+func extractFile(target string, data io.Reader) error {
+	if err := os.MkdirAll(filepath.Dir(target), 0o700); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(target, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, data)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// install moves the staged directories into place. If it is interrupted, the
+// node lacks whole directories, which it recovers from as from a wiped disk.
+func install(staging string, directory *datadir.Directory) error {
+	err := filepath.WalkDir(staging, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() {
+			return durable.SyncDirectory(vfs.Default, path)
+		}
+		return err
+	})
+	if err := errors.Join(err, directory.MarkRestored()); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(staging)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if err := os.Rename(filepath.Join(staging, entry.Name()), filepath.Join(directory.Path, entry.Name())); err != nil {
+			return err
+		}
+	}
+	return durable.SyncDirectory(vfs.Default, directory.Path)
+}

@@ -1,0 +1,99 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"time"
+
+	"github.com/salvora/blocklace/internal/graph/membership"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/node/core"
+	"github.com/salvora/blocklace/internal/node/datadir"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+)
+
+const accessLogDirectory = datadir.API + "/access"
+
+// Source is a running node.
+type Source struct {
+	Core          *core.Core
+	Self          network.Peer
+	DataDirectory string
+}
+
+// Write streams an archive of the node's data to w. The own chain comes first,
+// so the graph and the roster updates that follow are no older than it.
+func (s Source) Write(ctx context.Context, w io.Writer, includesGraph bool) error {
+	ownChain, err := s.startOwnChainBackup(ctx)
+	if err != nil {
+		return fmt.Errorf("back up the own chain: %w", err)
+	}
+	archive, err := newArchiveWriter(w, Manifest{
+		Network: s.Core.Replica.Roster().NetworkID(), Member: s.Self.Member, NodeIndex: s.Self.NodeIndex,
+		CreatedAt: time.Now().UTC().Truncate(time.Second), HasGraph: includesGraph,
+	})
+	if err != nil {
+		return err
+	}
+	err = ownChain.WriteFiles(func(name string, size int64) (io.Writer, error) {
+		return archive.createFile(path.Join(datadir.Own, name), size)
+	})
+	if err != nil {
+		return fmt.Errorf("back up the own chain: %w", err)
+	}
+	if includesGraph {
+		err := s.Core.Store.Backup(ctx, func(name string, data []byte) error {
+			return archive.writeFile(path.Join(datadir.Graph, name), data)
+		})
+		if err != nil {
+			return fmt.Errorf("back up the graph: %w", err)
+		}
+	}
+	for _, pattern := range []string{path.Join(datadir.Membership, membership.FileName), accessLogDirectory + "/*"} {
+		if err := copyFiles(archive, os.DirFS(s.DataDirectory), pattern); err != nil {
+			return err
+		}
+	}
+	return archive.close()
+}
+
+func (s Source) startOwnChainBackup(ctx context.Context) (*sequencer.Backup, error) {
+	var started *sequencer.Backup
+	done := make(chan error, 1)
+	s.Core.Sequencer.Backup(func(backup *sequencer.Backup, err error) {
+		started = backup
+		done <- err
+	})
+	select {
+	case err := <-done:
+		return started, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// copyFiles archives files that are only ever appended to or replaced as a whole.
+func copyFiles(archive *archiveWriter, directory fs.FS, pattern string) error {
+	names, err := fs.Glob(directory, pattern)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		data, err := fs.ReadFile(directory, name)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // An operator may move access log segments away.
+		}
+		if err == nil {
+			err = archive.writeFile(name, data)
+		}
+		if err != nil {
+			return fmt.Errorf("back up %s: %w", name, err)
+		}
+	}
+	return nil
+}

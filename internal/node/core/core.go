@@ -1,0 +1,137 @@
+// Package core connects the deterministic components of one node: block store,
+// replica and sequencer. A real node and the simulator both run it, with their
+// own loops, file system and links.
+package core
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/replica"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/node/datadir"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/roster"
+)
+
+// Options configures a Core. A field that repeats an option of a component has
+// that option's meaning and default.
+type Options struct {
+	ReplicaLoop   eventloop.Loop
+	SequencerLoop eventloop.Loop
+	FS            vfs.FS
+	// Directory is the data directory.
+	Directory string
+	// Roster is the roster before the updates that the data directory holds.
+	Roster  *roster.Roster
+	Self    network.Peer
+	Keyring sequencer.Keyring
+	Logger  *slog.Logger
+
+	// UpdatePeers runs during Open and then, on the replica's loop, after each
+	// change of the roster or the evidence. It returns the number of peer organizations.
+	UpdatePeers func(*replica.Replica) (peerCount int)
+	// OnFailure runs after a storage error, at most once per component. The
+	// caller then closes the Core and may open it again.
+	OnFailure func(error)
+
+	SegmentBytes int64
+
+	ReplicaRandom  *rand.Rand
+	Verifier       block.Verifier
+	FlushInterval  time.Duration
+	PackJobLimit   int
+	RedundantEntry bool
+
+	SequencerRandom io.Reader
+	Bootstrap       bool
+	IsRestored      bool
+	PublishInterval time.Duration
+	CheckpointBytes int64
+}
+
+// Core is the running components. Replica handles the mesh channel and
+// Sequencer the cluster channel.
+type Core struct {
+	Store     *blockstore.Store
+	Replica   *replica.Replica
+	Sequencer *sequencer.Sequencer
+}
+
+// Open recovers the data directory and starts the components on their loops.
+// After an error, the caller must still stop the loops and then close the
+// returned Core, which holds the components that did open.
+func Open(options Options) (*Core, error) {
+	c := &Core{}
+	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	var err error
+	c.Store, err = blockstore.Open(blockstore.Options{
+		FS: options.FS, Directory: options.FS.PathJoin(options.Directory, datadir.Graph),
+		NetworkID: options.Roster.NetworkID(), SegmentBytes: options.SegmentBytes,
+		Logger: logger.With("component", "store"),
+	})
+	if err != nil {
+		return c, fmt.Errorf("open block store: %w", err)
+	}
+	if c.Replica, err = openReplica(options, c.Store, logger.With("component", "replica")); err != nil {
+		return c, fmt.Errorf("open replica: %w", err)
+	}
+	c.Sequencer, err = sequencer.New(sequencer.Options{
+		Loop: options.SequencerLoop, FS: options.FS, Directory: options.FS.PathJoin(options.Directory, datadir.Own),
+		NetworkID: options.Roster.NetworkID(), Self: options.Self, Store: c.Store, Graph: c.Replica,
+		Keyring: options.Keyring, Random: options.SequencerRandom, Logger: logger.With("component", "sequencer"),
+		Bootstrap: options.Bootstrap, IsRestored: options.IsRestored, PublishInterval: options.PublishInterval,
+		CheckpointBytes: options.CheckpointBytes, OnFailure: options.OnFailure,
+	})
+	if err != nil {
+		return c, fmt.Errorf("open own chain: %w", err)
+	}
+	return c, nil
+}
+
+// openReplica sets the peer count before it returns, because a sequencer that
+// saw no peers would not wait for them to confirm its chain.
+func openReplica(options Options, store *blockstore.Store, logger *slog.Logger) (*replica.Replica, error) {
+	var opened atomic.Pointer[replica.Replica]
+	updatePeers := func() {
+		if r := opened.Load(); r != nil {
+			r.SetPeerCount(options.UpdatePeers(r))
+		}
+	}
+	r, err := replica.New(replica.Options{
+		Loop: options.ReplicaLoop, FS: options.FS, Directory: options.FS.PathJoin(options.Directory, datadir.Membership),
+		Store: store, Roster: options.Roster, Self: options.Self, Verifier: options.Verifier,
+		Random: options.ReplicaRandom, Logger: logger, FlushInterval: options.FlushInterval,
+		PackJobLimit: options.PackJobLimit, RedundantEntry: options.RedundantEntry,
+		OnFailure: options.OnFailure, OnMembershipChange: updatePeers,
+	})
+	if err != nil {
+		return nil, err
+	}
+	opened.Store(r)
+	updatePeers()
+	return r, nil
+}
+
+// Close releases the components' files. Both loops must have stopped.
+func (c *Core) Close() error {
+	var err error
+	if c.Sequencer != nil {
+		err = c.Sequencer.Close()
+	}
+	if c.Store != nil {
+		err = errors.Join(err, c.Store.Close())
+	}
+	return err
+}

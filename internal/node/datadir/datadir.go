@@ -1,0 +1,151 @@
+// Package datadir defines the layout of a node's data directory and its lock.
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/salvora/blocklace/internal/base/durable"
+)
+
+// The subdirectories of a data directory.
+const (
+	// Graph holds the block store.
+	Graph = "graph"
+	// Membership holds roster updates and equivocation proofs.
+	Membership = "membership"
+	// Own holds the organization's own chain and content.
+	Own = "own"
+	// API holds the access log and the API's indexes.
+	API = "api"
+)
+
+const (
+	lockName      = "LOCK"
+	bootstrapName = "BOOTSTRAP"
+	restoredName  = "RESTORED"
+)
+
+// ErrLocked reports that another process has locked the data directory.
+var ErrLocked = errors.New("in use by another process")
+
+// Directory is a data directory that this process has locked.
+type Directory struct {
+	Path string
+	lock *os.File
+}
+
+// Lock creates the directory if needed, restricts it to its owner and locks
+// it. The kernel releases the lock when the process ends.
+func Lock(path string) (*Directory, error) {
+	if err := createDurably(path); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	if err := os.Chmod(path, 0o700); err != nil {
+		return nil, fmt.Errorf("restrict data directory: %w", err)
+	}
+	lock, err := os.OpenFile(filepath.Join(path, lockName), os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("lock data directory: %w", err)
+	}
+	if err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+		err = ErrLocked
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("lock data directory %s: %w", path, err), lock.Close())
+	}
+	return &Directory{Path: path, lock: lock}, nil
+}
+
+// createDurably is os.MkdirAll with a sync of each parent. Without it, a power
+// loss could drop the directory together with the synced files in it. It also
+// syncs the parent of an existing path, which its creator may not have done.
+func createDurably(path string) error {
+	parent := filepath.Dir(filepath.Clean(path))
+	if _, err := os.Stat(parent); errors.Is(err, fs.ErrNotExist) {
+		if err := createDurably(parent); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	// A parent that the node may not read was set up by an administrator.
+	if err := durable.SyncDirectory(vfs.Default, parent); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) {
+		return err
+	}
+	return nil
+}
+
+// Unlock releases the lock.
+func (d *Directory) Unlock() { _ = d.lock.Close() }
+
+// RequireEmpty returns an error if the directory holds a node's data.
+func (d *Directory) RequireEmpty() error {
+	for _, name := range []string{Own, Graph, Membership, API} {
+		if _, err := os.Lstat(filepath.Join(d.Path, name)); err == nil {
+			return fmt.Errorf("data directory %s is not empty: it contains %s", d.Path, name)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// MarkBootstrap permits the node to start a new own chain together with two
+// equally empty siblings. The permission lives in the data directory and not in
+// the configuration, so that a wiped disk never looks like a first start.
+func MarkBootstrap(path string) error {
+	if err := createDurably(path); err != nil {
+		return fmt.Errorf("create data directory: %w", err)
+	}
+	return os.WriteFile(filepath.Join(path, bootstrapName), nil, 0o600)
+}
+
+// IsBootstrap reports whether the directory has the mark of MarkBootstrap.
+func (d *Directory) IsBootstrap() bool {
+	_, err := os.Stat(filepath.Join(d.Path, bootstrapName))
+	return err == nil
+}
+
+// MarkRestored durably records that the directory's data comes from a backup,
+// and removes the mark of MarkBootstrap.
+func (d *Directory) MarkRestored() error {
+	if err := os.WriteFile(filepath.Join(d.Path, restoredName), nil, 0o600); err != nil {
+		return err
+	}
+	return d.removeMarks(bootstrapName)
+}
+
+// IsRestored reports whether the directory may have the mark of MarkRestored.
+func (d *Directory) IsRestored() bool {
+	_, err := os.Stat(filepath.Join(d.Path, restoredName))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// ClearMarks removes the marks of MarkBootstrap and MarkRestored, if there are any.
+func (d *Directory) ClearMarks() error { return d.removeMarks(bootstrapName, restoredName) }
+
+func (d *Directory) removeMarks(names ...string) error {
+	for _, name := range names {
+		if err := os.RemoveAll(filepath.Join(d.Path, name)); err != nil {
+			return err
+		}
+	}
+	return durable.SyncDirectory(vfs.Default, d.Path)
+}
+
+// MeasureSpace returns the available and total bytes of the directory's file system.
+func (d *Directory) MeasureSpace() (availableBytes, totalBytes uint64, err error) {
+	var stat syscall.Statfs_t
+	if err := syscall.Statfs(d.Path, &stat); err != nil {
+		return 0, 0, fmt.Errorf("measure space of %s: %w", d.Path, err)
+	}
+	return stat.Bavail * uint64(stat.Bsize), stat.Blocks * uint64(stat.Bsize), nil
+}

@@ -1,0 +1,148 @@
+package metrics
+
+import (
+	"maps"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/buildinfo"
+	"github.com/salvora/blocklace/internal/link/transport"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+)
+
+// collector is an unchecked prometheus.Collector: the core's metrics are absent while it is closed.
+type collector func() Snapshot
+
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(metrics chan<- prometheus.Metric) {
+	snapshot, out := c(), emitter(metrics)
+	out.collectNode(&snapshot)
+	out.collectTraffic(snapshot.Traffic)
+	if snapshot.Core == nil {
+		out.collectQuorum(false)
+		return
+	}
+	out.collectGraph(&snapshot)
+	out.collectOwnChain(snapshot.Core.Sequencer.Status())
+}
+
+type emitter chan<- prometheus.Metric
+
+// emit sends one sample. labels alternate between names and values.
+func (e emitter) emit(valueType prometheus.ValueType, name, help string, value float64, labels []string) {
+	var names, values []string
+	for i := 0; i < len(labels); i += 2 {
+		names, values = append(names, labels[i]), append(values, labels[i+1])
+	}
+	e <- prometheus.MustNewConstMetric(prometheus.NewDesc("lace_"+name, help, names, nil), valueType, value, values...)
+}
+
+func (e emitter) emitGauge(name, help string, value float64, labels ...string) {
+	e.emit(prometheus.GaugeValue, name, help, value, labels)
+}
+
+func (e emitter) emitFlag(name, help string, isSet bool) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	e.emitGauge(name, help, value)
+}
+
+func (e emitter) emitCounter(name, help string, value uint64, labels ...string) {
+	e.emit(prometheus.CounterValue, name+"_total", help, float64(value), labels)
+}
+
+func (e emitter) collectNode(s *Snapshot) {
+	e.emitGauge("node_info", "Identity and version of the node.", 1,
+		"member", s.Self.Member.String(), "node_index", strconv.Itoa(s.Self.NodeIndex), "version", buildinfo.Version())
+	e.emitFlag("ready", "Whether /readyz passes.", s.IsReady)
+	const expiryName, expiryHelp = "certificate_expiry_timestamp_seconds", "When the node's certificate expires."
+	e.emitGauge(expiryName, expiryHelp, float64(s.MeshCertificateExpiry.Unix()), "certificate", "mesh")
+	e.emitGauge(expiryName, expiryHelp, float64(s.APICertificateExpiry.Unix()), "certificate", "api")
+	if availableBytes, totalBytes, err := s.Directory.MeasureSpace(); err == nil {
+		e.emitGauge("disk_available_bytes", "Free space of the data directory's file system.", float64(availableBytes))
+		e.emitGauge("disk_total_bytes", "Size of the data directory's file system.", float64(totalBytes))
+	}
+}
+
+func (e emitter) collectTraffic(counters *transport.Counters) {
+	for _, class := range []struct {
+		channel, scope string
+		traffic        *transport.Traffic
+	}{{"cluster", "sibling", &counters.Cluster}, {"mesh", "sibling", &counters.Sibling}, {"mesh", "external", &counters.External}} {
+		labels := []string{"channel", class.channel, "scope", class.scope}
+		e.emitCounter("sent_bytes", "Socket bytes sent to other nodes.", class.traffic.SentBytes.Load(), labels...)
+		e.emitCounter("received_bytes", "Socket bytes received from other nodes.", class.traffic.ReceivedBytes.Load(), labels...)
+	}
+	e.emitCounter("failed_handshakes", "Mesh port connections that did not become links.", counters.FailedHandshakes.Load())
+}
+
+func (e emitter) collectGraph(s *Snapshot) {
+	graph := s.Core.Replica
+	status := graph.Status()
+	linkCounts := map[string]float64{"sibling": 0, "primary": 0, "standby": 0}
+	for _, link := range status.Links {
+		switch {
+		case link.Peer.Member == s.Self.Member:
+			linkCounts["sibling"]++
+		case link.IsStandby:
+			linkCounts["standby"]++
+		default:
+			linkCounts["primary"]++
+		}
+		e.emitGauge("peer_lag_blocks", "Blocks that a neighbor advertises and this node lacks.", float64(link.LagBlocks), "peer", link.Peer.String())
+		e.emitGauge("peer_round_trip_seconds", "Lowest recent round-trip time to a neighbor.", link.RoundTrip.Seconds(), "peer", link.Peer.String())
+	}
+	for kind, count := range linkCounts {
+		e.emitGauge("links", "Open mesh links.", count, "kind", kind)
+	}
+	_, peerCount := graph.OwnChainReport()
+	e.emitGauge("peer_organizations", "Organizations that the node should have a link to.", float64(peerCount))
+	e.emitGauge("members", "Members in the roster, revoked ones included.", float64(len(graph.Roster().Members())))
+	e.emitGauge("evidence_proofs", "Members with a proof of equivocation.", float64(len(graph.Evidence())))
+	e.emitGauge("catch_up_remaining_blocks", "Blocks that the running catch-up still has to fetch.", float64(status.CatchUp.RemainingBlocks))
+	e.emitGauge("pending_bytes", "Verified ranges that wait for a predecessor.", float64(status.PendingBytes))
+	e.emitGauge("damaged_ranges", "Corrupted ranges that no neighbor has restored yet.", float64(status.DamagedRangeCount))
+
+	counters := status.Counters
+	e.emitCounter("received_blocks", "Blocks received from neighbors, with repeats.", counters.ReceivedBlocks)
+	e.emitCounter("committed_blocks", "Blocks added to the block store.", counters.CommittedBlocks)
+	e.emitCounter("verified_signatures", "Range signatures verified.", counters.Signatures)
+	e.emitCounter("subscription_repairs", "Subscriptions opened because a neighbor stayed ahead.", counters.Repairs)
+	e.emitCounter("fetches", "Catch-up requests sent.", counters.Fetches)
+	e.emitCounter("invalid_frames", "Links closed for a protocol violation.", counters.InvalidFrames)
+	e.emitCounter("imported_fork_ranges", "Ranges committed outside their creator's main branch.", counters.ImportedForkRanges)
+	// The own member's series makes the metric exist before any import.
+	pointerCounts := map[block.MemberID]uint64{s.Self.Member: 0}
+	maps.Copy(pointerCounts, status.ConflictingPointers)
+	for member, count := range pointerCounts {
+		e.emitCounter("conflicting_pointers", "Pointers of a member to another fork branch than its previous one.", count, "importer", member.String())
+	}
+	e.emitCounter("restored_ranges", "Corrupted ranges restored from neighbors.", counters.RestoredRanges)
+}
+
+func (e emitter) collectQuorum(hasLeader bool) {
+	e.emitFlag("quorum", "Whether the node knows a leader of the own chain.", hasLeader)
+}
+
+func (e emitter) collectOwnChain(status sequencer.Status) {
+	e.collectQuorum(status.LeaderIndex >= 0)
+	e.emitFlag("leader", "Whether the node leads the own chain.", status.Role == sequencer.RoleLeader)
+	e.emitFlag("signing_alarm", "Whether the node has stopped signing.", status.Alarm != "")
+	e.emitGauge("own_committed_sequence", "Last own block that the node has applied.", float64(status.Head.Sequence))
+	e.emitGauge("own_published_sequence", "Last own block in the node's block store.", float64(status.PublishedSequence))
+	e.emitGauge("pending_erasures", "Erased content regions that are not yet overwritten.", float64(status.PendingErasures))
+	e.emitGauge("pending_content_repairs", "Corrupted own-chain regions that no sibling has supplied yet.", float64(status.PendingRepairs))
+	e.emitGauge("queued_request_bytes", "Size of the own-chain requests in progress.", float64(status.QueuedBytes))
+
+	counters := status.Counters
+	e.emitCounter("appended_blocks", "Own blocks applied.", counters.AppendedBlocks)
+	e.emitCounter("erased_records", "Own records erased.", counters.ErasedRecords)
+	e.emitCounter("adopted_blocks", "Own blocks taken back from peers without their content.", counters.AdoptedBlocks)
+	e.emitCounter("leader_changes", "Changes of the own chain's leader.", counters.LeaderChanges)
+	e.emitCounter("overload_errors", "Requests refused because a queue was full.", counters.OverloadErrors)
+}

@@ -1,0 +1,61 @@
+// Package metrics exports a node's state to Prometheus. Values are read from
+// the components when scraped, so the hot paths do no extra work.
+package metrics
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/link/transport"
+	"github.com/salvora/blocklace/internal/node/core"
+	"github.com/salvora/blocklace/internal/node/datadir"
+)
+
+// Snapshot is the state of a node at one scrape.
+type Snapshot struct {
+	Self    network.Peer
+	IsReady bool
+	// Core is nil while the data directory is closed.
+	Core                  *core.Core
+	Directory             *datadir.Directory
+	Traffic               *transport.Counters
+	MeshCertificateExpiry time.Time
+	APICertificateExpiry  time.Time
+}
+
+// Registry holds the metrics of one node.
+type Registry struct {
+	registry        *prometheus.Registry
+	storageFailures prometheus.Counter
+	syncDurations   *prometheus.HistogramVec
+}
+
+// NewRegistry returns a Registry that calls takeSnapshot for each scrape.
+func NewRegistry(takeSnapshot func() Snapshot) *Registry {
+	r := &Registry{
+		registry: prometheus.NewRegistry(),
+		storageFailures: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "lace_storage_failures_total", Help: "Times that the data directory failed or could not be reopened.",
+		}),
+		syncDurations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "lace_fsync_duration_seconds", Help: "Duration of fsync, by subdirectory of the data directory.",
+			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),
+		}, []string{"directory"}),
+	}
+	r.registry.MustRegister(r.storageFailures, r.syncDurations, collector(takeSnapshot),
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return r
+}
+
+// NewHandler returns the handler of /metrics.
+func (r *Registry) NewHandler() http.Handler {
+	return promhttp.HandlerFor(r.registry, promhttp.HandlerOpts{})
+}
+
+// CountStorageFailure increments lace_storage_failures_total.
+func (r *Registry) CountStorageFailure() { r.storageFailures.Inc() }

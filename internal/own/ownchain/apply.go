@@ -1,0 +1,183 @@
+package ownchain
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/raftlog"
+	"github.com/salvora/blocklace/internal/own/slotfile"
+)
+
+// Outcome is the result of applying one item.
+type Outcome struct {
+	Kind           ItemKind
+	Origin, Serial uint64
+	// ID is the new block, if the item created one.
+	ID block.ID
+	// DuplicateOf is the sequence that already used the item's idempotency key.
+	DuplicateOf uint64
+	// ErasedCount is the number of records that the item erased.
+	ErasedCount int
+	// Err says why the item is invalid at this point of the chain.
+	Err error
+}
+
+var errNotContinuing = errors.New("adopted block does not continue the chain")
+
+// Apply applies the next committed entry and reports the outcome of each item.
+// Every node computes the same chain from the same entries.
+func (c *Chain) Apply(entry *raftpb.Entry, report func(Outcome)) error {
+	if entry.GetIndex() != c.appliedIndex+1 {
+		return fmt.Errorf("apply entry %d after entry %d", entry.GetIndex(), c.appliedIndex)
+	}
+	commandOffset, endOffset, err := c.log.GetOffsets(entry.GetIndex())
+	if err != nil {
+		return err
+	}
+	command, content, err := raftlog.SplitData(entry.GetData())
+	if err == nil {
+		err = visitItems(command, content, func(item *storedItem) error {
+			outcome, err := c.applyItem(item, commandOffset)
+			if err == nil {
+				report(outcome)
+			}
+			return err
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
+	}
+	c.appliedIndex, c.appliedOffset = entry.GetIndex(), endOffset
+	return nil
+}
+
+func (c *Chain) applyItem(item *storedItem, commandOffset int64) (outcome Outcome, err error) {
+	outcome = Outcome{Kind: item.Kind, Origin: item.origin, Serial: item.serial}
+	switch item.Kind {
+	case ItemErasure:
+	case ItemLastErasure:
+		c.unresolvedSequence = 0
+	default:
+		if outcome.DuplicateOf, err = c.FindKey(item.Key); err != nil {
+			return outcome, err
+		}
+		if outcome.DuplicateOf == 0 {
+			outcome.ID, outcome.Err = c.appendBlock(item, commandOffset)
+		}
+		if outcome.ID.Sequence == 0 {
+			// No later erasure would find this copy of the content.
+			if len(item.content) > 0 {
+				c.log.Erase(commandOffset+int64(item.contentOffset), item.ContentBytes)
+			}
+			return outcome, nil
+		}
+	}
+	for _, sequence := range item.ErasedSequences {
+		isErased, err := c.eraseRecord(sequence, max(outcome.ID.Sequence, item.TagSequence))
+		if err != nil {
+			return outcome, err
+		}
+		if isErased {
+			outcome.ErasedCount++
+		}
+	}
+	return outcome, nil
+}
+
+func (c *Chain) appendBlock(item *storedItem, commandOffset int64) (block.ID, error) {
+	header := &item.Header
+	if item.Kind == ItemAdopted && header.PreviousHash != c.head.Hash {
+		return block.ID{}, errNotContinuing
+	}
+	if item.Kind == ItemEmpty && header.Credential != nil && c.isRetired(header.Credential.Key) {
+		return block.ID{}, fmt.Errorf("signing key %s is retired", header.Credential.Key)
+	}
+	header.Creator, header.Sequence, header.PreviousHash = c.head.Creator, c.head.Sequence+1, c.head.Hash
+	if err := header.Validate(); err != nil {
+		return block.ID{}, err
+	}
+	slot := blockSlot{
+		hash:          header.Hash(),
+		item:          raftlog.Extent{Offset: commandOffset + int64(item.offset), Length: uint32(len(item.encoding)), Checksum: slotfile.Checksum(item.encoding)},
+		contentOffset: commandOffset + int64(item.contentOffset), contentBytes: item.ContentBytes,
+	}
+	switch {
+	case item.Kind == ItemRecord:
+		if err := c.indexRecord(item, &slot); err != nil {
+			return block.ID{}, err
+		}
+	case !header.Empty:
+		slot.state = ContentLost
+	default:
+		slot.state = ContentEmpty
+		if item.Kind == ItemAdopted && len(header.Tags) > 0 && c.unresolvedSequence == 0 {
+			c.unresolvedSequence = header.Sequence
+		}
+	}
+	c.head.Sequence, c.head.Hash = header.Sequence, slot.hash
+	c.blocks.Put(header.Sequence, slot.encode())
+	c.recentBodies.add(header)
+	if header.Credential != nil && header.Credential.Key != c.GetSigningKey(header.Sequence).Key {
+		c.signingKeys = append(c.signingKeys, SigningKey{header.Sequence, header.Credential.Key})
+	}
+	if header.Sequence%summaryBlocks == 0 {
+		c.summaries.Put(getSummaryIndex(header.Sequence), c.summary.encode())
+		c.summary = emptySummary
+	}
+	return c.head, nil
+}
+
+// isRetired reports whether key has signed and was replaced. A delayed retry of
+// its rotation must not bring it back, because it may be destroyed by then.
+func (c *Chain) isRetired(key block.PublicKey) bool {
+	return key != c.GetSigningKey(c.head.Sequence).Key && slices.ContainsFunc(c.signingKeys, func(used SigningKey) bool { return used.Key == key })
+}
+
+func (c *Chain) indexRecord(item *storedItem, slot *blockSlot) error {
+	metadata, err := block.DecodeMetadata(item.Metadata.Content)
+	if err != nil {
+		return err
+	}
+	slot.state, slot.recordedSeconds, slot.kindChecksum = ContentAvailable, getSeconds(metadata.RecordedAt), getKindChecksum(metadata.Kind)
+	c.summary.add(slot)
+	if item.Key != (KeyDigest{}) {
+		c.keys.add(item.Key, item.Header.Sequence)
+	}
+	// Content of zeros was erased by a later entry. Any other mismatch is corruption.
+	if extent := slot.getContentExtent(&item.Item); len(item.content) == 0 {
+		slot.state = ContentErased
+	} else if extent.Verify(item.content) != nil && !slotfile.IsZero(item.content) {
+		c.suspects = append(c.suspects, Damage{extent, item.Header.Sequence})
+	}
+	return nil
+}
+
+// eraseRecord destroys a record's content and reports whether it was available.
+// It overwrites an erased record again: replay can follow a crash that came
+// between the flush of the slot and the overwrite.
+func (c *Chain) eraseRecord(sequence, tagSequence uint64) (bool, error) {
+	if sequence > c.head.Sequence {
+		return false, nil
+	}
+	slot, err := c.getSlot(sequence)
+	if err != nil || slot.contentBytes == 0 {
+		return false, err
+	}
+	key := getErasureKey(sequence)
+	earlierTagSequence, err := c.FindKey(key)
+	if err != nil {
+		return false, err
+	}
+	if earlierTagSequence == 0 || earlierTagSequence == tagSequence {
+		c.keys.add(key, tagSequence)
+	}
+	wasAvailable := slot.state == ContentAvailable
+	slot.state = ContentErased
+	c.blocks.Put(sequence, slot.encode())
+	c.log.Erase(slot.contentOffset, slot.contentBytes)
+	return wasAvailable, nil
+}

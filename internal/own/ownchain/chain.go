@@ -1,0 +1,187 @@
+// Package ownchain is the replicated state of an organization's own chain: the
+// items that its Raft log holds, their deterministic application, and the
+// indexes that find a block, a record or an idempotency key in the log.
+//
+// The indexes derive from the log. They change in memory, reach the disk with
+// a checkpoint, and are rebuilt by replay if they are lost or corrupt. A Chain
+// belongs to one goroutine, except where a method says otherwise.
+package ownchain
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/own/raftlog"
+	"github.com/salvora/blocklace/internal/own/slotfile"
+)
+
+const (
+	blockFileName   = "blocks.index"
+	summaryFileName = "summaries.index"
+	keyFileName     = "keys.index"
+)
+
+// Options locates a chain.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	NetworkID block.Hash
+	Member    block.MemberID
+	// CheckpointBytes is the growth of the log at which a checkpoint is due. The default is 32 MiB.
+	CheckpointBytes int64
+}
+
+func (o *Options) getIdentity() raftlog.Identity {
+	return sha256.Sum256(append(o.NetworkID[:], o.Member[:]...))
+}
+
+func (o *Options) getPath(name string) string { return o.FS.PathJoin(o.Directory, name) }
+
+func (o *Options) removeFile(name string) error {
+	if err := o.FS.Remove(o.getPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// Chain is one node's copy of the own chain.
+type Chain struct {
+	options   Options
+	log       *raftlog.Log
+	blocks    *slotfile.Table
+	summaries *slotfile.Table
+	keys      keyTable
+	files     []io.Closer
+
+	state
+	// summary covers the blocks of the head's summary index.
+	summary summary
+	// checkpointed is the state that the index files hold.
+	checkpointed state
+	// suspects are damages that Apply has seen since TakeSuspects.
+	suspects     []Damage
+	recentBodies recentBodies
+}
+
+// Open opens or creates the chain at its last checkpoint. The caller applies
+// the later entries of Log as Raft commits them. If an index is corrupt, the
+// chain opens empty and the whole log has to be applied.
+func Open(options Options) (*Chain, error) {
+	if err := options.FS.MkdirAll(options.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	checkpoint, err := readCheckpoint(&options)
+	var chain *Chain
+	if err == nil {
+		chain, err = openAt(options, checkpoint)
+	}
+	if errors.Is(err, slotfile.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
+		if err = removeIndexes(&options); err == nil {
+			chain, err = openAt(options, state{head: block.ID{Creator: options.Member, Hash: options.NetworkID}})
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open the own chain in %s: %w", options.Directory, err)
+	}
+	return chain, nil
+}
+
+func removeIndexes(options *Options) error {
+	if err := discardCheckpoint(options); err != nil {
+		return err
+	}
+	return errors.Join(options.removeFile(blockFileName), options.removeFile(summaryFileName), options.removeFile(keyFileName))
+}
+
+func openAt(options Options, checkpoint state) (_ *Chain, err error) {
+	c := &Chain{options: options, state: checkpoint, checkpointed: checkpoint, summary: emptySummary}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, c.Close())
+		}
+	}()
+	if c.log, err = raftlog.Open(options.FS, options.Directory, options.getIdentity(), c.appliedIndex); err != nil {
+		return nil, err
+	}
+	c.files = append(c.files, c.log)
+	if c.blocks, err = c.openIndex(blockFileName, blockSlotBytes); err != nil {
+		return nil, err
+	}
+	if c.summaries, err = c.openIndex(summaryFileName, summarySlotBytes); err != nil {
+		return nil, err
+	}
+	keys, err := c.openIndex(keyFileName, keySlotBytes)
+	if err != nil {
+		return nil, err
+	}
+	c.keys = keyTable{file: keys.File, storedCount: c.keyCount}
+	c.keys.growFilters()
+	if c.head.Sequence%summaryBlocks != 0 {
+		slot, err := c.summaries.Get(getSummaryIndex(c.head.Sequence))
+		if err != nil {
+			return nil, err
+		}
+		c.summary = decodeSummary(slot)
+	}
+	return c, errors.Join(durable.SyncDirectory(options.FS, options.Directory), durable.SyncDirectory(options.FS, options.FS.PathDir(options.Directory)))
+}
+
+// openIndex opens an index that is no older than the checkpoint and no newer than the log.
+func (c *Chain) openIndex(name string, slotBytes int) (*slotfile.Table, error) {
+	table, err := slotfile.OpenTable(c.options.FS, c.options.getPath(name), slotBytes)
+	if err != nil {
+		return nil, err
+	}
+	c.files = append(c.files, table)
+	return table, table.CheckStamp(c.appliedIndex, c.log.Last().Index)
+}
+
+// Close closes the files without writing.
+func (c *Chain) Close() error {
+	var errs []error
+	for _, file := range c.files {
+		errs = append(errs, file.Close())
+	}
+	return errors.Join(errs...)
+}
+
+// Log returns the chain's Raft log.
+func (c *Chain) Log() *raftlog.Log { return c.log }
+
+// Head returns the last block, or sequence 0 with the network ID.
+func (c *Chain) Head() block.ID { return c.head }
+
+// AppliedIndex returns the index of the last applied entry.
+func (c *Chain) AppliedIndex() uint64 { return c.appliedIndex }
+
+// AppliedOffset returns the log offset after the last applied entry.
+func (c *Chain) AppliedOffset() int64 { return c.appliedOffset }
+
+// UnresolvedSequence returns the first adopted block whose erasure tags no
+// ItemLastErasure has followed, or 0.
+func (c *Chain) UnresolvedSequence() uint64 { return c.unresolvedSequence }
+
+// GetSigningKey returns the key in effect at a block, or the zero value before block 1.
+func (c *Chain) GetSigningKey(sequence uint64) SigningKey {
+	for i := len(c.signingKeys) - 1; i >= 0; i-- {
+		if c.signingKeys[i].FirstSequence <= sequence {
+			return c.signingKeys[i]
+		}
+	}
+	return SigningKey{}
+}
+
+// FindKey returns the sequence of the block that used an idempotency key, or 0.
+func (c *Chain) FindKey(digest KeyDigest) (uint64, error) {
+	if digest == (KeyDigest{}) {
+		return 0, nil
+	}
+	return c.keys.find(digest, c.head.Sequence)
+}

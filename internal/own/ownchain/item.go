@@ -1,0 +1,234 @@
+package ownchain
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/binenc"
+	"github.com/salvora/blocklace/internal/own/slotfile"
+)
+
+// MaxRecordBytes limits the terms and the payload of one record together.
+const MaxRecordBytes = 8 << 20
+
+const (
+	saltBytes = len(block.Salt{})
+	// maxItemBytes is the limit of the length field of a block's slot.
+	maxItemBytes = math.MaxUint16
+)
+
+// ItemKind says what applying an Item does.
+type ItemKind uint8
+
+// The values of ItemKind.
+const (
+	// ItemRecord appends a block with a record, unless its idempotency key is used.
+	ItemRecord ItemKind = iota
+	// ItemEmpty appends a block without a record.
+	ItemEmpty
+	// ItemAdopted appends a block that was signed before the log was rolled
+	// back, if it continues the chain.
+	ItemAdopted
+	// ItemErasure appends no block. It repeats erasures that adopted blocks record.
+	ItemErasure
+	// ItemLastErasure follows the last ItemErasure of an adoption.
+	ItemLastErasure
+)
+
+// IsNewBlock reports whether the item asks for a block that was never signed.
+func (k ItemKind) IsNewBlock() bool { return k == ItemRecord || k == ItemEmpty }
+
+// KeyDigest identifies an idempotency key. The zero value means no key.
+type KeyDigest [20]byte
+
+const (
+	keyDomainClient = iota
+	keyDomainErasure
+)
+
+// HashKey returns the digest of an idempotency key.
+func HashKey(key string) KeyDigest {
+	if key == "" {
+		return KeyDigest{}
+	}
+	digest := sha256.Sum256(append([]byte{keyDomainClient}, key...))
+	return KeyDigest(digest[:])
+}
+
+// getErasureKey returns the key under which the key table has the block that
+// records the erasure of sequence.
+func getErasureKey(sequence uint64) KeyDigest {
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64([]byte{keyDomainErasure}, sequence))
+	return KeyDigest(digest[:])
+}
+
+// Item is one change to the chain. It is stored in the command of a log entry
+// and is never overwritten, so it holds nothing that erasure must destroy.
+type Item struct {
+	Kind ItemKind
+	// Header has the body of the block. Applying the item assigns the creator,
+	// the sequence and the previous hash; an ItemAdopted must match them.
+	Header block.Header
+	// ErasedSequences are the blocks, at most block.MaxTags, whose content the item destroys.
+	ErasedSequences []uint64
+	// TagSequence is the adopted block that has the tags of an ItemErasure.
+	TagSequence uint64
+
+	// The remaining fields belong to an ItemRecord.
+	Key                        KeyDigest
+	Metadata                   block.Opening
+	TermsDigest, PayloadDigest block.Hash
+	// The content is the terms salt, the payload salt, the terms and the
+	// payload. It is stored in the content of the same entry, and is empty in a
+	// record that was erased before it was loaded. Its checksum is salted.
+	ContentBytes    uint32
+	TermsBytes      uint32
+	ContentChecksum uint32
+}
+
+// NewRecordItem returns the item and the content of a block with record.
+func NewRecordItem(creator block.MemberID, record *block.Record) (Item, []byte) {
+	content := make([]byte, 0, 2*saltBytes+len(record.Terms.Content)+len(record.Payload.Content))
+	content = append(append(content, record.Terms.Salt[:]...), record.Payload.Salt[:]...)
+	content = append(append(content, record.Terms.Content...), record.Payload.Content...)
+	digests := record.Digests(creator)
+	return Item{
+		Kind: ItemRecord, Header: block.Header{Commitment: digests.Commitment(creator)},
+		Metadata: record.Metadata, TermsDigest: digests[block.PartTerms], PayloadDigest: digests[block.PartPayload],
+		ContentBytes: uint32(len(content)), TermsBytes: uint32(len(record.Terms.Content)), ContentChecksum: slotfile.Checksum(content),
+	}, content
+}
+
+// GetRecord returns the record of an ItemRecord. With nil content it has the metadata only.
+func (i *Item) GetRecord(content []byte) block.Record {
+	record := block.Record{Metadata: i.Metadata}
+	if content != nil {
+		parts := content[2*saltBytes:]
+		record.Terms = block.Opening{Salt: block.Salt(content), Content: parts[:i.TermsBytes:i.TermsBytes]}
+		record.Payload = block.Opening{Salt: block.Salt(content[saltBytes:]), Content: parts[i.TermsBytes:]}
+	}
+	return record
+}
+
+// GetDigests returns the digests of an ItemRecord's parts.
+func (i *Item) GetDigests(creator block.MemberID) block.Digests {
+	return block.Digests{i.Metadata.Digest(creator, block.PartMetadata), i.TermsDigest, i.PayloadDigest}
+}
+
+const (
+	itemKindMask       = 0x0f
+	itemFlagEmpty      = 0x10
+	itemFlagCredential = 0x20
+	itemFlagKey        = 0x40
+)
+
+// Encode returns the stored form of the item.
+func (i *Item) Encode() []byte {
+	header := &i.Header
+	data := append(make([]byte, 0, 256+len(i.Metadata.Content)), byte(i.Kind))
+	if header.Empty {
+		data[0] |= itemFlagEmpty
+	} else {
+		data = append(data, header.Commitment[:]...)
+	}
+	data = binary.AppendUvarint(data, uint64(len(header.Pointers)))
+	for _, pointer := range header.Pointers {
+		data = append(pointer.ID.AppendEncoding(data), byte(pointer.Kind))
+	}
+	data = binary.AppendUvarint(data, uint64(len(header.Tags)))
+	for _, tag := range header.Tags {
+		data = append(data, tag[:]...)
+	}
+	if header.Credential != nil {
+		data[0] |= itemFlagCredential
+		data = header.Credential.AppendEncoding(data)
+	}
+	data = binary.AppendUvarint(data, uint64(len(i.ErasedSequences)))
+	for _, sequence := range i.ErasedSequences {
+		data = binary.AppendUvarint(data, sequence)
+	}
+	switch i.Kind {
+	case ItemAdopted:
+		return append(data, header.PreviousHash[:]...)
+	case ItemErasure:
+		return binary.AppendUvarint(data, i.TagSequence)
+	case ItemRecord:
+		if i.Key != (KeyDigest{}) {
+			data[0] |= itemFlagKey
+			data = append(data, i.Key[:]...)
+		}
+		data = binenc.AppendPrefixed(append(data, i.Metadata.Salt[:]...), i.Metadata.Content)
+		data = append(append(data, i.TermsDigest[:]...), i.PayloadDigest[:]...)
+		data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(i.ContentBytes)), uint64(i.TermsBytes))
+		return binary.AppendUvarint(data, uint64(i.ContentChecksum))
+	default:
+		return data
+	}
+}
+
+// DecodeItem is the inverse of Encode. The metadata aliases data.
+func DecodeItem(data []byte) (item Item, err error) {
+	reader := binenc.NewReader(data)
+	flags := reader.ReadUint8("item flags")
+	if item.Kind = ItemKind(flags & itemKindMask); item.Kind > ItemLastErasure {
+		reader.Failf("item kind %d is unknown", item.Kind)
+	}
+	readHeaderBody(&reader, flags, &item.Header)
+	for range reader.ReadCount("erased sequence count", block.MaxTags, 1) {
+		item.ErasedSequences = append(item.ErasedSequences, reader.ReadUvarint("erased sequence", 1, block.MaxSequence))
+	}
+	switch item.Kind {
+	case ItemAdopted:
+		reader.ReadInto("previous hash", item.Header.PreviousHash[:])
+	case ItemErasure:
+		item.TagSequence = reader.ReadUvarint("tag sequence", 1, block.MaxSequence)
+	case ItemRecord:
+		if flags&itemFlagKey != 0 {
+			reader.ReadInto("idempotency key digest", item.Key[:])
+		}
+		reader.ReadInto("metadata salt", item.Metadata.Salt[:])
+		item.Metadata.Content = reader.ReadPrefixed("metadata", maxItemBytes)
+		reader.ReadInto("terms digest", item.TermsDigest[:])
+		reader.ReadInto("payload digest", item.PayloadDigest[:])
+		item.ContentBytes = uint32(reader.ReadUvarint("content length", 0, uint64(MaxRecordBytes+2*saltBytes)))
+		item.TermsBytes = uint32(reader.ReadUvarint("terms length", 0, uint64(max(int(item.ContentBytes)-2*saltBytes, 0))))
+		item.ContentChecksum = uint32(reader.ReadUvarint("content checksum", 0, math.MaxUint32))
+	default:
+	}
+	return item, reader.Finish()
+}
+
+func readHeaderBody(reader *binenc.Reader, flags byte, header *block.Header) {
+	if header.Empty = flags&itemFlagEmpty != 0; !header.Empty {
+		reader.ReadInto("commitment", header.Commitment[:])
+	}
+	for range reader.ReadCount("pointer count", block.MaxPointers, 1) {
+		id := ReadID(reader)
+		header.Pointers = append(header.Pointers, block.Pointer{ID: id, Kind: block.PointerKind(reader.ReadUint8("pointer kind"))})
+	}
+	for range reader.ReadCount("tag count", block.MaxTags, 1) {
+		var tag block.Tag
+		reader.ReadInto("tag", tag[:])
+		header.Tags = append(header.Tags, tag)
+	}
+	if flags&itemFlagCredential != 0 {
+		credential, _, err := block.DecodeCredential(reader.ReadBytes("credential", block.CredentialSize))
+		if err != nil {
+			reader.Failf("%v", err)
+		}
+		header.Credential = &credential
+	}
+}
+
+// ReadID reads what block.ID.AppendEncoding appends.
+func ReadID(reader *binenc.Reader) block.ID {
+	id, rest, err := block.DecodeID(reader.Rest())
+	if err != nil {
+		reader.Failf("%v", err)
+	} else {
+		reader.ReadBytes("block ID", len(reader.Rest())-len(rest))
+	}
+	return id
+}

@@ -1,0 +1,182 @@
+package ownchain
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"sync/atomic"
+
+	"github.com/salvora/blocklace/internal/own/slotfile"
+)
+
+const (
+	// A key slot is a KeyDigest, the sequence of its block and the checksum.
+	keySlotBytes = 32
+	// probeSlots is the number of slots that one read of a probe covers.
+	probeSlots = 8
+	// maxFilteredSlots covers the first 2.8 million keys with at most 3 MiB of filters.
+	maxFilteredSlots = 6 << 20
+)
+
+// keyTable maps idempotency keys to sequences. It is a series of linear-probing
+// hash tables in one sparse file. Each takes keys until it is half full and is
+// never rehashed, and the next is four times as large. With the filters, a new
+// key among 100 million costs three small reads.
+type keyTable struct {
+	file *slotfile.File
+	// storedCount keys are in the file. The others are in flushing, then in added.
+	storedCount uint64
+	flushing    keyBatch
+	added       keyBatch
+	// filters has a Bloom filter for each run of probeSlots slots, or 0 if the run
+	// has not been read yet. It saves the reads for most new keys.
+	filters []atomic.Uint32
+}
+
+type keyBatch struct {
+	digests   []KeyDigest
+	sequences map[KeyDigest]uint64
+}
+
+// keyGeneration is one hash table of the series.
+type keyGeneration struct{ firstSlot, slotCount, firstOrdinal uint64 }
+
+// firstKeyGeneration is small so that a short chain has a small file.
+var firstKeyGeneration = keyGeneration{firstSlot: probeSlots, slotCount: 512}
+
+func (g keyGeneration) getNext() keyGeneration {
+	return keyGeneration{g.firstSlot + g.slotCount, max(4*g.slotCount, 1<<16), g.firstOrdinal + g.slotCount/2}
+}
+
+// getKeySlotEnd returns the slot after the hash tables that keyCount keys use.
+func getKeySlotEnd(keyCount uint64) uint64 {
+	generation := firstKeyGeneration
+	for generation.firstOrdinal < keyCount {
+		generation = generation.getNext()
+	}
+	return generation.firstSlot
+}
+
+// getRun returns the first slot of the run that a probe for digest reads at distance.
+func (g keyGeneration) getRun(digest KeyDigest, distance uint64) uint64 {
+	return g.firstSlot + (binary.LittleEndian.Uint64(digest[:])/probeSlots*probeSlots+distance)%g.slotCount
+}
+
+// getFilterBits includes bit 0, which marks a filter as known.
+func getFilterBits(digest KeyDigest) uint32 { return 1 | 2<<(digest[8]%31) | 2<<(digest[9]%31) }
+
+// computeFilter passes every key if the run is full, because a probe then continues.
+func computeFilter(slots []byte) uint32 {
+	filter := uint32(1)
+	for ; len(slots) > 0; slots = slots[keySlotBytes:] {
+		if slotfile.IsZero(slots[:keySlotBytes]) {
+			return filter
+		}
+		filter |= getFilterBits(KeyDigest(slots))
+	}
+	return math.MaxUint32
+}
+
+// growFilters covers the hash tables in use. No flush may be running.
+func (t *keyTable) growFilters() {
+	if count := int(min(getKeySlotEnd(t.getCount()), maxFilteredSlots) / probeSlots); count > len(t.filters) {
+		previous := t.filters
+		t.filters = make([]atomic.Uint32, count)
+		for i := range previous {
+			t.filters[i].Store(previous[i].Load())
+		}
+	}
+}
+
+// getFilter returns the filter of the run that includes slot, or nil.
+func (t *keyTable) getFilter(slot uint64) *atomic.Uint32 {
+	if index := slot / probeSlots; index < uint64(len(t.filters)) {
+		return &t.filters[index]
+	}
+	return nil
+}
+
+func (t *keyTable) getCount() uint64 {
+	return t.storedCount + uint64(len(t.flushing.digests)+len(t.added.digests))
+}
+
+func (t *keyTable) add(digest KeyDigest, sequence uint64) {
+	if t.added.sequences == nil {
+		t.added.sequences = map[KeyDigest]uint64{}
+	}
+	t.added.digests = append(t.added.digests, digest)
+	t.added.sequences[digest] = sequence
+}
+
+// find returns the sequence of a key, or 0. A crash during a flush leaves keys
+// of blocks beyond headSequence in the file; they count once replay reaches them.
+func (t *keyTable) find(digest KeyDigest, headSequence uint64) (uint64, error) {
+	if sequence := max(t.added.sequences[digest], t.flushing.sequences[digest]); sequence != 0 {
+		return sequence, nil
+	}
+	for generation := firstKeyGeneration; generation.firstOrdinal < t.storedCount; generation = generation.getNext() {
+		filter, bits := t.getFilter(generation.getRun(digest, 0)), getFilterBits(digest)
+		if filter != nil && filter.Load() != 0 && filter.Load()&bits != bits {
+			continue
+		}
+		var slots [probeSlots * keySlotBytes]byte
+		if _, sequence, err := t.probe(generation, digest, slots[:]); err != nil || sequence != 0 && sequence <= headSequence {
+			return sequence, err
+		}
+	}
+	return 0, nil
+}
+
+// probe returns the slot that holds digest, or the unused slot for it and
+// sequence 0. It leaves the run of that slot in slots.
+func (t *keyTable) probe(generation keyGeneration, digest KeyDigest, slots []byte) (index, sequence uint64, err error) {
+	for distance := uint64(0); distance < generation.slotCount; distance += probeSlots {
+		first := generation.getRun(digest, distance)
+		if err := t.file.Read(first, slots); err != nil {
+			return 0, 0, err
+		}
+		if filter := t.getFilter(first); filter != nil {
+			filter.CompareAndSwap(0, computeFilter(slots)) // A flush may have stored a newer one.
+		}
+		for i := range uint64(probeSlots) {
+			slot := slots[i*keySlotBytes:]
+			if sequence := binary.LittleEndian.Uint64(slot[len(digest):]); sequence == 0 || KeyDigest(slot) == digest {
+				return first + i, sequence, nil
+			}
+		}
+	}
+	return 0, 0, fmt.Errorf("%w: the key table of %d slots is full", slotfile.ErrCorrupt, generation.slotCount)
+}
+
+func (t *keyTable) beginFlush(stamp uint64) func() error {
+	t.growFilters()
+	batch, ordinal := t.added, t.storedCount
+	t.flushing, t.added = batch, keyBatch{}
+	return func() error {
+		generation, slots := firstKeyGeneration, make([]byte, probeSlots*keySlotBytes)
+		for _, digest := range batch.digests {
+			for generation.getNext().firstOrdinal <= ordinal {
+				generation = generation.getNext()
+			}
+			index, _, err := t.probe(generation, digest, slots)
+			if err != nil {
+				return err
+			}
+			slot := slots[index%probeSlots*keySlotBytes:][:keySlotBytes]
+			binary.LittleEndian.PutUint64(slot[copy(slot, digest[:]):], batch.sequences[digest])
+			if err := t.file.Write(index, slot); err != nil {
+				return err
+			}
+			if filter := t.getFilter(index); filter != nil {
+				filter.Store(computeFilter(slots))
+			}
+			ordinal++
+		}
+		return t.file.Sync(stamp)
+	}
+}
+
+func (t *keyTable) endFlush() {
+	t.storedCount += uint64(len(t.flushing.digests))
+	t.flushing = keyBatch{}
+}

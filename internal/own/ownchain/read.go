@@ -1,0 +1,216 @@
+package ownchain
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/raftlog"
+)
+
+// Content is an own block's record.
+type Content struct {
+	ID    block.ID
+	State ContentState
+	// Record has the parts that State leaves, with their salts.
+	Record block.Record
+	// Metadata is Record.Metadata, decoded.
+	Metadata block.Metadata
+	// Digests outlive erasure, so that the metadata can still be disclosed.
+	Digests block.Digests
+	// ErasureSequence is the block that has the erasure tag of an erased record.
+	// It is 0 for a record that a Loader stored as erased.
+	ErasureSequence uint64
+}
+
+func (c *Chain) getSlot(sequence uint64) (blockSlot, error) {
+	if sequence == 0 || sequence > c.head.Sequence {
+		return blockSlot{}, fmt.Errorf("sequence %d is outside the own chain of %d blocks", sequence, c.head.Sequence)
+	}
+	data, err := c.blocks.Get(sequence)
+	if err != nil {
+		return blockSlot{}, err
+	}
+	return decodeBlockSlot(data), nil
+}
+
+// GetID returns the ID of the block at sequence, which is 0 to Head's.
+func (c *Chain) GetID(sequence uint64) (block.ID, error) {
+	if sequence == 0 {
+		return block.ID{Creator: c.head.Creator, Hash: c.options.NetworkID}, nil
+	}
+	slot, err := c.getSlot(sequence)
+	return block.ID{Creator: c.head.Creator, Sequence: sequence, Hash: slot.hash}, err
+}
+
+// Contains reports whether id is an applied block of the chain.
+func (c *Chain) Contains(id block.ID) (bool, error) {
+	if id.Sequence == 0 || id.Sequence > c.head.Sequence {
+		return false, nil
+	}
+	stored, err := c.GetID(id.Sequence)
+	return stored == id, err
+}
+
+// readExtent fails with a *DamageError if the bytes need repair.
+func (c *Chain) readExtent(damage Damage) ([]byte, error) {
+	data, err := c.log.Read(damage.Extent)
+	if errors.Is(err, raftlog.ErrChecksum) {
+		return nil, &DamageError{damage}
+	}
+	return data, err
+}
+
+func (c *Chain) readSlotItem(slot *blockSlot) (Item, error) {
+	data, err := c.readExtent(Damage{Extent: slot.item})
+	if err != nil {
+		return Item{}, err
+	}
+	return DecodeItem(data)
+}
+
+// ReadItem returns the item that created a block, which the caller must not
+// modify, and the state of its content. It can fail with a *DamageError.
+func (c *Chain) ReadItem(sequence uint64) (Item, ContentState, error) {
+	slot, err := c.getSlot(sequence)
+	if err != nil {
+		return Item{}, 0, err
+	}
+	item, err := c.readSlotItem(&slot)
+	return item, slot.state, err
+}
+
+// ReadContent returns a copy of a block's record, with the terms and the payload
+// if includesContent is set. It can fail with a *DamageError.
+func (c *Chain) ReadContent(sequence uint64, includesContent bool) (Content, error) {
+	slot, err := c.getSlot(sequence)
+	if err != nil {
+		return Content{}, err
+	}
+	return c.readSlotContent(sequence, &slot, includesContent)
+}
+
+func (c *Chain) readSlotContent(sequence uint64, slot *blockSlot, includesContent bool) (Content, error) {
+	content := Content{ID: block.ID{Creator: c.head.Creator, Sequence: sequence, Hash: slot.hash}, State: slot.state}
+	if !slot.state.HasMetadata() {
+		return content, nil
+	}
+	item, err := c.readSlotItem(slot)
+	if err != nil {
+		return Content{}, err
+	}
+	var data []byte
+	if includesContent && slot.state == ContentAvailable {
+		if data, err = c.readExtent(Damage{slot.getContentExtent(&item), sequence}); err != nil {
+			return Content{}, err
+		}
+	}
+	if slot.state == ContentErased {
+		if content.ErasureSequence, err = c.FindKey(getErasureKey(sequence)); err != nil {
+			return Content{}, err
+		}
+	}
+	item.Metadata.Content = bytes.Clone(item.Metadata.Content)
+	content.Record, content.Digests = item.GetRecord(bytes.Clone(data)), item.GetDigests(content.ID.Creator)
+	content.Metadata, err = block.DecodeMetadata(item.Metadata.Content)
+	return content, err
+}
+
+// RecordFilter selects own blocks. Zero fields select everything.
+type RecordFilter struct {
+	// FirstSequence and LastSequence are inclusive bounds.
+	FirstSequence, LastSequence uint64
+	// Kind, RecordedFrom (inclusive) and RecordedBefore (exclusive) match only
+	// available and erased records.
+	Kind                         string
+	RecordedFrom, RecordedBefore time.Time
+	// Limit bounds the blocks of one page. The default is 1,000.
+	Limit int
+	// IncludesContent also reads terms and payloads.
+	IncludesContent bool
+}
+
+// RecordPage is one page of a listing.
+type RecordPage struct {
+	// Records are in sequence order. A page also ends at a limit on bytes or on
+	// work, so it can be short or empty although HasMore is set.
+	Records []Content
+	// NextSequence is the FirstSequence of the next page.
+	NextSequence uint64
+	HasMore      bool
+}
+
+const (
+	defaultPageRecords = 1000
+	// maxPageBytes and maxPageSlots keep one page from delaying appends.
+	maxPageBytes = 2 << 20
+	maxPageSlots = 2048
+)
+
+func (f *RecordFilter) selectsMetadata() bool {
+	return f.Kind != "" || !f.RecordedFrom.IsZero() || !f.RecordedBefore.IsZero()
+}
+
+func (f *RecordFilter) matchesMetadata(metadata *block.Metadata) bool {
+	return (f.Kind == "" || f.Kind == metadata.Kind) && !metadata.RecordedAt.Before(f.RecordedFrom) &&
+		(f.RecordedBefore.IsZero() || metadata.RecordedAt.Before(f.RecordedBefore))
+}
+
+func (f *RecordFilter) mayMatchSummary(candidate *summary) bool {
+	return (f.Kind == "" || candidate.mayContainKind(getKindChecksum(f.Kind))) && candidate.lastSeconds >= getSeconds(f.RecordedFrom) &&
+		(f.RecordedBefore.IsZero() || candidate.firstSeconds <= getSeconds(f.RecordedBefore))
+}
+
+func (f *RecordFilter) mayMatchSlot(slot *blockSlot) bool {
+	single := emptySummary
+	single.add(slot)
+	return slot.state.HasMetadata() && f.mayMatchSummary(&single)
+}
+
+// ListRecords returns one page of the blocks that filter selects. It can fail with a *DamageError.
+func (c *Chain) ListRecords(filter RecordFilter) (RecordPage, error) {
+	sequence, last := max(filter.FirstSequence, 1), c.head.Sequence
+	if filter.LastSequence != 0 {
+		last = min(last, filter.LastSequence)
+	}
+	if filter.Limit <= 0 {
+		filter.Limit = defaultPageRecords
+	}
+	var page RecordPage
+	matchingSummary, pageBytes := uint64(math.MaxUint64), 0
+	for slotCount := 0; sequence <= last && len(page.Records) < filter.Limit && pageBytes < maxPageBytes && slotCount < maxPageSlots; slotCount++ {
+		if index := getSummaryIndex(sequence); filter.selectsMetadata() && index != matchingSummary && index <= c.head.Sequence/summaryBlocks {
+			data, err := c.summaries.Get(index)
+			if err != nil {
+				return RecordPage{}, err
+			}
+			if !filter.mayMatchSummary(new(decodeSummary(data))) {
+				sequence = index*summaryBlocks + 1
+				continue
+			}
+			matchingSummary = index
+		}
+		content, isSelected, err := c.selectRecord(sequence, &filter)
+		if err != nil {
+			return RecordPage{}, err
+		}
+		if sequence++; isSelected {
+			page.Records = append(page.Records, content)
+			pageBytes += len(content.Record.Terms.Content) + len(content.Record.Payload.Content)
+		}
+	}
+	page.NextSequence, page.HasMore = sequence, sequence <= last
+	return page, nil
+}
+
+func (c *Chain) selectRecord(sequence uint64, filter *RecordFilter) (_ Content, isSelected bool, _ error) {
+	slot, err := c.getSlot(sequence)
+	if err != nil || filter.selectsMetadata() && !filter.mayMatchSlot(&slot) {
+		return Content{}, false, err
+	}
+	content, err := c.readSlotContent(sequence, &slot, filter.IncludesContent)
+	return content, !filter.selectsMetadata() || filter.matchesMetadata(&content.Metadata), err
+}

@@ -1,0 +1,111 @@
+package ownchain
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/raftlog"
+	"github.com/salvora/blocklace/internal/own/slotfile"
+)
+
+// ContentState tells whether an own block's record can be read.
+type ContentState uint8
+
+// The values of ContentState.
+const (
+	// ContentAvailable means that the whole record is readable.
+	ContentAvailable ContentState = iota + 1
+	// ContentErased means that only the metadata, its salt and the digests remain.
+	ContentErased
+	// ContentLost means that the block was adopted from peers without its record.
+	ContentLost
+	// ContentEmpty means that the block never had a record.
+	ContentEmpty
+)
+
+// HasMetadata reports whether the block is an ItemRecord.
+func (s ContentState) HasMetadata() bool { return s == ContentAvailable || s == ContentErased }
+
+// A block's slot, indexed by sequence, has these little-endian fields:
+//
+//	hash 32, item offset 6, item length 2, item checksum 4, content distance
+//	from the item 4, content length 3, state 1, recorded_at in seconds 4,
+//	kind checksum 4, slot checksum 4
+const blockSlotBytes = 64
+
+type blockSlot struct {
+	hash            block.Hash
+	item            raftlog.Extent
+	contentOffset   int64
+	contentBytes    uint32
+	state           ContentState
+	recordedSeconds uint32
+	kindChecksum    uint32
+}
+
+func (s *blockSlot) encode() []byte {
+	order := binary.LittleEndian
+	data := append(make([]byte, 0, blockSlotBytes), s.hash[:]...)
+	data = order.AppendUint32(order.AppendUint64(data, uint64(s.item.Offset)|uint64(s.item.Length)<<48), s.item.Checksum)
+	data = order.AppendUint32(order.AppendUint32(data, uint32(s.contentOffset-s.item.Offset)), s.contentBytes|uint32(s.state)<<24)
+	return order.AppendUint32(order.AppendUint32(data, s.recordedSeconds), s.kindChecksum)[:blockSlotBytes]
+}
+
+func decodeBlockSlot(data []byte) blockSlot {
+	order := binary.LittleEndian
+	item := raftlog.Extent{Offset: int64(order.Uint64(data[32:]) & (1<<48 - 1)), Length: uint32(order.Uint16(data[38:])), Checksum: order.Uint32(data[40:])}
+	return blockSlot{
+		hash: block.Hash(data), item: item,
+		contentOffset: item.Offset + int64(order.Uint32(data[44:])), contentBytes: order.Uint32(data[48:]) & (1<<24 - 1),
+		state: ContentState(data[51]), recordedSeconds: order.Uint32(data[52:]), kindChecksum: order.Uint32(data[56:]),
+	}
+}
+
+func (s *blockSlot) getContentExtent(item *Item) raftlog.Extent {
+	return raftlog.Extent{Offset: s.contentOffset, Length: s.contentBytes, Checksum: item.ContentChecksum}
+}
+
+func getSeconds(moment time.Time) uint32 { return uint32(min(max(moment.Unix(), 0), math.MaxUint32)) }
+
+func getKindChecksum(kind string) uint32 { return slotfile.Checksum([]byte(kind)) }
+
+const (
+	// summaryBlocks consecutive blocks share one summary.
+	summaryBlocks    = 1024
+	summarySlotBytes = 64
+)
+
+// summary lets a listing skip blocks: it has the bounds of their times and a
+// Bloom filter of their kinds.
+type summary struct {
+	firstSeconds, lastSeconds uint32
+	kinds                     [32]byte
+}
+
+var emptySummary = summary{firstSeconds: math.MaxUint32}
+
+func getSummaryIndex(sequence uint64) uint64 { return (sequence-1)/summaryBlocks + 1 }
+
+func (s *summary) add(slot *blockSlot) {
+	s.firstSeconds, s.lastSeconds = min(s.firstSeconds, slot.recordedSeconds), max(s.lastSeconds, slot.recordedSeconds)
+	for _, bit := range [...]byte{byte(slot.kindChecksum), byte(slot.kindChecksum >> 8)} {
+		s.kinds[bit/8] |= 1 << (bit % 8)
+	}
+}
+
+func (s *summary) mayContainKind(kindChecksum uint32) bool {
+	extended := *s
+	extended.add(&blockSlot{kindChecksum: kindChecksum})
+	return extended.kinds == s.kinds
+}
+
+func (s *summary) encode() []byte {
+	data := binary.LittleEndian.AppendUint32(make([]byte, 0, summarySlotBytes), s.firstSeconds)
+	return append(binary.LittleEndian.AppendUint32(data, s.lastSeconds), s.kinds[:]...)[:summarySlotBytes]
+}
+
+func decodeSummary(data []byte) summary {
+	return summary{binary.LittleEndian.Uint32(data), binary.LittleEndian.Uint32(data[4:]), [32]byte(data[8:])}
+}

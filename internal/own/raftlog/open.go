@@ -1,0 +1,168 @@
+package raftlog
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/salvora/blocklace/internal/own/slotfile"
+)
+
+const (
+	scanBufferBytes = 256 << 10
+	// maxScannedLocations bounds the memory of a scan that rebuilds the entry index.
+	maxScannedLocations = 1 << 16
+)
+
+// Open opens or creates the log in an existing directory, which the caller
+// syncs. It trusts the entry index up to checkpointIndex, or fails with
+// slotfile.ErrCorrupt, and reads only the entries after it. The log ends before
+// the first of those that is torn or corrupt, and the rest is overwritten.
+func Open(fs vfs.FS, directory string, identity Identity, checkpointIndex uint64) (_ *Log, err error) {
+	log := &Log{identity: identity}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, log.Close())
+		}
+	}()
+	if log.stateFile, err = slotfile.Open(fs, fs.PathJoin(directory, stateFileName), stateSlotBytes); err != nil {
+		return nil, err
+	}
+	if log.state, err = readState(log.stateFile, identity); err != nil {
+		return nil, err
+	}
+	if log.index, err = slotfile.OpenTable(fs, fs.PathJoin(directory, indexFileName), locationSlotBytes); err != nil {
+		return nil, err
+	}
+	if log.file, err = fs.OpenReadWrite(fs.PathJoin(directory, logFileName), vfs.WriteCategoryUnspecified); err != nil {
+		return nil, err
+	}
+	if log.fileBytes, err = getFileBytes(log.file); err != nil {
+		return nil, err
+	}
+	if err := log.seekCheckpoint(checkpointIndex); err != nil {
+		return nil, err
+	}
+	return log, log.recoverTail(checkpointIndex)
+}
+
+func getFileBytes(file vfs.File) (int64, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return 0, fmt.Errorf("stat the log: %w", err)
+	}
+	return info.Size(), nil
+}
+
+func (l *Log) seekCheckpoint(index uint64) error {
+	if index == 0 {
+		return nil
+	}
+	if err := l.index.CheckStamp(index, math.MaxUint64); err != nil {
+		return err
+	}
+	l.last.Index = index
+	stored, err := l.locate(index)
+	if err != nil {
+		return err
+	}
+	if _, err = l.Read(stored.prefix); errors.Is(err, ErrChecksum) || stored.getEnd() > l.fileBytes {
+		return fmt.Errorf("%w: the log does not hold entry %d of the checkpoint", slotfile.ErrCorrupt, index)
+	}
+	l.last.Term, l.endOffset = stored.term, stored.getEnd()
+	return err
+}
+
+func (l *Log) recoverTail(checkpointIndex uint64) error {
+	rewriteOffset := max(l.endOffset, l.state.protectedOffset)
+	scanner := newScanner(l.file, l.last.Index, l.endOffset, l.fileBytes, l.state.protectedOffset)
+	for scanner.scanFrame() {
+		l.last, l.endOffset = Position{scanner.location.term, scanner.index}, scanner.offset
+		l.index.Put(l.last.Index, scanner.location.encode())
+		if l.index.ChangedCount() >= maxScannedLocations {
+			if err := l.index.BeginFlush(checkpointIndex)(); err != nil {
+				return err
+			}
+			l.index.EndFlush()
+		}
+	}
+	if scanner.err != nil {
+		return scanner.err
+	}
+	// After a failed fsync, Linux keeps the pages readable and never writes
+	// them. Writing the tail again is the only way to know that it is durable.
+	for offset := rewriteOffset; offset < l.endOffset; offset += maxGrowthBytes {
+		data, err := l.ReadStored(offset, uint32(min(l.endOffset-offset, maxGrowthBytes)))
+		if err != nil {
+			return err
+		}
+		if _, err := l.file.WriteAt(data, offset); err != nil {
+			return fmt.Errorf("rewrite offset %d of the log: %w", offset, err)
+		}
+	}
+	if err := writeAndSync(l.file, overwrite{offset: l.endOffset, length: l.fileBytes - l.endOffset}); err != nil {
+		return err
+	}
+	l.durable, l.durableOffset = l.last, l.endOffset
+	l.state.protectedOffset, l.isStateChanged = min(l.state.protectedOffset, l.endOffset), true
+	return nil
+}
+
+// scanner reads consecutive frames without the entry index.
+type scanner struct {
+	reader          *bufio.Reader
+	fileBytes       int64
+	protectedOffset int64
+	// index, frame and location describe the last intact frame, which ends at offset.
+	index    uint64
+	frame    []byte
+	location location
+	offset   int64
+	err      error
+}
+
+func newScanner(file vfs.File, index uint64, offset, fileBytes, protectedOffset int64) *scanner {
+	section := io.NewSectionReader(file, offset, fileBytes-offset)
+	return &scanner{
+		reader:    bufio.NewReaderSize(section, int(min(fileBytes-offset+headerBytes, scanBufferBytes))),
+		fileBytes: fileBytes, protectedOffset: protectedOffset, index: index, offset: offset,
+	}
+}
+
+// scanFrame reads the next frame and reports whether it is intact.
+func (s *scanner) scanFrame() bool {
+	if s.fileBytes-s.offset < headerBytes+trailerBytes {
+		return false
+	}
+	header, err := s.reader.Peek(headerBytes)
+	if err != nil {
+		s.err = fmt.Errorf("read offset %d of the log: %w", s.offset, err)
+		return false
+	}
+	dataBytes := int64(binary.LittleEndian.Uint32(header[20:]))
+	frameBytes := headerBytes + dataBytes + trailerBytes
+	if binary.LittleEndian.Uint64(header[4:]) != s.index+1 || dataBytes > MaxDataBytes || s.offset+frameBytes > s.fileBytes {
+		return false
+	}
+	s.frame = slices.Grow(s.frame[:0], int(frameBytes))[:frameBytes]
+	if _, err := io.ReadFull(s.reader, s.frame); err != nil {
+		s.err = fmt.Errorf("read offset %d of the log: %w", s.offset, err)
+		return false
+	}
+	_, content, err := SplitData(getFrameData(s.frame))
+	prefixBytes := len(s.frame) - trailerBytes - len(content)
+	if err != nil || binary.LittleEndian.Uint32(s.frame) != slotfile.Checksum(s.frame[4:prefixBytes]) {
+		return false
+	}
+	if s.offset >= s.protectedOffset && !hasIntactContent(s.frame, prefixBytes) {
+		return false
+	}
+	s.index, s.location, s.offset = s.index+1, locateFrame(s.frame, prefixBytes, s.offset), s.offset+frameBytes
+	return true
+}

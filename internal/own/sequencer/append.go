@@ -1,0 +1,260 @@
+package sequencer
+
+import (
+	"bytes"
+	"crypto"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/ownchain"
+)
+
+// maxUnpublishedBlocks refuses appends while publication cannot keep up.
+const maxUnpublishedBlocks = 1 << 18
+
+// appendBatch is one call of Append. A record is undecided until its result has an ID or an error.
+type appendBatch struct {
+	operation *operation
+	records   []appendRecord
+	results   []AppendResult
+	// signers has the signer of each result that gets a receipt.
+	signers []crypto.Signer
+	done    func([]AppendResult)
+}
+
+type appendRecord struct {
+	item     ownchain.Item
+	metadata block.Metadata
+	content  []byte
+	// duplicateOf is the block that has used the idempotency key.
+	duplicateOf uint64
+}
+
+func (b *appendBatch) isUndecided(i int) bool {
+	return b.results[i].Err == nil && b.results[i].ID.Sequence == 0
+}
+
+// Append appends one block per request, in order, and reports each result once
+// the block and its record are durable on two nodes. A request that fails does
+// not affect the others. Append does not retain the requests' memory.
+func (s *Sequencer) Append(requests []AppendRequest, done func([]AppendResult)) {
+	requestCount := len(requests)
+	failAll := func(err error) { done(slices.Repeat([]AppendResult{{Err: err}}, requestCount)) }
+	size := 0
+	for i := range requests {
+		size += len(requests[i].Terms) + len(requests[i].Payload)
+	}
+	if len(requests) > MaxBatchRecords || size > MaxBatchBytes {
+		failAll(fmt.Errorf("%w: the batch has %d records of %d bytes; the limits are %d and %d", ErrInvalid, len(requests), size, MaxBatchRecords, MaxBatchBytes))
+		return
+	}
+	for i := range requests {
+		size += requestOverheadBytes + 64*(len(requests[i].References)+len(requests[i].Tags))
+	}
+	request := s.admitOperation(min(size, 2*MaxBatchBytes), failAll)
+	if request == nil {
+		return
+	}
+	batch := &appendBatch{operation: request, records: make([]appendRecord, len(requests)), results: make([]AppendResult, len(requests)), done: done}
+	now := s.options.Loop.Now()
+	for i := range requests {
+		batch.records[i], batch.results[i].Err = s.prepareRecord(&requests[i], now)
+	}
+	s.postOperation(request, func() { s.startAppend(batch) })
+}
+
+// prepareRecord salts and hashes a record on the caller's goroutine.
+func (s *Sequencer) prepareRecord(request *AppendRequest, now time.Time) (appendRecord, error) {
+	metadata := block.Metadata{Kind: request.Kind, RecordedAt: now, EffectiveAt: request.EffectiveAt}
+	if err := validateRequest(request, &metadata); err != nil {
+		return appendRecord{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	record, err := block.NewRecord(s.options.Random, metadata, request.Terms, request.Payload)
+	if err != nil {
+		return appendRecord{}, err
+	}
+	item, content := ownchain.NewRecordItem(s.options.Self.Member, record)
+	item.Key, item.Header.Tags = ownchain.HashKey(request.IdempotencyKey), slices.Clone(request.Tags)
+	for _, id := range request.References {
+		if pointer := (block.Pointer{ID: id, Kind: block.PointerReference}); !slices.Contains(item.Header.Pointers, pointer) {
+			item.Header.Pointers = append(item.Header.Pointers, pointer)
+		}
+	}
+	return appendRecord{item: item, metadata: metadata, content: content}, nil
+}
+
+func validateRequest(request *AppendRequest, metadata *block.Metadata) error {
+	for _, limit := range []struct {
+		name           string
+		value, maximum int
+	}{
+		{"bytes of terms and payload", len(request.Terms) + len(request.Payload), MaxRecordBytes},
+		{"references", len(request.References), block.MaxPointers},
+		{"tags", len(request.Tags), block.MaxTags},
+		{"bytes of idempotency key", len(request.IdempotencyKey), MaxIdempotencyKeyBytes},
+	} {
+		if limit.value > limit.maximum {
+			return fmt.Errorf("%d %s exceed the limit of %d", limit.value, limit.name, limit.maximum)
+		}
+	}
+	for _, id := range request.References {
+		if id.Sequence < 1 || id.Sequence > block.MaxSequence {
+			return fmt.Errorf("reference %s has no valid sequence", id)
+		}
+	}
+	return metadata.Validate()
+}
+
+func (s *Sequencer) startAppend(batch *appendBatch) {
+	if s.chain.Head().Sequence > s.getStoreSequence()+maxUnpublishedBlocks {
+		s.refuseOperation(batch.operation, fmt.Sprintf("more than %d own blocks are not yet published", maxUnpublishedBlocks))
+		return
+	}
+	if _, err := s.getSigner(s.chain.Head().Sequence + 1); err == nil {
+		s.checkRecords(batch)
+		return
+	}
+	// This node may not have applied the rotation that retired the key.
+	s.awaitBarrier(batch.operation, func() {
+		if _, err := s.getSigner(s.chain.Head().Sequence + 1); err != nil {
+			batch.operation.fail(err)
+		} else {
+			s.checkRecords(batch)
+		}
+	})
+}
+
+func (s *Sequencer) checkRecords(batch *appendBatch) {
+	var references []block.ID
+	for i := range batch.records {
+		// A retry that is recognized here leaves no copy of its content in the log.
+		record := &batch.records[i]
+		if record.duplicateOf = must(s.chain.FindKey(record.item.Key)); record.duplicateOf == 0 {
+			for _, pointer := range record.item.Header.Pointers {
+				references = append(references, pointer.ID)
+			}
+		}
+	}
+	s.checkReferences(batch.operation, references, func(errs map[block.ID]error) { s.proposeRecords(batch, errs) })
+}
+
+// checkReferences calls done with the error of each ID that no block may point to.
+func (s *Sequencer) checkReferences(request *operation, ids []block.ID, done func(map[block.ID]error)) {
+	if len(ids) == 0 {
+		done(nil)
+		return
+	}
+	slices.SortFunc(ids, block.ID.Compare)
+	var own, foreign []block.ID
+	for _, id := range slices.Compact(ids) {
+		if id.Creator == s.options.Self.Member {
+			own = append(own, id)
+		} else {
+			foreign = append(foreign, id)
+		}
+	}
+	s.awaitOwnBlocks(request, own, func() {
+		errs := map[block.ID]error{}
+		for _, id := range own {
+			if !must(s.chain.Contains(id)) {
+				errs[id] = fmt.Errorf("%w: %s", ErrUnknownReference, id)
+			}
+		}
+		if len(foreign) > 0 {
+			s.pointers.headsQueryEndTick = s.tickCount + headsQueryTicks
+		}
+		s.confirmPointers(messagePointerQuery, foreign, func(foreignErrs []error) {
+			for i, id := range foreign {
+				errs[id] = foreignErrs[i]
+			}
+			done(errs)
+		})
+	})
+}
+
+func (s *Sequencer) proposeRecords(batch *appendBatch, referenceErrs map[block.ID]error) {
+	var proposal ownchain.Proposal
+	var proposed []int
+	for i := range batch.records {
+		record := &batch.records[i]
+		if record.duplicateOf != 0 {
+			continue
+		}
+		for _, pointer := range record.item.Header.Pointers {
+			if batch.isUndecided(i) {
+				batch.results[i].Err = referenceErrs[pointer.ID]
+			}
+		}
+		if batch.isUndecided(i) {
+			proposed = append(proposed, i)
+			proposal.Items, proposal.Contents = append(proposal.Items, record.item.Encode()), append(proposal.Contents, record.content)
+		}
+	}
+	if len(proposed) == 0 {
+		// The comparison must reflect every acknowledged erasure, as it does after a proposal.
+		s.awaitBarrier(batch.operation, func() { s.resolveDuplicates(batch) })
+		return
+	}
+	s.propose(batch.operation, proposal, func(outcomes []ownchain.Outcome) {
+		for position, i := range proposed {
+			outcome := &outcomes[position]
+			batch.results[i].ID, batch.records[i].duplicateOf = outcome.ID, outcome.DuplicateOf
+			if outcome.Err != nil {
+				batch.results[i].Err = fmt.Errorf("%w: %w", ErrInvalid, outcome.Err)
+			}
+		}
+		s.resolveDuplicates(batch)
+	})
+}
+
+// resolveDuplicates compares each retry with the original, and then signs the receipts.
+func (s *Sequencer) resolveDuplicates(batch *appendBatch) {
+	for i := range batch.records {
+		record := &batch.records[i]
+		if batch.results[i].Err != nil && batch.results[i].ID.Sequence == 0 {
+			// The references of a retry were checked if this node had not yet applied the original.
+			if record.duplicateOf = must(s.chain.FindKey(record.item.Key)); record.duplicateOf != 0 {
+				batch.results[i].Err = nil
+			}
+		}
+		if !batch.isUndecided(i) {
+			continue
+		}
+		original, err := s.chain.ReadContent(record.duplicateOf, true)
+		var item ownchain.Item
+		if err == nil {
+			item, _, err = s.chain.ReadItem(record.duplicateOf)
+		}
+		if s.isDamaged(err, &repairWaiter{batch.operation, func() { s.resolveDuplicates(batch) }}) {
+			return
+		}
+		result := &batch.results[i]
+		switch result.ID = original.ID; {
+		case !record.mayBeRetryOf(&original, &item):
+			result.Err = fmt.Errorf("%w: it created block %s", ErrKeyConflict, original.ID)
+		case original.State == ContentErased:
+			result.Err = fmt.Errorf("%w: it created block %s; this request's content is neither compared nor stored", ErrKeyErased, original.ID)
+		default:
+			result.IsDuplicate = true
+		}
+	}
+	s.signReceipts(batch)
+}
+
+// mayBeRetryOf compares what remains of the original. Nothing that could identify
+// erased terms or an erased payload is kept, so only their sizes are compared.
+func (r *appendRecord) mayBeRetryOf(original *Content, item *ownchain.Item) bool {
+	// A record that was erased before it was loaded has no sizes.
+	if item.ContentBytes != 0 && (item.ContentBytes != r.item.ContentBytes || item.TermsBytes != r.item.TermsBytes) {
+		return false
+	}
+	header := &item.Header
+	references := slices.DeleteFunc(header.Pointers, func(pointer block.Pointer) bool { return pointer.Kind != block.PointerReference })
+	retried := r.item.GetRecord(r.content)
+	return r.metadata.Kind == original.Metadata.Kind && r.metadata.EffectiveAt.UnixMicro() == original.Metadata.EffectiveAt.UnixMicro() &&
+		slices.Equal(r.item.Header.Pointers, references) && slices.Equal(r.item.Header.Tags, header.Tags) &&
+		(original.State == ContentErased ||
+			bytes.Equal(retried.Terms.Content, original.Record.Terms.Content) && bytes.Equal(retried.Payload.Content, original.Record.Payload.Content))
+}

@@ -1,0 +1,102 @@
+package sequencer_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/internal/own/sequencer"
+)
+
+// appendSteadily appends at member every 5 ms, and returns how many fsyncs each node made meanwhile.
+func (c *cluster) appendSteadily(member *node, count int) (syncCounts map[*node]uint64) {
+	syncCounts = map[*node]uint64{}
+	for _, each := range c.nodes {
+		syncCounts[each] = each.Status().Counters.SyncCount
+	}
+	for range count {
+		c.checkError(member.tryAppend(c.newRequest()).Err, nil)
+		c.clock.RunFor(5 * time.Millisecond)
+	}
+	for _, each := range c.nodes {
+		syncCounts[each] = each.Status().Counters.SyncCount - syncCounts[each]
+	}
+	return syncCounts
+}
+
+func TestBusyFollowerGetsEntriesInBatches(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, fast, slow := c.getRoles()
+	if counts := c.appendSteadily(leader, 100); counts[slow] < 90 {
+		t.Errorf("an idle follower made %d fsyncs for 100 appends, expected one each", counts[slow])
+	}
+	slow.processingDelay = 10 * time.Millisecond
+	c.clock.RunFor(time.Second)
+	if counts := c.appendSteadily(leader, 100); counts[fast] < 90 || counts[slow] > 50 {
+		t.Errorf("the followers made %d and %d fsyncs for 100 appends, expected one each and at most half", counts[fast], counts[slow])
+	}
+	// The batched follower completes the quorum when the other stops, and then gets each entry at once.
+	fast.setPaused(true)
+	c.appendSteadily(leader, 50)
+	c.clock.RunFor(time.Second)
+	if counts := c.appendSteadily(leader, 100); counts[slow] < 90 {
+		t.Errorf("the only follower made %d fsyncs for 100 appends, expected one each", counts[slow])
+	}
+}
+
+func TestSlowLeaderYieldsToTheFastestSibling(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, first, second := c.getRoles()
+	leader.processingDelay, first.processingDelay, second.processingDelay = 6*time.Millisecond, 5*time.Millisecond, 4*time.Millisecond
+	c.clock.RunFor(10 * time.Second)
+	if c.findLeader() != leader {
+		t.Fatal("a leader that is 1.5 times as slow as a sibling has yielded")
+	}
+	leader.processingDelay = 20 * time.Millisecond
+	c.appendSteadily(leader, 500)
+	if c.findLeader() != second {
+		t.Error("the fastest node does not lead")
+	}
+}
+
+func TestLeadershipDoesNotCircleWhenLeadingMakesANodeSlow(t *testing.T) {
+	c := startCluster(t, 1)
+	c.clock.Repeat(100*time.Millisecond, func() {
+		for _, each := range c.nodes {
+			if each.processingDelay = time.Millisecond; each.Status().Role == sequencer.RoleLeader {
+				each.processingDelay = 50 * time.Millisecond
+			}
+		}
+	})
+	c.clock.RunFor(10 * time.Minute)
+	if count := c.nodes[0].Status().Counters.LeaderChanges; count < 3 || count > 25 {
+		t.Errorf("the leader changed %d times in 10 minutes, expected 3 to 25", count)
+	}
+}
+
+func TestRandomFaultsOnNodesOfChangingSpeed(t *testing.T) {
+	for seed := range *seedCount / 2 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runRandomFaults(t, seed, func(c *cluster) {
+				c.clock.Repeat(time.Second, func() {
+					c.nodes[c.random.IntN(3)].processingDelay = time.Millisecond << c.random.IntN(7)
+				})
+			})
+		})
+	}
+}
+
+func TestFollowerWithASlowDiskIsNotTheOneThatCompletesTheQuorum(t *testing.T) {
+	for slowIndex := range 2 {
+		c := startCluster(t, 1)
+		leader, first, second := c.getRoles()
+		slow, fast := []*node{first, second}[slowIndex], []*node{second, first}[slowIndex]
+		// The other follower has the longer processing delay.
+		slow.loop.MaxJobDelay, fast.processingDelay, leader.processingDelay = 20*time.Millisecond, 3*time.Millisecond, 3*time.Millisecond
+		c.appendSteadily(leader, 200)
+		if counts := c.appendSteadily(leader, 100); counts[fast] < 90 || counts[slow] > 50 {
+			t.Errorf("the fast and the slow disk made %d and %d fsyncs for 100 appends, expected one each and at most half", counts[fast], counts[slow])
+		}
+	}
+}

@@ -1,0 +1,294 @@
+package sequencer_test
+
+import (
+	"crypto"
+	"encoding/binary"
+	"io"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/internal/own/signer"
+	"github.com/salvora/blocklace/internal/test/simulator/scheduler"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
+	"github.com/salvora/blocklace/internal/test/simulator/simnet"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+	"github.com/salvora/blocklace/roster"
+)
+
+const ownDirectory = "own"
+
+// cluster is one organization in simulated time. It fails the test as soon as
+// any node signs two hashes for one sequence.
+type cluster struct {
+	*testing.T
+	clock      *scheduler.Scheduler
+	links      *simnet.Network
+	random     *rand.Rand
+	consortium *testnetwork.Network
+	member     *testnetwork.Member
+	nodes      [network.NodeCount]*node
+	// configure edits the options of each node that starts.
+	configure func(*sequencer.Options)
+
+	signedHashes map[uint64]block.Hash
+	// published is what the peers hold of the own chain.
+	published         []*block.HashedRange
+	arePeersReachable bool
+	hasNoPeers        bool
+	barredMember      block.MemberID
+	areOthersBarred   bool
+	// acknowledged has the payload of each acknowledged append, or nil after its erasure.
+	acknowledged map[block.ID][]byte
+	frameCount   int
+}
+
+// node is one machine. It is also the Graph of its sequencer.
+type node struct {
+	*sequencer.Sequencer
+	cluster *cluster
+	peer    network.Peer
+	disk    *simdisk.Disk
+	keyring *signer.Keyring
+	loop    *scheduler.Loop
+	store   *blockstore.Store
+	// fetchedCount of cluster.published are in store.
+	fetchedCount    int
+	isRunning       bool
+	isGateClosed    bool
+	tips            []block.ID
+	failures        []error
+	processingDelay time.Duration
+}
+
+func newCluster(t *testing.T, seed uint64, edits ...func(*roster.Genesis)) *cluster {
+	c := &cluster{
+		T: t, clock: scheduler.New(seed), consortium: testnetwork.New(1, 3, edits...), configure: func(*sequencer.Options) {},
+		signedHashes: map[uint64]block.Hash{}, acknowledged: map[block.ID][]byte{}, arePeersReachable: true,
+	}
+	c.random, c.member = c.clock.NewRandom(), c.consortium.Members[0]
+	c.links = simnet.New(c.clock, simnet.Options{Tap: func(_, _ network.Peer, _ []byte) { c.frameCount++ }})
+	for index := range c.nodes {
+		c.nodes[index] = &node{
+			cluster: c, peer: network.Peer{Member: c.member.ID, NodeIndex: index}, disk: simdisk.New(c.random.Uint64()),
+			keyring: signer.New(c.watchKey(c.member.SigningKey, c.member.Credential)),
+		}
+		for _, earlier := range c.nodes[:index] {
+			c.links.Connect(earlier.peer, c.nodes[index].peer, false)
+		}
+	}
+	c.clock.Repeat(20*time.Millisecond, func() {
+		for _, member := range c.nodes {
+			member.fetchPublished()
+		}
+	})
+	return c
+}
+
+func startCluster(t *testing.T, seed uint64, edits ...func(*roster.Genesis)) *cluster {
+	c := newCluster(t, seed, edits...)
+	c.startAll()
+	c.waitUntilReady()
+	return c
+}
+
+type watchedSigner struct {
+	crypto.Signer
+	cluster *cluster
+}
+
+func (c *cluster) watchKey(key crypto.Signer, credential block.Credential) signer.Key {
+	return signer.Key{Signer: watchedSigner{key, c}, Credential: credential}
+}
+
+func (w watchedSigner) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	tail := message[len(message)-40:]
+	sequence, hash := binary.BigEndian.Uint64(tail), block.Hash(tail[8:])
+	if earlier, isSigned := w.cluster.signedHashes[sequence]; isSigned && earlier != hash {
+		w.cluster.Fatalf("sequence %d is signed with hashes %s and %s", sequence, earlier, hash)
+	}
+	w.cluster.signedHashes[sequence] = hash
+	return w.Signer.Sign(random, message, options)
+}
+
+func (n *node) start() {
+	c := n.cluster
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], c.random.Uint64())
+	// The graph starts empty, so that its recovery is the peers' alone.
+	n.store = testnetwork.Must(blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: c.consortium.ID}))
+	n.loop, n.fetchedCount = c.clock.NewLoop(), 0
+	options := sequencer.Options{
+		Loop: n.loop, FS: n.disk.FS(), Directory: ownDirectory, NetworkID: c.consortium.ID, Self: n.peer, Store: n.store,
+		Graph: n, Keyring: n.keyring, Random: rand.NewChaCha8(seed), Bootstrap: true, CheckpointBytes: 16 << 10, OnFailure: n.restartAfter,
+	}
+	c.configure(&options)
+	opened, err := sequencer.New(options)
+	if err != nil {
+		n.restartAfter(err)
+		return
+	}
+	n.Sequencer, n.isRunning = opened, true
+	c.links.Attach(n.peer, opened)
+}
+
+// restartAfter does what a real node does after a storage error.
+func (n *node) restartAfter(err error) {
+	n.failures = append(n.failures, err)
+	n.kill()
+	failedLoop := n.loop
+	n.cluster.clock.Schedule(500*time.Millisecond, func() {
+		if n.loop == failedLoop {
+			n.start()
+		}
+	})
+}
+
+func (n *node) stop(stopLinks func(network.Peer), stopDisk func()) {
+	n.loop.Kill()
+	stopDisk()
+	if n.isRunning {
+		n.isRunning = false
+		stopLinks(n.peer)
+		n.Close()
+	}
+}
+
+func (n *node) kill()     { n.stop(n.cluster.links.Kill, n.disk.Kill) }
+func (n *node) powerOff() { n.stop(n.cluster.links.PowerOff, n.disk.PowerLoss) }
+
+func (n *node) setPaused(isPaused bool) {
+	n.loop.SetPaused(isPaused)
+	n.cluster.links.SetPaused(n.peer, isPaused)
+}
+
+func (n *node) storeRange(signed *block.HashedRange) {
+	head := n.store.Committed().Head(signed.Creator)
+	if signed.Last() <= head.Sequence {
+		return
+	}
+	group := []*block.HashedRange{signed.TrimBefore(head.Sequence + 1)}
+	for _, err := range []error{n.store.Append(group, n.cluster.clock.Now()), n.store.Flush(), n.store.Sync()} {
+		if err != nil {
+			n.cluster.Fatalf("store blocks %d to %d: %v", signed.First, signed.Last(), err)
+		}
+	}
+}
+
+func (n *node) fetchPublished() {
+	for n.isRunning && !n.isGateClosed && n.cluster.arePeersReachable && n.fetchedCount < len(n.cluster.published) {
+		n.storeRange(n.cluster.published[n.fetchedCount])
+		n.fetchedCount++
+	}
+}
+
+func (n *node) Roster() *roster.Roster { return n.cluster.consortium.Roster }
+func (n *node) IsBarred(member block.MemberID) bool {
+	return member == n.cluster.barredMember || n.cluster.areOthersBarred && member != n.peer.Member
+}
+
+func (n *node) IsRecovered() bool                 { return true }
+func (n *node) IsCatchingUp() bool                { return false }
+func (n *node) GetProcessingDelay() time.Duration { return n.processingDelay }
+
+func (n *node) OwnChainReport() (agreeingCount, peerCount int) {
+	if n.cluster.hasNoPeers {
+		return 0, 0
+	}
+	if n.cluster.arePeersReachable && n.fetchedCount == len(n.cluster.published) {
+		return 2, 2
+	}
+	return 0, 2
+}
+
+func (n *node) SelectTips(limit int, _ bool) []block.ID {
+	tips := n.tips[:min(limit, len(n.tips))]
+	n.tips = n.tips[len(tips):]
+	return tips
+}
+
+func (n *node) Publish(signed block.Range) {
+	c := n.cluster
+	hashed, err := block.HashRange(signed)
+	if err == nil {
+		err = n.Roster().CheckRange(&signed)
+	}
+	if err != nil {
+		c.Fatalf("published range from %d is invalid: %v", signed.First, err)
+	}
+	if !n.isGateClosed && c.arePeersReachable && signed.First <= c.getPublishedSequence()+1 {
+		c.published = append(c.published, hashed)
+	}
+}
+
+func (c *cluster) getPublishedSequence() (sequence uint64) {
+	for _, signed := range c.published {
+		sequence = max(sequence, signed.Last())
+	}
+	return sequence
+}
+
+func (c *cluster) getPublishedHeader(sequence uint64) block.Header {
+	c.waitUntil("publication", func() bool { return c.getPublishedSequence() >= sequence })
+	for _, signed := range c.published {
+		if signed.First <= sequence && sequence <= signed.Last() {
+			return signed.ParseHeaders()[sequence-signed.First]
+		}
+	}
+	c.Fatalf("block %d is not published", sequence)
+	return block.Header{}
+}
+
+func (c *cluster) startAll() {
+	for _, member := range c.nodes {
+		if !member.isRunning {
+			member.start()
+		}
+	}
+}
+
+func (c *cluster) waitUntil(description string, condition func() bool) {
+	c.Helper()
+	if !c.clock.RunUntil(30*time.Second, condition) {
+		for _, member := range c.nodes {
+			c.Logf("node %d: running %t, %+v, failures %v", member.peer.NodeIndex, member.isRunning, member.Status(), member.failures)
+		}
+		c.Fatalf("timeout while waiting for %s", description)
+	}
+}
+
+func (n *node) isReady() bool {
+	status := n.Status()
+	return n.isRunning && status.WaitingFor == "" && status.LeaderIndex >= 0
+}
+
+func (c *cluster) waitUntilReady() {
+	c.Helper()
+	c.waitUntil("three ready nodes", func() bool {
+		return c.nodes[0].isReady() && c.nodes[1].isReady() && c.nodes[2].isReady() && c.findLeader() != nil
+	})
+}
+
+func (c *cluster) findLeader() (leader *node) {
+	for _, member := range c.nodes {
+		if status := member.Status(); member.isRunning && status.Role == sequencer.RoleLeader && (leader == nil || status.Term > leader.Status().Term) {
+			leader = member
+		}
+	}
+	return leader
+}
+
+// getRoles returns the leader and the two followers.
+func (c *cluster) getRoles() (leader, first, second *node) {
+	index := c.findLeader().peer.NodeIndex
+	return c.nodes[index], c.nodes[(index+1)%3], c.nodes[(index+2)%3]
+}
+
+// isolate cuts a node off from its siblings.
+func (c *cluster) isolate(member *node) {
+	c.links.Partition(func(from, to network.Peer) bool { return from == member.peer || to == member.peer })
+}

@@ -1,0 +1,147 @@
+package sequencer_test
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
+)
+
+var seedCount = flag.Uint64("seeds", 40, "number of seeds of TestRandomFaults")
+
+// client retries each append at random nodes until it is acknowledged, and erases some records.
+type client struct {
+	*cluster
+	pendingCount, appendCount int
+	erasedPayloads            [][]byte
+}
+
+func (c *client) retryAtAnyNode(attempt func(member *node, done func(error))) {
+	member := c.nodes[c.random.IntN(3)]
+	c.pendingCount++
+	attempt(member, func(err error) {
+		if err == nil {
+			c.pendingCount--
+			return
+		}
+		c.checkError(err, sequencer.ErrUnavailable)
+		c.clock.Schedule(200*time.Millisecond, func() {
+			c.pendingCount--
+			c.retryAtAnyNode(attempt)
+		})
+	})
+}
+
+func (c *client) startRequest() {
+	request := c.newRequest()
+	c.appendCount++
+	c.retryAtAnyNode(func(member *node, done func(error)) {
+		member.Append([]sequencer.AppendRequest{request}, func(results []sequencer.AppendResult) {
+			if id := results[0].ID; results[0].Err == nil {
+				if c.acknowledged[id] = request.Payload; c.random.IntN(4) == 0 {
+					c.acknowledged[id], c.erasedPayloads = nil, append(c.erasedPayloads, request.Payload)
+					c.retryAtAnyNode(func(member *node, done func(error)) { member.Erase([]block.ID{id}, done) })
+				}
+			}
+			done(results[0].Err)
+		})
+	})
+}
+
+// injectFault applies a random fault, and returns its undo function. It damages
+// a disk only while all three nodes are ready, which is the fault model.
+func (c *cluster) injectFault(snapshots []*simdisk.Snapshot) (undo func()) {
+	faulty := c.nodes[c.random.IntN(3)]
+	if leader := c.findLeader(); leader != nil && c.random.IntN(2) == 0 {
+		faulty = leader
+	}
+	switch fault := c.random.IntN(10); {
+	case fault == 0:
+		c.isolate(faulty)
+		return c.links.Heal
+	case fault == 1 && faulty.isRunning:
+		faulty.setPaused(true)
+		return func() { faulty.setPaused(false) }
+	case fault == 2:
+		faulty.loop.SetJobsHanging(true)
+		return func() { faulty.loop.SetJobsHanging(false) }
+	case fault == 3:
+		faulty.disk.SetNextSyncFailing(true)
+		return func() { faulty.disk.SetNextSyncFailing(false) }
+	case fault == 4:
+		faulty.disk.SetFull(true)
+		return func() { faulty.disk.SetFull(false) }
+	case fault == 5:
+		for _, index := range c.random.Perm(3)[:1+c.random.IntN(3)] {
+			c.nodes[index].powerOff()
+		}
+	default:
+		c.waitUntilReady()
+		faulty.kill()
+		switch fault {
+		case 6:
+			faulty.disk.Wipe()
+		case 7:
+			faulty.disk.Restore(snapshots[faulty.peer.NodeIndex])
+		case 8:
+			faulty.disk.FlipBits(8, nil)
+			// Corruption stays latent until the scrub has passed.
+			return func() { c.startAll(); c.clock.RunFor(8 * time.Second) }
+		}
+	}
+	return c.startAll
+}
+
+func runRandomFaults(t *testing.T, seed uint64, preparations ...func(*cluster)) *cluster {
+	c := &client{cluster: startCluster(t, seed)}
+	for _, prepare := range preparations {
+		prepare(c.cluster)
+	}
+	isLoaded := true
+	c.clock.Repeat(50*time.Millisecond, func() {
+		for range c.random.IntN(3) {
+			if isLoaded && c.pendingCount < 20 {
+				c.startRequest()
+			}
+		}
+	})
+	var snapshots []*simdisk.Snapshot
+	for round := range 9 {
+		c.clock.RunFor(c.clock.DrawDuration(0, time.Second))
+		if round%3 == 0 {
+			snapshots = []*simdisk.Snapshot{c.nodes[0].disk.TakeSnapshot(), c.nodes[1].disk.TakeSnapshot(), c.nodes[2].disk.TakeSnapshot()}
+		}
+		undo := c.injectFault(snapshots)
+		c.clock.RunFor(c.clock.DrawDuration(0, 2*time.Second))
+		undo()
+	}
+	isLoaded = false
+	c.waitUntil("all requests", func() bool { return c.pendingCount == 0 })
+	c.clock.RunFor(10 * time.Second)
+	c.checkAcknowledged()
+	c.checkAbsent(c.erasedPayloads...)
+	if records, err := c.nodes[0].listRecords(sequencer.RecordFilter{Kind: "test"}); err != nil || len(records) != c.appendCount {
+		t.Fatalf("the chain has %d records with error %v, expected %d", len(records), err, c.appendCount)
+	}
+	return c.cluster
+}
+
+func TestRandomFaults(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runRandomFaults(t, seed)
+		})
+	}
+}
+
+func TestSeedDeterminesTheRun(t *testing.T) {
+	first, second := runRandomFaults(t, 1), runRandomFaults(t, 1)
+	if first.nodes[0].Status() != second.nodes[0].Status() || first.clock.EventCount() != second.clock.EventCount() {
+		t.Fatalf("two runs of one seed end in %+v and %+v", first.nodes[0].Status(), second.nodes[0].Status())
+	}
+}

@@ -1,0 +1,77 @@
+package sequencer_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+)
+
+func TestReportedHeadConfirmsOnlyItsAncestors(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, first, second := c.getRoles()
+	chain := c.consortium.Members[1].NewChain()
+	shared, unshared := chain.Extend(3), chain.Extend(1)
+	for _, member := range []*node{leader, first, second} {
+		member.storeRange(shared)
+	}
+	leader.storeRange(unshared)
+	appendReference := func(id block.ID) error {
+		request := c.newRequest()
+		request.References = []block.ID{id}
+		return leader.tryAppend(request).Err
+	}
+	ancestor := shared.LastID()
+	ancestor.Sequence--
+	ancestor.Hash, _ = shared.HashAt(ancestor.Sequence)
+	c.checkError(appendReference(ancestor), nil)
+	c.clock.RunFor(time.Second)
+
+	c.checkError(appendReference(ancestor), nil)
+	ancestor.Hash[0] ^= 1
+	c.checkError(appendReference(ancestor), sequencer.ErrUnknownReference)
+	c.checkError(appendReference(unshared.LastID()), sequencer.ErrUnavailable)
+	c.barredMember = shared.Creator
+	c.checkError(appendReference(shared.LastID()), sequencer.ErrBarredReference)
+}
+
+func TestReferenceToReportedBlockNeedsNoRoundTrip(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, holder, _ := c.getRoles()
+	foreign := c.consortium.Members[1].NewChain().Extend(1)
+	leader.storeRange(foreign)
+	holder.storeRange(foreign)
+	appendReference := func() error {
+		request := c.newRequest()
+		request.References = []block.ID{foreign.LastID()}
+		return leader.tryAppend(request).Err
+	}
+	c.checkError(appendReference(), nil)
+	c.clock.RunFor(time.Second)
+
+	// Only the report can confirm the block now, and only until it expires.
+	holder.setPaused(true)
+	c.checkError(appendReference(), nil)
+	c.clock.RunFor(time.Second)
+	c.checkError(appendReference(), sequencer.ErrUnavailable)
+}
+
+func TestReferenceIsUnknownOnlyIfAllThreeNodesLackIt(t *testing.T) {
+	for name, cutOff := range map[string]func(*cluster, *node){
+		"paused": func(_ *cluster, holder *node) { holder.setPaused(true) },
+		"killed": func(_ *cluster, holder *node) { holder.kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1)
+			leader, holder, _ := c.getRoles()
+			foreign := c.consortium.Members[1].NewChain().Extend(1)
+			request := c.newRequest()
+			request.References = []block.ID{foreign.LastID()}
+			c.checkError(leader.tryAppend(request).Err, sequencer.ErrUnknownReference)
+			holder.storeRange(foreign)
+			cutOff(c, holder)
+			c.checkError(leader.tryAppend(request).Err, sequencer.ErrUnavailable)
+		})
+	}
+}

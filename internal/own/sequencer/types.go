@@ -1,0 +1,149 @@
+package sequencer
+
+import (
+	"errors"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/ownchain"
+)
+
+// Limits on one call.
+const (
+	// MaxBatchRecords limits the requests of one Append and the IDs of one Erase.
+	MaxBatchRecords = 4096
+	// MaxRecordBytes limits the terms and the payload of one record together.
+	MaxRecordBytes = ownchain.MaxRecordBytes
+	// MaxBatchBytes limits the terms and payloads of one Append together.
+	MaxBatchBytes = 16 << 20
+	// MaxIdempotencyKeyBytes limits AppendRequest.IdempotencyKey.
+	MaxIdempotencyKeyBytes = 512
+)
+
+// Errors that operations wrap.
+var (
+	// ErrUnavailable means that the node is recovering, has no leader, timed out
+	// or was closed. A write may still commit, so retry it with the same
+	// idempotency key, preferably at another node.
+	ErrUnavailable = errors.New("own chain is unavailable")
+	// ErrOverloaded means that a queue is full. Nothing was written; retry later.
+	ErrOverloaded = errors.New("too many requests are in progress")
+	// ErrInvalid means that a request is malformed or exceeds a limit.
+	ErrInvalid = errors.New("invalid request")
+	// ErrKeyConflict means that an idempotency key was used with other content.
+	ErrKeyConflict = errors.New("idempotency key was used with other content")
+	// ErrKeyErased means that an idempotency key belongs to a block whose record is
+	// erased. The request may be a retry or have other content; it is not stored.
+	ErrKeyErased = errors.New("idempotency key belongs to an erased record")
+	// ErrUnknownReference means that no node of the organization holds a referenced block.
+	ErrUnknownReference = errors.New("referenced block is unknown")
+	// ErrBarredReference means that a referenced block's creator is convicted or revoked.
+	ErrBarredReference = errors.New("creator of the referenced block is convicted or revoked")
+	// ErrNotFound means that an ID is not a block of the own chain.
+	ErrNotFound = errors.New("block is not in the own chain")
+	// ErrSigningStopped means that the node has raised the alarm in Status.Alarm.
+	ErrSigningStopped = errors.New("signing has stopped")
+)
+
+// AppendRequest describes one block with a record. The Sequencer draws the
+// salts and sets the time of recording.
+type AppendRequest struct {
+	Kind        string
+	EffectiveAt time.Time
+	Terms       []byte
+	Payload     []byte
+	References  []block.ID
+	// Tags are computed by the node, never supplied by a client.
+	Tags []block.Tag
+	// IdempotencyKey, if not empty, commits atomically with the block and never
+	// expires. Its SHA-256 digest outlives erasure, so it must not derive from
+	// the terms or the payload.
+	IdempotencyKey string
+}
+
+// AppendResult is the receipt or the error of one AppendRequest.
+type AppendResult struct {
+	// ID is the new block. With IsDuplicate, ErrKeyConflict or ErrKeyErased, it is
+	// the block that first used the idempotency key.
+	ID block.ID
+	// Signature is the block's own signature. It is zero only for a duplicate
+	// whose signing key has been retired and destroyed.
+	Signature   block.Signature
+	IsDuplicate bool
+	Err         error
+}
+
+// The results of reads.
+type (
+	// Content is an own block's record.
+	Content = ownchain.Content
+	// ContentState tells whether an own block's record can be read.
+	ContentState = ownchain.ContentState
+	// RecordFilter selects own blocks.
+	RecordFilter = ownchain.RecordFilter
+	// RecordPage is one page of ListRecords.
+	RecordPage = ownchain.RecordPage
+	// CheckReport is the result of Check.
+	CheckReport = ownchain.CheckReport
+)
+
+// The values of ContentState.
+const (
+	ContentAvailable = ownchain.ContentAvailable
+	ContentErased    = ownchain.ContentErased
+	ContentLost      = ownchain.ContentLost
+	ContentEmpty     = ownchain.ContentEmpty
+)
+
+// Role is a node's part in ordering the own chain.
+type Role string
+
+// The values of Role.
+const (
+	RoleRecovering Role = "recovering"
+	RoleFollower   Role = "follower"
+	RoleCandidate  Role = "candidate"
+	RoleLeader     Role = "leader"
+	RoleStopped    Role = "stopped"
+)
+
+// Status is a snapshot of a Sequencer.
+type Status struct {
+	Role Role
+	// LeaderIndex is the leader's node index, or -1.
+	LeaderIndex int
+	Term        uint64
+	// Head is the last own block that this node has applied.
+	Head block.ID
+	// PublishedSequence is the last own block in this node's block store.
+	PublishedSequence uint64
+	// SigningKey signs Head, since block SigningKeySequence. Once
+	// PublishedSequence has reached that block, earlier keys can be destroyed.
+	SigningKey         block.PublicKey
+	SigningKeySequence uint64
+	// WaitingFor says why the node refuses requests. It is empty when it is ready.
+	WaitingFor string
+	// Alarm says why the node has stopped signing, or is empty.
+	Alarm string
+	// PendingErasures counts regions of the log that are not yet overwritten.
+	PendingErasures int
+	// PendingRepairs counts corrupt regions that no sibling has supplied yet.
+	PendingRepairs int
+	// QueuedBytes is the size of the requests in progress.
+	QueuedBytes int64
+	Counters    Counters
+}
+
+// Counters are totals since New.
+type Counters struct {
+	AppendedBlocks  uint64
+	ErasedRecords   uint64
+	AdoptedBlocks   uint64
+	PublishedRanges uint64
+	LeaderChanges   uint64
+	Repairs         uint64
+	RepairRequests  uint64
+	OverloadErrors  uint64
+	SyncCount       uint64
+	SyncDuration    time.Duration
+}

@@ -1,0 +1,97 @@
+package testbed
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/internal/test/bench/workload"
+)
+
+// Indexes of Counters.
+const (
+	// PeerBytes and SiblingBytes are socket bytes received, TLS included.
+	PeerBytes = iota
+	SiblingBytes
+	// ForeignBlocks counts received blocks of other creators, with repeats.
+	ForeignBlocks
+	// EquivocatorBlocks is the part of ForeignBlocks whose creators equivocate.
+	EquivocatorBlocks
+	counterCount
+)
+
+// Counters are totals since a node's process started.
+type Counters [counterCount]float64
+
+// ReadCounters reads the node's status and metrics.
+func (n *Node) ReadCounters(ctx context.Context) (counters Counters, err error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	metrics, err := Download(ctx, "http://"+n.metricsAddress+"/metrics")
+	if err != nil {
+		return counters, err
+	}
+	if err := counters.addTraffic(metrics); err != nil {
+		return counters, err
+	}
+	status, err := n.Service.GetStatus(ctx, &lacev1.GetStatusRequest{})
+	if err != nil {
+		return counters, err
+	}
+	for organization, member := range n.trial.MemberIDs {
+		blockCount := float64(status.GetReceivedBlocksByCreator()[member.String()])
+		if organization != n.ID.Organization {
+			counters[ForeignBlocks] += blockCount
+		}
+		if n.trial.Workload.FindFault(workload.Equivocate, organization) != nil {
+			counters[EquivocatorBlocks] += blockCount
+		}
+	}
+	return counters, nil
+}
+
+func (c *Counters) addTraffic(metrics []byte) error {
+	const prefix = "lace_received_bytes_total{"
+	if !bytes.Contains(metrics, []byte(prefix)) {
+		return fmt.Errorf("the node's metrics lack %s}", prefix)
+	}
+	for line := range strings.Lines(string(metrics)) {
+		labels, text, _ := strings.Cut(line, "} ")
+		if !strings.HasPrefix(labels, prefix) {
+			continue
+		}
+		byteCount, err := strconv.ParseFloat(strings.TrimSpace(text), 64)
+		if err != nil {
+			return fmt.Errorf("metric %q: %w", line, err)
+		}
+		if strings.Contains(labels, `scope="external"`) {
+			c[PeerBytes] += byteCount
+		} else {
+			c[SiblingBytes] += byteCount
+		}
+	}
+	return nil
+}
+
+// Download returns the body of a GET request to one of a node's monitoring listeners.
+func Download(ctx context.Context, url string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	// A transport of its own ignores the environment's proxy settings.
+	response, err := (&http.Transport{DisableKeepAlives: true, DisableCompression: true}).RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %s", url, response.Status)
+	}
+	return io.ReadAll(response.Body)
+}

@@ -1,0 +1,252 @@
+package testbed
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/salvora/blocklace/client"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/node"
+	"github.com/salvora/blocklace/internal/node/config"
+	"github.com/salvora/blocklace/internal/test/bench/fingerprint"
+	"github.com/salvora/blocklace/internal/test/bench/process"
+	"github.com/salvora/blocklace/internal/test/bench/proxy"
+	"github.com/salvora/blocklace/internal/test/bench/workload"
+)
+
+const (
+	lacePackage = "github.com/salvora/blocklace/cmd/lace"
+	// localObserverTimeout is long, so that observers rarely ping an idle node. Only
+	// a node on another machine can restart without closing their connections.
+	localObserverTimeout  = 10 * time.Second
+	remoteObserverTimeout = time.Second
+	// maxInspectedBacklog is the most missing history blocks with which traffic is
+	// inspected. With more, the inspection would limit the catch-up rate.
+	maxInspectedBacklog = 1_000_000
+)
+
+// findLace sets Options.LacePath to the binary beside this one, or else builds it.
+func (b *Testbed) findLace(ctx context.Context, logger *slog.Logger) error {
+	if b.options.LacePath != "" || b.settings.HasExternalNodes {
+		return nil
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	if b.options.LacePath, err = exec.LookPath(filepath.Join(filepath.Dir(executable), "lace")); err == nil {
+		return nil
+	}
+	logger.Info("building lace")
+	b.options.LacePath = b.getPath("lace")
+	if output, err := exec.CommandContext(ctx, "go", "build", "-o", b.options.LacePath, lacePackage).CombinedOutput(); err != nil {
+		return fmt.Errorf("lace is not beside %s and cannot be built; name it with --lace: %w: %s", executable, err, output)
+	}
+	return nil
+}
+
+func (b *Testbed) createNodes() error {
+	w := b.trial.Workload
+	setupDirectory, logDirectory := b.getPath(setupName), filepath.Join(cmp.Or(b.options.OutputDirectory, b.options.Directory), logsName)
+	if b.options.AbridgesLogs {
+		logDirectory = b.getPath(logsName)
+	}
+	if err := errors.Join(os.RemoveAll(setupDirectory), b.network.WriteGenesis(setupDirectory), os.MkdirAll(logDirectory, 0o700)); err != nil {
+		return err
+	}
+	if b.shouldInspect() {
+		b.secrets = fingerprint.NewSet[string]()
+	}
+	var observers *client.Client
+	for _, id := range w.ListNodes() {
+		if !b.options.Placement.isLocal(w, id) {
+			continue
+		}
+		var err error
+		if b.Clients[id.Organization] == nil {
+			if observers, err = b.openClientsOf(id); err != nil {
+				return err
+			}
+		}
+		name := fmt.Sprintf("node-%d-%d", id.Organization, id.Index)
+		n := &Node{ID: id, DataDirectory: b.getPath(dataName, name), Service: observers.Node(id.Index), trial: b.trial}
+		n.options.LogPath = filepath.Join(logDirectory, name+".log")
+		b.Nodes, b.NodesByOrganization[id.Organization] = append(b.Nodes, n), append(b.NodesByOrganization[id.Organization], n)
+		if !b.settings.HasExternalNodes {
+			if err := b.configureNode(n); err != nil {
+				return fmt.Errorf("configure node %v: %w", id, err)
+			}
+		}
+	}
+	return b.assignCores()
+}
+
+func (b *Testbed) shouldInspect() bool {
+	var backlog uint64
+	for _, segment := range b.trial.Workload.History {
+		if segment.MissingAt != nil {
+			backlog += segment.BlockCount
+		}
+	}
+	return !b.options.SkipsInspection && !b.settings.HasExternalNodes && backlog <= maxInspectedBacklog
+}
+
+// openClientsOf opens the load client of the node's organization, and returns a second one for observers.
+func (b *Testbed) openClientsOf(id workload.NodeID) (observers *client.Client, err error) {
+	path, err := b.network.Organizations[id.Organization].WriteProfile(b.getPath(setupName))
+	if err != nil {
+		return nil, err
+	}
+	profile, err := client.LoadProfile(path)
+	if err != nil {
+		return nil, err
+	}
+	observerTimeout := localObserverTimeout
+	if b.settings.HasExternalNodes {
+		observerTimeout = remoteObserverTimeout
+	}
+	for _, options := range []client.Options{{RetryTimeout: -1, FirstNode: id.Index}, {FailoverTimeout: observerTimeout}} {
+		if observers, err = client.New(profile, options); err != nil {
+			return nil, err
+		}
+		b.openClients = append(b.openClients, observers)
+		b.Clients[id.Organization] = cmp.Or(b.Clients[id.Organization], observers)
+	}
+	return observers, nil
+}
+
+func (b *Testbed) configureNode(n *Node) error {
+	w, placement := b.trial.Workload, &b.options.Placement
+	files, err := b.network.Organizations[n.ID.Organization].WriteNode(b.getPath(setupName), n.ID.Index, nil)
+	if err != nil {
+		return err
+	}
+	settings, err := config.Load(files.Config)
+	if err != nil {
+		return err
+	}
+	n.metricsAddress = replaceHostUnlessLoopback(placement.getNodeAddress(w, n.ID, metricsPortOffset), "127.0.0.1")
+	n.PprofAddress = replaceHostUnlessLoopback(placement.getNodeAddress(w, n.ID, pprofPortOffset), "127.0.0.1")
+	settings.DataDirectory = n.DataDirectory
+	settings.Monitoring.Listen, settings.Monitoring.PprofListen = n.metricsAddress, n.PprofAddress
+	settings.Mesh.Listen, settings.API.Listen = GetListenAddress(settings.Mesh.Listen), GetListenAddress(settings.API.Listen)
+	settings.Mesh.Degree = 0
+	for index := range network.NodeCount {
+		settings.Mesh.Siblings = append(settings.Mesh.Siblings, b.routeLink(n, workload.NodeID{Organization: n.ID.Organization, Index: index}))
+	}
+	for _, edge := range b.peers[n.ID.Organization] {
+		settings.Mesh.Peers = append(settings.Mesh.Peers, config.Peer{
+			Member: b.trial.MemberIDs[edge.Second].String(), PrimaryNodeIndex: edge.PrimaryNodeIndex,
+			Address: b.routeLink(n, workload.NodeID{Organization: edge.Second, Index: n.ID.Index}),
+		})
+	}
+	for _, assignment := range b.settings.NodeConfig {
+		if err := applyAssignment(assignment, func(key, value string) error {
+			err := toml.NewDecoder(strings.NewReader(key + " = " + value)).DisallowUnknownFields().Decode(settings)
+			if _, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
+				return fmt.Errorf("the node configuration has no key %q", key)
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	n.options.Arguments, err = b.buildArguments(n.ID, files.Config)
+	return errors.Join(err, settings.Write(files.Config))
+}
+
+// buildArguments selects the lace binary unless a fault needs a test node.
+func (b *Testbed) buildArguments(id workload.NodeID, configPath string) ([]string, error) {
+	var testFlags []string
+	if b.trial.Workload.FindFault(workload.PowerLoss, id.Organization) != nil {
+		testFlags = append(testFlags, "--power-loss")
+	}
+	if !b.trial.Workload.IsHonest(id.Organization) {
+		testFlags = append(testFlags, "--plan", b.getPath(setupName, planName))
+	}
+	if testFlags == nil {
+		return []string{b.options.LacePath, "node", "--config", configPath}, nil
+	}
+	executable, err := os.Executable()
+	return append([]string{executable, "test-node", "--config", configPath}, testFlags...), err
+}
+
+// routeLink returns the address at which n reaches another node: that of a
+// proxy if n dials and the link needs one.
+func (b *Testbed) routeLink(n *Node, other workload.NodeID) string {
+	address := b.options.Placement.getNodeAddress(b.trial.Workload, other, meshPortOffset)
+	if other == n.ID {
+		return address
+	}
+	link, needsProxy := b.links.describeLink(n.ID, other)
+	if link.Forward.GetConditions().IsPartitioned {
+		n.isCutOffAtStart = true
+	} else {
+		n.expectedLinkCount++
+	}
+	isExternal := other.Organization != n.ID.Organization
+	isInspected := isExternal && b.secrets != nil
+	if !b.isDialer(n.ID, other) || !needsProxy && !isInspected {
+		return address
+	}
+	link.Target = address
+	if isInspected {
+		link.Inspection = &proxy.Inspection{
+			Dialer:   b.network.Organizations[n.ID.Organization].GetMeshCertificate(n.ID.Index),
+			Acceptor: b.network.Organizations[other.Organization].GetMeshCertificate(other.Index),
+			NewSink: func() io.Writer {
+				return b.secrets.NewScanner(func(secret string) {
+					b.trial.Findings.AddViolation("%s crossed the link between the nodes %v and %v", secret, n.ID, other)
+				})
+			},
+		}
+		b.inspectedLinks = append(b.inspectedLinks, link)
+	}
+	return b.proxy.AddLink(link)
+}
+
+func (b *Testbed) isDialer(self, other workload.NodeID) bool {
+	if self.Organization == other.Organization {
+		return self.Index < other.Index
+	}
+	selfMember, _ := b.network.Roster.Member(b.trial.MemberIDs[self.Organization])
+	otherMember, _ := b.network.Roster.Member(b.trial.MemberIDs[other.Organization])
+	return node.IsDialer(selfMember, otherMember)
+}
+
+// assignCores gives each node the cores that node_resources asks for, and no other node's.
+func (b *Testbed) assignCores() error {
+	resources := b.trial.Workload.NodeResources
+	cores, err := process.ListCores()
+	if err != nil || b.settings.HasExternalNodes {
+		return err
+	}
+	if resources != nil && resources.Cores*len(b.Nodes) > len(cores) {
+		b.trial.Findings.AddInvalid("node_resources needs %d cores for the %d nodes of a machine that has %d", resources.Cores*len(b.Nodes), len(b.Nodes), len(cores))
+		resources = nil
+	}
+	for _, n := range b.Nodes {
+		if resources == nil {
+			// Otherwise each of many nodes would run garbage collector threads for every core.
+			n.options.Environment = []string{fmt.Sprintf("GOMAXPROCS=%d", min(len(cores), max(2, 2*len(cores)/len(b.Nodes))))}
+			continue
+		}
+		// The global index keeps several shares apart when they run on one machine.
+		globalIndex, _, _ := b.options.Placement.locate(b.trial.Workload, n.ID)
+		for i := range resources.Cores {
+			n.options.Cores = append(n.options.Cores, cores[(globalIndex*resources.Cores+i)%len(cores)])
+		}
+	}
+	return nil
+}

@@ -1,0 +1,195 @@
+// Package testnode runs the production node with the two things that only a
+// benchmark needs: a file system that can lose power, and a dishonest mesh handler.
+package testnode
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"os/signal"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/node"
+	"github.com/salvora/blocklace/internal/node/config"
+	"github.com/salvora/blocklace/internal/node/core"
+	"github.com/salvora/blocklace/internal/own/signer"
+	"github.com/salvora/blocklace/internal/test/adversary"
+	"github.com/salvora/blocklace/internal/test/bench/powerloss"
+	"github.com/salvora/blocklace/internal/test/bench/result"
+	"github.com/salvora/blocklace/internal/test/bench/trial"
+	"github.com/salvora/blocklace/internal/test/bench/workload"
+)
+
+const planPollInterval = 50 * time.Millisecond
+
+// Plan tells the nodes of a dishonest organization what to do and when.
+type Plan struct {
+	Run       result.Run       `json:"run"`
+	MemberIDs []block.MemberID `json:"member_ids"`
+}
+
+// Options configures a test node.
+type Options struct {
+	ConfigPath string
+	// CanLosePower makes SIGUSR1 discard the unsynced writes and stop the process.
+	CanLosePower bool
+	// PlanPath, if set, is where a Plan appears once the run's start time is known.
+	PlanPath string
+}
+
+// Run runs a node until ctx ends.
+func Run(ctx context.Context, options Options) error {
+	settings, err := config.Load(options.ConfigPath)
+	if err != nil {
+		return err
+	}
+	var nodeOptions node.Options
+	if options.CanLosePower {
+		fileSystem, err := powerloss.New(settings.DataDirectory + ".unsynced")
+		if err != nil {
+			return err
+		}
+		nodeOptions.FS = fileSystem
+		signals := make(chan os.Signal, 1)
+		signal.Notify(signals, syscall.SIGUSR1)
+		go cutPowerOnSignal(fileSystem, signals)
+	}
+	if options.PlanPath != "" {
+		attacker, err := newAttacker(settings)
+		if err != nil {
+			return err
+		}
+		nodeOptions.WrapMeshHandler = attacker.wrapMeshHandler
+		go func() { exitOnError(attacker.followPlan(ctx, options.PlanPath)) }()
+	}
+	return node.Run(ctx, settings, nodeOptions)
+}
+
+// exitOnError ends the process, which the benchmark notices and reports with the log.
+func exitOnError(err error) {
+	if err != nil {
+		slog.Error("the fault cannot be applied", "error", err)
+		os.Exit(1)
+	}
+}
+
+func cutPowerOnSignal(fileSystem *powerloss.FS, signals <-chan os.Signal) {
+	<-signals
+	changeCount, err := fileSystem.CutPower()
+	exitOnError(err)
+	slog.Info("lost power", "discarded_change_count", changeCount)
+	exitOnError(syscall.Kill(os.Getpid(), syscall.SIGSTOP))
+}
+
+// attacker holds the adversary of the currently open core.
+type attacker struct {
+	options   adversary.Options
+	nodeIndex int
+	current   atomic.Pointer[adversary.Adversary]
+}
+
+func newAttacker(settings *config.Config) (*attacker, error) {
+	setup, err := node.LoadSetup(settings)
+	if err != nil {
+		return nil, err
+	}
+	keyring, err := signer.Open(settings.Signing.KeyDirectory)
+	if err != nil {
+		return nil, err
+	}
+	identity := adversary.Identity{
+		NetworkID: setup.Roster.NetworkID(), Credential: keyring.Credentials()[0], MaxRangeBlocks: setup.Roster.Settings().MaxBlocksPerSignature,
+	}
+	identity.Signer, _ = keyring.Signer(identity.Credential.Key) // a keyring has the key of each of its credentials
+	a := &attacker{options: adversary.Options{Identity: identity}, nodeIndex: setup.Self.NodeIndex}
+	for _, peer := range settings.Mesh.Peers {
+		member, err := setup.Roster.FindMember(peer.Member)
+		if err != nil {
+			return nil, err
+		}
+		a.options.Peers = append(a.options.Peers, member.ID)
+	}
+	return a, nil
+}
+
+func (a *attacker) wrapMeshHandler(opened *core.Core, loop eventloop.Loop) network.Handler {
+	options := a.options
+	options.Inner, options.Loop, options.GetHead = opened.Replica, loop, opened.Store.Committed().Head
+	a.current.Store(adversary.New(options))
+	return a.current.Load()
+}
+
+func (a *attacker) followPlan(ctx context.Context, path string) error {
+	data, err := os.ReadFile(path)
+	for errors.Is(err, fs.ErrNotExist) || a.current.Load() == nil {
+		if !trial.Sleep(ctx, planPollInterval) {
+			return nil
+		}
+		data, err = os.ReadFile(path)
+	}
+	var plan Plan
+	if err := errors.Join(err, json.Unmarshal(data, &plan)); err != nil {
+		return fmt.Errorf("read plan %s: %w", path, err)
+	}
+	w, err := plan.Run.ParseWorkload()
+	if err != nil {
+		return err
+	}
+	var clock trial.Clock
+	clock.SetStart(plan.Run.Start)
+	var withholdCount atomic.Int32
+	for _, fault := range w.Faults {
+		if !fault.Action.IsDishonest() || !a.isSelected(&fault, plan.MemberIDs) {
+			continue
+		}
+		go func() {
+			if clock.SleepUntil(ctx, fault.At.Duration()) && clock.Now() <= fault.End().Duration()+planPollInterval {
+				a.attack(ctx, &fault, plan.MemberIDs, &withholdCount)
+			}
+		}()
+	}
+	return nil
+}
+
+func (a *attacker) isSelected(fault *workload.Fault, memberIDs []block.MemberID) bool {
+	for _, organization := range fault.Organizations {
+		if memberIDs[organization] == a.options.Identity.Credential.Member {
+			return fault.Nodes.MayContain(a.nodeIndex)
+		}
+	}
+	return false
+}
+
+// attack runs one fault. withholdCount counts the withhold faults in force.
+func (a *attacker) attack(ctx context.Context, fault *workload.Fault, memberIDs []block.MemberID, withholdCount *atomic.Int32) {
+	current, duration := a.current.Load(), fault.Duration.Duration()
+	switch fault.Action {
+	case workload.Equivocate:
+		attack := adversary.Equivocation{Count: fault.Count, Depth: fault.Depth, Duration: duration}
+		for _, selector := range fault.Recipients {
+			var recipients []block.MemberID
+			for _, organization := range selector {
+				recipients = append(recipients, memberIDs[organization])
+			}
+			attack.Recipients = append(attack.Recipients, recipients)
+		}
+		current.Equivocate(attack)
+	case workload.Forge:
+		current.Forge(fault.Count, duration)
+	default:
+		withholdCount.Add(1)
+		current.SetBehaviors(adversary.Withhold)
+		if trial.Sleep(ctx, duration) && withholdCount.Add(-1) == 0 {
+			current.SetBehaviors(0)
+		}
+	}
+}

@@ -1,0 +1,162 @@
+// Package faults runs a local network of lace processes and injects faults into it.
+package faults
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/salvora/blocklace/internal/test/checker/load"
+	"github.com/salvora/blocklace/internal/test/checker/trace"
+)
+
+// Devnet is a network that "lace devnet" created. Its nodes run as children of this process.
+type Devnet struct {
+	Genesis       string `json:"genesis"`
+	Organizations []struct {
+		ID      string     `json:"id"`
+		Profile string     `json:"profile"`
+		Nodes   []*process `json:"nodes"`
+	} `json:"organizations"`
+	binary string
+	proxy  *proxy
+	trace  *trace.Writer
+}
+
+type process struct {
+	Config        string `json:"config"`
+	DataDirectory string `json:"data_directory"`
+	Log           string `json:"log"`
+
+	command    *exec.Cmd
+	exited     chan struct{}
+	isStopping atomic.Bool
+}
+
+// StartDevnet creates a network in the new directory and starts its nodes.
+func StartDevnet(ctx context.Context, binary, directory string, organizationCount, firstPort int, writer *trace.Writer) (*Devnet, error) {
+	if err := os.Mkdir(directory, 0o700); err != nil {
+		return nil, err
+	}
+	manifest, err := createDevnet(ctx, binary, directory, organizationCount, firstPort)
+	if err != nil {
+		return nil, err
+	}
+	devnet := &Devnet{binary: binary, proxy: newProxy(), trace: writer}
+	if err := json.Unmarshal(manifest, devnet); err != nil {
+		return nil, fmt.Errorf("parse devnet.json: %w", err)
+	}
+	if err := devnet.routeThroughProxy(); err != nil {
+		devnet.Stop()
+		return nil, err
+	}
+	for _, node := range devnet.listNodes() {
+		if err := devnet.startNode(node); err != nil {
+			devnet.Stop()
+			return nil, err
+		}
+	}
+	return devnet, nil
+}
+
+// createDevnet runs "lace devnet" until it is ready, stops it, and returns its devnet.json.
+func createDevnet(ctx context.Context, binary, directory string, organizationCount, firstPort int) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	command := exec.CommandContext(ctx, binary, "devnet", "--organizations", strconv.Itoa(organizationCount), "--directory", directory,
+		"--first-port", strconv.Itoa(firstPort))
+	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+	manifest := make(chan []byte, 1)
+	go func() {
+		for load.Sleep(ctx, 20*time.Millisecond) {
+			if data, err := os.ReadFile(filepath.Join(directory, "devnet.json")); err == nil && json.Valid(data) {
+				manifest <- data
+				cancel()
+			}
+		}
+	}()
+	output, err := command.CombinedOutput()
+	if len(manifest) == 0 {
+		return nil, errors.Join(fmt.Errorf("%s devnet ended before it was ready: %s", binary, output), err)
+	}
+	return <-manifest, nil
+}
+
+// ListProfiles returns the path of each organization's profile.
+func (d *Devnet) ListProfiles() []string {
+	var paths []string
+	for _, organization := range d.Organizations {
+		paths = append(paths, organization.Profile)
+	}
+	return paths
+}
+
+// Stop kills all nodes and closes the proxy.
+func (d *Devnet) Stop() {
+	for _, node := range d.listNodes() {
+		d.stopNode(node, syscall.SIGKILL)
+	}
+	d.proxy.close()
+}
+
+func (d *Devnet) listNodes() []trace.Node {
+	var nodes []trace.Node
+	for organization, entry := range d.Organizations {
+		for index := range entry.Nodes {
+			nodes = append(nodes, trace.Node{Organization: organization, Index: index})
+		}
+	}
+	return nodes
+}
+
+func (d *Devnet) getProcess(node trace.Node) *process {
+	return d.Organizations[node.Organization].Nodes[node.Index]
+}
+
+func (d *Devnet) startNode(node trace.Node) error {
+	p := d.getProcess(node)
+	log, err := os.OpenFile(p.Log, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = log.Close() }() // The child has its own descriptor.
+	command := exec.Command(d.binary, "node", "--config", p.Config)
+	command.Env = append(os.Environ(), "GOMAXPROCS=2")
+	command.Stdout, command.Stderr = log, log
+	d.trace.Add(trace.Event{Method: trace.MethodStart, Node: node})
+	if err := command.Start(); err != nil {
+		return fmt.Errorf("start %s: %w", node, err)
+	}
+	exited := make(chan struct{})
+	p.command, p.exited = command, exited
+	p.isStopping.Store(false)
+	go func() {
+		defer close(exited)
+		if err := command.Wait(); !p.isStopping.Load() {
+			d.trace.Add(trace.Event{Method: trace.MethodFailure, Node: node, Message: fmt.Sprintf("%s exited by itself (%v); see %s", node, err, p.Log)})
+		}
+	}()
+	return nil
+}
+
+func (d *Devnet) signalNode(node trace.Node, signal syscall.Signal) {
+	if p := d.getProcess(node); p.command != nil {
+		p.isStopping.Store(signal == syscall.SIGKILL || signal == syscall.SIGTERM)
+		_ = p.command.Process.Signal(signal) // Fails only after an exit, which startNode records.
+	}
+}
+
+func (d *Devnet) stopNode(node trace.Node, signal syscall.Signal) {
+	d.signalNode(node, signal)
+	if exited := d.getProcess(node).exited; exited != nil {
+		<-exited
+	}
+}

@@ -1,0 +1,359 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/salvora/blocklace/internal/test/checker/load"
+	"github.com/salvora/blocklace/internal/test/checker/trace"
+)
+
+// scenario applies one fault to the nodes of one organization. After the first error its steps do nothing.
+type scenario struct {
+	ctx         context.Context
+	devnet      *Devnet
+	workload    *load.Workload
+	backlogSize int
+	random      *rand.Rand
+	name        string
+	nodes       []trace.Node // Shuffled. Half of the time the leader is first.
+	err         error
+}
+
+// These faults affect every organization.
+const (
+	faultKillNetwork   = "kill-network"
+	faultKillInCatchUp = "kill-in-catch-up"
+)
+
+// scenarios holds the faults. Each damages at most one disk, that of nodes[0], as docs/fault-model.md requires.
+var scenarios = map[string]func(s *scenario){
+	"kill-one":       func(s *scenario) { s.expectAppends(func() { s.restart(1, syscall.SIGKILL, nil) }) },
+	"kill-two":       func(s *scenario) { s.restart(2, syscall.SIGKILL, nil) },
+	"kill-all":       func(s *scenario) { s.restart(3, syscall.SIGKILL, nil) },
+	faultKillNetwork: func(s *scenario) { s.restart(3, syscall.SIGKILL, nil) },
+	"terminate-one":  func(s *scenario) { s.restart(1, syscall.SIGTERM, nil) },
+	"pause-one":      func(s *scenario) { s.pause(1, nil) },
+	"pause-all":      func(s *scenario) { s.pause(3, nil) },
+	"wipe-one":       func(s *scenario) { s.restart(1, syscall.SIGKILL, s.wipeDisk) },
+	"kill-all-wipe":  func(s *scenario) { s.restart(3, syscall.SIGKILL, s.wipeDisk) },
+	"rollback-one":   func(s *scenario) { s.restart(1, syscall.SIGKILL, s.takeSnapshot()) },
+	"kill-all-rollback": func(s *scenario) {
+		s.restart(3, syscall.SIGKILL, s.takeSnapshot())
+	},
+	"pause-and-rollback":      func(s *scenario) { s.pauseAndRollBack(func() { s.sleep(3 * time.Second) }) },
+	"long-pause-and-rollback": func(s *scenario) { s.pauseAndRollBack(s.sleepPastVisibilityBound) },
+	"long-pause-one":          func(s *scenario) { s.suspend(s.nodes[:1], func() { s.expectAppends(s.sleepPastVisibilityBound) }) },
+	"long-pause-two":          func(s *scenario) { s.suspend(s.nodes[:2], s.sleepPastVisibilityBound) },
+	"kill-in-recovery": func(s *scenario) {
+		s.restart(1, syscall.SIGKILL, s.wipeDisk)
+		s.sleep(300 * time.Millisecond)
+		s.restart(1, syscall.SIGKILL, nil)
+	},
+	"corrupt-own":   func(s *scenario) { s.restart(1, syscall.SIGKILL, func() error { return s.corruptDisk("own") }) },
+	"corrupt-graph": func(s *scenario) { s.restart(1, syscall.SIGKILL, func() error { return s.corruptDisk("graph") }) },
+	"corrupt-running": func(s *scenario) {
+		s.pause(1, func() error { return errors.Join(s.corruptDisk("own"), s.corruptDisk("graph")) })
+	},
+	"throttle-one": func(s *scenario) { s.throttle(s.nodes[:1], s.sleepWhileThrottled) },
+	"throttle-two": func(s *scenario) { s.throttle(s.nodes[:2], s.sleepWhileThrottled) },
+	// A throttled leader transfers leadership after 1.5 s, so a sibling dies before, during or after the transfer.
+	"throttle-and-kill": func(s *scenario) {
+		s.throttle(s.nodes[:1], func() {
+			s.nodes = s.nodes[1:]
+			s.sleep(4 * time.Second)
+			s.restart(1, syscall.SIGKILL, nil)
+			s.sleep(3 * time.Second)
+		})
+	},
+	// The throttled node lags, so the rolled-back sibling loses appends that only the third node also holds.
+	"throttle-and-rollback": func(s *scenario) {
+		s.throttle(s.selectThrottledSibling(), func() {
+			s.sleep(2 * time.Second)
+			s.restart(1, syscall.SIGKILL, s.takeSnapshot())
+			s.sleep(3 * time.Second)
+		})
+	},
+	"throttle-kill-all-rollback": func(s *scenario) {
+		var restore func() error
+		s.throttle(s.selectThrottledSibling(), func() {
+			s.sleep(2 * time.Second)
+			restore = s.takeSnapshot()
+		})
+		s.restart(3, syscall.SIGKILL, restore)
+	},
+	"partition-organization":          func(s *scenario) { s.partition(addReverseLinks(s.listOutgoing(s.nodes, false))) },
+	"partition-organization-outbound": func(s *scenario) { s.partition(s.listOutgoing(s.nodes, false)) },
+	"partition-organization-inbound":  func(s *scenario) { s.partition(reverseLinks(s.listOutgoing(s.nodes, false))) },
+	"partition-peer":                  (*scenario).partitionPeer,
+	"partition-two-from-peers":        func(s *scenario) { s.partition(addReverseLinks(s.listOutgoing(s.nodes[:2], false))) },
+	"partition-node":                  func(s *scenario) { s.partition(addReverseLinks(s.listAllOutgoing(s.nodes[:1]))) },
+	"partition-sibling":               func(s *scenario) { s.partition(addReverseLinks(s.listOutgoing(s.nodes[:1], true))) },
+	"partition-sibling-outbound":      func(s *scenario) { s.partition(s.listOutgoing(s.nodes[:1], true)) },
+	"partition-sibling-inbound":       func(s *scenario) { s.partition(reverseLinks(s.listOutgoing(s.nodes[:1], true))) },
+	"partition-sibling-pair":          func(s *scenario) { s.partition(addReverseLinks([]trace.Link{{From: s.nodes[0], To: s.nodes[1]}})) },
+	"partition-all-siblings": func(s *scenario) {
+		defer s.cut(s.listOutgoing(s.nodes, true))()
+		s.sleepPastVisibilityBound()
+	},
+	"partition-flapping":     (*scenario).flapLinks,
+	"partition-and-rollback": (*scenario).partitionAndRollBack,
+	"partition-kill-all-rollback": func(s *scenario) {
+		defer s.cut(addReverseLinks(s.listOutgoing(s.nodes, false)))()
+		s.restart(3, syscall.SIGKILL, s.takeSnapshot())
+		s.sleep(5 * time.Second)
+	},
+	"overload-calls": func(s *scenario) { s.expectAppends(func() { s.workload.OverloadCalls(s.ctx, s.nodes[0]) }) },
+	"overload-connections": func(s *scenario) {
+		s.expectAppends(func() { s.err = s.workload.OverloadConnections(s.ctx, s.nodes[0]) })
+	},
+	faultKillInCatchUp: (*scenario).killInCatchUp,
+}
+
+// ListNames returns the names of all faults.
+func ListNames() []string { return slices.Sorted(maps.Keys(scenarios)) }
+
+// Schedule is a seeded sequence of rounds. A round applies faults to half of the organizations and waits for their recovery.
+type Schedule struct {
+	Seed            uint64
+	Names           []string // The faults, which the rounds use in shuffled cycles.
+	Duration        time.Duration
+	RecoveryTimeout time.Duration
+	BacklogSize     int // The blocks that an organization misses in kill-in-catch-up.
+}
+
+// Run starts rounds until Duration has passed and every fault was applied. It stops early if a node does not recover,
+// which the trace then shows.
+func (s Schedule) Run(ctx context.Context, devnet *Devnet, workload *load.Workload) error {
+	for _, name := range s.Names {
+		if scenarios[name] == nil {
+			return fmt.Errorf("unknown fault %q, expected one of %s", name, strings.Join(ListNames(), ", "))
+		}
+	}
+	random := rand.New(rand.NewPCG(s.Seed, 0))
+	var queue []string
+	appliedCount := 0
+	selectName := func() string {
+		if len(queue) == 0 {
+			queue = slices.Clone(s.Names)
+			random.Shuffle(len(queue), func(a, b int) { queue[a], queue[b] = queue[b], queue[a] })
+		}
+		name := queue[0]
+		queue = queue[1:]
+		appliedCount++
+		return name
+	}
+	for deadline := time.Now().Add(s.Duration); load.Sleep(ctx, time.Second) && (time.Now().Before(deadline) || appliedCount < len(s.Names)); {
+		names := make([]string, len(devnet.Organizations))
+		for _, organization := range random.Perm(len(names))[:(len(names)+1)/2] {
+			names[organization] = selectName()
+		}
+		for _, round := range splitRound(names) {
+			var group errgroup.Group
+			for organization, name := range round {
+				if name != "" {
+					entry := &scenario{
+						ctx: ctx, devnet: devnet, workload: workload, backlogSize: s.BacklogSize, name: name, random: rand.New(rand.NewPCG(random.Uint64(), 0)),
+					}
+					group.Go(func() error { return entry.run(organization) })
+				}
+			}
+			if err := group.Wait(); err != nil {
+				return err
+			}
+			for _, node := range workload.Client.ListNodes() {
+				if _, err := workload.Client.WaitUntilReady(ctx, node, s.RecoveryTimeout); err != nil {
+					return ctx.Err()
+				}
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// splitRound takes a fault name or "" for each organization. It moves each kill-in-catch-up to a round of its own,
+// and extends kill-network to the organizations without a fault.
+func splitRound(names []string) [][]string {
+	rounds := [][]string{slices.Clone(names)}
+	for organization, name := range names {
+		if name == faultKillInCatchUp {
+			alone := make([]string, len(names))
+			alone[organization], rounds[0][organization] = name, ""
+			rounds = append(rounds, alone)
+		}
+		if rounds[0][organization] == "" && slices.Contains(names, faultKillNetwork) {
+			rounds[0][organization] = faultKillNetwork
+		}
+	}
+	return rounds
+}
+
+func (s *scenario) run(organization int) error {
+	for _, index := range s.random.Perm(trace.NodesPerOrganization) {
+		s.nodes = append(s.nodes, trace.Node{Organization: organization, Index: index})
+	}
+	if s.random.IntN(2) == 0 {
+		for index, node := range s.nodes {
+			if status, _ := s.workload.Client.GetStatus(s.ctx, node); status.Cluster.Role == "leader" {
+				s.nodes[0], s.nodes[index] = node, s.nodes[0]
+			}
+		}
+	}
+	s.devnet.trace.Add(trace.Event{Method: trace.MethodFault, Node: s.nodes[0], Message: s.name})
+	scenarios[s.name](s)
+	if s.err != nil {
+		return fmt.Errorf("apply %s to %s: %w", s.name, s.nodes[0], s.err)
+	}
+	return nil
+}
+
+func (s *scenario) recordStep(node trace.Node, description string) {
+	s.devnet.trace.Add(trace.Event{Method: trace.MethodStep, Node: node, Message: description})
+}
+
+// expectAppends records that the organization has a quorum while action runs.
+func (s *scenario) expectAppends(action func()) {
+	start := s.devnet.trace.Now()
+	action()
+	s.devnet.trace.Add(trace.Event{Method: trace.MethodQuorum, Node: s.nodes[0], Start: start, Message: s.name})
+}
+
+func (s *scenario) runStep(step func() error) {
+	if s.err == nil && step != nil {
+		s.err = step()
+	}
+}
+
+// sleep waits for a random time between a tenth of limit and limit.
+func (s *scenario) sleep(limit time.Duration) {
+	load.Sleep(s.ctx, time.Duration(float64(limit)*(0.1+0.9*s.random.Float64())))
+}
+
+func (s *scenario) signal(nodes []trace.Node, signal syscall.Signal) {
+	for _, node := range nodes {
+		s.devnet.signalNode(node, signal)
+	}
+	for _, node := range nodes {
+		s.recordStep(node, "signal: "+signal.String())
+	}
+}
+
+// restart stops the first count nodes at once, runs damage if it is not nil, and starts them one by one in random order.
+func (s *scenario) restart(count int, signal syscall.Signal, damage func() error) {
+	s.signal(s.nodes[:count], signal)
+	for _, node := range s.nodes[:count] {
+		<-s.devnet.getProcess(node).exited
+	}
+	s.runStep(damage)
+	for _, index := range s.random.Perm(count) {
+		s.sleep(2 * time.Second / time.Duration(count))
+		s.runStep(func() error { return s.devnet.startNode(s.nodes[index]) })
+	}
+}
+
+// suspend keeps nodes stopped until action returns.
+func (s *scenario) suspend(nodes []trace.Node, action func()) {
+	s.signal(nodes, syscall.SIGSTOP)
+	action()
+	s.signal(nodes, syscall.SIGCONT)
+}
+
+// pause suspends the first count nodes, and runs damage before it resumes them.
+func (s *scenario) pause(count int, damage func() error) {
+	s.suspend(s.nodes[:count], func() {
+		s.sleep(4 * time.Second)
+		s.runStep(damage)
+	})
+}
+
+// pauseAndRollBack lets only nodes[0] and nodes[2] store appends, and then removes them from nodes[0].
+// nodes[2], their only holder, stays suspended until wait returns.
+func (s *scenario) pauseAndRollBack(wait func()) {
+	restore := s.takeSnapshot()
+	s.signal(s.nodes[1:2], syscall.SIGSTOP)
+	s.sleep(2 * time.Second)
+	s.suspend(s.nodes[2:], func() {
+		s.restart(1, syscall.SIGKILL, restore)
+		s.signal(s.nodes[1:2], syscall.SIGCONT)
+		wait()
+	})
+}
+
+// sleepPastVisibilityBound waits longer than the 10 s of P3, so that a node which depends on a suspended sibling violates it.
+func (s *scenario) sleepPastVisibilityBound() { load.Sleep(s.ctx, 13*time.Second) }
+
+// throttle starves nodes of CPU until action returns: they run for 10 to 30% of each period of 20 to 200 ms.
+// action must not signal or restart them.
+func (s *scenario) throttle(nodes []trace.Node, action func()) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	var group sync.WaitGroup
+	for _, node := range nodes {
+		period := time.Duration(20+s.random.IntN(181)) * time.Millisecond
+		runTime := period * time.Duration(10+s.random.IntN(21)) / 100
+		s.recordStep(node, fmt.Sprintf("throttled to %s in every %s", runTime, period))
+		group.Go(func() {
+			for load.Sleep(ctx, runTime) {
+				s.devnet.signalNode(node, syscall.SIGSTOP)
+				load.Sleep(ctx, period-runTime)
+				s.devnet.signalNode(node, syscall.SIGCONT)
+			}
+			s.recordStep(node, "no longer throttled")
+		})
+	}
+	action()
+	cancel()
+	group.Wait()
+}
+
+func (s *scenario) sleepWhileThrottled() {
+	load.Sleep(s.ctx, 3*time.Second)
+	s.sleep(5 * time.Second)
+}
+
+// selectThrottledSibling returns nodes[1:2], after swapping the first two nodes half of the time, so that either can be the leader.
+func (s *scenario) selectThrottledSibling() []trace.Node {
+	if s.random.IntN(2) == 0 {
+		s.nodes[0], s.nodes[1] = s.nodes[1], s.nodes[0]
+	}
+	return s.nodes[1:2]
+}
+
+func (s *scenario) getDataDirectory() string { return s.devnet.getProcess(s.nodes[0]).DataDirectory }
+
+func (s *scenario) wipeDisk() error {
+	s.recordStep(s.nodes[0], "data directory removed")
+	return os.RemoveAll(s.getDataDirectory())
+}
+
+// takeSnapshot copies the data directory of the suspended node, lets it run on, and returns the step that restores the copy.
+func (s *scenario) takeSnapshot() func() error {
+	directory := s.getDataDirectory()
+	s.signal(s.nodes[:1], syscall.SIGSTOP)
+	s.sleep(100 * time.Millisecond)
+	s.runStep(func() error { return os.CopyFS(directory+".snapshot", os.DirFS(directory)) })
+	s.recordStep(s.nodes[0], "snapshot taken")
+	s.signal(s.nodes[:1], syscall.SIGCONT)
+	s.sleep(3 * time.Second)
+	return func() error {
+		s.recordStep(s.nodes[0], "snapshot restored")
+		return errors.Join(os.RemoveAll(directory), os.Rename(directory+".snapshot", directory))
+	}
+}
+
+func (s *scenario) corruptDisk(subdirectory string) error {
+	regions, err := corruptFiles(filepath.Join(s.getDataDirectory(), subdirectory), s.random)
+	s.recordStep(s.nodes[0], fmt.Sprintf("inverted in %s/: %s", subdirectory, strings.Join(regions, "; ")))
+	return err
+}

@@ -1,0 +1,130 @@
+// Package checker is the independent check: it records what clients send and receive while nodes fail.
+// Package promises then checks that trace. Both are written from the documents and import nothing of the product.
+package checker
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"os"
+	"time"
+
+	"github.com/salvora/blocklace/internal/test/checker/faults"
+	"github.com/salvora/blocklace/internal/test/checker/load"
+	"github.com/salvora/blocklace/internal/test/checker/trace"
+)
+
+// Options configures a run.
+type Options struct {
+	Binary          string // The lace program.
+	TracePath       string
+	Seed            uint64
+	Rate            float64 // Appends per second of an average organization.
+	Duration        time.Duration
+	MaxAppendGap    time.Duration // As in trace.Setup.
+	RecoveryTimeout time.Duration // The time in which nodes must be ready, and converge, after a fault.
+}
+
+// Local describes a network that the checker starts and damages itself.
+type Local struct {
+	Directory         string // Must not exist.
+	OrganizationCount int
+	FirstPort         int // 0 selects free ports.
+	Faults            []string
+	BacklogSize       int // As in faults.Schedule.
+}
+
+// External describes a network that someone else starts and damages.
+type External struct {
+	GenesisPath  string
+	ProfilePaths []string // One per organization under test.
+	Partitioned  bool     // As in trace.Setup.
+}
+
+// RecordLocal writes the trace of a run against a new devnet.
+func RecordLocal(ctx context.Context, options Options, local Local) (err error) {
+	writer, err := trace.Create(options.TracePath)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, writer.Close()) }()
+	devnet, err := faults.StartDevnet(ctx, options.Binary, local.Directory, local.OrganizationCount, local.FirstPort, writer)
+	if err != nil {
+		return err
+	}
+	defer devnet.Stop()
+	schedule := faults.Schedule{
+		Seed: options.Seed, Names: local.Faults, Duration: options.Duration, RecoveryTimeout: options.RecoveryTimeout, BacklogSize: local.BacklogSize,
+	}
+	network := External{GenesisPath: devnet.Genesis, ProfilePaths: devnet.ListProfiles()}
+	workload, err := runWorkload(ctx, options, network, writer, true, func(workload *load.Workload) error { return schedule.Run(ctx, devnet, workload) })
+	if err != nil {
+		return err
+	}
+	if err := devnet.ScanDisks(ctx, workload.GetSecrets()); err != nil {
+		return err
+	}
+	return finishTrace(ctx, writer)
+}
+
+// RecordExternal writes the trace of a run against nodes that are already running.
+func RecordExternal(ctx context.Context, options Options, network External) (err error) {
+	writer, err := trace.Create(options.TracePath)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, writer.Close()) }()
+	waitForDuration := func(*load.Workload) error {
+		load.Sleep(ctx, options.Duration)
+		return ctx.Err()
+	}
+	if _, err := runWorkload(ctx, options, network, writer, false, waitForDuration); err != nil {
+		return err
+	}
+	return finishTrace(ctx, writer)
+}
+
+// runWorkload runs the clients until injectFaults returns, and then audits the nodes.
+func runWorkload(ctx context.Context, options Options, network External, writer *trace.Writer, isExclusive bool, injectFaults func(*load.Workload) error) (_ *load.Workload, err error) {
+	genesis, err := os.ReadFile(network.GenesisPath)
+	if err != nil {
+		return nil, err
+	}
+	client, err := load.NewClient(options.Binary, network.ProfilePaths, writer)
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	setup := trace.Setup{
+		Genesis: genesis, Kind: "check-" + rand.Text()[:8], Exclusive: isExclusive, Partitioned: network.Partitioned, MaxAppendGap: options.MaxAppendGap,
+	}
+	for _, node := range client.ListNodes() {
+		status, err := client.WaitUntilReady(ctx, node, options.RecoveryTimeout)
+		if err != nil {
+			return nil, err
+		}
+		if node.Index == 0 {
+			setup.Members = append(setup.Members, status.Member)
+		}
+	}
+	writer.Add(trace.Event{Method: trace.MethodSetup, Request: trace.Encode(setup)})
+	stopProbes, err := recordHostStalls(ctx, options.TracePath, writer)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, stopProbes()) }()
+	workload := load.Start(ctx, client, setup, options.Seed, options.Rate)
+	if err := injectFaults(workload); err != nil {
+		workload.Stop()
+		return nil, err
+	}
+	workload.Audit(ctx, options.RecoveryTimeout)
+	return workload, nil
+}
+
+func finishTrace(ctx context.Context, writer *trace.Writer) error {
+	if ctx.Err() == nil {
+		writer.Add(trace.Event{Method: trace.MethodAuditDone})
+	}
+	return ctx.Err()
+}

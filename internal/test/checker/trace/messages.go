@@ -1,0 +1,205 @@
+package trace
+
+import (
+	"encoding/json"
+
+	"github.com/salvora/blocklace/internal/test/checker/spec"
+)
+
+// Record is the request of Append.
+type Record struct {
+	Kind           string    `json:"kind"`
+	Terms          []byte    `json:"terms,omitempty"`
+	Payload        []byte    `json:"payload,omitempty"`
+	References     []spec.ID `json:"references,omitempty"`
+	IdempotencyKey string    `json:"idempotency_key,omitempty"`
+}
+
+// Receipt is the response of Append.
+type Receipt struct {
+	ID        spec.ID `json:"id"`
+	Signature []byte  `json:"signature"`
+	Duplicate bool    `json:"duplicate"`
+}
+
+// Error is the body of a failed call, or the failure of one record of a batch.
+type Error struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}
+
+// Batch is the request of BatchAppend, or one message of StreamAppend.
+type Batch struct {
+	BatchID uint64   `json:"batch_id,omitempty,string"`
+	Records []Record `json:"records"`
+}
+
+// Result is the outcome of one record of a batch, and the response of RecordVerdict.
+type Result struct {
+	Receipt *Receipt `json:"receipt"`
+	Error   *Error   `json:"error"`
+}
+
+// BatchResults is the response of BatchAppend, or one message of StreamAppend.
+type BatchResults struct {
+	BatchID uint64   `json:"batch_id,omitempty,string"`
+	Results []Result `json:"results"`
+}
+
+// Parts selects the parts that Disclose opens.
+type Parts struct {
+	Metadata bool `json:"metadata"`
+	Terms    bool `json:"terms"`
+	Payload  bool `json:"payload"`
+}
+
+// Lookup is the request of GetBlock, GetContent, GetWitnesses and Disclose.
+type Lookup struct {
+	ID                 spec.ID `json:"id"`
+	IncludeAttestation bool    `json:"include_attestation,omitempty"`
+	Parts              *Parts  `json:"parts,omitempty"`
+}
+
+// The values of Content.State that a run can produce.
+const (
+	StateAvailable     = "CONTENT_STATE_AVAILABLE"
+	StateEmpty         = "CONTENT_STATE_EMPTY"
+	StateErased        = "CONTENT_STATE_ERASED"
+	StateHeldElsewhere = "CONTENT_STATE_HELD_ELSEWHERE"
+)
+
+// Content is the response of GetContent.
+type Content struct {
+	State    string `json:"state"`
+	Metadata struct {
+		Kind string `json:"kind"`
+	} `json:"metadata"`
+	Terms   []byte `json:"terms"`
+	Payload []byte `json:"payload"`
+}
+
+// Disclosed is the response of Disclose.
+type Disclosed struct {
+	Disclosure []byte `json:"disclosure"`
+}
+
+// Erasure is the request of Erase.
+type Erasure struct {
+	IDs []spec.ID `json:"ids"`
+}
+
+// Filter selects blocks.
+type Filter struct {
+	Creators   []spec.Member `json:"creators,omitempty"`
+	References *spec.ID      `json:"references,omitempty"`
+	Kind       string        `json:"kind,omitempty"`
+}
+
+// Query is the request of ListBlocks and WatchBlocks.
+type Query struct {
+	Filter              Filter `json:"filter"`
+	Cursor              string `json:"cursor,omitempty"`
+	Limit               int    `json:"limit,omitempty"`
+	IncludeAttestations bool   `json:"include_attestations"`
+}
+
+// Block is an exposed header.
+type Block struct {
+	spec.Header
+	ID               spec.ID `json:"id"`
+	CreatorConvicted bool    `json:"creator_convicted"`
+	Revoked          bool    `json:"revoked"`
+}
+
+// Attestation is an encoded signed range with its credential.
+type Attestation struct {
+	Encoding []byte `json:"encoding"`
+}
+
+// BlockResult is the response of GetBlock.
+type BlockResult struct {
+	Block       Block       `json:"block"`
+	Attestation Attestation `json:"attestation"`
+}
+
+// Page is a response of ListBlocks, WatchBlocks or ListEvidence.
+type Page struct {
+	Blocks       []Block           `json:"blocks"`
+	Attestations []Attestation     `json:"attestations"`
+	Evidence     []json.RawMessage `json:"evidence"`
+	Cursor       string            `json:"cursor"`
+	HasMore      bool              `json:"has_more"`
+}
+
+// Frontier is the response of GetFrontier or WatchFrontier.
+type Frontier struct {
+	Heads []spec.ID `json:"heads"`
+}
+
+// Witness is a member's first block that has the requested block as an ancestor.
+type Witness struct {
+	Member  spec.Member `json:"member"`
+	BlockID spec.ID     `json:"block_id"`
+}
+
+// Witnesses is the response of GetWitnesses.
+type Witnesses struct {
+	Witnesses []Witness `json:"witnesses"`
+	Truncated bool      `json:"truncated"`
+}
+
+// Status is the response of GetStatus.
+type Status struct {
+	Member     spec.Member `json:"member"`
+	Ready      bool        `json:"ready"`
+	WaitingFor []string    `json:"waiting_for"`
+	Cluster    struct {
+		Role              string `json:"role"`
+		Alarm             string `json:"alarm"`
+		CommittedSequence uint64 `json:"committed_sequence,string"`
+		PendingRepairs    uint64 `json:"pending_repairs,string"`
+	} `json:"cluster"`
+	CatchUp struct {
+		Active          bool   `json:"active"`
+		Source          string `json:"source"`
+		RemainingBlocks uint64 `json:"remaining_blocks,string"`
+	} `json:"catch_up"`
+}
+
+// Proposal identifies a proposal by a disclosure of its terms.
+type Proposal struct {
+	Disclosure []byte `json:"disclosure"`
+}
+
+// VerdictValues maps the JSON names of a counterparty's verdicts to their values in a tag.
+var VerdictValues = map[string]byte{"VERDICT_APPROVE": 1, "VERDICT_REJECT": 2}
+
+// VerdictRequest is the request of RecordVerdict and ListVerdicts.
+type VerdictRequest struct {
+	Proposal Proposal `json:"proposal"`
+	Verdict  string   `json:"verdict,omitempty"`
+	Record   *Record  `json:"record,omitempty"`
+}
+
+// MemberVerdict is one member's verdict.
+type MemberVerdict struct {
+	Member          spec.Member `json:"member"`
+	Verdict         string      `json:"verdict"`
+	BlockID         spec.ID     `json:"block_id"`
+	MemberConvicted bool        `json:"member_convicted"`
+	Revoked         bool        `json:"revoked"`
+}
+
+// Verdicts is the response of ListVerdicts.
+type Verdicts struct {
+	Verdicts []MemberVerdict `json:"verdicts"`
+}
+
+// Export holds the arguments of "lace export": an own Decision, any member's Proposal, or an interval of the own chain.
+type Export struct {
+	Decision      *spec.ID  `json:"decision,omitempty"`
+	Proposal      *Proposal `json:"proposal,omitempty"`
+	FirstSequence uint64    `json:"first_sequence,omitempty"`
+	LastSequence  uint64    `json:"last_sequence,omitempty"`
+	Parts         Parts     `json:"parts"`
+}

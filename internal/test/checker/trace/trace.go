@@ -1,0 +1,202 @@
+// Package trace defines the record of a check: every request, response and fault, as JSON Lines compressed with Zstandard.
+package trace
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/salvora/blocklace/internal/test/checker/spec"
+)
+
+// NodesPerOrganization is the size of each cluster.
+const NodesPerOrganization = 3
+
+// Node addresses one node.
+type Node struct {
+	Organization int `json:"organization"`
+	Index        int `json:"index"`
+}
+
+// String names the node as a devnet does.
+func (n Node) String() string { return fmt.Sprintf("org-%d/node-%d", n.Organization, n.Index) }
+
+// Link is one direction of the mesh connections between two nodes.
+type Link struct {
+	From Node `json:"from"`
+	To   Node `json:"to"`
+}
+
+// Reverse returns the opposite direction.
+func (l Link) Reverse() Link { return Link{From: l.To, To: l.From} }
+
+// IsInternal reports whether both nodes belong to one organization.
+func (l Link) IsInternal() bool { return l.From.Organization == l.To.Organization }
+
+// Exists reports whether a full mesh has this link: it joins siblings, or nodes of equal index.
+func (l Link) Exists() bool { return l.IsInternal() != (l.From.Index == l.To.Index) }
+
+// Methods of events that are not API calls.
+const (
+	MethodSetup     = "setup"      // The first event. Request is a Setup.
+	MethodFault     = "fault"      // The fault named in Message begins in the organization of Node.
+	MethodStep      = "step"       // Message describes what a fault did to Node.
+	MethodStart     = "start"      // The process of Node is about to start.
+	MethodFailure   = "failure"    // Node exited by itself or did not recover; Message has the details.
+	MethodCut       = "cut"        // The Links in Request are about to be cut or slowed down.
+	MethodHeal      = "heal"       // An earlier cut of the Links in Request has ended.
+	MethodQuorum    = "quorum"     // From Start to End, the fault named in Message left the organization of Node able to append.
+	MethodOverload  = "overload"   // Clients exceeded the limits of Node from Start to End. Response is an Overload.
+	MethodHostStall = "host_stall" // The checker's host stalled from Start to End. Message is StallCPU or StallFsync.
+	MethodLoadEnd   = "load_end"   // Faults and writes have ended. Every reader must reach what precedes this event.
+	MethodScanDisk  = "scan_disk"  // Response is a DiskScan.
+	MethodAuditDone = "audit_done" // The last event.
+)
+
+// The kinds of host stalls.
+const (
+	StallCPU   = "cpu"
+	StallFsync = "fsync"
+)
+
+// CodeTransport is the code of a call without an answer: a timeout or a broken connection.
+const CodeTransport = "transport"
+
+// Event is one call, one message of a stream, or one action of the checker. A trace is ordered by End.
+type Event struct {
+	Method   string          `json:"method"`
+	Node     Node            `json:"node"`
+	GRPC     bool            `json:"grpc,omitempty"`    // The call used gRPC. Request and Response are then the JSON forms of its messages.
+	Session  string          `json:"session,omitempty"` // Calls that pass one cursor along.
+	Start    time.Duration   `json:"start"`             // Monotonic time since the trace began.
+	End      time.Duration   `json:"end"`
+	Request  json.RawMessage `json:"request,omitempty"`
+	Response json.RawMessage `json:"response,omitempty"`
+	Code     string          `json:"code,omitempty"` // Empty on success.
+	Message  string          `json:"message,omitempty"`
+}
+
+// IsRetryable reports whether code leaves the outcome of a write unknown.
+func IsRetryable(code string) bool { return code == CodeTransport || code == "unavailable" }
+
+// Setup describes a run.
+type Setup struct {
+	Genesis []byte        `json:"genesis"`
+	Members []spec.Member `json:"members"` // By organization index.
+	Kind    string        `json:"kind"`    // The kind of this run's records.
+	// Exclusive means that the network has no records other than this run's.
+	Exclusive bool `json:"exclusive"`
+	// Partitioned means that nodes which answer may be cut off from each other, so that P3's premise is unknown.
+	Partitioned bool `json:"partitioned"`
+	// MaxAppendGap is the longest time for which an organization with a quorum may acknowledge no new record.
+	MaxAppendGap time.Duration `json:"max_append_gap"`
+}
+
+// DiskScan lists the secrets that occur in a node's files. A secret is a salt or the first 32 bytes of terms or a payload.
+type DiskScan struct {
+	Found []spec.Hash `json:"found"`
+}
+
+// Overload is what a node served while clients exceeded its limits.
+type Overload struct {
+	OpenStreamCount       int  `json:"open_stream_count"` // Streams that were open at the same time.
+	RefusedSmallCallCount int  `json:"refused_small_call_count"`
+	IsServed              bool `json:"is_served"` // The calls that needed the resources of stalled ones succeeded.
+}
+
+// Writer appends events to a file. It is safe for concurrent use.
+type Writer struct {
+	origin     time.Time
+	mutex      sync.Mutex
+	file       *os.File
+	compressor *zstd.Encoder
+	queue      chan Event
+	done       chan error
+}
+
+// Create starts a trace at path.
+func Create(path string) (*Writer, error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	compressor, _ := zstd.NewWriter(file) // Fails only for an invalid option.
+	w := &Writer{origin: time.Now(), file: file, compressor: compressor, queue: make(chan Event, 4096), done: make(chan error, 1)}
+	go func() {
+		encoder := json.NewEncoder(compressor)
+		var err error
+		for event := range w.queue {
+			if err == nil {
+				err = encoder.Encode(event)
+			}
+		}
+		w.done <- err
+	}()
+	return w, nil
+}
+
+// Now returns the time since the trace began.
+func (w *Writer) Now() time.Duration { return time.Since(w.origin) }
+
+// Add sets the event's End to the current time and appends it.
+func (w *Writer) Add(event Event) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	event.End = w.Now()
+	w.queue <- event
+}
+
+// Close completes the file and returns the first write error. No call of Add may follow.
+func (w *Writer) Close() error {
+	close(w.queue)
+	return errors.Join(<-w.done, w.compressor.Close(), w.file.Close())
+}
+
+// Read yields the events of the trace at path, and ends after the first error.
+func Read(path string) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		if err := readEvents(path, yield); err != nil {
+			yield(Event{}, fmt.Errorf("read trace %s: %w", path, err))
+		}
+	}
+}
+
+func readEvents(path string, yield func(Event, error) bool) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	decompressor, err := zstd.NewReader(file)
+	if err != nil {
+		return err
+	}
+	defer decompressor.Close()
+	for decoder := json.NewDecoder(decompressor); ; {
+		var event Event
+		if err := decoder.Decode(&event); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if !yield(event, nil) {
+			return nil
+		}
+	}
+}
+
+// Encode returns the JSON of one of this package's message types, which always have one.
+func Encode(message any) json.RawMessage {
+	data, err := json.Marshal(message)
+	if err != nil {
+		panic(fmt.Errorf("encode %T: %w", message, err))
+	}
+	return data
+}

@@ -1,0 +1,116 @@
+package simulator
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"path"
+	"slices"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/node/datadir"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
+)
+
+// Backup has the contents to restore on each of an organization's disks.
+type Backup struct {
+	Disks [network.NodeCount]*simdisk.Snapshot
+	// mayDiverge means that the disks can hold log entries that were never committed.
+	mayDiverge bool
+}
+
+// SnapshotDisks returns a backup made of volume snapshots.
+func (o *Organization) SnapshotDisks() Backup {
+	backup := Backup{mayDiverge: true}
+	for index, node := range o.Nodes {
+		backup.Disks[index] = node.Disk.TakeSnapshot()
+	}
+	return backup
+}
+
+func newBackup(disk *simdisk.Disk) Backup {
+	snapshot := disk.TakeSnapshot()
+	return Backup{Disks: [...]*simdisk.Snapshot{snapshot, snapshot, snapshot}}
+}
+
+// BackUpOwnChain makes one attempt at the product's online backup, which holds
+// only committed entries, and passes the result to done if it succeeds.
+func (n *Node) BackUpOwnChain(done func(Backup)) {
+	n.Core().Sequencer.Backup(func(source *sequencer.Backup, err error) {
+		if err != nil {
+			return
+		}
+		disk, directory := simdisk.New(0), path.Join(dataDirectory, datadir.Own)
+		n.simulation.check(n, disk.FS().MkdirAll(directory, 0o700))
+		var names []string
+		var contents []*bytes.Buffer
+		err = source.WriteFiles(func(name string, _ int64) (io.Writer, error) {
+			names, contents = append(names, name), append(contents, &bytes.Buffer{})
+			return contents[len(contents)-1], nil
+		})
+		for index, name := range names {
+			err = errors.Join(err, durable.ReplaceFile(disk.FS(), path.Join(directory, name), contents[index].Bytes()))
+		}
+		if !n.exposure.IsDiskCorrupt {
+			n.simulation.check(n, err)
+			done(newBackup(disk))
+		}
+	})
+}
+
+// isChainSafeAtPeers reports whether most peers of a stopped organization hold
+// all that it has published. Otherwise no protocol can keep a restore of all
+// three nodes from forking its chain, short of waiting for every member.
+func (o *Organization) isChainSafeAtPeers() bool {
+	holderCount := 0
+	for _, peer := range o.peers {
+		nodeCount := 0
+		for _, node := range peer.organization.listRunning() {
+			if !node.isDiskSuspect() && node.Core().Store.Durable().Head(o.ID).Sequence >= o.publishedSequence {
+				nodeCount++
+			}
+		}
+		// A restored roster may lack the applicant, which the nodes then cannot ask.
+		_, isFounder := o.simulation.keys.Roster.Member(peer.organization.ID)
+		if nodeCount >= 2 && peer.organization.isHonest && isFounder {
+			holderCount++
+		}
+	}
+	return 2*holderCount > len(o.peers)
+}
+
+// RestoreAll kills all three nodes and restores a backup. Afterwards the checks
+// expect only what the organization had published: its blocks and erasure tags.
+func (o *Organization) RestoreAll(backup Backup) {
+	for index, node := range o.Nodes {
+		node.RollBack(backup.Disks[index])
+	}
+	o.restoreCount, o.restoredSequence, o.pendingOperationCount = o.restoreCount+1, o.publishedSequence, 0
+	o.mayDiverge, o.isRotating = backup.mayDiverge, false
+	o.simulation.checker.ForgetChainAfter(o.ID, o.restoredSequence)
+	for _, record := range o.records {
+		record.mayBeLost = true
+		record.isAbandoned = record.isAbandoned || !record.IsAcknowledged() || record.ID.Sequence > o.restoredSequence
+		record.isErased = record.isErased && record.Content != nil && o.simulation.checker.HasTag(block.ErasureTag(record.Content.Metadata.Salt, record.ID.Sequence))
+	}
+}
+
+// handleDivergence plays the operator after a restore of volume snapshots. If
+// they revive a log entry that another leader had replaced, the log contradicts
+// the published chain. The nodes must then raise the alarm instead of signing,
+// and the operator wipes them so that they adopt the chain from their peers.
+func (o *Organization) handleDivergence() {
+	running := o.listRunning()
+	if !o.mayDiverge || !slices.ContainsFunc(running, func(node *Node) bool { return node.Core().Sequencer.Status().Alarm != "" }) {
+		return
+	}
+	s := o.simulation
+	if !slices.ContainsFunc(running, func(node *Node) bool { return s.checker.IsContradicting(node.Core().Sequencer.Status().Head) }) {
+		s.failf("%v has raised an alarm although its log agrees with its chain\n%s", o, s.describeNodes())
+	}
+	o.RestoreAll(newBackup(simdisk.New(0)))
+	o.Start()
+}

@@ -1,0 +1,143 @@
+package mutation
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+var isEnabled = flag.Bool("mutations", false, "build the simulator with each planted bug and run its seeds")
+
+const (
+	// maxSeedCount is the number of seeds within which a planted bug must be caught.
+	maxSeedCount = 1000
+	seedsPerRun  = 50
+)
+
+// mutation replaces the only occurrence of original in a package's source.
+type mutation struct {
+	name                  string
+	directory             string // under internal
+	original, replacement string
+	// expected matches the simulator's report.
+	expected string
+}
+
+var mutations = []mutation{
+	{
+		name: "acknowledge before fsync", directory: "own/sequencer",
+		original:    "s.consensus.queuedResponses = append(s.consensus.queuedResponses, response)",
+		replacement: "s.deliverResponses([]*raftpb.Message{response})",
+		expected:    `P1: .* has acknowledged .* which is durable on [01] nodes`,
+	},
+	{
+		name: "sign before commit", directory: "own/sequencer",
+		original: "clear(eligible[:count])",
+		// The prediction is right unless the leader fails before the entry commits.
+		replacement: `clear(eligible[:count])
+			if item, _ := ownchain.DecodeItem(batch[0].Items[0]); item.Kind == ownchain.ItemRecord &&
+				s.chain.AppliedIndex() == s.log.Last().Index && must(s.chain.FindKey(item.Key)) == 0 {
+				head := s.chain.Head()
+				item.Header.Creator, item.Header.Sequence, item.Header.PreviousHash = head.Creator, head.Sequence+1, head.Hash
+				if signer, err := s.getSigner(head.Sequence + 1); err == nil {
+					s.signReceipt(signer, &AppendResult{ID: item.Header.ID()})
+				}
+			}`,
+		expected: `P1: an honest chain has forked`,
+	},
+	{
+		name: "expose before a predecessor", directory: "graph/causal",
+		original:    "err != nil || !isHeld {",
+		replacement: "err != nil && !isHeld {",
+		expected:    `P2: .* is exposed before its predecessor`,
+	},
+	{
+		name: "skip a signature check", directory: "graph/replica",
+		original:    "if staged.verifiedKey == nil || *staged.verifiedKey != credential.Key {",
+		replacement: "if false {",
+		expected:    `P2: exposed range .* did not sign`,
+	},
+	{
+		name: "vote with a stale disk", directory: "own/sequencer",
+		original:    "if !s.recovery.isComplete && candidate.IsBefore(s.getRecoveryTarget()) {",
+		replacement: "if false {",
+		// Most seeds end earlier, at the product's own signing alarm, which does not test the simulator's checks.
+		expected: `P1: `,
+	},
+}
+
+// applyMutation returns the path of the file that the mutation changes, and its new source.
+func applyMutation(t *testing.T, planted *mutation) (path, source string) {
+	t.Helper()
+	candidates, err := filepath.Glob(filepath.Join("..", "..", "..", planted.directory, "*.go"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	matchCount := 0
+	for _, candidate := range candidates {
+		data, err := os.ReadFile(candidate)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if count := strings.Count(string(data), planted.original); count > 0 {
+			matchCount += count
+			path, source = candidate, strings.Replace(string(data), planted.original, planted.replacement, 1)
+		}
+	}
+	if matchCount != 1 {
+		t.Fatalf("package %s has %d occurrences of %q, expected 1; update the mutation", planted.directory, matchCount, planted.original)
+	}
+	return path, source
+}
+
+func writeOverlay(t *testing.T, path, source string) (overlayPath string) {
+	t.Helper()
+	directory := t.TempDir()
+	sourcePath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: sourcePath}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, data := range map[string][]byte{sourcePath: []byte(source), overlayPath: overlay} {
+		if err := os.WriteFile(name, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return overlayPath
+}
+
+func TestEveryMutationApplies(t *testing.T) {
+	for _, planted := range mutations {
+		t.Run(planted.name, func(t *testing.T) { applyMutation(t, &planted) })
+	}
+}
+
+func TestSimulatorCatchesEveryPlantedBug(t *testing.T) {
+	if !*isEnabled {
+		t.Skip("each planted bug needs a build of its own; pass -mutations")
+	}
+	for _, planted := range mutations {
+		t.Run(planted.name, func(t *testing.T) {
+			path, source := applyMutation(t, &planted)
+			overlayPath, expected := writeOverlay(t, path, source), regexp.MustCompile(`seed \d+ at .*`+planted.expected+`.*`)
+			// A seed that fails with another symptom does not end the search.
+			var output []byte
+			for firstSeed := 1; firstSeed <= maxSeedCount; firstSeed += seedsPerRun {
+				var err error
+				output, err = exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "..",
+					"-run", "^TestSeeds$", "-seed", strconv.Itoa(firstSeed), "-seeds", strconv.Itoa(seedsPerRun)).CombinedOutput()
+				if report := expected.Find(output); err != nil && report != nil {
+					t.Logf("%s", report)
+					return
+				}
+			}
+			t.Fatalf("the simulator has not reported %q in %d seeds; the last run printed:\n%.4000s", planted.expected, maxSeedCount, output)
+		})
+	}
+}

@@ -1,0 +1,266 @@
+package simulator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/replica"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/node/core"
+	"github.com/salvora/blocklace/internal/test/adversary"
+	"github.com/salvora/blocklace/internal/test/simulator/checker"
+	"github.com/salvora/blocklace/internal/test/simulator/scheduler"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
+	"github.com/salvora/blocklace/internal/test/simulator/simnet"
+)
+
+// dataDirectory is the root of the disk, because a real node creates its own before it opens its core.
+const dataDirectory = "/"
+
+// reopenDelay is how long a node waits after a storage error before it opens its core again.
+const reopenDelay = 500 * time.Millisecond
+
+// Node is one machine across restarts.
+type Node struct {
+	Disk *simdisk.Disk
+
+	simulation   *Simulation
+	organization *Organization
+	peer         network.Peer
+	exposure     *checker.Node
+	process      *process // nil while the node is stopped
+
+	isPoweredOn    bool
+	areJobsHanging bool
+	// mayFail means that a disk fault explains a storage error.
+	mayFail bool
+	// hasLostData is set from a loss of synced data until the node has recovered.
+	hasLostData bool
+	// promisedFrontier and promisedProofs are what the node has exposed, and so must keep.
+	promisedFrontier block.Frontier
+	promisedProofs   []block.MemberID
+}
+
+// process is one run of a node.
+type process struct {
+	core      *core.Core
+	adversary *adversary.Adversary
+	loops     [2]*scheduler.Loop
+}
+
+func (n *Node) String() string {
+	return fmt.Sprintf("node %d/%d", n.organization.index, n.peer.NodeIndex)
+}
+
+// Core returns the production components of a running node.
+func (n *Node) Core() *core.Core { return n.process.core }
+
+// IsExposing reports whether the checker has seen the running node expose a block.
+func (n *Node) IsExposing(id block.ID) bool { return n.process != nil && n.exposure.IsExposing(id) }
+
+// Start starts the node unless it is running.
+func (n *Node) Start() {
+	if n.isPoweredOn = true; n.process != nil {
+		return
+	}
+	s, o := n.simulation, n.organization
+	s.logf("%v starts", n)
+	if n.exposure.IsDiskCorrupt {
+		n.promisedProofs = nil // updatePeers lists those that have survived
+	}
+	started := &process{}
+	clockOffset := s.Clock.DrawDuration(-s.config.MaxClockOffset, s.config.MaxClockOffset)
+	for index := range started.loops {
+		loop := s.Clock.NewLoop()
+		loop.MaxJobDelay, loop.ClockOffset = s.config.MaxJobDelay, clockOffset
+		loop.SetJobsHanging(n.areJobsHanging)
+		started.loops[index] = loop
+	}
+	started.loops[0].AfterJob = n.inspectBlocks
+	var err error
+	started.core, err = core.Open(core.Options{
+		ReplicaLoop: started.loops[0], SequencerLoop: started.loops[1], FS: n.Disk.FS(), Directory: dataDirectory,
+		Roster: o.roster, Self: n.peer, Keyring: o.keyring, Verifier: s.verifier, Logger: n.newLogger(),
+		ReplicaRandom: s.Clock.NewRandom(), SequencerRandom: s.newChaCha8(),
+		Bootstrap: true, SegmentBytes: s.config.SegmentBytes, CheckpointBytes: s.config.CheckpointBytes, RedundantEntry: s.config.RedundantEntry,
+		OnFailure:   func(err error) { s.Clock.Schedule(0, func() { n.handleFailure(started, err) }) },
+		UpdatePeers: n.updatePeers,
+		// Every run covers both sequential and concurrent pack jobs.
+		PackJobLimit: 1 + n.peer.NodeIndex,
+	})
+	if !n.isPoweredOn {
+		started.killLoops() // stopped in the middle of Open
+		return
+	}
+	if err != nil {
+		started.killLoops()
+		n.reopenLater(errors.Join(err, started.core.Close()))
+		return
+	}
+	n.process = started
+	s.mesh.Attach(n.peer, n.wrapMeshHandler(started.core.Replica))
+	s.cluster.Attach(n.peer, started.core.Sequencer)
+	n.exposure.Restart()
+	n.inspectBlocks()
+	if n.process != nil {
+		n.checkNothingRetracted()
+	}
+}
+
+func (n *Node) wrapMeshHandler(honest network.Handler) network.Handler {
+	o := n.organization
+	if o.isHonest {
+		return honest
+	}
+	n.process.adversary = adversary.New(adversary.Options{
+		Inner: honest, Loop: n.process.loops[0], Identity: o.GetIdentity(), GetHead: n.Core().Store.Committed().Head,
+		Peers: o.listPeerIDs(), Seed: n.simulation.random.Uint64(),
+	})
+	n.process.adversary.SetBehaviors(o.behaviors)
+	return n.process.adversary
+}
+
+// Kill stops the node's process. Its peers notice at once.
+func (n *Node) Kill() {
+	n.simulation.logf("%v is killed", n)
+	n.isPoweredOn = false
+	n.stop((*simnet.Network).Kill, n.Disk.Kill)
+}
+
+// PowerOff stops the node silently and discards a share of its unsynced writes.
+func (n *Node) PowerOff() {
+	n.simulation.logf("%v loses power", n)
+	n.isPoweredOn = false
+	n.stop((*simnet.Network).PowerOff, n.Disk.PowerLoss)
+}
+
+// SetPaused suspends or resumes the node's process.
+func (n *Node) SetPaused(isPaused bool) {
+	if n.process == nil {
+		return
+	}
+	n.simulation.logf("%v is paused: %v", n, isPaused)
+	n.simulation.mesh.SetPaused(n.peer, isPaused)
+	n.simulation.cluster.SetPaused(n.peer, isPaused)
+	for _, loop := range n.process.loops {
+		loop.SetPaused(isPaused)
+	}
+}
+
+// SetJobsHanging makes every fsync of the node hang, or ends that fault.
+func (n *Node) SetJobsHanging(areHanging bool) {
+	n.simulation.logf("%v has a hanging disk: %v", n, areHanging)
+	if n.areJobsHanging = areHanging; n.process != nil {
+		for _, loop := range n.process.loops {
+			loop.SetJobsHanging(areHanging)
+		}
+	}
+}
+
+func (p *process) killLoops() {
+	for _, loop := range p.loops {
+		loop.Kill()
+	}
+}
+
+func (n *Node) stop(detach func(*simnet.Network, network.Peer), stopDisk func()) {
+	if stopped, o := n.process, n.organization; stopped != nil {
+		n.process, n.promisedFrontier = nil, n.exposure.Frontier()
+		o.publishedSequence = max(o.publishedSequence, stopped.core.Store.Committed().Head(o.ID).Sequence)
+		stopped.killLoops()
+		detach(n.simulation.mesh, n.peer)
+		detach(n.simulation.cluster, n.peer)
+	}
+	stopDisk()
+}
+
+// handleFailure does what a real node does after a storage error.
+func (n *Node) handleFailure(failed *process, err error) {
+	if n.process == failed {
+		n.stop((*simnet.Network).Kill, func() { err = errors.Join(err, failed.core.Close()) })
+		n.reopenLater(err)
+	}
+}
+
+func (n *Node) reopenLater(cause error) {
+	n.simulation.logf("%v has failed: %v", n, cause)
+	if !n.mayFail {
+		n.simulation.failf("%v has failed on a healthy disk: %v", n, cause)
+	}
+	n.simulation.Clock.Schedule(reopenDelay, func() {
+		if n.isPoweredOn {
+			n.Start()
+		}
+	})
+}
+
+// updatePeers checks the node's evidence and, like a real node,
+// keeps links only to the peers in good standing.
+func (n *Node) updatePeers(graph *replica.Replica) (peerCount int) {
+	s, o := n.simulation, n.organization
+	if !n.isPoweredOn {
+		return 0
+	}
+	for _, proof := range graph.Evidence() {
+		if !slices.Contains(n.promisedProofs, proof.Offender()) {
+			s.check(n, s.checker.CheckProof(proof))
+			n.promisedProofs = append(n.promisedProofs, proof.Offender())
+		}
+	}
+	for _, peer := range o.peers {
+		remote := peer.organization.Nodes[n.peer.NodeIndex]
+		if isInGoodStanding(graph, peer.organization) {
+			peerCount++
+		}
+		if !isInGoodStanding(graph, peer.organization) || remote.process != nil && !isInGoodStanding(remote.Core().Replica, o) {
+			s.mesh.Disconnect(n.peer, remote.peer)
+		} else {
+			s.mesh.Connect(n.peer, remote.peer, peer.primaryNodeIndex != n.peer.NodeIndex)
+		}
+	}
+	return peerCount
+}
+
+func isInGoodStanding(graph *replica.Replica, peer *Organization) bool {
+	_, isMember := graph.Roster().Member(peer.ID)
+	return isMember && !graph.IsBarred(peer.ID)
+}
+
+// inspectBlocks checks what the node exposes. Only a job can change that.
+func (n *Node) inspectBlocks() {
+	if n.process == nil {
+		return
+	}
+	_, err := n.exposure.Inspect(exposedView{n.Core().Store.Durable()})
+	if errors.Is(err, checker.ErrUnreadable) && n.exposure.IsDiskCorrupt {
+		return
+	}
+	n.simulation.check(n, err)
+}
+
+// checkNothingRetracted compares a starting node with its previous process.
+func (n *Node) checkNothingRetracted() {
+	if n.hasLostData || n.exposure.IsDiskCorrupt {
+		return
+	}
+	for _, head := range n.promisedFrontier {
+		if !n.IsExposing(head) {
+			n.simulation.failf("P2: %v has lost the exposed block %v in a restart", n, head)
+		}
+	}
+	if count := len(n.Core().Replica.Evidence()); count < len(n.promisedProofs) {
+		n.simulation.failf("P4: %v has %d of its %d proofs after a restart", n, count, len(n.promisedProofs))
+	}
+}
+
+// exposedView adapts a store's view to checker.View.
+type exposedView struct{ blockstore.View }
+
+func (v exposedView) ReadSignedRange(id block.ID) (block.Range, error) {
+	stored, err := v.ReadRange(id)
+	return stored.Range, err
+}

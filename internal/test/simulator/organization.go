@@ -1,0 +1,219 @@
+package simulator
+
+import (
+	"crypto"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/internal/own/signer"
+	"github.com/salvora/blocklace/internal/test/adversary"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+	"github.com/salvora/blocklace/roster"
+)
+
+// Organization is one member: three nodes, its keys and its clients' records.
+type Organization struct {
+	ID    block.MemberID
+	Nodes []*Node
+
+	simulation        *Simulation
+	index             int
+	member            *testnetwork.Member
+	roster            *roster.Roster // the one that its nodes start with
+	isHonest          bool
+	isAbsent          bool
+	peers             []peering
+	keys              []signer.Key
+	isRotating        bool
+	destroyedKeyCount int
+	keyring           *signer.Keyring
+	records           []*Record
+	// publishedSequence is the highest own sequence that a stopped node had in its store.
+	publishedSequence uint64
+	// restoredSequence is the last own block that survived a restore of all three nodes.
+	restoredSequence uint64
+	// mayDiverge is that of the restored Backup.
+	mayDiverge bool
+	// restoreCount ends the retries of operations from before a restore.
+	restoreCount          int
+	pendingOperationCount int
+	behaviors             adversary.Behavior
+}
+
+type peering struct {
+	organization     *Organization
+	primaryNodeIndex int
+}
+
+func (s *Simulation) newOrganization(index int, member *testnetwork.Member) *Organization {
+	o := &Organization{
+		ID: member.ID, simulation: s, index: index, member: member, keyring: signer.New(),
+		isHonest: !slices.Contains(s.config.Dishonest, index), isAbsent: slices.Contains(s.config.Absent, index),
+	}
+	s.checker.AddMember(o.ID, testnetwork.PublicKey(member.RootKey), o.isHonest)
+	if o.roster = s.keys.Roster; index > 0 && index == s.config.Applicant {
+		o.roster = testnetwork.Must(o.roster.Apply(s.admission))
+	}
+	o.addKey(member.SigningKey)
+	for nodeIndex := range network.NodeCount {
+		node := &Node{
+			Disk: simdisk.New(s.random.Uint64()), simulation: s, organization: o,
+			peer: network.Peer{Member: o.ID, NodeIndex: nodeIndex}, exposure: s.checker.AddNode(o.ID),
+		}
+		for _, sibling := range o.Nodes {
+			s.mesh.Connect(node.peer, sibling.peer, false)
+			s.cluster.Connect(node.peer, sibling.peer, false)
+		}
+		o.Nodes, s.nodes[node.peer] = append(o.Nodes, node), node
+	}
+	return o
+}
+
+func (o *Organization) String() string { return fmt.Sprintf("organization %d", o.index) }
+
+// Start starts the nodes that are not running.
+func (o *Organization) Start() {
+	o.isAbsent = false
+	for _, node := range o.Nodes {
+		node.Start()
+	}
+}
+
+// PowerOff cuts the power of all three nodes.
+func (o *Organization) PowerOff() {
+	for _, node := range o.Nodes {
+		node.PowerOff()
+	}
+}
+
+// FindLeader returns the running node that leads the highest term, or nil.
+func (o *Organization) FindLeader() (leader *Node) {
+	var term uint64
+	for _, node := range o.listRunning() {
+		if status := node.Core().Sequencer.Status(); status.Role == sequencer.RoleLeader && status.Term >= term {
+			leader, term = node, status.Term
+		}
+	}
+	return leader
+}
+
+func (o *Organization) listRunning() []*Node {
+	return slices.DeleteFunc(slices.Clone(o.Nodes), func(node *Node) bool { return node.process == nil })
+}
+
+// RotateKey starts an operator who installs a new signing key on all three nodes
+// and retries the rotation until its outcome is certain. It reports false, and
+// does nothing, while an earlier rotation is undecided.
+func (o *Organization) RotateKey() bool {
+	if o.isRotating {
+		return false
+	}
+	o.addKey(o.simulation.keys.DeriveKey(fmt.Sprintf("%v rotation %d", o.ID, len(o.keys))))
+	o.isRotating = true
+	keyCount, credential := len(o.keys), o.keys[len(o.keys)-1].Credential
+	o.retryOperation(func(node *Node, reply func(bool)) {
+		node.Core().Sequencer.RotateKey(credential, func(err error) {
+			o.simulation.logf("%v has rotated to key %d: error %v", node, keyCount-1, err)
+			isDecided := err == nil || errors.Is(err, sequencer.ErrInvalid)
+			if isDecided && keyCount == len(o.keys) {
+				o.isRotating = false
+			}
+			reply(isDecided)
+		})
+	})
+	return true
+}
+
+// DestroyRetiredKeys removes the keys before the one that all three nodes have
+// durably published, as an operator does after a rotation.
+func (o *Organization) DestroyRetiredKeys() {
+	keepFrom := len(o.keys)
+	for _, node := range o.Nodes {
+		if !node.IsReady() {
+			return
+		}
+		status := node.Core().Sequencer.Status()
+		if node.Core().Store.Durable().Head(o.ID).Sequence < status.SigningKeySequence {
+			return
+		}
+		keepFrom = min(keepFrom, slices.Index(o.listPublicKeys(), status.SigningKey))
+	}
+	o.destroyedKeyCount = max(o.destroyedKeyCount, keepFrom)
+	o.keyring.SetKeys(o.keys[o.destroyedKeyCount:]...)
+}
+
+func (o *Organization) addKey(key ed25519.PrivateKey) {
+	o.keys = append(o.keys, signer.Key{Signer: checkedSigner{key, o}, Credential: o.member.Certify(key, uint64(len(o.keys)+1))})
+	o.keyring.SetKeys(o.keys[o.destroyedKeyCount:]...)
+}
+
+func (o *Organization) listPublicKeys() (keys []block.PublicKey) {
+	for _, key := range o.keys {
+		keys = append(keys, key.Credential.Key)
+	}
+	return keys
+}
+
+// checkedSigner shows the checker everything that an organization signs, sent or not.
+type checkedSigner struct {
+	crypto.Signer
+	organization *Organization
+}
+
+func (c checkedSigner) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	s := c.organization.simulation
+	s.check(c.organization, s.checker.CheckSigning(message))
+	return c.Signer.Sign(random, message, options)
+}
+
+// Revoke submits to node a revocation of the organization after its block lastGood.
+func (o *Organization) Revoke(node *Node, lastGood block.ID) {
+	graph := node.Core().Replica
+	change := roster.Change{Revoke: &roster.Revocation{LastGood: lastGood}}
+	graph.SubmitUpdate(o.simulation.keys.Amend(graph.Roster(), change), func(err error) {
+		o.simulation.logf("%v has revoked %v: error %v", node, o, err)
+	})
+}
+
+// GetIdentity returns the organization's first signing key for an adversary.
+func (o *Organization) GetIdentity() adversary.Identity {
+	return adversary.Identity{
+		NetworkID: o.simulation.keys.ID, Signer: o.member.SigningKey, Credential: o.member.Credential,
+		MaxRangeBlocks: o.simulation.config.Settings.MaxBlocksPerSignature,
+	}
+}
+
+// Attack calls attack with the adversary of each running node of a dishonest organization.
+func (o *Organization) Attack(attack func(*adversary.Adversary)) {
+	for _, node := range o.listRunning() {
+		attack(node.process.adversary)
+	}
+}
+
+// SetBehaviors sets how a dishonest organization relays, also after restarts.
+func (o *Organization) SetBehaviors(behaviors adversary.Behavior) {
+	o.behaviors = behaviors
+	o.Attack(func(a *adversary.Adversary) { a.SetBehaviors(behaviors) })
+}
+
+// StopSequencing cuts the cluster links for good, so that a dishonest
+// organization creates only the blocks of its adversaries.
+func (o *Organization) StopSequencing() {
+	for index, node := range o.Nodes {
+		o.simulation.cluster.Disconnect(node.peer, o.Nodes[(index+1)%len(o.Nodes)].peer)
+	}
+}
+
+func (o *Organization) listPeerIDs() (ids []block.MemberID) {
+	for _, peer := range o.peers {
+		ids = append(ids, peer.organization.ID)
+	}
+	return ids
+}

@@ -1,0 +1,40 @@
+package simulator
+
+import (
+	"testing"
+
+	"github.com/salvora/blocklace/internal/graph/replica"
+	"github.com/salvora/blocklace/internal/node/core"
+)
+
+func TestRestartReadsDoNotGrowWithHistory(t *testing.T) {
+	t.Parallel()
+	const segmentBytes, smallCount = 16 << 10, 1000
+	measureReadBytes := func(blockCount int) int64 {
+		s := startScenario(t, Config{OrganizationCount: 3, Edges: [][2]int{{0, 2}}, Absent: []int{0, 1, 2}, SegmentBytes: segmentBytes})
+		organization := s.Organizations[0]
+		ranges, head := s.Organizations[1].signChain(blockCount)
+		for _, holder := range []*Organization{organization, s.Organizations[2]} {
+			holder.loadRanges(ranges)
+			holder.Start()
+		}
+		organization.appendAndWait(1)
+		node := organization.Nodes[0]
+		node.Kill()
+		before := node.Disk.GetReadBytes()
+		// Node.Start would let the checker read every block.
+		opened, err := core.Open(core.Options{
+			ReplicaLoop: s.Clock.NewLoop(), SequencerLoop: s.Clock.NewLoop(), FS: node.Disk.FS(), Directory: dataDirectory,
+			Roster: organization.roster, Self: node.peer, Keyring: organization.keyring, Logger: node.newLogger(),
+			ReplicaRandom: s.Clock.NewRandom(), SequencerRandom: s.newChaCha8(), SegmentBytes: segmentBytes,
+			UpdatePeers: func(*replica.Replica) int { return 0 },
+		})
+		readBytes := node.Disk.GetReadBytes() - before
+		if err != nil || opened.Store.Durable().Head(head.Creator) != head {
+			t.Fatalf("%v opens with the error %v, or lacks block %v", node, err, head)
+		}
+		return readBytes
+	}
+	small, large := measureReadBytes(smallCount), measureReadBytes(100*smallCount)
+	expectAtMost(t, "bytes read at 100 times the history", large, small+2*segmentBytes)
+}

@@ -1,0 +1,131 @@
+package scheduler
+
+import (
+	"time"
+
+	"github.com/salvora/blocklace/internal/base/eventloop"
+)
+
+// A loop wakes after a random delay, which varies the order of loops and
+// makes time pass even when callbacks post callbacks without end.
+const (
+	minWakeupDelay = 5 * time.Microsecond
+	maxWakeupDelay = 100 * time.Microsecond
+)
+
+// Loop is an eventloop.Loop in simulated time. Callbacks take no time.
+type Loop struct {
+	// MaxJobDelay bounds the random delay before an offloaded job runs, and
+	// again between the job and its completion callback.
+	MaxJobDelay time.Duration
+	// ClockOffset is added to the time that Now returns.
+	ClockOffset time.Duration
+	// AfterJob, if set, runs right after each offloaded job.
+	AfterJob func()
+
+	scheduler      *Scheduler
+	queue          []func()
+	spareQueue     []func()
+	blockedJobs    []func()
+	drain          func() // runQueue, bound once
+	isScheduled    bool
+	isPaused       bool
+	isKilled       bool
+	areJobsHanging bool
+}
+
+var _ eventloop.Loop = (*Loop)(nil)
+
+// NewLoop returns a running Loop with a MaxJobDelay of 1 ms.
+func (s *Scheduler) NewLoop() *Loop {
+	loop := &Loop{MaxJobDelay: time.Millisecond, scheduler: s}
+	loop.drain = loop.runQueue
+	return loop
+}
+
+// Now implements eventloop.Loop.
+func (l *Loop) Now() time.Time { return l.scheduler.Now().Add(l.ClockOffset) }
+
+// Post implements eventloop.Loop.
+func (l *Loop) Post(callback func()) {
+	if !l.isKilled {
+		l.queue = append(l.queue, callback)
+		l.scheduleWakeup()
+	}
+}
+
+// PostAfter implements eventloop.Loop.
+func (l *Loop) PostAfter(delay time.Duration, callback func()) {
+	l.scheduler.Schedule(delay, func() { l.Post(callback) })
+}
+
+// Offload implements eventloop.Loop. The job runs atomically.
+func (l *Loop) Offload(job, done func()) {
+	l.scheduler.Schedule(l.drawJobDelay(), func() {
+		switch {
+		case l.isKilled:
+		case l.isPaused || l.areJobsHanging:
+			l.blockedJobs = append(l.blockedJobs, func() { l.Offload(job, done) })
+		default:
+			if job(); l.AfterJob != nil {
+				l.AfterJob()
+			}
+			l.PostAfter(l.drawJobDelay(), done)
+		}
+	})
+}
+
+// SetPaused suspends or resumes callbacks and jobs, like SIGSTOP and SIGCONT.
+func (l *Loop) SetPaused(isPaused bool) {
+	l.isPaused = isPaused
+	l.scheduleWakeup()
+	l.retryJobs()
+}
+
+// SetJobsHanging suspends or resumes offloaded jobs only, like a hanging fsync.
+func (l *Loop) SetJobsHanging(areHanging bool) {
+	l.areJobsHanging = areHanging
+	l.retryJobs()
+}
+
+// Kill discards every callback and job that has not started, for good.
+func (l *Loop) Kill() {
+	l.isKilled = true
+	l.queue, l.blockedJobs = nil, nil
+}
+
+func (l *Loop) drawJobDelay() time.Duration { return l.scheduler.DrawDuration(0, l.MaxJobDelay) }
+
+func (l *Loop) retryJobs() {
+	jobs := l.blockedJobs
+	l.blockedJobs = nil
+	for _, retry := range jobs {
+		retry()
+	}
+}
+
+func (l *Loop) scheduleWakeup() {
+	if !l.isScheduled && !l.isPaused && len(l.queue) > 0 {
+		l.isScheduled = true
+		l.scheduler.Schedule(l.scheduler.DrawDuration(minWakeupDelay, maxWakeupDelay), l.drain)
+	}
+}
+
+func (l *Loop) runQueue() {
+	l.isScheduled = false
+	batch := l.queue
+	l.queue = l.spareQueue
+	l.spareQueue = nil
+	for index, callback := range batch {
+		if l.isKilled {
+			return
+		}
+		if l.isPaused {
+			l.queue = append(batch[index:], l.queue...)
+			return
+		}
+		callback()
+	}
+	clear(batch)
+	l.spareQueue = batch[:0]
+}

@@ -1,0 +1,227 @@
+// Package simnet implements network.Link in simulated time. A Network is one
+// channel; a system with a mesh and a cluster channel uses two.
+package simnet
+
+import (
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/test/simulator/scheduler"
+)
+
+const (
+	// SilenceTimeout is how long a link stays open without hearing its peer.
+	SilenceTimeout = 3 * time.Second
+	// MaxReconnectDelay bounds the random delay between connection attempts.
+	MaxReconnectDelay = time.Second
+
+	checkInterval = 100 * time.Millisecond
+)
+
+// Options configures a Network. The zero value is usable.
+type Options struct {
+	// Delay returns the one-way delay between two nodes. The default is 0.25 ms
+	// inside an organization and 20 ms between organizations.
+	Delay func(from, to network.Peer) time.Duration
+	// MaxJitter bounds a random extra delay for each frame.
+	MaxJitter time.Duration
+	// BytesPerSecond is the bandwidth of each direction of a link; 0 is unlimited.
+	BytesPerSecond int
+	// WindowBytes bounds the bytes of one lane that are in transit or in the
+	// receive queue. Further frames count as QueuedBytes. The default is 1 MiB.
+	WindowBytes int
+	// Tap, if set, sees every frame when it is sent.
+	Tap func(from, to network.Peer, frame []byte)
+	// OnClose, if set, sees every call of Link.Close on an open link.
+	OnClose func(local, remote network.Peer, reason error)
+}
+
+// Traffic counts the frames that have arrived at a node.
+type Traffic struct {
+	FrameCount int64
+	ByteCount  int64
+}
+
+// Network connects simulated nodes. It is not safe for concurrent use.
+type Network struct {
+	scheduler *scheduler.Scheduler
+	options   Options
+	hosts     map[network.Peer]*host
+	routes    []*route
+	isBlocked func(from, to network.Peer) bool
+}
+
+type host struct {
+	peer     network.Peer
+	handler  network.Handler // nil while no process runs
+	isPaused bool
+	routes   []*route
+	received Traffic
+}
+
+// route is a pair of nodes that keep reconnecting.
+type route struct {
+	hosts     [2]*host
+	links     [2]*link // the ends of the latest connection; nil before the first
+	isStandby bool
+	retryAt   time.Duration
+}
+
+// New returns a Network without nodes.
+func New(clock *scheduler.Scheduler, options Options) *Network {
+	if options.Delay == nil {
+		options.Delay = getDefaultDelay
+	}
+	if options.WindowBytes == 0 {
+		options.WindowBytes = 1 << 20
+	}
+	n := &Network{scheduler: clock, options: options, hosts: map[network.Peer]*host{}}
+	n.Heal()
+	clock.Repeat(checkInterval, n.checkRoutes)
+	return n
+}
+
+func getDefaultDelay(from, to network.Peer) time.Duration {
+	if from.Member == to.Member {
+		return 250 * time.Microsecond
+	}
+	return 20 * time.Millisecond
+}
+
+// Connect makes two nodes keep a link whenever both are attached and can
+// reach each other. It does nothing if they are connected already.
+func (n *Network) Connect(first, second network.Peer, isStandby bool) {
+	if n.findRoute(first, second) != nil {
+		return
+	}
+	added := &route{hosts: [2]*host{n.getHost(first), n.getHost(second)}, isStandby: isStandby}
+	n.routes = append(n.routes, added)
+	for _, end := range added.hosts {
+		end.routes = append(end.routes, added)
+	}
+}
+
+// Disconnect undoes Connect and closes the link between two nodes.
+func (n *Network) Disconnect(first, second network.Peer) {
+	removed := n.findRoute(first, second)
+	if removed == nil {
+		return
+	}
+	isRemoved := func(candidate *route) bool { return candidate == removed }
+	n.routes = slices.DeleteFunc(slices.Clone(n.routes), isRemoved)
+	for _, end := range removed.hosts {
+		end.routes = slices.DeleteFunc(slices.Clone(end.routes), isRemoved)
+	}
+	n.ResetLink(removed.links[0])
+}
+
+// ResetLink closes both ends of a link of this Network, like a TCP reset.
+func (n *Network) ResetLink(end network.Link) {
+	if local, _ := end.(*link); local != nil {
+		local.closeEnd()
+		local.remote.closeEnd()
+	}
+}
+
+// ListLinks returns the open links of a node.
+func (n *Network) ListLinks(peer network.Peer) []network.Link {
+	var links []network.Link
+	for _, candidate := range n.getHost(peer).routes {
+		for _, end := range candidate.links {
+			if end.isOpen() && end.host.peer == peer {
+				links = append(links, end)
+			}
+		}
+	}
+	return links
+}
+
+// Attach starts delivering the link events of a node to handler.
+func (n *Network) Attach(peer network.Peer, handler network.Handler) {
+	n.Kill(peer)
+	n.getHost(peer).handler = handler
+}
+
+// Kill detaches a node's handler. Its peers see their links close after the
+// frames that are in transit.
+func (n *Network) Kill(peer network.Peer) { n.detach(peer, (*link).shutDown) }
+
+// PowerOff detaches a node's handler. Its peers notice only silence.
+func (n *Network) PowerOff(peer network.Peer) { n.detach(peer, (*link).closeEnd) }
+
+func (n *Network) detach(peer network.Peer, closeLink func(*link)) {
+	for _, end := range n.ListLinks(peer) {
+		end.(*link).handler = nil
+		closeLink(end.(*link))
+	}
+	stopped := n.getHost(peer)
+	stopped.handler, stopped.isPaused = nil, false
+}
+
+// SetPaused suspends or resumes a node, which is silent while it is paused.
+func (n *Network) SetPaused(peer network.Peer, isPaused bool) {
+	n.getHost(peer).isPaused = isPaused
+}
+
+// Partition silently stops the traffic for which isBlocked returns true,
+// replacing the previous partition. As with TCP, frames are delayed and not
+// lost if the partition ends within SilenceTimeout.
+func (n *Network) Partition(isBlocked func(from, to network.Peer) bool) { n.isBlocked = isBlocked }
+
+// Heal ends the partition.
+func (n *Network) Heal() { n.Partition(func(_, _ network.Peer) bool { return false }) }
+
+// GetReceived returns the traffic that has arrived at a node.
+func (n *Network) GetReceived(peer network.Peer) Traffic { return n.getHost(peer).received }
+
+func (n *Network) getHost(peer network.Peer) *host {
+	if n.hosts[peer] == nil {
+		n.hosts[peer] = &host{peer: peer}
+	}
+	return n.hosts[peer]
+}
+
+func (n *Network) findRoute(first, second network.Peer) *route {
+	for _, candidate := range n.getHost(first).routes {
+		if candidate.hosts[0].peer == second || candidate.hosts[1].peer == second {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// checkRoutes retransmits, applies the silence timeout and reconnects.
+func (n *Network) checkRoutes() {
+	now := n.scheduler.Elapsed()
+	for _, checked := range n.routes {
+		for _, end := range checked.links {
+			if end.isOpen() {
+				end.checkSilence()
+			}
+		}
+		if checked.links[0].isOpen() && checked.links[1].isOpen() || now < checked.retryAt {
+			continue
+		}
+		first, second := checked.hosts[0], checked.hosts[1]
+		if first.handler == nil || second.handler == nil {
+			continue
+		}
+		checked.retryAt = now + n.scheduler.DrawDuration(0, MaxReconnectDelay)
+		if !first.isPaused && !second.isPaused && !n.isBlocked(first.peer, second.peer) && !n.isBlocked(second.peer, first.peer) {
+			n.openLinks(checked)
+		}
+	}
+}
+
+func (n *Network) openLinks(opened *route) {
+	n.ResetLink(opened.links[0])
+	for side, end := range opened.hosts {
+		opened.links[side] = &link{network: n, host: end, handler: end.handler, isStandby: opened.isStandby, lastHeardAt: n.scheduler.Elapsed()}
+	}
+	for side, end := range opened.links {
+		end.remote = opened.links[1-side]
+		end.deliverFrames = end.deliverArrived
+		end.notifyHandler(network.Handler.HandleOpen)
+	}
+}

@@ -1,0 +1,190 @@
+package testvectors
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/jsonfile"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+	"github.com/salvora/blocklace/roster"
+)
+
+type genesisVector struct {
+	Name      string     `json:"name"`
+	Text      string     `json:"text"`
+	IsValid   bool       `json:"valid"`
+	NetworkID block.Hash `json:"network_id,omitzero"`
+}
+
+func TestGeneses(t *testing.T) {
+	network := newNetwork()
+	written := string(syncFile(t, "genesis.json", must(network.Genesis.Encode())))
+	// Without the stated ID, each invalid vector breaks only its own rule.
+	text := string(must(jsonfile.Encode(network.Genesis)))
+	replace := func(old, replacement string) string {
+		if !strings.Contains(text, old) {
+			t.Fatalf("genesis does not contain %q", old)
+		}
+		return strings.Replace(text, old, replacement, 1)
+	}
+	newValid := func(name, text string) genesisVector { return genesisVector{name, text, true, network.ID} }
+	newInvalid := func(name, old, replacement string) genesisVector {
+		return genesisVector{Name: name, Text: replace(old, replacement)}
+	}
+	reordered, cofactorless := newNetwork().Genesis, newNetwork().Genesis
+	slices.Reverse(reordered.Members)
+	slices.Reverse(reordered.Governance.Governors)
+	cofactorless.Settings.SignatureRule = block.RuleCofactorless
+	firstKey, secondKey := network.Members[0].Description.RootKey.String(), network.Members[1].Description.RootKey.String()
+
+	for _, vector := range syncVectors(t, "geneses.json", []genesisVector{
+		newValid("as written", written),
+		newValid("without network_id", text),
+		{Name: "decomposed accent contradicts network_id", Text: strings.ReplaceAll(written, "é", "e\u0301")},
+		newValid("byte order mark and CRLF", "\ufeff"+strings.ReplaceAll(text, "\n", "\r\n")),
+		newValid("escaped characters", replace("é", `\u00e9`)),
+		newValid("uppercase key", replace(firstKey, strings.ToUpper(firstKey))),
+		newValid("members and governors reordered", string(must(reordered.Encode()))),
+		{"cofactorless rule", string(must(cofactorless.Encode())), true, cofactorless.NetworkID()},
+		newInvalid("unknown format", "lace-genesis/1", "lace-genesis/2"),
+		newInvalid("unknown field", `"settings"`, `"comment": "", "settings"`),
+		newInvalid("field name in another case", `"settings"`, `"Settings"`),
+		newInvalid("duplicate field", `"threshold": 2`, `"threshold": 3, "threshold": 2`),
+		newInvalid("missing field", `"role": "regulator",`, ""),
+		newInvalid("null", `"role": "regulator",`, `"role": "regulator", "endpoints": null,`),
+		newInvalid("number with a fraction", `"threshold": 2`, `"threshold": 2.0`),
+		newInvalid("boolean for a number", `"max_blocks_per_signature": 8`, `"max_blocks_per_signature": true`),
+		newInvalid("threshold is no majority", `"threshold": 2`, `"threshold": 1`),
+		newInvalid("threshold exceeds the governors", `"threshold": 2`, `"threshold": 4`),
+		newInvalid("max_blocks_per_signature is 0", `"max_blocks_per_signature": 8`, `"max_blocks_per_signature": 0`),
+		newInvalid("max_group_bytes is too small", "4194304", "131071"),
+		newInvalid("unknown signature rule", "zip215", "rfc8032"),
+		newInvalid("unknown key algorithm", "ed25519:", "ed448:"),
+		newInvalid("key of small order", firstKey, roster.Key{1}.String()),
+		newInvalid("duplicate root key", firstKey, secondKey),
+		newInvalid("duplicate governor", `"key": "`+firstKey, `"key": "`+secondKey),
+		newInvalid("duplicate name", "member-0", "member-1"),
+		newInvalid("control character in a name", "member-0", `member\n0`),
+		newInvalid("bidirectional override in a name", "member-0", `member\u202e0`),
+		newInvalid("two endpoints", `"192.0.2.1:7400",`, ""),
+		newInvalid("endpoint without a port", "192.0.2.1:7400", "192.0.2.1"),
+	}) {
+		genesis, err := roster.ParseGenesis([]byte(vector.Text))
+		if checkValidity(t, vector.Name, vector.IsValid, err) && genesis.NetworkID() != vector.NetworkID {
+			t.Errorf("%s: network ID is %s, expected %s", vector.Name, genesis.NetworkID(), vector.NetworkID)
+		}
+	}
+}
+
+type memberState struct {
+	ID   block.MemberID `json:"id"`
+	Name string         `json:"name"`
+	// RootKeys has the current key last.
+	RootKeys      []block.PublicKey `json:"root_keys"`
+	Endpoints     []string          `json:"endpoints,omitempty"`
+	LastGoodBlock *block.ID         `json:"last_good_block,omitempty"`
+}
+
+type updateVector struct {
+	Name    string        `json:"name"`
+	Updates []hexBytes    `json:"updates"`
+	IsValid bool          `json:"valid"`
+	Members []memberState `json:"members,omitempty"`
+}
+
+func listMemberStates(members *roster.Roster) (states []memberState) {
+	for _, member := range members.Members() {
+		states = append(states, memberState{member.ID, member.Name, member.RootKeys, member.Endpoints, member.Revocation})
+	}
+	return states
+}
+
+func signUpdate(amendment *roster.Amendment, keys ...ed25519.PrivateKey) []byte {
+	for _, key := range keys {
+		testnetwork.Must(0, amendment.Sign(key))
+	}
+	return amendment.AppendEncoding(nil)
+}
+
+func buildUpdateVectors(network *testnetwork.Network) []updateVector {
+	first, second, applicant := network.Members[0], network.Members[1], network.NewApplicant(3)
+	newKey := network.DeriveKey("replacement")
+	newPublicKey := testnetwork.PublicKey(newKey)
+	endpoints := []string{"x.example:1", "y.example:2", "z.example:65535"}
+	propose := func(change roster.Change) *roster.Amendment { return must(network.Roster.Propose(change)) }
+	amend := func(change roster.Change) []byte { return network.Amend(network.Roster, change) }
+	revoke := func(id block.ID) roster.Change { return roster.Change{Revoke: &roster.Revocation{LastGood: id}} }
+	// newValid expects the genesis members, with edit applied to the member of the given ID.
+	newValid := func(name string, id block.MemberID, edit func(*memberState), updates ...hexBytes) updateVector {
+		states := listMemberStates(network.Roster)
+		index, found := slices.BinarySearchFunc(states, id, func(s memberState, id block.MemberID) int { return s.ID.Compare(id) })
+		if !found {
+			states = slices.Insert(states, index, memberState{ID: id})
+		}
+		edit(&states[index])
+		return updateVector{name, updates, true, states}
+	}
+	newInvalid := func(name string, updates ...hexBytes) updateVector { return updateVector{Name: name, Updates: updates} }
+
+	admission := roster.Change{Admit: &roster.Admission{Member: applicant.Description, Predecessor: &second.ID}}
+	admit := amend(admission)
+	expectAdmitted := func(s *memberState) {
+		s.Name, s.RootKeys = applicant.Description.Name, []block.PublicKey{testnetwork.PublicKey(applicant.RootKey)}
+	}
+	early, late := block.ID{Creator: first.ID, Sequence: 5, Hash: block.Hash{9}}, block.ID{Creator: first.ID, Sequence: 300}
+	admitted := must(network.Roster.Apply(admit))
+	governance := roster.NewGovernance([]roster.Governor{{Name: "secretariat", Key: roster.Key(newPublicKey)}})
+	changeGovernors := network.Amend(admitted, roster.Change{ChangeGovernors: &roster.GovernorChange{Governance: governance}})
+	byNewGovernor := signUpdate(must(must(admitted.Apply(changeGovernors)).Propose(revoke(block.ID{Creator: applicant.ID, Hash: network.ID}))), newKey)
+	move := roster.Change{UpdateEndpoints: &roster.EndpointUpdate{RootState: roster.RootState{Member: first.ID, Endpoints: endpoints}}}
+	otherNetwork := propose(admission)
+	otherNetwork.Network[0] ^= 1
+	const signatureSize = 33 + 64
+	body, last := admit[:len(admit)-2*signatureSize], admit[len(admit)-signatureSize:]
+
+	return []updateVector{
+		newValid("admit", applicant.ID, expectAdmitted, admit),
+		newValid("admit twice", applicant.ID, expectAdmitted, admit, admit),
+		newValid("earliest revocation wins", first.ID, func(s *memberState) { s.LastGoodBlock = &early }, amend(revoke(early)), amend(revoke(late))),
+		newValid("replace root key", first.ID, func(s *memberState) { s.RootKeys, s.Endpoints = append(slices.Clip(s.RootKeys), newPublicKey), nil },
+			amend(roster.Change{ReplaceRootKey: &roster.RootKeyChange{RootState: roster.RootState{Member: first.ID, RootKey: roster.Key(newPublicKey)}}})),
+		newValid("change governors", applicant.ID, func(s *memberState) {
+			expectAdmitted(s)
+			s.LastGoodBlock = &block.ID{Creator: applicant.ID, Hash: network.ID}
+		}, admit, changeGovernors, byNewGovernor),
+		newValid("activate format", first.ID, func(*memberState) {}, amend(roster.Change{ActivateFormat: &roster.FormatActivation{Version: 2}})),
+		newValid("update endpoints", first.ID, func(s *memberState) { s.Endpoints = endpoints }, signUpdate(propose(move), first.RootKey)),
+		newInvalid("below the threshold", signUpdate(propose(admission), first.RootKey)),
+		newInvalid("one governor signs twice", slices.Concat(body, bytes.Repeat(last, 2))),
+		newInvalid("signatures are not sorted", slices.Concat(body, last, admit[len(body):len(body)+signatureSize])),
+		newInvalid("extra signature by an outsider", signUpdate(propose(admission), first.RootKey, second.RootKey, newKey)),
+		newInvalid("changed signature", flipBit(admit, -2)),
+		newInvalid("changed name", flipBit(admit, 68)),
+		newInvalid("trailing byte", slices.Concat(admit, []byte{0})),
+		newInvalid("another network", signUpdate(otherNetwork, first.RootKey, second.RootKey)),
+		newInvalid("revocation of an unknown member", network.Amend(admitted, revoke(block.ID{Creator: applicant.ID}))),
+		newInvalid("governor change without its ratified amendment", changeGovernors),
+		newInvalid("new governors without the change", admit, byNewGovernor),
+		newInvalid("retired governors", admit, changeGovernors, amend(revoke(early))),
+		newInvalid("endpoint update by another member", signUpdate(propose(move), second.RootKey)),
+	}
+}
+
+func TestUpdates(t *testing.T) {
+	network := newNetwork()
+	for _, vector := range syncVectors(t, "updates.json", buildUpdateVectors(network)) {
+		members := network.Roster
+		var err error
+		for i := 0; i < len(vector.Updates) && err == nil; i++ {
+			members, err = members.Apply(vector.Updates[i])
+		}
+		if checkValidity(t, vector.Name, vector.IsValid, err) && !reflect.DeepEqual(listMemberStates(members), vector.Members) {
+			t.Errorf("%s: members are %v, expected %v", vector.Name, listMemberStates(members), vector.Members)
+		}
+	}
+}
