@@ -91,7 +91,16 @@ linters:
 formatters:
   enable:
     - gofmt
-    - goimports
+    - gci
+    - golines
+  settings:
+    gci:
+      sections: [standard, default, localmodule]
+    golines:
+      max-len: 120
+      tab-len: 1
+      reformat-tags: false
+      chain-split-dots: false
 
 issues:
   max-issues-per-linter: 0

@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/test/hookfs"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/salvora/blocklace/api/lacev1"
@@ -92,12 +92,12 @@ func waitForAnswer(t *testing.T, url, expected string) {
 
 // newFillableFS returns a file system whose writes fail while isFull is set.
 func newFillableFS(isFull *atomic.Bool) vfs.FS {
-	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFull.Load() && operation.Kind != errorfs.OpFileClose && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+	return hookfs.Wrap(vfs.Default, func(operation hookfs.Operation, _ string) error {
+		if isFull.Load() && operation != hookfs.Read {
 			return syscall.ENOSPC
 		}
 		return nil
-	}))
+	})
 }
 
 func TestNodeReportsAFullDiskAndRecoversWithoutARestart(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
 
 	"github.com/salvora/blocklace/internal/base/durable"
 )

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
@@ -104,7 +104,7 @@ func newFixture(t *testing.T) *fixture {
 		f.chains = append(f.chains, member.NewChain())
 	}
 	f.replica = &fakeReplica{roster: f.network.Roster}
-	f.store = testnetwork.Must(blockstore.Open(blockstore.Options{FS: vfs.NewMem(), Directory: "graph", NetworkID: f.network.ID}))
+	f.store = testnetwork.Must(blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: f.network.ID}))
 	server := testnetwork.Must(New(Options{
 		Store: f.store, Replica: f.replica, Sequencer: f.sequencer, Tokens: f.tokens,
 		Self: network.Peer{Member: f.network.Members[0].ID}, Directory: t.TempDir(),

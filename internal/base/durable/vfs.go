@@ -3,8 +3,9 @@ package durable
 import (
 	"errors"
 	"io"
+	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
 // ReadFile returns the contents of the file at path.
@@ -21,7 +22,7 @@ func ReadFile(fs vfs.FS, path string) ([]byte, error) {
 // syncs the directory. The file system may modify data.
 func ReplaceFile(fs vfs.FS, path string, data []byte) error {
 	temporaryPath := path + ".tmp"
-	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	file, err := fs.Create(temporaryPath)
 	if err != nil {
 		return err
 	}
@@ -34,12 +35,12 @@ func ReplaceFile(fs vfs.FS, path string, data []byte) error {
 	if err := fs.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	return SyncDirectory(fs, fs.PathDir(path))
+	return SyncDirectory(fs, filepath.Dir(path))
 }
 
 // SyncDirectory makes the creations, renames and removals in a directory durable.
 func SyncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
+	directory, err := fs.Open(path)
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 
 	"github.com/salvora/blocklace/block"
 )
@@ -51,7 +52,7 @@ func BenchmarkAppendAtPeak(b *testing.B) {
 }
 
 func BenchmarkView(b *testing.B) {
-	store, ranges := openStore(b, vfs.NewMem(), 0), generatePeakRanges(12)
+	store, ranges := openStore(b, simdisk.New(0).FS(), 0), generatePeakRanges(12)
 	for _, hashed := range ranges {
 		appendRanges(b, store, hashed)
 	}

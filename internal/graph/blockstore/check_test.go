@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 
 	"github.com/salvora/blocklace/block"
 )
@@ -37,7 +37,7 @@ func TestCheckFindsInvalidBlocksWithIntactChecksums(t *testing.T) {
 		"is stored before its predecessor": {pointing, target},
 		"unknown member":                   {network.NewApplicant(9).NewChain().Extend(1)},
 	} {
-		store := openStore(t, vfs.NewMem(), 0)
+		store := openStore(t, simdisk.New(0).FS(), 0)
 		for _, hashed := range ranges {
 			appendRanges(t, store, hashed)
 		}
@@ -51,7 +51,7 @@ func TestCheckFindsInvalidBlocksWithIntactChecksums(t *testing.T) {
 func TestBackupHoldsTheDurableGroupsAtItsStart(t *testing.T) {
 	m := newModel(22, 80)
 	for durableCount := range 30 {
-		store, backup, count := openStore(t, vfs.NewMem(), 2500), snapshot{}, durableCount+2
+		store, backup, count := openStore(t, simdisk.New(0).FS(), 2500), snapshot{}, durableCount+2
 		requireNoError(t, m.appendGroups(store, 0, durableCount))
 		requireNoError(t, flushAndSync(store))
 		requireNoError(t, m.appendGroups(store, durableCount, count))

@@ -7,11 +7,13 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -21,7 +23,7 @@ const corruptionSegmentBytes = 2500
 
 func takeModelSnapshot(t testing.TB, m *model) snapshot {
 	t.Helper()
-	fileSystem := vfs.NewMem()
+	fileSystem := simdisk.New(0).FS()
 	m.writeStore(t, fileSystem, corruptionSegmentBytes)
 	// Open removes the zeros after the active log's records.
 	requireNoError(t, openStore(t, fileSystem, corruptionSegmentBytes).Close())
@@ -98,7 +100,7 @@ func TestLostSectorsAndFilesAreRepaired(t *testing.T) {
 		requireFullRepair(t, m, fileSystem, original)
 
 		fileSystem = original.restore(t)
-		requireNoError(t, fileSystem.Remove(fileSystem.PathJoin(testDirectory, name)))
+		requireNoError(t, fileSystem.Remove(filepath.Join(testDirectory, name)))
 		requireFullRepair(t, m, fileSystem, original)
 	}
 }

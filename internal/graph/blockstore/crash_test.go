@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
 
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 )
@@ -29,7 +29,7 @@ func requireRecovery(t *testing.T, m *model, fileSystem vfs.FS, segmentBytes int
 
 func TestTornTailIsDiscardedAtEveryOffset(t *testing.T) {
 	const syncedCount, logName = 3, "00000001.log"
-	m, fileSystem := newModel(4, 6), vfs.NewMem()
+	m, fileSystem := newModel(4, 6), simdisk.New(0).FS()
 	store := openStore(t, fileSystem, 0)
 	requireNoError(t, m.appendGroups(store, 0, syncedCount))
 	requireNoError(t, flushAndSync(store))
@@ -141,7 +141,7 @@ func TestFailedWriteOrSyncNeverCountsAsDurable(t *testing.T) {
 func TestWriterNeverSyncsAndFlushesWithOneWrite(t *testing.T) {
 	m := newModel(7, 40)
 	for _, segmentBytes := range []int64{0, 2000} {
-		fileSystem := &observedFS{FS: vfs.NewMem()}
+		fileSystem := &observedFS{FS: simdisk.New(0).FS()}
 		store := openStore(t, fileSystem, segmentBytes)
 		fileSystem.syncCount.Store(0)
 		requireNoError(t, m.appendGroups(store, 0, len(m.groups)))

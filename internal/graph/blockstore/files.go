@@ -7,11 +7,12 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/durable"
@@ -135,7 +136,7 @@ func newFileSet(fileSystem vfs.FS, directory string, networkID block.Hash) *file
 	}
 }
 
-func (f *fileSet) getPath(id fileID) string { return f.fs.PathJoin(f.directory, id.String()) }
+func (f *fileSet) getPath(id fileID) string { return filepath.Join(f.directory, id.String()) }
 
 func (f *fileSet) appendHeader(dst []byte, kind fileKind) []byte {
 	start := len(dst)
@@ -170,13 +171,12 @@ func (f *fileSet) acquireHandle(key handleKey) (*readHandle, error) {
 	}
 	handle, ok := f.handles.get(key)
 	if !ok {
-		var options []vfs.OpenOption
-		if key.pattern == randomAccess {
-			options = append(options, vfs.RandomReadsOption)
-		}
-		file, err := f.fs.Open(f.getPath(key.id), options...)
+		file, err := f.fs.Open(f.getPath(key.id))
 		if err != nil {
 			return nil, err
+		}
+		if key.pattern == randomAccess {
+			vfs.DisableReadahead(file)
 		}
 		handle = &readHandle{file: file, referenceCount: 1}
 		f.handles.put(key, handle, 1)
@@ -223,18 +223,18 @@ func (f *fileSet) create(id fileID) (vfs.File, error) { return f.createFile(f.ge
 // createFile returns an empty file in a new inode. It reopens the file because
 // vfs supports WriteAt only after OpenReadWrite.
 func (f *fileSet) createFile(path string) (vfs.File, error) {
-	file, err := f.fs.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := f.fs.Create(path)
 	if err == nil {
 		err = file.Close()
 	}
 	if err != nil {
 		return nil, err
 	}
-	return f.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	return f.fs.OpenReadWrite(path)
 }
 
 func (f *fileSet) openForWriting(id fileID) (vfs.File, error) {
-	return f.fs.OpenReadWrite(f.getPath(id), vfs.WriteCategoryUnspecified)
+	return f.fs.OpenReadWrite(f.getPath(id))
 }
 
 // replace gives a file new content atomically, in a new inode, so hard links to
@@ -289,7 +289,7 @@ func (f *fileSet) createDirectory() error {
 	if err := f.fs.MkdirAll(f.directory, 0o750); err != nil {
 		return fmt.Errorf("create directory %s: %w", f.directory, err)
 	}
-	return durable.SyncDirectory(f.fs, f.fs.PathDir(f.directory))
+	return durable.SyncDirectory(f.fs, filepath.Dir(f.directory))
 }
 
 func (f *fileSet) syncDirectory() error { return durable.SyncDirectory(f.fs, f.directory) }

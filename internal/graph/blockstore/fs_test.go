@@ -2,11 +2,13 @@ package blockstore
 
 import (
 	"io"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 )
 
 // observedFS counts I/O, and calls beforeChange before each operation that
@@ -37,20 +39,20 @@ func (f *observedFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
 	return &observedFile{file, f}, nil
 }
 
-func (f *observedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (f *observedFS) Create(name string) (vfs.File, error) {
 	f.noteChange()
-	return f.wrapFile(f.FS.Create(name, category))
+	return f.wrapFile(f.FS.Create(name))
 }
 
-func (f *observedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	return f.wrapFile(f.FS.Open(name, options...))
+func (f *observedFS) Open(name string) (vfs.File, error) {
+	return f.wrapFile(f.FS.Open(name))
 }
 
-func (f *observedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return f.wrapFile(f.FS.OpenReadWrite(name, category, options...))
+func (f *observedFS) OpenReadWrite(name string) (vfs.File, error) {
+	return f.wrapFile(f.FS.OpenReadWrite(name))
 }
 
-func (f *observedFS) OpenDir(name string) (vfs.File, error) { return f.wrapFile(f.FS.OpenDir(name)) }
+func (f *observedFS) OpenDir(name string) (vfs.File, error) { return f.wrapFile(f.FS.Open(name)) }
 
 func (f *observedFS) Rename(from, to string) error {
 	f.noteChange()
@@ -94,7 +96,7 @@ type snapshot map[string][]byte
 func takeSnapshot(fileSystem vfs.FS) snapshot {
 	files := snapshot{}
 	for _, name := range must(fileSystem.List(testDirectory)) {
-		file := must(fileSystem.Open(fileSystem.PathJoin(testDirectory, name)))
+		file := must(fileSystem.Open(filepath.Join(testDirectory, name)))
 		files[name] = must(io.ReadAll(file))
 		file.Close()
 	}
@@ -112,7 +114,7 @@ func (s snapshot) listNames() (names []string) {
 // restore returns a new file system with the snapshot's files.
 func (s snapshot) restore(t testing.TB) vfs.FS {
 	t.Helper()
-	fileSystem := vfs.NewMem()
+	fileSystem := simdisk.New(0).FS()
 	requireNoError(t, fileSystem.MkdirAll(testDirectory, 0o750))
 	for name, data := range s {
 		writeFile(t, fileSystem, name, data)
@@ -122,7 +124,7 @@ func (s snapshot) restore(t testing.TB) vfs.FS {
 
 func writeFile(t testing.TB, fileSystem vfs.FS, name string, data []byte) {
 	t.Helper()
-	file := must(fileSystem.Create(fileSystem.PathJoin(testDirectory, name), vfs.WriteCategoryUnspecified))
+	file := must(fileSystem.Create(filepath.Join(testDirectory, name)))
 	must(file.Write(slices.Clone(data)))
 	requireNoError(t, file.Close())
 }
@@ -130,7 +132,7 @@ func writeFile(t testing.TB, fileSystem vfs.FS, name string, data []byte) {
 // editFile changes length bytes of a file in place.
 func editFile(t testing.TB, fileSystem vfs.FS, name string, offset, length int, edit func([]byte)) {
 	t.Helper()
-	file := must(fileSystem.OpenReadWrite(fileSystem.PathJoin(testDirectory, name), vfs.WriteCategoryUnspecified))
+	file := must(fileSystem.OpenReadWrite(filepath.Join(testDirectory, name)))
 	data := make([]byte, length)
 	must(file.ReadAt(data, int64(offset)))
 	edit(data)

@@ -4,13 +4,13 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 
 	"github.com/salvora/blocklace/block"
 )
 
 func TestOldHashesCostOneShortReadEachAndDetectCorruption(t *testing.T) {
-	fileSystem := &observedFS{FS: vfs.NewMem()}
+	fileSystem := &observedFS{FS: simdisk.New(0).FS()}
 	store := openStore(t, fileSystem, 0)
 	tip := block.Pointer{ID: block.ID{Creator: block.MemberID{2}, Sequence: 1}}
 	hashed := extendUnsigned(store.Committed().Head(block.MemberID{1}), 100*sampleInterval+5, 0, tip)

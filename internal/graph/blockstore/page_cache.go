@@ -1,7 +1,7 @@
 package blockstore
 
 import (
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
 
 	"github.com/salvora/blocklace/internal/base/pagecache"
 )

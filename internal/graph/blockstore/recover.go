@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 )
@@ -60,7 +61,7 @@ func (s *Store) listFiles() ([]fileID, error) {
 		stem, isTemporary := strings.CutSuffix(name, temporarySuffix)
 		switch id, ok := parseFileName(stem); {
 		case ok && isTemporary:
-			if err := s.files.fs.Remove(s.files.fs.PathJoin(s.files.directory, name)); err != nil {
+			if err := s.files.fs.Remove(filepath.Join(s.files.directory, name)); err != nil {
 				return nil, fmt.Errorf("remove %s: %w", name, err)
 			}
 		case ok:

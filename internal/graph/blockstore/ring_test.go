@@ -5,13 +5,13 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 
 	"github.com/salvora/blocklace/block"
 )
 
 func TestHashStoredRangeEqualsHashRange(t *testing.T) {
-	m, fileSystem := newModel(3, 150), vfs.NewMem()
+	m, fileSystem := newModel(3, 150), simdisk.New(0).FS()
 	store := openStore(t, fileSystem, 0)
 	requireNoError(t, m.appendGroups(store, 0, len(m.groups)))
 	countRingHits := func() (hitCount int) {

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 
 	"github.com/salvora/blocklace/block"
 )
@@ -60,7 +60,7 @@ func TestOpenAndCatchUpCostsDoNotGrowWithHistory(t *testing.T) {
 	const segmentBytes, backlogRounds = 32 << 10, 100
 	type costs struct{ openBytes, heapBytes, scanBytes int64 }
 	measure := func(historyRounds int) (result costs) {
-		fileSystem := &observedFS{FS: vfs.NewMem()}
+		fileSystem := &observedFS{FS: simdisk.New(0).FS()}
 		store := openStore(t, fileSystem, segmentBytes)
 		appendRounds(t, store, 0, historyRounds)
 		requireNoError(t, store.AppendAndSeal([]*block.HashedRange{extendUnsigned(store.Committed().Head(block.MemberID{}), 1, 0)}, time.Unix(1, 0)))
@@ -85,7 +85,7 @@ func TestOpenAndCatchUpCostsDoNotGrowWithHistory(t *testing.T) {
 }
 
 func TestScanSkipsHeldHistoryAfterAnOldMissingRange(t *testing.T) {
-	fileSystem := &observedFS{FS: vfs.NewMem()}
+	fileSystem := &observedFS{FS: simdisk.New(0).FS()}
 	store := openStore(t, fileSystem, 16<<10)
 	appendRounds(t, store, 0, 20)
 	lagging := store.Committed().Head(block.MemberID{0})
@@ -102,7 +102,7 @@ func TestScanSkipsHeldHistoryAfterAnOldMissingRange(t *testing.T) {
 }
 
 func TestRecentBlocksAreFoundWithoutReading(t *testing.T) {
-	fileSystem := &observedFS{FS: vfs.NewMem()}
+	fileSystem := &observedFS{FS: simdisk.New(0).FS()}
 	store := openStore(t, fileSystem, 256<<10)
 	appendRounds(t, store, 0, 100)
 	for sequence := uint64(1); sequence <= 500; sequence++ {
@@ -117,7 +117,7 @@ func TestRecentBlocksAreFoundWithoutReading(t *testing.T) {
 
 func TestForkLookupsDoNotDependOnTheNumberOrLengthOfBranches(t *testing.T) {
 	const shortCount, longRangeCount = 50_000, 400
-	fileSystem := &observedFS{FS: vfs.NewMem()}
+	fileSystem := &observedFS{FS: simdisk.New(0).FS()}
 	store := openStore(t, fileSystem, 4<<20)
 	main := extendUnsigned(store.Committed().Head(block.MemberID{1}), 10, 0)
 	appendRanges(t, store, main)
@@ -153,7 +153,7 @@ func TestForkLookupsDoNotDependOnTheNumberOrLengthOfBranches(t *testing.T) {
 
 func TestPeakTrafficTakesAtMost64BytesPerBlock(t *testing.T) {
 	const creatorCount, roundCount, blocksPerRange = 300, 150, 15
-	fileSystem := vfs.NewMem()
+	fileSystem := simdisk.New(0).FS()
 	store := openStore(t, fileSystem, 0)
 	// Two tips per range and a reference in one block of ten, to blocks of a long history.
 	pointers := make([]block.Pointer, 4)

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 
 	"github.com/salvora/blocklace/block"
 )
@@ -19,7 +19,7 @@ import (
 func TestViewsMatchTheModelAcrossFlushSyncAndReopen(t *testing.T) {
 	for seed, segmentBytes := range []int64{1, 700, 3000, 9000, 0} {
 		t.Run(fmt.Sprint("SegmentBytes=", segmentBytes), func(t *testing.T) {
-			m, random, fileSystem := newModel(uint64(seed), 120), rand.New(rand.NewPCG(uint64(seed), 1)), vfs.NewMem()
+			m, random, fileSystem := newModel(uint64(seed), 120), rand.New(rand.NewPCG(uint64(seed), 1)), simdisk.New(0).FS()
 			store := openStore(t, fileSystem, segmentBytes)
 			tail, tailCount, durableCount := must(store.Durable().Scan(nil)), 0, 0
 			for count := 0; count < len(m.groups); {
@@ -50,7 +50,7 @@ func TestViewsMatchTheModelAcrossFlushSyncAndReopen(t *testing.T) {
 }
 
 func TestScansStartAtAnyBlockOfAnyBranch(t *testing.T) {
-	m, random, fileSystem := newModel(9, 150), rand.New(rand.NewPCG(9, 1)), vfs.NewMem()
+	m, random, fileSystem := newModel(9, 150), rand.New(rand.NewPCG(9, 1)), simdisk.New(0).FS()
 	m.writeStore(t, fileSystem, 2500)
 	view := openStore(t, fileSystem, 2500).Durable()
 	drawID := func() block.ID {
@@ -76,7 +76,7 @@ func TestScansStartAtAnyBlockOfAnyBranch(t *testing.T) {
 }
 
 func TestEmptyStoreHoldsOnlyTheStartOfEachChain(t *testing.T) {
-	view, creator := openStore(t, vfs.NewMem(), 0).Durable(), network.Members[0].ID
+	view, creator := openStore(t, simdisk.New(0).FS(), 0).Durable(), network.Members[0].ID
 	start := block.ID{Creator: creator, Hash: network.ID}
 	if view.Head(creator) != start || !must(view.Contains(start)) || len(view.Frontier()) != 0 {
 		t.Errorf("head is %s and frontier %v, expected %s and none", view.Head(creator), view.Frontier(), start)
@@ -92,7 +92,7 @@ func TestEmptyStoreHoldsOnlyTheStartOfEachChain(t *testing.T) {
 }
 
 func TestRefusedGroupChangesNothing(t *testing.T) {
-	store, chain, other := openStore(t, vfs.NewMem(), 0), network.Members[0].NewChain(), network.Members[1].NewChain()
+	store, chain, other := openStore(t, simdisk.New(0).FS(), 0), network.Members[0].NewChain(), network.Members[1].NewChain()
 	held, valid := chain.Extend(5), other.Extend(1)
 	appendRanges(t, store, held)
 	orphan := chain.Fork(3)
@@ -114,7 +114,7 @@ func TestRefusedGroupChangesNothing(t *testing.T) {
 }
 
 func TestChangedHeadsFollowTheDurableView(t *testing.T) {
-	store, first, second := openStore(t, vfs.NewMem(), 0), network.Members[0].NewChain(), network.Members[1].NewChain()
+	store, first, second := openStore(t, simdisk.New(0).FS(), 0), network.Members[0].NewChain(), network.Members[1].NewChain()
 	appendRanges(t, store, first.Extend(1), second.Extend(1))
 	requireNoError(t, flushAndSync(store))
 	_, version := store.Durable().AppendChangedHeads(nil, 0)
@@ -163,7 +163,7 @@ func TestHashRingRetainsByAgeWithinItsBounds(t *testing.T) {
 }
 
 func TestHashRingShrinksForTheGroupsOfABacklog(t *testing.T) {
-	store := openStore(t, vfs.NewMem(), 0)
+	store := openStore(t, simdisk.New(0).FS(), 0)
 	parent := store.Committed().Head(block.MemberID{1})
 	for range bulkHashCount/bulkGroupBlockCount + 2 {
 		group := make([]*block.HashedRange, bulkGroupBlockCount/256)
@@ -179,7 +179,7 @@ func TestHashRingShrinksForTheGroupsOfABacklog(t *testing.T) {
 }
 
 func TestReadersSyncAndScrubRunBesideTheWriter(t *testing.T) {
-	m, fileSystem := newModel(3, 400), &observedFS{FS: vfs.NewMem()}
+	m, fileSystem := newModel(3, 400), &observedFS{FS: simdisk.New(0).FS()}
 	store := openStore(t, fileSystem, 1500)
 	var workers sync.WaitGroup
 	runUntilDurable := func(step func() error) {

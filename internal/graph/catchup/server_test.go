@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -54,7 +54,7 @@ type testServer struct {
 }
 
 func openStore(t *testing.T, networkID block.Hash) *blockstore.Store {
-	store := must(blockstore.Open(blockstore.Options{FS: vfs.NewMem(), Directory: "graph", NetworkID: networkID, SegmentBytes: 100_000}))
+	store := must(blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: networkID, SegmentBytes: 100_000}))
 	t.Cleanup(func() { store.Close() })
 	return store
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"pgregory.net/rapid"
 
 	"github.com/salvora/blocklace/block"
@@ -23,7 +23,7 @@ type fixture struct {
 }
 
 func newFixture(t rapid.TB, maxGroupBytes int) *fixture {
-	store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: vfs.NewMem(), Directory: "graph", NetworkID: testNetwork.ID}))
+	store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: testNetwork.ID}))
 	f := &fixture{Gate: NewGate(store.Committed(), maxGroupBytes), t: t, store: store}
 	for _, member := range testNetwork.Members {
 		f.chains = append(f.chains, member.NewChain())

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -17,7 +17,7 @@ import (
 func TestOnlyTheMemberThatPointsToConflictingBlocksIsAnImporter(t *testing.T) {
 	const forkCount = 100
 	network := testnetwork.New(1, 3)
-	store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: vfs.NewMem(), Directory: "graph", NetworkID: network.ID}))
+	store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: network.ID}))
 	defer store.Close()
 	var tracker ImportTracker
 	counts := map[block.MemberID]int{}

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -22,7 +22,7 @@ type testNode struct {
 
 func openNode(t testing.TB, networkID block.Hash) *testNode {
 	t.Helper()
-	store, err := blockstore.Open(blockstore.Options{FS: vfs.NewMem(), Directory: "graph", NetworkID: networkID, SegmentBytes: 16 << 10})
+	store, err := blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: networkID, SegmentBytes: 16 << 10})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"path/filepath"
 
 	"github.com/salvora/blocklace/internal/base/binenc"
 	"github.com/salvora/blocklace/internal/base/durable"
@@ -22,7 +23,7 @@ const FileName = "documents"
 
 const formatVersion = 1
 
-func (r *Registry) getPath() string { return r.options.FS.PathJoin(r.options.Directory, FileName) }
+func (r *Registry) getPath() string { return filepath.Join(r.options.Directory, FileName) }
 
 // load adds the saved documents. It ignores a corrupted file, since every
 // neighbor offers its documents again.
@@ -32,7 +33,7 @@ func (r *Registry) load() error {
 		return err
 	}
 	// The previous process may have stopped between a rename and its sync.
-	if err := errors.Join(durable.SyncDirectory(filesystem, directory), durable.SyncDirectory(filesystem, filesystem.PathDir(directory))); err != nil {
+	if err := errors.Join(durable.SyncDirectory(filesystem, directory), durable.SyncDirectory(filesystem, filepath.Dir(directory))); err != nil {
 		return err
 	}
 	data, err := durable.ReadFile(filesystem, r.getPath())

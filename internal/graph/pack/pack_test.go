@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -31,7 +31,7 @@ type node struct {
 
 func newNode(t testing.TB, ranges ...*block.HashedRange) *node {
 	t.Helper()
-	n := &node{t: t, Store: must(blockstore.Open(blockstore.Options{FS: vfs.NewMem(), Directory: "graph", NetworkID: network.ID, SegmentBytes: 20_000}))}
+	n := &node{t: t, Store: must(blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: network.ID, SegmentBytes: 20_000}))}
 	t.Cleanup(func() { n.Close() })
 	for _, hashed := range ranges {
 		n.appendGroup(hashed)

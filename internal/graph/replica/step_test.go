@@ -7,8 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/test/hookfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -71,7 +72,7 @@ func (l *scriptedLink) QueuedBytes() (live, bulk int) { return 0, 0 }
 func (l *scriptedLink) Receive() []byte               { return l.receive() }
 
 func startManualReplica(t *testing.T, consortium *testnetwork.Network, flushInterval time.Duration) (*replica.Replica, *manualLoop, blockstore.View) {
-	return startManualReplicaOn(t, vfs.NewMem(), consortium, flushInterval)
+	return startManualReplicaOn(t, simdisk.New(0).FS(), consortium, flushInterval)
 }
 
 func startManualReplicaOn(t *testing.T, fs vfs.FS, consortium *testnetwork.Network, flushInterval time.Duration) (*replica.Replica, *manualLoop, blockstore.View) {
@@ -232,12 +233,12 @@ func TestClosedLinkIsNotAskedForRepairs(t *testing.T) {
 func TestRangesOverTheQuotaDoNotEachDrainTheGate(t *testing.T) {
 	const repeatCount = 200
 	consortium, readCount := testnetwork.New(1, 3), 0
-	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt {
+	fs := hookfs.Wrap(simdisk.New(0).FS(), func(operation hookfs.Operation, _ string) error {
+		if operation == hookfs.Read {
 			readCount++
 		}
 		return nil
-	}))
+	})
 	store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: fs, Directory: "graph", NetworkID: consortium.ID}))
 	stored := consortium.Members[2].NewChain().Extend(4)
 	testnetwork.Must(0, errors.Join(store.AppendAndSeal([]*block.HashedRange{stored}, time.Unix(1, 0)), store.Flush(), store.Sync()))

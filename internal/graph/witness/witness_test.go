@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -37,7 +37,7 @@ func TestTrackerMatchesTransitiveClosure(t *testing.T) {
 		for _, member := range graph.Network.Members[1:] {
 			eligible = append(eligible, member.ID)
 		}
-		store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: vfs.NewMem(), Directory: "graph", NetworkID: graph.Network.ID}))
+		store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: graph.Network.ID}))
 		trackers := map[block.ID]*Tracker{}
 		for _, group := range graph.DrawLog(random, 1+random.IntN(200)) {
 			if err := testgraph.Store(store, [][]*block.HashedRange{group}, time.Unix(1, 0)); err != nil {
@@ -76,7 +76,7 @@ func TestTrackerMatchesTransitiveClosure(t *testing.T) {
 func TestTrackerReadsOnlyUpToTheLastPossibleWitness(t *testing.T) {
 	network := testnetwork.New(1, 3)
 	creator, offline := network.Members[0].NewChain(), network.Members[1].NewChain()
-	store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: vfs.NewMem(), Directory: "graph", NetworkID: network.ID}))
+	store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: network.ID}))
 	defer store.Close()
 	expose := func(signed *block.HashedRange) block.ID {
 		if err := testgraph.Store(store, [][]*block.HashedRange{{signed}}, time.Unix(1, 0)); err != nil {

@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -43,7 +44,7 @@ type CheckReport struct {
 // Check verifies a whole data directory from the genesis on. Opening the block
 // store discards an unsynced tail and rebuilds damaged indexes, as a start would.
 func Check(ctx context.Context, options CheckOptions) (CheckReport, error) {
-	locate := func(name string) string { return options.FS.PathJoin(options.Directory, name) }
+	locate := func(name string) string { return filepath.Join(options.Directory, name) }
 	report := CheckReport{Problems: []string{}}
 	registry, err := membership.Open(membership.Options{
 		FS: options.FS, Directory: locate(datadir.Membership), Genesis: options.Roster, Logger: options.Logger,

@@ -10,10 +10,11 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/eventloop"
@@ -77,7 +78,7 @@ func Open(options Options) (*Core, error) {
 	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	var err error
 	c.Store, err = blockstore.Open(blockstore.Options{
-		FS: options.FS, Directory: options.FS.PathJoin(options.Directory, datadir.Graph),
+		FS: options.FS, Directory: filepath.Join(options.Directory, datadir.Graph),
 		NetworkID: options.Roster.NetworkID(), SegmentBytes: options.SegmentBytes,
 		Logger: logger.With("component", "store"),
 	})
@@ -88,7 +89,7 @@ func Open(options Options) (*Core, error) {
 		return c, fmt.Errorf("open replica: %w", err)
 	}
 	c.Sequencer, err = sequencer.New(sequencer.Options{
-		Loop: options.SequencerLoop, FS: options.FS, Directory: options.FS.PathJoin(options.Directory, datadir.Own),
+		Loop: options.SequencerLoop, FS: options.FS, Directory: filepath.Join(options.Directory, datadir.Own),
 		NetworkID: options.Roster.NetworkID(), Self: options.Self, Store: c.Store, Graph: c.Replica,
 		Keyring: options.Keyring, Random: options.SequencerRandom, Logger: logger.With("component", "sequencer"),
 		Bootstrap: options.Bootstrap, IsRestored: options.IsRestored, PublishInterval: options.PublishInterval,
@@ -110,7 +111,7 @@ func openReplica(options Options, store *blockstore.Store, logger *slog.Logger) 
 		}
 	}
 	r, err := replica.New(replica.Options{
-		Loop: options.ReplicaLoop, FS: options.FS, Directory: options.FS.PathJoin(options.Directory, datadir.Membership),
+		Loop: options.ReplicaLoop, FS: options.FS, Directory: filepath.Join(options.Directory, datadir.Membership),
 		Store: store, Roster: options.Roster, Self: options.Self, Verifier: options.Verifier,
 		Random: options.ReplicaRandom, Logger: logger, FlushInterval: options.FlushInterval,
 		PackJobLimit: options.PackJobLimit, RedundantEntry: options.RedundantEntry,

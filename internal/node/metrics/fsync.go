@@ -4,8 +4,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
 // InstrumentFS returns a file system that records the duration of each fsync
@@ -20,17 +20,15 @@ type timedFS struct {
 	durations     *prometheus.HistogramVec
 }
 
-func (t *timedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := t.FS.Create(name, category)
+func (t *timedFS) Create(name string) (vfs.File, error) {
+	file, err := t.FS.Create(name)
 	return t.wrapFile(name, file, err)
 }
 
-func (t *timedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := t.FS.OpenReadWrite(name, category, options...)
+func (t *timedFS) OpenReadWrite(name string) (vfs.File, error) {
+	file, err := t.FS.OpenReadWrite(name)
 	return t.wrapFile(name, file, err)
 }
-
-func (t *timedFS) Unwrap() vfs.FS { return t.FS }
 
 func (t *timedFS) wrapFile(name string, file vfs.File, err error) (vfs.File, error) {
 	if err != nil {

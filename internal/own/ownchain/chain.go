@@ -13,8 +13,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/durable"
@@ -42,7 +43,7 @@ func (o *Options) getIdentity() raftlog.Identity {
 	return sha256.Sum256(append(o.NetworkID[:], o.Member[:]...))
 }
 
-func (o *Options) getPath(name string) string { return o.FS.PathJoin(o.Directory, name) }
+func (o *Options) getPath(name string) string { return filepath.Join(o.Directory, name) }
 
 func (o *Options) removeFile(name string) error {
 	if err := o.FS.Remove(o.getPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -130,7 +131,7 @@ func openAt(options Options, checkpoint state) (_ *Chain, err error) {
 		}
 		c.summary = decodeSummary(slot)
 	}
-	return c, errors.Join(durable.SyncDirectory(options.FS, options.Directory), durable.SyncDirectory(options.FS, options.FS.PathDir(options.Directory)))
+	return c, errors.Join(durable.SyncDirectory(options.FS, options.Directory), durable.SyncDirectory(options.FS, filepath.Dir(options.Directory)))
 }
 
 // openIndex opens an index that is no older than the checkpoint and no newer than the log.

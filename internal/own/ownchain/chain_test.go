@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/salvora/blocklace/block"
@@ -101,7 +101,7 @@ func TestLoadedChainOpensAndListsWithoutScanning(t *testing.T) {
 }
 
 func TestLoaderRefusesBrokenChain(t *testing.T) {
-	loader := testnetwork.Must(NewLoader(vfs.NewMem(), "own", testNetwork.ID, testMember.ID))
+	loader := testnetwork.Must(NewLoader(simdisk.New(0).FS(), "own", testNetwork.ID, testMember.ID))
 	requireNoError(t, loader.Add(&block.Header{Creator: testMember.ID, Sequence: 2, Empty: true, Credential: &testMember.Credential}, nil, false))
 	if loader.Close() == nil {
 		t.Fatal("a chain that starts at block 2 was loaded")

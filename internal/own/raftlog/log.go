@@ -15,7 +15,7 @@ import (
 	"io"
 	"sort"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/salvora/blocklace/internal/own/slotfile"

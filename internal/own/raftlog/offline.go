@@ -4,8 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
 
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
@@ -17,18 +18,8 @@ type CreateFunc func(name string, size int64) (io.Writer, error)
 // and a state file that matches. Opening the copy rebuilds the entry index. It
 // is safe for concurrent use.
 func (l *Log) WriteBackup(endOffset int64, create CreateFunc) error {
-	memory := vfs.NewMem()
-	stateFile, err := slotfile.Open(memory, stateFileName, stateSlotBytes)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(writeState(stateFile, l.identity, state{generation: 1, protectedOffset: endOffset}), stateFile.Close()); err != nil {
-		return err
-	}
-	stateData, err := memory.UnsafeGetFileDataBuffer(stateFileName)
-	if err != nil {
-		return err
-	}
+	initial := state{generation: 1, protectedOffset: endOffset}
+	stateData := slotfile.EncodeFile(stateSlotBytes, initial.generation, 1+initial.generation%2, initial.encode(l.identity))
 	writer, err := create(stateFileName, int64(len(stateData)))
 	if err == nil {
 		_, err = writer.Write(stateData)
@@ -56,7 +47,7 @@ type ScannedEntry struct {
 // Scan visits the intact entries of a closed log in order without changing a
 // file. It returns a description of each kind of corruption that it finds.
 func Scan(fs vfs.FS, directory string, identity Identity, visit func(ScannedEntry)) (problems []string, err error) {
-	stateFile, err := slotfile.OpenReadOnly(fs, fs.PathJoin(directory, stateFileName), stateSlotBytes)
+	stateFile, err := slotfile.OpenReadOnly(fs, filepath.Join(directory, stateFileName), stateSlotBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +55,7 @@ func Scan(fs vfs.FS, directory string, identity Identity, visit func(ScannedEntr
 	if err := errors.Join(err, stateFile.Close()); err != nil {
 		return nil, err
 	}
-	file, err := fs.Open(fs.PathJoin(directory, logFileName))
+	file, err := fs.Open(filepath.Join(directory, logFileName))
 	if err != nil {
 		return nil, err
 	}

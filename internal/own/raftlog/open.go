@@ -7,9 +7,10 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"path/filepath"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
 
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
@@ -31,16 +32,16 @@ func Open(fs vfs.FS, directory string, identity Identity, checkpointIndex uint64
 			err = errors.Join(err, log.Close())
 		}
 	}()
-	if log.stateFile, err = slotfile.Open(fs, fs.PathJoin(directory, stateFileName), stateSlotBytes); err != nil {
+	if log.stateFile, err = slotfile.Open(fs, filepath.Join(directory, stateFileName), stateSlotBytes); err != nil {
 		return nil, err
 	}
 	if log.state, err = readState(log.stateFile, identity); err != nil {
 		return nil, err
 	}
-	if log.index, err = slotfile.OpenTable(fs, fs.PathJoin(directory, indexFileName), locationSlotBytes); err != nil {
+	if log.index, err = slotfile.OpenTable(fs, filepath.Join(directory, indexFileName), locationSlotBytes); err != nil {
 		return nil, err
 	}
-	if log.file, err = fs.OpenReadWrite(fs.PathJoin(directory, logFileName), vfs.WriteCategoryUnspecified); err != nil {
+	if log.file, err = fs.OpenReadWrite(filepath.Join(directory, logFileName)); err != nil {
 		return nil, err
 	}
 	if log.fileBytes, err = getFileBytes(log.file); err != nil {

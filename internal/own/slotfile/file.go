@@ -15,7 +15,7 @@ import (
 	"io"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
 // ChecksumBytes is the part of a slot that its value cannot use.
@@ -46,7 +46,7 @@ type File struct {
 
 // Open opens or creates the file at path. The caller syncs its directory.
 func Open(fs vfs.FS, path string, slotBytes int) (*File, error) {
-	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	file, err := fs.OpenReadWrite(path)
 	if err != nil {
 		return nil, err
 	}
@@ -107,15 +107,28 @@ func (f *File) ReadUsed(first uint64, slots []byte) error {
 
 // Write sets the checksums in slots and writes them from index first.
 func (f *File) Write(first uint64, slots []byte) error {
-	for index, rest := first, slots; len(rest) > 0; index, rest = index+1, rest[f.slotBytes:] {
-		binary.LittleEndian.PutUint32(rest[f.slotBytes-ChecksumBytes:], computeSlotChecksum(index, rest[:f.slotBytes]))
-	}
+	setChecksums(first, slots, f.slotBytes)
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
 	if _, err := f.file.WriteAt(slots, int64(first)*int64(f.slotBytes)); err != nil {
 		return fmt.Errorf("write slot %d of %s: %w", first, f.path, err)
 	}
 	return nil
+}
+
+// EncodeFile returns the contents of a new file after Write(first, slots) and Sync(stamp).
+func EncodeFile(slotBytes int, stamp, first uint64, slots []byte) []byte {
+	contents := make([]byte, int(first)*slotBytes)
+	binary.LittleEndian.PutUint64(contents, stamp)
+	setChecksums(0, contents[:slotBytes], slotBytes)
+	setChecksums(first, slots, slotBytes)
+	return append(contents, slots...)
+}
+
+func setChecksums(first uint64, slots []byte, slotBytes int) {
+	for index := first; len(slots) > 0; index, slots = index+1, slots[slotBytes:] {
+		binary.LittleEndian.PutUint32(slots[slotBytes-ChecksumBytes:], computeSlotChecksum(index, slots[:slotBytes]))
+	}
 }
 
 func computeSlotChecksum(index uint64, slot []byte) uint32 {

@@ -4,12 +4,12 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 )
 
 func TestEveryBitFlipAndMisplacedSlotIsDetected(t *testing.T) {
 	const slotBytes = 32
-	table, err := OpenTable(vfs.NewMem(), "slots", slotBytes)
+	table, err := OpenTable(simdisk.New(0).FS(), "slots", slotBytes)
 	if err != nil {
 		t.Fatal(err)
 	}

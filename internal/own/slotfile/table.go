@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
 // chunkBytes bounds one read or write of consecutive slots.

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -32,7 +34,7 @@ func newOptions(segments ...history.Segment) history.Options {
 
 func writeHistory(t *testing.T, options history.Options, nodes ...history.Node) (*history.History, vfs.FS) {
 	t.Helper()
-	fileSystem, generated := vfs.NewMem(), testnetwork.Must(history.New(options))
+	fileSystem, generated := simdisk.New(0).FS(), testnetwork.Must(history.New(options))
 	if err := generated.Write(t.Context(), fileSystem, nodes); err != nil {
 		t.Fatal(err)
 	}
@@ -150,7 +152,7 @@ func readTree(t *testing.T, fileSystem vfs.FS, path string) (content []byte) {
 		return testnetwork.Must(io.ReadAll(file))
 	}
 	for _, name := range testnetwork.Must(fileSystem.List(path)) {
-		content = append(content, readTree(t, fileSystem, fileSystem.PathJoin(path, name))...)
+		content = append(content, readTree(t, fileSystem, filepath.Join(path, name))...)
 	}
 	return content
 }
@@ -173,7 +175,7 @@ func TestWriteStopsWhenCanceled(t *testing.T) {
 	defer cancel()
 	options := newOptions(history.Segment{Creators: []int{1, 2}, BlockCount: 1 << 40, HasFullRanges: true})
 	options.SegmentBytes, options.OnProgress = 0, func(uint64) { cancel() }
-	err := testnetwork.Must(history.New(options)).Write(ctx, vfs.NewMem(), []history.Node{{GraphDirectory: "graph"}})
+	err := testnetwork.Must(history.New(options)).Write(ctx, simdisk.New(0).FS(), []history.Node{{GraphDirectory: "graph"}})
 	if !errors.Is(err, context.Canceled) {
 		t.Fatalf("error is %v, expected context.Canceled", err)
 	}

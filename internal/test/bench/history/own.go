@@ -7,7 +7,7 @@ import (
 	"runtime"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -34,7 +34,7 @@ func (h *History) writeOwnChains(ctx context.Context, fileSystem vfs.FS, nodes [
 				return fmt.Errorf("write the own chain of organization %d: %w", organization, err)
 			}
 			for _, sibling := range own[1:] {
-				if err := cloneDirectory(fileSystem, own[0].OwnDirectory, sibling.OwnDirectory, vfs.Copy); err != nil {
+				if err := cloneDirectory(fileSystem, own[0].OwnDirectory, sibling.OwnDirectory, copyFile); err != nil {
 					return err
 				}
 			}

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"path/filepath"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
 
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -53,7 +55,7 @@ func (h *History) Write(ctx context.Context, fileSystem vfs.FS, nodes []Node) er
 	}
 	for _, class := range classes {
 		for _, node := range class[1:] {
-			if err := cloneDirectory(fileSystem, class[0].GraphDirectory, node.GraphDirectory, vfs.LinkOrCopy); err != nil {
+			if err := cloneDirectory(fileSystem, class[0].GraphDirectory, node.GraphDirectory, linkOrCopyFile); err != nil {
 				return err
 			}
 		}
@@ -107,7 +109,7 @@ func (h *History) splitClasses(fileSystem vfs.FS, classes [][]Node, index int) (
 		}
 		for _, part := range [][]Node{holding, lacking} {
 			if len(part) > 0 && part[0] != class[0] {
-				err = errors.Join(err, cloneDirectory(fileSystem, class[0].GraphDirectory, part[0].GraphDirectory, vfs.LinkOrCopy))
+				err = errors.Join(err, cloneDirectory(fileSystem, class[0].GraphDirectory, part[0].GraphDirectory, linkOrCopyFile))
 			}
 		}
 		if len(holding) > 0 {
@@ -152,7 +154,7 @@ func cloneDirectory(fileSystem vfs.FS, source, target string, cloneFile func(vfs
 	}
 	slices.Sort(names)
 	for i := 0; i < len(names) && err == nil; i++ {
-		from, to := fileSystem.PathJoin(source, names[i]), fileSystem.PathJoin(target, names[i])
+		from, to := filepath.Join(source, names[i]), filepath.Join(target, names[i])
 		if info, statErr := fileSystem.Stat(from); statErr == nil && info.IsDir() {
 			err = cloneDirectory(fileSystem, from, to, cloneFile)
 		} else {
@@ -166,4 +168,24 @@ func cloneDirectory(fileSystem vfs.FS, source, target string, cloneFile func(vfs
 		return fmt.Errorf("clone %s to %s: %w", source, target, err)
 	}
 	return nil
+}
+
+func linkOrCopyFile(fileSystem vfs.FS, source, target string) error {
+	if fileSystem.Link(source, target) == nil {
+		return nil
+	}
+	return copyFile(fileSystem, source, target)
+}
+
+func copyFile(fileSystem vfs.FS, source, target string) error {
+	reader, err := fileSystem.Open(source)
+	if err != nil {
+		return err
+	}
+	writer, err := fileSystem.Create(target)
+	if err == nil {
+		_, err = io.Copy(writer, reader)
+		err = errors.Join(err, writer.Sync(), writer.Close())
+	}
+	return errors.Join(err, reader.Close())
 }

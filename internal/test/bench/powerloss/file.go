@@ -7,7 +7,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
 // dirtyFile is a file with unsynced writes. It has a descriptor of its own,
@@ -109,9 +109,6 @@ func (f *file) recordWrite(offset, byteCount int64) error {
 func (f *file) Sync() error { return f.commitAfter(f.File.Sync) }
 
 func (f *file) SyncData() error { return f.commitAfter(f.File.SyncData) }
-
-// SyncTo promises no durability, so it does nothing.
-func (f *file) SyncTo(int64) (isFullSync bool, err error) { return false, nil }
 
 // commitAfter calls sync and drops the undo records of the changes that preceded it.
 func (f *file) commitAfter(sync func() error) error {

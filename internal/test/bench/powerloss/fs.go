@@ -12,7 +12,7 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
 // FS is a vfs.FS that can discard its unsynced changes. File contents are
@@ -110,25 +110,25 @@ func (f *FS) commitNameChanges(directory string, lastNumber uint64) (err error) 
 }
 
 // Create implements vfs.FS.
-func (f *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (f *FS) Create(name string) (vfs.File, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if err := f.stashIfPresent(name, os.Rename); err != nil {
 		return nil, err
 	}
-	return f.openForWrite(name, category)
+	return f.openForWrite(name)
 }
 
 // OpenReadWrite implements vfs.FS.
-func (f *FS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (f *FS) OpenReadWrite(name string) (vfs.File, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.openForWrite(name, category, options...)
+	return f.openForWrite(name)
 }
 
-func (f *FS) openForWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (f *FS) openForWrite(name string) (vfs.File, error) {
 	_, statErr := os.Stat(name)
-	inner, err := f.FS.OpenReadWrite(name, category, options...)
+	inner, err := f.FS.OpenReadWrite(name)
 	if err != nil {
 		return nil, err
 	}
@@ -138,28 +138,11 @@ func (f *FS) openForWrite(name string, category vfs.DiskWriteCategory, options .
 	return f.wrapFile(inner, name)
 }
 
-// ReuseForWrite implements vfs.FS.
-func (f *FS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := f.Rename(oldName, newName); err != nil {
-		return nil, err
-	}
-	return f.OpenReadWrite(newName, category)
-}
-
 // Open implements vfs.FS.
-func (f *FS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+func (f *FS) Open(name string) (vfs.File, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	inner, err := f.FS.Open(name, options...)
-	if err != nil {
-		return nil, err
-	}
-	return f.wrapFile(inner, name)
-}
-
-// OpenDir implements vfs.FS.
-func (f *FS) OpenDir(name string) (vfs.File, error) {
-	inner, err := f.FS.OpenDir(name)
+	inner, err := f.FS.Open(name)
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
 func TestCutPowerKeepsExactlyWhatWasSynced(t *testing.T) {
@@ -21,7 +21,7 @@ func TestCutPowerKeepsExactlyWhatWasSynced(t *testing.T) {
 	check(err)
 	getPath := func(name string) string { return filepath.Join(directory, name) }
 	createSynced := func(name, content string) vfs.File {
-		file, err := fs.Create(getPath(name), vfs.WriteCategoryUnspecified)
+		file, err := fs.Create(getPath(name))
 		check(err)
 		_, err = file.Write([]byte(content))
 		check(err)
@@ -33,7 +33,7 @@ func TestCutPowerKeepsExactlyWhatWasSynced(t *testing.T) {
 		createSynced(name, "old")
 	}
 	check(fs.Remove(getPath("gone")))
-	directoryFile, err := fs.OpenDir(directory)
+	directoryFile, err := fs.Open(directory)
 	check(err)
 	check(directoryFile.Sync())
 

@@ -16,7 +16,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/client"
@@ -149,7 +149,7 @@ func (b *bench) configureNode(settings *config.Config, nodeIndex int) {
 // startPeers starts a transport per simulated node. Having no endpoints, they dial.
 func (b *bench) startPeers(loop eventloop.Loop, exposures *exposures) error {
 	members, target := b.network.Roster, b.network.Organizations[realIndex]
-	store, err := blockstore.Open(blockstore.Options{FS: vfs.NewMem(), Directory: "graph", NetworkID: members.NetworkID()})
+	store, err := blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: members.NetworkID()})
 	if err != nil {
 		return err
 	}

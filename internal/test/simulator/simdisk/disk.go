@@ -11,7 +11,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
 // Disk is one node's disk across restarts. It is safe for concurrent use.
@@ -174,5 +174,5 @@ func (d *Disk) mount(root *inode) {
 	if d.current != nil {
 		d.current.faults = &faults{}
 	}
-	d.current = &fileSystem{disk: d, root: root, faults: &d.faults, lockedPaths: map[string]bool{}}
+	d.current = &fileSystem{disk: d, root: root, faults: &d.faults}
 }

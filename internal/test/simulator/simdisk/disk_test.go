@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
 func requireSuccess(t *testing.T, err error) {
@@ -27,14 +27,14 @@ func writeData(t *testing.T, file vfs.File, data []byte) {
 
 func syncRoot(t *testing.T, disk *Disk) {
 	t.Helper()
-	root, err := disk.FS().OpenDir("/")
+	root, err := disk.FS().Open("/")
 	requireSuccess(t, err)
 	requireSuccess(t, root.Sync())
 }
 
 func createSynced(t *testing.T, disk *Disk, name, contents string) vfs.File {
 	t.Helper()
-	file, err := disk.FS().Create(name, vfs.WriteCategoryUnspecified)
+	file, err := disk.FS().Create(name)
 	requireSuccess(t, err)
 	writeData(t, file, []byte(contents))
 	requireSuccess(t, file.Sync())

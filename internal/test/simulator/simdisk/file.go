@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
 // file is an open file or directory. It implements vfs.File.
@@ -95,18 +95,14 @@ func (f *file) Sync() error {
 	return nil
 }
 
-func (f *file) Stat() (vfs.FileInfo, error) {
+func (f *file) Stat() (fs.FileInfo, error) {
 	defer f.fileSystem.disk.lock()()
 	return fileInfo{path.Base(f.name), int64(len(f.inode.data)), f.inode.isDirectory()}, nil
 }
 
 func (f *file) SyncData() error { return f.Sync() }
 
-// SyncTo makes nothing durable, which vfs.File permits.
-func (*file) SyncTo(int64) (isFullSync bool, err error) { return false, nil }
-func (*file) Preallocate(_, _ int64) error              { return nil }
-func (*file) Prefetch(_, _ int64) error                 { return nil }
-func (*file) Fd() uintptr                               { return vfs.InvalidFd }
+func (*file) Fd() uintptr { return vfs.InvalidFd }
 
 type fileInfo struct {
 	name        string
@@ -114,12 +110,11 @@ type fileInfo struct {
 	isDirectory bool
 }
 
-func (i fileInfo) Name() string         { return i.name }
-func (i fileInfo) Size() int64          { return i.size }
-func (i fileInfo) IsDir() bool          { return i.isDirectory }
-func (fileInfo) ModTime() time.Time     { return time.Time{} }
-func (fileInfo) Sys() any               { return nil }
-func (fileInfo) DeviceID() vfs.DeviceID { return vfs.DeviceID{} }
+func (i fileInfo) Name() string     { return i.name }
+func (i fileInfo) Size() int64      { return i.size }
+func (i fileInfo) IsDir() bool      { return i.isDirectory }
+func (fileInfo) ModTime() time.Time { return time.Time{} }
+func (fileInfo) Sys() any           { return nil }
 
 func (i fileInfo) Mode() fs.FileMode {
 	if i.isDirectory {

@@ -2,25 +2,20 @@ package simdisk
 
 import (
 	"errors"
-	"io"
 	"io/fs"
 	"path"
 	"strings"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/salvora/blocklace/internal/base/vfs"
 )
-
-// reportedCapacityBytes is the size that GetDiskUsage reports.
-const reportedCapacityBytes = 1 << 40
 
 // fileSystem is one process's view of a Disk. It implements vfs.FS.
 type fileSystem struct {
-	disk        *Disk
-	root        *inode
-	faults      *faults
-	lockedPaths map[string]bool
-	readBytes   int64
+	disk      *Disk
+	root      *inode
+	faults    *faults
+	readBytes int64
 }
 
 func splitPath(name string) []string {
@@ -70,7 +65,7 @@ func (f *fileSystem) createFile(name string) (vfs.File, error) {
 	return &file{fileSystem: f, inode: created, name: name, isWritable: true}, nil
 }
 
-func (f *fileSystem) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
+func (f *fileSystem) Create(name string) (vfs.File, error) {
 	defer f.disk.lock()()
 	return f.createFile(name)
 }
@@ -87,7 +82,7 @@ func (f *fileSystem) Link(oldName, newName string) error {
 	return f.addEntry("link", newName, linked)
 }
 
-func (f *fileSystem) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
+func (f *fileSystem) Open(name string) (vfs.File, error) {
 	defer f.disk.lock()()
 	opened, err := f.findInode("open", name)
 	if err != nil {
@@ -96,7 +91,7 @@ func (f *fileSystem) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
 	return &file{fileSystem: f, inode: opened, name: name}, nil
 }
 
-func (f *fileSystem) OpenReadWrite(name string, _ vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+func (f *fileSystem) OpenReadWrite(name string) (vfs.File, error) {
 	defer f.disk.lock()()
 	opened, err := f.findInode("open", name)
 	if err != nil {
@@ -104,8 +99,6 @@ func (f *fileSystem) OpenReadWrite(name string, _ vfs.DiskWriteCategory, _ ...vf
 	}
 	return &file{fileSystem: f, inode: opened, name: name, isWritable: true}, nil
 }
-
-func (f *fileSystem) OpenDir(name string) (vfs.File, error) { return f.Open(name) }
 
 func (f *fileSystem) Remove(name string) error { return f.removeEntry(name, false) }
 
@@ -150,13 +143,6 @@ func (f *fileSystem) Rename(oldName, newName string) error {
 	return nil
 }
 
-func (f *fileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := f.Rename(oldName, newName); err != nil {
-		return nil, err
-	}
-	return f.OpenReadWrite(newName, category)
-}
-
 func (f *fileSystem) MkdirAll(directory string, _ fs.FileMode) error {
 	defer f.disk.lock()()
 	prefix := "/"
@@ -172,29 +158,6 @@ func (f *fileSystem) MkdirAll(directory string, _ fs.FileMode) error {
 	return nil
 }
 
-func (f *fileSystem) Lock(name string) (io.Closer, error) {
-	if _, err := f.OpenReadWrite(name, vfs.WriteCategoryUnspecified); err != nil {
-		return nil, err
-	}
-	defer f.disk.lock()()
-	if f.lockedPaths[name] {
-		return nil, newPathError("lock", name, syscall.EAGAIN)
-	}
-	f.lockedPaths[name] = true
-	return fileLock{f, name}, nil
-}
-
-type fileLock struct {
-	fileSystem *fileSystem
-	name       string
-}
-
-func (l fileLock) Close() error {
-	defer l.fileSystem.disk.lock()()
-	delete(l.fileSystem.lockedPaths, l.name)
-	return nil
-}
-
 func (f *fileSystem) List(directory string) ([]string, error) {
 	defer f.disk.lock()()
 	listed, err := f.findInode("list", directory)
@@ -204,25 +167,10 @@ func (f *fileSystem) List(directory string) ([]string, error) {
 	return listed.entries.listNames(), nil
 }
 
-func (f *fileSystem) Stat(name string) (vfs.FileInfo, error) {
+func (f *fileSystem) Stat(name string) (fs.FileInfo, error) {
 	opened, err := f.Open(name)
 	if err != nil {
 		return nil, err
 	}
 	return opened.Stat()
 }
-
-func (f *fileSystem) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	defer f.disk.lock()()
-	var usedBytes uint64 = reportedCapacityBytes
-	if !f.faults.isFull {
-		usedBytes = 0
-		f.root.walkFiles("", func(_ string, file *inode) { usedBytes += uint64(len(file.data)) })
-	}
-	return vfs.DiskUsage{AvailBytes: reportedCapacityBytes - usedBytes, TotalBytes: reportedCapacityBytes, UsedBytes: usedBytes}, nil
-}
-
-func (*fileSystem) PathBase(name string) string        { return path.Base(name) }
-func (*fileSystem) PathJoin(elements ...string) string { return path.Join(elements...) }
-func (*fileSystem) PathDir(name string) string         { return path.Dir(name) }
-func (*fileSystem) Unwrap() vfs.FS                     { return nil }

@@ -1,0 +1,23 @@
+package vfs
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func (f hostFile) SyncData() error {
+	for {
+		if err := unix.Fdatasync(int(f.Fd())); !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError("fdatasync "+f.Name(), err)
+		}
+	}
+}
+
+// DisableReadahead tells the kernel that file is read at random offsets. It is a hint, so a failure is ignored.
+func DisableReadahead(file File) {
+	if descriptor := file.Fd(); descriptor != InvalidFd {
+		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_RANDOM)
+	}
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package vfs
+
+func (f hostFile) SyncData() error { return f.Sync() }
+
+// DisableReadahead has an effect only on Linux.
+func DisableReadahead(File) {}
