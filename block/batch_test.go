@@ -66,8 +66,17 @@ func TestBatchGivesTheResultOfEachEdgeCaseVector(t *testing.T) {
 		for index, vector := range vectors {
 			// Repeats of the vector share the terms of its key.
 			for _, filler := range []int{0, index} {
-				if actual := checker.verifyBatch(append(slices.Repeat(checks[filler:filler+1], count), checks[index])); actual != vector.ZIP215 {
-					t.Errorf("%q after %d times %q: result is %t, expected %t", vector.Name, count, vectors[filler].Name, actual, vector.ZIP215)
+				if actual := checker.verifyBatch(
+					append(slices.Repeat(checks[filler:filler+1], count), checks[index]),
+				); actual != vector.ZIP215 {
+					t.Errorf(
+						"%q after %d times %q: result is %t, expected %t",
+						vector.Name,
+						count,
+						vectors[filler].Name,
+						actual,
+						vector.ZIP215,
+					)
 				}
 			}
 		}

@@ -54,7 +54,10 @@ func BenchmarkVerify(b *testing.B) {
 	for range 2 {
 		for _, member := range signers.Members {
 			signed := member.NewChain().Extend(1)
-			checks = append(checks, block.SignatureCheck{Key: member.Credential.Key, ID: signed.LastID(), Signature: signed.Signature})
+			checks = append(
+				checks,
+				block.SignatureCheck{Key: member.Credential.Key, ID: signed.LastID(), Signature: signed.Signature},
+			)
 		}
 	}
 	run := func(rule block.SignatureRule, batchSize, invalidCount int) {

@@ -102,7 +102,10 @@ func parseBody(data []byte, header *Header) []byte {
 func parsePointer(data []byte) (Pointer, []byte) {
 	sequenceAndKind, size := binary.Uvarint(data[len(MemberID{}):])
 	hash := data[len(MemberID{})+size:]
-	return Pointer{ID{MemberID(data), sequenceAndKind >> 1, Hash(hash)}, PointerKind(sequenceAndKind & 1)}, hash[len(Hash{}):]
+	return Pointer{
+		ID{MemberID(data), sequenceAndKind >> 1, Hash(hash)},
+		PointerKind(sequenceAndKind & 1),
+	}, hash[len(Hash{}):]
 }
 
 func parseCredential(data []byte) Credential {

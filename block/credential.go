@@ -25,9 +25,20 @@ type Credential struct {
 }
 
 // SignCredential certifies key with the member's root key.
-func SignCredential(root crypto.Signer, networkID Hash, member MemberID, key PublicKey, firstSequence uint64) (Credential, error) {
+func SignCredential(
+	root crypto.Signer,
+	networkID Hash,
+	member MemberID,
+	key PublicKey,
+	firstSequence uint64,
+) (Credential, error) {
 	if firstSequence < 1 || firstSequence > MaxSequence {
-		return Credential{}, fmt.Errorf("%w: first sequence is %d, expected 1 to %d", ErrMalformed, firstSequence, uint64(MaxSequence))
+		return Credential{}, fmt.Errorf(
+			"%w: first sequence is %d, expected 1 to %d",
+			ErrMalformed,
+			firstSequence,
+			uint64(MaxSequence),
+		)
 	}
 	if err := key.Validate(); err != nil {
 		return Credential{}, err

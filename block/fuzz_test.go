@@ -12,7 +12,11 @@ import (
 type encoder interface{ AppendEncoding(dst []byte) []byte }
 
 // fuzzCanonical checks that whatever decode accepts encodes to the same bytes.
-func fuzzCanonical(f *testing.F, seed encoder, decode func(t *testing.T, data []byte) (value encoder, rest []byte, err error)) {
+func fuzzCanonical(
+	f *testing.F,
+	seed encoder,
+	decode func(t *testing.T, data []byte) (value encoder, rest []byte, err error),
+) {
 	f.Add(seed.AppendEncoding(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if value, rest, err := decode(t, data); err == nil && !bytes.Equal(append(value.AppendEncoding(nil), rest...), data) {
@@ -58,7 +62,10 @@ func FuzzEquivocationProof(f *testing.F) {
 		if err != nil {
 			return nil, nil, err
 		}
-		if conflict, err := network.Roster.FindEquivocation(proof); err == nil && conflict != expected && conflict != [2]block.ID{expected[1], expected[0]} {
+		if conflict, err := network.Roster.FindEquivocation(
+			proof,
+		); err == nil && conflict != expected &&
+			conflict != [2]block.ID{expected[1], expected[0]} {
 			t.Errorf("proof convicts with blocks %v, expected %v", conflict, expected)
 		}
 		return proof, nil, nil
@@ -66,14 +73,19 @@ func FuzzEquivocationProof(f *testing.F) {
 }
 
 func FuzzFrontier(f *testing.F) {
-	seed := block.NewFrontier([]block.ID{{Sequence: 300}, {Sequence: 300, Hash: block.Hash{1}}, {Creator: block.MemberID{1}}})
+	seed := block.NewFrontier(
+		[]block.ID{{Sequence: 300}, {Sequence: 300, Hash: block.Hash{1}}, {Creator: block.MemberID{1}}},
+	)
 	fuzzCanonical(f, seed, func(t *testing.T, data []byte) (encoder, []byte, error) {
 		frontier, rest, err := block.DecodeFrontier(data)
 		if !slices.Equal(frontier, block.NewFrontier(slices.Clone(frontier))) {
 			t.Errorf("frontier %v is not sorted and distinct", frontier)
 		}
 		for _, head := range frontier {
-			if heads := frontier.HeadsOf(head.Creator); !slices.Contains(heads, head) || heads[0].Creator != heads[len(heads)-1].Creator {
+			if heads := frontier.HeadsOf(
+				head.Creator,
+			); !slices.Contains(heads, head) ||
+				heads[0].Creator != heads[len(heads)-1].Creator {
 				t.Errorf("HeadsOf(%s) is %v", head.Creator, heads)
 			}
 		}

@@ -39,7 +39,12 @@ func RestoreHashedRange(r Range, knownHashes []Hash) (*HashedRange, error) {
 		return nil, err
 	}
 	if len(hashed.Hashes) < r.Count {
-		return nil, fmt.Errorf("%w: range ends before the body of block %s:%d", ErrMalformed, r.Creator, r.First+uint64(len(hashed.Hashes)))
+		return nil, fmt.Errorf(
+			"%w: range ends before the body of block %s:%d",
+			ErrMalformed,
+			r.Creator,
+			r.First+uint64(len(hashed.Hashes)),
+		)
 	}
 	return hashed, nil
 }
@@ -147,7 +152,8 @@ func (r *HashedRange) ParseHeaders() []Header {
 // neither carries a credential, and the result has at most maxCount blocks and MaxRangeBytes.
 func (r *HashedRange) Join(next *HashedRange, maxCount int) *HashedRange {
 	continues := r.LastID() == ID{Creator: next.Creator, Sequence: next.First - 1, Hash: next.PreviousHash}
-	if !continues || len(r.Credentials)+len(next.Credentials) > 0 || r.Count+next.Count > maxCount || len(r.Bodies)+len(next.Bodies) > MaxRangeBytes {
+	if !continues || len(r.Credentials)+len(next.Credentials) > 0 || r.Count+next.Count > maxCount ||
+		len(r.Bodies)+len(next.Bodies) > MaxRangeBytes {
 		return nil
 	}
 	joined := *r

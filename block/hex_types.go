@@ -8,7 +8,13 @@ import (
 // decodeHex fills dst from hexadecimal text of either letter case.
 func decodeHex(typeName string, dst, text []byte) error {
 	if len(text) != 2*len(dst) {
-		return fmt.Errorf("%w: %s has %d characters, expected %d hexadecimal digits", ErrMalformed, typeName, len(text), 2*len(dst))
+		return fmt.Errorf(
+			"%w: %s has %d characters, expected %d hexadecimal digits",
+			ErrMalformed,
+			typeName,
+			len(text),
+			2*len(dst),
+		)
 	}
 	if _, err := hex.Decode(dst, text); err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrMalformed, typeName, err)

@@ -42,7 +42,12 @@ func (a *Attestation) HashRange() (*HashedRange, error) {
 		return nil, err
 	}
 	if count := len(hashed.Credentials); count > 0 && hashed.Credentials[count-1] != a.Credential {
-		return nil, fmt.Errorf("%w: credential differs from the one in block %s:%d", ErrMalformed, hashed.Creator, hashed.CredentialSequences[count-1])
+		return nil, fmt.Errorf(
+			"%w: credential differs from the one in block %s:%d",
+			ErrMalformed,
+			hashed.Creator,
+			hashed.CredentialSequences[count-1],
+		)
 	}
 	if err := a.Credential.checkApplies(hashed.Creator, hashed.Last()); err != nil {
 		return nil, err

@@ -22,7 +22,11 @@ func drawHash(t *rapid.T) block.Hash {
 // drawChain returns a chain with arbitrary headers and key rotations.
 func drawChain(t *rapid.T) (*testnetwork.Chain, []block.Header) {
 	pointers := rapid.Custom(func(t *rapid.T) block.Pointer {
-		id := block.ID{Creator: network.Members[1].ID, Sequence: rapid.Uint64Range(1, block.MaxSequence).Draw(t, "sequence"), Hash: drawHash(t)}
+		id := block.ID{
+			Creator:  network.Members[1].ID,
+			Sequence: rapid.Uint64Range(1, block.MaxSequence).Draw(t, "sequence"),
+			Hash:     drawHash(t),
+		}
 		return block.Pointer{ID: id, Kind: block.PointerKind(rapid.IntRange(0, 1).Draw(t, "kind"))}
 	})
 	tags := rapid.Custom(func(t *rapid.T) block.Tag { return block.Tag(drawHash(t)) })
@@ -72,7 +76,13 @@ func checkRangeViews(t interface{ Fatalf(string, ...any) }, hashed *block.Hashed
 	}
 	for i, header := range hashed.ParseHeaders() {
 		if err := header.Validate(); err != nil || !slices.Equal(pointers[i], header.Pointers) {
-			t.Fatalf("block %d: Validate returned %v; Pointers yielded %v, expected %v", header.Sequence, err, pointers[i], header.Pointers)
+			t.Fatalf(
+				"block %d: Validate returned %v; Pointers yielded %v, expected %v",
+				header.Sequence,
+				err,
+				pointers[i],
+				header.Pointers,
+			)
 		}
 		expected.Bodies, expected.Hashes = header.AppendBody(expected.Bodies), append(expected.Hashes, header.Hash())
 		if header.Credential != nil {
@@ -143,7 +153,11 @@ func TestFindConflictMatchesForkPoint(t *testing.T) {
 		}
 		a, b := drawRange(chain), drawRange(fork)
 		expected := max(shared+1, a.First-1, b.First-1)
-		if sequence, found := block.FindConflict(a, b); found != (expected <= min(a.Last(), b.Last())) || found && sequence != expected {
+		if sequence, found := block.FindConflict(
+			a,
+			b,
+		); found != (expected <= min(a.Last(), b.Last())) ||
+			found && sequence != expected {
 			t.Fatalf("FindConflict returned %d, %t; the first candidate is %d", sequence, found, expected)
 		}
 	})
@@ -194,6 +208,10 @@ func TestHotPathCosts(t *testing.T) {
 		}
 	})
 	if allocationCount > 2 || pointerCount == 0 {
-		t.Errorf("a range costs %v allocations for %d pointers, expected 2: the result and its hashes", allocationCount, pointerCount)
+		t.Errorf(
+			"a range costs %v allocations for %d pointers, expected 2: the result and its hashes",
+			allocationCount,
+			pointerCount,
+		)
 	}
 }

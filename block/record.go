@@ -86,7 +86,11 @@ func NewRecord(random io.Reader, metadata Metadata, terms, payload []byte) (*Rec
 
 // Digests hashes the three parts.
 func (r *Record) Digests(creator MemberID) Digests {
-	return Digests{r.Metadata.Digest(creator, PartMetadata), r.Terms.Digest(creator, PartTerms), r.Payload.Digest(creator, PartPayload)}
+	return Digests{
+		r.Metadata.Digest(creator, PartMetadata),
+		r.Terms.Digest(creator, PartTerms),
+		r.Payload.Digest(creator, PartPayload),
+	}
 }
 
 // Commitment is r.Digests(creator).Commitment(creator).

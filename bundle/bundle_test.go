@@ -34,14 +34,22 @@ func buildInterval(network *testnetwork.Network, blockCount uint64) []byte {
 func TestKnownAmendmentsApplyToABundleThatOmitsThem(t *testing.T) {
 	network := testnetwork.New(1, 3)
 	interval := testnetwork.Must(bundle.Parse(buildInterval(network, 3)))
-	revocation := network.Amend(network.Roster, roster.Change{Revoke: &roster.Revocation{LastGood: interval.Disclosures[1].Block}})
+	revocation := network.Amend(
+		network.Roster,
+		roster.Change{Revoke: &roster.Revocation{LastGood: interval.Disclosures[1].Block}},
+	)
 	report, err := interval.Verify(testnetwork.Must(network.Roster.Apply(revocation)))
 	if err != nil || len(report.Interval.Blocks) != 3 {
 		t.Fatalf("report is %+v (%v), expected 3 blocks", report, err)
 	}
 	for _, entry := range report.Interval.Blocks {
 		if !entry.IsCreatorRevoked || entry.IsRevoked != (entry.ID.Sequence == 3) {
-			t.Errorf("block %d has creator_revoked=%t and revoked=%t; block 2 is the last good one", entry.ID.Sequence, entry.IsCreatorRevoked, entry.IsRevoked)
+			t.Errorf(
+				"block %d has creator_revoked=%t and revoked=%t; block 2 is the last good one",
+				entry.ID.Sequence,
+				entry.IsCreatorRevoked,
+				entry.IsRevoked,
+			)
 		}
 	}
 }

@@ -36,7 +36,12 @@ type creatorTag struct {
 	tag     block.Tag
 }
 
-func verifyEvidence(members *roster.Roster, attestations []block.Attestation, disclosures []*block.Disclosure, erasures []Erasure) (*evidence, error) {
+func verifyEvidence(
+	members *roster.Roster,
+	attestations []block.Attestation,
+	disclosures []*block.Disclosure,
+	erasures []Erasure,
+) (*evidence, error) {
 	e := &evidence{members, map[block.ID]*attestedBlock{}, map[position]block.Hash{}, map[creatorTag]uint64{}}
 	for i := range attestations {
 		if err := e.addAttestation(&attestations[i]); err != nil {

@@ -39,7 +39,10 @@ func (b *Bundle) Verify(trusted *roster.Roster) (*Report, error) {
 	return report, nil
 }
 
-func (b *Bundle) verifyBlocks(members *roster.Roster, attestations []block.Attestation) (decision *DecisionReport, interval *IntervalReport, err error) {
+func (b *Bundle) verifyBlocks(
+	members *roster.Roster,
+	attestations []block.Attestation,
+) (decision *DecisionReport, interval *IntervalReport, err error) {
 	verified, err := verifyEvidence(members, attestations, b.Disclosures, b.Erasures)
 	switch {
 	case err != nil:
@@ -86,7 +89,11 @@ func decodeAttestations(encodings [][]byte) ([]block.Attestation, error) {
 	return attestations, nil
 }
 
-func verifyEquivocation(members *roster.Roster, accused block.MemberID, attestations []block.Attestation) (*EquivocationReport, error) {
+func verifyEquivocation(
+	members *roster.Roster,
+	accused block.MemberID,
+	attestations []block.Attestation,
+) (*EquivocationReport, error) {
 	proof := &block.EquivocationProof{First: attestations[0], Second: attestations[1]}
 	if proof.Offender() != accused {
 		return nil, fmt.Errorf("bundle accuses member %s, but its blocks are of member %s", accused, proof.Offender())
@@ -113,7 +120,8 @@ func (e *evidence) reportDecision(id block.ID) (*DecisionReport, error) {
 	for _, candidateID := range slices.SortedFunc(maps.Keys(e.blocks), block.ID.Compare) {
 		candidate := e.blocks[candidateID]
 		header := candidate.header
-		if len(header.Tags) == 0 || hasVerdict[header.Creator] || !slices.Contains(header.Pointers, block.Pointer{ID: id, Kind: block.PointerReference}) {
+		if len(header.Tags) == 0 || hasVerdict[header.Creator] ||
+			!slices.Contains(header.Pointers, block.Pointer{ID: id, Kind: block.PointerReference}) {
 			continue
 		}
 		answer := Answer{Block: e.reportBlock(candidate)}
@@ -129,7 +137,9 @@ func (e *evidence) reportDecision(id block.ID) (*DecisionReport, error) {
 
 // reportInterval follows the previous hashes from the last block, so it misses no block.
 func (e *evidence) reportInterval(interval Interval) (*IntervalReport, error) {
-	report := &IntervalReport{Counts: map[Status]int{StatusDisclosed: 0, StatusWithheld: 0, StatusErased: 0, StatusEmpty: 0}}
+	report := &IntervalReport{
+		Counts: map[Status]int{StatusDisclosed: 0, StatusWithheld: 0, StatusErased: 0, StatusEmpty: 0},
+	}
 	for id := interval.LastBlock; id.Sequence >= interval.FirstSequence; {
 		attested, err := e.findBlock(id)
 		if err != nil {

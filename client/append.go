@@ -37,7 +37,10 @@ func (c *Client) Append(ctx context.Context, request *lacev1.AppendRequest) (*la
 
 // BatchAppend adds several records, as Append does. Each result has a receipt or an error.
 // The records keep their order in the chain unless some of them have to be repeated.
-func (c *Client) BatchAppend(ctx context.Context, request *lacev1.BatchAppendRequest) (*lacev1.BatchAppendResponse, error) {
+func (c *Client) BatchAppend(
+	ctx context.Context,
+	request *lacev1.BatchAppendRequest,
+) (*lacev1.BatchAppendResponse, error) {
 	if ctx.Err() != nil {
 		return nil, describeContextError(ctx, nil)
 	}
@@ -47,7 +50,9 @@ func (c *Client) BatchAppend(ctx context.Context, request *lacev1.BatchAppendReq
 // StartBatchAppend sends a batch and returns a function that completes it as BatchAppend does, so
 // that one goroutine can keep several batches in progress. Batches enter the chain in the order of
 // these calls, unless the client changes nodes meanwhile or an earlier batch has references.
-func (c *Client) StartBatchAppend(request *lacev1.BatchAppendRequest) (wait func(context.Context) (*lacev1.BatchAppendResponse, error)) {
+func (c *Client) StartBatchAppend(
+	request *lacev1.BatchAppendRequest,
+) (wait func(context.Context) (*lacev1.BatchAppendResponse, error)) {
 	call := &appendCall{retry: c.newRetrier()}
 	call.start(request.GetRecords())
 	return func(ctx context.Context) (*lacev1.BatchAppendResponse, error) {
@@ -77,7 +82,11 @@ func (a *appendCall) start(requests []*lacev1.AppendRequest) {
 	a.records = make([]*lacev1.AppendRequest, len(requests))
 	for i, request := range requests {
 		if !hasValidStrings(request) {
-			a.refusal = connect.Errorf(connect.CodeInvalidArgument, "kind, idempotency_key or a reference of record %d is not UTF-8", i)
+			a.refusal = connect.Errorf(
+				connect.CodeInvalidArgument,
+				"kind, idempotency_key or a reference of record %d is not UTF-8",
+				i,
+			)
 		}
 		a.records[i] = a.retry.client.withIdempotencyKey(request)
 		a.size += proto.Size(a.records[i]) + recordFramingBytes

@@ -125,7 +125,13 @@ func (s *appendStream) takeUnsent() (b *batch, delay time.Duration) {
 		return nil, 0
 	}
 	b, now := s.unsent[0], time.Now()
-	if delay = min(max(s.responseTime/2, minSendInterval), maxSendInterval) - now.Sub(s.lastSentAt); delay > 0 && len(s.unsent) == 1 && len(s.unanswered) > 1 && !b.isLarge() {
+	if delay = min(
+		max(s.responseTime/2, minSendInterval),
+		maxSendInterval,
+	) - now.Sub(
+		s.lastSentAt,
+	); delay > 0 && len(s.unsent) == 1 && len(s.unanswered) > 1 &&
+		!b.isLarge() {
 		return nil, delay
 	}
 	s.lastSentAt, b.sentAt = now, now
@@ -191,7 +197,11 @@ func (s *appendStream) deliver(response *lacev1.StreamAppendResponse) error {
 	defer s.mutex.Unlock()
 	b := s.unanswered[response.GetBatchId()]
 	if b == nil || len(response.GetResults()) != len(b.request.GetRecords()) {
-		return fmt.Errorf("response to batch %d with %d results matches no request", response.GetBatchId(), len(response.GetResults()))
+		return fmt.Errorf(
+			"response to batch %d with %d results matches no request",
+			response.GetBatchId(),
+			len(response.GetResults()),
+		)
 	}
 	delete(s.unanswered, response.GetBatchId())
 	const smoothing = 8

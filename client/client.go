@@ -72,7 +72,11 @@ func New(profile Profile, options Options) (*Client, error) {
 		return nil, errors.New("profile has no endpoints")
 	}
 	if options.FirstNode < 0 || options.FirstNode >= len(profile.Endpoints) {
-		return nil, fmt.Errorf("node index %d is outside the profile's %d endpoints", options.FirstNode, len(profile.Endpoints))
+		return nil, fmt.Errorf(
+			"node index %d is outside the profile's %d endpoints",
+			options.FirstNode,
+			len(profile.Endpoints),
+		)
 	}
 	token, err := profile.LoadToken()
 	if err != nil {

@@ -52,7 +52,11 @@ func TestCallsFailOver(t *testing.T) {
 				}
 				fail(t, cluster.nodes[0])
 				mustAppend(t, writer, "after")
-				if status, err := reader.GetStatus(t.Context(), &lacev1.GetStatusRequest{}); err != nil || status.GetNodeIndex() == 0 {
+				if status, err := reader.GetStatus(
+					t.Context(),
+					&lacev1.GetStatusRequest{},
+				); err != nil ||
+					status.GetNodeIndex() == 0 {
 					t.Errorf("GetStatus = %v, %v, expected an answer from another node", status, err)
 				}
 			})
@@ -63,7 +67,12 @@ func TestCallsFailOver(t *testing.T) {
 func TestLostResponseCreatesOneBlock(t *testing.T) {
 	cluster := startFakeCluster(t)
 	cluster.nodes[0].dropsResponses.Store(true)
-	if receipt := mustAppend(t, cluster.newClient(t, Options{}), "once"); !receipt.GetDuplicate() || cluster.getBlockCount() != 1 {
+	if receipt := mustAppend(
+		t,
+		cluster.newClient(t, Options{}),
+		"once",
+	); !receipt.GetDuplicate() ||
+		cluster.getBlockCount() != 1 {
 		t.Errorf("receipt = %v with %d blocks, expected a duplicate and 1 block", receipt, cluster.getBlockCount())
 	}
 }
@@ -100,7 +109,15 @@ func TestConcurrentCallersGetTheirOwnResults(t *testing.T) {
 
 // The fake nodes do not implement Disclose.
 func TestProposalWhoseDisclosureFailsNamesItsBlock(t *testing.T) {
-	_, err := startFakeCluster(t).newClient(t, Options{FailoverTimeout: time.Minute}).Propose(t.Context(), &lacev1.AppendRequest{Kind: "offer", Terms: []byte("100")})
+	_, err := startFakeCluster(
+		t,
+	).newClient(
+		t,
+		Options{FailoverTimeout: time.Minute},
+	).Propose(
+		t.Context(),
+		&lacev1.AppendRequest{Kind: "offer", Terms: []byte("100")},
+	)
 	if connect.CodeOf(err) != connect.CodeUnimplemented || !strings.Contains(err.Error(), "offer:0") {
 		t.Errorf("Propose = %v, expected the error of Disclose and the block ID", err)
 	}
@@ -145,9 +162,19 @@ func TestFollowFrontierContinuesOnTheNextNode(t *testing.T) {
 	}
 	t.Run("dropped connection, then stopping node", func(t *testing.T) {
 		cluster := startFakeCluster(t)
-		heads, err := follow(t, cluster.newClient(t, Options{FailoverTimeout: time.Minute}), func(head string) bool { return head == "2:1:1s" })
+		heads, err := follow(
+			t,
+			cluster.newClient(t, Options{FailoverTimeout: time.Minute}),
+			func(head string) bool { return head == "2:1:1s" },
+		)
 		// A reset of node 0's stream can discard its responses.
-		if expected := []string{"1:0:1s", "1:1:1s", "2:0:1s", "2:1:1s"}; err != nil || len(heads) < 4 || !slices.Equal(heads[len(heads)-4:], expected) {
+		if expected := []string{
+			"1:0:1s",
+			"1:1:1s",
+			"2:0:1s",
+			"2:1:1s",
+		}; err != nil || len(heads) < 4 ||
+			!slices.Equal(heads[len(heads)-4:], expected) {
 			t.Fatalf("heads = %v, %v, expected them to end with %v", heads, err, expected)
 		}
 		// Leaving the loop must end the call on the node.
@@ -189,7 +216,13 @@ func TestFollowFrontierContinuesOnTheNextNode(t *testing.T) {
 	t.Run("wrong token", func(t *testing.T) {
 		cluster := startFakeCluster(t)
 		cluster.profile.Token = "wrong"
-		if _, err := follow(t, cluster.newClient(t, Options{FailoverTimeout: time.Minute}), nil); connect.CodeOf(err) != connect.CodeUnauthenticated {
+		if _, err := follow(
+			t,
+			cluster.newClient(t, Options{FailoverTimeout: time.Minute}),
+			nil,
+		); connect.CodeOf(
+			err,
+		) != connect.CodeUnauthenticated {
 			t.Fatalf("error = %v, expected code %v", err, connect.CodeUnauthenticated)
 		}
 	})
@@ -205,7 +238,11 @@ func TestFinalErrors(t *testing.T) {
 		return err
 	}
 	unlimitedOptions := Options{RetryTimeout: -1, FailoverTimeout: time.Minute}
-	if err := appendWith(t.Context(), cluster.newClient(t, Options{RetryTimeout: time.Millisecond, FailoverTimeout: time.Minute})); connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "no leader") {
+	if err := appendWith(
+		t.Context(),
+		cluster.newClient(t, Options{RetryTimeout: time.Millisecond, FailoverTimeout: time.Minute}),
+	); connect.CodeOf(err) != connect.CodeUnavailable ||
+		!strings.Contains(err.Error(), "no leader") {
 		t.Errorf("after the retry timeout: %v", err)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
@@ -219,11 +256,20 @@ func TestFinalErrors(t *testing.T) {
 		t.Errorf("after Close: %v", err)
 	}
 	cluster.profile.Token = "wrong"
-	if err := appendWith(t.Context(), cluster.newClient(t, unlimitedOptions)); connect.CodeOf(err) != connect.CodeUnauthenticated {
+	if err := appendWith(
+		t.Context(),
+		cluster.newClient(t, unlimitedOptions),
+	); connect.CodeOf(
+		err,
+	) != connect.CodeUnauthenticated {
 		t.Errorf("with a wrong token: %v", err)
 	}
 	cluster.profile.ServerName = "other.invalid"
-	if err := appendWith(t.Context(), cluster.newClient(t, unlimitedOptions)); err == nil || !strings.Contains(err.Error(), "certificate") {
+	if err := appendWith(
+		t.Context(),
+		cluster.newClient(t, unlimitedOptions),
+	); err == nil ||
+		!strings.Contains(err.Error(), "certificate") {
 		t.Errorf("with a wrong server name: %v", err)
 	}
 }
@@ -232,7 +278,10 @@ func TestLoadProfile(t *testing.T) {
 	directory := t.TempDir()
 	load := func(text string) (Profile, error) {
 		path := filepath.Join(directory, "profile.toml")
-		if err := errors.Join(os.WriteFile(path, []byte(text), 0o600), os.WriteFile(filepath.Join(directory, "token"), []byte("\ufeffsecret\r\n"), 0o600)); err != nil {
+		if err := errors.Join(
+			os.WriteFile(path, []byte(text), 0o600),
+			os.WriteFile(filepath.Join(directory, "token"), []byte("\ufeffsecret\r\n"), 0o600),
+		); err != nil {
 			t.Fatal(err)
 		}
 		return LoadProfile(path)
@@ -247,7 +296,10 @@ func TestLoadProfile(t *testing.T) {
 	if token, err := profile.LoadToken(); token != "ok" {
 		t.Errorf("token from UTF-16 = %q, %v", token, err)
 	}
-	if _, err := load("endpoints = ['a:1']\ntokn = 'x'\n"); err == nil || !strings.Contains(err.Error(), `:2: unknown key "tokn"`) {
+	if _, err := load(
+		"endpoints = ['a:1']\ntokn = 'x'\n",
+	); err == nil ||
+		!strings.Contains(err.Error(), `:2: unknown key "tokn"`) {
 		t.Errorf("unknown key: %v", err)
 	}
 	if _, err := (Profile{TokenFile: os.DevNull}).LoadToken(); err == nil || !strings.Contains(err.Error(), "is empty") {
@@ -260,7 +312,12 @@ func TestLoadProfile(t *testing.T) {
 
 func TestUnencodableRequestIsNotRetried(t *testing.T) {
 	api := startFakeCluster(t).newClient(t, Options{FailoverTimeout: time.Minute})
-	if _, err := api.GetBlock(t.Context(), &lacev1.GetBlockRequest{Id: "\xff"}); connect.CodeOf(err) != connect.CodeInvalidArgument {
+	if _, err := api.GetBlock(
+		t.Context(),
+		&lacev1.GetBlockRequest{Id: "\xff"},
+	); connect.CodeOf(
+		err,
+	) != connect.CodeInvalidArgument {
 		t.Errorf("GetBlock = %v, expected code %v", err, connect.CodeInvalidArgument)
 	}
 	if api.nodes[0].isAvoided(time.Now()) {
@@ -269,7 +326,15 @@ func TestUnencodableRequestIsNotRetried(t *testing.T) {
 }
 
 func TestExportBundleDiscardsTheChunksOfFailedNodes(t *testing.T) {
-	file, err := startFakeCluster(t).newClient(t, Options{FailoverTimeout: time.Minute}).ExportBundle(t.Context(), &lacev1.ExportRequest{})
+	file, err := startFakeCluster(
+		t,
+	).newClient(
+		t,
+		Options{FailoverTimeout: time.Minute},
+	).ExportBundle(
+		t.Context(),
+		&lacev1.ExportRequest{},
+	)
 	if expected := "2:0 2:1 "; err != nil || string(file) != expected {
 		t.Errorf("file is %q with error %v, expected %q", file, err, expected)
 	}

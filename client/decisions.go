@@ -29,12 +29,20 @@ func (c *Client) Propose(ctx context.Context, record *lacev1.AppendRequest) (*la
 
 // Approve records this member's approval of the proposal that disclosure opens.
 // record is the private content of the verdict's block and may be nil.
-func (c *Client) Approve(ctx context.Context, disclosure []byte, record *lacev1.AppendRequest) (*lacev1.AppendResponse, error) {
+func (c *Client) Approve(
+	ctx context.Context,
+	disclosure []byte,
+	record *lacev1.AppendRequest,
+) (*lacev1.AppendResponse, error) {
 	return c.recordVerdict(ctx, &lacev1.Proposal{Disclosure: disclosure}, lacev1.Verdict_VERDICT_APPROVE, record)
 }
 
 // Reject records this member's rejection of the proposal that disclosure opens. record may be nil.
-func (c *Client) Reject(ctx context.Context, disclosure []byte, record *lacev1.AppendRequest) (*lacev1.AppendResponse, error) {
+func (c *Client) Reject(
+	ctx context.Context,
+	disclosure []byte,
+	record *lacev1.AppendRequest,
+) (*lacev1.AppendResponse, error) {
 	return c.recordVerdict(ctx, &lacev1.Proposal{Disclosure: disclosure}, lacev1.Verdict_VERDICT_REJECT, record)
 }
 
@@ -58,7 +66,11 @@ func (c *Client) Supersede(ctx context.Context, id string, record *lacev1.Append
 }
 
 // WaitForVerdicts returns the verdicts on proposal once each of members has one.
-func (c *Client) WaitForVerdicts(ctx context.Context, proposal *lacev1.Proposal, members ...string) ([]*lacev1.MemberVerdict, error) {
+func (c *Client) WaitForVerdicts(
+	ctx context.Context,
+	proposal *lacev1.Proposal,
+	members ...string,
+) ([]*lacev1.MemberVerdict, error) {
 	request := &lacev1.ListVerdictsRequest{Proposal: proposal, Members: members, Wait: durationpb.New(proposalWait)}
 	for {
 		response, err := c.ListVerdicts(ctx, request)
@@ -71,7 +83,12 @@ func (c *Client) WaitForVerdicts(ctx context.Context, proposal *lacev1.Proposal,
 	}
 }
 
-func (c *Client) recordVerdict(ctx context.Context, proposal *lacev1.Proposal, verdict lacev1.Verdict, record *lacev1.AppendRequest) (*lacev1.AppendResponse, error) {
+func (c *Client) recordVerdict(
+	ctx context.Context,
+	proposal *lacev1.Proposal,
+	verdict lacev1.Verdict,
+	record *lacev1.AppendRequest,
+) (*lacev1.AppendResponse, error) {
 	response, err := c.RecordVerdict(ctx, &lacev1.RecordVerdictRequest{
 		Proposal: proposal, Verdict: verdict, Record: record, Wait: durationpb.New(proposalWait),
 	})
@@ -81,7 +98,14 @@ func (c *Client) recordVerdict(ctx context.Context, proposal *lacev1.Proposal, v
 func (c *Client) discloseProposal(ctx context.Context, id string) (*lacev1.Proposal, error) {
 	response, err := c.Disclose(ctx, &lacev1.DiscloseRequest{Id: id, Parts: &lacev1.Parts{Metadata: true, Terms: true}})
 	if err != nil {
-		return nil, connect.Errorf(connect.CodeOf(err), "the proposal is recorded in block %s, but disclosing it failed: %v", id, err).WithCause(err)
+		return nil, connect.Errorf(
+			connect.CodeOf(err),
+			"the proposal is recorded in block %s, but disclosing it failed: %v",
+			id,
+			err,
+		).WithCause(
+			err,
+		)
 	}
 	return &lacev1.Proposal{Id: id, Disclosure: response.GetDisclosure()}, nil
 }

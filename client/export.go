@@ -23,7 +23,11 @@ func (c *Client) ExportBundle(ctx context.Context, request *lacev1.ExportRequest
 	}
 }
 
-func receiveBundle(ctx context.Context, service lacev1.LaceServiceClient, request *lacev1.ExportRequest) ([]byte, error) {
+func receiveBundle(
+	ctx context.Context,
+	service lacev1.LaceServiceClient,
+	request *lacev1.ExportRequest,
+) ([]byte, error) {
 	stream, err := service.Export(ctx, request)
 	if err != nil {
 		return nil, err

@@ -53,7 +53,10 @@ type fakeNode struct {
 
 func startFakeCluster(t *testing.T) *fakeCluster {
 	t.Helper()
-	c := &fakeCluster{ids: map[string]string{}, profile: Profile{Token: testToken, CAFile: filepath.Join(t.TempDir(), "ca.pem")}}
+	c := &fakeCluster{
+		ids:     map[string]string{},
+		profile: Profile{Token: testToken, CAFile: filepath.Join(t.TempDir(), "ca.pem")},
+	}
 	for index := range c.nodes {
 		n := &fakeNode{cluster: c, index: uint32(index)}
 		dispatcher, routes := connect.NewServer(requireToken), http.NewServeMux()
@@ -66,7 +69,11 @@ func startFakeCluster(t *testing.T) *fakeCluster {
 		t.Cleanup(n.kill)
 		c.nodes[index], c.profile.Endpoints = n, append(c.profile.Endpoints, n.server.URL)
 	}
-	if err := os.WriteFile(c.profile.CAFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: c.nodes[0].server.Certificate().Raw}), 0o600); err != nil {
+	if err := os.WriteFile(
+		c.profile.CAFile,
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: c.nodes[0].server.Certificate().Raw}),
+		0o600,
+	); err != nil {
 		t.Fatal(err)
 	}
 	return c
@@ -90,7 +97,11 @@ func (c *fakeCluster) getBlockCount() int {
 
 func requireToken(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
-		if info, _ := connect.CallInfoForServerContext(ctx); info.RequestHeader().Get("Authorization") != "Bearer "+testToken {
+		if info, _ := connect.CallInfoForServerContext(
+			ctx,
+		); info.RequestHeader().Get(
+			"Authorization",
+		) != "Bearer "+testToken {
 			return connect.NewError(connect.CodeUnauthenticated, "unknown token")
 		}
 		return next(ctx, spec, stream)
@@ -150,11 +161,17 @@ func (n *fakeNode) appendRecord(record *lacev1.AppendRequest) *lacev1.AppendResu
 }
 
 // WatchBlocks sends the three sequences after the cursor and then fails.
-func (n *fakeNode) WatchBlocks(_ context.Context, request *lacev1.WatchBlocksRequest, stream lacev1.LaceServiceWatchBlocksServerStream) error {
+func (n *fakeNode) WatchBlocks(
+	_ context.Context,
+	request *lacev1.WatchBlocksRequest,
+	stream lacev1.LaceServiceWatchBlocksServerStream,
+) error {
 	sequence, _ := strconv.ParseUint(request.GetCursor(), 10, 64)
 	for range 3 {
 		sequence++
-		if err := stream.Send(&lacev1.WatchBlocksResponse{Blocks: []*lacev1.Block{{Sequence: sequence}}, Cursor: fmt.Sprint(sequence)}); err != nil {
+		if err := stream.Send(
+			&lacev1.WatchBlocksResponse{Blocks: []*lacev1.Block{{Sequence: sequence}}, Cursor: fmt.Sprint(sequence)},
+		); err != nil {
 			return err
 		}
 	}
@@ -166,7 +183,11 @@ func (n *fakeNode) WatchBlocks(_ context.Context, request *lacev1.WatchBlocksReq
 
 // WatchFrontier sends two responses that name the node and the requested interval. Node 0 then
 // drops the connection, node 1 stops, and node 2 keeps the stream open.
-func (n *fakeNode) WatchFrontier(ctx context.Context, request *lacev1.WatchFrontierRequest, stream lacev1.LaceServiceWatchFrontierServerStream) error {
+func (n *fakeNode) WatchFrontier(
+	ctx context.Context,
+	request *lacev1.WatchFrontierRequest,
+	stream lacev1.LaceServiceWatchFrontierServerStream,
+) error {
 	n.frontierStreamCount.Add(1)
 	defer n.frontierStreamCount.Add(-1)
 	for step := range 2 {
@@ -183,7 +204,11 @@ func (n *fakeNode) WatchFrontier(ctx context.Context, request *lacev1.WatchFront
 }
 
 // Export sends two chunks that name the node. Node 0 then drops the connection, and node 1 stops.
-func (n *fakeNode) Export(_ context.Context, _ *lacev1.ExportRequest, stream lacev1.LaceServiceExportServerStream) error {
+func (n *fakeNode) Export(
+	_ context.Context,
+	_ *lacev1.ExportRequest,
+	stream lacev1.LaceServiceExportServerStream,
+) error {
 	for step := range 2 {
 		if err := stream.Send(&lacev1.ExportResponse{Chunk: fmt.Appendf(nil, "%d:%d ", n.index, step)}); err != nil {
 			return err

@@ -37,7 +37,10 @@ func (c *Client) List(ctx context.Context, request *lacev1.ListBlocksRequest) it
 // Watch yields the responses of WatchBlocks. When a node fails it resumes on another from the last
 // cursor, so each block arrives exactly once, unless there are thousands of forks (docs/api.md); evidence
 // is announced again. It stops after the first error.
-func (c *Client) Watch(ctx context.Context, request *lacev1.WatchBlocksRequest) iter.Seq2[*lacev1.WatchBlocksResponse, error] {
+func (c *Client) Watch(
+	ctx context.Context,
+	request *lacev1.WatchBlocksRequest,
+) iter.Seq2[*lacev1.WatchBlocksResponse, error] {
 	return func(yield func(*lacev1.WatchBlocksResponse, error) bool) {
 		request := proto.CloneOf(cmp.Or(request, new(lacev1.WatchBlocksRequest)))
 		open := func(service lacev1.LaceServiceClient) (receiver[lacev1.WatchBlocksResponse], error) {
@@ -52,7 +55,10 @@ func (c *Client) Watch(ctx context.Context, request *lacev1.WatchBlocksRequest) 
 
 // FollowFrontier yields the responses of WatchFrontier. When a node fails it continues on another,
 // whose first response holds all heads and can be older than the last. It stops after the first error.
-func (c *Client) FollowFrontier(ctx context.Context, request *lacev1.WatchFrontierRequest) iter.Seq2[*lacev1.WatchFrontierResponse, error] {
+func (c *Client) FollowFrontier(
+	ctx context.Context,
+	request *lacev1.WatchFrontierRequest,
+) iter.Seq2[*lacev1.WatchFrontierResponse, error] {
 	return func(yield func(*lacev1.WatchFrontierResponse, error) bool) {
 		open := func(service lacev1.LaceServiceClient) (receiver[lacev1.WatchFrontierResponse], error) {
 			return service.WatchFrontier(ctx, request)
@@ -67,7 +73,12 @@ type receiver[T any] interface {
 }
 
 // followStream passes responses to yield and reopens the stream after each retryable failure.
-func followStream[T any](ctx context.Context, c *Client, open func(lacev1.LaceServiceClient) (receiver[T], error), yield func(*T, error) bool) {
+func followStream[T any](
+	ctx context.Context,
+	c *Client,
+	open func(lacev1.LaceServiceClient) (receiver[T], error),
+	yield func(*T, error) bool,
+) {
 	retry := c.newRetrier()
 	// receiveAll returns nil if yield asks to stop.
 	receiveAll := func() error {

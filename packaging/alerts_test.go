@@ -33,7 +33,13 @@ func TestAlertsFireOnFailuresOnly(t *testing.T) {
 			t.Errorf("alerts_test.yml has no case for %s", match[1])
 		}
 	}
-	if output, err := exec.CommandContext(t.Context(), promtool, "test", "rules", "alerts_test.yml").CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(
+		t.Context(),
+		promtool,
+		"test",
+		"rules",
+		"alerts_test.yml",
+	).CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, output)
 	}
 }
@@ -51,7 +57,11 @@ func TestAlertsUseMetricsThatANodeExports(t *testing.T) {
 	}
 
 	// The labels that the rules select on or print.
-	expectedPatterns := []string{`lace_links\{kind="sibling"`, `lace_peer_lag_blocks\{peer=`, `lace_certificate_\w+\{certificate=`}
+	expectedPatterns := []string{
+		`lace_links\{kind="sibling"`,
+		`lace_peer_lag_blocks\{peer=`,
+		`lace_certificate_\w+\{certificate=`,
+	}
 	for _, match := range regexp.MustCompile(`[^:](lace_\w+)`).FindAllStringSubmatch(readFile(t, "alerts.yml"), -1) {
 		expectedPatterns = append(expectedPatterns, match[1]+"[ {]")
 	}

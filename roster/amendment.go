@@ -110,7 +110,10 @@ func (a *Amendment) Sign(signer crypto.Signer) error {
 
 // AddSignature adds an endorsement, replacing any other by the same key.
 func (a *Amendment) AddSignature(endorsement Endorsement) {
-	a.Signatures = append(slices.DeleteFunc(a.Signatures, func(e Endorsement) bool { return e.Key == endorsement.Key }), endorsement)
+	a.Signatures = append(
+		slices.DeleteFunc(a.Signatures, func(e Endorsement) bool { return e.Key == endorsement.Key }),
+		endorsement,
+	)
 }
 
 func (a *Amendment) appendBody(dst []byte) []byte {
@@ -121,7 +124,10 @@ func (a *Amendment) appendBody(dst []byte) []byte {
 
 // AppendEncoding appends the argument of Roster.Apply. The amendment must pass Validate.
 func (a *Amendment) AppendEncoding(dst []byte) []byte {
-	signatures := slices.SortedFunc(slices.Values(a.Signatures), func(a, b Endorsement) int { return compareKeys(a.Key, b.Key) })
+	signatures := slices.SortedFunc(
+		slices.Values(a.Signatures),
+		func(a, b Endorsement) int { return compareKeys(a.Key, b.Key) },
+	)
 	signatures = slices.CompactFunc(signatures, func(a, b Endorsement) bool { return a.Key == b.Key })
 	dst = binary.AppendUvarint(a.appendBody(dst), uint64(len(signatures)))
 	for _, endorsement := range signatures {

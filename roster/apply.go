@@ -75,9 +75,19 @@ func (r *Roster) checkNew(amendment *Amendment, hash block.Hash) (bool, error) {
 	}
 	order := compareRootKey(&update.RootState, member)
 	if order > 0 {
-		return false, fmt.Errorf("%w %s of member %s at generation %d", ErrUnknownRootKey, update.RootKey, member.ID, update.Generation)
+		return false, fmt.Errorf(
+			"%w %s of member %s at generation %d",
+			ErrUnknownRootKey,
+			update.RootKey,
+			member.ID,
+			update.Generation,
+		)
 	}
-	return cmp.Or(order, cmp.Compare(update.Serial, member.EndpointSerial), compareHashes(hash, member.endpointUpdate)) > 0, nil
+	return cmp.Or(
+		order,
+		cmp.Compare(update.Serial, member.EndpointSerial),
+		compareHashes(hash, member.endpointUpdate),
+	) > 0, nil
 }
 
 func (r *Roster) checkNetwork(amendment *Amendment) error {
@@ -89,7 +99,10 @@ func (r *Roster) checkNetwork(amendment *Amendment) error {
 
 // compareRootKey orders a root key against the member's current one.
 func compareRootKey(state *RootState, member *Member) int {
-	return cmp.Or(cmp.Compare(state.Generation, member.RootGeneration), compareKeys(state.RootKey, Key(member.CurrentRootKey())))
+	return cmp.Or(
+		cmp.Compare(state.Generation, member.RootGeneration),
+		compareKeys(state.RootKey, Key(member.CurrentRootKey())),
+	)
 }
 
 // FindSigners returns those who may sign an update: the governors of its
@@ -100,7 +113,11 @@ func (r *Roster) FindSigners(amendment *Amendment) (Governance, error) {
 	}
 	if update := amendment.UpdateEndpoints; update != nil {
 		if amendment.Authority != r.networkID {
-			return Governance{}, fmt.Errorf("%w: authority of an endpoint update is %s, expected the network ID", block.ErrMalformed, amendment.Authority)
+			return Governance{}, fmt.Errorf(
+				"%w: authority of an endpoint update is %s, expected the network ID",
+				block.ErrMalformed,
+				amendment.Authority,
+			)
 		}
 		return NewGovernance([]Governor{{"the member's root key", update.RootKey}}), nil
 	}
@@ -125,7 +142,11 @@ func (r *Roster) CheckSignatures(amendment *Amendment) error {
 	hasSigned := map[Key]bool{}
 	for _, endorsement := range amendment.Signatures {
 		if _, ok := signers.FindGovernor(endorsement.Key); !ok {
-			return fmt.Errorf("%w: key %s is not among those that may sign this update", block.ErrInvalidSignature, endorsement.Key)
+			return fmt.Errorf(
+				"%w: key %s is not among those that may sign this update",
+				block.ErrInvalidSignature,
+				endorsement.Key,
+			)
 		}
 		if !r.settings.SignatureRule.Verify(block.PublicKey(endorsement.Key), message, endorsement.Signature) {
 			return fmt.Errorf("key %s: %w", endorsement.Key, block.ErrInvalidSignature)

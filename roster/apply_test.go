@@ -30,16 +30,28 @@ func signChange(current *roster.Roster, change roster.Change, key ed25519.Privat
 }
 
 func moveMember(current *roster.Roster, member block.MemberID, root ed25519.PrivateKey, host string) []byte {
-	return signChange(current, roster.Change{UpdateEndpoints: &roster.EndpointUpdate{RootState: roster.RootState{Member: member, Endpoints: makeEndpoints(host)}}}, root)
+	return signChange(
+		current,
+		roster.Change{
+			UpdateEndpoints: &roster.EndpointUpdate{RootState: roster.RootState{Member: member, Endpoints: makeEndpoints(host)}},
+		},
+		root,
+	)
 }
 
 func replaceRootKey(current *roster.Roster, member block.MemberID, root ed25519.PrivateKey, host string) []byte {
-	state := roster.RootState{Member: member, RootKey: roster.Key(testnetwork.PublicKey(root)), Endpoints: makeEndpoints(host)}
+	state := roster.RootState{
+		Member:    member,
+		RootKey:   roster.Key(testnetwork.PublicKey(root)),
+		Endpoints: makeEndpoints(host),
+	}
 	return network.Amend(current, roster.Change{ReplaceRootKey: &roster.RootKeyChange{RootState: state}})
 }
 
 func changeGovernors(current *roster.Roster, key ed25519.PrivateKey) []byte {
-	governance := roster.NewGovernance([]roster.Governor{{Name: "secretariat", Key: roster.Key(testnetwork.PublicKey(key))}})
+	governance := roster.NewGovernance(
+		[]roster.Governor{{Name: "secretariat", Key: roster.Key(testnetwork.PublicKey(key))}},
+	)
 	return network.Amend(current, roster.Change{ChangeGovernors: &roster.GovernorChange{Governance: governance}})
 }
 
@@ -63,12 +75,22 @@ func buildConcurrentUpdates() [][]byte {
 			moveMember(admitted, member.ID, member.RootKey, "m1"), moveMember(admitted, member.ID, member.RootKey, "m2"),
 			moveMember(replaced, member.ID, keys[0], "m3"), moveMember(replaced, member.ID, keys[0], "m4"))
 		for sequence := range uint64(2) {
-			updates = append(updates, network.Amend(admitted, roster.Change{Revoke: &roster.Revocation{LastGood: block.ID{Creator: member.ID, Sequence: sequence}}}))
+			updates = append(
+				updates,
+				network.Amend(
+					admitted,
+					roster.Change{Revoke: &roster.Revocation{LastGood: block.ID{Creator: member.ID, Sequence: sequence}}},
+				),
+			)
 		}
 	}
 	change := changeGovernors(must(genesis.ApplyAll(updates)), keys[0])
 	changed := must(genesis.ApplyAll(append(updates, change)))
-	return append(updates, change, signChange(changed, roster.Change{ActivateFormat: &roster.FormatActivation{Version: 2}}, keys[0]))
+	return append(
+		updates,
+		change,
+		signChange(changed, roster.Change{ActivateFormat: &roster.FormatActivation{Version: 2}}, keys[0]),
+	)
 }
 
 func listState(members *roster.Roster) []any {
@@ -107,14 +129,19 @@ func TestUpdatesMergeInAnyOrder(t *testing.T) {
 		for _, update := range first.Updates() {
 			replayed = must(replayed.Apply(update.Encoding))
 		}
-		if !reflect.DeepEqual(listState(first), listState(second)) || !reflect.DeepEqual(listState(first), listState(replayed)) {
+		if !reflect.DeepEqual(listState(first), listState(second)) ||
+			!reflect.DeepEqual(listState(first), listState(replayed)) {
 			t.Fatalf("rosters differ:\n%v\n%v\n%v", listState(first), listState(second), listState(replayed))
 		}
 		if len(subset) == len(all) && first.FormatVersion() != 2 {
 			t.Fatalf("the last update was not applied")
 		}
 	})
-	if after := fmt.Sprint(*network.Roster.Members()[0], *network.Roster.Members()[1], *network.Roster.Members()[2]); after != genesisState {
+	if after := fmt.Sprint(
+		*network.Roster.Members()[0],
+		*network.Roster.Members()[1],
+		*network.Roster.Members()[2],
+	); after != genesisState {
 		t.Errorf("Apply modified its receiver: %s", after)
 	}
 }
@@ -125,7 +152,10 @@ func TestOnlyTheLatestEndpointUpdateIsKept(t *testing.T) {
 	for i := range 10 {
 		members = must(members.Apply(moveMember(members, member.ID, member.RootKey, fmt.Sprint("host", i))))
 	}
-	if updated, _ := members.Member(member.ID); updated.Endpoints[0] != "host9:1" || len(members.Updates()) != 1 || must(members.Apply(stale)) != members {
+	if updated, _ := members.Member(
+		member.ID,
+	); updated.Endpoints[0] != "host9:1" || len(members.Updates()) != 1 ||
+		must(members.Apply(stale)) != members {
 		t.Errorf("endpoints are %v with %d updates, expected host9 with 1", updated.Endpoints, len(members.Updates()))
 	}
 }
@@ -133,21 +163,37 @@ func TestOnlyTheLatestEndpointUpdateIsKept(t *testing.T) {
 func TestReplacedRootKeyKeepsOnlyItsCredentials(t *testing.T) {
 	member, newRoot := network.Members[0], network.DeriveKey("new root")
 	newCredential := must(block.SignCredential(newRoot, network.ID, member.ID, member.Credential.Key, 1))
-	if err := network.Roster.VerifyCredential(&newCredential); !errors.Is(err, roster.ErrUnknownRootKey) || !errors.Is(err, roster.ErrMissingDependency) {
+	if err := network.Roster.VerifyCredential(
+		&newCredential,
+	); !errors.Is(err, roster.ErrUnknownRootKey) ||
+		!errors.Is(err, roster.ErrMissingDependency) {
 		t.Errorf("error before the amendment is %v, expected a missing root key", err)
 	}
 	redirection := moveMember(network.Roster, member.ID, member.RootKey, "redirected")
-	members := must(network.Roster.ApplyAll([][]byte{redirection, replaceRootKey(network.Roster, member.ID, newRoot, "restored"), redirection}))
-	if err := errors.Join(members.VerifyCredential(&newCredential), members.VerifyCredential(&member.Credential)); err != nil {
+	members := must(
+		network.Roster.ApplyAll(
+			[][]byte{redirection, replaceRootKey(network.Roster, member.ID, newRoot, "restored"), redirection},
+		),
+	)
+	if err := errors.Join(
+		members.VerifyCredential(&newCredential),
+		members.VerifyCredential(&member.Credential),
+	); err != nil {
 		t.Error(err)
 	}
-	if updated, _ := members.Member(member.ID); updated.Endpoints[0] != "restored:1" || updated.CurrentRootKey() != newCredential.RootKey {
+	if updated, _ := members.Member(
+		member.ID,
+	); updated.Endpoints[0] != "restored:1" ||
+		updated.CurrentRootKey() != newCredential.RootKey {
 		t.Errorf("member is %+v, expected the amendment's key and endpoints", updated)
 	}
 }
 
 func TestGovernorChangeMustRatifyKnownAmendments(t *testing.T) {
-	admit := network.Amend(network.Roster, roster.Change{Admit: &roster.Admission{Member: network.NewApplicant(3).Description}})
+	admit := network.Amend(
+		network.Roster,
+		roster.Change{Admit: &roster.Admission{Member: network.NewApplicant(3).Description}},
+	)
 	admitted, key := must(network.Roster.Apply(admit)), network.DeriveKey("governor")
 	stale := changeGovernors(network.Roster, key)
 	if err := admitted.CheckSubmission(stale); err == nil || !strings.Contains(err.Error(), "does not ratify") {
@@ -201,11 +247,18 @@ func FuzzFiles(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if genesis, err := roster.ParseGenesis(data); err == nil {
-			if again := must(roster.ParseGenesis(must(genesis.Encode()))); must(roster.New(again)).NetworkID() != genesis.NetworkID() {
+			if again := must(
+				roster.ParseGenesis(must(genesis.Encode())),
+			); must(
+				roster.New(again),
+			).NetworkID() != genesis.NetworkID() {
 				t.Errorf("network ID changes when %q is saved again", data)
 			}
 		}
-		if description, err := roster.ParseJoinFile(data); err == nil && description.Name != network.Members[0].Description.Name {
+		if description, err := roster.ParseJoinFile(
+			data,
+		); err == nil &&
+			description.Name != network.Members[0].Description.Name {
 			t.Errorf("accepted the unsigned description %+v", description)
 		}
 		if update, err := roster.ParseUpdateFile(data); err == nil && len(update) <= roster.MaxUpdateBytes {

@@ -163,8 +163,16 @@ func ParseJoinFile(data []byte) (Description, error) {
 	if err := jsonfile.Decode(data, &file); err != nil {
 		return Description{}, err
 	}
-	if !block.RuleCofactorless.Verify(block.PublicKey(file.Member.RootKey), file.Member.appendEncoding([]byte(joinDomain)), file.Signature) {
-		return Description{}, fmt.Errorf("join file of %q was changed after it was signed: %w", file.Member.Name, block.ErrInvalidSignature)
+	if !block.RuleCofactorless.Verify(
+		block.PublicKey(file.Member.RootKey),
+		file.Member.appendEncoding([]byte(joinDomain)),
+		file.Signature,
+	) {
+		return Description{}, fmt.Errorf(
+			"join file of %q was changed after it was signed: %w",
+			file.Member.Name,
+			block.ErrInvalidSignature,
+		)
 	}
 	return file.Member, nil
 }

@@ -79,7 +79,11 @@ func (f *genesisFile) Validate() error {
 		return err
 	}
 	if actual := f.NetworkID(); f.StatedID != nil && *f.StatedID != actual {
-		return fmt.Errorf("network_id is %s, but the values yield %s: a name, key or setting was changed after the file was written", f.StatedID, actual)
+		return fmt.Errorf(
+			"network_id is %s, but the values yield %s: a name, key or setting was changed after the file was written",
+			f.StatedID,
+			actual,
+		)
 	}
 	return nil
 }

@@ -43,7 +43,13 @@ func (g *Governance) Validate() error {
 		return fmt.Errorf("%d governors are given, expected 1 to %d", count, MaxGovernors)
 	}
 	if g.Threshold <= count/2 || g.Threshold > count {
-		return fmt.Errorf("threshold is %d, expected a majority of %d governors: %d to %d", g.Threshold, count, count/2+1, count)
+		return fmt.Errorf(
+			"threshold is %d, expected a majority of %d governors: %d to %d",
+			g.Threshold,
+			count,
+			count/2+1,
+			count,
+		)
 	}
 	sorted := g.sortGovernors()
 	for i := range sorted {

@@ -72,13 +72,16 @@ func TestMembershipChangeMovesFewLinks(t *testing.T) {
 		departed := mesh.Members[i+1].ID
 		change := roster.Change{Revoke: &roster.Revocation{LastGood: block.ID{Creator: departed}}}
 		if i%2 == 0 {
-			change, departed = roster.Change{Admit: &roster.Admission{Member: mesh.NewApplicant(memberCount + i).Description}}, block.MemberID{}
+			change, departed = roster.Change{
+				Admit: &roster.Admission{Member: mesh.NewApplicant(memberCount + i).Description},
+			}, block.MemberID{}
 		}
 		after := must(before.Apply(mesh.Amend(before, change)))
 		lostCount, maxLost := 0, 0
 		for _, member := range before.Members() {
 			peers := after.SelectPeers(member.ID, degree)
-			if slices.ContainsFunc(peers, func(p roster.Peer) bool { return p.Member == departed }) || member.ID == departed && len(peers) > 0 {
+			if slices.ContainsFunc(peers, func(p roster.Peer) bool { return p.Member == departed }) ||
+				member.ID == departed && len(peers) > 0 {
 				t.Errorf("revoked member %s keeps a link at %s", departed, member.ID)
 			}
 			if member.ID != departed {

@@ -70,14 +70,18 @@ func New(genesis *Genesis) (*Roster, error) {
 	}
 	networkID := genesis.NetworkID()
 	r := &Roster{
-		networkID: networkID, name: genesis.Name, settings: genesis.Settings,
-		verifier:              block.NewVerifier(networkID, genesis.Settings.SignatureRule),
-		memberByID:            map[block.MemberID]*Member{},
-		authorityByAmendment:  map[block.Hash]block.Hash{},
-		authority:             networkID,
-		governanceByAuthority: map[block.Hash]Governance{networkID: {genesis.Governance.Threshold, genesis.Governance.sortGovernors()}},
-		formatVersion:         block.FormatVersion,
-		topologies:            &topologyCache{},
+		networkID:            networkID,
+		name:                 genesis.Name,
+		settings:             genesis.Settings,
+		verifier:             block.NewVerifier(networkID, genesis.Settings.SignatureRule),
+		memberByID:           map[block.MemberID]*Member{},
+		authorityByAmendment: map[block.Hash]block.Hash{},
+		authority:            networkID,
+		governanceByAuthority: map[block.Hash]Governance{
+			networkID: {genesis.Governance.Threshold, genesis.Governance.sortGovernors()},
+		},
+		formatVersion: block.FormatVersion,
+		topologies:    &topologyCache{},
 	}
 	for i := range genesis.Members {
 		r.putMember(newMember(&genesis.Members[i]))
@@ -88,7 +92,11 @@ func New(genesis *Genesis) (*Roster, error) {
 // putMember adds or replaces a member of a roster that is not yet shared.
 func (r *Roster) putMember(member *Member) {
 	r.memberByID[member.ID] = member
-	index, found := slices.BinarySearchFunc(r.members, member.ID, func(m *Member, id block.MemberID) int { return m.ID.Compare(id) })
+	index, found := slices.BinarySearchFunc(
+		r.members,
+		member.ID,
+		func(m *Member, id block.MemberID) int { return m.ID.Compare(id) },
+	)
 	if found {
 		r.members[index] = member
 	} else {
@@ -144,7 +152,10 @@ func (r *Roster) FindMember(nameOrID string) (*Member, error) {
 	if id, err := block.ParseMemberID(nameOrID); err == nil && r.memberByID[id] != nil {
 		return r.memberByID[id], nil
 	}
-	matches := slices.DeleteFunc(slices.Clone(r.members), func(m *Member) bool { return !strings.EqualFold(m.Name, nameOrID) })
+	matches := slices.DeleteFunc(
+		slices.Clone(r.members),
+		func(m *Member) bool { return !strings.EqualFold(m.Name, nameOrID) },
+	)
 	if active := selectActive(matches); len(active) > 0 {
 		matches = active
 	}

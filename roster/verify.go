@@ -33,7 +33,13 @@ func (r *Roster) CheckRange(signed *block.Range) error {
 			block.ErrMalformed, signed.Creator, signed.Count, r.settings.MaxBlocksPerSignature)
 	}
 	if signed.First == 1 && signed.PreviousHash != r.networkID {
-		return fmt.Errorf("%w: block %s:1 follows %s, expected network ID %s", block.ErrMalformed, signed.Creator, signed.PreviousHash, r.networkID)
+		return fmt.Errorf(
+			"%w: block %s:1 follows %s, expected network ID %s",
+			block.ErrMalformed,
+			signed.Creator,
+			signed.PreviousHash,
+			r.networkID,
+		)
 	}
 	return nil
 }

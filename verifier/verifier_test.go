@@ -83,7 +83,10 @@ func verifyMutants(t *testing.T, mutate mutator) []outcome {
 			name := strconv.Itoa(len(outcomes))
 			requireNoError(t, os.WriteFile(filepath.Join(command.Dir, name), mutant, 0o600))
 			command.Args = append(command.Args, name)
-			outcomes = append(outcomes, outcome{description: vector.File + description, goReport: verifyInGo(t, members, mutant)})
+			outcomes = append(
+				outcomes,
+				outcome{description: vector.File + description, goReport: verifyInGo(t, members, mutant)},
+			)
 		}
 	}
 
@@ -131,7 +134,12 @@ func TestBothVerifiersRejectEveryChangedValue(t *testing.T) {
 	t.Parallel()
 	for _, result := range verifyMutants(t, newValueMutator()) {
 		if result.goReport != nil || result.pythonReport != nil {
-			t.Errorf("%s: accepted by Go: %t, by Python: %t", result.description, result.goReport != nil, result.pythonReport != nil)
+			t.Errorf(
+				"%s: accepted by Go: %t, by Python: %t",
+				result.description,
+				result.goReport != nil,
+				result.pythonReport != nil,
+			)
 		}
 	}
 }

@@ -33,34 +33,104 @@ type runFlags struct {
 func (f *runFlags) addSetupFlags(command *cobra.Command) {
 	flags, settings, testbed := command.Flags(), &f.options.Run.Settings, &f.options.Testbed
 	settings.RateScale, settings.TimeScale = 1, 1
-	flags.StringVar(&testbed.LacePath, "lace", "", "`path` of the lace binary (default: beside lacebench, or built from the current module)")
-	flags.StringArrayVar(&settings.NodeConfig, "set", nil, "node configuration `key=value`, such as signing.publish_interval=100ms")
-	flags.StringArrayVar(&settings.GenesisSettings, "genesis", nil, "genesis setting `key=value`, such as max_blocks_per_signature=1")
-	flags.StringSliceVar(&testbed.Placement.Hosts, "hosts", nil, "the node machines' `names`, which take equal shares of the nodes in order")
-	flags.StringVar(&f.hostPattern, "host-pattern", "", "instead of --hosts, a `pattern` such as host%d for one machine per node, from 0")
-	flags.IntVar(&testbed.Placement.BasePort, "base-port", defaultBasePort, "first `port` on each machine; each of its nodes takes four more")
-	flags.BoolVar(&settings.HasNetworkDelay, "network-delay", false, "the network supplies the workload's round-trip times; check them instead of adding them")
+	flags.StringVar(
+		&testbed.LacePath,
+		"lace",
+		"",
+		"`path` of the lace binary (default: beside lacebench, or built from the current module)",
+	)
+	flags.StringArrayVar(
+		&settings.NodeConfig,
+		"set",
+		nil,
+		"node configuration `key=value`, such as signing.publish_interval=100ms",
+	)
+	flags.StringArrayVar(
+		&settings.GenesisSettings,
+		"genesis",
+		nil,
+		"genesis setting `key=value`, such as max_blocks_per_signature=1",
+	)
+	flags.StringSliceVar(
+		&testbed.Placement.Hosts,
+		"hosts",
+		nil,
+		"the node machines' `names`, which take equal shares of the nodes in order",
+	)
+	flags.StringVar(
+		&f.hostPattern,
+		"host-pattern",
+		"",
+		"instead of --hosts, a `pattern` such as host%d for one machine per node, from 0",
+	)
+	flags.IntVar(
+		&testbed.Placement.BasePort,
+		"base-port",
+		defaultBasePort,
+		"first `port` on each machine; each of its nodes takes four more",
+	)
+	flags.BoolVar(
+		&settings.HasNetworkDelay,
+		"network-delay",
+		false,
+		"the network supplies the workload's round-trip times; check them instead of adding them",
+	)
 }
 
 // addMeasurementFlags adds the flags of the clients and observers.
 func (f *runFlags) addMeasurementFlags(command *cobra.Command, auditTimeout time.Duration) {
 	flags, options := command.Flags(), &f.options
 	flags.Float64Var(&options.Run.Settings.RateScale, "rate-scale", 1, "multiply every rate by this `factor`")
-	flags.Float64Var(&options.Run.Settings.TimeScale, "time-scale", 1, "multiply the duration, and every time within it, by this `factor`")
-	flags.Uint64Var(&options.SampleInterval, "sample-interval", 0, "time the visibility of 1 block in `N` (default: all on one machine, else by result size)")
-	flags.DurationVar(&options.FrontierInterval, "frontier-interval", 5*time.Millisecond, "shortest time between two frontier updates to an observer")
-	flags.DurationVar(&options.AuditTimeout, "audit-timeout", auditTimeout, "time for checking chains and contents after the run")
-	flags.StringVar(&f.profiled, "profile", "", "write CPU and heap profiles of these `organizations`' nodes to the output directory")
+	flags.Float64Var(
+		&options.Run.Settings.TimeScale,
+		"time-scale",
+		1,
+		"multiply the duration, and every time within it, by this `factor`",
+	)
+	flags.Uint64Var(
+		&options.SampleInterval,
+		"sample-interval",
+		0,
+		"time the visibility of 1 block in `N` (default: all on one machine, else by result size)",
+	)
+	flags.DurationVar(
+		&options.FrontierInterval,
+		"frontier-interval",
+		5*time.Millisecond,
+		"shortest time between two frontier updates to an observer",
+	)
+	flags.DurationVar(
+		&options.AuditTimeout,
+		"audit-timeout",
+		auditTimeout,
+		"time for checking chains and contents after the run",
+	)
+	flags.StringVar(
+		&f.profiled,
+		"profile",
+		"",
+		"write CPU and heap profiles of these `organizations`' nodes to the output directory",
+	)
 	flags.DurationVar(&options.Profile.From, "profile-from", 5*time.Second, "start of the CPU profile")
 	flags.DurationVar(&options.Profile.Duration, "profile-duration", 10*time.Second, "length of the CPU profile")
-	flags.StringVar(&options.Testbed.OutputDirectory, "output-directory", "", "`directory` for the result file, profiles and node logs")
+	flags.StringVar(
+		&options.Testbed.OutputDirectory,
+		"output-directory",
+		"",
+		"`directory` for the result file, profiles and node logs",
+	)
 	flags.StringVar(&f.startTime, "start-time", "", "`time` 0 of the run, in Unix seconds or RFC 3339")
 }
 
 // addMachineFlags adds the flags that differ between the machines of a run.
 func (f *runFlags) addMachineFlags(command *cobra.Command) {
 	command.Flags().IntVar(&f.options.Testbed.Placement.Index, "index", 0, "this machine's `index` among the hosts")
-	command.Flags().StringVar(&f.options.Testbed.Directory, "data-directory", "", "`directory` below which the nodes' keys and data go")
+	command.Flags().StringVar(
+		&f.options.Testbed.Directory,
+		"data-directory",
+		"",
+		"`directory` below which the nodes' keys and data go",
+	)
 	command.MarkFlagsOneRequired("hosts", "host-pattern")
 	requireFlags(command, "index", "data-directory")
 }
@@ -85,7 +155,11 @@ func (f *runFlags) resolve(workloadPath string) error {
 	}
 	options.Run.WorkloadText = compact.Bytes()
 	if settings := options.Run.Settings; settings.RateScale < 0 || settings.TimeScale <= 0 {
-		return fmt.Errorf("--rate-scale is %v and --time-scale is %v, expected at least 0 and more than 0", settings.RateScale, settings.TimeScale)
+		return fmt.Errorf(
+			"--rate-scale is %v and --time-scale is %v, expected at least 0 and more than 0",
+			settings.RateScale,
+			settings.TimeScale,
+		)
 	}
 	if f.profiled != "" {
 		if options.Profile.Organizations, err = workload.ParseSelector(f.profiled); err != nil {
@@ -127,8 +201,16 @@ func (f *runFlags) resolveHosts(nodeCount int) error {
 			placement.Hosts = append(placement.Hosts, strings.ReplaceAll(f.hostPattern, "%d", strconv.Itoa(index)))
 		}
 	}
-	if hostCount := len(placement.Hosts); hostCount > 0 && (nodeCount%hostCount != 0 || placement.Index < 0 || placement.Index >= hostCount) {
-		return fmt.Errorf("%d hosts must share the %d nodes equally, and --index %d must be one of them", hostCount, nodeCount, placement.Index)
+	if hostCount := len(
+		placement.Hosts,
+	); hostCount > 0 &&
+		(nodeCount%hostCount != 0 || placement.Index < 0 || placement.Index >= hostCount) {
+		return fmt.Errorf(
+			"%d hosts must share the %d nodes equally, and --index %d must be one of them",
+			hostCount,
+			nodeCount,
+			placement.Index,
+		)
 	}
 	return nil
 }

@@ -51,10 +51,28 @@ func main() {
 }
 
 func newRootCommand(out *output) *cobra.Command {
-	root := &cobra.Command{Use: "lacebench", Short: "Run workloads against real lace nodes", SilenceUsage: true, SilenceErrors: true}
+	root := &cobra.Command{
+		Use:           "lacebench",
+		Short:         "Run workloads against real lace nodes",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
 	root.PersistentFlags().BoolVar(&out.isJSON, "json", false, "print the report and errors as JSON")
-	root.PersistentFlags().BoolVarP(&out.isVerbose, "verbose", "v", false, "add the slowest windows, nodes and blocks to the text report")
-	root.AddCommand(newRunCommand(out), newMachineCommand(), newMergeCommand(out), newServeCommand(), newRelayCommand(), newTestNodeCommand())
+	root.PersistentFlags().BoolVarP(
+		&out.isVerbose,
+		"verbose",
+		"v",
+		false,
+		"add the slowest windows, nodes and blocks to the text report",
+	)
+	root.AddCommand(
+		newRunCommand(out),
+		newMachineCommand(),
+		newMergeCommand(out),
+		newServeCommand(),
+		newRelayCommand(),
+		newTestNodeCommand(),
+	)
 	return root
 }
 

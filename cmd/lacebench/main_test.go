@@ -68,7 +68,13 @@ func runForReport(t *testing.T, expectedExitCode int, arguments ...string) *verd
 	output, _ := command.Output()
 	report := &verdict.Report{}
 	if err := json.Unmarshal(output, report); err != nil || command.ProcessState.ExitCode() != expectedExitCode {
-		t.Fatalf("exit code is %d, expected %d; decoding error %v; report:\n%s", command.ProcessState.ExitCode(), expectedExitCode, err, output)
+		t.Fatalf(
+			"exit code is %d, expected %d; decoding error %v; report:\n%s",
+			command.ProcessState.ExitCode(),
+			expectedExitCode,
+			err,
+			output,
+		)
 	}
 	return report
 }
@@ -92,7 +98,10 @@ func TestRunAppliesFaultsAndMeasuresEveryMetric(t *testing.T) {
 	}
 	streams := `, {"operation": "scan", "organizations": "0-1", "rate": [[0, 10], [3, 10]], "scan_length": 20, "target_creators": "0-1"}`
 	for operation := range strings.FieldsSeq("read_block read_content erase") {
-		streams += fmt.Sprintf(`, {"operation": %q, "organizations": "0-1", "rate": [[0, 10], [3, 10]], "target_creators": "0-1"}`, operation)
+		streams += fmt.Sprintf(
+			`, {"operation": %q, "organizations": "0-1", "rate": [[0, 10], [3, 10]], "target_creators": "0-1"}`,
+			operation,
+		)
 	}
 	directory := t.TempDir()
 	report := runForReport(t, 0, "run", "--data-directory", directory, writeWorkload(t, 3, streams, `
@@ -102,7 +111,8 @@ func TestRunAppliesFaultsAndMeasuresEveryMetric(t *testing.T) {
 	  {"at_s": 1, "duration_s": 0.5, "action": "rollback", "organizations": "1", "nodes": [1], "age_s": 0.5},
 	  {"at_s": 2, "duration_s": 0.5, "action": "equivocate", "organizations": "2", "count": 20}],
 	 "limits": [`+limits+`]`))
-	if checks := report.Checks; checks.InspectedBytes == 0 || checks.VerifiedReceipts != checks.Acknowledged || checks.VerifiedContents < checks.Acknowledged {
+	if checks := report.Checks; checks.InspectedBytes == 0 || checks.VerifiedReceipts != checks.Acknowledged ||
+		checks.VerifiedContents < checks.Acknowledged {
 		t.Errorf("the checks cover %+v, expected the traffic and every append", checks)
 	}
 	if entries, err := os.ReadDir(directory); len(entries) > 0 || err != nil {
@@ -112,14 +122,25 @@ func TestRunAppliesFaultsAndMeasuresEveryMetric(t *testing.T) {
 
 func TestExceededLimitFailsAndInapplicableFieldInvalidates(t *testing.T) {
 	t.Parallel()
-	report := runForReport(t, exitFailed, "run", "--time-scale", "0.3", writeWorkload(t, 1, "", `"limits": [{"metric": "ack_ms", "at_most": 0}]`))
+	report := runForReport(
+		t,
+		exitFailed,
+		"run",
+		"--time-scale",
+		"0.3",
+		writeWorkload(t, 1, "", `"limits": [{"metric": "ack_ms", "at_most": 0}]`),
+	)
 	if report.Verdict != verdict.Failed || report.Limits[0].Holds {
 		t.Errorf("the verdict is %s with the limit %+v, expected a failure", report.Verdict, report.Limits[0])
 	}
 	report = runForReport(t, exitError, "run", "--time-scale", "0.3",
 		writeWorkload(t, 1, "", `"node_resources": {"cores": 5000, "memory_gib": 1}, "limits": [`+completionLimits+`]`))
 	if report.Verdict != verdict.Invalid || !strings.Contains(report.Invalid[0], "node_resources") {
-		t.Errorf("the verdict is %s because of %q, expected node_resources to make it invalid", report.Verdict, report.Invalid)
+		t.Errorf(
+			"the verdict is %s because of %q, expected node_resources to make it invalid",
+			report.Verdict,
+			report.Invalid,
+		)
 	}
 }
 
@@ -163,7 +184,11 @@ func TestMachinesProduceMergeableResults(t *testing.T) {
 		t.Logf("with a lead time of %v: %v", leadTime, err)
 	}
 	report := runForReport(t, 0, "merge", output)
-	if killCount := strings.Count(strings.Join(report.Notes, "\n"), "hit the leader"); killCount != 1 || report.Checks.ComparedHeads == 0 {
+	if killCount := strings.Count(
+		strings.Join(report.Notes, "\n"),
+		"hit the leader",
+	); killCount != 1 ||
+		report.Checks.ComparedHeads == 0 {
 		t.Errorf("%d nodes were killed and %d heads compared, expected 1 and some", killCount, report.Checks.ComparedHeads)
 	}
 }
@@ -199,7 +224,15 @@ func TestServedNodesSurviveRestartUnderLoad(t *testing.T) {
 func TestInterruptionRemovesProcessesAndData(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	run := newCommand(t, "run", "--time-scale", "100", "--data-directory", directory, writeWorkload(t, 1, "", `"limits": []`))
+	run := newCommand(
+		t,
+		"run",
+		"--time-scale",
+		"100",
+		"--data-directory",
+		directory,
+		writeWorkload(t, 1, "", `"limits": []`),
+	)
 	progress := newTrigger("msg=running")
 	run.Stderr = progress
 	if err := run.Start(); err != nil {
@@ -209,7 +242,13 @@ func TestInterruptionRemovesProcessesAndData(t *testing.T) {
 	_ = run.Process.Signal(os.Interrupt)
 	_ = run.Wait()
 	if entries, err := os.ReadDir(directory); run.ProcessState.ExitCode() != exitError || len(entries) > 0 || err != nil {
-		t.Errorf("exit code is %d and %v is left, error %v; expected %d and nothing", run.ProcessState.ExitCode(), entries, err, exitError)
+		t.Errorf(
+			"exit code is %d and %v is left, error %v; expected %d and nothing",
+			run.ProcessState.ExitCode(),
+			entries,
+			err,
+			exitError,
+		)
 	}
 	paths, _ := filepath.Glob("/proc/[0-9]*/cmdline")
 	for _, path := range paths {

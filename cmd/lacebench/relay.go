@@ -43,13 +43,38 @@ func newRelayCommand() *cobra.Command {
 	flags, settings := command.Flags(), &options.Settings
 	flags.Float64Var(&options.Rate, "rate", 45_000, "`blocks` per second from the simulated members")
 	flags.Float64Var(&options.AppendRate, "append-rate", 150, "`appends` per second at the real organization")
-	flags.Float64Var(&options.BurstRate, "burst-rate", 0, "`blocks` per second that replace --rate at the start of the measured time")
+	flags.Float64Var(
+		&options.BurstRate,
+		"burst-rate",
+		0,
+		"`blocks` per second that replace --rate at the start of the measured time",
+	)
 	flags.DurationVar(&options.BurstDuration, "burst-duration", 10*time.Second, "length of the burst")
-	flags.DurationVar(&options.SampleInterval, "sample-interval", 0, "period of samples of lag, CPU, memory, goroutines and open files")
+	flags.DurationVar(
+		&options.SampleInterval,
+		"sample-interval",
+		0,
+		"period of samples of lag, CPU, memory, goroutines and open files",
+	)
 	flags.DurationVar(&options.Duration, "duration", 15*time.Second, "measured time, after a warm-up")
-	flags.DurationVar(&options.PublishInterval, "publish-interval", sequencer.DefaultPublishInterval, "time between a member's signed ranges")
-	flags.DurationVar(&options.FlushInterval, "flush-interval", replica.DefaultFlushInterval, "time between a link's frames")
-	flags.IntVar(&settings.MaxBlocksPerSignature, "max-blocks-per-signature", settings.MaxBlocksPerSignature, "genesis setting")
+	flags.DurationVar(
+		&options.PublishInterval,
+		"publish-interval",
+		sequencer.DefaultPublishInterval,
+		"time between a member's signed ranges",
+	)
+	flags.DurationVar(
+		&options.FlushInterval,
+		"flush-interval",
+		replica.DefaultFlushInterval,
+		"time between a link's frames",
+	)
+	flags.IntVar(
+		&settings.MaxBlocksPerSignature,
+		"max-blocks-per-signature",
+		settings.MaxBlocksPerSignature,
+		"genesis setting",
+	)
 	flags.TextVar(&settings.SignatureRule, "signature-rule", settings.SignatureRule, "genesis setting")
 	flags.StringVar(&options.ProfilePath, "profile", "", "write the leader's CPU profile to this `file`")
 	flags.StringVar(&options.Directory, "data-directory", os.TempDir(), "`directory` below which the nodes' files go")

@@ -46,9 +46,19 @@ func newRunCommand(out *output) *cobra.Command {
 	}
 	flags.addSetupFlags(command)
 	flags.addMeasurementFlags(command, time.Minute)
-	command.Flags().StringVar(&flags.options.Testbed.Directory, "data-directory", os.TempDir(), "`directory` below which the nodes' keys and data go")
+	command.Flags().StringVar(
+		&flags.options.Testbed.Directory,
+		"data-directory",
+		os.TempDir(),
+		"`directory` below which the nodes' keys and data go",
+	)
 	command.Flags().BoolVar(&isKept, "keep", false, "keep the nodes' files after the run")
-	command.Flags().BoolVar(&flags.options.Testbed.SkipsInspection, "no-inspection", false, "do not decrypt the traffic between organizations to search it for payloads")
+	command.Flags().BoolVar(
+		&flags.options.Testbed.SkipsInspection,
+		"no-inspection",
+		false,
+		"do not decrypt the traffic between organizations to search it for payloads",
+	)
 	return command
 }
 
@@ -121,7 +131,10 @@ func newServeCommand() *cobra.Command {
 				return err
 			}
 			options := flags.options
-			options.Testbed.Directory = filepath.Join(options.Testbed.Directory, fmt.Sprintf("lacebench-serve-%d", options.Testbed.Placement.Index))
+			options.Testbed.Directory = filepath.Join(
+				options.Testbed.Directory,
+				fmt.Sprintf("lacebench-serve-%d", options.Testbed.Placement.Index),
+			)
 			t, err := machine.NewTrial(&options)
 			if err != nil {
 				return err
@@ -131,6 +144,11 @@ func newServeCommand() *cobra.Command {
 	}
 	flags.addSetupFlags(command)
 	flags.addMachineFlags(command)
-	command.Flags().StringVar(&flags.options.Testbed.OutputDirectory, "output-directory", "", "`directory` for the node logs")
+	command.Flags().StringVar(
+		&flags.options.Testbed.OutputDirectory,
+		"output-directory",
+		"",
+		"`directory` for the node logs",
+	)
 	return command
 }

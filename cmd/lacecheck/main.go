@@ -43,7 +43,12 @@ func addOptionFlags(command *cobra.Command, options *checker.Options) {
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the clients' choices and of the fault schedule")
 	flags.Float64Var(&options.Rate, "rate", 150, "target appends per second of an average organization")
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "duration of the load")
-	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", time.Minute, "time in which nodes must be ready and converge after a fault")
+	flags.DurationVar(
+		&options.RecoveryTimeout,
+		"recovery-timeout",
+		time.Minute,
+		"time in which nodes must be ready and converge after a fault",
+	)
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if options.Rate <= 0 {
 			return fmt.Errorf("--rate is %g, expected a positive number", options.Rate)
@@ -89,12 +94,32 @@ func newRunCommand() *cobra.Command {
 	}
 	addOptionFlags(command, &options)
 	flags := command.Flags()
-	flags.StringVar(&directory, "directory", "", "directory for the trace and the devnet (default: a temporary one, removed if the check passes)")
+	flags.StringVar(
+		&directory,
+		"directory",
+		"",
+		"directory for the trace and the devnet (default: a temporary one, removed if the check passes)",
+	)
 	flags.IntVar(&local.OrganizationCount, "organizations", 4, "number of organizations")
 	flags.IntVar(&local.FirstPort, "first-port", 0, "first of the devnet's consecutive ports (default: any free ports)")
-	flags.IntVar(&local.BacklogSize, "backlog", 100_000, "blocks that an organization misses in the fault kill-in-catch-up")
-	flags.DurationVar(&options.MaxAppendGap, "max-append-gap", 2*time.Second, "longest time for which an organization with a quorum may acknowledge no new record")
-	flags.StringSliceVar(&local.Faults, "faults", faults.ListNames(), "faults to inject; the load lasts until each was injected")
+	flags.IntVar(
+		&local.BacklogSize,
+		"backlog",
+		100_000,
+		"blocks that an organization misses in the fault kill-in-catch-up",
+	)
+	flags.DurationVar(
+		&options.MaxAppendGap,
+		"max-append-gap",
+		2*time.Second,
+		"longest time for which an organization with a quorum may acknowledge no new record",
+	)
+	flags.StringSliceVar(
+		&local.Faults,
+		"faults",
+		faults.ListNames(),
+		"faults to inject; the load lasts until each was injected",
+	)
 	return command
 }
 
@@ -102,8 +127,9 @@ func newObserveCommand() *cobra.Command {
 	var options checker.Options
 	var network checker.External
 	command := &cobra.Command{
-		Use: "observe --genesis FILE PROFILE...", Short: "Put load on running nodes, with one profile per organization, and check the trace",
-		Args: cobra.MinimumNArgs(1),
+		Use:   "observe --genesis FILE PROFILE...",
+		Short: "Put load on running nodes, with one profile per organization, and check the trace",
+		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			network.ProfilePaths = arguments
 			if err := checker.RecordExternal(command.Context(), options, network); err != nil {
@@ -116,7 +142,12 @@ func newObserveCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&network.GenesisPath, "genesis", "genesis.json", "the network's genesis file")
 	flags.StringVar(&options.TracePath, "trace", "trace.jsonl.zst", "file to write")
-	flags.BoolVar(&network.Partitioned, "partitioned", false, "nodes will be cut off from each other while they answer; omits the visibility check")
+	flags.BoolVar(
+		&network.Partitioned,
+		"partitioned",
+		false,
+		"nodes will be cut off from each other while they answer; omits the visibility check",
+	)
 	return command
 }
 
@@ -128,7 +159,13 @@ func verifyTrace(output io.Writer, path string) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "CHECK\tASSERTIONS\tVIOLATIONS")
 	for _, check := range promises.Checks {
-		fmt.Fprintf(table, "%s\t%d\t%d\n", check, report.Outcomes[check].AssertionCount, report.Outcomes[check].ViolationCount)
+		fmt.Fprintf(
+			table,
+			"%s\t%d\t%d\n",
+			check,
+			report.Outcomes[check].AssertionCount,
+			report.Outcomes[check].ViolationCount,
+		)
 	}
 	if err := table.Flush(); err != nil {
 		return err
@@ -138,10 +175,23 @@ func verifyTrace(output io.Writer, path string) error {
 			fmt.Fprintf(output, "%s: %s\n", check, example)
 		}
 	}
-	fmt.Fprintf(output, "%d events, %d injected faults, %d blocks, %d acknowledged records, %d erased; longest visibility delay %.3f s\n",
-		report.EventCount, report.FaultCount, report.BlockCount, report.RecordCount, report.ErasureCount, report.MaxVisibilityDelay.Seconds())
-	fmt.Fprintf(output, "longest gap between appends %.3f s; longest stall of this host: CPU %.3f s, fsync %.3f s\n",
-		report.MaxAppendGap.Seconds(), report.MaxHostStalls[trace.StallCPU].Seconds(), report.MaxHostStalls[trace.StallFsync].Seconds())
+	fmt.Fprintf(
+		output,
+		"%d events, %d injected faults, %d blocks, %d acknowledged records, %d erased; longest visibility delay %.3f s\n",
+		report.EventCount,
+		report.FaultCount,
+		report.BlockCount,
+		report.RecordCount,
+		report.ErasureCount,
+		report.MaxVisibilityDelay.Seconds(),
+	)
+	fmt.Fprintf(
+		output,
+		"longest gap between appends %.3f s; longest stall of this host: CPU %.3f s, fsync %.3f s\n",
+		report.MaxAppendGap.Seconds(),
+		report.MaxHostStalls[trace.StallCPU].Seconds(),
+		report.MaxHostStalls[trace.StallFsync].Seconds(),
+	)
 	if count := report.CountViolations(); count > 0 {
 		return fmt.Errorf("%d violations", count)
 	}

@@ -78,7 +78,10 @@ func settleOrder(ctx context.Context, api *client.Client, payment order, outbox 
 		return err
 	}
 	// The key makes a repeated proposal return the first block.
-	proposal, err := api.Propose(ctx, &lacev1.AppendRequest{Kind: "payment", Terms: terms, IdempotencyKey: "payment/" + payment.Reference})
+	proposal, err := api.Propose(
+		ctx,
+		&lacev1.AppendRequest{Kind: "payment", Terms: terms, IdempotencyKey: "payment/" + payment.Reference},
+	)
 	if err != nil {
 		return err
 	}
@@ -96,7 +99,8 @@ func settleOrder(ctx context.Context, api *client.Client, payment order, outbox 
 	// A member has one verdict per proposal, so committing or canceling again changes nothing.
 	for _, verdict := range verdicts {
 		// A node accepts a member's ID, or its name in any letter case.
-		isPayee := strings.EqualFold(verdict.GetMemberName(), payment.Payee) || strings.EqualFold(verdict.GetMember(), payment.Payee)
+		isPayee := strings.EqualFold(verdict.GetMemberName(), payment.Payee) ||
+			strings.EqualFold(verdict.GetMember(), payment.Payee)
 		if isPayee && verdict.GetVerdict() == lacev1.Verdict_VERDICT_APPROVE {
 			if verdict.GetMemberConvicted() || verdict.GetRevoked() {
 				log.Printf("order %q needs a review: its payee is convicted or revoked", payment.Reference)

@@ -42,7 +42,8 @@ type recoveryOverride struct {
 
 var recoveryOverrides = []recoveryOverride{
 	{
-		name: "siblings", scope: lacev1.RecoveryScope_RECOVERY_SCOPE_SIBLINGS,
+		name:    "siblings",
+		scope:   lacev1.RecoveryScope_RECOVERY_SCOPE_SIBLINGS,
 		summary: "Make a starting node stop waiting for an unreachable sibling",
 		risk: "If this node's disk was wiped or rolled back, appends that only it and the unreachable sibling held are lost, " +
 			"and their sequence numbers may be signed again, which convicts the organization of equivocation.",
@@ -80,7 +81,12 @@ func (o recoveryOverride) newCommand(env *environment) *cobra.Command {
 		if !*isRiskAccepted {
 			return withHint(errors.New("nothing was changed. "+o.risk), "repeat the command with --accept-risk")
 		}
-		if _, err := api.Node(*nodeIndex).OverrideRecovery(command.Context(), &lacev1.OverrideRecoveryRequest{Scope: o.scope}); err != nil {
+		if _, err := api.Node(
+			*nodeIndex,
+		).OverrideRecovery(
+			command.Context(),
+			&lacev1.OverrideRecoveryRequest{Scope: o.scope},
+		); err != nil {
 			return err
 		}
 		return env.printResult(map[string]any{"node_index": *nodeIndex, "override": o.name}, func(w io.Writer) {

@@ -25,7 +25,10 @@ func newAmendmentCommand(env *environment) *cobra.Command {
 }
 
 // bindAmendment makes command run with the roster and the amendment that its first argument names.
-func bindAmendment(command *cobra.Command, run func(members *roster.Roster, amendment *roster.Amendment, arguments []string) error) {
+func bindAmendment(
+	command *cobra.Command,
+	run func(members *roster.Roster, amendment *roster.Amendment, arguments []string) error,
+) {
 	source := addRosterFlags(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		members, err := source.loadRoster()
@@ -41,7 +44,11 @@ func bindAmendment(command *cobra.Command, run func(members *roster.Roster, amen
 }
 
 func newAmendmentShowCommand(env *environment) *cobra.Command {
-	command := &cobra.Command{Use: "show FILE", Short: "Check an amendment and print what it does and who signed it", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use:   "show FILE",
+		Short: "Check an amendment and print what it does and who signed it",
+		Args:  cobra.ExactArgs(1),
+	}
 	bindAmendment(command, func(members *roster.Roster, amendment *roster.Amendment, _ []string) error {
 		return printAmendment(env, members, amendment, func() error { return nil })
 	})
@@ -49,7 +56,11 @@ func newAmendmentShowCommand(env *environment) *cobra.Command {
 }
 
 func newAmendmentSignCommand(env *environment) *cobra.Command {
-	command := &cobra.Command{Use: "sign FILE", Short: "Add a governor's signature to an amendment file", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use:   "sign FILE",
+		Short: "Add a governor's signature to an amendment file",
+		Args:  cobra.ExactArgs(1),
+	}
 	keyPath := command.Flags().String("key", "", "the governor's key `file`")
 	requireFlags(command, "key")
 	bindAmendment(command, func(members *roster.Roster, amendment *roster.Amendment, arguments []string) error {
@@ -66,7 +77,11 @@ func newAmendmentSignCommand(env *environment) *cobra.Command {
 }
 
 func newAmendmentMergeCommand(env *environment) *cobra.Command {
-	command := &cobra.Command{Use: "merge FILE...", Short: "Combine copies of one amendment that governors signed separately", Args: cobra.MinimumNArgs(2)}
+	command := &cobra.Command{
+		Use:   "merge FILE...",
+		Short: "Combine copies of one amendment that governors signed separately",
+		Args:  cobra.MinimumNArgs(2),
+	}
 	outputPath := addOutputFlag(command, "amendment `file` to create")
 	bindAmendment(command, func(members *roster.Roster, merged *roster.Amendment, paths []string) error {
 		for _, path := range paths[1:] {
@@ -96,10 +111,16 @@ func newAmendmentSubmitCommand(env *environment) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if _, err := api.SubmitUpdate(command.Context(), &lacev1.SubmitUpdateRequest{Update: amendment.AppendEncoding(nil)}); err != nil {
+			if _, err := api.SubmitUpdate(
+				command.Context(),
+				&lacev1.SubmitUpdateRequest{Update: amendment.AppendEncoding(nil)},
+			); err != nil {
 				return err
 			}
-			return env.printResult(map[string]any{"hash": amendment.Hash()}, func(w io.Writer) { fmt.Fprintf(w, "submitted %s\n", amendment.Hash()) })
+			return env.printResult(
+				map[string]any{"hash": amendment.Hash()},
+				func(w io.Writer) { fmt.Fprintf(w, "submitted %s\n", amendment.Hash()) },
+			)
 		}),
 	}
 }
@@ -129,7 +150,10 @@ func newAmendmentExportCommand(env *environment) *cobra.Command {
 				}
 				paths = append(paths, path)
 			}
-			return env.printResult(map[string]any{"files": paths}, func(w io.Writer) { fmt.Fprintf(w, "saved %d updates in %s\n", len(paths), arguments[0]) })
+			return env.printResult(
+				map[string]any{"files": paths},
+				func(w io.Writer) { fmt.Fprintf(w, "saved %d updates in %s\n", len(paths), arguments[0]) },
+			)
 		}),
 	}
 }
@@ -165,7 +189,11 @@ func printAmendment(env *environment, members *roster.Roster, amendment *roster.
 		signers = append(signers, governor.Name)
 	}
 	return env.printResult(map[string]any{
-		"hash": amendment.Hash(), "change": amendment.Change, "signers": signers, "threshold": governance.Threshold, "complete": isComplete,
+		"hash":      amendment.Hash(),
+		"change":    amendment.Change,
+		"signers":   signers,
+		"threshold": governance.Threshold,
+		"complete":  isComplete,
 	}, func(w io.Writer) {
 		fmt.Fprintf(w, "hash\t%s\nnetwork\t%s\n", amendment.Hash(), members.Name())
 		describeChange(w, members, amendment.Change)
@@ -196,9 +224,19 @@ func describeChange(w io.Writer, members *roster.Roster, change roster.Change) {
 			fmt.Fprintf(w, "predecessor\t%s\n", formatMember(*predecessor))
 		}
 	case change.Revoke != nil:
-		fmt.Fprintf(w, "revoke\t%s\nlast good block\t%s\n", formatMember(change.Revoke.LastGood.Creator), change.Revoke.LastGood)
+		fmt.Fprintf(
+			w,
+			"revoke\t%s\nlast good block\t%s\n",
+			formatMember(change.Revoke.LastGood.Creator),
+			change.Revoke.LastGood,
+		)
 	case change.ReplaceRootKey != nil:
-		fmt.Fprintf(w, "replace root key\t%s\ngeneration\t%d\n", formatMember(change.ReplaceRootKey.Member), change.ReplaceRootKey.Generation)
+		fmt.Fprintf(
+			w,
+			"replace root key\t%s\ngeneration\t%d\n",
+			formatMember(change.ReplaceRootKey.Member),
+			change.ReplaceRootKey.Generation,
+		)
 		describeKey(change.ReplaceRootKey.RootKey, change.ReplaceRootKey.Endpoints)
 	case change.ChangeGovernors != nil:
 		governance := change.ChangeGovernors.Governance

@@ -15,7 +15,11 @@ import (
 
 func newAmendmentProposeCommand(env *environment) *cobra.Command {
 	admit := &cobra.Command{Use: "admit JOIN_FILE", Short: "Add a member", Args: cobra.ExactArgs(1)}
-	predecessor := admit.Flags().String("predecessor", "", "the `member` that this organization was before a conviction or revocation")
+	predecessor := admit.Flags().String(
+		"predecessor",
+		"",
+		"the `member` that this organization was before a conviction or revocation",
+	)
 	bindProposal(env, admit, func(members *roster.Roster, arguments []string) (roster.Change, error) {
 		admission, err := buildAdmission(members, arguments[0], *predecessor)
 		return roster.Change{Admit: admission}, err
@@ -29,13 +33,21 @@ func newAmendmentProposeCommand(env *environment) *cobra.Command {
 		return roster.Change{Revoke: revocation}, err
 	})
 
-	replace := &cobra.Command{Use: "replace-root-key MEMBER JOIN_FILE", Short: "Give a member the root key and endpoints of a new join file", Args: cobra.ExactArgs(2)}
+	replace := &cobra.Command{
+		Use:   "replace-root-key MEMBER JOIN_FILE",
+		Short: "Give a member the root key and endpoints of a new join file",
+		Args:  cobra.ExactArgs(2),
+	}
 	bindProposal(env, replace, func(members *roster.Roster, arguments []string) (roster.Change, error) {
 		change, err := buildRootKeyChange(members, arguments[0], arguments[1])
 		return roster.Change{ReplaceRootKey: change}, err
 	})
 
-	changeGovernors := &cobra.Command{Use: "change-governors", Short: "Replace the governors or the threshold", Args: cobra.NoArgs}
+	changeGovernors := &cobra.Command{
+		Use:   "change-governors",
+		Short: "Replace the governors or the threshold",
+		Args:  cobra.NoArgs,
+	}
 	governors := addGovernorFlags(changeGovernors)
 	changeGovernors.MarkFlagsOneRequired("governor", "threshold")
 	bindProposal(env, changeGovernors, func(members *roster.Roster, _ []string) (roster.Change, error) {
@@ -43,7 +55,11 @@ func newAmendmentProposeCommand(env *environment) *cobra.Command {
 		return roster.Change{ChangeGovernors: &roster.GovernorChange{Governance: governance}}, err
 	})
 
-	activate := &cobra.Command{Use: "activate-format VERSION", Short: "Allow blocks of a later format version", Args: cobra.ExactArgs(1)}
+	activate := &cobra.Command{
+		Use:   "activate-format VERSION",
+		Short: "Allow blocks of a later format version",
+		Args:  cobra.ExactArgs(1),
+	}
 	bindProposal(env, activate, func(_ *roster.Roster, arguments []string) (roster.Change, error) {
 		version, err := strconv.ParseUint(arguments[0], 10, 64)
 		if err != nil {
@@ -58,7 +74,11 @@ func newAmendmentProposeCommand(env *environment) *cobra.Command {
 }
 
 // bindProposal makes command write the amendment for the change that build returns.
-func bindProposal(env *environment, command *cobra.Command, build func(members *roster.Roster, arguments []string) (roster.Change, error)) {
+func bindProposal(
+	env *environment,
+	command *cobra.Command,
+	build func(members *roster.Roster, arguments []string) (roster.Change, error),
+) {
 	source := addRosterFlags(command)
 	outputPath := addOutputFlag(command, "amendment `file` to create")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -121,7 +141,12 @@ func buildRevocation(members *roster.Roster, nameOrID, lastGoodBlock string) (*r
 		return nil, fmt.Errorf("--last-good-block: %w", err)
 	}
 	if id.Creator != member.ID {
-		return nil, fmt.Errorf("--last-good-block is a block of member %s, expected one of %q (%s)", id.Creator, member.Name, member.ID)
+		return nil, fmt.Errorf(
+			"--last-good-block is a block of member %s, expected one of %q (%s)",
+			id.Creator,
+			member.Name,
+			member.ID,
+		)
 	}
 	return &roster.Revocation{LastGood: id}, nil
 }
@@ -138,5 +163,7 @@ func buildRootKeyChange(members *roster.Roster, nameOrID, joinPath string) (*ros
 	if description.Name != member.Name {
 		return nil, fmt.Errorf("%s is the join file of %q, expected %q", joinPath, description.Name, member.Name)
 	}
-	return &roster.RootKeyChange{RootState: roster.RootState{Member: member.ID, RootKey: description.RootKey, Endpoints: description.Endpoints}}, nil
+	return &roster.RootKeyChange{
+		RootState: roster.RootState{Member: member.ID, RootKey: description.RootKey, Endpoints: description.Endpoints},
+	}, nil
 }

@@ -56,9 +56,12 @@ does not exist; its PREFIX.crt is the ca_file of client profiles.`,
 			return err
 		}
 		expiry := certificate.Leaf.NotAfter.Format(time.RFC3339)
-		return env.printResult(map[string]string{"certificate": certificatePath, "key": keyPath, "expiry": expiry}, func(w io.Writer) {
-			fmt.Fprintf(w, "wrote %s and %s, valid until %s\n", certificatePath, keyPath, expiry)
-		})
+		return env.printResult(
+			map[string]string{"certificate": certificatePath, "key": keyPath, "expiry": expiry},
+			func(w io.Writer) {
+				fmt.Fprintf(w, "wrote %s and %s, valid until %s\n", certificatePath, keyPath, expiry)
+			},
+		)
 	}
 	return command
 }

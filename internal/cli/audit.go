@@ -41,7 +41,12 @@ unless --parts or --disclosure asks for one. Verdicts are readable only if the t
 		}),
 	}
 	command.Flags().StringSliceVar(&partNames, "parts", nil, "`parts` of own records to open: metadata, terms, payload")
-	command.Flags().StringVar(&disclosurePath, "disclosure", "", "disclosure `file` of another member's decision, to include")
+	command.Flags().StringVar(
+		&disclosurePath,
+		"disclosure",
+		"",
+		"disclosure `file` of another member's decision, to include",
+	)
 	command.Flags().Uint64Var(&request.FirstSequence, "first", 0, "first own `sequence` of the interval")
 	command.Flags().Uint64Var(&request.LastSequence, "last", 0, "last own `sequence` of the interval")
 	command.MarkFlagsRequiredTogether("first", "last")
@@ -122,7 +127,15 @@ func (e *environment) printAccessLog(ctx context.Context, node lacev1.LaceServic
 		}
 		for _, entry := range page.GetEntries() {
 			err := e.printResult(entry, func(w io.Writer) {
-				fmt.Fprintf(w, "%s  node %d  %q  %s  %s", formatTimestamp(entry.GetTime()), entry.GetNodeIndex(), entry.GetPrincipal(), entry.GetRemoteAddress(), entry.GetAction())
+				fmt.Fprintf(
+					w,
+					"%s  node %d  %q  %s  %s",
+					formatTimestamp(entry.GetTime()),
+					entry.GetNodeIndex(),
+					entry.GetPrincipal(),
+					entry.GetRemoteAddress(),
+					entry.GetAction(),
+				)
 				if entry.GetDetail() != "" {
 					fmt.Fprintf(w, "  %q", entry.GetDetail())
 				}

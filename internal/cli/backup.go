@@ -29,7 +29,11 @@ administer and read_content.`,
 		Args: cobra.ExactArgs(1),
 	}
 	nodeIndex := command.Flags().Int("node", 0, "`index` of the node to back up")
-	omitsGraph := command.Flags().Bool("without-graph", false, "leave out the shared graph, which a restored node fetches from peers")
+	omitsGraph := command.Flags().Bool(
+		"without-graph",
+		false,
+		"leave out the shared graph, which a restored node fetches from peers",
+	)
 	command.RunE = env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) error {
 		if err := checkNodeIndex(*nodeIndex, api.NodeCount()); err != nil {
 			return err
@@ -41,12 +45,22 @@ administer and read_content.`,
 		if err != nil {
 			return err
 		}
-		return env.printResult(manifest, func(w io.Writer) { fmt.Fprintf(w, "wrote %s: %s\n", arguments[0], describeBackup(manifest)) })
+		return env.printResult(
+			manifest,
+			func(w io.Writer) { fmt.Fprintf(w, "wrote %s: %s\n", arguments[0], describeBackup(manifest)) },
+		)
 	})
 	return command
 }
 
-func downloadBackup(ctx context.Context, env *environment, api *client.Client, nodeIndex int, includesGraph bool, path string) (manifest backup.Manifest, err error) {
+func downloadBackup(
+	ctx context.Context,
+	env *environment,
+	api *client.Client,
+	nodeIndex int,
+	includesGraph bool,
+	path string,
+) (manifest backup.Manifest, err error) {
 	err = durable.StreamFile(path, durable.PrivateMode, func(file io.Writer) error {
 		stream, err := api.OpenBackup(ctx, nodeIndex, includesGraph)
 		if err != nil {
@@ -65,7 +79,12 @@ func downloadBackup(ctx context.Context, env *environment, api *client.Client, n
 }
 
 func describeBackup(manifest backup.Manifest) string {
-	return fmt.Sprintf("node %d of member %s at %s", manifest.NodeIndex, manifest.Member, manifest.CreatedAt.Format(time.RFC3339))
+	return fmt.Sprintf(
+		"node %d of member %s at %s",
+		manifest.NodeIndex,
+		manifest.Member,
+		manifest.CreatedAt.Format(time.RFC3339),
+	)
 }
 
 func newRestoreCommand(env *environment) *cobra.Command {
@@ -92,12 +111,18 @@ This is needed only when all three nodes have lost their data: one empty node re
 		if err != nil {
 			return err
 		}
-		return env.printResult(manifest, func(w io.Writer) { fmt.Fprintf(w, "restored %s from %s\n", directory.Path, describeBackup(manifest)) })
+		return env.printResult(
+			manifest,
+			func(w io.Writer) { fmt.Fprintf(w, "restored %s from %s\n", directory.Path, describeBackup(manifest)) },
+		)
 	})
 }
 
 // runOffline is runWithConfig for a command that needs the data directory of a stopped node.
-func runOffline(command *cobra.Command, run func(directory *datadir.Directory, setup *node.Setup, arguments []string) error) *cobra.Command {
+func runOffline(
+	command *cobra.Command,
+	run func(directory *datadir.Directory, setup *node.Setup, arguments []string) error,
+) *cobra.Command {
 	return runWithConfig(command, func(settings *config.Config, arguments []string) error {
 		setup, err := node.LoadSetup(settings)
 		if err != nil {

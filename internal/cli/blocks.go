@@ -20,7 +20,10 @@ func newGetCommand(env *environment) *cobra.Command {
 		Short: "Show a verified header, by ID or by MEMBER:SEQUENCE",
 		Args:  cobra.ExactArgs(1),
 		RunE: env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) error {
-			response, err := api.GetBlock(command.Context(), &lacev1.GetBlockRequest{Id: arguments[0], Wait: durationpb.New(wait)})
+			response, err := api.GetBlock(
+				command.Context(),
+				&lacev1.GetBlockRequest{Id: arguments[0], Wait: durationpb.New(wait)},
+			)
 			if connect.CodeOf(err) == connect.CodeNotFound && wait == 0 {
 				return withHint(err, "a new block takes a moment to arrive; pass --wait 10s")
 			} else if err != nil {
@@ -34,7 +37,12 @@ func newGetCommand(env *environment) *cobra.Command {
 }
 
 func writeHeader(w io.Writer, header *lacev1.Block) {
-	fmt.Fprintf(w, "id\t%s\ncreator\t%s\n", header.GetId(), formatMemberName(header.GetCreatorName(), header.GetCreatorConvicted(), header.GetRevoked()))
+	fmt.Fprintf(
+		w,
+		"id\t%s\ncreator\t%s\n",
+		header.GetId(),
+		formatMemberName(header.GetCreatorName(), header.GetCreatorConvicted(), header.GetRevoked()),
+	)
 	fmt.Fprintf(w, "sequence\t%d\nprevious hash\t%s\n", header.GetSequence(), header.GetPreviousHash())
 	if header.GetEmpty() {
 		fmt.Fprintln(w, "commitment\tnone: the block is empty")

@@ -48,7 +48,13 @@ func newMeshCertificateCommand(env *environment) *cobra.Command {
 			return err
 		}
 		node, now := network.Peer{Member: root.member, NodeIndex: *nodeIndex}, time.Now()
-		certificate, err := pki.IssueCertificate(root.signer, node, key, now.Add(-meshCertificateBackdating), now.AddDate(0, 0, int(*dayCount)))
+		certificate, err := pki.IssueCertificate(
+			root.signer,
+			node,
+			key,
+			now.Add(-meshCertificateBackdating),
+			now.AddDate(0, 0, int(*dayCount)),
+		)
 		if err != nil {
 			return err
 		}
@@ -58,9 +64,12 @@ func newMeshCertificateCommand(env *environment) *cobra.Command {
 		if err := pki.WriteCertificate(*outputPath, certificate); err != nil {
 			return err
 		}
-		return env.printResult(map[string]any{"member": root.member, "node_index": node.NodeIndex, "not_after": certificate.NotAfter}, func(w io.Writer) {
-			fmt.Fprintf(w, "certified node %s until %s\n", node, certificate.NotAfter.Format(time.RFC3339))
-		})
+		return env.printResult(
+			map[string]any{"member": root.member, "node_index": node.NodeIndex, "not_after": certificate.NotAfter},
+			func(w io.Writer) {
+				fmt.Fprintf(w, "certified node %s until %s\n", node, certificate.NotAfter.Format(time.RFC3339))
+			},
+		)
 	}
 	return newParentCommand("certificate", "Issue and renew the certificates of mesh nodes", issue)
 }
@@ -85,7 +94,13 @@ func newSigningKeyCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		credential, err := block.SignCredential(root.signer, root.roster.NetworkID(), root.member, block.PublicKey(key), *firstSequence)
+		credential, err := block.SignCredential(
+			root.signer,
+			root.roster.NetworkID(),
+			root.member,
+			block.PublicKey(key),
+			*firstSequence,
+		)
 		if err != nil {
 			return err
 		}
@@ -108,10 +123,16 @@ func newSigningKeyCommand(env *environment) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if _, err := api.RotateSigningKey(command.Context(), &lacev1.RotateSigningKeyRequest{Credential: credential.AppendEncoding(nil)}); err != nil {
+			if _, err := api.RotateSigningKey(
+				command.Context(),
+				&lacev1.RotateSigningKeyRequest{Credential: credential.AppendEncoding(nil)},
+			); err != nil {
 				return err
 			}
-			return env.printResult(credential, func(w io.Writer) { fmt.Fprintf(w, "activated signing key %s\n", roster.Key(credential.Key)) })
+			return env.printResult(
+				credential,
+				func(w io.Writer) { fmt.Fprintf(w, "activated signing key %s\n", roster.Key(credential.Key)) },
+			)
 		}),
 	}
 	return newParentCommand("signing-key", "Certify and rotate block signing keys", certify, activate)

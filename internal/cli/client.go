@@ -25,7 +25,9 @@ func (e *environment) newClient() (*client.Client, error) {
 }
 
 // withClient adapts a function that needs a client to cobra.Command.RunE.
-func (e *environment) withClient(run func(command *cobra.Command, api *client.Client, arguments []string) error) func(*cobra.Command, []string) error {
+func (e *environment) withClient(
+	run func(command *cobra.Command, api *client.Client, arguments []string) error,
+) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
 		api, err := e.newClient()
 		if err != nil {

@@ -25,9 +25,21 @@ const maxDisclosureBytes = 2 * (lacev1.MaxPayloadBytes + lacev1.MaxTermsBytes)
 
 func newDecisionCommands(env *environment) []*cobra.Command {
 	return []*cobra.Command{
-		newProposeCommand(env), newDiscloseCommand(env), newReviewCommand(env),
-		newVerdictCommand(env, lacev1.Verdict_VERDICT_APPROVE, "approve DISCLOSURE", "Approve another member's proposal, given its disclosure file"),
-		newVerdictCommand(env, lacev1.Verdict_VERDICT_REJECT, "reject DISCLOSURE", "Reject another member's proposal, given its disclosure file"),
+		newProposeCommand(env),
+		newDiscloseCommand(env),
+		newReviewCommand(env),
+		newVerdictCommand(
+			env,
+			lacev1.Verdict_VERDICT_APPROVE,
+			"approve DISCLOSURE",
+			"Approve another member's proposal, given its disclosure file",
+		),
+		newVerdictCommand(
+			env,
+			lacev1.Verdict_VERDICT_REJECT,
+			"reject DISCLOSURE",
+			"Reject another member's proposal, given its disclosure file",
+		),
 		newVerdictsCommand(env),
 		newVerdictCommand(env, lacev1.Verdict_VERDICT_COMMIT, "commit ID", "Record that an own proposal takes effect"),
 		newVerdictCommand(env, lacev1.Verdict_VERDICT_CANCEL, "cancel ID", "Withdraw an own proposal"),
@@ -57,7 +69,11 @@ func setUpProposal(env *environment, command *cobra.Command, propose proposeFunc
 			return err
 		}
 		result := map[string]any{"id": proposal.GetId(), "disclosure": json.RawMessage(proposal.GetDisclosure())}
-		if err := env.printResult(result, func(w io.Writer) { fmt.Fprintln(w, proposal.GetId()) }); err != nil || *outputPath == "" {
+		if err := env.printResult(
+			result,
+			func(w io.Writer) { fmt.Fprintln(w, proposal.GetId()) },
+		); err != nil ||
+			*outputPath == "" {
 			return err
 		}
 		if err := durable.WriteFile(*outputPath, proposal.GetDisclosure(), durable.PrivateMode); err != nil {
@@ -76,19 +92,35 @@ func readDisclosure(path string) (block.Disclosure, error) {
 }
 
 func newProposeCommand(env *environment) *cobra.Command {
-	command := &cobra.Command{Use: "propose TERMS", Short: "Propose the terms in a file to other members", Args: cobra.ExactArgs(1)}
-	flags := setUpProposal(env, command, func(ctx context.Context, api *client.Client, _ []string, record *lacev1.AppendRequest) (*lacev1.Proposal, error) {
-		return api.Propose(ctx, record)
-	})
+	command := &cobra.Command{
+		Use:   "propose TERMS",
+		Short: "Propose the terms in a file to other members",
+		Args:  cobra.ExactArgs(1),
+	}
+	flags := setUpProposal(
+		env,
+		command,
+		func(ctx context.Context, api *client.Client, _ []string, record *lacev1.AppendRequest) (*lacev1.Proposal, error) {
+			return api.Propose(ctx, record)
+		},
+	)
 	flags.addKeyFlag(command)
 	return command
 }
 
 func newSupersedeCommand(env *environment) *cobra.Command {
-	command := &cobra.Command{Use: "supersede ID TERMS", Short: "Replace an own proposal by one with new terms", Args: cobra.ExactArgs(2)}
-	setUpProposal(env, command, func(ctx context.Context, api *client.Client, arguments []string, record *lacev1.AppendRequest) (*lacev1.Proposal, error) {
-		return api.Supersede(ctx, arguments[0], record)
-	})
+	command := &cobra.Command{
+		Use:   "supersede ID TERMS",
+		Short: "Replace an own proposal by one with new terms",
+		Args:  cobra.ExactArgs(2),
+	}
+	setUpProposal(
+		env,
+		command,
+		func(ctx context.Context, api *client.Client, arguments []string, record *lacev1.AppendRequest) (*lacev1.Proposal, error) {
+			return api.Supersede(ctx, arguments[0], record)
+		},
+	)
 	return command
 }
 
@@ -124,7 +156,10 @@ func newReviewCommand(env *environment) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			opened, err := api.CheckDisclosure(command.Context(), &lacev1.CheckDisclosureRequest{Disclosure: disclosure, Wait: durationpb.New(blockWait)})
+			opened, err := api.CheckDisclosure(
+				command.Context(),
+				&lacev1.CheckDisclosureRequest{Disclosure: disclosure, Wait: durationpb.New(blockWait)},
+			)
 			if err != nil {
 				return err
 			}
@@ -213,7 +248,12 @@ func newVerdictsCommand(env *environment) *cobra.Command {
 			return err
 		}),
 	}
-	command.Flags().StringSliceVar(&request.Members, "wait-for", nil, "`members` whose verdicts to wait for; fails without them")
+	command.Flags().StringSliceVar(
+		&request.Members,
+		"wait-for",
+		nil,
+		"`members` whose verdicts to wait for; fails without them",
+	)
 	command.Flags().DurationVar(&wait, "wait", blockWait, "how long to wait")
 	return command
 }

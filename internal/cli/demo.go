@@ -52,7 +52,12 @@ func newDemoCommand(env *environment) *cobra.Command {
 
 func runDemo(ctx context.Context, directory string, narration io.Writer) (*demo.Report, error) {
 	plans := demoOrganizations
-	fmt.Fprintf(narration, "Starting %d organizations of %d node processes each, linked in a ring:\n  ", len(plans), network.NodeCount)
+	fmt.Fprintf(
+		narration,
+		"Starting %d organizations of %d node processes each, linked in a ring:\n  ",
+		len(plans),
+		network.NodeCount,
+	)
 	for _, plan := range plans {
 		fmt.Fprintf(narration, " %s --", plan.Name)
 	}

@@ -49,10 +49,20 @@ ready, DIRECTORY/devnet.json lists the profiles and processes. A killed node is 
 			return nil
 		},
 	}
-	command.Flags().StringVar(&flags.directory, "directory", "devnet", "`directory` for keys, configurations, logs and data")
+	command.Flags().StringVar(
+		&flags.directory,
+		"directory",
+		"devnet",
+		"`directory` for keys, configurations, logs and data",
+	)
 	command.Flags().IntVar(&flags.organizationCount, "organizations", 3, "number of organizations")
 	command.Flags().IntVar(&flags.degree, "degree", config.DefaultDegree, "peers per organization in a new devnet")
-	command.Flags().IntVar(&flags.firstPort, "first-port", 0, "API `port` of a new devnet's first node; all other ports follow it (default: any free ports)")
+	command.Flags().IntVar(
+		&flags.firstPort,
+		"first-port",
+		0,
+		"API `port` of a new devnet's first node; all other ports follow it (default: any free ports)",
+	)
 	return command
 }
 
@@ -72,8 +82,14 @@ func (f *devnetFlags) prepareDevnet(isCountExplicit bool) (*devnet.Manifest, err
 	}
 	if err == nil && isCountExplicit && len(manifest.Organizations) != f.organizationCount {
 		return nil, withHint(
-			fmt.Errorf("%s holds a devnet of %d organizations, not %d", f.directory, len(manifest.Organizations), f.organizationCount),
-			"omit --organizations or choose another --directory")
+			fmt.Errorf(
+				"%s holds a devnet of %d organizations, not %d",
+				f.directory,
+				len(manifest.Organizations),
+				f.organizationCount,
+			),
+			"omit --organizations or choose another --directory",
+		)
 	}
 	return manifest, err
 }

@@ -32,7 +32,12 @@ func addFeedFlags(command *cobra.Command) *feedFlags {
 	flags.StringVar(&f.filter.Kind, "kind", "", "only own records of this `kind`")
 	flags.Var(timestampFlag{&f.filter.RecordedFrom}, "from", "only own records recorded at or after this date or time")
 	flags.Var(timestampFlag{&f.filter.RecordedBefore}, "before", "only own records recorded before this date or time")
-	flags.StringVar(&f.cursorPath, "cursor-file", "", "resume from the cursor in this `file`, if it exists, and keep it current")
+	flags.StringVar(
+		&f.cursorPath,
+		"cursor-file",
+		"",
+		"resume from the cursor in this `file`, if it exists, and keep it current",
+	)
 	return f
 }
 
@@ -57,7 +62,13 @@ func (f *feedFlags) printPage(env *environment, blocks []*lacev1.Block, cursor s
 			}
 			continue
 		}
-		fmt.Fprintf(output, "%s  %s  %s", formatTimestamp(header.GetExposedAt()), header.GetId(), formatMemberName(header.GetCreatorName(), header.GetCreatorConvicted(), header.GetRevoked()))
+		fmt.Fprintf(
+			output,
+			"%s  %s  %s",
+			formatTimestamp(header.GetExposedAt()),
+			header.GetId(),
+			formatMemberName(header.GetCreatorName(), header.GetCreatorConvicted(), header.GetRevoked()),
+		)
 		if metadata := header.GetMetadata(); metadata != nil {
 			fmt.Fprintf(output, "  %q", metadata.GetKind())
 		}
@@ -112,7 +123,10 @@ func newWatchCommand(env *environment) *cobra.Command {
 			for _, evidence := range response.GetEvidence() {
 				if err == nil && !announced[evidence.GetOffender()] {
 					announced[evidence.GetOffender()] = true
-					err = env.printResult(&lacev1.ListEvidenceResponse{Evidence: []*lacev1.Evidence{evidence}}, func(w io.Writer) { writeEvidence(w, evidence) })
+					err = env.printResult(
+						&lacev1.ListEvidenceResponse{Evidence: []*lacev1.Evidence{evidence}},
+						func(w io.Writer) { writeEvidence(w, evidence) },
+					)
 				}
 			}
 			if err == nil {

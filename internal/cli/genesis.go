@@ -35,9 +35,24 @@ func newGenesisCreateCommand(env *environment) *cobra.Command {
 	}
 	settings, flags := roster.DefaultSettings(), command.Flags()
 	name := flags.String("name", "", "the network's name")
-	flags.IntVar(&settings.MaxBlocksPerSignature, "max-blocks-per-signature", settings.MaxBlocksPerSignature, "the most blocks that one signature covers")
-	flags.IntVar(&settings.MaxGroupBytes, "max-group-bytes", settings.MaxGroupBytes, "the most bytes that a node commits atomically")
-	flags.TextVar(&settings.SignatureRule, "signature-rule", settings.SignatureRule, "Ed25519 verification `rule`: zip215, or cofactorless for FIPS 140-3")
+	flags.IntVar(
+		&settings.MaxBlocksPerSignature,
+		"max-blocks-per-signature",
+		settings.MaxBlocksPerSignature,
+		"the most blocks that one signature covers",
+	)
+	flags.IntVar(
+		&settings.MaxGroupBytes,
+		"max-group-bytes",
+		settings.MaxGroupBytes,
+		"the most bytes that a node commits atomically",
+	)
+	flags.TextVar(
+		&settings.SignatureRule,
+		"signature-rule",
+		settings.SignatureRule,
+		"Ed25519 verification `rule`: zip215, or cofactorless for FIPS 140-3",
+	)
 	governors := addGovernorFlags(command)
 	outputPath := addOutputFlag(command, "genesis `file` to create")
 	requireFlags(command, "name")
@@ -77,8 +92,18 @@ type governorFlags struct {
 
 func addGovernorFlags(command *cobra.Command) *governorFlags {
 	flags := &governorFlags{}
-	command.Flags().StringArrayVar(&flags.governors, "governor", nil, "a `member` whose root key governs, or NAME=PUBLIC_KEY_FILE for a separate key (repeatable)")
-	command.Flags().IntVar(&flags.threshold, "threshold", 0, "signatures that an amendment needs (default: the smallest majority)")
+	command.Flags().StringArrayVar(
+		&flags.governors,
+		"governor",
+		nil,
+		"a `member` whose root key governs, or NAME=PUBLIC_KEY_FILE for a separate key (repeatable)",
+	)
+	command.Flags().IntVar(
+		&flags.threshold,
+		"threshold",
+		0,
+		"signatures that an amendment needs (default: the smallest majority)",
+	)
 	return flags
 }
 

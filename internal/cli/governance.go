@@ -32,7 +32,12 @@ type rosterFlags struct {
 func addRosterFlags(command *cobra.Command) *rosterFlags {
 	source := &rosterFlags{}
 	command.Flags().StringVar(&source.genesisPath, "genesis", "", "the network's genesis `file`")
-	command.Flags().StringArrayVar(&source.amendmentPaths, "amendment", nil, "signed amendment `file`, or a directory of them (repeatable)")
+	command.Flags().StringArrayVar(
+		&source.amendmentPaths,
+		"amendment",
+		nil,
+		"signed amendment `file`, or a directory of them (repeatable)",
+	)
 	requireFlags(command, "genesis")
 	return source
 }
@@ -59,7 +64,12 @@ func (f *rosterFlags) loadCurrentRoster(ctx context.Context, env *environment) (
 	}
 	members, err := f.loadRoster(response.GetUpdates()...)
 	if err == nil && members.NetworkID().String() != response.GetNetworkId() {
-		return nil, fmt.Errorf("%s is of network %s, but the profile's cluster is in network %s", f.genesisPath, members.NetworkID(), response.GetNetworkId())
+		return nil, fmt.Errorf(
+			"%s is of network %s, but the profile's cluster is in network %s",
+			f.genesisPath,
+			members.NetworkID(),
+			response.GetNetworkId(),
+		)
 	}
 	return members, err
 }

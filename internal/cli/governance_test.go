@@ -29,7 +29,10 @@ func (c offlineNetwork) execute(commandLine string) (output string, exitCode int
 // expectSuccess checks that the output has expected, ignoring column alignment.
 func (c offlineNetwork) expectSuccess(commandLine, expected string) {
 	c.Helper()
-	if output, exitCode := c.execute(commandLine); exitCode != 0 || !strings.Contains(strings.Join(strings.Fields(output), " "), expected) {
+	if output, exitCode := c.execute(
+		commandLine,
+	); exitCode != 0 ||
+		!strings.Contains(strings.Join(strings.Fields(output), " "), expected) {
 		c.Fatalf("lace %s: exit code %d, expected 0 and %q:\n%s", commandLine, exitCode, expected, output)
 	}
 }
@@ -44,7 +47,14 @@ func (c offlineNetwork) expectFailure(commandLine, expected string) {
 // createApplicant writes FILE.key and FILE.join.
 func (c offlineNetwork) createApplicant(file, name string) {
 	c.expectSuccess("key generate "+file+".key", "ed25519:")
-	c.expectSuccess(fmt.Sprintf("member join-file --name %s --role bank --root-key %s.key --endpoint %[2]s:1,%[2]s:2 --endpoint %[2]s:3 -o %[2]s.join", name, file), "member ID")
+	c.expectSuccess(
+		fmt.Sprintf(
+			"member join-file --name %s --role bank --root-key %s.key --endpoint %[2]s:1,%[2]s:2 --endpoint %[2]s:3 -o %[2]s.join",
+			name,
+			file,
+		),
+		"member ID",
+	)
 }
 
 const rosterArguments = " --genesis genesis.json --amendment signed"
@@ -67,7 +77,10 @@ func (c offlineNetwork) passAmendment(file, proposal string, keys ...string) {
 	c.Helper()
 	c.expectSuccess("amendment propose "+proposal+" -o "+file+rosterArguments, "signatures 0 of")
 	for i, key := range keys {
-		c.expectSuccess("amendment sign "+file+" --key "+key+".key"+rosterArguments, fmt.Sprintf("signatures %d of the required %d", i+1, len(keys)))
+		c.expectSuccess(
+			"amendment sign "+file+" --key "+key+".key"+rosterArguments,
+			fmt.Sprintf("signatures %d of the required %d", i+1, len(keys)),
+		)
 	}
 	testnetwork.Must(0, os.Rename(file, filepath.Join("signed", file)))
 }
@@ -91,8 +104,14 @@ func TestEveryAmendmentKindFromTheCommandLine(t *testing.T) {
 	c.expectFailure("amendment propose admit c2.join -o x.json"+rosterArguments, "--predecessor")
 	c.passAmendment("1.json", "admit c2.join --predecessor c", "a", "secretariat")
 	c.passAmendment("0.json", "activate-format 2", "a", "secretariat")
-	c.expectFailure("member update-endpoints --root-key d.key --endpoint x:1,y:1,z:1 -o x.json"+rosterArguments, "not the current root key")
-	c.expectSuccess("member update-endpoints --root-key d2.key --endpoint x:1,y:1,z:1 -o signed/endpoints.json"+rosterArguments, "1 of the required 1")
+	c.expectFailure(
+		"member update-endpoints --root-key d.key --endpoint x:1,y:1,z:1 -o x.json"+rosterArguments,
+		"not the current root key",
+	)
+	c.expectSuccess(
+		"member update-endpoints --root-key d2.key --endpoint x:1,y:1,z:1 -o signed/endpoints.json"+rosterArguments,
+		"1 of the required 1",
+	)
 
 	for _, expected := range []string{"d bank active x:1 y:1 z:1", "c bank revoked after block 0", "c bank active c2:1", "format version 2", "2 of 2 must sign"} {
 		c.expectSuccess("member list"+rosterArguments, expected)
@@ -133,7 +152,11 @@ func TestIssuedCertificatesAndCredentialsVerify(t *testing.T) {
 
 	members := c.loadRoster()
 	member := testnetwork.Must(members.FindMember("b"))
-	node, err := pki.Verify(members, testnetwork.Must(pki.LoadKeyPair("node.crt", "node.key")).Leaf, time.Now().AddDate(0, 0, 29))
+	node, err := pki.Verify(
+		members,
+		testnetwork.Must(pki.LoadKeyPair("node.crt", "node.key")).Leaf,
+		time.Now().AddDate(0, 0, 29),
+	)
 	if err != nil || node.Member != member.ID || node.NodeIndex != 1 {
 		t.Errorf("renewed certificate is of node %s (%v), expected %s/1", node, err, member.ID)
 	}
@@ -150,11 +173,23 @@ func TestFoundersAssembleTheSameGenesis(t *testing.T) {
 	c.expectSuccess("genesis show reordered.json", networkID)
 	c.expectFailure("genesis create --name consortium --threshold 1 -o x.json a.join b.join", "expected a majority")
 	c.expectFailure("genesis create --name consortium -o genesis.json a.join", "file exists")
-	c.expectSuccess("genesis create --name consortium --signature-rule cofactorless --governor b -o strict.json a.join b.join", "1 of 1 must sign")
-	if genesis := testnetwork.Must(jsonfile.ReadFile("strict.json", roster.ParseGenesis)); genesis.Settings.SignatureRule.String() != "cofactorless" {
+	c.expectSuccess(
+		"genesis create --name consortium --signature-rule cofactorless --governor b -o strict.json a.join b.join",
+		"1 of 1 must sign",
+	)
+	if genesis := testnetwork.Must(
+		jsonfile.ReadFile("strict.json", roster.ParseGenesis),
+	); genesis.Settings.SignatureRule.String() != "cofactorless" {
 		t.Errorf("settings are %+v", genesis.Settings)
 	}
-	testnetwork.Must(0, os.WriteFile("a.join", bytes.Replace(testnetwork.Must(os.ReadFile("a.join")), []byte("a:1"), []byte("x:1"), 1), 0o600))
+	testnetwork.Must(
+		0,
+		os.WriteFile(
+			"a.join",
+			bytes.Replace(testnetwork.Must(os.ReadFile("a.join")), []byte("a:1"), []byte("x:1"), 1),
+			0o600,
+		),
+	)
 	c.expectFailure("genesis create --name consortium -o x.json a.join", "was changed after it was signed")
 }
 
@@ -176,7 +211,11 @@ func TestVerifyCommand(t *testing.T) {
 		Decision struct{ Terms, Payload []byte }
 	}
 	output, _ := c.execute(command + "decision.json --json")
-	if err := json.Unmarshal([]byte(output), &report); err != nil || string(report.Decision.Terms) != "pay 100 EUR" || report.Decision.Payload != nil {
+	if err := json.Unmarshal(
+		[]byte(output),
+		&report,
+	); err != nil || string(report.Decision.Terms) != "pay 100 EUR" ||
+		report.Decision.Payload != nil {
 		t.Errorf("JSON report is %s (%v), expected the terms and no payload", output, err)
 	}
 }

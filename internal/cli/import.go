@@ -45,12 +45,26 @@ identified by --name and its position, so running an import again duplicates not
 			return errors.Join(err, env.printImportSummary(options.path, summary))
 		}),
 	}
-	command.Flags().StringVar(&options.name, "name", "", "`name` that identifies this import (default: the file's base name)")
-	command.Flags().StringVar(&options.receiptsPath, "receipts", "", "write each record's line number and block ID to this JSON Lines `file`")
+	command.Flags().StringVar(
+		&options.name,
+		"name",
+		"",
+		"`name` that identifies this import (default: the file's base name)",
+	)
+	command.Flags().StringVar(
+		&options.receiptsPath,
+		"receipts",
+		"",
+		"write each record's line number and block ID to this JSON Lines `file`",
+	)
 	return command
 }
 
-func (e *environment) importFile(ctx context.Context, api *client.Client, options importOptions) (summary *importer.Summary, err error) {
+func (e *environment) importFile(
+	ctx context.Context,
+	api *client.Client,
+	options importOptions,
+) (summary *importer.Summary, err error) {
 	input, err := e.openInput(options.path)
 	if err != nil {
 		return nil, err
@@ -68,7 +82,10 @@ func (e *environment) importFile(ctx context.Context, api *client.Client, option
 	}
 	if options.name == "" {
 		if size < 0 {
-			return nil, withHint(fmt.Errorf("%s is not a regular file, so its name cannot identify the import", options.path), "pass --name")
+			return nil, withHint(
+				fmt.Errorf("%s is not a regular file, so its name cannot identify the import", options.path),
+				"pass --name",
+			)
 		}
 		options.name = filepath.Base(options.path)
 	}
@@ -121,15 +138,24 @@ func (e *environment) printImportSummary(path string, summary *importer.Summary)
 		fmt.Fprintf(w, "appended:\t%d\nalready present:\t%d\n", summary.AppendedCount, summary.DuplicateCount)
 		if summary.ErasedCount > 0 {
 			fmt.Fprintf(w, "erased:\t%d\n", summary.ErasedCount)
-			e.printNote("the keys of %d lines belong to erased records, so these lines were neither compared nor stored; if this is a new file, pass a new --name", summary.ErasedCount)
+			e.printNote(
+				"the keys of %d lines belong to erased records, so these lines were neither compared nor stored; if this is a new file, pass a new --name",
+				summary.ErasedCount,
+			)
 		}
 	})
 	if err != nil || len(summary.Failures) == 0 {
 		return err
 	}
 	hint := "correct the lines and run the same command again"
-	if slices.ContainsFunc(summary.Failures, func(f importer.LineError) bool { return f.Code == connect.CodeAlreadyExists.String() }) {
+	if slices.ContainsFunc(
+		summary.Failures,
+		func(f importer.LineError) bool { return f.Code == connect.CodeAlreadyExists.String() },
+	) {
 		hint = "an earlier import of this name had other content; if this is a new file, pass a new --name"
 	}
-	return withHint(fmt.Errorf("import stopped: %s:%d: %s", path, summary.Failures[0].Line, summary.Failures[0].Message), hint)
+	return withHint(
+		fmt.Errorf("import stopped: %s:%d: %s", path, summary.Failures[0].Line, summary.Failures[0].Message),
+		hint,
+	)
 }

@@ -40,7 +40,11 @@ func newKeyCommand(env *environment) *cobra.Command {
 			return exportPublicKey(env, path, path+".pub")
 		},
 	}
-	show := &cobra.Command{Use: "show FILE", Short: "Print the public key of a key, certificate or PKCS #11 key file", Args: cobra.ExactArgs(1)}
+	show := &cobra.Command{
+		Use:   "show FILE",
+		Short: "Print the public key of a key, certificate or PKCS #11 key file",
+		Args:  cobra.ExactArgs(1),
+	}
 	outputPath := show.Flags().StringP("output", "o", "", "also create this public key `file`")
 	show.RunE = func(_ *cobra.Command, arguments []string) error {
 		return exportPublicKey(env, arguments[0], *outputPath)

@@ -20,7 +20,11 @@ func newMemberCommand(env *environment) *cobra.Command {
 }
 
 func newJoinFileCommand(env *environment) *cobra.Command {
-	command := &cobra.Command{Use: "join-file", Short: "Write the public file that founders or governors need to add a member", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use:   "join-file",
+		Short: "Write the public file that founders or governors need to add a member",
+		Args:  cobra.NoArgs,
+	}
 	var description roster.Description
 	command.Flags().StringVar(&description.Name, "name", "", "the organization's name")
 	command.Flags().StringVar(&description.Role, "role", "", "its role, such as bank, insurer or regulator")
@@ -34,7 +38,10 @@ func newJoinFileCommand(env *environment) *cobra.Command {
 			return err
 		}
 		description.RootKey = roster.Key(key)
-		if err := createDocument(*outputPath, func() ([]byte, error) { return roster.EncodeJoinFile(description, root) }); err != nil {
+		if err := createDocument(
+			*outputPath,
+			func() ([]byte, error) { return roster.EncodeJoinFile(description, root) },
+		); err != nil {
 			return err
 		}
 		return env.printResult(map[string]any{"id": description.ID(), "root_key": description.RootKey}, func(w io.Writer) {
@@ -45,7 +52,11 @@ func newJoinFileCommand(env *environment) *cobra.Command {
 }
 
 func newMemberListCommand(env *environment) *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "Print the roster, with the cluster's updates if a profile is set", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use:   "list",
+		Short: "Print the roster, with the cluster's updates if a profile is set",
+		Args:  cobra.NoArgs,
+	}
 	source := addRosterFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		members, err := source.loadCurrentRoster(command.Context(), env)
@@ -58,7 +69,11 @@ func newMemberListCommand(env *environment) *cobra.Command {
 }
 
 func newUpdateEndpointsCommand(env *environment) *cobra.Command {
-	command := &cobra.Command{Use: "update-endpoints", Short: "Sign new mesh addresses, for 'lace amendment submit'", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use:   "update-endpoints",
+		Short: "Sign new mesh addresses, for 'lace amendment submit'",
+		Args:  cobra.NoArgs,
+	}
 	rootKey := addRootKeyFlags(command)
 	endpoints := command.Flags().StringSlice("endpoint", nil, endpointUsage)
 	outputPath := addOutputFlag(command, "update `file` to create")
@@ -96,12 +111,19 @@ type memberSummary struct {
 func printRoster(env *environment, members *roster.Roster) error {
 	var summaries []memberSummary
 	for _, m := range members.Members() {
-		summaries = append(summaries, memberSummary{m.ID, m.Name, m.Role, roster.Key(m.CurrentRootKey()), m.Endpoints, m.Revocation, m.Predecessor})
+		summaries = append(
+			summaries,
+			memberSummary{m.ID, m.Name, m.Role, roster.Key(m.CurrentRootKey()), m.Endpoints, m.Revocation, m.Predecessor},
+		)
 	}
 	settings, governance := members.Settings(), members.Governance()
 	return env.printResult(map[string]any{
-		"name": members.Name(), "network_id": members.NetworkID(), "settings": settings, "format_version": members.FormatVersion(),
-		"members": summaries, "governance": governance,
+		"name":           members.Name(),
+		"network_id":     members.NetworkID(),
+		"settings":       settings,
+		"format_version": members.FormatVersion(),
+		"members":        summaries,
+		"governance":     governance,
 	}, func(w io.Writer) {
 		fmt.Fprintf(w, "network\t%s\nnetwork ID\t%s\n", members.Name(), members.NetworkID())
 		fmt.Fprintf(w, "settings\tformat version %d, %s signatures, at most %d blocks per signature and %d bytes per group\n",
@@ -112,7 +134,15 @@ func printRoster(env *environment, members *roster.Roster) error {
 			if member.LastGoodBlock != nil {
 				status = fmt.Sprintf("revoked after block %d", member.LastGoodBlock.Sequence)
 			}
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", member.ID, member.Name, member.Role, status, strings.Join(member.Endpoints, " "))
+			fmt.Fprintf(
+				w,
+				"%s\t%s\t%s\t%s\t%s\n",
+				member.ID,
+				member.Name,
+				member.Role,
+				status,
+				strings.Join(member.Endpoints, " "),
+			)
 		}
 		fmt.Fprintf(w, "\nGOVERNOR (%d of %d must sign)\tKEY\n", governance.Threshold, len(governance.Governors))
 		for _, governor := range governance.Governors {

@@ -73,9 +73,15 @@ func newConfigCheckCommand(env *environment) *cobra.Command {
 		}
 		own, _ := setup.Roster.Member(setup.Self.Member)
 		report := configReport{
-			Network: setup.Roster.NetworkID().String(), Member: own.ID.String(), MemberName: own.Name, NodeIndex: setup.Self.NodeIndex,
-			PeerCount: setup.CountPeers(), SigningKeyCount: len(setup.Keyring.Credentials()), TokenCount: len(setup.Tokens),
-			MeshCertificateExpiry: setup.MeshCertificate.Leaf.NotAfter, APICertificateExpiry: setup.APICertificate.Leaf.NotAfter,
+			Network:               setup.Roster.NetworkID().String(),
+			Member:                own.ID.String(),
+			MemberName:            own.Name,
+			NodeIndex:             setup.Self.NodeIndex,
+			PeerCount:             setup.CountPeers(),
+			SigningKeyCount:       len(setup.Keyring.Credentials()),
+			TokenCount:            len(setup.Tokens),
+			MeshCertificateExpiry: setup.MeshCertificate.Leaf.NotAfter,
+			APICertificateExpiry:  setup.APICertificate.Leaf.NotAfter,
 		}
 		return env.printResult(report, report.writeText)
 	})

@@ -54,8 +54,19 @@ func TestMistakesExitWithAJSONErrorThatNamesTheCause(t *testing.T) {
 	} {
 		stdout, stderr, exitCode := runCommandLine(t, strings.Fields("--json "+commandLine)...)
 		var report struct{ Error string }
-		if err := json.Unmarshal([]byte(stderr), &report); err != nil || exitCode != 1 || stdout != "" || !strings.Contains(report.Error, expected) {
-			t.Errorf("lace %s: exit code %d, output %q, diagnostics %q; expected an error with %q", commandLine, exitCode, stdout, stderr, expected)
+		if err := json.Unmarshal(
+			[]byte(stderr),
+			&report,
+		); err != nil || exitCode != 1 || stdout != "" ||
+			!strings.Contains(report.Error, expected) {
+			t.Errorf(
+				"lace %s: exit code %d, output %q, diagnostics %q; expected an error with %q",
+				commandLine,
+				exitCode,
+				stdout,
+				stderr,
+				expected,
+			)
 		}
 	}
 }
@@ -75,15 +86,44 @@ func TestTokensOfOneNameAreRevokedByID(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "tokens.toml")
 	var created [2]struct{ ID, Secret string }
 	for i := range created {
-		stdout, stderr, _ := runCommandLine(t, "token", "create", "ledger", "--rights", "Append,read-headers", "--days", "30", "--file", path, "--json")
+		stdout, stderr, _ := runCommandLine(
+			t,
+			"token",
+			"create",
+			"ledger",
+			"--rights",
+			"Append,read-headers",
+			"--days",
+			"30",
+			"--file",
+			path,
+			"--json",
+		)
 		if err := json.Unmarshal([]byte(stdout), &created[i]); err != nil {
 			t.Fatal(err, stderr)
 		}
 	}
-	if stdout, _, _ := runCommandLine(t, "token", "list", "--file", path); !strings.Contains(stdout, created[1].ID) || strings.Contains(stdout, created[1].Secret) {
+	if stdout, _, _ := runCommandLine(
+		t,
+		"token",
+		"list",
+		"--file",
+		path,
+	); !strings.Contains(stdout, created[1].ID) ||
+		strings.Contains(stdout, created[1].Secret) {
 		t.Errorf("list is %q, expected IDs and no secret", stdout)
 	}
-	if _, stderr, _ := runCommandLine(t, "token", "revoke", "ledger", "--file", path); !strings.Contains(stderr, "2 tokens") {
+	if _, stderr, _ := runCommandLine(
+		t,
+		"token",
+		"revoke",
+		"ledger",
+		"--file",
+		path,
+	); !strings.Contains(
+		stderr,
+		"2 tokens",
+	) {
 		t.Errorf("revoking an ambiguous name printed %q", stderr)
 	}
 	runCommandLine(t, "token", "revoke", created[0].ID, "--file", path)
@@ -99,7 +139,9 @@ func TestTokensOfOneNameAreRevokedByID(t *testing.T) {
 
 func TestStatusShowsCatchUpProgressAndTimeLeft(t *testing.T) {
 	status := &clusterStatus{Nodes: []nodeStatus{{Status: &protoJSON[*lacev1.GetStatusResponse]{&lacev1.GetStatusResponse{
-		Ready: true, BlockCount: 1_000_000, CatchUp: &lacev1.CatchUpStatus{Active: true, RemainingBlocks: 3_000_000, BlocksPerSecond: 40_100},
+		Ready:      true,
+		BlockCount: 1_000_000,
+		CatchUp:    &lacev1.CatchUpStatus{Active: true, RemainingBlocks: 3_000_000, BlocksPerSecond: 40_100},
 	}}}}}
 	const expected = "node 0: ready; catching up: 25% held, 3000000 blocks left, about 1m15s at 40100 blocks/s"
 	if err := status.checkReadiness(); err == nil || err.Error() != expected {
@@ -110,7 +152,8 @@ func TestStatusShowsCatchUpProgressAndTimeLeft(t *testing.T) {
 func TestStatusWaitsUntilANewSigningKeyIsPublished(t *testing.T) {
 	for exposedSequence, isPending := range map[uint64]bool{9: true, 10: false} {
 		status := &clusterStatus{Nodes: []nodeStatus{{Status: &protoJSON[*lacev1.GetStatusResponse]{&lacev1.GetStatusResponse{
-			Ready: true, Cluster: &lacev1.ClusterStatus{SigningKeySequence: 10, CommittedSequence: 12, ExposedSequence: exposedSequence},
+			Ready:   true,
+			Cluster: &lacev1.ClusterStatus{SigningKeySequence: 10, CommittedSequence: 12, ExposedSequence: exposedSequence},
 		}}}}}
 		if err := status.checkReadiness(); (err != nil) != isPending {
 			t.Errorf("with block %d exposed, the error is %v", exposedSequence, err)

@@ -51,7 +51,11 @@ func (e *environment) printError(err error) {
 
 // newProgressBar returns a bar on standard error, which is drawn only on a
 // terminal. A total of -1 means unknown.
-func (e *environment) newProgressBar(description string, total int64, options ...progressbar.Option) *progressbar.ProgressBar {
+func (e *environment) newProgressBar(
+	description string,
+	total int64,
+	options ...progressbar.Option,
+) *progressbar.ProgressBar {
 	file, isFile := e.stderr.(*os.File)
 	return progressbar.NewOptions64(total, append([]progressbar.Option{
 		progressbar.OptionSetWriter(e.stderr),

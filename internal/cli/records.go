@@ -27,13 +27,27 @@ type recordFlags struct {
 func addRecordFlags(command *cobra.Command) *recordFlags {
 	f := new(recordFlags)
 	command.Flags().StringVar(&f.record.Kind, "kind", "", "private `name` of the record's type")
-	command.Flags().Var(timestampFlag{&f.record.EffectiveAt}, "effective-at", "private date or time at which the decision takes effect")
-	command.Flags().StringSliceVar(&f.record.References, "reference", nil, "`ID` of a block that the record refers to; repeatable")
+	command.Flags().Var(
+		timestampFlag{&f.record.EffectiveAt},
+		"effective-at",
+		"private date or time at which the decision takes effect",
+	)
+	command.Flags().StringSliceVar(
+		&f.record.References,
+		"reference",
+		nil,
+		"`ID` of a block that the record refers to; repeatable",
+	)
 	return f
 }
 
 func (f *recordFlags) addKeyFlag(command *cobra.Command) {
-	command.Flags().StringVar(&f.record.IdempotencyKey, "idempotency-key", "", "`key` that makes repeating this command safe")
+	command.Flags().StringVar(
+		&f.record.IdempotencyKey,
+		"idempotency-key",
+		"",
+		"`key` that makes repeating this command safe",
+	)
 }
 
 func (f *recordFlags) addPayloadFlag(command *cobra.Command) {
@@ -142,7 +156,10 @@ func newEraseCommand(env *environment) *cobra.Command {
 				erasedCount += len(chunk)
 				_ = bar.Set(erasedCount) // the bar is only a diagnostic
 			}
-			return env.printResult(map[string]int{"erased": erasedCount}, func(w io.Writer) { fmt.Fprintf(w, "records erased: %d\n", erasedCount) })
+			return env.printResult(
+				map[string]int{"erased": erasedCount},
+				func(w io.Writer) { fmt.Fprintf(w, "records erased: %d\n", erasedCount) },
+			)
 		}),
 	}
 	command.Flags().StringVar(&listPath, "from-file", "", "`file` with one block ID per line (- for standard input)")

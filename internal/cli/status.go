@@ -108,7 +108,12 @@ func getClusterStatus(ctx context.Context, api *client.Client) (*clusterStatus, 
 	return status, nil
 }
 
-func waitForCluster(ctx context.Context, env *environment, api *client.Client, timeout time.Duration) (*clusterStatus, error) {
+func waitForCluster(
+	ctx context.Context,
+	env *environment,
+	api *client.Client,
+	timeout time.Duration,
+) (*clusterStatus, error) {
 	bar := env.newProgressBar("waiting", -1)
 	defer func() { _ = bar.Finish() }()
 	for deadline := time.Now().Add(timeout); ; {
@@ -141,7 +146,8 @@ func (c *clusterStatus) findFirstResponse() *lacev1.GetStatusResponse {
 
 func (c *clusterStatus) checkReadiness() error {
 	for _, node := range c.Nodes {
-		if !node.getResponse().GetReady() || node.getResponse().GetCatchUp().GetActive() || isPublishingKey(node.getResponse().GetCluster()) {
+		if !node.getResponse().GetReady() || node.getResponse().GetCatchUp().GetActive() ||
+			isPublishingKey(node.getResponse().GetCluster()) {
 			return fmt.Errorf("node %d: %s", node.NodeIndex, node.describeState())
 		}
 	}

@@ -60,8 +60,17 @@ func (c *clusterStatus) writeNodes(w io.Writer) {
 		for _, link := range status.GetLinks() {
 			lagBlocks = max(lagBlocks, link.GetLagBlocks())
 		}
-		fmt.Fprintf(w, "%d\t%s\t%d\t%d\t%d\t%d\t%s\n", node.NodeIndex, status.GetCluster().GetRole(),
-			status.GetCluster().GetCommittedSequence(), status.GetBlockCount(), len(status.GetLinks()), lagBlocks, node.describeState())
+		fmt.Fprintf(
+			w,
+			"%d\t%s\t%d\t%d\t%d\t%d\t%s\n",
+			node.NodeIndex,
+			status.GetCluster().GetRole(),
+			status.GetCluster().GetCommittedSequence(),
+			status.GetBlockCount(),
+			len(status.GetLinks()),
+			lagBlocks,
+			node.describeState(),
+		)
 	}
 }
 

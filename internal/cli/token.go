@@ -51,7 +51,10 @@ func newTokenCreateCommand(env *environment) *cobra.Command {
 		if err := auth.SaveFile(*path, append(tokens, token)); err != nil {
 			return err
 		}
-		return env.printResult(map[string]string{"id": getTokenID(token), "secret": secret}, func(w io.Writer) { fmt.Fprintln(w, secret) })
+		return env.printResult(
+			map[string]string{"id": getTokenID(token), "secret": secret},
+			func(w io.Writer) { fmt.Fprintln(w, secret) },
+		)
 	}
 	return command
 }
@@ -112,12 +115,18 @@ func newTokenRevokeCommand(env *environment) *cobra.Command {
 			return token.Name == arguments[0] || strings.EqualFold(getTokenID(token), arguments[0])
 		})
 		if matchCount := len(tokens) - len(kept); matchCount != 1 {
-			return withHint(fmt.Errorf("%d tokens in %s match %q, expected 1", matchCount, *path, arguments[0]), "use an ID from 'lace token list'")
+			return withHint(
+				fmt.Errorf("%d tokens in %s match %q, expected 1", matchCount, *path, arguments[0]),
+				"use an ID from 'lace token list'",
+			)
 		}
 		if err := auth.SaveFile(*path, kept); err != nil {
 			return err
 		}
-		return env.printResult(map[string]string{"revoked": arguments[0]}, func(w io.Writer) { fmt.Fprintf(w, "revoked %s\n", arguments[0]) })
+		return env.printResult(
+			map[string]string{"revoked": arguments[0]},
+			func(w io.Writer) { fmt.Fprintf(w, "revoked %s\n", arguments[0]) },
+		)
 	}
 	return command
 }

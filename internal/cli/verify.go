@@ -71,7 +71,14 @@ func describeBundleReport(w io.Writer, networkName string, report *bundle.Report
 	case report.Interval != nil:
 		blocks, counts := report.Interval.Blocks, report.Interval.Counts
 		last := blocks[len(blocks)-1]
-		fmt.Fprintf(w, "verified\tblocks %d to %d of %s in %s\n", blocks[0].ID.Sequence, last.ID.Sequence, formatBundleCreator(last), networkName)
+		fmt.Fprintf(
+			w,
+			"verified\tblocks %d to %d of %s in %s\n",
+			blocks[0].ID.Sequence,
+			last.ID.Sequence,
+			formatBundleCreator(last),
+			networkName,
+		)
 		fmt.Fprintf(w, "last block\t%s\n", last.ID)
 		for _, status := range []bundle.Status{bundle.StatusDisclosed, bundle.StatusWithheld, bundle.StatusErased, bundle.StatusEmpty} {
 			fmt.Fprintf(w, "%s\t%d\n", status, counts[status])

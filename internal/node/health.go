@@ -45,7 +45,10 @@ func serveChecks(runChecks func() []check) http.HandlerFunc {
 func (n *node) checkLiveness() []check {
 	opened := n.instance.Load()
 	if opened != nil {
-		checks := []check{{"replica_loop", probeLoop(opened.replicaLoop)}, {"sequencer_loop", probeLoop(opened.sequencerLoop)}}
+		checks := []check{
+			{"replica_loop", probeLoop(opened.replicaLoop)},
+			{"sequencer_loop", probeLoop(opened.sequencerLoop)},
+		}
 		if n.instance.Load() == opened {
 			return checks
 		}

@@ -14,15 +14,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/salvora/blocklace/internal/base/vfs"
-	"github.com/salvora/blocklace/internal/test/hookfs"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/client"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/cli/devnet"
 	"github.com/salvora/blocklace/internal/node/config"
 	"github.com/salvora/blocklace/internal/node/datadir"
+	"github.com/salvora/blocklace/internal/test/hookfs"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
@@ -117,13 +117,24 @@ func TestNodeReportsAFullDiskAndRecoversWithoutARestart(t *testing.T) {
 	waitForAnswer(t, monitoringURL+"/readyz", "no space left on device")
 	waitForAnswer(t, monitoringURL+"/livez", "200 ok")
 	waitForAnswer(t, monitoringURL+"/metrics", "\nlace_ready 0\n")
-	if _, err := api.Node(0).GetBlock(t.Context(), &lacev1.GetBlockRequest{Id: receipt.GetId()}); err == nil || !strings.Contains(err.Error(), "unavailable") {
+	if _, err := api.Node(
+		0,
+	).GetBlock(
+		t.Context(),
+		&lacev1.GetBlockRequest{Id: receipt.GetId()},
+	); err == nil ||
+		!strings.Contains(err.Error(), "unavailable") {
 		t.Errorf("the failed node answered a read with %v, expected unavailable", err)
 	}
 
 	isFull.Store(false)
 	waitForAnswer(t, monitoringURL+"/readyz", "200 ok")
-	_, err = api.Node(0).GetBlock(t.Context(), &lacev1.GetBlockRequest{Id: receipt.GetId(), Wait: durationpb.New(testTimeout)})
+	_, err = api.Node(
+		0,
+	).GetBlock(
+		t.Context(),
+		&lacev1.GetBlockRequest{Id: receipt.GetId(), Wait: durationpb.New(testTimeout)},
+	)
 	requireNoError(t, err)
 }
 
@@ -138,7 +149,11 @@ func TestFailedReloadKeepsThePreviousCredentials(t *testing.T) {
 		{configs[1].API.Certificate, configs[0].API.Tokens, "api.tokens"},
 	} {
 		requireNoError(t, os.Rename(testCase.source, testCase.target))
-		if _, err := first.Reload(t.Context(), &lacev1.ReloadRequest{}); err == nil || !strings.Contains(err.Error(), testCase.expected) {
+		if _, err := first.Reload(
+			t.Context(),
+			&lacev1.ReloadRequest{},
+		); err == nil ||
+			!strings.Contains(err.Error(), testCase.expected) {
 			t.Errorf("reload returned %v, expected %q", err, testCase.expected)
 		}
 	}
@@ -156,7 +171,12 @@ func TestNodeRefusesFilesOfAnotherNetwork(t *testing.T) {
 	receipt, err := api.Append(t.Context(), &lacev1.AppendRequest{})
 	requireNoError(t, err)
 	waitForAnswer(t, organization.Nodes[0].MonitoringURL+"/readyz", "200 ok")
-	_, err = api.Node(0).GetBlock(t.Context(), &lacev1.GetBlockRequest{Id: receipt.GetId(), Wait: durationpb.New(testTimeout)})
+	_, err = api.Node(
+		0,
+	).GetBlock(
+		t.Context(),
+		&lacev1.GetBlockRequest{Id: receipt.GetId(), Wait: durationpb.New(testTimeout)},
+	)
 	requireNoError(t, err)
 	for _, stop := range stops {
 		stop()
@@ -192,7 +212,10 @@ func TestInterruptedHTTP1ConnectionServesLaterCallsOrCloses(t *testing.T) {
 	startCall := func(method, contentType, body string) (finish func() string) {
 		url := "https://" + configs[0].API.Listen + "/" + lacev1.LaceServiceName + "/" + method
 		request := testnetwork.Must(http.NewRequestWithContext(t.Context(), http.MethodPost, url, strings.NewReader(body)))
-		request.Header = http.Header{"Content-Type": {contentType}, "Authorization": {"Bearer " + testnetwork.Must(profile.LoadToken())}}
+		request.Header = http.Header{
+			"Content-Type":  {contentType},
+			"Authorization": {"Bearer " + testnetwork.Must(profile.LoadToken())},
+		}
 		response, err := transport.RoundTrip(request) //nolint:bodyclose // The result closes it.
 		requireNoError(t, err)
 		return func() string {
@@ -243,7 +266,12 @@ func TestRestoredOrganizationWithoutPeersWaitsForAnOverride(t *testing.T) {
 	if _, err := api.Node(0).Append(t.Context(), &lacev1.AppendRequest{}); err == nil {
 		t.Fatal("a restored organization without peers accepted an append")
 	}
-	_, err := api.Node(0).OverrideRecovery(t.Context(), &lacev1.OverrideRecoveryRequest{Scope: lacev1.RecoveryScope_RECOVERY_SCOPE_PEERS})
+	_, err := api.Node(
+		0,
+	).OverrideRecovery(
+		t.Context(),
+		&lacev1.OverrideRecoveryRequest{Scope: lacev1.RecoveryScope_RECOVERY_SCOPE_PEERS},
+	)
 	requireNoError(t, err)
 	for deadline := time.Now().Add(testTimeout); directory.IsRestored() && time.Now().Before(deadline); {
 		time.Sleep(10 * time.Millisecond)

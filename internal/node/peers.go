@@ -13,7 +13,12 @@ import (
 
 // selectTargets returns the nodes that self links to: its siblings, and the
 // node of equal index at each peer organization that is not barred.
-func selectTargets(mesh *config.Mesh, self network.Peer, members *roster.Roster, isBarred func(block.MemberID) bool) (siblings, peers []transport.Target) {
+func selectTargets(
+	mesh *config.Mesh,
+	self network.Peer,
+	members *roster.Roster,
+	isBarred func(block.MemberID) bool,
+) (siblings, peers []transport.Target) {
 	own, _ := members.Member(self.Member)
 	siblingAddresses := mesh.Siblings
 	if len(siblingAddresses) == 0 {

@@ -33,7 +33,8 @@ func (n *node) reload() error {
 }
 
 func (n *node) applySetup(setup *Setup) error {
-	if current := n.setup.Load(); current != nil && (setup.Self != current.Self || setup.Roster.NetworkID() != current.Roster.NetworkID()) {
+	if current := n.setup.Load(); current != nil &&
+		(setup.Self != current.Self || setup.Roster.NetworkID() != current.Roster.NetworkID()) {
 		return fmt.Errorf("the files describe node %s of network %s, but this is node %s of network %s",
 			setup.Self, setup.Roster.NetworkID(), current.Self, current.Roster.NetworkID())
 	}

@@ -46,7 +46,10 @@ func LoadSetup(settings *config.Config) (*Setup, error) {
 	}
 	own, ok := s.Roster.Member(s.Self.Member)
 	if !ok {
-		return nil, fmt.Errorf("mesh.certificate names member %s, which is neither in the genesis nor admitted by a file in amendments", s.Self.Member)
+		return nil, fmt.Errorf(
+			"mesh.certificate names member %s, which is neither in the genesis nor admitted by a file in amendments",
+			s.Self.Member,
+		)
 	}
 	if len(own.Endpoints) == 0 && len(settings.Mesh.Siblings) == 0 {
 		return nil, fmt.Errorf("mesh.siblings is required, because the roster has no endpoints for %q", own.Name)
@@ -72,7 +75,12 @@ func LoadSetup(settings *config.Config) (*Setup, error) {
 func (s *Setup) checkCredentials() error {
 	for _, credential := range s.Keyring.Credentials() {
 		if credential.Member != s.Self.Member {
-			return fmt.Errorf("key %s belongs to member %s, but mesh.certificate names %s", credential.Key, credential.Member, s.Self.Member)
+			return fmt.Errorf(
+				"key %s belongs to member %s, but mesh.certificate names %s",
+				credential.Key,
+				credential.Member,
+				s.Self.Member,
+			)
 		}
 		// The data directory may hold the amendment with a root key that s.Roster lacks.
 		if err := s.Roster.VerifyCredential(&credential); err != nil && !errors.Is(err, roster.ErrMissingDependency) {

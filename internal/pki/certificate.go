@@ -30,12 +30,21 @@ var ErrRevoked = errors.New("member is revoked")
 
 // IssueCertificate certifies key as the mesh key of node. With Ed25519 keys the
 // result is a function of the arguments.
-func IssueCertificate(root crypto.Signer, node network.Peer, key crypto.PublicKey, notBefore, notAfter time.Time) (*x509.Certificate, error) {
+func IssueCertificate(
+	root crypto.Signer,
+	node network.Peer,
+	key crypto.PublicKey,
+	notBefore, notAfter time.Time,
+) (*x509.Certificate, error) {
 	if node.NodeIndex < 0 || node.NodeIndex >= network.NodeCount {
 		return nil, fmt.Errorf("node index is %d, expected 0 to %d", node.NodeIndex, network.NodeCount-1)
 	}
 	if !notAfter.After(notBefore) {
-		return nil, fmt.Errorf("certificate would expire at %s, before its start at %s", formatTime(notAfter), formatTime(notBefore))
+		return nil, fmt.Errorf(
+			"certificate would expire at %s, before its start at %s",
+			formatTime(notAfter),
+			formatTime(notBefore),
+		)
 	}
 	rootKey, err := block.PublicKeyOf(root)
 	if err != nil {
@@ -55,7 +64,10 @@ func IssueCertificate(root crypto.Signer, node network.Peer, key crypto.PublicKe
 		KeyUsage:     x509.KeyUsageDigitalSignature,
 		ExtKeyUsage:  []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
-	issuer := &x509.Certificate{Subject: pkix.Name{CommonName: "lace root " + node.Member.String()}, PublicKey: ed25519.PublicKey(rootKey[:])}
+	issuer := &x509.Certificate{
+		Subject:   pkix.Name{CommonName: "lace root " + node.Member.String()},
+		PublicKey: ed25519.PublicKey(rootKey[:]),
+	}
 	encoding, err := x509.CreateCertificate(nil, template, issuer, key, root)
 	if err != nil {
 		return nil, fmt.Errorf("create certificate of node %s: %w", node, err)
@@ -66,7 +78,11 @@ func IssueCertificate(root crypto.Signer, node network.Peer, key crypto.PublicKe
 // Identify returns the node that a certificate names, without verifying it.
 func Identify(certificate *x509.Certificate) (network.Peer, error) {
 	if len(certificate.URIs) != 1 || certificate.URIs[0].Scheme != uriScheme {
-		return network.Peer{}, fmt.Errorf("certificate of %.80q has no subject alternative name %s://MEMBER/INDEX", certificate.Subject.CommonName, uriScheme)
+		return network.Peer{}, fmt.Errorf(
+			"certificate of %.80q has no subject alternative name %s://MEMBER/INDEX",
+			certificate.Subject.CommonName,
+			uriScheme,
+		)
 	}
 	uri := certificate.URIs[0]
 	member, err := block.ParseMemberID(uri.Host)
@@ -93,10 +109,20 @@ func Verify(members *roster.Roster, certificate *x509.Certificate, now time.Time
 	case !ok:
 		return network.Peer{}, fmt.Errorf("certificate of node %s: %w", node, roster.ErrUnknownMember)
 	case !isSignedBy(certificate, member.CurrentRootKey()):
-		return network.Peer{}, fmt.Errorf("certificate of node %s is not signed by the current root key of %q: %w", node, member.Name, block.ErrInvalidSignature)
+		return network.Peer{}, fmt.Errorf(
+			"certificate of node %s is not signed by the current root key of %q: %w",
+			node,
+			member.Name,
+			block.ErrInvalidSignature,
+		)
 	case now.Before(certificate.NotBefore) || now.After(certificate.NotAfter):
-		return network.Peer{}, fmt.Errorf("certificate of node %s is expired or not yet valid: its period is %s to %s, the time is %s",
-			node, formatTime(certificate.NotBefore), formatTime(certificate.NotAfter), formatTime(now))
+		return network.Peer{}, fmt.Errorf(
+			"certificate of node %s is expired or not yet valid: its period is %s to %s, the time is %s",
+			node,
+			formatTime(certificate.NotBefore),
+			formatTime(certificate.NotAfter),
+			formatTime(now),
+		)
 	case member.Revocation != nil:
 		return node, fmt.Errorf("certificate of node %s: %w", node, ErrRevoked)
 	}
@@ -104,7 +130,8 @@ func Verify(members *roster.Roster, certificate *x509.Certificate, now time.Time
 }
 
 func isSignedBy(certificate *x509.Certificate, rootKey block.PublicKey) bool {
-	return certificate.SignatureAlgorithm == x509.PureEd25519 && ed25519.Verify(rootKey[:], certificate.RawTBSCertificate, certificate.Signature)
+	return certificate.SignatureAlgorithm == x509.PureEd25519 &&
+		ed25519.Verify(rootKey[:], certificate.RawTBSCertificate, certificate.Signature)
 }
 
 func formatTime(t time.Time) string { return t.UTC().Format(time.RFC3339) }

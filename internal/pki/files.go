@@ -42,7 +42,11 @@ func WritePrivateKey(path string, key crypto.PrivateKey) error {
 	if err != nil {
 		return fmt.Errorf("encode key for %s: %w", path, err)
 	}
-	return durable.CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: privateKeyType, Bytes: encoding}), durable.PrivateMode)
+	return durable.CreateFile(
+		path,
+		pem.EncodeToMemory(&pem.Block{Type: privateKeyType, Bytes: encoding}),
+		durable.PrivateMode,
+	)
 }
 
 // ReadPrivateKey reads a key file, which holds either a PKCS #8 PEM block or a
@@ -53,7 +57,12 @@ func ReadPrivateKey(path string) (crypto.Signer, error) {
 		return nil, err
 	}
 	if mode := info.Mode().Perm(); mode&0o007 != 0 {
-		return nil, fmt.Errorf("key file %s has mode %04o, which lets other users access it; expected %04o", path, mode, durable.PrivateMode)
+		return nil, fmt.Errorf(
+			"key file %s has mode %04o, which lets other users access it; expected %04o",
+			path,
+			mode,
+			durable.PrivateMode,
+		)
 	}
 	return readTextFile(path, func(text []byte) (crypto.Signer, error) {
 		if isTokenURI(text) {
@@ -85,7 +94,11 @@ func WritePublicKey(path string, key crypto.PublicKey) error {
 	if err != nil {
 		return fmt.Errorf("encode key for %s: %w", path, err)
 	}
-	return durable.CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: publicKeyType, Bytes: encoding}), durable.PublicMode)
+	return durable.CreateFile(
+		path,
+		pem.EncodeToMemory(&pem.Block{Type: publicKeyType, Bytes: encoding}),
+		durable.PublicMode,
+	)
 }
 
 // ReadPublicKey reads the public key from a public key, certificate or private
@@ -112,7 +125,11 @@ func ReadPublicKey(path string) (crypto.PublicKey, error) {
 
 // WriteCertificate creates or atomically replaces a PEM file.
 func WriteCertificate(path string, certificate *x509.Certificate) error {
-	return durable.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: certificateType, Bytes: certificate.Raw}), durable.PublicMode)
+	return durable.WriteFile(
+		path,
+		pem.EncodeToMemory(&pem.Block{Type: certificateType, Bytes: certificate.Raw}),
+		durable.PublicMode,
+	)
 }
 
 // ReadCertificate reads the first certificate of a PEM file.
@@ -132,7 +149,8 @@ func LoadKeyPair(certificatePath, keyPath string) (*tls.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	if public, ok := key.Public().(interface{ Equal(crypto.PublicKey) bool }); !ok || !public.Equal(certificate.PublicKey) {
+	if public, ok := key.Public().(interface{ Equal(crypto.PublicKey) bool }); !ok ||
+		!public.Equal(certificate.PublicKey) {
 		return nil, fmt.Errorf("certificate %s does not certify the key in %s", certificatePath, keyPath)
 	}
 	return &tls.Certificate{Certificate: [][]byte{certificate.Raw}, PrivateKey: key, Leaf: certificate}, nil

@@ -23,7 +23,11 @@ type Material struct {
 }
 
 // GenerateMaterial draws every key from random. description.RootKey is ignored.
-func GenerateMaterial(random io.Reader, description roster.Description, notBefore, notAfter time.Time) (*Material, error) {
+func GenerateMaterial(
+	random io.Reader,
+	description roster.Description,
+	notBefore, notAfter time.Time,
+) (*Material, error) {
 	material := &Material{Description: description}
 	var err error
 	if material.RootKey, err = GenerateKey(random); err != nil {
@@ -38,7 +42,13 @@ func GenerateMaterial(random io.Reader, description roster.Description, notBefor
 			return nil, err
 		}
 		node := network.Peer{Member: material.Description.ID(), NodeIndex: index}
-		material.Certificates[index], err = IssueCertificate(material.RootKey, node, material.NodeKeys[index].Public(), notBefore, notAfter)
+		material.Certificates[index], err = IssueCertificate(
+			material.RootKey,
+			node,
+			material.NodeKeys[index].Public(),
+			notBefore,
+			notAfter,
+		)
 		if err != nil {
 			return nil, err
 		}
@@ -49,5 +59,11 @@ func GenerateMaterial(random io.Reader, description roster.Description, notBefor
 // CertifySigningKey returns the credential for block 1. It needs the network
 // ID, which exists only once the genesis is assembled.
 func (m *Material) CertifySigningKey(networkID block.Hash) (block.Credential, error) {
-	return block.SignCredential(m.RootKey, networkID, m.Description.ID(), block.PublicKey(m.SigningKey[ed25519.SeedSize:]), 1)
+	return block.SignCredential(
+		m.RootKey,
+		networkID,
+		m.Description.ID(),
+		block.PublicKey(m.SigningKey[ed25519.SeedSize:]),
+		1,
+	)
 }

@@ -28,7 +28,9 @@ var (
 func must[T any](value T, err error) T { return testnetwork.Must(value, err) }
 
 func generateMaterial(seed byte) *Material {
-	return must(GenerateMaterial(rand.NewChaCha8([32]byte{seed}), roster.Description{Name: "bank", Role: "bank"}, start, end))
+	return must(
+		GenerateMaterial(rand.NewChaCha8([32]byte{seed}), roster.Description{Name: "bank", Role: "bank"}, start, end),
+	)
 }
 
 func TestVerify(t *testing.T) {
@@ -41,7 +43,13 @@ func TestVerify(t *testing.T) {
 	amend := func(change roster.Change) *roster.Roster {
 		return must(genesis.Apply(consortium.Amend(genesis, change)))
 	}
-	replaced := amend(roster.Change{ReplaceRootKey: &roster.RootKeyChange{RootState: roster.RootState{Member: member.ID, RootKey: roster.Key(testnetwork.PublicKey(newRoot))}}})
+	replaced := amend(
+		roster.Change{
+			ReplaceRootKey: &roster.RootKeyChange{
+				RootState: roster.RootState{Member: member.ID, RootKey: roster.Key(testnetwork.PublicKey(newRoot))},
+			},
+		},
+	)
 	revoked := amend(roster.Change{Revoke: &roster.Revocation{LastGood: block.ID{Creator: member.ID}}})
 	valid := issue(member.RootKey, node)
 
@@ -63,7 +71,8 @@ func TestVerify(t *testing.T) {
 		{"no node name", genesis, &x509.Certificate{}, start, "no subject alternative name"},
 	} {
 		actual, err := Verify(test.members, test.certificate, test.now)
-		if test.expected == "" && (err != nil || actual != node) || test.expected != "" && (err == nil || !strings.Contains(err.Error(), test.expected)) {
+		if test.expected == "" && (err != nil || actual != node) ||
+			test.expected != "" && (err == nil || !strings.Contains(err.Error(), test.expected)) {
 			t.Errorf("%s: result is %s, %v; expected error %q", test.name, actual, err, test.expected)
 		}
 	}
@@ -87,11 +96,17 @@ func TestMaterialIsAFunctionOfItsSeed(t *testing.T) {
 
 func TestReadPublicKeyLoadsNoModule(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "node.pub")
-	must(0, os.WriteFile(path, []byte("pkcs11:token=a;object=b?module-path=missing.so&pin-source=pin\n"), durable.PrivateMode))
+	must(
+		0,
+		os.WriteFile(path, []byte("pkcs11:token=a;object=b?module-path=missing.so&pin-source=pin\n"), durable.PrivateMode),
+	)
 	if _, err := ReadPublicKey(path); !errors.Is(err, ErrTokenKey) {
 		t.Errorf("error is %v, expected ErrTokenKey", err)
 	}
-	if _, err := ReadPrivateKey(path); err == nil || !strings.Contains(err.Error(), "PKCS #11") || errors.Is(err, ErrTokenKey) {
+	if _, err := ReadPrivateKey(
+		path,
+	); err == nil || !strings.Contains(err.Error(), "PKCS #11") ||
+		errors.Is(err, ErrTokenKey) {
 		t.Errorf("error is %v, expected an attempt to open the token", err)
 	}
 }
@@ -99,7 +114,13 @@ func TestReadPublicKeyLoadsNoModule(t *testing.T) {
 func TestKeyFiles(t *testing.T) {
 	material, directory := generateMaterial(1), t.TempDir()
 	keyPath, certificatePath := filepath.Join(directory, "node.key"), filepath.Join(directory, "node.crt")
-	must(0, errors.Join(WritePrivateKey(keyPath, material.NodeKeys[0]), WriteCertificate(certificatePath, material.Certificates[1])))
+	must(
+		0,
+		errors.Join(
+			WritePrivateKey(keyPath, material.NodeKeys[0]),
+			WriteCertificate(certificatePath, material.Certificates[1]),
+		),
+	)
 	if mode := must(os.Stat(keyPath)).Mode(); mode != durable.PrivateMode {
 		t.Errorf("key file has mode %s", mode)
 	}
@@ -111,7 +132,9 @@ func TestKeyFiles(t *testing.T) {
 	}
 
 	must(0, WriteCertificate(certificatePath, material.Certificates[0]))
-	savedOnWindows := append([]byte("\ufeff"), bytes.ReplaceAll(must(os.ReadFile(certificatePath)), []byte("\n"), []byte("\r\n"))...)
+	savedOnWindows := append(
+		[]byte("\ufeff"),
+		bytes.ReplaceAll(must(os.ReadFile(certificatePath)), []byte("\n"), []byte("\r\n"))...)
 	must(0, os.WriteFile(certificatePath, savedOnWindows, durable.PublicMode))
 	if pair, err := LoadKeyPair(certificatePath, keyPath); err != nil || !material.NodeKeys[0].Equal(pair.PrivateKey) {
 		t.Errorf("LoadKeyPair returned another key, or %v", err)

@@ -12,9 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/salvora/blocklace/internal/base/vfs"
-
 	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
 const (
@@ -197,7 +196,12 @@ func (l *Log) listSegments() ([]int, error) {
 	var segments []int
 	for _, file := range files {
 		var segment int
-		if _, err := fmt.Sscanf(file.Name(), segmentNameFormat, &segment); err == nil && file.Name() == fmt.Sprintf(segmentNameFormat, segment) {
+		if _, err := fmt.Sscanf(
+			file.Name(),
+			segmentNameFormat,
+			&segment,
+		); err == nil &&
+			file.Name() == fmt.Sprintf(segmentNameFormat, segment) {
 			segments = append(segments, segment)
 		}
 	}

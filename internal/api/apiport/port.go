@@ -61,7 +61,12 @@ func New(limits Limits, tlsConfig *tls.Config, handler http.Handler, newServer f
 }
 
 func (p *Port) newTier(server *http.Server, connectionCount, windowBytes, frameBytes int) *tier {
-	created := &tier{server: server, slots: make(chan struct{}, connectionCount), accepted: make(chan net.Conn), closed: make(chan struct{})}
+	created := &tier{
+		server:   server,
+		slots:    make(chan struct{}, connectionCount),
+		accepted: make(chan net.Conn),
+		closed:   make(chan struct{}),
+	}
 	server.HTTP2 = &http.HTTP2Config{
 		MaxConcurrentStreams: maxStreamsPerConnection, SendPingTimeout: pingInterval, WriteByteTimeout: writeTimeout,
 		MaxReceiveBufferPerConnection: windowBytes, MaxReceiveBufferPerStream: windowBytes, MaxReadFrameSize: frameBytes,
@@ -77,7 +82,15 @@ func (p *Port) newTier(server *http.Server, connectionCount, windowBytes, frameB
 
 func (p *Port) refuseCall(w http.ResponseWriter, request *http.Request) {
 	w.Header().Set("Connection", "close") // HTTP/2 sends GOAWAY instead
-	apiserver.WriteRefusal(w, request, connect.Errorf(connect.CodeUnavailable, "node has reached its limit of %d connections", p.limits.Wide+p.limits.Narrow))
+	apiserver.WriteRefusal(
+		w,
+		request,
+		connect.Errorf(
+			connect.CodeUnavailable,
+			"node has reached its limit of %d connections",
+			p.limits.Wide+p.limits.Narrow,
+		),
+	)
 }
 
 // Serve accepts connections until listener is closed.

@@ -19,7 +19,11 @@ import (
 )
 
 // startPort returns the URL of a port, and a function that returns a client with its own connection.
-func startPort(t *testing.T, limits Limits, handler http.HandlerFunc) (url string, newClient func(usesHTTP2 bool) *http.Client) {
+func startPort(
+	t *testing.T,
+	limits Limits,
+	handler http.HandlerFunc,
+) (url string, newClient func(usesHTTP2 bool) *http.Client) {
 	certified := httptest.NewUnstartedServer(nil)
 	certified.EnableHTTP2 = true
 	certified.StartTLS()
@@ -71,7 +75,11 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 
 func TestConnectionsBeyondTheLimitAreRefusedUntilOneCloses(t *testing.T) {
 	for _, usesHTTP2 := range []bool{false, true} {
-		url, newClient := startPort(t, Limits{Wide: 1, Narrow: 1, Refused: 4, MinIdleTime: time.Hour}, func(http.ResponseWriter, *http.Request) {})
+		url, newClient := startPort(
+			t,
+			Limits{Wide: 1, Narrow: 1, Refused: 4, MinIdleTime: time.Hour},
+			func(http.ResponseWriter, *http.Request) {},
+		)
 		callers := []*http.Client{newClient(usesHTTP2), newClient(usesHTTP2), newClient(usesHTTP2)}
 		for index, expected := range []int{200, 200, 503} {
 			status, text := postBody(t.Context(), callers[index], url, nil)
@@ -114,11 +122,15 @@ func getLiveHeapBytes() int64 {
 func TestUnreadUploadsTakeLittleMemoryPerConnection(t *testing.T) {
 	const connectionCount, maxBytesPerConnection = 64, 384 << 10
 	var stalledCount atomic.Int64
-	url, newClient := startPort(t, Limits{Narrow: connectionCount, Refused: 1, MinIdleTime: time.Hour}, func(_ http.ResponseWriter, request *http.Request) {
-		_, _ = io.CopyN(io.Discard, request.Body, 2<<20)
-		stalledCount.Add(1)
-		<-request.Context().Done()
-	})
+	url, newClient := startPort(
+		t,
+		Limits{Narrow: connectionCount, Refused: 1, MinIdleTime: time.Hour},
+		func(_ http.ResponseWriter, request *http.Request) {
+			_, _ = io.CopyN(io.Discard, request.Body, 2<<20)
+			stalledCount.Add(1)
+			<-request.Context().Done()
+		},
+	)
 	ctx, cancel := context.WithCancel(t.Context())
 	var callers sync.WaitGroup
 	defer callers.Wait()

@@ -11,17 +11,26 @@ import (
 	"github.com/salvora/blocklace/internal/api/accesslog"
 )
 
-func (s *service) SubmitUpdate(ctx context.Context, request *lacev1.SubmitUpdateRequest) (*lacev1.SubmitUpdateResponse, error) {
+func (s *service) SubmitUpdate(
+	ctx context.Context,
+	request *lacev1.SubmitUpdateRequest,
+) (*lacev1.SubmitUpdateResponse, error) {
 	if err := s.Replica.Roster().CheckSubmission(request.GetUpdate()); err != nil {
 		return nil, newInvalidArgument("update: %v", err)
 	}
 	if err := s.logAccess(ctx, "submit_update", ""); err != nil {
 		return nil, err
 	}
-	return &lacev1.SubmitUpdateResponse{}, awaitError(ctx, func(done func(error)) { s.Replica.SubmitUpdate(request.GetUpdate(), done) })
+	return &lacev1.SubmitUpdateResponse{}, awaitError(
+		ctx,
+		func(done func(error)) { s.Replica.SubmitUpdate(request.GetUpdate(), done) },
+	)
 }
 
-func (s *service) ListAccessLog(ctx context.Context, request *lacev1.ListAccessLogRequest) (*lacev1.ListAccessLogResponse, error) {
+func (s *service) ListAccessLog(
+	ctx context.Context,
+	request *lacev1.ListAccessLogRequest,
+) (*lacev1.ListAccessLogResponse, error) {
 	limit, err := parsePageSize(request.GetLimit())
 	if err != nil {
 		return nil, err
@@ -38,7 +47,11 @@ func (s *service) ListAccessLog(ctx context.Context, request *lacev1.ListAccessL
 		}
 		canonicalID = id.String()
 	}
-	return buildResponse(ctx, s.limits.querySlots, func() (*lacev1.ListAccessLogResponse, error) { return s.readAccessLog(start, limit, canonicalID) })
+	return buildResponse(
+		ctx,
+		s.limits.querySlots,
+		func() (*lacev1.ListAccessLogResponse, error) { return s.readAccessLog(start, limit, canonicalID) },
+	)
 }
 
 func (s *service) readAccessLog(start accesslog.Position, limit int, id string) (*lacev1.ListAccessLogResponse, error) {
@@ -56,7 +69,10 @@ func (s *service) readAccessLog(start accesslog.Position, limit int, id string) 
 	return response, nil
 }
 
-func (s *service) OverrideRecovery(ctx context.Context, request *lacev1.OverrideRecoveryRequest) (*lacev1.OverrideRecoveryResponse, error) {
+func (s *service) OverrideRecovery(
+	ctx context.Context,
+	request *lacev1.OverrideRecoveryRequest,
+) (*lacev1.OverrideRecoveryResponse, error) {
 	scope := request.GetScope()
 	if scope != lacev1.RecoveryScope_RECOVERY_SCOPE_SIBLINGS && scope != lacev1.RecoveryScope_RECOVERY_SCOPE_PEERS {
 		return nil, newInvalidArgument("scope is %v, expected RECOVERY_SCOPE_SIBLINGS or RECOVERY_SCOPE_PEERS", scope)
@@ -86,7 +102,10 @@ func (s *service) Reload(ctx context.Context, _ *lacev1.ReloadRequest) (*lacev1.
 	return &lacev1.ReloadResponse{}, nil
 }
 
-func (s *service) RotateSigningKey(ctx context.Context, request *lacev1.RotateSigningKeyRequest) (*lacev1.RotateSigningKeyResponse, error) {
+func (s *service) RotateSigningKey(
+	ctx context.Context,
+	request *lacev1.RotateSigningKeyRequest,
+) (*lacev1.RotateSigningKeyResponse, error) {
 	credential, rest, err := block.DecodeCredential(request.GetCredential())
 	if err != nil {
 		return nil, newInvalidArgument("credential: %v", err)
@@ -97,5 +116,8 @@ func (s *service) RotateSigningKey(ctx context.Context, request *lacev1.RotateSi
 	if err := s.logAccess(ctx, "rotate_signing_key", credential.Key.String()); err != nil {
 		return nil, err
 	}
-	return &lacev1.RotateSigningKeyResponse{}, awaitError(ctx, func(done func(error)) { s.Sequencer.RotateKey(credential, done) })
+	return &lacev1.RotateSigningKeyResponse{}, awaitError(
+		ctx,
+		func(done func(error)) { s.Sequencer.RotateKey(credential, done) },
+	)
 }

@@ -38,11 +38,17 @@ func (s *service) Append(ctx context.Context, request *lacev1.AppendRequest) (*l
 
 func (s *service) appendRecord(ctx context.Context, record sequencer.AppendRequest) (sequencer.AppendResult, error) {
 	return await(ctx, func(done func(sequencer.AppendResult, error)) {
-		s.Sequencer.Append([]sequencer.AppendRequest{record}, func(results []sequencer.AppendResult) { done(results[0], nil) })
+		s.Sequencer.Append(
+			[]sequencer.AppendRequest{record},
+			func(results []sequencer.AppendResult) { done(results[0], nil) },
+		)
 	})
 }
 
-func (s *service) BatchAppend(ctx context.Context, request *lacev1.BatchAppendRequest) (*lacev1.BatchAppendResponse, error) {
+func (s *service) BatchAppend(
+	ctx context.Context,
+	request *lacev1.BatchAppendRequest,
+) (*lacev1.BatchAppendResponse, error) {
 	batch, err := s.parseBatch(request.GetRecords())
 	if err != nil {
 		return nil, err
@@ -91,7 +97,12 @@ func (s *service) StreamAppend(ctx context.Context, stream lacev1.LaceServiceStr
 	}
 }
 
-func (s *service) sendResults(ctx context.Context, stream lacev1.LaceServiceStreamAppendServerStream, completed <-chan *appendBatch, window *semaphore.Weighted) {
+func (s *service) sendResults(
+	ctx context.Context,
+	stream lacev1.LaceServiceStreamAppendServerStream,
+	completed <-chan *appendBatch,
+	window *semaphore.Weighted,
+) {
 	writer := getCoalescingWriter(ctx)
 	defer func() { writer.isFlushDeferred = false }()
 	for {
@@ -125,14 +136,19 @@ type appendBatch struct {
 }
 
 func (b *appendBatch) getWeight() int64 {
-	return int64(min(max(b.contentBytes, 2*messageElementBytes*len(b.refusals), maxStreamBytes/maxStreamBatches), maxStreamBytes))
+	return int64(
+		min(max(b.contentBytes, 2*messageElementBytes*len(b.refusals), maxStreamBytes/maxStreamBatches), maxStreamBytes),
+	)
 }
 
 func (s *service) parseBatch(requests []*lacev1.AppendRequest) (*appendBatch, error) {
 	if err := lacev1.CheckLimit("number of records", len(requests), lacev1.MaxBatchRecords); err != nil {
 		return nil, err
 	}
-	batch := &appendBatch{refusals: make([]error, len(requests)), records: make([]sequencer.AppendRequest, 0, len(requests))}
+	batch := &appendBatch{
+		refusals: make([]error, len(requests)),
+		records:  make([]sequencer.AppendRequest, 0, len(requests)),
+	}
 	for i, request := range requests {
 		record, err := parseRecord(request)
 		if batch.refusals[i] = err; err == nil {
@@ -173,7 +189,11 @@ func (s *service) describeResults(batch *appendBatch) []*lacev1.AppendResult {
 		}
 		if err != nil {
 			translated := s.translateError(err)
-			results[i].Error = &lacev1.ItemError{Code: translated.Code().String(), Message: translated.Message(), ErasedId: erasedID}
+			results[i].Error = &lacev1.ItemError{
+				Code:     translated.Code().String(),
+				Message:  translated.Message(),
+				ErasedId: erasedID,
+			}
 		}
 	}
 	return results

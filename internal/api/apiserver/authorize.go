@@ -59,12 +59,22 @@ func (s *Server) intercept(next connect.ServerFunc) connect.ServerFunc {
 		}
 		memory, isStream := getCallMemory(ctx), spec.StreamType != connect.StreamTypeUnary
 		memory.setStreamType(spec.StreamType)
-		stream = &budgetedStream{ServerStream: stream, ctx: ctx, memory: memory, isStream: isStream, sendsReceipts: required.right == auth.Append}
+		stream = &budgetedStream{
+			ServerStream:  stream,
+			ctx:           ctx,
+			memory:        memory,
+			isStream:      isStream,
+			sendsReceipts: required.right == auth.Append,
+		}
 		if isStream {
-			stream = &authorizedStream{ServerStream: stream, checksSends: spec.StreamType == connect.StreamTypeServer, authorize: func() error {
-				_, err := s.service.authorize(ctx, required.right)
-				return err
-			}}
+			stream = &authorizedStream{
+				ServerStream: stream,
+				checksSends:  spec.StreamType == connect.StreamTypeServer,
+				authorize: func() error {
+					_, err := s.service.authorize(ctx, required.right)
+					return err
+				},
+			}
 		}
 		var err error
 		if required.readsBlocks {

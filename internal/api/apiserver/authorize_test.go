@@ -50,9 +50,17 @@ func TestEveryCallNeedsExactlyItsRight(t *testing.T) {
 		f.expectCode(name+" without a token", f.callOverGRPC(method, ""), connect.CodeUnauthenticated)
 		f.expectCode(name+" with an unknown token", f.callOverGRPC(method, "Bearer unknown"), connect.CodeUnauthenticated)
 		otherRights := slices.DeleteFunc(auth.AllRights(), func(other auth.Right) bool { return other == right })
-		f.expectCode(name+" with every other right", f.callOverGRPC(method, "Bearer "+f.addToken(otherRights...)), connect.CodePermissionDenied)
+		f.expectCode(
+			name+" with every other right",
+			f.callOverGRPC(method, "Bearer "+f.addToken(otherRights...)),
+			connect.CodePermissionDenied,
+		)
 		// An empty ListVerdicts has no disclosure, and so needs read_content too.
-		if err := f.callOverGRPC(method, "Bearer "+f.addToken(right)); connect.CodeOf(err) == connect.CodePermissionDenied && name != "ListVerdicts" {
+		if err := f.callOverGRPC(
+			method,
+			"Bearer "+f.addToken(right),
+		); connect.CodeOf(err) == connect.CodePermissionDenied &&
+			name != "ListVerdicts" {
 			t.Errorf("%s with the right %q: %v", name, right, err)
 		}
 	}
@@ -66,7 +74,11 @@ func TestPrivatePartsNeedReadContent(t *testing.T) {
 	f.expectCode("filter by kind", err, connect.CodePermissionDenied)
 	_, err = receiveExport(t.Context(), api, &lacev1.ExportRequest{Proposal: own, Parts: &lacev1.Parts{Metadata: true}})
 	f.expectCode("export with a part", err, connect.CodePermissionDenied)
-	_, err = receiveExport(t.Context(), api, &lacev1.ExportRequest{FirstSequence: 1, LastSequence: 1, Parts: &lacev1.Parts{Metadata: true}})
+	_, err = receiveExport(
+		t.Context(),
+		api,
+		&lacev1.ExportRequest{FirstSequence: 1, LastSequence: 1, Parts: &lacev1.Parts{Metadata: true}},
+	)
 	f.expectCode("export of an interval with a part", err, connect.CodePermissionDenied)
 	_, err = api.ListVerdicts(t.Context(), &lacev1.ListVerdictsRequest{Proposal: own})
 	f.expectCode("verdicts without a disclosure", err, connect.CodePermissionDenied)
@@ -92,7 +104,9 @@ func TestRemovingATokenEndsItsStreams(t *testing.T) {
 }
 
 // openStreams returns two streams that have each delivered a response.
-func (f *fixture) openStreams(api lacev1.LaceServiceClient) (lacev1.LaceServiceWatchFrontierClientStream, lacev1.LaceServiceStreamAppendClientStream) {
+func (f *fixture) openStreams(
+	api lacev1.LaceServiceClient,
+) (lacev1.LaceServiceWatchFrontierClientStream, lacev1.LaceServiceStreamAppendClientStream) {
 	frontiers, err := api.WatchFrontier(f.Context(), &lacev1.WatchFrontierRequest{})
 	f.check(err)
 	f.Cleanup(func() { frontiers.Close() })

@@ -55,13 +55,28 @@ func (s *service) locateBlock(ctx context.Context, text string, deadline time.Ti
 }
 
 // waitForSequence is waitForBlock for a position in a creator's main branch.
-func (s *service) waitForSequence(ctx context.Context, creator block.MemberID, sequence uint64, deadline time.Time) (feed.Block, error) {
-	isHeld, err := s.waitUntil(ctx, deadline, func() (bool, error) { return s.view.Head(creator).Sequence >= sequence, nil })
+func (s *service) waitForSequence(
+	ctx context.Context,
+	creator block.MemberID,
+	sequence uint64,
+	deadline time.Time,
+) (feed.Block, error) {
+	isHeld, err := s.waitUntil(
+		ctx,
+		deadline,
+		func() (bool, error) { return s.view.Head(creator).Sequence >= sequence, nil },
+	)
 	if err != nil {
 		return feed.Block{}, err
 	}
 	if !isHeld {
-		return feed.Block{}, connect.Errorf(connect.CodeNotFound, "node exposes %d blocks of %s, so none at sequence %d", s.view.Head(creator).Sequence, creator, sequence)
+		return feed.Block{}, connect.Errorf(
+			connect.CodeNotFound,
+			"node exposes %d blocks of %s, so none at sequence %d",
+			s.view.Head(creator).Sequence,
+			creator,
+			sequence,
+		)
 	}
 	hash, err := s.view.HashAt(creator, sequence)
 	if err != nil {
@@ -70,7 +85,10 @@ func (s *service) waitForSequence(ctx context.Context, creator block.MemberID, s
 	return s.waitForBlock(ctx, block.ID{Creator: creator, Sequence: sequence, Hash: hash}, deadline)
 }
 
-func (s *service) GetWitnesses(ctx context.Context, request *lacev1.GetWitnessesRequest) (*lacev1.GetWitnessesResponse, error) {
+func (s *service) GetWitnesses(
+	ctx context.Context,
+	request *lacev1.GetWitnessesRequest,
+) (*lacev1.GetWitnessesResponse, error) {
 	deadline, err := parseWait(request.GetWait())
 	if err != nil {
 		return nil, err
@@ -89,7 +107,12 @@ func (s *service) GetWitnesses(ctx context.Context, request *lacev1.GetWitnesses
 		}
 	}
 	if int(request.GetMinCount()) > len(others) {
-		return nil, connect.Errorf(connect.CodeFailedPrecondition, "min_count is %d, but only %d members can witness the block", request.GetMinCount(), len(others))
+		return nil, connect.Errorf(
+			connect.CodeFailedPrecondition,
+			"min_count is %d, but only %d members can witness the block",
+			request.GetMinCount(),
+			len(others),
+		)
 	}
 	tracker, err := witness.NewTracker(s.view, target.ID, eligible)
 	if err != nil {
@@ -100,7 +123,10 @@ func (s *service) GetWitnesses(ctx context.Context, request *lacev1.GetWitnesses
 		err := runInSlot(ctx, s.limits.querySlots, nil, tracker.Advance)
 		return tracker.CountWitnesses() >= int(request.GetMinCount()), err
 	})
-	response := &lacev1.GetWitnessesResponse{EligibleCount: uint32(len(others)), Truncated: errors.Is(err, witness.ErrWorkLimit)}
+	response := &lacev1.GetWitnessesResponse{
+		EligibleCount: uint32(len(others)),
+		Truncated:     errors.Is(err, witness.ErrWorkLimit),
+	}
 	if err != nil && !response.GetTruncated() {
 		return nil, err
 	}

@@ -15,13 +15,25 @@ import (
 var (
 	// A request may be in the sequencer for 5 s.
 	requestLimits = budgetLimits{
-		description: "40 MiB of requests in progress", smallBytes: 8 << 20, largeBytes: 2 * lacev1.MaxRequestBytes, maxWait: time.Second, maxStall: 5 * time.Second,
+		description: "40 MiB of requests in progress",
+		smallBytes:  8 << 20,
+		largeBytes:  2 * lacev1.MaxRequestBytes,
+		maxWait:     time.Second,
+		maxStall:    5 * time.Second,
 	}
 	elementLimits = budgetLimits{
-		description: "24 MiB of decoded fields in progress", smallBytes: 8 << 20, largeBytes: maxElementBytes, maxWait: time.Second, maxStall: 5 * time.Second,
+		description: "24 MiB of decoded fields in progress",
+		smallBytes:  8 << 20,
+		largeBytes:  maxElementBytes,
+		maxWait:     time.Second,
+		maxStall:    5 * time.Second,
 	}
 	responseLimits = budgetLimits{
-		description: "28 MiB of responses in progress", smallBytes: 4 << 20, largeBytes: 24 << 20, maxWait: 3 * time.Second, maxStall: 2 * time.Second,
+		description: "28 MiB of responses in progress",
+		smallBytes:  4 << 20,
+		largeBytes:  24 << 20,
+		maxWait:     3 * time.Second,
+		maxStall:    2 * time.Second,
 	}
 )
 

@@ -18,7 +18,10 @@ var contentStates = map[sequencer.ContentState]lacev1.ContentState{
 	sequencer.ContentEmpty:     lacev1.ContentState_CONTENT_STATE_EMPTY,
 }
 
-func (s *service) GetContent(ctx context.Context, request *lacev1.GetContentRequest) (*lacev1.GetContentResponse, error) {
+func (s *service) GetContent(
+	ctx context.Context,
+	request *lacev1.GetContentRequest,
+) (*lacev1.GetContentResponse, error) {
 	id, err := parseID("id", request.GetId())
 	if err != nil {
 		return nil, err

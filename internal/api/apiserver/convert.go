@@ -103,7 +103,9 @@ func (s standing) describeBlocks(blocks []feed.Block) []*lacev1.Block {
 			message.Creator, message.CreatorName, message.CreatorConvicted = previous.Creator, previous.CreatorName, previous.CreatorConvicted
 			message.ExposedAt = previous.ExposedAt
 		} else {
-			message.Creator, message.CreatorName, message.CreatorConvicted = header.Creator.String(), s.getName(header.Creator), s.convicted[header.Creator]
+			message.Creator, message.CreatorName, message.CreatorConvicted = header.Creator.String(), s.getName(
+				header.Creator,
+			), s.convicted[header.Creator]
 			message.ExposedAt = timestamppb.New(stored.ExposedAt)
 		}
 		message.Id, message.Sequence, message.PreviousHash = stored.ID.String(), header.Sequence, header.PreviousHash.String()

@@ -34,7 +34,10 @@ func (s *service) Disclose(ctx context.Context, request *lacev1.DiscloseRequest)
 	return &lacev1.DiscloseResponse{Disclosure: document}, s.logAccess(ctx, "disclose", fmt.Sprintf("parts %v", parts), id)
 }
 
-func (s *service) CheckDisclosure(ctx context.Context, request *lacev1.CheckDisclosureRequest) (*lacev1.CheckDisclosureResponse, error) {
+func (s *service) CheckDisclosure(
+	ctx context.Context,
+	request *lacev1.CheckDisclosureRequest,
+) (*lacev1.CheckDisclosureResponse, error) {
 	deadline, err := parseWait(request.GetWait())
 	if err != nil {
 		return nil, err
@@ -46,7 +49,11 @@ func (s *service) CheckDisclosure(ctx context.Context, request *lacev1.CheckDisc
 	response := &lacev1.CheckDisclosureResponse{
 		Id:          disclosure.Block.String(),
 		CreatorName: s.getStanding().getName(disclosure.Block.Creator),
-		Parts:       &lacev1.Parts{Metadata: disclosure.Metadata != nil, Terms: disclosure.Terms != nil, Payload: disclosure.Payload != nil},
+		Parts: &lacev1.Parts{
+			Metadata: disclosure.Metadata != nil,
+			Terms:    disclosure.Terms != nil,
+			Payload:  disclosure.Payload != nil,
+		},
 	}
 	if disclosure.Metadata != nil {
 		metadata, err := block.DecodeMetadata(disclosure.Metadata.Content)
@@ -65,7 +72,11 @@ func (s *service) CheckDisclosure(ctx context.Context, request *lacev1.CheckDisc
 }
 
 // verifyDisclosure parses a disclosure, waits for its block and checks that it opens the commitment.
-func (s *service) verifyDisclosure(ctx context.Context, document []byte, deadline time.Time) (*block.Disclosure, error) {
+func (s *service) verifyDisclosure(
+	ctx context.Context,
+	document []byte,
+	deadline time.Time,
+) (*block.Disclosure, error) {
 	disclosure := new(block.Disclosure)
 	if err := jsonfile.Decode(document, disclosure); err != nil {
 		return nil, newInvalidArgument("disclosure is not a document from Disclose: %v", err)

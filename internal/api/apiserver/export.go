@@ -42,7 +42,11 @@ type exporter struct {
 	unlogged []block.ID
 }
 
-func (s *service) Export(ctx context.Context, request *lacev1.ExportRequest, stream lacev1.LaceServiceExportServerStream) error {
+func (s *service) Export(
+	ctx context.Context,
+	request *lacev1.ExportRequest,
+	stream lacev1.LaceServiceExportServerStream,
+) error {
 	getCallMemory(ctx).responses.maxWait = exportMemoryWait
 	e := &exporter{service: s, parts: parseParts(request.GetParts())}
 	e.output = chunkWriter{stream: stream, beforeSend: func() error { return e.logDisclosures(ctx) }}
@@ -205,7 +209,11 @@ func (e *exporter) writeInterval(ctx context.Context, first, last uint64) error 
 	if first == 0 || last < first {
 		return newInvalidArgument("interval is %d to %d, expected 1 <= first_sequence <= last_sequence", first, last)
 	}
-	if err := lacev1.CheckLimit("number of blocks in the interval", int(min(last-first, block.MaxSequence))+1, lacev1.MaxExportBlocks); err != nil {
+	if err := lacev1.CheckLimit(
+		"number of blocks in the interval",
+		int(min(last-first, block.MaxSequence))+1,
+		lacev1.MaxExportBlocks,
+	); err != nil {
 		return err
 	}
 	e.detail += fmt.Sprintf(" of sequences %d to %d", first, last)
@@ -260,7 +268,11 @@ func (e *exporter) writeRecords(ctx context.Context, first, last uint64) ([]uint
 	if len(e.parts) > 0 {
 		// The second pass then covers only the span in which the first found erased records.
 		erased = sequencer.RecordFilter{}
-		disclosed := sequencer.RecordFilter{FirstSequence: first, LastSequence: last, IncludesContent: hasErasablePart(e.parts)}
+		disclosed := sequencer.RecordFilter{
+			FirstSequence:   first,
+			LastSequence:    last,
+			IncludesContent: hasErasablePart(e.parts),
+		}
 		err := e.visitRecords(ctx, disclosed, func(records []sequencer.Content) error {
 			for i := range records {
 				if sequence := records[i].ID.Sequence; records[i].State == sequencer.ContentErased {
@@ -291,17 +303,26 @@ func (e *exporter) writeRecords(ctx context.Context, first, last uint64) ([]uint
 }
 
 // visitRecords passes each page of records to visit, and holds its size in the response budget meanwhile.
-func (e *exporter) visitRecords(ctx context.Context, filter sequencer.RecordFilter, visit func([]sequencer.Content) error) error {
+func (e *exporter) visitRecords(
+	ctx context.Context,
+	filter sequencer.RecordFilter,
+	visit func([]sequencer.Content) error,
+) error {
 	for hasMore := true; hasMore; {
-		records, err := buildReserved(ctx, e.limits.querySlots, nil, func() (records sequencer.RecordPage, size int64, err error) {
-			if err = e.authorizeParts(ctx); err == nil {
-				records, err = e.listRecords(ctx, filter)
-			}
-			for i := range records.Records {
-				size += measureDisclosure(&records.Records[i])
-			}
-			return records, size, err
-		})
+		records, err := buildReserved(
+			ctx,
+			e.limits.querySlots,
+			nil,
+			func() (records sequencer.RecordPage, size int64, err error) {
+				if err = e.authorizeParts(ctx); err == nil {
+					records, err = e.listRecords(ctx, filter)
+				}
+				for i := range records.Records {
+					size += measureDisclosure(&records.Records[i])
+				}
+				return records, size, err
+			},
+		)
 		if err == nil {
 			err = visit(records.Records)
 		}
@@ -337,7 +358,11 @@ func (e *exporter) writeDisclosures(records []sequencer.Content) error {
 func (e *exporter) waitForErasure(ctx context.Context, sequence uint64) (feed.Block, error) {
 	erasure, err := e.waitForSequence(ctx, e.Self.Member, sequence, time.Now().Add(publicationWait))
 	if connect.CodeOf(err) == connect.CodeNotFound {
-		err = connect.Errorf(connect.CodeUnavailable, "node does not yet expose own block %d, which records an erasure", sequence)
+		err = connect.Errorf(
+			connect.CodeUnavailable,
+			"node does not yet expose own block %d, which records an erasure",
+			sequence,
+		)
 	}
 	return erasure, err
 }

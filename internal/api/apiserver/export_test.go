@@ -36,7 +36,14 @@ func (s *fakeSequencer) ListRecords(filter sequencer.RecordFilter, done func(seq
 		return
 	}
 	last := min(filter.FirstSequence+fakePageRecords-1, filter.LastSequence)
-	done(sequencer.RecordPage{Records: s.records[filter.FirstSequence-1 : last], NextSequence: last + 1, HasMore: last < filter.LastSequence}, nil)
+	done(
+		sequencer.RecordPage{
+			Records:      s.records[filter.FirstSequence-1 : last],
+			NextSequence: last + 1,
+			HasMore:      last < filter.LastSequence,
+		},
+		nil,
+	)
 }
 
 // exposeRecords exposes count own records, each in its own range, and returns the request that discloses them.
@@ -54,12 +61,18 @@ func (f *fixture) exposeRecords(count, payloadBytes int) *lacev1.ExportRequest {
 
 func (f *fixture) eraseRecord(sequence uint64) {
 	erased := &f.sequencer.records[sequence-1]
-	f.chains[0].AppendHeader(block.Header{Empty: true, Tags: []block.Tag{block.ErasureTag(erased.Record.Metadata.Salt, sequence)}})
+	f.chains[0].AppendHeader(
+		block.Header{Empty: true, Tags: []block.Tag{block.ErasureTag(erased.Record.Metadata.Salt, sequence)}},
+	)
 	f.expose(f.chains[0].Publish())
 	erased.State, erased.ErasureSequence = sequencer.ContentErased, f.chains[0].Head().Sequence
 }
 
-func receiveExport(ctx context.Context, api lacev1.LaceServiceClient, request *lacev1.ExportRequest) (file []byte, err error) {
+func receiveExport(
+	ctx context.Context,
+	api lacev1.LaceServiceClient,
+	request *lacev1.ExportRequest,
+) (file []byte, err error) {
 	stream, err := api.Export(ctx, request)
 	if err != nil {
 		return nil, err
@@ -104,7 +117,10 @@ func TestSlowExportsRunSideBySide(t *testing.T) {
 	var exports sync.WaitGroup
 	for range 2 {
 		exports.Go(func() {
-			if report, err := f.verifyExport(request); err != nil || report.Interval.Counts[bundle.StatusDisclosed] != 10*fakePageRecords {
+			if report, err := f.verifyExport(
+				request,
+			); err != nil ||
+				report.Interval.Counts[bundle.StatusDisclosed] != 10*fakePageRecords {
 				t.Errorf("export failed or lacks disclosures: %v", err)
 			}
 		})
@@ -158,7 +174,12 @@ func TestDecisionExportDoesNotWaitBehindACallThatNeedsItsMemory(t *testing.T) {
 		{Proposal: &lacev1.Proposal{Disclosure: disclosure}},
 	} {
 		if _, err := receiveExport(t.Context(), f.api, request); err != nil {
-			t.Errorf("with parts %v and a disclosure of %d bytes: %v", request.GetParts(), len(request.GetProposal().GetDisclosure()), err)
+			t.Errorf(
+				"with parts %v and a disclosure of %d bytes: %v",
+				request.GetParts(),
+				len(request.GetProposal().GetDisclosure()),
+				err,
+			)
 		}
 		waiters.Wait()
 	}
@@ -198,7 +219,10 @@ func TestRecordErasedAfterItsDisclosureIsNotAlsoShownAsErased(t *testing.T) {
 		}
 	}
 	report, err := f.verifyExport(request)
-	if f.check(err); report.Interval.Counts[bundle.StatusErased] != 2 || report.Interval.Counts[bundle.StatusDisclosed] != 1 {
+	if f.check(
+		err,
+	); report.Interval.Counts[bundle.StatusErased] != 2 ||
+		report.Interval.Counts[bundle.StatusDisclosed] != 1 {
 		t.Errorf("the counts are %v, expected 2 erased records and 1 disclosed", report.Interval.Counts)
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
-	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
@@ -23,6 +22,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testgraph"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/roster"
@@ -104,7 +104,9 @@ func newFixture(t *testing.T) *fixture {
 		f.chains = append(f.chains, member.NewChain())
 	}
 	f.replica = &fakeReplica{roster: f.network.Roster}
-	f.store = testnetwork.Must(blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: f.network.ID}))
+	f.store = testnetwork.Must(
+		blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: f.network.ID}),
+	)
 	server := testnetwork.Must(New(Options{
 		Store: f.store, Replica: f.replica, Sequencer: f.sequencer, Tokens: f.tokens,
 		Self: network.Peer{Member: f.network.Members[0].ID}, Directory: t.TempDir(),
@@ -119,7 +121,13 @@ func newFixture(t *testing.T) *fixture {
 		f.store.Close()
 	})
 	f.profile = client.Profile{Endpoints: []string{f.listener.URL}, CAFile: filepath.Join(t.TempDir(), "ca.pem")}
-	f.check(os.WriteFile(f.profile.CAFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: f.listener.Certificate().Raw}), 0o600))
+	f.check(
+		os.WriteFile(
+			f.profile.CAFile,
+			pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: f.listener.Certificate().Raw}),
+			0o600,
+		),
+	)
 	f.profile.Token = f.addToken(auth.AllRights()...)
 	f.api = f.connect(f.profile.Token)
 	return f
@@ -163,7 +171,9 @@ func (f *fixture) expose(ranges ...*block.HashedRange) {
 
 // exposeReference exposes a block of a member that references target.
 func (f *fixture) exposeReference(member int, target block.ID, tags ...block.Tag) block.ID {
-	f.chains[member].AppendHeader(block.Header{Pointers: []block.Pointer{{ID: target, Kind: block.PointerReference}}, Tags: tags})
+	f.chains[member].AppendHeader(
+		block.Header{Pointers: []block.Pointer{{ID: target, Kind: block.PointerReference}}, Tags: tags},
+	)
 	f.expose(f.chains[member].Publish())
 	return f.chains[member].Head()
 }

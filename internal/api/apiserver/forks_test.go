@@ -25,19 +25,31 @@ func TestCursorsStaySmallBesideManyForks(t *testing.T) {
 			groups = append(groups, nil)
 		}
 		fork := f.chains[1].Fork(0)
-		fork.AppendHeader(block.Header{Commitment: block.Hash{byte(index), byte(index >> 8), byte(index >> 16), 1}, Pointers: []block.Pointer{{ID: target, Kind: block.PointerReference}}})
+		fork.AppendHeader(
+			block.Header{
+				Commitment: block.Hash{byte(index), byte(index >> 8), byte(index >> 16), 1},
+				Pointers:   []block.Pointer{{ID: target, Kind: block.PointerReference}},
+			},
+		)
 		groups[index/groupSize] = append(groups[index/groupSize], fork.Publish())
 	}
 	f.check(testgraph.Store(f.store, groups, time.Now()))
 
 	// This client retries while the reference index is behind.
-	api := testnetwork.Must(client.New(f.profile, client.Options{FailoverTimeout: time.Minute, RetryTimeout: 5 * time.Minute}))
+	api := testnetwork.Must(
+		client.New(f.profile, client.Options{FailoverTimeout: time.Minute, RetryTimeout: 5 * time.Minute}),
+	)
 	defer api.Close()
 	listAll := func(request *lacev1.ListBlocksRequest) (blockCount int) {
 		listed := map[string]bool{}
 		for hasMore := true; hasMore; {
 			if len(request.GetCursor()) > maxCursorBytes {
-				t.Errorf("cursor has %d bytes after %d blocks, expected at most %d", len(request.GetCursor()), len(listed), maxCursorBytes)
+				t.Errorf(
+					"cursor has %d bytes after %d blocks, expected at most %d",
+					len(request.GetCursor()),
+					len(listed),
+					maxCursorBytes,
+				)
 			}
 			page := testnetwork.Must(api.ListBlocks(t.Context(), request))
 			for _, next := range page.GetBlocks() {

@@ -19,7 +19,11 @@ func (s *service) GetFrontier(context.Context, *lacev1.GetFrontierRequest) (*lac
 	return &lacev1.GetFrontierResponse{Heads: formatAll(frontier), Cursor: s.cursors.Encode(cursor)}, nil
 }
 
-func (s *service) WatchFrontier(ctx context.Context, request *lacev1.WatchFrontierRequest, stream lacev1.LaceServiceWatchFrontierServerStream) error {
+func (s *service) WatchFrontier(
+	ctx context.Context,
+	request *lacev1.WatchFrontierRequest,
+	stream lacev1.LaceServiceWatchFrontierServerStream,
+) error {
 	interval := defaultFrontierInterval
 	if request.GetInterval() != nil {
 		if interval = request.GetInterval().AsDuration(); interval < 0 || interval > lacev1.MaxWait {

@@ -40,7 +40,10 @@ func (p headerPager) readPage(ctx context.Context, limit int) (page, error) {
 	return page{blocks: blocks, hasMore: hasMore}, err
 }
 
-func (s *service) ListBlocks(ctx context.Context, request *lacev1.ListBlocksRequest) (*lacev1.ListBlocksResponse, error) {
+func (s *service) ListBlocks(
+	ctx context.Context,
+	request *lacev1.ListBlocksRequest,
+) (*lacev1.ListBlocksResponse, error) {
 	limit, err := parsePageSize(request.GetLimit())
 	if err != nil {
 		return nil, err
@@ -73,10 +76,14 @@ func (s *service) selectSlots(filter *lacev1.Filter) *semaphore.Weighted {
 }
 
 func selectsRecords(filter *lacev1.Filter) bool {
-	return filter.GetOwnRecords() || filter.GetKind() != "" || filter.GetRecordedFrom() != nil || filter.GetRecordedBefore() != nil
+	return filter.GetOwnRecords() || filter.GetKind() != "" || filter.GetRecordedFrom() != nil ||
+		filter.GetRecordedBefore() != nil
 }
 
-func (s *service) describePage(p page, includeAttestations bool) (blocks []*lacev1.Block, attestations []*lacev1.Attestation, err error) {
+func (s *service) describePage(
+	p page,
+	includeAttestations bool,
+) (blocks []*lacev1.Block, attestations []*lacev1.Attestation, err error) {
 	blocks = s.getStanding().describeBlocks(p.blocks)
 	for i, metadata := range p.metadata {
 		blocks[i].Metadata = metadata
@@ -111,7 +118,11 @@ func (s *service) waitForCursor(ctx context.Context, text string) (feed.Cursor, 
 		return cursor, err
 	}
 	if _, found := members.Member(missing[0].Creator); !found {
-		return cursor, connect.Errorf(connect.CodeUnavailable, "cursor names block %s of an unknown member; it may belong to another network", missing[0])
+		return cursor, connect.Errorf(
+			connect.CodeUnavailable,
+			"cursor names block %s of an unknown member; it may belong to another network",
+			missing[0],
+		)
 	}
 	return cursor, connect.Errorf(connect.CodeUnavailable, "node does not yet expose block %s of the cursor", missing[0])
 }
@@ -121,9 +132,17 @@ func (s *service) newPager(ctx context.Context, request *lacev1.Filter, cursor f
 	if err != nil {
 		return nil, err
 	}
-	filter := feed.Filter{Creators: creators, FirstSequence: request.GetFirstSequence(), LastSequence: request.GetLastSequence()}
+	filter := feed.Filter{
+		Creators:      creators,
+		FirstSequence: request.GetFirstSequence(),
+		LastSequence:  request.GetLastSequence(),
+	}
 	if filter.LastSequence != 0 && filter.LastSequence < filter.FirstSequence {
-		return nil, newInvalidArgument("filter.last_sequence %d is below filter.first_sequence %d", filter.LastSequence, filter.FirstSequence)
+		return nil, newInvalidArgument(
+			"filter.last_sequence %d is below filter.first_sequence %d",
+			filter.LastSequence,
+			filter.FirstSequence,
+		)
 	}
 	if request.GetReferences() != "" {
 		target, err := parseID("filter.references", request.GetReferences())

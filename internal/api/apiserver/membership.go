@@ -31,11 +31,21 @@ func encodeUpdates(current standing) [][]byte {
 	return encodings
 }
 
-func (s *service) ListEvidence(ctx context.Context, request *lacev1.ListEvidenceRequest) (*lacev1.ListEvidenceResponse, error) {
-	return buildResponse(ctx, s.limits.querySlots, func() (*lacev1.ListEvidenceResponse, error) { return s.readEvidence(ctx, request) })
+func (s *service) ListEvidence(
+	ctx context.Context,
+	request *lacev1.ListEvidenceRequest,
+) (*lacev1.ListEvidenceResponse, error) {
+	return buildResponse(
+		ctx,
+		s.limits.querySlots,
+		func() (*lacev1.ListEvidenceResponse, error) { return s.readEvidence(ctx, request) },
+	)
 }
 
-func (s *service) readEvidence(ctx context.Context, request *lacev1.ListEvidenceRequest) (*lacev1.ListEvidenceResponse, error) {
+func (s *service) readEvidence(
+	ctx context.Context,
+	request *lacev1.ListEvidenceRequest,
+) (*lacev1.ListEvidenceResponse, error) {
 	response := &lacev1.ListEvidenceResponse{}
 	for _, proof := range s.Replica.Evidence() {
 		evidence := s.describeEvidence(proof)

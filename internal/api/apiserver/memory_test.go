@@ -53,14 +53,23 @@ func (c *stalledClient) SetReadDeadline(time.Time) error {
 }
 
 // startStalledCalls starts callCount calls, and returns once each is stalled in its response or is refused.
-func (f *fixture) startStalledCalls(procedure string, message proto.Message, callCount int) (stalledCount, readBytes int64) {
+func (f *fixture) startStalledCalls(
+	procedure string,
+	message proto.Message,
+	callCount int,
+) (stalledCount, readBytes int64) {
 	encoding := testnetwork.Must(proto.Marshal(message))
 	var stalled, read atomic.Int64
 	var settled sync.WaitGroup
 	for range callCount {
 		settled.Add(1)
 		settle := sync.OnceFunc(settled.Done)
-		caller := &stalledClient{ResponseRecorder: httptest.NewRecorder(), body: bytes.NewReader(encoding), readBytes: &read, interrupted: make(chan struct{})}
+		caller := &stalledClient{
+			ResponseRecorder: httptest.NewRecorder(),
+			body:             bytes.NewReader(encoding),
+			readBytes:        &read,
+			interrupted:      make(chan struct{}),
+		}
 		caller.interrupt = sync.OnceFunc(func() { close(caller.interrupted) })
 		caller.onStall = sync.OnceFunc(func() {
 			stalled.Add(1)
@@ -126,11 +135,22 @@ func TestRequestWaitsOnlyIfItsConnectionSendsNoOther(t *testing.T) {
 	defer cancel()
 	encoding := testnetwork.Must(proto.Marshal(&lacev1.AppendRequest{Payload: make([]byte, 3<<20)}))
 	postAppend := func(remoteAddress string, body io.Reader, expectedStatus int) {
-		request, recorder := httptest.NewRequestWithContext(ctx, http.MethodPost, lacev1.LaceServiceAppendProcedure, body), httptest.NewRecorder()
+		request, recorder := httptest.NewRequestWithContext(
+			ctx,
+			http.MethodPost,
+			lacev1.LaceServiceAppendProcedure,
+			body,
+		), httptest.NewRecorder()
 		request.RemoteAddr, request.ContentLength = remoteAddress, int64(len(encoding))
 		request.Header = http.Header{"Content-Type": {"application/proto"}, "Authorization": {"Bearer " + f.profile.Token}}
 		if f.server.ServeHTTP(recorder, request); recorder.Code != expectedStatus || ctx.Err() != nil {
-			t.Errorf("call from %s has status %d and context error %v, expected %d and none", remoteAddress, recorder.Code, ctx.Err(), expectedStatus)
+			t.Errorf(
+				"call from %s has status %d and context error %v, expected %d and none",
+				remoteAddress,
+				recorder.Code,
+				ctx.Err(),
+				expectedStatus,
+			)
 		}
 	}
 	var callers sync.WaitGroup
@@ -255,10 +275,16 @@ func TestRequestOfTooManyElementsIsRefusedBeforeDecoding(t *testing.T) {
 	if f.expectCode("binary", err, connect.CodeResourceExhausted); !strings.Contains(err.Error(), "decoded size") {
 		t.Errorf("error is %v, expected it to name the decoded size", err)
 	}
-	if status, response := f.postJSON("BatchAppend", `{"records": [`+strings.Repeat("{},", 1<<20)+`{}]}`); status != 429 || !strings.Contains(response, "decoded size") {
+	if status, response := f.postJSON(
+		"BatchAppend",
+		`{"records": [`+strings.Repeat("{},", 1<<20)+`{}]}`,
+	); status != 429 ||
+		!strings.Contains(response, "decoded size") {
 		t.Errorf("JSON response is %d %s, expected 429 and the decoded size", status, response)
 	}
-	if size := measureJSONElements([]byte(`{"kind": "{,\",{", "terms": ""}`)); size != messageElementBytes+scalarElementBytes {
+	if size := measureJSONElements(
+		[]byte(`{"kind": "{,\",{", "terms": ""}`),
+	); size != messageElementBytes+scalarElementBytes {
 		t.Errorf("size is %d, expected that of one object and one comma", size)
 	}
 }
@@ -267,7 +293,11 @@ func TestBodyOfUnknownLengthIsReadWhole(t *testing.T) {
 	f := newFixture(t)
 	for _, size := range []int{4, 1 << 20} {
 		body := io.MultiReader(strings.NewReader(`{"payload": "` + strings.Repeat("A", size) + `"}`))
-		request, recorder := httptest.NewRequest(http.MethodPost, lacev1.LaceServiceAppendProcedure, body), httptest.NewRecorder()
+		request, recorder := httptest.NewRequest(
+			http.MethodPost,
+			lacev1.LaceServiceAppendProcedure,
+			body,
+		), httptest.NewRecorder()
 		request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + f.profile.Token}}
 		if f.server.ServeHTTP(recorder, request); recorder.Code != http.StatusOK {
 			t.Errorf("response to %d bytes is %d %s", size, recorder.Code, recorder.Body)

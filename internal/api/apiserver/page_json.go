@@ -64,7 +64,10 @@ func writePageJSON(buffer *bytes.Buffer, options protojson.MarshalOptions, page 
 	buffer.WriteString(opening)
 	encoder := json.NewEncoder(buffer)
 	encoder.SetEscapeHTML(false)
-	converter := blockConverter{options: options, converted: jsonBlock{Pointers: []jsonPointer{}, Tags: []string{}, Credential: []byte{}}}
+	converter := blockConverter{
+		options:   options,
+		converted: jsonBlock{Pointers: []jsonPointer{}, Tags: []string{}, Credential: []byte{}},
+	}
 	for index, source := range page.GetBlocks() {
 		if index > 0 {
 			buffer.WriteByte(',')
@@ -89,13 +92,27 @@ type blockConverter struct {
 func (c *blockConverter) convertBlock(source *lacev1.Block) (err error) {
 	previous := c.converted
 	c.converted = jsonBlock{
-		ID: source.GetId(), Creator: source.GetCreator(), CreatorName: source.GetCreatorName(), Sequence: source.GetSequence(),
-		PreviousHash: source.GetPreviousHash(), Commitment: source.GetCommitment(), Pointers: previous.Pointers[:0],
-		Tags: append(previous.Tags[:0], source.GetTags()...), Credential: append(previous.Credential[:0], source.GetCredential()...),
-		Empty: source.GetEmpty(), ExposedAt: previous.ExposedAt, CreatorConvicted: source.GetCreatorConvicted(), Revoked: source.GetRevoked(),
+		ID:           source.GetId(),
+		Creator:      source.GetCreator(),
+		CreatorName:  source.GetCreatorName(),
+		Sequence:     source.GetSequence(),
+		PreviousHash: source.GetPreviousHash(),
+		Commitment:   source.GetCommitment(),
+		Pointers:     previous.Pointers[:0],
+		Tags: append(
+			previous.Tags[:0],
+			source.GetTags()...),
+		Credential:       append(previous.Credential[:0], source.GetCredential()...),
+		Empty:            source.GetEmpty(),
+		ExposedAt:        previous.ExposedAt,
+		CreatorConvicted: source.GetCreatorConvicted(),
+		Revoked:          source.GetRevoked(),
 	}
 	for _, pointer := range source.GetPointers() {
-		c.converted.Pointers = append(c.converted.Pointers, jsonPointer{pointer.GetId(), lacev1.PointerKind_name[int32(pointer.GetKind())]})
+		c.converted.Pointers = append(
+			c.converted.Pointers,
+			jsonPointer{pointer.GetId(), lacev1.PointerKind_name[int32(pointer.GetKind())]},
+		)
 	}
 	if source.GetExposedAt() != c.exposedAt {
 		c.exposedAt = source.GetExposedAt()

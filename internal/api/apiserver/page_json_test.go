@@ -52,9 +52,17 @@ func TestPageJSONEqualsProtoJSON(t *testing.T) {
 		&lacev1.WatchBlocksResponse{Blocks: blocks, Evidence: []*lacev1.Evidence{{}}},
 	} {
 		var actual, general, expected bytes.Buffer
-		err := errors.Join(codec.MarshalWrite(t.Context(), &actual, page), codec.JSONCodec.MarshalWrite(t.Context(), &general, page), json.Compact(&expected, general.Bytes()))
+		err := errors.Join(
+			codec.MarshalWrite(t.Context(), &actual, page),
+			codec.JSONCodec.MarshalWrite(t.Context(), &general, page),
+			json.Compact(&expected, general.Bytes()),
+		)
 		var compact bytes.Buffer
-		if err = errors.Join(err, json.Compact(&compact, actual.Bytes())); err != nil || compact.String() != expected.String() {
+		if err = errors.Join(
+			err,
+			json.Compact(&compact, actual.Bytes()),
+		); err != nil ||
+			compact.String() != expected.String() {
 			t.Errorf("error is %v and JSON is\n%s\nexpected\n%s", err, &compact, &expected)
 		}
 	}
@@ -67,7 +75,13 @@ func BenchmarkPageJSON(b *testing.B) {
 			exposedAt = timestamppb.Now()
 		}
 		page.Blocks = append(page.Blocks, &lacev1.Block{
-			Id: hash[:24] + hash, Creator: hash[:16], CreatorName: "member", Sequence: sequence, PreviousHash: hash, Commitment: hash, ExposedAt: exposedAt,
+			Id:           hash[:24] + hash,
+			Creator:      hash[:16],
+			CreatorName:  "member",
+			Sequence:     sequence,
+			PreviousHash: hash,
+			Commitment:   hash,
+			ExposedAt:    exposedAt,
 		})
 	}
 	codec, _ := newCodecs()[1].(jsonCodec)

@@ -39,7 +39,11 @@ func TestOnlyDurableBlocksOfARecoveredNodeAreExposed(t *testing.T) {
 	f.replica.isRecovering.Store(true)
 	_, err = f.api.GetBlock(t.Context(), request)
 	f.expectCode("GetBlock during recovery", err, connect.CodeUnavailable)
-	if status, err := f.api.GetStatus(t.Context(), &lacev1.GetStatusRequest{}); err != nil || status.GetReady() || len(status.GetWaitingFor()) == 0 {
+	if status, err := f.api.GetStatus(
+		t.Context(),
+		&lacev1.GetStatusRequest{},
+	); err != nil || status.GetReady() ||
+		len(status.GetWaitingFor()) == 0 {
 		t.Errorf("GetStatus during recovery = %v, %v", status, err)
 	}
 }
@@ -63,7 +67,9 @@ func TestAttestationsVerifyEveryListedBlockAcrossKeyRotation(t *testing.T) {
 		}
 		for _, listed := range page.GetBlocks() {
 			header := attested[listed.GetId()]
-			if listed.GetCommitment() != header.Commitment.String() || listed.GetPreviousHash() != header.PreviousHash.String() || len(listed.GetPointers()) != len(header.Pointers) {
+			if listed.GetCommitment() != header.Commitment.String() ||
+				listed.GetPreviousHash() != header.PreviousHash.String() ||
+				len(listed.GetPointers()) != len(header.Pointers) {
 				t.Errorf("listed block %v differs from the attested %+v", listed, header)
 			}
 			blockCount++
@@ -99,7 +105,9 @@ func TestConvictionReachesWatchEvidenceAndWitnesses(t *testing.T) {
 	f.expose(f.chains[1].Extend(1, target), f.chains[2].Extend(1, f.chains[1].Head()))
 	ownReference := f.exposeReference(0, f.chains[1].Head())
 	countWitnesses := func() int {
-		return len(testnetwork.Must(f.api.GetWitnesses(t.Context(), &lacev1.GetWitnessesRequest{Id: target.String()})).GetWitnesses())
+		return len(
+			testnetwork.Must(f.api.GetWitnesses(t.Context(), &lacev1.GetWitnessesRequest{Id: target.String()})).GetWitnesses(),
+		)
 	}
 	if count := countWitnesses(); count != 3 {
 		t.Errorf("block has %d witnesses, expected 3", count)
@@ -115,14 +123,22 @@ func TestConvictionReachesWatchEvidenceAndWitnesses(t *testing.T) {
 	if response := testnetwork.Must(stream.Receive()); len(response.GetBlocks()) > 0 || len(response.GetEvidence()) != 1 {
 		t.Errorf("watch sent %v, expected only evidence", response)
 	}
-	if response := testnetwork.Must(f.api.GetBlock(t.Context(), &lacev1.GetBlockRequest{Id: "member-1:1"})); !response.GetBlock().GetCreatorConvicted() {
+	if response := testnetwork.Must(
+		f.api.GetBlock(t.Context(), &lacev1.GetBlockRequest{Id: "member-1:1"}),
+	); !response.GetBlock().GetCreatorConvicted() {
 		t.Error("the offender's block is not marked")
 	}
 	listed := testnetwork.Must(f.api.ListEvidence(t.Context(), &lacev1.ListEvidenceRequest{IncludeOwnReferences: true}))
-	if references := listed.GetEvidence()[0].GetOwnReferences(); !slices.Equal(references, []string{ownReference.String()}) {
+	if references := listed.GetEvidence()[0].GetOwnReferences(); !slices.Equal(
+		references,
+		[]string{ownReference.String()},
+	) {
 		t.Errorf("own references = %v, expected %s", references, ownReference)
 	}
-	if report, err := f.verifyExport(&lacev1.ExportRequest{Offender: "member-1"}); err != nil || report.Equivocation.OffenderName != "member-1" {
+	if report, err := f.verifyExport(
+		&lacev1.ExportRequest{Offender: "member-1"},
+	); err != nil ||
+		report.Equivocation.OffenderName != "member-1" {
 		t.Errorf("exported proof gives %+v, %v", report, err)
 	}
 	if count := countWitnesses(); count != 0 {
@@ -158,7 +174,13 @@ func TestExportWithForkedVerdictsVerifies(t *testing.T) {
 	for _, answer := range report.Decision.Answers {
 		verdicts[answer.ID] = answer.Verdict
 	}
-	if expected := map[block.ID]block.Verdict{first: block.VerdictApprove, honest: block.VerdictReject}; !maps.Equal(verdicts, expected) {
+	if expected := map[block.ID]block.Verdict{
+		first:  block.VerdictApprove,
+		honest: block.VerdictReject,
+	}; !maps.Equal(
+		verdicts,
+		expected,
+	) {
 		t.Errorf("bundle has the verdicts %v, expected %v", verdicts, expected)
 	}
 }
@@ -169,10 +191,16 @@ func TestBlocksAndVerdictsAfterARevocationAreMarked(t *testing.T) {
 	lastGood := f.chains[2].Append()
 	forged := f.exposeReference(2, id, getTag(2, block.VerdictApprove))
 	f.exposeReference(3, id, getTag(3, block.VerdictApprove))
-	f.replica.roster = testnetwork.Must(f.network.Roster.Apply(f.network.Amend(f.network.Roster, roster.Change{Revoke: &roster.Revocation{LastGood: lastGood}})))
+	f.replica.roster = testnetwork.Must(
+		f.network.Roster.Apply(
+			f.network.Amend(f.network.Roster, roster.Change{Revoke: &roster.Revocation{LastGood: lastGood}}),
+		),
+	)
 
 	blocks := testnetwork.Must(f.api.ListBlocks(t.Context(), &lacev1.ListBlocksRequest{})).GetBlocks()
-	verdicts := testnetwork.Must(f.api.ListVerdicts(t.Context(), &lacev1.ListVerdictsRequest{Proposal: proposal})).GetVerdicts()
+	verdicts := testnetwork.Must(
+		f.api.ListVerdicts(t.Context(), &lacev1.ListVerdictsRequest{Proposal: proposal}),
+	).GetVerdicts()
 	if len(blocks) != 4 || len(verdicts) != 2 {
 		t.Fatalf("node lists %d blocks and %d verdicts, expected 4 and 2", len(blocks), len(verdicts))
 	}
@@ -205,7 +233,10 @@ func TestOnlyAMembersFirstValidVerdictCounts(t *testing.T) {
 	f.check(jsonfile.Decode(proposal.GetDisclosure(), &disclosure))
 	disclosure.Terms.Content = []byte("other terms")
 	_, err := f.api.RecordVerdict(t.Context(), &lacev1.RecordVerdictRequest{
-		Proposal: &lacev1.Proposal{Disclosure: testnetwork.Must(jsonfile.Encode(disclosure))}, Verdict: lacev1.Verdict_VERDICT_APPROVE,
+		Proposal: &lacev1.Proposal{
+			Disclosure: testnetwork.Must(jsonfile.Encode(disclosure)),
+		},
+		Verdict: lacev1.Verdict_VERDICT_APPROVE,
 	})
 	f.expectCode("approving altered terms", err, connect.CodeInvalidArgument)
 }

@@ -20,16 +20,29 @@ type recordPager struct {
 	cursor     block.Frontier
 }
 
-func (s *service) newRecordPager(ctx context.Context, request *lacev1.Filter, filter feed.Filter, cursor block.Frontier) (pager, error) {
+func (s *service) newRecordPager(
+	ctx context.Context,
+	request *lacev1.Filter,
+	filter feed.Filter,
+	cursor block.Frontier,
+) (pager, error) {
 	if _, err := s.authorize(ctx, auth.ReadContent); err != nil {
 		return nil, err
 	}
 	if slices.ContainsFunc(filter.Creators, func(creator block.MemberID) bool { return creator != s.Self.Member }) {
-		return nil, newInvalidArgument("kind and time are private to each creator, so filter.creators may name only %s", s.Self.Member)
+		return nil, newInvalidArgument(
+			"kind and time are private to each creator, so filter.creators may name only %s",
+			s.Self.Member,
+		)
 	}
-	p := &recordPager{service: s, references: filter.References, cursor: cursor.HeadsOf(s.Self.Member), filter: sequencer.RecordFilter{
-		FirstSequence: max(filter.FirstSequence, 1), LastSequence: filter.LastSequence, Kind: request.GetKind(),
-	}}
+	p := &recordPager{
+		service:    s,
+		references: filter.References,
+		cursor:     cursor.HeadsOf(s.Self.Member),
+		filter: sequencer.RecordFilter{
+			FirstSequence: max(filter.FirstSequence, 1), LastSequence: filter.LastSequence, Kind: request.GetKind(),
+		},
+	}
 	for _, head := range p.cursor {
 		p.filter.FirstSequence = max(p.filter.FirstSequence, head.Sequence+1)
 	}
@@ -91,9 +104,16 @@ func (p *recordPager) addRecord(result *page, loader *feed.Loader, record *seque
 	if err != nil {
 		return err
 	}
-	if p.references != nil && !slices.Contains(stored.Header.Pointers, block.Pointer{ID: *p.references, Kind: block.PointerReference}) {
+	if p.references != nil &&
+		!slices.Contains(stored.Header.Pointers, block.Pointer{ID: *p.references, Kind: block.PointerReference}) {
 		return nil
 	}
-	result.blocks, result.metadata = append(result.blocks, stored), append(result.metadata, describeMetadata(record.Metadata))
+	result.blocks, result.metadata = append(
+		result.blocks,
+		stored,
+	), append(
+		result.metadata,
+		describeMetadata(record.Metadata),
+	)
 	return nil
 }

@@ -37,9 +37,14 @@ type budgetedBody struct {
 func newBudgetedBody(request *http.Request, body io.ReadCloser, uploads *uploadCounter) *budgetedBody {
 	contentType := strings.ToLower(request.Header.Get("Content-Type"))
 	return &budgetedBody{
-		ReadCloser: body, ctx: request.Context(), memory: getCallMemory(request.Context()), contentLength: request.ContentLength,
-		uploads: uploads, remoteAddress: request.RemoteAddr,
-		hasEnvelopes: strings.HasPrefix(contentType, "application/grpc") || strings.HasPrefix(contentType, "application/connect+"),
+		ReadCloser:    body,
+		ctx:           request.Context(),
+		memory:        getCallMemory(request.Context()),
+		contentLength: request.ContentLength,
+		uploads:       uploads,
+		remoteAddress: request.RemoteAddr,
+		hasEnvelopes: strings.HasPrefix(contentType, "application/grpc") ||
+			strings.HasPrefix(contentType, "application/connect+"),
 	}
 }
 

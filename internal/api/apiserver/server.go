@@ -118,12 +118,17 @@ func New(options Options) (*Server, error) {
 	}
 	view := options.Store.Durable()
 	s := &Server{routes: http.NewServeMux(), service: &service{
-		Options:    options,
-		view:       view,
-		accessLog:  accessLog,
-		references: feed.OpenReferenceIndex(filepath.Join(options.Directory, feed.ReferenceDirectoryName), view, options.Replica.IsCatchingUp, options.Logger),
-		cursors:    feed.NewCursorCodec(),
-		limits:     newMemoryLimits(),
+		Options:   options,
+		view:      view,
+		accessLog: accessLog,
+		references: feed.OpenReferenceIndex(
+			filepath.Join(options.Directory, feed.ReferenceDirectoryName),
+			view,
+			options.Replica.IsCatchingUp,
+			options.Logger,
+		),
+		cursors: feed.NewCursorCodec(),
+		limits:  newMemoryLimits(),
 	}}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 
@@ -209,7 +214,11 @@ func (s *Server) beginCall(required policy) error {
 	case s.callCount == maxCalls:
 		return connect.Errorf(connect.CodeUnavailable, "node has reached its limit of %d calls in progress", maxCalls)
 	case required.keepsBuffers && s.bufferedCallCount >= bufferedLimit:
-		return connect.Errorf(connect.CodeUnavailable, "node has reached its limit of %d streams and GetWitnesses calls in progress", bufferedLimit)
+		return connect.Errorf(
+			connect.CodeUnavailable,
+			"node has reached its limit of %d streams and GetWitnesses calls in progress",
+			bufferedLimit,
+		)
 	case required.keepsBuffers:
 		s.bufferedCallCount++
 	}

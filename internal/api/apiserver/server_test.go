@@ -17,7 +17,14 @@ import (
 )
 
 func (f *fixture) postJSON(method, body string) (status int, response string) {
-	request := testnetwork.Must(http.NewRequestWithContext(f.Context(), http.MethodPost, f.listener.URL+"/"+lacev1.LaceServiceName+"/"+method, strings.NewReader(body)))
+	request := testnetwork.Must(
+		http.NewRequestWithContext(
+			f.Context(),
+			http.MethodPost,
+			f.listener.URL+"/"+lacev1.LaceServiceName+"/"+method,
+			strings.NewReader(body),
+		),
+	)
 	request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + f.profile.Token}}
 	result, err := f.listener.Client().Do(request)
 	f.check(err)
@@ -68,13 +75,24 @@ func TestBadRequestsGetClearErrorsAndChangeNothing(t *testing.T) {
 func TestBatchResultsKeepRequestOrderAroundRefusals(t *testing.T) {
 	f := newFixture(t)
 	refused := &lacev1.AppendRequest{References: []string{"bad"}}
-	response, err := f.api.BatchAppend(t.Context(), &lacev1.BatchAppendRequest{Records: []*lacev1.AppendRequest{refused, {}, refused, {}}})
+	response, err := f.api.BatchAppend(
+		t.Context(),
+		&lacev1.BatchAppendRequest{Records: []*lacev1.AppendRequest{refused, {}, refused, {}}},
+	)
 	f.check(err)
 	var outcomes []string
 	for _, result := range response.GetResults() {
 		outcomes = append(outcomes, result.GetError().GetCode()+result.GetReceipt().GetId())
 	}
-	if expected := []string{"invalid_argument", block.ID{Sequence: 1}.String(), "invalid_argument", block.ID{Sequence: 2}.String()}; !slices.Equal(outcomes, expected) {
+	if expected := []string{
+		"invalid_argument",
+		block.ID{Sequence: 1}.String(),
+		"invalid_argument",
+		block.ID{Sequence: 2}.String(),
+	}; !slices.Equal(
+		outcomes,
+		expected,
+	) {
 		t.Errorf("results = %q, expected %q", outcomes, expected)
 	}
 }
@@ -87,7 +105,9 @@ func TestStreamAnswersEveryBatchBeforeItEnds(t *testing.T) {
 	defer stream.Close()
 	go func() {
 		for id := range uint64(batchCount) {
-			_ = stream.Send(&lacev1.StreamAppendRequest{BatchId: id, Records: []*lacev1.AppendRequest{{}}}) // Receive reports a failure
+			_ = stream.Send(
+				&lacev1.StreamAppendRequest{BatchId: id, Records: []*lacev1.AppendRequest{{}}},
+			) // Receive reports a failure
 		}
 		_ = stream.CloseSend()
 	}()

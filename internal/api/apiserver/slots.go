@@ -36,7 +36,12 @@ func runInSlot(ctx context.Context, slots *semaphore.Weighted, onWait func(), ru
 // buildReserved calls build in one of slots, and makes the call hold the size of its result in the
 // response budget. If that must wait, it drops the result and the slot meanwhile, and builds again.
 // onWait, unless it is nil, runs before either wait.
-func buildReserved[T any](ctx context.Context, slots *semaphore.Weighted, onWait func(), build func() (result T, size int64, err error)) (T, error) {
+func buildReserved[T any](
+	ctx context.Context,
+	slots *semaphore.Weighted,
+	onWait func(),
+	build func() (result T, size int64, err error),
+) (T, error) {
 	responses := &getCallMemory(ctx).responses
 	for {
 		var reserved T
@@ -86,7 +91,10 @@ type pageSize struct{ requested, limit int }
 // selectPageSize reads only a sample if buildReserved would drop a large page. Otherwise the calls
 // that wait for the response budget would occupy the CPU with pages that nobody receives.
 func selectPageSize(ctx context.Context, requested int) pageSize {
-	if responses := &getCallMemory(ctx).responses; responses.getHeldBytes() == 0 && responses.budget.large.hasWaitingCalls() {
+	if responses := &getCallMemory(
+		ctx,
+	).responses; responses.getHeldBytes() == 0 &&
+		responses.budget.large.hasWaitingCalls() {
 		return pageSize{requested, min(requested, sampleBlocks)}
 	}
 	return pageSize{requested, requested}

@@ -78,11 +78,23 @@ func newEnvelope(message proto.Message) []byte {
 // startStalledStream returns once the stream has read a response, has blocked or has ended.
 func (f *fixture) startStalledStream(procedure string, body io.Reader, readCount int) {
 	settled := make(chan struct{})
-	caller := &stalledStream{ResponseRecorder: httptest.NewRecorder(), body: body, readCount: readCount, interrupted: make(chan struct{})}
-	caller.settle, caller.interrupt = sync.OnceFunc(func() { close(settled) }), sync.OnceFunc(func() { close(caller.interrupted) })
+	caller := &stalledStream{
+		ResponseRecorder: httptest.NewRecorder(),
+		body:             body,
+		readCount:        readCount,
+		interrupted:      make(chan struct{}),
+	}
+	caller.settle, caller.interrupt = sync.OnceFunc(
+		func() { close(settled) },
+	), sync.OnceFunc(
+		func() { close(caller.interrupted) },
+	)
 	request := httptest.NewRequest(http.MethodPost, procedure, caller)
 	request.ProtoMajor = 2
-	request.Header = http.Header{"Content-Type": {"application/connect+proto"}, "Authorization": {"Bearer " + f.profile.Token}}
+	request.Header = http.Header{
+		"Content-Type":  {"application/connect+proto"},
+		"Authorization": {"Bearer " + f.profile.Token},
+	}
 	go func() {
 		defer caller.settle()
 		f.server.ServeHTTP(caller, request)
@@ -115,7 +127,11 @@ func TestStalledUploadsOnStreamsLeaveRoomForSmallAppends(t *testing.T) {
 	useBudget(&f.server.service.limits.requests, 1<<20, time.Millisecond, time.Hour)
 	for index := range maxBufferedCalls {
 		size := smallCallBytes << (index / (maxBufferedCalls - 1) * 4) // the last one takes the large pool
-		f.startStalledStream(lacev1.LaceServiceStreamAppendProcedure, io.MultiReader(bytes.NewReader(newEnvelopePrefix(size)), endlessBody{}), 0)
+		f.startStalledStream(
+			lacev1.LaceServiceStreamAppendProcedure,
+			io.MultiReader(bytes.NewReader(newEnvelopePrefix(size)), endlessBody{}),
+			0,
+		)
 	}
 	record := &lacev1.AppendRequest{Payload: make([]byte, smallCallBytes/2)}
 	_, err := f.api.Append(t.Context(), record)
@@ -130,7 +146,11 @@ func TestStalledWatchesLeaveRoomForSmallReads(t *testing.T) {
 			useBudget(&f.server.service.limits.responses, 1<<20, time.Hour, time.Hour)
 			f.expose(f.chains[1].Extend(blockCount))
 			for range 256 {
-				f.startStalledStream(lacev1.LaceServiceWatchBlocksProcedure, bytes.NewReader(newEnvelope(&lacev1.WatchBlocksRequest{})), 1)
+				f.startStalledStream(
+					lacev1.LaceServiceWatchBlocksProcedure,
+					bytes.NewReader(newEnvelope(&lacev1.WatchBlocksRequest{})),
+					1,
+				)
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
@@ -160,7 +180,10 @@ func TestListThatMustWaitReadsOnlyASample(t *testing.T) {
 	holder := &account{budget: limits.responses, progress: &progress{}}
 	testnetwork.Must(holder.tryReserve(1 << 20))
 	for _, expected := range []int{lacev1.MaxPageSize, sampleBlocks} {
-		_, err := f.api.ListBlocks(t.Context(), &lacev1.ListBlocksRequest{Limit: lacev1.MaxPageSize, Filter: &lacev1.Filter{OwnRecords: true}})
+		_, err := f.api.ListBlocks(
+			t.Context(),
+			&lacev1.ListBlocksRequest{Limit: lacev1.MaxPageSize, Filter: &lacev1.Filter{OwnRecords: true}},
+		)
 		f.check(err)
 		if actual := <-pageLimits; actual != expected {
 			t.Errorf("list read up to %d blocks, expected %d", actual, expected)
@@ -204,7 +227,12 @@ func TestAppendStreamWaitsForItsOwnBatches(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			limits := f.server.service.limits
-			useBudget(map[string]**budget{"requests": &limits.requests, "elements": &limits.elements}[name], 1<<20, time.Nanosecond, 0)
+			useBudget(
+				map[string]**budget{"requests": &limits.requests, "elements": &limits.elements}[name],
+				1<<20,
+				time.Nanosecond,
+				0,
+			)
 			f.sequencer.appendDelay = 50 * time.Millisecond
 			batch := &lacev1.StreamAppendRequest{}
 			for range 500 {

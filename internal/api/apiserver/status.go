@@ -53,9 +53,13 @@ func (s *service) GetStatus(context.Context, *lacev1.GetStatusRequest) (*lacev1.
 	}
 	for _, link := range graph.Links {
 		response.Links = append(response.Links, &lacev1.LinkStatus{
-			Member: link.Peer.Member.String(), MemberName: current.getName(link.Peer.Member), NodeIndex: uint32(link.Peer.NodeIndex),
-			Standby: link.IsStandby, RoundTrip: durationpb.New(link.RoundTrip),
-			LagBlocks: link.LagBlocks, SubscriptionCount: uint32(link.SubscriptionCount),
+			Member:            link.Peer.Member.String(),
+			MemberName:        current.getName(link.Peer.Member),
+			NodeIndex:         uint32(link.Peer.NodeIndex),
+			Standby:           link.IsStandby,
+			RoundTrip:         durationpb.New(link.RoundTrip),
+			LagBlocks:         link.LagBlocks,
+			SubscriptionCount: uint32(link.SubscriptionCount),
 		})
 	}
 	if graph.CatchUp.Active {

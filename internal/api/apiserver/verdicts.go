@@ -17,11 +17,17 @@ import (
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
-func (s *service) RecordVerdict(ctx context.Context, request *lacev1.RecordVerdictRequest) (*lacev1.RecordVerdictResponse, error) {
+func (s *service) RecordVerdict(
+	ctx context.Context,
+	request *lacev1.RecordVerdictRequest,
+) (*lacev1.RecordVerdictResponse, error) {
 	// The two enumerations have the same values.
 	verdict := block.Verdict(request.GetVerdict())
 	if request.GetVerdict() < lacev1.Verdict_VERDICT_APPROVE || request.GetVerdict() > lacev1.Verdict_VERDICT_SUPERSEDE {
-		return nil, newInvalidArgument("verdict is %v, expected one of VERDICT_APPROVE, _REJECT, _COMMIT, _CANCEL and _SUPERSEDE", request.GetVerdict())
+		return nil, newInvalidArgument(
+			"verdict is %v, expected one of VERDICT_APPROVE, _REJECT, _COMMIT, _CANCEL and _SUPERSEDE",
+			request.GetVerdict(),
+		)
 	}
 	record, err := parseRecord(request.GetRecord())
 	if err != nil {
@@ -42,8 +48,12 @@ func (s *service) RecordVerdict(ctx context.Context, request *lacev1.RecordVerdi
 		return nil, err
 	}
 	if !verdict.IsAllowed(proposal.Block, s.Self.Member) {
-		return nil, connect.Errorf(connect.CodeFailedPrecondition,
-			"this member cannot %s block %s: a proposer commits, cancels or supersedes, and the others approve or reject", verdict, proposal.Block)
+		return nil, connect.Errorf(
+			connect.CodeFailedPrecondition,
+			"this member cannot %s block %s: a proposer commits, cancels or supersedes, and the others approve or reject",
+			verdict,
+			proposal.Block,
+		)
 	}
 	if !slices.Contains(record.References, proposal.Block) {
 		record.References = append(record.References, proposal.Block)
@@ -53,11 +63,19 @@ func (s *service) RecordVerdict(ctx context.Context, request *lacev1.RecordVerdi
 	record.IdempotencyKey = verdictKeyPrefix + proposal.Block.String()
 	result, err := s.appendRecord(ctx, record)
 	if errors.Is(result.Err, sequencer.ErrKeyConflict) {
-		return nil, connect.Errorf(connect.CodeAlreadyExists, "this member's verdict on %s is final: block %s holds another verdict or record", proposal.Block, result.ID)
+		return nil, connect.Errorf(
+			connect.CodeAlreadyExists,
+			"this member's verdict on %s is final: block %s holds another verdict or record",
+			proposal.Block,
+			result.ID,
+		)
 	}
 	if errors.Is(result.Err, sequencer.ErrKeyErased) {
-		return nil, connect.Errorf(connect.CodeFailedPrecondition,
-			"block %s already holds this verdict, and its record is erased; this request's record is neither compared nor stored", result.ID)
+		return nil, connect.Errorf(
+			connect.CodeFailedPrecondition,
+			"block %s already holds this verdict, and its record is erased; this request's record is neither compared nor stored",
+			result.ID,
+		)
 	}
 	if err = cmp.Or(err, result.Err); err != nil {
 		return nil, err
@@ -65,7 +83,10 @@ func (s *service) RecordVerdict(ctx context.Context, request *lacev1.RecordVerdi
 	return &lacev1.RecordVerdictResponse{Receipt: describeReceipt(&result)}, nil
 }
 
-func (s *service) ListVerdicts(ctx context.Context, request *lacev1.ListVerdictsRequest) (*lacev1.ListVerdictsResponse, error) {
+func (s *service) ListVerdicts(
+	ctx context.Context,
+	request *lacev1.ListVerdictsRequest,
+) (*lacev1.ListVerdictsResponse, error) {
 	deadline, err := parseWait(request.GetWait())
 	if err != nil {
 		return nil, err
@@ -109,8 +130,13 @@ func (s *service) ListVerdicts(ctx context.Context, request *lacev1.ListVerdicts
 func (s *service) describeVerdict(stored feed.Block, verdict block.Verdict) *lacev1.MemberVerdict {
 	current, member := s.getStanding(), stored.ID.Creator
 	return &lacev1.MemberVerdict{
-		Member: member.String(), MemberName: current.getName(member), MemberConvicted: current.convicted[member], Revoked: current.roster.IsRevoked(stored.ID),
-		Verdict: lacev1.Verdict(verdict), BlockId: stored.ID.String(), ExposedAt: timestamppb.New(stored.ExposedAt),
+		Member:          member.String(),
+		MemberName:      current.getName(member),
+		MemberConvicted: current.convicted[member],
+		Revoked:         current.roster.IsRevoked(stored.ID),
+		Verdict:         lacev1.Verdict(verdict),
+		BlockId:         stored.ID.String(),
+		ExposedAt:       timestamppb.New(stored.ExposedAt),
 	}
 }
 
@@ -128,7 +154,11 @@ func visitAll(ctx context.Context, reader *feed.Reader, visit func(feed.Block) e
 }
 
 // openProposal returns a verified disclosure that opens the proposal's terms.
-func (s *service) openProposal(ctx context.Context, proposal *lacev1.Proposal, deadline time.Time) (*block.Disclosure, error) {
+func (s *service) openProposal(
+	ctx context.Context,
+	proposal *lacev1.Proposal,
+	deadline time.Time,
+) (*block.Disclosure, error) {
 	id, disclosure, err := s.parseProposal(ctx, proposal, deadline)
 	switch {
 	case err != nil:
@@ -144,7 +174,11 @@ func (s *service) openProposal(ctx context.Context, proposal *lacev1.Proposal, d
 }
 
 // parseProposal returns the proposal's ID and, if it has one, its verified disclosure.
-func (s *service) parseProposal(ctx context.Context, proposal *lacev1.Proposal, deadline time.Time) (id block.ID, disclosure *block.Disclosure, err error) {
+func (s *service) parseProposal(
+	ctx context.Context,
+	proposal *lacev1.Proposal,
+	deadline time.Time,
+) (id block.ID, disclosure *block.Disclosure, err error) {
 	hasDisclosure := len(proposal.GetDisclosure()) > 0
 	if proposal.GetId() != "" || !hasDisclosure {
 		if id, err = parseID("proposal.id", proposal.GetId()); err != nil || !hasDisclosure {

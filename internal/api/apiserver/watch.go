@@ -33,7 +33,11 @@ type watch struct {
 	changed <-chan struct{}
 }
 
-func (s *service) WatchBlocks(ctx context.Context, request *lacev1.WatchBlocksRequest, stream lacev1.LaceServiceWatchBlocksServerStream) error {
+func (s *service) WatchBlocks(
+	ctx context.Context,
+	request *lacev1.WatchBlocksRequest,
+	stream lacev1.LaceServiceWatchBlocksServerStream,
+) error {
 	cursor, err := s.waitForCursor(ctx, request.GetCursor())
 	if err != nil {
 		return err
@@ -76,9 +80,14 @@ func (s *service) WatchBlocks(ctx context.Context, request *lacev1.WatchBlocksRe
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		response, err = buildReserved(ctx, s.selectSlots(request.GetFilter()), w.releaseBacklog, func() (*lacev1.WatchBlocksResponse, int64, error) {
-			return w.readResponse(ctx)
-		})
+		response, err = buildReserved(
+			ctx,
+			s.selectSlots(request.GetFilter()),
+			w.releaseBacklog,
+			func() (*lacev1.WatchBlocksResponse, int64, error) {
+				return w.readResponse(ctx)
+			},
+		)
 		if err != nil {
 			return err
 		}

@@ -17,7 +17,11 @@ import (
 	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
-var screenshotDirectory = flag.String("screenshots", "", "write a screenshot of each browser test's last page to this directory")
+var screenshotDirectory = flag.String(
+	"screenshots",
+	"",
+	"write a screenshot of each browser test's last page to this directory",
+)
 
 const browserTimeout = 2 * time.Minute
 

@@ -29,7 +29,8 @@ func TestHandlerServesOnlyStaticFilesUnderThePolicy(t *testing.T) {
 			t.Errorf("%+v: status %d and content type %q", testCase, recorder.Code, contentType)
 		}
 		policy := recorder.Header().Get("Content-Security-Policy")
-		if recorder.Code == http.StatusOK && (!strings.Contains(policy, "default-src 'none'") || strings.Contains(policy, "unsafe")) {
+		if recorder.Code == http.StatusOK &&
+			(!strings.Contains(policy, "default-src 'none'") || strings.Contains(policy, "unsafe")) {
 			t.Errorf("%+v: policy %q", testCase, policy)
 		}
 	}
@@ -89,7 +90,13 @@ func TestPeakLoadHasBoundedRequestsAndElements(t *testing.T) {
 
 	laneCount, markCount := page.countElements("#graph .lane"), page.countElements("#graph .mark")
 	if laneCount != maxLanes || markCount > maxLanes*maxMarksPerLane {
-		t.Errorf("the graph has %d lanes and %d marks, expected %d lanes of at most %d marks", laneCount, markCount, maxLanes, maxMarksPerLane)
+		t.Errorf(
+			"the graph has %d lanes and %d marks, expected %d lanes of at most %d marks",
+			laneCount,
+			markCount,
+			maxLanes,
+			maxMarksPerLane,
+		)
 	}
 	blockCount, refreshCount := node.listedBlockCount.Load(), node.refreshCount.Load()
 	if blockCount > refreshCount*maxLanes*maxBlocksPerLane {

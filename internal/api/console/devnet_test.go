@@ -51,7 +51,8 @@ func startLoad(t *testing.T, network *devnet.Devnet) {
 			for t.Context().Err() == nil {
 				time.Sleep(time.Duration(rand.ExpFloat64() / rate * float64(time.Second)))
 				request := &lacev1.AppendRequest{Payload: []byte("decision")}
-				if id := latestIDs[rand.IntN(len(latestIDs))].Load(); id != nil && rand.Float64() < 0.5/rate && isExposed(t.Context(), api, *id) {
+				if id := latestIDs[rand.IntN(len(latestIDs))].Load(); id != nil && rand.Float64() < 0.5/rate &&
+					isExposed(t.Context(), api, *id) {
 					request.References = []string{*id}
 				}
 				if receipt, err := api.Append(t.Context(), request); err == nil {

@@ -51,7 +51,13 @@ func startFakeNode(t *testing.T, namePrefix string) *fakeNode {
 	node := &fakeNode{startTime: time.Now().Add(-24 * time.Hour)}
 	for index := range memberCount {
 		node.members = append(node.members, &lacev1.Member{
-			Id: fmt.Sprintf("%016x", index), Name: fmt.Sprint(namePrefix, index), Role: "bank", Convicted: index == convictedIndex,
+			Id: fmt.Sprintf(
+				"%016x",
+				index,
+			),
+			Name:      fmt.Sprint(namePrefix, index),
+			Role:      "bank",
+			Convicted: index == convictedIndex,
 		})
 	}
 	server := connect.NewServer()
@@ -89,14 +95,19 @@ func formatBlockID(memberIndex int, sequence uint64) string {
 }
 
 func (n *fakeNode) findMember(idOrName string) int {
-	return slices.IndexFunc(n.members, func(m *lacev1.Member) bool { return m.GetId() == idOrName || m.GetName() == idOrName })
+	return slices.IndexFunc(
+		n.members,
+		func(m *lacev1.Member) bool { return m.GetId() == idOrName || m.GetName() == idOrName },
+	)
 }
 
 // buildBlock gives the first block of each range two tips and a reference to member 0.
 func (n *fakeNode) buildBlock(memberIndex int, sequence uint64) *lacev1.Block {
 	rangeIndex := (sequence - 1) / blocksPerRange
 	random := rand.New(rand.NewPCG(uint64(memberIndex), rangeIndex))
-	exposedAt := n.startTime.Add(time.Duration(rangeIndex)*publishInterval + time.Duration(random.Int64N(int64(publishInterval))))
+	exposedAt := n.startTime.Add(
+		time.Duration(rangeIndex)*publishInterval + time.Duration(random.Int64N(int64(publishInterval))),
+	)
 	_, previousHash, _ := strings.Cut(formatBlockID(memberIndex, sequence-1)[17:], ":")
 	header := &lacev1.Block{
 		Id: formatBlockID(memberIndex, sequence), Creator: n.members[memberIndex].GetId(), Sequence: sequence,
@@ -110,7 +121,10 @@ func (n *fakeNode) buildBlock(memberIndex int, sequence uint64) *lacev1.Block {
 			{Id: formatBlockID(random.IntN(memberCount), target), Kind: lacev1.PointerKind_POINTER_KIND_TIP},
 		}
 		if memberIndex == 1 {
-			header.Pointers = append(header.Pointers, &lacev1.Pointer{Id: formatBlockID(0, target), Kind: lacev1.PointerKind_POINTER_KIND_REFERENCE})
+			header.Pointers = append(
+				header.Pointers,
+				&lacev1.Pointer{Id: formatBlockID(0, target), Kind: lacev1.PointerKind_POINTER_KIND_REFERENCE},
+			)
 		}
 	}
 	return header
@@ -120,10 +134,21 @@ func (n *fakeNode) GetStatus(context.Context, *lacev1.GetStatusRequest) (*lacev1
 	n.refreshCount.Add(1)
 	own := n.members[0]
 	status := &lacev1.GetStatusResponse{
-		NetworkId: strings.Repeat("5a", 32), Member: own.GetId(), MemberName: own.GetName(), NodeIndex: 1, Ready: true,
-		Cluster:    &lacev1.ClusterStatus{Role: "follower", LeaderIndex: proto.Uint32(0), Term: 4, CommittedSequence: n.getHeadSequence()},
-		BlockCount: n.getHeadSequence() * memberCount, MemberCount: memberCount, EvidenceCount: 1,
-		Links: []*lacev1.LinkStatus{{Member: own.GetId(), NodeIndex: 0}, {Member: own.GetId(), NodeIndex: 2}},
+		NetworkId:  strings.Repeat("5a", 32),
+		Member:     own.GetId(),
+		MemberName: own.GetName(),
+		NodeIndex:  1,
+		Ready:      true,
+		Cluster: &lacev1.ClusterStatus{
+			Role:              "follower",
+			LeaderIndex:       proto.Uint32(0),
+			Term:              4,
+			CommittedSequence: n.getHeadSequence(),
+		},
+		BlockCount:    n.getHeadSequence() * memberCount,
+		MemberCount:   memberCount,
+		EvidenceCount: 1,
+		Links:         []*lacev1.LinkStatus{{Member: own.GetId(), NodeIndex: 0}, {Member: own.GetId(), NodeIndex: 2}},
 	}
 	for index, peer := range n.members[20:40] {
 		status.Links = append(status.Links, &lacev1.LinkStatus{
@@ -158,7 +183,10 @@ func (n *fakeNode) GetFrontier(context.Context, *lacev1.GetFrontierRequest) (*la
 	return response, nil
 }
 
-func (n *fakeNode) ListBlocks(_ context.Context, request *lacev1.ListBlocksRequest) (*lacev1.ListBlocksResponse, error) {
+func (n *fakeNode) ListBlocks(
+	_ context.Context,
+	request *lacev1.ListBlocksRequest,
+) (*lacev1.ListBlocksResponse, error) {
 	filter := request.GetFilter()
 	memberIndex := n.findMember(filter.GetCreators()[0])
 	response := &lacev1.ListBlocksResponse{}

@@ -32,6 +32,11 @@ func TestFailedWritesLeaveOnlyThePreviousFile(t *testing.T) {
 		t.Fatal(err)
 	}
 	if string(data) != "previous" || info.Mode() != PublicMode || len(entries) != 1 {
-		t.Errorf("the directory holds %v, and the file %q with mode %v; expected only the previous file", entries, data, info.Mode())
+		t.Errorf(
+			"the directory holds %v, and the file %q with mode %v; expected only the previous file",
+			entries,
+			data,
+			info.Mode(),
+		)
 	}
 }

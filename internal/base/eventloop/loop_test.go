@@ -14,7 +14,11 @@ func TestRunNowRestartsTheInterval(t *testing.T) {
 	loop := clock.NewLoop()
 	start := loop.Now()
 	var runTimes []int64
-	trigger := eventloop.NewTrigger(loop, 10*time.Millisecond, func() { runTimes = append(runTimes, loop.Now().Sub(start).Milliseconds()) })
+	trigger := eventloop.NewTrigger(
+		loop,
+		10*time.Millisecond,
+		func() { runTimes = append(runTimes, loop.Now().Sub(start).Milliseconds()) },
+	)
 	trigger.Fire()
 	loop.PostAfter(2*time.Millisecond, trigger.Fire)
 	loop.PostAfter(3*time.Millisecond, trigger.Fire)

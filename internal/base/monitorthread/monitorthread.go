@@ -31,5 +31,9 @@ func SlowPolling() error {
 	if len(threadIDs) < 2 {
 		return fmt.Errorf("the process has %d threads, expected at least 2", len(threadIDs))
 	}
-	return os.WriteFile("/proc/"+threadIDs[1]+"/timerslack_ns", strconv.AppendInt(nil, monitorTimerSlack.Nanoseconds(), 10), 0)
+	return os.WriteFile(
+		"/proc/"+threadIDs[1]+"/timerslack_ns",
+		strconv.AppendInt(nil, monitorTimerSlack.Nanoseconds(), 10),
+		0,
+	)
 }

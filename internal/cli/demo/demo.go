@@ -98,7 +98,10 @@ func (s *scenario) propose(ctx context.Context) (err error) {
 		}
 	}
 	start := time.Now()
-	if s.proposal, err = s.Proposer.Propose(ctx, &lacev1.AppendRequest{Kind: "settlement", Terms: []byte(terms), Payload: []byte(payload)}); err != nil {
+	if s.proposal, err = s.Proposer.Propose(
+		ctx,
+		&lacev1.AppendRequest{Kind: "settlement", Terms: []byte(terms), Payload: []byte(payload)},
+	); err != nil {
 		return err
 	}
 	s.report.ProposalID = s.proposal.GetId()
@@ -108,7 +111,12 @@ func (s *scenario) propose(ctx context.Context) (err error) {
 	s.report.VisibilityMilliseconds = time.Since(start).Milliseconds()
 	s.printAction(s.Proposer, "proposes %s", terms)
 	fmt.Fprintf(s.Output, "     in block %s\n", s.proposal.GetId())
-	s.printAction(s.Regulator, "has no link to %s, and has verified the block %d ms later", s.getName(s.Proposer), s.report.VisibilityMilliseconds)
+	s.printAction(
+		s.Regulator,
+		"has no link to %s, and has verified the block %d ms later",
+		s.getName(s.Proposer),
+		s.report.VisibilityMilliseconds,
+	)
 	if err := s.expectContentState(ctx, s.Regulator, lacev1.ContentState_CONTENT_STATE_HELD_ELSEWHERE); err != nil {
 		return err
 	}
@@ -118,12 +126,19 @@ func (s *scenario) propose(ctx context.Context) (err error) {
 
 func (s *scenario) approve(ctx context.Context) error {
 	for _, party := range s.Counterparties {
-		opened, err := party.CheckDisclosure(ctx, &lacev1.CheckDisclosureRequest{Disclosure: s.proposal.GetDisclosure(), Wait: wait})
+		opened, err := party.CheckDisclosure(
+			ctx,
+			&lacev1.CheckDisclosureRequest{Disclosure: s.proposal.GetDisclosure(), Wait: wait},
+		)
 		if err != nil {
 			return err
 		}
 		if string(opened.GetTerms()) != terms || opened.GetParts().GetPayload() {
-			return fmt.Errorf("disclosure opens parts %v with terms %q, expected the proposed terms and no payload", opened.GetParts(), opened.GetTerms())
+			return fmt.Errorf(
+				"disclosure opens parts %v with terms %q, expected the proposed terms and no payload",
+				opened.GetParts(),
+				opened.GetTerms(),
+			)
 		}
 		if _, err := party.Approve(ctx, s.proposal.GetDisclosure(), nil); err != nil {
 			return err
@@ -134,7 +149,12 @@ func (s *scenario) approve(ctx context.Context) error {
 }
 
 func (s *scenario) commit(ctx context.Context) error {
-	verdicts, err := s.Proposer.WaitForVerdicts(ctx, s.proposal, s.getName(s.Counterparties[0]), s.getName(s.Counterparties[1]))
+	verdicts, err := s.Proposer.WaitForVerdicts(
+		ctx,
+		s.proposal,
+		s.getName(s.Counterparties[0]),
+		s.getName(s.Counterparties[1]),
+	)
 	if err != nil {
 		return err
 	}
@@ -151,12 +171,19 @@ func (s *scenario) commit(ctx context.Context) error {
 	}
 	s.report.CommitID = receipt.GetId()
 	s.printAction(s.Proposer, "sees %d approvals and commits", len(verdicts))
-	witnesses, err := s.Proposer.GetWitnesses(ctx, &lacev1.GetWitnessesRequest{Id: s.proposal.GetId(), MinCount: 2, Wait: wait})
+	witnesses, err := s.Proposer.GetWitnesses(
+		ctx,
+		&lacev1.GetWitnessesRequest{Id: s.proposal.GetId(), MinCount: 2, Wait: wait},
+	)
 	if err != nil {
 		return err
 	}
 	s.report.WitnessCount = len(witnesses.GetWitnesses())
-	s.printAction(s.Proposer, "cannot deny the proposal: the signed chains of %d other members contain it", s.report.WitnessCount)
+	s.printAction(
+		s.Proposer,
+		"cannot deny the proposal: the signed chains of %d other members contain it",
+		s.report.WitnessCount,
+	)
 	return nil
 }
 
@@ -216,7 +243,11 @@ func (s *scenario) erase(ctx context.Context) error {
 	return nil
 }
 
-func (s *scenario) exportDecision(ctx context.Context, api *client.Client, proposal *lacev1.Proposal) ([]byte, *bundle.DecisionReport, error) {
+func (s *scenario) exportDecision(
+	ctx context.Context,
+	api *client.Client,
+	proposal *lacev1.Proposal,
+) ([]byte, *bundle.DecisionReport, error) {
 	exported, err := api.ExportBundle(ctx, &lacev1.ExportRequest{Proposal: proposal})
 	if err != nil {
 		return nil, nil, err
@@ -235,7 +266,13 @@ func (s *scenario) exportDecision(ctx context.Context, api *client.Client, propo
 func (s *scenario) expectContentState(ctx context.Context, api *client.Client, expected lacev1.ContentState) error {
 	content, err := api.GetContent(ctx, &lacev1.GetContentRequest{Id: s.proposal.GetId()})
 	if err == nil && (content.GetState() != expected || len(content.GetPayload()) > 0) {
-		err = fmt.Errorf("content at %s is %v with %d payload bytes, expected %v", s.getName(api), content.GetState(), len(content.GetPayload()), expected)
+		err = fmt.Errorf(
+			"content at %s is %v with %d payload bytes, expected %v",
+			s.getName(api),
+			content.GetState(),
+			len(content.GetPayload()),
+			expected,
+		)
 	}
 	return err
 }

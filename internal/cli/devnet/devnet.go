@@ -95,7 +95,10 @@ func Load(directory string) (*Manifest, error) {
 // Create lays out a new devnet with random keys in directory.
 func Create(directory string, options Options) (*Manifest, error) {
 	if _, err := os.Stat(filepath.Join(directory, GenesisName)); !errors.Is(err, fs.ErrNotExist) {
-		return nil, errors.Join(fmt.Errorf("cannot create a devnet in %s: it must not contain %s", directory, GenesisName), err)
+		return nil, errors.Join(
+			fmt.Errorf("cannot create a devnet in %s: it must not contain %s", directory, GenesisName),
+			err,
+		)
 	}
 	plan := Plan{Name: "devnet", Organizations: options.Organizations}
 	_, _ = rand.Read(plan.Seed[:])

@@ -19,11 +19,13 @@ func deriveNetwork(t *testing.T, seed byte) *Network {
 
 func TestEqualPlansGiveInterchangeableNetworks(t *testing.T) {
 	first, second := deriveNetwork(t, 1), deriveNetwork(t, 1)
-	if first.Roster.NetworkID() != second.Roster.NetworkID() || first.Roster.NetworkID() == deriveNetwork(t, 2).Roster.NetworkID() {
+	if first.Roster.NetworkID() != second.Roster.NetworkID() ||
+		first.Roster.NetworkID() == deriveNetwork(t, 2).Roster.NetworkID() {
 		t.Fatal("the network ID is not a function of the seed")
 	}
 	issuer, verifier := first.Organizations[0], second.Organizations[0]
-	if issuer.Token != verifier.Token || issuer.Token == first.Organizations[1].Token || issuer.Credential != verifier.Credential {
+	if issuer.Token != verifier.Token || issuer.Token == first.Organizations[1].Token ||
+		issuer.Credential != verifier.Credential {
 		t.Error("tokens and credentials are not a function of the seed and the organization")
 	}
 	certificate, err := apicert.Issue(issuer.APIAuthority, []string{"192.0.2.1", "node.example"}, time.Hour)

@@ -35,7 +35,11 @@ func StartProcess(executable string, node NodeManifest) (*Process, error) {
 		return nil, err
 	}
 	defer log.Close() //nolint:errcheck // Only the child writes to it.
-	p := &Process{node: node, command: exec.Command(executable, "node", "--config", node.Config), exited: make(chan struct{})}
+	p := &Process{
+		node:    node,
+		command: exec.Command(executable, "node", "--config", node.Config),
+		exited:  make(chan struct{}),
+	}
 	p.command.Stdout, p.command.Stderr = log, log
 	// Nodes share the machine, so each gets few threads unless the environment says otherwise.
 	p.command.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...)

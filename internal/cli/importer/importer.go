@@ -70,7 +70,13 @@ func Check(ctx context.Context, input io.Reader) ([]LineError, error) {
 //
 // A record without an idempotency key gets one from name and its position among the records. The
 // key does not depend on content, because a key's digest outlives erasure. onReceipt may be nil.
-func Import(ctx context.Context, api Appender, input io.Reader, name string, onReceipt func(Receipt) error) (*Summary, error) {
+func Import(
+	ctx context.Context,
+	api Appender,
+	input io.Reader,
+	name string,
+	onReceipt func(Receipt) error,
+) (*Summary, error) {
 	p := &pipeline{onReceipt: onReceipt}
 	recordCount := 0
 	var malformed []LineError
@@ -91,7 +97,10 @@ func Import(ctx context.Context, api Appender, input io.Reader, name string, onR
 			}
 			mayBeOvertaken = mayBeOvertaken || len(record.GetReferences()) > 0
 		}
-		p.inProgress = append(p.inProgress, sentBatch{next.lineNumbers, api.StartBatchAppend(&lacev1.BatchAppendRequest{Records: next.records})})
+		p.inProgress = append(
+			p.inProgress,
+			sentBatch{next.lineNumbers, api.StartBatchAppend(&lacev1.BatchAppendRequest{Records: next.records})},
+		)
 		remainingCount := maxBatchesInProgress - 1
 		if mayBeOvertaken {
 			remainingCount = 0

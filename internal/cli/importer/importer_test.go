@@ -22,7 +22,9 @@ type fakeChain struct {
 	callCount, failingCall int
 }
 
-func (c *fakeChain) StartBatchAppend(request *lacev1.BatchAppendRequest) func(context.Context) (*lacev1.BatchAppendResponse, error) {
+func (c *fakeChain) StartBatchAppend(
+	request *lacev1.BatchAppendRequest,
+) func(context.Context) (*lacev1.BatchAppendResponse, error) {
 	if c.indexes == nil {
 		c.indexes = map[string]int{}
 	}
@@ -57,7 +59,9 @@ func TestInterruptedImportResumesInOrder(t *testing.T) {
 		t.Fatal("the first import did not fail")
 	}
 	summary, err := Import(t.Context(), chain, strings.NewReader(file.String()), "name", nil)
-	if err != nil || summary.DuplicateCount != (maxBatchesInProgress+1)*batchLines || summary.AppendedCount != batchLines+7 || len(chain.records) != recordCount {
+	if err != nil || summary.DuplicateCount != (maxBatchesInProgress+1)*batchLines ||
+		summary.AppendedCount != batchLines+7 ||
+		len(chain.records) != recordCount {
 		t.Fatalf("Import = %+v, %v with %d records", summary, err, len(chain.records))
 	}
 	for i, record := range chain.records {
@@ -74,7 +78,12 @@ func TestInterruptedImportResumesInOrder(t *testing.T) {
 func TestSavedFormsGiveTheSameRecords(t *testing.T) {
 	const clean = `{"kind":"a","payload":"é\n","effective_at":"2027-01-31T00:00:00Z"}` + "\n" + `{"terms":{"b": 1.0},"payload_base64":"AP8="}` + "\n"
 	expected := []*lacev1.AppendRequest{
-		{Kind: "a", Payload: []byte("é\n"), EffectiveAt: timestamppb.New(time.Date(2027, 1, 31, 0, 0, 0, 0, time.UTC)), IdempotencyKey: "import/name/1"},
+		{
+			Kind:           "a",
+			Payload:        []byte("é\n"),
+			EffectiveAt:    timestamppb.New(time.Date(2027, 1, 31, 0, 0, 0, 0, time.UTC)),
+			IdempotencyKey: "import/name/1",
+		},
 		{Terms: []byte(`{"b": 1.0}`), Payload: []byte{0, 255}, IdempotencyKey: "import/name/2"},
 	}
 	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
@@ -91,7 +100,8 @@ func TestSavedFormsGiveTheSameRecords(t *testing.T) {
 	} {
 		chain := &fakeChain{}
 		summary, err := Import(t.Context(), chain, strings.NewReader(text), "name", nil)
-		if err != nil || !proto.Equal(&lacev1.BatchAppendRequest{Records: chain.records}, &lacev1.BatchAppendRequest{Records: expected}) {
+		if err != nil ||
+			!proto.Equal(&lacev1.BatchAppendRequest{Records: chain.records}, &lacev1.BatchAppendRequest{Records: expected}) {
 			t.Errorf("%s: records = %v with %+v, %v", name, chain.records, summary, err)
 		}
 	}
@@ -124,7 +134,11 @@ func TestCheckNamesLineAndCause(t *testing.T) {
 			t.Errorf("Check(%q) = %+v, %v, expected line 3 and %q", text, failures, err, expected)
 		}
 	}
-	if _, err := Check(t.Context(), strings.NewReader("\n"+strings.Repeat("a", maxLineBytes+1))); err == nil || !strings.Contains(err.Error(), "line 2 exceeds") {
+	if _, err := Check(
+		t.Context(),
+		strings.NewReader("\n"+strings.Repeat("a", maxLineBytes+1)),
+	); err == nil ||
+		!strings.Contains(err.Error(), "line 2 exceeds") {
 		t.Errorf("Check of a long line = %v", err)
 	}
 }

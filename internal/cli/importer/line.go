@@ -89,7 +89,11 @@ func (t *text) UnmarshalJSON(data []byte) error {
 	}
 	// The decoder substitutes U+FFFD for half of a surrogate pair.
 	const replacement = string(utf8.RuneError)
-	if count := strings.Count(string(*t), replacement); count > 0 && count > bytes.Count(data, []byte(replacement))+bytes.Count(bytes.ToLower(data), []byte(`\ufffd`)) {
+	if count := strings.Count(
+		string(*t),
+		replacement,
+	); count > 0 &&
+		count > bytes.Count(data, []byte(replacement))+bytes.Count(bytes.ToLower(data), []byte(`\ufffd`)) {
 		return errors.New("string has an unpaired surrogate escape")
 	}
 	return nil
@@ -167,5 +171,8 @@ func ParseTime(text string) (time.Time, error) {
 			return parsed, nil
 		}
 	}
-	return time.Time{}, fmt.Errorf("%.64q is neither a date such as 2027-01-31 nor a time with a zone such as 2027-01-31T09:00:00Z", text)
+	return time.Time{}, fmt.Errorf(
+		"%.64q is neither a date such as 2027-01-31 nor a time with a zone such as 2027-01-31T09:00:00Z",
+		text,
+	)
 }

@@ -107,7 +107,8 @@ func (s *Store) rotateSegment() error {
 // those that locate the hashes in the ring.
 func (s *Store) dropSealedSegments() {
 	for len(s.recent) > minRecentSegments && s.recent[0].isSealed {
-		if len(s.recent) <= maxRecentSegments && s.hashes.getCount() > minHashCount && s.recent[0].lastSerial > s.hashes.evictedCount {
+		if len(s.recent) <= maxRecentSegments && s.hashes.getCount() > minHashCount &&
+			s.recent[0].lastSerial > s.hashes.evictedCount {
 			return
 		}
 		s.recent[0] = nil

@@ -5,10 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
-
-	"github.com/salvora/blocklace/block"
 )
 
 const peakCreatorCount = 300

@@ -30,7 +30,12 @@ type CheckProgress struct {
 // journals and indexes. If records are corrupt it returns ErrCorrupt, and Damage
 // lists all of them. onProgress may be nil. Unlike the rest of the package, Check
 // uses several goroutines.
-func Check(ctx context.Context, s *Store, members *roster.Roster, onProgress func(CheckProgress)) (CheckProgress, error) {
+func Check(
+	ctx context.Context,
+	s *Store,
+	members *roster.Roster,
+	onProgress func(CheckProgress),
+) (CheckProgress, error) {
 	c := checker{view: s.Durable(), members: members, passed: map[branchKey]uint64{}}
 	c.progress.TotalBlockCount = s.countBlocks()
 	if err := s.scrubAll(ctx); err != nil {

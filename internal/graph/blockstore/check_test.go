@@ -5,9 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
-
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 )
 
 func TestCheckAcceptsAValidStoreAndFindsCorruption(t *testing.T) {
@@ -16,7 +15,8 @@ func TestCheckAcceptsAValidStoreAndFindsCorruption(t *testing.T) {
 	store := openStore(t, fileSystem, 0)
 	var reported CheckProgress
 	result, err := Check(t.Context(), store, network.Roster, func(progress CheckProgress) { reported = progress })
-	if err != nil || result != reported || result.BlockCount != uint64(len(m.blocks)) || result.TotalBlockCount != result.BlockCount {
+	if err != nil || result != reported || result.BlockCount != uint64(len(m.blocks)) ||
+		result.TotalBlockCount != result.BlockCount {
 		t.Fatalf("result is %+v, %v after progress %+v; expected %d blocks", result, err, reported, len(m.blocks))
 	}
 	flipBit(t, fileSystem, "00000001.log", 1000)
@@ -67,7 +67,11 @@ func TestBackupRefusesCorruptRecords(t *testing.T) {
 	fileSystem := takeModelSnapshot(t, newModel(23, 30)).restore(t)
 	store := openStore(t, fileSystem, 0)
 	flipBit(t, fileSystem, "00000002.log", 1000)
-	if err := store.Backup(t.Context(), func(string, []byte) error { return nil }); !errors.Is(err, ErrCorrupt) || len(store.Damage()) != 1 {
+	if err := store.Backup(
+		t.Context(),
+		func(string, []byte) error { return nil },
+	); !errors.Is(err, ErrCorrupt) ||
+		len(store.Damage()) != 1 {
 		t.Errorf("error is %v and damage %v, expected ErrCorrupt and one range", err, store.Damage())
 	}
 }

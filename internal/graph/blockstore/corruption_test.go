@@ -12,10 +12,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
-
-	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 

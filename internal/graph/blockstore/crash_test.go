@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/salvora/blocklace/internal/base/vfs"
-
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 )
 
@@ -18,7 +17,12 @@ func requireRecovery(t *testing.T, m *model, fileSystem vfs.FS, segmentBytes int
 	t.Helper()
 	store := openStore(t, fileSystem, segmentBytes)
 	if recoveredCount = m.countGroups(t, store.Durable()); recoveredCount < minCount || len(store.Damage()) > 0 {
-		t.Fatalf("recovered %d groups with damage %v, expected at least %d and none", recoveredCount, store.Damage(), minCount)
+		t.Fatalf(
+			"recovered %d groups with damage %v, expected at least %d and none",
+			recoveredCount,
+			store.Damage(),
+			minCount,
+		)
 	}
 	m.requireScan(t, must(store.Durable().Scan(nil)), nil, 0, recoveredCount)
 	requireNoError(t, m.appendGroups(store, recoveredCount, len(m.groups)))
@@ -61,7 +65,13 @@ func TestTornTailIsDiscardedAtEveryOffset(t *testing.T) {
 
 // runUntilCrash appends the rest of the model, and crashes before the given change
 // of the disk. It returns the number of groups that were exposed as durable.
-func runUntilCrash(t *testing.T, m *model, disk *simdisk.Disk, crash func(), changeIndex, minCount int) (exposedCount int, hasCrashed bool) {
+func runUntilCrash(
+	t *testing.T,
+	m *model,
+	disk *simdisk.Disk,
+	crash func(),
+	changeIndex, minCount int,
+) (exposedCount int, hasCrashed bool) {
 	t.Helper()
 	var store *Store
 	exposedCount = minCount
@@ -116,7 +126,13 @@ func TestFailedWriteOrSyncNeverCountsAsDurable(t *testing.T) {
 			requireNoError(t, flushAndSync(store))
 
 			setFault(disk, true)
-			if err := errors.Join(m.appendGroups(store, syncedCount, syncedCount+3), flushAndSync(store)); !errors.Is(err, expected) {
+			if err := errors.Join(
+				m.appendGroups(store, syncedCount, syncedCount+3),
+				flushAndSync(store),
+			); !errors.Is(
+				err,
+				expected,
+			) {
 				t.Fatalf("error is %v, expected %v", err, expected)
 			}
 			setFault(disk, false)
@@ -147,8 +163,16 @@ func TestWriterNeverSyncsAndFlushesWithOneWrite(t *testing.T) {
 		requireNoError(t, m.appendGroups(store, 0, len(m.groups)))
 		requireNoError(t, store.Flush())
 		files := takeSnapshot(fileSystem)
-		if writeCount, syncCount := fileSystem.writeCount.Load(), fileSystem.syncCount.Load(); writeCount != int64(len(files)) || syncCount != 0 {
-			t.Errorf("%d writes and %d syncs for %v, expected one write per file", writeCount, syncCount, slices.Collect(maps.Keys(files)))
+		if writeCount, syncCount := fileSystem.writeCount.Load(), fileSystem.syncCount.Load(); writeCount != int64(
+			len(files),
+		) ||
+			syncCount != 0 {
+			t.Errorf(
+				"%d writes and %d syncs for %v, expected one write per file",
+				writeCount,
+				syncCount,
+				slices.Collect(maps.Keys(files)),
+			)
 		}
 	}
 }

@@ -12,10 +12,9 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/salvora/blocklace/internal/base/vfs"
-
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
 // Every file starts with this header, whose layout is the same in all versions:

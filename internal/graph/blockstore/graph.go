@@ -105,7 +105,13 @@ func (g *graph) addFork(owner *chain, parent uint32, first uint64, firstSegment 
 		jump = next.jump
 	}
 	owner.branches = append(owner.branches, &branch{
-		chain: owner, number: uint32(len(owner.branches)), parent: above, jump: jump, depth: above.depth + 1, first: first, firstSegment: firstSegment,
+		chain:        owner,
+		number:       uint32(len(owner.branches)),
+		parent:       above,
+		jump:         jump,
+		depth:        above.depth + 1,
+		first:        first,
+		firstSegment: firstSegment,
 	})
 }
 

@@ -123,7 +123,11 @@ func (v View) computeHash(creator block.MemberID, sequence uint64) (block.Hash, 
 func (s *Store) hashBetweenSamples(sampled *sampledRange, sequence uint64) (hash block.Hash, isIntact bool) {
 	index := (sequence - sampled.first) / sampleInterval
 	start, end := &sampled.samples[index], &sampled.samples[index+1]
-	run := block.Range{Creator: sampled.creator, First: sampled.first + index*sampleInterval, PreviousHash: start.previousHash}
+	run := block.Range{
+		Creator:      sampled.creator,
+		First:        sampled.first + index*sampleInterval,
+		PreviousHash: start.previousHash,
+	}
 	run.Count, run.Bodies = int(min(sampleInterval, sampled.last+1-run.First)), make([]byte, end.offset-start.offset)
 	if s.readLog(run.Bodies, position{sampled.segment, start.offset}, randomAccess) != nil {
 		return hash, false

@@ -44,7 +44,11 @@ func appendUint32s(dst []byte, values ...uint32) []byte {
 }
 
 func decodeExtent(data []byte) extent {
-	return extent{binary.LittleEndian.Uint32(data), binary.LittleEndian.Uint32(data[4:]), binary.LittleEndian.Uint32(data[8:])}
+	return extent{
+		binary.LittleEndian.Uint32(data),
+		binary.LittleEndian.Uint32(data[4:]),
+		binary.LittleEndian.Uint32(data[8:]),
+	}
 }
 
 // encodeIndex returns the index file of an ended segment.
@@ -63,7 +67,14 @@ func (s *Store) encodeIndex(ended *segment) []byte {
 	}
 	dst = s.files.appendHeader(dst, indexFile)
 	start = len(dst)
-	dst = appendUint32s(dst, uint32(len(heads)), uint32(entryCount), uint32(len(ended.forks)), uint32(len(checkpoint)), ended.size)
+	dst = appendUint32s(
+		dst,
+		uint32(len(heads)),
+		uint32(entryCount),
+		uint32(len(ended.forks)),
+		uint32(len(checkpoint)),
+		ended.size,
+	)
 	endSection()
 	entryEnd := 0
 	for _, h := range heads {
@@ -145,10 +156,19 @@ func (d *directory) getEntryTable() table[entry] {
 }
 
 func (d *directory) getForkTable() table[forkEntry] {
-	return table[forkEntry]{d.segment, d.getEntryTable().offset + d.entryCount*entryBytes, forkEntryBytes, func(data []byte) forkEntry {
-		id := block.ID{Creator: block.MemberID(data), Sequence: binary.LittleEndian.Uint64(data[8:]), Hash: block.Hash(data[16:])}
-		return forkEntry{id, binary.LittleEndian.Uint32(data[48:]), decodeExtent(data[52:])}
-	}}
+	return table[forkEntry]{
+		d.segment,
+		d.getEntryTable().offset + d.entryCount*entryBytes,
+		forkEntryBytes,
+		func(data []byte) forkEntry {
+			id := block.ID{
+				Creator:  block.MemberID(data),
+				Sequence: binary.LittleEndian.Uint64(data[8:]),
+				Hash:     block.Hash(data[16:]),
+			}
+			return forkEntry{id, binary.LittleEndian.Uint32(data[48:]), decodeExtent(data[52:])}
+		},
+	}
 }
 
 func stripSection(data []byte, segmentNumber uint32, offset int) ([]byte, error) {

@@ -117,7 +117,11 @@ func (v View) locateMain(creator block.MemberID, sequence uint64) (location, err
 	firstRecent := s.recent[0].number
 	s.mu.RUnlock()
 
-	number, err := s.searchSegments(1, firstRecent, func(d *directory) bool { return d.findRow(creator).headSequence >= sequence })
+	number, err := s.searchSegments(
+		1,
+		firstRecent,
+		func(d *directory) bool { return d.findRow(creator).headSequence >= sequence },
+	)
 	if err != nil {
 		return location{}, err
 	}
@@ -165,7 +169,12 @@ func (v View) locateFork(id block.ID) (uint32, location, error) {
 	for _, number := range slices.Backward(sealed) {
 		var found forkEntry
 		err := s.useIndex(number, func(d *directory) (err error) {
-			found, _, err = d.getForkTable().search(s.files, 0, d.forkEntryCount, func(e forkEntry) bool { return e.id.Compare(id) >= 0 })
+			found, _, err = d.getForkTable().search(
+				s.files,
+				0,
+				d.forkEntryCount,
+				func(e forkEntry) bool { return e.id.Compare(id) >= 0 },
+			)
 			return err
 		})
 		if err != nil || found.id == id {

@@ -9,9 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/salvora/blocklace/internal/base/vfs"
-
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
@@ -168,7 +167,8 @@ func (m *model) requireView(t testing.TB, view View, groupCount int) {
 			}
 			continue
 		}
-		if err != nil || !reflect.DeepEqual(stored.Range, expected.hashed.Range) || !stored.StoredAt.Equal(getGroupTime(expected.groupIndex)) {
+		if err != nil || !reflect.DeepEqual(stored.Range, expected.hashed.Range) ||
+			!stored.StoredAt.Equal(getGroupTime(expected.groupIndex)) {
 			t.Fatalf("ReadRange(%s) is %v, %v; expected %v", id, stored, err, expected.hashed.Range)
 		}
 		if credential, err := view.CredentialAt(id); err != nil || credential != expected.chain.CredentialAt(id.Sequence) {
@@ -196,7 +196,13 @@ func (m *model) requireScan(t testing.TB, scanner *Scanner, held block.Frontier,
 				}
 			}
 			if heldThrough < hashed.Last() {
-				expected.Ranges, expected.HeldThrough = append(expected.Ranges, hashed.Range), append(expected.HeldThrough, heldThrough)
+				expected.Ranges, expected.HeldThrough = append(
+					expected.Ranges,
+					hashed.Range,
+				), append(
+					expected.HeldThrough,
+					heldThrough,
+				)
 			}
 		}
 		if len(expected.Ranges) == 0 {

@@ -1,9 +1,8 @@
 package blockstore
 
 import (
-	"github.com/salvora/blocklace/internal/base/vfs"
-
 	"github.com/salvora/blocklace/internal/base/pagecache"
+	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
 // cachedBulkSegments is how many sealed segments of a backlog stay in the page cache,

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"unsafe"
 
-	"github.com/salvora/blocklace/internal/base/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
 // isCached reports whether the first page of a file is in the page cache.
@@ -19,7 +19,12 @@ func isCached(t *testing.T, path string) bool {
 	defer file.Close()
 	mapped := must(unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ, unix.MAP_SHARED))
 	var residency byte
-	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapped[0])), 1, uintptr(unsafe.Pointer(&residency))); errno != 0 {
+	if _, _, errno := unix.Syscall(
+		unix.SYS_MINCORE,
+		uintptr(unsafe.Pointer(&mapped[0])),
+		1,
+		uintptr(unsafe.Pointer(&residency)),
+	); errno != 0 {
 		t.Fatal(errno)
 	}
 	requireNoError(t, unix.Munmap(mapped))

@@ -68,7 +68,10 @@ func (s *Store) listFiles() ([]fileID, error) {
 			ids = append(ids, id)
 		}
 	}
-	slices.SortFunc(ids, func(a, b fileID) int { return cmp.Or(cmp.Compare(b.segment, a.segment), cmp.Compare(b.kind, a.kind)) })
+	slices.SortFunc(
+		ids,
+		func(a, b fileID) int { return cmp.Or(cmp.Compare(b.segment, a.segment), cmp.Compare(b.kind, a.kind)) },
+	)
 	return ids, nil
 }
 
@@ -122,7 +125,8 @@ func (s *Store) recoverSegment(number uint32, existing []fileID) error {
 func (s *Store) discardTail(last *replayedSegment, existing []fileID) error {
 	wasSynced, removedCount := last.wasDiscardSynced, 0
 	for _, id := range existing {
-		isKept := id.segment < last.number || (id.segment == last.number && id.kind != indexFile && last.size > fileHeaderBytes)
+		isKept := id.segment < last.number ||
+			(id.segment == last.number && id.kind != indexFile && last.size > fileHeaderBytes)
 		if isKept {
 			break
 		}
@@ -132,7 +136,16 @@ func (s *Store) discardTail(last *replayedSegment, existing []fileID) error {
 		wasSynced = wasSynced || id.kind == indexFile || (id.kind == journalFile && id.segment > last.number)
 		removedCount++
 	}
-	attributes := []any{"segment", last.number, "offset", last.size, "discarded_bytes", last.discardedBytes, "removed_files", removedCount}
+	attributes := []any{
+		"segment",
+		last.number,
+		"offset",
+		last.size,
+		"discarded_bytes",
+		last.discardedBytes,
+		"removed_files",
+		removedCount,
+	}
 	if wasSynced {
 		s.logger.Error("a record and its descriptor are both corrupt; later blocks must be fetched again", attributes...)
 	} else if last.discardedBytes > 0 || removedCount > 0 {

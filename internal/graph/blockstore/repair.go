@@ -63,7 +63,13 @@ func (s *Store) addDamage(segmentNumber uint32, descriptors ...descriptor) {
 			s.damage = map[position]damagedRecord{}
 		}
 		_, isKnown := s.damage[at]
-		s.damage[at] = damagedRecord{Damage{d.creator, d.getFirst(), d.last, d.lastHash}, at, d.length, d.recordHeader, d.signature}
+		s.damage[at] = damagedRecord{
+			Damage{d.creator, d.getFirst(), d.last, d.lastHash},
+			at,
+			d.length,
+			d.recordHeader,
+			d.signature,
+		}
 		s.mu.Unlock()
 		if !isKnown {
 			s.logger.Error("a stored range is corrupt and needs repair", "creator", d.creator,

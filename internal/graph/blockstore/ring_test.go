@@ -5,9 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
-
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 )
 
 func TestHashStoredRangeEqualsHashRange(t *testing.T) {
@@ -16,7 +15,12 @@ func TestHashStoredRangeEqualsHashRange(t *testing.T) {
 	requireNoError(t, m.appendGroups(store, 0, len(m.groups)))
 	countRingHits := func() (hitCount int) {
 		for _, hashed := range slices.Concat(m.groups...) {
-			if actual := must(store.Committed().HashStoredRange(hashed.Range)); !reflect.DeepEqual(actual, must(block.HashRange(hashed.Range))) {
+			if actual := must(
+				store.Committed().HashStoredRange(hashed.Range),
+			); !reflect.DeepEqual(
+				actual,
+				must(block.HashRange(hashed.Range)),
+			) {
 				t.Fatalf("HashStoredRange differs from HashRange for %s", hashed.LastID())
 			}
 			if store.copyRecentHashes(&hashed.Range) != nil {

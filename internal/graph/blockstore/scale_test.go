@@ -7,18 +7,26 @@ import (
 	"testing"
 	"time"
 
-	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
-
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 )
 
 // extendUnsigned returns a range of blocks after parent. The store verifies no
 // signature, and tests of scale would spend most of their time signing.
 func extendUnsigned(parent block.ID, blockCount, variant int, tips ...block.Pointer) *block.HashedRange {
-	signed := block.Range{Creator: parent.Creator, First: parent.Sequence + 1, Count: blockCount, PreviousHash: parent.Hash}
+	signed := block.Range{
+		Creator:      parent.Creator,
+		First:        parent.Sequence + 1,
+		Count:        blockCount,
+		PreviousHash: parent.Hash,
+	}
 	header := block.Header{Commitment: block.Hash{byte(variant), byte(variant >> 8), byte(variant >> 16)}, Pointers: tips}
 	if parent.Sequence == 0 {
-		header.Credential = &block.Credential{Member: parent.Creator, Key: network.Members[0].Credential.Key, FirstSequence: 1}
+		header.Credential = &block.Credential{
+			Member:        parent.Creator,
+			Key:           network.Members[0].Credential.Key,
+			FirstSequence: 1,
+		}
 	}
 	for range blockCount {
 		signed.Bodies, header.Credential, header.Pointers = header.AppendBody(signed.Bodies), nil, nil
@@ -63,7 +71,13 @@ func TestOpenAndCatchUpCostsDoNotGrowWithHistory(t *testing.T) {
 		fileSystem := &observedFS{FS: simdisk.New(0).FS()}
 		store := openStore(t, fileSystem, segmentBytes)
 		appendRounds(t, store, 0, historyRounds)
-		requireNoError(t, store.AppendAndSeal([]*block.HashedRange{extendUnsigned(store.Committed().Head(block.MemberID{}), 1, 0)}, time.Unix(1, 0)))
+		requireNoError(
+			t,
+			store.AppendAndSeal(
+				[]*block.HashedRange{extendUnsigned(store.Committed().Head(block.MemberID{}), 1, 0)},
+				time.Unix(1, 0),
+			),
+		)
 		held := store.Committed().Frontier()
 		appendRounds(t, store, 0, backlogRounds)
 		requireNoError(t, store.Close())
@@ -79,7 +93,8 @@ func TestOpenAndCatchUpCostsDoNotGrowWithHistory(t *testing.T) {
 		return result
 	}
 	small, large := measure(100), measure(10_000)
-	if large.openBytes > small.openBytes*11/10 || large.scanBytes > small.scanBytes*11/10 || large.heapBytes > small.heapBytes+128<<10 {
+	if large.openBytes > small.openBytes*11/10 || large.scanBytes > small.scanBytes*11/10 ||
+		large.heapBytes > small.heapBytes+128<<10 {
 		t.Errorf("costs are %+v at 100 times the history of %+v", large, small)
 	}
 }
@@ -97,7 +112,12 @@ func TestScanSkipsHeldHistoryAfterAnOldMissingRange(t *testing.T) {
 	fileSystem.readCount.Store(0)
 	rangeCount := countRanges(t, must(store.Committed().Scan(held)))
 	if readCount := fileSystem.readCount.Load(); rangeCount != 3 || readCount > 50 {
-		t.Errorf("%d ranges took %d reads in %d segments, expected 3 in at most 50", rangeCount, readCount, store.active.number)
+		t.Errorf(
+			"%d ranges took %d reads in %d segments, expected 3 in at most 50",
+			rangeCount,
+			readCount,
+			store.active.number,
+		)
 	}
 }
 
@@ -173,6 +193,10 @@ func TestPeakTrafficTakesAtMost64BytesPerBlock(t *testing.T) {
 	}
 	bytesPerBlock := float64(totalBytes) / (creatorCount * roundCount * blocksPerRange)
 	if t.Logf("%.1f bytes per block", bytesPerBlock); bytesPerBlock > 64 || files["00000001.index"] == nil {
-		t.Errorf("files %v take %.1f bytes per block, expected a sealed segment and at most 64", files.listNames(), bytesPerBlock)
+		t.Errorf(
+			"files %v take %.1f bytes per block, expected a sealed segment and at most 64",
+			files.listNames(),
+			bytesPerBlock,
+		)
 	}
 }

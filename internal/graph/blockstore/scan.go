@@ -267,7 +267,11 @@ func (s *Scanner) readAhead() error {
 		}
 		runBytes := int(runEnd - runOffset)
 		s.buffer = slices.Grow(s.buffer, runBytes)[:runStart+runBytes]
-		if err := s.view.store.readLog(s.buffer[runStart:], position{s.selectedSegment, runOffset}, sequentialAccess); err != nil {
+		if err := s.view.store.readLog(
+			s.buffer[runStart:],
+			position{s.selectedSegment, runOffset},
+			sequentialAccess,
+		); err != nil {
 			return err
 		}
 	}

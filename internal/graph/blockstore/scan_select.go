@@ -144,7 +144,12 @@ func (s *Scanner) skipToSegment(low uint32) error {
 	high := max(store.recent[0].number, low)
 	for _, owner := range store.graph.sorted {
 		spans := owner.forkSpans
-		if i := sort.Search(len(spans), func(i int) bool { return spans[i].segment >= max(low, s.firstForkSegment) }); i < len(spans) {
+		if i := sort.Search(
+			len(spans),
+			func(i int) bool { return spans[i].segment >= max(low, s.firstForkSegment) },
+		); i < len(
+			spans,
+		) {
 			high = min(high, spans[i].segment)
 		}
 	}
@@ -159,7 +164,10 @@ func (s *Scanner) skipToSegment(low uint32) error {
 	}
 	number, err := store.searchSegments(low, high, func(d *directory) bool {
 		for i := range d.getRowCount() {
-			if r := d.getRow(i); r.headSequence > s.heldMain[r.creator] && r.headSequence > passed.findRow(r.creator).headSequence {
+			if r := d.getRow(
+				i,
+			); r.headSequence > s.heldMain[r.creator] &&
+				r.headSequence > passed.findRow(r.creator).headSequence {
 				return true
 			}
 		}

@@ -38,7 +38,13 @@ type selection struct {
 // no group is left, and may then be called again. It must not follow a Peek
 // without Advance.
 func (s *Scanner) Split(accept func(GroupSummary) bool) (*Scanner, error) {
-	part := &Scanner{view: s.view, heldMain: s.heldMain, heldForks: s.heldForks, readAheadBytes: maxReadAheadBytes, isSplit: true}
+	part := &Scanner{
+		view:           s.view,
+		heldMain:       s.heldMain,
+		heldForks:      s.heldForks,
+		readAheadBytes: maxReadAheadBytes,
+		isSplit:        true,
+	}
 	for s.starts = nil; ; {
 		if err := s.fillQueue(); err != nil && len(part.selections) == 0 {
 			return nil, err

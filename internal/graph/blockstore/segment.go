@@ -4,9 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/salvora/blocklace/internal/base/vfs"
-
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
 // forkBlockCost is the size with which a fork block's index entry counts toward

@@ -23,9 +23,8 @@ import (
 	"log/slog"
 	"sync"
 
-	"github.com/salvora/blocklace/internal/base/vfs"
-
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
 const (

@@ -11,9 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
-
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 )
 
 func TestViewsMatchTheModelAcrossFlushSyncAndReopen(t *testing.T) {
@@ -92,7 +91,11 @@ func TestEmptyStoreHoldsOnlyTheStartOfEachChain(t *testing.T) {
 }
 
 func TestRefusedGroupChangesNothing(t *testing.T) {
-	store, chain, other := openStore(t, simdisk.New(0).FS(), 0), network.Members[0].NewChain(), network.Members[1].NewChain()
+	store, chain, other := openStore(
+		t,
+		simdisk.New(0).FS(),
+		0,
+	), network.Members[0].NewChain(), network.Members[1].NewChain()
 	held, valid := chain.Extend(5), other.Extend(1)
 	appendRanges(t, store, held)
 	orphan := chain.Fork(3)
@@ -114,7 +117,11 @@ func TestRefusedGroupChangesNothing(t *testing.T) {
 }
 
 func TestChangedHeadsFollowTheDurableView(t *testing.T) {
-	store, first, second := openStore(t, simdisk.New(0).FS(), 0), network.Members[0].NewChain(), network.Members[1].NewChain()
+	store, first, second := openStore(
+		t,
+		simdisk.New(0).FS(),
+		0,
+	), network.Members[0].NewChain(), network.Members[1].NewChain()
 	appendRanges(t, store, first.Extend(1), second.Extend(1))
 	requireNoError(t, flushAndSync(store))
 	_, version := store.Durable().AppendChangedHeads(nil, 0)
@@ -222,7 +229,11 @@ func TestReadersSyncAndScrubRunBesideTheWriter(t *testing.T) {
 		t.Errorf("%d files are open, expected at most %d", count, maxOpenFiles+2)
 	}
 	requireNoError(t, store.Close())
-	if _, err := store.Durable().ReadRangeAt(network.Members[0].ID, 1); !errors.Is(err, ErrClosed) || fileSystem.openFileCount.Load() != 0 {
+	if _, err := store.Durable().ReadRangeAt(
+		network.Members[0].ID,
+		1,
+	); !errors.Is(err, ErrClosed) ||
+		fileSystem.openFileCount.Load() != 0 {
 		t.Errorf("after Close, a read gave %v and %d files are open", err, fileSystem.openFileCount.Load())
 	}
 }

@@ -178,5 +178,7 @@ func (v View) IsChainAncestor(ancestor, descendant block.ID) (bool, error) {
 	}
 	v.store.mu.RLock()
 	defer v.store.mu.RUnlock()
-	return v.store.graph.chains[descendant.Creator].branches[descendantBranch].findAncestor(ancestor.Sequence).number == ancestorBranch, nil
+	return v.store.graph.chains[descendant.Creator].branches[descendantBranch].findAncestor(
+		ancestor.Sequence,
+	).number == ancestorBranch, nil
 }

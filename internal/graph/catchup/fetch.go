@@ -124,7 +124,8 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 		f.startVerification(source, current.packs[current.startedCount])
 	}
 	// One commit per turn of the loop lets steps, and so credit and relayed packs, pass between them.
-	if !current.isCommitPosted && len(current.packs) > 0 && current.packs[0].isDone && f.options.Store.UnsyncedBytes() < MaxUnsyncedBytes {
+	if !current.isCommitPosted && len(current.packs) > 0 && current.packs[0].isDone &&
+		f.options.Store.UnsyncedBytes() < MaxUnsyncedBytes {
 		current.isCommitPosted = true
 		f.options.Loop.Post(func() {
 			if current.isCommitPosted = false; source.fetch == current {
@@ -201,7 +202,8 @@ func (f *Fetcher) commitPack(source *Source, received *receivedPack, now time.Ti
 func (f *Fetcher) mustYield(current *fetch, now time.Time) bool {
 	return current.isOutsideBacklog && now.Sub(current.startedAt) < yieldPeriod &&
 		slices.ContainsFunc(f.sources, func(sibling *Source) bool {
-			return sibling.neighbor.IsSibling() && sibling.State.IsFetchingBacklog && sibling.link.Peer().NodeIndex < f.options.Self.NodeIndex
+			return sibling.neighbor.IsSibling() && sibling.State.IsFetchingBacklog &&
+				sibling.link.Peer().NodeIndex < f.options.Self.NodeIndex
 		})
 }
 

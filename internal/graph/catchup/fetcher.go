@@ -105,7 +105,10 @@ func (f *Fetcher) RemoveSource(source *Source) {
 
 // IsFetchingBacklog reports whether a backlog is being fetched from another organization.
 func (f *Fetcher) IsFetchingBacklog() bool {
-	return slices.ContainsFunc(f.sources, func(source *Source) bool { return source.fetch != nil && source.fetch.isOutsideBacklog })
+	return slices.ContainsFunc(
+		f.sources,
+		func(source *Source) bool { return source.fetch != nil && source.fetch.isOutsideBacklog },
+	)
 }
 
 // FindActiveSource returns the peer of a running fetch.
@@ -129,7 +132,8 @@ func (f *Fetcher) Advance(now time.Time) (isBusy bool) {
 			continue
 		}
 		digest := source.State.BarredDigest
-		hasOtherBranches := source.neighbor.IsSibling() && digest != source.fetchedDigest && digest != f.options.Host.BarredDigest()
+		hasOtherBranches := source.neighbor.IsSibling() && digest != source.fetchedDigest &&
+			digest != f.options.Host.BarredDigest()
 		if !hasOtherBranches && (!source.neighbor.IsStalled(now) || source.neighbor.Lead() == 0) {
 			source.checkedAt = time.Time{}
 			continue
@@ -178,9 +182,10 @@ func (f *Fetcher) mayHedge(now time.Time) bool {
 // isRelayedBySibling reports that the source is a sibling whose backlog is arriving
 // through the other sibling. Its lead stays constant for as long as it fetches.
 func (f *Fetcher) isRelayedBySibling(source *Source, now time.Time) bool {
-	return source.neighbor.IsSibling() && source.State.IsFetchingBacklog && slices.ContainsFunc(f.sources, func(other *Source) bool {
-		return other.neighbor.IsSibling() && other.fetch != nil && other.fetch.isUseful && now.Sub(other.fetch.progressAt) < smallLeadCheckPeriod
-	})
+	return source.neighbor.IsSibling() && source.State.IsFetchingBacklog &&
+		slices.ContainsFunc(f.sources, func(other *Source) bool {
+			return other.neighbor.IsSibling() && other.fetch != nil && other.fetch.isUseful && now.Sub(other.fetch.progressAt) < smallLeadCheckPeriod
+		})
 }
 
 // hasBacklog reports whether some neighbor is ahead by a backlog.

@@ -55,7 +55,8 @@ func (c *relayCache) find(group blockstore.GroupSummary) []byte {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for i := range c.packs {
-		if cached := &c.packs[i]; cached.position == group.Position && cached.rangeCount == group.RangeCount && len(cached.data) <= group.RangeBytes {
+		if cached := &c.packs[i]; cached.position == group.Position && cached.rangeCount == group.RangeCount &&
+			len(cached.data) <= group.RangeBytes {
 			return cached.data
 		}
 	}

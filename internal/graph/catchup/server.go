@@ -49,7 +49,13 @@ type Server struct {
 }
 
 // NewServer returns a server of the committed view that runs at most jobLimit jobs at once.
-func NewServer(loop eventloop.Loop, view blockstore.View, settings roster.Settings, jobLimit int, logger *slog.Logger) *Server {
+func NewServer(
+	loop eventloop.Loop,
+	view blockstore.View,
+	settings roster.Settings,
+	jobLimit int,
+	logger *slog.Logger,
+) *Server {
 	return &Server{loop: loop, view: view, settings: settings, jobLimit: jobLimit, logger: logger}
 }
 
@@ -64,7 +70,10 @@ func (s *Server) RetainPack(position blockstore.GroupPosition, rangeCount int, d
 func (s *Server) HandleRequest(link network.Link, request *wire.FetchRequest) {
 	s.RemoveLink(link)
 	credit := int64(min(request.Credit, maxWindowBytes))
-	s.responses = append(s.responses, &response{link: link, request: request, credit: credit, targetBytes: int(max(credit, minPackTargetBytes))})
+	s.responses = append(
+		s.responses,
+		&response{link: link, request: request, credit: credit, targetBytes: int(max(credit, minPackTargetBytes))},
+	)
 }
 
 // HandleCredit adds to a fetch's credit.
@@ -120,7 +129,8 @@ func (s *Server) advanceResponse(current *response) (isWaiting bool) {
 		return false
 	}
 	// A requester that was ahead by a backlog would receive blocks that it holds.
-	if errors.Is(current.selectionError, io.EOF) && current.requesterLead < backlogBlockCount && current.selectedAt.Sub(s.lastPackAt) < followPeriod {
+	if errors.Is(current.selectionError, io.EOF) && current.requesterLead < backlogBlockCount &&
+		current.selectedAt.Sub(s.lastPackAt) < followPeriod {
 		if s.loop.Now().Sub(current.selectedAt) < followInterval {
 			return true
 		}
@@ -184,7 +194,11 @@ func (s *Server) startSelection(current *response, count int) {
 func (s *Server) startBuild(current *response, built *part) {
 	scanner := built.scanner
 	built.scanner = nil
-	s.startJob(current, func() { built.frames, built.err = s.buildFrames(scanner, current.request.FetchID) }, func() { built.isBuilt = true })
+	s.startJob(
+		current,
+		func() { built.frames, built.err = s.buildFrames(scanner, current.request.FetchID) },
+		func() { built.isBuilt = true },
+	)
 }
 
 // startJob offloads a job. When it ends, its response moves behind the others.

@@ -10,14 +10,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
-
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/pack"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/simulator/scheduler"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testgraph"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/roster"
@@ -54,7 +53,11 @@ type testServer struct {
 }
 
 func openStore(t *testing.T, networkID block.Hash) *blockstore.Store {
-	store := must(blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: networkID, SegmentBytes: 100_000}))
+	store := must(
+		blockstore.Open(
+			blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: networkID, SegmentBytes: 100_000},
+		),
+	)
 	t.Cleanup(func() { store.Close() })
 	return store
 }
@@ -112,15 +115,24 @@ func TestConcurrentlyBuiltPacksArriveInOrderAndWithinTheCredit(t *testing.T) {
 			}
 			usedCredit += computePackCredit(len(data))
 			verified := must(pack.Verify(data, graph.Network.Roster, graph.Network.Roster.Verifier(), receiver.Committed()))
-			if err := errors.Join(receiver.Append(must(verified.Close(receiver.Committed())), scheduler.Epoch), receiver.Flush()); err != nil {
+			if err := errors.Join(
+				receiver.Append(must(verified.Close(receiver.Committed())), scheduler.Epoch),
+				receiver.Flush(),
+			); err != nil {
 				t.Fatal(err)
 			}
 		}
 		packCount += len(link.packs)
 		s.HandleCredit(link, &wire.FetchCredit{FetchID: 1, Credit: uint64(usedCredit)})
 	}
-	if !link.hasEnded || packCount < 3*maxPartCount || !slices.Equal(receiver.Committed().Frontier(), s.store.Committed().Frontier()) {
-		t.Errorf("hasEnded is %t after %d packs; expected an end, at least %d packs and equal frontiers", link.hasEnded, packCount, 3*maxPartCount)
+	if !link.hasEnded || packCount < 3*maxPartCount ||
+		!slices.Equal(receiver.Committed().Frontier(), s.store.Committed().Frontier()) {
+		t.Errorf(
+			"hasEnded is %t after %d packs; expected an end, at least %d packs and equal frontiers",
+			link.hasEnded,
+			packCount,
+			3*maxPartCount,
+		)
 	}
 }
 
@@ -140,13 +152,22 @@ func TestBacklogPacksAreRelayedAsReceivedWhileTheyArrive(t *testing.T) {
 	}
 	s.RunFor(2 * followPeriod)
 	if !behind.hasEnded || !slices.EqualFunc(behind.packs, expected, bytes.Equal) {
-		t.Errorf("hasEnded is %t after %d packs, expected an end after the %d received groups", behind.hasEnded, len(behind.packs), len(expected))
+		t.Errorf(
+			"hasEnded is %t after %d packs, expected an end after the %d received groups",
+			behind.hasEnded,
+			len(behind.packs),
+			len(expected),
+		)
 	}
 	if len(partlyHolding.packs) == 0 || !bytes.HasPrefix(partlyHolding.packs[0], first[1].AppendEncoding(nil)) {
 		t.Error("a requester that holds the first range of a group did not get a pack that starts with the second")
 	}
 	if !ahead.hasEnded || len(ahead.packs) > 0 {
-		t.Errorf("a requester that was ahead got %d packs and hasEnded is %t, expected only an end", len(ahead.packs), ahead.hasEnded)
+		t.Errorf(
+			"a requester that was ahead got %d packs and hasEnded is %t, expected only an end",
+			len(ahead.packs),
+			ahead.hasEnded,
+		)
 	}
 }
 

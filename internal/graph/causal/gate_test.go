@@ -4,12 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"pgregory.net/rapid"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
@@ -23,7 +23,9 @@ type fixture struct {
 }
 
 func newFixture(t rapid.TB, maxGroupBytes int) *fixture {
-	store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: testNetwork.ID}))
+	store := testnetwork.Must(
+		blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: testNetwork.ID}),
+	)
 	f := &fixture{Gate: NewGate(store.Committed(), maxGroupBytes), t: t, store: store}
 	for _, member := range testNetwork.Members {
 		f.chains = append(f.chains, member.NewChain())
@@ -91,7 +93,10 @@ func TestPredictedHeadsAreThoseThatCommit(t *testing.T) {
 				f.offer(signed)
 			}
 			for _, signed := range arriving {
-				if head := f.store.Committed().Head(signed.Creator); predicted != nil && head.Sequence != predicted[signed.Creator] {
+				if head := f.store.Committed().Head(
+					signed.Creator,
+				); predicted != nil &&
+					head.Sequence != predicted[signed.Creator] {
 					t.Fatalf("head is %s, but sequence %d was predicted", head, predicted[signed.Creator])
 				}
 			}
@@ -106,7 +111,9 @@ func TestAnyBoundariesInAnyInterleavingCommitEveryBlockAfterItsPredecessors(t *t
 		for range 60 {
 			chain := drawChain.Draw(t, "sender")
 			if tail, head := f.Tail(chain.Head().Creator).Sequence, chain.Head().Sequence; tail < head {
-				f.offer(chain.SignRange(rapid.Uint64Range(1, tail+1).Draw(t, "first"), rapid.Uint64Range(tail+1, head).Draw(t, "last")))
+				f.offer(
+					chain.SignRange(rapid.Uint64Range(1, tail+1).Draw(t, "first"), rapid.Uint64Range(tail+1, head).Draw(t, "last")),
+				)
 			}
 		}
 		for _, chain := range f.chains {

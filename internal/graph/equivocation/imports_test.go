@@ -5,10 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
-
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
@@ -17,7 +16,9 @@ import (
 func TestOnlyTheMemberThatPointsToConflictingBlocksIsAnImporter(t *testing.T) {
 	const forkCount = 100
 	network := testnetwork.New(1, 3)
-	store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: network.ID}))
+	store := testnetwork.Must(
+		blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: network.ID}),
+	)
 	defer store.Close()
 	var tracker ImportTracker
 	counts := map[block.MemberID]int{}
@@ -33,7 +34,12 @@ func TestOnlyTheMemberThatPointsToConflictingBlocksIsAnImporter(t *testing.T) {
 	commit(offender.Extend(1))
 	for range forkCount {
 		fork := offender.Fork(offender.Head().Sequence)
-		commit(fork.Extend(1), offender.Extend(1), honest.Extend(1, offender.Head(), offender.IDAt(1)), accomplice.Extend(1, offender.IDAt(1), fork.Head()))
+		commit(
+			fork.Extend(1),
+			offender.Extend(1),
+			honest.Extend(1, offender.Head(), offender.IDAt(1)),
+			accomplice.Extend(1, offender.IDAt(1), fork.Head()),
+		)
 	}
 	if expected := map[block.MemberID]int{network.Members[2].ID: forkCount - 1}; !maps.Equal(counts, expected) {
 		t.Errorf("counts = %v, expected %v", counts, expected)

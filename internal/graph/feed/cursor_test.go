@@ -20,7 +20,13 @@ func TestCursorWithAPositionRepeatsOnlyForksAndOnlyOnAnotherNode(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 2))
 			graph := testgraph.Generate(random, memberCount, forkerCount, 500)
-			siblings, codecs := []*testNode{openNode(t, graph.Network.ID), openNode(t, graph.Network.ID)}, []CursorCodec{NewCursorCodec(), NewCursorCodec()}
+			siblings, codecs := []*testNode{
+				openNode(t, graph.Network.ID),
+				openNode(t, graph.Network.ID),
+			}, []CursorCodec{
+				NewCursorCodec(),
+				NewCursorCodec(),
+			}
 			for _, sibling := range siblings {
 				sibling.appendGroups(t, graph.DrawLog(random, maxGroupBlocks))
 			}
@@ -65,14 +71,25 @@ func TestPositionOmitsNoReferenceAfterTheLogIsRefetched(t *testing.T) {
 	var expected []block.ID
 	for index := range forkCount {
 		fork := chain.Fork(1)
-		fork.AppendHeader(block.Header{Commitment: block.Hash{byte(index)}, Pointers: []block.Pointer{{ID: target.LastID(), Kind: block.PointerReference}}})
+		fork.AppendHeader(
+			block.Header{
+				Commitment: block.Hash{byte(index)},
+				Pointers:   []block.Pointer{{ID: target.LastID(), Kind: block.PointerReference}},
+			},
+		)
 		groups, expected = append(groups, []*block.HashedRange{fork.Publish()}), append(expected, fork.Head())
 	}
 	node, truncated := openNode(t, network.ID), openNode(t, network.ID)
 	checkPages := func() {
 		var delivered []Block
 		for cursor, hasMore := (Cursor{}), true; hasMore; {
-			reader := newBoundedReader(node.store.Durable(), node.index, cursor, Filter{References: new(target.LastID())}, maxHeads)
+			reader := newBoundedReader(
+				node.store.Durable(),
+				node.index,
+				cursor,
+				Filter{References: new(target.LastID())},
+				maxHeads,
+			)
 			blocks, isIncomplete, err := reader.Read(t.Context(), 1)
 			if err != nil || len(delivered) > forkCount {
 				t.Fatalf("error is %v after %d of %d blocks", err, len(delivered), forkCount)
@@ -105,7 +122,10 @@ func FuzzDecodeCursor(f *testing.F) {
 			}
 			return
 		}
-		if again, err := codec.Decode(codec.Encode(cursor)); err != nil || !slices.Equal(again.Heads, cursor.Heads) || again.Position != cursor.Position {
+		if again, err := codec.Decode(
+			codec.Encode(cursor),
+		); err != nil || !slices.Equal(again.Heads, cursor.Heads) ||
+			again.Position != cursor.Position {
 			t.Fatalf("round trip = %v, %v, expected %v", again, err, cursor)
 		}
 	})

@@ -7,10 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
-
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testgraph"
 )
 
@@ -22,7 +21,9 @@ type testNode struct {
 
 func openNode(t testing.TB, networkID block.Hash) *testNode {
 	t.Helper()
-	store, err := blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: networkID, SegmentBytes: 16 << 10})
+	store, err := blockstore.Open(
+		blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: networkID, SegmentBytes: 16 << 10},
+	)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -56,9 +57,11 @@ func (n *testNode) newReader(cursor Cursor, filter Filter) *Reader {
 func selectBlocks(graph *testgraph.Graph, filter Filter) []block.ID {
 	var ids []block.ID
 	for _, header := range graph.Headers {
-		isReferenced := filter.References == nil || slices.Contains(header.Pointers, block.Pointer{ID: *filter.References, Kind: block.PointerReference})
+		isReferenced := filter.References == nil ||
+			slices.Contains(header.Pointers, block.Pointer{ID: *filter.References, Kind: block.PointerReference})
 		isCreatorSelected := len(filter.Creators) == 0 || slices.Contains(filter.Creators, header.Creator)
-		if isReferenced && isCreatorSelected && header.Sequence >= filter.FirstSequence && (filter.LastSequence == 0 || header.Sequence <= filter.LastSequence) {
+		if isReferenced && isCreatorSelected && header.Sequence >= filter.FirstSequence &&
+			(filter.LastSequence == 0 || header.Sequence <= filter.LastSequence) {
 			ids = append(ids, header.ID())
 		}
 	}

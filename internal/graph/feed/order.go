@@ -80,7 +80,12 @@ func orderGroup(view blockstore.View, group blockstore.Group, isSelected func(bl
 		if err != nil {
 			return nil, err
 		}
-		runs[i] = run{signed: signed, first: group.HeldThrough[i] + 1, last: signed.Last(), isOnMainBranch: group.Branches[i] == 0}
+		runs[i] = run{
+			signed:         signed,
+			first:          group.HeldThrough[i] + 1,
+			last:           signed.Last(),
+			isOnMainBranch: group.Branches[i] == 0,
+		}
 	}
 	if len(runs) > 1 {
 		runs = sortCausally(runs)

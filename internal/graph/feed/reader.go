@@ -40,7 +40,8 @@ type Loader struct {
 
 // Load returns the stored block id, or an error that wraps blockstore.ErrNotFound.
 func (l *Loader) Load(id block.ID) (Block, error) {
-	if l.latest == nil || id.Sequence < l.latest.First || l.latest.getID(id.Sequence) != id || id.Sequence > l.latest.Last() {
+	if l.latest == nil || id.Sequence < l.latest.First || l.latest.getID(id.Sequence) != id ||
+		id.Sequence > l.latest.Last() {
 		stored, err := l.View.ReadRange(id)
 		if err != nil {
 			return Block{}, err
@@ -97,12 +98,22 @@ func NewReader(view blockstore.View, index *ReferenceIndex, cursor Cursor, filte
 }
 
 func newBoundedReader(view blockstore.View, index *ReferenceIndex, cursor Cursor, filter Filter, maxHeads int) *Reader {
-	cursor.Heads = slices.DeleteFunc(slices.Clone(cursor.Heads), func(head block.ID) bool { return !filter.selectsCreator(head.Creator) })
+	cursor.Heads = slices.DeleteFunc(
+		slices.Clone(cursor.Heads),
+		func(head block.ID) bool { return !filter.selectsCreator(head.Creator) },
+	)
 	if cursor.Position == 0 && len(cursor.Heads) > maxHeads {
 		// Otherwise each change of node could add the heads of one more group.
 		cursor.Heads = selectHighestHeads(cursor.Heads)
 	}
-	r := &Reader{view: view, filter: filter, heads: newHeadSet(cursor.Heads), maxHeads: maxHeads, position: cursor.Position, needsPosition: cursor.Position != 0}
+	r := &Reader{
+		view:          view,
+		filter:        filter,
+		heads:         newHeadSet(cursor.Heads),
+		maxHeads:      maxHeads,
+		position:      cursor.Position,
+		needsPosition: cursor.Position != 0,
+	}
 	if filter.References != nil {
 		r.references = newReferenceQuery(index, cursor)
 	}

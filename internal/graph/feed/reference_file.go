@@ -82,7 +82,11 @@ func openSortedFile(directory string, first, end uint64) (*sortedFile, error) {
 
 // createSortedFile writes and syncs a file of entries, which are sorted.
 func createSortedFile(directory string, first, end uint64, entries iter.Seq2[*entry, error]) (*sortedFile, error) {
-	file, err := os.OpenFile(filepath.Join(directory, getSortedFileName(first, end)), os.O_CREATE|os.O_TRUNC|os.O_RDWR, 0o600)
+	file, err := os.OpenFile(
+		filepath.Join(directory, getSortedFileName(first, end)),
+		os.O_CREATE|os.O_TRUNC|os.O_RDWR,
+		0o600,
+	)
 	if err != nil {
 		return nil, err
 	}

@@ -68,10 +68,20 @@ type ReferenceIndex struct {
 
 // OpenReferenceIndex returns the index of view in directory and starts to follow the log.
 // Call it before the store receives blocks from neighbors.
-func OpenReferenceIndex(directory string, view blockstore.View, isCatchingUp func() bool, logger *slog.Logger) *ReferenceIndex {
+func OpenReferenceIndex(
+	directory string,
+	view blockstore.View,
+	isCatchingUp func() bool,
+	logger *slog.Logger,
+) *ReferenceIndex {
 	ctx, stop := context.WithCancel(context.Background())
 	x := &ReferenceIndex{
-		directory: directory, view: view, isCatchingUp: isCatchingUp, logger: logger, maxPendingEntries: defaultMaxPendingEntries, stop: stop,
+		directory:         directory,
+		view:              view,
+		isCatchingUp:      isCatchingUp,
+		logger:            logger,
+		maxPendingEntries: defaultMaxPendingEntries,
+		stop:              stop,
 	}
 	_, x.initialEnd = view.GetFrontierAndEnd()
 	// Once the store has fetched lost blocks again, the next start could not tell that the index is stale.
@@ -102,7 +112,11 @@ func (x *ReferenceIndex) Close() error {
 }
 
 // FindReferencesTo returns up to limit blocks of source that reference any block of target, in chain order.
-func (x *ReferenceIndex) FindReferencesTo(ctx context.Context, target, source block.MemberID, limit int) (sources []block.ID, isTruncated bool, err error) {
+func (x *ReferenceIndex) FindReferencesTo(
+	ctx context.Context,
+	target, source block.MemberID,
+	limit int,
+) (sources []block.ID, isTruncated bool, err error) {
 	err = x.query(ctx, func() error {
 		return x.table.visitCreator(target, func(e *entry) bool {
 			if id := e.source; id.Creator == source {
@@ -130,7 +144,11 @@ func (x *ReferenceIndex) completeSource(source block.ID) (_ block.ID, err error)
 // findSources returns, in causal order, the blocks that reference target's creator and sequence and
 // whose ordinal is at least firstOrdinal. It also returns the ordinal that continues the query.
 // The blocks need completeSource.
-func (x *ReferenceIndex) findSources(ctx context.Context, target block.ID, firstOrdinal uint64) (sources []block.ID, nextOrdinal uint64, err error) {
+func (x *ReferenceIndex) findSources(
+	ctx context.Context,
+	target block.ID,
+	firstOrdinal uint64,
+) (sources []block.ID, nextOrdinal uint64, err error) {
 	err = x.query(ctx, func() (err error) {
 		nextOrdinal = x.table.nextOrdinal
 		sources, err = x.table.findSources(target, firstOrdinal)
@@ -242,15 +260,23 @@ func (x *ReferenceIndex) indexGroup(group blockstore.Group) error {
 func (x *ReferenceIndex) load() error {
 	table, err := openReferenceTable(x.directory)
 	for i := 0; err == nil && i < len(table.savedHeads); i++ {
-		if position, readError := x.view.LocateGroup(table.savedHeads[i]); readError != nil && !errors.Is(readError, blockstore.ErrNotFound) {
+		if position, readError := x.view.LocateGroup(
+			table.savedHeads[i],
+		); readError != nil &&
+			!errors.Is(readError, blockstore.ErrNotFound) {
 			return errors.Join(readError, table.close())
-		} else if readError != nil || position >= x.initialEnd {
+		} else if readError != nil ||
+			position >= x.initialEnd {
 			err = errors.Join(fmt.Errorf("the log had lost indexed block %s", table.savedHeads[i]), table.close())
 		}
 	}
 	for i := 0; err == nil && i < len(table.savedMainSources); i++ {
 		source := table.savedMainSources[i]
-		if hash, readError := x.view.HashAt(source.Creator, source.Sequence); readError != nil && !errors.Is(readError, blockstore.ErrNotFound) {
+		if hash, readError := x.view.HashAt(
+			source.Creator,
+			source.Sequence,
+		); readError != nil &&
+			!errors.Is(readError, blockstore.ErrNotFound) {
 			return errors.Join(readError, table.close())
 		} else if hash != source.Hash {
 			err = errors.Join(fmt.Errorf("indexed block %s is no longer on a main branch", source), table.close())
@@ -298,18 +324,23 @@ func (x *ReferenceIndex) mergeFiles(ctx context.Context) error {
 	if len(sources) == 0 {
 		return nil
 	}
-	merged, err := createSortedFile(x.directory, sources[0].first, sources[len(sources)-1].end, func(yield func(*entry, error) bool) {
-		count, start := 0, time.Now()
-		for next, err := range mergeEntries(sources) {
-			if count++; count%mergeStepEntries == 0 && err == nil {
-				err = pauseFor(ctx, x.computePause(time.Since(start)))
-				start = time.Now()
+	merged, err := createSortedFile(
+		x.directory,
+		sources[0].first,
+		sources[len(sources)-1].end,
+		func(yield func(*entry, error) bool) {
+			count, start := 0, time.Now()
+			for next, err := range mergeEntries(sources) {
+				if count++; count%mergeStepEntries == 0 && err == nil {
+					err = pauseFor(ctx, x.computePause(time.Since(start)))
+					start = time.Now()
+				}
+				if !yield(next, err) {
+					return
+				}
 			}
-			if !yield(next, err) {
-				return
-			}
-		}
-	})
+		},
+	)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	switch {

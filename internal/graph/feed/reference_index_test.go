@@ -9,9 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/salvora/blocklace/internal/base/vfs"
-
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/test/testgraph"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -24,7 +23,10 @@ func buildIndexedNode(t *testing.T) (*testgraph.Graph, *testNode) {
 	node := openNode(t, graph.Network.ID)
 	for groups := range slices.Chunk(graph.DrawLog(random, 10), 2) {
 		node.appendGroups(t, groups)
-		if err := errors.Join(node.index.query(t.Context(), func() error { return nil }), node.index.mergeFiles(t.Context())); err != nil {
+		if err := errors.Join(
+			node.index.query(t.Context(), func() error { return nil }),
+			node.index.mergeFiles(t.Context()),
+		); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -113,7 +115,12 @@ func TestIndexOfALogWithOtherMainBranchesIsRebuilt(t *testing.T) {
 	target, chain := network.Members[0].NewChain().Extend(1), network.Members[1].NewChain()
 	common, fork := chain.Extend(1), chain.Fork(1)
 	for i, branch := range []*testnetwork.Chain{chain, fork} {
-		branch.AppendHeader(block.Header{Commitment: block.Hash{byte(i)}, Pointers: []block.Pointer{{ID: target.LastID(), Kind: block.PointerReference}}})
+		branch.AppendHeader(
+			block.Header{
+				Commitment: block.Hash{byte(i)},
+				Pointers:   []block.Pointer{{ID: target.LastID(), Kind: block.PointerReference}},
+			},
+		)
 	}
 	first, second := chain.Publish(), fork.Publish()
 	node, restored := openNode(t, network.ID), openNode(t, network.ID)
@@ -136,15 +143,21 @@ func TestSortedFileOfALongHistoryIsCompactAndSearchable(t *testing.T) {
 	for i, ordinal := range random.Perm(entryCount) {
 		// The targets are 10 blocks apart, and the last one has references on several pages.
 		target := min(i, entryCount-1000)
-		entries[i] = entry{targetKey{uint64(target / 5000), maxSequence + uint64(target%5000*10)}, 7 + uint64(ordinal*ordinalStep), block.ID{
-			Creator: block.MemberID{byte(i)}, Sequence: 1 + random.Uint64N(maxSequence),
-		}}
+		entries[i] = entry{
+			targetKey{uint64(target / 5000), maxSequence + uint64(target%5000*10)},
+			7 + uint64(ordinal*ordinalStep),
+			block.ID{
+				Creator: block.MemberID{byte(i)}, Sequence: 1 + random.Uint64N(maxSequence),
+			},
+		}
 	}
 	entries[100].source.Hash[0] = 1
-	file := testnetwork.Must(createSortedFile(t.TempDir(), 7, entryCount*ordinalStep, func(yield func(*entry, error) bool) {
-		for i := 0; i < len(entries) && yield(&entries[i], nil); i++ {
-		}
-	}))
+	file := testnetwork.Must(
+		createSortedFile(t.TempDir(), 7, entryCount*ordinalStep, func(yield func(*entry, error) bool) {
+			for i := 0; i < len(entries) && yield(&entries[i], nil); i++ {
+			}
+		}),
+	)
 	defer file.file.Close()
 	size := testnetwork.Must(file.file.Stat()).Size()
 	if t.Logf("%.1f bytes per entry", float64(size)/entryCount); size > 20*entryCount {
@@ -186,7 +199,13 @@ func TestFindReferencesToCreator(t *testing.T) {
 	if err != nil || isTruncated || len(expected) < 2 || !slices.Equal(sources, expected) {
 		t.Errorf("FindReferencesTo = %v, %t, %v, expected %v", sources, isTruncated, err, expected)
 	}
-	if sources, isTruncated, err = node.index.FindReferencesTo(t.Context(), offender, self, 1); err != nil || !isTruncated || len(sources) != 1 {
+	if sources, isTruncated, err = node.index.FindReferencesTo(
+		t.Context(),
+		offender,
+		self,
+		1,
+	); err != nil || !isTruncated ||
+		len(sources) != 1 {
 		t.Errorf("FindReferencesTo with limit 1 = %v, %t, %v", sources, isTruncated, err)
 	}
 }
@@ -196,7 +215,9 @@ func TestFindReferencesToCreator(t *testing.T) {
 func BenchmarkIndexPeakLog(b *testing.B) {
 	const creatorCount, roundCount, rangeBlocks = 300, 100, 15
 	network := testnetwork.New(1, creatorCount)
-	store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: vfs.Default, Directory: b.TempDir(), NetworkID: network.ID}))
+	store := testnetwork.Must(
+		blockstore.Open(blockstore.Options{FS: vfs.Default, Directory: b.TempDir(), NetworkID: network.ID}),
+	)
 	defer store.Close()
 	var chains []*testnetwork.Chain
 	for _, member := range network.Members {
@@ -208,7 +229,9 @@ func BenchmarkIndexPeakLog(b *testing.B) {
 			for offset := range rangeBlocks {
 				header := block.Header{Commitment: block.Hash{1}}
 				if other := chains[(i+1+rand.IntN(creatorCount-1))%creatorCount]; round > 0 && (round*rangeBlocks+offset)%10 == 0 {
-					header.Pointers = []block.Pointer{{ID: other.IDAt(other.Head().Sequence - rand.Uint64N(rangeBlocks)), Kind: block.PointerReference}}
+					header.Pointers = []block.Pointer{
+						{ID: other.IDAt(other.Head().Sequence - rand.Uint64N(rangeBlocks)), Kind: block.PointerReference},
+					}
 				}
 				chain.AppendHeader(header)
 			}

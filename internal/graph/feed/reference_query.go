@@ -74,7 +74,12 @@ func (r *Reader) readReferences(ctx context.Context, limit int) (blocks []Block,
 // loadCandidates queries the index, whose order is that of the log, and omits the groups before the cursor's position.
 func (r *Reader) loadCandidates(ctx context.Context) (err error) {
 	query := r.references
-	if query.candidates, query.ordinal, err = query.index.findSources(ctx, *r.filter.References, query.ordinal); err != nil || query.start.Position == 0 {
+	if query.candidates, query.ordinal, err = query.index.findSources(
+		ctx,
+		*r.filter.References,
+		query.ordinal,
+	); err != nil ||
+		query.start.Position == 0 {
 		return err
 	}
 	first := sort.Search(len(query.candidates), func(index int) bool {

@@ -65,7 +65,11 @@ func openReferenceTable(directory string) (*referenceTable, error) {
 
 func (t *referenceTable) loadCheckpoint(data []byte) error {
 	if !hasValidChecksum(data) || data[0] != checkpointVersion {
-		return fmt.Errorf("%w: the checkpoint has a wrong checksum or is not of version %d", errIndexCorrupt, checkpointVersion)
+		return fmt.Errorf(
+			"%w: the checkpoint has a wrong checksum or is not of version %d",
+			errIndexCorrupt,
+			checkpointVersion,
+		)
 	}
 	reader := binenc.NewReader(data[1:])
 	for range reader.ReadCount("file count", math.MaxInt32, 8) {
@@ -101,7 +105,10 @@ func (t *referenceTable) writeCheckpoint(files []*sortedFile, heads, mainSources
 func (t *referenceTable) removeUnlistedFiles() error {
 	present, err := os.ReadDir(t.directory)
 	for _, file := range present {
-		isListed := slices.ContainsFunc(t.files, func(f *sortedFile) bool { return getSortedFileName(f.first, f.end) == file.Name() })
+		isListed := slices.ContainsFunc(
+			t.files,
+			func(f *sortedFile) bool { return getSortedFileName(f.first, f.end) == file.Name() },
+		)
 		if !isListed && file.Name() != checkpointName {
 			err = errors.Join(err, os.Remove(filepath.Join(t.directory, file.Name())))
 		}
@@ -194,7 +201,11 @@ func (t *referenceTable) selectMerge() []*sortedFile {
 // replaceFiles installs merged in place of the consecutive files in sources.
 func (t *referenceTable) replaceFiles(sources []*sortedFile, merged *sortedFile) error {
 	start := slices.Index(t.files, sources[0])
-	if err := t.writeCheckpoint(slices.Replace(slices.Clone(t.files), start, start+len(sources), merged), t.savedHeads, t.savedMainSources); err != nil {
+	if err := t.writeCheckpoint(
+		slices.Replace(slices.Clone(t.files), start, start+len(sources), merged),
+		t.savedHeads,
+		t.savedMainSources,
+	); err != nil {
 		return errors.Join(err, merged.file.Close())
 	}
 	var err error

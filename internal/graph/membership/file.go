@@ -33,7 +33,10 @@ func (r *Registry) load() error {
 		return err
 	}
 	// The previous process may have stopped between a rename and its sync.
-	if err := errors.Join(durable.SyncDirectory(filesystem, directory), durable.SyncDirectory(filesystem, filepath.Dir(directory))); err != nil {
+	if err := errors.Join(
+		durable.SyncDirectory(filesystem, directory),
+		durable.SyncDirectory(filesystem, filepath.Dir(directory)),
+	); err != nil {
 		return err
 	}
 	data, err := durable.ReadFile(filesystem, r.getPath())
@@ -51,7 +54,10 @@ func (r *Registry) load() error {
 		return fmt.Errorf("format version is %d, but this release reads only version %d", data[0], formatVersion)
 	}
 	for reader := binenc.NewReader(data[1:end]); len(reader.Rest()) > 0; {
-		document := wire.Document{Kind: wire.DocumentKind(reader.ReadUint8("kind")), Encoding: reader.ReadPrefixed("encoding", wire.MaxDocumentBytes)}
+		document := wire.Document{
+			Kind:     wire.DocumentKind(reader.ReadUint8("kind")),
+			Encoding: reader.ReadPrefixed("encoding", wire.MaxDocumentBytes),
+		}
 		if err := reader.Err(); err != nil {
 			return err
 		}

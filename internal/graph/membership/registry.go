@@ -11,10 +11,9 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/salvora/blocklace/internal/base/vfs"
-
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/roster"
 )
@@ -95,7 +94,8 @@ func Open(options Options) (*Registry, error) {
 // IsUndecidable reports that err rejects a document, credential or range that an
 // honest node with other documents, or of a later release, may have sent.
 func IsUndecidable(err error) bool {
-	return errors.Is(err, roster.ErrMissingDependency) || errors.Is(err, roster.ErrRetiredGovernors) || errors.Is(err, block.ErrUnsupportedVersion)
+	return errors.Is(err, roster.ErrMissingDependency) || errors.Is(err, roster.ErrRetiredGovernors) ||
+		errors.Is(err, block.ErrUnsupportedVersion)
 }
 
 // State returns the documents in effect.

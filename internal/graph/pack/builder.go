@@ -53,7 +53,9 @@ type forkKey struct {
 	branch  uint32
 }
 
-var builderPool = sync.Pool{New: func() any { return &Builder{openMain: map[block.MemberID]int{}, openForks: map[forkKey]int{}} }}
+var builderPool = sync.Pool{
+	New: func() any { return &Builder{openMain: map[block.MemberID]int{}, openForks: map[forkKey]int{}} },
+}
 
 // NewBuilder returns a builder that consumes scanner.
 func NewBuilder(scanner *blockstore.Scanner, settings roster.Settings) *Builder {

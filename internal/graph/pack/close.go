@@ -62,7 +62,9 @@ func (p *Pack) trimHeldBlocks(view blockstore.View) ([]*block.HashedRange, error
 func countHeldBlocks(hashed *block.HashedRange, view blockstore.View) (int, error) {
 	low, high := 0, hashed.Count
 	for probe := high - 1; low < high; probe = (low + high) / 2 {
-		isHeld, err := view.Contains(block.ID{Creator: hashed.Creator, Sequence: hashed.First + uint64(probe), Hash: hashed.Hashes[probe]})
+		isHeld, err := view.Contains(
+			block.ID{Creator: hashed.Creator, Sequence: hashed.First + uint64(probe), Hash: hashed.Hashes[probe]},
+		)
 		if err != nil {
 			return 0, err
 		}

@@ -19,12 +19,16 @@ func TestPointersWithinAPackAreSentWithoutHashes(t *testing.T) {
 	for len(ranges) < blockCount {
 		ranges = append(ranges, first.Extend(1, second.Head(), third.IDAt(third.Head().Sequence/2+1)))
 		ranges = append(ranges, second.Extend(1, first.Head(), third.Head()))
-		third.AppendHeader(block.Header{Pointers: []block.Pointer{{ID: first.Head(), Kind: block.PointerReference}, {ID: third.Head()}}})
+		third.AppendHeader(
+			block.Header{Pointers: []block.Pointer{{ID: first.Head(), Kind: block.PointerReference}, {ID: third.Head()}}},
+		)
 		ranges = append(ranges, third.Publish())
 	}
 	sender, receiver := newNode(t, ranges...), newNode(t)
 	packs := sender.buildPacks(nil, network.Roster.Settings(), 1<<20)
-	if err := receiver.receiveAhead(packs...); err != nil || !slices.Equal(receiver.Durable().Frontier(), sender.Durable().Frontier()) {
+	if err := receiver.receiveAhead(
+		packs...); err != nil ||
+		!slices.Equal(receiver.Durable().Frontier(), sender.Durable().Frontier()) {
 		t.Fatalf("error is %v, or the frontiers differ", err)
 	}
 	if len(packs) != 1 || len(packs[0]) > 48*blockCount {
@@ -69,7 +73,12 @@ func TestDerivedBytesInATagDoNotExcuseAMissingTarget(t *testing.T) {
 	start, missing := *chain.Extend(1), network.Members[2].NewChain().Extend(1).LastID()
 	derived := (&block.Pointer{ID: target.LastID()}).AppendEncoding(nil)
 	tagBytes := append(slices.Clone(derived), make([]byte, 64-len(derived))...)
-	chain.AppendHeader(block.Header{Pointers: []block.Pointer{{ID: missing}}, Tags: []block.Tag{block.Tag(tagBytes), block.Tag(tagBytes[32:])}})
+	chain.AppendHeader(
+		block.Header{
+			Pointers: []block.Pointer{{ID: missing}},
+			Tags:     []block.Tag{block.Tag(tagBytes), block.Tag(tagBytes[32:])},
+		},
+	)
 	extension := chain.Publish()
 	start.Signature = extension.Signature
 	size := len(extension.Bodies)

@@ -9,11 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
-
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/pack"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/roster"
 )
@@ -31,7 +30,14 @@ type node struct {
 
 func newNode(t testing.TB, ranges ...*block.HashedRange) *node {
 	t.Helper()
-	n := &node{t: t, Store: must(blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: network.ID, SegmentBytes: 20_000}))}
+	n := &node{
+		t: t,
+		Store: must(
+			blockstore.Open(
+				blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: network.ID, SegmentBytes: 20_000},
+			),
+		),
+	}
 	t.Cleanup(func() { n.Close() })
 	for _, hashed := range ranges {
 		n.appendGroup(hashed)
@@ -181,13 +187,18 @@ func TestBuilderMergesRangesWithinTheLimits(t *testing.T) {
 		{256, 4 << 20, 1, 6}, {1, 4 << 20, 1, 1201}, {256, 10_000, 11, 22},
 	} {
 		receiver := newNode(t)
-		packs := sender.buildPacks(nil, roster.Settings{MaxBlocksPerSignature: c.maxBlocks, MaxGroupBytes: c.maxGroupBytes}, 1<<30)
+		packs := sender.buildPacks(
+			nil,
+			roster.Settings{MaxBlocksPerSignature: c.maxBlocks, MaxGroupBytes: c.maxGroupBytes},
+			1<<30,
+		)
 		for _, data := range packs {
 			if err := receiver.receivePack(data); err != nil || len(data) > c.maxGroupBytes {
 				t.Fatalf("%+v: pack of %d bytes gave error %v", c, len(data), err)
 			}
 		}
-		if len(packs) != c.expectedPacks || receiver.signatureCount != c.expectedSignatures || receiver.Durable().Head(first.Head().Creator) != first.Head() {
+		if len(packs) != c.expectedPacks || receiver.signatureCount != c.expectedSignatures ||
+			receiver.Durable().Head(first.Head().Creator) != first.Head() {
 			t.Errorf("%+v: %d packs with %d signatures, or blocks are missing", c, len(packs), receiver.signatureCount)
 		}
 	}
@@ -199,7 +210,9 @@ func TestBuilderKeepsMergedRangesWithinMaxRangeBytes(t *testing.T) {
 		chain.AppendHeader(block.Header{Empty: true, Tags: make([]block.Tag, block.MaxTags)})
 		sender.appendGroup(chain.Publish())
 	}
-	if err := receiver.receiveAhead(sender.buildPacks(nil, network.Roster.Settings(), 1<<20)...); err != nil || receiver.signatureCount != 4 {
+	if err := receiver.receiveAhead(
+		sender.buildPacks(nil, network.Roster.Settings(), 1<<20)...); err != nil ||
+		receiver.signatureCount != 4 {
 		t.Fatalf("error is %v after %d signatures, expected none after 4", err, receiver.signatureCount)
 	}
 }
@@ -223,7 +236,12 @@ func TestRetiredKeyIsRefusedAlthoughItWasTheLikelyOne(t *testing.T) {
 	later.Signature = must(block.SignBlock(member.SigningKey, network.ID, later.LastID()))
 	err := receiver.receiveAhead(encodeRanges(rotation), encodeRanges(&later))
 	if !errors.Is(err, pack.ErrInvalid) || receiver.Committed().Head(member.ID) != rotation.LastID() {
-		t.Fatalf("error is %v and head %s, expected ErrInvalid and %s", err, receiver.Committed().Head(member.ID), rotation.LastID())
+		t.Fatalf(
+			"error is %v and head %s, expected ErrInvalid and %s",
+			err,
+			receiver.Committed().Head(member.ID),
+			rotation.LastID(),
+		)
 	}
 }
 
@@ -293,7 +311,10 @@ func FuzzReceivePack(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		receiver := newNode(t, ranges[:12]...)
-		if err := receiver.receivePack(data); err != nil && !errors.Is(err, pack.ErrInvalid) && !errors.Is(err, pack.ErrNotClosed) {
+		if err := receiver.receivePack(
+			data,
+		); err != nil && !errors.Is(err, pack.ErrInvalid) &&
+			!errors.Is(err, pack.ErrNotClosed) {
 			t.Fatalf("error %v has no class", err)
 		}
 		receiver.requireValid()

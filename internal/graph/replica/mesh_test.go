@@ -37,12 +37,20 @@ type node struct {
 
 // newMesh starts organizations in a ring in which each has 2*reach peers.
 func newMesh(t *testing.T, organizationCount, reach int) *mesh {
-	m := &mesh{T: t, Scheduler: scheduler.New(1), members: testnetwork.New(1, organizationCount), outsideBytes: map[block.MemberID]int{}}
-	m.links = simnet.New(m.Scheduler, simnet.Options{MaxJitter: time.Millisecond, WindowBytes: 8 << 20, Tap: func(from, to network.Peer, frame []byte) {
-		if from.Member != to.Member {
-			m.outsideBytes[to.Member] += len(frame)
-		}
-	}})
+	m := &mesh{
+		T:            t,
+		Scheduler:    scheduler.New(1),
+		members:      testnetwork.New(1, organizationCount),
+		outsideBytes: map[block.MemberID]int{},
+	}
+	m.links = simnet.New(
+		m.Scheduler,
+		simnet.Options{MaxJitter: time.Millisecond, WindowBytes: 8 << 20, Tap: func(from, to network.Peer, frame []byte) {
+			if from.Member != to.Member {
+				m.outsideBytes[to.Member] += len(frame)
+			}
+		}},
+	)
 	for _, member := range m.members.Members {
 		m.chains = append(m.chains, member.NewChain())
 		for nodeIndex := range network.NodeCount {
@@ -74,7 +82,13 @@ func (m *mesh) start(n *node) {
 	n.loop = m.NewLoop()
 	n.store = testnetwork.Must(blockstore.Open(blockstore.Options{FS: fs, Directory: "graph", NetworkID: m.members.ID}))
 	n.Replica = testnetwork.Must(New(Options{
-		Loop: n.loop, FS: fs, Directory: "membership", Store: n.store, Roster: m.members.Roster, Self: n.peer, Random: m.NewRandom(),
+		Loop:      n.loop,
+		FS:        fs,
+		Directory: "membership",
+		Store:     n.store,
+		Roster:    m.members.Roster,
+		Self:      n.peer,
+		Random:    m.NewRandom(),
 		OnFailure: func(err error) { m.Errorf("%s failed: %v", n.peer, err) },
 	}))
 	m.links.Attach(n.peer, n.Replica)

@@ -58,7 +58,8 @@ func (r *Replica) recordPublisher(sender *connection, signed *block.Range) {
 
 // mayExpedite is false on a saturated node, where a further step would only delay the next.
 func (r *Replica) mayExpedite(now time.Time) bool {
-	return r.GetProcessingDelay() < r.options.FlushInterval && now.Sub(r.publication.expeditedAt) >= expediteSpacing*r.options.FlushInterval
+	return r.GetProcessingDelay() < r.options.FlushInterval &&
+		now.Sub(r.publication.expeditedAt) >= expediteSpacing*r.options.FlushInterval
 }
 
 func (r *Replica) expediteStep() {

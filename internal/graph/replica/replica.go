@@ -13,10 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/salvora/blocklace/internal/base/vfs"
-
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/catchup"
 	"github.com/salvora/blocklace/internal/graph/causal"
@@ -115,7 +114,11 @@ func New(options Options) (*Replica, error) {
 	if options.Verifier == nil {
 		options.Verifier = options.Roster.Verifier()
 	}
-	r := &Replica{options: options, view: options.Store.Committed(), table: routing.NewTable(options.Self, options.RedundantEntry)}
+	r := &Replica{
+		options: options,
+		view:    options.Store.Committed(),
+		table:   routing.NewTable(options.Self, options.RedundantEntry),
+	}
 	var err error
 	r.registry, err = membership.Open(membership.Options{
 		Loop: options.Loop, FS: options.FS, Directory: options.Directory, Genesis: options.Roster, Logger: options.Logger,

@@ -102,7 +102,10 @@ func TestWipedNodeIsRecoveredOnlyWhenItHoldsWhatBothSiblingsHeld(t *testing.T) {
 	m.cutPower(absent)
 	wiped.disk.Wipe()
 	m.start(wiped)
-	if m.RunFor(8 * time.Second); wiped.IsRecovered() || wiped.Status().WaitingFor != "a link to node 2 and its roster updates" {
+	if m.RunFor(
+		8 * time.Second,
+	); wiped.IsRecovered() ||
+		wiped.Status().WaitingFor != "a link to node 2 and its roster updates" {
 		t.Fatalf("recovered %t, waiting for %q", wiped.IsRecovered(), wiped.Status().WaitingFor)
 	}
 	m.start(absent)

@@ -90,7 +90,10 @@ func (r *Replica) restoreDamage() {
 	r.options.Logger.Error("restoring corrupted ranges", "range_count", len(damages), "peer", source.link.Peer())
 	r.restorer.requested = map[wire.RestoreRequest]*connection{}
 	for _, damage := range damages[:min(len(damages), maxRestoreRequestCount)] {
-		request := wire.RestoreRequest{First: damage.First, Last: block.ID{Creator: damage.Creator, Sequence: damage.Last, Hash: damage.LastHash}}
+		request := wire.RestoreRequest{
+			First: damage.First,
+			Last:  block.ID{Creator: damage.Creator, Sequence: damage.Last, Hash: damage.LastHash},
+		}
 		r.restorer.requested[request] = source
 		source.Send(&request)
 	}
@@ -100,14 +103,17 @@ func (r *Replica) restoreDamage() {
 // A dishonest creator can give a block to one node only, and never send it again.
 func (r *Replica) mayBeOnlyCopy(damage blockstore.Damage, siblings []*connection) bool {
 	creator, isKnown := r.table.FindCreator(damage.Creator)
-	return isKnown && len(siblings) == network.NodeCount-1 && !slices.ContainsFunc(siblings, func(sibling *connection) bool {
-		return !sibling.hasReceivedState || !r.IsBarred(damage.Creator) && sibling.neighbor.Advertised(creator) >= damage.Last
-	})
+	return isKnown && len(siblings) == network.NodeCount-1 &&
+		!slices.ContainsFunc(siblings, func(sibling *connection) bool {
+			return !sibling.hasReceivedState ||
+				!r.IsBarred(damage.Creator) && sibling.neighbor.Advertised(creator) >= damage.Last
+		})
 }
 
 // serveRestore answers with the ranges that hold the requested blocks, last first.
 func (r *Replica) serveRestore(requester *connection, request *wire.RestoreRequest) {
-	if request.Last.Sequence-request.First >= uint64(r.options.Roster.Settings().MaxBlocksPerSignature) || requester.IsFull() {
+	if request.Last.Sequence-request.First >= uint64(r.options.Roster.Settings().MaxBlocksPerSignature) ||
+		requester.IsFull() {
 		return
 	}
 	reply, byteCount := &wire.RestoreReply{Request: *request}, 0
@@ -136,7 +142,15 @@ func (r *Replica) handleRestoreReply(sender *connection, reply *wire.RestoreRepl
 				return
 			}
 		}
-		err = r.options.Store.Repair(blockstore.Damage{Creator: request.Last.Creator, First: request.First, Last: request.Last.Sequence, LastHash: request.Last.Hash}, ranges)
+		err = r.options.Store.Repair(
+			blockstore.Damage{
+				Creator:  request.Last.Creator,
+				First:    request.First,
+				Last:     request.Last.Sequence,
+				LastHash: request.Last.Hash,
+			},
+			ranges,
+		)
 	}, func() {
 		if err != nil {
 			r.options.Logger.Error("cannot restore a corrupted range", "peer", sender.link.Peer(), "error", err)

@@ -30,7 +30,10 @@ func (r *Replica) updateBarredDigest() {
 	if r.barred.isDigestCurrent {
 		return
 	}
-	heads := slices.DeleteFunc(r.view.Frontier(), func(id block.ID) bool { return !slices.Contains(r.barred.members, id.Creator) })
+	heads := slices.DeleteFunc(
+		r.view.Frontier(),
+		func(id block.ID) bool { return !slices.Contains(r.barred.members, id.Creator) },
+	)
 	r.barred.digest, r.barred.isDigestCurrent = block.Hash{}, true
 	if len(heads) > 0 {
 		r.barred.digest = sha256.Sum256(heads.AppendEncoding(nil))

@@ -101,14 +101,23 @@ func (r *Replica) publishStatus(now time.Time) {
 	}
 	var largestLag uint64
 	for index, open := range r.connections {
-		link := LinkStatus{Peer: open.link.Peer(), IsStandby: open.link.IsStandby(), RoundTrip: open.link.RoundTrip(), LagBlocks: open.neighbor.Lead()}
+		link := LinkStatus{
+			Peer:      open.link.Peer(),
+			IsStandby: open.link.IsStandby(),
+			RoundTrip: open.link.RoundTrip(),
+			LagBlocks: open.neighbor.Lead(),
+		}
 		link.SubscriptionCount, _ = open.neighbor.CountSubscriptions()
 		status.Links[index], largestLag = link, max(largestLag, link.LagBlocks)
 	}
 	status.CatchUp.Source, status.CatchUp.Active = r.fetcher.FindActiveSource()
 	if previous := r.status.Load(); previous != nil && now.After(previous.takenAt) {
 		const smoothing = 0.1
-		rate := float64(status.Counters.CommittedBlocks-previous.Counters.CommittedBlocks) / now.Sub(previous.takenAt).Seconds()
+		rate := float64(
+			status.Counters.CommittedBlocks-previous.Counters.CommittedBlocks,
+		) / now.Sub(
+			previous.takenAt,
+		).Seconds()
 		status.CatchUp.BlocksPerSecond = previous.CatchUp.BlocksPerSecond*(1-smoothing) + rate*smoothing
 	}
 	if status.CatchUp.Active {

@@ -7,16 +7,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/salvora/blocklace/internal/base/vfs"
-	"github.com/salvora/blocklace/internal/test/hookfs"
-	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
-
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/causal"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/test/hookfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
@@ -71,16 +70,34 @@ func (l *scriptedLink) SendBulk([]byte)               {}
 func (l *scriptedLink) QueuedBytes() (live, bulk int) { return 0, 0 }
 func (l *scriptedLink) Receive() []byte               { return l.receive() }
 
-func startManualReplica(t *testing.T, consortium *testnetwork.Network, flushInterval time.Duration) (*replica.Replica, *manualLoop, blockstore.View) {
+func startManualReplica(
+	t *testing.T,
+	consortium *testnetwork.Network,
+	flushInterval time.Duration,
+) (*replica.Replica, *manualLoop, blockstore.View) {
 	return startManualReplicaOn(t, simdisk.New(0).FS(), consortium, flushInterval)
 }
 
-func startManualReplicaOn(t *testing.T, fs vfs.FS, consortium *testnetwork.Network, flushInterval time.Duration) (*replica.Replica, *manualLoop, blockstore.View) {
+func startManualReplicaOn(
+	t *testing.T,
+	fs vfs.FS,
+	consortium *testnetwork.Network,
+	flushInterval time.Duration,
+) (*replica.Replica, *manualLoop, blockstore.View) {
 	loop := &manualLoop{now: time.Unix(1e9, 0), timers: map[int64][]func(){}}
 	store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: fs, Directory: "graph", NetworkID: consortium.ID}))
 	return testnetwork.Must(replica.New(replica.Options{
-		Loop: loop, FS: fs, Directory: "membership", Store: store, Roster: consortium.Roster, FlushInterval: flushInterval,
-		Self: network.Peer{Member: consortium.Members[0].ID}, Random: rand.New(rand.NewPCG(1, 1)), OnFailure: func(err error) { t.Fatal(err) },
+		Loop:          loop,
+		FS:            fs,
+		Directory:     "membership",
+		Store:         store,
+		Roster:        consortium.Roster,
+		FlushInterval: flushInterval,
+		Self: network.Peer{
+			Member: consortium.Members[0].ID,
+		},
+		Random:    rand.New(rand.NewPCG(1, 1)),
+		OnFailure: func(err error) { t.Fatal(err) },
 	})), loop, store.Committed()
 }
 
@@ -191,7 +208,10 @@ func TestBacklogOfRangesIsMergedUnlessItIsForwardedOrOpen(t *testing.T) {
 			if name == "open from the eleventh" {
 				expectedHead = chain.IDAt(1 + rangeCount)
 			}
-			if head, count := view.Head(expectedHead.Creator), node.Status().Counters.Signatures; head != expectedHead || count != expectedSignatures {
+			if head, count := view.Head(
+				expectedHead.Creator,
+			), node.Status().Counters.Signatures; head != expectedHead ||
+				count != expectedSignatures {
 				t.Errorf("the head is %s after %d signatures, expected %s after %d", head, count, expectedHead, expectedSignatures)
 			}
 		})
@@ -199,7 +219,10 @@ func TestBacklogOfRangesIsMergedUnlessItIsForwardedOrOpen(t *testing.T) {
 }
 
 // openScriptedLink opens a link, and returns it with a function that delivers one frame of messages.
-func openScriptedLink(node *replica.Replica, peer network.Peer) (link *scriptedLink, send func(messages ...wire.Message)) {
+func openScriptedLink(
+	node *replica.Replica,
+	peer network.Peer,
+) (link *scriptedLink, send func(messages ...wire.Message)) {
 	var frame []byte
 	link = &scriptedLink{peer: peer, receive: func() (received []byte) {
 		received, frame = frame, nil
@@ -241,13 +264,22 @@ func TestRangesOverTheQuotaDoNotEachDrainTheGate(t *testing.T) {
 	})
 	store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: fs, Directory: "graph", NetworkID: consortium.ID}))
 	stored := consortium.Members[2].NewChain().Extend(4)
-	testnetwork.Must(0, errors.Join(store.AppendAndSeal([]*block.HashedRange{stored}, time.Unix(1, 0)), store.Flush(), store.Sync()))
+	testnetwork.Must(
+		0,
+		errors.Join(store.AppendAndSeal([]*block.HashedRange{stored}, time.Unix(1, 0)), store.Flush(), store.Sync()),
+	)
 	store.Close()
 
 	node, loop, _ := startManualReplicaOn(t, fs, consortium, 0)
 	_, send := openScriptedLink(node, network.Peer{Member: consortium.Members[1].ID})
 	chain := consortium.Members[1].NewChain()
-	wrongHash, absent := block.ID{Creator: stored.Creator, Sequence: 2}, block.ID{Creator: stored.Creator, Sequence: 9} // absent prevents merging
+	wrongHash, absent := block.ID{
+		Creator:  stored.Creator,
+		Sequence: 2,
+	}, block.ID{
+		Creator:  stored.Creator,
+		Sequence: 9,
+	} // absent prevents merging
 	send(&wire.Range{Range: chain.Extend(1, wrongHash, absent).Range})
 	// A pending range of one block counts as more than 512 bytes.
 	var ranges []wire.Message

@@ -5,10 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
-
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testgraph"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
@@ -18,7 +17,9 @@ func TestTipLimitGrowsWithTheMeshRateButNotForOneCreator(t *testing.T) {
 	members := testnetwork.New(1, 4)
 	// tipBlocksPerSecond allows 87 blocks per interval.
 	for meshRate, expected := range map[float64]uint64{45_000: 87 / 4, 90_000: 175 / 4, 450_000: 87} {
-		store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: members.ID}))
+		store := testnetwork.Must(
+			blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: members.ID}),
+		)
 		defer store.Close()
 		start := time.Unix(1e9, 0)
 		selector := newTipSelector(rand.New(rand.NewPCG(1, 1)), start)

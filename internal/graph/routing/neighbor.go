@@ -133,7 +133,8 @@ func (n *Neighbor) updateLead() {
 // canServeLive reports whether a subscription can close the gap to the neighbor.
 func (n *Neighbor) canServeLive(creator int) bool {
 	route := &n.routes[creator]
-	return route.remoteIndex >= 0 && !n.isFarAhead && route.claimed <= n.table.creators[creator].received+MaxLiveGapPerCreator
+	return route.remoteIndex >= 0 && !n.isFarAhead &&
+		route.claimed <= n.table.creators[creator].received+MaxLiveGapPerCreator
 }
 
 func (n *Neighbor) updateCost() {
@@ -159,7 +160,12 @@ func (n *Neighbor) computeCost() int {
 func (n *Neighbor) Handle(message wire.Message, now time.Time) error {
 	switch message := message.(type) {
 	case *wire.Members:
-		if count := len(n.members) + len(message.IDs); count > wire.MaxMemberCount || n.hasAnnounced && len(message.IDs) == 0 {
+		if count := len(
+			n.members,
+		) + len(
+			message.IDs,
+		); count > wire.MaxMemberCount ||
+			n.hasAnnounced && len(message.IDs) == 0 {
 			return fmt.Errorf("announced %d more members, for a total of %d", len(message.IDs), count)
 		}
 		n.members, n.hasAnnounced = append(n.members, message.IDs...), true

@@ -66,7 +66,11 @@ func (t *Table) findNearest(index int, now time.Time) *Neighbor {
 			route.isBackingOff(now, routeBackoff) {
 			continue
 		}
-		option := candidate{neighbor: neighbor, distance: int(route.distance), tieBreak: t.hashTieBreak(index, neighbor.link.Peer())}
+		option := candidate{
+			neighbor: neighbor,
+			distance: int(route.distance),
+			tieBreak: t.hashTieBreak(index, neighbor.link.Peer()),
+		}
 		if !neighbor.isSibling || t.isEntryRedundant {
 			option.distance += neighbor.computeCost()
 		}
@@ -109,7 +113,9 @@ func (t *Table) computeDistance(index int, recipient *Neighbor) uint16 {
 	case creator.parent == nil:
 		return wire.Unreachable
 	default:
-		return uint16(min(int(creator.parent.routes[index].distance)+creator.parent.computeCost()+t.ownDelay, wire.Unreachable))
+		return uint16(
+			min(int(creator.parent.routes[index].distance)+creator.parent.computeCost()+t.ownDelay, wire.Unreachable),
+		)
 	}
 }
 

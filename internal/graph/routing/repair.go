@@ -76,7 +76,8 @@ func (t *Table) Repair(now time.Time) {
 		isInterrupted := !creator.lastFreshAt.IsZero() && now.Sub(creator.lastFreshAt) >= interruptionPeriod ||
 			creator.parent != nil && now.Sub(creator.parent.heardAt) >= silencePeriod
 		isDue := age >= trialTimeout || neighbor != creator.parent && (age >= RepairDelay || isInterrupted)
-		if canServeLive && isDue && creator.received < open.target && !creator.trial.isRepair && !route.isBackingOff(now, repairBackoff) {
+		if canServeLive && isDue && creator.received < open.target && !creator.trial.isRepair &&
+			!route.isBackingOff(now, repairBackoff) {
 			t.startTrial(open.creator, trial{neighbor: neighbor, isRepair: true})
 			t.setTrialTarget(open.creator, open.target, now)
 			t.RepairCount++

@@ -62,7 +62,12 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{T: t, Table: NewTable(network.Peer{Member: selfID}, false), now: time.Unix(1e9, 0), neighbors: map[string]*fakeNeighbor{}}
+	f := &fixture{
+		T:         t,
+		Table:     NewTable(network.Peer{Member: selfID}, false),
+		now:       time.Unix(1e9, 0),
+		neighbors: map[string]*fakeNeighbor{},
+	}
 	f.AddCreators([]block.MemberID{selfID, creatorID})
 	return f
 }

@@ -105,7 +105,10 @@ func (n *Neighbor) Advertise(store Store) (hasChanged bool) {
 			continue
 		}
 		if creator.committed > route.sentSequence {
-			progress.Entries = append(progress.Entries, wire.ProgressEntry{Creator: int(route.remoteIndex), Increase: creator.committed - route.sentSequence})
+			progress.Entries = append(
+				progress.Entries,
+				wire.ProgressEntry{Creator: int(route.remoteIndex), Increase: creator.committed - route.sentSequence},
+			)
 			route.sentSequence = creator.committed
 		}
 		if distance := n.table.computeDistance(index, n); distance != route.sentDistance {

@@ -162,7 +162,10 @@ func (t *Table) RemoveNeighbor(neighbor *Neighbor, now time.Time) {
 // resolveMembers matches the neighbor's announced members with the creators.
 func (t *Table) resolveMembers(neighbor *Neighbor) {
 	for len(neighbor.routes) < len(t.creators) {
-		neighbor.routes = append(neighbor.routes, route{remoteIndex: -1, distance: wire.Unreachable, sentDistance: wire.Unreachable})
+		neighbor.routes = append(
+			neighbor.routes,
+			route{remoteIndex: -1, distance: wire.Unreachable, sentDistance: wire.Unreachable},
+		)
 	}
 	for remoteIndex, id := range neighbor.members {
 		if index, isKnown := t.indexes[id]; isKnown {

@@ -56,7 +56,9 @@ func (t *Table) startTrial(index int, started trial) {
 	t.endTrial(index)
 	creator := &t.creators[index]
 	creator.trial = started
-	started.neighbor.outbox.Send(&wire.Subscribe{Creator: int(started.neighbor.routes[index].remoteIndex), After: creator.received})
+	started.neighbor.outbox.Send(
+		&wire.Subscribe{Creator: int(started.neighbor.routes[index].remoteIndex), After: creator.received},
+	)
 }
 
 func (t *Table) setTrialTarget(index int, target uint64, now time.Time) {

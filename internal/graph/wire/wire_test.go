@@ -15,7 +15,14 @@ func listSampleMessages() []Message {
 	member := block.MemberID{1, 2, 3}
 	id := block.ID{Creator: member, Sequence: 300, Hash: block.Hash{4}}
 	header := block.Header{Creator: member, Sequence: 7, Commitment: block.Hash{5}}
-	signed := block.Range{Creator: member, First: 7, Count: 1, PreviousHash: block.Hash{6}, Bodies: header.AppendBody(nil), Signature: block.Signature{7}}
+	signed := block.Range{
+		Creator:      member,
+		First:        7,
+		Count:        1,
+		PreviousHash: block.Hash{6},
+		Bodies:       header.AppendBody(nil),
+		Signature:    block.Signature{7},
+	}
 	attestation := block.Attestation{Range: signed, Credential: block.Credential{Member: member, FirstSequence: 1}}
 	keys := []DocumentKey{{RosterUpdate, block.Hash{8}}, {EquivocationProof, block.Hash{9}}}
 	return []Message{

@@ -42,7 +42,13 @@ func NewTracker(view blockstore.View, target block.ID, eligible []block.MemberID
 	if err != nil {
 		return nil, err
 	}
-	t := &Tracker{view: view, target: target, position: position, eligible: map[block.MemberID]bool{}, firstSequences: map[block.MemberID]uint64{}}
+	t := &Tracker{
+		view:           view,
+		target:         target,
+		position:       position,
+		eligible:       map[block.MemberID]bool{},
+		firstSequences: map[block.MemberID]uint64{},
+	}
 	for _, member := range eligible {
 		t.eligible[member] = true
 	}

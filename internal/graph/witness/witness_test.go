@@ -6,10 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
-
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testgraph"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
@@ -18,7 +17,8 @@ import (
 func findFirstSequences(graph *testgraph.Graph, target block.ID, eligible []block.MemberID) map[block.MemberID]uint64 {
 	isDescendant, first := map[block.ID]bool{target: true}, map[block.MemberID]uint64{}
 	for _, header := range graph.Headers {
-		if slices.Contains(eligible, header.Creator) && slices.ContainsFunc(testgraph.ListPredecessors(&header), func(id block.ID) bool { return isDescendant[id] }) {
+		if slices.Contains(eligible, header.Creator) &&
+			slices.ContainsFunc(testgraph.ListPredecessors(&header), func(id block.ID) bool { return isDescendant[id] }) {
 			isDescendant[header.ID()] = true
 			if header.Creator != target.Creator && first[header.Creator] == 0 {
 				first[header.Creator] = header.Sequence
@@ -37,7 +37,9 @@ func TestTrackerMatchesTransitiveClosure(t *testing.T) {
 		for _, member := range graph.Network.Members[1:] {
 			eligible = append(eligible, member.ID)
 		}
-		store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: graph.Network.ID}))
+		store := testnetwork.Must(
+			blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: graph.Network.ID}),
+		)
 		trackers := map[block.ID]*Tracker{}
 		for _, group := range graph.DrawLog(random, 1+random.IntN(200)) {
 			if err := testgraph.Store(store, [][]*block.HashedRange{group}, time.Unix(1, 0)); err != nil {
@@ -61,7 +63,14 @@ func TestTrackerMatchesTransitiveClosure(t *testing.T) {
 			}
 			for member, expectedSequence := range expected {
 				if sequence, _ := tracker.GetFirstSequence(member); sequence != expectedSequence {
-					t.Fatalf("seed %d: %s witnesses %s from sequence %d, expected %d", seed, member, target, sequence, expectedSequence)
+					t.Fatalf(
+						"seed %d: %s witnesses %s from sequence %d, expected %d",
+						seed,
+						member,
+						target,
+						sequence,
+						expectedSequence,
+					)
 				}
 			}
 			witnessCount += len(expected)
@@ -76,7 +85,9 @@ func TestTrackerMatchesTransitiveClosure(t *testing.T) {
 func TestTrackerReadsOnlyUpToTheLastPossibleWitness(t *testing.T) {
 	network := testnetwork.New(1, 3)
 	creator, offline := network.Members[0].NewChain(), network.Members[1].NewChain()
-	store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: network.ID}))
+	store := testnetwork.Must(
+		blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: network.ID}),
+	)
 	defer store.Close()
 	expose := func(signed *block.HashedRange) block.ID {
 		if err := testgraph.Store(store, [][]*block.HashedRange{{signed}}, time.Unix(1, 0)); err != nil {
@@ -90,11 +101,19 @@ func TestTrackerReadsOnlyUpToTheLastPossibleWitness(t *testing.T) {
 		expose(creator.Extend(1000))
 	}
 	// Member 2 has no block at all.
-	tracker := testnetwork.Must(NewTracker(store.Durable(), target, []block.MemberID{network.Members[0].ID, network.Members[1].ID, network.Members[2].ID}))
+	tracker := testnetwork.Must(
+		NewTracker(
+			store.Durable(),
+			target,
+			[]block.MemberID{network.Members[0].ID, network.Members[1].ID, network.Members[2].ID},
+		),
+	)
 	if err := tracker.Advance(); err != nil || tracker.scannedBytes > 256<<10 {
 		t.Errorf("tracker read %d bytes with error %v, expected at most 256 KiB", tracker.scannedBytes, err)
 	}
-	offline.AppendHeader(block.Header{Empty: true, Pointers: []block.Pointer{{ID: creator.Head(), Kind: block.PointerTip}}})
+	offline.AppendHeader(
+		block.Header{Empty: true, Pointers: []block.Pointer{{ID: creator.Head(), Kind: block.PointerTip}}},
+	)
 	expose(offline.Publish())
 	if err := tracker.Advance(); err != nil || tracker.CountWitnesses() != 1 {
 		t.Errorf("block has %d witnesses with error %v after a member returned, expected 1", tracker.CountWitnesses(), err)

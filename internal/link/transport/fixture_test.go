@@ -49,7 +49,12 @@ type recorder struct {
 }
 
 func newRecorder(t testing.TB) *recorder {
-	return &recorder{t: t, opened: make(chan *link, 1000), closed: make(chan *link, 1000), readable: make(chan struct{}, 1)}
+	return &recorder{
+		t:        t,
+		opened:   make(chan *link, 1000),
+		closed:   make(chan *link, 1000),
+		readable: make(chan struct{}, 1),
+	}
 }
 
 func (r *recorder) HandleOpen(l network.Link) {
@@ -155,7 +160,10 @@ type linkedPair struct {
 
 func startPair(t testing.TB, adjustments ...func(*Options)) *linkedPair {
 	t.Helper()
-	p := &linkedPair{dialer: startNode(t, makePeer(1, 0), adjustments...), acceptor: startNode(t, makePeer(2, 0), adjustments...)}
+	p := &linkedPair{
+		dialer:   startNode(t, makePeer(1, 0), adjustments...),
+		acceptor: startNode(t, makePeer(2, 0), adjustments...),
+	}
 	p.acceptor.SetTargets([]Target{p.dialer.getTarget()})
 	p.dialer.SetTargets([]Target{p.acceptor.getTarget()})
 	p.awaitLinks(t)

@@ -23,7 +23,14 @@ func makeFrame(stream byte, index, size int) []byte {
 
 func TestConcurrentSendersKeepFramesWholeAndOrdered(t *testing.T) {
 	p := startPair(t, withoutTimer)
-	boundarySizes := []int{1, maxChunkBytes - 1, maxChunkBytes, maxChunkBytes + 1, 2 * maxChunkBytes, network.MaxFrameBytes}
+	boundarySizes := []int{
+		1,
+		maxChunkBytes - 1,
+		maxChunkBytes,
+		maxChunkBytes + 1,
+		2 * maxChunkBytes,
+		network.MaxFrameBytes,
+	}
 	smallSizes := make([]int, 3000)
 	for i := range smallSizes {
 		smallSizes[i] = 1 + i%700

@@ -53,7 +53,11 @@ func TestAcceptorRefusesInvalidConnections(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			acceptor := startNode(t, makePeer(2, 0))
 			acceptor.SetTargets([]Target{{Peer: makePeer(1, 0)}, {Peer: makePeer(3, 0), Address: "127.0.0.1:0"}})
-			dialer := startNode(t, makePeer(testCase.member, 0), func(options *Options) { options.NetworkID = testCase.networkID })
+			dialer := startNode(
+				t,
+				makePeer(testCase.member, 0),
+				func(options *Options) { options.NetworkID = testCase.networkID },
+			)
 			if testCase.isExpired {
 				dialer.certificate.Store(issueCertificate(t, dialer.options.Self, time.Now().Add(-time.Hour)))
 			}
@@ -75,7 +79,11 @@ func TestAcceptorRefusesInvalidConnections(t *testing.T) {
 
 func TestAcceptorRefusesClientWithoutCertificate(t *testing.T) {
 	acceptor := startNode(t, makePeer(2, 0))
-	connection, err := tls.Dial("tcp", acceptor.getAddress(), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{string(Mesh)}})
+	connection, err := tls.Dial(
+		"tcp",
+		acceptor.getAddress(),
+		&tls.Config{InsecureSkipVerify: true, NextProtos: []string{string(Mesh)}},
+	)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -112,7 +120,11 @@ func TestRemovedTargetIsClosedAndRefusedUntilRestored(t *testing.T) {
 	if err := p.acceptor.mesh.awaitClose(); !errors.Is(err, errPeerRemoved) {
 		t.Errorf("reason is %v, expected %v", err, errPeerRemoved)
 	}
-	waitUntil(t, "a reconnection is refused", func() bool { return p.acceptor.options.Counters.FailedHandshakes.Load() > 0 })
+	waitUntil(
+		t,
+		"a reconnection is refused",
+		func() bool { return p.acceptor.options.Counters.FailedHandshakes.Load() > 0 },
+	)
 	p.acceptor.SetTargets([]Target{p.dialer.getTarget()})
 	p.awaitLinks(t)
 	p.checkDelivery(t)
@@ -137,7 +149,12 @@ func TestLinkIsStandbyOnlyIfBothEndsAgree(t *testing.T) {
 		nodes[0].SetTargets([]Target{target})
 		p.awaitLinks(t)
 		if expected := index == 1; p.dialerLink.IsStandby() != expected || p.acceptorLink.IsStandby() != expected {
-			t.Errorf("%d ends offer standby: IsStandby is %t and %t", index+1, p.dialerLink.IsStandby(), p.acceptorLink.IsStandby())
+			t.Errorf(
+				"%d ends offer standby: IsStandby is %t and %t",
+				index+1,
+				p.dialerLink.IsStandby(),
+				p.acceptorLink.IsStandby(),
+			)
 		}
 	}
 }

@@ -148,7 +148,11 @@ func (a *archiveReader) verifyChecksums() error {
 	for line := range bytes.Lines(computed) {
 		var isMatch bool
 		if stored, isMatch = bytes.CutPrefix(stored, line); !isMatch {
-			return fmt.Errorf("backup is corrupt: entry %q does not match %s", bytes.TrimSpace(line[2*sha256.Size:]), checksumsName)
+			return fmt.Errorf(
+				"backup is corrupt: entry %q does not match %s",
+				bytes.TrimSpace(line[2*sha256.Size:]),
+				checksumsName,
+			)
 		}
 	}
 	if len(stored) > 0 {

@@ -21,7 +21,10 @@ var (
 // buildArchive returns an archive whose files each hold "data of NAME".
 func buildArchive(t *testing.T, names ...string) []byte {
 	var buffer bytes.Buffer
-	archive, err := newArchiveWriter(&buffer, Manifest{Network: testNetwork, Member: testNode.Member, NodeIndex: testNode.NodeIndex})
+	archive, err := newArchiveWriter(
+		&buffer,
+		Manifest{Network: testNetwork, Member: testNode.Member, NodeIndex: testNode.NodeIndex},
+	)
 	for _, name := range names {
 		if err == nil {
 			err = archive.writeFile(name, []byte("data of "+name))
@@ -49,8 +52,19 @@ func TestRestoreInstallsFilesOnlyIntoAnEmptyDirectory(t *testing.T) {
 		if err := datadir.MarkBootstrap(directory.Path); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := Restore(bytes.NewReader(archive), directory, testNetwork, self); err != nil || directory.IsBootstrap() || !directory.IsRestored() {
-			t.Fatalf("Restore returned %v; bootstrap mark: %t, restored mark: %t", err, directory.IsBootstrap(), directory.IsRestored())
+		if _, err := Restore(
+			bytes.NewReader(archive),
+			directory,
+			testNetwork,
+			self,
+		); err != nil || directory.IsBootstrap() ||
+			!directory.IsRestored() {
+			t.Fatalf(
+				"Restore returned %v; bootstrap mark: %t, restored mark: %t",
+				err,
+				directory.IsBootstrap(),
+				directory.IsRestored(),
+			)
 		}
 		for _, name := range testNames {
 			data, _ := os.ReadFile(filepath.Join(directory.Path, name))
@@ -58,7 +72,13 @@ func TestRestoreInstallsFilesOnlyIntoAnEmptyDirectory(t *testing.T) {
 				t.Errorf("node %d: %s holds %q; expected to be restored: %t", nodeIndex, name, data, expected)
 			}
 		}
-		if _, err := Restore(bytes.NewReader(archive), directory, testNetwork, self); err == nil || !strings.Contains(err.Error(), "not empty") {
+		if _, err := Restore(
+			bytes.NewReader(archive),
+			directory,
+			testNetwork,
+			self,
+		); err == nil ||
+			!strings.Contains(err.Error(), "not empty") {
 			t.Errorf("second Restore returned %v", err)
 		}
 	}
@@ -86,7 +106,13 @@ func TestRestoreRefusesBadArchivesAndChangesNothing(t *testing.T) {
 		"repeated entry":   {buildArchive(t, "own/log", "own/log"), "exists"},
 	} {
 		directory := lockDirectory(t)
-		if _, err := Restore(bytes.NewReader(testCase.archive), directory, testNetwork, testNode); err == nil || !strings.Contains(err.Error(), testCase.expected) {
+		if _, err := Restore(
+			bytes.NewReader(testCase.archive),
+			directory,
+			testNetwork,
+			testNode,
+		); err == nil ||
+			!strings.Contains(err.Error(), testCase.expected) {
 			t.Errorf("%s: error is %v, expected %q", name, err, testCase.expected)
 		}
 		if entries, _ := os.ReadDir(directory.Path); len(entries) != 1 {

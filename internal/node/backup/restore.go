@@ -10,10 +10,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/salvora/blocklace/internal/base/vfs"
-
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/node/datadir"
 )
@@ -26,7 +25,12 @@ var entryDirectories = []string{datadir.Own, datadir.Graph, datadir.Membership, 
 // Restore fills an empty data directory of node self from an archive of any
 // node of the same organization. Nothing is installed unless the whole archive
 // verifies. The access log is restored only to the node that wrote it.
-func Restore(r io.Reader, directory *datadir.Directory, networkID block.Hash, self network.Peer) (_ Manifest, err error) {
+func Restore(
+	r io.Reader,
+	directory *datadir.Directory,
+	networkID block.Hash,
+	self network.Peer,
+) (_ Manifest, err error) {
 	archive, err := newArchiveReader(r)
 	if err != nil {
 		return Manifest{}, err

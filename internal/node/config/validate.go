@@ -68,7 +68,11 @@ func (m *Mesh) validate(problems *problemList) {
 		problems.add("mesh.degree is %d, expected 0 to %d", m.Degree, MaxDegree)
 	}
 	if len(m.Siblings) != 0 && len(m.Siblings) != nodeCount {
-		problems.add("mesh.siblings has %d addresses, expected %d: one per node index, this node included", len(m.Siblings), nodeCount)
+		problems.add(
+			"mesh.siblings has %d addresses, expected %d: one per node index, this node included",
+			len(m.Siblings),
+			nodeCount,
+		)
 	}
 	for i, address := range m.Siblings {
 		problems.checkAddress(fmt.Sprintf("mesh.siblings[%d]", i), address, true)

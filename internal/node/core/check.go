@@ -7,9 +7,8 @@ import (
 	"log/slog"
 	"path/filepath"
 
-	"github.com/salvora/blocklace/internal/base/vfs"
-
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/membership"
 	"github.com/salvora/blocklace/internal/node/datadir"
@@ -72,9 +71,15 @@ func Check(ctx context.Context, options CheckOptions) (CheckReport, error) {
 		return report, err
 	}
 
-	own, err := sequencer.Check(options.FS, locate(datadir.Own), members.NetworkID(), options.Member, func(done, total int64) {
-		options.OnProgress("content bytes", done, total)
-	})
+	own, err := sequencer.Check(
+		options.FS,
+		locate(datadir.Own),
+		members.NetworkID(),
+		options.Member,
+		func(done, total int64) {
+			options.OnProgress("content bytes", done, total)
+		},
+	)
 	report.RecordCount, report.ErasedCount = own.RecordCount, own.ErasedCount
 	for _, problem := range own.Problems {
 		report.Problems = append(report.Problems, "own chain: "+problem)

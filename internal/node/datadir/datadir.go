@@ -9,9 +9,8 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"github.com/salvora/blocklace/internal/base/vfs"
-
 	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
 // The subdirectories of a data directory.
@@ -77,7 +76,11 @@ func createDurably(path string) error {
 		return err
 	}
 	// A parent that the node may not read was set up by an administrator.
-	if err := durable.SyncDirectory(vfs.Default, parent); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) {
+	if err := durable.SyncDirectory(
+		vfs.Default,
+		parent,
+	); err != nil && !errors.Is(err, fs.ErrPermission) &&
+		!errors.Is(err, syscall.EROFS) {
 		return err
 	}
 	return nil

@@ -76,9 +76,17 @@ func (e emitter) collectTraffic(counters *transport.Counters) {
 	}{{"cluster", "sibling", &counters.Cluster}, {"mesh", "sibling", &counters.Sibling}, {"mesh", "external", &counters.External}} {
 		labels := []string{"channel", class.channel, "scope", class.scope}
 		e.emitCounter("sent_bytes", "Socket bytes sent to other nodes.", class.traffic.SentBytes.Load(), labels...)
-		e.emitCounter("received_bytes", "Socket bytes received from other nodes.", class.traffic.ReceivedBytes.Load(), labels...)
+		e.emitCounter(
+			"received_bytes",
+			"Socket bytes received from other nodes.",
+			class.traffic.ReceivedBytes.Load(),
+			labels...)
 	}
-	e.emitCounter("failed_handshakes", "Mesh port connections that did not become links.", counters.FailedHandshakes.Load())
+	e.emitCounter(
+		"failed_handshakes",
+		"Mesh port connections that did not become links.",
+		counters.FailedHandshakes.Load(),
+	)
 }
 
 func (e emitter) collectGraph(s *Snapshot) {
@@ -94,8 +102,20 @@ func (e emitter) collectGraph(s *Snapshot) {
 		default:
 			linkCounts["primary"]++
 		}
-		e.emitGauge("peer_lag_blocks", "Blocks that a neighbor advertises and this node lacks.", float64(link.LagBlocks), "peer", link.Peer.String())
-		e.emitGauge("peer_round_trip_seconds", "Lowest recent round-trip time to a neighbor.", link.RoundTrip.Seconds(), "peer", link.Peer.String())
+		e.emitGauge(
+			"peer_lag_blocks",
+			"Blocks that a neighbor advertises and this node lacks.",
+			float64(link.LagBlocks),
+			"peer",
+			link.Peer.String(),
+		)
+		e.emitGauge(
+			"peer_round_trip_seconds",
+			"Lowest recent round-trip time to a neighbor.",
+			link.RoundTrip.Seconds(),
+			"peer",
+			link.Peer.String(),
+		)
 	}
 	for kind, count := range linkCounts {
 		e.emitGauge("links", "Open mesh links.", count, "kind", kind)
@@ -104,7 +124,11 @@ func (e emitter) collectGraph(s *Snapshot) {
 	e.emitGauge("peer_organizations", "Organizations that the node should have a link to.", float64(peerCount))
 	e.emitGauge("members", "Members in the roster, revoked ones included.", float64(len(graph.Roster().Members())))
 	e.emitGauge("evidence_proofs", "Members with a proof of equivocation.", float64(len(graph.Evidence())))
-	e.emitGauge("catch_up_remaining_blocks", "Blocks that the running catch-up still has to fetch.", float64(status.CatchUp.RemainingBlocks))
+	e.emitGauge(
+		"catch_up_remaining_blocks",
+		"Blocks that the running catch-up still has to fetch.",
+		float64(status.CatchUp.RemainingBlocks),
+	)
 	e.emitGauge("pending_bytes", "Verified ranges that wait for a predecessor.", float64(status.PendingBytes))
 	e.emitGauge("damaged_ranges", "Corrupted ranges that no neighbor has restored yet.", float64(status.DamagedRangeCount))
 
@@ -115,12 +139,22 @@ func (e emitter) collectGraph(s *Snapshot) {
 	e.emitCounter("subscription_repairs", "Subscriptions opened because a neighbor stayed ahead.", counters.Repairs)
 	e.emitCounter("fetches", "Catch-up requests sent.", counters.Fetches)
 	e.emitCounter("invalid_frames", "Links closed for a protocol violation.", counters.InvalidFrames)
-	e.emitCounter("imported_fork_ranges", "Ranges committed outside their creator's main branch.", counters.ImportedForkRanges)
+	e.emitCounter(
+		"imported_fork_ranges",
+		"Ranges committed outside their creator's main branch.",
+		counters.ImportedForkRanges,
+	)
 	// The own member's series makes the metric exist before any import.
 	pointerCounts := map[block.MemberID]uint64{s.Self.Member: 0}
 	maps.Copy(pointerCounts, status.ConflictingPointers)
 	for member, count := range pointerCounts {
-		e.emitCounter("conflicting_pointers", "Pointers of a member to another fork branch than its previous one.", count, "importer", member.String())
+		e.emitCounter(
+			"conflicting_pointers",
+			"Pointers of a member to another fork branch than its previous one.",
+			count,
+			"importer",
+			member.String(),
+		)
 	}
 	e.emitCounter("restored_ranges", "Corrupted ranges restored from neighbors.", counters.RestoredRanges)
 }
@@ -135,8 +169,16 @@ func (e emitter) collectOwnChain(status sequencer.Status) {
 	e.emitFlag("signing_alarm", "Whether the node has stopped signing.", status.Alarm != "")
 	e.emitGauge("own_committed_sequence", "Last own block that the node has applied.", float64(status.Head.Sequence))
 	e.emitGauge("own_published_sequence", "Last own block in the node's block store.", float64(status.PublishedSequence))
-	e.emitGauge("pending_erasures", "Erased content regions that are not yet overwritten.", float64(status.PendingErasures))
-	e.emitGauge("pending_content_repairs", "Corrupted own-chain regions that no sibling has supplied yet.", float64(status.PendingRepairs))
+	e.emitGauge(
+		"pending_erasures",
+		"Erased content regions that are not yet overwritten.",
+		float64(status.PendingErasures),
+	)
+	e.emitGauge(
+		"pending_content_repairs",
+		"Corrupted own-chain regions that no sibling has supplied yet.",
+		float64(status.PendingRepairs),
+	)
 	e.emitGauge("queued_request_bytes", "Size of the own-chain requests in progress.", float64(status.QueuedBytes))
 
 	counters := status.Counters

@@ -101,9 +101,14 @@ func (c *Chain) appendBlock(item *storedItem, commandOffset int64) (block.ID, er
 		return block.ID{}, err
 	}
 	slot := blockSlot{
-		hash:          header.Hash(),
-		item:          raftlog.Extent{Offset: commandOffset + int64(item.offset), Length: uint32(len(item.encoding)), Checksum: slotfile.Checksum(item.encoding)},
-		contentOffset: commandOffset + int64(item.contentOffset), contentBytes: item.ContentBytes,
+		hash: header.Hash(),
+		item: raftlog.Extent{
+			Offset:   commandOffset + int64(item.offset),
+			Length:   uint32(len(item.encoding)),
+			Checksum: slotfile.Checksum(item.encoding),
+		},
+		contentOffset: commandOffset + int64(item.contentOffset),
+		contentBytes:  item.ContentBytes,
 	}
 	switch {
 	case item.Kind == ItemRecord:
@@ -134,7 +139,8 @@ func (c *Chain) appendBlock(item *storedItem, commandOffset int64) (block.ID, er
 // isRetired reports whether key has signed and was replaced. A delayed retry of
 // its rotation must not bring it back, because it may be destroyed by then.
 func (c *Chain) isRetired(key block.PublicKey) bool {
-	return key != c.GetSigningKey(c.head.Sequence).Key && slices.ContainsFunc(c.signingKeys, func(used SigningKey) bool { return used.Key == key })
+	return key != c.GetSigningKey(c.head.Sequence).Key &&
+		slices.ContainsFunc(c.signingKeys, func(used SigningKey) bool { return used.Key == key })
 }
 
 func (c *Chain) indexRecord(item *storedItem, slot *blockSlot) error {
@@ -142,7 +148,11 @@ func (c *Chain) indexRecord(item *storedItem, slot *blockSlot) error {
 	if err != nil {
 		return err
 	}
-	slot.state, slot.recordedSeconds, slot.kindChecksum = ContentAvailable, getSeconds(metadata.RecordedAt), getKindChecksum(metadata.Kind)
+	slot.state, slot.recordedSeconds, slot.kindChecksum = ContentAvailable, getSeconds(
+		metadata.RecordedAt,
+	), getKindChecksum(
+		metadata.Kind,
+	)
 	c.summary.add(slot)
 	if item.Key != (KeyDigest{}) {
 		c.keys.add(item.Key, item.Header.Sequence)

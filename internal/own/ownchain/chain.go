@@ -15,10 +15,9 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"github.com/salvora/blocklace/internal/base/vfs"
-
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
@@ -98,7 +97,11 @@ func removeIndexes(options *Options) error {
 	if err := discardCheckpoint(options); err != nil {
 		return err
 	}
-	return errors.Join(options.removeFile(blockFileName), options.removeFile(summaryFileName), options.removeFile(keyFileName))
+	return errors.Join(
+		options.removeFile(blockFileName),
+		options.removeFile(summaryFileName),
+		options.removeFile(keyFileName),
+	)
 }
 
 func openAt(options Options, checkpoint state) (_ *Chain, err error) {
@@ -131,7 +134,10 @@ func openAt(options Options, checkpoint state) (_ *Chain, err error) {
 		}
 		c.summary = decodeSummary(slot)
 	}
-	return c, errors.Join(durable.SyncDirectory(options.FS, options.Directory), durable.SyncDirectory(options.FS, filepath.Dir(options.Directory)))
+	return c, errors.Join(
+		durable.SyncDirectory(options.FS, options.Directory),
+		durable.SyncDirectory(options.FS, filepath.Dir(options.Directory)),
+	)
 }
 
 // openIndex opens an index that is no older than the checkpoint and no newer than the log.

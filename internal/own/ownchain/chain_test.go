@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/salvora/blocklace/internal/base/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -40,7 +40,9 @@ func newRecord(sequence uint64) *block.Record {
 	if sequence%20_000 == 0 {
 		metadata.Kind = "rare"
 	}
-	return testnetwork.Must(block.NewRecord(rand.NewChaCha8([32]byte{byte(sequence)}), metadata, nil, fmt.Appendf(nil, "payload %d.", sequence)))
+	return testnetwork.Must(
+		block.NewRecord(rand.NewChaCha8([32]byte{byte(sequence)}), metadata, nil, fmt.Appendf(nil, "payload %d.", sequence)),
+	)
 }
 
 // loadChain loads count records, of which block 2 is erased.
@@ -49,7 +51,12 @@ func loadChain(t testing.TB, options Options, count uint64) block.ID {
 	head := block.ID{Hash: testNetwork.ID}
 	for sequence := uint64(1); sequence <= count; sequence++ {
 		record := newRecord(sequence)
-		header := block.Header{Creator: testMember.ID, Sequence: sequence, PreviousHash: head.Hash, Commitment: record.Commitment(testMember.ID)}
+		header := block.Header{
+			Creator:      testMember.ID,
+			Sequence:     sequence,
+			PreviousHash: head.Hash,
+			Commitment:   record.Commitment(testMember.ID),
+		}
 		if sequence == 1 {
 			header.Credential = &testMember.Credential
 		}
@@ -88,21 +95,38 @@ func TestLoadedChainOpensAndListsWithoutScanning(t *testing.T) {
 			filter.FirstSequence, hasMore = page.NextSequence, page.HasMore
 		}
 		if readBytes = disk.GetReadBytes() - readBytes; !slices.Equal(sequences, test.expected) || readBytes > 300<<10 {
-			t.Errorf("filter %+v selects %v and reads %d bytes, expected %v and at most 300 KiB", test.filter, sequences, readBytes, test.expected)
+			t.Errorf(
+				"filter %+v selects %v and reads %d bytes, expected %v and at most 300 KiB",
+				test.filter,
+				sequences,
+				readBytes,
+				test.expected,
+			)
 		}
 	}
 	erased, kept := testnetwork.Must(chain.ReadContent(2, true)), testnetwork.Must(chain.ReadContent(3, true))
-	if erased.State != ContentErased || len(disk.FindBytes([]byte("payload 2."))) > 0 || string(kept.Record.Payload.Content) != "payload 3." {
+	if erased.State != ContentErased || len(disk.FindBytes([]byte("payload 2."))) > 0 ||
+		string(kept.Record.Payload.Content) != "payload 3." {
 		t.Fatalf("blocks 2 and 3 are %+v and %+v, expected erased and available", erased, kept)
 	}
-	if report := testnetwork.Must(Check(getOptions(disk.FS()), nil)); report.RecordCount != 60_499 || report.ErasedCount != 1 || len(report.Problems) > 0 {
+	if report := testnetwork.Must(
+		Check(getOptions(disk.FS()), nil),
+	); report.RecordCount != 60_499 || report.ErasedCount != 1 ||
+		len(report.Problems) > 0 {
 		t.Fatalf("check reports %+v", report)
 	}
 }
 
 func TestLoaderRefusesBrokenChain(t *testing.T) {
 	loader := testnetwork.Must(NewLoader(simdisk.New(0).FS(), "own", testNetwork.ID, testMember.ID))
-	requireNoError(t, loader.Add(&block.Header{Creator: testMember.ID, Sequence: 2, Empty: true, Credential: &testMember.Credential}, nil, false))
+	requireNoError(
+		t,
+		loader.Add(
+			&block.Header{Creator: testMember.ID, Sequence: 2, Empty: true, Credential: &testMember.Credential},
+			nil,
+			false,
+		),
+	)
 	if loader.Close() == nil {
 		t.Fatal("a chain that starts at block 2 was loaded")
 	}
@@ -146,7 +170,12 @@ func TestKeysSurviveInterruptedCheckpoints(t *testing.T) {
 		requireNoError(t, (&Loader{chain: chain}).writeCheckpoint())
 	}
 	for sequence := uint64(1); sequence <= batchSize*batchCount; sequence++ {
-		if found, absent := testnetwork.Must(chain.FindKey(getKey(sequence))), testnetwork.Must(chain.FindKey(getKey(sequence<<32))); found != sequence || absent != 0 {
+		if found, absent := testnetwork.Must(
+			chain.FindKey(getKey(sequence)),
+		), testnetwork.Must(
+			chain.FindKey(getKey(sequence<<32)),
+		); found != sequence ||
+			absent != 0 {
 			t.Fatalf("key %d has sequence %d, and an unused key has %d", sequence, found, absent)
 		}
 	}
@@ -158,7 +187,12 @@ func TestMissingIndexIsRebuilt(t *testing.T) {
 		loadChain(t, options, 10)
 		requireNoError(t, options.removeFile(name))
 		if chain := testnetwork.Must(Open(options)); chain.AppliedIndex() != 0 || chain.log.Last().Index != 1 {
-			t.Fatalf("without %s the chain has applied %d of %d entries, expected 0 of 1", name, chain.AppliedIndex(), chain.log.Last().Index)
+			t.Fatalf(
+				"without %s the chain has applied %d of %d entries, expected 0 of 1",
+				name,
+				chain.AppliedIndex(),
+				chain.log.Last().Index,
+			)
 		}
 	}
 }

@@ -29,16 +29,25 @@ type CheckReport struct {
 // nothing. progress, if not nil, receives the bytes checked and the total.
 func Check(options Options, progress func(doneBytes, totalBytes int64)) (CheckReport, error) {
 	var report CheckReport
-	logProblems, err := raftlog.Scan(options.FS, options.Directory, options.getIdentity(), func(entry raftlog.ScannedEntry) {
-		report.EntryCount++
-		err := visitItems(entry.Command, entry.Content, func(item *storedItem) error { return report.checkItem(&options, item) })
-		if err != nil && len(report.Problems) < maxReportedProblems {
-			report.Problems = append(report.Problems, fmt.Sprintf("entry %d: %v", entry.Index, err))
-		}
-		if progress != nil {
-			progress(entry.EndOffset, entry.FileBytes)
-		}
-	})
+	logProblems, err := raftlog.Scan(
+		options.FS,
+		options.Directory,
+		options.getIdentity(),
+		func(entry raftlog.ScannedEntry) {
+			report.EntryCount++
+			err := visitItems(
+				entry.Command,
+				entry.Content,
+				func(item *storedItem) error { return report.checkItem(&options, item) },
+			)
+			if err != nil && len(report.Problems) < maxReportedProblems {
+				report.Problems = append(report.Problems, fmt.Sprintf("entry %d: %v", entry.Index, err))
+			}
+			if progress != nil {
+				progress(entry.EndOffset, entry.FileBytes)
+			}
+		},
+	)
 	if err != nil {
 		return report, fmt.Errorf("check the own chain in %s: %w", options.Directory, err)
 	}
@@ -47,7 +56,10 @@ func Check(options Options, progress func(doneBytes, totalBytes int64)) (CheckRe
 	_, err = readCheckpoint(&options)
 	errs := []error{err}
 	slotSizes := raftlog.ListSlotFiles()
-	maps.Copy(slotSizes, map[string]int{blockFileName: blockSlotBytes, summaryFileName: summarySlotBytes, keyFileName: keySlotBytes})
+	maps.Copy(
+		slotSizes,
+		map[string]int{blockFileName: blockSlotBytes, summaryFileName: summarySlotBytes, keyFileName: keySlotBytes},
+	)
 	for _, name := range slices.Sorted(maps.Keys(slotSizes)) {
 		file, err := slotfile.OpenReadOnly(options.FS, options.getPath(name), slotSizes[name])
 		if err == nil {

@@ -56,7 +56,11 @@ func readCheckpoint(options *Options) (stored state, err error) {
 	}
 	reader := binenc.NewReader(data)
 	stored.head = ReadID(&reader)
-	stored.appliedIndex, stored.appliedOffset = reader.ReadUint64("applied index"), int64(reader.ReadUint64("applied offset"))
+	stored.appliedIndex, stored.appliedOffset = reader.ReadUint64(
+		"applied index",
+	), int64(
+		reader.ReadUint64("applied offset"),
+	)
 	stored.keyCount, stored.unresolvedSequence = reader.ReadUint64("key count"), reader.ReadUint64("unresolved sequence")
 	stored.signingKeys = make([]SigningKey, reader.ReadCount("signing key count", math.MaxInt32, len(block.PublicKey{})))
 	for i := range stored.signingKeys {
@@ -85,7 +89,10 @@ func (c *Chain) DiscardCheckpoint() error { return discardCheckpoint(&c.options)
 // multiple of the amount at which the next one is due.
 func (c *Chain) GetCheckpointLoad() float64 {
 	slotCount := uint64(c.blocks.ChangedCount()) + c.appliedIndex - c.checkpointed.appliedIndex
-	return max(float64(slotCount)/checkpointSlots, float64(c.appliedOffset-c.checkpointed.appliedOffset)/float64(cmp.Or(c.options.CheckpointBytes, checkpointBytes)))
+	return max(
+		float64(slotCount)/checkpointSlots,
+		float64(c.appliedOffset-c.checkpointed.appliedOffset)/float64(cmp.Or(c.options.CheckpointBytes, checkpointBytes)),
+	)
 }
 
 // Checkpoint makes the indexes durable as of one applied entry.
@@ -105,8 +112,15 @@ func (c *Chain) BeginCheckpoint() *Checkpoint {
 	c.log.Protect(c.appliedOffset)
 	stamp := c.appliedIndex
 	return &Checkpoint{
-		chain: c, state: c.state, overwriteCount: c.log.ReleaseOverwrites(),
-		flushes: []func() error{c.log.Index().BeginFlush(stamp), c.blocks.BeginFlush(stamp), c.summaries.BeginFlush(stamp), c.keys.beginFlush(stamp)},
+		chain:          c,
+		state:          c.state,
+		overwriteCount: c.log.ReleaseOverwrites(),
+		flushes: []func() error{
+			c.log.Index().BeginFlush(stamp),
+			c.blocks.BeginFlush(stamp),
+			c.summaries.BeginFlush(stamp),
+			c.keys.beginFlush(stamp),
+		},
 	}
 }
 

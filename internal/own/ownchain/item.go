@@ -95,9 +95,16 @@ func NewRecordItem(creator block.MemberID, record *block.Record) (Item, []byte) 
 	content = append(append(content, record.Terms.Content...), record.Payload.Content...)
 	digests := record.Digests(creator)
 	return Item{
-		Kind: ItemRecord, Header: block.Header{Commitment: digests.Commitment(creator)},
-		Metadata: record.Metadata, TermsDigest: digests[block.PartTerms], PayloadDigest: digests[block.PartPayload],
-		ContentBytes: uint32(len(content)), TermsBytes: uint32(len(record.Terms.Content)), ContentChecksum: slotfile.Checksum(content),
+		Kind:          ItemRecord,
+		Header:        block.Header{Commitment: digests.Commitment(creator)},
+		Metadata:      record.Metadata,
+		TermsDigest:   digests[block.PartTerms],
+		PayloadDigest: digests[block.PartPayload],
+		ContentBytes: uint32(
+			len(content),
+		),
+		TermsBytes:      uint32(len(record.Terms.Content)),
+		ContentChecksum: slotfile.Checksum(content),
 	}, content
 }
 
@@ -206,7 +213,10 @@ func readHeaderBody(reader *binenc.Reader, flags byte, header *block.Header) {
 	}
 	for range reader.ReadCount("pointer count", block.MaxPointers, 1) {
 		id := ReadID(reader)
-		header.Pointers = append(header.Pointers, block.Pointer{ID: id, Kind: block.PointerKind(reader.ReadUint8("pointer kind"))})
+		header.Pointers = append(
+			header.Pointers,
+			block.Pointer{ID: id, Kind: block.PointerKind(reader.ReadUint8("pointer kind"))},
+		)
 	}
 	for range reader.ReadCount("tag count", block.MaxTags, 1) {
 		var tag block.Tag

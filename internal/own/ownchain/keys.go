@@ -120,7 +120,12 @@ func (t *keyTable) find(digest KeyDigest, headSequence uint64) (uint64, error) {
 			continue
 		}
 		var slots [probeSlots * keySlotBytes]byte
-		if _, sequence, err := t.probe(generation, digest, slots[:]); err != nil || sequence != 0 && sequence <= headSequence {
+		if _, sequence, err := t.probe(
+			generation,
+			digest,
+			slots[:],
+		); err != nil ||
+			sequence != 0 && sequence <= headSequence {
 			return sequence, err
 		}
 	}

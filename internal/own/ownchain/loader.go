@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/salvora/blocklace/internal/base/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
 // loaderEntryBytes is the size at which a Loader ends an entry.
@@ -71,11 +71,19 @@ func (l *Loader) applyPending() error {
 		return err
 	}
 	var itemErr error
-	if err := l.chain.Apply(entry, func(outcome Outcome) { itemErr = cmp.Or(itemErr, outcome.Err) }); err != nil || itemErr != nil {
+	if err := l.chain.Apply(
+		entry,
+		func(outcome Outcome) { itemErr = cmp.Or(itemErr, outcome.Err) },
+	); err != nil ||
+		itemErr != nil {
 		return cmp.Or(err, itemErr)
 	}
 	if l.chain.head != l.expectedHead {
-		return fmt.Errorf("headers are not a chain from block 1: they yield head %s, expected %s", l.chain.head, l.expectedHead)
+		return fmt.Errorf(
+			"headers are not a chain from block 1: they yield head %s, expected %s",
+			l.chain.head,
+			l.expectedHead,
+		)
 	}
 	return nil
 }

@@ -63,7 +63,17 @@ func DecodeProposal(data []byte) (*Proposal, error) {
 }
 
 func readProposalHeader(reader *binenc.Reader) (origin, serial uint64, itemCount int) {
-	return reader.ReadUint64("origin"), reader.ReadUvarint("serial", 0, math.MaxUint64), reader.ReadCount("item count", math.MaxInt32, 1)
+	return reader.ReadUint64(
+			"origin",
+		), reader.ReadUvarint(
+			"serial",
+			0,
+			math.MaxUint64,
+		), reader.ReadCount(
+			"item count",
+			math.MaxInt32,
+			1,
+		)
 }
 
 // storedItem is an item within a log entry. Its offsets count from the start of the command.

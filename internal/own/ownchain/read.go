@@ -160,7 +160,8 @@ func (f *RecordFilter) matchesMetadata(metadata *block.Metadata) bool {
 }
 
 func (f *RecordFilter) mayMatchSummary(candidate *summary) bool {
-	return (f.Kind == "" || candidate.mayContainKind(getKindChecksum(f.Kind))) && candidate.lastSeconds >= getSeconds(f.RecordedFrom) &&
+	return (f.Kind == "" || candidate.mayContainKind(getKindChecksum(f.Kind))) &&
+		candidate.lastSeconds >= getSeconds(f.RecordedFrom) &&
 		(f.RecordedBefore.IsZero() || candidate.firstSeconds <= getSeconds(f.RecordedBefore))
 }
 
@@ -182,7 +183,10 @@ func (c *Chain) ListRecords(filter RecordFilter) (RecordPage, error) {
 	var page RecordPage
 	matchingSummary, pageBytes := uint64(math.MaxUint64), 0
 	for slotCount := 0; sequence <= last && len(page.Records) < filter.Limit && pageBytes < maxPageBytes && slotCount < maxPageSlots; slotCount++ {
-		if index := getSummaryIndex(sequence); filter.selectsMetadata() && index != matchingSummary && index <= c.head.Sequence/summaryBlocks {
+		if index := getSummaryIndex(
+			sequence,
+		); filter.selectsMetadata() && index != matchingSummary &&
+			index <= c.head.Sequence/summaryBlocks {
 			data, err := c.summaries.Get(index)
 			if err != nil {
 				return RecordPage{}, err

@@ -10,13 +10,22 @@ import (
 func TestRecentBodiesHoldTheLatestBlocks(t *testing.T) {
 	const firstSequence, lastSequence = 5, 20_000
 	createHeader := func(sequence uint64) *block.Header {
-		return &block.Header{Sequence: sequence, Commitment: block.Hash{byte(sequence), byte(sequence >> 8)}, Tags: make([]block.Tag, sequence%3)}
+		return &block.Header{
+			Sequence:   sequence,
+			Commitment: block.Hash{byte(sequence), byte(sequence >> 8)},
+			Tags:       make([]block.Tag, sequence%3),
+		}
 	}
 	var recent recentBodies
 	for sequence := uint64(firstSequence); sequence <= lastSequence; sequence++ {
 		recent.add(createHeader(sequence))
 	}
-	if heldBytes := len(recent.current.data) + len(recent.previous.data); heldBytes < recentBodyBytes || heldBytes > 3*recentBodyBytes {
+	if heldBytes := len(
+		recent.current.data,
+	) + len(
+		recent.previous.data,
+	); heldBytes < recentBodyBytes ||
+		heldBytes > 3*recentBodyBytes {
 		t.Fatalf("%d bytes are held, expected about %d to %d", heldBytes, recentBodyBytes, 2*recentBodyBytes)
 	}
 	chain := &Chain{recentBodies: recent}

@@ -49,13 +49,20 @@ func (s *blockSlot) encode() []byte {
 	order := binary.LittleEndian
 	data := append(make([]byte, 0, blockSlotBytes), s.hash[:]...)
 	data = order.AppendUint32(order.AppendUint64(data, uint64(s.item.Offset)|uint64(s.item.Length)<<48), s.item.Checksum)
-	data = order.AppendUint32(order.AppendUint32(data, uint32(s.contentOffset-s.item.Offset)), s.contentBytes|uint32(s.state)<<24)
+	data = order.AppendUint32(
+		order.AppendUint32(data, uint32(s.contentOffset-s.item.Offset)),
+		s.contentBytes|uint32(s.state)<<24,
+	)
 	return order.AppendUint32(order.AppendUint32(data, s.recordedSeconds), s.kindChecksum)[:blockSlotBytes]
 }
 
 func decodeBlockSlot(data []byte) blockSlot {
 	order := binary.LittleEndian
-	item := raftlog.Extent{Offset: int64(order.Uint64(data[32:]) & (1<<48 - 1)), Length: uint32(order.Uint16(data[38:])), Checksum: order.Uint32(data[40:])}
+	item := raftlog.Extent{
+		Offset:   int64(order.Uint64(data[32:]) & (1<<48 - 1)),
+		Length:   uint32(order.Uint16(data[38:])),
+		Checksum: order.Uint32(data[40:]),
+	}
 	return blockSlot{
 		hash: block.Hash(data), item: item,
 		contentOffset: item.Offset + int64(order.Uint32(data[44:])), contentBytes: order.Uint32(data[48:]) & (1<<24 - 1),

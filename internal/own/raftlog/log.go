@@ -15,9 +15,9 @@ import (
 	"io"
 	"sort"
 
-	"github.com/salvora/blocklace/internal/base/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
 
@@ -215,7 +215,8 @@ func (l *Log) readEntry(index uint64, verifiesContent bool) (*raftpb.Entry, Exte
 	if err == nil {
 		err = stored.prefix.Verify(frame[:stored.prefix.Length])
 	}
-	if err == nil && verifiesContent && stored.prefix.Offset >= l.state.protectedOffset && !hasIntactContent(frame, int(stored.prefix.Length)) {
+	if err == nil && verifiesContent && stored.prefix.Offset >= l.state.protectedOffset &&
+		!hasIntactContent(frame, int(stored.prefix.Length)) {
 		err = fmt.Errorf("%w: the content of entry %d", ErrChecksum, index)
 	}
 	if err != nil {
@@ -229,7 +230,10 @@ func (l *Log) Read(extent Extent) ([]byte, error) {
 	i := sort.Search(len(l.cache), func(i int) bool { return l.cache[i].getEnd() > extent.Offset })
 	if i < len(l.cache) {
 		data, start := l.cache[i].entry.GetData(), extent.Offset-l.cache[i].prefix.Offset-headerBytes
-		if end := start + int64(extent.Length); start >= 0 && end <= int64(len(data)) && extent.Verify(data[start:end]) == nil {
+		if end := start + int64(
+			extent.Length,
+		); start >= 0 && end <= int64(len(data)) &&
+			extent.Verify(data[start:end]) == nil {
 			return data[start:end:end], nil
 		}
 	}

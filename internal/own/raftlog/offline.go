@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 
 	"github.com/salvora/blocklace/internal/base/vfs"
-
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
 
@@ -19,7 +18,12 @@ type CreateFunc func(name string, size int64) (io.Writer, error)
 // is safe for concurrent use.
 func (l *Log) WriteBackup(endOffset int64, create CreateFunc) error {
 	initial := state{generation: 1, protectedOffset: endOffset}
-	stateData := slotfile.EncodeFile(stateSlotBytes, initial.generation, 1+initial.generation%2, initial.encode(l.identity))
+	stateData := slotfile.EncodeFile(
+		stateSlotBytes,
+		initial.generation,
+		1+initial.generation%2,
+		initial.encode(l.identity),
+	)
 	writer, err := create(stateFileName, int64(len(stateData)))
 	if err == nil {
 		_, err = writer.Write(stateData)
@@ -74,9 +78,19 @@ func Scan(fs vfs.FS, directory string, identity Identity, visit func(ScannedEntr
 		return nil, err
 	}
 	if scanner.offset < stored.protectedOffset {
-		problems = append(problems, fmt.Sprintf("entry %d at offset %d of the log is corrupt or missing", scanner.index+1, scanner.offset))
+		problems = append(
+			problems,
+			fmt.Sprintf("entry %d at offset %d of the log is corrupt or missing", scanner.index+1, scanner.offset),
+		)
 	} else if !slotfile.IsZero(remainder) {
-		problems = append(problems, fmt.Sprintf("entry %d at offset %d of the log is torn or corrupt; the node discards it and what follows when it starts", scanner.index+1, scanner.offset))
+		problems = append(
+			problems,
+			fmt.Sprintf(
+				"entry %d at offset %d of the log is torn or corrupt; the node discards it and what follows when it starts",
+				scanner.index+1,
+				scanner.offset,
+			),
+		)
 	}
 	return problems, nil
 }

@@ -11,7 +11,6 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/internal/base/vfs"
-
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
 
@@ -148,7 +147,8 @@ func (s *scanner) scanFrame() bool {
 	}
 	dataBytes := int64(binary.LittleEndian.Uint32(header[20:]))
 	frameBytes := headerBytes + dataBytes + trailerBytes
-	if binary.LittleEndian.Uint64(header[4:]) != s.index+1 || dataBytes > MaxDataBytes || s.offset+frameBytes > s.fileBytes {
+	if binary.LittleEndian.Uint64(header[4:]) != s.index+1 || dataBytes > MaxDataBytes ||
+		s.offset+frameBytes > s.fileBytes {
 		return false
 	}
 	s.frame = slices.Grow(s.frame[:0], int(frameBytes))[:frameBytes]

@@ -62,7 +62,12 @@ func readState(file *slotfile.File, identity Identity) (latest state, err error)
 			return state{}, errors.New("own chain belongs to another member or network")
 		}
 		order, fields := binary.LittleEndian, slot[1+len(identity):]
-		candidate := state{order.Uint64(fields), order.Uint64(fields[8:]), order.Uint64(fields[16:]), int64(order.Uint64(fields[24:]))}
+		candidate := state{
+			order.Uint64(fields),
+			order.Uint64(fields[8:]),
+			order.Uint64(fields[16:]),
+			int64(order.Uint64(fields[24:])),
+		}
 		if candidate.generation > latest.generation {
 			latest = candidate
 		}

@@ -179,7 +179,9 @@ func (w *Write) Run() error {
 	if len(w.frames) == 0 && len(w.overwrites) == 0 {
 		return nil
 	}
-	return writeAndSync(w.log.file, append(slices.Clip(w.overwrites), overwrite{w.framesOffset, int64(len(w.frames)), w.frames}, w.growth)...)
+	return writeAndSync(
+		w.log.file,
+		append(slices.Clip(w.overwrites), overwrite{w.framesOffset, int64(len(w.frames)), w.frames}, w.growth)...)
 }
 
 // EndWrite records that the active write has succeeded.

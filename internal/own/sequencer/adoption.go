@@ -26,7 +26,9 @@ func (s *Sequencer) adoptBlocks(lastSequence uint64) {
 		}
 		for _, header := range headers[previous.Sequence+1-stored.First:] {
 			if header.PreviousHash != previous.Hash {
-				s.raiseAlarm(fmt.Sprintf("own block %d in the graph does not follow the committed block %s", header.Sequence, previous))
+				s.raiseAlarm(
+					fmt.Sprintf("own block %d in the graph does not follow the committed block %s", header.Sequence, previous),
+				)
 				return
 			}
 			items = append(items, (&ownchain.Item{Kind: ownchain.ItemAdopted, Header: header}).Encode())
@@ -34,7 +36,13 @@ func (s *Sequencer) adoptBlocks(lastSequence uint64) {
 		}
 	}
 	if len(items) > 0 {
-		s.logger.Warn("the log adopts own blocks from the graph; their records are lost", "first_sequence", s.chain.Head().Sequence+1, "block_count", len(items))
+		s.logger.Warn(
+			"the log adopts own blocks from the graph; their records are lost",
+			"first_sequence",
+			s.chain.Head().Sequence+1,
+			"block_count",
+			len(items),
+		)
 		s.proposeRecovery(items, s.confirmChain)
 	}
 }
@@ -73,7 +81,10 @@ type erasureScan struct {
 func (s *Sequencer) startErasureScan() {
 	if s.confirmation.scan == nil {
 		s.confirmation.scan = &erasureScan{
-			tagSequences: map[block.Tag]uint64{}, tagCursor: s.chain.UnresolvedSequence(), recordCursor: 1, lastSequence: s.chain.Head().Sequence,
+			tagSequences: map[block.Tag]uint64{},
+			tagCursor:    s.chain.UnresolvedSequence(),
+			recordCursor: 1,
+			lastSequence: s.chain.Head().Sequence,
 		}
 		s.continueErasureScan(s.confirmation.scan)
 	}
@@ -124,7 +135,10 @@ func (s *Sequencer) stepErasureScan(scan *erasureScan) (items [][]byte, _ error)
 			tag := block.ErasureTag(item.Metadata.Salt, *cursor)
 			if tagSequence, isErased := scan.tagSequences[tag]; isErased {
 				delete(scan.tagSequences, tag)
-				items = append(items, (&ownchain.Item{Kind: ownchain.ItemErasure, ErasedSequences: []uint64{*cursor}, TagSequence: tagSequence}).Encode())
+				items = append(
+					items,
+					(&ownchain.Item{Kind: ownchain.ItemErasure, ErasedSequences: []uint64{*cursor}, TagSequence: tagSequence}).Encode(),
+				)
 			}
 		}
 		*cursor++

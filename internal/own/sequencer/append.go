@@ -47,7 +47,16 @@ func (s *Sequencer) Append(requests []AppendRequest, done func([]AppendResult)) 
 		size += len(requests[i].Terms) + len(requests[i].Payload)
 	}
 	if len(requests) > MaxBatchRecords || size > MaxBatchBytes {
-		failAll(fmt.Errorf("%w: the batch has %d records of %d bytes; the limits are %d and %d", ErrInvalid, len(requests), size, MaxBatchRecords, MaxBatchBytes))
+		failAll(
+			fmt.Errorf(
+				"%w: the batch has %d records of %d bytes; the limits are %d and %d",
+				ErrInvalid,
+				len(requests),
+				size,
+				MaxBatchRecords,
+				MaxBatchBytes,
+			),
+		)
 		return
 	}
 	for i := range requests {
@@ -57,7 +66,12 @@ func (s *Sequencer) Append(requests []AppendRequest, done func([]AppendResult)) 
 	if request == nil {
 		return
 	}
-	batch := &appendBatch{operation: request, records: make([]appendRecord, len(requests)), results: make([]AppendResult, len(requests)), done: done}
+	batch := &appendBatch{
+		operation: request,
+		records:   make([]appendRecord, len(requests)),
+		results:   make([]AppendResult, len(requests)),
+		done:      done,
+	}
 	now := s.options.Loop.Now()
 	for i := range requests {
 		batch.records[i], batch.results[i].Err = s.prepareRecord(&requests[i], now)
@@ -189,7 +203,13 @@ func (s *Sequencer) proposeRecords(batch *appendBatch, referenceErrs map[block.I
 		}
 		if batch.isUndecided(i) {
 			proposed = append(proposed, i)
-			proposal.Items, proposal.Contents = append(proposal.Items, record.item.Encode()), append(proposal.Contents, record.content)
+			proposal.Items, proposal.Contents = append(
+				proposal.Items,
+				record.item.Encode(),
+			), append(
+				proposal.Contents,
+				record.content,
+			)
 		}
 	}
 	if len(proposed) == 0 {
@@ -235,7 +255,11 @@ func (s *Sequencer) resolveDuplicates(batch *appendBatch) {
 		case !record.mayBeRetryOf(&original, &item):
 			result.Err = fmt.Errorf("%w: it created block %s", ErrKeyConflict, original.ID)
 		case original.State == ContentErased:
-			result.Err = fmt.Errorf("%w: it created block %s; this request's content is neither compared nor stored", ErrKeyErased, original.ID)
+			result.Err = fmt.Errorf(
+				"%w: it created block %s; this request's content is neither compared nor stored",
+				ErrKeyErased,
+				original.ID,
+			)
 		default:
 			result.IsDuplicate = true
 		}
@@ -251,10 +275,15 @@ func (r *appendRecord) mayBeRetryOf(original *Content, item *ownchain.Item) bool
 		return false
 	}
 	header := &item.Header
-	references := slices.DeleteFunc(header.Pointers, func(pointer block.Pointer) bool { return pointer.Kind != block.PointerReference })
+	references := slices.DeleteFunc(
+		header.Pointers,
+		func(pointer block.Pointer) bool { return pointer.Kind != block.PointerReference },
+	)
 	retried := r.item.GetRecord(r.content)
-	return r.metadata.Kind == original.Metadata.Kind && r.metadata.EffectiveAt.UnixMicro() == original.Metadata.EffectiveAt.UnixMicro() &&
-		slices.Equal(r.item.Header.Pointers, references) && slices.Equal(r.item.Header.Tags, header.Tags) &&
+	return r.metadata.Kind == original.Metadata.Kind &&
+		r.metadata.EffectiveAt.UnixMicro() == original.Metadata.EffectiveAt.UnixMicro() &&
+		slices.Equal(r.item.Header.Pointers, references) &&
+		slices.Equal(r.item.Header.Tags, header.Tags) &&
 		(original.State == ContentErased ||
 			bytes.Equal(retried.Terms.Content, original.Record.Terms.Content) && bytes.Equal(retried.Payload.Content, original.Record.Payload.Content))
 }

@@ -38,7 +38,10 @@ func TestEveryNodeAppendsWithReceiptAndCommitment(t *testing.T) {
 		c.checkSignature(c.member.Credential.Key, result.ID, result.Signature)
 		content, err := c.nodes[(index+1)%3].readContent(result.ID)
 		c.checkError(err, nil)
-		if header := c.getPublishedHeader(result.ID.Sequence); header.ID() != result.ID || header.Commitment != content.Record.Commitment(c.member.ID) {
+		if header := c.getPublishedHeader(
+			result.ID.Sequence,
+		); header.ID() != result.ID ||
+			header.Commitment != content.Record.Commitment(c.member.ID) {
 			t.Fatalf("published header %+v does not commit to the record of %s", header, result.ID)
 		}
 	}
@@ -78,9 +81,14 @@ func TestConcurrentUsesOfOneKeyCreateOneBlock(t *testing.T) {
 	conflicting := request
 	conflicting.Payload = []byte("a conflicting payload")
 	leader, first, second := c.getRoles()
-	pending := []*[]sequencer.AppendResult{leader.startAppend(request), first.startAppend(request), second.startAppend(conflicting)}
+	pending := []*[]sequencer.AppendResult{
+		leader.startAppend(request),
+		first.startAppend(request),
+		second.startAppend(conflicting),
+	}
 	original, retry, conflict := c.waitForResults(pending[0])[0], c.waitForResults(pending[1])[0], c.waitForResults(pending[2])[0]
-	if original.Err != nil || original.IsDuplicate || !retry.IsDuplicate || retry.ID != original.ID || retry.Signature != original.Signature {
+	if original.Err != nil || original.IsDuplicate || !retry.IsDuplicate || retry.ID != original.ID ||
+		retry.Signature != original.Signature {
 		t.Fatalf("results are %+v and %+v, expected one block and its duplicate", original, retry)
 	}
 	if c.checkError(conflict.Err, sequencer.ErrKeyConflict); conflict.ID != original.ID {
@@ -108,7 +116,10 @@ func TestRetryAfterLostResponseAndFailoverReturnsOriginal(t *testing.T) {
 	}
 	leader.start()
 	c.waitUntilReady()
-	if retry := leader.tryAppend(request); !retry.IsDuplicate || retry.ID != original.ID || leader.Status().Head.Sequence != 601 {
+	if retry := leader.tryAppend(
+		request,
+	); !retry.IsDuplicate || retry.ID != original.ID ||
+		leader.Status().Head.Sequence != 601 {
 		t.Fatalf("retry after a restart has result %+v, expected a duplicate of %s", retry, original.ID)
 	}
 }
@@ -162,7 +173,12 @@ func TestReferenceWaitsUntilDurableOnTwoNodes(t *testing.T) {
 	leader.storeRange(foreign)
 	result := c.waitForResults(pending)[0]
 	c.checkError(result.Err, nil)
-	if pointers := c.getPublishedHeader(result.ID.Sequence).Pointers; !slices.Equal(pointers, []block.Pointer{{ID: foreign.LastID(), Kind: block.PointerReference}}) {
+	if pointers := c.getPublishedHeader(
+		result.ID.Sequence,
+	).Pointers; !slices.Equal(
+		pointers,
+		[]block.Pointer{{ID: foreign.LastID(), Kind: block.PointerReference}},
+	) {
 		t.Fatalf("pointers are %v, expected the reference", pointers)
 	}
 
@@ -170,7 +186,10 @@ func TestReferenceWaitsUntilDurableOnTwoNodes(t *testing.T) {
 	own.Hash[0] ^= 1
 	c.checkError(second.tryAppend(sequencer.AppendRequest{References: []block.ID{own}}).Err, sequencer.ErrUnknownReference)
 	c.barredMember = foreign.Creator
-	c.checkError(second.tryAppend(sequencer.AppendRequest{References: request.References}).Err, sequencer.ErrBarredReference)
+	c.checkError(
+		second.tryAppend(sequencer.AppendRequest{References: request.References}).Err,
+		sequencer.ErrBarredReference,
+	)
 	if retry := second.tryAppend(request); !retry.IsDuplicate {
 		t.Fatalf("retry after the conviction has result %+v, expected a duplicate", retry)
 	}
@@ -208,7 +227,12 @@ func TestTipsAreDurableOnTwoNodes(t *testing.T) {
 	follower.appendRecords(1)
 	c.clock.RunFor(2 * time.Second)
 	id := follower.appendRecords(1)[0]
-	if pointers := c.getPublishedHeader(id.Sequence).Pointers; !slices.Equal(pointers, []block.Pointer{{ID: replicated.LastID()}}) {
+	if pointers := c.getPublishedHeader(
+		id.Sequence,
+	).Pointers; !slices.Equal(
+		pointers,
+		[]block.Pointer{{ID: replicated.LastID()}},
+	) {
 		t.Fatalf("pointers are %v, expected only the tip %s", pointers, replicated.LastID())
 	}
 }
@@ -222,7 +246,11 @@ func TestIdleChainWitnessesOnceAndStops(t *testing.T) {
 	}
 	c.clock.RunFor(time.Minute)
 	if header := c.getPublishedHeader(1); !header.Empty || len(header.Pointers) != 1 || c.getPublishedSequence() != 1 {
-		t.Fatalf("%d blocks are published and the first is %+v, expected one empty block with one tip", c.getPublishedSequence(), header)
+		t.Fatalf(
+			"%d blocks are published and the first is %+v, expected one empty block with one tip",
+			c.getPublishedSequence(),
+			header,
+		)
 	}
 }
 
@@ -297,7 +325,10 @@ func TestKeyRotationNeedsTheKeyOnAllNodes(t *testing.T) {
 	}
 	after := c.nodes[1].tryAppend(c.newRequest())
 	c.checkSignature(testnetwork.PublicKey(key), after.ID, after.Signature)
-	if retry := c.nodes[2].tryAppend(request); after.ID.Sequence != 3 || retry.ID != before.ID || retry.Err != nil || retry.Signature != (block.Signature{}) {
+	if retry := c.nodes[2].tryAppend(
+		request,
+	); after.ID.Sequence != 3 || retry.ID != before.ID || retry.Err != nil ||
+		retry.Signature != (block.Signature{}) {
 		t.Fatalf("results are %+v and %+v, expected block 3 and an unsigned duplicate of block 1", after, retry)
 	}
 }
@@ -315,7 +346,8 @@ func TestForwardedAppendCostsOneSyncPerNodeAndFewFrames(t *testing.T) {
 		c.clock.RunFor(5 * time.Millisecond)
 	}
 	// The proposal, two appends, two acknowledgements, at most two progress messages, and heartbeats.
-	if frameCount, syncCount = c.frameCount-frameCount, other.Status().Counters.SyncCount-syncCount; frameCount > 7.5*appendCount || syncCount > appendCount {
+	if frameCount, syncCount = c.frameCount-frameCount, other.Status().Counters.SyncCount-syncCount; frameCount > 7.5*appendCount ||
+		syncCount > appendCount {
 		t.Fatalf("%d appends took %d frames and %d syncs", appendCount, frameCount, syncCount)
 	}
 }
@@ -325,7 +357,10 @@ func TestIsolatedNodeFailsItsRequestsPromptly(t *testing.T) {
 		c := startCluster(t, 1)
 		c.isolate(c.nodes[index])
 		start := c.clock.Elapsed()
-		if c.checkError(c.nodes[index].tryAppend(c.newRequest()).Err, sequencer.ErrUnavailable); c.clock.Elapsed()-start > 1400*time.Millisecond {
+		if c.checkError(
+			c.nodes[index].tryAppend(c.newRequest()).Err,
+			sequencer.ErrUnavailable,
+		); c.clock.Elapsed()-start > 1400*time.Millisecond {
 			t.Fatalf("node %d held an append for %s of simulated time", index, c.clock.Elapsed()-start)
 		}
 	}

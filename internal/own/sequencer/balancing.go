@@ -63,7 +63,12 @@ func (s *Sequencer) handleDelayReport(peer *sibling, body *binenc.Reader) {
 func (s *Sequencer) reportDelay(leader *sibling) {
 	if s.mayCampaign() && s.checkReady() == nil && s.options.Graph.IsRecovered() && s.getWriteTicks() <= 1 {
 		encode := func(duration time.Duration) uint64 { return uint64(min(max(duration, 0), maxReportedDuration)) }
-		leader.sendFields(messageDelayReport, nil, encode(s.options.Graph.GetProcessingDelay()), encode(s.balancing.syncDuration))
+		leader.sendFields(
+			messageDelayReport,
+			nil,
+			encode(s.options.Graph.GetProcessingDelay()),
+			encode(s.balancing.syncDuration),
+		)
 	}
 }
 
@@ -115,7 +120,8 @@ func (s *Sequencer) batchEntries(peer *sibling) bool {
 	if peer != state.batchedFollower || len(peer.outgoing) >= maxBatchedBytes {
 		return false
 	}
-	isAwaited := peer.follower.awaitedIndex > s.consensus.commit || s.consensus.node.BasicStatus().LeadTransferee != raft.None
+	isAwaited := peer.follower.awaitedIndex > s.consensus.commit ||
+		s.consensus.node.BasicStatus().LeadTransferee != raft.None
 	if isAwaited {
 		return false
 	}

@@ -33,7 +33,11 @@ func TestBusyFollowerGetsEntriesInBatches(t *testing.T) {
 	slow.processingDelay = 10 * time.Millisecond
 	c.clock.RunFor(time.Second)
 	if counts := c.appendSteadily(leader, 100); counts[fast] < 90 || counts[slow] > 50 {
-		t.Errorf("the followers made %d and %d fsyncs for 100 appends, expected one each and at most half", counts[fast], counts[slow])
+		t.Errorf(
+			"the followers made %d and %d fsyncs for 100 appends, expected one each and at most half",
+			counts[fast],
+			counts[slow],
+		)
 	}
 	// The batched follower completes the quorum when the other stops, and then gets each entry at once.
 	fast.setPaused(true)
@@ -96,7 +100,11 @@ func TestFollowerWithASlowDiskIsNotTheOneThatCompletesTheQuorum(t *testing.T) {
 		slow.loop.MaxJobDelay, fast.processingDelay, leader.processingDelay = 20*time.Millisecond, 3*time.Millisecond, 3*time.Millisecond
 		c.appendSteadily(leader, 200)
 		if counts := c.appendSteadily(leader, 100); counts[fast] < 90 || counts[slow] > 50 {
-			t.Errorf("the fast and the slow disk made %d and %d fsyncs for 100 appends, expected one each and at most half", counts[fast], counts[slow])
+			t.Errorf(
+				"the fast and the slow disk made %d and %d fsyncs for 100 appends, expected one each and at most half",
+				counts[fast],
+				counts[slow],
+			)
 		}
 	}
 }

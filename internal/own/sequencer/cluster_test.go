@@ -120,11 +120,23 @@ func (n *node) start() {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], c.random.Uint64())
 	// The graph starts empty, so that its recovery is the peers' alone.
-	n.store = testnetwork.Must(blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: c.consortium.ID}))
+	n.store = testnetwork.Must(
+		blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: c.consortium.ID}),
+	)
 	n.loop, n.fetchedCount = c.clock.NewLoop(), 0
 	options := sequencer.Options{
-		Loop: n.loop, FS: n.disk.FS(), Directory: ownDirectory, NetworkID: c.consortium.ID, Self: n.peer, Store: n.store,
-		Graph: n, Keyring: n.keyring, Random: rand.NewChaCha8(seed), Bootstrap: true, CheckpointBytes: 16 << 10, OnFailure: n.restartAfter,
+		Loop:            n.loop,
+		FS:              n.disk.FS(),
+		Directory:       ownDirectory,
+		NetworkID:       c.consortium.ID,
+		Self:            n.peer,
+		Store:           n.store,
+		Graph:           n,
+		Keyring:         n.keyring,
+		Random:          rand.NewChaCha8(seed),
+		Bootstrap:       true,
+		CheckpointBytes: 16 << 10,
+		OnFailure:       n.restartAfter,
 	}
 	c.configure(&options)
 	opened, err := sequencer.New(options)
@@ -255,7 +267,13 @@ func (c *cluster) waitUntil(description string, condition func() bool) {
 	c.Helper()
 	if !c.clock.RunUntil(30*time.Second, condition) {
 		for _, member := range c.nodes {
-			c.Logf("node %d: running %t, %+v, failures %v", member.peer.NodeIndex, member.isRunning, member.Status(), member.failures)
+			c.Logf(
+				"node %d: running %t, %+v, failures %v",
+				member.peer.NodeIndex,
+				member.isRunning,
+				member.Status(),
+				member.failures,
+			)
 		}
 		c.Fatalf("timeout while waiting for %s", description)
 	}
@@ -275,7 +293,8 @@ func (c *cluster) waitUntilReady() {
 
 func (c *cluster) findLeader() (leader *node) {
 	for _, member := range c.nodes {
-		if status := member.Status(); member.isRunning && status.Role == sequencer.RoleLeader && (leader == nil || status.Term > leader.Status().Term) {
+		if status := member.Status(); member.isRunning && status.Role == sequencer.RoleLeader &&
+			(leader == nil || status.Term > leader.Status().Term) {
 			leader = member
 		}
 	}

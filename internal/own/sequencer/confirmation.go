@@ -71,7 +71,9 @@ func (s *Sequencer) startConfirmation(areSiblingsConfirmed bool) {
 
 func (s *Sequencer) queryConfirmation(peer *sibling) {
 	if state := &s.confirmation; !state.isConfirmed {
-		fields := append([]uint64{state.round, encodeBool(state.isOverridden)}, state.restarts[max(len(state.restarts)-sentRestarts, 0):]...)
+		fields := append(
+			[]uint64{state.round, encodeBool(state.isOverridden)},
+			state.restarts[max(len(state.restarts)-sentRestarts, 0):]...)
 		peer.sendFields(messageConfirmationQuery, nil, fields...)
 	}
 }
@@ -160,7 +162,8 @@ func (s *Sequencer) mayHaveUnknownPeers() bool {
 	isPossiblePeer := func(member *roster.Member) bool {
 		return member.ID != s.options.Self.Member && !graph.IsBarred(member.ID)
 	}
-	return s.confirmation.isRestored || s.chain.Head().Sequence > 0 && slices.ContainsFunc(graph.Roster().Members(), isPossiblePeer)
+	return s.confirmation.isRestored ||
+		s.chain.Head().Sequence > 0 && slices.ContainsFunc(graph.Roster().Members(), isPossiblePeer)
 }
 
 func (s *Sequencer) describeConfirmationWait() string {
@@ -184,7 +187,9 @@ func (s *Sequencer) checkOwnBlocks() block.ID {
 	case storeHead == state.checkedHead:
 	case storeHead.Sequence <= s.chain.Head().Sequence:
 		if state.checkedHead = storeHead; must(s.chain.GetID(storeHead.Sequence)) != storeHead {
-			s.raiseAlarm(fmt.Sprintf("the graph holds own block %s, and the log has committed another at that sequence", storeHead))
+			s.raiseAlarm(
+				fmt.Sprintf("the graph holds own block %s, and the log has committed another at that sequence", storeHead),
+			)
 		}
 	case !state.isConfirmed || !s.consensus.isCaughtUp || state.suspect.Sequence <= s.chain.Head().Sequence:
 		state.suspect, state.suspectTick = storeHead, s.tickCount
@@ -200,7 +205,9 @@ func (s *Sequencer) checkSuspect(suspect block.ID) {
 	internal, round := s.newInternalOperation(func(error) {}), s.confirmation.round
 	s.awaitBarrier(internal, func() {
 		if internal.finish() && round == s.confirmation.round && suspect.Sequence > s.chain.Head().Sequence {
-			s.raiseAlarm(fmt.Sprintf("the graph holds own block %s, beyond the committed sequence %d", suspect, s.chain.Head().Sequence))
+			s.raiseAlarm(
+				fmt.Sprintf("the graph holds own block %s, beyond the committed sequence %d", suspect, s.chain.Head().Sequence),
+			)
 		}
 	})
 }

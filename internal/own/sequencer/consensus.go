@@ -92,7 +92,12 @@ func (s *Sequencer) handleRaftMessage(peer *sibling, body *binenc.Reader) {
 	case raftpb.MsgApp:
 		if isCurrent && s.conflictsWithCommitted(message) {
 			s.consensus.hasDiverged = true
-			s.raiseAlarm(fmt.Sprintf("leader %d lacks entries that this node has committed; wipe this node's own chain after saving it", peer.nodeIndex))
+			s.raiseAlarm(
+				fmt.Sprintf(
+					"leader %d lacks entries that this node has committed; wipe this node's own chain after saving it",
+					peer.nodeIndex,
+				),
+			)
 			return
 		}
 		s.recordLeaderContact(isCurrent, peer)
@@ -164,7 +169,8 @@ func (s *Sequencer) advanceConsensus() {
 		s.proposeEntry()
 		s.startWrite()
 	}
-	s.consensus.isCaughtUp = s.consensus.isCaughtUp || s.consensus.appliedTerm == s.consensus.term && s.consensus.leader != raft.None
+	s.consensus.isCaughtUp = s.consensus.isCaughtUp ||
+		s.consensus.appliedTerm == s.consensus.term && s.consensus.leader != raft.None
 	s.advanceRecovery()
 	s.sendProgress()
 }

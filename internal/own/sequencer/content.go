@@ -94,7 +94,11 @@ func (s *Sequencer) proposeErasure(request *operation, ids []block.ID, done func
 	var items [][]byte
 	for start := 0; start < len(tags); start += block.MaxTags {
 		end := min(start+block.MaxTags, len(tags))
-		item := ownchain.Item{Kind: ownchain.ItemEmpty, Header: block.Header{Empty: true, Tags: tags[start:end]}, ErasedSequences: sequences[start:end]}
+		item := ownchain.Item{
+			Kind:            ownchain.ItemEmpty,
+			Header:          block.Header{Empty: true, Tags: tags[start:end]},
+			ErasedSequences: sequences[start:end],
+		}
 		items = append(items, item.Encode())
 	}
 	s.proposeItems(request, items, done)

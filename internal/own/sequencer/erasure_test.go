@@ -59,7 +59,8 @@ func TestErasureDestroysEveryCopy(t *testing.T) {
 
 	content := testnetwork.Must(stale.readContent(id))
 	tagHeader := c.getPublishedHeader(content.ErasureSequence)
-	if content.Digests != record.Digests(c.member.ID) || content.Metadata.Kind != request.Kind || tagHeader.Tags[0] != block.ErasureTag(record.Metadata.Salt, id.Sequence) {
+	if content.Digests != record.Digests(c.member.ID) || content.Metadata.Kind != request.Kind ||
+		tagHeader.Tags[0] != block.ErasureTag(record.Metadata.Salt, id.Sequence) {
 		t.Fatalf("erased content %+v lacks its metadata, its digests or its tag", content)
 	}
 	if result := follower.tryAppend(request); !errors.Is(result.Err, sequencer.ErrKeyErased) || result.ID != id {
@@ -67,7 +68,10 @@ func TestErasureDestroysEveryCopy(t *testing.T) {
 	}
 	head := follower.Status().Head
 	follower.eraseRecords(id)
-	c.checkError(c.waitForError(func(done func(error)) { follower.Erase([]block.ID{others[150], {Sequence: 1}}, done) }), sequencer.ErrNotFound)
+	c.checkError(
+		c.waitForError(func(done func(error)) { follower.Erase([]block.ID{others[150], {Sequence: 1}}, done) }),
+		sequencer.ErrNotFound,
+	)
 	if c.checkAbsent(secrets...); follower.Status().Head != head {
 		t.Fatal("a repeated or refused erasure has appended a block")
 	}
@@ -79,7 +83,10 @@ func TestErasureCompletesAcrossPowerLoss(t *testing.T) {
 		request := c.newRequest()
 		request.Payload = bytes.Repeat(request.Payload, 200)
 		c.nodes[0].eraseRecords(c.nodes[0].tryAppend(request).ID)
-		c.waitUntil("the overwrite", func() bool { return len(c.nodes[0].disk.FindBytes(request.Payload)) == 0 || c.random.IntN(20) == 0 })
+		c.waitUntil(
+			"the overwrite",
+			func() bool { return len(c.nodes[0].disk.FindBytes(request.Payload)) == 0 || c.random.IntN(20) == 0 },
+		)
 		for _, member := range c.nodes {
 			member.powerOff()
 		}
@@ -112,13 +119,17 @@ func TestRetryAfterErasureGetsNoReceiptOnAnyNode(t *testing.T) {
 	pending := lagging.startAppend(request)
 	c.clock.RunFor(10 * time.Millisecond)
 	c.links.Heal()
-	if retry := c.waitForResults(pending)[0]; !errors.Is(retry.Err, sequencer.ErrKeyErased) || retry.IsDuplicate || retry.ID != original.ID {
+	if retry := c.waitForResults(pending)[0]; !errors.Is(retry.Err, sequencer.ErrKeyErased) || retry.IsDuplicate ||
+		retry.ID != original.ID {
 		t.Fatalf("retry has result %+v, expected ErrKeyErased with %s", retry, original.ID)
 	}
 	head := leader.Status().Head
 	guess := leader.tryAppend(request)
 	request.Payload = []byte("pay 100")
-	if retry := leader.tryAppend(request); retry.Err == nil || retry.Err.Error() != guess.Err.Error() || leader.Status().Head != head {
+	if retry := leader.tryAppend(
+		request,
+	); retry.Err == nil || retry.Err.Error() != guess.Err.Error() ||
+		leader.Status().Head != head {
 		t.Fatalf("the erased payload has result %+v and another has %+v, expected equal errors and no block", retry, guess)
 	}
 	request.Payload = []byte("pay 9999")

@@ -113,7 +113,11 @@ func runRandomFaults(t *testing.T, seed uint64, preparations ...func(*cluster)) 
 	for round := range 9 {
 		c.clock.RunFor(c.clock.DrawDuration(0, time.Second))
 		if round%3 == 0 {
-			snapshots = []*simdisk.Snapshot{c.nodes[0].disk.TakeSnapshot(), c.nodes[1].disk.TakeSnapshot(), c.nodes[2].disk.TakeSnapshot()}
+			snapshots = []*simdisk.Snapshot{
+				c.nodes[0].disk.TakeSnapshot(),
+				c.nodes[1].disk.TakeSnapshot(),
+				c.nodes[2].disk.TakeSnapshot(),
+			}
 		}
 		undo := c.injectFault(snapshots)
 		c.clock.RunFor(c.clock.DrawDuration(0, 2*time.Second))
@@ -124,7 +128,10 @@ func runRandomFaults(t *testing.T, seed uint64, preparations ...func(*cluster)) 
 	c.clock.RunFor(10 * time.Second)
 	c.checkAcknowledged()
 	c.checkAbsent(c.erasedPayloads...)
-	if records, err := c.nodes[0].listRecords(sequencer.RecordFilter{Kind: "test"}); err != nil || len(records) != c.appendCount {
+	if records, err := c.nodes[0].listRecords(
+		sequencer.RecordFilter{Kind: "test"},
+	); err != nil ||
+		len(records) != c.appendCount {
 		t.Fatalf("the chain has %d records with error %v, expected %d", len(records), err, c.appendCount)
 	}
 	return c.cluster

@@ -248,7 +248,8 @@ func (s *Sequencer) handleFrame(peer *sibling, frame []byte) error {
 // handleMessage leaves an error in body if the message is malformed.
 func (s *Sequencer) handleMessage(peer *sibling, kind messageType, body *binenc.Reader) {
 	isParticipating := s.consensus.node != nil && !s.consensus.hasDiverged
-	if !isParticipating && kind != messageRecoveryQuery && kind != messageRecoveryAnswer && kind != messageConfirmationQuery {
+	if !isParticipating && kind != messageRecoveryQuery && kind != messageRecoveryAnswer &&
+		kind != messageConfirmationQuery {
 		return
 	}
 	switch kind {

@@ -45,7 +45,13 @@ func FuzzClusterMessage(f *testing.F) {
 			one := new(uint64(1))
 			message := &raftpb.Message{Type: &raftType, Term: one, LogTerm: one, Index: one, Commit: one}
 			f.Add(route, uint8(raftMessage), testnetwork.Must(proto.Marshal(message)))
-			message.Index, message.Context, message.Entries = new(uint64(99)), []byte{1}, []*raftpb.Entry{{Term: one, Index: new(uint64(100))}}
+			message.Index, message.Context, message.Entries = new(
+				uint64(99),
+			), []byte{
+				1,
+			}, []*raftpb.Entry{
+				{Term: one, Index: new(uint64(100))},
+			}
 			f.Add(route, uint8(raftMessage), testnetwork.Must(proto.Marshal(message)))
 		}
 	}

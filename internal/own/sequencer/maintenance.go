@@ -81,7 +81,8 @@ func (s *Sequencer) stepScrub() {
 		state.scrub = s.chain.NewScrub()
 	}
 	scrub := state.scrub
-	state.isScrubbing, scrub.IsThrottled = true, s.options.Graph.GetProcessingDelay() >= busyDelay || s.options.Graph.IsCatchingUp()
+	state.isScrubbing, scrub.IsThrottled = true, s.options.Graph.GetProcessingDelay() >= busyDelay ||
+		s.options.Graph.IsCatchingUp()
 	s.offload(scrub.PrepareStep(), func() {
 		for _, damage := range scrub.Damages {
 			s.requestRepair(damage, nil)

@@ -51,7 +51,12 @@ func (o *operation) claim() (onError func(error)) {
 
 func (s *Sequencer) newOperation(size int64, onError func(error)) *operation {
 	s.queuedBytes.Add(size)
-	return &operation{deadline: s.options.Loop.Now().Add(requestTimeout), size: size, queuedBytes: &s.queuedBytes, onError: onError}
+	return &operation{
+		deadline:    s.options.Loop.Now().Add(requestTimeout),
+		size:        size,
+		queuedBytes: &s.queuedBytes,
+		onError:     onError,
+	}
 }
 
 // admitOperation returns the operation of a client's request, or fails it and

@@ -60,7 +60,10 @@ func (s *Sequencer) confirmPointers(kind messageType, ids []block.ID, done func(
 		query.delay = tipQueryDelay
 	}
 	for i, id := range ids {
-		if index := slices.IndexFunc(s.siblings[:], func(peer *sibling) bool { return s.isReportedDurable(peer, id) }); index >= 0 {
+		if index := slices.IndexFunc(
+			s.siblings[:],
+			func(peer *sibling) bool { return s.isReportedDurable(peer, id) },
+		); index >= 0 {
 			query.holders[i] = 1 << s.siblings[index].nodeIndex
 		}
 	}
@@ -129,9 +132,10 @@ func (s *Sequencer) handlePointerAnswer(peer *sibling, body *binenc.Reader) {
 func (s *Sequencer) recordHolder(query *pointerQuery, nodeIndex int, flags []byte) bool {
 	query.answered |= 1 << nodeIndex
 	query.everAnswered |= query.answered
-	isFullyAnswered := bits.OnesCount8(query.answered) > 1 && !slices.ContainsFunc(s.siblings[:], func(peer *sibling) bool {
-		return peer.link != nil && query.answered&(1<<peer.nodeIndex) == 0
-	})
+	isFullyAnswered := bits.OnesCount8(query.answered) > 1 &&
+		!slices.ContainsFunc(s.siblings[:], func(peer *sibling) bool {
+			return peer.link != nil && query.answered&(1<<peer.nodeIndex) == 0
+		})
 	isDecided := true
 	for i, flag := range flags {
 		query.holders[i] |= (flag & 1) << nodeIndex

@@ -39,7 +39,8 @@ func (s *Sequencer) sendProgress() {
 	for _, peer := range s.siblings {
 		follower := &peer.follower
 		isCommitDue := follower.awaitedIndex > follower.sent.commit && current.commit > follower.sent.commit
-		isDurableDue := follower.awaitedIndex > max(follower.sent.durable, follower.sent.commit) && current.durable > follower.sent.durable
+		isDurableDue := follower.awaitedIndex > max(follower.sent.durable, follower.sent.commit) &&
+			current.durable > follower.sent.durable
 		if isCommitDue || isDurableDue {
 			follower.sent = current
 			s.barriers.announcedIndex = max(s.barriers.announcedIndex, current.durable)
@@ -50,7 +51,8 @@ func (s *Sequencer) sendProgress() {
 
 func (s *Sequencer) handleProgress(peer *sibling, body *binenc.Reader) {
 	var received progress
-	if readFields(body, &received.term, &received.durable, &received.commit) && s.consensus.leader == getRaftID(peer.nodeIndex) {
+	if readFields(body, &received.term, &received.durable, &received.commit) &&
+		s.consensus.leader == getRaftID(peer.nodeIndex) {
 		s.consensus.leaderProgress = received
 	}
 }
@@ -63,7 +65,15 @@ func (s *Sequencer) commitFromProgress() {
 	index := max(min(leader.commit, s.log.Last().Index), min(leader.durable, s.log.Durable().Index))
 	// An entry of the current term came from this leader, so the logs match up to it.
 	if index > state.commit && must(s.log.GetTerm(index)) == state.term {
-		s.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(state.leader), Term: new(state.term), Commit: &index, Context: localHeartbeat})
+		s.stepRaft(
+			&raftpb.Message{
+				Type:    raftpb.MsgHeartbeat.Enum(),
+				From:    new(state.leader),
+				Term:    new(state.term),
+				Commit:  &index,
+				Context: localHeartbeat,
+			},
+		)
 		s.processReady()
 	}
 }

@@ -57,7 +57,11 @@ type queuedProposal struct {
 }
 
 // propose calls done with the outcome of each item, unless the operation fails first.
-func (s *Sequencer) propose(request *operation, proposal ownchain.Proposal, done func([]ownchain.Outcome)) *pendingProposal {
+func (s *Sequencer) propose(
+	request *operation,
+	proposal ownchain.Proposal,
+	done func([]ownchain.Outcome),
+) *pendingProposal {
 	pending := &pendingProposal{Proposal: proposal, operation: request, done: done}
 	s.proposals.unsent = append(s.proposals.unsent, pending)
 	return pending
@@ -80,7 +84,10 @@ func (s *Sequencer) submitProposals() {
 		if leader := s.getSibling(s.consensus.leader); leader != nil {
 			leader.sendFields(messageProposal, ownchain.EncodeEntry(&pending.Proposal), pending.term)
 		} else {
-			state.queue = append(state.queue, queuedProposal{new(pending.Proposal), nil, pending.Size(), s.tickCount, pending.isRecovery})
+			state.queue = append(
+				state.queue,
+				queuedProposal{new(pending.Proposal), nil, pending.Size(), s.tickCount, pending.isRecovery},
+			)
 		}
 	}
 	state.sent, state.unsent = append(state.sent, state.unsent...), nil
@@ -147,7 +154,8 @@ func (s *Sequencer) proposeEntry() {
 	for ; count < len(eligible) && size < maxEntryBytes; count++ {
 		itemCount, size = itemCount+len(eligible[count].Items), size+eligible[count].size
 	}
-	if uncommittedCount >= maxUncommittedEntries && size < maxEntryBytes || s.consensus.node.BasicStatus().LeadTransferee != raft.None {
+	if uncommittedCount >= maxUncommittedEntries && size < maxEntryBytes ||
+		s.consensus.node.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
 	if size < maxEntryBytes && !s.admitRound(itemCount, count > 1 || uncommittedCount > 0) {
@@ -169,7 +177,10 @@ func (s *Sequencer) proposeEntry() {
 // expireQueuedProposals drops the proposals whose origins have given up.
 func (s *Sequencer) expireQueuedProposals() {
 	const maxQueuedTicks = uint64(requestTimeout / tickInterval)
-	s.proposals.queue = slices.DeleteFunc(s.proposals.queue, func(queued queuedProposal) bool { return s.tickCount-queued.tick > maxQueuedTicks })
+	s.proposals.queue = slices.DeleteFunc(
+		s.proposals.queue,
+		func(queued queuedProposal) bool { return s.tickCount-queued.tick > maxQueuedTicks },
+	)
 }
 
 // completeFirstBlock adds what only the leader knows: tips, and the credential of block 1.

@@ -112,9 +112,15 @@ func (s *Sequencer) collectRanges(first, last uint64) (ranges []unsignedRange) {
 			break
 		}
 		byteCount += len(body)
-		if count := len(ranges); count == 0 || ranges[count-1].Count == maxBlocks || len(ranges[count-1].Bodies)+len(body) > block.MaxRangeBytes {
+		if count := len(
+			ranges,
+		); count == 0 || ranges[count-1].Count == maxBlocks ||
+			len(ranges[count-1].Bodies)+len(body) > block.MaxRangeBytes {
 			previous := must(s.chain.GetID(sequence - 1))
-			ranges = append(ranges, unsignedRange{Range: block.Range{Creator: previous.Creator, First: sequence, PreviousHash: previous.Hash}})
+			ranges = append(
+				ranges,
+				unsignedRange{Range: block.Range{Creator: previous.Creator, First: sequence, PreviousHash: previous.Hash}},
+			)
 		}
 		current := &ranges[len(ranges)-1]
 		current.Count, current.Bodies = current.Count+1, append(current.Bodies, body...)
@@ -185,7 +191,10 @@ func (s *Sequencer) selectTips(limit int, recordsOnly bool, done func()) {
 		s.confirmPointers(messageTipQuery, candidates, func(errs []error) {
 			for i, id := range candidates {
 				if errs[i] == nil {
-					state.tips = append(slices.DeleteFunc(state.tips, func(held block.ID) bool { return held.Creator == id.Creator }), id)
+					state.tips = append(
+						slices.DeleteFunc(state.tips, func(held block.ID) bool { return held.Creator == id.Creator }),
+						id,
+					)
 				}
 			}
 			state.isSelectingTips = false

@@ -75,7 +75,16 @@ func (s *Sequencer) handleRecoveryQuery(peer *sibling) {
 func (s *Sequencer) handleRecoveryAnswer(peer *sibling, body *binenc.Reader) {
 	var answer recoveryAnswer
 	var isConfirmed, isRestored uint64
-	if readFields(body, &answer.term, &answer.last.Term, &answer.last.Index, &answer.match.Term, &answer.match.Index, &isConfirmed, &isRestored) {
+	if readFields(
+		body,
+		&answer.term,
+		&answer.last.Term,
+		&answer.last.Index,
+		&answer.match.Term,
+		&answer.match.Index,
+		&isConfirmed,
+		&isRestored,
+	) {
 		answer.isConfirmed = isConfirmed != 0
 		// An empty node can copy a restored sibling's log and then lead.
 		s.confirmation.isRestored = s.confirmation.isRestored || isRestored != 0
@@ -102,7 +111,8 @@ func (s *Sequencer) adoptTerm() {
 	for _, peer := range s.siblings {
 		if answer := peer.answer; answer != nil {
 			term, isConfirmed = max(term, answer.term), isConfirmed && answer.isConfirmed
-			lacksMatch = lacksMatch || answer.match.Index > s.log.Last().Index || must(s.log.GetTerm(answer.match.Index)) != answer.match.Term
+			lacksMatch = lacksMatch || answer.match.Index > s.log.Last().Index ||
+				must(s.log.GetTerm(answer.match.Index)) != answer.match.Term
 		}
 	}
 	if isAnswerMissing {
@@ -138,7 +148,14 @@ func (s *Sequencer) advanceRecovery() {
 
 func (s *Sequencer) describeRecoveryWait() string {
 	if s.consensus.node == nil {
-		return fmt.Sprintf("an answer from node %d, because this node cannot tell whether its disk was rolled back", s.findSilentSibling().nodeIndex)
+		return fmt.Sprintf(
+			"an answer from node %d, because this node cannot tell whether its disk was rolled back",
+			s.findSilentSibling().nodeIndex,
+		)
 	}
-	return fmt.Sprintf("entry %d of the own chain's log; this node has entry %d", s.getRecoveryTarget().Index, s.log.Durable().Index)
+	return fmt.Sprintf(
+		"entry %d of the own chain's log; this node has entry %d",
+		s.getRecoveryTarget().Index,
+		s.log.Durable().Index,
+	)
 }

@@ -97,7 +97,8 @@ func TestThreeRestoredNodesSignNothingUntilPeersAnswer(t *testing.T) {
 		kept[0]: sequencer.ContentAvailable, kept[3]: sequencer.ContentErased, kept[4]: sequencer.ContentErased, lost[999]: sequencer.ContentLost,
 	} {
 		content, err := c.nodes[1].readContent(id)
-		if err != nil || content.State != expected || (content.ErasureSequence == 1021) != (expected == sequencer.ContentErased) {
+		if err != nil || content.State != expected ||
+			(content.ErasureSequence == 1021) != (expected == sequencer.ContentErased) {
 			t.Fatalf("block %d is %+v with error %v, expected state %d", id.Sequence, content, err, expected)
 		}
 	}
@@ -174,7 +175,10 @@ func TestResignationEndsIfAllNodesStop(t *testing.T) {
 	for _, member := range c.nodes {
 		member.Resign(func() { c.clock.Schedule(0, member.kill) })
 	}
-	if !c.clock.RunUntil(100*time.Millisecond, func() bool { return !slices.ContainsFunc(c.nodes[:], func(n *node) bool { return n.isRunning }) }) {
+	if !c.clock.RunUntil(
+		100*time.Millisecond,
+		func() bool { return !slices.ContainsFunc(c.nodes[:], func(n *node) bool { return n.isRunning }) },
+	) {
 		t.Fatal("a node still waits for a successor")
 	}
 }

@@ -51,7 +51,10 @@ func (s *Sequencer) isDamaged(err error, waiter *repairWaiter) bool {
 }
 
 func (s *Sequencer) findRepair(extent raftlog.Extent) *repair {
-	if i := slices.IndexFunc(s.repairs.pending, func(pending *repair) bool { return pending.damage.Extent == extent }); i >= 0 {
+	if i := slices.IndexFunc(
+		s.repairs.pending,
+		func(pending *repair) bool { return pending.damage.Extent == extent },
+	); i >= 0 {
 		return s.repairs.pending[i]
 	}
 	return nil
@@ -64,7 +67,13 @@ func (s *Sequencer) requestRepair(damage ownchain.Damage, waiter *repairWaiter) 
 		if waiter == nil && (len(s.repairs.pending) >= maxPendingRepairs || must(s.chain.IsErased(damage))) {
 			return
 		}
-		s.logger.Warn("a region of the own chain's log is corrupt", "offset", damage.Extent.Offset, "length", damage.Extent.Length)
+		s.logger.Warn(
+			"a region of the own chain's log is corrupt",
+			"offset",
+			damage.Extent.Offset,
+			"length",
+			damage.Extent.Length,
+		)
 		pending = &repair{damage: damage}
 		s.repairs.pending = append(s.repairs.pending, pending)
 	}
@@ -89,12 +98,20 @@ func (s *Sequencer) queryRepair(pending *repair) {
 }
 
 func sendDamage(peer *sibling, kind messageType, damage ownchain.Damage, data []byte) {
-	peer.sendFields(kind, data, uint64(damage.Extent.Offset), uint64(damage.Extent.Length), uint64(damage.Extent.Checksum), damage.Sequence)
+	peer.sendFields(
+		kind,
+		data,
+		uint64(damage.Extent.Offset),
+		uint64(damage.Extent.Length),
+		uint64(damage.Extent.Checksum),
+		damage.Sequence,
+	)
 }
 
 func readDamage(body *binenc.Reader) (damage ownchain.Damage, isValid bool) {
 	var offset, length, checksum uint64
-	if readFields(body, &offset, &length, &checksum, &damage.Sequence) && (offset >= 1<<62 || length > raftlog.MaxDataBytes) {
+	if readFields(body, &offset, &length, &checksum, &damage.Sequence) &&
+		(offset >= 1<<62 || length > raftlog.MaxDataBytes) {
 		body.Failf("extent of %d bytes at offset %d is out of range", length, offset)
 	}
 	damage.Extent = raftlog.Extent{Offset: int64(offset), Length: uint32(length), Checksum: uint32(checksum)}
@@ -112,7 +129,8 @@ func (s *Sequencer) handleRepairQuery(peer *sibling, body *binenc.Reader) {
 func (s *Sequencer) handleRepairAnswer(body *binenc.Reader) {
 	damage, isValid := readDamage(body)
 	pending := s.findRepair(damage.Extent)
-	if !isValid || pending == nil || pending.overwriteCount != 0 || damage.Extent.Verify(body.Rest()) != nil || must(s.chain.IsErased(pending.damage)) {
+	if !isValid || pending == nil || pending.overwriteCount != 0 || damage.Extent.Verify(body.Rest()) != nil ||
+		must(s.chain.IsErased(pending.damage)) {
 		return
 	}
 	// Overwrites are ordered, so an erasure that is applied later still wins.
@@ -153,7 +171,13 @@ func (s *Sequencer) tickRepairs() {
 		}
 		if s.tickCount-pending.waitStartTick >= maxRepairWaitTicks {
 			for _, waiter := range pending.waiters {
-				waiter.operation.fail(fmt.Errorf("%w: %w, and no sibling has supplied them", ErrUnavailable, &ownchain.DamageError{Damage: pending.damage}))
+				waiter.operation.fail(
+					fmt.Errorf(
+						"%w: %w, and no sibling has supplied them",
+						ErrUnavailable,
+						&ownchain.DamageError{Damage: pending.damage},
+					),
+				)
 			}
 			pending.waiters = nil
 		}

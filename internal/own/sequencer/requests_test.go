@@ -11,7 +11,9 @@ import (
 // newRequest returns a request whose payload occurs nowhere else.
 func (c *cluster) newRequest() sequencer.AppendRequest {
 	return sequencer.AppendRequest{
-		Kind: "test", Terms: fmt.Appendf(nil, "terms-%016x", c.random.Uint64()), Payload: fmt.Appendf(nil, "payload-%016x", c.random.Uint64()),
+		Kind:           "test",
+		Terms:          fmt.Appendf(nil, "terms-%016x", c.random.Uint64()),
+		Payload:        fmt.Appendf(nil, "payload-%016x", c.random.Uint64()),
 		IdempotencyKey: fmt.Sprintf("key-%016x", c.random.Uint64()),
 	}
 }
@@ -123,8 +125,16 @@ func (c *cluster) checkAcknowledged() {
 				c.Fatalf("node %d has lost acknowledged block %s", member.peer.NodeIndex, id)
 			}
 			content := records[id.Sequence-1]
-			if !bytes.Equal(content.Record.Payload.Content, expected) || (content.State == sequencer.ContentErased) != (expected == nil) {
-				c.Fatalf("node %d: block %s has state %d and payload %.40q, expected %.40q", member.peer.NodeIndex, id, content.State, content.Record.Payload.Content, expected)
+			if !bytes.Equal(content.Record.Payload.Content, expected) ||
+				(content.State == sequencer.ContentErased) != (expected == nil) {
+				c.Fatalf(
+					"node %d: block %s has state %d and payload %.40q, expected %.40q",
+					member.peer.NodeIndex,
+					id,
+					content.State,
+					content.Record.Payload.Content,
+					expected,
+				)
 			}
 		}
 		c.waitUntil("publication", func() bool { return c.getPublishedSequence() >= uint64(len(records)) })

@@ -22,10 +22,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/salvora/blocklace/internal/base/vfs"
-
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/ownchain"
@@ -154,7 +153,11 @@ func New(options Options) (*Sequencer, error) {
 		return nil, fmt.Errorf("read a random seed: %w", err)
 	}
 	chain, err := ownchain.Open(ownchain.Options{
-		FS: options.FS, Directory: options.Directory, NetworkID: options.NetworkID, Member: options.Self.Member, CheckpointBytes: options.CheckpointBytes,
+		FS:              options.FS,
+		Directory:       options.Directory,
+		NetworkID:       options.NetworkID,
+		Member:          options.Self.Member,
+		CheckpointBytes: options.CheckpointBytes,
 	})
 	if err != nil {
 		return nil, err
@@ -183,7 +186,13 @@ func (s *Sequencer) Close() error {
 }
 
 // Check verifies the own chain in the directory of a stopped node or of a backup.
-func Check(fs vfs.FS, directory string, networkID block.Hash, member block.MemberID, progress func(doneBytes, totalBytes int64)) (CheckReport, error) {
+func Check(
+	fs vfs.FS,
+	directory string,
+	networkID block.Hash,
+	member block.MemberID,
+	progress func(doneBytes, totalBytes int64),
+) (CheckReport, error) {
 	return ownchain.Check(ownchain.Options{FS: fs, Directory: directory, NetworkID: networkID, Member: member}, progress)
 }
 

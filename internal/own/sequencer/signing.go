@@ -104,7 +104,9 @@ func (s *Sequencer) offloadReceipts(batches []*appendBatch, receiptCount int) {
 func (s *Sequencer) signReceipt(signer crypto.Signer, result *AppendResult) {
 	var err error
 	if result.Signature, err = block.SignBlock(signer, s.options.NetworkID, result.ID); err != nil {
-		*result = AppendResult{Err: fmt.Errorf("%w: block %s is committed, but its receipt failed: %w", ErrUnavailable, result.ID, err)}
+		*result = AppendResult{
+			Err: fmt.Errorf("%w: block %s is committed, but its receipt failed: %w", ErrUnavailable, result.ID, err),
+		}
 	}
 }
 
@@ -132,7 +134,9 @@ func (s *Sequencer) RotateKey(credential block.Credential, done func(error)) {
 			pending := &rotation{operation: request, credential: credential, done: done}
 			for _, peer := range s.siblings {
 				if peer.link == nil {
-					request.fail(fmt.Errorf("%w: node %d is unreachable and may lack key %s", ErrUnavailable, peer.nodeIndex, credential.Key))
+					request.fail(
+						fmt.Errorf("%w: node %d is unreachable and may lack key %s", ErrUnavailable, peer.nodeIndex, credential.Key),
+					)
 					return
 				}
 				peer.keyQueries = append(peer.keyQueries, pending)

@@ -23,7 +23,9 @@ func (s *Sequencer) validateRaftMessage(message *raftpb.Message) error {
 		return validateEntries(message)
 	case raftpb.MsgAppResp:
 		// Only a leader's log never shrinks.
-		if isCurrent := s.isLeader() && message.GetTerm() == s.consensus.term; isCurrent && message.GetIndex() > s.log.Last().Index {
+		if isCurrent := s.isLeader() &&
+			message.GetTerm() == s.consensus.term; isCurrent &&
+			message.GetIndex() > s.log.Last().Index {
 			return fmt.Errorf("index %d is beyond the last entry %d", message.GetIndex(), s.log.Last().Index)
 		}
 	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
@@ -43,8 +45,16 @@ func validateEntries(message *raftpb.Message) error {
 		return fmt.Errorf("the previous entry has index %d and term %d", index, term)
 	}
 	for _, entry := range message.GetEntries() {
-		if entry.GetIndex() != index+1 || entry.GetTerm() < max(term, 1) || entry.GetTerm() > message.GetTerm() || entry.GetType() != raftpb.EntryNormal {
-			return fmt.Errorf("entry %d of term %d and type %s cannot follow entry %d of term %d", entry.GetIndex(), entry.GetTerm(), entry.GetType(), index, term)
+		if entry.GetIndex() != index+1 || entry.GetTerm() < max(term, 1) || entry.GetTerm() > message.GetTerm() ||
+			entry.GetType() != raftpb.EntryNormal {
+			return fmt.Errorf(
+				"entry %d of term %d and type %s cannot follow entry %d of term %d",
+				entry.GetIndex(),
+				entry.GetTerm(),
+				entry.GetType(),
+				index,
+				term,
+			)
 		}
 		index, term = entry.GetIndex(), entry.GetTerm()
 	}

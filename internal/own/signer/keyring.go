@@ -62,7 +62,12 @@ func Open(directory string) (*Keyring, error) {
 		}
 	}
 	if len(keys) == 0 {
-		return nil, fmt.Errorf("key directory %s holds no pair of NAME%s and NAME%s", directory, KeyExtension, CredentialExtension)
+		return nil, fmt.Errorf(
+			"key directory %s holds no pair of NAME%s and NAME%s",
+			directory,
+			KeyExtension,
+			CredentialExtension,
+		)
 	}
 	return New(keys...), nil
 }
@@ -70,7 +75,10 @@ func Open(directory string) (*Keyring, error) {
 // SetKeys replaces all keys.
 func (k *Keyring) SetKeys(keys ...Key) {
 	sorted := slices.SortedStableFunc(slices.Values(keys), func(a, b Key) int {
-		return cmp.Or(cmp.Compare(a.Credential.FirstSequence, b.Credential.FirstSequence), slices.Compare(a.Credential.Key[:], b.Credential.Key[:]))
+		return cmp.Or(
+			cmp.Compare(a.Credential.FirstSequence, b.Credential.FirstSequence),
+			slices.Compare(a.Credential.Key[:], b.Credential.Key[:]),
+		)
 	})
 	k.keys.Store(&sorted)
 }

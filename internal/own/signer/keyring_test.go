@@ -33,7 +33,8 @@ func TestOpenFollowsARotation(t *testing.T) {
 		}
 		for _, credential := range []block.Credential{member.Credential, newCredential} {
 			signer, ok := keyring.Signer(credential.Key)
-			if ok != slices.Contains(expected, credential) || ok && testnetwork.Must(block.PublicKeyOf(signer)) != credential.Key {
+			if ok != slices.Contains(expected, credential) ||
+				ok && testnetwork.Must(block.PublicKeyOf(signer)) != credential.Key {
 				t.Errorf("Signer(%s) returned %v, %t", credential.Key, signer, ok)
 			}
 		}

@@ -69,7 +69,12 @@ func Issue(authority tls.Certificate, hosts []string, validity time.Duration) (t
 	return sign(template, key, authority.Leaf, authority.PrivateKey)
 }
 
-func sign(template *x509.Certificate, key crypto.Signer, issuer *x509.Certificate, issuerKey crypto.PrivateKey) (tls.Certificate, error) {
+func sign(
+	template *x509.Certificate,
+	key crypto.Signer,
+	issuer *x509.Certificate,
+	issuerKey crypto.PrivateKey,
+) (tls.Certificate, error) {
 	encoding, err := x509.CreateCertificate(rand.Reader, template, issuer, key.Public(), issuerKey)
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("issue certificate for %q: %w", template.Subject.CommonName, err)

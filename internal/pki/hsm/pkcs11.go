@@ -42,7 +42,8 @@ func OpenKey(uri string) (crypto.Signer, error) {
 	if key.module == nil {
 		return nil, fmt.Errorf("cannot load PKCS #11 module %s", location.modulePath)
 	}
-	if err := key.module.Initialize(); err != nil && !errors.Is(err, pkcs11.Error(pkcs11.CKR_CRYPTOKI_ALREADY_INITIALIZED)) {
+	if err := key.module.Initialize(); err != nil &&
+		!errors.Is(err, pkcs11.Error(pkcs11.CKR_CRYPTOKI_ALREADY_INITIALIZED)) {
 		return nil, fmt.Errorf("initialize PKCS #11 module %s: %w", location.modulePath, err)
 	}
 	if key.public, err = key.connect(); err != nil {
@@ -90,7 +91,11 @@ func (k *tokenKey) Sign(_ io.Reader, message []byte, options crypto.SignerOpts) 
 }
 
 func (k *tokenKey) signOnce(message []byte) ([]byte, error) {
-	if err := k.module.SignInit(k.session, []*pkcs11.Mechanism{pkcs11.NewMechanism(mechanismEdDSA, nil)}, k.handle); err != nil {
+	if err := k.module.SignInit(
+		k.session,
+		[]*pkcs11.Mechanism{pkcs11.NewMechanism(mechanismEdDSA, nil)},
+		k.handle,
+	); err != nil {
 		return nil, err
 	}
 	return k.module.Sign(k.session, message)
@@ -143,7 +148,10 @@ func (k *tokenKey) findSlot() (uint, error) {
 }
 
 func (k *tokenKey) findObject(class uint) (pkcs11.ObjectHandle, error) {
-	template := []*pkcs11.Attribute{pkcs11.NewAttribute(pkcs11.CKA_CLASS, class), pkcs11.NewAttribute(pkcs11.CKA_LABEL, k.location.object)}
+	template := []*pkcs11.Attribute{
+		pkcs11.NewAttribute(pkcs11.CKA_CLASS, class),
+		pkcs11.NewAttribute(pkcs11.CKA_LABEL, k.location.object),
+	}
 	if err := k.module.FindObjectsInit(k.session, template); err != nil {
 		return 0, err
 	}
@@ -162,7 +170,11 @@ func (k *tokenKey) readPublicKey() (ed25519.PublicKey, error) {
 	if err != nil {
 		return nil, fmt.Errorf("find public key: %w", err)
 	}
-	attributes, err := k.module.GetAttributeValue(k.session, handle, []*pkcs11.Attribute{pkcs11.NewAttribute(pkcs11.CKA_EC_POINT, nil)})
+	attributes, err := k.module.GetAttributeValue(
+		k.session,
+		handle,
+		[]*pkcs11.Attribute{pkcs11.NewAttribute(pkcs11.CKA_EC_POINT, nil)},
+	)
 	if err != nil {
 		return nil, fmt.Errorf("read public key: %w", err)
 	}

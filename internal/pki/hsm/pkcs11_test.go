@@ -32,7 +32,10 @@ func createToken(t *testing.T, key ed25519.PrivateKey) string {
 		return path
 	}
 	t.Setenv("SOFTHSM2_CONF", writeFile("softhsm2.conf", []byte("directories.tokendir = "+directory+"\n")))
-	keyPath := writeFile("key.pem", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: testnetwork.Must(x509.MarshalPKCS8PrivateKey(key))}))
+	keyPath := writeFile(
+		"key.pem",
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: testnetwork.Must(x509.MarshalPKCS8PrivateKey(key))}),
+	)
 	for _, arguments := range [][]string{
 		{"--init-token", "--free", "--label", "lace", "--pin", "1234", "--so-pin", "5678"},
 		{"--import", keyPath, "--token", "lace", "--label", "signing", "--id", "01", "--pin", "1234"},
@@ -47,7 +50,10 @@ func createToken(t *testing.T, key ed25519.PrivateKey) string {
 		testnetwork.Must(0, pkcs11.New(softHSMModule).Finalize())
 	})
 	writeFile("pin-incorrect", []byte("0000"))
-	return "pkcs11:token=lace;object=signing?module-path=" + softHSMModule + "&pin-source=" + writeFile("pin", []byte("1234\r\n"))
+	return "pkcs11:token=lace;object=signing?module-path=" + softHSMModule + "&pin-source=" + writeFile(
+		"pin",
+		[]byte("1234\r\n"),
+	)
 }
 
 func TestTokenSignsLikeTheSoftwareKey(t *testing.T) {
@@ -68,7 +74,12 @@ func TestTokenSignsLikeTheSoftwareKey(t *testing.T) {
 	signer := testnetwork.Must(OpenKey(uri))
 	signed := member.NewChain().Extend(1)
 	checkSignature := func() {
-		if signature, err := block.SignBlock(signer, network.ID, signed.LastID()); err != nil || signature != signed.Signature {
+		if signature, err := block.SignBlock(
+			signer,
+			network.ID,
+			signed.LastID(),
+		); err != nil ||
+			signature != signed.Signature {
 			t.Errorf("signature is %s (%v), expected %s", signature, err, signed.Signature)
 		}
 	}

@@ -82,7 +82,9 @@ func TestEquivocationGivesEachPeerItsOwnConflictingBranches(t *testing.T) {
 	if len(first) != 10 || len(second) != 10 {
 		t.Fatalf("the peers have %d and %d ranges, expected 5 branches of 2 ranges each", len(first), len(second))
 	}
-	if err := f.keys.Roster.VerifyEquivocation(&block.EquivocationProof{First: f.attest(first[0]), Second: f.attest(second[0])}); err != nil {
+	if err := f.keys.Roster.VerifyEquivocation(
+		&block.EquivocationProof{First: f.attest(first[0]), Second: f.attest(second[0])},
+	); err != nil {
 		t.Error(err)
 	}
 }

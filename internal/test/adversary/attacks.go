@@ -70,7 +70,9 @@ func (a *Adversary) Forge(count int, duration time.Duration) {
 func (a *Adversary) PointToNothing() {
 	missing := a.options.GetHead(a.options.Peers[0])
 	missing.Sequence++
-	ranges, _ := a.options.Identity.SignBranch(Branch{Parent: a.getOwnHead(), BlockCount: 1, Pointers: []block.Pointer{{ID: missing}}, isForged: true})
+	ranges, _ := a.options.Identity.SignBranch(
+		Branch{Parent: a.getOwnHead(), BlockCount: 1, Pointers: []block.Pointer{{ID: missing}}, isForged: true},
+	)
 	a.SendRanges(a.options.Peers, ranges)
 }
 
@@ -103,7 +105,9 @@ func (a *Adversary) ImportForks(offender Identity, count int, duration time.Dura
 	a.spreadSteps(count, duration, func(index int) {
 		forkRanges, fork := offender.SignBranch(Branch{Parent: forkParent, Index: index, BlockCount: 1})
 		var ranges []block.Range
-		ranges, head = a.options.Identity.SignBranch(Branch{Parent: head, BlockCount: 1, Pointers: []block.Pointer{{ID: fork}}})
+		ranges, head = a.options.Identity.SignBranch(
+			Branch{Parent: head, BlockCount: 1, Pointers: []block.Pointer{{ID: fork}}},
+		)
 		a.addToImportedPacks(ranges[0].AppendEncoding(forkRanges[0].AppendEncoding(nil)))
 		a.SendRanges(a.options.Peers, ranges)
 	})

@@ -56,7 +56,11 @@ func (a *Adversary) repackageRange(signed block.Range) wire.Message {
 		&request,
 		&wire.RestoreReply{Request: request, Ranges: []block.Range{signed}},
 		&wire.Conflict{Attestation: block.Attestation{Range: signed, Credential: a.options.Identity.Credential}},
-		&wire.FetchRequest{Credit: math.MaxUint64, Held: []block.ID{parent, a.getOwnHead()}, Forked: []block.MemberID{parent.Creator}},
+		&wire.FetchRequest{
+			Credit: math.MaxUint64,
+			Held:   []block.ID{parent, a.getOwnHead()},
+			Forked: []block.MemberID{parent.Creator},
+		},
 	}
 	return choices[a.random.IntN(len(choices))]
 }

@@ -15,14 +15,24 @@ import (
 const modulePath = "github.com/salvora/blocklace"
 
 func TestImportsNothingOfTheProduct(t *testing.T) {
-	output, err := exec.Command("go", "list", "-deps", "-test", "-f", "{{.ImportPath}}", "./...", modulePath+"/cmd/lacecheck").Output()
+	output, err := exec.Command(
+		"go",
+		"list",
+		"-deps",
+		"-test",
+		"-f",
+		"{{.ImportPath}}",
+		"./...",
+		modulePath+"/cmd/lacecheck",
+	).Output()
 	if err != nil {
 		t.Fatalf("go list: %v", err)
 	}
 	ownCount := 0
 	for path := range strings.Lines(string(output)) {
 		switch {
-		case strings.HasPrefix(path, modulePath+"/internal/test/checker"), strings.HasPrefix(path, modulePath+"/cmd/lacecheck"):
+		case strings.HasPrefix(path, modulePath+"/internal/test/checker"),
+			strings.HasPrefix(path, modulePath+"/cmd/lacecheck"):
 			ownCount++
 		case strings.HasPrefix(path, modulePath):
 			t.Errorf("the independent check depends on %s", path)
@@ -40,15 +50,37 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	directory := t.TempDir()
 	local := Local{
 		Directory:         filepath.Join(directory, "devnet"),
-		OrganizationCount: 2, Faults: []string{"kill-all-rollback", "pause-one", "wipe-one", "partition-sibling-inbound", "overload-calls", "kill-in-catch-up"}, BacklogSize: 2000,
+		OrganizationCount: 2,
+		Faults: []string{
+			"kill-all-rollback",
+			"pause-one",
+			"wipe-one",
+			"partition-sibling-inbound",
+			"overload-calls",
+			"kill-in-catch-up",
+		},
+		BacklogSize: 2000,
 		// Other tests take any free port below 32,000, including that of a stopped node, and the kernel any from 32,768.
 		FirstPort: 32000 + 18*rand.N(42),
 	}
 	options := Options{
-		Binary: filepath.Join(directory, "lace"), TracePath: filepath.Join(directory, "trace.jsonl.zst"), Seed: 1, Rate: 40, RecoveryTimeout: time.Minute,
-		MaxAppendGap: 10 * time.Second, // Other tests share the machine.
+		Binary: filepath.Join(
+			directory,
+			"lace",
+		),
+		TracePath:       filepath.Join(directory, "trace.jsonl.zst"),
+		Seed:            1,
+		Rate:            40,
+		RecoveryTimeout: time.Minute,
+		MaxAppendGap:    10 * time.Second, // Other tests share the machine.
 	}
-	if output, err := exec.Command("go", "build", "-o", options.Binary, modulePath+"/cmd/lace").CombinedOutput(); err != nil {
+	if output, err := exec.Command(
+		"go",
+		"build",
+		"-o",
+		options.Binary,
+		modulePath+"/cmd/lace",
+	).CombinedOutput(); err != nil {
 		t.Fatalf("build lace: %v\n%s", err, output)
 	}
 	if err := RecordLocal(t.Context(), options, local); err != nil {
@@ -60,7 +92,13 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 	for check, outcome := range report.Outcomes {
 		if outcome.ViolationCount > 0 || outcome.AssertionCount == 0 {
-			t.Errorf("%s has %d violations in %d assertions:\n%s", check, outcome.ViolationCount, outcome.AssertionCount, strings.Join(outcome.Examples, "\n"))
+			t.Errorf(
+				"%s has %d violations in %d assertions:\n%s",
+				check,
+				outcome.ViolationCount,
+				outcome.AssertionCount,
+				strings.Join(outcome.Examples, "\n"),
+			)
 		}
 	}
 }

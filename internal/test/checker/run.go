@@ -48,16 +48,34 @@ func RecordLocal(ctx context.Context, options Options, local Local) (err error) 
 		return err
 	}
 	defer func() { err = errors.Join(err, writer.Close()) }()
-	devnet, err := faults.StartDevnet(ctx, options.Binary, local.Directory, local.OrganizationCount, local.FirstPort, writer)
+	devnet, err := faults.StartDevnet(
+		ctx,
+		options.Binary,
+		local.Directory,
+		local.OrganizationCount,
+		local.FirstPort,
+		writer,
+	)
 	if err != nil {
 		return err
 	}
 	defer devnet.Stop()
 	schedule := faults.Schedule{
-		Seed: options.Seed, Names: local.Faults, Duration: options.Duration, RecoveryTimeout: options.RecoveryTimeout, BacklogSize: local.BacklogSize,
+		Seed:            options.Seed,
+		Names:           local.Faults,
+		Duration:        options.Duration,
+		RecoveryTimeout: options.RecoveryTimeout,
+		BacklogSize:     local.BacklogSize,
 	}
 	network := External{GenesisPath: devnet.Genesis, ProfilePaths: devnet.ListProfiles()}
-	workload, err := runWorkload(ctx, options, network, writer, true, func(workload *load.Workload) error { return schedule.Run(ctx, devnet, workload) })
+	workload, err := runWorkload(
+		ctx,
+		options,
+		network,
+		writer,
+		true,
+		func(workload *load.Workload) error { return schedule.Run(ctx, devnet, workload) },
+	)
 	if err != nil {
 		return err
 	}
@@ -85,7 +103,14 @@ func RecordExternal(ctx context.Context, options Options, network External) (err
 }
 
 // runWorkload runs the clients until injectFaults returns, and then audits the nodes.
-func runWorkload(ctx context.Context, options Options, network External, writer *trace.Writer, isExclusive bool, injectFaults func(*load.Workload) error) (_ *load.Workload, err error) {
+func runWorkload(
+	ctx context.Context,
+	options Options,
+	network External,
+	writer *trace.Writer,
+	isExclusive bool,
+	injectFaults func(*load.Workload) error,
+) (_ *load.Workload, err error) {
 	genesis, err := os.ReadFile(network.GenesisPath)
 	if err != nil {
 		return nil, err
@@ -96,7 +121,11 @@ func runWorkload(ctx context.Context, options Options, network External, writer 
 	}
 	defer client.Close()
 	setup := trace.Setup{
-		Genesis: genesis, Kind: "check-" + rand.Text()[:8], Exclusive: isExclusive, Partitioned: network.Partitioned, MaxAppendGap: options.MaxAppendGap,
+		Genesis:      genesis,
+		Kind:         "check-" + rand.Text()[:8],
+		Exclusive:    isExclusive,
+		Partitioned:  network.Partitioned,
+		MaxAppendGap: options.MaxAppendGap,
 	}
 	for _, node := range client.ListNodes() {
 		status, err := client.WaitUntilReady(ctx, node, options.RecoveryTimeout)

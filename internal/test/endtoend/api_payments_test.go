@@ -30,7 +30,14 @@ func TestExampleReleasesEachPaymentOnceAcrossRestartsAndFailovers(t *testing.T) 
 	const orderCount = 24
 	directory := t.TempDir()
 	program, ledgerPath := filepath.Join(directory, "payments"), filepath.Join(directory, "ledger")
-	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", program, "../../../examples/payments").CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(
+		t.Context(),
+		"go",
+		"build",
+		"-o",
+		program,
+		"../../../examples/payments",
+	).CombinedOutput(); err != nil {
 		t.Fatalf("build the example: %v\n%s", err, output)
 	}
 	organizations := createOrganizations(t, 2)
@@ -38,7 +45,14 @@ func TestExampleReleasesEachPaymentOnceAcrossRestartsAndFailovers(t *testing.T) 
 	payer, payee := organizations[0], organizations[1]
 	var orders []map[string]string
 	for i := range orderCount {
-		orders = append(orders, map[string]string{"reference": fmt.Sprint(i), "payee": []string{payee.Name, strings.ToUpper(payee.Name)}[i%3%2], "amount": "1.00"})
+		orders = append(
+			orders,
+			map[string]string{
+				"reference": fmt.Sprint(i),
+				"payee":     []string{payee.Name, strings.ToUpper(payee.Name)}[i%3%2],
+				"amount":    "1.00",
+			},
+		)
 	}
 	encoding, err := json.Marshal(orders)
 	requireNoError(t, err)
@@ -52,7 +66,17 @@ func TestExampleReleasesEachPaymentOnceAcrossRestartsAndFailovers(t *testing.T) 
 		}
 	}
 	start := func() {
-		application = exec.Command(program, "-profile", payer.Profile, "-orders", ordersPath, "-outbox", directory, "-ledger", ledgerPath)
+		application = exec.Command(
+			program,
+			"-profile",
+			payer.Profile,
+			"-orders",
+			ordersPath,
+			"-outbox",
+			directory,
+			"-ledger",
+			ledgerPath,
+		)
 		application.Stderr = t.Output()
 		requireNoError(t, application.Start())
 	}

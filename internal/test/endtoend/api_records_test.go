@@ -32,11 +32,26 @@ func TestRecordsAndDecisions(t *testing.T) {
 }
 
 func checkFileConflicts(t *testing.T, own *organization) {
-	profile, termsPath, outputPath := "--profile="+own.Profile, writeTemporaryFile(t, "terms", "100"), writeTemporaryFile(t, "output", "")
+	profile, termsPath, outputPath := "--profile="+own.Profile, writeTemporaryFile(
+		t,
+		"terms",
+		"100",
+	), writeTemporaryFile(
+		t,
+		"output",
+		"",
+	)
 	requireLaceFails(t, "refusing to replace", profile, "propose", termsPath, "--disclosure", termsPath)
 	requireLaceFails(t, "refusing to replace", profile, "backup", termsPath)
 	requireLaceFails(t, "standard input", profile, "approve", "-", "--payload", "-")
-	recordsPath, receiptsPath := writeTemporaryFile(t, "conflicts.jsonl", `{"payload": "1"}`+"\n"+`{"payload": "2"}`), filepath.Join(t.TempDir(), "receipts")
+	recordsPath, receiptsPath := writeTemporaryFile(
+		t,
+		"conflicts.jsonl",
+		`{"payload": "1"}`+"\n"+`{"payload": "2"}`,
+	), filepath.Join(
+		t.TempDir(),
+		"receipts",
+	)
 	requireLaceFails(t, "refusing to replace", profile, "import", recordsPath, "--receipts", termsPath)
 	runLace(t, profile, "import", recordsPath, "--receipts", os.DevNull)
 	for range 2 {
@@ -74,7 +89,12 @@ func (o *organization) listIDs(t *testing.T, filter *lacev1.Filter) (ids []strin
 func (o *organization) waitForBlock(t *testing.T, id string) {
 	t.Helper()
 	for index := range o.api.NodeCount() {
-		_, err := o.api.Node(index).GetBlock(newContext(t), &lacev1.GetBlockRequest{Id: id, Wait: durationpb.New(testTimeout)})
+		_, err := o.api.Node(
+			index,
+		).GetBlock(
+			newContext(t),
+			&lacev1.GetBlockRequest{Id: id, Wait: durationpb.New(testTimeout)},
+		)
 		requireNoError(t, err)
 	}
 }
@@ -83,7 +103,13 @@ func (o *organization) verifyExport(t *testing.T, arguments ...string) (bundle.R
 	t.Helper()
 	exported := runLace(t, append([]string{"--profile", o.Profile, "export"}, arguments...)...)
 	genesis := filepath.Join(filepath.Dir(o.Profile), "..", devnet.GenesisName)
-	return runLaceJSON[bundle.Report](t, "verify", writeTemporaryFile(t, "bundle.json", exported), "--genesis", genesis), exported
+	return runLaceJSON[bundle.Report](
+		t,
+		"verify",
+		writeTemporaryFile(t, "bundle.json", exported),
+		"--genesis",
+		genesis,
+	), exported
 }
 
 func checkRecordLifecycle(t *testing.T, own, other *organization) {
@@ -93,10 +119,26 @@ func checkRecordLifecycle(t *testing.T, own, other *organization) {
 		fmt.Fprintf(&lines, "{\"kind\": \"kind-%d\", \"payload\": \"payload %d\"}\n", i%10, i)
 	}
 	profile := "--profile=" + own.Profile
-	requireLaceFails(t, "records.jsonl:2501: ", profile, "import", writeTemporaryFile(t, "records.jsonl", lines.String()+"{"))
+	requireLaceFails(
+		t,
+		"records.jsonl:2501: ",
+		profile,
+		"import",
+		writeTemporaryFile(t, "records.jsonl", lines.String()+"{"),
+	)
 	path := writeTemporaryFile(t, "records.jsonl", lines.String())
 	requireLaceFails(t, "refusing to replace", profile, "import", path, "--receipts", path)
-	first, second := runLaceJSON[importer.Summary](t, profile, "import", path), runLaceJSON[importer.Summary](t, profile, "import", path)
+	first, second := runLaceJSON[importer.Summary](
+		t,
+		profile,
+		"import",
+		path,
+	), runLaceJSON[importer.Summary](
+		t,
+		profile,
+		"import",
+		path,
+	)
 	if first.AppendedCount != recordCount || second.DuplicateCount != recordCount || first.LastID != second.LastID {
 		t.Fatalf("imports = %+v and %+v, expected %d new and then %[3]d duplicate records", first, second, recordCount)
 	}
@@ -109,11 +151,33 @@ func checkRecordLifecycle(t *testing.T, own, other *organization) {
 		t.Fatalf("kind-3 selects %d blocks, expected %d with payload 13 second", len(selected), recordCount/10)
 	}
 	now := timestamppb.New(time.Now())
-	if before, after := own.listIDs(t, &lacev1.Filter{RecordedBefore: now}), own.listIDs(t, &lacev1.Filter{RecordedFrom: now}); len(before) != recordCount || len(after) != 0 {
+	if before, after := own.listIDs(
+		t,
+		&lacev1.Filter{RecordedBefore: now},
+	), own.listIDs(
+		t,
+		&lacev1.Filter{RecordedFrom: now},
+	); len(before) != recordCount ||
+		len(after) != 0 {
 		t.Errorf("%d records are before now and %d after, expected %d and 0", len(before), len(after), recordCount)
 	}
 	cursorPath := filepath.Join(t.TempDir(), "cursor")
-	listed := runLace(t, profile, "list", "--kind=kind-3", "--limit=7", "--cursor-file", cursorPath) + runLace(t, profile, "list", "--kind=kind-3", "--cursor-file", cursorPath)
+	listed := runLace(
+		t,
+		profile,
+		"list",
+		"--kind=kind-3",
+		"--limit=7",
+		"--cursor-file",
+		cursorPath,
+	) + runLace(
+		t,
+		profile,
+		"list",
+		"--kind=kind-3",
+		"--cursor-file",
+		cursorPath,
+	)
 	if strings.Count(listed, "\n") != len(selected) || strings.Count(listed, selected[7]) != 1 {
 		t.Errorf("two lists with a cursor file printed %d lines, expected %d", strings.Count(listed, "\n"), len(selected))
 	}
@@ -122,23 +186,47 @@ func checkRecordLifecycle(t *testing.T, own, other *organization) {
 	requireLaceFails(t, "is erased", profile, "content", selected[1])
 	requireLaceFails(t, "are erased", profile, "disclose", selected[1])
 	requireLaceFails(t, "held by another organization", "--profile", other.Profile, "content", selected[1])
-	if accesses := runLace(t, profile, "access-log", "--id", selected[1]); !strings.Contains(accesses, " read ") || !strings.Contains(accesses, " erase ") {
+	if accesses := runLace(
+		t,
+		profile,
+		"access-log",
+		"--id",
+		selected[1],
+	); !strings.Contains(accesses, " read ") ||
+		!strings.Contains(accesses, " erase ") {
 		t.Errorf("access log lacks the read or the erasure:\n%.1000s", accesses)
 	}
 
-	_, err := own.api.Append(newContext(t), &lacev1.AppendRequest{Kind: "kind-3", Payload: []byte("payload 99"), IdempotencyKey: "import/records.jsonl/14"})
+	_, err := own.api.Append(
+		newContext(t),
+		&lacev1.AppendRequest{Kind: "kind-3", Payload: []byte("payload 99"), IdempotencyKey: "import/records.jsonl/14"},
+	)
 	requireCode(t, err, connect.CodeFailedPrecondition)
 	if erased, isErased := errors.AsType[*lacev1.ErasedKeyError](err); !isErased || erased.ID != selected[1] {
 		t.Errorf("append with an erased record's key failed with %v, expected an ErasedKeyError with %s", err, selected[1])
 	}
 	receiptsPath := filepath.Join(t.TempDir(), "receipts")
-	resumed := runLaceJSON[importer.Summary](t, profile, "import", writeTemporaryFile(t, "records.jsonl", lines.String()+`{"payload": "new"}`), "--receipts", receiptsPath)
-	if resumed.ErasedCount != len(selected) || resumed.DuplicateCount != recordCount-len(selected) || resumed.AppendedCount != 1 {
+	resumed := runLaceJSON[importer.Summary](
+		t,
+		profile,
+		"import",
+		writeTemporaryFile(t, "records.jsonl", lines.String()+`{"payload": "new"}`),
+		"--receipts",
+		receiptsPath,
+	)
+	if resumed.ErasedCount != len(selected) || resumed.DuplicateCount != recordCount-len(selected) ||
+		resumed.AppendedCount != 1 {
 		t.Errorf("import after the erasure = %+v, expected %d erased records and 1 new one", resumed, len(selected))
 	}
 	receipts, err := os.ReadFile(receiptsPath)
 	requireNoError(t, err)
-	if expected := fmt.Sprintf(`{"line":14,"id":%q,"erased":true}`, selected[1]); !strings.Contains(string(receipts), expected) {
+	if expected := fmt.Sprintf(
+		`{"line":14,"id":%q,"erased":true}`,
+		selected[1],
+	); !strings.Contains(
+		string(receipts),
+		expected,
+	) {
 		t.Errorf("receipts lack %s", expected)
 	}
 
@@ -146,7 +234,8 @@ func checkRecordLifecycle(t *testing.T, own, other *organization) {
 	requireNoError(t, err)
 	for parts, status := range map[string]bundle.Status{"": bundle.StatusWithheld, "metadata": bundle.StatusDisclosed, "terms,payload": bundle.StatusDisclosed} {
 		report, exported := own.verifyExport(t, "--first=1", fmt.Sprint("--last=", last.Sequence), "--parts="+parts)
-		if counts := report.Interval.Counts; counts[bundle.StatusErased] != len(selected) || counts[status] != recordCount-len(selected) {
+		if counts := report.Interval.Counts; counts[bundle.StatusErased] != len(selected) ||
+			counts[status] != recordCount-len(selected) {
 			t.Errorf("export with parts %q has the counts %v", parts, counts)
 		}
 		for _, part := range []string{"metadata", "terms", "payload"} {
@@ -165,7 +254,12 @@ func checkVerdictRules(t *testing.T, proposer, counterparty *organization) {
 	requireCode(t, err, connect.CodeFailedPrecondition)
 	rejection, err := counterparty.api.Reject(ctx, original.GetDisclosure(), nil)
 	requireNoError(t, err)
-	if again, err := counterparty.api.Reject(ctx, original.GetDisclosure(), nil); err != nil || again.GetId() != rejection.GetId() {
+	if again, err := counterparty.api.Reject(
+		ctx,
+		original.GetDisclosure(),
+		nil,
+	); err != nil ||
+		again.GetId() != rejection.GetId() {
 		t.Fatalf("repeated rejection = %v, %v, expected block %s", again, err, rejection.GetId())
 	}
 	// The same kind leaves only the tag to tell the two verdicts apart.
@@ -179,10 +273,31 @@ func checkVerdictRules(t *testing.T, proposer, counterparty *organization) {
 	requireCode(t, err, connect.CodeAlreadyExists)
 
 	revisedPath := filepath.Join(t.TempDir(), "revised.json")
-	revisedID := strings.TrimSpace(runLace(t, "--profile", proposer.Profile, "supersede", original.GetId(), writeTemporaryFile(t, "terms", "90"), "--disclosure", revisedPath))
+	revisedID := strings.TrimSpace(
+		runLace(
+			t,
+			"--profile",
+			proposer.Profile,
+			"supersede",
+			original.GetId(),
+			writeTemporaryFile(t, "terms", "90"),
+			"--disclosure",
+			revisedPath,
+		),
+	)
 	_, err = proposer.api.Commit(ctx, original.GetId(), nil)
 	requireCode(t, err, connect.CodeAlreadyExists)
-	requireLaceFails(t, "no verdict of "+counterparty.Name, "--profile", proposer.Profile, "verdicts", revisedID, "--wait-for", counterparty.Name, "--wait=0")
+	requireLaceFails(
+		t,
+		"no verdict of "+counterparty.Name,
+		"--profile",
+		proposer.Profile,
+		"verdicts",
+		revisedID,
+		"--wait-for",
+		counterparty.Name,
+		"--wait=0",
+	)
 	approvalID := strings.TrimSpace(runLace(t, "--profile", counterparty.Profile, "approve", revisedPath))
 	cancellation, err := proposer.api.Cancel(ctx, revisedID, nil)
 	requireNoError(t, err)
@@ -197,7 +312,9 @@ func checkVerdictRules(t *testing.T, proposer, counterparty *organization) {
 		requireNoError(t, err)
 		listed, proved := map[string]block.Verdict{}, map[string]block.Verdict{}
 		for _, verdict := range verdicts {
-			listed[verdict.GetMemberName()], err = block.ParseVerdict(strings.TrimPrefix(verdict.GetVerdict().String(), "VERDICT_"))
+			listed[verdict.GetMemberName()], err = block.ParseVerdict(
+				strings.TrimPrefix(verdict.GetVerdict().String(), "VERDICT_"),
+			)
 			requireNoError(t, err)
 		}
 		report, _ := proposer.verifyExport(t, id, "--parts=terms")
@@ -208,7 +325,13 @@ func checkVerdictRules(t *testing.T, proposer, counterparty *organization) {
 			t.Errorf("verdicts on %s are listed as %v and proved as %v, expected %v", id, listed, proved, expected)
 		}
 	}
-	if ids := proposer.listIDs(t, &lacev1.Filter{References: original.GetId(), Creators: []string{counterparty.Name}}); !slices.Equal(ids, []string{rejection.GetId()}) {
+	if ids := proposer.listIDs(
+		t,
+		&lacev1.Filter{References: original.GetId(), Creators: []string{counterparty.Name}},
+	); !slices.Equal(
+		ids,
+		[]string{rejection.GetId()},
+	) {
 		t.Errorf("references to the proposal = %v, expected the rejection", ids)
 	}
 	requireLaceFails(t, "only 1 members", "--profile", proposer.Profile, "witnesses", revisedID, "--min-count=2")

@@ -59,7 +59,15 @@ func TestDevnetReusesItsDirectory(t *testing.T) {
 	member := manifest.Organizations[0]
 	receipt := runLaceJSON[struct{ ID string }](t, "--profile", member.Profile, "append", manifest.Genesis)
 	requireLaceFails(t, "another devnet runs", "devnet", "--directory", directory)
-	requireLaceFails(t, "holds a devnet of 1 organizations, not 2", "devnet", "--directory", directory, "--organizations", "2")
+	requireLaceFails(
+		t,
+		"holds a devnet of 1 organizations, not 2",
+		"devnet",
+		"--directory",
+		directory,
+		"--organizations",
+		"2",
+	)
 	for _, name := range []string{"node", "check", "bootstrap"} {
 		requireLaceFails(t, "in use by another process", name, "--config", member.Nodes[0].Config)
 	}
@@ -84,7 +92,14 @@ func TestStatusAndOverrideWithAnUnreachableSibling(t *testing.T) {
 	o.killNodes(1, 2)
 	o.startNodes(1)
 	o.waitForMonitoring(1, "/readyz", http.StatusServiceUnavailable, "node 2")
-	if output := runLace(t, "--profile", o.Profile, "status", "--links"); !strings.Contains(output, "no answer") || !strings.Contains(output, "waiting for") {
+	if output := runLace(
+		t,
+		"--profile",
+		o.Profile,
+		"status",
+		"--links",
+	); !strings.Contains(output, "no answer") ||
+		!strings.Contains(output, "waiting for") {
 		t.Errorf("status is:\n%s", output)
 	}
 	requireLaceFails(t, "not ready after", "--profile", o.Profile, "status", "--wait", "1ms")
@@ -123,7 +138,13 @@ func TestCheckFindsAFlippedBit(t *testing.T) {
 		process.Stop()
 	}
 	count := uint64(len(l.listAcknowledged()))
-	if report := runLaceJSON[core.CheckReport](t, "check", "--config", leader.Config); report.RecordCount != count || report.BlockCount < count {
+	if report := runLaceJSON[core.CheckReport](
+		t,
+		"check",
+		"--config",
+		leader.Config,
+	); report.RecordCount != count ||
+		report.BlockCount < count {
 		t.Fatalf("report is %+v, expected %d records", report, count)
 	}
 	paths, err := filepath.Glob(filepath.Join(leader.DataDirectory, "own", "*"))

@@ -52,7 +52,12 @@ func newFixtureNetwork(t *testing.T, directory string) *devnet.Network {
 }
 
 // installFixtureMember writes the files of member's nodes, which link only to peers.
-func installFixtureMember(t *testing.T, directory string, member *devnet.Organization, peers ...*devnet.Organization) *organization {
+func installFixtureMember(
+	t *testing.T,
+	directory string,
+	member *devnet.Organization,
+	peers ...*devnet.Organization,
+) *organization {
 	profile, err := member.WriteProfile(directory)
 	requireNoError(t, err)
 	manifest := devnet.OrganizationManifest{Name: member.Name, ID: member.ID.String(), Profile: profile}
@@ -63,7 +68,10 @@ func installFixtureMember(t *testing.T, directory string, member *devnet.Organiz
 				settings.Mesh.Siblings = append(settings.Mesh.Siblings, sibling.Mesh)
 			}
 			for _, peer := range peers {
-				settings.Mesh.Peers = append(settings.Mesh.Peers, config.Peer{Member: peer.Name, Address: peer.Nodes[nodeIndex].Mesh})
+				settings.Mesh.Peers = append(
+					settings.Mesh.Peers,
+					config.Peer{Member: peer.Name, Address: peer.Nodes[nodeIndex].Mesh},
+				)
 			}
 		})
 		requireNoError(t, err)
@@ -97,7 +105,13 @@ func TestFilesOfEveryReleaseOpen(t *testing.T) {
 }
 
 func verifyFixtureBundle(t *testing.T, fixture, name string) bundle.Report {
-	return runLaceJSON[bundle.Report](t, "verify", filepath.Join(fixture, name), "--genesis", filepath.Join(fixture, devnet.GenesisName))
+	return runLaceJSON[bundle.Report](
+		t,
+		"verify",
+		filepath.Join(fixture, name),
+		"--genesis",
+		filepath.Join(fixture, devnet.GenesisName),
+	)
 }
 
 // checkFixtureData starts node 0 on the fixture's data directory, and its siblings on the backup.
@@ -118,7 +132,15 @@ func checkFixtureData(t *testing.T, fixture string, expected fixtureContents) {
 			runLace(t, "restore", filepath.Join(fixture, "backup.tar"), "--config", node.Config)
 		}
 		// The offline check comes first, since a running node would take unreadable data from its siblings.
-		if report := runLaceJSON[core.CheckReport](t, "check", "--config", node.Config); !reflect.DeepEqual(report, expectedReport) {
+		if report := runLaceJSON[core.CheckReport](
+			t,
+			"check",
+			"--config",
+			node.Config,
+		); !reflect.DeepEqual(
+			report,
+			expectedReport,
+		) {
 			t.Errorf("node %d holds %+v, expected %+v", nodeIndex, report, expectedReport)
 		}
 	}

@@ -9,12 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/salvora/blocklace/internal/base/vfs"
-
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/bundle"
 	"github.com/salvora/blocklace/internal/base/jsonfile"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/cli/devnet"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/node/core"
@@ -45,7 +44,10 @@ func TestWriteFixture(t *testing.T) {
 		"interval.json":     {"export", "--first=1", "--last=5", "--parts=payload"},
 		"equivocation.json": {"evidence", "export", "org-2"},
 	} {
-		requireNoError(t, os.WriteFile(filepath.Join(fixture, name), []byte(runLace(t, append(arguments, profile)...)), 0o600))
+		requireNoError(
+			t,
+			os.WriteFile(filepath.Join(fixture, name), []byte(runLace(t, append(arguments, profile)...)), 0o600),
+		)
 		contents.Bundles[name] = verifyFixtureBundle(t, fixture, name)
 	}
 
@@ -81,14 +83,24 @@ func storeForkedChain(t *testing.T, dataDirectory string, networkID block.Hash, 
 	})
 	requireNoError(t, err)
 	appendChild := func(parent block.ID, commitment block.Hash) block.ID {
-		header := block.Header{Creator: creator.ID, Sequence: parent.Sequence + 1, PreviousHash: parent.Hash, Commitment: commitment}
+		header := block.Header{
+			Creator:      creator.ID,
+			Sequence:     parent.Sequence + 1,
+			PreviousHash: parent.Hash,
+			Commitment:   commitment,
+		}
 		if header.Sequence == 1 {
 			header.Credential = &creator.Credential
 		}
 		signature, err := block.SignBlock(creator.SigningKey, networkID, header.ID())
 		requireNoError(t, err)
 		hashed, err := block.HashRange(block.Range{
-			Creator: creator.ID, First: header.Sequence, Count: 1, PreviousHash: parent.Hash, Bodies: header.AppendBody(nil), Signature: signature,
+			Creator:      creator.ID,
+			First:        header.Sequence,
+			Count:        1,
+			PreviousHash: parent.Hash,
+			Bodies:       header.AppendBody(nil),
+			Signature:    signature,
 		})
 		requireNoError(t, err)
 		requireNoError(t, store.Append([]*block.HashedRange{hashed}, time.Now()))
@@ -106,7 +118,13 @@ func storeForkedChain(t *testing.T, dataDirectory string, networkID block.Hash, 
 }
 
 func revokeForkedMember(t *testing.T, directory string, submitter *organization) {
-	genesis, amendment := "--genesis="+filepath.Join(directory, devnet.GenesisName), filepath.Join(directory, "amendment.json")
+	genesis, amendment := "--genesis="+filepath.Join(
+		directory,
+		devnet.GenesisName,
+	), filepath.Join(
+		directory,
+		"amendment.json",
+	)
 	waitUntil(t, func() error {
 		evidence, err := submitter.api.Node(0).ListEvidence(newContext(t), &lacev1.ListEvidenceRequest{})
 		if len(evidence.GetEvidence()) == 0 {
@@ -135,6 +153,13 @@ func appendFixtureRecords(t *testing.T, own, other *organization) fixtureContent
 	own.waitForBlock(t, approval.GetId())
 	own.waitForBlock(t, strings.TrimSpace(runLace(t, "--profile", own.Profile, "commit", proposal.GetId())))
 	return fixtureContents{
-		BlockIDs: own.listIDs(t, nil), KeptID: kept.GetId(), ErasedID: erased.GetId(), ProposalID: proposal.GetId(), Bundles: map[string]bundle.Report{},
+		BlockIDs: own.listIDs(
+			t,
+			nil,
+		),
+		KeptID:     kept.GetId(),
+		ErasedID:   erased.GetId(),
+		ProposalID: proposal.GetId(),
+		Bundles:    map[string]bundle.Report{},
 	}
 }

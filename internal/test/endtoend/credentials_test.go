@@ -42,7 +42,13 @@ func (o *organization) reissueMeshCertificates(notAfter time.Time) {
 		mesh := o.loadConfig(nodeIndex).Mesh
 		key, err := pki.ReadPublicKey(mesh.Key)
 		requireNoError(o.t, err)
-		certificate, err := pki.IssueCertificate(root, network.Peer{Member: member, NodeIndex: nodeIndex}, key, time.Now().AddDate(-1, 0, 0), notAfter)
+		certificate, err := pki.IssueCertificate(
+			root,
+			network.Peer{Member: member, NodeIndex: nodeIndex},
+			key,
+			time.Now().AddDate(-1, 0, 0),
+			notAfter,
+		)
 		requireNoError(o.t, err)
 		requireNoError(o.t, pki.WriteCertificate(mesh.Certificate, certificate))
 	}
@@ -55,7 +61,18 @@ func (o *organization) switchSigningKey() {
 	key, err := pki.GenerateKey(rand.Reader)
 	requireNoError(o.t, err)
 	requireNoError(o.t, pki.WritePrivateKey(keyPath, key))
-	runLace(o.t, "signing-key", "certify", keyPath, "--genesis", o.loadConfig(0).Genesis, "--root-key", o.getRootKeyPath(), "-o", credentialPath)
+	runLace(
+		o.t,
+		"signing-key",
+		"certify",
+		keyPath,
+		"--genesis",
+		o.loadConfig(0).Genesis,
+		"--root-key",
+		o.getRootKeyPath(),
+		"-o",
+		credentialPath,
+	)
 	credential, err := signer.ReadCredential(credentialPath)
 	requireNoError(o.t, err)
 	var oldFiles []string
@@ -75,7 +92,11 @@ func (o *organization) switchSigningKey() {
 	runLace(o.t, "--profile", o.Profile, "reload")
 }
 
-func fetchText(t *testing.T, httpClient *http.Client, method, url, token string) (statusCode int, body string, err error) {
+func fetchText(
+	t *testing.T,
+	httpClient *http.Client,
+	method, url, token string,
+) (statusCode int, body string, err error) {
 	request, err := http.NewRequestWithContext(newContext(t), method, url, strings.NewReader("{}"))
 	requireNoError(t, err)
 	request.Close = true
@@ -139,7 +160,11 @@ func TestOfflinePeerReturnsAfterKeyRotationAndCertificateExpiry(t *testing.T) {
 	}
 }
 
-func newHTTPSClient(t *testing.T, profilePath string, certificates ...tls.Certificate) (httpClient *http.Client, token string) {
+func newHTTPSClient(
+	t *testing.T,
+	profilePath string,
+	certificates ...tls.Certificate,
+) (httpClient *http.Client, token string) {
 	profile, err := client.LoadProfile(profilePath)
 	requireNoError(t, err)
 	tlsConfig, err := profile.LoadTLSConfig()

@@ -63,7 +63,12 @@ func (g *guide) run(title string, index int, h *host, variables ...string) {
 	}
 	step := g.stepsByTitle[title][index]
 	step.hasRun = true
-	command := exec.CommandContext(newContext(g.t), "sh", "-euc", strings.NewReplacer(h.substitutions...).Replace(step.script))
+	command := exec.CommandContext(
+		newContext(g.t),
+		"sh",
+		"-euc",
+		strings.NewReplacer(h.substitutions...).Replace(step.script),
+	)
 	command.Dir, command.WaitDelay = h.directory, time.Second
 	command.Env = append(os.Environ(), "PATH="+g.binDirectory+":"+os.Getenv("PATH"))
 	command.Env = append(append(command.Env, h.variables...), variables...)

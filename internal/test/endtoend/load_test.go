@@ -131,7 +131,11 @@ func (l *load) checkBlocks(observers ...*organization) {
 				l.t.Fatalf("node %d of %s exposes %d records of %s, which are not the %d acknowledged ones",
 					nodeIndex, observer.Name, len(actual), l.Name, len(expected))
 			}
-			if evidence, err := node.ListEvidence(ctx, &lacev1.ListEvidenceRequest{}); err != nil || len(evidence.GetEvidence()) > 0 {
+			if evidence, err := node.ListEvidence(
+				ctx,
+				&lacev1.ListEvidenceRequest{},
+			); err != nil ||
+				len(evidence.GetEvidence()) > 0 {
 				l.t.Fatalf("evidence at node %d of %s is %v, %v; expected none", nodeIndex, observer.Name, evidence, err)
 			}
 		}
@@ -160,7 +164,12 @@ func (o *organization) findLeader() (leaderIndex int) {
 	ctx := newContext(o.t)
 	waitUntil(o.t, func() error {
 		for leaderIndex = range o.processes {
-			if status, _ := o.api.Node(leaderIndex).GetStatus(ctx, &lacev1.GetStatusRequest{}); status.GetCluster().GetRole() == "leader" {
+			if status, _ := o.api.Node(
+				leaderIndex,
+			).GetStatus(
+				ctx,
+				&lacev1.GetStatusRequest{},
+			); status.GetCluster().GetRole() == "leader" {
 				return nil
 			}
 		}

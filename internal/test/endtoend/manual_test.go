@@ -32,7 +32,14 @@ func TestShellExamplesOfTheManual(t *testing.T) {
 		requireNoError(t, err)
 		// The example is the first sh block that starts by defining a function.
 		script := regexp.MustCompile("(?s)```sh\n(\\w+\\(\\) .*?)```").FindStringSubmatch(string(text))[1]
-		command := exec.CommandContext(newContext(t), "bash", "-euo", "pipefail", "-c", strings.ReplaceAll(script, "/tmp/net", directory))
+		command := exec.CommandContext(
+			newContext(t),
+			"bash",
+			"-euo",
+			"pipefail",
+			"-c",
+			strings.ReplaceAll(script, "/tmp/net", directory),
+		)
 		command.Dir, command.Env = t.TempDir(), append(os.Environ(), "PATH="+binaries+":"+os.Getenv("PATH"))
 		if output, err := command.CombinedOutput(); err != nil || !regexp.MustCompile(expected).Match(output) {
 			t.Errorf("example of %s: %v, expected output that matches %s:\n%s", page, err, expected, output)

@@ -126,7 +126,11 @@ func restoreOrganization(s *site, l *load, observer *site) map[string]string {
 		if id == erasedID {
 			expected = lacev1.ContentState_CONTENT_STATE_ERASED
 		}
-		if content, err := s.api.GetContent(newContext(s.t), &lacev1.GetContentRequest{Id: id}); err != nil || content.GetState() != expected {
+		if content, err := s.api.GetContent(
+			newContext(s.t),
+			&lacev1.GetContentRequest{Id: id},
+		); err != nil ||
+			content.GetState() != expected {
 			s.t.Fatalf("content of %s after the restore is %v, %v; expected %v", id, content, err, expected)
 		}
 	}

@@ -33,13 +33,24 @@ func createSite(g *guide, name string) *site {
 		requireNoError(g.t, os.Mkdir(h.directory, 0o700))
 		return h
 	}
-	s := &site{guide: g, offline: newHost("offline host", "offline"), workstation: newHost("workstation", "workstation", "LACE_PROFILE=profile.toml")}
+	s := &site{
+		guide:       g,
+		offline:     newHost("offline host", "offline"),
+		workstation: newHost("workstation", "workstation", "LACE_PROFILE=profile.toml"),
+	}
 	s.manifest = devnet.OrganizationManifest{Name: name, Profile: s.workstation.locate("profile.toml")}
 	for index := range 3 {
 		node := newHost("node", fmt.Sprintf("node-%d", index))
 		files := devnet.NodeFiles{Config: node.locate("node.toml"), DataDirectory: node.locate("data")}
 		node.substitutions = []string{
-			":7400", meshAddresses[index], ":7401", apiAddresses[index], ":7402", monitoringAddresses[index], "/var/lib/lace", files.DataDirectory,
+			":7400",
+			meshAddresses[index],
+			":7401",
+			apiAddresses[index],
+			":7402",
+			monitoringAddresses[index],
+			"/var/lib/lace",
+			files.DataDirectory,
 		}
 		s.offline.substitutions = append(s.offline.substitutions, fmt.Sprintf("$HOST_%d:7401", index), apiAddresses[index])
 		s.nodes = append(s.nodes, node)
@@ -138,7 +149,13 @@ func (s *site) rotateToken(l *load) {
 	g.deliver(s.offline, s.nodes...)
 	g.run(title, 1, s.workstation)
 	for index := range s.nodes {
-		if _, err := oldClient.Node(index).GetStatus(newContext(s.t), &lacev1.GetStatusRequest{}); err == nil || !strings.Contains(err.Error(), "unauthenticated") {
+		if _, err := oldClient.Node(
+			index,
+		).GetStatus(
+			newContext(s.t),
+			&lacev1.GetStatusRequest{},
+		); err == nil ||
+			!strings.Contains(err.Error(), "unauthenticated") {
 			s.t.Fatalf("node %d answered the revoked token with %v", index, err)
 		}
 	}

@@ -94,7 +94,8 @@ func (o *Organization) RestoreAll(backup Backup) {
 	for _, record := range o.records {
 		record.mayBeLost = true
 		record.isAbandoned = record.isAbandoned || !record.IsAcknowledged() || record.ID.Sequence > o.restoredSequence
-		record.isErased = record.isErased && record.Content != nil && o.simulation.checker.HasTag(block.ErasureTag(record.Content.Metadata.Salt, record.ID.Sequence))
+		record.isErased = record.isErased && record.Content != nil &&
+			o.simulation.checker.HasTag(block.ErasureTag(record.Content.Metadata.Salt, record.ID.Sequence))
 	}
 }
 
@@ -104,11 +105,15 @@ func (o *Organization) RestoreAll(backup Backup) {
 // and the operator wipes them so that they adopt the chain from their peers.
 func (o *Organization) handleDivergence() {
 	running := o.listRunning()
-	if !o.mayDiverge || !slices.ContainsFunc(running, func(node *Node) bool { return node.Core().Sequencer.Status().Alarm != "" }) {
+	if !o.mayDiverge ||
+		!slices.ContainsFunc(running, func(node *Node) bool { return node.Core().Sequencer.Status().Alarm != "" }) {
 		return
 	}
 	s := o.simulation
-	if !slices.ContainsFunc(running, func(node *Node) bool { return s.checker.IsContradicting(node.Core().Sequencer.Status().Head) }) {
+	if !slices.ContainsFunc(
+		running,
+		func(node *Node) bool { return s.checker.IsContradicting(node.Core().Sequencer.Status().Head) },
+	) {
 		s.failf("%v has raised an alarm although its log agrees with its chain\n%s", o, s.describeNodes())
 	}
 	o.RestoreAll(newBackup(simdisk.New(0)))

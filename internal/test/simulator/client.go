@@ -76,8 +76,13 @@ func (o *Organization) NewRecord(payloadBytes int, references ...block.ID) *Reco
 	name := fmt.Sprintf("%d-%d-%08x", o.index, len(o.records), o.simulation.random.Uint32())
 	payload := []byte(privateMarker + "payload-" + name)
 	record := &Record{Request: sequencer.AppendRequest{
-		Kind: privateMarker + "kind", IdempotencyKey: privateMarker + "key-" + name, References: references,
-		Terms: []byte(privateMarker + "terms-" + name), Payload: append(payload, make([]byte, max(payloadBytes-len(payload), 0))...),
+		Kind:           privateMarker + "kind",
+		IdempotencyKey: privateMarker + "key-" + name,
+		References:     references,
+		Terms: []byte(
+			privateMarker + "terms-" + name,
+		),
+		Payload: append(payload, make([]byte, max(payloadBytes-len(payload), 0))...),
 	}}
 	o.records = append(o.records, record)
 	return record
@@ -153,7 +158,8 @@ func (n *Node) checkRetryable(err error) {
 func (n *Node) checkDurability(record *Record) {
 	holderCount := 0
 	for _, holder := range n.organization.Nodes {
-		if holderCount < 2 && (holder.hasLostData || holder.exposure.IsDiskCorrupt || holder.Disk.HoldsDurably(record.Request.Payload)) {
+		if holderCount < 2 &&
+			(holder.hasLostData || holder.exposure.IsDiskCorrupt || holder.Disk.HoldsDurably(record.Request.Payload)) {
 			holderCount++
 		}
 	}
@@ -185,7 +191,8 @@ func (n *Node) checkContent(record *Record, content *sequencer.Content, wasErase
 	switch {
 	case content.State == sequencer.ContentLost && record.mayBeLost:
 	case content.State == sequencer.ContentErased && record.isErasureRequested:
-		if len(actual.Payload.Content)+len(actual.Terms.Content) > 0 || actual.Payload.Salt != (block.Salt{}) || actual.Terms.Salt != (block.Salt{}) {
+		if len(actual.Payload.Content)+len(actual.Terms.Content) > 0 || actual.Payload.Salt != (block.Salt{}) ||
+			actual.Terms.Salt != (block.Salt{}) {
 			return fmt.Errorf("P5: erased block %v has returned content or salts", record.ID)
 		}
 		record.isErased = true
@@ -194,7 +201,12 @@ func (n *Node) checkContent(record *Record, content *sequencer.Content, wasErase
 	case wasErased:
 		return fmt.Errorf("P5: the content of %v is readable after its erasure", record.ID)
 	case !bytes.Equal(actual.Payload.Content, record.Request.Payload) || !bytes.Equal(actual.Terms.Content, record.Request.Terms):
-		return fmt.Errorf("P1: block %v has payload %q, expected %q", record.ID, actual.Payload.Content, record.Request.Payload)
+		return fmt.Errorf(
+			"P1: block %v has payload %q, expected %q",
+			record.ID,
+			actual.Payload.Content,
+			record.Request.Payload,
+		)
 	default:
 		exposed := n.simulation.checker.FindBlock(record.ID)
 		if exposed != nil && exposed.Commitment != checker.ComputeCommitment(record.ID.Creator, actual) {

@@ -174,7 +174,10 @@ func (o *Organization) checkNoDuplicates() {
 // hasAbandonedRecords reports whether a restored backup may have brought back
 // records whose acknowledgment no client has received.
 func (o *Organization) hasAbandonedRecords() bool {
-	return slices.ContainsFunc(o.records, func(record *Record) bool { return record.isAbandoned && !record.IsAcknowledged() })
+	return slices.ContainsFunc(
+		o.records,
+		func(record *Record) bool { return record.isAbandoned && !record.IsAcknowledged() },
+	)
 }
 
 // checkRecords reads every acknowledged record at every running node of its organization.

@@ -60,7 +60,12 @@ func TestManyForksCostABoundedAmountOfTraffic(t *testing.T) {
 	}
 	expectAtMost(t, "offender's blocks received by one node", maxForkCount, 1000)
 	expectAtMost(t, "proofs sent between organizations", proofCount, linkCount/2)
-	t.Logf("bytes between organizations: %d of forks, %d of proofs, %d of offers and requests", forkBytes, proofBytes, offerBytes)
+	t.Logf(
+		"bytes between organizations: %d of forks, %d of proofs, %d of offers and requests",
+		forkBytes,
+		proofBytes,
+		offerBytes,
+	)
 }
 
 // forkScenario has the honest ring 0-1-2-3 and two dishonest organizations, each
@@ -77,7 +82,14 @@ func startForkScenario(t *testing.T) forkScenario {
 		OrganizationCount: 7, Dishonest: []int{4, 5}, Absent: []int{6}, Applicant: 6,
 		Edges: [][2]int{{0, 1}, {1, 2}, {2, 3}, {0, 3}, {0, 4}, {3, 4}, {0, 5}, {3, 5}, {1, 6}},
 	})
-	scenario := forkScenario{s, s.Organizations[0], s.Organizations[3], s.Organizations[4], s.Organizations[5], s.Organizations[6]}
+	scenario := forkScenario{
+		s,
+		s.Organizations[0],
+		s.Organizations[3],
+		s.Organizations[4],
+		s.Organizations[5],
+		s.Organizations[6],
+	}
 	for _, dishonest := range []*Organization{scenario.offender, scenario.colluder} {
 		dishonest.appendAndWait(2)
 		s.Clock.RunFor(time.Second)
@@ -137,7 +149,11 @@ func TestForksOfAnyHeightsAreProvedAndTheirDependentsExposed(t *testing.T) {
 			s := startForkScenario(t)
 			heal, parent := s.separateHonest(), s.offender.getHead()
 			leftHead := s.sendBranch(s.offender, s.left, adversary.Branch{Parent: parent, BlockCount: fork.leftCount})
-			rightHead := s.sendBranch(s.offender, s.right, adversary.Branch{Parent: parent, Index: 1, BlockCount: fork.rightCount})
+			rightHead := s.sendBranch(
+				s.offender,
+				s.right,
+				adversary.Branch{Parent: parent, Index: 1, BlockCount: fork.rightCount},
+			)
 			if fork.isReferenced {
 				s.left.appendReference(leftHead)
 				s.right.appendReference(rightHead)
@@ -190,8 +206,16 @@ func TestBlocksThatPointIntoTheForksOfTwoColludersAreExposed(t *testing.T) {
 	for index, recipient := range []*Organization{s.left, s.right} {
 		offenderHead, colluderHead := s.offender.getHead(), s.colluder.getHead()
 		for range 5 {
-			offenderHead = s.sendBranch(s.offender, recipient, adversary.Branch{Parent: offenderHead, Index: index, BlockCount: 40, Pointers: []block.Pointer{{ID: colluderHead}}})
-			colluderHead = s.sendBranch(s.colluder, recipient, adversary.Branch{Parent: colluderHead, Index: index, BlockCount: 40, Pointers: []block.Pointer{{ID: offenderHead}}})
+			offenderHead = s.sendBranch(
+				s.offender,
+				recipient,
+				adversary.Branch{Parent: offenderHead, Index: index, BlockCount: 40, Pointers: []block.Pointer{{ID: colluderHead}}},
+			)
+			colluderHead = s.sendBranch(
+				s.colluder,
+				recipient,
+				adversary.Branch{Parent: colluderHead, Index: index, BlockCount: 40, Pointers: []block.Pointer{{ID: offenderHead}}},
+			)
 		}
 		recipient.appendReference(colluderHead)
 		heads = append(heads, colluderHead)
@@ -258,7 +282,8 @@ func TestAccompliceThatImportsForksDoesNotStallHonestBlocks(t *testing.T) {
 	for _, node := range s.ListHonestNodes() {
 		maxForkCount = max(maxForkCount, node.countReceivedBlocks(s.offender))
 		// The first fork becomes the main branch, and a pointer to the second has nothing to conflict with yet.
-		if counts := node.Core().Replica.Status().ConflictingPointers; len(counts) != 1 || counts[s.colluder.ID] < uint64(forkCount-2) {
+		if counts := node.Core().Replica.Status().ConflictingPointers; len(counts) != 1 ||
+			counts[s.colluder.ID] < uint64(forkCount-2) {
 			t.Errorf("%v counts the conflicting pointers %v, expected about %d of %s", node, counts, forkCount, s.colluder.ID)
 		}
 	}

@@ -29,7 +29,10 @@ func (s *Simulation) Isolate(nodes ...*Node) (heal func()) {
 }
 
 func (s *Simulation) isBlocked(from, to network.Peer) bool {
-	return slices.ContainsFunc(s.partitions, func(active *partition) bool { return active.isBlocked(s.nodes[from], s.nodes[to]) })
+	return slices.ContainsFunc(
+		s.partitions,
+		func(active *partition) bool { return active.isBlocked(s.nodes[from], s.nodes[to]) },
+	)
 }
 
 // SetDiskFull makes the node's writes fail with ENOSPC, or ends that fault.
@@ -104,5 +107,8 @@ func (n *Node) isDiskSuspect() bool { return n.hasLostData || n.exposure.IsDiskC
 
 // mayLoseDisk reports whether the fault model allows damage to the node's disk now.
 func (n *Node) mayLoseDisk() bool {
-	return !slices.ContainsFunc(n.organization.Nodes, func(sibling *Node) bool { return sibling != n && sibling.isDiskSuspect() })
+	return !slices.ContainsFunc(
+		n.organization.Nodes,
+		func(sibling *Node) bool { return sibling != n && sibling.isDiskSuspect() },
+	)
 }

@@ -68,7 +68,9 @@ func (n *Node) countReceivedBytes() int { return int(n.simulation.mesh.GetReceiv
 
 // signChain signs the first blockCount blocks of an organization that does not run.
 func (o *Organization) signChain(blockCount int) (ranges []block.Range, head block.ID) {
-	return o.GetIdentity().SignBranch(adversary.Branch{Parent: block.ID{Creator: o.ID, Hash: o.simulation.keys.ID}, BlockCount: blockCount})
+	return o.GetIdentity().SignBranch(
+		adversary.Branch{Parent: block.ID{Creator: o.ID, Hash: o.simulation.keys.ID}, BlockCount: blockCount},
+	)
 }
 
 // loadRanges stops the organization's nodes and adds ranges to their stores.
@@ -81,7 +83,14 @@ func (o *Organization) loadRanges(ranges []block.Range) {
 func (n *Node) loadRanges(ranges []block.Range) {
 	s := n.simulation
 	n.Kill()
-	store, err := blockstore.Open(blockstore.Options{FS: n.Disk.FS(), Directory: dataDirectory + datadir.Graph, NetworkID: s.keys.ID, SegmentBytes: s.config.SegmentBytes})
+	store, err := blockstore.Open(
+		blockstore.Options{
+			FS:           n.Disk.FS(),
+			Directory:    dataDirectory + datadir.Graph,
+			NetworkID:    s.keys.ID,
+			SegmentBytes: s.config.SegmentBytes,
+		},
+	)
 	s.check(n, err)
 	for _, signed := range ranges {
 		hashed, err := block.HashRange(signed)
@@ -110,7 +119,10 @@ func (s *Simulation) waitForExposure(id block.ID, organizations ...*Organization
 func (s *Simulation) waitForProof(offender *Organization) {
 	s.WaitUntil(SyncTimeout, "the conviction of "+offender.String(), func() error {
 		for _, node := range s.ListHonestNodes() {
-			if !slices.ContainsFunc(node.Core().Replica.Evidence(), func(proof *block.EquivocationProof) bool { return proof.Offender() == offender.ID }) {
+			if !slices.ContainsFunc(
+				node.Core().Replica.Evidence(),
+				func(proof *block.EquivocationProof) bool { return proof.Offender() == offender.ID },
+			) {
 				return nodeError{node}
 			}
 		}

@@ -65,7 +65,12 @@ type injector struct {
 }
 
 func newInjector(s *Simulation) *injector {
-	i := &injector{Simulation: s, victim: selectOne(s.random, s.ListHonest()...), backups: map[*Organization][]Backup{}, counts: map[string]int{}}
+	i := &injector{
+		Simulation: s,
+		victim:     selectOne(s.random, s.ListHonest()...),
+		backups:    map[*Organization][]Backup{},
+		counts:     map[string]int{},
+	}
 	i.meanGap = selectOne(s.random, 25*time.Millisecond, 100*time.Millisecond, 400*time.Millisecond, time.Second)
 	share := selectOne(s.random, 0.2, 0.5, 1)
 	for len(i.kinds) == 0 {
@@ -131,7 +136,10 @@ func (i *injector) selectTarget() *Node {
 
 func (i *injector) drawFaultDuration() time.Duration {
 	// Frequent faults are mostly short, or the nodes would never recover between them.
-	return i.Clock.DrawDuration(0, selectOne(i.random, 20*time.Millisecond, i.meanGap, 4*i.meanGap, min(40*i.meanGap, 2*simnet.SilenceTimeout)))
+	return i.Clock.DrawDuration(
+		0,
+		selectOne(i.random, 20*time.Millisecond, i.meanGap, 4*i.meanGap, min(40*i.meanGap, 2*simnet.SilenceTimeout)),
+	)
 }
 
 func toggleFault(set func(*Node, bool)) func(*injector, *Node) func() {
@@ -164,7 +172,10 @@ func (i *injector) stopBeforeSync(target *Node) func() {
 	if isRestarted {
 		selectOne(i.random, target.Kill, target.PowerOff)()
 	}
-	cancel := target.StopBeforeSync(1+i.random.IntN(selectOne(i.random, 2, 20)), selectOne(i.random, target.Kill, target.PowerOff))
+	cancel := target.StopBeforeSync(
+		1+i.random.IntN(selectOne(i.random, 2, 20)),
+		selectOne(i.random, target.Kill, target.PowerOff),
+	)
 	if isRestarted {
 		target.Start()
 	}
@@ -194,7 +205,9 @@ func (i *injector) leaveStaleMajority(target *Node) func() {
 	if leader == nil || leader == target || !target.mayLoseDisk() {
 		return nil
 	}
-	healLagging := i.Isolate(o.Nodes[slices.IndexFunc(o.Nodes, func(node *Node) bool { return node != leader && node != target })])
+	healLagging := i.Isolate(
+		o.Nodes[slices.IndexFunc(o.Nodes, func(node *Node) bool { return node != leader && node != target })],
+	)
 	record := o.NewRecord(0)
 	leader.Append([]*Record{record}, func(bool) {})
 	o.Append(record)
@@ -258,7 +271,11 @@ func (i *injector) overrideRecovery(target *Node) func() {
 	if target.process == nil || slices.ContainsFunc(target.organization.Nodes, (*Node).isDiskSuspect) {
 		return nil
 	}
-	overrides := []func(){target.Core().Sequencer.OverrideSiblings, target.Core().Sequencer.OverridePeers, target.Core().Replica.OverrideRecovery}
+	overrides := []func(){
+		target.Core().Sequencer.OverrideSiblings,
+		target.Core().Sequencer.OverridePeers,
+		target.Core().Replica.OverrideRecovery,
+	}
 	index := i.random.IntN(len(overrides))
 	i.logf("%v gets override %d", target, index)
 	overrides[index]()

@@ -14,7 +14,10 @@ func (i *injector) revokeDishonest(target *Node) func() {
 	if o == nil || target.process == nil || target.Core().Replica.IsBarred(o.ID) || i.random.IntN(4) > 0 {
 		return nil
 	}
-	o.Revoke(target, selectOne(i.random, target.Core().Store.Durable().Head(o.ID), block.ID{Creator: o.ID, Hash: i.keys.ID}))
+	o.Revoke(
+		target,
+		selectOne(i.random, target.Core().Store.Durable().Head(o.ID), block.ID{Creator: o.ID, Hash: i.keys.ID}),
+	)
 	return func() {}
 }
 
@@ -48,7 +51,11 @@ func (i *injector) sendDishonestBlocks(*Node) func() {
 	return func() {}
 }
 
-func drawAttack(random *rand.Rand, offender adversary.Identity, duration time.Duration) (attack func(*adversary.Adversary), name string) {
+func drawAttack(
+	random *rand.Rand,
+	offender adversary.Identity,
+	duration time.Duration,
+) (attack func(*adversary.Adversary), name string) {
 	count, depth := selectOne(random, 1, 2, 3, 20), selectOne(random, 1, 2, 10)
 	switch random.IntN(6) {
 	case 0:
@@ -78,7 +85,11 @@ func (i *injector) sendRandomBranches(*Node) func() {
 		recipient := selectOne(i.random, o.peers...).organization
 		identity, held := o.GetIdentity(), selectOne(i.random, recipient.Nodes...).exposure.Frontier()
 		identity.MaxRangeBlocks = 1 + i.random.IntN(min(identity.MaxRangeBlocks, 8))
-		branch := adversary.Branch{Parent: block.ID{Creator: o.ID, Hash: i.keys.ID}, Index: i.random.Int(), BlockCount: 1 + i.random.IntN(12)}
+		branch := adversary.Branch{
+			Parent:     block.ID{Creator: o.ID, Hash: i.keys.ID},
+			Index:      i.random.Int(),
+			BlockCount: 1 + i.random.IntN(12),
+		}
 		if heads := held.HeadsOf(o.ID); len(heads) > 0 {
 			branch.Parent = selectOne(i.random, heads...)
 		}

@@ -51,7 +51,10 @@ func (s *Simulation) StartLoad(load Load) (stop func()) {
 func (o *Organization) issueOperations(load Load) {
 	random := o.simulation.random
 	var references []block.ID
-	if heads := selectOne(random, o.Nodes...).exposure.Frontier(); len(heads) > 0 && random.Float64() < load.ReferenceRate {
+	if heads := selectOne(
+		random,
+		o.Nodes...).exposure.Frontier(); len(heads) > 0 &&
+		random.Float64() < load.ReferenceRate {
 		if target := selectOne(random, heads...); target.Creator != o.ID {
 			references = append(references, target)
 		}

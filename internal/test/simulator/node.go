@@ -83,12 +83,23 @@ func (n *Node) Start() {
 	started.loops[0].AfterJob = n.inspectBlocks
 	var err error
 	started.core, err = core.Open(core.Options{
-		ReplicaLoop: started.loops[0], SequencerLoop: started.loops[1], FS: n.Disk.FS(), Directory: dataDirectory,
-		Roster: o.roster, Self: n.peer, Keyring: o.keyring, Verifier: s.verifier, Logger: n.newLogger(),
-		ReplicaRandom: s.Clock.NewRandom(), SequencerRandom: s.newChaCha8(),
-		Bootstrap: true, SegmentBytes: s.config.SegmentBytes, CheckpointBytes: s.config.CheckpointBytes, RedundantEntry: s.config.RedundantEntry,
-		OnFailure:   func(err error) { s.Clock.Schedule(0, func() { n.handleFailure(started, err) }) },
-		UpdatePeers: n.updatePeers,
+		ReplicaLoop:     started.loops[0],
+		SequencerLoop:   started.loops[1],
+		FS:              n.Disk.FS(),
+		Directory:       dataDirectory,
+		Roster:          o.roster,
+		Self:            n.peer,
+		Keyring:         o.keyring,
+		Verifier:        s.verifier,
+		Logger:          n.newLogger(),
+		ReplicaRandom:   s.Clock.NewRandom(),
+		SequencerRandom: s.newChaCha8(),
+		Bootstrap:       true,
+		SegmentBytes:    s.config.SegmentBytes,
+		CheckpointBytes: s.config.CheckpointBytes,
+		RedundantEntry:  s.config.RedundantEntry,
+		OnFailure:       func(err error) { s.Clock.Schedule(0, func() { n.handleFailure(started, err) }) },
+		UpdatePeers:     n.updatePeers,
 		// Every run covers both sequential and concurrent pack jobs.
 		PackJobLimit: 1 + n.peer.NodeIndex,
 	})
@@ -216,7 +227,8 @@ func (n *Node) updatePeers(graph *replica.Replica) (peerCount int) {
 		if isInGoodStanding(graph, peer.organization) {
 			peerCount++
 		}
-		if !isInGoodStanding(graph, peer.organization) || remote.process != nil && !isInGoodStanding(remote.Core().Replica, o) {
+		if !isInGoodStanding(graph, peer.organization) ||
+			remote.process != nil && !isInGoodStanding(remote.Core().Replica, o) {
 			s.mesh.Disconnect(n.peer, remote.peer)
 		} else {
 			s.mesh.Connect(n.peer, remote.peer, peer.primaryNodeIndex != n.peer.NodeIndex)

@@ -150,7 +150,10 @@ func (o *Organization) DestroyRetiredKeys() {
 }
 
 func (o *Organization) addKey(key ed25519.PrivateKey) {
-	o.keys = append(o.keys, signer.Key{Signer: checkedSigner{key, o}, Credential: o.member.Certify(key, uint64(len(o.keys)+1))})
+	o.keys = append(
+		o.keys,
+		signer.Key{Signer: checkedSigner{key, o}, Credential: o.member.Certify(key, uint64(len(o.keys)+1))},
+	)
 	o.keyring.SetKeys(o.keys[o.destroyedKeyCount:]...)
 }
 

@@ -102,7 +102,12 @@ func TestNoSecretLeavesTheOrganizationOrReachesALog(t *testing.T) {
 	payloadDigest := sha256.Sum256(records[0].Request.Payload)
 	secrets, commitments := [][]byte{records[0].Request.Payload, payloadDigest[:]}, map[block.Hash]bool{}
 	for _, record := range records {
-		secrets = append(secrets, record.Content.Metadata.Salt[:], record.Content.Terms.Salt[:], record.Content.Payload.Salt[:])
+		secrets = append(
+			secrets,
+			record.Content.Metadata.Salt[:],
+			record.Content.Terms.Salt[:],
+			record.Content.Payload.Salt[:],
+		)
 		commitment := s.checker.FindBlock(record.ID).Commitment
 		if commitments[commitment] = true; !bytes.Contains(captured.Bytes(), commitment[:]) {
 			t.Errorf("the capture lacks the commitment of %v, so it is incomplete", record.ID)

@@ -19,7 +19,10 @@ func TestCatchUpCostFollowsTheGapAndNotTheHistory(t *testing.T) {
 	for _, missingCount := range []int{10, selectSize(200_000, 3_000_000)} {
 		t.Run(fmt.Sprint(missingCount), func(t *testing.T) {
 			t.Parallel()
-			s := startScenario(t, Config{OrganizationCount: 3, Edges: [][2]int{{0, 1}}, Absent: []int{0, 1, 2}, RoundTrip: 200 * time.Millisecond})
+			s := startScenario(
+				t,
+				Config{OrganizationCount: 3, Edges: [][2]int{{0, 1}}, Absent: []int{0, 1, 2}, RoundTrip: 200 * time.Millisecond},
+			)
 			server, requester, creator := s.Organizations[0], s.Organizations[1], s.Organizations[2]
 			shared, sharedHead := creator.signChain(sharedCount)
 			missing, head := creator.GetIdentity().SignBranch(adversary.Branch{Parent: sharedHead, BlockCount: missingCount})
@@ -89,7 +92,9 @@ func TestBlocksWithMissingPredecessorsStayBoundedAndUnexposed(t *testing.T) {
 
 	// A long chain behind one block that points to nothing.
 	nothing := block.Pointer{ID: block.ID{Creator: s.Organizations[0].ID, Sequence: 1 << 30}}
-	first, parent := dangling.GetIdentity().SignBranch(adversary.Branch{Parent: dangling.getHead(), BlockCount: 1, Pointers: []block.Pointer{nothing}})
+	first, parent := dangling.GetIdentity().SignBranch(
+		adversary.Branch{Parent: dangling.getHead(), BlockCount: 1, Pointers: []block.Pointer{nothing}},
+	)
 	rest, _ := dangling.GetIdentity().SignBranch(adversary.Branch{Parent: parent, BlockCount: 60_000})
 	dangling.sendRanges(slices.Concat(first, rest), s.ListHonest()...)
 	reversed.Attack(func(a *adversary.Adversary) { a.SendNewestFirst(60_000) })
@@ -174,7 +179,14 @@ func TestOneHonestPathIsEnough(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			// Organization 4 is the shortcut of the honest path 0-1-2-3.
-			s := startScenario(t, Config{OrganizationCount: 5, Dishonest: []int{4}, Edges: [][2]int{{0, 1}, {1, 2}, {2, 3}, {0, 4}, {1, 4}, {2, 4}, {3, 4}}})
+			s := startScenario(
+				t,
+				Config{
+					OrganizationCount: 5,
+					Dishonest:         []int{4},
+					Edges:             [][2]int{{0, 1}, {1, 2}, {2, 3}, {0, 4}, {1, 4}, {2, 4}, {3, 4}},
+				},
+			)
 			stopLoad := s.StartLoad(lightLoad)
 			s.Clock.RunFor(2 * time.Second)
 			s.Organizations[4].SetBehaviors(behaviors)
@@ -211,10 +223,15 @@ func TestFloodOfAWithholdingPeerDoesNotDelayRepairs(t *testing.T) {
 	shortcut.SetBehaviors(adversary.UnderstateDistance)
 	s.Organizations[0].measureVisibility()
 	s.Clock.RunFor(5 * time.Second)
-	shortcut.SetBehaviors(adversary.UnderstateDistance | adversary.StopReading) // It neither forwards nor advertises the block.
+	shortcut.SetBehaviors(
+		adversary.UnderstateDistance | adversary.StopReading,
+	) // It neither forwards nor advertises the block.
 	// Ranges of an unknown creator are dropped, but 300 of them exceed a link's budget for one step.
 	unknown := slices.Repeat([]block.Range{testnetwork.New(99, 1).Members[0].NewChain().Extend(1).Range}, 300)
-	s.Clock.Repeat(100*time.Millisecond, func() { shortcut.Attack(func(a *adversary.Adversary) { a.SendRanges(path, unknown) }) })
+	s.Clock.Repeat(
+		100*time.Millisecond,
+		func() { shortcut.Attack(func(a *adversary.Adversary) { a.SendRanges(path, unknown) }) },
+	)
 	s.Clock.RunFor(200 * time.Millisecond)
 	expectAtMost(t, "visibility", s.Organizations[0].measureVisibility(), 5*time.Second)
 }

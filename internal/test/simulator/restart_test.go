@@ -11,7 +11,10 @@ func TestRestartReadsDoNotGrowWithHistory(t *testing.T) {
 	t.Parallel()
 	const segmentBytes, smallCount = 16 << 10, 1000
 	measureReadBytes := func(blockCount int) int64 {
-		s := startScenario(t, Config{OrganizationCount: 3, Edges: [][2]int{{0, 2}}, Absent: []int{0, 1, 2}, SegmentBytes: segmentBytes})
+		s := startScenario(
+			t,
+			Config{OrganizationCount: 3, Edges: [][2]int{{0, 2}}, Absent: []int{0, 1, 2}, SegmentBytes: segmentBytes},
+		)
 		organization := s.Organizations[0]
 		ranges, head := s.Organizations[1].signChain(blockCount)
 		for _, holder := range []*Organization{organization, s.Organizations[2]} {

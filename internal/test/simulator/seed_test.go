@@ -62,12 +62,26 @@ func TestSeeds(t *testing.T) {
 			total.FaultCounts[name] += count
 		}
 	})
-	t.Logf("%v simulated, %d records, faults %v", total.SimulatedTime.Round(time.Second), total.RecordCount, total.FaultCounts)
+	t.Logf(
+		"%v simulated, %d records, faults %v",
+		total.SimulatedTime.Round(time.Second),
+		total.RecordCount,
+		total.FaultCounts,
+	)
 }
 
 func TestSeedReproducesRun(t *testing.T) {
 	runSeeds(t, max(*seedCount/8, 1), func(t *testing.T, seed uint64) {
-		if first, second := RunSeed(t, seed, nil).TraceDigest, RunSeed(t, seed, nil).TraceDigest; first != second || first == 0 {
+		if first, second := RunSeed(
+			t,
+			seed,
+			nil,
+		).TraceDigest, RunSeed(
+			t,
+			seed,
+			nil,
+		).TraceDigest; first != second ||
+			first == 0 {
 			t.Errorf("trace digests are %08x and %08x, expected one nonzero value", first, second)
 		}
 	})

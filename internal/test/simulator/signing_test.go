@@ -36,7 +36,10 @@ func TestRestoredOrganizationSignsNothingUntilPeersReturnItsChain(t *testing.T) 
 		t.Errorf("the next block has sequence %d, expected one after the 1005 published blocks", next.ID.Sequence)
 	}
 	var state sequencer.ContentState
-	restored.Nodes[0].Core().Sequencer.ReadContent(lost[0].ID, func(content sequencer.Content, _ error) { state = content.State })
+	restored.Nodes[0].Core().Sequencer.ReadContent(
+		lost[0].ID,
+		func(content sequencer.Content, _ error) { state = content.State },
+	)
 	if s.Clock.RunFor(time.Second); state != sequencer.ContentLost {
 		t.Errorf("an adopted block's content is in state %d, expected ContentLost", state)
 	}
@@ -53,7 +56,8 @@ func TestPowerLossAtEveryStepOfAnAppendLosesNothingAcknowledged(t *testing.T) {
 				record, leader := organization.NewRecord(0), organization.FindLeader()
 				previous := leader.Core().Sequencer.Status().Head
 				s.observeMessages(func(from, _ *Node, message wire.Message) {
-					if sent, isRange := message.(*wire.Range); isRange && sent.Range.Creator == organization.ID && sent.Range.Last() > previous.Sequence {
+					if sent, isRange := message.(*wire.Range); isRange && sent.Range.Creator == organization.ID &&
+						sent.Range.Last() > previous.Sequence {
 						from.checkDurability(record)
 						wasSent = true
 					}
@@ -125,7 +129,11 @@ func TestNodeWithStaleDiskDoesNotCountTowardAQuorum(t *testing.T) {
 			healPeers()
 			next := organization.AppendMany(1)[0]
 			if s.Clock.RunFor(2 * SyncTimeout); next.IsAcknowledged() || stale.IsReady() {
-				t.Fatalf("without the only current node, the append has ID %v and the stale node's readiness is %v", next.ID, stale.IsReady())
+				t.Fatalf(
+					"without the only current node, the append has ID %v and the stale node's readiness is %v",
+					next.ID,
+					stale.IsReady(),
+				)
 			}
 			leader.Start()
 			s.CheckFinalState()

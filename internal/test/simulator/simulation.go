@@ -88,9 +88,18 @@ func New(reporter Reporter, config Config) *Simulation {
 	config.RoundTrip = cmp.Or(config.RoundTrip, 40*time.Millisecond)
 	config.MaxJobDelay = cmp.Or(config.MaxJobDelay, time.Millisecond)
 	config.Settings = cmp.Or(config.Settings, roster.DefaultSettings())
-	s := &Simulation{Clock: scheduler.New(config.Seed), config: config, reporter: reporter, nodes: map[network.Peer]*Node{}}
+	s := &Simulation{
+		Clock:    scheduler.New(config.Seed),
+		config:   config,
+		reporter: reporter,
+		nodes:    map[network.Peer]*Node{},
+	}
 	s.random = s.Clock.NewRandom()
-	s.keys = testnetwork.New(config.Seed, config.OrganizationCount, func(genesis *roster.Genesis) { genesis.Settings = config.Settings })
+	s.keys = testnetwork.New(
+		config.Seed,
+		config.OrganizationCount,
+		func(genesis *roster.Genesis) { genesis.Settings = config.Settings },
+	)
 	members := s.keys.Members
 	if config.Applicant > 0 {
 		applicant := s.keys.NewApplicant(config.OrganizationCount)

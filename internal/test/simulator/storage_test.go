@@ -66,7 +66,11 @@ func TestFullDiskStopsDownloadsAndTheOtherNodesContinue(t *testing.T) {
 	s.Clock.RunFor(SyncTimeout)
 	expectAtMost(t, "bytes downloaded onto the full disk", full.countReceivedBytes()-startBytes, 100_000)
 	if full.IsReady() || !organization.Nodes[1].IsExposing(head) {
-		t.Errorf("the full node's readiness is %v and its sibling's exposure of the backlog is %v", full.IsReady(), organization.Nodes[1].IsExposing(head))
+		t.Errorf(
+			"the full node's readiness is %v and its sibling's exposure of the backlog is %v",
+			full.IsReady(),
+			organization.Nodes[1].IsExposing(head),
+		)
 	}
 
 	full.SetDiskFull(false)
@@ -174,6 +178,10 @@ func TestWipedNodeRecoversTheBlocksOfAdmittedMembersToo(t *testing.T) {
 	wiped.Start()
 	s.Clock.Schedule(3*time.Second, func() { wiped.SetJobsHanging(false) })
 	if !s.Clock.RunUntil(SyncTimeout, wiped.Core().Replica.IsRecovered) || !wiped.IsExposing(last.ID) {
-		t.Errorf("IsRecovered is %v and the exposure of the admitted member's block is %v, expected both", wiped.Core().Replica.IsRecovered(), wiped.IsExposing(last.ID))
+		t.Errorf(
+			"IsRecovered is %v and the exposure of the admitted member's block is %v, expected both",
+			wiped.Core().Replica.IsRecovered(),
+			wiped.IsExposing(last.ID),
+		)
 	}
 }

@@ -84,9 +84,22 @@ func (s *Simulation) describeNodes() string {
 	nodes := s.ListHonestNodes()
 	for _, node := range nodes[:min(len(nodes), maxNodeCount)] {
 		own, graph := node.Core().Sequencer.Status(), node.Core().Replica.Status()
-		fmt.Fprintf(&text, "%v (%v): %s, term %d, head %d, published %d, %d links, %d pending bytes, %d proofs, waiting for %q and %q %s\n",
-			node, node.organization.ID, own.Role, own.Term, own.Head.Sequence, own.PublishedSequence, len(graph.Links), graph.PendingBytes,
-			len(node.Core().Replica.Evidence()), own.WaitingFor, graph.WaitingFor, own.Alarm)
+		fmt.Fprintf(
+			&text,
+			"%v (%v): %s, term %d, head %d, published %d, %d links, %d pending bytes, %d proofs, waiting for %q and %q %s\n",
+			node,
+			node.organization.ID,
+			own.Role,
+			own.Term,
+			own.Head.Sequence,
+			own.PublishedSequence,
+			len(graph.Links),
+			graph.PendingBytes,
+			len(node.Core().Replica.Evidence()),
+			own.WaitingFor,
+			graph.WaitingFor,
+			own.Alarm,
+		)
 	}
 	return text.String()
 }

@@ -39,7 +39,11 @@ type chainKey struct {
 // NewChain returns an empty chain. Two chains of one member yield the same
 // blocks for the same calls; use Fork for a conflicting branch.
 func (m *Member) NewChain() *Chain {
-	return &Chain{member: m, base: block.ID{Creator: m.ID, Hash: m.network.ID}, keys: []chainKey{{1, m.SigningKey, m.Credential}}}
+	return &Chain{
+		member: m,
+		base:   block.ID{Creator: m.ID, Hash: m.network.ID},
+		keys:   []chainKey{{1, m.SigningKey, m.Credential}},
+	}
 }
 
 // Head returns the last block, or sequence 0 with the network ID.

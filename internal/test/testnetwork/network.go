@@ -88,7 +88,10 @@ func (n *Network) Amend(current *roster.Roster, change roster.Change) []byte {
 	amendment := Must(current.Propose(change))
 	governance := current.Governance()
 	for _, member := range n.Members {
-		if _, ok := governance.FindGovernor(member.Description.RootKey); ok && len(amendment.Signatures) < governance.Threshold {
+		if _, ok := governance.FindGovernor(
+			member.Description.RootKey,
+		); ok &&
+			len(amendment.Signatures) < governance.Threshold {
 			check(amendment.Sign(member.RootKey))
 		}
 	}

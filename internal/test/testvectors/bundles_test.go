@@ -31,7 +31,12 @@ func newScenario() *scenario {
 	for i, party := range parties {
 		s.chains[i] = party.NewChain()
 	}
-	s.proposal = newRecord(1, block.Metadata{Kind: "settlement", RecordedAt: recordTime, EffectiveAt: recordTime.AddDate(0, 0, 2)}, "pay 100 EUR", "limit checked")
+	s.proposal = newRecord(
+		1,
+		block.Metadata{Kind: "settlement", RecordedAt: recordTime, EffectiveAt: recordTime.AddDate(0, 0, 2)},
+		"pay 100 EUR",
+		"limit checked",
+	)
 	s.erased = newRecord(2, block.Metadata{Kind: "fraud-match", RecordedAt: recordTime}, "", "personal data")
 	proposer := s.chains[0]
 	proposer.AppendHeader(block.Header{Commitment: s.proposal.Commitment(parties[0].ID)})
@@ -90,7 +95,10 @@ func (s *scenario) buildInterval() *bundle.Bundle {
 func (s *scenario) buildEquivocation() *bundle.Bundle {
 	fork := s.chains[1].Fork(1)
 	fork.Extend(3)
-	return bundle.NewEquivocation(s.network.Roster, &block.EquivocationProof{First: s.chains[1].Attest(1, 2), Second: fork.Attest(3, 4)})
+	return bundle.NewEquivocation(
+		s.network.Roster,
+		&block.EquivocationProof{First: s.chains[1].Attest(1, 2), Second: fork.Attest(3, 4)},
+	)
 }
 
 // summarize lists the derived conclusions, in the order of the parties.
@@ -152,7 +160,11 @@ func (s *scenario) listCases() []bundleCase {
 
 	return []bundleCase{
 		{"decision", must(decision.Encode()), "0:1 disclosed, 0:4 commit, 1:1 approve, 2:3 reject revoked, 3:1 approve"},
-		{"decision-without-terms", must(s.buildDecision().Encode()), "0:1 withheld, 0:4 unknown, 1:1 unknown, 1:2 unknown, 2:1 unknown, 2:3 unknown revoked, 3:1 unknown"},
+		{
+			"decision-without-terms",
+			must(s.buildDecision().Encode()),
+			"0:1 withheld, 0:4 unknown, 1:1 unknown, 1:2 unknown, 2:1 unknown, 2:3 unknown revoked, 3:1 unknown",
+		},
 		{"interval", must(interval.Encode()), intervalSummary},
 		{"interval-with-metadata-of-erased-record", edit(interval, func(b *bundle.Bundle) {
 			b.AddDisclosure(s.erased.Disclose(proposer.IDAt(2), block.PartMetadata))
@@ -163,29 +175,65 @@ func (s *scenario) listCases() []bundleCase {
 		{name: "two-claims", file: edit(decision, func(b *bundle.Bundle) { b.Interval = interval.Interval })},
 		{name: "decision-not-attested", file: edit(decision, func(b *bundle.Bundle) { b.Decision.Hash[0] ^= 1 })},
 		{name: "missing-admission", file: edit(decision, func(b *bundle.Bundle) { b.Amendments = b.Amendments[1:] })},
-		{name: "repeated-amendment", file: edit(decision, func(b *bundle.Bundle) { b.Amendments = append(b.Amendments, flipBit(b.Amendments[0], -2)) })},
-		{name: "endpoint-update", file: edit(decision, func(b *bundle.Bundle) { b.Amendments = append(b.Amendments, endpointUpdate) })},
-		{name: "changed-terms", file: edit(decision, func(b *bundle.Bundle) { b.Disclosures[0].Terms.Content = []byte("pay 900 EUR") })},
+		{
+			name: "repeated-amendment",
+			file: edit(decision, func(b *bundle.Bundle) { b.Amendments = append(b.Amendments, flipBit(b.Amendments[0], -2)) }),
+		},
+		{
+			name: "endpoint-update",
+			file: edit(decision, func(b *bundle.Bundle) { b.Amendments = append(b.Amendments, endpointUpdate) }),
+		},
+		{
+			name: "changed-terms",
+			file: edit(decision, func(b *bundle.Bundle) { b.Disclosures[0].Terms.Content = []byte("pay 900 EUR") }),
+		},
 		{name: "terms-presented-as-payload", file: edit(decision, func(b *bundle.Bundle) {
 			b.Disclosures[0].Terms, b.Disclosures[0].Payload = nil, b.Disclosures[0].Terms
 		})},
-		{name: "changed-hidden-digest", file: edit(decision, func(b *bundle.Bundle) { b.Disclosures[0].Digests[block.PartPayload][0] ^= 1 })},
+		{
+			name: "changed-hidden-digest",
+			file: edit(decision, func(b *bundle.Bundle) { b.Disclosures[0].Digests[block.PartPayload][0] ^= 1 }),
+		},
 		{name: "repeated-disclosure", file: edit(decision, func(b *bundle.Bundle) { b.AddDisclosure(b.Disclosures[0]) })},
-		{name: "malformed-metadata", file: edit(bundle.NewDecision(s.network.Roster, malformedChain.Head()), func(b *bundle.Bundle) {
-			b.AddAttestation(new(malformedChain.Attest(1, 1)))
-			b.AddDisclosure(malformed.Disclose(*b.Decision, block.PartMetadata))
-		})},
-		{name: "attestation-with-trailing-byte", file: edit(decision, func(b *bundle.Bundle) { b.Attestations[1] = append(b.Attestations[1], 0) })},
-		{name: "interval-with-gap", file: edit(interval, func(b *bundle.Bundle) { b.Attestations = slices.Delete(b.Attestations, 1, 2) })},
-		{name: "interval-with-fork", file: edit(interval, func(b *bundle.Bundle) { b.AddAttestation(new(fork.Attest(3, 3))) })},
+		{
+			name: "malformed-metadata",
+			file: edit(bundle.NewDecision(s.network.Roster, malformedChain.Head()), func(b *bundle.Bundle) {
+				b.AddAttestation(new(malformedChain.Attest(1, 1)))
+				b.AddDisclosure(malformed.Disclose(*b.Decision, block.PartMetadata))
+			}),
+		},
+		{
+			name: "attestation-with-trailing-byte",
+			file: edit(decision, func(b *bundle.Bundle) { b.Attestations[1] = append(b.Attestations[1], 0) }),
+		},
+		{
+			name: "interval-with-gap",
+			file: edit(interval, func(b *bundle.Bundle) { b.Attestations = slices.Delete(b.Attestations, 1, 2) }),
+		},
+		{
+			name: "interval-with-fork",
+			file: edit(interval, func(b *bundle.Bundle) { b.AddAttestation(new(fork.Attest(3, 3))) }),
+		},
 		{name: "interval-from-sequence-0", file: edit(interval, func(b *bundle.Bundle) { b.Interval.FirstSequence = 0 })},
-		{name: "erasure-of-another-block", file: edit(interval, func(b *bundle.Bundle) { b.Erasures[0].Block = proposer.IDAt(3) })},
+		{
+			name: "erasure-of-another-block",
+			file: edit(interval, func(b *bundle.Bundle) { b.Erasures[0].Block = proposer.IDAt(3) }),
+		},
 		{name: "erasure-without-its-tag", file: edit(interval, func(b *bundle.Bundle) {
 			b.Interval.LastBlock, b.Attestations = proposer.IDAt(3), b.Attestations[:2]
 		})},
-		{name: "equivocation-of-another-member", file: edit(equivocation, func(b *bundle.Bundle) { b.Equivocation = &s.network.Members[0].ID })},
-		{name: "equivocation-without-conflict", file: edit(equivocation, func(b *bundle.Bundle) { b.Attestations[1] = b.Attestations[0] })},
-		{name: "base64-with-padding-bits", file: bytes.Replace(must(decision.Encode()), []byte(`"cGF5IDEwMCBFVVI="`), []byte(`"cGF5IDEwMCBFVVJ="`), 1)},
+		{
+			name: "equivocation-of-another-member",
+			file: edit(equivocation, func(b *bundle.Bundle) { b.Equivocation = &s.network.Members[0].ID }),
+		},
+		{
+			name: "equivocation-without-conflict",
+			file: edit(equivocation, func(b *bundle.Bundle) { b.Attestations[1] = b.Attestations[0] }),
+		},
+		{
+			name: "base64-with-padding-bits",
+			file: bytes.Replace(must(decision.Encode()), []byte(`"cGF5IDEwMCBFVVI="`), []byte(`"cGF5IDEwMCBFVVJ="`), 1),
+		},
 	}
 }
 
@@ -227,7 +275,12 @@ func TestBundleRejectsEveryChangedCharacter(t *testing.T) {
 		}
 		for index := range file {
 			if report, err := s.verify(flipBit(file, index)); err == nil {
-				t.Errorf("bundle is accepted with byte %d changed, near %q: %s", index, file[max(index-20, 0):index+1], s.summarize(report))
+				t.Errorf(
+					"bundle is accepted with byte %d changed, near %q: %s",
+					index,
+					file[max(index-20, 0):index+1],
+					s.summarize(report),
+				)
 			}
 		}
 	}

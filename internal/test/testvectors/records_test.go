@@ -38,15 +38,23 @@ func TestRecords(t *testing.T) {
 		header := chain.AppendHeader(block.Header{Commitment: record.Commitment(proposer)})
 		disclosure := record.Disclose(header.ID(), block.PartMetadata, block.PartTerms, block.PartPayload)
 		vector := recordVector{
-			Name: name, Disclosure: disclosure, Commitment: header.Commitment,
-			ErasureKey: block.ErasureKey(record.Metadata.Salt), ErasureTag: block.ErasureTag(record.Metadata.Salt, header.Sequence),
+			Name:       name,
+			Disclosure: disclosure,
+			Commitment: header.Commitment,
+			ErasureKey: block.ErasureKey(
+				record.Metadata.Salt,
+			),
+			ErasureTag: block.ErasureTag(record.Metadata.Salt, header.Sequence),
 		}
 		for verdict := block.VerdictApprove; verdict <= block.VerdictSupersede; verdict++ {
 			member := proposer
 			if !verdict.IsAllowed(header.ID(), member) {
 				member = counterparty
 			}
-			vector.VerdictTags = append(vector.VerdictTags, verdictTag{member, verdict, block.VerdictTag(record.Terms.Salt, header.ID(), member, verdict)})
+			vector.VerdictTags = append(
+				vector.VerdictTags,
+				verdictTag{member, verdict, block.VerdictTag(record.Terms.Salt, header.ID(), member, verdict)},
+			)
 		}
 		return vector
 	}
@@ -54,7 +62,11 @@ func TestRecords(t *testing.T) {
 		newVector("all parts", newRecord(1, block.Metadata{Kind: "règlement", RecordedAt: recordTime, EffectiveAt: time.Unix(-1, 0)}, "pay 100 EUR", "\x00\xff")),
 		newVector("empty parts", newRecord(2, block.Metadata{RecordedAt: recordTime}, "", "")),
 	}) {
-		record := block.Record{Metadata: *vector.Disclosure.Metadata, Terms: *vector.Disclosure.Terms, Payload: *vector.Disclosure.Payload}
+		record := block.Record{
+			Metadata: *vector.Disclosure.Metadata,
+			Terms:    *vector.Disclosure.Terms,
+			Payload:  *vector.Disclosure.Payload,
+		}
 		if record.Commitment(proposer) != vector.Commitment {
 			t.Errorf("%s: the disclosure does not open commitment %s", vector.Name, vector.Commitment)
 		}

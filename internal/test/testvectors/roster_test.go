@@ -122,7 +122,11 @@ func buildUpdateVectors(network *testnetwork.Network) []updateVector {
 	// newValid expects the genesis members, with edit applied to the member of the given ID.
 	newValid := func(name string, id block.MemberID, edit func(*memberState), updates ...hexBytes) updateVector {
 		states := listMemberStates(network.Roster)
-		index, found := slices.BinarySearchFunc(states, id, func(s memberState, id block.MemberID) int { return s.ID.Compare(id) })
+		index, found := slices.BinarySearchFunc(
+			states,
+			id,
+			func(s memberState, id block.MemberID) int { return s.ID.Compare(id) },
+		)
 		if !found {
 			states = slices.Insert(states, index, memberState{ID: id})
 		}
@@ -136,12 +140,27 @@ func buildUpdateVectors(network *testnetwork.Network) []updateVector {
 	expectAdmitted := func(s *memberState) {
 		s.Name, s.RootKeys = applicant.Description.Name, []block.PublicKey{testnetwork.PublicKey(applicant.RootKey)}
 	}
-	early, late := block.ID{Creator: first.ID, Sequence: 5, Hash: block.Hash{9}}, block.ID{Creator: first.ID, Sequence: 300}
+	early, late := block.ID{
+		Creator:  first.ID,
+		Sequence: 5,
+		Hash:     block.Hash{9},
+	}, block.ID{
+		Creator:  first.ID,
+		Sequence: 300,
+	}
 	admitted := must(network.Roster.Apply(admit))
 	governance := roster.NewGovernance([]roster.Governor{{Name: "secretariat", Key: roster.Key(newPublicKey)}})
-	changeGovernors := network.Amend(admitted, roster.Change{ChangeGovernors: &roster.GovernorChange{Governance: governance}})
-	byNewGovernor := signUpdate(must(must(admitted.Apply(changeGovernors)).Propose(revoke(block.ID{Creator: applicant.ID, Hash: network.ID}))), newKey)
-	move := roster.Change{UpdateEndpoints: &roster.EndpointUpdate{RootState: roster.RootState{Member: first.ID, Endpoints: endpoints}}}
+	changeGovernors := network.Amend(
+		admitted,
+		roster.Change{ChangeGovernors: &roster.GovernorChange{Governance: governance}},
+	)
+	byNewGovernor := signUpdate(
+		must(must(admitted.Apply(changeGovernors)).Propose(revoke(block.ID{Creator: applicant.ID, Hash: network.ID}))),
+		newKey,
+	)
+	move := roster.Change{
+		UpdateEndpoints: &roster.EndpointUpdate{RootState: roster.RootState{Member: first.ID, Endpoints: endpoints}},
+	}
 	otherNetwork := propose(admission)
 	otherNetwork.Network[0] ^= 1
 	const signatureSize = 33 + 64
@@ -150,15 +169,41 @@ func buildUpdateVectors(network *testnetwork.Network) []updateVector {
 	return []updateVector{
 		newValid("admit", applicant.ID, expectAdmitted, admit),
 		newValid("admit twice", applicant.ID, expectAdmitted, admit, admit),
-		newValid("earliest revocation wins", first.ID, func(s *memberState) { s.LastGoodBlock = &early }, amend(revoke(early)), amend(revoke(late))),
-		newValid("replace root key", first.ID, func(s *memberState) { s.RootKeys, s.Endpoints = append(slices.Clip(s.RootKeys), newPublicKey), nil },
-			amend(roster.Change{ReplaceRootKey: &roster.RootKeyChange{RootState: roster.RootState{Member: first.ID, RootKey: roster.Key(newPublicKey)}}})),
+		newValid(
+			"earliest revocation wins",
+			first.ID,
+			func(s *memberState) { s.LastGoodBlock = &early },
+			amend(revoke(early)),
+			amend(revoke(late)),
+		),
+		newValid(
+			"replace root key",
+			first.ID,
+			func(s *memberState) { s.RootKeys, s.Endpoints = append(slices.Clip(s.RootKeys), newPublicKey), nil },
+			amend(
+				roster.Change{
+					ReplaceRootKey: &roster.RootKeyChange{
+						RootState: roster.RootState{Member: first.ID, RootKey: roster.Key(newPublicKey)},
+					},
+				},
+			),
+		),
 		newValid("change governors", applicant.ID, func(s *memberState) {
 			expectAdmitted(s)
 			s.LastGoodBlock = &block.ID{Creator: applicant.ID, Hash: network.ID}
 		}, admit, changeGovernors, byNewGovernor),
-		newValid("activate format", first.ID, func(*memberState) {}, amend(roster.Change{ActivateFormat: &roster.FormatActivation{Version: 2}})),
-		newValid("update endpoints", first.ID, func(s *memberState) { s.Endpoints = endpoints }, signUpdate(propose(move), first.RootKey)),
+		newValid(
+			"activate format",
+			first.ID,
+			func(*memberState) {},
+			amend(roster.Change{ActivateFormat: &roster.FormatActivation{Version: 2}}),
+		),
+		newValid(
+			"update endpoints",
+			first.ID,
+			func(s *memberState) { s.Endpoints = endpoints },
+			signUpdate(propose(move), first.RootKey),
+		),
 		newInvalid("below the threshold", signUpdate(propose(admission), first.RootKey)),
 		newInvalid("one governor signs twice", slices.Concat(body, bytes.Repeat(last, 2))),
 		newInvalid("signatures are not sorted", slices.Concat(body, last, admit[len(body):len(body)+signatureSize])),
@@ -183,7 +228,8 @@ func TestUpdates(t *testing.T) {
 		for i := 0; i < len(vector.Updates) && err == nil; i++ {
 			members, err = members.Apply(vector.Updates[i])
 		}
-		if checkValidity(t, vector.Name, vector.IsValid, err) && !reflect.DeepEqual(listMemberStates(members), vector.Members) {
+		if checkValidity(t, vector.Name, vector.IsValid, err) &&
+			!reflect.DeepEqual(listMemberStates(members), vector.Members) {
 			t.Errorf("%s: members are %v, expected %v", vector.Name, listMemberStates(members), vector.Members)
 		}
 	}

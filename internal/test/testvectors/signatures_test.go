@@ -28,17 +28,29 @@ type signatureVector struct {
 const signaturePrefix = "lace/1/signature\x00"
 
 func buildMessage(sequence uint64) []byte {
-	return slices.Concat([]byte(signaturePrefix), make([]byte, 32+8), binary.BigEndian.AppendUint64(nil, sequence), make([]byte, 32))
+	return slices.Concat(
+		[]byte(signaturePrefix),
+		make([]byte, 32+8),
+		binary.BigEndian.AppendUint64(nil, sequence),
+		make([]byte, 32),
+	)
 }
 
 func (v *signatureVector) buildCheck() block.SignatureCheck {
-	return block.SignatureCheck{Key: v.Key, Signature: v.Signature, ID: block.ID{Sequence: binary.BigEndian.Uint64(v.Message[len(signaturePrefix)+32+8:])}}
+	return block.SignatureCheck{
+		Key:       v.Key,
+		Signature: v.Signature,
+		ID:        block.ID{Sequence: binary.BigEndian.Uint64(v.Message[len(signaturePrefix)+32+8:])},
+	}
 }
 
 // encodePoint returns [factor]B plus the torsion point with the given index. Index 0 is the identity.
 func encodePoint(factor uint64, torsionIndex int) [32]byte {
 	var point curve.EdwardsPoint
-	point.Add(point.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, scalar.NewFromUint64(factor)), curve.EIGHT_TORSION[torsionIndex])
+	point.Add(
+		point.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, scalar.NewFromUint64(factor)),
+		curve.EIGHT_TORSION[torsionIndex],
+	)
 	return [32]byte(must(point.MarshalBinary()))
 }
 
@@ -51,7 +63,12 @@ func craftSignature(name string, key, commitment [32]byte, secret, nonce uint64,
 		k := must(scalar.NewFromBytesModOrderWide(digest[:]))
 		if (must(k.MarshalBinary())[0]%8 == 0) == isMultipleOf8 {
 			s := scalar.New().Add(scalar.New().Mul(k, scalar.NewFromUint64(secret)), scalar.NewFromUint64(nonce))
-			return signatureVector{Name: name, Key: key, Message: message, Signature: block.Signature(append(commitment[:], must(s.MarshalBinary())...))}
+			return signatureVector{
+				Name:      name,
+				Key:       key,
+				Message:   message,
+				Signature: block.Signature(append(commitment[:], must(s.MarshalBinary())...)),
+			}
 		}
 	}
 }
@@ -91,8 +108,28 @@ func buildSignatureVectors() []signatureVector {
 		craftSignature("R has an unreduced y", key, unreducedIdentity, secret, 0, false).expect(true, false),
 		craftSignature("R has a sign bit with x = 0", key, negativeIdentity, secret, 0, false).expect(true, false),
 		craftSignature("R is not on the curve", key, offCurve, secret, nonce, false),
-		craftSignature("A has a torsion component", encodePoint(secret, 1), commitment, secret, nonce, false).expect(true, false),
-		craftSignature("A has a torsion component that k cancels", encodePoint(secret, 1), commitment, secret, nonce, true).expect(true, true),
+		craftSignature(
+			"A has a torsion component",
+			encodePoint(secret, 1),
+			commitment,
+			secret,
+			nonce,
+			false,
+		).expect(
+			true,
+			false,
+		),
+		craftSignature(
+			"A has a torsion component that k cancels",
+			encodePoint(secret, 1),
+			commitment,
+			secret,
+			nonce,
+			true,
+		).expect(
+			true,
+			true,
+		),
 		craftSignature("A is the identity", identity, commitment, 0, nonce, false),
 		craftSignature("A has order 8", encodePoint(0, 1), commitment, 0, nonce, true),
 		craftSignature("A has an unreduced y", unreducedIdentity, commitment, 0, nonce, false),

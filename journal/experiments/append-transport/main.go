@@ -28,8 +28,12 @@ import (
 )
 
 var (
-	directory   = flag.String("directory", "", "devnet directory")
-	mode        = flag.String("mode", "stream", "stream, unary, grpc, json (HTTP/1.1) or batch (coalesced unary BatchAppend)")
+	directory = flag.String("directory", "", "devnet directory")
+	mode      = flag.String(
+		"mode",
+		"stream",
+		"stream, unary, grpc, json (HTTP/1.1) or batch (coalesced unary BatchAppend)",
+	)
 	callerCount = flag.Int("callers", 256, "closed-loop callers")
 	rate        = flag.Float64("rate", 0, "open-loop Poisson arrivals per second, instead of -callers")
 	size        = flag.Int("size", 1024, "payload bytes")
@@ -41,7 +45,10 @@ type appendFunc func(context.Context, *lacev1.AppendRequest) (*lacev1.AppendResp
 func main() {
 	flag.Parse()
 	var manifest devnet.Manifest
-	testnetwork.Must(0, jsonfile.Decode(testnetwork.Must(os.ReadFile(filepath.Join(*directory, devnet.ManifestName))), &manifest))
+	testnetwork.Must(
+		0,
+		jsonfile.Decode(testnetwork.Must(os.ReadFile(filepath.Join(*directory, devnet.ManifestName))), &manifest),
+	)
 	organization := manifest.Organizations[0]
 	profile := testnetwork.Must(client.LoadProfile(organization.Profile))
 	api := testnetwork.Must(client.New(profile, client.Options{}))
@@ -83,9 +90,16 @@ func main() {
 	callers.Wait()
 	count, leaderAfter, ownAfter := float64(len(latencies)), readUsage(leaderPID), readUsage(os.Getpid())
 	slices.Sort(latencies)
-	fmt.Printf("%-6s %7.0f/s  p50 %6.2f ms  p99 %6.2f ms  leader %6.1f µs %5.2f wake-ups  client %6.1f µs\n", *mode, count/time.Since(start).Seconds(),
-		latencies[len(latencies)/2].Seconds()*1e3, latencies[len(latencies)*99/100].Seconds()*1e3,
-		(leaderAfter[0]-leaderBefore[0])/1e3/count, (leaderAfter[2]-leaderBefore[2])/count, (ownAfter[0]-ownBefore[0])/1e3/count)
+	fmt.Printf(
+		"%-6s %7.0f/s  p50 %6.2f ms  p99 %6.2f ms  leader %6.1f µs %5.2f wake-ups  client %6.1f µs\n",
+		*mode,
+		count/time.Since(start).Seconds(),
+		latencies[len(latencies)/2].Seconds()*1e3,
+		latencies[len(latencies)*99/100].Seconds()*1e3,
+		(leaderAfter[0]-leaderBefore[0])/1e3/count,
+		(leaderAfter[2]-leaderBefore[2])/count,
+		(ownAfter[0]-ownBefore[0])/1e3/count,
+	)
 }
 
 // readUsage sums run time, wait time and time slices over a process's threads.
@@ -100,8 +114,14 @@ func readUsage(pid int) (total [3]float64) {
 }
 
 func dial(profile client.Profile, index int, usesHTTP2 bool, option connecthttp.Option) appendFunc {
-	transport := &http.Transport{TLSClientConfig: testnetwork.Must(profile.LoadTLSConfig()), ForceAttemptHTTP2: usesHTTP2, MaxIdleConnsPerHost: 1024}
-	service := lacev1.NewLaceServiceClient(connect.NewClient(connecthttp.NewTransport(&http.Client{Transport: transport}, profile.Endpoints[index], option)))
+	transport := &http.Transport{
+		TLSClientConfig:     testnetwork.Must(profile.LoadTLSConfig()),
+		ForceAttemptHTTP2:   usesHTTP2,
+		MaxIdleConnsPerHost: 1024,
+	}
+	service := lacev1.NewLaceServiceClient(
+		connect.NewClient(connecthttp.NewTransport(&http.Client{Transport: transport}, profile.Endpoints[index], option)),
+	)
 	authorization := "Bearer " + testnetwork.Must(profile.LoadToken())
 	return func(ctx context.Context, request *lacev1.AppendRequest) (*lacev1.AppendResponse, error) {
 		ctx, info := connect.NewClientContext(ctx)

@@ -41,7 +41,12 @@ type feature struct {
 func timeFeatures(profile client.Profile, clients []*client.Client) {
 	directory := must(os.MkdirTemp("", "feature-timing"))
 	defer os.RemoveAll(directory)
-	services := []service{dial(profile, false, connecthttp.WithProtoJSON()), dial(profile, true, connecthttp.WithGRPC()), clients[0], nil}
+	services := []service{
+		dial(profile, false, connecthttp.WithProtoJSON()),
+		dial(profile, true, connecthttp.WithGRPC()),
+		clients[0],
+		nil,
+	}
 	const repeatCount = 5
 	for _, each := range newFeatures(clients[0], clients[1], directory) {
 		if !regexp.MustCompile(*selection).MatchString(each.name) {
@@ -126,7 +131,10 @@ func newFeatures(own, other *client.Client, directory string) []feature {
 		return trial{func(s service) { must(countExportBytes(ctx, s, request)) }, append([]any{"export"}, arguments...)}
 	}
 	witnesses := func(id string) trial {
-		return trial{func(s service) { must(s.GetWitnesses(ctx, &lacev1.GetWitnessesRequest{Id: id})) }, []any{"witnesses", id}}
+		return trial{
+			func(s service) { must(s.GetWitnesses(ctx, &lacev1.GetWitnessesRequest{Id: id})) },
+			[]any{"witnesses", id},
+		}
 	}
 	return []feature{
 		{"Append 1 KiB", func(scale int) trial {
@@ -134,8 +142,17 @@ func newFeatures(own, other *client.Client, directory string) []feature {
 			return trial{func(s service) { must(s.Append(ctx, request)) }, []any{"append", writeFile(request.GetPayload())}}
 		}},
 		{"BatchAppend 400", func(scale int) trial {
-			request, lines := newBatch(scale*400, 1024), strings.Repeat(`{"payload":"`+strings.Repeat("a", 1024)+`"}`+"\n", scale*400)
-			return trial{func(s service) { must(s.BatchAppend(ctx, request)) }, []any{"import", writeFile([]byte(lines)), "--name", time.Now().UnixNano()}}
+			request, lines := newBatch(
+				scale*400,
+				1024,
+			), strings.Repeat(
+				`{"payload":"`+strings.Repeat("a", 1024)+`"}`+"\n",
+				scale*400,
+			)
+			return trial{
+				func(s service) { must(s.BatchAppend(ctx, request)) },
+				[]any{"import", writeFile([]byte(lines)), "--name", time.Now().UnixNano()},
+			}
 		}},
 		{"GetBlock, oldest", func(int) trial {
 			request := &lacev1.GetBlockRequest{Id: oldest.GetId(), IncludeAttestation: true}
@@ -147,10 +164,16 @@ func newFeatures(own, other *client.Client, directory string) []feature {
 		}},
 		{"Erase 400", func(scale int) trial {
 			request := &lacev1.EraseRequest{Ids: appendRecords(own, scale*400, 1024)}
-			return trial{func(s service) { must(s.Erase(ctx, request)) }, []any{"erase", "--from-file", writeFile([]byte(strings.Join(request.GetIds(), "\n")))}}
+			return trial{
+				func(s service) { must(s.Erase(ctx, request)) },
+				[]any{"erase", "--from-file", writeFile([]byte(strings.Join(request.GetIds(), "\n")))},
+			}
 		}},
 		{"ListBlocks 1,000", func(scale int) trial { return list(nil, scale*1000) }},
-		{"ListBlocks 1,000 own", func(scale int) trial { return list(&lacev1.Filter{OwnRecords: true}, scale*1000, "--own") }},
+		{
+			"ListBlocks 1,000 own",
+			func(scale int) trial { return list(&lacev1.Filter{OwnRecords: true}, scale*1000, "--own") },
+		},
 		{"ListBlocks, newest by kind", func(int) trial { return list(&lacev1.Filter{Kind: "rare"}, 1, "--kind", "rare") }},
 		{"ListBlocks, newest by time", func(int) trial {
 			return list(&lacev1.Filter{RecordedFrom: timestamppb.New(since)}, 1, "--from", since.Format(time.RFC3339Nano))
@@ -171,15 +194,36 @@ func newFeatures(own, other *client.Client, directory string) []feature {
 			return export(&lacev1.ExportRequest{Proposal: &lacev1.Proposal{Id: oldest.GetId()}}, oldest.GetId())
 		}},
 		{"Export 1,000", func(scale int) trial {
-			return export(&lacev1.ExportRequest{FirstSequence: 1, LastSequence: uint64(scale * 1000)}, "--first=1", "--last", scale*1000)
+			return export(
+				&lacev1.ExportRequest{FirstSequence: 1, LastSequence: uint64(scale * 1000)},
+				"--first=1",
+				"--last",
+				scale*1000,
+			)
 		}},
 		{"Export 1,000 payloads", func(scale int) trial {
-			request := &lacev1.ExportRequest{FirstSequence: 1, LastSequence: uint64(scale * 1000), Parts: &lacev1.Parts{Payload: true}}
+			request := &lacev1.ExportRequest{
+				FirstSequence: 1,
+				LastSequence:  uint64(scale * 1000),
+				Parts:         &lacev1.Parts{Payload: true},
+			}
 			return export(request, "--first=1", "--last", scale*1000, "--parts=payload")
 		}},
 		{"Verify 1,000 payloads", func(scale int) trial {
-			file := must(own.ExportBundle(ctx, &lacev1.ExportRequest{FirstSequence: 1, LastSequence: uint64(scale * 1000), Parts: &lacev1.Parts{Payload: true}}))
-			return trial{command: []any{"verify", writeFile(file), "--genesis", filepath.Join(filepath.Dir(flag.Arg(0)), "..", "genesis.json")}}
+			file := must(
+				own.ExportBundle(
+					ctx,
+					&lacev1.ExportRequest{FirstSequence: 1, LastSequence: uint64(scale * 1000), Parts: &lacev1.Parts{Payload: true}},
+				),
+			)
+			return trial{
+				command: []any{
+					"verify",
+					writeFile(file),
+					"--genesis",
+					filepath.Join(filepath.Dir(flag.Arg(0)), "..", "genesis.json"),
+				},
+			}
 		}},
 		{"Disclose 16 KiB", func(scale int) trial {
 			request := &lacev1.DiscloseRequest{Id: propose(own, scale*16<<10).GetId()}
@@ -187,14 +231,26 @@ func newFeatures(own, other *client.Client, directory string) []feature {
 		}},
 		{"CheckDisclosure 16 KiB", func(scale int) trial {
 			request := &lacev1.CheckDisclosureRequest{Disclosure: propose(other, scale*16<<10).GetDisclosure()}
-			return trial{func(s service) { must(s.CheckDisclosure(ctx, request)) }, []any{"review", writeFile(request.GetDisclosure())}}
+			return trial{
+				func(s service) { must(s.CheckDisclosure(ctx, request)) },
+				[]any{"review", writeFile(request.GetDisclosure())},
+			}
 		}},
 		{"RecordVerdict 16 KiB", func(scale int) trial {
-			request := &lacev1.RecordVerdictRequest{Proposal: propose(other, scale*16<<10), Verdict: lacev1.Verdict_VERDICT_APPROVE}
-			return trial{func(s service) { must(s.RecordVerdict(ctx, request)) }, []any{"approve", writeFile(request.GetProposal().GetDisclosure())}}
+			request := &lacev1.RecordVerdictRequest{
+				Proposal: propose(other, scale*16<<10),
+				Verdict:  lacev1.Verdict_VERDICT_APPROVE,
+			}
+			return trial{
+				func(s service) { must(s.RecordVerdict(ctx, request)) },
+				[]any{"approve", writeFile(request.GetProposal().GetDisclosure())},
+			}
 		}},
 		{"ListVerdicts, oldest", func(int) trial {
-			return trial{func(s service) { must(s.ListVerdicts(ctx, &lacev1.ListVerdictsRequest{Proposal: oldest})) }, []any{"verdicts", oldest.GetId()}}
+			return trial{
+				func(s service) { must(s.ListVerdicts(ctx, &lacev1.ListVerdictsRequest{Proposal: oldest})) },
+				[]any{"verdicts", oldest.GetId()},
+			}
 		}},
 		{"GetWitnesses, oldest", func(int) trial { return witnesses(oldest.GetId()) }},
 		{"GetWitnesses, newest", func(int) trial { return witnesses(newest) }},
@@ -203,7 +259,10 @@ func newFeatures(own, other *client.Client, directory string) []feature {
 			return trial{func(s service) { must(s.ListAccessLog(ctx, request)) }, []any{"access-log", "--id", newest}}
 		}},
 		{"ListEvidence", func(int) trial {
-			return trial{func(s service) { must(s.ListEvidence(ctx, &lacev1.ListEvidenceRequest{IncludeOwnReferences: true})) }, []any{"evidence"}}
+			return trial{
+				func(s service) { must(s.ListEvidence(ctx, &lacev1.ListEvidenceRequest{IncludeOwnReferences: true})) },
+				[]any{"evidence"},
+			}
 		}},
 		{"GetRoster", func(int) trial {
 			return trial{call: func(s service) { must(s.GetRoster(ctx, &lacev1.GetRosterRequest{})) }}

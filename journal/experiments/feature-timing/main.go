@@ -66,9 +66,22 @@ func (a authorizer) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func dial(profile client.Profile, usesHTTP2 bool, option connecthttp.Option) lacev1.LaceServiceClient {
-	transport := &http.Transport{TLSClientConfig: must(profile.LoadTLSConfig()), ForceAttemptHTTP2: usesHTTP2, MaxConnsPerHost: 1}
+	transport := &http.Transport{
+		TLSClientConfig:   must(profile.LoadTLSConfig()),
+		ForceAttemptHTTP2: usesHTTP2,
+		MaxConnsPerHost:   1,
+	}
 	httpClient := &http.Client{Transport: authorizer{transport, must(profile.LoadToken())}}
-	return lacev1.NewLaceServiceClient(connect.NewClient(connecthttp.NewTransport(httpClient, profile.Endpoints[0], option, connecthttp.WithReadMaxBytes(lacev1.MaxResponseBytes))))
+	return lacev1.NewLaceServiceClient(
+		connect.NewClient(
+			connecthttp.NewTransport(
+				httpClient,
+				profile.Endpoints[0],
+				option,
+				connecthttp.WithReadMaxBytes(lacev1.MaxResponseBytes),
+			),
+		),
+	)
 }
 
 func newPayload(size int) []byte {
@@ -100,7 +113,11 @@ func waitForBlock(c *client.Client, id string) {
 	}
 }
 
-func countExportBytes(ctx context.Context, s lacev1.LaceServiceClient, request *lacev1.ExportRequest) (count int, err error) {
+func countExportBytes(
+	ctx context.Context,
+	s lacev1.LaceServiceClient,
+	request *lacev1.ExportRequest,
+) (count int, err error) {
 	stream, err := s.Export(ctx, request)
 	if err != nil {
 		return 0, err
@@ -135,5 +152,14 @@ func timeVisibility(clients []*client.Client) {
 	}
 	appends.Wait()
 	slices.Sort(times)
-	fmt.Println("visibility: count", len(times), "p50", times[len(times)/2], "p99", times[len(times)*99/100], "max", times[len(times)-1])
+	fmt.Println(
+		"visibility: count",
+		len(times),
+		"p50",
+		times[len(times)/2],
+		"p99",
+		times[len(times)*99/100],
+		"max",
+		times[len(times)-1],
+	)
 }

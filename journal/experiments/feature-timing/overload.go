@@ -19,7 +19,11 @@ import (
 )
 
 var (
-	loads           = flag.String("loads", "batches", "the mode overload's concurrent loads: batches, streams, watches, lists, contents, waits, exports")
+	loads = flag.String(
+		"loads",
+		"batches",
+		"the mode overload's concurrent loads: batches, streams, watches, lists, contents, waits, exports",
+	)
 	connectionCount = flag.Int("connections", 512, "connections per load, all to node 0")
 	callerCount     = flag.Int("callers", 1, "concurrent callers per connection")
 	batchRecords    = flag.Int("batch-records", 1000, "records of 1 KiB per batch of the loads batches and streams")
@@ -96,10 +100,18 @@ func overload(profile client.Profile, own *client.Client) {
 			return getError(s.GetContent(ctx, &lacev1.GetContentRequest{Id: largeID}))
 		},
 		"waits": func(s lacev1.LaceServiceClient) error {
-			return getError(s.GetBlock(ctx, &lacev1.GetBlockRequest{Id: largeID[:17] + "999999999", Wait: durationpb.New(time.Minute)}))
+			return getError(
+				s.GetBlock(ctx, &lacev1.GetBlockRequest{Id: largeID[:17] + "999999999", Wait: durationpb.New(time.Minute)}),
+			)
 		},
 		"exports": func(s lacev1.LaceServiceClient) error { // 60 MiB of payloads
-			return getError(countExportBytes(ctx, s, &lacev1.ExportRequest{FirstSequence: 1, LastSequence: 15, Parts: &lacev1.Parts{Payload: true}}))
+			return getError(
+				countExportBytes(
+					ctx,
+					s,
+					&lacev1.ExportRequest{FirstSequence: 1, LastSequence: 15, Parts: &lacev1.Parts{Payload: true}},
+				),
+			)
 		},
 	}
 	protocol := connecthttp.WithGRPC()
@@ -128,7 +140,10 @@ func overload(profile client.Profile, own *client.Client) {
 	var longest time.Duration
 	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		start := time.Now()
-		results.record("well-behaved append", getError(own.Append(context.Background(), &lacev1.AppendRequest{Payload: newPayload(1024)})))
+		results.record(
+			"well-behaved append",
+			getError(own.Append(context.Background(), &lacev1.AppendRequest{Payload: newPayload(1024)})),
+		)
 		longest = max(longest, time.Since(start))
 	}
 	callers.Wait()
@@ -137,7 +152,13 @@ func overload(profile client.Profile, own *client.Client) {
 	for outcome, count := range results.counts {
 		fmt.Printf("%8d %s\n", count, outcome)
 	}
-	fmt.Println("longest well-behaved append", longest.Round(time.Millisecond), "; next append exposed", time.Since(end).Round(time.Millisecond), "after the load")
+	fmt.Println(
+		"longest well-behaved append",
+		longest.Round(time.Millisecond),
+		"; next append exposed",
+		time.Since(end).Round(time.Millisecond),
+		"after the load",
+	)
 }
 
 func getError[T any](_ T, err error) error { return err }

@@ -32,8 +32,12 @@ import (
 const warmup = 2 * time.Second
 
 var (
-	profilePath     = flag.String("profile", "", "client profile of the organization")
-	rate            = flag.Int("rate", 0, "appends per second, timed from their schedule; 0 runs -clients in a closed loop")
+	profilePath = flag.String("profile", "", "client profile of the organization")
+	rate        = flag.Int(
+		"rate",
+		0,
+		"appends per second, timed from their schedule; 0 runs -clients in a closed loop",
+	)
 	isPoisson       = flag.Bool("poisson", false, "draw the gaps of -rate from an exponential distribution")
 	clientCount     = flag.Int("clients", 256, "concurrent callers of the closed loop")
 	connectionCount = flag.Int("connections", 1, "connections that the callers share")
@@ -97,7 +101,10 @@ func createPayload(serial uint64) []byte {
 
 func (r *run) appendRecord(scheduled time.Time) error {
 	serial := r.lastSerial.Add(1)
-	receipt, err := r.connections[serial%uint64(len(r.connections))].Append(context.Background(), &lacev1.AppendRequest{Payload: createPayload(serial)})
+	receipt, err := r.connections[serial%uint64(len(r.connections))].Append(
+		context.Background(),
+		&lacev1.AppendRequest{Payload: createPayload(serial)},
+	)
 	result := sample{serial, receipt.GetId(), time.Since(scheduled), scheduled.Sub(r.start) >= warmup}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -36,7 +36,12 @@ func TestFlipBitsSparesOtherLinksAndCopies(t *testing.T) {
 		}
 		return count
 	}
-	if shared, private := countSetBits("data/graph/shared"), countSetBits("data/private"); shared == 0 || private == 0 || shared+private != 20 {
+	if shared, private := countSetBits(
+		"data/graph/shared",
+	), countSetBits(
+		"data/private",
+	); shared == 0 || private == 0 ||
+		shared+private != 20 {
 		t.Errorf("flipped %d and %d bits, expected 20 spread over both files", shared, private)
 	}
 	if count := countSetBits("other", "copy/graph/shared", "copy/private"); count != 0 {

@@ -115,7 +115,11 @@ func (g *generator) computeCommitments(p *publication) error {
 }
 
 func (g *generator) signRange(p *publication) (err error) {
-	p.hashed.Signature, err = block.SignBlock(g.options.Organizations[p.creator].Signer, g.options.Roster.NetworkID(), p.hashed.LastID())
+	p.hashed.Signature, err = block.SignBlock(
+		g.options.Organizations[p.creator].Signer,
+		g.options.Roster.NetworkID(),
+		p.hashed.LastID(),
+	)
 	return err
 }
 

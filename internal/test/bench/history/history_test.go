@@ -12,12 +12,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/salvora/blocklace/internal/base/vfs"
-	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
-
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/test/bench/history"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
@@ -44,10 +43,24 @@ func writeHistory(t *testing.T, options history.Options, nodes ...history.Node) 
 // openChecked opens a generated store and verifies all of it.
 func openChecked(t *testing.T, fileSystem vfs.FS, directory string, expectedBlockCount uint64) blockstore.View {
 	t.Helper()
-	store := testnetwork.Must(blockstore.Open(blockstore.Options{FS: fileSystem, Directory: directory, NetworkID: network.ID}))
+	store := testnetwork.Must(
+		blockstore.Open(blockstore.Options{FS: fileSystem, Directory: directory, NetworkID: network.ID}),
+	)
 	t.Cleanup(func() { store.Close() })
-	if checked, err := blockstore.Check(t.Context(), store, network.Roster, nil); err != nil || checked.BlockCount != expectedBlockCount {
-		t.Fatalf("%s has %d valid blocks and error %v, expected %d blocks", directory, checked.BlockCount, err, expectedBlockCount)
+	if checked, err := blockstore.Check(
+		t.Context(),
+		store,
+		network.Roster,
+		nil,
+	); err != nil ||
+		checked.BlockCount != expectedBlockCount {
+		t.Fatalf(
+			"%s has %d valid blocks and error %v, expected %d blocks",
+			directory,
+			checked.BlockCount,
+			err,
+			expectedBlockCount,
+		)
 	}
 	return store.Durable()
 }
@@ -67,7 +80,12 @@ func listGroups(t *testing.T, view blockstore.View) (groups []blockstore.Group) 
 
 func TestEachNodeHoldsAValidGraphOfItsSegments(t *testing.T) {
 	options := newOptions(
-		history.Segment{Creators: []int{0, 1, 2, 3}, Weights: []float64{4, 3, 2, 1}, BlockCount: 1000, Span: 10 * time.Second},
+		history.Segment{
+			Creators:   []int{0, 1, 2, 3},
+			Weights:    []float64{4, 3, 2, 1},
+			BlockCount: 1000,
+			Span:       10 * time.Second,
+		},
 		history.Segment{Creators: []int{4}, BlockCount: 700, Span: time.Hour, MissingAt: []int{0}},
 		history.Segment{Creators: []int{1, 5}, BlockCount: 5000, Span: time.Minute, HasFullRanges: true},
 	)
@@ -105,7 +123,10 @@ func TestRangesFollowThePublishInterval(t *testing.T) {
 	publishedAt := map[block.MemberID]time.Time{}
 	for i, group := range groups {
 		signed := group.Ranges[0]
-		if gap := group.StoredAt.Sub(publishedAt[signed.Creator]); gap < history.PublishInterval-time.Microsecond && group.StoredAt.Before(options.End) {
+		if gap := group.StoredAt.Sub(
+			publishedAt[signed.Creator],
+		); gap < history.PublishInterval-time.Microsecond &&
+			group.StoredAt.Before(options.End) {
 			t.Fatalf("range %d follows its predecessor after %s", i, gap)
 		}
 		publishedAt[signed.Creator] = group.StoredAt
@@ -122,8 +143,15 @@ func TestBlocksCommitToTheirRecords(t *testing.T) {
 		Creators: []int{0, 1}, BlockCount: 2000, Span: time.Minute, ErasedFraction: 0.25,
 		DrawPayloadSize: func(random *rand.Rand) int { return 20 + random.IntN(30) },
 	})
-	generated, fileSystem := writeHistory(t, options,
-		history.Node{GraphDirectory: "0/graph", OwnDirectory: "0/own"}, history.Node{GraphDirectory: "1/graph", OwnDirectory: "1/own"})
+	generated, fileSystem := writeHistory(
+		t,
+		options,
+		history.Node{
+			GraphDirectory: "0/graph",
+			OwnDirectory:   "0/own",
+		},
+		history.Node{GraphDirectory: "1/graph", OwnDirectory: "1/own"},
+	)
 	view, creator := openChecked(t, fileSystem, "1/graph", 2000), network.Members[0].ID
 	ownFiles, erasedCount := readTree(t, fileSystem, "1/own"), 0
 	for sequence := uint64(1); sequence <= 1000; sequence++ {
@@ -175,7 +203,13 @@ func TestWriteStopsWhenCanceled(t *testing.T) {
 	defer cancel()
 	options := newOptions(history.Segment{Creators: []int{1, 2}, BlockCount: 1 << 40, HasFullRanges: true})
 	options.SegmentBytes, options.OnProgress = 0, func(uint64) { cancel() }
-	err := testnetwork.Must(history.New(options)).Write(ctx, simdisk.New(0).FS(), []history.Node{{GraphDirectory: "graph"}})
+	err := testnetwork.Must(
+		history.New(options),
+	).Write(
+		ctx,
+		simdisk.New(0).FS(),
+		[]history.Node{{GraphDirectory: "graph"}},
+	)
 	if !errors.Is(err, context.Canceled) {
 		t.Fatalf("error is %v, expected context.Canceled", err)
 	}

@@ -7,9 +7,9 @@ import (
 	"runtime"
 	"slices"
 
-	"github.com/salvora/blocklace/internal/base/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 )

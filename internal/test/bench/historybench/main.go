@@ -48,8 +48,18 @@ type options struct {
 
 func main() {
 	var o options
-	flag.StringVar(&o.testbed.Directory, "directory", os.TempDir(), "directory below which the nodes' files go, 36 bytes per block")
-	flag.StringVar(&o.testbed.LacePath, "lace", "", "path of the lace binary (default: beside this one, or built from the current module)")
+	flag.StringVar(
+		&o.testbed.Directory,
+		"directory",
+		os.TempDir(),
+		"directory below which the nodes' files go, 36 bytes per block",
+	)
+	flag.StringVar(
+		&o.testbed.LacePath,
+		"lace",
+		"",
+		"path of the lace binary (default: beside this one, or built from the current module)",
+	)
 	flag.Uint64Var(&o.blockCount, "blocks", 20_000_000, "stored blocks, the backlog included")
 	flag.Uint64Var(&o.backlogCount, "backlog", 13_000_000, "blocks that the returning organization lacks")
 	flag.IntVar(&o.coreCount, "cores", 4, "cores of each of the six nodes, or 0 to share all")
@@ -67,14 +77,21 @@ func main() {
 
 func run(ctx context.Context, o options, report func(roundResult) error) (err error) {
 	if o.blockCount <= o.backlogCount || o.readCount < 1 {
-		return fmt.Errorf("-blocks is %d and -reads is %d, expected more than -backlog %d and at least 1", o.blockCount, o.readCount, o.backlogCount)
+		return fmt.Errorf(
+			"-blocks is %d and -reads is %d, expected more than -backlog %d and at least 1",
+			o.blockCount,
+			o.readCount,
+			o.backlogCount,
+		)
 	}
 	resources := "null"
 	if o.coreCount > 0 {
 		resources = fmt.Sprintf(`{"cores": %d, "memory_gib": 4}`, o.coreCount)
 	}
 	t := &trial.Trial{}
-	if t.Workload, err = workload.Parse(fmt.Appendf(nil, workloadFormat, resources, o.blockCount-o.backlogCount, o.backlogCount)); err != nil {
+	if t.Workload, err = workload.Parse(
+		fmt.Appendf(nil, workloadFormat, resources, o.blockCount-o.backlogCount, o.backlogCount),
+	); err != nil {
 		return err
 	}
 	if o.testbed.Directory, err = os.MkdirTemp(o.testbed.Directory, "historybench"); err != nil {

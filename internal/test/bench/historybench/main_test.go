@@ -9,7 +9,12 @@ func TestEveryRoundTransfersTheBacklog(t *testing.T) {
 	o := options{blockCount: 2 * backlogCount, backlogCount: backlogCount, roundCount: 2, readCount: 20}
 	o.testbed.Directory = t.TempDir()
 	var rounds []roundResult
-	if err := run(t.Context(), o, func(measured roundResult) error { rounds = append(rounds, measured); return nil }); err != nil || len(rounds) != 2 {
+	if err := run(
+		t.Context(),
+		o,
+		func(measured roundResult) error { rounds = append(rounds, measured); return nil },
+	); err != nil ||
+		len(rounds) != 2 {
 		t.Fatalf("%d rounds ended with %v, expected 2 without an error", len(rounds), err)
 	}
 	for _, measured := range rounds {

@@ -57,7 +57,13 @@ type benchmark struct {
 }
 
 func newBenchmark(o options, t *trial.Trial, network *testbed.Testbed) (*benchmark, error) {
-	b := &benchmark{options: o, trial: t, network: network, returning: network.NodesByOrganization[0], historyFiles: map[string]bool{}}
+	b := &benchmark{
+		options:      o,
+		trial:        t,
+		network:      network,
+		returning:    network.NodesByOrganization[0],
+		historyFiles: map[string]bool{},
+	}
 	entries, err := os.ReadDir(filepath.Join(b.returning[0].DataDirectory, datadir.Graph))
 	for _, entry := range entries {
 		b.historyFiles[entry.Name()] = true
@@ -188,7 +194,11 @@ func (b *benchmark) measureReads(ctx context.Context, measured *roundResult) err
 	}
 	slices.Sort(latencies)
 	getPercentile := func(percent int) int64 { return latencies[(len(latencies)*percent+99)/100-1].Microseconds() }
-	measured.ReadP50US, measured.ReadP99US, measured.MemoryMiB = getPercentile(50), getPercentile(99), b.peakMemoryBytes>>20
+	measured.ReadP50US, measured.ReadP99US, measured.MemoryMiB = getPercentile(
+		50,
+	), getPercentile(
+		99,
+	), b.peakMemoryBytes>>20
 	return nil
 }
 

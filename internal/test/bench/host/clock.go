@@ -42,7 +42,12 @@ func ServeClock(ctx context.Context, clock *trial.Clock, address string) error {
 
 // ProbeClock returns the fastest of several exchanges with the machine at address,
 // or false if it did not answer before ctx ended.
-func ProbeClock(ctx context.Context, clock *trial.Clock, machine int, address string) (best result.ClockProbe, isAnswered bool) {
+func ProbeClock(
+	ctx context.Context,
+	clock *trial.Clock,
+	machine int,
+	address string,
+) (best result.ClockProbe, isAnswered bool) {
 	socket, err := net.Dial("udp", address)
 	if err != nil {
 		return best, false
@@ -57,7 +62,11 @@ func ProbeClock(ctx context.Context, clock *trial.Clock, machine int, address st
 		}
 		answerCount++
 		if roundTrip := clock.Now() - sentAt; !isAnswered || roundTrip < best.RoundTrip {
-			best, isAnswered = result.ClockProbe{Machine: machine, Offset: remoteTime - sentAt - roundTrip/2, RoundTrip: roundTrip}, true
+			best, isAnswered = result.ClockProbe{
+				Machine:   machine,
+				Offset:    remoteTime - sentAt - roundTrip/2,
+				RoundTrip: roundTrip,
+			}, true
 		}
 	}
 	return best, isAnswered

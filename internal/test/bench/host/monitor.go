@@ -55,11 +55,21 @@ func Monitor(ctx context.Context, clock *trial.Clock, end time.Duration, directo
 }
 
 // findStalls calls probe after each interval and returns the calls that ended latest after they were due.
-func findStalls(ctx context.Context, clock *trial.Clock, end time.Duration, kind string, interval time.Duration, probe func()) []result.Stall {
+func findStalls(
+	ctx context.Context,
+	clock *trial.Clock,
+	end time.Duration,
+	kind string,
+	interval time.Duration,
+	probe func(),
+) []result.Stall {
 	var stalls []result.Stall
 	for due := clock.Now() + interval; due < end && clock.SleepUntil(ctx, due); due = clock.Now() + interval {
 		probe()
-		stalls = result.KeepLongest(append(stalls, result.Stall{Kind: kind, At: due, Duration: clock.Now() - due}), stallsPerProbe)
+		stalls = result.KeepLongest(
+			append(stalls, result.Stall{Kind: kind, At: due, Duration: clock.Now() - due}),
+			stallsPerProbe,
+		)
 	}
 	return stalls
 }

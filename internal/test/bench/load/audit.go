@@ -26,9 +26,18 @@ var ErrUnverifiable = errors.New("exposed block does not verify")
 
 // ListVerifiedBlocks calls visit for each of a creator's blocks beyond the history,
 // with its signing key, after checking it against a signature and the genesis file.
-func ListVerifiedBlocks(ctx context.Context, t *trial.Trial, service lacev1.LaceServiceClient, creator int, visit func(*block.Header, block.PublicKey)) error {
+func ListVerifiedBlocks(
+	ctx context.Context,
+	t *trial.Trial,
+	service lacev1.LaceServiceClient,
+	creator int,
+	visit func(*block.Header, block.PublicKey),
+) error {
 	request := &lacev1.ListBlocksRequest{
-		Filter:              &lacev1.Filter{Creators: []string{t.MemberIDs[creator].String()}, FirstSequence: t.Sampling.GetHistoryHead(creator) + 1},
+		Filter: &lacev1.Filter{
+			Creators:      []string{t.MemberIDs[creator].String()},
+			FirstSequence: t.Sampling.GetHistoryHead(creator) + 1,
+		},
 		IncludeAttestations: true,
 	}
 	for {
@@ -75,7 +84,11 @@ func (g *Generator) Audit(ctx context.Context) *result.Client {
 	if errors.Is(err, ErrUnverifiable) {
 		g.trial.Findings.AddViolation("organization %d: %v", g.options.Organization, err)
 	} else if err != nil {
-		g.trial.Findings.AddViolation("organization %d does not serve its chain after the run: %v", g.options.Organization, err)
+		g.trial.Findings.AddViolation(
+			"organization %d does not serve its chain after the run: %v",
+			g.options.Organization,
+			err,
+		)
 	}
 	g.auditContents(ctx)
 	g.summarizeReceipts(pointers)
@@ -87,33 +100,54 @@ func (g *Generator) auditChain(ctx context.Context) (map[uint64][]block.Pointer,
 	pointers := map[uint64][]block.Pointer{}
 	var checks []block.SignatureCheck
 	recordCount := 0
-	err := ListVerifiedBlocks(ctx, g.trial, g.options.Client, g.options.Organization, func(header *block.Header, key block.PublicKey) {
-		if !header.Empty {
-			recordCount++
-		}
-		r := g.receiptsBySequence[header.Sequence]
-		if r == nil || r.id != header.ID() {
-			return
-		}
-		pointers[header.Sequence] = header.Pointers
-		checks = append(checks, block.SignatureCheck{Key: key, ID: r.id, Signature: r.signature})
-		if r.reference != nil && !slices.Contains(header.Pointers, block.Pointer{ID: *r.reference, Kind: block.PointerReference}) {
-			g.trial.Findings.AddViolation("organization %d: block %v lacks its reference to %v", g.options.Organization, r.id, *r.reference)
-		}
-	})
+	err := ListVerifiedBlocks(
+		ctx,
+		g.trial,
+		g.options.Client,
+		g.options.Organization,
+		func(header *block.Header, key block.PublicKey) {
+			if !header.Empty {
+				recordCount++
+			}
+			r := g.receiptsBySequence[header.Sequence]
+			if r == nil || r.id != header.ID() {
+				return
+			}
+			pointers[header.Sequence] = header.Pointers
+			checks = append(checks, block.SignatureCheck{Key: key, ID: r.id, Signature: r.signature})
+			if r.reference != nil &&
+				!slices.Contains(header.Pointers, block.Pointer{ID: *r.reference, Kind: block.PointerReference}) {
+				g.trial.Findings.AddViolation(
+					"organization %d: block %v lacks its reference to %v",
+					g.options.Organization,
+					r.id,
+					*r.reference,
+				)
+			}
+		},
+	)
 	if err != nil {
 		return pointers, err
 	}
 	g.record.ChainRecordCount = recordCount
 	for _, r := range g.receipts {
 		if _, isPresent := pointers[r.id.Sequence]; !isPresent && !g.mayLoseData() {
-			g.trial.Findings.AddViolation("organization %d: block %v, acknowledged at %v, is not in the chain", g.options.Organization, r.id, r.acknowledged)
+			g.trial.Findings.AddViolation(
+				"organization %d: block %v, acknowledged at %v, is not in the chain",
+				g.options.Organization,
+				r.id,
+				r.acknowledged,
+			)
 		}
 	}
 	for batch := range slices.Chunk(checks, signatureBatchLength) {
 		for i, isValid := range g.trial.Roster.Verifier().Verify(batch) {
 			if !isValid {
-				g.trial.Findings.AddViolation("organization %d: the receipt of %v has an invalid signature", g.options.Organization, batch[i].ID)
+				g.trial.Findings.AddViolation(
+					"organization %d: the receipt of %v has an invalid signature",
+					g.options.Organization,
+					batch[i].ID,
+				)
 			}
 		}
 	}
@@ -133,7 +167,12 @@ func (g *Generator) auditContents(ctx context.Context) {
 			targets = append(targets, target{Creator: g.trial.MemberIDs[g.options.Organization], Sequence: sequence})
 		}
 	}
-	g.trial.Workload.NewRandom("audit").Shuffle(len(targets), func(i, j int) { targets[i], targets[j] = targets[j], targets[i] })
+	g.trial.Workload.NewRandom(
+		"audit",
+	).Shuffle(
+		len(targets),
+		func(i, j int) { targets[i], targets[j] = targets[j], targets[i] },
+	)
 
 	var nextIndex, verifiedCount atomic.Int64
 	var group sync.WaitGroup
@@ -145,7 +184,12 @@ func (g *Generator) auditContents(ctx context.Context) {
 				if err == nil {
 					verifiedCount.Add(1)
 				} else if time.Since(began) > workload.CompletionTimeout && !g.mayLoseData() {
-					g.trial.Findings.AddViolation("organization %d does not serve the content of %v after the run: %v", g.options.Organization, targets[i], err)
+					g.trial.Findings.AddViolation(
+						"organization %d does not serve the content of %v after the run: %v",
+						g.options.Organization,
+						targets[i],
+						err,
+					)
 				}
 			}
 		})

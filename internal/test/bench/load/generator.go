@@ -159,7 +159,13 @@ func (g *Generator) recordOutcome(operation workload.Operation, scheduled time.D
 	latency := histogram.Value(elapsed.Seconds() * 1000)
 	if err != nil {
 		latency = histogram.Infinite
-		g.trial.Findings.AddNote("%s of organization %d, scheduled at %v, did not succeed: %v", operation, g.options.Organization, scheduled, err)
+		g.trial.Findings.AddNote(
+			"%s of organization %d, scheduled at %v, did not succeed: %v",
+			operation,
+			g.options.Organization,
+			scheduled,
+			err,
+		)
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -167,7 +173,10 @@ func (g *Generator) recordOutcome(operation workload.Operation, scheduled time.D
 		g.record.Latencies[operation] = &histogram.Histogram{}
 	}
 	g.record.Latencies[operation].Add(latency, 1)
-	g.record.Slowest = result.KeepLongest(append(g.record.Slowest, result.Stall{Kind: string(operation), At: scheduled, Duration: elapsed}), slowestCount)
+	g.record.Slowest = result.KeepLongest(
+		append(g.record.Slowest, result.Stall{Kind: string(operation), At: scheduled, Duration: elapsed}),
+		slowestCount,
+	)
 	if operation == workload.Append {
 		countAppend(&g.record.Counts.Acknowledged, &g.record.Counts.Unacknowledged, err)
 	}

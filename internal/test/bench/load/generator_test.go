@@ -78,7 +78,10 @@ func (c *fakeCluster) Erase(_ context.Context, request *lacev1.EraseRequest) (*l
 	return &lacev1.EraseResponse{}, nil
 }
 
-func (c *fakeCluster) GetContent(_ context.Context, request *lacev1.GetContentRequest) (*lacev1.GetContentResponse, error) {
+func (c *fakeCluster) GetContent(
+	_ context.Context,
+	request *lacev1.GetContentRequest,
+) (*lacev1.GetContentResponse, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	payload, isPresent := c.payloads[request.GetId()]
@@ -99,7 +102,11 @@ func (c *fakeCluster) ListBlocks(context.Context, *lacev1.ListBlocksRequest) (*l
 	attestation := c.chain.Attest(1, lastSigned)
 	page := &lacev1.ListBlocksResponse{Attestations: []*lacev1.Attestation{{Encoding: attestation.AppendEncoding(nil)}}}
 	for _, header := range c.headers {
-		message := &lacev1.Block{Id: header.ID().String(), PreviousHash: header.PreviousHash.String(), Commitment: header.Commitment.String()}
+		message := &lacev1.Block{
+			Id:           header.ID().String(),
+			PreviousHash: header.PreviousHash.String(),
+			Commitment:   header.Commitment.String(),
+		}
 		if header.Credential != nil {
 			message.Credential = header.Credential.AppendEncoding(nil)
 		}
@@ -117,7 +124,12 @@ func runAgainstFake(t *testing.T, defect string) (record *result.Client, violati
 		shared := &trial.Trial{Workload: w, Sampling: result.NewSampling(w, 1, 0)}
 		shared.SetMembers(network.Roster, []block.MemberID{network.Members[0].ID})
 		shared.Clock.SetStart(time.Now())
-		cluster := &fakeCluster{defect: defect, network: network, chain: network.Members[0].NewChain(), payloads: map[string][]byte{}}
+		cluster := &fakeCluster{
+			defect:   defect,
+			network:  network,
+			chain:    network.Members[0].NewChain(),
+			payloads: map[string][]byte{},
+		}
 		cluster.generator = New(Options{Trial: shared, NodeIndexes: []int{0, 1, 2}, Client: cluster})
 		cluster.generator.Run(t.Context())
 		time.Sleep(time.Second)
@@ -134,7 +146,13 @@ func TestCorrectClusterIsMeasuredAndPasses(t *testing.T) {
 	record, violations := runAgainstFake(t, "")
 	expected := result.Counts{Acknowledged: 100, VerifiedReceipts: 100, VerifiedContents: 100}
 	if record.Counts != expected || record.ChainRecordCount != 100 || len(record.Samples) != 100 || violations != nil {
-		t.Errorf("counts are %+v with %d records and the violations %q, expected %+v", record.Counts, record.ChainRecordCount, violations, expected)
+		t.Errorf(
+			"counts are %+v with %d records and the violations %q, expected %+v",
+			record.Counts,
+			record.ChainRecordCount,
+			violations,
+			expected,
+		)
 	}
 	if latency := record.Limits[0].Latency; latency.Count != 40 || latency.Max.String() != "7" {
 		t.Errorf("the limit covers %d appends of at most %v ms, expected 40 of 7 ms", latency.Count, latency.Max)
@@ -143,7 +161,11 @@ func TestCorrectClusterIsMeasuredAndPasses(t *testing.T) {
 
 func TestDuplicateShowsInChainRecordCount(t *testing.T) {
 	if record, _ := runAgainstFake(t, "duplicate"); record.ChainRecordCount != record.Counts.Acknowledged+1 {
-		t.Errorf("the chain has %d records for %d appends, expected one more", record.ChainRecordCount, record.Counts.Acknowledged)
+		t.Errorf(
+			"the chain has %d records for %d appends, expected one more",
+			record.ChainRecordCount,
+			record.Counts.Acknowledged,
+		)
 	}
 }
 

@@ -26,7 +26,12 @@ func (g *Generator) reportWrongAnswer(format string, arguments ...any) error {
 	return errWrongAnswer
 }
 
-func (g *Generator) appendRecord(ctx context.Context, scheduled time.Duration, request workload.Request, reference target) error {
+func (g *Generator) appendRecord(
+	ctx context.Context,
+	scheduled time.Duration,
+	request workload.Request,
+	reference target,
+) error {
 	r := &receipt{payload: request.Payload, scheduled: scheduled}
 	message := &lacev1.AppendRequest{Kind: recordKind, Payload: request.Payload.Generate(), IdempotencyKey: rand.Text()}
 	if g.options.OnPayload != nil {
@@ -45,7 +50,11 @@ func (g *Generator) appendRecord(ctx context.Context, scheduled time.Duration, r
 		response, err = g.options.Client.Append(ctx, message)
 		if err != nil && r.reference != nil && g.isRefusedReference(err, r.reference.Creator) {
 			r.reference, isReferenceDropped = nil, true
-			message = &lacev1.AppendRequest{Kind: recordKind, Payload: message.GetPayload(), IdempotencyKey: message.GetIdempotencyKey()}
+			message = &lacev1.AppendRequest{
+				Kind:           recordKind,
+				Payload:        message.GetPayload(),
+				IdempotencyKey: message.GetIdempotencyKey(),
+			}
 			response, err = g.options.Client.Append(ctx, message)
 		}
 		return err
@@ -54,7 +63,8 @@ func (g *Generator) appendRecord(ctx context.Context, scheduled time.Duration, r
 		return err
 	}
 	r.id, err = block.ParseID(response.GetId())
-	if err != nil || r.id.Creator != g.trial.MemberIDs[g.options.Organization] || len(response.GetSignature()) != len(r.signature) ||
+	if err != nil || r.id.Creator != g.trial.MemberIDs[g.options.Organization] ||
+		len(response.GetSignature()) != len(r.signature) ||
 		r.id.Sequence <= g.trial.Sampling.GetHistoryHead(g.options.Organization) {
 		return g.reportWrongAnswer("the receipt %v names no new own block or lacks a signature", response)
 	}
@@ -64,7 +74,8 @@ func (g *Generator) appendRecord(ctx context.Context, scheduled time.Duration, r
 
 func (g *Generator) isRefusedReference(err error, creator block.MemberID) bool {
 	code := connect.CodeOf(err)
-	return (code == connect.CodeFailedPrecondition || code == connect.CodeNotFound) && !g.trial.Workload.IsHonest(g.trial.Organizations[creator])
+	return (code == connect.CodeFailedPrecondition || code == connect.CodeNotFound) &&
+		!g.trial.Workload.IsHonest(g.trial.Organizations[creator])
 }
 
 func (g *Generator) addReceipt(r *receipt, isReferenceDropped bool) error {
@@ -118,7 +129,9 @@ func (g *Generator) scanChain(ctx context.Context, t target, length int) error {
 	last := min(t.Sequence+uint64(length)-1, g.exposedHeads[creator])
 	g.mutex.Unlock()
 	first := last - min(last, uint64(length)) + 1
-	request := &lacev1.ListBlocksRequest{Filter: &lacev1.Filter{Creators: []string{t.Creator.String()}, FirstSequence: first, LastSequence: last}}
+	request := &lacev1.ListBlocksRequest{
+		Filter: &lacev1.Filter{Creators: []string{t.Creator.String()}, FirstSequence: first, LastSequence: last},
+	}
 	var messages []*lacev1.Block
 	if err := retry(ctx, func() error {
 		messages, request.Cursor = messages[:0], ""
@@ -130,7 +143,13 @@ func (g *Generator) scanChain(ctx context.Context, t target, length int) error {
 			messages, request.Cursor, hasMore = append(messages, page.GetBlocks()...), page.GetCursor(), page.GetHasMore()
 		}
 		if uint64(len(messages)) <= last-first {
-			return fmt.Errorf("the node listed %d of the blocks %d to %d of organization %d", len(messages), first, last, creator)
+			return fmt.Errorf(
+				"the node listed %d of the blocks %d to %d of organization %d",
+				len(messages),
+				first,
+				last,
+				creator,
+			)
 		}
 		return nil
 	}); err != nil {
@@ -142,9 +161,17 @@ func (g *Generator) scanChain(ctx context.Context, t target, length int) error {
 		if err != nil {
 			return g.reportWrongAnswer("a scan returned an invalid block: %v", err)
 		}
-		isChained := header.Sequence == first+uint64(i) && header.Sequence <= last && (i == 0 || header.PreviousHash == previous)
+		isChained := header.Sequence == first+uint64(i) && header.Sequence <= last &&
+			(i == 0 || header.PreviousHash == previous)
 		if header.Creator != t.Creator || !isChained && g.trial.Workload.IsHonest(creator) {
-			return g.reportWrongAnswer("a scan of the blocks %d to %d of organization %d returned %v at index %d", first, last, creator, header.ID(), i)
+			return g.reportWrongAnswer(
+				"a scan of the blocks %d to %d of organization %d returned %v at index %d",
+				first,
+				last,
+				creator,
+				header.ID(),
+				i,
+			)
 		}
 		previous = header.Hash()
 	}

@@ -101,9 +101,19 @@ func (g *Generator) selectTarget(streamIndex int, request workload.Request) (tar
 	var all candidates
 	log := g.targetLogs[streamIndex]
 	if log != nil {
-		all = log.listBlocks(oldest, newest).concat(g.listHistory(func(creator int) bool { return log.isEligible[creator] }, oldest, newest))
+		all = log.listBlocks(
+			oldest,
+			newest,
+		).concat(
+			g.listHistory(func(creator int) bool { return log.isEligible[creator] }, oldest, newest),
+		)
 	} else if stream.TargetCreators.Contains(g.options.Organization) {
-		all = g.listReceipts(oldest, newest).concat(g.listHistory(func(creator int) bool { return creator == g.options.Organization }, oldest, newest))
+		all = g.listReceipts(
+			oldest,
+			newest,
+		).concat(
+			g.listHistory(func(creator int) bool { return creator == g.options.Organization }, oldest, newest),
+		)
 	}
 	random := rand.New(rand.NewPCG(request.TargetSeed, 0))
 	for range min(4*all.count, maxTargetProbes) {
@@ -123,7 +133,8 @@ func (g *Generator) selectTarget(streamIndex int, request workload.Request) (tar
 // acceptOwnTarget accepts only blocks of this machine's share, because it alone
 // knows their payloads and whether they are erased.
 func (g *Generator) acceptOwnTarget(candidate target, operation workload.Operation) bool {
-	if candidate.Sequence > g.exposedHeads[g.options.Organization] || !candidate.hasHash() && !g.isInShare(candidate.Sequence) {
+	if candidate.Sequence > g.exposedHeads[g.options.Organization] ||
+		!candidate.hasHash() && !g.isInShare(candidate.Sequence) {
 		return false
 	}
 	if operation != workload.Erase {

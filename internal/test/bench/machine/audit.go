@@ -132,7 +132,11 @@ func (r *runner) collectErasedPayloads(limit *workload.Limit) *fingerprint.Set[i
 		}
 		for _, payload := range generator.ListErasedPayloads(limit.From.Duration()) {
 			if len(payload) < fingerprint.FragmentBytes {
-				r.trial.Findings.AddInvalid("residual_count cannot recognize an erased payload of %d bytes; the minimum is %d", len(payload), fingerprint.FragmentBytes)
+				r.trial.Findings.AddInvalid(
+					"residual_count cannot recognize an erased payload of %d bytes; the minimum is %d",
+					len(payload),
+					fingerprint.FragmentBytes,
+				)
 				return nil
 			}
 			erased.Add(payload, count)

@@ -62,7 +62,10 @@ func NewTrial(options *Options) (*trial.Trial, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &trial.Trial{Workload: parsed, Sampling: result.NewSampling(parsed, options.Run.MachineCount, options.SampleInterval)}, nil
+	return &trial.Trial{
+		Workload: parsed,
+		Sampling: result.NewSampling(parsed, options.Run.MachineCount, options.SampleInterval),
+	}, nil
 }
 
 // Run runs the machine's share. It stops every process that it started before
@@ -119,7 +122,11 @@ func (r *runner) start(ctx context.Context) error {
 	clock.SetStart(run.Start)
 	var group sync.WaitGroup
 	if r.isDistributed() {
-		if err := host.ServeClock(ctx, clock, testbed.GetListenAddress(r.options.Testbed.Placement.GetClockAddress(r.record.Index))); err != nil {
+		if err := host.ServeClock(
+			ctx,
+			clock,
+			testbed.GetListenAddress(r.options.Testbed.Placement.GetClockAddress(r.record.Index)),
+		); err != nil {
 			return err
 		}
 		group.Go(func() { r.record.ProbesBefore = r.probeClocks(ctx, -observerLeadTime) })
@@ -145,7 +152,12 @@ func (r *runner) probeClocks(ctx context.Context, until time.Duration) (probes [
 			continue
 		}
 		group.Go(func() {
-			if probe, isAnswered := host.ProbeClock(ctx, &r.trial.Clock, machine, r.options.Testbed.Placement.GetClockAddress(machine)); isAnswered {
+			if probe, isAnswered := host.ProbeClock(
+				ctx,
+				&r.trial.Clock,
+				machine,
+				r.options.Testbed.Placement.GetClockAddress(machine),
+			); isAnswered {
 				mutex.Lock()
 				defer mutex.Unlock()
 				probes = append(probes, probe)
@@ -158,7 +170,12 @@ func (r *runner) probeClocks(ctx context.Context, until time.Duration) (probes [
 
 func (r *runner) createClients() {
 	for organization, nodes := range r.testbed.NodesByOrganization {
-		options := load.Options{Trial: r.trial, Organization: organization, Client: r.testbed.Clients[organization], OnPayload: r.testbed.WatchForPayload}
+		options := load.Options{
+			Trial:        r.trial,
+			Organization: organization,
+			Client:       r.testbed.Clients[organization],
+			OnPayload:    r.testbed.WatchForPayload,
+		}
 		for _, n := range nodes {
 			options.NodeIndexes = append(options.NodeIndexes, n.ID.Index)
 		}
@@ -197,7 +214,12 @@ func (r *runner) measure(ctx context.Context) {
 	scheduled.Go(func() { r.collectProfiles(ctx) })
 	scheduled.Go(func() {
 		var err error
-		if r.record.Host, err = host.Monitor(ctx, &r.trial.Clock, r.trial.Workload.Duration.Duration(), r.options.Testbed.Directory); err != nil {
+		if r.record.Host, err = host.Monitor(
+			ctx,
+			&r.trial.Clock,
+			r.trial.Workload.Duration.Duration(),
+			r.options.Testbed.Directory,
+		); err != nil {
 			r.trial.Findings.AddNote("machine %d: %v", r.record.Index, err)
 		}
 	})
@@ -251,13 +273,15 @@ func (r *runner) findSettledHeads() (common []uint64) {
 			continue
 		}
 		heads, isComplete := m.observer.GetHeads()
-		if _, isProofMissing := m.observer.FindMissingProof(); isProofMissing || !isComplete || common != nil && !slices.Equal(heads, common) {
+		if _, isProofMissing := m.observer.FindMissingProof(); isProofMissing || !isComplete ||
+			common != nil && !slices.Equal(heads, common) {
 			return nil
 		}
 		common = heads
 	}
 	for organization, generator := range r.generators {
-		if sequence, isDone := generator.GetProgress(); r.trial.Workload.IsHonest(organization) && (!isDone || common[organization] < sequence) {
+		if sequence, isDone := generator.GetProgress(); r.trial.Workload.IsHonest(organization) &&
+			(!isDone || common[organization] < sequence) {
 			return nil
 		}
 	}

@@ -133,7 +133,11 @@ func (m *meter) fillRecord(record *result.Node) {
 		case metric == workload.ReceivedBytesPerSecond && hasCounters:
 			record.LimitValues[i] = histogram.Value((usage.PeerBytes + usage.SiblingBytes) / float64(to-from))
 		case metric == workload.SyncBytesPerBlock && hasCounters:
-			record.LimitValues[i], record.ForeignBlockCounts[i] = histogram.Value(usage.PeerBytes), uint64(usage.ForeignBlockCount)
+			record.LimitValues[i], record.ForeignBlockCounts[i] = histogram.Value(
+				usage.PeerBytes,
+			), uint64(
+				usage.ForeignBlockCount,
+			)
 		case metric == workload.ForkBlockCount && hasCounters:
 			record.LimitValues[i] = histogram.Value(forkBlockCount)
 		}
@@ -141,7 +145,12 @@ func (m *meter) fillRecord(record *result.Node) {
 	record.Usage, _ = m.computeUsage(0, w.Duration)
 	record.Usage.MemoryMiB = float64(m.runPeakBytes) / bytesPerMiB
 	if resources := w.NodeResources; resources != nil && record.Usage.MemoryMiB > resources.MemoryGiB*1024 {
-		m.trial.Findings.AddViolation("node %v used %.0f MiB, more than its memory_gib of %v", record.ID, record.Usage.MemoryMiB, resources.MemoryGiB)
+		m.trial.Findings.AddViolation(
+			"node %v used %.0f MiB, more than its memory_gib of %v",
+			record.ID,
+			record.Usage.MemoryMiB,
+			resources.MemoryGiB,
+		)
 	}
 }
 

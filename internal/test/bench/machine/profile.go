@@ -32,7 +32,10 @@ func (r *runner) collectProfiles(ctx context.Context) {
 				{"cpu", fmt.Sprintf("profile?seconds=%.0f", max(1, options.Duration.Seconds()))},
 				{"heap", "heap"},
 			} {
-				path := filepath.Join(r.options.Testbed.OutputDirectory, fmt.Sprintf("%s-%d-%d.pprof", profile.name, n.ID.Organization, n.ID.Index))
+				path := filepath.Join(
+					r.options.Testbed.OutputDirectory,
+					fmt.Sprintf("%s-%d-%d.pprof", profile.name, n.ID.Organization, n.ID.Index),
+				)
 				data, err := testbed.Download(ctx, "http://"+n.PprofAddress+"/debug/pprof/"+profile.query)
 				if err == nil {
 					err = os.WriteFile(path, data, 0o600)

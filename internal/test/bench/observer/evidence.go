@@ -62,7 +62,12 @@ func (o *Observer) readEvidence(ctx context.Context) (isConvicted map[int]bool, 
 			err = o.trial.Roster.VerifyEquivocation(proof)
 		}
 		if err != nil {
-			o.trial.Findings.AddViolation("node %v serves an invalid proof against %s: %v", o.record.ID, evidence.GetOffender(), err)
+			o.trial.Findings.AddViolation(
+				"node %v serves an invalid proof against %s: %v",
+				o.record.ID,
+				evidence.GetOffender(),
+				err,
+			)
 			continue
 		}
 		offender := o.trial.Organizations[proof.Offender()]

@@ -50,7 +50,12 @@ type creatorState struct {
 }
 
 // New returns an observer of the node that service calls.
-func New(t *trial.Trial, id workload.NodeID, service lacev1.LaceServiceClient, onHead func(creator int, head block.ID, at time.Duration)) *Observer {
+func New(
+	t *trial.Trial,
+	id workload.NodeID,
+	service lacev1.LaceServiceClient,
+	onHead func(creator int, head block.ID, at time.Duration),
+) *Observer {
 	creatorCount := t.Workload.OrganizationCount
 	o := &Observer{trial: t, service: service, onHead: onHead, creators: make([]creatorState, creatorCount)}
 	o.record = &result.Node{
@@ -58,7 +63,10 @@ func New(t *trial.Trial, id workload.NodeID, service lacev1.LaceServiceClient, o
 		ProofTimes: map[int]time.Duration{},
 	}
 	for creator := range o.creators {
-		o.creators[creator] = creatorState{isHonest: t.Workload.IsHonest(creator), nextSample: t.Sampling.GetSampleSequence(creator, 0)}
+		o.creators[creator] = creatorState{
+			isHonest:   t.Workload.IsHonest(creator),
+			nextSample: t.Sampling.GetSampleSequence(creator, 0),
+		}
 	}
 	return o
 }
@@ -80,7 +88,10 @@ func (o *Observer) Run(ctx context.Context, interval time.Duration) {
 
 // followStream returns when the stream fails, which is normal while the node is down.
 func (o *Observer) followStream(ctx context.Context, interval time.Duration) {
-	stream, err := o.service.WatchFrontier(ctx, &lacev1.WatchFrontierRequest{Interval: durationpb.New(interval), Packed: true})
+	stream, err := o.service.WatchFrontier(
+		ctx,
+		&lacev1.WatchFrontierRequest{Interval: durationpb.New(interval), Packed: true},
+	)
 	if err != nil {
 		return
 	}
@@ -133,8 +144,15 @@ func (o *Observer) handleHeads(heads block.Frontier, isWholeFrontier bool, at ti
 
 func (o *Observer) handleHead(creator int, head block.ID, at time.Duration) {
 	state := &o.creators[creator]
-	if state.isHonest && head.Sequence > 0 && (head.Sequence < state.current || head.Sequence == state.highest.Sequence && head != state.highest) {
-		o.trial.Findings.AddViolation("node %v exposed the head %v of the honest organization %d after %v", o.record.ID, head, creator, state.highest)
+	if state.isHonest && head.Sequence > 0 &&
+		(head.Sequence < state.current || head.Sequence == state.highest.Sequence && head != state.highest) {
+		o.trial.Findings.AddViolation(
+			"node %v exposed the head %v of the honest organization %d after %v",
+			o.record.ID,
+			head,
+			creator,
+			state.highest,
+		)
 	}
 	state.current = max(state.current, head.Sequence)
 	if head.Sequence <= state.highest.Sequence {
@@ -184,7 +202,10 @@ func (o *Observer) appendHead(heads []result.Head, creator int) []result.Head {
 		return heads
 	}
 	hash := state.highest.Hash
-	return append(heads, result.Head{uint64(creator), state.highest.Sequence, uint64(hash[0])<<16 | uint64(hash[1])<<8 | uint64(hash[2])})
+	return append(
+		heads,
+		result.Head{uint64(creator), state.highest.Sequence, uint64(hash[0])<<16 | uint64(hash[1])<<8 | uint64(hash[2])},
+	)
 }
 
 // GetHeads returns the sequence of each honest creator's current head, and

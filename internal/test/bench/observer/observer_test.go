@@ -44,7 +44,12 @@ func TestRestartKeepsFirstExposureAndInterruptsCompleteness(t *testing.T) {
 	}
 	expected := []result.Interval{{From: time.Second, To: 2 * time.Second}, {From: 4 * time.Second, To: stillOpen}}
 	if !slices.Equal(record.CompleteIntervals, expected) || o.trial.Findings.Violations != nil {
-		t.Errorf("complete intervals are %v with the violations %v, expected %v", record.CompleteIntervals, o.trial.Findings.Violations, expected)
+		t.Errorf(
+			"complete intervals are %v with the violations %v, expected %v",
+			record.CompleteIntervals,
+			o.trial.Findings.Violations,
+			expected,
+		)
 	}
 }
 
@@ -67,7 +72,11 @@ func TestRecordOfOneOf900MachinesIsSmall(t *testing.T) {
 	for at := time.Duration(0); at < w.Duration.Duration(); at += 125 * time.Millisecond {
 		for creator, weight := range weights {
 			sequence := heads[creator].Sequence + uint64(weight*45_000/8*(0.6+0.8*random.Float64())+0.5)
-			heads[creator] = block.ID{Creator: o.trial.MemberIDs[creator], Sequence: sequence, Hash: block.Hash{byte(random.Int()), byte(random.Int()), byte(random.Int())}}
+			heads[creator] = block.ID{
+				Creator:  o.trial.MemberIDs[creator],
+				Sequence: sequence,
+				Hash:     block.Hash{byte(random.Int()), byte(random.Int()), byte(random.Int())},
+			}
 			o.handleHeads(heads[creator:creator+1], false, at+time.Duration(creator)*400*time.Microsecond)
 		}
 	}
@@ -77,6 +86,11 @@ func TestRecordOfOneOf900MachinesIsSmall(t *testing.T) {
 	}
 	// The rest of a machine's record takes about 6 kB.
 	if info, err := os.Stat(path); err != nil || info.Size() > 44_000 || o.trial.Sampling.Interval != 1000 {
-		t.Errorf("the record has %d bytes at a sample interval of %d, error %v; expected at most 44,000 at 1,000", info.Size(), o.trial.Sampling.Interval, err)
+		t.Errorf(
+			"the record has %d bytes at a sample interval of %d, error %v; expected at most 44,000 at 1,000",
+			info.Size(),
+			o.trial.Sampling.Interval,
+			err,
+		)
 	}
 }

@@ -165,7 +165,10 @@ func (l *Link) relay(ctx context.Context, dialer net.Conn) {
 
 // terminateTLS completes both handshakes, passing on the application protocol.
 // The nodes authenticate the proxy's certificates; the proxy verifies none.
-func (i *Inspection) terminateTLS(ctx context.Context, dialer, acceptor net.Conn) (dialerTLS, acceptorTLS *tls.Conn, err error) {
+func (i *Inspection) terminateTLS(
+	ctx context.Context,
+	dialer, acceptor net.Conn,
+) (dialerTLS, acceptorTLS *tls.Conn, err error) {
 	dialerTLS = tls.Server(dialer, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		acceptorTLS = tls.Client(acceptor, &tls.Config{
 			ServerName:           hello.ServerName,
@@ -176,7 +179,11 @@ func (i *Inspection) terminateTLS(ctx context.Context, dialer, acceptor net.Conn
 		if err := acceptorTLS.HandshakeContext(ctx); err != nil {
 			return nil, err
 		}
-		config := &tls.Config{Certificates: []tls.Certificate{i.Acceptor}, ClientAuth: tls.RequestClientCert, SessionTicketsDisabled: true}
+		config := &tls.Config{
+			Certificates:           []tls.Certificate{i.Acceptor},
+			ClientAuth:             tls.RequestClientCert,
+			SessionTicketsDisabled: true,
+		}
 		if protocol := acceptorTLS.ConnectionState().NegotiatedProtocol; protocol != "" {
 			config.NextProtos = []string{protocol}
 		}

@@ -109,7 +109,11 @@ func TestInspectionSeesPlaintextOfBothDirections(t *testing.T) {
 	defer server.Close()
 	var plaintext lockedBuffer
 	inspection := &Inspection{Acceptor: server.TLS.Certificates[0], NewSink: func() io.Writer { return &plaintext }}
-	address := addLink(t, &Link{Target: server.Listener.Addr().String(), Inspection: inspection}, func() Conditions { return Conditions{} })
+	address := addLink(
+		t,
+		&Link{Target: server.Listener.Addr().String(), Inspection: inspection},
+		func() Conditions { return Conditions{} },
+	)
 	client := server.Client()
 	transport := client.Transport.(*http.Transport)
 	transport.TLSClientConfig = &tls.Config{RootCAs: transport.TLSClientConfig.RootCAs, ServerName: "example.com"}

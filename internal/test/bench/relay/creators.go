@@ -46,7 +46,12 @@ func newCreators(network *devnet.Network) []*creator {
 	var totalWeight float64
 	for index, organization := range network.Organizations {
 		weight := math.Pow(float64(max(index, 1)), -zipfExponent)
-		added := &creator{index: index, organization: organization, share: weight, head: block.ID{Creator: organization.ID, Hash: network.Roster.NetworkID()}}
+		added := &creator{
+			index:        index,
+			organization: organization,
+			share:        weight,
+			head:         block.ID{Creator: organization.ID, Hash: network.Roster.NetworkID()},
+		}
 		added.targets.Store(new([]block.ID))
 		if creators = append(creators, added); index != realIndex {
 			totalWeight += weight
@@ -59,7 +64,14 @@ func newCreators(network *devnet.Network) []*creator {
 }
 
 // run publishes once per interval, from a random phase, until ctx ends.
-func (c *creator) run(ctx context.Context, all []*creator, members *roster.Roster, interval time.Duration, getTotalRate func(time.Time) float64, deliver func(publication)) error {
+func (c *creator) run(
+	ctx context.Context,
+	all []*creator,
+	members *roster.Roster,
+	interval time.Duration,
+	getTotalRate func(time.Time) float64,
+	deliver func(publication),
+) error {
 	random := rand.New(rand.NewPCG(uint64(c.index), 0))
 	for next := time.Now().Add(time.Duration(random.Int64N(int64(interval)))); trial.Sleep(ctx, time.Until(next)); next = next.Add(interval) {
 		c.owedBlocks += c.share * getTotalRate(next) * interval.Seconds()
@@ -76,7 +88,12 @@ func (c *creator) run(ctx context.Context, all []*creator, members *roster.Roste
 	return nil
 }
 
-func (c *creator) sign(random *rand.Rand, all []*creator, members *roster.Roster, blockCount int) (ranges []*block.HashedRange, err error) {
+func (c *creator) sign(
+	random *rand.Rand,
+	all []*creator,
+	members *roster.Roster,
+	blockCount int,
+) (ranges []*block.HashedRange, err error) {
 	var open block.Range
 	var hashes []block.Hash
 	for index := range blockCount {

@@ -79,7 +79,14 @@ func (b *bench) measure(ctx context.Context, exposures *exposures) (*Report, err
 	var load errgroup.Group
 	for _, each := range b.peers.creators[realIndex+1:] {
 		load.Go(func() error {
-			return each.run(loadContext, b.peers.creators, b.network.Roster, b.options.PublishInterval, getTotalRate, b.peers.deliver)
+			return each.run(
+				loadContext,
+				b.peers.creators,
+				b.network.Roster,
+				b.options.PublishInterval,
+				getTotalRate,
+				b.peers.deliver,
+			)
 		})
 	}
 	report := &Report{}
@@ -140,7 +147,10 @@ func (b *bench) measureCosts(ctx context.Context, report *Report) error {
 }
 
 func (b *bench) saveProfile(ctx context.Context, nodeIndex int) error {
-	profile, err := testbed.Download(ctx, fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", b.pprofAddresses[nodeIndex], b.options.Duration.Seconds()))
+	profile, err := testbed.Download(
+		ctx,
+		fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", b.pprofAddresses[nodeIndex], b.options.Duration.Seconds()),
+	)
 	if err != nil {
 		return err
 	}
@@ -149,7 +159,12 @@ func (b *bench) saveProfile(ctx context.Context, nodeIndex int) error {
 
 // observe follows a node's frontier. If the stream fails, the final check does.
 func (b *bench) observe(ctx context.Context, nodeIndex int, exposures *exposures) {
-	stream, err := b.client.Node(nodeIndex).WatchFrontier(ctx, &lacev1.WatchFrontierRequest{Interval: durationpb.New(frontierInterval), Packed: true})
+	stream, err := b.client.Node(
+		nodeIndex,
+	).WatchFrontier(
+		ctx,
+		&lacev1.WatchFrontierRequest{Interval: durationpb.New(frontierInterval), Packed: true},
+	)
 	for err == nil {
 		var response *lacev1.WatchFrontierResponse
 		if response, err = stream.Receive(); err == nil {

@@ -67,7 +67,12 @@ type peerHandler struct {
 
 func (h peerHandler) HandleOpen(link network.Link) {
 	h.loop.Post(func() {
-		opened := &peerLink{Link: link, peerIndex: h.peerIndex, sentSequences: make([]uint64, len(h.creators)), subscriptions: make([]subscription, len(h.creators))}
+		opened := &peerLink{
+			Link:          link,
+			peerIndex:     h.peerIndex,
+			sentSequences: make([]uint64, len(h.creators)),
+			subscriptions: make([]subscription, len(h.creators)),
+		}
 		opened.flush = eventloop.NewTrigger(h.loop, h.flushInterval, func() {
 			if len(opened.unsent) > 0 {
 				link.Send(opened.unsent)
@@ -174,7 +179,10 @@ func (p *peers) advertise(link *peerLink) {
 	var heads wire.Heads
 	for index, head := range p.advertised {
 		if head.Sequence > link.sentSequences[index] {
-			progress.Entries = append(progress.Entries, wire.ProgressEntry{Creator: link.remoteIndexes[index], Increase: head.Sequence - link.sentSequences[index]})
+			progress.Entries = append(
+				progress.Entries,
+				wire.ProgressEntry{Creator: link.remoteIndexes[index], Increase: head.Sequence - link.sentSequences[index]},
+			)
 			link.sentSequences[index] = head.Sequence
 		}
 	}

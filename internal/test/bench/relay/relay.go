@@ -16,8 +16,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
-
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/client"
 	"github.com/salvora/blocklace/internal/base/eventloop"
@@ -29,6 +27,7 @@ import (
 	"github.com/salvora/blocklace/internal/node/config"
 	"github.com/salvora/blocklace/internal/pki"
 	"github.com/salvora/blocklace/internal/test/bench/process"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/roster"
 )
 
@@ -97,7 +96,11 @@ func (b *bench) startNodes() error {
 	if err != nil {
 		return err
 	}
-	plan := devnet.Plan{Name: "relay", Settings: &b.options.Settings, Organizations: make([]devnet.OrganizationPlan, organizationCount)}
+	plan := devnet.Plan{
+		Name:          "relay",
+		Settings:      &b.options.Settings,
+		Organizations: make([]devnet.OrganizationPlan, organizationCount),
+	}
 	for index := range plan.Organizations {
 		plan.Organizations[index] = devnet.OrganizationPlan{Name: "organization-" + strconv.Itoa(index), Role: "bank"}
 	}
@@ -115,7 +118,11 @@ func (b *bench) startNodes() error {
 	}
 	organization := b.network.Organizations[realIndex]
 	for nodeIndex := range network.NodeCount {
-		files, err := organization.WriteNode(b.options.Directory, nodeIndex, func(settings *config.Config) { b.configureNode(settings, nodeIndex) })
+		files, err := organization.WriteNode(
+			b.options.Directory,
+			nodeIndex,
+			func(settings *config.Config) { b.configureNode(settings, nodeIndex) },
+		)
 		if err != nil {
 			return err
 		}
@@ -142,21 +149,36 @@ func (b *bench) configureNode(settings *config.Config, nodeIndex int) {
 	settings.Mesh.FlushInterval.Duration, settings.Signing.PublishInterval.Duration = b.options.FlushInterval, b.options.PublishInterval
 	for peerIndex := range peerCount {
 		member := b.network.Organizations[realIndex+1+peerIndex].ID.String()
-		settings.Mesh.Peers = append(settings.Mesh.Peers, config.Peer{Member: member, PrimaryNodeIndex: peerIndex % network.NodeCount})
+		settings.Mesh.Peers = append(
+			settings.Mesh.Peers,
+			config.Peer{Member: member, PrimaryNodeIndex: peerIndex % network.NodeCount},
+		)
 	}
 }
 
 // startPeers starts a transport per simulated node. Having no endpoints, they dial.
 func (b *bench) startPeers(loop eventloop.Loop, exposures *exposures) error {
 	members, target := b.network.Roster, b.network.Organizations[realIndex]
-	store, err := blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: members.NetworkID()})
+	store, err := blockstore.Open(
+		blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: members.NetworkID()},
+	)
 	if err != nil {
 		return err
 	}
 	b.peers = &peers{
-		loop: loop, flushInterval: b.options.FlushInterval, creators: newCreators(b.network), peerCount: peerCount,
-		stored: make([]uint64, organizationCount), advertised: make([]block.ID, organizationCount), record: exposures.recordDelivery,
-		getTotalRate: func(time.Time) float64 { return 0 }, store: store, server: catchup.NewServer(loop, store.Committed(), members.Settings(), packJobLimit, slog.Default()),
+		loop:          loop,
+		flushInterval: b.options.FlushInterval,
+		creators:      newCreators(b.network),
+		peerCount:     peerCount,
+		stored: make(
+			[]uint64,
+			organizationCount,
+		),
+		advertised:   make([]block.ID, organizationCount),
+		record:       exposures.recordDelivery,
+		getTotalRate: func(time.Time) float64 { return 0 },
+		store:        store,
+		server:       catchup.NewServer(loop, store.Committed(), members.Settings(), packJobLimit, slog.Default()),
 	}
 	loop.Post(b.peers.serve)
 	loop.Post(b.peers.syncStore)
@@ -169,10 +191,14 @@ func (b *bench) startPeers(loop eventloop.Loop, exposures *exposures) error {
 			}
 			certificate := organization.GetMeshCertificate(nodeIndex)
 			started := transport.Start(transport.Options{
-				Listener: listener, Self: network.Peer{Member: organization.ID, NodeIndex: nodeIndex}, NetworkID: members.NetworkID(),
+				Listener:     listener,
+				Self:         network.Peer{Member: organization.ID, NodeIndex: nodeIndex},
+				NetworkID:    members.NetworkID(),
 				Certificate:  func() *tls.Certificate { return &certificate },
 				Authenticate: func(other *x509.Certificate) (network.Peer, error) { return pki.Verify(members, other, time.Now()) },
-				MeshHandler:  peerHandler{b.peers, peerIndex}, Counters: &b.counters, Logger: slog.New(slog.DiscardHandler),
+				MeshHandler:  peerHandler{b.peers, peerIndex},
+				Counters:     &b.counters,
+				Logger:       slog.New(slog.DiscardHandler),
 			})
 			started.SetTargets([]transport.Target{{
 				Peer: network.Peer{Member: target.ID, NodeIndex: nodeIndex}, Address: target.Nodes[nodeIndex].Mesh,

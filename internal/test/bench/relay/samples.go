@@ -34,14 +34,19 @@ func (b *bench) collectSamples(ctx context.Context, exposures *exposures) (sampl
 		now, cpuTimes := time.Now(), b.getCPUTimes()
 		sample := Sample{Seconds: now.Sub(start).Seconds(), LagSeconds: exposures.getLag(now).Seconds()}
 		for nodeIndex, started := range b.processes {
-			sample.CPUCores[nodeIndex] = (cpuTimes[nodeIndex] - previousTimes[nodeIndex]).Seconds() / now.Sub(previousAt).Seconds()
+			sample.CPUCores[nodeIndex] = (cpuTimes[nodeIndex] - previousTimes[nodeIndex]).Seconds() / now.Sub(
+				previousAt,
+			).Seconds()
 			sample.MemoryMiB[nodeIndex] = started.GetAnonymousBytes() >> 20
 			// A count that cannot be read stays 0.
 			files, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", started.GetID()))
 			sample.OpenFiles[nodeIndex] = len(files)
 			status, _ := b.client.Node(nodeIndex).GetStatus(ctx, &lacev1.GetStatusRequest{})
 			sample.Counters[nodeIndex] = status.GetCounters()
-			stacks, _ := testbed.Download(ctx, fmt.Sprintf("http://%s/debug/pprof/goroutine?debug=1", b.pprofAddresses[nodeIndex]))
+			stacks, _ := testbed.Download(
+				ctx,
+				fmt.Sprintf("http://%s/debug/pprof/goroutine?debug=1", b.pprofAddresses[nodeIndex]),
+			)
 			_, _ = fmt.Sscanf(string(stacks), "goroutine profile: total %d", &sample.Goroutines[nodeIndex])
 		}
 		if ctx.Err() == nil {

@@ -27,7 +27,9 @@ func (p *peers) deliver(published publication) {
 		for index, signed := range published.ranges {
 			p.recordFailure(p.store.Append(published.ranges[index:index+1], p.loop.Now()))
 			for _, link := range p.links {
-				if current := &link.subscriptions[published.creator]; current.isActive && current.cursor >= signed.First-1 && current.cursor < signed.Last() && !link.isFull() {
+				if current := &link.subscriptions[published.creator]; current.isActive && current.cursor >= signed.First-1 &&
+					current.cursor < signed.Last() &&
+					!link.isFull() {
 					link.send(&wire.Range{Range: signed.Range})
 					current.cursor = signed.Last()
 				}
@@ -57,7 +59,11 @@ func (p *peers) serve() {
 func (p *peers) replay(link *peerLink) {
 	var liveGap uint64
 	for index, current := range link.subscriptions {
-		if gap := p.stored[index] - min(max(current.cursor, current.advertised), p.stored[index]); current.isActive && gap <= routing.MaxLiveGapPerCreator {
+		if gap := p.stored[index] - min(
+			max(current.cursor, current.advertised),
+			p.stored[index],
+		); current.isActive &&
+			gap <= routing.MaxLiveGapPerCreator {
 			liveGap += gap
 		}
 	}
@@ -66,7 +72,9 @@ func (p *peers) replay(link *peerLink) {
 		for index := range link.subscriptions {
 			current := &link.subscriptions[index]
 			current.cursor = max(current.cursor, current.advertised)
-			if !current.isActive || current.cursor >= p.stored[index] || p.stored[index]-current.cursor > 2*routing.MaxLiveGapPerCreator || link.isFull() {
+			if !current.isActive || current.cursor >= p.stored[index] ||
+				p.stored[index]-current.cursor > 2*routing.MaxLiveGapPerCreator ||
+				link.isFull() {
 				continue
 			}
 			stored, err := p.store.Committed().ReadRangeAt(p.creators[index].organization.ID, current.cursor+1)

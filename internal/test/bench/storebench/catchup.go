@@ -55,8 +55,16 @@ type transfer struct {
 	buildTimer, verifyTimer, closeTimer, appendTimer, syncTimer stageTimer
 }
 
-func measureCatchUp(ctx context.Context, senderPath, receiverPath string, options measureOptions) (result catchUpResult, err error) {
-	t := &transfer{options: options, verified: make(chan chan *pack.Pack, options.verifierCount-1), flushed: make(chan struct{}, 1)}
+func measureCatchUp(
+	ctx context.Context,
+	senderPath, receiverPath string,
+	options measureOptions,
+) (result catchUpResult, err error) {
+	t := &transfer{
+		options:  options,
+		verified: make(chan chan *pack.Pack, options.verifierCount-1),
+		flushed:  make(chan struct{}, 1),
+	}
 	if t.sender, err = openStore(senderPath); err != nil {
 		return result, err
 	}
@@ -79,11 +87,18 @@ func measureCatchUp(ctx context.Context, senderPath, receiverPath string, option
 		return result, errors.New("the backlog is empty, or the frontiers differ after the catch-up")
 	}
 	return catchUpResult{
-		BlockCount: t.blockCount.Load(), SignatureCount: t.signatureCount.Load(), SentBytes: t.sentBytes.Load(),
-		DiskReadBytes: after.diskReadBytes - before.diskReadBytes, CPUSeconds: roundFigure((after.cpu - before.cpu).Seconds()),
-		Seconds: roundFigure(seconds), BlocksPerSecond: int64(float64(t.blockCount.Load()) / seconds),
-		BuildSeconds: t.buildTimer.getSeconds(), VerifySeconds: t.verifyTimer.getSeconds(), CloseSeconds: t.closeTimer.getSeconds(),
-		AppendSeconds: t.appendTimer.getSeconds(), SyncSeconds: t.syncTimer.getSeconds(),
+		BlockCount:      t.blockCount.Load(),
+		SignatureCount:  t.signatureCount.Load(),
+		SentBytes:       t.sentBytes.Load(),
+		DiskReadBytes:   after.diskReadBytes - before.diskReadBytes,
+		CPUSeconds:      roundFigure((after.cpu - before.cpu).Seconds()),
+		Seconds:         roundFigure(seconds),
+		BlocksPerSecond: int64(float64(t.blockCount.Load()) / seconds),
+		BuildSeconds:    t.buildTimer.getSeconds(),
+		VerifySeconds:   t.verifyTimer.getSeconds(),
+		CloseSeconds:    t.closeTimer.getSeconds(),
+		AppendSeconds:   t.appendTimer.getSeconds(),
+		SyncSeconds:     t.syncTimer.getSeconds(),
 	}, nil
 }
 

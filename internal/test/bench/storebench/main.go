@@ -23,7 +23,6 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/internal/base/vfs"
-
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/test/bench/history"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -64,7 +63,10 @@ func run(ctx context.Context, arguments []string) (err error) {
 	flags.IntVar(&options.packBytes, "pack-bytes", 4<<20, "measure: target size of a pack")
 	flags.IntVar(&options.verifierCount, "verifiers", 3, "measure: packs verified at once")
 	flags.IntVar(&options.readCount, "reads", 2000, "measure: reads of random old blocks")
-	if err := flags.Parse(arguments[1:]); err != nil || *directory == "" || options.verifierCount < 1 || options.readCount < 1 {
+	if err := flags.Parse(
+		arguments[1:],
+	); err != nil || *directory == "" || options.verifierCount < 1 ||
+		options.readCount < 1 {
 		return errors.Join(errors.New("-directory is required, and -verifiers and -reads must be at least 1"), err)
 	}
 	if *profilePath != "" {
@@ -94,13 +96,23 @@ type generateResult struct {
 	Seconds    float64 `json:"generate_s"`
 }
 
-func generateStores(ctx context.Context, directory string, historyCount, backlogCount uint64, shape string) (generateResult, error) {
+func generateStores(
+	ctx context.Context,
+	directory string,
+	historyCount, backlogCount uint64,
+	shape string,
+) (generateResult, error) {
 	everyone := make([]int, creatorCount)
 	for i := range everyone {
 		everyone[i] = i
 	}
 	atPeak := func(blockCount uint64) time.Duration { return time.Duration(blockCount) * (time.Second / peakRate) }
-	backlog := history.Segment{Creators: everyone[1:], BlockCount: backlogCount, Span: atPeak(backlogCount), MissingAt: []int{0}}
+	backlog := history.Segment{
+		Creators:   everyone[1:],
+		BlockCount: backlogCount,
+		Span:       atPeak(backlogCount),
+		MissingAt:  []int{0},
+	}
 	switch shape {
 	case "dense":
 	case "sparse":
@@ -112,8 +124,14 @@ func generateStores(ctx context.Context, directory string, historyCount, backlog
 	}
 	start := time.Now()
 	generated, err := history.New(history.Options{
-		Seed: seed, Roster: network.Roster, Organizations: history.ListTestOrganizations(network), End: start,
-		Segments: []history.Segment{{Creators: everyone, BlockCount: historyCount, Span: atPeak(historyCount), HasFullRanges: true}, backlog},
+		Seed:          seed,
+		Roster:        network.Roster,
+		Organizations: history.ListTestOrganizations(network),
+		End:           start,
+		Segments: []history.Segment{
+			{Creators: everyone, BlockCount: historyCount, Span: atPeak(historyCount), HasFullRanges: true},
+			backlog,
+		},
 	})
 	if err == nil {
 		err = generated.Write(ctx, vfs.Default, []history.Node{

@@ -64,7 +64,9 @@ func measureStores(ctx context.Context, directory string, options measureOptions
 	if result.CatchUp, err = measureCatchUp(ctx, senderPath, receiverPath, options); err != nil {
 		return result, err
 	}
-	result.BacklogBytesPerBlock = roundFigure(float64(result.StoredBytes-historyBytes) / float64(result.CatchUp.BlockCount))
+	result.BacklogBytesPerBlock = roundFigure(
+		float64(result.StoredBytes-historyBytes) / float64(result.CatchUp.BlockCount),
+	)
 
 	if err := errors.Join(removeLastIndex(receiverPath), evict(receiverPath)); err != nil {
 		return result, err
@@ -87,7 +89,11 @@ func measureStores(ctx context.Context, directory string, options measureOptions
 	getPercentile := func(percent int) float64 {
 		return roundFigure(1000 * latencies[(len(latencies)*percent+99)/100-1].Seconds())
 	}
-	result.ReadP50MS, result.ReadP99MS, result.PeakMemoryMiB = getPercentile(50), getPercentile(99), getUsage().peakMemoryBytes>>20
+	result.ReadP50MS, result.ReadP99MS, result.PeakMemoryMiB = getPercentile(
+		50,
+	), getPercentile(
+		99,
+	), getUsage().peakMemoryBytes>>20
 	return result, nil
 }
 

@@ -21,8 +21,15 @@ type usage struct {
 
 func getUsage() usage {
 	var raw unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &raw)                                                                           // fails only for invalid arguments
-	return usage{time.Duration(raw.Utime.Nano() + raw.Stime.Nano()), 512 * int64(raw.Inblock), 1024 * int64(raw.Maxrss)} //nolint:unconvert // 32 bits on some platforms
+	_ = unix.Getrusage(
+		unix.RUSAGE_SELF,
+		&raw,
+	) // fails only for invalid arguments
+	return usage{
+		time.Duration(raw.Utime.Nano() + raw.Stime.Nano()),
+		512 * int64(raw.Inblock),
+		1024 * int64(raw.Maxrss),
+	} //nolint:unconvert // 32 bits on some platforms
 }
 
 func visitFiles(directory string, visit func(path string) error) error {

@@ -39,7 +39,10 @@ func (b *Testbed) RunFaults(ctx context.Context, beforeFault func(*Node)) map[*N
 				defer mutex.Unlock()
 				for _, n := range selected {
 					if fault.Nodes.IsSet() {
-						exclusions[n] = append(exclusions[n], result.Interval{From: fault.At.Duration(), To: fault.End().Duration() + workload.ExclusionMargin})
+						exclusions[n] = append(
+							exclusions[n],
+							result.Interval{From: fault.At.Duration(), To: fault.End().Duration() + workload.ExclusionMargin},
+						)
 					}
 				}
 			})
@@ -50,7 +53,12 @@ func (b *Testbed) RunFaults(ctx context.Context, beforeFault func(*Node)) map[*N
 }
 
 // runFault applies a fault to the local nodes of one organization, and returns those it selected.
-func (b *Testbed) runFault(ctx context.Context, faultIndex int, nodes []*Node, beforeFault func(*Node)) (selected []*Node) {
+func (b *Testbed) runFault(
+	ctx context.Context,
+	faultIndex int,
+	nodes []*Node,
+	beforeFault func(*Node),
+) (selected []*Node) {
 	fault, clock := &b.trial.Workload.Faults[faultIndex], &b.trial.Clock
 	report := func(n *Node, err error) {
 		if err != nil {
@@ -143,7 +151,12 @@ func (b *Testbed) damageData(n *Node, faultIndex int) error {
 	case workload.Corrupt:
 		random := b.trial.Workload.NewRandom("corruption", faultIndex, n.ID.Organization, n.ID.Index)
 		locations, err := diskfault.FlipBits(n.DataDirectory, fault.Count, random)
-		b.trial.Findings.AddNote("flipped %d bits of node %v, first at %v", len(locations), n.ID, locations[:min(len(locations), 8)])
+		b.trial.Findings.AddNote(
+			"flipped %d bits of node %v, first at %v",
+			len(locations),
+			n.ID,
+			locations[:min(len(locations), 8)],
+		)
 		return err
 	default:
 		return nil

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/internal/base/vfs"
-
 	"github.com/salvora/blocklace/internal/graph/feed"
 	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/test/bench/history"
@@ -25,8 +24,14 @@ func (b *Testbed) generateHistory(ctx context.Context, nodes []*Node, logger *sl
 	}
 	options := history.Options{Seed: w.NewRandom("history").Uint64(), Roster: b.network.Roster, End: historyEnd}
 	for organization, keys := range b.network.Organizations {
-		options.Organizations = append(options.Organizations,
-			history.Organization{Signer: keys.SigningKey, Credential: keys.Credential, HasContent: w.Running.Contains(organization)})
+		options.Organizations = append(
+			options.Organizations,
+			history.Organization{
+				Signer:     keys.SigningKey,
+				Credential: keys.Credential,
+				HasContent: w.Running.Contains(organization),
+			},
+		)
 	}
 	var blockCount uint64
 	for _, segment := range w.History {
@@ -50,8 +55,12 @@ func (b *Testbed) generateHistory(ctx context.Context, nodes []*Node, logger *sl
 	var directories []history.Node
 	for _, n := range nodes {
 		directories = append(directories, history.Node{
-			Organization:   n.ID.Organization,
-			GraphDirectory: filepath.Join(n.DataDirectory, datadir.Graph), OwnDirectory: filepath.Join(n.DataDirectory, datadir.Own),
+			Organization: n.ID.Organization,
+			GraphDirectory: filepath.Join(
+				n.DataDirectory,
+				datadir.Graph,
+			),
+			OwnDirectory:       filepath.Join(n.DataDirectory, datadir.Own),
 			ReferenceDirectory: filepath.Join(n.DataDirectory, datadir.API, feed.ReferenceDirectoryName),
 		})
 	}

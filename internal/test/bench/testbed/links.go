@@ -79,7 +79,10 @@ func (m *linkModel) listRules(from, to workload.NodeID) (rules []linkRule) {
 			fault.Action == workload.Degrade && fault.MbitPerSecond == 0 && from.Organization != to.Organization:
 			rules = append(rules, linkRule{fault: fault})
 		case fault.MbitPerSecond > 0:
-			rules = append(rules, linkRule{fault, m.getLimiter(limiterKey{fault, from, true}), m.getLimiter(limiterKey{fault, to, false})})
+			rules = append(
+				rules,
+				linkRule{fault, m.getLimiter(limiterKey{fault, from, true}), m.getLimiter(limiterKey{fault, to, false})},
+			)
 		}
 	}
 	return rules
@@ -94,7 +97,9 @@ func (m *linkModel) getLimiter(key limiterKey) *proxy.Limiter {
 
 // describeDirection returns the conditions for data from one node to another,
 // and whether they can ever differ from those of a plain connection.
-func (m *linkModel) describeDirection(from, to workload.NodeID) (getConditions func() proxy.Conditions, needsProxy bool) {
+func (m *linkModel) describeDirection(
+	from, to workload.NodeID,
+) (getConditions func() proxy.Conditions, needsProxy bool) {
 	rules, isHeld := m.listRules(from, to), m.isHeldUntilStart(from, to)
 	var baseDelay time.Duration
 	if !m.hasNetworkDelay {
@@ -132,7 +137,12 @@ func (m *linkModel) applyRule(conditions *proxy.Conditions, rule linkRule, from,
 // describeLink returns the proxy link for the connections that dialer opens to
 // acceptor, and whether their conditions need one.
 func (m *linkModel) describeLink(dialer, acceptor workload.NodeID) (link *proxy.Link, needsProxy bool) {
-	link = &proxy.Link{MayBeCapped: slices.ContainsFunc(m.listRules(dialer, acceptor), func(rule linkRule) bool { return rule.outbound != nil })}
+	link = &proxy.Link{
+		MayBeCapped: slices.ContainsFunc(
+			m.listRules(dialer, acceptor),
+			func(rule linkRule) bool { return rule.outbound != nil },
+		),
+	}
 	var needsBackwardProxy bool
 	link.Forward.GetConditions, needsProxy = m.describeDirection(dialer, acceptor)
 	link.Backward.GetConditions, needsBackwardProxy = m.describeDirection(acceptor, dialer)

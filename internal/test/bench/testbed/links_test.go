@@ -49,7 +49,14 @@ func TestLinkConditionsFollowFaults(t *testing.T) {
 		getConditions, _ := model.describeDirection(test.from, test.to)
 		conditions := getConditions()
 		if actual := (state{int(conditions.Delay.Milliseconds()), len(conditions.Limiters), conditions.IsPartitioned}); actual != test.expected {
-			t.Errorf("at %d s the link from %v to %v is %+v, expected %+v", test.second, test.from, test.to, actual, test.expected)
+			t.Errorf(
+				"at %d s the link from %v to %v is %+v, expected %+v",
+				test.second,
+				test.from,
+				test.to,
+				actual,
+				test.expected,
+			)
 		}
 	}
 	if _, needsProxy := model.describeLink(makeID(2, 0), makeID(2, 1)); needsProxy {

@@ -27,10 +27,17 @@ func (b *Testbed) deriveNetwork() (err error) {
 			return fmt.Errorf("genesis setting: %w", err)
 		}
 	}
-	plan := devnet.Plan{Name: "benchmark", Settings: &settings, Organizations: make([]devnet.OrganizationPlan, w.OrganizationCount)}
+	plan := devnet.Plan{
+		Name:          "benchmark",
+		Settings:      &settings,
+		Organizations: make([]devnet.OrganizationPlan, w.OrganizationCount),
+	}
 	_, _ = w.NewSource("keys").Read(plan.Seed[:]) // ChaCha8.Read never fails
 	for organization := range plan.Organizations {
-		plan.Organizations[organization] = devnet.OrganizationPlan{Name: "organization-" + strconv.Itoa(organization), Role: "bank"}
+		plan.Organizations[organization] = devnet.OrganizationPlan{
+			Name: "organization-" + strconv.Itoa(organization),
+			Role: "bank",
+		}
 	}
 	for _, id := range w.ListNodes() {
 		plan.Organizations[id.Organization].Nodes[id.Index] = devnet.Addresses{
@@ -96,7 +103,12 @@ func (b *Testbed) buildProductTopology() (edges []workload.Edge, err error) {
 	for _, organization := range w.Running {
 		peers := running.SelectPeers(b.trial.MemberIDs[organization], w.Network.Degree)
 		if len(peers) > w.Network.Degree {
-			b.trial.Findings.AddInvalid("the product selects %d peers for organization %d, more than the degree %d", len(peers), organization, w.Network.Degree)
+			b.trial.Findings.AddInvalid(
+				"the product selects %d peers for organization %d, more than the degree %d",
+				len(peers),
+				organization,
+				w.Network.Degree,
+			)
 		}
 		for _, peer := range peers {
 			if other := b.trial.Organizations[peer.Member]; organization < other {

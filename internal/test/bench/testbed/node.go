@@ -56,7 +56,13 @@ func (n *Node) startLocked() error {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		if n.process == started {
-			n.trial.Findings.AddViolation("node %v exited by itself at %s with %s: %s", n.ID, n.describeTime(), started.DescribeExit(), n.readLogExcerpt())
+			n.trial.Findings.AddViolation(
+				"node %v exited by itself at %s with %s: %s",
+				n.ID,
+				n.describeTime(),
+				started.DescribeExit(),
+				n.readLogExcerpt(),
+			)
 			n.killLocked()
 		}
 	}()

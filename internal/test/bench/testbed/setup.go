@@ -50,7 +50,14 @@ func (b *Testbed) findLace(ctx context.Context, logger *slog.Logger) error {
 	}
 	logger.Info("building lace")
 	b.options.LacePath = b.getPath("lace")
-	if output, err := exec.CommandContext(ctx, "go", "build", "-o", b.options.LacePath, lacePackage).CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(
+		ctx,
+		"go",
+		"build",
+		"-o",
+		b.options.LacePath,
+		lacePackage,
+	).CombinedOutput(); err != nil {
 		return fmt.Errorf("lace is not beside %s and cannot be built; name it with --lace: %w: %s", executable, err, output)
 	}
 	return nil
@@ -58,11 +65,20 @@ func (b *Testbed) findLace(ctx context.Context, logger *slog.Logger) error {
 
 func (b *Testbed) createNodes() error {
 	w := b.trial.Workload
-	setupDirectory, logDirectory := b.getPath(setupName), filepath.Join(cmp.Or(b.options.OutputDirectory, b.options.Directory), logsName)
+	setupDirectory, logDirectory := b.getPath(
+		setupName,
+	), filepath.Join(
+		cmp.Or(b.options.OutputDirectory, b.options.Directory),
+		logsName,
+	)
 	if b.options.AbridgesLogs {
 		logDirectory = b.getPath(logsName)
 	}
-	if err := errors.Join(os.RemoveAll(setupDirectory), b.network.WriteGenesis(setupDirectory), os.MkdirAll(logDirectory, 0o700)); err != nil {
+	if err := errors.Join(
+		os.RemoveAll(setupDirectory),
+		b.network.WriteGenesis(setupDirectory),
+		os.MkdirAll(logDirectory, 0o700),
+	); err != nil {
 		return err
 	}
 	if b.shouldInspect() {
@@ -82,7 +98,13 @@ func (b *Testbed) createNodes() error {
 		name := fmt.Sprintf("node-%d-%d", id.Organization, id.Index)
 		n := &Node{ID: id, DataDirectory: b.getPath(dataName, name), Service: observers.Node(id.Index), trial: b.trial}
 		n.options.LogPath = filepath.Join(logDirectory, name+".log")
-		b.Nodes, b.NodesByOrganization[id.Organization] = append(b.Nodes, n), append(b.NodesByOrganization[id.Organization], n)
+		b.Nodes, b.NodesByOrganization[id.Organization] = append(
+			b.Nodes,
+			n,
+		), append(
+			b.NodesByOrganization[id.Organization],
+			n,
+		)
 		if !b.settings.HasExternalNodes {
 			if err := b.configureNode(n); err != nil {
 				return fmt.Errorf("configure node %v: %w", id, err)
@@ -140,10 +162,17 @@ func (b *Testbed) configureNode(n *Node) error {
 	n.PprofAddress = replaceHostUnlessLoopback(placement.getNodeAddress(w, n.ID, pprofPortOffset), "127.0.0.1")
 	settings.DataDirectory = n.DataDirectory
 	settings.Monitoring.Listen, settings.Monitoring.PprofListen = n.metricsAddress, n.PprofAddress
-	settings.Mesh.Listen, settings.API.Listen = GetListenAddress(settings.Mesh.Listen), GetListenAddress(settings.API.Listen)
+	settings.Mesh.Listen, settings.API.Listen = GetListenAddress(
+		settings.Mesh.Listen,
+	), GetListenAddress(
+		settings.API.Listen,
+	)
 	settings.Mesh.Degree = 0
 	for index := range network.NodeCount {
-		settings.Mesh.Siblings = append(settings.Mesh.Siblings, b.routeLink(n, workload.NodeID{Organization: n.ID.Organization, Index: index}))
+		settings.Mesh.Siblings = append(
+			settings.Mesh.Siblings,
+			b.routeLink(n, workload.NodeID{Organization: n.ID.Organization, Index: index}),
+		)
 	}
 	for _, edge := range b.peers[n.ID.Organization] {
 		settings.Mesh.Peers = append(settings.Mesh.Peers, config.Peer{
@@ -233,7 +262,12 @@ func (b *Testbed) assignCores() error {
 		return err
 	}
 	if resources != nil && resources.Cores*len(b.Nodes) > len(cores) {
-		b.trial.Findings.AddInvalid("node_resources needs %d cores for the %d nodes of a machine that has %d", resources.Cores*len(b.Nodes), len(b.Nodes), len(cores))
+		b.trial.Findings.AddInvalid(
+			"node_resources needs %d cores for the %d nodes of a machine that has %d",
+			resources.Cores*len(b.Nodes),
+			len(b.Nodes),
+			len(cores),
+		)
 		resources = nil
 	}
 	for _, n := range b.Nodes {

@@ -74,10 +74,24 @@ type Testbed struct {
 
 // New writes the files of the local nodes and fills in the trial's members and
 // history. It records in the trial's findings what it cannot apply.
-func New(ctx context.Context, t *trial.Trial, settings result.Settings, options Options, logger *slog.Logger) (b *Testbed, err error) {
+func New(
+	ctx context.Context,
+	t *trial.Trial,
+	settings result.Settings,
+	options Options,
+	logger *slog.Logger,
+) (b *Testbed, err error) {
 	b = &Testbed{
-		trial: t, settings: settings, options: options, NodesByOrganization: map[int][]*Node{}, Clients: map[int]*client.Client{},
-		links: linkModel{trial: t, hasNetworkDelay: settings.HasNetworkDelay, limiters: map[limiterKey]*proxy.Limiter{}},
+		trial:               t,
+		settings:            settings,
+		options:             options,
+		NodesByOrganization: map[int][]*Node{},
+		Clients:             map[int]*client.Client{},
+		links: linkModel{
+			trial:           t,
+			hasNetworkDelay: settings.HasNetworkDelay,
+			limiters:        map[limiterKey]*proxy.Limiter{},
+		},
 	}
 	if b.options.Directory, err = filepath.Abs(options.Directory); err != nil {
 		return nil, err
@@ -240,7 +254,10 @@ func (b *Testbed) saveAbridgedLog(n *Node) error {
 	if err != nil {
 		return err
 	}
-	return result.WriteCompressed(filepath.Join(b.options.OutputDirectory, filepath.Base(n.options.LogPath)+".gz"), log[max(0, len(log)-tailBytes):])
+	return result.WriteCompressed(
+		filepath.Join(b.options.OutputDirectory, filepath.Base(n.options.LogPath)+".gz"),
+		log[max(0, len(log)-tailBytes):],
+	)
 }
 
 // Serve runs the local nodes until ctx ends or one of them exits. It reuses

@@ -107,7 +107,9 @@ func newAttacker(settings *config.Config) (*attacker, error) {
 		return nil, err
 	}
 	identity := adversary.Identity{
-		NetworkID: setup.Roster.NetworkID(), Credential: keyring.Credentials()[0], MaxRangeBlocks: setup.Roster.Settings().MaxBlocksPerSignature,
+		NetworkID:      setup.Roster.NetworkID(),
+		Credential:     keyring.Credentials()[0],
+		MaxRangeBlocks: setup.Roster.Settings().MaxBlocksPerSignature,
 	}
 	identity.Signer, _ = keyring.Signer(identity.Credential.Key) // a keyring has the key of each of its credentials
 	a := &attacker{options: adversary.Options{Identity: identity}, nodeIndex: setup.Self.NodeIndex}
@@ -170,7 +172,12 @@ func (a *attacker) isSelected(fault *workload.Fault, memberIDs []block.MemberID)
 }
 
 // attack runs one fault. withholdCount counts the withhold faults in force.
-func (a *attacker) attack(ctx context.Context, fault *workload.Fault, memberIDs []block.MemberID, withholdCount *atomic.Int32) {
+func (a *attacker) attack(
+	ctx context.Context,
+	fault *workload.Fault,
+	memberIDs []block.MemberID,
+	withholdCount *atomic.Int32,
+) {
 	current, duration := a.current.Load(), fault.Duration.Duration()
 	switch fault.Action {
 	case workload.Equivocate:

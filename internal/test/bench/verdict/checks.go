@@ -68,8 +68,14 @@ func (m *merger) checkCausalOrder(c *client) (pointerCount int) {
 			pointerCount++
 			for _, n := range m.nodes {
 				if m.isExposedEarly(n, c.Organization, sample.Sequence, int(pointer[0]), pointer[1]) {
-					m.findings.AddViolation("node %v exposed block %d of organization %d before its predecessor, block %d of organization %d",
-						n.ID, sample.Sequence, c.Organization, pointer[1], pointer[0])
+					m.findings.AddViolation(
+						"node %v exposed block %d of organization %d before its predecessor, block %d of organization %d",
+						n.ID,
+						sample.Sequence,
+						c.Organization,
+						pointer[1],
+						pointer[0],
+					)
 				}
 			}
 		}

@@ -51,7 +51,8 @@ func (m *merger) chainProbes(getProbes func(*result.Machine) []result.ClockProbe
 			for _, probe := range getProbes(machine) {
 				other, isOtherKnown := estimates[probe.Machine]
 				candidate := clockEstimate{other.offset + probe.Offset, other.errorBound + probe.RoundTrip/2}
-				if current, isKnown := estimates[machine.Index]; isOtherKnown && (!isKnown || candidate.errorBound < current.errorBound) {
+				if current, isKnown := estimates[machine.Index]; isOtherKnown &&
+					(!isKnown || candidate.errorBound < current.errorBound) {
 					estimates[machine.Index], hasImproved = candidate, true
 				}
 			}

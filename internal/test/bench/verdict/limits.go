@@ -25,7 +25,13 @@ type LimitOutcome struct {
 
 func (m *merger) evaluateLimit(index int) LimitOutcome {
 	limit := &m.workload.Limits[index]
-	outcome := LimitOutcome{Metric: limit.Metric, Statistic: limit.Statistic, From: limit.From, To: limit.To, AtMost: limit.AtMost}
+	outcome := LimitOutcome{
+		Metric:    limit.Metric,
+		Statistic: limit.Statistic,
+		From:      limit.From,
+		To:        limit.To,
+		AtMost:    limit.AtMost,
+	}
 	samples := &histogram.Histogram{}
 	switch limit.Metric {
 	case workload.VisibilityMS:
@@ -47,7 +53,11 @@ func (m *merger) evaluateLimit(index int) LimitOutcome {
 	}
 	measured := samples.Percentile(limit.Percentile())
 	if limit.Metric == workload.VisibilityMS && limit.Percentile() == 100 && m.sampling.Interval > 1 {
-		outcome.Remark = fmt.Sprintf("upper bound from frontiers every %v; the slowest sample took %v", m.sampling.SnapshotPeriod, measured)
+		outcome.Remark = fmt.Sprintf(
+			"upper bound from frontiers every %v; the slowest sample took %v",
+			m.sampling.SnapshotPeriod,
+			measured,
+		)
 		measured = max(measured, toMilliseconds(m.boundVisibility(limit)))
 	}
 	outcome.Measured, outcome.Holds = &measured, float64(measured) <= limit.AtMost

@@ -124,11 +124,17 @@ func appendMessages(merged *[]string, messages []string) {
 // getMessageKind returns the message's first words that hold no number or ID.
 func getMessageKind(message string) string {
 	const wordCount = 6
-	words := slices.DeleteFunc(strings.Fields(message), func(word string) bool { return strings.ContainsAny(word, "0123456789") })
+	words := slices.DeleteFunc(
+		strings.Fields(message),
+		func(word string) bool { return strings.ContainsAny(word, "0123456789") },
+	)
 	return strings.Join(words[:min(len(words), wordCount)], " ")
 }
 
 // selectObservers returns the nodes that count toward the limit.
 func (m *merger) selectObservers(limit *workload.Limit) []*node {
-	return slices.DeleteFunc(slices.Clone(m.nodes), func(n *node) bool { return !limit.Observers.Contains(n.ID.Organization) })
+	return slices.DeleteFunc(
+		slices.Clone(m.nodes),
+		func(n *node) bool { return !limit.Observers.Contains(n.ID.Organization) },
+	)
 }

@@ -17,12 +17,22 @@ const blockCount = 100
 // buildRecords returns the records of two machines with one node each. Organization 0
 // appends block s at s x 100 ms, and node 1/0 exposes it getDelay(s) later; a
 // negative delay means never. Machine 1's clock is ahead by skew.
-func buildRecords(limit string, interval uint64, skew time.Duration, getDelay func(sequence uint64) time.Duration) []*result.Machine {
+func buildRecords(
+	limit string,
+	interval uint64,
+	skew time.Duration,
+	getDelay func(sequence uint64) time.Duration,
+) []*result.Machine {
 	run := result.Run{
-		WorkloadText: fmt.Appendf(nil, `{"name":"test","seed":1,"duration_s":11,"organization_count":2,"streams":[],"limits":[%s],`+
-			`"network":{"topology":"random","degree":1,"sites":["0-1"],"rtt_ms":[[0]],"internal_rtt_ms":0}}`, limit),
-		Settings: result.Settings{RateScale: 1, TimeScale: 1}, MachineCount: 2,
-		Sampling: result.Sampling{Interval: interval, SnapshotPeriod: time.Second},
+		WorkloadText: fmt.Appendf(
+			nil,
+			`{"name":"test","seed":1,"duration_s":11,"organization_count":2,"streams":[],"limits":[%s],`+
+				`"network":{"topology":"random","degree":1,"sites":["0-1"],"rtt_ms":[[0]],"internal_rtt_ms":0}}`,
+			limit,
+		),
+		Settings:     result.Settings{RateScale: 1, TimeScale: 1},
+		MachineCount: 2,
+		Sampling:     result.Sampling{Interval: interval, SnapshotPeriod: time.Second},
 	}
 	getScheduled := func(sequence uint64) time.Duration { return time.Duration(sequence) * 100 * time.Millisecond }
 	buildNode := func(organization int, getExposure func(uint64) time.Duration) *result.Node {
@@ -56,8 +66,20 @@ func buildRecords(limit string, interval uint64, skew time.Duration, getDelay fu
 	probes := []result.ClockProbe{{Machine: 0, Offset: -skew, RoundTrip: time.Millisecond}}
 	remote := buildNode(1, func(sequence uint64) time.Duration { return getScheduled(sequence) + getDelay(sequence) })
 	return []*result.Machine{
-		{Run: run, Findings: &result.Findings{}, Nodes: []*result.Node{buildNode(0, getScheduled)}, Clients: []*result.Client{appender}},
-		{Run: run, Findings: &result.Findings{}, Index: 1, Nodes: []*result.Node{remote}, ProbesBefore: probes, ProbesAfter: probes},
+		{
+			Run:      run,
+			Findings: &result.Findings{},
+			Nodes:    []*result.Node{buildNode(0, getScheduled)},
+			Clients:  []*result.Client{appender},
+		},
+		{
+			Run:          run,
+			Findings:     &result.Findings{},
+			Index:        1,
+			Nodes:        []*result.Node{remote},
+			ProbesBefore: probes,
+			ProbesAfter:  probes,
+		},
 	}
 }
 
@@ -137,8 +159,15 @@ func TestLimitValues(t *testing.T) {
 				test.modify(machines[0].Clients[0], machines[1].Nodes[0])
 			}
 			report := mergeThroughFiles(t, machines)
-			if measured := *report.Limits[0].Measured; measured.String() != test.expected.String() || report.Verdict != test.verdict {
-				t.Errorf("measured %v with the verdict %s, expected %v and %s", measured, report.Verdict, test.expected, test.verdict)
+			if measured := *report.Limits[0].Measured; measured.String() != test.expected.String() ||
+				report.Verdict != test.verdict {
+				t.Errorf(
+					"measured %v with the verdict %s, expected %v and %s",
+					measured,
+					report.Verdict,
+					test.expected,
+					test.verdict,
+				)
 			}
 		})
 	}
@@ -146,12 +175,14 @@ func TestLimitValues(t *testing.T) {
 
 func TestSampledMaximumCoversEveryBlock(t *testing.T) {
 	for slowSequence := uint64(1); slowSequence <= blockCount; slowSequence += 7 {
-		report, err := Merge(buildRecords(`{"metric":"visibility_ms","at_most":10000}`, 50, 0, func(sequence uint64) time.Duration {
-			if sequence == slowSequence {
-				return 3 * time.Second
-			}
-			return 0
-		}))
+		report, err := Merge(
+			buildRecords(`{"metric":"visibility_ms","at_most":10000}`, 50, 0, func(sequence uint64) time.Duration {
+				if sequence == slowSequence {
+					return 3 * time.Second
+				}
+				return 0
+			}),
+		)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -185,7 +216,10 @@ func TestRecordsThatMustNotPass(t *testing.T) {
 			return machines
 		}},
 	} {
-		report := mergeThroughFiles(t, test.modify(buildRecords(`{"metric":"visibility_ms","at_most":100}`, 1, 0, getConstantDelay)))
+		report := mergeThroughFiles(
+			t,
+			test.modify(buildRecords(`{"metric":"visibility_ms","at_most":100}`, 1, 0, getConstantDelay)),
+		)
 		var text strings.Builder
 		if err := report.WriteText(&text, true); err != nil {
 			t.Fatal(err)

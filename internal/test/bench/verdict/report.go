@@ -66,8 +66,18 @@ func (r *Report) WriteText(output io.Writer, includesDiagnosis bool) error {
 		if limit.Remark != "" {
 			outcome += " (" + limit.Remark + ")"
 		}
-		fmt.Fprintf(table, "%s %s\t%.4g-%.4g\t%s\t%v\t%d\t%s\n",
-			limit.Metric, limit.Statistic, limit.From, limit.To, measured, histogram.Value(limit.AtMost), limit.Samples.Count, outcome)
+		fmt.Fprintf(
+			table,
+			"%s %s\t%.4g-%.4g\t%s\t%v\t%d\t%s\n",
+			limit.Metric,
+			limit.Statistic,
+			limit.From,
+			limit.To,
+			measured,
+			histogram.Value(limit.AtMost),
+			limit.Samples.Count,
+			outcome,
+		)
 	}
 	fmt.Fprintln(table)
 	writeMessages(table, "violation", r.Violations)
@@ -96,8 +106,15 @@ func (r *Report) writeFigures(table io.Writer) {
 
 func (r *Report) writeChecks(table io.Writer) {
 	checks := &r.Checks
-	fmt.Fprintf(table, "\nappends: %d acknowledged, %d not; %d with a reference, %d whose reference was dropped; 1 block in %d timed\n",
-		checks.Acknowledged, checks.Unacknowledged, checks.References, checks.DroppedReferences, r.SampleInterval)
+	fmt.Fprintf(
+		table,
+		"\nappends: %d acknowledged, %d not; %d with a reference, %d whose reference was dropped; 1 block in %d timed\n",
+		checks.Acknowledged,
+		checks.Unacknowledged,
+		checks.References,
+		checks.DroppedReferences,
+		r.SampleInterval,
+	)
 	fmt.Fprintf(table, "verified: %d receipts, %d contents, %d pointers, %d head hashes; final frontiers equal: %t\n",
 		checks.VerifiedReceipts, checks.VerifiedContents, checks.CheckedPointers, checks.ComparedHeads, checks.HasConverged)
 	if checks.SkippedOperations > 0 {

@@ -49,7 +49,12 @@ func (m *merger) findVisibility(n *node, creator int, sequence uint64, scheduled
 }
 
 // findLastNode returns the observer that exposed a block last, and when.
-func (m *merger) findLastNode(observers []*node, creator int, sequence uint64, scheduled time.Duration) (last *node, exposure time.Duration) {
+func (m *merger) findLastNode(
+	observers []*node,
+	creator int,
+	sequence uint64,
+	scheduled time.Duration,
+) (last *node, exposure time.Duration) {
 	for _, n := range observers {
 		if candidate := m.findVisibility(n, creator, sequence, scheduled); last == nil || candidate > exposure {
 			last, exposure = n, candidate

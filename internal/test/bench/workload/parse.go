@@ -194,7 +194,13 @@ var actionFields = map[Action]fieldSet{
 func (f *Fault) UnmarshalJSON(data []byte) error {
 	type plain Fault
 	*f = Fault{Depth: 1}
-	return decodeVariant(data, (*plain)(f), "action", fieldSet{required: "at_s duration_s action organizations"}, actionFields)
+	return decodeVariant(
+		data,
+		(*plain)(f),
+		"action",
+		fieldSet{required: "at_s duration_s action organizations"},
+		actionFields,
+	)
 }
 
 var metricFields = map[Metric]fieldSet{

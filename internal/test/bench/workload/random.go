@@ -35,7 +35,8 @@ func (s *SizeRange) UnmarshalJSON(data []byte) error {
 		return err
 	}
 	minBytes, maxBytes := values[1], values[2]
-	if minBytes > maxBytes || maxBytes > MaxPayloadBytes || minBytes != math.Trunc(minBytes) || maxBytes != math.Trunc(maxBytes) {
+	if minBytes > maxBytes || maxBytes > MaxPayloadBytes || minBytes != math.Trunc(minBytes) ||
+		maxBytes != math.Trunc(maxBytes) {
 		return fmt.Errorf("size range %s: expected integers with min_bytes <= max_bytes <= %d", data, MaxPayloadBytes)
 	}
 	*s = SizeRange{Weight: values[0], Min: int(minBytes), Max: int(maxBytes)}

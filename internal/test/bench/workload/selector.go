@@ -29,7 +29,12 @@ func ParseSelector(text string) (Selector, error) {
 		first, firstErr := strconv.Atoi(strings.TrimSpace(firstText))
 		last, lastErr := strconv.Atoi(strings.TrimSpace(lastText))
 		if firstErr != nil || lastErr != nil || last < first || last >= MaxOrganizations {
-			return nil, fmt.Errorf("selector %q: %q is not an index or an ascending range below %d", text, part, MaxOrganizations)
+			return nil, fmt.Errorf(
+				"selector %q: %q is not an index or an ascending range below %d",
+				text,
+				part,
+				MaxOrganizations,
+			)
 		}
 		for index := first; index <= last; index++ {
 			if isListed[index] {

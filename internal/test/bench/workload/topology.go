@@ -31,7 +31,11 @@ func (w *Workload) BuildTopology() ([]Edge, error) {
 	case TopologyRandom:
 		for draw := 0; draw == 0 || !w.connectsHonestOrganizations(edges); draw++ {
 			if draw == maxTopologyDraws {
-				return nil, fmt.Errorf("no graph of degree %d connected the honest organizations in %d draws", w.Network.Degree, draw)
+				return nil, fmt.Errorf(
+					"no graph of degree %d connected the honest organizations in %d draws",
+					w.Network.Degree,
+					draw,
+				)
 			}
 			swapEdges(edges, random)
 		}
@@ -71,7 +75,8 @@ func swapEdges(edges []Edge, random *rand.Rand) {
 		if random.IntN(2) == 0 {
 			y.First, y.Second = y.Second, y.First
 		}
-		if x.First == y.Second || y.First == x.Second || exists[makeKey(x.First, y.Second)] || exists[makeKey(y.First, x.Second)] {
+		if x.First == y.Second || y.First == x.Second || exists[makeKey(x.First, y.Second)] ||
+			exists[makeKey(y.First, x.Second)] {
 			continue
 		}
 		delete(exists, makeKey(x.First, x.Second))

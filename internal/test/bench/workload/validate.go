@@ -43,7 +43,11 @@ func (w *Workload) validate() error {
 	v.require(w.Duration > 0, "duration_s is %v, expected a positive number", w.Duration)
 	v.requireDefined("running", w.Running)
 	if resources := w.NodeResources; resources != nil {
-		v.require(resources.Cores > 0 && resources.MemoryGiB > 0, "node_resources is %+v, expected positive numbers", *resources)
+		v.require(
+			resources.Cores > 0 && resources.MemoryGiB > 0,
+			"node_resources is %+v, expected positive numbers",
+			*resources,
+		)
 	}
 	v.path = "network."
 	v.checkNetwork(&w.Network)
@@ -98,7 +102,12 @@ func (v *validator) checkNetwork(n *Network) {
 func (v *validator) checkSegment(s *Segment) {
 	v.requireDefined("creators", s.Creators)
 	v.requireDefined("missing_at", s.MissingAt)
-	v.require(s.BlockCount > 0 && s.Span > 0, "block_count is %d and span_s is %v, expected positive numbers", s.BlockCount, s.Span)
+	v.require(
+		s.BlockCount > 0 && s.Span > 0,
+		"block_count is %d and span_s is %v, expected positive numbers",
+		s.BlockCount,
+		s.Span,
+	)
 	v.require(s.PayloadBytes.sumWeights() > 0, "payload_bytes has no row with a positive weight")
 	v.requireFraction("erased_fraction", s.ErasedFraction)
 }
@@ -108,9 +117,17 @@ func (v *validator) checkStream(s *Stream) {
 	v.requireDefined("target_creators", s.TargetCreators)
 	isSorted := slices.IsSortedFunc(s.Rate, func(a, b RatePoint) int { return int(a.Time.Duration() - b.Time.Duration()) })
 	v.require(len(s.Rate) >= 2 && isSorted, "rate is %v, expected at least two points in time order", s.Rate)
-	v.require(s.Arrival == ArrivalPoisson || s.Arrival == ArrivalUniform, "arrival is %q, expected poisson or uniform", s.Arrival)
+	v.require(
+		s.Arrival == ArrivalPoisson || s.Arrival == ArrivalUniform,
+		"arrival is %q, expected poisson or uniform",
+		s.Arrival,
+	)
 	v.require(s.BatchSize > 0, "batch_size is %d, expected at least 1", s.BatchSize)
-	v.require(s.TargetAge.Min >= 0 && s.TargetAge.Min <= s.TargetAge.Max, "target_age_s is %v, expected 0 <= min <= max", s.TargetAge)
+	v.require(
+		s.TargetAge.Min >= 0 && s.TargetAge.Min <= s.TargetAge.Max,
+		"target_age_s is %v, expected 0 <= min <= max",
+		s.TargetAge,
+	)
 	v.require(s.Operation != Append || s.PayloadBytes.sumWeights() > 0, "payload_bytes has no row with a positive weight")
 	v.require(s.PayloadPool >= 0, "payload_pool is %d, expected at least 0", s.PayloadPool)
 	v.requireFraction("reference_fraction", s.ReferenceFraction)
@@ -121,13 +138,23 @@ func (v *validator) checkFault(f *Fault) {
 	v.requireRunning(f.Organizations)
 	v.requireDefined("others", f.Others)
 	v.requireDefined("recipients", f.Recipients...)
-	v.require(f.At >= 0 && f.At < v.workload.Duration, "at_s is %v, expected a time within duration_s %v", f.At, v.workload.Duration)
+	v.require(
+		f.At >= 0 && f.At < v.workload.Duration,
+		"at_s is %v, expected a time within duration_s %v",
+		f.At,
+		v.workload.Duration,
+	)
 	v.require(f.Duration >= 0, "duration_s is %v, expected at least 0", f.Duration)
 	v.require(f.Age >= 0, "age_s is %v, expected at least 0", f.Age)
 	needsCount := f.Action == Corrupt || f.Action == Equivocate || f.Action == Forge
 	v.require(!needsCount || f.Count > 0, "count is %d, expected at least 1", f.Count)
 	v.require(f.Depth > 0, "depth is %d, expected at least 1", f.Depth)
-	v.require(f.DelayMS >= 0 && f.MbitPerSecond >= 0, "delay_ms is %v and mbit_s is %v, expected at least 0", f.DelayMS, f.MbitPerSecond)
+	v.require(
+		f.DelayMS >= 0 && f.MbitPerSecond >= 0,
+		"delay_ms is %v and mbit_s is %v, expected at least 0",
+		f.DelayMS,
+		f.MbitPerSecond,
+	)
 }
 
 func (v *validator) checkLimit(l *Limit) {

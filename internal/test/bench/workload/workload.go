@@ -236,7 +236,8 @@ func (w *Workload) FindFault(action Action, organization int) *Fault {
 	var earliest *Fault
 	for i := range w.Faults {
 		fault := &w.Faults[i]
-		if fault.Action == action && fault.Organizations.Contains(organization) && (earliest == nil || fault.At < earliest.At) {
+		if fault.Action == action && fault.Organizations.Contains(organization) &&
+			(earliest == nil || fault.At < earliest.At) {
 			earliest = fault
 		}
 	}

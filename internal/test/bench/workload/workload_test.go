@@ -27,7 +27,8 @@ func parseExample(t *testing.T, replacements ...string) *Workload {
 
 func TestParseSetsDefaultsAndIgnoresEncodingDetails(t *testing.T) {
 	w := parseExample(t)
-	if limit := w.Limits[0]; limit.Percentile() != 100 || limit.To != 100 || len(limit.Observers) != 4 || len(w.Running) != 4 {
+	if limit := w.Limits[0]; limit.Percentile() != 100 || limit.To != 100 || len(limit.Observers) != 4 ||
+		len(w.Running) != 4 {
 		t.Errorf("defaults are not set: limit %+v, running %v", limit, w.Running)
 	}
 	if other := parseExample(t, `{"name"`, "\uFEFF"+`{"name"`, "\n", "\r\n"); !reflect.DeepEqual(w, other) {
@@ -73,7 +74,14 @@ func TestArrivalsFollowRateAndZipf(t *testing.T) {
 				}
 			}
 			if math.Abs(total-expected) > 0.05*expected || math.Abs(firstHalf-expected/4) > 0.03*expected {
-				t.Errorf("%s: organization %d has %v operations, %v in the first half; expected %v and a quarter", arrival, organization, total, firstHalf, expected)
+				t.Errorf(
+					"%s: organization %d has %v operations, %v in the first half; expected %v and a quarter",
+					arrival,
+					organization,
+					total,
+					firstHalf,
+					expected,
+				)
 			}
 		}
 	}

@@ -42,7 +42,12 @@ type process struct {
 }
 
 // StartDevnet creates a network in the new directory and starts its nodes.
-func StartDevnet(ctx context.Context, binary, directory string, organizationCount, firstPort int, writer *trace.Writer) (*Devnet, error) {
+func StartDevnet(
+	ctx context.Context,
+	binary, directory string,
+	organizationCount, firstPort int,
+	writer *trace.Writer,
+) (*Devnet, error) {
 	if err := os.Mkdir(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -71,8 +76,17 @@ func StartDevnet(ctx context.Context, binary, directory string, organizationCoun
 func createDevnet(ctx context.Context, binary, directory string, organizationCount, firstPort int) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	command := exec.CommandContext(ctx, binary, "devnet", "--organizations", strconv.Itoa(organizationCount), "--directory", directory,
-		"--first-port", strconv.Itoa(firstPort))
+	command := exec.CommandContext(
+		ctx,
+		binary,
+		"devnet",
+		"--organizations",
+		strconv.Itoa(organizationCount),
+		"--directory",
+		directory,
+		"--first-port",
+		strconv.Itoa(firstPort),
+	)
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	manifest := make(chan []byte, 1)
 	go func() {
@@ -141,7 +155,13 @@ func (d *Devnet) startNode(node trace.Node) error {
 	go func() {
 		defer close(exited)
 		if err := command.Wait(); !p.isStopping.Load() {
-			d.trace.Add(trace.Event{Method: trace.MethodFailure, Node: node, Message: fmt.Sprintf("%s exited by itself (%v); see %s", node, err, p.Log)})
+			d.trace.Add(
+				trace.Event{
+					Method:  trace.MethodFailure,
+					Node:    node,
+					Message: fmt.Sprintf("%s exited by itself (%v); see %s", node, err, p.Log),
+				},
+			)
 		}
 	}()
 	return nil

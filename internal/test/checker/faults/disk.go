@@ -73,7 +73,16 @@ func corruptFiles(directory string, random *rand.Rand) ([]string, error) {
 		if err := errors.Join(err, file.Close()); err != nil {
 			return nil, err
 		}
-		descriptions = append(descriptions, fmt.Sprintf("%d bytes at offset %d of %s (%d bytes used)", len(region), offset, filepath.Base(path), len(contents[path])))
+		descriptions = append(
+			descriptions,
+			fmt.Sprintf(
+				"%d bytes at offset %d of %s (%d bytes used)",
+				len(region),
+				offset,
+				filepath.Base(path),
+				len(contents[path]),
+			),
+		)
 	}
 	return descriptions, nil
 }
@@ -107,7 +116,14 @@ func (d *Devnet) ScanDisks(ctx context.Context, secrets map[spec.Hash]bool) erro
 					return fmt.Errorf("scan the files of %s: %w", node, err)
 				}
 				if !hasErased || time.Now().After(deadline) || !load.Sleep(ctx, time.Second) {
-					d.trace.Add(trace.Event{Method: trace.MethodScanDisk, Node: node, Start: start, Response: trace.Encode(trace.DiskScan{Found: slices.Collect(maps.Keys(found))})})
+					d.trace.Add(
+						trace.Event{
+							Method:   trace.MethodScanDisk,
+							Node:     node,
+							Start:    start,
+							Response: trace.Encode(trace.DiskScan{Found: slices.Collect(maps.Keys(found))}),
+						},
+					)
 					return nil
 				}
 			}

@@ -56,7 +56,9 @@ func (s *scenario) partition(links []trace.Link) {
 func (s *scenario) partitionPeer() {
 	links := s.listOutgoing(s.nodes, false)
 	peer := links[s.random.IntN(len(links))].To.Organization
-	s.partition(addReverseLinks(slices.DeleteFunc(links, func(link trace.Link) bool { return link.To.Organization != peer })))
+	s.partition(
+		addReverseLinks(slices.DeleteFunc(links, func(link trace.Link) bool { return link.To.Organization != peer })),
+	)
 }
 
 // flapLinks repeatedly cuts a random quarter of the organization's links, and closes the connections of one more.
@@ -100,7 +102,10 @@ func (s *scenario) killInCatchUp() {
 		s.random.Shuffle(len(returning), func(a, b int) { returning[a], returning[b] = returning[b], returning[a] })
 		for index, node := range returning {
 			if status, _ := s.workload.Client.GetStatus(s.ctx, node); status.CatchUp.Active {
-				s.recordStep(node, fmt.Sprintf("catching up from %s, %d blocks remain", status.CatchUp.Source, status.CatchUp.RemainingBlocks))
+				s.recordStep(
+					node,
+					fmt.Sprintf("catching up from %s, %d blocks remain", status.CatchUp.Source, status.CatchUp.RemainingBlocks),
+				)
 				returning[0], returning[index] = node, returning[0]
 			}
 		}

@@ -85,7 +85,10 @@ func TestClosingConnectionsReachesBothNodes(t *testing.T) {
 
 func TestKillInCatchUpGetsItsOwnRound(t *testing.T) {
 	actual := splitRound([]string{faultKillInCatchUp, "", "wipe-one", faultKillNetwork})
-	expected := [][]string{{faultKillNetwork, faultKillNetwork, "wipe-one", faultKillNetwork}, {faultKillInCatchUp, "", "", ""}}
+	expected := [][]string{
+		{faultKillNetwork, faultKillNetwork, "wipe-one", faultKillNetwork},
+		{faultKillInCatchUp, "", "", ""},
+	}
 	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("rounds are %q, expected %q", actual, expected)
 	}

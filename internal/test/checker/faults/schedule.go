@@ -165,7 +165,12 @@ func (s Schedule) Run(ctx context.Context, devnet *Devnet, workload *load.Worklo
 			for organization, name := range round {
 				if name != "" {
 					entry := &scenario{
-						ctx: ctx, devnet: devnet, workload: workload, backlogSize: s.BacklogSize, name: name, random: rand.New(rand.NewPCG(random.Uint64(), 0)),
+						ctx:         ctx,
+						devnet:      devnet,
+						workload:    workload,
+						backlogSize: s.BacklogSize,
+						name:        name,
+						random:      rand.New(rand.NewPCG(random.Uint64(), 0)),
 					}
 					group.Go(func() error { return entry.run(organization) })
 				}

@@ -28,7 +28,12 @@ func newMalformedError(format string, arguments ...any) error {
 // errStreamClosed ends a stream of which the client has read enough.
 var errStreamClosed = errors.New("the client closed the stream")
 
-func (c *Client) post(ctx context.Context, event trace.Event, contentType string, body io.Reader) (*http.Response, error) {
+func (c *Client) post(
+	ctx context.Context,
+	event trace.Event,
+	contentType string,
+	body io.Reader,
+) (*http.Response, error) {
 	p := c.profiles[event.Node.Organization]
 	url := strings.TrimSuffix(p.Endpoints[event.Node.Index], "/") + "/" + serviceName + "/" + event.Method
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, body)
@@ -52,7 +57,12 @@ func (c *Client) call(ctx context.Context, event trace.Event, request, response 
 	var body []byte
 	var err error
 	if event.GRPC {
-		err = c.callGRPC(ctx, event, [][]byte{event.Request}, func(message []byte) error { body = append(body, message...); return nil })
+		err = c.callGRPC(
+			ctx,
+			event,
+			[][]byte{event.Request},
+			func(message []byte) error { body = append(body, message...); return nil },
+		)
 	} else {
 		body, err = c.callJSON(ctx, event)
 	}
@@ -97,7 +107,13 @@ func (c *Client) addOutcome(ctx context.Context, event trace.Event, err error) s
 }
 
 // callStream passes each message of one server stream to handle, until that returns false or the stream ends.
-func callStream[Response any](ctx context.Context, c *Client, event trace.Event, request any, handle func(*Response) bool) {
+func callStream[Response any](
+	ctx context.Context,
+	c *Client,
+	event trace.Event,
+	request any,
+	handle func(*Response) bool,
+) {
 	event.Request, event.Start = trace.Encode(request), c.Trace.Now()
 	handleMessage := func(message []byte) error {
 		var response Response

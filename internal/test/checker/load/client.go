@@ -70,7 +70,9 @@ func readProfile(path string) (*profile, error) {
 		}
 	}
 	// HTTP/1.1: a timeout discards its connection, so none outlives a power loss of the server.
-	p.jsonClient = &http.Client{Transport: &http.Transport{TLSClientConfig: config, MaxIdleConnsPerHost: 64, DisableCompression: true}}
+	p.jsonClient = &http.Client{
+		Transport: &http.Transport{TLSClientConfig: config, MaxIdleConnsPerHost: 64, DisableCompression: true},
+	}
 	// HTTP/2: calls share a connection, so pings have to detect that loss.
 	p.grpcClient = &http.Client{Transport: &http.Transport{
 		TLSClientConfig: config.Clone(), ForceAttemptHTTP2: true, DisableCompression: true, TLSHandshakeTimeout: callTimeout,

@@ -25,7 +25,9 @@ func (a *actor) exportBundle(ctx context.Context) {
 	if !ok {
 		return
 	}
-	export := trace.Export{Parts: trace.Parts{Metadata: a.random.IntN(2) == 0, Terms: a.random.IntN(2) == 0, Payload: a.random.IntN(2) == 0}}
+	export := trace.Export{
+		Parts: trace.Parts{Metadata: a.random.IntN(2) == 0, Terms: a.random.IntN(2) == 0, Payload: a.random.IntN(2) == 0},
+	}
 	a.mutex.Lock()
 	proposals := a.proposals
 	a.mutex.Unlock()
@@ -35,7 +37,9 @@ func (a *actor) exportBundle(ctx context.Context) {
 	case choice == 1 && len(proposals) > 0:
 		export = trace.Export{Proposal: &proposals[a.random.IntN(len(proposals))]}
 	default:
-		export.FirstSequence, export.LastSequence = id.Sequence-a.random.Uint64N(min(id.Sequence, maxExportedBlocks)), id.Sequence
+		export.FirstSequence, export.LastSequence = id.Sequence-a.random.Uint64N(
+			min(id.Sequence, maxExportedBlocks),
+		), id.Sequence
 	}
 	a.Client.export(ctx, a.newEvent("Export").Node, export)
 }
@@ -73,7 +77,13 @@ func (c *Client) runExportCommand(ctx context.Context, node trace.Node, export t
 		arguments = append(arguments, "--disclosure", disclosurePath)
 		err = errors.Join(err, os.WriteFile(disclosurePath, export.Proposal.Disclosure, 0o600))
 	default:
-		arguments = append(arguments, "--first", strconv.FormatUint(export.FirstSequence, 10), "--last", strconv.FormatUint(export.LastSequence, 10))
+		arguments = append(
+			arguments,
+			"--first",
+			strconv.FormatUint(export.FirstSequence, 10),
+			"--last",
+			strconv.FormatUint(export.LastSequence, 10),
+		)
 	}
 	var parts []string
 	for name, isOpened := range map[string]bool{"metadata": export.Parts.Metadata, "terms": export.Parts.Terms, "payload": export.Parts.Payload} {

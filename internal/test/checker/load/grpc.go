@@ -41,13 +41,33 @@ var getMethods = sync.OnceValue(func() protoreflect.MethodDescriptors {
 
 // grpcCodes holds the name of each value of grpc-status.
 var grpcCodes = []string{
-	"", "canceled", "unknown", "invalid_argument", "deadline_exceeded", "not_found", "already_exists", "permission_denied", "resource_exhausted",
-	"failed_precondition", "aborted", "out_of_range", "unimplemented", "internal", "unavailable", "data_loss", "unauthenticated",
+	"",
+	"canceled",
+	"unknown",
+	"invalid_argument",
+	"deadline_exceeded",
+	"not_found",
+	"already_exists",
+	"permission_denied",
+	"resource_exhausted",
+	"failed_precondition",
+	"aborted",
+	"out_of_range",
+	"unimplemented",
+	"internal",
+	"unavailable",
+	"data_loss",
+	"unauthenticated",
 }
 
 // callGRPC sends requests in one gRPC call, and passes each response to handle until that returns an error.
 // Both are given as JSON, so that a trace has the same form for both protocols.
-func (c *Client) callGRPC(ctx context.Context, event trace.Event, requests [][]byte, handle func(response []byte) error) error {
+func (c *Client) callGRPC(
+	ctx context.Context,
+	event trace.Event,
+	requests [][]byte,
+	handle func(response []byte) error,
+) error {
 	method := getMethods().ByName(protoreflect.Name(event.Method))
 	var body []byte
 	for _, request := range requests {

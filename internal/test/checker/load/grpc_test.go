@@ -44,7 +44,13 @@ func TestGRPCOutcomesAreRecorded(t *testing.T) {
 		a.Client.call(t.Context(), trace.Event{Method: "GetStatus", GRPC: true}, struct{}{}, nil)
 	}
 	callWatch := func(a *actor) {
-		callStream(t.Context(), a.Client, trace.Event{Method: "WatchFrontier", GRPC: true}, struct{}{}, func(*trace.Frontier) bool { return true })
+		callStream(
+			t.Context(),
+			a.Client,
+			trace.Event{Method: "WatchFrontier", GRPC: true},
+			struct{}{},
+			func(*trace.Frontier) bool { return true },
+		)
 	}
 	streamBatch := func(a *actor) { a.streamBatches(t.Context(), []trace.Batch{{}}) }
 	tests := []struct {

@@ -37,7 +37,13 @@ func (w *Workload) OverloadCalls(ctx context.Context, node trace.Node) {
 		group.Go(func() {
 			isOpen := false
 			event := trace.Event{Method: "WatchFrontier", Node: node, GRPC: true}
-			callStream(ctx, w.Client, event, map[string]string{"interval": "5s"}, func(*trace.Frontier) bool { isOpen = true; return true })
+			callStream(
+				ctx,
+				w.Client,
+				event,
+				map[string]string{"interval": "5s"},
+				func(*trace.Frontier) bool { isOpen = true; return true },
+			)
 			if isOpen && ctx.Err() != nil {
 				openStreamCount.Add(1)
 			}
@@ -53,7 +59,12 @@ func (w *Workload) OverloadCalls(ctx context.Context, node trace.Node) {
 	stallCalls := func(method string, newBody func() io.Reader) {
 		for range overloadTransferCount {
 			group.Go(func() {
-				if answer, err := w.Client.post(ctx, trace.Event{Method: method, Node: node}, "application/json", newBody()); err == nil {
+				if answer, err := w.Client.post(
+					ctx,
+					trace.Event{Method: method, Node: node},
+					"application/json",
+					newBody(),
+				); err == nil {
 					<-ctx.Done()
 					answer.Body.Close()
 				}
@@ -65,12 +76,19 @@ func (w *Workload) OverloadCalls(ctx context.Context, node trace.Node) {
 	stallCalls("Append", func() io.Reader { return io.MultiReader(bytes.NewReader(incomplete), stalledReader{ctx}) })
 	if id, ok := a.appendAtNode(ctx, node.Index, maxPayloadSize); ok {
 		stallCalls("GetContent", func() io.Reader { return bytes.NewReader(trace.Encode(trace.Lookup{ID: id})) })
-		outcome.IsServed = w.Client.callUntilAnswered(ctx, trace.Event{Method: "GetContent", Node: node}, trace.Lookup{ID: id}, nil) == ""
+		outcome.IsServed = w.Client.callUntilAnswered(
+			ctx,
+			trace.Event{Method: "GetContent", Node: node},
+			trace.Lookup{ID: id},
+			nil,
+		) == ""
 	}
 	cancel()
 	group.Wait()
 	outcome.OpenStreamCount = int(openStreamCount.Load())
-	w.Client.Trace.Add(trace.Event{Method: trace.MethodOverload, Node: node, Start: start, Response: trace.Encode(outcome)})
+	w.Client.Trace.Add(
+		trace.Event{Method: trace.MethodOverload, Node: node, Start: start, Response: trace.Encode(outcome)},
+	)
 }
 
 // stalledReader blocks until ctx ends.
@@ -100,7 +118,11 @@ func (w *Workload) OverloadConnections(ctx context.Context, node trace.Node) err
 	}
 	p.jsonClient = &http.Client{Transport: transport}
 	unconnected := Client{Trace: w.Client.Trace, profiles: slices.Repeat([]*profile{&p}, node.Organization+1)}
-	outcome := trace.Overload{IsServed: unconnected.callUntilAnswered(ctx, trace.Event{Method: "GetStatus", Node: node}, struct{}{}, nil) == ""}
-	w.Client.Trace.Add(trace.Event{Method: trace.MethodOverload, Node: node, Start: start, Response: trace.Encode(outcome)})
+	outcome := trace.Overload{
+		IsServed: unconnected.callUntilAnswered(ctx, trace.Event{Method: "GetStatus", Node: node}, struct{}{}, nil) == "",
+	}
+	w.Client.Trace.Add(
+		trace.Event{Method: trace.MethodOverload, Node: node, Start: start, Response: trace.Encode(outcome)},
+	)
 	return nil
 }

@@ -65,7 +65,8 @@ func (a *actor) followBlocks(ctx context.Context, filter trace.Filter, watchShar
 		}
 		hasMore = a.finalHeads == nil
 		for creator, sequence := range a.finalHeads {
-			hasMore = hasMore || heads[creator] < sequence && (filter.Creators == nil || slices.Contains(filter.Creators, creator))
+			hasMore = hasMore ||
+				heads[creator] < sequence && (filter.Creators == nil || slices.Contains(filter.Creators, creator))
 		}
 		return hasMore
 	}

@@ -58,7 +58,11 @@ func Start(ctx context.Context, client *Client, setup trace.Setup, seed uint64, 
 		// Load is uneven: the last organization appends at a third of the rate of the first.
 		share := 1.5 - float64(organization)/float64(max(len(setup.Members)-1, 1))
 		for range writersPerOrganization {
-			repeat(organization, time.Duration(writersPerOrganization*meanRecordsPerOperation/(rate*share)*float64(time.Second)), (*actor).appendRecords)
+			repeat(
+				organization,
+				time.Duration(writersPerOrganization*meanRecordsPerOperation/(rate*share)*float64(time.Second)),
+				(*actor).appendRecords,
+			)
 		}
 		for index := range trace.NodesPerOrganization {
 			repeat(organization, 0, func(a *actor, ctx context.Context) {
@@ -105,7 +109,12 @@ type actor struct {
 
 func (w *Workload) newActor(organization int) *actor {
 	number := w.actorCount.Add(1)
-	return &actor{Workload: w, organization: organization, name: fmt.Sprintf("client-%d", number), random: rand.New(rand.NewPCG(w.seed, number))}
+	return &actor{
+		Workload:     w,
+		organization: organization,
+		name:         fmt.Sprintf("client-%d", number),
+		random:       rand.New(rand.NewPCG(w.seed, number)),
+	}
 }
 
 // newEvent addresses a call to a random node of the actor's organization, over a random protocol.

@@ -240,7 +240,11 @@ func (a *actor) eraseRecords(ctx context.Context) {
 		a.addSalts(response)
 		erasure.IDs = append(erasure.IDs, id)
 	}
-	if foreign, _ := a.selectID(a.observed, a.organization); a.random.IntN(8) == 0 && foreign.Sequence > 0 && foreign.Creator != a.setup.Members[a.organization] {
+	if foreign, _ := a.selectID(
+		a.observed,
+		a.organization,
+	); a.random.IntN(8) == 0 && foreign.Sequence > 0 &&
+		foreign.Creator != a.setup.Members[a.organization] {
 		erasure.IDs = append(erasure.IDs, foreign) // The node must erase none of them.
 		a.callOnce(ctx, "Erase", erasure, nil)
 		return

@@ -26,7 +26,12 @@ type request struct {
 }
 
 func newRequest(record trace.Record) *request {
-	r := &request{kind: record.Kind, terms: sha256.Sum256(record.Terms), payload: sha256.Sum256(record.Payload), references: record.References}
+	r := &request{
+		kind:       record.Kind,
+		terms:      sha256.Sum256(record.Terms),
+		payload:    sha256.Sum256(record.Payload),
+		references: record.References,
+	}
 	for index, content := range [][]byte{record.Terms, record.Payload} {
 		r.sizes[index] = len(content)
 		if len(content) >= len(spec.Hash{}) {
@@ -42,7 +47,8 @@ func (r *request) equals(other *request) bool {
 
 // equalsAfterErasure compares what an erasure keeps.
 func (r *request) equalsAfterErasure(other *request) bool {
-	return r.kind == other.kind && r.sizes == other.sizes && r.verdict == other.verdict && slices.Equal(r.references, other.references)
+	return r.kind == other.kind && r.sizes == other.sizes && r.verdict == other.verdict &&
+		slices.Equal(r.references, other.references)
 }
 
 // attempt is one call's outcome for one record. It has a receipt or an error code.
@@ -89,7 +95,15 @@ func (c *checker) addAppend(at call, event trace.Event, sent trace.Record, recei
 }
 
 func (c *checker) addBatch(at call, event trace.Event, batch trace.Batch, response trace.BatchResults) error {
-	if event.Code == "" && !c.assert(Receipts, len(response.Results) == len(batch.Records), "%s has %d results for %d records", at, len(response.Results), len(batch.Records)) {
+	if event.Code == "" &&
+		!c.assert(
+			Receipts,
+			len(response.Results) == len(batch.Records),
+			"%s has %d results for %d records",
+			at,
+			len(response.Results),
+			len(batch.Records),
+		) {
 		return nil
 	}
 	var previous uint64
@@ -97,14 +111,35 @@ func (c *checker) addBatch(at call, event trace.Event, batch trace.Batch, respon
 		entry := attempt{call: at, request: newRequest(sent), code: event.Code, message: event.Message}
 		if event.Code == "" {
 			result := response.Results[index]
-			if !c.assert(Receipts, (result.Receipt == nil) != (result.Error == nil), "result %d of %s has not exactly one of receipt and error", index, at) {
+			if !c.assert(
+				Receipts,
+				(result.Receipt == nil) != (result.Error == nil),
+				"result %d of %s has not exactly one of receipt and error",
+				index,
+				at,
+			) {
 				continue
 			}
 			if entry.receipt = result.Receipt; result.Error != nil {
 				entry.code, entry.message = result.Error.Code, result.Error.Message
-				c.assert(ErrorCodes, trace.IsRetryable(entry.code) || slices.Contains(expectedCodes["Append"], entry.code), "result %d of %s is %v", index, at, *result.Error)
+				c.assert(
+					ErrorCodes,
+					trace.IsRetryable(entry.code) || slices.Contains(expectedCodes["Append"], entry.code),
+					"result %d of %s is %v",
+					index,
+					at,
+					*result.Error,
+				)
 			} else if !result.Receipt.Duplicate {
-				c.assert(AppendOrder, result.Receipt.ID.Sequence > previous, "result %d of %s is %s, after sequence %d", index, at, result.Receipt.ID, previous)
+				c.assert(
+					AppendOrder,
+					result.Receipt.ID.Sequence > previous,
+					"result %d of %s is %s, after sequence %d",
+					index,
+					at,
+					result.Receipt.ID,
+					previous,
+				)
 				previous = result.Receipt.ID.Sequence
 			}
 		}
@@ -164,10 +199,23 @@ func (c *checker) addVerdictList(at call, event trace.Event, sent trace.VerdictR
 		listed := map[spec.ID]bool{}
 		for _, verdict := range response.Verdicts {
 			r := c.records[verdict.BlockID]
-			c.assert(Verdicts, r != nil && r.key == formatVerdictKey(verdict.Member, proposal.Block) && r.verdict == verdict.Verdict && !listed[verdict.BlockID],
-				"%s lists %v on %s, which was not recorded", at, verdict, proposal.Block)
+			c.assert(
+				Verdicts,
+				r != nil && r.key == formatVerdictKey(verdict.Member, proposal.Block) && r.verdict == verdict.Verdict &&
+					!listed[verdict.BlockID],
+				"%s lists %v on %s, which was not recorded",
+				at,
+				verdict,
+				proposal.Block,
+			)
 			listed[verdict.BlockID] = true
-			c.assert(NoFraming, !verdict.MemberConvicted && !verdict.Revoked, "%s marks the verdict %s of an honest member as convicted or revoked", at, verdict.BlockID)
+			c.assert(
+				NoFraming,
+				!verdict.MemberConvicted && !verdict.Revoked,
+				"%s marks the verdict %s of an honest member as convicted or revoked",
+				at,
+				verdict.BlockID,
+			)
 		}
 		for _, verdict := range c.listExposedVerdicts(at, proposal.Block) {
 			c.assert(Verdicts, listed[verdict], "%s omits the verdict %s, which that node had exposed", at, verdict)
@@ -197,7 +245,13 @@ func (c *checker) checkAppends() {
 	for _, id := range ids {
 		r, earlier := c.records[id], latestSent[id.Creator]
 		if earlier != nil {
-			c.assert(AppendOrder, earlier.firstSent < r.acknowledged, "%s was acknowledged before key %q was sent, but follows it in the chain", id, earlier.key)
+			c.assert(
+				AppendOrder,
+				earlier.firstSent < r.acknowledged,
+				"%s was acknowledged before key %q was sent, but follows it in the chain",
+				id,
+				earlier.key,
+			)
 		}
 		if earlier == nil || r.firstSent > earlier.firstSent {
 			latestSent[id.Creator] = r
@@ -219,7 +273,12 @@ func (c *checker) checkAppends() {
 	}
 	for at, header := range c.headers {
 		id := spec.ID{Creator: at.creator, Sequence: at.sequence, Hash: c.hashes[at]}
-		c.assert(Idempotency, header.Empty || c.records[id] != nil, "%s has a record but no receipt: it repeats an append or comes from a refused one", id)
+		c.assert(
+			Idempotency,
+			header.Empty || c.records[id] != nil,
+			"%s has a record but no receipt: it repeats an append or comes from a refused one",
+			id,
+		)
 	}
 }
 
@@ -229,9 +288,22 @@ func (c *checker) checkKey(key string, attempts []attempt) {
 	for _, entry := range attempts {
 		switch {
 		case entry.code == "not_found":
-			c.assert(ErrorCodes, !c.holdsReferences(entry), "%s failed with not_found for key %q, but the organization had exposed all of %v", entry.call, key, entry.request.references)
+			c.assert(
+				ErrorCodes,
+				!c.holdsReferences(entry),
+				"%s failed with not_found for key %q, but the organization had exposed all of %v",
+				entry.call,
+				key,
+				entry.request.references,
+			)
 		case entry.code == "already_exists":
-			c.assert(Idempotency, winnerIndex >= 0 && !entry.request.equals(attempts[winnerIndex].request), "%s failed with already_exists, but no other content has key %q", entry.call, key)
+			c.assert(
+				Idempotency,
+				winnerIndex >= 0 && !entry.request.equals(attempts[winnerIndex].request),
+				"%s failed with already_exists, but no other content has key %q",
+				entry.call,
+				key,
+			)
 		case entry.code == "failed_precondition":
 			c.assert(Idempotency, winnerIndex >= 0 && c.isRefusedAsErased(entry, attempts[winnerIndex]),
 				"%s failed with %q, but key %q has no such erased record", entry.call, entry.message, key)
@@ -256,31 +328,67 @@ func (c *checker) checkKey(key string, attempts []attempt) {
 			unknownCount++
 		}
 		if erased, ok := c.erasedBy[id]; ok && erased < entry.start {
-			c.assert(Erasure, entry.code != "already_exists" || !entry.request.equalsAfterErasure(r.request), "%s compared a request with the erased content of %s", entry.call, id)
+			c.assert(
+				Erasure,
+				entry.code != "already_exists" || !entry.request.equalsAfterErasure(r.request),
+				"%s compared a request with the erased content of %s",
+				entry.call,
+				id,
+			)
 			c.assert(Erasure, entry.receipt == nil, "%s returned a receipt for the erased %s", entry.call, id)
 		}
 		if entry.receipt == nil {
 			continue
 		}
 		isSame := entry.request.equals(r.request)
-		c.assert(Idempotency, entry.receipt.ID == id && isSame, "%s returned %s for key %q, which has %s; same content: %t", entry.call, entry.receipt.ID, key, id, isSame)
+		c.assert(
+			Idempotency,
+			entry.receipt.ID == id && isSame,
+			"%s returned %s for key %q, which has %s; same content: %t",
+			entry.call,
+			entry.receipt.ID,
+			key,
+			id,
+			isSame,
+		)
 		if !entry.receipt.Duplicate {
 			originalCount++
-			c.assert(Idempotency, entry.start < winner.end, "%s repeats the acknowledged key %q, but duplicate is not set", entry.call, key)
+			c.assert(
+				Idempotency,
+				entry.start < winner.end,
+				"%s repeats the acknowledged key %q, but duplicate is not set",
+				entry.call,
+				key,
+			)
 		}
 		if credential, ok := c.credentials[getPosition(entry.receipt.ID)]; ok {
-			c.assert(Receipts, entry.receipt.ID.Creator == c.getMember(entry.node) && c.network.VerifySignature(credential, entry.receipt.ID, entry.receipt.Signature),
-				"%s returned a receipt for %s that the organization did not sign", entry.call, entry.receipt.ID)
+			c.assert(
+				Receipts,
+				entry.receipt.ID.Creator == c.getMember(entry.node) &&
+					c.network.VerifySignature(credential, entry.receipt.ID, entry.receipt.Signature),
+				"%s returned a receipt for %s that the organization did not sign",
+				entry.call,
+				entry.receipt.ID,
+			)
 		}
 	}
-	c.assert(Idempotency, originalCount == 1 || originalCount == 0 && unknownCount > 0,
-		"key %q of %s has %d receipts without duplicate and %d calls of unknown outcome; the first receipt is from %s", key, id, originalCount, unknownCount, winner.call)
+	c.assert(
+		Idempotency,
+		originalCount == 1 || originalCount == 0 && unknownCount > 0,
+		"key %q of %s has %d receipts without duplicate and %d calls of unknown outcome; the first receipt is from %s",
+		key,
+		id,
+		originalCount,
+		unknownCount,
+		winner.call,
+	)
 }
 
 // isRefusedAsErased reports whether entry's error names the block of winner, which may have been erased by then and may equal entry.
 func (c *checker) isRefusedAsErased(entry, winner attempt) bool {
 	erasureSent, mayBeErased := c.erasureSent[winner.receipt.ID]
-	return mayBeErased && erasureSent < entry.end && entry.request.equalsAfterErasure(winner.request) && strings.Contains(entry.message, winner.receipt.ID.String())
+	return mayBeErased && erasureSent < entry.end && entry.request.equalsAfterErasure(winner.request) &&
+		strings.Contains(entry.message, winner.receipt.ID.String())
 }
 
 // holdsReferences reports whether nodes of the organization had exposed all references before the attempt.

@@ -47,8 +47,31 @@ const (
 
 // Checks lists every check.
 var Checks = []Check{
-	Durability, NoFork, Idempotency, Receipts, AppendOrder, Hashes, Signatures, Closure, NoRetraction, CatchUp, Cursors,
-	Visibility, Availability, Convergence, NoFraming, Content, Commitments, Erasure, Privacy, Verdicts, Witnesses, Exports, Overload, ErrorCodes, Recovery,
+	Durability,
+	NoFork,
+	Idempotency,
+	Receipts,
+	AppendOrder,
+	Hashes,
+	Signatures,
+	Closure,
+	NoRetraction,
+	CatchUp,
+	Cursors,
+	Visibility,
+	Availability,
+	Convergence,
+	NoFraming,
+	Content,
+	Commitments,
+	Erasure,
+	Privacy,
+	Verdicts,
+	Witnesses,
+	Exports,
+	Overload,
+	ErrorCodes,
+	Recovery,
 }
 
 const maxExamples = 5
@@ -114,8 +137,15 @@ type checker struct {
 // Verify checks the events of one trace. It returns an error if the trace is unreadable or incomplete.
 func Verify(events iter.Seq2[trace.Event, error]) (*Report, error) {
 	c := &checker{
-		report: &Report{Outcomes: map[Check]*Outcome{}, MaxHostStalls: map[string]time.Duration{}}, networkState: newNetworkState(),
-		graphState: newGraphState(), exposureState: newExposureState(), appendState: newAppendState(), contentState: newContentState(),
+		report: &Report{
+			Outcomes:      map[Check]*Outcome{},
+			MaxHostStalls: map[string]time.Duration{},
+		},
+		networkState:  newNetworkState(),
+		graphState:    newGraphState(),
+		exposureState: newExposureState(),
+		appendState:   newAppendState(),
+		contentState:  newContentState(),
 	}
 	for _, check := range Checks {
 		c.report.Outcomes[check] = &Outcome{}

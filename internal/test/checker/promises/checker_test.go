@@ -50,7 +50,8 @@ func decode[Message any](f *fixture, data []byte) (message Message) {
 // findLast returns the last successful event of method whose session, request or response contains text.
 func (f *fixture) findLast(method, text string) *trace.Event {
 	for index, event := range slices.Backward(f.events) {
-		if event.Method == method && event.Code == "" && strings.Contains(event.Session+string(event.Request)+string(event.Response), text) {
+		if event.Method == method && event.Code == "" &&
+			strings.Contains(event.Session+string(event.Request)+string(event.Response), text) {
 			return &f.events[index]
 		}
 	}
@@ -123,7 +124,10 @@ func eraseExportedRecord(f *fixture) {
 	event := *f.findLast("Export", "interval")
 	disclosures := decode[spec.Bundle](f, event.Response).Disclosures
 	opened := disclosures[slices.IndexFunc(disclosures, func(disclosure spec.Disclosure) bool { return disclosure.Payload != nil })]
-	f.insert(trace.Event{Method: "Erase", Node: event.Node, Request: trace.Encode(trace.Erasure{IDs: []spec.ID{opened.Block}})}, 0)
+	f.insert(
+		trace.Event{Method: "Erase", Node: event.Node, Request: trace.Encode(trace.Erasure{IDs: []spec.ID{opened.Block}})},
+		0,
+	)
 	f.insert(event, time.Millisecond)
 }
 
@@ -135,7 +139,10 @@ func discloseErasedRecord(f *fixture) {
 		f.Fatalf("the export requests %+v, expected all parts", parts)
 	}
 	editResponse(f, event, func(bundle *spec.Bundle) {
-		bundle.Disclosures = slices.DeleteFunc(bundle.Disclosures, func(other spec.Disclosure) bool { return other.Block == disclosure.Block })
+		bundle.Disclosures = slices.DeleteFunc(
+			bundle.Disclosures,
+			func(other spec.Disclosure) bool { return other.Block == disclosure.Block },
+		)
 		bundle.Disclosures = append(bundle.Disclosures, disclosure)
 	})
 }
@@ -149,13 +156,26 @@ func exportWithoutVerdicts(f *fixture) {
 	if err != nil {
 		f.Fatal(err)
 	}
-	bundle := spec.Bundle{Format: "lace-bundle/1", Network: network.ID, Decision: &disclosure.Block, Disclosures: []spec.Disclosure{disclosure}}
+	bundle := spec.Bundle{
+		Format:      "lace-bundle/1",
+		Network:     network.ID,
+		Decision:    &disclosure.Block,
+		Disclosures: []spec.Disclosure{disclosure},
+	}
 	for _, attestation := range decode[trace.Page](f, f.findLast("ListBlocks", "/all").Response).Attestations {
 		if bytes.HasPrefix(attestation.Encoding, disclosure.Block.Creator[:]) {
 			bundle.Attestations = append(bundle.Attestations, attestation.Encoding)
 		}
 	}
-	f.insert(trace.Event{Method: "Export", Node: list.Node, Request: trace.Encode(trace.Export{Proposal: &proposal}), Response: trace.Encode(bundle)}, 0)
+	f.insert(
+		trace.Event{
+			Method:   "Export",
+			Node:     list.Node,
+			Request:  trace.Encode(trace.Export{Proposal: &proposal}),
+			Response: trace.Encode(bundle),
+		},
+		0,
+	)
 }
 
 func insertOverload(outcome trace.Overload) func(*fixture) {
@@ -202,7 +222,11 @@ var doctoredTraces = []struct {
 		editResponse(f, &event, func(receipt *trace.Receipt) { receipt.ID.Sequence += 1000 })
 		f.insert(event, 0)
 	}},
-	{Durability, "CONTENT_STATE_LOST", editContent(trace.StateAvailable, func(content *trace.Content) { content.State = "CONTENT_STATE_LOST" })},
+	{
+		Durability,
+		"CONTENT_STATE_LOST",
+		editContent(trace.StateAvailable, func(content *trace.Content) { content.State = "CONTENT_STATE_LOST" }),
+	},
 	{Durability, "did not disclose", func(f *fixture) {
 		f.deleteEvents(func(event trace.Event) bool { return event.Method == "Disclose" && event.Node.Index == 2 })
 	}},
@@ -216,8 +240,16 @@ var doctoredTraces = []struct {
 		event := f.findLast("Append", `"duplicate":true`)
 		event.Request = bytes.Replace(event.Request, []byte(`"kind":"`), []byte(`"kind":"other`), 1)
 	}},
-	{Idempotency, "no other content", func(f *fixture) { f.findLast("Append", `"duplicate":true`).Code = "already_exists" }},
-	{Idempotency, "no such erased record", func(f *fixture) { f.findLast("Append", `"duplicate":true`).Code = "failed_precondition" }},
+	{
+		Idempotency,
+		"no other content",
+		func(f *fixture) { f.findLast("Append", `"duplicate":true`).Code = "already_exists" },
+	},
+	{
+		Idempotency,
+		"no such erased record",
+		func(f *fixture) { f.findLast("Append", `"duplicate":true`).Code = "failed_precondition" },
+	},
 	{Idempotency, "a record but no receipt", func(f *fixture) {
 		f.deleteEvents(func(event trace.Event) bool { return event.Method == "BatchAppend" })
 	}},
@@ -228,7 +260,11 @@ var doctoredTraces = []struct {
 		}
 	}},
 	{AppendOrder, "after sequence", func(f *fixture) {
-		editResponse(f, f.findLast("BatchAppend", `"duplicate":false`), func(batch *trace.BatchResults) { slices.Reverse(batch.Results) })
+		editResponse(
+			f,
+			f.findLast("BatchAppend", `"duplicate":false`),
+			func(batch *trace.BatchResults) { slices.Reverse(batch.Results) },
+		)
 	}},
 	{AppendOrder, "follows it in the chain", func(f *fixture) {
 		event := f.findLast("BatchAppend", `"duplicate":false`)
@@ -292,12 +328,28 @@ var doctoredTraces = []struct {
 	{NoFraming, "convicted", editListing(func(page *trace.Page) { page.Blocks[0].CreatorConvicted = true })},
 	{NoFraming, "revoked", editListing(func(page *trace.Page) { page.Blocks[0].Revoked = true })},
 	{NoFraming, "marks the verdict", func(f *fixture) {
-		editResponse(f, f.findLast("ListVerdicts", "block_id"), func(list *trace.Verdicts) { list.Verdicts[0].Revoked = true })
+		editResponse(
+			f,
+			f.findLast("ListVerdicts", "block_id"),
+			func(list *trace.Verdicts) { list.Verdicts[0].Revoked = true },
+		)
 	}},
 	{NoFraming, "evidence", editListing(func(page *trace.Page) { page.Evidence = []json.RawMessage{[]byte("{}")} })},
-	{Content, "differs from the appended", editContent(trace.StateAvailable, func(content *trace.Content) { content.Payload[0]++ })},
-	{Content, "no valid erasure", editContent(trace.StateAvailable, func(content *trace.Content) { content.State = trace.StateErased })},
-	{Commitments, "does not yield its digest", editDisclosure(func(disclosure *spec.Disclosure) { disclosure.Payload.Salt[0]++ })},
+	{
+		Content,
+		"differs from the appended",
+		editContent(trace.StateAvailable, func(content *trace.Content) { content.Payload[0]++ }),
+	},
+	{
+		Content,
+		"no valid erasure",
+		editContent(trace.StateAvailable, func(content *trace.Content) { content.State = trace.StateErased }),
+	},
+	{
+		Commitments,
+		"does not yield its digest",
+		editDisclosure(func(disclosure *spec.Disclosure) { disclosure.Payload.Salt[0]++ }),
+	},
 	{Commitments, "does not yield the commitment", editDisclosure(func(disclosure *spec.Disclosure) {
 		disclosure.Payload = nil
 		disclosure.Digests[2][0]++
@@ -308,7 +360,14 @@ var doctoredTraces = []struct {
 	}},
 	{Erasure, "of the erased", func(f *fixture) {
 		event, disclosure := f.findErasedDisclosure()
-		f.insert(trace.Event{Method: trace.MethodScanDisk, Node: event.Node, Response: trace.Encode(trace.DiskScan{Found: []spec.Hash{disclosure.Terms.Salt}})}, 0)
+		f.insert(
+			trace.Event{
+				Method:   trace.MethodScanDisk,
+				Node:     event.Node,
+				Response: trace.Encode(trace.DiskScan{Found: []spec.Hash{disclosure.Terms.Salt}}),
+			},
+			0,
+		)
 	}},
 	{Erasure, "compared a request", func(f *fixture) {
 		event := f.eraseDuplicate()
@@ -329,9 +388,17 @@ var doctoredTraces = []struct {
 		event.Node.Organization = 1 - event.Node.Organization
 		f.insert(event, 0)
 	}},
-	{Privacy, "another member's block", editContent(trace.StateHeldElsewhere, func(content *trace.Content) { content.Payload = []byte{1} })},
+	{
+		Privacy,
+		"another member's block",
+		editContent(trace.StateHeldElsewhere, func(content *trace.Content) { content.Payload = []byte{1} }),
+	},
 	{Verdicts, "was not recorded", func(f *fixture) {
-		editResponse(f, f.findLast("ListVerdicts", "block_id"), func(list *trace.Verdicts) { list.Verdicts[0].Verdict = "VERDICT_COMMIT" })
+		editResponse(
+			f,
+			f.findLast("ListVerdicts", "block_id"),
+			func(list *trace.Verdicts) { list.Verdicts[0].Verdict = "VERDICT_COMMIT" },
+		)
 	}},
 	{Verdicts, "omits the verdict", func(f *fixture) { f.findLast("ListVerdicts", "block_id").Response = []byte("{}") }},
 	{Verdicts, "lacks the tag", func(f *fixture) {
@@ -346,12 +413,28 @@ var doctoredTraces = []struct {
 	{Witnesses, "first descendant", editWitnesses(func(list *trace.Witnesses) { list.Witnesses[0].BlockID.Sequence++ })},
 	{Witnesses, "first descendant", editWitnesses(func(list *trace.Witnesses) { list.Witnesses[0].BlockID.Sequence-- })},
 	{Witnesses, "omits the witness", editWitnesses(func(list *trace.Witnesses) { list.Witnesses = nil })},
-	{Exports, "is not attested", editBundle("interval", func(bundle *spec.Bundle) { bundle.Interval.LastBlock.Hash[0]++ })},
-	{Exports, "signature of", editBundle("interval", func(bundle *spec.Bundle) { bundle.Attestations[0][len(bundle.Attestations[0])-144-64]++ })},
-	{Exports, "matches no attested block", editBundle("interval", func(bundle *spec.Bundle) { bundle.Disclosures[0].Metadata.Salt[0]++ })},
+	{
+		Exports,
+		"is not attested",
+		editBundle("interval", func(bundle *spec.Bundle) { bundle.Interval.LastBlock.Hash[0]++ }),
+	},
+	{
+		Exports,
+		"signature of",
+		editBundle("interval", func(bundle *spec.Bundle) { bundle.Attestations[0][len(bundle.Attestations[0])-144-64]++ }),
+	},
+	{
+		Exports,
+		"matches no attested block",
+		editBundle("interval", func(bundle *spec.Bundle) { bundle.Disclosures[0].Metadata.Salt[0]++ }),
+	},
 	{Exports, "is not proved", editBundle("erasures", func(bundle *spec.Bundle) { bundle.Erasures[0].Key[0]++ })},
 	{Exports, "does not show the erasure", editBundle("erasures", func(bundle *spec.Bundle) { bundle.Erasures = nil })},
-	{Exports, "opens {Metadata:false", editBundle("interval", func(bundle *spec.Bundle) { bundle.Disclosures = bundle.Disclosures[1:] })},
+	{
+		Exports,
+		"opens {Metadata:false",
+		editBundle("interval", func(bundle *spec.Bundle) { bundle.Disclosures = bundle.Disclosures[1:] }),
+	},
 	{Exports, "Payload:true} of", editExportRequest(func(export *trace.Export) { export.Parts.Payload = false })},
 	{Exports, "expected {Metadata:true Terms:false Payload:false}", discloseErasedRecord},
 	{Exports, "but the request was", editExportRequest(func(export *trace.Export) { export.FirstSequence++ })},
@@ -370,21 +453,36 @@ var doctoredTraces = []struct {
 	{Overload, "refused 1 small", insertOverload(trace.Overload{RefusedSmallCallCount: 1, IsServed: true})},
 	{Overload, "did not end stalled calls", insertOverload(trace.Overload{})},
 	{Receipts, "StreamAppend (gRPC)", func(f *fixture) {
-		editResponse(f, f.findLast("StreamAppend", "receipt"), func(batch *trace.BatchResults) { batch.Results = batch.Results[1:] })
+		editResponse(
+			f,
+			f.findLast("StreamAppend", "receipt"),
+			func(batch *trace.BatchResults) { batch.Results = batch.Results[1:] },
+		)
 	}},
 	{ErrorCodes, "internal", func(f *fixture) { f.findLast("GetBlock", "").Code = "internal" }},
 	{Recovery, "exited", func(f *fixture) { f.insert(trace.Event{Method: trace.MethodFailure, Message: "exited"}, 0) }},
 	{Recovery, "signing alarm", func(f *fixture) {
-		editResponse(f, f.findLast("GetStatus", ""), func(status *trace.Status) { status.Cluster.Alarm = "beyond the committed sequence" })
+		editResponse(
+			f,
+			f.findLast("GetStatus", ""),
+			func(status *trace.Status) { status.Cluster.Alarm = "beyond the committed sequence" },
+		)
 	}},
 	{Recovery, "never acknowledged", func(f *fixture) {
-		f.insert(trace.Event{Method: "Append", Request: trace.Encode(trace.Record{IdempotencyKey: "pending"}), Code: "unavailable"}, 0)
+		f.insert(
+			trace.Event{Method: "Append", Request: trace.Encode(trace.Record{IdempotencyKey: "pending"}), Code: "unavailable"},
+			0,
+		)
 	}},
 }
 
 func TestUnchangedTracePasses(t *testing.T) {
 	f := readFixture(t)
-	insertOverload(trace.Overload{OpenStreamCount: maxStreamCount, IsServed: true})(f) // A real one would make the fixture large.
+	insertOverload(
+		trace.Overload{OpenStreamCount: maxStreamCount, IsServed: true},
+	)(
+		f,
+	) // A real one would make the fixture large.
 	report, err := f.verify()
 	if err != nil {
 		t.Fatal(err)

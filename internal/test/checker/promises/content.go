@@ -27,8 +27,12 @@ type contentState struct {
 
 func newContentState() contentState {
 	return contentState{
-		erasureSent: map[spec.ID]time.Duration{}, erasedBy: map[spec.ID]time.Duration{}, metadataSalts: map[spec.ID]spec.Hash{},
-		salts: map[spec.Hash]spec.ID{}, audited: map[recordAtNode]bool{}, diskScans: map[trace.Node][]spec.Hash{},
+		erasureSent:    map[spec.ID]time.Duration{},
+		erasedBy:       map[spec.ID]time.Duration{},
+		metadataSalts:  map[spec.ID]spec.Hash{},
+		salts:          map[spec.Hash]spec.ID{},
+		audited:        map[recordAtNode]bool{},
+		diskScans:      map[trace.Node][]spec.Hash{},
 		hasFinalExport: map[trace.Node]bool{},
 	}
 }
@@ -44,7 +48,14 @@ func (c *checker) addErasure(at call, event trace.Event, erasure trace.Erasure, 
 		c.assert(Erasure, event.Code != "", "%s succeeded for %v, which includes another member's block", at, erasure.IDs)
 		return nil
 	}
-	if !c.assert(ErrorCodes, event.Code == "" || trace.IsRetryable(event.Code), "%s refused to erase the own records %v: %s", at, erasure.IDs, event.Message) {
+	if !c.assert(
+		ErrorCodes,
+		event.Code == "" || trace.IsRetryable(event.Code),
+		"%s refused to erase the own records %v: %s",
+		at,
+		erasure.IDs,
+		event.Message,
+	) {
 		return nil
 	}
 	for _, id := range erasure.IDs {
@@ -72,7 +83,14 @@ func (c *checker) addErasedAnswer(at call, id spec.ID) {
 func (c *checker) addParts(at call, id spec.ID, kind *string, terms, payload *spec.Part) {
 	if terms != nil || payload != nil {
 		erased, ok := c.erasedBy[id]
-		c.assert(Erasure, !ok || erased > at.start, "%s returned content of %s, which was erased by %.3f s", at, id, erased.Seconds())
+		c.assert(
+			Erasure,
+			!ok || erased > at.start,
+			"%s returned content of %s, which was erased by %.3f s",
+			at,
+			id,
+			erased.Seconds(),
+		)
 	}
 	computeDigest := func(part *spec.Part) *spec.Hash {
 		if part == nil {
@@ -83,8 +101,14 @@ func (c *checker) addParts(at call, id spec.ID, kind *string, terms, payload *sp
 	termsDigest, payloadDigest := computeDigest(terms), computeDigest(payload)
 	c.deferred = append(c.deferred, func() {
 		if r := c.records[id]; r != nil {
-			c.assert(Content, (kind == nil || *kind == r.kind) && (termsDigest == nil || *termsDigest == r.terms) && (payloadDigest == nil || *payloadDigest == r.payload),
-				"%s returned a kind, terms or payload for %s that differs from the appended one", at, id)
+			c.assert(
+				Content,
+				(kind == nil || *kind == r.kind) && (termsDigest == nil || *termsDigest == r.terms) &&
+					(payloadDigest == nil || *payloadDigest == r.payload),
+				"%s returned a kind, terms or payload for %s that differs from the appended one",
+				at,
+				id,
+			)
 		}
 	})
 }
@@ -99,7 +123,13 @@ func (c *checker) addContent(at call, event trace.Event, lookup trace.Lookup, co
 	case content.State == trace.StateEmpty:
 		c.deferred = append(c.deferred, func() {
 			header := c.getHeader(id)
-			c.assert(Content, header != nil && header.Empty && byteCount == 0, "%s reports %s as empty, but its header is not", at, id)
+			c.assert(
+				Content,
+				header != nil && header.Empty && byteCount == 0,
+				"%s reports %s as empty, but its header is not",
+				at,
+				id,
+			)
 		})
 	case !isOwn:
 		c.assert(Privacy, content.State == trace.StateHeldElsewhere && byteCount == 0 && content.Metadata.Kind == "",
@@ -112,19 +142,32 @@ func (c *checker) addContent(at call, event trace.Event, lookup trace.Lookup, co
 		c.addErasedAnswer(at, id)
 	default:
 		c.deferred = append(c.deferred, func() {
-			c.assert(Durability, c.records[id] == nil && event.Code == "", "%s returned %s%s for the existing record %s", at, content.State, event.Code, id)
+			c.assert(
+				Durability,
+				c.records[id] == nil && event.Code == "",
+				"%s returned %s%s for the existing record %s",
+				at,
+				content.State,
+				event.Code,
+				id,
+			)
 		})
 	}
 	return nil
 }
 
 func getOpenedParts(disclosure *spec.Disclosure) trace.Parts {
-	return trace.Parts{Metadata: disclosure.Metadata != nil, Terms: disclosure.Terms != nil, Payload: disclosure.Payload != nil}
+	return trace.Parts{
+		Metadata: disclosure.Metadata != nil,
+		Terms:    disclosure.Terms != nil,
+		Payload:  disclosure.Payload != nil,
+	}
 }
 
 func (c *checker) addDisclosure(at call, event trace.Event, lookup trace.Lookup, response trace.Disclosed) error {
 	id, parts := lookup.ID, lookup.Parts
-	if event.Code == "failed_precondition" && c.assert(Erasure, parts.Terms || parts.Payload, "%s refused to open the metadata of %s: %s", at, id, event.Message) {
+	if event.Code == "failed_precondition" &&
+		c.assert(Erasure, parts.Terms || parts.Payload, "%s refused to open the metadata of %s: %s", at, id, event.Message) {
 		c.addErasedAnswer(at, id)
 	}
 	if event.Code != "" {
@@ -142,7 +185,15 @@ func (c *checker) addDisclosure(at call, event trace.Event, lookup trace.Lookup,
 		*kind, err = spec.DecodeKind(disclosure.Metadata.Content)
 		c.metadataSalts[id] = disclosure.Metadata.Salt
 	}
-	if !c.assert(Commitments, err == nil && disclosure.Block == id, "%s returned an invalid disclosure for %s: block %s, error %v", at, id, disclosure.Block, err) {
+	if !c.assert(
+		Commitments,
+		err == nil && disclosure.Block == id,
+		"%s returned an invalid disclosure for %s: block %s, error %v",
+		at,
+		id,
+		disclosure.Block,
+		err,
+	) {
 		return nil
 	}
 	opened := getOpenedParts(&disclosure)
@@ -160,7 +211,13 @@ func (c *checker) addDisclosure(at call, event trace.Event, lookup trace.Lookup,
 	}
 	c.deferred = append(c.deferred, func() {
 		if header := c.getHeader(id); header != nil {
-			c.assert(Commitments, header.Commitment == commitment, "the disclosure from %s does not yield the commitment of %s", at, id)
+			c.assert(
+				Commitments,
+				header.Commitment == commitment,
+				"the disclosure from %s does not yield the commitment of %s",
+				at,
+				id,
+			)
 		}
 	})
 	return nil
@@ -190,21 +247,46 @@ func (c *checker) checkRecords() {
 		for _, secret := range secrets {
 			id := owners[secret]
 			_, isErased := c.erasedBy[id]
-			c.assert(Privacy, id.Creator == c.getMember(node), "the files of %s hold the secret %x of another member's record %s", node, secret, id)
+			c.assert(
+				Privacy,
+				id.Creator == c.getMember(node),
+				"the files of %s hold the secret %x of another member's record %s",
+				node,
+				secret,
+				id,
+			)
 			c.assert(Erasure, !isErased, "the files of %s hold the secret %x of the erased %s", node, secret, id)
 			diskCounts[secret]++
 		}
 	}
 	for id, r := range c.records {
 		for _, node := range listNodes(slices.Index(c.setup.Members, id.Creator)) {
-			c.assert(Durability, c.audited[recordAtNode{id, node}], "%s did not disclose %s after the faults had ended", node, id)
+			c.assert(
+				Durability,
+				c.audited[recordAtNode{id, node}],
+				"%s did not disclose %s after the faults had ended",
+				node,
+				id,
+			)
 		}
 		if _, isErased := c.erasedBy[id]; isErased {
 			at := tagPositions[spec.ComputeErasureTag(c.metadataSalts[id], id.Sequence)]
-			c.assert(Erasure, at.creator == id.Creator && at.sequence > id.Sequence, "no later block of the chain has the erasure tag of %s", id)
+			c.assert(
+				Erasure,
+				at.creator == id.Creator && at.sequence > id.Sequence,
+				"no later block of the chain has the erasure tag of %s",
+				id,
+			)
 		} else if _, mayBeErased := c.erasureSent[id]; !mayBeErased && len(c.diskScans) > 0 {
 			for _, secret := range r.secrets {
-				c.assert(Durability, diskCounts[secret] >= 2, "the content %x of %s is on %d disks, expected at least 2", secret, id, diskCounts[secret])
+				c.assert(
+					Durability,
+					diskCounts[secret] >= 2,
+					"the content %x of %s is on %d disks, expected at least 2",
+					secret,
+					id,
+					diskCounts[secret],
+				)
 			}
 		}
 	}

@@ -32,15 +32,28 @@ func (c *checker) addExport(at call, event trace.Event, export trace.Export, bun
 	if !c.assert(Exports, err == nil, "%s returned an invalid bundle: %v", at, err) {
 		return nil
 	}
-	c.assert(Exports, (bundle.Decision == nil) == (export.Decision == nil) && getPosition(claimed[0]) == last && claimed[len(claimed)-1].Sequence == first,
-		"%s claims %d blocks up to %s, but the request was %s", at, len(claimed), claimed[0], event.Request)
+	c.assert(
+		Exports,
+		(bundle.Decision == nil) == (export.Decision == nil) && getPosition(claimed[0]) == last &&
+			claimed[len(claimed)-1].Sequence == first,
+		"%s claims %d blocks up to %s, but the request was %s",
+		at,
+		len(claimed),
+		claimed[0],
+		event.Request,
+	)
 	for id := range attested {
 		c.addID(at, id)
 	}
 	c.hasFinalExport[at.node] = c.loadEnd > 0
 	if proposal != nil {
-		c.assert(Exports, len(bundle.Disclosures) == 1 && bytes.Equal(trace.Encode(bundle.Disclosures[0]), trace.Encode(proposal)),
-			"%s does not have exactly the given disclosure of %s", at, proposal.Block)
+		c.assert(
+			Exports,
+			len(bundle.Disclosures) == 1 && bytes.Equal(trace.Encode(bundle.Disclosures[0]), trace.Encode(proposal)),
+			"%s does not have exactly the given disclosure of %s",
+			at,
+			proposal.Block,
+		)
 	} else {
 		c.checkExportedRecords(at, export.Parts, &bundle, attested, claimed)
 	}
@@ -53,7 +66,13 @@ func (c *checker) addExport(at call, event trace.Event, export trace.Export, bun
 		}
 		c.deferred = append(c.deferred, func() {
 			for _, verdict := range c.listExposedVerdicts(at, *export.Decision) {
-				c.assert(Exports, slices.Contains(answers, verdict), "%s omits the verdict %s, which that node had exposed", at, verdict)
+				c.assert(
+					Exports,
+					slices.Contains(answers, verdict),
+					"%s omits the verdict %s, which that node had exposed",
+					at,
+					verdict,
+				)
 			}
 		})
 	}
@@ -61,11 +80,23 @@ func (c *checker) addExport(at call, event trace.Event, export trace.Export, bun
 }
 
 // checkExportedRecords checks that a bundle opens exactly parts of the claimed own records, except what it proves to be erased.
-func (c *checker) checkExportedRecords(at call, parts trace.Parts, bundle *spec.Bundle, attested map[spec.ID]*spec.Header, claimed []spec.ID) {
+func (c *checker) checkExportedRecords(
+	at call,
+	parts trace.Parts,
+	bundle *spec.Bundle,
+	attested map[spec.ID]*spec.Header,
+	claimed []spec.ID,
+) {
 	opened, isShownErased := map[spec.ID]trace.Parts{}, map[spec.ID]bool{}
 	for _, disclosure := range bundle.Disclosures {
 		opened[disclosure.Block] = getOpenedParts(&disclosure)
-		c.assert(Privacy, slices.Contains(claimed, disclosure.Block), "%s opens %s, which was not requested", at, disclosure.Block)
+		c.assert(
+			Privacy,
+			slices.Contains(claimed, disclosure.Block),
+			"%s opens %s, which was not requested",
+			at,
+			disclosure.Block,
+		)
 		c.addParts(at, disclosure.Block, nil, disclosure.Terms, disclosure.Payload) // The commitment covers the kind.
 	}
 	for _, erasure := range bundle.Erasures {
@@ -80,7 +111,14 @@ func (c *checker) checkExportedRecords(at call, parts trace.Parts, bundle *spec.
 			expected.Terms, expected.Payload = false, false
 			c.addErasedAnswer(at, id)
 		} else if erased, ok := c.erasedBy[id]; ok {
-			c.assert(Exports, erased > at.start, "%s does not show the erasure of %s, which was erased by %.3f s", at, id, erased.Seconds())
+			c.assert(
+				Exports,
+				erased > at.start,
+				"%s does not show the erasure of %s, which was erased by %.3f s",
+				at,
+				id,
+				erased.Seconds(),
+			)
 		}
 		c.assert(Exports, opened[id] == expected, "%s opens %+v of %s, expected %+v", at, opened[id], id, expected)
 	}

@@ -81,15 +81,32 @@ func (c *checker) addStart(event trace.Event) {
 // addAbsence checks an answer which says that its node does not expose the block at missing.
 func (c *checker) addAbsence(at call, missing position) {
 	exposed := c.getExposedSequence(at.node, missing.creator, at.start)
-	c.assert(NoRetraction, exposed < missing.sequence, "%s lacks %s:%d, but that node had exposed sequence %d", at, missing.creator, missing.sequence, exposed)
+	c.assert(
+		NoRetraction,
+		exposed < missing.sequence,
+		"%s lacks %s:%d, but that node had exposed sequence %d",
+		at,
+		missing.creator,
+		missing.sequence,
+		exposed,
+	)
 	started, ok := c.startTimes[at.node]
 	if !ok || at.start < started {
 		return
 	}
 	for _, sibling := range listNodes(at.node.Organization) {
 		if exposed := c.getExposedSequence(sibling, missing.creator, started); sibling != at.node {
-			c.assert(CatchUp, exposed < missing.sequence, "%s lacks %s:%d, but %s had exposed sequence %d before the node started at %.3f s",
-				at, missing.creator, missing.sequence, sibling, exposed, started.Seconds())
+			c.assert(
+				CatchUp,
+				exposed < missing.sequence,
+				"%s lacks %s:%d, but %s had exposed sequence %d before the node started at %.3f s",
+				at,
+				missing.creator,
+				missing.sequence,
+				sibling,
+				exposed,
+				started.Seconds(),
+			)
 		}
 	}
 }
@@ -145,7 +162,14 @@ func (c *checker) addHeads(at call, previous sequences, changed []spec.ID) seque
 	heads := sequences{}
 	maps.Copy(heads, previous)
 	for _, head := range changed {
-		c.assert(NoRetraction, head.Sequence >= heads[head.Creator], "%s moves the head of a stream back from sequence %d to %s", at, heads[head.Creator], head)
+		c.assert(
+			NoRetraction,
+			head.Sequence >= heads[head.Creator],
+			"%s moves the head of a stream back from sequence %d to %s",
+			at,
+			heads[head.Creator],
+			head,
+		)
 		if head.Sequence > 0 {
 			heads[head.Creator] = head.Sequence
 			c.addID(at, head)
@@ -158,8 +182,17 @@ func (c *checker) addHeads(at call, previous sequences, changed []spec.ID) seque
 	c.deferred = append(c.deferred, func() {
 		for creator, sequence := range heads {
 			for target, required := range c.dependencies[position{creator, sequence}] {
-				c.assert(Closure, heads[target] >= required, "%s has the head %s:%d, which depends on %s:%d, but only the head %d of that creator",
-					at, creator, sequence, target, required, heads[target])
+				c.assert(
+					Closure,
+					heads[target] >= required,
+					"%s has the head %s:%d, which depends on %s:%d, but only the head %d of that creator",
+					at,
+					creator,
+					sequence,
+					target,
+					required,
+					heads[target],
+				)
 			}
 		}
 	})
@@ -176,7 +209,12 @@ func (c *checker) checkVisibility(at call, missing position) {
 		if index == len(history) {
 			continue
 		}
-		since := max(history[index].time, interval.start, c.uptimes[at.node].start, c.separatedAt[[2]trace.Node{at.node, node}])
+		since := max(
+			history[index].time,
+			interval.start,
+			c.uptimes[at.node].start,
+			c.separatedAt[[2]trace.Node{at.node, node}],
+		)
 		if overlap := min(at.start, interval.end) - since; overlap > delay {
 			delay, source = overlap, node
 		}
@@ -188,7 +226,13 @@ func (c *checker) checkVisibility(at call, missing position) {
 
 func (c *checker) addPage(at call, event trace.Event, query trace.Query, page trace.Page) error {
 	if event.Code == "" {
-		c.assert(NoFraming, len(page.Evidence) == 0, "%s returned evidence although all members are honest: %s", at, page.Evidence)
+		c.assert(
+			NoFraming,
+			len(page.Evidence) == 0,
+			"%s returned evidence although all members are honest: %s",
+			at,
+			page.Evidence,
+		)
 		c.addBlocks(at, page.Blocks, page.Attestations)
 	}
 	if event.Session == "" {
@@ -203,15 +247,39 @@ func (c *checker) addPage(at call, event trace.Event, query trace.Query, page tr
 		previous := s.heads[block.Creator]
 		s.heads[block.Creator] = block.Sequence
 		if s.skipsBlocks() {
-			c.assert(Cursors, block.Sequence > previous, "%s returned %s after sequence %d in session %s", at, block.ID, previous, event.Session)
+			c.assert(
+				Cursors,
+				block.Sequence > previous,
+				"%s returned %s after sequence %d in session %s",
+				at,
+				block.ID,
+				previous,
+				event.Session,
+			)
 			s.blocks = append(s.blocks, block.ID)
 			continue
 		}
-		c.assert(Cursors, block.Sequence == previous+1 && s.selectsCreator(block.Creator),
-			"%s returned %s after sequence %d in session %s with the creators %v", at, block.ID, previous, event.Session, s.filter.Creators)
+		c.assert(
+			Cursors,
+			block.Sequence == previous+1 && s.selectsCreator(block.Creator),
+			"%s returned %s after sequence %d in session %s with the creators %v",
+			at,
+			block.ID,
+			previous,
+			event.Session,
+			s.filter.Creators,
+		)
 		for _, pointer := range block.Pointers {
 			if s.selectsCreator(pointer.ID.Creator) {
-				c.assert(Closure, s.heads[pointer.ID.Creator] >= pointer.ID.Sequence, "%s returned %s before its predecessor %s in session %s", at, block.ID, pointer.ID, event.Session)
+				c.assert(
+					Closure,
+					s.heads[pointer.ID.Creator] >= pointer.ID.Sequence,
+					"%s returned %s before its predecessor %s in session %s",
+					at,
+					block.ID,
+					pointer.ID,
+					event.Session,
+				)
 			}
 		}
 	}
@@ -235,13 +303,21 @@ func (s *session) selectsCreator(creator spec.Member) bool {
 func (c *checker) checkSessions() {
 	for organization := range c.setup.Members {
 		for _, node := range listNodes(organization) {
-			c.assert(Convergence, c.sessions[fmt.Sprintf("audit/%s/all", node)] != nil, "the audit did not list the blocks of %s", node)
+			c.assert(
+				Convergence,
+				c.sessions[fmt.Sprintf("audit/%s/all", node)] != nil,
+				"the audit did not list the blocks of %s",
+				node,
+			)
 		}
 	}
 	referrers := map[spec.ID][]spec.ID{}
 	for at, header := range c.headers {
 		for _, target := range header.GetReferences() {
-			referrers[target] = append(referrers[target], spec.ID{Creator: at.creator, Sequence: at.sequence, Hash: c.hashes[at]})
+			referrers[target] = append(
+				referrers[target],
+				spec.ID{Creator: at.creator, Sequence: at.sequence, Hash: c.hashes[at]},
+			)
 		}
 	}
 	for name, s := range c.sessions {
@@ -259,7 +335,15 @@ func (c *checker) checkSessions() {
 		default:
 			for creator, sequence := range c.finalSequences {
 				if s.selectsCreator(creator) {
-					c.assert(Convergence, s.heads[creator] >= sequence, "session %s ends at %s:%d, expected at least %d", name, creator, s.heads[creator], sequence)
+					c.assert(
+						Convergence,
+						s.heads[creator] >= sequence,
+						"session %s ends at %s:%d, expected at least %d",
+						name,
+						creator,
+						s.heads[creator],
+						sequence,
+					)
 				}
 			}
 		}

@@ -31,9 +31,13 @@ type graphState struct {
 
 func newGraphState() graphState {
 	return graphState{
-		hashes: map[position]spec.Hash{}, highestSequences: sequences{}, headers: map[position]*spec.Header{},
-		attestations: map[spec.Hash]*spec.Attestation{}, credentials: map[position][]byte{}, dependencies: map[position]sequences{},
-		ancestors: map[position]sequences{},
+		hashes:           map[position]spec.Hash{},
+		highestSequences: sequences{},
+		headers:          map[position]*spec.Header{},
+		attestations:     map[spec.Hash]*spec.Attestation{},
+		credentials:      map[position][]byte{},
+		dependencies:     map[position]sequences{},
+		ancestors:        map[position]sequences{},
 	}
 }
 
@@ -78,7 +82,13 @@ func (c *checker) addBlocks(at call, blocks []trace.Block, attestations []trace.
 	for _, block := range blocks {
 		computed := block.ComputeID()
 		c.assert(Signatures, attested[block.ID], "%s returned %s without a valid attestation", at, block.ID)
-		c.assert(NoFraming, !block.CreatorConvicted && !block.Revoked, "%s marks the honest creator of %s as convicted or revoked", at, block.ID)
+		c.assert(
+			NoFraming,
+			!block.CreatorConvicted && !block.Revoked,
+			"%s marks the honest creator of %s as convicted or revoked",
+			at,
+			block.ID,
+		)
 		if !c.assert(Hashes, computed == block.ID, "%s returned %s, whose header hashes to %s", at, block.ID, computed) {
 			continue
 		}
@@ -130,7 +140,12 @@ func (c *checker) checkGraph() {
 		}
 		last := attestation.Blocks[len(attestation.Blocks)-1]
 		if credential, ok := c.credentials[getPosition(last)]; ok {
-			c.assert(Signatures, bytes.Equal(credential, attestation.Credential), "the range that ends at %s is signed by a key that is not in effect there", last)
+			c.assert(
+				Signatures,
+				bytes.Equal(credential, attestation.Credential),
+				"the range that ends at %s is signed by a key that is not in effect there",
+				last,
+			)
 		}
 	}
 }

@@ -17,7 +17,11 @@ type networkState struct {
 }
 
 func newNetworkState() networkState {
-	return networkState{cutCounts: map[trace.Link]int{}, separatedAt: map[[2]trace.Node]time.Duration{}, receiptTimes: map[int][]time.Duration{}}
+	return networkState{
+		cutCounts:    map[trace.Link]int{},
+		separatedAt:  map[[2]trace.Node]time.Duration{},
+		receiptTimes: map[int][]time.Duration{},
+	}
 }
 
 func (c *checker) addLinkChange(at call, _ trace.Event, links []trace.Link, _ struct{}) error {
@@ -42,7 +46,8 @@ func (c *checker) markSeparated(origin trace.Node, now time.Duration) {
 	reached := map[trace.Node]bool{origin: true}
 	for queue := []trace.Node{origin}; len(queue) > 0; queue = queue[1:] {
 		for node := range c.uptimes {
-			if link := (trace.Link{From: queue[0], To: node}); !reached[node] && link.Exists() && c.cutCounts[link]+c.cutCounts[link.Reverse()] == 0 {
+			if link := (trace.Link{From: queue[0], To: node}); !reached[node] && link.Exists() &&
+				c.cutCounts[link]+c.cutCounts[link.Reverse()] == 0 {
 				reached[node], queue = true, append(queue, node)
 			}
 		}
@@ -61,8 +66,16 @@ func (c *checker) addQuorum(event trace.Event) {
 	previous := event.Start
 	for _, next := range append(times[first:len(times):len(times)], event.End) {
 		c.report.MaxAppendGap = max(c.report.MaxAppendGap, next-previous)
-		c.assert(Availability, next-previous <= c.setup.MaxAppendGap, "org-%d acknowledged no new record from %.3f s to %.3f s during %s; %s",
-			event.Node.Organization, previous.Seconds(), next.Seconds(), event.Message, hostStalls{c, previous, next})
+		c.assert(
+			Availability,
+			next-previous <= c.setup.MaxAppendGap,
+			"org-%d acknowledged no new record from %.3f s to %.3f s during %s; %s",
+			event.Node.Organization,
+			previous.Seconds(),
+			next.Seconds(),
+			event.Message,
+			hostStalls{c, previous, next},
+		)
 		previous = next
 	}
 }

@@ -6,8 +6,21 @@ import "github.com/salvora/blocklace/internal/test/checker/trace"
 const maxStreamCount = 512
 
 func (c *checker) addOverload(at call, _ trace.Event, _ struct{}, outcome trace.Overload) error {
-	c.assert(Overload, outcome.OpenStreamCount <= maxStreamCount, "%s had %d open streams, expected at most %d", at, outcome.OpenStreamCount, maxStreamCount)
+	c.assert(
+		Overload,
+		outcome.OpenStreamCount <= maxStreamCount,
+		"%s had %d open streams, expected at most %d",
+		at,
+		outcome.OpenStreamCount,
+		maxStreamCount,
+	)
 	c.assert(Overload, outcome.RefusedSmallCallCount == 0, "%s refused %d small calls", at, outcome.RefusedSmallCallCount)
-	c.assert(Overload, outcome.IsServed, "%s did not end stalled calls for a waiting one; %s", at, hostStalls{c, at.start, at.end})
+	c.assert(
+		Overload,
+		outcome.IsServed,
+		"%s did not end stalled calls for a waiting one; %s",
+		at,
+		hostStalls{c, at.start, at.end},
+	)
 	return nil
 }

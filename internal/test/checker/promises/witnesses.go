@@ -48,13 +48,29 @@ func (c *checker) addWitnesses(at call, event trace.Event, request trace.Lookup,
 		handled := map[spec.Member]bool{target.Creator: true}
 		for _, witness := range response.Witnesses {
 			member, sequence := witness.Member, witness.BlockID.Sequence
-			c.assert(Witnesses, !handled[member] && witness.BlockID.Creator == member && containsTarget(member, sequence) && !containsTarget(member, sequence-1),
-				"%s lists %s for %s, which is not another member's first descendant of %s", at, witness.BlockID, member, target)
+			c.assert(
+				Witnesses,
+				!handled[member] && witness.BlockID.Creator == member && containsTarget(member, sequence) &&
+					!containsTarget(member, sequence-1),
+				"%s lists %s for %s, which is not another member's first descendant of %s",
+				at,
+				witness.BlockID,
+				member,
+				target,
+			)
 			handled[member] = true
 		}
 		for member := range c.network.RootKeys {
 			if exposed := c.getExposedSequence(at.node, member, at.start); !handled[member] && !response.Truncated {
-				c.assert(Witnesses, !containsTarget(member, exposed), "%s omits the witness %s:%d of %s, which that node had exposed", at, member, exposed, target)
+				c.assert(
+					Witnesses,
+					!containsTarget(member, exposed),
+					"%s omits the witness %s:%d of %s, which that node had exposed",
+					at,
+					member,
+					exposed,
+					target,
+				)
 			}
 		}
 	})

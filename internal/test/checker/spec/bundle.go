@@ -82,7 +82,8 @@ func verifyOpenings(bundle *Bundle, attested map[ID]*Header) error {
 			_, err = DecodeKind(disclosure.Metadata.Content)
 		}
 		_, isRepeated := disclosures[disclosure.Block]
-		if header := attested[disclosure.Block]; err != nil || isRepeated || header == nil || header.Empty || header.Commitment != commitment {
+		if header := attested[disclosure.Block]; err != nil || isRepeated || header == nil || header.Empty ||
+			header.Commitment != commitment {
 			return errors.Join(fmt.Errorf("disclosure of %s is repeated or matches no attested block", disclosure.Block), err)
 		}
 		disclosures[disclosure.Block] = disclosure
@@ -94,7 +95,8 @@ func verifyOpenings(bundle *Bundle, attested map[ID]*Header) error {
 			hasTag = hasTag || slices.Contains(header.Tags, tag) && id.Creator == erased.Creator && id.Sequence > erased.Sequence
 		}
 		metadata := disclosures[erased].Metadata
-		if header := attested[erased]; !hasTag || header == nil || header.Empty || metadata != nil && ComputeErasureTag(metadata.Salt, erased.Sequence) != tag {
+		if header := attested[erased]; !hasTag || header == nil || header.Empty ||
+			metadata != nil && ComputeErasureTag(metadata.Salt, erased.Sequence) != tag {
 			return fmt.Errorf("erasure of %s is not proved", erased)
 		}
 	}

@@ -133,7 +133,11 @@ func (h *Header) ComputeID() ID {
 		body[0] |= flagCredential
 		body = append(body, h.Credential...)
 	}
-	return ID{h.Creator, h.Sequence, computeHash("header", h.Creator[:], encodeUint64(h.Sequence), h.PreviousHash[:], body)}
+	return ID{
+		h.Creator,
+		h.Sequence,
+		computeHash("header", h.Creator[:], encodeUint64(h.Sequence), h.PreviousHash[:], body),
+	}
 }
 
 // GetReferences returns the targets of the pointers of kind reference.

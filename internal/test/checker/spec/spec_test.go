@@ -36,7 +36,14 @@ func TestAttestationVectors(t *testing.T) {
 		}
 		attestation, err := network.VerifyAttestation(encoding)
 		if (err == nil) != vector.Valid || vector.Valid && !slices.Equal(attestation.Blocks, vector.Blocks) {
-			t.Errorf("%s: got %v and error %v, expected valid %t and %v", vector.Name, attestation, err, vector.Valid, vector.Blocks)
+			t.Errorf(
+				"%s: got %v and error %v, expected valid %t and %v",
+				vector.Name,
+				attestation,
+				err,
+				vector.Valid,
+				vector.Blocks,
+			)
 		}
 		for size := range encoding {
 			if _, err := network.VerifyAttestation(encoding[:size]); err == nil {

@@ -128,7 +128,13 @@ func Create(path string) (*Writer, error) {
 		return nil, err
 	}
 	compressor, _ := zstd.NewWriter(file) // Fails only for an invalid option.
-	w := &Writer{origin: time.Now(), file: file, compressor: compressor, queue: make(chan Event, 4096), done: make(chan error, 1)}
+	w := &Writer{
+		origin:     time.Now(),
+		file:       file,
+		compressor: compressor,
+		queue:      make(chan Event, 4096),
+		done:       make(chan error, 1),
+	}
 	go func() {
 		encoder := json.NewEncoder(compressor)
 		var err error

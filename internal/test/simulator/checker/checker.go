@@ -202,6 +202,10 @@ func (c *Checker) listAttested(attestation *block.Attestation, creator block.Mem
 	for _, parsed := range blocks {
 		hashes[parsed.ID.Sequence] = parsed.ID.Hash
 	}
-	check := block.SignatureCheck{Key: attestation.Credential.Key, ID: blocks[len(blocks)-1].ID, Signature: signed.Signature}
+	check := block.SignatureCheck{
+		Key:       attestation.Credential.Key,
+		ID:        blocks[len(blocks)-1].ID,
+		Signature: signed.Signature,
+	}
 	return hashes, errors.Join(c.verifyCredential(&attestation.Credential, creator), c.verifySignature(check))
 }

@@ -58,7 +58,11 @@ func (r *bodyReader) readBlock(parent block.ID) *Block {
 	}
 	if flags&flagPointers != 0 {
 		for range r.readBytes(1)[0] {
-			pointer := block.ID{Creator: block.MemberID(r.readBytes(8)), Sequence: r.readVarint() >> 1, Hash: block.Hash(r.readBytes(32))}
+			pointer := block.ID{
+				Creator:  block.MemberID(r.readBytes(8)),
+				Sequence: r.readVarint() >> 1,
+				Hash:     block.Hash(r.readBytes(32)),
+			}
 			parsed.Predecessors = append(parsed.Predecessors, pointer)
 		}
 	}
@@ -75,7 +79,9 @@ func (r *bodyReader) readBlock(parent block.ID) *Block {
 		}
 	}
 	parsed.ID = block.ID{Creator: parent.Creator, Sequence: parent.Sequence + 1, Hash: parent.Hash}
-	parsed.ID.Hash = sha256.Sum256(slices.Concat([]byte(headerDomain), encodeID(parsed.ID), start[:len(start)-len(r.data)]))
+	parsed.ID.Hash = sha256.Sum256(
+		slices.Concat([]byte(headerDomain), encodeID(parsed.ID), start[:len(start)-len(r.data)]),
+	)
 	return parsed
 }
 
@@ -86,7 +92,11 @@ func encodeID(id block.ID) []byte {
 // decodeSignedID returns the block that a signed message names.
 func decodeSignedID(message []byte) block.ID {
 	fields := bodyReader{data: message[len(signatureDomain)+len(block.Hash{}):]}
-	return block.ID{Creator: block.MemberID(fields.readBytes(8)), Sequence: binary.BigEndian.Uint64(fields.readBytes(8)), Hash: block.Hash(fields.readBytes(32))}
+	return block.ID{
+		Creator:  block.MemberID(fields.readBytes(8)),
+		Sequence: binary.BigEndian.Uint64(fields.readBytes(8)),
+		Hash:     block.Hash(fields.readBytes(32)),
+	}
 }
 
 func getParentID(signed *block.Range) block.ID {
@@ -119,7 +129,11 @@ func (c *Checker) verifySignature(check block.SignatureCheck) error {
 	if c.validSignatures[check] {
 		return nil
 	}
-	if !ed25519.Verify(check.Key[:], slices.Concat([]byte(signatureDomain), c.networkID[:], encodeID(check.ID)), check.Signature[:]) {
+	if !ed25519.Verify(
+		check.Key[:],
+		slices.Concat([]byte(signatureDomain), c.networkID[:], encodeID(check.ID)),
+		check.Signature[:],
+	) {
 		return fmt.Errorf("key %v did not sign %v", check.Key, check.ID)
 	}
 	c.validSignatures[check] = true
@@ -130,7 +144,9 @@ func (c *Checker) verifySignature(check block.SignatureCheck) error {
 func ComputeCommitment(creator block.MemberID, record *block.Record) block.Hash {
 	input := slices.Concat([]byte(commitmentDomain), creator[:])
 	for part, opening := range []block.Opening{record.Metadata, record.Terms, record.Payload} {
-		digest := sha256.Sum256(slices.Concat([]byte(partDomain), creator[:], []byte{byte(part)}, opening.Salt[:], opening.Content))
+		digest := sha256.Sum256(
+			slices.Concat([]byte(partDomain), creator[:], []byte{byte(part)}, opening.Salt[:], opening.Content),
+		)
 		input = append(input, digest[:]...)
 	}
 	return sha256.Sum256(input)

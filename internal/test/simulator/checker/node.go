@@ -143,7 +143,12 @@ func (n *Node) checkPredecessors(exposed *Block) error {
 			}
 		}
 		if holderCount < 2 {
-			return fmt.Errorf("P1: %v points to %v, which is durable on %d of its creator's nodes", exposed.ID, predecessor, holderCount)
+			return fmt.Errorf(
+				"P1: %v points to %v, which is durable on %d of its creator's nodes",
+				exposed.ID,
+				predecessor,
+				holderCount,
+			)
 		}
 	}
 	return nil

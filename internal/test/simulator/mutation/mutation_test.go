@@ -91,7 +91,12 @@ func applyMutation(t *testing.T, planted *mutation) (path, source string) {
 		}
 	}
 	if matchCount != 1 {
-		t.Fatalf("package %s has %d occurrences of %q, expected 1; update the mutation", planted.directory, matchCount, planted.original)
+		t.Fatalf(
+			"package %s has %d occurrences of %q, expected 1; update the mutation",
+			planted.directory,
+			matchCount,
+			planted.original,
+		)
 	}
 	return path, source
 }
@@ -137,7 +142,12 @@ func TestSimulatorCatchesEveryPlantedBug(t *testing.T) {
 					return
 				}
 			}
-			t.Fatalf("the simulator has not reported %q in %d seeds; the last run printed:\n%.4000s", planted.expected, maxSeedCount, output)
+			t.Fatalf(
+				"the simulator has not reported %q in %d seeds; the last run printed:\n%.4000s",
+				planted.expected,
+				maxSeedCount,
+				output,
+			)
 		})
 	}
 }

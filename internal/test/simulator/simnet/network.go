@@ -208,7 +208,8 @@ func (n *Network) checkRoutes() {
 			continue
 		}
 		checked.retryAt = now + n.scheduler.DrawDuration(0, MaxReconnectDelay)
-		if !first.isPaused && !second.isPaused && !n.isBlocked(first.peer, second.peer) && !n.isBlocked(second.peer, first.peer) {
+		if !first.isPaused && !second.isPaused && !n.isBlocked(first.peer, second.peer) &&
+			!n.isBlocked(second.peer, first.peer) {
 			n.openLinks(checked)
 		}
 	}
@@ -217,7 +218,13 @@ func (n *Network) checkRoutes() {
 func (n *Network) openLinks(opened *route) {
 	n.ResetLink(opened.links[0])
 	for side, end := range opened.hosts {
-		opened.links[side] = &link{network: n, host: end, handler: end.handler, isStandby: opened.isStandby, lastHeardAt: n.scheduler.Elapsed()}
+		opened.links[side] = &link{
+			network:     n,
+			host:        end,
+			handler:     end.handler,
+			isStandby:   opened.isStandby,
+			lastHeardAt: n.scheduler.Elapsed(),
+		}
 	}
 	for side, end := range opened.links {
 		end.remote = opened.links[1-side]

@@ -31,7 +31,10 @@ func (r *recorder) expectEvents(t *testing.T, expected ...string) {
 	r.events = nil
 }
 
-func connectPair(t *testing.T, options Options) (clock *scheduler.Scheduler, channel *Network, first, second *recorder) {
+func connectPair(
+	t *testing.T,
+	options Options,
+) (clock *scheduler.Scheduler, channel *Network, first, second *recorder) {
 	t.Helper()
 	clock = scheduler.New(1)
 	channel = New(clock, options)
