@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/internal/api/apiserver"
+	"github.com/salvora/blocklace/internal/base/dialer"
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -84,6 +85,10 @@ func (i *instance) startAPI() (err error) {
 
 func (i *instance) startTransport() error {
 	n, setup := i.node, i.node.setup.Load()
+	proxyURL, err := dialer.ParseProxy(n.config.Mesh.Proxy)
+	if err != nil {
+		return fmt.Errorf("mesh.proxy: %w", err)
+	}
 	listener, err := net.Listen("tcp", n.config.Mesh.Listen)
 	if err != nil {
 		return fmt.Errorf("mesh.listen: %w", err)
@@ -93,7 +98,7 @@ func (i *instance) startTransport() error {
 		meshHandler = n.options.WrapMeshHandler(i.Core, i.replicaLoop)
 	}
 	i.transport = transport.Start(transport.Options{
-		Listener: listener, Self: setup.Self, NetworkID: setup.Roster.NetworkID(),
+		Listener: listener, Self: setup.Self, NetworkID: setup.Roster.NetworkID(), Proxy: proxyURL,
 		Certificate: func() *tls.Certificate { return n.setup.Load().MeshCertificate },
 		Authenticate: func(certificate *x509.Certificate) (network.Peer, error) {
 			return verifyCertificate(i.Replica.Roster(), certificate)

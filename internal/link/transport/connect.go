@@ -8,15 +8,17 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
 )
 
 const (
-	dialTimeout = 2 * time.Second
-	minBackoff  = 25 * time.Millisecond
-	maxBackoff  = time.Second
+	// connectTimeout applies to each address of a host, and excludes name resolution.
+	connectTimeout = 2 * time.Second
+	minBackoff     = 25 * time.Millisecond
+	maxBackoff     = time.Second
 	// maxInboundHandshakes bounds the memory that unauthenticated connections hold.
 	maxInboundHandshakes = 128
 	// failureLogInterval limits the log lines about one dialed endpoint, and
@@ -47,8 +49,11 @@ func (t *Transport) keepDialing(ctx context.Context, key endpoint, address strin
 }
 
 func (t *Transport) dial(ctx context.Context, key endpoint, address string) (*link, error) {
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
-	connection, err := dialer.DialContext(ctx, "tcp", address)
+	selected := &t.peerDialer
+	if key.peer.Member == t.options.Self.Member {
+		selected = &t.siblingDialer
+	}
+	connection, err := selected.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
@@ -69,6 +74,11 @@ func (t *Transport) acceptConnections() {
 		}
 		t.handshakes.add(connection)
 		t.goroutines.Go(func() {
+			if !awaitFirstByte(t.ctx, connection) {
+				t.handshakes.remove(connection)
+				_ = connection.Close()
+				return
+			}
 			l, err := t.establishLink(t.ctx, connection, nil)
 			t.handshakes.remove(connection)
 			if err == nil {
@@ -80,6 +90,29 @@ func (t *Transport) acceptConnections() {
 			}
 		})
 	}
+}
+
+// awaitFirstByte reports whether the remote host sends anything, without consuming it. A connection that ends in
+// silence is a load balancer's health check and not a failed handshake.
+func awaitFirstByte(ctx context.Context, connection net.Conn) (hasData bool) {
+	tcp, isTCP := connection.(*net.TCPConn)
+	if !isTCP {
+		return true
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	disarmTimeout := context.AfterFunc(ctx, func() { _ = connection.Close() })
+	defer disarmTimeout()
+	_ = raw.Read(func(descriptor uintptr) (isDone bool) {
+		count, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
+		hasData = count > 0
+		return !errors.Is(err, syscall.EAGAIN)
+	})
+	return hasData
 }
 
 // handshakeSet holds the inbound connections that are not yet authenticated.

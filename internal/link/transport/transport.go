@@ -15,11 +15,13 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"net/url"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/dialer"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -65,6 +67,8 @@ type Options struct {
 	// Counters accumulates traffic. It may outlive the Transport.
 	Counters *Counters
 	Logger   *slog.Logger
+	// Proxy carries the links that this node dials to other organizations. It may be nil.
+	Proxy *url.URL
 	// KeepaliveInterval is one third of the link timeout; 0 selects one second.
 	KeepaliveInterval time.Duration
 }
@@ -97,6 +101,8 @@ type Transport struct {
 	goroutines sync.WaitGroup
 	handshakes handshakeSet
 
+	siblingDialer, peerDialer dialer.Dialer
+
 	mutex  sync.Mutex
 	routes map[endpoint]*route
 	links  map[endpoint]*link // the newest link of each endpoint
@@ -108,6 +114,9 @@ func Start(options Options) *Transport {
 		options.KeepaliveInterval = defaultKeepaliveInterval
 	}
 	t := &Transport{options: options, routes: map[endpoint]*route{}, links: map[endpoint]*link{}}
+	// A link has keepalives of its own.
+	t.siblingDialer = dialer.Dialer{ConnectTimeout: connectTimeout, KeepAlive: -1}
+	t.peerDialer = dialer.Dialer{ConnectTimeout: connectTimeout, KeepAlive: -1, Proxy: options.Proxy}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.goroutines.Go(t.acceptConnections)
 	t.goroutines.Go(t.runTimer)

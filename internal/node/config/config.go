@@ -38,6 +38,8 @@ type Mesh struct {
 	// Siblings are the addresses of the organization's three nodes, by node
 	// index. Empty means the member's endpoints in the roster.
 	Siblings []string `toml:"siblings,omitempty"`
+	// Proxy is the URL of a SOCKS5 or HTTP CONNECT proxy for the links that the node dials to other organizations.
+	Proxy string `toml:"proxy,omitempty"`
 	// Degree is the number of peers derived from the roster. With 0, only Peers are linked.
 	Degree int `toml:"degree"`
 	// FlushInterval is the period of link writes and fsync under load; 0 selects the default.

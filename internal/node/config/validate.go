@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/salvora/blocklace/internal/base/dialer"
 )
 
 const (
@@ -64,6 +66,9 @@ func (c *Config) validate() error {
 func (m *Mesh) validate(problems *problemList) {
 	problems.checkAddress("mesh.listen", m.Listen, true)
 	problems.checkInterval("mesh.flush_interval", m.FlushInterval)
+	if _, err := dialer.ParseProxy(m.Proxy); err != nil {
+		problems.add("mesh.proxy: %w", err)
+	}
 	if m.Degree < 0 || m.Degree > MaxDegree {
 		problems.add("mesh.degree is %d, expected 0 to %d", m.Degree, MaxDegree)
 	}
