@@ -1,9 +1,7 @@
 // Package simdisk is a deterministic in-memory disk with injectable faults.
 //
 // File contents become durable through a sync of the file, and directory
-// entries through a sync of the directory. Pebble's MemFS has the same rule,
-// but its CrashClone draws random numbers in map order, so a seed does not
-// reproduce its result.
+// entries through a sync of the directory.
 package simdisk
 
 import (
@@ -56,7 +54,8 @@ func (d *Disk) Kill() {
 
 // PowerLoss ends the current process and keeps a random share of the unsynced
 // writes: for each file none, all, a prefix or scattered sectors, and for each
-// directory a prefix of its changes.
+// directory a prefix or any subset of its changes. So a write can be torn at
+// any sector boundary, and a later write can survive an earlier one.
 func (d *Disk) PowerLoss() {
 	defer d.lock()()
 	d.mount(d.current.root.copyTree(func(original *inode) *inode { return original.crash(d.random) }))
@@ -107,32 +106,6 @@ func (d *Disk) SetNextSyncFailing(isFailing bool) {
 func (d *Disk) SetBeforeSync(hook func()) {
 	defer d.lock()()
 	d.faults.beforeSync = hook
-}
-
-// FlipBits inverts count random bits, each in a random non-empty file whose
-// path isEligible accepts (nil accepts all), and returns the paths.
-func (d *Disk) FlipBits(count int, isEligible func(path string) bool) []string {
-	defer d.lock()()
-	var paths, flippedPaths []string
-	var files []*inode
-	d.current.root.walkFiles("", func(path string, file *inode) {
-		if len(file.data) > 0 && (isEligible == nil || isEligible(path)) {
-			paths, files = append(paths, path), append(files, file)
-		}
-	})
-	for ; count > 0 && len(files) > 0; count-- {
-		index := d.random.IntN(len(files))
-		file := files[index]
-		// Preallocated zeros hold nothing to corrupt.
-		usedLength := max(len(bytes.TrimRight(file.data, "\x00")), 1)
-		offset, mask := d.random.IntN(usedLength), byte(1)<<d.random.IntN(8)
-		file.data[offset] ^= mask
-		if offset < len(file.durableData) {
-			file.durableData[offset] ^= mask
-		}
-		flippedPaths = append(flippedPaths, paths[index])
-	}
-	return flippedPaths
 }
 
 // FindBytes returns the paths of the files that contain pattern, now or after

@@ -73,6 +73,9 @@ func (n *inode) sync() {
 
 func copySector(destination, source []byte, sector int) []byte {
 	start, end := sector*sectorBytes, min((sector+1)*sectorBytes, len(source))
+	if start >= end {
+		return destination // The file was truncated after the write.
+	}
 	destination = growTo(destination, end)
 	copy(destination[start:], source[start:end])
 	return destination
@@ -110,20 +113,23 @@ func (n *inode) cloneDurable() *inode { return n.viewDurable().cloneSynced() }
 func (n *inode) crash(random *rand.Rand) *inode {
 	result := n.cloneDurable()
 	if len(n.changes) > 0 {
+		isReordered := random.IntN(3) == 0
 		for _, change := range n.changes[:random.IntN(len(n.changes)+1)] {
-			result.entries.applyChange(change)
+			if !isReordered || random.IntN(2) == 0 {
+				result.entries.applyChange(change)
+			}
 		}
 	}
 	if len(n.dirtySectors) == 0 {
 		return result.cloneSynced()
 	}
 	var keptSectors []int
-	switch random.IntN(5) {
+	switch random.IntN(6) {
 	case 0:
 		keptSectors = n.dirtySectors
 	case 1:
 		keptSectors = n.dirtySectors[:random.IntN(len(n.dirtySectors))]
-	case 2:
+	case 2, 3:
 		// The file size is durable, and lost sectors at the end read as zeros.
 		result.data = growTo(result.data, len(n.data))
 		keptSectors = slices.DeleteFunc(slices.Clone(n.dirtySectors), func(int) bool { return random.IntN(2) == 0 })
