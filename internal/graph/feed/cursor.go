@@ -7,8 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -100,25 +98,4 @@ func (c CursorCodec) Decode(text string) (Cursor, error) {
 		cursor.Position = blockstore.GroupPosition(binary.BigEndian.Uint64(position))
 	}
 	return cursor, nil
-}
-
-// headSet holds the last block that a reader has passed on each branch.
-type headSet map[block.ID]struct{}
-
-func newHeadSet(heads block.Frontier) headSet {
-	set := make(headSet, len(heads))
-	for _, head := range heads {
-		set[head] = struct{}{}
-	}
-	return set
-}
-
-// advance replaces ancestor by id. If ancestor is not a head, id starts another branch.
-func (s headSet) advance(ancestor, id block.ID) {
-	delete(s, ancestor)
-	s[id] = struct{}{}
-}
-
-func (s headSet) toFrontier() block.Frontier {
-	return block.NewFrontier(slices.AppendSeq(make([]block.ID, 0, len(s)), maps.Keys(s)))
 }

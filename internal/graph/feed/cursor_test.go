@@ -9,7 +9,6 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/test/testgraph"
-	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 // With the limit lowered, most cursors omit fork branches.
@@ -59,54 +58,6 @@ func TestCursorWithAPositionRepeatsOnlyForksAndOnlyOnAnotherNode(t *testing.T) {
 			}
 		})
 	}
-}
-
-// A log that has lost blocks fetches them again in another order, possibly before the index is first used.
-func TestPositionOmitsNoReferenceAfterTheLogIsRefetched(t *testing.T) {
-	const forkCount, maxHeads = 6, 2
-	network := testnetwork.New(1, 2)
-	target, chain := network.Members[0].NewChain().Extend(1), network.Members[1].NewChain()
-	prefix := [][]*block.HashedRange{{target}, {chain.Extend(1)}}
-	var groups [][]*block.HashedRange
-	var expected []block.ID
-	for index := range forkCount {
-		fork := chain.Fork(1)
-		fork.AppendHeader(
-			block.Header{
-				Commitment: block.Hash{byte(index)},
-				Pointers:   []block.Pointer{{ID: target.LastID(), Kind: block.PointerReference}},
-			},
-		)
-		groups, expected = append(groups, []*block.HashedRange{fork.Publish()}), append(expected, fork.Head())
-	}
-	node, truncated := openNode(t, network.ID), openNode(t, network.ID)
-	checkPages := func() {
-		var delivered []Block
-		for cursor, hasMore := (Cursor{}), true; hasMore; {
-			reader := newBoundedReader(
-				node.store.Durable(),
-				node.index,
-				cursor,
-				Filter{References: new(target.LastID())},
-				maxHeads,
-			)
-			blocks, isIncomplete, err := reader.Read(t.Context(), 1)
-			if err != nil || len(delivered) > forkCount {
-				t.Fatalf("error is %v after %d of %d blocks", err, len(delivered), forkCount)
-			}
-			delivered, cursor, hasMore = append(delivered, blocks...), reader.Cursor(), isIncomplete
-		}
-		checkDelivery(t, delivered, expected)
-	}
-	node.appendGroups(t, slices.Concat(prefix, groups))
-	checkPages()
-
-	truncated.appendGroups(t, append(prefix, groups[0]))
-	node.reopenIndex(t, func(string) { node.store = truncated.store })
-	slices.Reverse(groups[1:])
-	node.appendGroups(t, groups[1:])
-	node.reopenIndex(t, func(string) {}) // The log now has all heads of the stale index.
-	checkPages()
 }
 
 func FuzzDecodeCursor(f *testing.F) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/refindex"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testgraph"
 )
@@ -16,7 +17,7 @@ import (
 // testNode is one sibling: a store with its reference index.
 type testNode struct {
 	store *blockstore.Store
-	index *ReferenceIndex
+	index *refindex.Index
 }
 
 func openNode(t testing.TB, networkID block.Hash) *testNode {
@@ -29,17 +30,12 @@ func openNode(t testing.TB, networkID block.Hash) *testNode {
 	}
 	t.Cleanup(func() { store.Close() })
 	node := &testNode{store: store}
-	node.openIndex(t.TempDir())
+	node.index = refindex.Open(refindex.Options{
+		FS: simdisk.New(0).FS(), Directory: "references", View: store.Durable(), AppendKeys: refindex.AppendReferenceKeys,
+		IsCatchingUp: func() bool { return false }, Logger: slog.New(slog.DiscardHandler),
+	})
 	t.Cleanup(func() { node.index.Close() })
 	return node
-}
-
-// openIndex opens an index that saves often, and whose merges only the test starts.
-func (n *testNode) openIndex(directory string) {
-	n.index = OpenReferenceIndex(directory, n.store.Durable(), func() bool { return false }, slog.New(slog.DiscardHandler))
-	n.index.stop()
-	n.index.worker.Wait()
-	n.index.maxPendingEntries = 3
 }
 
 func (n *testNode) appendGroups(t testing.TB, groups [][]*block.HashedRange) {

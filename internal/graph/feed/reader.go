@@ -14,7 +14,9 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockorder"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/refindex"
 )
 
 const (
@@ -32,25 +34,34 @@ type Block struct {
 	ExposedAt time.Time
 }
 
+func getBlock(stored *blockorder.Range, sequence uint64) Block {
+	return Block{
+		ID:        stored.GetID(sequence),
+		Header:    stored.GetHeader(sequence),
+		Range:     stored.HashedRange,
+		ExposedAt: stored.StoredAt,
+	}
+}
+
 // Loader reads blocks by ID. It keeps the last range, so that neighboring blocks cost one read.
 type Loader struct {
 	View   blockstore.View
-	latest *signedRange
+	latest *blockorder.Range
 }
 
 // Load returns the stored block id, or an error that wraps blockstore.ErrNotFound.
 func (l *Loader) Load(id block.ID) (Block, error) {
-	if l.latest == nil || id.Sequence < l.latest.First || l.latest.getID(id.Sequence) != id ||
+	if l.latest == nil || id.Sequence < l.latest.First || l.latest.GetID(id.Sequence) != id ||
 		id.Sequence > l.latest.Last() {
 		stored, err := l.View.ReadRange(id)
 		if err != nil {
 			return Block{}, err
 		}
-		if l.latest, err = newSignedRange(l.View, stored.Range, stored.StoredAt); err != nil {
+		if l.latest, err = blockorder.NewRange(l.View, stored.Range, stored.StoredAt); err != nil {
 			return Block{}, err
 		}
 	}
-	return l.latest.getBlock(id.Sequence), nil
+	return getBlock(l.latest, id.Sequence), nil
 }
 
 // Attest returns the self-contained proof of a stored range.
@@ -80,24 +91,24 @@ func (f *Filter) selectsSequence(sequence uint64) bool {
 type Reader struct {
 	view     blockstore.View
 	filter   Filter
-	heads    headSet
+	heads    blockorder.HeadSet
 	maxHeads int
 	// position follows the groups that are wholly passed. The cursor includes it only if needsPosition.
 	position      blockstore.GroupPosition
 	needsPosition bool
 	// queue holds loaded runs whose blocks are not passed yet.
-	queue      []run
+	queue      []blockorder.Run
 	scanner    *blockstore.Scanner
 	references *referenceQuery
 }
 
 // NewReader returns a reader of the blocks that filter selects and that follow cursor. view must
 // contain the heads of cursor. index is used only if filter.References is set.
-func NewReader(view blockstore.View, index *ReferenceIndex, cursor Cursor, filter Filter) *Reader {
+func NewReader(view blockstore.View, index *refindex.Index, cursor Cursor, filter Filter) *Reader {
 	return newBoundedReader(view, index, cursor, filter, maxCursorHeads)
 }
 
-func newBoundedReader(view blockstore.View, index *ReferenceIndex, cursor Cursor, filter Filter, maxHeads int) *Reader {
+func newBoundedReader(view blockstore.View, index *refindex.Index, cursor Cursor, filter Filter, maxHeads int) *Reader {
 	cursor.Heads = slices.DeleteFunc(
 		slices.Clone(cursor.Heads),
 		func(head block.ID) bool { return !filter.selectsCreator(head.Creator) },
@@ -109,7 +120,7 @@ func newBoundedReader(view blockstore.View, index *ReferenceIndex, cursor Cursor
 	r := &Reader{
 		view:          view,
 		filter:        filter,
-		heads:         newHeadSet(cursor.Heads),
+		heads:         blockorder.NewHeadSet(cursor.Heads),
 		maxHeads:      maxHeads,
 		position:      cursor.Position,
 		needsPosition: cursor.Position != 0,
@@ -122,7 +133,7 @@ func newBoundedReader(view blockstore.View, index *ReferenceIndex, cursor Cursor
 
 // Cursor returns the cursor that resumes after the blocks returned so far.
 func (r *Reader) Cursor() Cursor {
-	cursor := Cursor{Heads: r.heads.toFrontier()}
+	cursor := Cursor{Heads: r.heads.ToFrontier()}
 	if r.needsPosition || len(r.heads) > r.maxHeads {
 		cursor.Position = r.position
 	}
@@ -136,7 +147,7 @@ func (r *Reader) passGroupsBefore(position blockstore.GroupPosition) {
 		return
 	}
 	if r.position = position; len(r.heads) > r.maxHeads {
-		r.heads, r.needsPosition = newHeadSet(selectHighestHeads(r.heads.toFrontier())), true
+		r.heads, r.needsPosition = blockorder.NewHeadSet(selectHighestHeads(r.heads.ToFrontier())), true
 	}
 }
 
@@ -153,7 +164,7 @@ func (r *Reader) Read(ctx context.Context, limit int) (blocks []Block, hasMore b
 	if err != nil {
 		return nil, false, err
 	}
-	var previous *signedRange
+	var previous *blockorder.Range
 	for stepCount, byteCount := 0, 0; ; stepCount++ {
 		if len(r.queue) == 0 {
 			if err := load(); errors.Is(err, io.EOF) {
@@ -166,7 +177,7 @@ func (r *Reader) Read(ctx context.Context, limit int) (blocks []Block, hasMore b
 			return blocks, true, nil
 		}
 		if len(r.queue) > 0 {
-			if current := r.queue[0].signed; current != previous {
+			if current := r.queue[0].Range; current != previous {
 				byteCount += len(current.Bodies)
 				previous = current
 			}
@@ -178,14 +189,14 @@ func (r *Reader) Read(ctx context.Context, limit int) (blocks []Block, hasMore b
 // passRun appends the selected blocks of the first queued run, until blocks has limit elements.
 func (r *Reader) passRun(blocks []Block, limit int) []Block {
 	current := &r.queue[0]
-	parent := current.signed.getID(current.first - 1)
-	for ; current.first <= current.last && len(blocks) < limit; current.first++ {
-		if r.filter.selectsSequence(current.first) {
-			blocks = append(blocks, current.signed.getBlock(current.first))
+	parent := current.Range.GetID(current.First - 1)
+	for ; current.First <= current.Last && len(blocks) < limit; current.First++ {
+		if r.filter.selectsSequence(current.First) {
+			blocks = append(blocks, getBlock(current.Range, current.First))
 		}
 	}
-	r.heads.advance(parent, current.signed.getID(current.first-1))
-	if current.first > current.last {
+	r.heads.Advance(parent, current.Range.GetID(current.First-1))
+	if current.First > current.Last {
 		r.queue = r.queue[1:]
 	}
 	return blocks
@@ -201,7 +212,7 @@ func (r *Reader) selectSource() (func() error, error) {
 		head := r.view.Head(creators[0])
 		return func() error { return r.loadChainRange(head) }, nil
 	}
-	held := r.heads.toFrontier()
+	held := r.heads.ToFrontier()
 	if len(r.filter.Creators) > 0 {
 		// The scan starts at the first block that is not held, which is then a selected one.
 		for _, head := range r.view.Frontier() {
@@ -226,7 +237,7 @@ func (r *Reader) loadGroup() error {
 	r.passGroupsBefore(r.scanner.GetPosition())
 	group, err := r.scanner.Next()
 	if err == nil {
-		r.queue, err = orderGroup(r.view, group, r.filter.selectsCreator)
+		r.queue, err = blockorder.OrderGroup(r.view, group, r.filter.selectsCreator)
 	}
 	return err
 }
@@ -247,13 +258,13 @@ func (r *Reader) loadChainRange(head block.ID) error {
 	if err != nil {
 		return err
 	}
-	signed, err := newSignedRange(r.view, stored.Range, stored.StoredAt)
+	signed, err := blockorder.NewRange(r.view, stored.Range, stored.StoredAt)
 	if err != nil {
 		return err
 	}
 	if first > 1 {
-		r.heads = headSet{signed.getID(first - 1): {}}
+		r.heads = blockorder.HeadSet{signed.GetID(first - 1): {}}
 	}
-	r.queue = append(r.queue, run{signed: signed, first: first, last: min(last, signed.Last())})
+	r.queue = append(r.queue, blockorder.Run{Range: signed, First: first, Last: min(last, signed.Last())})
 	return nil
 }

@@ -8,22 +8,24 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/refindex"
 )
 
 // referenceQuery is the state of a Reader whose filter has References.
 type referenceQuery struct {
-	index *ReferenceIndex
+	index *refindex.Index
 	// start is the reader's initial cursor. startScanner omits its blocks, and is created on first use.
 	start        Cursor
 	startScanner *blockstore.Scanner
 	// ordinal is the position in the index after the last candidate.
 	ordinal    uint64
 	candidates []block.ID
+	hasMore    bool
 	// latest is the head of each creator that the next block most likely extends.
 	latest map[block.MemberID]block.ID
 }
 
-func newReferenceQuery(index *ReferenceIndex, start Cursor) *referenceQuery {
+func newReferenceQuery(index *refindex.Index, start Cursor) *referenceQuery {
 	query := &referenceQuery{index: index, start: start, latest: map[block.MemberID]block.ID{}}
 	for _, head := range start.Heads {
 		query.latest[head.Creator] = head
@@ -52,7 +54,7 @@ func (r *Reader) readReferences(ctx context.Context, limit int) (blocks []Block,
 		if isPassed {
 			continue
 		}
-		if id, err = query.index.completeSource(id); err != nil {
+		if id, err = query.index.CompleteSource(id); err != nil {
 			return nil, false, err
 		}
 		found, err := loader.Load(id)
@@ -68,22 +70,22 @@ func (r *Reader) readReferences(ctx context.Context, limit int) (blocks []Block,
 			}
 		}
 	}
-	return blocks, len(query.candidates) > 0, nil
+	return blocks, len(query.candidates) > 0 || query.hasMore, nil
 }
 
 // loadCandidates queries the index, whose order is that of the log, and omits the groups before the cursor's position.
 func (r *Reader) loadCandidates(ctx context.Context) (err error) {
 	query := r.references
-	if query.candidates, query.ordinal, err = query.index.findSources(
-		ctx,
-		*r.filter.References,
-		query.ordinal,
-	); err != nil ||
-		query.start.Position == 0 {
+	page, err := query.index.Find(ctx, refindex.GetReferenceKey(*r.filter.References), query.ordinal, 4096)
+	query.candidates, query.ordinal, query.hasMore = nil, page.NextOrdinal, page.HasMore
+	for _, match := range page.Matches {
+		query.candidates = append(query.candidates, match.Source)
+	}
+	if err != nil || query.start.Position == 0 {
 		return err
 	}
 	first := sort.Search(len(query.candidates), func(index int) bool {
-		id, completionError := query.index.completeSource(query.candidates[index])
+		id, completionError := query.index.CompleteSource(query.candidates[index])
 		position, locationError := r.view.LocateGroup(id)
 		err = errors.Join(err, completionError, locationError)
 		return position >= query.start.Position
@@ -103,7 +105,7 @@ func (r *Reader) isPassedAtStart(source block.ID) (_ bool, err error) {
 			return false, err
 		}
 	}
-	if source, err = query.index.completeSource(source); err != nil {
+	if source, err = query.index.CompleteSource(source); err != nil {
 		return false, err
 	}
 	return query.startScanner.OmitsBlock(source)

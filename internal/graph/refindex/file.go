@@ -1,20 +1,19 @@
-package feed
+package refindex
 
 import (
 	"bufio"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"iter"
 	"math"
-	"os"
 	"path/filepath"
 	"sort"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/checksum"
+	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
 const (
@@ -23,29 +22,12 @@ const (
 	syncStepPages = 256
 )
 
-var (
-	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-	errIndexCorrupt = errors.New("reference index is corrupt")
-)
+var errIndexCorrupt = errors.New("index is corrupt")
 
-// targetKey is the creator, as a big-endian integer, and sequence of a referenced block.
-type targetKey struct{ creator, sequence uint64 }
-
-func getTargetKey(target block.ID) targetKey {
-	return targetKey{binary.BigEndian.Uint64(target.Creator[:]), target.Sequence}
-}
-
-func (k targetKey) compare(other targetKey) int {
-	if k.creator != other.creator {
-		return cmp.Compare(k.creator, other.creator)
-	}
-	return cmp.Compare(k.sequence, other.sequence)
-}
-
-// entry is one reference. Entries are sorted by target, then by ordinal.
+// entry is one key of one block. Entries are sorted by key, then by ordinal.
 type entry struct {
-	target targetKey
-	// ordinal numbers the references of the log in causal order.
+	key Key
+	// ordinal numbers the entries of the log in causal order.
 	ordinal uint64
 	// source has a zero hash if it is on its creator's main branch, where the store can supply it.
 	source block.ID
@@ -54,43 +36,60 @@ type entry struct {
 func (e *entry) hasSourceHash() bool { return e.source.Hash != block.Hash{} }
 
 func (e *entry) precedes(other *entry) bool {
-	order := e.target.compare(other.target)
+	order := e.key.compare(&other.key)
 	return order < 0 || order == 0 && e.ordinal < other.ordinal
 }
 
-func appendChecksum(data []byte) []byte {
-	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoliTable))
+func appendChecksum(data []byte, seed uint32) []byte {
+	return binary.BigEndian.AppendUint32(data, checksum.ComputeSeeded(seed, data))
 }
 
-func hasValidChecksum(data []byte) bool {
+func hasValidChecksum(data []byte, seed uint32) bool {
 	size := len(data) - checksumSize
-	return size >= 0 && crc32.Checksum(data[:size], castagnoliTable) == binary.BigEndian.Uint32(data[size:])
+	return size >= 0 && checksum.ComputeSeeded(seed, data[:size]) == binary.BigEndian.Uint32(data[size:])
 }
+
+// directory is where an index keeps its files.
+type directory struct {
+	fs   vfs.FS
+	path string
+	// generation is random, and changes whenever the index is rebuilt.
+	generation uint64
+}
+
+func (d directory) getPath(name string) string { return filepath.Join(d.path, name) }
 
 // sortedFile is an immutable file of the sorted entries with ordinals from first up to end. It is never empty.
 type sortedFile struct {
-	file       *os.File
+	directory  directory
+	file       vfs.File
 	first, end uint64
 }
 
-func getSortedFileName(first, end uint64) string { return fmt.Sprintf("%d-%d.references", first, end) }
+func (f *sortedFile) getName() string { return fmt.Sprintf("%d-%d.entries", f.first, f.end) }
 
-func openSortedFile(directory string, first, end uint64) (*sortedFile, error) {
-	file, err := os.Open(filepath.Join(directory, getSortedFileName(first, end)))
-	return &sortedFile{file, first, end}, err
+// getChecksumSeed makes a page invalid in any other position, file or index.
+func (f *sortedFile) getChecksumSeed(pageIndex int) uint32 {
+	var location [32]byte
+	for i, value := range [...]uint64{f.directory.generation, f.first, f.end, uint64(pageIndex)} {
+		binary.BigEndian.PutUint64(location[8*i:], value)
+	}
+	return checksum.Compute(location[:])
+}
+
+func (d directory) openSortedFile(first, end uint64) (_ *sortedFile, err error) {
+	opened := &sortedFile{directory: d, first: first, end: end}
+	opened.file, err = d.fs.Open(d.getPath(opened.getName()))
+	return opened, err
 }
 
 // createSortedFile writes and syncs a file of entries, which are sorted.
-func createSortedFile(directory string, first, end uint64, entries iter.Seq2[*entry, error]) (*sortedFile, error) {
-	file, err := os.OpenFile(
-		filepath.Join(directory, getSortedFileName(first, end)),
-		os.O_CREATE|os.O_TRUNC|os.O_RDWR,
-		0o600,
-	)
+func (d directory) createSortedFile(first, end uint64, entries iter.Seq2[*entry, error]) (_ *sortedFile, err error) {
+	created := &sortedFile{directory: d, first: first, end: end}
+	created.file, err = d.fs.Create(d.getPath(created.getName()))
 	if err != nil {
 		return nil, err
 	}
-	created := &sortedFile{file, first, end}
 	if err := created.writeEntries(entries); err != nil {
 		return nil, errors.Join(err, created.remove())
 	}
@@ -100,8 +99,9 @@ func createSortedFile(directory string, first, end uint64, entries iter.Seq2[*en
 func (f *sortedFile) writeEntries(entries iter.Seq2[*entry, error]) error {
 	page, writer, pageCount := pageEncoder{firstOrdinal: f.first}, bufio.NewWriterSize(f.file, 64<<10), 0
 	writePage := func(isLast bool) error {
-		_, err := writer.Write(page.finish(isLast))
-		if pageCount++; err == nil && (isLast || pageCount%syncStepPages == 0) {
+		_, err := writer.Write(page.finish(isLast, f.getChecksumSeed(pageCount)))
+		pageCount++
+		if err == nil && (isLast || pageCount%syncStepPages == 0) {
 			err = errors.Join(writer.Flush(), f.file.Sync())
 		}
 		return err
@@ -117,23 +117,26 @@ func (f *sortedFile) writeEntries(entries iter.Seq2[*entry, error]) error {
 	return writePage(true)
 }
 
-func (f *sortedFile) remove() error { return errors.Join(f.file.Close(), os.Remove(f.file.Name())) }
+func (f *sortedFile) remove() error {
+	return errors.Join(f.file.Close(), f.directory.fs.Remove(f.directory.getPath(f.getName())))
+}
 
 // entryReader reads consecutive entries of a sortedFile.
 type entryReader struct {
-	source       io.Reader
-	firstOrdinal uint64
-	page         [pageBytes]byte
-	isLastPage   bool
-	entries      []entry // of the page
-	nextIndex    int
-	current      *entry
-	err          error
+	source     io.Reader
+	file       *sortedFile
+	pageIndex  int // of the next page
+	page       [pageBytes]byte
+	isLastPage bool
+	entries    []entry // of the page
+	nextIndex  int
+	current    *entry
+	err        error
 }
 
 func (f *sortedFile) newReader(pageIndex, bufferBytes int) *entryReader {
 	section := io.NewSectionReader(f.file, int64(pageIndex)*pageBytes, math.MaxInt64)
-	return &entryReader{source: bufio.NewReaderSize(section, bufferBytes), firstOrdinal: f.first}
+	return &entryReader{source: bufio.NewReaderSize(section, bufferBytes), file: f, pageIndex: pageIndex}
 }
 
 // advance points current to the next entry. It returns false at the end, or after setting err.
@@ -146,8 +149,10 @@ func (r *entryReader) advance() bool {
 			r.err = fmt.Errorf("%w: %w", errIndexCorrupt, err)
 			return false
 		}
-		r.nextIndex = 0
-		if r.entries, r.isLastPage, r.err = decodePage(r.entries[:0], r.page[:], r.firstOrdinal); r.err != nil {
+		seed := r.file.getChecksumSeed(r.pageIndex)
+		r.nextIndex, r.pageIndex = 0, r.pageIndex+1
+		r.entries, r.isLastPage, r.err = decodePage(r.entries[:0], r.page[:], r.file.first, seed)
+		if r.err != nil {
 			return false
 		}
 	}
@@ -156,8 +161,8 @@ func (r *entryReader) advance() bool {
 	return true
 }
 
-// visitTargets visits the entries with targets from low to high, until visit returns false.
-func (f *sortedFile) visitTargets(low, high targetKey, visit func(*entry) bool) error {
+// visit visits the entries from low on whose key is at most high, until visit returns false.
+func (f *sortedFile) visit(low *entry, high *Key, visit func(*entry) bool) error {
 	info, err := f.file.Stat()
 	if err != nil {
 		return err
@@ -169,11 +174,11 @@ func (f *sortedFile) visitTargets(low, high targetKey, visit func(*entry) bool) 
 			err = probe.err
 			return true
 		}
-		return probe.current.target.compare(low) >= 0
+		return !probe.current.precedes(low)
 	})
 	reader := f.newReader(max(start-1, 0), pageBytes)
 	for err == nil && reader.advance() {
-		if target := reader.current.target; target.compare(high) > 0 || target.compare(low) >= 0 && !visit(reader.current) {
+		if reader.current.key.compare(high) > 0 || !reader.current.precedes(low) && !visit(reader.current) {
 			break
 		}
 	}

@@ -1,7 +1,8 @@
-package feed
+package refindex
 
 import (
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -12,9 +13,49 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testgraph"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
+
+// testNode is a store with its reference index.
+type testNode struct {
+	store *blockstore.Store
+	index *Index
+}
+
+func openNode(t *testing.T, networkID block.Hash) *testNode {
+	options := blockstore.Options{
+		FS:           simdisk.New(0).FS(),
+		Directory:    "graph",
+		NetworkID:    networkID,
+		SegmentBytes: 16 << 10,
+	}
+	store := testnetwork.Must(blockstore.Open(options))
+	t.Cleanup(func() { store.Close() })
+	node := &testNode{store: store}
+	node.openIndex(t.TempDir())
+	t.Cleanup(func() { node.index.Close() })
+	return node
+}
+
+// openIndex opens an index that saves often, and whose merges only the test starts.
+func (n *testNode) openIndex(directory string) {
+	n.index = Open(Options{
+		FS: vfs.Default, Directory: directory, View: n.store.Durable(), AppendKeys: AppendReferenceKeys,
+		IsCatchingUp: func() bool { return false }, Logger: slog.New(slog.DiscardHandler),
+	})
+	n.index.stop()
+	n.index.worker.Wait()
+	n.index.maxPendingEntries = 3
+}
+
+func (n *testNode) appendGroups(t *testing.T, groups [][]*block.HashedRange) {
+	t.Helper()
+	if err := testgraph.Store(n.store, groups, time.Unix(1, 0)); err != nil {
+		t.Fatal(err)
+	}
+}
 
 // buildIndexedNode stores a graph step by step, so that its index is saved and merged many times.
 func buildIndexedNode(t *testing.T) (*testgraph.Graph, *testNode) {
@@ -37,15 +78,31 @@ func buildIndexedNode(t *testing.T) (*testgraph.Graph, *testNode) {
 func checkAllTargets(t *testing.T, graph *testgraph.Graph, node *testNode) {
 	t.Helper()
 	for _, header := range graph.Headers {
-		filter := Filter{References: new(header.ID())}
-		blocks, _, err := node.newReader(Cursor{}, filter).Read(t.Context(), 1000)
-		if errors.Is(err, ErrIndexBehind) {
-			blocks, _, err = node.newReader(Cursor{}, filter).Read(t.Context(), 1000)
+		var found, expected []block.ID
+		for page := (Page{HasMore: true}); page.HasMore; {
+			next, err := node.index.Find(t.Context(), GetReferenceKey(header.ID()), page.NextOrdinal, 3)
+			if errors.Is(err, ErrBehind) {
+				found, page.NextOrdinal = nil, 0
+				continue
+			}
+			if err != nil || len(next.Matches) > 3 {
+				t.Fatalf("Find with limit 3 = %d matches, %v", len(next.Matches), err)
+			}
+			page = next
+			for _, match := range page.Matches {
+				found = append(found, testnetwork.Must(node.index.CompleteSource(match.Source)))
+			}
 		}
-		if err != nil {
-			t.Fatal(err)
+		for _, source := range graph.Headers {
+			if slices.ContainsFunc(source.Pointers, func(p block.Pointer) bool {
+				return p.Kind == block.PointerReference && GetReferenceKey(p.ID) == GetReferenceKey(header.ID())
+			}) {
+				expected = append(expected, source.ID())
+			}
 		}
-		checkDelivery(t, blocks, selectBlocks(graph, filter))
+		if !slices.Equal(block.NewFrontier(found), block.NewFrontier(expected)) {
+			t.Fatalf("references to %s are %v, expected %v", header.ID(), found, expected)
+		}
 	}
 }
 
@@ -54,8 +111,8 @@ func (n *testNode) reopenIndex(t *testing.T, whileClosed func(directory string))
 	if err := n.index.Close(); err != nil {
 		t.Fatal(err)
 	}
-	whileClosed(n.index.directory)
-	n.openIndex(n.index.directory)
+	whileClosed(n.index.options.Directory)
+	n.openIndex(n.index.options.Directory)
 }
 
 func TestIndexMergesFilesAndSurvivesReopening(t *testing.T) {
@@ -78,12 +135,18 @@ func TestDamagedIndexIsRebuilt(t *testing.T) {
 		data[len(data)/2] ^= 1
 		return os.WriteFile(path, data, 0o600)
 	}
+	replaceByLastFile := func(path string) error {
+		paths := testnetwork.Must(filepath.Glob(filepath.Join(filepath.Dir(path), "*.entries")))
+		return os.WriteFile(path, testnetwork.Must(os.ReadFile(paths[len(paths)-1])), 0o600)
+	}
 	for name, damage := range map[string]struct {
 		pattern string
 		apply   func(path string) error
 	}{
 		"flipped entry":      {"0-*", flipBit},
 		"truncated file":     {"0-*", func(path string) error { return os.Truncate(path, pageBytes/2) }},
+		"empty file":         {"0-*", func(path string) error { return os.Truncate(path, 0) }},
+		"swapped file":       {"0-*", replaceByLastFile},
 		"missing file":       {"0-*", os.Remove},
 		"flipped checkpoint": {checkpointName, flipBit},
 		"missing checkpoint": {checkpointName, os.Remove},
@@ -144,7 +207,9 @@ func TestSortedFileOfALongHistoryIsCompactAndSearchable(t *testing.T) {
 		// The targets are 10 blocks apart, and the last one has references on several pages.
 		target := min(i, entryCount-1000)
 		entries[i] = entry{
-			targetKey{uint64(target / 5000), maxSequence + uint64(target%5000*10)},
+			GetReferenceKey(
+				block.ID{Creator: block.MemberID{byte(target / 5000)}, Sequence: maxSequence + uint64(target%5000*10)},
+			),
 			7 + uint64(ordinal*ordinalStep),
 			block.ID{
 				Creator: block.MemberID{byte(i)}, Sequence: 1 + random.Uint64N(maxSequence),
@@ -153,30 +218,37 @@ func TestSortedFileOfALongHistoryIsCompactAndSearchable(t *testing.T) {
 	}
 	entries[100].source.Hash[0] = 1
 	file := testnetwork.Must(
-		createSortedFile(t.TempDir(), 7, entryCount*ordinalStep, func(yield func(*entry, error) bool) {
-			for i := 0; i < len(entries) && yield(&entries[i], nil); i++ {
-			}
-		}),
+		directory{
+			fs:   vfs.Default,
+			path: t.TempDir(),
+		}.createSortedFile(
+			7,
+			entryCount*ordinalStep,
+			func(yield func(*entry, error) bool) {
+				for i := 0; i < len(entries) && yield(&entries[i], nil); i++ {
+				}
+			},
+		),
 	)
 	defer file.file.Close()
 	size := testnetwork.Must(file.file.Stat()).Size()
 	if t.Logf("%.1f bytes per entry", float64(size)/entryCount); size > 20*entryCount {
 		t.Errorf("%d entries take %d bytes, expected at most 20 each", entryCount, size)
 	}
-	findEntries := func(target targetKey) (found []entry, err error) {
-		err = file.visitTargets(target, target, func(e *entry) bool { found = append(found, *e); return true })
+	findEntries := func(key Key) (found []entry, err error) {
+		err = file.visit(&entry{key: key}, &key, func(e *entry) bool { found = append(found, *e); return true })
 		return found, err
 	}
 	for i := range 1000 {
-		if found, err := findEntries(entries[i].target); err != nil || !slices.Equal(found, entries[i:i+1]) {
+		if found, err := findEntries(entries[i].key); err != nil || !slices.Equal(found, entries[i:i+1]) {
 			t.Fatalf("found %v, %v, expected %v", found, err, entries[i])
 		}
 	}
-	last := entries[entryCount-1].target
+	last := entries[entryCount-1].key
 	if found, err := findEntries(last); err != nil || !slices.Equal(found, entries[entryCount-1000:]) {
 		t.Errorf("found %d entries, %v, expected the last 1000", len(found), err)
 	}
-	if err := file.file.Truncate(size - pageBytes); err != nil {
+	if err := os.Truncate(file.directory.getPath(file.getName()), size-pageBytes); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := findEntries(last); !errors.Is(err, errIndexCorrupt) {

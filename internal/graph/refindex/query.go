@@ -1,0 +1,60 @@
+package refindex
+
+import (
+	"context"
+
+	"github.com/salvora/blocklace/block"
+)
+
+// Match is a block that has the key of a query.
+type Match struct {
+	// Source lacks its hash if it is on a main branch. CompleteSource adds it.
+	Source block.ID
+	// Ordinal numbers the entries of one generation of an index in causal order.
+	Ordinal uint64
+}
+
+// Page is the result of Find.
+type Page struct {
+	Matches []Match
+	// NextOrdinal continues the query. HasMore is false if the page reaches the end of the log.
+	NextOrdinal uint64
+	HasMore     bool
+	// Generation changes when the index is rebuilt, which invalidates all ordinals.
+	Generation uint64
+	// SavedOrdinal ends the ordinals that keep their meaning after a crash.
+	SavedOrdinal uint64
+}
+
+// Find returns, in causal order, up to limit blocks that have key and an ordinal of at least firstOrdinal. Its time and
+// memory follow limit, not the number of blocks with that key.
+func (x *Index) Find(ctx context.Context, key Key, firstOrdinal uint64, limit int) (page Page, err error) {
+	err = x.query(ctx, func() error {
+		page.Generation, page.SavedOrdinal = x.table.directory.generation, x.table.getSavedCount()
+		page.NextOrdinal = x.table.nextOrdinal
+		return x.table.visit(&entry{key: key, ordinal: firstOrdinal}, &key, func(e *entry) bool {
+			count := len(page.Matches)
+			switch {
+			case count > 0 && page.Matches[count-1].Source == e.source: // a block with one key twice
+				page.Matches[count-1].Ordinal = e.ordinal
+			case count == limit:
+				page.NextOrdinal, page.HasMore = e.ordinal, true
+			default:
+				page.Matches = append(page.Matches, Match{e.source, e.ordinal})
+			}
+			return !page.HasMore
+		})
+	})
+	return page, err
+}
+
+// CompleteSource adds the hash that a Match omits for a block on a main branch.
+func (x *Index) CompleteSource(source block.ID) (_ block.ID, err error) {
+	if source.Hash == (block.Hash{}) {
+		source.Hash, err = x.options.View.HashAt(source.Creator, source.Sequence)
+	}
+	return source, err
+}
+
+// Save makes all ordinals durable.
+func (x *Index) Save(ctx context.Context) error { return x.query(ctx, x.save) }
