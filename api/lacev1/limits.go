@@ -12,6 +12,9 @@ const (
 	MaxPayloadBytes = 4 << 20
 	// MaxTermsBytes limits the terms of one record.
 	MaxTermsBytes = 1 << 20
+	// MaxGRPCContentBytes limits the terms and payload of a record that is appended over gRPC without
+	// LargeRecordsHeader. Its disclosure, in Base64, then fits the 4 MiB that gRPC clients receive by default.
+	MaxGRPCContentBytes = 3<<20 - 4<<10
 	// MaxReferences limits the references of one record.
 	MaxReferences = block.MaxPointers
 	// MaxIdempotencyKeyBytes limits an idempotency key.
@@ -35,3 +38,6 @@ const (
 	// MaxWait limits the wait field of a request.
 	MaxWait = 5 * time.Minute
 )
+
+// LargeRecordsHeader, with the value "true", states that a gRPC client receives messages of 8 MiB.
+const LargeRecordsHeader = "lace-large-records"

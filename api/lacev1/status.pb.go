@@ -713,8 +713,10 @@ type ListEvidenceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Fills Evidence.own_references.
 	IncludeOwnReferences bool `protobuf:"varint,1,opt,name=include_own_references,json=includeOwnReferences,proto3" json:"include_own_references,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The cursor of the previous page.
+	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListEvidenceRequest) Reset() {
@@ -754,9 +756,19 @@ func (x *ListEvidenceRequest) GetIncludeOwnReferences() bool {
 	return false
 }
 
+func (x *ListEvidenceRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
 type ListEvidenceResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Evidence      []*Evidence            `protobuf:"bytes,1,rep,name=evidence,proto3" json:"evidence,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of the offenders' IDs.
+	Evidence      []*Evidence `protobuf:"bytes,1,rep,name=evidence,proto3" json:"evidence,omitempty"`
+	Cursor        string      `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	HasMore       bool        `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -796,6 +808,20 @@ func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
 		return x.Evidence
 	}
 	return nil
+}
+
+func (x *ListEvidenceResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListEvidenceResponse) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
 }
 
 // Evidence is the proof that a member signed two blocks that ignore each other.
@@ -959,11 +985,14 @@ const file_lacev1_status_proto_rawDesc = "" +
 	"\troot_keys\x18\x04 \x03(\tR\brootKeys\x12\x1c\n" +
 	"\tendpoints\x18\x05 \x03(\tR\tendpoints\x12#\n" +
 	"\rrevoked_after\x18\x06 \x01(\tR\frevokedAfter\x12\x1c\n" +
-	"\tconvicted\x18\a \x01(\bR\tconvicted\"K\n" +
+	"\tconvicted\x18\a \x01(\bR\tconvicted\"c\n" +
 	"\x13ListEvidenceRequest\x124\n" +
-	"\x16include_own_references\x18\x01 \x01(\bR\x14includeOwnReferences\"E\n" +
+	"\x16include_own_references\x18\x01 \x01(\bR\x14includeOwnReferences\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"x\n" +
 	"\x14ListEvidenceResponse\x12-\n" +
-	"\bevidence\x18\x01 \x03(\v2\x11.lace.v1.EvidenceR\bevidence\"\xc2\x01\n" +
+	"\bevidence\x18\x01 \x03(\v2\x11.lace.v1.EvidenceR\bevidence\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\xc2\x01\n" +
 	"\bEvidence\x12\x1a\n" +
 	"\boffender\x18\x01 \x01(\tR\boffender\x12#\n" +
 	"\roffender_name\x18\x02 \x01(\tR\foffenderName\x12\x14\n" +

@@ -25,7 +25,7 @@ func readActions(t *testing.T, log *Log, id string) []string {
 		if err != nil {
 			t.Fatal(err)
 		}
-		page, err := log.Read(start, 3, id)
+		page, err := log.Read(Query{Start: start, ID: id, Limit: 3, MaxBytes: 1 << 20})
 		if err != nil {
 			t.Fatal(err)
 		}

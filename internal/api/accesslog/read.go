@@ -11,11 +11,8 @@ import (
 	"time"
 )
 
-// Bounds on the work and the size of one page.
-const (
-	maxScannedBytes  = 256 << 20
-	maxReturnedBytes = 8 << 20
-)
+// maxScannedBytes bounds the work of one page.
+const maxScannedBytes = 256 << 20
 
 // ActionDamaged is the action of the entry that Read returns in place of an unreadable line.
 const ActionDamaged = "damaged"
@@ -47,17 +44,28 @@ type Page struct {
 	// Next is where the following page starts.
 	Next    Position
 	HasMore bool
+	// ByteCount is the size of the entries as JSON.
+	ByteCount int
 
-	scannedBytes, returnedBytes int
+	scannedBytes int
 }
 
-// Read returns up to limit entries from start on. If id is not empty, it selects the entries that name it.
-func (l *Log) Read(start Position, limit int, id string) (*Page, error) {
+// Query selects a page.
+type Query struct {
+	Start Position
+	// ID selects the entries that name this block, unless it is empty.
+	ID string
+	// Limit and MaxBytes bound the entries and their ByteCount. A page holds its first entry at any size.
+	Limit, MaxBytes int
+}
+
+// Read returns the page that query selects.
+func (l *Log) Read(query Query) (*Page, error) {
 	segments, err := l.listSegments()
 	if err != nil {
 		return nil, err
 	}
-	page := &Page{Next: start}
+	page := &Page{Next: query.Start}
 	for _, segment := range segments {
 		if segment < page.Next.Segment || page.HasMore {
 			continue
@@ -65,14 +73,15 @@ func (l *Log) Read(start Position, limit int, id string) (*Page, error) {
 		if segment > page.Next.Segment {
 			page.Next = Position{Segment: segment}
 		}
-		if err := page.readSegment(l.getSegmentPath(segment), limit, []byte(id)); err != nil {
+		if err := page.readSegment(l.getSegmentPath(segment), query); err != nil {
 			return nil, fmt.Errorf("read access log: %w", err)
 		}
 	}
 	return page, nil
 }
 
-func (p *Page) readSegment(path string, limit int, id []byte) error {
+func (p *Page) readSegment(path string, query Query) error {
+	id := []byte(query.ID)
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -89,7 +98,8 @@ func (p *Page) readSegment(path string, limit int, id []byte) error {
 		if err != nil {
 			return err
 		}
-		if len(p.Entries) == limit || p.scannedBytes > maxScannedBytes || p.returnedBytes > maxReturnedBytes {
+		isFull := len(p.Entries) > 0 && p.ByteCount+len(line) > query.MaxBytes
+		if isFull || len(p.Entries) == query.Limit || p.scannedBytes > maxScannedBytes {
 			p.HasMore = true
 			return nil
 		}
@@ -99,7 +109,7 @@ func (p *Page) readSegment(path string, limit int, id []byte) error {
 				entry = Entry{Time: time.Unix(0, 0), Action: ActionDamaged, Detail: "unreadable line at " + p.Next.String()}
 			}
 			p.Entries = append(p.Entries, entry)
-			p.returnedBytes += len(line)
+			p.ByteCount += len(line)
 		}
 		p.scannedBytes += len(line)
 		p.Next.Offset += int64(len(line))

@@ -13,14 +13,15 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	"github.com/salvora/blocklace/internal/api/apiserver"
+	"github.com/salvora/blocklace/internal/api/admission"
 )
 
 const (
 	// pingInterval ends the streams of clients that vanished, and writeTimeout those of clients
 	// that stopped reading their socket, which a stream's own deadline cannot interrupt.
 	pingInterval, writeTimeout = 30 * time.Second, 10 * time.Second
-	maxStreamsPerConnection    = 1024
+	// maxStreamsPerConnection leaves the refusals to admission, so that waits cannot fill a connection.
+	maxStreamsPerConnection = admission.MaxCalls
 	// refusalTimeout is the lifetime of a connection beyond the limit.
 	refusalTimeout = 2 * time.Second
 	// acceptRetryDelay follows a failed accept, such as one without a free file descriptor.
@@ -82,7 +83,7 @@ func (p *Port) newTier(server *http.Server, connectionCount, windowBytes, frameB
 
 func (p *Port) refuseCall(w http.ResponseWriter, request *http.Request) {
 	w.Header().Set("Connection", "close") // HTTP/2 sends GOAWAY instead
-	apiserver.WriteRefusal(
+	admission.WriteRefusal(
 		w,
 		request,
 		connect.Errorf(

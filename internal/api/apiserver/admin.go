@@ -9,9 +9,10 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/api/accesslog"
+	"github.com/salvora/blocklace/internal/api/admission"
 )
 
-func (s *service) SubmitUpdate(
+func (s *adminService) SubmitUpdate(
 	ctx context.Context,
 	request *lacev1.SubmitUpdateRequest,
 ) (*lacev1.SubmitUpdateResponse, error) {
@@ -27,7 +28,7 @@ func (s *service) SubmitUpdate(
 	)
 }
 
-func (s *service) ListAccessLog(
+func (s *adminService) ListAccessLog(
 	ctx context.Context,
 	request *lacev1.ListAccessLogRequest,
 ) (*lacev1.ListAccessLogResponse, error) {
@@ -47,15 +48,14 @@ func (s *service) ListAccessLog(
 		}
 		canonicalID = id.String()
 	}
-	return buildResponse(
-		ctx,
-		s.limits.querySlots,
-		func() (*lacev1.ListAccessLogResponse, error) { return s.readAccessLog(start, limit, canonicalID) },
-	)
-}
-
-func (s *service) readAccessLog(start accesslog.Position, limit int, id string) (*lacev1.ListAccessLogResponse, error) {
-	next, err := s.accessLog.Read(start, limit, id)
+	var next *accesslog.Page
+	err = admission.GetCall(ctx).FillPage(ctx, admission.Index, 0, func(capacityBytes int) (_ int, err error) {
+		next, err = s.accessLog.Read(accesslog.Query{Start: start, ID: canonicalID, Limit: limit, MaxBytes: capacityBytes})
+		if err != nil {
+			return 0, err
+		}
+		return next.ByteCount, nil
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +69,7 @@ func (s *service) readAccessLog(start accesslog.Position, limit int, id string) 
 	return response, nil
 }
 
-func (s *service) OverrideRecovery(
+func (s *adminService) OverrideRecovery(
 	ctx context.Context,
 	request *lacev1.OverrideRecoveryRequest,
 ) (*lacev1.OverrideRecoveryResponse, error) {
@@ -89,7 +89,7 @@ func (s *service) OverrideRecovery(
 	return &lacev1.OverrideRecoveryResponse{}, nil
 }
 
-func (s *service) Reload(ctx context.Context, _ *lacev1.ReloadRequest) (*lacev1.ReloadResponse, error) {
+func (s *adminService) Reload(ctx context.Context, _ *lacev1.ReloadRequest) (*lacev1.ReloadResponse, error) {
 	if s.Options.Reload == nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, "node has no files to reload")
 	}
@@ -102,7 +102,7 @@ func (s *service) Reload(ctx context.Context, _ *lacev1.ReloadRequest) (*lacev1.
 	return &lacev1.ReloadResponse{}, nil
 }
 
-func (s *service) RotateSigningKey(
+func (s *adminService) RotateSigningKey(
 	ctx context.Context,
 	request *lacev1.RotateSigningKeyRequest,
 ) (*lacev1.RotateSigningKeyResponse, error) {

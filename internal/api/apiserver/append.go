@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 	"sync"
 
+	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
@@ -24,8 +27,8 @@ const (
 	maxStreamBytes   = lacev1.MaxRequestBytes
 )
 
-func (s *service) Append(ctx context.Context, request *lacev1.AppendRequest) (*lacev1.AppendResponse, error) {
-	record, err := parseRecord(request)
+func (s *recordService) Append(ctx context.Context, request *lacev1.AppendRequest) (*lacev1.AppendResponse, error) {
+	record, err := parseRecord(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -36,7 +39,10 @@ func (s *service) Append(ctx context.Context, request *lacev1.AppendRequest) (*l
 	return describeReceipt(&result), nil
 }
 
-func (s *service) appendRecord(ctx context.Context, record sequencer.AppendRequest) (sequencer.AppendResult, error) {
+func (s *recordService) appendRecord(
+	ctx context.Context,
+	record sequencer.AppendRequest,
+) (sequencer.AppendResult, error) {
 	return await(ctx, func(done func(sequencer.AppendResult, error)) {
 		s.Sequencer.Append(
 			[]sequencer.AppendRequest{record},
@@ -45,11 +51,11 @@ func (s *service) appendRecord(ctx context.Context, record sequencer.AppendReque
 	})
 }
 
-func (s *service) BatchAppend(
+func (s *recordService) BatchAppend(
 	ctx context.Context,
 	request *lacev1.BatchAppendRequest,
 ) (*lacev1.BatchAppendResponse, error) {
-	batch, err := s.parseBatch(request.GetRecords())
+	batch, err := parseBatch(ctx, request.GetRecords())
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +65,7 @@ func (s *service) BatchAppend(
 	return &lacev1.BatchAppendResponse{Results: s.describeResults(batch)}, nil
 }
 
-func (s *service) StreamAppend(ctx context.Context, stream lacev1.LaceServiceStreamAppendServerStream) error {
+func (s *recordService) StreamAppend(ctx context.Context, stream lacev1.LaceServiceStreamAppendServerStream) error {
 	// Every batch weighs at least 1/maxStreamBatches of the window, so completed never blocks the sequencer.
 	window := semaphore.NewWeighted(maxStreamBytes)
 	completed := make(chan *appendBatch, maxStreamBatches)
@@ -76,7 +82,7 @@ func (s *service) StreamAppend(ctx context.Context, stream lacev1.LaceServiceStr
 		request, err := stream.Receive()
 		var batch *appendBatch
 		if err == nil {
-			batch, err = s.parseBatch(request.GetRecords())
+			batch, err = parseBatch(ctx, request.GetRecords())
 		}
 		if err != nil {
 			// Answer the batches in progress first. This fails only if the stream is gone.
@@ -86,25 +92,25 @@ func (s *service) StreamAppend(ctx context.Context, stream lacev1.LaceServiceStr
 			}
 			return err
 		}
-		batch.id, batch.memory = request.GetBatchId(), getCallMemory(ctx).lastRequest
+		batch.id, batch.memory = request.GetBatchId(), admission.GetCall(ctx).TakeRequest()
 		if err := window.Acquire(sendContext, batch.getWeight()); err != nil {
 			return err
 		}
 		s.submitBatch(batch, func() {
-			batch.memory.encoding.release() // a client that reads no results holds only their elements
+			batch.memory.Encoding.Release() // a client that reads no results holds only their elements
 			completed <- batch
 		})
 	}
 }
 
-func (s *service) sendResults(
+func (s *recordService) sendResults(
 	ctx context.Context,
 	stream lacev1.LaceServiceStreamAppendServerStream,
 	completed <-chan *appendBatch,
 	window *semaphore.Weighted,
 ) {
-	writer := getCoalescingWriter(ctx)
-	defer func() { writer.isFlushDeferred = false }()
+	call := admission.GetCall(ctx)
+	defer call.DeferFlush(false)
 	for {
 		select {
 		case <-ctx.Done():
@@ -114,11 +120,11 @@ func (s *service) sendResults(
 			if index, isKnown := s.Sequencer.LeaderIndex(); isKnown {
 				response.LeaderIndex = new(uint32(index))
 			}
-			writer.isFlushDeferred = len(completed) > 0
+			call.DeferFlush(len(completed) > 0)
 			if stream.Send(response) != nil {
 				return
 			}
-			batch.memory.elements.release()
+			batch.memory.Elements.Release()
 			window.Release(batch.getWeight())
 		}
 	}
@@ -127,7 +133,7 @@ func (s *service) sendResults(
 // appendBatch is a batch on its way through the sequencer.
 type appendBatch struct {
 	id     uint64
-	memory requestMemory
+	memory admission.RequestMemory
 	// refusals has one element per record of the request; a nil one stands for the next of records.
 	refusals     []error
 	records      []sequencer.AppendRequest
@@ -135,13 +141,13 @@ type appendBatch struct {
 	outcomes     []sequencer.AppendResult
 }
 
+// getWeight returns the batch's part of its stream's window.
 func (b *appendBatch) getWeight() int64 {
-	return int64(
-		min(max(b.contentBytes, 2*messageElementBytes*len(b.refusals), maxStreamBytes/maxStreamBatches), maxStreamBytes),
-	)
+	resultBytes := 2 * admission.MessageElementBytes * len(b.refusals)
+	return int64(min(max(b.contentBytes, resultBytes, maxStreamBytes/maxStreamBatches), maxStreamBytes))
 }
 
-func (s *service) parseBatch(requests []*lacev1.AppendRequest) (*appendBatch, error) {
+func parseBatch(ctx context.Context, requests []*lacev1.AppendRequest) (*appendBatch, error) {
 	if err := lacev1.CheckLimit("number of records", len(requests), lacev1.MaxBatchRecords); err != nil {
 		return nil, err
 	}
@@ -150,8 +156,9 @@ func (s *service) parseBatch(requests []*lacev1.AppendRequest) (*appendBatch, er
 		records:  make([]sequencer.AppendRequest, 0, len(requests)),
 	}
 	for i, request := range requests {
-		record, err := parseRecord(request)
-		if batch.refusals[i] = err; err == nil {
+		record, err := parseRecord(ctx, request)
+		batch.refusals[i] = err
+		if err == nil {
 			batch.records = append(batch.records, record)
 			batch.contentBytes += len(record.Terms) + len(record.Payload)
 		}
@@ -159,7 +166,7 @@ func (s *service) parseBatch(requests []*lacev1.AppendRequest) (*appendBatch, er
 	return batch, nil
 }
 
-func (s *service) submitBatch(batch *appendBatch, done func()) {
+func (s *recordService) submitBatch(batch *appendBatch, done func()) {
 	records := batch.records
 	batch.records = nil
 	if len(records) == 0 {
@@ -172,7 +179,7 @@ func (s *service) submitBatch(batch *appendBatch, done func()) {
 	})
 }
 
-func (s *service) describeResults(batch *appendBatch) []*lacev1.AppendResult {
+func (s *recordService) describeResults(batch *appendBatch) []*lacev1.AppendResult {
 	results := make([]*lacev1.AppendResult, len(batch.refusals))
 	storage := make([]lacev1.AppendResult, len(batch.refusals))
 	outcomes := batch.outcomes
@@ -199,9 +206,9 @@ func (s *service) describeResults(batch *appendBatch) []*lacev1.AppendResult {
 	return results
 }
 
-func parseRecord(request *lacev1.AppendRequest) (sequencer.AppendRequest, error) {
+func parseRecord(ctx context.Context, request *lacev1.AppendRequest) (sequencer.AppendRequest, error) {
 	record := sequencer.AppendRequest{Kind: request.GetKind(), Terms: request.GetTerms(), Payload: request.GetPayload()}
-	err := request.Validate()
+	err := cmp.Or(request.Validate(), checkReadable(ctx, len(record.Terms)+len(record.Payload)))
 	if err != nil {
 		return record, err
 	}
@@ -213,6 +220,24 @@ func parseRecord(request *lacev1.AppendRequest) (sequencer.AppendRequest, error)
 	}
 	record.References, err = parseIDs("references", request.GetReferences())
 	return record, err
+}
+
+// checkReadable refuses a record whose caller could not receive its disclosure. gRPC clients limit
+// the messages that they receive, but not those that they send.
+func checkReadable(ctx context.Context, contentBytes int) error {
+	if contentBytes <= lacev1.MaxGRPCContentBytes {
+		return nil
+	}
+	info, _ := connect.CallInfoForServerContext(ctx)
+	header := info.RequestHeader()
+	isGRPC := strings.HasPrefix(strings.ToLower(header.Get("Content-Type")), "application/grpc")
+	if !isGRPC || header.Get(lacev1.LargeRecordsHeader) == "true" {
+		return nil
+	}
+	return connect.Errorf(connect.CodeResourceExhausted,
+		"terms and payload have %d bytes; above %d, their disclosure exceeds the default message size of gRPC. "+
+			"Raise the client's receive limit to 8 MiB, and send the header %s: true",
+		contentBytes, lacev1.MaxGRPCContentBytes, lacev1.LargeRecordsHeader)
 }
 
 func describeReceipt(result *sequencer.AppendResult) *lacev1.AppendResponse {

@@ -9,6 +9,7 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/api/accesslog"
+	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/api/auth"
 )
 
@@ -18,28 +19,27 @@ type policy struct {
 	// readsBlocks refuses the call until the node has recovered, because it could otherwise
 	// deny a block that it exposed before a restart.
 	readsBlocks bool
-	// keepsBuffers marks a long call that keeps up to about 100 KiB while it is idle.
-	keepsBuffers bool
+	class       admission.Class
 }
 
 // policies lists every procedure. One that is missing is refused for everyone.
 var policies = map[string]policy{
 	lacev1.LaceServiceAppendProcedure:           {right: auth.Append},
 	lacev1.LaceServiceBatchAppendProcedure:      {right: auth.Append},
-	lacev1.LaceServiceStreamAppendProcedure:     {right: auth.Append, keepsBuffers: true},
+	lacev1.LaceServiceStreamAppendProcedure:     {right: auth.Append, class: admission.AppendStream},
 	lacev1.LaceServiceRecordVerdictProcedure:    {right: auth.Append, readsBlocks: true},
 	lacev1.LaceServiceGetContentProcedure:       {right: auth.ReadContent},
 	lacev1.LaceServiceDiscloseProcedure:         {right: auth.ReadContent},
 	lacev1.LaceServiceEraseProcedure:            {right: auth.Erase},
 	lacev1.LaceServiceGetBlockProcedure:         {right: auth.ReadHeaders, readsBlocks: true},
 	lacev1.LaceServiceListBlocksProcedure:       {right: auth.ReadHeaders, readsBlocks: true},
-	lacev1.LaceServiceWatchBlocksProcedure:      {right: auth.ReadHeaders, readsBlocks: true, keepsBuffers: true},
+	lacev1.LaceServiceWatchBlocksProcedure:      {right: auth.ReadHeaders, readsBlocks: true, class: admission.ReadStream},
 	lacev1.LaceServiceGetFrontierProcedure:      {right: auth.ReadHeaders, readsBlocks: true},
-	lacev1.LaceServiceWatchFrontierProcedure:    {right: auth.ReadHeaders, readsBlocks: true, keepsBuffers: true},
-	lacev1.LaceServiceGetWitnessesProcedure:     {right: auth.ReadHeaders, readsBlocks: true, keepsBuffers: true},
+	lacev1.LaceServiceWatchFrontierProcedure:    {right: auth.ReadHeaders, readsBlocks: true, class: admission.ReadStream},
+	lacev1.LaceServiceGetWitnessesProcedure:     {right: auth.ReadHeaders, readsBlocks: true, class: admission.Traversal},
 	lacev1.LaceServiceCheckDisclosureProcedure:  {right: auth.ReadHeaders, readsBlocks: true},
 	lacev1.LaceServiceListVerdictsProcedure:     {right: auth.ReadHeaders, readsBlocks: true},
-	lacev1.LaceServiceExportProcedure:           {right: auth.ReadHeaders, readsBlocks: true, keepsBuffers: true},
+	lacev1.LaceServiceExportProcedure:           {right: auth.ReadHeaders, readsBlocks: true, class: admission.ReadStream},
 	lacev1.LaceServiceGetStatusProcedure:        {right: auth.ReadHeaders},
 	lacev1.LaceServiceGetRosterProcedure:        {right: auth.ReadHeaders},
 	lacev1.LaceServiceListEvidenceProcedure:     {right: auth.ReadHeaders},
@@ -51,54 +51,42 @@ var policies = map[string]policy{
 }
 
 // intercept enforces each procedure's policy and translates its error.
-func (s *Server) intercept(next connect.ServerFunc) connect.ServerFunc {
+func (s *backend) intercept(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
 		required := policies[spec.Procedure]
-		if _, err := s.service.authorize(ctx, required.right); err != nil {
+		if _, err := s.authorize(ctx, required.right); err != nil {
 			return err
 		}
-		memory, isStream := getCallMemory(ctx), spec.StreamType != connect.StreamTypeUnary
-		memory.setStreamType(spec.StreamType)
-		stream = &budgetedStream{
-			ServerStream:  stream,
-			ctx:           ctx,
-			memory:        memory,
-			isStream:      isStream,
-			sendsReceipts: required.right == auth.Append,
-		}
-		if isStream {
+		stream = admission.LimitStream(ctx, stream, required.right == auth.Append)
+		if spec.StreamType != connect.StreamTypeUnary {
 			stream = &authorizedStream{
 				ServerStream: stream,
 				checksSends:  spec.StreamType == connect.StreamTypeServer,
 				authorize: func() error {
-					_, err := s.service.authorize(ctx, required.right)
+					_, err := s.authorize(ctx, required.right)
 					return err
 				},
 			}
 		}
 		var err error
 		if required.readsBlocks {
-			err = s.service.waitUntilRecovered(ctx)
+			err = s.waitUntilRecovered(ctx)
 		}
 		if err == nil {
 			err = next(ctx, spec, stream)
 		}
-		switch {
-		case err == nil:
+		if err == nil {
 			return nil
-		case s.lifetime.Err() != nil:
-			return errClosing
-		case connect.CodeOf(context.Cause(ctx)) == connect.CodeUnavailable:
-			return context.Cause(ctx) // the call was evicted
-		case memory.decodingRefusal != nil:
-			return memory.decodingRefusal
 		}
-		return s.service.translateError(err)
+		if refusal := admission.GetRefusal(ctx); refusal != nil {
+			return refusal
+		}
+		return s.translateError(err)
 	}
 }
 
 // authorize returns the caller's token if it grants right.
-func (s *service) authorize(ctx context.Context, right auth.Right) (*auth.Token, error) {
+func (s *backend) authorize(ctx context.Context, right auth.Right) (*auth.Token, error) {
 	token, err := s.authenticate(ctx)
 	if err == nil && !token.Has(right) {
 		return nil, connect.Errorf(connect.CodePermissionDenied, "token %q lacks the right %q", token.Name, right)
@@ -106,7 +94,7 @@ func (s *service) authorize(ctx context.Context, right auth.Right) (*auth.Token,
 	return token, err
 }
 
-func (s *service) authenticate(ctx context.Context) (*auth.Token, error) {
+func (s *backend) authenticate(ctx context.Context) (*auth.Token, error) {
 	info, _ := connect.CallInfoForServerContext(ctx)
 	token, err := s.Tokens.Authenticate(info.RequestHeader().Get("Authorization"))
 	if err != nil {
@@ -140,7 +128,7 @@ func (s *authorizedStream) Send(message any) error {
 }
 
 // logAccess records an access by the caller. The access must not happen if it fails.
-func (s *service) logAccess(ctx context.Context, action, detail string, ids ...block.ID) error {
+func (s *backend) logAccess(ctx context.Context, action, detail string, ids ...block.ID) error {
 	token, err := s.authenticate(ctx)
 	if err != nil {
 		return err

@@ -11,7 +11,7 @@ import (
 )
 
 // serveBackup handles lacev1.BackupPath.
-func (s *service) serveBackup(w http.ResponseWriter, request *http.Request) {
+func (s *adminService) serveBackup(w http.ResponseWriter, request *http.Request) {
 	token, err := s.Tokens.Authenticate(request.Header.Get("Authorization"))
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusUnauthorized)

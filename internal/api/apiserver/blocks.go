@@ -11,11 +11,15 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/graph/feed"
 	"github.com/salvora/blocklace/internal/graph/witness"
 )
 
-func (s *service) GetBlock(ctx context.Context, request *lacev1.GetBlockRequest) (*lacev1.GetBlockResponse, error) {
+func (s *blockService) GetBlock(
+	ctx context.Context,
+	request *lacev1.GetBlockRequest,
+) (*lacev1.GetBlockResponse, error) {
 	deadline, err := parseWait(request.GetWait())
 	if err != nil {
 		return nil, err
@@ -37,7 +41,7 @@ func (s *service) GetBlock(ctx context.Context, request *lacev1.GetBlockRequest)
 }
 
 // locateBlock waits for the block that text names, as an ID or as "member:sequence".
-func (s *service) locateBlock(ctx context.Context, text string, deadline time.Time) (feed.Block, error) {
+func (s *backend) locateBlock(ctx context.Context, text string, deadline time.Time) (feed.Block, error) {
 	name, number, _ := strings.Cut(strings.TrimSpace(text), ":")
 	sequence, err := strconv.ParseUint(number, 10, 64)
 	if err != nil || sequence == 0 {
@@ -55,7 +59,7 @@ func (s *service) locateBlock(ctx context.Context, text string, deadline time.Ti
 }
 
 // waitForSequence is waitForBlock for a position in a creator's main branch.
-func (s *service) waitForSequence(
+func (s *backend) waitForSequence(
 	ctx context.Context,
 	creator block.MemberID,
 	sequence uint64,
@@ -85,7 +89,7 @@ func (s *service) waitForSequence(
 	return s.waitForBlock(ctx, block.ID{Creator: creator, Sequence: sequence, Hash: hash}, deadline)
 }
 
-func (s *service) GetWitnesses(
+func (s *blockService) GetWitnesses(
 	ctx context.Context,
 	request *lacev1.GetWitnessesRequest,
 ) (*lacev1.GetWitnessesResponse, error) {
@@ -120,7 +124,7 @@ func (s *service) GetWitnesses(
 	}
 	_, err = s.waitUntil(ctx, deadline, func() (bool, error) {
 		// A tracker has large buffers while it reads the log.
-		err := runInSlot(ctx, s.limits.querySlots, nil, tracker.Advance)
+		err := admission.GetCall(ctx).RunInSlot(ctx, admission.Index, tracker.Advance)
 		return tracker.CountWitnesses() >= int(request.GetMinCount()), err
 	})
 	response := &lacev1.GetWitnessesResponse{

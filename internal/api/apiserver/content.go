@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
@@ -18,7 +19,7 @@ var contentStates = map[sequencer.ContentState]lacev1.ContentState{
 	sequencer.ContentEmpty:     lacev1.ContentState_CONTENT_STATE_EMPTY,
 }
 
-func (s *service) GetContent(
+func (s *recordService) GetContent(
 	ctx context.Context,
 	request *lacev1.GetContentRequest,
 ) (*lacev1.GetContentResponse, error) {
@@ -42,7 +43,7 @@ func (s *service) GetContent(
 	return response, s.logAccess(ctx, "read", "", id)
 }
 
-func (s *service) describeForeignContent(ctx context.Context, id block.ID) (*lacev1.GetContentResponse, error) {
+func (s *recordService) describeForeignContent(ctx context.Context, id block.ID) (*lacev1.GetContentResponse, error) {
 	if err := s.waitUntilRecovered(ctx); err != nil {
 		return nil, err
 	}
@@ -56,7 +57,7 @@ func (s *service) describeForeignContent(ctx context.Context, id block.ID) (*lac
 	return &lacev1.GetContentResponse{State: lacev1.ContentState_CONTENT_STATE_HELD_ELSEWHERE}, nil
 }
 
-func (s *service) Erase(ctx context.Context, request *lacev1.EraseRequest) (*lacev1.EraseResponse, error) {
+func (s *recordService) Erase(ctx context.Context, request *lacev1.EraseRequest) (*lacev1.EraseResponse, error) {
 	if err := lacev1.CheckLimit("number of ids", len(request.GetIds()), lacev1.MaxEraseIDs); err != nil {
 		return nil, err
 	}
@@ -88,31 +89,31 @@ func (s *service) Erase(ctx context.Context, request *lacev1.EraseRequest) (*lac
 	return &lacev1.EraseResponse{}, syncError
 }
 
-func (s *service) checkOwnBlock(id block.ID) error {
+func (s *recordService) checkOwnBlock(id block.ID) error {
 	if id.Creator != s.Self.Member {
 		return connect.Errorf(connect.CodeFailedPrecondition, "the record of block %s is held by another organization", id)
 	}
 	return nil
 }
 
-// readContent reserves the record's size from the response budget. If that must wait, it drops
-// the record meanwhile and reads it again.
-func (s *service) readContent(ctx context.Context, id block.ID) (sequencer.Content, error) {
+// readContent returns an own record, whose size the call then holds in the response budget. Only the record
+// tells its size, so a call that must wait for that memory keeps the size alone, and reads again afterwards.
+func (s *recordService) readContent(ctx context.Context, id block.ID) (sequencer.Content, error) {
 	if err := s.checkOwnBlock(id); err != nil {
 		return sequencer.Content{}, err
 	}
-	memory := getCallMemory(ctx)
+	call := admission.GetCall(ctx)
 	type reading struct {
 		content      sequencer.Content
 		refusedBytes int64
 	}
 	var first reading
-	err := runInSlot(ctx, s.limits.contentSlots, nil, func() (err error) {
+	err := call.RunInSlot(ctx, admission.Record, func() (err error) {
 		first, err = await(ctx, func(done func(reading, error)) {
 			// The callback decides, so that the records of many calls never wait for their goroutines.
 			s.Sequencer.ReadContent(id, func(content sequencer.Content, err error) {
 				size := measureDisclosure(&content)
-				if _, refusal := memory.responses.tryReserve(size); refusal != nil {
+				if _, refusal := call.Responses.TryReserve(size); refusal != nil {
 					done(reading{refusedBytes: size}, err)
 				} else {
 					done(reading{content: content}, err)
@@ -124,7 +125,7 @@ func (s *service) readContent(ctx context.Context, id block.ID) (sequencer.Conte
 	if err != nil || first.refusedBytes == 0 {
 		return first.content, err
 	}
-	if _, err := memory.responses.reserve(ctx, first.refusedBytes); err != nil {
+	if _, err := call.Responses.Reserve(ctx, first.refusedBytes); err != nil {
 		return sequencer.Content{}, err
 	}
 	return await(ctx, func(done func(sequencer.Content, error)) { s.Sequencer.ReadContent(id, done) })
@@ -136,6 +137,6 @@ func measureDisclosure(content *sequencer.Content) int64 {
 	return int64(len(content.Record.Terms.Content)+len(content.Record.Payload.Content))*4/3 + overheadBytes
 }
 
-func (s *service) listRecords(ctx context.Context, filter sequencer.RecordFilter) (sequencer.RecordPage, error) {
+func (s *backend) listRecords(ctx context.Context, filter sequencer.RecordFilter) (sequencer.RecordPage, error) {
 	return await(ctx, func(done func(sequencer.RecordPage, error)) { s.Sequencer.ListRecords(filter, done) })
 }

@@ -35,7 +35,7 @@ func parseIDs(field string, texts []string) (ids []block.ID, err error) {
 }
 
 // resolveMember returns the member with the given ID or name.
-func (s *service) resolveMember(field, text string) (block.MemberID, error) {
+func (s *backend) resolveMember(field, text string) (block.MemberID, error) {
 	member, err := s.Replica.Roster().FindMember(text)
 	if err != nil {
 		return block.MemberID{}, newInvalidArgument("%s: %v", field, err)
@@ -43,7 +43,7 @@ func (s *service) resolveMember(field, text string) (block.MemberID, error) {
 	return member.ID, nil
 }
 
-func (s *service) resolveMembers(field string, texts []string) ([]block.MemberID, error) {
+func (s *backend) resolveMembers(field string, texts []string) ([]block.MemberID, error) {
 	if err := lacev1.CheckLimit("length of "+field, len(texts), maxListedMembers); err != nil {
 		return nil, err
 	}
@@ -77,7 +77,7 @@ type standing struct {
 	convicted map[block.MemberID]bool
 }
 
-func (s *service) getStanding() standing {
+func (s *backend) getStanding() standing {
 	current := standing{roster: s.Replica.Roster(), convicted: map[block.MemberID]bool{}}
 	for _, proof := range s.Replica.Evidence() {
 		current.convicted[proof.Offender()] = true
@@ -100,12 +100,11 @@ func (s standing) describeBlocks(blocks []feed.Block) []*lacev1.Block {
 		header, message := stored.Header, &storage[i]
 		if i > 0 && stored.Range == blocks[i-1].Range {
 			previous := described[i-1]
-			message.Creator, message.CreatorName, message.CreatorConvicted = previous.Creator, previous.CreatorName, previous.CreatorConvicted
-			message.ExposedAt = previous.ExposedAt
+			message.Creator, message.CreatorName = previous.Creator, previous.CreatorName
+			message.CreatorConvicted, message.ExposedAt = previous.CreatorConvicted, previous.ExposedAt
 		} else {
-			message.Creator, message.CreatorName, message.CreatorConvicted = header.Creator.String(), s.getName(
-				header.Creator,
-			), s.convicted[header.Creator]
+			message.Creator, message.CreatorName = header.Creator.String(), s.getName(header.Creator)
+			message.CreatorConvicted = s.convicted[header.Creator]
 			message.ExposedAt = timestamppb.New(stored.ExposedAt)
 		}
 		message.Id, message.Sequence, message.PreviousHash = stored.ID.String(), header.Sequence, header.PreviousHash.String()
@@ -129,7 +128,7 @@ func (s standing) describeBlocks(blocks []feed.Block) []*lacev1.Block {
 }
 
 // collectAttestations returns the attestation of each distinct range of blocks.
-func (s *service) collectAttestations(blocks []feed.Block) ([]block.Attestation, error) {
+func (s *backend) collectAttestations(blocks []feed.Block) ([]block.Attestation, error) {
 	var attestations []block.Attestation
 	seen := map[block.ID]bool{}
 	for _, stored := range blocks {
@@ -145,7 +144,7 @@ func (s *service) collectAttestations(blocks []feed.Block) ([]block.Attestation,
 	return attestations, nil
 }
 
-func (s *service) describeAttestations(blocks []feed.Block) ([]*lacev1.Attestation, error) {
+func (s *backend) describeAttestations(blocks []feed.Block) ([]*lacev1.Attestation, error) {
 	attestations, err := s.collectAttestations(blocks)
 	described := make([]*lacev1.Attestation, len(attestations))
 	for i := range attestations {

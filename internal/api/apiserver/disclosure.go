@@ -14,7 +14,10 @@ import (
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
-func (s *service) Disclose(ctx context.Context, request *lacev1.DiscloseRequest) (*lacev1.DiscloseResponse, error) {
+func (s *decisionService) Disclose(
+	ctx context.Context,
+	request *lacev1.DiscloseRequest,
+) (*lacev1.DiscloseResponse, error) {
 	id, err := parseID("id", request.GetId())
 	if err != nil {
 		return nil, err
@@ -34,7 +37,7 @@ func (s *service) Disclose(ctx context.Context, request *lacev1.DiscloseRequest)
 	return &lacev1.DiscloseResponse{Disclosure: document}, s.logAccess(ctx, "disclose", fmt.Sprintf("parts %v", parts), id)
 }
 
-func (s *service) CheckDisclosure(
+func (s *decisionService) CheckDisclosure(
 	ctx context.Context,
 	request *lacev1.CheckDisclosureRequest,
 ) (*lacev1.CheckDisclosureResponse, error) {
@@ -72,7 +75,7 @@ func (s *service) CheckDisclosure(
 }
 
 // verifyDisclosure parses a disclosure, waits for its block and checks that it opens the commitment.
-func (s *service) verifyDisclosure(
+func (s *decisionService) verifyDisclosure(
 	ctx context.Context,
 	document []byte,
 	deadline time.Time,
@@ -89,7 +92,11 @@ func (s *service) verifyDisclosure(
 }
 
 // discloseOwnRecord opens parts of an own record, all of which must still exist.
-func (s *service) discloseOwnRecord(ctx context.Context, id block.ID, parts []block.Part) (*block.Disclosure, error) {
+func (s *decisionService) discloseOwnRecord(
+	ctx context.Context,
+	id block.ID,
+	parts []block.Part,
+) (*block.Disclosure, error) {
 	content, err := s.readContent(ctx, id)
 	if err != nil {
 		return nil, err

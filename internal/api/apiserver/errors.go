@@ -12,8 +12,6 @@ import (
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
-var errClosing = connect.NewError(connect.CodeUnavailable, "node is stopping or reopening its data directory")
-
 // errorCodes lists the errors whose text is meant for clients.
 var errorCodes = []struct {
 	cause error
@@ -38,7 +36,7 @@ var errorCodes = []struct {
 
 // translateError returns the error that a client sees. Any unlisted error is a fault of this node,
 // such as a failed disk: its text goes to the log, and the client should try another node.
-func (s *service) translateError(err error) *connect.Error {
+func (s *backend) translateError(err error) *connect.Error {
 	if rpcError, ok := errors.AsType[*connect.Error](err); ok {
 		return rpcError
 	}

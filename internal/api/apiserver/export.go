@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/bundle"
+	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/api/auth"
 	"github.com/salvora/blocklace/internal/graph/feed"
 	"github.com/salvora/blocklace/internal/own/sequencer"
@@ -30,7 +31,7 @@ const (
 
 // exporter streams one bundle. It holds one page of records or one range at a time.
 type exporter struct {
-	*service
+	*decisionService
 	parts  []block.Part
 	output chunkWriter
 	file   *bundle.Writer
@@ -42,13 +43,13 @@ type exporter struct {
 	unlogged []block.ID
 }
 
-func (s *service) Export(
+func (s *decisionService) Export(
 	ctx context.Context,
 	request *lacev1.ExportRequest,
 	stream lacev1.LaceServiceExportServerStream,
 ) error {
-	getCallMemory(ctx).responses.maxWait = exportMemoryWait
-	e := &exporter{service: s, parts: parseParts(request.GetParts())}
+	admission.GetCall(ctx).Responses.MaxWait = exportMemoryWait
+	e := &exporter{decisionService: s, parts: parseParts(request.GetParts())}
 	e.output = chunkWriter{stream: stream, beforeSend: func() error { return e.logDisclosures(ctx) }}
 	e.detail = fmt.Sprintf("parts %v", e.parts)
 	isInterval := request.GetFirstSequence() != 0 || request.GetLastSequence() != 0
@@ -126,14 +127,15 @@ func (e *exporter) writeDecision(ctx context.Context, proposal *lacev1.Proposal)
 		}
 	}
 	// While the call holds its record, it must not queue behind calls that wait for that memory.
-	responses := &getCallMemory(ctx).responses
+	call := admission.GetCall(ctx)
 	if len(e.parts) == 0 {
 		content.Record.Terms, content.Record.Payload = block.Opening{}, block.Opening{}
-		responses.releaseAll()
+		call.ReleaseResponses()
 	}
 	// The first response ends the request's own reservation.
-	if missing := responses.getMissingBytes(int64(len(proposal.GetDisclosure()) + len(rangeEnds)*idBytes)); missing > 0 {
-		if _, err := responses.reserve(ctx, missing); err != nil {
+	missing := call.Responses.GetMissingBytes(int64(len(proposal.GetDisclosure()) + len(rangeEnds)*idBytes))
+	if missing > 0 {
+		if _, err := call.Responses.Reserve(ctx, missing); err != nil {
 			return err
 		}
 	}
@@ -196,7 +198,7 @@ func (e *exporter) findDecisionRanges(ctx context.Context, id block.ID) ([]block
 		latest[last.Creator], rangeEnds = last, append(rangeEnds, last)
 		return lacev1.CheckLimit("number of ranges that answer the decision", len(rangeEnds), lacev1.MaxExportBlocks)
 	}
-	err = runInSlot(ctx, e.limits.querySlots, nil, func() error {
+	err = admission.GetCall(ctx).RunInSlot(ctx, admission.Index, func() error {
 		return visitAll(ctx, feed.NewReader(e.view, e.references, feed.Cursor{}, feed.Filter{References: &id}), addAnswer)
 	})
 	return rangeEnds, err
@@ -308,28 +310,31 @@ func (e *exporter) visitRecords(
 	filter sequencer.RecordFilter,
 	visit func([]sequencer.Content) error,
 ) error {
+	call := admission.GetCall(ctx)
 	for hasMore := true; hasMore; {
-		records, err := buildReserved(
-			ctx,
-			e.limits.querySlots,
-			nil,
-			func() (records sequencer.RecordPage, size int64, err error) {
-				if err = e.authorizeParts(ctx); err == nil {
-					records, err = e.listRecords(ctx, filter)
-				}
-				for i := range records.Records {
-					size += measureDisclosure(&records.Records[i])
-				}
-				return records, size, err
-			},
-		)
+		var records sequencer.RecordPage
+		// The slot bounds the records that wait for their reservation. Only other exports need it.
+		err := call.RunInSlot(ctx, admission.RecordBatch, func() (err error) {
+			if err := e.authorizeParts(ctx); err != nil {
+				return err
+			}
+			if records, err = e.listRecords(ctx, filter); err != nil {
+				return err
+			}
+			var size int64
+			for i := range records.Records {
+				size += measureDisclosure(&records.Records[i])
+			}
+			_, err = call.Responses.Reserve(ctx, size)
+			return err
+		})
 		if err == nil {
 			err = visit(records.Records)
 		}
 		if err != nil {
 			return err
 		}
-		getCallMemory(ctx).responses.releaseAll()
+		call.ReleaseResponses()
 		hasMore, filter.FirstSequence = records.HasMore, records.NextSequence
 	}
 	return nil

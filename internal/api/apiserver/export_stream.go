@@ -2,10 +2,11 @@ package apiserver
 
 import (
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/internal/api/admission"
 )
 
 // exportChunkBytes leaves room for a message's framing, so that a chunk fits a stream's quota.
-const exportChunkBytes = streamQuotaBytes - 16
+const exportChunkBytes = admission.SmallCallBytes - 16
 
 // chunkWriter sends a bundle file as the responses of Export. It fills every chunk but the last.
 type chunkWriter struct {

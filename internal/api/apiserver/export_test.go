@@ -103,7 +103,7 @@ func (f *fixture) verifyExport(request *lacev1.ExportRequest) (*bundle.Report, e
 // Neither export gets a page until the other asks for one, and any reservation counts as stalled.
 func TestSlowExportsRunSideBySide(t *testing.T) {
 	f := newFixture(t)
-	useBudget(&f.server.service.limits.responses, 4<<20, time.Hour, 0)
+	useBudget(&f.server.admission.Responses, 4<<20, time.Hour, 0)
 	request := f.exposeRecords(10*fakePageRecords, 100<<10)
 	rendezvous := make(chan struct{})
 	f.sequencer.onList = func(sequencer.RecordFilter) {
@@ -130,19 +130,19 @@ func TestSlowExportsRunSideBySide(t *testing.T) {
 
 func TestStalledExportHoldsOnePageAndHasLoggedIt(t *testing.T) {
 	f := newFixture(t)
-	useBudget(&f.server.service.limits.responses, 1<<20, time.Hour, time.Millisecond)
+	useBudget(&f.server.admission.Responses, 1<<20, time.Hour, time.Millisecond)
 	request := f.exposeRecords(10*fakePageRecords, 150<<10)
 	var pageCount atomic.Int64
 	f.sequencer.onList = func(sequencer.RecordFilter) { pageCount.Add(1) }
 	f.startStalledStream(lacev1.LaceServiceExportProcedure, bytes.NewReader(newEnvelope(request)), 0)
-	entries := testnetwork.Must(f.server.service.accessLog.Read(accesslog.Position{}, 100, "")).Entries
+	entries := testnetwork.Must(f.server.backend.accessLog.Read(accesslog.Query{Limit: 100, MaxBytes: 1 << 20})).Entries
 	if pageCount.Load() != 1 || len(entries) != 1 || len(entries[0].IDs) != fakePageRecords {
 		t.Errorf("export read %d pages and logged %v, expected one page and its IDs", pageCount.Load(), entries)
 	}
 	_, err := f.verifyExport(request) // needs the stalled export's reservation
 	f.check(err)
 	loggedCount := 0
-	for _, entry := range testnetwork.Must(f.server.service.accessLog.Read(accesslog.Position{}, 100, "")).Entries[1:] {
+	for _, entry := range testnetwork.Must(f.server.backend.accessLog.Read(accesslog.Query{Limit: 100, MaxBytes: 1 << 20})).Entries[1:] {
 		loggedCount += len(entry.IDs)
 	}
 	if loggedCount != 10*fakePageRecords {
@@ -153,18 +153,15 @@ func TestStalledExportHoldsOnePageAndHasLoggedIt(t *testing.T) {
 func TestDecisionExportDoesNotWaitBehindACallThatNeedsItsMemory(t *testing.T) {
 	const largeBytes = 5 << 20
 	f := newFixture(t)
-	useBudget(&f.server.service.limits.responses, largeBytes, time.Hour, time.Hour)
-	responses := f.server.service.limits.responses
+	useBudget(&f.server.admission.Responses, largeBytes, time.Hour, time.Hour)
+	responses := f.server.admission.Responses
 	f.exposeRecords(1, 4<<20)
 	record := f.sequencer.records[0]
 	disclosure := testnetwork.Must(jsonfile.Encode(record.Record.Disclose(record.ID, block.PartPayload)))
 	var waiters sync.WaitGroup
 	f.sequencer.afterRead = func() {
-		waiters.Go(func() {
-			granted, _ := (&account{budget: responses}).reserve(t.Context(), largeBytes)
-			granted.release()
-		})
-		for !responses.large.hasWaitingCalls() {
+		waiters.Go(func() { f.holdResponseMemory(largeBytes, func() {}) })
+		for !responses.HasWaitingCalls() {
 			time.Sleep(time.Millisecond)
 		}
 	}

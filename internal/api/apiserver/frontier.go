@@ -14,12 +14,12 @@ import (
 
 const defaultFrontierInterval = 20 * time.Millisecond
 
-func (s *service) GetFrontier(context.Context, *lacev1.GetFrontierRequest) (*lacev1.GetFrontierResponse, error) {
+func (s *blockService) GetFrontier(context.Context, *lacev1.GetFrontierRequest) (*lacev1.GetFrontierResponse, error) {
 	frontier, cursor := feed.GetEndCursor(s.view)
 	return &lacev1.GetFrontierResponse{Heads: formatAll(frontier), Cursor: s.cursors.Encode(cursor)}, nil
 }
 
-func (s *service) WatchFrontier(
+func (s *blockService) WatchFrontier(
 	ctx context.Context,
 	request *lacev1.WatchFrontierRequest,
 	stream lacev1.LaceServiceWatchFrontierServerStream,

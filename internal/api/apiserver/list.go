@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/graph/feed"
 )
 
@@ -17,17 +17,10 @@ const (
 	cursorWait = time.Second
 )
 
-// page is a run of blocks in causal order.
-type page struct {
-	blocks []feed.Block
-	// metadata is empty, or has one element per block.
-	metadata []*lacev1.Metadata
-	hasMore  bool
-}
-
 // pager reads the blocks that one filter selects.
 type pager interface {
-	readPage(ctx context.Context, limit int) (page, error)
+	// fillPage adds blocks until target is full. hasMore is false if it reached the current end of the store.
+	fillPage(ctx context.Context, target *page) (hasMore bool, err error)
 	Cursor() feed.Cursor
 	// ReleaseBuffers frees what the pager has read ahead.
 	ReleaseBuffers()
@@ -35,12 +28,21 @@ type pager interface {
 
 type headerPager struct{ *feed.Reader }
 
-func (p headerPager) readPage(ctx context.Context, limit int) (page, error) {
-	blocks, hasMore, err := p.Read(ctx, limit)
-	return page{blocks: blocks, hasMore: hasMore}, err
+// fillPage reads only as many blocks at a time as are sure to fit, because a reader takes none back.
+func (p headerPager) fillPage(ctx context.Context, target *page) (bool, error) {
+	for limit := target.countFreeBlocks(); limit > 0; limit = target.countFreeBlocks() {
+		blocks, hasMore, err := p.Read(ctx, limit)
+		for _, stored := range blocks {
+			target.addBlock(stored, nil)
+		}
+		if err != nil || !hasMore || len(blocks) < limit {
+			return hasMore, err
+		}
+	}
+	return true, nil
 }
 
-func (s *service) ListBlocks(
+func (s *blockService) ListBlocks(
 	ctx context.Context,
 	request *lacev1.ListBlocksRequest,
 ) (*lacev1.ListBlocksResponse, error) {
@@ -52,27 +54,28 @@ func (s *service) ListBlocks(
 	if err != nil {
 		return nil, err
 	}
-	return buildReserved(ctx, s.selectSlots(request.GetFilter()), nil, func() (*lacev1.ListBlocksResponse, int64, error) {
-		source, err := s.newPager(ctx, request.GetFilter(), cursor)
-		if err != nil {
-			return nil, 0, err
+	source, err := s.newPager(ctx, request.GetFilter(), cursor)
+	if err != nil {
+		return nil, err
+	}
+	response := &lacev1.ListBlocksResponse{}
+	fill := func(capacityBytes int) (_ int, err error) {
+		next := s.newPage(limit, capacityBytes-len(request.GetCursor()), request.GetIncludeAttestations())
+		if response.HasMore, err = source.fillPage(ctx, next); err != nil {
+			return 0, err
 		}
-		size := selectPageSize(ctx, limit)
-		next, err := source.readPage(ctx, size.limit)
-		if err != nil {
-			return nil, 0, err
-		}
-		response := &lacev1.ListBlocksResponse{Cursor: s.cursors.Encode(source.Cursor()), HasMore: next.hasMore}
-		response.Blocks, response.Attestations, err = s.describePage(next, request.GetIncludeAttestations())
-		return response, size.estimateBytes(response, len(next.blocks)), err
-	})
+		response.Cursor = s.cursors.Encode(source.Cursor())
+		response.Blocks, response.Attestations, err = s.describePage(next)
+		return next.usedBytes + len(response.GetCursor()), err
+	}
+	return response, admission.GetCall(ctx).FillPage(ctx, selectSource(request.GetFilter()), limit*blockBytes, fill)
 }
 
-func (s *service) selectSlots(filter *lacev1.Filter) *semaphore.Weighted {
+func selectSource(filter *lacev1.Filter) admission.Source {
 	if selectsRecords(filter) || filter.GetReferences() != "" {
-		return s.limits.querySlots
+		return admission.Index
 	}
-	return s.limits.logSlots
+	return admission.Log
 }
 
 func selectsRecords(filter *lacev1.Filter) bool {
@@ -80,26 +83,12 @@ func selectsRecords(filter *lacev1.Filter) bool {
 		filter.GetRecordedBefore() != nil
 }
 
-func (s *service) describePage(
-	p page,
-	includeAttestations bool,
-) (blocks []*lacev1.Block, attestations []*lacev1.Attestation, err error) {
-	blocks = s.getStanding().describeBlocks(p.blocks)
-	for i, metadata := range p.metadata {
-		blocks[i].Metadata = metadata
-	}
-	if includeAttestations {
-		attestations, err = s.describeAttestations(p.blocks)
-	}
-	return blocks, attestations, err
-}
-
 func parsePageSize(limit uint32) (int, error) {
 	return cmp.Or(int(limit), lacev1.DefaultPageSize), lacev1.CheckLimit("limit", int(limit), lacev1.MaxPageSize)
 }
 
 // waitForCursor parses a cursor and waits until the node exposes its heads.
-func (s *service) waitForCursor(ctx context.Context, text string) (feed.Cursor, error) {
+func (s *backend) waitForCursor(ctx context.Context, text string) (feed.Cursor, error) {
 	cursor, err := s.cursors.Decode(text)
 	if err != nil {
 		return cursor, err
@@ -127,7 +116,7 @@ func (s *service) waitForCursor(ctx context.Context, text string) (feed.Cursor, 
 	return cursor, connect.Errorf(connect.CodeUnavailable, "node does not yet expose block %s of the cursor", missing[0])
 }
 
-func (s *service) newPager(ctx context.Context, request *lacev1.Filter, cursor feed.Cursor) (pager, error) {
+func (s *blockService) newPager(ctx context.Context, request *lacev1.Filter, cursor feed.Cursor) (pager, error) {
 	creators, err := s.resolveMembers("filter.creators", request.GetCreators())
 	if err != nil {
 		return nil, err

@@ -2,12 +2,17 @@ package apiserver
 
 import (
 	"context"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/api/admission"
 )
 
-func (s *service) GetRoster(context.Context, *lacev1.GetRosterRequest) (*lacev1.GetRosterResponse, error) {
+func (s *adminService) GetRoster(context.Context, *lacev1.GetRosterRequest) (*lacev1.GetRosterResponse, error) {
 	current := s.getStanding()
 	response := &lacev1.GetRosterResponse{NetworkId: current.roster.NetworkID().String(), Updates: encodeUpdates(current)}
 	for _, member := range current.roster.Members() {
@@ -31,52 +36,50 @@ func encodeUpdates(current standing) [][]byte {
 	return encodings
 }
 
-func (s *service) ListEvidence(
+// ListEvidence pages by offender, so that a cursor is valid on every node.
+func (s *adminService) ListEvidence(
 	ctx context.Context,
 	request *lacev1.ListEvidenceRequest,
 ) (*lacev1.ListEvidenceResponse, error) {
-	return buildResponse(
-		ctx,
-		s.limits.querySlots,
-		func() (*lacev1.ListEvidenceResponse, error) { return s.readEvidence(ctx, request) },
-	)
-}
-
-func (s *service) readEvidence(
-	ctx context.Context,
-	request *lacev1.ListEvidenceRequest,
-) (*lacev1.ListEvidenceResponse, error) {
-	response := &lacev1.ListEvidenceResponse{}
-	for _, proof := range s.Replica.Evidence() {
-		evidence := s.describeEvidence(proof)
-		if request.GetIncludeOwnReferences() {
-			if err := s.waitUntilRecovered(ctx); err != nil {
-				return nil, err
-			}
-			own, isTruncated, err := s.references.FindReferencesTo(ctx, proof.Offender(), s.Self.Member, maxOwnReferences)
-			if err != nil {
-				return nil, err
-			}
-			evidence.OwnReferences, evidence.OwnReferencesTruncated = formatAll(own), isTruncated
-		}
-		response.Evidence = append(response.Evidence, evidence)
-	}
-	return response, nil
-}
-
-// describeNewEvidence returns the proofs against members that are not in announced, and adds those members.
-func (s *service) describeNewEvidence(announced map[block.MemberID]bool) []*lacev1.Evidence {
-	var described []*lacev1.Evidence
-	for _, proof := range s.Replica.Evidence() {
-		if !announced[proof.Offender()] {
-			announced[proof.Offender()] = true
-			described = append(described, s.describeEvidence(proof))
+	minBytes := 0
+	if request.GetIncludeOwnReferences() {
+		minBytes = admission.MaxPageBytes
+		if err := s.waitUntilRecovered(ctx); err != nil {
+			return nil, err
 		}
 	}
-	return described
+	proofs := slices.SortedFunc(slices.Values(s.Replica.Evidence()), func(a, b *block.EquivocationProof) int {
+		return strings.Compare(a.Offender().String(), b.Offender().String())
+	})
+	proofs = slices.DeleteFunc(proofs, func(proof *block.EquivocationProof) bool {
+		return proof.Offender().String() <= request.GetCursor()
+	})
+	response := &lacev1.ListEvidenceResponse{Cursor: request.GetCursor()}
+	fill := func(capacityBytes int) (usedBytes int, _ error) {
+		for _, proof := range proofs {
+			evidence := s.describeEvidence(proof)
+			if request.GetIncludeOwnReferences() {
+				own, isTruncated, err := s.references.FindReferencesTo(ctx, proof.Offender(), s.Self.Member, maxOwnReferences)
+				if err != nil {
+					return 0, err
+				}
+				evidence.OwnReferences, evidence.OwnReferencesTruncated = formatAll(own), isTruncated
+			}
+			size := proto.Size(evidence)
+			if usedBytes > 0 && usedBytes+size > capacityBytes {
+				response.HasMore = true
+				break
+			}
+			usedBytes += size
+			response.Evidence = append(response.Evidence, evidence)
+			response.Cursor = evidence.GetOffender()
+		}
+		return usedBytes, nil
+	}
+	return response, admission.GetCall(ctx).FillPage(ctx, admission.Index, minBytes, fill)
 }
 
-func (s *service) describeEvidence(proof *block.EquivocationProof) *lacev1.Evidence {
+func (s *backend) describeEvidence(proof *block.EquivocationProof) *lacev1.Evidence {
 	return &lacev1.Evidence{
 		Offender:     proof.Offender().String(),
 		OffenderName: standing{roster: s.Replica.Roster()}.getName(proof.Offender()),

@@ -17,6 +17,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
@@ -91,10 +92,10 @@ func (f *fixture) startStalledCalls(
 }
 
 // useBudget replaces a budget by one that holds largeBytes and evicts after maxStall.
-func useBudget(target **budget, largeBytes int64, maxWait, maxStall time.Duration) {
-	limits := (*target).budgetLimits
-	limits.largeBytes, limits.maxWait, limits.maxStall = largeBytes, maxWait, maxStall
-	*target = newBudget(limits)
+func useBudget(target **admission.Budget, largeBytes int64, maxWait, maxStall time.Duration) {
+	limits := (*target).Limits
+	limits.LargeBytes, limits.MaxWait, limits.MaxStall = largeBytes, maxWait, maxStall
+	*target = admission.NewBudget(limits)
 }
 
 func (s *fakeSequencer) ReadContent(_ block.ID, done func(sequencer.Content, error)) {
@@ -108,7 +109,7 @@ func (s *fakeSequencer) ReadContent(_ block.ID, done func(sequencer.Content, err
 
 func TestRequestsBeyondTheBudgetAreRefusedUnreadWhileSmallOnesSucceed(t *testing.T) {
 	f := newFixture(t)
-	useBudget(&f.server.service.limits.requests, 9<<20, time.Millisecond, time.Hour)
+	useBudget(&f.server.admission.Requests, 9<<20, time.Millisecond, time.Hour)
 	large := &lacev1.AppendRequest{Payload: make([]byte, 2<<20)}
 	stalledCount, readBytes := f.startStalledCalls(lacev1.LaceServiceAppendProcedure, large, 100)
 	if stalledCount != 4 || readBytes != 4*int64(proto.Size(large)) {
@@ -129,8 +130,8 @@ func TestRequestsBeyondTheBudgetAreRefusedUnreadWhileSmallOnesSucceed(t *testing
 // A call that waited would fill its connection's window, and so stall the call that it waits for.
 func TestRequestWaitsOnlyIfItsConnectionSendsNoOther(t *testing.T) {
 	f := newFixture(t)
-	limits := f.server.service.limits
-	useBudget(&limits.requests, 5<<20, time.Hour, time.Hour)
+	limits := f.server.admission
+	useBudget(&limits.Requests, 5<<20, time.Hour, time.Hour)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	encoding := testnetwork.Must(proto.Marshal(&lacev1.AppendRequest{Payload: make([]byte, 3<<20)}))
@@ -161,8 +162,9 @@ func TestRequestWaitsOnlyIfItsConnectionSendsNoOther(t *testing.T) {
 	postAppend("shared", bytes.NewReader(encoding), http.StatusServiceUnavailable)
 	testnetwork.Must(bodyWriter.Write(encoding[1:]))
 	f.check(bodyWriter.Close())
-	if callers.Wait(); len(limits.uploads.countsByAddress) != 0 {
-		t.Errorf("uploads are %v after all calls ended", limits.uploads.countsByAddress)
+	callers.Wait()
+	if usage := limits.GetUsage(); usage.UploadingConnectionCount != 0 {
+		t.Errorf("usage is %+v after all calls ended", usage)
 	}
 }
 
@@ -181,7 +183,7 @@ func TestUnreadResponsesStayWithinTheBudget(t *testing.T) {
 		t.Run(procedure, func(t *testing.T) {
 			f := newFixture(t)
 			const budgetBytes = 1 << 20 // one record, or a few pages of over 200 KiB
-			useBudget(&f.server.service.limits.responses, budgetBytes, time.Millisecond, time.Hour)
+			useBudget(&f.server.admission.Responses, budgetBytes, time.Millisecond, time.Hour)
 			if stalledCount, _ := f.startStalledCalls(procedure, newRequest(f), 30); stalledCount < 1 || stalledCount > 5 {
 				t.Errorf("%d responses are held, expected 1 to 5", stalledCount)
 			}
@@ -193,7 +195,7 @@ func TestUnreadResponsesStayWithinTheBudget(t *testing.T) {
 
 func TestStalledCallIsEvictedForOneThatWaits(t *testing.T) {
 	f := newFixture(t)
-	useBudget(&f.server.service.limits.responses, 1<<20, time.Hour, time.Millisecond)
+	useBudget(&f.server.admission.Responses, 1<<20, time.Hour, time.Millisecond)
 	request := &lacev1.GetContentRequest{Id: f.chains[0].Extend(1).LastID().String()}
 	if stalledCount, _ := f.startStalledCalls(lacev1.LaceServiceGetContentProcedure, request, 1); stalledCount != 1 {
 		t.Fatal("the first call was refused")
@@ -205,25 +207,11 @@ func TestStalledCallIsEvictedForOneThatWaits(t *testing.T) {
 	}
 }
 
-func TestCallThatMakesProgressIsNotEvicted(t *testing.T) {
-	shared := newBudget(budgetLimits{largeBytes: 2, maxStall: time.Hour})
-	var evicted []string
-	for _, name := range []string{"slow", "stalled"} {
-		holder := &account{budget: shared, progress: &progress{}, evict: func(error) { evicted = append(evicted, name) }}
-		shared.large.grantedAt[testnetwork.Must(holder.tryReserve(1))] = time.Now().Add(-2 * time.Hour)
-		holder.progress.recordTransfer(map[string]int{"slow": progressBytes, "stalled": progressBytes - 1}[name])
-	}
-	shared.large.evictStalledCalls(&account{budget: shared})
-	if len(evicted) != 1 || evicted[0] != "stalled" {
-		t.Errorf("evicted calls are %q, expected only the stalled one", evicted)
-	}
-}
-
 // Each loop passes more than its budget through one stream, so a leak would end in a refusal.
 func TestStreamsReturnTheirReservations(t *testing.T) {
 	f := newFixture(t)
-	limits := f.server.service.limits
-	for _, target := range []**budget{&limits.requests, &limits.elements, &limits.responses} {
+	limits := f.server.admission
+	for _, target := range []**admission.Budget{&limits.Requests, &limits.Elements, &limits.Responses, &limits.Pages} {
 		useBudget(target, 2<<20, 10*time.Second, time.Hour)
 	}
 	appends, err := f.api.StreamAppend(t.Context())
@@ -244,7 +232,7 @@ func TestStreamsReturnTheirReservations(t *testing.T) {
 		f.expose(f.chains[1].Extend(rangeBlocks))
 	}
 	var watchers sync.WaitGroup
-	for range 3 * slotCount { // they contend for slots and the budget, and so drop their buffers and whole pages
+	for range 12 { // they contend for slots and large pages, and so drop their buffers
 		watchers.Go(func() {
 			watch := testnetwork.Must(f.api.WatchBlocks(t.Context(), &lacev1.WatchBlocksRequest{}))
 			defer watch.Close()
@@ -282,11 +270,6 @@ func TestRequestOfTooManyElementsIsRefusedBeforeDecoding(t *testing.T) {
 		!strings.Contains(response, "decoded size") {
 		t.Errorf("JSON response is %d %s, expected 429 and the decoded size", status, response)
 	}
-	if size := measureJSONElements(
-		[]byte(`{"kind": "{,\",{", "terms": ""}`),
-	); size != messageElementBytes+scalarElementBytes {
-		t.Errorf("size is %d, expected that of one object and one comma", size)
-	}
 }
 
 func TestBodyOfUnknownLengthIsReadWhole(t *testing.T) {
@@ -309,13 +292,13 @@ func TestStreamsBeyondTheLimitAreRefusedWhileAppendsSucceed(t *testing.T) {
 	f := newFixture(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	for index := 0; index <= maxBufferedCalls; index++ {
+	for index := 0; index <= admission.MaxStreams; index++ {
 		if index%200 == 0 { // the test server allows 250 streams per connection
 			f.api = f.connect(f.profile.Token)
 		}
 		stream, err := f.api.WatchFrontier(ctx, &lacev1.WatchFrontierRequest{})
 		f.check(err)
-		if _, err = stream.Receive(); index < maxBufferedCalls {
+		if _, err = stream.Receive(); index < admission.MaxStreams {
 			f.check(err)
 		} else {
 			f.expectCode("stream beyond the limit", err, connect.CodeUnavailable)

@@ -2,10 +2,13 @@ package apiserver
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 
+	"connectrpc.com/connect/v2/connectproto"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -13,6 +16,26 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 )
+
+// jsonCodec encodes pages of blocks with writePageJSON.
+type jsonCodec struct{ *connectproto.JSONCodec }
+
+func newJSONCodec() jsonCodec {
+	codec := connectproto.NewJSONCodec()
+	codec.MarshalOptions.UseProtoNames = true
+	codec.MarshalOptions.EmitDefaultValues = true
+	// A misspelled field, such as the idempotency key, must not be dropped silently.
+	codec.UnmarshalOptions.DiscardUnknown = false
+	return jsonCodec{codec}
+}
+
+func (c jsonCodec) MarshalWrite(ctx context.Context, destination io.Writer, message any) error {
+	buffer, isBuffer := destination.(*bytes.Buffer)
+	if page, isPage := message.(blockPage); isPage && isBuffer {
+		return writePageJSON(buffer, c.MarshalOptions, page)
+	}
+	return c.JSONCodec.MarshalWrite(ctx, destination, message)
+}
 
 // blockPage is a response whose first field is a list of blocks. protojson takes several times as
 // long for a block as reading it does, so encoding/json encodes that list, to the same text.
@@ -92,16 +115,14 @@ type blockConverter struct {
 func (c *blockConverter) convertBlock(source *lacev1.Block) (err error) {
 	previous := c.converted
 	c.converted = jsonBlock{
-		ID:           source.GetId(),
-		Creator:      source.GetCreator(),
-		CreatorName:  source.GetCreatorName(),
-		Sequence:     source.GetSequence(),
-		PreviousHash: source.GetPreviousHash(),
-		Commitment:   source.GetCommitment(),
-		Pointers:     previous.Pointers[:0],
-		Tags: append(
-			previous.Tags[:0],
-			source.GetTags()...),
+		ID:               source.GetId(),
+		Creator:          source.GetCreator(),
+		CreatorName:      source.GetCreatorName(),
+		Sequence:         source.GetSequence(),
+		PreviousHash:     source.GetPreviousHash(),
+		Commitment:       source.GetCommitment(),
+		Pointers:         previous.Pointers[:0],
+		Tags:             append(previous.Tags[:0], source.GetTags()...),
 		Credential:       append(previous.Credential[:0], source.GetCredential()...),
 		Empty:            source.GetEmpty(),
 		ExposedAt:        previous.ExposedAt,

@@ -45,7 +45,7 @@ func TestPageJSONEqualsProtoJSON(t *testing.T) {
 		setField(single.ProtoReflect(), fields.Get(index))
 		blocks = append(blocks, single, single)
 	}
-	codec, _ := newCodecs()[1].(jsonCodec)
+	codec := newJSONCodec()
 	for _, page := range []blockPage{
 		&lacev1.ListBlocksResponse{},
 		&lacev1.ListBlocksResponse{Blocks: blocks, Cursor: "a", HasMore: true, Attestations: []*lacev1.Attestation{{}}},
@@ -84,7 +84,7 @@ func BenchmarkPageJSON(b *testing.B) {
 			ExposedAt:    exposedAt,
 		})
 	}
-	codec, _ := newCodecs()[1].(jsonCodec)
+	codec := newJSONCodec()
 	var buffer bytes.Buffer
 	for name, marshal := range map[string]func() error{
 		"page":      func() error { return codec.MarshalWrite(b.Context(), &buffer, page) },

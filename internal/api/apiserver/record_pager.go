@@ -14,13 +14,13 @@ import (
 
 // recordPager selects own blocks by their private metadata.
 type recordPager struct {
-	service    *service
+	backend    *backend
 	filter     sequencer.RecordFilter
 	references *block.ID
 	cursor     block.Frontier
 }
 
-func (s *service) newRecordPager(
+func (s *blockService) newRecordPager(
 	ctx context.Context,
 	request *lacev1.Filter,
 	filter feed.Filter,
@@ -36,7 +36,7 @@ func (s *service) newRecordPager(
 		)
 	}
 	p := &recordPager{
-		service:    s,
+		backend:    s.backend,
 		references: filter.References,
 		cursor:     cursor.HeadsOf(s.Self.Member),
 		filter: sequencer.RecordFilter{
@@ -59,27 +59,32 @@ func (p *recordPager) Cursor() feed.Cursor { return feed.Cursor{Heads: p.cursor}
 
 func (p *recordPager) ReleaseBuffers() {}
 
-func (p *recordPager) readPage(ctx context.Context, limit int) (page, error) {
-	s, filter := p.service, p.filter
+func (p *recordPager) fillPage(ctx context.Context, target *page) (hasMore bool, err error) {
+	s, filter := p.backend, p.filter
 	if _, err := s.authorize(ctx, auth.ReadContent); err != nil {
-		return page{}, err
+		return false, err
 	}
 	// The sequencer is ahead of the store by the blocks that are not yet published.
 	if exposed := s.view.Head(s.Self.Member).Sequence; filter.LastSequence == 0 || filter.LastSequence > exposed {
 		filter.LastSequence = exposed
 	}
 	if filter.FirstSequence > filter.LastSequence {
-		return page{}, nil
+		return false, nil
 	}
-	filter.Limit = limit
+	filter.Limit = min(target.limit, max(target.capacityBytes/blockBytes, 1))
 	records, err := s.listRecords(ctx, filter)
 	if err != nil {
-		return page{}, err
+		return false, err
 	}
-	result, loader := page{hasMore: records.HasMore}, feed.Loader{View: s.view}
+	loader := feed.Loader{View: s.view}
 	for i := range records.Records {
-		if err := p.addRecord(&result, &loader, &records.Records[i]); err != nil {
-			return page{}, err
+		record := &records.Records[i]
+		if target.countFreeBlocks() == 0 {
+			records.HasMore, records.NextSequence = true, record.ID.Sequence
+			break
+		}
+		if err := p.addRecord(target, &loader, record); err != nil {
+			return false, err
 		}
 	}
 	passed := filter.LastSequence
@@ -89,14 +94,15 @@ func (p *recordPager) readPage(ctx context.Context, limit int) (page, error) {
 	if passed >= filter.FirstSequence {
 		hash, err := s.view.HashAt(s.Self.Member, passed)
 		if err != nil {
-			return page{}, err
+			return false, err
 		}
-		p.cursor, p.filter.FirstSequence = block.Frontier{{Creator: s.Self.Member, Sequence: passed, Hash: hash}}, passed+1
+		p.cursor = block.Frontier{{Creator: s.Self.Member, Sequence: passed, Hash: hash}}
+		p.filter.FirstSequence = passed + 1
 	}
-	return result, nil
+	return records.HasMore, nil
 }
 
-func (p *recordPager) addRecord(result *page, loader *feed.Loader, record *sequencer.Content) error {
+func (p *recordPager) addRecord(target *page, loader *feed.Loader, record *sequencer.Content) error {
 	if !record.State.HasMetadata() {
 		return nil
 	}
@@ -108,12 +114,6 @@ func (p *recordPager) addRecord(result *page, loader *feed.Loader, record *seque
 		!slices.Contains(stored.Header.Pointers, block.Pointer{ID: *p.references, Kind: block.PointerReference}) {
 		return nil
 	}
-	result.blocks, result.metadata = append(
-		result.blocks,
-		stored,
-	), append(
-		result.metadata,
-		describeMetadata(record.Metadata),
-	)
+	target.addBlock(stored, describeMetadata(record.Metadata))
 	return nil
 }

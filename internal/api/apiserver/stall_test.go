@@ -8,12 +8,14 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
@@ -124,16 +126,16 @@ func (f *fixture) appendOnStream(batch *lacev1.StreamAppendRequest, batchCount i
 
 func TestStalledUploadsOnStreamsLeaveRoomForSmallAppends(t *testing.T) {
 	f := newFixture(t)
-	useBudget(&f.server.service.limits.requests, 1<<20, time.Millisecond, time.Hour)
-	for index := range maxBufferedCalls {
-		size := smallCallBytes << (index / (maxBufferedCalls - 1) * 4) // the last one takes the large pool
+	useBudget(&f.server.admission.Requests, 1<<20, time.Millisecond, time.Hour)
+	for index := range admission.MaxStreams {
+		size := admission.SmallCallBytes << (index / (admission.MaxStreams - 1) * 4) // the last one takes the large pool
 		f.startStalledStream(
 			lacev1.LaceServiceStreamAppendProcedure,
 			io.MultiReader(bytes.NewReader(newEnvelopePrefix(size)), endlessBody{}),
 			0,
 		)
 	}
-	record := &lacev1.AppendRequest{Payload: make([]byte, smallCallBytes/2)}
+	record := &lacev1.AppendRequest{Payload: make([]byte, admission.SmallCallBytes/2)}
 	_, err := f.api.Append(t.Context(), record)
 	f.check(err)
 	f.appendOnStream(&lacev1.StreamAppendRequest{Records: []*lacev1.AppendRequest{record}}, 10)
@@ -143,7 +145,7 @@ func TestStalledWatchesLeaveRoomForSmallReads(t *testing.T) {
 	for name, blockCount := range map[string]int{"small pages": 200, "large pages": 1000} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			useBudget(&f.server.service.limits.responses, 1<<20, time.Hour, time.Hour)
+			useBudget(&f.server.admission.Responses, 1<<20, time.Hour, time.Hour)
 			f.expose(f.chains[1].Extend(blockCount))
 			for range 256 {
 				f.startStalledStream(
@@ -170,55 +172,61 @@ func TestStalledWatchesLeaveRoomForSmallReads(t *testing.T) {
 	}
 }
 
-func TestListThatMustWaitReadsOnlyASample(t *testing.T) {
+func TestListReadsNothingUntilItsPageIsReserved(t *testing.T) {
 	f := newFixture(t)
-	limits := f.server.service.limits
-	useBudget(&limits.responses, 1<<20, time.Hour, time.Hour)
+	limits := f.server.admission
+	useBudget(&limits.Responses, 1<<20, time.Hour, time.Hour)
 	f.exposeRecords(fakePageRecords, 1)
-	pageLimits := make(chan int, 2)
-	f.sequencer.onList = func(filter sequencer.RecordFilter) { pageLimits <- filter.Limit }
-	holder := &account{budget: limits.responses, progress: &progress{}}
-	testnetwork.Must(holder.tryReserve(1 << 20))
-	for _, expected := range []int{lacev1.MaxPageSize, sampleBlocks} {
-		_, err := f.api.ListBlocks(
-			t.Context(),
-			&lacev1.ListBlocksRequest{Limit: lacev1.MaxPageSize, Filter: &lacev1.Filter{OwnRecords: true}},
-		)
-		f.check(err)
-		if actual := <-pageLimits; actual != expected {
-			t.Errorf("list read up to %d blocks, expected %d", actual, expected)
+	var readCount atomic.Int64
+	f.sequencer.onList = func(sequencer.RecordFilter) { readCount.Add(1) }
+	listed := make(chan error)
+	f.holdResponseMemory(1<<20, func() {
+		go func() {
+			_, err := f.api.ListBlocks(t.Context(), &lacev1.ListBlocksRequest{Filter: &lacev1.Filter{OwnRecords: true}})
+			listed <- err
+		}()
+		f.waitUntil("the list waits for memory", limits.Responses.HasWaitingCalls)
+		if readCount.Load() != 0 {
+			t.Error("the list read records before it had memory for them")
 		}
-		go func() { _, _ = holder.reserve(t.Context(), 1<<20) }() // waits until the test ends
-		for !limits.responses.large.hasWaitingCalls() {
-			time.Sleep(time.Millisecond)
-		}
+	})
+	f.check(<-listed)
+	if readCount.Load() != 1 {
+		t.Errorf("the list read its page %d times, expected once", readCount.Load())
 	}
 }
 
 func TestStalledSmallCallsAreEvicted(t *testing.T) {
 	f := newFixture(t)
-	limits := requestLimits
-	limits.smallBytes, limits.maxStall = smallCallBytes, 0
-	f.server.service.limits.requests = newBudget(limits)
-	request := &lacev1.AppendRequest{Payload: make([]byte, smallCallBytes*3/4)}
+	limits := f.server.admission.Requests.Limits
+	limits.SmallBytes, limits.MaxStall = admission.SmallCallBytes, 0
+	f.server.admission.Requests = admission.NewBudget(limits)
+	request := &lacev1.AppendRequest{Payload: make([]byte, admission.SmallCallBytes*3/4)}
 	f.startStalledCalls(lacev1.LaceServiceAppendProcedure, request, 1)
 	_, err := f.api.Append(t.Context(), request) // finds the small pool full
 	f.check(err)
-	f.waitUntilNoCallRuns()
+	f.waitUntil("no call is in progress", func() bool { return f.server.admission.GetUsage().CallCount == 0 })
 }
 
-func (f *fixture) waitUntilNoCallRuns() {
+func (f *fixture) waitUntil(description string, condition func() bool) {
 	f.Helper()
-	ended := make(chan struct{})
-	go func() {
-		f.server.calls.Wait()
-		close(ended)
-	}()
-	select {
-	case <-ended:
-	case <-time.After(time.Minute):
-		f.Fatal("a call is still in progress")
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			f.Fatalf("timeout before %s", description)
+		}
 	}
+}
+
+// holdResponseMemory waits for size bytes of the response budget as a call would, and holds them while use runs.
+func (f *fixture) holdResponseMemory(size int64, use func()) {
+	request := httptest.NewRequestWithContext(f.Context(), http.MethodPost, "/", nil)
+	handler := http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if _, err := admission.GetCall(request.Context()).Responses.Reserve(request.Context(), size); err != nil {
+			f.Error(err)
+		}
+		use()
+	})
+	f.server.admission.Serve(httptest.NewRecorder(), request, admission.Unary, handler)
 }
 
 // Each batch fits the budget, but the stream's window holds more of them than the budget does.
@@ -226,9 +234,9 @@ func TestAppendStreamWaitsForItsOwnBatches(t *testing.T) {
 	for _, name := range []string{"requests", "elements"} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			limits := f.server.service.limits
+			limits := f.server.admission
 			useBudget(
-				map[string]**budget{"requests": &limits.requests, "elements": &limits.elements}[name],
+				map[string]**admission.Budget{"requests": &limits.Requests, "elements": &limits.Elements}[name],
 				1<<20,
 				time.Nanosecond,
 				0,

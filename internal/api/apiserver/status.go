@@ -14,7 +14,7 @@ import (
 // maxOwnReferences limits Evidence.own_references.
 const maxOwnReferences = 10_000
 
-func (s *service) GetStatus(context.Context, *lacev1.GetStatusRequest) (*lacev1.GetStatusResponse, error) {
+func (s *adminService) GetStatus(context.Context, *lacev1.GetStatusRequest) (*lacev1.GetStatusResponse, error) {
 	current, graph, own := s.getStanding(), s.Replica.Status(), s.Sequencer.Status()
 	response := &lacev1.GetStatusResponse{
 		NetworkId:  current.roster.NetworkID().String(),

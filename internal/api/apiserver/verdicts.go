@@ -17,7 +17,7 @@ import (
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
-func (s *service) RecordVerdict(
+func (s *decisionService) RecordVerdict(
 	ctx context.Context,
 	request *lacev1.RecordVerdictRequest,
 ) (*lacev1.RecordVerdictResponse, error) {
@@ -29,7 +29,7 @@ func (s *service) RecordVerdict(
 			request.GetVerdict(),
 		)
 	}
-	record, err := parseRecord(request.GetRecord())
+	record, err := parseRecord(ctx, request.GetRecord())
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +83,7 @@ func (s *service) RecordVerdict(
 	return &lacev1.RecordVerdictResponse{Receipt: describeReceipt(&result)}, nil
 }
 
-func (s *service) ListVerdicts(
+func (s *decisionService) ListVerdicts(
 	ctx context.Context,
 	request *lacev1.ListVerdictsRequest,
 ) (*lacev1.ListVerdictsResponse, error) {
@@ -127,7 +127,7 @@ func (s *service) ListVerdicts(
 	return response, err
 }
 
-func (s *service) describeVerdict(stored feed.Block, verdict block.Verdict) *lacev1.MemberVerdict {
+func (s *decisionService) describeVerdict(stored feed.Block, verdict block.Verdict) *lacev1.MemberVerdict {
 	current, member := s.getStanding(), stored.ID.Creator
 	return &lacev1.MemberVerdict{
 		Member:          member.String(),
@@ -154,7 +154,7 @@ func visitAll(ctx context.Context, reader *feed.Reader, visit func(feed.Block) e
 }
 
 // openProposal returns a verified disclosure that opens the proposal's terms.
-func (s *service) openProposal(
+func (s *decisionService) openProposal(
 	ctx context.Context,
 	proposal *lacev1.Proposal,
 	deadline time.Time,
@@ -174,7 +174,7 @@ func (s *service) openProposal(
 }
 
 // parseProposal returns the proposal's ID and, if it has one, its verified disclosure.
-func (s *service) parseProposal(
+func (s *decisionService) parseProposal(
 	ctx context.Context,
 	proposal *lacev1.Proposal,
 	deadline time.Time,

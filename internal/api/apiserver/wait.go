@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/graph/feed"
 )
 
@@ -28,7 +29,7 @@ func parseWait(wait *durationpb.Duration) (time.Time, error) {
 
 // waitUntil calls condition now and after each change of the durable store, until it is met or
 // deadline passes. It reports whether the condition was met.
-func (s *service) waitUntil(ctx context.Context, deadline time.Time, condition func() (bool, error)) (bool, error) {
+func (s *backend) waitUntil(ctx context.Context, deadline time.Time, condition func() (bool, error)) (bool, error) {
 	var timeout <-chan time.Time
 	for {
 		changed := s.Store.Changed()
@@ -36,6 +37,9 @@ func (s *service) waitUntil(ctx context.Context, deadline time.Time, condition f
 			return isMet, err
 		}
 		if timeout == nil {
+			if err := admission.GetCall(ctx).BeginWait(); err != nil {
+				return false, err
+			}
 			timeout = time.After(time.Until(deadline))
 		}
 		select {
@@ -48,7 +52,7 @@ func (s *service) waitUntil(ctx context.Context, deadline time.Time, condition f
 }
 
 // waitForBlock returns a block once the node exposes it, or "not_found" at deadline.
-func (s *service) waitForBlock(ctx context.Context, id block.ID, deadline time.Time) (feed.Block, error) {
+func (s *backend) waitForBlock(ctx context.Context, id block.ID, deadline time.Time) (feed.Block, error) {
 	isHeld, err := s.waitUntil(ctx, deadline, func() (bool, error) { return s.view.Contains(id) })
 	if err != nil {
 		return feed.Block{}, err
@@ -59,7 +63,7 @@ func (s *service) waitForBlock(ctx context.Context, id block.ID, deadline time.T
 	return (&feed.Loader{View: s.view}).Load(id)
 }
 
-func (s *service) waitUntilRecovered(ctx context.Context) error {
+func (s *backend) waitUntilRecovered(ctx context.Context) error {
 	for waited := time.Duration(0); !s.Replica.IsRecovered(); waited += recoveryPollInterval {
 		if waited >= recoveryWait {
 			return connect.NewError(connect.CodeUnavailable, "node is recovering: "+s.Replica.Status().WaitingFor)

@@ -4,36 +4,38 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/graph/feed"
 )
 
 const (
 	// evidencePollInterval is how often a watch on an unchanged store looks for new evidence.
 	evidencePollInterval = 250 * time.Millisecond
-	// progressInterval is how often a watch without matches reports an advanced cursor.
-	progressInterval = 5 * time.Second
-	watchPageSize    = 2048
-	// backlogReaderBytes is about what a reader keeps of the log while it has more to return.
+	// heartbeatInterval is how often a stream without news sends a response. It is well below the
+	// 60 s after which proxies commonly close a silent stream.
+	heartbeatInterval = 5 * time.Second
+	// backlogReaderBytes is about what a pager keeps of the log while it has more to return.
 	backlogReaderBytes = 512 << 10
 )
 
 // watch is the state of one WatchBlocks call.
 type watch struct {
-	*service
+	*blockService
 	request *lacev1.WatchBlocksRequest
 	source  pager
-	// sentCursor is the cursor of the last response.
+	// announced has the offenders whose proofs were sent.
+	announced map[block.MemberID]bool
+	// sentCursor is the cursor of the last response, and sentAt is its time. It is zero before the first.
 	sentCursor string
-	// hasUnsentBlocks is set while source has returned blocks that were not sent.
-	hasUnsentBlocks bool
-	hasMore         bool
-	// changed is closed once the store differs from what source last read.
-	changed <-chan struct{}
+	sentAt     time.Time
+	hasMore    bool
 }
 
-func (s *service) WatchBlocks(
+func (s *blockService) WatchBlocks(
 	ctx context.Context,
 	request *lacev1.WatchBlocksRequest,
 	stream lacev1.LaceServiceWatchBlocksServerStream,
@@ -45,85 +47,89 @@ func (s *service) WatchBlocks(
 	if request.GetCursor() == "" && request.GetFromNow() {
 		_, cursor = feed.GetEndCursor(s.view)
 	}
-	w := &watch{service: s, request: request, hasMore: true}
+	w := &watch{blockService: s, request: request, announced: map[block.MemberID]bool{}}
 	if w.source, err = s.newPager(ctx, request.GetFilter(), cursor); err != nil {
 		return err
 	}
-	announced := map[block.MemberID]bool{}
-	evidenceTicker := time.NewTicker(evidencePollInterval)
-	defer evidenceTicker.Stop()
-	var reportedAt time.Time
-	// The first response has no blocks: it fixes the starting cursor.
-	for response := new(lacev1.WatchBlocksResponse); ; {
-		response.Evidence = s.describeNewEvidence(announced)
-		hasNews := w.hasUnsentBlocks || len(response.GetEvidence()) > 0 || reportedAt.IsZero()
-		if hasNews || time.Since(reportedAt) > progressInterval {
-			if !w.hasUnsentBlocks {
-				response.Cursor = s.cursors.Encode(w.source.Cursor())
-			}
-			if hasNews || response.GetCursor() != w.sentCursor {
-				w.sentCursor, w.hasUnsentBlocks = response.GetCursor(), false
-				if err := stream.Send(response); err != nil {
-					return err
-				}
-			}
-			reportedAt = time.Now()
+	call := admission.GetCall(ctx)
+	poll := time.NewTicker(evidencePollInterval)
+	defer poll.Stop()
+	for ctx.Err() == nil {
+		changed := s.Store.Changed()
+		response := &lacev1.WatchBlocksResponse{}
+		err := call.FillPage(ctx, selectSource(request.GetFilter()), 0, func(capacityBytes int) (int, error) {
+			return w.fillResponse(ctx, response, capacityBytes)
+		})
+		if err == nil && response.GetCursor() != "" {
+			w.sentCursor, w.sentAt = response.GetCursor(), time.Now()
+			err = stream.Send(response)
 		}
-		getCallMemory(ctx).responses.releaseAll()
+		if err != nil {
+			return err
+		}
+		call.ReleaseResponses()
 		if !w.hasMore {
 			select {
-			case <-w.changed:
-			case <-evidenceTicker.C:
+			case <-changed:
+			case <-poll.C:
 			case <-ctx.Done():
 			}
 		}
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		response, err = buildReserved(
-			ctx,
-			s.selectSlots(request.GetFilter()),
-			w.releaseBacklog,
-			func() (*lacev1.WatchBlocksResponse, int64, error) {
-				return w.readResponse(ctx)
-			},
-		)
-		if err != nil {
-			return err
-		}
 	}
+	return ctx.Err()
 }
 
-func (w *watch) releaseBacklog() {
-	if w.hasMore || w.hasUnsentBlocks {
+// fillResponse returns the memory that the watch holds while it sends response. It leaves the
+// cursor empty if there is nothing to send.
+func (w *watch) fillResponse(
+	ctx context.Context,
+	response *lacev1.WatchBlocksResponse,
+	capacityBytes int,
+) (usedBytes int, err error) {
+	keepsBuffers := capacityBytes > backlogReaderBytes
+	if keepsBuffers {
+		capacityBytes -= backlogReaderBytes
+	}
+	capacityBytes -= len(w.sentCursor)
+	usedBytes = w.addNewEvidence(response, capacityBytes)
+	// The first response has no blocks: it fixes the starting cursor. Evidence also travels without blocks.
+	hasNews := w.sentAt.IsZero() || usedBytes > 0
+	w.hasMore = true
+	if !hasNews {
+		next := w.newPage(lacev1.MaxPageSize, capacityBytes, w.request.GetIncludeAttestations())
+		if w.hasMore, err = w.source.fillPage(ctx, next); err != nil {
+			return 0, err
+		}
+		if response.Blocks, response.Attestations, err = w.describePage(next); err != nil {
+			return 0, err
+		}
+		usedBytes, hasNews = next.usedBytes, len(next.blocks) > 0
+	}
+	if hasNews || time.Since(w.sentAt) > heartbeatInterval {
+		response.Cursor = w.cursors.Encode(w.source.Cursor())
+	}
+	if w.hasMore && keepsBuffers && len(response.GetBlocks()) > 0 {
+		usedBytes += backlogReaderBytes
+	} else if w.hasMore && hasNews {
 		w.source.ReleaseBuffers()
 	}
+	return usedBytes + len(response.GetCursor()), nil
 }
 
-// readResponse returns the blocks after sentCursor, and the memory that sending them takes.
-func (w *watch) readResponse(ctx context.Context) (*lacev1.WatchBlocksResponse, int64, error) {
-	if w.hasUnsentBlocks {
-		cursor, err := w.waitForCursor(ctx, w.sentCursor)
-		if err == nil {
-			w.source, err = w.newPager(ctx, w.request.GetFilter(), cursor)
+// addNewEvidence adds the proofs that were not announced, as far as they fit. The first always does.
+func (w *watch) addNewEvidence(response *lacev1.WatchBlocksResponse, capacityBytes int) (usedBytes int) {
+	for _, proof := range w.Replica.Evidence() {
+		if w.announced[proof.Offender()] {
+			continue
 		}
-		if err != nil {
-			return nil, 0, err
+		evidence := w.describeEvidence(proof)
+		size := proto.Size(evidence)
+		if usedBytes > 0 && usedBytes+size > capacityBytes {
+			break
 		}
+		usedBytes += size
+		w.announced[proof.Offender()] = true
+		response.Evidence = append(response.Evidence, evidence)
 	}
-	w.changed = w.Store.Changed()
-	pageSize := selectPageSize(ctx, watchPageSize)
-	next, err := w.source.readPage(ctx, pageSize.limit)
-	w.hasMore, w.hasUnsentBlocks = next.hasMore, len(next.blocks) > 0
-	response := &lacev1.WatchBlocksResponse{}
-	if err != nil || !w.hasUnsentBlocks {
-		return response, 0, err
-	}
-	response.Cursor = w.cursors.Encode(w.source.Cursor())
-	response.Blocks, response.Attestations, err = w.describePage(next, w.request.GetIncludeAttestations())
-	size := pageSize.estimateBytes(response, len(next.blocks))
-	if next.hasMore {
-		size += backlogReaderBytes
-	}
-	return response, size, err
+	return usedBytes
 }

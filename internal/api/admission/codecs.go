@@ -1,4 +1,4 @@
-package apiserver
+package admission
 
 import (
 	"bytes"
@@ -17,19 +17,16 @@ import (
 // Two bytes encode an empty record, so a request's length does not bound its decoded size.
 // The codecs count its elements, and reserve their memory before they decode it.
 const (
-	// messageElementBytes covers a nested message and, for a record, its result.
-	messageElementBytes = 512
+	// MessageElementBytes covers a nested message and, for a record, its result.
+	MessageElementBytes = 512
 	scalarElementBytes  = 32
 	// maxElementBytes is more than the 13 MiB of a full batch whose records have every reference.
 	maxElementBytes = 16 << 20
 )
 
-func newCodecs() []connect.Codec {
-	json := connectproto.NewJSONCodec()
-	json.MarshalOptions.UseProtoNames = true
-	json.MarshalOptions.EmitDefaultValues = true
-	// A misspelled field, such as the idempotency key, must not be dropped silently.
-	json.UnmarshalOptions.DiscardUnknown = false
+// NewCodecs returns codecs that reserve the fields of a request before they decode it.
+// json must encode and decode JSON.
+func NewCodecs(json connect.Codec) []connect.Codec {
 	return []connect.Codec{binaryCodec{connectproto.NewBinaryCodec()}, jsonCodec{json}}
 }
 
@@ -52,7 +49,7 @@ func (c binaryCodec) MarshalWrite(ctx context.Context, destination io.Writer, me
 	return c.BinaryCodec.MarshalWrite(ctx, destination, message)
 }
 
-type jsonCodec struct{ *connectproto.JSONCodec }
+type jsonCodec struct{ connect.Codec }
 
 func (c jsonCodec) UnmarshalRead(ctx context.Context, source io.Reader, message any) error {
 	data, err := readMessage(source)
@@ -62,21 +59,17 @@ func (c jsonCodec) UnmarshalRead(ctx context.Context, source io.Reader, message 
 	if err != nil {
 		return err
 	}
-	return c.JSONCodec.UnmarshalRead(ctx, bytes.NewReader(data), message)
+	return c.Codec.UnmarshalRead(ctx, bytes.NewReader(data), message)
 }
 
 func (c jsonCodec) MarshalWrite(ctx context.Context, destination io.Writer, message any) error {
 	defer shrinkBuffer(destination)
-	buffer, isBuffer := destination.(*bytes.Buffer)
-	if page, isPage := message.(blockPage); isPage && isBuffer {
-		return writePageJSON(buffer, c.MarshalOptions, page)
-	}
-	return c.JSONCodec.MarshalWrite(ctx, destination, message)
+	return c.Codec.MarshalWrite(ctx, destination, message)
 }
 
 // shrinkBuffer keeps a small response to a slow client from holding a large buffer of Connect's pool.
 func shrinkBuffer(destination io.Writer) {
-	if buffer, isBuffer := destination.(*bytes.Buffer); isBuffer && buffer.Cap() > 2*buffer.Len()+smallCallBytes {
+	if buffer, isBuffer := destination.(*bytes.Buffer); isBuffer && buffer.Cap() > 2*buffer.Len()+SmallCallBytes {
 		*buffer = *bytes.NewBuffer(bytes.Clone(buffer.Bytes()))
 	}
 }
@@ -90,12 +83,12 @@ func readMessage(source io.Reader) ([]byte, error) {
 }
 
 func reserveElements(ctx context.Context, size int) error {
-	memory := getCallMemory(ctx)
+	call := GetCall(ctx)
 	err := lacev1.CheckLimit("decoded size of the request's records and fields in bytes", size, maxElementBytes)
 	if err == nil {
-		memory.lastRequest.elements, err = memory.elements.reserve(ctx, int64(size))
+		call.lastRequest.Elements, err = call.elements.Reserve(ctx, int64(size))
 	}
-	memory.decodingRefusal = err
+	call.decodingRefusal = err
 	return err
 }
 
@@ -110,7 +103,7 @@ func measureBinaryElements(data []byte, descriptor protoreflect.MessageDescripto
 		if field := fields.ByNumber(number); wireType == protowire.BytesType && field != nil && field.Message() != nil {
 			_, _, tagLength := protowire.ConsumeTag(data)
 			nested, _ := protowire.ConsumeBytes(data[tagLength:])
-			size += messageElementBytes + measureBinaryElements(nested, field.Message())
+			size += MessageElementBytes + measureBinaryElements(nested, field.Message())
 		} else {
 			size += scalarElementBytes
 		}
@@ -129,7 +122,7 @@ func measureJSONElements(data []byte) (size int) {
 			index++
 		case isInString:
 		case character == '{':
-			size += messageElementBytes
+			size += MessageElementBytes
 		case character == ',':
 			size += scalarElementBytes
 		}

@@ -1,4 +1,4 @@
-package apiserver
+package admission
 
 import (
 	"net/http"
@@ -17,7 +17,8 @@ type progress struct {
 }
 
 func (p *progress) recordTransfer(count int) {
-	if total := p.byteCount.Add(int64(count)); total/progressBytes != (total-int64(count))/progressBytes {
+	total := p.byteCount.Add(int64(count))
+	if total/progressBytes != (total-int64(count))/progressBytes {
 		p.madeAt.Store(new(time.Now()))
 	}
 }
@@ -27,13 +28,14 @@ func (p *progress) isMadeAfter(start time.Time) bool {
 	return madeAt != nil && madeAt.After(start)
 }
 
-// progressWriter splits large writes to record their progress.
-type progressWriter struct {
+// responseWriter splits large writes to record their progress.
+type responseWriter struct {
 	http.ResponseWriter
-	progress *progress
+	progress        *progress
+	isFlushDeferred bool
 }
 
-func (w progressWriter) Write(data []byte) (total int, err error) {
+func (w *responseWriter) Write(data []byte) (total int, err error) {
 	for isFirst := true; err == nil && (isFirst || total < len(data)); isFirst = false {
 		var count int
 		count, err = w.ResponseWriter.Write(data[total:min(total+progressBytes, len(data))])
@@ -44,9 +46,11 @@ func (w progressWriter) Write(data []byte) (total int, err error) {
 }
 
 // Flush implements http.Flusher.
-func (w progressWriter) Flush() {
-	_ = http.NewResponseController(w.ResponseWriter).Flush() // the next write reports a failure
+func (w *responseWriter) Flush() {
+	if !w.isFlushDeferred {
+		_ = http.NewResponseController(w.ResponseWriter).Flush() // the next write reports a failure
+	}
 }
 
 // Unwrap serves http.ResponseController.
-func (w progressWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+func (w *responseWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

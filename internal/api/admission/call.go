@@ -1,0 +1,210 @@
+package admission
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	// Each call has a quota in a budget, which stalled clients cannot take from it. The limits on calls
+	// bound the sum. A stream's quota also keeps it out of the small pools.
+	unaryQuotaBytes, streamQuotaBytes = 4 << 10, SmallCallBytes
+	// errorWriteTimeout is how long an interrupted or refused call may take to write its error.
+	errorWriteTimeout = time.Second
+	// finalWriteTimeout limits the write of a response's buffered end, which follows the handler
+	// and so counts against no limit.
+	finalWriteTimeout = 5 * time.Second
+)
+
+// Call is what one admitted call holds. Its methods belong to the handler's goroutine.
+type Call struct {
+	// Responses holds the memory of what the call will send.
+	Responses                 Account
+	requests, elements, pages Account
+
+	controller    *Controller
+	class         Class
+	remoteAddress string
+	body          requestBody
+	writer        responseWriter
+	progress      progress
+	lastRequest   RequestMemory
+	// waitBytes is the call's part of the controller's waitBytes.
+	waitBytes int64
+	// decodingRefusal replaces the codec's error, which Connect reports as invalid_argument.
+	decodingRefusal error
+
+	cancel context.CancelCauseFunc
+	// interruptOnce has run once the call is interrupted or has ended. interrupted is nil in the second case.
+	interruptOnce sync.Once
+	interrupted   chan struct{}
+}
+
+// RequestMemory is the memory of one request message. Each field can be released by another goroutine.
+type RequestMemory struct{ Encoding, Elements Reservation }
+
+type callKey struct{}
+
+// GetCall returns the call whose handler received ctx.
+func GetCall(ctx context.Context) *Call {
+	call, _ := ctx.Value(callKey{}).(*Call)
+	return call
+}
+
+// newCall returns a call, and the request that its handler gets.
+func newCall(controller *Controller, w http.ResponseWriter, request *http.Request, class Class) (*Call, *http.Request) {
+	c := &Call{controller: controller, class: class, remoteAddress: request.RemoteAddr}
+	c.requests = Account{budget: controller.Requests, call: c, quotaBytes: unaryQuotaBytes}
+	c.elements = Account{budget: controller.Elements, call: c, quotaBytes: unaryQuotaBytes}
+	c.Responses = Account{budget: controller.Responses, call: c, quotaBytes: unaryQuotaBytes}
+	c.pages = Account{budget: controller.Pages, call: c}
+	switch class {
+	case ReadStream:
+		c.Responses.quotaBytes = streamQuotaBytes
+	case AppendStream:
+		for _, pipelined := range []*Account{&c.requests, &c.elements} {
+			pipelined.quotaBytes = streamQuotaBytes
+			pipelined.released = make(chan struct{}, 1)
+		}
+	default:
+	}
+	ctx, cancel := context.WithCancelCause(context.WithValue(request.Context(), callKey{}, c))
+	c.cancel = cancel
+	c.writer = responseWriter{ResponseWriter: w, progress: &c.progress}
+	request = request.WithContext(ctx)
+	c.body = newRequestBody(c, request)
+	request.Body = &c.body
+	return c, request
+}
+
+// interrupt ends the call with cause. It does not block, and is safe for concurrent use.
+func (c *Call) interrupt(cause error) {
+	c.interruptOnce.Do(func() {
+		c.cancel(cause)
+		c.interrupted = make(chan struct{})
+		go func() {
+			defer close(c.interrupted)
+			// A context does not interrupt a blocked read or write.
+			controller := http.NewResponseController(c.writer.ResponseWriter)
+			_ = controller.SetReadDeadline(time.Now())
+			_ = controller.SetWriteDeadline(time.Now().Add(errorWriteTimeout))
+		}()
+	})
+}
+
+func (c *Call) close() {
+	c.body.endUpload()
+	for _, account := range []*Account{&c.requests, &c.elements, &c.Responses, &c.pages} {
+		account.close()
+	}
+	if c.waitBytes > 0 {
+		c.controller.waitBytes.Release(c.waitBytes)
+	}
+	c.interruptOnce.Do(func() { c.cancel(nil) })
+	controller := http.NewResponseController(c.writer.ResponseWriter)
+	if c.interrupted == nil {
+		_ = controller.SetWriteDeadline(time.Now().Add(finalWriteTimeout))
+		return
+	}
+	<-c.interrupted // the writer is invalid once the handler returns
+	_ = controller.Flush()
+}
+
+// BeginWait must precede a wait for an event that may never come. It moves a unary call and its memory
+// to the limits of waiting calls, so that waits never take the slots or the memory of other calls.
+func (c *Call) BeginWait() error {
+	if c.class == ReadStream || c.class == AppendStream {
+		return nil
+	}
+	if c.class == Unary {
+		if err := c.controller.moveToWaiting(c); err != nil {
+			return err
+		}
+	}
+	size := c.requests.getHeldBytes() + c.elements.getHeldBytes() + c.Responses.getHeldBytes()
+	if !c.controller.waitBytes.TryAcquire(size) {
+		return connect.Errorf(connect.CodeUnavailable,
+			"node has reached its limit of %d MiB in waiting calls", maxWaitBytes>>20)
+	}
+	c.waitBytes += size
+	c.releaseRequest()
+	c.Responses.releaseAll()
+	return nil
+}
+
+// TakeRequest hands over the memory of the latest request message, which the caller then releases.
+func (c *Call) TakeRequest() RequestMemory {
+	memory := c.lastRequest
+	c.lastRequest = RequestMemory{}
+	return memory
+}
+
+func (c *Call) releaseRequest() {
+	c.lastRequest.Encoding.Release()
+	c.lastRequest.Elements.Release()
+}
+
+// ReleaseResponses returns the memory of the responses that were sent or dropped.
+func (c *Call) ReleaseResponses() {
+	c.Responses.releaseAll()
+	c.pages.releaseAll()
+}
+
+// DeferFlush lets the following messages of a stream share a packet, until it is called with false.
+// Connect flushes after each message and has no such option. It belongs to the goroutine that sends.
+func (c *Call) DeferFlush(isDeferred bool) { c.writer.isFlushDeferred = isDeferred }
+
+// GetRefusal returns the error with which admission ended the call of ctx, or nil.
+func GetRefusal(ctx context.Context) error {
+	if cause := context.Cause(ctx); connect.CodeOf(cause) == connect.CodeUnavailable {
+		return cause
+	}
+	return GetCall(ctx).decodingRefusal
+}
+
+// LimitStream returns a stream that reserves each request before it is read, and each response until it is
+// written. If sendsReceipts is set, no response is refused: the elements of its request cover it.
+func LimitStream(ctx context.Context, stream connect.ServerStream, sendsReceipts bool) connect.ServerStream {
+	return &limitedStream{ServerStream: stream, ctx: ctx, call: GetCall(ctx), sendsReceipts: sendsReceipts}
+}
+
+type limitedStream struct {
+	connect.ServerStream
+	ctx           context.Context
+	call          *Call
+	sendsReceipts bool
+}
+
+func (s *limitedStream) Receive(message any) error {
+	s.call.body.prepareMessage()
+	return s.ServerStream.Receive(message)
+}
+
+func (s *limitedStream) Send(message any) (err error) {
+	if s.sendsReceipts {
+		return s.ServerStream.Send(message)
+	}
+	call := s.call
+	call.releaseRequest()
+	// A handler that builds a large response has reserved it already.
+	response, _ := message.(proto.Message)
+	if size := call.Responses.GetMissingBytes(int64(proto.Size(response)) - call.pages.getHeldBytes()); size > 0 {
+		var granted Reservation
+		// A call that waits keeps its response in memory, so only calls whose number is small may.
+		if call.class == ReadStream {
+			granted, err = call.Responses.Reserve(s.ctx, size)
+		} else {
+			granted, err = call.Responses.TryReserve(size)
+		}
+		if err != nil {
+			return err
+		}
+		defer granted.Release()
+	}
+	return s.ServerStream.Send(message)
+}
