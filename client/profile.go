@@ -10,11 +10,13 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"unicode"
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/salvora/blocklace/internal/base/jsonfile"
-	"github.com/salvora/blocklace/internal/node/config"
+	"github.com/salvora/blocklace/internal/base/pemfile"
+	"github.com/salvora/blocklace/internal/base/textfile"
+	"github.com/salvora/blocklace/internal/base/tomlfile"
 )
 
 // Profile tells a client how to reach one organization. Its file format is TOML.
@@ -35,7 +37,7 @@ type Profile struct {
 // LoadProfile reads a profile file. Relative paths in it are resolved against its directory.
 func LoadProfile(path string) (Profile, error) {
 	var profile Profile
-	if err := config.DecodeFile(path, &profile); err != nil {
+	if err := tomlfile.Decode(path, &profile); err != nil {
 		return Profile{}, fmt.Errorf("read profile: %w", err)
 	}
 	for _, file := range []*string{&profile.CAFile, &profile.TokenFile} {
@@ -66,13 +68,16 @@ func (p Profile) LoadToken() (string, error) {
 	if p.Token != "" {
 		return p.Token, nil
 	}
-	data, err := jsonfile.ReadFile(p.TokenFile, jsonfile.DecodeText)
+	data, err := textfile.ReadFile(p.TokenFile, textfile.DefaultMaxBytes)
 	if err != nil {
 		return "", fmt.Errorf("read token_file: %w", err)
 	}
 	token := string(bytes.TrimSpace(data))
 	if token == "" {
 		return "", fmt.Errorf("token_file %s is empty", p.TokenFile)
+	}
+	if strings.ContainsFunc(token, unicode.IsSpace) {
+		return "", fmt.Errorf("token_file %s has several lines or words, expected only the token", p.TokenFile)
 	}
 	return token, nil
 }
@@ -83,13 +88,13 @@ func (p Profile) LoadTLSConfig() (*tls.Config, error) {
 	if p.CAFile == "" {
 		return tlsConfig, nil
 	}
-	data, err := jsonfile.ReadFile(p.CAFile, jsonfile.DecodeText)
+	authorities, err := textfile.ParseFile(p.CAFile, pemfile.ParseCertificates)
 	if err != nil {
 		return nil, fmt.Errorf("read ca_file: %w", err)
 	}
 	tlsConfig.RootCAs = x509.NewCertPool()
-	if !tlsConfig.RootCAs.AppendCertsFromPEM(data) {
-		return nil, fmt.Errorf("ca_file %s holds no PEM certificate", p.CAFile)
+	for _, authority := range authorities {
+		tlsConfig.RootCAs.AddCert(authority)
 	}
 	return tlsConfig, nil
 }

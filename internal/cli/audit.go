@@ -27,7 +27,7 @@ unless --parts or --disclosure asks for one. Verdicts are readable only if the t
 			if request.Parts, err = parsePartNames(partNames); err != nil {
 				return err
 			}
-			disclosure, err := env.readInput(disclosurePath, maxDisclosureBytes)
+			disclosure, err := env.readText(disclosurePath, maxDisclosureBytes)
 			if err != nil {
 				return err
 			}

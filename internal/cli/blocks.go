@@ -16,8 +16,8 @@ import (
 func newGetCommand(env *environment) *cobra.Command {
 	var wait time.Duration
 	command := &cobra.Command{
-		Use:   "get ID",
-		Short: "Show a verified header, by ID or by MEMBER:SEQUENCE",
+		Use:   "get ID|MEMBER:SEQUENCE",
+		Short: "Show a verified header",
 		Args:  cobra.ExactArgs(1),
 		RunE: env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) error {
 			response, err := api.GetBlock(

@@ -34,6 +34,9 @@ func (e *environment) withClient(
 			return err
 		}
 		defer api.Close()
+		if err := resolveNotation(command, api, arguments); err != nil {
+			return err
+		}
 		return run(command, api, arguments)
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/salvora/blocklace/api/lacev1"
-	"github.com/salvora/blocklace/internal/cli/importer"
+	"github.com/salvora/blocklace/internal/base/isotime"
 )
 
 func newDataCommands(env *environment) []*cobra.Command {
@@ -27,7 +27,7 @@ func (f timestampFlag) Type() string   { return "time" }
 func (f timestampFlag) String() string { return "" }
 
 func (f timestampFlag) Set(text string) error {
-	parsed, err := importer.ParseTime(text)
+	parsed, err := isotime.Parse(text)
 	*f.target = timestamppb.New(parsed)
 	return err
 }

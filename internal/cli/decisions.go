@@ -152,7 +152,7 @@ func newReviewCommand(env *environment) *cobra.Command {
 		Short: "Check a disclosure file against its block and show what it opens",
 		Args:  cobra.ExactArgs(1),
 		RunE: env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) error {
-			disclosure, err := env.readInput(arguments[0], maxDisclosureBytes)
+			disclosure, err := env.readText(arguments[0], maxDisclosureBytes)
 			if err != nil {
 				return err
 			}
@@ -189,7 +189,7 @@ func (e *environment) loadProposal(argument string) (*lacev1.Proposal, error) {
 	if parseError == nil {
 		return &lacev1.Proposal{Id: argument}, nil
 	}
-	disclosure, err := e.readInput(argument, maxDisclosureBytes)
+	disclosure, err := e.readText(argument, maxDisclosureBytes)
 	if errors.Is(err, fs.ErrNotExist) && strings.Contains(argument, ":") {
 		return nil, parseError
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,6 +13,7 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/client"
 	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/base/textfile"
 )
 
 // feedFlags collects the flags that list and watch share.
@@ -45,7 +45,7 @@ func (f *feedFlags) loadCursor() (string, error) {
 	if f.cursorPath == "" {
 		return "", nil
 	}
-	data, err := os.ReadFile(f.cursorPath)
+	data, err := textfile.ReadFile(f.cursorPath, textfile.DefaultMaxBytes)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+
+	"github.com/salvora/blocklace/internal/base/textfile"
 )
 
 // openInput opens the file at path, or standard input for "-".
@@ -34,6 +36,23 @@ func (e *environment) readInput(path string, maxBytes int) ([]byte, error) {
 		return nil, fmt.Errorf("%s exceeds the limit of %d bytes", path, maxBytes)
 	}
 	return data, err
+}
+
+// readText is readInput for a file that people save or edit. It returns UTF-8, to which maxBytes applies.
+func (e *environment) readText(path string, maxBytes int) ([]byte, error) {
+	if path == "" {
+		return nil, nil
+	}
+	input, err := e.openInput(path)
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
+	text, err := textfile.Read(input, maxBytes)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return text, nil
 }
 
 // checkReplaceable keeps a mistyped output path from destroying a file of another kind, such as a

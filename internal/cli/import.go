@@ -91,7 +91,7 @@ func (e *environment) importFile(
 	}
 	if file, isFile := input.(io.ReaderAt); isFile && size >= 0 {
 		bar := e.newProgressBar("checking", size, progressbar.OptionShowBytes(true))
-		failures, err := importer.Check(ctx, io.TeeReader(io.NewSectionReader(file, 0, size), bar))
+		failures, err := importer.Check(ctx, io.TeeReader(io.NewSectionReader(file, 0, size), bar), options.name)
 		if err != nil || len(failures) > 0 {
 			return &importer.Summary{Failures: failures}, err
 		}

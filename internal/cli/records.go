@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,11 +13,10 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/client"
-	"github.com/salvora/blocklace/internal/base/jsonfile"
 )
 
-// maxIDListBytes admits a list of about ten million block IDs.
-const maxIDListBytes = 1 << 30
+// maxIDListBytes admits a list of over a million block IDs.
+const maxIDListBytes = 128 << 20
 
 // recordFlags collects the flags that describe a record.
 type recordFlags struct {
@@ -140,7 +140,7 @@ func newEraseCommand(env *environment) *cobra.Command {
 		Use:   "erase ID...",
 		Short: "Destroy the terms and payload of own records on all three nodes",
 		RunE: env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) error {
-			listed, err := env.readIDList(listPath)
+			listed, err := env.readIDList(command.Context(), api, listPath)
 			if err != nil {
 				return err
 			}
@@ -167,22 +167,28 @@ func newEraseCommand(env *environment) *cobra.Command {
 }
 
 // readIDList returns the block IDs of a file that has one per line.
-func (e *environment) readIDList(path string) ([]string, error) {
-	data, err := e.readInput(path, maxIDListBytes)
-	if err == nil {
-		data, err = jsonfile.DecodeText(data)
-	}
+func (e *environment) readIDList(ctx context.Context, api *client.Client, path string) ([]string, error) {
+	data, err := e.readText(path, maxIDListBytes)
 	if err != nil {
 		return nil, err
 	}
 	var ids []string
-	for index, line := range strings.Split(string(data), "\n") {
-		if line = strings.TrimSpace(line); line != "" {
-			if _, err := block.ParseID(line); err != nil {
-				return nil, fmt.Errorf("%s:%d: %w", path, index+1, err)
-			}
-			ids = append(ids, line)
+	lineNumber := 0
+	for line := range strings.Lines(string(data)) {
+		lineNumber++
+		// A spreadsheet quotes the cells of a column when it exports them.
+		line = strings.Trim(strings.TrimSpace(line), `"`)
+		if line == "" {
+			continue
 		}
+		id, err := resolveID(ctx, api, line, positionWait)
+		if err == nil {
+			_, err = block.ParseID(id)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s:%d: %w", path, lineNumber, err)
+		}
+		ids = append(ids, id)
 	}
 	return ids, nil
 }

@@ -3,12 +3,15 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"os"
 	"os/signal"
 	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -43,10 +46,24 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	root := newRootCommand(env)
 	root.SetArgs(append([]string{}, arguments...)) // cobra reads os.Args if this is nil
 	if err := root.ExecuteContext(ctx); err != nil {
+		env.isJSON = env.isJSON || hasJSONFlag(arguments)
 		env.printError(err)
 		return 1
 	}
 	return 0
+}
+
+// hasJSONFlag finds --json in a command line whose parsing stopped before that flag.
+func hasJSONFlag(arguments []string) (isJSON bool) {
+	for _, argument := range arguments {
+		if argument == "--" {
+			break
+		}
+		if name, value, _ := strings.Cut(argument, "="); name == "--json" {
+			isJSON, _ = strconv.ParseBool(cmp.Or(value, "true"))
+		}
+	}
+	return isJSON
 }
 
 func newRootCommand(env *environment) *cobra.Command {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/bundle"
-	"github.com/salvora/blocklace/internal/base/jsonfile"
 )
 
 // contentPreviewLength limits the characters of a part in text output. JSON output has all of it.
@@ -42,14 +42,15 @@ func newVerifyCommand(env *environment) *cobra.Command {
 }
 
 func readBundle(env *environment, path string) (*bundle.Bundle, error) {
-	if path != "-" {
-		return jsonfile.ReadFile(path, bundle.Parse)
-	}
-	data, err := io.ReadAll(env.stdin)
+	text, err := env.readText(path, lacev1.MaxBundleBytes)
 	if err != nil {
-		return nil, fmt.Errorf("read standard input: %w", err)
+		return nil, err
 	}
-	return bundle.Parse(data)
+	parsed, err := bundle.Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return parsed, nil
 }
 
 func describeBundleReport(w io.Writer, networkName string, report *bundle.Report) {

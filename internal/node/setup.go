@@ -39,7 +39,7 @@ func LoadSetup(settings *config.Config) (*Setup, error) {
 		return nil, fmt.Errorf("genesis or amendments: %w", err)
 	}
 	if s.MeshCertificate, err = pki.LoadKeyPair(settings.Mesh.Certificate, settings.Mesh.Key); err != nil {
-		return nil, fmt.Errorf("mesh.certificate: %w", err)
+		return nil, fmt.Errorf("mesh.certificate or mesh.key: %w", err)
 	}
 	if s.Self, err = pki.Identify(s.MeshCertificate.Leaf); err != nil {
 		return nil, fmt.Errorf("mesh.certificate %s: %w", settings.Mesh.Certificate, err)
@@ -54,12 +54,9 @@ func LoadSetup(settings *config.Config) (*Setup, error) {
 	if len(own.Endpoints) == 0 && len(settings.Mesh.Siblings) == 0 {
 		return nil, fmt.Errorf("mesh.siblings is required, because the roster has no endpoints for %q", own.Name)
 	}
-	// Unlike a mesh certificate, this one may come with intermediates.
-	apiCertificate, err := tls.LoadX509KeyPair(settings.API.Certificate, settings.API.Key)
-	if err != nil {
-		return nil, fmt.Errorf("api.certificate %s with api.key %s: %w", settings.API.Certificate, settings.API.Key, err)
+	if s.APICertificate, err = pki.LoadServerKeyPair(settings.API.Certificate, settings.API.Key); err != nil {
+		return nil, fmt.Errorf("api.certificate or api.key: %w", err)
 	}
-	s.APICertificate = &apiCertificate
 	if s.Tokens, err = auth.LoadFile(settings.API.Tokens); err != nil {
 		return nil, fmt.Errorf("api.tokens: %w", err)
 	}

@@ -13,14 +13,15 @@ import (
 	"os"
 
 	"github.com/salvora/blocklace/internal/base/durable"
-	"github.com/salvora/blocklace/internal/base/jsonfile"
+	"github.com/salvora/blocklace/internal/base/pemfile"
+	"github.com/salvora/blocklace/internal/base/textfile"
 	"github.com/salvora/blocklace/internal/pki/hsm"
 )
 
 const (
 	privateKeyType  = "PRIVATE KEY"
 	publicKeyType   = "PUBLIC KEY"
-	certificateType = "CERTIFICATE"
+	certificateType = pemfile.CertificateType
 )
 
 // ErrTokenKey reports a pkcs11: URI where a public key is expected.
@@ -64,7 +65,7 @@ func ReadPrivateKey(path string) (crypto.Signer, error) {
 			durable.PrivateMode,
 		)
 	}
-	return readTextFile(path, func(text []byte) (crypto.Signer, error) {
+	return textfile.ParseFile(path, func(text []byte) (crypto.Signer, error) {
 		if isTokenURI(text) {
 			return hsm.OpenKey(string(bytes.TrimSpace(text)))
 		}
@@ -105,7 +106,7 @@ func WritePublicKey(path string, key crypto.PublicKey) error {
 // key file. Such files come from other hosts, so it never loads the library that
 // a pkcs11: URI names, and returns ErrTokenKey instead.
 func ReadPublicKey(path string) (crypto.PublicKey, error) {
-	return readTextFile(path, func(text []byte) (crypto.PublicKey, error) {
+	return textfile.ParseFile(path, func(text []byte) (crypto.PublicKey, error) {
 		if isTokenURI(text) {
 			return nil, ErrTokenKey
 		}
@@ -134,7 +135,7 @@ func WriteCertificate(path string, certificate *x509.Certificate) error {
 
 // ReadCertificate reads the first certificate of a PEM file.
 func ReadCertificate(path string) (*x509.Certificate, error) {
-	return readTextFile(path, func(text []byte) (*x509.Certificate, error) {
+	return textfile.ParseFile(path, func(text []byte) (*x509.Certificate, error) {
 		return parsePEM(text, certificateType, x509.ParseCertificate)
 	})
 }
@@ -156,19 +157,35 @@ func LoadKeyPair(certificatePath, keyPath string) (*tls.Certificate, error) {
 	return &tls.Certificate{Certificate: [][]byte{certificate.Raw}, PrivateKey: key, Leaf: certificate}, nil
 }
 
-func readTextFile[T any](path string, parse func([]byte) (T, error)) (T, error) {
-	return jsonfile.ReadFile(path, func(data []byte) (value T, err error) {
-		if data, err = jsonfile.DecodeText(data); err != nil {
-			return value, err
-		}
-		return parse(data)
+// LoadServerKeyPair reads a certificate with its intermediates and its key, as any authority issues them: the key
+// may also be in the formats of PKCS #1 and SEC 1, and both may share one file.
+func LoadServerKeyPair(certificatePath, keyPath string) (*tls.Certificate, error) {
+	chain, err := textfile.ParseFile(certificatePath, pemfile.ParseCertificates)
+	if err != nil {
+		return nil, err
+	}
+	keyBlocks, err := textfile.ParseFile(keyPath, func(text []byte) ([]*pem.Block, error) {
+		return pemfile.Select(text, privateKeyType, "RSA "+privateKeyType, "EC "+privateKeyType)
 	})
+	if err != nil {
+		return nil, err
+	}
+	leafText := pem.EncodeToMemory(&pem.Block{Type: certificateType, Bytes: chain[0].Raw})
+	pair, err := tls.X509KeyPair(leafText, pem.EncodeToMemory(keyBlocks[0]))
+	if err != nil {
+		return nil, fmt.Errorf("first certificate of %s with key %s: %w", certificatePath, keyPath, err)
+	}
+	for _, intermediate := range chain[1:] {
+		pair.Certificate = append(pair.Certificate, intermediate.Raw)
+	}
+	return &pair, nil
 }
 
+// parsePEM parses the first block of blockType.
 func parsePEM[T any](text []byte, blockType string, parse func([]byte) (T, error)) (value T, err error) {
-	pemBlock, _ := pem.Decode(text)
-	if pemBlock == nil || pemBlock.Type != blockType {
-		return value, fmt.Errorf("expected a PEM block of type %q", blockType)
+	blocks, err := pemfile.Select(text, blockType)
+	if err != nil {
+		return value, err
 	}
-	return parse(pemBlock.Bytes)
+	return parse(blocks[0].Bytes)
 }

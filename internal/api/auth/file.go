@@ -6,7 +6,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/salvora/blocklace/internal/base/durable"
-	"github.com/salvora/blocklace/internal/node/config"
+	"github.com/salvora/blocklace/internal/base/tomlfile"
 )
 
 type tokenFile struct {
@@ -16,7 +16,7 @@ type tokenFile struct {
 // LoadFile reads and validates a token file: TOML with one [[tokens]] table per token.
 func LoadFile(path string) ([]Token, error) {
 	var file tokenFile
-	if err := config.DecodeFile(path, &file); err != nil {
+	if err := tomlfile.Decode(path, &file); err != nil {
 		return nil, err
 	}
 	if _, err := NewAuthenticator(file.Tokens); err != nil {

@@ -11,11 +11,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"reflect"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"github.com/salvora/blocklace/internal/base/textfile"
 )
 
 // Encode returns value as indented JSON with a final newline.
@@ -28,23 +26,23 @@ func Encode(value any) ([]byte, error) {
 	return buffer.Bytes(), err
 }
 
-// DecodeText converts text with a UTF-8 or UTF-16 byte order mark to plain
-// UTF-8, and returns other text unchanged.
-func DecodeText(data []byte) ([]byte, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
-	return text, err
-}
-
 // Decode parses data into the struct that target points to. A field is optional
 // if its tag has omitempty or omitzero. Each decoded struct that has a
 // Validate() error method is validated. An error that starts with the name of a
 // field is reported at that field's line.
 func Decode(data []byte, target any) error {
-	text, err := DecodeText(data)
-	if err != nil {
-		return fmt.Errorf("decode text: %w", err)
+	text := data
+	// Valid JSON is in UTF-8 already, and a large document is then not copied.
+	isValid := json.Valid(text)
+	if !isValid {
+		var err error
+		text, err = textfile.Read(bytes.NewReader(data), 2*len(data))
+		if err != nil {
+			return err
+		}
+		isValid = json.Valid(text)
 	}
-	if !json.Valid(text) {
+	if !isValid {
 		err := json.Unmarshal(text, new(json.RawMessage))
 		if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
 			return fmt.Errorf("line %d: %w", countLines(text, max(syntaxError.Offset-1, 0)), err)
@@ -74,14 +72,7 @@ func (*Format[Name]) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// ReadFile passes the content of a file to parse, and adds path to its error.
-func ReadFile[T any](path string, parse func([]byte) (T, error)) (value T, err error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return value, err
-	}
-	if value, err = parse(data); err != nil {
-		return value, fmt.Errorf("%s: %w", path, err)
-	}
-	return value, nil
+// ReadFile passes the text of a document to parse, and adds path to its error.
+func ReadFile[T any](path string, parse func([]byte) (T, error)) (T, error) {
+	return textfile.ParseFile(path, parse)
 }

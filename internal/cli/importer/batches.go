@@ -10,10 +10,8 @@ import (
 	"iter"
 	"runtime"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/internal/base/textfile"
 )
 
 const (
@@ -85,13 +83,28 @@ func readBatches(ctx context.Context, input io.Reader) iter.Seq2[*batch, error] 
 	}
 }
 
+// newLineSplitter returns a split function that searches each byte once. bufio.ScanLines searches an incomplete
+// line again after every read, which takes quadratic time.
+func newLineSplitter() bufio.SplitFunc {
+	searchedBytes := 0
+	return func(data []byte, isAtEnd bool) (int, []byte, error) {
+		if !isAtEnd && bytes.IndexByte(data[searchedBytes:], '\n') < 0 {
+			searchedBytes = len(data)
+			return 0, nil, nil
+		}
+		searchedBytes = 0
+		return bufio.ScanLines(data, isAtEnd)
+	}
+}
+
 // splitBatches calls emit until it returns false or a batch has a readError, which is io.EOF at the end.
 func splitBatches(input io.Reader, emit func(*batch) bool) {
-	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
+	scanner := bufio.NewScanner(textfile.NewReader(input))
 	scanner.Buffer(make([]byte, batchBytes), maxLineBytes)
+	scanner.Split(newLineSplitter())
 	current, byteCount, lineNumber := &batch{parsed: make(chan struct{})}, 0, 1
 	for ; scanner.Scan(); lineNumber++ {
-		text := bytes.TrimSpace(scanner.Bytes())
+		text := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte(textfile.ByteOrderMark)))
 		if len(text) == 0 {
 			continue
 		}
@@ -101,7 +114,8 @@ func splitBatches(input io.Reader, emit func(*batch) bool) {
 			}
 			current, byteCount = &batch{parsed: make(chan struct{})}, 0
 		}
-		current.lines, current.lineNumbers = append(current.lines, bytes.Clone(text)), append(current.lineNumbers, lineNumber)
+		current.lines = append(current.lines, bytes.Clone(text))
+		current.lineNumbers = append(current.lineNumbers, lineNumber)
 		byteCount += len(text)
 	}
 	switch err := scanner.Err(); {

@@ -7,7 +7,7 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"strconv"
+	"slices"
 
 	"github.com/salvora/blocklace/api/lacev1"
 )
@@ -52,18 +52,27 @@ type Summary struct {
 	Failures    []LineError `json:"failures,omitempty"`
 }
 
-// Check parses input without appending, and returns its first malformed lines.
-func Check(ctx context.Context, input io.Reader) ([]LineError, error) {
+// Check parses input without appending, and returns the first lines that Import with the same name would fail on.
+func Check(ctx context.Context, input io.Reader, name string) ([]LineError, error) {
 	var failures []LineError
+	keys := keyChecker{name: name}
 	for next, err := range readBatches(ctx, input) {
 		if err != nil {
 			return failures, err
 		}
-		if failures = append(failures, next.failures...); len(failures) >= maxFailures {
-			return failures[:maxFailures], nil
+		failures = append(failures, next.failures...)
+		for i := 0; len(failures) == 0 && i < len(next.records); i++ {
+			if err := keys.addRecord(next.lineNumbers[i], next.records[i]); err != nil {
+				failures = append(failures, LineError{Line: next.lineNumbers[i], Message: err.Error()})
+			}
+		}
+		if len(failures) >= maxFailures {
+			break
 		}
 	}
-	return failures, nil
+	failures = append(failures, keys.listConflicts()...)
+	slices.SortFunc(failures, func(a, b LineError) int { return a.Line - b.Line })
+	return failures[:min(len(failures), maxFailures)], nil
 }
 
 // Import appends the records of input. It sends no further batch once it learns that a line failed.
@@ -93,7 +102,7 @@ func Import(
 		mayBeOvertaken := recordCount == 0
 		for _, record := range next.records {
 			if recordCount++; record.GetIdempotencyKey() == "" {
-				record.IdempotencyKey = "import/" + name + "/" + strconv.Itoa(recordCount)
+				record.IdempotencyKey = formatDefaultKey(name, recordCount)
 			}
 			mayBeOvertaken = mayBeOvertaken || len(record.GetReferences()) > 0
 		}

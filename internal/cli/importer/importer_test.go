@@ -90,6 +90,7 @@ func TestSavedFormsGiveTheSameRecords(t *testing.T) {
 	for name, text := range map[string]string{
 		"clean":            clean,
 		"byte order mark":  "\ufeff" + clean,
+		"concatenated":     "\ufeff" + strings.Replace(clean, "\n{", "\n\ufeff{", 1),
 		"UTF-16":           utf16,
 		"CRLF":             strings.ReplaceAll(clean, "\n", "\r\n"),
 		"empty lines":      "\n" + strings.ReplaceAll(clean, "\n", " \n\n"),
@@ -129,7 +130,7 @@ func TestCheckNamesLineAndCause(t *testing.T) {
 
 		`{"payload":1,"kind":"` + strings.Repeat("k", 256) + `"}`: "limit of 255",
 	} {
-		failures, err := Check(t.Context(), strings.NewReader("{\"payload\":1}\n\n"+text))
+		failures, err := Check(t.Context(), strings.NewReader("{\"payload\":1}\n\n"+text), "name")
 		if err != nil || len(failures) != 1 || failures[0].Line != 3 || !strings.Contains(failures[0].Message, expected) {
 			t.Errorf("Check(%q) = %+v, %v, expected line 3 and %q", text, failures, err, expected)
 		}
@@ -137,8 +138,27 @@ func TestCheckNamesLineAndCause(t *testing.T) {
 	if _, err := Check(
 		t.Context(),
 		strings.NewReader("\n"+strings.Repeat("a", maxLineBytes+1)),
+		"name",
 	); err == nil ||
 		!strings.Contains(err.Error(), "line 2 exceeds") {
 		t.Errorf("Check of a long line = %v", err)
+	}
+}
+
+func TestCheckFindsOneKeyForTwoRecords(t *testing.T) {
+	const first = `{"payload":"a","idempotency_key":"S-1"}` + "\n" + `{"payload":"b"}` + "\n"
+	distantLines := strings.Repeat(`{"payload":"c"}`+"\n", 2*batchLines)
+	for last, expected := range map[string]string{
+		`{"idempotency_key":"S-1", "payload":"a"}`:           "",
+		`{"payload":"b","idempotency_key":"S-1"}`:            "line 1 has the same idempotency_key",
+		`{"payload":"a","kind":"k","idempotency_key":"S-1"}`: "line 1 has the same idempotency_key",
+		`{"payload":"a","idempotency_key":"import/name/2"}`:  "reserved",
+	} {
+		failures, err := Check(t.Context(), strings.NewReader(first+distantLines+last), "name")
+		isRefused := len(failures) == 1 && failures[0].Line == 2*batchLines+3 &&
+			strings.Contains(failures[0].Message, expected)
+		if err != nil || expected == "" && len(failures) > 0 || expected != "" && !isRefused {
+			t.Errorf("Check with last line %s = %+v, %v, expected %q", last, failures, err, expected)
+		}
 	}
 }

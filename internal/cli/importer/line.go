@@ -8,13 +8,14 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/isotime"
+	"github.com/salvora/blocklace/internal/base/textfile"
 )
 
 // line is one record of an import file.
@@ -120,6 +121,9 @@ func (c *content) UnmarshalJSON(data []byte) error {
 }
 
 func parseLine(data []byte) (*lacev1.AppendRequest, error) {
+	if bytes.IndexByte(data, 0) >= 0 {
+		return nil, textfile.ErrNUL
+	}
 	if !utf8.Valid(data) {
 		return nil, errors.New("text is not UTF-8; save the file as UTF-8, and put binary content in payload_base64")
 	}
@@ -154,25 +158,11 @@ func (l *line) toRequest() (*lacev1.AppendRequest, error) {
 		request.References = append(request.References, reference.String())
 	}
 	if l.EffectiveAt != "" {
-		effectiveAt, err := ParseTime(l.EffectiveAt)
+		effectiveAt, err := isotime.Parse(l.EffectiveAt)
 		if err != nil {
 			return nil, fmt.Errorf("effective_at: %w", err)
 		}
 		request.EffectiveAt = timestamppb.New(effectiveAt)
 	}
 	return request, request.Validate()
-}
-
-// ParseTime parses an ISO 8601 time with a zone, or a date, which stands for midnight UTC.
-func ParseTime(text string) (time.Time, error) {
-	normalized := strings.Replace(strings.ToUpper(strings.TrimSpace(text)), " ", "T", 1)
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07", "2006-01-02T15:04Z07:00", time.DateOnly, "2006/01/02"} {
-		if parsed, err := time.Parse(layout, normalized); err == nil {
-			return parsed, nil
-		}
-	}
-	return time.Time{}, fmt.Errorf(
-		"%.64q is neither a date such as 2027-01-31 nor a time with a zone such as 2027-01-31T09:00:00Z",
-		text,
-	)
 }

@@ -100,7 +100,7 @@ func TestErrorsNameTheLineOrKeyAndTheCause(t *testing.T) {
 		{"flush_interval", "flush_intervall", `node.toml:8: unknown key "mesh.flush_intervall"`},
 		{"[log]", "[logging]", `node.toml:23: unknown key "logging"`},
 		{`":7400"`, `“:7400”`, "node.toml:5: "},
-		{`"20ms"`, `"20"`, `node.toml:8: toml: time: missing unit in duration "20"`},
+		{`"20ms"`, `"20"`, `node.toml:8: mesh.flush_interval: time: missing unit in duration "20"`},
 		{`"20ms"`, `20`, `missing unit in duration "20"`},
 		{`"20ms"`, `"1m"`, "mesh.flush_interval is 1m0s, expected 0 to 2s"},
 		{`"warn"`, `"loud"`, "node.toml:24: "},

@@ -1,23 +1,21 @@
 package config
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+
+	"github.com/salvora/blocklace/internal/base/tomlfile"
 )
 
 // Load reads and validates the file at path. In the result, every path is
 // absolute: a relative one is resolved against the file's directory.
 func Load(path string) (*Config, error) {
 	config := Default()
-	if err := DecodeFile(path, &config); err != nil {
+	if err := tomlfile.Decode(path, &config); err != nil {
 		return nil, err
 	}
 	config.Log.Format = strings.ToLower(config.Log.Format)
@@ -43,33 +41,6 @@ func (c *Config) Write(path string) error {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
 	return os.WriteFile(path, data, 0o600)
-}
-
-// DecodeFile decodes the TOML file at path into target. It accepts a byte
-// order mark and refuses unknown keys. Errors name the file and line.
-func DecodeFile(path string, target any) error {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	text := transform.NewReader(bytes.NewReader(data), unicode.BOMOverride(transform.Nop))
-	err = toml.NewDecoder(text).DisallowUnknownFields().Decode(target)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		var problems []error
-		for _, problem := range unknown.Errors {
-			line, _ := problem.Position()
-			problems = append(problems, fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(problem.Key(), ".")))
-		}
-		return errors.Join(problems...)
-	}
-	if problem, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := problem.Position()
-		return fmt.Errorf("%s:%d: %w", path, line, err)
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
 }
 
 // pathSetting is a required key whose value is a path.

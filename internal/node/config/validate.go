@@ -3,6 +3,7 @@ package config
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"strconv"
 	"strings"
@@ -57,6 +58,9 @@ func (c *Config) validate() error {
 	problems.checkAddress("api.listen", c.API.Listen, true)
 	problems.checkAddress("monitoring.listen", c.Monitoring.Listen, false)
 	problems.checkAddress("monitoring.pprof_listen", c.Monitoring.PprofListen, false)
+	if c.Log.Level < slog.LevelDebug || c.Log.Level > slog.LevelError {
+		problems.add(`log.level is %d, expected "debug", "info", "warn" or "error"`, c.Log.Level)
+	}
 	if c.Log.Format != "json" && c.Log.Format != "text" {
 		problems.add(`log.format is %q, expected "json" or "text"`, c.Log.Format)
 	}

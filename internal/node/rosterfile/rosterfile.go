@@ -3,10 +3,9 @@ package rosterfile
 
 import (
 	"os"
-	"path/filepath"
-	"strings"
 
 	"github.com/salvora/blocklace/internal/base/jsonfile"
+	"github.com/salvora/blocklace/internal/base/textfile"
 	"github.com/salvora/blocklace/roster"
 )
 
@@ -42,12 +41,5 @@ func listJSONFiles(path string) ([]string, error) {
 	if info, err := os.Stat(path); err != nil || !info.IsDir() {
 		return []string{path}, err
 	}
-	entries, err := os.ReadDir(path)
-	var files []string
-	for _, entry := range entries {
-		if strings.EqualFold(filepath.Ext(entry.Name()), ".json") && !strings.HasPrefix(entry.Name(), ".") {
-			files = append(files, filepath.Join(path, entry.Name()))
-		}
-	}
-	return files, err
+	return textfile.ListFiles(path, ".json")
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/base/jsonfile"
+	"github.com/salvora/blocklace/internal/base/textfile"
 	"github.com/salvora/blocklace/internal/pki"
 )
 
@@ -47,19 +48,17 @@ func New(keys ...Key) *Keyring {
 
 // Open loads a key directory, which must hold at least one certified key.
 func Open(directory string) (*Keyring, error) {
-	entries, err := os.ReadDir(directory)
+	credentialPaths, err := textfile.ListFiles(directory, CredentialExtension)
 	if err != nil {
 		return nil, fmt.Errorf("read key directory: %w", err)
 	}
 	var keys []Key
-	for _, entry := range entries {
-		if name, ok := strings.CutSuffix(entry.Name(), CredentialExtension); ok {
-			key, err := readKey(filepath.Join(directory, name))
-			if err != nil {
-				return nil, err
-			}
-			keys = append(keys, key)
+	for _, credentialPath := range credentialPaths {
+		key, err := readKey(credentialPath)
+		if err != nil {
+			return nil, err
 		}
+		keys = append(keys, key)
 	}
 	if len(keys) == 0 {
 		return nil, fmt.Errorf(
@@ -103,17 +102,18 @@ func (k *Keyring) Signer(public block.PublicKey) (crypto.Signer, bool) {
 	return nil, false
 }
 
-func readKey(basePath string) (Key, error) {
-	credential, err := ReadCredential(basePath + CredentialExtension)
+func readKey(credentialPath string) (Key, error) {
+	keyPath := strings.TrimSuffix(credentialPath, filepath.Ext(credentialPath)) + KeyExtension
+	credential, err := ReadCredential(credentialPath)
 	if err != nil {
 		return Key{}, err
 	}
-	signer, err := pki.ReadPrivateKey(basePath + KeyExtension)
+	signer, err := pki.ReadPrivateKey(keyPath)
 	if err != nil {
 		return Key{}, err
 	}
 	if public, err := block.PublicKeyOf(signer); err != nil || public != credential.Key {
-		return Key{}, fmt.Errorf("%s does not certify the key in %s", basePath+CredentialExtension, basePath+KeyExtension)
+		return Key{}, fmt.Errorf("%s does not certify the key in %s", credentialPath, keyPath)
 	}
 	return Key{accelerateKey(signer), credential}, nil
 }
