@@ -33,7 +33,8 @@ type connection struct {
 	isClosed bool
 
 	hasReceivedState  bool
-	hasSetTarget      bool // of recovery
+	probe             probe
+	isProbed          bool // the neighbor awaits a Report
 	sentState         *wire.State
 	nextAdvertisement time.Time
 	isAdvertising     bool // the last advertisement was not empty, so more may be due

@@ -26,8 +26,8 @@ type publication struct {
 // it again if the store's own head does not advance.
 func (r *Replica) Publish(signed block.Range) {
 	r.post(func() {
-		if err := r.stageRange(nil, signed); err != nil {
-			r.reject(nil, err)
+		if err := r.ingester.stageRange(nil, signed); err != nil {
+			r.links.reject(nil, err)
 		}
 		r.publication.isStaged = true
 		r.expediteStep()

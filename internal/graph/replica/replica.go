@@ -9,7 +9,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +18,6 @@ import (
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/catchup"
 	"github.com/salvora/blocklace/internal/graph/causal"
-	"github.com/salvora/blocklace/internal/graph/equivocation"
 	"github.com/salvora/blocklace/internal/graph/membership"
 	"github.com/salvora/blocklace/internal/graph/routing"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -70,40 +68,33 @@ type Replica struct {
 	trigger *eventloop.Trigger
 	tips    *tipSelector
 
-	isRecovered atomic.Bool
-	peerCount   atomic.Int64
 	status      atomic.Pointer[Status]
 	publication publication
 	pacing      pacing
 
-	// The fields below belong to the loop, except that registry.State is safe anywhere.
-	registry    *membership.Registry
-	table       *routing.Table
-	gate        *causal.Gate
-	fetcher     *catchup.Fetcher
-	server      *catchup.Server
-	connections []*connection
-	staged      []stagedRange
-	stagedTails map[int]uint64 // the last staged sequence, by creator
-	recovery    recovery
-	restorer    restorer
-	barred      barredMembers
-	counters    Counters
-	imports     equivocation.ImportTracker
-	// conflictingPointers counts, for each member, the pointers that imports has found.
-	conflictingPointers map[block.MemberID]uint64
-	// earlyDrainCount is the number of this step's ranges that exceeded a quota of the gate.
-	earlyDrainCount int
-	// receivedCounts has the blocks received of each creator, with repeats.
-	receivedCounts []uint64
+	// The components belong to the loop, except for the methods that say otherwise.
+	registry  *membership.Registry
+	table     *routing.Table
+	gate      *causal.Gate
+	links     *linkSet
+	ingester  *ingester
+	forks     *forkDetector
+	fetcher   *catchup.Fetcher
+	server    *catchup.Server
+	syncer    *syncer
+	restorer  *restorer
+	freshness *freshnessTracker
+	recovery  *recovery
+	ownChain  *ownChainReports
+	barred    barredMembers
+	counters  Counters
 
+	startedAt           time.Time
 	hasFailed           bool
-	hasUnsyncedBlocks   bool
-	isSyncing           bool
 	isBacklogStepPosted bool
 	isPollScheduled     bool
-	hasChanged          bool // something happened since the last housekeeping
-	nextHousekeeping    time.Time
+	hasChanged          bool // something happened since the last maintenance
+	nextMaintenance     time.Time
 }
 
 // New returns a running replica.
@@ -115,9 +106,10 @@ func New(options Options) (*Replica, error) {
 		options.Verifier = options.Roster.Verifier()
 	}
 	r := &Replica{
-		options: options,
-		view:    options.Store.Committed(),
-		table:   routing.NewTable(options.Self, options.RedundantEntry),
+		options:   options,
+		startedAt: options.Loop.Now(),
+		view:      options.Store.Committed(),
+		table:     routing.NewTable(options.Self, options.RedundantEntry),
 	}
 	var err error
 	r.registry, err = membership.Open(membership.Options{
@@ -127,21 +119,53 @@ func New(options Options) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.stagedTails, r.conflictingPointers = map[int]uint64{}, map[block.MemberID]uint64{}
-	r.recovery.firstDisagreements = map[block.MemberID]time.Time{}
-	settings := options.Roster.Settings()
-	r.trigger = eventloop.NewTrigger(options.Loop, options.FlushInterval, r.step)
-	r.tips = newTipSelector(options.Random, options.Loop.Now())
-	r.gate = causal.NewGate(r.view, settings.MaxGroupBytes)
-	r.server = catchup.NewServer(options.Loop, r.view, settings, options.PackJobLimit, options.Logger)
-	r.fetcher = catchup.NewFetcher(catchup.FetcherOptions{
-		Loop: options.Loop, Store: options.Store, Verifier: options.Verifier, Host: (*fetchHost)(r),
-		Self: options.Self, JobLimit: options.PackJobLimit, Logger: options.Logger,
-	})
+	r.createComponents()
 	r.applyMembership()
-	r.publishStatus(options.Loop.Now())
+	r.publishStatus(r.startedAt)
 	options.Loop.Post(r.runHeartbeat)
 	return r, nil
+}
+
+func (r *Replica) createComponents() {
+	loop, store, logger, self := r.options.Loop, r.options.Store, r.options.Logger, r.options.Self
+	settings := r.options.Roster.Settings()
+	r.trigger = eventloop.NewTrigger(loop, r.options.FlushInterval, r.step)
+	r.tips = newTipSelector(r.options.Random, r.startedAt)
+	r.gate = causal.NewGate(r.view, settings.MaxGroupBytes)
+	r.links = newLinkSet(logger)
+	r.barred.view = r.view
+	r.forks = &forkDetector{
+		view: r.view, gate: r.gate, registry: r.registry, logger: logger,
+		conflictingPointers: map[block.MemberID]uint64{},
+	}
+	r.ingester = &ingester{
+		loop: loop, self: self, store: store, verifier: r.options.Verifier, registry: r.registry, table: r.table,
+		gate: r.gate, links: r.links, forks: r.forks, logger: logger, counters: &r.counters,
+		onAppend: r.handleAppend, onFailure: r.fail, stagedTails: map[int]uint64{},
+	}
+	r.server = catchup.NewServer(loop, r.view, settings, r.options.PackJobLimit, logger)
+	r.fetcher = catchup.NewFetcher(catchup.FetcherOptions{
+		Loop: loop, Store: store, Verifier: r.options.Verifier, Host: (*fetchHost)(r),
+		Self: self, JobLimit: r.options.PackJobLimit, Logger: logger,
+	})
+	r.syncer = &syncer{loop: loop, store: store, onSync: func() { r.hasChanged = true }, onFailure: r.fail}
+	r.restorer = &restorer{
+		loop: loop, store: store, registry: r.registry, table: r.table, links: r.links, logger: logger,
+		// Pending ranges may point into what was restored.
+		onRestored: func() { r.post(func() { r.ingester.drainGate(loop.Now()) }) },
+		onFailure:  r.fail,
+	}
+	r.recovery = &recovery{self: self, store: store, logger: logger}
+	r.freshness = newFreshnessTracker(store.Durable(), r.table, r.links, r.startedAt)
+	r.ownChain = &ownChainReports{self: self.Member, table: r.table, firstDisagreements: map[block.MemberID]time.Time{}}
+}
+
+func (r *Replica) handleAppend(group []*block.HashedRange) {
+	r.syncer.hasUnsyncedBlocks, r.hasChanged = true, true
+	r.tips.recordGroup(group)
+	for _, signed := range group {
+		r.barred.recordCommit(signed.Creator)
+	}
 }
 
 // Roster returns the current roster.
@@ -171,18 +195,15 @@ func (r *Replica) HandleOpen(link network.Link) {
 		opened.neighbor = r.table.AddNeighbor(link, opened)
 		opened.source = r.fetcher.AddSource(link, opened.neighbor)
 		opened.exchange = r.registry.NewExchange(opened)
-		r.connections = append(r.connections, opened)
-		r.closeIfBarred(opened)
+		r.links.add(opened)
+		r.links.closeBarred(r.registry.State())
 	})
 }
 
 // HandleClose implements network.Handler.
 func (r *Replica) HandleClose(link network.Link) {
 	r.post(func() {
-		index := slices.IndexFunc(r.connections, func(open *connection) bool { return open.link == link })
-		closed := r.connections[index]
-		r.connections = slices.Delete(r.connections, index, index+1)
-		closed.isClosed, closed.unread = true, nil
+		closed := r.links.remove(link, r.options.Loop.Now())
 		r.server.RemoveLink(link)
 		r.fetcher.RemoveSource(closed.source)
 		r.table.RemoveNeighbor(closed.neighbor, r.options.Loop.Now())
@@ -206,7 +227,7 @@ func (r *Replica) fail(err error) {
 		return
 	}
 	r.hasFailed = true
-	for _, open := range r.connections {
+	for _, open := range r.links.open {
 		open.close(err)
 	}
 	r.options.OnFailure(err)

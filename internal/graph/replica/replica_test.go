@@ -25,13 +25,17 @@ func TestEachBlockEntersEachNodeOnceWithoutRepairs(t *testing.T) {
 	}
 }
 
-func TestIdleMeshSendsNothing(t *testing.T) {
+func TestIdleMeshSendsOnlyProbesBetweenSiblings(t *testing.T) {
 	m := newMesh(t, 4, 1)
 	m.runLoad(time.Second, 0, 1, 2, 3)
 	m.RunFor(5 * time.Second)
-	before := m.links.GetReceived(m.nodes[0].peer)
+	self := m.nodes[0].peer
+	before, outsideBefore := m.links.GetReceived(self), m.outsideBytes[self.Member]
 	m.RunFor(time.Minute)
-	if after := m.links.GetReceived(m.nodes[0].peer); after != before {
+	if added := m.outsideBytes[self.Member] - outsideBefore; added != 0 {
+		t.Errorf("other organizations sent %d bytes", added)
+	}
+	if after := m.links.GetReceived(self); after.ByteCount-before.ByteCount > 60*2*8 {
 		t.Errorf("traffic went from %+v to %+v", before, after)
 	}
 }

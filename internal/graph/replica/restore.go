@@ -1,11 +1,15 @@
 package replica
 
 import (
+	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/membership"
+	"github.com/salvora/blocklace/internal/graph/routing"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 )
@@ -27,10 +31,20 @@ const (
 	abandonAttemptCount = 4
 )
 
-// restorer is the state of scrubbing and of restoring corrupted ranges from neighbors.
+// restorer scrubs the store and restores corrupted ranges from neighbors.
 type restorer struct {
-	nextScrub   time.Time
-	isScrubbing bool
+	loop       eventloop.Loop
+	store      *blockstore.Store
+	registry   *membership.Registry
+	table      *routing.Table
+	links      *linkSet
+	logger     *slog.Logger
+	onRestored func()
+	onFailure  func(error)
+
+	restoredCount uint64
+	nextScrub     time.Time
+	isScrubbing   bool
 	// requested maps each open request to the neighbor that was asked.
 	requested    map[wire.RestoreRequest]*connection
 	attemptCount int
@@ -39,86 +53,80 @@ type restorer struct {
 	siblingCount int
 }
 
-func (r *Replica) scrub() {
-	now := r.options.Loop.Now()
-	if r.restorer.isScrubbing || now.Before(r.restorer.nextScrub) {
+func (r *restorer) scrub() {
+	now := r.loop.Now()
+	if r.isScrubbing || now.Before(r.nextScrub) {
 		return
 	}
-	r.restorer.isScrubbing, r.restorer.nextScrub = true, now.Add(scrubInterval)
+	r.isScrubbing, r.nextScrub = true, now.Add(scrubInterval)
 	r.runScrubJobs(scrubJobCount)
 }
 
-func (r *Replica) runScrubJobs(count int) {
+func (r *restorer) runScrubJobs(count int) {
 	var err error
-	r.options.Loop.Offload(func() { err = r.options.Store.Scrub(scrubJobBytes) }, func() {
+	r.loop.Offload(func() { err = r.store.Scrub(scrubJobBytes) }, func() {
 		if err != nil {
-			r.options.Logger.Error("the scrub failed", "error", err)
+			r.logger.Error("the scrub failed", "error", err)
 		}
-		if r.restorer.isScrubbing = err == nil && count > 1; r.restorer.isScrubbing {
-			r.options.Loop.PostAfter(scrubJobPause, func() { r.runScrubJobs(count - 1) })
+		r.isScrubbing = err == nil && count > 1
+		if r.isScrubbing {
+			r.loop.PostAfter(scrubJobPause, func() { r.runScrubJobs(count - 1) })
 		}
 	})
 }
 
 // restoreDamage asks one neighbor for the damaged ranges: siblings first, and
 // the next neighbor at each call while damage remains.
-func (r *Replica) restoreDamage() {
-	damages := r.options.Store.Damage()
-	if len(damages) == 0 || len(r.connections) == 0 {
-		r.restorer.requested, r.restorer.attemptCount = nil, 0
+func (r *restorer) restoreDamage() {
+	damages := r.store.Damage()
+	if len(damages) == 0 || len(r.links.open) == 0 {
+		r.requested, r.attemptCount = nil, 0
 		return
 	}
-	var siblings, peers []*connection
-	for _, open := range r.connections {
-		if open.neighbor.IsSibling() {
-			siblings = append(siblings, open)
-		} else {
-			peers = append(peers, open)
-		}
+	siblings, peers := r.links.partition()
+	if r.oldestDamage != damages[0] || r.siblingCount != len(siblings) {
+		r.oldestDamage, r.siblingCount, r.attemptCount = damages[0], len(siblings), 0
 	}
-	if state := &r.restorer; state.oldestDamage != damages[0] || state.siblingCount != len(siblings) {
-		state.oldestDamage, state.siblingCount, state.attemptCount = damages[0], len(siblings), 0
-	}
-	if r.restorer.attemptCount >= abandonAttemptCount && r.mayBeOnlyCopy(damages[0], siblings) {
-		if err := r.options.Store.Abandon(damages[0]); err != nil {
-			r.fail(err)
+	if r.attemptCount >= abandonAttemptCount && r.mayBeOnlyCopy(damages[0], siblings) {
+		if err := r.store.Abandon(damages[0]); err != nil {
+			r.onFailure(err)
 		}
 		return
 	}
-	source := slices.Concat(siblings, peers)[r.restorer.attemptCount%len(r.connections)]
-	r.restorer.attemptCount++
-	r.options.Logger.Error("restoring corrupted ranges", "range_count", len(damages), "peer", source.link.Peer())
-	r.restorer.requested = map[wire.RestoreRequest]*connection{}
+	source := slices.Concat(siblings, peers)[r.attemptCount%len(r.links.open)]
+	r.attemptCount++
+	r.logger.Error("restoring corrupted ranges", "range_count", len(damages), "peer", source.link.Peer())
+	r.requested = map[wire.RestoreRequest]*connection{}
 	for _, damage := range damages[:min(len(damages), maxRestoreRequestCount)] {
 		request := wire.RestoreRequest{
 			First: damage.First,
 			Last:  block.ID{Creator: damage.Creator, Sequence: damage.Last, Hash: damage.LastHash},
 		}
-		r.restorer.requested[request] = source
+		r.requested[request] = source
 		source.Send(&request)
 	}
 }
 
 // mayBeOnlyCopy reports whether neither sibling is known to hold a damaged range.
 // A dishonest creator can give a block to one node only, and never send it again.
-func (r *Replica) mayBeOnlyCopy(damage blockstore.Damage, siblings []*connection) bool {
+func (r *restorer) mayBeOnlyCopy(damage blockstore.Damage, siblings []*connection) bool {
 	creator, isKnown := r.table.FindCreator(damage.Creator)
 	return isKnown && len(siblings) == network.NodeCount-1 &&
 		!slices.ContainsFunc(siblings, func(sibling *connection) bool {
 			return !sibling.hasReceivedState ||
-				!r.IsBarred(damage.Creator) && sibling.neighbor.Advertised(creator) >= damage.Last
+				!r.registry.State().IsBarred(damage.Creator) && sibling.neighbor.Advertised(creator) >= damage.Last
 		})
 }
 
 // serveRestore answers with the ranges that hold the requested blocks, last first.
-func (r *Replica) serveRestore(requester *connection, request *wire.RestoreRequest) {
-	if request.Last.Sequence-request.First >= uint64(r.options.Roster.Settings().MaxBlocksPerSignature) ||
+func (r *restorer) serveRestore(requester *connection, request *wire.RestoreRequest) {
+	if request.Last.Sequence-request.First >= uint64(r.registry.State().Roster.Settings().MaxBlocksPerSignature) ||
 		requester.IsFull() {
 		return
 	}
 	reply, byteCount := &wire.RestoreReply{Request: *request}, 0
 	for id := request.Last; id.Sequence >= request.First; {
-		stored, err := r.view.ReadRange(id)
+		stored, err := r.store.Committed().ReadRange(id)
 		if byteCount += stored.EncodedSize(); err != nil || byteCount > maxRestoreReplyBytes {
 			return
 		}
@@ -128,21 +136,21 @@ func (r *Replica) serveRestore(requester *connection, request *wire.RestoreReque
 }
 
 // handleRestoreReply needs no signature: the store kept the hash of the last lost block.
-func (r *Replica) handleRestoreReply(sender *connection, reply *wire.RestoreReply) {
+func (r *restorer) handleRestoreReply(sender *connection, reply *wire.RestoreReply) {
 	request := reply.Request
-	if r.restorer.requested[request] != sender {
+	if r.requested[request] != sender {
 		return
 	}
-	delete(r.restorer.requested, request)
+	delete(r.requested, request)
 	var err error
-	r.options.Loop.Offload(func() {
+	r.loop.Offload(func() {
 		ranges := make([]*block.HashedRange, len(reply.Ranges))
 		for index := range ranges {
 			if ranges[index], err = block.HashRange(reply.Ranges[index]); err != nil {
 				return
 			}
 		}
-		err = r.options.Store.Repair(
+		err = r.store.Repair(
 			blockstore.Damage{
 				Creator:  request.Last.Creator,
 				First:    request.First,
@@ -153,17 +161,14 @@ func (r *Replica) handleRestoreReply(sender *connection, reply *wire.RestoreRepl
 		)
 	}, func() {
 		if err != nil {
-			r.options.Logger.Error("cannot restore a corrupted range", "peer", sender.link.Peer(), "error", err)
+			r.logger.Error("cannot restore a corrupted range", "peer", sender.link.Peer(), "error", err)
 			return
 		}
-		r.counters.RestoredRanges++
-		// Pending ranges may point into what was restored.
-		r.post(func() {
-			r.drainGate(r.options.Loop.Now())
-			// A reader finds one corrupted range after another, and must not wait a heartbeat for each.
-			if len(r.restorer.requested) == 0 {
-				r.restoreDamage()
-			}
-		})
+		r.restoredCount++
+		r.onRestored()
+		// A reader finds one corrupted range after another, and must not wait a heartbeat for each.
+		if len(r.requested) == 0 {
+			r.restoreDamage()
+		}
 	})
 }

@@ -46,6 +46,17 @@ type CatchUpStatus struct {
 	BlocksPerSecond float64
 }
 
+// CreatorStatus describes what the node knows of one member's chain.
+type CreatorStatus struct {
+	ID block.MemberID
+	// ReceivedBlocks is the member's share of Counters.ReceivedBlocks.
+	ReceivedBlocks uint64
+	// AdvertisedSequence is the highest sequence that this node or a neighbor holds. A peer can overstate it.
+	AdvertisedSequence uint64
+	// UnreachableSince is zero while a neighbor advertises a route to the member.
+	UnreachableSince time.Time
+}
+
 // CreatorCount is a number of blocks of one creator.
 type CreatorCount struct {
 	Creator    block.MemberID
@@ -54,7 +65,12 @@ type CreatorCount struct {
 
 // Status is a snapshot, at most about 100 ms old while anything changes.
 type Status struct {
-	Links        []LinkStatus
+	Links []LinkStatus
+	// ClosedLinks has when each link closed that has not reopened. A link in neither has been down since StartedAt.
+	ClosedLinks map[network.Peer]time.Time
+	StartedAt   time.Time
+	// PeersLostAt is since when neither this node nor a sibling has a link to another organization, or zero.
+	PeersLostAt  time.Time
 	CatchUp      CatchUpStatus
 	PendingBytes int
 	// DamagedRangeCount is the number of corrupted ranges not yet restored.
@@ -62,6 +78,8 @@ type Status struct {
 	// WaitingFor names what recovery waits for; it is empty once recovered.
 	WaitingFor string
 	Counters   Counters
+	// Creators is up to a second old.
+	Creators []CreatorStatus
 	// ReceivedBlocksByCreator divides Counters.ReceivedBlocks.
 	ReceivedBlocksByCreator []CreatorCount
 	// ConflictingPointers counts, by the member that signed them, the pointers to another fork branch
@@ -69,6 +87,7 @@ type Status struct {
 	ConflictingPointers map[block.MemberID]uint64
 
 	takenAt           time.Time
+	creatorsExpireAt  time.Time
 	agreeingPeerCount int
 }
 
@@ -84,44 +103,93 @@ func (r *Replica) IsCatchingUp() bool {
 }
 
 func (r *Replica) publishStatus(now time.Time) {
-	r.counters.Repairs, r.counters.Fetches = r.table.RepairCount, r.fetcher.FetchCount
 	status := &Status{
-		Links:                   make([]LinkStatus, len(r.connections)),
-		PendingBytes:            r.gate.PendingBytes(),
-		DamagedRangeCount:       len(r.options.Store.Damage()),
-		WaitingFor:              r.recovery.waitingFor,
-		Counters:                r.counters,
-		ReceivedBlocksByCreator: make([]CreatorCount, len(r.receivedCounts)),
-		ConflictingPointers:     maps.Clone(r.conflictingPointers),
-		takenAt:                 now,
-		agreeingPeerCount:       r.countAgreeingPeers(now),
+		Links:               r.describeLinks(),
+		ClosedLinks:         maps.Clone(r.links.closedAt),
+		StartedAt:           r.startedAt,
+		PeersLostAt:         r.freshness.peersLostAt,
+		PendingBytes:        r.gate.PendingBytes(),
+		DamagedRangeCount:   len(r.options.Store.Damage()),
+		WaitingFor:          r.recovery.waitingFor,
+		Counters:            r.collectCounters(),
+		ConflictingPointers: maps.Clone(r.forks.conflictingPointers),
+		takenAt:             now,
+		agreeingPeerCount:   r.ownChain.countAgreeingPeers(r.links.open, now),
 	}
-	for creator, count := range r.receivedCounts {
-		status.ReceivedBlocksByCreator[creator] = CreatorCount{r.table.CreatorID(creator), count}
+	previous := r.status.Load()
+	status.CatchUp = r.describeCatchUp(status, previous)
+	if previous != nil && len(previous.Creators) == r.table.CreatorCount() && now.Before(previous.creatorsExpireAt) {
+		status.Creators, status.creatorsExpireAt = previous.Creators, previous.creatorsExpireAt
+	} else {
+		status.Creators, status.creatorsExpireAt = r.describeCreators(previous, now), now.Add(heartbeatInterval/2)
 	}
-	var largestLag uint64
-	for index, open := range r.connections {
-		link := LinkStatus{
-			Peer:      open.link.Peer(),
-			IsStandby: open.link.IsStandby(),
-			RoundTrip: open.link.RoundTrip(),
-			LagBlocks: open.neighbor.Lead(),
-		}
-		link.SubscriptionCount, _ = open.neighbor.CountSubscriptions()
-		status.Links[index], largestLag = link, max(largestLag, link.LagBlocks)
-	}
-	status.CatchUp.Source, status.CatchUp.Active = r.fetcher.FindActiveSource()
-	if previous := r.status.Load(); previous != nil && now.After(previous.takenAt) {
-		const smoothing = 0.1
-		rate := float64(
-			status.Counters.CommittedBlocks-previous.Counters.CommittedBlocks,
-		) / now.Sub(
-			previous.takenAt,
-		).Seconds()
-		status.CatchUp.BlocksPerSecond = previous.CatchUp.BlocksPerSecond*(1-smoothing) + rate*smoothing
-	}
-	if status.CatchUp.Active {
-		status.CatchUp.RemainingBlocks = largestLag
+	for _, creator := range status.Creators {
+		status.ReceivedBlocksByCreator = append(
+			status.ReceivedBlocksByCreator,
+			CreatorCount{creator.ID, creator.ReceivedBlocks},
+		)
 	}
 	r.status.Store(status)
+}
+
+func (r *Replica) collectCounters() Counters {
+	counters := r.counters
+	counters.Repairs = r.table.RepairCount
+	counters.Fetches = r.fetcher.FetchCount
+	counters.InvalidFrames = r.links.violationCount
+	counters.RestoredRanges = r.restorer.restoredCount
+	counters.Syncs = r.syncer.syncCount
+	return counters
+}
+
+func (r *Replica) describeLinks() []LinkStatus {
+	links := make([]LinkStatus, len(r.links.open))
+	for index, open := range r.links.open {
+		subscriptionCount, _ := open.neighbor.CountSubscriptions()
+		links[index] = LinkStatus{
+			Peer:              open.link.Peer(),
+			IsStandby:         open.link.IsStandby(),
+			RoundTrip:         open.link.RoundTrip(),
+			LagBlocks:         open.neighbor.Lead(),
+			SubscriptionCount: subscriptionCount,
+		}
+	}
+	return links
+}
+
+func (r *Replica) describeCatchUp(current, previous *Status) (catchUp CatchUpStatus) {
+	catchUp.Source, catchUp.Active = r.fetcher.FindActiveSource()
+	if previous != nil && current.takenAt.After(previous.takenAt) {
+		const smoothing = 0.1
+		blockCount := current.Counters.CommittedBlocks - previous.Counters.CommittedBlocks
+		rate := float64(blockCount) / current.takenAt.Sub(previous.takenAt).Seconds()
+		catchUp.BlocksPerSecond = previous.CatchUp.BlocksPerSecond*(1-smoothing) + rate*smoothing
+	}
+	if catchUp.Active {
+		for _, link := range current.Links {
+			catchUp.RemainingBlocks = max(catchUp.RemainingBlocks, link.LagBlocks)
+		}
+	}
+	return catchUp
+}
+
+func (r *Replica) describeCreators(previous *Status, now time.Time) []CreatorStatus {
+	creators := make([]CreatorStatus, r.table.CreatorCount())
+	for index := range creators {
+		creator := &creators[index]
+		creator.ID = r.table.CreatorID(index)
+		if index < len(r.ingester.receivedCounts) {
+			creator.ReceivedBlocks = r.ingester.receivedCounts[index]
+		}
+		var isReachable bool
+		creator.AdvertisedSequence, isReachable = r.table.SummarizeRoutes(index)
+		if isReachable {
+			continue
+		}
+		creator.UnreachableSince = now
+		if previous != nil && index < len(previous.Creators) && !previous.Creators[index].UnreachableSince.IsZero() {
+			creator.UnreachableSince = previous.Creators[index].UnreachableSince
+		}
+	}
+	return creators
 }

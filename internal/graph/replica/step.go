@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -11,7 +10,7 @@ import (
 )
 
 const (
-	// advertiseInterval is the time between advertisements on a link, and between housekeeping runs.
+	// advertiseInterval is the time between advertisements on a link, and between maintenance runs.
 	advertiseInterval = 100 * time.Millisecond
 	// standbyAdvertiseInterval applies to a standby link without subscriptions.
 	standbyAdvertiseInterval = time.Second
@@ -43,30 +42,31 @@ func (r *Replica) step() {
 	now := r.options.Loop.Now()
 	hasBacklog := false
 	if r.mayReceive() {
-		for _, open := range r.connections {
+		for _, open := range r.links.open {
 			isBehind := r.receiveMessages(open, now)
 			// A peer could cause a backlog at will, and so defer the repair of what it withholds.
-			if hasBacklog = hasBacklog || isBehind; isBehind && open.neighbor.IsSibling() {
+			hasBacklog = hasBacklog || isBehind
+			if isBehind && open.neighbor.IsSibling() {
 				r.table.RecordBacklog(now)
 			}
 		}
 	}
-	r.admitStaged(now)
+	r.ingester.admitStaged(now)
 	r.publication.isStaged = false
 	r.table.Repair(now)
-	r.updateBarredDigest()
+	r.barred.updateDigest()
 	isBusy := r.fetcher.Advance(now)
 	isBusy = r.server.Serve() || isBusy
 	if r.hasFailed {
 		return
 	}
-	if !now.Before(r.nextHousekeeping) {
-		r.runHousekeeping(now)
+	if !now.Before(r.nextMaintenance) {
+		r.runMaintenance(now)
 	}
-	for _, open := range r.connections {
+	for _, open := range r.links.open {
 		isBusy = r.sendMessages(open, now) || isBusy
 	}
-	r.startSync()
+	r.syncer.start()
 	r.recordStep(now)
 
 	if hasBacklog && !r.isBacklogStepPosted {
@@ -91,20 +91,21 @@ func (r *Replica) runHeartbeat() {
 	if r.hasFailed {
 		return
 	}
-	r.convictStoredForks()
-	r.restoreDamage()
-	r.scrub()
+	r.forks.convictStoredForks()
+	r.restorer.restoreDamage()
+	r.restorer.scrub()
 	r.trigger.Fire()
 	r.options.Loop.PostAfter(heartbeatInterval, r.runHeartbeat)
 }
 
-func (r *Replica) runHousekeeping(now time.Time) {
-	r.nextHousekeeping, r.hasChanged = now.Add(advertiseInterval), false
+func (r *Replica) runMaintenance(now time.Time) {
+	r.nextMaintenance, r.hasChanged = now.Add(advertiseInterval), false
 	if r.gate.HasEntryBefore(now.Add(-pendingTimeout)) {
-		r.readmitPending(r.gate.TakeAll(), now)
+		r.ingester.reviewPending(now)
 	}
 	r.table.SelectParents(now)
-	r.updateRecovery()
+	r.freshness.update(r.registry.IsDurable(), now)
+	r.recovery.update(r.freshness)
 	r.tips.advance(r.options.Store.Durable(), r.table.GetMeshRate(), now)
 	r.publishStatus(now)
 }
@@ -128,7 +129,7 @@ func (r *Replica) receiveMessages(sender *connection, now time.Time) (hasBacklog
 			err = r.handleMessage(sender, message, now)
 		}
 		if err != nil {
-			r.reject(sender, err)
+			r.links.reject(sender, err)
 			return false
 		}
 		r.hasChanged = true
@@ -149,14 +150,19 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 	switch message := message.(type) {
 	case *wire.Range:
 		r.recordPublisher(sender, &message.Range)
-		return r.stageRange(sender, message.Range)
+		return r.ingester.stageRange(sender, message.Range)
 	case *wire.State:
-		r.handleState(sender, message)
+		sender.hasReceivedState, sender.source.State = true, *message
+	case *wire.Probe:
+		sender.isProbed = true
+	case *wire.Report:
+		r.recovery.recordReport(sender.link.Peer(), r.freshness.handleReport(sender, message))
 	case *wire.Heads:
-		r.compareHeads(sender, message.IDs)
+		r.forks.compareHeads(sender, message.IDs)
 	case *wire.Conflict:
-		return r.handleConflict(&message.Attestation)
+		return r.forks.handleConflict(&message.Attestation)
 	case *wire.DocumentOffer, *wire.DocumentRequest, *wire.Document:
+		sender.probe.hasSeenDocuments = true
 		return sender.exchange.Handle(message)
 	case *wire.FetchRequest:
 		r.server.HandleRequest(sender.link, message)
@@ -169,65 +175,62 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 	case *wire.FetchEnd:
 		sender.source.HandleEnd(message)
 	case *wire.RestoreRequest:
-		r.serveRestore(sender, message)
+		r.restorer.serveRestore(sender, message)
 	case *wire.RestoreReply:
-		r.handleRestoreReply(sender, message)
+		r.restorer.handleRestoreReply(sender, message)
 	default:
 		return sender.neighbor.Handle(message, now)
 	}
 	return nil
 }
 
-// reject closes the link of a neighbor that has sent what no honest node sends.
-// The fault counts against the link, never against a creator or a hash.
-func (r *Replica) reject(sender *connection, err error) {
-	if sender == nil {
-		r.options.Logger.Error("the published range is invalid", "error", err)
-	} else if !sender.isClosed {
-		r.counters.InvalidFrames++
-		sender.close(fmt.Errorf("protocol violation: %w", err))
-	}
-}
-
 // sendMessages writes the link's frame for this step, and reports whether more is due soon.
 func (r *Replica) sendMessages(recipient *connection, now time.Time) (isBusy bool) {
 	neighbor := recipient.neighbor
-	isBusy = recipient.exchange.Flush()
+	hasUnsentDocuments := recipient.exchange.Flush()
 	neighbor.Replay(routingStore{r.view}, replayRangeBudget)
 	if neighbor.HasAnnounced() {
-		state := wire.State{MemberCount: uint64(neighbor.MemberCount()), IsRecovered: r.IsRecovered()}
-		if neighbor.IsSibling() {
-			state.IsFetchingBacklog, state.BarredDigest = r.fetcher.IsFetchingBacklog(), r.barred.digest
-		}
-		// A State follows a current Progress. A neighbor that took an older one for
-		// the holdings of a recovered node could sign a used sequence again.
-		hasStateChanged := recipient.sentState == nil || state != *recipient.sentState
-		if hasStateChanged || !now.Before(recipient.nextAdvertisement) {
-			r.advertise(recipient, now)
-		}
-		if hasStateChanged {
-			recipient.sentState = new(state)
-			recipient.Send(recipient.sentState)
-		}
+		r.advertise(recipient, hasUnsentDocuments, now)
 	}
 	recipient.flush()
-	return isBusy || neighbor.IsLagging() || recipient.isAdvertising
+	return hasUnsentDocuments || neighbor.IsLagging() || recipient.isAdvertising
 }
 
-func (r *Replica) advertise(recipient *connection, now time.Time) {
+// advertise sends what has changed. A State or a Report follows a current Progress: a neighbor that took an older
+// one for this node's holdings could sign a used sequence again, or deny a block.
+func (r *Replica) advertise(recipient *connection, hasUnsentDocuments bool, now time.Time) {
+	neighbor := recipient.neighbor
+	state := wire.State{MemberCount: uint64(neighbor.MemberCount()), IsRecovered: r.IsRecovered()}
+	if neighbor.IsSibling() {
+		state.IsFetchingBacklog, state.BarredDigest = r.fetcher.IsFetchingBacklog(), r.barred.digest
+	}
+	hasStateChanged := recipient.sentState == nil || state != *recipient.sentState
+	// A busy link's next advertisement is soon enough for a Report.
+	isReportDue := recipient.isProbed && !recipient.isAdvertising && !recipient.link.IsStandby()
+	if !hasStateChanged && !isReportDue && now.Before(recipient.nextAdvertisement) {
+		return
+	}
 	interval := advertiseInterval
 	if recipient.link.IsStandby() {
-		if inbound, outbound := recipient.neighbor.CountSubscriptions(); inbound+outbound == 0 {
+		if inbound, outbound := neighbor.CountSubscriptions(); inbound+outbound == 0 {
 			interval = standbyAdvertiseInterval
 		}
 	}
-	hasSent := recipient.neighbor.Advertise(routingStore{r.view})
+	hasSent := neighbor.Advertise(routingStore{r.view})
 	recipient.isAdvertising = hasSent && interval == advertiseInterval
-	if hasSent {
-		recipient.nextAdvertisement = now.Add(interval)
-	} else {
-		recipient.nextAdvertisement = now.Add(pollInterval)
+	if !hasSent {
+		interval = pollInterval
 	}
+	recipient.nextAdvertisement = now.Add(interval)
+	if hasStateChanged {
+		recipient.sentState = new(state)
+		recipient.Send(recipient.sentState)
+	}
+	if recipient.isProbed && !hasUnsentDocuments {
+		recipient.isProbed = false
+		recipient.Send(&wire.Report{HasPeers: neighbor.IsSibling() && r.links.hasPeer()})
+	}
+	r.freshness.sendProbe(recipient, hasSent, now)
 }
 
 // routingStore adapts a view to routing.Store.

@@ -1,42 +1,60 @@
 package replica
 
-// startSync writes the step's groups and starts an fsync unless one is running.
-func (r *Replica) startSync() {
-	if !r.hasUnsyncedBlocks || r.hasFailed {
+import (
+	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+)
+
+// syncer makes appended groups durable, which exposes them.
+type syncer struct {
+	loop      eventloop.Loop
+	store     *blockstore.Store
+	onSync    func()
+	onFailure func(error)
+
+	hasUnsyncedBlocks bool
+	isSyncing         bool
+	syncCount         uint64
+}
+
+// start writes the step's groups and starts an fsync unless one is running.
+func (s *syncer) start() {
+	if !s.hasUnsyncedBlocks {
 		return
 	}
-	if err := r.options.Store.Flush(); err != nil {
-		r.fail(err)
+	if err := s.store.Flush(); err != nil {
+		s.onFailure(err)
 		return
 	}
-	if r.isSyncing {
+	if s.isSyncing {
 		return
 	}
-	r.isSyncing, r.hasUnsyncedBlocks = true, false
+	s.isSyncing, s.hasUnsyncedBlocks = true, false
 	var isMetadataDue bool
 	var err error
-	r.options.Loop.Offload(func() { isMetadataDue, err = r.options.Store.SyncLog() }, func() {
-		r.isSyncing, r.hasChanged = false, true
-		r.counters.Syncs++
+	s.loop.Offload(func() { isMetadataDue, err = s.store.SyncLog() }, func() {
+		s.isSyncing = false
+		s.syncCount++
 		if err != nil {
-			r.fail(err)
+			s.onFailure(err)
 			return
 		}
+		s.onSync()
 		if isMetadataDue {
-			r.startMetadataSync()
+			s.startMetadataSync()
 		}
 		// A step that ended meanwhile must not wait for the next, which is long on a saturated core.
-		r.startSync()
+		s.start()
 	})
 }
 
 // startMetadataSync runs beside the log's fsyncs. All nodes fill their segments at about
 // the same time, so a block that waited for sealing would wait for the slowest of them.
-func (r *Replica) startMetadataSync() {
+func (s *syncer) startMetadataSync() {
 	var err error
-	r.options.Loop.Offload(func() { err = r.options.Store.SyncMetadata() }, func() {
+	s.loop.Offload(func() { err = s.store.SyncMetadata() }, func() {
 		if err != nil {
-			r.fail(err)
+			s.onFailure(err)
 		}
 	})
 }

@@ -173,3 +173,15 @@ func (t *Table) resolveMembers(neighbor *Neighbor) {
 		}
 	}
 }
+
+// SummarizeRoutes returns a creator's highest sequence here or at a neighbor, and whether a route to it exists.
+func (t *Table) SummarizeRoutes(index int) (sequence uint64, isReachable bool) {
+	creator := &t.creators[index]
+	sequence, isReachable = creator.committed, creator.id == t.self.Member
+	for _, neighbor := range t.neighbors {
+		route := &neighbor.routes[index]
+		sequence = max(sequence, min(route.advertised, creator.limit))
+		isReachable = isReachable || route.distance != wire.Unreachable
+	}
+	return sequence, isReachable
+}

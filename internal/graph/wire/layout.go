@@ -37,6 +37,8 @@ const (
 	typeFetchEnd
 	typeRestoreRequest
 	typeRestoreReply
+	typeProbe
+	typeReport
 )
 
 var constructors = [...]func() Message{
@@ -45,6 +47,8 @@ var constructors = [...]func() Message{
 	typeRoutes:          func() Message { return new(Routes) },
 	typeHeads:           func() Message { return new(Heads) },
 	typeState:           func() Message { return new(State) },
+	typeProbe:           func() Message { return new(Probe) },
+	typeReport:          func() Message { return new(Report) },
 	typeSubscribe:       func() Message { return new(Subscribe) },
 	typeUnsubscribe:     func() Message { return new(Unsubscribe) },
 	typeRange:           func() Message { return new(Range) },
@@ -66,6 +70,8 @@ func (*Progress) messageType() byte        { return typeProgress }
 func (*Routes) messageType() byte          { return typeRoutes }
 func (*Heads) messageType() byte           { return typeHeads }
 func (*State) messageType() byte           { return typeState }
+func (*Probe) messageType() byte           { return typeProbe }
+func (*Report) messageType() byte          { return typeReport }
 func (*Subscribe) messageType() byte       { return typeSubscribe }
 func (*Unsubscribe) messageType() byte     { return typeUnsubscribe }
 func (*Range) messageType() byte           { return typeRange }
@@ -113,6 +119,10 @@ func (m *State) code(c *codec) {
 	c.codeBool(&m.IsFetchingBacklog)
 	c.codeArray(m.BarredDigest[:])
 }
+
+func (*Probe) code(*codec) {}
+
+func (m *Report) code(c *codec) { c.codeBool(&m.HasPeers) }
 
 func (m *Subscribe) code(c *codec) {
 	c.codeIndex(&m.Creator)

@@ -62,6 +62,15 @@ type State struct {
 	BarredDigest block.Hash
 }
 
+// Probe asks for a Report. The answer is no older than the question, however long either waits in a queue.
+type Probe struct{}
+
+// Report answers a Probe. It follows a current Progress and the offers of all documents that the sender holds.
+type Report struct {
+	// HasPeers tells a sibling that the sender has a link to another organization.
+	HasPeers bool
+}
+
 // Subscribe asks for a creator's ranges after a sequence, now and from now on.
 type Subscribe struct {
 	Creator int

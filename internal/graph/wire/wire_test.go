@@ -30,6 +30,8 @@ func listSampleMessages() []Message {
 		&Progress{Entries: []ProgressEntry{{5, 1}, {2, 1 << 40}, {MaxMemberCount - 1, 3}}},
 		&Routes{Entries: []RouteEntry{{0, 0}, {299, Unreachable}}},
 		&Heads{IDs: []block.ID{id}},
+		&Probe{},
+		&Report{HasPeers: true},
 		&State{MemberCount: 3, IsRecovered: true, BarredDigest: block.Hash{1}},
 		&Subscribe{Creator: 3, After: 99},
 		&Unsubscribe{Creator: 3},

@@ -86,7 +86,9 @@ func mutatePack(random *rand.Rand, data []byte) (mutated []byte) {
 func mutateValue(random *rand.Rand, value reflect.Value) {
 	switch value.Kind() {
 	case reflect.Struct:
-		mutateValue(random, value.Field(random.IntN(value.NumField())))
+		if value.NumField() > 0 {
+			mutateValue(random, value.Field(random.IntN(value.NumField())))
+		}
 	case reflect.Array, reflect.Slice:
 		if value.Kind() == reflect.Slice && random.IntN(2) == 0 {
 			mutateSlice(random, value)

@@ -56,9 +56,9 @@ func (s *Simulation) observeMessages(observe func(from, to *Node, message wire.M
 
 // countReceivedBlocks returns the blocks of creator that the node's process has received, with repeats.
 func (n *Node) countReceivedBlocks(creator *Organization) int {
-	for _, count := range n.Core().Replica.Status().ReceivedBlocksByCreator {
-		if count.Creator == creator.ID {
-			return int(count.BlockCount)
+	for _, count := range n.Core().Replica.Status().Creators {
+		if count.ID == creator.ID {
+			return int(count.ReceivedBlocks)
 		}
 	}
 	return 0

@@ -12,20 +12,20 @@ const minMergeableCount = 16
 // A joined range waits for the predecessors of all its parts, and ranges that are joined at
 // different sequences can wait for each other without end. So only ranges that commit in this
 // step are joined, and none that a neighbor subscribes to. See journal/slow-nodes.md.
-func (r *Replica) mergeStaged() {
-	if successorCount := len(r.staged) - len(r.stagedTails); successorCount < minMergeableCount {
+func (in *ingester) mergeStaged() {
+	if successorCount := len(in.staged) - len(in.stagedTails); successorCount < minMergeableCount {
 		return
 	}
-	arriving := make([]*block.HashedRange, len(r.staged))
-	for index := range r.staged {
-		arriving[index] = r.staged[index].hashed
+	arriving := make([]*block.HashedRange, len(in.staged))
+	for index := range in.staged {
+		arriving[index] = in.staged[index].hashed
 	}
-	heads, maxCount := r.gate.PredictHeads(arriving), r.options.Roster.Settings().MaxBlocksPerSignature
-	kept, lastIndexes := r.staged[:0], map[int]int{}
-	for _, next := range r.staged {
+	heads, maxCount := in.gate.PredictHeads(arriving), in.getRoster().Settings().MaxBlocksPerSignature
+	kept, lastIndexes := in.staged[:0], map[int]int{}
+	for _, next := range in.staged {
 		index, hasPrevious := lastIndexes[next.creator]
 		if hasPrevious && next.sender != nil && kept[index].sender == next.sender &&
-			next.hashed.Last() <= heads[next.hashed.Creator] && !r.table.HasSubscribers(next.creator) {
+			next.hashed.Last() <= heads[next.hashed.Creator] && !in.table.HasSubscribers(next.creator) {
 			if joined := kept[index].hashed.Join(next.hashed, maxCount); joined != nil {
 				kept[index].hashed = joined
 				continue
@@ -33,6 +33,6 @@ func (r *Replica) mergeStaged() {
 		}
 		lastIndexes[next.creator], kept = len(kept), append(kept, next)
 	}
-	clear(r.staged[len(kept):])
-	r.staged = kept
+	clear(in.staged[len(kept):])
+	in.staged = kept
 }

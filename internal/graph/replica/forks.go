@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"log/slog"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/causal"
+	"github.com/salvora/blocklace/internal/graph/equivocation"
+	"github.com/salvora/blocklace/internal/graph/membership"
+	"github.com/salvora/blocklace/internal/graph/wire"
+)
+
+// forkDetector turns conflicting ranges into proofs.
+type forkDetector struct {
+	view     blockstore.View // committed
+	gate     *causal.Gate
+	registry *membership.Registry
+	logger   *slog.Logger
+
+	// areStoredForksProved means that every creator with a stored fork branch is convicted.
+	areStoredForksProved bool
+	imports              equivocation.ImportTracker
+	// conflictingPointers counts, for each member, the pointers that imports has found.
+	conflictingPointers map[block.MemberID]uint64
+}
+
+// compareHeads answers each head that differs from the local block at its sequence.
+func (d *forkDetector) compareHeads(sender *connection, heads []block.ID) {
+	for _, head := range heads {
+		if d.registry.HasProof(head.Creator) || sender.IsFull() {
+			continue
+		}
+		if conflict, err := equivocation.FindConflict(d.view, head); err == nil && conflict != nil {
+			sender.Send(&wire.Conflict{Attestation: *conflict})
+		}
+	}
+}
+
+// handleConflict convicts the attestation's creator if it contradicts the local chain.
+func (d *forkDetector) handleConflict(attestation *block.Attestation) error {
+	if d.registry.HasProof(attestation.Range.Creator) {
+		return nil
+	}
+	hashed, err := d.registry.State().Roster.VerifyAttestation(attestation)
+	if membership.IsUndecidable(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if relation, sequence, _ := d.gate.Classify(hashed); relation == causal.Conflict {
+		_ = d.convict(*attestation, sequence) // It fails only if the local range cannot be read.
+	}
+	return nil
+}
+
+// handleConflictingRange convicts the creator of a live range that contradicts
+// the local chain at sequence. The range's signature is not yet verified.
+func (d *forkDetector) handleConflictingRange(sender *connection, signed *block.HashedRange, sequence uint64) {
+	credential, err := d.gate.FindCredential(signed)
+	if err == nil {
+		err = d.convict(block.Attestation{Range: signed.Range, Credential: credential}, sequence)
+	}
+	// The other branch may have a key of its own, so a failure is not the
+	// sender's fault. Shown the local block, it answers with a full attestation.
+	if head := d.view.Head(signed.Creator); err != nil && sender != nil && head.Sequence > 0 {
+		sequence = min(sequence, head.Sequence)
+		if hash, err := d.view.HashAt(signed.Creator, sequence); err == nil {
+			sender.Send(&wire.Heads{IDs: []block.ID{{Creator: signed.Creator, Sequence: sequence, Hash: hash}}})
+		}
+	}
+}
+
+// convict pairs other with the local range at sequence and records the proof, if it verifies.
+func (d *forkDetector) convict(other block.Attestation, sequence uint64) (err error) {
+	creator := other.Range.Creator
+	if d.registry.HasProof(creator) {
+		return nil
+	}
+	proof := &block.EquivocationProof{Second: other}
+	if entry := d.gate.FindPending(creator, sequence); entry != nil {
+		proof.First = block.Attestation{Range: entry.Range.Range, Credential: entry.Credential}
+	} else if proof.First, err = equivocation.AttestMainBranch(d.view, creator, sequence); err != nil {
+		return err
+	}
+	return d.addProof(proof)
+}
+
+func (d *forkDetector) addProof(proof *block.EquivocationProof) error {
+	if err := d.registry.AddProof(proof); err != nil {
+		return err
+	}
+	d.logger.Warn("found an equivocation", "offender", proof.Offender())
+	return nil
+}
+
+// minLoggedConflictCount exceeds what an honest member reaches when its three nodes briefly hold different branches.
+const minLoggedConflictCount = 16
+
+// countForkImports attributes a stored group's pointers to conflicting blocks, and logs each doubling of a count.
+func (d *forkDetector) countForkImports(group []*block.HashedRange) {
+	for _, member := range d.imports.FindImporters(d.view, group) {
+		d.conflictingPointers[member]++
+		if count := d.conflictingPointers[member]; count >= minLoggedConflictCount && count&(count-1) == 0 {
+			d.logger.Warn("a member imports forks", "importer", member, "conflicting_pointers", count)
+		}
+	}
+}
+
+// convictStoredForks makes a proof for each creator with a stored fork branch.
+// It covers branches that a pack brought, and a crash before a proof was saved.
+func (d *forkDetector) convictStoredForks() {
+	if d.areStoredForksProved {
+		return
+	}
+	d.areStoredForksProved = true
+	for _, head := range d.view.Frontier() {
+		if d.registry.HasProof(head.Creator) || head == d.view.Head(head.Creator) {
+			continue
+		}
+		proof, err := equivocation.ProveBranch(d.view, head)
+		if err == nil {
+			err = d.addProof(proof)
+		}
+		if err != nil {
+			d.logger.Error("cannot prove a stored fork yet", "head", head, "error", err)
+			d.areStoredForksProved = false
+		}
+	}
+}

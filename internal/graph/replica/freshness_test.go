@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+const stalenessLimit = MaxStaleness + 100*time.Millisecond
+
+func (m *mesh) expectAlwaysCurrent(duration time.Duration, n *node) {
+	m.Helper()
+	if m.RunUntil(duration, func() bool { return n.CheckCurrent() != nil }) {
+		m.Fatalf("%s: %v", n.peer, n.CheckCurrent())
+	}
+}
+
+func (m *mesh) expectStale(n *node) {
+	m.Helper()
+	if err := n.CheckCurrent(); !errors.Is(err, ErrStale) {
+		m.Fatalf("CheckCurrent of %s returned %v, expected ErrStale", n.peer, err)
+	}
+}
+
+func TestIsolatedNodeIsStaleUntilItHasCaughtUp(t *testing.T) {
+	m := newMesh(t, 3, 1)
+	isolated := m.getNode(0, 1)
+	m.expectAlwaysCurrent(10*time.Second, isolated)
+	m.links.Partition(func(from, to network.Peer) bool { return from == isolated.peer || to == isolated.peer })
+	m.runLoad(stalenessLimit, 0, 1, 2)
+	m.expectStale(isolated)
+	m.expectAlwaysCurrent(5*time.Second, m.getNode(0, 0))
+	m.links.Heal()
+	if !m.RunUntil(5*time.Second, func() bool { return isolated.CheckCurrent() == nil }) {
+		t.Fatal(isolated.CheckCurrent())
+	}
+	m.expectConvergence(0)
+}
+
+func TestNodeWithABlockedFsyncIsStale(t *testing.T) {
+	m := newMesh(t, 3, 1)
+	blocked := m.getNode(0, 1)
+	blocked.loop.MaxJobDelay = 1000 * time.Hour
+	m.runLoad(100*time.Millisecond, 1)
+	m.RunFor(stalenessLimit + heartbeatInterval)
+	m.expectStale(blocked)
+	m.expectAlwaysCurrent(5*time.Second, m.getNode(0, 0))
+}
+
+func TestNodeWithoutSiblingsStaysCurrentByItsPeers(t *testing.T) {
+	m := newMesh(t, 3, 1)
+	m.cutPower(m.getNode(0, 1))
+	m.cutPower(m.getNode(0, 2))
+	m.expectAlwaysCurrent(20*time.Second, m.getNode(0, 0))
+}
+
+func TestIsolatedOrganizationServesItsOwnViewAndSaysSinceWhen(t *testing.T) {
+	m := newMesh(t, 3, 1)
+	n := m.getNode(0, 0)
+	if lostAt := n.Status().PeersLostAt; !lostAt.IsZero() {
+		t.Fatalf("PeersLostAt is %v while all links are open", lostAt)
+	}
+	cutAt := n.loop.Now()
+	m.isolate(0)
+	m.expectAlwaysCurrent(20*time.Second, n)
+	if delay := n.Status().PeersLostAt.Sub(cutAt); delay < 0 || delay > 6*time.Second {
+		t.Errorf("PeersLostAt is %v after the partition, expected 0 to 6 s", delay)
+	}
+}

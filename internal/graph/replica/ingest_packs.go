@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/roster"
+)
+
+// fetchHost is the replica as a catchup.Host.
+type fetchHost Replica
+
+func (h *fetchHost) Roster() *roster.Roster       { return h.registry.State().Roster }
+func (h *fetchHost) ListBarred() []block.MemberID { return h.barred.members }
+func (h *fetchHost) BarredDigest() block.Hash     { return h.barred.digest }
+
+func (h *fetchHost) RecordPack(ranges []*block.HashedRange) { h.ingester.countPack(ranges) }
+
+func (h *fetchHost) CommitPack(source network.Peer, group []*block.HashedRange, relayable []byte) error {
+	if h.hasFailed {
+		return ErrStopped
+	}
+	// A server job may reach the group as soon as it is appended. A failed append
+	// stops the replica, so no other group takes the position.
+	beforeAppend := func() {
+		if relayable != nil {
+			h.server.RetainPack(h.options.Store.GetNextGroupPosition(), len(group), relayable)
+		}
+	}
+	if err := h.ingester.commitPack(source, group, beforeAppend); err != nil {
+		return err
+	}
+	h.syncer.start()
+	h.trigger.Fire()
+	return nil
+}
+
+func (in *ingester) countPack(ranges []*block.HashedRange) {
+	in.counters.Signatures += uint64(len(ranges))
+	for _, signed := range ranges {
+		if creator, isKnown := in.table.FindCreator(signed.Creator); isKnown {
+			in.countReceived(creator, signed.Count)
+		}
+	}
+}
+
+// commitPack appends a closed group, which bypasses the gate.
+func (in *ingester) commitPack(source network.Peer, group []*block.HashedRange, beforeAppend func()) error {
+	branchCount, sourceBranchCount := in.countOffMainRanges(group, source.Member)
+	// One fork of its own convicts the source. More would only be flooding.
+	if sourceBranchCount > 1 && source.Member != in.self.Member {
+		return fmt.Errorf("pack holds %d ranges that fork its sender's own chain", sourceBranchCount)
+	}
+	now := in.loop.Now()
+	pending := in.gate.TakeAll()
+	beforeAppend()
+	if err := in.appendGroup(group, now); err != nil {
+		in.fail(err)
+		return err
+	}
+	if branchCount > 0 {
+		in.counters.ImportedForkRanges += uint64(branchCount)
+		in.logger.Warn("a pack brought fork branches", "peer", source, "range_count", branchCount)
+		in.forks.areStoredForksProved = false
+		in.forks.convictStoredForks()
+	}
+	in.readmitPending(pending, now)
+	in.table.MarkLagging()
+	return nil
+}
+
+// countOffMainRanges counts the ranges of a closed group that do not extend
+// their creator's main branch, in all and of one member.
+func (in *ingester) countOffMainRanges(group []*block.HashedRange, member block.MemberID) (count, memberCount int) {
+	heads := map[block.MemberID]block.ID{}
+	for _, signed := range group {
+		head, isKnown := heads[signed.Creator]
+		if !isKnown {
+			head = in.store.Committed().Head(signed.Creator)
+		}
+		if signed.First-1 == head.Sequence && signed.PreviousHash == head.Hash {
+			heads[signed.Creator] = signed.LastID()
+			continue
+		}
+		if count++; signed.Creator == member {
+			memberCount++
+		}
+	}
+	return count, memberCount
+}

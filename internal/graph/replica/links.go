@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/internal/graph/membership"
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+// linkSet holds the open connections, and when the closed ones closed.
+type linkSet struct {
+	logger   *slog.Logger
+	open     []*connection
+	closedAt map[network.Peer]time.Time
+	// violationCount counts the links that reject has closed.
+	violationCount uint64
+}
+
+func newLinkSet(logger *slog.Logger) *linkSet {
+	return &linkSet{logger: logger, closedAt: map[network.Peer]time.Time{}}
+}
+
+func (s *linkSet) add(opened *connection) {
+	s.open = append(s.open, opened)
+	delete(s.closedAt, opened.link.Peer())
+}
+
+func (s *linkSet) remove(link network.Link, now time.Time) *connection {
+	index := slices.IndexFunc(s.open, func(open *connection) bool { return open.link == link })
+	closed := s.open[index]
+	closed.isClosed, closed.unread = true, nil
+	s.open = slices.Delete(s.open, index, index+1)
+	s.closedAt[link.Peer()] = now
+	return closed
+}
+
+// partition returns the links inside the organization and those to other organizations.
+func (s *linkSet) partition() (siblings, peers []*connection) {
+	for _, open := range s.open {
+		if open.neighbor.IsSibling() {
+			siblings = append(siblings, open)
+		} else {
+			peers = append(peers, open)
+		}
+	}
+	return siblings, peers
+}
+
+func (s *linkSet) hasPeer() bool {
+	return slices.ContainsFunc(s.open, func(open *connection) bool { return !open.neighbor.IsSibling() })
+}
+
+// reject closes the link of a neighbor that has sent what no honest node sends.
+// The fault counts against the link, never against a creator or a hash.
+func (s *linkSet) reject(sender *connection, err error) {
+	if sender == nil {
+		s.logger.Error("the published range is invalid", "error", err)
+	} else if !sender.isClosed {
+		s.violationCount++
+		sender.close(fmt.Errorf("protocol violation: %w", err))
+	}
+}
+
+func (s *linkSet) closeBarred(state *membership.State) {
+	for _, open := range s.open {
+		if !open.neighbor.IsSibling() && state.IsBarred(open.link.Peer().Member) {
+			open.close(errors.New("the peer is convicted or revoked"))
+		}
+	}
+}
