@@ -87,6 +87,8 @@ func (f *runFlags) addMeasurementFlags(command *cobra.Command, auditTimeout time
 		1,
 		"multiply the duration, and every time within it, by this `factor`",
 	)
+	flags.StringVar(&options.Run.Settings.Running, "running", "",
+		"run only these `organizations`, simulate the others and drop their faults")
 	flags.Uint64Var(
 		&options.SampleInterval,
 		"sample-interval",
@@ -124,7 +126,12 @@ func (f *runFlags) addMeasurementFlags(command *cobra.Command, auditTimeout time
 
 // addMachineFlags adds the flags that differ between the machines of a run.
 func (f *runFlags) addMachineFlags(command *cobra.Command) {
-	command.Flags().IntVar(&f.options.Testbed.Placement.Index, "index", 0, "this machine's `index` among the hosts")
+	command.Flags().IntVar(
+		&f.options.Testbed.Placement.Index,
+		"index",
+		0,
+		"this machine's `index` among the hosts; the next index runs the simulated members",
+	)
 	command.Flags().StringVar(
 		&f.options.Testbed.Directory,
 		"data-directory",
@@ -145,7 +152,7 @@ func requireFlags(command *cobra.Command, names ...string) {
 func (f *runFlags) resolve(workloadPath string) error {
 	options := &f.options
 	options.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
-	w, text, err := workload.Load(workloadPath)
+	_, text, err := workload.Load(workloadPath)
 	if err != nil {
 		return err
 	}
@@ -161,6 +168,10 @@ func (f *runFlags) resolve(workloadPath string) error {
 			settings.TimeScale,
 		)
 	}
+	w, err := options.Run.ParseWorkload()
+	if err != nil {
+		return fmt.Errorf("--running: %w", err)
+	}
 	if f.profiled != "" {
 		if options.Profile.Organizations, err = workload.ParseSelector(f.profiled); err != nil {
 			return fmt.Errorf("--profile: %w", err)
@@ -174,7 +185,7 @@ func (f *runFlags) resolve(workloadPath string) error {
 			return err
 		}
 	}
-	return f.resolveHosts(len(w.Running) * network.NodeCount)
+	return f.resolveHosts(w)
 }
 
 func parseStartTime(text string) (time.Time, error) {
@@ -191,7 +202,8 @@ func parseStartTime(text string) (time.Time, error) {
 	return start.UTC(), nil
 }
 
-func (f *runFlags) resolveHosts(nodeCount int) error {
+func (f *runFlags) resolveHosts(w *workload.Workload) error {
+	nodeCount := len(w.Running) * network.NodeCount
 	placement := &f.options.Testbed.Placement
 	if f.hostPattern != "" {
 		if placement.Hosts != nil || !strings.Contains(f.hostPattern, "%d") {
@@ -201,16 +213,15 @@ func (f *runFlags) resolveHosts(nodeCount int) error {
 			placement.Hosts = append(placement.Hosts, strings.ReplaceAll(f.hostPattern, "%d", strconv.Itoa(index)))
 		}
 	}
-	if hostCount := len(
-		placement.Hosts,
-	); hostCount > 0 &&
-		(nodeCount%hostCount != 0 || placement.Index < 0 || placement.Index >= hostCount) {
-		return fmt.Errorf(
-			"%d hosts must share the %d nodes equally, and --index %d must be one of them",
-			hostCount,
-			nodeCount,
-			placement.Index,
-		)
+	if placement.Hosts == nil {
+		return nil
+	}
+	if nodeCount%len(placement.Hosts) != 0 {
+		return fmt.Errorf("%d hosts cannot share the %d nodes equally", len(placement.Hosts), nodeCount)
+	}
+	f.options.Run.MachineCount = placement.CountMachines(w)
+	if placement.Index < 0 || placement.Index >= f.options.Run.MachineCount {
+		return fmt.Errorf("--index is %d, expected 0 to %d", placement.Index, f.options.Run.MachineCount-1)
 	}
 	return nil
 }

@@ -120,6 +120,28 @@ func TestRunAppliesFaultsAndMeasuresEveryMetric(t *testing.T) {
 	}
 }
 
+// The running organizations are not peers of each other, so their blocks and the proof cross simulated members.
+func TestSimulatedMembersCreateAndRelay(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "workload.json")
+	text := `{"name": "test", "seed": 1, "duration_s": 3, "organization_count": 12, "running": "0,4,8",
+	 "network": {"topology": "ring", "degree": 4, "sites": ["0-11"], "rtt_ms": [[10]], "internal_rtt_ms": 0},
+	 "history": [{"creators": "0-11", "block_count": 600, "span_s": 60, "payload_bytes": [[1, 20, 40]], "missing_at": "4"}],
+	 "streams": [{"operation": "append", "organizations": "0-3,5-11", "rate": [[0, 200], [3, 200]],
+	  "payload_bytes": [[1, 50, 500]], "reference_fraction": 0.3, "target_age_s": [0, 1]}],
+	 "faults": [{"at_s": 1, "duration_s": 1, "action": "partition", "organizations": "0"},
+	  {"at_s": 2, "duration_s": 0.5, "action": "equivocate", "organizations": "8", "count": 20}],
+	 "limits": [` + completionLimits + `, {"metric": "catch_up_s", "at_most": 1e6, "from_s": 3},
+	  {"metric": "proof_s", "at_most": 1e6}]}`
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	checks := runForReport(t, 0, "run", path).Checks
+	if checks.Simulated < 400 || checks.Acknowledged == 0 || !checks.HasConverged {
+		t.Errorf("the checks cover %+v, expected about 490 simulated appends, real ones, and equal frontiers", checks)
+	}
+}
+
 func TestExceededLimitFailsAndInapplicableFieldInvalidates(t *testing.T) {
 	t.Parallel()
 	report := runForReport(

@@ -36,6 +36,7 @@ func newRunCommand(out *output) *cobra.Command {
 			} else {
 				// An address of its own keeps this run's ports apart from those of other runs.
 				placement.Hosts = []string{fmt.Sprintf("127.%d.%d.%d", 128+rand.N(127), rand.N(256), 1+rand.N(254))}
+				placement.IsSingleMachine = true
 			}
 			record, err := runShare(command.Context(), options, isKept)
 			if err != nil {
@@ -75,7 +76,6 @@ func newMachineCommand() *cobra.Command {
 			if err := flags.resolve(arguments[0]); err != nil {
 				return err
 			}
-			flags.options.Run.MachineCount = len(flags.options.Testbed.Placement.Hosts)
 			flags.options.Testbed.SkipsInspection, flags.options.Testbed.AbridgesLogs = true, true
 			_, err := runShare(command.Context(), flags.options, isKept)
 			return err

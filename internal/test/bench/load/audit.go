@@ -200,31 +200,8 @@ func (g *Generator) auditContents(ctx context.Context) {
 
 // summarizeReceipts fills the record's samples, marks and highest sequences.
 func (g *Generator) summarizeReceipts(pointers map[uint64][]block.Pointer) {
-	sampling, w := &g.trial.Sampling, g.trial.Workload
-	marks := make(result.Series, w.Duration.Duration()/result.MarkPeriod+1)
 	for _, r := range g.receipts {
-		mark := &marks[r.scheduled/result.MarkPeriod]
-		*mark = max(*mark, int64(r.id.Sequence))
-		for i := range w.Limits {
-			if share := g.record.Limits[i]; r.acknowledged < w.Limits[i].From.Duration() {
-				share.HighestSequence = max(share.HighestSequence, r.id.Sequence)
-			}
-		}
-		if _, isSampled := sampling.FindSample(g.options.Organization, r.id.Sequence); !isSampled {
-			continue
-		}
 		sample := result.Sample{Sequence: r.id.Sequence, Scheduled: r.scheduled, Acknowledged: r.acknowledged}
-		for _, pointer := range pointers[r.id.Sequence] {
-			if creator := g.trial.Organizations[pointer.ID.Creator]; w.IsHonest(creator) {
-				sample.Pointers = append(sample.Pointers, result.Position{uint64(creator), pointer.ID.Sequence})
-			}
-		}
-		g.record.Samples = append(g.record.Samples, sample)
-	}
-	if sampling.Interval > 1 {
-		for i := 1; i < len(marks); i++ {
-			marks[i] = max(marks[i], marks[i-1])
-		}
-		g.record.Marks = marks
+		g.trial.RecordAppend(g.record, sample, pointers[r.id.Sequence])
 	}
 }

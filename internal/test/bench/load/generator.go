@@ -74,16 +74,11 @@ func New(options Options) *Generator {
 	w := options.Trial.Workload
 	g := &Generator{
 		options: options, trial: options.Trial,
-		record: &result.Client{
-			Organization: options.Organization, ChainRecordCount: -1,
-			Limits: map[int]*result.LimitShare{}, Latencies: map[workload.Operation]*histogram.Histogram{},
-		},
+		record:             options.Trial.NewClientRecord(options.Organization),
 		receiptsBySequence: map[uint64]*receipt{}, erasures: map[uint64]*erasure{},
 		exposedHeads: make([]uint64, w.OrganizationCount), targetLogs: make([]*targetLog, len(w.Streams)),
 	}
-	for i := range w.Limits {
-		g.record.Limits[i] = &result.LimitShare{}
-	}
+	g.record.ChainRecordCount = -1
 	for i := range w.Streams {
 		g.targetLogs[i] = newTargetLog(w, &w.Streams[i], options.Organization)
 	}

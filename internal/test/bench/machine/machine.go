@@ -79,7 +79,7 @@ func Run(ctx context.Context, options Options) (*result.Machine, error) {
 	}
 	// On a small machine, the nodes wait for whatever CPU time this process takes.
 	_ = monitorthread.SlowPolling() // Without the privilege it only takes more.
-	if options.Run.MachineCount > 1 {
+	if options.Run.MachineCount > 1 || t.Workload.HasSimulatedMembers() {
 		debug.SetGCPercent(400)
 	}
 	r := &runner{options: options, trial: t, generators: map[int]*load.Generator{}, meters: map[*testbed.Node]*meter{}}
@@ -121,7 +121,7 @@ func (r *runner) start(ctx context.Context) error {
 	}
 	clock.SetStart(run.Start)
 	var group sync.WaitGroup
-	if r.isDistributed() {
+	if r.isDistributed() && len(r.testbed.Nodes) > 0 {
 		if err := host.ServeClock(
 			ctx,
 			clock,
@@ -129,6 +129,8 @@ func (r *runner) start(ctx context.Context) error {
 		); err != nil {
 			return err
 		}
+	}
+	if r.isDistributed() {
 		group.Go(func() { r.record.ProbesBefore = r.probeClocks(ctx, -observerLeadTime) })
 	}
 	if err := r.testbed.WaitUntilReady(ctx, run.Start.Add(-observerLeadTime)); err != nil {
@@ -147,7 +149,7 @@ func (r *runner) probeClocks(ctx context.Context, until time.Duration) (probes [
 	defer cancel()
 	var mutex sync.Mutex
 	var group sync.WaitGroup
-	for machine := range min(referenceCount, r.options.Run.MachineCount) {
+	for machine := range min(referenceCount, len(r.options.Testbed.Placement.Hosts)) {
 		if machine == r.record.Index {
 			continue
 		}
@@ -212,6 +214,9 @@ func (r *runner) measure(ctx context.Context) {
 	})
 	scheduled.Go(func() { residualCounts = r.countResiduals(ctx) })
 	scheduled.Go(func() { r.collectProfiles(ctx) })
+	if r.testbed.Simulation != nil {
+		scheduled.Go(func() { r.record.Clients = r.testbed.Simulation.Run(ctx) })
+	}
 	scheduled.Go(func() {
 		var err error
 		if r.record.Host, err = host.Monitor(
@@ -278,6 +283,9 @@ func (r *runner) findSettledHeads() (common []uint64) {
 			return nil
 		}
 		common = heads
+	}
+	if r.testbed.Simulation != nil && common != nil && !r.testbed.Simulation.IsCoveredBy(common) {
+		return nil
 	}
 	for organization, generator := range r.generators {
 		if sequence, isDone := generator.GetProgress(); r.trial.Workload.IsHonest(organization) &&

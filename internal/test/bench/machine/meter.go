@@ -39,6 +39,7 @@ type reading struct {
 	testbed.Counters
 	cpuTime           time.Duration
 	foreignBlockCount uint64
+	storedBytes       int64
 	// hasFailed means that a running node did not report its counters.
 	hasFailed bool
 }
@@ -80,6 +81,9 @@ func (m *meter) takeReadings(ctx context.Context) {
 		}
 		taken := reading{cpuTime: m.node.GetProcessState().CPUTime, foreignBlockCount: m.observer.CountForeignBlocks()}
 		taken.hasFailed = !m.updateCounters(ctx)
+		if slices.ContainsFunc(w.Limits, func(limit workload.Limit) bool { return limit.Metric == workload.StoredMiB }) {
+			taken.storedBytes = m.node.MeasureStoredBytes()
+		}
 		m.mutex.Lock()
 		taken.Counters = m.counters
 		m.readings[edge] = taken
@@ -126,6 +130,10 @@ func (m *meter) fillRecord(record *result.Node) {
 		switch metric := w.Limits[i].Metric; {
 		case metric == workload.CPUCores && to > from:
 			record.LimitValues[i] = histogram.Value(usage.CPUCores)
+		case metric == workload.StoredMiB:
+			record.LimitValues[i] = histogram.Value(
+				max(0, m.readings[to].storedBytes-m.readings[from].storedBytes),
+			) / bytesPerMiB
 		case metric == workload.MemoryMiB:
 			if peakBytes, isSampled := m.peakBytes[i]; isSampled {
 				record.LimitValues[i] = histogram.Value(peakBytes) / bytesPerMiB

@@ -52,7 +52,7 @@ func Start(options Options) (*Process, error) {
 		// The child inherits this thread's cores and is killed when this thread
 		// ends. The thread stays locked, so it ends with the goroutine.
 		runtime.LockOSThread()
-		err := setCores(options.Cores)
+		err := setCores(0, options.Cores)
 		if err == nil {
 			err = p.command.Start()
 		}
@@ -68,7 +68,23 @@ func Start(options Options) (*Process, error) {
 	return p, nil
 }
 
-func setCores(cores []int) error {
+// SetOwnCores restricts this process to cores. A thread that starts later inherits them.
+func SetOwnCores(cores []int) error {
+	threads, err := os.ReadDir("/proc/self/task")
+	if err != nil {
+		return err
+	}
+	for _, thread := range threads {
+		err := setCores(int(parseInteger([]byte(thread.Name()))), cores)
+		if err != nil && !errors.Is(err, unix.ESRCH) {
+			return err
+		}
+	}
+	return nil
+}
+
+// setCores restricts a thread, or the calling one if threadID is 0.
+func setCores(threadID int, cores []int) error {
 	if cores == nil {
 		return nil
 	}
@@ -76,7 +92,7 @@ func setCores(cores []int) error {
 	for _, core := range cores {
 		set.Set(core)
 	}
-	return unix.SchedSetaffinity(0, &set)
+	return unix.SchedSetaffinity(threadID, &set)
 }
 
 // ListCores returns the cores that this process could use when first called.

@@ -42,22 +42,31 @@ type Run struct {
 // Settings are the options that make a run differ from its workload file or
 // from the product's defaults.
 type Settings struct {
-	RateScale        float64  `json:"rate_scale"`
-	TimeScale        float64  `json:"time_scale"`
+	RateScale float64 `json:"rate_scale"`
+	TimeScale float64 `json:"time_scale"`
+	// Running, if not empty, is a selector that replaces the workload's running organizations.
+	Running          string   `json:"running,omitempty"`
 	NodeConfig       []string `json:"node_config,omitempty"`
 	GenesisSettings  []string `json:"genesis_settings,omitempty"`
 	HasNetworkDelay  bool     `json:"network_delay,omitempty"`
 	HasExternalNodes bool     `json:"external_nodes,omitempty"`
 }
 
-// ParseWorkload returns the workload with the run's scales applied.
+// ParseWorkload returns the workload with the run's settings applied.
 func (r *Run) ParseWorkload() (*workload.Workload, error) {
 	parsed, err := workload.Parse(r.WorkloadText)
 	if err != nil {
 		return nil, err
 	}
 	parsed.Scale(r.Settings.RateScale, r.Settings.TimeScale)
-	return parsed, nil
+	if r.Settings.Running == "" {
+		return parsed, nil
+	}
+	running, err := workload.ParseSelector(r.Settings.Running)
+	if err != nil {
+		return nil, err
+	}
+	return parsed, parsed.RestrictRunning(running)
 }
 
 // Interval is a period of the run.
@@ -118,9 +127,9 @@ type Client struct {
 	Organization int `json:"organization"`
 	// Samples are the acknowledged appends whose blocks are sampled.
 	Samples []Sample `json:"samples"`
-	// Marks[k] is the highest sequence of the appends scheduled before k+1 mark
-	// periods. It is set only if some blocks are not sampled.
-	Marks Series `json:"marks,omitempty"`
+	// Marks[k] is the highest sequence of the appends scheduled in mark period k, or 0.
+	// It is set only if some blocks are not sampled.
+	Marks []uint64 `json:"marks,omitempty"`
 	// Limits holds, by limit index, the operations that the limit covers.
 	Limits map[int]*LimitShare `json:"limits"`
 	// Latencies holds the reply times of the whole run, in milliseconds.
@@ -136,6 +145,7 @@ type Client struct {
 type Counts struct {
 	Acknowledged      int `json:"acknowledged_appends"`
 	Unacknowledged    int `json:"unacknowledged_appends"`
+	Simulated         int `json:"simulated_appends,omitempty"`
 	References        int `json:"references"`
 	DroppedReferences int `json:"dropped_references"`
 	SkippedOperations int `json:"skipped_operations"`
@@ -147,6 +157,7 @@ type Counts struct {
 func (c *Counts) Add(other Counts) {
 	c.Acknowledged += other.Acknowledged
 	c.Unacknowledged += other.Unacknowledged
+	c.Simulated += other.Simulated
 	c.References += other.References
 	c.DroppedReferences += other.DroppedReferences
 	c.SkippedOperations += other.SkippedOperations

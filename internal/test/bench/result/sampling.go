@@ -10,17 +10,17 @@ import (
 )
 
 // MarkPeriod is the resolution of Client.Marks.
-const MarkPeriod = 500 * time.Millisecond
+const MarkPeriod = 250 * time.Millisecond
 
 // The budgets are totals over all nodes. They keep the record of one of 900
-// machines under 50 kB, and leave smaller runs a finer resolution.
+// machines under 200 kB, and leave smaller runs a finer resolution.
 const (
 	exposureBudget = 900 * 8100
-	snapshotBudget = 900 * 12_000
+	snapshotBudget = 900 * 70_000
 
 	minSnapshotPeriod = 250 * time.Millisecond
-	// maxSnapshotPeriod leaves room to establish a maximum visibility of 10 s.
-	maxSnapshotPeriod = 5 * time.Second
+	// maxSnapshotPeriod leaves room to establish a maximum visibility of 3 s.
+	maxSnapshotPeriod = time.Second
 )
 
 // Sampling selects the blocks whose exposure every observer times, and the
@@ -35,10 +35,10 @@ type Sampling struct {
 }
 
 // NewSampling returns the sampling for a workload. An interval of 0 selects 1
-// on a single machine and otherwise the smallest one within the size budget.
+// on a single machine without simulated members, and otherwise the smallest one within the size budget.
 func NewSampling(w *workload.Workload, machineCount int, interval uint64) Sampling {
 	nodeCount := float64(len(w.Running) * network.NodeCount)
-	if interval == 0 && machineCount > 1 {
+	if interval == 0 && (machineCount > 1 || w.HasSimulatedMembers()) {
 		interval = uint64(math.Ceil(w.EstimateAppendCount() * nodeCount / exposureBudget))
 	}
 	observedTime := w.Duration.Duration() + workload.CompletionTimeout

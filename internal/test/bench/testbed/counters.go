@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -76,6 +78,18 @@ func (c *Counters) addTraffic(metrics []byte) error {
 		}
 	}
 	return nil
+}
+
+// MeasureStoredBytes returns the size of the files in the node's data directory.
+func (n *Node) MeasureStoredBytes() (byteCount int64) {
+	// A file or directory that the node removes during the walk counts as empty.
+	_ = filepath.Walk(n.DataDirectory, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() {
+			byteCount += info.Size()
+		}
+		return nil
+	})
+	return byteCount
 }
 
 // Download returns the body of a GET request to one of a node's monitoring listeners.

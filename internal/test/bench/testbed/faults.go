@@ -89,7 +89,7 @@ func (b *Testbed) runFault(
 			if fault.Nodes.IsLeader {
 				b.trial.Findings.AddNote("%s at %v s hit the leader, node %v", fault.Action, fault.At, n.ID)
 			}
-			end, err := b.startFault(n, faultIndex)
+			end, err := b.startFault(ctx, n, faultIndex)
 			report(n, err)
 			if clock.SleepUntil(ctx, min(fault.End().Duration(), b.trial.GetDeadline())) {
 				report(n, end())
@@ -125,11 +125,18 @@ func findLeader(ctx context.Context, nodes []*Node) []*Node {
 }
 
 // startFault applies a fault to a node and returns the function that ends it.
-func (b *Testbed) startFault(n *Node, faultIndex int) (end func() error, err error) {
+func (b *Testbed) startFault(ctx context.Context, n *Node, faultIndex int) (end func() error, err error) {
 	fault := &b.trial.Workload.Faults[faultIndex]
 	switch fault.Action {
 	case workload.Pause:
 		return n.resume, n.pause()
+	case workload.Throttle:
+		ctx, cancel := context.WithCancel(ctx)
+		go n.throttle(ctx, fault.Share, b.trial.Workload.NewRandom("throttle", faultIndex, n.ID.Organization, n.ID.Index))
+		return func() error {
+			cancel()
+			return nil
+		}, nil
 	case workload.PowerLoss:
 		return n.endOutage, n.cutPower()
 	case workload.Partition, workload.Degrade:

@@ -48,7 +48,8 @@ func (b *Testbed) generateHistory(ctx context.Context, nodes []*Node, logger *sl
 	}
 	b.trial.SegmentHeads, b.trial.GetHistoryPayload = generated.GetSegmentHeads(), generated.GetPayload
 	b.trial.Sampling.HistoryHeads = b.trial.SegmentHeads[len(w.History)-1]
-	if len(nodes) == 0 {
+	hasSimulation := b.options.Placement.hasSimulation(w)
+	if len(nodes) == 0 && !hasSimulation {
 		return nil
 	}
 	logger.Info("generating the history", "block_count", blockCount)
@@ -62,6 +63,11 @@ func (b *Testbed) generateHistory(ctx context.Context, nodes []*Node, logger *sl
 			),
 			OwnDirectory:       filepath.Join(n.DataDirectory, datadir.Own),
 			ReferenceDirectory: filepath.Join(n.DataDirectory, datadir.API, feed.ReferenceDirectoryName),
+		})
+	}
+	if hasSimulation {
+		directories = append(directories, history.Node{
+			Organization: w.ListSimulated()[0], GraphDirectory: b.getPath(simulationName, datadir.Graph),
 		})
 	}
 	return generated.Write(ctx, vfs.Default, directories)

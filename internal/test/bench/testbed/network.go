@@ -89,18 +89,18 @@ func (b *Testbed) selectPeers() error {
 	return err
 }
 
-// buildProductTopology lets the product select peers among the running organizations.
+// buildProductTopology lets the product select peers among the linked organizations.
 func (b *Testbed) buildProductTopology() (edges []workload.Edge, err error) {
 	w := b.trial.Workload
 	var descriptions []roster.Description
-	for _, organization := range w.Running {
+	for _, organization := range w.ListLinked() {
 		descriptions = append(descriptions, b.network.Organizations[organization].Description)
 	}
 	running, err := roster.New(roster.NewGenesis(b.network.Genesis.Name, descriptions))
 	if err != nil {
 		return nil, fmt.Errorf("select peers: %w", err)
 	}
-	for _, organization := range w.Running {
+	for _, organization := range w.ListLinked() {
 		peers := running.SelectPeers(b.trial.MemberIDs[organization], w.Network.Degree)
 		if len(peers) > w.Network.Degree {
 			b.trial.Findings.AddInvalid(

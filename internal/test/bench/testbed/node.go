@@ -40,7 +40,9 @@ type Node struct {
 	pastCPUTime time.Duration
 	// downCount and pauseCount count the faults in force, which may overlap.
 	downCount, pauseCount int
-	hasLostPower          bool
+	// isThrottled is set during a gap of a throttle fault.
+	isThrottled  bool
+	hasLostPower bool
 }
 
 // startLocked starts the process and reports an exit that no fault caused.
@@ -123,7 +125,7 @@ func (n *Node) cutPower() error {
 		return errors.New("the process is down, so its unsynced writes are unknown")
 	}
 	n.signalLocked(syscall.SIGUSR1)
-	if n.pauseCount > 0 {
+	if n.pauseCount > 0 || n.isThrottled {
 		n.signalLocked(syscall.SIGCONT)
 	}
 	n.hasLostPower = true

@@ -26,8 +26,23 @@ type Placement struct {
 	// Hosts are the machines' names or addresses; their count divides the node count.
 	Hosts []string
 	// Index is this machine's index in Hosts, or -1 if it runs no node and observes all.
+	// The index after the last host is that of the machine with the simulated members, which needs no address.
 	Index    int
 	BasePort int
+	// IsSingleMachine means that the only host also runs the simulated members.
+	IsSingleMachine bool
+}
+
+// CountMachines returns the number of machines that take part in the run.
+func (p *Placement) CountMachines(w *workload.Workload) int {
+	if w.HasSimulatedMembers() && !p.IsSingleMachine {
+		return len(p.Hosts) + 1
+	}
+	return len(p.Hosts)
+}
+
+func (p *Placement) hasSimulation(w *workload.Workload) bool {
+	return w.HasSimulatedMembers() && p.Index == p.CountMachines(w)-1
 }
 
 // locate returns the node's index among all nodes, its machine and its index on that machine.

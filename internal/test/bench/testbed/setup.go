@@ -121,7 +121,8 @@ func (b *Testbed) shouldInspect() bool {
 			backlog += segment.BlockCount
 		}
 	}
-	return !b.options.SkipsInspection && !b.settings.HasExternalNodes && backlog <= maxInspectedBacklog
+	return !b.options.SkipsInspection && !b.settings.HasExternalNodes && backlog <= maxInspectedBacklog &&
+		!b.trial.Workload.HasSimulatedMembers()
 }
 
 // openClientsOf opens the load client of the node's organization, and returns a second one for observers.
@@ -180,19 +181,28 @@ func (b *Testbed) configureNode(n *Node) error {
 			Address: b.routeLink(n, workload.NodeID{Organization: edge.Second, Index: n.ID.Index}),
 		})
 	}
-	for _, assignment := range b.settings.NodeConfig {
-		if err := applyAssignment(assignment, func(key, value string) error {
-			err := toml.NewDecoder(strings.NewReader(key + " = " + value)).DisallowUnknownFields().Decode(settings)
-			if _, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
-				return fmt.Errorf("the node configuration has no key %q", key)
-			}
-			return err
-		}); err != nil {
-			return err
-		}
+	if err := b.applyNodeConfig(settings); err != nil {
+		return err
 	}
 	n.options.Arguments, err = b.buildArguments(n.ID, files.Config)
 	return errors.Join(err, settings.Write(files.Config))
+}
+
+// applyNodeConfig applies the run's configuration keys to settings.
+func (b *Testbed) applyNodeConfig(settings *config.Config) error {
+	decodeKey := func(key, value string) error {
+		err := toml.NewDecoder(strings.NewReader(key + " = " + value)).DisallowUnknownFields().Decode(settings)
+		if _, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
+			return fmt.Errorf("the node configuration has no key %q", key)
+		}
+		return err
+	}
+	for _, assignment := range b.settings.NodeConfig {
+		if err := applyAssignment(assignment, decodeKey); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // buildArguments selects the lace binary unless a fault needs a test node.
@@ -214,7 +224,10 @@ func (b *Testbed) buildArguments(id workload.NodeID, configPath string) ([]strin
 // routeLink returns the address at which n reaches another node: that of a
 // proxy if n dials and the link needs one.
 func (b *Testbed) routeLink(n *Node, other workload.NodeID) string {
-	address := b.options.Placement.getNodeAddress(b.trial.Workload, other, meshPortOffset)
+	var address string // a simulated member has none, and dials
+	if b.trial.Workload.Running.Contains(other.Organization) {
+		address = b.options.Placement.getNodeAddress(b.trial.Workload, other, meshPortOffset)
+	}
 	if other == n.ID {
 		return address
 	}
@@ -281,6 +294,14 @@ func (b *Testbed) assignCores() error {
 		for i := range resources.Cores {
 			n.options.Cores = append(n.options.Cores, cores[(globalIndex*resources.Cores+i)%len(cores)])
 		}
+	}
+	if resources == nil || !b.options.Placement.IsSingleMachine {
+		return nil
+	}
+	// The clients, the proxy and the simulated members keep off the nodes' cores if enough others remain.
+	const minToolCoreCount = 2
+	if spare := cores[resources.Cores*len(b.Nodes):]; len(spare) >= minToolCoreCount {
+		return process.SetOwnCores(spare)
 	}
 	return nil
 }

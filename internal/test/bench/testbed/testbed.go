@@ -21,6 +21,7 @@ import (
 	"github.com/salvora/blocklace/internal/test/bench/fingerprint"
 	"github.com/salvora/blocklace/internal/test/bench/proxy"
 	"github.com/salvora/blocklace/internal/test/bench/result"
+	"github.com/salvora/blocklace/internal/test/bench/simulation"
 	"github.com/salvora/blocklace/internal/test/bench/testnode"
 	"github.com/salvora/blocklace/internal/test/bench/trial"
 	"github.com/salvora/blocklace/internal/test/bench/workload"
@@ -31,7 +32,9 @@ const (
 	setupName = "setup"
 	dataName  = "data"
 	logsName  = "logs"
-	planName  = "plan.json"
+	// simulationName holds the store of the simulated members.
+	simulationName = "simulation"
+	planName       = "plan.json"
 	// preparedName marks that the data directories are complete and durable.
 	preparedName = "prepared"
 )
@@ -56,6 +59,9 @@ type Testbed struct {
 	NodesByOrganization map[int][]*Node
 	// Clients holds a client of each organization with a local node. It retries without limit.
 	Clients map[int]*client.Client
+
+	// Simulation is nil unless the simulated members run on this machine.
+	Simulation *simulation.Simulation
 
 	trial    *trial.Trial
 	settings result.Settings
@@ -106,6 +112,7 @@ func New(
 		func() error { return b.findLace(ctx, logger) },
 		b.createNodes,
 		func() error { return b.prepareData(ctx, logger) },
+		b.startSimulation,
 	} {
 		if err := step(); err != nil {
 			b.Close()
@@ -128,16 +135,28 @@ func (b *Testbed) checkApplicability() {
 		}
 		return
 	}
-	machineCount := len(b.options.Placement.Hosts)
+	if w.Quota != nil {
+		findings.AddInvalid("quota: the product has no storage quota")
+	}
+	for i, segment := range w.History {
+		isSimulated := func(organization int) bool { return !w.Running.Contains(organization) }
+		if w.HasSimulatedMembers() && slices.ContainsFunc(segment.MissingAt, isSimulated) {
+			findings.AddInvalid("history[%d]: missing_at lists a simulated member, but those share one store", i)
+		}
+	}
 	for i, fault := range w.Faults {
-		if machineCount > 1 && fault.Action.AffectsLinks() && (fault.MbitPerSecond > 0 || fault.Nodes.IsLeader) {
+		if fault.Action == workload.Flood || fault.Action == workload.ImportForks {
+			findings.AddInvalid("faults[%d]: the test node has no %s", i, fault.Action)
+		}
+		if b.options.Placement.CountMachines(w) > 1 && fault.Action.AffectsLinks() &&
+			(fault.MbitPerSecond > 0 || fault.Nodes.IsLeader) {
 			findings.AddInvalid("faults[%d]: a bandwidth cap, or a link fault on the leader, needs all nodes on one machine", i)
 		}
 		if fault.Action.IsDishonest() && fault.Nodes.IsLeader {
 			findings.AddInvalid(`faults[%d]: %s cannot select "leader"`, i, fault.Action)
 		}
 	}
-	nodesPerMachine := len(w.Running) * network.NodeCount / machineCount
+	nodesPerMachine := len(w.Running) * network.NodeCount / len(b.options.Placement.Hosts)
 	for i, limit := range w.Limits {
 		if limit.Metric == workload.ResidualCount && nodesPerMachine%network.NodeCount != 0 {
 			findings.AddInvalid("limits[%d]: residual_count needs each organization's three nodes on one machine", i)
@@ -148,8 +167,8 @@ func (b *Testbed) checkApplicability() {
 // checkServable reports what needs the start time or control of the processes.
 func checkServable(w *workload.Workload) error {
 	isMissingSomewhere := func(segment workload.Segment) bool { return segment.MissingAt != nil }
-	if len(w.Faults) > 0 || slices.ContainsFunc(w.History, isMissingSomewhere) {
-		return errors.New("faults and missing_at cannot be applied to nodes that are started separately")
+	if len(w.Faults) > 0 || slices.ContainsFunc(w.History, isMissingSomewhere) || w.HasSimulatedMembers() {
+		return errors.New("faults, missing_at and simulated members cannot be applied to nodes that are started separately")
 	}
 	return nil
 }
@@ -239,6 +258,9 @@ func (b *Testbed) Close() {
 		})
 	}
 	group.Wait()
+	if b.Simulation != nil {
+		b.Simulation.Close()
+	}
 	for _, open := range b.openClients {
 		open.Close()
 	}

@@ -26,7 +26,9 @@ type Diagnosis struct {
 	MedianNodeMS histogram.Summary `json:"median_node_ms"`
 	MostNodesMS  histogram.Summary `json:"most_nodes_ms"`
 	LastNodeMS   histogram.Summary `json:"last_node_ms"`
-	Windows      []Window          `json:"windows"`
+	// LastOrganizationMS is the time until each organization had a node that exposed it.
+	LastOrganizationMS histogram.Summary `json:"last_organization_ms"`
+	Windows            []Window          `json:"windows"`
 	// LastNodes are the nodes that were last most often for the slowest 2% of the blocks.
 	LastNodes []Tally `json:"last_nodes"`
 	// SlowCreators are the organizations that created most of those blocks.
@@ -39,9 +41,11 @@ type Diagnosis struct {
 
 // Window covers the sampled appends scheduled in five seconds.
 type Window struct {
-	From         workload.Seconds  `json:"from_s"`
-	VisibilityMS histogram.Summary `json:"visibility_ms"`
-	AckMS        histogram.Summary `json:"ack_ms"`
+	From               workload.Seconds  `json:"from_s"`
+	VisibilityMS       histogram.Summary `json:"visibility_ms"`
+	MedianNodeMS       histogram.Summary `json:"median_node_ms"`
+	LastOrganizationMS histogram.Summary `json:"last_organization_ms"`
+	AckMS              histogram.Summary `json:"ack_ms"`
 }
 
 // Tally counts a node's or an organization's slow blocks, and all its blocks.
@@ -63,6 +67,7 @@ type timedSample struct {
 	*result.Sample
 	creator                   int
 	first, median, most, last time.Duration
+	lastOrganization          time.Duration
 	lastNode                  *node
 }
 
@@ -81,8 +86,9 @@ func (m *merger) timeSamples(c *client) []timedSample {
 		lastNode, last := m.findLastNode(m.nodes, c.Organization, sample.Sequence, scheduled)
 		timed[i] = timedSample{
 			Sample: sample, creator: c.Organization, lastNode: lastNode, last: getElapsed(scheduled, last),
-			first: getElapsed(scheduled, exposures[0]), median: getElapsed(scheduled, exposures[len(exposures)/2]),
-			most: getElapsed(scheduled, visibilities[(len(visibilities)*99-1)/100]),
+			first: getElapsed(scheduled, exposures[0]), median: getElapsed(scheduled, visibilities[(len(visibilities)-1)/2]),
+			lastOrganization: getElapsed(scheduled, m.findLastOrganization(m.nodes, c.Organization, sample.Sequence)),
+			most:             getElapsed(scheduled, visibilities[(len(visibilities)*99-1)/100]),
 		}
 	}
 	return timed
@@ -94,22 +100,34 @@ func (m *merger) diagnose() Diagnosis {
 		return diagnosis
 	}
 	samples := slices.Concat(mapClients(m.clients, m.timeSamples)...)
-	var first, median, most, last histogram.Histogram
-	windows := make([]struct{ visibility, ack histogram.Histogram }, (m.workload.Duration.Duration()-1)/windowDuration+1)
+	var first, median, most, last, lastOrganization histogram.Histogram
+	type windowSamples struct{ visibility, median, lastOrganization, ack histogram.Histogram }
+	windows := make([]windowSamples, (m.workload.Duration.Duration()-1)/windowDuration+1)
 	for _, sample := range samples {
 		first.Add(toMilliseconds(sample.first), 1)
 		median.Add(toMilliseconds(sample.median), 1)
 		most.Add(toMilliseconds(sample.most), 1)
 		last.Add(toMilliseconds(sample.last), 1)
+		lastOrganization.Add(toMilliseconds(sample.lastOrganization), 1)
 		window := &windows[sample.Scheduled/windowDuration]
 		window.visibility.Add(toMilliseconds(sample.last), 1)
-		window.ack.Add(toMilliseconds(sample.Acknowledged-sample.Scheduled), 1)
+		window.median.Add(toMilliseconds(sample.median), 1)
+		window.lastOrganization.Add(toMilliseconds(sample.lastOrganization), 1)
+		if m.workload.Running.Contains(sample.creator) {
+			window.ack.Add(toMilliseconds(sample.Acknowledged-sample.Scheduled), 1)
+		}
 	}
-	diagnosis.FirstNodeMS, diagnosis.MedianNodeMS, diagnosis.LastNodeMS = first.Summarize(), median.Summarize(), last.Summarize()
+	diagnosis.FirstNodeMS = first.Summarize()
+	diagnosis.MedianNodeMS = median.Summarize()
+	diagnosis.LastNodeMS = last.Summarize()
+	diagnosis.LastOrganizationMS = lastOrganization.Summarize()
 	diagnosis.MostNodesMS = most.Summarize()
 	for i, window := range windows {
 		from := workload.Seconds(float64(i) * windowDuration.Seconds())
-		diagnosis.Windows = append(diagnosis.Windows, Window{from, window.visibility.Summarize(), window.ack.Summarize()})
+		diagnosis.Windows = append(diagnosis.Windows, Window{
+			From: from, VisibilityMS: window.visibility.Summarize(), MedianNodeMS: window.median.Summarize(),
+			LastOrganizationMS: window.lastOrganization.Summarize(), AckMS: window.ack.Summarize(),
+		})
 	}
 
 	slices.SortFunc(samples, func(a, b timedSample) int {
@@ -217,6 +235,10 @@ func (m *merger) computeFigures() map[string]histogram.Summary {
 		addRatio("organization_sync_bytes_per_block", byteCount, blockCounts[organization])
 	}
 	for _, machine := range m.machines {
+		if len(machine.Nodes) == 0 {
+			addRatio("simulation_machine_busy_cores", machine.Host.BusyCores, 1)
+			continue
+		}
 		addRatio("machine_tool_cpu_cores", machine.Host.ToolCPUCores, 1)
 		addRatio("machine_busy_cores", machine.Host.BusyCores, 1)
 		longest := map[string]time.Duration{}

@@ -11,11 +11,13 @@ import (
 
 // LimitOutcome is a limit with its measured value.
 type LimitOutcome struct {
-	Metric    workload.Metric  `json:"metric"`
-	Statistic string           `json:"statistic"`
-	From      workload.Seconds `json:"from_s"`
-	To        workload.Seconds `json:"to_s"`
-	AtMost    float64          `json:"at_most"`
+	Metric    workload.Metric `json:"metric"`
+	Statistic string          `json:"statistic"`
+	// Scope is set for visibility_ms.
+	Scope  workload.Scope   `json:"scope,omitempty"`
+	From   workload.Seconds `json:"from_s"`
+	To     workload.Seconds `json:"to_s"`
+	AtMost float64          `json:"at_most"`
 	// Measured is nil if the limit has no samples, which fails it.
 	Measured *histogram.Value  `json:"measured"`
 	Holds    bool              `json:"holds"`
@@ -35,6 +37,7 @@ func (m *merger) evaluateLimit(index int) LimitOutcome {
 	samples := &histogram.Histogram{}
 	switch limit.Metric {
 	case workload.VisibilityMS:
+		outcome.Scope = limit.Scope
 		samples = m.measureVisibility(index)
 	case workload.AckMS, workload.ReadMS, workload.ScanMS, workload.EraseMS:
 		for _, c := range m.clients {

@@ -54,11 +54,11 @@ func buildRecords(
 		return record
 	}
 	appender := &result.Client{
-		ChainRecordCount: blockCount, Counts: result.Counts{Acknowledged: blockCount}, Marks: make(result.Series, 23),
+		ChainRecordCount: blockCount, Counts: result.Counts{Acknowledged: blockCount}, Marks: make([]uint64, 46),
 		Limits: map[int]*result.LimitShare{0: {Acknowledged: blockCount, HighestSequence: 50}},
 	}
 	for sequence := uint64(1); sequence <= blockCount; sequence++ {
-		appender.Marks[getScheduled(sequence)/result.MarkPeriod] = int64(sequence)
+		appender.Marks[getScheduled(sequence)/result.MarkPeriod] = sequence
 		if _, isSampled := run.Sampling.FindSample(0, sequence); isSampled {
 			appender.Samples = append(appender.Samples, result.Sample{Sequence: sequence, Scheduled: getScheduled(sequence)})
 		}
@@ -170,6 +170,27 @@ func TestLimitValues(t *testing.T) {
 				)
 			}
 		})
+	}
+}
+
+func TestVisibilityScopes(t *testing.T) {
+	// Organization 0 exposes a block at once. The nodes of organization 1 take 80, 200 and 900 ms, and a fault
+	// excludes the first of them.
+	for scope, expected := range map[string]histogram.Value{"last_node": 900, "last_organization": 80, "median_node": 200} {
+		limit := fmt.Sprintf(`{"metric":"visibility_ms","at_most":1000,"scope":%q}`, scope)
+		machines := buildRecords(limit, 1, 0, getConstantDelay)
+		machines[1].Nodes[0].Exclusions = []result.Interval{{To: time.Hour}}
+		for index, delay := range []time.Duration{200 * time.Millisecond, 900 * time.Millisecond} {
+			sibling := buildRecords(limit, 1, 0, func(uint64) time.Duration { return delay })[1].Nodes[0]
+			sibling.ID.Index = index + 1
+			machines[1].Nodes = append(machines[1].Nodes, sibling)
+		}
+		if scope == "median_node" {
+			machines[0].Nodes = nil
+		}
+		if measured := *mergeThroughFiles(t, machines).Limits[0].Measured; measured.String() != expected.String() {
+			t.Errorf("the scope %s measures %v, expected %v", scope, measured, expected)
+		}
 	}
 }
 

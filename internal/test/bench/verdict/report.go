@@ -68,9 +68,10 @@ func (r *Report) WriteText(output io.Writer, includesDiagnosis bool) error {
 		}
 		fmt.Fprintf(
 			table,
-			"%s %s\t%.4g-%.4g\t%s\t%v\t%d\t%s\n",
+			"%s %s %s\t%.4g-%.4g\t%s\t%v\t%d\t%s\n",
 			limit.Metric,
 			limit.Statistic,
+			limit.Scope,
 			limit.From,
 			limit.To,
 			measured,
@@ -93,6 +94,7 @@ func (r *Report) writeFigures(table io.Writer) {
 	fmt.Fprintln(table, "whole run\tp50\tp99\tmax\tsamples")
 	writeSummary("visibility_first_node_ms", r.Diagnosis.FirstNodeMS)
 	writeSummary("visibility_median_node_ms", r.Diagnosis.MedianNodeMS)
+	writeSummary("visibility_last_organization_ms", r.Diagnosis.LastOrganizationMS)
 	writeSummary("visibility_99_percent_of_nodes_ms", r.Diagnosis.MostNodesMS)
 	writeSummary("visibility_last_node_ms", r.Diagnosis.LastNodeMS)
 	for _, name := range slices.Sorted(maps.Keys(r.Figures)) {
@@ -117,6 +119,9 @@ func (r *Report) writeChecks(table io.Writer) {
 	)
 	fmt.Fprintf(table, "verified: %d receipts, %d contents, %d pointers, %d head hashes; final frontiers equal: %t\n",
 		checks.VerifiedReceipts, checks.VerifiedContents, checks.CheckedPointers, checks.ComparedHeads, checks.HasConverged)
+	if checks.Simulated > 0 {
+		fmt.Fprintf(table, "simulated: %d appends of members without processes\n", checks.Simulated)
+	}
 	if checks.SkippedOperations > 0 {
 		fmt.Fprintf(table, "skipped: %d operations without a target\n", checks.SkippedOperations)
 	}
@@ -129,11 +134,15 @@ func (r *Report) writeChecks(table io.Writer) {
 }
 
 func (d *Diagnosis) writeText(table io.Writer) {
-	fmt.Fprintln(table, "from (s)\tvisibility p50\tp99\tmax\tack p50\tp99\tmax\tsamples")
+	fmt.Fprintln(
+		table,
+		"from (s)\tmedian node p99\tlast organization p99\tlast node p50\tp99\tmax\tack p50\tp99\tmax\tsamples",
+	)
 	for _, window := range d.Windows {
 		visibility, ack := window.VisibilityMS, window.AckMS
-		fmt.Fprintf(table, "%v\t%.0f\t%.0f\t%.0f\t%.1f\t%.1f\t%.1f\t%d\n",
-			window.From, visibility.P50, visibility.P99, visibility.Max, ack.P50, ack.P99, ack.Max, visibility.Count)
+		fmt.Fprintf(table, "%v\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.1f\t%.1f\t%.1f\t%d\n",
+			window.From, window.MedianNodeMS.P99, window.LastOrganizationMS.P99,
+			visibility.P50, visibility.P99, visibility.Max, ack.P50, ack.P99, ack.Max, visibility.Count)
 	}
 	writeTallies := func(title string, tallies []Tally) {
 		fmt.Fprintf(table, "\n%s (slowest 2%% of blocks, all blocks):", title)
@@ -159,6 +168,9 @@ func writeMessages(output io.Writer, label string, messages []string) {
 // describeSettings names whatever makes the run differ from the plain workload.
 func describeSettings(settings result.Settings) string {
 	changes := slices.Concat(settings.NodeConfig, settings.GenesisSettings)
+	if settings.Running != "" {
+		changes = append(changes, "running "+settings.Running)
+	}
 	if settings.RateScale != 1 {
 		changes = append(changes, fmt.Sprintf("rates x %v", settings.RateScale))
 	}

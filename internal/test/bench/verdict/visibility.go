@@ -63,6 +63,46 @@ func (m *merger) findLastNode(
 	return last, exposure
 }
 
+// observerSet is the nodes of a limit, ordered by organization, and the scope that selects one of their exposures.
+type observerSet struct {
+	nodes []*node
+	scope workload.Scope
+}
+
+// findScopedVisibility returns when the observer that the scope selects exposed a block.
+func (m *merger) findScopedVisibility(
+	observers observerSet, creator int, sequence uint64, scheduled time.Duration,
+) time.Duration {
+	switch observers.scope {
+	case workload.LastOrganization:
+		return m.findLastOrganization(observers.nodes, creator, sequence)
+	case workload.MedianNode:
+		times := make([]time.Duration, len(observers.nodes))
+		for i, n := range observers.nodes {
+			times[i] = m.findVisibility(n, creator, sequence, scheduled)
+		}
+		slices.Sort(times)
+		return times[(len(times)-1)/2]
+	default:
+		_, exposure := m.findLastNode(observers.nodes, creator, sequence, scheduled)
+		return exposure
+	}
+}
+
+// findLastOrganization returns when each organization had a node that exposed a block. The nodes of an organization
+// must be consecutive.
+func (m *merger) findLastOrganization(observers []*node, creator int, sequence uint64) (last time.Duration) {
+	first := never
+	for i, n := range observers {
+		first = min(first, m.findExposure(n, creator, sequence))
+		if i+1 == len(observers) || observers[i+1].ID.Organization != n.ID.Organization {
+			last = max(last, first)
+			first = never
+		}
+	}
+	return last
+}
+
 // mapClients calls compute for each client, in parallel.
 func mapClients[T any](clients []*client, compute func(*client) T) []T {
 	results := make([]T, len(clients))
@@ -81,9 +121,9 @@ func mapClients[T any](clients []*client, compute func(*client) T) []T {
 // measureVisibility returns the visibility of the sampled appends that the limit covers.
 func (m *merger) measureVisibility(limitIndex int) *histogram.Histogram {
 	limit := &m.workload.Limits[limitIndex]
-	observers := m.selectObservers(limit)
+	observers := observerSet{m.selectObservers(limit), limit.Scope}
 	merged := &histogram.Histogram{}
-	if len(observers) == 0 {
+	if len(observers.nodes) == 0 {
 		return merged
 	}
 	for _, part := range mapClients(m.clients, func(c *client) *histogram.Histogram {
@@ -91,7 +131,7 @@ func (m *merger) measureVisibility(limitIndex int) *histogram.Histogram {
 		for _, sample := range c.Samples {
 			if limit.Covers(c.Organization, sample.Scheduled) {
 				scheduled := sample.Scheduled + c.clockOffset
-				_, exposure := m.findLastNode(observers, c.Organization, sample.Sequence, scheduled)
+				exposure := m.findScopedVisibility(observers, c.Organization, sample.Sequence, scheduled)
 				part.Add(toMilliseconds(getElapsed(scheduled, exposure)), 1)
 			}
 		}
@@ -111,21 +151,18 @@ func (m *merger) measureVisibility(limitIndex int) *histogram.Histogram {
 // the limit covers, sampled or not. Each mark stands for the appends scheduled
 // in one mark period, as if all were scheduled at its start and had its sequence.
 func (m *merger) boundVisibility(limit *workload.Limit) time.Duration {
-	observers := m.selectObservers(limit)
+	observers := observerSet{m.selectObservers(limit), limit.Scope}
 	bounds := mapClients(m.clients, func(c *client) (bound time.Duration) {
 		if !limit.Organizations.Contains(c.Organization) {
 			return 0
 		}
-		previous := int64(m.sampling.GetHistoryHead(c.Organization))
 		for index, sequence := range c.Marks {
 			start := time.Duration(index) * result.MarkPeriod
 			end := start + result.MarkPeriod
-			isFirstInWindow := start <= limit.From.Duration() && sequence > int64(m.sampling.GetHistoryHead(c.Organization))
-			if (sequence > previous || isFirstInWindow) && end > limit.From.Duration() && start < limit.To.Duration() {
-				_, exposure := m.findLastNode(observers, c.Organization, uint64(sequence), end+c.clockOffset)
+			if sequence > 0 && end > limit.From.Duration() && start < limit.To.Duration() {
+				exposure := m.findScopedVisibility(observers, c.Organization, sequence, end+c.clockOffset)
 				bound = max(bound, getElapsed(start+c.clockOffset, exposure))
 			}
-			previous = max(previous, sequence)
 		}
 		return bound
 	})

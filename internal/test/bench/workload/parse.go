@@ -33,7 +33,7 @@ func Parse(data []byte) (*Workload, error) {
 	w := &Workload{}
 	err := decodeObject(bytes.TrimPrefix(data, byteOrderMark), (*plain)(w), "the workload", fieldSet{
 		required: "name seed duration_s organization_count network streams limits",
-		optional: "running node_resources history faults",
+		optional: "running node_resources quota history faults",
 	})
 	if err != nil {
 		return nil, err
@@ -49,10 +49,7 @@ func Parse(data []byte) (*Workload, error) {
 }
 
 func (w *Workload) setDefaults() {
-	all := make(Selector, w.OrganizationCount)
-	for i := range all {
-		all[i] = i
-	}
+	all := w.listAll()
 	defaultToAll := func(selector *Selector) {
 		if *selector == nil {
 			*selector = all
@@ -131,6 +128,12 @@ func (r *Resources) UnmarshalJSON(data []byte) error {
 }
 
 // UnmarshalJSON implements json.Unmarshaler.
+func (q *Quota) UnmarshalJSON(data []byte) error {
+	type plain Quota
+	return decodeObject(data, (*plain)(q), "quota", fieldSet{required: "base_mib kib_per_s"})
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
 func (n *Network) UnmarshalJSON(data []byte) error {
 	type plain Network
 	return decodeObject(data, (*plain)(n), "network", fieldSet{required: "degree topology sites rtt_ms internal_rtt_ms"})
@@ -177,17 +180,20 @@ func (a *AgeRange) UnmarshalJSON(data []byte) error {
 }
 
 var actionFields = map[Action]fieldSet{
-	Kill:       {optional: "nodes"},
-	Pause:      {optional: "nodes"},
-	PowerLoss:  {optional: "nodes"},
-	Wipe:       {optional: "nodes"},
-	Rollback:   {required: "age_s", optional: "nodes"},
-	Corrupt:    {required: "count", optional: "nodes"},
-	Partition:  {optional: "nodes others"},
-	Degrade:    {optional: "nodes delay_ms mbit_s"},
-	Equivocate: {required: "count", optional: "nodes depth recipients"},
-	Withhold:   {optional: "nodes"},
-	Forge:      {required: "count", optional: "nodes"},
+	Kill:        {optional: "nodes"},
+	Pause:       {optional: "nodes"},
+	PowerLoss:   {optional: "nodes"},
+	Wipe:        {optional: "nodes"},
+	Rollback:    {required: "age_s", optional: "nodes"},
+	Corrupt:     {required: "count", optional: "nodes"},
+	Partition:   {optional: "nodes others"},
+	Degrade:     {optional: "nodes delay_ms mbit_s"},
+	Throttle:    {required: "share", optional: "nodes"},
+	Equivocate:  {required: "count", optional: "nodes depth recipients"},
+	Withhold:    {optional: "nodes"},
+	Forge:       {required: "count", optional: "nodes"},
+	Flood:       {optional: "nodes"},
+	ImportForks: {required: "count offender", optional: "nodes"},
 }
 
 // UnmarshalJSON implements json.Unmarshaler.
@@ -204,15 +210,15 @@ func (f *Fault) UnmarshalJSON(data []byte) error {
 }
 
 var metricFields = map[Metric]fieldSet{
-	AckMS: {}, ReadMS: {}, ScanMS: {}, EraseMS: {}, VisibilityMS: {}, DuplicateCount: {},
+	AckMS: {}, ReadMS: {}, ScanMS: {}, EraseMS: {}, VisibilityMS: {optional: "scope"}, DuplicateCount: {},
 	CatchUpSeconds: {}, ProofSeconds: {}, ForkBlockCount: {}, ResidualCount: {},
-	CPUCores: {}, MemoryMiB: {}, ReceivedBytesPerSecond: {}, SyncBytesPerBlock: {},
+	CPUCores: {}, MemoryMiB: {}, StoredMiB: {}, ReceivedBytesPerSecond: {}, SyncBytesPerBlock: {},
 }
 
 // UnmarshalJSON implements json.Unmarshaler.
 func (l *Limit) UnmarshalJSON(data []byte) error {
 	type plain Limit
-	*l = Limit{Statistic: "max", To: Seconds(math.NaN())}
+	*l = Limit{Statistic: "max", Scope: LastNode, To: Seconds(math.NaN())}
 	return decodeVariant(data, (*plain)(l), "metric", fieldSet{
 		required: "metric at_most",
 		optional: "statistic from_s to_s organizations observers",

@@ -70,7 +70,7 @@ type Request struct {
 }
 
 // GenerateArrivals returns one organization's share of a stream, in time order.
-// An organization's appends end when it starts to equivocate.
+// An organization's appends end when it starts to equivocate or flood.
 func (w *Workload) GenerateArrivals(streamIndex, organization int) iter.Seq[Arrival] {
 	return func(yield func(Arrival) bool) {
 		stream := &w.Streams[streamIndex]
@@ -79,8 +79,11 @@ func (w *Workload) GenerateArrivals(streamIndex, organization int) iter.Seq[Arri
 			return
 		}
 		end := w.Duration
-		if fault := w.FindFault(Equivocate, organization); fault != nil && stream.Operation == Append {
-			end = fault.At
+		for _, action := range []Action{Equivocate, Flood} {
+			fault := w.FindFault(action, organization)
+			if fault != nil && stream.Operation == Append {
+				end = min(end, fault.At)
+			}
 		}
 		// meanGap is the number of operations of the whole stream between two arrivals here.
 		meanGap := float64(stream.BatchSize) / stream.Organizations.ComputeWeights(stream.Zipf)[rank]

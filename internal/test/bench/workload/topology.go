@@ -25,7 +25,7 @@ type Edge struct {
 // topology is not defined by the workload and is an error.
 func (w *Workload) BuildTopology() ([]Edge, error) {
 	random := w.NewRandom("topology")
-	edges := buildCirculant(slices.Sorted(slices.Values(w.Running)), w.Network.Degree)
+	edges := buildCirculant(slices.Sorted(slices.Values(w.ListLinked())), w.Network.Degree)
 	switch w.Network.Topology {
 	case TopologyRing:
 	case TopologyRandom:
@@ -87,27 +87,36 @@ func swapEdges(edges []Edge, random *rand.Rand) {
 	}
 }
 
+// connectsHonestOrganizations also requires a connection during the partitions if the workload has a flood. A node
+// judges a flood by what most of its peers hold, so an organization that a partition isolates by chance would fail.
 func (w *Workload) connectsHonestOrganizations(edges []Edge) bool {
+	hasFlood := slices.ContainsFunc(w.Faults, func(fault Fault) bool { return fault.Action == Flood })
+	isNeverCutOff := func(index int) bool { return w.IsHonest(index) && w.FindFault(Partition, index) == nil }
+	return w.isConnected(edges, w.IsHonest) && (!hasFlood || w.isConnected(edges, isNeverCutOff))
+}
+
+// isConnected reports whether the edges between the included organizations connect them all.
+func (w *Workload) isConnected(edges []Edge, isIncluded func(organization int) bool) bool {
 	neighbors := make([][]int, w.OrganizationCount)
 	for _, edge := range edges {
 		neighbors[edge.First] = append(neighbors[edge.First], edge.Second)
 		neighbors[edge.Second] = append(neighbors[edge.Second], edge.First)
 	}
-	honest := slices.DeleteFunc(slices.Clone(w.Running), func(index int) bool { return !w.IsHonest(index) })
-	if len(honest) == 0 {
+	included := slices.DeleteFunc(slices.Clone(w.ListLinked()), func(index int) bool { return !isIncluded(index) })
+	if len(included) == 0 {
 		return true
 	}
-	reached := []int{honest[0]}
-	isReached := map[int]bool{honest[0]: true}
+	reached := []int{included[0]}
+	isReached := map[int]bool{included[0]: true}
 	for i := 0; i < len(reached); i++ {
 		for _, neighbor := range neighbors[reached[i]] {
-			if !isReached[neighbor] && w.IsHonest(neighbor) {
+			if !isReached[neighbor] && isIncluded(neighbor) {
 				isReached[neighbor] = true
 				reached = append(reached, neighbor)
 			}
 		}
 	}
-	return len(reached) == len(honest)
+	return len(reached) == len(included)
 }
 
 // balancePrimaryLinks assigns node indexes by local search, until the primary

@@ -49,6 +49,9 @@ func (w *Workload) validate() error {
 			*resources,
 		)
 	}
+	if quota := w.Quota; quota != nil {
+		v.require(quota.BaseMiB > 0 && quota.KiBPerSecond > 0, "quota is %+v, expected positive numbers", *quota)
+	}
 	v.path = "network."
 	v.checkNetwork(&w.Network)
 	for i := range w.History {
@@ -71,15 +74,15 @@ func (w *Workload) validate() error {
 }
 
 func (v *validator) checkNetwork(n *Network) {
-	runningCount := len(v.workload.Running)
+	linked := v.workload.ListLinked()
 	v.require(n.Degree >= 0, "degree is %d, expected at least 0", n.Degree)
 	switch n.Topology {
 	case TopologyRandom:
-		v.require(n.Degree < runningCount && n.Degree*runningCount%2 == 0,
-			"degree is %d, but no such regular graph of %d running organizations exists", n.Degree, runningCount)
+		v.require(n.Degree < len(linked) && n.Degree*len(linked)%2 == 0,
+			"degree is %d, but no such regular graph of %d organizations exists", n.Degree, len(linked))
 	case TopologyRing:
-		v.require(n.Degree < runningCount && n.Degree%2 == 0,
-			"degree is %d, expected an even number below the %d running organizations", n.Degree, runningCount)
+		v.require(n.Degree < len(linked) && n.Degree%2 == 0,
+			"degree is %d, expected an even number below the %d linked organizations", n.Degree, len(linked))
 	case TopologyProduct:
 	default:
 		v.require(false, "topology is %q, expected random, ring or product", n.Topology)
@@ -89,8 +92,8 @@ func (v *validator) checkNetwork(n *Network) {
 	for _, organization := range slices.Concat(n.Sites...) {
 		siteCounts[organization]++
 	}
-	if i := slices.IndexFunc(v.workload.Running, func(index int) bool { return siteCounts[index] != 1 }); i >= 0 {
-		organization := v.workload.Running[i]
+	if i := slices.IndexFunc(linked, func(index int) bool { return siteCounts[index] != 1 }); i >= 0 {
+		organization := linked[i]
 		v.require(false, "sites lists organization %d %d times, expected once", organization, siteCounts[organization])
 	}
 	isInvalidRow := func(row []float64) bool { return len(row) != len(n.Sites) || slices.Min(row) < 0 }
@@ -113,7 +116,11 @@ func (v *validator) checkSegment(s *Segment) {
 }
 
 func (v *validator) checkStream(s *Stream) {
-	v.requireRunning(s.Organizations)
+	if v.workload.HasSimulatedMembers() {
+		v.requireDefined("organizations", s.Organizations)
+	} else {
+		v.requireRunning(s.Organizations)
+	}
 	v.requireDefined("target_creators", s.TargetCreators)
 	isSorted := slices.IsSortedFunc(s.Rate, func(a, b RatePoint) int { return int(a.Time.Duration() - b.Time.Duration()) })
 	v.require(len(s.Rate) >= 2 && isSorted, "rate is %v, expected at least two points in time order", s.Rate)
@@ -146,8 +153,16 @@ func (v *validator) checkFault(f *Fault) {
 	)
 	v.require(f.Duration >= 0, "duration_s is %v, expected at least 0", f.Duration)
 	v.require(f.Age >= 0, "age_s is %v, expected at least 0", f.Age)
-	needsCount := f.Action == Corrupt || f.Action == Equivocate || f.Action == Forge
+	needsCount := f.Action == Corrupt || f.Action == Equivocate || f.Action == Forge || f.Action == ImportForks
 	v.require(!needsCount || f.Count > 0, "count is %d, expected at least 1", f.Count)
+	if f.Action == Throttle {
+		v.require(f.Share > 0 && f.Share <= 1, "share is %v, expected more than 0 and at most 1", f.Share)
+		v.require(v.workload.NodeResources != nil, "action is throttle, which needs node_resources")
+	}
+	if f.Action == ImportForks {
+		v.require(len(f.Offender) == 1 && v.workload.FindFault(Equivocate, f.Offender[0]) != nil,
+			"offender is %v, expected one organization that equivocates", f.Offender)
+	}
 	v.require(f.Depth > 0, "depth is %d, expected at least 1", f.Depth)
 	v.require(
 		f.DelayMS >= 0 && f.MbitPerSecond >= 0,
@@ -161,6 +176,8 @@ func (v *validator) checkLimit(l *Limit) {
 	v.requireDefined("organizations", l.Organizations)
 	v.requireDefined("observers", l.Observers)
 	v.require(l.Percentile() > 0, "statistic is %q, expected p50, p99 or max", l.Statistic)
+	v.require(l.Scope == LastNode || l.Scope == LastOrganization || l.Scope == MedianNode,
+		"scope is %q, expected last_node, last_organization or median_node", l.Scope)
 	v.require(l.From >= 0 && l.From <= l.To && l.To <= v.workload.Duration,
 		"from_s is %v and to_s is %v, expected a window within duration_s %v", l.From, l.To, v.workload.Duration)
 }

@@ -37,6 +37,7 @@ type Workload struct {
 	OrganizationCount int        `json:"organization_count"`
 	Running           Selector   `json:"running"`
 	NodeResources     *Resources `json:"node_resources"`
+	Quota             *Quota     `json:"quota"`
 	Network           Network    `json:"network"`
 	History           []Segment  `json:"history"`
 	Streams           []Stream   `json:"streams"`
@@ -48,6 +49,12 @@ type Workload struct {
 type Resources struct {
 	Cores     int     `json:"cores"`
 	MemoryGiB float64 `json:"memory_gib"`
+}
+
+// Quota is the storage quota of each member.
+type Quota struct {
+	BaseMiB      float64 `json:"base_mib"`
+	KiBPerSecond float64 `json:"kib_per_s"`
 }
 
 // Values of Network.Topology.
@@ -133,21 +140,26 @@ type Action string
 
 // Values of Fault.Action.
 const (
-	Kill       Action = "kill"
-	Pause      Action = "pause"
-	PowerLoss  Action = "power_loss"
-	Wipe       Action = "wipe"
-	Rollback   Action = "rollback"
-	Corrupt    Action = "corrupt"
-	Partition  Action = "partition"
-	Degrade    Action = "degrade"
-	Equivocate Action = "equivocate"
-	Withhold   Action = "withhold"
-	Forge      Action = "forge"
+	Kill        Action = "kill"
+	Pause       Action = "pause"
+	PowerLoss   Action = "power_loss"
+	Wipe        Action = "wipe"
+	Rollback    Action = "rollback"
+	Corrupt     Action = "corrupt"
+	Partition   Action = "partition"
+	Degrade     Action = "degrade"
+	Throttle    Action = "throttle"
+	Equivocate  Action = "equivocate"
+	Withhold    Action = "withhold"
+	Forge       Action = "forge"
+	Flood       Action = "flood"
+	ImportForks Action = "import_forks"
 )
 
 // IsDishonest reports whether the action makes its organizations dishonest.
-func (a Action) IsDishonest() bool { return a == Equivocate || a == Withhold || a == Forge }
+func (a Action) IsDishonest() bool {
+	return a == Equivocate || a == Withhold || a == Forge || a == Flood || a == ImportForks
+}
 
 // AffectsLinks reports whether the action changes the network, not a process.
 func (a Action) AffectsLinks() bool { return a == Partition || a == Degrade }
@@ -166,6 +178,8 @@ type Fault struct {
 	MbitPerSecond float64      `json:"mbit_s"`
 	Depth         int          `json:"depth"`
 	Recipients    []Selector   `json:"recipients"`
+	Share         float64      `json:"share"`
+	Offender      Selector     `json:"offender"`
 }
 
 // End returns the time at which the fault ends.
@@ -188,6 +202,7 @@ const (
 	ResidualCount          Metric = "residual_count"
 	CPUCores               Metric = "cpu_cores"
 	MemoryMiB              Metric = "memory_mib"
+	StoredMiB              Metric = "stored_mib"
 	ReceivedBytesPerSecond Metric = "received_bytes_per_s"
 	SyncBytesPerBlock      Metric = "sync_bytes_per_block"
 )
@@ -199,6 +214,17 @@ var latencyMetrics = map[Operation]Metric{
 	Append: AckMS, ReadBlock: ReadMS, ReadContent: ReadMS, Scan: ScanMS, Erase: EraseMS,
 }
 
+// Scope selects the observer whose exposure of a block ends its visibility time.
+type Scope string
+
+// Values of Limit.Scope.
+const (
+	LastNode Scope = "last_node"
+	// LastOrganization is the first node of the slowest organization. No node is excluded from it.
+	LastOrganization Scope = "last_organization"
+	MedianNode       Scope = "median_node"
+)
+
 // Limit bounds one statistic of a metric.
 type Limit struct {
 	Metric        Metric   `json:"metric"`
@@ -208,6 +234,7 @@ type Limit struct {
 	To            Seconds  `json:"to_s"`
 	Organizations Selector `json:"organizations"`
 	Observers     Selector `json:"observers"`
+	Scope         Scope    `json:"scope"`
 }
 
 var percentiles = map[string]int{"p50": 50, "p99": 99, "max": 100}

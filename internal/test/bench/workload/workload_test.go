@@ -44,7 +44,7 @@ func TestParseNamesTheInvalidField(t *testing.T) {
 		{`"kill"`, `"rollback"`, `lacks the field "age_s"`},
 		{`"kill"`, `"reboot"`, `action is "reboot"`},
 		{`[2]`, `[3]`, `nodes is [3]`},
-		{`"3,0"`, `"3,4"`, `streams[0].organizations lists 4`},
+		{`"3,0"`, `"3,4"`, `streams[0].organizations lists organization 4`},
 		{`"3,0"`, `"3-1"`, `ascending range`},
 		{`"3,0"`, `"0-2,1"`, `twice`},
 		{`"0-3"`, `"0-2"`, `sites lists organization 3 0 times`},

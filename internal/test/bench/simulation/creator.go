@@ -1,0 +1,181 @@
+package simulation
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/cli/devnet"
+	"github.com/salvora/blocklace/internal/test/bench/result"
+	"github.com/salvora/blocklace/internal/test/bench/workload"
+)
+
+const (
+	// tipCount is the number of tips that a node adds per publication.
+	tipCount = 2
+	// maxHubLag makes a run invalid: with more, the visibility times would measure this tool.
+	maxHubLag = time.Second
+)
+
+// creator signs one simulated member's chain.
+type creator struct {
+	simulation   *Simulation
+	organization int
+	keys         *devnet.Organization
+	random       *rand.Rand
+	record       *result.Client
+	head         block.ID
+	// unconfirmed lists the publications that the hub was not yet seen to hold, oldest first.
+	unconfirmed []publication
+}
+
+type publication struct {
+	sequence uint64
+	at       time.Duration
+}
+
+// scheduledAppend is an append that waits for the creator's next publication.
+type scheduledAppend struct {
+	at           time.Duration
+	stream       *workload.Stream
+	hasReference bool
+}
+
+func newCreator(s *Simulation, organization int) *creator {
+	keys := s.options.Network.Organizations[organization]
+	return &creator{
+		simulation: s, organization: organization, keys: keys,
+		random: s.trial.Workload.NewRandom("simulated creator", organization),
+		record: s.trial.NewClientRecord(organization), head: s.store.Committed().Head(keys.ID),
+	}
+}
+
+// run publishes once per interval, in a phase of its own, until the workload or ctx ends.
+func (c *creator) run(ctx context.Context) {
+	t, interval := c.simulation.trial, c.simulation.options.PublishInterval
+	var schedules []*schedule
+	for index := range t.Workload.Streams {
+		if stream := &t.Workload.Streams[index]; stream.Operation == workload.Append {
+			next, stop := iter.Pull(t.Workload.GenerateArrivals(index, c.organization))
+			defer stop()
+			schedules = append(schedules, newSchedule(stream, next))
+		}
+	}
+	var appends []scheduledAppend
+	phase := time.Duration(c.random.Int64N(int64(interval)))
+	for at := phase; at < t.Workload.Duration.Duration()+interval && t.Clock.SleepUntil(ctx, at); at += interval {
+		appends = appends[:0]
+		for _, each := range schedules {
+			appends = each.appendDue(appends, at)
+		}
+		slices.SortFunc(appends, func(a, b scheduledAppend) int { return cmp.Compare(a.at, b.at) })
+		if err := c.publish(appends, at); err != nil {
+			t.Findings.AddInvalid("the simulated organization %d cannot sign: %v", c.organization, err)
+			return
+		}
+		c.checkHubLag()
+	}
+}
+
+func (c *creator) publish(appends []scheduledAppend, at time.Duration) error {
+	s := c.simulation
+	for chunk := range slices.Chunk(appends, s.trial.Roster.Settings().MaxBlocksPerSignature) {
+		signed := block.Range{
+			Creator:      c.head.Creator,
+			First:        c.head.Sequence + 1,
+			PreviousHash: c.head.Hash,
+			Count:        len(chunk),
+		}
+		for index, scheduled := range chunk {
+			header := c.buildHeader(scheduled, index == 0, at)
+			signed.Bodies = header.AppendBody(signed.Bodies)
+			c.head = header.ID()
+			sample := result.Sample{Sequence: c.head.Sequence, Scheduled: scheduled.at, Acknowledged: scheduled.at}
+			s.trial.RecordAppend(c.record, sample, header.Pointers)
+		}
+		var err error
+		signed.Signature, err = block.SignBlock(c.keys.SigningKey, s.trial.Roster.NetworkID(), c.head)
+		if err != nil {
+			return err
+		}
+		s.verifier.trusted.Store(
+			block.SignatureCheck{Key: c.keys.Credential.Key, ID: c.head, Signature: signed.Signature},
+			nil,
+		)
+		s.hub.Publish(signed)
+		c.record.Counts.Simulated += signed.Count
+		c.unconfirmed = append(c.unconfirmed, publication{c.head.Sequence, at})
+	}
+	return nil
+}
+
+func (c *creator) buildHeader(scheduled scheduledAppend, hasTips bool, now time.Duration) block.Header {
+	header := block.Header{Creator: c.head.Creator, Sequence: c.head.Sequence + 1, PreviousHash: c.head.Hash}
+	for offset := 0; offset < len(header.Commitment); offset += 8 {
+		binary.LittleEndian.PutUint64(header.Commitment[offset:], c.random.Uint64())
+	}
+	if header.Sequence == 1 {
+		header.Credential = &c.keys.Credential
+	}
+	targets := &c.simulation.targets
+	if stream := scheduled.stream; scheduled.hasReference {
+		oldest, newest := now-stream.TargetAge.Max.Duration(), now-stream.TargetAge.Min.Duration()
+		target, isFound := targets.drawTarget(c.random, oldest, newest)
+		if isFound && stream.TargetCreators.Contains(c.simulation.trial.Organizations[target.Creator]) {
+			addPointer(&header, block.Pointer{ID: target, Kind: block.PointerReference})
+		}
+	}
+	for tipIndex := 0; hasTips && tipIndex < tipCount; tipIndex++ {
+		if target, isFound := targets.drawTarget(c.random, now-c.simulation.options.PublishInterval, now); isFound {
+			addPointer(&header, block.Pointer{ID: target, Kind: block.PointerTip})
+		}
+	}
+	return header
+}
+
+// addPointer skips a pointer to the block's own creator, and a second one to the same creator.
+func addPointer(header *block.Header, added block.Pointer) {
+	hasSameCreator := func(pointer block.Pointer) bool { return pointer.ID.Creator == added.ID.Creator }
+	if added.ID.Creator != header.Creator && !slices.ContainsFunc(header.Pointers, hasSameCreator) {
+		header.Pointers = append(header.Pointers, added)
+	}
+}
+
+func (c *creator) checkHubLag() {
+	t := c.simulation.trial
+	committed := c.simulation.store.Committed().Head(c.head.Creator).Sequence
+	c.unconfirmed = slices.DeleteFunc(c.unconfirmed, func(each publication) bool { return each.sequence <= committed })
+	if len(c.unconfirmed) > 0 && t.Clock.Now()-c.unconfirmed[0].at > maxHubLag {
+		t.Findings.AddInvalid("the simulated members are over %v behind their schedule at %v; they need more CPU time",
+			maxHubLag, t.Clock.Now().Round(time.Second))
+	}
+}
+
+// schedule reads one stream's arrivals up to a time.
+type schedule struct {
+	stream     *workload.Stream
+	next       func() (workload.Arrival, bool)
+	arrival    workload.Arrival
+	hasArrival bool
+}
+
+func newSchedule(stream *workload.Stream, next func() (workload.Arrival, bool)) *schedule {
+	s := &schedule{stream: stream, next: next}
+	s.arrival, s.hasArrival = next()
+	return s
+}
+
+func (s *schedule) appendDue(appends []scheduledAppend, until time.Duration) []scheduledAppend {
+	for s.hasArrival && s.arrival.Time <= until {
+		for _, request := range s.arrival.Requests {
+			appends = append(appends, scheduledAppend{s.arrival.Time, s.stream, request.HasReference})
+		}
+		s.arrival, s.hasArrival = s.next()
+	}
+	return appends
+}

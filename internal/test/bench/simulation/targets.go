@@ -1,0 +1,73 @@
+package simulation
+
+import (
+	"context"
+	"math/rand/v2"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/test/bench/trial"
+)
+
+// targetLog lists the heads that simulated blocks can point to. A head stands for the blocks that came with it.
+// It is safe for concurrent use.
+type targetLog struct {
+	mutex      sync.RWMutex
+	entries    []targetEntry
+	blockCount uint64
+}
+
+type targetEntry struct {
+	head block.ID
+	// exposedAt is when the head has reached every simulated member.
+	exposedAt time.Duration
+	// firstIndex is the number of blocks that earlier entries stand for.
+	firstIndex uint64
+}
+
+// collectTargets logs the honest creators' heads that reach the hub, until ctx ends.
+func (s *Simulation) collectTargets(ctx context.Context) {
+	t, log := s.trial, &s.targets
+	sequences := make([]uint64, t.Workload.OrganizationCount)
+	var heads block.Frontier
+	var version blockstore.Version
+	for trial.Sleep(ctx, s.options.FlushInterval) {
+		heads, version = s.store.Committed().AppendChangedHeads(heads[:0], version)
+		exposedAt := t.Clock.Now() + s.paths.maxDelay
+		log.mutex.Lock()
+		for _, head := range heads {
+			creator := t.Organizations[head.Creator]
+			previous := max(sequences[creator], t.Sampling.GetHistoryHead(creator))
+			if t.Workload.IsHonest(creator) && head.Sequence > previous {
+				log.entries = append(log.entries, targetEntry{head, exposedAt, log.blockCount})
+				log.blockCount += head.Sequence - previous
+				sequences[creator] = head.Sequence
+			}
+		}
+		log.mutex.Unlock()
+	}
+}
+
+// drawTarget returns a head that was exposed from oldest to newest, weighted by its blocks.
+func (l *targetLog) drawTarget(random *rand.Rand, oldest, newest time.Duration) (head block.ID, isFound bool) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	first, end := l.countBlocksBefore(oldest), l.countBlocksBefore(newest)
+	if first >= end {
+		return block.ID{}, false
+	}
+	index := first + random.Uint64N(end-first)
+	next := sort.Search(len(l.entries), func(i int) bool { return l.entries[i].firstIndex > index })
+	return l.entries[next-1].head, true
+}
+
+func (l *targetLog) countBlocksBefore(at time.Duration) uint64 {
+	index := sort.Search(len(l.entries), func(i int) bool { return l.entries[i].exposedAt >= at })
+	if index == len(l.entries) {
+		return l.blockCount
+	}
+	return l.entries[index].firstIndex
+}
