@@ -21,3 +21,11 @@ func DisableReadahead(file File) {
 		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_RANDOM)
 	}
 }
+
+// PunchHole frees the disk space of a range of file that holds zeros. A failure is ignored: the range reads the same
+// on a file system without holes.
+func PunchHole(file File, offset, length int64) {
+	if descriptor := file.Fd(); descriptor != InvalidFd {
+		_ = unix.Fallocate(int(descriptor), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/checksum"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
@@ -38,6 +39,10 @@ func (c *Chain) Apply(entry *raftpb.Entry, report func(Outcome)) error {
 	if err != nil {
 		return err
 	}
+	entryChecksum, err := c.log.GetChecksum(entry.GetIndex())
+	if err != nil {
+		return err
+	}
 	command, content, err := raftlog.SplitData(entry.GetData())
 	if err == nil {
 		err = visitItems(command, content, func(item *storedItem) error {
@@ -51,7 +56,7 @@ func (c *Chain) Apply(entry *raftpb.Entry, report func(Outcome)) error {
 	if err != nil {
 		return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 	}
-	c.appliedIndex, c.appliedOffset = entry.GetIndex(), endOffset
+	c.appliedIndex, c.appliedOffset, c.appliedChecksum = entry.GetIndex(), endOffset, entryChecksum
 	return nil
 }
 
@@ -62,7 +67,7 @@ func (c *Chain) applyItem(item *storedItem, commandOffset int64) (outcome Outcom
 	case ItemLastErasure:
 		c.unresolvedSequence = 0
 	default:
-		if outcome.DuplicateOf, err = c.FindKey(item.Key); err != nil {
+		if outcome.DuplicateOf, err = c.findKeyAfter(item.Key, item.KeyCheckedSequence); err != nil {
 			return outcome, err
 		}
 		if outcome.DuplicateOf == 0 {
@@ -105,7 +110,7 @@ func (c *Chain) appendBlock(item *storedItem, commandOffset int64) (block.ID, er
 		item: raftlog.Extent{
 			Offset:   commandOffset + int64(item.offset),
 			Length:   uint32(len(item.encoding)),
-			Checksum: slotfile.Checksum(item.encoding),
+			Checksum: checksum.Compute(item.encoding),
 		},
 		contentOffset: commandOffset + int64(item.contentOffset),
 		contentBytes:  item.ContentBytes,
@@ -148,20 +153,21 @@ func (c *Chain) indexRecord(item *storedItem, slot *blockSlot) error {
 	if err != nil {
 		return err
 	}
-	slot.state, slot.recordedSeconds, slot.kindChecksum = ContentAvailable, getSeconds(
-		metadata.RecordedAt,
-	), getKindChecksum(
-		metadata.Kind,
-	)
+	slot.state = ContentAvailable
+	slot.recordedSeconds = getSeconds(metadata.RecordedAt)
+	slot.kindChecksum = getKindChecksum(metadata.Kind)
 	c.summary.add(slot)
 	if item.Key != (KeyDigest{}) {
 		c.keys.add(item.Key, item.Header.Sequence)
 	}
-	// Content of zeros was erased by a later entry. Any other mismatch is corruption.
-	if extent := slot.getContentExtent(&item.Item); len(item.content) == 0 {
+	if len(item.content) == 0 {
 		slot.state = ContentErased
-	} else if extent.Verify(item.content) != nil && !slotfile.IsZero(item.content) {
-		c.suspects = append(c.suspects, Damage{extent, item.Header.Sequence})
+	} else if slot.getContentExtent(&item.Item).Verify(item.content) != nil {
+		// Zeros are no exception: only a later entry can tell erasure from corruption.
+		c.missingContent.add(item.Header.Sequence)
+		if !slotfile.IsZero(item.content) {
+			c.suspects = append(c.suspects, Damage{slot.getContentExtent(&item.Item), item.Header.Sequence})
+		}
 	}
 	return nil
 }
@@ -177,14 +183,18 @@ func (c *Chain) eraseRecord(sequence, tagSequence uint64) (bool, error) {
 	if err != nil || slot.contentBytes == 0 {
 		return false, err
 	}
-	key := getErasureKey(sequence)
-	earlierTagSequence, err := c.FindKey(key)
-	if err != nil {
-		return false, err
+	if tagSequence != 0 {
+		key := getErasureKey(sequence)
+		earlierTagSequence, err := c.FindKey(key)
+		if err != nil {
+			return false, err
+		}
+		// Replay can find the key that an interrupted checkpoint has stored but not counted.
+		if earlierTagSequence == 0 || earlierTagSequence == tagSequence {
+			c.keys.add(key, tagSequence)
+		}
 	}
-	if earlierTagSequence == 0 || earlierTagSequence == tagSequence {
-		c.keys.add(key, tagSequence)
-	}
+	c.ClearMissing(sequence)
 	wasAvailable := slot.state == ContentAvailable
 	slot.state = ContentErased
 	c.blocks.Put(sequence, slot.encode())

@@ -42,6 +42,8 @@ func (o *Options) getIdentity() raftlog.Identity {
 	return sha256.Sum256(append(o.NetworkID[:], o.Member[:]...))
 }
 
+func (o *Options) getSeed(name string) uint32 { return o.getIdentity().GetSeed(name) }
+
 func (o *Options) getPath(name string) string { return filepath.Join(o.Directory, name) }
 
 func (o *Options) removeFile(name string) error {
@@ -65,7 +67,8 @@ type Chain struct {
 	summary summary
 	// checkpointed is the state that the index files hold.
 	checkpointed state
-	// suspects are damages that Apply has seen since TakeSuspects.
+	// lostContent has the records whose content is intact on no node, as far as this process knows.
+	lostContent  sequenceSet
 	suspects     []Damage
 	recentBodies recentBodies
 }
@@ -83,8 +86,9 @@ func Open(options Options) (*Chain, error) {
 		chain, err = openAt(options, checkpoint)
 	}
 	if errors.Is(err, slotfile.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
-		if err = removeIndexes(&options); err == nil {
-			chain, err = openAt(options, state{head: block.ID{Creator: options.Member, Hash: options.NetworkID}})
+		err = discardCheckpoint(&options)
+		if err == nil {
+			chain, err = openAt(options, newEmptyState(&options))
 		}
 	}
 	if err != nil {
@@ -93,61 +97,107 @@ func Open(options Options) (*Chain, error) {
 	return chain, nil
 }
 
-func removeIndexes(options *Options) error {
-	if err := discardCheckpoint(options); err != nil {
-		return err
-	}
-	return errors.Join(
-		options.removeFile(blockFileName),
-		options.removeFile(summaryFileName),
-		options.removeFile(keyFileName),
-	)
-}
-
-func openAt(options Options, checkpoint state) (_ *Chain, err error) {
-	c := &Chain{options: options, state: checkpoint, checkpointed: checkpoint, summary: emptySummary}
-	defer func() {
-		if err != nil {
-			err = errors.Join(err, c.Close())
-		}
-	}()
-	if c.log, err = raftlog.Open(options.FS, options.Directory, options.getIdentity(), c.appliedIndex); err != nil {
-		return nil, err
-	}
-	c.files = append(c.files, c.log)
-	if c.blocks, err = c.openIndex(blockFileName, blockSlotBytes); err != nil {
-		return nil, err
-	}
-	if c.summaries, err = c.openIndex(summaryFileName, summarySlotBytes); err != nil {
-		return nil, err
-	}
-	keys, err := c.openIndex(keyFileName, keySlotBytes)
+func openAt(options Options, checkpoint state) (*Chain, error) {
+	log, err := raftlog.Open(options.FS, options.Directory, options.getIdentity(), checkpoint.appliedIndex)
 	if err != nil {
 		return nil, err
 	}
-	c.keys = keyTable{file: keys.File, storedCount: c.keyCount}
+	openIndex := options.FS.OpenReadWrite
+	if checkpoint.appliedIndex == 0 {
+		openIndex = options.FS.Create
+	}
+	c := newChain(options, log, checkpoint)
+	err = c.openIndexes(openIndex)
+	if err == nil {
+		err = errors.Join(
+			durable.SyncDirectory(options.FS, options.Directory),
+			durable.SyncDirectory(options.FS, filepath.Dir(options.Directory)),
+		)
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+func newChain(options Options, log *raftlog.Log, checkpoint state) *Chain {
+	return &Chain{
+		options: options, log: log, files: []io.Closer{log},
+		state: checkpoint, checkpointed: checkpoint, summary: emptySummary,
+	}
+}
+
+// openIndexes fails with slotfile.ErrCorrupt unless the log, the indexes and the checkpoint belong together.
+func (c *Chain) openIndexes(open slotfile.OpenFunc) (err error) {
+	if c.blocks, err = c.openIndex(open, blockFileName, blockSlotBytes); err != nil {
+		return err
+	}
+	if c.summaries, err = c.openIndex(open, summaryFileName, summarySlotBytes); err != nil {
+		return err
+	}
+	keys, err := c.openIndex(open, keyFileName, keySlotBytes)
+	if err != nil {
+		return err
+	}
+	c.keys = keyTable{file: keys.File, storedCount: c.keyCount, storedSequence: c.head.Sequence, writtenEnd: 1}
 	c.keys.growFilters()
+	if c.appliedIndex == 0 {
+		return nil
+	}
+	c.keys.writtenEnd = getWrittenSlotEnd(c.keyCount)
+	for _, index := range c.listIndexes() {
+		// The last slot reveals a truncation now, and not in the middle of a request.
+		err = errors.Join(err, index.CheckStamp(c.appliedIndex, c.log.Last().Index), index.Verify(index.end-1, index.end))
+	}
+	if err != nil {
+		return err
+	}
 	if c.head.Sequence%summaryBlocks != 0 {
 		slot, err := c.summaries.Get(getSummaryIndex(c.head.Sequence))
 		if err != nil {
-			return nil, err
+			return err
 		}
 		c.summary = decodeSummary(slot)
 	}
-	return c, errors.Join(
-		durable.SyncDirectory(options.FS, options.Directory),
-		durable.SyncDirectory(options.FS, filepath.Dir(options.Directory)),
-	)
+	return c.checkCheckpoint()
 }
 
-// openIndex opens an index that is no older than the checkpoint and no newer than the log.
-func (c *Chain) openIndex(name string, slotBytes int) (*slotfile.Table, error) {
-	table, err := slotfile.OpenTable(c.options.FS, c.options.getPath(name), slotBytes)
-	if err != nil {
-		return nil, err
+func (c *Chain) openIndex(open slotfile.OpenFunc, name string, slotBytes int) (*slotfile.Table, error) {
+	layout := slotfile.Layout{SlotBytes: slotBytes, Seed: c.options.getSeed(name)}
+	table, err := slotfile.OpenTable(open, c.options.getPath(name), layout)
+	if err == nil {
+		c.files = append(c.files, table)
 	}
-	c.files = append(c.files, table)
-	return table, table.CheckStamp(c.appliedIndex, c.log.Last().Index)
+	return table, err
+}
+
+// checkpointedIndex is an index file with the slot after those that the last checkpoint covers.
+type checkpointedIndex struct {
+	*slotfile.File
+	end uint64
+}
+
+func (c *Chain) listIndexes() []checkpointedIndex {
+	stored := &c.checkpointed
+	return []checkpointedIndex{
+		{c.log.Index().File, stored.appliedIndex + 1},
+		{c.blocks.File, stored.head.Sequence + 1},
+		{c.summaries.File, (stored.head.Sequence+summaryBlocks-1)/summaryBlocks + 1},
+		{c.keys.file, getWrittenSlotEnd(stored.keyCount)},
+	}
+}
+
+// checkCheckpoint detects intact files that come from another history of the same chain, as after a restore.
+func (c *Chain) checkCheckpoint() error {
+	entryChecksum, err := c.log.GetChecksum(c.appliedIndex)
+	if err != nil {
+		return err
+	}
+	head, err := c.GetID(c.head.Sequence)
+	if err == nil && (entryChecksum != c.appliedChecksum || head != c.head) {
+		return fmt.Errorf("%w: the checkpoint at entry %d was made from another log", slotfile.ErrCorrupt, c.appliedIndex)
+	}
+	return err
 }
 
 // Close closes the files without writing.
@@ -186,9 +236,11 @@ func (c *Chain) GetSigningKey(sequence uint64) SigningKey {
 }
 
 // FindKey returns the sequence of the block that used an idempotency key, or 0.
-func (c *Chain) FindKey(digest KeyDigest) (uint64, error) {
+func (c *Chain) FindKey(digest KeyDigest) (uint64, error) { return c.findKeyAfter(digest, 0) }
+
+func (c *Chain) findKeyAfter(digest KeyDigest, afterSequence uint64) (uint64, error) {
 	if digest == (KeyDigest{}) {
 		return 0, nil
 	}
-	return c.keys.find(digest, c.head.Sequence)
+	return c.keys.find(digest, afterSequence, c.head.Sequence)
 }

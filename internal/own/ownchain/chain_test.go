@@ -226,7 +226,7 @@ func BenchmarkLoader(b *testing.B) {
 func runScrub(t testing.TB, chain *Chain) (stepCount int) {
 	for scrub := chain.NewScrub(); !scrub.IsComplete; stepCount++ {
 		if requireNoError(t, scrub.PrepareStep()()); len(scrub.Damages)+len(scrub.Remnants) > 0 {
-			t.Fatalf("an intact chain has damages %v and remnants %v", scrub.Damages, scrub.Remnants)
+			t.Fatalf("an intact chain has damages %v and incomplete erasures %v", scrub.Damages, scrub.Remnants)
 		}
 	}
 	return stepCount

@@ -4,88 +4,165 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"slices"
+	"strings"
 
 	"github.com/salvora/blocklace/internal/own/raftlog"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
 
-// maxReportedProblems bounds the records that a CheckReport lists.
-const maxReportedProblems = 100
+// maxReportedProblems bounds the problems that a CheckReport lists one by one.
+const maxReportedProblems = 1000
 
 // CheckReport is the result of Check.
 type CheckReport struct {
 	EntryCount uint64 `json:"entry_count"`
 	// RecordCount counts the records whose content yields their commitment.
 	RecordCount uint64 `json:"record_count"`
-	// ErasedCount counts the records whose content is zeros.
+	// ErasedCount counts the records that an entry of the log erases.
 	ErasedCount uint64 `json:"erased_count"`
 	// Problems describe corruption. A node repairs it from its siblings when it runs.
 	Problems []string `json:"problems"`
+
+	omittedCount int
 }
 
-// Check verifies every checksum and commitment of a closed chain, and changes
-// nothing. progress, if not nil, receives the bytes checked and the total.
-func Check(options Options, progress func(doneBytes, totalBytes int64)) (CheckReport, error) {
+func (r *CheckReport) addProblem(format string, values ...any) {
+	if len(r.Problems) < maxReportedProblems {
+		r.Problems = append(r.Problems, fmt.Sprintf(format, values...))
+	} else {
+		r.omittedCount++
+	}
+}
+
+// Check verifies every checksum and commitment of a closed chain, and changes nothing. It applies the entries after
+// the checkpoint in memory, so without intact indexes it needs about 300 bytes per block. progress, if not nil,
+// receives the blocks checked and their total.
+func Check(options Options, progress func(doneCount, totalCount int64)) (CheckReport, error) {
 	var report CheckReport
-	logProblems, err := raftlog.Scan(
-		options.FS,
-		options.Directory,
-		options.getIdentity(),
-		func(entry raftlog.ScannedEntry) {
-			report.EntryCount++
-			err := visitItems(
-				entry.Command,
-				entry.Content,
-				func(item *storedItem) error { return report.checkItem(&options, item) },
-			)
-			if err != nil && len(report.Problems) < maxReportedProblems {
-				report.Problems = append(report.Problems, fmt.Sprintf("entry %d: %v", entry.Index, err))
-			}
-			if progress != nil {
-				progress(entry.EndOffset, entry.FileBytes)
-			}
-		},
-	)
+	chain, err := report.openChain(&options)
+	if err == nil {
+		err = report.checkEntries(chain)
+		if err == nil {
+			err = report.checkRecords(chain, progress)
+		}
+		err = errors.Join(err, chain.Close())
+	}
 	if err != nil {
 		return report, fmt.Errorf("check the own chain in %s: %w", options.Directory, err)
 	}
-	report.Problems = append(report.Problems, logProblems...)
-
-	_, err = readCheckpoint(&options)
-	errs := []error{err}
-	slotSizes := raftlog.ListSlotFiles()
-	maps.Copy(
-		slotSizes,
-		map[string]int{blockFileName: blockSlotBytes, summaryFileName: summarySlotBytes, keyFileName: keySlotBytes},
-	)
-	for _, name := range slices.Sorted(maps.Keys(slotSizes)) {
-		file, err := slotfile.OpenReadOnly(options.FS, options.getPath(name), slotSizes[name])
-		if err == nil {
-			err = errors.Join(file.Verify(), file.Close())
-		}
-		errs = append(errs, err)
-	}
-	for _, err := range errs {
-		if errors.Is(err, slotfile.ErrCorrupt) {
-			report.Problems = append(report.Problems, err.Error())
-		} else if err != nil && !errors.Is(err, fs.ErrNotExist) { // A backup has no indexes.
-			return report, err
-		}
+	if report.omittedCount > 0 {
+		report.Problems = append(report.Problems, fmt.Sprintf("%d more problems", report.omittedCount))
 	}
 	return report, nil
 }
 
-func (r *CheckReport) checkItem(options *Options, item *storedItem) error {
+// openChain opens the chain at its checkpoint if all indexes are intact, and otherwise empty.
+func (r *CheckReport) openChain(options *Options) (*Chain, error) {
+	checkpoint, err := readCheckpoint(options)
+	if err == nil {
+		var chain *Chain
+		chain, err = r.openChainAt(options, checkpoint)
+		if err == nil {
+			return chain, nil
+		}
+	}
 	switch {
-	case item.Kind != ItemRecord:
-	case slotfile.IsZero(item.content):
-		r.ErasedCount++
-	case new(item.GetRecord(item.content)).Commitment(options.Member) == item.Header.Commitment:
-		r.RecordCount++
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, errFormat1Checkpoint): // A backup has no checkpoint.
+	case errors.Is(err, slotfile.ErrCorrupt):
+		for problem := range strings.SplitSeq(err.Error(), "\n") {
+			if !slices.Contains(r.Problems, problem) {
+				r.addProblem("%s", problem)
+			}
+		}
 	default:
-		return fmt.Errorf("content does not yield commitment %s", item.Header.Commitment)
+		return nil, err
+	}
+	return r.openChainAt(options, newEmptyState(options))
+}
+
+func (r *CheckReport) openChainAt(options *Options, checkpoint state) (*Chain, error) {
+	log, problems, err := raftlog.OpenReadOnly(
+		options.FS, options.Directory, options.getIdentity(), checkpoint.appliedIndex)
+	if err != nil {
+		return nil, err
+	}
+	chain := newChain(*options, log, checkpoint)
+	err = chain.openIndexes(slotfile.OpenOrEmpty(options.FS))
+	if checkpoint.appliedIndex > 0 && (err == nil || errors.Is(err, slotfile.ErrCorrupt)) {
+		for _, index := range chain.listIndexes() {
+			err = errors.Join(err, index.Verify(0, index.end))
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, chain.Close())
+	}
+	r.Problems = append(r.Problems, problems...)
+	return chain, nil
+}
+
+func (r *CheckReport) checkEntries(chain *Chain) error {
+	r.EntryCount = chain.log.Last().Index
+	for index := uint64(1); index <= r.EntryCount; index++ {
+		entry, prefix, err := chain.log.ReadEntry(index)
+		if errors.Is(err, raftlog.ErrChecksum) {
+			r.addProblem("entry %d at offset %d of the log is corrupt", index, prefix.Offset)
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		if index <= chain.appliedIndex {
+			continue
+		}
+		if err := chain.Apply(entry, func(Outcome) {}); err != nil {
+			r.addProblem("%v", err)
+			break
+		}
+	}
+	return nil
+}
+
+func (r *CheckReport) checkRecords(chain *Chain, progress func(doneCount, totalCount int64)) error {
+	for sequence := uint64(1); sequence <= chain.head.Sequence; sequence++ {
+		err := r.checkRecord(chain, sequence)
+		if damage, isDamage := errors.AsType[*DamageError](err); isDamage {
+			r.addProblem("block %d: %v", sequence, damage)
+		} else if err != nil {
+			return err
+		}
+		if progress != nil {
+			progress(int64(sequence), int64(chain.head.Sequence))
+		}
+	}
+	return nil
+}
+
+func (r *CheckReport) checkRecord(chain *Chain, sequence uint64) error {
+	slot, err := chain.getSlot(sequence)
+	if err != nil || !slot.state.HasMetadata() {
+		return err
+	}
+	if slot.state == ContentErased {
+		r.ErasedCount++
+		data, err := chain.log.ReadStored(slot.contentOffset, slot.contentBytes)
+		if !slotfile.IsZero(data) {
+			r.addProblem("block %d is erased, but its content is not overwritten yet", sequence)
+		}
+		return err
+	}
+	item, err := chain.readSlotItem(&slot)
+	if err != nil {
+		return err
+	}
+	content, err := chain.readExtent(Damage{slot.getContentExtent(&item), sequence})
+	if err != nil {
+		return err
+	}
+	if new(item.GetRecord(content)).Commitment(chain.head.Creator) == item.Header.Commitment {
+		r.RecordCount++
+	} else {
+		r.addProblem("block %d: the content does not yield commitment %s", sequence, item.Header.Commitment)
 	}
 	return nil
 }

@@ -3,11 +3,13 @@ package ownchain
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/binenc"
+	"github.com/salvora/blocklace/internal/base/checksum"
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
@@ -27,55 +29,83 @@ type SigningKey struct {
 	Key           block.PublicKey
 }
 
+// errFormat1Checkpoint makes Open rebuild the indexes, whose unused slots were zeros in format 1.
+var errFormat1Checkpoint = fmt.Errorf("%w: the checkpoint has format 1", slotfile.ErrCorrupt)
+
 // state is what a checkpoint file holds, followed by its checksum.
 type state struct {
-	appliedIndex       uint64
-	appliedOffset      int64
+	appliedIndex  uint64
+	appliedOffset int64
+	// appliedChecksum ties the checkpoint to the log that it was made from.
+	appliedChecksum    uint32
 	head               block.ID
 	keyCount           uint64
 	unresolvedSequence uint64
 	signingKeys        []SigningKey
+	// missingContent has the available records whose content is not known to be intact in this node's log.
+	missingContent sequenceSet
 }
 
-func (s *state) encode() []byte {
+func newEmptyState(options *Options) state {
+	return state{head: block.ID{Creator: options.Member, Hash: options.NetworkID}}
+}
+
+func (s *state) encode(options *Options) []byte {
 	data := s.head.AppendEncoding(nil)
-	for _, field := range []uint64{s.appliedIndex, uint64(s.appliedOffset), s.keyCount, s.unresolvedSequence} {
+	for _, field := range []uint64{
+		s.appliedIndex, uint64(s.appliedOffset), uint64(s.appliedChecksum), s.keyCount, s.unresolvedSequence,
+	} {
 		data = binary.BigEndian.AppendUint64(data, field)
 	}
 	data = binary.AppendUvarint(data, uint64(len(s.signingKeys)))
 	for _, key := range s.signingKeys {
 		data = append(binary.BigEndian.AppendUint64(data, key.FirstSequence), key.Key[:]...)
 	}
-	return binary.BigEndian.AppendUint64(data, uint64(slotfile.Checksum(data)))
+	data = s.missingContent.appendEncoding(data)
+	return binary.BigEndian.AppendUint64(data, uint64(checksum.ComputeSeeded(options.getSeed(checkpointFileName), data)))
 }
 
 func readCheckpoint(options *Options) (stored state, err error) {
-	data, err := durable.ReadFile(options.FS, options.getPath(checkpointFileName))
+	path := options.getPath(checkpointFileName)
+	data, err := durable.ReadFile(options.FS, path)
 	if err != nil {
 		return state{}, err
 	}
-	reader := binenc.NewReader(data)
+	errCorrupt := fmt.Errorf("%w: %s fails its checksum", slotfile.ErrCorrupt, path)
+	const checksumBytes = 8
+	if len(data) <= checksumBytes {
+		return state{}, errCorrupt
+	}
+	fields := data[:len(data)-checksumBytes]
+	switch binary.BigEndian.Uint64(data[len(fields):]) {
+	case uint64(checksum.ComputeSeeded(options.getSeed(checkpointFileName), fields)):
+	case uint64(checksum.Compute(fields)):
+		return state{}, errFormat1Checkpoint
+	default:
+		return state{}, errCorrupt
+	}
+	reader := binenc.NewReader(fields)
 	stored.head = ReadID(&reader)
-	stored.appliedIndex, stored.appliedOffset = reader.ReadUint64(
-		"applied index",
-	), int64(
-		reader.ReadUint64("applied offset"),
-	)
-	stored.keyCount, stored.unresolvedSequence = reader.ReadUint64("key count"), reader.ReadUint64("unresolved sequence")
+	stored.appliedIndex = reader.ReadUint64("applied index")
+	stored.appliedOffset = int64(reader.ReadUint64("applied offset"))
+	stored.appliedChecksum = uint32(reader.ReadUint64("applied checksum"))
+	stored.keyCount = reader.ReadUint64("key count")
+	stored.unresolvedSequence = reader.ReadUint64("unresolved sequence")
 	stored.signingKeys = make([]SigningKey, reader.ReadCount("signing key count", math.MaxInt32, len(block.PublicKey{})))
 	for i := range stored.signingKeys {
 		stored.signingKeys[i].FirstSequence = reader.ReadUint64("first sequence")
 		reader.ReadInto("signing key", stored.signingKeys[i].Key[:])
 	}
-	checksum := slotfile.Checksum(data[:len(data)-len(reader.Rest())])
-	if reader.ReadUint64("checksum") != uint64(checksum) || reader.Finish() != nil {
-		return state{}, fmt.Errorf("%w: %s fails its checksum", slotfile.ErrCorrupt, options.getPath(checkpointFileName))
+	stored.missingContent = readSequenceSet(&reader)
+	if reader.Finish() != nil {
+		return state{}, errCorrupt
 	}
 	return stored, nil
 }
 
 func discardCheckpoint(options *Options) error {
-	if err := options.removeFile(checkpointFileName); err != nil {
+	err := errors.Join(options.removeFile(checkpointFileName), options.removeFile(checkpointFileName+".tmp"))
+	if err != nil {
 		return err
 	}
 	return durable.SyncDirectory(options.FS, options.Directory)
@@ -110,10 +140,11 @@ func (c *Chain) BeginCheckpoint() *Checkpoint {
 		c.summaries.Put(getSummaryIndex(c.head.Sequence), c.summary.encode())
 	}
 	c.log.Protect(c.appliedOffset)
-	stamp := c.appliedIndex
+	stamp, captured := c.appliedIndex, c.state
+	captured.missingContent = c.missingContent.clone()
 	return &Checkpoint{
 		chain:          c,
-		state:          c.state,
+		state:          captured,
 		overwriteCount: c.log.ReleaseOverwrites(),
 		flushes: []func() error{
 			c.log.Index().BeginFlush(stamp),
@@ -137,7 +168,8 @@ func (p *Checkpoint) Run() error {
 			return err
 		}
 	}
-	return durable.ReplaceFile(p.chain.options.FS, p.chain.options.getPath(checkpointFileName), p.state.encode())
+	options := &p.chain.options
+	return durable.ReplaceFile(options.FS, options.getPath(checkpointFileName), p.state.encode(options))
 }
 
 // End records that Run has succeeded.
@@ -146,6 +178,6 @@ func (p *Checkpoint) End() {
 	chain.log.Index().EndFlush()
 	chain.blocks.EndFlush()
 	chain.summaries.EndFlush()
-	chain.keys.endFlush()
+	chain.keys.endFlush(p.state.head.Sequence)
 	chain.checkpointed = p.state
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/binenc"
-	"github.com/salvora/blocklace/internal/own/slotfile"
+	"github.com/salvora/blocklace/internal/base/checksum"
 )
 
 // MaxRecordBytes limits the terms and the payload of one record together.
@@ -31,7 +31,8 @@ const (
 	// ItemAdopted appends a block that was signed before the log was rolled
 	// back, if it continues the chain.
 	ItemAdopted
-	// ItemErasure appends no block. It repeats erasures that adopted blocks record.
+	// ItemErasure appends no block. It repeats erasures that adopted blocks record, or erases records of a member
+	// that may no longer sign.
 	ItemErasure
 	// ItemLastErasure follows the last ItemErasure of an adoption.
 	ItemLastErasure
@@ -73,11 +74,14 @@ type Item struct {
 	Header block.Header
 	// ErasedSequences are the blocks, at most block.MaxTags, whose content the item destroys.
 	ErasedSequences []uint64
-	// TagSequence is the adopted block that has the tags of an ItemErasure.
+	// TagSequence is the adopted block that has the tags of an ItemErasure, or 0.
 	TagSequence uint64
 
 	// The remaining fields belong to an ItemRecord.
-	Key                        KeyDigest
+	Key KeyDigest
+	// KeyCheckedSequence states that no block up to this sequence has Key. Every node takes that as given, so the
+	// item means the same on all three whatever their key tables hold about those blocks.
+	KeyCheckedSequence         uint64
 	Metadata                   block.Opening
 	TermsDigest, PayloadDigest block.Hash
 	// The content is the terms salt, the payload salt, the terms and the
@@ -95,16 +99,14 @@ func NewRecordItem(creator block.MemberID, record *block.Record) (Item, []byte) 
 	content = append(append(content, record.Terms.Content...), record.Payload.Content...)
 	digests := record.Digests(creator)
 	return Item{
-		Kind:          ItemRecord,
-		Header:        block.Header{Commitment: digests.Commitment(creator)},
-		Metadata:      record.Metadata,
-		TermsDigest:   digests[block.PartTerms],
-		PayloadDigest: digests[block.PartPayload],
-		ContentBytes: uint32(
-			len(content),
-		),
+		Kind:            ItemRecord,
+		Header:          block.Header{Commitment: digests.Commitment(creator)},
+		Metadata:        record.Metadata,
+		TermsDigest:     digests[block.PartTerms],
+		PayloadDigest:   digests[block.PartPayload],
+		ContentBytes:    uint32(len(content)),
 		TermsBytes:      uint32(len(record.Terms.Content)),
-		ContentChecksum: slotfile.Checksum(content),
+		ContentChecksum: checksum.Compute(content),
 	}, content
 }
 
@@ -129,6 +131,7 @@ const (
 	itemFlagEmpty      = 0x10
 	itemFlagCredential = 0x20
 	itemFlagKey        = 0x40
+	itemFlagKeyChecked = 0x80
 )
 
 // Encode returns the stored form of the item.
@@ -166,6 +169,10 @@ func (i *Item) Encode() []byte {
 			data[0] |= itemFlagKey
 			data = append(data, i.Key[:]...)
 		}
+		if i.KeyCheckedSequence != 0 {
+			data[0] |= itemFlagKeyChecked
+			data = binary.AppendUvarint(data, i.KeyCheckedSequence)
+		}
 		data = binenc.AppendPrefixed(append(data, i.Metadata.Salt[:]...), i.Metadata.Content)
 		data = append(append(data, i.TermsDigest[:]...), i.PayloadDigest[:]...)
 		data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(i.ContentBytes)), uint64(i.TermsBytes))
@@ -179,7 +186,8 @@ func (i *Item) Encode() []byte {
 func DecodeItem(data []byte) (item Item, err error) {
 	reader := binenc.NewReader(data)
 	flags := reader.ReadUint8("item flags")
-	if item.Kind = ItemKind(flags & itemKindMask); item.Kind > ItemLastErasure {
+	item.Kind = ItemKind(flags & itemKindMask)
+	if item.Kind > ItemLastErasure {
 		reader.Failf("item kind %d is unknown", item.Kind)
 	}
 	readHeaderBody(&reader, flags, &item.Header)
@@ -190,10 +198,13 @@ func DecodeItem(data []byte) (item Item, err error) {
 	case ItemAdopted:
 		reader.ReadInto("previous hash", item.Header.PreviousHash[:])
 	case ItemErasure:
-		item.TagSequence = reader.ReadUvarint("tag sequence", 1, block.MaxSequence)
+		item.TagSequence = reader.ReadUvarint("tag sequence", 0, block.MaxSequence)
 	case ItemRecord:
 		if flags&itemFlagKey != 0 {
 			reader.ReadInto("idempotency key digest", item.Key[:])
+		}
+		if flags&itemFlagKeyChecked != 0 {
+			item.KeyCheckedSequence = reader.ReadUvarint("key checked sequence", 1, block.MaxSequence)
 		}
 		reader.ReadInto("metadata salt", item.Metadata.Salt[:])
 		item.Metadata.Content = reader.ReadPrefixed("metadata", maxItemBytes)
@@ -208,7 +219,8 @@ func DecodeItem(data []byte) (item Item, err error) {
 }
 
 func readHeaderBody(reader *binenc.Reader, flags byte, header *block.Header) {
-	if header.Empty = flags&itemFlagEmpty != 0; !header.Empty {
+	header.Empty = flags&itemFlagEmpty != 0
+	if !header.Empty {
 		reader.ReadInto("commitment", header.Commitment[:])
 	}
 	for range reader.ReadCount("pointer count", block.MaxPointers, 1) {

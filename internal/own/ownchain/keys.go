@@ -16,18 +16,31 @@ const (
 	probeSlots = 8
 	// maxFilteredSlots covers the first 2.8 million keys with at most 3 MiB of filters.
 	maxFilteredSlots = 6 << 20
+	// unusedSequence marks an unused slot, which is written like any other so that zeros are never one.
+	unusedSequence = math.MaxUint64
 )
 
+func getKeySequence(slot []byte) uint64 { return binary.LittleEndian.Uint64(slot[len(KeyDigest{}):]) }
+
+func encodeKeySlot(slot []byte, digest KeyDigest, sequence uint64) []byte {
+	binary.LittleEndian.PutUint64(slot[copy(slot, digest[:]):], sequence)
+	return slot
+}
+
 // keyTable maps idempotency keys to sequences. It is a series of linear-probing
-// hash tables in one sparse file. Each takes keys until it is half full and is
+// hash tables in one file. Each takes keys until it is half full and is
 // never rehashed, and the next is four times as large. With the filters, a new
 // key among 100 million costs three small reads.
 type keyTable struct {
 	file *slotfile.File
 	// storedCount keys are in the file. The others are in flushing, then in added.
 	storedCount uint64
-	flushing    keyBatch
-	added       keyBatch
+	// storedSequence is the last block whose keys are in the file.
+	storedSequence uint64
+	flushing       keyBatch
+	added          keyBatch
+	// writtenEnd is the slot after those that the file has once the running flush ends.
+	writtenEnd uint64
 	// filters has a Bloom filter for each run of probeSlots slots, or 0 if the run
 	// has not been read yet. It saves the reads for most new keys.
 	filters []atomic.Uint32
@@ -57,6 +70,19 @@ func getKeySlotEnd(keyCount uint64) uint64 {
 	return generation.firstSlot
 }
 
+// getWrittenSlotEnd returns the slot after those that the file has with keyCount keys. The unused slots of the next
+// hash table are written while the last quarter of the keys of the current one arrive, so that no single checkpoint
+// has to write gigabytes.
+func getWrittenSlotEnd(keyCount uint64) uint64 {
+	generation := firstKeyGeneration
+	for generation.getNext().firstOrdinal < keyCount {
+		generation = generation.getNext()
+	}
+	next, quarterCount := generation.getNext(), generation.slotCount/8
+	arrivedCount := quarterCount - min(next.firstOrdinal-keyCount, quarterCount)
+	return next.firstSlot + arrivedCount*(next.slotCount/quarterCount)
+}
+
 // getRun returns the first slot of the run that a probe for digest reads at distance.
 func (g keyGeneration) getRun(digest KeyDigest, distance uint64) uint64 {
 	return g.firstSlot + (binary.LittleEndian.Uint64(digest[:])/probeSlots*probeSlots+distance)%g.slotCount
@@ -69,7 +95,7 @@ func getFilterBits(digest KeyDigest) uint32 { return 1 | 2<<(digest[8]%31) | 2<<
 func computeFilter(slots []byte) uint32 {
 	filter := uint32(1)
 	for ; len(slots) > 0; slots = slots[keySlotBytes:] {
-		if slotfile.IsZero(slots[:keySlotBytes]) {
+		if getKeySequence(slots) == unusedSequence {
 			return filter
 		}
 		filter |= getFilterBits(KeyDigest(slots))
@@ -108,11 +134,14 @@ func (t *keyTable) add(digest KeyDigest, sequence uint64) {
 	t.added.sequences[digest] = sequence
 }
 
-// find returns the sequence of a key, or 0. A crash during a flush leaves keys
-// of blocks beyond headSequence in the file; they count once replay reaches them.
-func (t *keyTable) find(digest KeyDigest, headSequence uint64) (uint64, error) {
-	if sequence := max(t.added.sequences[digest], t.flushing.sequences[digest]); sequence != 0 {
+// find returns the block after afterSequence that has a key, or 0. A crash during a flush leaves keys of blocks
+// beyond headSequence in the file; they count once replay reaches them.
+func (t *keyTable) find(digest KeyDigest, afterSequence, headSequence uint64) (uint64, error) {
+	if sequence := max(t.added.sequences[digest], t.flushing.sequences[digest]); sequence > afterSequence {
 		return sequence, nil
+	}
+	if afterSequence >= t.storedSequence {
+		return 0, nil
 	}
 	for generation := firstKeyGeneration; generation.firstOrdinal < t.storedCount; generation = generation.getNext() {
 		filter, bits := t.getFilter(generation.getRun(digest, 0)), getFilterBits(digest)
@@ -120,12 +149,8 @@ func (t *keyTable) find(digest KeyDigest, headSequence uint64) (uint64, error) {
 			continue
 		}
 		var slots [probeSlots * keySlotBytes]byte
-		if _, sequence, err := t.probe(
-			generation,
-			digest,
-			slots[:],
-		); err != nil ||
-			sequence != 0 && sequence <= headSequence {
+		_, sequence, err := t.probe(generation, digest, slots[:])
+		if err != nil || sequence > afterSequence && sequence <= headSequence {
 			return sequence, err
 		}
 	}
@@ -145,8 +170,11 @@ func (t *keyTable) probe(generation keyGeneration, digest KeyDigest, slots []byt
 		}
 		for i := range uint64(probeSlots) {
 			slot := slots[i*keySlotBytes:]
-			if sequence := binary.LittleEndian.Uint64(slot[len(digest):]); sequence == 0 || KeyDigest(slot) == digest {
-				return first + i, sequence, nil
+			if getKeySequence(slot) == unusedSequence {
+				return first + i, 0, nil
+			}
+			if KeyDigest(slot) == digest {
+				return first + i, getKeySequence(slot), nil
 			}
 		}
 	}
@@ -157,7 +185,14 @@ func (t *keyTable) beginFlush(stamp uint64) func() error {
 	t.growFilters()
 	batch, ordinal := t.added, t.storedCount
 	t.flushing, t.added = batch, keyBatch{}
+	writtenEnd, newEnd := t.writtenEnd, getWrittenSlotEnd(t.getCount())
+	t.writtenEnd = newEnd
 	return func() error {
+		// This drops the keys that an interrupted checkpoint has left there. Replay has added them again.
+		unusedSlot := encodeKeySlot(make([]byte, keySlotBytes), KeyDigest{}, unusedSequence)
+		if err := t.file.Fill(writtenEnd, newEnd, unusedSlot); err != nil {
+			return err
+		}
 		generation, slots := firstKeyGeneration, make([]byte, probeSlots*keySlotBytes)
 		for _, digest := range batch.digests {
 			for generation.getNext().firstOrdinal <= ordinal {
@@ -167,8 +202,7 @@ func (t *keyTable) beginFlush(stamp uint64) func() error {
 			if err != nil {
 				return err
 			}
-			slot := slots[index%probeSlots*keySlotBytes:][:keySlotBytes]
-			binary.LittleEndian.PutUint64(slot[copy(slot, digest[:]):], batch.sequences[digest])
+			slot := encodeKeySlot(slots[index%probeSlots*keySlotBytes:][:keySlotBytes], digest, batch.sequences[digest])
 			if err := t.file.Write(index, slot); err != nil {
 				return err
 			}
@@ -181,7 +215,8 @@ func (t *keyTable) beginFlush(stamp uint64) func() error {
 	}
 }
 
-func (t *keyTable) endFlush() {
+func (t *keyTable) endFlush(storedSequence uint64) {
+	t.storedSequence = storedSequence
 	t.storedCount += uint64(len(t.flushing.digests))
 	t.flushing = keyBatch{}
 }

@@ -71,12 +71,9 @@ func (l *Loader) applyPending() error {
 		return err
 	}
 	var itemErr error
-	if err := l.chain.Apply(
-		entry,
-		func(outcome Outcome) { itemErr = cmp.Or(itemErr, outcome.Err) },
-	); err != nil ||
-		itemErr != nil {
-		return cmp.Or(err, itemErr)
+	err := l.chain.Apply(entry, func(outcome Outcome) { itemErr = cmp.Or(itemErr, outcome.Err) })
+	if err := cmp.Or(err, itemErr); err != nil {
+		return err
 	}
 	if l.chain.head != l.expectedHead {
 		return fmt.Errorf(

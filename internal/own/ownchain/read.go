@@ -22,8 +22,13 @@ type Content struct {
 	// Digests outlive erasure, so that the metadata can still be disclosed.
 	Digests block.Digests
 	// ErasureSequence is the block that has the erasure tag of an erased record.
-	// It is 0 for a record that a Loader stored as erased.
+	// It is 0 if a barred member has erased the record, or a Loader has stored it as erased.
 	ErasureSequence uint64
+	// Tags and References are those of the header of an available or erased record.
+	Tags       []block.Tag
+	References []block.ID
+	// ErasedSequences are the records whose erasure an empty block has recorded, unless that block was adopted.
+	ErasedSequences []uint64
 }
 
 func (c *Chain) getSlot(sequence uint64) (blockSlot, error) {
@@ -95,16 +100,29 @@ func (c *Chain) ReadContent(sequence uint64, includesContent bool) (Content, err
 
 func (c *Chain) readSlotContent(sequence uint64, slot *blockSlot, includesContent bool) (Content, error) {
 	content := Content{ID: block.ID{Creator: c.head.Creator, Sequence: sequence, Hash: slot.hash}, State: slot.state}
-	if !slot.state.HasMetadata() {
+	if slot.state == ContentLost {
 		return content, nil
 	}
 	item, err := c.readSlotItem(slot)
 	if err != nil {
 		return Content{}, err
 	}
+	if slot.state == ContentEmpty {
+		content.ErasedSequences = item.ErasedSequences
+		return content, nil
+	}
+	content.Tags = item.Header.Tags
+	for _, pointer := range item.Header.Pointers {
+		if pointer.Kind == block.PointerReference {
+			content.References = append(content.References, pointer.ID)
+		}
+	}
 	var data []byte
 	if includesContent && slot.state == ContentAvailable {
-		if data, err = c.readExtent(Damage{slot.getContentExtent(&item), sequence}); err != nil {
+		data, err = c.readExtent(Damage{slot.getContentExtent(&item), sequence})
+		if _, isDamage := errors.AsType[*DamageError](err); isDamage && c.lostContent.contains(sequence) {
+			content.State = ContentLost
+		} else if err != nil {
 			return Content{}, err
 		}
 	}
@@ -127,6 +145,8 @@ type RecordFilter struct {
 	// available and erased records.
 	Kind                         string
 	RecordedFrom, RecordedBefore time.Time
+	// IdempotencyKey selects the block that has used it.
+	IdempotencyKey string
 	// Limit bounds the blocks of one page. The default is 1,000.
 	Limit int
 	// IncludesContent also reads terms and payloads.
@@ -177,16 +197,24 @@ func (c *Chain) ListRecords(filter RecordFilter) (RecordPage, error) {
 	if filter.LastSequence != 0 {
 		last = min(last, filter.LastSequence)
 	}
+	if filter.IdempotencyKey != "" {
+		keySequence, err := c.FindKey(HashKey(filter.IdempotencyKey))
+		if err != nil {
+			return RecordPage{}, err
+		}
+		sequence, last = max(sequence, keySequence), min(last, keySequence)
+	}
 	if filter.Limit <= 0 {
 		filter.Limit = defaultPageRecords
 	}
 	var page RecordPage
 	matchingSummary, pageBytes := uint64(math.MaxUint64), 0
-	for slotCount := 0; sequence <= last && len(page.Records) < filter.Limit && pageBytes < maxPageBytes && slotCount < maxPageSlots; slotCount++ {
-		if index := getSummaryIndex(
-			sequence,
-		); filter.selectsMetadata() && index != matchingSummary &&
-			index <= c.head.Sequence/summaryBlocks {
+	for range maxPageSlots {
+		if sequence > last || len(page.Records) >= filter.Limit || pageBytes >= maxPageBytes {
+			break
+		}
+		index := getSummaryIndex(sequence)
+		if filter.selectsMetadata() && index != matchingSummary && index <= c.head.Sequence/summaryBlocks {
 			data, err := c.summaries.Get(index)
 			if err != nil {
 				return RecordPage{}, err
@@ -201,7 +229,8 @@ func (c *Chain) ListRecords(filter RecordFilter) (RecordPage, error) {
 		if err != nil {
 			return RecordPage{}, err
 		}
-		if sequence++; isSelected {
+		sequence++
+		if isSelected {
 			page.Records = append(page.Records, content)
 			pageBytes += len(content.Record.Terms.Content) + len(content.Record.Payload.Content)
 		}

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/checksum"
 	"github.com/salvora/blocklace/internal/own/raftlog"
-	"github.com/salvora/blocklace/internal/own/slotfile"
 )
 
 // ContentState tells whether an own block's record can be read.
@@ -19,7 +19,8 @@ const (
 	ContentAvailable ContentState = iota + 1
 	// ContentErased means that only the metadata, its salt and the digests remain.
 	ContentErased
-	// ContentLost means that the block was adopted from peers without its record.
+	// ContentLost means that no node holds the record, because the block was adopted from peers without it, or
+	// because its content is corrupt on all three.
 	ContentLost
 	// ContentEmpty means that the block never had a record.
 	ContentEmpty
@@ -76,7 +77,7 @@ func (s *blockSlot) getContentExtent(item *Item) raftlog.Extent {
 
 func getSeconds(moment time.Time) uint32 { return uint32(min(max(moment.Unix(), 0), math.MaxUint32)) }
 
-func getKindChecksum(kind string) uint32 { return slotfile.Checksum([]byte(kind)) }
+func getKindChecksum(kind string) uint32 { return checksum.Compute([]byte(kind)) }
 
 const (
 	// summaryBlocks consecutive blocks share one summary.

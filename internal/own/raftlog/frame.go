@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/salvora/blocklace/internal/own/slotfile"
+	"github.com/salvora/blocklace/internal/base/checksum"
 )
 
 // The log file is a sequence of frames followed by zeros. Integers are little-endian.
@@ -46,7 +46,7 @@ func (e Extent) End() int64 { return e.Offset + int64(e.Length) }
 
 // Verify fails with ErrChecksum unless data is the extent's content.
 func (e Extent) Verify(data []byte) error {
-	if len(data) != int(e.Length) || slotfile.Checksum(data) != e.Checksum {
+	if len(data) != int(e.Length) || checksum.Compute(data) != e.Checksum {
 		return fmt.Errorf("%w: %d bytes at offset %d", ErrChecksum, e.Length, e.Offset)
 	}
 	return nil
@@ -128,16 +128,16 @@ func appendFrame(dst []byte, entry *raftpb.Entry, offset int64) ([]byte, locatio
 	dst = binary.LittleEndian.AppendUint64(dst, entry.GetTerm())
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(len(entry.GetData())))
 	dst = append(dst, entry.GetData()...)
-	dst = binary.LittleEndian.AppendUint32(dst, slotfile.Checksum(content))
+	dst = binary.LittleEndian.AppendUint32(dst, checksum.Compute(content))
 	frame := dst[start:]
 	prefix := frame[:len(frame)-trailerBytes-len(content)]
-	binary.LittleEndian.PutUint32(prefix, slotfile.Checksum(prefix[4:]))
+	binary.LittleEndian.PutUint32(prefix, checksum.Compute(prefix[4:]))
 	return dst, locateFrame(frame, len(prefix), offset), nil
 }
 
 func locateFrame(frame []byte, prefixBytes int, offset int64) location {
 	return location{
-		prefix:     Extent{offset, uint32(prefixBytes), slotfile.Checksum(frame[:prefixBytes])},
+		prefix:     Extent{offset, uint32(prefixBytes), checksum.Compute(frame[:prefixBytes])},
 		term:       binary.LittleEndian.Uint64(frame[12:]),
 		frameBytes: uint32(len(frame)),
 	}
@@ -145,7 +145,7 @@ func locateFrame(frame []byte, prefixBytes int, offset int64) location {
 
 func hasIntactContent(frame []byte, prefixBytes int) bool {
 	contentEnd := len(frame) - trailerBytes
-	return binary.LittleEndian.Uint32(frame[contentEnd:]) == slotfile.Checksum(frame[prefixBytes:contentEnd])
+	return binary.LittleEndian.Uint32(frame[contentEnd:]) == checksum.Compute(frame[prefixBytes:contentEnd])
 }
 
 func getFrameData(frame []byte) []byte { return frame[headerBytes : len(frame)-trailerBytes] }

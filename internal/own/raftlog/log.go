@@ -190,6 +190,12 @@ func (l *Log) GetOffsets(index uint64) (commandOffset, endOffset int64, err erro
 	return getCommandOffset(stored.prefix.Offset), stored.getEnd(), err
 }
 
+// GetChecksum returns the checksum of an entry's index, term and command.
+func (l *Log) GetChecksum(index uint64) (uint32, error) {
+	stored, err := l.locate(index)
+	return stored.prefix.Checksum, err
+}
+
 // ReadEntry returns an entry. Its content is unverified, and has zeros where it
 // was erased. With ErrChecksum it returns the extent that needs repair.
 func (l *Log) ReadEntry(index uint64) (*raftpb.Entry, Extent, error) {
@@ -230,10 +236,8 @@ func (l *Log) Read(extent Extent) ([]byte, error) {
 	i := sort.Search(len(l.cache), func(i int) bool { return l.cache[i].getEnd() > extent.Offset })
 	if i < len(l.cache) {
 		data, start := l.cache[i].entry.GetData(), extent.Offset-l.cache[i].prefix.Offset-headerBytes
-		if end := start + int64(
-			extent.Length,
-		); start >= 0 && end <= int64(len(data)) &&
-			extent.Verify(data[start:end]) == nil {
+		end := start + int64(extent.Length)
+		if start >= 0 && end <= int64(len(data)) && extent.Verify(data[start:end]) == nil {
 			return data[start:end:end], nil
 		}
 	}
@@ -244,7 +248,7 @@ func (l *Log) Read(extent Extent) ([]byte, error) {
 	return data, err
 }
 
-// ReadStored returns unverified bytes of the file. It is safe for concurrent use.
+// ReadStored returns unverified bytes of the file, with zeros for those beyond its end. It is safe for concurrent use.
 func (l *Log) ReadStored(offset int64, length uint32) ([]byte, error) {
 	data := make([]byte, length)
 	if _, err := l.file.ReadAt(data, offset); err != nil && !errors.Is(err, io.EOF) {
@@ -257,7 +261,7 @@ func (l *Log) ReadStored(offset int64, length uint32) ([]byte, error) {
 // first, which a checkpoint must cover. It is safe for concurrent use.
 func (l *Log) ListStoredPrefixes(first uint64, count int) ([]Extent, error) {
 	slots := make([]byte, count*locationSlotBytes)
-	if err := l.index.ReadUsed(first, slots); err != nil {
+	if err := l.index.Read(first, slots); err != nil {
 		return nil, err
 	}
 	extents := make([]Extent, count)

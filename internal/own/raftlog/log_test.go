@@ -164,7 +164,7 @@ func TestVoteSurvivesAndForeignStateIsRefused(t *testing.T) {
 		Identity{1},
 		0,
 	); err == nil || errors.Is(err, slotfile.ErrCorrupt) ||
-		!strings.Contains(err.Error(), "version 2") {
+		!strings.Contains(err.Error(), "version 3") {
 		t.Fatalf("error for a later format is %v", err)
 	}
 }

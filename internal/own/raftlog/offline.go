@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/own/slotfile"
@@ -18,12 +17,7 @@ type CreateFunc func(name string, size int64) (io.Writer, error)
 // is safe for concurrent use.
 func (l *Log) WriteBackup(endOffset int64, create CreateFunc) error {
 	initial := state{generation: 1, protectedOffset: endOffset}
-	stateData := slotfile.EncodeFile(
-		stateSlotBytes,
-		initial.generation,
-		1+initial.generation%2,
-		initial.encode(l.identity),
-	)
+	stateData := stateLayout.EncodeFile(initial.generation, 1+initial.generation%2, initial.encode(l.identity))
 	writer, err := create(stateFileName, int64(len(stateData)))
 	if err == nil {
 		_, err = writer.Write(stateData)
@@ -40,62 +34,50 @@ func (l *Log) WriteBackup(endOffset int64, create CreateFunc) error {
 	return nil
 }
 
-// ScannedEntry is one entry of Scan. Its slices are valid during the visit only.
-type ScannedEntry struct {
-	Index            uint64
-	Command, Content []byte
-	// EndOffset and FileBytes measure the progress of the scan.
-	EndOffset, FileBytes int64
+// OpenReadOnly is Open for a check. It changes no file, reads a missing file as an empty one, and describes what
+// Open would have discarded. The caller must not write to the Log.
+func OpenReadOnly(
+	fs vfs.FS, directory string, identity Identity, checkpointIndex uint64,
+) (_ *Log, problems []string, err error) {
+	log, open := &Log{identity: identity}, slotfile.OpenOrEmpty(fs)
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, log.Close())
+		}
+	}()
+	intactCount, err := log.openState(open, directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := log.openAtCheckpoint(open, open, directory, checkpointIndex); err != nil {
+		return nil, nil, err
+	}
+	if err := log.scanTail(func() error { return nil }); err != nil {
+		return nil, nil, err
+	}
+	// The first write to the log follows the first state, and the second state fills the other slot.
+	if log.fileBytes > 0 && intactCount == 0 || log.state.generation > 1 && intactCount == 1 {
+		problems = append(problems, stateFileName+" is corrupt or missing")
+	}
+	isTailZero, err := log.isZeroFrom(log.endOffset)
+	if err != nil {
+		return nil, nil, err
+	}
+	entry := fmt.Sprintf("entry %d at offset %d of the log", log.last.Index+1, log.endOffset)
+	if log.endOffset < log.state.protectedOffset {
+		problems = append(problems, entry+" is corrupt or missing")
+	} else if !isTailZero {
+		problems = append(problems, entry+" is torn or corrupt; the node discards it and what follows when it starts")
+	}
+	return log, problems, nil
 }
 
-// Scan visits the intact entries of a closed log in order without changing a
-// file. It returns a description of each kind of corruption that it finds.
-func Scan(fs vfs.FS, directory string, identity Identity, visit func(ScannedEntry)) (problems []string, err error) {
-	stateFile, err := slotfile.OpenReadOnly(fs, filepath.Join(directory, stateFileName), stateSlotBytes)
-	if err != nil {
-		return nil, err
+func (l *Log) isZeroFrom(offset int64) (bool, error) {
+	for ; offset < l.fileBytes; offset += maxGrowthBytes {
+		data, err := l.ReadStored(offset, uint32(min(l.fileBytes-offset, maxGrowthBytes)))
+		if err != nil || !slotfile.IsZero(data) {
+			return false, err
+		}
 	}
-	stored, err := readState(stateFile, identity)
-	if err := errors.Join(err, stateFile.Close()); err != nil {
-		return nil, err
-	}
-	file, err := fs.Open(filepath.Join(directory, logFileName))
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	fileBytes, err := getFileBytes(file)
-	if err != nil {
-		return nil, err
-	}
-	scanner := newScanner(file, 0, 0, fileBytes, stored.protectedOffset)
-	for scanner.scanFrame() {
-		command, content, _ := SplitData(getFrameData(scanner.frame)) // scanFrame has checked it.
-		visit(ScannedEntry{scanner.index, command, content, scanner.offset, fileBytes})
-	}
-	remainder, err := (&Log{file: file}).ReadStored(scanner.offset, uint32(min(fileBytes-scanner.offset, maxGrowthBytes)))
-	if err := errors.Join(scanner.err, err); err != nil {
-		return nil, err
-	}
-	if scanner.offset < stored.protectedOffset {
-		problems = append(
-			problems,
-			fmt.Sprintf("entry %d at offset %d of the log is corrupt or missing", scanner.index+1, scanner.offset),
-		)
-	} else if !slotfile.IsZero(remainder) {
-		problems = append(
-			problems,
-			fmt.Sprintf(
-				"entry %d at offset %d of the log is torn or corrupt; the node discards it and what follows when it starts",
-				scanner.index+1,
-				scanner.offset,
-			),
-		)
-	}
-	return problems, nil
-}
-
-// ListSlotFiles returns the slot size of each slot file of a log, by file name.
-func ListSlotFiles() map[string]int {
-	return map[string]int{indexFileName: locationSlotBytes, stateFileName: stateSlotBytes}
+	return true, nil
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/salvora/blocklace/internal/base/checksum"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
@@ -31,25 +32,51 @@ func Open(fs vfs.FS, directory string, identity Identity, checkpointIndex uint64
 			err = errors.Join(err, log.Close())
 		}
 	}()
-	if log.stateFile, err = slotfile.Open(fs, filepath.Join(directory, stateFileName), stateSlotBytes); err != nil {
+	// A file of which nothing is used is created anew: it could be a misplaced log, whose content no erasure reaches.
+	intactCount, err := log.openState(fs.OpenReadWrite, directory)
+	if err == nil && intactCount == 0 {
+		_, err = log.openState(fs.Create, directory)
+	}
+	if err != nil {
 		return nil, err
 	}
-	if log.state, err = readState(log.stateFile, identity); err != nil {
-		return nil, err
+	openIndex := fs.OpenReadWrite
+	if checkpointIndex == 0 {
+		openIndex = fs.Create
 	}
-	if log.index, err = slotfile.OpenTable(fs, filepath.Join(directory, indexFileName), locationSlotBytes); err != nil {
-		return nil, err
-	}
-	if log.file, err = fs.OpenReadWrite(filepath.Join(directory, logFileName)); err != nil {
-		return nil, err
-	}
-	if log.fileBytes, err = getFileBytes(log.file); err != nil {
-		return nil, err
-	}
-	if err := log.seekCheckpoint(checkpointIndex); err != nil {
+	if err := log.openAtCheckpoint(fs.OpenReadWrite, openIndex, directory, checkpointIndex); err != nil {
 		return nil, err
 	}
 	return log, log.recoverTail(checkpointIndex)
+}
+
+func (l *Log) openState(open slotfile.OpenFunc, directory string) (intactCount uint64, err error) {
+	if l.stateFile != nil {
+		_ = l.stateFile.Close() // Nothing was written to it.
+	}
+	l.stateFile, err = slotfile.Open(open, filepath.Join(directory, stateFileName), stateLayout)
+	if err != nil {
+		return 0, err
+	}
+	l.state, intactCount, err = readState(l.stateFile, l.identity)
+	return intactCount, err
+}
+
+func (l *Log) openAtCheckpoint(openLog, openIndex slotfile.OpenFunc, directory string, index uint64) (err error) {
+	layout := slotfile.Layout{SlotBytes: locationSlotBytes, Seed: l.identity.GetSeed(indexFileName)}
+	l.index, err = slotfile.OpenTable(openIndex, filepath.Join(directory, indexFileName), layout)
+	if err != nil {
+		return err
+	}
+	l.file, err = openLog(filepath.Join(directory, logFileName))
+	if err != nil {
+		return err
+	}
+	l.fileBytes, err = getFileBytes(l.file)
+	if err != nil {
+		return err
+	}
+	return l.seekCheckpoint(index)
 }
 
 func getFileBytes(file vfs.File) (int64, error) {
@@ -79,21 +106,30 @@ func (l *Log) seekCheckpoint(index uint64) error {
 	return err
 }
 
-func (l *Log) recoverTail(checkpointIndex uint64) error {
-	rewriteOffset := max(l.endOffset, l.state.protectedOffset)
+// scanTail adds the intact entries after the checkpoint to the entry index, and calls afterEntry after each.
+func (l *Log) scanTail(afterEntry func() error) error {
 	scanner := newScanner(l.file, l.last.Index, l.endOffset, l.fileBytes, l.state.protectedOffset)
 	for scanner.scanFrame() {
 		l.last, l.endOffset = Position{scanner.location.term, scanner.index}, scanner.offset
 		l.index.Put(l.last.Index, scanner.location.encode())
-		if l.index.ChangedCount() >= maxScannedLocations {
-			if err := l.index.BeginFlush(checkpointIndex)(); err != nil {
-				return err
-			}
-			l.index.EndFlush()
+		if err := afterEntry(); err != nil {
+			return err
 		}
 	}
-	if scanner.err != nil {
-		return scanner.err
+	return scanner.err
+}
+
+func (l *Log) recoverTail(checkpointIndex uint64) error {
+	rewriteOffset := max(l.endOffset, l.state.protectedOffset)
+	err := l.scanTail(func() error {
+		if l.index.ChangedCount() < maxScannedLocations {
+			return nil
+		}
+		defer l.index.EndFlush()
+		return l.index.BeginFlush(checkpointIndex)()
+	})
+	if err != nil {
+		return err
 	}
 	// After a failed fsync, Linux keeps the pages readable and never writes
 	// them. Writing the tail again is the only way to know that it is durable.
@@ -158,7 +194,7 @@ func (s *scanner) scanFrame() bool {
 	}
 	_, content, err := SplitData(getFrameData(s.frame))
 	prefixBytes := len(s.frame) - trailerBytes - len(content)
-	if err != nil || binary.LittleEndian.Uint32(s.frame) != slotfile.Checksum(s.frame[4:prefixBytes]) {
+	if err != nil || binary.LittleEndian.Uint32(s.frame) != checksum.Compute(s.frame[4:prefixBytes]) {
 		return false
 	}
 	if s.offset >= s.protectedOffset && !hasIntactContent(s.frame, prefixBytes) {

@@ -5,17 +5,26 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/salvora/blocklace/internal/base/checksum"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
 
 const (
-	// formatVersion covers every file of the own chain's directory.
-	formatVersion  = 1
-	stateSlotBytes = 512
+	// formatVersion covers every file of the own chain's directory. A log of version 1 is a valid log of version 2,
+	// and its indexes fail their checksums and are rebuilt.
+	formatVersion       = 2
+	oldestFormatVersion = 1
+	stateSlotBytes      = 512
 )
+
+// stateLayout has no seed, so that a node can read the version and the identity of any state file.
+var stateLayout = slotfile.Layout{SlotBytes: stateSlotBytes}
 
 // Identity distinguishes the logs of different members and networks.
 type Identity [32]byte
+
+// GetSeed returns the checksum seed of the file called name.
+func (i Identity) GetSeed(name string) uint32 { return checksum.Compute(append(i[:], name...)) }
 
 // state is what the state file holds. Writes alternate between two slots, so a
 // torn write leaves the previous state.
@@ -45,32 +54,42 @@ func writeState(file *slotfile.File, identity Identity, value state) error {
 	return file.Sync(value.generation)
 }
 
-// readState returns the latest intact state. A lost state is the zero state,
-// which the recovery protocol treats like any other rollback.
-func readState(file *slotfile.File, identity Identity) (latest state, err error) {
+// readState returns the latest intact state and the number of intact ones. A lost state is the zero state, which the
+// recovery protocol treats like any other rollback.
+func readState(file *slotfile.File, identity Identity) (latest state, intactCount uint64, _ error) {
 	slot := make([]byte, stateSlotBytes)
 	for index := uint64(1); index <= 2; index++ {
-		if err := file.ReadUsed(index, slot); errors.Is(err, slotfile.ErrCorrupt) {
+		err := file.Read(index, slot)
+		if errors.Is(err, slotfile.ErrCorrupt) {
 			continue
-		} else if err != nil {
-			return state{}, err
 		}
-		if slot[0] != formatVersion {
-			return state{}, fmt.Errorf("own chain has format version %d, expected %d", slot[0], formatVersion)
+		if err != nil {
+			return state{}, 0, err
 		}
-		if Identity(slot[1:]) != identity {
-			return state{}, errors.New("own chain belongs to another member or network")
+		candidate, err := decodeState(slot, identity)
+		if err != nil {
+			return state{}, 0, err
 		}
-		order, fields := binary.LittleEndian, slot[1+len(identity):]
-		candidate := state{
-			order.Uint64(fields),
-			order.Uint64(fields[8:]),
-			order.Uint64(fields[16:]),
-			int64(order.Uint64(fields[24:])),
-		}
+		intactCount++
 		if candidate.generation > latest.generation {
 			latest = candidate
 		}
 	}
-	return latest, nil
+	return latest, intactCount, nil
+}
+
+func decodeState(slot []byte, identity Identity) (state, error) {
+	if version := slot[0]; version < oldestFormatVersion || version > formatVersion {
+		return state{}, fmt.Errorf("own chain has format version %d, expected at most %d", version, formatVersion)
+	}
+	if Identity(slot[1:]) != identity {
+		return state{}, errors.New("own chain belongs to another member or network")
+	}
+	order, fields := binary.LittleEndian, slot[1+len(identity):]
+	return state{
+		generation:      order.Uint64(fields),
+		term:            order.Uint64(fields[8:]),
+		vote:            order.Uint64(fields[16:]),
+		protectedOffset: int64(order.Uint64(fields[24:])),
+	}, nil
 }

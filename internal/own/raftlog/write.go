@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/own/slotfile"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	maxOverwritesPerWrite = 512
 	// maxSpareBytes bounds the frame buffer that is kept for reuse.
 	maxSpareBytes = 1 << 20
+	// fileSystemBlockBytes is the unit of allocation of ext4 and XFS.
+	fileSystemBlockBytes = 4 << 10
 )
 
 var zeros [maxGrowthBytes]byte
@@ -154,7 +157,8 @@ func (l *Log) takeOverwrites(committedOffset int64) []overwrite {
 			l.Protect(committedOffset)
 		}
 	}
-	if l.lastOverwriteCount = count; count == dueCount {
+	l.lastOverwriteCount = count
+	if count == dueCount {
 		l.lastOverwriteCount = 0
 	}
 	taken := slices.Clone(l.overwrites[:count])
@@ -179,9 +183,38 @@ func (w *Write) Run() error {
 	if len(w.frames) == 0 && len(w.overwrites) == 0 {
 		return nil
 	}
-	return writeAndSync(
-		w.log.file,
-		append(slices.Clip(w.overwrites), overwrite{w.framesOffset, int64(len(w.frames)), w.frames}, w.growth)...)
+	frames := overwrite{w.framesOffset, int64(len(w.frames)), w.frames}
+	if err := writeAndSync(w.log.file, append(slices.Clip(w.overwrites), frames, w.growth)...); err != nil {
+		return err
+	}
+	// Only after the sync: deallocation alone would leave the content in the free blocks of the device.
+	for _, region := range w.overwrites {
+		if region.data == nil {
+			w.log.deallocateErased(region)
+		}
+	}
+	return nil
+}
+
+// deallocateErased frees the file system blocks that erased has left all zeros. A block at either end qualifies if
+// the records next to erased are erased too.
+func (l *Log) deallocateErased(erased overwrite) {
+	start := erased.offset / fileSystemBlockBytes * fileSystemBlockBytes
+	end := (erased.offset + erased.length + fileSystemBlockBytes - 1) / fileSystemBlockBytes * fileSystemBlockBytes
+	if !l.isZeroBlock(start) {
+		start += fileSystemBlockBytes
+	}
+	if start < end && !l.isZeroBlock(end-fileSystemBlockBytes) {
+		end -= fileSystemBlockBytes
+	}
+	if start < end {
+		vfs.PunchHole(l.file, start, end-start)
+	}
+}
+
+func (l *Log) isZeroBlock(offset int64) bool {
+	data, err := l.ReadStored(offset, fileSystemBlockBytes)
+	return err == nil && slotfile.IsZero(data)
 }
 
 // EndWrite records that the active write has succeeded.

@@ -3,8 +3,6 @@ package slotfile
 import (
 	"maps"
 	"slices"
-
-	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
 // chunkBytes bounds one read or write of consecutive slots.
@@ -18,16 +16,16 @@ type Table struct {
 	flushing map[uint64][]byte
 }
 
-// OpenTable opens or creates a Table.
-func OpenTable(fs vfs.FS, path string, slotBytes int) (*Table, error) {
-	file, err := Open(fs, path, slotBytes)
+// OpenTable is Open for a Table.
+func OpenTable(open OpenFunc, path string, layout Layout) (*Table, error) {
+	file, err := Open(open, path, layout)
 	if err != nil {
 		return nil, err
 	}
 	return &Table{File: file, changed: map[uint64][]byte{}}, nil
 }
 
-// Get returns the used slot at index. The caller must not modify it.
+// Get returns the slot at index. The caller must not modify it.
 func (t *Table) Get(index uint64) ([]byte, error) {
 	if slot, isChanged := t.changed[index]; isChanged {
 		return slot, nil
@@ -35,8 +33,8 @@ func (t *Table) Get(index uint64) ([]byte, error) {
 	if slot, isFlushing := t.flushing[index]; isFlushing {
 		return slot, nil
 	}
-	slot := make([]byte, t.slotBytes)
-	return slot, t.ReadUsed(index, slot)
+	slot := make([]byte, t.SlotBytes)
+	return slot, t.Read(index, slot)
 }
 
 // Put sets the slot at index, which is at least 1, and retains slot.
@@ -58,7 +56,7 @@ func (t *Table) BeginFlush(stamp uint64) func() error {
 			if i+1 < len(indexes) && indexes[i+1] == index+1 && len(run) < chunkBytes {
 				continue
 			}
-			if err := t.Write(index+1-uint64(len(run)/t.slotBytes), run); err != nil {
+			if err := t.Write(index+1-uint64(len(run)/t.SlotBytes), run); err != nil {
 				return err
 			}
 			run = run[:0]

@@ -1,0 +1,142 @@
+package ownchain
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/own/slotfile"
+	"github.com/salvora/blocklace/internal/test/hookfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+)
+
+const keyedRecordCount = 1100
+
+// writeKeyedChain leaves a checkpointed chain of keyedRecordCount records, in two entries, on a new disk.
+func writeKeyedChain(t *testing.T, seed uint64) *simdisk.Disk {
+	disk := simdisk.New(seed)
+	chain := testnetwork.Must(Open(getOptions(disk.FS())))
+	appendKeyedRecords(t, chain, 1, 1)
+	appendKeyedRecords(t, chain, 2, keyedRecordCount)
+	requireNoError(t, (&Loader{chain: chain}).writeCheckpoint())
+	disk.Kill()
+	return disk
+}
+
+func applyItems(t *testing.T, chain *Chain, content []byte, items ...Item) (outcomes []Outcome) {
+	proposal := Proposal{Contents: [][]byte{content}}
+	for _, item := range items {
+		proposal.Items = append(proposal.Items, item.Encode())
+	}
+	entry := &raftpb.Entry{Term: new(uint64(1)), Index: new(chain.AppliedIndex() + 1), Data: EncodeEntry(&proposal)}
+	requireNoError(t, chain.log.Append([]*raftpb.Entry{entry}))
+	requireNoError(t, chain.Apply(entry, func(outcome Outcome) { outcomes = append(outcomes, outcome) }))
+	return outcomes
+}
+
+// checkReadOnly runs Check on a file system that fails every write.
+func checkReadOnly(t *testing.T, disk *simdisk.Disk) CheckReport {
+	readOnly := hookfs.Wrap(disk.FS(), func(operation hookfs.Operation, path string) error {
+		if operation != hookfs.Read {
+			t.Fatalf("the check has changed %s", path)
+		}
+		return nil
+	})
+	return testnetwork.Must(Check(getOptions(readOnly), nil))
+}
+
+func TestDamagedIndexNeverHidesAKeyAndFailsTheCheck(t *testing.T) {
+	intact := writeKeyedChain(t, 0)
+	if report := checkReadOnly(t, intact); report.RecordCount != keyedRecordCount || len(report.Problems) > 0 {
+		t.Fatalf("the check of an intact chain reports %+v", report)
+	}
+	snapshot := intact.TakeSnapshot()
+	for _, name := range []string{keyFileName, blockFileName, summaryFileName, "log.index"} {
+		for seed := range uint64(3 * len(simdisk.Damages)) {
+			disk := simdisk.New(seed)
+			disk.Restore(snapshot)
+			damage := simdisk.Damages[seed%uint64(len(simdisk.Damages))]
+			description := disk.DamageFile(damage, func(path string) bool { return path == "own/"+name })
+			if len(checkReadOnly(t, disk).Problems) == 0 {
+				t.Errorf("%s: the check reports no problem", description)
+			}
+			chain := testnetwork.Must(Open(getOptions(disk.FS())))
+			for sequence := uint64(1); sequence <= chain.Head().Sequence; sequence++ {
+				found, err := chain.FindKey(getKey(sequence))
+				if found != sequence && !errors.Is(err, slotfile.ErrCorrupt) {
+					t.Fatalf("%s: key %d has sequence %d and error %v", description, sequence, found, err)
+				}
+			}
+		}
+	}
+}
+
+func TestCheckedItemMeansTheSameWithAnyKeyTable(t *testing.T) {
+	chain := testnetwork.Must(Open(getOptions(writeKeyedChain(t, 0).FS())))
+	item, content := NewRecordItem(testMember.ID, newRecord(7))
+	item.Key = getKey(7)
+	for _, test := range []struct{ checkedSequence, duplicateOf uint64 }{
+		{0, 7},
+		{6, 7},
+		{keyedRecordCount, 0}, // The proposer's table has lost the key.
+		{keyedRecordCount, keyedRecordCount + 1},
+	} {
+		item.KeyCheckedSequence = test.checkedSequence
+		if outcome := applyItems(t, chain, content, item)[0]; outcome.DuplicateOf != test.duplicateOf {
+			t.Fatalf("the item of %+v is a duplicate of %d", test, outcome.DuplicateOf)
+		}
+	}
+}
+
+func TestZeroedContentIsMissingUntilAnEntryErasesIt(t *testing.T) {
+	disk := writeKeyedChain(t, 0)
+	chain := testnetwork.Must(Open(getOptions(disk.FS())))
+	item, content := NewRecordItem(testMember.ID, newRecord(1))
+	sequence := applyItems(t, chain, make([]byte, len(content)), item)[0].ID.Sequence
+	requireNoError(t, (&Loader{chain: chain}).writeCheckpoint())
+	disk.PowerLoss()
+	report := checkReadOnly(t, disk)
+	if report.ErasedCount != 0 || len(report.Problems) != 1 || !strings.Contains(report.Problems[0], "block 1101") {
+		t.Fatalf("the check reports %+v, expected no erasure and a problem with block 1101", report)
+	}
+	chain = testnetwork.Must(Open(getOptions(disk.FS())))
+	if missing := slices.Collect(chain.ListMissing()); !slices.Equal(missing, []uint64{sequence}) {
+		t.Fatalf("the missing records after a restart are %v, expected %d", missing, sequence)
+	}
+	outcome := applyItems(t, chain, nil, Item{Kind: ItemErasure, ErasedSequences: []uint64{sequence}})[0]
+	if outcome.ErasedCount != 1 || chain.MissingCount() != 0 || chain.Head().Sequence != sequence {
+		t.Fatalf("after the erasure %+v, %d records are missing", outcome, chain.MissingCount())
+	}
+}
+
+func TestMisplacedLogLeavesNoContentBehind(t *testing.T) {
+	for _, name := range []string{keyFileName, blockFileName, checkpointFileName, "log.index", "log.state"} {
+		disk := writeKeyedChain(t, 0)
+		disk.SwapFiles("own/log", "own/"+name)
+		testnetwork.Must(Open(getOptions(disk.FS())))
+		if paths := disk.FindBytes([]byte("payload 1000.")); len(paths) > 0 {
+			t.Errorf("after a swap with %s, content that no erasure can reach is in %v", name, paths)
+		}
+	}
+}
+
+func TestCheckpointOfAnotherLogIsRefused(t *testing.T) {
+	disk, other := writeKeyedChain(t, 0), simdisk.New(0)
+	chain := testnetwork.Must(Open(getOptions(other.FS())))
+	appendKeyedRecords(t, chain, 1, 2)
+	appendKeyedRecords(t, chain, 3, keyedRecordCount)
+	requireNoError(t, (&Loader{chain: chain}).writeCheckpoint())
+	for _, name := range []string{"own/log", "own/log.index"} {
+		data := testnetwork.Must(durable.ReadFile(other.FS(), name))
+		requireNoError(t, durable.ReplaceFile(disk.FS(), name, bytes.Clone(data)))
+	}
+	if chain := testnetwork.Must(Open(getOptions(disk.FS()))); chain.AppliedIndex() != 0 {
+		t.Fatalf("the chain has opened at entry %d, expected a rebuild", chain.AppliedIndex())
+	}
+}

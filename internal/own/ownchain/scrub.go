@@ -1,0 +1,171 @@
+package ownchain
+
+import (
+	"errors"
+
+	"github.com/salvora/blocklace/internal/own/raftlog"
+	"github.com/salvora/blocklace/internal/own/slotfile"
+)
+
+const (
+	// One step of a scrub covers at most this many entries and blocks, and reads about this many bytes for each.
+	scrubStepCount  = 8192
+	scrubStepBytes  = 4 << 20
+	scrubIndexSlots = 32768
+	// scrubThrottleShift divides those limits by 16, to about a millisecond of work.
+	scrubThrottleShift = 4
+	// scrubStepDamages ends a step early, so that the repairs keep up with it.
+	scrubStepDamages = 256
+	// scrubWindowBytes is the least size of a read, which then serves the following extents.
+	scrubWindowBytes = 128 << 10
+)
+
+// Scrub is one pass over the checkpointed part of a chain.
+type Scrub struct {
+	chain *Chain
+	// The pass has checked everything up to these.
+	index, sequence, keySlot, summarySlot uint64
+	// Damages are the corrupt regions that the last step found.
+	Damages []Damage
+	// Remnants are the erased contents that the last step found not to be all zeros.
+	Remnants []raftlog.Extent
+	// IsComplete reports that the last step reached the end.
+	IsComplete bool
+	// IsThrottled makes the next step small.
+	IsThrottled bool
+}
+
+// windowReader reads nearby regions of the log with few system calls.
+type windowReader struct {
+	log *raftlog.Log
+	// An entry has its items before its contents, so each has its own window.
+	windows   [2]logWindow
+	readBytes int
+}
+
+type logWindow struct {
+	offset int64
+	data   []byte
+}
+
+// The indexes of windowReader.windows.
+const (
+	commandWindow = iota
+	contentWindow
+)
+
+func (r *windowReader) read(windowIndex int, offset int64, length uint32) ([]byte, error) {
+	for _, held := range r.windows {
+		if start := offset - held.offset; start >= 0 && start+int64(length) <= int64(len(held.data)) {
+			return held.data[start:][:length], nil
+		}
+	}
+	data, err := r.log.ReadStored(offset, max(length, scrubWindowBytes))
+	if err != nil {
+		return nil, err
+	}
+	r.windows[windowIndex] = logWindow{offset, data}
+	r.readBytes += len(data)
+	return data[:length], nil
+}
+
+// NewScrub returns a pass that starts at the first block.
+func (c *Chain) NewScrub() *Scrub { return &Scrub{chain: c} }
+
+// PrepareStep returns a job, for any goroutine, that checks the next part.
+func (s *Scrub) PrepareStep() func() error {
+	limit := s.chain.checkpointed
+	return func() error {
+		s.Damages, s.Remnants = nil, nil
+		if limit.appliedIndex == 0 {
+			s.IsComplete = true
+			return nil
+		}
+		keyEnd, summaryEnd := getWrittenSlotEnd(limit.keyCount), limit.head.Sequence/summaryBlocks+1
+		err := errors.Join(
+			s.checkSlots(s.chain.keys.file, &s.keySlot, keyEnd),
+			s.checkSlots(s.chain.summaries.File, &s.summarySlot, summaryEnd),
+			s.checkEntries(limit.appliedIndex),
+			s.checkContents(limit.head.Sequence),
+		)
+		s.IsComplete = s.keySlot == keyEnd && s.summarySlot == summaryEnd &&
+			s.index == limit.appliedIndex && s.sequence == limit.head.Sequence
+		return err
+	}
+}
+
+func (s *Scrub) scaleLimit(limit uint64) uint64 {
+	if s.IsThrottled {
+		return limit >> scrubThrottleShift
+	}
+	return limit
+}
+
+// checkSlots verifies the next slots of an index and advances cursor.
+func (s *Scrub) checkSlots(file *slotfile.File, cursor *uint64, end uint64) error {
+	first := *cursor
+	*cursor = min(end, first+s.scaleLimit(scrubIndexSlots))
+	return file.Verify(first, *cursor)
+}
+
+func (s *Scrub) checkEntries(lastIndex uint64) error {
+	prefixes, err := s.chain.log.ListStoredPrefixes(s.index+1, int(min(lastIndex-s.index, s.scaleLimit(scrubStepCount))))
+	reader := &windowReader{log: s.chain.log}
+	for i := 0; err == nil && i < len(prefixes) && s.hasBudget(reader); i++ {
+		_, err = s.checkExtent(reader, Damage{Extent: prefixes[i]})
+		s.index++
+	}
+	return err
+}
+
+func (s *Scrub) checkContents(lastSequence uint64) error {
+	slots := make([]byte, min(lastSequence-s.sequence, s.scaleLimit(scrubStepCount))*blockSlotBytes)
+	err := s.chain.blocks.Read(s.sequence+1, slots)
+	reader := &windowReader{log: s.chain.log}
+	for ; err == nil && len(slots) > 0 && s.hasBudget(reader); slots = slots[blockSlotBytes:] {
+		slot := decodeBlockSlot(slots)
+		s.sequence++
+		err = s.checkContent(reader, &slot)
+	}
+	return err
+}
+
+func (s *Scrub) hasBudget(reader *windowReader) bool {
+	return uint64(reader.readBytes) < s.scaleLimit(scrubStepBytes) && len(s.Damages) < scrubStepDamages
+}
+
+func (s *Scrub) checkContent(reader *windowReader, slot *blockSlot) error {
+	switch slot.state {
+	case ContentErased:
+		data, err := reader.read(contentWindow, slot.contentOffset, slot.contentBytes)
+		if !slotfile.IsZero(data) {
+			s.Remnants = append(s.Remnants, raftlog.Extent{Offset: slot.contentOffset, Length: slot.contentBytes})
+		}
+		return err
+	case ContentAvailable:
+		encoding, err := s.checkExtent(reader, Damage{Extent: slot.item})
+		if encoding == nil {
+			return err
+		}
+		item, err := DecodeItem(encoding)
+		if err == nil {
+			_, err = s.checkExtent(reader, Damage{slot.getContentExtent(&item), s.sequence})
+		}
+		return err
+	default:
+		return nil
+	}
+}
+
+// checkExtent returns the bytes of candidate if they are intact, and otherwise records it.
+func (s *Scrub) checkExtent(reader *windowReader, candidate Damage) ([]byte, error) {
+	windowIndex := commandWindow
+	if candidate.Sequence != 0 {
+		windowIndex = contentWindow
+	}
+	data, err := reader.read(windowIndex, candidate.Extent.Offset, candidate.Extent.Length)
+	if err == nil && candidate.Extent.Verify(data) != nil {
+		s.Damages, data = append(s.Damages, candidate), nil
+	}
+	return data, err
+}
