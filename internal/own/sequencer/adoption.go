@@ -5,30 +5,44 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 )
 
 // adoptionStepBlocks bounds the blocks of one proposal or one step of a scan.
 const adoptionStepBlocks = 4096
 
-// adoptBlocks commits the next own blocks that the graph holds and the log lacks.
-func (s *Sequencer) adoptBlocks(lastSequence uint64) {
+// adopter commits the own blocks that the graph holds and a rolled-back log
+// lacks, and repeats the erasures that they record. Only a leader uses it.
+type adopter struct {
+	*environment
+	proposer *proposer
+	repairer *repairer
+	// onDone follows the commit of a step.
+	onDone     func() error
+	onConflict func(reason string)
+
+	// proposal is set while adopted blocks or their erasures are being committed.
+	proposal *operation
+	scan     *erasureScan
+}
+
+func (a *adopter) isProposing() bool { return a.proposal != nil }
+
+// adoptBlocks commits the next own blocks up to lastSequence.
+func (a *adopter) adoptBlocks(lastSequence uint64) {
 	var items [][]byte
-	for previous := s.chain.Head(); previous.Sequence < lastSequence && len(items) < adoptionStepBlocks; {
-		stored, err := s.options.Store.Committed().ReadRangeAt(previous.Creator, previous.Sequence+1)
-		var headers []block.Header
-		if err == nil {
-			headers, err = stored.Headers()
-		}
+	previous := a.chain.Head()
+	for previous.Sequence < lastSequence && len(items) < adoptionStepBlocks {
+		headers, err := a.readStoredHeaders(previous.Sequence + 1)
 		if err != nil {
-			s.logger.Warn("an own block cannot be read from the graph yet", "sequence", previous.Sequence+1, "error", err)
+			a.Logger.Warn("an own block cannot be read from the graph yet", "sequence", previous.Sequence+1, "error", err)
 			break
 		}
-		for _, header := range headers[previous.Sequence+1-stored.First:] {
+		for _, header := range headers {
 			if header.PreviousHash != previous.Hash {
-				s.raiseAlarm(
-					fmt.Sprintf("own block %d in the graph does not follow the committed block %s", header.Sequence, previous),
-				)
+				const format = "own block %d in the graph does not follow the committed block %s"
+				a.onConflict(fmt.Sprintf(format, header.Sequence, previous))
 				return
 			}
 			items = append(items, (&ownchain.Item{Kind: ownchain.ItemAdopted, Header: header}).Encode())
@@ -36,37 +50,45 @@ func (s *Sequencer) adoptBlocks(lastSequence uint64) {
 		}
 	}
 	if len(items) > 0 {
-		s.logger.Warn(
-			"the log adopts own blocks from the graph; their records are lost",
-			"first_sequence",
-			s.chain.Head().Sequence+1,
-			"block_count",
-			len(items),
-		)
-		s.proposeRecovery(items, s.confirmChain)
+		a.Logger.Warn("the log adopts own blocks from the graph; their records are lost",
+			"first_sequence", a.chain.Head().Sequence+1, "block_count", len(items))
+		a.proposeItems(items, a.onDone)
 	}
 }
 
-// proposeRecovery commits items although the chain is unconfirmed, and then calls next.
-func (s *Sequencer) proposeRecovery(items [][]byte, next func()) {
-	state := &s.confirmation
-	internal := s.newInternalOperation(func(error) { state.adoption, state.scan = nil, nil })
-	state.adoption = internal
-	pending := s.propose(internal, ownchain.Proposal{Items: items}, func([]ownchain.Outcome) {
-		if internal.finish() {
-			state.adoption = nil
-			next()
+// readStoredHeaders returns the own blocks from sequence to the end of its stored range.
+func (a *adopter) readStoredHeaders(sequence uint64) ([]block.Header, error) {
+	stored, err := a.Store.Committed().ReadRangeAt(a.Self.Member, sequence)
+	if err != nil {
+		return nil, err
+	}
+	headers, err := stored.Headers()
+	if err != nil {
+		return nil, err
+	}
+	return headers[sequence-stored.First:], nil
+}
+
+// proposeItems commits items although the chain is unconfirmed, and then calls next.
+func (a *adopter) proposeItems(items [][]byte, next func() error) {
+	internal := a.operations.add(0, func(error) { a.proposal, a.scan = nil, nil })
+	a.proposal = internal
+	pending := a.proposer.propose(internal, ownchain.Proposal{Items: items}, func([]ownchain.Outcome) error {
+		if !internal.finish() {
+			return nil
 		}
+		a.proposal = nil
+		return next()
 	})
-	pending.isRecovery = true
+	pending.isAdoption = true
 }
 
-// abandonAdoption leaves the rest of an adoption to the next leader, which starts from what is committed.
-func (s *Sequencer) abandonAdoption() {
-	if s.confirmation.adoption != nil {
-		s.confirmation.adoption.finish()
+// abandon leaves the rest of an adoption to the next leader, which starts from what is committed.
+func (a *adopter) abandon() {
+	if a.proposal != nil {
+		a.proposal.finish()
 	}
-	s.confirmation.adoption, s.confirmation.scan = nil, nil
+	a.proposal, a.scan = nil, nil
 }
 
 // erasureScan finds the records that adopted blocks have erased. A tag can only
@@ -78,43 +100,53 @@ type erasureScan struct {
 	tagCursor, recordCursor, lastSequence uint64
 }
 
-func (s *Sequencer) startErasureScan() {
-	if s.confirmation.scan == nil {
-		s.confirmation.scan = &erasureScan{
-			tagSequences: map[block.Tag]uint64{},
-			tagCursor:    s.chain.UnresolvedSequence(),
-			recordCursor: 1,
-			lastSequence: s.chain.Head().Sequence,
-		}
-		s.continueErasureScan(s.confirmation.scan)
-	}
+func (s *erasureScan) isComplete() bool {
+	return s.tagCursor > s.lastSequence && (s.recordCursor > s.lastSequence || len(s.tagSequences) == 0)
 }
 
-func (s *Sequencer) continueErasureScan(scan *erasureScan) {
-	if s.confirmation.scan != scan {
-		return
+func (a *adopter) startErasureScan() error {
+	if a.scan != nil {
+		return nil
 	}
-	if scan.lastSequence != s.chain.Head().Sequence {
-		s.confirmation.scan = nil
-		return
+	a.scan = &erasureScan{
+		tagSequences: map[block.Tag]uint64{},
+		tagCursor:    a.chain.UnresolvedSequence(),
+		recordCursor: 1,
+		lastSequence: a.chain.Head().Sequence,
 	}
-	next := func() { s.continueErasureScan(scan) }
-	items, err := s.stepErasureScan(scan)
+	return a.continueErasureScan(a.scan)
+}
+
+func (a *adopter) continueErasureScan(scan *erasureScan) error {
+	if a.scan != scan {
+		return nil
+	}
+	if scan.lastSequence != a.chain.Head().Sequence {
+		a.scan = nil
+		return nil
+	}
+	next := func() error { return a.continueErasureScan(scan) }
 	var delay time.Duration
-	if s.isDamaged(err, nil) {
-		delay = tickInterval
-	} else if scan.tagCursor > scan.lastSequence && (scan.recordCursor > scan.lastSequence || len(scan.tagSequences) == 0) {
-		items, s.confirmation.scan = append(items, (&ownchain.Item{Kind: ownchain.ItemLastErasure}).Encode()), nil
-		next = s.confirmChain
+	items, err := a.stepErasureScan(scan)
+	if err != nil {
+		if err := a.repairer.repairDamage(err); err != nil {
+			return err
+		}
+		delay = cluster.TickInterval
+	} else if scan.isComplete() {
+		items = append(items, (&ownchain.Item{Kind: ownchain.ItemLastErasure}).Encode())
+		a.scan = nil
+		next = a.onDone
 	}
 	if len(items) > 0 {
-		s.proposeRecovery(items, next)
+		a.proposeItems(items, next)
 	} else {
-		s.options.Loop.PostAfter(delay, s.bind(next))
+		a.executor.Schedule(delay, next)
 	}
+	return nil
 }
 
-func (s *Sequencer) stepErasureScan(scan *erasureScan) (items [][]byte, _ error) {
+func (a *adopter) stepErasureScan(scan *erasureScan) (items [][]byte, _ error) {
 	for range adoptionStepBlocks {
 		cursor := &scan.tagCursor
 		if scan.tagCursor > scan.lastSequence {
@@ -123,7 +155,7 @@ func (s *Sequencer) stepErasureScan(scan *erasureScan) (items [][]byte, _ error)
 		if *cursor > scan.lastSequence {
 			break
 		}
-		item, state, err := s.chain.ReadItem(*cursor)
+		item, state, err := a.chain.ReadItem(*cursor)
 		if err != nil {
 			return items, err
 		}

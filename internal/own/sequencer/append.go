@@ -47,22 +47,14 @@ func (s *Sequencer) Append(requests []AppendRequest, done func([]AppendResult)) 
 		size += len(requests[i].Terms) + len(requests[i].Payload)
 	}
 	if len(requests) > MaxBatchRecords || size > MaxBatchBytes {
-		failAll(
-			fmt.Errorf(
-				"%w: the batch has %d records of %d bytes; the limits are %d and %d",
-				ErrInvalid,
-				len(requests),
-				size,
-				MaxBatchRecords,
-				MaxBatchBytes,
-			),
-		)
+		failAll(fmt.Errorf("%w: the batch has %d records of %d bytes; the limits are %d and %d",
+			ErrInvalid, len(requests), size, MaxBatchRecords, MaxBatchBytes))
 		return
 	}
 	for i := range requests {
 		size += requestOverheadBytes + 64*(len(requests[i].References)+len(requests[i].Tags))
 	}
-	request := s.admitOperation(min(size, 2*MaxBatchBytes), failAll)
+	request := s.env.operations.admit(min(size, 2*MaxBatchBytes), failAll)
 	if request == nil {
 		return
 	}
@@ -72,27 +64,49 @@ func (s *Sequencer) Append(requests []AppendRequest, done func([]AppendResult)) 
 		results:   make([]AppendResult, len(requests)),
 		done:      done,
 	}
-	now := s.options.Loop.Now()
+	now := s.env.executor.Now()
 	for i := range requests {
-		batch.records[i], batch.results[i].Err = s.prepareRecord(&requests[i], now)
+		batch.records[i], batch.results[i].Err = s.appender.prepareRecord(&requests[i], now)
 	}
-	s.postOperation(request, func() { s.startAppend(batch) })
+	s.postOperation(request, func() error { return s.appender.start(batch) })
+}
+
+// signReceipts completes a batch whose results are decided.
+func (s *Sequencer) signReceipts(batch *appendBatch) {
+	if s.confirmer.maySign() {
+		s.receipts.enqueue(batch)
+	} else {
+		batch.operation.fail(s.checkReady())
+	}
+}
+
+// appender takes a batch from its requests to committed blocks: it checks the
+// references, proposes the records, and compares each retry with its original.
+type appender struct {
+	*environment
+	proposer *proposer
+	pointers *pointerChecker
+	repairer *repairer
+	// onResolved receives a batch in which every result has an ID or an error.
+	onResolved func(*appendBatch)
 }
 
 // prepareRecord salts and hashes a record on the caller's goroutine.
-func (s *Sequencer) prepareRecord(request *AppendRequest, now time.Time) (appendRecord, error) {
+func (a *appender) prepareRecord(request *AppendRequest, now time.Time) (appendRecord, error) {
 	metadata := block.Metadata{Kind: request.Kind, RecordedAt: now, EffectiveAt: request.EffectiveAt}
 	if err := validateRequest(request, &metadata); err != nil {
 		return appendRecord{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	record, err := block.NewRecord(s.options.Random, metadata, request.Terms, request.Payload)
+	record, err := block.NewRecord(a.Random, metadata, request.Terms, request.Payload)
 	if err != nil {
 		return appendRecord{}, err
 	}
-	item, content := ownchain.NewRecordItem(s.options.Self.Member, record)
-	item.Key, item.Header.Tags = ownchain.HashKey(request.IdempotencyKey), slices.Clone(request.Tags)
+	item, content := ownchain.NewRecordItem(a.Self.Member, record)
+	item.Key = ownchain.HashKey(request.IdempotencyKey)
+	item.Header.Tags = slices.Clone(request.Tags)
 	for _, id := range request.References {
-		if pointer := (block.Pointer{ID: id, Kind: block.PointerReference}); !slices.Contains(item.Header.Pointers, pointer) {
+		pointer := block.Pointer{ID: id, Kind: block.PointerReference}
+		if !slices.Contains(item.Header.Pointers, pointer) {
 			item.Header.Pointers = append(item.Header.Pointers, pointer)
 		}
 	}
@@ -121,74 +135,81 @@ func validateRequest(request *AppendRequest, metadata *block.Metadata) error {
 	return metadata.Validate()
 }
 
-func (s *Sequencer) startAppend(batch *appendBatch) {
-	if s.chain.Head().Sequence > s.getStoreSequence()+maxUnpublishedBlocks {
-		s.refuseOperation(batch.operation, fmt.Sprintf("more than %d own blocks are not yet published", maxUnpublishedBlocks))
-		return
+func (a *appender) start(batch *appendBatch) error {
+	if a.chain.Head().Sequence > a.getStoreHead().Sequence+maxUnpublishedBlocks {
+		batch.operation.refuse(fmt.Sprintf("more than %d own blocks are not yet published", maxUnpublishedBlocks))
+		return nil
 	}
-	if _, err := s.getSigner(s.chain.Head().Sequence + 1); err == nil {
-		s.checkRecords(batch)
-		return
+	if _, err := a.getSigner(a.chain.Head().Sequence + 1); err == nil {
+		return a.checkRecords(batch)
 	}
 	// This node may not have applied the rotation that retired the key.
-	s.awaitBarrier(batch.operation, func() {
-		if _, err := s.getSigner(s.chain.Head().Sequence + 1); err != nil {
+	a.node.AwaitBarrier(batch.operation, func() error {
+		if _, err := a.getSigner(a.chain.Head().Sequence + 1); err != nil {
 			batch.operation.fail(err)
-		} else {
-			s.checkRecords(batch)
+			return nil
 		}
+		return a.checkRecords(batch)
 	})
+	return nil
 }
 
-func (s *Sequencer) checkRecords(batch *appendBatch) {
+func (a *appender) checkRecords(batch *appendBatch) (err error) {
 	var references []block.ID
 	for i := range batch.records {
 		// A retry that is recognized here leaves no copy of its content in the log.
 		record := &batch.records[i]
-		if record.duplicateOf = must(s.chain.FindKey(record.item.Key)); record.duplicateOf == 0 {
+		record.duplicateOf, err = a.chain.FindKey(record.item.Key)
+		if err != nil {
+			return err
+		}
+		if record.duplicateOf == 0 {
 			for _, pointer := range record.item.Header.Pointers {
 				references = append(references, pointer.ID)
 			}
 		}
 	}
-	s.checkReferences(batch.operation, references, func(errs map[block.ID]error) { s.proposeRecords(batch, errs) })
+	return a.checkReferences(batch.operation, references, func(errs map[block.ID]error) error {
+		a.proposeRecords(batch, errs)
+		return nil
+	})
 }
 
 // checkReferences calls done with the error of each ID that no block may point to.
-func (s *Sequencer) checkReferences(request *operation, ids []block.ID, done func(map[block.ID]error)) {
+func (a *appender) checkReferences(request *operation, ids []block.ID, done func(map[block.ID]error) error) error {
 	if len(ids) == 0 {
-		done(nil)
-		return
+		return done(nil)
 	}
 	slices.SortFunc(ids, block.ID.Compare)
 	var own, foreign []block.ID
 	for _, id := range slices.Compact(ids) {
-		if id.Creator == s.options.Self.Member {
+		if id.Creator == a.Self.Member {
 			own = append(own, id)
 		} else {
 			foreign = append(foreign, id)
 		}
 	}
-	s.awaitOwnBlocks(request, own, func() {
+	return a.awaitOwnBlocks(request, own, func() error {
 		errs := map[block.ID]error{}
 		for _, id := range own {
-			if !must(s.chain.Contains(id)) {
+			isHeld, err := a.chain.Contains(id)
+			if err != nil {
+				return err
+			}
+			if !isHeld {
 				errs[id] = fmt.Errorf("%w: %s", ErrUnknownReference, id)
 			}
 		}
-		if len(foreign) > 0 {
-			s.pointers.headsQueryEndTick = s.tickCount + headsQueryTicks
-		}
-		s.confirmPointers(messagePointerQuery, foreign, func(foreignErrs []error) {
+		return a.pointers.checkReferences(foreign, func(foreignErrs []error) error {
 			for i, id := range foreign {
 				errs[id] = foreignErrs[i]
 			}
-			done(errs)
+			return done(errs)
 		})
 	})
 }
 
-func (s *Sequencer) proposeRecords(batch *appendBatch, referenceErrs map[block.ID]error) {
+func (a *appender) proposeRecords(batch *appendBatch, referenceErrs map[block.ID]error) {
 	var proposal ownchain.Proposal
 	var proposed []int
 	for i := range batch.records {
@@ -203,68 +224,73 @@ func (s *Sequencer) proposeRecords(batch *appendBatch, referenceErrs map[block.I
 		}
 		if batch.isUndecided(i) {
 			proposed = append(proposed, i)
-			proposal.Items, proposal.Contents = append(
-				proposal.Items,
-				record.item.Encode(),
-			), append(
-				proposal.Contents,
-				record.content,
-			)
+			proposal.Items = append(proposal.Items, record.item.Encode())
+			proposal.Contents = append(proposal.Contents, record.content)
 		}
 	}
 	if len(proposed) == 0 {
 		// The comparison must reflect every acknowledged erasure, as it does after a proposal.
-		s.awaitBarrier(batch.operation, func() { s.resolveDuplicates(batch) })
+		a.node.AwaitBarrier(batch.operation, func() error { return a.resolveDuplicates(batch) })
 		return
 	}
-	s.propose(batch.operation, proposal, func(outcomes []ownchain.Outcome) {
+	a.proposer.propose(batch.operation, proposal, func(outcomes []ownchain.Outcome) error {
 		for position, i := range proposed {
 			outcome := &outcomes[position]
-			batch.results[i].ID, batch.records[i].duplicateOf = outcome.ID, outcome.DuplicateOf
+			batch.results[i].ID = outcome.ID
+			batch.records[i].duplicateOf = outcome.DuplicateOf
 			if outcome.Err != nil {
 				batch.results[i].Err = fmt.Errorf("%w: %w", ErrInvalid, outcome.Err)
 			}
 		}
-		s.resolveDuplicates(batch)
+		return a.resolveDuplicates(batch)
 	})
 }
 
-// resolveDuplicates compares each retry with the original, and then signs the receipts.
-func (s *Sequencer) resolveDuplicates(batch *appendBatch) {
+// resolveDuplicates compares each retry with the original.
+func (a *appender) resolveDuplicates(batch *appendBatch) (err error) {
 	for i := range batch.records {
-		record := &batch.records[i]
-		if batch.results[i].Err != nil && batch.results[i].ID.Sequence == 0 {
+		record, result := &batch.records[i], &batch.results[i]
+		if result.Err != nil && result.ID.Sequence == 0 {
 			// The references of a retry were checked if this node had not yet applied the original.
-			if record.duplicateOf = must(s.chain.FindKey(record.item.Key)); record.duplicateOf != 0 {
-				batch.results[i].Err = nil
+			record.duplicateOf, err = a.chain.FindKey(record.item.Key)
+			if err != nil {
+				return err
+			}
+			if record.duplicateOf != 0 {
+				result.Err = nil
 			}
 		}
 		if !batch.isUndecided(i) {
 			continue
 		}
-		original, err := s.chain.ReadContent(record.duplicateOf, true)
-		var item ownchain.Item
-		if err == nil {
-			item, _, err = s.chain.ReadItem(record.duplicateOf)
-		}
-		if s.isDamaged(err, &repairWaiter{batch.operation, func() { s.resolveDuplicates(batch) }}) {
-			return
-		}
-		result := &batch.results[i]
-		switch result.ID = original.ID; {
-		case !record.mayBeRetryOf(&original, &item):
-			result.Err = fmt.Errorf("%w: it created block %s", ErrKeyConflict, original.ID)
-		case original.State == ContentErased:
-			result.Err = fmt.Errorf(
-				"%w: it created block %s; this request's content is neither compared nor stored",
-				ErrKeyErased,
-				original.ID,
-			)
-		default:
-			result.IsDuplicate = true
+		if err := a.compareWithOriginal(record, result); err != nil {
+			return a.repairer.retryAfterRepair(err, batch.operation, func() error { return a.resolveDuplicates(batch) })
 		}
 	}
-	s.signReceipts(batch)
+	a.onResolved(batch)
+	return nil
+}
+
+func (a *appender) compareWithOriginal(record *appendRecord, result *AppendResult) error {
+	original, err := a.chain.ReadContent(record.duplicateOf, true)
+	if err != nil {
+		return err
+	}
+	item, _, err := a.chain.ReadItem(record.duplicateOf)
+	if err != nil {
+		return err
+	}
+	result.ID = original.ID
+	switch {
+	case !record.mayBeRetryOf(&original, &item):
+		result.Err = fmt.Errorf("%w: it created block %s", ErrKeyConflict, original.ID)
+	case original.State == ContentErased:
+		const format = "%w: it created block %s; this request's content is neither compared nor stored"
+		result.Err = fmt.Errorf(format, ErrKeyErased, original.ID)
+	default:
+		result.IsDuplicate = true
+	}
+	return nil
 }
 
 // mayBeRetryOf compares what remains of the original. Nothing that could identify
@@ -279,11 +305,11 @@ func (r *appendRecord) mayBeRetryOf(original *Content, item *ownchain.Item) bool
 		header.Pointers,
 		func(pointer block.Pointer) bool { return pointer.Kind != block.PointerReference },
 	)
+	hasSameHeader := slices.Equal(r.item.Header.Pointers, references) && slices.Equal(r.item.Header.Tags, header.Tags)
+	hasSameMetadata := r.metadata.Kind == original.Metadata.Kind &&
+		r.metadata.EffectiveAt.UnixMicro() == original.Metadata.EffectiveAt.UnixMicro()
 	retried := r.item.GetRecord(r.content)
-	return r.metadata.Kind == original.Metadata.Kind &&
-		r.metadata.EffectiveAt.UnixMicro() == original.Metadata.EffectiveAt.UnixMicro() &&
-		slices.Equal(r.item.Header.Pointers, references) &&
-		slices.Equal(r.item.Header.Tags, header.Tags) &&
-		(original.State == ContentErased ||
-			bytes.Equal(retried.Terms.Content, original.Record.Terms.Content) && bytes.Equal(retried.Payload.Content, original.Record.Payload.Content))
+	hasSameContent := bytes.Equal(retried.Terms.Content, original.Record.Terms.Content) &&
+		bytes.Equal(retried.Payload.Content, original.Record.Payload.Content)
+	return hasSameHeader && hasSameMetadata && (hasSameContent || original.State == ContentErased)
 }

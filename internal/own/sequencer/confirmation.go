@@ -5,25 +5,30 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/base/binenc"
+	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/roster"
 )
 
 const (
-	// maxRememberedRestarts bounds confirmation.restarts; a query carries the last sentRestarts.
+	// maxRememberedRestarts bounds confirmer.restarts.
 	maxRememberedRestarts = 64
-	sentRestarts          = 3
-	// suspicionTicks is how long the block store may be ahead of the applied chain without a check.
-	suspicionTicks = 4
+	// maxStoreLeadTicks is how long the block store may be ahead of the applied chain without a check.
+	maxStoreLeadTicks = 4
 )
 
-// confirmation keeps the organization from signing a sequence twice. Raft
+// confirmer keeps the organization from signing a sequence twice. Raft
 // survives the loss of one disk. When two nodes have restarted together, both
 // disks may be older than blocks that were published, so nothing is signed or
 // read until the leader has heard from its peers that they hold no later block.
-type confirmation struct {
+type confirmer struct {
+	*environment
+	processID   uint64
+	adopter     *adopter
+	onConfirmed func()
+	onAlarm     func()
+
 	isConfirmed bool
-	// restarts holds the incarnations of nodes that started while a sibling was
+	// restarts holds the IDs of processes that started while a sibling was
 	// unconfirmed. Hearing of a new one withdraws a node's confirmation.
 	restarts []uint64
 	// round counts the withdrawals, so that an earlier answer has no effect.
@@ -33,190 +38,236 @@ type confirmation struct {
 	// isRestored reports that this node or a sibling started from a backup since the last confirmation.
 	isRestored bool
 	waitingFor string
-	// adoption is set while adopted blocks or their erasures are being committed.
-	adoption *operation
-	scan     *erasureScan
 
 	alarm string
 	// checkedHead is the store's last own block that matched the chain.
 	checkedHead block.ID
-	// suspect is an own block in the store that the chain has lacked since suspectTick.
-	suspect     block.ID
-	suspectTick uint64
+	// unappliedBlock is an own block in the store that the chain has lacked since unappliedTick.
+	unappliedBlock block.ID
+	unappliedTick  uint64
 }
 
-// OverridePeers lets the chain continue without the report of half of the
-// peers. If two nodes were restored and a peer holds a later own block, the
-// next append forks the chain and the organization is convicted.
-func (s *Sequencer) OverridePeers() {
-	s.post(event{run: func() {
-		if !s.confirmation.isConfirmed {
-			s.logger.Warn("the operator has overridden the wait for the peers' report on the own chain")
-			s.confirmation.isOverridden = true
-		}
-	}})
+func newConfirmer(env *environment, processID uint64, proposer *proposer, repairer *repairer) *confirmer {
+	c := &confirmer{environment: env, processID: processID, isRestored: env.IsRestored}
+	c.adopter = &adopter{
+		environment: env,
+		proposer:    proposer,
+		repairer:    repairer,
+		onDone:      c.confirmChain,
+		onConflict:  c.raiseAlarm,
+	}
+	return c
 }
 
-func (s *Sequencer) startConfirmation(areSiblingsConfirmed bool) {
-	state := &s.confirmation
-	state.isConfirmed = areSiblingsConfirmed && len(state.restarts) == 0
+func (c *confirmer) override() error {
+	if !c.isConfirmed {
+		c.Logger.Warn("the operator has overridden the wait for the peers' report on the own chain")
+		c.isOverridden = true
+	}
+	return nil
+}
+
+func (c *confirmer) getChainState() clusterwire.ChainState {
+	return clusterwire.ChainState{IsConfirmed: c.isConfirmed, IsRestored: c.isRestored && !c.isConfirmed}
+}
+
+// recordSiblingState inherits a restore, because an empty node can copy a restored sibling's log and then lead.
+func (c *confirmer) recordSiblingState(state clusterwire.ChainState) {
+	c.isRestored = c.isRestored || state.IsRestored
+}
+
+func (c *confirmer) start(areSiblingsConfirmed bool) {
+	c.isConfirmed = areSiblingsConfirmed && len(c.restarts) == 0
 	if !areSiblingsConfirmed {
-		state.restarts = append(state.restarts, s.incarnation)
+		c.restarts = append(c.restarts, c.processID)
 	}
 	// These precede this node's first Raft message on each link.
-	for _, peer := range s.siblings {
-		s.queryConfirmation(peer)
+	c.querySiblings()
+}
+
+func (c *confirmer) querySiblings() {
+	for _, nodeIndex := range c.node.SiblingIndexes() {
+		c.query(nodeIndex)
 	}
 }
 
-func (s *Sequencer) queryConfirmation(peer *sibling) {
-	if state := &s.confirmation; !state.isConfirmed {
-		fields := append(
-			[]uint64{state.round, encodeBool(state.isOverridden)},
-			state.restarts[max(len(state.restarts)-sentRestarts, 0):]...)
-		peer.sendFields(messageConfirmationQuery, nil, fields...)
+func (c *confirmer) query(nodeIndex int) {
+	if !c.isConfirmed {
+		restarts := c.restarts[max(len(c.restarts)-clusterwire.MaxRestartCount, 0):]
+		c.node.Send(
+			nodeIndex,
+			&clusterwire.ConfirmationQuery{Round: c.round, IsOverridden: c.isOverridden, Restarts: restarts},
+		)
 	}
 }
 
-func (s *Sequencer) handleConfirmationQuery(peer *sibling, body *binenc.Reader) {
-	state := &s.confirmation
-	var round, isOverridden, restart uint64
-	if !readFields(body, &round, &isOverridden) {
-		return
-	}
-	for len(body.Rest()) > 0 && readFields(body, &restart) {
-		if !slices.Contains(state.restarts, restart) {
-			state.restarts = append(state.restarts[max(len(state.restarts)+1-maxRememberedRestarts, 0):], restart)
-			state.isOverridden = state.isOverridden && !state.isConfirmed
-			state.isConfirmed = false
-			state.round++
+func (c *confirmer) handleQuery(nodeIndex int, query *clusterwire.ConfirmationQuery) error {
+	for _, processID := range query.Restarts {
+		if !slices.Contains(c.restarts, processID) {
+			c.withdraw(processID)
 		}
 	}
-	if !s.isLeader() {
-		return
+	if !c.node.IsLeader() {
+		return nil
 	}
-	if !state.isConfirmed {
-		state.isOverridden = state.isOverridden || isOverridden != 0
-		s.confirmChain()
+	if !c.isConfirmed {
+		c.isOverridden = c.isOverridden || query.IsOverridden
+		if err := c.confirmChain(); err != nil {
+			return err
+		}
 	}
-	if state.isConfirmed {
-		peer.sendFields(messageConfirmationAnswer, nil, round)
+	if c.isConfirmed {
+		c.node.Send(nodeIndex, &clusterwire.ConfirmationAnswer{Round: query.Round})
+	}
+	return nil
+}
+
+// withdraw ends the confirmation because of the restart of processID.
+func (c *confirmer) withdraw(processID uint64) {
+	c.restarts = append(c.restarts[max(len(c.restarts)+1-maxRememberedRestarts, 0):], processID)
+	c.isOverridden = c.isOverridden && !c.isConfirmed
+	c.isConfirmed = false
+	c.round++
+}
+
+func (c *confirmer) handleAnswer(answer *clusterwire.ConfirmationAnswer) {
+	if answer.Round == c.round {
+		c.isConfirmed = true
+		c.isOverridden = false
 	}
 }
 
-func (s *Sequencer) handleConfirmationAnswer(body *binenc.Reader) {
-	var round uint64
-	if readFields(body, &round) && round == s.confirmation.round {
-		s.confirmation.isConfirmed, s.confirmation.isOverridden = true, false
+func (c *confirmer) tick() error {
+	if _, err := c.checkOwnBlocks(); err != nil {
+		return err
 	}
-}
-
-func (s *Sequencer) tickConfirmation() {
-	s.checkOwnBlocks()
-	if s.confirmation.isConfirmed && s.recovery.isComplete {
-		s.confirmation.isRestored = false
-	} else if s.isLeader() && !s.confirmation.isConfirmed {
-		s.confirmChain()
+	if c.isConfirmed && c.node.IsRecovered() {
+		c.isRestored = false
+	} else if c.node.IsLeader() && !c.isConfirmed {
+		if err := c.confirmChain(); err != nil {
+			return err
+		}
 	}
-	for _, peer := range s.siblings {
-		s.queryConfirmation(peer)
-	}
+	c.querySiblings()
+	return nil
 }
 
 // confirmChain takes the leader's next step toward confirmation.
-func (s *Sequencer) confirmChain() {
-	state := &s.confirmation
-	if state.adoption != nil || state.alarm != "" || s.consensus.appliedTerm != s.consensus.term {
-		return
+func (c *confirmer) confirmChain() error {
+	if c.adopter.isProposing() || c.alarm != "" || c.node.AppliedTerm() != c.node.Term() {
+		return nil
 	}
 	// The report refers to a head of the store, so the head is read after it.
-	agreeingCount, peerCount := s.options.Graph.OwnChainReport()
-	isGraphRecovered := s.options.Graph.IsRecovered()
-	storeHead := s.checkOwnBlocks()
+	missingReport := c.describeMissingReport()
+	storeHead, err := c.checkOwnBlocks()
 	switch {
-	case state.alarm != "":
-	case storeHead.Sequence > s.chain.Head().Sequence:
-		state.waitingFor = fmt.Sprintf("the adoption of own blocks up to sequence %d from the graph", storeHead.Sequence)
-		s.adoptBlocks(storeHead.Sequence)
-	case !isGraphRecovered && !state.isOverridden:
-		state.waitingFor = "the recovery of the graph, which may hold later own blocks"
-	case 2*agreeingCount < peerCount && !state.isOverridden:
-		state.waitingFor = fmt.Sprintf("half of the %d peers to report no later own block; %d have", peerCount, agreeingCount)
-	case peerCount == 0 && !state.isOverridden && s.mayHaveUnknownPeers():
-		state.waitingFor = "peers to report no later own block; this node has none, so give it the missing amendments or peer settings"
-	case s.chain.UnresolvedSequence() != 0:
-		state.waitingFor = "the repetition of the erasures that adopted blocks record"
-		s.startErasureScan()
+	case err != nil || c.alarm != "":
+		return err
+	case storeHead.Sequence > c.chain.Head().Sequence:
+		c.waitingFor = fmt.Sprintf("the adoption of own blocks up to sequence %d from the graph", storeHead.Sequence)
+		c.adopter.adoptBlocks(storeHead.Sequence)
+	case missingReport != "" && !c.isOverridden:
+		c.waitingFor = missingReport
+	case c.chain.UnresolvedSequence() != 0:
+		c.waitingFor = "the repetition of the erasures that adopted blocks record"
+		return c.adopter.startErasureScan()
 	default:
-		state.isConfirmed, state.isOverridden, state.waitingFor = true, false, ""
-		s.logger.Info("the end of the own chain is confirmed", "sequence", s.chain.Head().Sequence)
-		s.schedulePublication()
+		c.isConfirmed = true
+		c.isOverridden = false
+		c.waitingFor = ""
+		c.Logger.Info("the end of the own chain is confirmed", "sequence", c.chain.Head().Sequence)
+		c.onConfirmed()
+	}
+	return nil
+}
+
+// describeMissingReport says why other members may hold a later own block than the store, or returns "".
+func (c *confirmer) describeMissingReport() string {
+	agreeingCount, peerCount := c.Graph.OwnChainReport()
+	switch {
+	case !c.Graph.IsRecovered():
+		return "the recovery of the graph, which may hold later own blocks"
+	case 2*agreeingCount < peerCount:
+		return fmt.Sprintf("half of the %d peers to report no later own block; %d have", peerCount, agreeingCount)
+	case peerCount == 0 && c.mayHaveUnknownPeers():
+		return "peers to report no later own block; this node has none, so give it the missing amendments or peer settings"
+	default:
+		return ""
 	}
 }
 
 // mayHaveUnknownPeers reports whether a node without peers must assume that
 // other members hold own blocks: a backup lacks the members admitted after it,
 // and the configuration can have lost the peers that the chain was published to.
-func (s *Sequencer) mayHaveUnknownPeers() bool {
-	graph := s.options.Graph
+func (c *confirmer) mayHaveUnknownPeers() bool {
 	isPossiblePeer := func(member *roster.Member) bool {
-		return member.ID != s.options.Self.Member && !graph.IsBarred(member.ID)
+		return member.ID != c.Self.Member && !c.Graph.IsBarred(member.ID)
 	}
-	return s.confirmation.isRestored ||
-		s.chain.Head().Sequence > 0 && slices.ContainsFunc(graph.Roster().Members(), isPossiblePeer)
+	return c.isRestored ||
+		c.chain.Head().Sequence > 0 && slices.ContainsFunc(c.Graph.Roster().Members(), isPossiblePeer)
 }
 
-func (s *Sequencer) describeConfirmationWait() string {
-	if s.isLeader() && s.confirmation.waitingFor != "" {
-		return s.confirmation.waitingFor
+// describeWait says why the chain is unconfirmed, or returns "".
+func (c *confirmer) describeWait() string {
+	switch {
+	case c.isConfirmed:
+		return ""
+	case c.node.IsLeader() && c.waitingFor != "":
+		return c.waitingFor
+	default:
+		return "the leader to confirm, from its peers, that no later own block exists"
 	}
-	return "the leader to confirm, from its peers, that no later own block exists"
 }
 
 // maySign reports whether committed blocks may be signed.
-func (s *Sequencer) maySign() bool { return s.confirmation.isConfirmed && s.confirmation.alarm == "" }
+func (c *confirmer) maySign() bool { return c.isConfirmed && c.alarm == "" }
 
 // checkOwnBlocks raises the alarm if the graph holds an own block that the
 // chain does not. It returns the store's own head.
-func (s *Sequencer) checkOwnBlocks() block.ID {
-	state, self := &s.confirmation, s.options.Self.Member
-	storeHead := s.options.Store.Committed().Head(self)
+func (c *confirmer) checkOwnBlocks() (block.ID, error) {
+	storeHead := c.getStoreHead()
+	headSequence, tickCount := c.chain.Head().Sequence, c.executor.TickCount()
 	switch {
-	case s.options.Graph.IsBarred(self):
-		s.raiseAlarm("the organization is convicted of equivocation or revoked")
-	case storeHead == state.checkedHead:
-	case storeHead.Sequence <= s.chain.Head().Sequence:
-		if state.checkedHead = storeHead; must(s.chain.GetID(storeHead.Sequence)) != storeHead {
-			s.raiseAlarm(
+	case c.Graph.IsBarred(c.Self.Member):
+		c.raiseAlarm("the organization is convicted of equivocation or revoked")
+	case storeHead == c.checkedHead:
+	case storeHead.Sequence <= headSequence:
+		committed, err := c.chain.GetID(storeHead.Sequence)
+		if err != nil {
+			return block.ID{}, err
+		}
+		c.checkedHead = storeHead
+		if committed != storeHead {
+			c.raiseAlarm(
 				fmt.Sprintf("the graph holds own block %s, and the log has committed another at that sequence", storeHead),
 			)
 		}
-	case !state.isConfirmed || !s.consensus.isCaughtUp || state.suspect.Sequence <= s.chain.Head().Sequence:
-		state.suspect, state.suspectTick = storeHead, s.tickCount
-	case s.tickCount-state.suspectTick >= suspicionTicks:
-		state.suspectTick = s.tickCount
-		s.checkSuspect(state.suspect)
+	case !c.isConfirmed || !c.node.IsCaughtUp() || c.unappliedBlock.Sequence <= headSequence:
+		c.unappliedBlock, c.unappliedTick = storeHead, tickCount
+	case tickCount-c.unappliedTick >= maxStoreLeadTicks:
+		c.unappliedTick = tickCount
+		c.checkUnappliedBlock(c.unappliedBlock)
 	}
-	return storeHead
+	return storeHead, nil
 }
 
-// checkSuspect tells a lagging node from a key that signs outside the log.
-func (s *Sequencer) checkSuspect(suspect block.ID) {
-	internal, round := s.newInternalOperation(func(error) {}), s.confirmation.round
-	s.awaitBarrier(internal, func() {
-		if internal.finish() && round == s.confirmation.round && suspect.Sequence > s.chain.Head().Sequence {
-			s.raiseAlarm(
-				fmt.Sprintf("the graph holds own block %s, beyond the committed sequence %d", suspect, s.chain.Head().Sequence),
-			)
+// checkUnappliedBlock tells a lagging node from a key that signs outside the log.
+func (c *confirmer) checkUnappliedBlock(id block.ID) {
+	internal, round := c.operations.addInternal(), c.round
+	c.node.AwaitBarrier(internal, func() error {
+		headSequence := c.chain.Head().Sequence
+		if internal.finish() && round == c.round && id.Sequence > headSequence {
+			c.raiseAlarm(fmt.Sprintf("the graph holds own block %s, beyond the committed sequence %d", id, headSequence))
 		}
+		return nil
 	})
 }
 
 // raiseAlarm stops signing until the node restarts.
-func (s *Sequencer) raiseAlarm(reason string) {
-	if s.confirmation.alarm == "" {
-		s.confirmation.alarm = reason
-		s.logger.Error("signing has stopped", "reason", reason)
-		s.failOperations(s.checkReady())
+func (c *confirmer) raiseAlarm(reason string) {
+	if c.alarm == "" {
+		c.alarm = reason
+		c.Logger.Error("signing has stopped", "reason", reason)
+		c.onAlarm()
 	}
 }

@@ -17,43 +17,67 @@ const maxPendingErasures = 1 << 14
 // erasure that was acknowledged before the call.
 func (s *Sequencer) ReadContent(id block.ID, done func(Content, error)) {
 	readLinearizably(s, done, func() (Content, error) {
-		if !must(s.chain.Contains(id)) {
-			return Content{}, fmt.Errorf("%w: %s", ErrNotFound, id)
+		if err := s.env.checkOwnBlock(id); err != nil {
+			return Content{}, err
 		}
-		return s.chain.ReadContent(id.Sequence, true)
+		return s.env.chain.ReadContent(id.Sequence, true)
 	})
 }
 
 // ListRecords returns one page of own blocks, with the guarantee of ReadContent.
 func (s *Sequencer) ListRecords(filter RecordFilter, done func(RecordPage, error)) {
-	readLinearizably(s, done, func() (RecordPage, error) { return s.chain.ListRecords(filter) })
+	readLinearizably(s, done, func() (RecordPage, error) { return s.env.chain.ListRecords(filter) })
 }
 
 // readLinearizably calls read after a barrier, and again after each repair that it needs.
 func readLinearizably[Result any](s *Sequencer, done func(Result, error), read func() (Result, error)) {
 	var zero Result
-	s.startOperation(0, func(err error) { done(zero, err) }, func(request *operation) {
-		var attempt func()
-		attempt = func() {
+	s.startOperation(0, func(err error) { done(zero, err) }, func(request *operation) error {
+		var attempt func() error
+		attempt = func() error {
 			if err := s.checkReady(); err != nil {
 				request.fail(err)
-			} else if result, err := read(); errors.Is(err, ErrNotFound) {
-				request.fail(err)
-			} else if !s.isDamaged(err, &repairWaiter{request, attempt}) && request.finish() {
+				return nil
+			}
+			result, err := read()
+			if err != nil {
+				return s.handleReadError(err, request, attempt)
+			}
+			if request.finish() {
 				done(result, nil)
 			}
+			return nil
 		}
-		s.awaitBarrier(request, attempt)
+		s.node.AwaitBarrier(request, attempt)
+		return nil
 	})
 }
 
-// awaitOwnBlocks calls run when the chain holds each of ids that exists.
-func (s *Sequencer) awaitOwnBlocks(request *operation, ids []block.ID, run func()) {
-	if slices.ContainsFunc(ids, func(id block.ID) bool { return id.Sequence > s.chain.Head().Sequence }) {
-		s.awaitBarrier(request, run)
-	} else {
-		run()
+// handleReadError fails the request or retries it after a repair. It returns a storage error.
+func (s *Sequencer) handleReadError(err error, request *operation, retry func() error) error {
+	if errors.Is(err, ErrNotFound) {
+		request.fail(err)
+		return nil
 	}
+	return s.repairer.retryAfterRepair(err, request, retry)
+}
+
+// checkOwnBlock returns ErrNotFound unless the chain holds id, or a storage error.
+func (e *environment) checkOwnBlock(id block.ID) error {
+	isHeld, err := e.chain.Contains(id)
+	if err == nil && !isHeld {
+		return fmt.Errorf("%w: %s", ErrNotFound, id)
+	}
+	return err
+}
+
+// awaitOwnBlocks calls run when the chain holds each of ids that exists.
+func (e *environment) awaitOwnBlocks(request *operation, ids []block.ID, run func() error) error {
+	if slices.ContainsFunc(ids, func(id block.ID) bool { return id.Sequence > e.chain.Head().Sequence }) {
+		e.node.AwaitBarrier(request, run)
+		return nil
+	}
+	return run()
 }
 
 // Erase destroys the terms, the payloads and their salts of own blocks, and
@@ -66,32 +90,40 @@ func (s *Sequencer) Erase(ids []block.ID, done func(error)) {
 		return
 	}
 	ids = slices.Compact(slices.SortedFunc(slices.Values(ids), block.ID.Compare))
-	s.startOperation(len(ids)*128, done, func(request *operation) {
-		if count := s.log.PendingOverwriteCount(); count > maxPendingErasures {
-			s.refuseOperation(request, fmt.Sprintf("%d erasures are not yet on disk", count))
-			return
+	s.startOperation(len(ids)*128, done, func(request *operation) error {
+		if count := s.env.chain.Log().PendingOverwriteCount(); count > maxPendingErasures {
+			request.refuse(fmt.Sprintf("%d erasures are not yet on disk", count))
+			return nil
 		}
-		s.awaitOwnBlocks(request, ids, func() { s.proposeErasure(request, ids, done) })
+		return s.env.awaitOwnBlocks(request, ids, func() error { return s.proposeErasure(request, ids, done) })
 	})
 }
 
-func (s *Sequencer) proposeErasure(request *operation, ids []block.ID, done func(error)) {
+func (s *Sequencer) proposeErasure(request *operation, ids []block.ID, done func(error)) error {
+	items, err := s.createErasureItems(ids)
+	if err != nil {
+		return s.handleReadError(err, request, func() error { return s.proposeErasure(request, ids, done) })
+	}
+	s.proposer.proposeItems(request, items, done)
+	return nil
+}
+
+func (s *Sequencer) createErasureItems(ids []block.ID) (items [][]byte, _ error) {
 	var tags []block.Tag
 	var sequences []uint64
 	for _, id := range ids {
-		if !must(s.chain.Contains(id)) {
-			request.fail(fmt.Errorf("%w: %s", ErrNotFound, id))
-			return
+		if err := s.env.checkOwnBlock(id); err != nil {
+			return nil, err
 		}
-		item, state, err := s.chain.ReadItem(id.Sequence)
-		if s.isDamaged(err, &repairWaiter{request, func() { s.proposeErasure(request, ids, done) }}) {
-			return
+		item, state, err := s.env.chain.ReadItem(id.Sequence)
+		if err != nil {
+			return nil, err
 		}
 		if state == ContentAvailable {
-			tags, sequences = append(tags, block.ErasureTag(item.Metadata.Salt, id.Sequence)), append(sequences, id.Sequence)
+			tags = append(tags, block.ErasureTag(item.Metadata.Salt, id.Sequence))
+			sequences = append(sequences, id.Sequence)
 		}
 	}
-	var items [][]byte
 	for start := 0; start < len(tags); start += block.MaxTags {
 		end := min(start+block.MaxTags, len(tags))
 		item := ownchain.Item{
@@ -101,21 +133,5 @@ func (s *Sequencer) proposeErasure(request *operation, ids []block.ID, done func
 		}
 		items = append(items, item.Encode())
 	}
-	s.proposeItems(request, items, done)
-}
-
-// proposeItems commits items without content and completes the operation.
-func (s *Sequencer) proposeItems(request *operation, items [][]byte, done func(error)) {
-	if len(items) == 0 {
-		request.succeed(done)
-		return
-	}
-	s.propose(request, ownchain.Proposal{Items: items}, func(outcomes []ownchain.Outcome) {
-		for _, outcome := range outcomes {
-			if outcome.Err != nil {
-				request.fail(fmt.Errorf("%w: %w", ErrInvalid, outcome.Err))
-			}
-		}
-		request.succeed(done)
-	})
+	return items, nil
 }

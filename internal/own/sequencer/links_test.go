@@ -12,10 +12,13 @@ import (
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
+// messageTypeCount is at least the number of message types of package clusterwire.
+const messageTypeCount = 24
+
 func TestMalformedFramesCloseTheLinkAndChangeNothing(t *testing.T) {
-	frames := [][]byte{{2}, {1, 1}, {1, 1, 0, 0, 0, 9}, {1, 99, 0, 0, 0, 0}, {1, 1, 0, 0, 0, 1, 0xff}}
-	for _, messageType := range []byte{2, 3, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15} {
-		frames = append(frames, []byte{1, messageType, 0, 0, 0, 1, 0x80})
+	frames := [][]byte{{2}, {0, 0}, {0, 0, 9}, {0, 99}, {0, 0, 1, 0xff}}
+	for messageType := range byte(messageTypeCount) {
+		frames = append(frames, []byte{0, messageType, 0x80})
 	}
 	c := startCluster(t, 1)
 	for _, frame := range frames {
@@ -36,10 +39,10 @@ func TestMalformedFramesCloseTheLinkAndChangeNothing(t *testing.T) {
 // FuzzClusterMessage sends one message between two nodes of a running cluster.
 // Siblings are trusted, so a message may stall or mislead a node, but not crash it.
 func FuzzClusterMessage(f *testing.F) {
-	const raftMessage, lastMessage = 1, 15
+	const raftMessage = 0
 	for route := range uint8(6) {
-		for messageType := range uint8(lastMessage) {
-			f.Add(route, messageType+1, []byte{1, 1, 1, 1, 1, 1, 1, 1})
+		for messageType := range uint8(messageTypeCount) {
+			f.Add(route, messageType, []byte{1, 1, 1, 1, 1, 1, 1, 1})
 		}
 		for _, raftType := range []raftpb.MessageType{raftpb.MsgProp, raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgVote, raftpb.MsgSnap, raftpb.MsgHeartbeatResp} {
 			one := new(uint64(1))
@@ -63,8 +66,9 @@ func FuzzClusterMessage(f *testing.F) {
 		if messageType == raftMessage {
 			addresses := &raftpb.Message{From: new(uint64(sender.NodeIndex + 1)), To: new(uint64(link.Peer().NodeIndex + 1))}
 			body = append(testnetwork.Must(proto.Marshal(addresses)), body...)
+			body = append(binary.AppendUvarint(nil, uint64(len(body))), body...)
 		}
-		link.Send(append(binary.BigEndian.AppendUint32([]byte{1, messageType}, uint32(len(body))), body...))
+		link.Send(append([]byte{0, messageType}, body...))
 		c.clock.RunFor(200 * time.Millisecond)
 		c.killAll()
 	})

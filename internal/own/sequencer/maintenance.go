@@ -5,22 +5,26 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 )
 
 const (
 	// checkpointTicks is the longest time for which an applied entry stays outside a checkpoint.
-	checkpointTicks = uint64(time.Minute / tickInterval)
+	checkpointTicks = uint64(time.Minute / cluster.TickInterval)
 	// overwriteTicks lets erasures accumulate: each round can cost one extra fsync.
 	overwriteTicks = 4
 	// The scrub takes a step per scrubStepTicks and rests for scrubRestTicks between passes.
 	scrubStepTicks = 2
-	scrubRestTicks = uint64(10 * time.Minute / tickInterval)
+	scrubRestTicks = uint64(10 * time.Minute / cluster.TickInterval)
 )
 
-// maintenance runs checkpoints, the overwrites of erasure, and the scrub.
-type maintenance struct {
+// maintainer runs checkpoints, the overwrites of erasure, and the scrub.
+type maintainer struct {
+	*environment
+	repairer *repairer
+
 	checkpoint          *ownchain.Checkpoint
 	isCheckpointRunning bool
 	checkpointTick      uint64
@@ -32,68 +36,80 @@ type maintenance struct {
 	backups []pendingBackup
 }
 
-func (s *Sequencer) tickMaintenance() {
-	state := &s.maintenance
-	if s.tickCount%overwriteTicks == 0 {
-		s.log.ReleaseOverwrites()
+func (m *maintainer) tick() {
+	tickCount := m.executor.TickCount()
+	if tickCount%overwriteTicks == 0 {
+		m.chain.Log().ReleaseOverwrites()
 	}
-	if s.tickCount-state.checkpointTick >= checkpointTicks && s.chain.GetCheckpointLoad() > 0 {
-		s.beginCheckpoint()
+	if tickCount-m.checkpointTick >= checkpointTicks && m.chain.GetCheckpointLoad() > 0 {
+		m.beginCheckpoint()
 	}
-	if !state.isScrubbing && s.tickCount >= state.nextScrubTick {
-		s.stepScrub()
+	if !m.isScrubbing && tickCount >= m.nextScrubTick {
+		m.startScrubStep()
 	}
 }
 
-func (s *Sequencer) advanceMaintenance() {
-	state := &s.maintenance
-	if s.consensus.node == nil {
-		return
+func (m *maintainer) advance() {
+	if m.chain.GetCheckpointLoad() >= 1 {
+		m.beginCheckpoint()
 	}
-	if s.chain.GetCheckpointLoad() >= 1 {
-		s.beginCheckpoint()
+	if m.checkpoint != nil && !m.isCheckpointRunning && m.checkpoint.IsRunnable() {
+		m.isCheckpointRunning = true
+		m.executor.Offload(m.checkpoint.Run, m.endCheckpoint)
 	}
-	if state.checkpoint != nil && !state.isCheckpointRunning && state.checkpoint.IsRunnable() {
-		state.isCheckpointRunning = true
-		s.offload(state.checkpoint.Run, func() {
-			state.checkpoint.End()
-			state.checkpoint, state.isCheckpointRunning = nil, false
-		})
-	}
-	for len(state.backups) > 0 && state.backups[0].index <= s.log.Durable().Index {
-		if next := state.backups[0]; next.operation.finish() {
+	for len(m.backups) > 0 && m.backups[0].index <= m.chain.Log().Durable().Index {
+		next := m.backups[0]
+		m.backups = m.backups[1:]
+		if next.operation.finish() {
 			next.done(next.backup, nil)
 		}
-		state.backups = state.backups[1:]
 	}
 }
 
-func (s *Sequencer) beginCheckpoint() {
-	if state := &s.maintenance; state.checkpoint == nil {
-		state.checkpoint, state.checkpointTick = s.chain.BeginCheckpoint(), s.tickCount
-		s.wakeup.Fire() // The checkpoint has released overwrites for the next write.
+func (m *maintainer) beginCheckpoint() {
+	if m.checkpoint == nil {
+		m.checkpoint = m.chain.BeginCheckpoint()
+		m.checkpointTick = m.executor.TickCount()
+		m.executor.Wake() // The checkpoint has released overwrites for the next write.
 	}
 }
 
-func (s *Sequencer) stepScrub() {
-	state := &s.maintenance
-	if state.scrub == nil {
-		state.scrub = s.chain.NewScrub()
+func (m *maintainer) endCheckpoint() error {
+	m.checkpoint.End()
+	m.checkpoint = nil
+	m.isCheckpointRunning = false
+	return nil
+}
+
+func (m *maintainer) startScrubStep() {
+	if m.scrub == nil {
+		m.scrub = m.chain.NewScrub()
 	}
-	scrub := state.scrub
-	state.isScrubbing, scrub.IsThrottled = true, s.options.Graph.GetProcessingDelay() >= busyDelay ||
-		s.options.Graph.IsCatchingUp()
-	s.offload(scrub.PrepareStep(), func() {
-		for _, damage := range scrub.Damages {
-			s.requestRepair(damage, nil)
-		}
-		for _, remnant := range scrub.Remnants {
-			s.log.Erase(remnant.Offset, remnant.Length)
-		}
-		if state.isScrubbing, state.nextScrubTick = false, s.tickCount+scrubStepTicks; scrub.IsComplete {
-			state.scrub, state.nextScrubTick = nil, s.tickCount+scrubRestTicks
-		}
-	})
+	m.isScrubbing = true
+	m.scrub.IsThrottled = m.Graph.GetProcessingDelay() >= cluster.BusyDelay || m.Graph.IsCatchingUp()
+	m.executor.Offload(m.scrub.PrepareStep(), m.endScrubStep)
+}
+
+func (m *maintainer) endScrubStep() error {
+	if err := m.repairer.repairAll(m.scrub.Damages); err != nil {
+		return err
+	}
+	for _, extent := range m.scrub.Remnants {
+		m.chain.Log().Erase(extent.Offset, extent.Length)
+	}
+	m.isScrubbing = false
+	m.nextScrubTick = m.executor.TickCount() + scrubStepTicks
+	if m.scrub.IsComplete {
+		m.scrub = nil
+		m.nextScrubTick = m.executor.TickCount() + scrubRestTicks
+	}
+	return nil
+}
+
+// addBackup completes request once the applied entries are durable.
+func (m *maintainer) addBackup(request *operation, done func(*Backup, error)) {
+	backup := &Backup{Head: m.chain.Head(), log: m.chain.Log(), endOffset: m.chain.AppliedOffset()}
+	m.backups = append(m.backups, pendingBackup{request, m.chain.AppliedIndex(), backup, done})
 }
 
 // Backup is a consistent state of the own chain that can be copied while the node runs.
@@ -113,11 +129,12 @@ type pendingBackup struct {
 
 // Backup returns a Backup with every append and erasure that was acknowledged before the call.
 func (s *Sequencer) Backup(done func(*Backup, error)) {
-	s.startOperation(0, func(err error) { done(nil, err) }, func(request *operation) {
-		s.awaitBarrier(request, func() {
-			backup := &Backup{Head: s.chain.Head(), log: s.log, endOffset: s.chain.AppliedOffset()}
-			s.maintenance.backups = append(s.maintenance.backups, pendingBackup{request, s.chain.AppliedIndex(), backup, done})
+	s.startOperation(0, func(err error) { done(nil, err) }, func(request *operation) error {
+		s.node.AwaitBarrier(request, func() error {
+			s.maintainer.addBackup(request, done)
+			return nil
 		})
+		return nil
 	})
 }
 

@@ -2,8 +2,12 @@ package sequencer
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/salvora/blocklace/internal/own/cluster"
 )
 
 const (
@@ -15,22 +19,32 @@ const (
 )
 
 // operation is a request in progress. Whoever wins finish calls its done function.
+// Its methods are safe for concurrent use.
 type operation struct {
-	deadline    time.Time
-	size        int64
-	queuedBytes *atomic.Int64
-	isFinished  atomic.Bool
-	onError     func(error)
+	table      *operationTable
+	deadline   time.Time
+	size       int64
+	isFinished atomic.Bool
+	onError    func(error)
 }
 
-// finish reports whether the caller is the first to end the operation. It is safe for concurrent use.
-func (o *operation) finish() bool { return o.claim() != nil }
+// IsFinished implements cluster.Request.
+func (o *operation) IsFinished() bool { return o.isFinished.Load() }
 
-// fail ends the operation with err, unless it has ended. It is safe for concurrent use.
+// finish reports whether the caller is the first to end the operation.
+func (o *operation) finish() bool { return o.takeErrorHandler() != nil }
+
+// fail ends the operation with err, unless it has ended.
 func (o *operation) fail(err error) {
-	if onError := o.claim(); onError != nil {
+	if onError := o.takeErrorHandler(); onError != nil {
 		onError(err)
 	}
+}
+
+// refuse fails the operation with ErrOverloaded.
+func (o *operation) refuse(reason string) {
+	o.table.overloadErrorCount.Add(1)
+	o.fail(fmt.Errorf("%w: %s", ErrOverloaded, reason))
 }
 
 // succeed ends the operation by calling done without an error, unless it has ended.
@@ -40,93 +54,85 @@ func (o *operation) succeed(done func(error)) {
 	}
 }
 
-func (o *operation) claim() (onError func(error)) {
+// takeErrorHandler ends the operation. It returns nil to all callers but the first.
+func (o *operation) takeErrorHandler() (onError func(error)) {
 	if o.isFinished.Swap(true) {
 		return nil
 	}
-	o.queuedBytes.Add(-o.size)
+	o.table.queuedBytes.Add(-o.size)
 	onError, o.onError = o.onError, nil
 	return onError
 }
 
-func (s *Sequencer) newOperation(size int64, onError func(error)) *operation {
-	s.queuedBytes.Add(size)
-	return &operation{
-		deadline:    s.options.Loop.Now().Add(requestTimeout),
-		size:        size,
-		queuedBytes: &s.queuedBytes,
-		onError:     onError,
-	}
+// operationTable bounds the operations in progress in size and time. It is safe for concurrent use.
+type operationTable struct {
+	getTime            func() time.Time
+	queuedBytes        atomic.Int64
+	overloadErrorCount atomic.Uint64
+
+	mutex sync.Mutex
+	// pending is in order of deadline.
+	pending []*operation
 }
 
-// admitOperation returns the operation of a client's request, or fails it and
-// returns nil if the queue is full. It is safe for concurrent use.
-func (s *Sequencer) admitOperation(size int, onError func(error)) *operation {
-	request := s.newOperation(int64(size)+requestOverheadBytes, onError)
-	if queuedBytes := s.queuedBytes.Load(); queuedBytes > maxQueuedBytes {
-		s.refuseOperation(request, fmt.Sprintf("%d bytes are queued, and the limit is %d", queuedBytes, maxQueuedBytes))
+// add returns a new operation without checking the limit.
+func (t *operationTable) add(size int64, onError func(error)) *operation {
+	t.queuedBytes.Add(size)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	added := &operation{table: t, deadline: t.getTime().Add(requestTimeout), size: size, onError: onError}
+	t.pending = append(t.pending, added)
+	return added
+}
+
+// addInternal returns an operation of the Sequencer itself, whose failure needs no handling.
+func (t *operationTable) addInternal() *operation { return t.add(0, func(error) {}) }
+
+// admit returns the operation of a client's request, or fails it and returns nil if the queue is full.
+func (t *operationTable) admit(size int, onError func(error)) *operation {
+	request := t.add(int64(size)+requestOverheadBytes, onError)
+	if queuedBytes := t.queuedBytes.Load(); queuedBytes > maxQueuedBytes {
+		request.refuse(fmt.Sprintf("%d bytes are queued, and the limit is %d", queuedBytes, maxQueuedBytes))
 		return nil
 	}
 	return request
 }
 
-func (s *Sequencer) refuseOperation(request *operation, reason string) {
-	s.overloadErrorCount.Add(1)
-	request.fail(fmt.Errorf("%w: %s", ErrOverloaded, reason))
-}
-
-// postOperation runs start on the loop if the node is ready. It is safe for concurrent use.
-func (s *Sequencer) postOperation(request *operation, start func()) {
-	isPosted := s.post(event{operation: request, run: func() {
-		if err := s.checkReady(); err != nil {
-			request.fail(err)
-		} else {
-			start()
-		}
-	}})
-	if !isPosted {
-		request.fail(newUnavailableError(s.Status().WaitingFor))
+func (t *operationTable) dropFinished() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for len(t.pending) > 0 && t.pending[0].IsFinished() {
+		t.pending[0] = nil
+		t.pending = t.pending[1:]
 	}
 }
 
-// startOperation admits and posts a request that needs no preparation.
-func (s *Sequencer) startOperation(size int, onError func(error), start func(*operation)) {
-	if request := s.admitOperation(size, onError); request != nil {
-		s.postOperation(request, func() { start(request) })
+// expire fails the operations whose deadline precedes the next tick.
+func (t *operationTable) expire() {
+	nextTick := t.getTime().Add(cluster.TickInterval)
+	t.failFirst(
+		func(pending *operation) bool { return !nextTick.Before(pending.deadline) },
+		errRequestTimeout,
+	)
+}
+
+func (t *operationTable) failAll(err error) { t.failFirst(func(*operation) bool { return true }, err) }
+
+// failFirst fails the oldest operations, for as long as isSelected holds.
+func (t *operationTable) failFirst(isSelected func(*operation) bool, err error) {
+	t.mutex.Lock()
+	count := 0
+	for count < len(t.pending) && isSelected(t.pending[count]) {
+		count++
 	}
-}
-
-// newInternalOperation returns an operation of the Sequencer itself.
-func (s *Sequencer) newInternalOperation(onError func(error)) *operation {
-	internal := s.newOperation(0, onError)
-	s.operations = append(s.operations, internal)
-	return internal
-}
-
-func (s *Sequencer) dropFinishedOperations() {
-	for len(s.operations) > 0 && s.operations[0].isFinished.Load() {
-		s.operations[0] = nil
-		s.operations = s.operations[1:]
-	}
-}
-
-func (s *Sequencer) expireOperations() {
-	now := s.options.Loop.Now()
-	for _, pending := range s.operations {
-		if now.Before(pending.deadline.Add(-tickInterval)) {
-			return
-		}
-		if !pending.isFinished.Load() {
-			pending.fail(fmt.Errorf("%w: the request did not complete within %s", ErrUnavailable, requestTimeout))
-		}
-	}
-}
-
-func (s *Sequencer) failOperations(err error) {
-	for _, pending := range s.operations {
+	selected := slices.Clone(t.pending[:count])
+	t.mutex.Unlock()
+	for _, pending := range selected {
 		pending.fail(err)
 	}
 }
+
+var errRequestTimeout = fmt.Errorf("%w: the request did not complete within %s", ErrUnavailable, requestTimeout)
 
 func newUnavailableError(waitingFor string) error {
 	return fmt.Errorf("%w: the node is waiting for %s", ErrUnavailable, waitingFor)

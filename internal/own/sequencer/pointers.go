@@ -1,16 +1,15 @@
 package sequencer
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/base/binenc"
 	"github.com/salvora/blocklace/internal/link/network"
-	"github.com/salvora/blocklace/internal/own/ownchain"
+	"github.com/salvora/blocklace/internal/own/cluster"
+	"github.com/salvora/blocklace/internal/own/clusterwire"
 )
 
 const (
@@ -19,141 +18,159 @@ const (
 	maxPointerDelay = 100 * time.Millisecond
 	// maxPointerWait ends a query for a block that fewer than two nodes hold.
 	maxPointerWait = time.Second
+
+	// A node asks for a sibling's heads at each of the headsQueryTicks ticks after a reference.
+	headsQueryTicks = 20
+	// maxHeadsAge is how long an answer is relied on.
+	maxHeadsAge = 3 * cluster.TickInterval
+	// maxReportedHeads bounds an answer. A reference to an omitted creator takes a pointerQuery.
+	maxReportedHeads = 4096
 )
 
-// pointerQueries finds out whether other members' blocks are durable on two
+// pointerChecker finds out whether other members' blocks are durable on two
 // nodes. The chain points to no others: one lost disk could leave it with a
 // predecessor that nobody holds.
-type pointerQueries struct {
-	active     map[uint64]*pointerQuery
+type pointerChecker struct {
+	*environment
+	queries    map[uint64]*pointerQuery
 	lastSerial uint64
-	// headsQueryEndTick ends the questions of tickSiblingHeads.
+	// heads is indexed by node.
+	heads             [network.NodeCount]siblingHeads
 	headsQueryEndTick uint64
 }
 
+// siblingHeads is a sibling's durable frontier, as reported on the current link.
+// It confirms a reference to all but the newest blocks without a round trip.
+// The leader's question shares the packet of its heartbeat. See journal/append-hot-path.md.
+type siblingHeads struct {
+	frontier   block.Frontier
+	receivedAt time.Time
+}
+
 type pointerQuery struct {
-	serial uint64
-	kind   messageType
-	ids    []block.ID
+	clusterwire.PointerQuery
 	// holders has a bit per node index for each ID, answered for the current question,
 	// and everAnswered for any.
 	holders                []uint8
 	answered, everAnswered uint8
 	delay                  time.Duration
 	deadline               time.Time
-	done                   func(errs []error)
+	done                   func(errs []error) error
 }
 
-// confirmPointers calls done with nil for each ID that is durable on two nodes.
-// kind is messagePointerQuery if a request waits, and otherwise messageTipQuery.
-func (s *Sequencer) confirmPointers(kind messageType, ids []block.ID, done func(errs []error)) {
-	state := &s.pointers
-	if state.active == nil {
-		state.active = map[uint64]*pointerQuery{}
+func newPointerChecker(env *environment) *pointerChecker {
+	return &pointerChecker{environment: env, queries: map[uint64]*pointerQuery{}}
+}
+
+// checkReferences calls done with nil for each ID that is durable on two nodes.
+func (p *pointerChecker) checkReferences(ids []block.ID, done func(errs []error) error) error {
+	if len(ids) > 0 {
+		p.headsQueryEndTick = p.executor.TickCount() + headsQueryTicks
 	}
-	state.lastSerial++
+	return p.start(clusterwire.PointerQuery{IDs: ids}, minPointerDelay, done)
+}
+
+// checkTips is checkReferences for blocks that no request waits for.
+func (p *pointerChecker) checkTips(ids []block.ID, done func(errs []error) error) error {
+	return p.start(clusterwire.PointerQuery{IDs: ids, IsDeferrable: true}, tipQueryDelay, done)
+}
+
+func (p *pointerChecker) start(message clusterwire.PointerQuery, delay time.Duration, done func([]error) error) error {
+	p.lastSerial++
+	message.Serial = p.lastSerial
 	query := &pointerQuery{
-		serial: state.lastSerial, kind: kind, ids: ids, holders: make([]uint8, len(ids)),
-		delay: minPointerDelay, deadline: s.options.Loop.Now().Add(maxPointerWait), done: done,
+		PointerQuery: message,
+		holders:      make([]uint8, len(message.IDs)),
+		delay:        delay,
+		deadline:     p.executor.Now().Add(maxPointerWait),
+		done:         done,
 	}
-	if kind.isDeferrable() {
-		query.delay = tipQueryDelay
-	}
-	for i, id := range ids {
-		if index := slices.IndexFunc(
-			s.siblings[:],
-			func(peer *sibling) bool { return s.isReportedDurable(peer, id) },
-		); index >= 0 {
-			query.holders[i] = 1 << s.siblings[index].nodeIndex
+	for i, id := range query.IDs {
+		for _, nodeIndex := range p.node.SiblingIndexes() {
+			if p.isReportedDurable(nodeIndex, id) {
+				query.holders[i] = 1 << nodeIndex
+				break
+			}
 		}
 	}
-	state.active[query.serial] = query
-	s.askForPointers(query)
+	p.queries[query.Serial] = query
+	return p.askSiblings(query)
 }
 
-func (s *Sequencer) askForPointers(query *pointerQuery) {
-	if s.pointers.active[query.serial] == nil {
-		return
+func (p *pointerChecker) askSiblings(query *pointerQuery) error {
+	if p.queries[query.Serial] == nil {
+		return nil
 	}
 	query.answered = 0
-	if s.recordHolder(query, s.options.Self.NodeIndex, s.findDurableBlocks(query.ids)) {
-		return
+	isDecided := p.recordAnswer(query, p.Self.NodeIndex, p.findDurableBlocks(query.IDs))
+	if isDecided || p.executor.Now().After(query.deadline) {
+		return p.finish(query)
 	}
-	if s.options.Loop.Now().After(query.deadline) {
-		s.finishPointerQuery(query)
-		return
-	}
-	for _, peer := range s.siblings {
-		peer.send(query.kind, func(dst []byte) []byte {
-			dst = binary.AppendUvarint(dst, query.serial)
-			for _, id := range query.ids {
-				dst = id.AppendEncoding(dst)
-			}
-			return dst
-		})
-	}
-	s.options.Loop.PostAfter(query.delay, s.bind(func() { s.askForPointers(query) }))
+	p.node.Broadcast(&query.PointerQuery)
+	p.executor.Schedule(query.delay, func() error { return p.askSiblings(query) })
 	query.delay = min(2*query.delay, maxPointerDelay)
+	return nil
 }
 
-// findDurableBlocks returns a byte per ID: 1 if it is durable here. A block that
+// findDurableBlocks reports for each ID whether it is durable here. A block that
 // cannot be read counts as absent; the replica reports and repairs the store.
-func (s *Sequencer) findDurableBlocks(ids []block.ID) []byte {
-	flags := make([]byte, len(ids))
+func (p *pointerChecker) findDurableBlocks(ids []block.ID) []bool {
+	areDurable := make([]bool, len(ids))
 	for i, id := range ids {
-		isHeld, err := s.options.Store.Durable().Contains(id)
-		flags[i] = byte(encodeBool(isHeld && err == nil))
+		isHeld, err := p.Store.Durable().Contains(id)
+		areDurable[i] = isHeld && err == nil
 	}
-	return flags
+	return areDurable
 }
 
-// handlePointerQuery reads a serial and then block IDs. The answer has the serial and a byte per ID.
-func (s *Sequencer) handlePointerQuery(peer *sibling, body *binenc.Reader, answerKind messageType) {
-	var serial uint64
-	var ids []block.ID
-	for readFields(body, &serial); len(body.Rest()) > 0; {
-		ids = append(ids, ownchain.ReadID(body))
-	}
-	if body.Err() == nil {
-		peer.sendFields(answerKind, s.findDurableBlocks(ids), serial)
-	}
+func (p *pointerChecker) handleQuery(nodeIndex int, query *clusterwire.PointerQuery) {
+	p.node.Send(nodeIndex, &clusterwire.PointerAnswer{
+		Serial:       query.Serial,
+		IsDeferrable: query.IsDeferrable,
+		AreDurable:   p.findDurableBlocks(query.IDs),
+	})
 }
 
-func (s *Sequencer) handlePointerAnswer(peer *sibling, body *binenc.Reader) {
-	var serial uint64
-	readFields(body, &serial)
-	if query := s.pointers.active[serial]; query != nil && len(body.Rest()) == len(query.ids) {
-		s.recordHolder(query, peer.nodeIndex, body.Rest())
+func (p *pointerChecker) handleAnswer(nodeIndex int, answer *clusterwire.PointerAnswer) error {
+	query := p.queries[answer.Serial]
+	if query == nil || len(answer.AreDurable) != len(query.IDs) {
+		return nil
 	}
+	isDecided := p.recordAnswer(query, nodeIndex, answer.AreDurable)
+	if !isDecided {
+		return nil
+	}
+	return p.finish(query)
 }
 
-// recordHolder reports whether the answer has ended the query: each block is
+// recordAnswer reports whether the answer decides the query: each block is
 // either on two nodes or on none of those that can answer.
-func (s *Sequencer) recordHolder(query *pointerQuery, nodeIndex int, flags []byte) bool {
+func (p *pointerChecker) recordAnswer(query *pointerQuery, nodeIndex int, areDurable []bool) (isDecided bool) {
 	query.answered |= 1 << nodeIndex
 	query.everAnswered |= query.answered
-	isFullyAnswered := bits.OnesCount8(query.answered) > 1 &&
-		!slices.ContainsFunc(s.siblings[:], func(peer *sibling) bool {
-			return peer.link != nil && query.answered&(1<<peer.nodeIndex) == 0
-		})
-	isDecided := true
-	for i, flag := range flags {
-		query.holders[i] |= (flag & 1) << nodeIndex
+	isFullyAnswered := bits.OnesCount8(query.answered) > 1
+	for _, siblingIndex := range p.node.SiblingIndexes() {
+		if p.node.IsLinked(siblingIndex) && query.answered&(1<<siblingIndex) == 0 {
+			isFullyAnswered = false
+		}
+	}
+	isDecided = true
+	for i, isDurable := range areDurable {
+		if isDurable {
+			query.holders[i] |= 1 << nodeIndex
+		}
 		holderCount := bits.OnesCount8(query.holders[i])
 		isDecided = isDecided && (holderCount >= 2 || holderCount == 0 && isFullyAnswered)
-	}
-	if isDecided {
-		s.finishPointerQuery(query)
 	}
 	return isDecided
 }
 
-func (s *Sequencer) finishPointerQuery(query *pointerQuery) {
-	delete(s.pointers.active, query.serial)
-	errs := make([]error, len(query.ids))
-	for i, id := range query.ids {
+func (p *pointerChecker) finish(query *pointerQuery) error {
+	delete(p.queries, query.Serial)
+	errs := make([]error, len(query.IDs))
+	for i, id := range query.IDs {
 		switch holderCount := bits.OnesCount8(query.holders[i]); {
-		case s.options.Graph.IsBarred(id.Creator):
+		case p.Graph.IsBarred(id.Creator):
 			errs[i] = fmt.Errorf("%w: %s", ErrBarredReference, id)
 		case holderCount == 0 && bits.OnesCount8(query.everAnswered) < network.NodeCount:
 			errs[i] = fmt.Errorf("%w: referenced block %s can only be on a node that does not answer", ErrUnavailable, id)
@@ -163,5 +180,44 @@ func (s *Sequencer) finishPointerQuery(query *pointerQuery) {
 			errs[i] = fmt.Errorf("%w: referenced block %s is durable on only one node", ErrUnavailable, id)
 		}
 	}
-	query.done(errs)
+	return query.done(errs)
+}
+
+// tick asks the siblings in turn for their heads while appends have references.
+func (p *pointerChecker) tick() {
+	tickCount := p.executor.TickCount()
+	if tickCount >= p.headsQueryEndTick {
+		return
+	}
+	siblingIndexes := p.node.SiblingIndexes()
+	nodeIndex := siblingIndexes[tickCount%2]
+	if !p.node.IsLinked(nodeIndex) {
+		nodeIndex = siblingIndexes[(tickCount+1)%2]
+	}
+	p.node.Send(nodeIndex, &clusterwire.HeadsQuery{})
+}
+
+func (p *pointerChecker) handleHeadsQuery(nodeIndex int) {
+	frontier := p.Store.Durable().Frontier()
+	p.node.Send(nodeIndex, &clusterwire.HeadsAnswer{Frontier: frontier[:min(len(frontier), maxReportedHeads)]})
+}
+
+func (p *pointerChecker) handleHeadsAnswer(nodeIndex int, answer *clusterwire.HeadsAnswer) {
+	p.heads[nodeIndex] = siblingHeads{answer.Frontier, p.executor.Now()}
+}
+
+func (p *pointerChecker) forgetHeads(nodeIndex int) { p.heads[nodeIndex] = siblingHeads{} }
+
+// isReportedDurable reports whether id is a chain ancestor of a head that a sibling has recently reported.
+func (p *pointerChecker) isReportedDurable(nodeIndex int, id block.ID) bool {
+	if p.executor.Now().Sub(p.heads[nodeIndex].receivedAt) > maxHeadsAge {
+		return false
+	}
+	frontier := p.heads[nodeIndex].frontier
+	index, _ := slices.BinarySearchFunc(frontier, block.ID{Creator: id.Creator, Sequence: id.Sequence}, block.ID.Compare)
+	if index == len(frontier) || frontier[index].Creator != id.Creator {
+		return false
+	}
+	isAncestor, err := p.Store.Committed().IsChainAncestor(id, frontier[index])
+	return isAncestor && err == nil
 }

@@ -1,31 +1,26 @@
 package sequencer
 
 import (
+	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3"
-
-	"github.com/salvora/blocklace/internal/base/binenc"
+	"github.com/salvora/blocklace/internal/own/cluster"
+	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 )
 
-const (
-	// maxEntryBytes ends an entry after the proposal that reaches it.
-	maxEntryBytes = 512 << 10
-	// maxUncommittedEntries lets proposals accumulate while the disks are busy,
-	// so that a batch costs one packet. See journal/own-chain-log.md.
-	maxUncommittedEntries = 4
-	// maxUncommittedFullEntries is the limit for entries of maxEntryBytes.
-	maxUncommittedFullEntries = 16
-	// maxUnsyncedBytes stops a leader whose own disk lags behind its followers'.
-	maxUnsyncedBytes = 32 << 20
-)
-
-// proposals carries requests to the log exactly once. The origin of a proposal
+// proposer carries requests to the log exactly once. The origin of a proposal
 // sends it to the leader of one term and watches its own log for the outcome.
 // The leader drops repetitions within its term. If the origin applies a later
 // term without having seen the proposal, it is lost for good and is sent again.
-type proposals struct {
+type proposer struct {
+	*environment
+	// processID is the origin of this node's proposals.
+	processID uint64
+	maySign   func() bool
+	// completeProposal returns the first proposal of an entry with what only the leader knows.
+	completeProposal func(*ownchain.Proposal) *ownchain.Proposal
+
 	// unsent wait for a leader, and sent for their outcome in order of serial.
 	unsent, sent []*pendingProposal
 	lastSerial   uint64
@@ -41,197 +36,208 @@ type pendingProposal struct {
 	ownchain.Proposal
 	operation *operation
 	term      uint64
-	// isRecovery lets a leader commit its own proposal while it is unconfirmed.
-	isRecovery bool
+	// isAdoption lets a leader commit its own proposal while it is unconfirmed.
+	isAdoption bool
 	outcomes   []ownchain.Outcome
-	done       func([]ownchain.Outcome)
+	done       func([]ownchain.Outcome) error
 }
+
+func (p *pendingProposal) isAbandoned() bool { return p.operation.IsFinished() }
 
 type queuedProposal struct {
 	*ownchain.Proposal
-	// origin is nil for the leader's own proposals.
-	origin     *sibling
-	size       int
-	tick       uint64
-	isRecovery bool
+	originIndex int
+	size        int
+	tick        uint64
+	isAdoption  bool
 }
 
 // propose calls done with the outcome of each item, unless the operation fails first.
-func (s *Sequencer) propose(
+func (p *proposer) propose(
 	request *operation,
 	proposal ownchain.Proposal,
-	done func([]ownchain.Outcome),
+	done func([]ownchain.Outcome) error,
 ) *pendingProposal {
 	pending := &pendingProposal{Proposal: proposal, operation: request, done: done}
-	s.proposals.unsent = append(s.proposals.unsent, pending)
+	p.unsent = append(p.unsent, pending)
 	return pending
 }
 
-func (p *pendingProposal) isAbandoned() bool { return p.operation.isFinished.Load() }
-
-func (s *Sequencer) submitProposals() {
-	state := &s.proposals
-	for len(state.sent) > 0 && state.sent[0].isAbandoned() {
-		state.sent[0] = nil
-		state.sent = state.sent[1:]
-	}
-	if state.unsent = slices.DeleteFunc(state.unsent, (*pendingProposal).isAbandoned); s.consensus.leader == raft.None {
+// proposeItems commits items without content and completes the operation.
+func (p *proposer) proposeItems(request *operation, items [][]byte, done func(error)) {
+	if len(items) == 0 {
+		request.succeed(done)
 		return
 	}
-	for _, pending := range state.unsent {
-		state.lastSerial++
-		pending.Origin, pending.Serial, pending.term = s.incarnation, state.lastSerial, s.consensus.term
-		if leader := s.getSibling(s.consensus.leader); leader != nil {
-			leader.sendFields(messageProposal, ownchain.EncodeEntry(&pending.Proposal), pending.term)
+	p.propose(request, ownchain.Proposal{Items: items}, func(outcomes []ownchain.Outcome) error {
+		for _, outcome := range outcomes {
+			if outcome.Err != nil {
+				request.fail(fmt.Errorf("%w: %w", ErrInvalid, outcome.Err))
+			}
+		}
+		request.succeed(done)
+		return nil
+	})
+}
+
+// submit hands the unsent proposals to the leader, if there is one.
+func (p *proposer) submit() {
+	for len(p.sent) > 0 && p.sent[0].isAbandoned() {
+		p.sent[0] = nil
+		p.sent = p.sent[1:]
+	}
+	p.unsent = slices.DeleteFunc(p.unsent, (*pendingProposal).isAbandoned)
+	if p.node.LeaderIndex() == cluster.NoNode {
+		return
+	}
+	for _, pending := range p.unsent {
+		p.lastSerial++
+		pending.Origin, pending.Serial = p.processID, p.lastSerial
+		pending.term = p.node.Term()
+		if p.node.IsLeader() {
+			p.enqueue(new(pending.Proposal), p.Self.NodeIndex, pending.isAdoption)
 		} else {
-			state.queue = append(
-				state.queue,
-				queuedProposal{new(pending.Proposal), nil, pending.Size(), s.tickCount, pending.isRecovery},
-			)
+			p.forward(pending)
 		}
 	}
-	state.sent, state.unsent = append(state.sent, state.unsent...), nil
+	p.sent = append(p.sent, p.unsent...)
+	p.unsent = nil
 }
 
-// resendProposals repeats what a closed link to the leader may have lost.
-func (s *Sequencer) resendProposals(peer *sibling) {
-	for _, pending := range s.proposals.sent {
-		if s.consensus.leader == getRaftID(peer.nodeIndex) && pending.term == s.consensus.term && !pending.isAbandoned() {
-			peer.sendFields(messageProposal, ownchain.EncodeEntry(&pending.Proposal), pending.term)
+func (p *proposer) forward(pending *pendingProposal) {
+	message := &clusterwire.Proposal{Term: pending.term, Data: ownchain.EncodeEntry(&pending.Proposal)}
+	p.node.Send(p.node.LeaderIndex(), message)
+}
+
+func (p *proposer) enqueue(proposal *ownchain.Proposal, originIndex int, isAdoption bool) {
+	p.queue = append(p.queue, queuedProposal{proposal, originIndex, proposal.Size(), p.executor.TickCount(), isAdoption})
+}
+
+// resend repeats what a closed link to a sibling may have lost, if that sibling leads.
+func (p *proposer) resend(nodeIndex int) {
+	if nodeIndex != p.node.LeaderIndex() {
+		return
+	}
+	for _, pending := range p.sent {
+		if pending.term == p.node.Term() && !pending.isAbandoned() {
+			p.forward(pending)
 		}
 	}
 }
 
-func (s *Sequencer) retryLostProposals() {
-	state, lostCount := &s.proposals, 0
-	for lostCount < len(state.sent) && state.sent[lostCount].term < s.consensus.appliedTerm {
+func (p *proposer) handleLeaderChange() {
+	p.queue, p.lastSerials = nil, nil
+	if leaderIndex := p.node.LeaderIndex(); leaderIndex != cluster.NoNode && !p.node.IsLeader() {
+		p.resend(leaderIndex)
+	}
+}
+
+// retryProposalsBefore precedes the application of an entry of term. No proposal of an earlier term can follow it.
+func (p *proposer) retryProposalsBefore(term uint64) {
+	lostCount := 0
+	for lostCount < len(p.sent) && p.sent[lostCount].term < term {
 		lostCount++
 	}
-	state.unsent, state.sent = slices.Concat(state.sent[:lostCount], state.unsent), slices.Delete(state.sent, 0, lostCount)
+	if lostCount > 0 {
+		p.unsent = slices.Concat(p.sent[:lostCount], p.unsent)
+		p.sent = slices.Delete(p.sent, 0, lostCount)
+	}
 }
 
-// handleProposal reads the term and then the data of an entry with one proposal.
-func (s *Sequencer) handleProposal(peer *sibling, body *binenc.Reader) {
-	var term uint64
-	if !readFields(body, &term) || term != s.consensus.term || !s.isLeader() {
-		return
+func (p *proposer) handleProposal(nodeIndex int, message *clusterwire.Proposal) error {
+	if message.Term != p.node.Term() || !p.node.IsLeader() {
+		return nil
 	}
-	proposal, err := ownchain.DecodeProposal(body.Rest())
+	proposal, err := ownchain.DecodeProposal(message.Data)
 	if err != nil {
-		body.Failf("%v", err)
-		return
+		return fmt.Errorf("%w: proposal: %w", cluster.ErrInvalidMessage, err)
 	}
-	state := &s.proposals
-	if proposal.Serial <= state.lastSerials[proposal.Origin] {
-		peer.follower.awaitedIndex = s.log.Last().Index
-		return
+	if proposal.Serial <= p.lastSerials[proposal.Origin] {
+		p.node.AnnounceEntry(nodeIndex, p.chain.Log().Last().Index)
+		return nil
 	}
-	if state.lastSerials == nil {
-		state.lastSerials = map[uint64]uint64{}
+	if p.lastSerials == nil {
+		p.lastSerials = map[uint64]uint64{}
 	}
-	state.lastSerials[proposal.Origin] = proposal.Serial
-	state.queue = append(state.queue, queuedProposal{proposal, peer, proposal.Size(), s.tickCount, false})
+	p.lastSerials[proposal.Origin] = proposal.Serial
+	p.enqueue(proposal, nodeIndex, false)
+	return nil
 }
 
 // proposeEntry appends the front of the leader's queue to the log as one entry.
-func (s *Sequencer) proposeEntry() {
-	state := &s.proposals
-	s.measureCommitLatency()
-	uncommittedCount := s.log.Last().Index - s.consensus.commit
-	if len(state.queue) == 0 || uncommittedCount >= maxUncommittedFullEntries || s.log.UnsyncedBytes() > maxUnsyncedBytes {
+func (p *proposer) proposeEntry() {
+	selected, size := p.selectProposals()
+	if len(selected) == 0 || !p.node.AdmitEntry(size) {
 		return
 	}
-	eligible := state.queue
-	if !s.maySign() {
-		// An unconfirmed leader orders only its own recovery.
-		i := slices.IndexFunc(state.queue, func(queued queuedProposal) bool { return queued.isRecovery })
+	batch := make([]*ownchain.Proposal, len(selected))
+	for i, queued := range selected {
+		batch[i] = queued.Proposal
+		if queued.originIndex != p.Self.NodeIndex {
+			p.node.AnnounceEntry(queued.originIndex, p.chain.Log().Last().Index+1)
+		}
+	}
+	batch[0] = p.completeProposal(batch[0])
+	if p.node.Propose(ownchain.EncodeEntry(batch...)) {
+		clear(selected)
+		p.queue = slices.DeleteFunc(p.queue, func(queued queuedProposal) bool { return queued.Proposal == nil })
+	}
+}
+
+// selectProposals returns the part of the queue that forms the next entry.
+func (p *proposer) selectProposals() (selected []queuedProposal, size cluster.EntrySize) {
+	eligible := p.queue
+	if !p.maySign() {
+		// An unconfirmed leader orders only its own adoption.
+		i := slices.IndexFunc(p.queue, func(queued queuedProposal) bool { return queued.isAdoption })
 		if i < 0 {
-			return
+			return nil, size
 		}
-		eligible = state.queue[i : i+1]
+		eligible = p.queue[i : i+1]
 	}
-	count, itemCount, size := 0, 0, 0
-	for ; count < len(eligible) && size < maxEntryBytes; count++ {
-		itemCount, size = itemCount+len(eligible[count].Items), size+eligible[count].size
-	}
-	if uncommittedCount >= maxUncommittedEntries && size < maxEntryBytes ||
-		s.consensus.node.BasicStatus().LeadTransferee != raft.None {
-		return
-	}
-	if size < maxEntryBytes && !s.admitRound(itemCount, count > 1 || uncommittedCount > 0) {
-		return
-	}
-	batch := make([]*ownchain.Proposal, count)
-	for i, queued := range eligible[:count] {
-		if batch[i] = queued.Proposal; queued.origin != nil {
-			queued.origin.follower.awaitedIndex = s.log.Last().Index + 1
+	for _, queued := range eligible {
+		if size.ByteCount >= cluster.FullEntryBytes {
+			break
 		}
+		size.RequestCount++
+		size.ItemCount += len(queued.Items)
+		size.ByteCount += queued.size
 	}
-	batch[0] = s.completeFirstBlock(batch[0])
-	if s.consensus.node.Propose(ownchain.EncodeEntry(batch...)) == nil {
-		clear(eligible[:count])
-		state.queue = slices.DeleteFunc(state.queue, func(queued queuedProposal) bool { return queued.Proposal == nil })
-	}
+	return eligible[:size.RequestCount], size
 }
 
-// expireQueuedProposals drops the proposals whose origins have given up.
-func (s *Sequencer) expireQueuedProposals() {
-	const maxQueuedTicks = uint64(requestTimeout / tickInterval)
-	s.proposals.queue = slices.DeleteFunc(
-		s.proposals.queue,
-		func(queued queuedProposal) bool { return s.tickCount-queued.tick > maxQueuedTicks },
-	)
+// tick drops the queued proposals whose origins have given up.
+func (p *proposer) tick() {
+	const maxQueuedTicks = uint64(requestTimeout / cluster.TickInterval)
+	isExpired := func(queued queuedProposal) bool { return p.executor.TickCount()-queued.tick > maxQueuedTicks }
+	p.queue = slices.DeleteFunc(p.queue, isExpired)
 }
 
-// completeFirstBlock adds what only the leader knows: tips, and the credential of block 1.
-func (s *Sequencer) completeFirstBlock(proposal *ownchain.Proposal) *ownchain.Proposal {
-	if s.chain.Head().Sequence > 0 && !s.publication.areTipsDue {
-		return proposal
-	}
-	item, err := ownchain.DecodeItem(proposal.Items[0])
-	if err != nil || !item.Kind.IsNewBlock() {
-		return proposal
-	}
-	if s.chain.Head().Sequence == 0 && item.Header.Credential == nil {
-		item.Header.Credential = s.findFirstCredential()
-	}
-	if item.Kind == ownchain.ItemRecord {
-		s.addTips(&item.Header)
-	}
-	completed := *proposal
-	completed.Items = slices.Clone(proposal.Items)
-	completed.Items[0] = item.Encode()
-	return &completed
-}
-
-func (s *Sequencer) recordOutcome(outcome ownchain.Outcome) {
-	s.counters.ErasedRecords += uint64(outcome.ErasedCount)
-	if outcome.ID.Sequence != 0 && outcome.Kind == ownchain.ItemAdopted {
-		s.counters.AdoptedBlocks++
-	} else if outcome.ID.Sequence != 0 {
-		s.counters.AppendedBlocks++
-	}
-	state := &s.proposals
-	if outcome.Origin != s.incarnation {
+func (p *proposer) recordOutcome(outcome ownchain.Outcome) {
+	if outcome.Origin != p.processID {
 		return
 	}
-	i := slices.IndexFunc(state.sent, func(pending *pendingProposal) bool { return pending.Serial >= outcome.Serial })
-	if i < 0 || state.sent[i].Serial != outcome.Serial {
+	i := slices.IndexFunc(p.sent, func(pending *pendingProposal) bool { return pending.Serial >= outcome.Serial })
+	if i < 0 || p.sent[i].Serial != outcome.Serial {
 		return
 	}
-	pending := state.sent[i]
-	if pending.outcomes = append(pending.outcomes, outcome); len(pending.outcomes) == len(pending.Items) {
-		state.applied = append(state.applied, pending)
-		copy(state.sent[1:], state.sent[:i])
-		state.sent[0] = nil
-		state.sent = state.sent[1:]
+	pending := p.sent[i]
+	pending.outcomes = append(pending.outcomes, outcome)
+	if len(pending.outcomes) == len(pending.Items) {
+		p.applied = append(p.applied, pending)
+		copy(p.sent[1:], p.sent[:i])
+		p.sent[0] = nil
+		p.sent = p.sent[1:]
 	}
 }
 
-func (s *Sequencer) completeProposals() {
-	applied := s.proposals.applied
-	s.proposals.applied = nil
+func (p *proposer) completeApplied() error {
+	applied := p.applied
+	p.applied = nil
 	for _, pending := range applied {
-		pending.done(pending.outcomes)
+		if err := pending.done(pending.outcomes); err != nil {
+			return err
+		}
 	}
+	return nil
 }

@@ -2,12 +2,9 @@ package sequencer
 
 import (
 	"crypto"
-	"slices"
-	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/eventloop"
-	"github.com/salvora/blocklace/internal/own/ownchain"
 )
 
 const (
@@ -21,14 +18,22 @@ const (
 	// publishes again and adds no tips. After transferTicks it yields.
 	republishTicks = 7
 	transferTicks  = 4 * republishTicks
-
-	tipsPerPublication = 2
-	// tipQueryDelay lets the siblings receive and sync a tip, so that one question confirms it.
-	tipQueryDelay = 40 * time.Millisecond
 )
 
-// publication hands the leader's committed blocks to the graph as signed ranges.
-type publication struct {
+// signingGuard decides whether committed blocks may be signed.
+type signingGuard interface {
+	maySign() bool
+	// checkOwnBlocks compares the block store with the chain, and returns the store's own head.
+	checkOwnBlocks() (block.ID, error)
+}
+
+// publisher hands the leader's committed blocks to the graph as signed ranges.
+type publisher struct {
+	*environment
+	guard       signingGuard
+	repairer    *repairer
+	onPublished func()
+
 	trigger   *eventloop.Trigger
 	isSigning bool
 	// publishedSequence is the last block that this leader has handed over.
@@ -37,13 +42,6 @@ type publication struct {
 	// the chain without moving for stalledTicks.
 	storeSequence uint64
 	stalledTicks  int
-
-	// tips are durable on two nodes. They go into the first block after a publication.
-	tips            []block.ID
-	areTipsDue      bool
-	isSelectingTips bool
-	// lastActivity is the time of the last block with a record or the last attempt to witness.
-	lastActivity time.Time
 }
 
 type unsignedRange struct {
@@ -52,170 +50,135 @@ type unsignedRange struct {
 	signer crypto.Signer
 }
 
-func (s *Sequencer) getStoreSequence() uint64 {
-	return s.options.Store.Committed().Head(s.options.Self.Member).Sequence
+func newPublisher(env *environment, guard signingGuard, repairer *repairer) *publisher {
+	p := &publisher{environment: env, guard: guard, repairer: repairer}
+	p.trigger = env.executor.NewTrigger(env.PublishInterval, p.publishBlocks)
+	return p
 }
 
-func (s *Sequencer) mayPublish() bool { return s.isLeader() && s.maySign() }
+func (p *publisher) mayPublish() bool { return p.node.IsLeader() && p.guard.maySign() }
 
-func (s *Sequencer) resetPublication() {
-	state := &s.publication
-	state.publishedSequence, state.stalledTicks, state.tips, state.areTipsDue = 0, 0, nil, true
+// isProgressing reports whether this node publishes, and its blocks pass its own gate.
+func (p *publisher) isProgressing() bool { return p.mayPublish() && p.stalledTicks < republishTicks }
+
+func (p *publisher) reset() {
+	p.publishedSequence = 0
+	p.stalledTicks = 0
 }
 
-func (s *Sequencer) schedulePublication() {
-	if s.mayPublish() && s.chain.Head().Sequence > max(s.publication.publishedSequence, s.publication.storeSequence) {
-		s.publication.trigger.Fire()
+func (p *publisher) schedule() {
+	if p.mayPublish() && p.chain.Head().Sequence > max(p.publishedSequence, p.storeSequence) {
+		p.trigger.Fire()
 	}
 }
 
-func (s *Sequencer) publishBlocks() {
-	state := &s.publication
-	if state.isSigning || !s.mayPublish() {
-		return
-	}
-	storeSequence := s.checkOwnBlocks().Sequence
-	published := max(state.publishedSequence, storeSequence)
-	last := min(s.chain.Head().Sequence, published+maxJobBlocks, storeSequence+maxUngatedBlocks)
-	ranges := s.collectRanges(published+1, last)
-	if len(ranges) == 0 || !s.mayPublish() {
-		return
-	}
-	state.isSigning, state.publishedSequence = true, ranges[len(ranges)-1].Last()
-	isBacklogged := state.publishedSequence < s.chain.Head().Sequence
-	s.offload(func() error {
-		for i := range ranges {
-			var err error
-			if ranges[i].Signature, err = block.SignBlock(ranges[i].signer, s.options.NetworkID, ranges[i].lastID); err != nil {
-				s.logger.Error("a range cannot be signed", "last_sequence", ranges[i].Last(), "error", err)
-				break
-			}
-			s.options.Graph.Publish(ranges[i].Range)
-		}
+func (p *publisher) publishBlocks() error {
+	if p.isSigning || !p.mayPublish() {
 		return nil
-	}, func() {
-		state.isSigning, state.areTipsDue = false, true
-		if s.counters.PublishedRanges += uint64(len(ranges)); isBacklogged {
-			s.publishBlocks()
+	}
+	storeHead, err := p.guard.checkOwnBlocks()
+	if err != nil {
+		return err
+	}
+	published := max(p.publishedSequence, storeHead.Sequence)
+	last := min(p.chain.Head().Sequence, published+maxJobBlocks, storeHead.Sequence+maxUngatedBlocks)
+	ranges, err := p.collectRanges(published+1, last)
+	if err != nil || len(ranges) == 0 || !p.mayPublish() {
+		return err
+	}
+	p.isSigning = true
+	p.publishedSequence = ranges[len(ranges)-1].Last()
+	isBacklogged := p.publishedSequence < p.chain.Head().Sequence
+	p.executor.Offload(func() error {
+		p.signRanges(ranges)
+		return nil
+	}, func() error {
+		p.isSigning = false
+		p.counters.PublishedRanges += uint64(len(ranges))
+		p.onPublished()
+		if isBacklogged {
+			if err := p.publishBlocks(); err != nil {
+				return err
+			}
 		}
-		s.schedulePublication()
+		p.schedule()
+		return nil
 	})
+	return nil
 }
 
-// collectRanges reads the committed blocks from first to last, or as many as fit one job.
-func (s *Sequencer) collectRanges(first, last uint64) (ranges []unsignedRange) {
-	maxBlocks := s.options.Graph.Roster().Settings().MaxBlocksPerSignature
-	var body []byte
-	for sequence, byteCount := first, 0; sequence <= last && byteCount < maxJobBytes && len(ranges) < maxJobRanges; sequence++ {
-		var err error
-		if body, err = s.chain.AppendBody(body[:0], sequence); s.isDamaged(err, nil) {
-			break
+// signRanges runs off the loop. After a failure, tick publishes the rest again.
+func (p *publisher) signRanges(ranges []unsignedRange) {
+	for _, unsigned := range ranges {
+		signature, err := block.SignBlock(unsigned.signer, p.NetworkID, unsigned.lastID)
+		if err != nil {
+			p.Logger.Error("a range cannot be signed", "last_sequence", unsigned.Last(), "error", err)
+			return
 		}
-		byteCount += len(body)
-		if count := len(
-			ranges,
-		); count == 0 || ranges[count-1].Count == maxBlocks ||
-			len(ranges[count-1].Bodies)+len(body) > block.MaxRangeBytes {
-			previous := must(s.chain.GetID(sequence - 1))
-			ranges = append(
-				ranges,
-				unsignedRange{Range: block.Range{Creator: previous.Creator, First: sequence, PreviousHash: previous.Hash}},
-			)
-		}
-		current := &ranges[len(ranges)-1]
-		current.Count, current.Bodies = current.Count+1, append(current.Bodies, body...)
+		unsigned.Signature = signature
+		p.Graph.Publish(unsigned.Range)
+	}
+}
+
+// collectRanges returns the committed blocks from first to last, or as many as one job can sign.
+func (p *publisher) collectRanges(first, last uint64) ([]unsignedRange, error) {
+	ranges, err := p.readRanges(first, last)
+	if err != nil {
+		return nil, err
 	}
 	for i := range ranges {
-		var err error
-		if ranges[i].signer, err = s.getSigner(ranges[i].Last()); err != nil {
-			s.logger.Error("a range cannot be signed", "last_sequence", ranges[i].Last(), "error", err)
-			return ranges[:i]
+		unsigned := &ranges[i]
+		unsigned.lastID, err = p.chain.GetID(unsigned.Last())
+		if err != nil {
+			return nil, err
 		}
-		ranges[i].lastID = must(s.chain.GetID(ranges[i].Last()))
-	}
-	return ranges
-}
-
-func (s *Sequencer) tickPublication() {
-	state, storeSequence := &s.publication, s.getStoreSequence()
-	if storeSequence != state.storeSequence || storeSequence >= s.chain.Head().Sequence || !s.mayPublish() {
-		state.storeSequence, state.stalledTicks = storeSequence, 0
-	} else if state.stalledTicks++; state.stalledTicks%transferTicks == 0 {
-		s.transferLeadership(s.consensus.commit, "its own blocks do not pass its gate")
-	} else if state.stalledTicks%republishTicks == 0 {
-		state.publishedSequence = 0
-	}
-	s.schedulePublication()
-	s.witnessRecords()
-}
-
-func (s *Sequencer) mayAddTips() bool {
-	return s.mayPublish() && s.publication.stalledTicks < republishTicks
-}
-
-// takeTips removes the held tips and returns pointers to at most limit of them.
-func (s *Sequencer) takeTips(limit int) (pointers []block.Pointer) {
-	for _, id := range s.publication.tips {
-		if len(pointers) < limit && !s.options.Graph.IsBarred(id.Creator) {
-			pointers = append(pointers, block.Pointer{ID: id, Kind: block.PointerTip})
+		unsigned.signer, err = p.getSigner(unsigned.Last())
+		if err != nil {
+			p.Logger.Error("a range cannot be signed", "last_sequence", unsigned.Last(), "error", err)
+			return ranges[:i], nil
 		}
 	}
-	s.publication.tips = nil
-	return pointers
+	return ranges, nil
 }
 
-// addTips moves the confirmed tips into header and confirms the next ones, so that no append waits for them.
-func (s *Sequencer) addTips(header *block.Header) {
-	state := &s.publication
-	if !state.areTipsDue || !s.mayAddTips() {
-		return
-	}
-	header.Pointers = append(header.Pointers, s.takeTips(block.MaxPointers-len(header.Pointers))...)
-	state.areTipsDue, state.lastActivity = false, s.options.Loop.Now()
-	s.selectTips(tipsPerPublication, false, func() {})
-}
-
-// selectTips adds to the held tips those that prove durable on two nodes, and then calls done.
-func (s *Sequencer) selectTips(limit int, recordsOnly bool, done func()) {
-	state := &s.publication
-	if state.isSelectingTips {
-		return
-	}
-	candidates := s.options.Graph.SelectTips(limit, recordsOnly)
-	if len(candidates) == 0 {
-		done()
-		return
-	}
-	state.isSelectingTips = true
-	s.options.Loop.PostAfter(tipQueryDelay, s.bind(func() {
-		s.confirmPointers(messageTipQuery, candidates, func(errs []error) {
-			for i, id := range candidates {
-				if errs[i] == nil {
-					state.tips = append(
-						slices.DeleteFunc(state.tips, func(held block.ID) bool { return held.Creator == id.Creator }),
-						id,
-					)
-				}
+func (p *publisher) readRanges(first, last uint64) (ranges []unsignedRange, err error) {
+	maxBlocks := p.Graph.Roster().Settings().MaxBlocksPerSignature
+	var current *unsignedRange
+	var body []byte
+	byteCount := 0
+	for sequence := first; sequence <= last && byteCount < maxJobBytes && len(ranges) < maxJobRanges; sequence++ {
+		body, err = p.chain.AppendBody(body[:0], sequence)
+		if err != nil {
+			return ranges, p.repairer.repairDamage(err)
+		}
+		byteCount += len(body)
+		if current == nil || current.Count == maxBlocks || len(current.Bodies)+len(body) > block.MaxRangeBytes {
+			previous, err := p.chain.GetID(sequence - 1)
+			if err != nil {
+				return nil, err
 			}
-			state.isSelectingTips = false
-			done()
-		})
-	}))
+			empty := block.Range{Creator: previous.Creator, First: sequence, PreviousHash: previous.Hash}
+			ranges = append(ranges, unsignedRange{Range: empty})
+			current = &ranges[len(ranges)-1]
+		}
+		current.Count++
+		current.Bodies = append(current.Bodies, body...)
+	}
+	return ranges, nil
 }
 
-// witnessRecords appends an empty block if an idle chain has not yet pointed to
-// other members' records. Empty blocks are not witnessed, so a quiet network stays quiet.
-func (s *Sequencer) witnessRecords() {
-	state, now := &s.publication, s.options.Loop.Now()
-	if s.options.WitnessInterval < 0 || now.Sub(state.lastActivity) < s.options.WitnessInterval || !s.mayAddTips() {
-		return
+func (p *publisher) tick() {
+	storeSequence := p.getStoreHead().Sequence
+	isStalled := storeSequence == p.storeSequence && storeSequence < p.chain.Head().Sequence && p.mayPublish()
+	p.storeSequence = storeSequence
+	p.stalledTicks++
+	switch {
+	case !isStalled:
+		p.stalledTicks = 0
+	case p.stalledTicks%transferTicks == 0:
+		p.node.YieldLeadership("its own blocks do not pass its gate")
+	case p.stalledTicks%republishTicks == 0:
+		p.publishedSequence = 0
 	}
-	state.lastActivity = now
-	s.selectTips(block.MaxPointers-len(state.tips), true, func() {
-		if pointers := s.takeTips(block.MaxPointers); len(pointers) > 0 && s.mayAddTips() {
-			item := ownchain.Item{Kind: ownchain.ItemEmpty, Header: block.Header{Empty: true, Pointers: pointers}}
-			ignoreResult := func(error) {}
-			s.proposeItems(s.newInternalOperation(ignoreResult), [][]byte{item.Encode()}, ignoreResult)
-		}
-	})
+	p.schedule()
 }

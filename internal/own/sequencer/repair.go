@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/salvora/blocklace/internal/base/binenc"
+	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 )
@@ -21,12 +21,15 @@ const (
 	maxRepairWaitTicks = 7
 )
 
-// repairs replaces corrupt regions of the log with a sibling's bytes.
-type repairs struct{ pending []*repair }
+// repairer replaces corrupt regions of the log with a sibling's bytes.
+type repairer struct {
+	*environment
+	pending []*repair
+}
 
 type repair struct {
 	damage               ownchain.Damage
-	waiters              []*repairWaiter
+	waiters              []repairWaiter
 	waitStartTick        uint64
 	nextTick, delayTicks uint64
 	// overwriteCount, once set, is the log's count at which the repair is durable.
@@ -36,154 +39,161 @@ type repair struct {
 // repairWaiter is an operation that continues after a repair.
 type repairWaiter struct {
 	operation *operation
-	retry     func()
+	retry     func() error
 }
 
-// isDamaged starts the repair that err calls for. Any other error stops the Sequencer.
-func (s *Sequencer) isDamaged(err error, waiter *repairWaiter) bool {
+// repairDamage starts the repair that a read error calls for. It returns any other error.
+func (r *repairer) repairDamage(err error) error {
 	damageErr, isDamage := errors.AsType[*ownchain.DamageError](err)
-	if isDamage {
-		s.requestRepair(damageErr.Damage, waiter)
-	} else {
-		check(err)
+	if !isDamage {
+		return err
 	}
-	return isDamage
+	return r.repairAll([]ownchain.Damage{damageErr.Damage})
 }
 
-func (s *Sequencer) findRepair(extent raftlog.Extent) *repair {
-	if i := slices.IndexFunc(
-		s.repairs.pending,
-		func(pending *repair) bool { return pending.damage.Extent == extent },
-	); i >= 0 {
-		return s.repairs.pending[i]
+// retryAfterRepair is repairDamage that calls retry after the repair, unless request fails first.
+func (r *repairer) retryAfterRepair(err error, request *operation, retry func() error) error {
+	damageErr, isDamage := errors.AsType[*ownchain.DamageError](err)
+	if !isDamage {
+		return err
+	}
+	pending := r.find(damageErr.Extent)
+	if pending == nil {
+		pending = r.add(damageErr.Damage)
+	}
+	if len(pending.waiters) == 0 {
+		pending.waitStartTick = r.executor.TickCount()
+		pending.delayTicks = 0
+	}
+	pending.waiters = append(pending.waiters, repairWaiter{request, retry})
+	if pending.delayTicks == 0 && pending.overwriteCount == 0 {
+		r.query(pending)
 	}
 	return nil
 }
 
-// requestRepair starts a repair of damage. waiter may be nil.
-func (s *Sequencer) requestRepair(damage ownchain.Damage, waiter *repairWaiter) {
-	pending := s.findRepair(damage.Extent)
-	if pending == nil {
-		if waiter == nil && (len(s.repairs.pending) >= maxPendingRepairs || must(s.chain.IsErased(damage))) {
-			return
+// repairAll starts repairs that no request waits for.
+func (r *repairer) repairAll(damages []ownchain.Damage) error {
+	for _, damage := range damages {
+		if len(r.pending) >= maxPendingRepairs || r.find(damage.Extent) != nil {
+			continue
 		}
-		s.logger.Warn(
-			"a region of the own chain's log is corrupt",
-			"offset",
-			damage.Extent.Offset,
-			"length",
-			damage.Extent.Length,
-		)
-		pending = &repair{damage: damage}
-		s.repairs.pending = append(s.repairs.pending, pending)
+		isErased, err := r.chain.IsErased(damage)
+		if err != nil {
+			return err
+		}
+		if !isErased {
+			r.query(r.add(damage))
+		}
 	}
-	if waiter != nil && len(pending.waiters) == 0 {
-		pending.waitStartTick, pending.delayTicks = s.tickCount, 0
-	}
-	if waiter != nil {
-		pending.waiters = append(pending.waiters, waiter)
-	}
-	if pending.delayTicks == 0 && pending.overwriteCount == 0 {
-		s.queryRepair(pending)
-	}
+	return nil
 }
 
-func (s *Sequencer) queryRepair(pending *repair) {
+func (r *repairer) find(extent raftlog.Extent) *repair {
+	for _, pending := range r.pending {
+		if pending.damage.Extent == extent {
+			return pending
+		}
+	}
+	return nil
+}
+
+func (r *repairer) add(damage ownchain.Damage) *repair {
+	extent := damage.Extent
+	r.Logger.Warn("a region of the own chain's log is corrupt", "offset", extent.Offset, "length", extent.Length)
+	added := &repair{damage: damage}
+	r.pending = append(r.pending, added)
+	return added
+}
+
+func (r *repairer) query(pending *repair) {
 	pending.delayTicks = min(max(2*pending.delayTicks, 2), maxRepairDelayTicks)
-	pending.nextTick = s.tickCount + pending.delayTicks
-	s.counters.RepairRequests++
-	for _, peer := range s.siblings {
-		sendDamage(peer, messageRepairQuery, pending.damage, nil)
+	pending.nextTick = r.executor.TickCount() + pending.delayTicks
+	r.counters.RepairRequests++
+	r.node.Broadcast(&clusterwire.RepairQuery{Extent: pending.damage.Extent, Sequence: pending.damage.Sequence})
+}
+
+func (r *repairer) handleQuery(nodeIndex int, query *clusterwire.RepairQuery) error {
+	data, err := r.chain.ReadForRepair(ownchain.Damage{Extent: query.Extent, Sequence: query.Sequence})
+	if err != nil || data == nil {
+		return err
 	}
+	r.node.Send(nodeIndex, &clusterwire.RepairAnswer{Query: *query, Data: data})
+	return nil
 }
 
-func sendDamage(peer *sibling, kind messageType, damage ownchain.Damage, data []byte) {
-	peer.sendFields(
-		kind,
-		data,
-		uint64(damage.Extent.Offset),
-		uint64(damage.Extent.Length),
-		uint64(damage.Extent.Checksum),
-		damage.Sequence,
-	)
-}
-
-func readDamage(body *binenc.Reader) (damage ownchain.Damage, isValid bool) {
-	var offset, length, checksum uint64
-	if readFields(body, &offset, &length, &checksum, &damage.Sequence) &&
-		(offset >= 1<<62 || length > raftlog.MaxDataBytes) {
-		body.Failf("extent of %d bytes at offset %d is out of range", length, offset)
+func (r *repairer) handleAnswer(answer *clusterwire.RepairAnswer) error {
+	extent := answer.Query.Extent
+	pending := r.find(extent)
+	isUsable := pending != nil && pending.overwriteCount == 0 && extent.Verify(answer.Data) == nil
+	if !isUsable {
+		return nil
 	}
-	damage.Extent = raftlog.Extent{Offset: int64(offset), Length: uint32(length), Checksum: uint32(checksum)}
-	return damage, body.Err() == nil
-}
-
-func (s *Sequencer) handleRepairQuery(peer *sibling, body *binenc.Reader) {
-	if damage, isValid := readDamage(body); isValid {
-		if data := must(s.chain.ReadForRepair(damage)); data != nil {
-			sendDamage(peer, messageRepairAnswer, damage, data)
-		}
-	}
-}
-
-func (s *Sequencer) handleRepairAnswer(body *binenc.Reader) {
-	damage, isValid := readDamage(body)
-	pending := s.findRepair(damage.Extent)
-	if !isValid || pending == nil || pending.overwriteCount != 0 || damage.Extent.Verify(body.Rest()) != nil ||
-		must(s.chain.IsErased(pending.damage)) {
-		return
+	isErased, err := r.chain.IsErased(pending.damage)
+	if err != nil || isErased {
+		return err
 	}
 	// Overwrites are ordered, so an erasure that is applied later still wins.
-	s.log.Restore(damage.Extent.Offset, body.Rest())
-	pending.overwriteCount = s.log.ReleaseOverwrites()
-	s.counters.Repairs++
+	r.chain.Log().Restore(extent.Offset, answer.Data)
+	pending.overwriteCount = r.chain.Log().ReleaseOverwrites()
+	r.counters.Repairs++
+	return nil
 }
 
 // finishRepairs removes the repairs for which isFinished holds and continues their waiters.
-func (s *Sequencer) finishRepairs(isFinished func(*repair) bool) {
-	var waiters []*repairWaiter
-	s.repairs.pending = slices.DeleteFunc(s.repairs.pending, func(pending *repair) bool {
-		if !isFinished(pending) {
-			return false
+func (r *repairer) finishRepairs(isFinished func(*repair) (bool, error)) error {
+	var waiters []repairWaiter
+	var firstErr error
+	r.pending = slices.DeleteFunc(r.pending, func(pending *repair) bool {
+		isRemoved, err := isFinished(pending)
+		if firstErr == nil {
+			firstErr = err
 		}
-		waiters = append(waiters, pending.waiters...)
-		return true
+		if isRemoved {
+			waiters = append(waiters, pending.waiters...)
+		}
+		return isRemoved
 	})
 	for _, waiter := range waiters {
-		if !waiter.operation.isFinished.Load() {
-			waiter.retry()
+		if firstErr == nil && !waiter.operation.IsFinished() {
+			firstErr = waiter.retry()
 		}
 	}
+	return firstErr
 }
 
-func (s *Sequencer) finishDurableRepairs() {
-	s.finishRepairs(func(pending *repair) bool {
-		return pending.overwriteCount != 0 && pending.overwriteCount <= s.log.DurableOverwriteCount()
+func (r *repairer) finishDurable() error {
+	return r.finishRepairs(func(pending *repair) (bool, error) {
+		return pending.overwriteCount != 0 && pending.overwriteCount <= r.chain.Log().DurableOverwriteCount(), nil
 	})
 }
 
-func (s *Sequencer) tickRepairs() {
-	s.finishRepairs(func(pending *repair) bool { return must(s.chain.IsErased(pending.damage)) })
+func (r *repairer) tick() error {
+	err := r.finishRepairs(func(pending *repair) (bool, error) { return r.chain.IsErased(pending.damage) })
+	if err != nil {
+		return err
+	}
+	tickCount := r.executor.TickCount()
 	byteCount := 0
-	for _, pending := range s.repairs.pending {
+	for _, pending := range r.pending {
 		if pending.overwriteCount != 0 {
 			continue
 		}
-		if s.tickCount-pending.waitStartTick >= maxRepairWaitTicks {
-			for _, waiter := range pending.waiters {
-				waiter.operation.fail(
-					fmt.Errorf(
-						"%w: %w, and no sibling has supplied them",
-						ErrUnavailable,
-						&ownchain.DamageError{Damage: pending.damage},
-					),
-				)
-			}
-			pending.waiters = nil
+		if tickCount-pending.waitStartTick >= maxRepairWaitTicks {
+			pending.failWaiters()
 		}
-		if s.tickCount >= pending.nextTick && byteCount < maxRepairBytesPerTick {
+		if tickCount >= pending.nextTick && byteCount < maxRepairBytesPerTick {
 			byteCount += int(pending.damage.Extent.Length)
-			s.queryRepair(pending)
+			r.query(pending)
 		}
 	}
+	return nil
+}
+
+func (p *repair) failWaiters() {
+	for _, waiter := range p.waiters {
+		damageErr := &ownchain.DamageError{Damage: p.damage}
+		waiter.operation.fail(fmt.Errorf("%w: %w, and no sibling has supplied them", ErrUnavailable, damageErr))
+	}
+	p.waiters = nil
 }

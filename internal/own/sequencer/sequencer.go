@@ -1,5 +1,5 @@
-// Package sequencer orders an organization's own blocks. Its three nodes run
-// Raft over the log of package raftlog, apply it to the chain of package
+// Package sequencer orders an organization's own blocks. Its three nodes replicate
+// a log with package cluster, apply it to the chain of package
 // ownchain, and sign a block only after it is committed. docs/fault-model.md
 // describes the guarantees.
 //
@@ -19,7 +19,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -27,15 +26,16 @@ import (
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/own/cluster"
+	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/internal/own/ownchain"
-	"github.com/salvora/blocklace/internal/own/raftlog"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 	"github.com/salvora/blocklace/roster"
 )
 
 const (
-	// tickInterval is the heartbeat interval and the unit of the election timeouts.
-	tickInterval = 150 * time.Millisecond
+	// successorPollInterval is how often a resigning leader checks for its successor.
+	successorPollInterval = 2 * time.Millisecond
 
 	// DefaultPublishInterval applies when Options.PublishInterval is 0.
 	DefaultPublishInterval = 100 * time.Millisecond
@@ -93,52 +93,61 @@ type Options struct {
 	OnFailure func(error)
 }
 
-// Sequencer is one node's part in the own chain, and the network.Handler of the cluster channel.
-type Sequencer struct {
-	options Options
-	logger  *slog.Logger
-	random  *rand.Rand
-	// incarnation distinguishes this Sequencer from earlier ones of all three nodes.
-	incarnation uint64
-	chain       *ownchain.Chain
-	log         *raftlog.Log
+// clusterNode is the part of cluster.Node that the components use.
+type clusterNode interface {
+	IsLeader() bool
+	LeaderIndex() int
+	Term() uint64
+	AppliedTerm() uint64
+	IsRecovered() bool
+	IsCaughtUp() bool
+	YieldLeadership(reason string)
+	AwaitBarrier(request cluster.Request, run func() error)
 
-	inboxMutex sync.Mutex
-	inbox      []event
-	wakeup     *eventloop.Trigger
-	pacing     pacing
-	isStopped  atomic.Bool
+	AdmitEntry(size cluster.EntrySize) bool
+	Propose(data []byte) bool
+	AnnounceEntry(nodeIndex int, index uint64)
 
-	statusMutex        sync.Mutex
-	status             Status
-	queuedBytes        atomic.Int64
-	overloadErrorCount atomic.Uint64
-
-	// The remaining fields belong to the loop.
-	counters        Counters
-	tickCount       uint64
-	hasResigned     bool
-	operations      []*operation
-	unsignedBatches []*appendBatch
-	siblings        [network.NodeCount - 1]*sibling
-
-	consensus    consensus
-	election     election
-	balancing    balancing
-	recovery     recovery
-	confirmation confirmation
-	proposals    proposals
-	barriers     barriers
-	pointers     pointerQueries
-	publication  publication
-	repairs      repairs
-	maintenance  maintenance
+	SiblingIndexes() [network.NodeCount - 1]int
+	IsLinked(nodeIndex int) bool
+	Send(nodeIndex int, message clusterwire.Message)
+	Broadcast(message clusterwire.Message)
 }
 
-// event is work for the loop. If operation is set, run starts it.
-type event struct {
-	run       func()
-	operation *operation
+// environment is what the components of a Sequencer share. Each component owns the rest of its state.
+type environment struct {
+	Options
+	executor   *cluster.Executor
+	node       clusterNode
+	chain      *ownchain.Chain
+	operations *operationTable
+	counters   Counters
+}
+
+// getStoreHead returns the last own block in this node's block store.
+func (e *environment) getStoreHead() block.ID { return e.Store.Committed().Head(e.Self.Member) }
+
+// Sequencer is one node's part in the own chain, and the network.Handler of the cluster channel.
+type Sequencer struct {
+	network.Handler
+	env  *environment
+	node *cluster.Node
+	// isStarted is set once the node's recovery has adopted a term.
+	isStarted bool
+
+	proposer   *proposer
+	appender   *appender
+	receipts   *receiptSigner
+	rotator    *keyRotator
+	pointers   *pointerChecker
+	publisher  *publisher
+	tips       *tipSelector
+	confirmer  *confirmer
+	repairer   *repairer
+	maintainer *maintainer
+
+	statusMutex sync.Mutex
+	status      Status
 }
 
 // New opens the own chain and starts its recovery.
@@ -146,6 +155,7 @@ func New(options Options) (*Sequencer, error) {
 	if options.Random == nil {
 		options.Random = cryptorand.Reader
 	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.PublishInterval = cmp.Or(options.PublishInterval, DefaultPublishInterval)
 	options.WitnessInterval = cmp.Or(options.WitnessInterval, defaultWitnessInterval)
 	var seed [32]byte
@@ -162,27 +172,69 @@ func New(options Options) (*Sequencer, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Sequencer{
-		options: options, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		random: rand.New(rand.NewChaCha8(seed)), chain: chain, log: chain.Log(),
+	random := rand.New(rand.NewChaCha8(seed))
+	s := &Sequencer{}
+	executor := cluster.NewExecutor(options.Loop, cluster.Hooks{
+		OnWake:        func() error { return s.node.Receive() },
+		OnTick:        s.handleTick,
+		AfterCallback: s.advance,
+		OnFailure:     s.handleFailure,
+	})
+	s.node = cluster.New(cluster.Options{
+		Executor:    executor,
+		Application: application{s},
+		Log:         chain.Log(),
+		Self:        options.Self,
+		Random:      random,
+		Logger:      options.Logger,
+		Bootstrap:   options.Bootstrap,
+	})
+	s.Handler = s.node
+	s.env = &environment{
+		Options:    options,
+		executor:   executor,
+		node:       s.node,
+		chain:      chain,
+		operations: &operationTable{getTime: options.Loop.Now},
 	}
-	s.incarnation, s.confirmation.isRestored = s.random.Uint64()|1, options.IsRestored
-	for i := range s.siblings {
-		s.siblings[i] = &sibling{nodeIndex: (options.Self.NodeIndex + 1 + i) % network.NodeCount}
-	}
-	s.wakeup = eventloop.NewTrigger(options.Loop, 0, s.bind(s.drainInbox))
-	s.publication.trigger = eventloop.NewTrigger(options.Loop, options.PublishInterval, s.bind(s.publishBlocks))
-	s.publication.lastActivity = options.Loop.Now()
+	s.createComponents(random.Uint64() | 1)
 	s.updateStatus()
-	options.Loop.PostAfter(tickInterval, s.bind(s.handleTick))
+	executor.StartTicks()
 	return s, nil
+}
+
+// createComponents connects the components. processID distinguishes this
+// Sequencer from earlier ones of all three nodes.
+func (s *Sequencer) createComponents(processID uint64) {
+	env := s.env
+	s.repairer = &repairer{environment: env}
+	s.maintainer = &maintainer{environment: env, repairer: s.repairer}
+	s.pointers = newPointerChecker(env)
+	s.proposer = &proposer{environment: env, processID: processID}
+	s.confirmer = newConfirmer(env, processID, s.proposer, s.repairer)
+	s.publisher = newPublisher(env, s.confirmer, s.repairer)
+	s.tips = newTipSelector(env, s.publisher, s.pointers, s.proposer)
+	s.receipts = &receiptSigner{environment: env}
+	s.rotator = &keyRotator{environment: env, proposer: s.proposer}
+	s.appender = &appender{
+		environment: env,
+		proposer:    s.proposer,
+		pointers:    s.pointers,
+		repairer:    s.repairer,
+		onResolved:  s.signReceipts,
+	}
+	s.proposer.maySign = s.confirmer.maySign
+	s.proposer.completeProposal = s.tips.completeFirstBlock
+	s.publisher.onPublished = s.tips.markDue
+	s.confirmer.onConfirmed = s.publisher.schedule
+	s.confirmer.onAlarm = s.failOperations
 }
 
 // Close fails the requests in progress and closes the files. Call it on the
 // loop or after the loop has stopped, and close the cluster links.
 func (s *Sequencer) Close() error {
 	s.stop(errors.New("the sequencer is closed"))
-	return s.chain.Close()
+	return s.env.chain.Close()
 }
 
 // Check verifies the own chain in the directory of a stopped node or of a backup.
@@ -196,140 +248,117 @@ func Check(
 	return ownchain.Check(ownchain.Options{FS: fs, Directory: directory, NetworkID: networkID, Member: member}, progress)
 }
 
-// post runs an event on the loop and reports false if the Sequencer has stopped.
-func (s *Sequencer) post(next event) bool {
-	s.inboxMutex.Lock()
-	isStopped := s.isStopped.Load()
-	if !isStopped {
-		s.inbox = append(s.inbox, next)
-	}
-	s.inboxMutex.Unlock()
-	if !isStopped {
-		s.wakeup.Fire()
-	}
-	return !isStopped
+// OverrideSiblings ends the wait for an unreachable sibling's answer. If this
+// node's disk was wiped or rolled back, acknowledged appends that only the
+// missing sibling still holds are lost, and their sequences can be signed again.
+func (s *Sequencer) OverrideSiblings() { s.env.executor.Post(s.node.OverrideSiblings) }
+
+// OverridePeers lets the chain continue without the report of half of the
+// peers. If two nodes were restored and a peer holds a later own block, the
+// next append forks the chain and the organization is convicted.
+func (s *Sequencer) OverridePeers() { s.env.executor.Post(s.confirmer.override) }
+
+// Resign prepares a planned stop. The node campaigns no more and, if it leads,
+// transfers leadership to a sibling. done runs once the node has a new leader
+// or no sibling can take over, and at the latest after requestTimeout.
+func (s *Sequencer) Resign(done func()) {
+	s.startOperation(0, func(error) { done() }, func(request *operation) error {
+		s.node.Resign()
+		return s.awaitSuccessor(request, done)
+	})
 }
 
-func (s *Sequencer) takeInbox() []event {
-	s.inboxMutex.Lock()
-	defer s.inboxMutex.Unlock()
-	events := s.inbox
-	s.inbox = nil
-	for _, next := range events {
-		if next.operation != nil {
-			s.operations = append(s.operations, next.operation)
-		}
-	}
-	return events
-}
-
-func (s *Sequencer) drainInbox() {
-	for _, next := range s.takeInbox() {
-		next.run()
-	}
-	for _, peer := range s.siblings {
-		s.receiveFrames(peer)
-	}
-}
-
-// storageFailure unwinds the loop's current callback. The Raft library leaves
-// no other way out of a failed read: it panics on every storage error.
-type storageFailure struct{ err error }
-
-// check stops the Sequencer, and does not return, if err is set.
-func check(err error) {
-	if err != nil {
-		panic(storageFailure{err})
-	}
-}
-
-// must is check for a call that returns a value.
-func must[T any](value T, err error) T {
-	check(err)
-	return value
-}
-
-// bind turns callback into an entry point of the loop, after which the
-// Sequencer does all the work that has become possible.
-func (s *Sequencer) bind(callback func()) func() {
-	return func() {
-		if s.isStopped.Load() {
-			return
-		}
-		defer func() {
-			switch cause := recover().(type) {
-			case nil:
-			case storageFailure:
-				s.handleFailure(cause.err)
-			default:
-				panic(cause)
-			}
-		}()
-		callback()
-		s.advanceConsensus()
-		s.advanceMaintenance()
-		s.flushFrames()
-		s.startSigning()
-		s.dropFinishedOperations()
-		s.updateStatus()
-	}
-}
-
-// offload runs job off the loop and then done on it. An error stops the Sequencer.
-func (s *Sequencer) offload(job func() error, done func()) {
-	var err error
-	s.options.Loop.Offload(func() {
-		if !s.isStopped.Load() {
-			err = job()
-		}
-	}, s.bind(func() {
-		check(err)
+func (s *Sequencer) awaitSuccessor(request *operation, done func()) error {
+	if s.node.IsElectionPending() && !request.IsFinished() {
+		s.env.executor.Schedule(successorPollInterval, func() error { return s.awaitSuccessor(request, done) })
+	} else if request.finish() {
 		done()
-	}))
+	}
+	return nil
 }
 
-func (s *Sequencer) handleTick() {
-	s.options.Loop.PostAfter(tickInterval, s.bind(s.handleTick))
-	s.tickCount++
-	s.expireOperations()
-	s.tickRecovery()
-	if s.consensus.node == nil {
-		return
+// postOperation runs start on the loop if the node is ready. It is safe for concurrent use.
+func (s *Sequencer) postOperation(request *operation, start func() error) {
+	isPosted := s.env.executor.Post(func() error {
+		if err := s.checkReady(); err != nil {
+			request.fail(err)
+		}
+		if request.IsFinished() {
+			return nil
+		}
+		return start()
+	})
+	if !isPosted {
+		request.fail(newUnavailableError(s.Status().WaitingFor))
 	}
-	s.tickElection()
-	s.tickBalancing()
-	s.tickConfirmation()
-	s.expireQueuedProposals()
-	s.tickBarriers()
-	s.tickSiblingHeads()
-	s.tickPublication()
-	s.tickRepairs()
-	s.tickMaintenance()
+}
+
+// startOperation admits and posts a request that needs no preparation.
+func (s *Sequencer) startOperation(size int, onError func(error), start func(*operation) error) {
+	if request := s.env.operations.admit(size, onError); request != nil {
+		s.postOperation(request, func() error { return start(request) })
+	}
+}
+
+// failOperations ends the requests in progress of a node that is not ready.
+func (s *Sequencer) failOperations() { s.env.operations.failAll(s.checkReady()) }
+
+// advance does all the work that the last callback has made possible.
+func (s *Sequencer) advance() error {
+	if err := s.node.Advance(); err != nil {
+		return err
+	}
+	if s.isStarted {
+		s.maintainer.advance()
+	}
+	s.node.Flush()
+	s.receipts.startJobs()
+	s.env.operations.dropFinished()
+	s.updateStatus()
+	return nil
+}
+
+func (s *Sequencer) handleTick() error {
+	s.env.operations.expire()
+	s.node.Tick()
+	if !s.isStarted {
+		return nil
+	}
+	if err := s.confirmer.tick(); err != nil {
+		return err
+	}
+	s.proposer.tick()
+	s.pointers.tick()
+	s.publisher.tick()
+	s.tips.witnessRecords()
+	if err := s.repairer.tick(); err != nil {
+		return err
+	}
+	s.maintainer.tick()
+	return nil
 }
 
 func (s *Sequencer) handleFailure(err error) {
 	if errors.Is(err, slotfile.ErrCorrupt) {
-		err = errors.Join(fmt.Errorf("%w; the next start rebuilds it from the log", err), s.chain.DiscardCheckpoint())
+		err = fmt.Errorf("%w; the next start rebuilds it from the log", err)
+		err = errors.Join(err, s.env.chain.DiscardCheckpoint())
 	}
 	err = fmt.Errorf("own chain: %w", err)
 	s.stop(err)
-	if s.options.OnFailure != nil {
-		s.options.OnFailure(err)
+	if s.env.OnFailure != nil {
+		s.env.OnFailure(err)
 	}
 }
 
 func (s *Sequencer) stop(cause error) {
-	if s.isStopped.Swap(true) {
+	if !s.env.executor.Stop() {
 		return
 	}
 	s.statusMutex.Lock()
-	s.status.Role, s.status.LeaderIndex, s.status.WaitingFor = RoleStopped, -1, "a restart, because "+cause.Error()
+	s.status.Role = RoleStopped
+	s.status.LeaderIndex = cluster.NoNode
+	s.status.WaitingFor = "a restart, because " + cause.Error()
 	s.statusMutex.Unlock()
-	s.takeInbox()
-	s.failOperations(fmt.Errorf("%w: %w", ErrUnavailable, cause))
-	for _, peer := range s.siblings {
-		if peer.link != nil {
-			peer.link.Close(cause)
-		}
-	}
+	s.env.operations.failAll(fmt.Errorf("%w: %w", ErrUnavailable, cause))
+	s.node.CloseLinks(cause)
 }

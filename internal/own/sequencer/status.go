@@ -2,8 +2,6 @@ package sequencer
 
 import (
 	"fmt"
-
-	"go.etcd.io/raft/v3"
 )
 
 // Status returns the state after the loop's last callback.
@@ -11,8 +9,9 @@ func (s *Sequencer) Status() Status {
 	s.statusMutex.Lock()
 	status := s.status
 	s.statusMutex.Unlock()
-	status.QueuedBytes, status.Counters.OverloadErrors = s.queuedBytes.Load(), s.overloadErrorCount.Load()
-	status.PublishedSequence = s.options.Store.Committed().Head(s.options.Self.Member).Sequence
+	status.QueuedBytes = s.env.operations.queuedBytes.Load()
+	status.Counters.OverloadErrors = s.env.operations.overloadErrorCount.Load()
+	status.PublishedSequence = s.env.getStoreHead().Sequence
 	return status
 }
 
@@ -24,13 +23,25 @@ func (s *Sequencer) LeaderIndex() (int, bool) {
 }
 
 func (s *Sequencer) updateStatus() {
-	head := s.chain.Head()
-	key := s.chain.GetSigningKey(head.Sequence)
+	chain := s.env.chain
+	key := chain.GetSigningKey(chain.Head().Sequence)
 	status := Status{
-		Role: s.getRole(), LeaderIndex: int(s.consensus.leader) - 1, Term: s.consensus.term, Head: head,
-		SigningKey: key.Key, SigningKeySequence: key.FirstSequence, WaitingFor: s.describeWait(), Alarm: s.confirmation.alarm,
-		PendingErasures: s.log.PendingOverwriteCount(), PendingRepairs: len(s.repairs.pending), Counters: s.counters,
+		Role:               s.getRole(),
+		LeaderIndex:        s.node.LeaderIndex(),
+		Term:               s.node.Term(),
+		Head:               chain.Head(),
+		SigningKey:         key.Key,
+		SigningKeySequence: key.FirstSequence,
+		WaitingFor:         s.describeWait(),
+		Alarm:              s.confirmer.alarm,
+		PendingErasures:    chain.Log().PendingOverwriteCount(),
+		PendingRepairs:     len(s.repairer.pending),
+		Counters:           s.env.counters,
 	}
+	nodeCounters := s.node.Counters()
+	status.Counters.LeaderChanges = nodeCounters.LeaderChanges
+	status.Counters.SyncCount = nodeCounters.SyncCount
+	status.Counters.SyncDuration = nodeCounters.SyncDuration
 	s.statusMutex.Lock()
 	s.status = status
 	s.statusMutex.Unlock()
@@ -38,11 +49,11 @@ func (s *Sequencer) updateStatus() {
 
 func (s *Sequencer) getRole() Role {
 	switch {
-	case !s.recovery.isComplete:
+	case !s.node.IsRecovered():
 		return RoleRecovering
-	case s.consensus.role == raft.StateLeader:
+	case s.node.IsLeader():
 		return RoleLeader
-	case s.consensus.role == raft.StateFollower:
+	case s.node.IsFollower():
 		return RoleFollower
 	default:
 		return RoleCandidate
@@ -51,30 +62,19 @@ func (s *Sequencer) getRole() Role {
 
 // describeWait says why the node refuses requests, or returns "".
 func (s *Sequencer) describeWait() string {
-	switch {
-	case s.confirmation.alarm != "":
-		return "an operator, because signing has stopped: " + s.confirmation.alarm
-	case !s.recovery.isComplete:
-		return s.describeRecoveryWait()
-	case s.consensus.leader == raft.None && s.needsBootstrap():
-		return "a node with the bootstrap setting, because all three own chains are empty"
-	case s.consensus.leader == raft.None && !s.consensus.isCaughtUp || s.election.silentTicks >= maxSilentTicks:
-		return "a leader with a quorum, which needs a link to one sibling"
-	case !s.consensus.isCaughtUp:
-		return "the application of the committed log"
-	case !s.confirmation.isConfirmed:
-		return s.describeConfirmationWait()
-	case s.getWriteTicks() >= maxWriteTicks:
-		return "an fsync of the own chain's log that has not returned"
-	default:
-		return ""
+	if s.confirmer.alarm != "" {
+		return "an operator, because signing has stopped: " + s.confirmer.alarm
 	}
+	if waitingFor := s.node.DescribeWait(); waitingFor != "" {
+		return waitingFor
+	}
+	return s.confirmer.describeWait()
 }
 
 // checkReady returns the error for a request that arrives now.
 func (s *Sequencer) checkReady() error {
-	if s.confirmation.alarm != "" {
-		return fmt.Errorf("%w: %s", ErrSigningStopped, s.confirmation.alarm)
+	if s.confirmer.alarm != "" {
+		return fmt.Errorf("%w: %s", ErrSigningStopped, s.confirmer.alarm)
 	}
 	if waitingFor := s.describeWait(); waitingFor != "" {
 		return newUnavailableError(waitingFor)

@@ -31,22 +31,23 @@ type mutation struct {
 
 var mutations = []mutation{
 	{
-		name: "acknowledge before fsync", directory: "own/sequencer",
-		original:    "s.consensus.queuedResponses = append(s.consensus.queuedResponses, response)",
-		replacement: "s.deliverResponses([]*raftpb.Message{response})",
+		name: "acknowledge before fsync", directory: "own/cluster",
+		original:    "c.queuedResponses = append(c.queuedResponses, response)",
+		replacement: "c.deliverResponses([]*raftpb.Message{response})",
 		expected:    `P1: .* has acknowledged .* which is durable on [01] nodes`,
 	},
 	{
 		name: "sign before commit", directory: "own/sequencer",
-		original: "clear(eligible[:count])",
+		original: "clear(selected)",
 		// The prediction is right unless the leader fails before the entry commits.
-		replacement: `clear(eligible[:count])
-			if item, _ := ownchain.DecodeItem(batch[0].Items[0]); item.Kind == ownchain.ItemRecord &&
-				s.chain.AppliedIndex() == s.log.Last().Index && must(s.chain.FindKey(item.Key)) == 0 {
-				head := s.chain.Head()
+		replacement: `clear(selected)
+			item, _ := ownchain.DecodeItem(batch[0].Items[0])
+			original, _ := p.chain.FindKey(item.Key)
+			if item.Kind == ownchain.ItemRecord && p.chain.AppliedIndex() == p.chain.Log().Last().Index && original == 0 {
+				head := p.chain.Head()
 				item.Header.Creator, item.Header.Sequence, item.Header.PreviousHash = head.Creator, head.Sequence+1, head.Hash
-				if signer, err := s.getSigner(head.Sequence + 1); err == nil {
-					s.signReceipt(signer, &AppendResult{ID: item.Header.ID()})
+				if signer, err := p.getSigner(head.Sequence + 1); err == nil {
+					(&receiptSigner{environment: p.environment}).signReceipt(signer, &AppendResult{ID: item.Header.ID()})
 				}
 			}`,
 		expected: `P1: an honest chain has forked`,
@@ -64,8 +65,8 @@ var mutations = []mutation{
 		expected:    `P2: exposed range .* did not sign`,
 	},
 	{
-		name: "vote with a stale disk", directory: "own/sequencer",
-		original:    "if !s.recovery.isComplete && candidate.IsBefore(s.getRecoveryTarget()) {",
+		name: "vote with a stale disk", directory: "own/cluster",
+		original:    "if !e.recovery.isComplete && candidate.IsBefore(e.recovery.getTarget()) {",
 		replacement: "if false {",
 		// Most seeds end earlier, at the product's own signing alarm, which does not test the simulator's checks.
 		expected: `P1: `,

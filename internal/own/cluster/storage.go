@@ -1,4 +1,4 @@
-package sequencer
+package cluster
 
 import (
 	"context"
@@ -10,13 +10,30 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/salvora/blocklace/internal/link/network"
-	"github.com/salvora/blocklace/internal/own/ownchain"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 )
 
 // raftStorage presents the log to the Raft library. The log is never compacted
 // and the membership never changes, so there are no snapshots.
-type raftStorage struct{ *Sequencer }
+type raftStorage struct {
+	log         *raftlog.Log
+	application Application
+}
+
+// storageFailure unwinds the Executor's current callback. The library leaves
+// no other way out of a failed read: it panics on every storage error.
+type storageFailure struct{ err error }
+
+// recoverStorageFailure, when deferred, turns a storageFailure back into an error.
+func recoverStorageFailure(err *error) {
+	switch cause := recover().(type) {
+	case nil:
+	case storageFailure:
+		*err = cause.err
+	default:
+		panic(cause)
+	}
+}
 
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	term, vote := s.log.GetVote()
@@ -24,28 +41,35 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 	for nodeIndex := range network.NodeCount {
 		membership.Voters = append(membership.Voters, getRaftID(nodeIndex))
 	}
-	return &raftpb.HardState{Term: &term, Vote: &vote, Commit: new(s.chain.AppliedIndex())}, membership, nil
+	appliedIndex, _ := s.application.GetApplied()
+	return &raftpb.HardState{Term: &term, Vote: &vote, Commit: &appliedIndex}, membership, nil
 }
 
 func (s raftStorage) Entries(first, end, maxBytes uint64) (entries []*raftpb.Entry, _ error) {
 	const entryOverheadBytes = 32 // At least what Raft's own accounting adds.
+	appliedIndex, _ := s.application.GetApplied()
 	for index, byteCount := first, uint64(0); index < end; index++ {
 		readEntry := s.log.ReadEntry
-		if index > s.chain.AppliedIndex() {
+		if index > appliedIndex {
 			readEntry = s.log.ReadUnappliedEntry
 		}
 		entry, prefix, err := readEntry(index)
-		if errors.Is(err, raftlog.ErrChecksum) && index <= s.chain.AppliedIndex() {
+		if errors.Is(err, raftlog.ErrChecksum) && index <= appliedIndex {
 			// Only a lagging follower needs an applied entry. Raft answers this
 			// error by looking for a snapshot, and tries again later.
-			s.requestRepair(ownchain.Damage{Extent: prefix}, nil)
+			if err := s.application.HandleDamage(prefix); err != nil {
+				panic(storageFailure{err})
+			}
 			if len(entries) == 0 {
 				return nil, raft.ErrCompacted
 			}
 			break
 		}
-		check(err)
-		if byteCount += uint64(len(entry.GetData())) + entryOverheadBytes; byteCount > maxBytes && len(entries) > 0 {
+		if err != nil {
+			panic(storageFailure{err})
+		}
+		byteCount += uint64(len(entry.GetData())) + entryOverheadBytes
+		if byteCount > maxBytes && len(entries) > 0 {
 			break
 		}
 		entries = append(entries, entry)
@@ -53,9 +77,16 @@ func (s raftStorage) Entries(first, end, maxBytes uint64) (entries []*raftpb.Ent
 	return entries, nil
 }
 
-func (s raftStorage) Term(index uint64) (uint64, error) { return must(s.log.GetTerm(index)), nil }
-func (s raftStorage) LastIndex() (uint64, error)        { return s.log.Last().Index, nil }
-func (raftStorage) FirstIndex() (uint64, error)         { return 1, nil }
+func (s raftStorage) Term(index uint64) (uint64, error) {
+	term, err := s.log.GetTerm(index)
+	if err != nil {
+		panic(storageFailure{err})
+	}
+	return term, nil
+}
+
+func (s raftStorage) LastIndex() (uint64, error) { return s.log.Last().Index, nil }
+func (raftStorage) FirstIndex() (uint64, error)  { return 1, nil }
 
 func (raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 	return nil, raft.ErrSnapshotTemporarilyUnavailable

@@ -1,0 +1,118 @@
+package cluster
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/salvora/blocklace/internal/own/clusterwire"
+)
+
+// Request is an operation that waits for a barrier.
+type Request interface {
+	// IsFinished reports that the request has ended, so that the barrier can be dropped.
+	IsFinished() bool
+}
+
+// barriers makes reads linearizable with one round trip. Two nodes that are in
+// one term after a read has started, the leader among them, prove that no later
+// leader existed at its start. The read then waits for every entry that any
+// node may have applied, which the library's ReadIndex would miss after
+// progressExchange. Reads that arrive together share a round.
+type barriers struct {
+	*Options
+	siblings  siblings
+	consensus *consensus
+	progress  *progressExchange
+
+	// queued wait for the next round, asking for the answer to the current one,
+	// and applying for their index.
+	queued, asking, applying []barrier
+	round                    uint64
+	askedTick                uint64
+}
+
+type barrier struct {
+	request Request
+	index   uint64
+	run     func() error
+}
+
+func (b *barriers) await(request Request, run func() error) {
+	b.queued = append(b.queued, barrier{request: request, run: run})
+}
+
+func (b *barriers) getReadIndex() uint64 {
+	return max(b.consensus.commit, b.consensus.termStartIndex, b.progress.announcedIndex)
+}
+
+func (b *barriers) advance() error {
+	appliedIndex, _ := b.Application.GetApplied()
+	for len(b.applying) > 0 && b.applying[0].index <= appliedIndex {
+		next := b.applying[0]
+		b.applying[0] = barrier{}
+		b.applying = b.applying[1:]
+		if next.request.IsFinished() {
+			continue
+		}
+		if err := next.run(); err != nil {
+			return err
+		}
+	}
+	if len(b.asking) == 0 && len(b.queued) > 0 && b.consensus.leader != raft.None {
+		b.asking, b.queued = b.queued, nil
+		b.askedTick = b.Executor.TickCount()
+		b.round++
+		b.query()
+	}
+	return nil
+}
+
+func (b *barriers) query() {
+	for _, peer := range b.siblings {
+		if b.consensus.isLeader() || b.consensus.leader == peer.getRaftID() {
+			peer.send(&clusterwire.BarrierQuery{Round: b.round})
+		}
+	}
+}
+
+// restart asks again after a change of leader, whose log may lack an awaited entry.
+func (b *barriers) restart() {
+	b.queued = slices.Concat(b.applying, b.asking, b.queued)
+	b.applying, b.asking = nil, nil
+}
+
+func (b *barriers) tick() {
+	for _, list := range []*[]barrier{&b.queued, &b.asking, &b.applying} {
+		*list = slices.DeleteFunc(*list, func(waiting barrier) bool { return waiting.request.IsFinished() })
+	}
+	if len(b.asking) > 0 && b.Executor.TickCount() > b.askedTick+1 {
+		b.query()
+	}
+}
+
+func (b *barriers) handleQuery(peer *sibling, query *clusterwire.BarrierQuery) {
+	answer := &clusterwire.BarrierAnswer{Round: query.Round, Term: b.consensus.term}
+	if b.consensus.isLeader() {
+		answer.Index = b.getReadIndex()
+		peer.follower.awaitedIndex = max(peer.follower.awaitedIndex, answer.Index)
+	}
+	peer.send(answer)
+}
+
+func (b *barriers) handleAnswer(answer *clusterwire.BarrierAnswer) {
+	if answer.Round != b.round || answer.Term != b.consensus.term {
+		return
+	}
+	index := answer.Index
+	if b.consensus.isLeader() {
+		index = b.getReadIndex()
+	} else if index == 0 {
+		return
+	}
+	for _, waiting := range b.asking {
+		waiting.index = index
+		b.applying = append(b.applying, waiting)
+	}
+	b.asking = nil
+}

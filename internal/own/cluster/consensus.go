@@ -1,0 +1,288 @@
+package cluster
+
+import (
+	"bytes"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/salvora/blocklace/internal/own/clusterwire"
+	"github.com/salvora/blocklace/internal/own/raftlog"
+)
+
+const (
+	maxMessageBytes     = 512 << 10
+	maxInflightBytes    = 4 << 20
+	maxInflightMessages = 512
+)
+
+// consensus connects the Raft library to the log, the links and the application.
+type consensus struct {
+	*Options
+	siblings       siblings
+	onLeaderChange func(isNewTerm bool)
+	// deferEntries reports whether the entries that were just queued for a follower wait for a later flush.
+	deferEntries func(*sibling) bool
+
+	// raft is nil until recovery has adopted a term.
+	raft *raft.RawNode
+	// These mirror the library's state as of its last Ready.
+	role                 raft.StateType
+	leader, term, commit uint64
+	// termStartIndex is the first entry of this node's term as the leader.
+	termStartIndex uint64
+	appliedTerm    uint64
+	isCaughtUp     bool
+
+	// unapplied holds the library's batches of committed entries.
+	unapplied []*raftpb.Message
+	// queuedResponses wait for the next write, and writingResponses for the active one.
+	queuedResponses, writingResponses []*raftpb.Message
+	isWriting                         bool
+	writeStartTick                    uint64
+
+	syncCount    uint64
+	syncDuration time.Duration
+	// writeLatency is the smoothed time of a write, including the wait for a thread.
+	writeLatency time.Duration
+}
+
+// followerState is the leader's view of a sibling on the current link.
+type followerState struct {
+	// awaitedIndex is the last entry that a request at the sibling waits for.
+	awaitedIndex uint64
+	sentProgress clusterwire.Progress
+	// isProbeDue lets the next empty append through, which detects lost entries.
+	isProbeDue       bool
+	lastAppend       sentAppend
+	report           clusterwire.DelayReport
+	reportExpiryTick uint64
+}
+
+// sentAppend identifies an append message within one tick.
+type sentAppend struct {
+	previousIndex uint64
+	entryCount    int
+	tick          uint64
+}
+
+func (c *consensus) start() (err error) {
+	appliedIndex, _ := c.Application.GetApplied()
+	c.term, _ = c.Log.GetVote()
+	c.commit = appliedIndex
+	c.appliedTerm, err = c.Log.GetTerm(appliedIndex)
+	if err != nil {
+		return err
+	}
+	c.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        getRaftID(c.Self.NodeIndex),
+		Storage:                   raftStorage{c.Log, c.Application},
+		Applied:                   appliedIndex,
+		HeartbeatTick:             1,
+		ElectionTick:              quorumTicks,
+		PreVote:                   true,
+		CheckQuorum:               true,
+		AsyncStorageWrites:        true,
+		DisableProposalForwarding: true,
+		MaxSizePerMsg:             maxMessageBytes,
+		MaxInflightBytes:          maxInflightBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		Logger:                    raftLogger{c.Logger},
+	})
+	return err
+}
+
+func (c *consensus) isStarted() bool { return c.raft != nil }
+
+func (c *consensus) isLeader() bool { return c.role == raft.StateLeader }
+
+// getTransferee returns the follower to which this leader is yielding, or nil.
+func (c *consensus) getTransferee() *sibling {
+	return c.siblings.get(getNodeIndex(c.raft.BasicStatus().LeadTransferee))
+}
+
+// step ignores errors: the library returns one only for a message that it drops.
+func (c *consensus) step(message *raftpb.Message) { _ = c.raft.Step(message) }
+
+// raiseTerm makes the node a follower in term, for which the library has no call.
+func (c *consensus) raiseTerm(peer *sibling, term uint64) {
+	c.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(peer.getRaftID()), Term: &term})
+}
+
+func (c *consensus) getProgress(peer *sibling) (found tracker.Progress) {
+	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, candidate tracker.Progress) {
+		if id == peer.getRaftID() {
+			found = candidate
+		}
+	})
+	return found
+}
+
+func (c *consensus) updateCaughtUp() {
+	if c.appliedTerm == c.term && c.leader != raft.None {
+		c.isCaughtUp = true
+	}
+}
+
+func (c *consensus) processReady() error {
+	for c.raft.HasReady() {
+		ready := c.raft.Ready()
+		previousTerm, previousLeader := c.term, c.leader
+		if !raft.IsEmptyHardState(ready.HardState) {
+			c.term, c.commit = ready.GetTerm(), ready.GetCommit()
+			c.Log.SetVote(ready.GetTerm(), ready.GetVote())
+		}
+		if ready.SoftState != nil {
+			c.role, c.leader = ready.RaftState, ready.Lead
+		}
+		for _, message := range ready.Messages {
+			switch message.GetType() {
+			case raftpb.MsgStorageAppend:
+				if err := c.appendEntries(message); err != nil {
+					return err
+				}
+			case raftpb.MsgStorageApply:
+				c.unapplied = append(c.unapplied, message)
+			default:
+				c.send(message)
+			}
+		}
+		if c.term != previousTerm || c.leader != previousLeader {
+			if c.isLeader() {
+				c.termStartIndex = c.Log.Last().Index
+			}
+			c.onLeaderChange(c.term != previousTerm)
+		}
+	}
+	return nil
+}
+
+// appendEntries hands entries to the log, which serves them from memory at
+// once. So Raft may apply what two other disks have committed, while every
+// acknowledgement and vote of this node waits for its own fsync.
+func (c *consensus) appendEntries(message *raftpb.Message) error {
+	if err := c.Log.Append(message.GetEntries()); err != nil {
+		return err
+	}
+	for _, response := range message.GetResponses() {
+		if response.GetType() == raftpb.MsgStorageAppendResp {
+			c.step(response)
+		} else {
+			c.queuedResponses = append(c.queuedResponses, response)
+		}
+	}
+	return nil
+}
+
+func (c *consensus) send(message *raftpb.Message) {
+	peer := c.siblings.get(getNodeIndex(message.GetTo()))
+	if message.GetType() == raftpb.MsgHeartbeatResp && bytes.Equal(message.GetContext(), localHeartbeat) {
+		return
+	}
+	if message.GetType() == raftpb.MsgApp && !c.admitAppend(peer, message) {
+		return
+	}
+	wasFlushDue := peer.isFlushDue
+	peer.send(&clusterwire.Raft{Message: message})
+	if len(message.GetEntries()) > 0 && c.deferEntries(peer) {
+		peer.isFlushDue = wasFlushDue
+		peer.hasBatchedEntries = true
+	}
+}
+
+// admitAppend reports whether an append message tells the follower something new.
+func (c *consensus) admitAppend(peer *sibling, message *raftpb.Message) bool {
+	follower := &peer.follower
+	// Raft announces each commit with an empty message, which is also
+	// answered. The next entry, heartbeat or progress message does it for free.
+	isProbeDue := follower.isProbeDue
+	follower.isProbeDue = false
+	if len(message.GetEntries()) == 0 && !isProbeDue && c.getProgress(peer).State == tracker.StateReplicate {
+		return false
+	}
+	// Raft repeats a probe, with its entries, for each heartbeat response, and
+	// a link that was stalled delivers many of those at once.
+	sent := sentAppend{message.GetIndex(), len(message.GetEntries()), c.Executor.TickCount()}
+	if sent.entryCount > 0 && sent == follower.lastAppend && c.getProgress(peer).State == tracker.StateProbe {
+		return false
+	}
+	follower.lastAppend = sent
+	return true
+}
+
+func (c *consensus) deliverResponses(responses []*raftpb.Message) {
+	for _, response := range responses {
+		if response.GetTo() == getRaftID(c.Self.NodeIndex) {
+			c.step(response)
+		} else {
+			c.send(response)
+		}
+	}
+}
+
+// beginWrite returns one write, with one fdatasync, for everything that has accumulated, or nil.
+func (c *consensus) beginWrite() *raftlog.Write {
+	if c.isWriting {
+		return nil
+	}
+	if !c.Log.HasUnwrittenEntries() {
+		c.deliverResponses(c.queuedResponses)
+		c.queuedResponses = nil
+	}
+	_, appliedOffset := c.Application.GetApplied()
+	return c.Log.BeginWrite(appliedOffset)
+}
+
+func (c *consensus) runWrite(write *raftlog.Write) {
+	c.writingResponses, c.queuedResponses = c.queuedResponses, nil
+	c.isWriting = true
+	c.writeStartTick = c.Executor.TickCount()
+	var duration time.Duration
+	offloadedAt := c.Executor.Now()
+	c.Executor.Offload(func() error {
+		start := c.Executor.Now()
+		err := write.Run()
+		duration = c.Executor.Now().Sub(start)
+		return err
+	}, func() error {
+		const smoothing = 16
+		c.syncCount++
+		c.syncDuration += duration
+		c.writeLatency += (c.Executor.Now().Sub(offloadedAt) - c.writeLatency) / smoothing
+		c.Log.EndWrite()
+		c.isWriting = false
+		c.deliverResponses(c.writingResponses)
+		return c.Application.HandleWrite()
+	})
+}
+
+// getWriteTicks returns for how many ticks the active write has been running.
+func (c *consensus) getWriteTicks() uint64 {
+	if !c.isWriting {
+		return 0
+	}
+	return c.Executor.TickCount() - c.writeStartTick
+}
+
+// isWritingResponses reports whether a vote or an acknowledgement waits for the disk.
+func (c *consensus) isWritingResponses() bool {
+	return c.isWriting && len(c.queuedResponses)+len(c.writingResponses) > 0
+}
+
+func (c *consensus) applyCommitted() error {
+	if len(c.unapplied) == 0 || !c.Application.MayApply() {
+		return nil
+	}
+	for _, batch := range c.unapplied {
+		entries := batch.GetEntries()
+		c.appliedTerm = entries[len(entries)-1].GetTerm()
+		if err := c.Application.Apply(entries); err != nil {
+			return err
+		}
+		c.deliverResponses(batch.GetResponses())
+	}
+	c.unapplied = nil
+	return nil
+}

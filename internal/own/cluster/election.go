@@ -1,0 +1,188 @@
+package cluster
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/own/raftlog"
+)
+
+// Only a leader ticks the Raft library, whose election timer uses a global
+// random source. Timeouts count ticks, not time, so a node that was itself
+// paused does not blame its leader.
+const (
+	// leaseTicks of silence let a follower vote against its leader.
+	leaseTicks = 4
+	// campaignTicks of silence make the leader's successor campaign, and
+	// staggerTicks more the other follower.
+	campaignTicks = 6
+	staggerTicks  = 2
+	// quorumTicks without an answer make a leader step down.
+	quorumTicks = 8
+	// maxSilentTicks without contact to a leader, or of a leader to a follower,
+	// fail the node's requests, so that clients move to the other nodes.
+	maxSilentTicks = 9
+	// A node whose fsync takes hangingWriteTicks gives up leadership, and after
+	// maxWriteTicks refuses requests. Until then the other two disks commit. A
+	// lower limit made leadership circle among three equally slow disks.
+	hangingWriteTicks = 14
+	maxWriteTicks     = 20
+	// disconnectDelay gives the other follower time to see its link close too.
+	disconnectDelay = 10 * time.Millisecond
+)
+
+// election decides when the node campaigns, votes and yields.
+type election struct {
+	*Options
+	siblings  siblings
+	consensus *consensus
+	recovery  *recovery
+
+	// silentTicks count from the last message of the leader or, at the leader, of a follower.
+	silentTicks        int
+	ticksUntilCampaign int
+	hasResigned        bool
+}
+
+// getSuccessorRank returns 0 for the node after leaderIndex and 1 for the other.
+func (e *election) getSuccessorRank(leaderIndex int) int {
+	return (e.Self.NodeIndex - leaderIndex - 1 + network.NodeCount) % network.NodeCount
+}
+
+func (e *election) recordLeaderContact(leader *sibling) {
+	e.silentTicks = 0
+	e.ticksUntilCampaign = campaignTicks + staggerTicks*e.getSuccessorRank(leader.nodeIndex)
+}
+
+func (e *election) recordFollowerContact() {
+	if e.consensus.isLeader() {
+		e.silentTicks = 0
+	}
+}
+
+func (e *election) needsBootstrap() bool { return e.Log.Last().Index == 0 && !e.Bootstrap }
+
+func (e *election) mayCampaign() bool {
+	return e.recovery.isComplete && !e.needsBootstrap() && !e.hasResigned &&
+		e.Application.MayLead() && e.consensus.getWriteTicks() < hangingWriteTicks
+}
+
+// admitVoteRequest reports whether the library may decide on a request for a vote or a pre-vote.
+func (e *election) admitVoteRequest(request *raftpb.Message) bool {
+	if request.GetFrom() == e.consensus.leader && request.GetTerm() > e.consensus.term {
+		e.handleLeaderLoss()
+	}
+	candidate := raftlog.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}
+	if !e.recovery.isComplete && candidate.IsBefore(e.recovery.getTarget()) {
+		return false
+	}
+	if e.silentTicks >= leaseTicks {
+		e.forgetLeader()
+		if candidate.IsBefore(e.Log.Last()) && e.consensus.role == raft.StateFollower {
+			e.startCampaign() // The candidate cannot get this node's vote.
+		}
+	}
+	return true
+}
+
+// forgetLeader ends the lease under which Raft ignores other candidates.
+func (e *election) forgetLeader() { _ = e.consensus.raft.ForgetLeader() }
+
+// scheduleRetry draws the time of the next campaign, so that two candidates do not collide again.
+func (e *election) scheduleRetry() { e.ticksUntilCampaign = 1 + e.Random.IntN(3) }
+
+func (e *election) startCampaign() {
+	if e.mayCampaign() {
+		e.scheduleRetry()
+		_ = e.consensus.raft.Campaign() // It fails only for a node that is not a voter.
+	}
+}
+
+func (e *election) tick() {
+	e.silentTicks++
+	if e.silentTicks == maxSilentTicks {
+		e.Application.HandleUnavailable()
+	}
+	if e.consensus.isLeader() {
+		e.tickLeader()
+		return
+	}
+	e.ticksUntilCampaign--
+	// A new campaign would only discard the votes that are being written.
+	if e.ticksUntilCampaign <= 0 && !e.consensus.isWritingResponses() {
+		e.startCampaign()
+	}
+}
+
+func (e *election) tickLeader() {
+	e.ticksUntilCampaign = campaignTicks
+	e.consensus.raft.Tick()
+	if e.silentTicks >= quorumTicks {
+		e.stepDown()
+	} else if e.consensus.getWriteTicks() >= hangingWriteTicks {
+		e.transferLeadership(e.Log.Durable().Index+1, "its fsync hangs")
+	}
+}
+
+// stepDown ends the leadership of a node that hears no follower. The library checks its quorum
+// once per quorumTicks, so by itself it takes up to twice as long. The campaign tells
+// followers that still hear this node to elect another.
+func (e *election) stepDown() {
+	for e.consensus.raft.BasicStatus().RaftState == raft.StateLeader {
+		e.consensus.raft.Tick()
+	}
+	e.startCampaign()
+}
+
+// handleLeaderLoss starts an election at once, after the leader's link has closed, which
+// usually means a dead process, or after the leader has stepped down.
+func (e *election) handleLeaderLoss() {
+	rank := e.getSuccessorRank(getNodeIndex(e.consensus.leader))
+	term := e.consensus.term
+	e.forgetLeader()
+	e.Executor.Schedule(disconnectDelay*time.Duration(1+4*rank), func() error {
+		if e.consensus.leader == raft.None && e.consensus.term == term {
+			e.startCampaign()
+		}
+		return nil
+	})
+}
+
+func (e *election) handleLeaderChange(isNewTerm bool) {
+	if e.consensus.leader != raft.None {
+		e.silentTicks = 0
+	} else if isNewTerm {
+		// Votes need an fsync, which may be slow.
+		e.ticksUntilCampaign = leaseTicks + e.Random.IntN(leaseTicks)
+	}
+}
+
+// transferLeadership yields to the connected follower with the longest log, if it reaches minimumIndex.
+func (e *election) transferLeadership(minimumIndex uint64, reason string) {
+	var best *sibling
+	for _, peer := range e.siblings {
+		match := e.consensus.getProgress(peer).Match
+		if peer.link != nil && match >= minimumIndex {
+			best, minimumIndex = peer, match+1
+		}
+	}
+	if best != nil && e.consensus.getTransferee() == nil {
+		e.startTransfer(best, reason)
+	}
+}
+
+func (e *election) startTransfer(successor *sibling, reason string) {
+	e.Logger.Warn("the leader transfers leadership", "to_node", successor.nodeIndex, "reason", reason)
+	successor.isFlushDue = true // It may lack batched entries.
+	e.consensus.raft.TransferLeader(successor.getRaftID())
+}
+
+func (e *election) isPending() bool {
+	if transferee := e.consensus.getTransferee(); transferee != nil && transferee.link != nil {
+		return true
+	}
+	return e.consensus.leader == raft.None && e.siblings[0].link != nil && e.siblings[1].link != nil
+}

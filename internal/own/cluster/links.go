@@ -1,0 +1,205 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/own/clusterwire"
+)
+
+// maxDrainBytes bounds what one callback of the loop takes from a link.
+const maxDrainBytes = 4 << 20
+
+// sibling is another node of the organization.
+type sibling struct {
+	nodeIndex int
+	connection
+	// answer is its latest answer to this node's recovery.
+	answer *clusterwire.RecoveryAnswer
+}
+
+// connection is the state that ends with a link. The zero value means that there is none.
+type connection struct {
+	link     network.Link
+	outgoing clusterwire.FrameWriter
+	incoming clusterwire.FrameReader
+	// isFlushDue is set if outgoing has a message that is not deferrable.
+	isFlushDue bool
+	// hasBatchedEntries is set if outgoing has entries that wait for batchingInterval.
+	hasBatchedEntries bool
+	follower          followerState
+}
+
+type siblings [network.NodeCount - 1]*sibling
+
+func newSiblings(selfIndex int) (all siblings) {
+	for i := range all {
+		all[i] = &sibling{nodeIndex: (selfIndex + 1 + i) % network.NodeCount}
+	}
+	return all
+}
+
+// get returns the sibling with nodeIndex, or nil.
+func (all siblings) get(nodeIndex int) *sibling {
+	for _, peer := range all {
+		if peer.nodeIndex == nodeIndex {
+			return peer
+		}
+	}
+	return nil
+}
+
+// getRaftID returns the Raft ID of a node. Raft reserves 0 for none.
+func getRaftID(nodeIndex int) uint64 { return uint64(nodeIndex + 1) }
+
+func getNodeIndex(raftID uint64) int { return int(raftID) - 1 }
+
+func (peer *sibling) getRaftID() uint64 { return getRaftID(peer.nodeIndex) }
+
+// send queues a message for the next flush. It is lost if the link is down.
+func (peer *sibling) send(message clusterwire.Message) {
+	if peer.link != nil {
+		peer.outgoing.Add(message)
+		peer.isFlushDue = peer.isFlushDue || !clusterwire.IsDeferrable(message)
+	}
+}
+
+// SiblingIndexes returns the node indexes of the two siblings.
+func (n *Node) SiblingIndexes() [network.NodeCount - 1]int {
+	return [...]int{n.siblings[0].nodeIndex, n.siblings[1].nodeIndex}
+}
+
+// IsLinked reports whether the link to a sibling is open.
+func (n *Node) IsLinked(nodeIndex int) bool { return n.siblings.get(nodeIndex).link != nil }
+
+// Send queues a message to a sibling. It is lost if the link is down.
+func (n *Node) Send(nodeIndex int, message clusterwire.Message) {
+	n.siblings.get(nodeIndex).send(message)
+}
+
+// Broadcast is Send to both siblings.
+func (n *Node) Broadcast(message clusterwire.Message) {
+	for _, peer := range n.siblings {
+		peer.send(message)
+	}
+}
+
+// HandleOpen implements network.Handler.
+func (n *Node) HandleOpen(link network.Link) {
+	peer := n.siblings.get(link.Peer().NodeIndex)
+	if peer == nil || link.Peer().Member != n.options.Self.Member {
+		link.Close(fmt.Errorf("node %s is not a sibling", link.Peer()))
+		return
+	}
+	isPosted := n.options.Executor.Post(func() error {
+		peer.connection = connection{link: link}
+		n.recovery.query(peer)
+		if n.consensus.isStarted() {
+			n.consensus.raft.ReportUnreachable(peer.getRaftID())
+			n.options.Application.HandleLinkOpen(peer.nodeIndex)
+		}
+		return nil
+	})
+	if !isPosted {
+		link.Close(errors.New("the sequencer has stopped"))
+	}
+}
+
+// HandleReadable implements network.Handler.
+func (n *Node) HandleReadable(network.Link) { n.options.Executor.Wake() }
+
+// HandleClose implements network.Handler. Unread frames are dropped: recovery
+// relies on hearing nothing more from a sibling's earlier process.
+func (n *Node) HandleClose(link network.Link) {
+	n.options.Executor.Post(func() error {
+		for _, peer := range n.siblings {
+			if peer.link == link {
+				n.dropLink(peer)
+			}
+		}
+		return nil
+	})
+}
+
+// CloseLinks closes both links after the Executor has stopped.
+func (n *Node) CloseLinks(reason error) {
+	for _, peer := range n.siblings {
+		if peer.link != nil {
+			peer.link.Close(reason)
+		}
+	}
+}
+
+func (n *Node) closeLink(peer *sibling, reason error) {
+	peer.link.Close(reason)
+	n.dropLink(peer)
+}
+
+func (n *Node) dropLink(peer *sibling) {
+	peer.connection = connection{}
+	n.options.Application.HandleLinkClose(peer.nodeIndex)
+	if !n.consensus.isStarted() {
+		return
+	}
+	n.consensus.raft.ReportUnreachable(peer.getRaftID())
+	if n.consensus.role == raft.StateFollower && n.consensus.leader == peer.getRaftID() {
+		n.election.handleLeaderLoss()
+	}
+}
+
+// Flush sends the queued messages, with one frame per sibling where they fit.
+func (n *Node) Flush() {
+	for _, peer := range n.siblings {
+		if peer.outgoing.Size() == 0 || !peer.isFlushDue {
+			continue
+		}
+		peer.isFlushDue = false
+		peer.hasBatchedEntries = false
+		queuedBytes, _ := peer.link.QueuedBytes()
+		if queuedBytes > clusterwire.MaxMessageBytes {
+			n.closeLink(peer, fmt.Errorf("%d bytes are queued for node %d", queuedBytes, peer.nodeIndex))
+		} else {
+			peer.outgoing.Flush(peer.link.Send)
+		}
+	}
+}
+
+// Receive handles the frames that have arrived. It is the node's part of Hooks.OnWake.
+func (n *Node) Receive() error {
+	for _, peer := range n.siblings {
+		err := n.receiveFrames(peer)
+		if errors.Is(err, ErrInvalidMessage) {
+			n.closeLink(peer, fmt.Errorf("cluster frame from node %d: %w", peer.nodeIndex, err))
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *Node) receiveFrames(peer *sibling) error {
+	for byteCount := 0; peer.link != nil; {
+		if byteCount >= maxDrainBytes {
+			n.options.Executor.Wake()
+			break
+		}
+		frame := peer.link.Receive()
+		if len(frame) == 0 {
+			break
+		}
+		byteCount += len(frame)
+		messages, err := peer.incoming.Read(frame)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalidMessage, err)
+		}
+		for _, message := range messages {
+			if err := n.handleMessage(peer, message); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,368 @@
+// Package cluster replicates a log among the three nodes of an organization. It
+// owns the Raft library, the links between the siblings and the recovery of a
+// node that restarts, and does not interpret entries.
+//
+// It departs from the library's defaults in these places, each of which gives its reason:
+//
+//	recovery.go    a starting node does not trust its own disk
+//	election.go    the timers are ours, and a closed link starts an election at once
+//	validation.go  input is checked, because the library trusts it
+//	consensus.go   entries apply before the local fsync, and redundant appends are not sent
+//	progress.go    a follower commits what it and the leader have both synced
+//	barrier.go     linearizable reads do not use ReadIndex
+//	balancing.go   the slower follower gets batches, and a slow leader yields
+//	pacing.go      overlapping requests share an entry
+//
+// A Node is deterministic. Its methods run on its Executor unless they say otherwise.
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/own/clusterwire"
+	"github.com/salvora/blocklace/internal/own/raftlog"
+)
+
+// NoNode stands for a node index where there is none.
+const NoNode = -1
+
+// maxAdvanceRounds bounds the batches of one callback, so that a long replay leaves the loop responsive.
+const maxAdvanceRounds = 4
+
+// ErrInvalidMessage marks an error that closes the link to a sibling. Every other error stops the node.
+var ErrInvalidMessage = errors.New("invalid message")
+
+// Application is the state machine that a Node replicates.
+type Application interface {
+	// GetApplied returns the last applied entry and the offset of its end in the log.
+	GetApplied() (index uint64, offset int64)
+	// MayApply reports whether the application can take more entries now.
+	MayApply() bool
+	// Apply applies the next committed entries.
+	Apply(entries []*raftpb.Entry) error
+	// ProposeEntries is the moment to call Node.Propose, so that one write covers a whole callback.
+	ProposeEntries() error
+	// MayLead reports whether the node may campaign.
+	MayLead() bool
+	// GetLoad returns the machine's processing delay, and whether it could take over as the leader at once.
+	GetLoad() (delay time.Duration, isAvailable bool)
+	// GetChainState returns the state that a recovering sibling is told.
+	GetChainState() clusterwire.ChainState
+
+	// HandleRecoveryAnswer receives a sibling's GetChainState while the node recovers.
+	HandleRecoveryAnswer(state clusterwire.ChainState)
+	// HandleStart precedes the node's first Raft message.
+	HandleStart(areSiblingsConfirmed bool)
+	HandleLinkOpen(nodeIndex int)
+	HandleLinkClose(nodeIndex int)
+	// HandleMessage receives the messages that are not the Node's own.
+	HandleMessage(nodeIndex int, message clusterwire.Message) error
+	// HandleLeaderChange follows each change of the term or the leader.
+	HandleLeaderChange()
+	// HandleUnavailable reports that DescribeWait will not be empty soon, so requests should fail now.
+	HandleUnavailable()
+	// HandleExclusion reports that the node takes no part any more, until an operator acts.
+	HandleExclusion(reason string)
+	// HandleDamage reports a corrupt region of an applied entry.
+	HandleDamage(extent raftlog.Extent) error
+	// HandleWrite follows each durable write of the log.
+	HandleWrite() error
+}
+
+// Options configures a Node.
+type Options struct {
+	Executor    *Executor
+	Application Application
+	Log         *raftlog.Log
+	Self        network.Peer
+	Random      *rand.Rand
+	Logger      *slog.Logger
+	// Bootstrap lets the node become the leader of three empty logs.
+	Bootstrap bool
+}
+
+// Counters are totals since New.
+type Counters struct {
+	LeaderChanges uint64
+	SyncCount     uint64
+	SyncDuration  time.Duration
+}
+
+// Node is one of the three nodes, and the network.Handler of the cluster channel.
+type Node struct {
+	options   *Options
+	siblings  siblings
+	consensus *consensus
+	recovery  *recovery
+	election  *election
+	progress  *progressExchange
+	barriers  *barriers
+	pacer     *pacer
+	balancer  *balancer
+
+	leaderChangeCount uint64
+	// isExcluded is set once the node must no longer take part in Raft.
+	isExcluded bool
+}
+
+// New returns a node that starts its recovery with its first link.
+func New(options Options) *Node {
+	n := &Node{options: &options, siblings: newSiblings(options.Self.NodeIndex)}
+	n.consensus = &consensus{Options: n.options, siblings: n.siblings, onLeaderChange: n.handleLeaderChange}
+	n.recovery = &recovery{Options: n.options, siblings: n.siblings, consensus: n.consensus}
+	n.election = &election{Options: n.options, siblings: n.siblings, consensus: n.consensus, recovery: n.recovery}
+	n.progress = &progressExchange{Options: n.options, siblings: n.siblings, consensus: n.consensus}
+	n.barriers = &barriers{Options: n.options, siblings: n.siblings, consensus: n.consensus, progress: n.progress}
+	n.pacer = &pacer{executor: options.Executor}
+	n.balancer = &balancer{Options: n.options, siblings: n.siblings, consensus: n.consensus, election: n.election}
+	n.consensus.deferEntries = n.balancer.deferEntries
+	n.recovery.onStart = n.election.scheduleRetry
+	return n
+}
+
+// IsParticipating reports whether the node takes part in Raft, as it does once its recovery has adopted a term.
+func (n *Node) IsParticipating() bool { return n.consensus.isStarted() && !n.isExcluded }
+
+// IsRecovered reports whether the log holds everything that the node may have acknowledged before its start.
+func (n *Node) IsRecovered() bool { return n.recovery.isComplete }
+
+// IsCaughtUp reports whether the node has applied an entry of a term while that term was current.
+func (n *Node) IsCaughtUp() bool { return n.consensus.isCaughtUp }
+
+// IsLeader reports whether the node leads.
+func (n *Node) IsLeader() bool { return n.consensus.isLeader() }
+
+// IsFollower reports whether the node neither leads nor campaigns.
+func (n *Node) IsFollower() bool { return n.consensus.role == raft.StateFollower }
+
+// LeaderIndex returns the node index of the leader, or NoNode.
+func (n *Node) LeaderIndex() int { return getNodeIndex(n.consensus.leader) }
+
+// Term returns the current term.
+func (n *Node) Term() uint64 { return n.consensus.term }
+
+// AppliedTerm returns the term of the last applied entry.
+func (n *Node) AppliedTerm() uint64 { return n.consensus.appliedTerm }
+
+// Counters returns the totals since New.
+func (n *Node) Counters() Counters {
+	return Counters{n.leaderChangeCount, n.consensus.syncCount, n.consensus.syncDuration}
+}
+
+// DescribeWait says why the node cannot serve requests, or returns "".
+func (n *Node) DescribeWait() string {
+	hasLeader := n.consensus.leader != raft.None
+	switch {
+	case !n.recovery.isComplete:
+		return n.recovery.describeWait()
+	case !hasLeader && n.election.needsBootstrap():
+		return "a node with the bootstrap setting, because all three own chains are empty"
+	case !hasLeader && !n.consensus.isCaughtUp || n.election.silentTicks >= maxSilentTicks:
+		return "a leader with a quorum, which needs a link to one sibling"
+	case !n.consensus.isCaughtUp:
+		return "the application of the committed log"
+	case n.consensus.getWriteTicks() >= maxWriteTicks:
+		return "an fsync of the own chain's log that has not returned"
+	default:
+		return ""
+	}
+}
+
+// AwaitBarrier calls run once this node has applied every write that was
+// acknowledged before the call, unless request finishes first.
+func (n *Node) AwaitBarrier(request Request, run func() error) { n.barriers.await(request, run) }
+
+// YieldLeadership transfers leadership to a follower that holds the committed log, if there is one.
+func (n *Node) YieldLeadership(reason string) {
+	n.election.transferLeadership(n.consensus.commit, reason)
+}
+
+// Resign prepares a planned stop: the node campaigns no more, and yields if it leads.
+func (n *Node) Resign() {
+	n.election.hasResigned = true
+	if n.IsLeader() {
+		n.YieldLeadership("the node is stopping")
+	}
+}
+
+// IsElectionPending reports whether a transfer or an election is in progress that the siblings can complete.
+func (n *Node) IsElectionPending() bool { return n.election.isPending() }
+
+// OverrideSiblings ends the wait for an unreachable sibling's answer.
+func (n *Node) OverrideSiblings() error { return n.recovery.override() }
+
+// Tick is the node's part of Hooks.OnTick.
+func (n *Node) Tick() {
+	n.recovery.tick()
+	if !n.IsParticipating() {
+		return
+	}
+	n.election.tick()
+	n.balancer.tick(n.pacer.commitLatency)
+	n.barriers.tick()
+}
+
+// Advance does what the last callback has made possible. Flush then sends the result.
+func (n *Node) Advance() error {
+	if !n.consensus.isStarted() {
+		return nil
+	}
+	for round := 0; round == 0 || n.consensus.raft.HasReady(); round++ {
+		if err := n.consensus.processReady(); err != nil {
+			return err
+		}
+		if round == maxAdvanceRounds {
+			n.options.Executor.Wake()
+			break
+		}
+		if err := n.advanceRound(); err != nil {
+			return err
+		}
+	}
+	n.consensus.updateCaughtUp()
+	n.recovery.advance()
+	n.progress.send()
+	return nil
+}
+
+func (n *Node) advanceRound() error {
+	if err := n.progress.commit(); err != nil {
+		return err
+	}
+	if err := n.consensus.applyCommitted(); err != nil {
+		return err
+	}
+	if err := n.barriers.advance(); err != nil {
+		return err
+	}
+	n.pacer.recordCommit(n.consensus.commit)
+	if err := n.options.Application.ProposeEntries(); err != nil {
+		return err
+	}
+	if write := n.consensus.beginWrite(); write != nil {
+		n.Flush() // The siblings' fsyncs should not wait for this one to start.
+		n.consensus.runWrite(write)
+	}
+	return nil
+}
+
+func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
+	switch message := message.(type) {
+	case *clusterwire.RecoveryQuery:
+		return n.recovery.handleQuery(peer)
+	case *clusterwire.RecoveryAnswer:
+		return n.recovery.handleAnswer(peer, message)
+	case *clusterwire.ConfirmationQuery:
+		// It withdraws a confirmation, which a recovering node must not miss.
+		return n.options.Application.HandleMessage(peer.nodeIndex, message)
+	}
+	if !n.IsParticipating() {
+		return nil
+	}
+	switch message := message.(type) {
+	case *clusterwire.Raft:
+		return n.handleRaftMessage(peer, message.Message)
+	case *clusterwire.Progress:
+		n.progress.handle(peer, message)
+	case *clusterwire.BarrierQuery:
+		n.barriers.handleQuery(peer, message)
+	case *clusterwire.BarrierAnswer:
+		n.barriers.handleAnswer(message)
+	case *clusterwire.DelayReport:
+		n.balancer.handleReport(peer, message)
+	default:
+		return n.options.Application.HandleMessage(peer.nodeIndex, message)
+	}
+	return nil
+}
+
+func (n *Node) handleRaftMessage(peer *sibling, message *raftpb.Message) error {
+	if err := n.consensus.validateMessage(peer, message); err != nil {
+		return fmt.Errorf("%w: Raft message %s: %w", ErrInvalidMessage, message.GetType(), err)
+	}
+	isAdmitted, err := n.admitRaftMessage(peer, message)
+	if !isAdmitted || err != nil {
+		return err
+	}
+	wasLeader := n.IsLeader()
+	n.consensus.step(message)
+	// The handlers of the next message rely on the mirrored state and the log.
+	if err := n.consensus.processReady(); err != nil {
+		return err
+	}
+	if wasLeader && !n.IsLeader() && message.GetType() == raftpb.MsgAppResp {
+		// A recovering node has raised the term, and nobody else is campaigning.
+		n.election.startCampaign()
+	}
+	return nil
+}
+
+// admitRaftMessage updates the timers for a valid message, and reports whether the library should see it.
+func (n *Node) admitRaftMessage(peer *sibling, message *raftpb.Message) (bool, error) {
+	isCurrent := message.GetTerm() >= n.consensus.term
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		if !isCurrent {
+			break
+		}
+		hasConflict, err := n.consensus.conflictsWithCommitted(message)
+		if err != nil {
+			return false, err
+		}
+		if hasConflict {
+			const format = "leader %d lacks entries that this node has committed; wipe this node's own chain after saving it"
+			n.exclude(fmt.Sprintf(format, peer.nodeIndex))
+			return false, nil
+		}
+		n.election.recordLeaderContact(peer)
+	case raftpb.MsgHeartbeat:
+		if !isCurrent {
+			break
+		}
+		if message.GetCommit() > n.options.Log.Last().Index {
+			// After an override, the leader can count on entries that this node has lost.
+			n.consensus.raiseTerm(peer, message.GetTerm()+1)
+			return false, nil
+		}
+		n.election.recordLeaderContact(peer)
+		n.balancer.sendReport(peer)
+	case raftpb.MsgHeartbeatResp:
+		peer.follower.isProbeDue = true
+		n.election.recordFollowerContact()
+	case raftpb.MsgAppResp:
+		n.election.recordFollowerContact()
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		return n.election.admitVoteRequest(message), nil
+	case raftpb.MsgTimeoutNow:
+		return n.election.mayCampaign(), nil
+	default:
+	}
+	return true, nil
+}
+
+func (n *Node) exclude(reason string) {
+	n.isExcluded = true
+	n.options.Application.HandleExclusion(reason)
+}
+
+func (n *Node) handleLeaderChange(isNewTerm bool) {
+	n.election.handleLeaderChange(isNewTerm)
+	if n.consensus.leader != raft.None {
+		n.leaderChangeCount++
+		n.options.Logger.Info("the own chain has a leader", "leader_node", n.LeaderIndex(), "term", n.Term())
+	}
+	for _, peer := range n.siblings {
+		peer.follower = followerState{}
+	}
+	n.balancer.batchedFollower = nil
+	n.barriers.restart()
+	n.options.Application.HandleLeaderChange()
+}

@@ -1,0 +1,79 @@
+package cluster
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/salvora/blocklace/internal/own/clusterwire"
+)
+
+// localHeartbeat marks the heartbeat of progressExchange.commit, whose response is not sent.
+var localHeartbeat = []byte("local")
+
+// progressExchange shortens the wait of a request at a follower. Two of three
+// nodes are a quorum, so an entry of the leader's term that is durable at the
+// leader and at the follower is committed. The follower need not wait for its
+// acknowledgement to reach the leader and the commit index to come back.
+type progressExchange struct {
+	*Options
+	siblings  siblings
+	consensus *consensus
+
+	received clusterwire.Progress
+	// announcedIndex is the last entry that a follower may have committed by itself from this node's messages.
+	announcedIndex uint64
+}
+
+// AnnounceEntry makes the leader report progress to a follower until the entry at index is committed.
+func (n *Node) AnnounceEntry(nodeIndex int, index uint64) {
+	follower := &n.siblings.get(nodeIndex).follower
+	follower.awaitedIndex = max(follower.awaitedIndex, index)
+}
+
+func (p *progressExchange) send() {
+	if !p.consensus.isLeader() {
+		return
+	}
+	durable, commit := p.Log.Durable().Index, p.consensus.commit
+	for _, peer := range p.siblings {
+		awaited, sent := peer.follower.awaitedIndex, peer.follower.sentProgress
+		isCommitDue := awaited > sent.CommitIndex && commit > sent.CommitIndex
+		isDurableDue := awaited > max(sent.DurableIndex, sent.CommitIndex) && durable > sent.DurableIndex
+		if isCommitDue || isDurableDue {
+			peer.follower.sentProgress = clusterwire.Progress{Term: p.consensus.term, DurableIndex: durable, CommitIndex: commit}
+			p.announcedIndex = max(p.announcedIndex, durable)
+			peer.send(&peer.follower.sentProgress)
+		}
+	}
+}
+
+func (p *progressExchange) handle(peer *sibling, message *clusterwire.Progress) {
+	if p.consensus.leader == peer.getRaftID() {
+		p.received = *message
+	}
+}
+
+// commit advances a follower's commit index, for which the library accepts only a heartbeat.
+func (p *progressExchange) commit() error {
+	state := p.consensus
+	if p.received.Term != state.term || state.role != raft.StateFollower || state.leader == raft.None {
+		return nil
+	}
+	index := max(min(p.received.CommitIndex, p.Log.Last().Index), min(p.received.DurableIndex, p.Log.Durable().Index))
+	if index <= state.commit {
+		return nil
+	}
+	// An entry of the current term came from this leader, so the logs match up to it.
+	term, err := p.Log.GetTerm(index)
+	if err != nil || term != state.term {
+		return err
+	}
+	state.step(&raftpb.Message{
+		Type:    raftpb.MsgHeartbeat.Enum(),
+		From:    new(state.leader),
+		Term:    new(state.term),
+		Commit:  &index,
+		Context: localHeartbeat,
+	})
+	return state.processReady()
+}

@@ -1,0 +1,71 @@
+package clusterwire
+
+import (
+	"fmt"
+
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+// A frame is one of these bytes and then messages. Messages that exceed one frame continue in the next.
+const (
+	frameEnds byte = iota
+	frameContinues
+)
+
+// FrameWriter collects the messages that are sent together. The zero value is empty.
+type FrameWriter struct{ frame []byte }
+
+// Add appends a message.
+func (w *FrameWriter) Add(message Message) {
+	if len(w.frame) == 0 {
+		w.frame = append(make([]byte, 0, 64), frameEnds)
+	}
+	w.frame = Append(w.frame, message)
+}
+
+// Size returns the number of bytes that Flush would send.
+func (w *FrameWriter) Size() int { return len(w.frame) }
+
+// Flush passes the messages to send as frames of at most network.MaxFrameBytes.
+func (w *FrameWriter) Flush(send func(frame []byte)) {
+	frame := w.frame
+	w.frame = nil
+	for len(frame) > network.MaxFrameBytes {
+		send(append([]byte{frameContinues}, frame[1:network.MaxFrameBytes]...))
+		frame = frame[network.MaxFrameBytes-1:]
+		frame[0] = frameEnds
+	}
+	if len(frame) > 0 {
+		send(frame)
+	}
+}
+
+// FrameReader decodes the frames of one link. The zero value is ready for the first.
+type FrameReader struct{ continued []byte }
+
+// Read returns the messages that a non-empty frame completes, or none if any of them is malformed.
+func (r *FrameReader) Read(frame []byte) (messages []Message, err error) {
+	marker, data := frame[0], frame[1:]
+	if marker > frameContinues {
+		return nil, fmt.Errorf("frame starts with byte %d, expected %d or %d", marker, frameEnds, frameContinues)
+	}
+	if marker == frameContinues || len(r.continued) > 0 {
+		r.continued = append(r.continued, data...)
+		if len(r.continued) > MaxMessageBytes {
+			return nil, fmt.Errorf("continued frame exceeds %d bytes", MaxMessageBytes)
+		}
+		if marker == frameContinues {
+			return nil, nil
+		}
+		data, r.continued = r.continued, nil
+	}
+	for len(data) > 0 {
+		var message Message
+		message, data, err = Decode(data)
+		if err != nil {
+			return nil, err
+		}
+		messages = append(messages, message)
+	}
+	return messages, nil
+}

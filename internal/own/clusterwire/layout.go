@@ -1,0 +1,171 @@
+package clusterwire
+
+import (
+	"fmt"
+	"math"
+	"reflect"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/binenc"
+	"github.com/salvora/blocklace/internal/own/raftlog"
+)
+
+// Limits. A message that exceeds one is malformed.
+const (
+	// MaxMessageBytes limits the messages that are sent together. Raft's flow
+	// control and the sequencer's queue limit keep a working link below it.
+	MaxMessageBytes = 128 << 20
+	// MaxCounter limits terms, indexes and offsets, so that none overflows when it is raised.
+	MaxCounter = 1 << 62
+	// MaxDuration limits the fields of DelayReport.
+	MaxDuration = time.Hour
+	// MaxRestartCount limits ConfirmationQuery.Restarts.
+	MaxRestartCount = 3
+	// maxPointerCount exceeds the references of the largest append.
+	maxPointerCount = 1 << 20
+)
+
+// prototypes has a message of each type. Its index is the type byte.
+var prototypes = []Message{
+	&Raft{}, &Proposal{}, &Progress{}, &DelayReport{},
+	&RecoveryQuery{}, &RecoveryAnswer{},
+	&ConfirmationQuery{}, &ConfirmationAnswer{},
+	&BarrierQuery{}, &BarrierAnswer{},
+	&PointerQuery{}, &PointerAnswer{},
+	&RepairQuery{}, &RepairAnswer{},
+	&KeyQuery{}, &KeyAnswer{},
+	&HeadsQuery{}, &HeadsAnswer{},
+}
+
+var typeBytes = func() map[reflect.Type]byte {
+	typeBytes := map[reflect.Type]byte{}
+	for index, prototype := range prototypes {
+		typeBytes[reflect.TypeOf(prototype)] = byte(index)
+	}
+	return typeBytes
+}()
+
+// Append appends the encoding of message to data.
+func Append(data []byte, message Message) []byte {
+	typeByte, isListed := typeBytes[reflect.TypeOf(message)]
+	if !isListed {
+		panic(fmt.Sprintf("message type %T is missing from prototypes", message))
+	}
+	c := binenc.Codec{Output: append(data, typeByte)}
+	message.code(&c)
+	return c.Output
+}
+
+// Decode returns the first message of data and the bytes after it. The message may alias data.
+func Decode(data []byte) (message Message, rest []byte, err error) {
+	c := binenc.Codec{Input: binenc.NewReader(data), IsDecoding: true}
+	typeByte := int(c.Input.ReadUint8("message type"))
+	if typeByte >= len(prototypes) {
+		return nil, nil, fmt.Errorf("%w: unknown message type %d", binenc.ErrMalformed, typeByte)
+	}
+	message = reflect.New(reflect.TypeOf(prototypes[typeByte]).Elem()).Interface().(Message)
+	message.code(&c)
+	if err := c.Input.Err(); err != nil {
+		return nil, nil, fmt.Errorf("decode %T: %w", message, err)
+	}
+	return message, c.Input.Rest(), nil
+}
+
+func codeCounters(c *binenc.Codec, counters ...*uint64) {
+	for _, counter := range counters {
+		c.CodeBounded(counter, MaxCounter, "term or index")
+	}
+}
+
+func (m *Raft) code(c *binenc.Codec) {
+	if !c.IsDecoding {
+		size := proto.Size(m.Message)
+		binenc.CodeNumber(c, &size, MaxMessageBytes, "Raft message length")
+		// Marshaling fails only for invalid strings and required fields, and the message has neither.
+		c.Output, _ = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(c.Output, m.Message)
+		return
+	}
+	m.Message = &raftpb.Message{}
+	err := proto.Unmarshal(c.Input.ReadPrefixed("Raft message", MaxMessageBytes), m.Message)
+	if err != nil {
+		c.Input.Failf("Raft message: %v", err)
+	}
+}
+
+func (m *Proposal) code(c *binenc.Codec) {
+	codeCounters(c, &m.Term)
+	c.CodePrefixed(&m.Data, raftlog.MaxDataBytes, "proposal length")
+}
+
+func (m *Progress) code(c *binenc.Codec) { codeCounters(c, &m.Term, &m.DurableIndex, &m.CommitIndex) }
+
+func (m *DelayReport) code(c *binenc.Codec) {
+	binenc.CodeNumber(c, &m.ProcessingDelay, MaxDuration, "processing delay")
+	binenc.CodeNumber(c, &m.SyncDuration, MaxDuration, "sync duration")
+}
+
+func (*RecoveryQuery) code(*binenc.Codec) {}
+
+func (m *RecoveryAnswer) code(c *binenc.Codec) {
+	codeCounters(c, &m.Term, &m.Last.Term, &m.Last.Index, &m.Match.Term, &m.Match.Index)
+	c.CodeBool(&m.Chain.IsConfirmed)
+	c.CodeBool(&m.Chain.IsRestored)
+}
+
+func (m *ConfirmationQuery) code(c *binenc.Codec) {
+	c.CodeInteger(&m.Round)
+	c.CodeBool(&m.IsOverridden)
+	binenc.CodeList(c, &m.Restarts, MaxRestartCount, c.CodeInteger)
+}
+
+func (m *ConfirmationAnswer) code(c *binenc.Codec) { c.CodeInteger(&m.Round) }
+
+func (m *BarrierQuery) code(c *binenc.Codec) { c.CodeInteger(&m.Round) }
+
+func (m *BarrierAnswer) code(c *binenc.Codec) {
+	c.CodeInteger(&m.Round)
+	codeCounters(c, &m.Term, &m.Index)
+}
+
+func (m *PointerQuery) code(c *binenc.Codec) {
+	c.CodeInteger(&m.Serial)
+	c.CodeBool(&m.IsDeferrable)
+	binenc.CodeList(c, &m.IDs, maxPointerCount, func(id *block.ID) {
+		binenc.CodeNested(c, id, (*block.ID).AppendEncoding, block.DecodeID)
+	})
+}
+
+func (m *PointerAnswer) code(c *binenc.Codec) {
+	c.CodeInteger(&m.Serial)
+	c.CodeBool(&m.IsDeferrable)
+	binenc.CodeList(c, &m.AreDurable, maxPointerCount, c.CodeBool)
+}
+
+func (m *RepairQuery) code(c *binenc.Codec) {
+	binenc.CodeNumber(c, &m.Extent.Offset, MaxCounter, "extent offset")
+	binenc.CodeNumber(c, &m.Extent.Length, raftlog.MaxDataBytes, "extent length")
+	binenc.CodeNumber(c, &m.Extent.Checksum, math.MaxUint32, "extent checksum")
+	c.CodeBounded(&m.Sequence, block.MaxSequence, "sequence")
+}
+
+func (m *RepairAnswer) code(c *binenc.Codec) {
+	m.Query.code(c)
+	c.CodePrefixed(&m.Data, raftlog.MaxDataBytes, "region length")
+}
+
+func (m *KeyQuery) code(c *binenc.Codec) { c.CodeArray(m.Key[:]) }
+
+func (m *KeyAnswer) code(c *binenc.Codec) {
+	c.CodeArray(m.Key[:])
+	c.CodeBool(&m.IsHeld)
+}
+
+func (*HeadsQuery) code(*binenc.Codec) {}
+
+func (m *HeadsAnswer) code(c *binenc.Codec) {
+	binenc.CodeNested(c, &m.Frontier, (*block.Frontier).AppendEncoding, block.DecodeFrontier)
+}

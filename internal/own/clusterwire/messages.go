@@ -1,0 +1,131 @@
+// Package clusterwire defines the messages between the three nodes of one
+// organization. They carry own content, so they never cross its boundary.
+//
+// A message is a type byte and its fields. Integers are unsigned varints.
+package clusterwire
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/binenc"
+	"github.com/salvora/blocklace/internal/own/raftlog"
+)
+
+// Message is a pointer to one of this package's message types.
+type Message interface {
+	// code reads or writes the message's fields, so that each layout is stated once.
+	code(c *binenc.Codec)
+}
+
+// IsDeferrable reports whether message waits to share the packet of another. No
+// request waits for it, and the next heartbeat or its response carries it at the latest.
+func IsDeferrable(message Message) bool {
+	switch message := message.(type) {
+	case *PointerQuery:
+		return message.IsDeferrable
+	case *PointerAnswer:
+		return message.IsDeferrable
+	case *DelayReport:
+		return true
+	default:
+		return false
+	}
+}
+
+// Raft is a message of the Raft library.
+type Raft struct{ Message *raftpb.Message }
+
+// Proposal asks the leader of Term to append a request of the sender.
+type Proposal struct {
+	Term uint64
+	// Data is the data of an entry with one proposal.
+	Data []byte
+}
+
+// Progress tells a follower how far the log is durable and committed at the leader of Term.
+type Progress struct{ Term, DurableIndex, CommitIndex uint64 }
+
+// RecoveryQuery asks what the sender, which has restarted, may have acknowledged.
+type RecoveryQuery struct{}
+
+// RecoveryAnswer answers RecoveryQuery.
+type RecoveryAnswer struct {
+	Term uint64
+	Last raftlog.Position
+	// Match is the entry that the sender, if it is the leader, believes the receiver to hold.
+	Match raftlog.Position
+	Chain ChainState
+}
+
+// ChainState is what a node knows about the end of the own chain.
+type ChainState struct {
+	// IsConfirmed reports that the node has recovered and knows the end of the chain.
+	IsConfirmed bool
+	// IsRestored reports that a node has started from a backup since the last confirmation.
+	IsRestored bool
+}
+
+// ConfirmationQuery asks the leader whether the end of the own chain is confirmed.
+type ConfirmationQuery struct {
+	Round        uint64
+	IsOverridden bool
+	// Restarts are the latest processes that started while a sibling was unconfirmed.
+	Restarts []uint64
+}
+
+// ConfirmationAnswer is the leader's positive answer to the ConfirmationQuery of Round.
+type ConfirmationAnswer struct{ Round uint64 }
+
+// BarrierQuery asks for the receiver's term on behalf of linearizable reads.
+type BarrierQuery struct{ Round uint64 }
+
+// BarrierAnswer answers BarrierQuery. Index is the entry that the reads wait for, or 0 from a follower.
+type BarrierAnswer struct{ Round, Term, Index uint64 }
+
+// PointerQuery asks which of other members' blocks are durable at the receiver.
+type PointerQuery struct {
+	Serial       uint64
+	IsDeferrable bool
+	IDs          []block.ID
+}
+
+// PointerAnswer has a flag for each ID of the PointerQuery with Serial.
+type PointerAnswer struct {
+	Serial       uint64
+	IsDeferrable bool
+	AreDurable   []bool
+}
+
+// RepairQuery asks for a region of the log that is corrupt at the sender.
+type RepairQuery struct {
+	Extent raftlog.Extent
+	// Sequence is the block whose content the region is, or 0 for an immutable region.
+	Sequence uint64
+}
+
+// RepairAnswer has the bytes that Query asked for.
+type RepairAnswer struct {
+	Query RepairQuery
+	Data  []byte
+}
+
+// KeyQuery asks whether the receiver holds a signing key.
+type KeyQuery struct{ Key block.PublicKey }
+
+// KeyAnswer answers KeyQuery.
+type KeyAnswer struct {
+	Key    block.PublicKey
+	IsHeld bool
+}
+
+// HeadsQuery asks for the receiver's durable frontier.
+type HeadsQuery struct{}
+
+// HeadsAnswer answers HeadsQuery.
+type HeadsAnswer struct{ Frontier block.Frontier }
+
+// DelayReport tells the leader how fast a follower that could lead is.
+type DelayReport struct{ ProcessingDelay, SyncDuration time.Duration }

@@ -1,0 +1,127 @@
+package sequencer
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/salvora/blocklace/internal/own/clusterwire"
+	"github.com/salvora/blocklace/internal/own/ownchain"
+	"github.com/salvora/blocklace/internal/own/raftlog"
+)
+
+// maxCheckpointLoad pauses the application of entries while checkpoints lag.
+const maxCheckpointLoad = 3
+
+// application is the Sequencer as its cluster.Node sees it. It routes each event to the components.
+type application struct{ *Sequencer }
+
+func (a application) GetApplied() (index uint64, offset int64) {
+	return a.env.chain.AppliedIndex(), a.env.chain.AppliedOffset()
+}
+
+func (a application) MayApply() bool { return a.env.chain.GetCheckpointLoad() <= maxCheckpointLoad }
+
+func (a application) Apply(entries []*raftpb.Entry) error {
+	for _, entry := range entries {
+		a.proposer.retryProposalsBefore(entry.GetTerm())
+		if err := a.env.chain.Apply(entry, a.recordOutcome); err != nil {
+			return err
+		}
+	}
+	if err := a.repairer.repairAll(a.env.chain.TakeSuspects()); err != nil {
+		return err
+	}
+	if err := a.proposer.completeApplied(); err != nil {
+		return err
+	}
+	a.publisher.schedule()
+	return nil
+}
+
+func (a application) recordOutcome(outcome ownchain.Outcome) {
+	counters := &a.env.counters
+	counters.ErasedRecords += uint64(outcome.ErasedCount)
+	if outcome.ID.Sequence != 0 && outcome.Kind == ownchain.ItemAdopted {
+		counters.AdoptedBlocks++
+	} else if outcome.ID.Sequence != 0 {
+		counters.AppendedBlocks++
+	}
+	a.proposer.recordOutcome(outcome)
+}
+
+func (a application) ProposeEntries() error {
+	a.proposer.submit()
+	a.proposer.proposeEntry()
+	return nil
+}
+
+func (a application) MayLead() bool { return a.confirmer.alarm == "" }
+
+func (a application) GetLoad() (delay time.Duration, isAvailable bool) {
+	return a.env.Graph.GetProcessingDelay(), a.describeWait() == "" && a.env.Graph.IsRecovered()
+}
+
+func (a application) GetChainState() clusterwire.ChainState { return a.confirmer.getChainState() }
+
+func (a application) HandleRecoveryAnswer(state clusterwire.ChainState) {
+	a.confirmer.recordSiblingState(state)
+}
+
+func (a application) HandleStart(areSiblingsConfirmed bool) {
+	a.Sequencer.isStarted = true
+	a.confirmer.start(areSiblingsConfirmed)
+}
+
+func (a application) HandleLinkOpen(nodeIndex int) {
+	a.pointers.forgetHeads(nodeIndex)
+	a.confirmer.query(nodeIndex)
+	a.proposer.resend(nodeIndex)
+}
+
+func (a application) HandleLinkClose(nodeIndex int) { a.pointers.forgetHeads(nodeIndex) }
+
+func (a application) HandleMessage(nodeIndex int, message clusterwire.Message) error {
+	switch message := message.(type) {
+	case *clusterwire.Proposal:
+		return a.proposer.handleProposal(nodeIndex, message)
+	case *clusterwire.ConfirmationQuery:
+		return a.confirmer.handleQuery(nodeIndex, message)
+	case *clusterwire.ConfirmationAnswer:
+		a.confirmer.handleAnswer(message)
+	case *clusterwire.PointerQuery:
+		a.pointers.handleQuery(nodeIndex, message)
+	case *clusterwire.PointerAnswer:
+		return a.pointers.handleAnswer(nodeIndex, message)
+	case *clusterwire.HeadsQuery:
+		a.pointers.handleHeadsQuery(nodeIndex)
+	case *clusterwire.HeadsAnswer:
+		a.pointers.handleHeadsAnswer(nodeIndex, message)
+	case *clusterwire.RepairQuery:
+		return a.repairer.handleQuery(nodeIndex, message)
+	case *clusterwire.RepairAnswer:
+		return a.repairer.handleAnswer(message)
+	case *clusterwire.KeyQuery:
+		a.rotator.handleQuery(nodeIndex, message)
+	case *clusterwire.KeyAnswer:
+		a.rotator.handleAnswer(nodeIndex, message)
+	}
+	return nil
+}
+
+func (a application) HandleLeaderChange() {
+	a.confirmer.adopter.abandon()
+	a.publisher.reset()
+	a.tips.reset()
+	a.proposer.handleLeaderChange()
+}
+
+func (a application) HandleUnavailable() { a.failOperations() }
+
+func (a application) HandleExclusion(reason string) { a.confirmer.raiseAlarm(reason) }
+
+func (a application) HandleDamage(extent raftlog.Extent) error {
+	return a.repairer.repairAll([]ownchain.Damage{{Extent: extent}})
+}
+
+func (a application) HandleWrite() error { return a.repairer.finishDurable() }

@@ -1,0 +1,103 @@
+package sequencer
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/clusterwire"
+	"github.com/salvora/blocklace/internal/own/ownchain"
+)
+
+// RotateKey appends an empty block with credential, whose key signs from that
+// block on. All three nodes must be reachable and hold the key.
+func (s *Sequencer) RotateKey(credential block.Credential, done func(error)) {
+	s.startOperation(0, done, func(request *operation) error {
+		s.node.AwaitBarrier(request, func() error {
+			s.rotator.start(&rotation{operation: request, credential: credential, done: done})
+			return nil
+		})
+		return nil
+	})
+}
+
+// keyRotator proposes a new signing key once both siblings have said that they hold it.
+type keyRotator struct {
+	*environment
+	proposer *proposer
+	pending  []*rotation
+}
+
+// rotation is a call of RotateKey.
+type rotation struct {
+	operation  *operation
+	credential block.Credential
+	// awaitedNodes are the siblings that have not answered.
+	awaitedNodes []int
+	done         func(error)
+}
+
+func (k *keyRotator) start(request *rotation) {
+	key := request.credential.Key
+	if err := k.checkCredential(&request.credential); err != nil {
+		request.operation.fail(err)
+		return
+	}
+	if k.chain.GetSigningKey(k.chain.Head().Sequence).Key == key {
+		request.operation.succeed(request.done)
+		return
+	}
+	for _, nodeIndex := range k.node.SiblingIndexes() {
+		if !k.node.IsLinked(nodeIndex) {
+			request.operation.fail(fmt.Errorf("%w: node %d is unreachable and may lack key %s", ErrUnavailable, nodeIndex, key))
+			return
+		}
+		request.awaitedNodes = append(request.awaitedNodes, nodeIndex)
+	}
+	k.pending = append(k.pending, request)
+	k.node.Broadcast(&clusterwire.KeyQuery{Key: key})
+}
+
+func (k *keyRotator) checkCredential(credential *block.Credential) error {
+	if err := k.Graph.Roster().VerifyCredential(credential); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if next := k.chain.Head().Sequence + 1; credential.Member != k.Self.Member || credential.FirstSequence > next {
+		return fmt.Errorf("%w: the credential is for member %s from sequence %d, and the next block is %s:%d",
+			ErrInvalid, credential.Member, credential.FirstSequence, k.Self.Member, next)
+	}
+	if _, isHeld := k.Keyring.Signer(credential.Key); !isHeld {
+		return newMissingKeyError(k.Self.NodeIndex, credential.Key)
+	}
+	return nil
+}
+
+func newMissingKeyError(nodeIndex int, key block.PublicKey) error {
+	return fmt.Errorf("%w: node %d lacks signing key %s; install it on all three nodes first", ErrInvalid, nodeIndex, key)
+}
+
+func (k *keyRotator) handleQuery(nodeIndex int, query *clusterwire.KeyQuery) {
+	_, isHeld := k.Keyring.Signer(query.Key)
+	k.node.Send(nodeIndex, &clusterwire.KeyAnswer{Key: query.Key, IsHeld: isHeld})
+}
+
+func (k *keyRotator) handleAnswer(nodeIndex int, answer *clusterwire.KeyAnswer) {
+	for _, request := range k.pending {
+		position := slices.Index(request.awaitedNodes, nodeIndex)
+		if request.credential.Key != answer.Key || position < 0 {
+			continue
+		}
+		if !answer.IsHeld {
+			request.operation.fail(newMissingKeyError(nodeIndex, answer.Key))
+			continue
+		}
+		request.awaitedNodes = slices.Delete(request.awaitedNodes, position, position+1)
+		if len(request.awaitedNodes) == 0 {
+			item := ownchain.Item{Kind: ownchain.ItemEmpty, Header: block.Header{Empty: true, Credential: &request.credential}}
+			k.proposer.proposeItems(request.operation, [][]byte{item.Encode()}, request.done)
+		}
+	}
+	k.pending = slices.DeleteFunc(k.pending, func(request *rotation) bool {
+		return len(request.awaitedNodes) == 0 || request.operation.IsFinished()
+	})
+}

@@ -1,0 +1,136 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/ownchain"
+)
+
+const (
+	tipsPerPublication = 2
+	// tipQueryDelay lets the siblings receive and sync a tip, so that one question confirms it.
+	tipQueryDelay = 40 * time.Millisecond
+)
+
+// tipSelector makes the leader's blocks point to other members' latest blocks.
+type tipSelector struct {
+	*environment
+	publisher *publisher
+	pointers  *pointerChecker
+	proposer  *proposer
+
+	// tips are durable on two nodes. They go into the first block after a publication.
+	tips        []block.ID
+	isDue       bool
+	isSelecting bool
+	// lastActivity is the time of the last block with a record or the last attempt to witness.
+	lastActivity time.Time
+}
+
+func newTipSelector(env *environment, publisher *publisher, pointers *pointerChecker, proposer *proposer) *tipSelector {
+	return &tipSelector{
+		environment:  env,
+		publisher:    publisher,
+		pointers:     pointers,
+		proposer:     proposer,
+		lastActivity: env.executor.Now(),
+	}
+}
+
+func (t *tipSelector) markDue() { t.isDue = true }
+
+func (t *tipSelector) reset() {
+	t.tips = nil
+	t.markDue()
+}
+
+// completeFirstBlock adds what only the leader knows: tips, and the credential of block 1.
+func (t *tipSelector) completeFirstBlock(proposal *ownchain.Proposal) *ownchain.Proposal {
+	if t.chain.Head().Sequence > 0 && !t.isDue {
+		return proposal
+	}
+	item, err := ownchain.DecodeItem(proposal.Items[0])
+	if err != nil || !item.Kind.IsNewBlock() {
+		return proposal
+	}
+	if t.chain.Head().Sequence == 0 && item.Header.Credential == nil {
+		item.Header.Credential = t.findFirstCredential()
+	}
+	if item.Kind == ownchain.ItemRecord {
+		t.addTips(&item.Header)
+	}
+	completed := *proposal
+	completed.Items = slices.Clone(proposal.Items)
+	completed.Items[0] = item.Encode()
+	return &completed
+}
+
+// takeTips removes the held tips and returns pointers to at most limit of them.
+func (t *tipSelector) takeTips(limit int) (pointers []block.Pointer) {
+	for _, id := range t.tips {
+		if len(pointers) < limit && !t.Graph.IsBarred(id.Creator) {
+			pointers = append(pointers, block.Pointer{ID: id, Kind: block.PointerTip})
+		}
+	}
+	t.tips = nil
+	return pointers
+}
+
+// addTips moves the confirmed tips into header and confirms the next ones, so that no append waits for them.
+func (t *tipSelector) addTips(header *block.Header) {
+	if !t.isDue || !t.publisher.isProgressing() {
+		return
+	}
+	header.Pointers = append(header.Pointers, t.takeTips(block.MaxPointers-len(header.Pointers))...)
+	t.isDue = false
+	t.lastActivity = t.executor.Now()
+	t.selectTips(tipsPerPublication, false, func() {})
+}
+
+// selectTips adds to the held tips those that prove durable on two nodes, and then calls done.
+func (t *tipSelector) selectTips(limit int, recordsOnly bool, done func()) {
+	if t.isSelecting {
+		return
+	}
+	candidates := t.Graph.SelectTips(limit, recordsOnly)
+	if len(candidates) == 0 {
+		done()
+		return
+	}
+	t.isSelecting = true
+	handleResults := func(errs []error) error {
+		for i, id := range candidates {
+			if errs[i] == nil {
+				t.holdTip(id)
+			}
+		}
+		t.isSelecting = false
+		done()
+		return nil
+	}
+	t.executor.Schedule(tipQueryDelay, func() error { return t.pointers.checkTips(candidates, handleResults) })
+}
+
+func (t *tipSelector) holdTip(id block.ID) {
+	t.tips = slices.DeleteFunc(t.tips, func(held block.ID) bool { return held.Creator == id.Creator })
+	t.tips = append(t.tips, id)
+}
+
+// witnessRecords appends an empty block if an idle chain has not yet pointed to
+// other members' records. Empty blocks are not witnessed, so a quiet network stays quiet.
+func (t *tipSelector) witnessRecords() {
+	now := t.executor.Now()
+	if t.WitnessInterval < 0 || now.Sub(t.lastActivity) < t.WitnessInterval || !t.publisher.isProgressing() {
+		return
+	}
+	t.lastActivity = now
+	t.selectTips(block.MaxPointers-len(t.tips), true, func() {
+		pointers := t.takeTips(block.MaxPointers)
+		if len(pointers) > 0 && t.publisher.isProgressing() {
+			item := ownchain.Item{Kind: ownchain.ItemEmpty, Header: block.Header{Empty: true, Pointers: pointers}}
+			t.proposer.proposeItems(t.operations.addInternal(), [][]byte{item.Encode()}, func(error) {})
+		}
+	})
+}
