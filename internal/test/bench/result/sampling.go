@@ -13,7 +13,7 @@ import (
 const MarkPeriod = 250 * time.Millisecond
 
 // The budgets are totals over all nodes. They keep the record of one of 900
-// machines under 200 kB, and leave smaller runs a finer resolution.
+// machines under 160 kB, and leave smaller runs a finer resolution.
 const (
 	exposureBudget = 900 * 8100
 	snapshotBudget = 900 * 70_000

@@ -34,7 +34,7 @@ func (l *linkAdapter) classifyOutbound(message wire.Message) (holdTime time.Dura
 	switch message := message.(type) {
 	case *wire.Range:
 		return l.paths[l.simulation.trial.Organizations[message.Range.Creator]].holdTime, true
-	case *wire.Progress, *wire.Heads, *wire.State, *wire.DocumentOffer:
+	case *wire.Progress, *wire.Heads, *wire.State, *wire.DocumentOffer, *wire.Report:
 		// An advertisement must not overtake the ranges that it covers.
 		return l.simulation.paths.maxDelay, true
 	case *wire.Routes:
