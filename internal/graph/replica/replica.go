@@ -162,7 +162,7 @@ func (r *Replica) createComponents() {
 
 func (r *Replica) handleAppend(group []*block.HashedRange) {
 	r.syncer.hasUnsyncedBlocks, r.hasChanged = true, true
-	r.tips.recordGroup(group)
+	r.tips.recordGroup(group, r.options.Self.Member)
 	for _, signed := range group {
 		r.barred.recordCommit(signed.Creator)
 	}

@@ -18,10 +18,17 @@ import (
 // maxTipBlocksPerSecond; tips would otherwise fall behind for good.
 const tipBlocksPerSecond, maxTipBlocksPerSecond = 90_000, 900_000
 
+// tipSelectionTimeout is how long a selected tip may take to appear in an own block. After that it is selected
+// again: its confirmation by a sibling, its proposal or its leader may have failed.
+const tipSelectionTimeout = 3 * time.Second
+
 type tipCreator struct {
 	id block.MemberID
 	// eligible is the highest sequence that may be a tip, and selected the last that was.
 	eligible, selected uint64
+	selectedAt time.Time
+	// witnessed is the highest sequence that an own block points to.
+	witnessed uint64
 	// lastRecord is the last block that is not empty, or a later one.
 	lastRecord uint64
 }
@@ -59,12 +66,20 @@ func (s *tipSelector) setCreators(ids []block.MemberID, durable blockstore.View)
 	s.random.Shuffle(len(s.order), func(i, j int) { s.order[i], s.order[j] = s.order[j], s.order[i] })
 }
 
-func (s *tipSelector) recordGroup(group []*block.HashedRange) {
+func (s *tipSelector) recordGroup(group []*block.HashedRange, self block.MemberID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, signed := range group {
 		if creator := s.creators[signed.Creator]; creator != nil {
 			creator.lastRecord = max(creator.lastRecord, signed.LastRecordSequence)
+		}
+		if signed.Creator != self {
+			continue
+		}
+		for _, pointer := range signed.Pointers() {
+			if creator := s.creators[pointer.ID.Creator]; creator != nil && pointer.Kind == block.PointerTip {
+				creator.witnessed = max(creator.witnessed, pointer.ID.Sequence)
+			}
 		}
 	}
 }
@@ -101,7 +116,7 @@ func (s *tipSelector) advance(durable blockstore.View, meshBlocksPerSecond float
 // blocks are all empty, so that witnessing stops when the network is quiet.
 func (r *Replica) SelectTips(limit int, recordsOnly bool) []block.ID {
 	var tips []block.ID
-	for _, tip := range r.tips.selectSequences(limit, recordsOnly) {
+	for _, tip := range r.tips.selectSequences(limit, recordsOnly, r.options.Loop.Now()) {
 		var err error
 		if tip.Hash, err = r.options.Store.Durable().HashAt(tip.Creator, tip.Sequence); err == nil {
 			tips = append(tips, tip)
@@ -110,14 +125,17 @@ func (r *Replica) SelectTips(limit int, recordsOnly bool) []block.ID {
 	return tips
 }
 
-func (s *tipSelector) selectSequences(limit int, recordsOnly bool) (tips []block.ID) {
+func (s *tipSelector) selectSequences(limit int, recordsOnly bool, now time.Time) (tips []block.ID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for count := 0; count < len(s.order) && len(tips) < limit; count++ {
 		s.position = (s.position + 1) % len(s.order)
 		creator := s.order[s.position]
+		if creator.witnessed > creator.selected || now.Sub(creator.selectedAt) > tipSelectionTimeout {
+			creator.selected = creator.witnessed
+		}
 		if creator.eligible > creator.selected && (!recordsOnly || creator.lastRecord > creator.selected) {
-			creator.selected = creator.eligible
+			creator.selected, creator.selectedAt = creator.eligible, now
 			tips = append(tips, block.ID{Creator: creator.id, Sequence: creator.eligible})
 		}
 	}
