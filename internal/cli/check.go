@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/node"
+	"github.com/salvora/blocklace/internal/node/config"
 	"github.com/salvora/blocklace/internal/node/core"
 	"github.com/salvora/blocklace/internal/node/datadir"
 )
@@ -20,16 +22,30 @@ func newCheckCommand(env *environment) *cobra.Command {
 		Use:   "check --config FILE",
 		Short: "Verify the whole data directory of a stopped node",
 		Long: `Verify the whole data directory of a stopped node: every checksum, hash, credential and
-signature of the graph, the presence of every predecessor, and each own record against its commitment.`,
+signature of the graph, the presence of every predecessor, and each own record against its commitment.
+It writes nothing, so the directory can be a read-only snapshot.`,
 		Args: cobra.NoArgs,
 	}
-	return runOffline(command, func(directory *datadir.Directory, setup *node.Setup, _ []string) error {
-		if _, err := os.Stat(filepath.Join(directory.Path, datadir.Own)); err != nil {
-			return fmt.Errorf("%s holds no node's data: %w", directory.Path, err)
+	return runWithConfig(command, func(settings *config.Config, _ []string) error {
+		setup, err := node.LoadSetup(settings)
+		if err != nil {
+			return err
 		}
+		directory := settings.DataDirectory
+		if _, err := os.Stat(filepath.Join(directory, datadir.Own)); err != nil {
+			return fmt.Errorf("%s holds no node's data: %w", directory, err)
+		}
+		unlock, err := datadir.LockForReading(directory)
+		if errors.Is(err, datadir.ErrLocked) {
+			return withHint(err, "stop the node first, or check a snapshot of its volume")
+		}
+		if err != nil {
+			return err
+		}
+		defer unlock()
 		bar := env.newProgressBar("opening", 1)
 		report, err := core.Check(command.Context(), core.CheckOptions{
-			FS: vfs.Default, Directory: directory.Path, Roster: setup.Roster, Member: setup.Self.Member,
+			FS: vfs.Default, Directory: directory, Roster: setup.Roster, Member: setup.Self.Member,
 			Logger: slog.New(slog.NewTextHandler(env.stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
 			OnProgress: func(stage string, done, total int64) {
 				if bar.State().Description != stage {
@@ -52,7 +68,7 @@ signature of the graph, the presence of every predecessor, and each own record a
 			}
 		})
 		if err == nil && len(report.Problems) > 0 {
-			return withHint(fmt.Errorf("%s has %d problems", directory.Path, len(report.Problems)),
+			return withHint(fmt.Errorf("%s has %d problems", directory, len(report.Problems)),
 				"start the node, which repairs corruption from its siblings and peers")
 		}
 		return err

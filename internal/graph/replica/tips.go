@@ -26,7 +26,7 @@ type tipCreator struct {
 	id block.MemberID
 	// eligible is the highest sequence that may be a tip, and selected the last that was.
 	eligible, selected uint64
-	selectedAt time.Time
+	selectedAt         time.Time
 	// witnessed is the highest sequence that an own block points to.
 	witnessed uint64
 	// lastRecord is the last block that is not empty, or a later one.
