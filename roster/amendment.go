@@ -23,6 +23,9 @@ const (
 	kindChangeGovernors
 	kindActivateFormat
 	kindUpdateEndpoints
+	kindRemoveGovernor
+	kindRaiseQuota
+	kindVote
 )
 
 type amendmentFormat struct{}
@@ -30,13 +33,14 @@ type amendmentFormat struct{}
 func (amendmentFormat) String() string { return "lace-amendment/1" }
 
 // Amendment is one change of the roster with the signatures collected so far.
-// Endpoint updates share the form: their only signer is the member's root key.
+// Endpoint updates and votes share the form, and have one signer: a member's
+// root key and its signing key.
 type Amendment struct {
 	Format  jsonfile.Format[amendmentFormat] `json:"format"`
 	Network block.Hash                       `json:"network"`
 	// Authority identifies the governor set that must sign: the network ID, or
 	// the hash of the amendment that installed the set. In an endpoint update
-	// it is the network ID.
+	// or a vote it is the network ID.
 	Authority block.Hash `json:"authority"`
 	Change
 	Signatures []Endorsement `json:"signatures,omitempty"`
@@ -48,7 +52,7 @@ type Endorsement struct {
 	Signature block.Signature `json:"signature"`
 }
 
-// Update is an encoded amendment or endpoint update.
+// Update is an encoded amendment, endpoint update or vote.
 type Update struct {
 	// Hash excludes the signatures, so every sufficient set of them gives the same update.
 	Hash     block.Hash
@@ -145,7 +149,7 @@ func DecodeUpdate(data []byte) (*Amendment, error) {
 	if version := reader.ReadUint8("version"); version != updateVersion && reader.Err() == nil {
 		return nil, fmt.Errorf("decode update: %w %d", block.ErrUnsupportedVersion, version)
 	}
-	kind := reader.ReadUvarint("kind", kindAdmit, kindUpdateEndpoints)
+	kind := reader.ReadUvarint("kind", kindAdmit, kindVote)
 	var amendment Amendment
 	reader.ReadInto("network", amendment.Network[:])
 	reader.ReadInto("authority", amendment.Authority[:])

@@ -2,92 +2,142 @@ package roster
 
 import (
 	"bytes"
-	"cmp"
+	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/salvora/blocklace/block"
 )
 
-// Updates returns the updates to keep and spread: every amendment, and at most
-// one endpoint update per member. Applying them in order to the genesis roster
-// yields r.
-func (r *Roster) Updates() []Update { return slices.Clip(r.updates) }
+const (
+	// maxVoidBytes limits the amendments without effect that stem from one governor set. Retired
+	// governors can sign any number; a real race leaves a few.
+	maxVoidBytes = 16 << 20
+	// minVoidAmendmentBytes is the least that one of them counts, which limits their number.
+	minVoidAmendmentBytes = 16 << 10
+)
 
-// Amendments returns Updates without the endpoint updates.
-func (r *Roster) Amendments() []Update {
-	return slices.DeleteFunc(slices.Clone(r.updates), func(update Update) bool {
-		_, isAmendment := r.authorityByAmendment[update.Hash]
-		return !isAmendment
-	})
-}
-
-// Apply verifies an update and returns the roster with it. It returns r itself
+// Merge verifies an update and returns the roster with it. It returns r itself
 // if the update is known or superseded, and does not retain update.
 //
-// The result does not depend on the order of updates, with one exception that
-// makes replacing governors effective: an amendment that a GovernorChange fails
-// to ratify is applied before that change and gets ErrRetiredGovernors after it.
-func (r *Roster) Apply(update []byte) (*Roster, error) {
+// The result does not depend on the order of updates. An amendment is therefore
+// kept even if it has no effect, up to a limit that ErrRetiredGovernors reports.
+func (r *Roster) Merge(update []byte) (*Roster, error) {
 	amendment, err := DecodeUpdate(update)
 	if err != nil {
 		return nil, err
 	}
-	hash := amendment.Hash()
-	isNew, err := r.checkNew(amendment, hash)
-	if err == nil && !isNew {
+	added := &heldUpdate{amendment, Update{amendment.Hash(), bytes.Clone(update)}}
+	next, err := r.add(added)
+	if err != nil {
+		return nil, fmt.Errorf("update %s: %w", added.encoded.Hash, err)
+	}
+	return next, nil
+}
+
+func (r *Roster) add(update *heldUpdate) (*Roster, error) {
+	if err := r.checkDependencies(update.Amendment); err != nil {
+		return nil, err
+	}
+	if !r.isNew(update) {
 		return r, nil
 	}
-	if err == nil {
-		err = r.CheckSignatures(amendment)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("update %s: %w", hash, err)
+	if err := r.CheckSignatures(update.Amendment); err != nil {
+		return nil, err
 	}
 	next := *r
-	next.members, next.memberByID = slices.Clone(r.members), maps.Clone(r.memberByID)
-	next.updates = append(slices.Clip(r.updates), Update{hash, bytes.Clone(update)})
-	if amendment.UpdateEndpoints == nil {
-		next.authorityByAmendment = maps.Clone(r.authorityByAmendment)
-		next.authorityByAmendment[hash] = amendment.Authority
-		next.topologies = &topologyCache{}
-	}
-	if err := amendment.listActions()[0].apply(&next, hash); err != nil {
-		return nil, fmt.Errorf("update %s: %w", hash, err)
+	next.updateSet = r.copyWith(update)
+	next.updateStanding()
+	if update.IsAmendment() && !next.isInEffect[update.encoded.Hash] {
+		if size := next.countVoidBytes(next.findBranchPoint(update)); size > maxVoidBytes {
+			return nil, fmt.Errorf("%w, whose amendments without effect exceed %d bytes", ErrRetiredGovernors, maxVoidBytes)
+		}
 	}
 	return &next, nil
 }
 
-// checkNew reports whether the update is neither known nor superseded.
-func (r *Roster) checkNew(amendment *Amendment, hash block.Hash) (bool, error) {
+// updateStanding recomputes a roster that is not yet shared.
+func (r *Roster) updateStanding() {
+	previous := r.members
+	r.standing = r.resolveStanding()
+	hasSameID := func(a, b *Member) bool { return a.ID == b.ID }
+	if !slices.EqualFunc(selectActive(previous), selectActive(r.members), hasSameID) {
+		r.topologies = &topologyCache{}
+	}
+}
+
+// findBranchPoint returns the nearest authority above an amendment that is or was in office.
+func (r *Roster) findBranchPoint(update *heldUpdate) block.Hash {
+	authority := update.Authority
+	for authority != r.networkID && !r.isInEffect[authority] {
+		authority = r.findAmendment(authority).Authority
+	}
+	return authority
+}
+
+func (r *Roster) countVoidBytes(branchPoint block.Hash) (size int) {
+	for _, update := range r.held {
+		if update.IsAmendment() && !r.isInEffect[update.encoded.Hash] && r.findBranchPoint(update) == branchPoint {
+			size += max(len(update.encoded.Encoding), minVoidAmendmentBytes)
+		}
+	}
+	return size
+}
+
+// checkDependencies requires the updates that amendment builds on, in effect or not.
+func (r *Roster) checkDependencies(amendment *Amendment) error {
 	if err := r.checkNetwork(amendment); err != nil {
-		return false, err
+		return err
 	}
-	update := amendment.UpdateEndpoints
-	if update == nil {
-		_, isKnown := r.authorityByAmendment[hash]
-		return !isKnown, nil
+	switch {
+	case amendment.ChangeGovernors != nil:
+		return r.checkRatified(amendment)
+	case amendment.UpdateEndpoints != nil:
+		state := &amendment.UpdateEndpoints.RootState
+		return r.requireRootKey(memberKey{state.Member, state.RootKey}, &state.Generation)
+	case amendment.Vote != nil:
+		return r.checkVoteDependencies(amendment.Vote)
 	}
-	member, err := r.requireMember(update.Member)
-	if err != nil {
-		return false, err
+	return nil
+}
+
+func (r *Roster) checkRatified(change *Amendment) error {
+	for _, hash := range change.ChangeGovernors.Ratified {
+		ratified := r.findAmendment(hash)
+		if ratified == nil {
+			return fmt.Errorf("%w: amendment %s", ErrMissingDependency, hash)
+		}
+		if ratified.Authority != change.Authority || ratified.ChangeGovernors != nil {
+			return fmt.Errorf("%w: ratified amendment %s changes the governors or has authority %s, expected %s",
+				block.ErrMalformed, hash, ratified.Authority, change.Authority)
+		}
 	}
-	order := compareRootKey(&update.RootState, member)
-	if order > 0 {
-		return false, fmt.Errorf(
-			"%w %s of member %s at generation %d",
-			ErrUnknownRootKey,
-			update.RootKey,
-			member.ID,
-			update.Generation,
-		)
+	return nil
+}
+
+// requireRootKey checks that the genesis or any held amendment gives a member
+// the root key, at generation unless that is nil.
+func (r *Roster) requireRootKey(expected memberKey, generation *uint64) error {
+	matches := func(member block.MemberID, key Key, actualGeneration uint64) bool {
+		return memberKey{member, key} == expected && (generation == nil || *generation == actualGeneration)
 	}
-	return cmp.Or(
-		order,
-		cmp.Compare(update.Serial, member.EndpointSerial),
-		compareHashes(hash, member.endpointUpdate),
-	) > 0, nil
+	for _, founder := range r.founders {
+		if matches(founder.ID, Key(founder.CurrentRootKey()), 0) {
+			return nil
+		}
+	}
+	for _, update := range r.held {
+		if admit := update.Admit; admit != nil && matches(admit.Member.ID(), admit.Member.RootKey, 0) {
+			return nil
+		}
+		if change := update.ReplaceRootKey; change != nil && matches(change.Member, change.RootKey, change.Generation) {
+			return nil
+		}
+	}
+	if _, err := r.requireMember(expected.member); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w %s of member %s", ErrUnknownRootKey, expected.key, expected.member)
 }
 
 func (r *Roster) checkNetwork(amendment *Amendment) error {
@@ -97,38 +147,39 @@ func (r *Roster) checkNetwork(amendment *Amendment) error {
 	return nil
 }
 
-// compareRootKey orders a root key against the member's current one.
-func compareRootKey(state *RootState, member *Member) int {
-	return cmp.Or(
-		cmp.Compare(state.Generation, member.RootGeneration),
-		compareKeys(state.RootKey, Key(member.CurrentRootKey())),
-	)
+// getGovernance returns the governors of a held authority.
+func (r *Roster) getGovernance(authority block.Hash) Governance {
+	if authority == r.networkID {
+		return r.genesis.Governance
+	}
+	return r.findAmendment(authority).ChangeGovernors.Governance
 }
 
 // FindSigners returns those who may sign an update: the governors of its
-// authority, or the root key that an endpoint update names.
+// authority, or the key that an endpoint update or a vote names.
 func (r *Roster) FindSigners(amendment *Amendment) (Governance, error) {
 	if err := r.checkNetwork(amendment); err != nil {
 		return Governance{}, err
 	}
-	if update := amendment.UpdateEndpoints; update != nil {
-		if amendment.Authority != r.networkID {
-			return Governance{}, fmt.Errorf(
-				"%w: authority of an endpoint update is %s, expected the network ID",
-				block.ErrMalformed,
-				amendment.Authority,
-			)
+	if amendment.Authority != r.networkID {
+		if !amendment.IsAmendment() {
+			return Governance{}, fmt.Errorf("%w: authority of a member's own update is %s, expected the network ID",
+				block.ErrMalformed, amendment.Authority)
 		}
-		return NewGovernance([]Governor{{"the member's root key", update.RootKey}}), nil
+		change := r.findAmendment(amendment.Authority)
+		if change == nil || change.ChangeGovernors == nil {
+			return Governance{}, fmt.Errorf("%w: governor change %s", ErrMissingDependency, amendment.Authority)
+		}
 	}
-	governance, ok := r.governanceByAuthority[amendment.Authority]
-	if !ok {
-		return Governance{}, fmt.Errorf("%w: governor change %s", ErrMissingDependency, amendment.Authority)
+	switch {
+	case amendment.UpdateEndpoints != nil:
+		return NewGovernance([]Governor{{"the member's root key", amendment.UpdateEndpoints.RootKey}}), nil
+	case amendment.Vote != nil:
+		credential := &amendment.Vote.Credential
+		err := credential.Verify(r.networkID, r.genesis.Settings.SignatureRule)
+		return NewGovernance([]Governor{{"the member's signing key", Key(credential.Key)}}), err
 	}
-	if _, isHeld := r.authorityByAmendment[amendment.Hash()]; !isHeld && amendment.Authority != r.authority {
-		return Governance{}, ErrRetiredGovernors
-	}
-	return governance, nil
+	return r.getGovernance(amendment.Authority), nil
 }
 
 // CheckSignatures verifies every signature of an update against FindSigners. If
@@ -142,13 +193,10 @@ func (r *Roster) CheckSignatures(amendment *Amendment) error {
 	hasSigned := map[Key]bool{}
 	for _, endorsement := range amendment.Signatures {
 		if _, ok := signers.FindGovernor(endorsement.Key); !ok {
-			return fmt.Errorf(
-				"%w: key %s is not among those that may sign this update",
-				block.ErrInvalidSignature,
-				endorsement.Key,
-			)
+			return fmt.Errorf("%w: key %s is not among those that may sign this update",
+				block.ErrInvalidSignature, endorsement.Key)
 		}
-		if !r.settings.SignatureRule.Verify(block.PublicKey(endorsement.Key), message, endorsement.Signature) {
+		if !r.genesis.Settings.SignatureRule.Verify(block.PublicKey(endorsement.Key), message, endorsement.Signature) {
 			return fmt.Errorf("key %s: %w", endorsement.Key, block.ErrInvalidSignature)
 		}
 		hasSigned[endorsement.Key] = true
@@ -159,100 +207,92 @@ func (r *Roster) CheckSignatures(amendment *Amendment) error {
 	return nil
 }
 
-// editMember replaces a member with a copy that may be modified.
-func (r *Roster) editMember(id block.MemberID) (*Member, error) {
-	member, err := r.requireMember(id)
+// ApplyAll applies updates in any order that satisfies their dependencies.
+func (r *Roster) ApplyAll(updates [][]byte) (*Roster, error) {
+	for len(updates) > 0 {
+		var deferred [][]byte
+		var lastErr error
+		for _, update := range updates {
+			next, err := r.Merge(update)
+			switch {
+			case errors.Is(err, ErrMissingDependency):
+				deferred, lastErr = append(deferred, update), err
+			case err != nil:
+				return nil, err
+			default:
+				r = next
+			}
+		}
+		if len(deferred) == len(updates) {
+			return nil, lastErr
+		}
+		updates = deferred
+	}
+	return r, nil
+}
+
+// CheckAuthority returns ErrRetiredGovernors unless the amendment is in effect
+// or is for the current governors.
+func (r *Roster) CheckAuthority(amendment *Amendment) error {
+	if !amendment.IsAmendment() || amendment.Authority == r.authority || r.isInEffect[amendment.Hash()] {
+		return nil
+	}
+	return ErrRetiredGovernors
+}
+
+// Apply is Merge for one history without competing amendments, as a bundle carries it and
+// as an operator extends it. It refuses an update that has no effect or voids an earlier one.
+func (r *Roster) Apply(update []byte) (*Roster, error) {
+	next, err := r.Merge(update)
 	if err != nil {
 		return nil, err
 	}
-	edited := *member
-	r.putMember(&edited)
-	return &edited, nil
+	amendment, err := DecodeUpdate(update)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.checkFollows(amendment); err != nil {
+		return nil, fmt.Errorf("update %s: %w", amendment.Hash(), err)
+	}
+	return next, nil
 }
 
-// Among several admissions of one member, the lowest hash wins.
-func (a *Admission) apply(r *Roster, hash block.Hash) error {
-	admitted := newMember(&a.Member)
-	member, isKnown := r.Member(admitted.ID)
-	switch {
-	case !isKnown:
-	case !slices.Contains(member.RootKeys, admitted.CurrentRootKey()):
-		return fmt.Errorf("member ID %s belongs to %q, which has another root key", member.ID, member.Name)
-	case compareHashes(hash, member.admission) > 0:
+func (r *Roster) checkFollows(amendment *Amendment) error {
+	if amendment.Vote != nil {
+		return errors.New("only a node casts its member's vote")
+	}
+	if r.isInEffect[amendment.Hash()] {
 		return nil
-	default:
-		merged := *member
-		merged.Name, merged.Role = admitted.Name, admitted.Role
-		if merged.RootGeneration == 0 && merged.EndpointSerial == 0 {
-			merged.Endpoints = admitted.Endpoints
-		}
-		admitted = &merged
 	}
-	admitted.Predecessor, admitted.admission = a.Predecessor, hash
-	r.putMember(admitted)
-	return nil
-}
-
-// Among several revocations of one member, the earliest block wins.
-func (r *Revocation) apply(roster *Roster, _ block.Hash) error {
-	member, err := roster.editMember(r.LastGood.Creator)
-	if err == nil && (member.Revocation == nil || r.LastGood.Compare(*member.Revocation) < 0) {
-		member.Revocation = &r.LastGood
-	}
-	return err
-}
-
-// The highest (generation, key, hash) is current.
-func (c *RootKeyChange) apply(r *Roster, hash block.Hash) error {
-	member, err := r.editMember(c.Member)
-	if err != nil {
+	if err := r.CheckAuthority(amendment); err != nil {
 		return err
 	}
-	current := member.CurrentRootKey()
-	order := compareRootKey(&c.RootState, member)
-	if order > 0 {
-		r.dropEndpointUpdate(member)
-	}
-	if cmp.Or(order, compareHashes(hash, member.rootKeyChange)) > 0 {
-		current, member.RootGeneration, member.rootKeyChange = block.PublicKey(c.RootKey), c.Generation, hash
-		if member.EndpointSerial == 0 {
-			member.Endpoints = c.Endpoints
+	if subject, ok := amendment.findSubject(); ok {
+		if _, err := r.requireMember(subject); err != nil {
+			return err
 		}
 	}
-	retired := slices.DeleteFunc(append(slices.Clone(member.RootKeys), block.PublicKey(c.RootKey)),
-		func(key block.PublicKey) bool { return key == current })
-	slices.SortFunc(retired, func(a, b block.PublicKey) int { return compareKeys(Key(a), Key(b)) })
-	member.RootKeys = append(slices.Compact(retired), current)
-	return nil
-}
-
-func (u *EndpointUpdate) apply(r *Roster, hash block.Hash) error {
-	member, err := r.editMember(u.Member)
-	if err != nil {
-		return err
-	}
-	r.dropEndpointUpdate(member)
-	member.Endpoints, member.EndpointSerial, member.endpointUpdate = u.Endpoints, u.Serial, hash
-	return nil
-}
-
-func (r *Roster) dropEndpointUpdate(member *Member) {
-	r.updates = slices.DeleteFunc(r.updates, func(update Update) bool { return update.Hash == member.endpointUpdate })
-	member.EndpointSerial, member.endpointUpdate = 0, block.Hash{}
-}
-
-func (c *GovernorChange) apply(r *Roster, hash block.Hash) error {
-	for _, ratified := range c.Ratified {
-		if _, ok := r.authorityByAmendment[ratified]; !ok {
-			return fmt.Errorf("%w: amendment %s", ErrMissingDependency, ratified)
+	if change := amendment.ChangeGovernors; change != nil {
+		for _, hash := range r.listCurrentAmendments() {
+			if !slices.Contains(change.Ratified, hash) {
+				return fmt.Errorf("governor change does not ratify amendment %s; propose it again from the current roster", hash)
+			}
 		}
 	}
-	r.authority, r.governanceByAuthority = hash, maps.Clone(r.governanceByAuthority)
-	r.governanceByAuthority[hash] = c.Governance
 	return nil
 }
 
-func (a *FormatActivation) apply(r *Roster, _ block.Hash) error {
-	r.formatVersion = max(r.formatVersion, a.Version)
-	return nil
+// findSubject returns the existing member that a change is about, if any.
+func (c *Change) findSubject() (member block.MemberID, ok bool) {
+	switch {
+	case c.Revoke != nil:
+		return c.Revoke.LastGood.Creator, true
+	case c.ReplaceRootKey != nil:
+		return c.ReplaceRootKey.Member, true
+	case c.UpdateEndpoints != nil:
+		return c.UpdateEndpoints.Member, true
+	case c.RaiseQuota != nil && c.RaiseQuota.Member != nil:
+		return *c.RaiseQuota.Member, true
+	}
+	return member, false
 }

@@ -65,10 +65,10 @@ func buildConcurrentUpdates() [][]byte {
 		description.Name, description.Endpoints = name, makeEndpoints(name)
 		updates = append(updates, network.Amend(genesis, roster.Change{Admit: &roster.Admission{Member: description}}))
 	}
-	admitted := must(genesis.Apply(updates[0]))
+	admitted := must(genesis.Merge(updates[0]))
 	for _, member := range []*testnetwork.Member{network.Members[0], applicant} {
 		replacement := replaceRootKey(admitted, member.ID, keys[0], "a1")
-		replaced := must(admitted.Apply(replacement))
+		replaced := must(admitted.Merge(replacement))
 		updates = append(updates, replacement,
 			replaceRootKey(admitted, member.ID, keys[0], "a2"), replaceRootKey(admitted, member.ID, keys[1], "b"),
 			replaceRootKey(replaced, member.ID, keys[2], "c"), replaceRootKey(replaced, member.ID, member.RootKey, "d"),
@@ -108,7 +108,7 @@ func applyEager(t *rapid.T, updates [][]byte) *roster.Roster {
 	for previous := (*roster.Roster)(nil); previous != members; {
 		previous = members
 		for _, update := range updates {
-			if next, err := members.Apply(update); err == nil {
+			if next, err := members.Merge(update); err == nil {
 				members = next
 			} else if !errors.Is(err, roster.ErrMissingDependency) {
 				t.Fatal(err)
@@ -127,7 +127,7 @@ func TestUpdatesMergeInAnyOrder(t *testing.T) {
 		first, second := applyEager(t, subset), applyEager(t, rapid.Permutation(subset).Draw(t, "otherOrder"))
 		replayed := network.Roster
 		for _, update := range first.Updates() {
-			replayed = must(replayed.Apply(update.Encoding))
+			replayed = must(replayed.Merge(update.Encoding))
 		}
 		if !reflect.DeepEqual(listState(first), listState(second)) ||
 			!reflect.DeepEqual(listState(first), listState(replayed)) {
@@ -142,7 +142,7 @@ func TestUpdatesMergeInAnyOrder(t *testing.T) {
 		*network.Roster.Members()[1],
 		*network.Roster.Members()[2],
 	); after != genesisState {
-		t.Errorf("Apply modified its receiver: %s", after)
+		t.Errorf("Merge modified its receiver: %s", after)
 	}
 }
 
@@ -150,12 +150,12 @@ func TestOnlyTheLatestEndpointUpdateIsKept(t *testing.T) {
 	member, members := network.Members[0], network.Roster
 	stale := moveMember(members, member.ID, member.RootKey, "stale")
 	for i := range 10 {
-		members = must(members.Apply(moveMember(members, member.ID, member.RootKey, fmt.Sprint("host", i))))
+		members = must(members.Merge(moveMember(members, member.ID, member.RootKey, fmt.Sprint("host", i))))
 	}
 	if updated, _ := members.Member(
 		member.ID,
 	); updated.Endpoints[0] != "host9:1" || len(members.Updates()) != 1 ||
-		must(members.Apply(stale)) != members {
+		must(members.Merge(stale)) != members {
 		t.Errorf("endpoints are %v with %d updates, expected host9 with 1", updated.Endpoints, len(members.Updates()))
 	}
 }
@@ -194,7 +194,7 @@ func TestGovernorChangeMustRatifyKnownAmendments(t *testing.T) {
 		network.Roster,
 		roster.Change{Admit: &roster.Admission{Member: network.NewApplicant(3).Description}},
 	)
-	admitted, key := must(network.Roster.Apply(admit)), network.DeriveKey("governor")
+	admitted, key := must(network.Roster.Merge(admit)), network.DeriveKey("governor")
 	stale := changeGovernors(network.Roster, key)
 	if err := admitted.CheckSubmission(stale); err == nil || !strings.Contains(err.Error(), "does not ratify") {
 		t.Errorf("error is %v, expected a missing ratification", err)
@@ -202,7 +202,7 @@ func TestGovernorChangeMustRatifyKnownAmendments(t *testing.T) {
 	if err := admitted.CheckSubmission(changeGovernors(admitted, key)); err != nil {
 		t.Error(err)
 	}
-	if _, err := must(network.Roster.Apply(stale)).Apply(admit); !errors.Is(err, roster.ErrRetiredGovernors) {
+	if err := must(network.Roster.Merge(stale)).CheckSubmission(admit); !errors.Is(err, roster.ErrRetiredGovernors) {
 		t.Errorf("error is %v, expected ErrRetiredGovernors", err)
 	}
 }
@@ -214,7 +214,7 @@ func TestConcurrentAdmissionsCannotShareAName(t *testing.T) {
 		description.Name = name
 		updates = append(updates, network.Amend(network.Roster, roster.Change{Admit: &roster.Admission{Member: description}}))
 	}
-	if err := must(network.Roster.Apply(updates[0])).CheckSubmission(updates[1]); !errors.Is(err, roster.ErrNameInUse) {
+	if err := must(network.Roster.Merge(updates[0])).CheckSubmission(updates[1]); !errors.Is(err, roster.ErrNameInUse) {
 		t.Errorf("error is %v, expected ErrNameInUse", err)
 	}
 }
@@ -233,7 +233,7 @@ func FuzzUpdate(f *testing.F) {
 		if again, err := roster.ParseUpdateFile(must(amendment.Encode())); err != nil || !bytes.Equal(again, data) {
 			t.Errorf("%x returns from its file as %x (%v)", data, again, err)
 		}
-		if next, err := network.Roster.Apply(data); err == nil && next != network.Roster && !isSigned[amendment.Hash()] {
+		if next, err := network.Roster.Merge(data); err == nil && next != network.Roster && !isSigned[amendment.Hash()] {
 			t.Errorf("applied %+v, which nobody signed", amendment.Change)
 		}
 	})

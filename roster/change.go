@@ -3,6 +3,7 @@ package roster
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -18,7 +19,8 @@ const (
 	maxFormatVersion = 7
 )
 
-// Change says what an amendment does. Exactly one field is set.
+// Change says what an amendment does. Exactly one field is set, except that
+// ChangeGovernors may accompany Revoke or ReplaceRootKey.
 type Change struct {
 	Admit           *Admission        `json:"admit,omitempty"`
 	Revoke          *Revocation       `json:"revoke,omitempty"`
@@ -26,24 +28,33 @@ type Change struct {
 	ChangeGovernors *GovernorChange   `json:"change_governors,omitempty"`
 	ActivateFormat  *FormatActivation `json:"activate_format,omitempty"`
 	UpdateEndpoints *EndpointUpdate   `json:"update_endpoints,omitempty"`
+	RaiseQuota      *QuotaIncrease    `json:"raise_quota,omitempty"`
+	Vote            *Vote             `json:"vote,omitempty"`
 }
+
+// IsAmendment reports whether governors sign the change, and not one member.
+func (c *Change) IsAmendment() bool { return c.UpdateEndpoints == nil && c.Vote == nil }
 
 // action is implemented by each field of Change.
 type action interface {
 	Validate() error
 	getKind() byte
 	appendEncoding(dst []byte) []byte
-	// apply changes a roster that is not yet shared. hash is the amendment's.
-	apply(r *Roster, hash block.Hash) error
 }
 
 func (c *Change) listActions() []action {
-	actions := appendIfSet(nil, c.Admit)
-	actions = appendIfSet(actions, c.Revoke)
+	actions := appendIfSet(nil, c.Revoke)
 	actions = appendIfSet(actions, c.ReplaceRootKey)
-	actions = appendIfSet(actions, c.ChangeGovernors)
+	if len(actions) == 1 && c.ChangeGovernors != nil {
+		actions[0] = governorRemoval{actions[0], c.ChangeGovernors}
+	} else {
+		actions = appendIfSet(actions, c.ChangeGovernors)
+	}
+	actions = appendIfSet(actions, c.Admit)
 	actions = appendIfSet(actions, c.ActivateFormat)
-	return appendIfSet(actions, c.UpdateEndpoints)
+	actions = appendIfSet(actions, c.UpdateEndpoints)
+	actions = appendIfSet(actions, c.RaiseQuota)
+	return appendIfSet(actions, c.Vote)
 }
 
 func appendIfSet[T interface {
@@ -69,11 +80,7 @@ func (a *Admission) Validate() error { return a.Member.Validate() }
 func (a *Admission) getKind() byte   { return kindAdmit }
 
 func (a *Admission) appendEncoding(dst []byte) []byte {
-	dst = a.Member.appendEncoding(dst)
-	if a.Predecessor == nil {
-		return append(dst, 0)
-	}
-	return append(append(dst, 1), a.Predecessor[:]...)
+	return appendOptionalMember(a.Member.appendEncoding(dst), a.Predecessor)
 }
 
 // Revocation ends a membership.
@@ -144,8 +151,8 @@ func (u *EndpointUpdate) appendEncoding(dst []byte) []byte {
 // GovernorChange replaces the governors.
 type GovernorChange struct {
 	Governance Governance `json:"governance"`
-	// Ratified lists every other amendment of the outgoing governors. A node
-	// applies those first and accepts no more of theirs afterwards.
+	// Ratified lists every other amendment of the outgoing governors. Those
+	// that it omits lose their effect.
 	Ratified []block.Hash `json:"ratified,omitempty"`
 }
 
@@ -160,6 +167,23 @@ func (c *GovernorChange) appendEncoding(dst []byte) []byte {
 		dst = append(dst, hash[:]...)
 	}
 	return dst
+}
+
+// governorRemoval is a revocation or a replacement of a root key together with the change of
+// governors that drops the key. The amendments of one governor set have no order, so only a new
+// set can separate what the key signed before from what it signs afterwards.
+type governorRemoval struct {
+	cause     action
+	governors *GovernorChange
+}
+
+func (r governorRemoval) Validate() error {
+	return errors.Join(r.cause.Validate(), r.governors.Validate())
+}
+func (r governorRemoval) getKind() byte { return kindRemoveGovernor }
+
+func (r governorRemoval) appendEncoding(dst []byte) []byte {
+	return r.governors.appendEncoding(r.cause.appendEncoding(append(dst, r.cause.getKind())))
 }
 
 // FormatActivation declares that members may create blocks of a later format
@@ -214,6 +238,21 @@ func readChange(reader *binenc.Reader, kind uint64) (change Change) {
 		change.ActivateFormat = &FormatActivation{readNumber("version")}
 	case kindUpdateEndpoints:
 		change.UpdateEndpoints = &EndpointUpdate{readRootState(), readNumber("serial")}
+	case kindRemoveGovernor:
+		change = readChange(reader, reader.ReadUvarint("kind of the cause", kindRevoke, kindReplaceRootKey))
+		change.ChangeGovernors = readChange(reader, kindChangeGovernors).ChangeGovernors
+	case kindRaiseQuota:
+		change.RaiseQuota = &QuotaIncrease{Quota: Quota{readNumber("base bytes"), readNumber("bytes per second")}}
+		if reader.ReadUvarint("member flag", 0, 1) == 1 {
+			change.RaiseQuota.Member = new(readMember())
+		}
+	case kindVote:
+		change.Vote = &Vote{Amendment: readHash(), Serial: readNumber("serial")}
+		credential, _, err := block.DecodeCredential(reader.ReadBytes("credential", block.CredentialSize))
+		if err != nil {
+			reader.Failf("%v", err)
+		}
+		change.Vote.Credential = credential
 	}
 	return change
 }

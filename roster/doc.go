@@ -1,7 +1,8 @@
 // Package roster defines who belongs to a network. The roster is the genesis
 // file plus updates: amendments, which a threshold of governors signs offline,
-// and endpoint updates, which a member signs with its own root key. Updates
-// merge by union, so no node is central and none has to be online.
+// endpoint updates, which a member signs with its own root key, and votes, with
+// which members settle competing changes of governors. The roster depends only
+// on the set of updates, so no node is central and none has to be online.
 //
 // The package is pure. docs/format.md specifies every encoding and rule.
 package roster
@@ -14,7 +15,7 @@ const (
 	MaxMembers = 4096
 	// MaxGovernors limits a governor set.
 	MaxGovernors = 1024
-	// MaxUpdateBytes limits an encoded amendment or endpoint update.
+	// MaxUpdateBytes limits an encoded update.
 	MaxUpdateBytes = 256 << 10
 	// EndpointCount is the number of nodes of a member.
 	EndpointCount = 3
@@ -30,9 +31,8 @@ var (
 	ErrUnknownMember error = dependencyError("unknown member")
 	// ErrUnknownRootKey wraps ErrMissingDependency.
 	ErrUnknownRootKey error = dependencyError("unknown root key")
-	// ErrRetiredGovernors reports an amendment whose governor set was replaced
-	// by an amendment that does not list it. A peer that received the two in the
-	// other order holds both, so the sender is not at fault.
+	// ErrRetiredGovernors reports an amendment that has no effect, because its governor
+	// set was replaced by an amendment that does not ratify it, or never took office.
 	ErrRetiredGovernors = errors.New("amendment is signed by a retired governor set")
 	// ErrNameInUse reports an admission under the name of a member that is not its predecessor.
 	ErrNameInUse = errors.New("name is in use")

@@ -24,6 +24,8 @@ type Settings struct {
 	// MaxGroupBytes limits the ranges that a node commits atomically.
 	MaxGroupBytes int                 `json:"max_group_bytes"`
 	SignatureRule block.SignatureRule `json:"signature_rule"`
+	// Quota is each member's until the governors raise it. The zero value selects DefaultQuota.
+	Quota Quota `json:"quota,omitzero"`
 }
 
 // DefaultSettings returns the settings of a new network.
@@ -40,6 +42,8 @@ func (s *Settings) Validate() error {
 		return fmt.Errorf("max_group_bytes is %d, expected %d to %d", s.MaxGroupBytes, MinGroupBytesLimit, MaxGroupBytesLimit)
 	case s.SignatureRule > block.RuleCofactorless:
 		return fmt.Errorf("signature_rule %s is unknown", s.SignatureRule)
+	case s.Quota != Quota{}:
+		return s.Quota.Validate()
 	}
 	return nil
 }
@@ -141,8 +145,13 @@ func (g *Genesis) NetworkID() block.Hash {
 	input = binary.AppendUvarint(input, uint64(g.Settings.MaxGroupBytes))
 	input = append(input, byte(g.Settings.SignatureRule))
 	input = binary.AppendUvarint(input, uint64(len(g.Members)))
-	for _, member := range slices.SortedFunc(slices.Values(g.Members), func(a, b Description) int { return compareKeys(a.RootKey, b.RootKey) }) {
+	compareRootKeys := func(a, b Description) int { return compareKeys(a.RootKey, b.RootKey) }
+	for _, member := range slices.SortedFunc(slices.Values(g.Members), compareRootKeys) {
 		input = member.appendEncoding(input)
 	}
-	return sha256.Sum256(g.Governance.appendEncoding(input))
+	input = g.Governance.appendEncoding(input)
+	if g.Settings.Quota != (Quota{}) {
+		input = g.Settings.Quota.appendEncoding(input)
+	}
+	return sha256.Sum256(input)
 }

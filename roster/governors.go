@@ -10,8 +10,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/binenc"
 )
 
-// Governor is a key that may sign amendments. It is often a member's root key,
-// but replacing that root key or revoking the member does not change it.
+// Governor is a key that may sign amendments. It is often a member's root key.
 type Governor struct {
 	Name string `json:"name"`
 	Key  Key    `json:"key"`

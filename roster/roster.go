@@ -1,9 +1,9 @@
 package roster
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/salvora/blocklace/block"
 )
@@ -13,7 +13,7 @@ type Member struct {
 	ID   block.MemberID
 	Name string
 	Role string
-	// RootKeys holds every root key that the member ever had. The last is current.
+	// RootKeys holds every root key whose credentials are valid. The last is current.
 	RootKeys []block.PublicKey
 	// RootGeneration is 0 for the first root key and rises with each replacement.
 	RootGeneration uint64
@@ -23,12 +23,17 @@ type Member struct {
 	EndpointSerial uint64
 	// Revocation is the last good block, or nil if the member is not revoked.
 	Revocation *block.ID
+	// HasVoidAdmission reports that no admission of the member is in effect. Its blocks
+	// are valid, since others may point to them, and it counts as revoked from the start.
+	HasVoidAdmission bool
+	// Quota limits what the member makes each node store.
+	Quota Quota
 	// Predecessor is the member's ID before it was admitted again, or nil.
 	Predecessor *block.MemberID
 
 	// The updates that set the fields above, for resolving concurrent ones by
 	// hash. Zero stands for the genesis.
-	admission, rootKeyChange, endpointUpdate block.Hash
+	admission, rootKeyChange block.Hash
 }
 
 // CurrentRootKey returns the key that certifies the member's nodes.
@@ -46,21 +51,16 @@ func newMember(description *Description) *Member {
 // for concurrent use. Callers must not modify the slices that it returns.
 type Roster struct {
 	networkID block.Hash
-	name      string
-	settings  Settings
+	genesis   *Genesis
+	founders  []*Member
 	verifier  block.Verifier
 
-	members    []*Member // sorted by ID
-	memberByID map[block.MemberID]*Member
-	updates    []Update // in the order of application
-	// authorityByAmendment maps each applied amendment to the governor set that signed it.
-	authorityByAmendment map[block.Hash]block.Hash
-	// authority identifies the current governor set: the network ID, or the
-	// hash of the amendment that installed it.
-	authority             block.Hash
-	governanceByAuthority map[block.Hash]Governance
-	formatVersion         uint64
-	topologies            *topologyCache
+	updateSet
+	// pinned holds the changes of governors that win whatever the votes are.
+	pinned map[block.Hash]bool
+	// standing follows from the fields above.
+	*standing
+	topologies *topologyCache
 }
 
 // New returns the roster of a network without updates.
@@ -68,60 +68,42 @@ func New(genesis *Genesis) (*Roster, error) {
 	if err := genesis.Validate(); err != nil {
 		return nil, fmt.Errorf("invalid genesis: %w", err)
 	}
-	networkID := genesis.NetworkID()
-	r := &Roster{
-		networkID:            networkID,
-		name:                 genesis.Name,
-		settings:             genesis.Settings,
-		verifier:             block.NewVerifier(networkID, genesis.Settings.SignatureRule),
-		memberByID:           map[block.MemberID]*Member{},
-		authorityByAmendment: map[block.Hash]block.Hash{},
-		authority:            networkID,
-		governanceByAuthority: map[block.Hash]Governance{
-			networkID: {genesis.Governance.Threshold, genesis.Governance.sortGovernors()},
-		},
-		formatVersion: block.FormatVersion,
-		topologies:    &topologyCache{},
+	owned := *genesis
+	owned.Members = slices.Clone(genesis.Members)
+	owned.Governance.Governors = genesis.Governance.sortGovernors()
+	r := &Roster{networkID: genesis.NetworkID(), genesis: &owned, topologies: &topologyCache{}}
+	r.verifier = block.NewVerifier(r.networkID, genesis.Settings.SignatureRule)
+	r.updateSet = updateSet{bySlot: map[slot]*heldUpdate{}}
+	for i := range owned.Members {
+		founder := newMember(&owned.Members[i])
+		founder.Quota = cmp.Or(genesis.Settings.Quota, DefaultQuota())
+		r.founders = append(r.founders, founder)
 	}
-	for i := range genesis.Members {
-		r.putMember(newMember(&genesis.Members[i]))
-	}
+	r.standing = r.resolveStanding()
 	return r, nil
-}
-
-// putMember adds or replaces a member of a roster that is not yet shared.
-func (r *Roster) putMember(member *Member) {
-	r.memberByID[member.ID] = member
-	index, found := slices.BinarySearchFunc(
-		r.members,
-		member.ID,
-		func(m *Member, id block.MemberID) int { return m.ID.Compare(id) },
-	)
-	if found {
-		r.members[index] = member
-	} else {
-		r.members = slices.Insert(r.members, index, member)
-	}
 }
 
 // NetworkID returns the hash of the genesis.
 func (r *Roster) NetworkID() block.Hash { return r.networkID }
 
 // Name returns the network's name.
-func (r *Roster) Name() string { return r.name }
+func (r *Roster) Name() string { return r.genesis.Name }
 
 // Settings returns the genesis settings.
-func (r *Roster) Settings() Settings { return r.settings }
+func (r *Roster) Settings() Settings { return r.genesis.Settings }
 
 // Verifier returns the network's block signature verifier.
 func (r *Roster) Verifier() block.Verifier { return r.verifier }
 
 // Governance returns the current governors.
-func (r *Roster) Governance() Governance { return r.governanceByAuthority[r.authority] }
+func (r *Roster) Governance() Governance { return r.getGovernance(r.authority) }
 
 // FormatVersion returns the highest block format version that the governors
 // have activated. If it exceeds block.FormatVersion, this software is outdated.
 func (r *Roster) FormatVersion() uint64 { return r.formatVersion }
+
+// GetCommonQuota returns the quota of a member that no amendment has raised by name.
+func (r *Roster) GetCommonQuota() Quota { return r.commonQuota }
 
 // Members returns all members, revoked ones included, sorted by ID.
 func (r *Roster) Members() []*Member { return slices.Clip(r.members) }
@@ -132,7 +114,8 @@ func (r *Roster) Member(id block.MemberID) (*Member, bool) {
 	return member, ok
 }
 
-// IsRevoked reports whether id is a block of a revoked member that is not its last good block and has no lower sequence.
+// IsRevoked reports whether id is a block of a revoked member that is not its
+// last good block and has no lower sequence.
 func (r *Roster) IsRevoked(id block.ID) bool {
 	member, isKnown := r.Member(id.Creator)
 	return isKnown && member.Revocation != nil && id.Sequence >= member.Revocation.Sequence && id != *member.Revocation
@@ -154,7 +137,7 @@ func (r *Roster) FindMember(nameOrID string) (*Member, error) {
 	}
 	matches := slices.DeleteFunc(
 		slices.Clone(r.members),
-		func(m *Member) bool { return !strings.EqualFold(m.Name, nameOrID) },
+		func(m *Member) bool { return !EqualNames(m.Name, nameOrID) },
 	)
 	if active := selectActive(matches); len(active) > 0 {
 		matches = active

@@ -7,7 +7,7 @@ import (
 	"github.com/salvora/blocklace/block"
 )
 
-// VerifyCredential checks that a root key that the member ever had signed the
+// VerifyCredential checks that one of the member's RootKeys signed the
 // credential. An error that wraps ErrMissingDependency may go away with a later
 // roster; no other result does. Revocation has no effect on validity.
 func (r *Roster) VerifyCredential(credential *block.Credential) error {
@@ -16,7 +16,7 @@ func (r *Roster) VerifyCredential(credential *block.Credential) error {
 		return err
 	}
 	// The signature comes first so that only a well-signed credential can wait for an update.
-	if err := credential.Verify(r.networkID, r.settings.SignatureRule); err != nil {
+	if err := credential.Verify(r.networkID, r.genesis.Settings.SignatureRule); err != nil {
 		return err
 	}
 	if !slices.Contains(member.RootKeys, credential.RootKey) {
@@ -28,9 +28,9 @@ func (r *Roster) VerifyCredential(credential *block.Credential) error {
 // CheckRange checks the rules for a range that depend on the genesis: its
 // length, and that block 1 follows the network ID.
 func (r *Roster) CheckRange(signed *block.Range) error {
-	if signed.Count > r.settings.MaxBlocksPerSignature {
+	if signed.Count > r.genesis.Settings.MaxBlocksPerSignature {
 		return fmt.Errorf("%w: range of member %s has %d blocks, max_blocks_per_signature is %d",
-			block.ErrMalformed, signed.Creator, signed.Count, r.settings.MaxBlocksPerSignature)
+			block.ErrMalformed, signed.Creator, signed.Count, r.genesis.Settings.MaxBlocksPerSignature)
 	}
 	if signed.First == 1 && signed.PreviousHash != r.networkID {
 		return fmt.Errorf(

@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -128,7 +130,7 @@ func newAmendmentSubmitCommand(env *environment) *cobra.Command {
 func newAmendmentExportCommand(env *environment) *cobra.Command {
 	return &cobra.Command{
 		Use:   "export DIRECTORY",
-		Short: "Save the cluster's roster updates as files, for offline hosts and new members",
+		Short: "Save the roster updates in effect as files, for offline hosts and new members",
 		Args:  cobra.ExactArgs(1),
 		RunE: env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) error {
 			response, err := api.GetRoster(command.Context(), &lacev1.GetRosterRequest{})
@@ -150,12 +152,30 @@ func newAmendmentExportCommand(env *environment) *cobra.Command {
 				}
 				paths = append(paths, path)
 			}
+			if err := removeExportedFiles(arguments[0], paths); err != nil {
+				return err
+			}
 			return env.printResult(
 				map[string]any{"files": paths},
 				func(w io.Writer) { fmt.Fprintf(w, "saved %d updates in %s\n", len(paths), arguments[0]) },
 			)
 		}),
 	}
+}
+
+// exportedFileName matches the names that 'lace amendment export' gives its files.
+var exportedFileName = regexp.MustCompile(`^\d{5}-[0-9a-f]{16}\.json$`)
+
+// removeExportedFiles removes the files of an earlier export other than kept, whose amendments may have lost effect.
+func removeExportedFiles(directory string, kept []string) error {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		path := filepath.Join(directory, entry.Name())
+		if exportedFileName.MatchString(entry.Name()) && !slices.Contains(kept, path) {
+			err = errors.Join(err, os.Remove(path))
+		}
+	}
+	return err
 }
 
 func createAmendment(env *environment, members *roster.Roster, amendment *roster.Amendment, path string) error {
@@ -173,6 +193,9 @@ func replaceAmendment(path string, amendment *roster.Amendment) error {
 // printAmendment calls save and prints the amendment, unless a signature is invalid.
 func printAmendment(env *environment, members *roster.Roster, amendment *roster.Amendment, save func() error) error {
 	governance, err := members.FindSigners(amendment)
+	if err == nil {
+		err = members.CheckAuthority(amendment)
+	}
 	if err == nil {
 		err = members.CheckSignatures(amendment)
 	}
@@ -238,19 +261,30 @@ func describeChange(w io.Writer, members *roster.Roster, change roster.Change) {
 			change.ReplaceRootKey.Generation,
 		)
 		describeKey(change.ReplaceRootKey.RootKey, change.ReplaceRootKey.Endpoints)
-	case change.ChangeGovernors != nil:
-		governance := change.ChangeGovernors.Governance
-		fmt.Fprintf(w, "change governors\t%d of %d must sign\n", governance.Threshold, len(governance.Governors))
-		for _, governor := range governance.Governors {
-			fmt.Fprintf(w, "governor\t%s %s\n", governor.Key, governor.Name)
+	case change.RaiseQuota != nil:
+		subject := "all members"
+		if change.RaiseQuota.Member != nil {
+			subject = formatMember(*change.RaiseQuota.Member)
 		}
-		for _, hash := range change.ChangeGovernors.Ratified {
-			fmt.Fprintf(w, "ratifies\t%s\n", hash)
-		}
+		fmt.Fprintf(w, "raise quota\t%s\nquota\t%s\n", subject, formatQuota(change.RaiseQuota.Quota))
 	case change.ActivateFormat != nil:
 		fmt.Fprintf(w, "activate format\tversion %d\n", change.ActivateFormat.Version)
 	case change.UpdateEndpoints != nil:
 		fmt.Fprintf(w, "update endpoints\t%s\n", formatMember(change.UpdateEndpoints.Member))
 		describeKey(change.UpdateEndpoints.RootKey, change.UpdateEndpoints.Endpoints)
+	}
+	if change.ChangeGovernors != nil {
+		describeGovernorChange(w, change.ChangeGovernors)
+	}
+}
+
+func describeGovernorChange(w io.Writer, change *roster.GovernorChange) {
+	governance := change.Governance
+	fmt.Fprintf(w, "change governors\t%d of %d must sign\n", governance.Threshold, len(governance.Governors))
+	for _, governor := range governance.Governors {
+		fmt.Fprintf(w, "governor\t%s %s\n", governor.Key, governor.Name)
+	}
+	for _, hash := range change.Ratified {
+		fmt.Fprintf(w, "ratifies\t%s\n", hash)
 	}
 }

@@ -70,7 +70,8 @@ func newAmendmentProposeCommand(env *environment) *cobra.Command {
 		}
 		return roster.Change{ActivateFormat: &roster.FormatActivation{Version: version}}, nil
 	})
-	return newParentCommand("propose", "Write an unsigned amendment", admit, revoke, replace, changeGovernors, activate)
+	return newParentCommand("propose", "Write an unsigned amendment",
+		admit, revoke, replace, changeGovernors, newRaiseQuotaCommand(env), activate)
 }
 
 // bindProposal makes command write the amendment for the change that build returns.

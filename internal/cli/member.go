@@ -106,15 +106,15 @@ type memberSummary struct {
 	Endpoints     []string        `json:"endpoints"`
 	LastGoodBlock *block.ID       `json:"last_good_block,omitempty"`
 	Predecessor   *block.MemberID `json:"predecessor,omitempty"`
+	Quota         roster.Quota    `json:"quota"`
 }
 
 func printRoster(env *environment, members *roster.Roster) error {
 	var summaries []memberSummary
 	for _, m := range members.Members() {
-		summaries = append(
-			summaries,
-			memberSummary{m.ID, m.Name, m.Role, roster.Key(m.CurrentRootKey()), m.Endpoints, m.Revocation, m.Predecessor},
-		)
+		summaries = append(summaries, memberSummary{
+			m.ID, m.Name, m.Role, roster.Key(m.CurrentRootKey()), m.Endpoints, m.Revocation, m.Predecessor, m.Quota,
+		})
 	}
 	settings, governance := members.Settings(), members.Governance()
 	return env.printResult(map[string]any{

@@ -34,20 +34,7 @@ func selectTargets(
 		}
 	}
 
-	selected := make(map[*roster.Member]config.Peer)
-	if mesh.Degree > 0 {
-		for _, derived := range members.SelectPeers(self.Member, mesh.Degree) {
-			member, _ := members.Member(derived.Member)
-			selected[member] = config.Peer{PrimaryNodeIndex: derived.PrimaryNodeIndex}
-		}
-	}
-	for _, override := range mesh.Peers {
-		// An unknown member may be admitted later; Setup.Check reports it.
-		if member, err := members.FindMember(override.Member); err == nil {
-			selected[member] = override
-		}
-	}
-	for member, peer := range selected {
+	for member, peer := range selectPeers(mesh, self.Member, members) {
 		if member == own || isBarred(member.ID) {
 			continue
 		}
@@ -61,6 +48,49 @@ func selectTargets(
 		peers = append(peers, target)
 	}
 	return siblings, peers
+}
+
+// selectPeers returns the derived and the configured peers, barred or not.
+func selectPeers(mesh *config.Mesh, self block.MemberID, members *roster.Roster) map[*roster.Member]config.Peer {
+	selected := make(map[*roster.Member]config.Peer)
+	if mesh.Degree > 0 {
+		for _, derived := range members.SelectPeers(self, mesh.Degree) {
+			member, _ := members.Member(derived.Member)
+			selected[member] = config.Peer{PrimaryNodeIndex: derived.PrimaryNodeIndex}
+		}
+	}
+	for _, override := range mesh.Peers {
+		// An unknown member may be admitted later; Setup.Check reports it.
+		if member, err := members.FindMember(override.Member); err == nil {
+			selected[member] = override
+		}
+	}
+	return selected
+}
+
+// selectDocumentTargets returns the nodes that may hold other roster updates or proofs than self, and
+// have no mesh link to send them: those of its peers and, in a derived mesh, of all barred members.
+func selectDocumentTargets(
+	mesh *config.Mesh,
+	self network.Peer,
+	members *roster.Roster,
+	isBarred func(block.MemberID) bool,
+) (targets []transport.Target) {
+	peers := selectPeers(mesh, self.Member, members)
+	own, _ := members.Member(self.Member)
+	for _, member := range members.Members() {
+		peer, isPeer := peers[member]
+		// The endpoints of a void admission may be an invention of retired governors.
+		isOutsider := mesh.Degree > 0 && isBarred(member.ID) && !member.HasVoidAdmission
+		// A revoked member has no peers, and nobody can call one that has no endpoints.
+		isSubstitute := isBarred(own.ID) && len(own.Endpoints) == 0 && len(targets) < mesh.Degree
+		address := cmp.Or(peer.Address, getEndpoint(member.Endpoints, self.NodeIndex))
+		if member != own && address != "" && (isPeer || isOutsider || isSubstitute) {
+			node := network.Peer{Member: member.ID, NodeIndex: self.NodeIndex}
+			targets = append(targets, transport.Target{Peer: node, Address: address})
+		}
+	}
+	return targets
 }
 
 // IsDialer reports whether the nodes of self open the links to those of peer.

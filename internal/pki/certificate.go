@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"math/big"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -125,6 +126,23 @@ func Verify(members *roster.Roster, certificate *x509.Certificate, now time.Time
 		)
 	case member.Revocation != nil:
 		return node, fmt.Errorf("certificate of node %s: %w", node, ErrRevoked)
+	}
+	return node, nil
+}
+
+// VerifyMembership returns the node that a certificate names if any of its member's root keys signed it,
+// whatever the member's standing and the certificate's period. That suffices to exchange roster updates.
+func VerifyMembership(members *roster.Roster, certificate *x509.Certificate) (network.Peer, error) {
+	node, err := Identify(certificate)
+	if err != nil {
+		return network.Peer{}, err
+	}
+	member, isKnown := members.Member(node.Member)
+	if !isKnown {
+		return network.Peer{}, fmt.Errorf("certificate of node %s: %w", node, roster.ErrUnknownMember)
+	}
+	if !slices.ContainsFunc(member.RootKeys, func(key block.PublicKey) bool { return isSignedBy(certificate, key) }) {
+		return network.Peer{}, fmt.Errorf("certificate of node %s: %w", node, block.ErrInvalidSignature)
 	}
 	return node, nil
 }

@@ -30,7 +30,7 @@ func (s *adminService) GetRoster(context.Context, *lacev1.GetRosterRequest) (*la
 
 func encodeUpdates(current standing) [][]byte {
 	var encodings [][]byte
-	for _, update := range current.roster.Updates() {
+	for _, update := range current.roster.ListEffectiveUpdates() {
 		encodings = append(encodings, update.Encoding)
 	}
 	return encodings

@@ -61,7 +61,8 @@ func (r *Registry) load() error {
 		if err := reader.Err(); err != nil {
 			return err
 		}
-		if err := r.add(&document); err != nil {
+		// Other pinned amendments than at the last start can leave a proof without its root key.
+		if err := r.add(&document); err != nil && !IsUndecidable(err) {
 			return err
 		}
 	}

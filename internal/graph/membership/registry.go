@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/salvora/blocklace/block"
@@ -57,6 +58,23 @@ func (s *State) IsConvicted(member block.MemberID) bool { return s.hasDocument(m
 func (s *State) IsBarred(member block.MemberID) bool {
 	entry, isKnown := s.Roster.Member(member)
 	return s.IsConvicted(member) || isKnown && entry.Revocation != nil
+}
+
+// DescribeBar returns why member is barred, or "" if it is not.
+func (s *State) DescribeBar(member block.MemberID) string {
+	var reasons []string
+	if s.IsConvicted(member) {
+		reasons = append(reasons, "it is convicted of equivocation")
+	}
+	entry, isKnown := s.Roster.Member(member)
+	switch {
+	case !isKnown || entry.Revocation == nil:
+	case entry.HasVoidAdmission:
+		reasons = append(reasons, "its admission has lost its effect in a change of governors")
+	default:
+		reasons = append(reasons, fmt.Sprintf("the governors have revoked it after block %d", entry.Revocation.Sequence))
+	}
+	return strings.Join(reasons, ", and ")
 }
 
 // Options configures a Registry.
@@ -120,12 +138,12 @@ func (r *Registry) add(document *wire.Document) error {
 	encoding := bytes.Clone(document.Encoding)
 	switch document.Kind {
 	case wire.RosterUpdate:
-		members, err := r.latest.Roster.Apply(encoding)
+		members, err := r.latest.Roster.Merge(encoding)
 		if err != nil {
 			return fmt.Errorf("roster update: %w", err)
 		}
 		if members != r.latest.Roster {
-			r.latest = newState(members, r.latest.Proofs)
+			r.latest = newState(members, selectValidProofs(members, r.latest.Proofs))
 		}
 	case wire.EquivocationProof:
 		proof, err := block.DecodeEquivocationProof(encoding)
@@ -143,6 +161,17 @@ func (r *Registry) add(document *wire.Document) error {
 		return fmt.Errorf("unknown document kind %d", document.Kind)
 	}
 	return nil
+}
+
+// selectValidProofs drops the proofs that rest on a root key whose amendment has lost its effect.
+// Retired governors could otherwise convict a member at a node that briefly followed their branch.
+func selectValidProofs(members *roster.Roster, proofs []*block.EquivocationProof) []*block.EquivocationProof {
+	hasVoidRootKey := func(proof *block.EquivocationProof) bool {
+		offender, _ := members.Member(proof.Offender())
+		return !slices.Contains(offender.RootKeys, proof.First.Credential.RootKey) ||
+			!slices.Contains(offender.RootKeys, proof.Second.Credential.RootKey)
+	}
+	return slices.DeleteFunc(slices.Clone(proofs), hasVoidRootKey)
 }
 
 // SubmitUpdate adds an operator's roster update and calls done once it is in effect.

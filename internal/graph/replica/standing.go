@@ -6,6 +6,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/routing"
 )
 
 // barredMembers tracks convicted and revoked members. Their blocks arrive only
@@ -65,6 +66,8 @@ func (r *Replica) applyMembership() {
 		case member.Revocation != nil:
 			r.table.SetLimit(creator, member.Revocation.Sequence)
 		default:
+			// A revocation can lose its effect in a change of governors.
+			r.table.SetLimit(creator, routing.Unlimited)
 			if member.ID != r.options.Self.Member {
 				eligible = append(eligible, member.ID)
 			}

@@ -57,7 +57,7 @@ func (t *Transport) establishLink(ctx context.Context, connection net.Conn, dial
 	if dialed != nil {
 		h.tls = tls.Client(socket, h.buildTLSConfig(dialed.channel))
 	} else {
-		h.tls = tls.Server(socket, h.buildTLSConfig(Mesh, Cluster))
+		h.tls = tls.Server(socket, h.buildTLSConfig(Mesh, Cluster, Documents))
 	}
 	if err := h.tls.HandshakeContext(ctx); err != nil {
 		return nil, fmt.Errorf("TLS handshake: %w", err)
@@ -92,7 +92,12 @@ func (h *handshake) verifyConnection(state tls.ConnectionState) error {
 	if len(state.PeerCertificates) == 0 {
 		return errors.New("peer sent no certificate")
 	}
-	peer, err := h.transport.options.Authenticate(state.PeerCertificates[0])
+	authenticate := h.transport.options.Authenticate
+	isForDocuments := state.NegotiatedProtocol == string(Documents) && h.transport.options.DocumentHandler != nil
+	if isForDocuments {
+		authenticate = h.transport.options.AuthenticateMember
+	}
+	peer, err := authenticate(state.PeerCertificates[0])
 	if err != nil {
 		return err
 	}
@@ -100,6 +105,9 @@ func (h *handshake) verifyConnection(state tls.ConnectionState) error {
 	if h.dialed != nil && h.endpoint != *h.dialed {
 		return fmt.Errorf("reached node %s with protocol %q, expected node %s with %q",
 			peer, h.endpoint.channel, h.dialed.peer, h.dialed.channel)
+	}
+	if isForDocuments {
+		return nil
 	}
 	target, ok := h.transport.findTarget(h.endpoint)
 	if !ok {

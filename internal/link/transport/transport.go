@@ -64,6 +64,10 @@ type Options struct {
 	Authenticate   func(*x509.Certificate) (network.Peer, error)
 	MeshHandler    network.Handler
 	ClusterHandler network.Handler
+	// DocumentHandler, unless it is nil, serves the Documents channel, on which
+	// AuthenticateMember takes the place of Authenticate.
+	DocumentHandler    network.Handler
+	AuthenticateMember func(*x509.Certificate) (network.Peer, error)
 	// Counters accumulates traffic. It may outlive the Transport.
 	Counters *Counters
 	Logger   *slog.Logger
@@ -100,6 +104,7 @@ type Transport struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	handshakes handshakeSet
+	documents  documentSchedule
 
 	siblingDialer, peerDialer dialer.Dialer
 
@@ -199,6 +204,10 @@ func (t *Transport) listLinks() []*link {
 
 // serveLink makes l the link of its endpoint and returns once it has closed.
 func (t *Transport) serveLink(l *link) {
+	if l.channel == Documents {
+		t.serveDocumentLink(l)
+		return
+	}
 	previous, err := t.registerLink(l)
 	if err != nil {
 		l.Close(err)
@@ -248,6 +257,7 @@ func (t *Transport) unregisterLink(l *link) {
 // runTimer drives the timers of all links, so that they share one wake-up.
 func (t *Transport) runTimer() {
 	for tick := 0; sleep(t.ctx, t.options.KeepaliveInterval/ticksPerKeepalive); tick++ {
+		t.dialDocumentTargets(time.Now())
 		for _, l := range t.listLinks() {
 			if err := l.checkLiveness(); err != nil {
 				l.Close(err)

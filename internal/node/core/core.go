@@ -97,6 +97,8 @@ func Open(options Options) (*Core, error) {
 	if err != nil {
 		return c, fmt.Errorf("open own chain: %w", err)
 	}
+	votes := &voter{options: &options, replica: c.Replica, logger: logger.With("component", "voter")}
+	options.ReplicaLoop.Post(votes.scheduleVotes)
 	return c, nil
 }
 

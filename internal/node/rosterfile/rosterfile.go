@@ -2,6 +2,7 @@
 package rosterfile
 
 import (
+	"fmt"
 	"os"
 
 	"github.com/salvora/blocklace/internal/base/jsonfile"
@@ -10,7 +11,8 @@ import (
 )
 
 // Load applies the amendment files, and any further updates, to the genesis.
-// An amendment path may be a directory of .json files.
+// An amendment path may be a directory of .json files. The result is pinned:
+// no later update overrides its changes of governors.
 func Load(genesisPath string, amendmentPaths []string, updates ...[]byte) (*roster.Roster, error) {
 	genesis, err := jsonfile.ReadFile(genesisPath, roster.ParseGenesis)
 	if err != nil {
@@ -33,7 +35,25 @@ func Load(genesisPath string, amendmentPaths []string, updates ...[]byte) (*rost
 			updates = append(updates, update)
 		}
 	}
-	return members.ApplyAll(updates)
+	if members, err = members.ApplyAll(updates); err != nil {
+		return nil, err
+	}
+	return members.Pin(), checkOneBranch(members)
+}
+
+// checkOneBranch refuses competing changes of governors, because files carry no votes to choose one.
+func checkOneBranch(members *roster.Roster) error {
+	for _, update := range members.ListVoidAmendments() {
+		amendment, err := roster.DecodeUpdate(update.Encoding)
+		if err != nil {
+			return err
+		}
+		if amendment.ChangeGovernors != nil {
+			return fmt.Errorf("amendment %s competes with another change of governors; "+
+				"keep only the files that 'lace amendment export' writes", update.Hash)
+		}
+	}
+	return nil
 }
 
 // listJSONFiles returns the .json files of a directory, or else path itself.

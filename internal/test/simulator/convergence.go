@@ -77,7 +77,7 @@ func (s *Simulation) WaitForSync() {
 				}
 			}
 		}
-		return nil
+		return s.checkRostersAgree()
 	})
 }
 

@@ -45,6 +45,7 @@ var faultKinds = []faultKind{
 	{"operator override", (*injector).overrideRecovery},
 	{"burst of appends", (*injector).appendBurst},
 	{"revocation", (*injector).revokeDishonest},
+	{"governor race", (*injector).raceGovernors},
 	{"dishonest relaying", (*injector).relayDishonestly},
 	{"dishonest blocks", (*injector).sendDishonestBlocks},
 	{"dishonest branches", (*injector).sendRandomBranches},

@@ -114,6 +114,7 @@ func (n *Node) Start() {
 	}
 	n.process = started
 	s.mesh.Attach(n.peer, n.wrapMeshHandler(started.core.Replica))
+	s.documents.Attach(n.peer, started.core.Replica.NewDocumentHandler())
 	s.cluster.Attach(n.peer, started.core.Sequencer)
 	n.exposure.Restart()
 	n.inspectBlocks()
@@ -156,6 +157,7 @@ func (n *Node) SetPaused(isPaused bool) {
 	}
 	n.simulation.logf("%v is paused: %v", n, isPaused)
 	n.simulation.mesh.SetPaused(n.peer, isPaused)
+	n.simulation.documents.SetPaused(n.peer, isPaused)
 	n.simulation.cluster.SetPaused(n.peer, isPaused)
 	for _, loop := range n.process.loops {
 		loop.SetPaused(isPaused)
@@ -184,6 +186,7 @@ func (n *Node) stop(detach func(*simnet.Network, network.Peer), stopDisk func())
 		o.publishedSequence = max(o.publishedSequence, stopped.core.Store.Committed().Head(o.ID).Sequence)
 		stopped.killLoops()
 		detach(n.simulation.mesh, n.peer)
+		detach(n.simulation.documents, n.peer)
 		detach(n.simulation.cluster, n.peer)
 	}
 	stopDisk()
@@ -210,7 +213,7 @@ func (n *Node) reopenLater(cause error) {
 }
 
 // updatePeers checks the node's evidence and, like a real node,
-// keeps links only to the peers in good standing.
+// keeps mesh links only to the peers in good standing. With the others it exchanges documents.
 func (n *Node) updatePeers(graph *replica.Replica) (peerCount int) {
 	s, o := n.simulation, n.organization
 	if !n.isPoweredOn {
@@ -230,7 +233,9 @@ func (n *Node) updatePeers(graph *replica.Replica) (peerCount int) {
 		if !isInGoodStanding(graph, peer.organization) ||
 			remote.process != nil && !isInGoodStanding(remote.Core().Replica, o) {
 			s.mesh.Disconnect(n.peer, remote.peer)
+			s.documents.Connect(n.peer, remote.peer, false)
 		} else {
+			s.documents.Disconnect(n.peer, remote.peer)
 			s.mesh.Connect(n.peer, remote.peer, peer.primaryNodeIndex != n.peer.NodeIndex)
 		}
 	}

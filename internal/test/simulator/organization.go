@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ed25519"
 	"errors"
@@ -172,7 +173,9 @@ type checkedSigner struct {
 
 func (c checkedSigner) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
 	s := c.organization.simulation
-	s.check(c.organization, s.checker.CheckSigning(message))
+	if !bytes.HasPrefix(message, []byte("lace/1/update")) { // a vote names no block
+		s.check(c.organization, s.checker.CheckSigning(message))
+	}
 	return c.Signer.Sign(random, message, options)
 }
 

@@ -76,6 +76,7 @@ type Simulation struct {
 	checker       *checker.Checker
 	verifier      *cachingVerifier
 	mesh, cluster *simnet.Network
+	documents     *simnet.Network
 	nodes         map[network.Peer]*Node
 	traceDigest   uint32
 	admission     []byte
@@ -115,6 +116,9 @@ func New(reporter Reporter, config Config) *Simulation {
 	s.mesh, s.cluster = simnet.New(s.Clock, options), simnet.New(s.Clock, options)
 	s.mesh.Partition(s.isBlocked)
 	s.cluster.Partition(s.isBlocked)
+	options.OnClose = nil // a document link closes whenever its exchange ends
+	s.documents = simnet.New(s.Clock, options)
+	s.documents.Partition(s.isBlocked)
 
 	for index, member := range members {
 		s.Organizations = append(s.Organizations, s.newOrganization(index, member))

@@ -35,10 +35,13 @@ func (s *Simulation) inspectFrame(from, to network.Peer, frame []byte) {
 }
 
 // recordClose fails the run if an honest node closes a link to another for any
-// reason but its own disk.
+// reason but its own disk or a revocation.
 func (s *Simulation) recordClose(local, remote network.Peer, reason error) {
 	closer, peer := s.nodes[local], s.nodes[remote]
 	s.logf("%v closes its link to %v: %v", closer, peer, reason)
+	if closer.process != nil && closer.Core().Replica.IsBarred(remote.Member) {
+		return // updatePeers checks every conviction
+	}
 	if closer.organization.isHonest && peer.organization.isHonest && !closer.hasFailedStorage(reason) {
 		s.failf("%v has rejected the honest node %v: %v", closer, peer, reason)
 	}

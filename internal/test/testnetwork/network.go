@@ -82,16 +82,21 @@ func (n *Network) DeriveKey(label string) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
-// Amend returns the update for change to current, signed by just enough of the
-// founding governors.
+// Amend returns the update for exactly change, signed by just enough of the founding governors.
+// Unlike Roster.Propose, it leaves a revoked or replaced key among the governors, so that
+// amendments of one roster never compete.
 func (n *Network) Amend(current *roster.Roster, change roster.Change) []byte {
 	amendment := Must(current.Propose(change))
+	amendment.ChangeGovernors = change.ChangeGovernors
+	return n.SignAmendment(current, amendment)
+}
+
+// SignAmendment returns the update, signed by just enough of the founders among the governors of current.
+func (n *Network) SignAmendment(current *roster.Roster, amendment *roster.Amendment) []byte {
 	governance := current.Governance()
 	for _, member := range n.Members {
-		if _, ok := governance.FindGovernor(
-			member.Description.RootKey,
-		); ok &&
-			len(amendment.Signatures) < governance.Threshold {
+		_, isGovernor := governance.FindGovernor(member.Description.RootKey)
+		if isGovernor && len(amendment.Signatures) < governance.Threshold {
 			check(amendment.Sign(member.RootKey))
 		}
 	}

@@ -1,0 +1,24 @@
+package replica
+
+import (
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+// NewDocumentHandler returns the handler of the links that carry only roster updates and proofs.
+func (r *Replica) NewDocumentHandler() network.Handler { return r.registry.NewDocumentLinks() }
+
+// DescribeBar returns why member is barred, or "" if it is not.
+func (r *Replica) DescribeBar(member block.MemberID) string {
+	return r.registry.State().DescribeBar(member)
+}
+
+// AddUpdate takes an update, such as the own member's vote, as if a neighbor had sent it.
+func (r *Replica) AddUpdate(update []byte) {
+	r.post(func() {
+		if err := r.registry.Add(&wire.Document{Kind: wire.RosterUpdate, Encoding: update}); err != nil {
+			r.options.Logger.Error("cannot add a roster update", "error", err)
+		}
+	})
+}

@@ -1,0 +1,109 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+// Documents is the channel of short links that carry only roster updates and proofs. Either end
+// may dial, and any member may, peer or not.
+const Documents Channel = "lace-documents/1"
+
+const (
+	// minDocumentInterval is the least time between two document links with one node. It is also how
+	// long a mesh link must be down before the first, so an ordinary reconnection causes none.
+	minDocumentInterval = 2 * time.Second
+	// maxDocumentInterval keeps a barred member's 300 callers at a few handshakes a second.
+	maxDocumentInterval = time.Minute
+)
+
+// documentSchedule decides when a node is dialed for documents, and when it may dial.
+type documentSchedule struct {
+	mutex      sync.Mutex
+	targets    map[network.Peer]*documentTarget
+	acceptedAt map[network.Peer]time.Time
+}
+
+type documentTarget struct {
+	address  string
+	interval time.Duration
+	dialAt   time.Time
+}
+
+func (d *documentTarget) postpone(interval time.Duration, now time.Time) {
+	d.interval, d.dialAt = interval, now.Add(interval+rand.N(interval/2))
+}
+
+// SetDocumentTargets replaces the nodes to exchange documents with whenever no mesh link to them is open.
+func (t *Transport) SetDocumentTargets(targets []Target) {
+	schedule := &t.documents
+	schedule.mutex.Lock()
+	defer schedule.mutex.Unlock()
+	previous := schedule.targets
+	schedule.targets = map[network.Peer]*documentTarget{}
+	for _, target := range targets {
+		state := previous[target.Peer]
+		if state == nil || state.address != target.Address {
+			state = &documentTarget{address: target.Address}
+			state.postpone(minDocumentInterval, time.Now())
+		}
+		schedule.targets[target.Peer] = state
+	}
+}
+
+// dialDocumentTargets starts the exchanges that are due.
+func (t *Transport) dialDocumentTargets(now time.Time) {
+	isLinked := map[network.Peer]bool{}
+	for _, l := range t.listLinks() {
+		isLinked[l.peer] = true
+	}
+	t.documents.mutex.Lock()
+	defer t.documents.mutex.Unlock()
+	for peer, target := range t.documents.targets {
+		if isLinked[peer] {
+			target.postpone(minDocumentInterval, now)
+		} else if now.After(target.dialAt) {
+			target.postpone(min(2*target.interval, maxDocumentInterval), now)
+			t.goroutines.Go(func() {
+				// The failure of the mesh link, if there should be one, is logged already.
+				if l, err := t.dial(t.ctx, endpoint{Documents, peer}, target.address); err == nil {
+					t.runDocumentLink(l)
+				}
+			})
+		}
+	}
+}
+
+// serveDocumentLink runs an accepted link, unless its peer has just had one.
+func (t *Transport) serveDocumentLink(l *link) {
+	if t.documents.recordAcceptance(l.peer, time.Now()) {
+		t.runDocumentLink(l)
+	} else {
+		l.Close(errors.New("the peer opens document links too often"))
+	}
+}
+
+func (s *documentSchedule) recordAcceptance(peer network.Peer, now time.Time) (isAllowed bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now.Sub(s.acceptedAt[peer]) < minDocumentInterval {
+		return false
+	}
+	if s.acceptedAt == nil {
+		s.acceptedAt = map[network.Peer]time.Time{}
+	}
+	s.acceptedAt[peer] = now
+	return true
+}
+
+// runDocumentLink returns once the link has closed. It needs no keepalive, because its handler limits its age.
+func (t *Transport) runDocumentLink(l *link) {
+	defer context.AfterFunc(t.ctx, func() { l.Close(errShutdown) })()
+	reason := l.run(t.options.DocumentHandler)
+	t.options.Logger.Debug("exchanged documents", "peer", l.peer.String(), "reason", reason)
+}

@@ -1,0 +1,51 @@
+package core
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/salvora/blocklace/internal/graph/replica"
+	"github.com/salvora/blocklace/roster"
+)
+
+// voteInterval is the time between two checks for owed votes. It lets a burst of
+// updates arrive as a whole, and notices a reloaded key.
+const voteInterval = 500 * time.Millisecond
+
+// voter signs the organization's votes for the amendments that the node follows. It is
+// here because the replica, which talks to other organizations, has no access to keys.
+type voter struct {
+	options *Options
+	replica *replica.Replica
+	logger  *slog.Logger
+}
+
+func (v *voter) scheduleVotes() { v.options.ReplicaLoop.PostAfter(voteInterval, v.castVotes) }
+
+func (v *voter) castVotes() {
+	votes := v.replica.Roster().ProposeVotes(v.options.Self.Member, v.options.Keyring.Credentials())
+	// A node that has lost its disk may so far hold only the updates of one dishonest neighbor.
+	if len(votes) == 0 || !v.replica.IsRecovered() {
+		v.scheduleVotes()
+		return
+	}
+	v.options.ReplicaLoop.Offload(func() {
+		for _, vote := range votes {
+			if err := v.signVote(vote); err != nil {
+				v.logger.Error("cannot sign a vote", "amendment", vote.Vote.Amendment, "error", err)
+				continue
+			}
+			v.replica.AddUpdate(vote.AppendEncoding(nil))
+		}
+	}, v.scheduleVotes)
+}
+
+func (v *voter) signVote(vote *roster.Amendment) error {
+	key := vote.Vote.Credential.Key
+	signer, isHeld := v.options.Keyring.Signer(key)
+	if !isHeld {
+		return fmt.Errorf("signing key %s was removed", key)
+	}
+	return vote.Sign(signer)
+}

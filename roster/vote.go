@@ -1,0 +1,180 @@
+package roster
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/salvora/blocklace/block"
+)
+
+// Vote is a member's statement of the amendments that it follows. Its nodes sign it with a signing key.
+// Retired governors can sign any amendment and try any number of hashes, but cannot produce votes.
+type Vote struct {
+	// Amendment is the last change of governors that the member follows; the vote also counts for
+	// the changes before it. With Serial 0, it is instead a replacement of the member's own
+	// root key, whose credentials thereby stay valid if the amendment loses its effect.
+	Amendment block.Hash `json:"amendment"`
+	// Serial orders the member's votes for changes of governors.
+	Serial     uint64           `json:"serial"`
+	Credential block.Credential `json:"credential"`
+}
+
+// Validate checks the serial.
+func (v *Vote) Validate() error { return validateNumber("serial", v.Serial, 0, maxCounter) }
+func (v *Vote) getKind() byte   { return kindVote }
+
+func (v *Vote) appendEncoding(dst []byte) []byte {
+	return v.Credential.AppendEncoding(binary.AppendUvarint(append(dst, v.Amendment[:]...), v.Serial))
+}
+
+func (v *Vote) getVoter() memberKey { return memberKey{v.Credential.Member, Key(v.Credential.RootKey)} }
+
+func (v *Vote) acceptsRootKey() bool { return v.Serial == 0 }
+
+func (r *Roster) checkVoteDependencies(vote *Vote) error {
+	named := r.findAmendment(vote.Amendment)
+	if named == nil {
+		return fmt.Errorf("%w: amendment %s", ErrMissingDependency, vote.Amendment)
+	}
+	isSuitable := named.ChangeGovernors != nil
+	if vote.acceptsRootKey() {
+		isSuitable = named.ReplaceRootKey != nil && named.ReplaceRootKey.Member == vote.Credential.Member
+	}
+	if !isSuitable {
+		return fmt.Errorf("%w: member %s cannot vote for amendment %s with serial %d",
+			block.ErrMalformed, vote.Credential.Member, vote.Amendment, vote.Serial)
+	}
+	return r.requireRootKey(vote.getVoter(), nil)
+}
+
+// selectGovernorChange returns the winner among the changes of governors that one governor set has
+// signed, or nil: a pinned one, or the one with the most votes and then the lowest hash.
+// electorate holds the members as they were when that set took office.
+func (r *Roster) selectGovernorChange(signed []*heldUpdate, electorate map[block.MemberID]*Member) *heldUpdate {
+	var candidates []*heldUpdate
+	for _, update := range signed {
+		if update.ChangeGovernors == nil {
+			continue
+		}
+		if r.pinned[update.encoded.Hash] {
+			return update
+		}
+		candidates = append(candidates, update)
+	}
+	switch len(candidates) {
+	case 0:
+		return nil
+	case 1:
+		return candidates[0]
+	}
+	voteCounts := map[*heldUpdate]int{}
+	for _, member := range electorate {
+		if vote := r.findLatestVote(member); vote != nil && member.Revocation == nil {
+			voteCounts[r.findChangeUnder(candidates[0].Authority, vote.Vote.Amendment)]++
+		}
+	}
+	return slices.MinFunc(candidates, func(a, b *heldUpdate) int {
+		return cmp.Or(cmp.Compare(voteCounts[b], voteCounts[a]), compareHashes(a.encoded.Hash, b.encoded.Hash))
+	})
+}
+
+// findLatestVote returns the member's vote for a change of governors under any of its RootKeys, or nil.
+func (s *updateSet) findLatestVote(member *Member) (latest *heldUpdate) {
+	for _, key := range member.RootKeys {
+		vote := s.bySlot[slot{kind: kindVote, signer: memberKey{member.ID, Key(key)}}]
+		if vote != nil && (latest == nil || compareSerials(vote, latest) > 0) {
+			latest = vote
+		}
+	}
+	return latest
+}
+
+// findChangeUnder returns the change that authority has signed on the way to descendant, or nil.
+func (s *updateSet) findChangeUnder(authority, descendant block.Hash) *heldUpdate {
+	change := s.findAmendment(descendant)
+	for change != nil && change.Authority != authority {
+		change = s.findAmendment(change.Authority)
+	}
+	return change
+}
+
+// Pin returns the roster in which the changes of governors that are now in effect
+// stay so, whatever later updates say.
+func (r *Roster) Pin() *Roster {
+	next := *r
+	next.pinned = r.isInEffect
+	return &next
+}
+
+// ProposeVotes returns the unsigned votes that a member owes, given the credentials of the
+// signing keys that it holds. The key of each vote's credential must sign it.
+func (r *Roster) ProposeVotes(id block.MemberID, credentials []block.Credential) (votes []*Amendment) {
+	member := r.memberByID[id]
+	// One vote per root key, because each election counts only the root keys that preceded it.
+	byRootKey := map[block.PublicKey]block.Credential{}
+	for _, credential := range credentials {
+		if credential.Member == id && member.hasRootKey(credential.RootKey) {
+			byRootKey[credential.RootKey] = credential
+		}
+	}
+	if len(byRootKey) == 0 {
+		return nil
+	}
+	var serial uint64
+	if latest := r.findLatestVote(member); latest != nil {
+		serial = latest.Vote.Serial
+	}
+	for _, key := range member.RootKeys {
+		credential, isHeld := byRootKey[key]
+		if !isHeld {
+			continue
+		}
+		owed := r.listOwedAcceptances(credential, byRootKey)
+		if r.isVoteOwed(member, key) && serial < maxCounter {
+			owed = append(owed, &Vote{Amendment: r.authority, Serial: serial + 1, Credential: credential})
+		}
+		for _, vote := range owed {
+			votes = append(votes, &Amendment{Network: r.networkID, Authority: r.networkID, Change: Change{Vote: vote}})
+		}
+	}
+	return votes
+}
+
+// isVoteOwed reports whether the member's latest vote, or that under rootKey, is not for the current governors.
+func (r *Roster) isVoteOwed(member *Member, rootKey block.PublicKey) bool {
+	if r.authority == r.networkID {
+		return false
+	}
+	vote := r.bySlot[slot{kind: kindVote, signer: memberKey{member.ID, Key(rootKey)}}]
+	return vote == nil || vote.Vote.Amendment != r.authority || r.findLatestVote(member).Vote.Amendment != r.authority
+}
+
+// listOwedAcceptances returns a vote under credential for each other root key that has certified a held
+// signing key. Installing that key is the operator's consent, which invented amendments never get.
+func (r *Roster) listOwedAcceptances(
+	credential block.Credential,
+	byRootKey map[block.PublicKey]block.Credential,
+) (votes []*Vote) {
+	for _, update := range r.held {
+		change := update.ReplaceRootKey
+		if change == nil || change.Member != credential.Member || change.RootKey == Key(credential.RootKey) {
+			continue
+		}
+		_, isInstalled := byRootKey[block.PublicKey(change.RootKey)]
+		vote := &Vote{Amendment: update.encoded.Hash, Credential: credential}
+		if isInstalled && r.bySlot[makeVoteSlot(vote)] == nil {
+			votes = append(votes, vote)
+		}
+	}
+	return votes
+}
+
+func makeVoteSlot(vote *Vote) slot {
+	target := slot{kind: kindVote, signer: vote.getVoter()}
+	if vote.acceptsRootKey() {
+		target.amendment = vote.Amendment
+	}
+	return target
+}
