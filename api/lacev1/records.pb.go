@@ -780,7 +780,10 @@ func (x *EraseRequest) GetIds() []string {
 
 // Erasing an erased record succeeds.
 type EraseResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The records whose content this call destroyed. Repeated IDs, blocks without a record, and records that an earlier
+	// call or attempt erased do not count.
+	ErasedCount   uint32 `protobuf:"varint,1,opt,name=erased_count,json=erasedCount,proto3" json:"erased_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -813,6 +816,13 @@ func (x *EraseResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use EraseResponse.ProtoReflect.Descriptor instead.
 func (*EraseResponse) Descriptor() ([]byte, []int) {
 	return file_lacev1_records_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *EraseResponse) GetErasedCount() uint32 {
+	if x != nil {
+		return x.ErasedCount
+	}
+	return 0
 }
 
 var File_lacev1_records_proto protoreflect.FileDescriptor
@@ -865,8 +875,9 @@ const file_lacev1_records_proto_rawDesc = "" +
 	"\x05terms\x18\x03 \x01(\fR\x05terms\x12\x18\n" +
 	"\apayload\x18\x04 \x01(\fR\apayload\" \n" +
 	"\fEraseRequest\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\tR\x03ids\"\x0f\n" +
-	"\rEraseResponse*\xb7\x01\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\"2\n" +
+	"\rEraseResponse\x12!\n" +
+	"\ferased_count\x18\x01 \x01(\rR\verasedCount*\xb7\x01\n" +
 	"\fContentState\x12\x1d\n" +
 	"\x19CONTENT_STATE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17CONTENT_STATE_AVAILABLE\x10\x01\x12\x18\n" +

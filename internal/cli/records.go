@@ -138,7 +138,7 @@ func newEraseCommand(env *environment) *cobra.Command {
 	var listPath string
 	command := &cobra.Command{
 		Use:   "erase ID...",
-		Short: "Destroy the terms and payload of own records on all three nodes",
+		Short: "Destroy the terms and payload of own records",
 		RunE: env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) error {
 			listed, err := env.readIDList(command.Context(), api, listPath)
 			if err != nil {
@@ -148,13 +148,16 @@ func newEraseCommand(env *environment) *cobra.Command {
 			if len(ids) == 0 {
 				return withHint(errors.New("no block ID was given"), "pass IDs as arguments, or a list with --from-file")
 			}
-			bar, erasedCount := env.newProgressBar("erasing", int64(len(ids))), 0
+			bar := env.newProgressBar("erasing", int64(len(ids)))
+			doneCount, erasedCount := 0, 0
 			for chunk := range slices.Chunk(ids, lacev1.MaxEraseIDs) {
-				if _, err := api.Erase(command.Context(), &lacev1.EraseRequest{Ids: chunk}); err != nil {
-					return fmt.Errorf("after %d of %d records: %w", erasedCount, len(ids), err)
+				response, err := api.Erase(command.Context(), &lacev1.EraseRequest{Ids: chunk})
+				if err != nil {
+					return fmt.Errorf("after %d of %d IDs: %w", doneCount, len(ids), err)
 				}
-				erasedCount += len(chunk)
-				_ = bar.Set(erasedCount) // the bar is only a diagnostic
+				doneCount += len(chunk)
+				erasedCount += int(response.GetErasedCount())
+				_ = bar.Set(doneCount) // the bar is only a diagnostic
 			}
 			return env.printResult(
 				map[string]int{"erased": erasedCount},

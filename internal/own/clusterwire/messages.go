@@ -106,7 +106,7 @@ type RepairQuery struct {
 	Sequence uint64
 }
 
-// RepairAnswer has the bytes that Query asked for.
+// RepairAnswer has the bytes that Query asked for, or none if they are corrupt at the sender too.
 type RepairAnswer struct {
 	Query RepairQuery
 	Data  []byte

@@ -10,7 +10,6 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/checksum"
 	"github.com/salvora/blocklace/internal/own/raftlog"
-	"github.com/salvora/blocklace/internal/own/slotfile"
 )
 
 // Outcome is the result of applying one item.
@@ -165,9 +164,6 @@ func (c *Chain) indexRecord(item *storedItem, slot *blockSlot) error {
 	} else if slot.getContentExtent(&item.Item).Verify(item.content) != nil {
 		// Zeros are no exception: only a later entry can tell erasure from corruption.
 		c.missingContent.add(item.Header.Sequence)
-		if !slotfile.IsZero(item.content) {
-			c.suspects = append(c.suspects, Damage{slot.getContentExtent(&item.Item), item.Header.Sequence})
-		}
 	}
 	return nil
 }

@@ -69,7 +69,6 @@ type Chain struct {
 	checkpointed state
 	// lostContent has the records whose content is intact on no node, as far as this process knows.
 	lostContent  sequenceSet
-	suspects     []Damage
 	recentBodies recentBodies
 }
 

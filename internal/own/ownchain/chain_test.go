@@ -225,8 +225,8 @@ func BenchmarkLoader(b *testing.B) {
 
 func runScrub(t testing.TB, chain *Chain) (stepCount int) {
 	for scrub := chain.NewScrub(); !scrub.IsComplete; stepCount++ {
-		if requireNoError(t, scrub.PrepareStep()()); len(scrub.Damages)+len(scrub.Remnants) > 0 {
-			t.Fatalf("an intact chain has damages %v and incomplete erasures %v", scrub.Damages, scrub.Remnants)
+		if requireNoError(t, scrub.PrepareStep()()); len(scrub.Damages)+len(scrub.IncompleteErasures) > 0 {
+			t.Fatalf("an intact chain has damages %v and incomplete erasures %v", scrub.Damages, scrub.IncompleteErasures)
 		}
 	}
 	return stepCount

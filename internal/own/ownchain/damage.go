@@ -1,7 +1,6 @@
 package ownchain
 
 import (
-	"errors"
 	"fmt"
 	"iter"
 
@@ -58,8 +57,14 @@ func (c *Chain) CheckContent(sequence uint64) error {
 		return err
 	}
 	item, err := c.readSlotItem(&slot)
-	if err == nil {
-		_, err = c.readExtent(Damage{slot.getContentExtent(&item), sequence})
+	if err != nil {
+		return err
+	}
+	// The cache can hold an intact copy of bytes that are corrupt in the file.
+	extent := slot.getContentExtent(&item)
+	data, err := c.log.ReadStored(extent.Offset, extent.Length)
+	if err == nil && extent.Verify(data) != nil {
+		return &DamageError{Damage{extent, sequence}}
 	}
 	return err
 }
@@ -82,16 +87,5 @@ func (c *Chain) ReadForRepair(damage Damage) ([]byte, error) {
 	if isErased, err := c.IsErased(damage); isErased || err != nil {
 		return nil, err
 	}
-	data, err := c.log.Read(damage.Extent)
-	if errors.Is(err, raftlog.ErrChecksum) {
-		return nil, nil
-	}
-	return data, err
-}
-
-// TakeSuspects returns the damages that Apply has seen since the last call.
-func (c *Chain) TakeSuspects() []Damage {
-	suspects := c.suspects
-	c.suspects = nil
-	return suspects
+	return c.readExtent(damage)
 }

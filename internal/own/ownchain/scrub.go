@@ -27,8 +27,8 @@ type Scrub struct {
 	index, sequence, keySlot, summarySlot uint64
 	// Damages are the corrupt regions that the last step found.
 	Damages []Damage
-	// Remnants are the erased contents that the last step found not to be all zeros.
-	Remnants []raftlog.Extent
+	// IncompleteErasures are the erased contents that the last step found not to be all zeros.
+	IncompleteErasures []raftlog.Extent
 	// IsComplete reports that the last step reached the end.
 	IsComplete bool
 	// IsThrottled makes the next step small.
@@ -76,7 +76,7 @@ func (c *Chain) NewScrub() *Scrub { return &Scrub{chain: c} }
 func (s *Scrub) PrepareStep() func() error {
 	limit := s.chain.checkpointed
 	return func() error {
-		s.Damages, s.Remnants = nil, nil
+		s.Damages, s.IncompleteErasures = nil, nil
 		if limit.appliedIndex == 0 {
 			s.IsComplete = true
 			return nil
@@ -139,7 +139,10 @@ func (s *Scrub) checkContent(reader *windowReader, slot *blockSlot) error {
 	case ContentErased:
 		data, err := reader.read(contentWindow, slot.contentOffset, slot.contentBytes)
 		if !slotfile.IsZero(data) {
-			s.Remnants = append(s.Remnants, raftlog.Extent{Offset: slot.contentOffset, Length: slot.contentBytes})
+			s.IncompleteErasures = append(
+				s.IncompleteErasures,
+				raftlog.Extent{Offset: slot.contentOffset, Length: slot.contentBytes},
+			)
 		}
 		return err
 	case ContentAvailable:

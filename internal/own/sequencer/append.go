@@ -68,7 +68,7 @@ func (s *Sequencer) Append(requests []AppendRequest, done func([]AppendResult)) 
 	for i := range requests {
 		batch.records[i], batch.results[i].Err = s.appender.prepareRecord(&requests[i], now)
 	}
-	s.postOperation(request, func() error { return s.appender.start(batch) })
+	s.postOperation(request, s.checkReady, func() error { return s.appender.start(batch) })
 }
 
 // signReceipts completes a batch whose results are decided.
@@ -164,6 +164,7 @@ func (a *appender) checkRecords(batch *appendBatch) (err error) {
 			return err
 		}
 		if record.duplicateOf == 0 {
+			record.item.KeyCheckedSequence = a.chain.Head().Sequence
 			for _, pointer := range record.item.Header.Pointers {
 				references = append(references, pointer.ID)
 			}
@@ -287,6 +288,9 @@ func (a *appender) compareWithOriginal(record *appendRecord, result *AppendResul
 	case original.State == ContentErased:
 		const format = "%w: it created block %s; this request's content is neither compared nor stored"
 		result.Err = fmt.Errorf(format, ErrKeyErased, original.ID)
+	case original.State == ContentLost:
+		const format = "%w: it created block %s, whose content is lost; this request's content is not stored"
+		result.Err = fmt.Errorf(format, ErrKeyErased, original.ID)
 	default:
 		result.IsDuplicate = true
 	}
@@ -311,5 +315,5 @@ func (r *appendRecord) mayBeRetryOf(original *Content, item *ownchain.Item) bool
 	retried := r.item.GetRecord(r.content)
 	hasSameContent := bytes.Equal(retried.Terms.Content, original.Record.Terms.Content) &&
 		bytes.Equal(retried.Payload.Content, original.Record.Payload.Content)
-	return hasSameHeader && hasSameMetadata && (hasSameContent || original.State == ContentErased)
+	return hasSameHeader && hasSameMetadata && (hasSameContent || original.State != ContentAvailable)
 }

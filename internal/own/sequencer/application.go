@@ -29,9 +29,6 @@ func (a application) Apply(entries []*raftpb.Entry) error {
 			return err
 		}
 	}
-	if err := a.repairer.repairAll(a.env.chain.TakeSuspects()); err != nil {
-		return err
-	}
 	if err := a.proposer.completeApplied(); err != nil {
 		return err
 	}
@@ -56,7 +53,7 @@ func (a application) ProposeEntries() error {
 	return nil
 }
 
-func (a application) MayLead() bool { return a.confirmer.alarm == "" }
+func (a application) MayLead() bool { return !a.confirmer.isAlarmRefusingReads() }
 
 func (a application) GetLoad() (delay time.Duration, isAvailable bool) {
 	return a.env.Graph.GetProcessingDelay(), a.describeWait() == "" && a.env.Graph.IsRecovered()
@@ -100,7 +97,7 @@ func (a application) HandleMessage(nodeIndex int, message clusterwire.Message) e
 	case *clusterwire.RepairQuery:
 		return a.repairer.handleQuery(nodeIndex, message)
 	case *clusterwire.RepairAnswer:
-		return a.repairer.handleAnswer(message)
+		return a.repairer.handleAnswer(nodeIndex, message)
 	case *clusterwire.KeyQuery:
 		a.rotator.handleQuery(nodeIndex, message)
 	case *clusterwire.KeyAnswer:
@@ -118,10 +115,10 @@ func (a application) HandleLeaderChange() {
 
 func (a application) HandleUnavailable() { a.failOperations() }
 
-func (a application) HandleExclusion(reason string) { a.confirmer.raiseAlarm(reason) }
+func (a application) HandleExclusion(reason string) { a.confirmer.exclude(reason) }
 
 func (a application) HandleDamage(extent raftlog.Extent) error {
 	return a.repairer.repairAll([]ownchain.Damage{{Extent: extent}})
 }
 
-func (a application) HandleWrite() error { return a.repairer.finishDurable() }
+func (a application) HandleWrite() error { return a.repairer.handleWrite() }

@@ -39,7 +39,9 @@ type confirmer struct {
 	isRestored bool
 	waitingFor string
 
-	alarm string
+	alarm      string
+	isExcluded bool
+	wasBarred  bool
 	// checkedHead is the store's last own block that matched the chain.
 	checkedHead block.ID
 	// unappliedBlock is an own block in the store that the chain has lacked since unappliedTick.
@@ -138,6 +140,11 @@ func (c *confirmer) handleAnswer(answer *clusterwire.ConfirmationAnswer) {
 }
 
 func (c *confirmer) tick() error {
+	isBarred := c.isBarred()
+	if isBarred && !c.wasBarred {
+		c.Logger.Error("signing has stopped", "reason", c.describeAlarm())
+	}
+	c.wasBarred = isBarred
 	if _, err := c.checkOwnBlocks(); err != nil {
 		return err
 	}
@@ -220,7 +227,31 @@ func (c *confirmer) describeWait() string {
 }
 
 // maySign reports whether committed blocks may be signed.
-func (c *confirmer) maySign() bool { return c.isConfirmed && c.alarm == "" }
+func (c *confirmer) maySign() bool { return c.isConfirmed && c.describeAlarm() == "" }
+
+// isBarred can become false again: a revocation on a losing branch of the roster has no effect.
+func (c *confirmer) isBarred() bool { return c.Graph.IsBarred(c.Self.Member) }
+
+// describeAlarm says why the node has stopped signing, or returns "".
+func (c *confirmer) describeAlarm() string {
+	if c.isBarred() && !c.isExcluded {
+		return "the organization is convicted of equivocation or revoked"
+	}
+	return c.alarm
+}
+
+// isAlarmRefusingReads reports that the log may not be the organization's chain. Once the organization is barred,
+// its graph holds blocks of a fork or of a stolen key, and the log is all that remains of its records.
+func (c *confirmer) isAlarmRefusingReads() bool {
+	return c.isExcluded || c.alarm != "" && !c.isBarred()
+}
+
+// exclude raises the alarm for a node whose log its siblings do not share.
+func (c *confirmer) exclude(reason string) {
+	c.isExcluded = true
+	c.alarm = ""
+	c.raiseAlarm(reason)
+}
 
 // checkOwnBlocks raises the alarm if the graph holds an own block that the
 // chain does not. It returns the store's own head.
@@ -228,9 +259,7 @@ func (c *confirmer) checkOwnBlocks() (block.ID, error) {
 	storeHead := c.getStoreHead()
 	headSequence, tickCount := c.chain.Head().Sequence, c.executor.TickCount()
 	switch {
-	case c.Graph.IsBarred(c.Self.Member):
-		c.raiseAlarm("the organization is convicted of equivocation or revoked")
-	case storeHead == c.checkedHead:
+	case c.isBarred(), storeHead == c.checkedHead:
 	case storeHead.Sequence <= headSequence:
 		committed, err := c.chain.GetID(storeHead.Sequence)
 		if err != nil {

@@ -35,7 +35,7 @@ func readLinearizably[Result any](s *Sequencer, done func(Result, error), read f
 	s.startOperation(0, func(err error) { done(zero, err) }, func(request *operation) error {
 		var attempt func() error
 		attempt = func() error {
-			if err := s.checkReady(); err != nil {
+			if err := s.checkReadable(); err != nil {
 				request.fail(err)
 				return nil
 			}
@@ -80,17 +80,24 @@ func (e *environment) awaitOwnBlocks(request *operation, ids []block.ID, run fun
 	return run()
 }
 
-// Erase destroys the terms, the payloads and their salts of own blocks, and
-// records that in empty blocks of the chain. Once it succeeds, no read returns
-// them, and each running node overwrites them within seconds. An unknown ID
-// fails the whole call; a block without available content is skipped.
+// Erase is EraseRecords without the count.
 func (s *Sequencer) Erase(ids []block.ID, done func(error)) {
+	s.EraseRecords(ids, func(_ int, err error) { done(err) })
+}
+
+// EraseRecords destroys the terms, the payloads and their salts of own blocks, and
+// records that in empty blocks of the chain, or only in the log if the member is
+// barred. Once it succeeds, no read or backup returns them, and each running node
+// overwrites them within seconds. An unknown ID fails the whole call; a block
+// without available content is skipped, and does not count in erasedCount.
+func (s *Sequencer) EraseRecords(ids []block.ID, done func(erasedCount int, err error)) {
+	onError := func(err error) { done(0, err) }
 	if len(ids) > MaxBatchRecords {
-		done(fmt.Errorf("%w: %d IDs exceed the limit of %d", ErrInvalid, len(ids), MaxBatchRecords))
+		onError(fmt.Errorf("%w: %d IDs exceed the limit of %d", ErrInvalid, len(ids), MaxBatchRecords))
 		return
 	}
 	ids = slices.Compact(slices.SortedFunc(slices.Values(ids), block.ID.Compare))
-	s.startOperation(len(ids)*128, done, func(request *operation) error {
+	s.startOperation(len(ids)*128, onError, func(request *operation) error {
 		if count := s.env.chain.Log().PendingOverwriteCount(); count > maxPendingErasures {
 			request.refuse(fmt.Sprintf("%d erasures are not yet on disk", count))
 			return nil
@@ -99,12 +106,28 @@ func (s *Sequencer) Erase(ids []block.ID, done func(error)) {
 	})
 }
 
-func (s *Sequencer) proposeErasure(request *operation, ids []block.ID, done func(error)) error {
+func (s *Sequencer) proposeErasure(request *operation, ids []block.ID, done func(int, error)) error {
 	items, err := s.createErasureItems(ids)
 	if err != nil {
 		return s.handleReadError(err, request, func() error { return s.proposeErasure(request, ids, done) })
 	}
-	s.proposer.proposeItems(request, items, done)
+	finish := func(outcomes []ownchain.Outcome) error {
+		erasedCount := 0
+		for _, outcome := range outcomes {
+			erasedCount += outcome.ErasedCount
+			if outcome.Err != nil {
+				request.fail(fmt.Errorf("%w: %w", ErrInvalid, outcome.Err))
+			}
+		}
+		if request.finish() {
+			done(erasedCount, nil)
+		}
+		return nil
+	}
+	if len(items) == 0 {
+		return finish(nil)
+	}
+	s.proposer.propose(request, ownchain.Proposal{Items: items}, finish)
 	return nil
 }
 
@@ -126,12 +149,18 @@ func (s *Sequencer) createErasureItems(ids []block.ID) (items [][]byte, _ error)
 	}
 	for start := 0; start < len(tags); start += block.MaxTags {
 		end := min(start+block.MaxTags, len(tags))
-		item := ownchain.Item{
-			Kind:            ownchain.ItemEmpty,
-			Header:          block.Header{Empty: true, Tags: tags[start:end]},
-			ErasedSequences: sequences[start:end],
+		item := ownchain.Item{Kind: ownchain.ItemErasure, ErasedSequences: sequences[start:end]}
+		if !s.confirmer.isBarred() {
+			item.Kind = ownchain.ItemEmpty
+			item.Header = block.Header{Empty: true, Tags: tags[start:end]}
 		}
 		items = append(items, item.Encode())
 	}
 	return items, nil
+}
+
+// isBlocklessErasure reports whether proposal is the erasure of a barred member.
+func isBlocklessErasure(proposal *ownchain.Proposal) bool {
+	item, err := ownchain.DecodeItem(proposal.Items[0])
+	return err == nil && item.Kind == ownchain.ItemErasure && item.TagSequence == 0
 }

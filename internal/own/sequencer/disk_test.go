@@ -15,8 +15,7 @@ import (
 
 // flipBitAt inverts a bit at the first occurrence of pattern in a stopped node's log.
 func (n *node) flipBitAt(pattern []byte) {
-	logPath := path.Join(ownDirectory, "log")
-	data := testnetwork.Must(durable.ReadFile(n.disk.FS(), logPath))
+	data := n.readLog()
 	data[bytes.Index(data, pattern)] ^= 1
 	n.cluster.checkError(durable.ReplaceFile(n.disk.FS(), logPath, data), nil)
 }
@@ -74,7 +73,7 @@ func TestReadRepairsCorruptRecordAndKeepsLaterOnes(t *testing.T) {
 	}
 }
 
-func TestRecordCorruptEverywhereIsUnavailableAndErasable(t *testing.T) {
+func TestRecordCorruptEverywhereIsLostAndErasable(t *testing.T) {
 	c := startCluster(t, 1)
 	ids := c.nodes[0].appendRecords(300)
 	c.clock.RunFor(time.Second)
@@ -84,8 +83,10 @@ func TestRecordCorruptEverywhereIsUnavailableAndErasable(t *testing.T) {
 	}
 	c.startAll()
 	c.waitUntilReady()
-	_, err := c.nodes[0].readContent(ids[0])
-	c.checkError(err, sequencer.ErrUnavailable)
+	content, err := c.nodes[0].readContent(ids[0])
+	if err != nil || content.State != sequencer.ContentLost || content.Record.Payload.Content != nil {
+		t.Fatalf("the record is %+v with error %v, expected it to be lost", content, err)
+	}
 	c.nodes[0].eraseRecords(ids[0])
 	c.checkAcknowledged()
 	c.clock.RunFor(time.Second)
@@ -151,7 +152,7 @@ func TestNoAcknowledgementWithOneWorkingDisk(t *testing.T) {
 		c.nodes[(workingIndex+2)%3].loop.SetJobsHanging(true)
 		pending := c.nodes[workingIndex].startAppend(c.newRequest())
 		for _, member := range c.nodes {
-			member.Erase(ids, func(err error) { c.checkError(err, sequencer.ErrUnavailable) })
+			member.startErase(ids, func(err error) { c.checkError(err, sequencer.ErrUnavailable) })
 		}
 		if c.checkError(c.waitForResults(pending)[0].Err, sequencer.ErrUnavailable); len(c.signedHashes) > 1 {
 			t.Fatalf("node %d signed a block that is durable on one node", workingIndex)
@@ -171,7 +172,7 @@ func TestEquallySlowDisksKeepTheirLeader(t *testing.T) {
 	}
 	for i := range 3000 {
 		c.nodes[i%3].startAppend(c.newRequest())
-		c.nodes[i%3].Erase(ids[i:i+1], func(err error) { c.checkError(err, nil) })
+		c.nodes[i%3].startErase(ids[i:i+1], func(err error) { c.checkError(err, nil) })
 		c.clock.RunFor(7 * time.Millisecond)
 	}
 	c.clock.RunFor(5 * time.Second)

@@ -19,7 +19,7 @@ func TestLeaderReadWaitsForWhatFollowerCommittedByItself(t *testing.T) {
 	c.checkAcknowledged()
 	other.loop.SetJobsHanging(true)
 	c.checkError(c.waitForError(func(done func(error)) {
-		follower.Erase(ids, done)
+		follower.startErase(ids, done)
 		// The proposal arrives, and the follower's acknowledgement does not.
 		c.clock.Schedule(400*time.Microsecond, func() {
 			c.links.Partition(func(from, to network.Peer) bool { return from == follower.peer && to == leader.peer })
@@ -69,7 +69,7 @@ func TestErasureDestroysEveryCopy(t *testing.T) {
 	head := follower.Status().Head
 	follower.eraseRecords(id)
 	c.checkError(
-		c.waitForError(func(done func(error)) { follower.Erase([]block.ID{others[150], {Sequence: 1}}, done) }),
+		c.waitForError(func(done func(error)) { follower.startErase([]block.ID{others[150], {Sequence: 1}}, done) }),
 		sequencer.ErrNotFound,
 	)
 	if c.checkAbsent(secrets...); follower.Status().Head != head {

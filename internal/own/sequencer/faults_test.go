@@ -44,7 +44,7 @@ func (c *client) startRequest() {
 			if id := results[0].ID; results[0].Err == nil {
 				if c.acknowledged[id] = request.Payload; c.random.IntN(4) == 0 {
 					c.acknowledged[id], c.erasedPayloads = nil, append(c.erasedPayloads, request.Payload)
-					c.retryAtAnyNode(func(member *node, done func(error)) { member.Erase([]block.ID{id}, done) })
+					c.retryAtAnyNode(func(member *node, done func(error)) { member.startErase([]block.ID{id}, done) })
 				}
 			}
 			done(results[0].Err)

@@ -32,6 +32,10 @@ type maintainer struct {
 	scrub         *ownchain.Scrub
 	isScrubbing   bool
 	nextScrubTick uint64
+	// passRepairCount is the number of repairs when the last pass of the scrub started, and followsRepair
+	// reports that it had grown since the pass before.
+	passRepairCount uint64
+	followsRepair   bool
 
 	backups []pendingBackup
 }
@@ -57,7 +61,10 @@ func (m *maintainer) advance() {
 		m.isCheckpointRunning = true
 		m.executor.Offload(m.checkpoint.Run, m.endCheckpoint)
 	}
-	for len(m.backups) > 0 && m.backups[0].index <= m.chain.Log().Durable().Index {
+	if !m.isScrubbing && m.isScrubUrgent() && m.repairer.hasCapacity() && !m.isBusy() {
+		m.startScrubStep()
+	}
+	for len(m.backups) > 0 && m.backups[0].isDurable() {
 		next := m.backups[0]
 		m.backups = m.backups[1:]
 		if next.operation.finish() {
@@ -81,12 +88,24 @@ func (m *maintainer) endCheckpoint() error {
 	return nil
 }
 
+// isScrubUrgent holds from a repair until a whole pass has needed none. Damage is rarely confined to one record,
+// and at the usual rate of the scrub a large region would take far longer to heal than a wiped disk.
+func (m *maintainer) isScrubUrgent() bool {
+	return m.counters.Repairs != m.passRepairCount || m.scrub != nil && m.followsRepair
+}
+
+func (m *maintainer) isBusy() bool {
+	return m.Graph.GetProcessingDelay() >= cluster.BusyDelay || m.Graph.IsCatchingUp()
+}
+
 func (m *maintainer) startScrubStep() {
 	if m.scrub == nil {
 		m.scrub = m.chain.NewScrub()
+		m.followsRepair = m.counters.Repairs != m.passRepairCount
+		m.passRepairCount = m.counters.Repairs
 	}
 	m.isScrubbing = true
-	m.scrub.IsThrottled = m.Graph.GetProcessingDelay() >= cluster.BusyDelay || m.Graph.IsCatchingUp()
+	m.scrub.IsThrottled = m.isBusy()
 	m.executor.Offload(m.scrub.PrepareStep(), m.endScrubStep)
 }
 
@@ -94,7 +113,7 @@ func (m *maintainer) endScrubStep() error {
 	if err := m.repairer.repairAll(m.scrub.Damages); err != nil {
 		return err
 	}
-	for _, extent := range m.scrub.Remnants {
+	for _, extent := range m.scrub.IncompleteErasures {
 		m.chain.Log().Erase(extent.Offset, extent.Length)
 	}
 	m.isScrubbing = false
@@ -106,10 +125,17 @@ func (m *maintainer) endScrubStep() error {
 	return nil
 }
 
-// addBackup completes request once the applied entries are durable.
+// addBackup completes request once the applied entries are durable, and their erasures have overwritten the log.
 func (m *maintainer) addBackup(request *operation, done func(*Backup, error)) {
 	backup := &Backup{Head: m.chain.Head(), log: m.chain.Log(), endOffset: m.chain.AppliedOffset()}
-	m.backups = append(m.backups, pendingBackup{request, m.chain.AppliedIndex(), backup, done})
+	m.backups = append(m.backups, pendingBackup{
+		operation:      request,
+		index:          m.chain.AppliedIndex(),
+		overwriteCount: m.chain.Log().ReleaseOverwrites(),
+		backup:         backup,
+		done:           done,
+	})
+	m.executor.Wake()
 }
 
 // Backup is a consistent state of the own chain that can be copied while the node runs.
@@ -121,10 +147,16 @@ type Backup struct {
 }
 
 type pendingBackup struct {
-	operation *operation
-	index     uint64
-	backup    *Backup
-	done      func(*Backup, error)
+	operation      *operation
+	index          uint64
+	overwriteCount uint64
+	backup         *Backup
+	done           func(*Backup, error)
+}
+
+func (p *pendingBackup) isDurable() bool {
+	log := p.backup.log
+	return p.index <= log.Durable().Index && p.overwriteCount <= log.DurableOverwriteCount()
 }
 
 // Backup returns a Backup with every append and erasure that was acknowledged before the call.

@@ -188,8 +188,10 @@ func (p *proposer) proposeEntry() {
 func (p *proposer) selectProposals() (selected []queuedProposal, size cluster.EntrySize) {
 	eligible := p.queue
 	if !p.maySign() {
-		// An unconfirmed leader orders only its own adoption.
-		i := slices.IndexFunc(p.queue, func(queued queuedProposal) bool { return queued.isAdoption })
+		// A leader that may not sign orders only what creates no new block.
+		i := slices.IndexFunc(p.queue, func(queued queuedProposal) bool {
+			return queued.isAdoption || isBlocklessErasure(queued.Proposal)
+		})
 		if i < 0 {
 			return nil, size
 		}

@@ -5,16 +5,17 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 )
 
 const (
-	// maxPendingRepairs bounds the known damages. The scrub finds the others again.
-	maxPendingRepairs = 1024
-	// maxRepairBytesPerTick bounds the repeated questions of one tick.
-	maxRepairBytesPerTick = 16 << 20
+	// maxActiveRepairs and maxActiveRepairBytes bound the repairs that no request waits for, and so their answers.
+	// The scrub and the chain's list of missing content supply the others later.
+	maxActiveRepairs     = 1024
+	maxActiveRepairBytes = 16 << 20
 	// maxRepairDelayTicks caps the doubling delay between questions about one damage.
 	maxRepairDelayTicks = 64
 	// maxRepairWaitTicks ends a request's wait for a repair.
@@ -24,7 +25,20 @@ const (
 // repairer replaces corrupt regions of the log with a sibling's bytes.
 type repairer struct {
 	*environment
-	pending []*repair
+	pending  []*repair
+	byExtent map[raftlog.Extent]*repair
+	// activeCount and activeBytes cover the pending repairs whose bytes are not known to be lost.
+	activeCount, activeBytes int
+	// contentCount is the number of pending repairs of content, which the chain also counts as missing.
+	contentCount int
+	// barrier is the operation that the next batch of missing content waits for.
+	barrier *operation
+	// nextWarningTick limits the log to one line per tick.
+	nextWarningTick uint64
+}
+
+func newRepairer(env *environment) *repairer {
+	return &repairer{environment: env, byExtent: map[raftlog.Extent]*repair{}}
 }
 
 type repair struct {
@@ -32,6 +46,10 @@ type repair struct {
 	waiters              []repairWaiter
 	waitStartTick        uint64
 	nextTick, delayTicks uint64
+	// isCorruptAt has the siblings that have answered the last question without the bytes.
+	isCorruptAt [network.NodeCount]bool
+	// isLost reports that both siblings have done so.
+	isLost bool
 	// overwriteCount, once set, is the log's count at which the repair is durable.
 	overwriteCount uint64
 }
@@ -57,9 +75,12 @@ func (r *repairer) retryAfterRepair(err error, request *operation, retry func() 
 	if !isDamage {
 		return err
 	}
-	pending := r.find(damageErr.Extent)
+	pending := r.byExtent[damageErr.Extent]
 	if pending == nil {
-		pending = r.add(damageErr.Damage)
+		pending, err = r.add(damageErr.Damage)
+		if err != nil {
+			return err
+		}
 	}
 	if len(pending.waiters) == 0 {
 		pending.waitStartTick = r.executor.TickCount()
@@ -72,107 +93,230 @@ func (r *repairer) retryAfterRepair(err error, request *operation, retry func() 
 	return nil
 }
 
-// repairAll starts repairs that no request waits for.
+// repairAll starts repairs that no request waits for. Those of content start in startMissingRepairs.
 func (r *repairer) repairAll(damages []ownchain.Damage) error {
 	for _, damage := range damages {
-		if len(r.pending) >= maxPendingRepairs || r.find(damage.Extent) != nil {
-			continue
+		var err error
+		if damage.Sequence == 0 {
+			err = r.start(damage)
+		} else {
+			err = r.chain.MarkMissing(damage.Sequence)
 		}
-		isErased, err := r.chain.IsErased(damage)
 		if err != nil {
 			return err
 		}
-		if !isErased {
-			r.query(r.add(damage))
-		}
 	}
 	return nil
 }
 
-func (r *repairer) find(extent raftlog.Extent) *repair {
+// countPending returns the number of regions of the log that are not known to be intact.
+func (r *repairer) countPending() int {
+	return len(r.pending) - r.contentCount + r.chain.MissingCount()
+}
+
+func (r *repairer) isFull() bool {
+	return r.activeCount >= maxActiveRepairs || r.activeBytes >= maxActiveRepairBytes
+}
+
+// hasCapacity reports whether at least half of the repairs that may be active are not.
+func (r *repairer) hasCapacity() bool {
+	return r.activeCount < maxActiveRepairs/2 && r.activeBytes < maxActiveRepairBytes/2
+}
+
+// startMissingRepairs starts the next repairs of content that fails its checksum. Erased content fails it too, at a
+// node that has not applied the erasure yet: after a restart, or while it copies a sibling's log. Some node applied
+// that erasure before the zeros were written, so content that is still missing after a barrier is corrupt.
+func (r *repairer) startMissingRepairs() {
+	isWaiting := r.barrier != nil && !r.barrier.IsFinished()
+	if isWaiting || r.chain.MissingCount() <= r.contentCount || !r.hasCapacity() || !r.node.IsCaughtUp() {
+		return
+	}
+	isPending := map[uint64]bool{}
 	for _, pending := range r.pending {
-		if pending.damage.Extent == extent {
-			return pending
+		isPending[pending.damage.Sequence] = true
+	}
+	var sequences []uint64
+	for sequence := range r.chain.ListMissing() {
+		if !isPending[sequence] {
+			sequences = append(sequences, sequence)
+		}
+		if len(sequences) == maxActiveRepairs {
+			break
 		}
 	}
-	return nil
+	barrier := r.operations.addInternal()
+	r.barrier = barrier
+	r.node.AwaitBarrier(barrier, func() error {
+		barrier.finish()
+		for _, sequence := range sequences {
+			if err := r.startContentRepair(sequence); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
-func (r *repairer) add(damage ownchain.Damage) *repair {
+func (r *repairer) startContentRepair(sequence uint64) error {
+	if r.isFull() || !r.chain.IsMissing(sequence) {
+		return nil
+	}
+	err := r.chain.CheckContent(sequence)
+	if damageErr, isDamage := errors.AsType[*ownchain.DamageError](err); isDamage {
+		return r.start(damageErr.Damage)
+	}
+	if err == nil {
+		r.chain.ClearMissing(sequence)
+	}
+	return err
+}
+
+func (r *repairer) start(damage ownchain.Damage) error {
+	if r.isFull() || r.byExtent[damage.Extent] != nil {
+		return nil
+	}
+	added, err := r.add(damage)
+	if err == nil {
+		r.query(added)
+	}
+	return err
+}
+
+func (r *repairer) add(damage ownchain.Damage) (*repair, error) {
 	extent := damage.Extent
-	r.Logger.Warn("a region of the own chain's log is corrupt", "offset", extent.Offset, "length", extent.Length)
+	if tickCount := r.executor.TickCount(); tickCount >= r.nextWarningTick {
+		r.nextWarningTick = tickCount + 1
+		r.Logger.Warn("a region of the own chain's log is corrupt", "offset", extent.Offset, "length", extent.Length)
+	}
 	added := &repair{damage: damage}
 	r.pending = append(r.pending, added)
-	return added
+	r.byExtent[extent] = added
+	r.countActive(added, 1)
+	if damage.Sequence == 0 {
+		return added, nil
+	}
+	r.contentCount++
+	return added, r.chain.MarkMissing(damage.Sequence)
+}
+
+// countActive adds a repair to the active ones if change is 1, and removes it if change is -1.
+func (r *repairer) countActive(pending *repair, change int) {
+	if !pending.isLost {
+		r.activeCount += change
+		r.activeBytes += change * int(pending.damage.Extent.Length)
+	}
 }
 
 func (r *repairer) query(pending *repair) {
 	pending.delayTicks = min(max(2*pending.delayTicks, 2), maxRepairDelayTicks)
 	pending.nextTick = r.executor.TickCount() + pending.delayTicks
+	pending.isCorruptAt = [network.NodeCount]bool{}
 	r.counters.RepairRequests++
 	r.node.Broadcast(&clusterwire.RepairQuery{Extent: pending.damage.Extent, Sequence: pending.damage.Sequence})
 }
 
 func (r *repairer) handleQuery(nodeIndex int, query *clusterwire.RepairQuery) error {
 	data, err := r.chain.ReadForRepair(ownchain.Damage{Extent: query.Extent, Sequence: query.Sequence})
-	if err != nil || data == nil {
-		return err
+	if _, isDamage := errors.AsType[*ownchain.DamageError](err); isDamage {
+		if query.Sequence == 0 || !r.node.IsCaughtUp() {
+			return nil
+		}
+		// This node may be the one that has replicated the corrupt content.
+		r.node.Send(nodeIndex, &clusterwire.RepairAnswer{Query: *query})
+		return r.chain.MarkMissing(query.Sequence)
 	}
-	r.node.Send(nodeIndex, &clusterwire.RepairAnswer{Query: *query, Data: data})
+	if data != nil {
+		r.node.Send(nodeIndex, &clusterwire.RepairAnswer{Query: *query, Data: data})
+	}
+	return err
+}
+
+func (r *repairer) handleAnswer(nodeIndex int, answer *clusterwire.RepairAnswer) error {
+	extent := answer.Query.Extent
+	pending := r.byExtent[extent]
+	switch {
+	case pending == nil || pending.overwriteCount != 0 || r.isErased(pending):
+	case len(answer.Data) == 0:
+		return r.recordCorruptSibling(pending, nodeIndex)
+	case extent.Verify(answer.Data) == nil:
+		// Overwrites are ordered, so an erasure that is applied later still wins.
+		r.chain.Log().Restore(extent.Offset, answer.Data)
+		pending.overwriteCount = r.chain.Log().ReleaseOverwrites()
+		r.counters.Repairs++
+	}
 	return nil
 }
 
-func (r *repairer) handleAnswer(answer *clusterwire.RepairAnswer) error {
-	extent := answer.Query.Extent
-	pending := r.find(extent)
-	isUsable := pending != nil && pending.overwriteCount == 0 && extent.Verify(answer.Data) == nil
-	if !isUsable {
+// recordCorruptSibling lets reads report content as lost once no node holds it. The repair stays pending, because
+// an operator can copy the bytes from a backup to a sibling.
+func (r *repairer) recordCorruptSibling(pending *repair, nodeIndex int) error {
+	pending.isCorruptAt[nodeIndex] = true
+	siblings := r.node.SiblingIndexes()
+	sequence := pending.damage.Sequence
+	if pending.isLost || sequence == 0 || !pending.isCorruptAt[siblings[0]] || !pending.isCorruptAt[siblings[1]] {
 		return nil
 	}
-	isErased, err := r.chain.IsErased(pending.damage)
-	if err != nil || isErased {
-		return err
-	}
-	// Overwrites are ordered, so an erasure that is applied later still wins.
-	r.chain.Log().Restore(extent.Offset, answer.Data)
-	pending.overwriteCount = r.chain.Log().ReleaseOverwrites()
-	r.counters.Repairs++
-	return nil
+	r.Logger.Error("the content of an own block is intact on no node", "sequence", sequence)
+	r.countActive(pending, -1)
+	pending.isLost = true
+	r.chain.MarkLost(sequence)
+	waiters := pending.waiters
+	pending.waiters = nil
+	return retryWaiters(waiters)
 }
 
-// finishRepairs removes the repairs for which isFinished holds and continues their waiters.
-func (r *repairer) finishRepairs(isFinished func(*repair) (bool, error)) error {
+// isErased reports whether an erasure has made a repair unnecessary.
+func (r *repairer) isErased(pending *repair) bool {
+	return pending.damage.Sequence != 0 && !r.chain.IsMissing(pending.damage.Sequence)
+}
+
+// finishRepairs removes the repairs that are durable or unnecessary, and continues their waiters.
+func (r *repairer) finishRepairs() error {
 	var waiters []repairWaiter
-	var firstErr error
 	r.pending = slices.DeleteFunc(r.pending, func(pending *repair) bool {
-		isRemoved, err := isFinished(pending)
-		if firstErr == nil {
-			firstErr = err
+		isDurable := pending.overwriteCount != 0 && pending.overwriteCount <= r.chain.Log().DurableOverwriteCount()
+		if !isDurable && !r.isErased(pending) {
+			return false
 		}
-		if isRemoved {
-			waiters = append(waiters, pending.waiters...)
+		delete(r.byExtent, pending.damage.Extent)
+		r.countActive(pending, -1)
+		if pending.damage.Sequence != 0 {
+			r.contentCount--
+			r.chain.ClearMissing(pending.damage.Sequence)
 		}
-		return isRemoved
+		waiters = append(waiters, pending.waiters...)
+		return true
 	})
-	for _, waiter := range waiters {
-		if firstErr == nil && !waiter.operation.IsFinished() {
-			firstErr = waiter.retry()
-		}
-	}
-	return firstErr
+	return retryWaiters(waiters)
 }
 
-func (r *repairer) finishDurable() error {
-	return r.finishRepairs(func(pending *repair) (bool, error) {
-		return pending.overwriteCount != 0 && pending.overwriteCount <= r.chain.Log().DurableOverwriteCount(), nil
-	})
+// handleWrite continues after a write of the log, at once if that has completed repairs.
+func (r *repairer) handleWrite() error {
+	pendingCount := len(r.pending)
+	err := r.finishRepairs()
+	if len(r.pending) < pendingCount {
+		r.startMissingRepairs()
+	}
+	return err
+}
+
+func retryWaiters(waiters []repairWaiter) error {
+	for _, waiter := range waiters {
+		if waiter.operation.IsFinished() {
+			continue
+		}
+		if err := waiter.retry(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *repairer) tick() error {
-	err := r.finishRepairs(func(pending *repair) (bool, error) { return r.chain.IsErased(pending.damage) })
-	if err != nil {
+	if err := r.finishRepairs(); err != nil {
 		return err
 	}
+	r.startMissingRepairs()
 	tickCount := r.executor.TickCount()
 	byteCount := 0
 	for _, pending := range r.pending {
@@ -182,7 +326,7 @@ func (r *repairer) tick() error {
 		if tickCount-pending.waitStartTick >= maxRepairWaitTicks {
 			pending.failWaiters()
 		}
-		if tickCount >= pending.nextTick && byteCount < maxRepairBytesPerTick {
+		if tickCount >= pending.nextTick && byteCount < maxActiveRepairBytes {
 			byteCount += int(pending.damage.Extent.Length)
 			r.query(pending)
 		}

@@ -84,9 +84,13 @@ func (n *node) readContent(id block.ID) (sequencer.Content, error) {
 	return waitForValue(n.cluster, func(done func(sequencer.Content, error)) { n.ReadContent(id, done) })
 }
 
+func (n *node) startErase(ids []block.ID, done func(error)) {
+	n.EraseRecords(ids, func(_ int, err error) { done(err) })
+}
+
 func (n *node) eraseRecords(ids ...block.ID) {
 	n.cluster.Helper()
-	if err := n.cluster.waitForError(func(done func(error)) { n.Erase(ids, done) }); err != nil {
+	if err := n.cluster.waitForError(func(done func(error)) { n.startErase(ids, done) }); err != nil {
 		n.cluster.Fatalf("erase at node %d: %v", n.peer.NodeIndex, err)
 	}
 	for _, id := range ids {

@@ -13,6 +13,10 @@ import (
 // block on. All three nodes must be reachable and hold the key.
 func (s *Sequencer) RotateKey(credential block.Credential, done func(error)) {
 	s.startOperation(0, done, func(request *operation) error {
+		if err := s.checkReady(); err != nil {
+			request.fail(err)
+			return nil
+		}
 		s.node.AwaitBarrier(request, func() error {
 			s.rotator.start(&rotation{operation: request, credential: credential, done: done})
 			return nil

@@ -207,7 +207,7 @@ func New(options Options) (*Sequencer, error) {
 // Sequencer from earlier ones of all three nodes.
 func (s *Sequencer) createComponents(processID uint64) {
 	env := s.env
-	s.repairer = &repairer{environment: env}
+	s.repairer = newRepairer(env)
 	s.maintainer = &maintainer{environment: env, repairer: s.repairer}
 	s.pointers = newPointerChecker(env)
 	s.proposer = &proposer{environment: env, processID: processID}
@@ -243,7 +243,7 @@ func Check(
 	directory string,
 	networkID block.Hash,
 	member block.MemberID,
-	progress func(doneBytes, totalBytes int64),
+	progress func(doneCount, totalCount int64),
 ) (CheckReport, error) {
 	return ownchain.Check(ownchain.Options{FS: fs, Directory: directory, NetworkID: networkID, Member: member}, progress)
 }
@@ -277,10 +277,10 @@ func (s *Sequencer) awaitSuccessor(request *operation, done func()) error {
 	return nil
 }
 
-// postOperation runs start on the loop if the node is ready. It is safe for concurrent use.
-func (s *Sequencer) postOperation(request *operation, start func() error) {
+// postOperation runs start on the loop unless check returns an error. It is safe for concurrent use.
+func (s *Sequencer) postOperation(request *operation, check, start func() error) {
 	isPosted := s.env.executor.Post(func() error {
-		if err := s.checkReady(); err != nil {
+		if err := check(); err != nil {
 			request.fail(err)
 		}
 		if request.IsFinished() {
@@ -293,15 +293,19 @@ func (s *Sequencer) postOperation(request *operation, start func() error) {
 	}
 }
 
-// startOperation admits and posts a request that needs no preparation.
+// startOperation admits and posts a request that needs no preparation and no signature.
 func (s *Sequencer) startOperation(size int, onError func(error), start func(*operation) error) {
 	if request := s.env.operations.admit(size, onError); request != nil {
-		s.postOperation(request, func() error { return start(request) })
+		s.postOperation(request, s.checkReadable, func() error { return start(request) })
 	}
 }
 
-// failOperations ends the requests in progress of a node that is not ready.
-func (s *Sequencer) failOperations() { s.env.operations.failAll(s.checkReady()) }
+// failOperations ends the requests in progress of a node that can serve none.
+func (s *Sequencer) failOperations() {
+	if err := s.checkReadable(); err != nil {
+		s.env.operations.failAll(err)
+	}
+}
 
 // advance does all the work that the last callback has made possible.
 func (s *Sequencer) advance() error {

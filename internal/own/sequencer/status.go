@@ -33,9 +33,9 @@ func (s *Sequencer) updateStatus() {
 		SigningKey:         key.Key,
 		SigningKeySequence: key.FirstSequence,
 		WaitingFor:         s.describeWait(),
-		Alarm:              s.confirmer.alarm,
+		Alarm:              s.confirmer.describeAlarm(),
 		PendingErasures:    chain.Log().PendingOverwriteCount(),
-		PendingRepairs:     len(s.repairer.pending),
+		PendingRepairs:     s.repairer.countPending(),
 		Counters:           s.env.counters,
 	}
 	nodeCounters := s.node.Counters()
@@ -62,8 +62,8 @@ func (s *Sequencer) getRole() Role {
 
 // describeWait says why the node refuses requests, or returns "".
 func (s *Sequencer) describeWait() string {
-	if s.confirmer.alarm != "" {
-		return "an operator, because signing has stopped: " + s.confirmer.alarm
+	if alarm := s.confirmer.describeAlarm(); alarm != "" {
+		return "an operator, because signing has stopped: " + alarm
 	}
 	if waitingFor := s.node.DescribeWait(); waitingFor != "" {
 		return waitingFor
@@ -71,12 +71,28 @@ func (s *Sequencer) describeWait() string {
 	return s.confirmer.describeWait()
 }
 
-// checkReady returns the error for a request that arrives now.
+// checkReady returns the error for a request that arrives now and needs a signature.
 func (s *Sequencer) checkReady() error {
-	if s.confirmer.alarm != "" {
-		return fmt.Errorf("%w: %s", ErrSigningStopped, s.confirmer.alarm)
+	if alarm := s.confirmer.describeAlarm(); alarm != "" {
+		return fmt.Errorf("%w: %s", ErrSigningStopped, alarm)
 	}
 	if waitingFor := s.describeWait(); waitingFor != "" {
+		return newUnavailableError(waitingFor)
+	}
+	return nil
+}
+
+// checkReadable is checkReady for reads, erasures and backups, which a barred member can still make.
+func (s *Sequencer) checkReadable() error {
+	if !s.confirmer.isBarred() || s.confirmer.isAlarmRefusingReads() {
+		return s.checkReady()
+	}
+	waitingFor := s.node.DescribeWait()
+	// No peer links to a barred member, so it waits for their reports only if a restore can have undone an erasure.
+	if waitingFor == "" && s.confirmer.isRestored {
+		waitingFor = s.confirmer.describeWait()
+	}
+	if waitingFor != "" {
 		return newUnavailableError(waitingFor)
 	}
 	return nil

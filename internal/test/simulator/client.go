@@ -224,7 +224,7 @@ func (o *Organization) Erase(records ...*Record) {
 		ids[index], record.isErasureRequested = record.ID, true
 	}
 	o.retryOperation(func(node *Node, reply func(bool)) {
-		node.Core().Sequencer.Erase(ids, func(err error) {
+		node.Core().Sequencer.EraseRecords(ids, func(_ int, err error) {
 			if err != nil {
 				node.checkRetryable(err)
 			}
