@@ -39,6 +39,8 @@ func (f *runFlags) addSetupFlags(command *cobra.Command) {
 		"",
 		"`path` of the lace binary (default: beside lacebench, or built from the current module)",
 	)
+	flags.StringVar(&testbed.TestNodePath, "test-node", "",
+		"`path` of the lacebench built with --lace, for nodes that lose power or are dishonest")
 	flags.StringArrayVar(
 		&settings.NodeConfig,
 		"set",

@@ -166,6 +166,17 @@ func TestExceededLimitFailsAndInapplicableFieldInvalidates(t *testing.T) {
 	}
 }
 
+func TestOtherNodeBinaryNeedsItsOwnTestNode(t *testing.T) {
+	t.Parallel()
+	path := writeWorkload(t, 1, "",
+		`"limits": [], "faults": [{"at_s": 1, "duration_s": 1, "action": "power_loss", "organizations": "0"}]`)
+	run := newCommand(t, "run", path, "--lace", "/bin/true")
+	run.Stderr = nil
+	if output, err := run.CombinedOutput(); err == nil || !bytes.Contains(output, []byte("--test-node")) {
+		t.Errorf("the run ended with %v and printed %q, expected an error that names --test-node", err, output)
+	}
+}
+
 var errLateStart = errors.New("the nodes were not ready at the start time")
 
 // runMachines runs each machine's share of a workload, starting after leadTime.

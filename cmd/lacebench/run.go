@@ -46,7 +46,7 @@ func newRunCommand(out *output) *cobra.Command {
 		},
 	}
 	flags.addSetupFlags(command)
-	flags.addMeasurementFlags(command, time.Minute)
+	flags.addMeasurementFlags(command, 2*time.Minute)
 	command.Flags().StringVar(
 		&flags.options.Testbed.Directory,
 		"data-directory",
@@ -82,7 +82,7 @@ func newMachineCommand() *cobra.Command {
 		},
 	}
 	flags.addSetupFlags(command)
-	flags.addMeasurementFlags(command, 20*time.Second)
+	flags.addMeasurementFlags(command, 40*time.Second)
 	flags.addMachineFlags(command)
 	requireFlags(command, "start-time", "output-directory")
 	command.Flags().BoolVar(&isKept, "keep", false, "keep the nodes' files after the run")

@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	timerInterval  = 20 * time.Millisecond
-	syncInterval   = 250 * time.Millisecond
+	timerInterval  = 50 * time.Millisecond
+	syncInterval   = time.Second
 	stallsPerProbe = 5
 )
 

@@ -31,6 +31,8 @@ type Options struct {
 	NodeIndexes []int
 	// Client must retry until its context ends.
 	Client lacev1.LaceServiceClient
+	// Nodes call one node of the organization each.
+	Nodes []lacev1.LaceServiceClient
 	// OnPayload, if not nil, receives each payload before it is sent.
 	OnPayload func(payload []byte)
 }
@@ -61,6 +63,8 @@ type receipt struct {
 	payload                 workload.Payload
 	reference               *block.ID
 	scheduled, acknowledged time.Duration
+	// isLost is set by the audit if the chain lacks the block.
+	isLost bool
 }
 
 // erasure is an erase operation that was issued.

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -82,6 +83,9 @@ func (c *fakeCluster) GetContent(
 	_ context.Context,
 	request *lacev1.GetContentRequest,
 ) (*lacev1.GetContentResponse, error) {
+	if c.defect == "no content after the run" && c.generator.trial.Clock.Now() > 5500*time.Millisecond {
+		return nil, errors.New("unavailable")
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	payload, isPresent := c.payloads[request.GetId()]
@@ -94,6 +98,22 @@ func (c *fakeCluster) GetContent(
 	return &lacev1.GetContentResponse{State: lacev1.ContentState_CONTENT_STATE_AVAILABLE, Payload: payload}, nil
 }
 
+// countExposed returns the length of the exposed chain.
+func (c *fakeCluster) countExposed() int {
+	if c.defect == "stalled" || c.defect == "lagging" && c.generator.trial.Clock.Now() < 20*time.Second {
+		return faultySequence
+	}
+	return len(c.headers)
+}
+
+// GetBlock answers only the audit, which asks for the last block.
+func (c *fakeCluster) GetBlock(context.Context, *lacev1.GetBlockRequest) (*lacev1.GetBlockResponse, error) {
+	if c.countExposed() < len(c.headers) {
+		return nil, errors.New("not found")
+	}
+	return &lacev1.GetBlockResponse{}, nil
+}
+
 func (c *fakeCluster) ListBlocks(context.Context, *lacev1.ListBlocksRequest) (*lacev1.ListBlocksResponse, error) {
 	lastSigned := c.chain.Head().Sequence
 	if c.defect == "unsigned block" {
@@ -101,7 +121,7 @@ func (c *fakeCluster) ListBlocks(context.Context, *lacev1.ListBlocksRequest) (*l
 	}
 	attestation := c.chain.Attest(1, lastSigned)
 	page := &lacev1.ListBlocksResponse{Attestations: []*lacev1.Attestation{{Encoding: attestation.AppendEncoding(nil)}}}
-	for _, header := range c.headers {
+	for _, header := range c.headers[:c.countExposed()] {
 		message := &lacev1.Block{
 			Id:           header.ID().String(),
 			PreviousHash: header.PreviousHash.String(),
@@ -130,14 +150,22 @@ func runAgainstFake(t *testing.T, defect string) (record *result.Client, violati
 			chain:    network.Members[0].NewChain(),
 			payloads: map[string][]byte{},
 		}
-		cluster.generator = New(Options{Trial: shared, NodeIndexes: []int{0, 1, 2}, Client: cluster})
+		cluster.generator = New(Options{
+			Trial: shared, NodeIndexes: []int{0, 1, 2}, Client: cluster,
+			Nodes: []lacev1.LaceServiceClient{cluster},
+		})
 		cluster.generator.Run(t.Context())
 		time.Sleep(time.Second)
 		if erasedCount := len(cluster.generator.ListErasedPayloads(time.Hour)); erasedCount != 30 {
 			t.Errorf("erased %d distinct payloads, expected 30", erasedCount)
 		}
-		record = cluster.generator.Audit(t.Context())
+		auditing, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		record = cluster.generator.Audit(auditing)
 		violations = shared.Findings.Violations
+		for _, message := range shared.Findings.Invalid {
+			violations = append(violations, "invalid: "+message)
+		}
 	})
 	return record, violations
 }
@@ -156,6 +184,18 @@ func TestCorrectClusterIsMeasuredAndPasses(t *testing.T) {
 	}
 	if latency := record.Limits[0].Latency; latency.Count != 40 || latency.Max.String() != "7" {
 		t.Errorf("the limit covers %d appends of at most %v ms, expected 40 of 7 ms", latency.Count, latency.Max)
+	}
+}
+
+func TestLagIsNoLossAndUnfinishedAuditIsInvalid(t *testing.T) {
+	if record, findings := runAgainstFake(t, "lagging"); findings != nil || record.Counts.VerifiedReceipts != 100 {
+		t.Errorf("a lag gave %q and %d verified receipts, expected nothing and 100", findings, record.Counts.VerifiedReceipts)
+	}
+	for _, defect := range []string{"stalled", "no content after the run"} {
+		_, findings := runAgainstFake(t, defect)
+		if len(findings) != 1 || !strings.HasPrefix(findings[0], "invalid: the audit of organization 0 timed out") {
+			t.Errorf("the defect %q gave %q, expected only an audit that timed out", defect, findings)
+		}
 	}
 }
 

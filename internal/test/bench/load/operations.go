@@ -238,8 +238,7 @@ func (g *Generator) readContent(ctx context.Context, t target) error {
 func (g *Generator) mayLoseData() bool {
 	leaderCount, isDamaged := 0, map[int]bool{}
 	for _, fault := range g.trial.Workload.Faults {
-		destroysData := fault.Action == workload.Wipe || fault.Action == workload.Rollback || fault.Action == workload.Corrupt
-		if !destroysData || !fault.Organizations.Contains(g.options.Organization) {
+		if !fault.Action.DestroysData() || !fault.Organizations.Contains(g.options.Organization) {
 			continue
 		}
 		if fault.Nodes.IsLeader {

@@ -67,19 +67,24 @@ func (r *runner) auditNode(ctx context.Context, n *testbed.Node) {
 	}
 }
 
-// auditForgeries needs no check of honest creators' chains: a block forged in
-// their name shows as a head that differs from their own nodes'.
+// auditForgeries verifies all blocks of the forging organizations, and the head of every other. A block that was forged
+// in an honest creator's name stays the head, because none of that creator's blocks extends it.
 func (r *runner) auditForgeries(ctx context.Context, n *testbed.Node) error {
-	for _, organization := range r.trial.Workload.Running {
-		if r.trial.Workload.FindFault(workload.Forge, organization) == nil {
-			continue
+	w := r.trial.Workload
+	if !slices.ContainsFunc(w.Faults, func(fault workload.Fault) bool { return fault.Action == workload.Forge }) {
+		return nil
+	}
+	checkHeader := func(header *block.Header, _ block.PublicKey) {
+		if adversary.IsForged(header) {
+			r.trial.Findings.AddViolation("node %v exposes the forged block %v", n.ID, header.ID())
 		}
-		err := load.ListVerifiedBlocks(ctx, r.trial, n.Service, organization, func(header *block.Header, _ block.PublicKey) {
-			if adversary.IsForged(header) {
-				r.trial.Findings.AddViolation("node %v exposes the forged block %v", n.ID, header.ID())
-			}
-		})
-		if err != nil {
+	}
+	for creator, head := range r.meters[n].observer.ListHighestSequences() {
+		firstSequence := max(head, 1)
+		if w.FindFault(workload.Forge, creator) != nil {
+			firstSequence = r.trial.Sampling.GetHistoryHead(creator) + 1
+		}
+		if err := load.ListVerifiedBlocks(ctx, r.trial, n.Service, creator, firstSequence, checkHeader); err != nil {
 			return err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/internal/base/monitorthread"
+	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/bench/histogram"
 	"github.com/salvora/blocklace/internal/test/bench/host"
 	"github.com/salvora/blocklace/internal/test/bench/load"
@@ -25,10 +26,9 @@ import (
 
 const (
 	// observerLeadTime lets the observers and clients connect before time 0.
-	observerLeadTime     = time.Second
-	readinessTimeout     = 3 * time.Minute
-	memorySampleInterval = 100 * time.Millisecond
-	settleInterval       = 200 * time.Millisecond
+	observerLeadTime = time.Second
+	readinessTimeout = 3 * time.Minute
+	settleInterval   = 200 * time.Millisecond
 )
 
 // Options configures a run.
@@ -176,6 +176,7 @@ func (r *runner) createClients() {
 			Trial:        r.trial,
 			Organization: organization,
 			Client:       r.testbed.Clients[organization],
+			Nodes:        r.testbed.ListServices(organization),
 			OnPayload:    r.testbed.WatchForPayload,
 		}
 		for _, n := range nodes {
@@ -200,7 +201,7 @@ func (r *runner) measure(ctx context.Context) {
 	// The tasks of background end with observing, and those of scheduled by themselves.
 	var background, scheduled sync.WaitGroup
 	for _, m := range r.meters {
-		background.Go(func() { m.observer.Run(observing, r.options.FrontierInterval) })
+		background.Go(func() { m.observer.Run(observing, r.options.FrontierInterval, r.getProbeInterval()) })
 		scheduled.Go(func() { m.takeReadings(ctx) })
 	}
 	for _, generator := range r.generators {
@@ -243,10 +244,16 @@ func (r *runner) measure(ctx context.Context) {
 	}
 }
 
+// getProbeInterval returns the time between two readings of a node's memory, and between two reads of a new head. It
+// grows with the network, where the nodes are short of CPU time and the probes of all nodes add up.
+func (r *runner) getProbeInterval() time.Duration {
+	const intervalPerNode, minInterval, maxInterval = 5 * time.Millisecond, 50 * time.Millisecond, 500 * time.Millisecond
+	nodeCount := len(r.trial.Workload.ListLinked()) * network.NodeCount
+	return min(max(time.Duration(nodeCount)*intervalPerNode, minInterval), maxInterval)
+}
+
 func (r *runner) sampleMemory(ctx context.Context) {
-	// Hundreds of nodes on one machine are sampled less often.
-	interval := max(memorySampleInterval, time.Duration(len(r.meters))*time.Millisecond)
-	for trial.Sleep(ctx, interval) {
+	for trial.Sleep(ctx, r.getProbeInterval()) {
 		for _, m := range r.meters {
 			m.sampleMemory()
 		}

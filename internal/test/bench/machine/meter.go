@@ -37,9 +37,10 @@ type meter struct {
 
 type reading struct {
 	testbed.Counters
-	cpuTime           time.Duration
-	foreignBlockCount uint64
-	storedBytes       int64
+	cpuTime time.Duration
+	// exposedSequences holds the highest sequence that the node has exposed, by creator.
+	exposedSequences []uint64
+	storedBytes      int64
 	// hasFailed means that a running node did not report its counters.
 	hasFailed bool
 }
@@ -79,8 +80,9 @@ func (m *meter) takeReadings(ctx context.Context) {
 		if !m.trial.Clock.SleepUntil(ctx, edge.Duration()) {
 			return
 		}
-		taken := reading{cpuTime: m.node.GetProcessState().CPUTime, foreignBlockCount: m.observer.CountForeignBlocks()}
+		taken := reading{cpuTime: m.node.GetProcessState().CPUTime}
 		taken.hasFailed = !m.updateCounters(ctx)
+		taken.exposedSequences = m.observer.ListHighestSequences()
 		if slices.ContainsFunc(w.Limits, func(limit workload.Limit) bool { return limit.Metric == workload.StoredMiB }) {
 			taken.storedBytes = m.node.MeasureStoredBytes()
 		}
@@ -165,11 +167,23 @@ func (m *meter) fillRecord(record *result.Node) {
 func (m *meter) computeUsage(from, to workload.Seconds) (usage result.Usage, forkBlockCount float64) {
 	first, last := m.readings[from], m.readings[to]
 	getIncrease := func(counter int) float64 { return last.Counters[counter] - first.Counters[counter] }
+	forkBlockCount = getIncrease(testbed.EquivocatorBlocks)
+	var foreignBlockCount float64
+	for creator := range min(len(first.exposedSequences), len(last.exposedSequences)) {
+		exposedCount := float64(last.exposedSequences[creator] - first.exposedSequences[creator])
+		if creator != m.node.ID.Organization {
+			foreignBlockCount += exposedCount
+		}
+		// The node counts by creator. Of what it newly exposes, all but one branch are ordinary blocks.
+		if fault := m.trial.Workload.FindFault(workload.Equivocate, creator); fault != nil {
+			forkBlockCount -= max(0, exposedCount-float64(fault.Depth))
+		}
+	}
 	return result.Usage{
 		CPUCores:           (last.cpuTime - first.cpuTime).Seconds() / float64(to-from),
 		PeerBytes:          getIncrease(testbed.PeerBytes),
 		SiblingBytes:       getIncrease(testbed.SiblingBytes),
 		ReceivedBlockCount: getIncrease(testbed.ForeignBlocks),
-		ForeignBlockCount:  float64(last.foreignBlockCount - first.foreignBlockCount),
-	}, getIncrease(testbed.EquivocatorBlocks)
+		ForeignBlockCount:  foreignBlockCount,
+	}, max(0, forkBlockCount)
 }

@@ -3,6 +3,7 @@ package observer
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/api/lacev1"
@@ -17,18 +18,37 @@ const (
 	maxProofPollInterval = 250 * time.Millisecond
 )
 
-// watchProofs polls the node from the start of each equivocation until it serves the proof.
+// watchProofs polls the node from the start of each equivocation until it serves the proof, and reads the proofs
+// again whenever the node may have restarted.
 func (o *Observer) watchProofs(ctx context.Context) {
 	for {
 		since, isMissing := o.FindMissingProof()
-		if !isMissing || !o.trial.Clock.SleepUntil(ctx, since) {
-			return
+		age := o.trial.Clock.Now() - since
+		var due <-chan time.Time
+		switch {
+		case isMissing && age < 0:
+			due = time.After(-age)
+		case isMissing:
+			due = time.After(min(max(age/10, minProofPollInterval), maxProofPollInterval))
 		}
-		_, _ = o.readEvidence(ctx) // a node that is down serves no proof
-		if !trial.Sleep(ctx, min(max((o.trial.Clock.Now()-since)/10, minProofPollInterval), maxProofPollInterval)) {
+		select {
+		case <-ctx.Done():
 			return
+		case <-o.connected:
+		case <-due:
+		}
+		// A node that is down serves no proof.
+		for o.readEvidence(ctx, !o.mayLoseData()) != nil && trial.Sleep(ctx, minProofPollInterval) {
 		}
 	}
+}
+
+// mayLoseData reports whether a fault has destroyed data of the node, which then takes a while to regain its proofs.
+func (o *Observer) mayLoseData() bool {
+	return slices.ContainsFunc(o.trial.Workload.Faults, func(fault workload.Fault) bool {
+		return fault.Action.DestroysData() && fault.At.Duration() <= o.trial.Clock.Now() &&
+			fault.Organizations.Contains(o.record.ID.Organization) && fault.Nodes.MayContain(o.record.ID.Index)
+	})
 }
 
 // FindMissingProof returns the start of the earliest equivocation whose proof the node has not served.
@@ -46,14 +66,15 @@ func (o *Observer) FindMissingProof() (since time.Duration, isMissing bool) {
 	return since, isMissing
 }
 
-// readEvidence verifies the node's proofs, records the new ones, and returns the offenders.
-func (o *Observer) readEvidence(ctx context.Context) (isConvicted map[int]bool, err error) {
+// readEvidence verifies the node's proofs and records the new ones. With mustKeepProofs, a proof that it served
+// before and lacks now is a violation, and counts as not served until it is back.
+func (o *Observer) readEvidence(ctx context.Context, mustKeepProofs bool) error {
 	response, err := o.service.ListEvidence(ctx, &lacev1.ListEvidenceRequest{})
 	if err != nil {
-		return nil, fmt.Errorf("list evidence: %w", err)
+		return fmt.Errorf("list evidence: %w", err)
 	}
 	servedAt := o.trial.Clock.Now()
-	isConvicted = map[int]bool{}
+	isConvicted := map[int]bool{}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, evidence := range response.GetEvidence() {
@@ -79,22 +100,15 @@ func (o *Observer) readEvidence(ctx context.Context) (isConvicted map[int]bool, 
 			o.record.ProofTimes[offender] = servedAt
 		}
 	}
-	return isConvicted, nil
-}
-
-// AuditEvidence checks, after the run, that the node accuses no honest
-// organization and still serves every proof that it served before.
-func (o *Observer) AuditEvidence(ctx context.Context) error {
-	isConvicted, err := o.readEvidence(ctx)
-	if err != nil {
-		return err
-	}
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
 	for offender := range o.record.ProofTimes {
-		if !isConvicted[offender] {
+		if mustKeepProofs && !isConvicted[offender] {
 			o.trial.Findings.AddViolation("node %v has lost the proof against organization %d", o.record.ID, offender)
+			delete(o.record.ProofTimes, offender)
 		}
 	}
 	return nil
 }
+
+// AuditEvidence checks, after the run, that the node accuses no honest
+// organization and still serves every proof that it served before.
+func (o *Observer) AuditEvidence(ctx context.Context) error { return o.readEvidence(ctx, true) }

@@ -5,9 +5,11 @@ package observer
 import (
 	"context"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/salvora/blocklace/api/lacev1"
@@ -30,6 +32,9 @@ type Observer struct {
 	service lacev1.LaceServiceClient
 	// onHead is called for each head beyond all that the node exposed before.
 	onHead func(creator int, head block.ID, at time.Duration)
+
+	// connected signals each new frontier stream, which may be that of a new process.
+	connected chan struct{}
 
 	mutex    sync.Mutex
 	record   *result.Node
@@ -58,6 +63,7 @@ func New(
 ) *Observer {
 	creatorCount := t.Workload.OrganizationCount
 	o := &Observer{trial: t, service: service, onHead: onHead, creators: make([]creatorState, creatorCount)}
+	o.connected = make(chan struct{}, 1)
 	o.record = &result.Node{
 		ID: id, ExposureMS: make([]result.Series, creatorCount), Snapshots: make([]result.Series, creatorCount),
 		ProofTimes: map[int]time.Duration{},
@@ -72,12 +78,12 @@ func New(
 }
 
 // Run follows the node, across its restarts, until ctx ends. The node sends at
-// most one frontier change per interval.
-func (o *Observer) Run(ctx context.Context, interval time.Duration) {
+// most one frontier change per interval, and is asked for one of the new heads per readInterval.
+func (o *Observer) Run(ctx context.Context, interval, readInterval time.Duration) {
 	var group sync.WaitGroup
 	group.Go(func() { o.watchProofs(ctx) })
 	for {
-		o.followStream(ctx, interval)
+		o.followStream(ctx, interval, readInterval)
 		if !trial.Sleep(ctx, reconnectInterval) {
 			break
 		}
@@ -87,7 +93,9 @@ func (o *Observer) Run(ctx context.Context, interval time.Duration) {
 }
 
 // followStream returns when the stream fails, which is normal while the node is down.
-func (o *Observer) followStream(ctx context.Context, interval time.Duration) {
+func (o *Observer) followStream(ctx context.Context, interval, readInterval time.Duration) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	stream, err := o.service.WatchFrontier(
 		ctx,
 		&lacev1.WatchFrontierRequest{Interval: durationpb.New(interval), Packed: true},
@@ -96,6 +104,7 @@ func (o *Observer) followStream(ctx context.Context, interval time.Duration) {
 		return
 	}
 	defer stream.Close() //nolint:errcheck // The stream has already failed.
+	nextRead := o.trial.Clock.Now()
 	for isFirst := true; ; isFirst = false {
 		response, err := stream.Receive()
 		if err != nil {
@@ -108,7 +117,29 @@ func (o *Observer) followStream(ctx context.Context, interval time.Duration) {
 				return
 			}
 		}
-		o.handleHeads(heads, isFirst, o.trial.Clock.Now())
+		now := o.trial.Clock.Now()
+		o.handleHeads(heads, isFirst, now)
+		if isFirst {
+			select {
+			case o.connected <- struct{}{}:
+			default:
+			}
+		}
+		if len(heads) > 0 && now >= nextRead {
+			nextRead = now + readInterval
+			go o.checkReadable(ctx, heads[rand.N(len(heads))])
+		}
+	}
+}
+
+// checkReadable checks that the node serves a head of its frontier. Otherwise all times would be too early.
+func (o *Observer) checkReadable(ctx context.Context, head block.ID) {
+	if head.Sequence == 0 {
+		return
+	}
+	_, err := o.service.GetBlock(ctx, &lacev1.GetBlockRequest{Id: head.String()})
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		o.trial.Findings.AddViolation("node %v has %v in its frontier, but does not serve it: %v", o.record.ID, head, err)
 	}
 }
 
@@ -222,16 +253,15 @@ func (o *Observer) GetHeads() (sequences []uint64, isComplete bool) {
 	return sequences, o.isComplete
 }
 
-// CountForeignBlocks returns the number of other creators' blocks that the node has ever exposed.
-func (o *Observer) CountForeignBlocks() (count uint64) {
+// ListHighestSequences returns, by creator, the highest sequence that the node has ever exposed.
+func (o *Observer) ListHighestSequences() []uint64 {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	sequences := make([]uint64, len(o.creators))
 	for creator, state := range o.creators {
-		if creator != o.record.ID.Organization {
-			count += state.highest.Sequence
-		}
+		sequences[creator] = state.highest.Sequence
 	}
-	return count
+	return sequences
 }
 
 // Finish returns the record. Call it once, after Run has returned.

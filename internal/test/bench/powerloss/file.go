@@ -117,6 +117,10 @@ func (f *file) commitAfter(sync func() error) error {
 		return err
 	}
 	f.fs.mutex.Lock()
+	if f.fs.areSyncsStalled {
+		f.fs.mutex.Unlock()
+		select {}
+	}
 	defer f.fs.mutex.Unlock()
 	if f.directory != "" {
 		return f.fs.commitNameChanges(f.directory, lastNumber)

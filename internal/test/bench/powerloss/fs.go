@@ -22,10 +22,11 @@ type FS struct {
 	stashDirectory string
 
 	// mutex guards the fields below and serializes changes. CutPower never releases it.
-	mutex        sync.Mutex
-	changeCount  uint64
-	nameChanges  []nameChange
-	dirtyByInode map[uint64]*dirtyFile
+	mutex           sync.Mutex
+	changeCount     uint64
+	areSyncsStalled bool
+	nameChanges     []nameChange
+	dirtyByInode    map[uint64]*dirtyFile
 }
 
 // nameChange is an unsynced change of a directory.
@@ -44,6 +45,14 @@ func New(stashDirectory string) (*FS, error) {
 		return nil, fmt.Errorf("create stash directory: %w", err)
 	}
 	return &FS{FS: vfs.Default, stashDirectory: stashDirectory, dirtyByInode: map[uint64]*dirtyFile{}}, nil
+}
+
+// StallSyncs makes every sync that has not returned block forever, while reads and writes continue. Called a while
+// before CutPower, it gives a program that does not wait for its syncs the time to act on data that it then loses.
+func (f *FS) StallSyncs() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.areSyncsStalled = true
 }
 
 // CutPower undoes every unsynced change and returns their count. From then on,

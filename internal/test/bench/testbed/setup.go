@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,16 +37,19 @@ const (
 	maxInspectedBacklog = 1_000_000
 )
 
-// findLace sets Options.LacePath to the binary beside this one, or else builds it.
-func (b *Testbed) findLace(ctx context.Context, logger *slog.Logger) error {
-	if b.options.LacePath != "" || b.settings.HasExternalNodes {
-		return nil
-	}
+// findBinaries sets Options.LacePath to the binary beside this one, or else builds it. It sets Options.TestNodePath
+// to this binary, unless LacePath may have been built from other source.
+func (b *Testbed) findBinaries(ctx context.Context, logger *slog.Logger) error {
 	executable, err := os.Executable()
-	if err != nil {
+	if err != nil || b.settings.HasExternalNodes {
 		return err
 	}
-	if b.options.LacePath, err = exec.LookPath(filepath.Join(filepath.Dir(executable), "lace")); err == nil {
+	adjacentPath, _ := exec.LookPath(filepath.Join(filepath.Dir(executable), "lace")) // empty if there is none
+	if b.options.LacePath == "" || isSameFile(b.options.LacePath, adjacentPath) {
+		b.options.TestNodePath = cmp.Or(b.options.TestNodePath, executable)
+	}
+	b.options.LacePath = cmp.Or(b.options.LacePath, adjacentPath)
+	if b.options.LacePath != "" {
 		return nil
 	}
 	logger.Info("building lace")
@@ -61,6 +65,12 @@ func (b *Testbed) findLace(ctx context.Context, logger *slog.Logger) error {
 		return fmt.Errorf("lace is not beside %s and cannot be built; name it with --lace: %w: %s", executable, err, output)
 	}
 	return nil
+}
+
+func isSameFile(firstPath, secondPath string) bool {
+	first, firstErr := os.Stat(firstPath)
+	second, secondErr := os.Stat(secondPath)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
 
 func (b *Testbed) createNodes() error {
@@ -208,7 +218,8 @@ func (b *Testbed) applyNodeConfig(settings *config.Config) error {
 // buildArguments selects the lace binary unless a fault needs a test node.
 func (b *Testbed) buildArguments(id workload.NodeID, configPath string) ([]string, error) {
 	var testFlags []string
-	if b.trial.Workload.FindFault(workload.PowerLoss, id.Organization) != nil {
+	mayLosePower := func(fault workload.Fault) bool { return fault.Action == workload.PowerLoss && mayAffect(&fault, id) }
+	if slices.ContainsFunc(b.trial.Workload.Faults, mayLosePower) {
 		testFlags = append(testFlags, "--power-loss")
 	}
 	if !b.trial.Workload.IsHonest(id.Organization) {
@@ -217,8 +228,11 @@ func (b *Testbed) buildArguments(id workload.NodeID, configPath string) ([]strin
 	if testFlags == nil {
 		return []string{b.options.LacePath, "node", "--config", configPath}, nil
 	}
-	executable, err := os.Executable()
-	return append([]string{executable, "test-node", "--config", configPath}, testFlags...), err
+	if b.options.TestNodePath == "" {
+		return nil, fmt.Errorf("organization %d loses power or is dishonest, which %s cannot do; "+
+			"give --test-node the lacebench that was built with it", id.Organization, b.options.LacePath)
+	}
+	return append([]string{b.options.TestNodePath, "test-node", "--config", configPath}, testFlags...), nil
 }
 
 // routeLink returns the address at which n reaches another node: that of a
@@ -248,9 +262,11 @@ func (b *Testbed) routeLink(n *Node, other workload.NodeID) string {
 			Dialer:   b.network.Organizations[n.ID.Organization].GetMeshCertificate(n.ID.Index),
 			Acceptor: b.network.Organizations[other.Organization].GetMeshCertificate(other.Index),
 			NewSink: func() io.Writer {
-				return b.secrets.NewScanner(func(secret string) {
+				report := func(secret string) {
 					b.trial.Findings.AddViolation("%s crossed the link between the nodes %v and %v", secret, n.ID, other)
-				})
+				}
+				markScanner := fingerprint.NewMarkScanner(func() { report("a part of a payload") })
+				return io.MultiWriter(b.secrets.NewScanner(report), markScanner)
 			},
 		}
 		b.inspectedLinks = append(b.inspectedLinks, link)

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/client"
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/cli/devnet"
@@ -49,6 +50,8 @@ type Options struct {
 	AbridgesLogs bool
 	// LacePath is the lace binary; empty means to find or build it.
 	LacePath string
+	// TestNodePath is the lacebench binary that runs the nodes which lose power or are dishonest.
+	TestNodePath string
 	// SkipsInspection leaves the traffic between organizations encrypted.
 	SkipsInspection bool
 }
@@ -109,7 +112,7 @@ func New(
 	for _, step := range []func() error{
 		b.deriveNetwork,
 		b.selectPeers,
-		func() error { return b.findLace(ctx, logger) },
+		func() error { return b.findBinaries(ctx, logger) },
 		b.createNodes,
 		func() error { return b.prepareData(ctx, logger) },
 		b.startSimulation,
@@ -237,6 +240,14 @@ func (b *Testbed) WatchForPayload(payload []byte) {
 		b.secrets.Add(payload, "a payload")
 		b.secrets.Add(digest[:], "an unsalted payload digest")
 	}
+}
+
+// ListServices returns a client of each node of an organization with a local node. They do not retry.
+func (b *Testbed) ListServices(organization int) (services []lacev1.LaceServiceClient) {
+	for index := range network.NodeCount {
+		services = append(services, b.Clients[organization].Node(index))
+	}
+	return services
 }
 
 // GetInspectedBytes returns the decrypted bytes that were searched for payloads.

@@ -29,7 +29,12 @@ import (
 	"github.com/salvora/blocklace/internal/test/bench/workload"
 )
 
-const planPollInterval = 50 * time.Millisecond
+const (
+	planPollInterval = 50 * time.Millisecond
+	// syncStallDuration is how long the disk completes no sync before the power fails. An fsync takes so little time
+	// that a power loss would otherwise almost never catch an answer that ran concurrently with one.
+	syncStallDuration = 100 * time.Millisecond
+)
 
 // Plan tells the nodes of a dishonest organization what to do and when.
 type Plan struct {
@@ -84,6 +89,8 @@ func exitOnError(err error) {
 
 func cutPowerOnSignal(fileSystem *powerloss.FS, signals <-chan os.Signal) {
 	<-signals
+	fileSystem.StallSyncs()
+	time.Sleep(syncStallDuration)
 	changeCount, err := fileSystem.CutPower()
 	exitOnError(err)
 	slog.Info("lost power", "discarded_change_count", changeCount)
@@ -191,7 +198,12 @@ func (a *attacker) attack(
 		}
 		current.Equivocate(attack)
 	case workload.Forge:
-		current.Forge(fault.Count, duration)
+		// An invalid live range closes its link, and with it any fetch, so the packs have a period of their own.
+		liveCount := (fault.Count + 1) / 2
+		current.Forge(liveCount, duration/2)
+		if trial.Sleep(ctx, duration/2) {
+			current.ForgeInPacks(fault.Count-liveCount, duration/2)
+		}
 	default:
 		withholdCount.Add(1)
 		current.SetBehaviors(adversary.Withhold)

@@ -2,10 +2,11 @@ package workload
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
+
+	"github.com/salvora/blocklace/internal/test/bench/fingerprint"
 )
 
 // MaxPayloadBytes limits max_bytes in a size distribution.
@@ -75,10 +76,5 @@ type Payload struct {
 
 // Generate returns the payload's bytes.
 func (p Payload) Generate() []byte {
-	source := rand.NewPCG(p.Seed, uint64(p.Size))
-	data := make([]byte, 0, p.Size+8)
-	for len(data) < p.Size {
-		data = binary.LittleEndian.AppendUint64(data, source.Uint64())
-	}
-	return data[:p.Size]
+	return fingerprint.GenerateMarked(rand.NewPCG(p.Seed, uint64(p.Size)).Uint64(), p.Size)
 }

@@ -161,6 +161,9 @@ func (a Action) IsDishonest() bool {
 	return a == Equivocate || a == Withhold || a == Forge || a == Flood || a == ImportForks
 }
 
+// DestroysData reports whether a node may lack data that it had synced after the action.
+func (a Action) DestroysData() bool { return a == Wipe || a == Rollback || a == Corrupt }
+
 // AffectsLinks reports whether the action changes the network, not a process.
 func (a Action) AffectsLinks() bool { return a == Partition || a == Degrade }
 

@@ -1,15 +1,14 @@
 package mutation
 
 import (
-	"encoding/json"
 	"flag"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
-	"strings"
 	"testing"
+
+	"github.com/salvora/blocklace/internal/test/overlay"
 )
 
 var isEnabled = flag.Bool("mutations", false, "build the simulator with each planted bug and run its seeds")
@@ -73,54 +72,15 @@ var mutations = []mutation{
 	},
 }
 
-// applyMutation returns the path of the file that the mutation changes, and its new source.
-func applyMutation(t *testing.T, planted *mutation) (path, source string) {
+func (m *mutation) writeOverlay(t *testing.T) (overlayPath string) {
 	t.Helper()
-	candidates, err := filepath.Glob(filepath.Join("..", "..", "..", planted.directory, "*.go"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	matchCount := 0
-	for _, candidate := range candidates {
-		data, err := os.ReadFile(candidate)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if count := strings.Count(string(data), planted.original); count > 0 {
-			matchCount += count
-			path, source = candidate, strings.Replace(string(data), planted.original, planted.replacement, 1)
-		}
-	}
-	if matchCount != 1 {
-		t.Fatalf(
-			"package %s has %d occurrences of %q, expected 1; update the mutation",
-			planted.directory,
-			matchCount,
-			planted.original,
-		)
-	}
-	return path, source
-}
-
-func writeOverlay(t *testing.T, path, source string) (overlayPath string) {
-	t.Helper()
-	directory := t.TempDir()
-	sourcePath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: sourcePath}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	for name, data := range map[string][]byte{sourcePath: []byte(source), overlayPath: overlay} {
-		if err := os.WriteFile(name, data, 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
-	return overlayPath
+	directory := filepath.Join("..", "..", "..", m.directory)
+	return overlay.Write(t, overlay.Edit{Directory: directory, Original: m.original, Replacement: m.replacement})
 }
 
 func TestEveryMutationApplies(t *testing.T) {
 	for _, planted := range mutations {
-		t.Run(planted.name, func(t *testing.T) { applyMutation(t, &planted) })
+		t.Run(planted.name, func(t *testing.T) { planted.writeOverlay(t) })
 	}
 }
 
@@ -130,8 +90,7 @@ func TestSimulatorCatchesEveryPlantedBug(t *testing.T) {
 	}
 	for _, planted := range mutations {
 		t.Run(planted.name, func(t *testing.T) {
-			path, source := applyMutation(t, &planted)
-			overlayPath, expected := writeOverlay(t, path, source), regexp.MustCompile(`seed \d+ at .*`+planted.expected+`.*`)
+			overlayPath, expected := planted.writeOverlay(t), regexp.MustCompile(`seed \d+ at .*`+planted.expected+`.*`)
 			// A seed that fails with another symptom does not end the search.
 			var output []byte
 			for firstSeed := 1; firstSeed <= maxSeedCount; firstSeed += seedsPerRun {
