@@ -125,13 +125,8 @@ func (s *appendStream) takeUnsent() (b *batch, delay time.Duration) {
 		return nil, 0
 	}
 	b, now := s.unsent[0], time.Now()
-	if delay = min(
-		max(s.responseTime/2, minSendInterval),
-		maxSendInterval,
-	) - now.Sub(
-		s.lastSentAt,
-	); delay > 0 && len(s.unsent) == 1 && len(s.unanswered) > 1 &&
-		!b.isLarge() {
+	delay = min(max(s.responseTime/2, minSendInterval), maxSendInterval) - now.Sub(s.lastSentAt)
+	if delay > 0 && len(s.unsent) == 1 && len(s.unanswered) > 1 && !b.isLarge() {
 		return nil, delay
 	}
 	s.lastSentAt, b.sentAt = now, now

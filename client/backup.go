@@ -7,11 +7,16 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/salvora/blocklace/api/lacev1"
 )
 
-const maxErrorBodyBytes = 4 << 10
+const (
+	maxErrorBodyBytes = 4 << 10
+	// backupTimeout replaces a shorter FailoverTimeout, because a backup cannot continue on another node.
+	backupTimeout = 15 * time.Second
+)
 
 // OpenBackup starts downloading a backup archive from the endpoint at nodeIndex.
 // The token needs the rights administer and read_content. The caller closes the stream.
@@ -23,7 +28,9 @@ func (c *Client) OpenBackup(ctx context.Context, nodeIndex int, includesGraph bo
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+source.token)
-	response, err := source.transport.RoundTrip(request)
+	request.Close = true
+	monitor := newLivenesses(1, max(backupTimeout, c.options.FailoverTimeout))[0]
+	response, err := newTransport(source.tlsConfig, monitor, time.Second).RoundTrip(request)
 	if err != nil {
 		return nil, fmt.Errorf("node %d: %w", nodeIndex, err)
 	}

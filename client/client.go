@@ -4,7 +4,8 @@
 // organization's nodes and repeats it on another if that node is down, paused or not ready. Appends
 // get an idempotency key if they have none, so a repetition never creates a second block.
 // [Client.Watch] and [Client.FollowFrontier] resume their streams in the same way, and
-// [Client.ExportBundle] repeats its own.
+// [Client.ExportBundle] repeats its own. Reads of blocks and [Client.Watch] are hedged: they use
+// whichever node is first.
 //
 // Errors are [*connect.Error] values; classify them with [connect.CodeOf].
 package client
@@ -32,7 +33,7 @@ const (
 // Options adjusts a Client. The zero value suits a client in the same data center as its nodes.
 type Options struct {
 	// FailoverTimeout is how long a node may stay silent before the client tries another.
-	// It must be well above the round-trip time. 0 selects 500 ms.
+	// The client adds two round trips. 0 selects the profile's value, or else 500 ms.
 	FailoverTimeout time.Duration
 	// RetryTimeout is how long a call is repeated after its first failure. 0 selects 30 s;
 	// a negative value repeats until the call's context ends.
@@ -41,17 +42,21 @@ type Options struct {
 	FirstNode int
 	// IgnoreLeaderHint keeps the client on its current node instead of moving to the Raft leader.
 	IgnoreLeaderHint bool
+	// DisableHedging sends each read and watch to one node at a time. That takes a third of the traffic
+	// for a watch, but a stall of that node then delays it. See journal/hedged-reads.md.
+	DisableHedging bool
 }
 
 // Client talks to the nodes of one organization. It is safe for concurrent use.
 type Client struct {
 	lacev1.LaceServiceClient
 
-	options   Options
-	nodes     []*node
-	preferred atomic.Int32
-	lifetime  context.Context
-	cancel    context.CancelFunc
+	options Options
+	nodes   []*node
+	// preferred is the index of the node for appends, and reader that of the node for hedged reads.
+	preferred, reader atomic.Int32
+	lifetime          context.Context
+	cancel            context.CancelFunc
 
 	keyPrefix string
 	keyCount  atomic.Uint64
@@ -86,17 +91,23 @@ func New(profile Profile, options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	options.FailoverTimeout = cmp.Or(options.FailoverTimeout, defaultFailoverTimeout)
+	profileTimeout, err := profile.parseFailoverTimeout()
+	if err != nil {
+		return nil, err
+	}
+	options.FailoverTimeout = cmp.Or(options.FailoverTimeout, profileTimeout)
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, defaultRetryTimeout)
 	c := &Client{options: options, keyPrefix: rand.Text()}
-	for _, endpoint := range profile.Endpoints {
+	monitors := newLivenesses(len(profile.Endpoints), options.FailoverTimeout)
+	for index, endpoint := range profile.Endpoints {
 		baseURL, err := parseEndpoint(endpoint)
 		if err != nil {
 			return nil, err
 		}
-		c.nodes = append(c.nodes, newNode(baseURL, token, tlsConfig, options.FailoverTimeout))
+		c.nodes = append(c.nodes, newNode(baseURL, token, tlsConfig, monitors[index]))
 	}
 	c.preferred.Store(int32(options.FirstNode))
+	c.reader.Store(int32(options.FirstNode))
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.LaceServiceClient = lacev1.NewLaceServiceClient(connect.NewClient(failoverTransport{c}))
 	return c, nil

@@ -10,6 +10,8 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/salvora/blocklace/api/lacev1"
 )
 
 const (
@@ -33,6 +35,18 @@ func (c *Client) newRetrier() retrier {
 	return retrier{client: c, index: int(c.preferred.Load())}
 }
 
+// newReadRetrier starts at the node that last won a hedged read or watch.
+func (c *Client) newReadRetrier() retrier {
+	if !c.isHedging() {
+		return c.newRetrier()
+	}
+	return retrier{client: c, index: int(c.reader.Load())}
+}
+
+func (c *Client) isHedging() bool {
+	return !c.options.DisableHedging && len(c.nodes) > 1 && len(c.nodes) <= lacev1.MaxJoinedCursors
+}
+
 func (r *retrier) node() *node { return r.client.nodes[r.index] }
 
 // advance moves to the next node after a failed attempt. It returns the call's final error
@@ -45,12 +59,12 @@ func (r *retrier) advance(ctx context.Context, failure error) error {
 	if ctx.Err() != nil {
 		return describeContextError(ctx, nil)
 	}
-	connectionFailed := isConnectionError(failure)
-	if !connectionFailed && connect.CodeOf(failure) != connect.CodeUnavailable {
+	if !isRetryable(failure) {
 		return failure
 	}
 	now := time.Now()
-	if r.failureCount++; r.failureCount == 1 {
+	r.failureCount++
+	if r.failureCount == 1 {
 		r.firstFailure = now
 	}
 	triedAll := r.failureCount >= len(c.nodes)
@@ -59,11 +73,10 @@ func (r *retrier) advance(ctx context.Context, failure error) error {
 		return connect.Errorf(connect.CodeUnavailable, "no node succeeded in %d attempts; %s: %v",
 			r.failureCount, r.node().baseURL, failure).WithCause(failure)
 	}
-	if connectionFailed {
-		r.node().avoidUntil.Store(now.Add(avoidDuration).UnixNano())
-	}
+	r.node().recordFailure(ctx, failure)
 	next := c.selectNodeAfter(r.index, now)
 	c.preferred.CompareAndSwap(int32(r.index), int32(next))
+	c.reader.CompareAndSwap(int32(r.index), int32(next))
 	r.index = next
 	if !triedAll {
 		return nil
@@ -94,6 +107,11 @@ func (c *Client) followLeaderHint(index uint32) {
 	if c.preferred.Load() != int32(index) && !c.nodes[index].isAvoided(time.Now()) {
 		c.preferred.Store(int32(index))
 	}
+}
+
+// isRetryable reports whether another node may succeed where one returned err.
+func isRetryable(err error) bool {
+	return isConnectionError(err) || connect.CodeOf(err) == connect.CodeUnavailable
 }
 
 // isConnectionError reports whether err arose in the client's transport. An error that a server
@@ -127,10 +145,12 @@ func (t failoverTransport) NewClientStream(ctx context.Context, spec connect.Spe
 
 // unaryCall holds its request until Receive, which makes all attempts.
 type unaryCall struct {
-	client   *Client
-	ctx      context.Context
-	spec     connect.Spec
-	request  any
+	client  *Client
+	ctx     context.Context
+	spec    connect.Spec
+	request proto.Message
+	// deadline is the end of the request's wait, or zero if it has none.
+	deadline time.Time
 	received bool
 }
 
@@ -139,7 +159,13 @@ func (u *unaryCall) CloseSend() error   { return nil }
 func (u *unaryCall) Close() error       { return nil }
 
 func (u *unaryCall) Send(request any) error {
-	u.request = request
+	u.request, _ = request.(proto.Message)
+	if waiting, canWait := request.(waitingRequest); canWait {
+		// A wait outside the limits goes to the node unchanged, which refuses it.
+		if wait := waiting.GetWait().AsDuration(); wait > 0 && wait <= lacev1.MaxWait {
+			u.deadline = time.Now().Add(wait)
+		}
+	}
 	return nil
 }
 
@@ -148,21 +174,40 @@ func (u *unaryCall) Receive(response any) error {
 		return io.EOF
 	}
 	u.received = true
-	for retry := u.client.newRetrier(); ; {
-		// An abandoned attempt can still touch its CallInfo, so each attempt has its own.
-		ctx, _ := connect.NewClientContext(u.ctx)
-		err := retry.node().rpc.CallUnary(ctx, u.spec, u.request, response)
+	message, _ := response.(proto.Message)
+	retry, isHedged := u.client.newRetrier(), u.client.isHedging() && hedgedProcedures[u.spec.Procedure]
+	if isHedged {
+		retry = u.client.newReadRetrier()
+	}
+	for {
+		var err error
+		start := time.Now()
+		if isHedged {
+			err = u.callHedged(retry.index, message)
+		} else {
+			err = u.callNode(u.ctx, retry.index, u.getRequest(), message)
+		}
 		if err == nil {
 			return nil
 		}
-		// Connect reports a request that it cannot encode like a failed connection.
-		if message, isMessage := u.request.(proto.Message); isMessage && connect.CodeOf(err) == connect.CodeInternal {
-			if _, err := proto.Marshal(message); err != nil {
-				return connect.Errorf(connect.CodeInvalidArgument, "encode the request: %v", err)
-			}
+		if time.Now().Before(u.deadline) && time.Since(start) > defaultRetryTimeout {
+			retry.failureCount = 0 // a node served the wait for a long time, so this is a new outage
 		}
 		if err := retry.advance(u.ctx, err); err != nil {
 			return err
 		}
 	}
+}
+
+func (u *unaryCall) callNode(ctx context.Context, nodeIndex int, request, response proto.Message) error {
+	// An abandoned attempt can still touch its CallInfo, so each attempt has its own.
+	ctx, _ = connect.NewClientContext(ctx)
+	err := u.client.nodes[nodeIndex].rpc.CallUnary(ctx, u.spec, request, response)
+	// Connect reports a request that it cannot encode like a failed connection.
+	if err != nil && connect.CodeOf(err) == connect.CodeInternal {
+		if _, err := proto.Marshal(request); err != nil {
+			return connect.Errorf(connect.CodeInvalidArgument, "encode the request: %v", err)
+		}
+	}
+	return err
 }

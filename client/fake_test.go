@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -52,6 +53,11 @@ type fakeNode struct {
 }
 
 func startFakeCluster(t *testing.T) *fakeCluster {
+	return startCluster(t, func(n *fakeNode) lacev1.LaceServiceHandler { return n })
+}
+
+// startCluster serves the result of newHandler at each node.
+func startCluster(t *testing.T, newHandler func(*fakeNode) lacev1.LaceServiceHandler) *fakeCluster {
 	t.Helper()
 	c := &fakeCluster{
 		ids:     map[string]string{},
@@ -60,7 +66,7 @@ func startFakeCluster(t *testing.T) *fakeCluster {
 	for index := range c.nodes {
 		n := &fakeNode{cluster: c, index: uint32(index)}
 		dispatcher, routes := connect.NewServer(requireToken), http.NewServeMux()
-		lacev1.RegisterLaceServiceHandler(dispatcher, n)
+		lacev1.RegisterLaceServiceHandler(dispatcher, newHandler(n))
 		connecthttp.Mount(routes, dispatcher, connecthttp.WithReadMaxBytes(lacev1.MaxRequestBytes))
 		n.server = httptest.NewUnstartedServer(c.serveTruncated(routes))
 		n.server.EnableHTTP2, n.server.Config.ErrorLog = true, log.New(io.Discard, "", 0)
@@ -160,17 +166,25 @@ func (n *fakeNode) appendRecord(record *lacev1.AppendRequest) *lacev1.AppendResu
 	return &lacev1.AppendResult{Receipt: &lacev1.AppendResponse{Id: id, Duplicate: isDuplicate}}
 }
 
+func parseCursor(cursor string) (sequence uint64) {
+	for part := range strings.SplitSeq(cursor, lacev1.CursorSeparator) {
+		parsed, _ := strconv.ParseUint(part, 10, 64)
+		sequence = max(sequence, parsed)
+	}
+	return sequence
+}
+
 // WatchBlocks sends the three sequences after the cursor and then fails.
 func (n *fakeNode) WatchBlocks(
 	_ context.Context,
 	request *lacev1.WatchBlocksRequest,
 	stream lacev1.LaceServiceWatchBlocksServerStream,
 ) error {
-	sequence, _ := strconv.ParseUint(request.GetCursor(), 10, 64)
+	sequence := parseCursor(request.GetCursor())
 	for range 3 {
 		sequence++
 		if err := stream.Send(
-			&lacev1.WatchBlocksResponse{Blocks: []*lacev1.Block{{Sequence: sequence}}, Cursor: fmt.Sprint(sequence)},
+			&lacev1.WatchBlocksResponse{Blocks: []*lacev1.Block{{Id: fmt.Sprint(sequence), Sequence: sequence}}, Cursor: fmt.Sprint(sequence)},
 		); err != nil {
 			return err
 		}

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"crypto/tls"
-	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -21,6 +20,8 @@ const idleConnectionTimeout = 30 * time.Second
 type node struct {
 	baseURL   string
 	token     string
+	tlsConfig *tls.Config
+	liveness  *liveness
 	transport *http.Transport
 	rpc       *connect.Client
 	service   lacev1.LaceServiceClient
@@ -31,30 +32,33 @@ type node struct {
 	appends *appendStream
 }
 
-func newNode(baseURL, token string, tlsConfig *tls.Config, failoverTimeout time.Duration) *node {
+// newTransport returns an HTTP/2 transport with one connection, on which it sends a ping after pingDelay without data.
+func newTransport(tlsConfig *tls.Config, monitor *liveness, pingDelay time.Duration) *http.Transport {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP2(true)
-	transport := &http.Transport{
-		Protocols:           protocols,
-		TLSClientConfig:     tlsConfig.Clone(),
-		DialContext:         (&net.Dialer{Timeout: failoverTimeout}).DialContext,
-		TLSHandshakeTimeout: failoverTimeout,
-		IdleConnTimeout:     idleConnectionTimeout,
-		DisableCompression:  true,
+	return &http.Transport{
+		Protocols:          protocols,
+		TLSClientConfig:    tlsConfig.Clone(),
+		DialContext:        monitor.dial,
+		IdleConnTimeout:    idleConnectionTimeout,
+		DisableCompression: true,
 		// Without a limit, every call that finds no connection dials its own.
 		MaxConnsPerHost: 1,
-		// A paused process keeps its sockets open, and a call may legitimately wait for minutes.
-		// Only an unanswered ping tells the two apart.
-		HTTP2: &http.HTTP2Config{
-			SendPingTimeout: failoverTimeout * 2 / 5,
-			PingTimeout:     failoverTimeout * 3 / 5,
-		},
+		// The monitor ends a silent connection. The answer to a ping may take as long as the data ahead of it.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: pingDelay, PingTimeout: time.Hour},
 	}
+}
+
+func newNode(baseURL, token string, tlsConfig *tls.Config, monitor *liveness) *node {
+	transport := newTransport(tlsConfig, monitor, monitor.baseTimeout*3/10)
 	rpc := connect.NewClient(
 		connecthttp.NewTransport(&http.Client{Transport: transport}, baseURL,
 			connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(lacev1.MaxResponseBytes)),
 		addBearerToken(token))
-	return &node{baseURL: baseURL, token: token, transport: transport, rpc: rpc, service: lacev1.NewLaceServiceClient(rpc)}
+	return &node{
+		baseURL: baseURL, token: token, tlsConfig: tlsConfig, liveness: monitor,
+		transport: transport, rpc: rpc, service: lacev1.NewLaceServiceClient(rpc),
+	}
 }
 
 func addBearerToken(token string) connect.ClientInterceptor {
@@ -66,6 +70,13 @@ func addBearerToken(token string) connect.ClientInterceptor {
 			}
 			return next(ctx, spec)
 		}
+	}
+}
+
+// recordFailure avoids the node if its connection failed, unless the end of ctx was the cause.
+func (n *node) recordFailure(ctx context.Context, failure error) {
+	if ctx.Err() == nil && isConnectionError(failure) {
+		n.avoidUntil.Store(time.Now().Add(avoidDuration).UnixNano())
 	}
 }
 

@@ -7,13 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"os"
 	"path/filepath"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/base/pemfile"
 	"github.com/salvora/blocklace/internal/base/textfile"
 	"github.com/salvora/blocklace/internal/base/tomlfile"
@@ -32,6 +33,8 @@ type Profile struct {
 	Token string `toml:"token,omitempty"`
 	// TokenFile is the path of a file that holds the bearer token.
 	TokenFile string `toml:"token_file,omitempty"`
+	// FailoverTimeout is the default of Options.FailoverTimeout, such as "2s".
+	FailoverTimeout string `toml:"failover_timeout,omitempty"`
 }
 
 // LoadProfile reads a profile file. Relative paths in it are resolved against its directory.
@@ -54,7 +57,7 @@ func (p Profile) Save(path string) error {
 	if err != nil {
 		return fmt.Errorf("encode profile: %w", err)
 	}
-	if err := os.WriteFile(path, data, 0o600); err != nil {
+	if err := durable.WriteFile(path, data, durable.PrivateMode); err != nil {
 		return fmt.Errorf("write profile: %w", err)
 	}
 	return nil
@@ -97,6 +100,18 @@ func (p Profile) LoadTLSConfig() (*tls.Config, error) {
 		tlsConfig.RootCAs.AddCert(authority)
 	}
 	return tlsConfig, nil
+}
+
+func (p Profile) parseFailoverTimeout() (time.Duration, error) {
+	if p.FailoverTimeout == "" {
+		return defaultFailoverTimeout, nil
+	}
+	timeout, err := time.ParseDuration(p.FailoverTimeout)
+	if err != nil || timeout < minHedgeDelay {
+		return 0, fmt.Errorf(`failover_timeout is %q, expected a duration of at least %v, such as "2s"`,
+			p.FailoverTimeout, minHedgeDelay)
+	}
+	return timeout, nil
 }
 
 // parseEndpoint returns the base URL of an endpoint, whose scheme is optional.

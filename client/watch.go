@@ -34,22 +34,19 @@ func (c *Client) List(ctx context.Context, request *lacev1.ListBlocksRequest) it
 	}
 }
 
-// Watch yields the responses of WatchBlocks. When a node fails it resumes on another from the last
-// cursor, so each block arrives exactly once, unless there are thousands of forks (docs/api.md); evidence
-// is announced again. It stops after the first error.
+// Watch yields the responses of WatchBlocks. Once it has no backlog it follows all nodes, and yields each
+// block from the first that exposes it. Each block and proof arrives exactly once and in causal order, also
+// when nodes fail, and each cursor resumes on any node. It stops after the first error.
 func (c *Client) Watch(
 	ctx context.Context,
 	request *lacev1.WatchBlocksRequest,
 ) iter.Seq2[*lacev1.WatchBlocksResponse, error] {
 	return func(yield func(*lacev1.WatchBlocksResponse, error) bool) {
-		request := proto.CloneOf(cmp.Or(request, new(lacev1.WatchBlocksRequest)))
-		open := func(service lacev1.LaceServiceClient) (receiver[lacev1.WatchBlocksResponse], error) {
-			return service.WatchBlocks(ctx, request)
+		watch := c.newHedgedWatch(cmp.Or(request, new(lacev1.WatchBlocksRequest)))
+		err := watch.run(ctx, func(response *lacev1.WatchBlocksResponse) bool { return yield(response, nil) })
+		if err != nil {
+			yield(nil, err)
 		}
-		followStream(ctx, c, open, func(response *lacev1.WatchBlocksResponse, err error) bool {
-			request.Cursor = response.GetCursor()
-			return yield(response, err)
-		})
 	}
 }
 

@@ -218,10 +218,12 @@ func (x *ListAccessLogRequest) GetId() string {
 }
 
 type ListAccessLogResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entries       []*AccessLogEntry      `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	Cursor        string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	HasMore       bool                   `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries []*AccessLogEntry      `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	Cursor  string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	HasMore bool                   `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// The answering node.
+	NodeIndex     uint32 `protobuf:"varint,4,opt,name=node_index,json=nodeIndex,proto3" json:"node_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +277,13 @@ func (x *ListAccessLogResponse) GetHasMore() bool {
 		return x.HasMore
 	}
 	return false
+}
+
+func (x *ListAccessLogResponse) GetNodeIndex() uint32 {
+	if x != nil {
+		return x.NodeIndex
+	}
+	return 0
 }
 
 type AccessLogEntry struct {
@@ -372,8 +381,10 @@ func (x *AccessLogEntry) GetNodeIndex() uint32 {
 }
 
 type OverrideRecoveryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Scope         RecoveryScope          `protobuf:"varint,1,opt,name=scope,proto3,enum=lace.v1.RecoveryScope" json:"scope,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Scope RecoveryScope          `protobuf:"varint,1,opt,name=scope,proto3,enum=lace.v1.RecoveryScope" json:"scope,omitempty"`
+	// If set, another node refuses the call with "failed_precondition".
+	NodeIndex     *uint32 `protobuf:"varint,2,opt,name=node_index,json=nodeIndex,proto3,oneof" json:"node_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +424,13 @@ func (x *OverrideRecoveryRequest) GetScope() RecoveryScope {
 		return x.Scope
 	}
 	return RecoveryScope_RECOVERY_SCOPE_UNSPECIFIED
+}
+
+func (x *OverrideRecoveryRequest) GetNodeIndex() uint32 {
+	if x != nil && x.NodeIndex != nil {
+		return *x.NodeIndex
+	}
+	return 0
 }
 
 type OverrideRecoveryResponse struct {
@@ -488,7 +506,9 @@ func (*ReloadRequest) Descriptor() ([]byte, []int) {
 }
 
 type ReloadResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node that has reloaded.
+	NodeIndex     uint32 `protobuf:"varint,1,opt,name=node_index,json=nodeIndex,proto3" json:"node_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,6 +541,13 @@ func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReloadResponse.ProtoReflect.Descriptor instead.
 func (*ReloadResponse) Descriptor() ([]byte, []int) {
 	return file_lacev1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReloadResponse) GetNodeIndex() uint32 {
+	if x != nil {
+		return x.NodeIndex
+	}
+	return 0
 }
 
 type RotateSigningKeyRequest struct {
@@ -615,11 +642,13 @@ const file_lacev1_admin_proto_rawDesc = "" +
 	"\x14ListAccessLogRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"}\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\x9c\x01\n" +
 	"\x15ListAccessLogResponse\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.lace.v1.AccessLogEntryR\aentries\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
-	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\xe6\x01\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12\x1d\n" +
+	"\n" +
+	"node_index\x18\x04 \x01(\rR\tnodeIndex\"\xe6\x01\n" +
 	"\x0eAccessLogEntry\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12%\n" +
@@ -628,12 +657,17 @@ const file_lacev1_admin_proto_rawDesc = "" +
 	"\x03ids\x18\x05 \x03(\tR\x03ids\x12\x16\n" +
 	"\x06detail\x18\x06 \x01(\tR\x06detail\x12\x1d\n" +
 	"\n" +
-	"node_index\x18\a \x01(\rR\tnodeIndex\"G\n" +
+	"node_index\x18\a \x01(\rR\tnodeIndex\"z\n" +
 	"\x17OverrideRecoveryRequest\x12,\n" +
-	"\x05scope\x18\x01 \x01(\x0e2\x16.lace.v1.RecoveryScopeR\x05scope\"\x1a\n" +
+	"\x05scope\x18\x01 \x01(\x0e2\x16.lace.v1.RecoveryScopeR\x05scope\x12\"\n" +
+	"\n" +
+	"node_index\x18\x02 \x01(\rH\x00R\tnodeIndex\x88\x01\x01B\r\n" +
+	"\v_node_index\"\x1a\n" +
 	"\x18OverrideRecoveryResponse\"\x0f\n" +
-	"\rReloadRequest\"\x10\n" +
-	"\x0eReloadResponse\"9\n" +
+	"\rReloadRequest\"/\n" +
+	"\x0eReloadResponse\x12\x1d\n" +
+	"\n" +
+	"node_index\x18\x01 \x01(\rR\tnodeIndex\"9\n" +
 	"\x17RotateSigningKeyRequest\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\fR\n" +
@@ -689,6 +723,7 @@ func file_lacev1_admin_proto_init() {
 	if File_lacev1_admin_proto != nil {
 		return
 	}
+	file_lacev1_admin_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -781,15 +781,18 @@ func (x *WatchBlocksRequest) GetIncludeAttestations() bool {
 	return false
 }
 
-// The first response carries the starting cursor and all known evidence.
+// The first response carries the starting cursor. Known evidence precedes all blocks. A response
+// with neither blocks nor evidence is a heartbeat: the node is current and has nothing more.
 type WatchBlocksResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Blocks []*Block               `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// Resumes after the last block of this response.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Proofs that this stream has not announced before.
-	Evidence      []*Evidence    `protobuf:"bytes,3,rep,name=evidence,proto3" json:"evidence,omitempty"`
-	Attestations  []*Attestation `protobuf:"bytes,4,rep,name=attestations,proto3" json:"attestations,omitempty"`
+	Evidence     []*Evidence    `protobuf:"bytes,3,rep,name=evidence,proto3" json:"evidence,omitempty"`
+	Attestations []*Attestation `protobuf:"bytes,4,rep,name=attestations,proto3" json:"attestations,omitempty"`
+	// Whether the node has a backlog after these blocks.
+	HasMore       bool `protobuf:"varint,5,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -850,6 +853,13 @@ func (x *WatchBlocksResponse) GetAttestations() []*Attestation {
 		return x.Attestations
 	}
 	return nil
+}
+
+func (x *WatchBlocksResponse) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
 }
 
 type GetFrontierRequest struct {
@@ -997,6 +1007,7 @@ func (x *WatchFrontierRequest) GetPacked() bool {
 }
 
 // A response holds all heads of each creator that changed since the previous one. The first holds every head.
+// A later one without heads is a heartbeat.
 type WatchFrontierResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Heads []string               `protobuf:"bytes,1,rep,name=heads,proto3" json:"heads,omitempty"`
@@ -1311,12 +1322,13 @@ const file_lacev1_blocks_proto_rawDesc = "" +
 	"\x06filter\x18\x01 \x01(\v2\x0f.lace.v1.FilterR\x06filter\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
 	"\bfrom_now\x18\x03 \x01(\bR\afromNow\x121\n" +
-	"\x14include_attestations\x18\x04 \x01(\bR\x13includeAttestations\"\xbe\x01\n" +
+	"\x14include_attestations\x18\x04 \x01(\bR\x13includeAttestations\"\xd9\x01\n" +
 	"\x13WatchBlocksResponse\x12&\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x0e.lace.v1.BlockR\x06blocks\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12-\n" +
 	"\bevidence\x18\x03 \x03(\v2\x11.lace.v1.EvidenceR\bevidence\x128\n" +
-	"\fattestations\x18\x04 \x03(\v2\x14.lace.v1.AttestationR\fattestations\"\x14\n" +
+	"\fattestations\x18\x04 \x03(\v2\x14.lace.v1.AttestationR\fattestations\x12\x19\n" +
+	"\bhas_more\x18\x05 \x01(\bR\ahasMore\"\x14\n" +
 	"\x12GetFrontierRequest\"C\n" +
 	"\x13GetFrontierResponse\x12\x14\n" +
 	"\x05heads\x18\x01 \x03(\tR\x05heads\x12\x16\n" +

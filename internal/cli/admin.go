@@ -18,15 +18,15 @@ func newReloadCommand(env *environment) *cobra.Command {
 		Short: "Make every node read its certificates, signing keys and tokens again",
 		Args:  cobra.NoArgs,
 		RunE: env.withClient(func(command *cobra.Command, api *client.Client, _ []string) error {
-			err := errors.Join(callNodes(command.Context(), api, func(ctx context.Context, nodeIndex int) error {
-				_, err := api.Node(nodeIndex).Reload(ctx, &lacev1.ReloadRequest{})
-				return err
-			})...)
-			if err != nil {
+			_, errs := callNodes(command.Context(), api,
+				func(ctx context.Context, node lacev1.LaceServiceClient) (*lacev1.ReloadResponse, error) {
+					return node.Reload(ctx, &lacev1.ReloadRequest{})
+				})
+			if err := joinNodeErrors(errs); err != nil {
 				return withHint(err, "the nodes that are not named here have reloaded")
 			}
-			return env.printResult(map[string]int{"node_count": api.NodeCount()}, func(w io.Writer) {
-				fmt.Fprintf(w, "reloaded %d nodes\n", api.NodeCount())
+			return env.printResult(map[string]int{"node_count": len(errs)}, func(w io.Writer) {
+				fmt.Fprintf(w, "reloaded %d nodes\n", len(errs))
 			})
 		}),
 	}
@@ -81,12 +81,8 @@ func (o recoveryOverride) newCommand(env *environment) *cobra.Command {
 		if !*isRiskAccepted {
 			return withHint(errors.New("nothing was changed. "+o.risk), "repeat the command with --accept-risk")
 		}
-		if _, err := api.Node(
-			*nodeIndex,
-		).OverrideRecovery(
-			command.Context(),
-			&lacev1.OverrideRecoveryRequest{Scope: o.scope},
-		); err != nil {
+		request := &lacev1.OverrideRecoveryRequest{Scope: o.scope, NodeIndex: new(uint32(*nodeIndex))}
+		if _, err := api.Node(*nodeIndex).OverrideRecovery(command.Context(), request); err != nil {
 			return err
 		}
 		return env.printResult(map[string]any{"node_index": *nodeIndex, "override": o.name}, func(w io.Writer) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/client"
+	"github.com/salvora/blocklace/internal/link/network"
 )
 
 func newExportCommand(env *environment) *cobra.Command {
@@ -106,9 +108,15 @@ func newAccessLogCommand(env *environment) *cobra.Command {
 		Short: "Show who read, disclosed or erased what, node by node",
 		Args:  cobra.NoArgs,
 		RunE: env.withClient(func(command *cobra.Command, api *client.Client, _ []string) error {
-			var failures []error
+			isPrinted := make([]bool, network.NodeCount)
+			endpointErrors := make([]error, max(api.NodeCount(), network.NodeCount))
 			for index := range api.NodeCount() {
-				if err := env.printAccessLog(command.Context(), api.Node(index), id); err != nil {
+				endpointErrors[index] = env.printAccessLog(command.Context(), api.Node(index), id, isPrinted)
+			}
+			var failures []error
+			for index := range isPrinted {
+				if !isPrinted[index] {
+					err := cmp.Or(endpointErrors[index], errNodeNotReached)
 					failures = append(failures, fmt.Errorf("the log of node %d is missing or incomplete: %w", index, err))
 				}
 			}
@@ -119,11 +127,25 @@ func newAccessLogCommand(env *environment) *cobra.Command {
 	return command
 }
 
-func (e *environment) printAccessLog(ctx context.Context, node lacev1.LaceServiceClient, id string) error {
+// printAccessLog prints the log of the node behind an endpoint, unless isPrinted has that node, and then adds it.
+func (e *environment) printAccessLog(
+	ctx context.Context,
+	node lacev1.LaceServiceClient,
+	id string,
+	isPrinted []bool,
+) error {
+	var nodeIndex uint32
 	for request := (&lacev1.ListAccessLogRequest{Id: id}); ; {
 		page, err := node.ListAccessLog(ctx, request)
 		if err != nil {
 			return err
+		}
+		if request.GetCursor() != "" && page.GetNodeIndex() != nodeIndex {
+			return fmt.Errorf("the endpoint led to node %d and then to node %d", nodeIndex, page.GetNodeIndex())
+		}
+		nodeIndex = page.GetNodeIndex()
+		if nodeIndex >= network.NodeCount || isPrinted[nodeIndex] {
+			return nil
 		}
 		for _, entry := range page.GetEntries() {
 			err := e.printResult(entry, func(w io.Writer) {
@@ -145,7 +167,9 @@ func (e *environment) printAccessLog(ctx context.Context, node lacev1.LaceServic
 				return err
 			}
 		}
-		if request.Cursor = page.GetCursor(); !page.GetHasMore() {
+		request.Cursor = page.GetCursor()
+		if !page.GetHasMore() {
+			isPrinted[nodeIndex] = true
 			return nil
 		}
 	}

@@ -2,13 +2,16 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"strings"
 
+	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/client"
@@ -118,25 +121,52 @@ func newWatchCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		announced := map[string]bool{}
-		for response, err := range api.Watch(command.Context(), &lacev1.WatchBlocksRequest{Filter: &flags.filter, Cursor: cursor, FromNow: *fromNow}) {
-			for _, evidence := range response.GetEvidence() {
-				if err == nil && !announced[evidence.GetOffender()] {
-					announced[evidence.GetOffender()] = true
-					err = env.printResult(
-						&lacev1.ListEvidenceResponse{Evidence: []*lacev1.Evidence{evidence}},
-						func(w io.Writer) { writeEvidence(w, evidence) },
-					)
-				}
+		ctx := command.Context()
+		request := &lacev1.WatchBlocksRequest{Filter: &flags.filter, Cursor: cursor, FromNow: *fromNow}
+		printer := &watchPrinter{env: env, flags: flags, announced: map[string]bool{}}
+		for {
+			err := printer.printResponses(ctx, api, request)
+			if ctx.Err() != nil {
+				return nil // an interrupt is the normal end
 			}
-			if err == nil {
-				err = flags.printPage(env, response.GetBlocks(), response.GetCursor())
+			// A watch that never worked more likely has a wrong profile than an outage.
+			if connect.CodeOf(err) != connect.CodeUnavailable || !printer.hasStarted {
+				return err
 			}
-			if err != nil && command.Context().Err() == nil {
+			fmt.Fprintf(env.stderr, "the watch is interrupted, and resumes once a node answers: %v\n", err)
+		}
+	})
+	return command
+}
+
+type watchPrinter struct {
+	env   *environment
+	flags *feedFlags
+	// announced has the offenders whose proofs were printed.
+	announced  map[string]bool
+	hasStarted bool
+}
+
+// printResponses follows a watch until it fails, and keeps the cursor of request current.
+func (p *watchPrinter) printResponses(ctx context.Context, api *client.Client, request *lacev1.WatchBlocksRequest) error {
+	for response, err := range api.Watch(ctx, proto.CloneOf(request)) {
+		if err != nil {
+			return err
+		}
+		for _, evidence := range response.GetEvidence() {
+			if p.announced[evidence.GetOffender()] {
+				continue
+			}
+			p.announced[evidence.GetOffender()] = true
+			result := &lacev1.ListEvidenceResponse{Evidence: []*lacev1.Evidence{evidence}}
+			if err := p.env.printResult(result, func(w io.Writer) { writeEvidence(w, evidence) }); err != nil {
 				return err
 			}
 		}
-		return nil // an interrupt is the normal end
-	})
-	return command
+		if err := p.flags.printPage(p.env, response.GetBlocks(), response.GetCursor()); err != nil {
+			return err
+		}
+		p.hasStarted, request.Cursor = true, response.GetCursor()
+	}
+	return nil
 }

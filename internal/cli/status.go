@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/client"
+	"github.com/salvora/blocklace/internal/link/network"
 )
 
 const (
@@ -43,7 +45,7 @@ func newStatusCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the state of the organization's nodes",
-		Long: `Show the state of each node of the profile. It fails if no node answers or, with --wait,
+		Long: `Show the state of each of the three nodes. It fails if no node answers or, with --wait,
 if the nodes are not all ready and caught up in time.`,
 		Args: cobra.NoArgs,
 	}
@@ -70,40 +72,78 @@ if the nodes are not all ready and caught up in time.`,
 	return command
 }
 
-// callNodes calls every node at once, without failover, and returns the errors by node index.
-func callNodes(ctx context.Context, api *client.Client, call func(ctx context.Context, nodeIndex int) error) []error {
+// nodeResponse is a response that names the node that sent it.
+type nodeResponse interface {
+	comparable
+	GetNodeIndex() uint32
+}
+
+// callNodes calls every endpoint at once, without failover. It returns a response or an error for each of the
+// organization's nodes, by the index that the node itself reports: two endpoints can lead to one node.
+func callNodes[Response nodeResponse](
+	ctx context.Context,
+	api *client.Client,
+	call func(context.Context, lacev1.LaceServiceClient) (Response, error),
+) (responses []Response, errs []error) {
 	ctx, cancel := context.WithTimeout(ctx, nodeCallTimeout)
 	defer cancel()
-	errs := make([]error, api.NodeCount())
+	responses, errs = make([]Response, network.NodeCount), make([]error, network.NodeCount)
+	endpointErrors := make([]error, max(api.NodeCount(), network.NodeCount))
+	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for nodeIndex := range errs {
+	for endpointIndex := range api.NodeCount() {
 		calls.Go(func() {
-			if err := call(ctx, nodeIndex); err != nil {
-				errs[nodeIndex] = fmt.Errorf("node %d: %w", nodeIndex, err)
+			response, err := call(ctx, api.Node(endpointIndex))
+			mutex.Lock()
+			defer mutex.Unlock()
+			endpointErrors[endpointIndex] = err
+			if err == nil && response.GetNodeIndex() < network.NodeCount {
+				responses[response.GetNodeIndex()] = response
 			}
 		})
 	}
 	calls.Wait()
-	return errs
+	var absent Response
+	for nodeIndex, response := range responses {
+		if response == absent {
+			errs[nodeIndex] = cmp.Or(endpointErrors[nodeIndex], errNodeNotReached)
+		}
+	}
+	return responses, errs
+}
+
+var errNodeNotReached = errors.New("no endpoint of the profile reached this node; list each node's own address")
+
+// joinNodeErrors joins errors by node index.
+func joinNodeErrors(errs []error) error {
+	var named []error
+	for nodeIndex, err := range errs {
+		if err != nil {
+			named = append(named, fmt.Errorf("node %d: %w", nodeIndex, err))
+		}
+	}
+	return errors.Join(named...)
 }
 
 // getClusterStatus fails only if no node answers.
 func getClusterStatus(ctx context.Context, api *client.Client) (*clusterStatus, error) {
-	status := &clusterStatus{Ready: true, Nodes: make([]nodeStatus, api.NodeCount())}
-	errs := callNodes(ctx, api, func(ctx context.Context, nodeIndex int) error {
-		response, err := api.Node(nodeIndex).GetStatus(ctx, &lacev1.GetStatusRequest{})
-		if status.Nodes[nodeIndex].NodeIndex = nodeIndex; err != nil {
-			status.Nodes[nodeIndex].Error = err.Error()
+	responses, errs := callNodes(ctx, api,
+		func(ctx context.Context, node lacev1.LaceServiceClient) (*lacev1.GetStatusResponse, error) {
+			return node.GetStatus(ctx, &lacev1.GetStatusRequest{})
+		})
+	status := &clusterStatus{Ready: true}
+	for nodeIndex, response := range responses {
+		node := nodeStatus{NodeIndex: nodeIndex}
+		if response == nil {
+			node.Error = errs[nodeIndex].Error()
 		} else {
-			status.Nodes[nodeIndex].Status = &protoJSON[*lacev1.GetStatusResponse]{response}
+			node.Status = &protoJSON[*lacev1.GetStatusResponse]{response}
 		}
-		return err
-	})
-	if status.findFirstResponse() == nil {
-		return nil, errors.Join(errs...)
+		status.Nodes = append(status.Nodes, node)
+		status.Ready = status.Ready && response.GetReady()
 	}
-	for _, node := range status.Nodes {
-		status.Ready = status.Ready && node.getResponse().GetReady()
+	if status.findFirstResponse() == nil {
+		return nil, joinNodeErrors(errs)
 	}
 	return status, nil
 }

@@ -50,20 +50,23 @@ func WritePrivateKey(path string, key crypto.PrivateKey) error {
 	)
 }
 
+func checkPrivateMode(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	if mode := info.Mode().Perm(); mode&0o007 != 0 {
+		return fmt.Errorf("key file %s has mode %04o, which lets other users access it; expected %04o",
+			path, mode, durable.PrivateMode)
+	}
+	return nil
+}
+
 // ReadPrivateKey reads a key file, which holds either a PKCS #8 PEM block or a
 // pkcs11: URI. It refuses a file that users outside its owner and group can access.
 func ReadPrivateKey(path string) (crypto.Signer, error) {
-	info, err := os.Stat(path)
-	if err != nil {
+	if err := checkPrivateMode(path); err != nil {
 		return nil, err
-	}
-	if mode := info.Mode().Perm(); mode&0o007 != 0 {
-		return nil, fmt.Errorf(
-			"key file %s has mode %04o, which lets other users access it; expected %04o",
-			path,
-			mode,
-			durable.PrivateMode,
-		)
 	}
 	return textfile.ParseFile(path, func(text []byte) (crypto.Signer, error) {
 		if isTokenURI(text) {
@@ -162,6 +165,9 @@ func LoadKeyPair(certificatePath, keyPath string) (*tls.Certificate, error) {
 func LoadServerKeyPair(certificatePath, keyPath string) (*tls.Certificate, error) {
 	chain, err := textfile.ParseFile(certificatePath, pemfile.ParseCertificates)
 	if err != nil {
+		return nil, err
+	}
+	if err := checkPrivateMode(keyPath); err != nil {
 		return nil, err
 	}
 	keyBlocks, err := textfile.ParseFile(keyPath, func(text []byte) ([]*pem.Block, error) {

@@ -59,7 +59,7 @@ func (s *adminService) ListAccessLog(
 	if err != nil {
 		return nil, err
 	}
-	response := &lacev1.ListAccessLogResponse{Cursor: next.Next.String(), HasMore: next.HasMore}
+	response := &lacev1.ListAccessLogResponse{Cursor: next.Next.String(), HasMore: next.HasMore, NodeIndex: uint32(s.Self.NodeIndex)}
 	for _, entry := range next.Entries {
 		response.Entries = append(response.Entries, &lacev1.AccessLogEntry{
 			Time: timestamppb.New(entry.Time), Principal: entry.Principal, RemoteAddress: entry.RemoteAddress,
@@ -76,6 +76,10 @@ func (s *adminService) OverrideRecovery(
 	scope := request.GetScope()
 	if scope != lacev1.RecoveryScope_RECOVERY_SCOPE_SIBLINGS && scope != lacev1.RecoveryScope_RECOVERY_SCOPE_PEERS {
 		return nil, newInvalidArgument("scope is %v, expected RECOVERY_SCOPE_SIBLINGS or RECOVERY_SCOPE_PEERS", scope)
+	}
+	if request.NodeIndex != nil && int(request.GetNodeIndex()) != s.Self.NodeIndex {
+		return nil, connect.Errorf(connect.CodeFailedPrecondition,
+			"the call for node %d reached node %d", request.GetNodeIndex(), s.Self.NodeIndex)
 	}
 	if err := s.logAccess(ctx, "override_recovery", scope.String()); err != nil {
 		return nil, err
@@ -99,7 +103,7 @@ func (s *adminService) Reload(ctx context.Context, _ *lacev1.ReloadRequest) (*la
 	if err := s.Options.Reload(); err != nil {
 		return nil, connect.Errorf(connect.CodeFailedPrecondition, "reload: %v", err)
 	}
-	return &lacev1.ReloadResponse{}, nil
+	return &lacev1.ReloadResponse{NodeIndex: uint32(s.Self.NodeIndex)}, nil
 }
 
 func (s *adminService) RotateSigningKey(

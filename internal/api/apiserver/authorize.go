@@ -16,10 +16,9 @@ import (
 // policy is what a procedure requires before its request is read.
 type policy struct {
 	right auth.Right
-	// readsBlocks refuses the call until the node has recovered, because it could otherwise
-	// deny a block that it exposed before a restart.
-	readsBlocks bool
-	class       admission.Class
+	// needs is the state without which the node refuses the call.
+	needs nodeState
+	class admission.Class
 }
 
 // policies lists every procedure. One that is missing is refused for everyone.
@@ -27,22 +26,22 @@ var policies = map[string]policy{
 	lacev1.LaceServiceAppendProcedure:           {right: auth.Append},
 	lacev1.LaceServiceBatchAppendProcedure:      {right: auth.Append},
 	lacev1.LaceServiceStreamAppendProcedure:     {right: auth.Append, class: admission.AppendStream},
-	lacev1.LaceServiceRecordVerdictProcedure:    {right: auth.Append, readsBlocks: true},
+	lacev1.LaceServiceRecordVerdictProcedure:    {right: auth.Append, needs: stateRecovered},
 	lacev1.LaceServiceGetContentProcedure:       {right: auth.ReadContent},
 	lacev1.LaceServiceDiscloseProcedure:         {right: auth.ReadContent},
 	lacev1.LaceServiceEraseProcedure:            {right: auth.Erase},
-	lacev1.LaceServiceGetBlockProcedure:         {right: auth.ReadHeaders, readsBlocks: true},
-	lacev1.LaceServiceListBlocksProcedure:       {right: auth.ReadHeaders, readsBlocks: true},
-	lacev1.LaceServiceWatchBlocksProcedure:      {right: auth.ReadHeaders, readsBlocks: true, class: admission.ReadStream},
-	lacev1.LaceServiceGetFrontierProcedure:      {right: auth.ReadHeaders, readsBlocks: true},
-	lacev1.LaceServiceWatchFrontierProcedure:    {right: auth.ReadHeaders, readsBlocks: true, class: admission.ReadStream},
-	lacev1.LaceServiceGetWitnessesProcedure:     {right: auth.ReadHeaders, readsBlocks: true, class: admission.Traversal},
-	lacev1.LaceServiceCheckDisclosureProcedure:  {right: auth.ReadHeaders, readsBlocks: true},
-	lacev1.LaceServiceListVerdictsProcedure:     {right: auth.ReadHeaders, readsBlocks: true},
-	lacev1.LaceServiceExportProcedure:           {right: auth.ReadHeaders, readsBlocks: true, class: admission.ReadStream},
+	lacev1.LaceServiceGetBlockProcedure:         {right: auth.ReadHeaders},
+	lacev1.LaceServiceListBlocksProcedure:       {right: auth.ReadHeaders},
+	lacev1.LaceServiceWatchBlocksProcedure:      {right: auth.ReadHeaders, class: admission.ReadStream},
+	lacev1.LaceServiceGetFrontierProcedure:      {right: auth.ReadHeaders, needs: stateCurrent},
+	lacev1.LaceServiceWatchFrontierProcedure:    {right: auth.ReadHeaders, needs: stateRecovered, class: admission.ReadStream},
+	lacev1.LaceServiceGetWitnessesProcedure:     {right: auth.ReadHeaders, needs: stateCurrent, class: admission.Traversal},
+	lacev1.LaceServiceCheckDisclosureProcedure:  {right: auth.ReadHeaders},
+	lacev1.LaceServiceListVerdictsProcedure:     {right: auth.ReadHeaders, needs: stateCurrent},
+	lacev1.LaceServiceExportProcedure:           {right: auth.ReadHeaders, needs: stateCurrent, class: admission.ReadStream},
 	lacev1.LaceServiceGetStatusProcedure:        {right: auth.ReadHeaders},
-	lacev1.LaceServiceGetRosterProcedure:        {right: auth.ReadHeaders},
-	lacev1.LaceServiceListEvidenceProcedure:     {right: auth.ReadHeaders},
+	lacev1.LaceServiceGetRosterProcedure:        {right: auth.ReadHeaders, needs: stateCurrent},
+	lacev1.LaceServiceListEvidenceProcedure:     {right: auth.ReadHeaders, needs: stateCurrent},
 	lacev1.LaceServiceSubmitUpdateProcedure:     {right: auth.Administer},
 	lacev1.LaceServiceListAccessLogProcedure:    {right: auth.Administer},
 	lacev1.LaceServiceOverrideRecoveryProcedure: {right: auth.Administer},
@@ -68,10 +67,7 @@ func (s *backend) intercept(next connect.ServerFunc) connect.ServerFunc {
 				},
 			}
 		}
-		var err error
-		if required.readsBlocks {
-			err = s.waitUntilRecovered(ctx)
-		}
+		err := s.waitForState(ctx, required.needs)
 		if err == nil {
 			err = next(ctx, spec, stream)
 		}

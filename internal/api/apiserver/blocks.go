@@ -42,9 +42,12 @@ func (s *blockService) GetBlock(
 
 // locateBlock waits for the block that text names, as an ID or as "member:sequence".
 func (s *backend) locateBlock(ctx context.Context, text string, deadline time.Time) (feed.Block, error) {
-	name, number, _ := strings.Cut(strings.TrimSpace(text), ":")
+	text = strings.TrimSpace(text)
+	separator := strings.LastIndexByte(text, ':') // a name can contain colons
+	name, number := text[:max(separator, 0)], text[separator+1:]
 	sequence, err := strconv.ParseUint(number, 10, 64)
-	if err != nil || sequence == 0 {
+	isHash := len(number) == 2*len(block.Hash{})
+	if err != nil || sequence == 0 || separator < 0 || isHash {
 		id, err := parseID("id", text)
 		if err != nil {
 			return feed.Block{}, err

@@ -44,9 +44,6 @@ func (s *recordService) GetContent(
 }
 
 func (s *recordService) describeForeignContent(ctx context.Context, id block.ID) (*lacev1.GetContentResponse, error) {
-	if err := s.waitUntilRecovered(ctx); err != nil {
-		return nil, err
-	}
 	stored, err := s.waitForBlock(ctx, id, time.Time{})
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -36,9 +37,10 @@ func parseIDs(field string, texts []string) (ids []block.ID, err error) {
 
 // resolveMember returns the member with the given ID or name.
 func (s *backend) resolveMember(field, text string) (block.MemberID, error) {
+	staleness := s.checkCurrent()
 	member, err := s.Replica.Roster().FindMember(text)
 	if err != nil {
-		return block.MemberID{}, newInvalidArgument("%s: %v", field, err)
+		return block.MemberID{}, cmp.Or(staleness, newInvalidArgument("%s: %v", field, err))
 	}
 	return member.ID, nil
 }

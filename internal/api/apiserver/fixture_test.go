@@ -51,6 +51,7 @@ type fakeReplica struct {
 	Replica
 	roster       *roster.Roster
 	isRecovering atomic.Bool
+	isStale      atomic.Bool
 	proof        atomic.Pointer[block.EquivocationProof]
 }
 
@@ -58,6 +59,13 @@ func (r *fakeReplica) Roster() *roster.Roster { return r.roster }
 func (r *fakeReplica) IsRecovered() bool      { return !r.isRecovering.Load() }
 func (r *fakeReplica) IsCatchingUp() bool     { return false }
 func (r *fakeReplica) Status() replica.Status { return replica.Status{WaitingFor: "node 1"} }
+
+func (r *fakeReplica) CheckCurrent() error {
+	if r.isStale.Load() {
+		return replica.ErrStale
+	}
+	return nil
+}
 
 func (r *fakeReplica) IsBarred(member block.MemberID) bool {
 	proof := r.proof.Load()

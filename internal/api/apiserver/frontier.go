@@ -33,11 +33,19 @@ func (s *blockService) WatchFrontier(
 	var delta block.Frontier
 	var version blockstore.Version
 	var response lacev1.WatchFrontierResponse
-	for isFirst := true; ; isFirst = false {
-		changed := s.Store.Changed()
+	var beat heartbeat
+	poll := time.NewTicker(maxStaleSilence)
+	defer poll.Stop()
+	for {
+		changed, staleness := s.Store.Changed(), s.checkCurrent()
 		delta, version = s.view.AppendChangedHeads(delta[:0], version)
 		now := time.Now()
-		if len(delta) > 0 || isFirst {
+		isDue, err := beat.isDue(staleness)
+		if err != nil && len(delta) == 0 {
+			return err
+		}
+		if len(delta) > 0 || isDue {
+			beat.sentAt = now
 			if request.GetPacked() {
 				response.PackedHeads = delta.AppendEncoding(response.PackedHeads[:0])
 			} else {
@@ -50,6 +58,7 @@ func (s *blockService) WatchFrontier(
 		}
 		select {
 		case <-changed:
+		case <-poll.C:
 		case <-ctx.Done():
 			return ctx.Err()
 		}

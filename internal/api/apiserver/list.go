@@ -3,6 +3,7 @@ package apiserver
 import (
 	"cmp"
 	"context"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -61,8 +62,15 @@ func (s *blockService) ListBlocks(
 	response := &lacev1.ListBlocksResponse{}
 	fill := func(capacityBytes int) (_ int, err error) {
 		next := s.newPage(limit, capacityBytes-len(request.GetCursor()), request.GetIncludeAttestations())
+		staleness := s.checkCurrent()
 		if response.HasMore, err = source.fillPage(ctx, next); err != nil {
 			return 0, err
+		}
+		if staleness != nil && !response.GetHasMore() {
+			if len(next.blocks) == 0 {
+				return 0, staleness
+			}
+			response.HasMore = true
 		}
 		response.Cursor = s.cursors.Encode(source.Cursor())
 		response.Blocks, response.Attestations, err = s.describePage(next)
@@ -87,8 +95,22 @@ func parsePageSize(limit uint32) (int, error) {
 	return cmp.Or(int(limit), lacev1.DefaultPageSize), lacev1.CheckLimit("limit", int(limit), lacev1.MaxPageSize)
 }
 
-// waitForCursor parses a cursor and waits until the node exposes its heads.
-func (s *backend) waitForCursor(ctx context.Context, text string) (feed.Cursor, error) {
+// waitForCursor parses a cursor, or the union of several, and waits until the node exposes its heads.
+func (s *backend) waitForCursor(ctx context.Context, text string) (union feed.Cursor, err error) {
+	parts := strings.SplitN(text, lacev1.CursorSeparator, lacev1.MaxJoinedCursors)
+	for _, part := range parts {
+		cursor, err := s.waitForSingleCursor(ctx, part)
+		if err != nil || len(parts) == 1 {
+			return cursor, err
+		}
+		if union, err = feed.JoinCursors(s.view, union, cursor); err != nil {
+			return union, err
+		}
+	}
+	return union, nil
+}
+
+func (s *backend) waitForSingleCursor(ctx context.Context, text string) (feed.Cursor, error) {
 	cursor, err := s.cursors.Decode(text)
 	if err != nil {
 		return cursor, err

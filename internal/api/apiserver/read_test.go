@@ -38,7 +38,9 @@ func TestOnlyDurableBlocksOfARecoveredNodeAreExposed(t *testing.T) {
 
 	f.replica.isRecovering.Store(true)
 	_, err = f.api.GetBlock(t.Context(), request)
-	f.expectCode("GetBlock during recovery", err, connect.CodeUnavailable)
+	f.check(err)
+	_, err = f.api.GetBlock(t.Context(), &lacev1.GetBlockRequest{Id: "member-3:1"})
+	f.expectCode("GetBlock of an absent block during recovery", err, connect.CodeUnavailable)
 	if status, err := f.api.GetStatus(
 		t.Context(),
 		&lacev1.GetStatusRequest{},

@@ -13,12 +13,6 @@ import (
 	"github.com/salvora/blocklace/internal/graph/feed"
 )
 
-const (
-	// recoveryWait is short, because a client is better served by another node.
-	recoveryWait         = 100 * time.Millisecond
-	recoveryPollInterval = 10 * time.Millisecond
-)
-
 // parseWait returns the deadline of a request's wait field.
 func parseWait(wait *durationpb.Duration) (time.Time, error) {
 	if duration := wait.AsDuration(); duration < 0 || duration > lacev1.MaxWait {
@@ -27,24 +21,35 @@ func parseWait(wait *durationpb.Duration) (time.Time, error) {
 	return time.Now().Add(wait.AsDuration()), nil
 }
 
-// waitUntil calls condition now and after each change of the durable store, until it is met or
-// deadline passes. It reports whether the condition was met.
+// waitUntil calls condition now and after each change of the durable store, until it is met or deadline
+// passes. It reports whether the condition was met. Only a current node reports that it was not.
 func (s *backend) waitUntil(ctx context.Context, deadline time.Time, condition func() (bool, error)) (bool, error) {
-	var timeout <-chan time.Time
-	for {
-		changed := s.Store.Changed()
-		if isMet, err := condition(); isMet || err != nil || !time.Now().Before(deadline) {
+	var timer *time.Timer
+	for currentAt := time.Now(); ; {
+		changed, staleness := s.Store.Changed(), s.checkCurrent()
+		isMet, err := condition()
+		if isMet || err != nil {
 			return isMet, err
 		}
-		if timeout == nil {
+		now := time.Now()
+		if staleness == nil {
+			currentAt = now
+		}
+		if !now.Before(deadline) || now.Sub(currentAt) >= maxStaleSilence {
+			return false, staleness
+		}
+		timeout := min(deadline.Sub(now), maxStaleSilence)
+		if timer != nil {
+			timer.Reset(timeout)
+		} else {
 			if err := admission.GetCall(ctx).BeginWait(); err != nil {
 				return false, err
 			}
-			timeout = time.After(time.Until(deadline))
+			timer = time.NewTimer(timeout)
 		}
 		select {
 		case <-changed:
-		case <-timeout:
+		case <-timer.C:
 		case <-ctx.Done():
 			return false, ctx.Err()
 		}
@@ -64,15 +69,7 @@ func (s *backend) waitForBlock(ctx context.Context, id block.ID, deadline time.T
 }
 
 func (s *backend) waitUntilRecovered(ctx context.Context) error {
-	for waited := time.Duration(0); !s.Replica.IsRecovered(); waited += recoveryPollInterval {
-		if waited >= recoveryWait {
-			return connect.NewError(connect.CodeUnavailable, "node is recovering: "+s.Replica.Status().WaitingFor)
-		}
-		if err := sleep(ctx, recoveryPollInterval); err != nil {
-			return err
-		}
-	}
-	return nil
+	return s.waitForState(ctx, stateRecovered)
 }
 
 func sleep(ctx context.Context, duration time.Duration) error {

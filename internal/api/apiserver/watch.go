@@ -15,9 +15,6 @@ import (
 const (
 	// evidencePollInterval is how often a watch on an unchanged store looks for new evidence.
 	evidencePollInterval = 250 * time.Millisecond
-	// heartbeatInterval is how often a stream without news sends a response. It is well below the
-	// 60 s after which proxies commonly close a silent stream.
-	heartbeatInterval = 5 * time.Second
 	// backlogReaderBytes is about what a pager keeps of the log while it has more to return.
 	backlogReaderBytes = 512 << 10
 )
@@ -29,9 +26,9 @@ type watch struct {
 	source  pager
 	// announced has the offenders whose proofs were sent.
 	announced map[block.MemberID]bool
-	// sentCursor is the cursor of the last response, and sentAt is its time. It is zero before the first.
+	heartbeat
+	// sentCursor is the cursor of the last response.
 	sentCursor string
-	sentAt     time.Time
 	hasMore    bool
 }
 
@@ -44,8 +41,12 @@ func (s *blockService) WatchBlocks(
 	if err != nil {
 		return err
 	}
+	staleness := s.waitForState(ctx, stateCurrent)
 	if request.GetCursor() == "" && request.GetFromNow() {
 		_, cursor = feed.GetEndCursor(s.view)
+	}
+	if staleness != nil && !s.hasBacklog(ctx, request.GetFilter(), cursor) {
+		return staleness
 	}
 	w := &watch{blockService: s, request: request, announced: map[block.MemberID]bool{}}
 	if w.source, err = s.newPager(ctx, request.GetFilter(), cursor); err != nil {
@@ -79,6 +80,20 @@ func (s *blockService) WatchBlocks(
 	return ctx.Err()
 }
 
+// hasBacklog reports whether filter may select a stored block after cursor.
+func (s *blockService) hasBacklog(ctx context.Context, filter *lacev1.Filter, cursor feed.Cursor) (hasMore bool) {
+	source, err := s.newPager(ctx, filter, cursor)
+	if err != nil {
+		return false
+	}
+	first := s.newPage(1, 0, false)
+	err = admission.GetCall(ctx).RunInSlot(ctx, selectSource(filter), func() (err error) {
+		hasMore, err = source.fillPage(ctx, first)
+		return err
+	})
+	return err == nil && (hasMore || len(first.blocks) > 0)
+}
+
 // fillResponse returns the memory that the watch holds while it sends response. It leaves the
 // cursor empty if there is nothing to send.
 func (w *watch) fillResponse(
@@ -91,6 +106,7 @@ func (w *watch) fillResponse(
 		capacityBytes -= backlogReaderBytes
 	}
 	capacityBytes -= len(w.sentCursor)
+	staleness := w.checkCurrent()
 	usedBytes = w.addNewEvidence(response, capacityBytes)
 	// The first response has no blocks: it fixes the starting cursor. Evidence also travels without blocks.
 	hasNews := w.sentAt.IsZero() || usedBytes > 0
@@ -105,12 +121,22 @@ func (w *watch) fillResponse(
 		}
 		usedBytes, hasNews = next.usedBytes, len(next.blocks) > 0
 	}
-	if hasNews || time.Since(w.sentAt) > heartbeatInterval {
-		response.Cursor = w.cursors.Encode(w.source.Cursor())
+	// A search through a backlog is not silence, so it never ends the watch.
+	if w.hasMore {
+		staleness = nil
+	}
+	isDue := hasNews
+	if !isDue {
+		if isDue, err = w.isDue(staleness); err != nil {
+			return 0, err
+		}
+	}
+	if isDue {
+		response.Cursor, response.HasMore = w.cursors.Encode(w.source.Cursor()), w.hasMore
 	}
 	if w.hasMore && keepsBuffers && len(response.GetBlocks()) > 0 {
 		usedBytes += backlogReaderBytes
-	} else if w.hasMore && hasNews {
+	} else if w.hasMore && isDue {
 		w.source.ReleaseBuffers()
 	}
 	return usedBytes + len(response.GetCursor()), nil

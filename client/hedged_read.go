@@ -1,0 +1,127 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/salvora/blocklace/api/lacev1"
+)
+
+// minHedgeDelay is above the usual time of a read, so that a healthy node gets no duplicates.
+const minHedgeDelay = 10 * time.Millisecond
+
+// hedgedProcedures lists the reads that any node answers by itself. Reads of content are missing: they
+// go through the leader wherever they start, and each would add an entry to an access log.
+var hedgedProcedures = map[string]bool{
+	lacev1.LaceServiceGetBlockProcedure:        true,
+	lacev1.LaceServiceListBlocksProcedure:      true,
+	lacev1.LaceServiceGetFrontierProcedure:     true,
+	lacev1.LaceServiceGetWitnessesProcedure:    true,
+	lacev1.LaceServiceCheckDisclosureProcedure: true,
+	lacev1.LaceServiceListVerdictsProcedure:    true,
+	lacev1.LaceServiceGetRosterProcedure:       true,
+	lacev1.LaceServiceListEvidenceProcedure:    true,
+}
+
+func (n *node) getHedgeDelay() time.Duration { return minHedgeDelay + 2*n.liveness.getRoundTrip() }
+
+// attempt is the outcome of a call to one node.
+type attempt struct {
+	nodeIndex int
+	response  proto.Message
+	err       error
+}
+
+// callHedged sends a read to the node at firstIndex, and to the others once that node is silent, makes
+// the call wait, or lacks a block. The first success wins. "not_found" needs every reachable node,
+// because a hedged watch may have delivered the block from any of them.
+func (u *unaryCall) callHedged(firstIndex int, response proto.Message) error {
+	c := u.client
+	ctx, cancel := context.WithCancel(u.ctx)
+	defer cancel()
+	attempts, openCount := make(chan attempt, len(c.nodes)), 0
+	start := func(nodeIndex int) {
+		// The caller owns its request again once the call returns, which a losing attempt outlives.
+		request, result := proto.Clone(u.getRequest()), response.ProtoReflect().New().Interface()
+		openCount++
+		go func() { attempts <- attempt{nodeIndex, result, u.callNode(ctx, nodeIndex, request, result)} }()
+	}
+	isHedged := false
+	startOthers := func() {
+		for index, other := range c.nodes {
+			if !isHedged && index != firstIndex && !other.isAvoided(time.Now()) {
+				start(index)
+			}
+		}
+		isHedged = true
+	}
+	start(firstIndex)
+	first, checkedAt := c.nodes[firstIndex], time.Now()
+	timer := time.NewTimer(first.getHedgeDelay())
+	defer timer.Stop()
+	var failure error
+	for openCount > 0 {
+		select {
+		case <-timer.C:
+			if u.deadline.IsZero() && first.liveness.hasReceivedSince(checkedAt) {
+				checkedAt = time.Now()
+				timer.Reset(first.getHedgeDelay())
+			} else {
+				startOthers()
+			}
+		case result := <-attempts:
+			openCount--
+			switch {
+			case result.err == nil:
+				c.reader.Store(int32(result.nodeIndex))
+				proto.Reset(response)
+				moveFields(response.ProtoReflect(), result.response.ProtoReflect())
+				return nil
+			case isRetryable(result.err):
+				c.nodes[result.nodeIndex].recordFailure(ctx, result.err)
+				if failure == nil {
+					failure = result.err
+				}
+			case connect.CodeOf(result.err) == connect.CodeNotFound:
+				failure = result.err
+			case result.nodeIndex == firstIndex:
+				return result.err
+			case failure == nil || isRetryable(failure):
+				failure = result.err
+			}
+			startOthers()
+		}
+	}
+	return failure
+}
+
+// moveFields is proto.Merge without the deep copy.
+func moveFields(destination, source protoreflect.Message) {
+	source.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		destination.Set(field, value)
+		return true
+	})
+}
+
+// waitingRequest is a request with a wait field.
+type waitingRequest interface {
+	proto.Message
+	GetWait() *durationpb.Duration
+}
+
+// getRequest returns the request with what remains of its wait, so that no attempt starts the wait again.
+func (u *unaryCall) getRequest() proto.Message {
+	if u.deadline.IsZero() {
+		return u.request
+	}
+	request := u.request.ProtoReflect().New()
+	moveFields(request, u.request.ProtoReflect())
+	remaining := durationpb.New(max(time.Until(u.deadline), 0))
+	request.Set(request.Descriptor().Fields().ByName("wait"), protoreflect.ValueOfMessage(remaining.ProtoReflect()))
+	return request.Interface()
+}

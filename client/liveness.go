@@ -1,0 +1,121 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/salvora/blocklace/internal/base/dialer"
+)
+
+const (
+	// silenceSteps divides a silence timeout, so that a pause of the client itself counts as one step only.
+	silenceSteps = 5
+	// maxTimeoutDoublings and timeoutMemory bound how far and for how long a slow network extends the timeout.
+	maxTimeoutDoublings = 4
+	timeoutMemory       = time.Minute
+)
+
+// liveness decides when a node's connection has failed. A paused process keeps its sockets open, and a
+// call may wait for minutes, so HTTP/2 pings make a live node send data. Any data counts, because on a
+// slow link the answer to a ping queues behind it.
+type liveness struct {
+	baseTimeout time.Duration
+	// siblings includes this node.
+	siblings []*liveness
+	dialer   *dialer.Dialer
+
+	// roundTrip is that of the latest TLS handshake, and receivedAt the Unix time of the latest data, in nanoseconds.
+	roundTrip, receivedAt atomic.Int64
+
+	mutex        sync.Mutex
+	timeoutCount int
+	timedOutAt   time.Time
+}
+
+func newLivenesses(nodeCount int, baseTimeout time.Duration) []*liveness {
+	all, shared := make([]*liveness, nodeCount), &dialer.Dialer{ConnectTimeout: baseTimeout}
+	for index := range all {
+		all[index] = &liveness{baseTimeout: baseTimeout, siblings: all, dialer: shared}
+	}
+	return all
+}
+
+// getTimeout returns how long the node may be silent. If every node has timed out, the network is the
+// likelier cause, and the timeout doubles. While one has not, failover stays fast.
+func (l *liveness) getTimeout() time.Duration {
+	doublingCount := maxTimeoutDoublings
+	for _, sibling := range l.siblings {
+		doublingCount = min(doublingCount, sibling.countTimeouts(0))
+	}
+	return l.baseTimeout<<doublingCount + 2*l.getRoundTrip()
+}
+
+func (l *liveness) getRoundTrip() time.Duration { return time.Duration(l.roundTrip.Load()) }
+
+// countTimeouts adds to the number of recent timeouts, and returns it.
+func (l *liveness) countTimeouts(addedCount int) int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.timeoutCount > 0 && time.Since(l.timedOutAt) > timeoutMemory {
+		l.timeoutCount = 0
+	}
+	if addedCount > 0 {
+		l.timeoutCount += addedCount
+		l.timedOutAt = time.Now()
+	}
+	return l.timeoutCount
+}
+
+func (l *liveness) hasReceivedSince(start time.Time) bool {
+	return l.receivedAt.Load() > start.UnixNano()
+}
+
+// dial opens a connection whose reads fail after getTimeout without data.
+func (l *liveness) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	connection, err := l.dialer.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return &monitoredConnection{Conn: connection, node: l}, nil
+}
+
+type monitoredConnection struct {
+	net.Conn
+	node        *liveness
+	hasReceived bool
+}
+
+func (c *monitoredConnection) Read(buffer []byte) (int, error) {
+	start, timeout := time.Now(), c.node.getTimeout()
+	for range silenceSteps {
+		if err := c.SetReadDeadline(time.Now().Add(timeout / silenceSteps)); err != nil {
+			return 0, err
+		}
+		count, err := c.Conn.Read(buffer)
+		if count > 0 {
+			c.recordData(start)
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return count, err
+		}
+	}
+	c.node.countTimeouts(1)
+	_ = c.Close() // ends a blocked write
+	return 0, fmt.Errorf("%s sent nothing for %v", c.RemoteAddr(), timeout.Round(time.Millisecond))
+}
+
+func (c *monitoredConnection) recordData(readStart time.Time) {
+	now := time.Now()
+	c.node.receivedAt.Store(now.UnixNano())
+	if !c.hasReceived {
+		// The first read follows the ClientHello. Unlike the TCP handshake, that crosses any proxy.
+		c.hasReceived = true
+		c.node.roundTrip.Store(int64(now.Sub(readStart)))
+	}
+}

@@ -1,0 +1,81 @@
+package apiserver
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect/v2"
+)
+
+// One rule covers every negative answer, such as "not_found", the end of a list or a silent stream: the
+// node gives it only if it was current before the lookup. Otherwise it answers "unavailable", so that the
+// client asks a sibling. Blocks that the node holds are served in any state. Own records and idempotency
+// keys need no such check, because the sequencer reads them through its quorum.
+
+// nodeState is how much a node knows about the blocks that it lacks.
+type nodeState int
+
+const (
+	// stateAny suffices for calls that check for themselves before a negative answer, as waitUntil does.
+	stateAny nodeState = iota
+	// stateRecovered means that the node holds everything that it exposed before its last start.
+	stateRecovered
+	// stateCurrent means that it holds what its neighbors reported within replica.MaxStaleness.
+	// It is for calls whose every answer claims to be complete.
+	stateCurrent
+)
+
+const (
+	// stateWait is short, because a client is better served by another node.
+	stateWait         = 100 * time.Millisecond
+	statePollInterval = 10 * time.Millisecond
+	// maxStaleSilence is how long a wait or a stream without news lasts on a node that is not current.
+	maxStaleSilence = time.Second
+	// heartbeatInterval is how often a stream without news sends a response. It is well below the
+	// 60 s after which proxies commonly close a silent stream.
+	heartbeatInterval = 5 * time.Second
+)
+
+// checkCurrent returns "unavailable" unless a lookup that follows it may give a negative answer.
+func (s *backend) checkCurrent() error { return s.checkState(stateCurrent) }
+
+func (s *backend) checkState(state nodeState) error {
+	if state >= stateRecovered && !s.Replica.IsRecovered() {
+		return connect.NewError(connect.CodeUnavailable, "node is recovering: "+s.Replica.Status().WaitingFor)
+	}
+	if state == stateCurrent {
+		if err := s.Replica.(interface{ CheckCurrent() error }).CheckCurrent(); err != nil {
+			return connect.NewError(connect.CodeUnavailable, err.Error())
+		}
+	}
+	return nil
+}
+
+// waitForState is checkState with a wait of up to stateWait.
+func (s *backend) waitForState(ctx context.Context, state nodeState) error {
+	for waited := time.Duration(0); ; waited += statePollInterval {
+		err := s.checkState(state)
+		if err == nil || waited >= stateWait {
+			return err
+		}
+		if err := sleep(ctx, statePollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// heartbeat applies the rule to a stream.
+type heartbeat struct {
+	// sentAt is the time of the last response. It is zero before the first.
+	sentAt time.Time
+}
+
+// isDue reports whether a stream that has no news must send a response. It fails if the stream must end
+// instead. staleness is the result of checkCurrent before the stream looked for news.
+func (h *heartbeat) isDue(staleness error) (bool, error) {
+	silence := time.Since(h.sentAt)
+	if staleness != nil && silence > maxStaleSilence {
+		return false, staleness
+	}
+	return silence > heartbeatInterval, nil
+}
