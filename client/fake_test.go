@@ -184,7 +184,10 @@ func (n *fakeNode) WatchBlocks(
 	for range 3 {
 		sequence++
 		if err := stream.Send(
-			&lacev1.WatchBlocksResponse{Blocks: []*lacev1.Block{{Id: fmt.Sprint(sequence), Sequence: sequence}}, Cursor: fmt.Sprint(sequence)},
+			&lacev1.WatchBlocksResponse{
+				Blocks: []*lacev1.Block{{Id: fmt.Sprint(sequence), Sequence: sequence}},
+				Cursor: fmt.Sprint(sequence),
+			},
 		); err != nil {
 			return err
 		}

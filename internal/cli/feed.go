@@ -148,7 +148,11 @@ type watchPrinter struct {
 }
 
 // printResponses follows a watch until it fails, and keeps the cursor of request current.
-func (p *watchPrinter) printResponses(ctx context.Context, api *client.Client, request *lacev1.WatchBlocksRequest) error {
+func (p *watchPrinter) printResponses(
+	ctx context.Context,
+	api *client.Client,
+	request *lacev1.WatchBlocksRequest,
+) error {
 	for response, err := range api.Watch(ctx, proto.CloneOf(request)) {
 		if err != nil {
 			return err

@@ -59,7 +59,11 @@ func (s *adminService) ListAccessLog(
 	if err != nil {
 		return nil, err
 	}
-	response := &lacev1.ListAccessLogResponse{Cursor: next.Next.String(), HasMore: next.HasMore, NodeIndex: uint32(s.Self.NodeIndex)}
+	response := &lacev1.ListAccessLogResponse{
+		Cursor:    next.Next.String(),
+		HasMore:   next.HasMore,
+		NodeIndex: uint32(s.Self.NodeIndex),
+	}
 	for _, entry := range next.Entries {
 		response.Entries = append(response.Entries, &lacev1.AccessLogEntry{
 			Time: timestamppb.New(entry.Time), Principal: entry.Principal, RemoteAddress: entry.RemoteAddress,

@@ -125,6 +125,9 @@ func (l *load) checkBlocks(observers ...*organization) {
 			node := observer.api.Node(nodeIndex)
 			waitUntil(l.t, func() error {
 				_, err := node.GetBlock(ctx, &lacev1.GetBlockRequest{Id: last.String(), Wait: durationpb.New(time.Second)})
+				if err == nil {
+					_, err = node.GetFrontier(ctx, &lacev1.GetFrontierRequest{}) // succeeds once the node is current
+				}
 				return wrapError(err, "node %d of %s", nodeIndex, observer.Name)
 			})
 			if actual := l.listRecordIDs(node); !slices.Equal(actual, expected) {
