@@ -27,6 +27,9 @@ func (p *Pack) Close(view blockstore.View) ([]*block.HashedRange, error) {
 	if err := p.checkSignatures(); err != nil {
 		return nil, err
 	}
+	if err := p.checkKeys(view); err != nil {
+		return nil, err
+	}
 	for _, id := range p.unresolved {
 		if isHeld, err := view.Contains(id); err != nil {
 			return nil, fmt.Errorf("read pointer target %s: %w", id, err)

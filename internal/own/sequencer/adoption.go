@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -45,6 +46,12 @@ func (a *adopter) adoptBlocks(lastSequence uint64) {
 				a.onConflict(fmt.Sprintf(format, header.Sequence, previous))
 				return
 			}
+			// An earlier release stored such a block, and adopting it would put the key back into use.
+			if header.Credential != nil && a.isRetired(header.Credential.Key, previous) {
+				const format = "own block %d in the graph is signed by the retired key %s"
+				a.onConflict(fmt.Sprintf(format, header.Sequence, header.Credential.Key))
+				return
+			}
 			items = append(items, (&ownchain.Item{Kind: ownchain.ItemAdopted, Header: header}).Encode())
 			previous = header.ID()
 		}
@@ -54,6 +61,15 @@ func (a *adopter) adoptBlocks(lastSequence uint64) {
 			"first_sequence", a.chain.Head().Sequence+1, "block_count", len(items))
 		a.proposeItems(items, a.onDone)
 	}
+}
+
+// isRetired reports whether the own chain has replaced key by the stored block last.
+func (a *adopter) isRetired(key block.PublicKey, last block.ID) bool {
+	history, err := a.Store.Committed().ReadKeyHistory(last)
+	if err == nil {
+		_, err = history.Add(key)
+	}
+	return errors.Is(err, block.ErrRetiredKey)
 }
 
 // readStoredHeaders returns the own blocks from sequence to the end of its stored range.
