@@ -27,6 +27,8 @@ const (
 	MaxRestartCount = 3
 	// maxPointerCount exceeds the references of the largest append.
 	maxPointerCount = 1 << 20
+	// maxPeerCount exceeds the members of the largest roster.
+	maxPeerCount = 1 << 20
 )
 
 // prototypes has a message of each type. Its index is the type byte.
@@ -120,6 +122,13 @@ func (m *ConfirmationQuery) code(c *binenc.Codec) {
 	c.CodeInteger(&m.Round)
 	c.CodeBool(&m.IsOverridden)
 	binenc.CodeList(c, &m.Restarts, MaxRestartCount, c.CodeInteger)
+	c.CodeBool(&m.IsRestored)
+	binenc.CodeList(c, &m.ExcludedPeers, maxPeerCount, func(member *block.MemberID) { c.CodeArray(member[:]) })
+	binenc.CodeList(c, &m.Reports, maxPeerCount, func(report *PeerReport) {
+		c.CodeArray(report.Member[:])
+		c.CodeInteger(&report.Sequence)
+		c.CodeBool(&report.IsRecovered)
+	})
 }
 
 func (m *ConfirmationAnswer) code(c *binenc.Codec) { c.CodeInteger(&m.Round) }

@@ -74,6 +74,20 @@ type ConfirmationQuery struct {
 	IsOverridden bool
 	// Restarts are the latest processes that started while a sibling was unconfirmed.
 	Restarts []uint64
+	// IsRestored has the meaning that it has in ChainState.
+	IsRestored bool
+	// ExcludedPeers are those whose reports the operator has chosen not to wait for.
+	ExcludedPeers []block.MemberID
+	// Reports come from the sender's own links.
+	Reports []PeerReport
+}
+
+// PeerReport is what one node of a peer organization says that it holds of the own chain.
+type PeerReport struct {
+	Member   block.MemberID
+	Sequence uint64
+	// IsRecovered is false while that node may hold less than it once did.
+	IsRecovered bool
 }
 
 // ConfirmationAnswer is the leader's positive answer to the ConfirmationQuery of Round.

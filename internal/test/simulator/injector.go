@@ -35,6 +35,7 @@ var faultKinds = []faultKind{
 		target.RollBack(selectOne(i.random, i.backups[target.organization]...).Disks[target.peer.NodeIndex])
 	})},
 	{"corruption", damageDisk((*injector).corruptDisk)},
+	{"file damage", damageDisk((*injector).damageFiles)},
 	{"stale majority", (*injector).leaveStaleMajority},
 	{"restore of all nodes", (*injector).restoreOrganization},
 	{"isolated node", func(i *injector, target *Node) func() { return i.Isolate(target) }},

@@ -17,6 +17,8 @@ type Load struct {
 	ReferenceRate float64
 	// ReadRate and EraseRate are the shares of arrivals that also read or erase an earlier record.
 	ReadRate, EraseRate float64
+	// RetryRate is the share of arrivals that also repeat an earlier append, long after its acknowledgment.
+	RetryRate float64
 }
 
 // StartLoad starts the organization's clients, and returns a function that ends their arrivals.
@@ -51,10 +53,8 @@ func (s *Simulation) StartLoad(load Load) (stop func()) {
 func (o *Organization) issueOperations(load Load) {
 	random := o.simulation.random
 	var references []block.ID
-	if heads := selectOne(
-		random,
-		o.Nodes...).exposure.Frontier(); len(heads) > 0 &&
-		random.Float64() < load.ReferenceRate {
+	heads := selectOne(random, o.Nodes...).exposure.Frontier()
+	if len(heads) > 0 && random.Float64() < load.ReferenceRate {
 		if target := selectOne(random, heads...); target.Creator != o.ID {
 			references = append(references, target)
 		}
@@ -73,6 +73,10 @@ func (o *Organization) issueOperations(load Load) {
 	}
 	if random.Float64() < load.ReadRate {
 		o.Read(target)
+	}
+	// A record that a restore has lost has no idempotency key.
+	if load.RetryRate > 0 && random.Float64() < load.RetryRate && !target.mayBeLost {
+		o.Append(target)
 	}
 	if random.Float64() < load.EraseRate {
 		// The read lets the checks know the salts.

@@ -122,6 +122,7 @@ func drawLoad(random *rand.Rand) Load {
 		MaxPayloadBytes:  selectOne(random, 0, 100, 2000),
 		ReferenceRate:    selectOne(random, 0, 0.1, 0.8),
 		ReadRate:         selectOne(random, 0, 0.5),
+		RetryRate:        selectOne(random, 0, 0.5),
 		EraseRate:        selectOne(random, 0, 0.05, 0.4),
 	}
 }

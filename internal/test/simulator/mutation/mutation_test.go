@@ -1,6 +1,7 @@
 package mutation
 
 import (
+	"cmp"
 	"flag"
 	"os/exec"
 	"path/filepath"
@@ -26,6 +27,8 @@ type mutation struct {
 	original, replacement string
 	// expected matches the simulator's report.
 	expected string
+	// test runs the seeds. The default is TestSeeds.
+	test string
 }
 
 var mutations = []mutation{
@@ -70,6 +73,20 @@ var mutations = []mutation{
 		// Most seeds end earlier, at the product's own signing alarm, which does not test the simulator's checks.
 		expected: `P1: `,
 	},
+	{
+		name: "read a damaged key slot as unused", directory: "own/ownchain",
+		original:    "if err := t.file.Read(first, slots); err != nil {",
+		replacement: "if err := t.file.Read(first, slots); err != nil {\nreturn first, 0, nil\n} else if false {",
+		expected:    `P1: .* for a retry of`,
+		test:        "TestRetryAtANodeWithADamagedKeyIndexCreatesNoBlock",
+	},
+	{
+		name: "take replicated zeros for erased content", directory: "own/ownchain",
+		original:    ".Verify(item.content) != nil {",
+		replacement: ".Verify(item.content) != nil && slices.Max(item.content) != 0 {",
+		expected:    `P1: .* lacks the content of`,
+		test:        "TestZeroedContentDoesNotSpreadToReplacedNodes",
+	},
 }
 
 func (m *mutation) writeOverlay(t *testing.T) (overlayPath string) {
@@ -96,7 +113,8 @@ func TestSimulatorCatchesEveryPlantedBug(t *testing.T) {
 			for firstSeed := 1; firstSeed <= maxSeedCount; firstSeed += seedsPerRun {
 				var err error
 				output, err = exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "..",
-					"-run", "^TestSeeds$", "-seed", strconv.Itoa(firstSeed), "-seeds", strconv.Itoa(seedsPerRun)).CombinedOutput()
+					"-run", "^"+cmp.Or(planted.test, "TestSeeds")+"$",
+					"-seed", strconv.Itoa(firstSeed), "-seeds", strconv.Itoa(seedsPerRun)).CombinedOutput()
 				if report := expected.Find(output); err != nil && report != nil {
 					t.Logf("%s", report)
 					return
