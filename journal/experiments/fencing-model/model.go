@@ -1,0 +1,302 @@
+//go:build ignore
+
+// Command model searches all states of three nodes and a second process of node 0, for the design in
+// journal/fencing-and-pairing.md and for variants that each lack one rule. Run it with `go run model.go`.
+//
+// Raft is reduced to one fact: a commit by two processes is safe if one of them has the latest commit.
+// Recovery answers and releases are delayed arbitrarily. A damaged disk loses its commits and
+// its incarnations, and has any promise and voucher. One disk is damaged at a time, until its node is ready.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"hash/maphash"
+	"slices"
+	"strings"
+)
+
+var maxStarts = flag.Int("starts", 3, "process starts per run")
+
+const (
+	none         = -1
+	clone        = 3 // the second process of node 0
+	processCount = 4
+)
+
+const (
+	down = iota
+	starting
+	ready
+)
+
+type answer struct {
+	isValid, hasLatest, hasPromise, hasVoucher bool
+}
+
+type process struct {
+	status               int8
+	incarnation          int8
+	known                [3]int8
+	promise, voucher     int8
+	hasLatest, isDamaged bool
+	answers              [3]answer
+	// A release is in transit from releaseFrom. Until it arrives, the process sends no promise.
+	releaseFrom int8
+}
+
+type state struct {
+	processes        [processCount]process
+	usedIncarnations uint8
+	startCount       int8
+	hasClone         bool
+}
+
+type search struct {
+	variant string
+	visit   func(next state, isSafe bool, action string, x, y int)
+}
+
+func getNode(x int) int8 { return int8(x % 3) }
+
+func (p *process) stop() {
+	*p = process{
+		known: p.known, promise: p.promise, voucher: p.voucher, hasLatest: p.hasLatest, isDamaged: p.isDamaged,
+		releaseFrom: none,
+	}
+}
+
+// learn records an incarnation of node, and drops what earlier ones have sent.
+func (p *process) learn(node, incarnation int8, isForced bool) {
+	if incarnation == p.known[node] || incarnation < p.known[node] && !isForced {
+		return
+	}
+	p.known[node] = incarnation
+	p.answers[node] = answer{}
+	if p.releaseFrom == node {
+		p.releaseFrom = none
+	}
+}
+
+// greet exchanges hellos, and reports whether x and y then admit each other.
+func (m *search) greet(s *state, x, y int) bool {
+	first, second := &s.processes[x], &s.processes[y]
+	if m.variant == "no fencing" || m.variant == "the process answered last counts" {
+		first.learn(getNode(y), second.incarnation, m.variant == "no fencing" || second.status == starting)
+		second.learn(getNode(x), first.incarnation, m.variant == "no fencing" || first.status == starting)
+	} else {
+		first.learn(getNode(y), second.incarnation, false)
+		second.learn(getNode(x), first.incarnation, false)
+		if third := 3 - getNode(x) - getNode(y); m.variant != "hellos omit the third node" {
+			first.learn(third, second.known[third], false)
+			second.learn(third, first.known[third], false)
+		}
+	}
+	return first.known[getNode(y)] == second.incarnation && second.known[getNode(x)] == first.incarnation
+}
+
+func (m *search) startProcess(s state, x int) {
+	if int(s.startCount) == *maxStarts || x == 0 && s.hasClone {
+		return
+	}
+	mayDamage := true
+	for y, other := range s.processes {
+		mayDamage = mayDamage && (!other.isDamaged || getNode(y) == getNode(x))
+	}
+	isFirstClone := x == clone && !s.hasClone
+	s.startCount++
+	s.hasClone = s.hasClone || x == clone
+	choices := []int8{none, (getNode(x) + 1) % 3, (getNode(x) + 2) % 3}
+	// Incarnations are unique, but need not follow the order of the starts.
+	for incarnation := int8(1); int(incarnation) <= *maxStarts; incarnation++ {
+		if s.usedIncarnations&(1<<incarnation) != 0 {
+			continue
+		}
+		next := s
+		next.usedIncarnations |= 1 << incarnation
+		p := &next.processes[x]
+		p.status, p.incarnation = starting, incarnation
+		if !isFirstClone {
+			m.visit(next, true, "start", x, x)
+		}
+		if !mayDamage {
+			continue
+		}
+		p.isDamaged, p.hasLatest, p.known = true, false, [3]int8{}
+		for _, p.promise = range choices {
+			for _, p.voucher = range choices {
+				m.visit(next, true, "start with a damaged disk", x, x)
+			}
+		}
+	}
+}
+
+func (m *search) recoverFrom(s state, x int, promise int8, sources ...int8) {
+	p := &s.processes[x]
+	isVoucherKept := m.variant == "a stale voucher is kept"
+	for _, node := range sources {
+		p.hasLatest = p.hasLatest || p.answers[node].hasLatest
+		isVoucherKept = isVoucherKept || p.voucher == node && p.answers[node].hasPromise
+	}
+	if !isVoucherKept {
+		p.voucher = none
+	}
+	p.status, p.promise, p.isDamaged, p.answers = ready, promise, false, [3]answer{}
+	if x == clone && s.processes[0].status == down {
+		s.processes[0].isDamaged = false // That disk never starts again.
+	}
+	m.visit(s, true, "recover", x, int(sources[0]))
+}
+
+func (m *search) recoverProcess(s state, x int) {
+	p := s.processes[x]
+	first, second := (getNode(x)+1)%3, (getNode(x)+2)%3
+	if p.answers[first].isValid && p.answers[second].isValid {
+		promise := int8(none)
+		switch {
+		case p.answers[first].hasVoucher && p.answers[second].hasVoucher:
+			promise = p.promise
+		case p.answers[first].hasVoucher:
+			promise = first
+		case p.answers[second].hasVoucher:
+			promise = second
+		}
+		m.recoverFrom(s, x, promise, first, second)
+	}
+	for _, node := range []int8{first, second} {
+		isAllowed := p.answers[node].hasVoucher && (p.promise == none || p.promise == node)
+		switch m.variant {
+		case "one answer suffices":
+			isAllowed = true
+		case "the own disk is trusted":
+			isAllowed = p.promise == node
+		case "the own promise is ignored":
+			isAllowed = p.answers[node].hasVoucher
+		}
+		if p.answers[node].isValid && isAllowed {
+			m.recoverFrom(s, x, node, node)
+		}
+	}
+}
+
+// exchange visits what x can do with y once they admit each other.
+func (m *search) exchange(s state, x, y int) {
+	own, other := s.processes[x], s.processes[y]
+	ownNode, otherNode := getNode(x), getNode(y)
+	try := func(action string, isEnabled bool, change func(own, other *process)) {
+		if isEnabled {
+			next := s
+			change(&next.processes[x], &next.processes[y])
+			m.visit(next, true, action, x, y)
+		}
+	}
+	try("take the answer", own.status == starting, func(own, other *process) {
+		own.answers[otherNode] = answer{true, other.hasLatest, other.promise == ownNode, other.voucher == ownNode}
+	})
+	if own.status != ready || other.status != ready {
+		return
+	}
+	try("promise", own.promise == none, func(own, _ *process) { own.promise = otherNode })
+	try("get a voucher", own.promise == otherNode && own.releaseFrom == none, func(own, other *process) {
+		other.voucher = ownNode
+		other.hasLatest = other.hasLatest || own.hasLatest
+	})
+	try("request the release", own.promise == otherNode, func(own, other *process) {
+		own.releaseFrom = otherNode
+		if other.voucher == ownNode {
+			other.voucher = none
+		}
+	})
+	mayCommit := (own.promise == none || own.promise == otherNode) && (other.promise == none || other.promise == ownNode)
+	if x < y && mayCommit {
+		for z := range s.processes {
+			s.processes[z].hasLatest = z == x || z == y
+			for node := range s.processes[z].answers {
+				s.processes[z].answers[node].hasLatest = false
+			}
+		}
+		m.visit(s, own.hasLatest || other.hasLatest, "commit", x, y)
+	}
+}
+
+func (m *search) expand(s state) {
+	for x, p := range s.processes {
+		if p.status == down {
+			m.startProcess(s, x)
+			continue
+		}
+		next := s
+		next.processes[x].stop()
+		m.visit(next, true, "crash", x, x)
+		if p.status == starting {
+			m.recoverProcess(s, x)
+		}
+		if p.releaseFrom != none {
+			next = s
+			next.processes[x].promise, next.processes[x].releaseFrom = none, none
+			m.visit(next, true, "receive the release", x, int(p.releaseFrom))
+		}
+		for y, other := range s.processes {
+			next = s
+			if getNode(x) != getNode(y) && other.status != down && m.greet(&next, x, y) {
+				m.exchange(next, x, y)
+			}
+		}
+	}
+}
+
+// findViolation returns the number of states, and the shortest path to a lost commit if there is one.
+func findViolation(variant string) (stateCount int, path []string) {
+	type step struct {
+		parent       int32
+		action       string
+		actor, other int8
+	}
+	var initial state
+	for x := range initial.processes {
+		initial.processes[x] = process{promise: none, voucher: none, releaseFrom: none}
+		if x != clone {
+			initial.processes[x].status, initial.processes[x].hasLatest = ready, true
+		}
+	}
+	// Only 64-bit hashes of the expanded states are kept.
+	seed := maphash.MakeSeed()
+	steps, queue, isSeen := []step{{}}, []state{initial}, map[uint64]bool{}
+	var current int32
+	m := &search{variant: variant}
+	m.visit = func(next state, isSafe bool, action string, x, y int) {
+		added := step{current, action, int8(x), int8(y)}
+		if !isSafe && path == nil {
+			for at := added; at.action != ""; at = steps[at.parent] {
+				path = append(path, fmt.Sprintf("%s %d/%d", at.action, at.actor, at.other))
+			}
+			slices.Reverse(path)
+		}
+		if hash := maphash.Comparable(seed, next); !isSeen[hash] {
+			isSeen[hash] = true
+			queue = append(queue, next)
+			steps = append(steps, added)
+		}
+	}
+	for ; int(current) < len(steps) && path == nil; current++ {
+		m.expand(queue[0])
+		queue = queue[1:]
+	}
+	return len(steps), path
+}
+
+func main() {
+	flag.Parse()
+	for _, variant := range []string{
+		"no fencing", "the process answered last counts", "hellos omit the third node",
+		"one answer suffices", "the own disk is trusted", "a stale voucher is kept", "the own promise is ignored",
+		"design",
+	} {
+		stateCount, path := findViolation(variant)
+		if path == nil {
+			fmt.Printf("%s: safe in %d states\n", variant, stateCount)
+		} else {
+			fmt.Printf("%s: UNSAFE: %s\n", variant, strings.Join(path, "; "))
+		}
+	}
+}
