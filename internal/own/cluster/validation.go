@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/salvora/blocklace/internal/own/clusterwire"
+	"github.com/salvora/blocklace/internal/own/raftlog"
 )
 
 // validateMessage rejects what no sibling sends. The Raft library trusts
@@ -49,6 +50,9 @@ func validateEntries(message *raftpb.Message) error {
 		if entry.GetIndex() != index+1 || !isTermValid || entry.GetType() != raftpb.EntryNormal {
 			return fmt.Errorf("entry %d of term %d and type %s cannot follow entry %d of term %d",
 				entry.GetIndex(), entry.GetTerm(), entry.GetType(), index, term)
+		}
+		if _, _, err := raftlog.SplitData(entry.GetData()); err != nil {
+			return err
 		}
 		index, term = entry.GetIndex(), entry.GetTerm()
 	}

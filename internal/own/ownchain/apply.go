@@ -52,6 +52,13 @@ func (c *Chain) Apply(entry *raftpb.Entry, report func(Outcome)) error {
 			return err
 		})
 	}
+	// The rest of a malformed entry is void on every node. Failing here would stop all three at every start.
+	if malformed, isMalformed := errors.AsType[malformedError](err); isMalformed {
+		err = nil
+		if size := malformed.unreadContentBytes; size > 0 {
+			c.log.Erase(commandOffset+int64(len(command)+len(content)-size), uint32(size))
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 	}

@@ -2,11 +2,18 @@ package ownchain
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"math"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/binenc"
+	"github.com/salvora/blocklace/internal/base/checksum"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 )
+
+// maxProposalBytes leaves room in an entry for the proposals that precede this one.
+const maxProposalBytes = raftlog.MaxDataBytes - 2<<20
 
 // Proposal is the items of one request. The command of a log entry is a
 // sequence of proposals, and its content is their contents in the same order.
@@ -47,10 +54,14 @@ func EncodeEntry(proposals ...*Proposal) []byte {
 }
 
 // DecodeProposal decodes the result of EncodeEntry for one proposal, which aliases data.
+// It refuses what no node proposes, because a committed entry cannot be taken back.
 func DecodeProposal(data []byte) (*Proposal, error) {
 	command, content, err := raftlog.SplitData(data)
 	if err != nil {
 		return nil, err
+	}
+	if len(data) > maxProposalBytes {
+		return nil, fmt.Errorf("proposal has %d bytes, expected at most %d", len(data), maxProposalBytes)
 	}
 	reader := binenc.NewReader(command)
 	proposal := &Proposal{Contents: [][]byte{content}}
@@ -59,21 +70,34 @@ func DecodeProposal(data []byte) (*Proposal, error) {
 	for range itemCount {
 		proposal.Items = append(proposal.Items, reader.ReadPrefixed("item", maxItemBytes))
 	}
-	return proposal, reader.Finish()
+	if err := reader.Finish(); err != nil {
+		return nil, err
+	}
+	if itemCount == 0 {
+		return nil, errors.New("proposal has no items")
+	}
+	return proposal, visitItems(command, content, validateProposedItem)
+}
+
+func validateProposedItem(item *storedItem) error {
+	if item.Kind == ItemEmpty && !item.Header.Empty || item.Kind == ItemRecord && item.Header.Empty {
+		return fmt.Errorf("item of kind %d has the empty flag %t", item.Kind, item.Header.Empty)
+	}
+	if item.Kind != ItemRecord {
+		return nil
+	}
+	if len(item.content) == 0 || checksum.Compute(item.content) != item.ContentChecksum {
+		return fmt.Errorf("content of %d bytes is missing or fails its checksum", len(item.content))
+	}
+	_, err := block.DecodeMetadata(item.Metadata.Content)
+	return err
 }
 
 func readProposalHeader(reader *binenc.Reader) (origin, serial uint64, itemCount int) {
-	return reader.ReadUint64(
-			"origin",
-		), reader.ReadUvarint(
-			"serial",
-			0,
-			math.MaxUint64,
-		), reader.ReadCount(
-			"item count",
-			math.MaxInt32,
-			1,
-		)
+	origin = reader.ReadUint64("origin")
+	serial = reader.ReadUvarint("serial", 0, math.MaxUint64)
+	itemCount = reader.ReadCount("item count", math.MaxInt32, 1)
+	return origin, serial, itemCount
 }
 
 // storedItem is an item within a log entry. Its offsets count from the start of the command.
@@ -86,7 +110,14 @@ type storedItem struct {
 	contentOffset  int
 }
 
-// visitItems decodes the items of an entry in order.
+// malformedError reports that an entry cannot be decoded from some item on.
+type malformedError struct {
+	error
+	// unreadContentBytes is the size of the content from that item on.
+	unreadContentBytes int
+}
+
+// visitItems decodes the items of an entry in order. It returns a malformedError or the error of visit.
 func visitItems(command, content []byte, visit func(*storedItem) error) (err error) {
 	commandReader, contentReader := binenc.NewReader(command), binenc.NewReader(content)
 	var item storedItem
@@ -94,22 +125,34 @@ func visitItems(command, content []byte, visit func(*storedItem) error) (err err
 		var itemCount int
 		item.origin, item.serial, itemCount = readProposalHeader(&commandReader)
 		for range itemCount {
+			unreadContentBytes := len(contentReader.Rest())
 			item.encoding = commandReader.ReadPrefixed("item", maxItemBytes)
 			item.offset = len(command) - len(commandReader.Rest()) - len(item.encoding)
-			if item.Item, err = DecodeItem(item.encoding); err != nil {
-				return err
-			}
-			item.contentOffset = len(command) + len(content) - len(contentReader.Rest())
-			if item.content = contentReader.ReadBytes("content", int(item.ContentBytes)); contentReader.Err() != nil {
-				return contentReader.Err()
+			item.contentOffset = len(command) + len(content) - unreadContentBytes
+			if err := item.decode(&contentReader); err != nil {
+				return malformedError{err, unreadContentBytes}
 			}
 			if err := visit(&item); err != nil {
 				return err
 			}
 		}
 	}
-	if err := commandReader.Err(); err != nil {
+	unreadContentBytes := len(contentReader.Rest())
+	if err := errors.Join(commandReader.Err(), contentReader.Finish()); err != nil {
+		return malformedError{err, unreadContentBytes}
+	}
+	return nil
+}
+
+// decode decodes the item's encoding and reads its content.
+func (s *storedItem) decode(contentReader *binenc.Reader) (err error) {
+	s.Item, err = DecodeItem(s.encoding)
+	if err != nil {
 		return err
 	}
-	return contentReader.Finish()
+	if s.ContentBytes > 0 && int(s.ContentBytes) < 2*saltBytes {
+		return fmt.Errorf("content of %d bytes is shorter than its salts", s.ContentBytes)
+	}
+	s.content = contentReader.ReadBytes("content", int(s.ContentBytes))
+	return contentReader.Err()
 }
