@@ -10,6 +10,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -84,8 +85,17 @@ type GetStatusResponse struct {
 	ReceivedBlocksByCreator map[string]uint64 `protobuf:"bytes,16,rep,name=received_blocks_by_creator,json=receivedBlocksByCreator,proto3" json:"received_blocks_by_creator,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Corrupt ranges of the block store that no neighbor has replaced yet.
 	DamagedRangeCount uint64 `protobuf:"varint,17,opt,name=damaged_range_count,json=damagedRangeCount,proto3" json:"damaged_range_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// What an operator must correct: an invalid certificate, a signing key that cannot sign, an unknown peer.
+	Problems []string `protobuf:"bytes,18,rep,name=problems,proto3" json:"problems,omitempty"`
+	// Why the node lacks recent evidence that it holds what its organization holds. Empty if it is current.
+	StaleReason string `protobuf:"bytes,19,opt,name=stale_reason,json=staleReason,proto3" json:"stale_reason,omitempty"`
+	// Since when no node of the organization has had a link to one of its peers. Unset while one has.
+	PeersLostAt *timestamppb.Timestamp `protobuf:"bytes,20,opt,name=peers_lost_at,json=peersLostAt,proto3" json:"peers_lost_at,omitempty"`
+	// The links that the node should have and does not.
+	DownLinks     []*DownLink     `protobuf:"bytes,21,rep,name=down_links,json=downLinks,proto3" json:"down_links,omitempty"`
+	Members       []*MemberStatus `protobuf:"bytes,22,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -235,6 +245,41 @@ func (x *GetStatusResponse) GetDamagedRangeCount() uint64 {
 		return x.DamagedRangeCount
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetProblems() []string {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetStaleReason() string {
+	if x != nil {
+		return x.StaleReason
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetPeersLostAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.PeersLostAt
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetDownLinks() []*DownLink {
+	if x != nil {
+		return x.DownLinks
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetMembers() []*MemberStatus {
+	if x != nil {
+		return x.Members
+	}
+	return nil
 }
 
 // ClusterStatus describes the Raft group that orders the own chain.
@@ -451,6 +496,173 @@ func (x *LinkStatus) GetSubscriptionCount() uint32 {
 	return 0
 }
 
+type DownLink struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Member     string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	MemberName string                 `protobuf:"bytes,2,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
+	NodeIndex  uint32                 `protobuf:"varint,3,opt,name=node_index,json=nodeIndex,proto3" json:"node_index,omitempty"`
+	// When the link closed, or else when the node started.
+	Since         *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DownLink) Reset() {
+	*x = DownLink{}
+	mi := &file_lacev1_status_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DownLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DownLink) ProtoMessage() {}
+
+func (x *DownLink) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_status_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DownLink.ProtoReflect.Descriptor instead.
+func (*DownLink) Descriptor() ([]byte, []int) {
+	return file_lacev1_status_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DownLink) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+func (x *DownLink) GetMemberName() string {
+	if x != nil {
+		return x.MemberName
+	}
+	return ""
+}
+
+func (x *DownLink) GetNodeIndex() uint32 {
+	if x != nil {
+		return x.NodeIndex
+	}
+	return 0
+}
+
+func (x *DownLink) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+// MemberStatus is how much of one member's chain the node holds.
+type MemberStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The last exposed block of the member's first branch.
+	HeadSequence uint64 `protobuf:"varint,3,opt,name=head_sequence,json=headSequence,proto3" json:"head_sequence,omitempty"`
+	// The blocks that a neighbor advertises and the node lacks. Without lag_known it is only a lower bound.
+	LagBlocks uint64 `protobuf:"varint,4,opt,name=lag_blocks,json=lagBlocks,proto3" json:"lag_blocks,omitempty"`
+	// Whether the node is current and has a route to the member.
+	LagKnown bool `protobuf:"varint,5,opt,name=lag_known,json=lagKnown,proto3" json:"lag_known,omitempty"`
+	// Since when no neighbor has advertised a route to the member.
+	UnreachableSince *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=unreachable_since,json=unreachableSince,proto3" json:"unreachable_since,omitempty"`
+	// Whether the member is convicted or revoked. The node does not follow its chain, so it has no lag.
+	Barred        bool `protobuf:"varint,7,opt,name=barred,proto3" json:"barred,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberStatus) Reset() {
+	*x = MemberStatus{}
+	mi := &file_lacev1_status_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberStatus) ProtoMessage() {}
+
+func (x *MemberStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_status_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
+func (*MemberStatus) Descriptor() ([]byte, []int) {
+	return file_lacev1_status_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MemberStatus) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *MemberStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MemberStatus) GetHeadSequence() uint64 {
+	if x != nil {
+		return x.HeadSequence
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetLagBlocks() uint64 {
+	if x != nil {
+		return x.LagBlocks
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetLagKnown() bool {
+	if x != nil {
+		return x.LagKnown
+	}
+	return false
+}
+
+func (x *MemberStatus) GetUnreachableSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.UnreachableSince
+	}
+	return nil
+}
+
+func (x *MemberStatus) GetBarred() bool {
+	if x != nil {
+		return x.Barred
+	}
+	return false
+}
+
 type CatchUpStatus struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Active          bool                   `protobuf:"varint,1,opt,name=active,proto3" json:"active,omitempty"`
@@ -463,7 +675,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_lacev1_status_proto_msgTypes[4]
+	mi := &file_lacev1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +687,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[4]
+	mi := &file_lacev1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +700,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{4}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CatchUpStatus) GetActive() bool {
@@ -527,7 +739,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_lacev1_status_proto_msgTypes[5]
+	mi := &file_lacev1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +751,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[5]
+	mi := &file_lacev1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +764,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{5}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{7}
 }
 
 type GetRosterResponse struct {
@@ -567,7 +779,7 @@ type GetRosterResponse struct {
 
 func (x *GetRosterResponse) Reset() {
 	*x = GetRosterResponse{}
-	mi := &file_lacev1_status_proto_msgTypes[6]
+	mi := &file_lacev1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +791,7 @@ func (x *GetRosterResponse) String() string {
 func (*GetRosterResponse) ProtoMessage() {}
 
 func (x *GetRosterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[6]
+	mi := &file_lacev1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +804,7 @@ func (x *GetRosterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterResponse.ProtoReflect.Descriptor instead.
 func (*GetRosterResponse) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{6}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetRosterResponse) GetNetworkId() string {
@@ -632,7 +844,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_lacev1_status_proto_msgTypes[7]
+	mi := &file_lacev1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +856,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[7]
+	mi := &file_lacev1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +869,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{7}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Member) GetId() string {
@@ -721,7 +933,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_lacev1_status_proto_msgTypes[8]
+	mi := &file_lacev1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +945,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[8]
+	mi := &file_lacev1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +958,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{8}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListEvidenceRequest) GetIncludeOwnReferences() bool {
@@ -775,7 +987,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_lacev1_status_proto_msgTypes[9]
+	mi := &file_lacev1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +999,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[9]
+	mi := &file_lacev1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +1012,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{9}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -841,7 +1053,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_lacev1_status_proto_msgTypes[10]
+	mi := &file_lacev1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +1065,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[10]
+	mi := &file_lacev1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +1078,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{10}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Evidence) GetOffender() string {
@@ -908,8 +1120,8 @@ var File_lacev1_status_proto protoreflect.FileDescriptor
 
 const file_lacev1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x13lacev1/status.proto\x12\alace.v1\x1a\x1egoogle/protobuf/duration.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xf0\x06\n" +
+	"\x13lacev1/status.proto\x12\alace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
+	"\x10GetStatusRequest\"\xd2\b\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x16\n" +
@@ -933,7 +1145,13 @@ const file_lacev1_status_proto_rawDesc = "" +
 	"\rpending_bytes\x18\x0e \x01(\x04R\fpendingBytes\x12D\n" +
 	"\bcounters\x18\x0f \x03(\v2(.lace.v1.GetStatusResponse.CountersEntryR\bcounters\x12t\n" +
 	"\x1areceived_blocks_by_creator\x18\x10 \x03(\v27.lace.v1.GetStatusResponse.ReceivedBlocksByCreatorEntryR\x17receivedBlocksByCreator\x12.\n" +
-	"\x13damaged_range_count\x18\x11 \x01(\x04R\x11damagedRangeCount\x1a;\n" +
+	"\x13damaged_range_count\x18\x11 \x01(\x04R\x11damagedRangeCount\x12\x1a\n" +
+	"\bproblems\x18\x12 \x03(\tR\bproblems\x12!\n" +
+	"\fstale_reason\x18\x13 \x01(\tR\vstaleReason\x12>\n" +
+	"\rpeers_lost_at\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\vpeersLostAt\x120\n" +
+	"\n" +
+	"down_links\x18\x15 \x03(\v2\x11.lace.v1.DownLinkR\tdownLinks\x12/\n" +
+	"\amembers\x18\x16 \x03(\v2\x15.lace.v1.MemberStatusR\amembers\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aJ\n" +
@@ -966,7 +1184,23 @@ const file_lacev1_status_proto_rawDesc = "" +
 	"round_trip\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\troundTrip\x12\x1d\n" +
 	"\n" +
 	"lag_blocks\x18\x06 \x01(\x04R\tlagBlocks\x12-\n" +
-	"\x12subscription_count\x18\a \x01(\rR\x11subscriptionCount\"\x96\x01\n" +
+	"\x12subscription_count\x18\a \x01(\rR\x11subscriptionCount\"\x94\x01\n" +
+	"\bDownLink\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\tR\x06member\x12\x1f\n" +
+	"\vmember_name\x18\x02 \x01(\tR\n" +
+	"memberName\x12\x1d\n" +
+	"\n" +
+	"node_index\x18\x03 \x01(\rR\tnodeIndex\x120\n" +
+	"\x05since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xf4\x01\n" +
+	"\fMemberStatus\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
+	"\rhead_sequence\x18\x03 \x01(\x04R\fheadSequence\x12\x1d\n" +
+	"\n" +
+	"lag_blocks\x18\x04 \x01(\x04R\tlagBlocks\x12\x1b\n" +
+	"\tlag_known\x18\x05 \x01(\bR\blagKnown\x12G\n" +
+	"\x11unreachable_since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x10unreachableSince\x12\x16\n" +
+	"\x06barred\x18\a \x01(\bR\x06barred\"\x96\x01\n" +
 	"\rCatchUpStatus\x12\x16\n" +
 	"\x06active\x18\x01 \x01(\bR\x06active\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12)\n" +
@@ -1012,37 +1246,45 @@ func file_lacev1_status_proto_rawDescGZIP() []byte {
 	return file_lacev1_status_proto_rawDescData
 }
 
-var file_lacev1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_lacev1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_lacev1_status_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),     // 0: lace.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),    // 1: lace.v1.GetStatusResponse
-	(*ClusterStatus)(nil),        // 2: lace.v1.ClusterStatus
-	(*LinkStatus)(nil),           // 3: lace.v1.LinkStatus
-	(*CatchUpStatus)(nil),        // 4: lace.v1.CatchUpStatus
-	(*GetRosterRequest)(nil),     // 5: lace.v1.GetRosterRequest
-	(*GetRosterResponse)(nil),    // 6: lace.v1.GetRosterResponse
-	(*Member)(nil),               // 7: lace.v1.Member
-	(*ListEvidenceRequest)(nil),  // 8: lace.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil), // 9: lace.v1.ListEvidenceResponse
-	(*Evidence)(nil),             // 10: lace.v1.Evidence
-	nil,                          // 11: lace.v1.GetStatusResponse.CountersEntry
-	nil,                          // 12: lace.v1.GetStatusResponse.ReceivedBlocksByCreatorEntry
-	(*durationpb.Duration)(nil),  // 13: google.protobuf.Duration
+	(*GetStatusRequest)(nil),      // 0: lace.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 1: lace.v1.GetStatusResponse
+	(*ClusterStatus)(nil),         // 2: lace.v1.ClusterStatus
+	(*LinkStatus)(nil),            // 3: lace.v1.LinkStatus
+	(*DownLink)(nil),              // 4: lace.v1.DownLink
+	(*MemberStatus)(nil),          // 5: lace.v1.MemberStatus
+	(*CatchUpStatus)(nil),         // 6: lace.v1.CatchUpStatus
+	(*GetRosterRequest)(nil),      // 7: lace.v1.GetRosterRequest
+	(*GetRosterResponse)(nil),     // 8: lace.v1.GetRosterResponse
+	(*Member)(nil),                // 9: lace.v1.Member
+	(*ListEvidenceRequest)(nil),   // 10: lace.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),  // 11: lace.v1.ListEvidenceResponse
+	(*Evidence)(nil),              // 12: lace.v1.Evidence
+	nil,                           // 13: lace.v1.GetStatusResponse.CountersEntry
+	nil,                           // 14: lace.v1.GetStatusResponse.ReceivedBlocksByCreatorEntry
+	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 16: google.protobuf.Duration
 }
 var file_lacev1_status_proto_depIdxs = []int32{
 	2,  // 0: lace.v1.GetStatusResponse.cluster:type_name -> lace.v1.ClusterStatus
 	3,  // 1: lace.v1.GetStatusResponse.links:type_name -> lace.v1.LinkStatus
-	4,  // 2: lace.v1.GetStatusResponse.catch_up:type_name -> lace.v1.CatchUpStatus
-	11, // 3: lace.v1.GetStatusResponse.counters:type_name -> lace.v1.GetStatusResponse.CountersEntry
-	12, // 4: lace.v1.GetStatusResponse.received_blocks_by_creator:type_name -> lace.v1.GetStatusResponse.ReceivedBlocksByCreatorEntry
-	13, // 5: lace.v1.LinkStatus.round_trip:type_name -> google.protobuf.Duration
-	7,  // 6: lace.v1.GetRosterResponse.members:type_name -> lace.v1.Member
-	10, // 7: lace.v1.ListEvidenceResponse.evidence:type_name -> lace.v1.Evidence
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	6,  // 2: lace.v1.GetStatusResponse.catch_up:type_name -> lace.v1.CatchUpStatus
+	13, // 3: lace.v1.GetStatusResponse.counters:type_name -> lace.v1.GetStatusResponse.CountersEntry
+	14, // 4: lace.v1.GetStatusResponse.received_blocks_by_creator:type_name -> lace.v1.GetStatusResponse.ReceivedBlocksByCreatorEntry
+	15, // 5: lace.v1.GetStatusResponse.peers_lost_at:type_name -> google.protobuf.Timestamp
+	4,  // 6: lace.v1.GetStatusResponse.down_links:type_name -> lace.v1.DownLink
+	5,  // 7: lace.v1.GetStatusResponse.members:type_name -> lace.v1.MemberStatus
+	16, // 8: lace.v1.LinkStatus.round_trip:type_name -> google.protobuf.Duration
+	15, // 9: lace.v1.DownLink.since:type_name -> google.protobuf.Timestamp
+	15, // 10: lace.v1.MemberStatus.unreachable_since:type_name -> google.protobuf.Timestamp
+	9,  // 11: lace.v1.GetRosterResponse.members:type_name -> lace.v1.Member
+	12, // 12: lace.v1.ListEvidenceResponse.evidence:type_name -> lace.v1.Evidence
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_lacev1_status_proto_init() }
@@ -1057,7 +1299,7 @@ func file_lacev1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lacev1_status_proto_rawDesc), len(file_lacev1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -71,6 +71,9 @@ func newConfigCheckCommand(env *environment) *cobra.Command {
 		if err := setup.Check(setup.Roster); err != nil {
 			return withHint(err, "this check knows only the genesis and the files listed in amendments")
 		}
+		if err := datadir.CheckAccess(settings.DataDirectory); err != nil {
+			return withHint(fmt.Errorf("data_directory: %w", err), "run this check as the node's user")
+		}
 		own, _ := setup.Roster.Member(setup.Self.Member)
 		report := configReport{
 			Network:               setup.Roster.NetworkID().String(),

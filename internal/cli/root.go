@@ -5,6 +5,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -16,10 +17,15 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/salvora/blocklace/internal/pki/hsm"
 )
 
 // profileVariable is the environment variable that supplies the default of --profile.
 const profileVariable = "LACE_PROFILE"
+
+// exitCodeNoRestart is EX_CONFIG. It tells a service manager that another start would do harm.
+const exitCodeNoRestart = 78
 
 // environment holds the global flags and standard streams of one invocation.
 type environment struct {
@@ -45,9 +51,13 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	env := &environment{stdin: stdin, stdout: stdout, stderr: stderr}
 	root := newRootCommand(env)
 	root.SetArgs(append([]string{}, arguments...)) // cobra reads os.Args if this is nil
-	if err := root.ExecuteContext(ctx); err != nil {
+	command, err := root.ExecuteContextC(ctx)
+	if err != nil {
 		env.isJSON = env.isJSON || hasJSONFlag(arguments)
 		env.printError(err)
+		if command.Name() == "node" && errors.Is(err, hsm.ErrPINRejected) {
+			return exitCodeNoRestart
+		}
 		return 1
 	}
 	return 0

@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	nodeCallTimeout    = 5 * time.Second
+	// nodeCallTimeout includes the 5 s that each name server which is down adds to a lookup.
+	nodeCallTimeout    = 15 * time.Second
 	statusPollInterval = 250 * time.Millisecond
 )
 
@@ -51,6 +52,7 @@ if the nodes are not all ready and caught up in time.`,
 	}
 	wait := command.Flags().Duration("wait", 0, "wait this long until every node is ready and has caught up")
 	showsLinks := command.Flags().Bool("links", false, "list every link")
+	showsMembers := command.Flags().Bool("members", false, "list every member, and not only those that are unreachable")
 	command.RunE = env.withClient(func(command *cobra.Command, api *client.Client, _ []string) error {
 		var status *clusterStatus
 		var err error
@@ -64,6 +66,8 @@ if the nodes are not all ready and caught up in time.`,
 		}
 		return errors.Join(err, env.printResult(status, func(w io.Writer) {
 			status.writeNodes(w)
+			status.writeDownLinks(w)
+			status.writeMembers(w, *showsMembers)
 			if *showsLinks {
 				status.writeLinks(w)
 			}

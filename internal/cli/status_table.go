@@ -21,6 +21,15 @@ func (s nodeStatus) describeState() string {
 	if alarm := status.GetCluster().GetAlarm(); alarm != "" {
 		parts = append(parts, "ALARM: "+alarm)
 	}
+	for _, problem := range status.GetProblems() {
+		parts = append(parts, "PROBLEM: "+problem)
+	}
+	if lostAt := status.GetPeersLostAt(); lostAt != nil {
+		parts = append(parts, "NO PEERS since "+formatSince(lostAt))
+	}
+	if reason := status.GetStaleReason(); reason != "" && status.GetReady() {
+		parts = append(parts, reason)
+	}
 	for _, reason := range status.GetWaitingFor() {
 		parts = append(parts, "waiting for "+reason)
 	}
@@ -56,19 +65,16 @@ func (c *clusterStatus) writeNodes(w io.Writer) {
 			fmt.Fprintf(w, "%d\t-\t-\t-\t-\t-\t%s\n", node.NodeIndex, node.describeState())
 			continue
 		}
-		var lagBlocks uint64
-		for _, link := range status.GetLinks() {
-			lagBlocks = max(lagBlocks, link.GetLagBlocks())
-		}
 		fmt.Fprintf(
 			w,
-			"%d\t%s\t%d\t%d\t%d\t%d\t%s\n",
+			"%d\t%s\t%d\t%d\t%d of %d\t%s\t%s\n",
 			node.NodeIndex,
 			status.GetCluster().GetRole(),
 			status.GetCluster().GetCommittedSequence(),
 			status.GetBlockCount(),
 			len(status.GetLinks()),
-			lagBlocks,
+			len(status.GetLinks())+len(status.GetDownLinks()),
+			formatLag(status.GetMembers()...),
 			node.describeState(),
 		)
 	}

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/salvora/blocklace/internal/api/apiserver"
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/node/metrics"
 )
@@ -75,7 +77,7 @@ func (n *node) checkReadiness() []check {
 		return []check{{"storage", err}}
 	}
 	ownChain := opened.Sequencer.Status()
-	var signingErr error
+	signingErr := n.getSigningKeyError()
 	if ownChain.Alarm != "" {
 		signingErr = errors.New(ownChain.Alarm)
 	}
@@ -91,6 +93,14 @@ func (n *node) checkReadiness() []check {
 		checks = append(checks, check{"mesh_certificate", err})
 	}
 	return checks
+}
+
+func (i *instance) getHostStatus() apiserver.HostStatus {
+	status := apiserver.HostStatus{SigningKeyError: i.node.getSigningKeyError(), Neighbors: *i.neighbors.Load()}
+	if err := i.node.setup.Load().Check(i.Replica.Roster()); err != nil {
+		status.Problems = strings.Split(err.Error(), "\n")
+	}
+	return status
 }
 
 func describeWait(waitingFor string) error {

@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/salvora/blocklace/internal/api/apiserver"
@@ -39,6 +41,9 @@ type instance struct {
 
 	// These mirror the marks of the data directory, which last until the node is first ready.
 	isBootstrap, isRestored bool
+
+	// neighbors mirrors the latest targets.
+	neighbors atomic.Pointer[[]network.Peer]
 
 	failures chan error
 	targets  chan []transport.Target // holds the latest value that the transport lacks
@@ -78,7 +83,8 @@ func (i *instance) startAPI() (err error) {
 	i.api, err = apiserver.New(apiserver.Options{
 		Store: i.Store, Replica: i.Replica, Sequencer: i.Sequencer, Self: n.setup.Load().Self, Tokens: &n.tokens,
 		Directory: filepath.Join(n.directory.Path, datadir.API), Logger: n.logger.With("component", "api"), Reload: n.reload,
-		WriteBackup: backup.Source{Core: i.Core, Self: n.setup.Load().Self, DataDirectory: n.directory.Path}.Write,
+		GetHostStatus: i.getHostStatus,
+		WriteBackup:   backup.Source{Core: i.Core, Self: n.setup.Load().Self, DataDirectory: n.directory.Path}.Write,
 	})
 	return err
 }
@@ -118,7 +124,13 @@ func (i *instance) updatePeers(graph *replica.Replica) int {
 	case <-i.targets:
 	default:
 	}
-	i.targets <- append(siblings, peers...)
+	targets := slices.Concat(siblings, peers)
+	i.targets <- targets
+	neighbors := make([]network.Peer, len(targets))
+	for index, target := range targets {
+		neighbors[index] = target.Peer
+	}
+	i.neighbors.Store(&neighbors)
 	return len(peers)
 }
 

@@ -50,6 +50,8 @@ type node struct {
 	reloadMutex sync.Mutex
 	setup       atomic.Pointer[Setup]
 	tokens      auth.Authenticator
+	// signingKeyError is the result of the last probe of the current signing key.
+	signingKeyError atomic.Pointer[error]
 
 	traffic   transport.Counters
 	metrics   *metrics.Registry
@@ -87,6 +89,9 @@ func Run(ctx context.Context, settings *config.Config, options Options) error {
 	n.logger.Info("node started", "version", buildinfo.Version(), "network", setup.Roster.NetworkID().String(),
 		"mesh_address", settings.Mesh.Listen, "api_address", settings.API.Listen, "data_directory", settings.DataDirectory)
 	defer n.logger.Info("node stopped")
+	ctx, stopProbes := context.WithCancel(ctx)
+	defer stopProbes()
+	go n.probeSigningKeys(ctx)
 	return n.superviseCore(ctx)
 }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"crypto"
+	"crypto/tls"
 	"fmt"
 	"os"
 	"os/signal"
@@ -17,6 +18,9 @@ func (n *node) reload() error {
 	defer n.reloadMutex.Unlock()
 	setup, err := LoadSetup(n.config)
 	if err == nil {
+		err = checkNewCertificates(n.setup.Load(), setup)
+	}
+	if err == nil {
 		err = n.applySetup(setup)
 	}
 	if err != nil {
@@ -28,6 +32,21 @@ func (n *node) reload() error {
 		"signing_key_count", len(setup.Keyring.Credentials()), "token_count", len(setup.Tokens))
 	if opened := n.instance.Load(); opened != nil {
 		opened.logSetupProblems()
+	}
+	return nil
+}
+
+// checkNewCertificates refuses a replacement that nobody would accept now. An unchanged certificate passes, so that
+// its expiry does not also prevent the revocation of a token.
+func checkNewCertificates(current, next *Setup) error {
+	for key, pair := range map[string][2]*tls.Certificate{
+		"mesh.certificate": {current.MeshCertificate, next.MeshCertificate},
+		"api.certificate":  {current.APICertificate, next.APICertificate},
+	} {
+		err := checkValidity(pair[1])
+		if err != nil && !pair[1].Leaf.Equal(pair[0].Leaf) {
+			return fmt.Errorf("the new %s %w", key, err)
+		}
 	}
 	return nil
 }

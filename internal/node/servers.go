@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/net/netutil"
+
 	"github.com/salvora/blocklace/internal/api/apiport"
 	"github.com/salvora/blocklace/internal/api/console"
 )
@@ -49,13 +51,22 @@ func (n *node) startServers() (stop func(), err error) {
 		servers = append(servers, server)
 		return server
 	}
+	apiPort := apiport.New(selectPortLimits(n.logger), apiTLS, n.newAPIHandler(), newServer)
+	serveMonitoring := func(handler http.Handler) func(net.Listener) error {
+		server := newServer(handler)
+		// Idle connections would otherwise fill the limit and block health checks.
+		server.SetKeepAlivesEnabled(false)
+		return func(listener net.Listener) error {
+			return server.Serve(netutil.LimitListener(listener, maxMonitoringConnections))
+		}
+	}
 	for _, endpoint := range []struct {
 		key, address string
 		serve        func(net.Listener) error
 	}{
-		{"api.listen", n.config.API.Listen, apiport.New(apiport.DefaultLimits, apiTLS, n.newAPIHandler(), newServer).Serve},
-		{"monitoring.listen", n.config.Monitoring.Listen, newServer(n.newMonitoringHandler()).Serve},
-		{"monitoring.pprof_listen", n.config.Monitoring.PprofListen, newServer(newPprofHandler()).Serve},
+		{"api.listen", n.config.API.Listen, apiPort.Serve},
+		{"monitoring.listen", n.config.Monitoring.Listen, serveMonitoring(n.newMonitoringHandler())},
+		{"monitoring.pprof_listen", n.config.Monitoring.PprofListen, serveMonitoring(newPprofHandler())},
 	} {
 		if endpoint.address == "" {
 			continue

@@ -94,8 +94,8 @@ func (s *Setup) Check(members *roster.Roster) error {
 	if _, err := pki.Verify(members, s.MeshCertificate.Leaf, time.Now()); err != nil {
 		problems = append(problems, fmt.Errorf("mesh.certificate: %w", err))
 	}
-	if expiry := s.APICertificate.Leaf.NotAfter; time.Now().After(expiry) {
-		problems = append(problems, fmt.Errorf("api.certificate expired at %s", expiry.Format(time.RFC3339)))
+	if err := checkValidity(s.APICertificate); err != nil {
+		problems = append(problems, fmt.Errorf("api.certificate %w", err))
 	}
 	for i, peer := range s.mesh.Peers {
 		if member, err := members.FindMember(peer.Member); err != nil {
@@ -105,6 +105,17 @@ func (s *Setup) Check(members *roster.Roster) error {
 		}
 	}
 	return errors.Join(problems...)
+}
+
+// checkValidity returns an error, whose subject the caller adds, if the time is outside the certificate's period.
+func checkValidity(certificate *tls.Certificate) error {
+	switch now, leaf := time.Now(), certificate.Leaf; {
+	case now.Before(leaf.NotBefore):
+		return fmt.Errorf("is not valid until %s", leaf.NotBefore.Format(time.RFC3339))
+	case now.After(leaf.NotAfter):
+		return fmt.Errorf("expired at %s", leaf.NotAfter.Format(time.RFC3339))
+	}
+	return nil
 }
 
 // CountPeers returns the number of organizations that the node links to under s.Roster.

@@ -32,6 +32,7 @@ type Replica interface {
 	Evidence() []*block.EquivocationProof
 	IsBarred(member block.MemberID) bool
 	IsRecovered() bool
+	CheckCurrent() error
 	IsCatchingUp() bool
 	OverrideRecovery()
 	Status() replica.Status
@@ -64,6 +65,8 @@ type Options struct {
 	MaxConnections int
 	// Reload reads the node's tokens, certificates and keys again. It may be nil.
 	Reload func() error
+	// GetHostStatus may be nil.
+	GetHostStatus func() HostStatus
 	// WriteBackup streams a backup archive. If it is nil, the server offers no backups.
 	WriteBackup func(ctx context.Context, w io.Writer, includesGraph bool) error
 }

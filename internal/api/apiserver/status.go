@@ -69,6 +69,7 @@ func (s *adminService) GetStatus(context.Context, *lacev1.GetStatusRequest) (*la
 	for _, received := range graph.ReceivedBlocksByCreator {
 		response.ReceivedBlocksByCreator[received.Creator.String()] = received.BlockCount
 	}
+	s.addHostStatus(response, &graph)
 	return response, nil
 }
 

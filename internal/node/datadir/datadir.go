@@ -40,13 +40,14 @@ type Directory struct {
 	lock *os.File
 }
 
-// Lock creates the directory if needed, restricts it to its owner and locks
+// Lock creates the directory if needed, restricts it to its owner if it may, and locks
 // it. The kernel releases the lock when the process ends.
 func Lock(path string) (*Directory, error) {
 	if err := createDurably(path); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
-	if err := os.Chmod(path, 0o700); err != nil {
+	// A volume that root owns and the node's group may write keeps its mode. The files in it are private regardless.
+	if err := os.Chmod(path, 0o700); err != nil && !errors.Is(err, syscall.EPERM) {
 		return nil, fmt.Errorf("restrict data directory: %w", err)
 	}
 	lock, err := os.OpenFile(filepath.Join(path, lockName), os.O_CREATE|os.O_RDWR, 0o600)

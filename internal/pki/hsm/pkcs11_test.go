@@ -89,7 +89,7 @@ func TestTokenSignsLikeTheSoftwareKey(t *testing.T) {
 	}
 	group.Wait()
 
-	key := signer.(*tokenKey)
+	key := signer.(*Key).session.(*tokenSession)
 	testnetwork.Must(0, key.module.CloseSession(key.session))
 	checkSignature()
 }

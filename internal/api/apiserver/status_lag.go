@@ -1,0 +1,99 @@
+package apiserver
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/replica"
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+// HostStatus is the part of a node's status that neither the replica nor the sequencer knows.
+type HostStatus struct {
+	// Problems describes invalid certificates and configured peers.
+	Problems []string
+	// SigningKeyError is why the current signing key cannot sign, or nil.
+	SigningKeyError error
+	// Neighbors are the nodes that this node should have a link to.
+	Neighbors []network.Peer
+}
+
+func convertOptionalTime(instant time.Time) *timestamppb.Timestamp {
+	if instant.IsZero() {
+		return nil
+	}
+	return timestamppb.New(instant)
+}
+
+// addHostStatus adds the node's problems, its missing links and its lag to response.
+func (s *adminService) addHostStatus(response *lacev1.GetStatusResponse, graph *replica.Status) {
+	var host HostStatus
+	if s.GetHostStatus != nil {
+		host = s.GetHostStatus()
+	}
+	response.Problems = host.Problems
+	if host.SigningKeyError != nil {
+		response.Ready = false
+		response.Problems = append(response.Problems, "cannot sign: "+host.SigningKeyError.Error())
+	}
+	current := s.getStanding()
+	for _, neighbor := range host.Neighbors {
+		if neighbor.Member != s.Self.Member {
+			response.PeersLostAt = convertOptionalTime(graph.PeersLostAt)
+		}
+		isOpen := slices.ContainsFunc(graph.Links, func(link replica.LinkStatus) bool { return link.Peer == neighbor })
+		if !isOpen {
+			response.DownLinks = append(response.DownLinks, &lacev1.DownLink{
+				Member:     neighbor.Member.String(),
+				MemberName: current.getName(neighbor.Member),
+				NodeIndex:  uint32(neighbor.NodeIndex),
+				Since:      timestamppb.New(cmp.Or(graph.ClosedLinks[neighbor], graph.StartedAt)),
+			})
+		}
+	}
+	slices.SortFunc(response.GetDownLinks(), func(a, b *lacev1.DownLink) int {
+		return cmp.Or(cmp.Compare(a.GetMemberName(), b.GetMemberName()), cmp.Compare(a.GetNodeIndex(), b.GetNodeIndex()))
+	})
+	if err := s.Replica.CheckCurrent(); err != nil {
+		response.StaleReason = err.Error()
+	}
+	response.Members = s.describeMemberLags(response, graph.Creators)
+}
+
+// describeMemberLags depends on the number of members only, and not on their forks.
+func (s *adminService) describeMemberLags(
+	response *lacev1.GetStatusResponse, creators []replica.CreatorStatus,
+) (members []*lacev1.MemberStatus) {
+	creatorByID := make(map[block.MemberID]replica.CreatorStatus, len(creators))
+	for _, creator := range creators {
+		creatorByID[creator.ID] = creator
+	}
+	for _, member := range s.Replica.Roster().Members() {
+		creator, isTracked := creatorByID[member.ID]
+		status := &lacev1.MemberStatus{
+			Id:           member.ID.String(),
+			Name:         member.Name,
+			HeadSequence: s.view.Head(member.ID).Sequence,
+			Barred:       s.Replica.IsBarred(member.ID),
+		}
+		members = append(members, status)
+		switch {
+		case status.GetBarred():
+			continue
+		case member.ID == s.Self.Member:
+			creator.AdvertisedSequence = max(creator.AdvertisedSequence, response.GetCluster().GetCommittedSequence())
+			status.LagKnown = response.GetStaleReason() == ""
+		default:
+			status.UnreachableSince = convertOptionalTime(creator.UnreachableSince)
+			status.LagKnown = isTracked && creator.UnreachableSince.IsZero() &&
+				response.GetStaleReason() == "" && response.GetPeersLostAt() == nil
+		}
+		status.LagBlocks = max(creator.AdvertisedSequence, status.GetHeadSequence()) - status.GetHeadSequence()
+	}
+	return members
+}

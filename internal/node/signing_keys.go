@@ -1,0 +1,54 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+)
+
+// keyProbeInterval finds a failed token on an idle node, and a recovered one on a node that gets no calls.
+const keyProbeInterval = time.Second
+
+// probeSigningKeys runs until ctx ends.
+func (n *node) probeSigningKeys(ctx context.Context) {
+	for {
+		opened := n.instance.Load()
+		if opened != nil {
+			opened.probeSigningKey()
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(keyProbeInterval):
+		}
+	}
+}
+
+// probeSigningKey records whether the current key can sign, if it is in a hardware security module.
+func (i *instance) probeSigningKey() {
+	n, keyring := i.node, i.node.setup.Load().Keyring
+	key := i.Sequencer.Status().SigningKey
+	if key == (block.PublicKey{}) {
+		key = keyring.Credentials()[0].Key
+	}
+	var err error
+	signer, _ := keyring.Signer(key)
+	if token, isToken := signer.(interface{ Probe() error }); isToken {
+		err = token.Probe()
+	}
+	switch previous := n.getSigningKeyError(); {
+	case err != nil && previous == nil:
+		n.logger.Error("cannot sign", "error", err)
+	case err == nil && previous != nil:
+		n.logger.Info("signing works again")
+	}
+	n.signingKeyError.Store(&err)
+}
+
+func (n *node) getSigningKeyError() error {
+	if err := n.signingKeyError.Load(); err != nil {
+		return *err
+	}
+	return nil
+}

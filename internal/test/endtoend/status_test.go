@@ -1,0 +1,73 @@
+package endtoend
+
+import (
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/internal/node/config"
+	"github.com/salvora/blocklace/internal/pki"
+)
+
+func (o *organization) waitForStatusLine(pattern string) {
+	o.t.Helper()
+	waitUntil(o.t, func() error {
+		stdout, stderr, _ := tryLace(o.t, "--profile", o.Profile, "status")
+		if !regexp.MustCompile("(?m)" + pattern).MatchString(stdout) {
+			return fmt.Errorf("status does not match %q:\n%s%s", pattern, stdout, stderr)
+		}
+		return nil
+	})
+}
+
+func TestStatusShowsWhatIsDownAndNoFalseLag(t *testing.T) {
+	t.Parallel()
+	organizations := createOrganizations(t, 3)
+	startAll(organizations...)
+	own := organizations[0]
+	own.waitForStatusLine(`^0 .* 4 of 4 +0 +ready$`)
+
+	organizations[1].killNodes(0, 1, 2)
+	own.waitForStatusLine(`^0 +org-1/0 +20\d\d-`)
+	own.waitForStatusLine(`^org-1 +0 +\d+ +unknown +unreachable since 20\d\d-`)
+
+	organizations[2].killNodes(0, 1, 2)
+	own.waitForStatusLine(`^0 .* 2 of 4 +unknown +ready; NO PEERS since 20\d\d-`)
+}
+
+// reissueMeshCertificate gives the node's certificate a period relative to now.
+func (o *organization) reissueMeshCertificate(nodeIndex int, start, end time.Duration) {
+	settings, err := config.Load(o.Nodes[nodeIndex].Config)
+	requireNoError(o.t, err)
+	certificate, err := pki.ReadCertificate(settings.Mesh.Certificate)
+	requireNoError(o.t, err)
+	node, err := pki.Identify(certificate)
+	requireNoError(o.t, err)
+	rootKey, err := pki.ReadPrivateKey(filepath.Join(filepath.Dir(o.Profile), "root.key"))
+	requireNoError(o.t, err)
+	now := time.Now()
+	certificate, err = pki.IssueCertificate(rootKey, node, certificate.PublicKey, now.Add(start), now.Add(end))
+	requireNoError(o.t, err)
+	requireNoError(o.t, pki.WriteCertificate(settings.Mesh.Certificate, certificate))
+}
+
+func TestCertificateOutsideItsPeriodIsReportedAndNotReloaded(t *testing.T) {
+	t.Parallel()
+	own := createOrganizations(t, 1)[0]
+	own.reissueMeshCertificate(0, -2*time.Hour, -time.Hour)
+	own.startNodes(0, 1, 2)
+	own.waitForStatusLine(`^0 .*PROBLEM: mesh.certificate: .*expired`)
+
+	own.reissueMeshCertificate(1, time.Hour, 2*time.Hour)
+	requireLaceFails(t, "not yet valid", "config", "check", "--config", own.Nodes[1].Config)
+	waitUntil(t, func() error {
+		_, stderr, _ := tryLace(t, "--profile", own.Profile, "reload")
+		if !strings.Contains(stderr, "the new mesh.certificate is not valid until") {
+			return fmt.Errorf("reload printed %q", stderr)
+		}
+		return nil
+	})
+}
