@@ -29,3 +29,12 @@ func PunchHole(file File, offset, length int64) {
 		_ = unix.Fallocate(int(descriptor), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
 	}
 }
+
+// Allocate extends file to size bytes of disk space without writing them.
+func Allocate(file File, size int64) error {
+	for {
+		if err := unix.Fallocate(int(file.Fd()), 0, 0, size); !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError("fallocate", err)
+		}
+	}
+}

@@ -2,6 +2,8 @@
 
 package vfs
 
+import "syscall"
+
 func (f hostFile) SyncData() error { return f.Sync() }
 
 // DisableReadahead has an effect only on Linux.
@@ -9,3 +11,6 @@ func DisableReadahead(File) {}
 
 // PunchHole has an effect only on Linux.
 func PunchHole(File, int64, int64) {}
+
+// Allocate is supported only on Linux.
+func Allocate(File, int64) error { return syscall.EOPNOTSUPP }

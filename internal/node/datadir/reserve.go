@@ -1,0 +1,102 @@
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/salvora/blocklace/internal/base/vfs"
+)
+
+// ReserveName is the file that holds the reserve.
+const ReserveName = "RESERVE"
+
+const (
+	// The reserve doubles within these bounds as the data grows. Reopening the data directory copies up to two
+	// segments of the graph, 64 MiB, and the rest is for erasures and the access log.
+	minReserveBytes = 8 << 20
+	maxReserveBytes = 128 << 20
+	// maxReserveShare limits the reserve to a sixteenth of a small volume.
+	maxReserveShare = 16
+)
+
+// Reserve is disk space that a file holds until the disk is nearly full, whoever has filled it. Deleting the file
+// then leaves room for reads, erasures and backups, provided that the node stops growing.
+type Reserve struct {
+	directory    string
+	measureSpace func() (availableBytes, totalBytes uint64, err error)
+	// expectedBytes is the size that the file has unless the space is low.
+	expectedBytes uint64
+}
+
+// NewReserve returns the reserve of a data directory. measureSpace describes its file system.
+func NewReserve(directory string, measureSpace func() (availableBytes, totalBytes uint64, err error)) *Reserve {
+	return &Reserve{directory: directory, measureSpace: measureSpace, expectedBytes: minReserveBytes}
+}
+
+// Update creates, grows or deletes the file, and reports whether the space is low. It becomes low when less than half
+// of the reserve's size is available beside it, and stays low until the reserve fits twice.
+func (r *Reserve) Update() (isLow bool, _ error) {
+	availableBytes, totalBytes, err := r.measureSpace()
+	if err != nil {
+		return false, err
+	}
+	path := filepath.Join(r.directory, ReserveName)
+	var heldBytes uint64
+	info, err := os.Stat(path)
+	isHeld := err == nil
+	if isHeld {
+		heldBytes = uint64(info.Size())
+	}
+	r.growWithData()
+	expectedBytes := min(r.expectedBytes, totalBytes/maxReserveShare)
+	switch {
+	case isHeld && availableBytes < expectedBytes/2:
+		return true, os.Remove(path)
+	case heldBytes >= expectedBytes:
+		return false, nil
+	case availableBytes+heldBytes < 2*expectedBytes:
+		return !isHeld, nil
+	default:
+		return false, allocateFile(path, int64(expectedBytes))
+	}
+}
+
+func (r *Reserve) growWithData() {
+	if r.expectedBytes == maxReserveBytes {
+		return
+	}
+	var dataBytes uint64
+	// A file that disappears meanwhile only makes the estimate smaller.
+	_ = filepath.Walk(r.directory, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && info.Name() != ReserveName {
+			dataBytes += uint64(info.Size())
+		}
+		if dataBytes >= maxReserveBytes {
+			return fs.SkipAll
+		}
+		return nil
+	})
+	for r.expectedBytes < min(2*dataBytes, maxReserveBytes) {
+		r.expectedBytes *= 2
+	}
+}
+
+func allocateFile(path string, size int64) error {
+	file, err := vfs.Default.OpenReadWrite(path)
+	if err != nil {
+		return fmt.Errorf("create the reserve: %w", err)
+	}
+	err = errors.Join(vfs.Allocate(file, size), file.Close())
+	if errors.Is(err, syscall.EOPNOTSUPP) {
+		// The file holds no space here. The node still stops growing before it has filled the disk itself.
+		err = os.Truncate(path, size)
+	}
+	if err != nil {
+		return fmt.Errorf("reserve %d bytes in %s: %w", size, path, err)
+	}
+	return nil
+}

@@ -1,0 +1,44 @@
+package datadir
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestReserveIsReleasedOnAFullDiskAndReturnsWithTheSpace(t *testing.T) {
+	const mebibyte = 1 << 20
+	directory := t.TempDir()
+	getReserveBytes := func() uint64 {
+		info, err := os.Stat(filepath.Join(directory, ReserveName))
+		if err != nil {
+			return 0
+		}
+		return uint64(info.Size())
+	}
+	// freeBytes is what is available without the reserve.
+	var freeBytes uint64
+	reserve := NewReserve(directory, func() (availableBytes, totalBytes uint64, err error) {
+		return freeBytes - getReserveBytes(), 1 << 40, nil
+	})
+	for i, step := range []struct {
+		dataBytes, freeBytes, expectedBytes uint64
+	}{
+		{0, 100 * mebibyte, 8 * mebibyte},
+		{0, 12 * mebibyte, 8 * mebibyte},
+		{0, 8 * mebibyte, 0},
+		{0, 15 * mebibyte, 0},
+		{0, 16 * mebibyte, 8 * mebibyte},
+		{5 * mebibyte, 31 * mebibyte, 8 * mebibyte},
+		{5 * mebibyte, 32 * mebibyte, 16 * mebibyte},
+	} {
+		if err := os.WriteFile(filepath.Join(directory, "data"), make([]byte, step.dataBytes), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		freeBytes = step.freeBytes
+		isLow, err := reserve.Update()
+		if err != nil || isLow != (step.expectedBytes == 0) || getReserveBytes() != step.expectedBytes {
+			t.Fatalf("step %d: the reserve has %d bytes, isLow is %t, the error is %v", i, getReserveBytes(), isLow, err)
+		}
+	}
+}
