@@ -21,6 +21,8 @@ import (
 // defaultBasePort leaves room for the ports of 900 nodes below 16384.
 const defaultBasePort = 12000
 
+const laceFlagUsage = "`path` of the lace binary (default: beside lacebench, or built from the current module)"
+
 // runFlags holds the flags of run, machine and serve.
 type runFlags struct {
 	options     machine.Options
@@ -33,12 +35,7 @@ type runFlags struct {
 func (f *runFlags) addSetupFlags(command *cobra.Command) {
 	flags, settings, testbed := command.Flags(), &f.options.Run.Settings, &f.options.Testbed
 	settings.RateScale, settings.TimeScale = 1, 1
-	flags.StringVar(
-		&testbed.LacePath,
-		"lace",
-		"",
-		"`path` of the lace binary (default: beside lacebench, or built from the current module)",
-	)
+	flags.StringVar(&testbed.LacePath, "lace", "", laceFlagUsage)
 	flags.StringVar(&testbed.TestNodePath, "test-node", "",
 		"`path` of the lacebench built with --lace, for nodes that lose power or are dishonest")
 	flags.StringArrayVar(

@@ -71,6 +71,9 @@ func newRootCommand(out *output) *cobra.Command {
 		newMergeCommand(out),
 		newServeCommand(),
 		newRelayCommand(),
+		newAppendCommand(),
+		newStoreCommand(),
+		newHistoryCommand(),
 		newTestNodeCommand(),
 	)
 	return root

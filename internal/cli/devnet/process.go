@@ -8,10 +8,10 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"os/exec"
 	"strings"
-	"syscall"
 	"time"
+
+	"github.com/salvora/blocklace/internal/base/subprocess"
 )
 
 const (
@@ -23,64 +23,31 @@ const (
 
 // Process is one `lace node` child process.
 type Process struct {
-	node    NodeManifest
-	command *exec.Cmd
-	exited  chan struct{}
+	*subprocess.Process
+	node NodeManifest
 }
 
 // StartProcess runs `executable node` with node.Config, and appends its output to node.Log.
 func StartProcess(executable string, node NodeManifest) (*Process, error) {
-	log, err := os.OpenFile(node.Log, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	started, err := subprocess.Start(subprocess.Options{
+		Arguments: []string{executable, "node", "--config", node.Config},
+		// Nodes share the machine, so each gets few threads unless the environment says otherwise.
+		Environment: []string{"GOMAXPROCS=2"},
+		LogPath:     node.Log,
+	})
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("node %s: %w", node.Config, err)
 	}
-	defer log.Close() //nolint:errcheck // Only the child writes to it.
-	p := &Process{
-		node:    node,
-		command: exec.Command(executable, "node", "--config", node.Config),
-		exited:  make(chan struct{}),
-	}
-	p.command.Stdout, p.command.Stderr = log, log
-	// Nodes share the machine, so each gets few threads unless the environment says otherwise.
-	p.command.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...)
-	p.command.SysProcAttr = newProcessAttributes()
-	if err := p.command.Start(); err != nil {
-		return nil, fmt.Errorf("start node %s: %w", node.Config, err)
-	}
-	go func() {
-		_ = p.command.Wait() // DescribeExit reports the status
-		close(p.exited)
-	}()
-	return p, nil
+	return &Process{Process: started, node: node}, nil
 }
-
-// Exited is closed once the process has ended.
-func (p *Process) Exited() <-chan struct{} { return p.exited }
 
 // DescribeExit returns how the process ended. It must have ended.
 func (p *Process) DescribeExit() string {
-	return fmt.Sprintf("node %s ended (%s)", p.node.Config, p.command.ProcessState)
-}
-
-// Signal sends a signal, unless the process has ended.
-func (p *Process) Signal(signal os.Signal) { _ = p.command.Process.Signal(signal) }
-
-// Kill ends the process with SIGKILL and waits for it.
-func (p *Process) Kill() {
-	p.Signal(syscall.SIGKILL)
-	<-p.exited
+	return fmt.Sprintf("node %s ended (%s)", p.node.Config, p.GetState())
 }
 
 // Stop ends the process with SIGTERM or, after a timeout, SIGKILL.
-func (p *Process) Stop() {
-	p.Signal(syscall.SIGTERM)
-	p.Signal(syscall.SIGCONT)
-	select {
-	case <-p.exited:
-	case <-time.After(stopTimeout):
-		p.Kill()
-	}
-}
+func (p *Process) Stop() { p.Terminate(stopTimeout) }
 
 // WaitUntilReady polls /readyz until it passes, the process ends or ctx does.
 func (p *Process) WaitUntilReady(ctx context.Context) error {
@@ -94,7 +61,7 @@ func (p *Process) WaitUntilReady(ctx context.Context) error {
 			lastErr = err
 		}
 		select {
-		case <-p.exited:
+		case <-p.Exited():
 			return fmt.Errorf("%s:\n%s", p.DescribeExit(), p.ReadLogTail(logTailLines))
 		case <-ctx.Done():
 			return errors.Join(fmt.Errorf("node %s is not ready: %w", p.node.Config, ctx.Err()), lastErr)

@@ -50,7 +50,7 @@ func Start(ctx context.Context, executable string, manifest *Manifest) (_ *Devne
 				return nil, err
 			}
 			d.Processes[i] = append(d.Processes[i], process)
-			organization.Nodes[nodeIndex].PID = process.command.Process.Pid
+			organization.Nodes[nodeIndex].PID = process.GetID()
 		}
 	}
 	if err := d.waitUntilReady(ctx); err != nil {

@@ -34,6 +34,7 @@ func TestImportsNothingOfTheProduct(t *testing.T) {
 		case strings.HasPrefix(path, modulePath+"/internal/test/checker"),
 			strings.HasPrefix(path, modulePath+"/cmd/lacecheck"):
 			ownCount++
+		case path == modulePath+"/internal/test/proxy\n": // a test tool, whose own imports this list includes
 		case strings.HasPrefix(path, modulePath):
 			t.Errorf("the independent check depends on %s", path)
 		}

@@ -1,6 +1,4 @@
-//go:build linux
-
-package main
+package historybench
 
 import (
 	"context"
@@ -15,6 +13,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/base/pagecache"
 	"github.com/salvora/blocklace/internal/graph/feed"
 	"github.com/salvora/blocklace/internal/node/datadir"
@@ -27,7 +26,8 @@ const (
 	stepTimeout  = 3 * time.Minute
 )
 
-type roundResult struct {
+// RoundResult holds the figures of one round.
+type RoundResult struct {
 	BlockCount uint64 `json:"blocks"`
 	// The catch-up runs from the end of the partition until all three nodes expose the backlog.
 	CatchUpMS int64 `json:"catch_up_ms"`
@@ -46,7 +46,7 @@ type roundResult struct {
 }
 
 type benchmark struct {
-	options   options
+	options   Options
 	trial     *trial.Trial
 	network   *testbed.Testbed
 	returning []*testbed.Node
@@ -56,7 +56,7 @@ type benchmark struct {
 	peakMemoryBytes int64
 }
 
-func newBenchmark(o options, t *trial.Trial, network *testbed.Testbed) (*benchmark, error) {
+func newBenchmark(o Options, t *trial.Trial, network *testbed.Testbed) (*benchmark, error) {
 	b := &benchmark{
 		options:      o,
 		trial:        t,
@@ -80,9 +80,9 @@ func getIndexPath(n *testbed.Node) string {
 
 func getSavedIndexPath(n *testbed.Node) string { return n.DataDirectory + "-references" }
 
-func (b *benchmark) measureRound(ctx context.Context) (measured roundResult, err error) {
-	measured.BlockCount = b.options.blockCount
-	for _, step := range []func(context.Context, *roundResult) error{b.startPartitioned, b.measureCatchUp, b.measureRestart, b.measureReads} {
+func (b *benchmark) measureRound(ctx context.Context) (measured RoundResult, err error) {
+	measured.BlockCount = b.options.BlockCount
+	for _, step := range []func(context.Context, *RoundResult) error{b.startPartitioned, b.measureCatchUp, b.measureRestart, b.measureReads} {
 		if err := step(ctx, &measured); err != nil {
 			return measured, err
 		}
@@ -95,7 +95,7 @@ func (b *benchmark) measureRound(ctx context.Context) (measured roundResult, err
 
 // startPartitioned starts all nodes anew, the returning ones without the backlog.
 // The organizations are partitioned while the trial's clock is negative.
-func (b *benchmark) startPartitioned(ctx context.Context, _ *roundResult) error {
+func (b *benchmark) startPartitioned(ctx context.Context, _ *RoundResult) error {
 	b.trial.Clock.SetStart(time.Now().Add(24 * time.Hour))
 	if err := b.network.RestartNodes(b.network.Nodes, func() (err error) {
 		for _, n := range b.returning {
@@ -119,8 +119,8 @@ func (b *benchmark) removeBacklog(n *testbed.Node) error {
 	return errors.Join(err, os.RemoveAll(getIndexPath(n)), os.CopyFS(getIndexPath(n), os.DirFS(getSavedIndexPath(n))))
 }
 
-func (b *benchmark) measureCatchUp(ctx context.Context, measured *roundResult) error {
-	if err := pagecache.EvictFiles(b.options.testbed.Directory); err != nil {
+func (b *benchmark) measureCatchUp(ctx context.Context, measured *RoundResult) error {
+	if err := pagecache.EvictFiles(b.options.Testbed.Directory); err != nil {
 		return err
 	}
 	readBefore, err := b.sumDiskReadBytes()
@@ -156,12 +156,12 @@ func (b *benchmark) sumDiskReadBytes() (totals [2]int64, err error) {
 	return totals, err
 }
 
-func (b *benchmark) measureRestart(ctx context.Context, measured *roundResult) error {
+func (b *benchmark) measureRestart(ctx context.Context, measured *RoundResult) error {
 	restarted := b.returning[:1]
 	var start time.Time
 	if err := b.network.RestartNodes(restarted, func() error {
 		defer func() { start = time.Now() }()
-		return pagecache.EvictFiles(b.options.testbed.Directory)
+		return pagecache.EvictFiles(b.options.Testbed.Directory)
 	}); err != nil {
 		return err
 	}
@@ -177,10 +177,10 @@ func (b *benchmark) measureRestart(ctx context.Context, measured *roundResult) e
 }
 
 // measureReads reads blocks of the shared history, uniformly and one at a time, from the restarted node.
-func (b *benchmark) measureReads(ctx context.Context, measured *roundResult) error {
-	heads, latencies := b.trial.SegmentHeads[0], make([]time.Duration, b.options.readCount)
+func (b *benchmark) measureReads(ctx context.Context, measured *RoundResult) error {
+	heads, latencies := b.trial.SegmentHeads[0], make([]time.Duration, b.options.ReadCount)
 	for i := range latencies {
-		creator, sequence := 0, rand.Uint64N(b.options.blockCount-b.options.backlogCount)+1
+		creator, sequence := 0, rand.Uint64N(b.options.BlockCount-b.options.BacklogCount)+1
 		for ; sequence > heads[creator]; creator++ {
 			sequence -= heads[creator]
 		}
@@ -211,8 +211,8 @@ func (b *benchmark) checkFrontier(ctx context.Context, n *testbed.Node) error {
 		exposedCount += min(head.Sequence, b.trial.SegmentHeads[1][b.trial.Organizations[head.Creator]])
 		err = errors.Join(err, parseErr)
 	}
-	if err == nil && exposedCount < b.options.blockCount {
-		return fmt.Errorf("node %v exposes %d of %d blocks", n.ID, exposedCount, b.options.blockCount)
+	if err == nil && exposedCount < b.options.BlockCount {
+		return fmt.Errorf("node %v exposes %d of %d blocks", n.ID, exposedCount, b.options.BlockCount)
 	}
 	return err
 }
@@ -221,7 +221,7 @@ func (b *benchmark) checkFrontier(ctx context.Context, n *testbed.Node) error {
 func (b *benchmark) waitUntil(ctx context.Context, nodes []*testbed.Node, check func() error) error {
 	for deadline := time.Now().Add(stepTimeout); ; {
 		err := check()
-		if b.sampleMemory(nodes); err == nil || time.Now().After(deadline) || !trial.Sleep(ctx, pollInterval) {
+		if b.sampleMemory(nodes); err == nil || time.Now().After(deadline) || !ctxtime.Sleep(ctx, pollInterval) {
 			return err
 		}
 	}

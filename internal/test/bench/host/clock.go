@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/test/bench/result"
 	"github.com/salvora/blocklace/internal/test/bench/trial"
 )
@@ -54,7 +55,7 @@ func ProbeClock(
 	}
 	defer socket.Close()
 	// Random pauses keep hundreds of machines from probing at the same moment.
-	for answerCount := 0; answerCount < replyCount && trial.Sleep(ctx, rand.N(probeInterval)); {
+	for answerCount := 0; answerCount < replyCount && ctxtime.Sleep(ctx, rand.N(probeInterval)); {
 		sentAt := clock.Now()
 		remoteTime, err := requestTime(socket, sentAt)
 		if err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/bench/histogram"
 	"github.com/salvora/blocklace/internal/test/bench/result"
@@ -207,7 +208,7 @@ func countAppend(acknowledged, unacknowledged *int, err error) {
 func retry(ctx context.Context, attempt func() error) error {
 	for {
 		err := attempt()
-		if err == nil || !trial.Sleep(ctx, retryInterval) {
+		if err == nil || !ctxtime.Sleep(ctx, retryInterval) {
 			return err
 		}
 	}

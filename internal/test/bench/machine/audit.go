@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/test/adversary"
 	"github.com/salvora/blocklace/internal/test/bench/fingerprint"
 	"github.com/salvora/blocklace/internal/test/bench/histogram"
 	"github.com/salvora/blocklace/internal/test/bench/load"
 	"github.com/salvora/blocklace/internal/test/bench/testbed"
-	"github.com/salvora/blocklace/internal/test/bench/trial"
 	"github.com/salvora/blocklace/internal/test/bench/workload"
 )
 
@@ -60,7 +60,7 @@ func (r *runner) auditNode(ctx context.Context, n *testbed.Node) {
 		if err == nil {
 			return
 		}
-		if errors.Is(err, load.ErrUnverifiable) || !trial.Sleep(ctx, auditRetryInterval) {
+		if errors.Is(err, load.ErrUnverifiable) || !ctxtime.Sleep(ctx, auditRetryInterval) {
 			r.trial.Findings.AddViolation("node %v failed the checks after the run: %v", n.ID, err)
 			return
 		}

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/base/monitorthread"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/bench/histogram"
@@ -253,7 +254,7 @@ func (r *runner) getProbeInterval() time.Duration {
 }
 
 func (r *runner) sampleMemory(ctx context.Context) {
-	for trial.Sleep(ctx, r.getProbeInterval()) {
+	for ctxtime.Sleep(ctx, r.getProbeInterval()) {
 		for _, m := range r.meters {
 			m.sampleMemory()
 		}
@@ -268,7 +269,7 @@ func (r *runner) waitUntilSettled(ctx context.Context) {
 		return
 	}
 	var previous []uint64
-	for trial.Sleep(ctx, settleInterval) {
+	for ctxtime.Sleep(ctx, settleInterval) {
 		heads := r.findSettledHeads()
 		if heads != nil && slices.Equal(heads, previous) {
 			return

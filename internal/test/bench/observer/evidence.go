@@ -8,7 +8,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/test/bench/trial"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/test/bench/workload"
 )
 
@@ -38,7 +38,7 @@ func (o *Observer) watchProofs(ctx context.Context) {
 		case <-due:
 		}
 		// A node that is down serves no proof.
-		for o.readEvidence(ctx, !o.mayLoseData()) != nil && trial.Sleep(ctx, minProofPollInterval) {
+		for o.readEvidence(ctx, !o.mayLoseData()) != nil && ctxtime.Sleep(ctx, minProofPollInterval) {
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/test/bench/result"
 	"github.com/salvora/blocklace/internal/test/bench/trial"
 	"github.com/salvora/blocklace/internal/test/bench/workload"
@@ -84,7 +85,7 @@ func (o *Observer) Run(ctx context.Context, interval, readInterval time.Duration
 	group.Go(func() { o.watchProofs(ctx) })
 	for {
 		o.followStream(ctx, interval, readInterval)
-		if !trial.Sleep(ctx, reconnectInterval) {
+		if !ctxtime.Sleep(ctx, reconnectInterval) {
 			break
 		}
 		o.handleDisconnect(o.trial.Clock.Now())

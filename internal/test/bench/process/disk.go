@@ -8,7 +8,7 @@ import (
 
 // GetDiskReadBytes returns the bytes that the kernel has read from disk for the process.
 func (p *Process) GetDiskReadBytes() (int64, error) {
-	data, err := os.ReadFile(fmt.Sprintf("/proc/%d/io", p.command.Process.Pid))
+	data, err := os.ReadFile(fmt.Sprintf("/proc/%d/io", p.GetID()))
 	if err != nil {
 		return 0, err
 	}
@@ -17,5 +17,5 @@ func (p *Process) GetDiskReadBytes() (int64, error) {
 			return parseInteger(bytes.TrimSpace(value)), nil
 		}
 	}
-	return 0, fmt.Errorf("/proc/%d/io lacks read_bytes", p.command.Process.Pid)
+	return 0, fmt.Errorf("/proc/%d/io lacks read_bytes", p.GetID())
 }

@@ -1,4 +1,4 @@
-// Package process starts, signals and measures node processes on Linux.
+// Package process pins and measures node processes on Linux.
 package process
 
 import (
@@ -6,15 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
-	"runtime"
-	"slices"
 	"strconv"
 	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/salvora/blocklace/internal/base/subprocess"
 )
 
 // clockTick is the unit of the times in /proc, which Linux fixes for user space.
@@ -22,50 +21,22 @@ const clockTick = 10 * time.Millisecond
 
 // Options describes a process.
 type Options struct {
-	Arguments []string
-	// Environment holds defaults for variables that this process's environment lacks.
-	Environment []string
-	// LogPath is the file to which both output streams are appended.
-	LogPath string
+	subprocess.Options
 	// Cores, if not nil, are the only cores on which the process runs.
 	Cores []int
 }
 
-// Process is a child process. The kernel kills it if this process dies.
-type Process struct {
-	command *exec.Cmd
-	done    chan struct{}
-}
+// Process is a child process that can be measured.
+type Process struct{ *subprocess.Process }
 
-// Start starts a process in a process group of its own.
+// Start starts a process.
 func Start(options Options) (*Process, error) {
-	log, err := os.OpenFile(options.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	options.PrepareThread = func() error { return setCores(0, options.Cores) }
+	started, err := subprocess.Start(options.Options)
 	if err != nil {
 		return nil, err
 	}
-	p := &Process{command: exec.Command(options.Arguments[0], options.Arguments[1:]...), done: make(chan struct{})}
-	p.command.Env = slices.Concat(options.Environment, os.Environ())
-	p.command.Stdout, p.command.Stderr = log, log
-	p.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	started := make(chan error)
-	go func() {
-		// The child inherits this thread's cores and is killed when this thread
-		// ends. The thread stays locked, so it ends with the goroutine.
-		runtime.LockOSThread()
-		err := setCores(0, options.Cores)
-		if err == nil {
-			err = p.command.Start()
-		}
-		started <- err
-		if err == nil {
-			_ = p.command.Wait() // ProcessState has the outcome
-			close(p.done)
-		}
-	}()
-	if err := errors.Join(<-started, log.Close()); err != nil {
-		return nil, fmt.Errorf("start %s: %w", options.Arguments[0], err)
-	}
-	return p, nil
+	return &Process{started}, nil
 }
 
 // SetOwnCores restricts this process to cores. A thread that starts later inherits them.
@@ -109,24 +80,6 @@ var ListCores = sync.OnceValues(func() (cores []int, err error) {
 	return cores, nil
 })
 
-// Done is closed when the process has exited.
-func (p *Process) Done() <-chan struct{} { return p.done }
-
-// DescribeExit says how the process exited. Call it after Done is closed.
-func (p *Process) DescribeExit() string { return p.command.ProcessState.String() }
-
-// GetID returns the process ID.
-func (p *Process) GetID() int { return p.command.Process.Pid }
-
-// Signal sends a signal, unless the process has exited.
-func (p *Process) Signal(signal syscall.Signal) { _ = p.command.Process.Signal(signal) }
-
-// Kill ends the process and waits for its exit.
-func (p *Process) Kill() {
-	p.Signal(syscall.SIGKILL)
-	<-p.done
-}
-
 // WaitUntilStopped waits until a signal has stopped the process.
 func (p *Process) WaitUntilStopped(timeout time.Duration) error {
 	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
@@ -138,12 +91,12 @@ func (p *Process) WaitUntilStopped(timeout time.Duration) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("process %d did not stop within %v", p.command.Process.Pid, timeout)
+	return fmt.Errorf("process %d did not stop within %v", p.GetID(), timeout)
 }
 
 // readStatFields returns the fields of /proc/PID/stat from the state on.
 func (p *Process) readStatFields() ([][]byte, error) {
-	data, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.command.Process.Pid))
+	data, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.GetID()))
 	if err != nil {
 		return nil, err
 	}
@@ -155,16 +108,15 @@ func (p *Process) GetCPUTime() time.Duration {
 	// Unlike a file in /proc, the process's clock needs no descriptor, of which a large run can have none left.
 	const schedulerClock = 2
 	var used unix.Timespec
-	if err := unix.ClockGettime(int32(^p.command.Process.Pid<<3|schedulerClock), &used); err != nil {
-		<-p.done
-		return p.command.ProcessState.UserTime() + p.command.ProcessState.SystemTime()
+	if err := unix.ClockGettime(int32(^p.GetID()<<3|schedulerClock), &used); err != nil {
+		return p.GetState().UserTime() + p.GetState().SystemTime()
 	}
 	return time.Duration(used.Nano())
 }
 
 // GetAnonymousBytes returns the resident memory that no file backs, or 0 after the exit.
 func (p *Process) GetAnonymousBytes() int64 {
-	data, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", p.command.Process.Pid))
+	data, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", p.GetID()))
 	if err != nil {
 		return 0
 	}

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/cli/devnet"
-	"github.com/salvora/blocklace/internal/test/bench/trial"
 	"github.com/salvora/blocklace/roster"
 )
 
@@ -73,7 +73,7 @@ func (c *creator) run(
 	deliver func(publication),
 ) error {
 	random := rand.New(rand.NewPCG(uint64(c.index), 0))
-	for next := time.Now().Add(time.Duration(random.Int64N(int64(interval)))); trial.Sleep(ctx, time.Until(next)); next = next.Add(interval) {
+	for next := time.Now().Add(time.Duration(random.Int64N(int64(interval)))); ctxtime.Sleep(ctx, time.Until(next)); next = next.Add(interval) {
 		c.owedBlocks += c.share * getTotalRate(next) * interval.Seconds()
 		blockCount := int(c.owedBlocks)
 		if c.owedBlocks -= float64(blockCount); blockCount == 0 {

@@ -14,10 +14,10 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/bench/histogram"
 	"github.com/salvora/blocklace/internal/test/bench/testbed"
-	"github.com/salvora/blocklace/internal/test/bench/trial"
 )
 
 const (
@@ -58,7 +58,7 @@ func (b *bench) measure(ctx context.Context, exposures *exposures) (*Report, err
 	if _, err := b.client.Append(ctx, &lacev1.AppendRequest{}); err != nil {
 		return nil, fmt.Errorf("first append: %w", err)
 	}
-	trial.Sleep(ctx, settlingTime)
+	ctxtime.Sleep(ctx, settlingTime)
 	ctx, stopObservers := context.WithCancel(ctx)
 	defer stopObservers()
 	for nodeIndex := range network.NodeCount {
@@ -94,7 +94,7 @@ func (b *bench) measure(ctx context.Context, exposures *exposures) (*Report, err
 		report.AckMs, err = b.appendRecords(ctx)
 		return err
 	})
-	trial.Sleep(ctx, warmUpTime)
+	ctxtime.Sleep(ctx, warmUpTime)
 	exposures.setTimed(true)
 	load.Go(func() error {
 		report.Samples = b.collectSamples(loadContext, exposures)
@@ -103,7 +103,7 @@ func (b *bench) measure(ctx context.Context, exposures *exposures) (*Report, err
 	if err := errors.Join(b.measureCosts(ctx, report), load.Wait(), ctx.Err()); err != nil {
 		return nil, err
 	}
-	for deadline := time.Now().Add(completionTimeout); trial.Sleep(ctx, 100*time.Millisecond) && exposures.check() != nil && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(completionTimeout); ctxtime.Sleep(ctx, 100*time.Millisecond) && exposures.check() != nil && time.Now().Before(deadline); {
 	}
 	if failure := b.peers.failure.Load(); failure != nil {
 		return nil, fmt.Errorf("store of the simulated peers: %w", *failure)
@@ -130,7 +130,7 @@ func (b *bench) measureCosts(ctx context.Context, report *Report) error {
 	}
 	startCPUTimes, startBlockCount := b.getCPUTimes(), b.peers.deliveredBlockCount.Load()
 	start, startBytes, startRelayed := time.Now(), b.counters.External.SentBytes.Load(), b.peers.relayedBlockCount.Load()
-	for time.Since(start) < b.options.Duration && trial.Sleep(ctx, 100*time.Millisecond) {
+	for time.Since(start) < b.options.Duration && ctxtime.Sleep(ctx, 100*time.Millisecond) {
 		for nodeIndex, started := range b.processes {
 			report.Nodes[nodeIndex].MemoryMiB = max(report.Nodes[nodeIndex].MemoryMiB, float64(started.GetAnonymousBytes()>>20))
 		}
@@ -182,7 +182,7 @@ func (b *bench) appendRecords(ctx context.Context) (histogram.Summary, error) {
 	start := time.Now()
 	for index := range int(b.options.AppendRate * (warmUpTime + b.options.Duration).Seconds()) {
 		scheduled := start.Add(time.Duration(float64(index) / b.options.AppendRate * float64(time.Second)))
-		if !trial.Sleep(ctx, time.Until(scheduled)) {
+		if !ctxtime.Sleep(ctx, time.Until(scheduled)) {
 			break
 		}
 		appends.Go(func() error {

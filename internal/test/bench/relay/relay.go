@@ -19,6 +19,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/client"
 	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/base/subprocess"
 	"github.com/salvora/blocklace/internal/cli/devnet"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/catchup"
@@ -127,9 +128,11 @@ func (b *bench) startNodes() error {
 			return err
 		}
 		started, err := process.Start(process.Options{
-			Arguments: []string{b.options.LacePath, "node", "--config", files.Config},
-			LogPath:   filepath.Join(b.options.Directory, fmt.Sprintf("node-%d.log", nodeIndex)),
-			Cores:     []int{cores[len(cores)-1-nodeIndex%len(cores)]},
+			Options: subprocess.Options{
+				Arguments: []string{b.options.LacePath, "node", "--config", files.Config},
+				LogPath:   filepath.Join(b.options.Directory, fmt.Sprintf("node-%d.log", nodeIndex)),
+			},
+			Cores: []int{cores[len(cores)-1-nodeIndex%len(cores)]},
 		})
 		if err != nil {
 			return err

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/bench/testbed"
-	"github.com/salvora/blocklace/internal/test/bench/trial"
 )
 
 // Sample is the state of the three nodes at one time.
@@ -30,7 +30,7 @@ type Sample struct {
 func (b *bench) collectSamples(ctx context.Context, exposures *exposures) (samples []Sample) {
 	start := time.Now()
 	previousAt, previousTimes := start, b.getCPUTimes()
-	for b.options.SampleInterval > 0 && trial.Sleep(ctx, b.options.SampleInterval) {
+	for b.options.SampleInterval > 0 && ctxtime.Sleep(ctx, b.options.SampleInterval) {
 		now, cpuTimes := time.Now(), b.getCPUTimes()
 		sample := Sample{Seconds: now.Sub(start).Seconds(), LagSeconds: exposures.getLag(now).Seconds()}
 		for nodeIndex, started := range b.processes {

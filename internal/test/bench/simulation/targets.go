@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
-	"github.com/salvora/blocklace/internal/test/bench/trial"
 )
 
 // targetLog lists the heads that simulated blocks can point to. A head stands for the blocks that came with it.
@@ -34,7 +34,7 @@ func (s *Simulation) collectTargets(ctx context.Context) {
 	sequences := make([]uint64, t.Workload.OrganizationCount)
 	var heads block.Frontier
 	var version blockstore.Version
-	for trial.Sleep(ctx, s.options.FlushInterval) {
+	for ctxtime.Sleep(ctx, s.options.FlushInterval) {
 		heads, version = s.store.Committed().AppendChangedHeads(heads[:0], version)
 		exposedAt := t.Clock.Now() + s.paths.maxDelay
 		log.mutex.Lock()

@@ -1,6 +1,4 @@
-//go:build linux
-
-package main
+package storebench
 
 import (
 	"context"
@@ -46,7 +44,7 @@ func (t *stageTimer) getSeconds() float64 {
 // writer and one syncer.
 type transfer struct {
 	sender, receiver *blockstore.Store
-	options          measureOptions
+	options          MeasureOptions
 	// verified delivers the packs in order, and bounds how many are in progress.
 	verified chan chan *pack.Pack
 	flushed  chan struct{}
@@ -58,11 +56,11 @@ type transfer struct {
 func measureCatchUp(
 	ctx context.Context,
 	senderPath, receiverPath string,
-	options measureOptions,
+	options MeasureOptions,
 ) (result catchUpResult, err error) {
 	t := &transfer{
 		options:  options,
-		verified: make(chan chan *pack.Pack, options.verifierCount-1),
+		verified: make(chan chan *pack.Pack, options.VerifierCount-1),
 		flushed:  make(chan struct{}, 1),
 	}
 	if t.sender, err = openStore(senderPath); err != nil {
@@ -105,7 +103,7 @@ func measureCatchUp(
 // Verify implements block.Verifier and counts the signatures.
 func (t *transfer) Verify(checks []block.SignatureCheck) []bool {
 	t.signatureCount.Add(int64(len(checks)))
-	return network.Roster.Verifier().Verify(checks)
+	return getNetwork().Roster.Verifier().Verify(checks)
 }
 
 func (t *transfer) buildPacks(ctx context.Context, group *errgroup.Group) error {
@@ -114,9 +112,9 @@ func (t *transfer) buildPacks(ctx context.Context, group *errgroup.Group) error 
 	if err != nil {
 		return err
 	}
-	for builder := pack.NewBuilder(scanner, network.Roster.Settings()); ; {
+	for builder := pack.NewBuilder(scanner, getNetwork().Roster.Settings()); ; {
 		start := time.Now()
-		data, err := builder.AppendNext(nil, t.options.packBytes)
+		data, err := builder.AppendNext(nil, t.options.PackBytes)
 		if t.buildTimer.addSince(start); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
@@ -131,7 +129,7 @@ func (t *transfer) buildPacks(ctx context.Context, group *errgroup.Group) error 
 		}
 		group.Go(func() error {
 			defer t.verifyTimer.addSince(time.Now())
-			verified, err := pack.Verify(data, network.Roster, t, t.receiver.Committed())
+			verified, err := pack.Verify(data, getNetwork().Roster, t, t.receiver.Committed())
 			result <- verified
 			return err
 		})

@@ -1,6 +1,4 @@
-//go:build linux
-
-package main
+package storebench
 
 import (
 	"context"
@@ -17,12 +15,14 @@ import (
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 )
 
-type measureOptions struct {
-	isCold                              bool
-	packBytes, verifierCount, readCount int
+// MeasureOptions configures Measure. IsCold evicts the stores from the page cache before each step.
+type MeasureOptions struct {
+	IsCold                              bool
+	PackBytes, VerifierCount, ReadCount int
 }
 
-type measureResult struct {
+// MeasureResult holds the figures of one measurement.
+type MeasureResult struct {
 	StoredBlockCount uint64 `json:"stored_blocks"`
 	StoredBytes      int64  `json:"stored_bytes"`
 	// BacklogBytesPerBlock is the sender's disk use for the backlog, all files included.
@@ -37,7 +37,8 @@ type measureResult struct {
 	PeakMemoryMiB int64 `json:"peak_memory_mib"`
 }
 
-func measureStores(ctx context.Context, directory string, options measureOptions) (result measureResult, err error) {
+// Measure transfers the backlog into a copy of the receiver that Generate wrote, restarts it and reads from it.
+func Measure(ctx context.Context, directory string, options MeasureOptions) (result MeasureResult, err error) {
 	senderPath := filepath.Join(directory, senderName)
 	receiverPath, err := os.MkdirTemp(directory, "run")
 	if err != nil {
@@ -52,7 +53,7 @@ func measureStores(ctx context.Context, directory string, options measureOptions
 		return result, errors.Join(err, historyErr)
 	}
 	evict := func(path string) error {
-		if !options.isCold {
+		if !options.IsCold {
 			return nil
 		}
 		return pagecache.EvictFiles(path)
@@ -82,7 +83,7 @@ func measureStores(ctx context.Context, directory string, options measureOptions
 	for _, head := range store.Durable().Frontier() {
 		result.StoredBlockCount += head.Sequence
 	}
-	latencies, err := measureReads(store.Durable(), result.StoredBlockCount, options.readCount)
+	latencies, err := measureReads(store.Durable(), result.StoredBlockCount, options.ReadCount)
 	if err != nil {
 		return result, err
 	}

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/salvora/blocklace/internal/test/bench/proxy"
 	"github.com/salvora/blocklace/internal/test/bench/trial"
 	"github.com/salvora/blocklace/internal/test/bench/workload"
+	"github.com/salvora/blocklace/internal/test/proxy"
 )
 
 // linkModel derives the conditions of every link from the workload and the clock.

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/salvora/blocklace/internal/test/bench/proxy"
 	"github.com/salvora/blocklace/internal/test/bench/trial"
 	"github.com/salvora/blocklace/internal/test/bench/workload"
+	"github.com/salvora/blocklace/internal/test/proxy"
 )
 
 const linkWorkloadText = `{"name": "test", "seed": 1, "duration_s": 900, "organization_count": 3, "streams": [], "limits": [],

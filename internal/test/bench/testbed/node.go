@@ -54,7 +54,7 @@ func (n *Node) startLocked() error {
 	n.process = started
 	n.startCount++
 	go func() {
-		<-started.Done()
+		<-started.Exited()
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		if n.process == started {
@@ -62,7 +62,7 @@ func (n *Node) startLocked() error {
 				"node %v exited by itself at %s with %s: %s",
 				n.ID,
 				n.describeTime(),
-				started.DescribeExit(),
+				started.GetState(),
 				n.readLogExcerpt(),
 			)
 			n.killLocked()

@@ -22,8 +22,8 @@ import (
 	"github.com/salvora/blocklace/internal/node/config"
 	"github.com/salvora/blocklace/internal/test/bench/fingerprint"
 	"github.com/salvora/blocklace/internal/test/bench/process"
-	"github.com/salvora/blocklace/internal/test/bench/proxy"
 	"github.com/salvora/blocklace/internal/test/bench/workload"
+	"github.com/salvora/blocklace/internal/test/proxy"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/test/bench/trial"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/test/bench/workload"
 )
 
@@ -24,7 +24,7 @@ func (b *Testbed) WaitUntilReady(ctx context.Context, deadline time.Time) error 
 			if exitErr := b.checkProcesses(); exitErr != nil {
 				return exitErr
 			}
-			if time.Now().After(deadline) || !trial.Sleep(ctx, readinessPollInterval) {
+			if time.Now().After(deadline) || !ctxtime.Sleep(ctx, readinessPollInterval) {
 				return fmt.Errorf("node %v is not ready: %w", n.ID, errors.Join(err, ctx.Err()))
 			}
 		}

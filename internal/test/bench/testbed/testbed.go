@@ -15,17 +15,18 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/client"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/cli/devnet"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/test/bench/fingerprint"
-	"github.com/salvora/blocklace/internal/test/bench/proxy"
 	"github.com/salvora/blocklace/internal/test/bench/result"
 	"github.com/salvora/blocklace/internal/test/bench/simulation"
 	"github.com/salvora/blocklace/internal/test/bench/testnode"
 	"github.com/salvora/blocklace/internal/test/bench/trial"
 	"github.com/salvora/blocklace/internal/test/bench/workload"
+	"github.com/salvora/blocklace/internal/test/proxy"
 )
 
 // The layout of Options.Directory. The setup directory is derived anew at every start.
@@ -313,7 +314,7 @@ func Serve(ctx context.Context, t *trial.Trial, settings result.Settings, option
 		return err
 	}
 	logger.Info("serving", "node_count", len(b.Nodes), "directory", options.Directory)
-	for trial.Sleep(ctx, pollInterval) {
+	for ctxtime.Sleep(ctx, pollInterval) {
 		if err := b.checkProcesses(); err != nil {
 			return err
 		}

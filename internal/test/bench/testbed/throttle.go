@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/salvora/blocklace/internal/test/bench/trial"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 )
 
 // A busy host takes a virtual core away for this long at a time.
@@ -19,11 +19,11 @@ func (n *Node) throttle(ctx context.Context, share float64, random *rand.Rand) {
 	for share < 1 && ctx.Err() == nil {
 		stoppedAt := time.Now()
 		n.setThrottled(true)
-		trial.Sleep(ctx, minThrottleGap+time.Duration(random.Int64N(int64(maxThrottleGap-minThrottleGap))))
+		ctxtime.Sleep(ctx, minThrottleGap+time.Duration(random.Int64N(int64(maxThrottleGap-minThrottleGap))))
 		n.setThrottled(false)
 		// The totals are measured, so that late timers do not change the share.
 		stoppedTime += time.Since(stoppedAt)
-		trial.Sleep(ctx, time.Duration(float64(stoppedTime)/(1-share))-time.Since(began))
+		ctxtime.Sleep(ctx, time.Duration(float64(stoppedTime)/(1-share))-time.Since(began))
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/node"
@@ -140,7 +141,7 @@ func (a *attacker) wrapMeshHandler(opened *core.Core, loop eventloop.Loop) netwo
 func (a *attacker) followPlan(ctx context.Context, path string) error {
 	data, err := os.ReadFile(path)
 	for errors.Is(err, fs.ErrNotExist) || a.current.Load() == nil {
-		if !trial.Sleep(ctx, planPollInterval) {
+		if !ctxtime.Sleep(ctx, planPollInterval) {
 			return nil
 		}
 		data, err = os.ReadFile(path)
@@ -201,13 +202,13 @@ func (a *attacker) attack(
 		// An invalid live range closes its link, and with it any fetch, so the packs have a period of their own.
 		liveCount := (fault.Count + 1) / 2
 		current.Forge(liveCount, duration/2)
-		if trial.Sleep(ctx, duration/2) {
+		if ctxtime.Sleep(ctx, duration/2) {
 			current.ForgeInPacks(fault.Count-liveCount, duration/2)
 		}
 	default:
 		withholdCount.Add(1)
 		current.SetBehaviors(adversary.Withhold)
-		if trial.Sleep(ctx, duration) && withholdCount.Add(-1) == 0 {
+		if ctxtime.Sleep(ctx, duration) && withholdCount.Add(-1) == 0 {
 			current.SetBehaviors(0)
 		}
 	}

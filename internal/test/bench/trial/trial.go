@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/test/bench/result"
 	"github.com/salvora/blocklace/internal/test/bench/workload"
 	"github.com/salvora/blocklace/roster"
@@ -67,17 +68,6 @@ func (c *Clock) Now() time.Duration {
 }
 
 // SleepUntil waits until the clock reads at. It returns false if ctx ends first.
-func (c *Clock) SleepUntil(ctx context.Context, at time.Duration) bool { return Sleep(ctx, at-c.Now()) }
-
-// Sleep waits for duration. It returns false if ctx ends first.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	if duration <= 0 {
-		return ctx.Err() == nil
-	}
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
+func (c *Clock) SleepUntil(ctx context.Context, at time.Duration) bool {
+	return ctxtime.Sleep(ctx, at-c.Now())
 }

@@ -27,7 +27,7 @@ type Devnet struct {
 		Nodes   []*process `json:"nodes"`
 	} `json:"organizations"`
 	binary string
-	proxy  *proxy
+	mesh   *mesh
 	trace  *trace.Writer
 }
 
@@ -55,9 +55,12 @@ func StartDevnet(
 	if err != nil {
 		return nil, err
 	}
-	devnet := &Devnet{binary: binary, proxy: newProxy(), trace: writer}
+	devnet := &Devnet{binary: binary, trace: writer}
 	if err := json.Unmarshal(manifest, devnet); err != nil {
 		return nil, fmt.Errorf("parse devnet.json: %w", err)
+	}
+	if devnet.mesh, err = startMesh(); err != nil {
+		return nil, err
 	}
 	if err := devnet.routeThroughProxy(); err != nil {
 		devnet.Stop()
@@ -118,7 +121,7 @@ func (d *Devnet) Stop() {
 	for _, node := range d.listNodes() {
 		d.stopNode(node, syscall.SIGKILL)
 	}
-	d.proxy.close()
+	d.mesh.proxy.Close()
 }
 
 func (d *Devnet) listNodes() []trace.Node {

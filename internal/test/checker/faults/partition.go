@@ -31,19 +31,19 @@ func reverseLinks(links []trace.Link) []trace.Link {
 
 func addReverseLinks(links []trace.Link) []trace.Link { return append(reverseLinks(links), links...) }
 
-// impair adds links to counts, which belongs to the proxy, and returns the function that removes them.
+// impair adds links to counts, which belongs to the mesh, and returns the function that removes them.
 // The trace shows the links as cut for at least as long.
 func (s *scenario) impair(counts map[trace.Link]int, links []trace.Link) (heal func()) {
 	s.devnet.trace.Add(trace.Event{Method: trace.MethodCut, Node: s.nodes[0], Request: trace.Encode(links)})
-	s.devnet.proxy.addToCounts(counts, links, 1)
+	s.devnet.mesh.addToCounts(counts, links, 1)
 	return func() {
-		s.devnet.proxy.addToCounts(counts, links, -1)
+		s.devnet.mesh.addToCounts(counts, links, -1)
 		s.devnet.trace.Add(trace.Event{Method: trace.MethodHeal, Node: s.nodes[0], Request: trace.Encode(links)})
 	}
 }
 
 func (s *scenario) cut(links []trace.Link) (heal func()) {
-	return s.impair(s.devnet.proxy.cutCounts, links)
+	return s.impair(s.devnet.mesh.cutCounts, links)
 }
 
 // partition cuts links for longer than the bound of P3. Two nodes of the organization must remain linked.
@@ -71,7 +71,7 @@ func (s *scenario) flapLinks() {
 		closed := s.listAllOutgoing(s.nodes[s.random.IntN(len(s.nodes)):][:1])
 		link := closed[s.random.IntN(len(closed))]
 		s.recordStep(link.From, "connections closed to "+link.To.String())
-		s.devnet.proxy.closeConnections(link)
+		s.devnet.mesh.closeConnections(link)
 		s.sleep(time.Second)
 		heal()
 	}
@@ -95,7 +95,7 @@ func (s *scenario) killInCatchUp() {
 	returning, links := s.nodes, addReverseLinks(s.listOutgoing(s.nodes, false))
 	heal := s.cut(links)
 	s.workload.AppendBacklog(s.ctx, returning[0].Organization, s.backlogSize)
-	defer s.impair(s.devnet.proxy.slowCounts, links)()
+	defer s.impair(s.devnet.mesh.slowCounts, links)()
 	heal()
 	for round := range 6 {
 		s.sleep(3 * time.Second)

@@ -1,130 +1,73 @@
 package faults
 
 import (
-	"context"
 	"fmt"
-	"net"
 	"os"
 	"sync"
-	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/salvora/blocklace/internal/test/checker/load"
 	"github.com/salvora/blocklace/internal/test/checker/trace"
+	"github.com/salvora/blocklace/internal/test/proxy"
 )
 
-// slowLinkBytesPerSecond is the bandwidth of each connection on a slow link.
-const slowLinkBytesPerSecond = 500_000
+// slowLinkMbitPerSecond is the bandwidth of each direction of a slow link.
+const slowLinkMbitPerSecond = 4
 
-// proxy carries the mesh connections, with one loopback listener for each dialer and target.
-// A cut link holds back data and the end of a connection, as TCP does while its packets are lost.
-type proxy struct {
-	ctx   context.Context
-	stop  context.CancelFunc
-	group sync.WaitGroup
+// mesh carries the connections between nodes through a proxy, and holds the faults in force on each link.
+type mesh struct {
+	proxy *proxy.Proxy
+	// routes is keyed by the dialing and the accepting node.
+	routes map[trace.Link]*proxy.Link
 
 	mutex                 sync.Mutex
 	cutCounts, slowCounts map[trace.Link]int // Concurrent faults can impair the same link.
-	connections           map[net.Conn]trace.Link
 }
 
-func newProxy() *proxy {
-	p := &proxy{cutCounts: map[trace.Link]int{}, slowCounts: map[trace.Link]int{}, connections: map[net.Conn]trace.Link{}}
-	p.ctx, p.stop = context.WithCancel(context.Background())
-	return p
+func startMesh() (*mesh, error) {
+	started, err := proxy.Start()
+	return &mesh{
+		proxy: started, routes: map[trace.Link]*proxy.Link{},
+		cutCounts: map[trace.Link]int{}, slowCounts: map[trace.Link]int{},
+	}, err
 }
 
-func (p *proxy) close() {
-	p.stop()
-	p.group.Wait()
+// addRoute returns an address at which link.From reaches target, the mesh address of link.To.
+func (m *mesh) addRoute(link trace.Link, target string) string {
+	route := &proxy.Link{Target: target, MayBeCapped: true}
+	route.Forward.GetConditions = m.describeDirection(link)
+	route.Backward.GetConditions = m.describeDirection(link.Reverse())
+	m.routes[link] = route
+	return m.proxy.AddLink(route)
 }
 
-// listen returns an address at which link.From reaches target, the mesh address of link.To.
-func (p *proxy) listen(link trace.Link, target string) (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", err
-	}
-	context.AfterFunc(p.ctx, func() { listener.Close() })
-	p.group.Go(func() {
-		for {
-			dialer, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			p.group.Go(func() { p.serveConnection(dialer, link, target) })
+func (m *mesh) describeDirection(link trace.Link) (getConditions func() proxy.Conditions) {
+	limiters := []*proxy.Limiter{proxy.NewLimiter(slowLinkMbitPerSecond)}
+	return func() proxy.Conditions {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		conditions := proxy.Conditions{IsPartitioned: m.cutCounts[link] > 0}
+		if m.slowCounts[link] > 0 {
+			conditions.Limiters = limiters
 		}
-	})
-	return listener.Addr().String(), nil
-}
-
-func (p *proxy) serveConnection(dialer net.Conn, link trace.Link, target string) {
-	defer dialer.Close()
-	p.waitUntilOpen(link)
-	p.waitUntilOpen(link.Reverse())
-	acceptor, err := net.Dial("tcp", target)
-	if err != nil {
-		return
-	}
-	closeBoth := func() { dialer.Close(); acceptor.Close() }
-	defer closeBoth()
-	defer context.AfterFunc(p.ctx, closeBoth)()
-	p.mutex.Lock()
-	p.connections[dialer], p.connections[acceptor] = link, link.Reverse()
-	p.mutex.Unlock()
-	var directions sync.WaitGroup
-	directions.Go(func() { p.forwardData(acceptor, dialer, link) })
-	p.forwardData(dialer, acceptor, link.Reverse())
-	directions.Wait()
-	p.mutex.Lock()
-	delete(p.connections, dialer)
-	delete(p.connections, acceptor)
-	p.mutex.Unlock()
-}
-
-// forwardData copies from source until it ends, and then closes destination.
-func (p *proxy) forwardData(destination, source net.Conn, link trace.Link) {
-	defer destination.Close()
-	for buffer := make([]byte, 16<<10); ; {
-		size, err := source.Read(buffer)
-		if isSlow := p.waitUntilOpen(link); isSlow {
-			load.Sleep(p.ctx, time.Duration(size)*time.Second/slowLinkBytesPerSecond)
-		}
-		if err != nil {
-			return
-		}
-		_, _ = destination.Write(buffer[:size]) // The opposite direction reports a closed destination, once its link is open.
-	}
-}
-
-func (p *proxy) waitUntilOpen(link trace.Link) (isSlow bool) {
-	for {
-		p.mutex.Lock()
-		isCut, isSlow := p.cutCounts[link] > 0, p.slowCounts[link] > 0
-		p.mutex.Unlock()
-		if !isCut || !load.Sleep(p.ctx, 10*time.Millisecond) {
-			return isSlow
-		}
+		return conditions
 	}
 }
 
 // addToCounts adds delta to the entries of links in counts, which is cutCounts or slowCounts.
-func (p *proxy) addToCounts(counts map[trace.Link]int, links []trace.Link, delta int) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+func (m *mesh) addToCounts(counts map[trace.Link]int, links []trace.Link, delta int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	for _, link := range links {
 		counts[link] += delta
 	}
 }
 
 // closeConnections closes the open connections between the nodes of link.
-func (p *proxy) closeConnections(link trace.Link) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for connection, entry := range p.connections {
-		if entry == link || entry == link.Reverse() {
-			connection.Close()
+func (m *mesh) closeConnections(link trace.Link) {
+	for key, route := range m.routes {
+		if key == link || key == link.Reverse() {
+			route.CloseConnections()
 		}
 	}
 }
@@ -149,10 +92,7 @@ func (d *Devnet) routeThroughProxy() error {
 		siblings[node.Index] = addresses[node]
 		var peers []map[string]any
 		for _, link := range d.listLinks(func(link trace.Link) bool { return link.From == node }) {
-			address, err := d.proxy.listen(link, addresses[link.To])
-			if err != nil {
-				return err
-			}
+			address := d.mesh.addRoute(link, addresses[link.To])
 			if link.IsInternal() {
 				siblings[link.To.Index] = address
 				continue

@@ -15,18 +15,17 @@ import (
 var testLink = trace.Link{To: trace.Node{Index: 1}}
 
 // connectThroughProxy returns both ends of a connection over testLink.
-func connectThroughProxy(t *testing.T) (p *proxy, dialer, acceptor net.Conn) {
+func connectThroughProxy(t *testing.T) (p *mesh, dialer, acceptor net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	p = newProxy()
-	t.Cleanup(p.close)
-	address, err := p.listen(testLink, listener.Addr().String())
-	if err != nil {
+	if p, err = startMesh(); err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(p.proxy.Close)
+	address := p.addRoute(testLink, listener.Addr().String())
 	if dialer, err = net.Dial("tcp", address); err != nil {
 		t.Fatal(err)
 	}

@@ -68,6 +68,25 @@ func (d *decoder) readBody(header *Header) {
 	d.failed = d.failed || header.Sequence == 1 && header.Credential == nil
 }
 
+// DecodeBodies returns the headers and the IDs of the count blocks that follow parent, whose bodies are concatenated.
+func DecodeBodies(parent ID, count uint64, bodies []byte) (headers []Header, ids []ID, err error) {
+	input := decoder{data: bodies}
+	for range count {
+		header := Header{Creator: parent.Creator, Sequence: parent.Sequence + 1, PreviousHash: parent.Hash}
+		input.readBody(&header)
+		if input.failed {
+			return nil, nil, fmt.Errorf("body of block %s:%d is malformed", header.Creator, header.Sequence)
+		}
+		parent = header.ComputeID()
+		headers = append(headers, header)
+		ids = append(ids, parent)
+	}
+	if len(input.data) > 0 {
+		return nil, nil, fmt.Errorf("range that ends at %s has trailing body bytes", parent)
+	}
+	return headers, ids, nil
+}
+
 // Attestation is a verified signed range.
 type Attestation struct {
 	Blocks     []ID
@@ -84,7 +103,7 @@ func (n *Network) verifyAttestation(encoding []byte, visit func(ID, Header)) (*A
 	input := decoder{data: encoding}
 	creator, first, count := Member(input.readBytes(8)), input.readVarint(), input.readVarint()
 	previousHash := Hash(input.readBytes(32))
-	bodies := decoder{data: input.readBytes(input.readVarint())}
+	bodies := input.readBytes(input.readVarint())
 	signature, credential := input.readBytes(ed25519.SignatureSize), input.readBytes(credentialSize)
 	switch {
 	case input.failed || len(input.data) > 0:
@@ -94,14 +113,14 @@ func (n *Network) verifyAttestation(encoding []byte, visit func(ID, Header)) (*A
 	case first == 1 && previousHash != n.ID:
 		return nil, errors.New("previous_hash of block 1 is not the network ID")
 	}
-	attestation := &Attestation{Credential: credential}
+	headers, ids, err := DecodeBodies(ID{creator, first - 1, previousHash}, count, bodies)
+	if err != nil {
+		return nil, err
+	}
+	attestation := &Attestation{Blocks: ids, Credential: credential}
 	lastCredential := credential
-	for sequence := first; sequence < first+count; sequence++ {
-		header := Header{Creator: creator, Sequence: sequence, PreviousHash: previousHash}
-		if bodies.readBody(&header); bodies.failed {
-			return nil, fmt.Errorf("body of block %s:%d is malformed", creator, sequence)
-		}
-		id := header.ComputeID()
+	for index, header := range headers {
+		id := ids[index]
 		visit(id, header)
 		if header.Credential != nil {
 			if err := n.verifyCredential(header.Credential, id); err != nil {
@@ -109,12 +128,9 @@ func (n *Network) verifyAttestation(encoding []byte, visit func(ID, Header)) (*A
 			}
 			lastCredential = header.Credential
 		}
-		attestation.Blocks, previousHash = append(attestation.Blocks, id), id.Hash
 	}
 	last := attestation.Blocks[count-1]
 	switch {
-	case len(bodies.data) > 0:
-		return nil, fmt.Errorf("range that ends at %s has trailing body bytes", last)
 	case !bytes.Equal(lastCredential, credential):
 		return nil, fmt.Errorf("credential of the attestation of %s differs from the last one in its bodies", last)
 	case !n.VerifySignature(credential, last, signature):

@@ -9,80 +9,39 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/test/checker/spec"
 )
 
-// This file implements docs/format.md a second time on purpose: it uses the
-// types of package block, but none of its parsing, hashing or verification.
+// This file uses the types of package block, but on purpose none of its parsing, hashing or verification.
+// The parser is that of the independent check.
 
 const (
-	headerDomain     = "lace/1/header\x00"
 	signatureDomain  = "lace/1/signature\x00"
 	credentialDomain = "lace/1/credential\x00"
 	partDomain       = "lace/1/part\x00"
 	commitmentDomain = "lace/1/commitment\x00"
-
-	flagEmpty      = 1 << 0
-	flagPointers   = 1 << 1
-	flagTags       = 1 << 2
-	flagCredential = 1 << 3
 )
 
-// bodyReader consumes the bodies of a range. Past their end it yields zeros.
-type bodyReader struct {
-	data        []byte
-	isTruncated bool
+func convertID(id spec.ID) block.ID {
+	return block.ID{Creator: block.MemberID(id.Creator), Sequence: id.Sequence, Hash: block.Hash(id.Hash)}
 }
 
-func (r *bodyReader) readBytes(count int) []byte {
-	if count > len(r.data) {
-		r.isTruncated = true
-		return make([]byte, count)
+func convertBlock(parent block.ID, header *spec.Header, id spec.ID) *Block {
+	converted := &Block{ID: convertID(id), Predecessors: []block.ID{parent}, Commitment: block.Hash(header.Commitment)}
+	for _, pointer := range header.Pointers {
+		converted.Predecessors = append(converted.Predecessors, convertID(pointer.ID))
 	}
-	field := r.data[:count]
-	r.data = r.data[count:]
-	return field
-}
-
-func (r *bodyReader) readVarint() uint64 {
-	value, length := binary.Uvarint(r.data)
-	r.readBytes(max(length, 1))
-	return value
-}
-
-func (r *bodyReader) readBlock(parent block.ID) *Block {
-	start := r.data
-	parsed := &Block{Predecessors: []block.ID{parent}}
-	flags := r.readBytes(1)[0]
-	if flags&flagEmpty == 0 {
-		parsed.Commitment = block.Hash(r.readBytes(32))
+	for _, tag := range header.Tags {
+		converted.Tags = append(converted.Tags, block.Tag(tag))
 	}
-	if flags&flagPointers != 0 {
-		for range r.readBytes(1)[0] {
-			pointer := block.ID{
-				Creator:  block.MemberID(r.readBytes(8)),
-				Sequence: r.readVarint() >> 1,
-				Hash:     block.Hash(r.readBytes(32)),
-			}
-			parsed.Predecessors = append(parsed.Predecessors, pointer)
+	if fields := header.Credential; fields != nil {
+		converted.credential = &block.Credential{
+			Member: block.MemberID(fields), Key: block.PublicKey(fields[8:]),
+			FirstSequence: binary.BigEndian.Uint64(fields[40:]),
+			RootKey:       block.PublicKey(fields[48:]), Signature: block.Signature(fields[80:]),
 		}
 	}
-	if flags&flagTags != 0 {
-		for range r.readBytes(1)[0] {
-			parsed.Tags = append(parsed.Tags, block.Tag(r.readBytes(32)))
-		}
-	}
-	if flags&flagCredential != 0 {
-		parsed.credential = &block.Credential{
-			Member: block.MemberID(r.readBytes(8)), Key: block.PublicKey(r.readBytes(32)),
-			FirstSequence: binary.BigEndian.Uint64(r.readBytes(8)),
-			RootKey:       block.PublicKey(r.readBytes(32)), Signature: block.Signature(r.readBytes(64)),
-		}
-	}
-	parsed.ID = block.ID{Creator: parent.Creator, Sequence: parent.Sequence + 1, Hash: parent.Hash}
-	parsed.ID.Hash = sha256.Sum256(
-		slices.Concat([]byte(headerDomain), encodeID(parsed.ID), start[:len(start)-len(r.data)]),
-	)
-	return parsed
+	return converted
 }
 
 func encodeID(id block.ID) []byte {
@@ -91,11 +50,9 @@ func encodeID(id block.ID) []byte {
 
 // decodeSignedID returns the block that a signed message names.
 func decodeSignedID(message []byte) block.ID {
-	fields := bodyReader{data: message[len(signatureDomain)+len(block.Hash{}):]}
+	fields := message[len(signatureDomain)+len(block.Hash{}):]
 	return block.ID{
-		Creator:  block.MemberID(fields.readBytes(8)),
-		Sequence: binary.BigEndian.Uint64(fields.readBytes(8)),
-		Hash:     block.Hash(fields.readBytes(32)),
+		Creator: block.MemberID(fields), Sequence: binary.BigEndian.Uint64(fields[8:]), Hash: block.Hash(fields[16:]),
 	}
 }
 
@@ -104,14 +61,16 @@ func getParentID(signed *block.Range) block.ID {
 }
 
 func parseRange(signed *block.Range) ([]*Block, error) {
-	reader, parent := bodyReader{data: signed.Bodies}, getParentID(signed)
-	blocks := make([]*Block, signed.Count)
-	for index := range blocks {
-		blocks[index] = reader.readBlock(parent)
-		parent = blocks[index].ID
+	parent := getParentID(signed)
+	specParent := spec.ID{Creator: spec.Member(parent.Creator), Sequence: parent.Sequence, Hash: spec.Hash(parent.Hash)}
+	headers, ids, err := spec.DecodeBodies(specParent, uint64(signed.Count), signed.Bodies)
+	if err != nil || len(ids) == 0 {
+		return nil, errors.Join(fmt.Errorf("bodies of %d bytes do not hold %d blocks", len(signed.Bodies), signed.Count), err)
 	}
-	if reader.isTruncated || len(reader.data) > 0 || len(blocks) == 0 {
-		return nil, fmt.Errorf("bodies of %d bytes do not hold %d blocks", len(signed.Bodies), signed.Count)
+	blocks := make([]*Block, len(ids))
+	for index, id := range ids {
+		blocks[index] = convertBlock(parent, &headers[index], id)
+		parent = blocks[index].ID
 	}
 	return blocks, nil
 }

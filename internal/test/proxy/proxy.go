@@ -1,6 +1,6 @@
 // Package proxy relays TCP connections between nodes on one machine and adds
 // delay, bandwidth caps and silent partitions. It can also terminate TLS, so
-// that the decrypted traffic can be inspected.
+// that the decrypted traffic can be inspected. It imports nothing of the product, so the independent check uses it too.
 package proxy
 
 import (
@@ -42,6 +42,16 @@ type Link struct {
 	MayBeCapped bool
 	// Inspection, if not nil, makes the proxy terminate TLS.
 	Inspection *Inspection
+
+	// cancelFunctions holds a *context.CancelFunc for each open connection.
+	cancelFunctions sync.Map
+}
+
+// CloseConnections closes both ends of the link's open connections, whatever the conditions.
+func (l *Link) CloseConnections() {
+	for cancel := range l.cancelFunctions.Range {
+		(*cancel.(*context.CancelFunc))()
+	}
 }
 
 // Inspection holds what the proxy needs to stand in for both ends of a link.
@@ -127,6 +137,8 @@ func (p *Proxy) acceptConnections() {
 func (l *Link) relay(ctx context.Context, dialer net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	l.cancelFunctions.Store(&cancel, nil)
+	defer l.cancelFunctions.Delete(&cancel)
 	closeOnCancel := func(connection net.Conn) {
 		context.AfterFunc(ctx, func() { connection.Close() })
 		if l.MayBeCapped {

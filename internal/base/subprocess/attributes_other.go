@@ -1,6 +1,6 @@
 //go:build !linux
 
-package devnet
+package subprocess
 
 import "syscall"
 

@@ -1,18 +1,16 @@
-//go:build linux
-
-package main
+package historybench
 
 import "testing"
 
 func TestEveryRoundTransfersTheBacklog(t *testing.T) {
 	const backlogCount, minBlockBytes = 100_000, 33
-	o := options{blockCount: 2 * backlogCount, backlogCount: backlogCount, roundCount: 2, readCount: 20}
-	o.testbed.Directory = t.TempDir()
-	var rounds []roundResult
-	if err := run(
+	o := Options{BlockCount: 2 * backlogCount, BacklogCount: backlogCount, RoundCount: 2, ReadCount: 20}
+	o.Testbed.Directory = t.TempDir()
+	var rounds []RoundResult
+	if err := Run(
 		t.Context(),
 		o,
-		func(measured roundResult) error { rounds = append(rounds, measured); return nil },
+		func(measured RoundResult) error { rounds = append(rounds, measured); return nil },
 	); err != nil ||
 		len(rounds) != 2 {
 		t.Fatalf("%d rounds ended with %v, expected 2 without an error", len(rounds), err)

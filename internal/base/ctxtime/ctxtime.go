@@ -1,0 +1,20 @@
+// Package ctxtime waits in real time under a context. Protocol code uses its event loop's clock instead.
+package ctxtime
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep waits for duration. It returns false if ctx ends first.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	if duration <= 0 {
+		return ctx.Err() == nil
+	}
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
