@@ -92,8 +92,14 @@ type GetStatusResponse struct {
 	// Since when no node of the organization has had a link to one of its peers. Unset while one has.
 	PeersLostAt *timestamppb.Timestamp `protobuf:"bytes,20,opt,name=peers_lost_at,json=peersLostAt,proto3" json:"peers_lost_at,omitempty"`
 	// The links that the node should have and does not.
-	DownLinks     []*DownLink     `protobuf:"bytes,21,rep,name=down_links,json=downLinks,proto3" json:"down_links,omitempty"`
-	Members       []*MemberStatus `protobuf:"bytes,22,rep,name=members,proto3" json:"members,omitempty"`
+	DownLinks []*DownLink     `protobuf:"bytes,21,rep,name=down_links,json=downLinks,proto3" json:"down_links,omitempty"`
+	Members   []*MemberStatus `protobuf:"bytes,22,rep,name=members,proto3" json:"members,omitempty"`
+	// Why the organization is convicted or revoked. Empty while it is in good standing.
+	BarredReason string `protobuf:"bytes,23,opt,name=barred_reason,json=barredReason,proto3" json:"barred_reason,omitempty"`
+	// The hashes of the amendments that a change of governors has omitted or outvoted.
+	VoidAmendments []string `protobuf:"bytes,24,rep,name=void_amendments,json=voidAmendments,proto3" json:"void_amendments,omitempty"`
+	// The signing keys that the chain has replaced and that the node still holds.
+	RetiredKeys   []*RetiredKey `protobuf:"bytes,25,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +284,27 @@ func (x *GetStatusResponse) GetDownLinks() []*DownLink {
 func (x *GetStatusResponse) GetMembers() []*MemberStatus {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetBarredReason() string {
+	if x != nil {
+		return x.BarredReason
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetVoidAmendments() []string {
+	if x != nil {
+		return x.VoidAmendments
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetRetiredKeys() []*RetiredKey {
+	if x != nil {
+		return x.RetiredKeys
 	}
 	return nil
 }
@@ -579,7 +606,8 @@ type MemberStatus struct {
 	// Since when no neighbor has advertised a route to the member.
 	UnreachableSince *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=unreachable_since,json=unreachableSince,proto3" json:"unreachable_since,omitempty"`
 	// Whether the member is convicted or revoked. The node does not follow its chain, so it has no lag.
-	Barred        bool `protobuf:"varint,7,opt,name=barred,proto3" json:"barred,omitempty"`
+	Barred        bool         `protobuf:"varint,7,opt,name=barred,proto3" json:"barred,omitempty"`
+	Quota         *QuotaStatus `protobuf:"bytes,8,opt,name=quota,proto3" json:"quota,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,6 +691,146 @@ func (x *MemberStatus) GetBarred() bool {
 	return false
 }
 
+func (x *MemberStatus) GetQuota() *QuotaStatus {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
+// QuotaStatus is a member's use of its storage quota at this node.
+type QuotaStatus struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	BaseBytes      uint64                 `protobuf:"varint,1,opt,name=base_bytes,json=baseBytes,proto3" json:"base_bytes,omitempty"`
+	BytesPerSecond uint64                 `protobuf:"varint,2,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	// The part of the base that is spent. An organization refuses its own appends at half.
+	UsedBytes uint64 `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	// What the member has paid for forks and other members' blocks since the node started.
+	SponsoredBytes uint64 `protobuf:"varint,4,opt,name=sponsored_bytes,json=sponsoredBytes,proto3" json:"sponsored_bytes,omitempty"`
+	// Whether the member's new blocks are deferred.
+	Exhausted     bool `protobuf:"varint,5,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaStatus) Reset() {
+	*x = QuotaStatus{}
+	mi := &file_lacev1_status_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaStatus) ProtoMessage() {}
+
+func (x *QuotaStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_status_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaStatus.ProtoReflect.Descriptor instead.
+func (*QuotaStatus) Descriptor() ([]byte, []int) {
+	return file_lacev1_status_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *QuotaStatus) GetBaseBytes() uint64 {
+	if x != nil {
+		return x.BaseBytes
+	}
+	return 0
+}
+
+func (x *QuotaStatus) GetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *QuotaStatus) GetUsedBytes() uint64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *QuotaStatus) GetSponsoredBytes() uint64 {
+	if x != nil {
+		return x.SponsoredBytes
+	}
+	return 0
+}
+
+func (x *QuotaStatus) GetExhausted() bool {
+	if x != nil {
+		return x.Exhausted
+	}
+	return false
+}
+
+type RetiredKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Whether all three nodes and another organization store the rotation, so that nothing needs the key.
+	Removable     bool `protobuf:"varint,2,opt,name=removable,proto3" json:"removable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetiredKey) Reset() {
+	*x = RetiredKey{}
+	mi := &file_lacev1_status_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetiredKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetiredKey) ProtoMessage() {}
+
+func (x *RetiredKey) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_status_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetiredKey.ProtoReflect.Descriptor instead.
+func (*RetiredKey) Descriptor() ([]byte, []int) {
+	return file_lacev1_status_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RetiredKey) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *RetiredKey) GetRemovable() bool {
+	if x != nil {
+		return x.Removable
+	}
+	return false
+}
+
 type CatchUpStatus struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Active          bool                   `protobuf:"varint,1,opt,name=active,proto3" json:"active,omitempty"`
@@ -675,7 +843,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_lacev1_status_proto_msgTypes[6]
+	mi := &file_lacev1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +855,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[6]
+	mi := &file_lacev1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +868,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{6}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CatchUpStatus) GetActive() bool {
@@ -739,7 +907,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_lacev1_status_proto_msgTypes[7]
+	mi := &file_lacev1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +919,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[7]
+	mi := &file_lacev1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +932,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{7}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{9}
 }
 
 type GetRosterResponse struct {
@@ -779,7 +947,7 @@ type GetRosterResponse struct {
 
 func (x *GetRosterResponse) Reset() {
 	*x = GetRosterResponse{}
-	mi := &file_lacev1_status_proto_msgTypes[8]
+	mi := &file_lacev1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +959,7 @@ func (x *GetRosterResponse) String() string {
 func (*GetRosterResponse) ProtoMessage() {}
 
 func (x *GetRosterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[8]
+	mi := &file_lacev1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +972,7 @@ func (x *GetRosterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterResponse.ProtoReflect.Descriptor instead.
 func (*GetRosterResponse) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{8}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetRosterResponse) GetNetworkId() string {
@@ -844,7 +1012,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_lacev1_status_proto_msgTypes[9]
+	mi := &file_lacev1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +1024,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[9]
+	mi := &file_lacev1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +1037,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{9}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Member) GetId() string {
@@ -933,7 +1101,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_lacev1_status_proto_msgTypes[10]
+	mi := &file_lacev1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1113,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[10]
+	mi := &file_lacev1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1126,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{10}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListEvidenceRequest) GetIncludeOwnReferences() bool {
@@ -987,7 +1155,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_lacev1_status_proto_msgTypes[11]
+	mi := &file_lacev1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1167,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[11]
+	mi := &file_lacev1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1180,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{11}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -1053,7 +1221,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_lacev1_status_proto_msgTypes[12]
+	mi := &file_lacev1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1233,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_status_proto_msgTypes[12]
+	mi := &file_lacev1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1246,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_lacev1_status_proto_rawDescGZIP(), []int{12}
+	return file_lacev1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Evidence) GetOffender() string {
@@ -1121,7 +1289,7 @@ var File_lacev1_status_proto protoreflect.FileDescriptor
 const file_lacev1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x13lacev1/status.proto\x12\alace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xd2\b\n" +
+	"\x10GetStatusRequest\"\xd8\t\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x16\n" +
@@ -1151,7 +1319,10 @@ const file_lacev1_status_proto_rawDesc = "" +
 	"\rpeers_lost_at\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\vpeersLostAt\x120\n" +
 	"\n" +
 	"down_links\x18\x15 \x03(\v2\x11.lace.v1.DownLinkR\tdownLinks\x12/\n" +
-	"\amembers\x18\x16 \x03(\v2\x15.lace.v1.MemberStatusR\amembers\x1a;\n" +
+	"\amembers\x18\x16 \x03(\v2\x15.lace.v1.MemberStatusR\amembers\x12#\n" +
+	"\rbarred_reason\x18\x17 \x01(\tR\fbarredReason\x12'\n" +
+	"\x0fvoid_amendments\x18\x18 \x03(\tR\x0evoidAmendments\x126\n" +
+	"\fretired_keys\x18\x19 \x03(\v2\x13.lace.v1.RetiredKeyR\vretiredKeys\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aJ\n" +
@@ -1191,7 +1362,7 @@ const file_lacev1_status_proto_rawDesc = "" +
 	"memberName\x12\x1d\n" +
 	"\n" +
 	"node_index\x18\x03 \x01(\rR\tnodeIndex\x120\n" +
-	"\x05since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xf4\x01\n" +
+	"\x05since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xa0\x02\n" +
 	"\fMemberStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -1200,7 +1371,20 @@ const file_lacev1_status_proto_rawDesc = "" +
 	"lag_blocks\x18\x04 \x01(\x04R\tlagBlocks\x12\x1b\n" +
 	"\tlag_known\x18\x05 \x01(\bR\blagKnown\x12G\n" +
 	"\x11unreachable_since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x10unreachableSince\x12\x16\n" +
-	"\x06barred\x18\a \x01(\bR\x06barred\"\x96\x01\n" +
+	"\x06barred\x18\a \x01(\bR\x06barred\x12*\n" +
+	"\x05quota\x18\b \x01(\v2\x14.lace.v1.QuotaStatusR\x05quota\"\xbc\x01\n" +
+	"\vQuotaStatus\x12\x1d\n" +
+	"\n" +
+	"base_bytes\x18\x01 \x01(\x04R\tbaseBytes\x12(\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x18\x03 \x01(\x04R\tusedBytes\x12'\n" +
+	"\x0fsponsored_bytes\x18\x04 \x01(\x04R\x0esponsoredBytes\x12\x1c\n" +
+	"\texhausted\x18\x05 \x01(\bR\texhausted\"<\n" +
+	"\n" +
+	"RetiredKey\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1c\n" +
+	"\tremovable\x18\x02 \x01(\bR\tremovable\"\x96\x01\n" +
 	"\rCatchUpStatus\x12\x16\n" +
 	"\x06active\x18\x01 \x01(\bR\x06active\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12)\n" +
@@ -1246,7 +1430,7 @@ func file_lacev1_status_proto_rawDescGZIP() []byte {
 	return file_lacev1_status_proto_rawDescData
 }
 
-var file_lacev1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_lacev1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_lacev1_status_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),      // 0: lace.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),     // 1: lace.v1.GetStatusResponse
@@ -1254,37 +1438,41 @@ var file_lacev1_status_proto_goTypes = []any{
 	(*LinkStatus)(nil),            // 3: lace.v1.LinkStatus
 	(*DownLink)(nil),              // 4: lace.v1.DownLink
 	(*MemberStatus)(nil),          // 5: lace.v1.MemberStatus
-	(*CatchUpStatus)(nil),         // 6: lace.v1.CatchUpStatus
-	(*GetRosterRequest)(nil),      // 7: lace.v1.GetRosterRequest
-	(*GetRosterResponse)(nil),     // 8: lace.v1.GetRosterResponse
-	(*Member)(nil),                // 9: lace.v1.Member
-	(*ListEvidenceRequest)(nil),   // 10: lace.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),  // 11: lace.v1.ListEvidenceResponse
-	(*Evidence)(nil),              // 12: lace.v1.Evidence
-	nil,                           // 13: lace.v1.GetStatusResponse.CountersEntry
-	nil,                           // 14: lace.v1.GetStatusResponse.ReceivedBlocksByCreatorEntry
-	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 16: google.protobuf.Duration
+	(*QuotaStatus)(nil),           // 6: lace.v1.QuotaStatus
+	(*RetiredKey)(nil),            // 7: lace.v1.RetiredKey
+	(*CatchUpStatus)(nil),         // 8: lace.v1.CatchUpStatus
+	(*GetRosterRequest)(nil),      // 9: lace.v1.GetRosterRequest
+	(*GetRosterResponse)(nil),     // 10: lace.v1.GetRosterResponse
+	(*Member)(nil),                // 11: lace.v1.Member
+	(*ListEvidenceRequest)(nil),   // 12: lace.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),  // 13: lace.v1.ListEvidenceResponse
+	(*Evidence)(nil),              // 14: lace.v1.Evidence
+	nil,                           // 15: lace.v1.GetStatusResponse.CountersEntry
+	nil,                           // 16: lace.v1.GetStatusResponse.ReceivedBlocksByCreatorEntry
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 18: google.protobuf.Duration
 }
 var file_lacev1_status_proto_depIdxs = []int32{
 	2,  // 0: lace.v1.GetStatusResponse.cluster:type_name -> lace.v1.ClusterStatus
 	3,  // 1: lace.v1.GetStatusResponse.links:type_name -> lace.v1.LinkStatus
-	6,  // 2: lace.v1.GetStatusResponse.catch_up:type_name -> lace.v1.CatchUpStatus
-	13, // 3: lace.v1.GetStatusResponse.counters:type_name -> lace.v1.GetStatusResponse.CountersEntry
-	14, // 4: lace.v1.GetStatusResponse.received_blocks_by_creator:type_name -> lace.v1.GetStatusResponse.ReceivedBlocksByCreatorEntry
-	15, // 5: lace.v1.GetStatusResponse.peers_lost_at:type_name -> google.protobuf.Timestamp
+	8,  // 2: lace.v1.GetStatusResponse.catch_up:type_name -> lace.v1.CatchUpStatus
+	15, // 3: lace.v1.GetStatusResponse.counters:type_name -> lace.v1.GetStatusResponse.CountersEntry
+	16, // 4: lace.v1.GetStatusResponse.received_blocks_by_creator:type_name -> lace.v1.GetStatusResponse.ReceivedBlocksByCreatorEntry
+	17, // 5: lace.v1.GetStatusResponse.peers_lost_at:type_name -> google.protobuf.Timestamp
 	4,  // 6: lace.v1.GetStatusResponse.down_links:type_name -> lace.v1.DownLink
 	5,  // 7: lace.v1.GetStatusResponse.members:type_name -> lace.v1.MemberStatus
-	16, // 8: lace.v1.LinkStatus.round_trip:type_name -> google.protobuf.Duration
-	15, // 9: lace.v1.DownLink.since:type_name -> google.protobuf.Timestamp
-	15, // 10: lace.v1.MemberStatus.unreachable_since:type_name -> google.protobuf.Timestamp
-	9,  // 11: lace.v1.GetRosterResponse.members:type_name -> lace.v1.Member
-	12, // 12: lace.v1.ListEvidenceResponse.evidence:type_name -> lace.v1.Evidence
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	7,  // 8: lace.v1.GetStatusResponse.retired_keys:type_name -> lace.v1.RetiredKey
+	18, // 9: lace.v1.LinkStatus.round_trip:type_name -> google.protobuf.Duration
+	17, // 10: lace.v1.DownLink.since:type_name -> google.protobuf.Timestamp
+	17, // 11: lace.v1.MemberStatus.unreachable_since:type_name -> google.protobuf.Timestamp
+	6,  // 12: lace.v1.MemberStatus.quota:type_name -> lace.v1.QuotaStatus
+	11, // 13: lace.v1.GetRosterResponse.members:type_name -> lace.v1.Member
+	14, // 14: lace.v1.ListEvidenceResponse.evidence:type_name -> lace.v1.Evidence
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_lacev1_status_proto_init() }
@@ -1299,7 +1487,7 @@ func file_lacev1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lacev1_status_proto_rawDesc), len(file_lacev1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

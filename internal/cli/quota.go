@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/roster"
 )
 
@@ -13,6 +14,9 @@ const (
 	bytesPerGiB   = 1 << 30
 	bytesPerGB    = 1e9
 	secondsPerDay = 86_400
+
+	// notableQuotaPercent is half of the use at which an organization refuses its own appends.
+	notableQuotaPercent = 25
 )
 
 func newRaiseQuotaCommand(env *environment) *cobra.Command {
@@ -49,4 +53,8 @@ func newRaiseQuotaCommand(env *environment) *cobra.Command {
 func formatQuota(quota roster.Quota) string {
 	return fmt.Sprintf("%.6g GiB plus %.5g GB a day",
 		float64(quota.BaseBytes)/bytesPerGiB, float64(quota.BytesPerSecond)*secondsPerDay/bytesPerGB)
+}
+
+func computeQuotaPercent(quota *lacev1.QuotaStatus) uint64 {
+	return uint64(100 * float64(quota.GetUsedBytes()) / float64(max(quota.GetBaseBytes(), 1)))
 }

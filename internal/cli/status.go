@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -52,7 +53,11 @@ if the nodes are not all ready and caught up in time.`,
 	}
 	wait := command.Flags().Duration("wait", 0, "wait this long until every node is ready and has caught up")
 	showsLinks := command.Flags().Bool("links", false, "list every link")
-	showsMembers := command.Flags().Bool("members", false, "list every member, and not only those that are unreachable")
+	showsMembers := command.Flags().Bool(
+		"members",
+		false,
+		"list every member, and not only those that are unreachable or near their quota",
+	)
 	command.RunE = env.withClient(func(command *cobra.Command, api *client.Client, _ []string) error {
 		var status *clusterStatus
 		var err error
@@ -68,6 +73,7 @@ if the nodes are not all ready and caught up in time.`,
 			status.writeNodes(w)
 			status.writeDownLinks(w)
 			status.writeMembers(w, *showsMembers)
+			status.writeVoidAmendments(w)
 			if *showsLinks {
 				status.writeLinks(w)
 			}
@@ -190,8 +196,12 @@ func (c *clusterStatus) findFirstResponse() *lacev1.GetStatusResponse {
 
 func (c *clusterStatus) checkReadiness() error {
 	for _, node := range c.Nodes {
-		if !node.getResponse().GetReady() || node.getResponse().GetCatchUp().GetActive() ||
-			isPublishingKey(node.getResponse().GetCluster()) {
+		response := node.getResponse()
+		needsRetiredKey := slices.ContainsFunc(response.GetRetiredKeys(), func(key *lacev1.RetiredKey) bool {
+			return !key.GetRemovable()
+		})
+		if !response.GetReady() || response.GetCatchUp().GetActive() || isPublishingKey(response.GetCluster()) ||
+			needsRetiredKey {
 			return fmt.Errorf("node %d: %s", node.NodeIndex, node.describeState())
 		}
 	}

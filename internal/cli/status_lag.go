@@ -45,9 +45,10 @@ func (c *clusterStatus) writeDownLinks(w io.Writer) {
 	}
 }
 
-// writeMembers has a row for each member and node, or without showsAll only for the unreachable members.
+// writeMembers has a row for each member and node, or without showsAll only for the members that
+// are unreachable or near their quota.
 func (c *clusterStatus) writeMembers(w io.Writer, showsAll bool) {
-	header := "\nMEMBER\tNODE\tHEAD\tLAG\tSTATE\n"
+	header := "\nMEMBER\tNODE\tHEAD\tQUOTA\tLAG\tSTATE\n"
 	for _, listed := range c.findFirstResponse().GetMembers() {
 		for _, node := range c.Nodes {
 			members := node.getResponse().GetMembers()
@@ -58,9 +59,10 @@ func (c *clusterStatus) writeMembers(w io.Writer, showsAll bool) {
 			member := members[index]
 			// With no peer at all, the node's own row says so once instead of 300 times.
 			isNotable := member.GetUnreachableSince() != nil && node.getResponse().GetPeersLostAt() == nil
-			if showsAll || isNotable {
-				fmt.Fprintf(w, "%s%s\t%d\t%d\t%s\n",
-					header, member.GetName(), node.NodeIndex, member.GetHeadSequence(), describeMemberLag(member))
+			usedPercent := computeQuotaPercent(member.GetQuota())
+			if showsAll || isNotable || usedPercent >= notableQuotaPercent && !member.GetBarred() {
+				fmt.Fprintf(w, "%s%s\t%d\t%d\t%d%%\t%s\n",
+					header, member.GetName(), node.NodeIndex, member.GetHeadSequence(), usedPercent, describeMemberLag(member))
 				header = ""
 			}
 		}
@@ -72,6 +74,8 @@ func describeMemberLag(member *lacev1.MemberStatus) string {
 	switch {
 	case member.GetBarred():
 		return "-\tconvicted or revoked"
+	case member.GetQuota().GetExhausted():
+		return formatLag(member) + "\tdeferred: its quota is exhausted"
 	case member.GetUnreachableSince() != nil:
 		return formatLag(member) + "\tunreachable since " + formatSince(member.GetUnreachableSince())
 	}

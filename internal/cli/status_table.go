@@ -21,6 +21,9 @@ func (s nodeStatus) describeState() string {
 	if alarm := status.GetCluster().GetAlarm(); alarm != "" {
 		parts = append(parts, "ALARM: "+alarm)
 	}
+	if reason := status.GetBarredReason(); reason != "" {
+		parts = append(parts, "BARRED: "+reason)
+	}
 	for _, problem := range status.GetProblems() {
 		parts = append(parts, "PROBLEM: "+problem)
 	}
@@ -39,10 +42,30 @@ func (s nodeStatus) describeState() string {
 	if isPublishingKey(status.GetCluster()) {
 		parts = append(parts, "publishing a new signing key")
 	}
+	parts = append(parts, describeRetiredKeys(status)...)
 	if count := status.GetDamagedRangeCount() + status.GetCluster().GetPendingRepairs(); count > 0 {
 		parts = append(parts, fmt.Sprintf("repairing %d corrupted regions", count))
 	}
 	return strings.Join(parts, "; ")
+}
+
+func describeRetiredKeys(status *lacev1.GetStatusResponse) (parts []string) {
+	for _, retired := range status.GetRetiredKeys() {
+		format := "keep retired key %.16s until all three nodes and a peer store the rotation"
+		if retired.GetRemovable() {
+			format = "REMOVE retired key %.16s"
+		}
+		parts = append(parts, fmt.Sprintf(format, retired.GetKey()))
+	}
+	return parts
+}
+
+func (c *clusterStatus) writeVoidAmendments(w io.Writer) {
+	header := "\nAMENDMENTS WITHOUT EFFECT\n"
+	for _, hash := range c.findFirstResponse().GetVoidAmendments() {
+		fmt.Fprintf(w, "%s%s\n", header, hash)
+		header = ""
+	}
 }
 
 func describeCatchUp(status *lacev1.GetStatusResponse) string {

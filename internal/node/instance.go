@@ -22,6 +22,7 @@ import (
 	"github.com/salvora/blocklace/internal/node/backup"
 	"github.com/salvora/blocklace/internal/node/core"
 	"github.com/salvora/blocklace/internal/node/datadir"
+	"github.com/salvora/blocklace/internal/pki"
 )
 
 const (
@@ -109,10 +110,13 @@ func (i *instance) startTransport() error {
 		Authenticate: func(certificate *x509.Certificate) (network.Peer, error) {
 			return verifyCertificate(i.Replica.Roster(), certificate)
 		},
-		MeshHandler: meshHandler, ClusterHandler: i.Sequencer,
+		AuthenticateMember: func(certificate *x509.Certificate) (network.Peer, error) {
+			return pki.VerifyMembership(i.Replica.Roster(), certificate)
+		},
+		MeshHandler: meshHandler, ClusterHandler: i.Sequencer, DocumentHandler: i.Replica.NewDocumentHandler(),
 		Counters: &n.traffic, Logger: n.logger.With("component", "transport"),
 	})
-	i.transport.SetTargets(<-i.targets)
+	i.setTargets(<-i.targets)
 	return nil
 }
 
@@ -132,6 +136,12 @@ func (i *instance) updatePeers(graph *replica.Replica) int {
 	}
 	i.neighbors.Store(&neighbors)
 	return len(peers)
+}
+
+func (i *instance) setTargets(targets []transport.Target) {
+	i.transport.SetTargets(targets)
+	mesh, self := &i.node.config.Mesh, i.node.setup.Load().Self
+	i.transport.SetDocumentTargets(selectDocumentTargets(mesh, self, i.Replica.Roster(), i.Replica.IsBarred))
 }
 
 func (i *instance) reportFailure(err error) {
@@ -160,7 +170,7 @@ func (i *instance) run(ctx context.Context) error {
 		case err := <-i.failures:
 			return err
 		case targets := <-i.targets:
-			i.transport.SetTargets(targets)
+			i.setTargets(targets)
 		case <-markPoll:
 			if i.Sequencer.Status().WaitingFor != "" {
 				continue
