@@ -15,6 +15,13 @@ const (
 	// The window starts small and grows with each pack that holds new blocks,
 	// so a source that delivers nothing useful ties up little memory.
 	initialWindowBytes = 1 << 20
+	// A fetch beside another one starts with less, since the node's own link may be what is slow.
+	minWindowBytes = 64 << 10
+	// The window is what arrives in twice windowPeriod plus a round trip. More would only queue up on a slow link,
+	// where it delays the cluster's traffic and outlasts a cancellation.
+	windowPeriod = 200 * time.Millisecond
+	// packsPerWindow keeps the source building, the link sending and the node verifying at once.
+	packsPerWindow = 3
 	// A node with one job is bound by its CPU. With more, the window must cover
 	// their rate over the round trip and the steps of both loops.
 	windowBytesPerJob = 20 << 20
@@ -51,18 +58,21 @@ type fetch struct {
 func (f *Fetcher) startFetch(source *Source, now time.Time) {
 	f.FetchCount++
 	f.lastStartAt, source.checkedAt = now, time.Time{}
-	lead := source.neighbor.Lead()
+	lead, window := source.neighbor.Lead(), int64(initialWindowBytes)
+	if _, isActive := f.FindActiveSource(); isActive {
+		window = minWindowBytes
+	}
 	source.fetch = &fetch{
 		id:               f.FetchCount,
 		isOutsideBacklog: !source.neighbor.IsSibling() && lead >= backlogBlockCount,
 		digest:           source.State.BarredDigest,
 		startedAt:        now,
 		progressAt:       now,
-		window:           initialWindowBytes,
-		credit:           initialWindowBytes,
+		window:           window,
+		credit:           window,
 	}
 	f.options.Logger.Debug("fetching packs", "peer", source.link.Peer(), "lead_blocks", lead)
-	request := &wire.FetchRequest{FetchID: f.FetchCount, Credit: initialWindowBytes, Forked: f.options.Host.ListBarred()}
+	request := &wire.FetchRequest{FetchID: f.FetchCount, Credit: uint64(window), Forked: f.options.Host.ListBarred()}
 	request.Held = f.listHeld(request.Forked)
 	source.link.SendBulk(wire.Append(nil, request))
 }
@@ -184,27 +194,51 @@ func (f *Fetcher) commitPack(source *Source, received *receivedPack, now time.Ti
 	current := source.fetch
 	credit := computePackCredit(len(received.data))
 	if len(group) > 0 {
-		growth := min(2*credit, min(int64(f.options.JobLimit)*windowBytesPerJob, maxWindowBytes)-current.window)
-		current.window, credit = current.window+growth, credit+growth
+		credit += f.resizeWindow(source, credit, now)
 		current.isUseful, current.progressAt = true, now
-	} else if slices.ContainsFunc(f.sources, func(other *Source) bool { return other != source && other.fetch != nil && other.fetch.isUseful }) {
+	} else if slices.ContainsFunc(f.sources, func(other *Source) bool { return other != source && other.isDelivering() }) {
 		return false // a concurrent fetch is ahead of this one
 	}
 	if !current.hasEnded {
 		current.credit += credit
-		source.link.Send(wire.Append(nil, &wire.FetchCredit{FetchID: current.id, Credit: uint64(credit)}))
+		source.link.Send(wire.Append(nil, &wire.FetchCredit{
+			FetchID: current.id, Credit: uint64(credit), PackBytes: uint64(current.window / packsPerWindow),
+		}))
 	}
 	return true
 }
 
-// mustYield settles a tie between siblings that have both started to fetch a
-// backlog from outside: the lower node index continues.
+// resizeWindow returns the change of the window after a useful pack. It takes back no more than that pack's credit.
+func (f *Fetcher) resizeWindow(source *Source, credit int64, now time.Time) (change int64) {
+	current := source.fetch
+	period := windowPeriod + source.link.RoundTrip()
+	elapsed := max(now.Sub(current.progressAt), 0)
+	remaining := float64(current.window) * period.Seconds() / (period + elapsed).Seconds()
+	limit := min(int64(f.options.JobLimit)*windowBytesPerJob, maxWindowBytes)
+	gain := float64(2*credit) * period.Seconds() / (period + elapsed).Seconds()
+	change = max(min(max(int64(remaining+gain), minWindowBytes), limit)-current.window, -credit)
+	current.window += change
+	return change
+}
+
+func (s *Source) isDelivering() bool { return s.fetch != nil && s.fetch.isUseful }
+
+// mustYield settles which of two siblings fetches a backlog from outside: the one that is a backlog ahead, or at the
+// start the lower node index. A node that waited for a sibling behind it would stand still until that had passed it.
 func (f *Fetcher) mustYield(current *fetch, now time.Time) bool {
-	return current.isOutsideBacklog && now.Sub(current.startedAt) < yieldPeriod &&
-		slices.ContainsFunc(f.sources, func(sibling *Source) bool {
-			return sibling.neighbor.IsSibling() && sibling.State.IsFetchingBacklog &&
-				sibling.link.Peer().NodeIndex < f.options.Self.NodeIndex
-		})
+	return current.isOutsideBacklog && slices.ContainsFunc(f.sources, func(sibling *Source) bool {
+		if !sibling.isFetchingForUs() {
+			return false
+		}
+		isStarting := now.Sub(current.startedAt) < yieldPeriod
+		return isStarting && sibling.link.Peer().NodeIndex < f.options.Self.NodeIndex ||
+			sibling.neighbor.Lead() >= backlogBlockCount
+	})
+}
+
+// isFetchingForUs reports that the source is a sibling whose next packs from outside are new to this node too.
+func (s *Source) isFetchingForUs() bool {
+	return s.neighbor.IsSibling() && s.State.IsFetchingBacklog && s.neighbor.Deficit() < backlogBlockCount
 }
 
 func (f *Fetcher) endFetch(source *Source, now time.Time) {

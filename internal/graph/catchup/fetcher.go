@@ -19,8 +19,8 @@ const (
 	// backlogBlockCount is the lead from which siblings coordinate, so that the
 	// blocks enter the organization once.
 	backlogBlockCount = 2 * routing.MaxLiveGap
-	// A source waits for another fetch only while its own lead shrinks by a
-	// quarter, or by minBlocksPerSecond, in each period. Otherwise it is fetched
+	// A source waits for another fetch only while what it has advertised arrives: a
+	// quarter of it, or minBlocksPerSecond, in each period. Otherwise it is fetched
 	// from as well, so a source that trickles cannot hold up an honest one.
 	minBlocksPerSecond   = 10_000
 	smallLeadCheckPeriod = 700 * time.Millisecond
@@ -55,6 +55,7 @@ type FetcherOptions struct {
 	Store    *blockstore.Store
 	Verifier block.Verifier
 	Host     Host
+	Table    *routing.Table
 	Self     network.Peer
 	// JobLimit is the number of packs of one fetch that are verified at once.
 	JobLimit int
@@ -73,9 +74,11 @@ type Source struct {
 	fetchedDigest block.Hash
 	failureCount  int
 	retryAt       time.Time
-	// checkedLead was the neighbor's lead at checkedAt, which is zero unless it is waiting.
-	checkedLead uint64
-	checkedAt   time.Time
+	// While the source waits for another fetch, target is a frontier that it has advertised. missingCount
+	// blocks of that were missing at checkedAt, which is zero unless it is waiting.
+	target       routing.Frontier
+	missingCount uint64
+	checkedAt    time.Time
 }
 
 // Fetcher decides when to fetch and from whom. It is not safe for concurrent use.
@@ -139,8 +142,7 @@ func (f *Fetcher) Advance(now time.Time) (isBusy bool) {
 			continue
 		}
 		isBusy = true
-		if lead := source.neighbor.Lead(); !now.Before(source.retryAt) &&
-			(!f.isCoveredByOtherFetch(source, lead) || source.isStarved(lead, now) && f.mayHedge(now) && !f.isRelayedBySibling(source, now)) {
+		if !now.Before(source.retryAt) && f.mayFetch(source, now) {
 			ready = append(ready, source)
 		}
 	}
@@ -150,6 +152,14 @@ func (f *Fetcher) Advance(now time.Time) (isBusy bool) {
 		}), now)
 	}
 	return isBusy
+}
+
+func (f *Fetcher) mayFetch(source *Source, now time.Time) bool {
+	lead := source.neighbor.Lead()
+	if !f.isCoveredByOtherFetch(source, lead) {
+		return true
+	}
+	return f.isStarved(source, lead, now) && f.mayHedge(now) && !f.isRelayedBySibling(source, now)
 }
 
 // computeRank orders sources that have failed equally often: siblings, then primary links.
@@ -184,7 +194,8 @@ func (f *Fetcher) mayHedge(now time.Time) bool {
 func (f *Fetcher) isRelayedBySibling(source *Source, now time.Time) bool {
 	return source.neighbor.IsSibling() && source.State.IsFetchingBacklog &&
 		slices.ContainsFunc(f.sources, func(other *Source) bool {
-			return other.neighbor.IsSibling() && other.fetch != nil && other.fetch.isUseful && now.Sub(other.fetch.progressAt) < smallLeadCheckPeriod
+			return other.neighbor.IsSibling() && other.isDelivering() &&
+				now.Sub(other.fetch.progressAt) < smallLeadCheckPeriod
 		})
 }
 
@@ -210,28 +221,31 @@ func (f *Fetcher) isCoveredByOtherFetch(source *Source, lead uint64) bool {
 		case !sibling.neighbor.IsSibling() || sibling == source:
 			return false
 		case source.neighbor.IsSibling():
-			return source.State.IsFetchingBacklog && sibling.link.Peer().NodeIndex == previousIndex
+			return source.State.IsFetchingBacklog && sibling.link.Peer().NodeIndex == previousIndex &&
+				sibling.neighbor.Deficit() < backlogBlockCount
 		default:
-			return sibling.State.IsFetchingBacklog || sibling.neighbor.Lead() > lead/2
+			return sibling.isFetchingForUs() || sibling.neighbor.Lead() > lead/2
 		}
 	})
 }
 
-// isStarved reports that the source's lead has not shrunk enough during its last check period.
-func (s *Source) isStarved(lead uint64, now time.Time) bool {
+// isStarved reports that too little of the source's target has arrived during its last check period. The target
+// is fixed until it is reached, so neither new traffic nor the other creators' blocks hide what is withheld.
+func (f *Fetcher) isStarved(source *Source, lead uint64, now time.Time) bool {
 	period := smallLeadCheckPeriod
 	if lead >= backlogBlockCount {
 		period = backlogCheckPeriod
 	}
-	if !s.checkedAt.IsZero() {
-		elapsed := now.Sub(s.checkedAt)
-		if elapsed < period {
-			return false
-		}
-		if required := min(s.checkedLead/4, uint64(elapsed.Seconds()*minBlocksPerSecond)); lead+required >= s.checkedLead {
-			return true
-		}
+	elapsed := now.Sub(source.checkedAt)
+	if !source.checkedAt.IsZero() && elapsed < period {
+		return false
 	}
-	s.checkedLead, s.checkedAt = lead, now
+	missingCount := f.options.Table.CountMissing(source.target, f.options.Table.Committed)
+	if source.checkedAt.IsZero() || missingCount == 0 {
+		source.target, missingCount = source.neighbor.CopyFrontier(), lead
+	} else if missingCount+min(source.missingCount/4, uint64(elapsed.Seconds()*minBlocksPerSecond)) >= source.missingCount {
+		return true
+	}
+	source.missingCount, source.checkedAt = missingCount, now
 	return false
 }

@@ -16,9 +16,10 @@ import (
 // response is the state of one fetch at the server. One job at a time cuts the
 // scan into parts by index, and further jobs build the parts' packs concurrently.
 type response struct {
-	link    network.Link
-	request *wire.FetchRequest
-	credit  int64
+	link        network.Link
+	request     *wire.FetchRequest
+	credit      int64
+	targetBytes int // of a pack
 	// parts are not completely sent, and are in log order.
 	parts       []*part
 	isSelecting bool
@@ -27,8 +28,7 @@ type response struct {
 	selectedAt     time.Time // when the last selection started
 
 	// These belong to the selection job while it runs.
-	scanner     *blockstore.Scanner // nil before the first job
-	targetBytes int
+	scanner *blockstore.Scanner // nil before the first job
 	// requesterLead counts the blocks that the requester held beyond this store.
 	requesterLead uint64
 }
@@ -47,7 +47,7 @@ type packFrame struct {
 }
 
 // selectParts cuts up to count parts from the scan. It runs off the loop.
-func (s *Server) selectParts(current *response, count int) (parts []*part, err error) {
+func (s *Server) selectParts(current *response, count, targetBytes int) (parts []*part, err error) {
 	if current.scanner == nil {
 		if current.scanner, err = s.openScanner(current); err != nil {
 			return nil, err
@@ -56,7 +56,7 @@ func (s *Server) selectParts(current *response, count int) (parts []*part, err e
 	for len(parts) < count {
 		// A part is either one group whose pack is cached, or groups without one.
 		var relayed []byte
-		budget, isFirst := pack.NewBudget(min(current.targetBytes, s.settings.MaxGroupBytes)), true
+		budget, isFirst := pack.NewBudget(targetBytes), true
 		scanner, err := current.scanner.Split(func(group blockstore.GroupSummary) bool {
 			cached := s.relayed.find(group)
 			if isFirst {
@@ -74,7 +74,7 @@ func (s *Server) selectParts(current *response, count int) (parts []*part, err e
 			frame := wire.Append(nil, &wire.Pack{FetchID: current.request.FetchID, Data: relayed})
 			selected = &part{isBuilt: true, frames: []packFrame{{frame, computePackCredit(len(relayed))}}}
 		}
-		parts, current.targetBytes = append(parts, selected), min(2*current.targetBytes, s.settings.MaxGroupBytes)
+		parts = append(parts, selected)
 	}
 	return parts, nil
 }

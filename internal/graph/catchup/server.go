@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	minPackTargetBytes = 256 << 10
+	minPackTargetBytes = 32 << 10
 	// minPackCredit is the least credit that a pack uses, which bounds the
 	// number of packs in flight.
 	minPackCredit = 16 << 10
@@ -72,7 +72,7 @@ func (s *Server) HandleRequest(link network.Link, request *wire.FetchRequest) {
 	credit := int64(min(request.Credit, maxWindowBytes))
 	s.responses = append(
 		s.responses,
-		&response{link: link, request: request, credit: credit, targetBytes: int(max(credit, minPackTargetBytes))},
+		&response{link: link, request: request, credit: credit, targetBytes: s.clampPackBytes(request.Credit / 2)},
 	)
 }
 
@@ -80,7 +80,12 @@ func (s *Server) HandleRequest(link network.Link, request *wire.FetchRequest) {
 func (s *Server) HandleCredit(link network.Link, message *wire.FetchCredit) {
 	if current := s.find(link, message.FetchID); current != nil {
 		current.credit = min(current.credit+int64(min(message.Credit, maxWindowBytes)), maxWindowBytes)
+		current.targetBytes = s.clampPackBytes(message.PackBytes)
 	}
+}
+
+func (s *Server) clampPackBytes(requested uint64) int {
+	return int(min(max(requested, minPackTargetBytes), uint64(s.settings.MaxGroupBytes)))
 }
 
 // HandleCancel ends a fetch.
@@ -184,9 +189,10 @@ func (s *Server) endResponse(current *response, cause error) {
 
 func (s *Server) startSelection(current *response, count int) {
 	current.isSelecting, current.selectedAt = true, s.loop.Now()
+	targetBytes := current.targetBytes
 	var parts []*part
 	var err error
-	s.startJob(current, func() { parts, err = s.selectParts(current, count) }, func() {
+	s.startJob(current, func() { parts, err = s.selectParts(current, count, targetBytes) }, func() {
 		current.isSelecting, current.selectionError, current.parts = false, err, append(current.parts, parts...)
 	})
 }

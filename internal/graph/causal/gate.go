@@ -11,13 +11,13 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
-	"github.com/salvora/blocklace/internal/link/network"
 )
 
 // Quotas of the pending set. It is a cache: what does not fit is fetched again.
 const (
 	MaxPendingBytesPerCreator = 2 << 20
-	MaxPendingBytesPerSource  = 4 << 20
+	// MaxPendingBytes is shared by all links, since honest neighbors forward ranges that never close too.
+	MaxPendingBytes = 32 << 20
 
 	entryOverheadBytes = 512
 )
@@ -26,7 +26,6 @@ const (
 type Entry struct {
 	Range      *block.HashedRange
 	Credential block.Credential
-	Source     network.Peer
 	ArrivedAt  time.Time
 
 	ownsBodies bool // Range.Bodies no longer aliases a received frame
@@ -69,8 +68,8 @@ type Gate struct {
 	maxGroupBytes int
 	queues        map[block.MemberID]*queue
 	order         []*queue // the values of queues, oldest first
-	bytesBySource map[network.Peer]int
 	pendingBytes  int
+	evicted       []block.MemberID
 }
 
 // NewGate returns an empty gate in front of the committed view of a store.
@@ -79,7 +78,6 @@ func NewGate(view blockstore.View, maxGroupBytes int) *Gate {
 		view:          view,
 		maxGroupBytes: maxGroupBytes,
 		queues:        map[block.MemberID]*queue{},
-		bytesBySource: map[network.Peer]int{},
 	}
 }
 
@@ -162,15 +160,15 @@ func (g *Gate) findPending(creator block.MemberID, sequence uint64) (entry *Entr
 }
 
 // Add queues an entry whose relation is Extends. It returns false, and queues
-// nothing, if the entry exceeds its creator's or its source's quota.
+// nothing, if the entry exceeds its creator's quota, or if the set is full and no creator holds more.
 func (g *Gate) Add(entry *Entry) bool {
 	creator := entry.Range.Creator
 	if tail := g.Tail(creator); entry.Range.First <= tail.Sequence {
 		entry.Range, entry.storedPointerCount = entry.Range.TrimBefore(tail.Sequence+1), 0
 	}
 	pending := g.queues[creator]
-	if g.bytesBySource[entry.Source]+entry.countBytes() > MaxPendingBytesPerSource ||
-		pending != nil && pending.bytes+entry.countBytes() > MaxPendingBytesPerCreator {
+	creatorBytes := g.CountCreatorBytes(creator) + entry.countBytes()
+	if pending != nil && creatorBytes > MaxPendingBytesPerCreator || !g.makeRoom(entry.countBytes(), creatorBytes) {
 		return false
 	}
 	if pending == nil {
@@ -179,16 +177,51 @@ func (g *Gate) Add(entry *Entry) bool {
 		g.order = append(g.order, pending)
 	}
 	pending.entries = append(pending.entries, entry)
-	g.updateByteCounts(pending, entry, entry.countBytes())
+	g.updateByteCounts(pending, entry.countBytes())
 	return true
 }
 
-func (g *Gate) updateByteCounts(pending *queue, entry *Entry, size int) {
+// makeRoom evicts the creators that hold the most, if that exceeds minEvictedBytes, until byteCount more bytes fit.
+func (g *Gate) makeRoom(byteCount, minEvictedBytes int) (fits bool) {
+	for g.pendingBytes+byteCount > MaxPendingBytes && len(g.order) > 0 {
+		largest := slices.MaxFunc(g.order, func(a, b *queue) int { return a.bytes - b.bytes })
+		if largest.bytes <= minEvictedBytes {
+			return false
+		}
+		g.pendingBytes -= largest.bytes
+		delete(g.queues, largest.creator)
+		g.order = slices.DeleteFunc(g.order, func(pending *queue) bool { return pending == largest })
+		g.evicted = append(g.evicted, largest.creator)
+	}
+	return true
+}
+
+// TakeEvicted returns the creators whose pending ranges were evicted since its last call.
+func (g *Gate) TakeEvicted() []block.MemberID {
+	evicted := g.evicted
+	g.evicted = nil
+	return evicted
+}
+
+// CountCreatorBytes returns one creator's part of PendingBytes.
+func (g *Gate) CountCreatorBytes(creator block.MemberID) int {
+	if pending := g.queues[creator]; pending != nil {
+		return pending.bytes
+	}
+	return 0
+}
+
+// FindOldestMissing returns the block that the longest-waiting creator last lacked, if any.
+func (g *Gate) FindOldestMissing() (missing block.ID, isWaiting bool) {
+	if len(g.order) == 0 {
+		return block.ID{}, false
+	}
+	return g.order[0].missing, g.order[0].missing.Sequence > 0
+}
+
+func (g *Gate) updateByteCounts(pending *queue, size int) {
 	pending.bytes += size
 	g.pendingBytes += size
-	if g.bytesBySource[entry.Source] += size; g.bytesBySource[entry.Source] == 0 {
-		delete(g.bytesBySource, entry.Source)
-	}
 }
 
 // TakeAll empties the pending set and returns its entries, each creator's in
@@ -208,7 +241,7 @@ func (g *Gate) Drain(commit func(group []*Entry) error) error {
 	for hasProgressed := true; hasProgressed; {
 		hasProgressed = false
 		for _, pending := range g.order {
-			for len(pending.entries) > 0 && (pending.missing.Sequence == 0 || g.Tail(pending.missing.Creator).Sequence >= pending.missing.Sequence) {
+			for len(pending.entries) > 0 && g.mayClose(pending) {
 				group := g.findGroup(pending)
 				if group == nil {
 					break
@@ -226,10 +259,14 @@ func (g *Gate) Drain(commit func(group []*Entry) error) error {
 	return nil
 }
 
+func (g *Gate) mayClose(pending *queue) bool {
+	return pending.missing.Sequence == 0 || g.Tail(pending.missing.Creator).Sequence >= pending.missing.Sequence
+}
+
 func (g *Gate) remove(group []*Entry) {
 	for _, entry := range group {
 		pending := g.queues[entry.Range.Creator]
-		g.updateByteCounts(pending, entry, -entry.countBytes())
+		g.updateByteCounts(pending, -entry.countBytes())
 		pending.entries[0], pending.entries, pending.missing = nil, pending.entries[1:], block.ID{}
 		if len(pending.entries) == 0 {
 			delete(g.queues, pending.creator)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
-	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
@@ -180,20 +179,22 @@ func TestClassifyCoversCommittedAndPendingBlocks(t *testing.T) {
 	}
 }
 
-func TestOneCreatorOrSourceCannotFillThePendingSet(t *testing.T) {
+func TestFullPendingSetEvictsTheLargestCreator(t *testing.T) {
 	f := newFixture(t, 1<<20)
 	missing := block.ID{Creator: block.MemberID{1}, Sequence: 1}
-	for _, chain := range f.chains[:3] {
+	members := testnetwork.New(2, MaxPendingBytes/MaxPendingBytesPerCreator+2).Members
+	for index, member := range members[1:] {
+		chain := member.NewChain()
 		for f.Add(&Entry{Range: chain.Extend(256, missing)}) {
 		}
-		if chain == f.chains[0] && f.PendingBytes() > MaxPendingBytesPerCreator {
+		if index == 0 && f.PendingBytes() > MaxPendingBytesPerCreator {
 			t.Errorf("one creator holds %d bytes", f.PendingBytes())
 		}
 	}
-	if f.PendingBytes() > MaxPendingBytesPerSource {
-		t.Errorf("one source holds %d bytes", f.PendingBytes())
+	if !f.Add(&Entry{Range: members[0].NewChain().Extend(256)}) {
+		t.Error("the range of a creator without pending ranges was refused")
 	}
-	if !f.Add(&Entry{Range: f.chains[3].Extend(256), Source: network.Peer{NodeIndex: 1}}) {
-		t.Error("another source's range was refused")
+	if evicted := f.TakeEvicted(); f.PendingBytes() > MaxPendingBytes || len(evicted) == 0 {
+		t.Errorf("the set holds %d bytes after the eviction of %v", f.PendingBytes(), evicted)
 	}
 }

@@ -31,7 +31,12 @@ type connection struct {
 	unread   []byte // the rest of a received frame
 	unsent   []byte // the next frame
 	isClosed bool
+	isPolled bool
 
+	tickNumber  uint64 // of the neighbor's last Tick
+	expectsTick bool   // the last Tick sent has announced another
+
+	hasSetTarget      bool // of recovery
 	hasReceivedState  bool
 	probe             probe
 	isProbed          bool // the neighbor awaits a Report
@@ -70,6 +75,25 @@ func (c *connection) flush() {
 func (c *connection) close(reason error) {
 	c.isClosed, c.unread = true, nil
 	c.link.Close(reason)
+}
+
+// poll reads the socket of a link that does not announce its frames, and then switches that mode.
+func (c *connection) poll(isPolled bool) {
+	poller, isPoller := c.link.(network.Poller)
+	if !isPoller {
+		return
+	}
+	if c.isPolled {
+		poller.Poll()
+	}
+	if isPolled != c.isPolled {
+		c.isPolled = isPolled
+		poller.SetPolled(isPolled)
+	}
+}
+
+func (c *connection) isNearbySibling() bool {
+	return c.neighbor.IsSibling() && c.link.RoundTrip() < siblingTimeout
 }
 
 // readMessage returns the next received message and its size, or nil.

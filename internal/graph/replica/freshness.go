@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,11 +20,15 @@ const MaxStaleness = 3 * time.Second
 // probeInterval is the least time between two probes of a link. An idle node probes with each heartbeat.
 const probeInterval = 250 * time.Millisecond
 
+// A node lags when a sibling's probe has been open for lagThreshold, and for lagMemory afterwards. A healthy probe
+// takes up to two advertiseIntervals: one until its report, and one until the update that closes it.
+const (
+	lagThreshold = 600 * time.Millisecond
+	lagMemory    = time.Second
+)
+
 // ErrStale is wrapped by the errors of CheckCurrent.
 var ErrStale = errors.New("the node may lack blocks that its organization holds")
-
-// reportedFrontier has a neighbor's sequence of each creator, by creator index.
-type reportedFrontier []uint64
 
 // probe is the state of one link's probes. One is open at a time: from when it is sent until the node has reached
 // the frontier that answers it.
@@ -33,8 +36,9 @@ type probe struct {
 	isOpen bool
 	sentAt time.Time
 	// frontier answers the open probe, and proves what the neighbor held at provenAt. It is nil until then.
-	frontier reportedFrontier
-	provenAt time.Time
+	frontier   routing.Frontier
+	provenAt   time.Time
+	reportedAt time.Time
 	// answeredAt is the sentAt of the last answered probe.
 	answeredAt time.Time
 	// reachedAt is the provenAt of the last frontier that the node has reached.
@@ -61,6 +65,7 @@ type freshnessTracker struct {
 	peersLostAt time.Time
 	// siblingReachedAt outlives a link, so that the node stays current while it turns to its peers.
 	siblingReachedAt time.Time
+	laggedAt         time.Time
 
 	heads        []uint64 // durable, by creator index
 	headsVersion blockstore.Version
@@ -105,7 +110,7 @@ func (t *freshnessTracker) sendProbe(recipient *connection, isLinkActive bool, n
 }
 
 // handleReport returns the reported frontier, or nil if the report proves nothing.
-func (t *freshnessTracker) handleReport(sender *connection, report *wire.Report) reportedFrontier {
+func (t *freshnessTracker) handleReport(sender *connection, report *wire.Report, now time.Time) routing.Frontier {
 	state, neighbor := &sender.probe, sender.neighbor
 	if !state.isOpen || state.frontier != nil {
 		return nil
@@ -123,20 +128,13 @@ func (t *freshnessTracker) handleReport(sender *connection, report *wire.Report)
 		state.provenAt = state.answeredAt
 	}
 	state.answeredAt, state.hasSeenDocuments = state.sentAt, false
-	state.frontier = make(reportedFrontier, t.table.CreatorCount())
-	for creator := range state.frontier {
-		state.frontier[creator] = neighbor.Advertised(creator)
-	}
+	state.frontier, state.reportedAt = neighbor.CopyFrontier(), now
 	return state.frontier
 }
 
 // countMissing returns how many blocks of frontier were not durable at the last update.
-func (t *freshnessTracker) countMissing(frontier reportedFrontier) (count uint64) {
-	for creator, sequence := range frontier {
-		sequence = min(sequence, t.table.Limit(creator))
-		count += min(sequence-min(sequence, t.heads[creator]), math.MaxUint64/wire.MaxMemberCount)
-	}
-	return count
+func (t *freshnessTracker) countMissing(frontier routing.Frontier) uint64 {
+	return t.table.CountMissing(frontier, func(creator int) uint64 { return t.heads[creator] })
 }
 
 func (t *freshnessTracker) updateHeads() {
@@ -162,6 +160,9 @@ func (t *freshnessTracker) update(areDocumentsDurable bool, now time.Time) {
 	}
 	siblings, peers := t.links.partition()
 	t.state.Store(t.computeState(siblings, peers, now))
+	if isBehindSiblings(siblings, now) {
+		t.laggedAt = now
+	}
 
 	hasPeers := func(sibling *connection) bool { return sibling.probe.hasPeers }
 	if len(peers) > 0 || slices.ContainsFunc(siblings, hasPeers) {
@@ -199,4 +200,25 @@ func (t *freshnessTracker) computeState(siblings, peers []*connection, now time.
 
 func describeLag(sibling network.Peer, missingCount uint64) string {
 	return fmt.Sprintf("it has not exposed %d blocks that node %d holds", missingCount, sibling.NodeIndex)
+}
+
+func (t *freshnessTracker) isLagging(now time.Time) bool {
+	return now.Sub(t.laggedAt).Abs() < lagMemory
+}
+
+// isBehindSiblings reports whether a sibling's frontier is overdue, or the reports of both. One overdue report may
+// be that sibling's fault.
+func isBehindSiblings(siblings []*connection, now time.Time) bool {
+	overdueCount := 0
+	for _, sibling := range siblings {
+		state := &sibling.probe
+		if !state.isOpen || now.Sub(state.sentAt) < lagThreshold+sibling.link.RoundTrip() {
+			continue
+		}
+		if state.frontier != nil && now.Sub(state.reportedAt) > lagThreshold/2 {
+			return true
+		}
+		overdueCount++
+	}
+	return overdueCount == network.NodeCount-1
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -18,6 +19,9 @@ import (
 // maxEarlyDrainCount bounds the drains of one step that make room in the gate's quotas.
 // Otherwise a neighbor could cause one with each range that it sends.
 const maxEarlyDrainCount = 8
+
+// maxEarlyForwardedBytes bounds what a creator can spread over honest links with ranges that never close.
+const maxEarlyForwardedBytes = causal.MaxPendingBytesPerCreator / 4
 
 // stagedRange is a hashed range that waits for the step's signature batch.
 type stagedRange struct {
@@ -51,7 +55,10 @@ type ingester struct {
 	earlyDrainCount int
 	// receivedCounts has the blocks received of each creator, with repeats.
 	receivedCounts []uint64
-	hasFailed      bool
+	// hasExpired has the creators whose last pending ranges did not close in time.
+	hasExpired  map[int]bool
+	hasActivity bool // a range was staged since the last takeActivity
+	hasFailed   bool
 }
 
 func (in *ingester) getRoster() *roster.Roster { return in.registry.State().Roster }
@@ -76,11 +83,11 @@ func (in *ingester) stageRange(sender *connection, signed block.Range) error {
 	if err := in.getRoster().CheckRange(&signed); err != nil {
 		return err
 	}
+	if sender != nil && signed.Creator == sender.link.Peer().Member {
+		sender.neighbor.RecordOwnRange(creator, signed.Last(), in.loop.Now())
+	}
 	// A node that has fallen behind gets many ranges after a gap, and must not spend its CPU on them.
 	if signed.First-1 > max(in.gate.Tail(signed.Creator).Sequence, in.stagedTails[creator]) {
-		if sender != nil {
-			sender.neighbor.RecordClaim(creator, signed.Last(), in.loop.Now())
-		}
 		return nil
 	}
 	hashed, err := block.HashRange(signed)
@@ -89,6 +96,7 @@ func (in *ingester) stageRange(sender *connection, signed block.Range) error {
 	} else if err != nil {
 		return err
 	}
+	in.hasActivity = true
 	in.staged = append(in.staged, stagedRange{sender: sender, creator: creator, hashed: hashed})
 	in.stagedTails[creator] = max(in.stagedTails[creator], signed.Last())
 	return nil
@@ -102,7 +110,7 @@ func (in *ingester) countReceived(creator, blockCount int) {
 	in.receivedCounts[creator] += uint64(blockCount)
 }
 
-// admitStaged verifies the step's ranges in one batch and commits what closes.
+// admitStaged verifies the staged ranges in one batch, moves them into the gate and forwards them.
 func (in *ingester) admitStaged(now time.Time) {
 	if len(in.staged) == 0 {
 		return
@@ -115,10 +123,6 @@ func (in *ingester) admitStaged(now time.Time) {
 				in.links.reject(staged.sender, err)
 			}
 		}
-	}
-	in.drainGate(now)
-	for index := range in.staged {
-		in.recordImpliedClaims(&in.staged[index], now)
 	}
 	clear(in.staged)
 	clear(in.stagedTails)
@@ -180,6 +184,11 @@ func (in *ingester) admit(staged *stagedRange, now time.Time) error {
 			return err
 		}
 	}
+	if err := in.gate.CheckKeys(signed); errors.Is(err, block.ErrRetiredKey) {
+		return err
+	} else if err != nil {
+		return nil //nolint:nilerr // As above.
+	}
 	credential, err := in.gate.FindCredential(signed)
 	if err != nil {
 		return nil //nolint:nilerr // As above.
@@ -189,10 +198,7 @@ func (in *ingester) admit(staged *stagedRange, now time.Time) error {
 			return fmt.Errorf("invalid signature on %s", signed.LastID())
 		}
 	}
-	entry := &causal.Entry{Range: signed, Credential: credential, Source: in.self, ArrivedAt: now}
-	if staged.sender != nil {
-		entry.Source = staged.sender.link.Peer()
-	}
+	entry := &causal.Entry{Range: signed, Credential: credential, ArrivedAt: now}
 	if !in.gate.Add(entry) {
 		// The step's earlier ranges may be what fills the quota.
 		in.earlyDrainCount++
@@ -204,26 +210,43 @@ func (in *ingester) admit(staged *stagedRange, now time.Time) error {
 			return nil
 		}
 	}
+	in.recordEvictions()
 	in.recordDelivery(staged, true, now)
+	if in.mayForwardEarly(staged) {
+		in.table.Forward(staged.creator, &entry.Range.Range)
+	}
 	return nil
+}
+
+// mayForwardEarly reports whether a range leaves before its predecessors have arrived here, so that a block which
+// this node lacks delays no other node. Otherwise it is forwarded when it commits.
+func (in *ingester) mayForwardEarly(staged *stagedRange) bool {
+	return staged.sender == nil ||
+		!in.hasExpired[staged.creator] && in.gate.CountCreatorBytes(staged.hashed.Creator) <= maxEarlyForwardedBytes
+}
+
+func (in *ingester) recordEvictions() {
+	for _, id := range in.gate.TakeEvicted() {
+		creator, _ := in.table.FindCreator(id)
+		in.hasExpired[creator] = true
+		in.table.SetProgress(creator, in.table.Committed(creator), in.table.Committed(creator))
+	}
+}
+
+func (in *ingester) hasStagedOwnRange() bool {
+	self, isMember := in.table.FindCreator(in.self.Member)
+	return isMember && in.stagedTails[self] > 0
+}
+
+// takeActivity reports whether a range was staged since its last call.
+func (in *ingester) takeActivity() bool {
+	hasActivity := in.hasActivity
+	in.hasActivity = false
+	return hasActivity
 }
 
 func (in *ingester) recordDelivery(staged *stagedRange, isFresh bool, now time.Time) {
 	in.table.RecordDelivery(staged.sender.getNeighbor(), staged.creator, staged.hashed.Last(), isFresh, now)
-}
-
-// recordImpliedClaims treats a range that did not commit as an advertisement:
-// a neighbor sends only what it has committed, so it holds all that the range points to.
-func (in *ingester) recordImpliedClaims(staged *stagedRange, now time.Time) {
-	if staged.sender == nil || staged.sender.isClosed || staged.hashed.Last() <= in.table.Committed(staged.creator) {
-		return
-	}
-	staged.sender.neighbor.RecordClaim(staged.creator, staged.hashed.Last(), now)
-	for _, pointer := range staged.hashed.Pointers() {
-		if creator, isKnown := in.table.FindCreator(pointer.ID.Creator); isKnown {
-			staged.sender.neighbor.RecordClaim(creator, pointer.ID.Sequence, now)
-		}
-	}
 }
 
 func (in *ingester) drainGate(now time.Time) {
@@ -238,7 +261,9 @@ func (in *ingester) drainGate(now time.Time) {
 		}
 		for _, entry := range group {
 			creator, _ := in.table.FindCreator(entry.Range.Creator)
-			in.table.Forward(creator, &entry.Range.Range, entry.Source == in.self)
+			delete(in.hasExpired, creator)
+			in.table.RecordCommit(creator, entry.Range.Last())
+			in.table.Forward(creator, &entry.Range.Range)
 		}
 		return nil
 	})
@@ -268,7 +293,11 @@ func (in *ingester) reviewPending(now time.Time) { in.readmitPending(in.gate.Tak
 func (in *ingester) readmitPending(entries []*causal.Entry, now time.Time) {
 	for _, entry := range entries {
 		creator, _ := in.table.FindCreator(entry.Range.Creator)
-		if now.Sub(entry.ArrivedAt) > pendingTimeout || entry.Range.First > in.table.Limit(creator) {
+		if now.Sub(entry.ArrivedAt) > pendingTimeout {
+			in.hasExpired[creator] = true
+			continue
+		}
+		if entry.Range.First > in.table.Limit(creator) {
 			continue
 		}
 		switch relation, sequence, err := in.gate.Classify(entry.Range); {

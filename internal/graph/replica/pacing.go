@@ -5,52 +5,98 @@ import (
 	"time"
 )
 
-// The step interval follows the duration of steps within these bounds: on a
-// saturated core, fewer and larger frames delay a block less than its queues
-// would. A higher intervalPerStep is unstable, because longer intervals make
-// longer steps. See journal/slow-nodes.md.
 const (
-	intervalPerStep = 1.5
+	// rangesPerSecond is the rate of signed ranges that the whole mesh aims at. Every node verifies each of them.
+	rangesPerSecond = 3750
+	// ticksPerPublication trades packets and fsyncs against the wait at each hop.
+	ticksPerPublication = 4
+
+	// The tick interval follows the duration of ticks within these bounds: on a
+	// saturated core, fewer and larger frames delay a block less than its queues
+	// would. A higher intervalPerWork is unstable, because longer intervals make
+	// longer ticks. See journal/slow-nodes.md.
+	intervalPerWork = 1.5
 	maxStretch      = 3
 	// delayWindow is the time constant of the processing delay.
 	delayWindow    = 2 * time.Second
 	maxStallWeight = 1.0 / 8
 	// unloadedDelay is the part of the processing delay that every link's cost includes.
 	unloadedDelay = 4 * time.Millisecond
+	// laggingDelay stands for the delay of a node that is catching up. It exceeds that of any node that is not.
+	laggingDelay = delayWindow / 2
 )
 
-// pacing measures the steps of the loop.
+// pacing measures the node's load and derives the intervals of ticks and publications from it.
 type pacing struct {
-	stepDuration time.Duration // smoothed
+	// maxInterval is the tick interval in a mesh whose members are all active. A quieter mesh gets down to half of it.
+	maxInterval  time.Duration
+	baseInterval time.Duration
+	workDuration time.Duration // of a tick, smoothed
 	endedAt      time.Time
-	// processingDelay is the mean time from when a step is due until it ends. The mean
-	// is weighted by time, so a stall counts for all the ranges that it delays.
+
+	// processingDelay is the mean time from when a tick is due until it ends, without its wait for the siblings.
+	// The mean is weighted by time, so a stall counts for all the ranges that it delays.
 	processingDelay atomic.Int64
+	publishInterval atomic.Int64
+	isCatchingUp    atomic.Bool
 }
 
-// GetProcessingDelay returns how long the node has recently taken to handle a
-// range, beyond the wait for the next step.
+// GetProcessingDelay is the node's measure of load: how long it has recently taken to handle a range, beyond the wait
+// for the next tick. Routes, leadership and background work all follow it.
 func (r *Replica) GetProcessingDelay() time.Duration {
-	return time.Duration(r.pacing.processingDelay.Load())
+	if r.IsCatchingUp() {
+		return laggingDelay
+	}
+	return r.pacing.getDelay()
 }
 
-// recordStep adapts the step interval, and the distances that the node advertises, to a step that has just ended.
-func (r *Replica) recordStep(startedAt time.Time) {
-	const smoothing = 8
-	state, now, limit := &r.pacing, r.options.Loop.Now(), maxStretch*r.options.FlushInterval
-	duration := now.Sub(startedAt)
-	state.stepDuration += (min(duration, limit) - state.stepDuration) / smoothing
-	interval := min(max(time.Duration(intervalPerStep*float64(state.stepDuration)), r.options.FlushInterval), limit)
-	r.trigger.SetInterval(interval)
+// IsCatchingUp reports that the node is well behind a sibling or most of its peers. No single peer can feign that.
+func (r *Replica) IsCatchingUp() bool { return r.pacing.isCatchingUp.Load() }
 
-	delay, sample := r.GetProcessingDelay(), min(r.trigger.GetLateness()+duration, delayWindow/4)
-	weight := min(now.Sub(state.endedAt), delayWindow).Seconds() / delayWindow.Seconds()
+// GetPublishInterval returns the time between publications that the mesh can afford. It is a whole number of ticks.
+func (r *Replica) GetPublishInterval() time.Duration {
+	return time.Duration(r.pacing.publishInterval.Load())
+}
+
+// ComputePublishInterval is GetPublishInterval of a node with the given Options.FlushInterval.
+func ComputePublishInterval(flushInterval time.Duration, activeCreatorCount int) time.Duration {
+	state := pacing{maxInterval: flushInterval}
+	state.setActiveCreators(activeCreatorCount)
+	return time.Duration(state.publishInterval.Load())
+}
+
+func (p *pacing) setActiveCreators(count int) {
+	affordable := time.Duration(count) * time.Second / rangesPerSecond
+	p.baseInterval = p.maxInterval
+	if affordable <= ticksPerPublication*p.maxInterval/2 {
+		p.baseInterval /= 2
+	}
+	tickCount := max((affordable+p.baseInterval-1)/p.baseInterval, 2)
+	p.publishInterval.Store(int64(tickCount * p.baseInterval))
+}
+
+func (p *pacing) getDelay() time.Duration { return time.Duration(p.processingDelay.Load()) }
+
+func (p *pacing) isSaturated() bool { return p.getDelay() >= p.maxInterval }
+
+func (p *pacing) getInterval() time.Duration {
+	stretched := time.Duration(intervalPerWork * float64(p.workDuration))
+	return min(max(stretched, p.baseInterval), maxStretch*p.maxInterval)
+}
+
+// getRouteDelay returns what the node adds to the distances that it advertises.
+func (p *pacing) getRouteDelay() time.Duration { return max(2*(p.getDelay()-unloadedDelay), 0) }
+
+func (p *pacing) recordTick(lateness, work time.Duration, now time.Time) {
+	const smoothing = 8
+	p.workDuration += (min(work, maxStretch*p.maxInterval) - p.workDuration) / smoothing
+
+	delay, sample := p.getDelay(), min(lateness+work, delayWindow/4)
+	weight := min(now.Sub(p.endedAt).Abs(), delayWindow).Seconds() / delayWindow.Seconds()
 	if sample > delay {
 		// One pause must not pass for a slow machine, whose repairs are deferred.
 		weight = min(weight, maxStallWeight)
 	}
-	delay += time.Duration(weight * float64(sample-delay))
-	state.endedAt = now
-	state.processingDelay.Store(int64(delay))
-	r.table.SetOwnDelay(max(2*(delay-unloadedDelay), 0))
+	p.endedAt = now
+	p.processingDelay.Store(int64(delay + time.Duration(weight*float64(sample-delay))))
 }

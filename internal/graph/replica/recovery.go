@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/routing"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -18,7 +19,7 @@ type recovery struct {
 
 	isComplete atomic.Bool
 	// targets has each sibling's first reported frontier; nil until it is heard from.
-	targets    [network.NodeCount]reportedFrontier
+	targets    [network.NodeCount]routing.Frontier
 	waitingFor string
 }
 
@@ -30,9 +31,12 @@ func (r *Replica) IsRecovered() bool { return r.recovery.isComplete.Load() }
 // while, blocks that this node had exposed before it lost them.
 func (r *Replica) OverrideRecovery() { r.post(func() { r.recovery.isComplete.Store(true) }) }
 
-func (r *recovery) recordReport(sender network.Peer, frontier reportedFrontier) {
-	if sender.Member == r.self.Member && r.targets[sender.NodeIndex] == nil {
-		r.targets[sender.NodeIndex] = frontier
+// recordReport keeps the first frontier of each link. A sibling that has reconnected may have lost blocks that
+// exist nowhere else, so its earlier frontier could be unreachable.
+func (r *recovery) recordReport(sender *connection, frontier routing.Frontier) {
+	if sender.neighbor.IsSibling() && !sender.hasSetTarget && frontier != nil {
+		sender.hasSetTarget = true
+		r.targets[sender.link.Peer().NodeIndex] = frontier
 	}
 }
 

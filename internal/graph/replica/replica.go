@@ -25,7 +25,7 @@ import (
 )
 
 // DefaultFlushInterval is the default of Options.FlushInterval.
-const DefaultFlushInterval = 15 * time.Millisecond
+const DefaultFlushInterval = 20 * time.Millisecond
 
 // ErrStopped is returned once a storage error has stopped the replica.
 var ErrStopped = errors.New("the replica has stopped after a storage error")
@@ -44,16 +44,14 @@ type Options struct {
 	Verifier block.Verifier
 	Random   *rand.Rand
 	Logger   *slog.Logger
-	// FlushInterval is the least time between two steps of the loop, each of
-	// which sends at most one frame per link and starts at most one fsync.
+	// FlushInterval is the time between the ticks of a busy mesh, each of which
+	// sends one frame per link and starts at most one fsync.
 	FlushInterval time.Duration
 	// PackJobLimit is how many packs are built, and verified, at once. The default is 1.
 	PackJobLimit int
-	// RedundantEntry lets several nodes of an organization take the same creator
-	// from other organizations, which saves the hop between siblings on some
-	// paths. It is off because it multiplies the bytes received from outside;
-	// turn it on when the nodes are in distant data centers. See
-	// journal/organization-entry.md.
+	// RedundantEntry takes each creator into the organization through two nodes, so that a stalled entry or relay
+	// delays nothing. It is off because it doubles the bytes received; turn it on where bandwidth is cheaper than
+	// the tail of the latency. See journal/organization-tick.md.
 	RedundantEntry bool
 	// OnFailure runs once, on the loop, after a storage error. The replica does nothing afterwards.
 	OnFailure func(error)
@@ -65,12 +63,13 @@ type Options struct {
 type Replica struct {
 	options Options
 	view    blockstore.View // committed
-	trigger *eventloop.Trigger
-	tips    *tipSelector
+	// trigger starts a tick, and siblingTrigger reads the siblings' frames between ticks.
+	trigger, siblingTrigger *eventloop.Trigger
+	tips                    *tipSelector
 
-	status      atomic.Pointer[Status]
-	publication publication
-	pacing      pacing
+	status atomic.Pointer[Status]
+	ticker ticker
+	pacing pacing
 
 	// The components belong to the loop, except for the methods that say otherwise.
 	registry  *membership.Registry
@@ -89,12 +88,10 @@ type Replica struct {
 	barred    barredMembers
 	counters  Counters
 
-	startedAt           time.Time
-	hasFailed           bool
-	isBacklogStepPosted bool
-	isPollScheduled     bool
-	hasChanged          bool // something happened since the last maintenance
-	nextMaintenance     time.Time
+	startedAt       time.Time
+	hasFailed       bool
+	hasChanged      bool // something happened since the last maintenance
+	nextMaintenance time.Time
 }
 
 // New returns a running replica.
@@ -129,7 +126,10 @@ func New(options Options) (*Replica, error) {
 func (r *Replica) createComponents() {
 	loop, store, logger, self := r.options.Loop, r.options.Store, r.options.Logger, r.options.Self
 	settings := r.options.Roster.Settings()
-	r.trigger = eventloop.NewTrigger(loop, r.options.FlushInterval, r.step)
+	r.pacing.maxInterval = r.options.FlushInterval
+	r.pacing.setActiveCreators(0)
+	r.trigger = eventloop.NewTrigger(loop, r.pacing.getInterval(), r.startTick)
+	r.siblingTrigger = eventloop.NewTrigger(loop, 0, r.handleSiblingFrames)
 	r.tips = newTipSelector(r.options.Random, r.startedAt)
 	r.gate = causal.NewGate(r.view, settings.MaxGroupBytes)
 	r.links = newLinkSet(logger)
@@ -141,11 +141,11 @@ func (r *Replica) createComponents() {
 	r.ingester = &ingester{
 		loop: loop, self: self, store: store, verifier: r.options.Verifier, registry: r.registry, table: r.table,
 		gate: r.gate, links: r.links, forks: r.forks, logger: logger, counters: &r.counters,
-		onAppend: r.handleAppend, onFailure: r.fail, stagedTails: map[int]uint64{},
+		onAppend: r.handleAppend, onFailure: r.fail, stagedTails: map[int]uint64{}, hasExpired: map[int]bool{},
 	}
 	r.server = catchup.NewServer(loop, r.view, settings, r.options.PackJobLimit, logger)
 	r.fetcher = catchup.NewFetcher(catchup.FetcherOptions{
-		Loop: loop, Store: store, Verifier: r.options.Verifier, Host: (*fetchHost)(r),
+		Loop: loop, Store: store, Verifier: r.options.Verifier, Host: (*fetchHost)(r), Table: r.table,
 		Self: self, JobLimit: r.options.PackJobLimit, Logger: logger,
 	})
 	r.syncer = &syncer{loop: loop, store: store, onSync: func() { r.hasChanged = true }, onFailure: r.fail}

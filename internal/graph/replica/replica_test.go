@@ -271,10 +271,13 @@ func TestSlowNodeDoesNotFetchTheSameBlocksFromSeveralNeighbors(t *testing.T) {
 	runLoad(2 * time.Second)
 	m.start(slow)
 	slow.loop.MaxJobDelay = 2 * time.Second // verifying a pack takes seconds
+	bytesBefore := m.links.GetReceived(slow.peer).ByteCount
 	runLoad(6 * time.Second)
-	if count := slow.Status().Counters.Fetches; count > 2 {
-		t.Errorf("the node started %d fetches although it could not keep up with one", count)
-	}
 	slow.loop.MaxJobDelay = time.Millisecond
 	m.expectConvergence(10 * time.Second)
+	const blockCount, bytesPerCopy = 8 * 20 * 6 * 250, 35
+	copies := float64(m.links.GetReceived(slow.peer).ByteCount-bytesBefore) / (blockCount * bytesPerCopy)
+	if copies > 1.05 {
+		t.Errorf("the node received %.2f copies of each block although it could not keep up with one", copies)
+	}
 }

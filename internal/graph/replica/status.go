@@ -16,7 +16,9 @@ type Counters struct {
 	Signatures      uint64
 	// Repairs counts subscriptions opened because a neighbor stayed ahead.
 	Repairs uint64
-	Fetches uint64
+	// Failovers counts the times that a neighbor's announced frame was overdue.
+	Failovers uint64
+	Fetches   uint64
 	// InvalidFrames counts links closed for a protocol violation.
 	InvalidFrames uint64
 	// ImportedForkRanges counts committed ranges outside their creator's main branch.
@@ -31,7 +33,7 @@ type LinkStatus struct {
 	Peer      network.Peer
 	IsStandby bool
 	RoundTrip time.Duration
-	// LagBlocks is how many blocks the peer claims that this node lacks.
+	// LagBlocks is how many blocks the peer advertises that this node lacks.
 	LagBlocks uint64
 	// SubscriptionCount is the number of creators taken from the peer.
 	SubscriptionCount int
@@ -78,7 +80,7 @@ type Status struct {
 	// WaitingFor names what recovery waits for; it is empty once recovered.
 	WaitingFor string
 	Counters   Counters
-	// Creators is up to a second old.
+	// Creators and Links are up to a second old.
 	Creators []CreatorStatus
 	// ReceivedBlocksByCreator divides Counters.ReceivedBlocks.
 	ReceivedBlocksByCreator []CreatorCount
@@ -87,24 +89,15 @@ type Status struct {
 	ConflictingPointers map[block.MemberID]uint64
 
 	takenAt           time.Time
-	creatorsExpireAt  time.Time
+	detailsTakenAt    time.Time
 	agreeingPeerCount int
 }
 
 // Status returns the latest snapshot. The caller must not modify its slices.
 func (r *Replica) Status() Status { return *r.status.Load() }
 
-// IsCatchingUp reports that a fetch delivers blocks at over twice the consortium's peak rate, so
-// background work should yield. A neighbor cannot feign that, as it could a lead.
-func (r *Replica) IsCatchingUp() bool {
-	const minBlocksPerSecond = 90_000
-	catchUp := r.status.Load().CatchUp
-	return catchUp.Active && catchUp.BlocksPerSecond > minBlocksPerSecond
-}
-
 func (r *Replica) publishStatus(now time.Time) {
 	status := &Status{
-		Links:               r.describeLinks(),
 		ClosedLinks:         maps.Clone(r.links.closedAt),
 		StartedAt:           r.startedAt,
 		PeersLostAt:         r.freshness.peersLostAt,
@@ -117,12 +110,13 @@ func (r *Replica) publishStatus(now time.Time) {
 		agreeingPeerCount:   r.ownChain.countAgreeingPeers(r.links.open, now),
 	}
 	previous := r.status.Load()
-	status.CatchUp = r.describeCatchUp(status, previous)
-	if previous != nil && len(previous.Creators) == r.table.CreatorCount() && now.Before(previous.creatorsExpireAt) {
-		status.Creators, status.creatorsExpireAt = previous.Creators, previous.creatorsExpireAt
+	// The details cost a pass over every route. A node that ticks continuously will soon be back.
+	if r.ticker.isContinuous && now.Sub(previous.detailsTakenAt).Abs() < heartbeatInterval {
+		status.Links, status.Creators, status.detailsTakenAt = previous.Links, previous.Creators, previous.detailsTakenAt
 	} else {
-		status.Creators, status.creatorsExpireAt = r.describeCreators(previous, now), now.Add(heartbeatInterval/2)
+		status.Links, status.Creators, status.detailsTakenAt = r.describeLinks(), r.describeCreators(previous, now), now
 	}
+	status.CatchUp = r.describeCatchUp(status, previous)
 	for _, creator := range status.Creators {
 		status.ReceivedBlocksByCreator = append(
 			status.ReceivedBlocksByCreator,
@@ -135,6 +129,7 @@ func (r *Replica) publishStatus(now time.Time) {
 func (r *Replica) collectCounters() Counters {
 	counters := r.counters
 	counters.Repairs = r.table.RepairCount
+	counters.Failovers = r.table.FailoverCount
 	counters.Fetches = r.fetcher.FetchCount
 	counters.InvalidFrames = r.links.violationCount
 	counters.RestoredRanges = r.restorer.restoredCount
@@ -145,7 +140,7 @@ func (r *Replica) collectCounters() Counters {
 func (r *Replica) describeLinks() []LinkStatus {
 	links := make([]LinkStatus, len(r.links.open))
 	for index, open := range r.links.open {
-		subscriptionCount, _ := open.neighbor.CountSubscriptions()
+		subscriptionCount := open.neighbor.CountSubscriptions()
 		links[index] = LinkStatus{
 			Peer:              open.link.Peer(),
 			IsStandby:         open.link.IsStandby(),

@@ -33,55 +33,60 @@ const (
 	siblingShare = 7
 )
 
-// step is one turn of the loop. Its cost is mostly fixed (a write per link, a
-// write and an fsync of the store), which is why turns are rate-limited.
-func (r *Replica) step() {
-	if r.hasFailed {
-		return
-	}
-	now := r.options.Loop.Now()
-	hasBacklog := false
-	if r.mayReceive() {
-		for _, open := range r.links.open {
-			isBehind := r.receiveMessages(open, now)
-			// A peer could cause a backlog at will, and so defer the repair of what it withholds.
-			hasBacklog = hasBacklog || isBehind
-			if isBehind && open.neighbor.IsSibling() {
-				r.table.RecordBacklog(now)
-			}
-		}
-	}
-	r.ingester.admitStaged(now)
-	r.publication.isStaged = false
+// maintainRoutes runs what depends on time. It precedes the frames to the siblings, which carry its subscriptions.
+func (r *Replica) maintainRoutes(now time.Time) {
 	r.table.Repair(now)
-	r.barred.updateDigest()
-	isBusy := r.fetcher.Advance(now)
-	isBusy = r.server.Serve() || isBusy
-	if r.hasFailed {
-		return
-	}
 	if !now.Before(r.nextMaintenance) {
 		r.runMaintenance(now)
 	}
-	for _, open := range r.links.open {
-		isBusy = r.sendMessages(open, now) || isBusy
-	}
-	r.syncer.start()
-	r.recordStep(now)
+}
 
-	if hasBacklog && !r.isBacklogStepPosted {
-		r.isBacklogStepPosted = true
-		r.options.Loop.Post(func() {
-			r.isBacklogStepPosted = false
-			r.step()
-		})
-	} else if (isBusy || r.hasChanged || r.table.HasDeadlines()) && !r.isPollScheduled {
-		r.isPollScheduled = true
-		r.options.Loop.PostAfter(pollInterval, func() {
-			r.isPollScheduled = false
-			r.trigger.Fire()
-		})
+// commitAndServe commits the ranges that close and advances the transfers of packs. It reports whether it must
+// run again soon.
+func (r *Replica) commitAndServe(now time.Time) (isBusy bool) {
+	r.ingester.admitStaged(now)
+	r.ingester.drainGate(now)
+	r.barred.updateDigest()
+	isBusy = r.fetcher.Advance(now)
+	return r.server.Serve() || isBusy
+}
+
+// receiveFromLinks stages the ranges, and handles the other messages, that have arrived.
+func (r *Replica) receiveFromLinks(isSiblingsOnly bool, now time.Time) {
+	if r.options.Store.UnsyncedBytes() >= catchup.MaxUnsyncedBytes {
+		return
 	}
+	for _, open := range r.links.open {
+		isSibling := open.neighbor.IsSibling()
+		if isSiblingsOnly && !isSibling {
+			continue
+		}
+		// Siblings' frames drive the phases, and a standby link has too few to be worth a read per tick.
+		open.poll(r.ticker.isContinuous && !isSibling && (!open.link.IsStandby() || open.neighbor.IsTicking()))
+		if !r.receiveMessages(open, now) {
+			continue
+		}
+		r.ticker.hasUnread = true
+		// A peer could leave messages unread at will, and so defer the repair of what it withholds.
+		if isSibling {
+			r.table.RecordUnread(now)
+		}
+	}
+}
+
+// sendToLinks writes one frame to each sibling, or to each peer, and reports whether more is due soon.
+func (r *Replica) sendToLinks(isSiblings, isTick bool, now time.Time) (isBusy bool) {
+	for _, open := range r.links.open {
+		if open.neighbor.IsSibling() != isSiblings {
+			continue
+		}
+		isBusy = r.queueMessages(open, now) || isBusy
+		if isTick {
+			r.sendTick(open)
+		}
+		open.flush()
+	}
+	return isBusy
 }
 
 func (r *Replica) runHeartbeat() {
@@ -103,15 +108,19 @@ func (r *Replica) runMaintenance(now time.Time) {
 	if r.gate.HasEntryBefore(now.Add(-pendingTimeout)) {
 		r.ingester.reviewPending(now)
 	}
-	r.table.SelectParents(now)
 	r.freshness.update(r.registry.IsDurable(), now)
 	r.recovery.update(r.freshness)
+	isLagging := r.freshness.isLagging(now)
+	_, isFetching := r.fetcher.FindActiveSource()
+	missing, isWaiting := r.gate.FindOldestMissing()
+	r.table.SetLacksBarredBlock(isWaiting && r.IsBarred(missing.Creator))
+	r.table.SetFetching(isFetching)
+	r.table.SetOwnDelay(r.pacing.getRouteDelay(), isLagging)
+	r.table.SelectParents(now)
+	r.pacing.setActiveCreators(r.table.CountActiveCreators())
+	r.pacing.isCatchingUp.Store(isLagging || r.table.HasBacklog())
 	r.tips.advance(r.options.Store.Durable(), r.table.GetMeshRate(), now)
 	r.publishStatus(now)
-}
-
-func (r *Replica) mayReceive() bool {
-	return r.options.Store.UnsyncedBytes() < catchup.MaxUnsyncedBytes
 }
 
 // receiveMessages reports whether the link's budget ran out before its queue did.
@@ -133,11 +142,10 @@ func (r *Replica) receiveMessages(sender *connection, now time.Time) (hasBacklog
 			return false
 		}
 		r.hasChanged = true
-		sender.neighbor.RecordActivity(now)
 		switch message.(type) {
 		case *wire.Range:
 			budget -= rangeCost + size/bytesPerCostUnit
-		case *wire.Subscribe, *wire.Unsubscribe:
+		case *wire.Subscribe, *wire.Unsubscribe, *wire.Tick:
 			budget -= subscriptionCost
 		default:
 			budget -= otherMessageCost + size/bytesPerCostUnit
@@ -149,14 +157,16 @@ func (r *Replica) receiveMessages(sender *connection, now time.Time) (hasBacklog
 func (r *Replica) handleMessage(sender *connection, message wire.Message, now time.Time) error {
 	switch message := message.(type) {
 	case *wire.Range:
-		r.recordPublisher(sender, &message.Range)
 		return r.ingester.stageRange(sender, message.Range)
 	case *wire.State:
 		sender.hasReceivedState, sender.source.State = true, *message
+	case *wire.Tick:
+		sender.tickNumber = message.Number
+		return sender.neighbor.Handle(message, now)
 	case *wire.Probe:
 		sender.isProbed = true
 	case *wire.Report:
-		r.recovery.recordReport(sender.link.Peer(), r.freshness.handleReport(sender, message))
+		r.recovery.recordReport(sender, r.freshness.handleReport(sender, message, now))
 	case *wire.Heads:
 		r.forks.compareHeads(sender, message.IDs)
 	case *wire.Conflict:
@@ -184,15 +194,14 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 	return nil
 }
 
-// sendMessages writes the link's frame for this step, and reports whether more is due soon.
-func (r *Replica) sendMessages(recipient *connection, now time.Time) (isBusy bool) {
+// queueMessages adds what is due to the link's frame, and reports whether more is due soon.
+func (r *Replica) queueMessages(recipient *connection, now time.Time) (isBusy bool) {
 	neighbor := recipient.neighbor
 	hasUnsentDocuments := recipient.exchange.Flush()
 	neighbor.Replay(routingStore{r.view}, replayRangeBudget)
 	if neighbor.HasAnnounced() {
 		r.advertise(recipient, hasUnsentDocuments, now)
 	}
-	recipient.flush()
 	return hasUnsentDocuments || neighbor.IsLagging() || recipient.isAdvertising
 }
 
@@ -211,10 +220,8 @@ func (r *Replica) advertise(recipient *connection, hasUnsentDocuments bool, now 
 		return
 	}
 	interval := advertiseInterval
-	if recipient.link.IsStandby() {
-		if inbound, outbound := neighbor.CountSubscriptions(); inbound+outbound == 0 {
-			interval = standbyAdvertiseInterval
-		}
+	if recipient.link.IsStandby() && !neighbor.IsSubscriber() && neighbor.CountSubscriptions() == 0 {
+		interval = standbyAdvertiseInterval
 	}
 	hasSent := neighbor.Advertise(routingStore{r.view})
 	recipient.isAdvertising = hasSent && interval == advertiseInterval

@@ -168,7 +168,10 @@ func TestOwnRangesDoNotWaitForAStep(t *testing.T) {
 	if !isExpedited(node.Publish, own.Extend(1)) {
 		t.Error("a published range waited for a step")
 	}
-	if isExpedited(send, own.Extend(1)) {
+	second := own.Extend(1)
+	send(second.Range)
+	loop.runFor(flushMilliseconds / 10)
+	if view.Head(second.Creator) == second.LastID() {
 		t.Error("two ranges in a row were expedited")
 	}
 	loop.runFor(10 * flushMilliseconds)
@@ -300,7 +303,7 @@ func TestRangesOverTheQuotaDoNotEachDrainTheGate(t *testing.T) {
 func TestOnePauseAddsLittleToTheProcessingDelay(t *testing.T) {
 	node, loop, _ := startManualReplica(t, testnetwork.New(1, 2), 0)
 	loop.runFor(500)
-	node.HandleReadable(nil)
+	node.HandleReadable(&scriptedLink{})
 	loop.now = loop.now.Add(10 * time.Second)
 	loop.runFor(1)
 	if delay := node.GetProcessingDelay(); delay < 10*time.Millisecond || delay > 100*time.Millisecond {

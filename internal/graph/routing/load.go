@@ -11,18 +11,32 @@ const (
 	// maxScaledLiveGap is about what the pending set holds.
 	maxScaledLiveGap = 8 * MaxLiveGap
 	loadInterval     = time.Second
-	// backlogMemory is how long a node counts as behind its own receive queues.
-	backlogMemory = 200 * time.Millisecond
-	// A slow node adds allowancePerDelay times its own delay to its neighbors' deadlines.
-	allowancePerDelay = 4
-	maxAllowance      = 2 * time.Second
+	// unreadMemory is how long a node counts as behind its own receive queues.
+	unreadMemory = 200 * time.Millisecond
+	// A slow node adds extensionPerDelay times its own delay to its neighbors' deadlines.
+	extensionPerDelay    = 4
+	maxDeadlineExtension = 2 * time.Second
+	// laggingPenalty, in milliseconds, exceeds any detour, so a lagging node relays only what has no other path.
+	laggingPenalty = 200
+	// replayPeriod is how long new subscriptions get to deliver what followed the last pack.
+	replayPeriod = 400 * time.Millisecond
 )
 
-// load is what a table knows about the mesh's block rate and the node's own backlog.
+// load is what a table knows about the mesh's traffic and the node's own backlog.
 type load struct {
-	measuredAt      time.Time
-	blocksPerSecond float64
-	backlogAt       time.Time
+	measuredAt         time.Time
+	blocksPerSecond    float64
+	activeCreatorCount int
+	unreadAt           time.Time
+
+	// ownDelay is the delay that this node adds beyond an unloaded one, in milliseconds.
+	ownDelay  int
+	isLagging bool
+	// hasBacklog means that a sibling, or most peers, are ahead by over the live gap.
+	hasBacklog bool
+	// isLiveSuspended means that the backlog is spread over many creators. The node then takes packs only.
+	isLiveSuspended bool
+	isFetching      bool
 }
 
 // ComputeLiveGap returns MaxLiveGap, scaled to the mesh's block rate. A fixed gap would make an
@@ -34,13 +48,43 @@ func ComputeLiveGap(blocksPerSecond float64) uint64 {
 // GetMeshRate returns the blocks per second that the median peer has recently advertised.
 func (t *Table) GetMeshRate() float64 { return t.load.blocksPerSecond }
 
+// CountActiveCreators returns how many creators have recently published.
+func (t *Table) CountActiveCreators() int { return t.load.activeCreatorCount }
+
+// HasBacklog reports that a sibling, or most peers, are ahead by more than subscriptions deliver.
+func (t *Table) HasBacklog() bool { return t.load.hasBacklog }
+
+// SetFetching reports whether packs are arriving. Suspended subscriptions resume only after the last.
+func (t *Table) SetFetching(isFetching bool) { t.load.isFetching = isFetching }
+
+// SetOwnDelay reports how much longer than an unloaded node this one holds a range, and whether it lags behind its
+// siblings. Both add to the distances that the node advertises, so traffic avoids it, which also relieves it. The
+// delay is rounded, with hysteresis, because every change moves subscriptions.
+func (t *Table) SetOwnDelay(delay time.Duration, isLagging bool) {
+	const step = 2 * costStep
+	previous := t.getPenalty()
+	measured := int(delay.Milliseconds())
+	if measured >= t.load.ownDelay+step || measured < t.load.ownDelay-step/2 {
+		t.load.ownDelay = measured / step * step
+	}
+	t.load.isLagging = isLagging
+	t.areAllRoutesOutdated = t.areAllRoutesOutdated || t.getPenalty() != previous
+}
+
+func (t *Table) getPenalty() int {
+	if t.load.isLagging {
+		return t.load.ownDelay + laggingPenalty
+	}
+	return t.load.ownDelay
+}
+
 func (t *Table) getLiveGap() uint64 { return ComputeLiveGap(t.load.blocksPerSecond) }
 
-// measureLoad takes the median rate at which other organizations advertise blocks.
-func (t *Table) measureLoad(now time.Time) {
+// measureLoad takes the median rate at which other organizations advertise blocks, if that is due.
+func (t *Table) measureLoad(now time.Time) (wasDue bool) {
 	elapsed := now.Sub(t.load.measuredAt)
 	if elapsed >= 0 && elapsed < loadInterval {
-		return
+		return false
 	}
 	var increases []uint64
 	for _, neighbor := range t.neighbors {
@@ -54,20 +98,76 @@ func (t *Table) measureLoad(now time.Time) {
 		}
 		neighbor.advertisedTotal = total
 	}
-	t.load.measuredAt, t.load.blocksPerSecond = now, 0
-	if slices.Sort(increases); len(increases) > 0 && elapsed > 0 {
+	slices.Sort(increases)
+	t.load.measuredAt, t.load.blocksPerSecond, t.load.activeCreatorCount = now, 0, 0
+	if len(increases) > 0 && elapsed > 0 {
 		t.load.blocksPerSecond = float64(increases[(len(increases)-1)/2]) / elapsed.Seconds()
+	}
+	for index := range t.creators {
+		creator := &t.creators[index]
+		if creator.committed > creator.measuredSequence {
+			t.load.activeCreatorCount++
+		}
+		creator.measuredSequence = creator.committed
+	}
+	return true
+}
+
+// updateBacklog decides whether the node takes blocks live or in packs. A single peer cannot suspend subscriptions,
+// since it can advertise anything.
+func (t *Table) updateBacklog(now time.Time) {
+	gap := t.getLiveGap()
+	for _, neighbor := range t.neighbors {
+		// A lead grows only with a Progress, which measures it.
+		if neighbor.totalLead > gap/2 {
+			neighbor.updateLead()
+		}
+	}
+	t.load.hasBacklog = t.isTrusted(func(neighbor *Neighbor) bool { return neighbor.totalLead > gap })
+	if t.load.isLiveSuspended {
+		gap /= 2
+	}
+	isSuspended := t.isTrusted(func(neighbor *Neighbor) bool { return neighbor.liveLead > gap }) ||
+		t.load.isLiveSuspended && t.load.isFetching && t.load.hasBacklog
+	if isSuspended == t.load.isLiveSuspended {
+		return
+	}
+	t.load.isLiveSuspended, t.areAllRoutesOutdated = isSuspended, true
+	if !isSuspended {
+		for index := range t.gaps {
+			t.gaps[index].openedAt = now.Add(replayPeriod)
+		}
 	}
 }
 
-// RecordBacklog reports that the node has left a sibling's messages unread.
-func (t *Table) RecordBacklog(now time.Time) { t.load.backlogAt = now }
-
-// getAllowance returns what the node adds to each deadline of its neighbors. What a slow
-// node misses is mostly in its own queues, and a second copy would slow it further.
-func (t *Table) getAllowance(now time.Time) time.Duration {
-	if now.Sub(t.load.backlogAt).Abs() < backlogMemory {
-		return maxAllowance
+// isTrusted reports whether condition holds for a sibling or for most peers.
+func (t *Table) isTrusted(condition func(*Neighbor) bool) bool {
+	peerBalance := 0
+	for _, neighbor := range t.neighbors {
+		switch isTrue := condition(neighbor); {
+		case neighbor.isSibling && isTrue:
+			return true
+		case neighbor.isSibling:
+		case isTrue:
+			peerBalance++
+		default:
+			peerBalance--
+		}
 	}
-	return min(time.Duration(allowancePerDelay*t.ownDelay)*time.Millisecond, maxAllowance)
+	return peerBalance > 0
+}
+
+// RecordUnread reports that the node has left a sibling's messages unread.
+func (t *Table) RecordUnread(now time.Time) { t.load.unreadAt = now }
+
+// getDeadlineExtension returns what the node adds to each deadline of its neighbors. What a slow
+// node misses is mostly in its own queues, and a second copy would slow it further.
+func (t *Table) getDeadlineExtension(now time.Time) time.Duration {
+	if now.Sub(t.load.unreadAt).Abs() < unreadMemory {
+		return maxDeadlineExtension
+	}
+	if t.load.isLiveSuspended {
+		return 0
+	}
+	return min(time.Duration(extensionPerDelay*t.load.ownDelay)*time.Millisecond, maxDeadlineExtension)
 }

@@ -3,6 +3,9 @@ package routing
 import (
 	"testing"
 	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/wire"
 )
 
 func TestOwnBacklogDefersRepairsForALimitedTime(t *testing.T) {
@@ -11,8 +14,8 @@ func TestOwnBacklogDefersRepairsForALimitedTime(t *testing.T) {
 	other := f.addPeer("other", 60)
 	f.advertise("other", 10)
 	var repairAge, stallAge time.Duration
-	for start := f.now; stallAge == 0 && f.now.Sub(start) < 2*maxAllowance; {
-		f.RecordBacklog(f.now)
+	for start := f.now; stallAge == 0 && f.now.Sub(start) < 2*maxDeadlineExtension; {
+		f.RecordUnread(f.now)
 		if f.advance(10 * time.Millisecond); repairAge == 0 && f.RepairCount > 0 {
 			repairAge = f.now.Sub(start)
 		}
@@ -21,12 +24,12 @@ func TestOwnBacklogDefersRepairsForALimitedTime(t *testing.T) {
 		}
 	}
 	expectAtNextCheck := func(event string, age, expected time.Duration) {
-		if age < expected || age >= expected+claimCheckInterval {
+		if age < expected || age >= expected+gapCheckInterval {
 			t.Errorf("the %s began after %v, expected the first check from %v on", event, age, expected)
 		}
 	}
-	expectAtNextCheck("repair", repairAge, maxAllowance+RepairDelay)
-	expectAtNextCheck("stall", stallAge, maxAllowance+stallDelay+other.RoundTrip())
+	expectAtNextCheck("repair", repairAge, maxDeadlineExtension+RepairDelay)
+	expectAtNextCheck("stall", stallAge, maxDeadlineExtension+stallDelay+other.RoundTrip())
 }
 
 func TestLiveGapFollowsTheMedianAdvertisedRate(t *testing.T) {
@@ -54,4 +57,30 @@ func TestLiveGapFollowsTheMedianAdvertisedRate(t *testing.T) {
 			t.Errorf("live gap is %d after increases of %v, expected %d", f.getLiveGap(), second.increases, second.expected)
 		}
 	}
+}
+
+func TestOnlyASiblingOrMostPeersSuspendSubscriptions(t *testing.T) {
+	f := newFixture(t)
+	others := []block.MemberID{{3}, {4}, {5}}
+	f.AddCreators(others)
+	for index, name := range []string{"parent", "b", "c"} {
+		f.addPeer(name, uint64(30*index))
+		f.receive(name, &wire.Members{IDs: others})
+	}
+	advertiseBacklog := func(name string) {
+		for creator := 2; creator < f.CreatorCount(); creator++ {
+			entries := []wire.ProgressEntry{{Creator: creator, Increase: MaxLiveGapPerCreator}}
+			f.receive(name, &wire.Progress{Entries: entries})
+		}
+		f.SelectParents(f.now)
+	}
+	advertiseBacklog("b")
+	f.expectSubscriptions("parent")
+	advertiseBacklog("c")
+	f.expectSubscriptions()
+	for creator := 2; creator < f.CreatorCount(); creator++ {
+		f.SetProgress(creator, MaxLiveGapPerCreator, MaxLiveGapPerCreator)
+	}
+	f.SelectParents(f.now)
+	f.expectSubscriptions("parent")
 }

@@ -3,7 +3,6 @@ package routing
 import (
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -23,47 +22,55 @@ const (
 	standbyCost = 1000
 )
 
+// maxGap keeps a sum over all creators from overflowing.
+const maxGap = math.MaxUint64 / wire.MaxMemberCount
+
 // route is the state of one creator on one link.
 type route struct {
-	// What the neighbor has said.
-	remoteIndex int16  // the creator's index in the neighbor's list, or -1
-	distance    uint16 // from Routes
-	advertised  uint64 // the sum of its Progress entries
-	claimed     uint64 // advertised, or more if a range that it sent implies more
-	hasClaim    bool   // Table.claims has an entry for this route
-
-	// How often it has failed to deliver, and when it last did (Unix nanoseconds).
-	failureCount uint8
+	// advertised is the sum of the neighbor's Progress entries, and sentSequence that of this node's.
+	advertised, sentSequence uint64
+	sentHeadSequence         uint64
+	// held is advertised or, for the neighbor's own chain, the last sequence that it has published here.
+	held uint64
+	// cursor is the last sequence that a subscribed neighbor holds or was sent.
+	cursor uint64
+	// failedAt, in Unix nanoseconds, is the last of failureCount times that the neighbor failed to deliver.
 	failedAt     int64
+	failureCount uint8
 
-	// What it has been told.
-	sentDistance     uint16
-	sentSequence     uint64
-	sentHeadSequence uint64
-
-	// Its subscription: cursor is the last sequence that it holds or was sent.
-	isSubscribed bool
-	cursor       uint64
+	isSubscribed           bool
+	hasGap                 bool  // Table.gaps has an entry for this route
+	remoteIndex            int16 // the creator's index in the neighbor's list, or -1
+	distance, sentDistance uint16
 }
 
 // Neighbor is the routing state of one link.
 type Neighbor struct {
 	table     *Table
 	link      network.Link
+	peer      network.Peer
 	outbox    wire.Outbox
 	isSibling bool
+	isStandby bool
 	members   []block.MemberID
 	routes    []route
+	roundTrip time.Duration
 	delay     int // one-way, in milliseconds, rounded to costStep
 
-	hasAnnounced    bool // its first Members has arrived
-	isFarAhead      bool // its lead exceeds the live gap
-	isLagging       bool // some subscription's cursor may be behind the committed head
-	replayPosition  int
-	advertisedTotal uint64 // the sum of advertised at the last measurement of the load
-	headPosition    int
-	stalledAt       time.Time // when one of its claims was last found stalled
-	heardAt         time.Time // when its last message arrived
+	hasAnnounced      bool // its first Members has arrived
+	hasUnknownMembers bool
+	// totalLead is how many blocks it holds beyond the received ones, and liveLead
+	// the part of that which belongs to creators within MaxLiveGapPerCreator.
+	totalLead, liveLead uint64
+	isFarAhead          bool // liveLead exceeds the live gap
+	isLagging           bool // some subscription's cursor may be behind the committed head
+	subscriptionCount   int  // of the creators that it takes from this node
+	replayPosition      int
+	advertisedTotal     uint64 // the sum of advertised at the last measurement of the load
+	headPosition        int
+	stalledAt           time.Time // when one of its gaps was last found stalled
+	frameDeadline       time.Time // zero unless it has announced a frame
+	isSilent            bool
 }
 
 // IsSibling reports whether the neighbor belongs to the same organization.
@@ -77,34 +84,57 @@ func (n *Neighbor) HasAnnounced() bool { return n.hasAnnounced }
 func (n *Neighbor) MemberCount() int { return len(n.members) }
 
 // HasUnknownMembers reports whether the neighbor has announced a member that is not a creator.
-func (n *Neighbor) HasUnknownMembers() bool {
-	return slices.ContainsFunc(n.members, func(id block.MemberID) bool {
-		_, isKnown := n.table.indexes[id]
-		return !isKnown
-	})
-}
+func (n *Neighbor) HasUnknownMembers() bool { return n.hasUnknownMembers }
 
 // Advertised returns the sequence that the neighbor has advertised for a creator.
 func (n *Neighbor) Advertised(creator int) uint64 { return n.routes[creator].advertised }
 
-// CountSubscriptions returns how many creators the node takes from the
-// neighbor, and how many the neighbor takes from the node.
-func (n *Neighbor) CountSubscriptions() (inbound, outbound int) {
-	for index := range n.routes {
-		if creator := &n.table.creators[index]; creator.parent == n || creator.trial.neighbor == n {
-			inbound++
-		}
-		if n.routes[index].isSubscribed {
-			outbound++
+// IsSubscriber reports whether the neighbor takes a creator from this node.
+func (n *Neighbor) IsSubscriber() bool { return n.subscriptionCount > 0 }
+
+// CountSubscriptions returns how many creators the node takes from the neighbor.
+func (n *Neighbor) CountSubscriptions() (count int) {
+	for index := range n.table.creators {
+		if n.table.creators[index].isTakenFrom(n) {
+			count++
 		}
 	}
-	return inbound, outbound
+	return count
 }
 
-// Lead returns how many blocks the neighbor claims beyond the committed ones.
+// Deficit returns how many committed blocks the neighbor has not advertised.
+func (n *Neighbor) Deficit() uint64 {
+	total, _ := n.sumGaps(func(route *route, creator *creatorState) (uint64, uint64) {
+		return min(creator.committed, creator.limit), route.advertised
+	})
+	return total
+}
+
+// Frontier has a sequence of each creator, by index.
+type Frontier []uint64
+
+// CopyFrontier returns the sequences that the neighbor has advertised so far.
+func (n *Neighbor) CopyFrontier() Frontier {
+	frontier := make(Frontier, len(n.routes))
+	for index := range frontier {
+		frontier[index] = n.routes[index].advertised
+	}
+	return frontier
+}
+
+// CountMissing returns how many blocks of frontier lie beyond getHead and within their creator's limit.
+func (t *Table) CountMissing(frontier Frontier, getHead func(creator int) uint64) (count uint64) {
+	for index, sequence := range frontier {
+		sequence = min(sequence, t.creators[index].limit)
+		count += min(sequence-min(sequence, getHead(index)), maxGap)
+	}
+	return count
+}
+
+// Lead returns how many blocks the neighbor advertises beyond the committed ones.
 func (n *Neighbor) Lead() uint64 {
 	total, _ := n.sumGaps(func(route *route, creator *creatorState) (uint64, uint64) {
-		return min(route.claimed, creator.limit), creator.committed
+		return min(route.held, creator.limit), creator.committed
 	})
 	return total
 }
@@ -114,8 +144,9 @@ func (n *Neighbor) Lead() uint64 {
 func (n *Neighbor) sumGaps(compare func(*route, *creatorState) (ahead, behind uint64)) (total, live uint64) {
 	for index := range n.routes {
 		if ahead, behind := compare(&n.routes[index], &n.table.creators[index]); ahead > behind {
-			gap := min(ahead-behind, math.MaxUint64/wire.MaxMemberCount)
-			if total += gap; gap <= MaxLiveGapPerCreator {
+			gap := min(ahead-behind, maxGap)
+			total += gap
+			if gap <= MaxLiveGapPerCreator {
 				live += gap
 			}
 		}
@@ -124,23 +155,27 @@ func (n *Neighbor) sumGaps(compare func(*route, *creatorState) (ahead, behind ui
 }
 
 func (n *Neighbor) updateLead() {
-	_, live := n.sumGaps(func(route *route, creator *creatorState) (uint64, uint64) {
-		return min(route.claimed, creator.limit), creator.received
+	n.totalLead, n.liveLead = n.sumGaps(func(route *route, creator *creatorState) (uint64, uint64) {
+		return min(route.held, creator.limit), creator.received
 	})
-	n.isFarAhead = live > n.table.getLiveGap()
+	if isFarAhead := n.liveLead > n.table.getLiveGap(); isFarAhead != n.isFarAhead {
+		n.isFarAhead, n.table.areAllRoutesOutdated = isFarAhead, true
+	}
 }
 
 // canServeLive reports whether a subscription can close the gap to the neighbor.
 func (n *Neighbor) canServeLive(creator int) bool {
 	route := &n.routes[creator]
-	return route.remoteIndex >= 0 && !n.isFarAhead &&
-		route.claimed <= n.table.creators[creator].received+MaxLiveGapPerCreator
+	return route.remoteIndex >= 0 && !n.isFarAhead && !n.table.load.isLiveSuspended &&
+		route.held <= n.table.creators[creator].received+MaxLiveGapPerCreator
 }
 
 func (n *Neighbor) updateCost() {
-	measured := int(min(n.link.RoundTrip().Milliseconds()/2, wire.Unreachable))
+	n.roundTrip = n.link.RoundTrip()
+	measured := int(min(n.roundTrip.Milliseconds()/2, wire.Unreachable))
 	if difference := measured - n.delay; max(difference, -difference) > costStep*2/3 {
 		n.delay = (measured + costStep/2) / costStep * costStep
+		n.table.areAllRoutesOutdated = true
 	}
 }
 
@@ -148,24 +183,20 @@ func (n *Neighbor) computeCost() int {
 	switch {
 	case n.isSibling:
 		return n.delay + siblingCost
-	case n.link.IsStandby():
+	case n.isStandby:
 		return n.delay + hopCost + standbyCost
 	default:
 		return n.delay + hopCost
 	}
 }
 
-// Handle applies a Members, Progress, Routes, Subscribe or Unsubscribe message.
+// Handle applies a Members, Progress, Routes, Subscribe, Unsubscribe or Tick message.
 // An error means that the neighbor has broken the protocol.
 func (n *Neighbor) Handle(message wire.Message, now time.Time) error {
 	switch message := message.(type) {
 	case *wire.Members:
-		if count := len(
-			n.members,
-		) + len(
-			message.IDs,
-		); count > wire.MaxMemberCount ||
-			n.hasAnnounced && len(message.IDs) == 0 {
+		count := len(n.members) + len(message.IDs)
+		if count > wire.MaxMemberCount || n.hasAnnounced && len(message.IDs) == 0 {
 			return fmt.Errorf("announced %d more members, for a total of %d", len(message.IDs), count)
 		}
 		n.members, n.hasAnnounced = append(n.members, message.IDs...), true
@@ -177,7 +208,8 @@ func (n *Neighbor) Handle(message wire.Message, now time.Time) error {
 			}
 			route := &n.routes[entry.Creator]
 			route.advertised += min(entry.Increase, math.MaxInt64-route.advertised)
-			n.RecordClaim(entry.Creator, route.advertised, now)
+			route.held = max(route.held, route.advertised)
+			n.openGap(entry.Creator, now)
 		}
 		n.updateLead()
 	case *wire.Routes:
@@ -186,22 +218,38 @@ func (n *Neighbor) Handle(message wire.Message, now time.Time) error {
 				return err
 			}
 			n.routes[entry.Creator].distance = uint16(entry.Distance)
+			n.table.creators[entry.Creator].isRouteOutdated = true
 		}
 	case *wire.Subscribe:
 		if err := n.checkCreator(message.Creator); err != nil {
 			return err
 		}
-		route := &n.routes[message.Creator]
-		route.isSubscribed, route.cursor, n.isLagging = true, message.After, true
+		n.setSubscribed(message.Creator, true)
+		n.routes[message.Creator].cursor, n.isLagging = message.After, true
 	case *wire.Unsubscribe:
 		if err := n.checkCreator(message.Creator); err != nil {
 			return err
 		}
-		n.routes[message.Creator].isSubscribed = false
+		n.setSubscribed(message.Creator, false)
+	case *wire.Tick:
+		n.handleTick(message, now)
 	default:
 		return fmt.Errorf("unexpected message %T", message)
 	}
 	return nil
+}
+
+func (n *Neighbor) setSubscribed(index int, isSubscribed bool) {
+	route := &n.routes[index]
+	if route.isSubscribed == isSubscribed {
+		return
+	}
+	route.isSubscribed, n.table.creators[index].isRouteOutdated = isSubscribed, true
+	if isSubscribed {
+		n.subscriptionCount++
+	} else {
+		n.subscriptionCount--
+	}
 }
 
 func (n *Neighbor) checkCreator(index int) error {

@@ -8,85 +8,116 @@ import (
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
-// quietPeriod is how long a creator must have published nothing before its
-// subscription moves without a trial, which would never be decided.
+// quietPeriod is how long a creator must have published nothing before its subscription
+// moves at once. A tentative subscription would never be decided.
 const quietPeriod = time.Second
 
 // candidate is a way to receive a creator: through neighbor, or none if nil.
 type candidate struct {
 	neighbor *Neighbor
 	distance int
-	tieBreak uint64
+	// entry is the node that the tie-break is computed from.
+	entry network.Peer
 }
 
-func (c *candidate) replaceIfNearer(other candidate) {
-	if other.distance < c.distance || other.distance == c.distance && other.tieBreak < c.tieBreak {
-		*c = other
+var noCandidate = candidate{distance: wire.Unreachable}
+
+func (t *Table) isNearer(index int, a, b candidate) bool {
+	if a.neighbor == nil || b.neighbor == nil {
+		return b.neighbor == nil && a.neighbor != nil
 	}
+	if a.distance != b.distance {
+		return a.distance < b.distance
+	}
+	return t.hashTieBreak(index, a.entry) < t.hashTieBreak(index, b.entry)
 }
 
-// SelectParents moves each creator's subscription toward its nearest neighbor.
+// SelectParents moves subscriptions toward the nearest neighbors. It visits the creators whose routes have changed,
+// and all of them once per loadInterval, which covers what depends on time.
 func (t *Table) SelectParents(now time.Time) {
-	t.measureLoad(now)
+	if t.measureLoad(now) {
+		t.areAllRoutesOutdated = true
+	}
 	for _, neighbor := range t.neighbors {
 		neighbor.updateCost()
-		neighbor.updateLead()
 	}
+	t.updateBacklog(now)
 	for index := range t.creators {
-		creator := &t.creators[index]
-		if creator.id == t.self.Member || creator.committed >= creator.limit {
-			continue
+		if t.areAllRoutesOutdated || t.creators[index].isRouteOutdated {
+			t.selectParent(index, now)
+			t.creators[index].distance = t.computeDistance(index)
+			t.creators[index].isRouteOutdated = false
 		}
-		best := t.findNearest(index, now)
-		switch {
-		case best == nil || creator.trial.isRepair:
-		case best == creator.parent:
-			t.endTrial(index)
-		case creator.parent == nil || now.Sub(creator.lastFreshAt) > quietPeriod && best.routes[index].failureCount == 0:
-			if creator.trial.neighbor != best {
-				t.startTrial(index, trial{neighbor: best})
-			}
-			t.promoteTrial(index)
-		case best != creator.trial.neighbor:
-			t.startTrial(index, trial{neighbor: best})
+	}
+	t.areAllRoutesOutdated = false
+}
+
+func (t *Table) selectParent(index int, now time.Time) {
+	creator := &t.creators[index]
+	if creator.id == t.self.Member || creator.committed >= creator.limit {
+		return
+	}
+	// What a subscription cannot deliver comes in packs, and must not come twice.
+	if tentative := creator.tentative.neighbor; tentative != nil && !tentative.canServeLive(index) {
+		t.endTentative(index)
+	}
+	if creator.parent != nil && !creator.parent.canServeLive(index) {
+		t.setParent(index, nil)
+	}
+	best, second := t.findNearest(index, now)
+	isQuiet := now.Sub(creator.lastFreshAt) > quietPeriod
+	switch {
+	case best == nil || creator.tentative.isRepair:
+	case best == creator.parent:
+		t.endTentative(index)
+	case creator.parent == nil || isQuiet && best.routes[index].failureCount == 0:
+		if creator.tentative.neighbor != best {
+			t.startTentative(index, tentativeSubscription{neighbor: best})
 		}
+		t.promoteTentative(index)
+	case best != creator.tentative.neighbor:
+		t.startTentative(index, tentativeSubscription{neighbor: best})
+	}
+	if t.isEntryRedundant {
+		t.setSecondParent(index, second)
 	}
 }
 
-// findNearest returns the neighbor to take a creator from, and updates the
-// creator's entryDistance. The three nodes compare the same three entry
-// distances, so they agree on one entry into the organization.
-func (t *Table) findNearest(index int, now time.Time) *Neighbor {
-	creator := &t.creators[index]
-	outside, inside := candidate{distance: wire.Unreachable}, candidate{distance: wire.Unreachable}
+// findNearest ranks the organization's three entries for a creator, and returns the neighbors that lead to the first
+// two. It updates the creator's entryDistance. The three nodes compare the same three distances, so they agree.
+func (t *Table) findNearest(index int, now time.Time) (best, second *Neighbor) {
+	outside, inside, otherInside := noCandidate, noCandidate, noCandidate
 	for _, neighbor := range t.neighbors {
 		route := &neighbor.routes[index]
-		// A neighbor that takes the creator from this node would close a loop.
-		if route.distance == wire.Unreachable || route.isSubscribed || !neighbor.canServeLive(index) ||
+		// A neighbor that takes the creator from this node would close a loop. Two entries feed each other by design.
+		isLoop := route.isSubscribed && (!neighbor.isSibling || !t.isEntryRedundant)
+		if route.distance == wire.Unreachable || isLoop || neighbor.isSilent || !neighbor.canServeLive(index) ||
 			route.isBackingOff(now, routeBackoff) {
 			continue
 		}
-		option := candidate{
-			neighbor: neighbor,
-			distance: int(route.distance),
-			tieBreak: t.hashTieBreak(index, neighbor.link.Peer()),
-		}
-		if !neighbor.isSibling || t.isEntryRedundant {
+		option := candidate{neighbor: neighbor, distance: int(route.distance), entry: neighbor.peer}
+		switch {
+		case !neighbor.isSibling:
 			option.distance += neighbor.computeCost()
-		}
-		if neighbor.isSibling {
-			inside.replaceIfNearer(option)
-		} else {
-			outside.replaceIfNearer(option)
+			if option.distance < wire.Unreachable && t.isNearer(index, option, outside) {
+				outside = option
+			}
+		case t.isNearer(index, option, inside):
+			inside, otherInside = option, inside
+		default:
+			otherInside = option
 		}
 	}
-	outside.distance = min(outside.distance+t.ownDelay, wire.Unreachable)
-	creator.entryDistance = uint16(outside.distance)
-	outside.tieBreak = t.hashTieBreak(index, t.self)
-	if inside.neighbor != nil {
-		outside.replaceIfNearer(inside)
+	outside.distance, outside.entry = min(outside.distance+t.getPenalty(), wire.Unreachable), t.self
+	t.creators[index].entryDistance = uint16(outside.distance)
+	switch {
+	case t.isNearer(index, outside, inside):
+		return outside.neighbor, inside.neighbor
+	case t.isNearer(index, outside, otherInside):
+		return inside.neighbor, outside.neighbor
+	default:
+		return inside.neighbor, otherInside.neighbor
 	}
-	return outside.neighbor
 }
 
 // hashTieBreak spreads creators evenly over equally near neighbors. The three
@@ -100,34 +131,31 @@ func (t *Table) hashTieBreak(index int, peer network.Peer) uint64 {
 	return hash
 }
 
-// computeDistance returns the distance to advertise to a neighbor. A node without a
+// computeDistance returns the distance to advertise to other organizations. A node without a
 // parent, such as one that is catching up, attracts no subscribers.
-func (t *Table) computeDistance(index int, recipient *Neighbor) uint16 {
-	switch creator := &t.creators[index]; {
+func (t *Table) computeDistance(index int) uint16 {
+	creator := &t.creators[index]
+	switch {
 	case creator.id == t.self.Member:
-		return uint16(t.ownDelay)
-	case creator.committed >= creator.limit:
-		return wire.Unreachable
-	case recipient.isSibling:
-		return creator.entryDistance
+		return uint16(t.getPenalty())
 	case creator.parent == nil:
 		return wire.Unreachable
 	default:
-		return uint16(
-			min(int(creator.parent.routes[index].distance)+creator.parent.computeCost()+t.ownDelay, wire.Unreachable),
-		)
+		parentDistance := int(creator.parent.routes[index].distance) + creator.parent.computeCost()
+		return uint16(min(parentDistance+t.getPenalty(), wire.Unreachable))
 	}
 }
 
-// setParent replaces a creator's parent with a neighbor that is already subscribed to.
-func (t *Table) setParent(index int, parent *Neighbor) {
-	creator := &t.creators[index]
-	if creator.parent != nil && creator.parent != parent {
-		creator.parent.unsubscribe(index)
+// getAdvertisedDistance returns what recipient is told about a creator.
+func (c *creatorState) getAdvertisedDistance(recipient *Neighbor) uint16 {
+	switch {
+	case c.id == recipient.table.self.Member:
+		return c.distance
+	case c.committed >= c.limit:
+		return wire.Unreachable
+	case recipient.isSibling:
+		return c.entryDistance
+	default:
+		return c.distance
 	}
-	creator.parent = parent
-}
-
-func (n *Neighbor) unsubscribe(index int) {
-	n.outbox.Send(&wire.Unsubscribe{Creator: int(n.routes[index].remoteIndex)})
 }

@@ -23,7 +23,6 @@ type fakeNeighbor struct {
 	*Neighbor
 	peer         network.Peer
 	isFull       bool
-	isSilent     bool
 	isSubscribed bool
 	sentLasts    []uint64
 }
@@ -103,7 +102,8 @@ func (f *fixture) deliver(name string, last uint64) {
 	f.RecordDelivery(f.neighbors[name].Neighbor, creatorIndex, last, isFresh, f.now)
 	if isFresh {
 		signed, _ := f.ReadSignedRange(creatorID, last)
-		f.Forward(creatorIndex, &signed, false)
+		f.RecordCommit(creatorIndex, last)
+		f.Forward(creatorIndex, &signed)
 	}
 }
 
@@ -116,11 +116,7 @@ func (f *fixture) ReadSignedRange(creator block.MemberID, sequence uint64) (bloc
 func (f *fixture) advance(duration time.Duration) {
 	for end := f.now.Add(duration); f.now.Before(end); {
 		f.now = f.now.Add(10 * time.Millisecond)
-		for _, neighbor := range f.neighbors {
-			if !neighbor.isSilent {
-				neighbor.RecordActivity(f.now)
-			}
-		}
+		f.DetectSilence(false, f.now)
 		f.Repair(f.now)
 	}
 }
@@ -244,35 +240,61 @@ func TestSaturatedNodeLeavesTheEntryToASibling(t *testing.T) {
 		delayMs  int
 		expected string
 	}{{19, "peer"}, {20, "sibling"}, {11, "sibling"}, {9, "peer"}} {
-		f.SetOwnDelay(time.Duration(step.delayMs) * time.Millisecond)
+		f.SetOwnDelay(time.Duration(step.delayMs)*time.Millisecond, false)
 		f.SelectParents(f.now)
 		f.expectSubscriptions(step.expected)
 	}
 }
 
-func TestSilentParentIsRepairedAtTheFirstCheck(t *testing.T) {
+func TestOverdueFrameMovesTheSubscriptionUntilTheParentReturns(t *testing.T) {
 	f := newFixture(t)
-	parent := f.addPeer("parent", 0)
-	f.addPeer("witness", 60)
-	f.advance(10 * time.Millisecond)
+	f.addPeer("parent", 0)
+	f.addPeer("second", 60)
 	f.deliver("parent", 10)
-	parent.isSilent = true
-	f.advance(silencePeriod - claimCheckInterval)
-	f.advertise("witness", 20)
-	f.advance(claimCheckInterval - 10*time.Millisecond)
+	f.receive("parent", &wire.Tick{NextMilliseconds: 20})
+	f.advance(20*time.Millisecond + failoverDelay)
 	f.expectSubscriptions("parent")
 	f.advance(10 * time.Millisecond)
-	f.expectSubscriptions("parent", "witness")
+	f.expectSubscriptions("parent", "second")
+	f.deliver("second", 20)
+	f.expectSubscriptions("second")
+
+	f.receive("parent", &wire.Tick{})
+	f.advance(10 * time.Millisecond)
+	f.SelectParents(f.now)
+	f.deliver("parent", 30)
+	f.advance(time.Second)
+	f.expectSubscriptions("parent")
+}
+
+func TestLateNodeDoesNotBlameItsNeighbors(t *testing.T) {
+	f := newFixture(t)
+	f.addPeer("parent", 0)
+	f.addPeer("second", 60)
+	f.deliver("parent", 10)
+	f.receive("parent", &wire.Tick{NextMilliseconds: 20})
+	f.DetectSilence(true, f.now.Add(500*time.Millisecond))
+	f.expectSubscriptions("parent")
+}
+
+func TestRedundantEntryTakesTheTwoNearestOfThreeEntries(t *testing.T) {
+	f := newFixture(t)
+	f.isEntryRedundant = true
+	f.addPeer("peer", 30) // 60 with the link's cost
+	f.addNeighbor("sibling 1", network.Peer{Member: selfID, NodeIndex: 1}, 59)
+	f.expectSubscriptions("peer", "sibling 1")
+	f.addNeighbor("sibling 2", network.Peer{Member: selfID, NodeIndex: 2}, 58)
+	f.expectSubscriptions("sibling 1", "sibling 2")
 }
 
 func TestSlowNodeRepairsLaterButWithinABound(t *testing.T) {
-	for ownDelay, allowance := range map[time.Duration]time.Duration{100 * time.Millisecond: 400 * time.Millisecond, time.Hour: 2 * time.Second} {
+	for ownDelay, extension := range map[time.Duration]time.Duration{100 * time.Millisecond: 400 * time.Millisecond, time.Hour: 2 * time.Second} {
 		f := newFixture(t)
 		f.addPeer("parent", 0)
 		f.addPeer("witness", 60)
-		f.SetOwnDelay(ownDelay)
+		f.SetOwnDelay(ownDelay, false)
 		f.advertise("witness", 30)
-		f.advance(allowance + RepairDelay - 10*time.Millisecond)
+		f.advance(extension + RepairDelay - 10*time.Millisecond)
 		f.expectSubscriptions("parent")
 		f.advance(10 * time.Millisecond)
 		f.expectSubscriptions("parent", "witness")

@@ -14,19 +14,23 @@ type Store interface {
 	ReadSignedRange(creator block.MemberID, sequence uint64) (block.Range, error)
 }
 
-// Forward sends a range that was just committed through the gate to the
-// subscribers that are waiting for it. A range that this node published goes to
-// its siblings too.
-func (t *Table) Forward(index int, signed *block.Range, isPublished bool) {
-	creator := &t.creators[index]
-	creator.committed = signed.Last()
-	message := &wire.Range{Range: *signed}
+// RecordCommit reports that a creator's chain is committed up to last.
+func (t *Table) RecordCommit(index int, last uint64) { t.creators[index].committed = last }
+
+// Forward sends a verified range that extends its chain to the subscribers that are waiting for it. The
+// range need not be committed: every receiver gates it anyway. Forwarding it again has no effect.
+func (t *Table) Forward(index int, signed *block.Range) {
+	var message *wire.Range
 	for _, neighbor := range t.neighbors {
+		if neighbor.subscriptionCount == 0 {
+			continue
+		}
 		switch route := &neighbor.routes[index]; {
-		case isPublished && neighbor.isSibling && !neighbor.outbox.IsFull():
-			neighbor.outbox.Send(message)
 		case !route.isSubscribed || route.cursor >= signed.Last():
 		case route.cursor >= signed.First-1 && !neighbor.outbox.IsFull():
+			if message == nil {
+				message = &wire.Range{Range: *signed}
+			}
 			neighbor.outbox.Send(message)
 			route.cursor = signed.Last()
 		default:
@@ -63,7 +67,7 @@ func (n *Neighbor) Replay(store Store, rangeLimit int) {
 	if liveGap > 2*n.table.getLiveGap() {
 		return
 	}
-	hasDormant := false
+	hasDistantCursor := false
 	for idleCount := 0; idleCount < len(n.routes); idleCount++ {
 		if rangeLimit == 0 || n.outbox.IsFull() {
 			return
@@ -77,7 +81,7 @@ func (n *Neighbor) Replay(store Store, rangeLimit int) {
 			continue
 		}
 		if creator.committed-route.cursor > 2*MaxLiveGapPerCreator {
-			hasDormant = true
+			hasDistantCursor = true
 			continue
 		}
 		signed, err := store.ReadSignedRange(creator.id, route.cursor+1)
@@ -91,7 +95,7 @@ func (n *Neighbor) Replay(store Store, rangeLimit int) {
 		rangeLimit--
 		idleCount = -1
 	}
-	n.isLagging = hasDormant
+	n.isLagging = hasDistantCursor
 }
 
 // Advertise sends the neighbor the sequences and distances that have changed,
@@ -111,7 +115,7 @@ func (n *Neighbor) Advertise(store Store) (hasChanged bool) {
 			)
 			route.sentSequence = creator.committed
 		}
-		if distance := n.table.computeDistance(index, n); distance != route.sentDistance {
+		if distance := creator.getAdvertisedDistance(n); distance != route.sentDistance {
 			routes.Entries = append(routes.Entries, wire.RouteEntry{Creator: int(route.remoteIndex), Distance: uint64(distance)})
 			route.sentDistance = distance
 		}

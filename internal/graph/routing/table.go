@@ -37,28 +37,35 @@ type creatorState struct {
 	limit     uint64 // the last sequence that is taken live
 	// lastFreshAt is when received last rose through a live range.
 	lastFreshAt time.Time
-	parent      *Neighbor
-	trial       trial
-	// entryDistance is the distance over this node's best link to another organization.
-	entryDistance uint16
+	// measuredSequence is committed at the last measurement of the load.
+	measuredSequence uint64
+
+	parent *Neighbor
+	// secondParent leads to the organization's second entry, if entries are redundant.
+	secondParent *Neighbor
+	tentative    tentativeSubscription
+	// distance is over the parent, and entryDistance over this node's best link to another organization.
+	distance, entryDistance uint16
+	isRouteOutdated         bool
 }
 
 // Table is a node's routing state. It is not safe for concurrent use.
 type Table struct {
 	self network.Peer
-	// isEntryRedundant lets each node take a creator from outside when that is
-	// nearer than a sibling, instead of electing one entry per organization.
-	isEntryRedundant bool
-	creators         []creatorState
-	indexes          map[block.MemberID]int
-	neighbors        []*Neighbor
-	claims           []claim // in order of checkAt
-	trialCreators    []int   // a superset of the creators whose trial has a deadline
-	// ownDelay is the delay that this node adds beyond an unloaded one, in milliseconds.
-	ownDelay int
-	load     load
+	// isEntryRedundant elects two entries into the organization per creator instead of one.
+	isEntryRedundant     bool
+	creators             []creatorState
+	indexes              map[block.MemberID]int
+	neighbors            []*Neighbor
+	gaps                 []advertisedGap // in order of checkAt
+	tentativeCreators    []int           // a superset of the creators whose tentative subscription has a deadline
+	areAllRoutesOutdated bool
+	lacksBarredBlock     bool
+	load                 load
 	// RepairCount counts the subscriptions opened because a neighbor was ahead.
 	RepairCount uint64
+	// FailoverCount counts the times that a neighbor's announced frame was overdue.
+	FailoverCount uint64
 }
 
 // NewTable returns a table without creators or neighbors.
@@ -90,7 +97,10 @@ func (t *Table) AddCreators(ids []block.MemberID) {
 	for _, id := range ids {
 		if _, isKnown := t.indexes[id]; !isKnown {
 			t.indexes[id] = len(t.creators)
-			t.creators = append(t.creators, creatorState{id: id, limit: Unlimited, entryDistance: wire.Unreachable})
+			t.creators = append(t.creators, creatorState{
+				id: id, limit: Unlimited, distance: wire.Unreachable,
+				entryDistance: wire.Unreachable, isRouteOutdated: true,
+			})
 			added = append(added, id)
 		}
 	}
@@ -109,29 +119,20 @@ func (t *Table) SetProgress(creator int, committed, received uint64) {
 	t.creators[creator].committed, t.creators[creator].received = committed, received
 }
 
-// SetOwnDelay reports how much longer than an unloaded node this one holds a
-// range. The delay is added to the distances that the node advertises, so
-// traffic avoids a saturated node, which also relieves it. It is rounded, with
-// hysteresis, because every change moves subscriptions.
-func (t *Table) SetOwnDelay(delay time.Duration) {
-	const step = 2 * costStep
-	if measured := int(delay.Milliseconds()); measured >= t.ownDelay+step || measured < t.ownDelay-step/2 {
-		t.ownDelay = measured / step * step
-	}
-}
-
 // SetLimit stops live traffic of a barred creator after a sequence.
 func (t *Table) SetLimit(creator int, limit uint64) {
-	t.creators[creator].limit = limit
+	t.creators[creator].limit, t.creators[creator].isRouteOutdated = limit, true
 	if t.creators[creator].committed >= limit {
-		t.endTrial(creator)
+		t.endTentative(creator)
+		t.setSecondParent(creator, nil)
 		t.setParent(creator, nil)
 	}
 }
 
 // AddNeighbor adds the neighbor behind a new link and announces the creators to it.
 func (t *Table) AddNeighbor(link network.Link, outbox wire.Outbox) *Neighbor {
-	neighbor := &Neighbor{table: t, link: link, outbox: outbox, isSibling: link.Peer().Member == t.self.Member}
+	neighbor := &Neighbor{table: t, link: link, peer: link.Peer(), outbox: outbox}
+	neighbor.isSibling, neighbor.isStandby = neighbor.peer.Member == t.self.Member, link.IsStandby()
 	neighbor.updateCost()
 	t.resolveMembers(neighbor)
 	t.neighbors = append(t.neighbors, neighbor)
@@ -146,16 +147,20 @@ func (t *Table) AddNeighbor(link network.Link, outbox wire.Outbox) *Neighbor {
 // RemoveNeighbor removes the neighbor of a closed link and replaces it as a parent.
 func (t *Table) RemoveNeighbor(neighbor *Neighbor, now time.Time) {
 	t.neighbors = slices.DeleteFunc(t.neighbors, func(other *Neighbor) bool { return other == neighbor })
-	t.claims = slices.DeleteFunc(t.claims, func(open claim) bool { return open.neighbor == neighbor })
+	t.gaps = slices.DeleteFunc(t.gaps, func(gap advertisedGap) bool { return gap.neighbor == neighbor })
 	for index := range t.creators {
 		creator := &t.creators[index]
 		if creator.parent == neighbor {
 			creator.parent = nil
 		}
-		if creator.trial.neighbor == neighbor {
-			creator.trial = trial{}
+		if creator.secondParent == neighbor {
+			creator.secondParent = nil
+		}
+		if creator.tentative.neighbor == neighbor {
+			creator.tentative = tentativeSubscription{}
 		}
 	}
+	t.areAllRoutesOutdated = true
 	t.SelectParents(now)
 }
 
@@ -167,9 +172,12 @@ func (t *Table) resolveMembers(neighbor *Neighbor) {
 			route{remoteIndex: -1, distance: wire.Unreachable, sentDistance: wire.Unreachable},
 		)
 	}
+	neighbor.hasUnknownMembers, t.areAllRoutesOutdated = false, true
 	for remoteIndex, id := range neighbor.members {
 		if index, isKnown := t.indexes[id]; isKnown {
 			neighbor.routes[index].remoteIndex = int16(remoteIndex)
+		} else {
+			neighbor.hasUnknownMembers = true
 		}
 	}
 }

@@ -5,6 +5,8 @@ const (
 	// MaxMemberCount limits the entries of Members, Progress and Routes, and
 	// the members announced on one link.
 	MaxMemberCount = 1 << 14
+	// MaxTickMilliseconds limits Tick.NextMilliseconds.
+	MaxTickMilliseconds = 10_000
 	// MaxHeadCount limits the entries of Heads.
 	MaxHeadCount = 8
 	// MaxDocumentKeyCount limits the keys of DocumentOffer and DocumentRequest.
@@ -39,6 +41,7 @@ const (
 	typeRestoreReply
 	typeProbe
 	typeReport
+	typeTick
 )
 
 var constructors = [...]func() Message{
@@ -49,6 +52,7 @@ var constructors = [...]func() Message{
 	typeState:           func() Message { return new(State) },
 	typeProbe:           func() Message { return new(Probe) },
 	typeReport:          func() Message { return new(Report) },
+	typeTick:            func() Message { return new(Tick) },
 	typeSubscribe:       func() Message { return new(Subscribe) },
 	typeUnsubscribe:     func() Message { return new(Unsubscribe) },
 	typeRange:           func() Message { return new(Range) },
@@ -72,6 +76,7 @@ func (*Heads) messageType() byte           { return typeHeads }
 func (*State) messageType() byte           { return typeState }
 func (*Probe) messageType() byte           { return typeProbe }
 func (*Report) messageType() byte          { return typeReport }
+func (*Tick) messageType() byte            { return typeTick }
 func (*Subscribe) messageType() byte       { return typeSubscribe }
 func (*Unsubscribe) messageType() byte     { return typeUnsubscribe }
 func (*Range) messageType() byte           { return typeRange }
@@ -124,6 +129,11 @@ func (*Probe) code(*codec) {}
 
 func (m *Report) code(c *codec) { c.codeBool(&m.HasPeers) }
 
+func (m *Tick) code(c *codec) {
+	c.codeInteger(&m.Number)
+	c.codeBounded(&m.NextMilliseconds, MaxTickMilliseconds, "time to the next frame")
+}
+
 func (m *Subscribe) code(c *codec) {
 	c.codeIndex(&m.Creator)
 	c.codeInteger(&m.After)
@@ -160,6 +170,7 @@ func (m *FetchRequest) code(c *codec) {
 func (m *FetchCredit) code(c *codec) {
 	c.codeInteger(&m.FetchID)
 	c.codeInteger(&m.Credit)
+	c.codeInteger(&m.PackBytes)
 }
 
 func (m *FetchCancel) code(c *codec) { c.codeInteger(&m.FetchID) }

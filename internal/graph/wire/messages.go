@@ -71,6 +71,14 @@ type Report struct {
 	HasPeers bool
 }
 
+// Tick ends the frame of a node that ticks continuously.
+type Tick struct {
+	// Number lets siblings tick together. It is zero on links to other organizations.
+	Number uint64
+	// NextMilliseconds announces the next Tick, or is zero if none is due.
+	NextMilliseconds uint64
+}
+
 // Subscribe asks for a creator's ranges after a sequence, now and from now on.
 type Subscribe struct {
 	Creator int
@@ -80,7 +88,7 @@ type Subscribe struct {
 // Unsubscribe ends a subscription.
 type Unsubscribe struct{ Creator int }
 
-// Range carries one signed range that the sender has committed.
+// Range carries one signed range that the sender has verified. Only a Progress says that it is committed.
 type Range struct{ Range block.Range }
 
 // Conflict answers a Heads entry that differs from the sender's block at the
@@ -130,7 +138,11 @@ type FetchRequest struct {
 }
 
 // FetchCredit adds to a fetch's credit.
-type FetchCredit struct{ FetchID, Credit uint64 }
+type FetchCredit struct {
+	FetchID, Credit uint64
+	// PackBytes is the size of the packs that the sender can take promptly.
+	PackBytes uint64
+}
 
 // FetchCancel ends a fetch early.
 type FetchCancel struct{ FetchID uint64 }

@@ -37,7 +37,7 @@ type Link interface {
 	// IsStandby reports that another node of this organization holds the
 	// primary link to the peer's organization. Both ends agree on it.
 	IsStandby() bool
-	// RoundTrip returns the lowest round-trip time of the last few seconds.
+	// RoundTrip returns the lowest recent round-trip time.
 	RoundTrip() time.Duration
 	// Send queues a non-empty frame, which the caller must not modify afterwards.
 	// The caller bounds the queue with QueuedBytes.
@@ -64,4 +64,13 @@ type Handler interface {
 	// HandleReadable reports that a frame was added to the link's receive queue.
 	HandleReadable(link Link)
 	HandleClose(link Link)
+}
+
+// Poller is implemented by links that can leave their socket unread until asked. That spares a node which reads on
+// a timer a wake-up for each packet.
+type Poller interface {
+	// SetPolled starts or ends polling. A polled link calls HandleReadable only when much data has arrived.
+	SetPolled(isPolled bool)
+	// Poll moves what has arrived into the receive queue.
+	Poll()
 }

@@ -54,48 +54,68 @@ func appendChunk(dst []byte, frameLane lane, frame []byte) (encoding, rest []byt
 
 var chunkPool = sync.Pool{New: func() any { return new([maxChunkBytes]byte) }}
 
-// frameDecoder reassembles frames from chunks.
+// frameDecoder reassembles frames from chunks. After a temporary error of its reader it continues where it was.
 type frameDecoder struct {
 	reader  io.Reader
 	header  [chunkHeaderBytes]byte
-	partial [laneCount][][]byte // the chunks of each lane's incomplete frame, from chunkPool
+	payload []byte // nil until header is complete
+	// filledBytes is how much has arrived of payload or, if that is nil, of header.
+	filledBytes int
+	partial     [laneCount][][]byte // the chunks of each lane's incomplete frame, from chunkPool
+}
+
+func (d *frameDecoder) fill(buffer []byte) error {
+	count, err := io.ReadFull(d.reader, buffer[d.filledBytes:])
+	d.filledBytes += count
+	if err == nil {
+		d.filledBytes = 0
+	}
+	return err
 }
 
 // readFrame returns the next complete frame, which the caller owns.
 func (d *frameDecoder) readFrame() (lane, []byte, error) {
 	for {
-		frameLane, length, isContinued, err := d.readHeader()
+		if d.payload == nil {
+			if err := d.fill(d.header[:]); err != nil {
+				return 0, nil, err
+			}
+		}
+		frameLane, length, isContinued, err := d.parseHeader()
 		if err != nil {
 			return 0, nil, err
 		}
-		chunks := d.partial[frameLane]
-		if !isContinued && len(chunks) == 0 {
-			frame := make([]byte, length)
-			_, err := io.ReadFull(d.reader, frame)
-			return frameLane, frame, err
+		isWhole := !isContinued && len(d.partial[frameLane]) == 0
+		if d.payload == nil && isWhole {
+			d.payload = make([]byte, length)
+		} else if d.payload == nil {
+			d.payload = chunkPool.Get().(*[maxChunkBytes]byte)[:length]
 		}
-		chunk := chunkPool.Get().(*[maxChunkBytes]byte)[:length]
-		if _, err := io.ReadFull(d.reader, chunk); err != nil {
+		if err := d.fill(d.payload); err != nil {
 			return 0, nil, err
 		}
-		chunks = append(chunks, chunk)
-		if isContinued {
-			d.partial[frameLane] = chunks
-			continue
+		payload := d.payload
+		d.payload = nil
+		if isWhole {
+			return frameLane, payload, nil
 		}
-		frame := bytes.Join(chunks, nil)
-		for _, chunk := range chunks {
-			chunkPool.Put((*[maxChunkBytes]byte)(chunk[:maxChunkBytes]))
+		d.partial[frameLane] = append(d.partial[frameLane], payload)
+		if !isContinued {
+			return frameLane, d.joinChunks(frameLane), nil
 		}
-		d.partial[frameLane] = nil
-		return frameLane, frame, nil
 	}
 }
 
-func (d *frameDecoder) readHeader() (frameLane lane, length int, isContinued bool, err error) {
-	if _, err := io.ReadFull(d.reader, d.header[:]); err != nil {
-		return 0, 0, false, err
+func (d *frameDecoder) joinChunks(frameLane lane) []byte {
+	frame := bytes.Join(d.partial[frameLane], nil)
+	for _, chunk := range d.partial[frameLane] {
+		chunkPool.Put((*[maxChunkBytes]byte)(chunk[:maxChunkBytes]))
 	}
+	d.partial[frameLane] = nil
+	return frame
+}
+
+func (d *frameDecoder) parseHeader() (frameLane lane, length int, isContinued bool, err error) {
 	flags := d.header[0]
 	frameLane, isContinued = lane(flags&^flagContinued), flags&flagContinued != 0
 	length = int(binary.BigEndian.Uint16(d.header[1:]))

@@ -17,7 +17,8 @@ import (
 // an idle link carries one packet per second each way.
 const keepaliveBytes = 16
 
-const roundTripSampleCount = 5
+// roundTripSampleCount is large because a polled link adds up to two ticks to a sample.
+const roundTripSampleCount = 20
 
 var (
 	errSilent        = errors.New("timeout: nothing received")
@@ -82,7 +83,7 @@ func (l *link) sendKeepalive() {
 func (l *link) checkLiveness() error {
 	k := &l.keepalive
 	k.silentTicks++
-	if l.socket.hasReceived.Swap(false) || l.isReceiveQueueFull() {
+	if l.socket.hasReceived.Swap(false) || l.receiver.isFull() {
 		k.silentTicks = 0
 	}
 	k.blockedTicks++

@@ -94,7 +94,7 @@ func fillLink(t *testing.T, p *linkedPair) {
 	for range backlogFrameCount {
 		p.dialerLink.SendBulk(frame)
 	}
-	waitUntil(t, "the receive queue is full", p.acceptorLink.isReceiveQueueFull)
+	waitUntil(t, "the receive queue is full", p.acceptorLink.receiver.isFull)
 }
 
 func TestLiveFrameOvertakesQueuedBulkFrames(t *testing.T) {

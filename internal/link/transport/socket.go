@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -21,6 +22,9 @@ const (
 	maxBufferedBytes = 1 << 20
 )
 
+// errDrained is a timeout, the one kind of error after which tls.Conn continues reading.
+var errDrained = os.ErrDeadlineExceeded
+
 // socket is the net.Conn below TLS. After the handshake, Write only buffers.
 // That turns several TLS records into one system call, and lets a sender try
 // the write itself although tls.Conn cannot resume a partial one.
@@ -36,10 +40,13 @@ type socket struct {
 	// The arguments and results of the two callbacks for raw, which are
 	// created once so that a read or write allocates nothing.
 	reading struct {
-		callback func(uintptr) bool
+		callback func(uintptr)
 		buffer   []byte
 		count    int
 		err      error
+		// With stopsAtShortRead, a read that does not fill its buffer saves the one that would confirm that the
+		// socket is empty. It may miss an end of stream, so only a caller that comes back anyway sets it.
+		stopsAtShortRead, isDrained bool
 	}
 	writing struct {
 		callback  func(uintptr) bool
@@ -82,32 +89,53 @@ func (s *socket) startBuffering(traffic *Traffic) {
 	s.traffic, s.isBuffering = traffic, true
 }
 
+// Read blocks only during the handshake. Afterwards it fails with errDrained once the socket is empty.
 func (s *socket) Read(buffer []byte) (int, error) {
+	if !s.isBuffering {
+		count, err := s.Conn.Read(buffer)
+		s.traffic.ReceivedBytes.Add(uint64(count))
+		return count, err
+	}
+	r := &s.reading
 	if len(buffer) == 0 {
 		return 0, nil
 	}
-	s.reading.buffer = buffer
-	if err := s.raw.Read(s.reading.callback); err != nil {
+	if r.isDrained {
+		return 0, errDrained
+	}
+	r.buffer = buffer
+	if err := s.raw.Control(r.callback); err != nil {
 		return 0, err
 	}
-	if s.reading.err != nil {
-		return 0, fmt.Errorf("read: %w", s.reading.err)
-	}
-	if s.reading.count == 0 {
+	r.isDrained = r.count < len(buffer) && r.stopsAtShortRead
+	switch {
+	case errors.Is(r.err, syscall.EAGAIN):
+		return 0, errDrained
+	case r.err != nil:
+		return 0, fmt.Errorf("read: %w", r.err)
+	case r.count == 0:
 		return 0, io.EOF
 	}
 	s.hasReceived.Store(true)
-	s.traffic.ReceivedBytes.Add(uint64(s.reading.count))
-	return s.reading.count, nil
+	s.traffic.ReceivedBytes.Add(uint64(r.count))
+	return r.count, nil
 }
 
-func (s *socket) tryRead(descriptor uintptr) (isDone bool) {
+func (s *socket) tryRead(descriptor uintptr) {
 	for {
 		s.reading.count, s.reading.err = readNonblocking(descriptor, s.reading.buffer)
 		if !errors.Is(s.reading.err, syscall.EINTR) {
-			return !errors.Is(s.reading.err, syscall.EAGAIN)
+			return
 		}
 	}
+}
+
+// setReceiveThreshold sets how many bytes must be queued before the kernel reports the socket as readable. A
+// non-blocking read returns fewer too. A kernel that refuses costs only wake-ups.
+func (s *socket) setReceiveThreshold(byteCount int) {
+	_ = s.raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, byteCount)
+	})
 }
 
 func (s *socket) Write(data []byte) (int, error) {

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"crypto"
 
 	"github.com/salvora/blocklace/block"
@@ -52,7 +53,7 @@ type unsignedRange struct {
 
 func newPublisher(env *environment, guard signingGuard, repairer *repairer) *publisher {
 	p := &publisher{environment: env, guard: guard, repairer: repairer}
-	p.trigger = env.executor.NewTrigger(env.PublishInterval, p.publishBlocks)
+	p.trigger = env.executor.NewTrigger(0, p.publishBlocks)
 	return p
 }
 
@@ -68,6 +69,7 @@ func (p *publisher) reset() {
 
 func (p *publisher) schedule() {
 	if p.mayPublish() && p.chain.Head().Sequence > max(p.publishedSequence, p.storeSequence) {
+		p.trigger.SetInterval(cmp.Or(p.PublishInterval, p.Graph.GetPublishInterval()))
 		p.trigger.Fire()
 	}
 }

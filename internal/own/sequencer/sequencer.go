@@ -37,8 +37,6 @@ const (
 	// successorPollInterval is how often a resigning leader checks for its successor.
 	successorPollInterval = 2 * time.Millisecond
 
-	// DefaultPublishInterval applies when Options.PublishInterval is 0.
-	DefaultPublishInterval = 100 * time.Millisecond
 	defaultWitnessInterval = 5 * time.Second
 )
 
@@ -50,6 +48,7 @@ type Graph interface {
 	IsRecovered() bool
 	IsCatchingUp() bool
 	GetProcessingDelay() time.Duration
+	GetPublishInterval() time.Duration
 	OwnChainReport() (agreeingCount, peerCount int)
 	Publish(signed block.Range)
 	SelectTips(limit int, recordsOnly bool) []block.ID
@@ -60,6 +59,9 @@ type Keyring interface {
 	Credentials() []block.Credential
 	Signer(key block.PublicKey) (crypto.Signer, bool)
 }
+
+// DefaultPublishInterval is a fixed interval for benchmarks.
+const DefaultPublishInterval = 100 * time.Millisecond
 
 // Options configures a Sequencer.
 type Options struct {
@@ -81,7 +83,7 @@ type Options struct {
 	// IsRestored states that Directory comes from a backup and that the node
 	// has not been ready since. An empty peer set then confirms nothing.
 	IsRestored bool
-	// PublishInterval is the least time between publications. The default is 100 ms.
+	// PublishInterval is the least time between publications. The default is Graph.GetPublishInterval.
 	PublishInterval time.Duration
 	// WitnessInterval is how long the chain stays idle before an empty block
 	// witnesses other members' records. The default is 5 s; negative is never.
@@ -156,7 +158,6 @@ func New(options Options) (*Sequencer, error) {
 		options.Random = cryptorand.Reader
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	options.PublishInterval = cmp.Or(options.PublishInterval, DefaultPublishInterval)
 	options.WitnessInterval = cmp.Or(options.WitnessInterval, defaultWitnessInterval)
 	var seed [32]byte
 	if _, err := io.ReadFull(options.Random, seed[:]); err != nil {

@@ -10,6 +10,8 @@ import (
 
 const (
 	tipsPerPublication = 2
+	// minTipInterval keeps the bytes and lookups of tips from growing with the rate of publications.
+	minTipInterval = 100 * time.Millisecond
 	// tipQueryDelay lets the siblings receive and sync a tip, so that one question confirms it.
 	tipQueryDelay = 40 * time.Millisecond
 )
@@ -80,7 +82,7 @@ func (t *tipSelector) takeTips(limit int) (pointers []block.Pointer) {
 
 // addTips moves the confirmed tips into header and confirms the next ones, so that no append waits for them.
 func (t *tipSelector) addTips(header *block.Header) {
-	if !t.isDue || !t.publisher.isProgressing() {
+	if !t.isDue || t.executor.Now().Sub(t.lastActivity).Abs() < minTipInterval || !t.publisher.isProgressing() {
 		return
 	}
 	header.Pointers = append(header.Pointers, t.takeTips(block.MaxPointers-len(header.Pointers))...)

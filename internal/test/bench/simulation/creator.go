@@ -55,6 +55,9 @@ func newCreator(s *Simulation, organization int) *creator {
 	}
 }
 
+// tipInterval is the least time between two blocks with tips, as at a real leader.
+const tipInterval = 100 * time.Millisecond
+
 // run publishes once per interval, in a phase of its own, until the workload or ctx ends.
 func (c *creator) run(ctx context.Context) {
 	t, interval := c.simulation.trial, c.simulation.options.PublishInterval
@@ -92,7 +95,8 @@ func (c *creator) publish(appends []scheduledAppend, at time.Duration) error {
 			Count:        len(chunk),
 		}
 		for index, scheduled := range chunk {
-			header := c.buildHeader(scheduled, index == 0, at)
+			hasTips := index == 0 && at/tipInterval != (at-s.options.PublishInterval)/tipInterval
+			header := c.buildHeader(scheduled, hasTips, at)
 			signed.Bodies = header.AppendBody(signed.Bodies)
 			c.head = header.ID()
 			sample := result.Sample{Sequence: c.head.Sequence, Scheduled: scheduled.at, Acknowledged: scheduled.at}

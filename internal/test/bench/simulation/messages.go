@@ -39,6 +39,9 @@ func (l *linkAdapter) classifyOutbound(message wire.Message) (holdTime time.Dura
 		return l.simulation.paths.maxDelay, true
 	case *wire.Routes:
 		return 0, false // announceRoutes replaces the hub's distances
+	case *wire.Tick:
+		// The simulated members share one loop, whose delays must not look like a stall of each of them.
+		return 0, false
 	case *wire.Subscribe:
 		l.subscriptions[l.organizations[message.Creator]].isOfHub = true
 	case *wire.Unsubscribe:

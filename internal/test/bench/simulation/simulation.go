@@ -28,7 +28,6 @@ import (
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/link/transport"
 	"github.com/salvora/blocklace/internal/node/datadir"
-	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/pki"
 	"github.com/salvora/blocklace/internal/test/bench/result"
 	"github.com/salvora/blocklace/internal/test/bench/trial"
@@ -65,8 +64,9 @@ type Simulation struct {
 
 // Start opens the hub and starts to dial the real nodes.
 func Start(options Options) (*Simulation, error) {
-	options.PublishInterval = cmp.Or(options.PublishInterval, sequencer.DefaultPublishInterval)
 	options.FlushInterval = cmp.Or(options.FlushInterval, replica.DefaultFlushInterval)
+	publishInterval := replica.ComputePublishInterval(options.FlushInterval, options.Trial.Workload.OrganizationCount)
+	options.PublishInterval = cmp.Or(options.PublishInterval, publishInterval)
 	w := options.Trial.Workload
 	s := &Simulation{
 		options: options, trial: options.Trial, paths: newPathTable(w, options.Peers), loop: eventloop.Start(),

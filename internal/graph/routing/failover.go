@@ -1,0 +1,57 @@
+package routing
+
+import (
+	"time"
+
+	"github.com/salvora/blocklace/internal/graph/wire"
+)
+
+// failoverDelay is how long an announced frame may be overdue. A false failover costs a few repeated ranges, while a
+// stalled parent delays everything that points to its creators. See journal/organization-tick.md.
+const failoverDelay = 40 * time.Millisecond
+
+// IsTicking reports whether the neighbor has announced a further frame.
+func (n *Neighbor) IsTicking() bool { return !n.frameDeadline.IsZero() }
+
+// IsSilent reports whether an announced frame is overdue.
+func (n *Neighbor) IsSilent() bool { return n.isSilent }
+
+func (n *Neighbor) handleTick(tick *wire.Tick, now time.Time) {
+	n.frameDeadline = time.Time{}
+	if tick.NextMilliseconds > 0 {
+		n.frameDeadline = now.Add(time.Duration(tick.NextMilliseconds)*time.Millisecond + failoverDelay)
+	}
+}
+
+// DetectSilence routes around the neighbors whose frames are overdue. Call it after reading every link. A node that
+// is late itself, or that hears from few neighbors, blames none: the missing frames are probably on its own machine.
+func (t *Table) DetectSilence(isLate bool, now time.Time) {
+	tickingCount, overdueCount := 0, 0
+	for _, neighbor := range t.neighbors {
+		if !neighbor.IsTicking() {
+			continue
+		}
+		if earliest := now.Add(failoverDelay); isLate && !neighbor.isSilent && neighbor.frameDeadline.Before(earliest) {
+			neighbor.frameDeadline = earliest
+		}
+		tickingCount++
+		if now.After(neighbor.frameDeadline) {
+			overdueCount++
+		}
+	}
+	hasFailover := false
+	for _, neighbor := range t.neighbors {
+		isSilent := neighbor.IsTicking() && now.After(neighbor.frameDeadline)
+		if isSilent == neighbor.isSilent || isSilent && overdueCount > (tickingCount+1)/2 {
+			continue
+		}
+		neighbor.isSilent, t.areAllRoutesOutdated = isSilent, true
+		if isSilent {
+			hasFailover = true
+			t.FailoverCount++
+		}
+	}
+	if hasFailover {
+		t.SelectParents(now)
+	}
+}

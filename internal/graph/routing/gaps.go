@@ -1,0 +1,95 @@
+package routing
+
+import "time"
+
+const (
+	// RepairDelay is how long a neighbor must be ahead before it is asked. It
+	// exceeds the ordinary difference between two paths on loaded machines.
+	RepairDelay      = 120 * time.Millisecond
+	gapCheckInterval = RepairDelay / 3
+	// A creator whose ranges have stopped for interruptionPeriod is repaired at the
+	// first check, so that the delay does not add up over several hops.
+	interruptionPeriod = 400 * time.Millisecond
+	// stallDelay is how long a neighbor must be ahead, despite repairs, before
+	// packs are fetched from it.
+	stallDelay = 900 * time.Millisecond
+)
+
+// advertisedGap records that a neighbor was ahead at one moment. It stays open until
+// target is committed, so neither withholding nor trickling resets its age.
+type advertisedGap struct {
+	neighbor *Neighbor
+	creator  int
+	target   uint64
+	openedAt time.Time
+	checkAt  time.Time
+}
+
+// openGap starts the clock if the neighbor has advertised more of a creator than is committed.
+func (n *Neighbor) openGap(index int, now time.Time) {
+	route, creator := &n.routes[index], &n.table.creators[index]
+	target := min(route.held, creator.limit)
+	if target > creator.committed && !route.hasGap {
+		route.hasGap = true
+		n.table.gaps = append(n.table.gaps, advertisedGap{n, index, target, now, now.Add(gapCheckInterval)})
+	}
+}
+
+// RecordOwnRange reports a range of the neighbor's own chain, which counts as an advertisement. Any other range may
+// have been forwarded before it closed, and may never close.
+func (n *Neighbor) RecordOwnRange(index int, last uint64, now time.Time) {
+	n.routes[index].held = max(n.routes[index].held, last)
+	n.openGap(index, now)
+}
+
+// IsStalled reports that subscriptions do not close the gap to the neighbor.
+func (n *Neighbor) IsStalled(now time.Time) bool { return now.Sub(n.stalledAt) < RepairDelay }
+
+// SetLacksBarredBlock reports whether a pending range waits for a block that no subscription delivers.
+func (t *Table) SetLacksBarredBlock(isLacking bool) { t.lacksBarredBlock = isLacking }
+
+// HasDeadlines reports whether Repair has work to do in the near future.
+func (t *Table) HasDeadlines() bool { return len(t.gaps)+len(t.tentativeCreators) > 0 }
+
+// Repair ends overdue tentative subscriptions and subscribes at neighbors that stay ahead.
+func (t *Table) Repair(now time.Time) {
+	t.expireTentative(now)
+	extension := t.getDeadlineExtension(now)
+	for len(t.gaps) > 0 && !t.gaps[0].checkAt.After(now) {
+		gap := t.gaps[0]
+		t.gaps = t.gaps[1:]
+		creator := &t.creators[gap.creator]
+		if creator.committed >= min(gap.target, creator.limit) {
+			gap.neighbor.routes[gap.creator].hasGap = false
+			gap.neighbor.openGap(gap.creator, now)
+			continue
+		}
+		gap.checkAt = now.Add(gapCheckInterval)
+		t.gaps = append(t.gaps, gap)
+		if age := now.Sub(gap.openedAt) - extension; age >= 0 {
+			t.repairGap(&gap, age, now)
+		}
+	}
+}
+
+func (t *Table) repairGap(gap *advertisedGap, age time.Duration, now time.Time) {
+	neighbor, creator := gap.neighbor, &t.creators[gap.creator]
+	canServeLive := neighbor.canServeLive(gap.creator)
+	// The creator itself could ask for a fetch with every range, so only a relay is fetched from at once.
+	needsPack := t.lacksBarredBlock && creator.received >= gap.target && creator.id != neighbor.peer.Member
+	if !canServeLive || needsPack || age >= stallDelay+neighbor.roundTrip {
+		neighbor.stalledAt = now
+	}
+	if !canServeLive || neighbor.isSilent || creator.received >= gap.target || creator.tentative.isRepair {
+		return
+	}
+	// The parent itself is asked again only after deliveryTimeout, since
+	// what it has advertised is normally already in flight.
+	isInterrupted := !creator.lastFreshAt.IsZero() && now.Sub(creator.lastFreshAt) >= interruptionPeriod
+	isDue := age >= deliveryTimeout || neighbor != creator.parent && (age >= RepairDelay || isInterrupted)
+	if isDue && !neighbor.routes[gap.creator].isBackingOff(now, repairBackoff) {
+		t.startTentative(gap.creator, tentativeSubscription{neighbor: neighbor, isRepair: true})
+		t.setTentativeTarget(gap.creator, gap.target, now)
+		t.RepairCount++
+	}
+}
