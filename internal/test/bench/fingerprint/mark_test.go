@@ -26,7 +26,7 @@ func TestEveryPieceOfMarkedDataIsFoundAndNothingElse(t *testing.T) {
 		}
 	}
 	for value := range 256 {
-		noise = append(noise, slices.Repeat([]byte{byte(value)}, 100)...)
+		copy(noise[100*value:], slices.Repeat([]byte{byte(value)}, 100))
 	}
 	if count := countMarkedPieces(noise); count != 0 {
 		t.Errorf("random bytes and runs gave %d matches, expected none", count)
