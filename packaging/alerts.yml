@@ -10,6 +10,15 @@ groups:
           summary: "{{ $labels.instance }} does not answer scrapes."
           action: Restart or replace the node. Appends stop if a second node fails or restarts.
 
+      - alert: LaceAllNodesDown
+        # Stopped nodes export no metric, so no other critical alert can fire. Discovery may also drop their targets.
+        expr: max by (job) (up{job="lace"}) == 0 or absent(up{job="lace"})
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No node answers scrapes.
+          action: Start the nodes, or restore the network between them and Prometheus.
+
       - alert: LaceNodeNotReady
         expr: lace_ready == 0
         for: 5m

@@ -1,4 +1,4 @@
-// Package packaging holds no Go code except the tests of the alert rules.
+// Package packaging holds no Go code except the tests of the alert rules and of the container.
 package packaging
 
 import (

@@ -7,6 +7,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'up{job="lace",instance="a"}', values: 1x70 0 1x60 }
+      - { series: 'up{job="lace",instance="b"}', values: 1x130 }
       - { series: 'lace_ready{job="lace",instance="a"}', values: 1x70 0 0 1x60 }
       - { series: 'lace_quorum{job="lace",instance="a"}', values: 1x70 0 0 1x60 }
       - { series: 'lace_quorum{job="lace",instance="b"}', values: 1x70 0 1x60 }
@@ -30,6 +31,7 @@ tests:
   - name: each failure raises its alert
     interval: 1m
     input_series:
+      - { series: 'up{job="lace",instance="a"}', values: 1x90 }
       - { series: 'up{job="lace",instance="c"}', values: 0x90 }
       - { series: 'lace_ready{job="lace",instance="a"}', values: 0x90 }
       - { series: 'lace_quorum{job="lace",instance="a"}', values: 0x90 }
@@ -70,3 +72,15 @@ tests:
         exp_samples:
           - { labels: '{job="lace",instance="a"}', value: 10 }
           - { labels: '{job="lace",instance="b"}', value: 1 }
+
+  - name: the loss of all nodes is critical, also after their targets are removed
+    interval: 1m
+    input_series:
+      - { series: 'up{job="lace",instance="a"}', values: 1x5 0x5 }
+      - { series: 'up{job="lace",instance="b"}', values: 1x5 0x5 }
+    promql_expr_test:
+      - expr: ALERTS{severity="critical",alertstate="firing"}
+        eval_time: 10m
+        exp_samples: &all_down
+          - { labels: 'ALERTS{alertname="LaceAllNodesDown",alertstate="firing",job="lace",severity="critical"}', value: 1 }
+      - { expr: 'ALERTS{severity="critical",alertstate="firing"}', eval_time: 30m, exp_samples: *all_down }

@@ -11,6 +11,7 @@ description: |
   few peers. Only hashes, signatures and credentials leave an organization.
 depends:
   - passwd
+  - procps # /bin/kill, for systemctl reload
 umask: 0o022
 contents:
   - { src: dist/staging/lace, dst: /usr/bin/lace }
@@ -19,6 +20,8 @@ contents:
   - { src: dist/staging/bash, dst: /usr/share/bash-completion/completions/lace }
   - { src: dist/staging/zsh, dst: /usr/share/zsh/vendor-completions/_lace }
   - { src: dist/staging/fish, dst: /usr/share/fish/vendor_completions.d/lace.fish }
+  - { src: api/lacev1/*.proto, dst: /usr/share/lace/proto/lacev1/ }
+  - { src: dist/staging/notices, dst: /usr/share/doc/lace/THIRD_PARTY_NOTICES }
   - { src: docs, dst: /usr/share/doc/lace, type: tree }
 scripts:
   postinstall: packaging/postinst
