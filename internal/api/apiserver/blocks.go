@@ -104,10 +104,10 @@ func (s *blockService) GetWitnesses(
 	if err != nil {
 		return nil, err
 	}
-	current, frontier := s.getStanding(), s.view.Frontier()
+	current := s.getStanding()
 	var eligible, others []block.MemberID
 	for _, member := range current.roster.Members() {
-		if !s.Replica.IsBarred(member.ID) && len(frontier.HeadsOf(member.ID)) <= 1 {
+		if !s.Replica.IsBarred(member.ID) && !s.view.HasForks(member.ID) {
 			if eligible = append(eligible, member.ID); member.ID != target.ID.Creator {
 				others = append(others, member.ID)
 			}
@@ -138,9 +138,8 @@ func (s *blockService) GetWitnesses(
 		return nil, err
 	}
 	// A member can have forked during the wait, and then a sequence does not identify its block.
-	frontier = s.view.Frontier()
 	for _, member := range others {
-		if sequence, found := tracker.GetFirstSequence(member); found && len(frontier.HeadsOf(member)) == 1 {
+		if sequence, found := tracker.GetFirstSequence(member); found && !s.view.HasForks(member) {
 			hash, err := s.view.HashAt(member, sequence)
 			if err != nil {
 				return nil, err

@@ -29,6 +29,7 @@ var errorCodes = []struct {
 	{sequencer.ErrNotFound, connect.CodeNotFound},
 	{sequencer.ErrBarredReference, connect.CodeFailedPrecondition},
 	{blockstore.ErrCorrupt, connect.CodeUnavailable},
+	{feed.ErrForeignCursor, connect.CodeUnavailable},
 	{feed.ErrIndexBehind, connect.CodeUnavailable},
 	{feed.ErrMalformedCursor, connect.CodeInvalidArgument},
 	{block.ErrDisclosureMismatch, connect.CodeInvalidArgument},

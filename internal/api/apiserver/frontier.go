@@ -15,8 +15,8 @@ import (
 const defaultFrontierInterval = 20 * time.Millisecond
 
 func (s *blockService) GetFrontier(context.Context, *lacev1.GetFrontierRequest) (*lacev1.GetFrontierResponse, error) {
-	frontier, cursor := feed.GetEndCursor(s.view)
-	return &lacev1.GetFrontierResponse{Heads: formatAll(frontier), Cursor: s.cursors.Encode(cursor)}, nil
+	frontier, cursor, err := feed.GetEndCursor(s.view)
+	return &lacev1.GetFrontierResponse{Heads: formatAll(frontier), Cursor: cursor.Encode()}, err
 }
 
 func (s *blockService) WatchFrontier(

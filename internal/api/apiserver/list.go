@@ -72,7 +72,7 @@ func (s *blockService) ListBlocks(
 			}
 			response.HasMore = true
 		}
-		response.Cursor = s.cursors.Encode(source.Cursor())
+		response.Cursor = source.Cursor().Encode()
 		response.Blocks, response.Attestations, err = s.describePage(next)
 		return next.usedBytes + len(response.GetCursor()), err
 	}
@@ -111,7 +111,7 @@ func (s *backend) waitForCursor(ctx context.Context, text string) (union feed.Cu
 }
 
 func (s *backend) waitForSingleCursor(ctx context.Context, text string) (feed.Cursor, error) {
-	cursor, err := s.cursors.Decode(text)
+	cursor, err := feed.DecodeCursor(text)
 	if err != nil {
 		return cursor, err
 	}

@@ -52,7 +52,7 @@ func TestBadRequestsGetClearErrorsAndChangeNothing(t *testing.T) {
 		{"GetBlock", `{"id": "` + unknown.String() + `"}`, 404, "does not expose"},
 		{"GetBlock", `{"id": "` + foreign + `", "wait": "301s"}`, 400, "5m0s"},
 		{"ListBlocks", `{"cursor": "!"}`, 400, "cursor is malformed"},
-		{"ListBlocks", `{"cursor": "` + feed.NewCursorCodec().Encode(feed.Cursor{Heads: block.Frontier{unknown}}) + `"}`, 503, "does not yet expose"},
+		{"ListBlocks", `{"cursor": "` + feed.Cursor{Heads: block.Frontier{unknown}}.Encode() + `"}`, 503, "does not yet expose"},
 		{"ListBlocks", `{"limit": 10001}`, 429, "limit of 10000"},
 		{"ListBlocks", `{"filter": {"first_sequence": 1}}`, 400, "exactly one"},
 		{"ListBlocks", `{"filter": {"creators": ["member-1"], "kind": "a"}}`, 400, "private"},

@@ -43,7 +43,10 @@ func (s *blockService) WatchBlocks(
 	}
 	staleness := s.waitForState(ctx, stateCurrent)
 	if request.GetCursor() == "" && request.GetFromNow() {
-		_, cursor = feed.GetEndCursor(s.view)
+		_, cursor, err = feed.GetEndCursor(s.view)
+		if err != nil {
+			return err
+		}
 	}
 	if staleness != nil && !s.hasBacklog(ctx, request.GetFilter(), cursor) {
 		return staleness
@@ -132,7 +135,7 @@ func (w *watch) fillResponse(
 		}
 	}
 	if isDue {
-		response.Cursor, response.HasMore = w.cursors.Encode(w.source.Cursor()), w.hasMore
+		response.Cursor, response.HasMore = w.source.Cursor().Encode(), w.hasMore
 	}
 	if w.hasMore && keepsBuffers && len(response.GetBlocks()) > 0 {
 		usedBytes += backlogReaderBytes

@@ -41,10 +41,14 @@ func (s *Store) appendGroup(group []*block.HashedRange, now time.Time, endsSegme
 	if err != nil {
 		return err
 	}
+	if s.active.size == fileHeaderBytes {
+		headers[0].flags, headers[0].startDigest = headers[0].flags|flagStartDigest, s.graph.digest
+	}
 	var groupBytes, blockCount, forkBlockCount int64
 	for i, hashed := range group {
 		headers[i].storedAt = now.UnixNano()
-		groupBytes += int64(getRecordLength(headers[i].flags, &hashed.Range))
+		headers[i].flags |= flagListsForkPointers
+		groupBytes += int64(getRecordLength(&headers[i], &hashed.Range))
 		blockCount += int64(hashed.Count)
 		if headers[i].branch != mainBranch {
 			forkBlockCount += int64(hashed.Count)
@@ -87,7 +91,7 @@ func (s *Store) commitGroup(group []*block.HashedRange, headers []recordHeader, 
 			s.dirtyBranches = append(s.dirtyBranches, extended)
 		}
 	}
-	s.ends[committedLevel] = position{active.number, active.size}
+	s.ends[committedLevel], active.logChecksum = position{active.number, active.size}, getLastChecksum(s.buffer)
 }
 
 // rotateSegment starts the next segment. SyncMetadata seals the previous one.

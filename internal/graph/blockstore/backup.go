@@ -30,7 +30,12 @@ func (s *Store) Backup(ctx context.Context, writeFile func(name string, data []b
 }
 
 func (s *Store) backUpSegment(writeFile func(name string, data []byte) error, number uint32, end position) error {
+	loadedAt := s.rewrites.count.Load()
 	logBytes, isSealed, err := s.getDurableLength(number, end)
+	if err == nil && isSealed {
+		_, err = s.scrubMetadata(number, true)
+		loadedAt = s.rewrites.count.Load()
+	}
 	if err != nil {
 		return err
 	}
@@ -39,23 +44,15 @@ func (s *Store) backUpSegment(writeFile func(name string, data []byte) error, nu
 		return err
 	}
 	s.files.appendHeader(logData[:0], logFile)
-	var decoded record
-	for at := (position{number, fileHeaderBytes}); at.offset < logBytes; at.offset += decoded.length {
-		if !decoded.decode(logData[at.offset:], at) {
-			return s.reportCorruptRecord(at)
-		}
-	}
-	if err := writeFile(fileID{number, logFile}.String(), logData); err != nil {
-		return err
+	last, err := s.verifyLog(number, logData, loadedAt)
+	if err == nil {
+		err = writeFile(fileID{number, logFile}.String(), logData)
 	}
 	// Open derives the other files of an unsealed segment from its log.
-	if !isSealed || decoded.flags&flagSegmentEnd == 0 {
-		return nil
-	}
-	if _, err := s.scrubMetadata(number, true, logBytes); err != nil {
+	if err != nil || !isSealed || last.flags&flagSegmentEnd == 0 {
 		return err
 	}
-	for _, kind := range []fileKind{journalFile, indexFile} {
+	for _, kind := range []fileKind{manifestFile, indexFile} {
 		data, err := s.files.readAll(fileID{number, kind})
 		if err == nil {
 			err = writeFile(fileID{number, kind}.String(), data)
@@ -65,4 +62,17 @@ func (s *Store) backUpSegment(writeFile func(name string, data []byte) error, nu
 		}
 	}
 	return nil
+}
+
+// verifyLog checks all records of a log that was read after rewriteLog.count was loadedAt, and returns the last.
+func (s *Store) verifyLog(number uint32, logData []byte, loadedAt uint64) (last record, err error) {
+	if err := s.rewrites.check(number, loadedAt); err != nil {
+		return last, err
+	}
+	for at := (position{number, fileHeaderBytes}); int(at.offset) < len(logData); at.offset += last.length {
+		if !last.decode(logData[at.offset:], at) {
+			return last, s.reportCorruptRecord(at)
+		}
+	}
+	return last, nil
 }

@@ -1,14 +1,15 @@
 package blockstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"runtime"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/roster"
@@ -24,40 +25,76 @@ type CheckProgress struct {
 	TotalBlockCount uint64
 }
 
-// Check verifies a store that has no concurrent writer: every checksum, hash,
-// credential and signature, that each predecessor is stored no later than the
-// group that needs it, and that the index finds each range. It rebuilds corrupt
-// journals and indexes. If records are corrupt it returns ErrCorrupt, and Damage
-// lists all of them. onProgress may be nil. Unlike the rest of the package, Check
-// uses several goroutines.
+// maxProblemCount bounds a CheckReport.
+const maxProblemCount = 1000
+
+// CheckReport is the result of Check.
+type CheckReport struct {
+	CheckProgress
+	// Problems describes each damaged file and invalid range.
+	Problems []string
+}
+
+// Check verifies a store that is not open, and writes nothing: every checksum, hash, credential and signature, that
+// each predecessor is stored no later than the group that needs it, and that the index finds each range. It continues
+// past damage. onProgress may be nil. Unlike the rest of the package, Check uses several goroutines.
 func Check(
 	ctx context.Context,
-	s *Store,
+	options Options,
 	members *roster.Roster,
 	onProgress func(CheckProgress),
-) (CheckProgress, error) {
-	c := checker{view: s.Durable(), members: members, passed: map[branchKey]uint64{}}
-	c.progress.TotalBlockCount = s.countBlocks()
-	if err := s.scrubAll(ctx); err != nil {
-		return c.progress, err
+) (CheckReport, error) {
+	c := checker{members: members, passed: map[branchKey]uint64{}}
+	options.FS, options.onProblem = &overlayFS{FS: options.FS, files: map[string]*overlayFile{}}, c.addProblem
+	if _, err := options.FS.Stat(options.Directory); errors.Is(err, fs.ErrNotExist) {
+		return CheckReport{Problems: []string{options.Directory + " is missing"}}, nil
 	}
-	if damage := s.Damage(); len(damage) > 0 {
-		return c.progress, fmt.Errorf("%w: %d ranges, starting with blocks %d to %d of %s",
-			ErrCorrupt, len(damage), damage[0].First, damage[0].Last, damage[0].Creator)
+	if _, err := options.FS.Stat(options.ArchiveDirectory); errors.Is(err, fs.ErrNotExist) {
+		options.ArchiveDirectory = ""
 	}
-	scanner, err := c.view.Scan(nil)
+	s, err := Open(options)
+	if err != nil {
+		return c.report, err
+	}
+	c.view, c.report.TotalBlockCount = s.Durable(), s.countBlocks()
+	err = s.scrubAll(ctx)
+	c.isComplete = len(s.Damage()) == 0
+	for number := uint32(1); number <= s.active.number && err == nil; number++ {
+		err = c.checkSegment(ctx, number, onProgress)
+	}
+	if err == nil && c.isComplete && c.report.BlockCount != c.report.TotalBlockCount {
+		c.addProblem(
+			fmt.Sprintf("the log holds %d blocks, but the heads imply %d", c.report.BlockCount, c.report.TotalBlockCount),
+		)
+	}
+	return c.report, errors.Join(err, s.Close())
+}
+
+func (c *checker) addProblem(problem string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.report.Problems) < maxProblemCount {
+		c.report.Problems = append(c.report.Problems, problem)
+	}
+}
+
+// checkSegment verifies the ranges of a segment, up to its first corrupt record.
+func (c *checker) checkSegment(ctx context.Context, number uint32, onProgress func(CheckProgress)) (err error) {
+	scanner := c.view.newScanner()
+	scanner.cursor = position{segment: number}
 	for err == nil {
-		if err = errors.Join(ctx.Err(), c.checkBatch(scanner)); onProgress != nil {
-			onProgress(c.progress)
+		var batch []checkedRange
+		batch, err = readBatch(scanner, number)
+		c.checkBatch(batch)
+		if onProgress != nil {
+			onProgress(c.report.CheckProgress)
 		}
-		if c.isFinished {
-			break
-		}
+		err = cmp.Or(ctx.Err(), err)
 	}
-	if err == nil && c.progress.BlockCount != c.progress.TotalBlockCount {
-		err = fmt.Errorf("the log holds %d blocks, but the heads imply %d", c.progress.BlockCount, c.progress.TotalBlockCount)
+	if errors.Is(err, io.EOF) || errors.Is(err, ErrCorrupt) {
+		return nil // the store has reported the damage
 	}
-	return c.progress, err
+	return err
 }
 
 func (s *Store) countBlocks() (count uint64) {
@@ -74,10 +111,12 @@ func (s *Store) countBlocks() (count uint64) {
 }
 
 type checker struct {
-	view       View
-	members    *roster.Roster
-	progress   CheckProgress
-	isFinished bool
+	view    View
+	members *roster.Roster
+	mu      sync.Mutex // guards report.Problems
+	report  CheckReport
+	// isComplete is false if segments are damaged, so that the order of the rest cannot be checked.
+	isComplete bool
 	// passed gives the last sequence of each branch in the groups checked so far.
 	passed map[branchKey]uint64
 }
@@ -98,50 +137,55 @@ type dependency struct {
 	sequence uint64
 }
 
-func (c *checker) checkBatch(scanner *Scanner) error {
-	var batch []checkedRange
-	blockCount := 0
-	for blockCount < checkBatchBlocks {
+// readBatch returns the next whole groups of a segment, and io.EOF at its end.
+func readBatch(scanner *Scanner, number uint32) (batch []checkedRange, err error) {
+	for blockCount := 0; blockCount < checkBatchBlocks; {
+		if err := scanner.fillQueue(); err != nil || scanner.selectedSegment != number {
+			return batch, cmp.Or(err, io.EOF)
+		}
 		group, err := scanner.Next()
-		if c.isFinished = errors.Is(err, io.EOF); c.isFinished {
-			break
-		} else if err != nil {
-			return err
+		if err != nil {
+			return batch, err
 		}
 		for i, signed := range group.Ranges {
 			batch = append(batch, checkedRange{signed: signed, branch: group.Branches[i], isGroupEnd: i == len(group.Ranges)-1})
 			blockCount += signed.Count
 		}
 	}
-	var workers errgroup.Group
-	for chunk := range slices.Chunk(batch, len(batch)/runtime.GOMAXPROCS(0)+1) {
-		workers.Go(func() error { return c.verifyRanges(chunk) })
-	}
-	if err := workers.Wait(); err != nil {
-		return err
-	}
-	if err := c.checkOrder(batch); err != nil {
-		return err
-	}
-	c.progress.BlockCount += uint64(blockCount)
-	c.progress.RangeCount += uint64(len(batch))
-	return nil
+	return batch, nil
 }
 
-func (c *checker) verifyRanges(ranges []checkedRange) error {
-	checks := make([]block.SignatureCheck, len(ranges))
+func (c *checker) checkBatch(batch []checkedRange) {
+	var workers sync.WaitGroup
+	for chunk := range slices.Chunk(batch, len(batch)/runtime.GOMAXPROCS(0)+1) {
+		workers.Go(func() { c.verifyRanges(chunk) })
+	}
+	workers.Wait()
+	if c.isComplete {
+		c.checkOrder(batch)
+	}
+	for i := range batch {
+		c.report.BlockCount += uint64(batch[i].signed.Count)
+	}
+	c.report.RangeCount += uint64(len(batch))
+}
+
+func (c *checker) verifyRanges(ranges []checkedRange) {
+	var checks []block.SignatureCheck
 	for i := range ranges {
 		r := &ranges[i]
 		key, err := c.resolveRange(r)
-		if err != nil {
-			return fmt.Errorf("blocks %d to %d of %s: %w", r.signed.First, r.signed.Last(), r.signed.Creator, err)
+		if err == nil {
+			checks = append(checks, block.SignatureCheck{Key: key, ID: r.hashed.LastID(), Signature: r.signed.Signature})
+		} else if !errors.Is(err, ErrCorrupt) {
+			c.addProblem(fmt.Sprintf("blocks %d to %d of %s: %v", r.signed.First, r.signed.Last(), r.signed.Creator, err))
 		}
-		checks[i] = block.SignatureCheck{Key: key, ID: r.hashed.LastID(), Signature: r.signed.Signature}
 	}
-	if index := slices.Index(c.members.Verifier().Verify(checks), false); index >= 0 {
-		return fmt.Errorf("block %s: %w", checks[index].ID, block.ErrInvalidSignature)
+	for index, isValid := range c.members.Verifier().Verify(checks) {
+		if !isValid {
+			c.addProblem(fmt.Sprintf("block %s: %v", checks[index].ID, block.ErrInvalidSignature))
+		}
 	}
-	return nil
 }
 
 // resolveRange hashes a range, looks up its dependencies and returns its key.
@@ -163,7 +207,9 @@ func (c *checker) resolveRange(r *checkedRange) (key block.PublicKey, err error)
 	}
 	for _, id := range predecessors {
 		number, err := c.view.findBranch(id)
-		if err != nil {
+		if errors.Is(err, ErrCorrupt) {
+			continue
+		} else if err != nil {
 			return key, fmt.Errorf("predecessor %s: %w", id, err)
 		}
 		r.dependencies = append(r.dependencies, dependency{branchKey{id.Creator, number}, id.Sequence})
@@ -176,7 +222,7 @@ func (c *checker) resolveRange(r *checkedRange) (key block.PublicKey, err error)
 }
 
 // checkOrder checks that no group depends on a later one.
-func (c *checker) checkOrder(batch []checkedRange) error {
+func (c *checker) checkOrder(batch []checkedRange) {
 	start := 0
 	for i := range batch {
 		c.passed[branchKey{batch[i].signed.Creator, batch[i].branch}] = batch[i].signed.Last()
@@ -186,13 +232,12 @@ func (c *checker) checkOrder(batch []checkedRange) error {
 		for ; start <= i; start++ {
 			for _, needed := range batch[start].dependencies {
 				if needed.sequence > c.passed[needed.key] {
-					return fmt.Errorf("range %s is stored before its predecessor, block %d of %s",
-						batch[start].hashed.LastID(), needed.sequence, needed.key.creator)
+					c.addProblem(fmt.Sprintf("range %s is stored before its predecessor, block %d of %s",
+						batch[start].hashed.LastID(), needed.sequence, needed.key.creator))
 				}
 			}
 		}
 	}
-	return nil
 }
 
 // scrubAll scrubs the whole durable log once.

@@ -12,17 +12,19 @@ import (
 func TestCheckAcceptsAValidStoreAndFindsCorruption(t *testing.T) {
 	m := newModel(21, 100)
 	fileSystem := takeModelSnapshot(t, m).restore(t)
-	store := openStore(t, fileSystem, 0)
+	options := newOptions(fileSystem, 0)
 	var reported CheckProgress
-	result, err := Check(t.Context(), store, network.Roster, func(progress CheckProgress) { reported = progress })
-	if err != nil || result != reported || result.BlockCount != uint64(len(m.blocks)) ||
+	result, err := Check(t.Context(), options, network.Roster, func(progress CheckProgress) { reported = progress })
+	if err != nil || result.CheckProgress != reported || len(result.Problems) > 0 ||
+		result.BlockCount != uint64(len(m.blocks)) ||
 		result.TotalBlockCount != result.BlockCount {
 		t.Fatalf("result is %+v, %v after progress %+v; expected %d blocks", result, err, reported, len(m.blocks))
 	}
 	flipBit(t, fileSystem, "00000001.log", 1000)
 	flipBit(t, fileSystem, "00000003.log", 1000)
-	if _, err := Check(t.Context(), store, network.Roster, nil); !errors.Is(err, ErrCorrupt) || len(store.Damage()) != 2 {
-		t.Fatalf("error is %v and damage %v, expected ErrCorrupt and two ranges", err, store.Damage())
+	result = must(Check(t.Context(), options, network.Roster, nil))
+	if len(result.Problems) != 2 || 2*result.BlockCount < result.TotalBlockCount {
+		t.Fatalf("result is %+v, expected two problems and the blocks of the other segments", result)
 	}
 }
 
@@ -37,13 +39,15 @@ func TestCheckFindsInvalidBlocksWithIntactChecksums(t *testing.T) {
 		"is stored before its predecessor": {pointing, target},
 		"unknown member":                   {network.NewApplicant(9).NewChain().Extend(1)},
 	} {
-		store := openStore(t, simdisk.New(0).FS(), 0)
+		fileSystem := simdisk.New(0).FS()
+		store := openStore(t, fileSystem, 0)
 		for _, hashed := range ranges {
 			appendRanges(t, store, hashed)
 		}
-		requireNoError(t, flushAndSync(store))
-		if _, err := Check(t.Context(), store, network.Roster, nil); err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("error is %v, expected one containing %q", err, expected)
+		requireNoError(t, store.Close())
+		report := must(Check(t.Context(), newOptions(fileSystem, 0), network.Roster, nil))
+		if len(report.Problems) != 1 || !strings.Contains(report.Problems[0], expected) {
+			t.Errorf("problems are %v, expected one containing %q", report.Problems, expected)
 		}
 	}
 }

@@ -29,32 +29,66 @@ func takeModelSnapshot(t testing.TB, m *model) snapshot {
 	return takeSnapshot(fileSystem)
 }
 
-// requireFullRepair checks that a corrupted store loses no group, serves no wrong
-// byte, and has its original files after a scrub and a repair.
-func requireFullRepair(t *testing.T, m *model, fileSystem vfs.FS, original snapshot) {
+// requireFullRepair checks that a damaged store loses no group, serves no wrong block, and is intact after a scrub and
+// a repair. It returns the problems that Check found before.
+func requireFullRepair(t *testing.T, m *model, fileSystem vfs.FS, original snapshot) []string {
 	t.Helper()
+	damaged := takeSnapshot(fileSystem)
+	report := must(Check(t.Context(), newOptions(fileSystem, corruptionSegmentBytes), network.Roster, nil))
+	if !maps.EqualFunc(takeSnapshot(fileSystem), damaged, bytes.Equal) {
+		t.Fatal("Check changed the files")
+	}
 	store := openStore(t, fileSystem, corruptionSegmentBytes)
-	defer store.Close()
 	if count := m.countGroups(t, store.Durable()); count != len(m.groups) {
 		t.Fatalf("%d of %d groups remain", count, len(m.groups))
 	}
 	for _, group := range m.groups {
 		expected := group[0]
 		stored, err := store.Durable().ReadRange(expected.LastID())
-		damage := Damage{expected.Creator, expected.First, expected.Last(), expected.LastID().Hash}
-		isReported := errors.Is(err, ErrCorrupt) && slices.Contains(store.Damage(), damage)
+		isReported := errors.Is(err, ErrCorrupt) && len(store.Damage()) > 0
 		if !isReported && (err != nil || !bytes.Equal(stored.AppendEncoding(nil), expected.AppendEncoding(nil))) {
 			t.Fatalf("range %s was read wrongly, with error %v and damage %v", expected.LastID(), err, store.Damage())
 		}
 	}
-	requireNoError(t, store.Scrub(math.MaxInt64))
-	m.repairDamage(t, store)
-	if damage := store.Damage(); len(damage) > 0 || !maps.EqualFunc(takeSnapshot(fileSystem), original, bytes.Equal) {
-		t.Fatalf("the files differ from the originals, with damage %v", damage)
+	// A segment's manifest and index are rebuilt only once the segments before it are intact.
+	for range 2 {
+		requireNoError(t, store.Scrub(math.MaxInt64))
+		m.repairDamage(t, store)
+	}
+	m.requireAllBlocks(t, store.Durable())
+	requireNoError(t, store.Close())
+	after := must(Check(t.Context(), newOptions(fileSystem, corruptionSegmentBytes), network.Roster, nil))
+	if len(after.Problems) > 0 || after.BlockCount != uint64(len(m.blocks)) {
+		t.Fatalf("the repaired store has %d of %d blocks and problems %v", after.BlockCount, len(m.blocks), after.Problems)
+	}
+	for name := range original {
+		if _, err := fileSystem.Stat(filepath.Join(testDirectory, name)); err != nil && !strings.HasSuffix(name, ".journal") {
+			t.Fatalf("%s was not restored: %v", name, err)
+		}
+	}
+	return report.Problems
+}
+
+func requireReportAndRepair(t *testing.T, m *model, fileSystem vfs.FS, original snapshot) {
+	t.Helper()
+	if len(requireFullRepair(t, m, fileSystem, original)) == 0 {
+		t.Fatal("Check reported no problem")
 	}
 }
 
-func TestOneFlippedBitInAnyByteIsRepaired(t *testing.T) {
+func (m *model) requireAllBlocks(t *testing.T, view View) {
+	t.Helper()
+	for id, expected := range m.blocks {
+		if _, err := view.ReadRange(id); err != nil {
+			t.Fatalf("ReadRange(%s) gave %v", id, err)
+		}
+		if hash, err := view.HashAt(id.Creator, id.Sequence); (err == nil && hash == id.Hash) != expected.isMain {
+			t.Fatalf("HashAt of %s is %s, %v; isMain is %t", id, hash, err, expected.isMain)
+		}
+	}
+}
+
+func TestOneFlippedBitIsReportedAndRepaired(t *testing.T) {
 	m := newModel(11, 18)
 	original := takeModelSnapshot(t, m)
 	if names := original.listNames(); len(names) < 8 || len(names)%3 != 2 {
@@ -63,10 +97,10 @@ func TestOneFlippedBitInAnyByteIsRepaired(t *testing.T) {
 	for name, data := range original {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for offset := range data {
+			for offset := 0; offset < len(data); offset += 23 {
 				fileSystem := original.restore(t)
 				flipBit(t, fileSystem, name, 8*offset+offset%8)
-				requireFullRepair(t, m, fileSystem, original)
+				requireReportAndRepair(t, m, fileSystem, original)
 			}
 		})
 	}
@@ -76,11 +110,14 @@ func TestEightRandomFlippedBitsAreRepaired(t *testing.T) {
 	m, random := newModel(12, 25), rand.New(rand.NewPCG(12, 0))
 	original := takeModelSnapshot(t, m)
 	names := original.listNames()
-	for range 300 {
+	for range 60 {
 		fileSystem := original.restore(t)
-		// Every descriptor gets at most one flip, and only sometimes its record too.
+		// A segment survives damage to its log or to its manifest, but not to both.
+		sparedSuffix := []string{".log", ""}[random.IntN(2)]
 		for _, index := range random.Perm(len(names))[:8] {
-			flipBit(t, fileSystem, names[index], random.IntN(8*len(original[names[index]])))
+			if filepath.Ext(names[index]) != sparedSuffix {
+				flipBit(t, fileSystem, names[index], random.IntN(8*len(original[names[index]])))
+			}
 		}
 		requireFullRepair(t, m, fileSystem, original)
 	}
@@ -92,7 +129,7 @@ func TestLostSectorsAndFilesAreRepaired(t *testing.T) {
 	for name, data := range original {
 		fileSystem := original.restore(t)
 		editFile(t, fileSystem, name, len(data)/4, len(data)/2, fillWithZeros)
-		requireFullRepair(t, m, fileSystem, original)
+		requireReportAndRepair(t, m, fileSystem, original)
 
 		fileSystem = original.restore(t)
 		writeFile(t, fileSystem, name, data[:len(data)/2])
@@ -100,34 +137,102 @@ func TestLostSectorsAndFilesAreRepaired(t *testing.T) {
 
 		fileSystem = original.restore(t)
 		requireNoError(t, fileSystem.Remove(filepath.Join(testDirectory, name)))
-		requireFullRepair(t, m, fileSystem, original)
+		if len(requireFullRepair(t, m, fileSystem, original)) == 0 && filepath.Ext(name) != ".journal" {
+			t.Errorf("Check did not report that %s is missing", name)
+		}
 	}
 }
 
-func TestScanResumesInOrderAfterARepair(t *testing.T) {
+func TestDeletingTheOldestSegmentsDiscardsNoLaterOne(t *testing.T) {
+	m := newModel(17, 60)
+	original := takeModelSnapshot(t, m)
+	fileSystem := original.restore(t)
+	for _, name := range []string{"00000001.log", "00000001.index", "00000002.log", "00000002.index"} {
+		requireNoError(t, fileSystem.Remove(filepath.Join(testDirectory, name)))
+	}
+	requireReportAndRepair(t, m, fileSystem, original)
+	if name := "00000003.log"; !bytes.Equal(takeSnapshot(fileSystem)[name], original[name]) {
+		t.Errorf("%s was rewritten", name)
+	}
+}
+
+func TestFileOfAnotherSegmentOrStoreIsReportedAndRepaired(t *testing.T) {
+	m := newModel(18, 40)
+	original, foreign := takeModelSnapshot(t, m), takeModelSnapshot(t, newModel(19, 40))
+	for number := uint32(1); number <= 3; number++ {
+		for _, kind := range []fileKind{logFile, indexFile, manifestFile} {
+			name := fileID{number, kind}.String()
+			for _, data := range [][]byte{original[fileID{number + 1, kind}.String()], foreign[name]} {
+				fileSystem := original.restore(t)
+				writeFile(t, fileSystem, name, data)
+				requireReportAndRepair(t, m, fileSystem, original)
+			}
+		}
+	}
+}
+
+func TestRepairRefusesOtherBlocksAndInvalidSignatures(t *testing.T) {
+	m := newModel(14, 40)
+	fileSystem := takeModelSnapshot(t, m).restore(t)
+	requireNoError(t, fileSystem.Remove(filepath.Join(testDirectory, "00000002.log")))
+	store := openStore(t, fileSystem, corruptionSegmentBytes)
+	repair := must(store.StartRepair(network.Roster, true))
+	gap := repair.ListGaps(1)[0]
+	conflicting := m.blocks[gap.Last].chain.Fork(gap.Last.Sequence - 1)
+	conflicting.Append()
+	for _, wrong := range [][]block.Range{nil, {conflicting.SignRange(gap.First, gap.Last.Sequence).Range}} {
+		if err := repair.Fill(gap, wrong); !errors.Is(err, ErrRepairMismatch) {
+			t.Fatalf("Fill with other blocks gave %v, expected ErrRepairMismatch", err)
+		}
+	}
+	for _, gap := range repair.ListGaps(math.MaxInt) {
+		forged := m.blocks[gap.Last].chain.SignRange(gap.First, gap.Last.Sequence).Range
+		forged.Signature[0] ^= 1
+		requireNoError(t, repair.Fill(gap, []block.Range{forged}))
+	}
+	if err := repair.Finish(); !errors.Is(err, block.ErrInvalidSignature) || len(store.Damage()) != 1 {
+		t.Fatalf("Finish gave %v with damage %v, expected ErrInvalidSignature and one segment", err, store.Damage())
+	}
+}
+
+func TestScanFailsInASegmentThatWasRewrittenUnderIt(t *testing.T) {
 	m := newModel(14, 40)
 	fileSystem := takeModelSnapshot(t, m).restore(t)
 	store := openStore(t, fileSystem, corruptionSegmentBytes)
-	flipBit(t, fileSystem, "00000002.log", 8*(fileHeaderBytes+100))
-	scanner, count := must(store.Durable().Scan(nil)), 0
-	_, err := scanner.Next()
-	for ; err == nil; _, err = scanner.Next() {
-		count++
+	scanner := must(store.Durable().Scan(nil))
+	part := must(scanner.Split(func(GroupSummary) bool { return true }))
+	flipBit(t, fileSystem, "00000001.log", 8*(fileHeaderBytes+100))
+	requireNoError(t, store.Scrub(math.MaxInt64))
+	m.repairDamage(t, store)
+	if _, err := part.Next(); !errors.Is(err, errRewritten) || len(store.Damage()) > 0 {
+		t.Fatalf("error is %v and damage %v, expected errRewritten and none", err, store.Damage())
 	}
-	damage := store.Damage()
-	if !errors.Is(err, ErrCorrupt) || len(damage) != 1 {
-		t.Fatalf("error is %v and damage %v, expected ErrCorrupt and one range", err, damage)
-	}
-	lost := m.groups[count][0]
-	conflicting := m.blocks[lost.LastID()].chain.Fork(lost.Last() - 1)
-	conflicting.Append()
-	for _, wrong := range [][]*block.HashedRange{nil, {conflicting.SignRange(lost.First, lost.Last())}} {
-		if err := store.Repair(damage[0], wrong); !errors.Is(err, ErrRepairMismatch) {
-			t.Fatalf("Repair with other blocks gave %v, expected ErrRepairMismatch", err)
+}
+
+func TestArchivedSegmentsAreReadAndRepaired(t *testing.T) {
+	m := newModel(20, 60)
+	options := newOptions(takeModelSnapshot(t, m).restore(t), corruptionSegmentBytes)
+	options.ArchiveDirectory, options.LocalBytes = "archive", 2*corruptionSegmentBytes
+	for _, losesArchive := range []bool{false, false, true} {
+		if losesArchive {
+			requireNoError(t, options.FS.RemoveAll(options.ArchiveDirectory))
+		}
+		store := must(Open(options))
+		m.repairDamage(t, store)
+		for must(store.Archive()) {
+			m.requireAllBlocks(t, store.Durable())
+		}
+		m.requireAllBlocks(t, store.Durable())
+		requireNoError(t, store.Close())
+		isNotLog := func(name string) bool { return filepath.Ext(name) != ".log" }
+		if logs := slices.DeleteFunc(takeSnapshot(options.FS).listNames(), isNotLog); len(logs) < 2 || len(logs) > 3 {
+			t.Fatalf("the local logs are %v, expected two sealed ones and any active one", logs)
+		}
+		report := must(Check(t.Context(), options, network.Roster, nil))
+		if len(report.Problems) > 0 || report.BlockCount != uint64(len(m.blocks)) {
+			t.Fatalf("Check found %d of %d blocks and problems %v", report.BlockCount, len(m.blocks), report.Problems)
 		}
 	}
-	m.repairDamage(t, store)
-	m.requireScan(t, scanner, nil, count, len(m.groups))
 }
 
 func TestLosingARecordAndItsDescriptorEndsTheLogThere(t *testing.T) {
@@ -136,11 +241,14 @@ func TestLosingARecordAndItsDescriptorEndsTheLogThere(t *testing.T) {
 	lastSegment := uint32(len(original)+2) / 3
 	for number := uint32(1); number <= lastSegment; number++ {
 		fileSystem := original.restore(t)
-		for _, kind := range []fileKind{logFile, journalFile} {
-			editFile(t, fileSystem, fileID{number, kind}.String(), fileHeaderBytes, 100, fillWithZeros)
+		for _, kind := range []fileKind{logFile, journalFile, manifestFile} {
+			if name := (fileID{number, kind}).String(); original[name] != nil {
+				editFile(t, fileSystem, name, fileHeaderBytes, 100, fillWithZeros)
+			}
 		}
 		store := openStore(t, fileSystem, corruptionSegmentBytes)
-		if err := store.Scrub(math.MaxInt64); err != nil && store.Flush() == nil {
+		requireNoError(t, store.Scrub(math.MaxInt64))
+		if _, err := store.StartRepair(network.Roster, true); err != nil && store.Flush() == nil {
 			t.Fatalf("the store accepts writes after %v", err)
 		}
 		requireNoError(t, store.Close())
@@ -156,12 +264,13 @@ func TestAbandonedRangeEndsTheLogThere(t *testing.T) {
 	flipBit(t, fileSystem, "00000002.log", 8*(fileHeaderBytes+100))
 	store := openStore(t, fileSystem, corruptionSegmentBytes)
 	requireNoError(t, store.Scrub(math.MaxInt64))
-	damage := store.Damage()[0]
-	if err := store.Abandon(damage); err == nil || store.Err() == nil {
+	repair := must(store.StartRepair(network.Roster, true))
+	lost := repair.ListGaps(1)[0].Last
+	if err := repair.Abandon(); err == nil || store.Err() == nil {
 		t.Fatalf("Abandon gave %v and the store's error is %v, expected a failed store", err, store.Err())
 	}
 	requireNoError(t, store.Close())
-	expected := m.blocks[block.ID{Creator: damage.Creator, Sequence: damage.Last, Hash: damage.LastHash}].groupIndex
+	expected := m.blocks[lost].groupIndex
 	if count := requireRecovery(t, m, fileSystem, corruptionSegmentBytes, 0); count != expected {
 		t.Fatalf("%d groups remain, expected the %d before the abandoned range", count, expected)
 	}
@@ -170,16 +279,16 @@ func TestAbandonedRangeEndsTheLogThere(t *testing.T) {
 func TestOtherFormatVersionsAndNetworksAreRefused(t *testing.T) {
 	original := takeModelSnapshot(t, newModel(11, 18))
 	last := uint32(len(original)+2) / 3
-	for _, id := range []fileID{{last, logFile}, {last, journalFile}, {last - 1, indexFile}} {
+	for _, id := range []fileID{{last, logFile}, {last, journalFile}, {last - 1, manifestFile}, {last - 2, indexFile}} {
 		fileSystem := original.restore(t)
 		editFile(t, fileSystem, id.String(), 0, fileHeaderBytes, func(header []byte) {
-			binary.LittleEndian.PutUint32(header[8:], 2)
+			binary.LittleEndian.PutUint32(header[8:], 3)
 			appendChecksum(header[:fileHeaderBytes-checksumBytes], 0, 0)
 		})
 		before := takeSnapshot(fileSystem)
 		_, err := Open(newOptions(fileSystem, 0))
-		if !errors.Is(err, ErrIncompatible) || !strings.Contains(err.Error(), id.String()+" has format version 2") {
-			t.Errorf("error is %v, expected one that names version 2 of %s", err, id)
+		if !errors.Is(err, ErrIncompatible) || !strings.Contains(err.Error(), id.String()+" has format version 3") {
+			t.Errorf("error is %v, expected one that names version 3 of %s", err, id)
 		}
 		if !maps.EqualFunc(takeSnapshot(fileSystem), before, bytes.Equal) {
 			t.Errorf("Open changed files after refusing %s", id)

@@ -4,15 +4,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/checksum"
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/base/vfs"
 )
@@ -23,9 +24,11 @@ import (
 //
 // Fixed-width integers are little-endian, except for times.
 const (
-	formatVersion   = 1
-	fileHeaderBytes = 48
-	checksumBytes   = 4
+	formatVersion = 2
+	// oldestFormatVersion is still read. Its files are a subset, except that a sealed segment keeps its journal.
+	oldestFormatVersion = 1
+	fileHeaderBytes     = 48
+	checksumBytes       = 4
 
 	temporarySuffix = ".tmp"
 	maxOpenFiles    = 64
@@ -37,31 +40,26 @@ const (
 	logFile fileKind = iota
 	journalFile
 	indexFile
+	manifestFile
 )
 
-var fileKinds = [...]struct{ extension, magic string }{
-	logFile:     {"log", "lace-log"},
-	journalFile: {"journal", "lace-jnl"},
-	indexFile:   {"index", "lace-idx"},
-}
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-// computeChecksum returns the CRC-32C of data, starting from seed. Seeding with
-// the data's location also detects intact data in the wrong location.
-func computeChecksum(seed uint32, data []byte) uint32 {
-	return crc32.Update(seed, castagnoli, data)
+// A manifest's name does not start with its segment's number, so that deleting a segment's files by pattern leaves it.
+var fileKinds = [...]struct{ prefix, suffix, magic string }{
+	logFile:      {"", ".log", "lace-log"},
+	journalFile:  {"", ".journal", "lace-jnl"},
+	indexFile:    {"", ".index", "lace-idx"},
+	manifestFile: {"manifest-", "", "lace-man"},
 }
 
 // appendChecksum appends the checksum of dst[start:].
 func appendChecksum(dst []byte, start int, seed uint32) []byte {
-	return binary.LittleEndian.AppendUint32(dst, computeChecksum(seed, dst[start:]))
+	return binary.LittleEndian.AppendUint32(dst, checksum.ComputeSeeded(seed, dst[start:]))
 }
 
 // stripChecksum verifies and removes the checksum at the end of data.
 func stripChecksum(data []byte, seed uint32) ([]byte, bool) {
 	end := len(data) - checksumBytes
-	if end < 0 || binary.LittleEndian.Uint32(data[end:]) != computeChecksum(seed, data[:end]) {
+	if end < 0 || binary.LittleEndian.Uint32(data[end:]) != checksum.ComputeSeeded(seed, data[:end]) {
 		return nil, false
 	}
 	return data[:end], true
@@ -74,18 +72,16 @@ type fileID struct {
 }
 
 func (id fileID) String() string {
-	return fmt.Sprintf("%08d.%s", id.segment, fileKinds[id.kind].extension)
+	return fmt.Sprintf("%s%08d%s", fileKinds[id.kind].prefix, id.segment, fileKinds[id.kind].suffix)
 }
 
 func parseFileName(name string) (fileID, bool) {
-	stem, extension, _ := strings.Cut(name, ".")
-	number, err := strconv.ParseUint(stem, 10, 32)
-	if err != nil || number == 0 {
-		return fileID{}, false
-	}
-	for kind := range fileKinds {
-		if fileKinds[kind].extension == extension {
-			return fileID{uint32(number), fileKind(kind)}, true
+	for kind, format := range fileKinds {
+		digits := strings.TrimSuffix(strings.TrimPrefix(name, format.prefix), format.suffix)
+		number, err := strconv.ParseUint(digits, 10, 32)
+		id := fileID{uint32(number), fileKind(kind)}
+		if err == nil && number > 0 && id.String() == name {
+			return id, true
 		}
 	}
 	return fileID{}, false
@@ -105,11 +101,12 @@ type handleKey struct {
 	pattern accessPattern
 }
 
-// fileSet is a store's directory, with a bounded cache of read handles.
+// fileSet is a store's directories, with a bounded cache of read handles.
 type fileSet struct {
-	fs        vfs.FS
-	directory string
-	networkID block.Hash
+	fs vfs.FS
+	// A file in directory hides one of the same name in archiveDirectory, which may be empty.
+	directory, archiveDirectory string
+	networkID                   block.Hash
 
 	mu       sync.Mutex
 	handles  *lruCache[handleKey, *readHandle]
@@ -128,14 +125,29 @@ func (h *readHandle) release() {
 	}
 }
 
-func newFileSet(fileSystem vfs.FS, directory string, networkID block.Hash) *fileSet {
+func newFileSet(options *Options) *fileSet {
 	return &fileSet{
-		fs: fileSystem, directory: directory, networkID: networkID,
-		handles: newLRUCache[handleKey](maxOpenFiles, (*readHandle).release),
+		fs: options.FS, directory: options.Directory, archiveDirectory: options.ArchiveDirectory,
+		networkID: options.NetworkID, handles: newLRUCache[handleKey](maxOpenFiles, (*readHandle).release),
 	}
 }
 
 func (f *fileSet) getPath(id fileID) string { return filepath.Join(f.directory, id.String()) }
+
+func (f *fileSet) listDirectories() []string {
+	if f.archiveDirectory == "" {
+		return []string{f.directory}
+	}
+	return []string{f.directory, f.archiveDirectory}
+}
+
+func (f *fileSet) open(id fileID) (vfs.File, error) {
+	file, err := f.fs.Open(f.getPath(id))
+	if errors.Is(err, fs.ErrNotExist) && f.archiveDirectory != "" {
+		return f.fs.Open(filepath.Join(f.archiveDirectory, id.String()))
+	}
+	return file, err
+}
 
 func (f *fileSet) appendHeader(dst []byte, kind fileKind) []byte {
 	start := len(dst)
@@ -145,6 +157,8 @@ func (f *fileSet) appendHeader(dst []byte, kind fileKind) []byte {
 	return appendChecksum(dst, start, 0)
 }
 
+func getFormatVersion(header []byte) uint32 { return binary.LittleEndian.Uint32(header[8:]) }
+
 // checkHeader returns ErrCorrupt if data does not start with an intact header,
 // and ErrIncompatible if an intact header has another version or network.
 func (f *fileSet) checkHeader(id fileID, data []byte) error {
@@ -152,9 +166,9 @@ func (f *fileSet) checkHeader(id fileID, data []byte) error {
 	if !ok || len(data) < fileHeaderBytes || string(header[:8]) != fileKinds[id.kind].magic {
 		return fmt.Errorf("header of %s: %w", id, ErrCorrupt)
 	}
-	if version := binary.LittleEndian.Uint32(header[8:]); version != formatVersion {
-		return fmt.Errorf("%w: %s has format version %d, and this build reads version %d",
-			ErrIncompatible, id, version, formatVersion)
+	if version := getFormatVersion(header); version < oldestFormatVersion || version > formatVersion {
+		return fmt.Errorf("%w: %s has format version %d, and this build reads versions %d to %d",
+			ErrIncompatible, id, version, oldestFormatVersion, formatVersion)
 	}
 	if networkID := block.Hash(header[12:]); networkID != f.networkID {
 		return fmt.Errorf("%w: %s belongs to network %s, not %s", ErrIncompatible, id, networkID, f.networkID)
@@ -170,7 +184,7 @@ func (f *fileSet) acquireHandle(key handleKey) (*readHandle, error) {
 	}
 	handle, ok := f.handles.get(key)
 	if !ok {
-		file, err := f.fs.Open(f.getPath(key.id))
+		file, err := f.open(key.id)
 		if err != nil {
 			return nil, err
 		}
@@ -205,16 +219,25 @@ func (f *fileSet) readAt(id fileID, dst []byte, offset int64, pattern accessPatt
 	return nil
 }
 
-// readAll returns a file's content, which is empty if the file is missing.
+// readAll returns a file's content, which is empty if the file is missing. It bypasses the cached handles, which
+// would hide that the file was deleted or replaced.
 func (f *fileSet) readAll(id fileID) ([]byte, error) {
-	info, err := f.fs.Stat(f.getPath(id))
+	file, err := f.open(id)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
-		return nil, fmt.Errorf("stat %s: %w", id, err)
+		return nil, fmt.Errorf("open %s: %w", id, err)
 	}
-	data := make([]byte, info.Size())
-	return data, f.readAt(id, data, 0, sequentialAccess)
+	var data []byte
+	info, err := file.Stat()
+	if err == nil {
+		data = make([]byte, info.Size())
+		_, err = io.ReadFull(io.NewSectionReader(file, 0, info.Size()), data)
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return nil, fmt.Errorf("read %s: %w", id, err)
+	}
+	return data, nil
 }
 
 func (f *fileSet) create(id fileID) (vfs.File, error) { return f.createFile(f.getPath(id)) }
@@ -239,10 +262,14 @@ func (f *fileSet) openForWriting(id fileID) (vfs.File, error) {
 // replace gives a file new content atomically, in a new inode, so hard links to
 // the old content are unaffected. The rename is durable after syncDirectory.
 func (f *fileSet) replace(id fileID, data []byte) error {
-	path := f.getPath(id)
+	return f.replaceIn(f.directory, id, data)
+}
+
+func (f *fileSet) replaceIn(directory string, id fileID, data []byte) error {
+	path := filepath.Join(directory, id.String())
 	file, err := f.createFile(path + temporarySuffix)
 	if err == nil {
-		err = writeAndClose(file, data, 0)
+		err = writeAndClose(file, data)
 	}
 	if err == nil {
 		err = f.fs.Rename(path+temporarySuffix, path)
@@ -254,21 +281,8 @@ func (f *fileSet) replace(id fileID, data []byte) error {
 	return nil
 }
 
-// overwrite durably writes data into an existing or missing file.
-func (f *fileSet) overwrite(id fileID, data []byte, offset int64) error {
-	file, err := f.openForWriting(id)
-	if err == nil {
-		err = writeAndClose(file, data, offset)
-	}
-	if err != nil {
-		return fmt.Errorf("write %s at offset %d: %w", id, offset, err)
-	}
-	f.dropHandle(id)
-	return f.syncDirectory()
-}
-
-func writeAndClose(file vfs.File, data []byte, offset int64) error {
-	_, err := file.WriteAt(data, offset)
+func writeAndClose(file vfs.File, data []byte) error {
+	_, err := file.WriteAt(data, 0)
 	if err == nil {
 		err = file.SyncData()
 	}
@@ -276,19 +290,30 @@ func writeAndClose(file vfs.File, data []byte, offset int64) error {
 }
 
 func (f *fileSet) remove(id fileID) error {
-	f.dropHandle(id)
-	if err := f.fs.Remove(f.getPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("remove %s: %w", id, err)
+	defer f.dropHandle(id)
+	for _, directory := range slices.Backward(f.listDirectories()) {
+		err := f.fs.Remove(filepath.Join(directory, id.String()))
+		if err == nil && directory == f.archiveDirectory {
+			err = durable.SyncDirectory(f.fs, directory)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("remove %s: %w", id, err)
+		}
 	}
 	return nil
 }
 
-// createDirectory durably creates the store's directory.
-func (f *fileSet) createDirectory() error {
-	if err := f.fs.MkdirAll(f.directory, 0o750); err != nil {
-		return fmt.Errorf("create directory %s: %w", f.directory, err)
+// createDirectories durably creates the store's directories.
+func (f *fileSet) createDirectories() error {
+	for _, directory := range f.listDirectories() {
+		if err := f.fs.MkdirAll(directory, 0o750); err != nil {
+			return fmt.Errorf("create directory %s: %w", directory, err)
+		}
+		if err := durable.SyncDirectory(f.fs, filepath.Dir(directory)); err != nil {
+			return err
+		}
 	}
-	return durable.SyncDirectory(f.fs, filepath.Dir(f.directory))
+	return nil
 }
 
 func (f *fileSet) syncDirectory() error { return durable.SyncDirectory(f.fs, f.directory) }

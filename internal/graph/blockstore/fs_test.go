@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"errors"
 	"io"
 	"path/filepath"
 	"slices"
@@ -136,7 +137,8 @@ func editFile(t testing.TB, fileSystem vfs.FS, name string, offset, length int, 
 	data := make([]byte, length)
 	must(file.ReadAt(data, int64(offset)))
 	edit(data)
-	requireNoError(t, writeAndClose(file, data, int64(offset)))
+	must(file.WriteAt(data, int64(offset)))
+	requireNoError(t, errors.Join(file.Sync(), file.Close()))
 }
 
 func flipBit(t testing.TB, fileSystem vfs.FS, name string, bit int) {

@@ -41,6 +41,12 @@ type branch struct {
 	heads        [levelCount]head
 	// keyChanges are those in the branch's own blocks, by ascending sequence.
 	keyChanges []keyChange
+	// spanIndex locates the branch in the spans of lastSegment, the last segment that extended it.
+	lastSegment, spanIndex uint32
+	// links is nil unless the branch points to a forked creator, is pointed to, or has children.
+	links *branchLinks
+	// listedIndex is one more than the branch's index in chain.listed, or 0.
+	listedIndex int
 	// isDirty is set while the committed head awaits a Flush.
 	isDirty bool
 }
@@ -58,6 +64,11 @@ type chain struct {
 	slot      int
 	branches  []*branch // by branch number
 	forkSpans []forkSpan
+	// listed holds the fork branches whose head no durable block points to.
+	listed []*branch
+	// forkHeads finds a fork branch by its committed head.
+	forkHeads map[block.Hash]*branch
+	digests   [levelCount]chainDigest
 	// versions holds the version at which a head of the chain last changed.
 	versions [levelCount]Version
 }
@@ -68,7 +79,16 @@ type graph struct {
 	chains    map[block.MemberID]*chain
 	sorted    []*chain // by creator
 	// forked lists the creators with fork branches. It is only appended to.
-	forked []block.MemberID
+	forked    []block.MemberID
+	forkCount int
+	// digest is the sum of a part of all committed heads, and so identifies the set of blocks.
+	digest uint64
+	// lastFormat1Segment is the last segment with records that do not list their fork pointers.
+	lastFormat1Segment uint32
+	// groupEdges are the fork pointers of the current group, whose targets may follow in it.
+	groupEdges []pendingEdge
+	// sponsored holds the listed branches whose head a committed block points to.
+	sponsored []*branch
 }
 
 func newGraph(networkID block.Hash) *graph {
@@ -97,14 +117,15 @@ func (g *graph) getMainHead(creator block.MemberID, at level) head {
 
 func (g *graph) addFork(owner *chain, parent uint32, first uint64, firstSegment uint32) {
 	if len(owner.branches) == 1 {
-		g.forked = append(g.forked, owner.creator)
+		g.forked, owner.forkHeads = append(g.forked, owner.creator), map[block.Hash]*branch{}
 	}
+	g.forkCount++
 	above := owner.branches[parent]
 	jump := above
 	if next := above.jump; next != nil && next.jump != nil && above.depth-next.depth == next.depth-next.jump.depth {
 		jump = next.jump
 	}
-	owner.branches = append(owner.branches, &branch{
+	added := &branch{
 		chain:        owner,
 		number:       uint32(len(owner.branches)),
 		parent:       above,
@@ -112,7 +133,21 @@ func (g *graph) addFork(owner *chain, parent uint32, first uint64, firstSegment 
 		depth:        above.depth + 1,
 		first:        first,
 		firstSegment: firstSegment,
-	})
+	}
+	owner.branches = append(owner.branches, added)
+	above.addChild(added)
+}
+
+func (g *graph) setCommittedHead(b *branch, next head) {
+	current := &b.heads[committedLevel]
+	g.digest += next.getLane(0) - current.getLane(0)
+	b.chain.digests[committedLevel].replace(current, &next)
+	if b.parent != nil {
+		delete(b.chain.forkHeads, current.hash)
+		b.chain.forkHeads[next.hash] = b
+		b.addToList()
+	}
+	*current = next
 }
 
 // findAncestor returns the branch, b or an ancestor, that holds b's chain at a positive sequence.
@@ -135,7 +170,11 @@ func (g *graph) apply(d *descriptor, segmentNumber uint32) *branch {
 		g.addFork(owner, d.parentBranch, d.getFirst(), segmentNumber)
 	}
 	extended := owner.branches[d.branch]
-	extended.heads[committedLevel] = head{d.last, d.lastHash}
+	g.setCommittedHead(extended, head{d.last, d.lastHash})
+	g.addForkPointers(extended, d)
+	if d.flags&flagListsForkPointers == 0 {
+		g.lastFormat1Segment = segmentNumber
+	}
 	extended.keyChanges = append(extended.keyChanges, d.keyChanges...)
 	if d.branch != mainBranch {
 		if len(owner.forkSpans) == 0 || owner.forkSpans[len(owner.forkSpans)-1].segment != segmentNumber {
@@ -147,17 +186,32 @@ func (g *graph) apply(d *descriptor, segmentNumber uint32) *branch {
 	return extended
 }
 
-// canApply reports whether a descriptor read from disk continues its branch.
-func (g *graph) canApply(d *descriptor) bool {
-	owner := g.chains[d.creator]
-	switch {
-	case owner == nil:
-		return d.branch == mainBranch && d.getFirst() == 1
-	case int(d.branch) < len(owner.branches):
-		return owner.branches[d.branch].heads[committedLevel].sequence+1 == d.getFirst()
-	default:
-		return int(d.branch) == len(owner.branches) && d.parentBranch < d.branch
+// canApplyAll reports whether consecutive descriptors that were read from disk continue their branches.
+func (g *graph) canApplyAll(descriptors []descriptor) bool {
+	if first := &descriptors[0]; first.flags&flagStartDigest != 0 && first.startDigest != g.digest {
+		return false
 	}
+	lastSequences, branchCounts := map[branchKey]uint64{}, map[block.MemberID]uint32{}
+	for i := range descriptors {
+		d := &descriptors[i]
+		key, owner := branchKey{d.creator, d.branch}, g.chains[d.creator]
+		branchCount := max(branchCounts[d.creator], 1)
+		last, isExtended := lastSequences[key]
+		if owner != nil {
+			branchCount = max(branchCount, uint32(len(owner.branches)))
+			if !isExtended && int(d.branch) < len(owner.branches) {
+				last = owner.branches[d.branch].heads[committedLevel].sequence
+			}
+		}
+		switch {
+		case d.branch == branchCount && d.parentBranch < d.branch:
+			branchCounts[d.creator] = branchCount + 1
+		case d.branch >= branchCount || d.getFirst() != last+1:
+			return false
+		}
+		lastSequences[key] = d.last
+	}
+	return true
 }
 
 // findCredential returns the credential in effect at a sequence of the branch.
@@ -190,10 +244,10 @@ func (g *graph) appendCheckpoint(dst []byte) []byte {
 			dst = appendUvarints(dst, uint64(span.segment), span.first, span.last)
 		}
 	}
-	return dst
+	return g.appendEdges(appendUvarints(dst, uint64(g.lastFormat1Segment)))
 }
 
-func decodeCheckpoint(data []byte, networkID block.Hash) (*graph, error) {
+func decodeCheckpoint(data []byte, networkID block.Hash, segmentNumber uint32) (*graph, error) {
 	g, fields := newGraph(networkID), binenc.NewReader(data)
 	for range fields.ReadCount("creator count", math.MaxInt32, 1) {
 		var creator block.MemberID
@@ -205,14 +259,20 @@ func decodeCheckpoint(data []byte, networkID block.Hash) (*graph, error) {
 				g.addFork(owner, parent, readSequence(&fields), readUvarint32(&fields, "first segment"))
 			}
 			b := owner.branches[number]
-			b.heads[committedLevel].sequence = readSequence(&fields)
-			fields.ReadInto("head hash", b.heads[committedLevel].hash[:])
+			last := head{sequence: readSequence(&fields)}
+			fields.ReadInto("head hash", last.hash[:])
+			g.setCommittedHead(b, last)
 			b.keyChanges = readKeyChanges(&fields)
 		}
 		for range fields.ReadCount("fork span count", math.MaxInt32, 1) {
 			span := forkSpan{readUvarint32(&fields, "segment"), readSequence(&fields), readSequence(&fields)}
 			owner.forkSpans = append(owner.forkSpans, span)
 		}
+	}
+	g.lastFormat1Segment = segmentNumber
+	if len(fields.Rest()) > 0 {
+		g.lastFormat1Segment = readUvarint32(&fields, "last segment of format 1")
+		g.readEdges(&fields)
 	}
 	return g, fields.Finish()
 }

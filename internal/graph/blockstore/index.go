@@ -15,11 +15,12 @@ import (
 //	summary       creator count (4) | entry count (4) | fork entry count (4) |
 //	              checkpoint length (4) | log length (4) | CRC (4)
 //	directory     per creator, sorted: creator (8) | head sequence at the end of
-//	              the segment (8) | index after its last entry (4); then CRC (4)
+//	              the segment (8) | index after its last entry (4); then the last
+//	              record's checksum (4), except in format 1, and CRC (4)
 //	entries       by creator and sequence: last sequence (8) | extent (12) | CRC (4)
 //	fork entries  by block ID: creator (8) | sequence (8) | hash (32) |
 //	              branch (4) | extent (12) | CRC (4)
-//	checkpoint    graph.appendCheckpoint | CRC (4)
+//	checkpoint    [graph.appendCheckpoint] | CRC (4)
 //
 // Each entry has its own checksum, so a binary search verifies only what it reads.
 const (
@@ -34,7 +35,7 @@ const (
 )
 
 // errIndexCorrupt reports an index that must be rebuilt. It never leaves the package.
-var errIndexCorrupt = errors.New("index is corrupt or missing")
+var errIndexCorrupt = errors.New("the index is corrupt, missing or outdated")
 
 func appendUint32s(dst []byte, values ...uint32) []byte {
 	for _, value := range values {
@@ -59,7 +60,7 @@ func (s *Store) encodeIndex(ended *segment) []byte {
 		entryCount += len(ended.rows[i].entries)
 	}
 	dst := make([]byte, 0, directoryOffset+len(heads)*directoryRowBytes+entryCount*entryBytes+
-		len(ended.forks)*forkEntryBytes+len(checkpoint)+2*checksumBytes)
+		len(ended.forks)*forkEntryBytes+len(checkpoint)+3*checksumBytes)
 	start := 0
 	endSection := func() {
 		dst = appendChecksum(dst, start, position{ended.number, uint32(start)}.getChecksumSeed())
@@ -82,6 +83,7 @@ func (s *Store) encodeIndex(ended *segment) []byte {
 		dst = append(dst, h.creator[:]...)
 		dst = appendUint32s(binary.LittleEndian.AppendUint64(dst, h.sequence), uint32(entryEnd))
 	}
+	dst = appendUint32s(dst, ended.logChecksum)
 	endSection()
 	for _, h := range heads {
 		for _, e := range ended.getRow(h.slot).entries {
@@ -107,6 +109,9 @@ type directory struct {
 	entryCount, forkEntryCount, checkpointBytes int
 	logBytes                                    uint32
 	rows                                        []byte
+	isFormat1                                   bool
+	// loadedAt is rewriteLog.count before the directory was read.
+	loadedAt uint64
 }
 
 // directoryRow describes one creator's entries, which have indexes from start up
@@ -194,7 +199,11 @@ func (f *fileSet) readDirectory(segmentNumber uint32) (*directory, error) {
 		return nil, err
 	}
 	getField := func(index int) int { return int(binary.LittleEndian.Uint32(summary[4*index:])) }
-	rows := make([]byte, getField(0)*directoryRowBytes+checksumBytes)
+	rowBytes, isFormat1 := getField(0)*directoryRowBytes+checksumBytes, getFormatVersion(data) == 1
+	if !isFormat1 {
+		rowBytes += checksumBytes
+	}
+	rows := make([]byte, rowBytes)
 	if copy(rows, data[directoryOffset:]) < len(rows) {
 		if err := f.readAt(id, rows, directoryOffset, randomAccess); err != nil {
 			return nil, err
@@ -203,28 +212,65 @@ func (f *fileSet) readDirectory(segmentNumber uint32) (*directory, error) {
 	if rows, err = stripSection(rows, segmentNumber, directoryOffset); err != nil {
 		return nil, err
 	}
-	return &directory{segmentNumber, getField(1), getField(2), getField(3), uint32(getField(4)), rows}, nil
+	return &directory{
+		segment: segmentNumber, entryCount: getField(1), forkEntryCount: getField(2), checkpointBytes: getField(3),
+		logBytes: uint32(getField(4)), rows: rows, isFormat1: isFormat1,
+	}, nil
 }
 
-// readCheckpoint returns the graph at the end of a sealed segment.
+// checkSameLog returns errIndexCorrupt unless the log or the manifest of d's segment ends in the checksum that d
+// expects of the log. It detects files that are intact but truncated, outdated or from another node.
+func (f *fileSet) checkSameLog(d *directory, kind fileKind) error {
+	id, offset := fileID{d.segment, kind}, int64(d.logBytes-checksumBytes)
+	if kind == manifestFile {
+		offset = fileHeaderBytes
+	}
+	var stored [checksumBytes]byte
+	if err := f.readAt(id, stored[:], offset, randomAccess); err != nil {
+		return err
+	}
+	actual := getLastChecksum(stored[:])
+	// A missing manifest contradicts nothing, and format 1 tells only the log's length.
+	if actual == 0 && kind == manifestFile || d.isFormat1 && actual != 0 {
+		return nil
+	}
+	if d.isFormat1 || actual != getLastChecksum(d.rows) {
+		return fmt.Errorf("%s does not match %s: %w", id, fileID{d.segment, indexFile}, errIndexCorrupt)
+	}
+	return nil
+}
+
+func getLastChecksum(data []byte) uint32 {
+	return binary.LittleEndian.Uint32(data[len(data)-checksumBytes:])
+}
+
+// readCheckpoint returns the graph at the end of a sealed segment, or nil if the index has no checkpoint.
 func (f *fileSet) readCheckpoint(segmentNumber uint32) (*graph, error) {
 	d, err := f.readDirectory(segmentNumber)
+	if err == nil {
+		err = f.checkSameLog(d, manifestFile)
+	}
+	if err != nil || d.checkpointBytes == 0 {
+		return nil, err
+	}
+	data, err := f.readCheckpointBytes(d)
 	if err != nil {
 		return nil, err
 	}
-	id, offset := fileID{segmentNumber, indexFile}, d.getForkTable().offset+d.forkEntryCount*forkEntryBytes
-	data := make([]byte, d.checkpointBytes+checksumBytes)
-	if err := f.readAt(id, data, int64(offset), sequentialAccess); err != nil {
-		return nil, err
-	}
-	if data, err = stripSection(data, segmentNumber, offset); err != nil {
-		return nil, err
-	}
-	g, err := decodeCheckpoint(data, f.networkID)
+	g, err := decodeCheckpoint(data, f.networkID, segmentNumber)
 	if err != nil {
-		return nil, fmt.Errorf("checkpoint of %s: %w: %w", id, errIndexCorrupt, err)
+		return nil, fmt.Errorf("checkpoint of %s: %w: %w", fileID{segmentNumber, indexFile}, errIndexCorrupt, err)
 	}
 	return g, nil
+}
+
+func (f *fileSet) readCheckpointBytes(d *directory) ([]byte, error) {
+	offset := d.getForkTable().offset + d.forkEntryCount*forkEntryBytes
+	data := make([]byte, d.checkpointBytes+checksumBytes)
+	if err := f.readAt(fileID{d.segment, indexFile}, data, int64(offset), sequentialAccess); err != nil {
+		return nil, err
+	}
+	return stripSection(data, d.segment, offset)
 }
 
 // table is a sorted array of fixed-size elements in an index file.

@@ -9,7 +9,7 @@ import (
 )
 
 // descriptor is everything about a record except its bodies. Applying it to the
-// graph needs no other data. A journal holds descriptors in log order:
+// graph needs no other data. The journal of an unsealed segment holds them in log order:
 //
 //	length of the fields (3) | fields | CRC-32C (4)
 //
@@ -48,7 +48,7 @@ func describeRange(header recordHeader, offset uint32, hashed *block.HashedRange
 		last:         hashed.Last(),
 		count:        uint32(hashed.Count),
 		offset:       offset,
-		length:       uint32(getRecordLength(header.flags, &hashed.Range)),
+		length:       uint32(getRecordLength(&header, &hashed.Range)),
 		lastHash:     hashed.Hashes[hashed.Count-1],
 		signature:    hashed.Signature,
 		keyChanges:   keyChanges,
@@ -68,6 +68,7 @@ func appendDescriptor(dst []byte, segmentNumber uint32, d *descriptor) []byte {
 	dst = binary.BigEndian.AppendUint64(dst, uint64(d.storedAt))
 	dst = append(dst, d.lastHash[:]...)
 	dst = append(dst, d.signature[:]...)
+	dst = d.appendOptionalFields(dst)
 	if flags&flagCredentials != 0 {
 		dst = appendKeyChanges(dst, d.keyChanges)
 	}
@@ -93,8 +94,8 @@ func (d *descriptor) decode(data []byte, segmentNumber uint32) int {
 	// The last two tests keep a search through corrupt bytes from computing long
 	// checksums: only forks and credentials make a descriptor long.
 	flags := recordFlags(data[descriptorPrefixBytes])
-	if fieldBytes == 0 || length > len(data) || flags >= flagCredentials<<1 ||
-		(length > maxCorrectedBytes && flags&(flagFork|flagCredentials) == 0) {
+	if fieldBytes == 0 || length > len(data) || flags >= flagListsForkPointers<<1 ||
+		(length > maxCorrectedBytes && flags&(flagFork|flagForkPointers|flagCredentials) == 0) {
 		return 0
 	}
 	data, ok := stripChecksum(data[:length], segmentNumber)
@@ -109,6 +110,7 @@ func (d *descriptor) decode(data []byte, segmentNumber uint32) int {
 	d.storedAt = int64(fields.ReadUint64("time"))
 	fields.ReadInto("last hash", d.lastHash[:])
 	fields.ReadInto("signature", d.signature[:])
+	d.readOptionalFields(&fields)
 	if flags&flagCredentials != 0 {
 		d.keyChanges = readKeyChanges(&fields)
 	}

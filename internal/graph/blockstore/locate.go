@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,17 +23,23 @@ func newDirectoryCache() *directoryCache {
 	return &directoryCache{cache: newLRUCache[uint32, *directory](directoryCacheBytes, nil)}
 }
 
-func (c *directoryCache) load(files *fileSet, segmentNumber uint32) (*directory, error) {
+func (s *Store) loadDirectory(segmentNumber uint32) (*directory, error) {
+	c := s.directories
 	c.mu.Lock()
 	loaded, ok := c.cache.get(segmentNumber)
 	c.mu.Unlock()
-	if ok {
+	if ok && s.rewrites.check(segmentNumber, loaded.loadedAt) == nil {
 		return loaded, nil
 	}
-	loaded, err := files.readDirectory(segmentNumber)
+	loadedAt := s.rewrites.count.Load()
+	loaded, err := s.files.readDirectory(segmentNumber)
+	if err == nil {
+		err = s.files.checkSameLog(loaded, logFile)
+	}
 	if err != nil {
 		return nil, err
 	}
+	loaded.loadedAt = loadedAt
 	const overheadBytes = 200
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -40,21 +47,41 @@ func (c *directoryCache) load(files *fileSet, segmentNumber uint32) (*directory,
 	return loaded, nil
 }
 
+// readMatchingDirectory is readDirectory for an index that agrees with its log and its manifest.
+func (f *fileSet) readMatchingDirectory(segmentNumber uint32) (*directory, error) {
+	loaded, err := f.readDirectory(segmentNumber)
+	if err == nil {
+		err = f.checkSameLog(loaded, logFile)
+	}
+	if err == nil {
+		err = f.checkSameLog(loaded, manifestFile)
+	}
+	return loaded, err
+}
+
 // useIndex calls use with a sealed segment's directory. If the index turns out to
 // be corrupt, it rebuilds the index and calls use again.
 func (s *Store) useIndex(segmentNumber uint32, use func(*directory) error) error {
 	attempt := func() error {
-		loaded, err := s.directories.load(s.files, segmentNumber)
+		loaded, err := s.loadDirectory(segmentNumber)
 		if err != nil {
 			return err
 		}
-		return use(loaded)
+		err = use(loaded)
+		return cmp.Or(s.rewrites.check(segmentNumber, loaded.loadedAt), err)
 	}
-	err := attempt()
-	if !errors.Is(err, errIndexCorrupt) {
+	needsRebuild := func(err error) bool { return errors.Is(err, errIndexCorrupt) || errors.Is(err, errRewritten) }
+	if err := attempt(); !needsRebuild(err) {
 		return err
 	}
-	if err := s.rebuildSegment(segmentNumber, err); err != nil {
+	s.rebuildMu.Lock()
+	defer s.rebuildMu.Unlock()
+	// Another reader or a repair may have replaced the index meanwhile.
+	err := attempt()
+	if !needsRebuild(err) {
+		return err
+	}
+	if err := s.rebuildMetadata(segmentNumber, err); err != nil {
 		return err
 	}
 	return attempt()
@@ -86,6 +113,8 @@ func (s *Store) searchSegments(low, high uint32, isAtOrAfter func(*directory) bo
 type location struct {
 	segment uint32
 	extent
+	// loadedAt is rewriteLog.count before the location was looked up.
+	loadedAt uint64
 }
 
 // findRecentEntry returns the in-memory entry of a committed main-branch block.
@@ -112,7 +141,7 @@ func (v View) locateMain(creator block.MemberID, sequence uint64) (location, err
 	}
 	if number, found := s.findRecentEntry(s.graph.chains[creator], sequence); found != nil {
 		defer s.mu.RUnlock()
-		return location{number, found.extent}, nil
+		return location{number, found.extent, s.rewrites.count.Load()}, nil
 	}
 	firstRecent := s.recent[0].number
 	s.mu.RUnlock()
@@ -129,12 +158,14 @@ func (v View) locateMain(creator block.MemberID, sequence uint64) (location, err
 		return location{}, fmt.Errorf("no index lists block %d of %s: %w", sequence, creator, ErrCorrupt)
 	}
 	var found entry
+	var loadedAt uint64
 	err = s.useIndex(number, func(d *directory) (err error) {
 		r := d.findRow(creator)
+		loadedAt = d.loadedAt
 		found, _, err = d.getEntryTable().search(s.files, r.start, r.end, func(e entry) bool { return e.last >= sequence })
 		return err
 	})
-	return location{number, found.extent}, err
+	return location{number, found.extent, loadedAt}, err
 }
 
 // locateFork finds a block on a fork branch. It returns mainBranch if no fork
@@ -155,7 +186,7 @@ func (v View) locateFork(id block.ID) (uint32, location, error) {
 			if owner.branches[found.branch].heads[v.level].sequence < id.Sequence {
 				return mainBranch, location{}, nil
 			}
-			return found.branch, location{candidate.number, found.extent}, nil
+			return found.branch, location{candidate.number, found.extent, s.rewrites.count.Load()}, nil
 		}
 	}
 	var sealed []uint32
@@ -168,7 +199,9 @@ func (v View) locateFork(id block.ID) (uint32, location, error) {
 
 	for _, number := range slices.Backward(sealed) {
 		var found forkEntry
+		var loadedAt uint64
 		err := s.useIndex(number, func(d *directory) (err error) {
+			loadedAt = d.loadedAt
 			found, _, err = d.getForkTable().search(
 				s.files,
 				0,
@@ -178,7 +211,7 @@ func (v View) locateFork(id block.ID) (uint32, location, error) {
 			return err
 		})
 		if err != nil || found.id == id {
-			return found.branch, location{number, found.extent}, err
+			return found.branch, location{number, found.extent, loadedAt}, err
 		}
 	}
 	return mainBranch, location{}, nil
@@ -202,11 +235,26 @@ func (v View) findBranch(id block.ID) (uint32, error) {
 	if hash, isKnown, err := v.getRecentHash(id.Creator, id.Sequence); err == nil && isKnown && hash == id.Hash {
 		return mainBranch, nil
 	}
-	number, _, err := v.locateFork(id)
+	number, err := v.findForkBranch(id)
 	if err != nil || number != mainBranch {
 		return number, err
 	}
 	return mainBranch, v.checkMainBlock(id)
+}
+
+// findForkBranch is locateFork without the record. It reads nothing for a head.
+func (v View) findForkBranch(id block.ID) (number uint32, err error) {
+	v.store.mu.RLock()
+	if owner := v.store.graph.chains[id.Creator]; owner != nil {
+		if b := owner.forkHeads[id.Hash]; b != nil && b.heads[v.level] == (head{id.Sequence, id.Hash}) {
+			number = b.number
+		}
+	}
+	v.store.mu.RUnlock()
+	if number == mainBranch {
+		number, _, err = v.locateFork(id)
+	}
+	return number, err
 }
 
 func (v View) checkMainBlock(id block.ID) error {
@@ -264,6 +312,9 @@ func (s *Store) readRecord(at location) (record, error) {
 	var result record
 	start, data := position{at.segment, at.offset}, make([]byte, at.length)
 	if err := s.readLog(data, start, randomAccess); err != nil {
+		return result, err
+	}
+	if err := s.rewrites.check(at.segment, at.loadedAt); err != nil {
 		return result, err
 	}
 	if !result.decode(data, start) {

@@ -134,7 +134,7 @@ func (m *model) getFrontier(groupCount int) block.Frontier {
 // countGroups returns the length of the prefix that a view's frontier matches.
 func (m *model) countGroups(t testing.TB, view View) int {
 	t.Helper()
-	frontier, count := view.Frontier(), 0
+	frontier, count := view.ListAllHeads(), 0
 	for _, id := range frontier {
 		count = max(count, m.blocks[id].groupIndex+1)
 	}
@@ -185,6 +185,7 @@ func (m *model) requireView(t testing.TB, view View, groupCount int) {
 // excluding end, without the ranges that held covers, and then io.EOF.
 func (m *model) requireScan(t testing.TB, scanner *Scanner, held block.Frontier, start, end int) {
 	t.Helper()
+	held = m.listImplied(held)
 	for i := start; i < end; i++ {
 		expected := Group{StoredAt: getGroupTime(i)}
 		for _, hashed := range m.groups[i] {
@@ -218,16 +219,45 @@ func (m *model) requireScan(t testing.TB, scanner *Scanner, held block.Frontier,
 	}
 }
 
-// repairDamage supplies each damaged range as a neighbor might store it: in two
-// ranges whose boundaries and signatures differ from the lost one's.
+// repairDamage supplies each gap as a neighbor might store it, with other boundaries and signatures than the lost ones.
 func (m *model) repairDamage(t testing.TB, store *Store) {
 	t.Helper()
-	for _, damage := range store.Damage() {
-		chain := m.blocks[block.ID{Creator: damage.Creator, Sequence: damage.Last, Hash: damage.LastHash}].chain
-		ranges := []*block.HashedRange{chain.SignRange(max(damage.First, 3)-2, damage.First)}
-		if last := min(damage.Last+3, chain.Head().Sequence); last > damage.First {
-			ranges = append(ranges, chain.SignRange(damage.First+1, last))
+	for len(store.Damage()) > 0 {
+		requireNoError(t, store.EndDamagedSegment())
+		repair, err := store.StartRepair(network.Roster, true)
+		requireNoError(t, err)
+		for gaps := repair.ListGaps(3); len(gaps) > 0; gaps = repair.ListGaps(3) {
+			for _, gap := range gaps {
+				chain, sequence := m.blocks[gap.Last].chain, gap.Last.Sequence
+				signed := chain.SignRange(max(sequence, 3)-2, min(sequence+sequence%4, chain.Head().Sequence))
+				requireNoError(t, repair.Fill(gap, []block.Range{signed.Range}))
+			}
 		}
-		requireNoError(t, store.Repair(damage, ranges))
+		requireNoError(t, repair.Finish())
 	}
+}
+
+// listImplied returns ids and the blocks of forked creators that they point to, directly or through such blocks.
+func (m *model) listImplied(ids block.Frontier) block.Frontier {
+	// The store lists a pointer only if its target's creator has forked in an earlier group.
+	firstForks := map[block.MemberID]int{}
+	for id, stored := range m.blocks {
+		if first, isForked := firstForks[id.Creator]; !stored.isMain && (!isForked || stored.groupIndex < first) {
+			firstForks[id.Creator] = stored.groupIndex
+		}
+	}
+	implied := slices.Clone(ids)
+	for i := 0; i < len(implied); i++ {
+		head := implied[i]
+		for sequence := uint64(1); sequence <= head.Sequence; sequence++ {
+			source := m.blocks[m.blocks[head].chain.IDAt(sequence)]
+			for pointerSequence, pointer := range source.hashed.Pointers() {
+				first, isForked := firstForks[pointer.ID.Creator]
+				if pointerSequence == sequence && isForked && first < source.groupIndex && !slices.Contains(implied, pointer.ID) {
+					implied = append(implied, pointer.ID)
+				}
+			}
+		}
+	}
+	return implied
 }

@@ -47,7 +47,31 @@ func (p *planner) assignBranches(s *Store, group []*block.HashedRange) ([]record
 			p.heads[branchKey{hashed.Creator, header.branch}] = head{hashed.Last(), hashed.Hashes[hashed.Count-1]}
 		}
 	}
+	if len(s.graph.forked) > 0 {
+		return p.headers, p.resolveForkPointers(s, group)
+	}
 	return p.headers, nil
+}
+
+// resolveForkPointers lists in each header the range's pointers to creators that had forks before the group.
+func (p *planner) resolveForkPointers(s *Store, group []*block.HashedRange) (err error) {
+	for i, hashed := range group {
+		for sequence, pointer := range hashed.Pointers() {
+			target := pointer.ID
+			if owner := s.graph.chains[target.Creator]; owner == nil || len(owner.branches) == 1 {
+				continue
+			}
+			number, isInGroup := p.forkBlocks[target.Hash]
+			if !isInGroup {
+				number, err = s.Committed().findForkBranch(target)
+			}
+			if err != nil {
+				return fmt.Errorf("locate pointer target %s: %w", target, err)
+			}
+			p.headers[i].addForkPointers(forkPointer{sequence, branchKey{target.Creator, number}, target.Sequence})
+		}
+	}
+	return nil
 }
 
 func (p *planner) getHead(s *Store, key branchKey) head {
@@ -96,7 +120,11 @@ func (p *planner) findBranch(s *Store, id block.ID) (uint32, error) {
 	if number, ok := p.forkBlocks[id.Hash]; ok {
 		return number, nil
 	}
-	number, err := s.Committed().findBranch(id)
+	number, err := s.Committed().findForkBranch(id)
+	if err != nil || number != mainBranch {
+		return number, err
+	}
+	err = s.Committed().checkMainBlock(id)
 	// The caller's guarantee decides for a main-branch block that cannot be read:
 	// one in a corrupt record, or one that this group adds.
 	isAddedToMain := id.Sequence > s.graph.getMainHead(id.Creator, committedLevel).sequence &&

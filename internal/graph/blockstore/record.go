@@ -4,18 +4,20 @@ import (
 	"encoding/binary"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/binenc"
 )
 
 // A log record holds one signed range:
 //
 //	record length (3) | flags (1) | stored at, Unix ns (8) |
-//	[branch (4) | parent branch (4), on a fork] | range encoding | CRC-32C (4)
+//	[branch (4) | parent branch (4), on a fork] | [start digest (8)] | [fork pointers] |
+//	range encoding | CRC-32C (4)
 //
 // The checksum is seeded with the record's position.
 const (
 	recordHeaderBytes = 12
-	// maxRecordBytes is an upper bound on a record's length.
-	maxRecordBytes = block.MaxRangeBytes + 256
+	// maxRecordBytes is an upper bound on a record's length. A fork pointer is smaller than the pointer in the range.
+	maxRecordBytes = 2*block.MaxRangeBytes + 256
 )
 
 type recordFlags uint8
@@ -30,6 +32,12 @@ const (
 	// flagCredentials marks a descriptor that lists credentials. Records do not
 	// use it.
 	flagCredentials
+	// flagStartDigest marks the first record of a segment.
+	flagStartDigest
+	// flagForkPointers marks a record that lists fork pointers.
+	flagForkPointers
+	// flagListsForkPointers marks a record that would list them if it had any. Format 1 does not.
+	flagListsForkPointers
 )
 
 // recordHeader is what the store adds to a range.
@@ -39,13 +47,42 @@ type recordHeader struct {
 	// branch is 0 for the main branch. parentBranch matters only in the first
 	// record of a fork branch.
 	branch, parentBranch uint32
+	// startDigest is graph.digest before the segment. It ties the segment's files to the history that they continue.
+	startDigest  uint64
+	forkPointers []forkPointer
+}
+
+// appendOptionalFields appends the fields that records and descriptors encode alike.
+func (h *recordHeader) appendOptionalFields(dst []byte) []byte {
+	if h.flags&flagStartDigest != 0 {
+		dst = binary.BigEndian.AppendUint64(dst, h.startDigest)
+	}
+	if h.flags&flagForkPointers != 0 {
+		dst = appendForkPointers(dst, h.forkPointers)
+	}
+	return dst
+}
+
+func (h *recordHeader) readOptionalFields(fields *binenc.Reader) {
+	if h.flags&flagStartDigest != 0 {
+		h.startDigest = fields.ReadUint64("start digest")
+	}
+	if h.flags&flagForkPointers != 0 {
+		h.forkPointers = readForkPointers(fields)
+	}
+}
+
+func (h *recordHeader) addForkPointers(added ...forkPointer) {
+	if len(added) > 0 {
+		h.flags, h.forkPointers = h.flags|flagForkPointers, append(h.forkPointers, added...)
+	}
 }
 
 func (p position) getChecksumSeed() uint32 { return p.segment*0x9e3779b1 ^ p.offset }
 
-func getRecordLength(flags recordFlags, signed *block.Range) int {
-	length := recordHeaderBytes + signed.EncodedSize() + checksumBytes
-	if flags&flagFork != 0 {
+func getRecordLength(header *recordHeader, signed *block.Range) int {
+	length := recordHeaderBytes + len(header.appendOptionalFields(nil)) + signed.EncodedSize() + checksumBytes
+	if header.flags&flagFork != 0 {
 		length += 8
 	}
 	return length
@@ -53,13 +90,13 @@ func getRecordLength(flags recordFlags, signed *block.Range) int {
 
 func appendRecord(dst []byte, at position, header *recordHeader, signed *block.Range) []byte {
 	start := len(dst)
-	dst = binary.LittleEndian.AppendUint32(dst, uint32(getRecordLength(header.flags, signed))|uint32(header.flags)<<24)
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(getRecordLength(header, signed))|uint32(header.flags)<<24)
 	dst = binary.BigEndian.AppendUint64(dst, uint64(header.storedAt))
 	if header.flags&flagFork != 0 {
 		dst = binary.LittleEndian.AppendUint32(dst, header.branch)
 		dst = binary.LittleEndian.AppendUint32(dst, header.parentBranch)
 	}
-	dst = signed.AppendEncoding(dst)
+	dst = signed.AppendEncoding(header.appendOptionalFields(dst))
 	return appendChecksum(dst, start, at.getChecksumSeed())
 }
 
@@ -88,6 +125,14 @@ func (r *record) decode(data []byte, at position) bool {
 	if r.flags&flagFork != 0 {
 		r.branch, r.parentBranch = binary.LittleEndian.Uint32(data), binary.LittleEndian.Uint32(data[4:])
 		data = data[8:]
+	}
+	if r.flags&(flagStartDigest|flagForkPointers) != 0 {
+		fields := binenc.NewReader(data)
+		r.readOptionalFields(&fields)
+		if fields.Err() != nil {
+			return false
+		}
+		data = fields.Rest()
 	}
 	var err error
 	r.signed, data, err = block.DecodeRange(data)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,21 +12,21 @@ import (
 
 // recoverLog loads the newest checkpoint and replays the segments after it.
 func (s *Store) recoverLog() error {
-	if err := s.files.createDirectory(); err != nil {
+	if err := s.files.createDirectories(); err != nil {
 		return err
 	}
 	existing, err := s.listFiles()
 	if err != nil {
 		return err
 	}
-	var lastIndexed uint32
+	var lastSealed, checkpointed uint32
 	for _, id := range existing {
-		if id.kind == indexFile {
-			lastIndexed = max(lastIndexed, id.segment)
+		if id.isOfSealedSegment() {
+			lastSealed = max(lastSealed, id.segment)
 		}
 	}
-	var checkpointed uint32
-	if s.graph, checkpointed, err = s.files.findCheckpoint(lastIndexed); err != nil {
+	s.graph, checkpointed, err = s.files.loadGraph(lastSealed)
+	if err != nil {
 		return err
 	}
 	for number := checkpointed + 1; s.active == nil; number++ {
@@ -41,31 +42,62 @@ func (s *Store) recoverLog() error {
 	end := position{s.active.number, s.active.size}
 	s.ends, s.versions = [levelCount]position{end, end}, [levelCount]Version{1, 1}
 	for _, owner := range s.graph.sorted {
-		owner.versions = s.versions
+		owner.versions, owner.digests[durableLevel] = s.versions, owner.digests[committedLevel]
 		for _, b := range owner.branches {
 			b.heads[durableLevel] = b.heads[committedLevel]
+		}
+	}
+	s.graph.unlistSponsored()
+	return s.findLostFiles(existing, checkpointed)
+}
+
+// verifiedSegmentCount is how many of the newest sealed segments Open compares with their indexes. A read or the
+// scrub does so for the others, whose number has no bound.
+const verifiedSegmentCount = 8
+
+// findLostFiles reports the sealed segments whose log is missing or, among the newest, truncated or replaced.
+func (s *Store) findLostFiles(existing []fileID, lastSealed uint32) error {
+	hasLog := map[uint32]bool{}
+	for _, id := range existing {
+		hasLog[id.segment] = hasLog[id.segment] || id.kind == logFile
+	}
+	for number := uint32(1); number <= lastSealed; number++ {
+		if !hasLog[number] {
+			s.addDamage(number, "is missing")
+		} else if number+verifiedSegmentCount > lastSealed {
+			_, err := s.files.readMatchingDirectory(number)
+			if errors.Is(err, errIndexCorrupt) {
+				err = s.rebuildMetadata(number, err)
+			}
+			if err != nil && !errors.Is(err, ErrCorrupt) {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
+func (id fileID) isOfSealedSegment() bool { return id.kind == indexFile || id.kind == manifestFile }
+
 // listFiles returns the store's files, newest first, and removes temporary ones.
 func (s *Store) listFiles() ([]fileID, error) {
-	names, err := s.files.fs.List(s.files.directory)
-	if err != nil {
-		return nil, fmt.Errorf("list files: %w", err)
-	}
-	slices.Sort(names)
 	var ids []fileID
-	for _, name := range names {
-		stem, isTemporary := strings.CutSuffix(name, temporarySuffix)
-		switch id, ok := parseFileName(stem); {
-		case ok && isTemporary:
-			if err := s.files.fs.Remove(filepath.Join(s.files.directory, name)); err != nil {
-				return nil, fmt.Errorf("remove %s: %w", name, err)
+	for _, directory := range s.files.listDirectories() {
+		names, err := s.files.fs.List(directory)
+		if err != nil {
+			return nil, fmt.Errorf("list files: %w", err)
+		}
+		slices.Sort(names)
+		for _, name := range names {
+			stem, isTemporary := strings.CutSuffix(name, temporarySuffix)
+			switch id, ok := parseFileName(stem); {
+			case ok && isTemporary:
+				if err := s.files.fs.Remove(filepath.Join(directory, name)); err != nil {
+					return nil, fmt.Errorf("remove %s: %w", name, err)
+				}
+			case ok:
+				ids = append(ids, id)
 			}
-		case ok:
-			ids = append(ids, id)
 		}
 	}
 	slices.SortFunc(
@@ -82,7 +114,7 @@ func (s *Store) listFiles() ([]fileID, error) {
 // write. The copy also removes a torn tail, whose intact pages could otherwise
 // reappear behind later appends.
 func (s *Store) recoverSegment(number uint32, existing []fileID) error {
-	replayed, err := s.files.replaySegment(number, s.graph, &s.hashes)
+	replayed, err := s.files.replaySegment(number, s.graph, &s.hashes, true)
 	if err != nil {
 		return err
 	}
@@ -102,12 +134,20 @@ func (s *Store) recoverSegment(number uint32, existing []fileID) error {
 	if err := s.files.syncDirectory(); err != nil {
 		return err
 	}
-	if err := s.files.replace(journalID, replayed.journalData); err != nil {
-		return err
+	if replayed.isDamaged {
+		s.addDamage(number, "has lost synced records")
 	}
-	s.addDamage(number, replayed.damaged...)
+	if replayed.isHeaderDamaged {
+		s.reportProblem(slog.LevelWarn, logID.String()+" has a corrupt header")
+	}
+	if replayed.isJournalDamaged {
+		s.reportProblem(slog.LevelWarn, fmt.Sprintf("%s is corrupt, or was torn by a power loss", journalID))
+	}
 	if recovered.ending != nil {
 		return s.sealSegment(recovered)
+	}
+	if err := s.files.replace(journalID, replayed.journalData); err != nil {
+		return err
 	}
 	recovered.journalSize = int64(len(replayed.journalData))
 	recovered.queuedJournalSize = recovered.journalSize
@@ -126,94 +166,26 @@ func (s *Store) discardTail(last *replayedSegment, existing []fileID) error {
 	wasSynced, removedCount := last.wasDiscardSynced, 0
 	for _, id := range existing {
 		isKept := id.segment < last.number ||
-			(id.segment == last.number && id.kind != indexFile && last.size > fileHeaderBytes)
+			(id.segment == last.number && !id.isOfSealedSegment() && last.size > fileHeaderBytes)
 		if isKept {
 			break
 		}
 		if err := s.files.remove(id); err != nil {
 			return err
 		}
-		wasSynced = wasSynced || id.kind == indexFile || (id.kind == journalFile && id.segment > last.number)
+		wasSynced = wasSynced || id.isOfSealedSegment() || (id.kind == journalFile && id.segment > last.number)
 		removedCount++
 	}
-	attributes := []any{
-		"segment",
-		last.number,
-		"offset",
-		last.size,
-		"discarded_bytes",
-		last.discardedBytes,
-		"removed_files",
-		removedCount,
-	}
 	if wasSynced {
-		s.logger.Error("a record and its descriptor are both corrupt; later blocks must be fetched again", attributes...)
+		s.reportProblem(slog.LevelError, fmt.Sprintf(
+			"%s is corrupt at offset %d and nothing names its blocks; the log is fetched again from there",
+			fileID{last.number, logFile}, last.size))
 	} else if last.discardedBytes > 0 || removedCount > 0 {
-		s.logger.Info("discarded the unsynced end of the block log", attributes...)
+		s.logger.Info("discarded the unsynced end of the block log", "segment", last.number, "offset", last.size,
+			"discarded_bytes", last.discardedBytes, "removed_files", removedCount)
 	}
 	if removedCount == 0 {
 		return nil
 	}
 	return s.files.syncDirectory()
-}
-
-// rebuildSegment regenerates the journal and index of a sealed segment, and of
-// the segments before it whose checkpoints are corrupt too.
-func (s *Store) rebuildSegment(number uint32, cause error) error {
-	s.rebuildMu.Lock()
-	defer s.rebuildMu.Unlock()
-	if err := s.Err(); err != nil {
-		return err
-	}
-	s.logger.Warn("rebuilding a segment's journal and index", "segment", number, "cause", cause)
-	g, checkpointed, err := s.files.findCheckpoint(number - 1)
-	if err != nil {
-		return err
-	}
-	for current := checkpointed + 1; current <= number; current++ {
-		replayed, err := s.files.replaySegment(current, g, nil)
-		if err != nil {
-			return err
-		}
-		if replayed.ending == nil {
-			return s.abandonLog(position{current, replayed.size})
-		}
-		s.addDamage(current, replayed.damaged...)
-		if err := s.files.replace(fileID{current, journalFile}, replayed.journalData); err != nil {
-			return err
-		}
-		if err := s.files.replace(fileID{current, indexFile}, s.encodeIndex(replayed.segment)); err != nil {
-			return err
-		}
-	}
-	return s.files.syncDirectory()
-}
-
-// abandonLog handles a record that cannot be identified because its descriptor is corrupt too.
-func (s *Store) abandonLog(at position) error {
-	return s.truncateAtReopen(at, "and its descriptor are both lost")
-}
-
-// truncateAtReopen fails the store and removes the journal of a corrupt record's
-// segment and the checkpoints from there on, so that the next Open ends the log
-// before the record.
-func (s *Store) truncateAtReopen(at position, reason string) error {
-	s.sealMu.Lock()
-	defer s.sealMu.Unlock()
-	s.syncMu.Lock()
-	defer s.syncMu.Unlock()
-	if err := s.Err(); err != nil {
-		return err
-	}
-	err := s.recordFailure(fmt.Errorf("the record at offset %d of %s %s; reopen the store to discard the log from there",
-		at.offset, fileID{at.segment, logFile}, reason))
-	s.mu.RLock()
-	last := s.ends[committedLevel].segment
-	s.mu.RUnlock()
-	for number := last; number >= at.segment; number-- {
-		if removeErr := s.files.remove(fileID{number, indexFile}); removeErr != nil {
-			return errors.Join(err, removeErr)
-		}
-	}
-	return errors.Join(err, s.files.remove(fileID{at.segment, journalFile}), s.files.syncDirectory())
 }

@@ -7,191 +7,346 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/roster"
 )
 
-// ErrRepairMismatch reports ranges that do not contain the lost blocks. The
-// store is unchanged, and another neighbor may have the blocks.
-var ErrRepairMismatch = errors.New("ranges do not contain the lost blocks")
+// ErrRepairMismatch reports ranges that do not restore the lost blocks. The store is unchanged, and another neighbor
+// may have the blocks.
+var ErrRepairMismatch = errors.New("ranges do not restore the lost blocks")
 
-// Damage is one stored range whose record is corrupt. The blocks still count as
-// held, but reading them returns ErrCorrupt.
-type Damage struct {
-	Creator     block.MemberID
-	First, Last uint64
-	// LastHash is the hash of block Last. It names the branch after a fork.
-	LastHash block.Hash
+// Gap is consecutive blocks of one branch that a Repair lacks.
+type Gap struct {
+	First uint64
+	Last  block.ID
 }
 
-// damagedRecord is what Repair needs to rewrite a record, except its bodies.
-type damagedRecord struct {
-	Damage
-	at        position
-	length    uint32
-	header    recordHeader
-	signature block.Signature
+// Repair rewrites one damaged segment from its intact records and from neighbors' ranges, which may have any
+// boundaries. It follows each branch back from the hash in the manifest, so it trusts neither source. Its memory is a
+// small multiple of the segment's size. It is not safe for concurrent use.
+type Repair struct {
+	store   *Store
+	members *roster.Roster
+	number  uint32
+	// endGraph is the graph at the end of the segment.
+	endGraph *graph
+	spans    []*repairedSpan
+	byGap    map[Gap]*repairedSpan
+	// intact holds the log's remaining records by the hash of their last block.
+	intact map[block.Hash]*repairedRange
 }
 
-// Damage returns the corrupt ranges that Open, reads and Scrub have found and
-// Repair has not restored, in log order.
-func (s *Store) Damage() []Damage {
-	var result []Damage
-	for _, damaged := range s.listDamagedRecords() {
-		result = append(result, damaged.Damage)
+// repairedSpan is the blocks of one branch in the segment.
+type repairedSpan struct {
+	descriptor
+	// ranges covers the blocks after missing, last first.
+	ranges       []*repairedRange
+	missing      block.ID
+	startsBranch bool
+}
+
+type repairedRange struct {
+	*block.HashedRange
+	span *repairedSpan
+	// storedAt is, for a fetched range, that of a later block.
+	storedAt int64
+	// offset is that of the intact record, or 0 if the range was fetched and its signature is unverified.
+	offset uint32
+}
+
+func (s *repairedSpan) getGap() Gap { return Gap{s.getFirst(), s.missing} }
+
+func (s *repairedSpan) isComplete() bool { return s.missing.Sequence < s.getFirst() }
+
+// StartRepair begins the repair of the first damaged segment. It returns nil if there is none, or if that one awaits
+// EndDamagedSegment. Without usesIntactRecords all blocks count as lost.
+func (s *Store) StartRepair(members *roster.Roster, usesIntactRecords bool) (*Repair, error) {
+	if err := s.Sync(); err != nil {
+		return nil, err
 	}
-	return result
+	damage := s.Damage()
+	if len(damage) == 0 || !s.isSealed(damage[0]) {
+		return nil, nil
+	}
+	r := &Repair{store: s, members: members, number: damage[0], byGap: map[Gap]*repairedSpan{}}
+	g, loadedThrough, err := s.files.loadGraph(r.number - 1)
+	if err != nil {
+		return nil, err
+	}
+	if loadedThrough < r.number-1 {
+		return nil, s.truncateAtReopen(loadedThrough+1, "its manifest is lost too")
+	}
+	spans, err := s.files.applyManifest(r.number, g)
+	if err != nil {
+		return nil, err
+	}
+	if spans == nil || !s.isContinued(r.number, g.digest) {
+		return nil, s.truncateAtReopen(r.number, "its manifest is lost too")
+	}
+	if usesIntactRecords {
+		if err := r.readIntactRecords(); err != nil {
+			return nil, err
+		}
+	}
+	r.endGraph = g
+	for _, d := range spans {
+		span := &repairedSpan{descriptor: d, missing: block.ID{Creator: d.creator, Sequence: d.last, Hash: d.lastHash}}
+		span.startsBranch = g.chains[d.creator].branches[d.branch].first == d.getFirst()
+		r.spans = append(r.spans, span)
+		r.addIntactRanges(span)
+	}
+	return r, nil
 }
 
-func (s *Store) listDamagedRecords() []damagedRecord {
+func (s *Store) isSealed(number uint32) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	var records []damagedRecord
-	for _, damaged := range s.damage {
-		records = append(records, damaged)
-	}
-	slices.SortFunc(records, func(a, b damagedRecord) int {
-		return cmp.Or(cmp.Compare(a.at.segment, b.at.segment), cmp.Compare(a.at.offset, b.at.offset))
-	})
-	return records
+	first := s.recent[0].number
+	return number < first || s.recent[number-first].isSealed
 }
 
-func (s *Store) addDamage(segmentNumber uint32, descriptors ...descriptor) {
-	for i := range descriptors {
-		d := &descriptors[i]
-		at := position{segmentNumber, d.offset}
-		s.mu.Lock()
-		if s.damage == nil {
-			s.damage = map[position]damagedRecord{}
+func (r *Repair) readIntactRecords() error {
+	data, err := r.store.files.readAll(fileID{r.number, logFile})
+	r.intact = map[block.Hash]*repairedRange{}
+	var decoded record
+	for offset := uint32(fileHeaderBytes); int(offset) < len(data); {
+		if !decoded.decode(data[offset:], position{r.number, offset}) {
+			offset++
+			continue
 		}
-		_, isKnown := s.damage[at]
-		s.damage[at] = damagedRecord{
-			Damage{d.creator, d.getFirst(), d.last, d.lastHash},
-			at,
-			d.length,
-			d.recordHeader,
-			d.signature,
+		if hashed, err := block.HashRange(decoded.signed); err == nil {
+			r.intact[hashed.LastID().Hash] = &repairedRange{HashedRange: hashed, storedAt: decoded.storedAt, offset: offset}
 		}
-		s.mu.Unlock()
-		if !isKnown {
-			s.logger.Error("a stored range is corrupt and needs repair", "creator", d.creator,
-				"first", d.getFirst(), "last", d.last, "segment", at.segment, "offset", at.offset)
+		offset += decoded.length
+	}
+	return err
+}
+
+// addIntactRanges extends a span backward as far as the intact records go, and lists the gap that remains.
+func (r *Repair) addIntactRanges(span *repairedSpan) {
+	for !span.isComplete() {
+		found := r.intact[span.missing.Hash]
+		if found == nil {
+			r.byGap[span.getGap()] = span
+			return
 		}
+		span.prepend(*found)
 	}
 }
 
-// reportCorruptRecord lists a record that failed its checksum as damage, and
-// returns the error for the read.
-func (s *Store) reportCorruptRecord(at position) error {
-	if err := s.identifyCorruptRecord(at); err != nil {
-		return err
-	}
-	return fmt.Errorf("record at offset %d of %s: %w", at.offset, fileID{at.segment, logFile}, ErrCorrupt)
+func (s *repairedSpan) prepend(added repairedRange) {
+	added.HashedRange, added.span = added.TrimBefore(s.getFirst()), s
+	s.ranges, s.missing = append(s.ranges, &added), added.ParentID()
 }
 
-func (s *Store) identifyCorruptRecord(at position) error {
-	s.mu.RLock()
-	_, isKnown := s.damage[at]
-	end := s.ends[durableLevel]
-	s.mu.RUnlock()
-	// A record that is not durable has no descriptor yet. The next read finds it.
-	if isKnown || at.segment > end.segment || (at.segment == end.segment && at.offset >= end.offset) {
+// ListGaps returns up to limit gaps, at most one per branch. The repair is complete once there is none.
+func (r *Repair) ListGaps(limit int) (gaps []Gap) {
+	for _, span := range r.spans {
+		if len(gaps) == limit {
+			break
+		}
+		if !span.isComplete() {
+			gaps = append(gaps, span.getGap())
+		}
+	}
+	return gaps
+}
+
+// Fill takes ranges that cover the end of a gap, last first, as View.ReadChain returns them. It ignores a gap that is
+// no longer listed.
+func (r *Repair) Fill(gap Gap, ranges []block.Range) error {
+	span := r.byGap[gap]
+	if span == nil {
 		return nil
 	}
-	data, err := s.files.readCompatible(fileID{at.segment, journalFile})
-	if err != nil {
-		return err
+	for _, received := range ranges {
+		if span.isComplete() || received.First > span.missing.Sequence {
+			continue // intact records have supplied these blocks
+		}
+		delete(r.byGap, span.getGap())
+		err := r.addFetchedRange(span, received)
+		r.addIntactRanges(span)
+		if err != nil {
+			return fmt.Errorf("%w: blocks %d to %d of %s: %w",
+				ErrRepairMismatch, received.First, received.Last(), received.Creator, err)
+		}
 	}
-	journal := newJournalReader(data, at.segment)
-	if !journal.seek(at.offset) || journal.current.offset != at.offset {
-		return s.abandonLog(at)
+	if span.getGap() == gap {
+		return fmt.Errorf("%w: no range holds block %s", ErrRepairMismatch, gap.Last)
 	}
-	s.addDamage(at.segment, journal.current)
 	return nil
 }
 
-// Repair restores a damaged range from ranges that cover its blocks, with any
-// boundaries and in any order. Their signatures are not used: the hash and the
-// signature of the last lost block come from the journal, so the record is
-// rewritten byte for byte and the log's causal order is unchanged. Repairing a
-// range that is not damaged does nothing.
-func (s *Store) Repair(damage Damage, ranges []*block.HashedRange) error {
-	if err := s.Err(); err != nil {
+// addFetchedRange prepends the blocks of received up to span.missing, under a signature that covers them.
+func (r *Repair) addFetchedRange(span *repairedSpan, received block.Range) error {
+	if err := r.members.CheckRange(&received); err != nil {
 		return err
 	}
-	records := s.listDamagedRecords()
-	index := slices.IndexFunc(records, func(r damagedRecord) bool { return r.Damage == damage })
-	if index < 0 {
-		return nil
-	}
-	damaged := &records[index]
-	restored, err := damaged.assembleRange(ranges)
+	hashed, err := block.HashRange(received)
 	if err != nil {
-		return fmt.Errorf("repair blocks %d to %d of %s: %w", damage.First, damage.Last, damage.Creator, err)
-	}
-	if err := s.overwriteLog(damaged.at, appendRecord(nil, damaged.at, &damaged.header, &restored)); err != nil {
 		return err
+	}
+	if hash, _ := hashed.HashAt(span.missing.Sequence); hash != span.missing.Hash || hashed.Creator != span.creator {
+		return fmt.Errorf("block %s is not among them", span.missing)
+	}
+	added := repairedRange{HashedRange: hashed.TrimBefore(span.getFirst()), storedAt: span.storedAt}
+	var next *repairedRange
+	if len(span.ranges) > 0 {
+		next = span.ranges[len(span.ranges)-1]
+		added.storedAt = next.storedAt
+	}
+	if hashed.Last() > span.missing.Sequence {
+		added.HashedRange, err = r.resolveOverlap(span, added.HashedRange, next)
+	}
+	if err == nil {
+		span.prepend(added)
+	}
+	return err
+}
+
+// resolveOverlap handles a range whose signature lies beyond span.missing, in next or, if that is nil, the next segment.
+func (r *Repair) resolveOverlap(
+	span *repairedSpan,
+	hashed *block.HashedRange,
+	next *repairedRange,
+) (*block.HashedRange, error) {
+	if next != nil && hashed.Last() < next.Last() {
+		if hash, _ := next.HashAt(hashed.Last()); hash == hashed.LastID().Hash {
+			next.HashedRange = next.TrimBefore(hashed.Last() + 1)
+			return hashed, nil
+		}
+	}
+	cut := hashed.Range
+	cut.Count, cut.Signature = int(span.missing.Sequence+1-cut.First), span.signature
+	cut.Bodies = cut.Bodies[:len(cut.Bodies)-len(hashed.TrimBefore(span.missing.Sequence+1).Bodies)]
+	if next == nil {
+		return block.HashRange(cut)
+	}
+	cut.Count, cut.Signature, cut.Bodies = cut.Count+next.Count, next.Signature, slices.Concat(cut.Bodies, next.Bodies)
+	joined, err := block.HashRange(cut)
+	if err := cmp.Or(err, r.members.CheckRange(&cut)); err != nil {
+		return nil, err
+	}
+	span.ranges = span.ranges[:len(span.ranges)-1]
+	return joined, nil
+}
+
+// Finish verifies the fetched signatures and replaces the segment's files. No gap may remain. After
+// ErrRepairMismatch the repair must start again.
+func (r *Repair) Finish() error {
+	s := r.store
+	r.intact = nil
+	groups, err := r.formGroups()
+	if err == nil {
+		err = r.verifySignatures(groups)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrRepairMismatch, err)
+	}
+	s.rebuildMu.Lock()
+	defer s.rebuildMu.Unlock()
+	g, loadedThrough, err := s.files.loadGraph(r.number - 1)
+	if err == nil && loadedThrough < r.number-1 {
+		err = fmt.Errorf("segment %d: %w", loadedThrough+1, ErrCorrupt)
+	}
+	if err != nil {
+		return err
+	}
+	rewritten, logData := r.encodeSegment(g, groups)
+	if g.digest != r.endGraph.digest {
+		return fmt.Errorf("%w: segment %d is incomplete", ErrRepairMismatch, r.number)
+	}
+	if err := s.rewriteSegment(rewritten, logData); err != nil {
+		return err
+	}
+	if len(g.forked) > 0 {
+		s.forkReorderingCount.Add(1)
 	}
 	s.mu.Lock()
-	delete(s.damage, damaged.at)
+	s.damage = slices.DeleteFunc(s.damage, func(number uint32) bool { return number == r.number })
 	s.mu.Unlock()
-	s.logger.Info("repaired a stored range", "creator", damage.Creator, "first", damage.First, "last", damage.Last)
+	s.logger.Info("repaired a segment", "segment", r.number)
 	return nil
 }
 
-// Abandon gives up a damaged range that no neighbor holds. It fails the store and
-// returns the failure; the next Open discards the log from that range on, like a
-// rollback. Abandoning a range that is not damaged does nothing.
-func (s *Store) Abandon(damage Damage) error {
-	for _, damaged := range s.listDamagedRecords() {
-		if damaged.Damage == damage {
-			return s.truncateAtReopen(damaged.at, "is corrupt and no neighbor holds its blocks")
+func (r *Repair) verifySignatures(groups [][]*repairedRange) error {
+	var checks []block.SignatureCheck
+	for _, group := range groups {
+		for _, fetched := range group {
+			if fetched.offset == 0 {
+				owner := r.endGraph.chains[fetched.Creator]
+				credential, _ := owner.branches[fetched.span.branch].findCredential(fetched.Last())
+				checks = append(checks,
+					block.SignatureCheck{Key: credential.Key, ID: fetched.LastID(), Signature: fetched.Signature})
+			}
 		}
 	}
-	return nil
-}
-
-// overwriteLog durably restores bytes of a log file. It excludes Sync and Close,
-// and an error fails the store, because its fsync covers the writer's pages too.
-func (s *Store) overwriteLog(at position, data []byte) error {
-	s.syncMu.Lock()
-	defer s.syncMu.Unlock()
-	if err := s.Err(); err != nil {
-		return err
-	}
-	if err := s.files.overwrite(fileID{at.segment, logFile}, data, int64(at.offset)); err != nil {
-		return s.recordFailure(err)
+	if index := slices.Index(r.members.Verifier().Verify(checks), false); index >= 0 {
+		return fmt.Errorf("block %s: %w", checks[index].ID, block.ErrInvalidSignature)
 	}
 	return nil
 }
 
-// assembleRange follows the hash chain back from the last lost block and joins
-// the bodies that it passes.
-func (damage *damagedRecord) assembleRange(ranges []*block.HashedRange) (block.Range, error) {
-	restored := block.Range{
-		Creator: damage.Creator, First: damage.Last + 1, PreviousHash: damage.LastHash,
-		Count: int(damage.Last - damage.First + 1), Signature: damage.signature,
-	}
-	for restored.First > damage.First {
-		last := restored.First - 1
-		index := slices.IndexFunc(ranges, func(r *block.HashedRange) bool {
-			hash, ok := r.HashAt(last)
-			return ok && r.Creator == damage.Creator && r.First <= last && hash == restored.PreviousHash
-		})
-		if index < 0 {
-			return block.Range{}, fmt.Errorf("%w: block %d is missing", ErrRepairMismatch, last)
+// encodeSegment applies groups to g, the graph before the segment.
+func (r *Repair) encodeSegment(g *graph, groups [][]*repairedRange) (*segment, []byte) {
+	encoded, logData := newSegment(r.number), r.store.files.appendHeader(nil, logFile)
+	for groupIndex, group := range groups {
+		for index, next := range group {
+			span := next.span
+			header := recordHeader{
+				flags:    span.flags & (flagFork | flagListsForkPointers),
+				storedAt: next.storedAt, branch: span.branch, parentBranch: span.parentBranch,
+			}
+			for len(span.forkPointers) > 0 && span.forkPointers[0].sourceSequence <= next.Last() {
+				header.addForkPointers(span.forkPointers[0])
+				span.forkPointers = span.forkPointers[1:]
+			}
+			if encoded.size == fileHeaderBytes {
+				header.flags, header.startDigest = header.flags|flagStartDigest, g.digest
+			}
+			if index == len(group)-1 {
+				header.flags |= flagGroupEnd
+			}
+			if index == len(group)-1 && groupIndex == len(groups)-1 {
+				header.flags |= flagSegmentEnd
+			}
+			d := describeRange(header, encoded.size, next.HashedRange)
+			logData = appendRecord(logData, position{r.number, d.offset}, &header, &next.Range)
+			encoded.apply(g, &d, nil)
 		}
-		source := ranges[index]
-		if source.First < damage.First {
-			source = source.TrimBefore(damage.First)
-		}
-		bodies := source.Bodies
-		if source.Last() > last {
-			bodies = bodies[:len(bodies)-len(source.TrimBefore(last+1).Bodies)]
-		}
-		restored.First, restored.PreviousHash = source.First, source.PreviousHash
-		restored.Bodies = slices.Concat(bodies, restored.Bodies)
 	}
-	if hashed, err := block.HashRange(restored); err != nil || hashed.LastID().Hash != damage.LastHash {
-		return block.Range{}, errors.Join(ErrRepairMismatch, err)
+	encoded.logChecksum = getLastChecksum(logData)
+	return encoded, logData
+}
+
+// Abandon gives up a segment with blocks that no neighbor holds. It fails the store and returns the failure; the next
+// Open discards the log from the segment's first corrupt record on, like a rollback.
+func (r *Repair) Abandon() error {
+	return r.store.truncateAtReopen(r.number, "no neighbor holds its blocks")
+}
+
+// ReadChain returns the ranges that hold a gap's blocks, last first, up to maxCount ranges and maxBytes but at least
+// one.
+func (v View) ReadChain(gap Gap, maxCount, maxBytes int) (ranges []block.Range, err error) {
+	number, at, err := v.locate(gap.Last)
+	for err == nil {
+		var stored record
+		stored, err = v.store.readRecord(at)
+		maxBytes -= stored.signed.EncodedSize()
+		if err != nil || maxBytes < 0 && len(ranges) > 0 {
+			break
+		}
+		ranges = append(ranges, stored.signed)
+		if stored.signed.First <= max(gap.First, 1) || len(ranges) == maxCount {
+			break
+		}
+		if number == mainBranch {
+			at, err = v.locateMain(gap.Last.Creator, stored.signed.First-1)
+		} else {
+			number, at, err = v.locate(stored.signed.ParentID())
+		}
 	}
-	return restored, nil
+	if len(ranges) > 0 {
+		return ranges, nil
+	}
+	return nil, err
 }

@@ -3,7 +3,6 @@ package blockstore
 import (
 	"bytes"
 	"errors"
-	"fmt"
 
 	"github.com/salvora/blocklace/block"
 )
@@ -14,68 +13,79 @@ type replayedSegment struct {
 	*segment
 	// logData and journalData are the files of that prefix.
 	logData, journalData []byte
-	damaged              []descriptor
+	// isDamaged is set if the prefix has a record that only the journal describes.
+	isDamaged bool
+	// isJournalDamaged is set if the journal has a corrupt part or one of another log. A backup has no journal.
+	isJournalDamaged bool
+	isHeaderDamaged  bool
 	// discardedBytes counts the log bytes after the prefix, without trailing zeros.
 	// wasDiscardSynced is set if the journal proves that they were durable, so not a torn write.
 	discardedBytes   int
 	wasDiscardSynced bool
 }
 
-// replaySegment applies a segment's records to the graph and, unless it is nil,
-// to the ring. It changes no file.
-func (f *fileSet) replaySegment(number uint32, g *graph, ring *hashRing) (*replayedSegment, error) {
+// replaySegment applies a segment's records to the graph and, unless it is nil, to the ring. With usesJournal it
+// continues past corrupt records. It changes no file.
+func (f *fileSet) replaySegment(number uint32, g *graph, ring *hashRing, usesJournal bool) (*replayedSegment, error) {
 	logData, err := f.readCompatible(fileID{number, logFile})
 	if err != nil {
 		return nil, err
 	}
-	journalData, err := f.readCompatible(fileID{number, journalFile})
-	if err != nil {
-		return nil, err
+	result, journal := &replayedSegment{segment: newSegment(number)}, &journalReader{}
+	result.isHeaderDamaged = f.checkHeader(fileID{number, logFile}, logData) != nil
+	if usesJournal {
+		data, err := f.readCompatible(fileID{number, journalFile})
+		if err != nil {
+			return nil, err
+		}
+		journal = newJournalReader(data, number)
+		result.journalData = f.appendHeader(make([]byte, 0, len(data)), journalFile)
+		result.isJournalDamaged = len(data) > 0 && f.checkHeader(fileID{number, journalFile}, data) != nil
 	}
-	journal := newJournalReader(journalData, number)
-	result := &replayedSegment{segment: newSegment(number)}
-	result.journalData = f.appendHeader(make([]byte, 0, len(journalData)), journalFile)
 
-	var group, damaged []descriptor
-	for offset := result.size; result.ending == nil; {
+	var group []descriptor
+	for offset, isGroupDamaged := result.size, false; result.ending == nil; {
 		d, isIntact := describeRecord(logData, position{number, offset})
+		result.wasDiscardSynced = journal.seek(offset)
+		isDescribed := result.wasDiscardSynced && journal.current.offset == offset
+		if isIntact && isDescribed && journal.current.lastHash != d.lastHash {
+			journal, result.isJournalDamaged = &journalReader{}, true
+		}
+		if !isIntact && !isDescribed {
+			break
+		}
 		if !isIntact {
-			result.wasDiscardSynced = journal.seek(offset)
-			if !result.wasDiscardSynced || journal.current.offset != offset {
-				break
-			}
-			d, result.wasDiscardSynced = journal.current, false
-			damaged = append(damaged, d)
+			d, isGroupDamaged = journal.current, true
 		}
 		group, offset = append(group, d), offset+d.length
 		if d.flags&flagGroupEnd == 0 {
 			continue
 		}
-		if err := result.applyGroup(group, g, ring); err != nil {
-			return nil, err
+		// Records that do not continue the graph are from another store.
+		result.wasDiscardSynced = !g.canApplyAll(group)
+		if result.wasDiscardSynced {
+			break
 		}
-		result.damaged = append(result.damaged, damaged...)
-		group, damaged = group[:0], damaged[:0]
+		result.applyGroup(group, g, ring)
+		group, result.isDamaged = group[:0], isGroupDamaged
 	}
+	result.isJournalDamaged = result.isJournalDamaged || journal.sawCorruption
 
 	size := int(result.size)
 	result.discardedBytes = max(len(bytes.TrimRight(logData, "\x00"))-size, 0)
 	result.logData = append(logData, make([]byte, max(size-len(logData), 0))...)[:size]
 	f.appendHeader(result.logData[:0], logFile)
+	result.logChecksum = getLastChecksum(result.logData)
 	return result, nil
 }
 
-func (r *replayedSegment) applyGroup(group []descriptor, g *graph, ring *hashRing) error {
+func (r *replayedSegment) applyGroup(group []descriptor, g *graph, ring *hashRing) {
 	for i := range group {
-		d := &group[i]
-		if !g.canApply(d) {
-			return fmt.Errorf("%w: the record at offset %d of %s does not continue the chain of %s; "+
-				"the directory mixes files of different stores", ErrIncompatible, d.offset, fileID{r.number, logFile}, d.creator)
+		r.apply(g, &group[i], ring)
+		if r.journalData != nil {
+			r.journalData = appendDescriptor(r.journalData, r.number, &group[i])
 		}
-		r.apply(g, d, ring)
-		r.journalData = appendDescriptor(r.journalData, r.number, d)
 	}
-	return nil
 }
 
 // readCompatible reads a whole file and tolerates a corrupt header, since the
@@ -104,13 +114,37 @@ func describeRecord(logData []byte, at position) (descriptor, bool) {
 	return describeRange(decoded.recordHeader, at.offset, hashed), true
 }
 
-// findCheckpoint returns the newest intact checkpoint at or before a segment, and
-// its segment number, which is 0 for the empty graph.
-func (f *fileSet) findCheckpoint(number uint32) (*graph, uint32, error) {
-	for ; number > 0; number-- {
-		if g, err := f.readCheckpoint(number); !errors.Is(err, errIndexCorrupt) {
-			return g, number, err
+// loadGraph returns the graph at the end of segment number, or of the last segment before it whose blocks are known,
+// and that segment's number. It never takes the last segment from a checkpoint, and so verifies that it continues
+// the one before.
+func (f *fileSet) loadGraph(number uint32) (g *graph, loadedThrough uint32, err error) {
+	for loadedThrough = max(number, 1) - 1; loadedThrough > 0; loadedThrough-- {
+		g, err = f.readCheckpoint(loadedThrough)
+		if g != nil {
+			break
+		}
+		if err != nil && !errors.Is(err, errIndexCorrupt) {
+			return nil, 0, err
 		}
 	}
-	return newGraph(f.networkID), 0, nil
+	if g == nil {
+		g = newGraph(f.networkID)
+	}
+	for ; loadedThrough < number; loadedThrough++ {
+		applied, err := f.applyManifest(loadedThrough+1, g)
+		if err != nil {
+			return nil, 0, err
+		}
+		if applied != nil {
+			continue
+		}
+		replayed, err := f.replaySegment(loadedThrough+1, g, nil, true)
+		if err != nil {
+			return nil, 0, err
+		}
+		if replayed.ending == nil {
+			return f.loadGraph(loadedThrough)
+		}
+	}
+	return g, number, nil
 }

@@ -35,11 +35,7 @@ type Group struct {
 // safe for concurrent use.
 type Scanner struct {
 	view View
-	// heldMain and heldForks give the last omitted sequence of each branch.
-	heldMain  map[block.MemberID]uint64
-	heldForks map[branchKey]uint64
-	// firstForkSegment is a lower bound on the segment of any selected fork block.
-	firstForkSegment uint32
+	held *heldSet
 
 	// forked is graph.forked at the last selection.
 	forked []block.MemberID
@@ -54,53 +50,22 @@ type Scanner struct {
 	selected, queue []extent
 	sortBuffer      []extent
 	selectedSegment uint32
-	starts          []int
-	buffer          []byte
-	readAheadBytes  int
+	// selectedAt is rewriteLog.count when the offsets in cursor and queue were looked up.
+	selectedAt     uint64
+	starts         []int
+	buffer         []byte
+	readAheadBytes int
 	// peeked is the group that Peek has decoded, if any.
 	peeked Group
 }
 
-// Scan returns a scanner over all blocks except those in held and their
-// creators' earlier blocks on the same branch. An ID that the view does not
-// contain is ignored, even if it is ahead of the view, so the scan then includes
-// that creator's whole chain. Wholly held ranges are omitted, and partly held
-// ones are returned untrimmed.
-func (v View) Scan(held block.Frontier) (*Scanner, error) {
-	scanner := v.newScanner()
-	// partlyHeld gives the segment of the last held block of a fork branch.
-	partlyHeld := map[branchKey]uint32{}
-	for _, id := range held {
-		number, err := v.findBranch(id)
-		if errors.Is(err, ErrNotFound) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		if number == mainBranch {
-			scanner.heldMain[id.Creator] = max(scanner.heldMain[id.Creator], id.Sequence)
-			continue
-		}
-		key := branchKey{id.Creator, number}
-		if scanner.markForkHeld(key, id.Sequence) {
-			_, found, err := v.locateFork(id)
-			if err != nil {
-				return nil, err
-			}
-			partlyHeld[key] = max(partlyHeld[key], found.segment)
-		}
-	}
-	scanner.findFirstForkSegment(partlyHeld)
-	return scanner, scanner.skipToSegment(1)
-}
-
 // ScanFrom returns a scanner over all groups from the one that holds a block.
 func (v View) ScanFrom(id block.ID) (*Scanner, error) {
+	scanner := v.newScanner()
 	_, found, err := v.locate(id)
 	if err != nil {
 		return nil, err
 	}
-	scanner := v.newScanner()
 	scanner.cursor = position{found.segment, found.groupOffset}
 	return scanner, nil
 }
@@ -108,7 +73,7 @@ func (v View) ScanFrom(id block.ID) (*Scanner, error) {
 // SkipTo omits the groups before start. It must precede the first read.
 func (s *Scanner) SkipTo(start GroupPosition) {
 	if start > s.cursor.toGroupPosition() {
-		s.cursor = position{uint32(start >> 32), uint32(start)}
+		s.cursor = start.toPosition()
 	}
 }
 
@@ -120,62 +85,16 @@ func (s *Scanner) GetPosition() GroupPosition {
 	return position{s.selectedSegment, s.queue[0].groupOffset}.toGroupPosition()
 }
 
-// OmitsBlock reports whether the scan's held frontier covers a block of the view.
-func (s *Scanner) OmitsBlock(id block.ID) (bool, error) {
-	number, err := s.view.findBranch(id)
-	return id.Sequence <= s.getHeldSequence(branchKey{id.Creator, number}), err
-}
-
-func (s *Scanner) getHeldSequence(key branchKey) uint64 {
-	if key.number == mainBranch {
-		return s.heldMain[key.creator]
-	}
-	return s.heldForks[key]
-}
-
 func (v View) newScanner() *Scanner {
-	return &Scanner{
-		view: v, heldMain: map[block.MemberID]uint64{}, heldForks: map[branchKey]uint64{},
-		readAheadBytes: minReadAheadBytes,
+	held := &heldSet{
+		main: map[block.MemberID]uint64{}, forks: map[branchKey]uint64{}, limits: map[block.MemberID]uint64{},
+		createdAt: v.store.rewrites.count.Load(),
 	}
-}
-
-// markForkHeld omits a fork block and its ancestors on all parent branches. It
-// reports whether the branch continues after the block.
-func (s *Scanner) markForkHeld(key branchKey, sequence uint64) bool {
-	store := s.view.store
-	store.mu.RLock()
-	defer store.mu.RUnlock()
-	current := store.graph.chains[key.creator].branches[key.number]
-	continues := sequence < current.heads[committedLevel].sequence
-	for ; current.parent != nil; current, sequence = current.parent, current.first-1 {
-		key.number = current.number
-		previous, isVisited := s.heldForks[key]
-		s.heldForks[key] = max(previous, sequence)
-		if isVisited {
-			return continues
-		}
-	}
-	s.heldMain[key.creator] = max(s.heldMain[key.creator], sequence)
-	return continues
-}
-
-func (s *Scanner) findFirstForkSegment(partlyHeld map[branchKey]uint32) {
-	store := s.view.store
-	store.mu.RLock()
-	defer store.mu.RUnlock()
-	s.firstForkSegment = store.recent[0].number
-	for _, owner := range store.graph.sorted {
-		for _, b := range owner.branches[1:] {
-			if key := (branchKey{owner.creator, b.number}); s.heldForks[key] < b.heads[committedLevel].sequence {
-				s.firstForkSegment = min(s.firstForkSegment, max(b.firstSegment, partlyHeld[key]))
-			}
-		}
-	}
+	return &Scanner{view: v, held: held, readAheadBytes: minReadAheadBytes, selectedAt: held.createdAt}
 }
 
 // Next returns the next group, in memory that the caller owns. At the current end
-// of the view it returns io.EOF. After that or ErrCorrupt it may be called again.
+// of the view it returns io.EOF. After that, but no other error, it may be called again.
 func (s *Scanner) Next() (Group, error) {
 	group, err := s.Peek()
 	if err != nil {
@@ -239,7 +158,7 @@ func (s *Scanner) decodeGroup() error {
 		if !decoded.decode(s.buffer[s.starts[i]:][:s.queue[i].length], at) {
 			return s.view.store.reportCorruptRecord(at)
 		}
-		held := s.getHeldSequence(branchKey{decoded.signed.Creator, decoded.branch})
+		held := s.held.getSequence(branchKey{decoded.signed.Creator, decoded.branch}, at)
 		s.peeked.Ranges = append(s.peeked.Ranges, decoded.signed)
 		s.peeked.HeldThrough = append(s.peeked.HeldThrough, max(held, decoded.signed.First-1))
 		s.peeked.Branches = append(s.peeked.Branches, decoded.branch)
@@ -275,5 +194,5 @@ func (s *Scanner) readAhead() error {
 			return err
 		}
 	}
-	return nil
+	return s.view.store.rewrites.check(s.selectedSegment, s.selectedAt)
 }

@@ -5,18 +5,25 @@ import (
 	"io"
 	"slices"
 	"sort"
+
+	"github.com/salvora/blocklace/block"
 )
 
 // selectRecords fills the queue, possibly with nothing, from the segment at the
 // cursor and advances the cursor. It returns io.EOF at the end of the view.
 func (s *Scanner) selectRecords() error {
 	number := s.cursor.segment
-	s.selected = s.selected[:0]
+	if s.cursor.offset > fileHeaderBytes {
+		if err := s.view.store.rewrites.check(number, s.selectedAt); err != nil {
+			return err
+		}
+	}
+	s.selected, s.selectedAt = s.selected[:0], s.view.store.rewrites.count.Load()
 	isRecent, err := s.selectFromMemory()
 	if err == nil && !isRecent {
 		err = s.selectFromIndex()
 	}
-	if err != nil {
+	if err := cmp.Or(err, s.held.checkPositions(&s.view.store.rewrites)); err != nil {
 		return err
 	}
 	s.sortSelected()
@@ -73,21 +80,46 @@ func (s *Scanner) selectFromMemory() (bool, error) {
 		s.cursor = position{segment: s.cursor.segment + 1}
 	}
 	for _, owner := range store.graph.sorted {
-		entries, held := source.getRow(owner.slot).entries, s.heldMain[owner.creator]
-		start := sort.Search(len(entries), func(i int) bool { return entries[i].last > held && entries[i].offset >= from })
-		for i := start; i < len(entries) && entries[i].offset < limit; i++ {
+		entries := source.getRow(owner.slot).entries
+		if len(entries) == 0 || entries[len(entries)-1].offset < from {
+			continue
+		}
+		bounds := s.getRowBounds(owner.creator, position{source.number, from})
+		start := sort.Search(len(entries), func(i int) bool { return bounds.isAfterStart(&entries[i].entry) })
+		for i := start; i < len(entries) && entries[i].offset < limit && entries[i].last <= bounds.limit; i++ {
 			s.selected = append(s.selected, entries[i].extent)
 		}
 	}
 	start := sort.Search(len(source.forks), func(i int) bool { return source.forks[i].offset >= from })
-	for i := start; i < len(source.forks) && source.forks[i].offset < limit; i++ {
-		s.selectFork(&source.forks[i])
+	for i := start; !s.held.isMainOnly && i < len(source.forks) && source.forks[i].offset < limit; i++ {
+		s.selectFork(source.number, &source.forks[i])
 	}
 	return true, nil
 }
 
-func (s *Scanner) selectFork(candidate *forkEntry) {
-	if candidate.id.Sequence > s.heldForks[branchKey{candidate.id.Creator, candidate.branch}] {
+// rowBounds selects one creator's main ranges in a segment.
+type rowBounds struct {
+	held, limit uint64
+	fromOffset  uint32
+}
+
+func (s *Scanner) getRowBounds(creator block.MemberID, from position) rowBounds {
+	bounds := rowBounds{s.held.main[creator], s.held.getLimit(creator), from.offset}
+	switch skippedBefore := s.held.getSkippedBefore(creator); {
+	case skippedBefore.segment > from.segment:
+		bounds.limit = 0
+	case from.precedes(skippedBefore):
+		bounds.fromOffset = skippedBefore.offset
+	}
+	return bounds
+}
+
+func (b *rowBounds) isAfterStart(e *entry) bool { return e.last > b.held && e.offset >= b.fromOffset }
+
+func (s *Scanner) selectFork(segmentNumber uint32, candidate *forkEntry) {
+	creator, record := candidate.id.Creator, position{segmentNumber, candidate.offset}
+	if candidate.id.Sequence > s.held.getSequence(branchKey{creator, candidate.branch}, record) &&
+		s.held.getLimit(creator) > 0 && !record.precedes(s.held.getSkippedBefore(creator)) {
 		s.selected = append(s.selected, candidate.extent)
 	}
 }
@@ -96,17 +128,20 @@ func (s *Scanner) selectFromIndex() error {
 	store, from := s.view.store, s.cursor.offset
 	err := store.useIndex(s.cursor.segment, func(d *directory) error {
 		s.selected = s.selected[:0]
+		if from <= fileHeaderBytes {
+			s.selectedAt = d.loadedAt
+		}
 		for i := range d.getRowCount() {
 			if err := s.selectFromRow(d, d.getRow(i)); err != nil {
 				return err
 			}
 		}
-		if d.segment < s.firstForkSegment {
+		if d.segment < s.held.firstForkSegment {
 			return nil
 		}
 		return d.getForkTable().visit(store.files, 0, d.forkEntryCount, sequentialAccess, func(e forkEntry) bool {
 			if e.offset >= from {
-				s.selectFork(&e)
+				s.selectFork(d.segment, &e)
 			}
 			return true
 		})
@@ -122,17 +157,17 @@ func (s *Scanner) selectFromIndex() error {
 }
 
 func (s *Scanner) selectFromRow(d *directory, r directoryRow) error {
-	held, files, entries := s.heldMain[r.creator], s.view.store.files, d.getEntryTable()
-	if r.headSequence <= held {
+	bounds := s.getRowBounds(r.creator, s.cursor)
+	if min(r.headSequence, bounds.limit) <= bounds.held {
 		return nil
 	}
 	// Each entry covers at least one block, which bounds how many can be selected.
-	start := r.end - int(min(r.headSequence-held, uint64(r.end-r.start)))
-	return entries.visit(files, start, r.end, sequentialAccess, func(e entry) bool {
-		if e.last > held && e.offset >= s.cursor.offset {
+	start := r.end - int(min(r.headSequence-bounds.held, uint64(r.end-r.start)))
+	return d.getEntryTable().visit(s.view.store.files, start, r.end, sequentialAccess, func(e entry) bool {
+		if bounds.isAfterStart(&e) && e.last <= bounds.limit {
 			s.selected = append(s.selected, e.extent)
 		}
-		return true
+		return e.last < bounds.limit
 	})
 }
 
@@ -144,12 +179,8 @@ func (s *Scanner) skipToSegment(low uint32) error {
 	high := max(store.recent[0].number, low)
 	for _, owner := range store.graph.sorted {
 		spans := owner.forkSpans
-		if i := sort.Search(
-			len(spans),
-			func(i int) bool { return spans[i].segment >= max(low, s.firstForkSegment) },
-		); i < len(
-			spans,
-		) {
+		i := sort.Search(len(spans), func(i int) bool { return spans[i].segment >= max(low, s.held.firstForkSegment) })
+		if i < len(spans) {
 			high = min(high, spans[i].segment)
 		}
 	}
@@ -164,10 +195,9 @@ func (s *Scanner) skipToSegment(low uint32) error {
 	}
 	number, err := store.searchSegments(low, high, func(d *directory) bool {
 		for i := range d.getRowCount() {
-			if r := d.getRow(
-				i,
-			); r.headSequence > s.heldMain[r.creator] &&
-				r.headSequence > passed.findRow(r.creator).headSequence {
+			r := d.getRow(i)
+			last := min(r.headSequence, s.held.getLimit(r.creator))
+			if last > s.held.main[r.creator] && last > passed.findRow(r.creator).headSequence {
 				return true
 			}
 		}

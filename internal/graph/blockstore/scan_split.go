@@ -12,6 +12,10 @@ func (p position) toGroupPosition() GroupPosition {
 	return GroupPosition(p.segment)<<32 | GroupPosition(p.offset)
 }
 
+func (p GroupPosition) toPosition() position { return position{uint32(p >> 32), uint32(p)} }
+
+func (p position) precedes(other position) bool { return p.toGroupPosition() < other.toGroupPosition() }
+
 // GetNextGroupPosition returns the position that the next Append gives its group.
 // It belongs to the writer goroutine.
 func (s *Store) GetNextGroupPosition() GroupPosition {
@@ -28,8 +32,9 @@ type GroupSummary struct {
 
 // selection lists records of one segment in log order.
 type selection struct {
-	segment uint32
-	records []extent
+	segment    uint32
+	records    []extent
+	selectedAt uint64
 }
 
 // Split moves groups from the front of the scan to a new scanner, until accept
@@ -40,8 +45,7 @@ type selection struct {
 func (s *Scanner) Split(accept func(GroupSummary) bool) (*Scanner, error) {
 	part := &Scanner{
 		view:           s.view,
-		heldMain:       s.heldMain,
-		heldForks:      s.heldForks,
+		held:           s.held,
 		readAheadBytes: maxReadAheadBytes,
 		isSplit:        true,
 	}
@@ -53,7 +57,7 @@ func (s *Scanner) Split(accept func(GroupSummary) bool) (*Scanner, error) {
 		}
 		count := s.countAcceptedRecords(accept)
 		if count > 0 {
-			part.selections = append(part.selections, selection{s.selectedSegment, slices.Clone(s.queue[:count])})
+			part.selections = append(part.selections, selection{s.selectedSegment, slices.Clone(s.queue[:count]), s.selectedAt})
 		}
 		if s.queue = s.queue[count:]; len(s.queue) > 0 {
 			break
@@ -88,7 +92,9 @@ func (s *Scanner) fillQueue() (err error) {
 		case len(s.selections) == 0:
 			err = io.EOF
 		default:
-			s.selectedSegment, s.queue, s.selections = s.selections[0].segment, s.selections[0].records, s.selections[1:]
+			next := s.selections[0]
+			s.selectedSegment, s.queue, s.selectedAt = next.segment, next.records, next.selectedAt
+			s.selections = s.selections[1:]
 		}
 	}
 	return err

@@ -1,13 +1,14 @@
 package blockstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 )
 
 // Scrub checks the next maxBytes of the durable log, and starts again after its
-// end. It checks a sealed segment's journal and index when it enters the segment,
-// and counts their size too. Corrupt records are listed by Damage, and other
+// end. It checks a sealed segment's manifest and index when it enters the segment,
+// and counts their size too. A corrupt log is listed by Damage, and other
 // corruption is repaired at once; neither is an error.
 func (s *Store) Scrub(maxBytes int64) error {
 	s.scrubMu.Lock()
@@ -29,11 +30,13 @@ func (s *Store) scrubFrom(at *position, maxBytes int64) (bool, error) {
 			return false, failure
 		}
 		at.segment = max(at.segment, 1)
-		if *at == end || (at.segment == end.segment && end.offset == fileHeaderBytes) {
+		if at.toGroupPosition() >= end.toGroupPosition() || (at.segment == end.segment && end.offset == fileHeaderBytes) {
 			return true, nil
 		}
 		checkedBytes, err := s.scrubNext(at, end, maxBytes)
-		if err != nil {
+		if errors.Is(err, ErrCorrupt) {
+			*at = position{segment: at.segment + 1} // the segment is rewritten as a whole
+		} else if err != nil {
 			return false, fmt.Errorf("scrub segment %d: %w", at.segment, err)
 		}
 		maxBytes -= checkedBytes
@@ -67,7 +70,8 @@ func (s *Store) scrubNext(at *position, end position, maxBytes int64) (int64, er
 	}
 	switch at.offset {
 	case 0:
-		checkedBytes, err := s.scrubMetadata(at.segment, isSealed, limit)
+		checkedBytes, err := s.scrubMetadata(at.segment, isSealed)
+		s.scrubbedAt = s.rewrites.count.Load()
 		if err == nil {
 			at.offset = fileHeaderBytes
 		}
@@ -76,63 +80,53 @@ func (s *Store) scrubNext(at *position, end position, maxBytes int64) (int64, er
 		*at = position{segment: at.segment + 1}
 		return 0, nil
 	default:
+		if at.offset > limit {
+			return 0, errRewritten
+		}
 		return s.scrubRecords(at, limit, maxBytes)
 	}
 }
 
 // scrubMetadata checks the log's header and a sealed segment's other files.
-func (s *Store) scrubMetadata(number uint32, isSealed bool, logBytes uint32) (int64, error) {
+func (s *Store) scrubMetadata(number uint32, isSealed bool) (int64, error) {
+	s.rebuildMu.Lock()
+	defer s.rebuildMu.Unlock()
+	for kind := range fileKinds {
+		s.files.dropHandle(fileID{number, fileKind(kind)}) // a handle hides that its file was deleted or replaced
+	}
 	id, header := fileID{number, logFile}, make([]byte, fileHeaderBytes)
 	err := s.files.readAt(id, header, 0, sequentialAccess)
 	if err == nil {
 		err = s.files.checkHeader(id, header)
 	}
 	if errors.Is(err, ErrCorrupt) {
-		s.logger.Warn("rewriting a corrupt file header", "file", id)
-		err = s.overwriteLog(position{segment: number}, s.files.appendHeader(nil, logFile))
+		s.addDamage(number, "has a corrupt header")
 	}
 	if err != nil || !isSealed {
 		return fileHeaderBytes, err
 	}
-	journalBytes, err := s.files.verifyJournal(number, logBytes)
-	indexBytes := 0
+	indexBytes, err := s.files.verifyIndex(number)
 	if err == nil {
-		indexBytes, err = s.files.verifyIndex(number)
+		err = s.files.verifyManifest(number)
 	}
-	if errors.Is(err, ErrCorrupt) || errors.Is(err, errIndexCorrupt) {
-		err = s.rebuildSegment(number, err)
+	switch {
+	case errors.Is(err, errNeedsManifest) && s.onProblem != nil:
+		err = nil
+	case errors.Is(err, errIndexCorrupt), errors.Is(err, errManifestCorrupt), errors.Is(err, errNeedsManifest):
+		err = s.rebuildMetadata(number, err)
+	case err == nil:
+		err = s.files.remove(fileID{number, journalFile}) // a crash may have left it
 	}
-	return int64(fileHeaderBytes + journalBytes + indexBytes), err
-}
-
-// verifyJournal checks that a journal describes logBytes of log without a gap,
-// and returns its size.
-func (f *fileSet) verifyJournal(number, logBytes uint32) (int, error) {
-	id := fileID{number, journalFile}
-	data, err := f.readAll(id)
-	if err == nil {
-		err = f.checkHeader(id, data)
-	}
-	if err != nil {
-		return len(data), err
-	}
-	journal, offset := newJournalReader(data, number), uint32(fileHeaderBytes)
-	for journal.readNext() && journal.current.offset == offset {
-		offset += journal.current.length
-	}
-	if journal.sawCorruption || offset != logBytes {
-		return len(data), fmt.Errorf("%s: %w", id, ErrCorrupt)
-	}
-	return len(data), nil
+	return int64(fileHeaderBytes + indexBytes), err
 }
 
 // verifyIndex checks every checksum of an index file and returns about its size.
 func (f *fileSet) verifyIndex(number uint32) (int, error) {
-	d, err := f.readDirectory(number)
+	d, err := f.readMatchingDirectory(number)
 	if err != nil {
 		return 0, err
 	}
-	_, err = f.readCheckpoint(number)
+	_, err = f.readCheckpointBytes(d)
 	return d.getForkTable().offset + d.forkEntryCount*forkEntryBytes + d.checkpointBytes, errors.Join(err,
 		d.getEntryTable().visit(f, 0, d.entryCount, sequentialAccess, func(entry) bool { return true }),
 		d.getForkTable().visit(f, 0, d.forkEntryCount, sequentialAccess, func(forkEntry) bool { return true }))
@@ -144,25 +138,15 @@ func (s *Store) scrubRecords(at *position, limit uint32, maxBytes int64) (int64,
 	start := at.offset
 	stepBytes := uint32(min(maxBytes, maxReadBytes, int64(limit-start)))
 	data := make([]byte, min(stepBytes+maxRecordBytes, limit-start))
-	if err := s.readLog(data, *at, sequentialAccess); err != nil {
+	err := s.readLog(data, *at, sequentialAccess)
+	if err := cmp.Or(s.rewrites.check(at.segment, s.scrubbedAt), err); err != nil {
 		return 0, err
 	}
 	var decoded record
-	for at.offset-start < stepBytes {
-		if decoded.decode(data[at.offset-start:], *at) {
-			at.offset += decoded.length
-			continue
+	for ; at.offset-start < stepBytes; at.offset += decoded.length {
+		if !decoded.decode(data[at.offset-start:], *at) {
+			return int64(stepBytes), s.reportCorruptRecord(*at)
 		}
-		if err := s.identifyCorruptRecord(*at); err != nil {
-			return 0, err
-		}
-		s.mu.RLock()
-		damaged, isDamaged := s.damage[*at]
-		s.mu.RUnlock()
-		if !isDamaged {
-			break // repaired since the read
-		}
-		at.offset += damaged.length
 	}
-	return int64(max(at.offset-start, 1)), nil
+	return int64(at.offset - start), nil
 }

@@ -44,9 +44,11 @@ func (s *Store) SyncMetadata() error {
 		return failure
 	}
 	for _, item := range work {
-		err := item.segment.syncJournal()
-		if err == nil && item.isEnded {
+		var err error
+		if item.isEnded {
 			err = s.sealSegment(item.segment)
+		} else {
+			err = item.segment.syncJournal()
 		}
 		if err != nil {
 			return s.recordFailure(err)
@@ -55,13 +57,12 @@ func (s *Store) SyncMetadata() error {
 	return nil
 }
 
-// sealSegment writes the index of a segment whose log and journal are complete and
-// durable. The directory is not synced, because Open rewrites an index that is lost.
+// sealSegment replaces the journal of a segment whose log is complete and durable by a manifest and an index.
 func (s *Store) sealSegment(ended *segment) error {
 	if err := ended.closeFiles(); err != nil {
 		return fmt.Errorf("close segment %d: %w", ended.number, err)
 	}
-	if err := s.files.replace(fileID{ended.number, indexFile}, s.encodeIndex(ended)); err != nil {
+	if err := s.writeMetadata(ended); err != nil {
 		return err
 	}
 	s.recyclePageCache(ended)
@@ -70,4 +71,19 @@ func (s *Store) sealSegment(ended *segment) error {
 	ended.isSealed = true
 	s.dropSealedSegments()
 	return nil
+}
+
+// writeMetadata writes the manifest and the index of an ended segment, and removes its journal.
+func (s *Store) writeMetadata(ended *segment) error {
+	err := s.files.replace(fileID{ended.number, manifestFile}, s.files.encodeManifest(ended))
+	if err == nil {
+		err = s.files.replace(fileID{ended.number, indexFile}, s.encodeIndex(ended))
+	}
+	if err == nil {
+		err = s.files.syncDirectory()
+	}
+	if err != nil {
+		return err
+	}
+	return s.files.remove(fileID{ended.number, journalFile})
 }

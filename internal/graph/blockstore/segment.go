@@ -3,6 +3,7 @@ package blockstore
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/vfs"
@@ -69,6 +70,10 @@ type segment struct {
 	forks       []forkEntry
 	forkIndexes map[block.Hash]int // into forks
 	lastSerial  uint64             // of the last hash in the ring
+	// spans has one descriptor per extended branch, which stands for all its records in the segment.
+	spans []descriptor
+	// logChecksum is the checksum of the last record.
+	logChecksum uint32
 	// ending is set once the last record is appended. The segment is then immutable.
 	ending       *segmentEnding
 	isSealed     bool // the index file exists
@@ -87,8 +92,10 @@ type segment struct {
 
 // segmentEnding is the state of the graph at the end of a segment.
 type segmentEnding struct {
-	heads      []endingHead // by creator
+	heads []endingHead // by creator
+	// checkpoint is empty if the segment has none.
 	checkpoint []byte
+	digest     uint64
 }
 
 type endingHead struct {
@@ -111,7 +118,7 @@ func (s *segment) getRow(slot int) *row {
 // apply adds the next record to the graph, to the segment's index and, unless it
 // is nil, to the ring. It returns the record's branch.
 func (s *segment) apply(g *graph, d *descriptor, ring *hashRing) *branch {
-	extended := g.apply(d, s.number)
+	extended := s.applySpan(g, d)
 	location := extent{d.offset, d.length, s.groupOffset}
 	if d.branch == mainBranch {
 		s.addMainEntry(extended.chain.slot, d, location, ring)
@@ -123,13 +130,24 @@ func (s *segment) apply(g *graph, d *descriptor, ring *hashRing) *branch {
 		s.groupOffset = s.size
 	}
 	if d.flags&flagSegmentEnd != 0 {
-		s.ending = &segmentEnding{checkpoint: g.appendCheckpoint(nil)}
-		for _, owner := range g.sorted {
-			sequence := owner.branches[mainBranch].heads[committedLevel].sequence
-			s.ending.heads = append(s.ending.heads, endingHead{owner.creator, owner.slot, sequence})
-		}
+		s.end(g)
 	}
 	return extended
+}
+
+// forksPerCheckpointInterval spaces the checkpoints, which list every branch, so that forks add a bounded number of
+// bytes to each later segment.
+const forksPerCheckpointInterval = 4096
+
+func (s *segment) end(g *graph) {
+	s.ending = &segmentEnding{digest: g.digest}
+	if interval := uint32(1) << bits.Len(uint(g.forkCount/forksPerCheckpointInterval)); s.number%interval == 0 {
+		s.ending.checkpoint = g.appendCheckpoint(nil)
+	}
+	for _, owner := range g.sorted {
+		sequence := owner.branches[mainBranch].heads[committedLevel].sequence
+		s.ending.heads = append(s.ending.heads, endingHead{owner.creator, owner.slot, sequence})
+	}
 }
 
 func (s *segment) addMainEntry(slot int, d *descriptor, location extent, ring *hashRing) {

@@ -1,15 +1,16 @@
 // Package blockstore keeps the verified header graph in an append-only,
 // segmented log whose order is a causal order.
 //
-// Each segment has three files:
+// A segment has these files:
 //
 //   - The log holds one checksummed record per signed range.
-//   - The journal holds one descriptor per record, written after the record is
-//     durable. It tells recovery which records were synced, and it holds the
-//     parts of a record that a neighbor cannot supply, so a corrupt record is
-//     restored byte for byte.
-//   - The index, written when the segment is sealed, maps each creator's
-//     sequences to offsets and holds a checkpoint of all heads.
+//   - Until the segment is sealed, the journal holds one descriptor per record, written after the record is durable.
+//     It tells recovery which records were synced.
+//   - From then on the manifest names the blocks of the segment, and the index maps them to offsets and holds a
+//     checkpoint of all heads.
+//
+// Damage has one remedy: the segment is rewritten. An intact log gives the manifest and the index again, and the
+// manifest lets a Repair fetch and authenticate whatever the log has lost.
 //
 // Open reads the newest checkpoint and replays the segments after it, so its
 // cost does not depend on the history's size. A Store starts no goroutine,
@@ -22,6 +23,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/vfs"
@@ -38,8 +40,8 @@ const (
 var (
 	// ErrNotFound reports a block that the view does not contain.
 	ErrNotFound = errors.New("block not found")
-	// ErrCorrupt reports stored data that fails its checksum. The lost blocks
-	// are listed by Store.Damage until Store.Repair restores them.
+	// ErrCorrupt reports stored data that fails its checksum. Store.Damage lists
+	// the segment until a Repair rewrites it.
 	ErrCorrupt = errors.New("stored data is corrupt")
 	// ErrIncompatible reports a file of an unknown format version or of another
 	// network.
@@ -54,23 +56,33 @@ type Options struct {
 	// Directory is created if it is missing. The caller ensures that no other
 	// store has it open.
 	Directory string
-	NetworkID block.Hash
+	// ArchiveDirectory, if set, receives the logs and indexes of sealed segments, except for the newest LocalBytes.
+	ArchiveDirectory string
+	LocalBytes       int64
+	NetworkID        block.Hash
 	// SegmentBytes is DefaultSegmentBytes if zero.
 	SegmentBytes int64
 	// Logger may be nil.
 	Logger *slog.Logger
+
+	// onProblem receives the description of any damage. It is set by Check.
+	onProblem func(string)
 }
 
-// Store is one node's copy of the header graph. Append, AppendAndSeal and Flush
+// Store is one node's copy of the header graph. Append, AppendAndSeal, EndDamagedSegment and Flush
 // belong to a single writer goroutine. All other methods, and all views, are
 // safe for concurrent use.
 type Store struct {
-	files        *fileSet
-	directories  *directoryCache
-	samples      sampleCache
-	networkID    block.Hash
-	segmentBytes int64
-	logger       *slog.Logger
+	files               *fileSet
+	directories         *directoryCache
+	samples             sampleCache
+	networkID           block.Hash
+	segmentBytes        int64
+	localBytes          int64
+	logger              *slog.Logger
+	onProblem           func(string)
+	rewrites            rewriteLog
+	forkReorderingCount atomic.Uint64
 
 	// Locks are taken in this order: rebuildMu, sealMu, syncMu, mu. No I/O runs under mu.
 	rebuildMu sync.Mutex
@@ -91,7 +103,7 @@ type Store struct {
 	// appendedBytes and syncedBytes count log bytes since Open.
 	appendedBytes, syncedBytes int64
 	changed                    chan struct{}
-	damage                     map[position]damagedRecord
+	damage                     []uint32 // sorted segment numbers
 	failure                    error
 
 	// Owned by the writer.
@@ -103,8 +115,13 @@ type Store struct {
 	// cachedBulk lists the sealed segments of backlogs that are still cached. Guarded by sealMu.
 	cachedBulk []uint32
 
+	// archivedThrough ends the segments that are known to be archived. Guarded by rebuildMu.
+	archivedThrough uint32
+
 	scrubMu       sync.Mutex
 	scrubPosition position
+	// scrubbedAt is rewriteLog.count when the scrub entered its segment.
+	scrubbedAt uint64
 }
 
 // position is a byte offset in the log.
@@ -114,7 +131,7 @@ type position struct {
 }
 
 // Open opens or creates a store and recovers it from a crash. Every block that
-// it exposes is durable. Corrupt records are reported by Damage.
+// it exposes is durable. Corrupt segments are reported by Damage.
 func Open(options Options) (*Store, error) {
 	if options.SegmentBytes == 0 {
 		options.SegmentBytes = DefaultSegmentBytes
@@ -126,11 +143,13 @@ func Open(options Options) (*Store, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Store{
-		files:        newFileSet(options.FS, options.Directory, options.NetworkID),
+		files:        newFileSet(&options),
 		directories:  newDirectoryCache(),
 		networkID:    options.NetworkID,
 		segmentBytes: options.SegmentBytes,
+		localBytes:   options.LocalBytes,
 		logger:       options.Logger,
+		onProblem:    options.onProblem,
 		changed:      make(chan struct{}),
 	}
 	if err := s.recoverLog(); err != nil {

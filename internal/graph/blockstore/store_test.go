@@ -191,7 +191,7 @@ func TestReadersSyncAndScrubRunBesideTheWriter(t *testing.T) {
 	var workers sync.WaitGroup
 	runUntilDurable := func(step func() error) {
 		workers.Go(func() {
-			for expected := m.getFrontier(len(m.groups)); !slices.Equal(store.Durable().Frontier(), expected); {
+			for expected := m.getFrontier(len(m.groups)); !slices.Equal(store.Durable().ListAllHeads(), expected); {
 				if err := step(); err != nil {
 					t.Error(err)
 					return

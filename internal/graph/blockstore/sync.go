@@ -100,9 +100,11 @@ func (s *Store) advanceDurable(work *syncWork) {
 	defer s.mu.Unlock()
 	s.versions[durableLevel]++
 	for _, update := range work.heads {
+		update.branch.chain.digests[durableLevel].replace(&update.branch.heads[durableLevel], &update.head)
 		update.branch.heads[durableLevel] = update.head
 		update.branch.chain.versions[durableLevel] = s.versions[durableLevel]
 	}
+	s.graph.unlistSponsored()
 	s.ends[durableLevel], s.syncedBytes = work.end, work.appendedBytes
 	close(s.changed)
 	s.changed = make(chan struct{})

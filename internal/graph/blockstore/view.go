@@ -36,20 +36,6 @@ func (v View) Head(creator block.MemberID) block.ID {
 	return block.ID{Creator: creator, Sequence: current.sequence, Hash: current.hash}
 }
 
-// Frontier returns the heads of all branches, sorted.
-func (v View) Frontier() block.Frontier {
-	heads, _ := v.AppendChangedHeads(nil, 0)
-	return heads
-}
-
-// GetFrontierAndEnd returns the frontier and the position that follows its last group.
-func (v View) GetFrontierAndEnd() (block.Frontier, GroupPosition) {
-	v.store.mu.RLock()
-	defer v.store.mu.RUnlock()
-	heads, _ := v.appendChangedHeadsLocked(nil, 0)
-	return heads, v.store.ends[v.level].toGroupPosition()
-}
-
 // ListForked returns the creators with fork branches, durable or not. The caller must not modify the result.
 func (v View) ListForked() []block.MemberID {
 	v.store.mu.RLock()
@@ -59,40 +45,6 @@ func (v View) ListForked() []block.MemberID {
 
 // HasForks reports whether ListForked includes creator.
 func (v View) HasForks(creator block.MemberID) bool { return slices.Contains(v.ListForked(), creator) }
-
-// AppendChangedHeads appends to dst, in frontier order, all heads of each creator
-// that changed after version since, and returns the current version. With since 0
-// it appends the whole frontier. It does not allocate if dst is large enough.
-func (v View) AppendChangedHeads(dst block.Frontier, since Version) (block.Frontier, Version) {
-	v.store.mu.RLock()
-	defer v.store.mu.RUnlock()
-	return v.appendChangedHeadsLocked(dst, since)
-}
-
-func (v View) appendChangedHeadsLocked(dst block.Frontier, since Version) (block.Frontier, Version) {
-	s := v.store
-	if since == s.versions[v.level] {
-		return dst, since
-	}
-	if since == 0 {
-		dst = slices.Grow(dst, len(s.graph.sorted))
-	}
-	for _, owner := range s.graph.sorted {
-		if owner.versions[v.level] <= since {
-			continue
-		}
-		start := len(dst)
-		for _, b := range owner.branches {
-			if current := &b.heads[v.level]; current.sequence > 0 {
-				dst = append(dst, block.ID{Creator: owner.creator, Sequence: current.sequence, Hash: current.hash})
-			}
-		}
-		if len(owner.branches) > 1 {
-			slices.SortFunc(dst[start:], block.ID.Compare)
-		}
-	}
-	return dst, s.versions[v.level]
-}
 
 // HashAt returns the hash of a block on a main branch, or ErrNotFound. Sequence 0
 // gives the network ID. Heads and recent blocks are answered from memory.

@@ -1,84 +1,121 @@
 package feed
 
 import (
-	"bytes"
-	"crypto/rand"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/binenc"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/roster"
 )
 
+// The text of a cursor is the base64url form of:
+//
+//	version | frontier | [flags | [fork summary] | [index hint]]
 const (
 	cursorVersion = 1
-	// maxCursorHeads bounds a cursor's heads, apart from those in the group that is being read.
-	// Only forks can exceed it.
-	maxCursorHeads = roster.MaxMembers
-	logIDSize      = 16
-	positionSize   = 8
+
+	flagReduced = 1 << iota
+	flagForkSummary
+	flagIndexHint
 )
 
-// ErrMalformedCursor reports text that CursorCodec.Encode did not produce.
-var ErrMalformedCursor = errors.New("cursor is malformed")
+var (
+	// ErrMalformedCursor reports text that Cursor.Encode did not produce.
+	ErrMalformedCursor = errors.New("cursor is malformed")
+	// ErrForeignCursor reports a cursor with a ForkSummary that this node cannot resolve, but another may.
+	ErrForeignCursor = errors.New(
+		"cursor is among more forks than it can name, so only the node that issued it can resume it")
+)
 
 // Cursor stands for the blocks that a reader has passed. The zero value precedes all blocks.
 type Cursor struct {
-	// Heads stand for themselves and their ancestors in the same chains, in any log.
 	Heads block.Frontier
-	// Position stands for the groups before it, in one log. It is zero until Heads would have
-	// exceeded maxCursorHeads. From then on Heads omits fork branches, which another log repeats.
-	Position blockstore.GroupPosition
+	// IsReduced is set if Heads may omit forks that are in their past.
+	IsReduced bool
+	Forks     ForkSummary
+	Hint      IndexHint
 }
+
+// ForkSummary stands for passed blocks whose heads are too many to list, because no passed block points to them. A node
+// that it does not describe refuses the cursor, rather than repeat blocks.
+type ForkSummary struct {
+	// Creators is empty in a cursor that needs no summary.
+	Creators []block.MemberID
+	// Their blocks before Position are passed, in the log that has Anchor there.
+	Position blockstore.GroupPosition
+	Anchor   uint32
+	// Digest, unless zero, identifies their passed blocks in any view that holds exactly those.
+	Digest block.Hash
+}
+
+// translate makes Position and Anchor those of view's log, or returns ErrForeignCursor.
+func (f *ForkSummary) translate(view blockstore.View) error {
+	if len(f.Creators) == 0 {
+		return nil
+	}
+	anchor, err := view.GetAnchor(f.Position)
+	if err == nil && anchor == f.Anchor || err != nil && !errors.Is(err, blockstore.ErrNotFound) {
+		return err
+	}
+	digest, end := view.GetDigest(f.Creators)
+	if digest != f.Digest || digest == (block.Hash{}) {
+		return ErrForeignCursor
+	}
+	f.Position = end
+	f.Anchor, err = view.GetAnchor(end)
+	return err
+}
+
+// IndexHint lets the reference index that has Generation skip the entries before Ordinal, which Heads covers too.
+type IndexHint struct{ Generation, Ordinal uint64 }
 
 // GetEndCursor returns the frontier of view, and the cursor that follows it.
-func GetEndCursor(view blockstore.View) (block.Frontier, Cursor) {
+func GetEndCursor(view blockstore.View) (block.Frontier, Cursor, error) {
 	frontier, end := view.GetFrontierAndEnd()
-	if len(frontier) > maxCursorHeads {
-		return frontier, Cursor{Heads: selectHighestHeads(frontier), Position: end}
+	cursor := Cursor{Heads: frontier, IsReduced: len(view.ListForked()) > 0}
+	if len(frontier) <= maxCursorHeads {
+		return frontier, cursor, nil
 	}
-	return frontier, Cursor{Heads: frontier}
-}
-
-// selectHighestHeads returns each creator's head with the highest sequence.
-func selectHighestHeads(heads block.Frontier) (highest block.Frontier) {
-	for index, head := range heads {
-		if index+1 == len(heads) || heads[index+1].Creator != head.Creator {
-			highest = append(highest, head)
-		}
-	}
-	return highest
-}
-
-// CursorCodec converts the cursors of one open store to text and back:
-//
-//	base64url(version | frontier | [log ID (16) | position (8)])
-type CursorCodec struct {
-	// logID is random, because a reopened log can hold other groups at the same positions.
-	logID [logIDSize]byte
-}
-
-// NewCursorCodec returns the codec for a store that was just opened.
-func NewCursorCodec() (codec CursorCodec) {
-	rand.Read(codec.logID[:])
-	return codec
+	passed := newProgress(view, cursor, &Filter{})
+	passed.position = end
+	passed.summarizeForks()
+	err := passed.completeSummary(true)
+	return frontier, passed.getCursor(), err
 }
 
 // Encode returns the text form of a cursor. It is never empty.
-func (c CursorCodec) Encode(cursor Cursor) string {
-	data := cursor.Heads.AppendEncoding([]byte{cursorVersion})
-	if cursor.Position != 0 {
-		data = binary.BigEndian.AppendUint64(append(data, c.logID[:]...), uint64(cursor.Position))
+func (c Cursor) Encode() string {
+	var flags byte
+	var fields []byte
+	if c.IsReduced {
+		flags |= flagReduced
+	}
+	if forks := &c.Forks; len(forks.Creators) > 0 {
+		flags |= flagForkSummary
+		fields = binary.AppendUvarint(fields, uint64(len(forks.Creators)))
+		for _, creator := range forks.Creators {
+			fields = append(fields, creator[:]...)
+		}
+		fields = binary.BigEndian.AppendUint64(fields, uint64(forks.Position))
+		fields = append(binary.AppendUvarint(fields, uint64(forks.Anchor)), forks.Digest[:]...)
+	}
+	if c.Hint.Ordinal > 0 {
+		flags |= flagIndexHint
+		fields = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(fields, c.Hint.Generation), c.Hint.Ordinal)
+	}
+	data := c.Heads.AppendEncoding([]byte{cursorVersion})
+	if flags != 0 {
+		data = append(append(data, flags), fields...)
 	}
 	return base64.RawURLEncoding.EncodeToString(data)
 }
 
-// Decode parses the result of any codec's Encode, and discards a position in another log.
-// The empty string gives the zero Cursor.
-func (c CursorCodec) Decode(text string) (Cursor, error) {
+// DecodeCursor parses the result of Cursor.Encode. The empty string gives the zero Cursor.
+func DecodeCursor(text string) (cursor Cursor, err error) {
 	if text == "" {
 		return Cursor{}, nil
 	}
@@ -86,16 +123,31 @@ func (c CursorCodec) Decode(text string) (Cursor, error) {
 	if err != nil || len(data) == 0 || data[0] != cursorVersion {
 		return Cursor{}, fmt.Errorf("%w: it is not base64url of format version %d", ErrMalformedCursor, cursorVersion)
 	}
-	heads, rest, err := block.DecodeFrontier(data[1:])
+	cursor.Heads, data, err = block.DecodeFrontier(data[1:])
+	if err == nil && len(data) > 0 {
+		err = cursor.decodeOptionalFields(data)
+	}
 	if err != nil {
 		return Cursor{}, fmt.Errorf("%w: %w", ErrMalformedCursor, err)
 	}
-	if len(rest) != 0 && len(rest) != logIDSize+positionSize {
-		return Cursor{}, fmt.Errorf("%w: %d bytes follow its last head", ErrMalformedCursor, len(rest))
-	}
-	cursor := Cursor{Heads: heads}
-	if position, isLocal := bytes.CutPrefix(rest, c.logID[:]); isLocal {
-		cursor.Position = blockstore.GroupPosition(binary.BigEndian.Uint64(position))
-	}
 	return cursor, nil
+}
+
+func (c *Cursor) decodeOptionalFields(data []byte) error {
+	fields := binenc.NewReader(data)
+	flags := fields.ReadUvarint("flags", flagReduced, flagReduced|flagForkSummary|flagIndexHint)
+	c.IsReduced = flags&flagReduced != 0
+	if forks := &c.Forks; flags&flagForkSummary != 0 {
+		forks.Creators = make([]block.MemberID, fields.ReadUvarint("forked creator count", 1, roster.MaxMembers))
+		for i := range forks.Creators {
+			fields.ReadInto("forked creator", forks.Creators[i][:])
+		}
+		forks.Position = blockstore.GroupPosition(fields.ReadUint64("position"))
+		forks.Anchor = uint32(fields.ReadUvarint("anchor", 0, 1<<32-1))
+		fields.ReadInto("digest", forks.Digest[:])
+	}
+	if flags&flagIndexHint != 0 {
+		c.Hint = IndexHint{fields.ReadUint64("index generation"), fields.ReadUint64("index ordinal")}
+	}
+	return fields.Finish()
 }

@@ -40,7 +40,7 @@ func openNode(t testing.TB, networkID block.Hash) *testNode {
 
 func (n *testNode) appendGroups(t testing.TB, groups [][]*block.HashedRange) {
 	t.Helper()
-	if err := testgraph.Store(n.store, groups, time.Unix(1, 0)); err != nil {
+	if err := testgraph.Store(n.store, groups, time.Now()); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -1,9 +1,9 @@
 // Package feed reads stored blocks in causal order from a cursor.
 //
-// A cursor is a frontier: it stands for its heads and their ancestors in the same chains. It does
-// not depend on the order or the range boundaries of one log, so any node that holds its heads
-// resumes from it without repeating or omitting a block. Cursor describes the exception that keeps
-// its size bounded beside thousands of forks.
+// A cursor is a frontier: it stands for its heads, their ancestors in the same chains, and the forks in their past. It
+// does not depend on the order or the range boundaries of one log, so any node that holds its heads resumes from it
+// without repeating or omitting a block. ForkSummary describes what keeps it small beside thousands of forks that no
+// block points to.
 package feed
 
 import (
@@ -89,13 +89,11 @@ func (f *Filter) selectsSequence(sequence uint64) bool {
 
 // Reader returns the blocks after a cursor. It holds no resource that needs closing.
 type Reader struct {
-	view     blockstore.View
-	filter   Filter
-	heads    blockorder.HeadSet
-	maxHeads int
-	// position follows the groups that are wholly passed. The cursor includes it only if needsPosition.
-	position      blockstore.GroupPosition
-	needsPosition bool
+	view   blockstore.View
+	filter Filter
+	// tracked selects the creators whose blocks the reader passes, whether or not it returns them.
+	tracked  Filter
+	progress progress
 	// queue holds loaded runs whose blocks are not passed yet.
 	queue      []blockorder.Run
 	scanner    *blockstore.Scanner
@@ -105,26 +103,12 @@ type Reader struct {
 // NewReader returns a reader of the blocks that filter selects and that follow cursor. view must
 // contain the heads of cursor. index is used only if filter.References is set.
 func NewReader(view blockstore.View, index *refindex.Index, cursor Cursor, filter Filter) *Reader {
-	return newBoundedReader(view, index, cursor, filter, maxCursorHeads)
-}
-
-func newBoundedReader(view blockstore.View, index *refindex.Index, cursor Cursor, filter Filter, maxHeads int) *Reader {
-	cursor.Heads = slices.DeleteFunc(
-		slices.Clone(cursor.Heads),
-		func(head block.ID) bool { return !filter.selectsCreator(head.Creator) },
-	)
-	if cursor.Position == 0 && len(cursor.Heads) > maxHeads {
-		// Otherwise each change of node could add the heads of one more group.
-		cursor.Heads = selectHighestHeads(cursor.Heads)
+	r := &Reader{view: view, filter: filter, tracked: Filter{Creators: filter.Creators}}
+	// A cursor implies selected forks through the forks of any creator, so those must be passed in order too.
+	if forked := view.ListForked(); len(filter.Creators) > 0 && slices.ContainsFunc(forked, filter.selectsCreator) {
+		r.tracked.Creators = slices.Concat(filter.Creators, forked)
 	}
-	r := &Reader{
-		view:          view,
-		filter:        filter,
-		heads:         blockorder.NewHeadSet(cursor.Heads),
-		maxHeads:      maxHeads,
-		position:      cursor.Position,
-		needsPosition: cursor.Position != 0,
-	}
+	r.progress = newProgress(view, cursor, &r.tracked)
 	if filter.References != nil {
 		r.references = newReferenceQuery(index, cursor)
 	}
@@ -133,22 +117,11 @@ func newBoundedReader(view blockstore.View, index *refindex.Index, cursor Cursor
 
 // Cursor returns the cursor that resumes after the blocks returned so far.
 func (r *Reader) Cursor() Cursor {
-	cursor := Cursor{Heads: r.heads.ToFrontier()}
-	if r.needsPosition || len(r.heads) > r.maxHeads {
-		cursor.Position = r.position
+	cursor := r.progress.getCursor()
+	if r.references != nil {
+		cursor.Hint = r.references.getHint()
 	}
 	return cursor
-}
-
-// passGroupsBefore records that the reader continues in the group at position. If that is a later
-// group, the position covers all blocks passed so far, and can replace their heads.
-func (r *Reader) passGroupsBefore(position blockstore.GroupPosition) {
-	if position <= r.position {
-		return
-	}
-	if r.position = position; len(r.heads) > r.maxHeads {
-		r.heads, r.needsPosition = blockorder.NewHeadSet(selectHighestHeads(r.heads.ToFrontier())), true
-	}
 }
 
 // ReleaseBuffers frees what the reader has read ahead. The next Read resumes from the cursor.
@@ -157,9 +130,21 @@ func (r *Reader) ReleaseBuffers() { r.scanner, r.queue = nil, nil }
 // Read returns up to limit blocks. hasMore is false if it reached the current end of the store;
 // a later call returns the blocks stored since. After an error the reader must not be used.
 func (r *Reader) Read(ctx context.Context, limit int) (blocks []Block, hasMore bool, err error) {
-	if r.references != nil {
-		return r.readReferences(ctx, limit)
+	if err := r.progress.resume(); err != nil {
+		return nil, false, err
 	}
+	if r.references != nil {
+		blocks, hasMore, err = r.readReferences(ctx, limit)
+	} else {
+		blocks, hasMore, err = r.readLog(limit)
+	}
+	if err == nil {
+		err = r.progress.compact(!hasMore)
+	}
+	return blocks, hasMore, err
+}
+
+func (r *Reader) readLog(limit int) (blocks []Block, hasMore bool, err error) {
 	load, err := r.selectSource()
 	if err != nil {
 		return nil, false, err
@@ -191,11 +176,11 @@ func (r *Reader) passRun(blocks []Block, limit int) []Block {
 	current := &r.queue[0]
 	parent := current.Range.GetID(current.First - 1)
 	for ; current.First <= current.Last && len(blocks) < limit; current.First++ {
-		if r.filter.selectsSequence(current.First) {
+		if r.filter.selectsCreator(current.Range.Creator) && r.filter.selectsSequence(current.First) {
 			blocks = append(blocks, getBlock(current.Range, current.First))
 		}
 	}
-	r.heads.Advance(parent, current.Range.GetID(current.First-1))
+	r.progress.advance(parent, current.Range.GetID(current.First-1))
 	if current.First > current.Last {
 		r.queue = r.queue[1:]
 	}
@@ -208,24 +193,14 @@ func (r *Reader) selectSource() (func() error, error) {
 	if r.scanner != nil {
 		return r.loadGroup, nil
 	}
-	if creators := r.filter.Creators; len(creators) == 1 && !r.view.HasForks(creators[0]) {
+	if creators := r.filter.Creators; len(creators) == 1 && !r.progress.isReduced && !r.view.HasForks(creators[0]) {
 		head := r.view.Head(creators[0])
 		return func() error { return r.loadChainRange(head) }, nil
 	}
-	held := r.heads.ToFrontier()
-	if len(r.filter.Creators) > 0 {
-		// The scan starts at the first block that is not held, which is then a selected one.
-		for _, head := range r.view.Frontier() {
-			if !r.filter.selectsCreator(head.Creator) {
-				held = append(held, head)
-			}
-		}
-	}
-	scanner, err := r.view.Scan(block.NewFrontier(held))
+	scanner, err := r.progress.scan(r.tracked.Creators)
 	if err != nil {
 		return nil, err
 	}
-	scanner.SkipTo(r.position)
 	r.scanner, r.queue = scanner, nil
 	return r.loadGroup, nil
 }
@@ -234,10 +209,10 @@ func (r *Reader) loadGroup() error {
 	if _, err := r.scanner.Peek(); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	r.passGroupsBefore(r.scanner.GetPosition())
+	r.progress.passGroupsBefore(r.scanner.GetPosition())
 	group, err := r.scanner.Next()
 	if err == nil {
-		r.queue, err = blockorder.OrderGroup(r.view, group, r.filter.selectsCreator)
+		r.queue, err = blockorder.OrderGroup(r.view, group, r.tracked.selectsCreator)
 	}
 	return err
 }
@@ -245,7 +220,7 @@ func (r *Reader) loadGroup() error {
 // loadChainRange queues the next range of the only chain of a creator, which ends in head.
 func (r *Reader) loadChainRange(head block.ID) error {
 	first, last := max(r.filter.FirstSequence, 1), head.Sequence
-	for passed := range r.heads {
+	for passed := range r.progress.heads {
 		first = max(first, passed.Sequence+1)
 	}
 	if r.filter.LastSequence != 0 {
@@ -263,7 +238,7 @@ func (r *Reader) loadChainRange(head block.ID) error {
 		return err
 	}
 	if first > 1 {
-		r.heads = blockorder.HeadSet{signed.GetID(first - 1): {}}
+		r.progress.heads = blockorder.HeadSet{signed.GetID(first - 1): {}}
 	}
 	r.queue = append(r.queue, blockorder.Run{Range: signed, First: first, Last: min(last, signed.Last())})
 	return nil

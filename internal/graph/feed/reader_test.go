@@ -26,7 +26,7 @@ func TestCursorResumesExactlyOnceOnAnySibling(t *testing.T) {
 				filter := drawFilter(random, graph)
 				var delivered []Block
 				for text, hasMore := "", true; hasMore; {
-					cursor, err := NewCursorCodec().Decode(text)
+					cursor, err := DecodeCursor(text)
 					if err != nil {
 						t.Fatal(err)
 					}
@@ -35,7 +35,7 @@ func TestCursorResumesExactlyOnceOnAnySibling(t *testing.T) {
 					if blocks, hasMore, err = reader.Read(t.Context(), limit); err != nil || len(blocks) > limit {
 						t.Fatalf("Read(%d) = %d blocks, %v", limit, len(blocks), err)
 					}
-					delivered, text = append(delivered, blocks...), NewCursorCodec().Encode(reader.Cursor())
+					delivered, text = append(delivered, blocks...), reader.Cursor().Encode()
 				}
 				checkDelivery(t, delivered, selectBlocks(graph, filter))
 			}
@@ -74,7 +74,7 @@ func TestReaderFollowsGrowingStore(t *testing.T) {
 			}
 			checkDelivery(t, delivered[i], selectBlocks(graph, filter))
 		}
-		if !slices.Equal(readAll(t, node, Filter{}).Cursor().Heads, node.store.Durable().Frontier()) {
+		if !slices.Equal(readAll(t, node, Filter{}).Cursor().Heads, node.store.Durable().ListAllHeads()) {
 			t.Errorf("seed %d: the final cursor is not the frontier", seed)
 		}
 	}

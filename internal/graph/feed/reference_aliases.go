@@ -30,3 +30,9 @@ func OpenReferenceIndex(path string, view blockstore.View, isCatchingUp func() b
 func CreateEmptyReferenceIndex(directory string, heads block.Frontier) error {
 	return refindex.CreateEmpty(vfs.Default, directory, heads)
 }
+
+// CursorCodec has no state.
+type CursorCodec struct{}
+
+// NewCursorCodec returns a CursorCodec.
+func NewCursorCodec() CursorCodec { return CursorCodec{} }

@@ -2,131 +2,152 @@ package feed
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"sort"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/refindex"
 )
 
+// candidateCount is how many entries a reader takes from the index at once.
+const candidateCount = 1024
+
 // referenceQuery is the state of a Reader whose filter has References.
 type referenceQuery struct {
 	index *refindex.Index
-	// start is the reader's initial cursor. startScanner omits its blocks, and is created on first use.
-	start        Cursor
-	startScanner *blockstore.Scanner
-	// ordinal is the position in the index after the last candidate.
-	ordinal    uint64
-	candidates []block.ID
-	hasMore    bool
+	// start omits the blocks of the reader's initial cursor. It is created on first use, from startOptions.
+	start        *blockstore.Scanner
+	startOptions *blockstore.ScanOptions
+	// page holds the candidates that are not passed yet.
+	page refindex.Page
+	// pageEnd is an end of the log that the index had reached for page.
+	pageEnd blockstore.GroupPosition
 	// latest is the head of each creator that the next block most likely extends.
 	latest map[block.MemberID]block.ID
 }
 
 func newReferenceQuery(index *refindex.Index, start Cursor) *referenceQuery {
-	query := &referenceQuery{index: index, start: start, latest: map[block.MemberID]block.ID{}}
+	query := &referenceQuery{index: index, latest: map[block.MemberID]block.ID{}}
+	hint := start.Hint
+	query.page = refindex.Page{Generation: hint.Generation, NextOrdinal: hint.Ordinal, SavedOrdinal: hint.Ordinal}
 	for _, head := range start.Heads {
 		query.latest[head.Creator] = head
 	}
 	return query
 }
 
-func (r *Reader) readReferences(ctx context.Context, limit int) (blocks []Block, hasMore bool, err error) {
-	query := r.references
-	if len(query.candidates) == 0 {
-		if err := r.loadCandidates(ctx); err != nil {
-			return nil, false, err
-		}
+func (q *referenceQuery) getHint() IndexHint {
+	hint := IndexHint{q.page.Generation, min(q.page.NextOrdinal, q.page.SavedOrdinal)}
+	if len(q.page.Matches) > 0 {
+		hint.Ordinal = min(hint.Ordinal, q.page.Matches[0].Ordinal)
 	}
-	loader := Loader{View: r.view}
-	reference := block.Pointer{ID: *r.filter.References, Kind: block.PointerReference}
-	for byteCount := 0; len(query.candidates) > 0 && len(blocks) < limit && byteCount <= maxReadBytes; query.candidates = query.candidates[1:] {
-		id := query.candidates[0]
-		if !r.filter.selectsCreator(id.Creator) || !r.filter.selectsSequence(id.Sequence) {
-			continue
-		}
-		isPassed, err := r.isPassedAtStart(id)
-		if err != nil {
-			return nil, false, err
-		}
-		if isPassed {
-			continue
-		}
-		if id, err = query.index.CompleteSource(id); err != nil {
-			return nil, false, err
-		}
-		found, err := loader.Load(id)
-		if err != nil {
-			return nil, false, err
-		}
-		// The index does not tell apart two forks of the target.
-		if slices.Contains(found.Header.Pointers, reference) {
-			blocks = append(blocks, found)
-			byteCount += len(found.Range.Bodies)
-			if err := r.passReference(id); err != nil {
+	return hint
+}
+
+func (r *Reader) readReferences(ctx context.Context, limit int) (blocks []Block, hasMore bool, err error) {
+	query, loader := r.references, Loader{View: r.view}
+	if query.startOptions == nil {
+		query.startOptions = new(r.progress.getScanOptions(nil))
+	}
+	// Without a usable hint the passed entries have to be skipped, at a small cost each.
+	const maxCandidateCount = 4 * maxReadSteps
+	for stepCount, byteCount := 0, 0; ; stepCount++ {
+		if len(query.page.Matches) == 0 && (stepCount == 0 || query.page.HasMore) {
+			if err := r.loadCandidates(ctx); err != nil {
 				return nil, false, err
 			}
 		}
+		if len(query.page.Matches) == 0 && !query.page.HasMore {
+			r.progress.passGroupsBefore(query.pageEnd)
+			return blocks, false, nil
+		}
+		if len(blocks) == limit || byteCount > maxReadBytes || stepCount == maxCandidateCount {
+			return blocks, true, r.passGroupsBeforeLast(blocks)
+		}
+		found, err := r.loadCandidate(&loader, query.page.Matches[0].Source)
+		if err != nil {
+			return nil, false, err
+		}
+		query.page.Matches = query.page.Matches[1:]
+		if found != nil {
+			blocks, byteCount = append(blocks, *found), byteCount+len(found.Range.Bodies)
+		}
 	}
-	return blocks, len(query.candidates) > 0 || query.hasMore, nil
 }
 
-// loadCandidates queries the index, whose order is that of the log, and omits the groups before the cursor's position.
-func (r *Reader) loadCandidates(ctx context.Context) (err error) {
-	query := r.references
-	page, err := query.index.Find(ctx, refindex.GetReferenceKey(*r.filter.References), query.ordinal, 4096)
-	query.candidates, query.ordinal, query.hasMore = nil, page.NextOrdinal, page.HasMore
-	for _, match := range page.Matches {
-		query.candidates = append(query.candidates, match.Source)
+func (r *Reader) loadCandidates(ctx context.Context) error {
+	query, key := r.references, refindex.GetReferenceKey(*r.filter.References)
+	_, query.pageEnd = r.view.GetDigest(nil)
+	page, err := query.index.Find(ctx, key, query.page.NextOrdinal, candidateCount)
+	if err == nil && page.Generation != query.page.Generation && query.page.NextOrdinal > 0 {
+		// The ordinals are those of another index, so start again and skip what is passed.
+		query.start, query.startOptions = nil, new(r.progress.getScanOptions(nil))
+		page, err = query.index.Find(ctx, key, 0, candidateCount)
 	}
-	if err != nil || query.start.Position == 0 {
-		return err
-	}
-	first := sort.Search(len(query.candidates), func(index int) bool {
-		id, completionError := query.index.CompleteSource(query.candidates[index])
-		position, locationError := r.view.LocateGroup(id)
-		err = errors.Join(err, completionError, locationError)
-		return position >= query.start.Position
-	})
-	query.candidates = query.candidates[first:]
+	query.page = page
 	return err
+}
+
+// loadCandidate passes and returns a block that the index lists, unless the filter or the cursor omits it.
+func (r *Reader) loadCandidate(loader *Loader, id block.ID) (*Block, error) {
+	if !r.filter.selectsCreator(id.Creator) || !r.filter.selectsSequence(id.Sequence) {
+		return nil, nil
+	}
+	isPassed, err := r.isPassedAtStart(id)
+	if isPassed || err != nil {
+		return nil, err
+	}
+	id, err = r.references.index.CompleteSource(id)
+	if err != nil {
+		return nil, err
+	}
+	found, err := loader.Load(id)
+	// The index does not tell apart two forks of the target.
+	reference := block.Pointer{ID: *r.filter.References, Kind: block.PointerReference}
+	if err != nil || !slices.Contains(found.Header.Pointers, reference) {
+		return nil, err
+	}
+	return &found, r.passReference(id)
 }
 
 func (r *Reader) isPassedAtStart(source block.ID) (_ bool, err error) {
 	query := r.references
 	if !r.view.HasForks(source.Creator) {
-		heads := query.start.Heads.HeadsOf(source.Creator)
+		heads := query.startOptions.Held.HeadsOf(source.Creator)
 		return len(heads) > 0 && source.Sequence <= heads[len(heads)-1].Sequence, nil
 	}
-	if query.startScanner == nil {
-		if query.startScanner, err = r.view.Scan(query.start.Heads); err != nil {
-			return false, err
-		}
+	if query.start == nil {
+		query.start, err = r.view.ScanWith(*query.startOptions)
 	}
-	if source, err = query.index.CompleteSource(source); err != nil {
+	if err == nil {
+		source, err = query.index.CompleteSource(source)
+	}
+	if err != nil {
 		return false, err
 	}
-	return query.startScanner.OmitsBlock(source)
+	return query.start.OmitsBlock(source)
 }
 
 // passReference adds id to the cursor, in place of its creator's latest head if that precedes it.
-func (r *Reader) passReference(id block.ID) error {
+func (r *Reader) passReference(id block.ID) (err error) {
 	latest, isCovered := r.references.latest[id.Creator]
-	if r.view.HasForks(id.Creator) || len(r.heads) >= r.maxHeads {
-		position, err := r.view.LocateGroup(id)
-		if err == nil && isCovered {
-			isCovered, err = r.view.IsChainAncestor(latest, id)
-		}
-		if err != nil {
-			return err
-		}
-		r.passGroupsBefore(position)
+	if isCovered && r.view.HasForks(id.Creator) {
+		isCovered, err = r.view.IsChainAncestor(latest, id)
 	}
-	if isCovered {
-		delete(r.heads, latest)
+	if !isCovered {
+		latest = block.ID{}
 	}
-	r.references.latest[id.Creator], r.heads[id] = id, struct{}{}
-	return nil
+	r.progress.advance(latest, id)
+	r.references.latest[id.Creator] = id
+	return err
+}
+
+// passGroupsBeforeLast relies on the index having the log's order. Only a cursor beside forks needs the position.
+func (r *Reader) passGroupsBeforeLast(blocks []Block) error {
+	if len(blocks) == 0 || len(r.view.ListForked()) == 0 {
+		return nil
+	}
+	position, err := r.view.LocateGroup(blocks[len(blocks)-1].ID)
+	r.progress.passGroupsBefore(position)
+	return err
 }

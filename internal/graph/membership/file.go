@@ -39,7 +39,18 @@ func (r *Registry) load() error {
 	); err != nil {
 		return err
 	}
-	data, err := durable.ReadFile(filesystem, r.getPath())
+	err := r.readFile()
+	if errors.Is(err, errFileCorrupt) {
+		r.options.Logger.Error("the membership documents are corrupted; neighbors will send them again", "path", r.getPath())
+		return nil
+	}
+	return err
+}
+
+var errFileCorrupt = errors.New("the file is corrupt")
+
+func (r *Registry) readFile() error {
+	data, err := durable.ReadFile(r.options.FS, r.getPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -47,8 +58,7 @@ func (r *Registry) load() error {
 	}
 	end := len(data) - crc32.Size
 	if end < 1 || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
-		r.options.Logger.Error("the membership documents are corrupted; neighbors will send them again", "path", r.getPath())
-		return nil
+		return errFileCorrupt
 	}
 	if data[0] != formatVersion {
 		return fmt.Errorf("format version is %d, but this release reads only version %d", data[0], formatVersion)

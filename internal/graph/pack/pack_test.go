@@ -25,19 +25,14 @@ func must[T any](value T, err error) T { return testnetwork.Must(value, err) }
 type node struct {
 	*blockstore.Store
 	t              testing.TB
+	options        blockstore.Options
 	signatureCount int
 }
 
 func newNode(t testing.TB, ranges ...*block.HashedRange) *node {
 	t.Helper()
-	n := &node{
-		t: t,
-		Store: must(
-			blockstore.Open(
-				blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: network.ID, SegmentBytes: 20_000},
-			),
-		),
-	}
+	options := blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: network.ID, SegmentBytes: 20_000}
+	n := &node{t: t, options: options, Store: must(blockstore.Open(options))}
 	t.Cleanup(func() { n.Close() })
 	for _, hashed := range ranges {
 		n.appendGroup(hashed)
@@ -110,8 +105,9 @@ func (n *node) receiveAhead(packs ...[]byte) error {
 
 func (n *node) requireValid() {
 	n.t.Helper()
-	if _, err := blockstore.Check(n.t.Context(), n.Store, network.Roster, nil); err != nil {
-		n.t.Fatal(err)
+	report := must(blockstore.Check(n.t.Context(), n.options, network.Roster, nil))
+	if len(report.Problems) > 0 {
+		n.t.Fatal(report.Problems)
 	}
 }
 
@@ -166,7 +162,7 @@ func TestCatchUpTransfersForksAndRotationsAcrossTwoHops(t *testing.T) {
 						t.Fatal(err)
 					}
 				}
-				if !slices.Equal(receiver.Durable().Frontier(), sender.Durable().Frontier()) {
+				if !slices.Equal(receiver.Durable().ListAllHeads(), sender.Durable().ListAllHeads()) {
 					t.Fatal("the frontiers differ after the catch-up")
 				}
 				receiver.requireValid()

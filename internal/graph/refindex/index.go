@@ -20,6 +20,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockorder"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/roster"
 )
 
 const (
@@ -83,10 +84,13 @@ type Index struct {
 	table *table
 	// heads ends the indexed blocks. It is always at the end of a group.
 	heads            blockorder.HeadSet
-	keyBuffer        []BlockKey
-	scanner          *blockstore.Scanner
-	lastSave         time.Time
-	indexedByteCount int
+	reducedHeadCount int
+	// forkReorderingCount is the view's count when the table was last compared with it.
+	forkReorderingCount uint64
+	keyBuffer           []BlockKey
+	scanner             *blockstore.Scanner
+	lastSave            time.Time
+	indexedByteCount    int
 }
 
 // Open returns an index and starts to follow the log. Call it before the store receives blocks from neighbors.
@@ -122,7 +126,17 @@ func (x *Index) Close() error {
 	return errors.Join(x.save(), x.table.close())
 }
 
-func (x *Index) save() error { return x.table.save(x.heads.ToFrontier()) }
+func (x *Index) save() error {
+	// Forks that indexed blocks point to need no head. Doubling the threshold keeps the attempts rare if none does.
+	if len(x.heads) > max(roster.MaxMembers, 2*x.reducedHeadCount) && x.scanner != nil {
+		heads, err := x.options.View.GetFrontierAt(x.scanner.GetPosition(), len(x.heads))
+		if heads != nil && err == nil {
+			x.heads = blockorder.NewHeadSet(heads)
+		}
+		x.reducedHeadCount = len(x.heads)
+	}
+	return x.table.save(x.heads.ToFrontier())
+}
 
 // query indexes the rest of the log and then calls read with the mutex held.
 func (x *Index) query(ctx context.Context, read func() error) error {
@@ -182,6 +196,13 @@ func pauseFor(ctx context.Context, duration time.Duration) error {
 
 // step indexes the next part of the log and reports whether it reached the end.
 func (x *Index) step() (isComplete bool, err error) {
+	// A cursor beside forks relies on the index having the log's order.
+	if count := x.options.View.CountForkReorderings(); count != x.forkReorderingCount {
+		if err := x.discard(errors.New("a repair has reordered the log")); err != nil {
+			return false, err
+		}
+		x.forkReorderingCount = count
+	}
 	if x.table == nil {
 		if err := x.load(); err != nil {
 			return false, fmt.Errorf("open index: %w", err)
@@ -193,6 +214,19 @@ func (x *Index) step() (isComplete bool, err error) {
 		}
 		x.lastSave = time.Now()
 	}
+	if x.scanner == nil {
+		x.scanner, err = x.options.View.Scan(x.heads.ToFrontier())
+	}
+	if err == nil {
+		isComplete, err = x.indexGroups()
+	}
+	if err != nil {
+		x.scanner = nil
+	}
+	return isComplete, err
+}
+
+func (x *Index) indexGroups() (isComplete bool, err error) {
 	for limit := x.indexedByteCount + indexStepBytes; x.indexedByteCount < limit; x.scanner.Advance() {
 		group, err := x.scanner.Peek()
 		if errors.Is(err, io.EOF) {
@@ -258,10 +292,7 @@ func (x *Index) load() error {
 			return err
 		}
 	}
-	x.scanner, err = x.options.View.Scan(loaded.savedHeads)
-	if err != nil {
-		return errors.Join(err, loaded.close())
-	}
+	x.scanner = nil
 	x.table, x.heads, x.lastSave = loaded, blockorder.NewHeadSet(loaded.savedHeads), time.Now()
 	return nil
 }
@@ -300,9 +331,15 @@ func (x *Index) discardIfCorrupt(err error) error {
 	if !errors.Is(err, errIndexCorrupt) {
 		return err
 	}
-	table := x.table
+	return errors.Join(ErrBehind, x.discard(err))
+}
+
+func (x *Index) discard(cause error) (err error) {
+	if x.table != nil {
+		err = x.table.close()
+	}
 	x.table = nil
-	return errors.Join(ErrBehind, table.close(), x.removeFiles(err))
+	return errors.Join(err, x.removeFiles(cause))
 }
 
 // mergeFiles runs one merge if one is due. It holds the mutex only at the start and the end.

@@ -55,6 +55,3 @@ func (x *Index) CompleteSource(source block.ID) (_ block.ID, err error) {
 	}
 	return source, err
 }
-
-// Save makes all ordinals durable.
-func (x *Index) Save(ctx context.Context) error { return x.query(ctx, x.save) }

@@ -114,8 +114,8 @@ func (d *forkDetector) convictStoredForks() {
 		return
 	}
 	d.areStoredForksProved = true
-	for _, head := range d.view.Frontier() {
-		if d.registry.HasProof(head.Creator) || head == d.view.Head(head.Creator) {
+	for _, head := range d.view.ListFirstForkHeads() {
+		if d.registry.HasProof(head.Creator) {
 			continue
 		}
 		proof, err := equivocation.ProveBranch(d.view, head)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -22,16 +23,19 @@ const (
 	scrubJobBytes = 256 << 10
 	scrubJobPause = 40 * time.Millisecond
 
-	// maxRestoreRequestCount limits the requests per heartbeat.
-	maxRestoreRequestCount = 512
-	// maxRestoreReplyBytes exceeds any cover of one range by other ranges.
-	maxRestoreReplyBytes = 512 << 10
-	// abandonAttemptCount is how many neighbors are asked for a range that the
+	// A repair has up to maxRestoreRequestCount requests open, for about maxRequestedBytes of replies, which a link
+	// queues without counting as full.
+	maxRestoreRequestCount = 256
+	maxRequestedBytes      = fullQueueBytes / 2
+	maxRestoreReplyBytes   = 128 << 10
+	// estimatedBlockBytes is the size of a block that was published alone.
+	estimatedBlockBytes = 256
+	// abandonAttemptCount is how many neighbors are asked for blocks that the
 	// siblings may lack, before the log is discarded from there and fetched again.
 	abandonAttemptCount = 4
 )
 
-// restorer scrubs the store and restores corrupted ranges from neighbors.
+// restorer scrubs the store and repairs its damaged segments from neighbors, one at a time.
 type restorer struct {
 	loop       eventloop.Loop
 	store      *blockstore.Store
@@ -45,12 +49,26 @@ type restorer struct {
 	restoredCount uint64
 	nextScrub     time.Time
 	isScrubbing   bool
-	// requested maps each open request to the neighbor that was asked.
-	requested    map[wire.RestoreRequest]*connection
-	attemptCount int
-	// oldestDamage and siblingCount have been the same for attemptCount attempts.
-	oldestDamage blockstore.Damage
-	siblingCount int
+
+	repair *blockstore.Repair
+	// isRepairBusy is set while a job uses repair.
+	isRepairBusy bool
+	// source is the neighbor at sourceIndex that was asked for the gaps in requested.
+	source      *connection
+	sourceIndex int
+	requested   map[blockstore.Gap]bool
+	replies     []*wire.RestoreReply
+	// stalledCount counts the heartbeats since the last reply, or since siblingCount changed.
+	stalledCount, siblingCount int
+	mismatchCount              int
+
+	// pendingRequests are neighbors' requests. The first is being served.
+	pendingRequests []pendingRequest
+}
+
+type pendingRequest struct {
+	requester *connection
+	request   wire.RestoreRequest
 }
 
 func (r *restorer) scrub() {
@@ -64,9 +82,14 @@ func (r *restorer) scrub() {
 
 func (r *restorer) runScrubJobs(count int) {
 	var err error
-	r.loop.Offload(func() { err = r.store.Scrub(scrubJobBytes) }, func() {
+	r.loop.Offload(func() {
+		err = r.store.Scrub(scrubJobBytes)
+		if err == nil {
+			_, err = r.store.Archive()
+		}
+	}, func() {
 		if err != nil {
-			r.logger.Error("the scrub failed", "error", err)
+			r.logger.Error("scrubbing or archiving the block store failed", "error", err)
 		}
 		r.isScrubbing = err == nil && count > 1
 		if r.isScrubbing {
@@ -75,100 +98,198 @@ func (r *restorer) runScrubJobs(count int) {
 	})
 }
 
-// restoreDamage asks one neighbor for the damaged ranges: siblings first, and
-// the next neighbor at each call while damage remains.
+// restoreDamage runs at each heartbeat. It starts a repair, or moves one that has stalled to the next neighbor,
+// siblings first.
 func (r *restorer) restoreDamage() {
-	damages := r.store.Damage()
-	if len(damages) == 0 || len(r.links.open) == 0 {
-		r.requested, r.attemptCount = nil, 0
+	if r.isRepairBusy {
 		return
 	}
-	siblings, peers := r.links.partition()
-	if r.oldestDamage != damages[0] || r.siblingCount != len(siblings) {
-		r.oldestDamage, r.siblingCount, r.attemptCount = damages[0], len(siblings), 0
+	if r.repair == nil {
+		r.startRepair()
+		return
 	}
-	if r.attemptCount >= abandonAttemptCount && r.mayBeOnlyCopy(damages[0], siblings) {
-		if err := r.store.Abandon(damages[0]); err != nil {
+	siblings, _ := r.links.partition()
+	if r.siblingCount != len(siblings) {
+		r.siblingCount, r.stalledCount = len(siblings), 0
+	}
+	r.stalledCount++
+	gaps := r.repair.ListGaps(1)
+	if r.stalledCount > abandonAttemptCount && len(gaps) > 0 && r.mayBeOnlyCopy(gaps[0].Last, siblings) {
+		r.onFailure(r.repair.Abandon())
+		return
+	}
+	if r.stalledCount > 1 && len(r.requested) > 0 {
+		r.sourceIndex++
+		r.source = nil
+	}
+	r.continueRepair()
+}
+
+// runRepairJob offloads a job. Unless it fails, the repair then continues.
+func (r *restorer) runRepairJob(job func() error, onSuccess func()) {
+	var err error
+	r.isRepairBusy = true
+	r.loop.Offload(func() { err = job() }, func() {
+		r.isRepairBusy = false
+		switch {
+		case err == nil:
+			onSuccess()
+		case r.store.Err() != nil:
 			r.onFailure(err)
+		default:
+			r.logger.Error("repairing the block store failed and will be retried", "error", err)
 		}
+	})
+}
+
+func (r *restorer) startRepair() {
+	if len(r.store.Damage()) == 0 {
 		return
 	}
-	source := slices.Concat(siblings, peers)[r.attemptCount%len(r.links.open)]
-	r.attemptCount++
-	r.logger.Error("restoring corrupted ranges", "range_count", len(damages), "peer", source.link.Peer())
-	r.requested = map[wire.RestoreRequest]*connection{}
-	for _, damage := range damages[:min(len(damages), maxRestoreRequestCount)] {
-		request := wire.RestoreRequest{
-			First: damage.First,
-			Last:  block.ID{Creator: damage.Creator, Sequence: damage.Last, Hash: damage.LastHash},
-		}
-		r.requested[request] = source
-		source.Send(&request)
+	if err := r.store.EndDamagedSegment(); err != nil {
+		r.onFailure(err)
+		return
+	}
+	// Intact records and a neighbor's merged ranges can together form a group that is too large.
+	members, usesIntactRecords := r.registry.State().Roster, r.mismatchCount%2 == 0
+	var started *blockstore.Repair
+	r.runRepairJob(func() (err error) {
+		started, err = r.store.StartRepair(members, usesIntactRecords)
+		return err
+	}, func() {
+		r.repair, r.source, r.stalledCount = started, nil, 0
+		r.continueRepair()
+	})
+}
+
+func (r *restorer) continueRepair() {
+	switch {
+	case r.repair == nil || r.isRepairBusy:
+	case len(r.replies) > 0:
+		r.fillGaps()
+	case len(r.repair.ListGaps(1)) == 0:
+		r.finishRepair()
+	default:
+		r.requestGaps()
 	}
 }
 
-// mayBeOnlyCopy reports whether neither sibling is known to hold a damaged range.
+func (r *restorer) requestGaps() {
+	if r.source == nil {
+		siblings, peers := r.links.partition()
+		if len(siblings)+len(peers) == 0 {
+			return
+		}
+		r.source = slices.Concat(siblings, peers)[r.sourceIndex%(len(siblings)+len(peers))]
+		r.requested = map[blockstore.Gap]bool{}
+	}
+	byteCount := uint64(0)
+	for _, gap := range r.repair.ListGaps(maxRestoreRequestCount) {
+		byteCount += min((gap.Last.Sequence+1-gap.First)*estimatedBlockBytes, maxRestoreReplyBytes)
+		if byteCount > maxRequestedBytes {
+			break
+		}
+		if !r.requested[gap] {
+			r.requested[gap] = true
+			r.source.Send(&wire.RestoreRequest{First: gap.First, Last: gap.Last})
+		}
+	}
+	r.source.flush()
+}
+
+func (r *restorer) handleRestoreReply(sender *connection, reply *wire.RestoreReply) {
+	if gap := blockstore.Gap(reply.Request); sender == r.source && r.requested[gap] {
+		delete(r.requested, gap)
+		r.replies = append(r.replies, reply)
+		r.continueRepair()
+	}
+}
+
+func (r *restorer) fillGaps() {
+	repair, replies := r.repair, r.replies
+	r.replies = nil
+	var mismatch error
+	r.runRepairJob(func() error {
+		for _, reply := range replies {
+			mismatch = cmp.Or(mismatch, repair.Fill(blockstore.Gap(reply.Request), reply.Ranges))
+		}
+		return nil
+	}, func() {
+		if mismatch != nil {
+			r.logger.Error("a neighbor's ranges do not repair the block store", "error", mismatch)
+			r.sourceIndex++
+			r.source = nil
+			return
+		}
+		r.stalledCount = 0
+		r.continueRepair()
+	})
+}
+
+func (r *restorer) finishRepair() {
+	repair := r.repair
+	r.repair, r.source = nil, nil
+	// Both stay changed only if Finish fails.
+	r.mismatchCount++
+	r.sourceIndex++
+	r.runRepairJob(repair.Finish, func() {
+		r.mismatchCount, r.sourceIndex = 0, r.sourceIndex-1
+		r.restoredCount++
+		r.onRestored()
+		r.startRepair()
+		if !r.isRepairBusy {
+			r.sourceIndex = 0
+		}
+	})
+}
+
+// mayBeOnlyCopy reports whether neither sibling is known to hold a lost block.
 // A dishonest creator can give a block to one node only, and never send it again.
-func (r *restorer) mayBeOnlyCopy(damage blockstore.Damage, siblings []*connection) bool {
-	creator, isKnown := r.table.FindCreator(damage.Creator)
+func (r *restorer) mayBeOnlyCopy(lost block.ID, siblings []*connection) bool {
+	creator, isKnown := r.table.FindCreator(lost.Creator)
 	return isKnown && len(siblings) == network.NodeCount-1 &&
 		!slices.ContainsFunc(siblings, func(sibling *connection) bool {
 			return !sibling.hasReceivedState ||
-				!r.registry.State().IsBarred(damage.Creator) && sibling.neighbor.Advertised(creator) >= damage.Last
+				!r.registry.State().IsBarred(lost.Creator) && sibling.neighbor.Advertised(creator) >= lost.Sequence
 		})
 }
 
-// serveRestore answers with the ranges that hold the requested blocks, last first.
+// serveRestore queues a request. One is served at a time, so a neighbor cannot make this node read more than it takes.
 func (r *restorer) serveRestore(requester *connection, request *wire.RestoreRequest) {
-	if request.Last.Sequence-request.First >= uint64(r.registry.State().Roster.Settings().MaxBlocksPerSignature) ||
-		requester.IsFull() {
+	queuedCount := 0
+	for _, pending := range r.pendingRequests {
+		if pending.requester == requester {
+			queuedCount++
+		}
+	}
+	if queuedCount >= maxRestoreRequestCount {
 		return
 	}
-	reply, byteCount := &wire.RestoreReply{Request: *request}, 0
-	for id := request.Last; id.Sequence >= request.First; {
-		stored, err := r.store.Committed().ReadRange(id)
-		if byteCount += stored.EncodedSize(); err != nil || byteCount > maxRestoreReplyBytes {
-			return
-		}
-		reply.Ranges, id = append(reply.Ranges, stored.Range), stored.ParentID()
+	r.pendingRequests = append(r.pendingRequests, pendingRequest{requester, *request})
+	if len(r.pendingRequests) == 1 {
+		r.serveNextRequest()
 	}
-	requester.Send(reply)
 }
 
-// handleRestoreReply needs no signature: the store kept the hash of the last lost block.
-func (r *restorer) handleRestoreReply(sender *connection, reply *wire.RestoreReply) {
-	request := reply.Request
-	if r.requested[request] != sender {
+func (r *restorer) serveNextRequest() {
+	for len(r.pendingRequests) > 0 && r.pendingRequests[0].requester.IsFull() {
+		r.pendingRequests = r.pendingRequests[1:]
+	}
+	if len(r.pendingRequests) == 0 {
 		return
 	}
-	delete(r.requested, request)
-	var err error
+	next := r.pendingRequests[0]
+	reply := &wire.RestoreReply{Request: next.request}
 	r.loop.Offload(func() {
-		ranges := make([]*block.HashedRange, len(reply.Ranges))
-		for index := range ranges {
-			if ranges[index], err = block.HashRange(reply.Ranges[index]); err != nil {
-				return
-			}
-		}
-		err = r.store.Repair(
-			blockstore.Damage{
-				Creator:  request.Last.Creator,
-				First:    request.First,
-				Last:     request.Last.Sequence,
-				LastHash: request.Last.Hash,
-			},
-			ranges,
-		)
+		// Without a reply the requester asks its next neighbor.
+		gap := blockstore.Gap(next.request)
+		reply.Ranges, _ = r.store.Committed().ReadChain(gap, wire.MaxRestoredRangeCount, maxRestoreReplyBytes)
 	}, func() {
-		if err != nil {
-			r.logger.Error("cannot restore a corrupted range", "peer", sender.link.Peer(), "error", err)
-			return
+		if len(reply.Ranges) > 0 && slices.Contains(r.links.open, next.requester) {
+			next.requester.Send(reply)
+			next.requester.flush()
 		}
-		r.restoredCount++
-		r.onRestored()
-		// A reader finds one corrupted range after another, and must not wait a heartbeat for each.
-		if len(r.requested) == 0 {
-			r.restoreDamage()
-		}
+		r.pendingRequests = r.pendingRequests[1:]
+		r.serveNextRequest()
 	})
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"crypto/sha256"
 	"slices"
 
 	"github.com/salvora/blocklace/block"
@@ -26,12 +25,8 @@ func (b *barredMembers) updateDigest() {
 	if b.isDigestCurrent {
 		return
 	}
-	isInGoodStanding := func(id block.ID) bool { return !slices.Contains(b.members, id.Creator) }
-	heads := slices.DeleteFunc(b.view.Frontier(), isInGoodStanding)
-	b.digest, b.isDigestCurrent = block.Hash{}, true
-	if len(heads) > 0 {
-		b.digest = sha256.Sum256(heads.AppendEncoding(nil))
-	}
+	b.digest, _ = b.view.GetDigest(b.members)
+	b.isDigestCurrent = true
 }
 
 func (r *Replica) handleMembershipChange() {

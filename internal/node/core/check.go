@@ -2,7 +2,6 @@ package core
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -40,35 +39,30 @@ type CheckReport struct {
 	Problems []string `json:"problems"`
 }
 
-// Check verifies a whole data directory from the genesis on. Opening the block
-// store discards an unsynced tail and rebuilds damaged indexes, as a start would.
+// Check verifies a whole data directory from the genesis on, and writes nothing.
 func Check(ctx context.Context, options CheckOptions) (CheckReport, error) {
 	locate := func(name string) string { return filepath.Join(options.Directory, name) }
 	report := CheckReport{Problems: []string{}}
-	registry, err := membership.Open(membership.Options{
+	state, problem := membership.Check(membership.Options{
 		FS: options.FS, Directory: locate(datadir.Membership), Genesis: options.Roster, Logger: options.Logger,
 	})
-	if err != nil {
-		return report, err
+	if problem != "" {
+		report.Problems = append(report.Problems, "membership: "+problem)
 	}
-	members := registry.State().Roster
-	report.UpdateCount, report.ProofCount = len(members.Updates()), len(registry.State().Proofs)
+	members := state.Roster
+	report.UpdateCount, report.ProofCount = len(members.Updates()), len(state.Proofs)
 
-	store, err := blockstore.Open(blockstore.Options{
-		FS: options.FS, Directory: locate(datadir.Graph), NetworkID: members.NetworkID(), Logger: options.Logger,
-	})
-	if err != nil {
-		return report, fmt.Errorf("open block store: %w", err)
-	}
-	verified, err := blockstore.Check(ctx, store, members, func(progress blockstore.CheckProgress) {
+	graph, err := blockstore.Check(ctx, blockstore.Options{
+		FS: options.FS, Directory: locate(datadir.Graph), NetworkID: members.NetworkID(),
+	}, members, func(progress blockstore.CheckProgress) {
 		options.OnProgress("blocks", int64(progress.BlockCount), int64(progress.TotalBlockCount))
 	})
-	report.BlockCount, report.SignatureCount = verified.BlockCount, verified.RangeCount
 	if err != nil {
-		report.Problems = append(report.Problems, "graph: "+err.Error())
+		return report, fmt.Errorf("check block store: %w", err)
 	}
-	if err := errors.Join(store.Close(), ctx.Err()); err != nil {
-		return report, err
+	report.BlockCount, report.SignatureCount = graph.BlockCount, graph.RangeCount
+	for _, problem := range graph.Problems {
+		report.Problems = append(report.Problems, "graph: "+problem)
 	}
 
 	own, err := sequencer.Check(

@@ -43,22 +43,16 @@ func writeHistory(t *testing.T, options history.Options, nodes ...history.Node) 
 // openChecked opens a generated store and verifies all of it.
 func openChecked(t *testing.T, fileSystem vfs.FS, directory string, expectedBlockCount uint64) blockstore.View {
 	t.Helper()
-	store := testnetwork.Must(
-		blockstore.Open(blockstore.Options{FS: fileSystem, Directory: directory, NetworkID: network.ID}),
-	)
+	options := blockstore.Options{FS: fileSystem, Directory: directory, NetworkID: network.ID}
+	checked := testnetwork.Must(blockstore.Check(t.Context(), options, network.Roster, nil))
+	store := testnetwork.Must(blockstore.Open(options))
 	t.Cleanup(func() { store.Close() })
-	if checked, err := blockstore.Check(
-		t.Context(),
-		store,
-		network.Roster,
-		nil,
-	); err != nil ||
-		checked.BlockCount != expectedBlockCount {
+	if len(checked.Problems) > 0 || checked.BlockCount != expectedBlockCount {
 		t.Fatalf(
-			"%s has %d valid blocks and error %v, expected %d blocks",
+			"%s has %d blocks and problems %v, expected %d blocks",
 			directory,
 			checked.BlockCount,
-			err,
+			checked.Problems,
 			expectedBlockCount,
 		)
 	}

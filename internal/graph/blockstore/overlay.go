@@ -1,0 +1,96 @@
+package blockstore
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"sync"
+
+	"github.com/salvora/blocklace/internal/base/vfs"
+)
+
+// overlayFS keeps all changes in memory, so that Check can recover a store exactly as a start would without writing.
+// Its memory follows the active segment and the indexes that have to be rebuilt.
+type overlayFS struct {
+	vfs.FS
+	mu sync.Mutex
+	// files holds nil for a removed file.
+	files map[string]*overlayFile
+}
+
+// overlayFile supports what fileSet.replace and the reads need.
+type overlayFile struct {
+	vfs.File
+	fs.FileInfo
+	data []byte
+}
+
+// unsyncedFile is a file of the underlying file system, which may be read-only and then refuses fsync.
+type unsyncedFile struct{ vfs.File }
+
+func (unsyncedFile) Sync() error { return nil }
+
+func (o *overlayFS) find(name string) (file *overlayFile, isChanged bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	file, isChanged = o.files[name]
+	return file, isChanged
+}
+
+func (o *overlayFS) set(name string, file *overlayFile) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.files[name] = file
+}
+
+func (o *overlayFS) Create(name string) (vfs.File, error) {
+	o.set(name, &overlayFile{})
+	return o.Open(name)
+}
+
+func (o *overlayFS) Open(name string) (vfs.File, error) {
+	switch file, isChanged := o.find(name); {
+	case !isChanged:
+		opened, err := o.FS.Open(name)
+		return unsyncedFile{opened}, err
+	case file == nil:
+		return nil, fs.ErrNotExist
+	default:
+		return file, nil
+	}
+}
+
+func (o *overlayFS) OpenReadWrite(name string) (vfs.File, error) {
+	if file, _ := o.find(name); file != nil {
+		return file, nil
+	}
+	return nil, errors.ErrUnsupported
+}
+
+func (o *overlayFS) Rename(oldName, newName string) error {
+	file, _ := o.find(oldName)
+	o.set(newName, file)
+	return o.Remove(oldName)
+}
+
+func (o *overlayFS) Remove(name string) error {
+	o.set(name, nil)
+	return nil
+}
+
+func (o *overlayFS) MkdirAll(string, fs.FileMode) error { return nil }
+
+func (f *overlayFile) ReadAt(dst []byte, offset int64) (int, error) {
+	return bytes.NewReader(f.data).ReadAt(dst, offset)
+}
+
+func (f *overlayFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.data = append(f.data[:offset], data...)
+	return len(data), nil
+}
+
+func (f *overlayFile) Stat() (fs.FileInfo, error) { return f, nil }
+func (f *overlayFile) Size() int64                { return int64(len(f.data)) }
+func (f *overlayFile) Fd() uintptr                { return vfs.InvalidFd }
+func (f *overlayFile) SyncData() error            { return nil }
+func (f *overlayFile) Close() error               { return nil }
