@@ -141,8 +141,7 @@ func (c *Chain) appendBlock(item *storedItem, commandOffset int64) (block.ID, er
 		c.signingKeys = append(c.signingKeys, SigningKey{header.Sequence, header.Credential.Key})
 	}
 	if header.Sequence%summaryBlocks == 0 {
-		c.summaries.Put(getSummaryIndex(header.Sequence), c.summary.encode())
-		c.summary = emptySummary
+		c.completeSummary()
 	}
 	return c.head, nil
 }
@@ -162,7 +161,7 @@ func (c *Chain) indexRecord(item *storedItem, slot *blockSlot) error {
 	slot.state = ContentAvailable
 	slot.recordedSeconds = getSeconds(metadata.RecordedAt)
 	slot.kindChecksum = getKindChecksum(metadata.Kind)
-	c.summary.add(slot)
+	c.summary.add(metadata.RecordedAt, slot.kindChecksum)
 	if item.Key != (KeyDigest{}) {
 		c.keys.add(item.Key, item.Header.Sequence)
 	}

@@ -179,16 +179,19 @@ func (f *RecordFilter) matchesMetadata(metadata *block.Metadata) bool {
 		(f.RecordedBefore.IsZero() || metadata.RecordedAt.Before(f.RecordedBefore))
 }
 
-func (f *RecordFilter) mayMatchSummary(candidate *summary) bool {
-	return (f.Kind == "" || candidate.mayContainKind(getKindChecksum(f.Kind))) &&
-		candidate.lastSeconds >= getSeconds(f.RecordedFrom) &&
-		(f.RecordedBefore.IsZero() || candidate.firstSeconds <= getSeconds(f.RecordedBefore))
+// getTimes returns the microseconds that the filter may select.
+func (f *RecordFilter) getTimes() interval {
+	times := interval{f.RecordedFrom.UnixMicro(), math.MaxInt64}
+	if !f.RecordedBefore.IsZero() {
+		times.last = f.RecordedBefore.UnixMicro()
+	}
+	return times
 }
 
 func (f *RecordFilter) mayMatchSlot(slot *blockSlot) bool {
-	single := emptySummary
-	single.add(slot)
-	return slot.state.HasMetadata() && f.mayMatchSummary(&single)
+	seconds := int64(slot.recordedSeconds)
+	return slot.state.HasMetadata() && (f.Kind == "" || slot.kindChecksum == getKindChecksum(f.Kind)) &&
+		f.getTimes().toSeconds().overlaps(interval{seconds, seconds})
 }
 
 // ListRecords returns one page of the blocks that filter selects. It can fail with a *DamageError.
@@ -215,12 +218,12 @@ func (c *Chain) ListRecords(filter RecordFilter) (RecordPage, error) {
 		}
 		index := getSummaryIndex(sequence)
 		if filter.selectsMetadata() && index != matchingSummary && index <= c.head.Sequence/summaryBlocks {
-			data, err := c.summaries.Get(index)
+			skippedCount, err := c.countSkippedSummaries(index, &filter)
 			if err != nil {
 				return RecordPage{}, err
 			}
-			if !filter.mayMatchSummary(new(decodeSummary(data))) {
-				sequence = index*summaryBlocks + 1
+			if skippedCount > 0 {
+				sequence = (index-1+skippedCount)*summaryBlocks + 1
 				continue
 			}
 			matchingSummary = index

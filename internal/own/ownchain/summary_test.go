@@ -1,0 +1,41 @@
+package ownchain
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+)
+
+// The summaries are those of 20 million records, one second apart, with a clock that sometimes goes back.
+func TestTimeFilterFindsEverySummaryInLogarithmicallyFewSteps(t *testing.T) {
+	const summaryCount, maxStepCount = 20_000, 150
+	chain := testnetwork.Must(Open(getOptions(simdisk.New(0).FS())))
+	random, times := rand.New(rand.NewPCG(1, 2)), make([]time.Time, summaryCount+1)
+	for index := 1; index <= summaryCount; index++ {
+		times[index] = testEpoch.Add(time.Duration(index) * summaryBlocks * time.Second)
+		if index%7000 == 0 {
+			times[index] = times[index/2]
+		}
+		chain.head.Sequence += summaryBlocks
+		chain.summary.add(times[index], 0)
+		chain.completeSummary()
+	}
+	for _, expected := range []int{1, 3500, 7000, 14_000, summaryCount, 1 + random.IntN(summaryCount)} {
+		filter := RecordFilter{RecordedFrom: times[expected], RecordedBefore: times[expected].Add(time.Millisecond)}
+		stepCount := 0
+		for index := uint64(1); index <= summaryCount; stepCount++ {
+			skippedCount := testnetwork.Must(chain.countSkippedSummaries(index, &filter))
+			for end := index + max(skippedCount, 1); index < end; index++ {
+				if times[index].Equal(times[expected]) != (skippedCount == 0) {
+					t.Fatalf("summary %d is among %d skipped in a search for that of %d", index, skippedCount, expected)
+				}
+			}
+		}
+		if stepCount > maxStepCount {
+			t.Errorf("the search for summary %d took %d steps, expected at most %d", expected, stepCount, maxStepCount)
+		}
+	}
+}
