@@ -19,7 +19,7 @@ func (i *injector) damageFiles(target *Node) {
 	selectOne(i.random, func() {}, target.Kill, target.PowerOff)()
 	for range selectOne(i.random, 1, 1, 3) {
 		// Choosing the directory first keeps the many segments of the graph from drawing all the damage.
-		directory := selectOne(i.random, datadir.Own)
+		directory := selectOne(i.random, datadir.Own, datadir.Own, datadir.Graph, datadir.Graph, datadir.Membership)
 		isInDirectory := func(name string) bool { return strings.HasPrefix(name, path.Clean(directory)+"/") }
 		target.DamageFile(selectOne(i.random, simdisk.Damages...), isInDirectory)
 	}
