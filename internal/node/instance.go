@@ -70,7 +70,7 @@ func (i *instance) openCore() (err error) {
 	i.Core, err = core.Open(core.Options{
 		ReplicaLoop: i.replicaLoop, SequencerLoop: i.sequencerLoop, FS: n.options.FS, Directory: n.directory.Path,
 		Roster: setup.Roster, Self: setup.Self, Keyring: (*currentKeyring)(n), Logger: n.logger,
-		UpdatePeers: i.updatePeers, OnFailure: i.reportFailure,
+		UpdatePeers: i.updatePeers, OnFailure: i.reportFailure, Process: &n.process,
 		ReplicaRandom: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		FlushInterval: n.config.Mesh.FlushInterval.Duration, RedundantEntry: n.config.Mesh.RedundantEntry,
 		PackJobLimit: coreCount * 3 / 4,
@@ -100,11 +100,19 @@ func (i *instance) startTransport() error {
 	if err != nil {
 		return fmt.Errorf("mesh.listen: %w", err)
 	}
+	var siblingListener net.Listener
+	if address := n.config.Mesh.SiblingListen; address != "" {
+		siblingListener, err = net.Listen("tcp", address)
+		if err != nil {
+			return errors.Join(fmt.Errorf("mesh.sibling_listen: %w", err), listener.Close())
+		}
+	}
 	var meshHandler network.Handler = i.Replica
 	if n.options.WrapMeshHandler != nil {
 		meshHandler = n.options.WrapMeshHandler(i.Core, i.replicaLoop)
 	}
 	i.transport = transport.Start(transport.Options{
+		SiblingListener: siblingListener, GetSiblingGeneration: n.process.GetKnownGeneration,
 		Listener: listener, Self: setup.Self, NetworkID: setup.Roster.NetworkID(), Proxy: proxyURL,
 		Certificate: func() *tls.Certificate { return n.setup.Load().MeshCertificate },
 		Authenticate: func(certificate *x509.Certificate) (network.Peer, error) {
@@ -153,6 +161,7 @@ func (i *instance) reportFailure(err error) {
 
 // run returns when a component fails or ctx ends.
 func (i *instance) run(ctx context.Context) error {
+	newTargets, superseded := i.targets, i.node.superseded
 	for {
 		var markPoll <-chan time.Time
 		if i.isBootstrap || i.isRestored {
@@ -169,7 +178,11 @@ func (i *instance) run(ctx context.Context) error {
 			return errors.New("the node is stopping")
 		case err := <-i.failures:
 			return err
-		case targets := <-i.targets:
+		case <-superseded:
+			// Each link of this process would displace one of its successor.
+			newTargets, superseded = nil, nil
+			i.transport.SetTargets(nil)
+		case targets := <-newTargets:
 			i.setTargets(targets)
 		case <-markPoll:
 			if i.Sequencer.Status().WaitingFor != "" {

@@ -22,6 +22,7 @@ import (
 	"github.com/salvora/blocklace/internal/node/core"
 	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/node/metrics"
+	"github.com/salvora/blocklace/internal/own/cluster"
 )
 
 const (
@@ -53,6 +54,10 @@ type node struct {
 	// signingKeyError is the result of the last probe of the current signing key.
 	signingKeyError atomic.Pointer[error]
 
+	process cluster.Process
+	// superseded is closed when another process has taken the node index.
+	superseded chan struct{}
+
 	traffic   transport.Counters
 	metrics   *metrics.Registry
 	instance  atomic.Pointer[instance] // nil while the core is closed
@@ -68,6 +73,8 @@ func Run(ctx context.Context, settings *config.Config, options Options) error {
 		return err
 	}
 	n := &node{config: settings, options: options}
+	n.superseded = make(chan struct{})
+	n.process.OnSuperseded = sync.OnceFunc(func() { close(n.superseded) })
 	n.options.FS = cmp.Or(options.FS, vfs.Default)
 	n.logger = cmp.Or(options.Logger, newLogger(settings.Log)).With("node", setup.Self.String())
 	if err := n.applySetup(setup); err != nil {

@@ -3,12 +3,14 @@ package node
 import (
 	"crypto"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/generation"
 )
 
 // reload reads certificates, signing keys and tokens again. After an error all
@@ -57,9 +59,14 @@ func (n *node) applySetup(setup *Setup) error {
 		return fmt.Errorf("the files describe node %s of network %s, but this is node %s of network %s",
 			setup.Self, setup.Roster.NetworkID(), current.Self, current.Roster.NetworkID())
 	}
+	certificateGeneration := generation.Get(setup.MeshCertificate.Leaf)
+	if certificateGeneration < n.process.Generation.Load() {
+		return errors.New("mesh.certificate was issued before the one in use, so other nodes would refuse it; issue it again")
+	}
 	if err := n.tokens.Replace(setup.Tokens); err != nil {
 		return err
 	}
+	n.process.Generation.Store(certificateGeneration)
 	n.setup.Store(setup)
 	return nil
 }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/generation"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/roster"
 )
@@ -60,11 +61,11 @@ func IssueCertificate(
 		SerialNumber: new(big.Int).SetBytes(serial[:16]),
 		Subject:      pkix.Name{CommonName: "lace node " + node.String()},
 		URIs:         []*url.URL{{Scheme: uriScheme, Host: node.Member.String(), Path: "/" + strconv.Itoa(node.NodeIndex)}},
-		NotBefore:    notBefore,
 		NotAfter:     notAfter,
 		KeyUsage:     x509.KeyUsageDigitalSignature,
 		ExtKeyUsage:  []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
+	generation.Set(template, notBefore)
 	issuer := &x509.Certificate{
 		Subject:   pkix.Name{CommonName: "lace root " + node.Member.String()},
 		PublicKey: ed25519.PublicKey(rootKey[:]),

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -21,6 +22,8 @@ type recovery struct {
 	// targets has each sibling's first reported frontier; nil until it is heard from.
 	targets    [network.NodeCount]routing.Frontier
 	waitingFor string
+	// needsOneSibling accepts the report of either sibling in place of both.
+	needsOneSibling bool
 }
 
 // IsRecovered reports whether the node durably holds what both siblings held
@@ -30,6 +33,10 @@ func (r *Replica) IsRecovered() bool { return r.recovery.isComplete.Load() }
 // OverrideRecovery ends the wait for siblings. Clients may then miss, for a
 // while, blocks that this node had exposed before it lost them.
 func (r *Replica) OverrideRecovery() { r.post(func() { r.recovery.isComplete.Store(true) }) }
+
+// RecoverFromOneSibling lets the node skip a sibling that it cannot reach. The caller
+// knows that the node has not worked with that sibling alone, or has not restarted.
+func (r *Replica) RecoverFromOneSibling() { r.post(func() { r.recovery.needsOneSibling = true }) }
 
 // recordReport keeps the first frontier of each link. A sibling that has reconnected may have lost blocks that
 // exist nowhere else, so its earlier frontier could be unreachable.
@@ -53,8 +60,9 @@ func (r *recovery) update(freshness *freshnessTracker) {
 }
 
 func (r *recovery) describeWait(freshness *freshnessTracker) string {
+	hasReport := slices.ContainsFunc(r.targets[:], func(target routing.Frontier) bool { return target != nil })
 	for nodeIndex, target := range r.targets {
-		if nodeIndex == r.self.NodeIndex {
+		if nodeIndex == r.self.NodeIndex || target == nil && hasReport && r.needsOneSibling {
 			continue
 		}
 		if target == nil {

@@ -57,13 +57,13 @@ func (t *Transport) dial(ctx context.Context, key endpoint, address string) (*li
 	if err != nil {
 		return nil, err
 	}
-	return t.establishLink(ctx, connection, &key)
+	return t.establishLink(ctx, connection, &handshake{dialed: &key})
 }
 
-func (t *Transport) acceptConnections() {
+func (t *Transport) acceptConnections(listener net.Listener) {
 	failureLog := rate.Sometimes{First: 10, Interval: failureLogInterval}
 	for {
-		connection, err := t.options.Listener.Accept()
+		connection, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -79,7 +79,7 @@ func (t *Transport) acceptConnections() {
 				_ = connection.Close()
 				return
 			}
-			l, err := t.establishLink(t.ctx, connection, nil)
+			l, err := t.establishLink(t.ctx, connection, &handshake{isAtSiblingListener: listener != t.options.Listener})
 			t.handshakes.remove(connection)
 			if err == nil {
 				t.serveLink(l)

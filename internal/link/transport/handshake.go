@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/link/network"
 )
 
 const handshakeTimeout = 4 * time.Second
@@ -21,9 +22,13 @@ const helloBytes = len(block.Hash{}) + 1
 
 // handshake is one connection on its way to becoming a link.
 type handshake struct {
-	transport *Transport
-	dialed    *endpoint // nil on the accepting side
-	tls       *tls.Conn
+	transport           *Transport
+	dialed              *endpoint // nil on the accepting side
+	isAtSiblingListener bool
+	certificate         *tls.Certificate
+	tls                 *tls.Conn
+	// offeredProtocols are the ALPN names of an accepted connection.
+	offeredProtocols []string
 
 	// Set by verifyConnection.
 	endpoint endpoint
@@ -33,9 +38,8 @@ type handshake struct {
 	roundTrip     time.Duration
 }
 
-// establishLink authenticates connection, and closes it on failure. dialed is
-// nil for an accepted connection.
-func (t *Transport) establishLink(ctx context.Context, connection net.Conn, dialed *endpoint) (l *link, err error) {
+// establishLink authenticates connection, and closes it on failure.
+func (t *Transport) establishLink(ctx context.Context, connection net.Conn, h *handshake) (l *link, err error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	disarmTimeout := context.AfterFunc(ctx, func() { _ = connection.Close() })
@@ -53,24 +57,28 @@ func (t *Transport) establishLink(ctx context.Context, connection net.Conn, dial
 	if err != nil {
 		return nil, err
 	}
-	h := &handshake{transport: t, dialed: dialed}
-	if dialed != nil {
-		h.tls = tls.Client(socket, h.buildTLSConfig(dialed.channel))
+	h.transport = t
+	h.certificate = t.options.Certificate()
+	if h.dialed != nil {
+		h.tls = tls.Client(socket, h.buildTLSConfig(h.dialed.channel))
 	} else {
-		h.tls = tls.Server(socket, h.buildTLSConfig(Mesh, Cluster, Documents))
+		h.tls = tls.Server(socket, h.buildTLSConfig(listedChannels...))
 	}
 	if err := h.tls.HandshakeContext(ctx); err != nil {
-		return nil, fmt.Errorf("TLS handshake: %w", err)
+		return nil, fmt.Errorf("TLS handshake: %w", h.explainVersionMismatch(err))
 	}
 	if err := h.exchangeHellos(); err != nil {
 		return nil, fmt.Errorf("exchange hellos with %s: %w", h.endpoint.peer, err)
+	}
+	if !isSameCertificate(h.certificate, t.options.Certificate()) {
+		return nil, errRenewed
 	}
 	socket.startBuffering(t.selectTraffic(h.endpoint))
 	return newLink(h, socket), nil
 }
 
 func (h *handshake) buildTLSConfig(channels ...Channel) *tls.Config {
-	certificate := h.transport.options.Certificate()
+	certificate := h.certificate
 	config := &tls.Config{
 		MinVersion:           tls.VersionTLS13,
 		Certificates:         []tls.Certificate{*certificate},
@@ -81,6 +89,10 @@ func (h *handshake) buildTLSConfig(channels ...Channel) *tls.Config {
 		VerifyConnection:            h.verifyConnection,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
+	}
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		h.offeredProtocols = hello.SupportedProtos
+		return nil, nil
 	}
 	for _, channel := range channels {
 		config.NextProtos = append(config.NextProtos, string(channel))
@@ -106,8 +118,14 @@ func (h *handshake) verifyConnection(state tls.ConnectionState) error {
 		return fmt.Errorf("reached node %s with protocol %q, expected node %s with %q",
 			peer, h.endpoint.channel, h.dialed.peer, h.dialed.channel)
 	}
-	if isForDocuments {
-		return nil
+	if err := h.checkListener(peer); err != nil || isForDocuments {
+		return err
+	}
+	h.transport.mutex.Lock()
+	err = h.transport.checkGeneration(peer, state.PeerCertificates[0])
+	h.transport.mutex.Unlock()
+	if err != nil {
+		return err
 	}
 	target, ok := h.transport.findTarget(h.endpoint)
 	if !ok {
@@ -118,6 +136,20 @@ func (h *handshake) verifyConnection(state tls.ConnectionState) error {
 	}
 	h.target = target
 	return nil
+}
+
+// checkListener keeps siblings and other organizations apart, if the node has a listener for each.
+func (h *handshake) checkListener(peer network.Peer) error {
+	options := &h.transport.options
+	isSibling := peer.Member == options.Self.Member
+	switch {
+	case h.dialed != nil || options.SiblingListener == nil || isSibling == h.isAtSiblingListener:
+		return nil
+	case isSibling:
+		return fmt.Errorf("sibling %s dialed mesh.listen; its mesh.siblings must name this node's mesh.sibling_listen", peer)
+	default:
+		return fmt.Errorf("node %s of another organization dialed mesh.sibling_listen", peer)
+	}
 }
 
 func (h *handshake) exchangeHellos() error {

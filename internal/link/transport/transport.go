@@ -30,8 +30,8 @@ type Channel string
 
 // The channels. An incompatible change to a channel's frames changes its name.
 const (
-	Mesh    Channel = "lace-mesh/1"
-	Cluster Channel = "lace-cluster/1"
+	Mesh    Channel = "lace-mesh/2"
+	Cluster Channel = "lace-cluster/2"
 )
 
 const (
@@ -53,17 +53,21 @@ var (
 // Options configures a Transport.
 type Options struct {
 	// Listener accepts TCP connections. The Transport closes it.
-	Listener  net.Listener
-	Self      network.Peer
-	NetworkID block.Hash
-	// Certificate returns the node's current certificate. It is called for
-	// each handshake, so a renewal leaves open links untouched.
+	Listener net.Listener
+	// SiblingListener, unless it is nil, serves the siblings in place of Listener, which then serves no content.
+	SiblingListener net.Listener
+	Self            network.Peer
+	NetworkID       block.Hash
+	// Certificate returns the node's current certificate. After a change, the links are reopened one by one.
 	Certificate func() *tls.Certificate
 	// Authenticate returns the node that a certificate names, or an error if
 	// the certificate is not valid under the current roster.
-	Authenticate   func(*x509.Certificate) (network.Peer, error)
-	MeshHandler    network.Handler
-	ClusterHandler network.Handler
+	Authenticate func(*x509.Certificate) (network.Peer, error)
+	// GetSiblingGeneration, unless it is nil, returns the latest certificate generation
+	// of a sibling that is known from before this Transport, or from the other sibling.
+	GetSiblingGeneration func(nodeIndex int) uint64
+	MeshHandler          network.Handler
+	ClusterHandler       network.Handler
 	// DocumentHandler, unless it is nil, serves the Documents channel, on which
 	// AuthenticateMember takes the place of Authenticate.
 	DocumentHandler    network.Handler
@@ -104,6 +108,7 @@ type Transport struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	handshakes handshakeSet
+	renewal    renewal
 	documents  documentSchedule
 
 	siblingDialer, peerDialer dialer.Dialer
@@ -111,6 +116,8 @@ type Transport struct {
 	mutex  sync.Mutex
 	routes map[endpoint]*route
 	links  map[endpoint]*link // the newest link of each endpoint
+	// generations has the latest certificate with which each node has opened a link.
+	generations map[network.Peer]uint64
 }
 
 // Start returns a Transport that accepts connections. It has no links until SetTargets is called.
@@ -119,21 +126,34 @@ func Start(options Options) *Transport {
 		options.KeepaliveInterval = defaultKeepaliveInterval
 	}
 	t := &Transport{options: options, routes: map[endpoint]*route{}, links: map[endpoint]*link{}}
+	t.generations = map[network.Peer]uint64{}
+	t.renewal.certificate = options.Certificate()
 	// A link has keepalives of its own.
 	t.siblingDialer = dialer.Dialer{ConnectTimeout: connectTimeout, KeepAlive: -1}
 	t.peerDialer = dialer.Dialer{ConnectTimeout: connectTimeout, KeepAlive: -1, Proxy: options.Proxy}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	t.goroutines.Go(t.acceptConnections)
+	for _, listener := range t.listListeners() {
+		t.goroutines.Go(func() { t.acceptConnections(listener) })
+	}
 	t.goroutines.Go(t.runTimer)
 	return t
 }
 
-// Close closes the listener and every link. No handler is called after it returns.
+func (t *Transport) listListeners() []net.Listener {
+	if t.options.SiblingListener == nil {
+		return []net.Listener{t.options.Listener}
+	}
+	return []net.Listener{t.options.Listener, t.options.SiblingListener}
+}
+
+// Close closes the listeners and every link. No handler is called after it returns.
 func (t *Transport) Close() {
 	t.mutex.Lock()
 	t.cancel()
 	t.mutex.Unlock()
-	_ = t.options.Listener.Close()
+	for _, listener := range t.listListeners() {
+		_ = listener.Close()
+	}
 	for _, l := range t.listLinks() {
 		l.Close(errShutdown)
 	}
@@ -240,6 +260,10 @@ func (t *Transport) registerLink(l *link) (previous *link, err error) {
 	case existing.Target != l.target:
 		return nil, errTargetChanged
 	}
+	if err := t.checkGeneration(l.peer, l.certificate); err != nil {
+		return nil, err
+	}
+	t.generations[l.peer] = l.Generation()
 	previous = t.links[l.endpoint]
 	t.links[l.endpoint] = l
 	return previous, nil
@@ -258,6 +282,7 @@ func (t *Transport) unregisterLink(l *link) {
 func (t *Transport) runTimer() {
 	for tick := 0; sleep(t.ctx, t.options.KeepaliveInterval/ticksPerKeepalive); tick++ {
 		t.dialDocumentTargets(time.Now())
+		t.reopenStaleLink()
 		for _, l := range t.listLinks() {
 			if err := l.checkLiveness(); err != nil {
 				l.Close(err)

@@ -45,7 +45,7 @@ func TestAcceptorRefusesInvalidConnections(t *testing.T) {
 		"another organization on the cluster channel": {member: 1, channel: Cluster},
 		"member that is not a peer":                   {member: 0, channel: Mesh},
 		"peer that must not dial":                     {member: 3, channel: Mesh},
-		"unknown protocol version":                    {member: 1, channel: "lace-mesh/2"},
+		"unknown protocol version":                    {member: 1, channel: "lace-mesh/1"},
 		"another network":                             {member: 1, channel: Mesh, networkID: block.Hash{1}},
 		"expired certificate":                         {member: 1, channel: Mesh, isExpired: true},
 	}

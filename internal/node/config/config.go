@@ -35,6 +35,8 @@ type Mesh struct {
 	Listen      string `toml:"listen"`
 	Certificate string `toml:"certificate"`
 	Key         string `toml:"key"`
+	// SiblingListen, unless it is empty, serves the siblings, so that Listen never serves content.
+	SiblingListen string `toml:"sibling_listen,omitempty"`
 	// Siblings are the addresses of the organization's three nodes, by node
 	// index. Empty means the member's endpoints in the roster.
 	Siblings []string `toml:"siblings,omitempty"`

@@ -69,6 +69,10 @@ func (c *Config) validate() error {
 
 func (m *Mesh) validate(problems *problemList) {
 	problems.checkAddress("mesh.listen", m.Listen, true)
+	problems.checkAddress("mesh.sibling_listen", m.SiblingListen, false)
+	if m.SiblingListen != "" && len(m.Siblings) == 0 {
+		problems.add("mesh.sibling_listen requires mesh.siblings, with that address of each node")
+	}
 	problems.checkInterval("mesh.flush_interval", m.FlushInterval)
 	if _, err := dialer.ParseProxy(m.Proxy); err != nil {
 		problems.add("mesh.proxy: %w", err)

@@ -21,6 +21,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/node/datadir"
+	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/roster"
 )
@@ -54,6 +55,7 @@ type Options struct {
 	PackJobLimit   int
 	RedundantEntry bool
 
+	Process         *cluster.Process
 	SequencerRandom io.Reader
 	Bootstrap       bool
 	IsRestored      bool
@@ -92,7 +94,8 @@ func Open(options Options) (*Core, error) {
 		NetworkID: options.Roster.NetworkID(), Self: options.Self, Store: c.Store, Graph: c.Replica,
 		Keyring: options.Keyring, Random: options.SequencerRandom, Logger: logger.With("component", "sequencer"),
 		Bootstrap: options.Bootstrap, IsRestored: options.IsRestored, PublishInterval: options.PublishInterval,
-		CheckpointBytes: options.CheckpointBytes, OnFailure: options.OnFailure,
+		CheckpointBytes: options.CheckpointBytes, OnFailure: options.OnFailure, Process: options.Process,
+		OnOneSiblingSuffices: c.Replica.RecoverFromOneSibling,
 	})
 	if err != nil {
 		return c, fmt.Errorf("open own chain: %w", err)

@@ -101,7 +101,7 @@ func (b *balancer) yieldIfSlower(ownDelay time.Duration, follower *sibling) {
 
 // hasCurrentReport reports whether peer is responsive and takes new entries at once.
 func (b *balancer) hasCurrentReport(peer *sibling) bool {
-	if peer.link == nil || b.Executor.TickCount() >= peer.follower.reportExpiryTick {
+	if !peer.isAdmitted || b.Executor.TickCount() >= peer.follower.reportExpiryTick {
 		return false
 	}
 	progress := b.consensus.getProgress(peer)

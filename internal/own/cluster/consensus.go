@@ -22,6 +22,7 @@ const (
 type consensus struct {
 	*Options
 	siblings       siblings
+	record         *recordFile
 	onLeaderChange func(isNewTerm bool)
 	// deferEntries reports whether the entries that were just queued for a follower wait for a later flush.
 	deferEntries func(*sibling) bool
@@ -178,6 +179,9 @@ func (c *consensus) appendEntries(message *raftpb.Message) error {
 
 func (c *consensus) send(message *raftpb.Message) {
 	peer := c.siblings.get(getNodeIndex(message.GetTo()))
+	if c.record.excludes(peer) {
+		return
+	}
 	if message.GetType() == raftpb.MsgHeartbeatResp && bytes.Equal(message.GetContext(), localHeartbeat) {
 		return
 	}

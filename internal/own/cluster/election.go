@@ -165,7 +165,7 @@ func (e *election) transferLeadership(minimumIndex uint64, reason string) {
 	var best *sibling
 	for _, peer := range e.siblings {
 		match := e.consensus.getProgress(peer).Match
-		if peer.link != nil && match >= minimumIndex {
+		if peer.isAdmitted && match >= minimumIndex {
 			best, minimumIndex = peer, match+1
 		}
 	}
@@ -181,8 +181,8 @@ func (e *election) startTransfer(successor *sibling, reason string) {
 }
 
 func (e *election) isPending() bool {
-	if transferee := e.consensus.getTransferee(); transferee != nil && transferee.link != nil {
+	if transferee := e.consensus.getTransferee(); transferee != nil && transferee.isAdmitted {
 		return true
 	}
-	return e.consensus.leader == raft.None && e.siblings[0].link != nil && e.siblings[1].link != nil
+	return e.consensus.leader == raft.None && e.siblings[0].isAdmitted && e.siblings[1].isAdmitted
 }

@@ -19,18 +19,34 @@ type sibling struct {
 	connection
 	// answer is its latest answer to this node's recovery.
 	answer *clusterwire.RecoveryAnswer
+	// absentTicks count from when it last took part in Raft.
+	absentTicks int
 }
 
 // connection is the state that ends with a link. The zero value means that there is none.
 type connection struct {
-	link     network.Link
+	link     certifiedLink
 	outgoing clusterwire.FrameWriter
 	incoming clusterwire.FrameReader
 	// isFlushDue is set if outgoing has a message that is not deferrable.
 	isFlushDue bool
 	// hasBatchedEntries is set if outgoing has entries that wait for batchingInterval.
 	hasBatchedEntries bool
-	follower          followerState
+	// isGreeted is set once this node has sent a hello, and hello is the latest that it has received.
+	isGreeted    bool
+	hello        *clusterwire.Hello
+	refusedTicks int
+	session
+}
+
+// session is the state that ends when either process is no longer admitted.
+type session struct {
+	isAdmitted bool
+	follower   followerState
+	// These are the sibling's requests that wait for this node's disk.
+	isAnswerDue    bool
+	pendingPromise *clusterwire.Promise
+	pendingRelease *clusterwire.ReleaseQuery
 }
 
 type siblings [network.NodeCount - 1]*sibling
@@ -59,9 +75,9 @@ func getNodeIndex(raftID uint64) int { return int(raftID) - 1 }
 
 func (peer *sibling) getRaftID() uint64 { return getRaftID(peer.nodeIndex) }
 
-// send queues a message for the next flush. It is lost if the link is down.
+// send queues a message for the next flush. It is lost unless the sibling is admitted.
 func (peer *sibling) send(message clusterwire.Message) {
-	if peer.link != nil {
+	if peer.isAdmitted {
 		peer.outgoing.Add(message)
 		peer.isFlushDue = peer.isFlushDue || !clusterwire.IsDeferrable(message)
 	}
@@ -72,8 +88,8 @@ func (n *Node) SiblingIndexes() [network.NodeCount - 1]int {
 	return [...]int{n.siblings[0].nodeIndex, n.siblings[1].nodeIndex}
 }
 
-// IsLinked reports whether the link to a sibling is open.
-func (n *Node) IsLinked(nodeIndex int) bool { return n.siblings.get(nodeIndex).link != nil }
+// IsLinked reports whether a sibling is admitted on an open link.
+func (n *Node) IsLinked(nodeIndex int) bool { return n.siblings.get(nodeIndex).isAdmitted }
 
 // Send queues a message to a sibling. It is lost if the link is down.
 func (n *Node) Send(nodeIndex int, message clusterwire.Message) {
@@ -90,17 +106,19 @@ func (n *Node) Broadcast(message clusterwire.Message) {
 // HandleOpen implements network.Handler.
 func (n *Node) HandleOpen(link network.Link) {
 	peer := n.siblings.get(link.Peer().NodeIndex)
-	if peer == nil || link.Peer().Member != n.options.Self.Member {
+	certified, isCertified := link.(certifiedLink)
+	if peer == nil || !isCertified || link.Peer().Member != n.options.Self.Member {
 		link.Close(fmt.Errorf("node %s is not a sibling", link.Peer()))
 		return
 	}
 	isPosted := n.options.Executor.Post(func() error {
-		peer.connection = connection{link: link}
-		n.recovery.query(peer)
-		if n.consensus.isStarted() {
-			n.consensus.raft.ReportUnreachable(peer.getRaftID())
-			n.options.Application.HandleLinkOpen(peer.nodeIndex)
+		if n.supersededReason != "" {
+			link.Close(fmt.Errorf("this node: %w", ErrSuperseded))
+			return nil
 		}
+		n.dropLink(peer)
+		peer.link = certified
+		n.fence.announce()
 		return nil
 	})
 	if !isPosted {
@@ -124,22 +142,29 @@ func (n *Node) HandleClose(link network.Link) {
 	})
 }
 
-// CloseLinks closes both links after the Executor has stopped.
-func (n *Node) CloseLinks(reason error) {
-	for _, peer := range n.siblings {
-		if peer.link != nil {
-			peer.link.Close(reason)
-		}
-	}
-}
-
 func (n *Node) closeLink(peer *sibling, reason error) {
 	peer.link.Close(reason)
 	n.dropLink(peer)
 }
 
 func (n *Node) dropLink(peer *sibling) {
+	if peer.isAdmitted {
+		n.endSession(peer)
+	}
 	peer.connection = connection{}
+}
+
+func (n *Node) startSession(peer *sibling) {
+	peer.session = session{isAdmitted: true}
+	n.recovery.query(peer)
+	if n.consensus.isStarted() {
+		n.consensus.raft.ReportUnreachable(peer.getRaftID())
+		n.options.Application.HandleLinkOpen(peer.nodeIndex)
+	}
+}
+
+func (n *Node) endSession(peer *sibling) {
+	peer.session = session{}
 	n.options.Application.HandleLinkClose(peer.nodeIndex)
 	if !n.consensus.isStarted() {
 		return
@@ -196,7 +221,8 @@ func (n *Node) receiveFrames(peer *sibling) error {
 			return fmt.Errorf("%w: %w", ErrInvalidMessage, err)
 		}
 		for _, message := range messages {
-			if err := n.handleMessage(peer, message); err != nil {
+			err := n.handleMessage(peer, message)
+			if err != nil || peer.link == nil {
 				return err
 			}
 		}

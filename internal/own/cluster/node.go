@@ -5,6 +5,8 @@
 // It departs from the library's defaults in these places, each of which gives its reason:
 //
 //	recovery.go    a starting node does not trust its own disk
+//	fencing.go     only the latest process of a node index counts
+//	pairing.go     two nodes that have lost the third work only with each other, so that either may restart
 //	election.go    the timers are ours, and a closed link starts an election at once
 //	validation.go  input is checked, because the library trusts it
 //	consensus.go   entries apply before the local fsync, and redundant appends are not sent
@@ -26,6 +28,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/internal/own/raftlog"
@@ -82,11 +85,17 @@ type Options struct {
 	Executor    *Executor
 	Application Application
 	Log         *raftlog.Log
-	Self        network.Peer
-	Random      *rand.Rand
-	Logger      *slog.Logger
+	// FS and Directory hold the file RecordFileName.
+	FS        vfs.FS
+	Directory string
+	Self      network.Peer
+	Random    *rand.Rand
+	Logger    *slog.Logger
 	// Bootstrap lets the node become the leader of three empty logs.
 	Bootstrap bool
+	Process   *Process
+	// OnOneSiblingSuffices, unless it is nil, runs if the node starts on a voucher or has not restarted.
+	OnOneSiblingSuffices func()
 }
 
 // Counters are totals since New.
@@ -101,6 +110,9 @@ type Node struct {
 	options   *Options
 	siblings  siblings
 	consensus *consensus
+	record    *recordFile
+	fence     *fence
+	pairing   *pairing
 	recovery  *recovery
 	election  *election
 	progress  *progressExchange
@@ -111,21 +123,86 @@ type Node struct {
 	leaderChangeCount uint64
 	// isExcluded is set once the node must no longer take part in Raft.
 	isExcluded bool
+	// supersededReason is not empty once the node must not even answer its siblings.
+	supersededReason string
 }
 
-// New returns a node that starts its recovery with its first link.
-func New(options Options) *Node {
+// Open returns a node that does nothing until Start.
+func Open(options Options) (*Node, error) {
 	n := &Node{options: &options, siblings: newSiblings(options.Self.NodeIndex)}
-	n.consensus = &consensus{Options: n.options, siblings: n.siblings, onLeaderChange: n.handleLeaderChange}
-	n.recovery = &recovery{Options: n.options, siblings: n.siblings, consensus: n.consensus}
+	var err error
+	n.record, err = openRecordFile(n.options)
+	if err != nil {
+		return nil, err
+	}
+	n.consensus = &consensus{Options: n.options, siblings: n.siblings, record: n.record}
+	n.fence = &fence{Options: n.options, siblings: n.siblings, consensus: n.consensus, record: n.record}
+	n.recovery = &recovery{Options: n.options, siblings: n.siblings, consensus: n.consensus, record: n.record}
+	n.pairing = &pairing{
+		Options:   n.options,
+		siblings:  n.siblings,
+		consensus: n.consensus,
+		recovery:  n.recovery,
+		record:    n.record,
+	}
 	n.election = &election{Options: n.options, siblings: n.siblings, consensus: n.consensus, recovery: n.recovery}
 	n.progress = &progressExchange{Options: n.options, siblings: n.siblings, consensus: n.consensus}
 	n.barriers = &barriers{Options: n.options, siblings: n.siblings, consensus: n.consensus, progress: n.progress}
 	n.pacer = &pacer{executor: options.Executor}
 	n.balancer = &balancer{Options: n.options, siblings: n.siblings, consensus: n.consensus, election: n.election}
 	n.consensus.deferEntries = n.balancer.deferEntries
-	n.recovery.onStart = n.election.scheduleRetry
-	return n
+	n.consensus.onLeaderChange = n.handleLeaderChange
+	n.recovery.onStart = n.handleStart
+	return n, nil
+}
+
+// Start begins the node's recovery. It must be the Executor's first callback.
+func (n *Node) Start() error {
+	memory := &n.options.Process.memory
+	if memory.record != nil {
+		n.record.record = *memory.record
+	}
+	reason := memory.supersededReason
+	if reason == "" {
+		n.fence.incarnation = n.record.Incarnations[n.options.Self.NodeIndex]
+		isResumed, err := n.recovery.resume(memory)
+		if isResumed || err != nil {
+			return err
+		}
+		reason = n.fence.chooseIncarnation()
+	}
+	if reason != "" {
+		n.supersede(reason)
+	}
+	n.fence.announce()
+	return nil
+}
+
+// Stop closes the links and updates Options.Process, after the Executor has stopped.
+func (n *Node) Stop(reason error) {
+	for _, peer := range n.siblings {
+		if peer.link != nil {
+			peer.link.Close(reason)
+		}
+	}
+	if n.fence.incarnation == (clusterwire.Incarnation{}) {
+		return // Start has not run.
+	}
+	saved := memory{
+		record:           new(n.record.record),
+		supersededReason: n.supersededReason,
+		isRecovered:      n.recovery.isComplete && !n.isExcluded,
+		durable:          n.options.Log.Durable(),
+		isConfirmed:      n.options.Application.GetChainState().IsConfirmed,
+	}
+	saved.term, saved.vote = n.options.Log.GetVote()
+	n.options.Process.memory = saved
+}
+
+func (n *Node) handleStart(areSiblingsConfirmed bool) {
+	n.fence.announce()
+	n.election.scheduleRetry()
+	n.options.Application.HandleStart(areSiblingsConfirmed)
 }
 
 // IsParticipating reports whether the node takes part in Raft, as it does once its recovery has adopted a term.
@@ -134,17 +211,25 @@ func (n *Node) IsParticipating() bool { return n.consensus.isStarted() && !n.isE
 // IsRecovered reports whether the log holds everything that the node may have acknowledged before its start.
 func (n *Node) IsRecovered() bool { return n.recovery.isComplete }
 
+// IsPaired reports whether the node holds a promise or a voucher.
+func (n *Node) IsPaired() bool { return n.record.Promise != raft.None || n.record.Voucher != raft.None }
+
 // IsCaughtUp reports whether the node has applied an entry of a term while that term was current.
 func (n *Node) IsCaughtUp() bool { return n.consensus.isCaughtUp }
 
 // IsLeader reports whether the node leads.
-func (n *Node) IsLeader() bool { return n.consensus.isLeader() }
+func (n *Node) IsLeader() bool { return n.consensus.isLeader() && !n.isExcluded }
 
 // IsFollower reports whether the node neither leads nor campaigns.
 func (n *Node) IsFollower() bool { return n.consensus.role == raft.StateFollower }
 
 // LeaderIndex returns the node index of the leader, or NoNode.
-func (n *Node) LeaderIndex() int { return getNodeIndex(n.consensus.leader) }
+func (n *Node) LeaderIndex() int {
+	if n.isExcluded {
+		return NoNode
+	}
+	return getNodeIndex(n.consensus.leader)
+}
 
 // Term returns the current term.
 func (n *Node) Term() uint64 { return n.consensus.term }
@@ -163,6 +248,8 @@ func (n *Node) DescribeWait() string {
 	switch {
 	case !n.recovery.isComplete:
 		return n.recovery.describeWait()
+	case n.pairing.isBlocked():
+		return n.pairing.describeWait()
 	case !hasLeader && n.election.needsBootstrap():
 		return "a node with the bootstrap setting, because all three own chains are empty"
 	case !hasLeader && !n.consensus.isCaughtUp || n.election.silentTicks >= maxSilentTicks:
@@ -196,25 +283,40 @@ func (n *Node) Resign() {
 // IsElectionPending reports whether a transfer or an election is in progress that the siblings can complete.
 func (n *Node) IsElectionPending() bool { return n.election.isPending() }
 
-// OverrideSiblings ends the wait for an unreachable sibling's answer.
-func (n *Node) OverrideSiblings() error { return n.recovery.override() }
+// OverrideSiblings ends the wait for an unreachable sibling's answer or release.
+func (n *Node) OverrideSiblings() error {
+	if n.isExcluded {
+		return nil
+	}
+	n.pairing.override()
+	return n.recovery.override()
+}
 
 // Tick is the node's part of Hooks.OnTick.
 func (n *Node) Tick() {
+	n.closeRefusedLinks()
 	n.recovery.tick()
 	if !n.IsParticipating() {
 		return
 	}
 	n.election.tick()
+	n.pairing.tick()
 	n.balancer.tick(n.pacer.commitLatency)
 	n.barriers.tick()
 }
 
 // Advance does what the last callback has made possible. Flush then sends the result.
 func (n *Node) Advance() error {
-	if !n.consensus.isStarted() {
-		return nil
+	if n.consensus.isStarted() {
+		if err := n.advanceConsensus(); err != nil {
+			return err
+		}
 	}
+	n.record.startWrite()
+	return n.recovery.answerQueries()
+}
+
+func (n *Node) advanceConsensus() error {
 	for round := 0; round == 0 || n.consensus.raft.HasReady(); round++ {
 		if err := n.consensus.processReady(); err != nil {
 			return err
@@ -228,6 +330,7 @@ func (n *Node) Advance() error {
 		}
 	}
 	n.consensus.updateCaughtUp()
+	n.pairing.advance()
 	n.recovery.advance()
 	n.progress.send()
 	return nil
@@ -255,9 +358,16 @@ func (n *Node) advanceRound() error {
 }
 
 func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
+	if hello, isHello := message.(*clusterwire.Hello); isHello {
+		return n.handleHello(peer, hello)
+	}
+	if !peer.isAdmitted {
+		return nil
+	}
 	switch message := message.(type) {
 	case *clusterwire.RecoveryQuery:
-		return n.recovery.handleQuery(peer)
+		peer.isAnswerDue = true
+		return nil
 	case *clusterwire.RecoveryAnswer:
 		return n.recovery.handleAnswer(peer, message)
 	case *clusterwire.ConfirmationQuery:
@@ -265,6 +375,14 @@ func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 		return n.options.Application.HandleMessage(peer.nodeIndex, message)
 	}
 	if !n.IsParticipating() {
+		return nil
+	}
+	// A release is granted to either sibling, whatever this node has promised.
+	if query, isRelease := message.(*clusterwire.ReleaseQuery); isRelease {
+		n.pairing.handleReleaseQuery(peer, query)
+		return nil
+	}
+	if n.record.excludes(peer) {
 		return nil
 	}
 	switch message := message.(type) {
@@ -276,6 +394,12 @@ func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 		n.barriers.handleQuery(peer, message)
 	case *clusterwire.BarrierAnswer:
 		n.barriers.handleAnswer(message)
+	case *clusterwire.PairingOffer:
+		n.pairing.handleOffer(peer)
+	case *clusterwire.Promise:
+		n.pairing.handlePromise(peer, message)
+	case *clusterwire.ReleaseAnswer:
+		n.pairing.handleReleaseAnswer(peer, message)
 	case *clusterwire.DelayReport:
 		n.balancer.handleReport(peer, message)
 	default:

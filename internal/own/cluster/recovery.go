@@ -9,23 +9,42 @@ import (
 	"github.com/salvora/blocklace/internal/own/raftlog"
 )
 
-// overrideTermIncrease makes it unlikely that a node that recovers without a
-// sibling reuses a term whose entries only that sibling holds.
-const overrideTermIncrease = 1 << 20
+const (
+	// overrideTermIncrease makes it unlikely that a node that recovers without a
+	// sibling reuses a term whose entries only that sibling holds.
+	overrideTermIncrease = 1 << 20
+	// maxReleaseTicks bounds the wait for paired siblings to release each other.
+	// An operator takes a ready node as the signal that the next may be stopped.
+	maxReleaseTicks = 14
+)
 
 // recovery protects Raft from a disk that was wiped or rolled back. A starting
-// node cannot tell, so it takes no part until both siblings have told it what
-// it may have acknowledged. Then it replicates, but neither campaigns nor votes for
-// a shorter log than theirs until its own is as long.
+// node cannot tell, so it takes no part until both siblings, or one that vouches
+// for it, have told it what it may have acknowledged. Then it replicates, but
+// neither campaigns nor votes for a shorter log than theirs until its own is as long.
 type recovery struct {
 	*Options
 	siblings  siblings
 	consensus *consensus
-	onStart   func()
+	record    *recordFile
+	onStart   func(areSiblingsConfirmed bool)
 
 	isComplete bool
 	// isOverridden accepts the answers of fewer than both siblings.
 	isOverridden bool
+	startTick    uint64
+}
+
+// resume starts Raft at once if the log still holds what this process has acknowledged.
+func (r *recovery) resume(memory *memory) (isResumed bool, err error) {
+	isHeld, err := r.holdsEntry(memory.durable)
+	if err != nil || !memory.isRecovered || !isHeld {
+		return false, err
+	}
+	r.Log.SetVote(memory.term, memory.vote)
+	r.isComplete = true
+	r.reportOneSiblingSuffices()
+	return true, r.startConsensus(memory.isConfirmed)
 }
 
 func (r *recovery) override() error {
@@ -34,6 +53,7 @@ func (r *recovery) override() error {
 	}
 	r.Logger.Warn("the operator has overridden the wait for a sibling")
 	r.isOverridden = true
+	r.record.Voucher = raft.None // The log may never reach that sibling's.
 	return r.adoptTerm()
 }
 
@@ -50,25 +70,51 @@ func (r *recovery) query(peer *sibling) {
 	}
 }
 
-func (r *recovery) handleQuery(peer *sibling) (err error) {
-	answer := &clusterwire.RecoveryAnswer{Last: r.Log.Last(), Chain: r.Application.GetChainState()}
+// answerQueries waits until the record, which names the process that asks, is durable.
+func (r *recovery) answerQueries() error {
+	for _, peer := range r.siblings {
+		if !peer.isAnswerDue || !r.record.isDurable() {
+			continue
+		}
+		answer, err := r.createAnswer(peer)
+		if err != nil {
+			return err
+		}
+		peer.isAnswerDue = false
+		peer.send(answer)
+	}
+	return nil
+}
+
+func (r *recovery) createAnswer(peer *sibling) (answer *clusterwire.RecoveryAnswer, err error) {
+	answer = &clusterwire.RecoveryAnswer{
+		Last:       r.Log.Last(),
+		Chain:      r.Application.GetChainState(),
+		HasPromise: r.record.Promise == peer.getRaftID(),
+		HasVoucher: r.record.Voucher == peer.getRaftID(),
+		IsExcluded: r.record.excludes(peer),
+	}
 	answer.Term, _ = r.Log.GetVote()
 	answer.Chain.IsConfirmed = answer.Chain.IsConfirmed && r.isComplete
 	if r.consensus.isLeader() {
 		answer.Match.Index = r.consensus.getProgress(peer).Match
 		answer.Match.Term, err = r.Log.GetTerm(answer.Match.Index)
-		if err != nil {
-			return err
-		}
 	}
-	peer.send(answer)
-	return nil
+	return answer, err
 }
 
 func (r *recovery) handleAnswer(peer *sibling, answer *clusterwire.RecoveryAnswer) error {
 	r.Application.HandleRecoveryAnswer(answer.Chain)
 	peer.answer = answer
 	return r.adoptTerm()
+}
+
+// discardAnswer follows the replacement of either process. The sibling's
+// successor may have lost its record of this process, and admitted an earlier one.
+func (r *recovery) discardAnswer(peer *sibling) {
+	if !r.consensus.isStarted() {
+		peer.answer = nil
+	}
 }
 
 func (r *recovery) findSilentSibling() *sibling {
@@ -80,9 +126,27 @@ func (r *recovery) findSilentSibling() *sibling {
 	return nil
 }
 
-// adoptTerm starts Raft in a term in which this node cannot vote twice.
+// findVoucher returns the sibling whose voucher binds this node, or nil. A voucher
+// can come from a rolled-back disk, but then this node's disk is intact. So the
+// stored promise must agree, unless the other sibling has answered without a voucher.
+// An empty replacement thus always makes itself known to both siblings.
+func (r *recovery) findVoucher() *sibling {
+	for _, peer := range r.siblings {
+		if peer.answer == nil || !peer.answer.HasVoucher {
+			continue
+		}
+		other := r.siblings.getOther(peer).answer
+		if r.record.Promise == peer.getRaftID() || other != nil && !other.HasVoucher {
+			return peer
+		}
+	}
+	return nil
+}
+
+// adoptTerm starts Raft, once the answers suffice, in a term in which this node cannot vote twice.
 func (r *recovery) adoptTerm() error {
-	isAnswerMissing := r.findSilentSibling() != nil
+	partner := r.findVoucher()
+	isAnswerMissing := r.findSilentSibling() != nil && partner == nil
 	if r.consensus.isStarted() || isAnswerMissing && !r.isOverridden {
 		return nil
 	}
@@ -111,11 +175,35 @@ func (r *recovery) adoptTerm() error {
 		vote = getRaftID(r.Self.NodeIndex)
 	}
 	r.Log.SetVote(term, vote)
+	r.adoptPairing(partner)
+	return r.startConsensus(areSiblingsConfirmed)
+}
+
+// adoptPairing replaces the stored promise and voucher, which may be outdated, by what the answers confirm.
+func (r *recovery) adoptPairing(partner *sibling) {
+	r.record.Promise = raft.None
+	if partner != nil {
+		r.record.Promise = partner.getRaftID()
+		r.reportOneSiblingSuffices()
+	}
+	vouched := r.siblings.get(getNodeIndex(r.record.Voucher))
+	if vouched == nil || vouched.answer == nil || !vouched.answer.HasPromise {
+		r.record.Voucher = raft.None
+	}
+}
+
+func (r *recovery) reportOneSiblingSuffices() {
+	if r.OnOneSiblingSuffices != nil {
+		r.OnOneSiblingSuffices()
+	}
+}
+
+func (r *recovery) startConsensus(areSiblingsConfirmed bool) error {
 	if err := r.consensus.start(); err != nil {
 		return err
 	}
-	r.onStart()
-	r.Application.HandleStart(areSiblingsConfirmed)
+	r.startTick = r.Executor.TickCount()
+	r.onStart(areSiblingsConfirmed)
 	return nil
 }
 
@@ -130,7 +218,7 @@ func (r *recovery) holdsEntry(position raftlog.Position) (bool, error) {
 // getTarget returns the position that the log must reach.
 func (r *recovery) getTarget() (target raftlog.Position) {
 	for _, peer := range r.siblings {
-		isCounted := peer.answer != nil && (peer.link != nil || !r.isOverridden)
+		isCounted := peer.answer != nil && (peer.isAdmitted || !r.isOverridden)
 		if isCounted && target.IsBefore(peer.answer.Last) {
 			target = peer.answer.Last
 		}
@@ -138,18 +226,32 @@ func (r *recovery) getTarget() (target raftlog.Position) {
 	return target
 }
 
-func (r *recovery) advance() {
-	if !r.isComplete && !r.Log.Durable().IsBefore(r.getTarget()) {
-		r.isComplete = true
-		r.Logger.Info("the own chain's log is recovered", "term", r.consensus.term, "last_index", r.Log.Last().Index)
+func (r *recovery) isAwaitingRelease() bool {
+	for _, peer := range r.siblings {
+		if peer.isAdmitted && peer.answer != nil && peer.answer.IsExcluded {
+			return r.Executor.TickCount() < r.startTick+maxReleaseTicks
+		}
 	}
+	return false
+}
+
+func (r *recovery) advance() {
+	if r.isComplete || r.Log.Durable().IsBefore(r.getTarget()) || !r.record.isDurable() || r.isAwaitingRelease() {
+		return
+	}
+	r.isComplete = true
+	r.Logger.Info("the own chain's log is recovered", "term", r.consensus.term, "last_index", r.Log.Last().Index)
 }
 
 func (r *recovery) describeWait() string {
-	if !r.consensus.isStarted() {
+	switch {
+	case !r.consensus.isStarted():
 		const format = "an answer from node %d, because this node cannot tell whether its disk was rolled back"
 		return fmt.Sprintf(format, r.findSilentSibling().nodeIndex)
+	case r.isAwaitingRelease():
+		return "its siblings to end the pairing that they began in its absence"
+	default:
+		const format = "entry %d of the own chain's log; this node has entry %d"
+		return fmt.Sprintf(format, r.getTarget().Index, r.Log.Durable().Index)
 	}
-	const format = "entry %d of the own chain's log; this node has entry %d"
-	return fmt.Sprintf(format, r.getTarget().Index, r.Log.Durable().Index)
 }

@@ -41,6 +41,7 @@ var prototypes = []Message{
 	&RepairQuery{}, &RepairAnswer{},
 	&KeyQuery{}, &KeyAnswer{},
 	&HeadsQuery{}, &HeadsAnswer{},
+	&Hello{}, &PairingOffer{}, &Promise{}, &ReleaseQuery{}, &ReleaseAnswer{},
 }
 
 var typeBytes = func() map[reflect.Type]byte {
@@ -83,6 +84,25 @@ func codeCounters(c *binenc.Codec, counters ...*uint64) {
 	}
 }
 
+func (m *Hello) code(c *binenc.Codec) {
+	for nodeIndex := range m.Incarnations {
+		incarnation := &m.Incarnations[nodeIndex]
+		c.CodeInteger(&m.Generations[nodeIndex])
+		c.CodeInteger(&incarnation.Generation)
+		c.CodeBounded(&incarnation.Counter, MaxCounter, "incarnation counter")
+		c.CodeInteger(&incarnation.Nonce)
+	}
+	c.CodeBool(&m.IsStarted)
+}
+
+func (*PairingOffer) code(*binenc.Codec) {}
+
+func (m *Promise) code(c *binenc.Codec) { codeCounters(c, &m.Position.Term, &m.Position.Index) }
+
+func (m *ReleaseQuery) code(c *binenc.Codec) { c.CodeInteger(&m.Serial) }
+
+func (m *ReleaseAnswer) code(c *binenc.Codec) { c.CodeInteger(&m.Serial) }
+
 func (m *Raft) code(c *binenc.Codec) {
 	if !c.IsDecoding {
 		size := proto.Size(m.Message)
@@ -114,6 +134,9 @@ func (*RecoveryQuery) code(*binenc.Codec) {}
 
 func (m *RecoveryAnswer) code(c *binenc.Codec) {
 	codeCounters(c, &m.Term, &m.Last.Term, &m.Last.Index, &m.Match.Term, &m.Match.Index)
+	c.CodeBool(&m.HasPromise)
+	c.CodeBool(&m.IsExcluded)
+	c.CodeBool(&m.HasVoucher)
 	c.CodeBool(&m.Chain.IsConfirmed)
 	c.CodeBool(&m.Chain.IsRestored)
 }

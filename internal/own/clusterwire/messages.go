@@ -5,12 +5,14 @@
 package clusterwire
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/binenc"
+	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 )
 
@@ -28,12 +30,57 @@ func IsDeferrable(message Message) bool {
 		return message.IsDeferrable
 	case *PointerAnswer:
 		return message.IsDeferrable
-	case *DelayReport:
+	case *DelayReport, *PairingOffer, *Promise:
 		return true
 	default:
 		return false
 	}
 }
+
+// Hello is the first message on a link, and is repeated whenever it changes.
+type Hello struct {
+	// Identities has the sender's own incarnation at its node index.
+	Identities
+	// IsStarted reports that the sender takes part in Raft.
+	IsStarted bool
+}
+
+// Identities has the highest values that a node knows, by node index.
+type Identities struct {
+	Incarnations [network.NodeCount]Incarnation
+	// Generations are the start times of mesh certificates, in nanoseconds since 1970.
+	Generations [network.NodeCount]uint64
+}
+
+// Incarnation identifies one process of a node index.
+type Incarnation struct {
+	// Generation is that of the certificate with which the process started.
+	Generation uint64
+	Counter    uint64
+	// Nonce is random. It orders processes that have drawn the same Counter.
+	Nonce uint64
+}
+
+// IsBefore orders the incarnations of one node index.
+func (i Incarnation) IsBefore(other Incarnation) bool {
+	return cmp.Or(
+		cmp.Compare(i.Generation, other.Generation),
+		cmp.Compare(i.Counter, other.Counter),
+		cmp.Compare(i.Nonce, other.Nonce),
+	) < 0
+}
+
+// PairingOffer reports that the sender has lost the third node.
+type PairingOffer struct{}
+
+// Promise reports that the sender works only with the receiver, and has acknowledged nothing beyond Position.
+type Promise struct{ Position raftlog.Position }
+
+// ReleaseQuery asks the receiver to drop its voucher for the sender.
+type ReleaseQuery struct{ Serial uint64 }
+
+// ReleaseAnswer reports that the voucher is durably dropped, which ends the receiver's promise.
+type ReleaseAnswer struct{ Serial uint64 }
 
 // Raft is a message of the Raft library.
 type Raft struct{ Message *raftpb.Message }
@@ -58,6 +105,10 @@ type RecoveryAnswer struct {
 	// Match is the entry that the sender, if it is the leader, believes the receiver to hold.
 	Match raftlog.Position
 	Chain ChainState
+	// HasPromise reports the sender's promise to the receiver, and IsExcluded one to the third node.
+	HasPromise, IsExcluded bool
+	// HasVoucher reports that Last covers all that the receiver has acknowledged.
+	HasVoucher bool
 }
 
 // ChainState is what a node knows about the end of the own chain.

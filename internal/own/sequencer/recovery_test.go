@@ -387,6 +387,7 @@ func TestOwnBlockFromOutsideTheLogStopsSigning(t *testing.T) {
 		c.arePeersReachable, c.published = true, []*block.HashedRange{c.member.NewChain().Extend(1)}
 		for _, member := range c.nodes {
 			member.fetchPublished()
+			member.isGateClosed = true // A range that is being signed must not reach the peers' other branch.
 		}
 		for _, member := range c.nodes {
 			c.waitUntil("the alarm", func() bool { return member.Status().Alarm != "" })

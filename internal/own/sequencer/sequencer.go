@@ -90,6 +90,10 @@ type Options struct {
 	WitnessInterval time.Duration
 	// CheckpointBytes is the growth of the log that starts a checkpoint. The default is 32 MiB.
 	CheckpointBytes int64
+	// Process is shared by the successive Sequencers of one process. nil stands for a new process.
+	Process *cluster.Process
+	// OnOneSiblingSuffices, unless it is nil, reports that the node may recover without its other sibling.
+	OnOneSiblingSuffices func()
 	// OnFailure is called once, on the loop, when a storage error has stopped
 	// the Sequencer for good. A new one recovers the directory.
 	OnFailure func(error)
@@ -181,15 +185,22 @@ func New(options Options) (*Sequencer, error) {
 		AfterCallback: s.advance,
 		OnFailure:     s.handleFailure,
 	})
-	s.node = cluster.New(cluster.Options{
-		Executor:    executor,
-		Application: application{s},
-		Log:         chain.Log(),
-		Self:        options.Self,
-		Random:      random,
-		Logger:      options.Logger,
-		Bootstrap:   options.Bootstrap,
+	s.node, err = cluster.Open(cluster.Options{
+		FS:                   options.FS,
+		Directory:            options.Directory,
+		OnOneSiblingSuffices: options.OnOneSiblingSuffices,
+		Process:              cmp.Or(options.Process, &cluster.Process{}),
+		Executor:             executor,
+		Application:          application{s},
+		Log:                  chain.Log(),
+		Self:                 options.Self,
+		Random:               random,
+		Logger:               options.Logger,
+		Bootstrap:            options.Bootstrap,
 	})
+	if err != nil {
+		return nil, errors.Join(err, chain.Close())
+	}
 	s.Handler = s.node
 	s.env = &environment{
 		Options:    options,
@@ -200,6 +211,7 @@ func New(options Options) (*Sequencer, error) {
 	}
 	s.createComponents(random.Uint64() | 1)
 	s.updateStatus()
+	executor.Post(s.node.Start)
 	executor.StartTicks()
 	return s, nil
 }
@@ -249,7 +261,7 @@ func Check(
 	return ownchain.Check(ownchain.Options{FS: fs, Directory: directory, NetworkID: networkID, Member: member}, progress)
 }
 
-// OverrideSiblings ends the wait for an unreachable sibling's answer. If this
+// OverrideSiblings ends the wait for an unreachable sibling's answer or release. If this
 // node's disk was wiped or rolled back, acknowledged appends that only the
 // missing sibling still holds are lost, and their sequences can be signed again.
 func (s *Sequencer) OverrideSiblings() { s.env.executor.Post(s.node.OverrideSiblings) }
@@ -365,5 +377,5 @@ func (s *Sequencer) stop(cause error) {
 	s.status.WaitingFor = "a restart, because " + cause.Error()
 	s.statusMutex.Unlock()
 	s.env.operations.failAll(fmt.Errorf("%w: %w", ErrUnavailable, cause))
-	s.node.CloseLinks(cause)
+	s.node.Stop(cause)
 }

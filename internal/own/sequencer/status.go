@@ -29,6 +29,7 @@ func (s *Sequencer) updateStatus() {
 		Role:               s.getRole(),
 		LeaderIndex:        s.node.LeaderIndex(),
 		Term:               s.node.Term(),
+		IsPaired:           s.node.IsPaired(),
 		Head:               chain.Head(),
 		SigningKey:         key.Key,
 		SigningKeySequence: key.FirstSequence,

@@ -113,6 +113,8 @@ type Status struct {
 	// LeaderIndex is the leader's node index, or -1.
 	LeaderIndex int
 	Term        uint64
+	// IsPaired reports that the node and one sibling work only with each other, because the third is absent.
+	IsPaired bool
 	// Head is the last own block that this node has applied.
 	Head block.ID
 	// PublishedSequence is the last own block in this node's block store.

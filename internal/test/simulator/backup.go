@@ -85,6 +85,9 @@ func (o *Organization) isChainSafeAtPeers() bool {
 // RestoreAll kills all three nodes and restores a backup. Afterwards the checks
 // expect only what the organization had published: its blocks and erasure tags.
 func (o *Organization) RestoreAll(backup Backup) {
+	if o.formerMachine != nil {
+		o.formerMachine.Stop()
+	}
 	for index, node := range o.Nodes {
 		node.RollBack(backup.Disks[index])
 	}

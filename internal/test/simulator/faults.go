@@ -103,7 +103,10 @@ func (s *Simulation) noteRecoveries() {
 
 // isDiskSuspect reports whether the node uses up its organization's allowance
 // of one bad disk. Corruption can stay latent, so it never stops counting.
-func (n *Node) isDiskSuspect() bool { return n.hasLostData || n.exposure.IsDiskCorrupt }
+func (n *Node) isDiskSuspect() bool {
+	former := n.organization.formerMachine
+	return n.hasLostData || n.exposure.IsDiskCorrupt || former != nil && former.node == n && former.isStaleDisk()
+}
 
 // mayLoseDisk reports whether the fault model allows damage to the node's disk now.
 func (n *Node) mayLoseDisk() bool {

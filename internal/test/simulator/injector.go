@@ -36,6 +36,8 @@ var faultKinds = []faultKind{
 	})},
 	{"corruption", damageDisk((*injector).corruptDisk)},
 	{"file damage", damageDisk((*injector).damageFiles)},
+	{"replaced or cloned machine", (*injector).replaceMachine},
+	{"restart beside a dead node", (*injector).restartBesideDeadNode},
 	{"stale majority", (*injector).leaveStaleMajority},
 	{"restore of all nodes", (*injector).restoreOrganization},
 	{"isolated node", func(i *injector, target *Node) func() { return i.Isolate(target) }},
@@ -279,6 +281,9 @@ func (i *injector) overrideRecovery(target *Node) func() {
 		target.Core().Replica.OverrideRecovery,
 	}
 	index := i.random.IntN(len(overrides))
+	if index == 0 && !target.maySkipSibling() {
+		return nil
+	}
 	i.logf("%v gets override %d", target, index)
 	overrides[index]()
 	return func() {}
@@ -322,6 +327,7 @@ func (i *injector) checkDegradedService() {
 	}
 	i.WaitForAcknowledgment(records...)
 	i.WaitForSync()
+	i.checkRestartBesideDeadNode()
 	for _, organization := range i.Organizations {
 		organization.Start()
 	}

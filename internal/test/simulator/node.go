@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/node/core"
+	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/test/adversary"
 	"github.com/salvora/blocklace/internal/test/simulator/checker"
 	"github.com/salvora/blocklace/internal/test/simulator/scheduler"
@@ -33,6 +34,11 @@ type Node struct {
 	peer         network.Peer
 	exposure     *checker.Node
 	process      *process // nil while the node is stopped
+
+	// clusterProcess outlives a reopening of the core, and is nil after a kill or a power loss.
+	clusterProcess *cluster.Process
+	// generation is that of the machine's mesh certificate.
+	generation uint64
 
 	isPoweredOn    bool
 	areJobsHanging bool
@@ -72,6 +78,10 @@ func (n *Node) Start() {
 	if n.exposure.IsDiskCorrupt {
 		n.promisedProofs = nil // updatePeers lists those that have survived
 	}
+	if n.clusterProcess == nil {
+		n.clusterProcess = &cluster.Process{}
+		n.clusterProcess.Generation.Store(n.generation)
+	}
 	started := &process{}
 	clockOffset := s.Clock.DrawDuration(-s.config.MaxClockOffset, s.config.MaxClockOffset)
 	for index := range started.loops {
@@ -94,6 +104,7 @@ func (n *Node) Start() {
 		Logger:          n.newLogger(),
 		ReplicaRandom:   s.Clock.NewRandom(),
 		SequencerRandom: s.newChaCha8(),
+		Process:         n.clusterProcess,
 		Bootstrap:       true,
 		SegmentBytes:    s.config.SegmentBytes,
 		CheckpointBytes: s.config.CheckpointBytes,
@@ -140,6 +151,7 @@ func (n *Node) wrapMeshHandler(honest network.Handler) network.Handler {
 func (n *Node) Kill() {
 	n.simulation.logf("%v is killed", n)
 	n.isPoweredOn = false
+	n.clusterProcess = nil
 	n.stop((*simnet.Network).Kill, n.Disk.Kill)
 }
 
@@ -147,6 +159,7 @@ func (n *Node) Kill() {
 func (n *Node) PowerOff() {
 	n.simulation.logf("%v loses power", n)
 	n.isPoweredOn = false
+	n.clusterProcess = nil
 	n.stop((*simnet.Network).PowerOff, n.Disk.PowerLoss)
 }
 

@@ -46,6 +46,8 @@ type Organization struct {
 	restoreCount          int
 	pendingOperationCount int
 	behaviors             adversary.Behavior
+	// formerMachine is a replaced machine that still runs, or nil.
+	formerMachine *FormerMachine
 }
 
 type peering struct {

@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/own/cluster"
 )
 
 // privateMarker starts every kind, terms, payload and idempotency key.
@@ -35,12 +36,15 @@ func (s *Simulation) inspectFrame(from, to network.Peer, frame []byte) {
 }
 
 // recordClose fails the run if an honest node closes a link to another for any
-// reason but its own disk or a revocation.
+// reason but its own disk, a revocation or a replaced process.
 func (s *Simulation) recordClose(local, remote network.Peer, reason error) {
 	closer, peer := s.nodes[local], s.nodes[remote]
 	s.logf("%v closes its link to %v: %v", closer, peer, reason)
 	if closer.process != nil && closer.Core().Replica.IsBarred(remote.Member) {
 		return // updatePeers checks every conviction
+	}
+	if errors.Is(reason, cluster.ErrSuperseded) {
+		return // A node that is wrongly superseded never becomes ready.
 	}
 	if closer.organization.isHonest && peer.organization.isHonest && !closer.hasFailedStorage(reason) {
 		s.failf("%v has rejected the honest node %v: %v", closer, peer, reason)

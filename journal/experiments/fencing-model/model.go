@@ -16,7 +16,10 @@ import (
 	"strings"
 )
 
-var maxStarts = flag.Int("starts", 3, "process starts per run")
+var (
+	maxStarts   = flag.Int("starts", 2, "process starts per run")
+	onlyVariant = flag.String("variant", "", "search only this variant")
+)
 
 const (
 	none         = -1
@@ -99,7 +102,10 @@ func (m *search) startProcess(s state, x int) {
 	if int(s.startCount) == *maxStarts || x == 0 && s.hasClone {
 		return
 	}
-	mayDamage := true
+	// A replaced process that was paired counts as the damaged disk for as long as it runs.
+	original := s.processes[0]
+	isStale := s.hasClone && original.status != down && (original.promise != none || original.voucher != none)
+	mayDamage := !isStale || x == clone || m.variant == "a disk fails while a replaced partner runs"
 	for y, other := range s.processes {
 		mayDamage = mayDamage && (!other.isDamaged || getNode(y) == getNode(x))
 	}
@@ -164,7 +170,7 @@ func (m *search) recoverProcess(s state, x int) {
 		m.recoverFrom(s, x, promise, first, second)
 	}
 	for _, node := range []int8{first, second} {
-		isAllowed := p.answers[node].hasVoucher && (p.promise == none || p.promise == node)
+		isAllowed := p.answers[node].hasVoucher && p.promise == node
 		switch m.variant {
 		case "one answer suffices":
 			isAllowed = true
@@ -290,8 +296,11 @@ func main() {
 	for _, variant := range []string{
 		"no fencing", "the process answered last counts", "hellos omit the third node",
 		"one answer suffices", "the own disk is trusted", "a stale voucher is kept", "the own promise is ignored",
-		"design",
+		"a disk fails while a replaced partner runs", "design",
 	} {
+		if *onlyVariant != "" && variant != *onlyVariant {
+			continue
+		}
 		stateCount, path := findViolation(variant)
 		if path == nil {
 			fmt.Printf("%s: safe in %d states\n", variant, stateCount)

@@ -19,6 +19,7 @@ type link struct {
 	network       *Network
 	host          *host
 	handler       network.Handler // nil once the process has stopped
+	generation    uint64
 	remote        *link
 	isStandby     bool
 	isClosed      bool
@@ -45,6 +46,7 @@ type packet struct {
 }
 
 func (l *link) Peer() network.Peer { return l.remote.host.peer }
+func (l *link) Generation() uint64 { return l.remote.generation }
 func (l *link) IsStandby() bool    { return l.isStandby }
 
 func (l *link) RoundTrip() time.Duration {

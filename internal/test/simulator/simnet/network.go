@@ -53,11 +53,31 @@ type Network struct {
 }
 
 type host struct {
-	peer     network.Peer
-	handler  network.Handler // nil while no process runs
+	peer network.Peer
+	process
+	// former, if set, is a second process with the same identity.
+	former   *formerProcess
 	isPaused bool
 	routes   []*route
 	received Traffic
+}
+
+type process struct {
+	handler    network.Handler // nil while no process runs
+	generation uint64
+}
+
+type formerProcess struct {
+	process
+	isReachedBy func(remote network.Peer) bool
+}
+
+// getProcess returns the process that a connection with remote reaches.
+func (h *host) getProcess(remote *host) process {
+	if h.former != nil && h.former.isReachedBy(remote.peer) {
+		return h.former.process
+	}
+	return h.process
 }
 
 // route is a pair of nodes that keep reconnecting.
@@ -143,6 +163,23 @@ func (n *Network) Attach(peer network.Peer, handler network.Handler) {
 	n.getHost(peer).handler = handler
 }
 
+// SetGeneration sets the certificate generation that the node's later links present.
+func (n *Network) SetGeneration(peer network.Peer, generation uint64) {
+	n.getHost(peer).generation = generation
+}
+
+// Duplicate keeps the attached handler of a node running beside the next one.
+// It has the links to the nodes for which isReachedBy holds at each moment, until detach is called.
+func (n *Network) Duplicate(peer network.Peer, isReachedBy func(remote network.Peer) bool) (detach func()) {
+	duplicated := n.getHost(peer)
+	duplicated.former = &formerProcess{duplicated.process, isReachedBy}
+	duplicated.handler = nil
+	return func() {
+		n.closeLinks(peer, duplicated.former.handler, (*link).closeEnd)
+		duplicated.former = nil
+	}
+}
+
 // Kill detaches a node's handler. Its peers see their links close after the
 // frames that are in transit.
 func (n *Network) Kill(peer network.Peer) { n.detach(peer, (*link).shutDown) }
@@ -151,12 +188,19 @@ func (n *Network) Kill(peer network.Peer) { n.detach(peer, (*link).shutDown) }
 func (n *Network) PowerOff(peer network.Peer) { n.detach(peer, (*link).closeEnd) }
 
 func (n *Network) detach(peer network.Peer, closeLink func(*link)) {
-	for _, end := range n.ListLinks(peer) {
-		end.(*link).handler = nil
-		closeLink(end.(*link))
-	}
 	stopped := n.getHost(peer)
+	n.closeLinks(peer, stopped.handler, closeLink)
 	stopped.handler, stopped.isPaused = nil, false
+}
+
+func (n *Network) closeLinks(peer network.Peer, handler network.Handler, closeLink func(*link)) {
+	hasOneProcess := n.getHost(peer).former == nil
+	for _, open := range n.ListLinks(peer) {
+		if end := open.(*link); hasOneProcess || end.handler == handler {
+			end.handler = nil
+			closeLink(end)
+		}
+	}
 }
 
 // SetPaused suspends or resumes a node, which is silent while it is paused.
@@ -199,12 +243,15 @@ func (n *Network) checkRoutes() {
 			if end.isOpen() {
 				end.checkSilence()
 			}
+			if end.isOpen() && end.host.former != nil && end.handler != end.host.getProcess(end.remote.host).handler {
+				n.ResetLink(end)
+			}
 		}
 		if checked.links[0].isOpen() && checked.links[1].isOpen() || now < checked.retryAt {
 			continue
 		}
 		first, second := checked.hosts[0], checked.hosts[1]
-		if first.handler == nil || second.handler == nil {
+		if first.getProcess(second).handler == nil || second.getProcess(first).handler == nil {
 			continue
 		}
 		checked.retryAt = now + n.scheduler.DrawDuration(0, MaxReconnectDelay)
@@ -218,10 +265,12 @@ func (n *Network) checkRoutes() {
 func (n *Network) openLinks(opened *route) {
 	n.ResetLink(opened.links[0])
 	for side, end := range opened.hosts {
+		reached := end.getProcess(opened.hosts[1-side])
 		opened.links[side] = &link{
 			network:     n,
 			host:        end,
-			handler:     end.handler,
+			handler:     reached.handler,
+			generation:  reached.generation,
 			isStandby:   opened.isStandby,
 			lastHeardAt: n.scheduler.Elapsed(),
 		}

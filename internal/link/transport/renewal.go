@@ -1,0 +1,74 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/internal/base/generation"
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+var errRenewed = errors.New("this node has renewed its certificate")
+
+// Generation returns the generation of the peer's certificate.
+func (l *link) Generation() uint64 { return generation.Get(l.certificate) }
+
+// checkGeneration refuses a certificate that a later one has replaced, so that its holder
+// cannot displace the link of the current node. The caller holds the mutex.
+func (t *Transport) checkGeneration(peer network.Peer, certificate *x509.Certificate) error {
+	latest := t.generations[peer]
+	if peer.Member == t.options.Self.Member && t.options.GetSiblingGeneration != nil {
+		latest = max(latest, t.options.GetSiblingGeneration(peer.NodeIndex))
+	}
+	if generation.Get(certificate) >= latest {
+		return nil
+	}
+	return fmt.Errorf("node %s presents its certificate of %s, which that of %s has replaced", peer,
+		certificate.NotBefore.UTC().Format(time.RFC3339), time.Unix(0, int64(latest)).UTC().Format(time.RFC3339))
+}
+
+func isSameCertificate(first, second *tls.Certificate) bool {
+	return bytes.Equal(first.Certificate[0], second.Certificate[0])
+}
+
+// renewal reopens the links after the node's certificate has changed. Only a
+// handshake proves the new one to a peer, which then refuses the old one.
+// It belongs to the transport's timer.
+type renewal struct {
+	certificate *tls.Certificate
+	staleLinks  []*link
+}
+
+// reopenStaleLink closes one link per tick, so that the node never loses its quorum or all its peers.
+func (t *Transport) reopenStaleLink() {
+	state := &t.renewal
+	if current := t.options.Certificate(); !isSameCertificate(current, state.certificate) {
+		// Working links are kept while the peers would refuse the new certificate.
+		if !t.isAcceptable(current) {
+			return
+		}
+		state.certificate = current
+		state.staleLinks = t.listLinks()
+		// Those that carry content come first.
+		slices.SortFunc(state.staleLinks, func(first, second *link) int {
+			return slices.Index(listedChannels, first.channel) - slices.Index(listedChannels, second.channel)
+		})
+	}
+	if len(state.staleLinks) > 0 {
+		state.staleLinks[0].Close(errRenewed)
+		state.staleLinks = slices.Delete(state.staleLinks, 0, 1)
+	}
+}
+
+func (t *Transport) isAcceptable(certificate *tls.Certificate) bool {
+	leaf, err := x509.ParseCertificate(certificate.Certificate[0])
+	if err == nil {
+		_, err = t.options.Authenticate(leaf)
+	}
+	return err == nil
+}

@@ -1,0 +1,200 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/salvora/blocklace/internal/own/clusterwire"
+)
+
+const (
+	// refusalTicks keeps a refused link open until its process has read why.
+	refusalTicks = 3
+	// maxGenerationLead bounds how far a reported certificate may be dated ahead
+	// of this node's clock. A later date would fence every renewal until then.
+	maxGenerationLead = time.Hour
+)
+
+// ErrSuperseded is the reason for closing the link of a process that no longer counts.
+var ErrSuperseded = errors.New("a later process or mesh certificate has replaced it")
+
+// fence lets only one process per node index count. Each process has an
+// incarnation, and incarnations are totally ordered. Nodes tell each other the
+// highest incarnation and certificate generation that they know of every index,
+// and admit no lower one. A node records a process durably before it answers
+// its recovery, so whatever an earlier process has done is in the answers.
+// See journal/fencing-and-pairing.md.
+type fence struct {
+	*Options
+	siblings  siblings
+	consensus *consensus
+	record    *recordFile
+
+	// incarnation is this process's. It is fixed once Raft has started.
+	incarnation clusterwire.Incarnation
+	// announced is the hello that the open links have been sent.
+	announced clusterwire.Hello
+}
+
+// chooseIncarnation takes an incarnation above every known one, or returns why the process must stop.
+func (f *fence) chooseIncarnation() (supersededReason string) {
+	known := f.record.Incarnations[f.Self.NodeIndex]
+	generation := f.Process.Generation.Load()
+	if max(known.Generation, f.record.Generations[f.Self.NodeIndex]) > generation {
+		return f.describeReplacedCertificate()
+	}
+	// The clock is no part of the safety argument. It orders this process after
+	// one that only an unreachable sibling has heard of.
+	counter := uint64(max(f.Executor.Now().UnixMicro(), 0))
+	if known.Generation == generation {
+		counter = max(counter, known.Counter+1)
+	}
+	if counter > clusterwire.MaxCounter {
+		return fmt.Sprintf("the incarnations of node %d are used up; renew mesh.certificate", f.Self.NodeIndex)
+	}
+	f.incarnation = clusterwire.Incarnation{Generation: generation, Counter: counter, Nonce: f.Random.Uint64()}
+	f.record.Incarnations[f.Self.NodeIndex] = f.incarnation
+	return ""
+}
+
+func (f *fence) describeReplacedCertificate() string {
+	const format = "a later mesh certificate has replaced that of node %d; " +
+		"retire this machine, or give it a new certificate and restart it"
+	return fmt.Sprintf(format, f.Self.NodeIndex)
+}
+
+// checkSelf compares this process with what the siblings know of its index, and returns why it must stop, if so.
+func (f *fence) checkSelf() (supersededReason string) {
+	switch {
+	case f.record.Generations[f.Self.NodeIndex] > f.Process.Generation.Load():
+		return f.describeReplacedCertificate()
+	case f.record.Incarnations[f.Self.NodeIndex] == f.incarnation:
+		return ""
+	case !f.consensus.isStarted():
+		return f.chooseIncarnation()
+	default:
+		const format = "another process has started as node %d; stop one of the two, and restart this one if it is to stay"
+		return fmt.Sprintf(format, f.Self.NodeIndex)
+	}
+}
+
+// mergeHello records what a sibling knows, unless its certificate has been replaced.
+func (f *fence) mergeHello(peer *sibling, hello *clusterwire.Hello) error {
+	maxGeneration := uint64(f.Executor.Now().Add(maxGenerationLead).UnixNano())
+	for nodeIndex, incarnation := range hello.Incarnations {
+		if max(incarnation.Generation, hello.Generations[nodeIndex]) > maxGeneration {
+			return fmt.Errorf("%w: the certificate of node %d is dated ahead of this node's clock", ErrInvalidMessage, nodeIndex)
+		}
+	}
+	peer.hello = hello
+	if !f.hasCurrentCertificate(peer) {
+		return nil
+	}
+	for nodeIndex, incarnation := range hello.Incarnations {
+		if f.record.Incarnations[nodeIndex].IsBefore(incarnation) {
+			f.record.Incarnations[nodeIndex] = incarnation
+		}
+		f.record.Generations[nodeIndex] = max(f.record.Generations[nodeIndex], hello.Generations[nodeIndex])
+	}
+	// Only the handshake proves a generation, and only the current process may raise it.
+	if f.hasCurrentIncarnation(peer) {
+		f.record.Generations[peer.nodeIndex] = max(f.record.Generations[peer.nodeIndex], peer.link.Generation())
+	}
+	return nil
+}
+
+func (f *fence) hasCurrentCertificate(peer *sibling) bool {
+	claimed := peer.hello.Incarnations[peer.nodeIndex].Generation
+	return peer.link.Generation() >= max(f.record.Generations[peer.nodeIndex], claimed)
+}
+
+func (f *fence) hasCurrentIncarnation(peer *sibling) bool {
+	return peer.hello.Incarnations[peer.nodeIndex] == f.record.Incarnations[peer.nodeIndex]
+}
+
+// isRefused reports whether the process on peer's link is known to be superseded.
+func (f *fence) isRefused(peer *sibling) bool {
+	return peer.hello != nil && (!f.hasCurrentCertificate(peer) || !f.hasCurrentIncarnation(peer))
+}
+
+// mayAdmit reports whether this process and the one on peer's link each know the other as the latest.
+func (f *fence) mayAdmit(peer *sibling) bool {
+	return peer.hello != nil && !f.isRefused(peer) && peer.hello.Incarnations[f.Self.NodeIndex] == f.incarnation
+}
+
+// announce sends a hello on each link that lacks the current one. It precedes every message that relies on a change.
+func (f *fence) announce() {
+	hello := clusterwire.Hello{Identities: f.record.Identities, IsStarted: f.consensus.isStarted()}
+	for _, peer := range f.siblings {
+		if peer.link != nil && (hello != f.announced || !peer.isGreeted) {
+			peer.isGreeted = true
+			peer.outgoing.Add(new(hello))
+			peer.isFlushDue = true
+		}
+	}
+	f.announced = hello
+	for nodeIndex, generation := range hello.Generations {
+		f.Process.knownGenerations[nodeIndex].Store(generation)
+	}
+}
+
+func (n *Node) handleHello(peer *sibling, hello *clusterwire.Hello) error {
+	previous := n.record.Incarnations
+	if err := n.fence.mergeHello(peer, hello); err != nil {
+		return err
+	}
+	if reason := n.fence.checkSelf(); reason != "" {
+		n.supersede(reason)
+		return nil
+	}
+	n.fence.announce()
+	if hello.IsStarted && !n.fence.hasCurrentIncarnation(peer) {
+		n.options.Logger.Warn("a replaced process of a sibling still runs; stop it", "sibling_node", peer.nodeIndex)
+	}
+	selfIndex := n.options.Self.NodeIndex
+	for _, each := range n.siblings {
+		isReplaced := previous[each.nodeIndex] != n.record.Incarnations[each.nodeIndex] ||
+			previous[selfIndex] != n.record.Incarnations[selfIndex]
+		if isReplaced {
+			n.recovery.discardAnswer(each)
+		}
+		mayAdmit := n.fence.mayAdmit(each)
+		if each.isAdmitted && (isReplaced || !mayAdmit) {
+			n.endSession(each)
+		}
+		if mayAdmit && !each.isAdmitted {
+			n.startSession(each)
+		}
+	}
+	return nil
+}
+
+// closeRefusedLinks makes room for the link of the current process.
+func (n *Node) closeRefusedLinks() {
+	for _, peer := range n.siblings {
+		if !n.fence.isRefused(peer) {
+			peer.refusedTicks = 0
+			continue
+		}
+		peer.refusedTicks++
+		if peer.refusedTicks < refusalTicks {
+			continue
+		}
+		n.closeLink(peer, fmt.Errorf("node %d: %w", peer.nodeIndex, ErrSuperseded))
+	}
+}
+
+// supersede ends this process's part for good. Taking a new incarnation would only displace the other process in turn.
+func (n *Node) supersede(reason string) {
+	n.supersededReason = reason
+	n.exclude(reason)
+	for _, peer := range n.siblings {
+		if peer.link != nil {
+			n.closeLink(peer, fmt.Errorf("this node: %w", ErrSuperseded))
+		}
+	}
+	if n.options.Process.OnSuperseded != nil {
+		n.options.Process.OnSuperseded()
+	}
+}

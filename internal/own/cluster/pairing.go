@@ -1,0 +1,189 @@
+package cluster
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/salvora/blocklace/internal/own/clusterwire"
+	"github.com/salvora/blocklace/internal/own/raftlog"
+)
+
+// pairingTicks is how long two nodes must both have lost the third before they
+// pair. A link takes a few more seconds to notice silence. Pairing has a price,
+// since the third cannot stand in for a partner that dies before the release.
+const pairingTicks = 14
+
+// pairing lets a node restart while a sibling is dead. A starting node needs
+// both siblings' answers only because it may have committed with either. So two
+// nodes that have lost the third exclude that in advance:
+//
+//  1. Each records a promise to work only with the other, and sends it with its log position.
+//  2. The other records a voucher once its own log has reached that position.
+//  3. An answer with a voucher is enough for recovery; see recovery.findVoucher.
+//  4. When the third is back, each drops its voucher durably and then releases the other.
+//
+// See journal/fencing-and-pairing.md.
+type pairing struct {
+	*Options
+	siblings  siblings
+	consensus *consensus
+	recovery  *recovery
+	record    *recordFile
+
+	// isReleasing is set from the request of a release to its answer, which repeats releaseSerial.
+	isReleasing   bool
+	releaseSerial uint64
+}
+
+// isPresent reports whether the sibling takes part in Raft on an admitted link.
+func (peer *sibling) isPresent() bool { return peer.isAdmitted && peer.hello.IsStarted }
+
+// getOther returns the sibling that is not peer.
+func (all siblings) getOther(peer *sibling) *sibling {
+	if peer == all[0] {
+		return all[1]
+	}
+	return all[0]
+}
+
+// excludes reports whether the promise forbids Raft messages to and from peer.
+func (r *record) excludes(peer *sibling) bool {
+	return r.Promise != raft.None && r.Promise != peer.getRaftID()
+}
+
+// getPartner returns the sibling that has this node's promise, or nil.
+func (p *pairing) getPartner() *sibling { return p.siblings.get(getNodeIndex(p.record.Promise)) }
+
+func (p *pairing) mayPairWith(peer *sibling) bool {
+	return p.recovery.isComplete && p.record.Promise == raft.None && p.siblings.getOther(peer).absentTicks >= pairingTicks
+}
+
+// tick repeats the current step, since a link may have lost it.
+func (p *pairing) tick() {
+	for _, peer := range p.siblings {
+		peer.absentTicks++
+		if peer.isPresent() {
+			peer.absentTicks = 0
+		}
+	}
+	for _, peer := range p.siblings {
+		switch {
+		case p.mayPairWith(peer):
+			peer.send(&clusterwire.PairingOffer{})
+		case peer != p.getPartner():
+		case p.isReleasing:
+			peer.send(&clusterwire.ReleaseQuery{Serial: p.releaseSerial})
+		case p.recovery.isComplete && p.record.isDurable():
+			peer.send(&clusterwire.Promise{Position: p.getPosition()})
+		}
+	}
+}
+
+// getPosition returns a position that covers this node's log, and its votes too.
+func (p *pairing) getPosition() raftlog.Position {
+	last := p.Log.Last()
+	if last.Term < p.consensus.term {
+		return raftlog.Position{Term: p.consensus.term}
+	}
+	return last
+}
+
+func (p *pairing) handleOffer(peer *sibling) {
+	if p.mayPairWith(peer) {
+		p.record.Promise = peer.getRaftID()
+		p.Logger.Warn("the node works with one sibling only, until the other is back",
+			"partner_node", peer.nodeIndex, "absent_node", p.siblings.getOther(peer).nodeIndex)
+	}
+}
+
+func (p *pairing) handlePromise(peer *sibling, promise *clusterwire.Promise) {
+	p.handleOffer(peer)
+	// Under load, a later position might never be reached.
+	if peer.pendingPromise == nil && p.record.Voucher != peer.getRaftID() {
+		peer.pendingPromise = promise
+	}
+}
+
+func (p *pairing) handleReleaseQuery(peer *sibling, query *clusterwire.ReleaseQuery) {
+	peer.pendingPromise = nil
+	peer.pendingRelease = query
+	if p.record.Voucher == peer.getRaftID() {
+		p.record.Voucher = raft.None
+	}
+	if peer == p.getPartner() {
+		p.requestRelease()
+	}
+}
+
+func (p *pairing) handleReleaseAnswer(peer *sibling, answer *clusterwire.ReleaseAnswer) {
+	if peer == p.getPartner() && p.isReleasing && answer.Serial == p.releaseSerial {
+		p.Logger.Info("the node works with both siblings again")
+		p.dropPromise()
+	}
+}
+
+func (p *pairing) requestRelease() {
+	if !p.isReleasing {
+		p.isReleasing = true
+		p.releaseSerial++
+		p.getPartner().send(&clusterwire.ReleaseQuery{Serial: p.releaseSerial})
+	}
+}
+
+func (p *pairing) dropPromise() {
+	excluded := p.siblings.getOther(p.getPartner())
+	p.record.Promise = raft.None
+	p.isReleasing = false
+	// The excluded sibling has missed what Raft believes to have sent.
+	p.consensus.raft.ReportUnreachable(excluded.getRaftID())
+}
+
+func (p *pairing) advance() {
+	for _, peer := range p.siblings {
+		if p.siblings.getOther(peer).isPresent() {
+			p.unpair(peer)
+		} else if p.mayVouchFor(peer) {
+			p.record.Voucher = peer.getRaftID()
+			peer.pendingPromise = nil
+		}
+		if peer.pendingRelease != nil && p.record.isDurable() {
+			peer.send(&clusterwire.ReleaseAnswer{Serial: peer.pendingRelease.Serial})
+			peer.pendingRelease = nil
+		}
+	}
+}
+
+func (p *pairing) mayVouchFor(peer *sibling) bool {
+	return peer.pendingPromise != nil && peer.pendingRelease == nil && p.recovery.isComplete &&
+		!p.Log.Durable().IsBefore(peer.pendingPromise.Position)
+}
+
+func (p *pairing) unpair(peer *sibling) {
+	peer.pendingPromise = nil
+	if p.record.Voucher == peer.getRaftID() {
+		p.record.Voucher = raft.None
+	}
+	if peer == p.getPartner() {
+		p.requestRelease()
+	}
+}
+
+// isBlocked reports whether only the promise to an unreachable partner keeps the node from a quorum.
+func (p *pairing) isBlocked() bool {
+	partner := p.getPartner()
+	return partner != nil && !partner.isAdmitted && p.siblings.getOther(partner).isPresent()
+}
+
+func (p *pairing) override() {
+	if p.isBlocked() {
+		p.Logger.Warn("the operator has overridden the wait for a sibling's release")
+		p.dropPromise()
+	}
+}
+
+func (p *pairing) describeWait() string {
+	const format = "a release from node %d, because this node has promised to work only with it while node %d was absent"
+	partner := p.getPartner()
+	return fmt.Sprintf(format, partner.nodeIndex, p.siblings.getOther(partner).nodeIndex)
+}

@@ -1,0 +1,50 @@
+package cluster
+
+import (
+	"sync/atomic"
+
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/own/raftlog"
+)
+
+// Process is the state that outlives a Node when its storage is reopened after an error.
+// Such a process knows what it has acknowledged, so it needs no sibling's answer.
+// The zero value is a new process.
+type Process struct {
+	// Generation is that of the node's current certificate. It may grow at any time.
+	Generation atomic.Uint64
+	// OnSuperseded, unless it is nil, runs when another process has taken the node index.
+	// The process should then stop opening links, which would displace those of the other.
+	OnSuperseded func()
+
+	knownGenerations [network.NodeCount]atomic.Uint64
+	memory           memory
+}
+
+// GetKnownGeneration returns the latest certificate generation that the
+// siblings have seen of a node index. It is safe for concurrent use.
+func (p *Process) GetKnownGeneration(nodeIndex int) uint64 {
+	return p.knownGenerations[nodeIndex].Load()
+}
+
+// memory is what a stopped Node leaves to the next one of its Process.
+type memory struct {
+	// record is nil in a new process.
+	record *record
+	// supersededReason is not empty if another process has taken the node index.
+	supersededReason string
+
+	// The remaining fields are valid if the Node had recovered.
+	isRecovered bool
+	term, vote  uint64
+	durable     raftlog.Position
+	isConfirmed bool
+}
+
+// certifiedLink is a link of the cluster channel.
+type certifiedLink interface {
+	network.Link
+	// Generation orders the certificates of the peer's node index. It is the
+	// start of the certificate's validity, in nanoseconds since 1970.
+	Generation() uint64
+}

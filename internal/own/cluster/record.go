@@ -1,0 +1,96 @@
+package cluster
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/salvora/blocklace/internal/base/checksum"
+	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/own/clusterwire"
+)
+
+const (
+	// RecordFileName is the file beside the log that holds what the node has told its siblings.
+	RecordFileName = "siblings"
+	recordVersion  = 1
+)
+
+// ErrCorruptRecord reports a file RecordFileName that fails its checksum.
+var ErrCorruptRecord = errors.New("the record of the siblings is corrupt")
+
+// record is the durable state of fencing and pairing. Its file holds a version
+// byte, these fields in little-endian order, and a CRC-32C. The zero value is
+// that of a new disk.
+type record struct {
+	clusterwire.Identities
+	// Promise is the Raft ID of the only sibling that this node works with, or 0.
+	Promise uint64
+	// Voucher is the Raft ID of a sibling that has given this node its promise, or 0.
+	Voucher uint64
+}
+
+func (r *record) encode() []byte {
+	data, _ := binary.Append([]byte{recordVersion}, binary.LittleEndian, r) // Every field has a fixed size.
+	return binary.LittleEndian.AppendUint32(data, checksum.Compute(data))
+}
+
+func readRecord(fileSystem vfs.FS, directory string) (stored record, err error) {
+	path := filepath.Join(directory, RecordFileName)
+	data, err := durable.ReadFile(fileSystem, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return record{}, nil
+	} else if err != nil {
+		return record{}, err
+	}
+	_, err = binary.Decode(data[min(len(data), 1):], binary.LittleEndian, &stored)
+	if err != nil || string(stored.encode()) != string(data) {
+		return record{}, fmt.Errorf("%w: %s", ErrCorruptRecord, path)
+	}
+	return stored, nil
+}
+
+// CheckRecord verifies the file RecordFileName in directory, if there is one.
+func CheckRecord(fileSystem vfs.FS, directory string) error {
+	_, err := readRecord(fileSystem, directory)
+	return err
+}
+
+// recordFile holds the record. A change takes effect at once, and a message that relies on it waits for isDurable.
+type recordFile struct {
+	record
+	options   *Options
+	written   record
+	isWriting bool
+}
+
+// openRecordFile treats a corrupt file as a rollback, which recovery expects of any disk.
+func openRecordFile(options *Options) (*recordFile, error) {
+	stored, err := readRecord(options.FS, options.Directory)
+	if errors.Is(err, ErrCorruptRecord) {
+		options.Logger.Warn("the node recovers as if its disk had been rolled back", "error", err)
+	} else if err != nil {
+		return nil, err
+	}
+	return &recordFile{record: stored, options: options, written: stored}, nil
+}
+
+func (f *recordFile) isDurable() bool { return !f.isWriting && f.record == f.written }
+
+func (f *recordFile) startWrite() {
+	if f.isWriting || f.record == f.written {
+		return
+	}
+	f.isWriting = true
+	f.written = f.record
+	data := f.encode()
+	f.options.Executor.Offload(func() error {
+		return durable.ReplaceFile(f.options.FS, filepath.Join(f.options.Directory, RecordFileName), data)
+	}, func() error {
+		f.isWriting = false
+		return nil
+	})
+}
