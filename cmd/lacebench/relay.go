@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/blocklace/internal/graph/replica"
-	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/bench/relay"
 	"github.com/salvora/blocklace/roster"
 )
@@ -60,7 +59,7 @@ func newRelayCommand() *cobra.Command {
 	flags.DurationVar(
 		&options.PublishInterval,
 		"publish-interval",
-		sequencer.DefaultPublishInterval,
+		100*time.Millisecond,
 		"time between a member's signed ranges",
 	)
 	flags.DurationVar(

@@ -53,9 +53,10 @@ func Run(ctx context.Context, o Options, report func(RoundResult) error) (err er
 		resources = fmt.Sprintf(`{"cores": %d, "memory_gib": 4}`, o.CoreCount)
 	}
 	t := &trial.Trial{}
-	if t.Workload, err = workload.Parse(
+	t.Workload, err = workload.Parse(
 		fmt.Appendf(nil, workloadFormat, resources, o.BlockCount-o.BacklogCount, o.BacklogCount),
-	); err != nil {
+	)
+	if err != nil {
 		return err
 	}
 	if o.Testbed.Directory, err = os.MkdirTemp(o.Testbed.Directory, "historybench"); err != nil {

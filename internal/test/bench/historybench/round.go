@@ -194,11 +194,9 @@ func (b *benchmark) measureReads(ctx context.Context, measured *RoundResult) err
 	}
 	slices.Sort(latencies)
 	getPercentile := func(percent int) int64 { return latencies[(len(latencies)*percent+99)/100-1].Microseconds() }
-	measured.ReadP50US, measured.ReadP99US, measured.MemoryMiB = getPercentile(
-		50,
-	), getPercentile(
-		99,
-	), b.peakMemoryBytes>>20
+	measured.ReadP50US = getPercentile(50)
+	measured.ReadP99US = getPercentile(99)
+	measured.MemoryMiB = b.peakMemoryBytes >> 20
 	return nil
 }
 

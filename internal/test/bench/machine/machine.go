@@ -123,11 +123,8 @@ func (r *runner) start(ctx context.Context) error {
 	clock.SetStart(run.Start)
 	var group sync.WaitGroup
 	if r.isDistributed() && len(r.testbed.Nodes) > 0 {
-		if err := host.ServeClock(
-			ctx,
-			clock,
-			testbed.GetListenAddress(r.options.Testbed.Placement.GetClockAddress(r.record.Index)),
-		); err != nil {
+		address := testbed.GetListenAddress(r.options.Testbed.Placement.GetClockAddress(r.record.Index))
+		if err := host.ServeClock(ctx, clock, address); err != nil {
 			return err
 		}
 	}
@@ -155,12 +152,9 @@ func (r *runner) probeClocks(ctx context.Context, until time.Duration) (probes [
 			continue
 		}
 		group.Go(func() {
-			if probe, isAnswered := host.ProbeClock(
-				ctx,
-				&r.trial.Clock,
-				machine,
-				r.options.Testbed.Placement.GetClockAddress(machine),
-			); isAnswered {
+			address := r.options.Testbed.Placement.GetClockAddress(machine)
+			probe, isAnswered := host.ProbeClock(ctx, &r.trial.Clock, machine, address)
+			if isAnswered {
 				mutex.Lock()
 				defer mutex.Unlock()
 				probes = append(probes, probe)
@@ -221,12 +215,9 @@ func (r *runner) measure(ctx context.Context) {
 	}
 	scheduled.Go(func() {
 		var err error
-		if r.record.Host, err = host.Monitor(
-			ctx,
-			&r.trial.Clock,
-			r.trial.Workload.Duration.Duration(),
-			r.options.Testbed.Directory,
-		); err != nil {
+		duration := r.trial.Workload.Duration.Duration()
+		r.record.Host, err = host.Monitor(ctx, &r.trial.Clock, duration, r.options.Testbed.Directory)
+		if err != nil {
 			r.trial.Findings.AddNote("machine %d: %v", r.record.Index, err)
 		}
 	})

@@ -143,11 +143,8 @@ func (m *meter) fillRecord(record *result.Node) {
 		case metric == workload.ReceivedBytesPerSecond && hasCounters:
 			record.LimitValues[i] = histogram.Value((usage.PeerBytes + usage.SiblingBytes) / float64(to-from))
 		case metric == workload.SyncBytesPerBlock && hasCounters:
-			record.LimitValues[i], record.ForeignBlockCounts[i] = histogram.Value(
-				usage.PeerBytes,
-			), uint64(
-				usage.ForeignBlockCount,
-			)
+			record.LimitValues[i] = histogram.Value(usage.PeerBytes)
+			record.ForeignBlockCounts[i] = uint64(usage.ForeignBlockCount)
 		case metric == workload.ForkBlockCount && hasCounters:
 			record.LimitValues[i] = histogram.Value(forkBlockCount)
 		}

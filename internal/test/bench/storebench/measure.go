@@ -90,11 +90,9 @@ func Measure(ctx context.Context, directory string, options MeasureOptions) (res
 	getPercentile := func(percent int) float64 {
 		return roundFigure(1000 * latencies[(len(latencies)*percent+99)/100-1].Seconds())
 	}
-	result.ReadP50MS, result.ReadP99MS, result.PeakMemoryMiB = getPercentile(
-		50,
-	), getPercentile(
-		99,
-	), getUsage().peakMemoryBytes>>20
+	result.ReadP50MS = getPercentile(50)
+	result.ReadP99MS = getPercentile(99)
+	result.PeakMemoryMiB = getUsage().peakMemoryBytes >> 20
 	return result, nil
 }
 

@@ -23,8 +23,9 @@ func getUsage() usage {
 		unix.RUSAGE_SELF,
 		&raw,
 	) // fails only for invalid arguments
+	cpuTime := time.Duration(raw.Utime.Nano() + raw.Stime.Nano())
 	return usage{
-		time.Duration(raw.Utime.Nano() + raw.Stime.Nano()),
+		cpuTime,
 		512 * int64(raw.Inblock),
 		1024 * int64(raw.Maxrss),
 	} //nolint:unconvert // 32 bits on some platforms

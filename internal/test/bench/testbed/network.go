@@ -18,6 +18,11 @@ import (
 func (b *Testbed) deriveNetwork() (err error) {
 	w, placement := b.trial.Workload, &b.options.Placement
 	settings := roster.DefaultSettings()
+	if quota := w.Quota; quota != nil {
+		settings.Quota = roster.Quota{
+			BaseBytes: uint64(quota.BaseMiB * (1 << 20)), BytesPerSecond: uint64(quota.KiBPerSecond * (1 << 10)),
+		}
+	}
 	for _, assignment := range b.settings.GenesisSettings {
 		if err := applyAssignment(assignment, func(key, value string) error {
 			decoder := json.NewDecoder(strings.NewReader(fmt.Sprintf("{%q: %s}", key, value)))

@@ -54,14 +54,8 @@ func (b *Testbed) findBinaries(ctx context.Context, logger *slog.Logger) error {
 	}
 	logger.Info("building lace")
 	b.options.LacePath = b.getPath("lace")
-	if output, err := exec.CommandContext(
-		ctx,
-		"go",
-		"build",
-		"-o",
-		b.options.LacePath,
-		lacePackage,
-	).CombinedOutput(); err != nil {
+	output, err := exec.CommandContext(ctx, "go", "build", "-o", b.options.LacePath, lacePackage).CombinedOutput()
+	if err != nil {
 		return fmt.Errorf("lace is not beside %s and cannot be built; name it with --lace: %w: %s", executable, err, output)
 	}
 	return nil
@@ -75,12 +69,8 @@ func isSameFile(firstPath, secondPath string) bool {
 
 func (b *Testbed) createNodes() error {
 	w := b.trial.Workload
-	setupDirectory, logDirectory := b.getPath(
-		setupName,
-	), filepath.Join(
-		cmp.Or(b.options.OutputDirectory, b.options.Directory),
-		logsName,
-	)
+	setupDirectory := b.getPath(setupName)
+	logDirectory := filepath.Join(cmp.Or(b.options.OutputDirectory, b.options.Directory), logsName)
 	if b.options.AbridgesLogs {
 		logDirectory = b.getPath(logsName)
 	}
@@ -108,13 +98,8 @@ func (b *Testbed) createNodes() error {
 		name := fmt.Sprintf("node-%d-%d", id.Organization, id.Index)
 		n := &Node{ID: id, DataDirectory: b.getPath(dataName, name), Service: observers.Node(id.Index), trial: b.trial}
 		n.options.LogPath = filepath.Join(logDirectory, name+".log")
-		b.Nodes, b.NodesByOrganization[id.Organization] = append(
-			b.Nodes,
-			n,
-		), append(
-			b.NodesByOrganization[id.Organization],
-			n,
-		)
+		b.Nodes = append(b.Nodes, n)
+		b.NodesByOrganization[id.Organization] = append(b.NodesByOrganization[id.Organization], n)
 		if !b.settings.HasExternalNodes {
 			if err := b.configureNode(n); err != nil {
 				return fmt.Errorf("configure node %v: %w", id, err)
@@ -173,11 +158,8 @@ func (b *Testbed) configureNode(n *Node) error {
 	n.PprofAddress = replaceHostUnlessLoopback(placement.getNodeAddress(w, n.ID, pprofPortOffset), "127.0.0.1")
 	settings.DataDirectory = n.DataDirectory
 	settings.Monitoring.Listen, settings.Monitoring.PprofListen = n.metricsAddress, n.PprofAddress
-	settings.Mesh.Listen, settings.API.Listen = GetListenAddress(
-		settings.Mesh.Listen,
-	), GetListenAddress(
-		settings.API.Listen,
-	)
+	settings.Mesh.Listen = GetListenAddress(settings.Mesh.Listen)
+	settings.API.Listen = GetListenAddress(settings.API.Listen)
 	settings.Mesh.Degree = 0
 	for index := range network.NodeCount {
 		settings.Mesh.Siblings = append(

@@ -139,9 +139,6 @@ func (b *Testbed) checkApplicability() {
 		}
 		return
 	}
-	if w.Quota != nil {
-		findings.AddInvalid("quota: the product has no storage quota")
-	}
 	for i, segment := range w.History {
 		isSimulated := func(organization int) bool { return !w.Running.Contains(organization) }
 		if w.HasSimulatedMembers() && slices.ContainsFunc(segment.MissingAt, isSimulated) {
