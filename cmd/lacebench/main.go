@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/salvora/blocklace/internal/base/timerslack"
 	"github.com/salvora/blocklace/internal/test/bench/result"
 	"github.com/salvora/blocklace/internal/test/bench/testnode"
 	"github.com/salvora/blocklace/internal/test/bench/verdict"
@@ -31,6 +32,7 @@ var errRunFailed = errors.New("the run failed")
 type output struct{ isJSON, isVerbose bool }
 
 func main() {
+	timerslack.Apply() // On a small machine, the nodes wait for whatever CPU time this process takes.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	signal.Ignore(syscall.SIGPIPE) // a closed output must not prevent the cleanup
 	out := &output{}

@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/salvora/blocklace/internal/base/timerslack"
 	"github.com/salvora/blocklace/internal/pki/hsm"
 )
 
@@ -40,6 +41,9 @@ type environment struct {
 // Main runs the command named by the process arguments and returns its exit
 // code. SIGINT and SIGTERM cancel the command; a second signal ends the process.
 func Main() int {
+	if command, _, err := newRootCommand(&environment{}).Find(os.Args[1:]); err == nil && command.Name() == "node" {
+		timerslack.Apply()
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)

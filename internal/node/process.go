@@ -7,7 +7,6 @@ import (
 	"runtime/debug"
 	"syscall"
 
-	"github.com/salvora/blocklace/internal/base/monitorthread"
 	"github.com/salvora/blocklace/internal/node/config"
 )
 
@@ -34,7 +33,6 @@ func tuneProcess() (release func()) {
 	if coreCount == 1 || os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(coreCount + min(coreCount, maxSpareProcs))
 	}
-	_ = monitorthread.SlowPolling() // An unprivileged node only spends more CPU.
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(softMemoryLimit)
 	}

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/internal/base/ctxtime"
-	"github.com/salvora/blocklace/internal/base/monitorthread"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/bench/histogram"
 	"github.com/salvora/blocklace/internal/test/bench/host"
@@ -79,7 +78,6 @@ func Run(ctx context.Context, options Options) (*result.Machine, error) {
 		return nil, err
 	}
 	// On a small machine, the nodes wait for whatever CPU time this process takes.
-	_ = monitorthread.SlowPolling() // Without the privilege it only takes more.
 	if options.Run.MachineCount > 1 || t.Workload.HasSimulatedMembers() {
 		debug.SetGCPercent(400)
 	}
