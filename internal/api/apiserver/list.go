@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/graph/feed"
 )
@@ -128,6 +129,13 @@ func (s *backend) waitForSingleCursor(ctx context.Context, text string) (feed.Cu
 	if err != nil || isHeld {
 		return cursor, err
 	}
+	if s.isLostOwnBlock(missing[0]) {
+		return cursor, connect.Errorf(
+			connect.CodeFailedPrecondition,
+			"cursor names block %s, which this organization has lost in a restore; start from an earlier cursor",
+			missing[0],
+		)
+	}
 	if _, found := members.Member(missing[0].Creator); !found {
 		return cursor, connect.Errorf(
 			connect.CodeUnavailable,
@@ -136,6 +144,20 @@ func (s *backend) waitForSingleCursor(ctx context.Context, text string) (feed.Cu
 		)
 	}
 	return cursor, connect.Errorf(connect.CodeUnavailable, "node does not yet expose block %s of the cursor", missing[0])
+}
+
+// isLostOwnBlock reports whether a block that a current node lacks can never arrive. Another member's block can, from
+// its peers. An own block was committed before any node exposed it, so the own chain would have it by now.
+func (s *backend) isLostOwnBlock(id block.ID) bool {
+	if id.Creator != s.Self.Member {
+		return false
+	}
+	own := s.Sequencer.Status()
+	if id.Sequence > own.Head.Sequence {
+		return own.WaitingFor == ""
+	}
+	hash, err := s.view.HashAt(id.Creator, id.Sequence)
+	return err == nil && hash != id.Hash
 }
 
 func (s *blockService) newPager(ctx context.Context, request *lacev1.Filter, cursor feed.Cursor) (pager, error) {
