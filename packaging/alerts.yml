@@ -63,12 +63,49 @@ groups:
           summary: A member signed conflicting blocks.
           action: Run lace evidence, and review the decisions that reference the offender's blocks.
 
+      # An honest member sponsors a branch or two of an offender, at 3 MiB each.
       - alert: LaceForkImport
-        expr: max by (job, importer) (lace_conflicting_pointers_total) >= 16
+        expr: max by (job, sponsor) (lace_sponsored_bytes_total) >= 48 * 1024 * 1024
         labels: { severity: critical }
         annotations:
-          summary: "Member {{ $labels.importer }} points to many conflicting blocks of an offender."
+          summary: "Member {{ $labels.sponsor }} points to many conflicting blocks of an offender."
           action: Ask the governors to revoke it.
+
+      # An honest member stops at 0.5.
+      - alert: LaceMemberNearQuota
+        expr: max by (job, creator) (lace_quota_used_ratio) > 0.625
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Member {{ $labels.creator }} has used {{ $value | humanizePercentage }} of its storage quota."
+          action: Its blocks are deferred at 100%. Contact it, or ask the governors to revoke it.
+
+      - alert: LaceOwnQuota
+        expr: max by (job) (lace_own_quota_used_ratio) >= 0.25
+        labels: { severity: warning }
+        annotations: &quota_annotations
+          summary: "The organization has used {{ $value | humanizePercentage }} of its storage quota, and cannot append at 50%."
+          action: Append less, restore the links to the peers, or ask the governors to raise the quota.
+
+      - alert: LaceOwnQuota
+        expr: max by (job) (lace_own_quota_used_ratio) >= 0.45
+        labels: { severity: critical }
+        annotations: *quota_annotations
+
+      - alert: LaceBarred
+        expr: max by (job) (lace_barred) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: The organization is convicted or revoked.
+          action: Run lace status for the reason.
+
+      - alert: LaceRetiredKeyPresent
+        expr: lace_removable_signing_keys > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} still holds a retired signing key."
+          action: Destroy every copy of the key that lace status names, and run lace reload.
 
       - alert: LaceCertificateExpiresSoon
         expr: (lace_certificate_expiry_timestamp_seconds - time()) / 86400 < 30

@@ -39,8 +39,13 @@ tests:
       - { series: 'lace_links{job="lace",instance="a",kind="sibling"}', values: 1x90 }
       - { series: 'lace_links{job="lace",instance="a",kind="primary"}', values: 0x90 }
       - { series: 'lace_evidence_proofs{job="lace",instance="a"}', values: 1x80 2x10 }
-      - { series: 'lace_conflicting_pointers_total{job="lace",instance="a",importer="x"}', values: 16x90 }
-      - { series: 'lace_conflicting_pointers_total{job="lace",instance="a",importer="y"}', values: 2x90 }
+      - { series: 'lace_sponsored_bytes_total{job="lace",instance="a",sponsor="x"}', values: 60000000x90 }
+      - { series: 'lace_sponsored_bytes_total{job="lace",instance="a",sponsor="y"}', values: 7000000x90 }
+      - { series: 'lace_quota_used_ratio{job="lace",instance="a",creator="x"}', values: 1x90 }
+      - { series: 'lace_quota_used_ratio{job="lace",instance="a",creator="y"}', values: 0.5x90 }
+      - { series: 'lace_own_quota_used_ratio{job="lace",instance="a"}', values: 0.5x90 }
+      - { series: 'lace_barred{job="lace",instance="a"}', values: 1x90 }
+      - { series: 'lace_removable_signing_keys{job="lace",instance="a"}', values: 1x90 }
       - { series: 'lace_certificate_expiry_timestamp_seconds{job="lace",instance="a",certificate="api"}', values: 1728000x90 }
       - { series: 'lace_certificate_expiry_timestamp_seconds{job="lace",instance="a",certificate="mesh"}', values: 86400x90 }
       - { series: 'lace_disk_available_bytes{job="lace",instance="a"}', values: 14490-1x90 }
@@ -60,6 +65,11 @@ tests:
           - { labels: '{alertname="LaceNoPeers",severity="critical"}', value: 1 }
           - { labels: '{alertname="LaceEquivocation",severity="critical"}', value: 1 }
           - { labels: '{alertname="LaceForkImport",severity="critical"}', value: 1 }
+          - { labels: '{alertname="LaceMemberNearQuota",severity="warning"}', value: 1 }
+          - { labels: '{alertname="LaceOwnQuota",severity="warning"}', value: 1 }
+          - { labels: '{alertname="LaceOwnQuota",severity="critical"}', value: 1 }
+          - { labels: '{alertname="LaceBarred",severity="critical"}', value: 1 }
+          - { labels: '{alertname="LaceRetiredKeyPresent",severity="warning"}', value: 1 }
           - { labels: '{alertname="LaceCertificateExpiresSoon",severity="warning"}', value: 2 }
           - { labels: '{alertname="LaceCertificateExpiresSoon",severity="critical"}', value: 1 }
           - { labels: '{alertname="LaceDiskFillsSoon",severity="warning"}', value: 2 }

@@ -50,6 +50,8 @@ type fetch struct {
 	packs            []*receivedPack
 	startedCount     int // how many of packs have been given to unverified
 	unverified       verificationQueue
+	resolution       *resolution // nil unless a pack is being taken apart
+	hasRefused       bool        // a pack held ranges that nobody pays for
 	isCommitPosted   bool
 	isUseful         bool
 	hasEnded         bool
@@ -73,12 +75,17 @@ func (f *Fetcher) startFetch(source *Source, now time.Time) {
 	}
 	f.options.Logger.Debug("fetching packs", "peer", source.link.Peer(), "lead_blocks", lead)
 	request := &wire.FetchRequest{FetchID: f.FetchCount, Credit: uint64(window), Forked: f.options.Host.ListBarred()}
-	request.Held = f.listHeld(request.Forked)
+	if source.neighbor.IsSibling() {
+		request.Held = f.listHeld(request.Forked)
+	} else {
+		request.Held, request.IsMainOnly = f.options.Store.Committed().MainHeads(), true
+		request.Limits = f.options.Quotas.ListPackLimits()
+	}
 	source.link.SendBulk(wire.Append(nil, request))
 }
 
 // listHeld returns the frontier and, for each forked creator, ancestors at
-// doubling distances, so that a source on another branch resends little of the
+// doubling distances, so that a sibling on another branch resends little of the
 // common prefix. Main branches come first, in case the list must be cut.
 func (f *Fetcher) listHeld(forked []block.MemberID) []block.ID {
 	view := f.options.Store.Committed()
@@ -126,7 +133,7 @@ func (s *Source) HandleEnd(message *wire.FetchEnd) {
 // advanceFetch commits verified packs in order, and verifies the next ones off the loop.
 func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 	current := source.fetch
-	if len(current.packs) > 0 {
+	if len(current.packs) > 0 && !current.isAwaitingReply() {
 		current.queuedAt = now
 	}
 	// Each job has one pack waiting. More would only pile up in decoded form.
@@ -134,17 +141,17 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 		f.startVerification(source, current.packs[current.startedCount])
 	}
 	// One commit per turn of the loop lets steps, and so credit and relayed packs, pass between them.
-	if !current.isCommitPosted && len(current.packs) > 0 && current.packs[0].isDone &&
-		f.options.Store.UnsyncedBytes() < MaxUnsyncedBytes {
+	if !current.isCommitPosted && current.hasWork() && f.options.Store.UnsyncedBytes() < MaxUnsyncedBytes {
 		current.isCommitPosted = true
 		f.options.Loop.Post(func() {
-			if current.isCommitPosted = false; source.fetch == current {
-				f.commitFirstPack(source, f.options.Loop.Now())
+			current.isCommitPosted = false
+			if source.fetch == current {
+				f.commitNext(source, f.options.Loop.Now())
 			}
 		})
 	}
 	switch {
-	case current.hasEnded && len(current.packs) == 0:
+	case current.hasEnded && len(current.packs) == 0 && current.resolution == nil:
 		source.fetchedDigest = current.digest
 		f.endFetch(source, now)
 	case now.Sub(current.progressAt) > fetchTimeout, f.mustYield(current, now):
@@ -152,46 +159,54 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 	}
 }
 
-func (f *Fetcher) commitFirstPack(source *Source, now time.Time) {
-	current := source.fetch
-	received := current.packs[0]
-	current.packs[0], current.packs = nil, current.packs[1:]
-	current.startedCount--
-	if f.commitPack(source, received, now) {
+// hasWork reports whether commitNext can proceed.
+func (c *fetch) hasWork() bool {
+	if c.resolution != nil {
+		return !c.resolution.isAwaitingReply
+	}
+	return len(c.packs) > 0 && c.packs[0].isDone
+}
+
+func (f *Fetcher) commitNext(source *Source, now time.Time) {
+	commit := f.commitFirstPack
+	if source.fetch.resolution != nil {
+		commit = f.advanceResolution
+	}
+	if commit(source, now) {
 		f.advanceFetch(source, now)
 	} else {
 		f.endFetch(source, now)
 	}
 }
 
-// commitPack reports whether the fetch should continue.
-func (f *Fetcher) commitPack(source *Source, received *receivedPack, now time.Time) bool {
-	var group []*block.HashedRange
-	err := received.err
-	if err == nil {
-		f.options.Host.RecordPack(received.verified.Ranges())
-		group, err = received.verified.Close(f.options.Store.Committed())
+// commitFirstPack reports whether the fetch should continue.
+func (f *Fetcher) commitFirstPack(source *Source, now time.Time) bool {
+	current := source.fetch
+	received := current.packs[0]
+	current.packs[0], current.packs = nil, current.packs[1:]
+	current.startedCount--
+	if received.err != nil {
+		return f.checkPackError(source, received.err)
+	}
+	f.options.Host.RecordPack(received.verified.Ranges())
+	group, err := received.verified.Close(f.options.Store.Committed())
+	// A node stores whatever a sibling holds, because clients move between them with their cursors.
+	if !source.neighbor.IsSibling() &&
+		(errors.Is(err, pack.ErrNotClosed) || err == nil && !f.options.Quotas.NewPlan().Add(group, nil)) {
+		f.startResolution(source, received)
+		return true
 	}
 	if err == nil && len(group) > 0 {
 		var relayable []byte
 		if slices.Equal(group, received.verified.Ranges()) && f.hasBacklog() {
 			relayable = received.data
 		}
-		if err = f.options.Host.CommitPack(source.link.Peer(), group, relayable); err != nil {
-			source.link.Close(err)
-			return false
-		}
+		err = f.options.Host.CommitPack(source.link.Peer(), group, relayable)
 	}
-	if errors.Is(err, pack.ErrInvalid) {
-		source.link.Close(err)
-		return false
-	}
-	if err != nil {
-		f.options.Logger.Info("a pack does not close", "peer", source.link.Peer(), "error", err)
+	if !f.checkPackError(source, err) {
 		return false
 	}
 
-	current := source.fetch
 	credit := computePackCredit(len(received.data))
 	if len(group) > 0 {
 		credit += f.resizeWindow(source, credit, now)
@@ -199,13 +214,29 @@ func (f *Fetcher) commitPack(source *Source, received *receivedPack, now time.Ti
 	} else if slices.ContainsFunc(f.sources, func(other *Source) bool { return other != source && other.isDelivering() }) {
 		return false // a concurrent fetch is ahead of this one
 	}
-	if !current.hasEnded {
-		current.credit += credit
-		source.link.Send(wire.Append(nil, &wire.FetchCredit{
-			FetchID: current.id, Credit: uint64(credit), PackBytes: uint64(current.window / packsPerWindow),
-		}))
-	}
+	f.grantCredit(source, credit)
 	return true
+}
+
+// checkPackError closes the link if err is the source's fault, and reports whether err is nil.
+func (f *Fetcher) checkPackError(source *Source, err error) bool {
+	if errors.Is(err, pack.ErrInvalid) {
+		source.link.Close(err)
+	} else if err != nil {
+		f.options.Logger.Info("a pack does not close", "peer", source.link.Peer(), "error", err)
+	}
+	return err == nil
+}
+
+func (f *Fetcher) grantCredit(source *Source, credit int64) {
+	current := source.fetch
+	if current.hasEnded {
+		return
+	}
+	current.credit += credit
+	source.link.Send(wire.Append(nil, &wire.FetchCredit{
+		FetchID: current.id, Credit: uint64(credit), PackBytes: uint64(current.window / packsPerWindow),
+	}))
 }
 
 // resizeWindow returns the change of the window after a useful pack. It takes back no more than that pack's credit.
@@ -247,7 +278,7 @@ func (f *Fetcher) endFetch(source *Source, now time.Time) {
 	if !current.hasEnded {
 		source.link.Send(wire.Append(nil, &wire.FetchCancel{FetchID: current.id}))
 	}
-	if current.isUseful && current.hasEnded {
+	if current.isUseful && (current.hasEnded || current.hasRefused) {
 		source.failureCount = 0
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/routing"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -44,8 +45,8 @@ type Host interface {
 	BarredDigest() block.Hash
 	// RecordPack reports a verified pack, whether or not it is new.
 	RecordPack(ranges []*block.HashedRange)
-	// CommitPack appends a closed group. An error is the source's fault. Unless
-	// it is nil, relayable is a pack of a backlog that encodes exactly the group.
+	// CommitPack appends a closed group. Unless it is nil,
+	// relayable is a pack of a backlog that encodes exactly the group.
 	CommitPack(source network.Peer, group []*block.HashedRange, relayable []byte) error
 }
 
@@ -56,6 +57,7 @@ type FetcherOptions struct {
 	Verifier block.Verifier
 	Host     Host
 	Table    *routing.Table
+	Quotas   *quota.Ledger
 	Self     network.Peer
 	// JobLimit is the number of packs of one fetch that are verified at once.
 	JobLimit int

@@ -104,10 +104,14 @@ func (s *Server) openScanner(current *response) (*blockstore.Scanner, error) {
 	for _, creator := range current.request.Forked {
 		isForked[creator] = true
 	}
+	limits := map[block.MemberID]uint64{}
+	for _, limit := range current.request.Limits {
+		limits[limit.Creator] = limit.Sequence
+	}
 	var held block.Frontier
 	hasSentConflict := false
 	for _, id := range current.request.Held {
-		if isForked[id.Creator] {
+		if isForked[id.Creator] && !current.request.IsMainOnly {
 			held = append(held, id)
 			continue
 		}
@@ -121,12 +125,25 @@ func (s *Server) openScanner(current *response) (*blockstore.Scanner, error) {
 		}
 		current.requesterLead += min(id.Sequence-local.Sequence, backlogBlockCount)
 		held = append(held, local)
-		if local.Sequence == id.Sequence && local.Hash != id.Hash && !hasSentConflict {
-			if conflict, err := equivocation.FindConflict(s.view, id); err == nil && conflict != nil {
-				current.link.SendBulk(wire.Append(nil, &wire.Conflict{Attestation: *conflict}))
-				hasSentConflict = true
-			}
+		if local.Sequence != id.Sequence || local.Hash == id.Hash {
+			continue
+		}
+		limits[id.Creator] = 0
+		if !hasSentConflict && !isForked[id.Creator] {
+			hasSentConflict = s.sendConflict(current.link, id)
 		}
 	}
+	if current.request.IsMainOnly {
+		return s.view.ScanMain(held, limits)
+	}
 	return s.view.Scan(held)
+}
+
+func (s *Server) sendConflict(link network.Link, id block.ID) (isSent bool) {
+	conflict, err := equivocation.FindConflict(s.view, id)
+	if err != nil || conflict == nil {
+		return false
+	}
+	link.SendBulk(wire.Append(nil, &wire.Conflict{Attestation: *conflict}))
+	return true
 }

@@ -45,7 +45,9 @@ type Server struct {
 	jobCount, jobLimit int
 	responses          []*response // the next to be served first
 	relayed            relayCache
-	lastPackAt         time.Time // of the last RetainPack
+	lastPackAt         time.Time         // of the last RetainPack
+	ancestorRequests   []ancestorRequest // the next to be served first
+	isReadingAncestors bool
 }
 
 // NewServer returns a server of the committed view that runs at most jobLimit jobs at once.
@@ -68,7 +70,7 @@ func (s *Server) RetainPack(position blockstore.GroupPosition, rangeCount int, d
 
 // HandleRequest starts a fetch and ends the link's earlier one.
 func (s *Server) HandleRequest(link network.Link, request *wire.FetchRequest) {
-	s.RemoveLink(link)
+	s.removeResponse(link)
 	credit := int64(min(request.Credit, maxWindowBytes))
 	s.responses = append(
 		s.responses,
@@ -91,12 +93,17 @@ func (s *Server) clampPackBytes(requested uint64) int {
 // HandleCancel ends a fetch.
 func (s *Server) HandleCancel(link network.Link, message *wire.FetchCancel) {
 	if s.find(link, message.FetchID) != nil {
-		s.RemoveLink(link)
+		s.removeResponse(link)
 	}
 }
 
-// RemoveLink ends the link's fetch, if any.
+// RemoveLink ends the link's requests, if any.
 func (s *Server) RemoveLink(link network.Link) {
+	s.removeResponse(link)
+	s.removeAncestorRequest(link)
+}
+
+func (s *Server) removeResponse(link network.Link) {
 	s.responses = slices.DeleteFunc(s.responses, func(current *response) bool { return current.link == link })
 }
 
@@ -114,6 +121,7 @@ func (s *Server) find(link network.Link, fetchID uint64) *response {
 // to grow, in which case it must be called again soon.
 func (s *Server) Serve() (isWaiting bool) {
 	s.relayed.evict(s.loop.Now())
+	isWaiting = s.serveAncestors()
 	for _, current := range slices.Clone(s.responses) {
 		isWaiting = s.advanceResponse(current) || isWaiting
 	}
@@ -183,7 +191,7 @@ func (s *Server) endResponse(current *response, cause error) {
 	if !errors.Is(cause, io.EOF) {
 		s.logger.Error("cannot build a pack", "peer", current.link.Peer(), "error", cause)
 	}
-	s.RemoveLink(current.link)
+	s.removeResponse(current.link)
 	current.link.SendBulk(wire.Append(nil, &wire.FetchEnd{FetchID: current.request.FetchID}))
 }
 

@@ -20,9 +20,6 @@ type forkDetector struct {
 
 	// areStoredForksProved means that every creator with a stored fork branch is convicted.
 	areStoredForksProved bool
-	imports              equivocation.ImportTracker
-	// conflictingPointers counts, for each member, the pointers that imports has found.
-	conflictingPointers map[block.MemberID]uint64
 }
 
 // compareHeads answers each head that differs from the local block at its sequence.
@@ -92,19 +89,6 @@ func (d *forkDetector) addProof(proof *block.EquivocationProof) error {
 	}
 	d.logger.Warn("found an equivocation", "offender", proof.Offender())
 	return nil
-}
-
-// minLoggedConflictCount exceeds what an honest member reaches when its three nodes briefly hold different branches.
-const minLoggedConflictCount = 16
-
-// countForkImports attributes a stored group's pointers to conflicting blocks, and logs each doubling of a count.
-func (d *forkDetector) countForkImports(group []*block.HashedRange) {
-	for _, member := range d.imports.FindImporters(d.view, group) {
-		d.conflictingPointers[member]++
-		if count := d.conflictingPointers[member]; count >= minLoggedConflictCount && count&(count-1) == 0 {
-			d.logger.Warn("a member imports forks", "importer", member, "conflicting_pointers", count)
-		}
-	}
 }
 
 // convictStoredForks makes a proof for each creator with a stored fork branch.

@@ -165,7 +165,8 @@ func (in *ingester) verify(checks []block.SignatureCheck) []bool {
 func (in *ingester) admit(staged *stagedRange, now time.Time) error {
 	signed := staged.hashed
 	relation, sequence, err := in.gate.Classify(signed)
-	if err != nil || relation == causal.Gap {
+	// An early drain may have exhausted the creator's quota since the range was staged.
+	if err != nil || relation == causal.Gap || signed.First > in.table.Limit(staged.creator) {
 		return nil //nolint:nilerr // A read error is local, and the store has recorded it as damage.
 	}
 	if relation == causal.Duplicate {
@@ -206,7 +207,7 @@ func (in *ingester) admit(staged *stagedRange, now time.Time) error {
 			return nil
 		}
 		in.drainGate(now)
-		if in.hasFailed || !in.gate.Add(entry) {
+		if in.hasFailed || signed.First > in.table.Limit(staged.creator) || !in.gate.Add(entry) {
 			return nil
 		}
 	}
@@ -278,7 +279,6 @@ func (in *ingester) appendGroup(group []*block.HashedRange, now time.Time) error
 		return err
 	}
 	in.onAppend(group)
-	in.forks.countForkImports(group)
 	for _, signed := range group {
 		in.counters.CommittedBlocks += uint64(signed.Count)
 	}

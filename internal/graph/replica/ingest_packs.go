@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"fmt"
-
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/roster"
@@ -47,11 +45,7 @@ func (in *ingester) countPack(ranges []*block.HashedRange) {
 
 // commitPack appends a closed group, which bypasses the gate.
 func (in *ingester) commitPack(source network.Peer, group []*block.HashedRange, beforeAppend func()) error {
-	branchCount, sourceBranchCount := in.countOffMainRanges(group, source.Member)
-	// One fork of its own convicts the source. More would only be flooding.
-	if sourceBranchCount > 1 && source.Member != in.self.Member {
-		return fmt.Errorf("pack holds %d ranges that fork its sender's own chain", sourceBranchCount)
-	}
+	branchCount := in.countOffMainRanges(group)
 	now := in.loop.Now()
 	pending := in.gate.TakeAll()
 	beforeAppend()
@@ -61,7 +55,7 @@ func (in *ingester) commitPack(source network.Peer, group []*block.HashedRange, 
 	}
 	if branchCount > 0 {
 		in.counters.ImportedForkRanges += uint64(branchCount)
-		in.logger.Warn("a pack brought fork branches", "peer", source, "range_count", branchCount)
+		in.logger.Info("stored fork branches", "relay", source, "range_count", branchCount)
 		in.forks.areStoredForksProved = false
 		in.forks.convictStoredForks()
 	}
@@ -70,9 +64,8 @@ func (in *ingester) commitPack(source network.Peer, group []*block.HashedRange, 
 	return nil
 }
 
-// countOffMainRanges counts the ranges of a closed group that do not extend
-// their creator's main branch, in all and of one member.
-func (in *ingester) countOffMainRanges(group []*block.HashedRange, member block.MemberID) (count, memberCount int) {
+// countOffMainRanges counts the ranges of a closed group that do not extend their creator's main branch.
+func (in *ingester) countOffMainRanges(group []*block.HashedRange) (count int) {
 	heads := map[block.MemberID]block.ID{}
 	for _, signed := range group {
 		head, isKnown := heads[signed.Creator]
@@ -83,9 +76,7 @@ func (in *ingester) countOffMainRanges(group []*block.HashedRange, member block.
 			heads[signed.Creator] = signed.LastID()
 			continue
 		}
-		if count++; signed.Creator == member {
-			memberCount++
-		}
+		count++
 	}
-	return count, memberCount
+	return count
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/catchup"
 	"github.com/salvora/blocklace/internal/graph/causal"
 	"github.com/salvora/blocklace/internal/graph/membership"
+	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/routing"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/roster"
@@ -33,7 +34,7 @@ var ErrStopped = errors.New("the replica has stopped after a storage error")
 // Options configures a Replica.
 type Options struct {
 	Loop eventloop.Loop
-	// FS and Directory locate roster updates and equivocation proofs.
+	// FS and Directory locate roster updates, equivocation proofs and quota balances.
 	FS        vfs.FS
 	Directory string
 	Store     *blockstore.Store
@@ -73,6 +74,8 @@ type Replica struct {
 
 	// The components belong to the loop, except for the methods that say otherwise.
 	registry  *membership.Registry
+	quotas    *quota.Ledger
+	holdings  *holdings
 	table     *routing.Table
 	gate      *causal.Gate
 	links     *linkSet
@@ -116,6 +119,10 @@ func New(options Options) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.links = newLinkSet(options.Logger)
+	if err := r.openQuotas(); err != nil {
+		return nil, err
+	}
 	r.createComponents()
 	r.applyMembership()
 	r.publishStatus(r.startedAt)
@@ -132,12 +139,8 @@ func (r *Replica) createComponents() {
 	r.siblingTrigger = eventloop.NewTrigger(loop, 0, r.handleSiblingFrames)
 	r.tips = newTipSelector(r.options.Random, r.startedAt)
 	r.gate = causal.NewGate(r.view, settings.MaxGroupBytes)
-	r.links = newLinkSet(logger)
 	r.barred.view = r.view
-	r.forks = &forkDetector{
-		view: r.view, gate: r.gate, registry: r.registry, logger: logger,
-		conflictingPointers: map[block.MemberID]uint64{},
-	}
+	r.forks = &forkDetector{view: r.view, gate: r.gate, registry: r.registry, logger: logger}
 	r.ingester = &ingester{
 		loop: loop, self: self, store: store, verifier: r.options.Verifier, registry: r.registry, table: r.table,
 		gate: r.gate, links: r.links, forks: r.forks, logger: logger, counters: &r.counters,
@@ -146,7 +149,7 @@ func (r *Replica) createComponents() {
 	r.server = catchup.NewServer(loop, r.view, settings, r.options.PackJobLimit, logger)
 	r.fetcher = catchup.NewFetcher(catchup.FetcherOptions{
 		Loop: loop, Store: store, Verifier: r.options.Verifier, Host: (*fetchHost)(r), Table: r.table,
-		Self: self, JobLimit: r.options.PackJobLimit, Logger: logger,
+		Quotas: r.quotas, Self: self, JobLimit: r.options.PackJobLimit, Logger: logger,
 	})
 	r.syncer = &syncer{loop: loop, store: store, onSync: func() { r.hasChanged = true }, onFailure: r.fail}
 	r.restorer = &restorer{
@@ -162,6 +165,7 @@ func (r *Replica) createComponents() {
 
 func (r *Replica) handleAppend(group []*block.HashedRange) {
 	r.syncer.hasUnsyncedBlocks, r.hasChanged = true, true
+	r.quotas.Charge(group)
 	r.tips.recordGroup(group, r.options.Self.Member)
 	for _, signed := range group {
 		r.barred.recordCommit(signed.Creator)

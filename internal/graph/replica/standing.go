@@ -5,7 +5,6 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
-	"github.com/salvora/blocklace/internal/graph/routing"
 )
 
 // barredMembers tracks convicted and revoked members. Their blocks arrive only
@@ -41,7 +40,7 @@ func (r *Replica) handleMembershipChange() {
 	}
 }
 
-// applyMembership brings routing, tips, links and the pending set in line with the registry.
+// applyMembership brings quotas, routing, tips, links and the pending set in line with the registry.
 func (r *Replica) applyMembership() {
 	state := r.registry.State()
 	members := state.Roster.Members()
@@ -54,22 +53,13 @@ func (r *Replica) applyMembership() {
 	r.barred.members, r.barred.isDigestCurrent = nil, false
 	var eligible []block.MemberID
 	for _, member := range members {
-		creator, _ := r.table.FindCreator(member.ID)
-		switch {
-		case state.IsConvicted(member.ID):
-			r.table.SetLimit(creator, 0)
-		case member.Revocation != nil:
-			r.table.SetLimit(creator, member.Revocation.Sequence)
-		default:
-			// A revocation can lose its effect in a change of governors.
-			r.table.SetLimit(creator, routing.Unlimited)
-			if member.ID != r.options.Self.Member {
-				eligible = append(eligible, member.ID)
-			}
-			continue
+		if state.IsBarred(member.ID) {
+			r.barred.members = append(r.barred.members, member.ID)
+		} else if member.ID != r.options.Self.Member {
+			eligible = append(eligible, member.ID)
 		}
-		r.barred.members = append(r.barred.members, member.ID)
 	}
+	r.quotas.SetMembers(state)
 	r.tips.setCreators(eligible, r.options.Store.Durable())
 	r.links.closeBarred(state)
 	r.ingester.reviewPending(r.options.Loop.Now())

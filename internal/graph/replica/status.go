@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -84,9 +85,8 @@ type Status struct {
 	Creators []CreatorStatus
 	// ReceivedBlocksByCreator divides Counters.ReceivedBlocks.
 	ReceivedBlocksByCreator []CreatorCount
-	// ConflictingPointers counts, by the member that signed them, the pointers to another fork branch
-	// than that member's previous one. It reveals who imports forks.
-	ConflictingPointers map[block.MemberID]uint64
+	// Quotas is as old as Creators.
+	Quotas []quota.Usage
 
 	takenAt           time.Time
 	detailsTakenAt    time.Time
@@ -98,23 +98,24 @@ func (r *Replica) Status() Status { return *r.status.Load() }
 
 func (r *Replica) publishStatus(now time.Time) {
 	status := &Status{
-		ClosedLinks:         maps.Clone(r.links.closedAt),
-		StartedAt:           r.startedAt,
-		PeersLostAt:         r.freshness.peersLostAt,
-		PendingBytes:        r.gate.PendingBytes(),
-		DamagedRangeCount:   len(r.options.Store.Damage()),
-		WaitingFor:          r.recovery.waitingFor,
-		Counters:            r.collectCounters(),
-		ConflictingPointers: maps.Clone(r.forks.conflictingPointers),
-		takenAt:             now,
-		agreeingPeerCount:   r.ownChain.countAgreeingPeers(r.links.open, now),
+		ClosedLinks:       maps.Clone(r.links.closedAt),
+		StartedAt:         r.startedAt,
+		PeersLostAt:       r.freshness.peersLostAt,
+		PendingBytes:      r.gate.PendingBytes(),
+		DamagedRangeCount: len(r.options.Store.Damage()),
+		WaitingFor:        r.recovery.waitingFor,
+		Counters:          r.collectCounters(),
+		takenAt:           now,
+		agreeingPeerCount: r.ownChain.countAgreeingPeers(r.links.open, now),
 	}
 	previous := r.status.Load()
 	// The details cost a pass over every route. A node that ticks continuously will soon be back.
 	if r.ticker.isContinuous && now.Sub(previous.detailsTakenAt).Abs() < heartbeatInterval {
 		status.Links, status.Creators, status.detailsTakenAt = previous.Links, previous.Creators, previous.detailsTakenAt
+		status.Quotas = previous.Quotas
 	} else {
 		status.Links, status.Creators, status.detailsTakenAt = r.describeLinks(), r.describeCreators(previous, now), now
+		status.Quotas = r.quotas.ListUsage()
 	}
 	status.CatchUp = r.describeCatchUp(status, previous)
 	for _, creator := range status.Creators {

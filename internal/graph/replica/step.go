@@ -108,6 +108,8 @@ func (r *Replica) runMaintenance(now time.Time) {
 	if r.gate.HasEntryBefore(now.Add(-pendingTimeout)) {
 		r.ingester.reviewPending(now)
 	}
+	r.quotas.Advance(now, r.IsRecovered())
+	r.holdings.updateReplicatedOwnSequence(r.options.Store.Durable().Head(r.options.Self.Member))
 	r.freshness.update(r.registry.IsDurable(), now)
 	r.recovery.update(r.freshness)
 	isLagging := r.freshness.isLagging(now)
@@ -119,7 +121,7 @@ func (r *Replica) runMaintenance(now time.Time) {
 	r.table.SelectParents(now)
 	r.pacing.setActiveCreators(r.table.CountActiveCreators())
 	r.pacing.isCatchingUp.Store(isLagging || r.table.HasBacklog())
-	r.tips.advance(r.options.Store.Durable(), r.table.GetMeshRate(), now)
+	r.tips.advance(r.options.Store.Durable(), r.quotas.GetTipLimit, r.table.GetMeshRate(), now)
 	r.publishStatus(now)
 }
 
@@ -184,6 +186,10 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 		return sender.source.HandlePack(message)
 	case *wire.FetchEnd:
 		sender.source.HandleEnd(message)
+	case *wire.AncestorRequest:
+		r.server.HandleAncestorRequest(sender.link, message)
+	case *wire.AncestorReply:
+		return r.fetcher.HandleAncestorReply(sender.source, message, now)
 	case *wire.RestoreRequest:
 		r.restorer.serveRestore(sender, message)
 	case *wire.RestoreReply:

@@ -86,7 +86,12 @@ func (s *tipSelector) recordGroup(group []*block.HashedRange, self block.MemberI
 
 // advance shares the blocks allowed since its last call among the creators:
 // those with few new blocks get all of them, and the others equal parts.
-func (s *tipSelector) advance(durable blockstore.View, meshBlocksPerSecond float64, now time.Time) {
+func (s *tipSelector) advance(
+	durable blockstore.View,
+	getLimit func(block.MemberID) uint64,
+	meshBlocksPerSecond float64,
+	now time.Time,
+) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	seconds := min(now.Sub(s.advancedAt), heartbeatInterval).Seconds()
@@ -99,7 +104,7 @@ func (s *tipSelector) advance(durable blockstore.View, meshBlocksPerSecond float
 	}
 	var lags []lag
 	for _, creator := range s.order {
-		if head := durable.Head(creator.id).Sequence; head > creator.eligible {
+		if head := min(durable.Head(creator.id).Sequence, getLimit(creator.id)); head > creator.eligible {
 			lags = append(lags, lag{creator, head - creator.eligible})
 		}
 	}

@@ -32,7 +32,12 @@ func TestTipLimitGrowsWithTheMeshRateButNotForOneCreator(t *testing.T) {
 		if err := testgraph.Store(store, [][]*block.HashedRange{group}, start); err != nil {
 			t.Fatal(err)
 		}
-		selector.advance(store.Durable(), meshRate, start.Add(interval))
+		selector.advance(
+			store.Durable(),
+			func(block.MemberID) uint64 { return block.MaxSequence },
+			meshRate,
+			start.Add(interval),
+		)
 		for _, id := range ids {
 			if actual := selector.creators[id].eligible; actual != expected && actual != expected+1 {
 				t.Errorf("at %v blocks/s a tip advances by %d, expected about %d", meshRate, actual, expected)

@@ -15,7 +15,9 @@ const (
 	MaxDocumentBytes = 512 << 10
 	// MaxHeldCount limits FetchRequest.Held.
 	MaxHeldCount = 1 << 18
-	// MaxRestoredRangeCount limits RestoreReply.Ranges.
+	// MaxAncestorRequestCount limits AncestorRequest.Blocks.
+	MaxAncestorRequestCount = 256
+	// MaxRestoredRangeCount limits the ranges of RestoreReply and AncestorReply.
 	MaxRestoredRangeCount = 1 << 12
 )
 
@@ -42,6 +44,8 @@ const (
 	typeProbe
 	typeReport
 	typeTick
+	typeAncestorRequest
+	typeAncestorReply
 )
 
 var constructors = [...]func() Message{
@@ -67,6 +71,8 @@ var constructors = [...]func() Message{
 	typeFetchEnd:        func() Message { return new(FetchEnd) },
 	typeRestoreRequest:  func() Message { return new(RestoreRequest) },
 	typeRestoreReply:    func() Message { return new(RestoreReply) },
+	typeAncestorRequest: func() Message { return new(AncestorRequest) },
+	typeAncestorReply:   func() Message { return new(AncestorReply) },
 }
 
 func (*Members) messageType() byte         { return typeMembers }
@@ -91,6 +97,8 @@ func (*Pack) messageType() byte            { return typePack }
 func (*FetchEnd) messageType() byte        { return typeFetchEnd }
 func (*RestoreRequest) messageType() byte  { return typeRestoreRequest }
 func (*RestoreReply) messageType() byte    { return typeRestoreReply }
+func (*AncestorRequest) messageType() byte { return typeAncestorRequest }
+func (*AncestorReply) messageType() byte   { return typeAncestorReply }
 
 func (m *Members) code(c *codec) { codeList(c, &m.IDs, MaxMemberCount, c.codeMemberID) }
 
@@ -165,6 +173,22 @@ func (m *FetchRequest) code(c *codec) {
 	c.codeInteger(&m.Credit)
 	codeList(c, &m.Held, MaxHeldCount, c.codeID)
 	codeList(c, &m.Forked, MaxMemberCount, c.codeMemberID)
+	c.codeBool(&m.IsMainOnly)
+	codeList(c, &m.Limits, MaxMemberCount, func(limit *Limit) {
+		c.codeMemberID(&limit.Creator)
+		c.codeInteger(&limit.Sequence)
+	})
+}
+
+func (m *AncestorRequest) code(c *codec) {
+	c.codeInteger(&m.FetchID)
+	codeList(c, &m.Blocks, MaxAncestorRequestCount, c.codeID)
+	c.codeInteger(&m.Depth)
+}
+
+func (m *AncestorReply) code(c *codec) {
+	c.codeInteger(&m.FetchID)
+	codeList(c, &m.Ranges, MaxRestoredRangeCount, c.codeRange)
 }
 
 func (m *FetchCredit) code(c *codec) {

@@ -130,11 +130,36 @@ type FetchRequest struct {
 	// Credit is the initial number of bytes. The server sends another pack
 	// while its credit is positive.
 	Credit uint64
-	// Held is the sender's frontier, plus some ancestors for creators in Forked.
+	// Held has the head of each main branch. For a sibling it is the frontier,
+	// plus some ancestors for creators in Forked.
 	Held []block.ID
 	// Forked lists the creators for which a held sequence says nothing about
 	// the server's block at that sequence.
 	Forked []block.MemberID
+	// IsMainOnly omits fork branches, and each creator whose block in Held is not on the
+	// server's main branch. The sender requests those that it needs with AncestorRequest.
+	IsMainOnly bool
+	// Limits applies with IsMainOnly.
+	Limits []Limit
+}
+
+// Limit omits the ranges of a creator that start after Sequence.
+type Limit struct {
+	Creator  block.MemberID
+	Sequence uint64
+}
+
+// AncestorRequest asks for the ranges that hold Blocks, and their parents, up to Depth ranges for each.
+type AncestorRequest struct {
+	FetchID uint64
+	Blocks  []block.ID
+	Depth   uint64
+}
+
+// AncestorReply answers an AncestorRequest with as much as fits.
+type AncestorReply struct {
+	FetchID uint64
+	Ranges  []block.Range
 }
 
 // FetchCredit adds to a fetch's credit.
@@ -147,8 +172,8 @@ type FetchCredit struct {
 // FetchCancel ends a fetch early.
 type FetchCancel struct{ FetchID uint64 }
 
-// Pack carries encoded ranges that are causally closed against the requester's
-// frontier and the fetch's earlier packs. It extends to the end of its frame.
+// Pack carries encoded ranges that are causally closed against the requester's frontier,
+// the fetch's earlier packs and what the request omits. It extends to the end of its frame.
 type Pack struct {
 	FetchID uint64
 	Data    []byte

@@ -41,7 +41,12 @@ func listSampleMessages() []Message {
 		&DocumentOffer{Keys: keys},
 		&DocumentRequest{Keys: keys},
 		&Document{Kind: RosterUpdate, Encoding: []byte{1, 2}},
-		&FetchRequest{FetchID: 1, Credit: 2, Held: []block.ID{id}, Forked: []block.MemberID{member}},
+		&FetchRequest{
+			FetchID: 1, Credit: 2, Held: []block.ID{id}, Forked: []block.MemberID{member},
+			IsMainOnly: true, Limits: []Limit{{member, 7}},
+		},
+		&AncestorRequest{FetchID: 1, Blocks: []block.ID{id}, Depth: 4},
+		&AncestorReply{FetchID: 1, Ranges: []block.Range{signed}},
 		&FetchCredit{FetchID: 1, Credit: 1 << 20},
 		&FetchCancel{FetchID: 1},
 		&FetchEnd{FetchID: 1},

@@ -69,13 +69,15 @@ type Core struct {
 	Store     *blockstore.Store
 	Replica   *replica.Replica
 	Sequencer *sequencer.Sequencer
+
+	keyring sequencer.Keyring
 }
 
 // Open recovers the data directory and starts the components on their loops.
 // After an error, the caller must still stop the loops and then close the
 // returned Core, which holds the components that did open.
 func Open(options Options) (*Core, error) {
-	c := &Core{}
+	c := &Core{keyring: options.Keyring}
 	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	var err error
 	c.Store, err = blockstore.Open(blockstore.Options{

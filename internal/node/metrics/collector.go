@@ -1,12 +1,10 @@
 package metrics
 
 import (
-	"maps"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/buildinfo"
 	"github.com/salvora/blocklace/internal/link/transport"
 	"github.com/salvora/blocklace/internal/own/sequencer"
@@ -26,6 +24,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	out.collectGraph(&snapshot)
+	out.collectStanding(&snapshot)
 	out.collectOwnChain(snapshot.Core.Sequencer.Status())
 }
 
@@ -144,18 +143,6 @@ func (e emitter) collectGraph(s *Snapshot) {
 		"Ranges committed outside their creator's main branch.",
 		counters.ImportedForkRanges,
 	)
-	// The own member's series makes the metric exist before any import.
-	pointerCounts := map[block.MemberID]uint64{s.Self.Member: 0}
-	maps.Copy(pointerCounts, status.ConflictingPointers)
-	for member, count := range pointerCounts {
-		e.emitCounter(
-			"conflicting_pointers",
-			"Pointers of a member to another fork branch than its previous one.",
-			count,
-			"importer",
-			member.String(),
-		)
-	}
 	e.emitCounter("restored_ranges", "Corrupted ranges restored from neighbors.", counters.RestoredRanges)
 }
 

@@ -51,9 +51,9 @@ type Adversary struct {
 	random    *rand.Rand
 	links     []*link
 	behaviors Behavior
-	// importedPacks answer every fetch once ImportForks has started.
-	importedPacks [][]byte
-	remembered    [][]byte // encoded messages
+	// imported answers every fetch once ImportForks has started.
+	imported   importedRanges
+	remembered [][]byte // encoded messages
 }
 
 // New returns an Adversary that wraps options.Inner.

@@ -76,10 +76,10 @@ func (a *Adversary) PointToNothing() {
 	a.SendRanges(a.options.Peers, ranges)
 }
 
-// Flood starts extending the member's chain with rangeCount full valid ranges,
+// SendFullRanges starts extending the member's chain with rangeCount full valid ranges,
 // sent to every peer evenly over duration. The member equivocates if it also
-// creates blocks in the ordinary way, as it does with the two methods below.
-func (a *Adversary) Flood(rangeCount int, duration time.Duration) {
+// creates blocks in the ordinary way, as it does with the method below.
+func (a *Adversary) SendFullRanges(rangeCount int, duration time.Duration) {
 	head := a.getOwnHead()
 	a.spreadSteps(rangeCount, duration, func(int) {
 		var ranges []block.Range
@@ -95,33 +95,6 @@ func (a *Adversary) SendNewestFirst(blockCount int) block.ID {
 	slices.Reverse(ranges)
 	a.SendRanges(a.options.Peers, ranges)
 	return head
-}
-
-// ImportForks makes the member an accomplice of offender. It extends its chain
-// with count blocks, evenly over duration, each pointing to a new fork of the
-// offender, and answers every later fetch with those forks.
-func (a *Adversary) ImportForks(offender Identity, count int, duration time.Duration) {
-	head, forkParent := a.getOwnHead(), a.options.GetHead(offender.Credential.Member)
-	a.spreadSteps(count, duration, func(index int) {
-		forkRanges, fork := offender.SignBranch(Branch{Parent: forkParent, Index: index, BlockCount: 1})
-		var ranges []block.Range
-		ranges, head = a.options.Identity.SignBranch(
-			Branch{Parent: head, BlockCount: 1, Pointers: []block.Pointer{{ID: fork}}},
-		)
-		a.addToImportedPacks(ranges[0].AppendEncoding(forkRanges[0].AppendEncoding(nil)))
-		a.SendRanges(a.options.Peers, ranges)
-	})
-}
-
-func (a *Adversary) addToImportedPacks(encodedRanges []byte) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	last := len(a.importedPacks) - 1
-	if last < 0 || len(a.importedPacks[last]) >= block.MaxRangeBytes {
-		a.importedPacks = append(a.importedPacks, nil)
-		last++
-	}
-	a.importedPacks[last] = append(a.importedPacks[last], encodedRanges...)
 }
 
 // SendRanges sends ranges, in order, on this node's primary links to recipients.

@@ -19,7 +19,7 @@ func (a *Adversary) ForgeInPacks(count int, duration time.Duration) {
 	setPacks := func(packs ...[]byte) {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		a.importedPacks = packs
+		a.imported.packs = packs
 	}
 	a.spreadSteps(count, duration, func(index int) {
 		// Sequences are two apart, and beyond those of Forge, so that no two ranges attest the same one.

@@ -60,6 +60,7 @@ type link struct {
 	// memberCount is the length of the member list that the peer has announced.
 	memberCount int
 	delayed     []func()
+	fetch       importFetch
 }
 
 func (l *link) Send(frame []byte)     { l.filterFrame(frame, l.Link.Send) }
@@ -87,16 +88,8 @@ func (l *link) inspectReceived(message wire.Message) bool {
 	case *wire.Members:
 		l.memberCount += len(message.IDs)
 		l.sendFalseAdvertisements()
-	case *wire.FetchRequest:
-		if packs := l.adversary.importedPacks; len(packs) > 0 {
-			for _, data := range packs {
-				l.Link.SendBulk(wire.Append(nil, &wire.Pack{FetchID: message.FetchID, Data: data}))
-			}
-			l.Link.SendBulk(wire.Append(nil, &wire.FetchEnd{FetchID: message.FetchID}))
-			return false
-		}
 	}
-	return true
+	return !l.serveImported(message)
 }
 
 func (l *link) sendFalseAdvertisements() {
@@ -147,7 +140,7 @@ func (l *link) inspectSent(message wire.Message, send func([]byte)) bool {
 		if message.Range.Creator == l.adversary.options.Identity.Credential.Member {
 			return true
 		}
-	case *wire.Pack, *wire.FetchEnd, *wire.Conflict, *wire.RestoreReply:
+	case *wire.Pack, *wire.FetchEnd, *wire.Conflict, *wire.RestoreReply, *wire.AncestorReply:
 	default:
 		return true
 	}

@@ -54,6 +54,7 @@ func (a *Adversary) repackageRange(signed block.Range) wire.Message {
 	request := wire.RestoreRequest{First: parent.Sequence, Last: parent}
 	choices := []wire.Message{
 		&request,
+		&wire.AncestorRequest{Blocks: []block.ID{parent, a.getOwnHead()}, Depth: math.MaxUint64},
 		&wire.RestoreReply{Request: request, Ranges: []block.Range{signed}},
 		&wire.Conflict{Attestation: block.Attestation{Range: signed, Credential: a.options.Identity.Credential}},
 		&wire.FetchRequest{

@@ -267,7 +267,8 @@ func TestAccompliceThatImportsForksDoesNotStallHonestBlocks(t *testing.T) {
 	stopLoad := s.StartLoad(lightLoad)
 	const duration = 5 * time.Second
 	forkCount := selectSize(1000, 50_000)
-	s.colluder.Attack(func(a *adversary.Adversary) { a.ImportForks(s.offender.GetIdentity(), forkCount, duration) })
+	forks := adversary.Import{Offender: s.offender.GetIdentity(), Count: forkCount, Duration: duration}
+	s.colluder.Attack(func(a *adversary.Adversary) { a.ImportForks(forks) })
 	var latency time.Duration
 	for start := s.Clock.Elapsed(); s.Clock.Elapsed() < start+duration; {
 		latency = max(latency, s.left.measureVisibility())
@@ -281,10 +282,10 @@ func TestAccompliceThatImportsForksDoesNotStallHonestBlocks(t *testing.T) {
 	maxForkCount := 0
 	for _, node := range s.ListHonestNodes() {
 		maxForkCount = max(maxForkCount, node.countReceivedBlocks(s.offender))
-		// The first fork becomes the main branch, and a pointer to the second has nothing to conflict with yet.
-		if counts := node.Core().Replica.Status().ConflictingPointers; len(counts) != 1 ||
-			counts[s.colluder.ID] < uint64(forkCount-2) {
-			t.Errorf("%v counts the conflicting pointers %v, expected about %d of %s", node, counts, forkCount, s.colluder.ID)
+		for _, usage := range node.Core().Replica.Status().Quotas {
+			if usage.SponsoredBytes > 0 && usage.Member != s.colluder.ID {
+				expectAtMost(t, "branches that an honest member has sponsored", usage.SponsoredBytes/(3<<20), 4)
+			}
 		}
 	}
 	expectAtMost(t, "copies of each fork at the worst node", float64(maxForkCount)/float64(forkCount), 10)

@@ -65,7 +65,8 @@ func drawAttack(
 	case 2:
 		return func(a *adversary.Adversary) { a.SendNewestFirst(count) }, "newest first"
 	case 3:
-		return func(a *adversary.Adversary) { a.ImportForks(offender, count, duration) }, "import forks"
+		forks := adversary.Import{Offender: offender, Count: count, Duration: duration}
+		return func(a *adversary.Adversary) { a.ImportForks(forks) }, "import forks"
 	default:
 		return func(a *adversary.Adversary) {
 			a.Equivocate(adversary.Equivocation{Count: count, Depth: depth, Duration: duration})

@@ -251,7 +251,7 @@ func TestPeerThatStopsReadingCostsBoundedMemory(t *testing.T) {
 		return queuedBytes
 	})
 	const rangeCount = 1000
-	flooder.Attack(func(a *adversary.Adversary) { a.Flood(rangeCount, 5*time.Second) })
+	flooder.Attack(func(a *adversary.Adversary) { a.SendFullRanges(rangeCount, 5*time.Second) })
 	var latency time.Duration
 	for start := s.Clock.Elapsed(); s.Clock.Elapsed() < start+6*time.Second; {
 		latency = max(latency, s.Organizations[1].measureVisibility())

@@ -1,0 +1,145 @@
+package catchup
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/ancestry"
+	"github.com/salvora/blocklace/internal/graph/pack"
+	"github.com/salvora/blocklace/internal/graph/quota"
+	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+// resolution is a fetch's work on a pack that cannot be stored as it is. The later packs wait.
+type resolution struct {
+	resolver *ancestry.Resolver
+	// credit is the pack's, which the source gets back at the end.
+	credit          int64
+	isAwaitingReply bool
+}
+
+func (f *Fetcher) startResolution(source *Source, received *receivedPack) {
+	options := ancestry.Options{
+		View:          f.options.Store.Committed(),
+		Source:        source.link.Peer().Member,
+		MaxGroupBytes: received.members.Settings().MaxGroupBytes,
+	}
+	source.fetch.resolution = &resolution{
+		resolver: ancestry.NewResolver(options, received.verified.Ranges(), received.verified.IsSigned),
+		credit:   computePackCredit(len(received.data)),
+	}
+}
+
+// advanceResolution takes one step, and reports whether the fetch should continue.
+func (f *Fetcher) advanceResolution(source *Source, now time.Time) bool {
+	current, plan := source.fetch, f.options.Quotas.NewPlan()
+	step, err := current.resolution.resolver.Advance(plan)
+	switch {
+	case err != nil:
+		return f.checkPackError(source, err)
+	case len(step.Batch) > 0:
+		current.isUseful, current.progressAt = true, now
+		return f.checkPackError(source, f.commitBatch(source, step.Batch, plan))
+	case len(step.Missing) > 0:
+		current.resolution.isAwaitingReply = true
+		source.link.Send(
+			wire.Append(nil, &wire.AncestorRequest{FetchID: current.id, Blocks: step.Missing, Depth: step.Depth}),
+		)
+		return true
+	}
+	finished := current.resolution
+	current.resolution = nil
+	if !finished.resolver.IsComplete() {
+		// The next request's limits leave out what was refused, which the packs in flight build on.
+		current.hasRefused = true
+		return false
+	}
+	f.grantCredit(source, finished.credit)
+	return true
+}
+
+// commitBatch puts ranges through all the checks of a pack, and stores them.
+func (f *Fetcher) commitBatch(source *Source, batch []*block.HashedRange, plan *quota.Plan) error {
+	var data []byte
+	for _, signed := range batch {
+		data = signed.AppendEncoding(data)
+	}
+	view := f.options.Store.Committed()
+	verified, err := pack.Verify(data, f.options.Host.Roster(), f.options.Verifier, view)
+	if err != nil {
+		return err
+	}
+	group, err := verified.Close(view)
+	if err != nil || len(group) == 0 {
+		return err
+	}
+	plan.Commit()
+	return f.options.Host.CommitPack(source.link.Peer(), group, nil)
+}
+
+// HandleAncestorReply continues the resolution that awaits it. An error means that a range is malformed.
+func (f *Fetcher) HandleAncestorReply(source *Source, reply *wire.AncestorReply, now time.Time) error {
+	current := source.fetch
+	if current == nil || current.id != reply.FetchID || !current.isAwaitingReply() {
+		return nil
+	}
+	ranges, err := ancestry.HashReply(reply.Ranges)
+	if err != nil && !errors.Is(err, block.ErrUnsupportedVersion) {
+		return err
+	}
+	f.options.Host.RecordPack(ranges)
+	if !f.checkPackError(source, current.resolution.resolver.AddReply(ranges)) {
+		f.endFetch(source, now)
+		return nil
+	}
+	current.resolution.isAwaitingReply, current.progressAt = false, now
+	f.advanceFetch(source, now)
+	return nil
+}
+
+func (c *fetch) isAwaitingReply() bool { return c.resolution != nil && c.resolution.isAwaitingReply }
+
+// ancestorRequest is a request that waits for a job.
+type ancestorRequest struct {
+	link    network.Link
+	message *wire.AncestorRequest
+}
+
+// HandleAncestorRequest queues a request in place of the link's earlier one.
+func (s *Server) HandleAncestorRequest(link network.Link, request *wire.AncestorRequest) {
+	s.removeAncestorRequest(link)
+	s.ancestorRequests = append(s.ancestorRequests, ancestorRequest{link, request})
+}
+
+func (s *Server) removeAncestorRequest(link network.Link) {
+	s.ancestorRequests = slices.DeleteFunc(
+		s.ancestorRequests,
+		func(other ancestorRequest) bool { return other.link == link },
+	)
+}
+
+// serveAncestors answers the requests in order, one at a time and beside the jobs that build packs, so that
+// neither kind can starve the other. It reports whether one waits for its link's queue to drain.
+func (s *Server) serveAncestors() (isWaiting bool) {
+	index := slices.IndexFunc(s.ancestorRequests, func(request ancestorRequest) bool {
+		_, queued := request.link.QueuedBytes()
+		return queued <= maxQueuedPackBytes
+	})
+	if s.isReadingAncestors || index < 0 {
+		return len(s.ancestorRequests) > 0
+	}
+	request := s.ancestorRequests[index]
+	s.ancestorRequests = slices.Delete(s.ancestorRequests, index, index+1)
+	s.isReadingAncestors = true
+	s.loop.Offload(func() {
+		ranges := ancestry.ReadChains(s.view, request.message.Blocks, request.message.Depth, wire.MaxRestoredRangeCount)
+		request.link.SendBulk(wire.Append(nil, &wire.AncestorReply{FetchID: request.message.FetchID, Ranges: ranges}))
+	}, func() {
+		s.isReadingAncestors = false
+		s.serveAncestors()
+	})
+	return len(s.ancestorRequests) > 0
+}

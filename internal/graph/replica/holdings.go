@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/quota"
+	"github.com/salvora/blocklace/internal/graph/routing"
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+// holdings tells from the neighbors' advertisements how far a chain has spread. It implements quota.Holdings.
+type holdings struct {
+	table *routing.Table
+	links *linkSet
+	// getPeerCount counts the peers that are down too.
+	getPeerCount func() int
+	// replicatedOwnSequence only rises, so that a neighbor's restart does not take a report back.
+	replicatedOwnSequence atomic.Uint64
+}
+
+// listSequences returns what the linked siblings, or peers, advertise of a creator, highest first.
+func (h *holdings) listSequences(creator block.MemberID, isSiblings bool) (sequences []uint64) {
+	index, isKnown := h.table.FindCreator(creator)
+	for _, open := range h.links.open {
+		if isKnown && !open.isClosed && open.neighbor.IsSibling() == isSiblings {
+			sequences = append(sequences, open.neighbor.Advertised(index))
+		}
+	}
+	slices.Sort(sequences)
+	slices.Reverse(sequences)
+	return sequences
+}
+
+// getSequenceAt returns the highest sequence that count of the siblings, or peers, hold.
+func (h *holdings) getSequenceAt(count int, creator block.MemberID, isSiblings bool) uint64 {
+	if sequences := h.listSequences(creator, isSiblings); len(sequences) >= count {
+		return sequences[count-1]
+	}
+	return 0
+}
+
+func (h *holdings) GetSequenceAtMostPeers(creator block.MemberID) uint64 {
+	count := h.getPeerCount()/2 + 1
+	isCreator := func(open *connection) bool { return !open.neighbor.IsSibling() && open.link.Peer().Member == creator }
+	if count == 1 && slices.ContainsFunc(h.links.open, isCreator) {
+		return 0
+	}
+	return h.getSequenceAt(count, creator, false)
+}
+
+func (h *holdings) GetSequenceAtAnyPeer(creator block.MemberID) uint64 {
+	if h.getPeerCount() == 0 {
+		return quota.Unlimited
+	}
+	return h.getSequenceAt(1, creator, false)
+}
+
+func (h *holdings) GetSequenceAtAnySibling(creator block.MemberID) uint64 {
+	return h.getSequenceAt(1, creator, true)
+}
+
+func (h *holdings) HaveMostPeersReported() bool {
+	count := 0
+	for _, open := range h.links.open {
+		if !open.neighbor.IsSibling() && open.hasReceivedState {
+			count++
+		}
+	}
+	return 2*count > h.getPeerCount()
+}
+
+// updateReplicatedOwnSequence takes the organization's durable head at this node.
+func (h *holdings) updateReplicatedOwnSequence(head block.ID) {
+	atSiblings := h.getSequenceAt(network.NodeCount-1, head.Creator, true)
+	replicated := min(head.Sequence, atSiblings, h.GetSequenceAtAnyPeer(head.Creator))
+	h.replicatedOwnSequence.Store(max(h.replicatedOwnSequence.Load(), replicated))
+}
+
+// GetReplicatedOwnSequence returns the last own block that all three nodes
+// and, unless there is no peer, another organization have stored.
+func (r *Replica) GetReplicatedOwnSequence() uint64 { return r.holdings.replicatedOwnSequence.Load() }
+
+// CheckQuota returns an error that wraps quota.ErrExhausted if other nodes might defer a further own record.
+func (r *Replica) CheckQuota() error { return r.quotas.CheckOwnQuota() }
+
+func (r *Replica) openQuotas() (err error) {
+	r.holdings = &holdings{
+		table: r.table, links: r.links, getPeerCount: func() int { return int(r.ownChain.peerCount.Load()) },
+	}
+	r.quotas, err = quota.Open(quota.Options{
+		Loop: r.options.Loop, FS: r.options.FS, Directory: r.options.Directory, Self: r.options.Self.Member,
+		View: r.view, Holdings: r.holdings, Logger: r.options.Logger, OnFailure: r.fail,
+		SetLiveLimit: func(member block.MemberID, limit uint64) {
+			creator, _ := r.table.FindCreator(member)
+			r.table.SetLimit(creator, limit)
+		},
+	})
+	return err
+}
