@@ -11,7 +11,6 @@ import (
 )
 
 func TestCursorWithAnOwnBlockLostInARestoreIsRefusedForGood(t *testing.T) {
-	t.Parallel()
 	f := newFixture(t)
 	cursor := feed.Cursor{Heads: block.Frontier{f.chains[0].Extend(1).LastID()}}
 	_, err := f.api.ListBlocks(t.Context(), &lacev1.ListBlocksRequest{Cursor: cursor.Encode()})

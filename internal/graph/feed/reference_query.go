@@ -69,9 +69,13 @@ func (r *Reader) readReferences(ctx context.Context, limit int) (blocks []Block,
 			return nil, false, err
 		}
 		query.page.Matches = query.page.Matches[1:]
-		if found != nil {
-			blocks, byteCount = append(blocks, *found), byteCount+len(found.Range.Bodies)
+		if found == nil {
+			continue
 		}
+		if len(blocks) == 0 || blocks[len(blocks)-1].Range != found.Range {
+			byteCount += len(found.Range.Bodies)
+		}
+		blocks = append(blocks, *found)
 	}
 }
 
