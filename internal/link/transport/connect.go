@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 )
 
 const (
@@ -42,7 +44,7 @@ func (t *Transport) keepDialing(ctx context.Context, key endpoint, address strin
 					"address", address, "error", err)
 			})
 		}
-		if !sleep(ctx, backoff/2+rand.N(backoff/2)) {
+		if !ctxtime.Sleep(ctx, backoff/2+rand.N(backoff/2)) {
 			return
 		}
 	}
@@ -69,7 +71,7 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 		}
 		if err != nil {
 			failureLog.Do(func() { t.options.Logger.Error("cannot accept connections", "error", err) })
-			sleep(t.ctx, minBackoff)
+			ctxtime.Sleep(t.ctx, minBackoff)
 			continue
 		}
 		t.handshakes.add(connection)

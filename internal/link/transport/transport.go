@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/base/dialer"
 	"github.com/salvora/blocklace/internal/link/network"
 )
@@ -280,7 +281,7 @@ func (t *Transport) unregisterLink(l *link) {
 
 // runTimer drives the timers of all links, so that they share one wake-up.
 func (t *Transport) runTimer() {
-	for tick := 0; sleep(t.ctx, t.options.KeepaliveInterval/ticksPerKeepalive); tick++ {
+	for tick := 0; ctxtime.Sleep(t.ctx, t.options.KeepaliveInterval/ticksPerKeepalive); tick++ {
 		t.dialDocumentTargets(time.Now())
 		t.reopenStaleLink()
 		for _, l := range t.listLinks() {
@@ -290,15 +291,5 @@ func (t *Transport) runTimer() {
 				l.sendKeepalive()
 			}
 		}
-	}
-}
-
-// sleep waits for delay and reports whether ctx is still active.
-func sleep(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(delay):
-		return true
 	}
 }
