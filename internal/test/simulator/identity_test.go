@@ -177,7 +177,11 @@ func TestRolledBackVoucherDoesNotBreakAPromise(t *testing.T) {
 	healAC, healBC := s.cutLink(a, c), s.cutLink(b, c)
 	b.Kill()
 	healAB()
+	// b cannot answer yet, so a still has its voucher when it answers b.
+	b.SetJobsHanging(true)
 	b.Start()
+	s.Clock.RunFor(settlingDuration)
+	b.SetJobsHanging(false)
 	if b.tryAppend() == nil {
 		healAC()
 		healBC()

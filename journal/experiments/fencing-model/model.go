@@ -12,12 +12,14 @@ import (
 	"flag"
 	"fmt"
 	"hash/maphash"
+	"math/rand/v2"
 	"slices"
 	"strings"
 )
 
 var (
-	maxStarts   = flag.Int("starts", 2, "process starts per run")
+	maxStarts   = flag.Int("starts", 2, "process starts per run, at most 7")
+	walkCount   = flag.Int("walks", 0, "take this many random walks in place of the exhaustive search")
 	onlyVariant = flag.String("variant", "", "search only this variant")
 )
 
@@ -251,6 +253,65 @@ func (m *search) expand(s state) {
 	}
 }
 
+func createInitialState() (initial state) {
+	for x := range initial.processes {
+		initial.processes[x] = process{promise: none, voucher: none, releaseFrom: none}
+		if x != clone {
+			initial.processes[x].status, initial.processes[x].hasLatest = ready, true
+		}
+	}
+	return initial
+}
+
+// walkRandomly is findViolation for more starts than an exhaustive search can hold.
+// Each step draws a kind of action, and then one of its results.
+func walkRandomly(variant string) (stepCount int, path []string) {
+	const stepsPerWalk = 100
+	type result struct {
+		state state
+		x, y  int
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	var current state
+	var actions []string
+	var isViolated bool
+	results := map[string][]result{}
+	m := &search{variant: variant}
+	m.visit = func(next state, isSafe bool, action string, x, y int) {
+		isViolated = isViolated || !isSafe
+		// A crash after the last start would only shorten the walk.
+		if next == current || action == "crash" && (int(next.startCount) == *maxStarts || random.IntN(12) > 0) {
+			return
+		}
+		if len(results[action]) == 0 {
+			actions = append(actions, action)
+		}
+		results[action] = append(results[action], result{next, x, y})
+	}
+	for range *walkCount {
+		current = createInitialState()
+		var taken []string
+		for range stepsPerWalk {
+			for _, action := range actions {
+				results[action] = results[action][:0]
+			}
+			actions = actions[:0]
+			m.expand(current)
+			if isViolated {
+				return stepCount, append(taken, "commit")
+			}
+			if len(actions) == 0 {
+				continue
+			}
+			action := actions[random.IntN(len(actions))]
+			chosen := results[action][random.IntN(len(results[action]))]
+			current, taken = chosen.state, append(taken, fmt.Sprintf("%s %d/%d", action, chosen.x, chosen.y))
+			stepCount++
+		}
+	}
+	return stepCount, nil
+}
+
 // findViolation returns the number of states, and the shortest path to a lost commit if there is one.
 func findViolation(variant string) (stateCount int, path []string) {
 	type step struct {
@@ -258,13 +319,7 @@ func findViolation(variant string) (stateCount int, path []string) {
 		action       string
 		actor, other int8
 	}
-	var initial state
-	for x := range initial.processes {
-		initial.processes[x] = process{promise: none, voucher: none, releaseFrom: none}
-		if x != clone {
-			initial.processes[x].status, initial.processes[x].hasLatest = ready, true
-		}
-	}
+	initial := createInitialState()
 	// Only 64-bit hashes of the expanded states are kept.
 	seed := maphash.MakeSeed()
 	steps, queue, isSeen := []step{{}}, []state{initial}, map[uint64]bool{}
@@ -301,7 +356,11 @@ func main() {
 		if *onlyVariant != "" && variant != *onlyVariant {
 			continue
 		}
-		stateCount, path := findViolation(variant)
+		find := findViolation
+		if *walkCount > 0 {
+			find = walkRandomly
+		}
+		stateCount, path := find(variant)
 		if path == nil {
 			fmt.Printf("%s: safe in %d states\n", variant, stateCount)
 		} else {

@@ -1,0 +1,117 @@
+package transport
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/internal/base/generation"
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+// renewCertificate gives the node a certificate of a later generation than those of issueCertificate.
+func (n *testNode) renewCertificate(t *testing.T, notAfter time.Time) (newGeneration uint64) {
+	t.Helper()
+	public, private, _ := ed25519.GenerateKey(nil)
+	self, now := n.options.Self, time.Now()
+	template := &x509.Certificate{SubjectKeyId: []byte{self.Member[0], byte(self.NodeIndex)}, NotAfter: notAfter}
+	generation.Set(template, now)
+	encoding, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.certificate.Store(&tls.Certificate{Certificate: [][]byte{encoding}, PrivateKey: private})
+	return uint64(now.UnixNano())
+}
+
+// tryDial makes one attempt to open a link, from a new node that has no dialing goroutine.
+func tryDial(t *testing.T, self network.Peer, key endpoint, address string) error {
+	dialer := startNode(t, self)
+	dialer.mutex.Lock()
+	dialer.routes[key] = &route{}
+	dialer.mutex.Unlock()
+	opened, err := dialer.dial(t.Context(), key, address)
+	if err == nil {
+		opened.Close(errShutdown)
+	}
+	return err
+}
+
+func TestRenewalReopensTheLinkAndFencesTheOldCertificate(t *testing.T) {
+	p := startPair(t, withoutTimer)
+	expected := p.dialer.renewCertificate(t, time.Now().Add(time.Hour))
+	p.dialer.reopenStaleLink()
+	if err := p.dialer.mesh.awaitClose(); !errors.Is(err, errRenewed) {
+		t.Fatalf("reason is %v, expected %v", err, errRenewed)
+	}
+	p.awaitLinks(t)
+	if actual := p.acceptorLink.Generation(); actual != expected {
+		t.Errorf("generation is %d, expected %d", actual, expected)
+	}
+	if tryDial(t, p.dialer.options.Self, p.dialerLink.endpoint, p.acceptor.getAddress()) == nil {
+		t.Error("the holder of an earlier certificate has opened a link")
+	}
+	p.checkDelivery(t)
+}
+
+func TestInvalidRenewalKeepsTheLinks(t *testing.T) {
+	p := startPair(t, withoutTimer)
+	p.dialer.renewCertificate(t, time.Now().Add(-time.Hour))
+	p.dialer.reopenStaleLink()
+	p.checkDelivery(t)
+}
+
+func TestStoredGenerationFencesASiblingAfterARestart(t *testing.T) {
+	acceptor := startNode(t, makePeer(1, 2), func(options *Options) {
+		options.GetSiblingGeneration = func(nodeIndex int) uint64 { return uint64(nodeIndex) }
+	})
+	acceptor.SetTargets([]Target{{Peer: makePeer(1, 0)}, {Peer: makePeer(1, 1)}})
+	for nodeIndex, isAccepted := range []bool{true, false} {
+		err := tryDial(t, makePeer(1, nodeIndex), endpoint{Cluster, acceptor.options.Self}, acceptor.getAddress())
+		if (err == nil) != isAccepted {
+			t.Errorf("node %d has dialed with error %v, expected acceptance: %t", nodeIndex, err, isAccepted)
+		}
+	}
+}
+
+func TestSiblingListenerKeepsSiblingsAndPeersApart(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	acceptor := startNode(t, makePeer(2, 1), func(options *Options) { options.SiblingListener = listener })
+	sibling, peer := makePeer(2, 0), makePeer(1, 1)
+	acceptor.SetTargets([]Target{{Peer: sibling}, {Peer: peer}})
+	publicAddress, siblingAddress := acceptor.getAddress(), listener.Addr().String()
+	for _, attempt := range []struct {
+		dialer     network.Peer
+		channel    Channel
+		address    string
+		isAccepted bool
+	}{
+		{sibling, Cluster, siblingAddress, true},
+		{sibling, Mesh, siblingAddress, true},
+		{sibling, Cluster, publicAddress, false},
+		{peer, Mesh, publicAddress, true},
+		{peer, Mesh, siblingAddress, false},
+	} {
+		err := tryDial(t, attempt.dialer, endpoint{attempt.channel, acceptor.options.Self}, attempt.address)
+		if (err == nil) != attempt.isAccepted {
+			t.Errorf("%+v ends with error %v", attempt, err)
+		}
+	}
+}
+
+func TestDialerNamesAVersionMismatch(t *testing.T) {
+	acceptor := startNode(t, makePeer(2, 0))
+	err := tryDial(t, makePeer(1, 0), endpoint{"lace-mesh/1", acceptor.options.Self}, acceptor.getAddress())
+	if err == nil || !strings.Contains(err.Error(), upgradeAdvice) {
+		t.Errorf("dial returned %v, expected %q", err, upgradeAdvice)
+	}
+}
