@@ -1,6 +1,7 @@
 package console_test
 
 import (
+	"time"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -61,6 +62,10 @@ func TestOnlyAValidTokenShowsData(t *testing.T) {
 	page.waitForText("#identity", "bank-0")
 	node.isTokenRevoked.Store(true)
 	checkSignedOut("unknown token")
+
+	evaluateScript[bool](page, `sessionStorage.setItem("token", %q), true`, validToken)
+	page.runActions(chromedp.Reload())
+	checkSignedOut("unknown token")
 }
 
 func TestPeakLoadHasBoundedRequestsAndElements(t *testing.T) {
@@ -68,7 +73,7 @@ func TestPeakLoadHasBoundedRequestsAndElements(t *testing.T) {
 	node := startFakeNode(t, "bank-")
 	page := openPage(t, node.url+"#token="+validToken)
 	page.waitForText("#summary", "300 creating blocks now")
-	page.waitForText("#summary", "largest lag 1,900 blocks")
+	page.waitForText("#summary", "Blocks behind1,500")
 	page.waitForText("#peers tbody tr", "bank-20primary40 ms")
 	page.waitForText("#evidence", "bank-7")
 	page.waitForText("#members tr:has(.badge)", "bank-7convicted")
@@ -137,6 +142,8 @@ func TestFailuresAreShownAndClear(t *testing.T) {
 	page.waitForText("#console:not(.stale) #notices", "node 0 has not answered")
 	page.waitForText("#notices", "13,000,000 blocks left")
 	page.waitForText("#identity", "Not ready")
+	page.waitForText("#graph-error", "node is recovering")
+	page.waitForText("#console:not(.stale)", "")
 	page.waitForText("#cluster-caption", "no leader")
 	page.waitForText("#cluster tr", "node 0unreachable")
 }
@@ -153,5 +160,32 @@ func TestMarkupInNamesAndErrorsStaysText(t *testing.T) {
 	page.waitForText("#block h3", markup)
 	if count := page.countElements("#injected"); count != 0 {
 		t.Errorf("text was parsed into %d elements", count)
+	}
+}
+
+func TestRefreshKeepsFocusAndAPhoneShowsNamesAndTheBlock(t *testing.T) {
+	node := startFakeNode(t, "bank-")
+	page := openPage(t, node.url+"#token="+validToken)
+	page.runActions(chromedp.EmulateViewport(390, 800))
+	const headLink = "#members [data-block]"
+	page.waitForText(headLink, "")
+	evaluateScript[bool](page, `(window.focused = document.querySelector(%q)).focus(), true`, headLink)
+	for firstText := evaluateScript[string](page, "focused.textContent"); ; time.Sleep(50 * time.Millisecond) {
+		if evaluateScript[string](page, "document.querySelector(%q).textContent", headLink) != firstText {
+			break
+		}
+	}
+	if !evaluateScript[bool](page, "document.activeElement === focused") {
+		t.Error("a refresh took the focus from a member's head")
+	}
+	const narrowestName = `Math.min(...[...document.querySelectorAll("td.name")].map((cell) => cell.clientWidth))`
+	if width := evaluateScript[int](page, narrowestName); width < 100 {
+		t.Errorf("a name has %d px, expected at least 100", width)
+	}
+	page.clickElement(headLink)
+	page.waitForText("#block h3", "bank-0 #")
+	top := evaluateScript[float64](page, `document.querySelector("#block h3").getBoundingClientRect().top`)
+	if overflow := evaluateScript[int](page, "document.body.scrollWidth - 390"); top < 0 || top > 780 || overflow > 0 {
+		t.Errorf("the block's title is at y = %.0f, and the page is %d px too wide", top, overflow)
 	}
 }

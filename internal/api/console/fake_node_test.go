@@ -156,6 +156,12 @@ func (n *fakeNode) GetStatus(context.Context, *lacev1.GetStatusRequest) (*lacev1
 			RoundTrip: durationpb.New(40 * time.Millisecond), LagBlocks: uint64(index) * 100,
 		})
 	}
+	for index, member := range n.members {
+		status.Members = append(status.Members, &lacev1.MemberStatus{
+			Id: member.GetId(), Name: member.GetName(), HeadSequence: status.GetCluster().GetCommittedSequence(),
+			LagBlocks: uint64(index % 2 * 10), LagKnown: true,
+		})
+	}
 	if n.isDegraded.Load() {
 		status.Ready, status.WaitingFor = false, []string{"node 0 has not answered"}
 		status.Cluster.LeaderIndex, status.Links = nil, status.Links[1:]
@@ -174,20 +180,17 @@ func (n *fakeNode) ListEvidence(context.Context, *lacev1.ListEvidenceRequest) (*
 	return &lacev1.ListEvidenceResponse{Evidence: []*lacev1.Evidence{evidence}}, nil
 }
 
-func (n *fakeNode) GetFrontier(context.Context, *lacev1.GetFrontierRequest) (*lacev1.GetFrontierResponse, error) {
-	response := &lacev1.GetFrontierResponse{}
-	sequence := n.getHeadSequence()
-	for index := range memberCount {
-		response.Heads = append(response.Heads, formatBlockID(index, sequence))
-	}
-	return response, nil
-}
-
 func (n *fakeNode) ListBlocks(
 	_ context.Context,
 	request *lacev1.ListBlocksRequest,
 ) (*lacev1.ListBlocksResponse, error) {
 	filter := request.GetFilter()
+	if n.isDegraded.Load() {
+		return nil, connect.Errorf(connect.CodeUnavailable, "node is recovering")
+	}
+	if filter.GetReferences() != "" {
+		return &lacev1.ListBlocksResponse{}, nil
+	}
 	memberIndex := n.findMember(filter.GetCreators()[0])
 	response := &lacev1.ListBlocksResponse{}
 	for sequence := filter.GetFirstSequence(); sequence <= filter.GetLastSequence(); sequence++ {

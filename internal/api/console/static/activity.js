@@ -1,11 +1,11 @@
-import { parseBlockId } from "./api.js";
+/** @import { MemberStatus } from "./api.js" */
 
 /** @typedef {{time: number, sequences: Map<string, number>}} Sample */
 
 const RATE_SAMPLE_COUNT = 4;
 export const HISTORY_LENGTH = 60;
 
-/** Derives block rates from successive frontiers, so that the cost does not depend on the rates. */
+/** Derives block rates from successive heads, so that the cost does not depend on the rates. */
 export class Activity {
   /** @type {Sample[]} */
   #samples = [];
@@ -13,15 +13,11 @@ export class Activity {
   rateHistory = [];
 
   /**
-   * @param {string[]} heads
+   * @param {MemberStatus[]} members
    * @param {number} time in milliseconds, from a monotonic clock
    */
-  addFrontier(heads, time) {
-    /** @type {Map<string, number>} */
-    const sequences = new Map();
-    for (const { creator, sequence } of heads.map(parseBlockId)) {
-      sequences.set(creator, Math.max(sequence, sequences.get(creator) ?? 0));
-    }
+  addSample(members, time) {
+    const sequences = new Map(members.map(({ id, head_sequence }) => [id, Number(head_sequence)]));
     this.#samples = [...this.#samples, { time, sequences }].slice(-RATE_SAMPLE_COUNT);
     if (this.#samples.length > 1) {
       const totalRate = [...sequences.keys()].reduce((sum, creator) => sum + this.getRate(creator), 0);

@@ -9,29 +9,50 @@
  * @typedef {{offender: string, offender_name: string, proof: string}} Evidence
  * @typedef {{member: string, member_name: string, node_index: number, standby: boolean, round_trip?: string,
  *   lag_blocks: string, subscription_count: number}} Link
- * @typedef {{role: string, leader_index?: number, term: string, committed_sequence: string}} Cluster
+ * @typedef {{role: string, leader_index?: number, term: string, committed_sequence: string, alarm: string}} Cluster
+ * @typedef {{member: string, member_name: string, node_index: number, since: string}} DownLink
+ * @typedef {{id: string, name: string, head_sequence: string, lag_blocks: string, lag_known: boolean,
+ *   unreachable_since?: string, barred: boolean}} MemberStatus
+ * @typedef {{member_name: string, verdict: string, block_id: string, disputed: boolean}} MemberVerdict
+ * @typedef {{id: string, proposer_name: string, state: string, overdue: boolean, verdicts: MemberVerdict[]}} Decision
  * @typedef {{active: boolean, source: string, remaining_blocks: string, blocks_per_second: number}} CatchUp
  * @typedef {{network_id: string, member: string, member_name: string, node_index: number, version: string,
  *   ready: boolean, waiting_for: string[], cluster?: Cluster, block_count: string, member_count: number,
- *   evidence_count: number, links: Link[], catch_up?: CatchUp}} Status
+ *   evidence_count: number, links: Link[], catch_up?: CatchUp, problems: string[], stale_reason: string,
+ *   peers_lost_at?: string, down_links: DownLink[], members: MemberStatus[]}} Status
  */
 
 /**
- * The response of each method that the console calls. All need only the right read_headers.
+ * The response of each method that the console calls. All but ListDecisions need only the right read_headers.
  * @typedef {object} Responses
  * @property {Status} GetStatus
  * @property {{members: Member[]}} GetRoster
- * @property {{evidence: Evidence[]}} ListEvidence
- * @property {{heads: string[]}} GetFrontier
- * @property {{blocks: Block[]}} ListBlocks
+ * @property {{evidence: Evidence[], cursor: string, has_more: boolean}} ListEvidence
+ * @property {{decisions: Decision[], cursor: string, has_more: boolean}} ListDecisions
+ * @property {{blocks: Block[], has_more: boolean}} ListBlocks
  * @property {{block: Block}} GetBlock
- * @property {{witnesses: unknown[], eligible_count: number, truncated: boolean}} GetWitnesses
+ * @property {{witnesses: {member_name: string, block_id: string}[], eligible_count: number,
+ *   truncated: boolean}} GetWitnesses
  */
 
 const REQUEST_TIMEOUT_MS = 5000;
 
-/** The node refused the token, or the token lacks the right read_headers. */
+/** The node refused the token, or the token lacks the right for the call. */
 export class AuthorizationError extends Error {}
+
+/**
+ * A browser reveals no more about a failed request than whether it timed out.
+ * @param {unknown} cause
+ * @returns {never}
+ */
+function explainNetworkError(cause) {
+  if (cause instanceof DOMException && cause.name === "TimeoutError") {
+    throw new Error(`${location.host} did not answer within ${REQUEST_TIMEOUT_MS / 1000} s`, { cause });
+  }
+  throw new Error(`cannot reach ${location.host}: the node or the network is down, or its certificate is invalid`, {
+    cause,
+  });
+}
 
 export class Client {
   #token;
@@ -54,9 +75,9 @@ export class Client {
       headers: { Authorization: `Bearer ${encodeURI(this.#token)}`, "Content-Type": "application/json" },
       body: JSON.stringify(request),
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-    });
+    }).catch(explainNetworkError);
     if (response.ok) {
-      return response.json();
+      return response.json().catch(explainNetworkError);
     }
     const { message = `HTTP status ${response.status}` } = await response.json().catch(() => ({}));
     throw response.status === 401 || response.status === 403 ? new AuthorizationError(message) : new Error(message);

@@ -1,11 +1,23 @@
-// The details of one block.
+// The details of one block. Witnesses, references and the creator's standing change, so they are read again.
 
 import { parseBlockId } from "./api.js";
 import { createBadge, createBlockLink, createElement, getElement, updateChildren } from "./dom.js";
-import { formatNumber, formatTimestamp } from "./format.js";
+import { formatError, formatNumber, formatTimestamp } from "./format.js";
 
-/** @import { Block, Member, Responses } from "./api.js" */
+/** @import { Block, Client, Member, Responses } from "./api.js" */
 /** @import { Child } from "./dom.js" */
+
+const REFRESH_INTERVAL_MS = 1500;
+const MAX_REFERENCING_BLOCKS = 50;
+
+/**
+ * Converts the page's own notation, "Alder Bank #1,234", to the API's, and leaves other text unchanged.
+ * @param {string} text
+ */
+function normalizePosition(text) {
+  const [, member, sequence] = text.match(/^(.*\S)\s*[#:]\s*(\d[\d,]{0,25})$/) ?? [];
+  return member && sequence ? `${member}:${sequence.replaceAll(",", "")}` : text;
+}
 
 /** @param {string} hash */
 function createHash(hash) {
@@ -13,52 +25,147 @@ function createHash(hash) {
 }
 
 /** @param {Responses["GetWitnesses"]} response */
-export function formatWitnesses({ witnesses, eligible_count, truncated }) {
-  return `${truncated ? "at least " : ""}${formatNumber(witnesses.length)} of ${formatNumber(eligible_count)} members`;
+function describeWitnesses({ witnesses, eligible_count, truncated }) {
+  const count = `${truncated ? "at least " : ""}${formatNumber(witnesses.length)}`;
+  const links = witnesses
+    .toSorted((a, b) => a.member_name.localeCompare(b.member_name))
+    .map((witness) => createBlockLink(witness.block_id, witness.member_name));
+  return [`${count} of ${formatNumber(eligible_count)} members`, createElement("div", { class: "names" }, ...links)];
 }
 
-/**
- * @param {Block} block
- * @param {Member[]} members
- * @param {string} witnessText
- */
-export function renderBlock(block, members, witnessText) {
+export class BlockPanel {
+  #client;
+  #getMembers;
+  /** @type {string | undefined} the ID of the block that is shown */
+  selectedId;
+  /** @type {{Witnesses: Child[], "Referenced by": Child[]}} */
+  #relations = { Witnesses: [], "Referenced by": [] };
+  #lookupCount = 0;
+  #nextRefreshTime = 0;
+
+  /**
+   * @param {Client} client
+   * @param {() => Member[]} getMembers
+   */
+  constructor(client, getMembers) {
+    this.#client = client;
+    this.#getMembers = getMembers;
+  }
+
+  /**
+   * @param {string} text a block ID or a position
+   * @returns {Promise<boolean>} whether the block is now shown
+   */
+  async openBlock(text) {
+    const lookupNumber = ++this.#lookupCount;
+    this.#nextRefreshTime = Number.POSITIVE_INFINITY;
+    try {
+      const { block } = await this.#client.callMethod("GetBlock", { id: normalizePosition(text) });
+      if (lookupNumber !== this.#lookupCount) {
+        return false;
+      }
+      this.selectedId = block.id;
+      this.#relations = { Witnesses: ["…"], "Referenced by": ["…"] };
+      this.#renderBlock(block);
+      void this.#readRelations(block);
+      return true;
+    } catch (error) {
+      if (lookupNumber === this.#lookupCount) {
+        this.selectedId = undefined;
+        updateChildren(getElement("block"), [
+          createElement("p", { class: "error", role: "alert" }, formatError(error)),
+        ]);
+      }
+      return false;
+    }
+  }
+
+  /** Reads the shown block again if that is due. Two refreshes never overlap. */
+  async refreshBlock() {
+    if (!this.selectedId || performance.now() < this.#nextRefreshTime) {
+      return;
+    }
+    const lookupNumber = this.#lookupCount;
+    this.#nextRefreshTime = Number.POSITIVE_INFINITY;
+    const response = await this.#client.callMethod("GetBlock", { id: this.selectedId }).catch(() => undefined);
+    if (lookupNumber !== this.#lookupCount) {
+      return;
+    }
+    getElement("block").classList.toggle("outdated", !response);
+    if (response) {
+      await this.#readRelations(response.block);
+    } else {
+      this.#nextRefreshTime = 0;
+    }
+  }
+
+  /** @param {Block} block */
+  async #readRelations(block) {
+    const lookupNumber = this.#lookupCount;
+    /** @param {unknown} error */
+    const describeFailure = (error) => [`unknown: ${formatError(error)}`];
+    const request = { filter: { references: block.id }, limit: MAX_REFERENCING_BLOCKS };
+    const [witnesses, references] = await Promise.all([
+      this.#client.callMethod("GetWitnesses", { id: block.id }).then(describeWitnesses, describeFailure),
+      this.#client.callMethod("ListBlocks", request).then((page) => this.#describeReferences(page), describeFailure),
+    ]);
+    if (lookupNumber === this.#lookupCount) {
+      this.#relations = { Witnesses: witnesses, "Referenced by": references };
+      this.#renderBlock(block);
+      this.#nextRefreshTime = performance.now() + REFRESH_INTERVAL_MS;
+    }
+  }
+
+  /** @param {Responses["ListBlocks"]} page */
+  #describeReferences({ blocks, has_more }) {
+    const links = blocks.map(({ id }) => this.#createLink(id));
+    if (has_more) {
+      return [...links, "lace list --references lists any others"];
+    }
+    return links.length > 0 ? links : ["no block"];
+  }
+
   /** @param {string} id */
-  const formatPosition = (id) => {
+  #formatPosition(id) {
     const { creator, sequence } = parseBlockId(id);
-    return `${members.find((member) => member.id === creator)?.name ?? creator} #${formatNumber(sequence)}`;
-  };
+    return `${this.#getMembers().find((member) => member.id === creator)?.name ?? creator} #${formatNumber(sequence)}`;
+  }
+
   /** @param {string} id */
-  const createLink = (id) => createBlockLink(id, formatPosition(id));
-  /** @param {string} kind */
-  const createPointerLinks = (kind) =>
-    block.pointers.filter((pointer) => pointer.kind === kind).map(({ id }) => createLink(id));
-  const previousSequence = Number(block.sequence) - 1;
+  #createLink(id) {
+    return createBlockLink(id, this.#formatPosition(id));
+  }
 
-  /** @type {Record<string, Child[]>} */
-  const fields = {
-    ID: [createHash(block.id)],
-    Stored: [formatTimestamp(Date.parse(block.exposed_at))],
-    Witnesses: [witnessText],
-    Commitment: [block.commitment ? createHash(block.commitment) : "none (empty block)"],
-    Previous: previousSequence > 0 ? [createLink(`${block.creator}:${previousSequence}:${block.previous_hash}`)] : [],
-    References: createPointerLinks("POINTER_KIND_REFERENCE"),
-    Tips: createPointerLinks("POINTER_KIND_TIP"),
-    Tags: block.tags.map(createHash),
-    Credential: block.credential ? ["a signing key takes effect here"] : [],
-  };
-  const entries = Object.entries(fields)
-    .filter(([, values]) => values.length > 0)
-    .flatMap(([name, values]) => [createElement("dt", {}, name), createElement("dd", {}, ...values)]);
-  const warning = block.creator_convicted ? "creator convicted" : block.revoked ? "after revocation" : undefined;
-  const badge = warning ? createBadge(warning, "bad") : createBadge("verified", "good");
-  updateChildren(getElement("block"), [
-    createElement("h3", {}, createElement("span", {}, formatPosition(block.id)), badge),
-    createElement("dl", {}, ...entries),
-  ]);
-}
+  /** @param {Block} block */
+  #renderBlock(block) {
+    /** @param {string} kind */
+    const createPointerLinks = (kind) =>
+      block.pointers.filter((pointer) => pointer.kind === kind).map(({ id }) => this.#createLink(id));
+    const previousSequence = Number(block.sequence) - 1;
+    const previousId = `${block.creator}:${previousSequence}:${block.previous_hash}`;
 
-/** @param {string} message */
-export function renderLookupError(message) {
-  updateChildren(getElement("block"), [createElement("p", { class: "error", role: "alert" }, message)]);
+    /** @type {Record<string, Child[]>} */
+    const fields = {
+      ID: [createHash(block.id)],
+      Stored: [formatTimestamp(Date.parse(block.exposed_at))],
+      Commitment: [block.commitment ? createHash(block.commitment) : "none (empty block)"],
+      Previous: previousSequence > 0 ? [this.#createLink(previousId)] : [],
+      References: createPointerLinks("POINTER_KIND_REFERENCE"),
+      Tips: createPointerLinks("POINTER_KIND_TIP"),
+      Tags: block.tags.map(createHash),
+      Credential: block.credential ? ["a signing key takes effect here"] : [],
+      "Referenced by": this.#relations["Referenced by"],
+      Witnesses: this.#relations.Witnesses,
+    };
+    const entries = Object.entries(fields)
+      .filter(([, values]) => values.length > 0)
+      .flatMap(([name, values]) => [createElement("dt", {}, name), createElement("dd", {}, ...values)]);
+    const warning = block.creator_convicted ? "creator convicted" : block.revoked ? "after revocation" : undefined;
+    const badge = warning ? createBadge(warning, "bad") : createBadge("verified", "good");
+    getElement("block").classList.remove("outdated");
+    updateChildren(getElement("block"), [
+      createElement("h3", {}, createElement("span", {}, this.#formatPosition(block.id)), badge),
+      createElement("dl", {}, ...entries),
+    ]);
+  }
 }

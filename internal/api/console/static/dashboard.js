@@ -1,16 +1,17 @@
 import { Activity } from "./activity.js";
 import { AuthorizationError } from "./api.js";
-import { formatWitnesses, renderBlock, renderLookupError } from "./block.js";
-import { getElement } from "./dom.js";
-import { formatCount, formatError } from "./format.js";
+import { BlockPanel } from "./block.js";
+import { DecisionPanel } from "./decisions.js";
+import { formatBlockAddress, getElement } from "./dom.js";
+import { formatCount, formatError, formatSince } from "./format.js";
 import { renderGraph } from "./graph.js";
 import { MAX_LANE_COUNT, selectLanes } from "./lanes.js";
 import * as panels from "./panels.js";
 
-/** @import { Client, Member, Status } from "./api.js" */
+/** @import { Client, Evidence, Member, Status } from "./api.js" */
 /** @import { Lane } from "./lanes.js" */
 
-/** Revocations change no count in the status, so the roster is also read again at this interval. */
+/** The revocation of a convicted member changes no count in the status, so the roster is also read again at this interval. */
 const ROSTER_REFRESH_INTERVAL_MS = 30_000;
 
 const nameOrder = new Intl.Collator("en", { numeric: true });
@@ -28,9 +29,9 @@ export class Dashboard {
   #lanes = [];
   /** @type {Set<string>} in the order of pinning */
   #pinnedIds;
-  /** @type {string | undefined} */
-  #selectedId;
-  #lookupCount = 0;
+  #blockPanel;
+  #decisionPanel;
+  #answeredAt = new Date();
   isGraphPaused = false;
 
   /**
@@ -41,39 +42,51 @@ export class Dashboard {
     this.#client = client;
     this.#status = status;
     this.#pinnedIds = new Set([status.member]);
+    this.#blockPanel = new BlockPanel(client, () => this.#members);
+    this.#decisionPanel = new DecisionPanel(client);
   }
 
   /** Reads the node's state and redraws. Throws only an AuthorizationError; other failures become a notice. */
   async refreshPage() {
     try {
       this.#status = await this.#client.callMethod("GetStatus");
-      panels.renderIdentity(this.#status);
-      panels.renderCluster(this.#status);
-      panels.renderPeers(this.#status);
-      await this.#refreshRoster();
-      const { heads } = await this.#client.callMethod("GetFrontier");
-      this.#activity.addFrontier(heads, performance.now());
-      panels.renderSummary(this.#status, this.#members, this.#activity);
-      this.renderMembers();
-      if (!this.isGraphPaused) {
-        await this.#refreshGraph();
-      }
-      panels.renderNotices(this.#status, undefined);
     } catch (error) {
       if (error instanceof AuthorizationError) {
         throw error;
       }
-      panels.renderNotices(this.#status, formatError(error));
+      const since = formatSince(this.#answeredAt.toISOString());
+      panels.renderIdentity(this.#status, false);
+      panels.renderNotices(this.#status, `The data below is from ${since}: ${formatError(error)}`);
+      return;
     }
+    this.#answeredAt = new Date();
+    this.#activity.addSample(this.#status.members, performance.now());
+    panels.renderIdentity(this.#status, true);
+    panels.renderNotices(this.#status, undefined);
+    panels.renderCluster(this.#status);
+    panels.renderPeers(this.#status);
+    void this.#decisionPanel.refreshPage();
+    // A node that recovers reports its status but refuses other reads, so those only affect their own panels.
+    /** @type {unknown[]} */
+    const failures = [];
+    await this.#refreshRoster().catch((error) => failures.push(error));
+    panels.renderSummary(this.#status, this.#members, this.#activity);
+    this.renderMembers();
+    void this.#blockPanel.refreshBlock();
+    if (!this.isGraphPaused) {
+      await this.#refreshGraph().catch((error) => failures.push(error));
+    }
+    getElement("graph").classList.toggle("outdated", failures.length > 0);
+    getElement("graph-error").textContent = failures.length > 0 ? formatError(failures[0]) : "";
   }
 
   renderMembers() {
-    panels.renderMembers(this.#members, this.#activity, this.#pinnedIds);
+    panels.renderMembers(this.#status, this.#members, this.#activity, this.#pinnedIds);
   }
 
   renderGraph() {
     getElement("graph-caption").textContent = `${this.#lanes.length} of ${formatCount(this.#members.length, "member")}`;
-    renderGraph(this.#lanes, this.#status.member, this.#selectedId);
+    renderGraph(this.#lanes, this.#status.member, this.#blockPanel.selectedId);
   }
 
   /** @param {string} memberId */
@@ -84,41 +97,40 @@ export class Dashboard {
     this.renderMembers();
   }
 
-  /** @param {string} id a block ID, or "member:sequence" */
-  async lookUpBlock(id) {
-    const lookupNumber = ++this.#lookupCount;
-    const isSuperseded = () => lookupNumber !== this.#lookupCount;
-    try {
-      const { block } = await this.#client.callMethod("GetBlock", { id });
-      if (isSuperseded()) {
-        return;
-      }
-      this.#selectedId = block.id;
-      this.renderGraph();
-      renderBlock(block, this.#members, "…");
-      const witnessText = await this.#client
-        .callMethod("GetWitnesses", { id: block.id })
-        .then(formatWitnesses, formatError);
-      if (!isSuperseded()) {
-        renderBlock(block, this.#members, witnessText);
-      }
-    } catch (error) {
-      if (!isSuperseded()) {
-        renderLookupError(formatError(error));
-      }
+  /**
+   * Shows a block and gives the page its address.
+   * @param {string} text a block ID or a position
+   */
+  async lookUpBlock(text) {
+    const isShown = await this.#blockPanel.openBlock(text);
+    const address = formatBlockAddress(this.#blockPanel.selectedId ?? "");
+    if (isShown && location.hash !== address) {
+      // The full ID replaces a position in the history, so that going back does not return to it forever.
+      const isAddressed = new URLSearchParams(location.hash.slice(1)).get("block") === text;
+      history[isAddressed ? "replaceState" : "pushState"](null, "", address);
     }
+    this.renderGraph();
+    getElement("lookup-panel").scrollIntoView({ block: "nearest" });
+  }
+
+  async #listEvidence() {
+    /** @type {Evidence[]} */
+    const evidence = [];
+    for (let page = { cursor: "", has_more: true }; page.has_more;) {
+      const next = await this.#client.callMethod("ListEvidence", { cursor: page.cursor });
+      evidence.push(...next.evidence);
+      page = next;
+    }
+    return evidence;
   }
 
   async #refreshRoster() {
     const { member: ownId, member_count, evidence_count } = this.#status;
-    const version = `${member_count}/${evidence_count}`;
+    const version = `${member_count}/${evidence_count}/${this.#status.members.filter(({ barred }) => barred).length}`;
     if (version === this.#rosterVersion && performance.now() - this.#rosterReadTime < ROSTER_REFRESH_INTERVAL_MS) {
       return;
     }
-    const [{ members }, { evidence }] = await Promise.all([
-      this.#client.callMethod("GetRoster"),
-      this.#client.callMethod("ListEvidence"),
-    ]);
+    const [{ members }, evidence] = await Promise.all([this.#client.callMethod("GetRoster"), this.#listEvidence()]);
     this.#members = members.sort(
       (a, b) => Number(b.id === ownId) - Number(a.id === ownId) || nameOrder.compare(a.name, b.name),
     );
@@ -134,7 +146,9 @@ export class Dashboard {
       lanes.map((lane) => lane.readNewBlocks(this.#client, this.#activity.getHeadSequence(lane.member.id))),
     );
     this.#lanes = lanes;
-    this.renderGraph();
+    if (!this.isGraphPaused) {
+      this.renderGraph();
+    }
     const failure = results.find((result) => result.status === "rejected");
     if (failure) {
       throw failure.reason;

@@ -40,8 +40,24 @@ export function getInput(id) {
 }
 
 /**
- * Makes the children of parent equal to children. Unchanged nodes stay, so focus, text selection and scroll
- * offsets survive a refresh.
+ * @param {Element} current
+ * @param {Element} expected
+ */
+function updateElement(current, expected) {
+  for (const name of current.getAttributeNames().filter((name) => !expected.hasAttribute(name))) {
+    current.removeAttribute(name);
+  }
+  for (const { name, value } of expected.attributes) {
+    if (current.getAttribute(name) !== value) {
+      current.setAttribute(name, value);
+    }
+  }
+  updateChildren(current, [...expected.childNodes]);
+}
+
+/**
+ * Makes the children of parent equal to children. Elements are changed in place, so focus, scroll offsets and a
+ * click in progress survive a refresh.
  * @param {Node} parent
  * @param {Node[]} children
  */
@@ -51,12 +67,12 @@ export function updateChildren(parent, children) {
     const current = existing[index];
     if (!current) {
       parent.appendChild(child);
-    } else if (!current.isEqualNode(child)) {
-      if (current.cloneNode().isEqualNode(child.cloneNode())) {
-        updateChildren(current, [...child.childNodes]);
-      } else {
-        current.replaceWith(child);
-      }
+    } else if (current.nodeName !== child.nodeName) {
+      current.replaceWith(child);
+    } else if (current instanceof Element && child instanceof Element) {
+      updateElement(current, child);
+    } else if (current.nodeValue !== child.nodeValue) {
+      current.nodeValue = child.nodeValue;
     }
   });
   for (const node of existing.slice(children.length)) {
@@ -82,7 +98,12 @@ export function createEmptyMessage(text) {
  * @param {Child[]} children
  */
 export function createBlockLink(id, ...children) {
-  return createElement("button", { type: "button", class: "link", "data-block": id }, ...children);
+  return createElement("a", { href: formatBlockAddress(id), class: "link", "data-block": id }, ...children);
+}
+
+/** @param {string} id */
+export function formatBlockAddress(id) {
+  return `#block=${encodeURIComponent(id).replaceAll("%3A", ":")}`;
 }
 
 /**

@@ -26,6 +26,12 @@ export function formatTimestamp(time) {
   return new Date(time).toISOString().replace("T", " ").replace("Z", " UTC");
 }
 
+/** @param {string | undefined} timestamp in the past */
+export function formatSince(timestamp = "") {
+  const isToday = timestamp.slice(0, 10) === new Date().toISOString().slice(0, 10);
+  return `${timestamp.slice(isToday ? 11 : 0, 19).replace("T", " ")} UTC`;
+}
+
 /** @param {unknown} error */
 export function formatError(error) {
   return error instanceof Error ? error.message : String(error);

@@ -14,6 +14,7 @@ const MAX_LABEL_LENGTH = 2 * LABEL_END_LENGTH + 1;
 const RIGHT_MARGIN = 34;
 const AXIS_HEIGHT = 26;
 const TICK_COUNT = 5;
+const MIN_TICK_SPACING = 60;
 const MAX_EDGES_PER_MARK = 4;
 const WINDOWS_MS = [1, 2.5, 5, 10, 25, 50, 150, 300, 900, 3000, 18_000, 54_000].map((seconds) => seconds * 1000);
 
@@ -112,7 +113,7 @@ export function renderGraph(lanes, ownId, selectedId) {
   /** @type {Element[]} */
   const edges = [];
   const rows = lanes.map((lane, index) => {
-    const className = lane.member.convicted ? "lane convicted" : lane.member.id === ownId ? "lane own" : "lane";
+    const className = lane.member.id === ownId ? "lane own" : "lane";
     const row = createSvgElement("g", { class: className }, ...createLaneAxis(lane, getY(index), endX));
     for (const mark of lane.marks) {
       const source = points.get(mark);
@@ -134,8 +135,9 @@ export function renderGraph(lanes, ownId, selectedId) {
     return row;
   });
 
-  const ticks = Array.from({ length: TICK_COUNT + 1 }, (_, index) => {
-    const age = (index * window) / TICK_COUNT;
+  const tickCount = endX - LABEL_WIDTH < TICK_COUNT * MIN_TICK_SPACING ? 2 : TICK_COUNT;
+  const ticks = Array.from({ length: tickCount + 1 }, (_, index) => {
+    const age = (index * window) / tickCount;
     const x = getX(endTime - age);
     const label = index === 0 ? new Date(endTime).toISOString().slice(11, 19) : `−${formatNumber(age / 1000)} s`;
     return createSvgElement(
@@ -146,5 +148,5 @@ export function renderGraph(lanes, ownId, selectedId) {
     );
   });
   const layers = [ticks, edges, rows].map((elements) => createSvgElement("g", {}, ...elements));
-  container.replaceChildren(createSvgElement("svg", { role: "img", "aria-label": "Block graph" }, ...layers));
+  updateChildren(container, [createSvgElement("svg", { role: "img", "aria-label": "Block graph" }, ...layers)]);
 }

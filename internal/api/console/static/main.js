@@ -2,7 +2,7 @@
 
 import { Client } from "./api.js";
 import { Dashboard } from "./dashboard.js";
-import { getElement, getInput } from "./dom.js";
+import { formatBlockAddress, getElement, getInput } from "./dom.js";
 import { formatError } from "./format.js";
 
 const REFRESH_INTERVAL_MS = 1000;
@@ -21,9 +21,18 @@ function signOut(reason) {
 
 /** @param {string} message */
 function showSignIn(message) {
+  sessionStorage.removeItem(TOKEN_KEY);
   getElement("sign-in-error").textContent = message;
   getElement("sign-in").hidden = false;
   getElement("token").focus();
+}
+
+/** @param {Dashboard} dashboard */
+function showAddressedBlock(dashboard) {
+  const id = new URLSearchParams(location.hash.slice(1)).get("block");
+  if (id) {
+    void dashboard.lookUpBlock(id);
+  }
 }
 
 /** @param {Dashboard} dashboard */
@@ -42,10 +51,22 @@ function addEventListeners(dashboard) {
     event.preventDefault();
     void dashboard.lookUpBlock(getInput("lookup-id").value.trim());
   });
-  getElement("console").addEventListener("click", ({ target }) => {
+  // The graph must not move between the press and the release.
+  getElement("graph").addEventListener("pointerdown", ({ target }) => {
+    if (target instanceof Element && target.closest("[data-block]")) {
+      setPaused(true);
+    }
+  });
+  addEventListener("hashchange", () => showAddressedBlock(dashboard));
+  getElement("console").addEventListener("click", (event) => {
+    const { target } = event;
+    if (event.ctrlKey || event.metaKey || event.shiftKey) {
+      return;
+    }
     const element = target instanceof Element ? target.closest("[data-block], [data-pin]") : null;
     const [blockId, memberId] = [element?.getAttribute("data-block"), element?.getAttribute("data-pin")];
     if (blockId) {
+      event.preventDefault();
       if (element instanceof SVGElement) {
         setPaused(true);
       }
@@ -87,6 +108,7 @@ async function signIn(token) {
   getElement("console").hidden = false;
   const dashboard = new Dashboard(client, status);
   addEventListeners(dashboard);
+  showAddressedBlock(dashboard);
   await runRefreshLoop(dashboard).catch((error) => signOut(formatError(error)));
 }
 
@@ -95,10 +117,12 @@ getElement("sign-in").addEventListener("submit", (event) => {
   void signIn(getInput("token").value.trim());
 });
 
-const initialToken = new URLSearchParams(location.hash.slice(1)).get(TOKEN_KEY) ?? sessionStorage.getItem(TOKEN_KEY);
+const parameters = new URLSearchParams(location.hash.slice(1));
+const initialBlock = parameters.get("block");
+const initialToken = parameters.get(TOKEN_KEY) ?? sessionStorage.getItem(TOKEN_KEY);
 const signOutReason = sessionStorage.getItem(SIGN_OUT_REASON_KEY) ?? "";
 sessionStorage.removeItem(SIGN_OUT_REASON_KEY);
-history.replaceState(null, "", location.pathname);
+history.replaceState(null, "", location.pathname + (initialBlock ? formatBlockAddress(initialBlock) : ""));
 if (initialToken) {
   void signIn(initialToken);
 } else {

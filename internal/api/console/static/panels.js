@@ -12,7 +12,8 @@ import {
   getInput,
   updateChildren,
 } from "./dom.js";
-import { formatCount, formatNumber, formatRoundTrip } from "./format.js";
+import { formatCount, formatNumber, formatRoundTrip, formatSince } from "./format.js";
+import { createStateBadge, formatLag, listNotices, listUnreachableMembers } from "./lag.js";
 
 /** @import { Activity } from "./activity.js" */
 /** @import { Evidence, Member, Status } from "./api.js" */
@@ -26,19 +27,32 @@ function getPeerLinks(status) {
   return status.links.filter((link) => link.member !== status.member);
 }
 
+/** @param {Status} status */
+function getDownPeerLinks(status) {
+  return status.down_links.filter((link) => link.member !== status.member);
+}
+
+/** @param {string | undefined} since */
+function createDownBadge(since) {
+  return createBadge(`down since ${formatSince(since)}`, "bad");
+}
+
 /** @param {string} name which a narrow column may truncate */
 function createName(name) {
   return createElement("span", { title: name }, name);
 }
 
-/** @param {Status} status */
-export function renderIdentity(status) {
+/**
+ * @param {Status} status
+ * @param {boolean} isAnswering
+ */
+export function renderIdentity(status, isAnswering) {
   const name = status.member_name;
   document.title = `${name} · lace console`;
   updateChildren(getElement("identity"), [
     createElement("strong", {}, name),
     createElement("span", {}, `node ${status.node_index}`),
-    status.ready ? createBadge("Ready", "good") : createBadge("Not ready", "warning"),
+    isAnswering ? createStateBadge(status) : createBadge("No answer", "bad"),
     createElement("span", { class: "muted", title: status.network_id }, `network ${status.network_id.slice(0, 12)}`),
     createElement("span", { class: "muted" }, status.version),
   ]);
@@ -46,21 +60,15 @@ export function renderIdentity(status) {
 
 /**
  * @param {Status} status
- * @param {string | undefined} failure why the last refresh failed
+ * @param {string | undefined} failure why the node's status could not be read
  */
 export function renderNotices(status, failure) {
-  const warnings = status.waiting_for.map((reason) => `Not ready: ${reason}`);
-  if (status.catch_up?.active) {
-    const { source, remaining_blocks, blocks_per_second } = status.catch_up;
-    const progress = `${formatNumber(remaining_blocks)} blocks left, ${formatNumber(blocks_per_second)} blocks/s`;
-    warnings.push(`Catching up from ${source}: ${progress}`);
-  }
-  const notices = warnings.map((text) => createElement("p", { class: "warning" }, text));
-  if (failure) {
-    notices.unshift(createElement("p", { class: "bad" }, `The data below is stale. Refresh failed: ${failure}`));
-  }
+  const notices = failure ? [{ text: failure, severity: "bad" }] : listNotices(status);
   getElement("console").classList.toggle("stale", failure !== undefined);
-  updateChildren(getElement("notices"), notices);
+  updateChildren(
+    getElement("notices"),
+    notices.map(({ text, severity }) => createElement("p", { class: severity }, text)),
+  );
 }
 
 /** @param {number[]} values */
@@ -100,7 +108,13 @@ function createTile(title, value, detail, ...decorations) {
 export function renderSummary(status, members, activity) {
   const activeCount = members.filter(({ id }) => activity.getRate(id) > 0).length;
   const links = getPeerLinks(status);
-  const maxLag = Math.max(0, ...links.map((link) => Number(link.lag_blocks)));
+  const downCount = getDownPeerLinks(status).length;
+  const peerTile = createTile("Connected peers", formatNumber(links.length), `${formatNumber(downCount)} down`);
+  peerTile.classList.toggle("alarm", links.length === 0 && downCount > 0);
+  const unreachableCount = listUnreachableMembers(status).length;
+  const lagDetail = `${formatCount(unreachableCount, "member")} unreachable`;
+  const lagTile = createTile("Blocks behind", formatLag(status.members), lagDetail);
+  lagTile.classList.toggle("alarm", status.peers_lost_at !== undefined);
   const rate = activity.rateHistory.at(-1);
   const evidenceCount = status.evidence_count;
   const evidenceTile = createTile("Equivocations", formatNumber(evidenceCount), "proven against members");
@@ -118,26 +132,32 @@ export function renderSummary(status, members, activity) {
       `${formatNumber(activity.getHeadSequence(status.member))} own`,
     ),
     createTile("Members", formatNumber(members.length), `${formatNumber(activeCount)} creating blocks now`),
-    createTile("Connected peers", formatNumber(links.length), `largest lag ${formatCount(maxLag, "block")}`),
+    lagTile,
+    peerTile,
     evidenceTile,
   ]);
 }
 
 /**
+ * @param {Status} status
  * @param {Member[]} members
  * @param {Activity} activity
  * @param {Set<string>} pinnedIds
  */
-export function renderMembers(members, activity, pinnedIds) {
-  const filter = getInput("member-filter").value.trim().toLowerCase();
-  const maxRate = Math.max(1, ...members.map(({ id }) => activity.getRate(id)));
-  const matches = members.filter(({ id, name, role }) => `${id} ${name} ${role}`.toLowerCase().includes(filter));
+export function renderMembers(status, members, activity, pinnedIds) {
+  const filter = getInput("member-filter").value.trim().normalize().toLowerCase();
+  const statusById = new Map(status.members.map((member) => [member.id, member]));
+  const matches = members.filter(({ id, name, role }) =>
+    `${id} ${name} ${role}`.normalize().toLowerCase().includes(filter),
+  );
   // Rows far below the visible ones are left out until scrolling nears them.
   const container = getElement("members");
   const rowLimit = Math.ceil((container.scrollTop + container.clientHeight) / MIN_ROW_HEIGHT) + EXTRA_ROW_COUNT;
   const rows = matches.slice(0, rowLimit).map(({ id, name, role, convicted, revoked_after }) => {
     const [headSequence, rate] = [activity.getHeadSequence(id), activity.getRate(id)];
     const standing = convicted ? "convicted" : revoked_after ? "revoked" : undefined;
+    const current = statusById.get(id);
+    const state = current?.unreachable_since ? createDownBadge(current.unreachable_since) : role;
     const pinAttributes = {
       "data-pin": id,
       "aria-pressed": String(pinnedIds.has(id)),
@@ -145,20 +165,27 @@ export function renderMembers(members, activity, pinnedIds) {
     };
     return [
       createElement("button", { type: "button", class: "pin", ...pinAttributes }, name),
-      standing ? createBadge(standing, "bad") : role,
+      standing ? createBadge(standing, "bad") : state,
       headSequence > 0 ? createBlockLink(`${id}:${headSequence}`, formatNumber(headSequence)) : "–",
+      !current || current.barred ? "–" : formatLag([current]),
       formatNumber(rate),
-      createElement("progress", { value: (rate / maxRate).toFixed(2), "aria-hidden": "true" }),
     ];
   });
-  const columns = { Name: "name", Role: "muted", Head: "number", "Blocks/s": "number", "": "bar" };
+  const columns = { Name: "name", State: "muted", Head: "number", Behind: "number", "Blocks/s": "number minor" };
   const content = rows.length > 0 ? createTable(columns, rows) : createEmptyMessage("No member matches the filter.");
   updateChildren(container, [content]);
 }
 
 /** @param {Status} status */
 export function renderPeers(status) {
-  const rows = getPeerLinks(status)
+  const downRows = getDownPeerLinks(status).map((link) => [
+    createName(link.member_name),
+    createDownBadge(link.since),
+    "–",
+    "–",
+    "–",
+  ]);
+  const openRows = getPeerLinks(status)
     .toSorted((a, b) => Number(a.standby) - Number(b.standby) || a.member_name.localeCompare(b.member_name))
     .map((link) => [
       createName(link.member_name),
@@ -167,8 +194,9 @@ export function renderPeers(status) {
       formatNumber(link.lag_blocks),
       formatNumber(link.subscription_count),
     ]);
-  const columns = { Peer: "name", Link: "muted", RTT: "number", Lag: "number", Creators: "number" };
-  const content = rows.length > 0 ? createTable(columns, rows) : createEmptyMessage("No peer is connected.");
+  const rows = [...downRows, ...openRows];
+  const columns = { Peer: "name", Link: "muted", RTT: "number", Lag: "number", Creators: "number minor" };
+  const content = rows.length > 0 ? createTable(columns, rows) : createEmptyMessage("This node has no peers.");
   updateChildren(getElement("peers"), [content]);
 }
 
@@ -181,7 +209,8 @@ export function renderCluster(status) {
     }
     const link = status.links.find(({ member, node_index }) => member === status.member && node_index === index);
     if (!link) {
-      return [`node ${index}`, createBadge("unreachable", "bad"), "–", "–"];
+      const down = status.down_links.find(({ member, node_index }) => member === status.member && node_index === index);
+      return [`node ${index}`, down ? createDownBadge(down.since) : createBadge("unreachable", "bad"), "–", "–"];
     }
     const state = createBadge(index === leader_index ? "leader" : "connected", "good");
     return [`node ${index}`, state, formatRoundTrip(link.round_trip), formatNumber(link.lag_blocks)];
@@ -200,7 +229,7 @@ export function renderEvidence(evidence) {
   ]);
   updateChildren(getElement("evidence"), [
     rows.length > 0
-      ? createTable({ Offender: "name", ID: "", Proof: "number" }, rows)
+      ? createTable({ Offender: "name", ID: "minor", Proof: "number" }, rows)
       : createEmptyMessage("This node holds no proof of equivocation."),
   ]);
 }

@@ -1,0 +1,83 @@
+package console_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/salvora/blocklace/internal/cli"
+	"github.com/salvora/blocklace/internal/cli/devnet"
+	"github.com/salvora/blocklace/internal/test/testdevnet"
+)
+
+// runLace returns the output of a command of organization, whose standard input is a short text.
+func runLace(t *testing.T, organization devnet.OrganizationManifest, arguments ...string) string {
+	t.Helper()
+	var output strings.Builder
+	arguments = append(arguments, "--profile", organization.Profile)
+	if cli.Run(t.Context(), arguments, strings.NewReader("text"), &output, t.Output()) != 0 {
+		t.Fatalf("lace %v failed", arguments)
+	}
+	return strings.TrimSpace(output.String())
+}
+
+func openConsole(t *testing.T, organization devnet.OrganizationManifest) *page {
+	t.Helper()
+	token, err := os.ReadFile(organization.TokenFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return openPage(t, organization.Nodes[0].ConsoleURL+"#token="+strings.TrimSpace(string(token)))
+}
+
+func TestOpenBlockFollowsItsWitnessesAndHasAnAddress(t *testing.T) {
+	network := testdevnet.Start(t, organizations[:2])
+	own, other := network.Organizations[0], network.Organizations[1]
+	id := runLace(t, own, "append", "-")
+	runLace(t, own, "get", id, "--wait", "1m")
+	runLace(t, other, "get", id, "--wait", "1m")
+	page := openConsole(t, own)
+	page.submitInput("#lookup-id", "alder-bank #1")
+	page.waitForText("#block", "Referenced byno block")
+
+	runLace(t, other, "append", "-", "--reference", id)
+	page.waitForText("#block", "Referenced bybirch-bank #")
+	page.waitForText("#block", "1 of 1 membersbirch-bank")
+	if address := evaluateScript[string](page, "location.hash"); address != "#block="+id {
+		t.Errorf("the address is %q, expected the block's ID", address)
+	}
+	page.runActions(chromedp.Reload())
+	page.waitForText("#block h3", "alder-bank #1verified")
+}
+
+func TestOutagesOfMembersPeersAndTheOwnNodeAreShown(t *testing.T) {
+	network := testdevnet.Start(t, organizations[:3])
+	startLoad(t, network)
+	killOrganization := func(index int) {
+		for _, process := range network.Processes[index] {
+			process.Kill()
+		}
+	}
+	page := openConsole(t, network.Organizations[0])
+	page.waitForText("#identity .good", "Ready")
+	page.waitForText("#summary", "0 members unreachable")
+
+	killOrganization(1)
+	page.waitForText("#peers tr", "birch-bankdown since")
+	page.waitForText("#members tr", "birch-bankdown since")
+	page.waitForText("#notices", "Unreachable: birch-bank since")
+
+	killOrganization(2)
+	page.waitForText("#identity", "Isolated")
+	page.waitForText("#notices", "cannot know how far behind")
+	page.waitForText("#members tr:nth-child(3)", "unknown")
+	if *screenshotDirectory != "" {
+		page.saveScreenshot(*screenshotDirectory + "/isolated.png")
+	}
+
+	killOrganization(0)
+	page.waitForText("#identity", "No answer")
+	page.waitForText(".stale #notices", "cannot reach 127.0.0.1")
+}

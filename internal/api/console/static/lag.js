@@ -1,0 +1,74 @@
+// How far behind the node is. A lower bound is never shown as if it were exact.
+
+import { createBadge } from "./dom.js";
+import { formatNumber, formatSince } from "./format.js";
+
+/** @import { MemberStatus, Status } from "./api.js" */
+
+/** @param {MemberStatus[]} members */
+export function formatLag(members) {
+  const lagBlocks = members.reduce((sum, member) => sum + Number(member.lag_blocks), 0);
+  if (members.every((member) => member.lag_known || member.barred)) {
+    return formatNumber(lagBlocks);
+  }
+  return lagBlocks > 0 ? `≥ ${formatNumber(lagBlocks)}` : "unknown";
+}
+
+/** @param {Status} status */
+export function listUnreachableMembers(status) {
+  return status.members.filter((member) => member.unreachable_since);
+}
+
+/**
+ * Only a node that is ready, current and connected is green.
+ * @param {Status} status
+ */
+export function createStateBadge(status) {
+  if (!status.ready) {
+    return createBadge("Not ready", "warning");
+  }
+  if (status.peers_lost_at) {
+    return createBadge("Isolated", "bad");
+  }
+  if (status.catch_up?.active || status.stale_reason) {
+    return createBadge("Behind", "warning");
+  }
+  return createBadge("Ready", status.problems.length > 0 ? "warning" : "good");
+}
+
+const MAX_NAMED_MEMBERS = 3;
+
+/**
+ * @param {Status} status
+ * @returns {{text: string, severity: "warning" | "bad"}[]}
+ */
+export function listNotices(status) {
+  const errors = [...status.problems];
+  const warnings = status.waiting_for.map((reason) => `Not ready: waiting for ${reason}`);
+  if (status.cluster?.alarm) {
+    errors.push(`Signing has stopped: ${status.cluster.alarm}`);
+  }
+  const unreachable = listUnreachableMembers(status);
+  if (status.peers_lost_at) {
+    const since = formatSince(status.peers_lost_at);
+    errors.push(`No link to any other organization since ${since}. The node cannot know how far behind it is.`);
+  } else if (unreachable.length > 0) {
+    const named = unreachable
+      .slice(0, MAX_NAMED_MEMBERS)
+      .map((member) => `${member.name} since ${formatSince(member.unreachable_since)}`);
+    const remainingCount = unreachable.length - named.length;
+    warnings.push(`Unreachable: ${named.join("; ")}${remainingCount > 0 ? `; and ${remainingCount} more` : ""}`);
+  }
+  if (status.ready && status.stale_reason) {
+    warnings.push(status.stale_reason);
+  }
+  if (status.catch_up?.active) {
+    const { source, remaining_blocks, blocks_per_second } = status.catch_up;
+    const progress = `${formatNumber(remaining_blocks)} blocks left, ${formatNumber(blocks_per_second)} blocks/s`;
+    warnings.push(`Catching up from ${source}: ${progress}`);
+  }
+  return [
+    ...errors.map((text) => ({ text, severity: /** @type {const} */ ("bad") })),
+    ...warnings.map((text) => ({ text, severity: /** @type {const} */ ("warning") })),
+  ];
+}
