@@ -114,7 +114,7 @@ func (r *Replica) publishStatus(now time.Time) {
 		status.Links, status.Creators, status.detailsTakenAt = previous.Links, previous.Creators, previous.detailsTakenAt
 		status.Quotas = previous.Quotas
 	} else {
-		status.Links, status.Creators, status.detailsTakenAt = r.describeLinks(), r.describeCreators(previous, now), now
+		status.Links, status.Creators, status.detailsTakenAt = r.describeLinks(), r.describeCreators(now), now
 		status.Quotas = r.quotas.ListUsage()
 	}
 	status.CatchUp = r.describeCatchUp(status, previous)
@@ -169,7 +169,7 @@ func (r *Replica) describeCatchUp(current, previous *Status) (catchUp CatchUpSta
 	return catchUp
 }
 
-func (r *Replica) describeCreators(previous *Status, now time.Time) []CreatorStatus {
+func (r *Replica) describeCreators(now time.Time) []CreatorStatus {
 	creators := make([]CreatorStatus, r.table.CreatorCount())
 	for index := range creators {
 		creator := &creators[index]
@@ -177,15 +177,7 @@ func (r *Replica) describeCreators(previous *Status, now time.Time) []CreatorSta
 		if index < len(r.ingester.receivedCounts) {
 			creator.ReceivedBlocks = r.ingester.receivedCounts[index]
 		}
-		var isReachable bool
-		creator.AdvertisedSequence, isReachable = r.table.SummarizeRoutes(index)
-		if isReachable {
-			continue
-		}
-		creator.UnreachableSince = now
-		if previous != nil && index < len(previous.Creators) && !previous.Creators[index].UnreachableSince.IsZero() {
-			creator.UnreachableSince = previous.Creators[index].UnreachableSince
-		}
+		creator.AdvertisedSequence, creator.UnreachableSince = r.table.SampleRoutes(index, now)
 	}
 	return creators
 }

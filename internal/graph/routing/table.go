@@ -47,6 +47,8 @@ type creatorState struct {
 	// distance is over the parent, and entryDistance over this node's best link to another organization.
 	distance, entryDistance uint16
 	isRouteOutdated         bool
+
+	reachability reachability
 }
 
 // Table is a node's routing state. It is not safe for concurrent use.
@@ -180,16 +182,4 @@ func (t *Table) resolveMembers(neighbor *Neighbor) {
 			neighbor.hasUnknownMembers = true
 		}
 	}
-}
-
-// SummarizeRoutes returns a creator's highest sequence here or at a neighbor, and whether a route to it exists.
-func (t *Table) SummarizeRoutes(index int) (sequence uint64, isReachable bool) {
-	creator := &t.creators[index]
-	sequence, isReachable = creator.committed, creator.id == t.self.Member
-	for _, neighbor := range t.neighbors {
-		route := &neighbor.routes[index]
-		sequence = max(sequence, min(route.advertised, creator.limit))
-		isReachable = isReachable || route.distance != wire.Unreachable
-	}
-	return sequence, isReachable
 }
