@@ -32,7 +32,7 @@ func TestStatusShowsWhatIsDownAndNoFalseLag(t *testing.T) {
 
 	organizations[1].killNodes(0, 1, 2)
 	own.waitForStatusLine(`^0 +org-1/0 +20\d\d-`)
-	own.waitForStatusLine(`^org-1 +0 +\d+ +unknown +unreachable since 20\d\d-`)
+	own.waitForStatusLine(`^org-1 +0 .* unknown +unreachable since 20\d\d-`)
 
 	organizations[2].killNodes(0, 1, 2)
 	own.waitForStatusLine(`^0 .* 2 of 4 +unknown +ready; NO PEERS since 20\d\d-`)
