@@ -43,9 +43,14 @@ It writes nothing, so the directory can be a read-only snapshot.`,
 			return err
 		}
 		defer unlock()
+		archiveDirectory, err := node.LocateArchive(&settings.Graph, setup.Self)
+		if err != nil {
+			return err
+		}
 		bar := env.newProgressBar("opening", 1)
 		report, err := core.Check(command.Context(), core.CheckOptions{
-			FS: vfs.Default, Directory: directory, Roster: setup.Roster, Member: setup.Self.Member,
+			ArchiveDirectory: archiveDirectory,
+			FS:               vfs.Default, Directory: directory, Roster: setup.Roster, Member: setup.Self.Member,
 			Logger: slog.New(slog.NewTextHandler(env.stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
 			OnProgress: func(stage string, done, total int64) {
 				if bar.State().Description != stage {

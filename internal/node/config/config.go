@@ -23,11 +23,19 @@ type Config struct {
 	// DataDirectory holds everything that the node stores.
 	DataDirectory string `toml:"data_directory"`
 
+	Graph      Graph      `toml:"graph,omitempty"`
 	Mesh       Mesh       `toml:"mesh"`
 	Signing    Signing    `toml:"signing"`
 	API        API        `toml:"api"`
 	Monitoring Monitoring `toml:"monitoring"`
 	Log        Log        `toml:"log"`
+}
+
+// Graph configures the storage of the shared graph.
+type Graph struct {
+	// ArchiveDirectory, if set, receives the sealed segments beyond the newest LocalGiB. Nodes can share it.
+	ArchiveDirectory string `toml:"archive_directory,omitempty"`
+	LocalGiB         uint32 `toml:"local_gib,omitempty"`
 }
 
 // Mesh configures the links to siblings and to other organizations.

@@ -60,6 +60,9 @@ func (c *Config) listPaths() []pathSetting {
 		{"api.key", &c.API.Key},
 		{"api.tokens", &c.API.Tokens},
 	}
+	if c.Graph.ArchiveDirectory != "" {
+		settings = append(settings, pathSetting{"graph.archive_directory", &c.Graph.ArchiveDirectory})
+	}
 	for i := range c.Amendments {
 		settings = append(settings, pathSetting{fmt.Sprintf("amendments[%d]", i), &c.Amendments[i]})
 	}

@@ -19,6 +19,8 @@ import (
 type CheckOptions struct {
 	FS        vfs.FS
 	Directory string
+	// ArchiveDirectory is blockstore.Options.ArchiveDirectory.
+	ArchiveDirectory string
 	// Roster is the roster before the updates that the data directory holds.
 	Roster *roster.Roster
 	Member block.MemberID
@@ -54,6 +56,7 @@ func Check(ctx context.Context, options CheckOptions) (CheckReport, error) {
 
 	graph, err := blockstore.Check(ctx, blockstore.Options{
 		FS: options.FS, Directory: locate(datadir.Graph), NetworkID: members.NetworkID(),
+		ArchiveDirectory: options.ArchiveDirectory,
 	}, members, func(progress blockstore.CheckProgress) {
 		options.OnProgress("blocks", int64(progress.BlockCount), int64(progress.TotalBlockCount))
 	})

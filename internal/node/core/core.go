@@ -47,7 +47,9 @@ type Options struct {
 	// caller then closes the Core and may open it again.
 	OnFailure func(error)
 
-	SegmentBytes int64
+	SegmentBytes     int64
+	ArchiveDirectory string
+	LocalBytes       int64
 
 	ReplicaRandom  *rand.Rand
 	Verifier       block.Verifier
@@ -83,6 +85,7 @@ func Open(options Options) (*Core, error) {
 	c.Store, err = blockstore.Open(blockstore.Options{
 		FS: options.FS, Directory: filepath.Join(options.Directory, datadir.Graph),
 		NetworkID: options.Roster.NetworkID(), SegmentBytes: options.SegmentBytes,
+		ArchiveDirectory: options.ArchiveDirectory, LocalBytes: options.LocalBytes,
 		Logger: logger.With("component", "store"),
 	})
 	if err != nil {
