@@ -24,7 +24,10 @@ require (
 	pgregory.net/rapid v1.3.0
 )
 
-require github.com/cockroachdb/datadriven v1.0.3-0.20250407164829-2945557346d5 // indirect
+require (
+	connectrpc.com/grpcreflect/v2 v2.0.0 // indirect
+	github.com/cockroachdb/datadriven v1.0.3-0.20250407164829-2945557346d5 // indirect
+)
 
 require (
 	github.com/beorn7/perks v1.0.1 // indirect

@@ -16,6 +16,8 @@ const (
 	// maxLagBlocks bounds the IDs that are kept for a stream that is behind, at about 10 MiB. That is
 	// 1.5 s of the busiest network. Beyond it the stream starts again from the merged cursor.
 	maxLagBlocks = 1 << 16
+	// backlogHedgeDelay is above the time that a node takes for a full page.
+	backlogHedgeDelay = 100 * time.Millisecond
 	// reopenInterval is how often a failed node is tried while another one serves the watch.
 	reopenInterval = time.Second
 )
@@ -69,12 +71,14 @@ func (w *hedgedWatch) run(ctx context.Context, yield func(*lacev1.WatchBlocksRes
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	w.openStream(ctx, w.retry.index)
-	firstResponseTimeout := time.After(w.retry.node().getHedgeDelay())
+	silence := time.NewTimer(w.retry.node().getHedgeDelay())
+	defer silence.Stop()
 	for {
 		var event watchEvent
 		select {
 		case event = <-w.events:
-		case <-firstResponseTimeout:
+		case <-silence.C:
+			w.hedgedAt = time.Time{}
 			w.openOtherStreams(ctx)
 			continue
 		case <-ctx.Done():
@@ -89,14 +93,19 @@ func (w *hedgedWatch) run(ctx context.Context, yield func(*lacev1.WatchBlocksRes
 			}
 			continue
 		}
-		firstResponseTimeout, w.retry.failureCount = nil, 0
+		w.retry.failureCount = 0
 		isNews := w.mergeResponse(event.stream, event.response)
 		// A backlog is read from one node only, because three copies of it would gain nothing.
-		if !event.response.GetHasMore() {
+		hasBacklog := event.response.GetHasMore()
+		if !hasBacklog {
 			w.openOtherStreams(ctx)
 		}
 		if isNews && !yield(event.response) {
 			return nil
+		}
+		silence.Stop()
+		if hasBacklog {
+			silence.Reset(backlogHedgeDelay + w.retry.node().getHedgeDelay())
 		}
 	}
 }

@@ -791,7 +791,7 @@ type WatchBlocksResponse struct {
 	// Proofs that this stream has not announced before.
 	Evidence     []*Evidence    `protobuf:"bytes,3,rep,name=evidence,proto3" json:"evidence,omitempty"`
 	Attestations []*Attestation `protobuf:"bytes,4,rep,name=attestations,proto3" json:"attestations,omitempty"`
-	// Whether the node has a backlog after these blocks.
+	// Whether the node may have a backlog after this response.
 	HasMore       bool `protobuf:"varint,5,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -69,8 +69,8 @@ func probeLoop(loop eventloop.Loop) error {
 	}
 }
 
-// checkReadiness passes when the node serves reads and appends. Lag behind
-// other organizations does not fail it: appends continue in a partition.
+// checkReadiness passes when the node serves reads and appends. Lag behind its
+// siblings fails it. Lag behind other organizations does not: appends continue in a partition.
 func (n *node) checkReadiness() []check {
 	opened, err := n.getInstance()
 	if err != nil {
@@ -84,6 +84,7 @@ func (n *node) checkReadiness() []check {
 	checks := []check{
 		{"storage", nil},
 		{"graph", describeWait(opened.Replica.Status().WaitingFor)},
+		{"current", opened.Replica.CheckCurrent()},
 		{"own_chain", describeWait(ownChain.WaitingFor)},
 		{"signing", signingErr},
 	}

@@ -14,6 +14,8 @@ const (
 	// Each call has a quota in a budget, which stalled clients cannot take from it. The limits on calls
 	// bound the sum. A stream's quota also keeps it out of the small pools.
 	unaryQuotaBytes, streamQuotaBytes = 4 << 10, SmallCallBytes
+	// anonymousReadTimeout keeps callers without a token from holding the slots of their class.
+	anonymousReadTimeout = 2 * time.Second
 	// errorWriteTimeout is how long an interrupted or refused call may take to write its error.
 	errorWriteTimeout = time.Second
 	// finalWriteTimeout limits the write of a response's buffered end, which follows the handler
@@ -64,6 +66,8 @@ func newCall(controller *Controller, w http.ResponseWriter, request *http.Reques
 	c.Responses = Account{budget: controller.Responses, call: c, quotaBytes: unaryQuotaBytes}
 	c.pages = Account{budget: controller.Pages, call: c}
 	switch class {
+	case Anonymous:
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(anonymousReadTimeout))
 	case ReadStream:
 		c.Responses.quotaBytes = streamQuotaBytes
 	case AppendStream:

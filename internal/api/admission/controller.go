@@ -31,6 +31,8 @@ const (
 	ReadStream
 	// AppendStream is a stream of pipelined requests and their receipts.
 	AppendStream
+	// Anonymous is a unary call that needs no token. It gets little memory and time.
+	Anonymous
 	// waiting is a Unary call after Call.BeginWait.
 	waiting
 	classCount
@@ -38,12 +40,13 @@ const (
 
 // The limits on calls in progress.
 const (
-	MaxUnaryCalls = 4096
-	MaxWaits      = 4096
-	MaxStreams    = 512
-	maxTraversals = 512
+	MaxUnaryCalls     = 4096
+	MaxWaits          = 4096
+	MaxStreams        = 512
+	maxTraversals     = 512
+	maxAnonymousCalls = 64
 	// MaxCalls is the sum of the limits of all classes.
-	MaxCalls = MaxUnaryCalls + MaxWaits + maxTraversals + MaxStreams + appendStreamReserve
+	MaxCalls = MaxUnaryCalls + MaxWaits + maxTraversals + maxAnonymousCalls + MaxStreams + appendStreamReserve
 	// appendStreamReserve is how far append streams may exceed MaxStreams, so that readers cannot exclude them.
 	appendStreamReserve = 64
 	// maxWaitBytes limits the requests and records that waiting calls keep.
@@ -175,6 +178,8 @@ func (c *Controller) checkLimits(class Class, remoteAddress string) error {
 		limit, description = MaxWaits, "waiting calls"
 	case Traversal:
 		limit, description = maxTraversals, "GetWitnesses calls in progress"
+	case Anonymous:
+		limit, description = maxAnonymousCalls, "health checks in progress"
 	case ReadStream:
 		count, limit, description = streamCount, MaxStreams, "streams"
 	case AppendStream:
@@ -191,7 +196,7 @@ func (c *Controller) checkLimits(class Class, remoteAddress string) error {
 }
 
 // isLong reports whether a call of the class can last for minutes without any work by its client.
-func (c Class) isLong() bool { return c != Unary && c != AppendStream }
+func (c Class) isLong() bool { return c == waiting || c == Traversal || c == ReadStream }
 
 // countCall requires c.mutex.
 func (c *Controller) countCall(call *Call, change int) {

@@ -104,10 +104,18 @@ func (b *requestBody) reserveMessage() error {
 	case b.contentLength >= 0:
 		size = b.contentLength + 1 // the read that returns io.EOF needs room too
 	case previous.size == 0:
-		size = SmallCallBytes / 4
-	default: // a body of unknown length has outgrown its first reservation
+		size = unaryQuotaBytes
+	case previous.size == unaryQuotaBytes: // a body of unknown length has outgrown its reservation
+		previous.Release()
+		size = SmallCallBytes / 2
+	default:
 		previous.Release()
 		size = lacev1.MaxRequestBytes
+	}
+	if b.call.class == Anonymous {
+		if err := lacev1.CheckLimit("request size in bytes", int(size), unaryQuotaBytes); err != nil {
+			return err
+		}
 	}
 	// Connect refuses a longer message without keeping it.
 	granted, err := b.beginUpload(min(size, lacev1.MaxRequestBytes))

@@ -4,14 +4,17 @@
 package apiport
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
+	"log"
 	"net"
 	"net/http"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/salvora/blocklace/internal/api/admission"
 )
@@ -22,6 +25,9 @@ const (
 	pingInterval, writeTimeout = 30 * time.Second, 10 * time.Second
 	// maxStreamsPerConnection leaves the refusals to admission, so that waits cannot fill a connection.
 	maxStreamsPerConnection = admission.MaxCalls
+	// maxFrameBytes is HTTP/2's minimum. The server acknowledges data only by whole frames, and a client
+	// on a slow link would take the silence during a large one for a failure.
+	maxFrameBytes = 16 << 10
 	// refusalTimeout is the lifetime of a connection beyond the limit.
 	refusalTimeout = 2 * time.Second
 	// acceptRetryDelay follows a failed accept, such as one without a free file descriptor.
@@ -30,22 +36,26 @@ const (
 
 // Limits are the numbers of connections in each tier. A new connection joins the first that has room.
 type Limits struct {
-	// Wide connections have a receive window of 1 MiB, and narrow ones of 64 KiB.
-	Wide, Narrow int
+	// LargeWindow connections have a receive window of 1 MiB, and SmallWindow ones of 64 KiB.
+	LargeWindow, SmallWindow int
 	// Refused connections get "unavailable" and are closed. Any more wait in the listen queue.
 	Refused int
 	// MinIdleTime is how long a connection must have had no call before a full port closes it.
 	MinIdleTime time.Duration
 }
 
+// CountConnections returns how many connections are served.
+func (l Limits) CountConnections() int { return l.LargeWindow + l.SmallWindow }
+
 // DefaultLimits take at most about 200 MiB.
-var DefaultLimits = Limits{Wide: 16, Narrow: 1008, Refused: 128, MinIdleTime: 5 * time.Second}
+var DefaultLimits = Limits{LargeWindow: 16, SmallWindow: 1008, Refused: 128, MinIdleTime: 5 * time.Second}
 
 // Port divides connections among HTTP servers with different buffer sizes.
 type Port struct {
-	limits                Limits
-	tlsConfig             *tls.Config
-	wide, narrow, refused *tier
+	limits                            Limits
+	tlsConfig                         *tls.Config
+	largeWindow, smallWindow, refused *tier
+	handshakeLog                      rate.Sometimes
 
 	mutex     sync.Mutex
 	idleSince map[net.Conn]time.Time
@@ -55,22 +65,24 @@ type Port struct {
 // newServer, which the caller closes.
 func New(limits Limits, tlsConfig *tls.Config, handler http.Handler, newServer func(http.Handler) *http.Server) *Port {
 	p := &Port{limits: limits, tlsConfig: tlsConfig, idleSince: map[net.Conn]time.Time{}}
-	p.wide = p.newTier(newServer(handler), limits.Wide, 1<<20, 256<<10)
-	p.narrow = p.newTier(newServer(handler), limits.Narrow, 64<<10, 16<<10)
-	p.refused = p.newTier(newServer(http.HandlerFunc(p.refuseCall)), limits.Refused, 64<<10, 16<<10)
+	p.handshakeLog.Interval = handshakeLogInterval
+	p.largeWindow = p.newTier(newServer(handler), limits.LargeWindow, 1<<20)
+	p.smallWindow = p.newTier(newServer(handler), limits.SmallWindow, 64<<10)
+	p.refused = p.newTier(newServer(http.HandlerFunc(p.refuseCall)), limits.Refused, 64<<10)
 	return p
 }
 
-func (p *Port) newTier(server *http.Server, connectionCount, windowBytes, frameBytes int) *tier {
+func (p *Port) newTier(server *http.Server, connectionCount, windowBytes int) *tier {
 	created := &tier{
 		server:   server,
 		slots:    make(chan struct{}, connectionCount),
 		accepted: make(chan net.Conn),
 		closed:   make(chan struct{}),
 	}
+	server.ErrorLog = log.New(errorFilter{cmp.Or(server.ErrorLog, log.Default()), &p.handshakeLog}, "", 0)
 	server.HTTP2 = &http.HTTP2Config{
 		MaxConcurrentStreams: maxStreamsPerConnection, SendPingTimeout: pingInterval, WriteByteTimeout: writeTimeout,
-		MaxReceiveBufferPerConnection: windowBytes, MaxReceiveBufferPerStream: windowBytes, MaxReadFrameSize: frameBytes,
+		MaxReceiveBufferPerConnection: windowBytes, MaxReceiveBufferPerStream: windowBytes, MaxReadFrameSize: maxFrameBytes,
 	}
 	server.ConnState = func(connection net.Conn, state http.ConnState) {
 		p.recordState(connection, state)
@@ -83,22 +95,15 @@ func (p *Port) newTier(server *http.Server, connectionCount, windowBytes, frameB
 
 func (p *Port) refuseCall(w http.ResponseWriter, request *http.Request) {
 	w.Header().Set("Connection", "close") // HTTP/2 sends GOAWAY instead
-	admission.WriteRefusal(
-		w,
-		request,
-		connect.Errorf(
-			connect.CodeUnavailable,
-			"node has reached its limit of %d connections",
-			p.limits.Wide+p.limits.Narrow,
-		),
-	)
+	admission.WriteRefusal(w, request, connect.Errorf(connect.CodeUnavailable,
+		"node has reached its limit of %d connections", p.limits.CountConnections()))
 }
 
 // Serve accepts connections until listener is closed.
 func (p *Port) Serve(listener net.Listener) error {
 	var serving sync.WaitGroup
 	defer serving.Wait()
-	for _, each := range []*tier{p.wide, p.narrow, p.refused} {
+	for _, each := range []*tier{p.largeWindow, p.smallWindow, p.refused} {
 		each.address = listener.Addr()
 		defer func() { _ = each.Close() }()
 		serving.Go(func() { _ = each.server.Serve(each) }) // fails only once the tier or its server is closed
@@ -108,7 +113,7 @@ func (p *Port) Serve(listener net.Listener) error {
 		if errors.Is(err, net.ErrClosed) {
 			return err
 		} else if err != nil {
-			p.wide.server.ErrorLog.Printf("API port: %v", err)
+			p.largeWindow.server.ErrorLog.Printf("API port: %v", err)
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
@@ -118,7 +123,7 @@ func (p *Port) Serve(listener net.Listener) error {
 
 // selectTier takes a slot for connection.
 func (p *Port) selectTier(connection net.Conn) *tier {
-	for _, each := range []*tier{p.wide, p.narrow} {
+	for _, each := range []*tier{p.largeWindow, p.smallWindow} {
 		select {
 		case each.slots <- struct{}{}:
 			return each
@@ -127,8 +132,8 @@ func (p *Port) selectTier(connection net.Conn) *tier {
 	}
 	p.closeIdleConnections()
 	select { // waits for at most refusalTimeout
-	case p.narrow.slots <- struct{}{}:
-		return p.narrow
+	case p.smallWindow.slots <- struct{}{}:
+		return p.smallWindow
 	case p.refused.slots <- struct{}{}:
 		time.AfterFunc(refusalTimeout, func() { _ = connection.Close() })
 		return p.refused

@@ -77,7 +77,7 @@ func TestConnectionsBeyondTheLimitAreRefusedUntilOneCloses(t *testing.T) {
 	for _, usesHTTP2 := range []bool{false, true} {
 		url, newClient := startPort(
 			t,
-			Limits{Wide: 1, Narrow: 1, Refused: 4, MinIdleTime: time.Hour},
+			Limits{LargeWindow: 1, SmallWindow: 1, Refused: 4, MinIdleTime: time.Hour},
 			func(http.ResponseWriter, *http.Request) {},
 		)
 		callers := []*http.Client{newClient(usesHTTP2), newClient(usesHTTP2), newClient(usesHTTP2)}
@@ -96,7 +96,7 @@ func TestConnectionsBeyondTheLimitAreRefusedUntilOneCloses(t *testing.T) {
 }
 
 func TestFullPortClosesIdleConnections(t *testing.T) {
-	url, newClient := startPort(t, Limits{Wide: 1, Refused: 4}, func(http.ResponseWriter, *http.Request) {})
+	url, newClient := startPort(t, Limits{LargeWindow: 1, Refused: 4}, func(http.ResponseWriter, *http.Request) {})
 	for range 3 {
 		caller := newClient(true)
 		waitUntil(t, "a new client is served", func() bool {
@@ -124,7 +124,7 @@ func TestUnreadUploadsTakeLittleMemoryPerConnection(t *testing.T) {
 	var stalledCount atomic.Int64
 	url, newClient := startPort(
 		t,
-		Limits{Narrow: connectionCount, Refused: 1, MinIdleTime: time.Hour},
+		Limits{SmallWindow: connectionCount, Refused: 1, MinIdleTime: time.Hour},
 		func(_ http.ResponseWriter, request *http.Request) {
 			_, _ = io.CopyN(io.Discard, request.Body, 2<<20)
 			stalledCount.Add(1)

@@ -3,11 +3,11 @@ package apiport
 // ScaleDown returns limits with the same proportions under which the port holds about connectionCount connections,
 // or l itself if it allows fewer.
 func (l Limits) ScaleDown(connectionCount int) Limits {
-	total := l.Wide + l.Narrow + l.Refused
+	total := l.LargeWindow + l.SmallWindow + l.Refused
 	if total <= connectionCount {
 		return l
 	}
-	for _, count := range []*int{&l.Wide, &l.Narrow, &l.Refused} {
+	for _, count := range []*int{&l.LargeWindow, &l.SmallWindow, &l.Refused} {
 		*count = max(1, *count*connectionCount/total)
 	}
 	return l

@@ -16,6 +16,8 @@ import (
 // policy is what a procedure requires before its request is read.
 type policy struct {
 	right auth.Right
+	// acceptsAnyToken replaces right. A call of the class admission.Anonymous needs no token at all.
+	acceptsAnyToken bool
 	// needs is the state without which the node refuses the call.
 	needs nodeState
 	class admission.Class
@@ -65,7 +67,7 @@ var policies = map[string]policy{
 func (s *backend) intercept(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
 		required := policies[spec.Procedure]
-		if _, err := s.authorize(ctx, required.right); err != nil {
+		if err := s.checkAccess(ctx, required); err != nil {
 			return err
 		}
 		stream = admission.LimitStream(ctx, stream, required.right == auth.Append)
@@ -73,10 +75,7 @@ func (s *backend) intercept(next connect.ServerFunc) connect.ServerFunc {
 			stream = &authorizedStream{
 				ServerStream: stream,
 				checksSends:  spec.StreamType == connect.StreamTypeServer,
-				authorize: func() error {
-					_, err := s.authorize(ctx, required.right)
-					return err
-				},
+				authorize:    func() error { return s.checkAccess(ctx, required) },
 			}
 		}
 		err := s.waitForState(ctx, required.needs)
@@ -91,6 +90,17 @@ func (s *backend) intercept(next connect.ServerFunc) connect.ServerFunc {
 		}
 		return s.translateError(err)
 	}
+}
+
+func (s *backend) checkAccess(ctx context.Context, required policy) (err error) {
+	switch {
+	case required.class == admission.Anonymous:
+	case required.acceptsAnyToken:
+		_, err = s.authenticate(ctx)
+	default:
+		_, err = s.authorize(ctx, required.right)
+	}
+	return err
 }
 
 // authorize returns the caller's token if it grants right.

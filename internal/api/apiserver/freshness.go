@@ -44,7 +44,7 @@ func (s *backend) checkState(state nodeState) error {
 		return connect.NewError(connect.CodeUnavailable, "node is recovering: "+s.Replica.Status().WaitingFor)
 	}
 	if state == stateCurrent {
-		if err := s.Replica.(interface{ CheckCurrent() error }).CheckCurrent(); err != nil {
+		if err := s.Replica.CheckCurrent(); err != nil {
 			return connect.NewError(connect.CodeUnavailable, err.Error())
 		}
 	}

@@ -44,9 +44,6 @@ func (s *adminService) ListEvidence(
 	minBytes := 0
 	if request.GetIncludeOwnReferences() {
 		minBytes = admission.MaxPageBytes
-		if err := s.waitUntilRecovered(ctx); err != nil {
-			return nil, err
-		}
 	}
 	proofs := slices.SortedFunc(slices.Values(s.Replica.Evidence()), func(a, b *block.EquivocationProof) int {
 		return strings.Compare(a.Offender().String(), b.Offender().String())

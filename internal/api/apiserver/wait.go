@@ -68,10 +68,6 @@ func (s *backend) waitForBlock(ctx context.Context, id block.ID, deadline time.T
 	return (&feed.Loader{View: s.view}).Load(id)
 }
 
-func (s *backend) waitUntilRecovered(ctx context.Context) error {
-	return s.waitForState(ctx, stateRecovered)
-}
-
 func sleep(ctx context.Context, duration time.Duration) error {
 	select {
 	case <-time.After(duration):
