@@ -7,8 +7,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
+	"io/fs"
+	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,177 +35,240 @@ type Entry struct {
 	Detail        string    `json:"detail,omitempty"`
 }
 
+// Options configures a Log.
+type Options struct {
+	FS vfs.FS
+	// Directory holds the segments. IndexDirectory holds their rebuildable indexes.
+	Directory, IndexDirectory string
+	Logger                    *slog.Logger
+}
+
 // Log is an append-only access log. It is safe for concurrent use.
 type Log struct {
-	directory    string
+	options      Options
 	segmentBytes int64
+	index        *index
 
-	mutex     sync.Mutex
-	file      *os.File // nil after a failure, until the next Append opens the last segment again
-	end       Position
+	// syncMutex is held during an fsync and a change of segment. It is locked before mutex,
+	// which appends need only briefly.
+	syncMutex sync.Mutex
+
+	mutex sync.Mutex
+	file  vfs.File
+	end   Position
+	// unsynced has the lines before end that are not known to be durable.
+	unsynced []byte
+	// syncError is set from a failed fsync until those lines are written and synced again.
+	syncError error
 	syncTimer *time.Timer // non-nil while a deferred fsync is due
-	closed    bool
+	isClosed  bool
 }
 
 // Open opens the log in directory, which it creates if necessary.
 func Open(directory string) (*Log, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	return OpenWithOptions(Options{FS: vfs.Default, Directory: directory, IndexDirectory: directory + "-index", Logger: slog.Default()})
+}
+
+// OpenWithOptions opens the log, and creates its directories if necessary.
+func OpenWithOptions(options Options) (*Log, error) {
+	l := &Log{options: options, segmentBytes: defaultSegmentBytes}
+	if err := l.openLastSegment(); err != nil {
 		return nil, fmt.Errorf("open access log: %w", err)
 	}
-	l := &Log{directory: directory, segmentBytes: defaultSegmentBytes}
-	segments, err := l.listSegments()
-	if err != nil {
-		return nil, err
-	}
-	last := 1
-	if len(segments) > 0 {
-		last = segments[len(segments)-1]
-	}
-	if err := l.openSegment(last); err != nil {
-		return nil, fmt.Errorf("open access log: %w", err)
-	}
+	l.index = startIndex(l)
 	return l, nil
 }
 
-// Append writes entry to the operating system and schedules an fsync.
+func (l *Log) openLastSegment() error {
+	fileSystem, parent := l.options.FS, filepath.Dir(l.options.Directory)
+	err := errors.Join(
+		fileSystem.MkdirAll(l.options.Directory, 0o700),
+		fileSystem.MkdirAll(l.options.IndexDirectory, 0o700),
+		// The parent can be new too.
+		durable.SyncDirectory(fileSystem, parent),
+		durable.SyncDirectory(fileSystem, filepath.Dir(parent)))
+	if err != nil {
+		return err
+	}
+	segments, err := listNumbers(fileSystem, l.options.Directory, segmentNameFormat)
+	if err != nil {
+		return err
+	}
+	l.file, l.end, err = l.openSegment(slices.Max(append(segments, 1)))
+	return err
+}
+
+// Append writes entry to the operating system and schedules an fsync. It fails while earlier
+// entries cannot be made durable.
 func (l *Log) Append(entry Entry) error {
 	line, err := json.Marshal(entry)
 	if err != nil {
 		return fmt.Errorf("encode access log entry: %w", err)
 	}
+	line = append(line, '\n')
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if err := l.writeLine(append(line, '\n')); err != nil {
+	for !l.isClosed && (l.syncError != nil || l.end.Offset >= l.segmentBytes) {
+		l.mutex.Unlock()
+		err := l.Sync()
+		l.mutex.Lock()
+		if err != nil {
+			return err
+		}
+	}
+	if l.isClosed {
+		return fmt.Errorf("write access log: %w", fs.ErrClosed)
+	}
+	// The next line overwrites what a failed write leaves.
+	if _, err := l.file.WriteAt(line, l.end.Offset); err != nil {
 		return fmt.Errorf("write access log: %w", err)
 	}
-	if l.syncTimer == nil {
-		l.syncTimer = time.AfterFunc(syncDelay, func() { _ = l.Sync() }) // a failure reopens the segment
-	}
+	l.end.Offset += int64(len(line))
+	l.unsynced = append(l.unsynced, line...)
+	l.scheduleSync()
 	return nil
 }
 
-// Sync makes the appended entries durable.
+// scheduleSync requires l.mutex.
+func (l *Log) scheduleSync() {
+	if l.syncTimer != nil || l.isClosed {
+		return
+	}
+	l.syncTimer = time.AfterFunc(syncDelay, func() {
+		l.mutex.Lock()
+		l.syncTimer = nil
+		hadFailed := l.syncError != nil
+		l.mutex.Unlock()
+		if err := l.Sync(); err != nil && !hadFailed && !errors.Is(err, fs.ErrClosed) {
+			l.options.Logger.Error("calls that need the access log fail until its disk recovers", "error", err)
+		}
+	})
+}
+
+// Sync makes the appended entries durable, and starts a new segment if the last is full.
 func (l *Log) Sync() error {
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
 	l.mutex.Lock()
-	l.stopSyncTimer()
-	file := l.file
+	file, end, unsynced, hadFailed := l.file, l.end, l.unsynced, l.syncError != nil
 	l.mutex.Unlock()
 	if file == nil {
-		return errors.New("sync access log: the log is closed or its last write failed")
+		return fmt.Errorf("sync access log: %w", fs.ErrClosed)
 	}
-	// A segment that was closed in the meantime was synced first.
-	if err := file.Sync(); err != nil && !errors.Is(err, os.ErrClosed) {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		return fmt.Errorf("sync access log: %w", errors.Join(err, l.closeSegment()))
+	var err error
+	if hadFailed {
+		// A failed fsync marks its pages as clean, so only another write gets them to the disk.
+		_, err = file.WriteAt(unsynced, end.Offset-int64(len(unsynced)))
 	}
-	return nil
+	if err == nil && len(unsynced) > 0 {
+		err = file.Sync()
+	}
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.syncError = err
+	if err != nil {
+		l.scheduleSync()
+		return fmt.Errorf("sync access log: %w", err)
+	}
+	l.unsynced = slices.Clone(l.unsynced[len(unsynced):])
+	if end.Offset < l.segmentBytes {
+		return nil
+	}
+	// Append adds nothing to a full segment, so all of it is durable.
+	next, nextEnd, err := l.openSegment(end.Segment + 1)
+	if err != nil {
+		return fmt.Errorf("start access log segment: %w", err)
+	}
+	l.file, l.end = next, nextEnd
+	l.index.requestUpdate()
+	return file.Close()
 }
 
 // Close syncs and closes the log.
 func (l *Log) Close() error {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.closed = true
-	l.stopSyncTimer()
-	return l.closeSegment()
-}
-
-func (l *Log) stopSyncTimer() {
+	wasClosed := l.isClosed
+	l.isClosed = true
 	if l.syncTimer != nil {
 		l.syncTimer.Stop()
-		l.syncTimer = nil
 	}
-}
-
-func (l *Log) writeLine(line []byte) error {
-	if l.closed {
-		return os.ErrClosed
-	}
-	segment := l.end.Segment
-	if l.end.Offset >= l.segmentBytes {
-		if err := l.closeSegment(); err != nil {
-			return err
-		}
-		segment++
-	}
-	if l.file == nil {
-		if err := l.openSegment(segment); err != nil {
-			return err
-		}
-	}
-	if _, err := l.file.Write(line); err != nil {
-		return errors.Join(err, l.closeSegment())
-	}
-	l.end.Offset += int64(len(line))
-	return nil
-}
-
-// openSegment opens a segment for appending. It isolates a last line that a crash or a full disk
-// left incomplete, so that the next entry stays readable.
-func (l *Log) openSegment(segment int) error {
-	file, err := os.OpenFile(l.getSegmentPath(segment), os.O_CREATE|os.O_RDWR|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	size, err := terminateLastLine(file)
-	if err == nil && size == 0 {
-		err = durable.SyncDirectory(vfs.Default, l.directory)
-	}
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	l.file, l.end = file, Position{Segment: segment, Offset: size}
-	return nil
-}
-
-// terminateLastLine makes a non-empty file end with a line break and returns its size.
-func terminateLastLine(file *os.File) (int64, error) {
-	info, err := file.Stat()
-	if err != nil {
-		return 0, err
-	}
-	size, last := info.Size(), []byte{'\n'}
-	if size > 0 {
-		_, err = file.ReadAt(last, size-1)
-	}
-	if err != nil || last[0] == '\n' {
-		return size, err
-	}
-	_, err = file.WriteString("\n")
-	return size + 1, err
-}
-
-func (l *Log) closeSegment() error {
-	if l.file == nil {
+	l.mutex.Unlock()
+	if wasClosed {
 		return nil
 	}
+	l.index.stop()
+	err := l.Sync()
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	file := l.file
 	l.file = nil
-	return errors.Join(file.Sync(), file.Close())
+	return errors.Join(err, file.Close())
+}
+
+func (l *Log) getEnd() Position {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.end
+}
+
+// openSegment opens a segment for appending, and returns its end.
+func (l *Log) openSegment(segment int) (vfs.File, Position, error) {
+	file, err := l.options.FS.OpenReadWrite(l.getSegmentPath(segment))
+	if err != nil {
+		return nil, Position{}, err
+	}
+	size, err := terminateLastLine(file)
+	if err == nil {
+		err = durable.SyncDirectory(l.options.FS, l.options.Directory)
+	}
+	if err != nil {
+		return nil, Position{}, errors.Join(err, file.Close())
+	}
+	return file, Position{Segment: segment, Offset: size}, nil
+}
+
+// terminateLastLine isolates a last line that a crash or a full disk left incomplete, so that the next
+// entry stays readable. It syncs the file and returns its size.
+func terminateLastLine(file vfs.File) (int64, error) {
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 {
+		return 0, err
+	}
+	size, last := info.Size(), make([]byte, 1)
+	if _, err := file.ReadAt(last, size-1); err != nil {
+		return 0, err
+	}
+	if last[0] != '\n' {
+		if _, err := file.WriteAt([]byte{'\n'}, size); err != nil {
+			return 0, err
+		}
+		size++
+	}
+	return size, file.Sync()
 }
 
 func (l *Log) getSegmentPath(segment int) string {
-	return filepath.Join(l.directory, fmt.Sprintf(segmentNameFormat, segment))
+	return filepath.Join(l.options.Directory, fmt.Sprintf(segmentNameFormat, segment))
 }
 
-// listSegments returns the numbers of the segments in ascending order.
 func (l *Log) listSegments() ([]int, error) {
-	files, err := os.ReadDir(l.directory)
-	if err != nil {
-		return nil, fmt.Errorf("list access log: %w", err)
-	}
-	var segments []int
-	for _, file := range files {
-		var segment int
-		if _, err := fmt.Sscanf(
-			file.Name(),
-			segmentNameFormat,
-			&segment,
-		); err == nil &&
-			file.Name() == fmt.Sprintf(segmentNameFormat, segment) {
-			segments = append(segments, segment)
+	return listNumbers(l.options.FS, l.options.Directory, segmentNameFormat)
+}
+
+// listNumbers returns, in ascending order, the numbers of the files whose names have nameFormat.
+func listNumbers(fileSystem vfs.FS, directory, nameFormat string) ([]int, error) {
+	names, err := fileSystem.List(directory)
+	var numbers []int
+	for _, name := range names {
+		var number int
+		_, scanError := fmt.Sscanf(name, nameFormat, &number)
+		if scanError == nil && name == fmt.Sprintf(nameFormat, number) {
+			numbers = append(numbers, number)
 		}
 	}
-	return segments, nil
+	slices.Sort(numbers)
+	return numbers, err
 }

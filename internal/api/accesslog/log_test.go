@@ -2,14 +2,31 @@ package accesslog
 
 import (
 	"fmt"
-	"os"
+	"log/slog"
 	"slices"
 	"testing"
+
+	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 )
 
-func openLog(t *testing.T, directory string) *Log {
+func newOptions(fileSystem vfs.FS) Options {
+	return Options{
+		FS: fileSystem, Directory: "data/api/access", IndexDirectory: "data/api/index", Logger: slog.New(slog.DiscardHandler),
+	}
+}
+
+func check(t testing.TB, err error) {
 	t.Helper()
-	log, err := Open(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func openLog(t *testing.T, disk *simdisk.Disk) *Log {
+	t.Helper()
+	log, err := OpenWithOptions(newOptions(disk.FS()))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -38,7 +55,7 @@ func readActions(t *testing.T, log *Log, id string) []string {
 }
 
 func TestPagesSpanSegments(t *testing.T) {
-	log := openLog(t, t.TempDir())
+	log := openLog(t, simdisk.New(0))
 	log.segmentBytes = 300
 	var expected []string
 	for i := range 20 {
@@ -60,23 +77,99 @@ func TestPagesSpanSegments(t *testing.T) {
 }
 
 func TestTornLineIsReportedAndLaterEntriesSurvive(t *testing.T) {
-	directory := t.TempDir()
-	log := openLog(t, directory)
+	disk := simdisk.New(0)
+	log := openLog(t, disk)
 	for _, action := range []string{"first", "torn"} {
 		if err := log.Append(Entry{Action: action}); err != nil {
 			t.Fatal(err)
 		}
 	}
 	log.Close()
-	if err := os.Truncate(log.getSegmentPath(1), log.end.Offset-5); err != nil {
-		t.Fatal(err)
-	}
-	log = openLog(t, directory)
+	disk.TruncateFile(log.getSegmentPath(1), int(log.end.Offset-5))
+	log = openLog(t, disk)
 	if err := log.Append(Entry{Action: "last"}); err != nil {
 		t.Fatal(err)
 	}
 	expected := []string{"first", ActionDamaged, "last"}
 	if actions := readActions(t, log, ""); !slices.Equal(actions, expected) {
 		t.Errorf("actions = %q, expected %q", actions, expected)
+	}
+}
+
+func TestEntriesSurviveAFailedSyncAndAPowerLoss(t *testing.T) {
+	disk := simdisk.New(0)
+	check(t, disk.FS().MkdirAll("data", 0o700))
+	check(t, durable.SyncDirectory(disk.FS(), "."))
+	log := openLog(t, disk)
+	check(t, log.Append(Entry{Action: "before"}))
+	disk.SetNextSyncFailing(true)
+	if log.Sync() == nil {
+		t.Fatal("the failed fsync was not reported")
+	}
+	disk.SetNextSyncFailing(true)
+	if log.Append(Entry{Action: "refused"}) == nil {
+		t.Error("an entry was accepted while the disk fails")
+	}
+	check(t, log.Append(Entry{Action: "after"}))
+	check(t, log.Sync())
+	disk.DropUnsynced()
+	if actions := readActions(t, openLog(t, disk), ""); !slices.Equal(actions, []string{"before", "after"}) {
+		t.Errorf("actions = %q, expected both accepted entries", actions)
+	}
+}
+
+func formatID(number int) string { return fmt.Sprintf("0123456789abcdef:%d:%064x", number, number) }
+
+func TestSearchReadsLittleAndSurvivesADamagedIndex(t *testing.T) {
+	const entryCount, period = 20_000, 5000
+	disk := simdisk.New(0)
+	log := openLog(t, disk)
+	log.segmentBytes = 1 << 20
+	for number := range entryCount {
+		check(t, log.Append(Entry{Action: fmt.Sprint(number), IDs: []string{"frequent", formatID(number % period)}}))
+	}
+	log.index.stop()
+	search := func() (readBytes int64) {
+		before := disk.GetReadBytes()
+		expected := []string{"7", "5007", "10007", "15007"}
+		if actions := readActions(t, log, formatID(7)); !slices.Equal(actions, expected) {
+			t.Errorf("actions = %q, expected %q", actions, expected)
+		}
+		return disk.GetReadBytes() - before
+	}
+	for _, damage := range []func(){
+		func() {},
+		func() { disk.ZeroRange(log.index.getPath(1), 0, tableBytes) },
+		func() { disk.TruncateFile(log.index.getPath(1), tableBytes) },
+		func() { disk.SwapFiles(log.index.getPath(1), log.index.getPath(2)) },
+		func() { disk.DeleteFile(log.index.getPath(2)) },
+	} {
+		damage()
+		search()
+		if readBytes := search(); readBytes > 16<<10 {
+			t.Errorf("a repeated search read %d bytes of a log of 3 MiB", readBytes)
+		}
+	}
+}
+
+func BenchmarkSearch(b *testing.B) {
+	for _, entryCount := range []int{300_000, 3_000_000} {
+		b.Run(fmt.Sprint(entryCount, " entries"), func(b *testing.B) {
+			options := newOptions(vfs.Default)
+			b.Chdir(b.TempDir())
+			log, err := OpenWithOptions(options)
+			check(b, err)
+			defer log.Close()
+			for number := range entryCount {
+				check(b, log.Append(Entry{Principal: "application", Action: "read", IDs: []string{formatID(number)}}))
+			}
+			query := Query{ID: formatID(7), Limit: 10, MaxBytes: 1 << 20}
+			_, err = log.Read(query)
+			check(b, err)
+			for b.Loop() {
+				_, err := log.Read(query)
+				check(b, err)
+			}
+		})
 	}
 }

@@ -7,12 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
+	"io/fs"
+	"iter"
 	"time"
 )
-
-// maxScannedBytes bounds the work of one page.
-const maxScannedBytes = 256 << 20
 
 // ActionDamaged is the action of the entry that Read returns in place of an unreadable line.
 const ActionDamaged = "damaged"
@@ -46,8 +44,6 @@ type Page struct {
 	HasMore bool
 	// ByteCount is the size of the entries as JSON.
 	ByteCount int
-
-	scannedBytes int
 }
 
 // Query selects a page.
@@ -59,59 +55,119 @@ type Query struct {
 	Limit, MaxBytes int
 }
 
-// Read returns the page that query selects.
+// Read returns the page that query selects. A search for an ID reads two index entries per segment,
+// and the lines that it finds.
 func (l *Log) Read(query Query) (*Page, error) {
+	end := l.getEnd()
 	segments, err := l.listSegments()
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("list access log: %w", err)
 	}
 	page := &Page{Next: query.Start}
 	for _, segment := range segments {
-		if segment < page.Next.Segment || page.HasMore {
+		if segment < page.Next.Segment || segment > end.Segment || page.HasMore {
 			continue
 		}
 		if segment > page.Next.Segment {
 			page.Next = Position{Segment: segment}
 		}
-		if err := page.readSegment(l.getSegmentPath(segment), query); err != nil {
+		err := l.useSegment(segment, end, func(source *segmentFile) error { return l.readSegment(source, page, query) })
+		if err != nil {
 			return nil, fmt.Errorf("read access log: %w", err)
 		}
 	}
 	return page, nil
 }
 
-func (p *Page) readSegment(path string, query Query) error {
-	id := []byte(query.ID)
-	file, err := os.Open(path)
-	if err != nil {
+// segmentFile is a segment that is open for reading.
+type segmentFile struct {
+	io.ReaderAt
+	number int
+	size   int64
+	isLast bool
+}
+
+// useSegment skips a segment that has been moved to an archive. end is the end of the log.
+func (l *Log) useSegment(number int, end Position, use func(*segmentFile) error) error {
+	file, err := l.options.FS.Open(l.getSegmentPath(number))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer file.Close() //nolint:errcheck // The file is only read.
-	if _, err := file.Seek(p.Next.Offset, io.SeekStart); err != nil {
-		return err
-	}
-	for reader := bufio.NewReaderSize(file, 64<<10); ; {
-		line, err := reader.ReadBytes('\n')
-		if errors.Is(err, io.EOF) {
-			return nil // an unterminated line is still being written
-		}
+	source := &segmentFile{ReaderAt: file, number: number, size: end.Offset, isLast: number == end.Segment}
+	if !source.isLast {
+		info, err := file.Stat()
 		if err != nil {
 			return err
 		}
-		isFull := len(p.Entries) > 0 && p.ByteCount+len(line) > query.MaxBytes
-		if isFull || len(p.Entries) == query.Limit || p.scannedBytes > maxScannedBytes {
-			p.HasMore = true
-			return nil
-		}
-		if bytes.Contains(line, id) {
-			var entry Entry
-			if json.Unmarshal(line, &entry) != nil {
-				entry = Entry{Time: time.Unix(0, 0), Action: ActionDamaged, Detail: "unreadable line at " + p.Next.String()}
-			}
-			p.Entries = append(p.Entries, entry)
-			p.ByteCount += len(line)
-		}
-		p.scannedBytes += len(line)
-		p.Next.Offset += int64(len(line))
+		source.size = info.Size()
 	}
+	return use(source)
+}
+
+type line struct {
+	offset int64
+	text   []byte
+}
+
+// readLines yields the complete lines from offset on.
+func (f *segmentFile) readLines(offset int64, bufferBytes int) iter.Seq2[line, error] {
+	return func(yield func(line, error) bool) {
+		reader := bufio.NewReaderSize(io.NewSectionReader(f, offset, max(f.size-offset, 0)), bufferBytes)
+		for {
+			text, err := reader.ReadBytes('\n')
+			if errors.Is(err, io.EOF) || !yield(line{offset, text}, err) || err != nil {
+				return
+			}
+			offset += int64(len(text))
+		}
+	}
+}
+
+func (l *Log) readSegment(source *segmentFile, page *Page, query Query) error {
+	if query.ID == "" {
+		for next, err := range source.readLines(page.Next.Offset, 64<<10) {
+			if err != nil || !page.addLine(next, query) {
+				return err
+			}
+		}
+		return nil
+	}
+	offsets, err := l.index.findOffsets(source, query.ID)
+	if err != nil {
+		return err
+	}
+	for _, offset := range offsets {
+		if offset < page.Next.Offset {
+			continue
+		}
+		for next, err := range source.readLines(offset, 1<<10) {
+			// The index has only a hash of each ID.
+			if err != nil || bytes.Contains(next.text, []byte(query.ID)) && !page.addLine(next, query) {
+				return err
+			}
+			break
+		}
+	}
+	page.Next.Offset = max(page.Next.Offset, source.size)
+	return nil
+}
+
+// addLine adds an entry, or sets HasMore and returns false if the page is full.
+func (p *Page) addLine(next line, query Query) bool {
+	p.Next.Offset = next.offset
+	if len(p.Entries) == query.Limit || len(p.Entries) > 0 && p.ByteCount+len(next.text) > query.MaxBytes {
+		p.HasMore = true
+		return false
+	}
+	var entry Entry
+	if json.Unmarshal(next.text, &entry) != nil {
+		entry = Entry{Time: time.Unix(0, 0), Action: ActionDamaged, Detail: "unreadable line at " + p.Next.String()}
+	}
+	p.Entries = append(p.Entries, entry)
+	p.ByteCount += len(next.text)
+	p.Next.Offset += int64(len(next.text))
+	return true
 }
