@@ -66,7 +66,9 @@ type Log struct {
 
 // Open opens the log in directory, which it creates if necessary.
 func Open(directory string) (*Log, error) {
-	return OpenWithOptions(Options{FS: vfs.Default, Directory: directory, IndexDirectory: directory + "-index", Logger: slog.Default()})
+	return OpenWithOptions(
+		Options{FS: vfs.Default, Directory: directory, IndexDirectory: directory + "-index", Logger: slog.Default()},
+	)
 }
 
 // OpenWithOptions opens the log, and creates its directories if necessary.

@@ -115,10 +115,7 @@ func (s standing) describeBlocks(blocks []feed.Block) []*lacev1.Block {
 			message.Commitment = header.Commitment.String()
 		}
 		for _, pointer := range header.Pointers {
-			kind := lacev1.PointerKind_POINTER_KIND_TIP
-			if pointer.Kind == block.PointerReference {
-				kind = lacev1.PointerKind_POINTER_KIND_REFERENCE
-			}
+			kind := describePointerKind(pointer.Kind)
 			message.Pointers = append(message.Pointers, &lacev1.Pointer{Id: pointer.ID.String(), Kind: kind})
 		}
 		if header.Credential != nil {
@@ -127,6 +124,13 @@ func (s standing) describeBlocks(blocks []feed.Block) []*lacev1.Block {
 		described[i] = message
 	}
 	return described
+}
+
+func describePointerKind(kind block.PointerKind) lacev1.PointerKind {
+	if kind == block.PointerReference {
+		return lacev1.PointerKind_POINTER_KIND_REFERENCE
+	}
+	return lacev1.PointerKind_POINTER_KIND_TIP
 }
 
 // collectAttestations returns the attestation of each distinct range of blocks.

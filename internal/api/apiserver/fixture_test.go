@@ -31,7 +31,7 @@ import (
 // fixture is a server of member-0 over a real store, whose blocks the test appends directly.
 // Package endtoend tests the calls that need a real sequencer.
 type fixture struct {
-	*testing.T
+	testing.TB
 	network   *testnetwork.Network
 	chains    []*testnetwork.Chain
 	store     *blockstore.Store
@@ -107,7 +107,16 @@ func (s *fakeSequencer) Append(requests []sequencer.AppendRequest, done func([]s
 
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
-	f := &fixture{T: t, network: testnetwork.New(1, 4), sequencer: &fakeSequencer{}, tokens: &auth.Authenticator{}}
+	return startFixture(t, 4)
+}
+
+func startFixture(t testing.TB, memberCount int) *fixture {
+	f := &fixture{
+		TB:        t,
+		network:   testnetwork.New(1, memberCount),
+		sequencer: &fakeSequencer{},
+		tokens:    &auth.Authenticator{},
+	}
 	for _, member := range f.network.Members {
 		f.chains = append(f.chains, member.NewChain())
 	}

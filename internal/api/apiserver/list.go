@@ -74,7 +74,7 @@ func (s *blockService) ListBlocks(
 			response.HasMore = true
 		}
 		response.Cursor = source.Cursor().Encode()
-		response.Blocks, response.Attestations, err = s.describePage(next)
+		response.Blocks, response.Attestations, err = s.describePage(ctx, next, response)
 		return next.usedBytes + len(response.GetCursor()), err
 	}
 	return response, admission.GetCall(ctx).FillPage(ctx, selectSource(request.GetFilter()), limit*blockBytes, fill)

@@ -1,8 +1,15 @@
 package apiserver
 
 import (
+	"context"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect/v2"
+
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/graph/feed"
 )
 
@@ -33,17 +40,24 @@ type page struct {
 	usedBytes int
 	// nameBytes is the length of the name of the last block's creator.
 	nameBytes int
+	// encoding is that of the blocks in the binary format.
+	encoding []byte
 }
 
+// freePages recycles the buffers of watches, which send up to 100 pages per second. An idle watch holds none.
+var freePages = sync.Pool{New: func() any { return new(page) }}
+
 func (s *blockService) newPage(limit, capacityBytes int, includesAttestations bool) *page {
-	return &page{
-		names: standing{
-			roster: s.Replica.Roster(),
-		},
-		limit:                limit,
-		capacityBytes:        capacityBytes,
-		includesAttestations: includesAttestations,
-	}
+	p, _ := freePages.Get().(*page)
+	p.names = standing{roster: s.Replica.Roster()}
+	p.limit, p.capacityBytes, p.includesAttestations = limit, capacityBytes, includesAttestations
+	return p
+}
+
+// recycle may be called once the page's response is sent.
+func (p *page) recycle() {
+	*p = page{blocks: p.blocks[:0], encoding: p.encoding[:0]}
+	freePages.Put(p)
 }
 
 // countFreeBlocks returns how many blocks of any size still fit. An empty page takes at least one.
@@ -74,13 +88,35 @@ func (p *page) addBlock(stored feed.Block, metadata *lacev1.Metadata) {
 	p.blocks = append(p.blocks, stored)
 }
 
-func (s *blockService) describePage(p *page) (blocks []*lacev1.Block, attestations []*lacev1.Attestation, err error) {
-	blocks = s.getStanding().describeBlocks(p.blocks)
-	for i, metadata := range p.metadata {
-		blocks[i].Metadata = metadata
+// describePage returns the fields of response. For a call in the binary format it returns no blocks,
+// and instead gives response their encoding, which marshaling copies.
+func (s *blockService) describePage(
+	ctx context.Context,
+	p *page,
+	response blockPage,
+) (blocks []*lacev1.Block, attestations []*lacev1.Attestation, err error) {
+	if len(p.blocks) == 0 {
+		return nil, nil, nil
+	}
+	info, _ := connect.CallInfoForServerContext(ctx)
+	if info.Codec == connect.CodecNameProto {
+		if cap(p.encoding) > 2*p.usedBytes+admission.SmallCallBytes {
+			p.encoding = nil // a slow client would hold much more than the call has reserved
+		}
+		p.encoding = s.getStanding().appendBinaryBlocks(slices.Grow(p.encoding, p.usedBytes), p.blocks, p.metadata)
+		response.ProtoReflect().SetUnknown(p.encoding)
+	} else {
+		blocks = s.getStanding().describeBlocks(p.blocks)
+		for i, metadata := range p.metadata {
+			blocks[i].Metadata = metadata
+		}
 	}
 	if p.includesAttestations {
 		attestations, err = s.describeAttestations(p.blocks)
+	}
+	clear(p.blocks) // they pin whole groups of the log, and a slow client keeps the page for long
+	if cap(p.blocks) > 2*len(p.blocks)+admission.SmallCallBytes/blockBytes {
+		p.blocks = slices.Clone(p.blocks)
 	}
 	return blocks, attestations, err
 }

@@ -30,6 +30,8 @@ type watch struct {
 	// sentCursor is the cursor of the last response.
 	sentCursor string
 	hasMore    bool
+	// page backs the response that is being sent. It can be nil.
+	page *page
 }
 
 func (s *blockService) WatchBlocks(
@@ -72,6 +74,10 @@ func (s *blockService) WatchBlocks(
 			return err
 		}
 		call.ReleaseResponses()
+		if w.page != nil {
+			w.page.recycle()
+			w.page = nil
+		}
 		if !w.hasMore {
 			select {
 			case <-changed:
@@ -113,22 +119,24 @@ func (w *watch) fillResponse(
 	usedBytes = w.addNewEvidence(response, capacityBytes)
 	// The first response has no blocks: it fixes the starting cursor. Evidence also travels without blocks.
 	hasNews := w.sentAt.IsZero() || usedBytes > 0
+	hasBlocks := false
 	w.hasMore = true
 	if !hasNews {
 		next := w.newPage(lacev1.MaxPageSize, capacityBytes, w.request.GetIncludeAttestations())
+		w.page = next
 		if w.hasMore, err = w.source.fillPage(ctx, next); err != nil {
 			return 0, err
 		}
-		if response.Blocks, response.Attestations, err = w.describePage(next); err != nil {
+		if response.Blocks, response.Attestations, err = w.describePage(ctx, next, response); err != nil {
 			return 0, err
 		}
-		usedBytes, hasNews = next.usedBytes, len(next.blocks) > 0
+		usedBytes, hasBlocks = next.usedBytes, len(next.blocks) > 0
 	}
 	// A search through a backlog is not silence, so it never ends the watch.
 	if w.hasMore {
 		staleness = nil
 	}
-	isDue := hasNews
+	isDue := hasNews || hasBlocks
 	if !isDue {
 		if isDue, err = w.isDue(staleness); err != nil {
 			return 0, err
@@ -137,7 +145,7 @@ func (w *watch) fillResponse(
 	if isDue {
 		response.Cursor, response.HasMore = w.source.Cursor().Encode(), w.hasMore
 	}
-	if w.hasMore && keepsBuffers && len(response.GetBlocks()) > 0 {
+	if w.hasMore && keepsBuffers && hasBlocks {
 		usedBytes += backlogReaderBytes
 	} else if w.hasMore && isDue {
 		w.source.ReleaseBuffers()
