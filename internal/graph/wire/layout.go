@@ -1,5 +1,7 @@
 package wire
 
+import "github.com/salvora/blocklace/internal/base/binenc"
+
 // List limits. A message that exceeds one is malformed.
 const (
 	// MaxMemberCount limits the entries of Members, Progress and Routes, and
@@ -100,51 +102,51 @@ func (*RestoreReply) messageType() byte    { return typeRestoreReply }
 func (*AncestorRequest) messageType() byte { return typeAncestorRequest }
 func (*AncestorReply) messageType() byte   { return typeAncestorReply }
 
-func (m *Members) code(c *codec) { codeList(c, &m.IDs, MaxMemberCount, c.codeMemberID) }
+func (m *Members) code(c *codec) { binenc.CodeList(&c.Codec, &m.IDs, MaxMemberCount, c.codeMemberID) }
 
 // Each Creator is coded as its difference from the previous entry's, modulo
 // MaxMemberCount, which takes one byte for entries in ascending order.
 func (m *Progress) code(c *codec) {
 	previous := 0
-	codeList(c, &m.Entries, MaxMemberCount, func(entry *ProgressEntry) {
+	binenc.CodeList(&c.Codec, &m.Entries, MaxMemberCount, func(entry *ProgressEntry) {
 		difference := (entry.Creator - previous + MaxMemberCount) % MaxMemberCount
 		c.codeIndex(&difference)
 		previous = (previous + difference) % MaxMemberCount
-		if c.isDecoding {
+		if c.IsDecoding {
 			entry.Creator = previous
 		}
-		c.codeInteger(&entry.Increase)
+		c.CodeInteger(&entry.Increase)
 	})
 }
 
 func (m *Routes) code(c *codec) {
-	codeList(c, &m.Entries, MaxMemberCount, func(entry *RouteEntry) {
+	binenc.CodeList(&c.Codec, &m.Entries, MaxMemberCount, func(entry *RouteEntry) {
 		c.codeIndex(&entry.Creator)
-		c.codeBounded(&entry.Distance, Unreachable, "distance")
+		c.CodeBounded(&entry.Distance, Unreachable, "distance")
 	})
 }
 
-func (m *Heads) code(c *codec) { codeList(c, &m.IDs, MaxHeadCount, c.codeID) }
+func (m *Heads) code(c *codec) { binenc.CodeList(&c.Codec, &m.IDs, MaxHeadCount, c.codeID) }
 
 func (m *State) code(c *codec) {
-	c.codeBounded(&m.MemberCount, MaxMemberCount, "member count")
-	c.codeBool(&m.IsRecovered)
-	c.codeBool(&m.IsFetchingBacklog)
-	c.codeArray(m.BarredDigest[:])
+	c.CodeBounded(&m.MemberCount, MaxMemberCount, "member count")
+	c.CodeBool(&m.IsRecovered)
+	c.CodeBool(&m.IsFetchingBacklog)
+	c.CodeArray(m.BarredDigest[:])
 }
 
 func (*Probe) code(*codec) {}
 
-func (m *Report) code(c *codec) { c.codeBool(&m.HasPeers) }
+func (m *Report) code(c *codec) { c.CodeBool(&m.HasPeers) }
 
 func (m *Tick) code(c *codec) {
-	c.codeInteger(&m.Number)
-	c.codeBounded(&m.NextMilliseconds, MaxTickMilliseconds, "time to the next frame")
+	c.CodeInteger(&m.Number)
+	c.CodeBounded(&m.NextMilliseconds, MaxTickMilliseconds, "time to the next frame")
 }
 
 func (m *Subscribe) code(c *codec) {
 	c.codeIndex(&m.Creator)
-	c.codeInteger(&m.After)
+	c.CodeInteger(&m.After)
 }
 
 func (m *Unsubscribe) code(c *codec) { c.codeIndex(&m.Creator) }
@@ -154,64 +156,64 @@ func (m *Range) code(c *codec) { c.codeRange(&m.Range) }
 func (m *Conflict) code(c *codec) { c.codeAttestation(&m.Attestation) }
 
 func (m *DocumentOffer) code(c *codec) {
-	codeList(c, &m.Keys, MaxDocumentKeyCount, c.codeDocumentKey)
+	binenc.CodeList(&c.Codec, &m.Keys, MaxDocumentKeyCount, c.codeDocumentKey)
 }
 
 func (m *DocumentRequest) code(c *codec) {
-	codeList(c, &m.Keys, MaxDocumentKeyCount, c.codeDocumentKey)
+	binenc.CodeList(&c.Codec, &m.Keys, MaxDocumentKeyCount, c.codeDocumentKey)
 }
 
 func (m *Document) code(c *codec) {
 	c.codeDocumentKind(&m.Kind)
 	length := uint64(len(m.Encoding))
-	c.codeBounded(&length, MaxDocumentBytes, "document length")
-	c.codeSlice(&m.Encoding, int(length))
+	c.CodeBounded(&length, MaxDocumentBytes, "document length")
+	c.CodeSlice(&m.Encoding, int(length))
 }
 
 func (m *FetchRequest) code(c *codec) {
-	c.codeInteger(&m.FetchID)
-	c.codeInteger(&m.Credit)
-	codeList(c, &m.Held, MaxHeldCount, c.codeID)
-	codeList(c, &m.Forked, MaxMemberCount, c.codeMemberID)
-	c.codeBool(&m.IsMainOnly)
-	codeList(c, &m.Limits, MaxMemberCount, func(limit *Limit) {
+	c.CodeInteger(&m.FetchID)
+	c.CodeInteger(&m.Credit)
+	binenc.CodeList(&c.Codec, &m.Held, MaxHeldCount, c.codeID)
+	binenc.CodeList(&c.Codec, &m.Forked, MaxMemberCount, c.codeMemberID)
+	c.CodeBool(&m.IsMainOnly)
+	binenc.CodeList(&c.Codec, &m.Limits, MaxMemberCount, func(limit *Limit) {
 		c.codeMemberID(&limit.Creator)
-		c.codeInteger(&limit.Sequence)
+		c.CodeInteger(&limit.Sequence)
 	})
 }
 
 func (m *AncestorRequest) code(c *codec) {
-	c.codeInteger(&m.FetchID)
-	codeList(c, &m.Blocks, MaxAncestorRequestCount, c.codeID)
-	c.codeInteger(&m.Depth)
+	c.CodeInteger(&m.FetchID)
+	binenc.CodeList(&c.Codec, &m.Blocks, MaxAncestorRequestCount, c.codeID)
+	c.CodeInteger(&m.Depth)
 }
 
 func (m *AncestorReply) code(c *codec) {
-	c.codeInteger(&m.FetchID)
-	codeList(c, &m.Ranges, MaxRestoredRangeCount, c.codeRange)
+	c.CodeInteger(&m.FetchID)
+	binenc.CodeList(&c.Codec, &m.Ranges, MaxRestoredRangeCount, c.codeRange)
 }
 
 func (m *FetchCredit) code(c *codec) {
-	c.codeInteger(&m.FetchID)
-	c.codeInteger(&m.Credit)
-	c.codeInteger(&m.PackBytes)
+	c.CodeInteger(&m.FetchID)
+	c.CodeInteger(&m.Credit)
+	c.CodeInteger(&m.PackBytes)
 }
 
-func (m *FetchCancel) code(c *codec) { c.codeInteger(&m.FetchID) }
+func (m *FetchCancel) code(c *codec) { c.CodeInteger(&m.FetchID) }
 
 func (m *Pack) code(c *codec) {
-	c.codeInteger(&m.FetchID)
-	c.codeSlice(&m.Data, len(c.input.Rest()))
+	c.CodeInteger(&m.FetchID)
+	c.CodeSlice(&m.Data, len(c.Input.Rest()))
 }
 
-func (m *FetchEnd) code(c *codec) { c.codeInteger(&m.FetchID) }
+func (m *FetchEnd) code(c *codec) { c.CodeInteger(&m.FetchID) }
 
 func (m *RestoreRequest) code(c *codec) {
-	c.codeInteger(&m.First)
+	c.CodeInteger(&m.First)
 	c.codeID(&m.Last)
 }
 
 func (m *RestoreReply) code(c *codec) {
 	m.Request.code(c)
-	codeList(c, &m.Ranges, MaxRestoredRangeCount, c.codeRange)
+	binenc.CodeList(&c.Codec, &m.Ranges, MaxRestoredRangeCount, c.codeRange)
 }
