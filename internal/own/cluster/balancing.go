@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/internal/own/clusterwire"
@@ -29,6 +31,12 @@ const (
 	slowLeaderFactor = 1.75
 	slowLeaderTicks  = 10
 	maxYieldBackoff  = 8
+	// laggingDelay is the processing delay from which a node counts as behind. A leader that
+	// lags delays every own block, so it waits only laggingLeaderTicks. No lagging node is chosen.
+	laggingDelay       = 500 * time.Millisecond
+	laggingLeaderTicks = 3
+	// yieldMemoryTicks without being slow make a node forget one doubling of its wait.
+	yieldMemoryTicks = uint64(10 * time.Minute / TickInterval)
 )
 
 // balancer chooses the follower whose entries are batched, and when the leader yields to a faster node.
@@ -43,6 +51,7 @@ type balancer struct {
 	isFlushScheduled bool
 	slowTicks        int
 	yieldCount       int
+	lastSlowTick     uint64
 }
 
 func (b *balancer) handleReport(peer *sibling, report *clusterwire.DelayReport) {
@@ -67,36 +76,59 @@ func (peer *sibling) estimateResponseTime() time.Duration {
 }
 
 func (b *balancer) tick(commitLatency time.Duration) {
-	faster, slower := b.siblings[0], b.siblings[1]
 	b.batchedFollower = nil
-	if !b.consensus.isLeader() || !b.hasCurrentReport(faster) || !b.hasCurrentReport(slower) {
+	if b.Executor.TickCount() >= b.lastSlowTick+yieldMemoryTicks {
+		b.lastSlowTick = b.Executor.TickCount()
+		b.yieldCount = max(b.yieldCount-1, 0)
+	}
+	followers := b.listResponsiveFollowers()
+	if len(followers) == 0 {
 		b.slowTicks = 0
 		return
 	}
-	if slower.estimateResponseTime() < faster.estimateResponseTime() {
-		faster, slower = slower, faster
-	}
 	ownDelay, _ := b.Application.GetLoad()
-	if max(ownDelay, slower.follower.report.ProcessingDelay) >= BusyDelay || commitLatency >= busyCommitLatency {
-		b.batchedFollower = slower
+	if len(followers) == len(b.siblings) {
+		slower := followers[1]
+		if max(ownDelay, slower.follower.report.ProcessingDelay) >= BusyDelay || commitLatency >= busyCommitLatency {
+			b.batchedFollower = slower
+		}
 	}
-	b.yieldIfSlower(ownDelay, faster)
+	b.yieldIfSlower(ownDelay, followers[0])
 }
 
-func (b *balancer) yieldIfSlower(ownDelay time.Duration, follower *sibling) {
-	threshold := time.Duration(slowLeaderFactor * float64(follower.follower.report.ProcessingDelay))
-	if ownDelay < max(slowLeaderDelay, threshold) {
+// listResponsiveFollowers returns a leader's followers with a current report, the fastest first.
+func (b *balancer) listResponsiveFollowers() (followers []*sibling) {
+	for _, peer := range b.siblings {
+		if b.consensus.isLeader() && b.hasCurrentReport(peer) {
+			followers = append(followers, peer)
+		}
+	}
+	slices.SortStableFunc(followers, func(first, second *sibling) int {
+		return cmp.Compare(first.estimateResponseTime(), second.estimateResponseTime())
+	})
+	return followers
+}
+
+func (b *balancer) yieldIfSlower(ownDelay time.Duration, successor *sibling) {
+	successorDelay := successor.follower.report.ProcessingDelay
+	threshold := max(slowLeaderDelay, time.Duration(slowLeaderFactor*float64(successorDelay)))
+	if ownDelay < threshold || successorDelay >= laggingDelay {
 		b.slowTicks = max(b.slowTicks-1, 0)
 		return
 	}
 	b.slowTicks++
-	if b.slowTicks < slowLeaderTicks<<b.yieldCount || b.consensus.getTransferee() != nil {
+	b.lastSlowTick = b.Executor.TickCount()
+	waitTicks := slowLeaderTicks
+	if ownDelay >= laggingDelay {
+		waitTicks = laggingLeaderTicks
+	}
+	if b.slowTicks < waitTicks<<b.yieldCount || b.consensus.getTransferee() != nil {
 		return
 	}
 	b.slowTicks = 0
 	b.yieldCount = min(b.yieldCount+1, maxYieldBackoff)
 	b.batchedFollower = nil
-	b.election.startTransfer(follower, "a sibling is faster")
+	b.election.startTransfer(successor, "a sibling is faster")
 }
 
 // hasCurrentReport reports whether peer is responsive and takes new entries at once.
