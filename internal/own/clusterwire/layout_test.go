@@ -1,0 +1,110 @@
+package clusterwire
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+// fillValue gives every field below value a distinct value that is not zero.
+func fillValue(value reflect.Value, counter *uint64) {
+	*counter++
+	switch value.Kind() {
+	case reflect.Bool:
+		value.SetBool(true)
+	case reflect.Int, reflect.Int64:
+		value.SetInt(int64(*counter))
+	case reflect.Slice:
+		value.Set(reflect.MakeSlice(value.Type(), 1, 1))
+		fillValue(value.Index(0), counter)
+	case reflect.Array:
+		for index := range value.Len() {
+			fillValue(value.Index(index), counter)
+		}
+	case reflect.Struct:
+		for index := range value.NumField() {
+			fillValue(value.Field(index), counter)
+		}
+	case reflect.Pointer:
+		value.Set(reflect.ValueOf(&raftpb.Message{Term: new(*counter), Entries: []*raftpb.Entry{{Data: []byte("data")}}}))
+	default:
+		value.SetUint(*counter)
+	}
+}
+
+// createSamples returns a message of each type, so a new type or field is covered without an edit.
+func createSamples() (samples []Message) {
+	for _, prototype := range prototypes {
+		sample := reflect.New(reflect.TypeOf(prototype).Elem())
+		fillValue(sample.Elem(), new(uint64))
+		samples = append(samples, sample.Interface().(Message))
+	}
+	return samples
+}
+
+func areEqual(first, second Message) bool {
+	firstRaft, isFirstRaft := first.(*Raft)
+	secondRaft, isSecondRaft := second.(*Raft)
+	if isFirstRaft && isSecondRaft {
+		return proto.Equal(firstRaft.Message, secondRaft.Message)
+	}
+	return reflect.DeepEqual(first, second)
+}
+
+func TestEveryFieldSurvivesEncodingAndEveryTruncationFails(t *testing.T) {
+	for _, sample := range createSamples() {
+		encoding := Append(nil, sample)
+		decoded, rest, err := Decode(append(encoding, 0xaa))
+		if err != nil || !areEqual(decoded, sample) || !bytes.Equal(rest, []byte{0xaa}) {
+			t.Errorf("%T decodes as %+v with rest %x and error %v, expected %+v", sample, decoded, rest, err, sample)
+		}
+		for length := range encoding {
+			if _, _, err := Decode(encoding[:length]); err == nil {
+				t.Errorf("%d of the %d bytes of %T decode", length, len(encoding), sample)
+			}
+		}
+	}
+}
+
+func TestMessagesContinueAcrossFrames(t *testing.T) {
+	for size := network.MaxFrameBytes - 12; size < network.MaxFrameBytes+4; size++ {
+		expected := []Message{&Proposal{Term: 1, Data: bytes.Repeat([]byte{7}, size)}, &BarrierQuery{Round: 2}}
+		var writer FrameWriter
+		var reader FrameReader
+		var actual []Message
+		for _, message := range expected {
+			writer.Add(message)
+		}
+		writer.Flush(func(frame []byte) {
+			messages, err := reader.Read(frame)
+			if err != nil || len(frame) > network.MaxFrameBytes {
+				t.Fatalf("frame of %d bytes has error %v", len(frame), err)
+			}
+			actual = append(actual, messages...)
+		})
+		if !reflect.DeepEqual(actual, expected) {
+			t.Errorf("a proposal of %d bytes and a query arrive as %d other messages", size, len(actual))
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, sample := range createSamples() {
+		f.Add(Append(nil, sample))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		message, _, err := Decode(data)
+		if err != nil {
+			return
+		}
+		decoded, rest, err := Decode(Append(nil, message))
+		if err != nil || len(rest) > 0 || !areEqual(decoded, message) {
+			t.Errorf("%+v decodes as %+v with rest %x and error %v", message, decoded, rest, err)
+		}
+	})
+}

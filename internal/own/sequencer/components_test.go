@@ -1,0 +1,295 @@
+package sequencer
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/own/cluster"
+	"github.com/salvora/blocklace/internal/own/clusterwire"
+	"github.com/salvora/blocklace/internal/own/ownchain"
+	"github.com/salvora/blocklace/internal/own/signer"
+	"github.com/salvora/blocklace/internal/test/simulator/scheduler"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+	"github.com/salvora/blocklace/roster"
+)
+
+// fixture is the environment of one component, with no Raft and no links. It
+// is node 0's clusterNode, Graph and signingGuard; a method that it lacks panics.
+type fixture struct {
+	*testing.T
+	clusterNode
+	Graph
+	env        *environment
+	clock      *scheduler.Scheduler
+	consortium *testnetwork.Network
+
+	isLeader, isSigningAllowed bool
+	sent                       []clusterwire.Message
+	published                  []block.Range
+	yieldCount                 int
+}
+
+func newFixture(t *testing.T) *fixture {
+	limitRanges := func(genesis *roster.Genesis) { genesis.Settings.MaxBlocksPerSignature = 4 }
+	f := &fixture{T: t, clock: scheduler.New(1), consortium: testnetwork.New(1, 2, limitRanges)}
+	member, fileSystem, loop := f.consortium.Members[0], simdisk.New(1).FS(), f.clock.NewLoop()
+	chainOptions := ownchain.Options{FS: fileSystem, Directory: "own", NetworkID: f.consortium.ID, Member: member.ID}
+	storeOptions := blockstore.Options{FS: fileSystem, Directory: "graph", NetworkID: f.consortium.ID}
+	succeed := func() error { return nil }
+	hooks := cluster.Hooks{OnWake: succeed, OnTick: succeed, AfterCallback: succeed, OnFailure: f.requireNoError}
+	f.env = &environment{
+		Options: Options{
+			Loop:      loop,
+			FS:        fileSystem,
+			NetworkID: f.consortium.ID,
+			Self:      network.Peer{Member: member.ID},
+			Store:     testnetwork.Must(blockstore.Open(storeOptions)),
+			Graph:     f,
+			Keyring:   signer.New(signer.Key{Signer: member.SigningKey, Credential: member.Credential}),
+			Logger:    slog.New(slog.DiscardHandler),
+		},
+		executor:   cluster.NewExecutor(loop, hooks),
+		node:       f,
+		chain:      testnetwork.Must(ownchain.Open(chainOptions)),
+		operations: &operationTable{getTime: loop.Now},
+	}
+	return f
+}
+
+func (f *fixture) IsLeader() bool                          { return f.isLeader }
+func (f *fixture) IsRecovered() bool                       { return true }
+func (f *fixture) IsCaughtUp() bool                        { return true }
+func (f *fixture) IsLinked(int) bool                       { return true }
+func (f *fixture) SiblingIndexes() [2]int                  { return [2]int{1, 2} }
+func (f *fixture) Send(_ int, message clusterwire.Message) { f.Broadcast(message) }
+func (f *fixture) Broadcast(message clusterwire.Message)   { f.sent = append(f.sent, message) }
+func (f *fixture) YieldLeadership(string)                  { f.yieldCount++ }
+func (f *fixture) Roster() *roster.Roster                  { return f.consortium.Roster }
+func (f *fixture) IsBarred(block.MemberID) bool            { return false }
+func (f *fixture) GetPublishInterval() time.Duration       { return 100 * time.Millisecond }
+func (f *fixture) Publish(signed block.Range)              { f.published = append(f.published, signed) }
+func (f *fixture) maySign() bool                           { return f.isSigningAllowed }
+func (f *fixture) checkOwnBlocks() (block.ID, error)       { return f.env.getStoreHead(), nil }
+
+func (f *fixture) requireNoError(err error) {
+	f.Helper()
+	if err != nil {
+		f.Fatal(err)
+	}
+}
+
+func (f *fixture) writeLog() {
+	log := f.env.chain.Log()
+	f.requireNoError(log.BeginWrite(f.env.chain.AppliedOffset()).Run())
+	log.EndWrite()
+}
+
+const fixturePayload = "payload of the fixture"
+
+// commitRecords applies count records, and returns their blocks.
+func (f *fixture) commitRecords(count int) (ids []block.ID) {
+	chain, random := f.env.chain, rand.NewChaCha8([32]byte{})
+	for range count {
+		metadata := block.Metadata{Kind: "trade", RecordedAt: f.clock.Now()}
+		record := testnetwork.Must(block.NewRecord(random, metadata, nil, []byte(fixturePayload)))
+		item, content := ownchain.NewRecordItem(f.env.Self.Member, record)
+		if chain.Head().Sequence == 0 {
+			item.Header.Credential = f.env.findFirstCredential()
+		}
+		data := ownchain.EncodeEntry(&ownchain.Proposal{Items: [][]byte{item.Encode()}, Contents: [][]byte{content}})
+		entry := &raftpb.Entry{Term: new(uint64(1)), Index: new(chain.AppliedIndex() + 1), Data: data}
+		f.requireNoError(chain.Log().Append([]*raftpb.Entry{entry}))
+		f.requireNoError(chain.Apply(entry, func(outcome ownchain.Outcome) { f.requireNoError(outcome.Err) }))
+		ids = append(ids, chain.Head())
+	}
+	f.writeLog()
+	return ids
+}
+
+func (f *fixture) storeRange(signed *block.HashedRange) {
+	store := f.env.Store
+	f.requireNoError(errors.Join(store.Append([]*block.HashedRange{signed}, f.clock.Now()), store.Flush(), store.Sync()))
+}
+
+func TestPublisherSignsOnlyAsAConfirmedLeaderAndYieldsWhenStalled(t *testing.T) {
+	f := newFixture(t)
+	p := newPublisher(f.env, f, nil)
+	p.onPublished = func() {}
+	runTicks := func(count int) {
+		for range count {
+			p.tick()
+			f.clock.RunFor(cluster.TickInterval)
+		}
+	}
+	f.commitRecords(6)
+	for _, isLeader := range []bool{false, true} {
+		f.isLeader, f.isSigningAllowed = isLeader, !isLeader
+		runTicks(2)
+	}
+	if len(f.published) > 0 {
+		t.Fatal("a follower or an unconfirmed leader has published")
+	}
+	f.isSigningAllowed = true
+	runTicks(2)
+	if len(f.published) != 2 || f.published[0].Count != 4 || f.published[1].Last() != 6 {
+		t.Fatalf("published ranges are %+v, expected blocks 1 to 4 and 5 to 6", f.published)
+	}
+	// The store never receives the blocks.
+	runTicks(transferTicks)
+	if len(f.published) <= 2 || f.yieldCount != 1 {
+		t.Errorf("%d ranges are published with %d transfers, expected repetitions and one", len(f.published), f.yieldCount)
+	}
+}
+
+func TestConfirmerIgnoresAnAnswerFromBeforeARestart(t *testing.T) {
+	f := newFixture(t)
+	c := newConfirmer(f.env, 1, nil, nil)
+	c.start(true)
+	restart := &clusterwire.ConfirmationQuery{Restarts: []uint64{7}}
+	for _, step := range []struct {
+		description string
+		run         func()
+		maySign     bool
+	}{
+		{"the start beside confirmed siblings", func() {}, true},
+		{"a sibling's restart", func() { f.requireNoError(c.handleQuery(1, restart)) }, false},
+		{"an earlier answer", func() { c.handleAnswer(&clusterwire.ConfirmationAnswer{Round: 0}) }, false},
+		{"the current answer", func() { c.handleAnswer(&clusterwire.ConfirmationAnswer{Round: 1}) }, true},
+		{"a repetition of the restart", func() { f.requireNoError(c.handleQuery(2, restart)) }, true},
+	} {
+		step.run()
+		if c.maySign() != step.maySign {
+			t.Fatalf("maySign is %t after %s", c.maySign(), step.description)
+		}
+	}
+}
+
+func TestConfirmerRaisesTheAlarmForAnotherBlockAtACommittedSequence(t *testing.T) {
+	f := newFixture(t)
+	c := newConfirmer(f.env, 1, nil, nil)
+	alarmCount := 0
+	c.onAlarm = func() { alarmCount++ }
+	c.start(true)
+	f.commitRecords(2)
+	f.storeRange(f.consortium.Members[0].NewChain().Extend(1))
+	_, err := c.checkOwnBlocks()
+	if err != nil || c.maySign() || alarmCount != 1 {
+		t.Errorf("error is %v and maySign %t after %d alarms, expected one alarm", err, c.maySign(), alarmCount)
+	}
+}
+
+func TestPointerCheckerNeedsTwoHoldersOrThreeDenials(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		isHeldHere bool
+		answers    []bool // of nodes 1 and 2, as far as they answer
+		expected   error
+	}{
+		"here and at a sibling":  {true, []bool{true}, nil},
+		"at both siblings":       {false, []bool{true, true}, nil},
+		"only here":              {true, []bool{false, false}, ErrUnavailable},
+		"nowhere":                {false, []bool{false, false}, ErrUnknownReference},
+		"perhaps at silent node": {false, []bool{false}, ErrUnavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			foreign := f.consortium.Members[1].NewChain().Extend(1)
+			if testCase.isHeldHere {
+				f.storeRange(foreign)
+			}
+			p := newPointerChecker(f.env)
+			var results []error
+			f.requireNoError(p.checkReferences([]block.ID{foreign.LastID()}, func(errs []error) error {
+				results = append(results, errs...)
+				return nil
+			}))
+			serial := f.sent[0].(*clusterwire.PointerQuery).Serial
+			for i, isDurable := range testCase.answers {
+				f.requireNoError(p.handleAnswer(1+i, &clusterwire.PointerAnswer{Serial: serial, AreDurable: []bool{isDurable}}))
+			}
+			f.clock.RunFor(2 * maxPointerWait)
+			if len(results) != 1 || !errors.Is(results[0], testCase.expected) {
+				t.Errorf("results are %v, expected %v", results, testCase.expected)
+			}
+		})
+	}
+}
+
+func TestRepairerWritesOnlyBytesThatMatchTheChecksum(t *testing.T) {
+	f := newFixture(t)
+	f.commitRecords(1)
+	readLog := func() []byte { return testnetwork.Must(durable.ReadFile(f.env.FS, "own/log")) }
+	intact := readLog()
+	_, extent, err := f.env.chain.Log().ReadEntry(1)
+	f.requireNoError(err)
+	region := intact[extent.Offset:extent.End()]
+	file := testnetwork.Must(f.env.FS.OpenReadWrite("own/log"))
+	testnetwork.Must(file.WriteAt(make([]byte, len(region)), extent.Offset))
+
+	r := newRepairer(f.env)
+	retryCount := 0
+	damageErr := &ownchain.DamageError{Damage: ownchain.Damage{Extent: extent}}
+	f.requireNoError(r.retryAfterRepair(damageErr, f.env.operations.addInternal(), func() error {
+		retryCount++
+		return nil
+	}))
+	query := *f.sent[0].(*clusterwire.RepairQuery)
+	wrong := slices.Clone(region)
+	wrong[0]++
+	f.requireNoError(r.handleAnswer(1, &clusterwire.RepairAnswer{Query: query, Data: wrong}))
+	f.requireNoError(r.handleAnswer(2, &clusterwire.RepairAnswer{Query: query, Data: region}))
+	f.requireNoError(r.handleWrite())
+	if retryCount != 0 {
+		t.Fatal("the request is retried before the repair is durable")
+	}
+	f.writeLog()
+	f.requireNoError(r.handleWrite())
+	if retryCount != 1 || !bytes.Equal(readLog(), intact) {
+		t.Errorf("the request is retried %d times, or the log is not restored", retryCount)
+	}
+	if err := r.repairDamage(errRequestTimeout); !errors.Is(err, errRequestTimeout) {
+		t.Errorf("an error that is no damage becomes %v", err)
+	}
+}
+
+func TestReceiptSignerCompletesEachBatchOnceWithValidSignatures(t *testing.T) {
+	f := newFixture(t)
+	r := &receiptSigner{environment: f.env}
+	var completed [][]AppendResult
+	sizes := []int{1, 2, 3 * receiptsPerJob, 0}
+	for _, size := range sizes {
+		batch := &appendBatch{operation: f.env.operations.addInternal(), results: []AppendResult{{Err: ErrInvalid}}}
+		batch.done = func(results []AppendResult) { completed = append(completed, results) }
+		if size > 0 {
+			for _, id := range f.commitRecords(size) {
+				batch.results = append(batch.results, AppendResult{ID: id})
+			}
+		}
+		r.enqueue(batch)
+	}
+	r.startJobs()
+	f.clock.RunFor(time.Second)
+	if len(completed) != len(sizes) {
+		t.Fatalf("%d batches are complete, expected %d", len(completed), len(sizes))
+	}
+	for _, result := range slices.Concat(completed...) {
+		var expected block.Signature
+		if result.Err == nil {
+			expected = testnetwork.Must(block.SignBlock(f.consortium.Members[0].SigningKey, f.consortium.ID, result.ID))
+		}
+		if result.Signature != expected {
+			t.Errorf("block %s with error %v has signature %x, expected %x", result.ID, result.Err, result.Signature, expected)
+		}
+	}
+}
