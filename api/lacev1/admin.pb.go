@@ -384,9 +384,11 @@ type OverrideRecoveryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Scope RecoveryScope          `protobuf:"varint,1,opt,name=scope,proto3,enum=lace.v1.RecoveryScope" json:"scope,omitempty"`
 	// If set, another node refuses the call with "failed_precondition".
-	NodeIndex     *uint32 `protobuf:"varint,2,opt,name=node_index,json=nodeIndex,proto3,oneof" json:"node_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodeIndex *uint32 `protobuf:"varint,2,opt,name=node_index,json=nodeIndex,proto3,oneof" json:"node_index,omitempty"`
+	// With RECOVERY_SCOPE_PEERS, stop waiting for these members only. After a restore, nothing else ends the wait.
+	ExcludedMembers []string `protobuf:"bytes,3,rep,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *OverrideRecoveryRequest) Reset() {
@@ -431,6 +433,13 @@ func (x *OverrideRecoveryRequest) GetNodeIndex() uint32 {
 		return *x.NodeIndex
 	}
 	return 0
+}
+
+func (x *OverrideRecoveryRequest) GetExcludedMembers() []string {
+	if x != nil {
+		return x.ExcludedMembers
+	}
+	return nil
 }
 
 type OverrideRecoveryResponse struct {
@@ -657,11 +666,12 @@ const file_lacev1_admin_proto_rawDesc = "" +
 	"\x03ids\x18\x05 \x03(\tR\x03ids\x12\x16\n" +
 	"\x06detail\x18\x06 \x01(\tR\x06detail\x12\x1d\n" +
 	"\n" +
-	"node_index\x18\a \x01(\rR\tnodeIndex\"z\n" +
+	"node_index\x18\a \x01(\rR\tnodeIndex\"\xa5\x01\n" +
 	"\x17OverrideRecoveryRequest\x12,\n" +
 	"\x05scope\x18\x01 \x01(\x0e2\x16.lace.v1.RecoveryScopeR\x05scope\x12\"\n" +
 	"\n" +
-	"node_index\x18\x02 \x01(\rH\x00R\tnodeIndex\x88\x01\x01B\r\n" +
+	"node_index\x18\x02 \x01(\rH\x00R\tnodeIndex\x88\x01\x01\x12)\n" +
+	"\x10excluded_members\x18\x03 \x03(\tR\x0fexcludedMembersB\r\n" +
 	"\v_node_index\"\x1a\n" +
 	"\x18OverrideRecoveryResponse\"\x0f\n" +
 	"\rReloadRequest\"/\n" +

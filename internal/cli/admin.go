@@ -73,6 +73,11 @@ func (o recoveryOverride) newCommand(env *environment) *cobra.Command {
 	}
 	nodeIndex := command.Flags().Int("node", 0, "`index` of the waiting node")
 	isRiskAccepted := command.Flags().Bool("accept-risk", false, "confirm that the risk does not apply or is acceptable")
+	var excluded []string
+	if o.scope == lacev1.RecoveryScope_RECOVERY_SCOPE_PEERS {
+		command.Flags().StringArrayVar(&excluded, "exclude", nil,
+			"stop waiting for this `member` only; repeat it for each. After a restore, nothing else ends the wait")
+	}
 	requireFlags(command, "node")
 	command.RunE = env.withClient(func(command *cobra.Command, api *client.Client, _ []string) error {
 		if err := checkNodeIndex(*nodeIndex, api.NodeCount()); err != nil {
@@ -82,11 +87,12 @@ func (o recoveryOverride) newCommand(env *environment) *cobra.Command {
 			return withHint(errors.New("nothing was changed. "+o.risk), "repeat the command with --accept-risk")
 		}
 		request := &lacev1.OverrideRecoveryRequest{Scope: o.scope, NodeIndex: new(uint32(*nodeIndex))}
+		request.ExcludedMembers = excluded
 		if _, err := api.Node(*nodeIndex).OverrideRecovery(command.Context(), request); err != nil {
 			return err
 		}
 		return env.printResult(map[string]any{"node_index": *nodeIndex, "override": o.name}, func(w io.Writer) {
-			fmt.Fprintf(w, "node %d no longer waits for %s\n", *nodeIndex, o.name)
+			fmt.Fprintf(w, "node %d has the override for %s; lace status shows what it still waits for\n", *nodeIndex, o.name)
 		})
 	})
 	return command

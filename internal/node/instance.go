@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/api/apiserver"
 	"github.com/salvora/blocklace/internal/base/dialer"
 	"github.com/salvora/blocklace/internal/base/eventloop"
@@ -130,7 +131,7 @@ func (i *instance) startTransport() error {
 
 // updatePeers implements core.Options.UpdatePeers. It leaves the transport to
 // run, because SetTargets verifies certificates and must not stall the loop.
-func (i *instance) updatePeers(graph *replica.Replica) int {
+func (i *instance) updatePeers(graph *replica.Replica) (members []block.MemberID) {
 	siblings, peers := selectTargets(&i.node.config.Mesh, i.node.setup.Load().Self, graph.Roster(), graph.IsBarred)
 	select {
 	case <-i.targets:
@@ -143,7 +144,10 @@ func (i *instance) updatePeers(graph *replica.Replica) int {
 		neighbors[index] = target.Peer
 	}
 	i.neighbors.Store(&neighbors)
-	return len(peers)
+	for _, peer := range peers {
+		members = append(members, peer.Peer.Member)
+	}
+	return members
 }
 
 func (i *instance) setTargets(targets []transport.Target) {

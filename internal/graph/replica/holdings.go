@@ -87,7 +87,7 @@ func (r *Replica) CheckQuota() error { return r.quotas.CheckOwnQuota() }
 
 func (r *Replica) openQuotas() (err error) {
 	r.holdings = &holdings{
-		table: r.table, links: r.links, getPeerCount: func() int { return int(r.ownChain.peerCount.Load()) },
+		table: r.table, links: r.links, getPeerCount: func() int { return len(r.ListPeers()) },
 	}
 	r.quotas, err = quota.Open(quota.Options{
 		Loop: r.options.Loop, FS: r.options.FS, Directory: r.options.Directory, Self: r.options.Self.Member,

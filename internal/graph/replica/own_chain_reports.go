@@ -1,56 +1,76 @@
 package replica
 
 import (
+	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/routing"
 )
 
-// ownChainGracePeriod is how long one peer's report of a later own block holds
-// back the whole report, so that the block can be fetched. It applies once per
-// peer, which keeps a dishonest one from blocking appends.
-const ownChainGracePeriod = 5 * time.Second
+// PeerReport is what the node at the other end of a link to a peer says that it holds of the own chain.
+type PeerReport struct {
+	Member   block.MemberID
+	Sequence uint64
+	// IsRecovered is false while that node may hold less than it once did.
+	IsRecovered bool
+}
 
-// ownChainReports compares the organization's own chain with what its peers hold of it.
+// ownChainReports tracks what the organization's peers hold of its own chain.
 type ownChainReports struct {
-	self      block.MemberID
-	table     *routing.Table
-	peerCount atomic.Int64
-	// firstDisagreements has when each peer first reported a later own block.
-	firstDisagreements map[block.MemberID]time.Time
+	self  block.MemberID
+	table *routing.Table
+	peers atomic.Pointer[[]block.MemberID]
+	// replicatedSequence is the last own block that any peer has reported.
+	replicatedSequence atomic.Uint64
 }
 
-// SetPeerCount sets the number of peer organizations that the node links to.
-func (r *Replica) SetPeerCount(count int) { r.ownChain.peerCount.Store(int64(count)) }
-
-// OwnChainReport returns how many peer organizations report no own block
-// beyond the committed own head, and how many peer organizations there are.
-func (r *Replica) OwnChainReport() (agreeingCount, peerCount int) {
-	return r.status.Load().agreeingPeerCount, int(r.ownChain.peerCount.Load())
+// SetPeers sets the peer organizations that the node links to.
+func (r *Replica) SetPeers(peers []block.MemberID) {
+	sorted := slices.SortedFunc(slices.Values(peers), func(a, b block.MemberID) int { return slices.Compare(a[:], b[:]) })
+	r.ownChain.peers.Store(&sorted)
 }
 
-func (o *ownChainReports) countAgreeingPeers(connections []*connection, now time.Time) (count int) {
-	self, isMember := o.table.FindCreator(o.self)
-	if !isMember {
-		return 0
+// ListPeers returns the argument of SetPeers in ascending order. The caller must not modify it.
+func (r *Replica) ListPeers() []block.MemberID {
+	if peers := r.ownChain.peers.Load(); peers != nil {
+		return *peers
 	}
-	isHeldBack := false
-	for _, open := range connections {
-		switch peer := open.link.Peer().Member; {
-		case open.neighbor.IsSibling() || open.source.State.MemberCount <= uint64(self):
-		case open.neighbor.Advertised(self) > o.table.Committed(self):
-			if o.firstDisagreements[peer].IsZero() {
-				o.firstDisagreements[peer] = now
-			}
-			isHeldBack = isHeldBack || now.Sub(o.firstDisagreements[peer]) < ownChainGracePeriod
-		case open.source.State.IsRecovered:
-			count++
+	return nil
+}
+
+// ListPeerReports returns the report of each open link to a peer. The caller must not modify it.
+func (r *Replica) ListPeerReports() []PeerReport { return r.status.Load().peerReports }
+
+// IsHeldByPeer reports whether another organization has reported the own block at sequence, so that the block
+// survives a restore of all three nodes. It is also true if no other organization can receive the block, because
+// all of them are barred or this one is.
+func (r *Replica) IsHeldByPeer(sequence uint64) bool {
+	self := r.ownChain.self
+	if sequence <= r.ownChain.replicatedSequence.Load() || r.IsBarred(self) {
+		return true
+	}
+	for _, member := range r.Roster().Members() {
+		if member.ID != self && !r.IsBarred(member.ID) {
+			return false
 		}
 	}
-	if isHeldBack {
-		return 0
+	return true
+}
+
+func (o *ownChainReports) collectReports(connections []*connection) (reports []PeerReport) {
+	self, isMember := o.table.FindCreator(o.self)
+	if !isMember {
+		return nil
 	}
-	return count
+	for _, open := range connections {
+		if open.neighbor.IsSibling() || open.source.State.MemberCount <= uint64(self) {
+			continue
+		}
+		sequence := open.neighbor.Advertised(self)
+		reports = append(reports, PeerReport{open.link.Peer().Member, sequence, open.source.State.IsRecovered})
+		// A report beyond this node's head proves nothing about blocks that the chain has yet to get.
+		o.replicatedSequence.Store(max(o.replicatedSequence.Load(), min(sequence, o.table.Committed(self))))
+	}
+	return reports
 }

@@ -160,7 +160,7 @@ func (r *Replica) createComponents() {
 	}
 	r.recovery = &recovery{self: self, store: store, logger: logger}
 	r.freshness = newFreshnessTracker(store.Durable(), r.table, r.links, r.startedAt)
-	r.ownChain = &ownChainReports{self: self.Member, table: r.table, firstDisagreements: map[block.MemberID]time.Time{}}
+	r.ownChain = &ownChainReports{self: self.Member, table: r.table}
 }
 
 func (r *Replica) handleAppend(group []*block.HashedRange) {

@@ -89,8 +89,8 @@ type Status struct {
 	Quotas []quota.Usage
 
 	takenAt           time.Time
-	detailsTakenAt    time.Time
-	agreeingPeerCount int
+	detailsTakenAt time.Time
+	peerReports []PeerReport
 }
 
 // Status returns the latest snapshot. The caller must not modify its slices.
@@ -106,7 +106,7 @@ func (r *Replica) publishStatus(now time.Time) {
 		WaitingFor:        r.recovery.waitingFor,
 		Counters:          r.collectCounters(),
 		takenAt:           now,
-		agreeingPeerCount: r.ownChain.countAgreeingPeers(r.links.open, now),
+		peerReports: r.ownChain.collectReports(r.links.open),
 	}
 	previous := r.status.Load()
 	// The details cost a pass over every route. A node that ticks continuously will soon be back.

@@ -41,8 +41,8 @@ type Options struct {
 	Logger  *slog.Logger
 
 	// UpdatePeers runs during Open and then, on the replica's loop, after each
-	// change of the roster or the evidence. It returns the number of peer organizations.
-	UpdatePeers func(*replica.Replica) (peerCount int)
+	// change of the roster or the evidence. It returns the peer organizations.
+	UpdatePeers func(*replica.Replica) (peers []block.MemberID)
 	// OnFailure runs after a storage error, at most once per component. The
 	// caller then closes the Core and may open it again.
 	OnFailure func(error)
@@ -110,13 +110,13 @@ func Open(options Options) (*Core, error) {
 	return c, nil
 }
 
-// openReplica sets the peer count before it returns, because a sequencer that
+// openReplica sets the peers before it returns, because a sequencer that
 // saw no peers would not wait for them to confirm its chain.
 func openReplica(options Options, store *blockstore.Store, logger *slog.Logger) (*replica.Replica, error) {
 	var opened atomic.Pointer[replica.Replica]
 	updatePeers := func() {
 		if r := opened.Load(); r != nil {
-			r.SetPeerCount(options.UpdatePeers(r))
+			r.SetPeers(options.UpdatePeers(r))
 		}
 	}
 	r, err := replica.New(replica.Options{

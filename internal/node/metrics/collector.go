@@ -119,7 +119,7 @@ func (e emitter) collectGraph(s *Snapshot) {
 	for kind, count := range linkCounts {
 		e.emitGauge("links", "Open mesh links.", count, "kind", kind)
 	}
-	_, peerCount := graph.OwnChainReport()
+	peerCount := len(graph.ListPeers())
 	e.emitGauge("peer_organizations", "Organizations that the node should have a link to.", float64(peerCount))
 	e.emitGauge("members", "Members in the roster, revoked ones included.", float64(len(graph.Roster().Members())))
 	e.emitGauge("evidence_proofs", "Members with a proof of equivocation.", float64(len(graph.Evidence())))

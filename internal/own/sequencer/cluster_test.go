@@ -5,11 +5,13 @@ import (
 	"encoding/binary"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/own/signer"
@@ -61,6 +63,7 @@ type node struct {
 	isRunning       bool
 	isGateClosed    bool
 	tips            []block.ID
+	unlinkedPeers []block.MemberID
 	failures        []error
 	processingDelay time.Duration
 }
@@ -208,14 +211,24 @@ func (n *node) IsCatchingUp() bool                { return false }
 func (n *node) GetPublishInterval() time.Duration { return 100 * time.Millisecond }
 func (n *node) GetProcessingDelay() time.Duration { return n.processingDelay }
 
-func (n *node) OwnChainReport() (agreeingCount, peerCount int) {
+func (n *node) ListPeers() (peers []block.MemberID) {
 	if n.cluster.hasNoPeers {
-		return 0, 0
+		return nil
 	}
-	if n.cluster.arePeersReachable && n.fetchedCount == len(n.cluster.published) {
-		return 2, 2
+	for _, member := range n.cluster.consortium.Members[1:] {
+		peers = append(peers, member.ID)
 	}
-	return 0, 2
+	return peers
+}
+
+func (n *node) ListPeerReports() (reports []replica.PeerReport) {
+	for _, peer := range n.ListPeers() {
+		if n.cluster.arePeersReachable && !slices.Contains(n.unlinkedPeers, peer) {
+			report := replica.PeerReport{Member: peer, Sequence: n.cluster.getPublishedSequence(), IsRecovered: true}
+			reports = append(reports, report)
+		}
+	}
+	return reports
 }
 
 func (n *node) SelectTips(limit int, _ bool) []block.ID {

@@ -3,6 +3,8 @@ package sequencer
 import (
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
@@ -24,6 +26,7 @@ type confirmer struct {
 	*environment
 	processID   uint64
 	adopter     *adopter
+	reports *peerReports
 	onConfirmed func()
 	onAlarm     func()
 
@@ -33,7 +36,7 @@ type confirmer struct {
 	restarts []uint64
 	// round counts the withdrawals, so that an earlier answer has no effect.
 	round uint64
-	// isOverridden skips the peers' report until the next withdrawal.
+	// isOverridden skips the peers' report until the next withdrawal, unless isRestored is set.
 	isOverridden bool
 	// isRestored reports that this node or a sibling started from a backup since the last confirmation.
 	isRestored bool
@@ -50,7 +53,7 @@ type confirmer struct {
 }
 
 func newConfirmer(env *environment, processID uint64, proposer *proposer, repairer *repairer) *confirmer {
-	c := &confirmer{environment: env, processID: processID, isRestored: env.IsRestored}
+	c := &confirmer{environment: env, processID: processID, isRestored: env.IsRestored, reports: newPeerReports(env)}
 	c.adopter = &adopter{
 		environment: env,
 		proposer:    proposer,
@@ -67,6 +70,13 @@ func (c *confirmer) override() error {
 		c.isOverridden = true
 	}
 	return nil
+}
+
+func (c *confirmer) excludePeers(members []block.MemberID) {
+	if !c.isConfirmed {
+		c.Logger.Warn("the operator has excluded peers from the report on the own chain", "peers", c.listNames(members))
+		c.reports.exclude(members)
+	}
 }
 
 func (c *confirmer) getChainState() clusterwire.ChainState {
@@ -94,13 +104,17 @@ func (c *confirmer) querySiblings() {
 }
 
 func (c *confirmer) query(nodeIndex int) {
-	if !c.isConfirmed {
-		restarts := c.restarts[max(len(c.restarts)-clusterwire.MaxRestartCount, 0):]
-		c.node.Send(
-			nodeIndex,
-			&clusterwire.ConfirmationQuery{Round: c.round, IsOverridden: c.isOverridden, Restarts: restarts},
-		)
+	if c.isConfirmed {
+		return
 	}
+	c.node.Send(nodeIndex, &clusterwire.ConfirmationQuery{
+		Round:         c.round,
+		IsOverridden:  c.isOverridden,
+		Restarts:      c.restarts[max(len(c.restarts)-clusterwire.MaxRestartCount, 0):],
+		IsRestored:    c.isRestored,
+		ExcludedPeers: c.reports.excluded,
+		Reports:       c.reports.listOwn(),
+	})
 }
 
 func (c *confirmer) handleQuery(nodeIndex int, query *clusterwire.ConfirmationQuery) error {
@@ -108,6 +122,10 @@ func (c *confirmer) handleQuery(nodeIndex int, query *clusterwire.ConfirmationQu
 		if !slices.Contains(c.restarts, processID) {
 			c.withdraw(processID)
 		}
+	}
+	if !c.isConfirmed {
+		c.isRestored = c.isRestored || query.IsRestored
+		c.reports.recordSibling(nodeIndex, query)
 	}
 	if !c.node.IsLeader() {
 		return nil
@@ -134,9 +152,15 @@ func (c *confirmer) withdraw(processID uint64) {
 
 func (c *confirmer) handleAnswer(answer *clusterwire.ConfirmationAnswer) {
 	if answer.Round == c.round {
-		c.isConfirmed = true
-		c.isOverridden = false
+		c.confirm()
 	}
+}
+
+func (c *confirmer) confirm() {
+	c.isConfirmed = true
+	c.isOverridden = false
+	c.waitingFor = ""
+	c.reports = newPeerReports(c.environment)
 }
 
 func (c *confirmer) tick() error {
@@ -154,6 +178,8 @@ func (c *confirmer) tick() error {
 		if err := c.confirmChain(); err != nil {
 			return err
 		}
+	} else if !c.isConfirmed {
+		c.waitingFor = c.describeMissingReport(c.getStoreHead().Sequence)
 	}
 	c.querySiblings()
 	return nil
@@ -164,43 +190,64 @@ func (c *confirmer) confirmChain() error {
 	if c.adopter.isProposing() || c.alarm != "" || c.node.AppliedTerm() != c.node.Term() {
 		return nil
 	}
-	// The report refers to a head of the store, so the head is read after it.
-	missingReport := c.describeMissingReport()
+	// The graph's recovery refers to a head of the store, so the head is read again after it.
+	missingReport := c.describeMissingReport(c.getStoreHead().Sequence)
 	storeHead, err := c.checkOwnBlocks()
 	switch {
 	case err != nil || c.alarm != "":
 		return err
 	case storeHead.Sequence > c.chain.Head().Sequence:
 		c.waitingFor = fmt.Sprintf("the adoption of own blocks up to sequence %d from the graph", storeHead.Sequence)
+		// The log has lost published blocks, so this is a restore even if it was one of volume snapshots.
+		c.isRestored = true
 		c.adopter.adoptBlocks(storeHead.Sequence)
-	case missingReport != "" && !c.isOverridden:
+	case missingReport != "":
 		c.waitingFor = missingReport
 	case c.chain.UnresolvedSequence() != 0:
 		c.waitingFor = "the repetition of the erasures that adopted blocks record"
 		return c.adopter.startErasureScan()
 	default:
-		c.isConfirmed = true
-		c.isOverridden = false
-		c.waitingFor = ""
+		c.confirm()
 		c.Logger.Info("the end of the own chain is confirmed", "sequence", c.chain.Head().Sequence)
 		c.onConfirmed()
 	}
 	return nil
 }
 
-// describeMissingReport says why other members may hold a later own block than the store, or returns "".
-func (c *confirmer) describeMissingReport() string {
-	agreeingCount, peerCount := c.Graph.OwnChainReport()
+// describeMissingReport says why other members may hold a later own block than storeSequence, or returns "".
+func (c *confirmer) describeMissingReport(storeSequence uint64) string {
+	peers := c.reports.classifyPeers(storeSequence, c.isRestored)
 	switch {
+	case c.isRestored && len(peers.missing) > 0:
+		// No general override applies: one silent peer with a later block is enough for a conviction.
+		return "these peers to report no later own block, because the own chain was restored: " +
+			c.listNames(peers.missing)
+	case c.isOverridden:
+		return ""
 	case !c.Graph.IsRecovered():
 		return "the recovery of the graph, which may hold later own blocks"
-	case 2*agreeingCount < peerCount:
-		return fmt.Sprintf("half of the %d peers to report no later own block; %d have", peerCount, agreeingCount)
-	case peerCount == 0 && c.mayHaveUnknownPeers():
+	case len(peers.ahead) > 0:
+		return "later own blocks from these peers: " + c.listNames(peers.ahead)
+	case 2*len(peers.missing) > peers.count:
+		return fmt.Sprintf("half of the %d peers to report no later own block; these have not: %s",
+			peers.count, c.listNames(peers.missing))
+	case len(c.Graph.ListPeers()) == 0 && c.mayHaveUnknownPeers():
 		return "peers to report no later own block; this node has none, so give it the missing amendments or peer settings"
 	default:
 		return ""
 	}
+}
+
+func (c *confirmer) listNames(ids []block.MemberID) string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = id.String()
+		if member, isKnown := c.Graph.Roster().Member(id); isKnown {
+			names[i] = member.Name
+		}
+		names[i] = strconv.Quote(names[i])
+	}
+	return strings.Join(names, ", ")
 }
 
 // mayHaveUnknownPeers reports whether a node without peers must assume that
@@ -219,7 +266,7 @@ func (c *confirmer) describeWait() string {
 	switch {
 	case c.isConfirmed:
 		return ""
-	case c.node.IsLeader() && c.waitingFor != "":
+	case c.waitingFor != "":
 		return c.waitingFor
 	default:
 		return "the leader to confirm, from its peers, that no later own block exists"

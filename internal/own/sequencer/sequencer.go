@@ -25,6 +25,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
@@ -49,7 +50,8 @@ type Graph interface {
 	IsCatchingUp() bool
 	GetProcessingDelay() time.Duration
 	GetPublishInterval() time.Duration
-	OwnChainReport() (agreeingCount, peerCount int)
+	ListPeers() []block.MemberID
+	ListPeerReports() []replica.PeerReport
 	Publish(signed block.Range)
 	SelectTips(limit int, recordsOnly bool) []block.ID
 }
@@ -81,7 +83,7 @@ type Options struct {
 	// no recovery rule, so it is safe to leave it set.
 	Bootstrap bool
 	// IsRestored states that Directory comes from a backup and that the node
-	// has not been ready since. An empty peer set then confirms nothing.
+	// has not been ready since. Every peer must then report, and an empty peer set confirms nothing.
 	IsRestored bool
 	// PublishInterval is the least time between publications. The default is Graph.GetPublishInterval.
 	PublishInterval time.Duration
@@ -267,9 +269,18 @@ func Check(
 func (s *Sequencer) OverrideSiblings() { s.env.executor.Post(s.node.OverrideSiblings) }
 
 // OverridePeers lets the chain continue without the report of half of the
-// peers. If two nodes were restored and a peer holds a later own block, the
+// peers, unless it is known to be restored. If two nodes were rolled back and a peer holds a later own block, the
 // next append forks the chain and the organization is convicted.
 func (s *Sequencer) OverridePeers() { s.env.executor.Post(s.confirmer.override) }
+
+// ExcludePeers lets the chain continue without the reports of members, also after a restore. If one of them holds
+// a later own block, the next append forks the chain and the organization is convicted.
+func (s *Sequencer) ExcludePeers(members []block.MemberID) {
+	s.env.executor.Post(func() error {
+		s.confirmer.excludePeers(members)
+		return nil
+	})
+}
 
 // Resign prepares a planned stop. The node campaigns no more and, if it leads,
 // transfers leadership to a sibling. done runs once the node has a new leader

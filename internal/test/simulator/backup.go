@@ -20,6 +20,8 @@ type Backup struct {
 	Disks [network.NodeCount]*simdisk.Snapshot
 	// mayDiverge means that the disks can hold log entries that were never committed.
 	mayDiverge bool
+	// isArchive means that the restore is that of `lace restore`, which tells the nodes of it.
+	isArchive bool
 }
 
 // SnapshotDisks returns a backup made of volume snapshots.
@@ -56,15 +58,16 @@ func (n *Node) BackUpOwnChain(done func(Backup)) {
 		}
 		if !n.exposure.IsDiskCorrupt {
 			n.simulation.check(n, err)
-			done(newBackup(disk))
+			backup := newBackup(disk)
+			backup.isArchive = true
+			done(backup)
 		}
 	})
 }
 
-// isChainSafeAtPeers reports whether most peers of a stopped organization hold
-// all that it has published. Otherwise no protocol can keep a restore of all
-// three nodes from forking its chain, short of waiting for every member.
-func (o *Organization) isChainSafeAtPeers() bool {
+// isChainSafeAtPeers reports whether the peers of a stopped organization hold all that it has published: any one
+// of them if the nodes learn of the restore and so wait for every peer, and otherwise most of them.
+func (o *Organization) isChainSafeAtPeers(backup Backup) bool {
 	holderCount := 0
 	for _, peer := range o.peers {
 		nodeCount := 0
@@ -79,7 +82,7 @@ func (o *Organization) isChainSafeAtPeers() bool {
 			holderCount++
 		}
 	}
-	return 2*holderCount > len(o.peers)
+	return 2*holderCount > len(o.peers) || backup.isArchive && holderCount > 0
 }
 
 // RestoreAll kills all three nodes and restores a backup. Afterwards the checks
@@ -90,7 +93,9 @@ func (o *Organization) RestoreAll(backup Backup) {
 	}
 	for index, node := range o.Nodes {
 		node.RollBack(backup.Disks[index])
+		node.isRestored = backup.isArchive
 	}
+	o.isRestoring = true
 	o.restoreCount, o.restoredSequence, o.pendingOperationCount = o.restoreCount+1, o.publishedSequence, 0
 	o.mayDiverge, o.isRotating = backup.mayDiverge, false
 	o.simulation.checker.ForgetChainAfter(o.ID, o.restoredSequence)
@@ -99,6 +104,21 @@ func (o *Organization) RestoreAll(backup Backup) {
 		record.isAbandoned = record.isAbandoned || !record.IsAcknowledged() || record.ID.Sequence > o.restoredSequence
 		record.isErased = record.isErased && record.Content != nil &&
 			o.simulation.checker.HasTag(block.ErasureTag(record.Content.Metadata.Salt, record.ID.Sequence))
+	}
+}
+
+// excludeDishonestPeers plays the operator after a restore, who stops waiting for the peers that may never report.
+func (o *Organization) excludeDishonestPeers() {
+	o.isRestoring = o.isRestoring && slices.ContainsFunc(o.Nodes, func(node *Node) bool { return node.hasLostData })
+	if !o.isRestoring {
+		return
+	}
+	for _, peer := range o.peers {
+		for _, node := range o.listRunning() {
+			if !peer.organization.isHonest {
+				node.Core().Sequencer.ExcludePeers([]block.MemberID{peer.organization.ID})
+			}
+		}
 	}
 }
 

@@ -84,6 +84,7 @@ func (n *Node) Corrupt(bitCount int, isEligible func(path string) bool) {
 func (n *Node) loseData(cause string) {
 	n.Kill()
 	n.simulation.logf("%v %s", n, cause)
+	n.isRestored = false
 	n.hasLostData, n.promisedFrontier, n.promisedProofs = true, nil, nil
 }
 
@@ -95,8 +96,10 @@ func (n *Node) IsReady() bool {
 func (s *Simulation) noteRecoveries() {
 	for _, organization := range s.Organizations {
 		organization.handleDivergence()
+		organization.excludeDishonestPeers()
 		for _, node := range organization.Nodes {
 			node.hasLostData = node.hasLostData && !node.IsReady()
+			node.isRestored = node.isRestored && node.hasLostData
 		}
 	}
 }

@@ -233,11 +233,12 @@ func (i *injector) restoreOrganization(target *Node) func() {
 		return nil
 	}
 	o.PowerOff()
-	if i.Clock.RunFor(i.config.RoundTrip + 100*time.Millisecond); len(o.listRunning()) > 0 || !o.isChainSafeAtPeers() {
+	i.Clock.RunFor(i.config.RoundTrip + 100*time.Millisecond)
+	backup := selectOne(i.random, i.backups[o]...)
+	if len(o.listRunning()) > 0 || !o.isChainSafeAtPeers(backup) {
 		o.Start()
 		return nil
 	}
-	backup := selectOne(i.random, i.backups[o]...)
 	i.hasRestored, i.backups[o] = true, []Backup{newBackup(simdisk.New(0))}
 	o.RestoreAll(backup)
 	return o.Start

@@ -46,6 +46,8 @@ type Node struct {
 	mayFail bool
 	// hasLostData is set from a loss of synced data until the node has recovered.
 	hasLostData bool
+	// isRestored is the mark that `lace restore` leaves in the data directory.
+	isRestored bool
 	// promisedFrontier and promisedProofs are what the node has exposed, and so must keep.
 	promisedFrontier block.Frontier
 	promisedProofs   []block.MemberID
@@ -106,6 +108,7 @@ func (n *Node) Start() {
 		SequencerRandom: s.newChaCha8(),
 		Process:         n.clusterProcess,
 		Bootstrap:       true,
+		IsRestored: n.isRestored,
 		SegmentBytes:    s.config.SegmentBytes,
 		CheckpointBytes: s.config.CheckpointBytes,
 		RedundantEntry:  s.config.RedundantEntry,
@@ -227,10 +230,10 @@ func (n *Node) reopenLater(cause error) {
 
 // updatePeers checks the node's evidence and, like a real node,
 // keeps mesh links only to the peers in good standing. With the others it exchanges documents.
-func (n *Node) updatePeers(graph *replica.Replica) (peerCount int) {
+func (n *Node) updatePeers(graph *replica.Replica) (peers []block.MemberID) {
 	s, o := n.simulation, n.organization
 	if !n.isPoweredOn {
-		return 0
+		return nil
 	}
 	for _, proof := range graph.Evidence() {
 		if !slices.Contains(n.promisedProofs, proof.Offender()) {
@@ -241,7 +244,7 @@ func (n *Node) updatePeers(graph *replica.Replica) (peerCount int) {
 	for _, peer := range o.peers {
 		remote := peer.organization.Nodes[n.peer.NodeIndex]
 		if isInGoodStanding(graph, peer.organization) {
-			peerCount++
+			peers = append(peers, peer.organization.ID)
 		}
 		if !isInGoodStanding(graph, peer.organization) ||
 			remote.process != nil && !isInGoodStanding(remote.Core().Replica, o) {
@@ -252,7 +255,7 @@ func (n *Node) updatePeers(graph *replica.Replica) (peerCount int) {
 			s.mesh.Connect(n.peer, remote.peer, peer.primaryNodeIndex != n.peer.NodeIndex)
 		}
 	}
-	return peerCount
+	return peers
 }
 
 func isInGoodStanding(graph *replica.Replica, peer *Organization) bool {

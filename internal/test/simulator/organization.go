@@ -40,6 +40,8 @@ type Organization struct {
 	publishedSequence uint64
 	// restoredSequence is the last own block that survived a restore of all three nodes.
 	restoredSequence uint64
+	// isRestoring is set from a restore until all three nodes have been ready.
+	isRestoring bool
 	// mayDiverge is that of the restored Backup.
 	mayDiverge bool
 	// restoreCount ends the retries of operations from before a restore.

@@ -3,6 +3,7 @@ package simulator
 import (
 	"testing"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/node/core"
 )
@@ -30,7 +31,7 @@ func TestRestartReadsDoNotGrowWithHistory(t *testing.T) {
 			ReplicaLoop: s.Clock.NewLoop(), SequencerLoop: s.Clock.NewLoop(), FS: node.Disk.FS(), Directory: dataDirectory,
 			Roster: organization.roster, Self: node.peer, Keyring: organization.keyring, Logger: node.newLogger(),
 			ReplicaRandom: s.Clock.NewRandom(), SequencerRandom: s.newChaCha8(), SegmentBytes: segmentBytes,
-			UpdatePeers: func(*replica.Replica) int { return 0 },
+			UpdatePeers: func(*replica.Replica) []block.MemberID { return nil },
 		})
 		readBytes := node.Disk.GetReadBytes() - before
 		if err != nil || opened.Store.Durable().Head(head.Creator) != head {

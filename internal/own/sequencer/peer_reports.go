@@ -1,0 +1,114 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/own/cluster"
+	"github.com/salvora/blocklace/internal/own/clusterwire"
+)
+
+const (
+	// maxSiblingReportTicks discards the reports of a sibling that has stopped repeating them each tick.
+	maxSiblingReportTicks = 4
+	// fetchTimeoutTicks is how long a peer's report of a later own block delays confirmation, so that the block can
+	// be fetched. It applies once per peer, which keeps a dishonest one from blocking appends.
+	fetchTimeoutTicks = uint64(5 * time.Second / cluster.TickInterval)
+	// restoreReportCount is how many nodes of a peer must report after a restore. One could be cut off from the
+	// siblings that hold a later own block.
+	restoreReportCount = 2
+)
+
+// peerReports collects, during one wait for confirmation, what the peers hold of the own chain. Each node links
+// to the node of its own index at each peer, so the three nodes together hear from all nodes of a peer.
+type peerReports struct {
+	*environment
+	siblings [network.NodeCount]siblingReports
+	excluded []block.MemberID
+	// firstAheadTicks has when each peer first reported a later own block.
+	firstAheadTicks map[block.MemberID]uint64
+}
+
+type siblingReports struct {
+	reports []clusterwire.PeerReport
+	tick    uint64
+}
+
+// peerClasses is the result of classifyPeers.
+type peerClasses struct {
+	// count is the number of peers that are not excluded.
+	count int
+	// missing are those of them that have not reported that they hold no later own block.
+	missing []block.MemberID
+	// ahead are the peers whose later own block may still be fetched.
+	ahead []block.MemberID
+}
+
+func newPeerReports(env *environment) *peerReports {
+	return &peerReports{environment: env, firstAheadTicks: map[block.MemberID]uint64{}}
+}
+
+func (p *peerReports) listOwn() (reports []clusterwire.PeerReport) {
+	for _, report := range p.Graph.ListPeerReports() {
+		reports = append(reports, clusterwire.PeerReport(report))
+	}
+	return reports
+}
+
+func (p *peerReports) recordSibling(nodeIndex int, query *clusterwire.ConfirmationQuery) {
+	p.siblings[nodeIndex] = siblingReports{query.Reports, p.executor.TickCount()}
+	p.exclude(query.ExcludedPeers)
+}
+
+func (p *peerReports) exclude(members []block.MemberID) {
+	for _, member := range members {
+		if !slices.Contains(p.excluded, member) {
+			p.excluded = append(p.excluded, member)
+		}
+	}
+}
+
+// classifyPeers compares the reports with storeSequence, the last own block in this node's store.
+func (p *peerReports) classifyPeers(storeSequence uint64, isRestored bool) (classes peerClasses) {
+	reports := p.listOwn()
+	for _, sibling := range p.siblings {
+		if p.executor.TickCount()-sibling.tick <= maxSiblingReportTicks {
+			reports = append(reports, sibling.reports...)
+		}
+	}
+	recoveredCounts, isAhead := map[block.MemberID]int{}, map[block.MemberID]bool{}
+	for _, report := range reports {
+		if report.Sequence > storeSequence {
+			isAhead[report.Member] = true
+		} else if report.IsRecovered {
+			recoveredCounts[report.Member]++
+		}
+	}
+	requiredCount := 1
+	if isRestored {
+		requiredCount = restoreReportCount
+	}
+	for _, peer := range p.Graph.ListPeers() {
+		if isAhead[peer] && p.isFetchInTime(peer) {
+			classes.ahead = append(classes.ahead, peer)
+		}
+		if slices.Contains(p.excluded, peer) {
+			continue
+		}
+		classes.count++
+		if isAhead[peer] || recoveredCounts[peer] < requiredCount {
+			classes.missing = append(classes.missing, peer)
+		}
+	}
+	return classes
+}
+
+// isFetchInTime starts the timeout of a peer that is ahead, and reports that it has not expired.
+func (p *peerReports) isFetchInTime(peer block.MemberID) bool {
+	if _, isStarted := p.firstAheadTicks[peer]; !isStarted {
+		p.firstAheadTicks[peer] = p.executor.TickCount()
+	}
+	return p.executor.TickCount()-p.firstAheadTicks[peer] < fetchTimeoutTicks
+}
