@@ -97,8 +97,12 @@ func Run(ctx context.Context, settings *config.Config, options Options) error {
 		"mesh_address", settings.Mesh.Listen, "api_address", settings.API.Listen, "data_directory", settings.DataDirectory)
 	defer n.logger.Info("node stopped")
 	ctx, stopProbes := context.WithCancel(ctx)
-	defer stopProbes()
 	go n.probeSigningKeys(ctx)
+	// The watcher writes to the data directory, so it ends before the lock does.
+	var watcher sync.WaitGroup
+	watcher.Go(func() { n.watchSpace(ctx) })
+	defer watcher.Wait()
+	defer stopProbes()
 	return n.superviseCore(ctx)
 }
 

@@ -69,6 +69,7 @@ type Replica struct {
 	tips                    *tipSelector
 
 	status atomic.Pointer[Status]
+	isPauseRequested atomic.Bool
 	ticker ticker
 	pacing pacing
 

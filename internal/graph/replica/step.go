@@ -47,7 +47,7 @@ func (r *Replica) commitAndServe(now time.Time) (isBusy bool) {
 	r.ingester.admitStaged(now)
 	r.ingester.drainGate(now)
 	r.barred.updateDigest()
-	isBusy = r.fetcher.Advance(now)
+	isBusy = !r.isIngestPaused() && r.fetcher.Advance(now)
 	return r.server.Serve() || isBusy
 }
 
@@ -159,6 +159,10 @@ func (r *Replica) receiveMessages(sender *connection, now time.Time) (hasBacklog
 func (r *Replica) handleMessage(sender *connection, message wire.Message, now time.Time) error {
 	switch message := message.(type) {
 	case *wire.Range:
+		if !r.mayIngest(&message.Range) {
+			return nil
+		}
+		r.recordPublisher(sender, &message.Range)
 		return r.ingester.stageRange(sender, message.Range)
 	case *wire.State:
 		sender.hasReceivedState, sender.source.State = true, *message

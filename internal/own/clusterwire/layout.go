@@ -42,6 +42,7 @@ var prototypes = []Message{
 	&KeyQuery{}, &KeyAnswer{},
 	&HeadsQuery{}, &HeadsAnswer{},
 	&Hello{}, &PairingOffer{}, &Promise{}, &ReleaseQuery{}, &ReleaseAnswer{},
+	&SpaceReport{},
 }
 
 var typeBytes = func() map[reflect.Type]byte {
@@ -188,6 +189,8 @@ func (m *RepairAnswer) code(c *binenc.Codec) {
 	m.Query.code(c)
 	c.CodePrefixed(&m.Data, raftlog.MaxDataBytes, "region length")
 }
+
+func (m *SpaceReport) code(c *binenc.Codec) { c.CodeBool(&m.IsLow) }
 
 func (m *KeyQuery) code(c *binenc.Codec) { c.CodeArray(m.Key[:]) }
 

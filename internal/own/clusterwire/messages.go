@@ -177,6 +177,9 @@ type RepairAnswer struct {
 	Data  []byte
 }
 
+// SpaceReport says whether the sender's disk has room only for erasures.
+type SpaceReport struct{ IsLow bool }
+
 // KeyQuery asks whether the receiver holds a signing key.
 type KeyQuery struct{ Key block.PublicKey }
 

@@ -68,7 +68,13 @@ func (s *Sequencer) Append(requests []AppendRequest, done func([]AppendResult)) 
 	for i := range requests {
 		batch.records[i], batch.results[i].Err = s.appender.prepareRecord(&requests[i], now)
 	}
-	s.postOperation(request, s.checkReady, func() error { return s.appender.start(batch) })
+	s.postOperation(request, s.checkReady, func() error {
+		if !s.space.mayAppend() {
+			request.fail(errLowSpace)
+			return nil
+		}
+		return s.appender.start(batch)
+	})
 }
 
 // signReceipts completes a batch whose results are decided.

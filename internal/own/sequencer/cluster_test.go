@@ -63,7 +63,7 @@ type node struct {
 	isRunning       bool
 	isGateClosed    bool
 	tips            []block.ID
-	unlinkedPeers []block.MemberID
+	unlinkedPeers   []block.MemberID
 	failures        []error
 	processingDelay time.Duration
 }

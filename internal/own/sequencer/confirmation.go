@@ -26,7 +26,7 @@ type confirmer struct {
 	*environment
 	processID   uint64
 	adopter     *adopter
-	reports *peerReports
+	reports     *peerReports
 	onConfirmed func()
 	onAlarm     func()
 

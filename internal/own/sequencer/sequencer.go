@@ -153,6 +153,7 @@ type Sequencer struct {
 	confirmer  *confirmer
 	repairer   *repairer
 	maintainer *maintainer
+	space      *spaceTracker
 
 	statusMutex sync.Mutex
 	status      Status
@@ -223,6 +224,7 @@ func New(options Options) (*Sequencer, error) {
 func (s *Sequencer) createComponents(processID uint64) {
 	env := s.env
 	s.repairer = newRepairer(env)
+	s.space = &spaceTracker{environment: env}
 	s.maintainer = &maintainer{environment: env, repairer: s.repairer}
 	s.pointers = newPointerChecker(env)
 	s.proposer = &proposer{environment: env, processID: processID}

@@ -108,7 +108,7 @@ func (n *Node) Start() {
 		SequencerRandom: s.newChaCha8(),
 		Process:         n.clusterProcess,
 		Bootstrap:       true,
-		IsRestored: n.isRestored,
+		IsRestored:      n.isRestored,
 		SegmentBytes:    s.config.SegmentBytes,
 		CheckpointBytes: s.config.CheckpointBytes,
 		RedundantEntry:  s.config.RedundantEntry,

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/test/bench/workload"
 )
 
@@ -80,11 +81,11 @@ func (c *Counters) addTraffic(metrics []byte) error {
 	return nil
 }
 
-// MeasureStoredBytes returns the size of the files in the node's data directory.
+// MeasureStoredBytes returns the size of the files in the node's data directory, without its reserve.
 func (n *Node) MeasureStoredBytes() (byteCount int64) {
 	// A file or directory that the node removes during the walk counts as empty.
 	_ = filepath.Walk(n.DataDirectory, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil && info.Mode().IsRegular() {
+		if err == nil && info.Mode().IsRegular() && info.Name() != datadir.ReserveName {
 			byteCount += info.Size()
 		}
 		return nil
