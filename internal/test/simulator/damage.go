@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"path"
 	"strings"
 
 	"github.com/salvora/blocklace/internal/node/datadir"
@@ -20,7 +19,7 @@ func (i *injector) damageFiles(target *Node) {
 	for range selectOne(i.random, 1, 1, 3) {
 		// Choosing the directory first keeps the many segments of the graph from drawing all the damage.
 		directory := selectOne(i.random, datadir.Own, datadir.Own, datadir.Graph, datadir.Graph, datadir.Membership)
-		isInDirectory := func(name string) bool { return strings.HasPrefix(name, path.Clean(directory)+"/") }
+		isInDirectory := func(name string) bool { return strings.HasPrefix(name, directory+"/") }
 		target.DamageFile(selectOne(i.random, simdisk.Damages...), isInDirectory)
 	}
 }
