@@ -162,7 +162,6 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 		if !r.mayIngest(&message.Range) {
 			return nil
 		}
-		r.recordPublisher(sender, &message.Range)
 		return r.ingester.stageRange(sender, message.Range)
 	case *wire.State:
 		sender.hasReceivedState, sender.source.State = true, *message
