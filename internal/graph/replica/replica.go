@@ -68,10 +68,10 @@ type Replica struct {
 	trigger, siblingTrigger *eventloop.Trigger
 	tips                    *tipSelector
 
-	status atomic.Pointer[Status]
+	status           atomic.Pointer[Status]
 	isPauseRequested atomic.Bool
-	ticker ticker
-	pacing pacing
+	ticker           ticker
+	pacing           pacing
 
 	// The components belong to the loop, except for the methods that say otherwise.
 	registry  *membership.Registry

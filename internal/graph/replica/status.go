@@ -88,9 +88,9 @@ type Status struct {
 	// Quotas is as old as Creators.
 	Quotas []quota.Usage
 
-	takenAt           time.Time
+	takenAt        time.Time
 	detailsTakenAt time.Time
-	peerReports []PeerReport
+	peerReports    []PeerReport
 }
 
 // Status returns the latest snapshot. The caller must not modify its slices.
@@ -106,7 +106,7 @@ func (r *Replica) publishStatus(now time.Time) {
 		WaitingFor:        r.recovery.waitingFor,
 		Counters:          r.collectCounters(),
 		takenAt:           now,
-		peerReports: r.ownChain.collectReports(r.links.open),
+		peerReports:       r.ownChain.collectReports(r.links.open),
 	}
 	previous := r.status.Load()
 	// The details cost a pass over every route. A node that ticks continuously will soon be back.

@@ -122,6 +122,19 @@ func (o *Organization) excludeDishonestPeers() {
 	}
 }
 
+// overrideAbsentPeers plays the operator of a sole organization whose roster has admitted a member that never runs.
+// After a restart the nodes cannot know that this member holds no own block, so they rightly wait.
+func (o *Organization) overrideAbsentPeers() {
+	if len(o.simulation.Organizations) > 1 {
+		return
+	}
+	for _, node := range o.listRunning() {
+		if len(node.Core().Replica.Roster().Members()) > 1 && !node.IsReady() {
+			node.Core().Sequencer.OverridePeers()
+		}
+	}
+}
+
 // handleDivergence plays the operator after a restore of volume snapshots. If
 // they revive a log entry that another leader had replaced, the log contradicts
 // the published chain. The nodes must then raise the alarm instead of signing,

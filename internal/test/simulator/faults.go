@@ -97,6 +97,7 @@ func (s *Simulation) noteRecoveries() {
 	for _, organization := range s.Organizations {
 		organization.handleDivergence()
 		organization.excludeDishonestPeers()
+		organization.overrideAbsentPeers()
 		for _, node := range organization.Nodes {
 			node.hasLostData = node.hasLostData && !node.IsReady()
 			node.isRestored = node.isRestored && node.hasLostData
