@@ -116,6 +116,12 @@ func parseCredential(data []byte) Credential {
 // skipBody returns the bytes after the body at the start of data. It passes
 // the bytes from each pointer on to visit, and returns false as soon as visit does.
 func skipBody(data []byte, visit func([]byte) bool) ([]byte, bool) {
+	_, rest, isComplete := cutBody(data, visit)
+	return rest, isComplete
+}
+
+// cutBody is skipBody that also returns the body's tags.
+func cutBody(data []byte, visit func([]byte) bool) (tags, rest []byte, isComplete bool) {
 	flags := data[0]
 	data = data[1:]
 	if flags&flagEmpty == 0 {
@@ -126,17 +132,18 @@ func skipBody(data []byte, visit func([]byte) bool) ([]byte, bool) {
 		data = data[1:]
 		for range count {
 			if !visit(data) {
-				return nil, false
+				return nil, nil, false
 			}
 			_, size := binary.Uvarint(data[len(MemberID{}):])
 			data = data[len(MemberID{})+size+len(Hash{}):]
 		}
 	}
 	if flags&flagTags != 0 {
-		data = data[1+int(data[0])*len(Tag{}):]
+		end := 1 + int(data[0])*len(Tag{})
+		tags, data = data[1:end], data[end:]
 	}
 	if flags&flagCredential != 0 {
 		data = data[CredentialSize:]
 	}
-	return data, true
+	return tags, data, true
 }

@@ -62,11 +62,10 @@ func VerdictTag(termsSalt Salt, proposal ID, member MemberID, verdict Verdict) T
 	return computeTag(termsSalt, append(append(proposal.appendFixed([]byte(verdictDomain)), member[:]...), byte(verdict)))
 }
 
-// FindVerdict returns the verdict that the block gives on proposal. The block
-// must have a PointerReference to the proposal. If several tags match, the
-// first counts.
+// FindVerdict returns the verdict that the block gives on proposal. If several
+// tags match, the first counts.
 func (h *Header) FindVerdict(termsSalt Salt, proposal ID) (Verdict, bool) {
-	if len(h.Tags) == 0 || !slices.Contains(h.Pointers, Pointer{proposal, PointerReference}) {
+	if len(h.Tags) == 0 {
 		return 0, false
 	}
 	found, foundIndex := Verdict(0), len(h.Tags)

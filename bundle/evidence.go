@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/roster"
 )
 
@@ -23,7 +24,11 @@ type attestedBlock struct {
 	header     *block.Header
 	disclosure *block.Disclosure
 	metadata   *Metadata
-	isErased   bool
+	// envelope is set if disclosure opens the terms.
+	envelope *decision.Envelope
+	// proposal is set if disclosure, or the copy in another block's envelope, opens the terms.
+	proposal *decision.Proposal
+	isErased, isLost bool
 }
 
 type position struct {
@@ -36,26 +41,26 @@ type creatorTag struct {
 	tag     block.Tag
 }
 
-func verifyEvidence(
-	members *roster.Roster,
-	attestations []block.Attestation,
-	disclosures []*block.Disclosure,
-	erasures []Erasure,
-) (*evidence, error) {
+func (b *Bundle) verifyEvidence(members *roster.Roster, attestations []block.Attestation) (*evidence, error) {
 	e := &evidence{members, map[block.ID]*attestedBlock{}, map[position]block.Hash{}, map[creatorTag]uint64{}}
 	for i := range attestations {
 		if err := e.addAttestation(&attestations[i]); err != nil {
 			return nil, fmt.Errorf("attestations[%d]: %w", i, err)
 		}
 	}
-	for i, disclosure := range disclosures {
+	for i, disclosure := range b.Disclosures {
 		if err := e.addDisclosure(disclosure); err != nil {
 			return nil, fmt.Errorf("disclosures[%d]: %w", i, err)
 		}
 	}
-	for i, erasure := range erasures {
+	for i, erasure := range b.Erasures {
 		if err := e.addErasure(erasure); err != nil {
 			return nil, fmt.Errorf("erasures[%d]: %w", i, err)
+		}
+	}
+	for i, id := range b.Lost {
+		if err := e.addLoss(id); err != nil {
+			return nil, fmt.Errorf("lost[%d]: %w", i, err)
 		}
 	}
 	return e, nil
@@ -113,6 +118,39 @@ func (e *evidence) addDisclosure(disclosure *block.Disclosure) error {
 		}
 		attested.metadata = new(Metadata(metadata))
 	}
+	if disclosure.Terms == nil {
+		return nil
+	}
+	return e.openTerms(attested)
+}
+
+func (e *evidence) openTerms(attested *attestedBlock) (err error) {
+	attested.envelope, err = decision.DecodeEnvelope(attested.id.Creator, attested.disclosure.Terms.Content)
+	if err != nil {
+		return err
+	}
+	attested.proposal, err = decision.OpenProposal(attested.disclosure)
+	kept := attested.envelope.Copy
+	if err != nil || kept == nil || e.blocks[kept.Block] == nil {
+		return err
+	}
+	subject := e.blocks[kept.Block]
+	if err := kept.Verify(subject.header); err != nil {
+		return fmt.Errorf("copy in the envelope: %w", err)
+	}
+	subject.proposal, err = decision.OpenProposal(kept)
+	return err
+}
+
+func (e *evidence) addLoss(id block.ID) error {
+	attested, err := e.findBlock(id)
+	if err != nil {
+		return err
+	}
+	if attested.header.Empty || attested.disclosure != nil {
+		return fmt.Errorf("block %s has no record, or has a disclosure", id)
+	}
+	attested.isLost = true
 	return nil
 }
 

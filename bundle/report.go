@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
 )
 
 // Report is what a bundle proves. Exactly one of Decision, Interval and
@@ -27,9 +28,22 @@ const (
 	// StatusErased means that the creator signed that it erased the record.
 	// Parts may be opened nevertheless.
 	StatusErased Status = "erased"
+	// StatusLost means that the exporter states that it has lost the record in a restore.
+	StatusLost Status = "lost"
 	// StatusEmpty means that the block never had a record.
 	StatusEmpty Status = "empty"
 )
+
+// Statuses lists every Status.
+var Statuses = []Status{StatusDisclosed, StatusWithheld, StatusErased, StatusEmpty, StatusLost}
+
+func newCounts() map[Status]int {
+	counts := map[Status]int{}
+	for _, status := range Statuses {
+		counts[status] = 0
+	}
+	return counts
+}
 
 // Block is a block that its creator provably signed.
 type Block struct {
@@ -63,9 +77,25 @@ type DecisionReport struct {
 	// holds each member's earliest verdict in the bundle. Otherwise it holds
 	// every block that has a tag and references the decision, without a verdict.
 	Answers []Answer `json:"answers"`
+	// The remaining fields need the terms. State is the decision.State that Answers give.
+	State string         `json:"state,omitempty"`
+	Rule  *decision.Rule `json:"rule,omitempty"`
+	// MissingParties have no verdict in the bundle. They gave none, or it was left out.
+	MissingParties []block.MemberID `json:"missing_parties,omitempty"`
+	Commit         *CommitReport    `json:"commit,omitempty"`
 }
 
-// Answer is a block that references a decision.
+// CommitReport shows on what the proposer's commit rests.
+type CommitReport struct {
+	ID block.ID `json:"id"`
+	// Approvals are those of the bundle that the commit names, in its references or its opened terms.
+	// They provably precede it.
+	Approvals []block.ID `json:"approvals"`
+	// MeetsRule reports whether Approvals suffice. It is nil if there is no rule.
+	MeetsRule *bool `json:"meets_rule,omitempty"`
+}
+
+// Answer is a block that answers a decision.
 type Answer struct {
 	Block
 	Verdict block.Verdict `json:"verdict,omitempty"`
@@ -75,7 +105,17 @@ type Answer struct {
 type IntervalReport struct {
 	// Counts has an entry for every Status.
 	Counts map[Status]int `json:"counts"`
-	Blocks []Block        `json:"blocks"`
+	Blocks []IntervalBlock `json:"blocks"`
+	// PreviousHash links the first block to the interval before it.
+	PreviousHash block.Hash `json:"previous_hash"`
+}
+
+// IntervalBlock is a block of an interval, with its verdict if the bundle opens the proposal's terms.
+// The kind in the metadata is only the creator's label.
+type IntervalBlock struct {
+	Block
+	Verdict  block.Verdict `json:"verdict,omitempty"`
+	Proposal *block.ID     `json:"proposal,omitempty"`
 }
 
 // EquivocationReport names a member and two of its blocks with one sequence.

@@ -2,7 +2,6 @@ package bundle
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/salvora/blocklace/block"
@@ -43,7 +42,7 @@ func (b *Bundle) verifyBlocks(
 	members *roster.Roster,
 	attestations []block.Attestation,
 ) (decision *DecisionReport, interval *IntervalReport, err error) {
-	verified, err := verifyEvidence(members, attestations, b.Disclosures, b.Erasures)
+	verified, err := b.verifyEvidence(members, attestations)
 	switch {
 	case err != nil:
 	case b.Decision != nil:
@@ -106,48 +105,19 @@ func verifyEquivocation(
 	return &EquivocationReport{accused, offender.Name, conflict}, nil
 }
 
-func (e *evidence) reportDecision(id block.ID) (*DecisionReport, error) {
-	decision, err := e.findBlock(id)
-	if err != nil {
-		return nil, fmt.Errorf("decision: %w", err)
-	}
-	var terms *block.Opening
-	if decision.disclosure != nil {
-		terms = decision.disclosure.Terms
-	}
-	report := &DecisionReport{Block: e.reportBlock(decision), Answers: []Answer{}}
-	hasVerdict := map[block.MemberID]bool{}
-	for _, candidateID := range slices.SortedFunc(maps.Keys(e.blocks), block.ID.Compare) {
-		candidate := e.blocks[candidateID]
-		header := candidate.header
-		if len(header.Tags) == 0 || hasVerdict[header.Creator] ||
-			!slices.Contains(header.Pointers, block.Pointer{ID: id, Kind: block.PointerReference}) {
-			continue
-		}
-		answer := Answer{Block: e.reportBlock(candidate)}
-		if terms != nil {
-			answer.Verdict, hasVerdict[header.Creator] = header.FindVerdict(terms.Salt, id)
-		}
-		if terms == nil || answer.Verdict != 0 {
-			report.Answers = append(report.Answers, answer)
-		}
-	}
-	return report, nil
-}
-
 // reportInterval follows the previous hashes from the last block, so it misses no block.
 func (e *evidence) reportInterval(interval Interval) (*IntervalReport, error) {
-	report := &IntervalReport{
-		Counts: map[Status]int{StatusDisclosed: 0, StatusWithheld: 0, StatusErased: 0, StatusEmpty: 0},
-	}
+	report := &IntervalReport{Counts: newCounts()}
 	for id := interval.LastBlock; id.Sequence >= interval.FirstSequence; {
 		attested, err := e.findBlock(id)
 		if err != nil {
 			return nil, fmt.Errorf("interval: %w", err)
 		}
-		entry := e.reportBlock(attested)
+		entry := IntervalBlock{Block: e.reportBlock(attested)}
+		entry.Verdict, entry.Proposal = e.findVerdict(attested)
 		report.Blocks = append(report.Blocks, entry)
 		report.Counts[entry.Status]++
+		report.PreviousHash = attested.header.PreviousHash
 		id.Sequence, id.Hash = id.Sequence-1, attested.header.PreviousHash
 	}
 	slices.Reverse(report.Blocks)
@@ -158,8 +128,11 @@ func (e *evidence) reportBlock(attested *attestedBlock) Block {
 	creator, _ := e.members.Member(attested.id.Creator)
 	entry := Block{ID: attested.id, CreatorName: creator.Name, Status: StatusWithheld, Metadata: attested.metadata}
 	entry.IsCreatorRevoked, entry.IsRevoked = creator.Revocation != nil, e.members.IsRevoked(attested.id)
-	if disclosure := attested.disclosure; disclosure != nil {
-		entry.Terms, entry.Payload = getContent(disclosure.Terms), getContent(disclosure.Payload)
+	if attested.envelope != nil {
+		entry.Terms = copyOpened(attested.envelope.Terms)
+	}
+	if attested.disclosure != nil && attested.disclosure.Payload != nil {
+		entry.Payload = copyOpened(attested.disclosure.Payload.Content)
 	}
 	switch {
 	case attested.header.Empty:
@@ -168,17 +141,11 @@ func (e *evidence) reportBlock(attested *attestedBlock) Block {
 		entry.Status = StatusErased
 	case entry.Metadata != nil || entry.Terms != nil || entry.Payload != nil:
 		entry.Status = StatusDisclosed
+	case attested.isLost:
+		entry.Status = StatusLost
 	}
 	return entry
 }
 
-// getContent returns nil only for a part that is not opened.
-func getContent(opening *block.Opening) []byte {
-	switch {
-	case opening == nil:
-		return nil
-	case opening.Content == nil:
-		return []byte{}
-	}
-	return opening.Content
-}
+// copyOpened never returns nil, which stands for a part that is not opened.
+func copyOpened(content []byte) []byte { return append([]byte{}, content...) }

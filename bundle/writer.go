@@ -17,13 +17,16 @@ const (
 	noList list = iota
 	disclosureList
 	erasureList
+	lostList
 	attestationList
 )
 
-var listNames = [...]string{disclosureList: "disclosures", erasureList: "erasures", attestationList: "attestations"}
+var listNames = [...]string{
+	disclosureList: "disclosures", erasureList: "erasures", lostList: "lost", attestationList: "attestations",
+}
 
 // Writer writes a bundle file without holding its evidence in memory. Write the disclosures, then
-// the erasures, then at least one attestation, and then call Close. After an error the file is unusable.
+// the erasures, the losses and at least one attestation, and then call Close. After an error the file is unusable.
 type Writer struct {
 	destination io.Writer
 	// header precedes the first list.
@@ -54,6 +57,9 @@ func (w *Writer) WriteDisclosure(disclosure *block.Disclosure) error {
 func (w *Writer) WriteErasure(id block.ID, metadataSalt block.Salt) error {
 	return w.writeElement(erasureList, Erasure{id, block.ErasureKey(metadataSalt)})
 }
+
+// WriteLoss adds a block to [Bundle.Lost].
+func (w *Writer) WriteLoss(id block.ID) error { return w.writeElement(lostList, id) }
 
 // WriteAttestation adds a signed range.
 func (w *Writer) WriteAttestation(attestation *block.Attestation) error {

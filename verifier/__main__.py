@@ -1,10 +1,11 @@
-"""Verify lace bundles offline. Prints one JSON line per bundle, and exits with 1 if any is invalid."""
+"""Verify lace bundles and audit directories offline. Prints one JSON line each, and exits with 1 if any is invalid."""
 
 import argparse
 import json
 import sys
 from pathlib import Path
 
+from audit import verify_audit
 from bundle import verify_bundle
 from codec import InvalidError
 
@@ -17,7 +18,8 @@ def main() -> int:
     exit_status = 0
     for path in arguments.bundles:
         try:
-            report = verify_bundle(arguments.genesis.read_bytes(), path.read_bytes())
+            genesis = arguments.genesis.read_bytes()
+            report = verify_audit(genesis, path) if path.is_dir() else verify_bundle(genesis, path.read_bytes())
         except InvalidError as error:
             report, exit_status = {"file": str(path), "error": str(error)}, 1
         except OSError as error:

@@ -3,6 +3,7 @@
 import base64
 import datetime
 from functools import partial
+from typing import Any
 
 from blocks import Block, Range, find_conflict, read_verified_attestation
 from codec import (
@@ -18,18 +19,19 @@ from codec import (
     parse_object,
     require,
 )
+from decisions import Envelope, Proposal, Rule, decode_envelope, derive_state, open_proposal
 from records import (
     MIN_TIME,
     Part,
     compute_erasure_tag,
     derive_erasure_key,
-    find_verdict,
     parse_disclosure,
     read_metadata,
 )
 from roster import Roster
 
-Report = dict[str, object]
+Report = dict[str, Any]
+STATUSES = ("disclosed", "empty", "erased", "lost", "withheld")
 
 
 def format_time(microseconds: int) -> str:
@@ -45,6 +47,13 @@ def describe_metadata(content: bytes) -> Report:
     return report
 
 
+def describe_rule(rule: Rule) -> Report:
+    report: Report = {"parties": [party.hex() for party in rule.parties], "required_approvals": rule.required_approvals}
+    if rule.deadline != MIN_TIME:
+        report["deadline"] = format_time(rule.deadline)
+    return report
+
+
 class AttestedBlocks:
     """The blocks of a bundle's attestations, with what the bundle proves about their records."""
 
@@ -52,7 +61,10 @@ class AttestedBlocks:
         self.roster = roster
         self.blocks = {block.id: block for signed in ranges for block in signed.blocks}
         self.opened_parts: dict[BlockID, dict[str, Part]] = {}
+        self.envelopes: dict[BlockID, Envelope] = {}
+        self.proposals: dict[BlockID, Proposal] = {}
         self.erased_ids: set[BlockID] = set()
+        self.lost_ids: set[BlockID] = set()
         self.ids_by_position: dict[tuple[bytes, int], BlockID] = {}
         for signed in ranges:
             for block_id in signed.list_attested_ids():
@@ -75,6 +87,20 @@ class AttestedBlocks:
         if "metadata" in parts:
             decode_whole(parts["metadata"].content, read_metadata)
         self.opened_parts[block_id] = parts
+        if terms := parts.get("terms"):
+            self.envelopes[block_id] = decode_envelope(block_id.creator, terms.content)
+            self.proposals[block_id] = open_proposal(block_id, terms)
+            copy = self.envelopes[block_id].copy
+            if copy and copy.block_id in self.blocks:
+                is_match = self.blocks[copy.block_id].commitment == copy.commitment
+                require(is_match, f"copy in block {block_id} does not match block {copy.block_id}")
+                self.proposals[copy.block_id] = open_proposal(copy.block_id, copy.parts["terms"])
+
+    def add_loss(self, value: object) -> None:
+        block_id = parse_block_id(value)
+        require(self.get_block(block_id).commitment, f"block {block_id} has no record to lose")
+        require(block_id not in self.opened_parts, f"lost block {block_id} has a disclosure")
+        self.lost_ids.add(block_id)
 
     def add_erasure(self, value: object) -> None:
         fields = parse_object(value, "block key")
@@ -92,6 +118,8 @@ class AttestedBlocks:
             return "empty"
         if block.id in self.erased_ids:
             return "erased"
+        if block.id in self.lost_ids:
+            return "lost"
         return "disclosed" if self.opened_parts.get(block.id) else "withheld"
 
     def describe_block(self, block: Block) -> Report:
@@ -102,22 +130,62 @@ class AttestedBlocks:
         if self.roster.is_revoked(block.id):
             report["revoked"] = True
         for part_name, (_, content) in self.opened_parts.get(block.id, {}).items():
-            is_metadata = part_name == "metadata"
-            report[part_name] = describe_metadata(content) if is_metadata else base64.b64encode(content).decode()
+            if part_name == "metadata":
+                report[part_name] = describe_metadata(content)
+            else:
+                shown = self.envelopes[block.id].terms if part_name == "terms" else content
+                report[part_name] = base64.b64encode(shown).decode()
+        return report
+
+    def find_answers(self, proposal: Proposal) -> dict[BlockID, str]:
+        """Return each member's earliest verdict, in the order of the block IDs."""
+        earliest: dict[bytes, tuple[BlockID, str]] = {}
+        for block_id, block in sorted(self.blocks.items()):
+            if verdict := proposal.find_verdict(block):
+                earliest.setdefault(block_id.creator, (block_id, verdict))
+        return dict(earliest.values())
+
+    def describe_commit(self, commit: BlockID, rule: Rule | None, answers: dict[BlockID, str]) -> Report:
+        named = [
+            *self.blocks[commit].references,
+            *(self.envelopes[commit].approvals if commit in self.envelopes else []),
+        ]
+        approvals = [
+            str(block_id) for block_id, verdict in answers.items() if verdict == "approve" and block_id in named
+        ]
+        report: Report = {"id": str(commit), "approvals": approvals}
+        if rule:
+            report["meets_rule"] = len(approvals) >= rule.required_approvals
         return report
 
     def describe_decision(self, value: object) -> Report:
         decision = self.get_block(parse_block_id(value))
-        terms = self.opened_parts.get(decision.id, {}).get("terms")
-        answers, answered_members = [], set()
-        for block_id, block in sorted(self.blocks.items()):
-            if terms is None:
-                if block.tags and decision.id in block.references:
-                    answers.append(self.describe_block(block))
-            elif block_id.creator not in answered_members and (verdict := find_verdict(block, decision.id, terms.salt)):
-                answered_members.add(block_id.creator)
-                answers.append(self.describe_block(block) | {"verdict": verdict})
-        return self.describe_block(decision) | {"answers": answers}
+        report = self.describe_block(decision)
+        proposal = self.proposals.get(decision.id)
+        if proposal is None:
+            referencing = [block for _, block in sorted(self.blocks.items()) if decision.id in block.references]
+            return report | {"answers": [self.describe_block(block) for block in referencing if block.tags]}
+        answers = self.find_answers(proposal)
+        report["answers"] = [
+            self.describe_block(self.blocks[block_id]) | {"verdict": verdict} for block_id, verdict in answers.items()
+        ]
+        report["state"] = derive_state(proposal, answers, self.roster)
+        if rule := proposal.rule:
+            report["rule"] = describe_rule(rule)
+            answered = {block_id.creator for block_id in answers}
+            if missing_parties := [party.hex() for party in rule.parties if party not in answered]:
+                report["missing_parties"] = missing_parties
+        for block_id, verdict in answers.items():
+            if verdict == "commit":
+                report["commit"] = self.describe_commit(block_id, rule, answers)
+        return report
+
+    def describe_verdict(self, block: Block) -> Report:
+        envelope = self.envelopes.get(block.id)
+        for subject in [envelope.subject if envelope else None, *block.references]:
+            if subject in self.proposals and (verdict := self.proposals[subject].find_verdict(block)):
+                return {"verdict": verdict, "proposal": str(subject)}
+        return {}
 
     def describe_interval(self, value: object) -> Report:
         fields = parse_object(value, "first_sequence last_block")
@@ -128,8 +196,11 @@ class AttestedBlocks:
         for sequence in range(last_sequence - 1, first_sequence - 1, -1):
             blocks.append(self.get_block(self.ids_by_position[creator, sequence]))
         statuses = [self.get_status(block) for block in blocks]
-        counts = {status: statuses.count(status) for status in ("disclosed", "empty", "erased", "withheld")}
-        return {"counts": counts, "blocks": [self.describe_block(block) for block in reversed(blocks)]}
+        return {
+            "counts": {status: statuses.count(status) for status in STATUSES},
+            "blocks": [self.describe_block(block) | self.describe_verdict(block) for block in reversed(blocks)],
+            "previous_hash": self.ids_by_position[creator, first_sequence - 1].hash.hex(),
+        }
 
 
 def describe_equivocation(roster: Roster, ranges: list[Range], value: object) -> Report:
@@ -147,7 +218,7 @@ def verify_bundle(genesis_file: bytes, bundle_file: bytes) -> Report:
     fields = parse_object(
         parse_json(bundle_file),
         "format network attestations",
-        "decision interval equivocation amendments disclosures erasures",
+        "decision interval equivocation amendments disclosures erasures lost",
     )
     require(fields["format"] == "lace-bundle/1", f"bundle has the format {fields['format']!r}")
     claims = fields.keys() & {"decision", "interval", "equivocation"}
@@ -158,10 +229,12 @@ def verify_bundle(genesis_file: bytes, bundle_file: bytes) -> Report:
         require(roster.apply_update(encoding), "amendment is repeated, or is an endpoint update")
     read_attestation = partial(read_verified_attestation, roster=roster)
     ranges = [decode_whole(encoding, read_attestation) for encoding in parse_list(fields["attestations"], parse_base64)]
-    disclosures, erasures = (check_type(fields.get(name, []), list) for name in ("disclosures", "erasures"))
+    disclosures, erasures, losses = (
+        check_type(fields.get(name, []), list) for name in ("disclosures", "erasures", "lost")
+    )
 
     if claim == "equivocation":
-        require(not disclosures and not erasures, "equivocation claim has a disclosure or an erasure")
+        require(not disclosures + erasures + losses, "equivocation claim has a disclosure, an erasure or a loss")
         result = describe_equivocation(roster, ranges, fields[claim])
     else:
         attested = AttestedBlocks(roster, ranges)
@@ -169,6 +242,8 @@ def verify_bundle(genesis_file: bytes, bundle_file: bytes) -> Report:
             attested.add_disclosure(disclosure)
         for erasure in erasures:
             attested.add_erasure(erasure)
+        for loss in losses:
+            attested.add_loss(loss)
         describe_claim = attested.describe_decision if claim == "decision" else attested.describe_interval
         result = describe_claim(fields[claim])
     return {"network": roster.network_id.hex(), claim: result}

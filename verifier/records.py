@@ -73,8 +73,6 @@ def compute_verdict_tag(terms_salt: bytes, proposal: BlockID, member: bytes, ver
 
 
 def find_verdict(block: Block, proposal: BlockID, terms_salt: bytes) -> str | None:
-    if proposal not in block.references:
-        return None
     member = block.id.creator
     allowed = ("commit", "cancel", "supersede") if member == proposal.creator else ("approve", "reject")
     verdicts = {compute_verdict_tag(terms_salt, proposal, member, verdict): verdict for verdict in allowed}

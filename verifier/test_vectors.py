@@ -8,6 +8,7 @@ from typing import Any
 
 import ed25519
 import records
+from audit import verify_audit
 from blocks import Range, find_conflict, read_range, read_verified_attestation
 from bundle import verify_bundle
 from codec import InvalidError, Reader, decode_whole
@@ -102,6 +103,11 @@ class VectorTest(unittest.TestCase):
             return {"members": [{key: value for key, value in member.items() if value} for member in members]}
 
         self.check_vectors("updates", compute_fields)
+
+    def test_audits(self) -> None:
+        self.check_vectors(
+            "audits", lambda vector: {"report": verify_audit(GENESIS_FILE, VECTOR_DIRECTORY / vector["directory"])}
+        )
 
     def test_bundles(self) -> None:
         self.check_vectors(

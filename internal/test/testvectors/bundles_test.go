@@ -55,8 +55,7 @@ func newScenario() *scenario {
 	answer(1, block.PointerReference, 1, block.VerdictApprove)
 	answer(1, block.PointerReference, 1, block.VerdictReject)  // The first verdict is final.
 	answer(2, block.PointerReference, 1, block.VerdictApprove) // A copy of another member's tag.
-	answer(2, block.PointerTip, 2, block.VerdictApprove)       // No reference.
-	answer(2, block.PointerReference, 2, block.VerdictCancel, block.VerdictReject, block.VerdictApprove)
+	answer(2, block.PointerTip, 2, block.VerdictCancel, block.VerdictReject, block.VerdictApprove) // Needs no reference.
 	answer(3, block.PointerReference, 3, block.VerdictApprove)
 
 	s.members = s.network.Roster
@@ -115,6 +114,7 @@ func (s *scenario) summarize(report *bundle.Report) string {
 	switch {
 	case report.Decision != nil:
 		describe(report.Decision.Block, report.Decision.Status)
+		entries = append(entries, summarizeRule(report.Decision)...)
 		for _, answer := range report.Decision.Answers {
 			if answer.Verdict == 0 {
 				describe(answer.Block, "unknown")
@@ -124,7 +124,10 @@ func (s *scenario) summarize(report *bundle.Report) string {
 		}
 	case report.Interval != nil:
 		for _, entry := range report.Interval.Blocks {
-			describe(entry, entry.Status)
+			describe(entry.Block, entry.Status)
+			if entry.Verdict != 0 {
+				describe(entry.Block, entry.Verdict)
+			}
 		}
 	default:
 		describe(bundle.Block{ID: report.Equivocation.Blocks[0]}, "forked")
@@ -156,14 +159,14 @@ func (s *scenario) listCases() []bundleCase {
 	endpointUpdate := signUpdate(must(s.members.Propose(roster.Change{
 		UpdateEndpoints: &roster.EndpointUpdate{RootState: roster.RootState{Member: s.network.Members[0].ID}},
 	})), s.network.Members[0].RootKey)
-	const intervalSummary = "0:1 disclosed, 0:2 erased, 0:3 withheld, 0:4 withheld, 0:5 empty"
+	const intervalSummary = "0:1 disclosed, 0:2 erased, 0:3 withheld, 0:4 commit, 0:4 withheld, 0:5 empty"
 
 	return []bundleCase{
-		{"decision", must(decision.Encode()), "0:1 disclosed, 0:4 commit, 1:1 approve, 2:3 reject revoked, 3:1 approve"},
+		{"decision", must(decision.Encode()), "0:1 disclosed, 0:4 commit, 1:1 approve, 2:2 reject revoked, 3:1 approve"},
 		{
 			"decision-without-terms",
 			must(s.buildDecision().Encode()),
-			"0:1 withheld, 0:4 unknown, 1:1 unknown, 1:2 unknown, 2:1 unknown, 2:3 unknown revoked, 3:1 unknown",
+			"0:1 withheld, 0:4 unknown, 1:1 unknown, 1:2 unknown, 2:1 unknown, 3:1 unknown",
 		},
 		{"interval", must(interval.Encode()), intervalSummary},
 		{"interval-with-metadata-of-erased-record", edit(interval, func(b *bundle.Bundle) {
@@ -254,7 +257,7 @@ func TestBundles(t *testing.T) {
 	}
 	s := newScenario()
 	var vectors []vector
-	for _, c := range s.listCases() {
+	for _, c := range append(s.listCases(), listRuleCases()...) {
 		entry := vector{Name: c.name, File: "bundles/" + c.name + ".json", IsValid: c.summary != ""}
 		var err error
 		entry.Report, err = s.verify(syncFile(t, entry.File, c.file))
@@ -288,7 +291,7 @@ func TestBundleRejectsEveryChangedCharacter(t *testing.T) {
 
 func FuzzBundle(f *testing.F) {
 	s := newScenario()
-	for _, c := range s.listCases() {
+	for _, c := range append(s.listCases(), listRuleCases()...) {
 		f.Add(c.file)
 	}
 	f.Fuzz(func(t *testing.T, file []byte) {

@@ -1,0 +1,56 @@
+package decision
+
+import (
+	"fmt"
+
+	"github.com/salvora/blocklace/block"
+)
+
+// Proposal is what a disclosure of the terms tells its holder about a block.
+type Proposal struct {
+	ID block.ID
+	// TermsSalt is the key of the verdict tags.
+	TermsSalt block.Salt
+	// Rule is nil if any member may answer and the proposer alone judges the answers.
+	Rule *Rule
+	// Terms are the application's bytes.
+	Terms []byte
+}
+
+// OpenProposal reads the proposal from a disclosure that the caller has verified.
+func OpenProposal(disclosure *block.Disclosure) (*Proposal, error) {
+	if disclosure.Terms == nil {
+		return nil, fmt.Errorf("disclosure does not open the terms of block %s", disclosure.Block)
+	}
+	envelope, err := DecodeEnvelope(disclosure.Block.Creator, disclosure.Terms.Content)
+	if err != nil {
+		return nil, fmt.Errorf("terms of block %s: %w", disclosure.Block, err)
+	}
+	return &Proposal{disclosure.Block, disclosure.Terms.Salt, envelope.Rule, envelope.Terms}, nil
+}
+
+// MayAnswer reports whether verdicts of member are part of the decision.
+func (p *Proposal) MayAnswer(member block.MemberID) bool {
+	return member == p.ID.Creator || p.Rule == nil || p.Rule.HasParty(member)
+}
+
+// ComputeTags returns the tag of each verdict that one of members may give.
+func (p *Proposal) ComputeTags(members ...block.MemberID) []block.Tag {
+	tags := make([]block.Tag, 0, 2*len(members)+1)
+	for _, member := range members {
+		for verdict := block.VerdictApprove; verdict <= block.VerdictSupersede; verdict++ {
+			if p.MayAnswer(member) && verdict.IsAllowed(p.ID, member) {
+				tags = append(tags, block.VerdictTag(p.TermsSalt, p.ID, member, verdict))
+			}
+		}
+	}
+	return tags
+}
+
+// FindVerdict returns the verdict that a block gives on the proposal.
+func (p *Proposal) FindVerdict(header *block.Header) (block.Verdict, bool) {
+	if !p.MayAnswer(header.Creator) {
+		return 0, false
+	}
+	return header.FindVerdict(p.TermsSalt, p.ID)
+}

@@ -1,0 +1,69 @@
+"""Verification of an audit directory: consecutive intervals of one member that span a period."""
+
+import datetime
+from collections import Counter
+from pathlib import Path
+
+from bundle import STATUSES, Report, format_time, verify_bundle
+from codec import BlockID, InvalidError, check_type, match_string, parse_block_id, parse_json, parse_object, require
+
+EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
+
+
+def parse_time(value: object) -> int:
+    """Return microseconds since 1970."""
+    text = match_string(value, r"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d{1,6})?(Z|[+-]\d\d:\d\d)", "a time")[0]
+    try:
+        return (datetime.datetime.fromisoformat(text) - EPOCH) // datetime.timedelta(microseconds=1)
+    except ValueError as error:
+        raise InvalidError(f"{text!r} is not a time") from error
+
+
+def get_recorded_at(block: Report) -> int | None:
+    return parse_time(block["metadata"]["recorded_at"]) if "metadata" in block else None
+
+
+def describe_record(block: Report) -> Report:
+    return {name: value for name, value in block.items() if name not in ("verdict", "proposal")}
+
+
+def read_file(path: Path) -> bytes:
+    require(path.is_file(), f"{path.name} is missing")
+    return path.read_bytes()
+
+
+def verify_audit(genesis_file: bytes, directory: Path) -> Report:
+    """Return what the directory proves, or raise InvalidError."""
+    manifest = parse_object(parse_json(read_file(directory / "audit.json")), "format from before bundle_count")
+    require(manifest["format"] == "lace-audit/1", f"manifest has the format {manifest['format']!r}")
+    start, end = parse_time(manifest["from"]), parse_time(manifest["before"])
+    bundle_count = check_type(manifest["bundle_count"], int)
+    require(bundle_count >= 1 and start < end, "manifest has no bundle or an empty period")
+    report: Report = {"from": format_time(start), "before": format_time(end)}
+    statuses = Counter(dict.fromkeys(STATUSES, 0))
+    verdicts: Counter[str] = Counter()
+    previous_id = None
+    for number in range(1, bundle_count + 1):
+        name = f"{number:06}.json"
+        interval = verify_bundle(genesis_file, read_file(directory / name)).get("interval", {})
+        require(interval, f"{name} is not an interval")
+        blocks = interval["blocks"]
+        first, last = blocks[0], blocks[-1]
+        creator, first_sequence, _ = parse_block_id(first["id"])
+        first_time, last_time = get_recorded_at(first), get_recorded_at(last)
+        if previous_id:
+            parent_id = BlockID(creator, first_sequence - 1, bytes.fromhex(interval["previous_hash"]))
+            require(parent_id == previous_id, f"{name} follows {parent_id}, expected {previous_id}")
+        elif first_time is not None and first_time < start:
+            report["preceding_record"] = describe_record(blocks.pop(0))
+        else:
+            require(first_sequence == 1, f"first block {first['id']} does not show a time before the period")
+        if number == bundle_count:
+            is_after = last_time is not None and last_time >= end
+            require(is_after, f"last block {last['id']} does not show a time after the period")
+            report["following_record"] = describe_record(blocks.pop())
+        report |= {"member": creator.hex(), "member_name": first["creator_name"]}
+        statuses.update(block["status"] for block in blocks)
+        verdicts.update(block["verdict"] for block in blocks if "verdict" in block)
+        previous_id = parse_block_id(last["id"])
+    return report | {"counts": dict(statuses), "verdicts": dict(verdicts)}

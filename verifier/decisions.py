@@ -1,0 +1,97 @@
+"""Envelopes, rules and the state of a decision."""
+
+from typing import NamedTuple
+
+from blocks import Block
+from codec import BlockID, Reader, check_ascending, check_bounds, compute_hash, encode_domain, require
+from records import MAX_TIME, MIN_TIME, Disclosure, Part, find_verdict
+from roster import Roster
+
+PREFIX = encode_domain("envelope")
+RULE, SUBJECT, COPY, APPROVALS = 1, 2, 4, 8
+MAX_PARTIES = 1024
+CLOSED_STATES = {"commit": "committed", "cancel": "cancelled", "supersede": "superseded"}
+
+
+class Rule(NamedTuple):
+    parties: list[bytes]
+    required_approvals: int
+    deadline: int
+
+
+class Envelope(NamedTuple):
+    rule: Rule | None
+    subject: BlockID | None
+    copy: Disclosure | None
+    approvals: list[BlockID]
+    terms: bytes
+
+
+class Proposal(NamedTuple):
+    id: BlockID
+    terms_salt: bytes
+    rule: Rule | None
+
+    def find_verdict(self, block: Block) -> str | None:
+        if not block.tags or (self.rule and block.id.creator not in [self.id.creator, *self.rule.parties]):
+            return None
+        return find_verdict(block, self.id, self.terms_salt)
+
+
+def read_rule(reader: Reader, proposer: bytes) -> Rule:
+    parties = reader.read_list("parties", 1, MAX_PARTIES, lambda reader: reader.read_fixed(8))
+    check_ascending("parties", parties)
+    require(proposer not in parties, f"proposer {proposer.hex()} is one of the parties")
+    required_approvals = reader.read_varint("required_approvals", 1, len(parties))
+    deadline = check_bounds("deadline", int.from_bytes(reader.read_fixed(8), signed=True), MIN_TIME, MAX_TIME)
+    return Rule(parties, required_approvals, deadline)
+
+
+def read_id(reader: Reader) -> BlockID:
+    return BlockID(reader.read_fixed(8), reader.read_varint("sequence", 1, 2**62 - 1), reader.read_fixed(32))
+
+
+def read_copy(reader: Reader, subject: BlockID) -> Disclosure:
+    metadata_digest, payload_digest = reader.read_fixed(32), reader.read_fixed(32)
+    terms = Part(reader.read_fixed(32), reader.read_bytes("terms", 0, 2**31 - 1))
+    terms_digest = compute_hash("part", subject.creator, bytes([1]), *terms)
+    commitment = compute_hash("commitment", subject.creator, metadata_digest, terms_digest, payload_digest)
+    return Disclosure(subject, commitment, {"terms": terms})
+
+
+def decode_envelope(creator: bytes, content: bytes) -> Envelope:
+    if not content.startswith(PREFIX):
+        return Envelope(None, None, None, [], content)
+    reader = Reader(content.removeprefix(PREFIX))
+    flags = check_bounds("envelope flags", reader.read_u8(), 0, RULE | SUBJECT | COPY | APPROVALS)
+    require(flags & SUBJECT or not flags & (COPY | APPROVALS), "envelope has a copy or approvals without a subject")
+    rule = read_rule(reader, creator) if flags & RULE else None
+    subject = read_id(reader) if flags & SUBJECT else None
+    if subject:
+        check_bounds("verdict", reader.read_u8(), 0, 5)
+    copy = read_copy(reader, subject) if subject and flags & COPY else None
+    approvals = reader.read_list("approvals", 1, MAX_PARTIES, read_id) if flags & APPROVALS else []
+    return Envelope(rule, subject, copy, approvals, reader.data[reader.offset :])
+
+
+def open_proposal(block_id: BlockID, terms: Part) -> Proposal:
+    return Proposal(block_id, terms.salt, decode_envelope(block_id.creator, terms.content).rule)
+
+
+def derive_state(proposal: Proposal, answers: dict[BlockID, str], roster: Roster) -> str:
+    """Return the state that answers give. They hold one verdict per member."""
+    verdicts = list(answers.values())
+    closed_state = next((CLOSED_STATES[verdict] for verdict in verdicts if verdict in CLOSED_STATES), None)
+    if closed_state is None and roster.get_member(proposal.id.creator).last_good_block is not None:
+        return "disputed"
+    if proposal.rule is None or closed_state in ("cancelled", "superseded"):
+        return closed_state or "pending"
+    party_count, required = len(proposal.rule.parties), proposal.rule.required_approvals
+    unanswered_count = party_count - verdicts.count("approve") - verdicts.count("reject")
+    if closed_state is None:
+        verdicts = [verdict for block_id, verdict in answers.items() if not roster.is_revoked(block_id)]
+        if party_count - verdicts.count("reject") < required:
+            return "rejected"
+    if verdicts.count("approve") >= required:
+        return closed_state or "approved"
+    return "pending" if verdicts.count("approve") + unanswered_count >= required else "disputed"
