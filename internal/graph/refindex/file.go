@@ -9,7 +9,6 @@ import (
 	"iter"
 	"math"
 	"path/filepath"
-	"sort"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/checksum"
@@ -20,6 +19,8 @@ const (
 	checksumSize = 4
 	// syncStepPages (1 MiB) bounds the unsynced part of a file, whose fsync delays those of the logs.
 	syncStepPages = 256
+	// cachedSearchDepth lets a lookup in a file of up to 32 MiB read one page, for under 1 MiB of memory.
+	cachedSearchDepth = 13
 )
 
 var errIndexCorrupt = errors.New("index is corrupt")
@@ -64,6 +65,17 @@ type sortedFile struct {
 	directory  directory
 	file       vfs.File
 	first, end uint64
+
+	// The remaining fields belong to queries, which the table's owner serializes.
+	pageCount int
+	// fences caches the first entry of the pages that most searches probe.
+	fences map[int]fence
+	page   [pageBytes]byte
+}
+
+type fence struct {
+	key     Key
+	ordinal uint64
 }
 
 func (f *sortedFile) getName() string { return fmt.Sprintf("%d-%d.entries", f.first, f.end) }
@@ -134,9 +146,8 @@ type entryReader struct {
 	err        error
 }
 
-func (f *sortedFile) newReader(pageIndex, bufferBytes int) *entryReader {
-	section := io.NewSectionReader(f.file, int64(pageIndex)*pageBytes, math.MaxInt64)
-	return &entryReader{source: bufio.NewReaderSize(section, bufferBytes), file: f, pageIndex: pageIndex}
+func (f *sortedFile) newReader() *entryReader {
+	return &entryReader{source: bufio.NewReaderSize(io.NewSectionReader(f.file, 0, math.MaxInt64), 64<<10), file: f}
 }
 
 // advance points current to the next entry. It returns false at the end, or after setting err.
@@ -151,7 +162,11 @@ func (r *entryReader) advance() bool {
 		}
 		seed := r.file.getChecksumSeed(r.pageIndex)
 		r.nextIndex, r.pageIndex = 0, r.pageIndex+1
-		r.entries, r.isLastPage, r.err = decodePage(r.entries[:0], r.page[:], r.file.first, seed)
+		r.entries = r.entries[:0]
+		r.isLastPage, r.err = decodePage(r.page[:], r.file.first, seed, func(e *entry) bool {
+			r.entries = append(r.entries, *e)
+			return true
+		})
 		if r.err != nil {
 			return false
 		}
@@ -163,26 +178,57 @@ func (r *entryReader) advance() bool {
 
 // visit visits the entries from low on whose key is at most high, until visit returns false.
 func (f *sortedFile) visit(low *entry, high *Key, visit func(*entry) bool) error {
-	info, err := f.file.Stat()
-	if err != nil {
-		return err
+	pageIndex, err := f.findPage(low)
+	for isDone := false; err == nil && !isDone; pageIndex++ {
+		var isLast bool
+		isLast, err = f.visitPage(pageIndex, func(e *entry) bool {
+			isDone = e.key.compare(high) > 0 || !e.precedes(low) && !visit(e)
+			return !isDone
+		})
+		isDone = isDone || isLast
 	}
-	// The entries start in the page before the first that starts at or after low.
-	start := sort.Search(int(info.Size()/pageBytes), func(pageIndex int) bool {
-		probe := f.newReader(pageIndex, pageBytes)
-		if !probe.advance() {
-			err = probe.err
-			return true
+	return err
+}
+
+// findPage returns the last page that starts before low, or else the first page.
+func (f *sortedFile) findPage(low *entry) (int, error) {
+	if f.fences == nil {
+		info, err := f.file.Stat()
+		if err != nil {
+			return 0, err
 		}
-		return !probe.current.precedes(low)
-	})
-	reader := f.newReader(max(start-1, 0), pageBytes)
-	for err == nil && reader.advance() {
-		if reader.current.key.compare(high) > 0 || !reader.current.precedes(low) && !visit(reader.current) {
-			break
+		f.pageCount, f.fences = int(info.Size()/pageBytes), map[int]fence{}
+	}
+	first, end := 0, f.pageCount
+	for depth := 0; end-first > 1; depth++ {
+		middle := (first + end) / 2
+		start, isCached := f.fences[middle]
+		if !isCached {
+			_, err := f.visitPage(middle, func(e *entry) bool {
+				start = fence{e.key, e.ordinal}
+				return false
+			})
+			if err != nil {
+				return 0, err
+			}
+			if depth < cachedSearchDepth {
+				f.fences[middle] = start
+			}
+		}
+		if (&entry{key: start.key, ordinal: start.ordinal}).precedes(low) {
+			first = middle
+		} else {
+			end = middle
 		}
 	}
-	return errors.Join(err, reader.err)
+	return first, nil
+}
+
+func (f *sortedFile) visitPage(pageIndex int, visit func(*entry) bool) (isLast bool, err error) {
+	if count, err := f.file.ReadAt(f.page[:], int64(pageIndex)*pageBytes); count < pageBytes {
+		return false, fmt.Errorf("%w: %w", errIndexCorrupt, err)
+	}
+	return decodePage(f.page[:], f.first, f.getChecksumSeed(pageIndex), visit)
 }
 
 // mergeEntries yields the entries of a few files in order. An entry is valid until the next.
@@ -190,7 +236,7 @@ func mergeEntries(files []*sortedFile) iter.Seq2[*entry, error] {
 	return func(yield func(*entry, error) bool) {
 		var readers []*entryReader
 		for _, file := range files {
-			reader := file.newReader(0, 64<<10)
+			reader := file.newReader()
 			reader.advance() // no file is empty
 			readers = append(readers, reader)
 		}

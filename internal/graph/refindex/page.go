@@ -82,31 +82,35 @@ func (p *pageEncoder) finish(isLast bool, seed uint32) []byte {
 	return p.data
 }
 
-// decodePage appends a page's entries to dst. Errors wrap errIndexCorrupt.
-func decodePage(dst []entry, page []byte, firstOrdinal uint64, seed uint32) (_ []entry, isLast bool, err error) {
+// decodePage visits a page's entries until visit returns false. An entry is valid until the next. Errors wrap
+// errIndexCorrupt.
+func decodePage(page []byte, firstOrdinal uint64, seed uint32, visit func(*entry) bool) (isLast bool, err error) {
 	count := binary.BigEndian.Uint16(page)
 	if !hasValidChecksum(page, seed) || count == 0 {
-		return nil, false, fmt.Errorf("%w: a page has a wrong checksum or no entry", errIndexCorrupt)
+		return false, fmt.Errorf("%w: a page has a wrong checksum or no entry", errIndexCorrupt)
 	}
 	reader := binenc.NewReader(page[pageHeaderBytes:])
-	var key Key
+	decoded := new(entry)
 	keyLength := 0
 	for range count {
 		head := int(reader.ReadUint8("shared length and flags"))
 		if head&flagKeyLength != 0 {
-			keyLength = int(reader.ReadUvarint("key length", 0, uint64(len(key))))
+			keyLength = int(reader.ReadUvarint("key length", 0, uint64(len(decoded.key))))
 		}
-		reader.ReadInto("key", key[min(head>>flagBits, keyLength):keyLength])
-		decoded := entry{key: key, ordinal: firstOrdinal + reader.ReadUvarint("ordinal", 0, math.MaxUint64)}
+		reader.ReadInto("key", decoded.key[min(head>>flagBits, keyLength):keyLength])
+		decoded.ordinal = firstOrdinal + reader.ReadUvarint("ordinal", 0, math.MaxUint64)
 		reader.ReadInto("source creator", decoded.source.Creator[:])
 		decoded.source.Sequence = reader.ReadUvarint("source sequence", 1, block.MaxSequence)
+		decoded.source.Hash = block.Hash{}
 		if head&flagSourceHash != 0 {
 			reader.ReadInto("source hash", decoded.source.Hash[:])
 		}
-		dst = append(dst, decoded)
+		if err := reader.Err(); err != nil {
+			return false, fmt.Errorf("%w: %w", errIndexCorrupt, err)
+		}
+		if !visit(decoded) {
+			break
+		}
 	}
-	if err := reader.Err(); err != nil {
-		return nil, false, fmt.Errorf("%w: %w", errIndexCorrupt, err)
-	}
-	return dst, page[2] != 0, nil
+	return page[2] != 0, nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"math"
 
 	"github.com/salvora/blocklace/block"
 )
@@ -37,7 +36,7 @@ func (x *Index) FindReferencesTo(
 	limit int,
 ) (sources []block.ID, isTruncated bool, err error) {
 	low := entry{key: GetReferenceKey(block.ID{Creator: target})}
-	high := GetReferenceKey(block.ID{Creator: target, Sequence: math.MaxUint64})
+	high := GetReferenceKey(block.ID{Creator: target, Sequence: block.MaxSequence})
 	err = x.query(ctx, func() error {
 		return x.table.visit(&low, &high, func(e *entry) bool {
 			if e.source.Creator != source {
