@@ -27,7 +27,7 @@ type attestedBlock struct {
 	// envelope is set if disclosure opens the terms.
 	envelope *decision.Envelope
 	// proposal is set if disclosure, or the copy in another block's envelope, opens the terms.
-	proposal *decision.Proposal
+	proposal         *decision.Proposal
 	isErased, isLost bool
 }
 

@@ -104,7 +104,7 @@ type Answer struct {
 // IntervalReport accounts for every block of an interval.
 type IntervalReport struct {
 	// Counts has an entry for every Status.
-	Counts map[Status]int `json:"counts"`
+	Counts map[Status]int  `json:"counts"`
 	Blocks []IntervalBlock `json:"blocks"`
 	// PreviousHash links the first block to the interval before it.
 	PreviousHash block.Hash `json:"previous_hash"`

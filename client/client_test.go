@@ -107,22 +107,6 @@ func TestConcurrentCallersGetTheirOwnResults(t *testing.T) {
 	}
 }
 
-// The fake nodes do not implement Disclose.
-func TestProposalWhoseDisclosureFailsNamesItsBlock(t *testing.T) {
-	_, err := startFakeCluster(
-		t,
-	).newClient(
-		t,
-		Options{FailoverTimeout: time.Minute},
-	).Propose(
-		t.Context(),
-		&lacev1.AppendRequest{Kind: "offer", Terms: []byte("100")},
-	)
-	if connect.CodeOf(err) != connect.CodeUnimplemented || !strings.Contains(err.Error(), "offer:0") {
-		t.Errorf("Propose = %v, expected the error of Disclose and the block ID", err)
-	}
-}
-
 func TestLeaderHint(t *testing.T) {
 	for _, isIgnored := range []bool{false, true} {
 		cluster := startFakeCluster(t)

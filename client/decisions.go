@@ -1,10 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"iter"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/salvora/blocklace/api/lacev1"
@@ -14,58 +19,95 @@ import (
 // application's own channels and can overtake its block.
 const proposalWait = 10 * time.Second
 
-// Propose appends a record with terms. It returns the block ID and a disclosure of the metadata
-// and terms, which the caller delivers to the counterparties. It needs the rights append and read_content.
+// ErrRefused is the cause of the error with which [Client.WaitForVerdicts] reports a rejection, or
+// the withdrawal of the proposal.
+var ErrRefused = errors.New("proposal is refused")
+
+// RecordProposal appends a proposal. It adds an idempotency key if the record has none.
+func (c *Client) RecordProposal(
+	ctx context.Context,
+	request *lacev1.RecordProposalRequest,
+) (*lacev1.RecordProposalResponse, error) {
+	return c.LaceServiceClient.RecordProposal(ctx, &lacev1.RecordProposalRequest{
+		Record: c.withIdempotencyKey(request.GetRecord()), Rule: request.GetRule(), Parts: request.GetParts(),
+	})
+}
+
+// Propose is ProposeWithRule for a proposal that names no parties.
 func (c *Client) Propose(ctx context.Context, record *lacev1.AppendRequest) (*lacev1.Proposal, error) {
-	if len(record.GetTerms()) == 0 {
-		return nil, connect.NewError(connect.CodeInvalidArgument, "a proposal must have terms")
-	}
-	receipt, err := c.Append(ctx, record)
+	return c.ProposeWithRule(ctx, record, nil)
+}
+
+// ProposeWithRule appends a record with terms. It returns the block ID and a disclosure of the terms
+// and the rule, which the caller delivers to the parties.
+func (c *Client) ProposeWithRule(
+	ctx context.Context,
+	record *lacev1.AppendRequest,
+	rule *lacev1.Rule,
+) (*lacev1.Proposal, error) {
+	response, err := c.RecordProposal(ctx, &lacev1.RecordProposalRequest{Record: record, Rule: rule})
 	if err != nil {
 		return nil, err
 	}
-	return c.discloseProposal(ctx, receipt.GetId())
+	return &lacev1.Proposal{Id: response.GetReceipt().GetId(), Disclosure: response.GetDisclosure()}, nil
 }
 
-// Approve records this member's approval of the proposal that disclosure opens.
+// Approve records this member's approval of the proposal that disclosure opens, and keeps its terms.
 // record is the private content of the verdict's block and may be nil.
 func (c *Client) Approve(
 	ctx context.Context,
 	disclosure []byte,
 	record *lacev1.AppendRequest,
 ) (*lacev1.AppendResponse, error) {
-	return c.recordVerdict(ctx, &lacev1.Proposal{Disclosure: disclosure}, lacev1.Verdict_VERDICT_APPROVE, record)
+	response, err := c.recordVerdict(ctx, &lacev1.Proposal{Disclosure: disclosure}, lacev1.Verdict_VERDICT_APPROVE, record)
+	return response.GetReceipt(), err
 }
 
-// Reject records this member's rejection of the proposal that disclosure opens. record may be nil.
+// Reject is Approve for a rejection.
 func (c *Client) Reject(
 	ctx context.Context,
 	disclosure []byte,
 	record *lacev1.AppendRequest,
 ) (*lacev1.AppendResponse, error) {
-	return c.recordVerdict(ctx, &lacev1.Proposal{Disclosure: disclosure}, lacev1.Verdict_VERDICT_REJECT, record)
+	response, err := c.recordVerdict(ctx, &lacev1.Proposal{Disclosure: disclosure}, lacev1.Verdict_VERDICT_REJECT, record)
+	return response.GetReceipt(), err
 }
 
-// Commit records that the own proposal id takes effect. record may be nil.
+// Commit records that the own proposal id takes effect. It fails unless the rule is met. record may be nil.
 func (c *Client) Commit(ctx context.Context, id string, record *lacev1.AppendRequest) (*lacev1.AppendResponse, error) {
-	return c.recordVerdict(ctx, &lacev1.Proposal{Id: id}, lacev1.Verdict_VERDICT_COMMIT, record)
+	response, err := c.recordVerdict(ctx, &lacev1.Proposal{Id: id}, lacev1.Verdict_VERDICT_COMMIT, record)
+	return response.GetReceipt(), err
 }
 
 // Cancel withdraws the own proposal id. record may be nil.
 func (c *Client) Cancel(ctx context.Context, id string, record *lacev1.AppendRequest) (*lacev1.AppendResponse, error) {
-	return c.recordVerdict(ctx, &lacev1.Proposal{Id: id}, lacev1.Verdict_VERDICT_CANCEL, record)
+	response, err := c.recordVerdict(ctx, &lacev1.Proposal{Id: id}, lacev1.Verdict_VERDICT_CANCEL, record)
+	return response.GetReceipt(), err
 }
 
-// Supersede withdraws the own proposal id and proposes record in the same block. It returns the new proposal.
+// Supersede withdraws the own proposal id and proposes record, under the same rule, in the same block.
+// It returns the new proposal.
 func (c *Client) Supersede(ctx context.Context, id string, record *lacev1.AppendRequest) (*lacev1.Proposal, error) {
-	receipt, err := c.recordVerdict(ctx, &lacev1.Proposal{Id: id}, lacev1.Verdict_VERDICT_SUPERSEDE, record)
+	response, err := c.recordVerdict(ctx, &lacev1.Proposal{Id: id}, lacev1.Verdict_VERDICT_SUPERSEDE, record)
 	if err != nil {
 		return nil, err
 	}
-	return c.discloseProposal(ctx, receipt.GetId())
+	return &lacev1.Proposal{Id: response.GetReceipt().GetId(), Disclosure: response.GetDisclosure()}, nil
 }
 
-// WaitForVerdicts returns the verdicts on proposal once each of members has one.
+func (c *Client) recordVerdict(
+	ctx context.Context,
+	proposal *lacev1.Proposal,
+	verdict lacev1.Verdict,
+	record *lacev1.AppendRequest,
+) (*lacev1.RecordVerdictResponse, error) {
+	return c.RecordVerdict(ctx, &lacev1.RecordVerdictRequest{
+		Proposal: proposal, Verdict: verdict, Record: record, Wait: durationpb.New(proposalWait),
+	})
+}
+
+// WaitForVerdicts returns the verdicts on proposal once each of members has approved it or, as its
+// proposer, committed it. At the first refusal it returns them with an error that wraps ErrRefused.
 func (c *Client) WaitForVerdicts(
 	ctx context.Context,
 	proposal *lacev1.Proposal,
@@ -77,35 +119,51 @@ func (c *Client) WaitForVerdicts(
 		if err != nil {
 			return nil, err
 		}
+		if refusing := response.GetRefusingMembers(); len(refusing) > 0 {
+			refusal := connect.Errorf(connect.CodeFailedPrecondition, "%v by %s", ErrRefused, strings.Join(refusing, ", "))
+			return response.GetVerdicts(), refusal.WithCause(ErrRefused)
+		}
 		if len(response.GetPendingMembers()) == 0 {
 			return response.GetVerdicts(), nil
 		}
 	}
 }
 
-func (c *Client) recordVerdict(
-	ctx context.Context,
-	proposal *lacev1.Proposal,
-	verdict lacev1.Verdict,
-	record *lacev1.AppendRequest,
-) (*lacev1.AppendResponse, error) {
-	response, err := c.RecordVerdict(ctx, &lacev1.RecordVerdictRequest{
-		Proposal: proposal, Verdict: verdict, Record: record, Wait: durationpb.New(proposalWait),
-	})
-	return response.GetReceipt(), err
+// Decisions yields every decision that ListDecisions returns for filter, which may be nil, page after
+// page. It stops after the first error.
+func (c *Client) Decisions(ctx context.Context, filter *lacev1.DecisionFilter) iter.Seq2[*lacev1.Decision, error] {
+	return func(yield func(*lacev1.Decision, error) bool) {
+		request := &lacev1.ListDecisionsRequest{Filter: filter}
+		for hasMore := true; hasMore; {
+			page, err := c.ListDecisions(ctx, request)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, listed := range page.GetDecisions() {
+				if !yield(listed, nil) {
+					return
+				}
+			}
+			request.Cursor, hasMore = page.GetCursor(), page.GetHasMore()
+		}
+	}
 }
 
-func (c *Client) discloseProposal(ctx context.Context, id string) (*lacev1.Proposal, error) {
-	response, err := c.Disclose(ctx, &lacev1.DiscloseRequest{Id: id, Parts: &lacev1.Parts{Metadata: true, Terms: true}})
-	if err != nil {
-		return nil, connect.Errorf(
-			connect.CodeOf(err),
-			"the proposal is recorded in block %s, but disclosing it failed: %v",
-			id,
-			err,
-		).WithCause(
-			err,
-		)
+// FollowDecisions yields the responses of WatchDecisions. When a node fails it resumes on another from
+// the last cursor, so each change arrives exactly once. It stops after the first error.
+func (c *Client) FollowDecisions(
+	ctx context.Context,
+	request *lacev1.WatchDecisionsRequest,
+) iter.Seq2[*lacev1.WatchDecisionsResponse, error] {
+	return func(yield func(*lacev1.WatchDecisionsResponse, error) bool) {
+		request := proto.CloneOf(cmp.Or(request, new(lacev1.WatchDecisionsRequest)))
+		open := func(service lacev1.LaceServiceClient) (receiver[lacev1.WatchDecisionsResponse], error) {
+			return service.WatchDecisions(ctx, request)
+		}
+		followStream(ctx, c, open, func(response *lacev1.WatchDecisionsResponse, err error) bool {
+			request.Cursor = response.GetCursor()
+			return yield(response, err)
+		})
 	}
-	return &lacev1.Proposal{Id: id, Disclosure: response.GetDisclosure()}, nil
 }

@@ -143,4 +143,3 @@ func countMembers(answers []Answer, isSelected func(Answer) bool) int {
 	}
 	return len(members)
 }
-

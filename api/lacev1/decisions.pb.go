@@ -83,6 +83,134 @@ func (Verdict) EnumDescriptor() ([]byte, []int) {
 	return file_lacev1_decisions_proto_rawDescGZIP(), []int{0}
 }
 
+type DecisionState int32
+
+const (
+	DecisionState_DECISION_STATE_UNSPECIFIED DecisionState = 0
+	// The rule is not yet met. A proposal without a rule is pending until it is closed.
+	DecisionState_DECISION_STATE_PENDING DecisionState = 1
+	// The rule is met, so the proposer may commit.
+	DecisionState_DECISION_STATE_APPROVED DecisionState = 2
+	// Too many parties have rejected.
+	DecisionState_DECISION_STATE_REJECTED DecisionState = 3
+	// The proposer has committed, and the node holds the approvals that the rule requires.
+	DecisionState_DECISION_STATE_COMMITTED  DecisionState = 4
+	DecisionState_DECISION_STATE_CANCELLED  DecisionState = 5
+	DecisionState_DECISION_STATE_SUPERSEDED DecisionState = 6
+	// The outcome depends on a convicted or revoked member, or the proposer has committed against the rule.
+	DecisionState_DECISION_STATE_DISPUTED DecisionState = 7
+)
+
+// Enum value maps for DecisionState.
+var (
+	DecisionState_name = map[int32]string{
+		0: "DECISION_STATE_UNSPECIFIED",
+		1: "DECISION_STATE_PENDING",
+		2: "DECISION_STATE_APPROVED",
+		3: "DECISION_STATE_REJECTED",
+		4: "DECISION_STATE_COMMITTED",
+		5: "DECISION_STATE_CANCELLED",
+		6: "DECISION_STATE_SUPERSEDED",
+		7: "DECISION_STATE_DISPUTED",
+	}
+	DecisionState_value = map[string]int32{
+		"DECISION_STATE_UNSPECIFIED": 0,
+		"DECISION_STATE_PENDING":     1,
+		"DECISION_STATE_APPROVED":    2,
+		"DECISION_STATE_REJECTED":    3,
+		"DECISION_STATE_COMMITTED":   4,
+		"DECISION_STATE_CANCELLED":   5,
+		"DECISION_STATE_SUPERSEDED":  6,
+		"DECISION_STATE_DISPUTED":    7,
+	}
+)
+
+func (x DecisionState) Enum() *DecisionState {
+	p := new(DecisionState)
+	*p = x
+	return p
+}
+
+func (x DecisionState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DecisionState) Descriptor() protoreflect.EnumDescriptor {
+	return file_lacev1_decisions_proto_enumTypes[1].Descriptor()
+}
+
+func (DecisionState) Type() protoreflect.EnumType {
+	return &file_lacev1_decisions_proto_enumTypes[1]
+}
+
+func (x DecisionState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DecisionState.Descriptor instead.
+func (DecisionState) EnumDescriptor() ([]byte, []int) {
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{1}
+}
+
+type ChangeKind int32
+
+const (
+	ChangeKind_CHANGE_KIND_UNSPECIFIED ChangeKind = 0
+	// The member has made, answered or imported the proposal. The verdicts so far follow.
+	ChangeKind_CHANGE_KIND_ADDED ChangeKind = 1
+	// A verdict has arrived before the decision was closed.
+	ChangeKind_CHANGE_KIND_VERDICT ChangeKind = 2
+	// A conviction or a revocation has changed the state.
+	ChangeKind_CHANGE_KIND_REEVALUATED ChangeKind = 3
+	// An own record of a decision is erased. Only decision.record_id is set.
+	ChangeKind_CHANGE_KIND_ERASED ChangeKind = 4
+)
+
+// Enum value maps for ChangeKind.
+var (
+	ChangeKind_name = map[int32]string{
+		0: "CHANGE_KIND_UNSPECIFIED",
+		1: "CHANGE_KIND_ADDED",
+		2: "CHANGE_KIND_VERDICT",
+		3: "CHANGE_KIND_REEVALUATED",
+		4: "CHANGE_KIND_ERASED",
+	}
+	ChangeKind_value = map[string]int32{
+		"CHANGE_KIND_UNSPECIFIED": 0,
+		"CHANGE_KIND_ADDED":       1,
+		"CHANGE_KIND_VERDICT":     2,
+		"CHANGE_KIND_REEVALUATED": 3,
+		"CHANGE_KIND_ERASED":      4,
+	}
+)
+
+func (x ChangeKind) Enum() *ChangeKind {
+	p := new(ChangeKind)
+	*p = x
+	return p
+}
+
+func (x ChangeKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ChangeKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_lacev1_decisions_proto_enumTypes[2].Descriptor()
+}
+
+func (ChangeKind) Type() protoreflect.EnumType {
+	return &file_lacev1_decisions_proto_enumTypes[2]
+}
+
+func (x ChangeKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ChangeKind.Descriptor instead.
+func (ChangeKind) EnumDescriptor() ([]byte, []int) {
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{2}
+}
+
 // Parts selects parts of a record.
 type Parts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -300,10 +428,14 @@ type CheckDisclosureResponse struct {
 	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	CreatorName string                 `protobuf:"bytes,2,opt,name=creator_name,json=creatorName,proto3" json:"creator_name,omitempty"`
 	// The parts that the disclosure opens.
-	Parts         *Parts    `protobuf:"bytes,3,opt,name=parts,proto3" json:"parts,omitempty"`
-	Metadata      *Metadata `protobuf:"bytes,4,opt,name=metadata,proto3" json:"metadata,omitempty"`
-	Terms         []byte    `protobuf:"bytes,5,opt,name=terms,proto3" json:"terms,omitempty"`
-	Payload       []byte    `protobuf:"bytes,6,opt,name=payload,proto3" json:"payload,omitempty"`
+	Parts    *Parts    `protobuf:"bytes,3,opt,name=parts,proto3" json:"parts,omitempty"`
+	Metadata *Metadata `protobuf:"bytes,4,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Terms    []byte    `protobuf:"bytes,5,opt,name=terms,proto3" json:"terms,omitempty"`
+	Payload  []byte    `protobuf:"bytes,6,opt,name=payload,proto3" json:"payload,omitempty"`
+	// Set if the terms are opened and have one.
+	Rule *Rule `protobuf:"bytes,7,opt,name=rule,proto3" json:"rule,omitempty"`
+	// Whether the creator has recorded that it erased the record. Known only if the metadata is opened.
+	Erased        bool `protobuf:"varint,8,opt,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,12 +512,215 @@ func (x *CheckDisclosureResponse) GetPayload() []byte {
 	return nil
 }
 
+func (x *CheckDisclosureResponse) GetRule() *Rule {
+	if x != nil {
+		return x.Rule
+	}
+	return nil
+}
+
+func (x *CheckDisclosureResponse) GetErased() bool {
+	if x != nil {
+		return x.Erased
+	}
+	return false
+}
+
+// Rule says whose approvals a proposal needs. It is committed with the terms, and as private.
+type Rule struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The members that may answer, without the proposer.
+	Parties []string `protobuf:"bytes,1,rep,name=parties,proto3" json:"parties,omitempty"`
+	// In a request, 0 selects all parties.
+	RequiredApprovals uint32 `protobuf:"varint,2,opt,name=required_approvals,json=requiredApprovals,proto3" json:"required_approvals,omitempty"`
+	// Sets Decision.overdue, and nothing else.
+	Deadline *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// In a response, the name of each party.
+	PartyNames    []string `protobuf:"bytes,4,rep,name=party_names,json=partyNames,proto3" json:"party_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rule) Reset() {
+	*x = Rule{}
+	mi := &file_lacev1_decisions_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rule) ProtoMessage() {}
+
+func (x *Rule) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_decisions_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rule.ProtoReflect.Descriptor instead.
+func (*Rule) Descriptor() ([]byte, []int) {
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Rule) GetParties() []string {
+	if x != nil {
+		return x.Parties
+	}
+	return nil
+}
+
+func (x *Rule) GetRequiredApprovals() uint32 {
+	if x != nil {
+		return x.RequiredApprovals
+	}
+	return 0
+}
+
+func (x *Rule) GetDeadline() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
+func (x *Rule) GetPartyNames() []string {
+	if x != nil {
+		return x.PartyNames
+	}
+	return nil
+}
+
+type RecordProposalRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Must have terms. Give it an idempotency key to make a retry safe.
+	Record *AppendRequest `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	// Unset lets any holder of the disclosure answer, and leaves the judgment to the proposer.
+	Rule *Rule `protobuf:"bytes,2,opt,name=rule,proto3" json:"rule,omitempty"`
+	// The parts that the disclosure opens besides the terms.
+	Parts         *Parts `protobuf:"bytes,3,opt,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordProposalRequest) Reset() {
+	*x = RecordProposalRequest{}
+	mi := &file_lacev1_decisions_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordProposalRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordProposalRequest) ProtoMessage() {}
+
+func (x *RecordProposalRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_decisions_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordProposalRequest.ProtoReflect.Descriptor instead.
+func (*RecordProposalRequest) Descriptor() ([]byte, []int) {
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RecordProposalRequest) GetRecord() *AppendRequest {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *RecordProposalRequest) GetRule() *Rule {
+	if x != nil {
+		return x.Rule
+	}
+	return nil
+}
+
+func (x *RecordProposalRequest) GetParts() *Parts {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+type RecordProposalResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Receipt *AppendResponse        `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// For delivery to the parties. It is confidential.
+	Disclosure    []byte `protobuf:"bytes,2,opt,name=disclosure,proto3" json:"disclosure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordProposalResponse) Reset() {
+	*x = RecordProposalResponse{}
+	mi := &file_lacev1_decisions_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordProposalResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordProposalResponse) ProtoMessage() {}
+
+func (x *RecordProposalResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_decisions_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordProposalResponse.ProtoReflect.Descriptor instead.
+func (*RecordProposalResponse) Descriptor() ([]byte, []int) {
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RecordProposalResponse) GetReceipt() *AppendResponse {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *RecordProposalResponse) GetDisclosure() []byte {
+	if x != nil {
+		return x.Disclosure
+	}
+	return nil
+}
+
 // Proposal identifies a proposal and the key of its verdicts.
 type Proposal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Enough for an own proposal whose terms are not erased.
+	// Enough for a proposal that the member has made, answered or imported, until that record is erased.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// A disclosure that opens the terms. Required for another member's proposal.
+	// A disclosure that opens the terms.
 	Disclosure    []byte `protobuf:"bytes,2,opt,name=disclosure,proto3" json:"disclosure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -393,7 +728,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_lacev1_decisions_proto_msgTypes[5]
+	mi := &file_lacev1_decisions_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +740,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_decisions_proto_msgTypes[5]
+	mi := &file_lacev1_decisions_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +753,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_lacev1_decisions_proto_rawDescGZIP(), []int{5}
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Proposal) GetId() string {
@@ -442,15 +777,19 @@ type RecordVerdictRequest struct {
 	// The private record of the verdict's block; for supersede, the new proposal.
 	// The node sets its idempotency key, so that a member records one verdict per proposal.
 	Record *AppendRequest `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
-	// How long to wait for the proposal's block.
-	Wait          *durationpb.Duration `protobuf:"bytes,4,opt,name=wait,proto3" json:"wait,omitempty"`
+	// How long to wait for the proposal's block and, for at most 3 s, for the approvals that a commit needs.
+	Wait *durationpb.Duration `protobuf:"bytes,4,opt,name=wait,proto3" json:"wait,omitempty"`
+	// For supersede: the rule of the new proposal. Unset keeps the current one.
+	Rule *Rule `protobuf:"bytes,5,opt,name=rule,proto3" json:"rule,omitempty"`
+	// For supersede: as in RecordProposalRequest.
+	Parts         *Parts `protobuf:"bytes,6,opt,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordVerdictRequest) Reset() {
 	*x = RecordVerdictRequest{}
-	mi := &file_lacev1_decisions_proto_msgTypes[6]
+	mi := &file_lacev1_decisions_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +801,7 @@ func (x *RecordVerdictRequest) String() string {
 func (*RecordVerdictRequest) ProtoMessage() {}
 
 func (x *RecordVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_decisions_proto_msgTypes[6]
+	mi := &file_lacev1_decisions_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +814,7 @@ func (x *RecordVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordVerdictRequest.ProtoReflect.Descriptor instead.
 func (*RecordVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_lacev1_decisions_proto_rawDescGZIP(), []int{6}
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecordVerdictRequest) GetProposal() *Proposal {
@@ -506,16 +845,32 @@ func (x *RecordVerdictRequest) GetWait() *durationpb.Duration {
 	return nil
 }
 
+func (x *RecordVerdictRequest) GetRule() *Rule {
+	if x != nil {
+		return x.Rule
+	}
+	return nil
+}
+
+func (x *RecordVerdictRequest) GetParts() *Parts {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
 type RecordVerdictResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Receipt       *AppendResponse        `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Receipt *AppendResponse        `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// For supersede: the disclosure of the new proposal.
+	Disclosure    []byte `protobuf:"bytes,2,opt,name=disclosure,proto3" json:"disclosure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordVerdictResponse) Reset() {
 	*x = RecordVerdictResponse{}
-	mi := &file_lacev1_decisions_proto_msgTypes[7]
+	mi := &file_lacev1_decisions_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +882,7 @@ func (x *RecordVerdictResponse) String() string {
 func (*RecordVerdictResponse) ProtoMessage() {}
 
 func (x *RecordVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_decisions_proto_msgTypes[7]
+	mi := &file_lacev1_decisions_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +895,7 @@ func (x *RecordVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordVerdictResponse.ProtoReflect.Descriptor instead.
 func (*RecordVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_lacev1_decisions_proto_rawDescGZIP(), []int{7}
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecordVerdictResponse) GetReceipt() *AppendResponse {
@@ -550,10 +905,18 @@ func (x *RecordVerdictResponse) GetReceipt() *AppendResponse {
 	return nil
 }
 
+func (x *RecordVerdictResponse) GetDisclosure() []byte {
+	if x != nil {
+		return x.Disclosure
+	}
+	return nil
+}
+
 type ListVerdictsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Proposal *Proposal              `protobuf:"bytes,1,opt,name=proposal,proto3" json:"proposal,omitempty"`
-	// Waits until each of these members has a verdict, for at most wait.
+	// Waits until each of these members has approved or, as the proposer, committed, for at most wait.
+	// The wait ends early once refusing_members is not empty.
 	Members       []string             `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	Wait          *durationpb.Duration `protobuf:"bytes,3,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -562,7 +925,7 @@ type ListVerdictsRequest struct {
 
 func (x *ListVerdictsRequest) Reset() {
 	*x = ListVerdictsRequest{}
-	mi := &file_lacev1_decisions_proto_msgTypes[8]
+	mi := &file_lacev1_decisions_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +937,7 @@ func (x *ListVerdictsRequest) String() string {
 func (*ListVerdictsRequest) ProtoMessage() {}
 
 func (x *ListVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_decisions_proto_msgTypes[8]
+	mi := &file_lacev1_decisions_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +950,7 @@ func (x *ListVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*ListVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_lacev1_decisions_proto_rawDescGZIP(), []int{8}
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListVerdictsRequest) GetProposal() *Proposal {
@@ -614,15 +977,19 @@ func (x *ListVerdictsRequest) GetWait() *durationpb.Duration {
 type ListVerdictsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Verdicts []*MemberVerdict       `protobuf:"bytes,1,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
-	// The elements of the request's members that have no verdict yet.
+	// The elements of the request's members that have no verdict that counts.
 	PendingMembers []string `protobuf:"bytes,2,rep,name=pending_members,json=pendingMembers,proto3" json:"pending_members,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The elements that have rejected, cancelled or superseded. It has the proposer's name if that has
+	// withdrawn the proposal while members are pending.
+	RefusingMembers []string      `protobuf:"bytes,3,rep,name=refusing_members,json=refusingMembers,proto3" json:"refusing_members,omitempty"`
+	State           DecisionState `protobuf:"varint,4,opt,name=state,proto3,enum=lace.v1.DecisionState" json:"state,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListVerdictsResponse) Reset() {
 	*x = ListVerdictsResponse{}
-	mi := &file_lacev1_decisions_proto_msgTypes[9]
+	mi := &file_lacev1_decisions_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +1001,7 @@ func (x *ListVerdictsResponse) String() string {
 func (*ListVerdictsResponse) ProtoMessage() {}
 
 func (x *ListVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_decisions_proto_msgTypes[9]
+	mi := &file_lacev1_decisions_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +1014,7 @@ func (x *ListVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*ListVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_lacev1_decisions_proto_rawDescGZIP(), []int{9}
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListVerdictsResponse) GetVerdicts() []*MemberVerdict {
@@ -664,6 +1031,20 @@ func (x *ListVerdictsResponse) GetPendingMembers() []string {
 	return nil
 }
 
+func (x *ListVerdictsResponse) GetRefusingMembers() []string {
+	if x != nil {
+		return x.RefusingMembers
+	}
+	return nil
+}
+
+func (x *ListVerdictsResponse) GetState() DecisionState {
+	if x != nil {
+		return x.State
+	}
+	return DecisionState_DECISION_STATE_UNSPECIFIED
+}
+
 type MemberVerdict struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Member     string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
@@ -674,14 +1055,18 @@ type MemberVerdict struct {
 	// Whether the answering node holds an equivocation proof against the member.
 	MemberConvicted bool `protobuf:"varint,6,opt,name=member_convicted,json=memberConvicted,proto3" json:"member_convicted,omitempty"`
 	// Whether the member is revoked and the verdict's block lies past its last good block.
-	Revoked       bool `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked bool `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// Whether the member is convicted or revoked, and the block is neither its last good block nor an ancestor of that.
+	Disputed bool `protobuf:"varint,8,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	// Whether the verdict may be acted on: it is not disputed, or it is an approval that the commit names.
+	Counts        bool `protobuf:"varint,9,opt,name=counts,proto3" json:"counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberVerdict) Reset() {
 	*x = MemberVerdict{}
-	mi := &file_lacev1_decisions_proto_msgTypes[10]
+	mi := &file_lacev1_decisions_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +1078,7 @@ func (x *MemberVerdict) String() string {
 func (*MemberVerdict) ProtoMessage() {}
 
 func (x *MemberVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_decisions_proto_msgTypes[10]
+	mi := &file_lacev1_decisions_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +1091,7 @@ func (x *MemberVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberVerdict.ProtoReflect.Descriptor instead.
 func (*MemberVerdict) Descriptor() ([]byte, []int) {
-	return file_lacev1_decisions_proto_rawDescGZIP(), []int{10}
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MemberVerdict) GetMember() string {
@@ -758,10 +1143,690 @@ func (x *MemberVerdict) GetRevoked() bool {
 	return false
 }
 
+func (x *MemberVerdict) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
+	}
+	return false
+}
+
+func (x *MemberVerdict) GetCounts() bool {
+	if x != nil {
+		return x.Counts
+	}
+	return false
+}
+
+type Decision struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The proposal's block.
+	Id           string        `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	ProposerName string        `protobuf:"bytes,2,opt,name=proposer_name,json=proposerName,proto3" json:"proposer_name,omitempty"`
+	State        DecisionState `protobuf:"varint,3,opt,name=state,proto3,enum=lace.v1.DecisionState" json:"state,omitempty"`
+	Rule         *Rule         `protobuf:"bytes,4,opt,name=rule,proto3" json:"rule,omitempty"`
+	// Whether the decision is not closed, and its deadline has passed by the answering node's clock.
+	Overdue bool `protobuf:"varint,5,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// Without a rule, only GetDecision lists those of members other than the proposer and this one.
+	Verdicts []*MemberVerdict `protobuf:"bytes,6,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// The own block that keeps the terms, if there is one. Erase it to erase them.
+	RecordId      string `protobuf:"bytes,7,opt,name=record_id,json=recordId,proto3" json:"record_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Decision) Reset() {
+	*x = Decision{}
+	mi := &file_lacev1_decisions_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decision) ProtoMessage() {}
+
+func (x *Decision) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_decisions_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decision.ProtoReflect.Descriptor instead.
+func (*Decision) Descriptor() ([]byte, []int) {
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Decision) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Decision) GetProposerName() string {
+	if x != nil {
+		return x.ProposerName
+	}
+	return ""
+}
+
+func (x *Decision) GetState() DecisionState {
+	if x != nil {
+		return x.State
+	}
+	return DecisionState_DECISION_STATE_UNSPECIFIED
+}
+
+func (x *Decision) GetRule() *Rule {
+	if x != nil {
+		return x.Rule
+	}
+	return nil
+}
+
+func (x *Decision) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
+	}
+	return false
+}
+
+func (x *Decision) GetVerdicts() []*MemberVerdict {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
+func (x *Decision) GetRecordId() string {
+	if x != nil {
+		return x.RecordId
+	}
+	return ""
+}
+
+type ImportDecisionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Opens the terms of another member's proposal.
+	Disclosure []byte `protobuf:"bytes,1,opt,name=disclosure,proto3" json:"disclosure,omitempty"`
+	// How long to wait for the proposal's block.
+	Wait          *durationpb.Duration `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportDecisionRequest) Reset() {
+	*x = ImportDecisionRequest{}
+	mi := &file_lacev1_decisions_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportDecisionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportDecisionRequest) ProtoMessage() {}
+
+func (x *ImportDecisionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_decisions_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportDecisionRequest.ProtoReflect.Descriptor instead.
+func (*ImportDecisionRequest) Descriptor() ([]byte, []int) {
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ImportDecisionRequest) GetDisclosure() []byte {
+	if x != nil {
+		return x.Disclosure
+	}
+	return nil
+}
+
+func (x *ImportDecisionRequest) GetWait() *durationpb.Duration {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
+}
+
+type ImportDecisionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Decision      *Decision              `protobuf:"bytes,1,opt,name=decision,proto3" json:"decision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportDecisionResponse) Reset() {
+	*x = ImportDecisionResponse{}
+	mi := &file_lacev1_decisions_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportDecisionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportDecisionResponse) ProtoMessage() {}
+
+func (x *ImportDecisionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_decisions_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportDecisionResponse.ProtoReflect.Descriptor instead.
+func (*ImportDecisionResponse) Descriptor() ([]byte, []int) {
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ImportDecisionResponse) GetDecision() *Decision {
+	if x != nil {
+		return x.Decision
+	}
+	return nil
+}
+
+type GetDecisionRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Proposal *Proposal              `protobuf:"bytes,1,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	// How long to wait for the proposal's block.
+	Wait          *durationpb.Duration `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetDecisionRequest) Reset() {
+	*x = GetDecisionRequest{}
+	mi := &file_lacev1_decisions_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetDecisionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetDecisionRequest) ProtoMessage() {}
+
+func (x *GetDecisionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_decisions_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetDecisionRequest.ProtoReflect.Descriptor instead.
+func (*GetDecisionRequest) Descriptor() ([]byte, []int) {
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *GetDecisionRequest) GetProposal() *Proposal {
+	if x != nil {
+		return x.Proposal
+	}
+	return nil
+}
+
+func (x *GetDecisionRequest) GetWait() *durationpb.Duration {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
+}
+
+type GetDecisionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Decision      *Decision              `protobuf:"bytes,1,opt,name=decision,proto3" json:"decision,omitempty"`
+	Terms         []byte                 `protobuf:"bytes,2,opt,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetDecisionResponse) Reset() {
+	*x = GetDecisionResponse{}
+	mi := &file_lacev1_decisions_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetDecisionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetDecisionResponse) ProtoMessage() {}
+
+func (x *GetDecisionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_decisions_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetDecisionResponse.ProtoReflect.Descriptor instead.
+func (*GetDecisionResponse) Descriptor() ([]byte, []int) {
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GetDecisionResponse) GetDecision() *Decision {
+	if x != nil {
+		return x.Decision
+	}
+	return nil
+}
+
+func (x *GetDecisionResponse) GetTerms() []byte {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+// DecisionFilter selects the decisions that meet all of its conditions.
+type DecisionFilter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty selects all.
+	States []DecisionState `protobuf:"varint,1,rep,packed,name=states,proto3,enum=lace.v1.DecisionState" json:"states,omitempty"`
+	// A member that is the proposer or one of the rule's parties.
+	Party         string `protobuf:"bytes,2,opt,name=party,proto3" json:"party,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DecisionFilter) Reset() {
+	*x = DecisionFilter{}
+	mi := &file_lacev1_decisions_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecisionFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecisionFilter) ProtoMessage() {}
+
+func (x *DecisionFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_decisions_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecisionFilter.ProtoReflect.Descriptor instead.
+func (*DecisionFilter) Descriptor() ([]byte, []int) {
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *DecisionFilter) GetStates() []DecisionState {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+func (x *DecisionFilter) GetParty() string {
+	if x != nil {
+		return x.Party
+	}
+	return ""
+}
+
+type ListDecisionsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Filter *DecisionFilter        `protobuf:"bytes,1,opt,name=filter,proto3" json:"filter,omitempty"`
+	// The cursor of an earlier response, from any node. Empty starts at the beginning.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The most decisions to return. 0 selects 1,000.
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDecisionsRequest) Reset() {
+	*x = ListDecisionsRequest{}
+	mi := &file_lacev1_decisions_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDecisionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDecisionsRequest) ProtoMessage() {}
+
+func (x *ListDecisionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_decisions_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDecisionsRequest.ProtoReflect.Descriptor instead.
+func (*ListDecisionsRequest) Descriptor() ([]byte, []int) {
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ListDecisionsRequest) GetFilter() *DecisionFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *ListDecisionsRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListDecisionsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListDecisionsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order in which the member has made, answered or imported them.
+	Decisions []*Decision `protobuf:"bytes,1,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	Cursor    string      `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Whether the node stopped before the end. Such a page can be empty.
+	HasMore       bool `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDecisionsResponse) Reset() {
+	*x = ListDecisionsResponse{}
+	mi := &file_lacev1_decisions_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDecisionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDecisionsResponse) ProtoMessage() {}
+
+func (x *ListDecisionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_decisions_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDecisionsResponse.ProtoReflect.Descriptor instead.
+func (*ListDecisionsResponse) Descriptor() ([]byte, []int) {
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ListDecisionsResponse) GetDecisions() []*Decision {
+	if x != nil {
+		return x.Decisions
+	}
+	return nil
+}
+
+func (x *ListDecisionsResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListDecisionsResponse) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
+type WatchDecisionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Applies to the state after each change. Erasures always pass.
+	Filter *DecisionFilter `protobuf:"bytes,1,opt,name=filter,proto3" json:"filter,omitempty"`
+	// The cursor of an earlier response, from any node. Empty starts at the beginning.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Without a cursor, starts at the current state.
+	FromNow       bool `protobuf:"varint,3,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchDecisionsRequest) Reset() {
+	*x = WatchDecisionsRequest{}
+	mi := &file_lacev1_decisions_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchDecisionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchDecisionsRequest) ProtoMessage() {}
+
+func (x *WatchDecisionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_decisions_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchDecisionsRequest.ProtoReflect.Descriptor instead.
+func (*WatchDecisionsRequest) Descriptor() ([]byte, []int) {
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *WatchDecisionsRequest) GetFilter() *DecisionFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *WatchDecisionsRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *WatchDecisionsRequest) GetFromNow() bool {
+	if x != nil {
+		return x.FromNow
+	}
+	return false
+}
+
+// The first response carries the starting cursor. One without changes follows every 5 s of silence.
+type WatchDecisionsResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*DecisionChange      `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Resumes after the last change of this response.
+	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchDecisionsResponse) Reset() {
+	*x = WatchDecisionsResponse{}
+	mi := &file_lacev1_decisions_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchDecisionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchDecisionsResponse) ProtoMessage() {}
+
+func (x *WatchDecisionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_decisions_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchDecisionsResponse.ProtoReflect.Descriptor instead.
+func (*WatchDecisionsResponse) Descriptor() ([]byte, []int) {
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *WatchDecisionsResponse) GetChanges() []*DecisionChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *WatchDecisionsResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+type DecisionChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  ChangeKind             `protobuf:"varint,1,opt,name=kind,proto3,enum=lace.v1.ChangeKind" json:"kind,omitempty"`
+	// The decision after the change, without its verdicts.
+	Decision *Decision `protobuf:"bytes,2,opt,name=decision,proto3" json:"decision,omitempty"`
+	// Set for CHANGE_KIND_VERDICT.
+	Verdict *MemberVerdict `protobuf:"bytes,3,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// Differs from decision.state in the one change that enters that state.
+	PreviousState DecisionState `protobuf:"varint,4,opt,name=previous_state,json=previousState,proto3,enum=lace.v1.DecisionState" json:"previous_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DecisionChange) Reset() {
+	*x = DecisionChange{}
+	mi := &file_lacev1_decisions_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecisionChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecisionChange) ProtoMessage() {}
+
+func (x *DecisionChange) ProtoReflect() protoreflect.Message {
+	mi := &file_lacev1_decisions_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecisionChange.ProtoReflect.Descriptor instead.
+func (*DecisionChange) Descriptor() ([]byte, []int) {
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *DecisionChange) GetKind() ChangeKind {
+	if x != nil {
+		return x.Kind
+	}
+	return ChangeKind_CHANGE_KIND_UNSPECIFIED
+}
+
+func (x *DecisionChange) GetDecision() *Decision {
+	if x != nil {
+		return x.Decision
+	}
+	return nil
+}
+
+func (x *DecisionChange) GetVerdict() *MemberVerdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
+}
+
+func (x *DecisionChange) GetPreviousState() DecisionState {
+	if x != nil {
+		return x.PreviousState
+	}
+	return DecisionState_DECISION_STATE_UNSPECIFIED
+}
+
 // ExportRequest selects one decision, an interval of the own chain, or an equivocation.
 type ExportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One block with the tagged blocks that reference it. A disclosure is copied into the bundle.
+	// One block with, if its terms are opened, its verdicts. A disclosure is copied into the bundle.
 	Proposal *Proposal `protobuf:"bytes,1,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	// Inclusive bounds.
 	FirstSequence uint64 `protobuf:"varint,2,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
@@ -769,14 +1834,16 @@ type ExportRequest struct {
 	// The parts of own records to open. Unset opens none.
 	Parts *Parts `protobuf:"bytes,4,opt,name=parts,proto3" json:"parts,omitempty"`
 	// A convicted member.
-	Offender      string `protobuf:"bytes,5,opt,name=offender,proto3" json:"offender,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Offender string `protobuf:"bytes,5,opt,name=offender,proto3" json:"offender,omitempty"`
+	// Opens the terms of the proposal's commit, which name its approvals. It is copied into the bundle.
+	CommitDisclosure []byte `protobuf:"bytes,6,opt,name=commit_disclosure,json=commitDisclosure,proto3" json:"commit_disclosure,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_lacev1_decisions_proto_msgTypes[11]
+	mi := &file_lacev1_decisions_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +1855,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_decisions_proto_msgTypes[11]
+	mi := &file_lacev1_decisions_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +1868,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_lacev1_decisions_proto_rawDescGZIP(), []int{11}
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExportRequest) GetProposal() *Proposal {
@@ -839,6 +1906,13 @@ func (x *ExportRequest) GetOffender() string {
 	return ""
 }
 
+func (x *ExportRequest) GetCommitDisclosure() []byte {
+	if x != nil {
+		return x.CommitDisclosure
+	}
+	return nil
+}
+
 type ExportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The next bytes of the bundle file, at most 64 KiB. If the stream ends without an error, its
@@ -850,7 +1924,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_lacev1_decisions_proto_msgTypes[12]
+	mi := &file_lacev1_decisions_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +1936,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lacev1_decisions_proto_msgTypes[12]
+	mi := &file_lacev1_decisions_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +1949,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_lacev1_decisions_proto_rawDescGZIP(), []int{12}
+	return file_lacev1_decisions_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExportResponse) GetChunk() []byte {
@@ -905,33 +1979,57 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\n" +
 	"disclosure\x18\x01 \x01(\fR\n" +
 	"disclosure\x12-\n" +
-	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\xd1\x01\n" +
+	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\x8c\x02\n" +
 	"\x17CheckDisclosureResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fcreator_name\x18\x02 \x01(\tR\vcreatorName\x12$\n" +
 	"\x05parts\x18\x03 \x01(\v2\x0e.lace.v1.PartsR\x05parts\x12-\n" +
 	"\bmetadata\x18\x04 \x01(\v2\x11.lace.v1.MetadataR\bmetadata\x12\x14\n" +
 	"\x05terms\x18\x05 \x01(\fR\x05terms\x12\x18\n" +
-	"\apayload\x18\x06 \x01(\fR\apayload\":\n" +
+	"\apayload\x18\x06 \x01(\fR\apayload\x12!\n" +
+	"\x04rule\x18\a \x01(\v2\r.lace.v1.RuleR\x04rule\x12\x16\n" +
+	"\x06erased\x18\b \x01(\bR\x06erased\"\xa8\x01\n" +
+	"\x04Rule\x12\x18\n" +
+	"\aparties\x18\x01 \x03(\tR\aparties\x12-\n" +
+	"\x12required_approvals\x18\x02 \x01(\rR\x11requiredApprovals\x126\n" +
+	"\bdeadline\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12\x1f\n" +
+	"\vparty_names\x18\x04 \x03(\tR\n" +
+	"partyNames\"\x90\x01\n" +
+	"\x15RecordProposalRequest\x12.\n" +
+	"\x06record\x18\x01 \x01(\v2\x16.lace.v1.AppendRequestR\x06record\x12!\n" +
+	"\x04rule\x18\x02 \x01(\v2\r.lace.v1.RuleR\x04rule\x12$\n" +
+	"\x05parts\x18\x03 \x01(\v2\x0e.lace.v1.PartsR\x05parts\"k\n" +
+	"\x16RecordProposalResponse\x121\n" +
+	"\areceipt\x18\x01 \x01(\v2\x17.lace.v1.AppendResponseR\areceipt\x12\x1e\n" +
+	"\n" +
+	"disclosure\x18\x02 \x01(\fR\n" +
+	"disclosure\":\n" +
 	"\bProposal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
 	"disclosure\x18\x02 \x01(\fR\n" +
-	"disclosure\"\xd0\x01\n" +
+	"disclosure\"\x99\x02\n" +
 	"\x14RecordVerdictRequest\x12-\n" +
 	"\bproposal\x18\x01 \x01(\v2\x11.lace.v1.ProposalR\bproposal\x12*\n" +
 	"\averdict\x18\x02 \x01(\x0e2\x10.lace.v1.VerdictR\averdict\x12.\n" +
 	"\x06record\x18\x03 \x01(\v2\x16.lace.v1.AppendRequestR\x06record\x12-\n" +
-	"\x04wait\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"J\n" +
+	"\x04wait\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12!\n" +
+	"\x04rule\x18\x05 \x01(\v2\r.lace.v1.RuleR\x04rule\x12$\n" +
+	"\x05parts\x18\x06 \x01(\v2\x0e.lace.v1.PartsR\x05parts\"j\n" +
 	"\x15RecordVerdictResponse\x121\n" +
-	"\areceipt\x18\x01 \x01(\v2\x17.lace.v1.AppendResponseR\areceipt\"\x8d\x01\n" +
+	"\areceipt\x18\x01 \x01(\v2\x17.lace.v1.AppendResponseR\areceipt\x12\x1e\n" +
+	"\n" +
+	"disclosure\x18\x02 \x01(\fR\n" +
+	"disclosure\"\x8d\x01\n" +
 	"\x13ListVerdictsRequest\x12-\n" +
 	"\bproposal\x18\x01 \x01(\v2\x11.lace.v1.ProposalR\bproposal\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x12-\n" +
-	"\x04wait\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"s\n" +
+	"\x04wait\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\xcc\x01\n" +
 	"\x14ListVerdictsResponse\x122\n" +
 	"\bverdicts\x18\x01 \x03(\v2\x16.lace.v1.MemberVerdictR\bverdicts\x12'\n" +
-	"\x0fpending_members\x18\x02 \x03(\tR\x0ependingMembers\"\x8f\x02\n" +
+	"\x0fpending_members\x18\x02 \x03(\tR\x0ependingMembers\x12)\n" +
+	"\x10refusing_members\x18\x03 \x03(\tR\x0frefusingMembers\x12,\n" +
+	"\x05state\x18\x04 \x01(\x0e2\x16.lace.v1.DecisionStateR\x05state\"\xc3\x02\n" +
 	"\rMemberVerdict\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x1f\n" +
 	"\vmember_name\x18\x02 \x01(\tR\n" +
@@ -941,13 +2039,60 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\n" +
 	"exposed_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texposedAt\x12)\n" +
 	"\x10member_convicted\x18\x06 \x01(\bR\x0fmemberConvicted\x12\x18\n" +
-	"\arevoked\x18\a \x01(\bR\arevoked\"\xcc\x01\n" +
+	"\arevoked\x18\a \x01(\bR\arevoked\x12\x1a\n" +
+	"\bdisputed\x18\b \x01(\bR\bdisputed\x12\x16\n" +
+	"\x06counts\x18\t \x01(\bR\x06counts\"\xfb\x01\n" +
+	"\bDecision\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
+	"\rproposer_name\x18\x02 \x01(\tR\fproposerName\x12,\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x16.lace.v1.DecisionStateR\x05state\x12!\n" +
+	"\x04rule\x18\x04 \x01(\v2\r.lace.v1.RuleR\x04rule\x12\x18\n" +
+	"\aoverdue\x18\x05 \x01(\bR\aoverdue\x122\n" +
+	"\bverdicts\x18\x06 \x03(\v2\x16.lace.v1.MemberVerdictR\bverdicts\x12\x1b\n" +
+	"\trecord_id\x18\a \x01(\tR\brecordId\"f\n" +
+	"\x15ImportDecisionRequest\x12\x1e\n" +
+	"\n" +
+	"disclosure\x18\x01 \x01(\fR\n" +
+	"disclosure\x12-\n" +
+	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"G\n" +
+	"\x16ImportDecisionResponse\x12-\n" +
+	"\bdecision\x18\x01 \x01(\v2\x11.lace.v1.DecisionR\bdecision\"r\n" +
+	"\x12GetDecisionRequest\x12-\n" +
+	"\bproposal\x18\x01 \x01(\v2\x11.lace.v1.ProposalR\bproposal\x12-\n" +
+	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"Z\n" +
+	"\x13GetDecisionResponse\x12-\n" +
+	"\bdecision\x18\x01 \x01(\v2\x11.lace.v1.DecisionR\bdecision\x12\x14\n" +
+	"\x05terms\x18\x02 \x01(\fR\x05terms\"V\n" +
+	"\x0eDecisionFilter\x12.\n" +
+	"\x06states\x18\x01 \x03(\x0e2\x16.lace.v1.DecisionStateR\x06states\x12\x14\n" +
+	"\x05party\x18\x02 \x01(\tR\x05party\"u\n" +
+	"\x14ListDecisionsRequest\x12/\n" +
+	"\x06filter\x18\x01 \x01(\v2\x17.lace.v1.DecisionFilterR\x06filter\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"{\n" +
+	"\x15ListDecisionsResponse\x12/\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x11.lace.v1.DecisionR\tdecisions\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"{\n" +
+	"\x15WatchDecisionsRequest\x12/\n" +
+	"\x06filter\x18\x01 \x01(\v2\x17.lace.v1.DecisionFilterR\x06filter\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
+	"\bfrom_now\x18\x03 \x01(\bR\afromNow\"c\n" +
+	"\x16WatchDecisionsResponse\x121\n" +
+	"\achanges\x18\x01 \x03(\v2\x17.lace.v1.DecisionChangeR\achanges\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\xd9\x01\n" +
+	"\x0eDecisionChange\x12'\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x13.lace.v1.ChangeKindR\x04kind\x12-\n" +
+	"\bdecision\x18\x02 \x01(\v2\x11.lace.v1.DecisionR\bdecision\x120\n" +
+	"\averdict\x18\x03 \x01(\v2\x16.lace.v1.MemberVerdictR\averdict\x12=\n" +
+	"\x0eprevious_state\x18\x04 \x01(\x0e2\x16.lace.v1.DecisionStateR\rpreviousState\"\xf9\x01\n" +
 	"\rExportRequest\x12-\n" +
 	"\bproposal\x18\x01 \x01(\v2\x11.lace.v1.ProposalR\bproposal\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12$\n" +
 	"\x05parts\x18\x04 \x01(\v2\x0e.lace.v1.PartsR\x05parts\x12\x1a\n" +
-	"\boffender\x18\x05 \x01(\tR\boffender\"&\n" +
+	"\boffender\x18\x05 \x01(\tR\boffender\x12+\n" +
+	"\x11commit_disclosure\x18\x06 \x01(\fR\x10commitDisclosure\"&\n" +
 	"\x0eExportResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk*\x8a\x01\n" +
 	"\aVerdict\x12\x17\n" +
@@ -956,7 +2101,23 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\x0eVERDICT_REJECT\x10\x02\x12\x12\n" +
 	"\x0eVERDICT_COMMIT\x10\x03\x12\x12\n" +
 	"\x0eVERDICT_CANCEL\x10\x04\x12\x15\n" +
-	"\x11VERDICT_SUPERSEDE\x10\x05B)Z'github.com/salvora/blocklace/api/lacev1b\x06proto3"
+	"\x11VERDICT_SUPERSEDE\x10\x05*\xfd\x01\n" +
+	"\rDecisionState\x12\x1e\n" +
+	"\x1aDECISION_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16DECISION_STATE_PENDING\x10\x01\x12\x1b\n" +
+	"\x17DECISION_STATE_APPROVED\x10\x02\x12\x1b\n" +
+	"\x17DECISION_STATE_REJECTED\x10\x03\x12\x1c\n" +
+	"\x18DECISION_STATE_COMMITTED\x10\x04\x12\x1c\n" +
+	"\x18DECISION_STATE_CANCELLED\x10\x05\x12\x1d\n" +
+	"\x19DECISION_STATE_SUPERSEDED\x10\x06\x12\x1b\n" +
+	"\x17DECISION_STATE_DISPUTED\x10\a*\x8e\x01\n" +
+	"\n" +
+	"ChangeKind\x12\x1b\n" +
+	"\x17CHANGE_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11CHANGE_KIND_ADDED\x10\x01\x12\x17\n" +
+	"\x13CHANGE_KIND_VERDICT\x10\x02\x12\x1b\n" +
+	"\x17CHANGE_KIND_REEVALUATED\x10\x03\x12\x16\n" +
+	"\x12CHANGE_KIND_ERASED\x10\x04B)Z'github.com/salvora/blocklace/api/lacev1b\x06proto3"
 
 var (
 	file_lacev1_decisions_proto_rawDescOnce sync.Once
@@ -970,51 +2131,93 @@ func file_lacev1_decisions_proto_rawDescGZIP() []byte {
 	return file_lacev1_decisions_proto_rawDescData
 }
 
-var file_lacev1_decisions_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_lacev1_decisions_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_lacev1_decisions_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_lacev1_decisions_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_lacev1_decisions_proto_goTypes = []any{
 	(Verdict)(0),                    // 0: lace.v1.Verdict
-	(*Parts)(nil),                   // 1: lace.v1.Parts
-	(*DiscloseRequest)(nil),         // 2: lace.v1.DiscloseRequest
-	(*DiscloseResponse)(nil),        // 3: lace.v1.DiscloseResponse
-	(*CheckDisclosureRequest)(nil),  // 4: lace.v1.CheckDisclosureRequest
-	(*CheckDisclosureResponse)(nil), // 5: lace.v1.CheckDisclosureResponse
-	(*Proposal)(nil),                // 6: lace.v1.Proposal
-	(*RecordVerdictRequest)(nil),    // 7: lace.v1.RecordVerdictRequest
-	(*RecordVerdictResponse)(nil),   // 8: lace.v1.RecordVerdictResponse
-	(*ListVerdictsRequest)(nil),     // 9: lace.v1.ListVerdictsRequest
-	(*ListVerdictsResponse)(nil),    // 10: lace.v1.ListVerdictsResponse
-	(*MemberVerdict)(nil),           // 11: lace.v1.MemberVerdict
-	(*ExportRequest)(nil),           // 12: lace.v1.ExportRequest
-	(*ExportResponse)(nil),          // 13: lace.v1.ExportResponse
-	(*durationpb.Duration)(nil),     // 14: google.protobuf.Duration
-	(*Metadata)(nil),                // 15: lace.v1.Metadata
-	(*AppendRequest)(nil),           // 16: lace.v1.AppendRequest
-	(*AppendResponse)(nil),          // 17: lace.v1.AppendResponse
-	(*timestamppb.Timestamp)(nil),   // 18: google.protobuf.Timestamp
+	(DecisionState)(0),              // 1: lace.v1.DecisionState
+	(ChangeKind)(0),                 // 2: lace.v1.ChangeKind
+	(*Parts)(nil),                   // 3: lace.v1.Parts
+	(*DiscloseRequest)(nil),         // 4: lace.v1.DiscloseRequest
+	(*DiscloseResponse)(nil),        // 5: lace.v1.DiscloseResponse
+	(*CheckDisclosureRequest)(nil),  // 6: lace.v1.CheckDisclosureRequest
+	(*CheckDisclosureResponse)(nil), // 7: lace.v1.CheckDisclosureResponse
+	(*Rule)(nil),                    // 8: lace.v1.Rule
+	(*RecordProposalRequest)(nil),   // 9: lace.v1.RecordProposalRequest
+	(*RecordProposalResponse)(nil),  // 10: lace.v1.RecordProposalResponse
+	(*Proposal)(nil),                // 11: lace.v1.Proposal
+	(*RecordVerdictRequest)(nil),    // 12: lace.v1.RecordVerdictRequest
+	(*RecordVerdictResponse)(nil),   // 13: lace.v1.RecordVerdictResponse
+	(*ListVerdictsRequest)(nil),     // 14: lace.v1.ListVerdictsRequest
+	(*ListVerdictsResponse)(nil),    // 15: lace.v1.ListVerdictsResponse
+	(*MemberVerdict)(nil),           // 16: lace.v1.MemberVerdict
+	(*Decision)(nil),                // 17: lace.v1.Decision
+	(*ImportDecisionRequest)(nil),   // 18: lace.v1.ImportDecisionRequest
+	(*ImportDecisionResponse)(nil),  // 19: lace.v1.ImportDecisionResponse
+	(*GetDecisionRequest)(nil),      // 20: lace.v1.GetDecisionRequest
+	(*GetDecisionResponse)(nil),     // 21: lace.v1.GetDecisionResponse
+	(*DecisionFilter)(nil),          // 22: lace.v1.DecisionFilter
+	(*ListDecisionsRequest)(nil),    // 23: lace.v1.ListDecisionsRequest
+	(*ListDecisionsResponse)(nil),   // 24: lace.v1.ListDecisionsResponse
+	(*WatchDecisionsRequest)(nil),   // 25: lace.v1.WatchDecisionsRequest
+	(*WatchDecisionsResponse)(nil),  // 26: lace.v1.WatchDecisionsResponse
+	(*DecisionChange)(nil),          // 27: lace.v1.DecisionChange
+	(*ExportRequest)(nil),           // 28: lace.v1.ExportRequest
+	(*ExportResponse)(nil),          // 29: lace.v1.ExportResponse
+	(*durationpb.Duration)(nil),     // 30: google.protobuf.Duration
+	(*Metadata)(nil),                // 31: lace.v1.Metadata
+	(*timestamppb.Timestamp)(nil),   // 32: google.protobuf.Timestamp
+	(*AppendRequest)(nil),           // 33: lace.v1.AppendRequest
+	(*AppendResponse)(nil),          // 34: lace.v1.AppendResponse
 }
 var file_lacev1_decisions_proto_depIdxs = []int32{
-	1,  // 0: lace.v1.DiscloseRequest.parts:type_name -> lace.v1.Parts
-	14, // 1: lace.v1.CheckDisclosureRequest.wait:type_name -> google.protobuf.Duration
-	1,  // 2: lace.v1.CheckDisclosureResponse.parts:type_name -> lace.v1.Parts
-	15, // 3: lace.v1.CheckDisclosureResponse.metadata:type_name -> lace.v1.Metadata
-	6,  // 4: lace.v1.RecordVerdictRequest.proposal:type_name -> lace.v1.Proposal
-	0,  // 5: lace.v1.RecordVerdictRequest.verdict:type_name -> lace.v1.Verdict
-	16, // 6: lace.v1.RecordVerdictRequest.record:type_name -> lace.v1.AppendRequest
-	14, // 7: lace.v1.RecordVerdictRequest.wait:type_name -> google.protobuf.Duration
-	17, // 8: lace.v1.RecordVerdictResponse.receipt:type_name -> lace.v1.AppendResponse
-	6,  // 9: lace.v1.ListVerdictsRequest.proposal:type_name -> lace.v1.Proposal
-	14, // 10: lace.v1.ListVerdictsRequest.wait:type_name -> google.protobuf.Duration
-	11, // 11: lace.v1.ListVerdictsResponse.verdicts:type_name -> lace.v1.MemberVerdict
-	0,  // 12: lace.v1.MemberVerdict.verdict:type_name -> lace.v1.Verdict
-	18, // 13: lace.v1.MemberVerdict.exposed_at:type_name -> google.protobuf.Timestamp
-	6,  // 14: lace.v1.ExportRequest.proposal:type_name -> lace.v1.Proposal
-	1,  // 15: lace.v1.ExportRequest.parts:type_name -> lace.v1.Parts
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	3,  // 0: lace.v1.DiscloseRequest.parts:type_name -> lace.v1.Parts
+	30, // 1: lace.v1.CheckDisclosureRequest.wait:type_name -> google.protobuf.Duration
+	3,  // 2: lace.v1.CheckDisclosureResponse.parts:type_name -> lace.v1.Parts
+	31, // 3: lace.v1.CheckDisclosureResponse.metadata:type_name -> lace.v1.Metadata
+	8,  // 4: lace.v1.CheckDisclosureResponse.rule:type_name -> lace.v1.Rule
+	32, // 5: lace.v1.Rule.deadline:type_name -> google.protobuf.Timestamp
+	33, // 6: lace.v1.RecordProposalRequest.record:type_name -> lace.v1.AppendRequest
+	8,  // 7: lace.v1.RecordProposalRequest.rule:type_name -> lace.v1.Rule
+	3,  // 8: lace.v1.RecordProposalRequest.parts:type_name -> lace.v1.Parts
+	34, // 9: lace.v1.RecordProposalResponse.receipt:type_name -> lace.v1.AppendResponse
+	11, // 10: lace.v1.RecordVerdictRequest.proposal:type_name -> lace.v1.Proposal
+	0,  // 11: lace.v1.RecordVerdictRequest.verdict:type_name -> lace.v1.Verdict
+	33, // 12: lace.v1.RecordVerdictRequest.record:type_name -> lace.v1.AppendRequest
+	30, // 13: lace.v1.RecordVerdictRequest.wait:type_name -> google.protobuf.Duration
+	8,  // 14: lace.v1.RecordVerdictRequest.rule:type_name -> lace.v1.Rule
+	3,  // 15: lace.v1.RecordVerdictRequest.parts:type_name -> lace.v1.Parts
+	34, // 16: lace.v1.RecordVerdictResponse.receipt:type_name -> lace.v1.AppendResponse
+	11, // 17: lace.v1.ListVerdictsRequest.proposal:type_name -> lace.v1.Proposal
+	30, // 18: lace.v1.ListVerdictsRequest.wait:type_name -> google.protobuf.Duration
+	16, // 19: lace.v1.ListVerdictsResponse.verdicts:type_name -> lace.v1.MemberVerdict
+	1,  // 20: lace.v1.ListVerdictsResponse.state:type_name -> lace.v1.DecisionState
+	0,  // 21: lace.v1.MemberVerdict.verdict:type_name -> lace.v1.Verdict
+	32, // 22: lace.v1.MemberVerdict.exposed_at:type_name -> google.protobuf.Timestamp
+	1,  // 23: lace.v1.Decision.state:type_name -> lace.v1.DecisionState
+	8,  // 24: lace.v1.Decision.rule:type_name -> lace.v1.Rule
+	16, // 25: lace.v1.Decision.verdicts:type_name -> lace.v1.MemberVerdict
+	30, // 26: lace.v1.ImportDecisionRequest.wait:type_name -> google.protobuf.Duration
+	17, // 27: lace.v1.ImportDecisionResponse.decision:type_name -> lace.v1.Decision
+	11, // 28: lace.v1.GetDecisionRequest.proposal:type_name -> lace.v1.Proposal
+	30, // 29: lace.v1.GetDecisionRequest.wait:type_name -> google.protobuf.Duration
+	17, // 30: lace.v1.GetDecisionResponse.decision:type_name -> lace.v1.Decision
+	1,  // 31: lace.v1.DecisionFilter.states:type_name -> lace.v1.DecisionState
+	22, // 32: lace.v1.ListDecisionsRequest.filter:type_name -> lace.v1.DecisionFilter
+	17, // 33: lace.v1.ListDecisionsResponse.decisions:type_name -> lace.v1.Decision
+	22, // 34: lace.v1.WatchDecisionsRequest.filter:type_name -> lace.v1.DecisionFilter
+	27, // 35: lace.v1.WatchDecisionsResponse.changes:type_name -> lace.v1.DecisionChange
+	2,  // 36: lace.v1.DecisionChange.kind:type_name -> lace.v1.ChangeKind
+	17, // 37: lace.v1.DecisionChange.decision:type_name -> lace.v1.Decision
+	16, // 38: lace.v1.DecisionChange.verdict:type_name -> lace.v1.MemberVerdict
+	1,  // 39: lace.v1.DecisionChange.previous_state:type_name -> lace.v1.DecisionState
+	11, // 40: lace.v1.ExportRequest.proposal:type_name -> lace.v1.Proposal
+	3,  // 41: lace.v1.ExportRequest.parts:type_name -> lace.v1.Parts
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_lacev1_decisions_proto_init() }
@@ -1028,8 +2231,8 @@ func file_lacev1_decisions_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lacev1_decisions_proto_rawDesc), len(file_lacev1_decisions_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   13,
+			NumEnums:      3,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -50,6 +50,16 @@ const (
 	// LaceServiceCheckDisclosureProcedure is the procedure name of the LaceService's CheckDisclosure
 	// RPC.
 	LaceServiceCheckDisclosureProcedure = "/lace.v1.LaceService/CheckDisclosure"
+	// LaceServiceRecordProposalProcedure is the procedure name of the LaceService's RecordProposal RPC.
+	LaceServiceRecordProposalProcedure = "/lace.v1.LaceService/RecordProposal"
+	// LaceServiceImportDecisionProcedure is the procedure name of the LaceService's ImportDecision RPC.
+	LaceServiceImportDecisionProcedure = "/lace.v1.LaceService/ImportDecision"
+	// LaceServiceGetDecisionProcedure is the procedure name of the LaceService's GetDecision RPC.
+	LaceServiceGetDecisionProcedure = "/lace.v1.LaceService/GetDecision"
+	// LaceServiceListDecisionsProcedure is the procedure name of the LaceService's ListDecisions RPC.
+	LaceServiceListDecisionsProcedure = "/lace.v1.LaceService/ListDecisions"
+	// LaceServiceWatchDecisionsProcedure is the procedure name of the LaceService's WatchDecisions RPC.
+	LaceServiceWatchDecisionsProcedure = "/lace.v1.LaceService/WatchDecisions"
 	// LaceServiceRecordVerdictProcedure is the procedure name of the LaceService's RecordVerdict RPC.
 	LaceServiceRecordVerdictProcedure = "/lace.v1.LaceService/RecordVerdict"
 	// LaceServiceListVerdictsProcedure is the procedure name of the LaceService's ListVerdicts RPC.
@@ -168,6 +178,41 @@ var (
 			Procedure:  LaceServiceCheckDisclosureProcedure,
 		}
 	})
+	laceServiceRecordProposalSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_lacev1_service_proto.Services().ByName("LaceService").Methods().ByName("RecordProposal"),
+			Procedure:  LaceServiceRecordProposalProcedure,
+		}
+	})
+	laceServiceImportDecisionSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_lacev1_service_proto.Services().ByName("LaceService").Methods().ByName("ImportDecision"),
+			Procedure:  LaceServiceImportDecisionProcedure,
+		}
+	})
+	laceServiceGetDecisionSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_lacev1_service_proto.Services().ByName("LaceService").Methods().ByName("GetDecision"),
+			Procedure:  LaceServiceGetDecisionProcedure,
+		}
+	})
+	laceServiceListDecisionsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_lacev1_service_proto.Services().ByName("LaceService").Methods().ByName("ListDecisions"),
+			Procedure:  LaceServiceListDecisionsProcedure,
+		}
+	})
+	laceServiceWatchDecisionsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeServer,
+			Schema:     File_lacev1_service_proto.Services().ByName("LaceService").Methods().ByName("WatchDecisions"),
+			Procedure:  LaceServiceWatchDecisionsProcedure,
+		}
+	})
 	laceServiceRecordVerdictSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -275,7 +320,18 @@ type LaceServiceClient interface {
 	Disclose(context.Context, *DiscloseRequest) (*DiscloseResponse, error)
 	// CheckDisclosure verifies a disclosure against its block and returns the opened parts. Right: read_headers.
 	CheckDisclosure(context.Context, *CheckDisclosureRequest) (*CheckDisclosureResponse, error)
-	// RecordVerdict appends a block that carries this member's verdict on a proposal. Right: append.
+	// RecordProposal appends a proposal and returns its disclosure. Right: append.
+	RecordProposal(context.Context, *RecordProposalRequest) (*RecordProposalResponse, error)
+	// ImportDecision keeps another member's proposal without answering it. Right: append.
+	ImportDecision(context.Context, *ImportDecisionRequest) (*ImportDecisionResponse, error)
+	// GetDecision returns the state, the verdicts and the terms of a proposal.
+	// Right: read_headers, and read_content if the request has no disclosure.
+	GetDecision(context.Context, *GetDecisionRequest) (*GetDecisionResponse, error)
+	// ListDecisions returns one page of the decisions that the member keeps. Right: read_content.
+	ListDecisions(context.Context, *ListDecisionsRequest) (*ListDecisionsResponse, error)
+	// WatchDecisions streams each change of those decisions exactly once. Right: read_content.
+	WatchDecisions(context.Context, *WatchDecisionsRequest) (LaceServiceWatchDecisionsClientStream, error)
+	// RecordVerdict appends a block that carries this member's verdict on a proposal. Right: decide.
 	RecordVerdict(context.Context, *RecordVerdictRequest) (*RecordVerdictResponse, error)
 	// ListVerdicts returns each member's first verdict on a proposal.
 	// Right: read_headers, and read_content if the request has no disclosure.
@@ -383,6 +439,27 @@ func (s LaceServiceWatchFrontierClientStream) Close() error {
 	return s.stream.Close()
 }
 
+// LaceServiceWatchDecisionsClientStream is the client stream for the LaceService's WatchDecisions
+// RPC.
+type LaceServiceWatchDecisionsClientStream struct {
+	stream connect.ClientStream
+}
+
+// Receive returns the next response message from the server.
+func (s LaceServiceWatchDecisionsClientStream) Receive() (*WatchDecisionsResponse, error) {
+	var res WatchDecisionsResponse
+	if err := s.stream.Receive(&res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+// Close releases the stream's resources. It is idempotent and is typically deferred to clean up a
+// stream abandoned before io.EOF.
+func (s LaceServiceWatchDecisionsClientStream) Close() error {
+	return s.stream.Close()
+}
+
 // LaceServiceExportClientStream is the client stream for the LaceService's Export RPC.
 type LaceServiceExportClientStream struct {
 	stream connect.ClientStream
@@ -431,7 +508,18 @@ type LaceServiceHandler interface {
 	Disclose(context.Context, *DiscloseRequest) (*DiscloseResponse, error)
 	// CheckDisclosure verifies a disclosure against its block and returns the opened parts. Right: read_headers.
 	CheckDisclosure(context.Context, *CheckDisclosureRequest) (*CheckDisclosureResponse, error)
-	// RecordVerdict appends a block that carries this member's verdict on a proposal. Right: append.
+	// RecordProposal appends a proposal and returns its disclosure. Right: append.
+	RecordProposal(context.Context, *RecordProposalRequest) (*RecordProposalResponse, error)
+	// ImportDecision keeps another member's proposal without answering it. Right: append.
+	ImportDecision(context.Context, *ImportDecisionRequest) (*ImportDecisionResponse, error)
+	// GetDecision returns the state, the verdicts and the terms of a proposal.
+	// Right: read_headers, and read_content if the request has no disclosure.
+	GetDecision(context.Context, *GetDecisionRequest) (*GetDecisionResponse, error)
+	// ListDecisions returns one page of the decisions that the member keeps. Right: read_content.
+	ListDecisions(context.Context, *ListDecisionsRequest) (*ListDecisionsResponse, error)
+	// WatchDecisions streams each change of those decisions exactly once. Right: read_content.
+	WatchDecisions(context.Context, *WatchDecisionsRequest, LaceServiceWatchDecisionsServerStream) error
+	// RecordVerdict appends a block that carries this member's verdict on a proposal. Right: decide.
 	RecordVerdict(context.Context, *RecordVerdictRequest) (*RecordVerdictResponse, error)
 	// ListVerdicts returns each member's first verdict on a proposal.
 	// Right: read_headers, and read_content if the request has no disclosure.
@@ -473,6 +561,11 @@ func RegisterLaceServiceHandler(server *connect.Server, svc LaceServiceHandler) 
 		connect.Method{Spec: laceServiceGetWitnessesSpec(), Handler: adapter.getWitnesses},
 		connect.Method{Spec: laceServiceDiscloseSpec(), Handler: adapter.disclose},
 		connect.Method{Spec: laceServiceCheckDisclosureSpec(), Handler: adapter.checkDisclosure},
+		connect.Method{Spec: laceServiceRecordProposalSpec(), Handler: adapter.recordProposal},
+		connect.Method{Spec: laceServiceImportDecisionSpec(), Handler: adapter.importDecision},
+		connect.Method{Spec: laceServiceGetDecisionSpec(), Handler: adapter.getDecision},
+		connect.Method{Spec: laceServiceListDecisionsSpec(), Handler: adapter.listDecisions},
+		connect.Method{Spec: laceServiceWatchDecisionsSpec(), Handler: adapter.watchDecisions},
 		connect.Method{Spec: laceServiceRecordVerdictSpec(), Handler: adapter.recordVerdict},
 		connect.Method{Spec: laceServiceListVerdictsSpec(), Handler: adapter.listVerdicts},
 		connect.Method{Spec: laceServiceExportSpec(), Handler: adapter.export},
@@ -539,6 +632,22 @@ func (s LaceServiceWatchFrontierServerStream) SendHeaders() error {
 
 // Send sends a response message to the client.
 func (s LaceServiceWatchFrontierServerStream) Send(res *WatchFrontierResponse) error {
+	return s.stream.Send(res)
+}
+
+// LaceServiceWatchDecisionsServerStream is the server stream for the LaceService's WatchDecisions
+// RPC.
+type LaceServiceWatchDecisionsServerStream struct {
+	stream connect.ServerStream
+}
+
+// SendHeaders flushes the response headers without a message. The first Send does this implicitly.
+func (s LaceServiceWatchDecisionsServerStream) SendHeaders() error {
+	return s.stream.SendHeaders()
+}
+
+// Send sends a response message to the client.
+func (s LaceServiceWatchDecisionsServerStream) Send(res *WatchDecisionsResponse) error {
 	return s.stream.Send(res)
 }
 
@@ -610,6 +719,26 @@ func (UnimplementedLaceServiceHandler) Disclose(context.Context, *DiscloseReques
 
 func (UnimplementedLaceServiceHandler) CheckDisclosure(context.Context, *CheckDisclosureRequest) (*CheckDisclosureResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "lace.v1.LaceService.CheckDisclosure is not implemented")
+}
+
+func (UnimplementedLaceServiceHandler) RecordProposal(context.Context, *RecordProposalRequest) (*RecordProposalResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "lace.v1.LaceService.RecordProposal is not implemented")
+}
+
+func (UnimplementedLaceServiceHandler) ImportDecision(context.Context, *ImportDecisionRequest) (*ImportDecisionResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "lace.v1.LaceService.ImportDecision is not implemented")
+}
+
+func (UnimplementedLaceServiceHandler) GetDecision(context.Context, *GetDecisionRequest) (*GetDecisionResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "lace.v1.LaceService.GetDecision is not implemented")
+}
+
+func (UnimplementedLaceServiceHandler) ListDecisions(context.Context, *ListDecisionsRequest) (*ListDecisionsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "lace.v1.LaceService.ListDecisions is not implemented")
+}
+
+func (UnimplementedLaceServiceHandler) WatchDecisions(context.Context, *WatchDecisionsRequest, LaceServiceWatchDecisionsServerStream) error {
+	return connect.NewError(connect.CodeUnimplemented, "lace.v1.LaceService.WatchDecisions is not implemented")
 }
 
 func (UnimplementedLaceServiceHandler) RecordVerdict(context.Context, *RecordVerdictRequest) (*RecordVerdictResponse, error) {
@@ -762,6 +891,46 @@ func (c *laceServiceClient) CheckDisclosure(ctx context.Context, req *CheckDiscl
 		return nil, err
 	}
 	return &res, nil
+}
+
+func (c *laceServiceClient) RecordProposal(ctx context.Context, req *RecordProposalRequest) (*RecordProposalResponse, error) {
+	var res RecordProposalResponse
+	if err := c.client.CallUnary(ctx, laceServiceRecordProposalSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *laceServiceClient) ImportDecision(ctx context.Context, req *ImportDecisionRequest) (*ImportDecisionResponse, error) {
+	var res ImportDecisionResponse
+	if err := c.client.CallUnary(ctx, laceServiceImportDecisionSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *laceServiceClient) GetDecision(ctx context.Context, req *GetDecisionRequest) (*GetDecisionResponse, error) {
+	var res GetDecisionResponse
+	if err := c.client.CallUnary(ctx, laceServiceGetDecisionSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *laceServiceClient) ListDecisions(ctx context.Context, req *ListDecisionsRequest) (*ListDecisionsResponse, error) {
+	var res ListDecisionsResponse
+	if err := c.client.CallUnary(ctx, laceServiceListDecisionsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *laceServiceClient) WatchDecisions(ctx context.Context, req *WatchDecisionsRequest) (LaceServiceWatchDecisionsClientStream, error) {
+	stream, err := c.client.CallServerStream(ctx, laceServiceWatchDecisionsSpec(), req)
+	if err != nil {
+		return LaceServiceWatchDecisionsClientStream{}, err
+	}
+	return LaceServiceWatchDecisionsClientStream{stream: stream}, nil
 }
 
 func (c *laceServiceClient) RecordVerdict(ctx context.Context, req *RecordVerdictRequest) (*RecordVerdictResponse, error) {
@@ -992,6 +1161,62 @@ func (h laceServiceHandler) checkDisclosure(ctx context.Context, _ connect.Spec,
 		return err
 	}
 	return stream.Send(res)
+}
+
+func (h laceServiceHandler) recordProposal(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req RecordProposalRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.RecordProposal(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h laceServiceHandler) importDecision(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req ImportDecisionRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ImportDecision(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h laceServiceHandler) getDecision(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req GetDecisionRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetDecision(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h laceServiceHandler) listDecisions(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req ListDecisionsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListDecisions(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h laceServiceHandler) watchDecisions(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req WatchDecisionsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	return h.svc.WatchDecisions(ctx, &req, LaceServiceWatchDecisionsServerStream{stream: stream})
 }
 
 func (h laceServiceHandler) recordVerdict(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {

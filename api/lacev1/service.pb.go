@@ -24,7 +24,7 @@ var File_lacev1_service_proto protoreflect.FileDescriptor
 
 const file_lacev1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x14lacev1/service.proto\x12\alace.v1\x1a\x12lacev1/admin.proto\x1a\x13lacev1/blocks.proto\x1a\x16lacev1/decisions.proto\x1a\x14lacev1/records.proto\x1a\x13lacev1/status.proto2\xef\r\n" +
+	"\x14lacev1/service.proto\x12\alace.v1\x1a\x12lacev1/admin.proto\x1a\x13lacev1/blocks.proto\x1a\x16lacev1/decisions.proto\x1a\x14lacev1/records.proto\x1a\x13lacev1/status.proto2\x84\x11\n" +
 	"\vLaceService\x129\n" +
 	"\x06Append\x12\x16.lace.v1.AppendRequest\x1a\x17.lace.v1.AppendResponse\x12H\n" +
 	"\vBatchAppend\x12\x1b.lace.v1.BatchAppendRequest\x1a\x1c.lace.v1.BatchAppendResponse\x12O\n" +
@@ -40,7 +40,12 @@ const file_lacev1_service_proto_rawDesc = "" +
 	"\rWatchFrontier\x12\x1d.lace.v1.WatchFrontierRequest\x1a\x1e.lace.v1.WatchFrontierResponse0\x01\x12K\n" +
 	"\fGetWitnesses\x12\x1c.lace.v1.GetWitnessesRequest\x1a\x1d.lace.v1.GetWitnessesResponse\x12?\n" +
 	"\bDisclose\x12\x18.lace.v1.DiscloseRequest\x1a\x19.lace.v1.DiscloseResponse\x12T\n" +
-	"\x0fCheckDisclosure\x12\x1f.lace.v1.CheckDisclosureRequest\x1a .lace.v1.CheckDisclosureResponse\x12N\n" +
+	"\x0fCheckDisclosure\x12\x1f.lace.v1.CheckDisclosureRequest\x1a .lace.v1.CheckDisclosureResponse\x12Q\n" +
+	"\x0eRecordProposal\x12\x1e.lace.v1.RecordProposalRequest\x1a\x1f.lace.v1.RecordProposalResponse\x12Q\n" +
+	"\x0eImportDecision\x12\x1e.lace.v1.ImportDecisionRequest\x1a\x1f.lace.v1.ImportDecisionResponse\x12H\n" +
+	"\vGetDecision\x12\x1b.lace.v1.GetDecisionRequest\x1a\x1c.lace.v1.GetDecisionResponse\x12N\n" +
+	"\rListDecisions\x12\x1d.lace.v1.ListDecisionsRequest\x1a\x1e.lace.v1.ListDecisionsResponse\x12S\n" +
+	"\x0eWatchDecisions\x12\x1e.lace.v1.WatchDecisionsRequest\x1a\x1f.lace.v1.WatchDecisionsResponse0\x01\x12N\n" +
 	"\rRecordVerdict\x12\x1d.lace.v1.RecordVerdictRequest\x1a\x1e.lace.v1.RecordVerdictResponse\x12K\n" +
 	"\fListVerdicts\x12\x1c.lace.v1.ListVerdictsRequest\x1a\x1d.lace.v1.ListVerdictsResponse\x12;\n" +
 	"\x06Export\x12\x16.lace.v1.ExportRequest\x1a\x17.lace.v1.ExportResponse0\x01\x12B\n" +
@@ -67,41 +72,51 @@ var file_lacev1_service_proto_goTypes = []any{
 	(*GetWitnessesRequest)(nil),      // 10: lace.v1.GetWitnessesRequest
 	(*DiscloseRequest)(nil),          // 11: lace.v1.DiscloseRequest
 	(*CheckDisclosureRequest)(nil),   // 12: lace.v1.CheckDisclosureRequest
-	(*RecordVerdictRequest)(nil),     // 13: lace.v1.RecordVerdictRequest
-	(*ListVerdictsRequest)(nil),      // 14: lace.v1.ListVerdictsRequest
-	(*ExportRequest)(nil),            // 15: lace.v1.ExportRequest
-	(*GetStatusRequest)(nil),         // 16: lace.v1.GetStatusRequest
-	(*GetRosterRequest)(nil),         // 17: lace.v1.GetRosterRequest
-	(*ListEvidenceRequest)(nil),      // 18: lace.v1.ListEvidenceRequest
-	(*SubmitUpdateRequest)(nil),      // 19: lace.v1.SubmitUpdateRequest
-	(*ListAccessLogRequest)(nil),     // 20: lace.v1.ListAccessLogRequest
-	(*OverrideRecoveryRequest)(nil),  // 21: lace.v1.OverrideRecoveryRequest
-	(*ReloadRequest)(nil),            // 22: lace.v1.ReloadRequest
-	(*RotateSigningKeyRequest)(nil),  // 23: lace.v1.RotateSigningKeyRequest
-	(*AppendResponse)(nil),           // 24: lace.v1.AppendResponse
-	(*BatchAppendResponse)(nil),      // 25: lace.v1.BatchAppendResponse
-	(*StreamAppendResponse)(nil),     // 26: lace.v1.StreamAppendResponse
-	(*GetContentResponse)(nil),       // 27: lace.v1.GetContentResponse
-	(*EraseResponse)(nil),            // 28: lace.v1.EraseResponse
-	(*GetBlockResponse)(nil),         // 29: lace.v1.GetBlockResponse
-	(*ListBlocksResponse)(nil),       // 30: lace.v1.ListBlocksResponse
-	(*WatchBlocksResponse)(nil),      // 31: lace.v1.WatchBlocksResponse
-	(*GetFrontierResponse)(nil),      // 32: lace.v1.GetFrontierResponse
-	(*WatchFrontierResponse)(nil),    // 33: lace.v1.WatchFrontierResponse
-	(*GetWitnessesResponse)(nil),     // 34: lace.v1.GetWitnessesResponse
-	(*DiscloseResponse)(nil),         // 35: lace.v1.DiscloseResponse
-	(*CheckDisclosureResponse)(nil),  // 36: lace.v1.CheckDisclosureResponse
-	(*RecordVerdictResponse)(nil),    // 37: lace.v1.RecordVerdictResponse
-	(*ListVerdictsResponse)(nil),     // 38: lace.v1.ListVerdictsResponse
-	(*ExportResponse)(nil),           // 39: lace.v1.ExportResponse
-	(*GetStatusResponse)(nil),        // 40: lace.v1.GetStatusResponse
-	(*GetRosterResponse)(nil),        // 41: lace.v1.GetRosterResponse
-	(*ListEvidenceResponse)(nil),     // 42: lace.v1.ListEvidenceResponse
-	(*SubmitUpdateResponse)(nil),     // 43: lace.v1.SubmitUpdateResponse
-	(*ListAccessLogResponse)(nil),    // 44: lace.v1.ListAccessLogResponse
-	(*OverrideRecoveryResponse)(nil), // 45: lace.v1.OverrideRecoveryResponse
-	(*ReloadResponse)(nil),           // 46: lace.v1.ReloadResponse
-	(*RotateSigningKeyResponse)(nil), // 47: lace.v1.RotateSigningKeyResponse
+	(*RecordProposalRequest)(nil),    // 13: lace.v1.RecordProposalRequest
+	(*ImportDecisionRequest)(nil),    // 14: lace.v1.ImportDecisionRequest
+	(*GetDecisionRequest)(nil),       // 15: lace.v1.GetDecisionRequest
+	(*ListDecisionsRequest)(nil),     // 16: lace.v1.ListDecisionsRequest
+	(*WatchDecisionsRequest)(nil),    // 17: lace.v1.WatchDecisionsRequest
+	(*RecordVerdictRequest)(nil),     // 18: lace.v1.RecordVerdictRequest
+	(*ListVerdictsRequest)(nil),      // 19: lace.v1.ListVerdictsRequest
+	(*ExportRequest)(nil),            // 20: lace.v1.ExportRequest
+	(*GetStatusRequest)(nil),         // 21: lace.v1.GetStatusRequest
+	(*GetRosterRequest)(nil),         // 22: lace.v1.GetRosterRequest
+	(*ListEvidenceRequest)(nil),      // 23: lace.v1.ListEvidenceRequest
+	(*SubmitUpdateRequest)(nil),      // 24: lace.v1.SubmitUpdateRequest
+	(*ListAccessLogRequest)(nil),     // 25: lace.v1.ListAccessLogRequest
+	(*OverrideRecoveryRequest)(nil),  // 26: lace.v1.OverrideRecoveryRequest
+	(*ReloadRequest)(nil),            // 27: lace.v1.ReloadRequest
+	(*RotateSigningKeyRequest)(nil),  // 28: lace.v1.RotateSigningKeyRequest
+	(*AppendResponse)(nil),           // 29: lace.v1.AppendResponse
+	(*BatchAppendResponse)(nil),      // 30: lace.v1.BatchAppendResponse
+	(*StreamAppendResponse)(nil),     // 31: lace.v1.StreamAppendResponse
+	(*GetContentResponse)(nil),       // 32: lace.v1.GetContentResponse
+	(*EraseResponse)(nil),            // 33: lace.v1.EraseResponse
+	(*GetBlockResponse)(nil),         // 34: lace.v1.GetBlockResponse
+	(*ListBlocksResponse)(nil),       // 35: lace.v1.ListBlocksResponse
+	(*WatchBlocksResponse)(nil),      // 36: lace.v1.WatchBlocksResponse
+	(*GetFrontierResponse)(nil),      // 37: lace.v1.GetFrontierResponse
+	(*WatchFrontierResponse)(nil),    // 38: lace.v1.WatchFrontierResponse
+	(*GetWitnessesResponse)(nil),     // 39: lace.v1.GetWitnessesResponse
+	(*DiscloseResponse)(nil),         // 40: lace.v1.DiscloseResponse
+	(*CheckDisclosureResponse)(nil),  // 41: lace.v1.CheckDisclosureResponse
+	(*RecordProposalResponse)(nil),   // 42: lace.v1.RecordProposalResponse
+	(*ImportDecisionResponse)(nil),   // 43: lace.v1.ImportDecisionResponse
+	(*GetDecisionResponse)(nil),      // 44: lace.v1.GetDecisionResponse
+	(*ListDecisionsResponse)(nil),    // 45: lace.v1.ListDecisionsResponse
+	(*WatchDecisionsResponse)(nil),   // 46: lace.v1.WatchDecisionsResponse
+	(*RecordVerdictResponse)(nil),    // 47: lace.v1.RecordVerdictResponse
+	(*ListVerdictsResponse)(nil),     // 48: lace.v1.ListVerdictsResponse
+	(*ExportResponse)(nil),           // 49: lace.v1.ExportResponse
+	(*GetStatusResponse)(nil),        // 50: lace.v1.GetStatusResponse
+	(*GetRosterResponse)(nil),        // 51: lace.v1.GetRosterResponse
+	(*ListEvidenceResponse)(nil),     // 52: lace.v1.ListEvidenceResponse
+	(*SubmitUpdateResponse)(nil),     // 53: lace.v1.SubmitUpdateResponse
+	(*ListAccessLogResponse)(nil),    // 54: lace.v1.ListAccessLogResponse
+	(*OverrideRecoveryResponse)(nil), // 55: lace.v1.OverrideRecoveryResponse
+	(*ReloadResponse)(nil),           // 56: lace.v1.ReloadResponse
+	(*RotateSigningKeyResponse)(nil), // 57: lace.v1.RotateSigningKeyResponse
 }
 var file_lacev1_service_proto_depIdxs = []int32{
 	0,  // 0: lace.v1.LaceService.Append:input_type -> lace.v1.AppendRequest
@@ -117,43 +132,53 @@ var file_lacev1_service_proto_depIdxs = []int32{
 	10, // 10: lace.v1.LaceService.GetWitnesses:input_type -> lace.v1.GetWitnessesRequest
 	11, // 11: lace.v1.LaceService.Disclose:input_type -> lace.v1.DiscloseRequest
 	12, // 12: lace.v1.LaceService.CheckDisclosure:input_type -> lace.v1.CheckDisclosureRequest
-	13, // 13: lace.v1.LaceService.RecordVerdict:input_type -> lace.v1.RecordVerdictRequest
-	14, // 14: lace.v1.LaceService.ListVerdicts:input_type -> lace.v1.ListVerdictsRequest
-	15, // 15: lace.v1.LaceService.Export:input_type -> lace.v1.ExportRequest
-	16, // 16: lace.v1.LaceService.GetStatus:input_type -> lace.v1.GetStatusRequest
-	17, // 17: lace.v1.LaceService.GetRoster:input_type -> lace.v1.GetRosterRequest
-	18, // 18: lace.v1.LaceService.ListEvidence:input_type -> lace.v1.ListEvidenceRequest
-	19, // 19: lace.v1.LaceService.SubmitUpdate:input_type -> lace.v1.SubmitUpdateRequest
-	20, // 20: lace.v1.LaceService.ListAccessLog:input_type -> lace.v1.ListAccessLogRequest
-	21, // 21: lace.v1.LaceService.OverrideRecovery:input_type -> lace.v1.OverrideRecoveryRequest
-	22, // 22: lace.v1.LaceService.Reload:input_type -> lace.v1.ReloadRequest
-	23, // 23: lace.v1.LaceService.RotateSigningKey:input_type -> lace.v1.RotateSigningKeyRequest
-	24, // 24: lace.v1.LaceService.Append:output_type -> lace.v1.AppendResponse
-	25, // 25: lace.v1.LaceService.BatchAppend:output_type -> lace.v1.BatchAppendResponse
-	26, // 26: lace.v1.LaceService.StreamAppend:output_type -> lace.v1.StreamAppendResponse
-	27, // 27: lace.v1.LaceService.GetContent:output_type -> lace.v1.GetContentResponse
-	28, // 28: lace.v1.LaceService.Erase:output_type -> lace.v1.EraseResponse
-	29, // 29: lace.v1.LaceService.GetBlock:output_type -> lace.v1.GetBlockResponse
-	30, // 30: lace.v1.LaceService.ListBlocks:output_type -> lace.v1.ListBlocksResponse
-	31, // 31: lace.v1.LaceService.WatchBlocks:output_type -> lace.v1.WatchBlocksResponse
-	32, // 32: lace.v1.LaceService.GetFrontier:output_type -> lace.v1.GetFrontierResponse
-	33, // 33: lace.v1.LaceService.WatchFrontier:output_type -> lace.v1.WatchFrontierResponse
-	34, // 34: lace.v1.LaceService.GetWitnesses:output_type -> lace.v1.GetWitnessesResponse
-	35, // 35: lace.v1.LaceService.Disclose:output_type -> lace.v1.DiscloseResponse
-	36, // 36: lace.v1.LaceService.CheckDisclosure:output_type -> lace.v1.CheckDisclosureResponse
-	37, // 37: lace.v1.LaceService.RecordVerdict:output_type -> lace.v1.RecordVerdictResponse
-	38, // 38: lace.v1.LaceService.ListVerdicts:output_type -> lace.v1.ListVerdictsResponse
-	39, // 39: lace.v1.LaceService.Export:output_type -> lace.v1.ExportResponse
-	40, // 40: lace.v1.LaceService.GetStatus:output_type -> lace.v1.GetStatusResponse
-	41, // 41: lace.v1.LaceService.GetRoster:output_type -> lace.v1.GetRosterResponse
-	42, // 42: lace.v1.LaceService.ListEvidence:output_type -> lace.v1.ListEvidenceResponse
-	43, // 43: lace.v1.LaceService.SubmitUpdate:output_type -> lace.v1.SubmitUpdateResponse
-	44, // 44: lace.v1.LaceService.ListAccessLog:output_type -> lace.v1.ListAccessLogResponse
-	45, // 45: lace.v1.LaceService.OverrideRecovery:output_type -> lace.v1.OverrideRecoveryResponse
-	46, // 46: lace.v1.LaceService.Reload:output_type -> lace.v1.ReloadResponse
-	47, // 47: lace.v1.LaceService.RotateSigningKey:output_type -> lace.v1.RotateSigningKeyResponse
-	24, // [24:48] is the sub-list for method output_type
-	0,  // [0:24] is the sub-list for method input_type
+	13, // 13: lace.v1.LaceService.RecordProposal:input_type -> lace.v1.RecordProposalRequest
+	14, // 14: lace.v1.LaceService.ImportDecision:input_type -> lace.v1.ImportDecisionRequest
+	15, // 15: lace.v1.LaceService.GetDecision:input_type -> lace.v1.GetDecisionRequest
+	16, // 16: lace.v1.LaceService.ListDecisions:input_type -> lace.v1.ListDecisionsRequest
+	17, // 17: lace.v1.LaceService.WatchDecisions:input_type -> lace.v1.WatchDecisionsRequest
+	18, // 18: lace.v1.LaceService.RecordVerdict:input_type -> lace.v1.RecordVerdictRequest
+	19, // 19: lace.v1.LaceService.ListVerdicts:input_type -> lace.v1.ListVerdictsRequest
+	20, // 20: lace.v1.LaceService.Export:input_type -> lace.v1.ExportRequest
+	21, // 21: lace.v1.LaceService.GetStatus:input_type -> lace.v1.GetStatusRequest
+	22, // 22: lace.v1.LaceService.GetRoster:input_type -> lace.v1.GetRosterRequest
+	23, // 23: lace.v1.LaceService.ListEvidence:input_type -> lace.v1.ListEvidenceRequest
+	24, // 24: lace.v1.LaceService.SubmitUpdate:input_type -> lace.v1.SubmitUpdateRequest
+	25, // 25: lace.v1.LaceService.ListAccessLog:input_type -> lace.v1.ListAccessLogRequest
+	26, // 26: lace.v1.LaceService.OverrideRecovery:input_type -> lace.v1.OverrideRecoveryRequest
+	27, // 27: lace.v1.LaceService.Reload:input_type -> lace.v1.ReloadRequest
+	28, // 28: lace.v1.LaceService.RotateSigningKey:input_type -> lace.v1.RotateSigningKeyRequest
+	29, // 29: lace.v1.LaceService.Append:output_type -> lace.v1.AppendResponse
+	30, // 30: lace.v1.LaceService.BatchAppend:output_type -> lace.v1.BatchAppendResponse
+	31, // 31: lace.v1.LaceService.StreamAppend:output_type -> lace.v1.StreamAppendResponse
+	32, // 32: lace.v1.LaceService.GetContent:output_type -> lace.v1.GetContentResponse
+	33, // 33: lace.v1.LaceService.Erase:output_type -> lace.v1.EraseResponse
+	34, // 34: lace.v1.LaceService.GetBlock:output_type -> lace.v1.GetBlockResponse
+	35, // 35: lace.v1.LaceService.ListBlocks:output_type -> lace.v1.ListBlocksResponse
+	36, // 36: lace.v1.LaceService.WatchBlocks:output_type -> lace.v1.WatchBlocksResponse
+	37, // 37: lace.v1.LaceService.GetFrontier:output_type -> lace.v1.GetFrontierResponse
+	38, // 38: lace.v1.LaceService.WatchFrontier:output_type -> lace.v1.WatchFrontierResponse
+	39, // 39: lace.v1.LaceService.GetWitnesses:output_type -> lace.v1.GetWitnessesResponse
+	40, // 40: lace.v1.LaceService.Disclose:output_type -> lace.v1.DiscloseResponse
+	41, // 41: lace.v1.LaceService.CheckDisclosure:output_type -> lace.v1.CheckDisclosureResponse
+	42, // 42: lace.v1.LaceService.RecordProposal:output_type -> lace.v1.RecordProposalResponse
+	43, // 43: lace.v1.LaceService.ImportDecision:output_type -> lace.v1.ImportDecisionResponse
+	44, // 44: lace.v1.LaceService.GetDecision:output_type -> lace.v1.GetDecisionResponse
+	45, // 45: lace.v1.LaceService.ListDecisions:output_type -> lace.v1.ListDecisionsResponse
+	46, // 46: lace.v1.LaceService.WatchDecisions:output_type -> lace.v1.WatchDecisionsResponse
+	47, // 47: lace.v1.LaceService.RecordVerdict:output_type -> lace.v1.RecordVerdictResponse
+	48, // 48: lace.v1.LaceService.ListVerdicts:output_type -> lace.v1.ListVerdictsResponse
+	49, // 49: lace.v1.LaceService.Export:output_type -> lace.v1.ExportResponse
+	50, // 50: lace.v1.LaceService.GetStatus:output_type -> lace.v1.GetStatusResponse
+	51, // 51: lace.v1.LaceService.GetRoster:output_type -> lace.v1.GetRosterResponse
+	52, // 52: lace.v1.LaceService.ListEvidence:output_type -> lace.v1.ListEvidenceResponse
+	53, // 53: lace.v1.LaceService.SubmitUpdate:output_type -> lace.v1.SubmitUpdateResponse
+	54, // 54: lace.v1.LaceService.ListAccessLog:output_type -> lace.v1.ListAccessLogResponse
+	55, // 55: lace.v1.LaceService.OverrideRecovery:output_type -> lace.v1.OverrideRecoveryResponse
+	56, // 56: lace.v1.LaceService.Reload:output_type -> lace.v1.ReloadResponse
+	57, // 57: lace.v1.LaceService.RotateSigningKey:output_type -> lace.v1.RotateSigningKeyResponse
+	29, // [29:58] is the sub-list for method output_type
+	0,  // [0:29] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -12,8 +12,8 @@ import (
 // transaction is one line of the ledger. A real application would update its accounts and the
 // cursor in one database transaction.
 type transaction struct {
-	Released []order `json:"released"`
-	Cursor   string  `json:"cursor"`
+	Booked []*order `json:"booked"`
+	Cursor string   `json:"cursor"`
 }
 
 type ledger struct{ *os.File }

@@ -1,21 +1,20 @@
-// Payments is an example application that releases each payment exactly once, however often it or
-// a node is killed. It uses only the public client.
+// Payments is both sides of a payment application. It books each payment exactly once at the payer
+// and at the payee, however often either program or a node is killed. It uses only the public client.
 //
-// It proposes each order to its payee, and commits the order if the payee approves. Those steps
-// are idempotent, so the program keeps no state for them and repeats them after a restart.
-// Releasing money is not idempotent. For that step it follows its own commit blocks, and writes
-// each release and the cursor to its ledger in one atomic write.
+//	payments pay     -profile P -mailbox DIR -ledger FILE -orders FILE
+//	payments receive -profile P -mailbox DIR -ledger FILE -limit CENTS
+//
+// Proposing, answering and closing are idempotent, so the program keeps no state for them and repeats
+// them after a restart. Booking is not. For that step it follows one stream of changes, and writes the
+// payments and the stream's cursor to its ledger in one atomic write.
 package main
 
 import (
 	"context"
 	"encoding/json"
 	"flag"
-	"fmt"
 	"log"
 	"os"
-	"path/filepath"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,124 +22,100 @@ import (
 	"github.com/salvora/blocklace/client"
 )
 
-// releaseKind is the kind of the commit records.
-const releaseKind = "payment-release"
+// concurrency bounds the calls in progress, however many orders are open.
+const concurrency = 32
 
-// order is a payment to settle, and the terms of its proposal.
+// order is a payment, and the terms of its proposal.
 type order struct {
 	Reference string `json:"reference"`
 	Payee     string `json:"payee"`
-	Amount    string `json:"amount"`
+	Cents     int64  `json:"cents"`
+}
+
+type application struct {
+	api *client.Client
+	// mailbox is a directory that stands for the members' own channel, which carries the disclosures.
+	mailbox string
+	isPayer bool
 }
 
 func main() {
-	profilePath := flag.String("profile", "", "client profile of the payer")
-	ordersPath := flag.String("orders", "", "JSON array of orders, each with reference, payee and amount")
-	outbox := flag.String("outbox", "", "directory that receives each order's disclosure, for delivery to its payee")
-	ledgerPath := flag.String("ledger", "", "file of released payments")
-	flag.Parse()
-	if err := run(context.Background(), *profilePath, *ordersPath, *outbox, *ledgerPath); err != nil {
+	if len(os.Args) < 2 || os.Args[1] != "pay" && os.Args[1] != "receive" {
+		log.Fatal("expected the command pay or receive")
+	}
+	flags := flag.NewFlagSet(os.Args[1], flag.ExitOnError)
+	profilePath := flags.String("profile", "", "client profile")
+	mailbox := flags.String("mailbox", "", "directory through which the disclosures travel")
+	ledgerPath := flags.String("ledger", "", "file of booked payments")
+	ordersPath := flags.String("orders", "", "for pay: JSON array of orders, each with reference, payee and cents")
+	limit := flags.Int64("limit", 0, "for receive: the largest amount in cents to approve")
+	_ = flags.Parse(os.Args[2:]) // exits on an error
+
+	api, err := client.Open(*profilePath)
+	if err != nil {
 		log.Fatal(err)
 	}
+	a := &application{api: api, mailbox: *mailbox, isPayer: os.Args[1] == "pay"}
+	group, ctx := errgroup.WithContext(context.Background())
+	group.Go(func() error { return a.followDecisions(ctx, *ledgerPath) })
+	if a.isPayer {
+		group.Go(func() error { return a.proposeOrders(ctx, *ordersPath) })
+	} else {
+		group.Go(func() error { return a.answerProposals(ctx, *limit) })
+	}
+	log.Fatal(group.Wait())
 }
 
-// run settles the orders, and releases payments until the process is stopped.
-func run(ctx context.Context, profilePath, ordersPath, outbox, ledgerPath string) error {
-	data, err := os.ReadFile(ordersPath)
-	if err != nil {
-		return err
-	}
-	var orders []order
-	if err := json.Unmarshal(data, &orders); err != nil {
-		return fmt.Errorf("%s: %w", ordersPath, err)
-	}
-	api, err := client.Open(profilePath)
-	if err != nil {
-		return err
-	}
-	defer api.Close()
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return releasePayments(ctx, api, ledgerPath) })
-	for _, next := range orders {
-		group.Go(func() error {
-			if err := settleOrder(ctx, api, next, outbox); err != nil {
-				return fmt.Errorf("order %q: %w", next.Reference, err)
-			}
-			return nil
-		})
-	}
-	return group.Wait()
-}
-
-func settleOrder(ctx context.Context, api *client.Client, payment order, outbox string) error {
-	terms, err := json.Marshal(payment)
-	if err != nil {
-		return err
-	}
-	// The key makes a repeated proposal return the first block.
-	proposal, err := api.Propose(
-		ctx,
-		&lacev1.AppendRequest{Kind: "payment", Terms: terms, IdempotencyKey: "payment/" + payment.Reference},
-	)
-	if err != nil {
-		return err
-	}
-	path := filepath.Join(outbox, filepath.Base(payment.Reference)+".json")
-	if err := os.WriteFile(path+".tmp", proposal.GetDisclosure(), 0o600); err != nil {
-		return err
-	}
-	if err := os.Rename(path+".tmp", path); err != nil {
-		return err
-	}
-	verdicts, err := api.WaitForVerdicts(ctx, proposal, payment.Payee)
-	if err != nil {
-		return err
-	}
-	// A member has one verdict per proposal, so committing or canceling again changes nothing.
-	for _, verdict := range verdicts {
-		// A node accepts a member's ID, or its name in any letter case.
-		isPayee := strings.EqualFold(verdict.GetMemberName(), payment.Payee) ||
-			strings.EqualFold(verdict.GetMember(), payment.Payee)
-		if isPayee && verdict.GetVerdict() == lacev1.Verdict_VERDICT_APPROVE {
-			if verdict.GetMemberConvicted() || verdict.GetRevoked() {
-				log.Printf("order %q needs a review: its payee is convicted or revoked", payment.Reference)
-				return nil
-			}
-			_, err := api.Commit(ctx, proposal.GetId(), &lacev1.AppendRequest{Kind: releaseKind, Payload: terms})
-			return err
-		}
-	}
-	_, err = api.Cancel(ctx, proposal.GetId(), nil)
-	return err
-}
-
-func releasePayments(ctx context.Context, api *client.Client, ledgerPath string) error {
+// followDecisions acts on each change before it stores the cursor that follows it.
+func (a *application) followDecisions(ctx context.Context, ledgerPath string) error {
 	book, cursor, err := openLedger(ledgerPath)
 	if err != nil {
 		return err
 	}
 	defer book.Close() //nolint:errcheck // Every transaction is already synced.
-	for response, err := range api.Watch(ctx, &lacev1.WatchBlocksRequest{Filter: &lacev1.Filter{Kind: releaseKind}, Cursor: cursor}) {
+	for response, err := range a.api.FollowDecisions(ctx, &lacev1.WatchDecisionsRequest{Cursor: cursor}) {
 		if err != nil {
 			return err
 		}
-		entry := transaction{Cursor: response.GetCursor()}
-		for _, commit := range response.GetBlocks() {
-			content, err := api.GetContent(ctx, &lacev1.GetContentRequest{Id: commit.GetId()})
-			if err != nil {
-				return err
-			}
-			var payment order
-			if err := json.Unmarshal(content.GetPayload(), &payment); err != nil {
-				return fmt.Errorf("payload of block %s in state %v: %w", commit.GetId(), content.GetState(), err)
-			}
-			entry.Released = append(entry.Released, payment)
+		booked, err := a.handleChanges(ctx, response.GetChanges())
+		if err != nil {
+			return err
 		}
-		if len(entry.Released) > 0 {
-			if err := book.commit(entry); err != nil {
+		if len(booked) > 0 {
+			if err := book.commit(transaction{Booked: booked, Cursor: response.GetCursor()}); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// handleChanges returns the orders that have become committed.
+func (a *application) handleChanges(ctx context.Context, changes []*lacev1.DecisionChange) ([]*order, error) {
+	var booked []*order
+	var group errgroup.Group
+	group.SetLimit(concurrency)
+	for _, change := range changes {
+		current := change.GetDecision()
+		switch state := current.GetState(); {
+		case state == change.GetPreviousState():
+		case state == lacev1.DecisionState_DECISION_STATE_COMMITTED:
+			payment := new(order)
+			booked = append(booked, payment)
+			group.Go(func() error { return a.readOrder(ctx, current.GetId(), payment) })
+		case state == lacev1.DecisionState_DECISION_STATE_DISPUTED:
+			log.Printf("decision %s needs a review: it is disputed", current.GetId())
+		case a.isPayer:
+			group.Go(func() error { return a.closeDecision(ctx, current) })
+		}
+	}
+	return booked, group.Wait()
+}
+
+func (a *application) readOrder(ctx context.Context, id string, payment *order) error {
+	response, err := a.api.GetDecision(ctx, &lacev1.GetDecisionRequest{Proposal: &lacev1.Proposal{Id: id}})
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(response.GetTerms(), payment)
 }

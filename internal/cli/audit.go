@@ -15,46 +15,6 @@ import (
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
-func newExportCommand(env *environment) *cobra.Command {
-	var request lacev1.ExportRequest
-	var partNames []string
-	var disclosurePath string
-	command := &cobra.Command{
-		Use:   "export [ID]",
-		Short: "Write a proof bundle for a decision, or for an interval of the own chain",
-		Long: `Write a bundle that 'lace verify' checks with only the genesis file. It holds no private part
-unless --parts or --disclosure asks for one. Verdicts are readable only if the terms are opened.`,
-		Args: cobra.MaximumNArgs(1),
-		RunE: env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) (err error) {
-			if request.Parts, err = parsePartNames(partNames); err != nil {
-				return err
-			}
-			disclosure, err := env.readText(disclosurePath, maxDisclosureBytes)
-			if err != nil {
-				return err
-			}
-			if len(arguments) > 0 || disclosure != nil {
-				request.Proposal = &lacev1.Proposal{Id: strings.Join(arguments, ""), Disclosure: disclosure}
-			}
-			if (request.GetProposal() != nil) == (request.GetLastSequence() != 0) {
-				return errors.New("give either a block ID, or --first and --last")
-			}
-			return env.printBundle(command.Context(), api, &request)
-		}),
-	}
-	command.Flags().StringSliceVar(&partNames, "parts", nil, "`parts` of own records to open: metadata, terms, payload")
-	command.Flags().StringVar(
-		&disclosurePath,
-		"disclosure",
-		"",
-		"disclosure `file` of another member's decision, to include",
-	)
-	command.Flags().Uint64Var(&request.FirstSequence, "first", 0, "first own `sequence` of the interval")
-	command.Flags().Uint64Var(&request.LastSequence, "last", 0, "last own `sequence` of the interval")
-	command.MarkFlagsRequiredTogether("first", "last")
-	return command
-}
-
 func (e *environment) printBundle(ctx context.Context, api *client.Client, request *lacev1.ExportRequest) error {
 	file, err := api.ExportBundle(ctx, request)
 	if err == nil {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -28,60 +27,77 @@ func newDecisionCommands(env *environment) []*cobra.Command {
 		newProposeCommand(env),
 		newDiscloseCommand(env),
 		newReviewCommand(env),
-		newVerdictCommand(
-			env,
-			lacev1.Verdict_VERDICT_APPROVE,
-			"approve DISCLOSURE",
-			"Approve another member's proposal, given its disclosure file",
-		),
-		newVerdictCommand(
-			env,
-			lacev1.Verdict_VERDICT_REJECT,
-			"reject DISCLOSURE",
-			"Reject another member's proposal, given its disclosure file",
-		),
+		newVerdictCommand(env, lacev1.Verdict_VERDICT_APPROVE, "approve DISCLOSURE|ID", "Approve another member's proposal"),
+		newVerdictCommand(env, lacev1.Verdict_VERDICT_REJECT, "reject DISCLOSURE|ID", "Reject another member's proposal"),
 		newVerdictsCommand(env),
 		newVerdictCommand(env, lacev1.Verdict_VERDICT_COMMIT, "commit ID", "Record that an own proposal takes effect"),
 		newVerdictCommand(env, lacev1.Verdict_VERDICT_CANCEL, "cancel ID", "Withdraw an own proposal"),
 		newSupersedeCommand(env),
+		newDecisionsCommand(env),
 	}
 }
 
-// proposeFunc appends a proposal. arguments are those of the command, without the terms file.
-type proposeFunc func(ctx context.Context, api *client.Client, arguments []string, record *lacev1.AppendRequest) (*lacev1.Proposal, error)
+// proposalFlags are the flags of a command whose last argument is the file with the terms of a new proposal.
+type proposalFlags struct {
+	*recordFlags
+	rule           lacev1.Rule
+	partNames      []string
+	disclosurePath string
+}
 
-// setUpProposal completes a command whose last argument is the file with the terms of a new proposal.
-func setUpProposal(env *environment, command *cobra.Command, propose proposeFunc) *recordFlags {
-	flags := addRecordFlags(command)
-	flags.addPayloadFlag(command)
-	outputPath := command.Flags().String("disclosure", "", "write the disclosure for the counterparties to this `file`")
-	command.RunE = env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) error {
-		if err := checkReplaceable(*outputPath, readDisclosure); err != nil {
-			return err
-		}
-		flags.termsPath = arguments[len(arguments)-1]
-		record, err := flags.load(env)
-		if err != nil {
-			return err
-		}
-		proposal, err := propose(command.Context(), api, arguments[:len(arguments)-1], record)
-		if err != nil {
-			return err
-		}
-		result := map[string]any{"id": proposal.GetId(), "disclosure": json.RawMessage(proposal.GetDisclosure())}
-		if err := env.printResult(
-			result,
-			func(w io.Writer) { fmt.Fprintln(w, proposal.GetId()) },
-		); err != nil ||
-			*outputPath == "" {
-			return err
-		}
-		if err := durable.WriteFile(*outputPath, proposal.GetDisclosure(), durable.PrivateMode); err != nil {
-			return withHint(err, "the proposal exists; run 'lace disclose "+proposal.GetId()+"'")
-		}
-		return nil
-	})
-	return flags
+func addProposalFlags(command *cobra.Command) *proposalFlags {
+	f := &proposalFlags{recordFlags: addRecordFlags(command)}
+	f.addPayloadFlag(command)
+	flags := command.Flags()
+	flags.StringSliceVar(
+		&f.rule.Parties,
+		"parties",
+		nil,
+		"`members` that may answer (default: any holder of the disclosure)",
+	)
+	flags.Uint32Var(&f.rule.RequiredApprovals, "approvals", 0, "`number` of parties that must approve (default: all)")
+	flags.Var(timestampFlag{&f.rule.Deadline}, "deadline", "date or time after which the decision is shown as overdue")
+	flags.StringVar(&f.disclosurePath, "disclosure", "", "write the disclosure for the counterparties to this `file`")
+	flags.StringSliceVar(
+		&f.partNames,
+		"parts",
+		nil,
+		"`parts` that the disclosure opens besides the terms: metadata, payload",
+	)
+	return f
+}
+
+func (f *proposalFlags) loadRequest(
+	env *environment,
+	termsPath string,
+) (request *lacev1.RecordProposalRequest, err error) {
+	request = new(lacev1.RecordProposalRequest)
+	if len(f.rule.GetParties()) > 0 {
+		request.Rule = &f.rule
+	} else if f.rule.GetRequiredApprovals() != 0 || f.rule.GetDeadline() != nil {
+		return nil, errors.New("--approvals and --deadline need --parties")
+	}
+	if request.Parts, err = parsePartNames(f.partNames); err != nil {
+		return nil, err
+	}
+	if err := checkReplaceable(f.disclosurePath, readDisclosure); err != nil {
+		return nil, err
+	}
+	f.termsPath = termsPath
+	request.Record, err = f.load(env)
+	return request, err
+}
+
+func (f *proposalFlags) printProposal(env *environment, id string, disclosure []byte) error {
+	result := map[string]any{"id": id, "disclosure": json.RawMessage(disclosure)}
+	err := env.printResult(result, func(w io.Writer) { fmt.Fprintln(w, id) })
+	if err != nil || f.disclosurePath == "" {
+		return err
+	}
+	if err := durable.WriteFile(f.disclosurePath, disclosure, durable.PrivateMode); err != nil {
+		return withHint(err, "the proposal exists; run 'lace disclose "+id+"'")
+	}
+	return nil
 }
 
 func readDisclosure(path string) (block.Disclosure, error) {
@@ -97,30 +113,43 @@ func newProposeCommand(env *environment) *cobra.Command {
 		Short: "Propose the terms in a file to other members",
 		Args:  cobra.ExactArgs(1),
 	}
-	flags := setUpProposal(
-		env,
-		command,
-		func(ctx context.Context, api *client.Client, _ []string, record *lacev1.AppendRequest) (*lacev1.Proposal, error) {
-			return api.Propose(ctx, record)
-		},
-	)
+	flags := addProposalFlags(command)
 	flags.addKeyFlag(command)
+	command.RunE = env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) error {
+		request, err := flags.loadRequest(env, arguments[0])
+		if err != nil {
+			return err
+		}
+		response, err := api.RecordProposal(command.Context(), request)
+		if err != nil {
+			return err
+		}
+		return flags.printProposal(env, response.GetReceipt().GetId(), response.GetDisclosure())
+	})
 	return command
 }
 
 func newSupersedeCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "supersede ID TERMS",
-		Short: "Replace an own proposal by one with new terms",
+		Short: "Replace an own proposal by one with new terms and, unless --parties is given, the same rule",
 		Args:  cobra.ExactArgs(2),
 	}
-	setUpProposal(
-		env,
-		command,
-		func(ctx context.Context, api *client.Client, arguments []string, record *lacev1.AppendRequest) (*lacev1.Proposal, error) {
-			return api.Supersede(ctx, arguments[0], record)
-		},
-	)
+	flags := addProposalFlags(command)
+	command.RunE = env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) error {
+		request, err := flags.loadRequest(env, arguments[1])
+		if err != nil {
+			return err
+		}
+		response, err := api.RecordVerdict(command.Context(), &lacev1.RecordVerdictRequest{
+			Proposal: &lacev1.Proposal{Id: arguments[0]}, Verdict: lacev1.Verdict_VERDICT_SUPERSEDE,
+			Record: request.GetRecord(), Rule: request.GetRule(), Parts: request.GetParts(),
+		})
+		if err != nil {
+			return err
+		}
+		return flags.printProposal(env, response.GetReceipt().GetId(), response.GetDisclosure())
+	})
 	return command
 }
 
@@ -172,6 +201,10 @@ func newReviewCommand(env *environment) *cobra.Command {
 						fmt.Fprintf(w, "effective at\t%s\n", formatTimestamp(metadata.GetEffectiveAt()))
 					}
 				}
+				if opened.GetErased() {
+					fmt.Fprintln(w, "erased\tthe creator has erased its terms and payload")
+				}
+				writeRule(w, opened.GetRule())
 				if opened.GetParts().GetTerms() {
 					fmt.Fprintf(w, "terms\t%q\n", opened.GetTerms())
 				}
@@ -222,7 +255,7 @@ func newVerdictsCommand(env *environment) *cobra.Command {
 	var wait time.Duration
 	command := &cobra.Command{
 		Use:   "verdicts ID|DISCLOSURE",
-		Short: "List the verdicts on an own proposal, or on one whose disclosure file you hold",
+		Short: "List the verdicts on a proposal, or wait for approvals",
 		Args:  cobra.ExactArgs(1),
 		RunE: env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) (err error) {
 			if request.Proposal, err = env.loadProposal(arguments[0]); err != nil {
@@ -237,13 +270,13 @@ func newVerdictsCommand(env *environment) *cobra.Command {
 				if len(response.GetVerdicts()) == 0 {
 					fmt.Fprintln(w, "no verdicts")
 				}
-				for _, verdict := range response.GetVerdicts() {
-					name := formatMemberName(verdict.GetMemberName(), verdict.GetMemberConvicted(), verdict.GetRevoked())
-					fmt.Fprintf(w, "%s\t%s\t%s\n", name, formatEnum(verdict.GetVerdict(), "VERDICT_"), verdict.GetBlockId())
-				}
+				writeVerdicts(w, response.GetVerdicts())
 			})
+			if refusing := response.GetRefusingMembers(); len(refusing) > 0 {
+				return fmt.Errorf("%w by %s", client.ErrRefused, strings.Join(refusing, ", "))
+			}
 			if pending := response.GetPendingMembers(); len(pending) > 0 {
-				return fmt.Errorf("no verdict of %s within %v", strings.Join(pending, ", "), wait)
+				return fmt.Errorf("no verdict of %s that counts within %v", strings.Join(pending, ", "), wait)
 			}
 			return err
 		}),
@@ -252,7 +285,7 @@ func newVerdictsCommand(env *environment) *cobra.Command {
 		&request.Members,
 		"wait-for",
 		nil,
-		"`members` whose verdicts to wait for; fails without them",
+		"`members` whose approvals to wait for; fails without them, and at the first rejection",
 	)
 	command.Flags().DurationVar(&wait, "wait", blockWait, "how long to wait")
 	return command

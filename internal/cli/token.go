@@ -34,6 +34,8 @@ func newTokenCreateCommand(env *environment) *cobra.Command {
 	path := addTokenFileFlag(command)
 	rightNames := command.Flags().StringSlice("rights", nil, fmt.Sprintf("all, or any of %v", auth.AllRights()))
 	days := command.Flags().Uint16("days", 0, "days until the token expires (default: never)")
+	keyNamespace := command.Flags().String("key-namespace", "",
+		"`name` that keeps the token's idempotency keys apart from those of other applications")
 	requireFlags(command, "rights")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		rights, err := parseRights(*rightNames)
@@ -45,6 +47,7 @@ func newTokenCreateCommand(env *environment) *cobra.Command {
 			return err
 		}
 		secret, token := auth.GenerateToken(arguments[0], rights...)
+		token.KeyNamespace = *keyNamespace
 		if *days > 0 {
 			token.Expires = time.Now().UTC().AddDate(0, 0, int(*days)).Truncate(time.Second)
 		}

@@ -3,12 +3,16 @@ package cli
 import (
 	"fmt"
 	"io"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/bundle"
+	"github.com/salvora/blocklace/roster"
 )
 
 // contentPreviewLength limits the characters of a part in text output. JSON output has all of it.
@@ -16,10 +20,10 @@ const contentPreviewLength = 200
 
 func newVerifyCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "verify FILE",
+		Use:   "verify FILE|DIRECTORY",
 		Short: "Check a proof bundle offline against the genesis file",
 		Long: "Check a proof bundle offline against the genesis file, and print what it proves.\n\n" +
-			"FILE comes from 'lace export' or 'lace evidence'; - is standard input.",
+			"FILE comes from 'lace export' or 'lace evidence'; - is standard input. DIRECTORY comes from 'lace export --from'.",
 		Args: cobra.ExactArgs(1),
 	}
 	source := addRosterFlags(command)
@@ -27,6 +31,13 @@ func newVerifyCommand(env *environment) *cobra.Command {
 		members, err := source.loadRoster()
 		if err != nil {
 			return err
+		}
+		if info, err := os.Stat(arguments[0]); err == nil && info.IsDir() {
+			report, err := bundle.VerifyAudit(os.DirFS(arguments[0]), members)
+			if err != nil {
+				return fmt.Errorf("audit directory is not valid: %w", err)
+			}
+			return env.printResult(report, func(w io.Writer) { describeAudit(w, members.Name(), report) })
 		}
 		proof, err := readBundle(env, arguments[0])
 		if err != nil {
@@ -36,7 +47,7 @@ func newVerifyCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("bundle is not valid: %w", err)
 		}
-		return env.printResult(report, func(w io.Writer) { describeBundleReport(w, members.Name(), report) })
+		return env.printResult(report, func(w io.Writer) { describeBundleReport(w, members, report) })
 	}
 	return command
 }
@@ -53,42 +64,116 @@ func readBundle(env *environment, path string) (*bundle.Bundle, error) {
 	return parsed, nil
 }
 
-func describeBundleReport(w io.Writer, networkName string, report *bundle.Report) {
+func describeBundleReport(w io.Writer, members *roster.Roster, report *bundle.Report) {
 	switch {
 	case report.Decision != nil:
-		decision := report.Decision
-		fmt.Fprintf(w, "verified\tdecision of %s in %s\n", formatBundleCreator(decision.Block), networkName)
-		describeBundleBlock(w, decision.Block)
-		for _, answer := range decision.Answers {
-			verdict := "answer"
-			if answer.Verdict != 0 {
-				verdict = answer.Verdict.String()
-			}
-			fmt.Fprintf(w, "%s\t%s in %s\n", verdict, formatBundleCreator(answer.Block), answer.ID)
-		}
-		if decision.Terms == nil && len(decision.Answers) > 0 {
-			fmt.Fprintln(w, "note\tthe bundle does not open the terms, so the verdicts are unreadable")
-		}
+		describeBundleDecision(w, members, report.Decision)
 	case report.Interval != nil:
-		blocks, counts := report.Interval.Blocks, report.Interval.Counts
-		last := blocks[len(blocks)-1]
-		fmt.Fprintf(
-			w,
-			"verified\tblocks %d to %d of %s in %s\n",
-			blocks[0].ID.Sequence,
-			last.ID.Sequence,
-			formatBundleCreator(last),
-			networkName,
-		)
+		blocks := report.Interval.Blocks
+		last := blocks[len(blocks)-1].Block
+		fmt.Fprintf(w, "verified\tblocks %d to %d of %s in %s\n",
+			blocks[0].ID.Sequence, last.ID.Sequence, formatBundleCreator(last), members.Name())
 		fmt.Fprintf(w, "last block\t%s\n", last.ID)
-		for _, status := range []bundle.Status{bundle.StatusDisclosed, bundle.StatusWithheld, bundle.StatusErased, bundle.StatusEmpty} {
-			fmt.Fprintf(w, "%s\t%d\n", status, counts[status])
+		verdictCounts := map[block.Verdict]int{}
+		for i := range blocks {
+			verdictCounts[blocks[i].Verdict]++
 		}
+		describeCounts(w, report.Interval.Counts, verdictCounts)
 	default:
 		proof := report.Equivocation
-		fmt.Fprintf(w, "verified\tequivocation of %s (%s) in %s\n", proof.OffenderName, proof.Offender, networkName)
+		fmt.Fprintf(w, "verified\tequivocation of %s (%s) in %s\n", proof.OffenderName, proof.Offender, members.Name())
 		fmt.Fprintf(w, "signed\t%s\nalso signed\t%s\n", proof.Blocks[0], proof.Blocks[1])
 	}
+}
+
+func describeCounts(w io.Writer, statusCounts map[bundle.Status]int, verdictCounts map[block.Verdict]int) {
+	for _, status := range bundle.Statuses {
+		fmt.Fprintf(w, "%s\t%d\n", status, statusCounts[status])
+	}
+	for verdict := block.VerdictApprove; verdict <= block.VerdictSupersede; verdict++ {
+		if count := verdictCounts[verdict]; count > 0 {
+			fmt.Fprintf(w, "verdict %s\t%d\n", verdict, count)
+		}
+	}
+	if statusCounts[bundle.StatusLost] > 0 {
+		fmt.Fprintln(w, "note\tthat a record is lost is the exporter's statement")
+	}
+}
+
+func describeAudit(w io.Writer, networkName string, report *bundle.AuditReport) {
+	fmt.Fprintf(w, "verified\tall blocks of %s in %s from %s before %s\n", formatBundleCreator(report.FollowingRecord),
+		networkName, report.From.Format(time.RFC3339Nano), report.Before.Format(time.RFC3339Nano))
+	describeAdjacent := func(name string, record *bundle.Block) {
+		fmt.Fprintf(w, "%s\tblock %d at %s\n", name, record.ID.Sequence, record.Metadata.RecordedAt.Format(time.RFC3339Nano))
+	}
+	if report.PrecedingRecord != nil {
+		describeAdjacent("preceded by", report.PrecedingRecord)
+	} else {
+		fmt.Fprintln(w, "preceded by\tthe start of the chain")
+	}
+	describeAdjacent("followed by", &report.FollowingRecord)
+	describeCounts(w, report.Counts, report.Verdicts)
+}
+
+func describeBundleDecision(w io.Writer, members *roster.Roster, report *bundle.DecisionReport) {
+	fmt.Fprintf(w, "verified\tdecision of %s in %s\n", formatBundleCreator(report.Block), members.Name())
+	describeBundleBlock(w, report.Block)
+	if rule := report.Rule; rule != nil {
+		fmt.Fprintf(w, "rule\t%d of %s\n", rule.RequiredApprovals, formatParties(members, rule.Parties))
+		if !rule.Deadline.IsZero() {
+			fmt.Fprintf(w, "deadline\t%s\n", rule.Deadline.Format(time.RFC3339))
+		}
+	}
+	for _, answer := range report.Answers {
+		verdict := "answer"
+		if answer.Verdict != 0 {
+			verdict = answer.Verdict.String()
+		}
+		fmt.Fprintf(w, "%s\t%s in %s\n", verdict, formatBundleCreator(answer.Block), answer.ID)
+	}
+	if report.State == "" {
+		fmt.Fprintln(w, "note\tthe bundle does not open the terms, so the verdicts are unreadable")
+		return
+	}
+	fmt.Fprintf(w, "state\t%s\n", report.State)
+	describeCommit(w, report.Commit)
+	if report.Rule == nil {
+		fmt.Fprintln(w, "note\tthe proposal names no parties, so any member's verdict may have been left out")
+	} else if len(report.MissingParties) > 0 {
+		fmt.Fprintf(
+			w,
+			"note\tno verdict of %s: none was given, or it was left out\n",
+			formatParties(members, report.MissingParties),
+		)
+	}
+}
+
+func describeCommit(w io.Writer, commit *bundle.CommitReport) {
+	if commit == nil {
+		return
+	}
+	for _, approval := range commit.Approvals {
+		fmt.Fprintf(w, "commit rests on\t%s\n", approval)
+	}
+	switch {
+	case commit.MeetsRule != nil && *commit.MeetsRule:
+		fmt.Fprintln(w, "rule met\tyes, before the commit")
+	case commit.MeetsRule != nil:
+		fmt.Fprintln(w, "rule met\tNOT PROVED: the commit names too few of these approvals, or its terms are not opened")
+	case len(commit.Approvals) == 0:
+		fmt.Fprintln(w, "commit rests on\tno approval that the bundle shows, so it may precede them all")
+	}
+}
+
+func formatParties(members *roster.Roster, parties []block.MemberID) string {
+	names := make([]string, len(parties))
+	for i, party := range parties {
+		names[i] = party.String()
+		if member, isKnown := members.Member(party); isKnown {
+			names[i] = member.Name
+		}
+	}
+	return strings.Join(names, ", ")
 }
 
 func formatBundleCreator(entry bundle.Block) string {

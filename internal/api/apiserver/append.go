@@ -13,14 +13,16 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
 const (
-	// Each source of idempotency keys has its own prefix, so that a client cannot occupy a verdict's key.
-	clientKeyPrefix  = "client/"
-	verdictKeyPrefix = "verdict/"
+	// Each source of idempotency keys has its own prefix, so that a client cannot occupy the key of
+	// a decision or of another namespace.
+	clientKeyPrefix    = "client/"
+	namespaceKeyPrefix = "namespace/"
 
 	// A stream is not read while it has this many batches or bytes unanswered.
 	maxStreamBatches = 1024
@@ -28,7 +30,7 @@ const (
 )
 
 func (s *recordService) Append(ctx context.Context, request *lacev1.AppendRequest) (*lacev1.AppendResponse, error) {
-	record, err := parseRecord(ctx, request)
+	record, err := s.parseRecord(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +57,7 @@ func (s *recordService) BatchAppend(
 	ctx context.Context,
 	request *lacev1.BatchAppendRequest,
 ) (*lacev1.BatchAppendResponse, error) {
-	batch, err := parseBatch(ctx, request.GetRecords())
+	batch, err := s.parseBatch(ctx, request.GetRecords())
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +84,7 @@ func (s *recordService) StreamAppend(ctx context.Context, stream lacev1.LaceServ
 		request, err := stream.Receive()
 		var batch *appendBatch
 		if err == nil {
-			batch, err = parseBatch(ctx, request.GetRecords())
+			batch, err = s.parseBatch(ctx, request.GetRecords())
 		}
 		if err != nil {
 			// Answer the batches in progress first. This fails only if the stream is gone.
@@ -147,8 +149,12 @@ func (b *appendBatch) getWeight() int64 {
 	return int64(min(max(b.contentBytes, resultBytes, maxStreamBytes/maxStreamBatches), maxStreamBytes))
 }
 
-func parseBatch(ctx context.Context, requests []*lacev1.AppendRequest) (*appendBatch, error) {
+func (s *recordService) parseBatch(ctx context.Context, requests []*lacev1.AppendRequest) (*appendBatch, error) {
 	if err := lacev1.CheckLimit("number of records", len(requests), lacev1.MaxBatchRecords); err != nil {
+		return nil, err
+	}
+	keyPrefix, err := s.getKeyPrefix(ctx)
+	if err != nil {
 		return nil, err
 	}
 	batch := &appendBatch{
@@ -156,7 +162,7 @@ func parseBatch(ctx context.Context, requests []*lacev1.AppendRequest) (*appendB
 		records:  make([]sequencer.AppendRequest, 0, len(requests)),
 	}
 	for i, request := range requests {
-		record, err := parseRecord(ctx, request)
+		record, err := parseRecord(ctx, request, keyPrefix)
 		batch.refusals[i] = err
 		if err == nil {
 			batch.records = append(batch.records, record)
@@ -206,17 +212,44 @@ func (s *recordService) describeResults(batch *appendBatch) []*lacev1.AppendResu
 	return results
 }
 
-func parseRecord(ctx context.Context, request *lacev1.AppendRequest) (sequencer.AppendRequest, error) {
+// getKeyPrefix returns the prefix of the caller's idempotency keys.
+func (s *recordService) getKeyPrefix(ctx context.Context) (string, error) {
+	token, err := s.authenticate(ctx)
+	if err != nil || token.KeyNamespace == "" {
+		return clientKeyPrefix, err
+	}
+	return namespaceKeyPrefix + token.KeyNamespace + "/", nil
+}
+
+func (s *recordService) parseRecord(
+	ctx context.Context,
+	request *lacev1.AppendRequest,
+) (sequencer.AppendRequest, error) {
+	keyPrefix, err := s.getKeyPrefix(ctx)
+	if err != nil {
+		return sequencer.AppendRequest{}, err
+	}
+	return parseRecord(ctx, request, keyPrefix)
+}
+
+func parseRecord(
+	ctx context.Context,
+	request *lacev1.AppendRequest,
+	keyPrefix string,
+) (sequencer.AppendRequest, error) {
 	record := sequencer.AppendRequest{Kind: request.GetKind(), Terms: request.GetTerms(), Payload: request.GetPayload()}
 	err := cmp.Or(request.Validate(), checkReadable(ctx, len(record.Terms)+len(record.Payload)))
 	if err != nil {
 		return record, err
 	}
+	if decision.HasEnvelope(record.Terms) {
+		return record, newInvalidArgument("terms start with the bytes of an envelope, which only a node may write")
+	}
 	if effectiveAt := request.GetEffectiveAt(); effectiveAt != nil {
 		record.EffectiveAt = effectiveAt.AsTime()
 	}
 	if key := request.GetIdempotencyKey(); key != "" {
-		record.IdempotencyKey = clientKeyPrefix + key
+		record.IdempotencyKey = keyPrefix + key
 	}
 	record.References, err = parseIDs("references", request.GetReferences())
 	return record, err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
@@ -40,6 +41,9 @@ func (s *recordService) GetContent(
 	}
 	response.Metadata = describeMetadata(content.Metadata)
 	response.Terms, response.Payload = content.Record.Terms.Content, content.Record.Payload.Content
+	if envelope, err := decision.DecodeEnvelope(id.Creator, response.GetTerms()); err == nil {
+		response.Terms = envelope.Terms
+	}
 	return response, s.logAccess(ctx, "read", "", id)
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/internal/base/jsonfile"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
@@ -64,9 +65,19 @@ func (s *decisionService) CheckDisclosure(
 			return nil, newInvalidArgument("disclosure: %v", err)
 		}
 		response.Metadata = describeMetadata(metadata)
+		if err := s.waitForState(ctx, stateCurrent); err != nil {
+			return nil, err
+		}
+		if response.Erased, err = s.decisions.IsErased(ctx, disclosure.Block, disclosure.Metadata.Salt); err != nil {
+			return nil, err
+		}
 	}
 	if disclosure.Terms != nil {
-		response.Terms = disclosure.Terms.Content
+		proposal, err := decision.OpenProposal(disclosure)
+		if err != nil {
+			return nil, newInvalidArgument("disclosure: %v", err)
+		}
+		response.Terms, response.Rule = proposal.Terms, s.getStanding().describeRule(proposal.Rule)
 	}
 	if disclosure.Payload != nil {
 		response.Payload = disclosure.Payload.Content

@@ -35,6 +35,8 @@ type exporter struct {
 	parts  []block.Part
 	output chunkWriter
 	file   *bundle.Writer
+	// subjects has the ranges of the proposals that the verdicts of an interval answer.
+	subjects *rangeSet
 
 	// detail describes the export in the access log.
 	detail   string
@@ -49,7 +51,7 @@ func (s *decisionService) Export(
 	stream lacev1.LaceServiceExportServerStream,
 ) error {
 	admission.GetCall(ctx).Responses.MaxWait = exportMemoryWait
-	e := &exporter{decisionService: s, parts: parseParts(request.GetParts())}
+	e := &exporter{decisionService: s, parts: parseParts(request.GetParts()), subjects: newRangeSet(s.view)}
 	e.output = chunkWriter{stream: stream, beforeSend: func() error { return e.logDisclosures(ctx) }}
 	e.detail = fmt.Sprintf("parts %v", e.parts)
 	isInterval := request.GetFirstSequence() != 0 || request.GetLastSequence() != 0
@@ -62,7 +64,7 @@ func (s *decisionService) Export(
 	case isInterval:
 		err = e.writeInterval(ctx, request.GetFirstSequence(), request.GetLastSequence())
 	default:
-		err = e.writeDecision(ctx, request.GetProposal())
+		err = e.writeDecision(ctx, request)
 	}
 	if err != nil {
 		return err
@@ -105,105 +107,6 @@ func (e *exporter) writeEquivocation(name string) error {
 	return connect.Errorf(connect.CodeNotFound, "node holds no proof against member %s", offender)
 }
 
-func (e *exporter) writeDecision(ctx context.Context, proposal *lacev1.Proposal) error {
-	if err := e.authorizeParts(ctx); err != nil {
-		return err
-	}
-	id, disclosure, err := e.parseProposal(ctx, proposal, time.Now().Add(publicationWait))
-	if err != nil {
-		return err
-	}
-	if disclosure != nil && len(e.parts) > 0 {
-		return newInvalidArgument("set either parts or proposal.disclosure")
-	}
-	rangeEnds, err := e.findDecisionRanges(ctx, id)
-	if err != nil {
-		return err
-	}
-	var content sequencer.Content
-	if id.Creator == e.Self.Member || len(e.parts) > 0 {
-		if content, err = e.readContent(ctx, id); err != nil {
-			return err
-		}
-	}
-	// While the call holds its record, it must not queue behind calls that wait for that memory.
-	call := admission.GetCall(ctx)
-	if len(e.parts) == 0 {
-		content.Record.Terms, content.Record.Payload = block.Opening{}, block.Opening{}
-		call.ReleaseResponses()
-	}
-	// The first response ends the request's own reservation.
-	missing := call.Responses.GetMissingBytes(int64(len(proposal.GetDisclosure()) + len(rangeEnds)*idBytes))
-	if missing > 0 {
-		if _, err := call.Responses.Reserve(ctx, missing); err != nil {
-			return err
-		}
-	}
-	if e.file, err = bundle.NewWriter(&e.output, bundle.NewDecision(e.Replica.Roster(), id)); err != nil {
-		return err
-	}
-	if disclosure != nil {
-		err = e.file.WriteDisclosure(disclosure)
-	} else {
-		err = e.writeDisclosures([]sequencer.Content{content})
-	}
-	if err != nil {
-		return err
-	}
-	if content.State == sequencer.ContentErased {
-		erasure, err := e.waitForErasure(ctx, content.ErasureSequence)
-		if err != nil {
-			return err
-		}
-		if last := erasure.Range.LastID(); !slices.Contains(rangeEnds, last) {
-			rangeEnds = append(rangeEnds, last)
-		}
-		if err := e.file.WriteErasure(id, content.Record.Metadata.Salt); err != nil {
-			return err
-		}
-	}
-	for _, last := range rangeEnds {
-		stored, err := e.waitForBlock(ctx, last, time.Time{})
-		if err == nil {
-			err = e.writeAttestation(stored.Range)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return e.file.Close()
-}
-
-// findDecisionRanges returns the last block of the range of decision, and of each range with a tagged
-// block that references it. A bundle with two blocks at one sequence is invalid, so of a forked chain
-// it takes only the branch that comes first in the log.
-func (e *exporter) findDecisionRanges(ctx context.Context, id block.ID) ([]block.ID, error) {
-	decision, err := e.waitForBlock(ctx, id, time.Now().Add(publicationWait))
-	if err != nil {
-		return nil, err
-	}
-	rangeEnds := []block.ID{decision.Range.LastID()}
-	latest := map[block.MemberID]block.ID{id.Creator: rangeEnds[0]}
-	addAnswer := func(answer feed.Block) error {
-		last := answer.Range.LastID()
-		previous, found := latest[last.Creator]
-		if len(answer.Header.Tags) == 0 || previous == last {
-			return nil
-		}
-		if found {
-			if isAncestor, err := e.view.IsChainAncestor(previous, last); !isAncestor || err != nil {
-				return err
-			}
-		}
-		latest[last.Creator], rangeEnds = last, append(rangeEnds, last)
-		return lacev1.CheckLimit("number of ranges that answer the decision", len(rangeEnds), lacev1.MaxExportBlocks)
-	}
-	err = admission.GetCall(ctx).RunInSlot(ctx, admission.Index, func() error {
-		return visitAll(ctx, feed.NewReader(e.view, e.references, feed.Cursor{}, feed.Filter{References: &id}), addAnswer)
-	})
-	return rangeEnds, err
-}
-
 func (e *exporter) writeInterval(ctx context.Context, first, last uint64) error {
 	if err := e.authorizeParts(ctx); err != nil {
 		return err
@@ -238,7 +141,7 @@ func (e *exporter) writeInterval(ctx context.Context, first, last uint64) error 
 		}
 		signed, err := e.view.HashStoredRange(stored.Range)
 		if err == nil {
-			err = e.writeAttestation(signed)
+			err = e.writeAttestation(ctx, signed)
 		}
 		if err != nil {
 			return err
@@ -251,24 +154,27 @@ func (e *exporter) writeInterval(ctx context.Context, first, last uint64) error 
 		}
 		erasure, err := e.waitForErasure(ctx, sequence)
 		if err == nil {
-			err = e.writeAttestation(erasure.Range)
+			err = e.writeAttestation(ctx, erasure.Range)
 		}
 		if err != nil {
 			return err
 		}
 		attestedSequence = erasure.Range.Last()
 	}
+	if err := e.writeRanges(ctx, e.subjects); err != nil {
+		return err
+	}
 	return e.file.Close()
 }
 
-// writeRecords writes the disclosures and then the erasures of an interval. It returns the
+// writeRecords writes the disclosures, the erasures and the losses of an interval. It returns the
 // sequences, in ascending order, of the blocks that hold the tags of those erasures.
 func (e *exporter) writeRecords(ctx context.Context, first, last uint64) ([]uint64, error) {
 	erased := sequencer.RecordFilter{FirstSequence: first, LastSequence: last}
 	// isDisclosed keeps a record that is erased between the two passes from appearing as both.
 	isDisclosed := make([]bool, last-first+1)
 	if len(e.parts) > 0 {
-		// The second pass then covers only the span in which the first found erased records.
+		// The second pass then covers only the span in which the first found erased or lost records.
 		erased = sequencer.RecordFilter{}
 		disclosed := sequencer.RecordFilter{
 			FirstSequence:   first,
@@ -277,22 +183,34 @@ func (e *exporter) writeRecords(ctx context.Context, first, last uint64) ([]uint
 		}
 		err := e.visitRecords(ctx, disclosed, func(records []sequencer.Content) error {
 			for i := range records {
-				if sequence := records[i].ID.Sequence; records[i].State == sequencer.ContentErased {
+				sequence, state := records[i].ID.Sequence, records[i].State
+				if state == sequencer.ContentErased || state == sequencer.ContentLost {
 					erased.FirstSequence, erased.LastSequence = cmp.Or(erased.FirstSequence, sequence), sequence
 				} else {
 					isDisclosed[sequence-first] = true
 				}
 			}
-			return e.writeDisclosures(records)
+			if err := e.writeDisclosures(records); err != nil || !slices.Contains(e.parts, block.PartTerms) {
+				return err
+			}
+			return e.writeSubjects(ctx, records, first)
 		})
 		if err != nil || erased.FirstSequence == 0 {
 			return nil, err
 		}
 	}
 	erasureSequences := map[uint64]struct{}{}
+	var lost []block.ID
 	err := e.visitRecords(ctx, erased, func(records []sequencer.Content) error {
 		for i := range records {
-			if record := &records[i]; record.State == sequencer.ContentErased && !isDisclosed[record.ID.Sequence-first] {
+			record := &records[i]
+			if isDisclosed[record.ID.Sequence-first] {
+				continue
+			}
+			if record.State == sequencer.ContentLost {
+				lost = append(lost, record.ID)
+			}
+			if hasErasureTag(record) {
 				erasureSequences[record.ErasureSequence] = struct{}{}
 				if err := e.file.WriteErasure(record.ID, record.Record.Metadata.Salt); err != nil {
 					return err
@@ -301,6 +219,9 @@ func (e *exporter) writeRecords(ctx context.Context, first, last uint64) ([]uint
 		}
 		return nil
 	})
+	for i := 0; i < len(lost) && err == nil; i++ {
+		err = e.file.WriteLoss(lost[i])
+	}
 	return slices.Sorted(maps.Keys(erasureSequences)), err
 }
 
@@ -340,15 +261,23 @@ func (e *exporter) visitRecords(
 	return nil
 }
 
-// writeDisclosures opens the requested parts that records still have.
+// discloseParts opens those of parts that a record still has, and returns nil if there is none.
+func (e *exporter) discloseParts(content *sequencer.Content, parts []block.Part) *block.Disclosure {
+	disclosure := discloseContent(content, parts)
+	if !content.State.HasMetadata() || disclosure.Openings() == [block.PartCount]*block.Opening{} {
+		return nil
+	}
+	e.unlogged = append(e.unlogged, content.ID)
+	return disclosure
+}
+
+// writeDisclosures opens the requested parts of records.
 func (e *exporter) writeDisclosures(records []sequencer.Content) error {
+	// One entry of the access log then covers the page.
 	var disclosures []*block.Disclosure
 	for i := range records {
-		if !records[i].State.HasMetadata() {
-			continue
-		}
-		if disclosure := discloseContent(&records[i], e.parts); disclosure.Openings() != [block.PartCount]*block.Opening{} {
-			disclosures, e.unlogged = append(disclosures, disclosure), append(e.unlogged, disclosure.Block)
+		if disclosure := e.discloseParts(&records[i], e.parts); disclosure != nil {
+			disclosures = append(disclosures, disclosure)
 		}
 	}
 	for _, disclosure := range disclosures {
@@ -372,7 +301,7 @@ func (e *exporter) waitForErasure(ctx context.Context, sequence uint64) (feed.Bl
 	return erasure, err
 }
 
-func (e *exporter) writeAttestation(signed *block.HashedRange) error {
+func (e *exporter) writeAttestation(_ context.Context, signed *block.HashedRange) error {
 	attestation, err := feed.Attest(e.view, signed)
 	if err != nil {
 		return err

@@ -28,6 +28,11 @@ import (
 const fakePageRecords = 4
 
 func (s *fakeSequencer) ListRecords(filter sequencer.RecordFilter, done func(sequencer.RecordPage, error)) {
+	// The chain keeps no decision, so their lookups and their tracker see an empty one.
+	if filter.IdempotencyKey != "" || filter.IncludesContent && filter.Limit != 0 {
+		done(sequencer.RecordPage{}, nil)
+		return
+	}
 	if s.onList != nil {
 		s.onList(filter)
 	}

@@ -17,8 +17,11 @@ import (
 	"github.com/salvora/blocklace/internal/api/accesslog"
 	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/api/auth"
+	"github.com/salvora/blocklace/internal/api/decisions"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/feed"
+	"github.com/salvora/blocklace/internal/graph/refindex"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/sequencer"
@@ -58,7 +61,7 @@ type Options struct {
 	Sequencer Sequencer
 	Self      network.Peer
 	Tokens    *auth.Authenticator
-	// Directory holds the access log in access/ and the rebuildable reference index in references/.
+	// Directory holds the access log in access/ and rebuildable indexes in references/ and decisions/.
 	Directory string
 	Logger    *slog.Logger
 	// MaxConnections is the limit of the port that the server is behind, or 0.
@@ -83,7 +86,8 @@ type backend struct {
 	Options
 	view       blockstore.View
 	accessLog  *accesslog.Log
-	references *feed.ReferenceIndex
+	references *refindex.Index
+	decisions  *decisions.Service
 	cursors    feed.CursorCodec
 }
 
@@ -117,16 +121,21 @@ func New(options Options) (*Server, error) {
 		return nil, err
 	}
 	view := options.Store.Durable()
+	matcher := decisions.NewMatcher(options.Self.Member)
+	references := refindex.Open(refindex.Options{
+		FS: vfs.Default, Directory: filepath.Join(options.Directory, refindex.ReferenceDirectoryName), View: view,
+		AppendKeys: matcher.AppendKeys, IsCatchingUp: options.Replica.IsCatchingUp, Logger: options.Logger,
+	})
 	shared := &backend{
-		Options:   options,
-		view:      view,
-		accessLog: accessLog,
-		references: feed.OpenReferenceIndex(
-			filepath.Join(options.Directory, feed.ReferenceDirectoryName),
-			view,
-			options.Replica.IsCatchingUp,
-			options.Logger,
-		),
+		Options:    options,
+		view:       view,
+		accessLog:  accessLog,
+		references: references,
+		decisions: decisions.Start(decisions.Options{
+			Self: options.Self.Member, Store: options.Store, Replica: options.Replica, Sequencer: options.Sequencer,
+			Index: references, Matcher: matcher, Logger: options.Logger,
+			FS: vfs.Default, Directory: filepath.Join(options.Directory, "decisions"),
+		}),
 		cursors: feed.NewCursorCodec(),
 	}
 	records := &recordService{shared}
@@ -155,5 +164,6 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 // Close ends the calls in progress and waits for them. Call it once, before closing the store.
 func (s *Server) Close() error {
 	s.admission.Close()
+	s.backend.decisions.Close()
 	return errors.Join(s.backend.references.Close(), s.backend.accessLog.Close())
 }

@@ -12,6 +12,7 @@ type Right string
 // The rights that API calls require.
 const (
 	Append      Right = "append"
+	Decide      Right = "decide"
 	ReadHeaders Right = "read_headers"
 	ReadContent Right = "read_content"
 	Erase       Right = "erase"
@@ -19,7 +20,7 @@ const (
 )
 
 // AllRights returns every right.
-func AllRights() []Right { return []Right{Append, ReadHeaders, ReadContent, Erase, Administer} }
+func AllRights() []Right { return []Right{Append, Decide, ReadHeaders, ReadContent, Erase, Administer} }
 
 // ParseRight returns the right with the given name, in any letter case.
 func ParseRight(name string) (Right, error) {

@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -24,6 +25,8 @@ var (
 	ErrExpiredToken = errors.New("bearer token has expired")
 )
 
+var keyNamespacePattern = regexp.MustCompile(`^[\w.-]{0,64}$`)
+
 // Token describes one credential without its secret. Tokens may share a name, as during a rotation.
 type Token struct {
 	// Name identifies the caller in the access log.
@@ -31,6 +34,8 @@ type Token struct {
 	// SHA256 is the hexadecimal hash of the secret.
 	SHA256 string  `toml:"sha256" json:"sha256"`
 	Rights []Right `toml:"rights" json:"rights"`
+	// KeyNamespace keeps the idempotency keys of its tokens apart from those of all others. It may be empty.
+	KeyNamespace string `toml:"key_namespace,omitempty" json:"key_namespace,omitempty"`
 	// Expires is when the token stops working; the zero time means never.
 	Expires time.Time `toml:"expires,omitempty" json:"expires,omitzero"`
 }
@@ -77,6 +82,10 @@ func (a *Authenticator) Replace(tokens []Token) error {
 		}
 		if other, exists := byHash[[sha256.Size]byte(hash)]; exists {
 			return fmt.Errorf("tokens %q and %q have the same sha256", other.Name, token.Name)
+		}
+		if !keyNamespacePattern.MatchString(token.KeyNamespace) {
+			return fmt.Errorf("token %q: key_namespace is %q, expected up to 64 letters, digits, '.', '_' and '-'",
+				token.Name, token.KeyNamespace)
 		}
 		token.Rights = slices.Clone(token.Rights)
 		for j, name := range token.Rights {

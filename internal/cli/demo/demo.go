@@ -1,16 +1,18 @@
 // Package demo takes one settlement through its whole life on a running network, using only the
-// public client: proposal, approvals, commit, audit by a regulator, and erasure.
+// public client: a proposal with a rule, approvals, commit, audit by a regulator, and erasure.
 package demo
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
@@ -55,7 +57,10 @@ type scenario struct {
 	Options
 	statuses map[*client.Client]*lacev1.GetStatusResponse
 	proposal *lacev1.Proposal
-	report   Report
+	start    time.Time
+	// cursors has the position of each organization in its stream of changes.
+	cursors map[*client.Client]string
+	report  Report
 }
 
 // Run plays the scenario and checks the result of every step.
@@ -64,6 +69,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		options.Output = io.Discard
 	}
 	s := &scenario{Options: options, statuses: map[*client.Client]*lacev1.GetStatusResponse{}}
+	s.cursors = map[*client.Client]string{}
 	for _, api := range []*client.Client{s.Proposer, s.Counterparties[0], s.Counterparties[1], s.Regulator} {
 		status, err := api.GetStatus(ctx, &lacev1.GetStatusRequest{})
 		if err != nil {
@@ -75,7 +81,8 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		title string
 		run   func(context.Context) error
 	}{
-		{"Propose", s.propose}, {"Approve", s.approve}, {"Commit", s.commit}, {"Audit", s.audit}, {"Erase", s.erase},
+		{"Propose", s.propose}, {"Approve", s.approve}, {"Commit", s.commit}, {"Audit the decision", s.audit},
+		{"Erase", s.erase}, {"Audit a period", s.auditPeriod},
 	} {
 		fmt.Fprintf(s.Output, "\n%d. %s\n", number+1, step.title)
 		if err := step.run(ctx); err != nil {
@@ -97,26 +104,44 @@ func (s *scenario) propose(ctx context.Context) (err error) {
 			return errors.New("the regulator is a direct peer of the proposer")
 		}
 	}
-	start := time.Now()
-	if s.proposal, err = s.Proposer.Propose(
-		ctx,
-		&lacev1.AppendRequest{Kind: "settlement", Terms: []byte(terms), Payload: []byte(payload)},
-	); err != nil {
+	s.start = time.Now()
+	record := &lacev1.AppendRequest{Kind: "settlement", Terms: []byte(terms), Payload: []byte(payload)}
+	rule := &lacev1.Rule{
+		Parties:  []string{s.getName(s.Counterparties[0]), s.getName(s.Counterparties[1])},
+		Deadline: timestamppb.New(s.start.Add(time.Hour)),
+	}
+	if s.proposal, err = s.Proposer.ProposeWithRule(ctx, record, rule); err != nil {
 		return err
 	}
 	s.report.ProposalID = s.proposal.GetId()
 	if _, err := s.Regulator.GetBlock(ctx, &lacev1.GetBlockRequest{Id: s.proposal.GetId(), Wait: wait}); err != nil {
 		return err
 	}
-	s.report.VisibilityMilliseconds = time.Since(start).Milliseconds()
+	s.report.VisibilityMilliseconds = time.Since(s.start).Milliseconds()
 	s.printAction(s.Proposer, "proposes %s", terms)
 	fmt.Fprintf(s.Output, "     in block %s\n", s.proposal.GetId())
+	fmt.Fprintf(
+		s.Output,
+		"     with the private rule that %s and %s must approve\n",
+		rule.GetParties()[0],
+		rule.GetParties()[1],
+	)
 	s.printAction(
 		s.Regulator,
 		"has no link to %s, and has verified the block %d ms later",
 		s.getName(s.Proposer),
 		s.report.VisibilityMilliseconds,
 	)
+	for index := range s.Regulator.NodeCount() {
+		if _, err := s.Regulator.Node(
+			index,
+		).GetBlock(
+			ctx,
+			&lacev1.GetBlockRequest{Id: s.proposal.GetId(), Wait: wait},
+		); err != nil {
+			return err
+		}
+	}
 	if err := s.expectContentState(ctx, s.Regulator, lacev1.ContentState_CONTENT_STATE_HELD_ELSEWHERE); err != nil {
 		return err
 	}
@@ -125,6 +150,15 @@ func (s *scenario) propose(ctx context.Context) (err error) {
 }
 
 func (s *scenario) approve(ctx context.Context) error {
+	early := &lacev1.RecordVerdictRequest{Proposal: s.proposal, Verdict: lacev1.Verdict_VERDICT_COMMIT}
+	if _, err := s.Proposer.RecordVerdict(
+		ctx,
+		early,
+	); err == nil ||
+		connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		return fmt.Errorf("commit without approvals returned the error %w, expected failed_precondition", err)
+	}
+	s.printAction(s.Proposer, "tries to commit at once, and its own nodes refuse")
 	for _, party := range s.Counterparties {
 		opened, err := party.CheckDisclosure(
 			ctx,
@@ -140,37 +174,59 @@ func (s *scenario) approve(ctx context.Context) error {
 				opened.GetTerms(),
 			)
 		}
-		if _, err := party.Approve(ctx, s.proposal.GetDisclosure(), nil); err != nil {
+		receipt, err := party.Approve(ctx, s.proposal.GetDisclosure(), nil)
+		if err != nil {
 			return err
 		}
 		s.printAction(party, "receives the terms outside the network, checks them against the block and approves")
+		seen, err := s.Regulator.GetBlock(ctx, &lacev1.GetBlockRequest{Id: receipt.GetId(), Wait: wait})
+		if err != nil {
+			return err
+		}
+		for _, pointer := range seen.GetBlock().GetPointers() {
+			if pointer.GetKind() == lacev1.PointerKind_POINTER_KIND_REFERENCE {
+				return fmt.Errorf("verdict %s has a public reference to %s", receipt.GetId(), pointer.GetId())
+			}
+		}
+	}
+	s.printAction(s.Regulator, "receives both blocks, and neither says what it answers, or how")
+	return nil
+}
+
+// waitForChange follows the member's decisions from its last cursor, until one enters state. An erasure has no state.
+func (s *scenario) waitForChange(ctx context.Context, api *client.Client, state lacev1.DecisionState) error {
+	ctx, cancel := context.WithTimeout(ctx, wait.AsDuration())
+	defer cancel()
+	for response, err := range api.FollowDecisions(ctx, &lacev1.WatchDecisionsRequest{Cursor: s.cursors[api]}) {
+		if err != nil {
+			return fmt.Errorf("wait for %v at %s: %w", state, s.getName(api), err)
+		}
+		s.cursors[api] = response.GetCursor()
+		if slices.ContainsFunc(response.GetChanges(), func(c *lacev1.DecisionChange) bool {
+			return c.GetDecision().GetState() == state
+		}) {
+			break
+		}
 	}
 	return nil
 }
 
 func (s *scenario) commit(ctx context.Context) error {
-	verdicts, err := s.Proposer.WaitForVerdicts(
-		ctx,
-		s.proposal,
-		s.getName(s.Counterparties[0]),
-		s.getName(s.Counterparties[1]),
-	)
-	if err != nil {
+	if err := s.waitForChange(ctx, s.Proposer, lacev1.DecisionState_DECISION_STATE_APPROVED); err != nil {
 		return err
 	}
-	record := &lacev1.AppendRequest{}
-	for _, verdict := range verdicts {
-		if verdict.GetVerdict() != lacev1.Verdict_VERDICT_APPROVE {
-			return fmt.Errorf("verdict of %s is %v, expected an approval", verdict.GetMemberName(), verdict.GetVerdict())
-		}
-		record.References = append(record.References, verdict.GetBlockId())
-	}
-	receipt, err := s.Proposer.Commit(ctx, s.proposal.GetId(), record)
+	receipt, err := s.Proposer.Commit(ctx, s.proposal.GetId(), nil)
 	if err != nil {
 		return err
 	}
 	s.report.CommitID = receipt.GetId()
-	s.printAction(s.Proposer, "sees %d approvals and commits", len(verdicts))
+	s.printAction(s.Proposer, "reads in its stream of decisions that the rule is met, and commits")
+	for _, party := range s.Counterparties {
+		if err := s.waitForChange(ctx, party, lacev1.DecisionState_DECISION_STATE_COMMITTED); err != nil {
+			return err
+		}
+		s.printAction(party, "reads in its own stream that the decision is committed")
+	}
 	witnesses, err := s.Proposer.GetWitnesses(
 		ctx,
 		&lacev1.GetWitnessesRequest{Id: s.proposal.GetId(), MinCount: 2, Wait: wait},
@@ -187,43 +243,6 @@ func (s *scenario) commit(ctx context.Context) error {
 	return nil
 }
 
-func (s *scenario) audit(ctx context.Context) error {
-	if _, err := s.Regulator.GetBlock(ctx, &lacev1.GetBlockRequest{Id: s.report.CommitID, Wait: wait}); err != nil {
-		return err
-	}
-	encoding, decision, err := s.exportDecision(ctx, s.Regulator, s.proposal)
-	if err != nil {
-		return err
-	}
-	s.report.Verdicts = map[string]block.Verdict{}
-	for _, answer := range decision.Answers {
-		s.report.Verdicts[answer.CreatorName] = answer.Verdict
-	}
-	s.printAction(s.Regulator, "is shown the terms, and exports a %d-byte proof from its own nodes", len(encoding))
-	s.printAction(s.Regulator, "verifies the proof offline, with only the genesis file:")
-	for _, party := range []*client.Client{s.Counterparties[0], s.Counterparties[1], s.Proposer} {
-		expected := block.VerdictApprove
-		if party == s.Proposer {
-			expected = block.VerdictCommit
-		}
-		if proved := s.report.Verdicts[s.getName(party)]; proved != expected {
-			return fmt.Errorf("bundle proves the verdict %v of %s, expected %v", proved, s.getName(party), expected)
-		}
-		fmt.Fprintf(s.Output, "     %-8s %s\n", expected, s.getName(party))
-	}
-	altered, err := bundle.Parse(encoding)
-	if err != nil {
-		return err
-	}
-	opened := altered.Disclosures[0].Terms
-	opened.Content = bytes.Replace(opened.Content, []byte("125"), []byte("925"), 1)
-	if _, err := altered.Verify(s.Genesis); err == nil {
-		return errors.New("a bundle with an altered amount was accepted")
-	}
-	s.printAction(s.Regulator, "changes one digit of the amount, and verification fails")
-	return nil
-}
-
 func (s *scenario) erase(ctx context.Context) error {
 	if _, err := s.Proposer.Erase(ctx, &lacev1.EraseRequest{Ids: []string{s.proposal.GetId()}}); err != nil {
 		return err
@@ -231,8 +250,15 @@ func (s *scenario) erase(ctx context.Context) error {
 	if err := s.expectContentState(ctx, s.Proposer, lacev1.ContentState_CONTENT_STATE_ERASED); err != nil {
 		return err
 	}
-	s.printAction(s.Proposer, "erases the terms and the payload")
-	_, decision, err := s.exportDecision(ctx, s.Proposer, &lacev1.Proposal{Id: s.proposal.GetId()})
+	if err := s.waitForChange(ctx, s.Proposer, lacev1.DecisionState_DECISION_STATE_UNSPECIFIED); err != nil {
+		return err
+	}
+	s.printAction(s.Proposer, "erases the terms and the payload, and its stream reports that")
+	_, decision, err := s.exportDecision(
+		ctx,
+		s.Proposer,
+		&lacev1.ExportRequest{Proposal: &lacev1.Proposal{Id: s.proposal.GetId()}},
+	)
 	if err != nil {
 		return err
 	}
@@ -241,26 +267,6 @@ func (s *scenario) erase(ctx context.Context) error {
 	}
 	s.printAction(s.Proposer, "exports the decision again: it still verifies, and proves the erasure")
 	return nil
-}
-
-func (s *scenario) exportDecision(
-	ctx context.Context,
-	api *client.Client,
-	proposal *lacev1.Proposal,
-) ([]byte, *bundle.DecisionReport, error) {
-	exported, err := api.ExportBundle(ctx, &lacev1.ExportRequest{Proposal: proposal})
-	if err != nil {
-		return nil, nil, err
-	}
-	parsed, err := bundle.Parse(exported)
-	if err != nil {
-		return nil, nil, err
-	}
-	report, err := parsed.Verify(s.Genesis)
-	if err != nil {
-		return nil, nil, err
-	}
-	return exported, report.Decision, nil
 }
 
 func (s *scenario) expectContentState(ctx context.Context, api *client.Client, expected lacev1.ContentState) error {

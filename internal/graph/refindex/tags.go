@@ -45,7 +45,11 @@ type Position struct{ generation, ordinal uint64 }
 
 // FindTags returns the blocks after since that have one of keys, in causal order for each key, and the position that
 // continues the query. The blocks need CompleteSource. It sorts keys.
-func (x *Index) FindTags(ctx context.Context, keys []Key, since Position) (sources []block.ID, end Position, err error) {
+func (x *Index) FindTags(
+	ctx context.Context,
+	keys []Key,
+	since Position,
+) (sources []block.ID, end Position, err error) {
 	slices.SortFunc(keys, func(a, b Key) int { return a.compare(&b) })
 	err = x.query(ctx, func() error {
 		end = Position{x.table.directory.generation, x.table.nextOrdinal}

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/bundle"
+	"github.com/salvora/blocklace/client"
 	"github.com/salvora/blocklace/internal/cli/devnet"
 	"github.com/salvora/blocklace/internal/cli/importer"
 )
@@ -309,7 +309,9 @@ func checkVerdictRules(t *testing.T, proposer, counterparty *organization) {
 		revisedID:        {counterparty.Name: block.VerdictApprove, proposer.Name: block.VerdictCancel},
 	} {
 		verdicts, err := proposer.api.WaitForVerdicts(ctx, &lacev1.Proposal{Id: id}, proposer.Name, counterparty.Name)
-		requireNoError(t, err)
+		if !errors.Is(err, client.ErrRefused) {
+			t.Fatalf("wait for %s returns the error %v, expected a refusal", id, err)
+		}
 		listed, proved := map[string]block.Verdict{}, map[string]block.Verdict{}
 		for _, verdict := range verdicts {
 			listed[verdict.GetMemberName()], err = block.ParseVerdict(
@@ -328,11 +330,8 @@ func checkVerdictRules(t *testing.T, proposer, counterparty *organization) {
 	if ids := proposer.listIDs(
 		t,
 		&lacev1.Filter{References: original.GetId(), Creators: []string{counterparty.Name}},
-	); !slices.Equal(
-		ids,
-		[]string{rejection.GetId()},
-	) {
-		t.Errorf("references to the proposal = %v, expected the rejection", ids)
+	); len(ids) > 0 {
+		t.Errorf("references to the proposal = %v, expected none", ids)
 	}
 	requireLaceFails(t, "only 1 members", "--profile", proposer.Profile, "witnesses", revisedID, "--min-count=2")
 	runLace(t, "--profile", proposer.Profile, "witnesses", revisedID, "--min-count=1")

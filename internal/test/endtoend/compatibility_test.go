@@ -94,14 +94,42 @@ func TestFilesOfEveryReleaseOpen(t *testing.T) {
 			requireNoError(t, err)
 			var expected fixtureContents
 			requireNoError(t, json.Unmarshal(data, &expected))
-			for name, report := range expected.Bundles {
-				if actual := verifyFixtureBundle(t, fixture, name); !reflect.DeepEqual(actual, report) {
+			var released struct{ Bundles map[string]any }
+			requireNoError(t, json.Unmarshal(data, &released))
+			for name, report := range released.Bundles {
+				actual := verifyFixtureBundle(t, fixture, name)
+				if !hasAllValues(decodeGeneric(t, actual), report) {
 					t.Errorf("%s verifies as %+v, expected %+v", name, actual, report)
 				}
 			}
 			checkFixtureData(t, fixture, expected)
 		})
 	}
+}
+
+func decodeGeneric(t *testing.T, value any) (generic any) {
+	encoding, err := json.Marshal(value)
+	requireNoError(t, err)
+	requireNoError(t, json.Unmarshal(encoding, &generic))
+	return generic
+}
+
+// hasAllValues compares two JSON values. An object of actual may have fields that a later release has added.
+func hasAllValues(actual, expected any) bool {
+	switch expected := expected.(type) {
+	case map[string]any:
+		fields, _ := actual.(map[string]any)
+		for name, value := range expected {
+			if !hasAllValues(fields[name], value) {
+				return false
+			}
+		}
+		return true
+	case []any:
+		elements, _ := actual.([]any)
+		return slices.EqualFunc(elements, expected, hasAllValues)
+	}
+	return actual == expected
 }
 
 func verifyFixtureBundle(t *testing.T, fixture, name string) bundle.Report {

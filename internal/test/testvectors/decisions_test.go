@@ -37,11 +37,18 @@ func newRuleScenario() *ruleScenario {
 }
 
 // appendRecord records each block one hour after the last, and returns a disclosure of its metadata and terms.
-func (s *ruleScenario) appendRecord(member int, kind string, terms *decision.Envelope, tag block.Tag) *block.Disclosure {
+func (s *ruleScenario) appendRecord(
+	member int,
+	kind string,
+	terms *decision.Envelope,
+	tag block.Tag,
+) *block.Disclosure {
 	s.recordCount++
 	metadata := block.Metadata{Kind: kind, RecordedAt: recordTime.Add(time.Duration(s.recordCount) * time.Hour)}
 	record := newRecord(byte(s.recordCount), metadata, string(terms.Encode()), "")
-	s.chains[member].AppendHeader(block.Header{Commitment: record.Commitment(s.Members[member].ID), Tags: []block.Tag{tag}})
+	s.chains[member].AppendHeader(
+		block.Header{Commitment: record.Commitment(s.Members[member].ID), Tags: []block.Tag{tag}},
+	)
 	return record.Disclose(s.chains[member].Head(), block.PartMetadata, block.PartTerms)
 }
 
@@ -137,13 +144,19 @@ func summarizeRule(report *bundle.DecisionReport) []string {
 func TestAudits(t *testing.T) {
 	s := newRuleScenario()
 	// Member 1 records its blocks 1 to 4 at the hours 2 to 5. Block 2 is a rejection.
-	records := []*block.Disclosure{s.appendRecord(1, "", new(decision.Envelope), block.Tag{}), s.answer(1, block.VerdictReject)}
+	records := []*block.Disclosure{
+		s.appendRecord(1, "", new(decision.Envelope), block.Tag{}),
+		s.answer(1, block.VerdictReject),
+	}
 	for range 2 {
 		records = append(records, s.appendRecord(1, "", new(decision.Envelope), block.Tag{}))
 	}
 	var files [][]byte
 	for _, record := range records {
-		files = append(files, s.encode(bundle.NewInterval(s.Roster, record.Block.Sequence, record.Block), []int{0, 1}, record))
+		files = append(
+			files,
+			s.encode(bundle.NewInterval(s.Roster, record.Block.Sequence, record.Block), []int{0, 1}, record),
+		)
 	}
 	s.chains[1] = s.chains[1].Fork(2)
 	s.chains[1].Extend(1)

@@ -1,0 +1,231 @@
+package apiserver
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/api/admission"
+	"github.com/salvora/blocklace/internal/api/auth"
+	"github.com/salvora/blocklace/internal/api/decisions"
+)
+
+func (s *decisionService) ImportDecision(
+	ctx context.Context,
+	request *lacev1.ImportDecisionRequest,
+) (*lacev1.ImportDecisionResponse, error) {
+	deadline, err := parseWait(request.GetWait())
+	if err != nil {
+		return nil, err
+	}
+	if len(request.GetDisclosure()) == 0 {
+		return nil, newInvalidArgument("disclosure is empty")
+	}
+	proposal, err := s.openProposal(ctx, &lacev1.Proposal{Disclosure: request.GetDisclosure()}, deadline)
+	if err != nil {
+		return nil, err
+	}
+	result := s.decisions.Import(ctx, proposal.disclosure)
+	if err := s.logAppend(ctx, "import", result, result.Err, proposal.ID); err != nil {
+		return nil, err
+	}
+	current, err := s.evaluateIfCurrent(ctx, proposal.Proposal)
+	if err != nil {
+		return nil, err
+	}
+	current.Record = result.ID
+	return &lacev1.ImportDecisionResponse{Decision: s.getStanding().describeDecision(current)}, nil
+}
+
+func (s *decisionService) GetDecision(
+	ctx context.Context,
+	request *lacev1.GetDecisionRequest,
+) (*lacev1.GetDecisionResponse, error) {
+	deadline, err := parseWait(request.GetWait())
+	if err != nil {
+		return nil, err
+	}
+	proposal, err := s.readProposal(ctx, request.GetProposal(), deadline)
+	if err != nil {
+		return nil, err
+	}
+	current, err := s.evaluateIfCurrent(ctx, proposal.Proposal)
+	if err != nil {
+		return nil, err
+	}
+	current.Record = proposal.record
+	if proposal.record.Sequence != 0 {
+		err = s.logAccess(ctx, "read", "terms of "+proposal.ID.String(), proposal.record)
+	}
+	return &lacev1.GetDecisionResponse{Decision: s.getStanding().describeDecision(current), Terms: proposal.Terms}, err
+}
+
+// decisionFilter is a parsed lacev1.DecisionFilter.
+type decisionFilter struct {
+	states []lacev1.DecisionState
+	party  *block.MemberID
+}
+
+// parseDecisionFilter also logs the access, since a list and a watch return rules and verdicts.
+func (s *decisionService) parseDecisionFilter(
+	ctx context.Context,
+	request *lacev1.DecisionFilter,
+) (*decisionFilter, error) {
+	filter := &decisionFilter{states: request.GetStates()}
+	for _, state := range filter.states {
+		if state < lacev1.DecisionState_DECISION_STATE_PENDING || state > lacev1.DecisionState_DECISION_STATE_DISPUTED {
+			return nil, newInvalidArgument("filter.states has %v, which is no state of a decision", state)
+		}
+	}
+	if request.GetParty() != "" {
+		party, err := s.resolveMember("filter.party", request.GetParty())
+		if err != nil {
+			return nil, err
+		}
+		filter.party = &party
+	}
+	return filter, s.logAccess(ctx, "list_decisions", "")
+}
+
+func (f *decisionFilter) selectsProposal(proposal *decision.Proposal) bool {
+	return f.party == nil || *f.party == proposal.ID.Creator || proposal.Rule != nil && proposal.Rule.HasParty(*f.party)
+}
+
+func (f *decisionFilter) selectsState(state decision.State) bool {
+	return len(f.states) == 0 || slices.Contains(f.states, lacev1.DecisionState(state))
+}
+
+func (f *decisionFilter) isOpenOnly() bool {
+	return !slices.ContainsFunc(
+		[]decision.State{decision.Committed, decision.Cancelled, decision.Superseded, decision.Disputed}, f.selectsState)
+}
+
+// pageBudget admits the elements of a response while they fit. The first always does.
+type pageBudget struct{ capacityBytes, usedBytes int }
+
+func (b *pageBudget) admit(element proto.Message) bool {
+	size := proto.Size(element)
+	if b.usedBytes > 0 && b.usedBytes+size > b.capacityBytes {
+		return false
+	}
+	b.usedBytes += size
+	return true
+}
+
+func (s *decisionService) ListDecisions(
+	ctx context.Context,
+	request *lacev1.ListDecisionsRequest,
+) (*lacev1.ListDecisionsResponse, error) {
+	limit, err := parsePageSize(request.GetLimit())
+	if err != nil {
+		return nil, err
+	}
+	var next uint64
+	if request.GetCursor() != "" {
+		if next, err = strconv.ParseUint(request.GetCursor(), 10, 62); err != nil {
+			return nil, newInvalidArgument("cursor is not one that ListDecisions has returned")
+		}
+	}
+	filter, err := s.parseDecisionFilter(ctx, request.GetFilter())
+	if err != nil {
+		return nil, err
+	}
+	response, members := &lacev1.ListDecisionsResponse{}, s.getStanding()
+	query := decisions.ListRequest{
+		FirstSequence: next,
+		IsOpenOnly:    filter.isOpenOnly(),
+		IsSelected:    filter.selectsProposal,
+	}
+	err = admission.GetCall(ctx).FillPage(ctx, admission.Index, 0, func(capacityBytes int) (int, error) {
+		budget := pageBudget{capacityBytes: capacityBytes}
+		next, response.HasMore, err = s.decisions.List(ctx, query, func(listed *decisions.Decision) bool {
+			if !filter.selectsState(listed.State) {
+				return true
+			}
+			described := members.describeDecision(listed)
+			if len(response.GetDecisions()) == limit || !budget.admit(described) {
+				return false
+			}
+			response.Decisions = append(response.Decisions, described)
+			return true
+		})
+		return budget.usedBytes, err
+	})
+	response.Cursor = strconv.FormatUint(next, 10)
+	return response, err
+}
+
+func (s *decisionService) WatchDecisions(
+	ctx context.Context,
+	request *lacev1.WatchDecisionsRequest,
+	stream lacev1.LaceServiceWatchDecisionsServerStream,
+) error {
+	filter, err := s.parseDecisionFilter(ctx, request.GetFilter())
+	if err != nil {
+		return err
+	}
+	changes, err := s.decisions.Watch(ctx, request.GetCursor(), request.GetFromNow())
+	if err != nil {
+		return err
+	}
+	defer changes.Close()
+	if err := stream.Send(&lacev1.WatchDecisionsResponse{Cursor: changes.Cursor()}); err != nil {
+		return err
+	}
+	for pulse := (heartbeat{sentAt: time.Now()}); ctx.Err() == nil; {
+		staleness := s.checkCurrent()
+		response, hasMore, err := s.readChanges(ctx, changes, filter)
+		isDue := len(response.GetChanges()) > 0
+		if err == nil && !isDue {
+			isDue, err = pulse.isDue(staleness)
+		}
+		if err == nil && isDue {
+			response.Cursor, pulse.sentAt = changes.Cursor(), time.Now()
+			err = stream.Send(response)
+		}
+		admission.GetCall(ctx).ReleaseResponses()
+		if err == nil && !hasMore {
+			err = changes.Wait(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *decisionService) readChanges(
+	ctx context.Context,
+	changes *decisions.Stream,
+	filter *decisionFilter,
+) (response *lacev1.WatchDecisionsResponse, hasMore bool, err error) {
+	if _, err := s.authorize(ctx, auth.ReadContent); err != nil {
+		return nil, false, err
+	}
+	response = &lacev1.WatchDecisionsResponse{}
+	members := s.getStanding()
+	err = admission.GetCall(ctx).FillPage(ctx, admission.Index, 0, func(capacityBytes int) (int, error) {
+		budget := pageBudget{capacityBytes: capacityBytes}
+		hasMore, err = changes.Read(ctx, func(change *decisions.Change) bool {
+			after := &change.Decision
+			if change.Kind != decisions.Erased &&
+				(!filter.selectsProposal(after.Proposal) || !filter.selectsState(after.State)) {
+				return true
+			}
+			described := members.describeChange(change)
+			if !budget.admit(described) {
+				return false
+			}
+			response.Changes = append(response.Changes, described)
+			return true
+		})
+		return budget.usedBytes, err
+	})
+	return response, hasMore, err
+}

@@ -1,0 +1,325 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/bundle"
+	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/api/admission"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/feed"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+)
+
+// rangeSet collects the ranges of a bundle. A bundle with two blocks at one sequence is invalid, so
+// of a forked chain it takes only the branch that is added first.
+type rangeSet struct {
+	view blockstore.View
+	// ends has the last block of each range, and latest the highest of those for each creator.
+	ends   []block.ID
+	latest map[block.MemberID]block.ID
+	isEnd  map[block.ID]bool
+}
+
+func newRangeSet(view blockstore.View) *rangeSet {
+	return &rangeSet{view: view, latest: map[block.MemberID]block.ID{}, isEnd: map[block.ID]bool{}}
+}
+
+// add adds the range of a stored block, and reports false if that is on another branch.
+func (r *rangeSet) add(stored feed.Block) (bool, error) {
+	end := stored.Range.LastID()
+	if r.isEnd[end] {
+		return true, nil
+	}
+	earlier, later := cmp.Or(r.latest[end.Creator], end), end
+	if earlier.Sequence > later.Sequence {
+		earlier, later = later, earlier
+	}
+	if isAncestor, err := r.view.IsChainAncestor(earlier, later); !isAncestor || err != nil {
+		return false, err
+	}
+	r.ends, r.latest[end.Creator], r.isEnd[end] = append(r.ends, end), later, true
+	return true, lacev1.CheckLimit("number of ranges in the bundle", len(r.ends), lacev1.MaxExportBlocks)
+}
+
+func (r *rangeSet) addBlock(id block.ID) (bool, error) {
+	stored, err := (&feed.Loader{View: r.view}).Load(id)
+	if err != nil {
+		return false, err
+	}
+	return r.add(stored)
+}
+
+func (e *exporter) writeRanges(ctx context.Context, ranges *rangeSet) error {
+	for _, end := range ranges.ends {
+		stored, err := e.waitForBlock(ctx, end, time.Time{})
+		if err != nil {
+			return err
+		}
+		if err := e.writeAttestation(ctx, stored.Range); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *exporter) writeDecision(ctx context.Context, request *lacev1.ExportRequest) error {
+	if err := e.authorizeParts(ctx); err != nil {
+		return err
+	}
+	deadline := time.Now().Add(publicationWait)
+	id, disclosure, err := e.parseProposal(ctx, request.GetProposal(), deadline)
+	if err != nil {
+		return err
+	}
+	if disclosure != nil && len(e.parts) > 0 {
+		return newInvalidArgument("set either parts or proposal.disclosure")
+	}
+	stored, err := e.waitForBlock(ctx, id, deadline)
+	if err != nil {
+		return err
+	}
+	ranges := newRangeSet(e.view)
+	if _, err := ranges.add(stored); err != nil {
+		return err
+	}
+	// The references come first, because a call must not wait for a slot while it holds a record.
+	if (disclosure == nil || disclosure.Terms == nil) && !slices.Contains(e.parts, block.PartTerms) {
+		if err := e.addReferencingBlocks(ctx, id, ranges); err != nil {
+			return err
+		}
+	}
+	content, opened, err := e.readDecisionRecord(ctx, id)
+	if err != nil {
+		return err
+	}
+	disclosure = cmp.Or(disclosure, opened)
+	commitDisclosure, err := e.addVerdicts(ctx, disclosure, request.GetCommitDisclosure(), ranges)
+	if err != nil {
+		return err
+	}
+	// The first response ends the request's own reservation.
+	responses := &admission.GetCall(ctx).Responses
+	heldBytes := len(request.GetProposal().GetDisclosure()) + len(request.GetCommitDisclosure()) + len(ranges.ends)*idBytes
+	if missing := responses.GetMissingBytes(int64(heldBytes)); missing > 0 {
+		if _, err := responses.Reserve(ctx, missing); err != nil {
+			return err
+		}
+	}
+	if e.file, err = bundle.NewWriter(&e.output, bundle.NewDecision(e.Replica.Roster(), id)); err != nil {
+		return err
+	}
+	for _, written := range []*block.Disclosure{disclosure, commitDisclosure} {
+		if written != nil {
+			if err := e.file.WriteDisclosure(written); err != nil {
+				return err
+			}
+		}
+	}
+	if err := e.writeDecisionStatus(ctx, &content, disclosure != nil, ranges); err != nil {
+		return err
+	}
+	if err := e.writeRanges(ctx, ranges); err != nil {
+		return err
+	}
+	return e.file.Close()
+}
+
+// readDecisionRecord returns the state of an own record without its content, and a disclosure of the
+// requested parts if there are any.
+func (e *exporter) readDecisionRecord(ctx context.Context, id block.ID) (sequencer.Content, *block.Disclosure, error) {
+	var content sequencer.Content
+	if id.Creator != e.Self.Member && len(e.parts) == 0 {
+		return content, nil, nil
+	}
+	if id.Creator != e.Self.Member && slices.Equal(e.parts, []block.Part{block.PartTerms}) {
+		kept, record, err := e.decisions.FindKept(ctx, id)
+		if kept != nil || err != nil {
+			e.unlogged = append(e.unlogged, record)
+			return content, kept, err
+		}
+	}
+	content, err := e.readContent(ctx, id)
+	if err != nil {
+		return content, nil, err
+	}
+	disclosure := e.discloseParts(&content, e.parts)
+	content.Record.Terms, content.Record.Payload = block.Opening{}, block.Opening{}
+	if len(e.parts) == 0 {
+		admission.GetCall(ctx).ReleaseResponses()
+	}
+	return content, disclosure, nil
+}
+
+// addReferencingBlocks adds the tagged blocks that reference id.
+func (e *exporter) addReferencingBlocks(ctx context.Context, id block.ID, ranges *rangeSet) error {
+	if err := e.waitForState(ctx, stateCurrent); err != nil {
+		return err
+	}
+	reader := feed.NewReader(e.view, e.references, feed.Cursor{}, feed.Filter{References: &id})
+	return admission.GetCall(ctx).RunInSlot(ctx, admission.Index, func() error {
+		for {
+			blocks, hasMore, err := reader.Read(ctx, lacev1.DefaultPageSize)
+			for i := 0; i < len(blocks) && err == nil; i++ {
+				if len(blocks[i].Header.Tags) > 0 {
+					_, err = ranges.add(blocks[i])
+				}
+			}
+			if err = cmp.Or(err, ctx.Err()); err != nil || !hasMore {
+				return err
+			}
+		}
+	})
+}
+
+// addVerdicts adds the verdicts if disclosure, which may be nil, opens the terms. It returns the
+// disclosure of the commit, from commitDocument or the own record, or nil.
+func (e *exporter) addVerdicts(
+	ctx context.Context,
+	disclosure *block.Disclosure,
+	commitDocument []byte,
+	ranges *rangeSet,
+) (commit *block.Disclosure, err error) {
+	if disclosure == nil || disclosure.Terms == nil {
+		if len(commitDocument) > 0 {
+			return nil, newInvalidArgument("commit_disclosure needs the terms of the proposal")
+		}
+		return nil, nil
+	}
+	proposal, err := decision.OpenProposal(disclosure)
+	if err != nil {
+		return nil, newInvalidArgument("proposal: %v", err)
+	}
+	var named []block.ID
+	if len(commitDocument) > 0 {
+		if commit, err = e.verifyDisclosure(ctx, commitDocument, time.Now().Add(publicationWait)); err != nil {
+			return nil, err
+		}
+		if named, err = listNamedApprovals(commit); err != nil {
+			return nil, err
+		}
+	}
+	current, err := e.evaluateIfCurrent(ctx, proposal)
+	if err != nil {
+		return nil, err
+	}
+	// Of a forked member's verdicts, one that counts selects the branch.
+	isInBundle := map[block.ID]bool{}
+	for _, counts := range []bool{true, false} {
+		for _, answer := range current.Answers {
+			answer.MarkIfNamed(named)
+			if answer.Counts() == counts {
+				if isInBundle[answer.Block], err = ranges.addBlock(answer.Block); err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
+	closing := current.Closing
+	switch hasCommit := closing != nil && closing.Verdict == block.VerdictCommit && isInBundle[closing.Block]; {
+	case commit != nil && (!hasCommit || commit.Block != closing.Block):
+		return nil, newInvalidArgument("commit_disclosure opens block %s, which is not the proposal's commit", commit.Block)
+	case commit != nil || !hasCommit || proposal.ID.Creator != e.Self.Member || len(e.parts) == 0:
+		return commit, nil
+	}
+	return e.discloseOwnTerms(ctx, closing.Block)
+}
+
+func listNamedApprovals(commit *block.Disclosure) ([]block.ID, error) {
+	if commit.Terms == nil {
+		return nil, newInvalidArgument("commit_disclosure does not open the terms of block %s", commit.Block)
+	}
+	envelope, err := decision.DecodeEnvelope(commit.Block.Creator, commit.Terms.Content)
+	if err != nil {
+		return nil, newInvalidArgument("commit_disclosure: %v", err)
+	}
+	return envelope.Approvals, nil
+}
+
+// discloseOwnTerms returns nil if the terms are erased or lost.
+func (e *exporter) discloseOwnTerms(ctx context.Context, id block.ID) (*block.Disclosure, error) {
+	page, err := e.listRecords(ctx,
+		sequencer.RecordFilter{FirstSequence: id.Sequence, LastSequence: id.Sequence, IncludesContent: true})
+	if err != nil || len(page.Records) == 0 || page.Records[0].ID != id {
+		return nil, err
+	}
+	return e.discloseParts(&page.Records[0], []block.Part{block.PartTerms}), nil
+}
+
+// writeDecisionStatus shows that an own record is erased or lost.
+func (e *exporter) writeDecisionStatus(
+	ctx context.Context,
+	content *sequencer.Content,
+	isDisclosed bool,
+	ranges *rangeSet,
+) error {
+	if content.State == sequencer.ContentLost && !isDisclosed {
+		return e.file.WriteLoss(content.ID)
+	}
+	if !hasErasureTag(content) {
+		return nil
+	}
+	erasure, err := e.waitForErasure(ctx, content.ErasureSequence)
+	if err != nil {
+		return err
+	}
+	if isAdded, err := ranges.add(erasure); !isAdded || err != nil {
+		return err
+	}
+	return e.file.WriteErasure(content.ID, content.Record.Metadata.Salt)
+}
+
+// hasErasureTag is false for the erasure by a barred member, which could sign no block for it.
+func hasErasureTag(content *sequencer.Content) bool {
+	return content.State == sequencer.ContentErased && content.ErasureSequence != 0
+}
+
+// writeSubjects lets a verifier read the verdicts among records, which follow the interval's block at
+// firstSequence. It adds each proposal's range, and its terms unless the interval opens them.
+func (e *exporter) writeSubjects(ctx context.Context, records []sequencer.Content, firstSequence uint64) error {
+	for i := range records {
+		envelope, err := decision.DecodeEnvelope(e.Self.Member, records[i].Record.Terms.Content)
+		if err != nil || envelope.Subject == nil || envelope.Verdict == 0 {
+			continue
+		}
+		subject := *envelope.Subject
+		isOwn := subject.Creator == e.Self.Member
+		if isOwn && subject.Sequence >= firstSequence {
+			continue
+		}
+		if isHeld, err := e.view.Contains(subject); err != nil {
+			return err
+		} else if !isHeld {
+			continue
+		}
+		isAdded, err := e.subjects.addBlock(subject)
+		if isAdded && err == nil && envelope.Copy == nil {
+			err = e.writeSubjectTerms(ctx, subject)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *exporter) writeSubjectTerms(ctx context.Context, subject block.ID) (err error) {
+	var disclosure *block.Disclosure
+	if subject.Creator == e.Self.Member {
+		disclosure, err = e.discloseOwnTerms(ctx, subject)
+	} else {
+		var record block.ID
+		if disclosure, record, err = e.decisions.FindKept(ctx, subject); disclosure != nil {
+			e.unlogged = append(e.unlogged, record)
+		}
+	}
+	if disclosure == nil {
+		return err
+	}
+	return e.file.WriteDisclosure(disclosure)
+}

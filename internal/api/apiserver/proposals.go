@@ -1,0 +1,169 @@
+package apiserver
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/api/auth"
+	"github.com/salvora/blocklace/internal/base/jsonfile"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+)
+
+func (s *decisionService) RecordProposal(
+	ctx context.Context,
+	request *lacev1.RecordProposalRequest,
+) (*lacev1.RecordProposalResponse, error) {
+	record, err := s.parseRecord(ctx, request.GetRecord())
+	if err != nil {
+		return nil, err
+	}
+	if len(record.Terms) == 0 {
+		return nil, newInvalidArgument("record.terms is empty, but a proposal must have terms")
+	}
+	rule, err := s.parseRule(request.GetRule())
+	if err != nil {
+		return nil, err
+	}
+	result := s.decisions.Propose(ctx, record, rule)
+	if err := s.logAppend(ctx, "propose", result, result.Err); err != nil {
+		return nil, err
+	}
+	disclosure, err := s.discloseProposal(ctx, result.ID, request.GetParts())
+	return &lacev1.RecordProposalResponse{Receipt: describeReceipt(&result), Disclosure: disclosure}, err
+}
+
+// logAppend names the caller behind a block, and returns failure. A call that has timed out is
+// logged too, because its block may yet commit.
+func (s *decisionService) logAppend(
+	ctx context.Context,
+	action string,
+	result sequencer.AppendResult,
+	failure error,
+	subjects ...block.ID,
+) error {
+	switch {
+	case failure == nil && result.IsDuplicate:
+		return s.logAccess(ctx, action, "repeated", append(subjects, result.ID)...)
+	case failure == nil:
+		return s.logAccess(ctx, action, "", append(subjects, result.ID)...)
+	}
+	translated := s.translateError(failure)
+	mayCommit := []connect.Code{connect.CodeUnavailable, connect.CodeCanceled, connect.CodeDeadlineExceeded}
+	if slices.Contains(mayCommit, translated.Code()) {
+		_ = s.logAccess(ctx, action, "unconfirmed", subjects...) // failure is the more useful error
+	}
+	return translated
+}
+
+// discloseProposal needs no right to read, because the caller has just supplied the record.
+func (s *decisionService) discloseProposal(ctx context.Context, id block.ID, selection *lacev1.Parts) ([]byte, error) {
+	disclosure, err := s.discloseOwnRecord(ctx, id, append(parseParts(selection), block.PartTerms))
+	if err != nil {
+		return nil, err
+	}
+	return jsonfile.Encode(disclosure)
+}
+
+func (s *decisionService) parseRule(request *lacev1.Rule) (rule *decision.Rule, err error) {
+	if request == nil {
+		return nil, nil
+	}
+	rule = &decision.Rule{RequiredApprovals: int(request.GetRequiredApprovals())}
+	if rule.Parties, err = s.resolveMembers("rule.parties", request.GetParties()); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(rule.Parties, block.MemberID.Compare)
+	if rule.RequiredApprovals == 0 {
+		rule.RequiredApprovals = len(rule.Parties)
+	}
+	if request.GetDeadline() != nil {
+		rule.Deadline = request.GetDeadline().AsTime()
+	}
+	if err := rule.Validate(s.Self.Member); err != nil {
+		return nil, newInvalidArgument("%v", err)
+	}
+	return rule, nil
+}
+
+// openedProposal is a proposal whose terms the node has verified.
+type openedProposal struct {
+	*decision.Proposal
+	disclosure *block.Disclosure
+	// record is the own block from which the terms were read. It is zero if the request has brought them.
+	record block.ID
+}
+
+// readProposal is openProposal for a call that returns what the terms reveal.
+func (s *decisionService) readProposal(
+	ctx context.Context,
+	request *lacev1.Proposal,
+	deadline time.Time,
+) (*openedProposal, error) {
+	if len(request.GetDisclosure()) == 0 {
+		if _, err := s.authorize(ctx, auth.ReadContent); err != nil {
+			return nil, err
+		}
+	}
+	return s.openProposal(ctx, request, deadline)
+}
+
+// openProposal takes the terms from the request's disclosure, or else from the own record that keeps them.
+func (s *decisionService) openProposal(
+	ctx context.Context,
+	request *lacev1.Proposal,
+	deadline time.Time,
+) (*openedProposal, error) {
+	id, disclosure, err := s.parseProposal(ctx, request, deadline)
+	if err != nil {
+		return nil, err
+	}
+	opened := &openedProposal{disclosure: disclosure}
+	if disclosure == nil {
+		if opened.disclosure, opened.record, err = s.readKeptTerms(ctx, id); err != nil {
+			return nil, err
+		}
+	}
+	if opened.Proposal, err = decision.OpenProposal(opened.disclosure); err != nil {
+		return nil, newInvalidArgument("proposal: %v", err)
+	}
+	return opened, nil
+}
+
+func (s *decisionService) readKeptTerms(ctx context.Context, id block.ID) (*block.Disclosure, block.ID, error) {
+	if id.Creator == s.Self.Member {
+		disclosure, err := s.discloseOwnRecord(ctx, id, []block.Part{block.PartTerms})
+		return disclosure, id, err
+	}
+	disclosure, record, err := s.decisions.FindKept(ctx, id)
+	if err == nil && disclosure == nil {
+		err = newInvalidArgument("this member does not keep the terms of proposal %s, so its disclosure is required", id)
+	}
+	return disclosure, record, err
+}
+
+// parseProposal returns the proposal's ID and, if it has one, its verified disclosure.
+func (s *decisionService) parseProposal(
+	ctx context.Context,
+	proposal *lacev1.Proposal,
+	deadline time.Time,
+) (id block.ID, disclosure *block.Disclosure, err error) {
+	hasDisclosure := len(proposal.GetDisclosure()) > 0
+	if proposal.GetId() != "" || !hasDisclosure {
+		if id, err = parseID("proposal.id", proposal.GetId()); err != nil || !hasDisclosure {
+			return id, nil, err
+		}
+	}
+	if disclosure, err = s.verifyDisclosure(ctx, proposal.GetDisclosure(), deadline); err != nil {
+		return id, nil, err
+	}
+	if proposal.GetId() != "" && id != disclosure.Block {
+		return id, nil, newInvalidArgument("proposal.id is %s, but proposal.disclosure opens block %s", id, disclosure.Block)
+	}
+	return disclosure.Block, disclosure, nil
+}

@@ -1,0 +1,154 @@
+package decisions
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/refindex"
+)
+
+// Decision is a proposal with its answers and their outcome.
+type Decision struct {
+	*decision.Proposal
+	decision.Outcome
+	// Answers is sorted by block ID.
+	Answers []Answer
+	// Record is the own block that keeps the terms. It is zero if that was not looked up, or there is none.
+	Record block.ID
+}
+
+// FindAnswer returns the answer of member that counts, or nil.
+func (d *Decision) FindAnswer(member block.MemberID) *Answer {
+	index := slices.IndexFunc(d.Answers, func(a Answer) bool { return a.Block.Creator == member && a.Counts() })
+	if index < 0 {
+		return nil
+	}
+	return &d.Answers[index]
+}
+
+// Evaluate returns the decision by all blocks of the node. Without a rule it looks for the verdicts
+// of every member, which costs two index lookups each.
+func (s *Service) Evaluate(ctx context.Context, proposal *decision.Proposal) (*Decision, error) {
+	var others []block.MemberID
+	if proposal.Rule == nil {
+		for _, member := range s.replica.Roster().Members() {
+			others = append(others, member.ID)
+		}
+	}
+	return s.EvaluateMembers(ctx, proposal, others)
+}
+
+// EvaluateMembers is Evaluate that, without a rule, looks only at the proposer, the own member and others.
+func (s *Service) EvaluateMembers(
+	ctx context.Context,
+	proposal *decision.Proposal,
+	others []block.MemberID,
+) (*Decision, error) {
+	result, err := s.evaluateAt(ctx, proposal, &Position{standing: readStanding(s.replica)}, others...)
+	if err != nil {
+		return nil, err
+	}
+	hasDisputedAnswer := slices.ContainsFunc(result.Answers, func(a Answer) bool { return a.IsDisputed })
+	if !hasDisputedAnswer || proposal.ID.Creator != s.self || result.Closing == nil {
+		return result, nil
+	}
+	// Only the proposer can read which approvals its commit names.
+	commit, err := s.chain.readRecord(ctx, result.Closing.Block.Sequence)
+	if err == nil && commit != nil && commit.ID == result.Closing.Block && commit.envelope != nil {
+		result.nameApprovals(commit.envelope.Approvals)
+	}
+	return result, err
+}
+
+// listMembers returns the members whose verdicts are followed.
+func (s *Service) listMembers(proposal *decision.Proposal, others ...block.MemberID) []block.MemberID {
+	if proposal.Rule != nil {
+		return append([]block.MemberID{proposal.ID.Creator}, proposal.Rule.Parties...)
+	}
+	members := append([]block.MemberID{proposal.ID.Creator, s.self}, others...)
+	slices.SortFunc(members, block.MemberID.Compare)
+	return slices.Compact(members)
+}
+
+func (s *Service) evaluateAt(
+	ctx context.Context,
+	proposal *decision.Proposal,
+	position *Position,
+	others ...block.MemberID,
+) (*Decision, error) {
+	found, err := s.finder.find(ctx, proposal, s.listMembers(proposal, others...))
+	if err != nil {
+		return nil, err
+	}
+	return s.decide(proposal, found, position)
+}
+
+// decide returns the decision by those of the found answers that position includes.
+func (s *Service) decide(
+	proposal *decision.Proposal,
+	found []foundAnswer,
+	position *Position,
+) (_ *Decision, err error) {
+	var answers []Answer
+	var named []block.ID
+	for i := range found {
+		if !position.includes(&found[i]) {
+			continue
+		}
+		answer := found[i].Answer
+		if answer.IsDisputed, err = s.isDisputed(answer.Block, position.standing); err != nil {
+			return nil, err
+		}
+		answers = append(answers, answer)
+		if answer.Verdict == block.VerdictCommit {
+			named = append(named, found[i].references...)
+		}
+	}
+	result := newDecision(proposal, answers, position.standing)
+	result.nameApprovals(named)
+	return result, nil
+}
+
+func newDecision(proposal *decision.Proposal, answers []Answer, barred standing) *Decision {
+	verdicts := make([]decision.Answer, len(answers))
+	for i := range answers {
+		verdicts[i] = answers[i].Answer
+	}
+	outcome := proposal.Evaluate(verdicts, barred.isBarred(proposal.ID.Creator))
+	return &Decision{Proposal: proposal, Outcome: outcome, Answers: answers}
+}
+
+func (d *Decision) nameApprovals(named []block.ID) {
+	for i := range d.Answers {
+		d.Answers[i].MarkIfNamed(named)
+	}
+}
+
+// isDisputed compares hashes, since a leaked key can sign another block at any sequence.
+func (s *Service) isDisputed(id block.ID, barred standing) (bool, error) {
+	lastGood, isBarred := barred[id.Creator]
+	if !isBarred || id.Sequence > lastGood.Sequence {
+		return isBarred, nil
+	}
+	isAncestor, err := s.view.IsChainAncestor(id, lastGood)
+	if errors.Is(err, blockstore.ErrNotFound) {
+		return true, nil
+	}
+	return !isAncestor, err
+}
+
+// IsErased reports whether the creator of block id has signed that it erased the block's record.
+func (s *Service) IsErased(ctx context.Context, id block.ID, metadataSalt block.Salt) (bool, error) {
+	tag := block.ErasureTag(metadataSalt, id.Sequence)
+	// A creator that matches only the key's 63 bits has still stated the erasure to nodes, if not provably.
+	sources, _, err := s.finder.index.FindTags(
+		ctx,
+		[]refindex.Key{refindex.GetTagKey(id.Creator, &tag)},
+		refindex.Position{},
+	)
+	return slices.ContainsFunc(sources, func(source block.ID) bool { return source.Sequence > id.Sequence }), err
+}

@@ -1,0 +1,174 @@
+package decisions
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/feed"
+	"github.com/salvora/blocklace/internal/graph/refindex"
+)
+
+const (
+	// maxForkedAnswers limits how often one verdict of one member is listed from its fork branches.
+	maxForkedAnswers = 16
+	// maxCachedSearches is the size of each of the cache's two generations: about 8 MiB.
+	maxCachedSearches = 32 << 10
+)
+
+// Answer is a verdict with what the node knows of its block.
+type Answer struct {
+	decision.Answer
+	ExposedAt time.Time
+}
+
+type foundAnswer struct {
+	Answer
+	isOnMainBranch bool
+	references     []block.ID
+}
+
+// search is what is known of one member's answers to one proposal.
+type search struct {
+	answers []foundAnswer
+	// The search has covered the index up to end, and the member's main branch up to headSequence.
+	end          refindex.Position
+	headSequence uint64
+}
+
+type searchKey struct {
+	proposal block.Hash
+	member   block.MemberID
+}
+
+// finder looks verdicts up by their tags. It continues recent searches instead of repeating them, so
+// following a decision costs one pass over the index files.
+type finder struct {
+	view  blockstore.View
+	index *refindex.Index
+
+	mutex        sync.Mutex
+	recent, aged map[searchKey]search
+}
+
+func (f *finder) loadSearch(key searchKey) search {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if cached, isFound := f.recent[key]; isFound {
+		return cached
+	}
+	return f.aged[key]
+}
+
+func (f *finder) storeSearch(key searchKey, result search) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.recent == nil || len(f.recent) >= maxCachedSearches {
+		f.recent, f.aged = map[searchKey]search{}, f.recent
+	}
+	f.recent[key] = result
+}
+
+// find returns the first verdict on each branch of each of members, which are distinct, in the order of the blocks' IDs.
+func (f *finder) find(
+	ctx context.Context,
+	proposal *decision.Proposal,
+	members []block.MemberID,
+) ([]foundAnswer, error) {
+	var answers []foundAnswer
+	// The searches that ended at one position continue in one query.
+	outdated := map[refindex.Position]map[block.MemberID]*search{}
+	for _, member := range members {
+		cached := f.loadSearch(searchKey{proposal.ID.Hash, member})
+		headSequence := f.view.Head(member).Sequence
+		if !f.view.HasForks(member) && (len(cached.answers) > 0 || cached.headSequence == headSequence) {
+			answers = append(answers, cached.answers...)
+			continue
+		}
+		if outdated[cached.end] == nil {
+			outdated[cached.end] = map[block.MemberID]*search{}
+		}
+		outdated[cached.end][member] = &search{answers: slices.Clip(cached.answers), headSequence: headSequence}
+	}
+	for since, searches := range outdated {
+		if err := f.continueSearches(ctx, proposal, searches, since); err != nil {
+			return nil, err
+		}
+		for _, result := range searches {
+			answers = append(answers, result.answers...)
+		}
+	}
+	slices.SortFunc(answers, func(a, b foundAnswer) int { return a.Block.Compare(b.Block) })
+	return answers, nil
+}
+
+func (f *finder) continueSearches(
+	ctx context.Context,
+	proposal *decision.Proposal,
+	searches map[block.MemberID]*search,
+	since refindex.Position,
+) error {
+	var keys []refindex.Key
+	for member := range searches {
+		keys = appendTagKeys(keys, proposal, member)
+	}
+	sources, end, err := f.index.FindTags(ctx, keys, since)
+	if err != nil {
+		return err
+	}
+	// A block is then visited after its ancestors.
+	slices.SortFunc(sources, block.ID.Compare)
+	loader := feed.Loader{View: f.view}
+	for _, source := range sources {
+		if err := cmp.Or(ctx.Err(), f.addSource(proposal, searches[source.Creator], source, &loader)); err != nil {
+			return err
+		}
+	}
+	for member, result := range searches {
+		result.end = end
+		f.storeSearch(searchKey{proposal.ID.Hash, member}, *result)
+	}
+	return nil
+}
+
+// addSource adds the block's verdict, unless it has none or follows another on its branch.
+func (f *finder) addSource(proposal *decision.Proposal, result *search, source block.ID, loader *feed.Loader) error {
+	isOnMainBranch := source.Hash == block.Hash{}
+	source, err := f.index.CompleteSource(source)
+	if err != nil {
+		return err
+	}
+	for _, earlier := range result.answers {
+		if isAncestor, err := f.view.IsChainAncestor(earlier.Block, source); isAncestor || err != nil {
+			return err
+		}
+	}
+	stored, err := loader.Load(source)
+	if err != nil {
+		return err
+	}
+	verdict, isFound := proposal.FindVerdict(stored.Header)
+	equalCount := 0
+	for _, earlier := range result.answers {
+		if earlier.Verdict == verdict {
+			equalCount++
+		}
+	}
+	if isFound && (isOnMainBranch || equalCount < maxForkedAnswers) {
+		answer := Answer{decision.Answer{Block: source, Verdict: verdict}, stored.ExposedAt}
+		result.answers = append(result.answers, foundAnswer{answer, isOnMainBranch, stored.Header.ListReferences()})
+	}
+	return nil
+}
+
+func appendTagKeys(keys []refindex.Key, proposal *decision.Proposal, member block.MemberID) []refindex.Key {
+	for _, tag := range proposal.ComputeTags(member) {
+		keys = append(keys, refindex.GetTagKey(member, &tag))
+	}
+	return keys
+}

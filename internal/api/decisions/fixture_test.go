@@ -1,0 +1,261 @@
+package decisions
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/refindex"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/internal/test/testgraph"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+	"github.com/salvora/blocklace/roster"
+)
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// world is a network whose member 0 has the nodes under test. The test decides which blocks each node holds.
+type world struct {
+	testing.TB
+	*testnetwork.Network
+	chains []*testnetwork.Chain
+	own    *fakeSequencer
+	roster atomic.Pointer[roster.Roster]
+	proofs atomic.Pointer[[]*block.EquivocationProof]
+}
+
+func newWorld(t testing.TB, memberCount int) *world {
+	w := &world{TB: t, Network: testnetwork.New(1, memberCount)}
+	for _, member := range w.Members {
+		w.chains = append(w.chains, member.NewChain())
+	}
+	w.own = &fakeSequencer{chain: w.chains[0], keys: map[string]uint64{}}
+	w.roster.Store(w.Network.Roster)
+	w.proofs.Store(new([]*block.EquivocationProof))
+	return w
+}
+
+// fakeReplica gives all nodes the same standing.
+type fakeReplica struct{ *world }
+
+func (r fakeReplica) Roster() *roster.Roster               { return r.roster.Load() }
+func (r fakeReplica) Evidence() []*block.EquivocationProof { return *r.proofs.Load() }
+func (r fakeReplica) IsRecovered() bool                    { return true }
+
+func (w *world) convict(member int) {
+	proof := &block.EquivocationProof{First: w.chains[member].Attest(1, 1)}
+	w.proofs.Store(new(append(slices.Clip(*w.proofs.Load()), proof)))
+}
+
+func (w *world) revoke(lastGood block.ID) {
+	current := w.roster.Load()
+	amendment := w.Amend(current, roster.Change{Revoke: &roster.Revocation{LastGood: lastGood}})
+	w.roster.Store(testnetwork.Must(current.Apply(amendment)))
+}
+
+func (w *world) newRule(requiredApprovals int, parties ...int) *decision.Rule {
+	rule := &decision.Rule{RequiredApprovals: requiredApprovals}
+	for _, party := range parties {
+		rule.Parties = append(rule.Parties, w.Members[party].ID)
+	}
+	slices.SortFunc(rule.Parties, block.MemberID.Compare)
+	return rule
+}
+
+// proposeAs appends a proposal of another member.
+func (w *world) proposeAs(member int, rule *decision.Rule) *block.Disclosure {
+	terms := (&decision.Envelope{Rule: rule, Terms: []byte("terms")}).Encode()
+	proposed := testnetwork.Must(block.NewRecord(rand.Reader, block.Metadata{}, terms, nil))
+	w.chains[member].AppendHeader(block.Header{Commitment: proposed.Commitment(w.Members[member].ID)})
+	return proposed.Disclose(w.chains[member].Head(), block.PartTerms)
+}
+
+func answer(chain *testnetwork.Chain, proposal *block.Disclosure, verdict block.Verdict) block.ID {
+	tag := block.VerdictTag(proposal.Terms.Salt, proposal.Block, chain.Head().Creator, verdict)
+	chain.AppendHeader(block.Header{Tags: []block.Tag{tag}})
+	return chain.Head()
+}
+
+// fakeSequencer is the own chain that the nodes share.
+type fakeSequencer struct {
+	mutex   sync.Mutex
+	chain   *testnetwork.Chain
+	records []sequencer.Content
+	keys    map[string]uint64
+}
+
+func (s *fakeSequencer) Append(requests []sequencer.AppendRequest, done func([]sequencer.AppendResult)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	request := requests[0]
+	if sequence := s.keys[request.IdempotencyKey]; sequence != 0 && request.IdempotencyKey != "" {
+		original := s.records[sequence-1]
+		result := sequencer.AppendResult{ID: original.ID, Err: sequencer.ErrKeyConflict}
+		if slices.Equal(original.Tags, request.Tags) && slices.Equal(original.References, request.References) &&
+			bytes.Equal(original.Record.Terms.Content, request.Terms) {
+			result.IsDuplicate, result.Err = true, nil
+		}
+		done([]sequencer.AppendResult{result})
+		return
+	}
+	added := testnetwork.Must(block.NewRecord(rand.Reader, block.Metadata{}, request.Terms, nil))
+	digests := added.Digests(s.chain.Head().Creator)
+	s.chain.AppendHeader(block.Header{Commitment: digests.Commitment(s.chain.Head().Creator), Tags: request.Tags})
+	s.records = append(s.records, sequencer.Content{
+		ID: s.chain.Head(), State: sequencer.ContentAvailable, Record: *added, Digests: digests,
+		Tags: request.Tags, References: request.References,
+	})
+	s.keys[request.IdempotencyKey] = s.chain.Head().Sequence
+	done([]sequencer.AppendResult{{ID: s.chain.Head()}})
+}
+
+func (s *fakeSequencer) ListRecords(filter sequencer.RecordFilter, done func(sequencer.RecordPage, error)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	first, last := filter.FirstSequence, min(filter.LastSequence, uint64(len(s.records)))
+	if filter.IdempotencyKey != "" {
+		last = s.keys[filter.IdempotencyKey]
+		first = max(last, 1)
+	}
+	// Short pages exercise the continuation of a read.
+	end := max(first, min(last+1, first+40))
+	page := sequencer.RecordPage{NextSequence: end, HasMore: end <= last}
+	if first <= last {
+		page.Records = slices.Clone(s.records[first-1 : end-1])
+	}
+	done(page, nil)
+}
+
+func (s *fakeSequencer) erase(id block.ID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	erased := &s.records[id.Sequence-1]
+	erased.State, erased.Record.Terms = sequencer.ContentErased, block.Opening{}
+	s.chain.AppendHeader(block.Header{Empty: true, Tags: drawDecoyTag()})
+	s.records = append(s.records,
+		sequencer.Content{ID: s.chain.Head(), State: sequencer.ContentEmpty, ErasedSequences: []uint64{id.Sequence}})
+}
+
+type node struct {
+	*world
+	*Service
+	store     *blockstore.Store
+	index     *refindex.Index
+	directory string
+}
+
+func (w *world) startNode() *node {
+	n := &node{world: w, directory: w.TempDir()}
+	n.store = testnetwork.Must(
+		blockstore.Open(blockstore.Options{FS: vfs.Default, Directory: n.directory + "/graph", NetworkID: w.ID}),
+	)
+	n.start()
+	w.Cleanup(func() {
+		n.stop()
+		must(w, n.store.Close())
+	})
+	return n
+}
+
+func (n *node) start() {
+	matcher, logger := NewMatcher(n.Members[0].ID), slog.New(slog.DiscardHandler)
+	n.index = refindex.Open(refindex.Options{
+		FS: vfs.Default, Directory: n.directory + "/references", View: n.store.Durable(), AppendKeys: matcher.AppendKeys,
+		IsCatchingUp: func() bool { return false }, Logger: logger,
+	})
+	n.Service = Start(Options{
+		Self: n.Members[0].ID, Store: n.store, Replica: fakeReplica{n.world}, Sequencer: n.own,
+		Index: n.index, Matcher: matcher, FS: vfs.Default, Directory: n.directory + "/decisions", Logger: logger,
+	})
+}
+
+func (n *node) stop() {
+	n.Close()
+	must(n, n.index.Close())
+}
+
+// receive stores the blocks of each chain that the node lacks.
+func (n *node) receive(chains ...*testnetwork.Chain) {
+	var group []*block.HashedRange
+	for _, chain := range chains {
+		first := chain.Head().Sequence + 1
+		for first > 1 && !testnetwork.Must(n.view.Contains(chain.IDAt(first-1))) {
+			first--
+		}
+		for ; first <= chain.Head().Sequence; first += 256 {
+			group = append(group, chain.SignRange(first, min(first+255, chain.Head().Sequence)))
+		}
+	}
+	if len(group) > 0 {
+		must(n, testgraph.Store(n.store, [][]*block.HashedRange{group}, time.Now()))
+	}
+}
+
+func (n *node) propose(rule *decision.Rule) *block.Disclosure {
+	result := n.Propose(n.Context(), sequencer.AppendRequest{Terms: []byte("terms")}, rule)
+	must(n, result.Err)
+	return testnetwork.Must(n.chain.readRecord(n.Context(), result.ID.Sequence)).getKeptDisclosure()
+}
+
+func (n *node) decideOn(proposal *block.Disclosure, verdict block.Verdict) (sequencer.AppendResult, error) {
+	return n.RecordVerdict(n.Context(), VerdictRequest{Disclosure: proposal, Verdict: verdict})
+}
+
+func (n *node) evaluate(disclosure *block.Disclosure) *Decision {
+	return testnetwork.Must(n.Evaluate(n.Context(), testnetwork.Must(decision.OpenProposal(disclosure))))
+}
+
+// waitForTracker returns once the tracker has seen the node's blocks and standing.
+func (n *node) waitForTracker() {
+	defer n.tracker.follow()()
+	expected := &Position{heads: map[block.MemberID]uint64{}, standing: readStanding(n.replica)}
+	for _, member := range n.Members {
+		expected.heads[member.ID] = n.view.Head(member.ID).Sequence
+	}
+	ctx, cancel := context.WithTimeout(n.Context(), 5*time.Minute)
+	defer cancel()
+	for {
+		head, advanced := n.tracker.journal.getHead()
+		if head.position != nil && head.position.covers(expected) {
+			return
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			n.Fatal("the tracker does not advance")
+		}
+	}
+}
+
+// readChanges returns up to limit changes after cursor, and the cursor that follows them.
+func (n *node) readChanges(cursor string, limit int) ([]Change, string) {
+	n.waitForTracker()
+	stream := testnetwork.Must(n.Watch(n.Context(), cursor, false))
+	defer stream.Close()
+	var changes []Change
+	for hasMore, isFull := true, false; hasMore && !isFull; {
+		hasMore = testnetwork.Must(stream.Read(n.Context(), func(change *Change) bool {
+			isFull = len(changes) == limit
+			if !isFull {
+				changes = append(changes, *change)
+			}
+			return !isFull
+		}))
+	}
+	return changes, stream.Cursor()
+}

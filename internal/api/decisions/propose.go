@@ -1,0 +1,76 @@
+package decisions
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+)
+
+// importKind is the kind of a record that only keeps a proposal.
+const importKind = "decision"
+
+// drawDecoyTag returns a tag that nobody recognizes. With it, a proposal or an import has the header of a verdict.
+func drawDecoyTag() []block.Tag {
+	tags := make([]block.Tag, 1)
+	_, _ = rand.Read(tags[0][:]) // never fails
+	return tags
+}
+
+// Propose appends a proposal with the terms of request. rule may be nil.
+func (s *Service) Propose(
+	ctx context.Context,
+	request sequencer.AppendRequest,
+	rule *decision.Rule,
+) sequencer.AppendResult {
+	terms := request.Terms
+	// Terms that need no envelope stay as they are, for programs that read the disclosure themselves.
+	if rule != nil || len(request.References) > 0 {
+		request.Terms = (&decision.Envelope{Rule: rule, Terms: terms}).Encode()
+	}
+	request.Tags = drawDecoyTag()
+	result := s.chain.append(ctx, request)
+	if !errors.Is(result.Err, sequencer.ErrKeyConflict) {
+		return result
+	}
+	// A retry differs from its original in the decoy.
+	original, err := s.chain.readRecord(ctx, result.ID.Sequence)
+	if original == nil {
+		return sequencer.AppendResult{Err: cmp.Or(err, result.Err)}
+	}
+	request.Tags = original.Tags
+	if rule == nil && len(original.Tags) == 0 {
+		request.Terms = terms
+	}
+	return s.chain.append(ctx, request)
+}
+
+// Import keeps another member's proposal, given its verified disclosure. The result has the own block that keeps it.
+func (s *Service) Import(ctx context.Context, disclosure *block.Disclosure) sequencer.AppendResult {
+	id := disclosure.Block
+	if id.Creator == s.self {
+		return sequencer.AppendResult{
+			Err: connect.Errorf(connect.CodeInvalidArgument, "block %s is an own proposal, which needs no import", id),
+		}
+	}
+	result := s.chain.append(ctx, sequencer.AppendRequest{
+		Kind:           importKind,
+		Terms:          (&decision.Envelope{Subject: &id, Copy: disclosure}).Encode(),
+		Tags:           drawDecoyTag(),
+		IdempotencyKey: keepingKeyPrefix + id.String(),
+	})
+	if !errors.Is(result.Err, sequencer.ErrKeyConflict) {
+		return result
+	}
+	kept, _, err := s.FindKept(ctx, id)
+	if err == nil && kept == nil {
+		err = connect.Errorf(connect.CodeFailedPrecondition, "block %s kept proposal %s, and is erased", result.ID, id)
+	}
+	return sequencer.AppendResult{ID: result.ID, IsDuplicate: true, Err: err}
+}

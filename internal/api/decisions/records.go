@@ -1,0 +1,176 @@
+package decisions
+
+import (
+	"context"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+)
+
+const (
+	// keepingKeyPrefix starts the idempotency key of the record that keeps another member's proposal, so a
+	// member keeps it once, whether it first imports or answers it. Any other verdict has verdictKeyPrefix.
+	keepingKeyPrefix = "decision/"
+	verdictKeyPrefix = "verdict/"
+
+	// maxReadGap is how many unneeded records a read may include, to save a round trip to the siblings.
+	maxReadGap = 32
+	// maxReadRecords bounds the work between two chances to stop.
+	maxReadRecords = 512
+)
+
+// Sequencer is what a Service needs from a *sequencer.Sequencer.
+type Sequencer interface {
+	Append(requests []sequencer.AppendRequest, done func([]sequencer.AppendResult))
+	ListRecords(filter sequencer.RecordFilter, done func(sequencer.RecordPage, error))
+}
+
+// record is an own block's record.
+type record struct {
+	sequencer.Content
+	// envelope is nil unless the record is available, has a tag, and decodes.
+	envelope *decision.Envelope
+}
+
+func newRecord(content sequencer.Content) *record {
+	result := &record{Content: content}
+	if content.State == sequencer.ContentAvailable && len(content.Tags) > 0 {
+		// A tagged record always comes from this package, or from a release without envelopes.
+		result.envelope, _ = decision.DecodeEnvelope(content.ID.Creator, content.Record.Terms.Content)
+	}
+	return result
+}
+
+// getKeptDisclosure opens the terms of the proposal that the record keeps. It returns nil if there is none.
+func (r *record) getKeptDisclosure() *block.Disclosure {
+	switch {
+	case r.envelope == nil:
+		return nil
+	case r.envelope.Copy != nil:
+		return r.envelope.Copy
+	case r.envelope.Subject != nil && r.envelope.Verdict != block.VerdictSupersede:
+		return nil
+	case len(r.References) > 0 && !decision.HasEnvelope(r.Record.Terms.Content):
+		return nil // a verdict from before envelopes
+	}
+	return &block.Disclosure{Block: r.ID, Digests: r.Digests, Terms: &r.Record.Terms}
+}
+
+// getKeptProposal returns nil if the record keeps no proposal.
+func (r *record) getKeptProposal() *decision.Proposal {
+	disclosure := r.getKeptDisclosure()
+	if disclosure == nil {
+		return nil
+	}
+	proposal, _ := decision.OpenProposal(disclosure) // checked before it was stored
+	return proposal
+}
+
+// ownChain makes the sequencer's calls blocking. Every read reflects all acknowledged appends and erasures.
+type ownChain struct{ Sequencer }
+
+func (c ownChain) append(ctx context.Context, request sequencer.AppendRequest) sequencer.AppendResult {
+	outcome := make(chan sequencer.AppendResult, 1)
+	c.Append([]sequencer.AppendRequest{request}, func(results []sequencer.AppendResult) { outcome <- results[0] })
+	select {
+	case result := <-outcome:
+		return result
+	case <-ctx.Done():
+		return sequencer.AppendResult{Err: ctx.Err()}
+	}
+}
+
+func (c ownChain) readPage(ctx context.Context, filter sequencer.RecordFilter) (sequencer.RecordPage, error) {
+	var page sequencer.RecordPage
+	outcome := make(chan error, 1)
+	c.ListRecords(filter, func(result sequencer.RecordPage, err error) {
+		page = result
+		outcome <- err
+	})
+	select {
+	case err := <-outcome:
+		return page, err
+	case <-ctx.Done():
+		return sequencer.RecordPage{}, ctx.Err()
+	}
+}
+
+// readFirst returns nil if filter selects no block.
+func (c ownChain) readFirst(ctx context.Context, filter sequencer.RecordFilter) (*record, error) {
+	filter.IncludesContent = true
+	page, err := c.readPage(ctx, filter)
+	if err != nil || len(page.Records) == 0 {
+		return nil, err
+	}
+	return newRecord(page.Records[0]), nil
+}
+
+func (c ownChain) readRecord(ctx context.Context, sequence uint64) (*record, error) {
+	return c.readFirst(ctx, sequencer.RecordFilter{FirstSequence: sequence, LastSequence: sequence})
+}
+
+func (c ownChain) readByKey(ctx context.Context, key string) (*record, error) {
+	return c.readFirst(ctx, sequencer.RecordFilter{IdempotencyKey: key})
+}
+
+// selection is a set of own sequences: those listed, in ascending order, and then those from first to last.
+// A last of block.MaxSequence stands for the end of the chain.
+type selection struct {
+	listed      []uint64
+	first, last uint64
+}
+
+func (s *selection) isEmpty() bool { return len(s.listed) == 0 && (s.first > s.last || s.last == 0) }
+
+// removeBefore removes the sequences below sequence.
+func (s *selection) removeBefore(sequence uint64) {
+	for len(s.listed) > 0 && s.listed[0] < sequence {
+		s.listed = s.listed[1:]
+	}
+	s.first = max(s.first, sequence)
+}
+
+// readNext returns the first records of a selection that is not empty, and the sequence that follows them.
+func (c ownChain) readNext(ctx context.Context, selected *selection) (records []*record, next uint64, err error) {
+	filter := sequencer.RecordFilter{
+		FirstSequence: selected.first, LastSequence: selected.last, Limit: maxReadRecords, IncludesContent: true,
+	}
+	listed := selected.listed
+	if len(listed) > 0 {
+		filter.FirstSequence, filter.LastSequence = listed[0], listed[0]
+		for i := 1; i < min(len(listed), maxReadRecords) && listed[i]-listed[i-1] <= maxReadGap; i++ {
+			filter.LastSequence = listed[i]
+		}
+	}
+	page, err := c.readPage(ctx, filter)
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, content := range page.Records {
+		if len(selected.listed) == 0 {
+			records = append(records, newRecord(content))
+		} else if content.ID.Sequence == listed[0] {
+			records = append(records, newRecord(content))
+			listed = listed[1:]
+		}
+	}
+	if page.HasMore {
+		return records, page.NextSequence, nil
+	}
+	if filter.LastSequence == block.MaxSequence {
+		selected.last = page.NextSequence - 1
+		return records, page.NextSequence, nil
+	}
+	return records, filter.LastSequence + 1, nil
+}
+
+// FindKept returns the disclosure of another member's proposal and the own block that keeps it. The
+// disclosure is nil if the member has never kept it, or has erased it.
+func (s *Service) FindKept(ctx context.Context, proposal block.ID) (*block.Disclosure, block.ID, error) {
+	kept, err := s.chain.readByKey(ctx, keepingKeyPrefix+proposal.String())
+	if kept == nil || kept.envelope == nil {
+		return nil, block.ID{}, err
+	}
+	return kept.getKeptDisclosure(), kept.ID, nil
+}

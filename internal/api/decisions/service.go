@@ -1,0 +1,76 @@
+// Package decisions keeps a member's joint decisions, and follows their verdicts.
+//
+// The only stored state is the own chain: a proposal, or the first record that answers or imports
+// another member's, keeps the terms. Verdicts are found by their tags in the shared graph, so a
+// decision's state is a function of that record and a Position, and is the same on all three nodes.
+package decisions
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/refindex"
+	"github.com/salvora/blocklace/roster"
+)
+
+// Replica is what a Service needs from a *replica.Replica.
+type Replica interface {
+	Roster() *roster.Roster
+	Evidence() []*block.EquivocationProof
+	IsRecovered() bool
+}
+
+// Options are the dependencies of a Service.
+type Options struct {
+	Self      block.MemberID
+	Store     *blockstore.Store
+	Replica   Replica
+	Sequencer Sequencer
+	// Index must take its keys from Matcher.AppendKeys.
+	Index   *refindex.Index
+	Matcher *Matcher
+	FS      vfs.FS
+	// Directory holds checkpoints, which only shorten a start.
+	Directory string
+	Logger    *slog.Logger
+}
+
+// Service is safe for concurrent use. Its errors for clients are *connect.Error values.
+type Service struct {
+	self    block.MemberID
+	view    blockstore.View
+	replica Replica
+	chain   ownChain
+	finder  *finder
+	tracker *tracker
+
+	stop   context.CancelFunc
+	worker sync.WaitGroup
+}
+
+// Start returns a Service that follows the open decisions until Close.
+func Start(options Options) *Service {
+	view := options.Store.Durable()
+	s := &Service{
+		self:    options.Self,
+		view:    view,
+		replica: options.Replica,
+		chain:   ownChain{options.Sequencer},
+		finder:  &finder{view: view, index: options.Index},
+	}
+	s.tracker = newTracker(s, options)
+	var ctx context.Context
+	ctx, s.stop = context.WithCancel(context.Background())
+	s.worker.Go(func() { s.tracker.run(ctx) })
+	return s
+}
+
+// Close stops the background work. Call it before closing the index.
+func (s *Service) Close() {
+	s.stop()
+	s.worker.Wait()
+}

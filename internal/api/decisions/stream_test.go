@@ -1,0 +1,215 @@
+package decisions
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
+)
+
+// consumer checks that the changes of each decision form one sequence without a repetition.
+type consumer struct {
+	*testing.T
+	cursor  string
+	states  map[block.ID]decision.State
+	isSeen  map[block.ID]bool
+	erasure map[block.ID]bool
+}
+
+func (c *consumer) read(n *node, limit int) (changeCount int) {
+	var changes []Change
+	changes, c.cursor = n.readChanges(c.cursor, limit)
+	for _, change := range changes {
+		if change.Kind == Erased {
+			if c.erasure[change.Decision.Record] {
+				c.Errorf("erasure of %s is repeated", change.Decision.Record)
+			}
+			c.erasure[change.Decision.Record] = true
+			continue
+		}
+		id := change.Decision.ID
+		if change.PreviousState != c.states[id] || (change.Kind == Added) != (c.states[id] == 0) {
+			c.Errorf("change %+v follows the state %v", change, c.states[id])
+		}
+		c.states[id] = change.Decision.State
+		if change.Answer != nil {
+			if c.isSeen[change.Answer.Block] {
+				c.Errorf("verdict %s is repeated", change.Answer.Block)
+			}
+			c.isSeen[change.Answer.Block] = true
+		}
+	}
+	return len(changes)
+}
+
+func newConsumer(t *testing.T) *consumer {
+	return &consumer{t, "", map[block.ID]decision.State{}, map[block.ID]bool{}, map[block.ID]bool{}}
+}
+
+// hasReached reports whether the node can serve the consumer's cursor without waiting.
+func (c *consumer) hasReached(n *node) bool {
+	decoded, err := decodeCursor(c.cursor)
+	must(c, err)
+	if decoded.to != nil {
+		decoded.from = decoded.to
+	}
+	for member, sequence := range decoded.from.heads {
+		if n.view.Head(member).Sequence < sequence {
+			return false
+		}
+	}
+	return true
+}
+
+// actRandomly makes one member propose, answer, close or import.
+func (n *node) actRandomly(random *rand.Rand, proposals *[]*block.Disclosure) {
+	member := random.IntN(len(n.chains))
+	if len(*proposals) == 0 || random.IntN(5) == 0 {
+		rule := n.newRule(1+random.IntN(3), slices.Delete([]int{0, 1, 2, 3}, member, member+1)...)
+		if member == 0 {
+			*proposals = append(*proposals, n.propose(rule))
+		} else {
+			*proposals = append(*proposals, n.proposeAs(member, rule))
+		}
+		return
+	}
+	proposal := (*proposals)[max(0, len(*proposals)-1-random.IntN(6))]
+	verdicts := []block.Verdict{block.VerdictApprove, block.VerdictApprove, block.VerdictReject}
+	if proposal.Block.Creator == n.Members[member].ID {
+		verdicts = []block.Verdict{block.VerdictCommit, block.VerdictCommit, block.VerdictCancel}
+	} else if member == 0 && random.IntN(2) == 0 {
+		_ = n.Import(n.Context(), proposal) // refused after an erasure
+		return
+	}
+	if verdict := verdicts[random.IntN(3)]; member == 0 {
+		_, _ = n.decideOn(proposal, verdict) // refused in many states
+	} else {
+		answer(n.chains[member], proposal, verdict)
+	}
+}
+
+func TestEachChangeArrivesOnceWhileTheStreamMovesBetweenNodes(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 0))
+			w := newWorld(t, 4)
+			nodes := []*node{w.startNode(), w.startNode(), w.startNode()}
+			reader := newConsumer(t)
+			var proposals []*block.Disclosure
+			erased := map[block.ID]bool{}
+			for range 60 {
+				for range 5 {
+					nodes[random.IntN(3)].actRandomly(random, &proposals)
+					nodes[random.IntN(3)].receive(w.chains[random.IntN(4)])
+				}
+				n := nodes[random.IntN(3)]
+				switch random.IntN(12) {
+				case 0:
+					must(t, os.RemoveAll(n.directory+"/decisions"))
+					fallthrough
+				case 1, 2:
+					n.stop()
+					n.start()
+				case 3:
+					if last := w.own.records; len(last) > 0 && len(last[len(last)-1].Tags) > 0 {
+						erased[w.chains[0].Head()] = true
+						w.own.erase(w.chains[0].Head())
+					}
+				}
+				for _, index := range random.Perm(4) {
+					if !reader.hasReached(n) {
+						n.receive(w.chains[index])
+					}
+				}
+				reader.read(n, 1+random.IntN(8))
+			}
+			for _, n := range nodes {
+				n.receive(w.chains...)
+			}
+			for reader.read(nodes[random.IntN(3)], 7) > 0 {
+			}
+			if len(reader.erasure) != len(erased) {
+				t.Errorf("stream has %d erasures, expected %d", len(reader.erasure), len(erased))
+			}
+			reader.compareWithList(nodes[0])
+		})
+	}
+}
+
+func (n *node) list(isOpenOnly bool) (listed []*Decision) {
+	request := ListRequest{IsOpenOnly: isOpenOnly, IsSelected: func(*decision.Proposal) bool { return true }}
+	for hasMore := true; hasMore; {
+		var err error
+		pageEnd := len(listed) + 3
+		request.FirstSequence, hasMore, err = n.List(n.Context(), request, func(next *Decision) bool {
+			if len(listed) == pageEnd {
+				return false
+			}
+			listed = append(listed, next)
+			return true
+		})
+		must(n, err)
+	}
+	return listed
+}
+
+func (c *consumer) compareWithList(n *node) {
+	n.waitForTracker()
+	all := n.list(false)
+	var openCount int
+	for _, current := range all {
+		if c.states[current.ID] != current.State {
+			c.Errorf("stream ends at %v for %s, expected %v", c.states[current.ID], current.ID, current.State)
+		}
+		if current.IsFinal() {
+			continue
+		}
+		openCount++
+		for _, given := range current.Answers {
+			if !c.isSeen[given.Block] {
+				c.Errorf("stream lacks the verdict %s on the open decision %s", given.Block, current.ID)
+			}
+		}
+	}
+	if open := n.list(true); len(open) != openCount || openCount == 0 || openCount == len(all) {
+		c.Errorf("%d of %d decisions are listed as open, expected %d, and some of each", len(open), len(all), openCount)
+	}
+}
+
+func TestConvictionChangesOpenDecisionsOnly(t *testing.T) {
+	n := newWorld(t, 2).startNode()
+	open, closed := n.propose(n.newRule(1, 1)), n.propose(n.newRule(1, 1))
+	answer(n.chains[1], open, block.VerdictApprove)
+	answer(n.chains[1], closed, block.VerdictApprove)
+	n.receive(n.chains...)
+	_, err := n.decideOn(closed, block.VerdictCommit)
+	must(t, err)
+	n.receive(n.chains...)
+	reader := newConsumer(t)
+	reader.read(n, 100)
+	n.convict(1)
+	changeCount := reader.read(n, 100) + reader.read(n, 100)
+	if changeCount != 1 || reader.states[open.Block] != decision.Disputed ||
+		reader.states[closed.Block] != decision.Committed {
+		t.Errorf("%d changes lead to %v, expected one that disputes %s", changeCount, reader.states, open.Block)
+	}
+}
+
+func TestCursorOfALostOwnBlockIsRefusedForGood(t *testing.T) {
+	lost, restored := newWorld(t, 2).startNode(), newWorld(t, 2).startNode()
+	for _, n := range []*node{lost, restored} {
+		n.propose(nil)
+		n.receive(n.chains...)
+	}
+	_, cursor := lost.readChanges("", 100)
+	if _, err := restored.Watch(t.Context(), cursor, false); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Errorf("error is %v, expected failed_precondition", err)
+	}
+}

@@ -1,0 +1,156 @@
+package decisions
+
+import (
+	"testing"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+)
+
+func (n *node) expectRefusal(proposal *block.Disclosure, verdict block.Verdict, expected connect.Code) {
+	n.Helper()
+	if _, err := n.decideOn(proposal, verdict); err == nil || connect.CodeOf(err) != expected {
+		n.Errorf("%s returns the error %v, expected %v", verdict, err, expected)
+	}
+}
+
+func (n *node) expectState(proposal *block.Disclosure, expected decision.State) *Decision {
+	n.Helper()
+	current := n.evaluate(proposal)
+	if current.State != expected {
+		n.Errorf("state is %v with the answers %+v, expected %v", current.State, current.Answers, expected)
+	}
+	return current
+}
+
+func TestCommitNeedsTheRuleAndARetryOutlivesIt(t *testing.T) {
+	n := newWorld(t, 5).startNode()
+	proposal := n.propose(n.newRule(2, 1, 2, 3))
+	answer(n.chains[1], proposal, block.VerdictApprove)
+	answer(n.chains[4], proposal, block.VerdictApprove) // not a party
+	answer(n.chains[2], proposal, block.VerdictReject)
+	answer(n.chains[2], proposal, block.VerdictApprove) // not its first verdict
+	n.receive(n.chains...)
+	n.expectRefusal(proposal, block.VerdictCommit, connect.CodeFailedPrecondition)
+
+	answer(n.chains[3], proposal, block.VerdictApprove)
+	n.receive(n.chains...)
+	first, err := n.decideOn(proposal, block.VerdictCommit)
+	must(t, err)
+	n.convict(3)
+	// The retry comes before and after the commit's publication.
+	for range 2 {
+		if again, err := n.decideOn(proposal, block.VerdictCommit); err != nil || again.ID != first.ID || !again.IsDuplicate {
+			t.Errorf("retry returns %+v and %v, expected a duplicate of %s", again, err, first.ID)
+		}
+		n.expectRefusal(proposal, block.VerdictCancel, connect.CodeAlreadyExists)
+		n.receive(n.chains[0])
+	}
+	if named := n.expectState(
+		proposal,
+		decision.Committed,
+	).FindAnswer(
+		n.Members[3].ID,
+	); named == nil ||
+		!named.IsDisputed {
+		t.Errorf("approval of the convicted party is %+v, expected it to count and be flagged", named)
+	}
+}
+
+func TestForkedVerdictsAreDisputedInAnyOrder(t *testing.T) {
+	w := newWorld(t, 2)
+	nodes := []*node{w.startNode(), w.startNode()}
+	proposal := nodes[0].propose(w.newRule(1, 1))
+	w.chains[1].Append()
+	branches := append(w.chains[1:2:2], w.chains[1].Fork(1))
+	answer(branches[0], proposal, block.VerdictApprove)
+	rejection := answer(branches[1], proposal, block.VerdictReject)
+	lastGood := branches[1].Append()
+	w.convict(1)
+	for i, n := range nodes {
+		n.receive(w.chains[0], branches[i])
+		n.receive(branches[1-i])
+		current := n.expectState(proposal, decision.Disputed)
+		if len(current.Answers) != 2 || current.FindAnswer(w.Members[1].ID) != nil {
+			t.Errorf("node %d has the answers %+v, expected two that do not count", i, current.Answers)
+		}
+		n.expectRefusal(proposal, block.VerdictCommit, connect.CodeFailedPrecondition)
+	}
+	// The approval has a lower sequence than the last good block, but is not its ancestor.
+	w.revoke(lastGood)
+	for i, n := range nodes {
+		if counted := n.expectState(proposal, decision.Rejected).FindAnswer(w.Members[1].ID); counted.Block != rejection {
+			t.Errorf("node %d counts %+v, expected the rejection", i, counted)
+		}
+	}
+}
+
+func TestAnswerIsRefusedOnAClosedProposalAndForOtherMembers(t *testing.T) {
+	n := newWorld(t, 3).startNode()
+	closed, foreign := n.proposeAs(1, nil), n.proposeAs(1, n.newRule(1, 2))
+	answer(n.chains[1], closed, block.VerdictCancel)
+	n.receive(n.chains...)
+	n.expectRefusal(closed, block.VerdictApprove, connect.CodeFailedPrecondition)
+	n.expectRefusal(foreign, block.VerdictApprove, connect.CodeFailedPrecondition)
+}
+
+func TestVerdictStaysFinalAfterItsRecordIsLost(t *testing.T) {
+	n := newWorld(t, 2).startNode()
+	proposal := n.proposeAs(1, nil)
+	_, err := n.decideOn(proposal, block.VerdictApprove)
+	must(t, err)
+	n.own.mutex.Lock()
+	n.own.records[0], n.own.keys = sequencer.Content{
+		ID:    n.chains[0].Head(),
+		State: sequencer.ContentLost,
+	}, map[string]uint64{}
+	n.own.mutex.Unlock()
+	n.receive(n.chains...)
+	n.expectRefusal(proposal, block.VerdictReject, connect.CodeAlreadyExists)
+	n.expectRefusal(proposal, block.VerdictApprove, connect.CodeFailedPrecondition)
+}
+
+func TestOneRecordKeepsTheTerms(t *testing.T) {
+	n := newWorld(t, 2).startNode()
+	for _, isImportFirst := range []bool{true, false} {
+		proposal := n.proposeAs(1, nil)
+		expected := n.chains[0].Head().Sequence + 1
+		if isImportFirst {
+			must(t, n.Import(t.Context(), proposal).Err)
+		}
+		for range 2 {
+			_, err := n.decideOn(proposal, block.VerdictApprove)
+			must(t, err)
+			if kept := n.Import(t.Context(), proposal); kept.Err != nil || kept.ID.Sequence != expected {
+				t.Errorf("import returns %+v, expected own block %d", kept, expected)
+			}
+		}
+		n.expectRefusal(proposal, block.VerdictReject, connect.CodeAlreadyExists)
+	}
+	var keptCount int
+	for _, content := range n.own.records {
+		if newRecord(content).getKeptProposal() != nil {
+			keptCount++
+		}
+	}
+	if keptCount != 2 || len(n.own.records) != 3 {
+		t.Errorf("%d of %d records keep terms, expected 2 of 3", keptCount, len(n.own.records))
+	}
+}
+
+func TestVerdictWithAReferenceAndNoEnvelopeCanBeRetried(t *testing.T) {
+	n := newWorld(t, 2).startNode()
+	proposal := n.proposeAs(1, nil)
+	original := n.chain.append(t.Context(), sequencer.AppendRequest{
+		References:     []block.ID{proposal.Block},
+		Tags:           []block.Tag{block.VerdictTag(proposal.Terms.Salt, proposal.Block, n.self, block.VerdictApprove)},
+		IdempotencyKey: verdictKeyPrefix + proposal.Block.String(),
+	})
+	n.receive(n.chains...)
+	if again, err := n.decideOn(proposal, block.VerdictApprove); err != nil || again.ID != original.ID {
+		t.Errorf("retry returns %+v and %v, expected block %s", again, err, original.ID)
+	}
+}

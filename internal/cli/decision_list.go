@@ -1,0 +1,197 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/client"
+)
+
+const statePrefix = "DECISION_STATE_"
+
+func newDecisionsCommand(env *environment) *cobra.Command {
+	command := newDecisionListCommand(env, "decisions")
+	command.AddCommand(
+		newDecisionListCommand(env, "list"),
+		newDecisionShowCommand(env),
+		newDecisionWatchCommand(env),
+		newDecisionImportCommand(env),
+	)
+	return command
+}
+
+// addDecisionFilterFlags returns the function that reads the flags.
+func addDecisionFilterFlags(command *cobra.Command) func() (*lacev1.DecisionFilter, error) {
+	const states = "pending, approved, rejected, committed, cancelled, superseded, disputed"
+	names := command.Flags().StringSlice("state", nil, "only these `states`: "+states)
+	party := command.Flags().String("party", "", "only decisions that this `member` has proposed or is a party of")
+	return func() (*lacev1.DecisionFilter, error) {
+		filter := &lacev1.DecisionFilter{Party: *party}
+		for _, name := range *names {
+			state := lacev1.DecisionState_value[statePrefix+strings.ToUpper(strings.TrimSpace(name))]
+			if state == 0 {
+				return nil, fmt.Errorf("--state has %q, expected any of %s", name, states)
+			}
+			filter.States = append(filter.States, lacev1.DecisionState(state))
+		}
+		return filter, nil
+	}
+}
+
+func newDecisionListCommand(env *environment, use string) *cobra.Command {
+	command := &cobra.Command{
+		Use:   use,
+		Short: "List the decisions that this member has proposed, answered or imported",
+		Args:  cobra.NoArgs,
+	}
+	readFilter := addDecisionFilterFlags(command)
+	command.RunE = env.withClient(func(command *cobra.Command, api *client.Client, _ []string) error {
+		filter, err := readFilter()
+		if err != nil {
+			return err
+		}
+		for listed, err := range api.Decisions(command.Context(), filter) {
+			if err != nil {
+				return err
+			}
+			if err := env.printResult(listed, func(w io.Writer) { fmt.Fprintln(w, formatDecision(listed)) }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return command
+}
+
+func newDecisionWatchCommand(env *environment) *cobra.Command {
+	var request lacev1.WatchDecisionsRequest
+	command := &cobra.Command{
+		Use:   "watch",
+		Short: "Print each change of a decision once",
+		Long:  "Print each change of a decision once. With --json, each line has some changes and the cursor that follows them.",
+		Args:  cobra.NoArgs,
+	}
+	readFilter := addDecisionFilterFlags(command)
+	command.Flags().StringVar(&request.Cursor, "cursor", "", "resume after this `cursor`")
+	command.Flags().BoolVar(&request.FromNow, "from-now", false, "omit the earlier changes")
+	command.RunE = env.withClient(func(command *cobra.Command, api *client.Client, _ []string) (err error) {
+		if request.Filter, err = readFilter(); err != nil {
+			return err
+		}
+		for response, err := range api.FollowDecisions(command.Context(), &request) {
+			if err == nil && len(response.GetChanges()) > 0 {
+				err = env.printResult(response, func(w io.Writer) { writeChanges(w, response.GetChanges()) })
+			}
+			if err != nil && command.Context().Err() == nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return command
+}
+
+func writeChanges(w io.Writer, changes []*lacev1.DecisionChange) {
+	for _, change := range changes {
+		event := formatEnum(change.GetKind(), "CHANGE_KIND_")
+		if verdict := change.GetVerdict(); verdict != nil {
+			event = formatVerdict(verdict) + " by " + verdict.GetMemberName()
+		}
+		if change.GetKind() == lacev1.ChangeKind_CHANGE_KIND_ERASED {
+			fmt.Fprintf(w, "%s  %s\n", change.GetDecision().GetRecordId(), event)
+		} else {
+			fmt.Fprintf(w, "%s  %s\n", formatDecision(change.GetDecision()), event)
+		}
+	}
+}
+
+func newDecisionShowCommand(env *environment) *cobra.Command {
+	return &cobra.Command{
+		Use:   "show ID|DISCLOSURE",
+		Short: "Show the state, the rule, the terms and the verdicts of a decision",
+		Args:  cobra.ExactArgs(1),
+		RunE: env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) (err error) {
+			request := &lacev1.GetDecisionRequest{Wait: durationpb.New(blockWait)}
+			if request.Proposal, err = env.loadProposal(arguments[0]); err != nil {
+				return err
+			}
+			response, err := api.GetDecision(command.Context(), request)
+			if err != nil {
+				return err
+			}
+			shown := response.GetDecision()
+			return env.printResult(response, func(w io.Writer) {
+				fmt.Fprintf(w, "id\t%s\nproposer\t%s\nstate\t%s\n", shown.GetId(), shown.GetProposerName(), formatState(shown))
+				writeRule(w, shown.GetRule())
+				fmt.Fprintf(w, "terms\t%q\n", response.GetTerms())
+				if shown.GetRecordId() != "" {
+					fmt.Fprintf(w, "kept in\t%s\n", shown.GetRecordId())
+				}
+				writeVerdicts(w, shown.GetVerdicts())
+			})
+		}),
+	}
+}
+
+func newDecisionImportCommand(env *environment) *cobra.Command {
+	return &cobra.Command{
+		Use:   "import DISCLOSURE",
+		Short: "Keep and follow another member's proposal without answering it",
+		Args:  cobra.ExactArgs(1),
+		RunE: env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) (err error) {
+			request := &lacev1.ImportDecisionRequest{Wait: durationpb.New(blockWait)}
+			if request.Disclosure, err = env.readText(arguments[0], maxDisclosureBytes); err != nil {
+				return err
+			}
+			response, err := api.ImportDecision(command.Context(), request)
+			if err != nil {
+				return err
+			}
+			return env.printResult(response, func(w io.Writer) { fmt.Fprintln(w, formatDecision(response.GetDecision())) })
+		}),
+	}
+}
+
+func formatDecision(shown *lacev1.Decision) string {
+	return fmt.Sprintf("%s  %s  %s", shown.GetId(), shown.GetProposerName(), formatState(shown))
+}
+
+func formatState(shown *lacev1.Decision) string {
+	if shown.GetOverdue() {
+		return formatEnum(shown.GetState(), statePrefix) + " (overdue)"
+	}
+	return formatEnum(shown.GetState(), statePrefix)
+}
+
+func formatVerdict(verdict *lacev1.MemberVerdict) string {
+	name := formatEnum(verdict.GetVerdict(), "VERDICT_")
+	switch {
+	case !verdict.GetDisputed():
+		return name
+	case verdict.GetCounts():
+		return name + " (disputed, but named by the commit)"
+	}
+	return name + " (disputed)"
+}
+
+func writeVerdicts(w io.Writer, verdicts []*lacev1.MemberVerdict) {
+	for _, verdict := range verdicts {
+		name := formatMemberName(verdict.GetMemberName(), verdict.GetMemberConvicted(), verdict.GetRevoked())
+		fmt.Fprintf(w, "%s\t%s\t%s\n", name, formatVerdict(verdict), verdict.GetBlockId())
+	}
+}
+
+func writeRule(w io.Writer, rule *lacev1.Rule) {
+	if rule == nil {
+		return
+	}
+	fmt.Fprintf(w, "rule\t%d of %s\n", rule.GetRequiredApprovals(), strings.Join(rule.GetPartyNames(), ", "))
+	if rule.GetDeadline() != nil {
+		fmt.Fprintf(w, "deadline\t%s\n", formatTimestamp(rule.GetDeadline()))
+	}
+}
