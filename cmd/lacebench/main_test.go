@@ -142,6 +142,28 @@ func TestSimulatedMembersCreateAndRelay(t *testing.T) {
 	}
 }
 
+func TestFloodAndImportReachAnHonestNode(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]string{
+		"flood":  `"action": "flood"`,
+		"import": `"action": "import_forks", "offender": "2", "count": 300`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			report := runForReport(t, 0, "run", "--time-scale", "2", writeWorkload(t, 3, "", `
+			 "quota": {"base_mib": 8, "kib_per_s": 64},
+			 "faults": [{"at_s": 0.2, "duration_s": 0.2, "action": "equivocate", "organizations": "2", "count": 2},
+			  {"at_s": 1.5, "duration_s": 1, "organizations": "1", `+fault+`}],
+			 "limits": [{"metric": "stored_mib", "at_most": 64}, {"metric": "fork_block_count", "at_most": 1e6, "from_s": 1.5}]`))
+			// Without the faults, a node stores under 1 MiB and receives no fork after the conviction.
+			storedMiB, forkCount := *report.Limits[0].Measured, *report.Limits[1].Measured
+			if name == "flood" && storedMiB < 2 || name == "import" && forkCount == 0 {
+				t.Errorf("a node stored %v MiB and received %v forks, expected the fault to show", storedMiB, forkCount)
+			}
+			t.Logf("a node stored %v MiB and received %v forks", storedMiB, forkCount)
+		})
+	}
+}
+
 func TestExceededLimitFailsAndInapplicableFieldInvalidates(t *testing.T) {
 	t.Parallel()
 	report := runForReport(

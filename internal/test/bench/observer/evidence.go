@@ -95,6 +95,9 @@ func (o *Observer) readEvidence(ctx context.Context, mustKeepProofs bool) error 
 		if o.trial.Workload.IsHonest(offender) {
 			o.trial.Findings.AddViolation("node %v accuses the honest organization %d", o.record.ID, offender)
 		}
+		if o.isAttackSpoiled(offender) {
+			o.trial.Findings.AddInvalid("organization %d was convicted, which ends its flood or its import of forks", offender)
+		}
 		isConvicted[offender] = true
 		if _, isKnown := o.record.ProofTimes[offender]; !isKnown && servedAt <= o.trial.GetDeadline() {
 			o.record.ProofTimes[offender] = servedAt
@@ -107,6 +110,15 @@ func (o *Observer) readEvidence(ctx context.Context, mustKeepProofs bool) error 
 		}
 	}
 	return nil
+}
+
+// isAttackSpoiled reports whether a conviction of the organization means that a fault was not applied as written.
+func (o *Observer) isAttackSpoiled(convicted int) bool {
+	w := o.trial.Workload
+	extendsOwnChain := func(fault workload.Fault) bool {
+		return fault.Action.ExtendsOwnChain() && fault.Organizations.Contains(convicted)
+	}
+	return slices.ContainsFunc(w.Faults, extendsOwnChain) && w.FindFault(workload.Equivocate, convicted) == nil
 }
 
 // AuditEvidence checks, after the run, that the node accuses no honest

@@ -146,9 +146,6 @@ func (b *Testbed) checkApplicability() {
 		}
 	}
 	for i, fault := range w.Faults {
-		if fault.Action == workload.Flood || fault.Action == workload.ImportForks {
-			findings.AddInvalid("faults[%d]: the test node has no %s", i, fault.Action)
-		}
 		if b.options.Placement.CountMachines(w) > 1 && fault.Action.AffectsLinks() &&
 			(fault.MbitPerSecond > 0 || fault.Nodes.IsLeader) {
 			findings.AddInvalid("faults[%d]: a bandwidth cap, or a link fault on the leader, needs all nodes on one machine", i)
@@ -223,7 +220,23 @@ func (b *Testbed) RestartNodes(nodes []*Node, whileDown func() error) (err error
 
 // AnnounceStart tells the local nodes of dishonest organizations when the run starts.
 func (b *Testbed) AnnounceStart(run *result.Run) error {
-	data, err := json.Marshal(testnode.Plan{Run: *run, MemberIDs: b.trial.MemberIDs})
+	plan := testnode.Plan{Run: *run, MemberIDs: b.trial.MemberIDs, OffenderConfigs: map[int]string{}}
+	for index, fault := range b.trial.Workload.Faults {
+		if fault.Action != workload.ImportForks {
+			continue
+		}
+		// The offender's own files may be on another machine.
+		directory := b.getPath(setupName, fmt.Sprintf("offender-of-fault-%d", index))
+		if err := b.network.WriteGenesis(directory); err != nil {
+			return err
+		}
+		files, err := b.network.Organizations[fault.Offender[0]].WriteNode(directory, 0, nil)
+		if err != nil {
+			return err
+		}
+		plan.OffenderConfigs[fault.Offender[0]] = files.Config
+	}
+	data, err := json.Marshal(plan)
 	if err != nil {
 		return fmt.Errorf("encode plan: %w", err)
 	}

@@ -22,7 +22,7 @@ import (
 	"github.com/salvora/blocklace/internal/node"
 	"github.com/salvora/blocklace/internal/node/config"
 	"github.com/salvora/blocklace/internal/node/core"
-	"github.com/salvora/blocklace/internal/own/signer"
+	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/adversary"
 	"github.com/salvora/blocklace/internal/test/bench/powerloss"
 	"github.com/salvora/blocklace/internal/test/bench/result"
@@ -41,6 +41,8 @@ const (
 type Plan struct {
 	Run       result.Run       `json:"run"`
 	MemberIDs []block.MemberID `json:"member_ids"`
+	// OffenderConfigs holds, by organization, the configuration file of a node of each offender whose forks are imported.
+	OffenderConfigs map[int]string `json:"offender_configs"`
 }
 
 // Options configures a test node.
@@ -70,7 +72,7 @@ func Run(ctx context.Context, options Options) error {
 		go cutPowerOnSignal(fileSystem, signals)
 	}
 	if options.PlanPath != "" {
-		attacker, err := newAttacker(settings)
+		attacker, err := newAttacker(options.ConfigPath, settings)
 		if err != nil {
 			return err
 		}
@@ -103,23 +105,37 @@ type attacker struct {
 	options   adversary.Options
 	nodeIndex int
 	current   atomic.Pointer[adversary.Adversary]
+	core      atomic.Pointer[core.Core]
 }
 
-func newAttacker(settings *config.Config) (*attacker, error) {
+// loadIdentity returns the signing identity of the node with the given configuration file.
+func loadIdentity(configPath string) (adversary.Identity, error) {
+	settings, err := config.Load(configPath)
+	if err != nil {
+		return adversary.Identity{}, err
+	}
+	setup, err := node.LoadSetup(settings)
+	if err != nil {
+		return adversary.Identity{}, err
+	}
+	identity := adversary.Identity{
+		NetworkID:      setup.Roster.NetworkID(),
+		Credential:     setup.Keyring.Credentials()[0],
+		MaxRangeBlocks: setup.Roster.Settings().MaxBlocksPerSignature,
+	}
+	identity.Signer, _ = setup.Keyring.Signer(identity.Credential.Key) // a keyring has the key of each of its credentials
+	return identity, nil
+}
+
+func newAttacker(configPath string, settings *config.Config) (*attacker, error) {
 	setup, err := node.LoadSetup(settings)
 	if err != nil {
 		return nil, err
 	}
-	keyring, err := signer.Open(settings.Signing.KeyDirectory)
+	identity, err := loadIdentity(configPath)
 	if err != nil {
 		return nil, err
 	}
-	identity := adversary.Identity{
-		NetworkID:      setup.Roster.NetworkID(),
-		Credential:     keyring.Credentials()[0],
-		MaxRangeBlocks: setup.Roster.Settings().MaxBlocksPerSignature,
-	}
-	identity.Signer, _ = keyring.Signer(identity.Credential.Key) // a keyring has the key of each of its credentials
 	a := &attacker{options: adversary.Options{Identity: identity}, nodeIndex: setup.Self.NodeIndex}
 	for _, peer := range settings.Mesh.Peers {
 		member, err := setup.Roster.FindMember(peer.Member)
@@ -134,6 +150,7 @@ func newAttacker(settings *config.Config) (*attacker, error) {
 func (a *attacker) wrapMeshHandler(opened *core.Core, loop eventloop.Loop) network.Handler {
 	options := a.options
 	options.Inner, options.Loop, options.GetHead = opened.Replica, loop, opened.Store.Committed().Head
+	a.core.Store(opened)
 	a.current.Store(adversary.New(options))
 	return a.current.Load()
 }
@@ -162,12 +179,21 @@ func (a *attacker) followPlan(ctx context.Context, path string) error {
 			continue
 		}
 		go func() {
+			if fault.Action.ExtendsOwnChain() && clock.SleepUntil(ctx, (fault.At-workload.ChainHandoverTime/2).Duration()) {
+				a.stopSequencer(ctx)
+			}
 			if clock.SleepUntil(ctx, fault.At.Duration()) && clock.Now() <= fault.End().Duration()+planPollInterval {
-				a.attack(ctx, &fault, plan.MemberIDs, &withholdCount)
+				a.attack(ctx, &fault, &plan, &withholdCount)
 			}
 		}()
 	}
 	return nil
+}
+
+// stopSequencer blocks the sequencer's loop, in the callback of a read, until ctx ends. Any further block of the
+// sequencer would conflict with the adversary's, and the conviction would end the attack.
+func (a *attacker) stopSequencer(ctx context.Context) {
+	a.core.Load().Sequencer.ReadContent(block.ID{}, func(sequencer.Content, error) { <-ctx.Done() })
 }
 
 func (a *attacker) isSelected(fault *workload.Fault, memberIDs []block.MemberID) bool {
@@ -183,7 +209,7 @@ func (a *attacker) isSelected(fault *workload.Fault, memberIDs []block.MemberID)
 func (a *attacker) attack(
 	ctx context.Context,
 	fault *workload.Fault,
-	memberIDs []block.MemberID,
+	plan *Plan,
 	withholdCount *atomic.Int32,
 ) {
 	current, duration := a.current.Load(), fault.Duration.Duration()
@@ -193,7 +219,7 @@ func (a *attacker) attack(
 		for _, selector := range fault.Recipients {
 			var recipients []block.MemberID
 			for _, organization := range selector {
-				recipients = append(recipients, memberIDs[organization])
+				recipients = append(recipients, plan.MemberIDs[organization])
 			}
 			attack.Recipients = append(attack.Recipients, recipients)
 		}
@@ -205,6 +231,12 @@ func (a *attacker) attack(
 		if ctxtime.Sleep(ctx, duration/2) {
 			current.ForgeInPacks(fault.Count-liveCount, duration/2)
 		}
+	case workload.Flood:
+		current.Flood(duration)
+	case workload.ImportForks:
+		offender, err := loadIdentity(plan.OffenderConfigs[fault.Offender[0]])
+		exitOnError(err)
+		current.ImportForks(adversary.Import{Offender: offender, Count: fault.Count, Duration: duration})
 	default:
 		withholdCount.Add(1)
 		current.SetBehaviors(adversary.Withhold)

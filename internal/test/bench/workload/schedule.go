@@ -70,7 +70,6 @@ type Request struct {
 }
 
 // GenerateArrivals returns one organization's share of a stream, in time order.
-// An organization's appends end when it starts to equivocate or flood.
 func (w *Workload) GenerateArrivals(streamIndex, organization int) iter.Seq[Arrival] {
 	return func(yield func(Arrival) bool) {
 		stream := &w.Streams[streamIndex]
@@ -79,11 +78,8 @@ func (w *Workload) GenerateArrivals(streamIndex, organization int) iter.Seq[Arri
 			return
 		}
 		end := w.Duration
-		for _, action := range []Action{Equivocate, Flood} {
-			fault := w.FindFault(action, organization)
-			if fault != nil && stream.Operation == Append {
-				end = min(end, fault.At)
-			}
+		if stream.Operation == Append {
+			end = w.findEndOfAppends(organization)
 		}
 		// meanGap is the number of operations of the whole stream between two arrivals here.
 		meanGap := float64(stream.BatchSize) / stream.Organizations.ComputeWeights(stream.Zipf)[rank]
@@ -112,6 +108,21 @@ func (w *Workload) GenerateArrivals(streamIndex, organization int) iter.Seq[Arri
 			}
 		}
 	}
+}
+
+// findEndOfAppends returns the end of the run, or the time from which an adversary signs the organization's blocks.
+func (w *Workload) findEndOfAppends(organization int) Seconds {
+	end := w.Duration
+	for _, fault := range w.Faults {
+		switch {
+		case !fault.Organizations.Contains(organization):
+		case fault.Action == Equivocate:
+			end = min(end, fault.At)
+		case fault.Action.ExtendsOwnChain():
+			end = min(end, fault.At-ChainHandoverTime)
+		}
+	}
+	return end
 }
 
 func (s *Stream) drawRequest(random *rand.Rand, poolSeed uint64) Request {

@@ -18,6 +18,9 @@ const (
 	// ExclusionMargin is the time after a fault for which its nodes stay
 	// excluded from the visibility metric.
 	ExclusionMargin = 10 * time.Second
+	// ChainHandoverTime is how long before an action that extends the own chain the ordinary appends end, so that
+	// the three nodes start it from the same head.
+	ChainHandoverTime Seconds = 1
 )
 
 // Seconds is a time since the start of the run, or a duration.
@@ -160,6 +163,9 @@ const (
 func (a Action) IsDishonest() bool {
 	return a == Equivocate || a == Withhold || a == Forge || a == Flood || a == ImportForks
 }
+
+// ExtendsOwnChain reports whether the adversary takes over the organization's chain without forking it.
+func (a Action) ExtendsOwnChain() bool { return a == Flood || a == ImportForks }
 
 // DestroysData reports whether a node may lack data that it had synced after the action.
 func (a Action) DestroysData() bool { return a == Wipe || a == Rollback || a == Corrupt }
