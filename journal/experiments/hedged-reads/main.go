@@ -57,6 +57,7 @@ func measure(directory string, pids []int, isHedged, isPausing bool) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var mutex sync.Mutex
 	acknowledgedAt, watchedAt := map[string]time.Time{}, map[string]time.Time{}
+	var pauses []time.Time
 	var readDelays []time.Duration
 	var calls, watcher sync.WaitGroup
 	watcher.Go(func() {
@@ -78,6 +79,7 @@ func measure(directory string, pids []int, isHedged, isPausing bool) {
 		for round := 0; isPausing && time.Since(start) < duration-time.Second; round++ {
 			time.Sleep(2500 * time.Millisecond)
 			syscall.Kill(pids[round%3], syscall.SIGSTOP)
+			pauses = append(pauses, time.Now())
 			time.Sleep(500 * time.Millisecond)
 			syscall.Kill(pids[round%3], syscall.SIGCONT)
 		}
@@ -106,14 +108,25 @@ func measure(directory string, pids []int, isHedged, isPausing bool) {
 	cancel()
 	watcher.Wait()
 	var watchDelays []time.Duration
+	var delaysByPausedNode [3][]time.Duration
 	for id, at := range acknowledgedAt {
 		if watchedAt[id].IsZero() {
 			panic("missing block " + id)
 		}
 		watchDelays = append(watchDelays, watchedAt[id].Sub(at))
+		for round, pausedAt := range pauses {
+			if at.After(pausedAt) && at.Sub(pausedAt) < 500*time.Millisecond {
+				delaysByPausedNode[round%3] = append(delaysByPausedNode[round%3], watchedAt[id].Sub(at))
+			}
+		}
 	}
 	report("watch", watchDelays)
 	report("GetBlock", readDelays)
+	for index, delays := range delaysByPausedNode {
+		if len(delays) > 0 {
+			report(fmt.Sprint("watch during pauses of node ", index), delays)
+		}
+	}
 }
 
 func main() {
