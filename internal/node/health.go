@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/internal/api/apiserver"
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/node/metrics"
@@ -100,6 +101,11 @@ func (i *instance) getHostStatus() apiserver.HostStatus {
 	status := apiserver.HostStatus{SigningKeyError: i.node.getSigningKeyError(), Neighbors: *i.neighbors.Load()}
 	if err := i.node.setup.Load().Check(i.Replica.Roster()); err != nil {
 		status.Problems = strings.Split(err.Error(), "\n")
+	}
+	status.BarredReason = i.Replica.DescribeBar(i.node.setup.Load().Self.Member)
+	for _, retired := range i.ListRetiredKeys() {
+		status.RetiredKeys = append(status.RetiredKeys,
+			&lacev1.RetiredKey{Key: retired.Key.String(), Removable: retired.IsRemovable})
 	}
 	return status
 }

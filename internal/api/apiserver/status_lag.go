@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
 )
@@ -21,6 +22,9 @@ type HostStatus struct {
 	SigningKeyError error
 	// Neighbors are the nodes that this node should have a link to.
 	Neighbors []network.Peer
+	// BarredReason is why the organization is convicted or revoked, or empty.
+	BarredReason string
+	RetiredKeys  []*lacev1.RetiredKey
 }
 
 func convertOptionalTime(instant time.Time) *timestamppb.Timestamp {
@@ -63,6 +67,27 @@ func (s *adminService) addHostStatus(response *lacev1.GetStatusResponse, graph *
 		response.StaleReason = err.Error()
 	}
 	response.Members = s.describeMemberLags(response, graph.Creators)
+	addQuotas(response.GetMembers(), graph.Quotas)
+	response.BarredReason, response.RetiredKeys = host.BarredReason, host.RetiredKeys
+	for _, amendment := range current.roster.ListVoidAmendments() {
+		response.VoidAmendments = append(response.VoidAmendments, amendment.Hash.String())
+	}
+}
+
+func addQuotas(members []*lacev1.MemberStatus, usages []quota.Usage) {
+	byMember := make(map[string]*lacev1.QuotaStatus, len(usages))
+	for _, usage := range usages {
+		byMember[usage.Member.String()] = &lacev1.QuotaStatus{
+			BaseBytes:      usage.Quota.BaseBytes,
+			BytesPerSecond: usage.Quota.BytesPerSecond,
+			UsedBytes:      usage.UsedBytes,
+			SponsoredBytes: usage.SponsoredBytes,
+			Exhausted:      usage.IsExhausted,
+		}
+	}
+	for _, member := range members {
+		member.Quota = byMember[member.GetId()]
+	}
 }
 
 // describeMemberLags depends on the number of members only, and not on their forks.

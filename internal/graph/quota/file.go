@@ -8,40 +8,27 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/binenc"
 	"github.com/salvora/blocklace/internal/base/checksum"
 	"github.com/salvora/blocklace/internal/base/durable"
-	"github.com/salvora/blocklace/roster"
 )
 
 // FileName is the file that keeps a restart from refilling the accounts:
 //
-//	time of writing, in Unix seconds (8 bytes)
 //	for each member: ID (8 bytes) | used bytes (varint)
 //	CRC-32C of all that precedes (4 bytes)
 //
-// It is derived data. Without it every account starts full.
+// It has no time, so no clock can refill an account; what others admitted while this node was
+// down needs no balance. It is derived data. Without it every account starts full.
 const FileName = "quotas"
 
 const (
 	checksumBytes = 4
-	// maxUnsavedShare of a base is what a crash may forgive. Members within their rate cause no write at all.
+	// maxUnsavedShare of a base is the most that a crash changes a balance. Members within their rate cause no write.
 	maxUnsavedShare = 1.0 / 64
 )
-
-type savedBalances struct {
-	savedAt   time.Time
-	usedBytes map[block.MemberID]uint64
-}
-
-// computeBalance returns a member's balance after the refill since the file was written.
-func (s *savedBalances) computeBalance(member *roster.Member, now time.Time) float64 {
-	refill := max(now.Sub(s.savedAt).Seconds(), 0) * float64(member.Quota.BytesPerSecond)
-	return float64(member.Quota.BaseBytes) - max(float64(s.usedBytes[member.ID])-refill, 0)
-}
 
 func (l *Ledger) getPath() string { return filepath.Join(l.options.Directory, FileName) }
 
@@ -58,22 +45,22 @@ func (l *Ledger) load() error {
 		return nil
 	}
 	reader := binenc.NewReader(data[:end])
-	l.restored = savedBalances{time.Unix(int64(reader.ReadUint64("time")), 0), map[block.MemberID]uint64{}}
+	l.restoredUsage = map[block.MemberID]uint64{}
 	for len(reader.Rest()) > 0 && reader.Err() == nil {
 		var member block.MemberID
 		reader.ReadInto("member", member[:])
-		l.restored.usedBytes[member] = reader.ReadUvarint("used bytes", 0, math.MaxInt64)
+		l.restoredUsage[member] = reader.ReadUvarint("used bytes", 0, math.MaxInt64)
 	}
 	return reader.Err()
 }
 
 func (l *Ledger) saveIfOutdated() {
-	isOutdated := func(a *account) bool { return a.savedBalance-a.balance > maxUnsavedShare*float64(a.base) }
+	isOutdated := func(a *account) bool { return math.Abs(a.savedBalance-a.balance) > maxUnsavedShare*float64(a.base) }
 	if l.isSaving || !slices.ContainsFunc(l.order, isOutdated) {
 		return
 	}
 	l.isSaving = true
-	data := binary.BigEndian.AppendUint64(nil, uint64(l.refilledAt.Unix()))
+	var data []byte
 	for _, current := range l.order {
 		current.savedBalance = current.balance
 		data = binary.AppendUvarint(append(data, current.id[:]...), uint64(float64(current.base)-current.balance))

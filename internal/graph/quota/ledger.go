@@ -69,7 +69,7 @@ type Options struct {
 type account struct {
 	id         block.MemberID
 	base, rate int64
-	// balance is negative after an overshoot. savedBalance is what a restart would make of it.
+	// balance is negative after an overshoot. savedBalance is the one in the file.
 	balance, savedBalance float64
 	isExhausted           bool
 	// liveLimit is what the member's standing allows.
@@ -97,9 +97,9 @@ type Ledger struct {
 	order    []*account // as the roster lists the members
 	barred   []block.MemberID
 	own      ownUsage
-	// restored has the saved balances, until SetMembers uses them.
-	restored   savedBalances
-	refilledAt time.Time
+	// restoredUsage has the used bytes that the file held at the start.
+	restoredUsage map[block.MemberID]uint64
+	refilledAt    time.Time
 	// isNew means that the store was empty at the start, and the node has not yet learned the history's extent.
 	isNew    bool
 	isSaving bool
@@ -147,7 +147,7 @@ func (l *Ledger) getOrCreateAccount(member *roster.Member) *account {
 		return existing
 	}
 	created := &account{id: member.ID, base: int64(member.Quota.BaseBytes), liveLimit: Unlimited}
-	created.balance = l.restored.computeBalance(member, l.refilledAt)
+	created.balance = float64(created.base) - float64(l.restoredUsage[member.ID])
 	created.savedBalance = created.balance
 	l.accounts[member.ID] = created
 	return created
@@ -197,7 +197,6 @@ func (l *Ledger) Advance(now time.Time, isRecovered bool) {
 	l.refilledAt = now
 	for _, current := range l.order {
 		refill := seconds * float64(current.rate)
-		current.savedBalance = min(current.savedBalance+refill, float64(current.base))
 		if current.id == l.options.Self {
 			refill *= l.getOwnRefillShare(now)
 		}

@@ -11,6 +11,10 @@ import (
 // forgedPrefix starts the commitment of every block that no node may expose.
 const forgedPrefix = "forged block"
 
+// maxRangeWords limits the commitments and tags of a range. It leaves room
+// for the credential and the pointers within MaxRangeBytes.
+const maxRangeWords = 1024
+
 // IsForged reports whether a header was made by Forge or PointToNothing. A
 // node that exposes one has skipped a signature or predecessor check.
 func IsForged(header *block.Header) bool {
@@ -26,6 +30,8 @@ type Branch struct {
 	BlockCount int
 	// Pointers go into the last block.
 	Pointers []block.Pointer
+	// TagCount is the number of tags of each block.
+	TagCount int
 	// HasCredential puts the signer's credential into the first block, as in a key rotation.
 	HasCredential bool
 
@@ -35,14 +41,14 @@ type Branch struct {
 // SignBranch returns the signed ranges of a branch, oldest first, and its head.
 // It panics if the signer fails.
 func (i Identity) SignBranch(branch Branch) (ranges []block.Range, head block.ID) {
-	// Leaves room for the credential and the pointers within MaxRangeBytes.
-	const maxPlainBlocks = 1024
+	maxBlockCount := min(i.MaxRangeBlocks, maxRangeWords/(1+branch.TagCount))
 	head = branch.Parent
 	for remaining := branch.BlockCount; remaining > 0; {
 		signed := block.Range{Creator: head.Creator, First: head.Sequence + 1, PreviousHash: head.Hash}
-		for ; remaining > 0 && signed.Count < min(i.MaxRangeBlocks, maxPlainBlocks); remaining-- {
+		for ; remaining > 0 && signed.Count < maxBlockCount; remaining-- {
 			header := block.Header{Creator: head.Creator, Sequence: head.Sequence + 1, PreviousHash: head.Hash}
 			binary.BigEndian.PutUint64(header.Commitment[len(forgedPrefix):], uint64(branch.Index)+1)
+			header.Tags = make([]block.Tag, branch.TagCount)
 			if branch.isForged {
 				copy(header.Commitment[:], forgedPrefix)
 			}

@@ -16,10 +16,14 @@ const (
 
 // Flood sends valid blocks of one chain to every peer as fast as the links take them, alternating each
 // second between full and one-block ranges. The member equivocates if it also creates blocks otherwise.
-func (a *Adversary) Flood(duration time.Duration) { a.FloodAtRate(maxFloodRangesPerSecond, duration) }
+func (a *Adversary) Flood(duration time.Duration) { a.flood(maxFloodRangesPerSecond, 0, duration) }
 
-// FloodAtRate is Flood with at most rangesPerSecond.
-func (a *Adversary) FloodAtRate(rangesPerSecond int, duration time.Duration) {
+// FloodWithTags is Flood with the largest blocks, which reach a quota with little CPU time in a simulation.
+func (a *Adversary) FloodWithTags(rangesPerSecond int, duration time.Duration) {
+	a.flood(rangesPerSecond, block.MaxTags, duration)
+}
+
+func (a *Adversary) flood(rangesPerSecond, tagCount int, duration time.Duration) {
 	isFull := func(wrapper *link) bool {
 		queued, _ := wrapper.QueuedBytes()
 		return queued >= maxFloodQueueBytes
@@ -35,7 +39,8 @@ func (a *Adversary) FloodAtRate(rangesPerSecond int, duration time.Duration) {
 		if len(links) == 0 {
 			return
 		}
-		branch := Branch{Parent: head, BlockCount: a.options.Identity.MaxRangeBlocks}
+		branch := Branch{Parent: head, TagCount: tagCount}
+		branch.BlockCount = min(a.options.Identity.MaxRangeBlocks, maxRangeWords/(1+tagCount))
 		if index/rangesPerSecond%2 == 1 {
 			branch.BlockCount = 1
 		}

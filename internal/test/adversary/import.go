@@ -62,6 +62,13 @@ func (a *Adversary) ImportForks(attack Import) {
 	})
 }
 
+// ServePack answers every later fetch with one pack.
+func (a *Adversary) ServePack(data []byte) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.imported.packs = [][]byte{data}
+}
+
 // signImported signs a branch of one block, and serves it from then on.
 func (a *Adversary) signImported(signer Identity, branch Branch) ([]block.Range, block.ID) {
 	ranges, head := signer.SignBranch(branch)
