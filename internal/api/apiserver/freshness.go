@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 )
 
 // One rule covers every negative answer, such as "not_found", the end of a list or a silent stream: the
@@ -58,8 +60,8 @@ func (s *backend) waitForState(ctx context.Context, state nodeState) error {
 		if err == nil || waited >= stateWait {
 			return err
 		}
-		if err := sleep(ctx, statePollInterval); err != nil {
-			return err
+		if !ctxtime.Sleep(ctx, statePollInterval) {
+			return ctx.Err()
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/feed"
 )
@@ -63,8 +64,8 @@ func (s *blockService) WatchFrontier(
 			return ctx.Err()
 		}
 		if remaining := interval - time.Since(now); remaining > 0 {
-			if err := sleep(ctx, remaining); err != nil {
-				return err
+			if !ctxtime.Sleep(ctx, remaining) {
+				return ctx.Err()
 			}
 		}
 	}

@@ -68,15 +68,6 @@ func (s *backend) waitForBlock(ctx context.Context, id block.ID, deadline time.T
 	return (&feed.Loader{View: s.view}).Load(id)
 }
 
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 // await starts an operation that calls done exactly once, and returns its result.
 func await[T any](ctx context.Context, start func(done func(T, error))) (T, error) {
 	type outcome struct {

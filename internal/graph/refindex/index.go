@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockorder"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -155,7 +156,7 @@ func (x *Index) query(ctx context.Context, read func() error) error {
 }
 
 func (x *Index) follow(ctx context.Context) {
-	for pause := idleInterval; pauseFor(ctx, pause) == nil; {
+	for pause := idleInterval; ctxtime.Sleep(ctx, pause); {
 		x.mutex.Lock()
 		start, previousByteCount := time.Now(), x.indexedByteCount
 		isComplete, err := x.step()
@@ -183,15 +184,6 @@ func (x *Index) computePause(duration time.Duration) time.Duration {
 		return idleFactor*duration + idleInterval
 	}
 	return idleFactor * duration
-}
-
-func pauseFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 // step indexes the next part of the log and reports whether it reached the end.
@@ -362,7 +354,8 @@ func (x *Index) mergeFiles(ctx context.Context) error {
 			for next, err := range mergeEntries(sources) {
 				count++
 				if count%mergeStepEntries == 0 && err == nil {
-					err = pauseFor(ctx, x.computePause(time.Since(start)))
+					ctxtime.Sleep(ctx, x.computePause(time.Since(start)))
+					err = ctx.Err()
 					start = time.Now()
 				}
 				if !yield(next, err) {
