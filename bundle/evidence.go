@@ -48,6 +48,9 @@ func (b *Bundle) verifyEvidence(members *roster.Roster, attestations []block.Att
 			return nil, fmt.Errorf("attestations[%d]: %w", i, err)
 		}
 	}
+	if err := e.checkKeys(attestations); err != nil {
+		return nil, err
+	}
 	for i, disclosure := range b.Disclosures {
 		if err := e.addDisclosure(disclosure); err != nil {
 			return nil, fmt.Errorf("disclosures[%d]: %w", i, err)

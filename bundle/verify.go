@@ -62,8 +62,8 @@ func applyAmendments(members *roster.Roster, amendments [][]byte) (*roster.Roste
 		if err != nil {
 			return nil, fmt.Errorf("amendments[%d]: %w", i, err)
 		}
-		if amendment.UpdateEndpoints != nil || isApplied[amendment.Hash()] {
-			return nil, fmt.Errorf("amendments[%d] is an endpoint update or a duplicate", i)
+		if !amendment.IsAmendment() || isApplied[amendment.Hash()] {
+			return nil, fmt.Errorf("amendments[%d] is no amendment, or a duplicate", i)
 		}
 		isApplied[amendment.Hash()] = true
 		if members, err = members.Apply(encoding); err != nil {

@@ -29,6 +29,7 @@ class Range(NamedTuple):
     predecessor: BlockID
     blocks: list[Block]
     signature: bytes
+    signing_key: bytes = b""  # Set once the signature is verified.
 
     def list_attested_ids(self) -> list[BlockID]:
         return [self.predecessor, *(block.id for block in self.blocks)]
@@ -108,7 +109,28 @@ def read_verified_attestation(reader: Reader, roster: Roster) -> Range:
     roster.check_signature(
         credential.signing_key, "signature", roster.network_id + last.encode_fixed(), signed.signature
     )
-    return signed
+    return signed._replace(signing_key=credential.signing_key)
+
+
+def check_signing_keys(ranges: list[Range]) -> None:
+    """Require that the keys of verified ranges without a conflict fit one chain per creator."""
+    blocks = {block.id: block for signed in ranges for block in signed.blocks}
+    keys_by_block = {block.id: {block.credential.signing_key} for block in blocks.values() if block.credential}
+    for signed in ranges:
+        keys_by_block.setdefault(signed.blocks[-1].id, set()).add(signed.signing_key)
+    histories: dict[bytes, list[bytes]] = {}
+    known_positions: set[tuple[bytes, int]] = set()  # Where the key in effect is known.
+    for block_id, block in sorted(blocks.items()):
+        history = histories.setdefault(block_id.creator, [])
+        keys = keys_by_block.get(block_id, set())
+        if not block.credential and (block_id.creator, block_id.sequence - 1) in known_positions:
+            keys = keys | {history[-1]}
+        require(len(keys) <= 1, f"block {block_id} is signed by a key that is not in effect there")
+        for key in keys:
+            require(key not in history[:-1], f"signing key of block {block_id} is retired")
+            if key not in history:
+                history.append(key)
+            known_positions.add(block_id[:2])
 
 
 def find_conflict(first: Range, second: Range) -> tuple[BlockID, BlockID]:

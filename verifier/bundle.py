@@ -5,7 +5,7 @@ import datetime
 from functools import partial
 from typing import Any
 
-from blocks import Block, Range, find_conflict, read_verified_attestation
+from blocks import Block, Range, check_signing_keys, find_conflict, read_verified_attestation
 from codec import (
     BlockID,
     check_bounds,
@@ -70,6 +70,7 @@ class AttestedBlocks:
             for block_id in signed.list_attested_ids():
                 other_id = self.ids_by_position.setdefault(block_id[:2], block_id)
                 require(other_id == block_id, f"blocks {block_id} and {other_id} conflict")
+        check_signing_keys(ranges)
         self.last_sequence_by_tag = {
             (block_id.creator, tag): block_id.sequence
             for block_id in sorted(self.blocks)

@@ -28,6 +28,7 @@ from codec import (
 )
 
 ADMIT, REVOKE, REPLACE_ROOT_KEY, CHANGE_GOVERNORS, ACTIVATE_FORMAT, UPDATE_ENDPOINTS = range(1, 7)
+REMOVE_GOVERNOR, RAISE_QUOTA = 7, 8
 MAX_UPDATE_BYTES = 262_144
 
 
@@ -66,14 +67,18 @@ class GovernorChange(NamedTuple):
     ratified_hashes: list[bytes]
 
 
-Change = Description | BlockID | KeyChange | GovernorChange | int
+class QuotaIncrease(NamedTuple):
+    member_id: bytes  # Empty for all members.
+
+
+Change = Description | BlockID | KeyChange | GovernorChange | QuotaIncrease | int
 
 
 class Update(NamedTuple):
     kind: int
     network_id: bytes
     authority: bytes
-    change: Change
+    changes: list[Change]
     hash: bytes
     signatures: list[tuple[bytes, bytes]]
 
@@ -123,6 +128,18 @@ def read_governance(reader: Reader) -> Governance:
     return Governance(check_bounds("threshold", threshold, len(keys) // 2 + 1, len(keys)), keys)
 
 
+def read_quota(reader: Reader) -> None:
+    reader.read_varint("base_bytes", 2**20, 2**53 - 1)
+    reader.read_varint("bytes_per_second", 1, 2**53 - 1)
+
+
+def read_changes(reader: Reader, kind: int) -> list[Change]:
+    if kind != REMOVE_GOVERNOR:
+        return [read_change(reader, kind)]
+    cause_kind = check_bounds("kind of the cause", reader.read_u8(), REVOKE, REPLACE_ROOT_KEY)
+    return [read_change(reader, cause_kind), read_change(reader, CHANGE_GOVERNORS)]
+
+
 def read_change(reader: Reader, kind: int) -> Change:
     if kind == ADMIT:
         description = read_description(reader)
@@ -137,6 +154,9 @@ def read_change(reader: Reader, kind: int) -> Change:
         return GovernorChange(governance, hashes)
     if kind == ACTIVATE_FORMAT:
         return reader.read_varint("format version", 1, 7)
+    if kind == RAISE_QUOTA:
+        read_quota(reader)
+        return QuotaIncrease(reader.read_fixed(8 * check_bounds("member flag", reader.read_u8(), 0, 1)))
     member_id = reader.read_fixed(8)
     generation = reader.read_varint("generation", 1 if kind == REPLACE_ROOT_KEY else 0, 2**53 - 1)
     root_key, endpoints = read_valid_key(reader), read_endpoints(reader)
@@ -146,12 +166,12 @@ def read_change(reader: Reader, kind: int) -> Change:
 
 def read_update(reader: Reader) -> Update:
     require(reader.read_u8() == 1, "update has an unknown version")
-    kind = check_bounds("update kind", reader.read_u8(), ADMIT, UPDATE_ENDPOINTS)
-    network_id, authority, change = reader.read_fixed(32), reader.read_fixed(32), read_change(reader, kind)
+    kind = check_bounds("update kind", reader.read_u8(), ADMIT, RAISE_QUOTA)
+    network_id, authority, changes = reader.read_fixed(32), reader.read_fixed(32), read_changes(reader, kind)
     update_hash = compute_hash("update", reader.data[: reader.offset])
     signatures = reader.read_list("signatures", 0, 1024, lambda reader: (reader.read_key(), reader.read_fixed(64)))
     check_ascending("keys of the signatures", [key for key, _ in signatures])
-    return Update(kind, network_id, authority, change, update_hash, signatures)
+    return Update(kind, network_id, authority, changes, update_hash, signatures)
 
 
 def encode_json_text(value: object) -> bytes:
@@ -184,7 +204,7 @@ def encode_genesis(data: bytes) -> bytes:
     """Translate a genesis file to the input of its hash. The binary reader then checks the limits."""
     genesis = parse_object(parse_json(data), "format name settings members governance", "network_id")
     require(genesis["format"] == "lace-genesis/1", f"genesis has the format {genesis['format']!r}")
-    settings = parse_object(genesis["settings"], "max_blocks_per_signature max_group_bytes signature_rule")
+    settings = parse_object(genesis["settings"], "max_blocks_per_signature max_group_bytes signature_rule", "quota")
     rule = match_string(settings["signature_rule"], "|".join(ed25519.RULES), "a signature rule")[0]
     governance = parse_object(genesis["governance"], "threshold governors")
     encoding = (
@@ -196,6 +216,9 @@ def encode_genesis(data: bytes) -> bytes:
         + encode_json_integer(governance["threshold"])
         + encode_list([encoding for _, encoding in sorted(parse_list(governance["governors"], encode_json_governor))])
     )
+    if "quota" in settings:
+        quota = parse_object(settings["quota"], "base_bytes bytes_per_second")
+        encoding += encode_json_integer(quota["base_bytes"]) + encode_json_integer(quota["bytes_per_second"])
     if "network_id" in genesis:
         require(parse_hex(genesis["network_id"]) == compute_hash("genesis", encoding), "network_id does not match")
     return encoding
@@ -211,7 +234,10 @@ class Roster:
         self.signature_rule = ed25519.RULES[reader.read_u8()]
         founders = reader.read_list("members", 1, 4096, read_description)
         self.governance = read_governance(reader)
+        if reader.offset < len(reader.data):
+            read_quota(reader)
         self.amendment_hashes: set[bytes] = set()
+        self.current_hashes: set[bytes] = set()  # The amendments of the current authority.
         self.members: dict[bytes, Member] = {}
         for description in founders:
             self.admit_member(description, b"")
@@ -244,15 +270,25 @@ class Roster:
             return False
         require(update.network_id == self.network_id, "update belongs to another network")
         authority, signers = self.authority, self.governance
-        if isinstance(update.change, KeyChange) and update.kind == UPDATE_ENDPOINTS:
-            authority, signers = self.network_id, Governance(1, [update.change.statement.root_key])
+        if isinstance(update.changes[0], KeyChange) and update.kind == UPDATE_ENDPOINTS:
+            authority, signers = self.network_id, Governance(1, [update.changes[0].statement.root_key])
         require(update.authority == authority, f"update has the authority {update.authority.hex()}")
         check_bounds("signature count", len(update.signatures), signers.threshold, len(signers.keys))
         for key, signature in update.signatures:
             require(key in signers.keys, f"key {key.hex()} may not sign the update")
             self.check_signature(key, "update", update.hash, signature)
 
-        match update.change:
+        for change in update.changes:
+            self.apply_change(update, change)
+        if update.kind == UPDATE_ENDPOINTS:
+            return False
+        self.amendment_hashes.add(update.hash)
+        if update.hash != self.authority:
+            self.current_hashes.add(update.hash)
+        return True
+
+    def apply_change(self, update: Update, change: Change) -> None:
+        match change:
             case Description() as description:
                 self.admit_member(description, update.hash)
             case BlockID() as block_id:
@@ -263,10 +299,8 @@ class Roster:
                 if update.kind == UPDATE_ENDPOINTS:
                     require(statement[:2] == member.get_current_statement()[:2], "root key is not the current one")
                 member.statements.append(statement._replace(update_hash=update.hash))
+            case QuotaIncrease(member_id) if member_id:
+                self.get_member(member_id)
             case GovernorChange(governance, ratified_hashes):
-                require(self.amendment_hashes.issuperset(ratified_hashes), "a ratified amendment is missing")
-                self.authority, self.governance = update.hash, governance
-        if update.kind == UPDATE_ENDPOINTS:
-            return False
-        self.amendment_hashes.add(update.hash)
-        return True
+                require(self.current_hashes == set(ratified_hashes), "ratified amendments are not the authority's")
+                self.authority, self.governance, self.current_hashes = update.hash, governance, set()

@@ -267,7 +267,7 @@ func TestBundles(t *testing.T) {
 	}
 	s := newScenario()
 	var vectors []vector
-	for _, c := range append(s.listCases(), listRuleCases()...) {
+	for _, c := range slices.Concat(s.listCases(), listRuleCases(), listRetiredKeyCases()) {
 		entry := vector{Name: c.name, File: "bundles/" + c.name + ".json", IsValid: c.summary != ""}
 		var err error
 		entry.Report, err = s.verify(syncFile(t, entry.File, c.file))

@@ -40,6 +40,8 @@ func TestGeneses(t *testing.T) {
 	slices.Reverse(reordered.Members)
 	slices.Reverse(reordered.Governance.Governors)
 	cofactorless.Settings.SignatureRule = block.RuleCofactorless
+	withQuota := newNetwork().Genesis
+	withQuota.Settings.Quota = roster.Quota{BaseBytes: 64 << 20, BytesPerSecond: 64 << 10}
 	firstKey, secondKey := network.Members[0].Description.RootKey.String(), network.Members[1].Description.RootKey.String()
 
 	for _, vector := range syncVectors(t, "geneses.json", []genesisVector{
@@ -51,6 +53,11 @@ func TestGeneses(t *testing.T) {
 		newValid("uppercase key", replace(firstKey, strings.ToUpper(firstKey))),
 		newValid("members and governors reordered", string(must(reordered.Encode()))),
 		{"cofactorless rule", string(must(cofactorless.Encode())), true, cofactorless.NetworkID()},
+		{"quota", string(must(withQuota.Encode())), true, withQuota.NetworkID()},
+		newInvalid("quota is too small", `"signature_rule"`,
+			`"quota": {"base_bytes": 1048575, "bytes_per_second": 1}, "signature_rule"`),
+		newInvalid("quota is zero", `"signature_rule"`,
+			`"quota": {"base_bytes": 0, "bytes_per_second": 0}, "signature_rule"`),
 		newInvalid("unknown format", "lace-genesis/1", "lace-genesis/2"),
 		newInvalid("unknown field", `"settings"`, `"comment": "", "settings"`),
 		newInvalid("field name in another case", `"settings"`, `"Settings"`),
@@ -161,6 +168,12 @@ func buildUpdateVectors(network *testnetwork.Network) []updateVector {
 	move := roster.Change{
 		UpdateEndpoints: &roster.EndpointUpdate{RootState: roster.RootState{Member: first.ID, Endpoints: endpoints}},
 	}
+	revokeGovernor := network.SignAmendment(network.Roster, propose(revoke(early)))
+	afterRevocation := must(must(network.Roster.Apply(revokeGovernor)).Propose(admission))
+	byRevokedGovernor := signUpdate(afterRevocation, first.RootKey, second.RootKey)
+	raiseQuota := func(member *block.MemberID) roster.Change {
+		return roster.Change{RaiseQuota: &roster.QuotaIncrease{Quota: roster.DefaultQuota(), Member: member}}
+	}
 	otherNetwork := propose(admission)
 	otherNetwork.Network[0] ^= 1
 	const signatureSize = 33 + 64
@@ -204,6 +217,11 @@ func buildUpdateVectors(network *testnetwork.Network) []updateVector {
 			func(s *memberState) { s.Endpoints = endpoints },
 			signUpdate(propose(move), first.RootKey),
 		),
+		newValid("revoke a governor", first.ID, func(s *memberState) { s.LastGoodBlock = &early }, revokeGovernor),
+		newValid("raise a quota", first.ID, func(*memberState) {}, amend(raiseQuota(nil)), amend(raiseQuota(&first.ID))),
+		newInvalid("signature of a revoked governor", revokeGovernor, byRevokedGovernor),
+		newInvalid("governor change that omits an amendment", admit, revokeGovernor),
+		newInvalid("quota of an unknown member", network.Amend(admitted, raiseQuota(&applicant.ID))),
 		newInvalid("below the threshold", signUpdate(propose(admission), first.RootKey)),
 		newInvalid("one governor signs twice", slices.Concat(body, bytes.Repeat(last, 2))),
 		newInvalid("signatures are not sorted", slices.Concat(body, last, admit[len(body):len(body)+signatureSize])),
