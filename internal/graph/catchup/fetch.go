@@ -66,7 +66,7 @@ func (f *Fetcher) startFetch(source *Source, now time.Time) {
 	}
 	source.fetch = &fetch{
 		id:               f.FetchCount,
-		isOutsideBacklog: !source.neighbor.IsSibling() && lead >= backlogBlockCount,
+		isOutsideBacklog: !source.neighbor.IsSibling() && f.isBacklog(lead),
 		digest:           source.State.BarredDigest,
 		startedAt:        now,
 		progressAt:       now,
@@ -275,6 +275,9 @@ func (s *Source) isFetchingForUs() bool {
 func (f *Fetcher) endFetch(source *Source, now time.Time) {
 	current := source.fetch
 	source.dropFetch()
+	if current.isOutsideBacklog && current.hasEnded {
+		f.outsideEndedAt = now
+	}
 	if !current.hasEnded {
 		source.link.Send(wire.Append(nil, &wire.FetchCancel{FetchID: current.id}))
 	}

@@ -88,6 +88,8 @@ type Fetcher struct {
 	options     FetcherOptions
 	sources     []*Source
 	lastStartAt time.Time
+	// outsideEndedAt is when the last complete fetch of a backlog from another organization ended.
+	outsideEndedAt time.Time
 	// FetchCount counts the fetches started; it is also the last fetch's ID.
 	FetchCount uint64
 }
@@ -110,6 +112,10 @@ func (f *Fetcher) RemoveSource(source *Source) {
 
 // IsFetchingBacklog reports whether a backlog is being fetched from another organization.
 func (f *Fetcher) IsFetchingBacklog() bool {
+	// A node that takes packs only keeps the role between two fetches, or its siblings would start their own.
+	if f.options.Table.IsLiveSuspended() && f.options.Loop.Now().Sub(f.outsideEndedAt).Abs() < yieldPeriod {
+		return true
+	}
 	return slices.ContainsFunc(
 		f.sources,
 		func(source *Source) bool { return source.fetch != nil && source.fetch.isOutsideBacklog },
@@ -201,9 +207,14 @@ func (f *Fetcher) isRelayedBySibling(source *Source, now time.Time) bool {
 		})
 }
 
+// isBacklog reports whether the siblings coordinate the fetch of a lead.
+func (f *Fetcher) isBacklog(lead uint64) bool {
+	return lead >= backlogBlockCount || f.options.Table.IsLiveSuspended()
+}
+
 // hasBacklog reports whether some neighbor is ahead by a backlog.
 func (f *Fetcher) hasBacklog() bool {
-	return slices.ContainsFunc(f.sources, func(source *Source) bool { return source.neighbor.Lead() >= backlogBlockCount })
+	return slices.ContainsFunc(f.sources, func(source *Source) bool { return f.isBacklog(source.neighbor.Lead()) })
 }
 
 // isCoveredByOtherFetch reports whether the source's lead can be expected to
@@ -214,7 +225,7 @@ func (f *Fetcher) isCoveredByOtherFetch(source *Source, lead uint64) bool {
 	if _, isActive := f.FindActiveSource(); isActive {
 		return true
 	}
-	if lead < backlogBlockCount {
+	if !f.isBacklog(lead) {
 		return false
 	}
 	previousIndex := (f.options.Self.NodeIndex + network.NodeCount - 1) % network.NodeCount
@@ -235,7 +246,7 @@ func (f *Fetcher) isCoveredByOtherFetch(source *Source, lead uint64) bool {
 // is fixed until it is reached, so neither new traffic nor the other creators' blocks hide what is withheld.
 func (f *Fetcher) isStarved(source *Source, lead uint64, now time.Time) bool {
 	period := smallLeadCheckPeriod
-	if lead >= backlogBlockCount {
+	if f.isBacklog(lead) {
 		period = backlogCheckPeriod
 	}
 	elapsed := now.Sub(source.checkedAt)

@@ -17,6 +17,9 @@ const (
 	// fullQueueBytes is the queue length from which ranges are held back, to be
 	// replayed from the store when the neighbor has read the queue.
 	fullQueueBytes = 512 << 10
+	// So is a link that has not taken a whole frame for maxBlockedFlushCount flushes. On a slow link, the bytes
+	// alone would be seconds of ranges in front of every control message.
+	maxBlockedFlushCount = 4
 	// maxQueueBytes closes a link whose neighbor does not even read control messages.
 	maxQueueBytes = 4 << 20
 )
@@ -28,10 +31,11 @@ type connection struct {
 	source   *catchup.Source
 	exchange *membership.Exchange
 
-	unread   []byte // the rest of a received frame
-	unsent   []byte // the next frame
-	isClosed bool
-	isPolled bool
+	unread            []byte // the rest of a received frame
+	unsent            []byte // the next frame
+	blockedFlushCount int
+	isClosed          bool
+	isPolled          bool
 
 	tickNumber  uint64 // of the neighbor's last Tick
 	expectsTick bool   // the last Tick sent has announced another
@@ -55,14 +59,19 @@ func (c *connection) Send(message wire.Message) {
 // IsFull implements wire.Outbox.
 func (c *connection) IsFull() bool {
 	queued, _ := c.link.QueuedBytes()
-	return queued+len(c.unsent) >= fullQueueBytes
+	return queued+len(c.unsent) >= fullQueueBytes || c.blockedFlushCount >= maxBlockedFlushCount && queued > 0
 }
 
 func (c *connection) flush() {
 	if len(c.unsent) == 0 {
 		return
 	}
-	if queued, _ := c.link.QueuedBytes(); queued > maxQueueBytes {
+	queued, _ := c.link.QueuedBytes()
+	c.blockedFlushCount++
+	if queued == 0 {
+		c.blockedFlushCount = 0
+	}
+	if queued > maxQueueBytes {
 		c.close(fmt.Errorf("the peer has left %d bytes unread", queued))
 	}
 	if !c.isClosed {

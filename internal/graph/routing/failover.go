@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"math"
 	"time"
 
 	"github.com/salvora/blocklace/internal/graph/wire"
@@ -10,6 +11,13 @@ import (
 // stalled parent delays everything that points to its creators. See journal/organization-tick.md.
 const failoverDelay = 40 * time.Millisecond
 
+// A neighbor's recent lateness, which halves in latenessHalfLife, extends its deadline. On a congested link every
+// frame is late, and the ranges that a failover repeats would congest it further.
+const (
+	latenessHalfLife = time.Second
+	maxLateness      = time.Second
+)
+
 // IsTicking reports whether the neighbor has announced a further frame.
 func (n *Neighbor) IsTicking() bool { return !n.frameDeadline.IsZero() }
 
@@ -17,9 +25,15 @@ func (n *Neighbor) IsTicking() bool { return !n.frameDeadline.IsZero() }
 func (n *Neighbor) IsSilent() bool { return n.isSilent }
 
 func (n *Neighbor) handleTick(tick *wire.Tick, now time.Time) {
-	n.frameDeadline = time.Time{}
+	halfLives := now.Sub(n.tickedAt).Abs().Seconds() / latenessHalfLife.Seconds()
+	decayed := time.Duration(float64(n.lateness) * math.Exp2(-halfLives))
+	if n.IsTicking() {
+		decayed = max(decayed, min(now.Sub(n.frameDueAt), maxLateness))
+	}
+	n.lateness, n.tickedAt, n.frameDeadline = decayed, now, time.Time{}
 	if tick.NextMilliseconds > 0 {
-		n.frameDeadline = now.Add(time.Duration(tick.NextMilliseconds)*time.Millisecond + failoverDelay)
+		n.frameDueAt = now.Add(time.Duration(tick.NextMilliseconds) * time.Millisecond)
+		n.frameDeadline = n.frameDueAt.Add(max(failoverDelay, n.lateness))
 	}
 }
 

@@ -20,6 +20,14 @@ const (
 	laggingPenalty = 200
 	// replayPeriod is how long new subscriptions get to deliver what followed the last pack.
 	replayPeriod = 400 * time.Millisecond
+	// Subscriptions have fallen behind once a gap is suspensionDelay old and the lead is half of that in traffic.
+	suspensionDelay = 500 * time.Millisecond
+	// Subscriptions that fall behind again within maxSuspension stay suspended twice as long. Packs are smaller than
+	// live ranges, so a link may carry the one and not the other.
+	minSuspension = 500 * time.Millisecond
+	maxSuspension = 8 * time.Second
+	// minBacklogBlocks is a lead that costs too little to coordinate.
+	minBacklogBlocks = 1024
 )
 
 // load is what a table knows about the mesh's traffic and the node's own backlog.
@@ -36,7 +44,10 @@ type load struct {
 	hasBacklog bool
 	// isLiveSuspended means that the backlog is spread over many creators. The node then takes packs only.
 	isLiveSuspended bool
-	isFetching      bool
+	// switchedAt is when isLiveSuspended last changed. A suspension lasts at least for suspension.
+	switchedAt time.Time
+	suspension time.Duration
+	isFetching bool
 }
 
 // ComputeLiveGap returns MaxLiveGap, scaled to the mesh's block rate. A fixed gap would make an
@@ -53,6 +64,9 @@ func (t *Table) CountActiveCreators() int { return t.load.activeCreatorCount }
 
 // HasBacklog reports that a sibling, or most peers, are ahead by more than subscriptions deliver.
 func (t *Table) HasBacklog() bool { return t.load.hasBacklog }
+
+// IsLiveSuspended reports that the node takes packs only.
+func (t *Table) IsLiveSuspended() bool { return t.load.isLiveSuspended }
 
 // SetFetching reports whether packs are arriving. Suspended subscriptions resume only after the last.
 func (t *Table) SetFetching(isFetching bool) { t.load.isFetching = isFetching }
@@ -116,27 +130,44 @@ func (t *Table) measureLoad(now time.Time) (wasDue bool) {
 // updateBacklog decides whether the node takes blocks live or in packs. A single peer cannot suspend subscriptions,
 // since it can advertise anything.
 func (t *Table) updateBacklog(now time.Time) {
-	gap := t.getLiveGap()
+	state, gap := &t.load, t.getLiveGap()
+	overdueGap := min(max(uint64(state.blocksPerSecond*suspensionDelay.Seconds()/2), minBacklogBlocks), gap/2)
 	for _, neighbor := range t.neighbors {
 		// A lead grows only with a Progress, which measures it.
-		if neighbor.totalLead > gap/2 {
+		if neighbor.totalLead > overdueGap {
 			neighbor.updateLead()
 		}
 	}
-	t.load.hasBacklog = t.isTrusted(func(neighbor *Neighbor) bool { return neighbor.totalLead > gap })
-	if t.load.isLiveSuspended {
-		gap /= 2
-	}
-	isSuspended := t.isTrusted(func(neighbor *Neighbor) bool { return neighbor.liveLead > gap }) ||
-		t.load.isLiveSuspended && t.load.isFetching && t.load.hasBacklog
-	if isSuspended == t.load.isLiveSuspended {
+	state.hasBacklog = t.isTrusted(func(neighbor *Neighbor) bool { return neighbor.totalLead > gap })
+	elapsed := now.Sub(state.switchedAt).Abs()
+	if state.isLiveSuspended {
+		isAhead := func(neighbor *Neighbor) bool { return neighbor.liveLead > gap/2 }
+		if elapsed >= state.suspension && !t.isTrusted(isAhead) && (!state.isFetching || !state.hasBacklog) {
+			t.resumeSubscriptions(now)
+		}
 		return
 	}
-	t.load.isLiveSuspended, t.areAllRoutesOutdated = isSuspended, true
-	if !isSuspended {
-		for index := range t.gaps {
-			t.gaps[index].openedAt = now.Add(replayPeriod)
-		}
+	isAhead := func(neighbor *Neighbor) bool {
+		return neighbor.liveLead > gap || neighbor.liveLead > overdueGap && now.Sub(neighbor.overdueAt) < RepairDelay
+	}
+	if !t.isTrusted(isAhead) {
+		return
+	}
+	if elapsed > maxSuspension {
+		state.suspension = 0
+	} else {
+		state.suspension = min(max(2*state.suspension, minSuspension), maxSuspension)
+	}
+	state.isLiveSuspended, state.switchedAt, t.areAllRoutesOutdated = true, now, true
+}
+
+func (t *Table) resumeSubscriptions(now time.Time) {
+	t.load.isLiveSuspended, t.load.switchedAt, t.areAllRoutesOutdated = false, now, true
+	for index := range t.gaps {
+		t.gaps[index].openedAt = now.Add(replayPeriod)
+	}
+	for _, neighbor := range t.neighbors {
+		neighbor.stalledAt = time.Time{}
 	}
 }
 

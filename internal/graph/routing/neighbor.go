@@ -69,8 +69,13 @@ type Neighbor struct {
 	advertisedTotal     uint64 // the sum of advertised at the last measurement of the load
 	headPosition        int
 	stalledAt           time.Time // when one of its gaps was last found stalled
-	frameDeadline       time.Time // zero unless it has announced a frame
-	isSilent            bool
+	// overdueAt is when one of its gaps was last found older than suspensionDelay.
+	overdueAt time.Time
+
+	// The Tick of tickedAt announced a frame for frameDueAt, unless frameDeadline is zero.
+	tickedAt, frameDueAt, frameDeadline time.Time
+	lateness                            time.Duration
+	isSilent                            bool
 }
 
 // IsSibling reports whether the neighbor belongs to the same organization.
