@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"fmt"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -85,13 +86,27 @@ func (s *adminService) OverrideRecovery(
 		return nil, connect.Errorf(connect.CodeFailedPrecondition,
 			"the call for node %d reached node %d", request.GetNodeIndex(), s.Self.NodeIndex)
 	}
-	if err := s.logAccess(ctx, "override_recovery", scope.String()); err != nil {
+	excluded, err := s.resolveMembers("excluded_members", request.GetExcludedMembers())
+	if err != nil {
 		return nil, err
 	}
-	if scope == lacev1.RecoveryScope_RECOVERY_SCOPE_SIBLINGS {
+	detail := scope.String()
+	if len(excluded) > 0 {
+		if scope != lacev1.RecoveryScope_RECOVERY_SCOPE_PEERS {
+			return nil, newInvalidArgument("excluded_members needs scope RECOVERY_SCOPE_PEERS, not %v", scope)
+		}
+		detail = fmt.Sprintf("%s excluding %v", scope, excluded)
+	}
+	if err := s.logAccess(ctx, "override_recovery", detail); err != nil {
+		return nil, err
+	}
+	switch {
+	case scope == lacev1.RecoveryScope_RECOVERY_SCOPE_SIBLINGS:
 		s.Replica.OverrideRecovery()
 		s.Sequencer.OverrideSiblings()
-	} else {
+	case len(excluded) > 0:
+		s.Sequencer.ExcludePeers(excluded)
+	default:
 		s.Sequencer.OverridePeers()
 	}
 	return &lacev1.OverrideRecoveryResponse{}, nil

@@ -79,15 +79,15 @@ func (s *recordService) Erase(ctx context.Context, request *lacev1.EraseRequest)
 		return nil, err
 	}
 	var syncError error
-	err = awaitError(ctx, func(done func(error)) {
-		s.Sequencer.Erase(ids, done)
+	erasedCount, err := await(ctx, func(done func(int, error)) {
+		s.Sequencer.EraseRecords(ids, done)
 		syncError = s.accessLog.Sync()
 	})
 	if err != nil {
 		_ = s.logAccess(ctx, "erase_failed", s.translateError(err).Error(), ids...) // err is the more useful error
 		return nil, err
 	}
-	return &lacev1.EraseResponse{}, syncError
+	return &lacev1.EraseResponse{ErasedCount: uint32(erasedCount)}, syncError
 }
 
 func (s *recordService) checkOwnBlock(id block.ID) error {

@@ -46,10 +46,11 @@ type Sequencer interface {
 	Append(requests []sequencer.AppendRequest, done func([]sequencer.AppendResult))
 	ReadContent(id block.ID, done func(sequencer.Content, error))
 	ListRecords(filter sequencer.RecordFilter, done func(sequencer.RecordPage, error))
-	Erase(ids []block.ID, done func(error))
+	EraseRecords(ids []block.ID, done func(erasedCount int, err error))
 	RotateKey(credential block.Credential, done func(error))
 	OverrideSiblings()
 	OverridePeers()
+	ExcludePeers(members []block.MemberID)
 	LeaderIndex() (int, bool)
 	Status() sequencer.Status
 }

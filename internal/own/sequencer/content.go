@@ -80,11 +80,6 @@ func (e *environment) awaitOwnBlocks(request *operation, ids []block.ID, run fun
 	return run()
 }
 
-// Erase is EraseRecords without the count.
-func (s *Sequencer) Erase(ids []block.ID, done func(error)) {
-	s.EraseRecords(ids, func(_ int, err error) { done(err) })
-}
-
 // EraseRecords destroys the terms, the payloads and their salts of own blocks, and
 // records that in empty blocks of the chain, or only in the log if the member is
 // barred. Once it succeeds, no read or backup returns them, and each running node

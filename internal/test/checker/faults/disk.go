@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -39,52 +40,66 @@ func readFiles(directory string, visit func(path string, data []byte)) error {
 	})
 }
 
-// corruptFiles inverts a few bytes in files under directory, and returns their offsets.
+// corruptFiles damages a few files under directory, and describes how.
 func corruptFiles(directory string, random *rand.Rand) ([]string, error) {
-	contents := map[string][]byte{}
-	err := readFiles(directory, func(path string, data []byte) {
-		end := len(data)
-		for end > 0 && data[end-1] == 0 { // Preallocated space holds nothing to corrupt.
-			end--
-		}
-		if end > 0 {
-			contents[path] = data[:end]
-		}
-	})
-	if err != nil || len(contents) == 0 {
-		return nil, err
-	}
-	paths := slices.Sorted(maps.Keys(contents))
 	var descriptions []string
 	for range 1 + random.IntN(4) {
-		path := paths[random.IntN(len(paths))]
-		offset := random.IntN(len(contents[path]))
-		region := contents[path][offset:min(offset+1<<random.IntN(10), len(contents[path]))]
-		for index := range region {
-			region[index] ^= 0xff
+		contents := map[string][]byte{}
+		err := readFiles(directory, func(path string, data []byte) {
+			// Preallocated space holds nothing to corrupt.
+			if used := bytes.TrimRight(data, "\x00"); len(used) > 0 {
+				contents[path] = used
+			}
+		})
+		if err != nil || len(contents) == 0 {
+			return descriptions, err
 		}
-		file, err := os.OpenFile(path, os.O_WRONLY, 0)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err != nil {
-			return nil, err
+		description, err := damageFile(contents, random)
+		if err != nil {
+			return descriptions, err
 		}
-		_, err = file.WriteAt(region, int64(offset))
-		if err := errors.Join(err, file.Close()); err != nil {
-			return nil, err
-		}
-		descriptions = append(
-			descriptions,
-			fmt.Sprintf(
-				"%d bytes at offset %d of %s (%d bytes used)",
-				len(region),
-				offset,
-				filepath.Base(path),
-				len(contents[path]),
-			),
-		)
+		descriptions = append(descriptions, description)
 	}
 	return descriptions, nil
+}
+
+// damageFile inverts bytes of, zeroes sectors of, truncates, deletes or swaps one of the files in contents.
+func damageFile(contents map[string][]byte, random *rand.Rand) (description string, _ error) {
+	const sectorBytes = 512
+	paths := slices.Sorted(maps.Keys(contents))
+	path, otherPath := paths[random.IntN(len(paths))], paths[random.IntN(len(paths))]
+	data := contents[path]
+	offset := random.IntN(len(data))
+	name := fmt.Sprintf("%s (%d bytes used)", filepath.Base(path), len(data))
+	switch choice := random.IntN(6); {
+	case choice == 0:
+		return fmt.Sprintf("%s cut to %d bytes", name, offset), os.Truncate(path, int64(offset))
+	case choice == 1:
+		return name + " deleted", os.Remove(path)
+	case choice == 2 && otherPath != path:
+		temporaryPath := path + ".swapped"
+		err := errors.Join(os.Rename(path, temporaryPath), os.Rename(otherPath, path), os.Rename(temporaryPath, otherPath))
+		return name + " swapped with " + filepath.Base(otherPath), err
+	case choice == 3:
+		offset -= offset % sectorBytes
+		zeros := make([]byte, min(sectorBytes<<random.IntN(10), len(data)-offset))
+		return fmt.Sprintf("%d zeros at offset %d of %s", len(zeros), offset, name), overwriteFile(path, offset, zeros)
+	}
+	region := data[offset:min(offset+1<<random.IntN(10), len(data))]
+	for index := range region {
+		region[index] ^= 0xff
+	}
+	description = fmt.Sprintf("%d inverted bytes at offset %d of %s", len(region), offset, name)
+	return description, overwriteFile(path, offset, region)
+}
+
+func overwriteFile(path string, offset int, data []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, int64(offset))
+	return errors.Join(err, file.Close())
 }
 
 // ScanDisks records which secrets occur in each node's directory, its log included. secrets maps each to whether it is erased.
