@@ -1837,8 +1837,11 @@ type ExportRequest struct {
 	Offender string `protobuf:"bytes,5,opt,name=offender,proto3" json:"offender,omitempty"`
 	// Opens the terms of the proposal's commit, which name its approvals. It is copied into the bundle.
 	CommitDisclosure []byte `protobuf:"bytes,6,opt,name=commit_disclosure,json=commitDisclosure,proto3" json:"commit_disclosure,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Also export own blocks that no other organization is known to hold. If all three nodes are then restored from a
+	// backup, the bundle can convict the organization.
+	AllowUnreplicated bool `protobuf:"varint,7,opt,name=allow_unreplicated,json=allowUnreplicated,proto3" json:"allow_unreplicated,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
@@ -1911,6 +1914,13 @@ func (x *ExportRequest) GetCommitDisclosure() []byte {
 		return x.CommitDisclosure
 	}
 	return nil
+}
+
+func (x *ExportRequest) GetAllowUnreplicated() bool {
+	if x != nil {
+		return x.AllowUnreplicated
+	}
+	return false
 }
 
 type ExportResponse struct {
@@ -2085,14 +2095,15 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\x0e2\x13.lace.v1.ChangeKindR\x04kind\x12-\n" +
 	"\bdecision\x18\x02 \x01(\v2\x11.lace.v1.DecisionR\bdecision\x120\n" +
 	"\averdict\x18\x03 \x01(\v2\x16.lace.v1.MemberVerdictR\averdict\x12=\n" +
-	"\x0eprevious_state\x18\x04 \x01(\x0e2\x16.lace.v1.DecisionStateR\rpreviousState\"\xf9\x01\n" +
+	"\x0eprevious_state\x18\x04 \x01(\x0e2\x16.lace.v1.DecisionStateR\rpreviousState\"\xa8\x02\n" +
 	"\rExportRequest\x12-\n" +
 	"\bproposal\x18\x01 \x01(\v2\x11.lace.v1.ProposalR\bproposal\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12$\n" +
 	"\x05parts\x18\x04 \x01(\v2\x0e.lace.v1.PartsR\x05parts\x12\x1a\n" +
 	"\boffender\x18\x05 \x01(\tR\boffender\x12+\n" +
-	"\x11commit_disclosure\x18\x06 \x01(\fR\x10commitDisclosure\"&\n" +
+	"\x11commit_disclosure\x18\x06 \x01(\fR\x10commitDisclosure\x12-\n" +
+	"\x12allow_unreplicated\x18\a \x01(\bR\x11allowUnreplicated\"&\n" +
 	"\x0eExportResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk*\x8a\x01\n" +
 	"\aVerdict\x12\x17\n" +

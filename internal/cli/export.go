@@ -46,6 +46,9 @@ two adjacent records. Verdicts are readable only if the terms are opened.`,
 	flags.Var(timestampFlag{&f.from}, "from", "date or time at which the period starts")
 	flags.Var(timestampFlag{&f.before}, "before", "date or time at which the period ends")
 	flags.StringVarP(&f.outputDirectory, "output", "o", "", "new `directory` for the period")
+	flags.BoolVar(&f.request.AllowUnreplicated, "allow-unreplicated", false,
+		"also export own blocks that no peer holds, which can convict the organization after a restore")
+	command.MarkFlagsMutuallyExclusive("allow-unreplicated", "from")
 	command.MarkFlagsRequiredTogether("first", "last")
 	command.MarkFlagsRequiredTogether("from", "before", "output")
 	return command

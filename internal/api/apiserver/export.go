@@ -36,7 +36,8 @@ type exporter struct {
 	output chunkWriter
 	file   *bundle.Writer
 	// subjects has the ranges of the proposals that the verdicts of an interval answer.
-	subjects *rangeSet
+	subjects           *rangeSet
+	allowsUnreplicated bool
 
 	// detail describes the export in the access log.
 	detail   string
@@ -52,6 +53,7 @@ func (s *decisionService) Export(
 ) error {
 	admission.GetCall(ctx).Responses.MaxWait = exportMemoryWait
 	e := &exporter{decisionService: s, parts: parseParts(request.GetParts()), subjects: newRangeSet(s.view)}
+	e.allowsUnreplicated = request.GetAllowUnreplicated()
 	e.output = chunkWriter{stream: stream, beforeSend: func() error { return e.logDisclosures(ctx) }}
 	e.detail = fmt.Sprintf("parts %v", e.parts)
 	isInterval := request.GetFirstSequence() != 0 || request.GetLastSequence() != 0
@@ -301,7 +303,10 @@ func (e *exporter) waitForErasure(ctx context.Context, sequence uint64) (feed.Bl
 	return erasure, err
 }
 
-func (e *exporter) writeAttestation(_ context.Context, signed *block.HashedRange) error {
+func (e *exporter) writeAttestation(ctx context.Context, signed *block.HashedRange) error {
+	if err := e.waitForReplication(ctx, signed.LastID()); err != nil {
+		return err
+	}
 	attestation, err := feed.Attest(e.view, signed)
 	if err != nil {
 		return err

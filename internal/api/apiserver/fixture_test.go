@@ -49,16 +49,19 @@ type fixture struct {
 
 type fakeReplica struct {
 	Replica
-	roster       *roster.Roster
-	isRecovering atomic.Bool
-	isStale      atomic.Bool
-	proof        atomic.Pointer[block.EquivocationProof]
+	roster         *roster.Roster
+	isRecovering   atomic.Bool
+	isStale        atomic.Bool
+	isUnreplicated atomic.Bool
+	proof          atomic.Pointer[block.EquivocationProof]
 }
 
 func (r *fakeReplica) Roster() *roster.Roster { return r.roster }
 func (r *fakeReplica) IsRecovered() bool      { return !r.isRecovering.Load() }
 func (r *fakeReplica) IsCatchingUp() bool     { return false }
 func (r *fakeReplica) Status() replica.Status { return replica.Status{WaitingFor: "node 1"} }
+
+func (r *fakeReplica) IsHeldByPeer(uint64) bool { return !r.isUnreplicated.Load() }
 
 func (r *fakeReplica) CheckCurrent() error {
 	if r.isStale.Load() {

@@ -35,6 +35,7 @@ type Replica interface {
 	Evidence() []*block.EquivocationProof
 	IsBarred(member block.MemberID) bool
 	IsRecovered() bool
+	IsHeldByPeer(ownSequence uint64) bool
 	CheckCurrent() error
 	IsCatchingUp() bool
 	OverrideRecovery()

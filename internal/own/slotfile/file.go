@@ -112,11 +112,12 @@ func (f *File) Fill(first, end uint64, slot []byte) error {
 
 // EncodeFile returns the contents of a new file after Write(first, slots) and Sync(stamp).
 func (l Layout) EncodeFile(stamp, first uint64, slots []byte) []byte {
-	contents := make([]byte, int(first)*l.SlotBytes)
+	contents := make([]byte, int(first)*l.SlotBytes+len(slots))
 	binary.LittleEndian.PutUint64(contents, stamp)
 	l.setChecksums(0, contents[:l.SlotBytes])
 	l.setChecksums(first, slots)
-	return append(contents, slots...)
+	copy(contents[int(first)*l.SlotBytes:], slots)
+	return contents
 }
 
 func (l Layout) setChecksums(first uint64, slots []byte) {
