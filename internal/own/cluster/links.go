@@ -121,9 +121,14 @@ func (n *Node) HandleOpen(link network.Link) {
 		n.fence.announce()
 		return nil
 	})
-	if !isPosted {
-		link.Close(errors.New("the sequencer has stopped"))
+	if isPosted {
+		return
 	}
+	reason := errors.New("the sequencer has stopped")
+	if cause := n.stopReason.Load(); cause != nil {
+		reason = fmt.Errorf("%w: %w", reason, *cause)
+	}
+	link.Close(reason)
 }
 
 // HandleReadable implements network.Handler.

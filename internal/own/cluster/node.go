@@ -23,6 +23,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -125,6 +126,8 @@ type Node struct {
 	isExcluded bool
 	// supersededReason is not empty once the node must not even answer its siblings.
 	supersededReason string
+	// stopReason is the argument of Stop. Links that open afterwards are closed with it.
+	stopReason atomic.Pointer[error]
 }
 
 // Open returns a node that does nothing until Start.
@@ -180,6 +183,7 @@ func (n *Node) Start() error {
 
 // Stop closes the links and updates Options.Process, after the Executor has stopped.
 func (n *Node) Stop(reason error) {
+	n.stopReason.Store(&reason)
 	for _, peer := range n.siblings {
 		if peer.link != nil {
 			peer.link.Close(reason)
