@@ -2,6 +2,7 @@ package core
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/membership"
 	"github.com/salvora/blocklace/internal/node/datadir"
+	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/roster"
 )
@@ -68,15 +70,15 @@ func Check(ctx context.Context, options CheckOptions) (CheckReport, error) {
 		report.Problems = append(report.Problems, "graph: "+problem)
 	}
 
-	own, err := sequencer.Check(
-		options.FS,
-		locate(datadir.Own),
-		members.NetworkID(),
-		options.Member,
-		func(done, total int64) {
-			options.OnProgress("content bytes", done, total)
-		},
-	)
+	own, err := sequencer.Check(options.FS, locate(datadir.Own), members.NetworkID(), options.Member,
+		func(done, total int64) { options.OnProgress("own blocks", done, total) })
+	if err != nil {
+		return report, err
+	}
+	err = cluster.CheckRecord(options.FS, locate(datadir.Own))
+	if errors.Is(err, cluster.ErrCorruptRecord) {
+		own.Problems, err = append(own.Problems, err.Error()), nil
+	}
 	report.RecordCount, report.ErasedCount = own.RecordCount, own.ErasedCount
 	for _, problem := range own.Problems {
 		report.Problems = append(report.Problems, "own chain: "+problem)
