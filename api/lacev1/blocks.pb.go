@@ -903,7 +903,9 @@ type GetFrontierResponse struct {
 	// Block IDs. A creator has several heads only after a fork.
 	Heads []string `protobuf:"bytes,1,rep,name=heads,proto3" json:"heads,omitempty"`
 	// A cursor that resumes after these heads.
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Forks have made more than 32,768 heads, so only each creator's highest is listed.
+	Truncated     bool `protobuf:"varint,3,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -950,6 +952,13 @@ func (x *GetFrontierResponse) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *GetFrontierResponse) GetTruncated() bool {
+	if x != nil {
+		return x.Truncated
+	}
+	return false
 }
 
 type WatchFrontierRequest struct {
@@ -1014,7 +1023,9 @@ type WatchFrontierResponse struct {
 	// The same heads in the canonical frontier encoding.
 	PackedHeads []byte `protobuf:"bytes,2,opt,name=packed_heads,json=packedHeads,proto3" json:"packed_heads,omitempty"`
 	// When the node read the frontier, by its own clock.
-	ObservedAt    *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=observed_at,json=observedAt,proto3" json:"observed_at,omitempty"`
+	ObservedAt *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=observed_at,json=observedAt,proto3" json:"observed_at,omitempty"`
+	// As in GetFrontierResponse.
+	Truncated     bool `protobuf:"varint,4,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1068,6 +1079,13 @@ func (x *WatchFrontierResponse) GetObservedAt() *timestamppb.Timestamp {
 		return x.ObservedAt
 	}
 	return nil
+}
+
+func (x *WatchFrontierResponse) GetTruncated() bool {
+	if x != nil {
+		return x.Truncated
+	}
+	return false
 }
 
 type GetWitnessesRequest struct {
@@ -1329,18 +1347,20 @@ const file_lacev1_blocks_proto_rawDesc = "" +
 	"\bevidence\x18\x03 \x03(\v2\x11.lace.v1.EvidenceR\bevidence\x128\n" +
 	"\fattestations\x18\x04 \x03(\v2\x14.lace.v1.AttestationR\fattestations\x12\x19\n" +
 	"\bhas_more\x18\x05 \x01(\bR\ahasMore\"\x14\n" +
-	"\x12GetFrontierRequest\"C\n" +
+	"\x12GetFrontierRequest\"a\n" +
 	"\x13GetFrontierResponse\x12\x14\n" +
 	"\x05heads\x18\x01 \x03(\tR\x05heads\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"e\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1c\n" +
+	"\ttruncated\x18\x03 \x01(\bR\ttruncated\"e\n" +
 	"\x14WatchFrontierRequest\x125\n" +
 	"\binterval\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\binterval\x12\x16\n" +
-	"\x06packed\x18\x02 \x01(\bR\x06packed\"\x8d\x01\n" +
+	"\x06packed\x18\x02 \x01(\bR\x06packed\"\xab\x01\n" +
 	"\x15WatchFrontierResponse\x12\x14\n" +
 	"\x05heads\x18\x01 \x03(\tR\x05heads\x12!\n" +
 	"\fpacked_heads\x18\x02 \x01(\fR\vpackedHeads\x12;\n" +
 	"\vobserved_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"observedAt\"q\n" +
+	"observedAt\x12\x1c\n" +
+	"\ttruncated\x18\x04 \x01(\bR\ttruncated\"q\n" +
 	"\x13GetWitnessesRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\tmin_count\x18\x02 \x01(\rR\bminCount\x12-\n" +

@@ -63,9 +63,13 @@ var policies = map[string]policy{
 	lacev1.LaceServiceRotateSigningKeyProcedure: {right: auth.Administer},
 }
 
+type sessionKey struct{}
+
 // intercept enforces each procedure's policy and translates its error.
 func (s *backend) intercept(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+		info, _ := connect.CallInfoForServerContext(ctx)
+		ctx = context.WithValue(ctx, sessionKey{}, s.Tokens.NewSession(info.RequestHeader().Get("Authorization")))
 		required := policies[spec.Procedure]
 		if err := s.checkAccess(ctx, required); err != nil {
 			return err
@@ -113,8 +117,8 @@ func (s *backend) authorize(ctx context.Context, right auth.Right) (*auth.Token,
 }
 
 func (s *backend) authenticate(ctx context.Context) (*auth.Token, error) {
-	info, _ := connect.CallInfoForServerContext(ctx)
-	token, err := s.Tokens.Authenticate(info.RequestHeader().Get("Authorization"))
+	session, _ := ctx.Value(sessionKey{}).(*auth.Session)
+	token, err := session.GetToken()
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnauthenticated, err.Error())
 	}

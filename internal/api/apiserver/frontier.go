@@ -2,6 +2,8 @@ package apiserver
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -13,11 +15,30 @@ import (
 	"github.com/salvora/blocklace/internal/graph/feed"
 )
 
-const defaultFrontierInterval = 20 * time.Millisecond
+const (
+	defaultFrontierInterval = 20 * time.Millisecond
+	// maxFrontierHeads keeps a response below the 4 MiB that clients accept. Only forks can exceed it.
+	maxFrontierHeads = 1 << 15
+)
+
+// limitHeads drops the lower fork branches of a frontier that exceeds maxFrontierHeads.
+func limitHeads(heads block.Frontier) (_ block.Frontier, isTruncated bool) {
+	if len(heads) <= maxFrontierHeads {
+		return heads, false
+	}
+	highest := map[block.MemberID]block.ID{}
+	for _, head := range heads {
+		if head.Compare(highest[head.Creator]) > 0 {
+			highest[head.Creator] = head
+		}
+	}
+	return block.NewFrontier(slices.Collect(maps.Values(highest))), true
+}
 
 func (s *blockService) GetFrontier(context.Context, *lacev1.GetFrontierRequest) (*lacev1.GetFrontierResponse, error) {
 	frontier, cursor, err := feed.GetEndCursor(s.view)
-	return &lacev1.GetFrontierResponse{Heads: formatAll(frontier), Cursor: cursor.Encode()}, err
+	heads, isTruncated := limitHeads(frontier)
+	return &lacev1.GetFrontierResponse{Heads: formatAll(heads), Truncated: isTruncated, Cursor: cursor.Encode()}, err
 }
 
 func (s *blockService) WatchFrontier(
@@ -47,6 +68,7 @@ func (s *blockService) WatchFrontier(
 		}
 		if len(delta) > 0 || isDue {
 			beat.sentAt = now
+			delta, response.Truncated = limitHeads(delta)
 			if request.GetPacked() {
 				response.PackedHeads = delta.AppendEncoding(response.PackedHeads[:0])
 			} else {

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -145,5 +146,20 @@ func TestGRPCClientAppendsOnlyWhatItCanDisclose(t *testing.T) {
 		if status != scenario.expectedStatus {
 			t.Errorf("%+v: status is %q", scenario, status)
 		}
+	}
+}
+
+func TestFrontierOfManyForksFitsADefaultClient(t *testing.T) {
+	heads := block.Frontier{{Creator: block.MemberID{1}, Sequence: 1}}
+	for index := range uint64(maxFrontierHeads - 1) {
+		heads = append(heads, block.ID{Creator: block.MemberID{2}, Sequence: block.MaxSequence - index})
+	}
+	kept, isTruncated := limitHeads(heads)
+	if size := proto.Size(&lacev1.GetFrontierResponse{Heads: formatAll(kept)}); isTruncated || size > defaultReceiveBytes {
+		t.Errorf("the largest frontier has %d bytes, and truncated is %t", size, isTruncated)
+	}
+	kept, isTruncated = limitHeads(append(heads, block.ID{Creator: block.MemberID{2}, Sequence: 1}))
+	if !isTruncated || !slices.Equal(kept, heads[:2]) {
+		t.Errorf("%d heads are kept, and truncated is %t; expected the highest of two creators", len(kept), isTruncated)
 	}
 }

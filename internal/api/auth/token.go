@@ -101,14 +101,33 @@ func (a *Authenticator) Replace(tokens []Token) error {
 
 // Authenticate returns the token for the value of an Authorization header. The caller must not modify it.
 func (a *Authenticator) Authenticate(authorization string) (*Token, error) {
+	return a.NewSession(authorization).GetToken()
+}
+
+// Session authenticates the messages of one call. It hashes the secret once, and still sees at each
+// message whether the token was replaced or has expired. It is safe for concurrent use.
+type Session struct {
+	authenticator *Authenticator
+	isBearer      bool
+	hash          [sha256.Size]byte
+}
+
+// NewSession returns the session for the value of an Authorization header.
+func (a *Authenticator) NewSession(authorization string) *Session {
 	scheme, secret, _ := strings.Cut(authorization, " ")
-	if !strings.EqualFold(scheme, "Bearer") {
+	hash := sha256.Sum256([]byte(strings.TrimSpace(secret)))
+	return &Session{authenticator: a, isBearer: strings.EqualFold(scheme, "Bearer"), hash: hash}
+}
+
+// GetToken returns the session's token, if it is valid now. The caller must not modify it.
+func (s *Session) GetToken() (*Token, error) {
+	if !s.isBearer {
 		return nil, ErrMissingToken
 	}
 	var token *Token
-	if tokens := a.tokens.Load(); tokens != nil {
+	if tokens := s.authenticator.tokens.Load(); tokens != nil {
 		// The look-up's timing depends only on the hash, which reveals nothing about a valid secret.
-		token = (*tokens)[sha256.Sum256([]byte(strings.TrimSpace(secret)))]
+		token = (*tokens)[s.hash]
 	}
 	if token == nil {
 		return nil, ErrUnknownToken
