@@ -130,7 +130,8 @@ func (a *archiveReader) readFiles(visit func(name string, data io.Reader) error)
 			return a.verifyChecksums()
 		}
 		data := io.TeeReader(a.tar, a.checksums.startEntry(header.Name))
-		if err = visit(header.Name, data); err == nil {
+		err = visit(header.Name, data)
+		if err == nil {
 			_, err = io.Copy(io.Discard, data)
 		}
 		if err != nil {
@@ -147,7 +148,8 @@ func (a *archiveReader) verifyChecksums() error {
 	}
 	for line := range bytes.Lines(computed) {
 		var isMatch bool
-		if stored, isMatch = bytes.CutPrefix(stored, line); !isMatch {
+		stored, isMatch = bytes.CutPrefix(stored, line)
+		if !isMatch {
 			return fmt.Errorf(
 				"backup is corrupt: entry %q does not match %s",
 				bytes.TrimSpace(line[2*sha256.Size:]),

@@ -73,7 +73,8 @@ func (c *Chain) applyItem(item *storedItem, commandOffset int64) (outcome Outcom
 	case ItemLastErasure:
 		c.unresolvedSequence = 0
 	default:
-		if outcome.DuplicateOf, err = c.findKeyAfter(item.Key, item.KeyCheckedSequence); err != nil {
+		outcome.DuplicateOf, err = c.findKeyAfter(item.Key, item.KeyCheckedSequence)
+		if err != nil {
 			return outcome, err
 		}
 		if outcome.DuplicateOf == 0 {

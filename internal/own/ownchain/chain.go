@@ -128,10 +128,12 @@ func newChain(options Options, log *raftlog.Log, checkpoint state) *Chain {
 
 // openIndexes fails with slotfile.ErrCorrupt unless the log, the indexes and the checkpoint belong together.
 func (c *Chain) openIndexes(open slotfile.OpenFunc) (err error) {
-	if c.blocks, err = c.openIndex(open, blockFileName, blockSlotBytes); err != nil {
+	c.blocks, err = c.openIndex(open, blockFileName, blockSlotBytes)
+	if err != nil {
 		return err
 	}
-	if c.summaries, err = c.openIndex(open, summaryFileName, summarySlotBytes); err != nil {
+	c.summaries, err = c.openIndex(open, summaryFileName, summarySlotBytes)
+	if err != nil {
 		return err
 	}
 	keys, err := c.openIndex(open, keyFileName, keySlotBytes)

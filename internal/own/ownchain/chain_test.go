@@ -82,7 +82,11 @@ func TestLoadedChainOpensAndListsWithoutScanning(t *testing.T) {
 		{RecordFilter{Kind: "rare", Limit: 2}, []uint64{20_000, 40_000, 60_000}},
 		{RecordFilter{Kind: "rare", LastSequence: 39_999}, []uint64{20_000}},
 		{RecordFilter{Kind: "absent"}, nil},
-		{RecordFilter{RecordedFrom: testEpoch.Add(1024 * time.Second), RecordedBefore: testEpoch.Add(1026 * time.Second)}, []uint64{1024, 1025}},
+		{RecordFilter{IdempotencyKey: "unused"}, nil},
+		{
+			RecordFilter{RecordedFrom: testEpoch.Add(1024 * time.Second), RecordedBefore: testEpoch.Add(1026 * time.Second)},
+			[]uint64{1024, 1025},
+		},
 		{RecordFilter{RecordedFrom: testEpoch.Add(60_499*time.Second + time.Millisecond)}, []uint64{60_500}},
 	} {
 		var sequences []uint64
@@ -94,7 +98,8 @@ func TestLoadedChainOpensAndListsWithoutScanning(t *testing.T) {
 			}
 			filter.FirstSequence, hasMore = page.NextSequence, page.HasMore
 		}
-		if readBytes = disk.GetReadBytes() - readBytes; !slices.Equal(sequences, test.expected) || readBytes > 300<<10 {
+		readBytes = disk.GetReadBytes() - readBytes
+		if !slices.Equal(sequences, test.expected) || readBytes > 300<<10 {
 			t.Errorf(
 				"filter %+v selects %v and reads %d bytes, expected %v and at most 300 KiB",
 				test.filter,
@@ -109,10 +114,8 @@ func TestLoadedChainOpensAndListsWithoutScanning(t *testing.T) {
 		string(kept.Record.Payload.Content) != "payload 3." {
 		t.Fatalf("blocks 2 and 3 are %+v and %+v, expected erased and available", erased, kept)
 	}
-	if report := testnetwork.Must(
-		Check(getOptions(disk.FS()), nil),
-	); report.RecordCount != 60_499 || report.ErasedCount != 1 ||
-		len(report.Problems) > 0 {
+	report := testnetwork.Must(Check(getOptions(disk.FS()), nil))
+	if report.RecordCount != 60_499 || report.ErasedCount != 1 || len(report.Problems) > 0 {
 		t.Fatalf("check reports %+v", report)
 	}
 }
@@ -139,7 +142,8 @@ func appendKeyedRecords(t *testing.T, chain *Chain, first, last uint64) {
 	var proposal Proposal
 	for sequence := first; sequence <= last; sequence++ {
 		item, content := NewRecordItem(testMember.ID, newRecord(sequence))
-		if item.Key = getKey(sequence); sequence == 1 {
+		item.Key = getKey(sequence)
+		if sequence == 1 {
 			item.Header.Credential = &testMember.Credential
 		}
 		proposal.Items, proposal.Contents = append(proposal.Items, item.Encode()), append(proposal.Contents, content)
@@ -170,12 +174,9 @@ func TestKeysSurviveInterruptedCheckpoints(t *testing.T) {
 		requireNoError(t, (&Loader{chain: chain}).writeCheckpoint())
 	}
 	for sequence := uint64(1); sequence <= batchSize*batchCount; sequence++ {
-		if found, absent := testnetwork.Must(
-			chain.FindKey(getKey(sequence)),
-		), testnetwork.Must(
-			chain.FindKey(getKey(sequence<<32)),
-		); found != sequence ||
-			absent != 0 {
+		found := testnetwork.Must(chain.FindKey(getKey(sequence)))
+		absent := testnetwork.Must(chain.FindKey(getKey(sequence << 32)))
+		if found != sequence || absent != 0 {
 			t.Fatalf("key %d has sequence %d, and an unused key has %d", sequence, found, absent)
 		}
 	}

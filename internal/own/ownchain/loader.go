@@ -42,7 +42,8 @@ func (l *Loader) Add(header *block.Header, record *block.Record, isErased bool) 
 	if header.Empty {
 		item.Kind = ItemEmpty
 	} else if record != nil {
-		if item, content = NewRecordItem(header.Creator, record); item.Header.Commitment != header.Commitment {
+		item, content = NewRecordItem(header.Creator, record)
+		if item.Header.Commitment != header.Commitment {
 			return fmt.Errorf("record does not yield the commitment of block %d", header.Sequence)
 		}
 		if isErased {

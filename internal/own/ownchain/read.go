@@ -127,7 +127,8 @@ func (c *Chain) readSlotContent(sequence uint64, slot *blockSlot, includesConten
 		}
 	}
 	if slot.state == ContentErased {
-		if content.ErasureSequence, err = c.FindKey(getErasureKey(sequence)); err != nil {
+		content.ErasureSequence, err = c.FindKey(getErasureKey(sequence))
+		if err != nil {
 			return Content{}, err
 		}
 	}

@@ -54,11 +54,8 @@ func writeAll(t *testing.T, log *Log) {
 func checkLast(t *testing.T, log *Log, expected Position) {
 	t.Helper()
 	entry, _, err := log.ReadEntry(expected.Index)
-	if requireNoError(
-		t,
-		err,
-	); log.Durable() != expected ||
-		!bytes.HasSuffix(entry.GetData(), getContent(expected.Term, expected.Index)) {
+	requireNoError(t, err)
+	if log.Durable() != expected || !bytes.HasSuffix(entry.GetData(), getContent(expected.Term, expected.Index)) {
 		t.Fatalf("log is durable to %+v and has data %q, expected %+v", log.Durable(), entry.GetData(), expected)
 	}
 }
@@ -158,13 +155,8 @@ func TestVoteSurvivesAndForeignStateIsRefused(t *testing.T) {
 	slot := log.state.encode(log.identity)
 	slot[0]++
 	requireNoError(t, log.stateFile.Write(1, slot))
-	if _, err := Open(
-		disk.FS(),
-		"own",
-		Identity{1},
-		0,
-	); err == nil || errors.Is(err, slotfile.ErrCorrupt) ||
-		!strings.Contains(err.Error(), "version 3") {
+	_, err := Open(disk.FS(), "own", Identity{1}, 0)
+	if err == nil || errors.Is(err, slotfile.ErrCorrupt) || !strings.Contains(err.Error(), "version 3") {
 		t.Fatalf("error for a later format is %v", err)
 	}
 }

@@ -99,7 +99,8 @@ func (l *Log) seekCheckpoint(index uint64) error {
 	if err != nil {
 		return err
 	}
-	if _, err = l.Read(stored.prefix); errors.Is(err, ErrChecksum) || stored.getEnd() > l.fileBytes {
+	_, err = l.Read(stored.prefix)
+	if errors.Is(err, ErrChecksum) || stored.getEnd() > l.fileBytes {
 		return fmt.Errorf("%w: the log does not hold entry %d of the checkpoint", slotfile.ErrCorrupt, index)
 	}
 	l.last.Term, l.endOffset = stored.term, stored.getEnd()

@@ -110,7 +110,8 @@ func (l *Log) PendingOverwriteCount() int {
 // Protect records with the next write that the log up to offset is committed,
 // as far as it is durable. Open then keeps those entries whatever their content.
 func (l *Log) Protect(offset int64) {
-	if offset = min(offset, l.durableOffset); offset > l.state.protectedOffset {
+	offset = min(offset, l.durableOffset)
+	if offset > l.state.protectedOffset {
 		l.state.protectedOffset, l.isStateChanged = offset, true
 	}
 }

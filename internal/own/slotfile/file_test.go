@@ -42,7 +42,8 @@ func TestEveryBitFlipAndMisplacedSlotIsDetected(t *testing.T) {
 	if _, err := table.file.WriteAt(slot, 3*slotBytes); err != nil {
 		t.Fatal(err)
 	}
-	if errs = append(errs, table.Verify(0, 5)); len(errs) != 8*5*slotBytes+4 {
+	errs = append(errs, table.Verify(0, 5))
+	if len(errs) != 8*5*slotBytes+4 {
 		t.Fatalf("%d checks have failed, expected %d", len(errs), 8*5*slotBytes+4)
 	}
 	for i, err := range errs {
