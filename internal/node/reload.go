@@ -101,5 +101,8 @@ func (k *currentKeyring) Credentials() []block.Credential {
 }
 
 func (k *currentKeyring) Signer(key block.PublicKey) (crypto.Signer, bool) {
+	if failure := (*node)(k).getKeyFailure(); failure != nil && failure.key == key {
+		return nil, false
+	}
 	return k.setup.Load().Keyring.Signer(key)
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -43,7 +44,16 @@ func (i *instance) probeSigningKey() {
 	case err == nil && previous != nil:
 		n.logger.Info("signing works again")
 	}
+	if err != nil {
+		err = &keyFailure{err, key}
+	}
 	n.signingKeyError.Store(&err)
+}
+
+// keyFailure is why key cannot sign. The sequencer then refuses appends before it commits them, and yields leadership.
+type keyFailure struct {
+	error
+	key block.PublicKey
 }
 
 func (n *node) getSigningKeyError() error {
@@ -51,4 +61,9 @@ func (n *node) getSigningKeyError() error {
 		return *err
 	}
 	return nil
+}
+
+func (n *node) getKeyFailure() *keyFailure {
+	failure, _ := errors.AsType[*keyFailure](n.getSigningKeyError())
+	return failure
 }

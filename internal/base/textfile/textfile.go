@@ -29,8 +29,8 @@ func NewReader(source io.Reader) io.Reader {
 	return transform.NewReader(source, unicode.BOMOverride(transform.Nop))
 }
 
-// Read returns the text of source in UTF-8, without byte order marks at the start of a line. maxBytes applies to
-// the decoded text, so it does not depend on the encoding.
+// Read returns the text of source in UTF-8, with LF line endings and without byte order marks at the start of a
+// line. maxBytes applies to the decoded text, so it does not depend on the encoding.
 func Read(source io.Reader, maxBytes int) ([]byte, error) {
 	errTooLarge := fmt.Errorf("text exceeds the limit of %d bytes", maxBytes)
 	// UTF-16 takes at most twice the bytes of UTF-8, and two for its mark.
@@ -60,8 +60,11 @@ func Read(source io.Reader, maxBytes int) ([]byte, error) {
 		chunks = append(chunks, chunk)
 	}
 	text := bytes.Join(chunks, nil)
-	if innerMark := []byte("\n" + ByteOrderMark); bytes.Contains(text, innerMark) {
-		text = bytes.ReplaceAll(text, innerMark, []byte("\n"))
+	for _, lineEnd := range []string{"\r\n", "\r", "\n" + ByteOrderMark} {
+		// ReplaceAll would copy even a text without a match.
+		if bytes.Contains(text, []byte(lineEnd)) {
+			text = bytes.ReplaceAll(text, []byte(lineEnd), []byte("\n"))
+		}
 	}
 	return text, nil
 }

@@ -20,6 +20,8 @@ func TestEveryEncodingGivesTheSameTextAndLimit(t *testing.T) {
 	const first, second = "Crédit\n", "a \ufeff inside a line stays\n"
 	for name, content := range map[string]string{
 		"plain":               first + second,
+		"CR":                  strings.ReplaceAll(first+second, "\n", "\r"),
+		"CRLF":                strings.ReplaceAll(first+second, "\n", "\r\n"),
 		"UTF-16BE":            encodeUTF16(first+second, unicode.BigEndian),
 		"concatenated UTF-8":  ByteOrderMark + first + ByteOrderMark + second,
 		"concatenated UTF-16": encodeUTF16(first, unicode.LittleEndian) + encodeUTF16(second, unicode.LittleEndian),

@@ -83,17 +83,28 @@ func readBatches(ctx context.Context, input io.Reader) iter.Seq2[*batch, error] 
 	}
 }
 
-// newLineSplitter returns a split function that searches each byte once. bufio.ScanLines searches an incomplete
-// line again after every read, which takes quadratic time.
+// newLineSplitter returns a split function for lines that end in LF, CRLF or CR. It searches each byte once, whereas
+// bufio.ScanLines searches an incomplete line again after every read, which takes quadratic time.
 func newLineSplitter() bufio.SplitFunc {
 	searchedBytes := 0
-	return func(data []byte, isAtEnd bool) (int, []byte, error) {
-		if !isAtEnd && bytes.IndexByte(data[searchedBytes:], '\n') < 0 {
-			searchedBytes = len(data)
+	return func(data []byte, isAtEnd bool) (advance int, line []byte, err error) {
+		end := len(data)
+		// Two searches for one byte are much faster than one for either.
+		for _, terminator := range []byte("\r\n") {
+			if index := bytes.IndexByte(data[searchedBytes:end], terminator); index >= 0 {
+				end = searchedBytes + index
+			}
+		}
+		rest := data[end:]
+		if len(data) == 0 || !isAtEnd && (len(rest) == 0 || string(rest) == "\r") {
+			searchedBytes = end
 			return 0, nil, nil
 		}
 		searchedBytes = 0
-		return bufio.ScanLines(data, isAtEnd)
+		if bytes.HasPrefix(rest, []byte("\r\n")) {
+			return end + 2, data[:end], nil
+		}
+		return min(end+1, len(data)), data[:end], nil
 	}
 }
 

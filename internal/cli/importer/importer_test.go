@@ -93,6 +93,7 @@ func TestSavedFormsGiveTheSameRecords(t *testing.T) {
 		"concatenated":     "\ufeff" + strings.Replace(clean, "\n{", "\n\ufeff{", 1),
 		"UTF-16":           utf16,
 		"CRLF":             strings.ReplaceAll(clean, "\n", "\r\n"),
+		"CR":               strings.ReplaceAll(clean, "\n", "\r"),
 		"empty lines":      "\n" + strings.ReplaceAll(clean, "\n", " \n\n"),
 		"no final newline": strings.TrimSpace(clean),
 		"uppercase field":  strings.Replace(clean, "kind", "Kind", 1),

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"strings"
 	"time"
 
 	"github.com/salvora/blocklace/internal/graph/membership"
@@ -84,6 +85,9 @@ func copyFiles(archive *archiveWriter, directory fs.FS, pattern string) error {
 		return err
 	}
 	for _, name := range names {
+		if strings.HasPrefix(path.Base(name), ".") {
+			continue // An operating system or a file server has put it there.
+		}
 		data, err := fs.ReadFile(directory, name)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue // An operator may move access log segments away.

@@ -33,7 +33,7 @@ func (e *environment) getSigner(sequence uint64) (crypto.Signer, error) {
 	}
 	signer, isHeld := e.Keyring.Signer(key)
 	if !isHeld {
-		return nil, fmt.Errorf("%w: the node lacks signing key %s", ErrUnavailable, key)
+		return nil, fmt.Errorf("%w: the node lacks signing key %s, or cannot use it", ErrUnavailable, key)
 	}
 	return signer, nil
 }

@@ -12,7 +12,8 @@
  * @typedef {{role: string, leader_index?: number, term: string, committed_sequence: string, alarm: string}} Cluster
  * @typedef {{member: string, member_name: string, node_index: number, since: string}} DownLink
  * @typedef {{id: string, name: string, head_sequence: string, lag_blocks: string, lag_known: boolean,
- *   unreachable_since?: string, barred: boolean}} MemberStatus
+ *   unreachable_since?: string, barred: boolean,
+ *   quota?: {base_bytes: string, used_bytes: string, exhausted: boolean}}} MemberStatus
  * @typedef {{member_name: string, verdict: string, block_id: string, disputed: boolean}} MemberVerdict
  * @typedef {{id: string, proposer_name: string, state: string, overdue: boolean, verdicts: MemberVerdict[]}} Decision
  * @typedef {{active: boolean, source: string, remaining_blocks: string, blocks_per_second: number}} CatchUp

@@ -14,6 +14,12 @@ export function formatLag(members) {
   return lagBlocks > 0 ? `≥ ${formatNumber(lagBlocks)}` : "unknown";
 }
 
+/** @param {MemberStatus} member */
+export function formatQuota({ quota }) {
+  const baseBytes = Number(quota?.base_bytes ?? 0);
+  return baseBytes > 0 ? `${Math.floor((100 * Number(quota?.used_bytes)) / baseBytes)}%` : "–";
+}
+
 /** @param {Status} status */
 export function listUnreachableMembers(status) {
   return status.members.filter((member) => member.unreachable_since);
@@ -47,6 +53,9 @@ export function listNotices(status) {
   const warnings = status.waiting_for.map((reason) => `Not ready: waiting for ${reason}`);
   if (status.cluster?.alarm) {
     errors.push(`Signing has stopped: ${status.cluster.alarm}`);
+  }
+  for (const { name } of status.members.filter(({ quota }) => quota?.exhausted).slice(0, MAX_NAMED_MEMBERS)) {
+    warnings.push(`${name} has spent its storage quota, so its new blocks are deferred`);
   }
   const unreachable = listUnreachableMembers(status);
   if (status.peers_lost_at) {

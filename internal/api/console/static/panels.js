@@ -13,7 +13,7 @@ import {
   updateChildren,
 } from "./dom.js";
 import { formatCount, formatNumber, formatRoundTrip, formatSince } from "./format.js";
-import { createStateBadge, formatLag, listNotices, listUnreachableMembers } from "./lag.js";
+import { createStateBadge, formatLag, formatQuota, listNotices, listUnreachableMembers } from "./lag.js";
 
 /** @import { Activity } from "./activity.js" */
 /** @import { Evidence, Member, Status } from "./api.js" */
@@ -113,7 +113,7 @@ export function renderSummary(status, members, activity) {
   peerTile.classList.toggle("alarm", links.length === 0 && downCount > 0);
   const unreachableCount = listUnreachableMembers(status).length;
   const lagDetail = `${formatCount(unreachableCount, "member")} unreachable`;
-  const lagTile = createTile("Blocks behind", formatLag(status.members), lagDetail);
+  const lagTile = createTile("Blocks behind", status.peers_lost_at ? "unknown" : formatLag(status.members), lagDetail);
   lagTile.classList.toggle("alarm", status.peers_lost_at !== undefined);
   const rate = activity.rateHistory.at(-1);
   const evidenceCount = status.evidence_count;
@@ -169,9 +169,17 @@ export function renderMembers(status, members, activity, pinnedIds) {
       headSequence > 0 ? createBlockLink(`${id}:${headSequence}`, formatNumber(headSequence)) : "–",
       !current || current.barred ? "–" : formatLag([current]),
       formatNumber(rate),
+      current ? formatQuota(current) : "–",
     ];
   });
-  const columns = { Name: "name", State: "muted", Head: "number", Behind: "number", "Blocks/s": "number minor" };
+  const columns = {
+    Name: "name",
+    State: "muted",
+    Head: "number",
+    Behind: "number",
+    "Blocks/s": "number minor",
+    Quota: "number minor",
+  };
   const content = rows.length > 0 ? createTable(columns, rows) : createEmptyMessage("No member matches the filter.");
   updateChildren(container, [content]);
 }
