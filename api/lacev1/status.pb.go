@@ -327,8 +327,10 @@ type ClusterStatus struct {
 	PendingErasures uint64 `protobuf:"varint,9,opt,name=pending_erasures,json=pendingErasures,proto3" json:"pending_erasures,omitempty"`
 	// Corrupt regions of own records that no sibling has replaced yet.
 	PendingRepairs uint64 `protobuf:"varint,10,opt,name=pending_repairs,json=pendingRepairs,proto3" json:"pending_repairs,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Whether the node and one sibling work only with each other, because the third is absent. Either can then restart.
+	Paired        bool `protobuf:"varint,11,opt,name=paired,proto3" json:"paired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -429,6 +431,13 @@ func (x *ClusterStatus) GetPendingRepairs() uint64 {
 		return x.PendingRepairs
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetPaired() bool {
+	if x != nil {
+		return x.Paired
+	}
+	return false
 }
 
 type LinkStatus struct {
@@ -1328,7 +1337,7 @@ const file_lacev1_status_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aJ\n" +
 	"\x1cReceivedBlocksByCreatorEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x87\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9f\x03\n" +
 	"\rClusterStatus\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12&\n" +
 	"\fleader_index\x18\x02 \x01(\rH\x00R\vleaderIndex\x88\x01\x01\x12\x12\n" +
@@ -1341,7 +1350,8 @@ const file_lacev1_status_proto_rawDesc = "" +
 	"\x05alarm\x18\b \x01(\tR\x05alarm\x12)\n" +
 	"\x10pending_erasures\x18\t \x01(\x04R\x0fpendingErasures\x12'\n" +
 	"\x0fpending_repairs\x18\n" +
-	" \x01(\x04R\x0ependingRepairsB\x0f\n" +
+	" \x01(\x04R\x0ependingRepairs\x12\x16\n" +
+	"\x06paired\x18\v \x01(\bR\x06pairedB\x0f\n" +
 	"\r_leader_index\"\x86\x02\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +

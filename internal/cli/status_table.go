@@ -24,6 +24,9 @@ func (s nodeStatus) describeState() string {
 	if reason := status.GetBarredReason(); reason != "" {
 		parts = append(parts, "BARRED: "+reason)
 	}
+	if status.GetCluster().GetPaired() {
+		parts = append(parts, "paired with one sibling")
+	}
 	for _, problem := range status.GetProblems() {
 		parts = append(parts, "PROBLEM: "+problem)
 	}

@@ -23,7 +23,7 @@ func (s *adminService) GetStatus(context.Context, *lacev1.GetStatusRequest) (*la
 		NodeIndex:  uint32(s.Self.NodeIndex),
 		Version:    buildinfo.Version(),
 		Cluster: &lacev1.ClusterStatus{
-			Role: string(own.Role), Term: own.Term,
+			Role: string(own.Role), Paired: own.IsPaired, Term: own.Term,
 			CommittedSequence: own.Head.Sequence, ExposedSequence: s.view.Head(s.Self.Member).Sequence,
 			SigningKey: own.SigningKey.String(), SigningKeySequence: own.SigningKeySequence, Alarm: own.Alarm,
 			PendingErasures: uint64(own.PendingErasures), PendingRepairs: uint64(own.PendingRepairs),

@@ -2,6 +2,7 @@ package console_test
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -80,4 +81,30 @@ func TestOutagesOfMembersPeersAndTheOwnNodeAreShown(t *testing.T) {
 	killOrganization(0)
 	page.waitForText("#identity", "No answer")
 	page.waitForText(".stale #notices", "cannot reach 127.0.0.1")
+}
+
+func TestDecisionsAppearOnlyWithTheRight(t *testing.T) {
+	network := testdevnet.Start(t, organizations[:2])
+	own, other := network.Organizations[0], network.Organizations[1]
+	disclosure := filepath.Join(t.TempDir(), "disclosure.json")
+	id := runLace(t, own, "propose", "-", "--disclosure", disclosure)
+	runLace(t, other, "approve", disclosure)
+	runLace(t, own, "verdicts", id, "--wait-for", "birch-bank", "--wait", "1m")
+	runLace(t, own, "commit", id)
+	page := openConsole(t, own)
+	page.waitForText("#decisions tr", "committed")
+	page.waitForText("#decisions tr", "birch-bank: approve")
+	page.clickElement("#decisions [data-block]")
+	page.waitForText("#block", id)
+	if *screenshotDirectory != "" {
+		page.saveScreenshot(*screenshotDirectory + "/decisions.png")
+	}
+
+	tokenPath := filepath.Join(filepath.Dir(own.Nodes[0].Config), "tokens.toml")
+	token := runLace(t, own, "token", "create", "viewer", "--rights", "read_headers", "--file", tokenPath)
+	runLace(t, own, "reload")
+	page.clickElement("#sign-out")
+	page.submitInput("#token", token)
+	page.waitForText("#graph .lane:has(.mark)", "birch-bank")
+	page.waitForText("#console:has(#decisions-panel[hidden] .empty)", "")
 }

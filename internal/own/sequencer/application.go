@@ -56,12 +56,7 @@ func (a application) ProposeEntries() error {
 func (a application) MayLead() bool { return !a.confirmer.isAlarmRefusingReads() }
 
 func (a application) GetLoad() (delay time.Duration, isAvailable bool) {
-	delay = a.env.Graph.GetProcessingDelay()
-	// Only the leader publishes, so one that cannot sign should yield to a sibling that can.
-	if _, err := a.env.getSigner(a.env.chain.Head().Sequence + 1); err != nil {
-		delay = max(delay, time.Second)
-	}
-	return delay, a.describeWait() == "" && a.env.Graph.IsRecovered()
+	return a.env.Graph.GetProcessingDelay(), a.describeWait() == "" && a.env.Graph.IsRecovered()
 }
 
 func (a application) GetChainState() clusterwire.ChainState { return a.confirmer.getChainState() }

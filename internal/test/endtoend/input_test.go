@@ -60,5 +60,9 @@ func TestFilesAndArgumentsAsPeopleWriteThem(t *testing.T) {
 	requireNoError(t, os.WriteFile(path, []byte(convertToWindowsText("\n"+position+"\n")), 0o600))
 	runLace(t, withProfile("erase", "--from-file", path)...)
 	requireLaceFails(t, "is erased", withProfile("content", id)...)
+	for _, node := range own.Nodes {
+		requireNoError(t, os.Mkdir(filepath.Join(node.DataDirectory, "api", "access", ".snapshot"), 0o700))
+	}
+	runLace(t, withProfile("backup", path+".tar")...)
 	requireLaceFails(t, `{"error":"unknown flag: --unknown"`, "list", "--unknown", "--json")
 }

@@ -9,13 +9,15 @@
  * @typedef {{offender: string, offender_name: string, proof: string}} Evidence
  * @typedef {{member: string, member_name: string, node_index: number, standby: boolean, round_trip?: string,
  *   lag_blocks: string, subscription_count: number}} Link
- * @typedef {{role: string, leader_index?: number, term: string, committed_sequence: string, alarm: string}} Cluster
+ * @typedef {{role: string, leader_index?: number, term: string, committed_sequence: string, alarm: string,
+ *   paired: boolean}} Cluster
  * @typedef {{member: string, member_name: string, node_index: number, since: string}} DownLink
  * @typedef {{id: string, name: string, head_sequence: string, lag_blocks: string, lag_known: boolean,
  *   unreachable_since?: string, barred: boolean,
  *   quota?: {base_bytes: string, used_bytes: string, exhausted: boolean}}} MemberStatus
  * @typedef {{member_name: string, verdict: string, block_id: string, disputed: boolean}} MemberVerdict
- * @typedef {{id: string, proposer_name: string, state: string, overdue: boolean, verdicts: MemberVerdict[]}} Decision
+ * @typedef {{id: string, proposer_name: string, state: string, overdue: boolean, verdicts: MemberVerdict[],
+ *   rule?: object}} Decision
  * @typedef {{active: boolean, source: string, remaining_blocks: string, blocks_per_second: number}} CatchUp
  * @typedef {{network_id: string, member: string, member_name: string, node_index: number, version: string,
  *   ready: boolean, waiting_for: string[], cluster?: Cluster, block_count: string, member_count: number,
@@ -24,12 +26,13 @@
  */
 
 /**
- * The response of each method that the console calls. All but ListDecisions need only the right read_headers.
+ * The response of each method that the console calls. All but those of decisions need only the right read_headers.
  * @typedef {object} Responses
  * @property {Status} GetStatus
  * @property {{members: Member[]}} GetRoster
  * @property {{evidence: Evidence[], cursor: string, has_more: boolean}} ListEvidence
  * @property {{decisions: Decision[], cursor: string, has_more: boolean}} ListDecisions
+ * @property {{decision: Decision}} GetDecision
  * @property {{blocks: Block[], has_more: boolean}} ListBlocks
  * @property {{block: Block}} GetBlock
  * @property {{witnesses: {member_name: string, block_id: string}[], eligible_count: number,

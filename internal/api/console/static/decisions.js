@@ -65,6 +65,17 @@ export class DecisionPanel {
     }
   }
 
+  /**
+   * Any member may answer a proposal without a rule, and a list omits those answers.
+   * @param {Decision} decision
+   */
+  async #completeAnswers(decision) {
+    if (decision.rule) {
+      return decision;
+    }
+    return (await this.#client.callMethod("GetDecision", { proposal: { id: decision.id } })).decision;
+  }
+
   /** @param {string[]} cursors */
   async #showPage(cursors) {
     const requestNumber = ++this.#requestCount;
@@ -74,7 +85,8 @@ export class DecisionPanel {
     /** @type {Element} */
     let content;
     try {
-      const { decisions, cursor, has_more } = await this.#client.callMethod("ListDecisions", request);
+      const { decisions: listed, cursor, has_more } = await this.#client.callMethod("ListDecisions", request);
+      const decisions = await Promise.all(listed.map((decision) => this.#completeAnswers(decision)));
       if (requestNumber !== this.#requestCount) {
         return;
       }

@@ -34,7 +34,7 @@ function getDownPeerLinks(status) {
 
 /** @param {string | undefined} since */
 function createDownBadge(since) {
-  return createBadge(`down since ${formatSince(since)}`, "bad");
+  return createBadge(`down since\n${formatSince(since)}`, "bad");
 }
 
 /** @param {string} name which a narrow column may truncate */
@@ -223,7 +223,7 @@ export function renderCluster(status) {
     const state = createBadge(index === leader_index ? "leader" : "connected", "good");
     return [`node ${index}`, state, formatRoundTrip(link.round_trip), formatNumber(link.lag_blocks)];
   });
-  const caption = `term ${formatNumber(term)}, sequence ${formatNumber(committed_sequence)}`;
+  const caption = `term ${formatNumber(term)}, sequence ${formatNumber(committed_sequence)}${status.cluster?.paired ? ", paired" : ""}`;
   getElement("cluster-caption").textContent = leader_index === undefined ? `no leader, ${caption}` : caption;
   updateChildren(getElement("cluster"), [createTable({ Node: "", State: "", RTT: "number", Lag: "number" }, rows)]);
 }
