@@ -76,6 +76,7 @@ func newRootCommand(out *output) *cobra.Command {
 		newAppendCommand(),
 		newStoreCommand(),
 		newHistoryCommand(),
+		newDecisionsCommand(),
 		newTestNodeCommand(),
 	)
 	return root

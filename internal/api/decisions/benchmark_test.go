@@ -1,0 +1,127 @@
+package decisions
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+)
+
+// The peak load: 300 members that each publish 15 blocks every 100 ms.
+const (
+	peakMemberCount = 300
+	blocksPerRange  = 15
+	tickInterval    = 10 * time.Millisecond
+	rangesPerTick   = 30
+	peakDuration    = 30 * time.Second
+)
+
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // cannot fail with these arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func readHeapBytes() float64 {
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc)
+}
+
+// generatePeak returns the groups that a node stores in peakDuration. It builds them without a
+// testnetwork.Chain, whose history the garbage collector would scan during the measurement.
+func (w *world) generatePeak(hasTags bool) (groups [][]*block.HashedRange) {
+	heads := make([]block.ID, peakMemberCount)
+	for index := 0; len(groups) < int(peakDuration/tickInterval) || index%rangesPerTick != 0; index++ {
+		member := 1 + index%(peakMemberCount-1)
+		var next *block.HashedRange
+		if head := heads[member]; head.Sequence == 0 {
+			next = w.chains[member].Extend(blocksPerRange)
+		} else {
+			unsigned := block.Range{
+				Creator:      head.Creator,
+				First:        head.Sequence + 1,
+				Count:        blocksPerRange,
+				PreviousHash: head.Hash,
+			}
+			for range blocksPerRange {
+				var header block.Header
+				if hasTags {
+					header.Tags = drawDecoyTag()
+				}
+				unsigned.Bodies = header.AppendBody(unsigned.Bodies)
+			}
+			next = testnetwork.Must(block.HashRange(unsigned))
+		}
+		if index%rangesPerTick == 0 {
+			groups = append(groups, nil)
+		}
+		heads[member], groups[len(groups)-1] = next.LastID(), append(groups[len(groups)-1], next)
+	}
+	return groups
+}
+
+// BenchmarkPeak stores 45,000 blocks/s in real time, and reports the cores that the store, the index and
+// the tracker use together. The differences between its cases are the costs of tags and of matching.
+func BenchmarkPeak(b *testing.B) {
+	for _, c := range []struct {
+		hasTags, isWatched bool
+		openCount          int
+	}{{false, false, 0}, {true, false, 0}, {true, true, 0}, {true, true, 100_000}} {
+		b.Run(fmt.Sprintf("tags=%t/watched=%t/open=%d", c.hasTags, c.isWatched, c.openCount), func(b *testing.B) {
+			n := newWorld(b, peakMemberCount).startNode()
+			groups := n.generatePeak(c.hasTags)
+			for i := range c.openCount {
+				n.propose(n.newRule(2, 1+i%149, 150+i%149))
+			}
+			heapBytes := readHeapBytes()
+			n.receive(n.chains[0])
+			n.waitForTracker()
+			heapBytes = readHeapBytes() - heapBytes
+			if c.isWatched {
+				defer n.tracker.follow()()
+			}
+			start, startCPU := time.Now(), readCPUTime()
+			for i, group := range groups {
+				time.Sleep(time.Until(start.Add(time.Duration(i) * tickInterval)))
+				must(b, n.store.Append(group, time.Now()))
+				must(b, n.store.Flush())
+				must(b, n.store.Sync())
+			}
+			n.waitForTracker()
+			b.ReportMetric(float64(readCPUTime()-startCPU)/float64(time.Since(start)), "cores")
+			b.ReportMetric(heapBytes/(1<<20), "tracker-MiB")
+			b.ReportMetric(n.measureIndexBytes()/float64(len(groups)*rangesPerTick*blocksPerRange), "index-B/block")
+			b.ReportMetric(n.measureLookup(n.newRule(2, 1, 2)), "µs/lookup-with-rule")
+			b.ReportMetric(n.measureLookup(nil), "µs/lookup-without")
+		})
+	}
+}
+
+func (n *node) measureIndexBytes() (size float64) {
+	for _, path := range testnetwork.Must(filepath.Glob(n.directory + "/references/*")) {
+		if info, err := os.Stat(path); err == nil { // a merge may have removed it
+			size += float64(info.Size())
+		}
+	}
+	return size
+}
+
+// measureLookup returns the microseconds of the first evaluation of a proposal.
+func (n *node) measureLookup(rule *decision.Rule) float64 {
+	const lookupCount = 100
+	start := time.Now()
+	for range lookupCount {
+		id := block.ID{Creator: n.Members[3].ID, Hash: block.Hash(drawDecoyTag()[0])}
+		testnetwork.Must(n.Evaluate(n.Context(), &decision.Proposal{ID: id, Rule: rule}))
+	}
+	return float64(time.Since(start).Microseconds()) / lookupCount
+}
