@@ -23,9 +23,10 @@ type site struct {
 }
 
 func createSite(g *guide, name string) *site {
-	addresses, err := devnet.FindFreeAddresses(9)
+	addresses, err := devnet.FindFreeAddresses(12)
 	requireNoError(g.t, err)
-	meshAddresses, apiAddresses, monitoringAddresses := addresses[:3], addresses[3:6], addresses[6:]
+	meshAddresses, apiAddresses, monitoringAddresses := addresses[:3], addresses[3:6], addresses[6:9]
+	siblingAddresses := addresses[9:]
 	root := g.t.TempDir()
 	newHost := func(kind, directoryName string, variables ...string) *host {
 		h := &host{kind: kind, directory: filepath.Join(root, directoryName)}
@@ -52,6 +53,10 @@ func createSite(g *guide, name string) *site {
 			"/var/lib/lace",
 			files.DataDirectory,
 		}
+		for siblingIndex, address := range siblingAddresses {
+			node.substitutions = append(node.substitutions, fmt.Sprintf("$HOST_%d:7403", siblingIndex), address)
+		}
+		node.substitutions = append(node.substitutions, ":7403", siblingAddresses[index])
 		s.offline.substitutions = append(s.offline.substitutions, fmt.Sprintf("$HOST_%d:7401", index), apiAddresses[index])
 		s.nodes = append(s.nodes, node)
 		s.manifest.Nodes = append(s.manifest.Nodes, devnet.NodeManifest{
