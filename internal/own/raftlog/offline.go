@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +15,8 @@ type CreateFunc func(name string, size int64) (io.Writer, error)
 
 // WriteBackup copies the log up to endOffset, which is committed and durable,
 // and a state file that matches. Opening the copy rebuilds the entry index. It
-// is safe for concurrent use.
+// fails with ErrChecksum at a corrupt entry, where the copy would end when it is
+// opened. It is safe for concurrent use.
 func (l *Log) WriteBackup(endOffset int64, create CreateFunc) error {
 	initial := state{generation: 1, protectedOffset: endOffset}
 	stateData := stateLayout.EncodeFile(initial.generation, 1+initial.generation%2, initial.encode(l.identity))
@@ -26,12 +28,26 @@ func (l *Log) WriteBackup(endOffset int64, create CreateFunc) error {
 		writer, err = create(logFileName, endOffset)
 	}
 	if err == nil {
-		_, err = io.CopyN(writer, io.NewSectionReader(l.file, 0, endOffset), endOffset)
+		err = l.copyFrames(writer, endOffset)
 	}
 	if err != nil {
 		return fmt.Errorf("back up the own chain: %w", err)
 	}
 	return nil
+}
+
+func (l *Log) copyFrames(writer io.Writer, endOffset int64) error {
+	buffered := bufio.NewWriterSize(writer, scanBufferBytes)
+	scanner := newScanner(l.file, 0, 0, endOffset, endOffset)
+	for scanner.scanFrame() {
+		if _, err := buffered.Write(scanner.frame); err != nil {
+			return err
+		}
+	}
+	if scanner.err == nil && scanner.offset < endOffset {
+		return fmt.Errorf("%w: entry %d at offset %d", ErrChecksum, scanner.index+1, scanner.offset)
+	}
+	return errors.Join(scanner.err, buffered.Flush())
 }
 
 // OpenReadOnly is Open for a check. It changes no file, reads a missing file as an empty one, and describes what

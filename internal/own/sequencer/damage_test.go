@@ -11,6 +11,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/own/raftlog"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
@@ -153,4 +154,20 @@ func TestBarredMemberReadsAndErasesWithoutPeersOrBlocks(t *testing.T) {
 	c.arePeersReachable = true
 	c.waitUntilReady()
 	c.nodes[0].appendRecords(1)
+}
+
+func TestBackupOfACorruptEntryFailsAndStartsItsRepair(t *testing.T) {
+	c := startCluster(t, 1)
+	ids := c.nodes[0].appendRecords(3)
+	c.clock.RunFor(time.Minute) // The scrub now rests.
+	damaged := c.nodes[1]
+	salt := testnetwork.Must(damaged.readContent(ids[0])).Record.Metadata.Salt
+	damaged.disk.ZeroRange(logPath, bytes.Index(damaged.readLog(), salt[:]), len(salt))
+	backup := testnetwork.Must(waitForValue(c, damaged.Backup))
+	err := backup.WriteFiles(func(string, int64) (io.Writer, error) { return io.Discard, nil })
+	c.checkError(err, raftlog.ErrChecksum)
+	c.clock.RunFor(time.Second)
+	if !bytes.Contains(damaged.takeBackup()["log"].Bytes(), salt[:]) {
+		t.Fatal("the next backup lacks the repaired bytes")
+	}
 }

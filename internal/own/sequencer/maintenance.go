@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -36,6 +38,8 @@ type maintainer struct {
 	// reports that it had grown since the pass before.
 	passRepairCount uint64
 	followsRepair   bool
+	// isPassRequested is set when a backup has found damage that the scrub has not.
+	isPassRequested bool
 
 	backups []pendingBackup
 }
@@ -61,7 +65,7 @@ func (m *maintainer) advance() {
 		m.isCheckpointRunning = true
 		m.executor.Offload(m.checkpoint.Run, m.endCheckpoint)
 	}
-	if !m.isScrubbing && m.isScrubUrgent() && m.repairer.hasCapacity() && !m.isBusy() {
+	if !m.isScrubbing && m.checkpoint == nil && m.isScrubUrgent() && m.repairer.hasCapacity() && !m.isBusy() {
 		m.startScrubStep()
 	}
 	for len(m.backups) > 0 && m.backups[0].isDurable() {
@@ -91,7 +95,7 @@ func (m *maintainer) endCheckpoint() error {
 // isScrubUrgent holds from a repair until a whole pass has needed none. Damage is rarely confined to one record,
 // and at the usual rate of the scrub a large region would take far longer to heal than a wiped disk.
 func (m *maintainer) isScrubUrgent() bool {
-	return m.counters.Repairs != m.passRepairCount || m.scrub != nil && m.followsRepair
+	return m.isPassRequested || m.counters.Repairs != m.passRepairCount || m.scrub != nil && m.followsRepair
 }
 
 func (m *maintainer) isBusy() bool {
@@ -101,7 +105,8 @@ func (m *maintainer) isBusy() bool {
 func (m *maintainer) startScrubStep() {
 	if m.scrub == nil {
 		m.scrub = m.chain.NewScrub()
-		m.followsRepair = m.counters.Repairs != m.passRepairCount
+		m.followsRepair = m.isPassRequested || m.counters.Repairs != m.passRepairCount
+		m.isPassRequested = false
 		m.passRepairCount = m.counters.Repairs
 	}
 	m.isScrubbing = true
@@ -125,9 +130,19 @@ func (m *maintainer) endScrubStep() error {
 	return nil
 }
 
+// requestPass checkpoints first, because the scrub covers only what a checkpoint does.
+func (m *maintainer) requestPass() error {
+	if m.chain.GetCheckpointLoad() > 0 {
+		m.beginCheckpoint()
+	}
+	m.isPassRequested = true
+	return nil
+}
+
 // addBackup completes request once the applied entries are durable, and their erasures have overwritten the log.
 func (m *maintainer) addBackup(request *operation, done func(*Backup, error)) {
 	backup := &Backup{Head: m.chain.Head(), log: m.chain.Log(), endOffset: m.chain.AppliedOffset()}
+	backup.onDamage = func() { m.executor.Post(m.requestPass) }
 	m.backups = append(m.backups, pendingBackup{
 		operation:      request,
 		index:          m.chain.AppliedIndex(),
@@ -144,6 +159,7 @@ type Backup struct {
 	Head      block.ID
 	log       *raftlog.Log
 	endOffset int64
+	onDamage func()
 }
 
 type pendingBackup struct {
@@ -174,5 +190,10 @@ func (s *Sequencer) Backup(done func(*Backup, error)) {
 // for it. It runs on the caller's goroutine, and fails if the Sequencer is
 // closed meanwhile. A directory with only these files restores the own chain.
 func (b *Backup) WriteFiles(create func(name string, size int64) (io.Writer, error)) error {
-	return b.log.WriteBackup(b.endOffset, create)
+	err := b.log.WriteBackup(b.endOffset, create)
+	if errors.Is(err, raftlog.ErrChecksum) {
+		b.onDamage()
+		return fmt.Errorf("%w; the node now repairs it from its siblings, so repeat the backup", err)
+	}
+	return err
 }
