@@ -74,6 +74,7 @@ func (a application) HandleLinkOpen(nodeIndex int) {
 	a.pointers.forgetHeads(nodeIndex)
 	a.confirmer.query(nodeIndex)
 	a.proposer.resend(nodeIndex)
+	a.space.handleLinkOpen(nodeIndex)
 }
 
 func (a application) HandleLinkClose(nodeIndex int) { a.pointers.forgetHeads(nodeIndex) }
@@ -98,6 +99,8 @@ func (a application) HandleMessage(nodeIndex int, message clusterwire.Message) e
 		return a.repairer.handleQuery(nodeIndex, message)
 	case *clusterwire.RepairAnswer:
 		return a.repairer.handleAnswer(nodeIndex, message)
+	case *clusterwire.SpaceReport:
+		a.space.isLow[nodeIndex] = message.IsLow
 	case *clusterwire.KeyQuery:
 		a.rotator.handleQuery(nodeIndex, message)
 	case *clusterwire.KeyAnswer:

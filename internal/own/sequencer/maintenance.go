@@ -159,7 +159,7 @@ type Backup struct {
 	Head      block.ID
 	log       *raftlog.Log
 	endOffset int64
-	onDamage func()
+	onDamage  func()
 }
 
 type pendingBackup struct {
