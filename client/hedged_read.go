@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -12,8 +13,12 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 )
 
-// minHedgeDelay is above the usual time of a read, so that a healthy node gets no duplicates.
-const minHedgeDelay = 10 * time.Millisecond
+const (
+	// minHedgeDelay is above the usual time of a read, so that a healthy node gets no duplicates.
+	minHedgeDelay = 10 * time.Millisecond
+	// pageHedgeDelay is added for a full page, and handshakeHedgeDelay while the round trip is unknown.
+	pageHedgeDelay, handshakeHedgeDelay = 50 * time.Millisecond, 100 * time.Millisecond
+)
 
 // hedgedProcedures lists the reads that any node answers by itself. Reads of content are missing: they
 // go through the leader wherever they start, and each would add an entry to an access log.
@@ -28,7 +33,9 @@ var hedgedProcedures = map[string]bool{
 	lacev1.LaceServiceListEvidenceProcedure:    true,
 }
 
-func (n *node) getHedgeDelay() time.Duration { return minHedgeDelay + 2*n.liveness.getRoundTrip() }
+func (n *node) getHedgeDelay() time.Duration {
+	return minHedgeDelay + cmp.Or(2*n.liveness.getRoundTrip(), handshakeHedgeDelay)
+}
 
 // attempt is the outcome of a call to one node.
 type attempt struct {
@@ -62,7 +69,11 @@ func (u *unaryCall) callHedged(firstIndex int, response proto.Message) error {
 	}
 	start(firstIndex)
 	first, checkedAt := c.nodes[firstIndex], time.Now()
-	timer := time.NewTimer(first.getHedgeDelay())
+	delay := first.getHedgeDelay()
+	if u.spec.Procedure == lacev1.LaceServiceListBlocksProcedure {
+		delay += pageHedgeDelay
+	}
+	timer := time.NewTimer(delay)
 	defer timer.Stop()
 	var failure error
 	for openCount > 0 {
@@ -70,7 +81,7 @@ func (u *unaryCall) callHedged(firstIndex int, response proto.Message) error {
 		case <-timer.C:
 			if u.deadline.IsZero() && first.liveness.hasReceivedSince(checkedAt) {
 				checkedAt = time.Now()
-				timer.Reset(first.getHedgeDelay())
+				timer.Reset(delay)
 			} else {
 				startOthers()
 			}

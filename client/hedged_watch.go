@@ -16,8 +16,6 @@ const (
 	// maxLagBlocks bounds the IDs that are kept for a stream that is behind, at about 10 MiB. That is
 	// 1.5 s of the busiest network. Beyond it the stream starts again from the merged cursor.
 	maxLagBlocks = 1 << 16
-	// backlogHedgeDelay is above the time that a node takes for a full page.
-	backlogHedgeDelay = 100 * time.Millisecond
 	// reopenInterval is how often a failed node is tried while another one serves the watch.
 	reopenInterval = time.Second
 )
@@ -105,7 +103,7 @@ func (w *hedgedWatch) run(ctx context.Context, yield func(*lacev1.WatchBlocksRes
 		}
 		silence.Stop()
 		if hasBacklog {
-			silence.Reset(backlogHedgeDelay + w.retry.node().getHedgeDelay())
+			silence.Reset(pageHedgeDelay + w.retry.node().getHedgeDelay())
 		}
 	}
 }

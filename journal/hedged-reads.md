@@ -12,8 +12,8 @@ application, although two siblings had the blocks.
 | Three streams, with the client computing the union of their frontiers | Rejected: two nodes can hold different branches of a fork that neither has noticed. The higher head would hide the other, and a resume would repeat it |
 | **Three streams, deduplicated by block ID; the cursors are joined as text, and the node computes the union** | Chosen. The cursor stays opaque, and only a node can tell ancestors from forks |
 
-A backlog is read from one node. A unary read goes to the others after 10 ms without any data on the connection, so a large
-page on a slow link is not fetched three times. `not_found` needs all reachable nodes, because the watch can deliver a block
+A backlog is read from one node. A unary read goes to the others after 10 ms without any data on the connection. That alone still fetched
+a page three times at 1 Mbit/s (6.6 s for 1,000 blocks), so a handshake and a page now get more time. `not_found` needs all reachable nodes, because the watch can deliver a block
 that the preferred node lacks for a few more milliseconds.
 
 ## Measurement
