@@ -30,13 +30,14 @@ func TestEveryCallNeedsExactlyItsRight(t *testing.T) {
 	f := newFixture(t)
 	expectedRights := map[protoreflect.Name]auth.Right{}
 	for right, names := range map[auth.Right][]protoreflect.Name{
-		auth.Append:      {"Append", "BatchAppend", "StreamAppend", "RecordVerdict"},
-		auth.ReadContent: {"GetContent", "Disclose"},
+		auth.Append:      {"Append", "BatchAppend", "StreamAppend", "RecordProposal", "ImportDecision"},
+		auth.Decide:      {"RecordVerdict"},
+		auth.ReadContent: {"GetContent", "Disclose", "ListDecisions", "WatchDecisions"},
 		auth.Erase:       {"Erase"},
 		auth.Administer:  {"SubmitUpdate", "ListAccessLog", "OverrideRecovery", "Reload", "RotateSigningKey"},
 		auth.ReadHeaders: {
 			"GetBlock", "ListBlocks", "WatchBlocks", "GetFrontier", "WatchFrontier", "GetWitnesses", "CheckDisclosure",
-			"Export", "GetStatus", "GetRoster", "ListEvidence", "ListVerdicts",
+			"Export", "GetStatus", "GetRoster", "ListEvidence", "ListVerdicts", "GetDecision",
 		},
 	} {
 		for _, name := range names {

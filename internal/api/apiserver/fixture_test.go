@@ -49,14 +49,14 @@ type fixture struct {
 
 type fakeReplica struct {
 	Replica
-	roster         *roster.Roster
+	roster         atomic.Pointer[roster.Roster]
 	isRecovering   atomic.Bool
 	isStale        atomic.Bool
 	isUnreplicated atomic.Bool
 	proof          atomic.Pointer[block.EquivocationProof]
 }
 
-func (r *fakeReplica) Roster() *roster.Roster { return r.roster }
+func (r *fakeReplica) Roster() *roster.Roster { return r.roster.Load() }
 func (r *fakeReplica) IsRecovered() bool      { return !r.isRecovering.Load() }
 func (r *fakeReplica) IsCatchingUp() bool     { return false }
 func (r *fakeReplica) Status() replica.Status { return replica.Status{WaitingFor: "node 1"} }
@@ -123,7 +123,8 @@ func startFixture(t testing.TB, memberCount int) *fixture {
 	for _, member := range f.network.Members {
 		f.chains = append(f.chains, member.NewChain())
 	}
-	f.replica = &fakeReplica{roster: f.network.Roster}
+	f.replica = new(fakeReplica)
+	f.replica.roster.Store(f.network.Roster)
 	f.store = testnetwork.Must(
 		blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: f.network.ID}),
 	)

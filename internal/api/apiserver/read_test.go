@@ -193,11 +193,8 @@ func TestBlocksAndVerdictsAfterARevocationAreMarked(t *testing.T) {
 	lastGood := f.chains[2].Append()
 	forged := f.exposeReference(2, id, getTag(2, block.VerdictApprove))
 	f.exposeReference(3, id, getTag(3, block.VerdictApprove))
-	f.replica.roster = testnetwork.Must(
-		f.network.Roster.Apply(
-			f.network.Amend(f.network.Roster, roster.Change{Revoke: &roster.Revocation{LastGood: lastGood}}),
-		),
-	)
+	revocation := f.network.Amend(f.network.Roster, roster.Change{Revoke: &roster.Revocation{LastGood: lastGood}})
+	f.replica.roster.Store(testnetwork.Must(f.network.Roster.Apply(revocation)))
 
 	blocks := testnetwork.Must(f.api.ListBlocks(t.Context(), &lacev1.ListBlocksRequest{})).GetBlocks()
 	verdicts := testnetwork.Must(

@@ -5,7 +5,6 @@
 package refindex
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -46,11 +45,6 @@ const (
 
 // ErrBehind reports that an index has too much of the log left to answer now.
 var ErrBehind = errors.New("index is still being built")
-
-// Key is what blocks are looked up by. Shared prefixes and trailing zeros take no space.
-type Key [32]byte
-
-func (k *Key) compare(other *Key) int { return bytes.Compare(k[:], other[:]) }
 
 // BlockKey is one key of the block at Sequence.
 type BlockKey struct {

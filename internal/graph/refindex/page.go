@@ -1,7 +1,6 @@
 package refindex
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -43,13 +42,10 @@ func (p *pageEncoder) add(added *entry) bool {
 		p.previousKey, p.keyLength = Key{}, 0
 	}
 	keyLength, flags := p.keyLength, 0
-	if significant := len(bytes.TrimRight(added.key[:], "\x00")); significant > keyLength {
+	if significant := added.key.getLength(); significant > keyLength {
 		keyLength, flags = significant, flagKeyLength
 	}
-	sharedLength := 0
-	for sharedLength < keyLength && added.key[sharedLength] == p.previousKey[sharedLength] {
-		sharedLength++
-	}
+	sharedLength := min(keyLength, added.key.getSharedLength(&p.previousKey))
 	if added.hasSourceHash() {
 		flags |= flagSourceHash
 	}

@@ -169,11 +169,29 @@ func (t *table) save(heads block.Frontier) error {
 
 // sortEntries returns the indexes of entries, which have ascending ordinals, in the order of a sorted file.
 func sortEntries(entries []entry) []int {
-	indexes := make([]int, len(entries))
-	for index := range indexes {
-		indexes[index] = index
+	// Sorting copies of the first two words avoids a cache miss per comparison.
+	type prefix struct {
+		high, low uint64
+		index     int
 	}
-	slices.SortFunc(indexes, func(a, b int) int { return cmp.Or(entries[a].key.compare(&entries[b].key), a-b) })
+	prefixes := make([]prefix, len(entries))
+	for index := range entries {
+		key := &entries[index].key
+		prefixes[index] = prefix{key.getWord(0), key.getWord(wordBytes), index}
+	}
+	slices.SortFunc(prefixes, func(a, b prefix) int {
+		switch {
+		case a.high != b.high:
+			return cmp.Compare(a.high, b.high)
+		case a.low != b.low:
+			return cmp.Compare(a.low, b.low)
+		}
+		return cmp.Or(entries[a.index].key.compare(&entries[b.index].key), a.index-b.index)
+	})
+	indexes := make([]int, len(entries))
+	for position := range prefixes {
+		indexes[position] = prefixes[position].index
+	}
 	return indexes
 }
 

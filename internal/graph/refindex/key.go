@@ -1,0 +1,44 @@
+package refindex
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/bits"
+)
+
+// Key is what blocks are looked up by. Shared prefixes and trailing zeros take no space.
+type Key [32]byte
+
+// compare works on words, because a call of bytes.Compare takes several times as long for a key.
+func (k *Key) compare(other *Key) int {
+	for offset := 0; offset < len(k); offset += wordBytes {
+		if own, others := k.getWord(offset), other.getWord(offset); own != others {
+			return cmp.Compare(own, others)
+		}
+	}
+	return 0
+}
+
+const wordBytes = 8
+
+func (k *Key) getWord(offset int) uint64 { return binary.BigEndian.Uint64(k[offset:]) }
+
+// getLength returns the length without trailing zeros.
+func (k *Key) getLength() int {
+	for offset := len(k) - wordBytes; offset >= 0; offset -= wordBytes {
+		if word := k.getWord(offset); word != 0 {
+			return offset + wordBytes - bits.TrailingZeros64(word)/8
+		}
+	}
+	return 0
+}
+
+// getSharedLength returns the length of the common prefix.
+func (k *Key) getSharedLength(other *Key) int {
+	for offset := 0; offset < len(k); offset += wordBytes {
+		if difference := k.getWord(offset) ^ other.getWord(offset); difference != 0 {
+			return offset + bits.LeadingZeros64(difference)/8
+		}
+	}
+	return len(k)
+}
