@@ -32,3 +32,9 @@ func (s PointerSpan) Parse(bodies []byte) Pointer {
 	pointer, _ := parsePointer(bodies[s.Start:])
 	return pointer
 }
+
+// GetBodySize returns the size of the first body in bodies, which must be valid.
+func GetBodySize(bodies []byte) int {
+	rest, _ := skipBody(bodies, func([]byte) bool { return true })
+	return len(bodies) - len(rest)
+}

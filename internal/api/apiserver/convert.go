@@ -100,7 +100,7 @@ func (s standing) describeBlocks(blocks []feed.Block) []*lacev1.Block {
 	storage := make([]lacev1.Block, len(blocks))
 	for i, stored := range blocks {
 		header, message := stored.Header, &storage[i]
-		if i > 0 && stored.Range == blocks[i-1].Range {
+		if i > 0 && stored.Range == blocks[i-1].Range && stored.ExposedAt.Equal(blocks[i-1].ExposedAt) {
 			previous := described[i-1]
 			message.Creator, message.CreatorName = previous.Creator, previous.CreatorName
 			message.CreatorConvicted, message.ExposedAt = previous.CreatorConvicted, previous.ExposedAt

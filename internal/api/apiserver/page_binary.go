@@ -31,7 +31,7 @@ const (
 func (s standing) appendBinaryBlocks(data []byte, blocks []feed.Block, metadata []*lacev1.Metadata) []byte {
 	var rangeFields []byte
 	for i, stored := range blocks {
-		if i == 0 || stored.Range != blocks[i-1].Range {
+		if i == 0 || stored.Range != blocks[i-1].Range || !stored.ExposedAt.Equal(blocks[i-1].ExposedAt) {
 			rangeFields = s.appendRangeFields(rangeFields[:0], stored)
 		}
 		// Every block has between 128 and 16,383 bytes, so its length takes two.

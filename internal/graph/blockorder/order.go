@@ -20,23 +20,28 @@ type Run struct {
 // Range is a stored range whose headers are parsed on first use.
 type Range struct {
 	*block.HashedRange
-	StoredAt time.Time
-	headers  []block.Header
+	times   []time.Time
+	headers []block.Header
 }
 
 // NewRange hashes a range that was read from view.
-func NewRange(view blockstore.View, stored block.Range, storedAt time.Time) (*Range, error) {
+func NewRange(view blockstore.View, stored block.Range, times blockstore.StoredTimes) (*Range, error) {
 	hashed, err := view.HashStoredRange(stored)
 	if err != nil {
 		return nil, fmt.Errorf("hash stored range %s:%d: %w", stored.Creator, stored.First, err)
 	}
-	return &Range{HashedRange: hashed, StoredAt: storedAt}, nil
+	return &Range{HashedRange: hashed, times: times.List(stored.Count)}, nil
 }
 
 // GetID returns the ID at a sequence from First-1 to Last.
 func (r *Range) GetID(sequence uint64) block.ID {
 	hash, _ := r.HashAt(sequence)
 	return block.ID{Creator: r.Creator, Sequence: sequence, Hash: hash}
+}
+
+// GetStoredAt returns when this node stored the block at a sequence from First to Last.
+func (r *Range) GetStoredAt(sequence uint64) time.Time {
+	return r.times[min(int(sequence-r.First), len(r.times)-1)]
 }
 
 // GetHeader returns the header at a sequence from First to Last.
@@ -55,7 +60,7 @@ func OrderGroup(view blockstore.View, group blockstore.Group, isSelected func(bl
 	}
 	runs := make([]Run, len(group.Ranges))
 	for i, stored := range group.Ranges {
-		signed, err := NewRange(view, stored, group.StoredAt)
+		signed, err := NewRange(view, stored, group.Times[i])
 		if err != nil {
 			return nil, err
 		}

@@ -22,7 +22,7 @@ func (s *Store) Archive() (hasMoved bool, err error) {
 	s.mu.RUnlock()
 	last := int64(activeNumber) - 1 - s.localBytes/s.segmentBytes
 	for failure == nil && !hasMoved && int64(s.archivedThrough) < last && s.isSealed(s.archivedThrough+1) {
-		for _, kind := range []fileKind{logFile, indexFile} {
+		for _, kind := range []fileKind{logFile, packFile, indexFile} {
 			wasLocal, err := s.files.moveToArchive(fileID{s.archivedThrough + 1, kind})
 			if err != nil {
 				return false, fmt.Errorf("move segment %d to %s: %w", s.archivedThrough+1, s.files.archiveDirectory, err)
@@ -49,6 +49,7 @@ func (f *fileSet) moveToArchive(id fileID) (wasLocal bool, err error) {
 	if err == nil {
 		err = f.fs.Remove(f.getPath(id))
 	}
+	f.dropHandle(fileID{id.segment, logFile})
 	f.dropHandle(id) // an open handle would keep the space allocated
 	return true, err
 }

@@ -10,6 +10,7 @@ import (
 // their own. Every record is verified on the way, and a corrupt one fails the
 // backup with ErrCorrupt.
 func (s *Store) Backup(ctx context.Context, writeFile func(name string, data []byte) error) error {
+	startedAt := s.rewrites.count.Load()
 	s.mu.RLock()
 	end := s.ends[durableLevel]
 	s.mu.RUnlock()
@@ -20,7 +21,7 @@ func (s *Store) Backup(ctx context.Context, writeFile func(name string, data []b
 	for number := uint32(1); number <= lastSegment; number++ {
 		err := ctx.Err()
 		if err == nil {
-			err = s.backUpSegment(writeFile, number, end)
+			err = s.backUpSegment(writeFile, number, end, startedAt)
 		}
 		if err != nil {
 			return fmt.Errorf("back up segment %d: %w", number, err)
@@ -29,13 +30,23 @@ func (s *Store) Backup(ctx context.Context, writeFile func(name string, data []b
 	return nil
 }
 
-func (s *Store) backUpSegment(writeFile func(name string, data []byte) error, number uint32, end position) error {
-	loadedAt := s.rewrites.count.Load()
-	logBytes, isSealed, err := s.getDurableLength(number, end)
-	if err == nil && isSealed {
-		_, err = s.scrubMetadata(number, true)
-		loadedAt = s.rewrites.count.Load()
+func (s *Store) backUpSegment(
+	writeFile func(name string, data []byte) error,
+	number uint32,
+	end position,
+	startedAt uint64,
+) error {
+	isSealed := s.isSealed(number)
+	if isSealed {
+		if _, err := s.scrubMetadata(number, true); err != nil {
+			return err
+		}
 	}
+	loadedAt := s.rewrites.count.Load()
+	if s.rewrites.check(end.segment, startedAt) != nil {
+		end = position{end.segment + 1, fileHeaderBytes} // the offset has lost its meaning, so take the whole segment
+	}
+	logBytes, _, err := s.getDurableLength(number, end)
 	if err != nil {
 		return err
 	}

@@ -31,9 +31,9 @@ func (r *rewriteLog) check(number uint32, loadedAt uint64) error {
 	return nil
 }
 
-// rewriteSegment replaces the manifest and the index of a sealed segment and, unless logData is nil, its log. A crash
-// can leave files that do not match, which the next read or scrub rebuilds. The caller holds rebuildMu.
-func (s *Store) rewriteSegment(rewritten *segment, logData []byte) (err error) {
+// rewriteSegment replaces the manifest and the index of a sealed segment and, unless logData is nil, its log by a
+// file of logKind. A crash can leave files that do not match, which the next read or scrub rebuilds. The caller holds rebuildMu.
+func (s *Store) rewriteSegment(rewritten *segment, logKind fileKind, logData []byte) (err error) {
 	if err := s.Err(); err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func (s *Store) rewriteSegment(rewritten *segment, logData []byte) (err error) {
 	s.archivedThrough = min(s.archivedThrough, rewritten.number-1)
 	if logData != nil {
 		s.forgetSegments(rewritten.number)
-		err = s.files.replace(fileID{rewritten.number, logFile}, logData)
+		err = s.files.replaceLog(rewritten.number, logKind, logData)
 	}
 	if err == nil {
 		err = s.writeMetadata(rewritten)
@@ -136,7 +136,7 @@ func (s *Store) rebuildMetadata(number uint32, cause error) error {
 	if !errors.Is(cause, errNeedsManifest) {
 		s.reportProblem(slog.LevelWarn, cause.Error())
 	}
-	return s.rewriteSegment(replayed.segment, nil)
+	return s.rewriteSegment(replayed.segment, logFile, nil)
 }
 
 // isContinued reports whether the segment after number starts from a graph with digest, as far as that is known.

@@ -41,6 +41,7 @@ const (
 	journalFile
 	indexFile
 	manifestFile
+	packFile
 )
 
 // A manifest's name does not start with its segment's number, so that deleting a segment's files by pattern leaves it.
@@ -49,6 +50,7 @@ var fileKinds = [...]struct{ prefix, suffix, magic string }{
 	journalFile:  {"", ".journal", "lace-jnl"},
 	indexFile:    {"", ".index", "lace-idx"},
 	manifestFile: {"manifest-", "", "lace-man"},
+	packFile:     {"", ".pack", "lace-log"},
 }
 
 // appendChecksum appends the checksum of dst[start:].
@@ -108,6 +110,8 @@ type fileSet struct {
 	directory, archiveDirectory string
 	networkID                   block.Hash
 
+	chunks chunkCache
+
 	mu       sync.Mutex
 	handles  *lruCache[handleKey, *readHandle]
 	isClosed bool
@@ -129,6 +133,7 @@ func newFileSet(options *Options) *fileSet {
 	return &fileSet{
 		fs: options.FS, directory: options.Directory, archiveDirectory: options.ArchiveDirectory,
 		networkID: options.NetworkID, handles: newLRUCache[handleKey](maxOpenFiles, (*readHandle).release),
+		chunks: chunkCache{cache: newLRUCache[chunkKey, []byte](chunkCacheBytes, nil)},
 	}
 }
 
@@ -141,12 +146,47 @@ func (f *fileSet) listDirectories() []string {
 	return []string{f.directory, f.archiveDirectory}
 }
 
-func (f *fileSet) open(id fileID) (vfs.File, error) {
-	file, err := f.fs.Open(f.getPath(id))
-	if errors.Is(err, fs.ErrNotExist) && f.archiveDirectory != "" {
-		return f.fs.Open(filepath.Join(f.archiveDirectory, id.String()))
+// open returns a file for reading. A log may be stored as a pack.
+func (f *fileSet) open(id fileID) (file vfs.File, err error) {
+	for _, directory := range f.listDirectories() {
+		file, err = f.fs.Open(filepath.Join(directory, id.String()))
+		if errors.Is(err, fs.ErrNotExist) && id.kind == logFile {
+			file, err = f.fs.Open(filepath.Join(directory, fileID{id.segment, packFile}.String()))
+			if err == nil {
+				return f.openPackedLog(file, id.segment)
+			}
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
 	}
 	return file, err
+}
+
+func (f *fileSet) isPacked(number uint32) bool {
+	file, err := f.open(fileID{number, logFile})
+	if err != nil {
+		return false
+	}
+	_ = file.Close() // a read-only handle has no data to lose
+	_, isPacked := file.(*packedLog)
+	return isPacked
+}
+
+// replaceLog durably stores a segment's log as a file of kind, and then removes its other form.
+func (f *fileSet) replaceLog(number uint32, kind fileKind, data []byte) error {
+	other := packFile
+	if kind == packFile {
+		other = logFile
+	}
+	defer f.dropHandle(fileID{number, logFile})
+	if err := f.replace(fileID{number, kind}, data); err != nil {
+		return err
+	}
+	if err := f.syncDirectory(); err != nil {
+		return err
+	}
+	return f.remove(fileID{number, other})
 }
 
 func (f *fileSet) appendHeader(dst []byte, kind fileKind) []byte {

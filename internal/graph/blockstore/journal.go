@@ -58,7 +58,7 @@ func describeRange(header recordHeader, offset uint32, hashed *block.HashedRange
 
 func appendDescriptor(dst []byte, segmentNumber uint32, d *descriptor) []byte {
 	start := len(dst)
-	flags := d.flags
+	flags := d.flags &^ flagEarlierTimes
 	if len(d.keyChanges) > 0 {
 		flags |= flagCredentials
 	}
@@ -68,7 +68,9 @@ func appendDescriptor(dst []byte, segmentNumber uint32, d *descriptor) []byte {
 	dst = binary.BigEndian.AppendUint64(dst, uint64(d.storedAt))
 	dst = append(dst, d.lastHash[:]...)
 	dst = append(dst, d.signature[:]...)
-	dst = d.appendOptionalFields(dst)
+	header := d.recordHeader
+	header.flags = flags
+	dst = header.appendOptionalFields(dst)
 	if flags&flagCredentials != 0 {
 		dst = appendKeyChanges(dst, d.keyChanges)
 	}
@@ -94,7 +96,7 @@ func (d *descriptor) decode(data []byte, segmentNumber uint32) int {
 	// The last two tests keep a search through corrupt bytes from computing long
 	// checksums: only forks and credentials make a descriptor long.
 	flags := recordFlags(data[descriptorPrefixBytes])
-	if fieldBytes == 0 || length > len(data) || flags >= flagListsForkPointers<<1 ||
+	if fieldBytes == 0 || length > len(data) || flags&flagEarlierTimes != 0 ||
 		(length > maxCorrectedBytes && flags&(flagFork|flagForkPointers|flagCredentials) == 0) {
 		return 0
 	}

@@ -27,7 +27,7 @@ func (s *segment) applySpan(g *graph, d *descriptor) *branch {
 		extended.lastSegment, extended.spanIndex = s.number, uint32(len(s.spans))
 		header := d.recordHeader
 		header.flags &^= flagGroupEnd | flagSegmentEnd
-		header.forkPointers = nil
+		header.forkPointers, header.earlierTimes = nil, nil
 		s.spans = append(s.spans, descriptor{recordHeader: header, creator: d.creator})
 	}
 	span := &s.spans[extended.spanIndex]

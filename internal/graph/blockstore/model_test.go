@@ -65,7 +65,9 @@ type modelBlock struct {
 	isMain     bool
 }
 
-func newModel(seed uint64, groupCount int) *model {
+func newModel(seed uint64, groupCount int) *model { return newModelWithForks(seed, groupCount, true) }
+
+func newModelWithForks(seed uint64, groupCount int, hasForks bool) *model {
 	random := rand.New(rand.NewPCG(seed, 0))
 	m := &model{blocks: map[block.ID]modelBlock{}}
 	var chains []*testnetwork.Chain
@@ -76,7 +78,8 @@ func newModel(seed uint64, groupCount int) *model {
 		var group []*block.HashedRange
 		for range 1 + random.IntN(2)*random.IntN(4) {
 			index := random.IntN(len(chains))
-			if head := chains[index].Head(); head.Sequence > 0 && head.Creator != network.Members[0].ID && random.IntN(8) == 0 {
+			if head := chains[index].Head(); hasForks && head.Sequence > 0 && head.Creator != network.Members[0].ID &&
+				random.IntN(8) == 0 {
 				chains, index = append(chains, chains[index].Fork(random.Uint64N(head.Sequence))), len(chains)
 			}
 			chain := chains[index]
@@ -168,7 +171,7 @@ func (m *model) requireView(t testing.TB, view View, groupCount int) {
 			continue
 		}
 		if err != nil || !reflect.DeepEqual(stored.Range, expected.hashed.Range) ||
-			!stored.StoredAt.Equal(getGroupTime(expected.groupIndex)) {
+			!stored.Times.List(stored.Count)[0].Equal(getGroupTime(expected.groupIndex)) {
 			t.Fatalf("ReadRange(%s) is %v, %v; expected %v", id, stored, err, expected.hashed.Range)
 		}
 		if credential, err := view.CredentialAt(id); err != nil || credential != expected.chain.CredentialAt(id.Sequence) {
@@ -187,7 +190,7 @@ func (m *model) requireScan(t testing.TB, scanner *Scanner, held block.Frontier,
 	t.Helper()
 	held = m.listImplied(held)
 	for i := start; i < end; i++ {
-		expected := Group{StoredAt: getGroupTime(i)}
+		expected := Group{}
 		for _, hashed := range m.groups[i] {
 			heldThrough := hashed.First - 1
 			for j, hash := range hashed.Hashes {
@@ -197,6 +200,7 @@ func (m *model) requireScan(t testing.TB, scanner *Scanner, held block.Frontier,
 				}
 			}
 			if heldThrough < hashed.Last() {
+				expected.Times = append(expected.Times, StoredTimes{last: getGroupTime(i).UnixNano()})
 				expected.Ranges, expected.HeldThrough = append(
 					expected.Ranges,
 					hashed.Range,

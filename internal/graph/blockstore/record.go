@@ -11,7 +11,7 @@ import (
 //
 //	record length (3) | flags (1) | stored at, Unix ns (8) |
 //	[branch (4) | parent branch (4), on a fork] | [start digest (8)] | [fork pointers] |
-//	range encoding | CRC-32C (4)
+//	[earlier times] | range encoding | CRC-32C (4)
 //
 // The checksum is seeded with the record's position.
 const (
@@ -38,6 +38,8 @@ const (
 	flagForkPointers
 	// flagListsForkPointers marks a record that would list them if it had any. Format 1 does not.
 	flagListsForkPointers
+	// flagEarlierTimes marks a merged record whose blocks have several stored times.
+	flagEarlierTimes
 )
 
 // recordHeader is what the store adds to a range.
@@ -50,6 +52,8 @@ type recordHeader struct {
 	// startDigest is graph.digest before the segment. It ties the segment's files to the history that they continue.
 	startDigest  uint64
 	forkPointers []forkPointer
+	// earlierTimes is StoredTimes.earlier.
+	earlierTimes []byte
 }
 
 // appendOptionalFields appends the fields that records and descriptors encode alike.
@@ -60,6 +64,9 @@ func (h *recordHeader) appendOptionalFields(dst []byte) []byte {
 	if h.flags&flagForkPointers != 0 {
 		dst = appendForkPointers(dst, h.forkPointers)
 	}
+	if h.flags&flagEarlierTimes != 0 {
+		dst = binenc.AppendPrefixed(dst, h.earlierTimes)
+	}
 	return dst
 }
 
@@ -69,6 +76,9 @@ func (h *recordHeader) readOptionalFields(fields *binenc.Reader) {
 	}
 	if h.flags&flagForkPointers != 0 {
 		h.forkPointers = readForkPointers(fields)
+	}
+	if h.flags&flagEarlierTimes != 0 {
+		h.earlierTimes = fields.ReadPrefixed("earlier times", maxRecordBytes)
 	}
 }
 
@@ -109,24 +119,32 @@ type record struct {
 
 // decode reads the record at the start of data and reports whether it is intact.
 func (r *record) decode(data []byte, at position) bool {
+	if !r.readLength(data) {
+		return false
+	}
+	_, isIntact := stripChecksum(data[:r.length], at.getChecksumSeed())
+	return isIntact && r.parse(data)
+}
+
+// readLength reports whether data can hold the record at its start.
+func (r *record) readLength(data []byte) bool {
 	if len(data) < recordHeaderBytes {
 		return false
 	}
 	r.length = binary.LittleEndian.Uint32(data) & (1<<24 - 1)
-	if int(r.length) > len(data) || r.length < recordHeaderBytes+8+checksumBytes {
-		return false
-	}
-	data, ok := stripChecksum(data[:r.length], at.getChecksumSeed())
-	if !ok {
-		return false
-	}
+	return int(r.length) <= len(data) && r.length >= recordHeaderBytes+8+checksumBytes
+}
+
+// parse reads the fields of a record after readLength, and ignores its checksum.
+func (r *record) parse(data []byte) bool {
+	data = data[:r.length-checksumBytes]
 	r.recordHeader = recordHeader{flags: recordFlags(data[3]), storedAt: int64(binary.BigEndian.Uint64(data[4:]))}
 	data = data[recordHeaderBytes:]
 	if r.flags&flagFork != 0 {
 		r.branch, r.parentBranch = binary.LittleEndian.Uint32(data), binary.LittleEndian.Uint32(data[4:])
 		data = data[8:]
 	}
-	if r.flags&(flagStartDigest|flagForkPointers) != 0 {
+	if r.flags&(flagStartDigest|flagForkPointers|flagEarlierTimes) != 0 {
 		fields := binenc.NewReader(data)
 		r.readOptionalFields(&fields)
 		if fields.Err() != nil {

@@ -59,7 +59,7 @@ const verifiedSegmentCount = 8
 func (s *Store) findLostFiles(existing []fileID, lastSealed uint32) error {
 	hasLog := map[uint32]bool{}
 	for _, id := range existing {
-		hasLog[id.segment] = hasLog[id.segment] || id.kind == logFile
+		hasLog[id.segment] = hasLog[id.segment] || id.kind == logFile || id.kind == packFile
 	}
 	for number := uint32(1); number <= lastSealed; number++ {
 		if !hasLog[number] {
@@ -132,6 +132,9 @@ func (s *Store) recoverSegment(number uint32, existing []fileID) error {
 	}
 	// A descriptor must not become durable before its record.
 	if err := s.files.syncDirectory(); err != nil {
+		return err
+	}
+	if err := s.files.remove(fileID{number, packFile}); err != nil {
 		return err
 	}
 	if replayed.isDamaged {

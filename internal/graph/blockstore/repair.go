@@ -48,7 +48,8 @@ type repairedRange struct {
 	*block.HashedRange
 	span *repairedSpan
 	// storedAt is, for a fetched range, that of a later block.
-	storedAt int64
+	storedAt     int64
+	earlierTimes []byte
 	// offset is that of the intact record, or 0 if the range was fetched and its signature is unverified.
 	offset uint32
 }
@@ -114,7 +115,12 @@ func (r *Repair) readIntactRecords() error {
 			continue
 		}
 		if hashed, err := block.HashRange(decoded.signed); err == nil {
-			r.intact[hashed.LastID().Hash] = &repairedRange{HashedRange: hashed, storedAt: decoded.storedAt, offset: offset}
+			r.intact[hashed.LastID().Hash] = &repairedRange{
+				HashedRange:  hashed,
+				storedAt:     decoded.storedAt,
+				earlierTimes: decoded.earlierTimes,
+				offset:       offset,
+			}
 		}
 		offset += decoded.length
 	}
@@ -196,6 +202,9 @@ func (r *Repair) addFetchedRange(span *repairedSpan, received block.Range) error
 	}
 	if hashed.Last() > span.missing.Sequence {
 		added.HashedRange, err = r.resolveOverlap(span, added.HashedRange, next)
+		if err == nil && next != nil && added.Last() == next.Last() {
+			added.earlierTimes = next.earlierTimes
+		}
 	}
 	if err == nil {
 		span.prepend(added)
@@ -255,7 +264,7 @@ func (r *Repair) Finish() error {
 	if g.digest != r.endGraph.digest {
 		return fmt.Errorf("%w: segment %d is incomplete", ErrRepairMismatch, r.number)
 	}
-	if err := s.rewriteSegment(rewritten, logData); err != nil {
+	if err := s.rewriteSegment(rewritten, logFile, logData); err != nil {
 		return err
 	}
 	if len(g.forked) > 0 {
@@ -293,28 +302,19 @@ func (r *Repair) encodeSegment(g *graph, groups [][]*repairedRange) (*segment, [
 		for index, next := range group {
 			span := next.span
 			header := recordHeader{
-				flags:    span.flags & (flagFork | flagListsForkPointers),
-				storedAt: next.storedAt, branch: span.branch, parentBranch: span.parentBranch,
+				flags:  span.flags & (flagFork | flagListsForkPointers),
+				branch: span.branch, parentBranch: span.parentBranch,
 			}
+			header.setTimes(StoredTimes{next.storedAt, next.earlierTimes})
 			for len(span.forkPointers) > 0 && span.forkPointers[0].sourceSequence <= next.Last() {
 				header.addForkPointers(span.forkPointers[0])
 				span.forkPointers = span.forkPointers[1:]
 			}
-			if encoded.size == fileHeaderBytes {
-				header.flags, header.startDigest = header.flags|flagStartDigest, g.digest
-			}
-			if index == len(group)-1 {
-				header.flags |= flagGroupEnd
-			}
-			if index == len(group)-1 && groupIndex == len(groups)-1 {
-				header.flags |= flagSegmentEnd
-			}
-			d := describeRange(header, encoded.size, next.HashedRange)
-			logData = appendRecord(logData, position{r.number, d.offset}, &header, &next.Range)
-			encoded.apply(g, &d, nil)
+			isGroupEnd := index == len(group)-1
+			logData = encoded.appendRewrittenRecord(
+				logData, g, header, next.HashedRange, isGroupEnd, isGroupEnd && groupIndex == len(groups)-1)
 		}
 	}
-	encoded.logChecksum = getLastChecksum(logData)
 	return encoded, logData
 }
 

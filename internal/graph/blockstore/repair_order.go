@@ -60,7 +60,8 @@ func (r *Repair) mergeFetchedRanges(group []*repairedRange) (merged []*repairedR
 	})
 	var open *repairedRange // owns its slices
 	for _, next := range group {
-		canJoin := open != nil && next.offset == 0 && open.span == next.span && len(next.Credentials) == 0 &&
+		canJoin := open != nil && next.offset == 0 && open.span == next.span &&
+			len(next.Credentials)+len(next.earlierTimes)+len(open.earlierTimes) == 0 &&
 			open.Count+next.Count <= r.members.Settings().MaxBlocksPerSignature &&
 			len(open.Bodies)+len(next.Bodies) <= block.MaxRangeBytes
 		if canJoin {

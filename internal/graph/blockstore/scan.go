@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/salvora/blocklace/block"
 )
@@ -27,7 +26,8 @@ type Group struct {
 	// Branches gives, for each range, the number of its branch among its creator's
 	// branches in this store. Consecutive ranges of one branch can be merged.
 	Branches []uint32
-	StoredAt time.Time
+	// Times gives the stored times of each range.
+	Times []StoredTimes
 }
 
 // Scanner returns groups in log order. It selects records by index, so it reads
@@ -101,9 +101,10 @@ func (s *Scanner) Next() (Group, error) {
 		return Group{}, err
 	}
 	group.Ranges, group.HeldThrough = slices.Clone(group.Ranges), slices.Clone(group.HeldThrough)
-	group.Branches = slices.Clone(group.Branches)
+	group.Branches, group.Times = slices.Clone(group.Branches), slices.Clone(group.Times)
 	for i := range group.Ranges {
 		group.Ranges[i].Bodies = slices.Clone(group.Ranges[i].Bodies)
+		group.Times[i].earlier = slices.Clone(group.Times[i].earlier)
 	}
 	s.Advance()
 	return group, nil
@@ -136,7 +137,7 @@ func (s *Scanner) releaseLargeBuffers() {
 func (s *Scanner) Advance() {
 	count := len(s.peeked.Ranges)
 	s.queue, s.starts = s.queue[count:], s.starts[count:]
-	s.peeked.Ranges, s.peeked.HeldThrough, s.peeked.Branches = s.peeked.Ranges[:0], s.peeked.HeldThrough[:0], s.peeked.Branches[:0]
+	s.peeked = Group{s.peeked.Ranges[:0], s.peeked.HeldThrough[:0], s.peeked.Branches[:0], s.peeked.Times[:0]}
 }
 
 // HasForks reports whether a creator has fork branches. If not, all pointers to
@@ -162,8 +163,8 @@ func (s *Scanner) decodeGroup() error {
 		s.peeked.Ranges = append(s.peeked.Ranges, decoded.signed)
 		s.peeked.HeldThrough = append(s.peeked.HeldThrough, max(held, decoded.signed.First-1))
 		s.peeked.Branches = append(s.peeked.Branches, decoded.branch)
+		s.peeked.Times = append(s.peeked.Times, decoded.getTimes())
 	}
-	s.peeked.StoredAt = time.Unix(0, decoded.storedAt)
 	return nil
 }
 

@@ -5,12 +5,19 @@ import (
 	"slices"
 )
 
-// GroupPosition identifies a group in the log of an open store. A later group has a greater position.
+// GroupPosition identifies a group in the log of an open store. A later group has a greater position. A repair or a
+// compaction changes the positions within its segment.
 type GroupPosition uint64
 
 func (p position) toGroupPosition() GroupPosition {
 	return GroupPosition(p.segment)<<32 | GroupPosition(p.offset)
 }
+
+// GetSegmentStart returns the position at or before p that no rewrite changes.
+func (p GroupPosition) GetSegmentStart() GroupPosition { return p >> 32 << 32 }
+
+// CountRewrites returns a number that grows whenever positions have changed.
+func (v View) CountRewrites() uint64 { return v.store.rewrites.count.Load() }
 
 func (p GroupPosition) toPosition() position { return position{uint32(p >> 32), uint32(p)} }
 

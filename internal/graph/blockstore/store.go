@@ -118,6 +118,10 @@ type Store struct {
 	// archivedThrough ends the segments that are known to be archived. Guarded by rebuildMu.
 	archivedThrough uint32
 
+	// Owned by the caller of Compact.
+	compaction *compaction
+	compacted  compactionProgress
+
 	scrubMu       sync.Mutex
 	scrubPosition position
 	// scrubbedAt is rewriteLog.count when the scrub entered its segment.

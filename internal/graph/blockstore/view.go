@@ -3,7 +3,6 @@ package blockstore
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/salvora/blocklace/block"
 )
@@ -21,10 +20,10 @@ type View struct {
 // Version counts the changes of one view since Open. It is never 0.
 type Version uint64
 
-// StoredRange is a signed range and the time at which this node stored it.
+// StoredRange is a signed range and the times at which this node stored its blocks.
 type StoredRange struct {
 	block.Range
-	StoredAt time.Time
+	Times StoredTimes
 }
 
 // Head returns the last block of a creator's main branch, or sequence 0 and the
@@ -95,7 +94,7 @@ func (s *Store) readStoredRange(at location) (StoredRange, error) {
 	if err != nil {
 		return StoredRange{}, err
 	}
-	return StoredRange{stored.signed, time.Unix(0, stored.storedAt)}, nil
+	return StoredRange{stored.signed, stored.getTimes()}, nil
 }
 
 // CredentialAt returns the credential in effect at a held block, or ErrNotFound.

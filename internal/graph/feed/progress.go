@@ -21,6 +21,8 @@ type progress struct {
 	isReduced bool
 	forks     ForkSummary
 	isResumed bool
+	// rewriteCount is the view's count when the positions were valid.
+	rewriteCount uint64
 	// position follows the groups whose selected blocks are all passed.
 	position blockstore.GroupPosition
 	// passedRunCount counts up to nextReduction, which spaces the attempts to replace forks by heads.
@@ -46,15 +48,17 @@ func (p *progress) getCursor() Cursor {
 	return Cursor{Heads: p.heads.ToFrontier(), IsReduced: p.isReduced, Forks: p.forks}
 }
 
-// resume translates the initial cursor for this node. Later calls do nothing.
+// resume translates the initial cursor for this node, and the positions again after the log was rewritten.
 func (p *progress) resume() error {
-	if p.isResumed {
+	rewriteCount := p.view.CountRewrites()
+	if p.isResumed && rewriteCount == p.rewriteCount {
 		return nil
 	}
+	p.position, p.rewriteCount = p.position.GetSegmentStart(), rewriteCount
 	if err := p.forks.translate(p.view); err != nil {
 		return err
 	}
-	if p.isReduced {
+	if p.isReduced && !p.isResumed {
 		heads, err := p.view.CompleteFrontier(p.getScanOptions(nil))
 		if err != nil {
 			return err
@@ -74,11 +78,7 @@ func (p *progress) getScanOptions(creators []block.MemberID) blockstore.ScanOpti
 
 // scan returns a scanner over the blocks of creators, or of all if that is empty, that are not passed.
 func (p *progress) scan(creators []block.MemberID) (*blockstore.Scanner, error) {
-	scanner, err := p.view.ScanWith(p.getScanOptions(creators))
-	if err == nil {
-		scanner.SkipTo(p.position)
-	}
-	return scanner, err
+	return p.view.ScanWith(p.getScanOptions(creators))
 }
 
 // advance passes the blocks after ancestor up to id.
@@ -98,7 +98,7 @@ func (p *progress) passGroupsBefore(position blockstore.GroupPosition) {
 // compact bounds the heads at the end of a Read, which has reached the end of the view if isAtEnd.
 func (p *progress) compact(isAtEnd bool) (err error) {
 	hasSummary := len(p.forks.Creators) > 0
-	if len(p.heads) <= p.maxHeads && !hasSummary {
+	if len(p.heads) <= p.maxHeads && !hasSummary || p.view.CountRewrites() != p.rewriteCount {
 		return nil
 	}
 	// Another node's cursor can cover blocks that this log has after position. They stay until the reader gets there.

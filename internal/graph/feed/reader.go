@@ -39,7 +39,7 @@ func getBlock(stored *blockorder.Range, sequence uint64) Block {
 		ID:        stored.GetID(sequence),
 		Header:    stored.GetHeader(sequence),
 		Range:     stored.HashedRange,
-		ExposedAt: stored.StoredAt,
+		ExposedAt: stored.GetStoredAt(sequence),
 	}
 }
 
@@ -57,7 +57,7 @@ func (l *Loader) Load(id block.ID) (Block, error) {
 		if err != nil {
 			return Block{}, err
 		}
-		if l.latest, err = blockorder.NewRange(l.View, stored.Range, stored.StoredAt); err != nil {
+		if l.latest, err = blockorder.NewRange(l.View, stored.Range, stored.Times); err != nil {
 			return Block{}, err
 		}
 	}
@@ -130,6 +130,9 @@ func (r *Reader) ReleaseBuffers() { r.scanner, r.queue = nil, nil }
 // Read returns up to limit blocks. hasMore is false if it reached the current end of the store;
 // a later call returns the blocks stored since. After an error the reader must not be used.
 func (r *Reader) Read(ctx context.Context, limit int) (blocks []Block, hasMore bool, err error) {
+	if r.view.CountRewrites() != r.progress.rewriteCount {
+		r.ReleaseBuffers() // the scanner's offsets may be outdated
+	}
 	if err := r.progress.resume(); err != nil {
 		return nil, false, err
 	}
@@ -233,7 +236,7 @@ func (r *Reader) loadChainRange(head block.ID) error {
 	if err != nil {
 		return err
 	}
-	signed, err := blockorder.NewRange(r.view, stored.Range, stored.StoredAt)
+	signed, err := blockorder.NewRange(r.view, stored.Range, stored.Times)
 	if err != nil {
 		return err
 	}

@@ -83,6 +83,10 @@ func (b *Builder) AppendNext(dst []byte, targetBytes int) ([]byte, error) {
 		for i := range group.Ranges {
 			groupBytes += group.Ranges[i].EncodedSize()
 		}
+		// A later pack has the room that addGroup needs to derive the pointers of a merged group.
+		if len(b.ranges) > 0 && len(group.Ranges) > 1 && b.sizeBound+2*groupBytes > b.settings.MaxGroupBytes {
+			break
+		}
 		if err != nil || b.sizeBound+groupBytes > b.settings.MaxGroupBytes {
 			if len(b.ranges) > 0 {
 				break // the next call meets the group or the error again
@@ -92,23 +96,51 @@ func (b *Builder) AppendNext(dst []byte, targetBytes int) ([]byte, error) {
 			}
 			return dst, err
 		}
-		for i := range group.Ranges {
-			b.addRange(&group.Ranges[i], group.Branches[i])
-		}
+		b.addGroup(&group, groupBytes)
 		b.scanner.Advance()
 	}
 	return b.appendPack(dst), nil
 }
 
-func (b *Builder) addRange(next *block.Range, branch uint32) {
+// addGroup adds a group's ranges. Those of a merged group point into each other, so where pointers are a large part,
+// it adds their blocks in causal order, which lets it derive them.
+func (b *Builder) addGroup(group *blockstore.Group, groupBytes int) {
+	// A plain block has 33 bytes, and one with a pointer about 77.
+	const minBlockBytes = 56
+	blockCount, hasForks := 0, false
+	for i := range group.Ranges {
+		blockCount, hasForks = blockCount+group.Ranges[i].Count, hasForks || b.scanner.HasForks(group.Ranges[i].Creator)
+	}
+	// Each split adds less than the pointer that causes it, so sizeBound grows by less than twice the group.
+	if blockCount == len(group.Ranges) || len(group.Ranges) == 1 || hasForks || groupBytes < blockCount*minBlockBytes ||
+		b.sizeBound+2*groupBytes > b.settings.MaxGroupBytes {
+		for i := range group.Ranges {
+			b.addRange(&group.Ranges[i], &group.Ranges[i], group.Branches[i])
+		}
+		return
+	}
+	blockstore.VisitRuns(group.Ranges, func(run blockstore.Run) {
+		whole := &group.Ranges[run.Index]
+		part := *whole
+		part.First, part.Count, part.Bodies = run.First, run.Count, run.Bodies
+		if run.First == whole.First {
+			b.addRange(&part, whole, 0)
+		} else {
+			b.extendRange(b.openMain[whole.Creator], &part)
+		}
+	})
+}
+
+// addRange adds next, which is whole or its first blocks.
+func (b *Builder) addRange(next, whole *block.Range, branch uint32) {
 	index, isOpen := b.openMain[next.Creator]
 	if branch != 0 {
 		index, isOpen = b.openForks[forkKey{next.Creator, branch}]
 	}
 	if !isOpen {
 		index = noRange
-	} else if open := &b.ranges[index]; open.count+next.Count <= b.settings.MaxBlocksPerSignature &&
-		open.bodyBytes+len(next.Bodies) <= block.MaxRangeBytes {
+	} else if open := &b.ranges[index]; open.count+whole.Count <= b.settings.MaxBlocksPerSignature &&
+		open.bodyBytes+len(whole.Bodies) <= block.MaxRangeBytes {
 		b.extendRange(index, next)
 		return
 	}

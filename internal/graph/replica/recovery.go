@@ -73,7 +73,7 @@ func (r *recovery) describeWait(freshness *freshnessTracker) string {
 		}
 	}
 	if count := len(r.store.Damage()); count > 0 {
-		return fmt.Sprintf("the restoration of %d corrupted ranges", count)
+		return fmt.Sprintf("the repair of %d damaged segments", count)
 	}
 	return ""
 }

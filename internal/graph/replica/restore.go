@@ -22,6 +22,8 @@ const (
 	scrubJobCount = 16
 	scrubJobBytes = 256 << 10
 	scrubJobPause = 40 * time.Millisecond
+	// packAge keeps what a member misses in a day's absence unpacked, because serving a pack takes twice the CPU.
+	packAge = 48 * time.Hour
 
 	// A repair has up to maxRestoreRequestCount requests open, for about maxRequestedBytes of replies, which a link
 	// queues without counting as full.
@@ -48,6 +50,7 @@ type restorer struct {
 
 	restoredCount uint64
 	nextScrub     time.Time
+	isCompacting  bool
 	isScrubbing   bool
 
 	repair *blockstore.Repair
@@ -71,7 +74,27 @@ type pendingRequest struct {
 	request   wire.RestoreRequest
 }
 
+// compact runs the store's compaction steps, with a pause after each, until none is left.
+func (r *restorer) compact() {
+	var hasMore bool
+	var err error
+	settings, packBefore := r.registry.State().Roster.Settings(), r.loop.Now().Add(-packAge)
+	r.isCompacting = true
+	r.loop.Offload(func() { hasMore, err = r.store.Compact(settings, packBefore) }, func() {
+		if err != nil {
+			r.logger.Error("compacting the block store failed", "error", err)
+		}
+		r.isCompacting = hasMore && err == nil
+		if r.isCompacting {
+			r.loop.PostAfter(scrubJobPause, r.compact)
+		}
+	})
+}
+
 func (r *restorer) scrub() {
+	if !r.isCompacting {
+		r.compact()
+	}
 	now := r.loop.Now()
 	if r.isScrubbing || now.Before(r.nextScrub) {
 		return

@@ -117,13 +117,13 @@ func TestRangesFollowThePublishInterval(t *testing.T) {
 	publishedAt := map[block.MemberID]time.Time{}
 	for i, group := range groups {
 		signed := group.Ranges[0]
-		if gap := group.StoredAt.Sub(
+		if gap := group.Times[0].List(1)[0].Sub(
 			publishedAt[signed.Creator],
 		); gap < history.PublishInterval-time.Microsecond &&
-			group.StoredAt.Before(options.End) {
+			group.Times[0].List(1)[0].Before(options.End) {
 			t.Fatalf("range %d follows its predecessor after %s", i, gap)
 		}
-		publishedAt[signed.Creator] = group.StoredAt
+		publishedAt[signed.Creator] = group.Times[0].List(1)[0]
 		for j, header := range testnetwork.Must(signed.Headers()) {
 			if count := len(header.Pointers); (j > 0 && count != 0) || (j == 0 && i >= 8 && count != 2) {
 				t.Fatalf("block %d of range %d has %d pointers", j, i, count)

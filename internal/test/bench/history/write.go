@@ -11,7 +11,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
-	"github.com/salvora/blocklace/internal/graph/feed"
+	"github.com/salvora/blocklace/internal/graph/refindex"
 )
 
 // Node names the directories to write for one node. They must be empty or missing.
@@ -76,7 +76,10 @@ func (h *History) writeReferenceIndex(fileSystem vfs.FS, node Node) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(feed.CreateEmptyReferenceIndex(node.ReferenceDirectory, store.Durable().Frontier()), store.Close())
+	return errors.Join(
+		refindex.CreateEmpty(fileSystem, node.ReferenceDirectory, store.Durable().Frontier()),
+		store.Close(),
+	)
 }
 
 func (h *History) prepareNode(fileSystem vfs.FS, node Node) error {

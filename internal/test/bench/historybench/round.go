@@ -15,7 +15,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/base/pagecache"
-	"github.com/salvora/blocklace/internal/graph/feed"
+	"github.com/salvora/blocklace/internal/graph/refindex"
 	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/test/bench/testbed"
 	"github.com/salvora/blocklace/internal/test/bench/trial"
@@ -75,7 +75,7 @@ func newBenchmark(o Options, t *trial.Trial, network *testbed.Testbed) (*benchma
 }
 
 func getIndexPath(n *testbed.Node) string {
-	return filepath.Join(n.DataDirectory, datadir.API, feed.ReferenceDirectoryName)
+	return filepath.Join(n.DataDirectory, datadir.API, refindex.ReferenceDirectoryName)
 }
 
 func getSavedIndexPath(n *testbed.Node) string { return n.DataDirectory + "-references" }

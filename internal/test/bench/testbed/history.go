@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/internal/base/vfs"
-	"github.com/salvora/blocklace/internal/graph/feed"
+	"github.com/salvora/blocklace/internal/graph/refindex"
 	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/test/bench/history"
 )
@@ -62,7 +62,7 @@ func (b *Testbed) generateHistory(ctx context.Context, nodes []*Node, logger *sl
 				datadir.Graph,
 			),
 			OwnDirectory:       filepath.Join(n.DataDirectory, datadir.Own),
-			ReferenceDirectory: filepath.Join(n.DataDirectory, datadir.API, feed.ReferenceDirectoryName),
+			ReferenceDirectory: filepath.Join(n.DataDirectory, datadir.API, refindex.ReferenceDirectoryName),
 		})
 	}
 	if hasSimulation {

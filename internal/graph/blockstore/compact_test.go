@@ -1,0 +1,201 @@
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
+)
+
+func compactAll(t testing.TB, store *Store) {
+	t.Helper()
+	// The first pass only merges, and the second finds all segments old enough to pack.
+	for _, packBefore := range []time.Time{time.Unix(0, 0), time.Unix(4_000_000_000, 0)} {
+		if store.files.isPacked(2) {
+			t.Fatal("segment 2 was packed before its time")
+		}
+		for hasMore := true; hasMore; {
+			hasMore = must(store.Compact(network.Roster.Settings(), packBefore))
+		}
+	}
+}
+
+// listStoredTimes returns the time of each block that a scan finds.
+func listStoredTimes(t testing.TB, view View) map[block.ID]int64 {
+	t.Helper()
+	found := map[block.ID]int64{}
+	for scanner := must(view.Scan(nil)); ; {
+		group, err := scanner.Next()
+		if errors.Is(err, io.EOF) {
+			return found
+		}
+		requireNoError(t, err)
+		for i, stored := range group.Ranges {
+			times := group.Times[i].List(stored.Count)
+			for j, hash := range must(block.HashRange(stored)).Hashes {
+				id := block.ID{Creator: stored.Creator, Sequence: stored.First + uint64(j), Hash: hash}
+				found[id] = times[min(j, len(times)-1)].UnixNano()
+			}
+		}
+	}
+}
+
+// appendTraffic appends segmentCount segments of ranges of 300 creators. Each range has two tips, and one block in ten
+// of a longer range a reference, all to the heads of other creators.
+func appendTraffic(t testing.TB, store *Store, blocksPerRange int, segmentCount uint32) {
+	random, view, now := rand.New(rand.NewPCG(1, 2)), store.Committed(), time.Unix(1_800_000_000, 0)
+	getHead := func(creator int) block.ID { return view.Head(block.MemberID{byte(creator >> 8), byte(creator)}) }
+	for store.active.number <= segmentCount {
+		creator := random.IntN(300)
+		var pointers []block.Pointer
+		for range 2 + (blocksPerRange-1+random.IntN(10))/10 {
+			if target := getHead((creator + 1 + random.IntN(299)) % 300); target.Sequence > 0 {
+				pointers = append(pointers, block.Pointer{ID: target, Kind: block.PointerReference})
+			}
+		}
+		slices.SortFunc(pointers, func(a, b block.Pointer) int { return a.ID.Compare(b.ID) })
+		now = now.Add(time.Duration(random.IntN(13_000_000)))
+		added := extendUnsigned(getHead(creator), blocksPerRange, 0, slices.Compact(pointers)...)
+		requireNoError(t, store.Append([]*block.HashedRange{added}, now))
+	}
+	requireNoError(t, flushAndSync(store))
+}
+
+// sealSmallSegments moves the earlier segments out of the part of the log that is not compacted.
+func sealSmallSegments(t testing.TB, store *Store) {
+	for range maxRecentSegments {
+		added := extendUnsigned(store.Committed().Head(block.MemberID{0xff}), 1, 0)
+		requireNoError(t, errors.Join(store.AppendAndSeal([]*block.HashedRange{added}, time.Now()), store.Sync()))
+	}
+}
+
+func TestCompactedSegmentIsSmallAndKeepsBlocksAndTimes(t *testing.T) {
+	for blocksPerRange, maxBlockBytes := range map[int]float64{1: 80, 7: 62} {
+		t.Run(fmt.Sprint(blocksPerRange, " blocks per range"), func(t *testing.T) {
+			t.Parallel()
+			fileSystem := simdisk.New(0).FS()
+			store := openStore(t, fileSystem, 4<<20)
+			appendTraffic(t, store, blocksPerRange, 2)
+			sealSmallSegments(t, store)
+			expected, blockCount := listStoredTimes(t, store.Durable()), 0
+			for _, span := range must(store.files.readSpans(2)) {
+				blockCount += int(span.count)
+			}
+			measure := func() float64 {
+				files := takeSnapshot(fileSystem)
+				// The checkpoint and the manifest take the same space in a segment of the default size.
+				fixedBytes := len(files["manifest-00000002"]) + must(store.files.readDirectory(2)).checkpointBytes
+				size := len(files["00000002.log"]) + len(files["00000002.pack"]) + len(files["00000002.index"])
+				return float64(size+len(files["manifest-00000002"])-fixedBytes*7/8) / float64(blockCount)
+			}
+			before := measure()
+			compactAll(t, store)
+			if t.Logf("%.1f bytes per block, then %.1f", before, measure()); measure() > maxBlockBytes {
+				t.Errorf("expected at most %v bytes per block", maxBlockBytes)
+			}
+			requireNoError(t, store.Close())
+			if !maps.Equal(listStoredTimes(t, openStore(t, fileSystem, 0).Durable()), expected) {
+				t.Error("the blocks or their stored times have changed")
+			}
+		})
+	}
+}
+
+// newCompactedSnapshot returns a model without forks, and its compacted store.
+func newCompactedSnapshot(t *testing.T) (*model, snapshot) {
+	m := newModelWithForks(31, 60, false)
+	fileSystem := takeModelSnapshot(t, m).restore(t)
+	store := openStore(t, fileSystem, corruptionSegmentBytes)
+	compactAll(t, store)
+	requireNoError(t, store.Close())
+	files := takeSnapshot(fileSystem)
+	if files["00000002.pack"] == nil || files["00000002.log"] != nil {
+		t.Fatalf("files are %v, expected a pack in place of the second log", files.listNames())
+	}
+	return m, files
+}
+
+func TestDamagedPackIsReportedAndRepaired(t *testing.T) {
+	m, original := newCompactedSnapshot(t)
+	const name = "00000002.pack"
+	damages := []snapshot{{name: original[name][:len(original[name])/2]}, {name: original["00000003.pack"]}, {name: nil}}
+	for offset := 0; offset < len(original[name]); offset += 13 + offset/4 {
+		data := slices.Clone(original[name])
+		data[offset] ^= 1
+		damages = append(damages, snapshot{name: data})
+	}
+	for _, damage := range damages {
+		fileSystem := original.restore(t)
+		writeFile(t, fileSystem, name, damage[name])
+		if len(must(Check(t.Context(), newOptions(fileSystem, 0), network.Roster, nil)).Problems) == 0 {
+			t.Fatal("Check reported no problem")
+		}
+		store := openStore(t, fileSystem, corruptionSegmentBytes)
+		requireNoError(t, store.Scrub(math.MaxInt64))
+		m.repairDamage(t, store)
+		m.requireAllBlocks(t, store.Durable())
+	}
+}
+
+func TestCompactionSurvivesACrashAtEveryOperation(t *testing.T) {
+	m := newModelWithForks(32, 24, false)
+	fileSystem := &observedFS{FS: takeModelSnapshot(t, m).restore(t)}
+	store := openStore(t, fileSystem, corruptionSegmentBytes)
+	expected := listStoredTimes(t, store.Durable())
+	var states []snapshot
+	fileSystem.beforeChange = func() { states = append(states, takeSnapshot(fileSystem.FS)) }
+	compactAll(t, store)
+	fileSystem.beforeChange = nil
+	if !slices.ContainsFunc(
+		takeSnapshot(fileSystem).listNames(),
+		func(n string) bool { return filepath.Ext(n) == ".pack" },
+	) {
+		t.Fatal("no segment was packed")
+	}
+	for _, state := range append(states, takeSnapshot(fileSystem)) {
+		restored := state.restore(t)
+		recovered := openStore(t, restored, corruptionSegmentBytes)
+		if !maps.Equal(listStoredTimes(t, recovered.Durable()), expected) || len(recovered.Damage()) > 0 {
+			t.Fatalf("files %v give other blocks or times, or damage %v", state.listNames(), recovered.Damage())
+		}
+		requireNoError(t, errors.Join(recovered.Scrub(math.MaxInt64), recovered.Close()))
+		if problems := must(Check(t.Context(), newOptions(restored, 0), network.Roster, nil)).Problems; len(problems) > 0 {
+			t.Fatalf("files %v leave the problems %v", state.listNames(), problems)
+		}
+	}
+}
+
+// BenchmarkCompaction reports the time per block of compacting a segment, and of a read from it with cold caches.
+func BenchmarkCompaction(b *testing.B) {
+	for _, blocksPerRange := range []int{1, 7} {
+		b.Run(fmt.Sprint(blocksPerRange), func(b *testing.B) {
+			var compactionTime, readTime time.Duration
+			var blockCount uint64
+			for b.Loop() {
+				store := openStore(b, simdisk.New(0).FS(), 0)
+				appendTraffic(b, store, blocksPerRange, 1)
+				sealSmallSegments(b, store)
+				start := time.Now()
+				compactAll(b, store)
+				compactionTime, blockCount = compactionTime+time.Since(start), blockCount+store.countBlocks()
+				start = time.Now()
+				for creator := range 100 {
+					store.files.chunks.clear()
+					must(store.Durable().ReadRangeAt(block.MemberID{0, byte(creator)}, 100))
+				}
+				readTime += time.Since(start) / 100
+			}
+			b.ReportMetric(float64(compactionTime)/float64(blockCount), "ns/block")
+			b.ReportMetric(float64(readTime.Microseconds())/float64(b.N), "µs/read")
+		})
+	}
+}

@@ -1,0 +1,34 @@
+# Repairing the block store by segment
+
+## Problem
+
+A node that lost one log of 24 MiB was not ready after 127 s on seven cores, at 2.6 GiB, while a wiped `graph/` took 0.5 s. Each lost
+range was requested, matched against a sorted copy of all damage, and written with its own fsync. A sealed segment was worse: damage
+was found one failed read at a time. Deleting a segment's three files discarded every later segment, and `lace check` did that too.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Cut the log at the damage and catch up | One rule, but one flipped bit in the first segment refetches 2 billion blocks. Kept only as the last resort |
+| Keep the journal, and batch its ranges | Restores byte for byte, but keeps 125 bytes per range for ever, and still fails if the journal is deleted with the log |
+| Copy the neighbor's groups in its order | The order has to be verified anyway, and a block that only this node holds is lost although its record is intact |
+| Derive a lost segment's bounds from the next one | Fails for two adjacent segments, and gives no signature at the bound |
+| **A manifest per segment, and one rewrite** | Chosen |
+
+The manifest has one hash and one signature per branch: 38 kB for 300 creators, against 17 MB of journal in a segment of one-block
+ranges. The signature is needed because a neighbor's ranges need not end where this node's segment did. The repair orders the ranges
+itself, by strongly connected components, so it needs no new message and trusts no order. It merges fetched ranges before it verifies
+them; otherwise 130,000 signatures would take 3.6 s (calculated).
+
+A log of 6 MiB with 137,544 blocks, deleted on a stopped node: ready after 0.4 s, against 0.3 s after a wipe. The machine was too busy
+to reach 24 MiB in the script's time.
+
+## What it costs
+
+- Offsets change, so every reader checks a rewrite counter. [Compaction](sealed-history.md) reuses that.
+- A fetched block loses its exact stored time.
+- The journal survived damage to both files unless it hit one range twice. Now a damaged manifest and a damaged log of one segment cut
+  the log there. The manifest is a thousandth of the segment, and the scrub rewrites it.
+
+A first version reported a missing journal as a problem. A restored backup has none, which the released fixture showed.
