@@ -173,9 +173,11 @@ func (c *checker) addVerdict(at call, event trace.Event, sent trace.VerdictReque
 		return nil
 	}
 	member, r := c.getMember(at.node), newRequest(*sent.Record)
-	r.references, r.verdict = []spec.ID{proposal.Block}, sent.Verdict
+	r.verdict = sent.Verdict
 	r.verdictTag = spec.ComputeVerdictTag(proposal.Terms.Salt, proposal.Block, member, trace.VerdictValues[sent.Verdict])
-	c.addAttempt(formatVerdictKey(member, proposal.Block), attempt{at, r, result.Receipt, event.Code, event.Message})
+	key := formatVerdictKey(member, proposal.Block)
+	c.proposalCopies[member] = append(c.proposalCopies[member], proposalCopy{key, proposal.Terms})
+	c.addAttempt(key, attempt{at, r, result.Receipt, event.Code, event.Message})
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"slices"
@@ -15,7 +16,14 @@ type recordAtNode struct {
 	node trace.Node
 }
 
+// proposalCopy is the terms that a member's application gave to its nodes with a verdict, whose record keeps them.
+type proposalCopy struct {
+	verdictKey string
+	terms      *spec.Part
+}
+
 type contentState struct {
+	proposalCopies map[spec.Member][]proposalCopy
 	erasureSent    map[spec.ID]time.Duration // The start of the first erasure that may have taken effect.
 	erasedBy       map[spec.ID]time.Duration // The end of the first call that showed the erasure.
 	metadataSalts  map[spec.ID]spec.Hash
@@ -27,6 +35,7 @@ type contentState struct {
 
 func newContentState() contentState {
 	return contentState{
+		proposalCopies: map[spec.Member][]proposalCopy{},
 		erasureSent:    map[spec.ID]time.Duration{},
 		erasedBy:       map[spec.ID]time.Duration{},
 		metadataSalts:  map[spec.ID]spec.Hash{},
@@ -99,8 +108,18 @@ func (c *checker) addParts(at call, id spec.ID, kind *string, terms, payload *sp
 		return new(spec.Hash(sha256.Sum256(part.Content)))
 	}
 	termsDigest, payloadDigest := computeDigest(terms), computeDigest(payload)
+	// The terms of a verdict's record are wrapped in an envelope.
+	wrappedDigest := termsDigest
+	if terms != nil {
+		if envelope, err := spec.DecodeEnvelope(id.Creator, terms.Content); err == nil {
+			wrappedDigest = computeDigest(&spec.Part{Content: envelope.Terms})
+		}
+	}
 	c.deferred = append(c.deferred, func() {
 		if r := c.records[id]; r != nil {
+			if r.verdict != "" {
+				termsDigest = wrappedDigest
+			}
 			c.assert(
 				Content,
 				(kind == nil || *kind == r.kind) && (termsDigest == nil || *termsDigest == r.terms) &&
@@ -228,6 +247,21 @@ func (c *checker) addDiskScan(at call, _ trace.Event, _ struct{}, scan trace.Dis
 	return nil
 }
 
+// isInKeptCopy reports whether secret is in terms on which member gave a verdict whose record it has not erased.
+func (c *checker) isInKeptCopy(member spec.Member, secret spec.Hash) bool {
+	isErased := func(entry attempt) bool {
+		if entry.receipt == nil {
+			return false
+		}
+		_, isFound := c.erasedBy[entry.receipt.ID]
+		return isFound
+	}
+	return slices.ContainsFunc(c.proposalCopies[member], func(kept proposalCopy) bool {
+		holdsSecret := kept.terms.Salt == secret || bytes.Contains(kept.terms.Content, secret[:])
+		return holdsSecret && !slices.ContainsFunc(c.attempts[kept.verdictKey], isErased)
+	})
+}
+
 // checkRecords checks the final state of each acknowledged record: readable at all three nodes, and on the right disks only.
 func (c *checker) checkRecords() {
 	tagPositions := map[spec.Hash]position{}
@@ -247,6 +281,9 @@ func (c *checker) checkRecords() {
 		for _, secret := range secrets {
 			id := owners[secret]
 			_, isErased := c.erasedBy[id]
+			if (isErased || id.Creator != c.getMember(node)) && c.isInKeptCopy(c.getMember(node), secret) {
+				continue
+			}
 			c.assert(
 				Privacy,
 				id.Creator == c.getMember(node),

@@ -57,18 +57,16 @@ func (c *checker) addExport(at call, event trace.Event, export trace.Export, bun
 	} else {
 		c.checkExportedRecords(at, export.Parts, &bundle, attested, claimed)
 	}
-	if export.Decision != nil {
-		var answers []spec.ID
-		for id, header := range attested {
-			if slices.Contains(header.GetReferences(), *export.Decision) {
-				answers = append(answers, id)
-			}
-		}
+	// Only the terms salt tells which blocks are verdicts.
+	opensTerms := func(disclosure spec.Disclosure) bool {
+		return disclosure.Block == *export.Decision && disclosure.Terms != nil
+	}
+	if export.Decision != nil && slices.ContainsFunc(bundle.Disclosures, opensTerms) {
 		c.deferred = append(c.deferred, func() {
 			for _, verdict := range c.listExposedVerdicts(at, *export.Decision) {
 				c.assert(
 					Exports,
-					slices.Contains(answers, verdict),
+					attested[verdict] != nil,
 					"%s omits the verdict %s, which that node had exposed",
 					at,
 					verdict,

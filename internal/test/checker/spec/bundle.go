@@ -1,8 +1,10 @@
 package spec
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -27,6 +29,7 @@ type Bundle struct {
 	Attestations [][]byte     `json:"attestations"`
 	Disclosures  []Disclosure `json:"disclosures,omitempty"`
 	Erasures     []Erasure    `json:"erasures,omitempty"`
+	Lost         []ID         `json:"lost,omitempty"`
 }
 
 // VerifyBundle applies the steps in docs/format.md. It returns the attested blocks, and those among them that the claim covers.
@@ -56,10 +59,14 @@ func (n *Network) VerifyBundle(bundle *Bundle) (attested map[ID]*Header, claimed
 
 func (n *Network) collectAttested(encodings [][]byte) (map[ID]*Header, error) {
 	attested, hashes := map[ID]*Header{}, map[ID]Hash{} // The keys of hashes have a zero Hash.
+	signers := map[ID][][]byte{}                        // The credentials that have signed a block.
 	for _, encoding := range encodings {
-		if _, err := n.verifyAttestation(encoding, func(id ID, header Header) { attested[id] = &header }); err != nil {
+		attestation, err := n.verifyAttestation(encoding, func(id ID, header Header) { attested[id] = &header })
+		if err != nil {
 			return nil, err
 		}
+		last := attestation.Blocks[len(attestation.Blocks)-1]
+		signers[last] = append(signers[last], attestation.Credential)
 	}
 	for id, header := range attested {
 		for sequence, hash := range map[uint64]Hash{id.Sequence: id.Hash, id.Sequence - 1: header.PreviousHash} {
@@ -70,7 +77,57 @@ func (n *Network) collectAttested(encodings [][]byte) (map[ID]*Header, error) {
 			hashes[position] = hash
 		}
 	}
-	return attested, nil
+	return attested, checkKeyHistory(attested, signers)
+}
+
+// checkKeyHistory checks that no replaced key returns, and that between consecutive blocks only a credential changes
+// the key.
+func checkKeyHistory(attested map[ID]*Header, signers map[ID][][]byte) error {
+	ids := slices.SortedFunc(maps.Keys(attested), func(a, b ID) int {
+		return cmp.Or(slices.Compare(a.Creator[:], b.Creator[:]), cmp.Compare(a.Sequence, b.Sequence))
+	})
+	var previous ID
+	var keys []string // of the chain so far, the current one last
+	mayChange := true
+	for _, id := range ids {
+		if id.Creator != previous.Creator {
+			keys = nil
+		}
+		credentials := signers[id]
+		if own := attested[id].Credential; own != nil {
+			credentials = append(credentials, own)
+		}
+		isConsecutive := id.Creator == previous.Creator && id.Sequence == previous.Sequence+1
+		mayChange = mayChange || !isConsecutive || attested[id].Credential != nil
+		for _, credential := range credentials {
+			key := string(credential[8:40])
+			if len(keys) == 0 || key != keys[len(keys)-1] {
+				if !mayChange || slices.Contains(keys, key) {
+					return fmt.Errorf("%s is signed by a key that its chain has replaced or not introduced", id)
+				}
+				keys = append(keys, key)
+			}
+			mayChange = false
+		}
+		previous = id
+	}
+	return nil
+}
+
+// verifyEnvelope checks the opened terms of a block, and the copy in them if its block is attested.
+func verifyEnvelope(disclosure *Disclosure, attested map[ID]*Header) error {
+	if disclosure.Terms == nil {
+		return nil
+	}
+	envelope, err := DecodeEnvelope(disclosure.Block.Creator, disclosure.Terms.Content)
+	if err != nil || envelope.Copy == nil || attested[envelope.Copy.Block] == nil {
+		return err
+	}
+	commitment, err := envelope.Copy.ComputeCommitment()
+	if err != nil || commitment != attested[envelope.Copy.Block].Commitment {
+		return fmt.Errorf("the copy in %s does not match %s", disclosure.Block, envelope.Copy.Block)
+	}
+	return nil
 }
 
 // verifyOpenings checks the disclosures and erasures of bundle.
@@ -86,7 +143,16 @@ func verifyOpenings(bundle *Bundle, attested map[ID]*Header) error {
 			header.Commitment != commitment {
 			return errors.Join(fmt.Errorf("disclosure of %s is repeated or matches no attested block", disclosure.Block), err)
 		}
+		if err := verifyEnvelope(&disclosure, attested); err != nil {
+			return err
+		}
 		disclosures[disclosure.Block] = disclosure
+	}
+	for _, id := range bundle.Lost {
+		_, isDisclosed := disclosures[id]
+		if isDisclosed || attested[id] == nil || attested[id].Empty {
+			return fmt.Errorf("the lost %s is disclosed, empty or not attested", id)
+		}
 	}
 	for _, erasure := range bundle.Erasures {
 		erased, hasTag := erasure.Block, false
