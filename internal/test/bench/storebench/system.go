@@ -24,11 +24,8 @@ func getUsage() usage {
 		&raw,
 	) // fails only for invalid arguments
 	cpuTime := time.Duration(raw.Utime.Nano() + raw.Stime.Nano())
-	return usage{
-		cpuTime,
-		512 * int64(raw.Inblock),
-		1024 * int64(raw.Maxrss),
-	} //nolint:unconvert // 32 bits on some platforms
+	//nolint:unconvert // The fields have 32 bits on some platforms.
+	return usage{cpuTime, 512 * int64(raw.Inblock), 1024 * int64(raw.Maxrss)}
 }
 
 func visitFiles(directory string, visit func(path string) error) error {
