@@ -76,7 +76,7 @@ func (s *Store) startCompaction(packBefore int64) (hasMore bool, err error) {
 	if !s.mayCompact(number) {
 		return false, nil
 	}
-	c := &compaction{offset: fileHeaderBytes, merged: newSegment(number), logData: s.files.appendHeader(nil, logFile)}
+	c := &compaction{offset: fileHeaderBytes, merged: newSegment(number)}
 	spans, err := s.files.readSpans(number)
 	storedAt, hasForks := int64(0), false
 	for i := range spans {
@@ -106,7 +106,7 @@ func (s *Store) startCompaction(packBefore int64) (hasMore bool, err error) {
 	var loadedThrough uint32
 	c.graph, loadedThrough, err = s.files.loadGraph(number - 1)
 	if err == nil && loadedThrough == number-1 {
-		s.compaction = c
+		c.logData, s.compaction = s.files.appendHeader(make([]byte, 0, c.source.logBytes), logFile), c
 	}
 	return true, err
 }
