@@ -83,6 +83,7 @@ type account struct {
 	// importedAt is when the member last pointed to a block that needs a sponsor.
 	importedAt     time.Time
 	sponsoredBytes uint64
+	spread         spread
 }
 
 func (a *account) isBarred() bool { return a.liveLimit != Unlimited }
@@ -201,6 +202,7 @@ func (l *Ledger) Advance(now time.Time, isRecovered bool) {
 			refill *= l.getOwnRefillShare(now)
 		}
 		current.balance = min(current.balance+refill, float64(current.base))
+		l.sampleSpread(current, now)
 		if l.isNew {
 			l.extendFreeSequence(current, isRecovered)
 		}

@@ -1,0 +1,48 @@
+package endtoend
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/salvora/blocklace/internal/cli/devnet"
+	"github.com/salvora/blocklace/roster"
+)
+
+func TestMemberThatWasRevokedWhileOfflineLearnsWhy(t *testing.T) {
+	t.Parallel()
+	organizations := createOrganizations(t, 3)
+	submitter, revoked := organizations[0], organizations[2]
+	startAll(organizations...)
+	revoked.killNodes(0, 1, 2)
+
+	directory := filepath.Dir(filepath.Dir(submitter.Profile))
+	genesis, amendment := "--genesis="+filepath.Join(
+		directory,
+		devnet.GenesisName,
+	), filepath.Join(
+		directory,
+		"revoke.json",
+	)
+	runLace(t, "amendment", "propose", "revoke", revoked.Name, "--last-good-block=none", genesis, "-o", amendment)
+	for _, governor := range organizations[:2] {
+		runLace(t, "amendment", "sign", amendment, genesis, "--key", filepath.Join(directory, governor.Name, "root.key"))
+	}
+	runLace(t, "--profile", submitter.Profile, "amendment", "submit", amendment)
+	list := runLaceJSON[struct {
+		Governance roster.Governance `json:"governance"`
+	}](t, "--profile", submitter.Profile, "member", "list", genesis)
+	if governors := list.Governance.Governors; len(governors) != 2 {
+		t.Errorf("the governors are %v, expected those without %s", governors, revoked.Name)
+	}
+
+	revoked.startNodes(0, 1, 2)
+	waitUntil(t, func() error {
+		status, _, err := tryLace(t, "--profile", revoked.Profile, "status")
+		if strings.Count(status, "BARRED: the governors have revoked it after block 0") != len(revoked.Nodes) {
+			return fmt.Errorf("the status is %q, with error %w", status, err)
+		}
+		return nil
+	})
+}

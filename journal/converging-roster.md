@@ -1,0 +1,45 @@
+# A roster that converges
+
+## Problem
+
+Two changes of governors, submitted at two members during a partition, split the roster for good: each node kept the
+first and refused the second. Blocks that depended on one side's root keys never reached the other. In a three-member
+network, 20 of 20 honest blocks were missing after 30 s at a node that reported ready. Revoking a member also left its
+root key among the governors.
+
+## Choosing a branch
+
+| Option | Result |
+|---|---|
+| First seen | Diverges: rosters differed in 2,417 of 3,000 runs (model) |
+| Lowest hash | Converges, but retired governors take over by trying hashes |
+| Members' votes, then lowest hash | **Chosen.** No run differed (model). Retired governors cannot produce votes |
+
+The model had one vote per member and governor set. Once each revocation changes the governors, that is 300 documents
+per revocation, offered on every new link. A vote therefore names only the last change and counts for its ancestors,
+which keeps one vote per member and root key.
+
+## What a losing branch may still do
+
+The first design let the members and root keys of every branch count for validity, so that no block ever waits for a
+roster. That is unsafe. Retired governors could give an honest member a root key of their own on a branch that loses,
+and sign its next block or convict it. Refusing such keys instead stalls every member that pointed to an honest block
+under one, after a real race.
+
+The member can tell the two apart. Its nodes sign an acceptance, with their earlier key, once the operator has installed
+a credential of the new root key. Accepting whatever is in effect was not enough: a wiped node that first hears a
+dishonest neighbor would accept the invented key for good. For the same reason a node votes only once it has recovered,
+sends the winning branch and its votes before anything else, and drops a proof whose root key has lost its effect.
+
+## Removing a revoked governor
+
+| Option | Result |
+|---|---|
+| Do not count a revoked key's signatures | The amendments of one governor set have no order, so earlier ones would lose their threshold. A hash also excludes the signatures, so nodes hold different sets of them |
+| Refuse such signatures at submission | A dishonest member's node does not |
+| Make the revocation a change of governors | **Chosen.** The cost: two revocations in circulation compete, and the loser is signed again |
+
+## Limits
+
+Amendments without effect are kept up to 16 MiB per governor set. Retired governors who fill that can keep the genuine
+change from a new node that hears them first and has no configured amendments.

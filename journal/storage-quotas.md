@@ -1,0 +1,49 @@
+# Storage quotas
+
+## Problem
+
+One member sent valid blocks at 49 to 59 MB/s to every node. A colluder brought 50,000 forks of a revoked member to
+every node with no pointer at all. No validity rule helps: honest members in a partition may each point to another
+branch, and every node then needs them all. So admission is bounded instead, and only ever defers.
+
+## The account
+
+| Option | Result |
+|---|---|
+| A quota that grows with the network's age | Converges by construction, but a member that was quiet for a year fills a disk |
+| A token bucket alone | Throttles a new or returning node |
+| A token bucket, plus whatever a sibling or most peers hold | **Chosen** |
+
+Exempt blocks are still charged. If they were free, groups of nodes would spend their buckets in turn, and the others
+would take each group's blocks for nothing. Only a node with an empty store takes the history free.
+
+The saved balances first carried a time, to refill for the downtime. The simulator's clocks differ by up to two hours
+across a restart, which would have refilled an account each time. The majority rule already covers the downtime, so the file has no time.
+
+## Forks
+
+| Option | Result |
+|---|---|
+| The creator pays | 4 of 120 runs did not converge (model) |
+| Hold unsponsored ranges in memory until their sponsor arrives | A branch can be longer than any buffer, and a server would send its unsponsored forks with every fetch |
+| Charge the relay until the branch closes | Bounded, but stores forks that nobody needs |
+| Packs carry main branches; the rest is fetched by hash from a signed block | **Chosen.** A fetch request has one head per member |
+
+The walk runs newest first, because only the hashes authenticate it, and stores oldest first. When it outgrows twice the
+group size, it keeps a checkpoint and later fetches that part again, so a long branch crosses the link twice.
+
+Two holes appeared while writing it. A range can continue past the block that a sponsor needs, and its signature
+prevents cutting it, so an offender could have hung forks on that tail at an honest sponsor's expense; the sender now pays for
+the tail's dependencies. And siblings take each other's forks without knowing the sponsor, so it pays three times.
+
+## Tips
+
+A tip to a block that another node defers makes an honest block wait for a fetch by hash at each hop. The first version
+let tips run an eighth of the base ahead, and then follow most peers. Tips now stop at 1 MiB beyond the member's rate
+and follow what most peers held 2 s earlier. With nine simulated organizations and a flood, the worst honest visibility was the
+same either way (248 and 263 ms, against 101 ms without the flood). The second rule stays because it leaves a sponsor far less to pay.
+
+## Limits
+
+The majority rule goes by sequence. A dishonest creator and source can give a lagging node a fork with larger blocks in
+place of the blocks that it lacks. That convicts the creator, and is bounded by the lag times the largest block.
