@@ -21,7 +21,7 @@ const (
 	delayWindow    = 2 * time.Second
 	maxStallWeight = 1.0 / 8
 	// unloadedDelay is the part of the processing delay that every link's cost includes.
-	unloadedDelay = 4 * time.Millisecond
+	unloadedDelay = 8 * time.Millisecond
 	// laggingDelay stands for the delay of a node that is catching up. It exceeds that of any node that is not.
 	laggingDelay = delayWindow / 2
 )

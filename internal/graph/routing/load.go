@@ -18,6 +18,9 @@ const (
 	maxDeadlineExtension = 2 * time.Second
 	// laggingPenalty, in milliseconds, exceeds any detour, so a lagging node relays only what has no other path.
 	laggingPenalty = 200
+	// electionDelay lets the siblings hear of a node's higher penalty, and the node of theirs, before it gives up an
+	// entry. Load rises at all three at once, and each would otherwise leave the entry to another.
+	electionDelay = 300 * time.Millisecond
 	// replayPeriod is how long new subscriptions get to deliver what followed the last pack.
 	replayPeriod = 400 * time.Millisecond
 	// Subscriptions have fallen behind once a gap is suspensionDelay old and the lead is half of that in traffic.
@@ -40,6 +43,9 @@ type load struct {
 	// ownDelay is the delay that this node adds beyond an unloaded one, in milliseconds.
 	ownDelay  int
 	isLagging bool
+	// electionPenalty follows getPenalty, but rises only electionDelay after it did at penaltyRoseAt.
+	electionPenalty int
+	penaltyRoseAt   time.Time
 	// hasBacklog means that a sibling, or most peers, are ahead by over the live gap.
 	hasBacklog bool
 	// isLiveSuspended means that the backlog is spread over many creators. The node then takes packs only.
@@ -92,6 +98,17 @@ func (t *Table) getPenalty() int {
 	return t.load.ownDelay
 }
 
+func (t *Table) updateElectionPenalty(now time.Time) {
+	state, penalty := &t.load, t.getPenalty()
+	if penalty > state.electionPenalty && state.penaltyRoseAt.IsZero() {
+		state.penaltyRoseAt = now
+	}
+	if penalty <= state.electionPenalty || now.Sub(state.penaltyRoseAt).Abs() >= electionDelay {
+		t.areAllRoutesOutdated = t.areAllRoutesOutdated || penalty != state.electionPenalty
+		state.electionPenalty, state.penaltyRoseAt = penalty, time.Time{}
+	}
+}
+
 func (t *Table) getLiveGap() uint64 { return ComputeLiveGap(t.load.blocksPerSecond) }
 
 // measureLoad takes the median rate at which other organizations advertise blocks, if that is due.
@@ -141,14 +158,16 @@ func (t *Table) updateBacklog(now time.Time) {
 	state.hasBacklog = t.isTrusted(func(neighbor *Neighbor) bool { return neighbor.totalLead > gap })
 	elapsed := now.Sub(state.switchedAt).Abs()
 	if state.isLiveSuspended {
-		isAhead := func(neighbor *Neighbor) bool { return neighbor.liveLead > gap/2 }
+		gap /= 2
+	}
+	isAhead := func(neighbor *Neighbor) bool {
+		return neighbor.liveLead > gap || neighbor.liveLead > overdueGap && now.Sub(neighbor.overdueAt) < RepairDelay
+	}
+	if state.isLiveSuspended {
 		if elapsed >= state.suspension && !t.isTrusted(isAhead) && (!state.isFetching || !state.hasBacklog) {
 			t.resumeSubscriptions(now)
 		}
 		return
-	}
-	isAhead := func(neighbor *Neighbor) bool {
-		return neighbor.liveLead > gap || neighbor.liveLead > overdueGap && now.Sub(neighbor.overdueAt) < RepairDelay
 	}
 	if !t.isTrusted(isAhead) {
 		return

@@ -42,6 +42,7 @@ func (t *Table) SelectParents(now time.Time) {
 		neighbor.updateCost()
 	}
 	t.updateBacklog(now)
+	t.updateElectionPenalty(now)
 	for index := range t.creators {
 		if t.areAllRoutesOutdated || t.creators[index].isRouteOutdated {
 			t.selectParent(index, now)
@@ -108,8 +109,8 @@ func (t *Table) findNearest(index int, now time.Time) (best, second *Neighbor) {
 			otherInside = option
 		}
 	}
-	outside.distance, outside.entry = min(outside.distance+t.getPenalty(), wire.Unreachable), t.self
-	t.creators[index].entryDistance = uint16(outside.distance)
+	t.creators[index].entryDistance = uint16(min(outside.distance+t.getPenalty(), wire.Unreachable))
+	outside.distance, outside.entry = outside.distance+t.load.electionPenalty, t.self
 	switch {
 	case t.isNearer(index, outside, inside):
 		return outside.neighbor, inside.neighbor

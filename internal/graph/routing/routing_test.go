@@ -242,6 +242,8 @@ func TestSaturatedNodeLeavesTheEntryToASibling(t *testing.T) {
 	}{{19, "peer"}, {20, "sibling"}, {11, "sibling"}, {9, "peer"}} {
 		f.SetOwnDelay(time.Duration(step.delayMs)*time.Millisecond, false)
 		f.SelectParents(f.now)
+		f.advance(electionDelay)
+		f.SelectParents(f.now)
 		f.expectSubscriptions(step.expected)
 	}
 }

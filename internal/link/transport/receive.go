@@ -73,8 +73,10 @@ func (l *link) Poll() {
 	if l.receiver.isFull() || !l.receiver.drainMutex.TryLock() {
 		return
 	}
-	defer l.receiver.drainMutex.Unlock()
-	if _, err := l.drainSocket(nil); err != nil {
+	_, err := l.drainSocket(nil)
+	// Closing the socket waits for the reader goroutine, which may be waiting for the mutex.
+	l.receiver.drainMutex.Unlock()
+	if err != nil {
 		l.Close(err)
 	}
 }

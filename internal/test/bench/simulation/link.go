@@ -93,7 +93,9 @@ func (l *linkAdapter) QueuedBytes() (live, bulk int) {
 	live, bulk = l.Link.QueuedBytes()
 	l.queueMutex.Lock()
 	defer l.queueMutex.Unlock()
-	return live + l.queuedBytes, bulk
+	// Held messages are on their simulated path, which is no sign of a blocked link until they exceed any path.
+	const pathBytes = 4 << 20
+	return live + max(l.queuedBytes-pathBytes, 0), bulk
 }
 
 // Receive implements network.Link.
