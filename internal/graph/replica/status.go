@@ -24,7 +24,7 @@ type Counters struct {
 	InvalidFrames uint64
 	// ImportedForkRanges counts committed ranges outside their creator's main branch.
 	ImportedForkRanges uint64
-	// RestoredRanges counts corrupted ranges restored from neighbors.
+	// RestoredRanges counts the repaired segments.
 	RestoredRanges uint64
 	Syncs          uint64
 }
@@ -76,7 +76,7 @@ type Status struct {
 	PeersLostAt  time.Time
 	CatchUp      CatchUpStatus
 	PendingBytes int
-	// DamagedRangeCount is the number of corrupted ranges not yet restored.
+	// DamagedRangeCount is the number of segments that await a repair.
 	DamagedRangeCount int
 	// WaitingFor names what recovery waits for; it is empty once recovered.
 	WaitingFor string

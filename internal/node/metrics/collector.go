@@ -129,7 +129,11 @@ func (e emitter) collectGraph(s *Snapshot) {
 		float64(status.CatchUp.RemainingBlocks),
 	)
 	e.emitGauge("pending_bytes", "Verified ranges that wait for a predecessor.", float64(status.PendingBytes))
-	e.emitGauge("damaged_ranges", "Corrupted ranges that no neighbor has restored yet.", float64(status.DamagedRangeCount))
+	e.emitGauge(
+		"damaged_ranges",
+		"Segments with corrupt ranges that are not repaired yet.",
+		float64(status.DamagedRangeCount),
+	)
 
 	counters := status.Counters
 	e.emitCounter("received_blocks", "Blocks received from neighbors, with repeats.", counters.ReceivedBlocks)
@@ -143,7 +147,7 @@ func (e emitter) collectGraph(s *Snapshot) {
 		"Ranges committed outside their creator's main branch.",
 		counters.ImportedForkRanges,
 	)
-	e.emitCounter("restored_ranges", "Corrupted ranges restored from neighbors.", counters.RestoredRanges)
+	e.emitCounter("restored_ranges", "Segments with corrupt ranges that were repaired.", counters.RestoredRanges)
 }
 
 func (e emitter) collectQuorum(hasLeader bool) {
