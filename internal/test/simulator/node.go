@@ -210,6 +210,9 @@ func (n *Node) stop(detach func(*simnet.Network, network.Peer), stopDisk func())
 
 // handleFailure does what a real node does after a storage error.
 func (n *Node) handleFailure(failed *process, err error) {
+	if former := n.organization.formerMachine; former != nil && former.process == failed {
+		former.Stop()
+	}
 	if n.process == failed {
 		n.stop((*simnet.Network).Kill, func() { err = errors.Join(err, failed.core.Close()) })
 		n.reopenLater(err)
