@@ -85,8 +85,10 @@ func (i *instance) startAPI() (err error) {
 	i.api, err = apiserver.New(apiserver.Options{
 		Store: i.Store, Replica: i.Replica, Sequencer: i.Sequencer, Self: n.setup.Load().Self, Tokens: &n.tokens,
 		Directory: filepath.Join(n.directory.Path, datadir.API), Logger: n.logger.With("component", "api"), Reload: n.reload,
-		GetHostStatus: i.getHostStatus,
-		WriteBackup:   backup.Source{Core: i.Core, Self: n.setup.Load().Self, DataDirectory: n.directory.Path}.Write,
+		GetHostStatus:  i.getHostStatus,
+		MaxConnections: n.portLimits.CountConnections(),
+		IsReady:        func() bool { return !hasFailure(n.checkReadiness()) },
+		WriteBackup:    backup.Source{Core: i.Core, Self: n.setup.Load().Self, DataDirectory: n.directory.Path}.Write,
 	})
 	return err
 }

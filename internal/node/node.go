@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/salvora/blocklace/internal/api/apiport"
 	"github.com/salvora/blocklace/internal/api/auth"
 	"github.com/salvora/blocklace/internal/base/buildinfo"
 	"github.com/salvora/blocklace/internal/base/eventloop"
@@ -43,10 +44,11 @@ type Options struct {
 
 // node is the state that outlives a storage failure.
 type node struct {
-	config    *config.Config
-	options   Options
-	logger    *slog.Logger
-	directory *datadir.Directory
+	config     *config.Config
+	options    Options
+	logger     *slog.Logger
+	directory  *datadir.Directory
+	portLimits apiport.Limits
 
 	reloadMutex sync.Mutex
 	setup       atomic.Pointer[Setup]
@@ -77,6 +79,7 @@ func Run(ctx context.Context, settings *config.Config, options Options) error {
 	n.process.OnSuperseded = sync.OnceFunc(func() { close(n.superseded) })
 	n.options.FS = cmp.Or(options.FS, vfs.Default)
 	n.logger = cmp.Or(options.Logger, newLogger(settings.Log)).With("node", setup.Self.String())
+	n.portLimits = selectPortLimits(n.logger)
 	if err := n.applySetup(setup); err != nil {
 		return err
 	}

@@ -51,7 +51,7 @@ func (n *node) startServers() (stop func(), err error) {
 		servers = append(servers, server)
 		return server
 	}
-	apiPort := apiport.New(selectPortLimits(n.logger), apiTLS, n.newAPIHandler(), newServer)
+	apiPort := apiport.New(n.portLimits, apiTLS, n.newAPIHandler(), newServer)
 	serveMonitoring := func(handler http.Handler) func(net.Listener) error {
 		server := newServer(handler)
 		// Idle connections would otherwise fill the limit and block health checks.

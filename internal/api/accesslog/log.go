@@ -64,15 +64,8 @@ type Log struct {
 	isClosed  bool
 }
 
-// Open opens the log in directory, which it creates if necessary.
-func Open(directory string) (*Log, error) {
-	return OpenWithOptions(
-		Options{FS: vfs.Default, Directory: directory, IndexDirectory: directory + "-index", Logger: slog.Default()},
-	)
-}
-
-// OpenWithOptions opens the log, and creates its directories if necessary.
-func OpenWithOptions(options Options) (*Log, error) {
+// Open opens the log, and creates its directories if necessary.
+func Open(options Options) (*Log, error) {
 	l := &Log{options: options, segmentBytes: defaultSegmentBytes}
 	if err := l.openLastSegment(); err != nil {
 		return nil, fmt.Errorf("open access log: %w", err)

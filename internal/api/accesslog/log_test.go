@@ -26,7 +26,7 @@ func check(t testing.TB, err error) {
 
 func openLog(t *testing.T, disk *simdisk.Disk) *Log {
 	t.Helper()
-	log, err := OpenWithOptions(newOptions(disk.FS()))
+	log, err := Open(newOptions(disk.FS()))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -157,7 +157,7 @@ func BenchmarkSearch(b *testing.B) {
 		b.Run(fmt.Sprint(entryCount, " entries"), func(b *testing.B) {
 			options := newOptions(vfs.Default)
 			b.Chdir(b.TempDir())
-			log, err := OpenWithOptions(options)
+			log, err := Open(options)
 			check(b, err)
 			defer log.Close()
 			for number := range entryCount {

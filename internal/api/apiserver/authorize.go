@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/blocklace/internal/api/accesslog"
 	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/api/auth"
+	"github.com/salvora/blocklace/internal/api/healthv1"
 )
 
 // policy is what a procedure requires before its request is read.
@@ -66,6 +67,10 @@ var policies = map[string]policy{
 	lacev1.LaceServiceOverrideRecoveryProcedure: {right: auth.Administer},
 	lacev1.LaceServiceReloadProcedure:           {right: auth.Administer},
 	lacev1.LaceServiceRotateSigningKeyProcedure: {right: auth.Administer},
+
+	healthv1.HealthCheckProcedure: {class: admission.Anonymous},
+	reflectionProcedure:           {acceptsAnyToken: true, class: admission.ReadStream},
+	alphaReflectionProcedure:      {acceptsAnyToken: true, class: admission.ReadStream},
 }
 
 type sessionKey struct{}

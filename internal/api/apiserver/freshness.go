@@ -42,7 +42,7 @@ const (
 func (s *backend) checkCurrent() error { return s.checkState(stateCurrent) }
 
 func (s *backend) checkState(state nodeState) error {
-	if state >= stateRecovered && !s.Replica.IsRecovered() {
+	if state != stateAny && !s.Replica.IsRecovered() {
 		return connect.NewError(connect.CodeUnavailable, "node is recovering: "+s.Replica.Status().WaitingFor)
 	}
 	if state == stateCurrent {

@@ -68,6 +68,8 @@ type Options struct {
 	Logger    *slog.Logger
 	// MaxConnections is the limit of the port that the server is behind, or 0.
 	MaxConnections int
+	// IsReady answers gRPC health checks. It may be nil.
+	IsReady func() bool
 	// Reload reads the node's tokens, certificates and keys again. It may be nil.
 	Reload func() error
 	// GetHostStatus may be nil.
@@ -118,7 +120,11 @@ func New(options Options) (*Server, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	accessLog, err := accesslog.Open(filepath.Join(options.Directory, "access"))
+	accessLog, err := accesslog.Open(accesslog.Options{
+		FS: vfs.Default, Logger: options.Logger,
+		Directory:      filepath.Join(options.Directory, "access"),
+		IndexDirectory: filepath.Join(options.Directory, "access-index"),
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -146,6 +152,7 @@ func New(options Options) (*Server, error) {
 
 	dispatcher := connect.NewServer(shared.intercept)
 	lacev1.RegisterLaceServiceHandler(dispatcher, handler)
+	registerStandardServices(dispatcher, shared)
 	connecthttp.Mount(s.routes, dispatcher,
 		connecthttp.WithCodecs(admission.NewCodecs(newJSONCodec())...),
 		connecthttp.WithCompressors(), // hashes do not compress
@@ -160,6 +167,7 @@ func New(options Options) (*Server, error) {
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold back the messages of a stream
 	s.admission.Serve(w, request, policies[request.URL.Path].class, s.routes)
 }
 
