@@ -56,12 +56,12 @@ func TestEveryCallNeedsExactlyItsRight(t *testing.T) {
 			f.callOverGRPC(method, "Bearer "+f.addToken(otherRights...)),
 			connect.CodePermissionDenied,
 		)
-		// An empty ListVerdicts has no disclosure, and so needs read_content too.
+		// An empty ListVerdicts or GetDecision has no disclosure, and so needs read_content too.
 		if err := f.callOverGRPC(
 			method,
 			"Bearer "+f.addToken(right),
 		); connect.CodeOf(err) == connect.CodePermissionDenied &&
-			name != "ListVerdicts" {
+			name != "ListVerdicts" && name != "GetDecision" {
 			t.Errorf("%s with the right %q: %v", name, right, err)
 		}
 	}

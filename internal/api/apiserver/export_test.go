@@ -20,6 +20,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/bundle"
 	"github.com/salvora/blocklace/internal/api/accesslog"
+	"github.com/salvora/blocklace/internal/api/decisions"
 	"github.com/salvora/blocklace/internal/base/jsonfile"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -29,7 +30,7 @@ const fakePageRecords = 4
 
 func (s *fakeSequencer) ListRecords(filter sequencer.RecordFilter, done func(sequencer.RecordPage, error)) {
 	// The chain keeps no decision, so their lookups and their tracker see an empty one.
-	if filter.IdempotencyKey != "" || filter.IncludesContent && filter.Limit != 0 {
+	if filter.IdempotencyKey != "" || filter.Limit == decisions.MaxReadRecords {
 		done(sequencer.RecordPage{}, nil)
 		return
 	}

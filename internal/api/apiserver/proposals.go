@@ -10,10 +10,14 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/api/auth"
 	"github.com/salvora/blocklace/internal/base/jsonfile"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
+
+// maxEnvelopeBytes exceeds what an envelope adds to a record, apart from a copy of the proposal's terms.
+const maxEnvelopeBytes = 64 * decision.MaxParties
 
 func (s *decisionService) RecordProposal(
 	ctx context.Context,
@@ -25,6 +29,9 @@ func (s *decisionService) RecordProposal(
 	}
 	if len(record.Terms) == 0 {
 		return nil, newInvalidArgument("record.terms is empty, but a proposal must have terms")
+	}
+	if err := checkReadable(ctx, len(record.Terms)+len(record.Payload)+maxEnvelopeBytes); err != nil {
+		return nil, err
 	}
 	rule, err := s.parseRule(request.GetRule())
 	if err != nil {
@@ -140,10 +147,20 @@ func (s *decisionService) readKeptTerms(ctx context.Context, id block.ID) (*bloc
 		disclosure, err := s.discloseOwnRecord(ctx, id, []block.Part{block.PartTerms})
 		return disclosure, id, err
 	}
-	disclosure, record, err := s.decisions.FindKept(ctx, id)
-	if err == nil && disclosure == nil {
-		err = newInvalidArgument("this member does not keep the terms of proposal %s, so its disclosure is required", id)
-	}
+	var disclosure *block.Disclosure
+	var record block.ID
+	call := admission.GetCall(ctx)
+	// The slot bounds the terms that wait for their reservation.
+	err := call.RunInSlot(ctx, admission.RecordBatch, func() (err error) {
+		if disclosure, record, err = s.decisions.FindKept(ctx, id); err != nil {
+			return err
+		}
+		if disclosure == nil {
+			return newInvalidArgument("this member does not keep the terms of proposal %s, so its disclosure is required", id)
+		}
+		_, err = call.Responses.Reserve(ctx, int64(len(disclosure.Terms.Content)))
+		return err
+	})
 	return disclosure, record, err
 }
 

@@ -33,6 +33,10 @@ func (s *decisionService) RecordVerdict(
 		return nil, err
 	}
 	parsed.Disclosure = proposal.disclosure
+	contentBytes := len(parsed.Record.Terms) + len(parsed.Record.Payload) + len(proposal.Terms) + maxEnvelopeBytes
+	if err := checkReadable(ctx, contentBytes); err != nil {
+		return nil, err
+	}
 	var result sequencer.AppendResult
 	var refusal error
 	if limit := time.Now().Add(approvalWait); limit.Before(deadline) {

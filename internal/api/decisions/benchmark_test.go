@@ -5,12 +5,14 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/graph/refindex"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
@@ -102,6 +104,30 @@ func BenchmarkPeak(b *testing.B) {
 			b.ReportMetric(n.measureIndexBytes()/float64(len(groups)*rangesPerTick*blocksPerRange), "index-B/block")
 			b.ReportMetric(n.measureLookup(n.newRule(2, 1, 2)), "µs/lookup-with-rule")
 			b.ReportMetric(n.measureLookup(nil), "µs/lookup-without")
+		})
+	}
+}
+
+// BenchmarkMatcher reports the cores that extracting and matching the tags of 45,000 blocks/s takes.
+func BenchmarkMatcher(b *testing.B) {
+	w := newWorld(b, peakMemberCount)
+	ranges := slices.Concat(w.generatePeak(true)...)
+	for _, openCount := range []int{0, 100_000} {
+		b.Run(fmt.Sprint("open=", openCount), func(b *testing.B) {
+			const tagsPerDecision = 7 // a proposer and two parties
+			matcher := NewMatcher(w.Members[0].ID)
+			for range openCount * tagsPerDecision {
+				matcher.addExpected([]refindex.Key{refindex.GetTagKey(block.MemberID{}, &drawDecoyTag()[0])}, 1)
+			}
+			var keys []refindex.BlockKey
+			runtime.GC()
+			startCPU := readCPUTime()
+			for b.Loop() {
+				for _, stored := range ranges {
+					keys = matcher.AppendKeys(keys[:0], stored)
+				}
+			}
+			b.ReportMetric(float64(readCPUTime()-startCPU)/float64(b.N)/float64(peakDuration), "cores")
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package decisions
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/salvora/blocklace/block"
@@ -16,8 +17,8 @@ const (
 
 	// maxReadGap is how many unneeded records a read may include, to save a round trip to the siblings.
 	maxReadGap = 32
-	// maxReadRecords bounds the work between two chances to stop.
-	maxReadRecords = 512
+	// MaxReadRecords bounds the work between two chances to stop.
+	MaxReadRecords = 512
 )
 
 // Sequencer is what a Service needs from a *sequencer.Sequencer.
@@ -131,26 +132,26 @@ func (s *selection) removeBefore(sequence uint64) {
 	s.first = max(s.first, sequence)
 }
 
-// readNext returns the first records of a selection that is not empty, and the sequence that follows them.
+// readNext returns some first records of a selection that is not empty, and the sequence that follows them.
+// It may omit records without a tag.
 func (c ownChain) readNext(ctx context.Context, selected *selection) (records []*record, next uint64, err error) {
-	filter := sequencer.RecordFilter{
-		FirstSequence: selected.first, LastSequence: selected.last, Limit: maxReadRecords, IncludesContent: true,
-	}
-	listed := selected.listed
-	if len(listed) > 0 {
-		filter.FirstSequence, filter.LastSequence = listed[0], listed[0]
-		for i := 1; i < min(len(listed), maxReadRecords) && listed[i]-listed[i-1] <= maxReadGap; i++ {
-			filter.LastSequence = listed[i]
+	if len(selected.listed) == 0 {
+		if err := c.listTagged(ctx, selected); err != nil || len(selected.listed) == 0 {
+			return nil, selected.first, err
 		}
 	}
+	listed := selected.listed
+	filter := sequencer.RecordFilter{FirstSequence: listed[0], LastSequence: listed[0], IncludesContent: true}
+	for i := 1; i < len(listed) && listed[i]-listed[i-1] <= maxReadGap && listed[i]-listed[0] < MaxReadRecords; i++ {
+		filter.LastSequence = listed[i]
+	}
+	filter.Limit = MaxReadRecords
 	page, err := c.readPage(ctx, filter)
 	if err != nil {
 		return nil, 0, err
 	}
 	for _, content := range page.Records {
-		if len(selected.listed) == 0 {
-			records = append(records, newRecord(content))
-		} else if content.ID.Sequence == listed[0] {
+		if content.ID.Sequence == listed[0] {
 			records = append(records, newRecord(content))
 			listed = listed[1:]
 		}
@@ -158,11 +159,28 @@ func (c ownChain) readNext(ctx context.Context, selected *selection) (records []
 	if page.HasMore {
 		return records, page.NextSequence, nil
 	}
-	if filter.LastSequence == block.MaxSequence {
-		selected.last = page.NextSequence - 1
-		return records, page.NextSequence, nil
-	}
 	return records, filter.LastSequence + 1, nil
+}
+
+// listTagged replaces the start of a selection's interval by its blocks that have tags. It reads no
+// content, so that a chain with few decisions is passed quickly.
+func (c ownChain) listTagged(ctx context.Context, selected *selection) error {
+	filter := sequencer.RecordFilter{FirstSequence: selected.first, LastSequence: selected.last, Limit: MaxReadRecords}
+	page, err := c.readPage(ctx, filter)
+	if err != nil {
+		return err
+	}
+	selected.listed = nil
+	for i := range page.Records {
+		if content := &page.Records[i]; len(content.Tags) > 0 || len(content.ErasedSequences) > 0 {
+			selected.listed = append(selected.listed, content.ID.Sequence)
+		}
+	}
+	selected.first = page.NextSequence
+	if !page.HasMore {
+		selected.last = 0
+	}
+	return nil
 }
 
 // FindKept returns the disclosure of another member's proposal and the own block that keeps it. The
@@ -172,5 +190,9 @@ func (s *Service) FindKept(ctx context.Context, proposal block.ID) (*block.Discl
 	if kept == nil || kept.envelope == nil {
 		return nil, block.ID{}, err
 	}
-	return kept.getKeptDisclosure(), kept.ID, nil
+	disclosure := kept.getKeptDisclosure()
+	if disclosure != nil {
+		disclosure.Terms.Content = bytes.Clone(disclosure.Terms.Content) // releases the record's payload
+	}
+	return disclosure, kept.ID, nil
 }

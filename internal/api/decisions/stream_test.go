@@ -11,6 +11,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
 // consumer checks that the changes of each decision form one sequence without a repetition.
@@ -211,5 +212,25 @@ func TestCursorOfALostOwnBlockIsRefusedForGood(t *testing.T) {
 	_, cursor := lost.readChanges("", 100)
 	if _, err := restored.Watch(t.Context(), cursor, false); connect.CodeOf(err) != connect.CodeFailedPrecondition {
 		t.Errorf("error is %v, expected failed_precondition", err)
+	}
+}
+
+func TestNodeWithoutCheckpointFindsTheOpenDecisionsOfALongChain(t *testing.T) {
+	n := newWorld(t, 2).startNode()
+	n.stop()
+	must(t, os.RemoveAll(n.directory+"/decisions"))
+	open, closed := n.propose(n.newRule(1, 1)), n.propose(nil)
+	for range loadStepRecords + 10 {
+		must(t, n.chain.append(t.Context(), sequencer.AppendRequest{}).Err)
+	}
+	n.receive(n.chains...)
+	n.start()
+	_, err := n.decideOn(closed, block.VerdictCancel)
+	must(t, err)
+	last := n.propose(nil)
+	n.receive(n.chains...)
+	n.waitForTracker()
+	if listed := n.list(true); len(listed) != 2 || listed[0].ID != open.Block || listed[1].ID != last.Block {
+		t.Errorf("open decisions are %+v, expected %s and %s", listed, open.Block, last.Block)
 	}
 }

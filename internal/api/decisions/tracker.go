@@ -21,6 +21,8 @@ const (
 	stepInterval = 20 * time.Millisecond
 	// idleInterval separates the steps of a node that no client follows, and notices sanctions in a quiet network.
 	idleInterval = time.Second
+	// loadStepRecords takes about as long as stepInterval.
+	loadStepRecords = 4096
 	// retryInterval follows a step that failed, as while the node recovers.
 	retryInterval = 100 * time.Millisecond
 	// warningInterval keeps a lasting failure from filling the log.
@@ -91,7 +93,7 @@ func (t *tracker) run(ctx context.Context) {
 		case <-time.After(pause):
 		case <-ctx.Done():
 		}
-		if err != nil {
+		if err != nil || !t.isLoaded {
 			continue
 		}
 		if t.followerCount.Load() == 0 {
@@ -144,12 +146,16 @@ func (t *tracker) step(ctx context.Context) error {
 		}
 	}
 	position, version := t.readPosition()
+	isPartial, err := t.limitOwnHead(position)
+	if err != nil {
+		return err
+	}
 	if err := t.finder.index.IndexLog(ctx); err != nil {
 		return err
 	}
 	lastOwnTagged := t.matcher.takeMatches(position, t.changed)
 	if previous := t.position.heads[t.self]; lastOwnTagged > previous || !t.isLoaded {
-		if err := t.addRecords(ctx, selection{first: previous + 1, last: position.heads[t.self]}, position); err != nil {
+		if err := t.addRecords(ctx, selection{first: previous + 1, last: position.heads[t.self]}); err != nil {
 			return err
 		}
 	}
@@ -163,12 +169,27 @@ func (t *tracker) step(ctx context.Context) error {
 			return err
 		}
 	}
-	t.journal.advance(position, slices.Collect(maps.Keys(t.changed)), t.isLoaded)
-	t.position, t.version, t.changed, t.isLoaded = position, version, map[uint64]bool{}, true
+	if !isPartial {
+		t.journal.advance(position, slices.Collect(maps.Keys(t.changed)), t.isLoaded)
+		t.version, t.isLoaded = version, true
+	}
+	t.position, t.changed = position, map[uint64]bool{}
 	if err := t.checkpoints.saveIfDue(position, maps.Keys(t.open)); err != nil {
 		t.logger.Warn("saving the open decisions failed, so the next start reads more records", "error", err)
 	}
 	return nil
+}
+
+// limitOwnHead divides the first pass over a long own chain into steps, which leave the CPU to other
+// work in between, and whose checkpoints survive a restart. It reports whether more steps must follow.
+func (t *tracker) limitOwnHead(position *Position) (isPartial bool, err error) {
+	limit := t.position.heads[t.self] + loadStepRecords
+	if t.isLoaded || position.heads[t.self] <= limit {
+		return false, nil
+	}
+	position.heads[t.self] = limit
+	position.ownHash, err = t.view.HashAt(t.self, limit)
+	return true, err
 }
 
 // loadCheckpoint starts at the newest checkpoint that describes this node's blocks.
@@ -181,7 +202,7 @@ func (t *tracker) loadCheckpoint(ctx context.Context) error {
 		}
 		return t.hasOwnHead(saved)
 	})
-	if err := t.addRecords(ctx, selection{listed: start.open}, start.position); err != nil {
+	if err := t.addRecords(ctx, selection{listed: start.open}); err != nil {
 		return err
 	}
 	t.position = start.position
@@ -195,21 +216,21 @@ func (s *Service) hasOwnHead(position *Position) bool {
 	return sequence == 0 || err == nil && hash == position.ownHash
 }
 
-func (t *tracker) addRecords(ctx context.Context, selected selection, position *Position) error {
+func (t *tracker) addRecords(ctx context.Context, selected selection) error {
 	for !selected.isEmpty() {
 		records, next, err := t.chain.readNext(ctx, &selected)
-		for i := 0; i < len(records) && err == nil; i++ {
-			err = t.addRecord(ctx, records[i], position)
-		}
 		if err != nil {
 			return err
+		}
+		for _, added := range records {
+			t.addRecord(added)
 		}
 		selected.removeBefore(next)
 	}
 	return nil
 }
 
-func (t *tracker) addRecord(ctx context.Context, added *record, position *Position) error {
+func (t *tracker) addRecord(added *record) {
 	sequence := added.ID.Sequence
 	for _, erased := range added.ErasedSequences {
 		t.changed[sequence] = true
@@ -217,7 +238,7 @@ func (t *tracker) addRecord(ctx context.Context, added *record, position *Positi
 	}
 	proposal := added.getKeptProposal()
 	if proposal == nil {
-		return nil
+		return
 	}
 	// The tags are expected before they are looked up, so that no verdict falls between the two.
 	proposal.Terms = nil
@@ -225,12 +246,7 @@ func (t *tracker) addRecord(ctx context.Context, added *record, position *Positi
 	t.open[sequence] = proposal
 	t.openMutex.Unlock()
 	t.matcher.addExpected(t.listTagKeys(proposal), sequence)
-	err := t.closeIfFinal(ctx, sequence, position)
-	// A rebuild passes millions of closed decisions, and the journal starts after it.
-	if t.isLoaded || t.open[sequence] != nil {
-		t.changed[sequence] = true
-	}
-	return err
+	t.changed[sequence] = true
 }
 
 func (t *tracker) closeIfFinal(ctx context.Context, sequence uint64, position *Position) error {

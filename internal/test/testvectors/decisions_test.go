@@ -171,7 +171,7 @@ func TestAudits(t *testing.T) {
 	var vectors []vector
 	for _, c := range []struct {
 		name     string
-		fromHour time.Duration
+		fromHour int
 		files    [][]byte
 		// recordCount is 0 for an invalid directory.
 		recordCount int
@@ -183,7 +183,7 @@ func TestAudits(t *testing.T) {
 		{"late-start", 3, files[1:], 0},
 		{"early-end", 3, files[:3], 0},
 	} {
-		from, before := recordTime.Add(c.fromHour*time.Hour), recordTime.Add(5*time.Hour)
+		from, before := recordTime.Add(time.Duration(c.fromHour)*time.Hour), recordTime.Add(5*time.Hour)
 		manifest := bundle.Manifest{From: from, Before: before, BundleCount: len(c.files)}
 		directory := fstest.MapFS{bundle.ManifestName: {Data: must(jsonfile.Encode(manifest))}}
 		for i, file := range c.files {
