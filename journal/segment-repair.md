@@ -21,8 +21,8 @@ ranges. The signature is needed because a neighbor's ranges need not end where t
 itself, by strongly connected components, so it needs no new message and trusts no order. It merges fetched ranges before it verifies
 them; otherwise 130,000 signatures would take 3.6 s (calculated).
 
-A log of 6 MiB with 137,544 blocks, deleted on a stopped node: ready after 0.4 s, against 0.3 s after a wipe. The machine was too busy
-to reach 24 MiB in the script's time.
+A log of 16 MiB with 378,516 blocks, deleted on a stopped node: ready after 0.9 s at 169 MiB, against 0.5 s after a wipe. With 6 MiB it
+was 0.4 s against 0.3 s. Each ran once, on a machine too busy to write 24 MiB in two minutes.
 
 ## What it costs
 

@@ -9,6 +9,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/feed"
+	"github.com/salvora/blocklace/internal/graph/refindex"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
@@ -30,7 +31,7 @@ var errorCodes = []struct {
 	{sequencer.ErrBarredReference, connect.CodeFailedPrecondition},
 	{blockstore.ErrCorrupt, connect.CodeUnavailable},
 	{feed.ErrForeignCursor, connect.CodeUnavailable},
-	{feed.ErrIndexBehind, connect.CodeUnavailable},
+	{refindex.ErrBehind, connect.CodeUnavailable},
 	{feed.ErrMalformedCursor, connect.CodeInvalidArgument},
 	{block.ErrDisclosureMismatch, connect.CodeInvalidArgument},
 }

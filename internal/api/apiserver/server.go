@@ -20,7 +20,6 @@ import (
 	"github.com/salvora/blocklace/internal/api/decisions"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
-	"github.com/salvora/blocklace/internal/graph/feed"
 	"github.com/salvora/blocklace/internal/graph/refindex"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -92,7 +91,6 @@ type backend struct {
 	accessLog  *accesslog.Log
 	references *refindex.Index
 	decisions  *decisions.Service
-	cursors    feed.CursorCodec
 }
 
 // Each service serves one group of calls. Its methods return plain errors, which the interceptor translates.
@@ -144,7 +142,6 @@ func New(options Options) (*Server, error) {
 			Index: references, Matcher: matcher, Logger: options.Logger,
 			FS: vfs.Default, Directory: filepath.Join(options.Directory, "decisions"),
 		}),
-		cursors: feed.NewCursorCodec(),
 	}
 	records := &recordService{shared}
 	handler := services{records, &blockService{shared}, &decisionService{records}, &adminService{shared}}
