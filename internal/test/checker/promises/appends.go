@@ -389,7 +389,10 @@ func (c *checker) checkKey(key string, attempts []attempt) {
 // isRefusedAsErased reports whether entry's error names the block of winner, which may have been erased by then and may equal entry.
 func (c *checker) isRefusedAsErased(entry, winner attempt) bool {
 	erasureSent, mayBeErased := c.erasureSent[winner.receipt.ID]
-	return mayBeErased && erasureSent < entry.end && entry.request.equalsAfterErasure(winner.request) &&
+	// A repeated verdict is refused without a comparison of its record.
+	isSameVerdict := entry.request.verdict != "" && entry.request.verdict == winner.request.verdict
+	mayEqual := isSameVerdict || entry.request.equalsAfterErasure(winner.request)
+	return mayBeErased && erasureSent < entry.end && mayEqual &&
 		strings.Contains(entry.message, winner.receipt.ID.String())
 }
 
