@@ -4,6 +4,7 @@ go 1.26.8
 
 require (
 	connectrpc.com/connect/v2 v2.2.0
+	connectrpc.com/grpcreflect/v2 v2.0.0
 	github.com/chromedp/chromedp v0.24.0
 	github.com/miekg/pkcs11 v1.1.2
 	github.com/oasisprotocol/curve25519-voi v0.0.0-20230904125328-1f23a7beb09a
@@ -24,10 +25,7 @@ require (
 	pgregory.net/rapid v1.3.0
 )
 
-require (
-	connectrpc.com/grpcreflect/v2 v2.0.0 // indirect
-	github.com/cockroachdb/datadriven v1.0.3-0.20250407164829-2945557346d5 // indirect
-)
+require github.com/cockroachdb/datadriven v1.0.3-0.20250407164829-2945557346d5 // indirect
 
 require (
 	github.com/beorn7/perks v1.0.1 // indirect
