@@ -62,9 +62,6 @@ type Keyring interface {
 	Signer(key block.PublicKey) (crypto.Signer, bool)
 }
 
-// DefaultPublishInterval is a fixed interval for benchmarks.
-const DefaultPublishInterval = 100 * time.Millisecond
-
 // Options configures a Sequencer.
 type Options struct {
 	Loop      eventloop.Loop
