@@ -102,8 +102,14 @@ func BenchmarkPeak(b *testing.B) {
 			b.ReportMetric(float64(readCPUTime()-startCPU)/float64(time.Since(start)), "cores")
 			b.ReportMetric(heapBytes/(1<<20), "tracker-MiB")
 			b.ReportMetric(n.measureIndexBytes()/float64(len(groups)*rangesPerTick*blocksPerRange), "index-B/block")
-			b.ReportMetric(n.measureLookup(n.newRule(2, 1, 2)), "µs/lookup-with-rule")
-			b.ReportMetric(n.measureLookup(nil), "µs/lookup-without")
+			foreign := block.ID{Creator: n.Members[3].ID}
+			b.ReportMetric(n.measureLookup(foreign, n.newRule(2, 1, 2)), "µs/lookup-with-rule")
+			b.ReportMetric(n.measureLookup(foreign, nil), "µs/lookup-without")
+			n.propose(nil)
+			n.receive(n.chains[0])
+			n.waitForTracker()
+			own := block.ID{Creator: n.self, Sequence: n.chains[0].Head().Sequence + 1}
+			b.ReportMetric(n.measureLookup(own, nil), "µs/own-lookup-without")
 		})
 	}
 }
@@ -141,13 +147,13 @@ func (n *node) measureIndexBytes() (size float64) {
 	return size
 }
 
-// measureLookup returns the microseconds of the first evaluation of a proposal.
-func (n *node) measureLookup(rule *decision.Rule) float64 {
+// measureLookup returns the CPU microseconds of the first evaluation of a proposal at the position of id.
+func (n *node) measureLookup(id block.ID, rule *decision.Rule) float64 {
 	const lookupCount = 100
-	start := time.Now()
+	start := readCPUTime()
 	for range lookupCount {
-		id := block.ID{Creator: n.Members[3].ID, Hash: block.Hash(drawDecoyTag()[0])}
+		id.Hash = block.Hash(drawDecoyTag()[0])
 		testnetwork.Must(n.Evaluate(n.Context(), &decision.Proposal{ID: id, Rule: rule}))
 	}
-	return float64(time.Since(start).Microseconds()) / lookupCount
+	return float64((readCPUTime() - start).Microseconds()) / lookupCount
 }

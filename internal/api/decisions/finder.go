@@ -49,8 +49,10 @@ type searchKey struct {
 // finder looks verdicts up by their tags. It continues recent searches instead of repeating them, so
 // following a decision costs one pass over the index files.
 type finder struct {
-	view  blockstore.View
-	index *refindex.Index
+	self   block.MemberID
+	view   blockstore.View
+	index  *refindex.Index
+	floors floors
 
 	mutex        sync.Mutex
 	recent, aged map[searchKey]search
@@ -80,6 +82,10 @@ func (f *finder) find(
 	proposal *decision.Proposal,
 	members []block.MemberID,
 ) ([]foundAnswer, error) {
+	var start refindex.Position
+	if proposal.ID.Creator == f.self {
+		start = f.floors.find(proposal.ID.Sequence)
+	}
 	var answers []foundAnswer
 	// The searches that ended at one position continue in one query.
 	outdated := map[refindex.Position]map[block.MemberID]*search{}
@@ -89,6 +95,9 @@ func (f *finder) find(
 		if !f.view.HasForks(member) && (len(cached.answers) > 0 || cached.headSequence == headSequence) {
 			answers = append(answers, cached.answers...)
 			continue
+		}
+		if cached.end == (refindex.Position{}) {
+			cached.end = start
 		}
 		if outdated[cached.end] == nil {
 			outdated[cached.end] = map[block.MemberID]*search{}

@@ -60,7 +60,7 @@ func Start(options Options) *Service {
 		view:    view,
 		replica: options.Replica,
 		chain:   ownChain{options.Sequencer},
-		finder:  &finder{view: view, index: options.Index},
+		finder:  &finder{self: options.Self, view: view, index: options.Index},
 	}
 	s.tracker = newTracker(s, options)
 	var ctx context.Context

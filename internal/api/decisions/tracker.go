@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/refindex"
@@ -52,8 +53,8 @@ type tracker struct {
 	// changed outlives a step that fails.
 	changed map[uint64]bool
 	// isLoaded is set once the matcher has seen every block after position.
-	isLoaded bool
-	warnedAt time.Time
+	isLoaded          bool
+	warnedAt, floorAt time.Time
 }
 
 func newTracker(service *Service, options Options) *tracker {
@@ -150,12 +151,16 @@ func (t *tracker) step(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := t.finder.index.IndexLog(ctx); err != nil {
+	indexEnd, err := t.finder.index.IndexLog(ctx)
+	if err != nil {
 		return err
 	}
 	lastOwnTagged := t.matcher.takeMatches(position, t.changed)
 	if previous := t.position.heads[t.self]; lastOwnTagged > previous || !t.isLoaded {
 		if err := t.addRecords(ctx, selection{first: previous + 1, last: position.heads[t.self]}); err != nil {
+			return err
+		}
+		if err := t.addFloorIfDue(ctx, indexEnd, position); err != nil {
 			return err
 		}
 	}
@@ -178,6 +183,21 @@ func (t *tracker) step(ctx context.Context) error {
 		t.logger.Warn("saving the open decisions failed, so the next start reads more records", "error", err)
 	}
 	return nil
+}
+
+// addFloorIfDue reads the end of the own chain, which must happen after the index has reached indexEnd.
+func (t *tracker) addFloorIfDue(ctx context.Context, indexEnd refindex.Position, position *Position) error {
+	if time.Since(t.floorAt) < floorInterval {
+		return nil
+	}
+	t.floorAt = time.Now()
+	page, err := t.chain.readPage(ctx, sequencer.RecordFilter{
+		FirstSequence: position.heads[t.self] + 1, LastSequence: block.MaxSequence, Limit: MaxReadRecords,
+	})
+	if err == nil && !page.HasMore && page.NextSequence > 0 {
+		t.finder.floors.add(floor{page.NextSequence - 1, indexEnd})
+	}
+	return err
 }
 
 // limitOwnHead divides the first pass over a long own chain into steps, which leave the CPU to other

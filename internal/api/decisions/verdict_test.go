@@ -154,3 +154,17 @@ func TestVerdictWithAReferenceAndNoEnvelopeCanBeRetried(t *testing.T) {
 		t.Errorf("retry returns %+v and %v, expected block %s", again, err, original.ID)
 	}
 }
+
+func TestVerdictThatOvertakesAnOwnProposalIsFound(t *testing.T) {
+	w := newWorld(t, 2)
+	proposer, lagging := w.startNode(), w.startNode()
+	lagging.stop()
+	proposal := proposer.propose(w.newRule(1, 1))
+	answer(w.chains[1], proposal, block.VerdictReject)
+	lagging.receive(w.chains[1])
+	// The first step records a floor, while the node holds the verdict but not the proposal.
+	lagging.start()
+	lagging.waitForTracker()
+	lagging.receive(w.chains[0])
+	lagging.expectState(proposal, decision.Rejected)
+}

@@ -64,13 +64,17 @@ func (x *Index) FindTags(
 	return sources, end, err
 }
 
-// IndexLog returns once Options.AppendKeys has seen all blocks that were durable at the call.
-func (x *Index) IndexLog(ctx context.Context) error {
-	return x.query(ctx, func() error { return nil })
+// IndexLog returns the end of the index once Options.AppendKeys has seen all blocks that were durable at the call.
+func (x *Index) IndexLog(ctx context.Context) (Position, error) {
+	_, end, err := x.FindTags(ctx, nil, Position{})
+	return end, err
 }
 
 // visitKeys visits the entries from firstOrdinal on that have one of keys, which are sorted.
 func (t *table) visitKeys(keys []Key, firstOrdinal uint64, visit func(*entry) bool) error {
+	if len(keys) == 0 {
+		return nil
+	}
 	for _, file := range t.files {
 		for i := 0; i < len(keys) && file.end > firstOrdinal; i++ {
 			if err := file.visit(&entry{key: keys[i], ordinal: firstOrdinal}, &keys[i], visit); err != nil {

@@ -1,0 +1,24 @@
+package apiserver
+
+import (
+	"testing"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/bundle"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+)
+
+func TestIntervalShowsALostRecordAsLost(t *testing.T) {
+	f := newFixture(t)
+	request := f.exposeRecords(3, 10)
+	f.sequencer.records[1] = sequencer.Content{ID: f.sequencer.records[1].ID, State: sequencer.ContentLost}
+	for _, parts := range []*lacev1.Parts{nil, {Payload: true}} {
+		request.Parts = parts
+		file := testnetwork.Must(receiveExport(t.Context(), f.api, request))
+		report := testnetwork.Must(testnetwork.Must(bundle.Parse(file)).Verify(f.network.Roster)).Interval
+		if report.Counts[bundle.StatusLost] != 1 || report.Blocks[1].Status != bundle.StatusLost {
+			t.Errorf("export with the parts {%v} has the counts %v, expected block 2 alone to be lost", parts, report.Counts)
+		}
+	}
+}
