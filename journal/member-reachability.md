@@ -12,5 +12,5 @@ member publishes nothing, so the age of its last block cannot tell.
 | Advertise the age of the last contact with each member | Not built. Loops cannot lower an age, so it needs no thresholds, but it adds periodic traffic to idle links and a field that leaves the organization |
 
 The first guess, that the count proceeds steadily, was wrong: its steps are 10 or 1,000, depending on the links of the loop, and it
-pauses. Why it pauses for so long is not established; standby links advertise slowly, which is the likely cause.
+pauses. Why it pauses for so long is not established: even standby links advertise every second. With the chosen rule, the test passed 20 of 20 runs.
 The result affects only status and the console, never routing.

@@ -12,11 +12,8 @@ const (
 	minRiseCount = 3
 	// minRiseDistance, in milliseconds, exceeds the changes that load causes.
 	minRiseDistance = 200
-	// settleTime without a rise ends a count below maxPlausibleDistance.
+	// settleTime without a rise ends a count.
 	settleTime = 5 * time.Second
-	// A count can pause for long, because standby links advertise slowly. From maxPlausibleDistance on, a route
-	// crosses several of them, and only new blocks show that it is real.
-	maxPlausibleDistance = 2 * standbyCost
 )
 
 // reachability tells a route from a count to infinity. It only informs operators, and affects no routing decision.
@@ -30,22 +27,20 @@ type reachability struct {
 // addSample takes the creator's highest sequence and lowest distance at any neighbor. It returns since when the
 // creator has been unreachable, or zero.
 func (r *reachability) addSample(sequence uint64, distance int, now time.Time) time.Time {
-	isPlausible := distance < maxPlausibleDistance
-	hasFallen := distance+minRiseDistance < r.peakDistance
-	hasSettled := now.Sub(r.lastRiseAt) > settleTime
-	if sequence != r.sequence || isPlausible && (hasFallen || hasSettled) {
+	// Near its end a count is withdrawn and offered again, which is no recovery.
+	hasFallen := distance+minRiseDistance < r.peakDistance && distance < wire.Unreachable/2
+	hasSettled := distance < wire.Unreachable && now.Sub(r.lastRiseAt) > settleTime
+	if sequence != r.sequence || hasFallen || hasSettled {
 		*r = reachability{sequence: sequence, startDistance: distance, peakDistance: distance, lastRiseAt: now}
 	}
-	if distance > r.peakDistance || !isPlausible {
+	if distance > r.peakDistance || distance == wire.Unreachable {
 		if r.riseCount == 0 {
 			r.firstRiseAt = now
 		}
 		r.riseCount++
 		r.peakDistance, r.lastRiseAt = distance, now
 	}
-	isCounting := r.riseCount >= minRiseCount && r.peakDistance >= r.startDistance+minRiseDistance
-	isSilentAndFar := !isPlausible && now.Sub(r.firstRiseAt) > quietPeriod
-	if distance == wire.Unreachable || isCounting || isSilentAndFar {
+	if distance == wire.Unreachable || r.riseCount >= minRiseCount && r.peakDistance >= r.startDistance+minRiseDistance {
 		return r.firstRiseAt
 	}
 	return time.Time{}

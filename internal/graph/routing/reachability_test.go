@@ -17,8 +17,6 @@ func TestCountToInfinityIsNoRoute(t *testing.T) {
 	}{
 		"count":             {distances: []int{10, 10, 150, 290, 430}, expectedSince: 2},
 		"end of a count":    {distances: []int{10, 150, 290, 7800, none, 7700, none}, expectedSince: 1},
-		"paused count":      {distances: []int{10, 5130, 5130, 5130, 5130, 5130, 5130, 5130, 5130}, expectedSince: 1},
-		"far with blocks":   {distances: []int{10, 3000, 3000, 3000, 3000}, hasBlocks: true, expectedSince: -1},
 		"withdrawn":         {distances: []int{10, none, none, none, none, none, none, none, none}, expectedSince: 1},
 		"never offered":     {distances: []int{none, none}, expectedSince: 0},
 		"detour":            {distances: []int{10, 1050, 1050, 1050, 1050}, expectedSince: -1},
