@@ -7,10 +7,13 @@ member publishes nothing, so the age of its last block cannot tell.
 | Option | Result |
 |---|---|
 | Reachable while any neighbor advertises a route | Wrong. The remaining nodes route through each other. In a devnet of four organizations the distance rose by about 140 per second, which would take about 55 s to reach 8,000 |
-| Also unreachable after three rises without a new block, until 5 s pass without one | Failed 2 of 8 browser test runs on an overloaded machine. One trace stayed at 5,130 for 11 s, which passed for a detour |
-| Also unreachable from a distance of 2,000 without a new block (chosen) | A stopped member shows as down within a few seconds. An idle member behind two standby links shows as down although it runs, which errs toward "unknown" |
+| Also unreachable after three rises without a new block, until 5 s pass without one (chosen) | A stopped member shows as down within a few seconds. The browser test passed 18 of 18 runs, six at a time |
+| Also unreachable from a distance of 2,000 without a new block | Dropped; see below. It would show an idle member behind two standby links as down |
 | Advertise the age of the last contact with each member | Not built. Loops cannot lower an age, so it needs no thresholds, but it adds periodic traffic to idle links and a field that leaves the organization |
 
-The first guess, that the count proceeds steadily, was wrong: its steps are 10 or 1,000, depending on the links of the loop, and it
-pauses. Why it pauses for so long is not established: even standby links advertise every second. With the chosen rule, the test passed 20 of 20 runs.
+**A wrong guess.** The chosen rule first failed 2 of 8 runs, with a distance that stayed at 5,130 for 11 s. That looked like a slow
+count over standby links, hence the third rule, which still failed 1 of 20 runs at a distance of 1,020. Goroutine dumps showed the
+cause: a surviving node's loop had deadlocked while it closed a polled link, and its neighbors kept its last routes. That deadlock is
+fixed, but the limit remains: a neighbor that hangs with open links, or lies, keeps a stopped member reachable.
+
 The result affects only status and the console, never routing.

@@ -16,7 +16,7 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 		"name = \"Cr\xe9dit\"":    "not UTF-8",
 		"name = 5":                "name: ",
 		"address = 15":            `"15"`,
-		"title = \"data\"":         `unknown key "title"`,
+		"title = \"data\"":        `unknown key "title"`,
 	} {
 		if err := os.WriteFile(path, []byte("# comment\ncount = 1\n"+line+"\n# end\n"), 0o600); err != nil {
 			t.Fatal(err)
