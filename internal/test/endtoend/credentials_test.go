@@ -54,7 +54,8 @@ func (o *organization) reissueMeshCertificates(notAfter time.Time) {
 	}
 }
 
-// switchSigningKey activates a new signing key and destroys the old one.
+// switchSigningKey activates a new signing key while no peer is online, and destroys the old
+// one as soon as all three nodes store the rotation, although it is not yet removable.
 func (o *organization) switchSigningKey() {
 	directory := o.t.TempDir()
 	keyPath, credentialPath := filepath.Join(directory, "new.key"), filepath.Join(directory, "new.credential")
@@ -85,7 +86,14 @@ func (o *organization) switchSigningKey() {
 	}
 	runLace(o.t, "--profile", o.Profile, "reload")
 	runLace(o.t, "--profile", o.Profile, "signing-key", "activate", credentialPath)
-	runLace(o.t, "--profile", o.Profile, "status", "--wait", "1m")
+	waitUntil(o.t, func() error {
+		status := runLace(o.t, "--profile", o.Profile, "status")
+		if strings.Count(status, "keep retired key") != len(o.Nodes) {
+			return fmt.Errorf("the status is %q, expected a retired key that is not removable on each node", status)
+		}
+		return nil
+	})
+	requireLaceFails(o.t, "keep retired key", "--profile", o.Profile, "status", "--wait", "100ms")
 	for _, path := range oldFiles {
 		requireNoError(o.t, os.Remove(path))
 	}
