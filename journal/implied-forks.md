@@ -30,4 +30,5 @@ restart, and a digest of the forks once all are passed, which any sibling can co
 - Moving the reference index to pages made a page with only passed entries return an unchanged cursor for ever. The cursor now carries
   the index's ordinal as a hint.
 
-Memory and start-up still grow with the branches.
+`BenchmarkFrontierAndScanBesideForks` takes 4.6 µs without forks and 1.9 µs beside a million imported ones (one run each, on a busy
+machine). Memory and start-up still grow with the branches, and a scan still visits every fork that nothing points to.
