@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+func TestSiblingsTickTogetherOnlyUnderLoad(t *testing.T) {
+	m := newMesh(t, 10, 2)
+	m.runLoad(2*time.Second, listIndexes(10)...)
+	first := m.getNode(0, 0)
+	for nodeIndex := range network.NodeCount {
+		state := m.getNode(0, nodeIndex).ticker
+		if difference := int64(state.number - first.ticker.number); !state.isContinuous || max(difference, -difference) > 1 {
+			t.Errorf("node %d is at tick %d, continuous %t; node 0 is at %d",
+				nodeIndex, state.number, state.isContinuous, first.ticker.number)
+		}
+	}
+	m.RunFor(time.Second)
+	if first.ticker.isContinuous {
+		t.Error("an idle node ticks continuously")
+	}
+}
+
+func TestRangeIsForwardedByANodeThatLacksItsPredecessor(t *testing.T) {
+	m := newMesh(t, 5, 1)
+	m.runLoad(500*time.Millisecond, listIndexes(5)...)
+	m.expectConvergence(time.Second)
+	withheld := m.chains[3].Extend(1)
+	m.getNode(0, 0).Publish(m.chains[0].Extend(1, withheld.LastID()).Range)
+	m.RunFor(300 * time.Millisecond)
+	for _, n := range m.nodes {
+		if tail := n.gate.Tail(m.chains[0].Head().Creator); tail != m.chains[0].Head() {
+			t.Errorf("%s has received up to %s, expected %s", n.peer, tail, m.chains[0].Head())
+		}
+		if isExposed, _ := n.store.Durable().Contains(m.chains[0].Head()); isExposed {
+			t.Errorf("%s exposes a block before its predecessor", n.peer)
+		}
+	}
+	m.getNode(3, 0).Publish(withheld.Range)
+	m.expectConvergence(300 * time.Millisecond)
+}
+
+func TestRangesThatNeverCloseStopSpreading(t *testing.T) {
+	m := newMesh(t, 5, 1)
+	m.runLoad(500*time.Millisecond, listIndexes(5)...)
+	m.expectConvergence(time.Second)
+	absent := block.ID{Creator: m.members.Members[3].ID, Sequence: 1 << 30}
+	open := m.chains[0].Extend(1, absent)
+	distant := m.getNode(2, 0)
+	m.getNode(0, 0).Publish(open.Range)
+	m.RunFor(2 * pendingTimeout)
+	before := distant.Status().Counters
+	m.inject(m.getNode(0, 0), 1, encodeRange(open))
+	m.RunFor(2 * pendingTimeout)
+	if after := distant.Status().Counters; after.ReceivedBlocks != before.ReceivedBlocks || after.Fetches > 0 {
+		t.Errorf("the counters of a node two hops away went from %+v to %+v", before, after)
+	}
+}
+
+func TestPublishIntervalFollowsTheActiveMembers(t *testing.T) {
+	for creatorCount, expected := range map[int]time.Duration{0: 20, 30: 20, 100: 30, 300: 80, 1000: 280} {
+		if actual := ComputePublishInterval(DefaultFlushInterval, creatorCount); actual != expected*time.Millisecond {
+			t.Errorf("%d active members publish every %v, expected %d ms", creatorCount, actual, expected)
+		}
+	}
+}

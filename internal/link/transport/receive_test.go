@@ -1,0 +1,48 @@
+package transport
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+)
+
+func TestPolledLinkDeliversFramesOfEverySize(t *testing.T) {
+	p := startPair(t, withoutTimer)
+	p.acceptorLink.SetPolled(true)
+	for index, size := range []int{1, 700, pollThresholdBytes, 3 * maxChunkBytes, 5} {
+		expected := makeFrame(0, index, size)
+		p.dialerLink.Send(expected)
+		var actual []byte
+		waitUntil(t, "a poll has read the frame", func() bool {
+			p.acceptorLink.Poll()
+			actual = p.acceptorLink.Receive()
+			return actual != nil
+		})
+		if !bytes.Equal(actual, expected) {
+			t.Fatalf("frame %d of %d bytes differs", index, size)
+		}
+	}
+}
+
+func TestFrameThatArrivedWhilePolledIsReportedWhenPollingEnds(t *testing.T) {
+	p := startPair(t, withoutTimer)
+	p.acceptorLink.SetPolled(true)
+	p.dialerLink.Send([]byte("frame"))
+	p.acceptorLink.SetPolled(false)
+	if frame := p.acceptor.mesh.receiveFrame(p.acceptorLink); string(frame) != "frame" {
+		t.Errorf("received %q", frame)
+	}
+}
+
+// The end of the stream wakes the reader goroutine while a poll may be reading it too.
+func TestPolledLinkClosesWithItsPeer(t *testing.T) {
+	for range 20 {
+		p := startPair(t, withoutTimer)
+		p.acceptorLink.SetPolled(true)
+		go p.dialerLink.Close(errors.New("closed by the test"))
+		for p.acceptorLink.ctx.Err() == nil {
+			p.acceptorLink.Poll()
+		}
+		<-p.acceptorLink.finished
+	}
+}
