@@ -23,6 +23,7 @@ var errorCodes = []struct {
 	{sequencer.ErrUnavailable, connect.CodeUnavailable},
 	{sequencer.ErrOverloaded, connect.CodeUnavailable},
 	{sequencer.ErrSigningStopped, connect.CodeUnavailable},
+	{sequencer.ErrQuotaExhausted, connect.CodeResourceExhausted},
 	{sequencer.ErrInvalid, connect.CodeInvalidArgument},
 	{sequencer.ErrKeyConflict, connect.CodeAlreadyExists},
 	{sequencer.ErrKeyErased, connect.CodeFailedPrecondition},

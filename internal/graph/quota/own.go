@@ -1,7 +1,6 @@
 package quota
 
 import (
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -22,9 +21,6 @@ const (
 	unsharedTimeout = 5 * time.Second
 )
 
-// ErrExhausted reports that the organization has used its share of its storage quota.
-var ErrExhausted = errors.New("the organization has used its storage quota")
-
 type ownUsage struct {
 	// refusal is nil while appends are allowed.
 	refusal   atomic.Pointer[error]
@@ -34,8 +30,8 @@ type ownUsage struct {
 	sharedAt       time.Time
 }
 
-// CheckOwnQuota returns an error that wraps ErrExhausted if the organization
-// must not append now. It is safe for concurrent use.
+// CheckOwnQuota returns why the organization must not append now, or nil.
+// It is safe for concurrent use.
 func (l *Ledger) CheckOwnQuota() error {
 	if refusal := l.own.refusal.Load(); refusal != nil {
 		return *refusal
@@ -76,6 +72,6 @@ func (l *Ledger) updateOwnUsage() {
 		return
 	}
 	l.own.refusal.Store(new(fmt.Errorf(
-		"%w of %d bytes, which refills at %.0f bytes per second while a peer takes its blocks; the governors can raise it",
-		ErrExhausted, limitBytes, ownRefillShare*float64(own.rate))))
+		"the organization has used its %d bytes, which refill at %.0f bytes per second while a peer takes its blocks; "+
+			"the governors can raise the quota", limitBytes, ownRefillShare*float64(own.rate))))
 }

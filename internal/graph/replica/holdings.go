@@ -82,7 +82,7 @@ func (h *holdings) updateReplicatedOwnSequence(head block.ID) {
 // and, unless there is no peer, another organization have stored.
 func (r *Replica) GetReplicatedOwnSequence() uint64 { return r.holdings.replicatedOwnSequence.Load() }
 
-// CheckQuota returns an error that wraps quota.ErrExhausted if other nodes might defer a further own record.
+// CheckQuota returns why other nodes might defer a further own record, or nil.
 func (r *Replica) CheckQuota() error { return r.quotas.CheckOwnQuota() }
 
 func (r *Replica) openQuotas() (err error) {

@@ -51,6 +51,10 @@ func (s *Sequencer) Append(requests []AppendRequest, done func([]AppendResult)) 
 			ErrInvalid, len(requests), size, MaxBatchRecords, MaxBatchBytes))
 		return
 	}
+	if err := s.env.Graph.CheckQuota(); err != nil {
+		failAll(fmt.Errorf("%w: %w", ErrQuotaExhausted, err))
+		return
+	}
 	for i := range requests {
 		size += requestOverheadBytes + 64*(len(requests[i].References)+len(requests[i].Tags))
 	}

@@ -207,6 +207,7 @@ func (n *node) IsBarred(member block.MemberID) bool {
 }
 
 func (n *node) IsRecovered() bool                 { return true }
+func (n *node) CheckQuota() error                 { return nil }
 func (n *node) IsCatchingUp() bool                { return false }
 func (n *node) GetPublishInterval() time.Duration { return 100 * time.Millisecond }
 func (n *node) GetProcessingDelay() time.Duration { return n.processingDelay }

@@ -48,6 +48,8 @@ type Graph interface {
 	IsBarred(member block.MemberID) bool
 	IsRecovered() bool
 	IsCatchingUp() bool
+	// CheckQuota returns why other nodes might defer a further record, or nil.
+	CheckQuota() error
 	GetProcessingDelay() time.Duration
 	GetPublishInterval() time.Duration
 	ListPeers() []block.MemberID

@@ -28,6 +28,8 @@ var (
 	ErrUnavailable = errors.New("own chain is unavailable")
 	// ErrOverloaded means that a queue is full. Nothing was written; retry later.
 	ErrOverloaded = errors.New("too many requests are in progress")
+	// ErrQuotaExhausted means that the organization has used its share of its storage quota. Nothing was written.
+	ErrQuotaExhausted = errors.New("the storage quota is exhausted")
 	// ErrInvalid means that a request is malformed or exceeds a limit.
 	ErrInvalid = errors.New("invalid request")
 	// ErrKeyConflict means that an idempotency key was used with other content.

@@ -79,6 +79,7 @@ func (s *Simulation) WaitForSync() {
 		}
 		return s.checkRostersAgree()
 	})
+	s.checkStorageBound()
 }
 
 // listHonestHeads returns each honest creator's last exposed or acknowledged block.

@@ -85,6 +85,7 @@ func (n *Node) loseData(cause string) {
 	n.Kill()
 	n.simulation.logf("%v %s", n, cause)
 	n.isRestored = false
+	n.dataLossCount++
 	n.hasLostData, n.promisedFrontier, n.promisedProofs = true, nil, nil
 }
 

@@ -87,7 +87,8 @@ func TestBlocksThatPointToAVoidAdmissionStillSpread(t *testing.T) {
 		}
 		return nil
 	})
-	s.WaitUntil(SyncTimeout, "the agreement of the rosters", s.checkRostersAgree)
+	applicant.appendAndWait(1)
+	s.WaitForSync()
 }
 
 func TestSidesThatRevokedEachOtherMeetAgain(t *testing.T) {

@@ -51,6 +51,8 @@ var faultKinds = []faultKind{
 	{"governor race", (*injector).raceGovernors},
 	{"dishonest relaying", (*injector).relayDishonestly},
 	{"dishonest blocks", (*injector).sendDishonestBlocks},
+	{"flood", (*injector).flood},
+	{"fork import", (*injector).importManyForks},
 	{"dishonest branches", (*injector).sendRandomBranches},
 }
 

@@ -45,7 +45,8 @@ type Node struct {
 	// mayFail means that a disk fault explains a storage error.
 	mayFail bool
 	// hasLostData is set from a loss of synced data until the node has recovered.
-	hasLostData bool
+	hasLostData   bool
+	dataLossCount int
 	// isRestored is the mark that `lace restore` leaves in the data directory.
 	isRestored bool
 	// promisedFrontier and promisedProofs are what the node has exposed, and so must keep.

@@ -136,21 +136,15 @@ func (o *Organization) RotateKey() bool {
 	return true
 }
 
-// DestroyRetiredKeys removes the keys before the one that all three nodes have
-// durably published, as an operator does after a rotation.
+// DestroyRetiredKeys removes the keys that any node reports as removable, as an operator does after a rotation.
 func (o *Organization) DestroyRetiredKeys() {
-	keepFrom := len(o.keys)
-	for _, node := range o.Nodes {
-		if !node.IsReady() {
-			return
+	for _, node := range o.listRunning() {
+		for _, retired := range node.Core().ListRetiredKeys() {
+			if retired.IsRemovable {
+				o.destroyedKeyCount = max(o.destroyedKeyCount, slices.Index(o.listPublicKeys(), retired.Key)+1)
+			}
 		}
-		status := node.Core().Sequencer.Status()
-		if node.Core().Store.Durable().Head(o.ID).Sequence < status.SigningKeySequence {
-			return
-		}
-		keepFrom = min(keepFrom, slices.Index(o.listPublicKeys(), status.SigningKey))
 	}
-	o.destroyedKeyCount = max(o.destroyedKeyCount, keepFrom)
 	o.keyring.SetKeys(o.keys[o.destroyedKeyCount:]...)
 }
 

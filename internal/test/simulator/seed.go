@@ -85,6 +85,9 @@ func drawConfig(random *rand.Rand) Config {
 	if honestCount >= 3 && random.IntN(2) == 0 {
 		honestCount -= 1 + random.IntN(honestCount/2)
 	}
+	if random.IntN(2) == 0 {
+		config.Settings.Quota = smallQuota
+	}
 	if random.IntN(5) == 0 {
 		config.Applicant = honestCount - 1
 	}

@@ -1,0 +1,244 @@
+package simulator
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/quota"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/internal/test/adversary"
+	"github.com/salvora/blocklace/roster"
+)
+
+func newSettings(limit roster.Quota) roster.Settings {
+	settings := roster.DefaultSettings()
+	settings.Quota = limit
+	return settings
+}
+
+// startCoalitionScenario has the honest organizations 0 to 4, and 5 and 6, which sign only what an adversary tells them.
+func startCoalitionScenario(t *testing.T) *Simulation {
+	t.Helper()
+	s := startScenario(t, Config{
+		OrganizationCount: 7, Dishonest: []int{5, 6}, Settings: newSettings(smallQuota), MaxClockOffset: time.Hour,
+		Edges: [][2]int{{0, 1}, {1, 2}, {2, 3}, {3, 4}, {0, 4}, {0, 2}, {1, 3}, {0, 5}, {3, 5}, {1, 6}, {4, 6}},
+	})
+	for _, dishonest := range s.Organizations[5:] {
+		dishonest.appendAndWait(2)
+		s.Clock.RunFor(time.Second)
+		dishonest.StopSequencing()
+	}
+	s.Clock.RunFor(2 * time.Second)
+	return s
+}
+
+func (n *Node) getUsage(member *Organization) quota.Usage {
+	for _, usage := range n.Core().Replica.Status().Quotas {
+		if usage.Member == member.ID {
+			return usage
+		}
+	}
+	return quota.Usage{}
+}
+
+func (o *Organization) measureWorstVisibility(duration time.Duration) (latency time.Duration) {
+	clock := o.simulation.Clock
+	for end := clock.Elapsed() + duration; clock.Elapsed() < end; {
+		latency = max(latency, o.measureVisibility())
+	}
+	return latency
+}
+
+func TestFloodCostsOneQuotaThroughRestartsAndAPartition(t *testing.T) {
+	t.Parallel()
+	s := startCoalitionScenario(t)
+	flooder := s.Organizations[5]
+	stopLoad := s.StartLoad(Load{BatchesPerSecond: 5})
+	flooder.Attack(func(a *adversary.Adversary) { a.FloodWithTags(200, 20*time.Second) })
+	expectAtMost(t, "honest visibility", s.Organizations[0].measureWorstVisibility(4*time.Second), time.Second)
+
+	heal := s.Isolate(s.Organizations[2].Nodes...)
+	for range 4 {
+		s.Organizations[0].PowerOff()
+		s.Organizations[0].Start()
+		s.Clock.RunFor(3 * time.Second)
+	}
+	heal()
+	s.Clock.RunFor(4 * time.Second)
+	stopLoad()
+	s.CheckFinalState()
+	quotaBytes := smallQuota.BaseBytes + smallQuota.BytesPerSecond*uint64(s.Clock.Elapsed().Seconds())
+	for _, node := range s.ListHonestNodes() {
+		byteCount, _, _ := node.measureStoredBytes(flooder)
+		if uint64(byteCount) < smallQuota.BaseBytes/2 || uint64(byteCount) > quotaBytes+1<<20 {
+			t.Errorf("%v stores %d bytes of the flooder, expected about %d", node, byteCount, quotaBytes)
+		}
+	}
+}
+
+func TestImportedForksAreChargedToTheImporter(t *testing.T) {
+	t.Parallel()
+	s := startCoalitionScenario(t)
+	importer, offender := s.Organizations[5], s.Organizations[6]
+	offender.Revoke(s.Organizations[0].Nodes[0], offender.getHead())
+	s.Clock.RunFor(time.Second)
+	stopLoad := s.StartLoad(Load{BatchesPerSecond: 5})
+	forks := adversary.Import{Offender: offender.GetIdentity(), Count: 6000, Duration: 3 * time.Second}
+	importer.Attack(func(a *adversary.Adversary) { a.ImportForks(forks) })
+	expectAtMost(t, "honest visibility", s.Organizations[0].measureWorstVisibility(10*time.Second), time.Second)
+	stopLoad()
+	s.CheckFinalState()
+	var importerBytes uint64
+	for _, node := range s.ListHonestNodes() {
+		importerBytes += node.getUsage(importer).SponsoredBytes
+		for _, honest := range s.ListHonest() {
+			if usage := node.getUsage(honest); usage.SponsoredBytes > 0 {
+				t.Errorf("%v has charged %v with %d bytes of forks", node, honest, usage.SponsoredBytes)
+			}
+		}
+	}
+	if importerBytes < smallQuota.BaseBytes {
+		t.Errorf("the importer has paid %d bytes at all nodes together, expected its quota", importerBytes)
+	}
+}
+
+func TestForksThatNobodyPointsToAreNotStored(t *testing.T) {
+	t.Parallel()
+	s := startCoalitionScenario(t)
+	relay, offender := s.Organizations[5], s.Organizations[6]
+	offender.Revoke(s.Organizations[0].Nodes[0], offender.getHead())
+	s.Clock.RunFor(time.Second)
+	var data []byte
+	for index := range 100 {
+		ranges, _ := offender.GetIdentity().SignBranch(
+			adversary.Branch{Parent: offender.getHead(), Index: index, BlockCount: 1},
+		)
+		data = ranges[0].AppendEncoding(data)
+	}
+	ranges, head := relay.GetIdentity().SignBranch(adversary.Branch{Parent: relay.getHead(), BlockCount: 1})
+	relay.Attack(func(a *adversary.Adversary) { a.ServePack(ranges[0].AppendEncoding(data)) })
+	relay.SetBehaviors(adversary.InflateProgress)
+	s.waitForExposure(head, s.ListHonest()...)
+	for _, node := range s.ListHonestNodes() {
+		if stored := node.Core().Store.Committed().Frontier().HeadsOf(
+			offender.ID,
+		); len(stored) != 1 ||
+			stored[0].Sequence != offender.getHead().Sequence {
+			t.Errorf("%v stores the heads %v of the offender, expected only its last good block", node, stored)
+		}
+	}
+}
+
+// The branches exceed what a resolver keeps in memory, so it walks back through checkpoints.
+func TestLongSponsoredForkIsFetchedByHash(t *testing.T) {
+	t.Parallel()
+	settings := roster.DefaultSettings()
+	settings.MaxGroupBytes = roster.MinGroupBytesLimit
+	s := startScenario(t, Config{
+		OrganizationCount: 3, Dishonest: []int{2}, Settings: settings, Edges: [][2]int{{0, 1}, {0, 2}, {1, 2}},
+	})
+	offender := s.Organizations[2]
+	offender.StopSequencing()
+	s.Clock.RunFor(2 * time.Second)
+	offender.SetBehaviors(adversary.StopReading)
+	heal := s.Partition(func(from, to *Node) bool {
+		return from.organization != to.organization && from.organization.isHonest && to.organization.isHonest
+	})
+	var heads []block.ID
+	for index, recipient := range s.ListHonest() {
+		head := offender.getHead()
+		for range 10 {
+			var ranges []block.Range
+			branch := adversary.Branch{Parent: head, Index: index, BlockCount: 200, TagCount: block.MaxTags}
+			ranges, head = offender.GetIdentity().SignBranch(branch)
+			offender.sendRanges(ranges, recipient)
+			s.waitForExposure(head, recipient)
+		}
+		recipient.appendReference(head)
+		heads = append(heads, head)
+	}
+	heal()
+	s.CheckFinalState()
+	for _, head := range heads {
+		s.waitForExposure(head, s.ListHonest()...)
+	}
+}
+
+func TestNewNodeTakesAHistoryOfManyQuotasAtOnce(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{
+		OrganizationCount: 4, Absent: []int{2, 3}, Dishonest: []int{2}, Settings: newSettings(smallQuota),
+		Edges: [][2]int{{0, 1}, {0, 3}, {1, 3}},
+	})
+	creator, newcomer := s.Organizations[2], s.Organizations[3]
+	genesis := block.ID{Creator: creator.ID, Hash: s.keys.ID}
+	ranges, head := creator.GetIdentity().SignBranch(
+		adversary.Branch{Parent: genesis, BlockCount: 5000, TagCount: block.MaxTags},
+	)
+	for _, holder := range s.Organizations[:2] {
+		holder.loadRanges(ranges)
+	}
+	for _, organization := range []*Organization{s.Organizations[0], s.Organizations[1], newcomer} {
+		organization.Start()
+	}
+	s.waitForExposure(head, newcomer)
+	s.Clock.RunFor(time.Second)
+	for _, node := range newcomer.Nodes {
+		expectAtMost(t, "bytes charged for the history", node.getUsage(creator).UsedBytes, smallQuota.BaseBytes/8)
+	}
+}
+
+func TestOrganizationRefusesAppendsThatOthersWouldDefer(t *testing.T) {
+	t.Parallel()
+	limit := roster.Quota{BaseBytes: roster.MinQuotaBaseBytes, BytesPerSecond: 4 << 10}
+	s := startScenario(t, Config{OrganizationCount: 3, Settings: newSettings(limit)})
+	o := s.Organizations[0]
+	erased := o.appendAndWait(1)[0]
+	heal := s.Isolate(o.Nodes...)
+	var last block.ID
+	var refusal error
+	appendBatch := func() {
+		requests := make([]sequencer.AppendRequest, 16)
+		for index := range requests {
+			requests[index].Tags = make([]block.Tag, block.MaxTags)
+		}
+		o.FindLeader().Core().Sequencer.Append(requests, func(results []sequencer.AppendResult) {
+			if refusal = results[len(results)-1].Err; refusal == nil {
+				last = results[len(results)-1].ID
+			}
+		})
+		s.Clock.RunFor(100 * time.Millisecond)
+	}
+	// Without a peer the account does not refill, however long the partition lasts.
+	for range 3 {
+		for range 100 {
+			appendBatch()
+		}
+		s.Clock.RunFor(time.Minute)
+	}
+	if appendBatch(); !errors.Is(refusal, sequencer.ErrQuotaExhausted) {
+		t.Fatalf("error is %v, expected ErrQuotaExhausted", refusal)
+	}
+	o.Erase(erased)
+	s.WaitForClients()
+
+	heal()
+	s.waitForExposure(last, s.Organizations...)
+	s.Clock.RunFor(2 * time.Second) // a status snapshot lags
+	for _, node := range s.ListHonestNodes() {
+		if used := node.getUsage(o).UsedBytes; used < limit.BaseBytes*3/8 || used > limit.BaseBytes*5/8 {
+			t.Errorf("%v has charged %d bytes, expected about half of %d", node, used, limit.BaseBytes)
+		}
+	}
+	increase := &roster.QuotaIncrease{Quota: roster.DefaultQuota(), Member: &o.ID}
+	s.Organizations[1].Nodes[0].Amend(roster.Change{RaiseQuota: increase})
+	s.WaitUntil(SyncTimeout, "an append under the raised quota", func() error {
+		if appendBatch(); refusal != nil {
+			return fmt.Errorf("append: %w", refusal)
+		}
+		return nil
+	})
+}

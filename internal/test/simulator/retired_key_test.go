@@ -1,0 +1,59 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/internal/test/adversary"
+)
+
+func TestRetiredKeyCannotSignTheNextBlock(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 3, Dishonest: []int{2}})
+	victim, thief := s.Organizations[0], s.Organizations[2]
+	victim.appendAndWait(1)
+	victim.RotateKey()
+	s.WaitForClients()
+	s.Clock.RunFor(5 * time.Second)
+	branch := adversary.Branch{Parent: victim.getHead(), BlockCount: 1, HasCredential: true}
+	ranges, forged := victim.GetIdentity().SignBranch(branch)
+
+	thief.sendRanges(ranges, s.ListHonest()...)
+	s.Clock.RunFor(2 * time.Second)
+	thief.Attack(func(a *adversary.Adversary) { a.ServePack(ranges[0].AppendEncoding(nil)) })
+	thief.SetBehaviors(adversary.InflateProgress)
+	s.Clock.RunFor(5 * time.Second)
+	for _, node := range s.ListHonestNodes() {
+		if node.IsExposing(forged) {
+			t.Errorf("%v exposes the block that the retired key has signed", node)
+		}
+	}
+	victim.appendAndWait(1)
+	s.CheckFinalState()
+}
+
+func TestRetiredKeyIsRemovableOnceAPeerStoresTheRotation(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 2})
+	o := s.Organizations[0]
+	o.appendAndWait(1)
+	expectRemovable := func(isExpected bool) {
+		t.Helper()
+		s.Clock.RunFor(5 * time.Second)
+		for _, node := range o.Nodes {
+			keys := node.Core().ListRetiredKeys()
+			if len(keys) != 1 || keys[0].Key != o.member.Credential.Key || keys[0].IsRemovable != isExpected {
+				t.Errorf("%v reports the retired keys %v, expected the first key with IsRemovable=%t", node, keys, isExpected)
+			}
+		}
+	}
+	heal := s.Isolate(o.Nodes...)
+	o.RotateKey()
+	expectRemovable(false)
+	heal()
+	expectRemovable(true)
+	o.DestroyRetiredKeys()
+	if keys := o.Nodes[0].Core().ListRetiredKeys(); len(keys) > 0 {
+		t.Errorf("the destroyed keys %v are still reported", keys)
+	}
+}
