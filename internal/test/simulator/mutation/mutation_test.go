@@ -122,6 +122,26 @@ var mutations = []mutation{
 		expected:    `P1: .* lacks the content of`,
 		test:        "TestZeroedContentDoesNotSpreadToReplacedNodes",
 	},
+	{
+		name: "let a retired key sign", directory: "graph/causal",
+		original:    "if len(signed.Credentials) == 0 {",
+		replacement: "if true {",
+		expected:    `P1: `,
+		test:        "TestRetiredKeyCannotSignTheNextBlock",
+	},
+	{
+		name: "charge nothing for a range", directory: "graph/quota",
+		original:    "creator.balance-float64(computeDiskCost(signed))",
+		replacement: "creator.balance",
+		expected:    `quota: `,
+	},
+	{
+		name: "charge nothing for a fork", directory: "graph/quota",
+		original:    "current.balance -= float64(entry.sponsoredBytes)",
+		replacement: "",
+		expected:    `quota: `,
+		test:        "TestImportedForksAreChargedToTheImporter",
+	},
 }
 
 func (m *mutation) writeOverlay(t *testing.T) (overlayPath string) {
