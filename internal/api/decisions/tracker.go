@@ -24,6 +24,8 @@ const (
 	idleInterval = time.Second
 	// loadStepRecords takes about as long as stepInterval.
 	loadStepRecords = 4096
+	// idleIndexingTime covers what the index lags at peak, and is a small part of idleInterval.
+	idleIndexingTime = 20 * time.Millisecond
 	// retryInterval follows a step that failed, as while the node recovers.
 	retryInterval = 100 * time.Millisecond
 	// warningInterval keeps a lasting failure from filling the log.
@@ -94,10 +96,11 @@ func (t *tracker) run(ctx context.Context) {
 		case <-time.After(pause):
 		case <-ctx.Done():
 		}
-		if err != nil || !t.isLoaded {
+		isFollowed := t.followerCount.Load() > 0
+		if err != nil && isFollowed || err == nil && !t.isLoaded {
 			continue
 		}
-		if t.followerCount.Load() == 0 {
+		if !isFollowed {
 			storeChanged = nil
 		}
 		select {
@@ -151,7 +154,7 @@ func (t *tracker) step(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	indexEnd, err := t.finder.index.IndexLog(ctx)
+	indexEnd, err := t.indexLog(ctx)
 	if err != nil {
 		return err
 	}
@@ -183,6 +186,16 @@ func (t *tracker) step(ctx context.Context) error {
 		t.logger.Warn("saving the open decisions failed, so the next start reads more records", "error", err)
 	}
 	return nil
+}
+
+// indexLog leaves a backlog to the index's own pace, unless a client waits for the step.
+func (t *tracker) indexLog(ctx context.Context) (refindex.Position, error) {
+	if t.followerCount.Load() == 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, idleIndexingTime)
+		defer cancel()
+	}
+	return t.finder.index.IndexLog(ctx)
 }
 
 // addFloorIfDue reads the end of the own chain, which must happen after the index has reached indexEnd.
