@@ -11,7 +11,7 @@ import (
 // The three nodes of an organization tick together, in two phases:
 //
 //  1. Each reads its peers, verifies their ranges and sends them to its siblings.
-//  2. Once its siblings' frames are in, it verifies those, commits, writes to its peers and starts the fsync.
+//  2. Once its siblings' frames are in, it verifies those, writes to its peers, commits and starts the fsync.
 //
 // A range thus crosses an organization in one tick, and each link carries one packet per tick. Whichever node starts
 // first pulls the others along with a higher Tick.Number. See journal/organization-tick.md.
@@ -166,14 +166,19 @@ func (r *Replica) startTick() {
 func (r *Replica) finishTick(startedAt time.Time) {
 	state := &r.ticker
 	state.isWaiting = false
+	if state.isContinuous {
+		// The peers need not wait for the store. What the commit adds for them goes with the next tick.
+		r.ingester.admitStaged(startedAt)
+		r.sendToLinks(false, true, startedAt)
+	}
 	isBusy := r.commitAndServe(startedAt)
 	if r.hasFailed {
 		return
 	}
 	if !state.isContinuous {
 		isBusy = r.sendToLinks(true, true, startedAt) || isBusy
+		isBusy = r.sendToLinks(false, true, startedAt) || isBusy
 	}
-	isBusy = r.sendToLinks(false, true, startedAt) || isBusy
 	r.syncer.start()
 	now := r.options.Loop.Now()
 	r.pacing.recordTick(r.trigger.GetLateness(), state.workDuration+now.Sub(startedAt), now)

@@ -3,6 +3,7 @@ package routing
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -245,15 +246,17 @@ func (n *Neighbor) Handle(message wire.Message, now time.Time) error {
 }
 
 func (n *Neighbor) setSubscribed(index int, isSubscribed bool) {
-	route := &n.routes[index]
+	route, creator := &n.routes[index], &n.table.creators[index]
 	if route.isSubscribed == isSubscribed {
 		return
 	}
-	route.isSubscribed, n.table.creators[index].isRouteOutdated = isSubscribed, true
+	route.isSubscribed, creator.isRouteOutdated = isSubscribed, true
 	if isSubscribed {
 		n.subscriptionCount++
+		creator.subscribers = append(creator.subscribers, n)
 	} else {
 		n.subscriptionCount--
+		creator.subscribers = slices.DeleteFunc(creator.subscribers, func(other *Neighbor) bool { return other == n })
 	}
 }
 

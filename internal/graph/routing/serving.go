@@ -1,8 +1,6 @@
 package routing
 
 import (
-	"slices"
-
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/wire"
 )
@@ -21,12 +19,9 @@ func (t *Table) RecordCommit(index int, last uint64) { t.creators[index].committ
 // range need not be committed: every receiver gates it anyway. Forwarding it again has no effect.
 func (t *Table) Forward(index int, signed *block.Range) {
 	var message *wire.Range
-	for _, neighbor := range t.neighbors {
-		if neighbor.subscriptionCount == 0 {
-			continue
-		}
+	for _, neighbor := range t.creators[index].subscribers {
 		switch route := &neighbor.routes[index]; {
-		case !route.isSubscribed || route.cursor >= signed.Last():
+		case route.cursor >= signed.Last():
 		case route.cursor >= signed.First-1 && !neighbor.outbox.IsFull():
 			if message == nil {
 				message = &wire.Range{Range: *signed}
@@ -40,9 +35,7 @@ func (t *Table) Forward(index int, signed *block.Range) {
 }
 
 // HasSubscribers reports whether a neighbor takes a creator from this node.
-func (t *Table) HasSubscribers(index int) bool {
-	return slices.ContainsFunc(t.neighbors, func(neighbor *Neighbor) bool { return neighbor.routes[index].isSubscribed })
-}
+func (t *Table) HasSubscribers(index int) bool { return len(t.creators[index].subscribers) > 0 }
 
 // MarkLagging reports that ranges were committed without Forward.
 func (t *Table) MarkLagging() {

@@ -40,6 +40,9 @@ type creatorState struct {
 	// measuredSequence is committed at the last measurement of the load.
 	measuredSequence uint64
 
+	// subscribers spares each range a look at every neighbor's route, which is a cache miss.
+	subscribers []*Neighbor
+
 	parent *Neighbor
 	// secondParent leads to the organization's second entry, if entries are redundant.
 	secondParent *Neighbor
@@ -152,6 +155,7 @@ func (t *Table) RemoveNeighbor(neighbor *Neighbor, now time.Time) {
 	t.gaps = slices.DeleteFunc(t.gaps, func(gap advertisedGap) bool { return gap.neighbor == neighbor })
 	for index := range t.creators {
 		creator := &t.creators[index]
+		neighbor.setSubscribed(index, false)
 		if creator.parent == neighbor {
 			creator.parent = nil
 		}
