@@ -173,6 +173,14 @@ func (r *Resolver) AddReply(ranges []*block.HashedRange) error {
 }
 
 // IsComplete reports whether the whole pack is stored. Otherwise later packs may depend on the rest.
-func (r *Resolver) IsComplete() bool {
-	return !r.isPackDropped && !slices.ContainsFunc(r.packed, func(packed *entry) bool { return !packed.isStored })
+func (r *Resolver) IsComplete() bool { return !r.isPackDropped && len(r.ListRefusedCreators()) == 0 }
+
+// ListRefusedCreators returns the creators of the pack's ranges that are not stored.
+func (r *Resolver) ListRefusedCreators() (creators []block.MemberID) {
+	for _, packed := range r.packed {
+		if !packed.isStored && !slices.Contains(creators, packed.Creator) {
+			creators = append(creators, packed.Creator)
+		}
+	}
+	return creators
 }

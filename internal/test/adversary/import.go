@@ -97,7 +97,10 @@ func (l *link) serveImported(message wire.Message) bool {
 	}
 	switch message := message.(type) {
 	case *wire.FetchRequest:
-		l.fetch = importFetch{id: message.FetchID, credit: int(message.Credit)}
+		// A peer ends a fetch at the first pack that it refuses, so each one starts a pack later.
+		firstIndex := l.fetchCount % len(l.adversary.imported.packs)
+		l.fetch = importFetch{id: message.FetchID, credit: int(message.Credit), sentCount: firstIndex}
+		l.fetchCount++
 		l.sendImportedPacks()
 	case *wire.FetchCredit:
 		if message.FetchID == l.fetch.id {
@@ -124,7 +127,7 @@ func (l *link) sendImportedPacks() {
 		fetch.credit -= max(len(packs[fetch.sentCount]), minPackCredit)
 		l.Link.SendBulk(wire.Append(nil, &wire.Pack{FetchID: fetch.id, Data: packs[fetch.sentCount]}))
 	}
-	if fetch.sentCount == len(packs) {
+	if fetch.sentCount >= len(packs) {
 		l.Link.SendBulk(wire.Append(nil, &wire.FetchEnd{FetchID: fetch.id}))
 		*fetch = importFetch{}
 	}

@@ -61,6 +61,7 @@ type link struct {
 	memberCount int
 	delayed     []func()
 	fetch       importFetch
+	fetchCount  int
 }
 
 func (l *link) Send(frame []byte)     { l.filterFrame(frame, l.Link.Send) }

@@ -25,7 +25,10 @@ func (i *injector) flood(*Node) func() {
 	}
 	i.logf("%v floods", o)
 	o.StopSequencing()
-	o.Attack(func(a *adversary.Adversary) { a.FloodWithTags(400, 3*time.Second) })
+	// A block that its sequencer still publishes would fork the flood, and end it with a conviction.
+	i.Clock.Schedule(time.Second, func() {
+		o.Attack(func(a *adversary.Adversary) { a.FloodWithTags(400, 2*time.Second) })
+	})
 	return func() {}
 }
 

@@ -25,7 +25,7 @@ func TestRetiredKeyCannotSignTheNextBlock(t *testing.T) {
 	s.Clock.RunFor(5 * time.Second)
 	for _, node := range s.ListHonestNodes() {
 		if node.IsExposing(forged) {
-			t.Errorf("%v exposes the block that the retired key has signed", node)
+			s.failf("P2: %v exposes the block that the retired key has signed", node)
 		}
 	}
 	victim.appendAndWait(1)

@@ -126,7 +126,7 @@ var mutations = []mutation{
 		name: "let a retired key sign", directory: "graph/causal",
 		original:    "if len(signed.Credentials) == 0 {",
 		replacement: "if true {",
-		expected:    `P1: `,
+		expected:    `P2: .* the retired key has signed`,
 		test:        "TestRetiredKeyCannotSignTheNextBlock",
 	},
 	{
@@ -134,6 +134,7 @@ var mutations = []mutation{
 		original:    "creator.balance-float64(computeDiskCost(signed))",
 		replacement: "creator.balance",
 		expected:    `quota: `,
+		test:        "TestFloodCostsOneQuotaThroughRestartsAndAPartition",
 	},
 	{
 		name: "charge nothing for a fork", directory: "graph/quota",
