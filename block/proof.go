@@ -25,7 +25,8 @@ func (a *Attestation) AppendEncoding(dst []byte) []byte {
 
 // DecodeAttestation decodes the attestation at the start of data.
 func DecodeAttestation(data []byte) (a Attestation, rest []byte, err error) {
-	if a.Range, rest, err = DecodeRange(data); err == nil {
+	a.Range, rest, err = DecodeRange(data)
+	if err == nil {
 		a.Credential, rest, err = DecodeCredential(rest)
 	}
 	if err != nil {
@@ -71,7 +72,8 @@ func (p *EquivocationProof) AppendEncoding(dst []byte) []byte {
 func DecodeEquivocationProof(data []byte) (*EquivocationProof, error) {
 	var proof EquivocationProof
 	var err error
-	if proof.First, data, err = DecodeAttestation(data); err == nil {
+	proof.First, data, err = DecodeAttestation(data)
+	if err == nil {
 		proof.Second, data, err = DecodeAttestation(data)
 	}
 	if err == nil {

@@ -57,7 +57,8 @@ func DecodeRange(data []byte) (r Range, rest []byte, err error) {
 	reader.ReadInto("previous hash", r.PreviousHash[:])
 	r.Bodies = reader.ReadPrefixed("bodies", MaxRangeBytes)
 	reader.ReadInto("signature", r.Signature[:])
-	if err = reader.Err(); err == nil {
+	err = reader.Err()
+	if err == nil {
 		err = r.checkLimits()
 	}
 	if err != nil {

@@ -95,11 +95,13 @@ func validateText(field, text string) error {
 		return fmt.Errorf("%s has %d bytes, expected 1 to %d", field, len(text), maxTextBytes)
 	case strings.ContainsRune(text, utf8.RuneError):
 		return fmt.Errorf("%s %q is not valid UTF-8", field, text)
-	case strings.ContainsFunc(text, func(r rune) bool { return unicode.In(r, unicode.Cc, unicode.Bidi_Control) }) || strings.Trim(text, " ") != text:
+	case strings.ContainsFunc(text, isControl) || strings.Trim(text, " ") != text:
 		return fmt.Errorf("%s %q has a control character or a leading or trailing space", field, text)
 	}
 	return nil
 }
+
+func isControl(r rune) bool { return unicode.In(r, unicode.Cc, unicode.Bidi_Control) }
 
 func validateEndpoints(endpoints []string) error {
 	if len(endpoints) != 0 && len(endpoints) != EndpointCount {

@@ -184,7 +184,8 @@ func TestHighestQuotaWins(t *testing.T) {
 		raise(&network.Members[0].ID, 3*initial.BaseBytes, 1),
 		raise(nil, roster.MinQuotaBaseBytes, 2*initial.BytesPerSecond),
 		network.Amend(genesis, roster.Change{Admit: &roster.Admission{Member: applicant.Description}}))
-	for id, factor := range map[block.MemberID]uint64{network.Members[0].ID: 3, network.Members[1].ID: 1, applicant.ID: 1} {
+	factors := map[block.MemberID]uint64{network.Members[0].ID: 3, network.Members[1].ID: 1, applicant.ID: 1}
+	for id, factor := range factors {
 		expected := roster.Quota{BaseBytes: factor * initial.BaseBytes, BytesPerSecond: 2 * initial.BytesPerSecond}
 		if member, _ := members.Member(id); member.Quota != expected {
 			t.Errorf("quota of %s is %+v, expected %+v", member.Name, member.Quota, expected)

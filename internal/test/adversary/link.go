@@ -75,7 +75,8 @@ func (l *link) Receive() []byte {
 		if frame == nil {
 			break
 		}
-		if frame = filterMessages(frame, l.inspectReceived); len(frame) > 0 {
+		frame = filterMessages(frame, l.inspectReceived)
+		if len(frame) > 0 {
 			return frame
 		}
 	}
@@ -152,7 +153,8 @@ func (l *link) inspectSent(message wire.Message, send func([]byte)) bool {
 		return true
 	}
 	frame := wire.Append(nil, message)
-	if l.delayed = append(l.delayed, func() { send(frame) }); len(l.delayed) == 1 {
+	l.delayed = append(l.delayed, func() { send(frame) })
+	if len(l.delayed) == 1 {
 		l.adversary.options.Loop.PostAfter(trickleInterval, l.sendDelayed)
 	}
 	return false
@@ -163,7 +165,8 @@ func (l *link) sendDelayed() {
 	defer l.adversary.mutex.Unlock()
 	for len(l.delayed) > 0 {
 		l.delayed[0]()
-		if l.delayed = l.delayed[1:]; len(l.delayed) > 0 && l.adversary.behaviors&Trickle != 0 {
+		l.delayed = l.delayed[1:]
+		if len(l.delayed) > 0 && l.adversary.behaviors&Trickle != 0 {
 			l.adversary.options.Loop.PostAfter(trickleInterval, l.sendDelayed)
 			return
 		}

@@ -111,7 +111,7 @@ func TestSidesThatRevokedEachOtherMeetAgain(t *testing.T) {
 func TestRetiredGovernorsCannotForgeABlockOrMisleadAWipedNode(t *testing.T) {
 	s := startScenario(t, Config{OrganizationCount: 4, Dishonest: []int{3}})
 	victim, accomplice := s.Organizations[0], s.Organizations[3]
-	head := victim.appendAndWait(1)[0].ID
+	victim.appendAndWait(1)
 	victim.changeGovernors("genuine")
 	s.waitForGovernor("genuine")
 
@@ -134,7 +134,7 @@ func TestRetiredGovernorsCannotForgeABlockOrMisleadAWipedNode(t *testing.T) {
 	forger.Credential = testnetwork.Must(
 		block.SignCredential(forgedRoot, s.keys.ID, victim.ID, block.PublicKey(state.RootKey), 1))
 	s.WaitUntilReady()
-	for _, parent := range []block.ID{victim.getHead(), {Creator: victim.ID, Sequence: head.Sequence - 1, Hash: s.keys.ID}} {
+	for _, parent := range []block.ID{victim.getHead(), {Creator: victim.ID, Hash: s.keys.ID}} {
 		ranges, _ := forger.SignBranch(adversary.Branch{Parent: parent, BlockCount: 1, HasCredential: true})
 		accomplice.sendRanges(ranges, s.Organizations[:3]...)
 	}

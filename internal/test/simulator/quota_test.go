@@ -19,7 +19,7 @@ func newSettings(limit roster.Quota) roster.Settings {
 	return settings
 }
 
-// startCoalitionScenario has the honest organizations 0 to 4, and 5 and 6, which sign only what an adversary tells them.
+// startCoalitionScenario has the honest organizations 0 to 4, and the dishonest 5 and 6.
 func startCoalitionScenario(t *testing.T) *Simulation {
 	t.Helper()
 	s := startScenario(t, Config{
