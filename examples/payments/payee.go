@@ -46,7 +46,7 @@ func (a *application) answerFile(ctx context.Context, path string, limit int64) 
 	case err == nil:
 	case code == connect.CodeNotFound:
 		return nil // The disclosure has overtaken its block, so the next pass tries again.
-	case code == connect.CodeInvalidArgument || code == connect.CodeFailedPrecondition || code == connect.CodeAlreadyExists:
+	case code == connect.CodeInvalidArgument, code == connect.CodeFailedPrecondition, code == connect.CodeAlreadyExists:
 		log.Printf("%s is not answered: %v", path, err)
 	default:
 		return err

@@ -73,7 +73,7 @@ func newDecisionWatchCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "watch",
 		Short: "Print each change of a decision once",
-		Long:  "Print each change of a decision once. With --json, each line has some changes and the cursor that follows them.",
+		Long:  "Print each change of a decision once. With --json, a line has some changes and their cursor.",
 		Args:  cobra.NoArgs,
 	}
 	readFilter := addDecisionFilterFlags(command)

@@ -147,7 +147,7 @@ func (s *decisionService) evaluateIfCurrent(
 	return s.decisions.Evaluate(ctx, proposal)
 }
 
-// classifyMembers returns the names of the members that have no verdict that counts, and of those that are against the proposal.
+// classifyMembers names the members that have no verdict that counts, and those that are against the proposal.
 func (s *decisionService) classifyMembers(
 	current *decisions.Decision,
 	members []block.MemberID,

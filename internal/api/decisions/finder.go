@@ -76,7 +76,7 @@ func (f *finder) storeSearch(key searchKey, result search) {
 	f.recent[key] = result
 }
 
-// find returns the first verdict on each branch of each of members, which are distinct, in the order of the blocks' IDs.
+// find returns the first verdict on each branch of each of members, which are distinct, by block ID.
 func (f *finder) find(
 	ctx context.Context,
 	proposal *decision.Proposal,

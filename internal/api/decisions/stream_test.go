@@ -113,8 +113,9 @@ func TestEachChangeArrivesOnceWhileTheStreamMovesBetweenNodes(t *testing.T) {
 				n := nodes[random.IntN(3)]
 				switch random.IntN(12) {
 				case 0:
+					n.stop()
 					must(t, os.RemoveAll(n.directory+"/decisions"))
-					fallthrough
+					n.start()
 				case 1, 2:
 					n.stop()
 					n.start()

@@ -22,9 +22,10 @@ type VerdictRequest struct {
 	// Disclosure is verified and opens the proposal's terms.
 	Disclosure *block.Disclosure
 	Verdict    block.Verdict
-	// Record has no idempotency key. With Rule, it is the new proposal of a supersession. A nil Rule keeps the current one.
+	// Record has no idempotency key. In a supersession it is the new proposal.
 	Record sequencer.AppendRequest
-	Rule   *decision.Rule
+	// Rule is that of the new proposal. If it is nil, the current one stays.
+	Rule *decision.Rule
 }
 
 // verdictCall is the state of one RecordVerdict call.
@@ -33,6 +34,7 @@ type verdictCall struct {
 	VerdictRequest
 	proposal *decision.Proposal
 	tag      block.Tag
+	current  *Decision
 }
 
 // RecordVerdict appends the member's verdict, or returns the receipt of the same earlier request.
@@ -42,7 +44,7 @@ func (s *Service) RecordVerdict(ctx context.Context, request VerdictRequest) (se
 		return sequencer.AppendResult{}, err
 	}
 	tag := block.VerdictTag(proposal.TermsSalt, proposal.ID, s.self, request.Verdict)
-	call := &verdictCall{s, request, proposal, tag}
+	call := &verdictCall{Service: s, VerdictRequest: request, proposal: proposal, tag: tag}
 	if request.Verdict == block.VerdictSupersede {
 		call.Rule = cmp.Or(request.Rule, proposal.Rule)
 	}
@@ -60,10 +62,11 @@ func (s *Service) RecordVerdict(ctx context.Context, request VerdictRequest) (se
 	if err != nil {
 		return sequencer.AppendResult{}, err
 	}
+	call.current = current
 	ownIndex := slices.IndexFunc(current.Answers, func(a Answer) bool { return a.Block.Creator == s.self })
 	refusal := call.checkNewVerdict(current)
 	if ownIndex < 0 && refusal == nil {
-		return call.appendVerdict(ctx, current)
+		return call.appendVerdict(ctx)
 	}
 	// The state may have changed since the original of a retry, which need not be published yet.
 	for _, key := range call.listKeys() {
@@ -149,20 +152,34 @@ func (c *verdictCall) isVerdict(candidate *record) bool {
 	return isFound
 }
 
-func (c *verdictCall) appendVerdict(ctx context.Context, current *Decision) (sequencer.AppendResult, error) {
-	envelope := decision.Envelope{Rule: c.Rule, Subject: &c.proposal.ID, Verdict: c.Verdict, Terms: c.Record.Terms}
+// newEnvelope returns the envelope of the verdict's record under an idempotency key.
+func (c *verdictCall) newEnvelope(key string) *decision.Envelope {
+	envelope := &decision.Envelope{Rule: c.Rule, Subject: &c.proposal.ID, Verdict: c.Verdict, Terms: c.Record.Terms}
 	if c.Verdict == block.VerdictCommit {
-		envelope.Approvals = listApprovals(current)
+		envelope.Approvals = listApprovals(c.current)
 	}
+	if strings.HasPrefix(key, keepingKeyPrefix) {
+		envelope.Copy = c.Disclosure
+	}
+	return envelope
+}
+
+// submit appends the record with envelope. Without one it has the form of the first release, whose
+// verdicts reference their proposal.
+func (c *verdictCall) submit(ctx context.Context, key string, envelope *decision.Envelope) sequencer.AppendResult {
 	request := c.Record
-	var result sequencer.AppendResult
+	request.IdempotencyKey = key
+	if envelope != nil {
+		request.Terms = envelope.Encode()
+	} else {
+		request.References = append(slices.Clip(request.References), c.proposal.ID)
+	}
+	return c.chain.append(ctx, request)
+}
+
+func (c *verdictCall) appendVerdict(ctx context.Context) (result sequencer.AppendResult, _ error) {
 	for _, key := range c.listKeys() {
-		envelope.Copy = nil
-		if strings.HasPrefix(key, keepingKeyPrefix) {
-			envelope.Copy = c.Disclosure
-		}
-		request.Terms, request.IdempotencyKey = envelope.Encode(), key
-		result = c.chain.append(ctx, request)
+		result = c.submit(ctx, key, c.newEnvelope(key))
 		if !errors.Is(result.Err, sequencer.ErrKeyConflict) && !errors.Is(result.Err, sequencer.ErrKeyErased) {
 			break
 		}
@@ -178,29 +195,36 @@ func (c *verdictCall) appendVerdict(ctx context.Context, current *Decision) (seq
 	return result, result.Err
 }
 
-// repeat returns the receipt of original if the request differs from it only in what a node adds.
+// repeat returns the receipt of original if the request differs from it only in what a node adds. Since
+// original has key, the sequencer compares each submission with it and stores nothing.
 func (c *verdictCall) repeat(ctx context.Context, original *record, key string) (sequencer.AppendResult, error) {
-	if !slices.Contains(original.Tags, c.tag) {
-		return sequencer.AppendResult{}, c.newFinalityError(original.ID)
+	envelope := c.newEnvelope(key)
+	if original.envelope != nil {
+		envelope.Approvals = original.envelope.Approvals
 	}
-	if original.envelope == nil {
-		return sequencer.AppendResult{}, newUncomparedError(original.ID, "erased")
+	result := c.submit(ctx, key, envelope)
+	if errors.Is(result.Err, sequencer.ErrKeyConflict) && slices.Contains(original.References, c.proposal.ID) {
+		result = c.submit(ctx, key, nil)
 	}
-	request := c.Record
-	request.IdempotencyKey = key
-	if decision.HasEnvelope(original.Record.Terms.Content) || c.Rule != nil {
-		envelope := *original.envelope
-		envelope.Rule, envelope.Terms = c.Rule, request.Terms
-		request.Terms = envelope.Encode()
-	} else {
-		// A verdict from before envelopes references its proposal. The sequencer ignores a repeated reference.
-		request.References = append(slices.Clip(request.References), c.proposal.ID)
-	}
-	result := c.chain.append(ctx, request)
-	if errors.Is(result.Err, sequencer.ErrKeyConflict) {
+	isConflict := errors.Is(result.Err, sequencer.ErrKeyConflict)
+	switch {
+	case errors.Is(result.Err, sequencer.ErrKeyErased), isConflict && c.mayRepeatErasedCommit(original):
+		return result, newUncomparedError(original.ID, "erased")
+	case isConflict:
 		return result, c.newFinalityError(original.ID)
 	}
 	return result, result.Err
+}
+
+// mayRepeatErasedCommit leaves the sizes out, since they depend on which approvals the commit has named.
+func (c *verdictCall) mayRepeatErasedCommit(original *record) bool {
+	hasApprovals := slices.ContainsFunc(
+		c.current.Answers,
+		func(a Answer) bool { return a.Verdict == block.VerdictApprove },
+	)
+	return c.Verdict == block.VerdictCommit && hasApprovals && original.envelope == nil &&
+		slices.Contains(original.Tags, c.tag) && original.Metadata.Kind == c.Record.Kind &&
+		original.Metadata.EffectiveAt.UnixMicro() == c.Record.EffectiveAt.UnixMicro()
 }
 
 func (c *verdictCall) newFinalityError(given block.ID) error {

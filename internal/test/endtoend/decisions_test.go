@@ -121,7 +121,10 @@ func (d decisionTest) checkDisclosure() {
 func (d decisionTest) checkRejection() {
 	id, path := d.propose("--parties", d.party.Name)
 	requireLaceFails(d.T, "would mislabel", "--profile", d.party.Profile, "reject", path, "--kind=approve")
-	d.run(d.party, "reject", path)
+	d.run(d.party, "erase", d.run(d.party, "reject", path))
+	requireLaceFails(d.T, "its record is erased", "--profile", d.party.Profile, "reject", path)
+	requireLaceFails(d.T, "is final",
+		"--profile", d.party.Profile, "reject", path, "--payload", writeTemporaryFile(d.T, "payload", "other"))
 	requireLaceFails(d.T, "refused by "+d.party.Name,
 		"--profile", d.proposer.Profile, "verdicts", id, "--wait-for", d.party.Name+","+d.proposer.Name, "--wait=5m")
 	requireLaceFails(d.T, "is rejected: it has 0 of 1", "--profile", d.proposer.Profile, "commit", id)
