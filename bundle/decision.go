@@ -95,20 +95,27 @@ func (e *evidence) reportCommit(proposal *decision.Proposal, answers []decision.
 	return report
 }
 
-// findVerdict returns the verdict that a block gives on the subject of its envelope or on one of
-// its references. It is read from the tag, never from what the block's creator has noted.
-func (e *evidence) findVerdict(attested *attestedBlock) (block.Verdict, *block.ID) {
-	subjects := attested.header.ListReferences()
-	if attested.envelope != nil && attested.envelope.Subject != nil {
-		subjects = slices.Insert(subjects, 0, *attested.envelope.Subject)
-	}
-	for _, id := range subjects {
-		subject := e.blocks[id]
-		if subject == nil || subject.proposal == nil {
+// indexProposalsByTag maps the tag of each verdict that member may give to its readable proposal.
+// A verdict is then found although its own terms are withheld, erased or name another subject.
+func (e *evidence) indexProposalsByTag(member block.MemberID) map[block.Tag]*decision.Proposal {
+	proposals := map[block.Tag]*decision.Proposal{}
+	for _, attested := range e.blocks {
+		if attested.proposal == nil {
 			continue
 		}
-		if verdict, isFound := subject.proposal.FindVerdict(attested.header); isFound {
-			return verdict, &id
+		for _, tag := range attested.proposal.ComputeTags(member) {
+			proposals[tag] = attested.proposal
+		}
+	}
+	return proposals
+}
+
+// findVerdict returns the verdict of the block's first tag that is in proposals.
+func findVerdict(header *block.Header, proposals map[block.Tag]*decision.Proposal) (block.Verdict, *block.ID) {
+	for _, tag := range header.Tags {
+		if proposal := proposals[tag]; proposal != nil {
+			verdict, _ := proposal.FindVerdict(header)
+			return verdict, &proposal.ID
 		}
 	}
 	return 0, nil

@@ -133,16 +133,22 @@ func (e *evidence) openTerms(attested *attestedBlock) (err error) {
 		return err
 	}
 	attested.proposal, err = decision.OpenProposal(attested.disclosure)
-	kept := attested.envelope.Copy
-	if err != nil || kept == nil || e.blocks[kept.Block] == nil {
-		return err
+	if err == nil && attested.envelope.Copy != nil {
+		e.openCopy(attested.envelope.Copy)
 	}
-	subject := e.blocks[kept.Block]
-	if err := kept.Verify(subject.header); err != nil {
-		return fmt.Errorf("copy in the envelope: %w", err)
-	}
-	subject.proposal, err = decision.OpenProposal(kept)
 	return err
+}
+
+// openCopy ignores a copy that is false. The block's creator wrote it, not the bundle's author, and no
+// node checks it: a proposer could otherwise make every proof of its own decision invalid.
+func (e *evidence) openCopy(kept *block.Disclosure) {
+	subject := e.blocks[kept.Block]
+	if subject == nil || kept.Verify(subject.header) != nil {
+		return
+	}
+	if proposal, err := decision.OpenProposal(kept); err == nil {
+		subject.proposal = proposal
+	}
 }
 
 func (e *evidence) addLoss(id block.ID) error {

@@ -108,13 +108,14 @@ func verifyEquivocation(
 // reportInterval follows the previous hashes from the last block, so it misses no block.
 func (e *evidence) reportInterval(interval Interval) (*IntervalReport, error) {
 	report := &IntervalReport{Counts: newCounts()}
+	proposals := e.indexProposalsByTag(interval.LastBlock.Creator)
 	for id := interval.LastBlock; id.Sequence >= interval.FirstSequence; {
 		attested, err := e.findBlock(id)
 		if err != nil {
 			return nil, fmt.Errorf("interval: %w", err)
 		}
 		entry := IntervalBlock{Block: e.reportBlock(attested)}
-		entry.Verdict, entry.Proposal = e.findVerdict(attested)
+		entry.Verdict, entry.Proposal = findVerdict(attested.header, proposals)
 		report.Blocks = append(report.Blocks, entry)
 		report.Counts[entry.Status]++
 		report.PreviousHash = attested.header.PreviousHash

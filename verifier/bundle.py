@@ -1,6 +1,7 @@
 """Verification of a bundle, in the steps of docs/format.md."""
 
 import base64
+import contextlib
 import datetime
 from functools import partial
 from typing import Any
@@ -8,6 +9,7 @@ from typing import Any
 from blocks import Block, Range, check_signing_keys, find_conflict, read_verified_attestation
 from codec import (
     BlockID,
+    InvalidError,
     check_bounds,
     check_type,
     decode_whole,
@@ -92,10 +94,9 @@ class AttestedBlocks:
             self.envelopes[block_id] = decode_envelope(block_id.creator, terms.content)
             self.proposals[block_id] = open_proposal(block_id, terms)
             copy = self.envelopes[block_id].copy
-            if copy and copy.block_id in self.blocks:
-                is_match = self.blocks[copy.block_id].commitment == copy.commitment
-                require(is_match, f"copy in block {block_id} does not match block {copy.block_id}")
-                self.proposals[copy.block_id] = open_proposal(copy.block_id, copy.parts["terms"])
+            if copy and copy.block_id in self.blocks and self.blocks[copy.block_id].commitment == copy.commitment:
+                with contextlib.suppress(InvalidError):
+                    self.proposals[copy.block_id] = open_proposal(copy.block_id, copy.parts["terms"])
 
     def add_loss(self, value: object) -> None:
         block_id = parse_block_id(value)
@@ -181,13 +182,6 @@ class AttestedBlocks:
                 report["commit"] = self.describe_commit(block_id, rule, answers)
         return report
 
-    def describe_verdict(self, block: Block) -> Report:
-        envelope = self.envelopes.get(block.id)
-        for subject in [envelope.subject if envelope else None, *block.references]:
-            if subject in self.proposals and (verdict := self.proposals[subject].find_verdict(block)):
-                return {"verdict": verdict, "proposal": str(subject)}
-        return {}
-
     def describe_interval(self, value: object) -> Report:
         fields = parse_object(value, "first_sequence last_block")
         blocks = [self.get_block(parse_block_id(fields["last_block"]))]
@@ -197,9 +191,17 @@ class AttestedBlocks:
         for sequence in range(last_sequence - 1, first_sequence - 1, -1):
             blocks.append(self.get_block(self.ids_by_position[creator, sequence]))
         statuses = [self.get_status(block) for block in blocks]
+        verdicts = {
+            tag: {"verdict": verdict, "proposal": str(proposal.id)}
+            for proposal in self.proposals.values()
+            for tag, verdict in proposal.compute_tags(creator).items()
+        }
         return {
             "counts": {status: statuses.count(status) for status in STATUSES},
-            "blocks": [self.describe_block(block) | self.describe_verdict(block) for block in reversed(blocks)],
+            "blocks": [
+                self.describe_block(block) | next((verdicts[tag] for tag in block.tags if tag in verdicts), {})
+                for block in reversed(blocks)
+            ],
             "previous_hash": self.ids_by_position[creator, first_sequence - 1].hash.hex(),
         }
 

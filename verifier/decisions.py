@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from blocks import Block
 from codec import BlockID, Reader, check_ascending, check_bounds, compute_hash, encode_domain, require
-from records import MAX_TIME, MIN_TIME, Disclosure, Part, find_verdict
+from records import MAX_TIME, MIN_TIME, Disclosure, Part, compute_verdict_tag
 from roster import Roster
 
 PREFIX = encode_domain("envelope")
@@ -32,10 +32,16 @@ class Proposal(NamedTuple):
     terms_salt: bytes
     rule: Rule | None
 
+    def compute_tags(self, member: bytes) -> dict[bytes, str]:
+        """Return the verdicts that member may give, by tag."""
+        if self.rule and member not in [self.id.creator, *self.rule.parties]:
+            return {}
+        allowed = ("commit", "cancel", "supersede") if member == self.id.creator else ("approve", "reject")
+        return {compute_verdict_tag(self.terms_salt, self.id, member, verdict): verdict for verdict in allowed}
+
     def find_verdict(self, block: Block) -> str | None:
-        if not block.tags or (self.rule and block.id.creator not in [self.id.creator, *self.rule.parties]):
-            return None
-        return find_verdict(block, self.id, self.terms_salt)
+        verdicts = self.compute_tags(block.id.creator) if block.tags else {}
+        return next((verdicts[tag] for tag in block.tags if tag in verdicts), None)
 
 
 def read_rule(reader: Reader, proposer: bytes) -> Rule:

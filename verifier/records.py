@@ -3,7 +3,6 @@
 import hmac
 from typing import NamedTuple
 
-from blocks import Block
 from codec import (
     BlockID,
     Reader,
@@ -70,13 +69,6 @@ def compute_hmac(key: bytes, domain: str, message: bytes = b"") -> bytes:
 
 def compute_verdict_tag(terms_salt: bytes, proposal: BlockID, member: bytes, verdict: str) -> bytes:
     return compute_hmac(terms_salt, "verdict", proposal.encode_fixed() + member + bytes([VERDICTS[verdict]]))
-
-
-def find_verdict(block: Block, proposal: BlockID, terms_salt: bytes) -> str | None:
-    member = block.id.creator
-    allowed = ("commit", "cancel", "supersede") if member == proposal.creator else ("approve", "reject")
-    verdicts = {compute_verdict_tag(terms_salt, proposal, member, verdict): verdict for verdict in allowed}
-    return next((verdicts[tag] for tag in block.tags if tag in verdicts), None)
 
 
 def derive_erasure_key(metadata_salt: bytes) -> bytes:

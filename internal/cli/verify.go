@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -136,7 +137,7 @@ func describeBundleDecision(w io.Writer, members *roster.Roster, report *bundle.
 		return
 	}
 	fmt.Fprintf(w, "state\t%s\n", report.State)
-	describeCommit(w, report.Commit)
+	describeCommit(w, report)
 	if report.Rule == nil {
 		fmt.Fprintln(w, "note\tthe proposal names no parties, so any member's verdict may have been left out")
 	} else if len(report.MissingParties) > 0 {
@@ -148,14 +149,20 @@ func describeBundleDecision(w io.Writer, members *roster.Roster, report *bundle.
 	}
 }
 
-func describeCommit(w io.Writer, commit *bundle.CommitReport) {
+func describeCommit(w io.Writer, report *bundle.DecisionReport) {
+	commit := report.Commit
 	if commit == nil {
 		return
 	}
 	for _, approval := range commit.Approvals {
 		fmt.Fprintf(w, "commit rests on\t%s\n", approval)
 	}
+	hasRevokedSigner := slices.ContainsFunc(report.Answers, func(answer bundle.Answer) bool {
+		return answer.IsCreatorRevoked && (answer.ID == commit.ID || slices.Contains(commit.Approvals, answer.ID))
+	})
 	switch {
+	case commit.MeetsRule != nil && *commit.MeetsRule && hasRevokedSigner:
+		fmt.Fprintln(w, "rule met\tONLY IF NOT FORGED: a revoked member's key signed the commit or one of its approvals")
 	case commit.MeetsRule != nil && *commit.MeetsRule:
 		fmt.Fprintln(w, "rule met\tyes, before the commit")
 	case commit.MeetsRule != nil:

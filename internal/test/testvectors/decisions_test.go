@@ -102,6 +102,18 @@ func listRuleCases() []bundleCase {
 	falseCopy.proposal.Terms.Salt[0] ^= 1
 	falseApproval := falseCopy.answer(1, block.VerdictApprove)
 
+	// The proposer hides a false copy of its previous block in the proposal.
+	poisoned := newRuleScenario()
+	envelope := must(decision.DecodeEnvelope(poisoned.Members[0].ID, poisoned.proposal.Terms.Content))
+	envelope.Subject, envelope.Copy = &poisoned.proposal.Block, falseCopy.proposal
+	poisoned.proposal = poisoned.appendRecord(0, "", envelope, block.Tag{2})
+	poisonedCommit := poisoned.answer(0, block.VerdictCommit,
+		poisoned.answer(1, block.VerdictApprove).Block, poisoned.answer(2, block.VerdictApprove).Block)
+
+	reversed := newRuleScenario()
+	reversed.answer(1, block.VerdictReject)
+	reversal := reversed.answer(1, block.VerdictApprove)
+
 	return []bundleCase{
 		{
 			"rule-met", proper.encodeDecision(everyone, properCommit),
@@ -120,8 +132,18 @@ func listRuleCases() []bundleCase {
 		{name: "lost-record-with-disclosure", file: rejected.encode(interval(rejection.Block), []int{2}, rejection)},
 		{name: "rule-with-proposer-as-party", file: malformed.encodeDecision([]int{0})},
 		{
-			name: "copy-of-other-terms",
-			file: falseCopy.encode(bundle.NewInterval(falseCopy.Roster, 1, falseApproval.Block), []int{0, 1}, falseApproval),
+			"copy-of-other-terms",
+			falseCopy.encode(bundle.NewInterval(falseCopy.Roster, 1, falseApproval.Block), []int{0, 1}, falseApproval),
+			"1:1 disclosed",
+		},
+		{
+			"rule-met-with-false-copy", poisoned.encodeDecision(everyone, poisonedCommit),
+			"0:2 disclosed, 0:3 commit, 1:1 approve, 2:1 approve, committed, rests on 2 meeting the rule: true",
+		},
+		{
+			"rule-withheld-rejection-in-interval",
+			reversed.encode(bundle.NewInterval(reversed.Roster, 1, reversal.Block), []int{0, 1}, reversal),
+			"1:1 reject, 1:1 withheld, 1:2 approve, 1:2 disclosed",
 		},
 	}
 }
