@@ -63,8 +63,6 @@ type Chain struct {
 	files     []io.Closer
 
 	state
-	// summary covers the blocks of the head's summary index.
-	summary summary
 	// checkpointed is the state that the index files hold.
 	checkpointed state
 	// lostContent has the records whose content is intact on no node, as far as this process knows.
@@ -122,7 +120,7 @@ func openAt(options Options, checkpoint state) (*Chain, error) {
 func newChain(options Options, log *raftlog.Log, checkpoint state) *Chain {
 	return &Chain{
 		options: options, log: log, files: []io.Closer{log},
-		state: checkpoint, checkpointed: checkpoint, summary: emptySummary,
+		state: checkpoint, checkpointed: checkpoint,
 	}
 }
 
@@ -140,7 +138,7 @@ func (c *Chain) openIndexes(open slotfile.OpenFunc) (err error) {
 	if err != nil {
 		return err
 	}
-	c.keys = keyTable{file: keys.File, storedCount: c.keyCount, storedSequence: c.head.Sequence, writtenEnd: 1}
+	c.keys = keyTable{file: keys.File, storedCount: c.keyCount, census: *c.getKeyCensus(), writtenEnd: 1}
 	c.keys.growFilters()
 	if c.appliedIndex == 0 {
 		return nil
@@ -152,13 +150,6 @@ func (c *Chain) openIndexes(open slotfile.OpenFunc) (err error) {
 	}
 	if err != nil {
 		return err
-	}
-	if c.head.Sequence%summaryBlocks != 0 {
-		slot, err := c.summaries.Get(getSummaryIndex(c.head.Sequence))
-		if err != nil {
-			return err
-		}
-		c.summary = decodeSummary(slot)
 	}
 	return c.checkCheckpoint()
 }
@@ -183,7 +174,7 @@ func (c *Chain) listIndexes() []checkpointedIndex {
 	return []checkpointedIndex{
 		{c.log.Index().File, stored.appliedIndex + 1},
 		{c.blocks.File, stored.head.Sequence + 1},
-		{c.summaries.File, (stored.head.Sequence+summaryBlocks-1)/summaryBlocks + 1},
+		{c.summaries.File, stored.head.Sequence/summaryBlocks + 1},
 		{c.keys.file, getWrittenSlotEnd(stored.keyCount)},
 	}
 }

@@ -160,8 +160,8 @@ func TestKeysSurviveInterruptedCheckpoints(t *testing.T) {
 	const batchSize, batchCount = 4500, 8 // The keys reach the third hash table.
 	for batch := range uint64(batchCount) {
 		appendKeyedRecords(t, chain, batch*batchSize+1, (batch+1)*batchSize)
-		expectedHead := chain.Head()
-		for _, flush := range chain.BeginCheckpoint().flushes[:batch%5] {
+		expectedHead, checkpoint := chain.Head(), chain.BeginCheckpoint()
+		for _, flush := range append(checkpoint.flushes, checkpoint.keyFlush.run)[:batch%5] {
 			requireNoError(t, flush())
 		}
 		disk.PowerLoss()

@@ -93,6 +93,9 @@ func (r *CheckReport) openChainAt(options *Options, checkpoint state) (*Chain, e
 		for _, index := range chain.listIndexes() {
 			err = errors.Join(err, index.Verify(0, index.end))
 		}
+		if err == nil {
+			err = chain.keys.census.verify(chain.keys.file, keyPageSlots, getKeySlotEnd(checkpoint.keyCount))
+		}
 	}
 	if err != nil {
 		return nil, errors.Join(err, chain.Close())

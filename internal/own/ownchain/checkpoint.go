@@ -44,11 +44,18 @@ type state struct {
 	signingKeys        []SigningKey
 	// missingContent has the available records whose content is not known to be intact in this node's log.
 	missingContent sequenceSet
+	// summary covers the blocks after the last complete summary. The index has only complete ones, so none of its
+	// slots has an older valid value to revert to.
+	summary summary
+	// keyPageCounts is keyCensus.pageCounts. It is current only in a checkpoint that has run.
+	keyPageCounts []byte
 }
 
 func newEmptyState(options *Options) state {
-	return state{head: block.ID{Creator: options.Member, Hash: options.NetworkID}}
+	return state{head: block.ID{Creator: options.Member, Hash: options.NetworkID}, summary: emptySummary}
 }
+
+func (s *state) getKeyCensus() *keyCensus { return &keyCensus{s.head.Sequence, s.keyPageCounts} }
 
 func (s *state) encode(options *Options) []byte {
 	data := s.head.AppendEncoding(nil)
@@ -62,6 +69,8 @@ func (s *state) encode(options *Options) []byte {
 		data = append(binary.BigEndian.AppendUint64(data, key.FirstSequence), key.Key[:]...)
 	}
 	data = s.missingContent.appendEncoding(data)
+	data = append(data, s.summary.encode()...)
+	data = binenc.AppendPrefixed(data, s.keyPageCounts)
 	return binary.BigEndian.AppendUint64(data, uint64(checksum.ComputeSeeded(options.getSeed(checkpointFileName), data)))
 }
 
@@ -97,9 +106,12 @@ func readCheckpoint(options *Options) (stored state, err error) {
 		reader.ReadInto("signing key", stored.signingKeys[i].Key[:])
 	}
 	stored.missingContent = readSequenceSet(&reader)
+	summarySlot := reader.ReadBytes("summary", summarySlotBytes)
+	stored.keyPageCounts = reader.ReadPrefixed("key page counts", math.MaxInt32)
 	if reader.Finish() != nil {
 		return state{}, errCorrupt
 	}
+	stored.summary = decodeSummary(summarySlot)
 	return stored, nil
 }
 
@@ -131,14 +143,12 @@ type Checkpoint struct {
 	state          state
 	overwriteCount uint64
 	flushes        []func() error
+	keyFlush       *keyFlush
 }
 
 // BeginCheckpoint captures the current state. Only one checkpoint is active at a time.
 func (c *Chain) BeginCheckpoint() *Checkpoint {
 	c.keyCount = c.keys.getCount()
-	if c.head.Sequence%summaryBlocks != 0 {
-		c.summaries.Put(getSummaryIndex(c.head.Sequence), c.summary.encode())
-	}
 	c.log.Protect(c.appliedOffset)
 	stamp, captured := c.appliedIndex, c.state
 	captured.missingContent = c.missingContent.clone()
@@ -150,8 +160,8 @@ func (c *Chain) BeginCheckpoint() *Checkpoint {
 			c.log.Index().BeginFlush(stamp),
 			c.blocks.BeginFlush(stamp),
 			c.summaries.BeginFlush(stamp),
-			c.keys.beginFlush(stamp),
 		},
+		keyFlush: c.keys.beginFlush(stamp, c.head.Sequence),
 	}
 }
 
@@ -168,6 +178,10 @@ func (p *Checkpoint) Run() error {
 			return err
 		}
 	}
+	if err := p.keyFlush.run(); err != nil {
+		return err
+	}
+	p.state.keyPageCounts = p.keyFlush.census.pageCounts
 	options := &p.chain.options
 	return durable.ReplaceFile(options.FS, options.getPath(checkpointFileName), p.state.encode(options))
 }
@@ -178,6 +192,6 @@ func (p *Checkpoint) End() {
 	chain.log.Index().EndFlush()
 	chain.blocks.EndFlush()
 	chain.summaries.EndFlush()
-	chain.keys.endFlush(p.state.head.Sequence)
+	chain.keys.endFlush(p.keyFlush.census)
 	chain.checkpointed = p.state
 }

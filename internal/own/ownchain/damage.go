@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"github.com/salvora/blocklace/internal/own/raftlog"
+	"github.com/salvora/blocklace/internal/own/slotfile"
 )
 
 // Damage is a region of the log that fails its checksum. A sibling that has
@@ -26,9 +27,16 @@ func (e *DamageError) Error() string {
 // yet: an erasure that this node has not applied can have overwritten it, here or at the sibling that sent it.
 func (c *Chain) MarkMissing(sequence uint64) error {
 	isErased, err := c.IsErased(Damage{Sequence: sequence})
-	if err == nil && !isErased {
-		c.missingContent.add(sequence)
+	if err != nil || isErased {
+		return err
 	}
+	// Erasure is the only change to a block's slot, so this finds a slot that has reverted.
+	tagSequence, err := c.FindKey(getErasureKey(sequence))
+	if tagSequence != 0 {
+		const format = "%w: slot %d of %s lacks the erasure in block %d"
+		return fmt.Errorf(format, slotfile.ErrCorrupt, sequence, blockFileName, tagSequence)
+	}
+	c.missingContent.add(sequence)
 	return err
 }
 

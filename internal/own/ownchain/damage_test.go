@@ -62,6 +62,9 @@ func TestDamagedIndexNeverHidesAKeyAndFailsTheCheck(t *testing.T) {
 			disk := simdisk.New(seed)
 			disk.Restore(snapshot)
 			damage := simdisk.Damages[seed%uint64(len(simdisk.Damages))]
+			if damage == simdisk.StaleSector {
+				continue // One checkpoint overwrites nothing. See TestStaleSectorNeverHidesAKey.
+			}
 			description := disk.DamageFile(damage, func(path string) bool { return path == "own/"+name })
 			if len(checkReadOnly(t, disk).Problems) == 0 {
 				t.Errorf("%s: the check reports no problem", description)
@@ -74,6 +77,41 @@ func TestDamagedIndexNeverHidesAKeyAndFailsTheCheck(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestStaleSectorNeverHidesAKey(t *testing.T) {
+	intact := writeKeyedChain(t, 0)
+	chain := testnetwork.Must(Open(getOptions(intact.FS())))
+	appendKeyedRecords(t, chain, keyedRecordCount+1, 2*keyedRecordCount)
+	requireNoError(t, (&Loader{chain: chain}).writeCheckpoint())
+	intact.Kill()
+	snapshot := intact.TakeSnapshot()
+	for seed := range uint64(8) {
+		disk := simdisk.New(seed)
+		disk.Restore(snapshot)
+		description := disk.DamageFile(simdisk.StaleSector, func(path string) bool { return path == "own/"+keyFileName })
+		if len(checkReadOnly(t, disk).Problems) == 0 {
+			t.Errorf("%s: the check reports no problem", description)
+		}
+		chain := testnetwork.Must(Open(getOptions(disk.FS())))
+		for sequence := uint64(1); sequence <= chain.Head().Sequence; sequence++ {
+			found, err := chain.FindKey(getKey(sequence))
+			if found != sequence && !errors.Is(err, slotfile.ErrCorrupt) {
+				t.Fatalf("%s: key %d has sequence %d and error %v", description, sequence, found, err)
+			}
+		}
+	}
+}
+
+func TestStaleSlotOfAnErasedRecordIsCorrupt(t *testing.T) {
+	chain := testnetwork.Must(Open(getOptions(writeKeyedChain(t, 0).FS())))
+	staleSlot := testnetwork.Must(chain.blocks.Get(7))
+	applyItems(t, chain, nil, Item{Kind: ItemErasure, ErasedSequences: []uint64{7}, TagSequence: 9})
+	requireNoError(t, (&Loader{chain: chain}).writeCheckpoint())
+	requireNoError(t, chain.blocks.Write(7, staleSlot))
+	if err := chain.MarkMissing(7); !errors.Is(err, slotfile.ErrCorrupt) {
+		t.Fatalf("the zeroed content of a record whose slot has reverted yields error %v", err)
 	}
 }
 

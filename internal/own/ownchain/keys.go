@@ -12,7 +12,7 @@ import (
 const (
 	// A key slot is a KeyDigest, the sequence of its block and the checksum.
 	keySlotBytes = 32
-	// probeSlots is the number of slots that one read of a probe covers.
+	// probeSlots is the length of a run: the slots that one step of a probe covers.
 	probeSlots = 8
 	// maxFilteredSlots covers the first 2.8 million keys with at most 3 MiB of filters.
 	maxFilteredSlots = 6 << 20
@@ -35,15 +35,16 @@ type keyTable struct {
 	file *slotfile.File
 	// storedCount keys are in the file. The others are in flushing, then in added.
 	storedCount uint64
-	// storedSequence is the last block whose keys are in the file.
-	storedSequence uint64
-	flushing       keyBatch
-	added          keyBatch
+	census      keyCensus
+	flushing    keyBatch
+	added       keyBatch
 	// writtenEnd is the slot after those that the file has once the running flush ends.
 	writtenEnd uint64
 	// filters has a Bloom filter for each run of probeSlots slots, or 0 if the run
 	// has not been read yet. It saves the reads for most new keys.
 	filters []atomic.Uint32
+	// lookupPage is the buffer of find.
+	lookupPage keyPage
 }
 
 type keyBatch struct {
@@ -55,7 +56,7 @@ type keyBatch struct {
 type keyGeneration struct{ firstSlot, slotCount, firstOrdinal uint64 }
 
 // firstKeyGeneration is small so that a short chain has a small file.
-var firstKeyGeneration = keyGeneration{firstSlot: probeSlots, slotCount: 512}
+var firstKeyGeneration = keyGeneration{firstSlot: keyPageSlots, slotCount: 512}
 
 func (g keyGeneration) getNext() keyGeneration {
 	return keyGeneration{g.firstSlot + g.slotCount, max(4*g.slotCount, 1<<16), g.firstOrdinal + g.slotCount/2}
@@ -140,7 +141,7 @@ func (t *keyTable) find(digest KeyDigest, afterSequence, headSequence uint64) (u
 	if sequence := max(t.added.sequences[digest], t.flushing.sequences[digest]); sequence > afterSequence {
 		return sequence, nil
 	}
-	if afterSequence >= t.storedSequence {
+	if afterSequence >= t.census.lastSequence {
 		return 0, nil
 	}
 	for generation := firstKeyGeneration; generation.firstOrdinal < t.storedCount; generation = generation.getNext() {
@@ -148,8 +149,7 @@ func (t *keyTable) find(digest KeyDigest, afterSequence, headSequence uint64) (u
 		if filter != nil && filter.Load() != 0 && filter.Load()&bits != bits {
 			continue
 		}
-		var slots [probeSlots * keySlotBytes]byte
-		_, sequence, err := t.probe(generation, digest, slots[:])
+		_, sequence, err := generation.probe(digest, t.readLookupPage)
 		if err != nil || sequence > afterSequence && sequence <= headSequence {
 			return sequence, err
 		}
@@ -157,66 +157,39 @@ func (t *keyTable) find(digest KeyDigest, afterSequence, headSequence uint64) (u
 	return 0, nil
 }
 
-// probe returns the slot that holds digest, or the unused slot for it and
-// sequence 0. It leaves the run of that slot in slots.
-func (t *keyTable) probe(generation keyGeneration, digest KeyDigest, slots []byte) (index, sequence uint64, err error) {
-	for distance := uint64(0); distance < generation.slotCount; distance += probeSlots {
-		first := generation.getRun(digest, distance)
-		if err := t.file.Read(first, slots); err != nil {
+func (t *keyTable) readLookupPage(firstSlot uint64) (*keyPage, error) {
+	page := &t.lookupPage
+	if err := t.census.readPage(t.file, firstSlot, page); err != nil {
+		return nil, err
+	}
+	for first := firstSlot; first < firstSlot+keyPageSlots && t.getFilter(first) != nil; first += probeSlots {
+		// A flush may have stored a newer one.
+		t.getFilter(first).CompareAndSwap(0, computeFilter(page.getSlots(first, probeSlots)))
+	}
+	return page, nil
+}
+
+// probe returns the slot that holds digest, or the unused slot for it and sequence 0. That slot is in the last page
+// that getPage has returned.
+func (g keyGeneration) probe(
+	digest KeyDigest,
+	getPage func(firstSlot uint64) (*keyPage, error),
+) (index, sequence uint64, err error) {
+	for distance := uint64(0); distance < g.slotCount; distance += probeSlots {
+		first := g.getRun(digest, distance)
+		page, err := getPage(first - first%keyPageSlots)
+		if err != nil {
 			return 0, 0, err
 		}
-		if filter := t.getFilter(first); filter != nil {
-			filter.CompareAndSwap(0, computeFilter(slots)) // A flush may have stored a newer one.
-		}
-		for i := range uint64(probeSlots) {
-			slot := slots[i*keySlotBytes:]
+		for index := first; index < first+probeSlots; index++ {
+			slot := page.getSlots(index, 1)
 			if getKeySequence(slot) == unusedSequence {
-				return first + i, 0, nil
+				return index, 0, nil
 			}
 			if KeyDigest(slot) == digest {
-				return first + i, getKeySequence(slot), nil
+				return index, getKeySequence(slot), nil
 			}
 		}
 	}
-	return 0, 0, fmt.Errorf("%w: the key table of %d slots is full", slotfile.ErrCorrupt, generation.slotCount)
-}
-
-func (t *keyTable) beginFlush(stamp uint64) func() error {
-	t.growFilters()
-	batch, ordinal := t.added, t.storedCount
-	t.flushing, t.added = batch, keyBatch{}
-	writtenEnd, newEnd := t.writtenEnd, getWrittenSlotEnd(t.getCount())
-	t.writtenEnd = newEnd
-	return func() error {
-		// This drops the keys that an interrupted checkpoint has left there. Replay has added them again.
-		unusedSlot := encodeKeySlot(make([]byte, keySlotBytes), KeyDigest{}, unusedSequence)
-		if err := t.file.Fill(writtenEnd, newEnd, unusedSlot); err != nil {
-			return err
-		}
-		generation, slots := firstKeyGeneration, make([]byte, probeSlots*keySlotBytes)
-		for _, digest := range batch.digests {
-			for generation.getNext().firstOrdinal <= ordinal {
-				generation = generation.getNext()
-			}
-			index, _, err := t.probe(generation, digest, slots)
-			if err != nil {
-				return err
-			}
-			slot := encodeKeySlot(slots[index%probeSlots*keySlotBytes:][:keySlotBytes], digest, batch.sequences[digest])
-			if err := t.file.Write(index, slot); err != nil {
-				return err
-			}
-			if filter := t.getFilter(index); filter != nil {
-				filter.Store(computeFilter(slots))
-			}
-			ordinal++
-		}
-		return t.file.Sync(stamp)
-	}
-}
-
-func (t *keyTable) endFlush(storedSequence uint64) {
-	t.storedSequence = storedSequence
-	t.storedCount += uint64(len(t.flushing.digests))
-	t.flushing = keyBatch{}
+	return 0, 0, fmt.Errorf("%w: the key table of %d slots is full", slotfile.ErrCorrupt, g.slotCount)
 }

@@ -82,9 +82,10 @@ func (s *Scrub) PrepareStep() func() error {
 			return nil
 		}
 		keyEnd, summaryEnd := getWrittenSlotEnd(limit.keyCount), limit.head.Sequence/summaryBlocks+1
+		firstKeySlot, firstSummarySlot := s.advanceCursor(&s.keySlot, keyEnd), s.advanceCursor(&s.summarySlot, summaryEnd)
 		err := errors.Join(
-			s.checkSlots(s.chain.keys.file, &s.keySlot, keyEnd),
-			s.checkSlots(s.chain.summaries.File, &s.summarySlot, summaryEnd),
+			limit.getKeyCensus().verify(s.chain.keys.file, firstKeySlot-firstKeySlot%keyPageSlots, s.keySlot),
+			s.chain.summaries.Verify(firstSummarySlot, s.summarySlot),
 			s.checkEntries(limit.appliedIndex),
 			s.checkContents(limit.head.Sequence),
 		)
@@ -101,11 +102,11 @@ func (s *Scrub) scaleLimit(limit uint64) uint64 {
 	return limit
 }
 
-// checkSlots verifies the next slots of an index and advances cursor.
-func (s *Scrub) checkSlots(file *slotfile.File, cursor *uint64, end uint64) error {
-	first := *cursor
+// advanceCursor moves cursor past the slots of one step, and returns the first of them.
+func (s *Scrub) advanceCursor(cursor *uint64, end uint64) (first uint64) {
+	first = *cursor
 	*cursor = min(end, first+s.scaleLimit(scrubIndexSlots))
-	return file.Verify(first, *cursor)
+	return first
 }
 
 func (s *Scrub) checkEntries(lastIndex uint64) error {

@@ -57,7 +57,7 @@ func TestZeroedContentDoesNotSpreadToReplacedNodes(t *testing.T) {
 }
 
 func TestRetryAtANodeWithADamagedKeyIndexCreatesNoBlock(t *testing.T) {
-	runSeeds(t, 12, func(t *testing.T, seed uint64) {
+	runSeeds(t, 15, func(t *testing.T, seed uint64) {
 		s := New(t, Config{Seed: seed, OrganizationCount: 2, Degree: 2, CheckpointBytes: 1 << 10, Log: getLog()})
 		s.WaitUntilReady()
 		o := s.Organizations[0]

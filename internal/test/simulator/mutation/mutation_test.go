@@ -110,8 +110,15 @@ var mutations = []mutation{
 	},
 	{
 		name: "read a damaged key slot as unused", directory: "own/ownchain",
-		original:    "if err := t.file.Read(first, slots); err != nil {",
-		replacement: "if err := t.file.Read(first, slots); err != nil {\nreturn first, 0, nil\n} else if false {",
+		original:    "_, sequence, err := generation.probe(digest, t.readLookupPage)",
+		replacement: "_, sequence, _ := generation.probe(digest, t.readLookupPage)\nvar err error",
+		expected:    `P1: .* for a retry of`,
+		test:        "TestRetryAtANodeWithADamagedKeyIndexCreatesNoBlock",
+	},
+	{
+		name: "trust a stale sector of the key table", directory: "own/ownchain",
+		original:    "count < c.pageCounts[index] {",
+		replacement: "count > keyPageSlots {",
 		expected:    `P1: .* for a retry of`,
 		test:        "TestRetryAtANodeWithADamagedKeyIndexCreatesNoBlock",
 	},

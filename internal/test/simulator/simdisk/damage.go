@@ -3,7 +3,9 @@ package simdisk
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"path"
+	"slices"
 )
 
 // Damage is a way in which a file loses data that was synced.
@@ -19,13 +21,15 @@ const (
 	Deletion
 	// Swap exchanges the file with another one. A process that has them open keeps using them.
 	Swap
+	// StaleSector reverts a sector that was overwritten to its previous contents, as a lost write does.
+	StaleSector
 )
 
 // Damages lists the values of Damage.
-var Damages = []Damage{ZeroedSectors, Truncation, Deletion, Swap}
+var Damages = []Damage{ZeroedSectors, Truncation, Deletion, Swap, StaleSector}
 
 func (d Damage) String() string {
-	return [...]string{"zeroed sectors", "truncation", "deletion", "swap"}[d]
+	return [...]string{"zeroed sectors", "truncation", "deletion", "swap", "stale sector"}[d]
 }
 
 // ListFiles returns the paths of all files in lexical order, without a leading slash.
@@ -57,6 +61,15 @@ func (d *Disk) DamageFile(damage Damage, isEligible func(path string) bool) (des
 		size := [...]int{0, offset, offset / sectorBytes * sectorBytes}[d.random.IntN(3)]
 		file.truncate(size)
 		return fmt.Sprintf("%s cut to %d bytes", name, size)
+	case StaleSector:
+		sectors := slices.Sorted(maps.Keys(file.previousSectors))
+		if len(sectors) == 0 {
+			return "no overwritten sector in " + name
+		}
+		sector := sectors[d.random.IntN(len(sectors))]
+		previous := file.previousSectors[sector]
+		file.changeStoredBytes(sector*sectorBytes, len(previous), func(data []byte) { copy(data, previous) })
+		return fmt.Sprintf("stale sector at offset %d of %s", sector*sectorBytes, name)
 	case Deletion:
 		d.replaceEntry(name, nil)
 		return name + " deleted"

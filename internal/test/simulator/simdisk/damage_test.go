@@ -17,6 +17,14 @@ func TestEveryDamageChangesTheFileDurably(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
+			file, err := disk.FS().OpenReadWrite("damaged")
+			if err != nil {
+				t.Fatal(err)
+			}
+			original[0]++
+			if _, err := file.WriteAt(original, 0); err != nil || file.SyncData() != nil {
+				t.Fatal("the overwrite has failed", err)
+			}
 			description := disk.DamageFile(damage, func(path string) bool { return path == "damaged" })
 			disk.DropUnsynced()
 			data, err := durable.ReadFile(disk.FS(), "damaged")

@@ -16,6 +16,8 @@ type inode struct {
 	data         []byte
 	durableData  []byte
 	dirtySectors []int // in order of writing; may repeat
+	// previousSectors has the durable contents of each sector before its last change, unless those were zeros.
+	previousSectors map[int][]byte
 
 	entries        directoryEntries
 	durableEntries directoryEntries
@@ -66,9 +68,25 @@ func (n *inode) sync() {
 		n.durableEntries.applyChange(change)
 	}
 	for _, sector := range n.dirtySectors {
+		n.savePreviousSector(sector)
 		n.durableData = copySector(n.durableData, n.data, sector)
 	}
 	n.changes, n.dirtySectors = nil, n.dirtySectors[:0]
+}
+
+func getSector(data []byte, sector int) []byte {
+	return data[min(sector*sectorBytes, len(data)):min((sector+1)*sectorBytes, len(data))]
+}
+
+func (n *inode) savePreviousSector(sector int) {
+	previous := getSector(n.durableData, sector)
+	if len(bytes.TrimLeft(previous, "\x00")) == 0 || bytes.HasPrefix(getSector(n.data, sector), previous) {
+		return
+	}
+	if n.previousSectors == nil {
+		n.previousSectors = map[int][]byte{}
+	}
+	n.previousSectors[sector] = bytes.Clone(previous)
 }
 
 func copySector(destination, source []byte, sector int) []byte {
@@ -90,6 +108,7 @@ func (n *inode) clone() *inode {
 	copied := &inode{
 		data: bytes.Clone(n.data), durableData: bytes.Clone(n.durableData), dirtySectors: slices.Clone(n.dirtySectors),
 		entries: maps.Clone(n.entries), durableEntries: maps.Clone(n.durableEntries),
+		previousSectors: maps.Clone(n.previousSectors),
 	}
 	for _, change := range n.changes {
 		copied.changes = append(copied.changes, maps.Clone(change))
@@ -99,12 +118,16 @@ func (n *inode) clone() *inode {
 
 // cloneSynced copies the readable state and makes all of it durable.
 func (n *inode) cloneSynced() *inode {
-	return (&inode{data: n.data, durableData: n.data, entries: n.entries, durableEntries: n.entries}).clone()
+	synced := inode{
+		data: n.data, durableData: n.data, entries: n.entries, durableEntries: n.entries,
+		previousSectors: n.previousSectors,
+	}
+	return synced.clone()
 }
 
 // viewDurable returns the durable state, sharing its bytes with n.
 func (n *inode) viewDurable() *inode {
-	return &inode{data: n.durableData, entries: maps.Clone(n.durableEntries)}
+	return &inode{data: n.durableData, entries: maps.Clone(n.durableEntries), previousSectors: n.previousSectors}
 }
 
 func (n *inode) cloneDurable() *inode { return n.viewDurable().cloneSynced() }

@@ -1,0 +1,105 @@
+package ownchain
+
+import (
+	"cmp"
+	"slices"
+)
+
+// keyFlush writes the keys of one checkpoint, off the loop.
+type keyFlush struct {
+	table *keyTable
+	stamp uint64
+	// firstOrdinal is the number of keys before those of the flush.
+	firstOrdinal uint64
+	// The unused slots from fillFirst to fillEnd, exclusive, are written first.
+	fillFirst, fillEnd uint64
+	// census is complete after run.
+	census keyCensus
+	page   keyPage
+}
+
+// beginFlush takes the added keys, which belong to the blocks up to lastSequence.
+func (t *keyTable) beginFlush(stamp, lastSequence uint64) *keyFlush {
+	t.growFilters()
+	t.flushing, t.added = t.added, keyBatch{}
+	flush := &keyFlush{
+		table:        t,
+		stamp:        stamp,
+		firstOrdinal: t.storedCount,
+		fillFirst:    t.writtenEnd,
+		fillEnd:      getWrittenSlotEnd(t.getCount()),
+		census:       keyCensus{lastSequence, make([]byte, getKeySlotEnd(t.getCount())/keyPageSlots)},
+	}
+	t.writtenEnd = flush.fillEnd
+	return flush
+}
+
+func (t *keyTable) endFlush(census keyCensus) {
+	t.census = census
+	t.storedCount += uint64(len(t.flushing.digests))
+	t.flushing = keyBatch{}
+}
+
+func (f *keyFlush) run() error {
+	copy(f.census.pageCounts, f.table.census.pageCounts)
+	// This drops the keys that an interrupted checkpoint has left there. Replay has added them again.
+	unusedSlot := encodeKeySlot(make([]byte, keySlotBytes), KeyDigest{}, unusedSequence)
+	if err := f.table.file.Fill(f.fillFirst, f.fillEnd, unusedSlot); err != nil {
+		return err
+	}
+	digests, ordinal := f.table.flushing.digests, f.firstOrdinal
+	for generation := firstKeyGeneration; len(digests) > 0; generation = generation.getNext() {
+		endOrdinal := max(generation.getNext().firstOrdinal, ordinal)
+		count := min(endOrdinal-ordinal, uint64(len(digests)))
+		if err := f.insertKeys(generation, digests[:count]); err != nil {
+			return err
+		}
+		digests, ordinal = digests[count:], ordinal+count
+	}
+	if err := f.writePage(); err != nil {
+		return err
+	}
+	return f.table.file.Sync(f.stamp)
+}
+
+// insertKeys sorts digests by slot, so that the keys of a page share one read and one write.
+func (f *keyFlush) insertKeys(generation keyGeneration, digests []KeyDigest) error {
+	slices.SortFunc(digests, func(first, second KeyDigest) int {
+		return cmp.Compare(generation.getRun(first, 0), generation.getRun(second, 0))
+	})
+	for _, digest := range digests {
+		index, _, err := generation.probe(digest, f.getPage)
+		if err != nil {
+			return err
+		}
+		f.page.put(index, digest, f.table.flushing.sequences[digest])
+	}
+	return nil
+}
+
+func (f *keyFlush) getPage(firstSlot uint64) (*keyPage, error) {
+	if f.page.firstSlot == firstSlot {
+		return &f.page, nil
+	}
+	if err := f.writePage(); err != nil {
+		return nil, err
+	}
+	return &f.page, f.table.census.readPage(f.table.file, firstSlot, &f.page)
+}
+
+func (f *keyFlush) writePage() error {
+	page := &f.page
+	first, end := page.changedFirst, page.changedEnd
+	if end == 0 {
+		return nil
+	}
+	if err := f.table.file.Write(first, page.getSlots(first, end-first)); err != nil {
+		return err
+	}
+	page.changedEnd = 0
+	f.census.pageCounts[first/keyPageSlots] = page.countKeys(f.census.lastSequence)
+	for run := page.firstSlot; run < page.firstSlot+keyPageSlots && f.table.getFilter(run) != nil; run += probeSlots {
+		f.table.getFilter(run).Store(computeFilter(page.getSlots(run, probeSlots)))
+	}
+	return nil
+}
