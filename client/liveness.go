@@ -19,6 +19,9 @@ const (
 	// maxTimeoutDoublings and timeoutMemory bound how far and for how long a slow network extends the timeout.
 	maxTimeoutDoublings = 4
 	timeoutMemory       = time.Minute
+	// recoveryFactor base timeouts without a long silence show that the timeouts came from an outage of the nodes,
+	// such as a power failure, and not from the network.
+	recoveryFactor = 10
 )
 
 // liveness decides when a node's connection has failed. A paused process keeps its sockets open, and a
@@ -72,6 +75,12 @@ func (l *liveness) countTimeouts(addedCount int) int {
 	return l.timeoutCount
 }
 
+func (l *liveness) resetTimeouts() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.timeoutCount = 0
+}
+
 func (l *liveness) hasReceivedSince(start time.Time) bool {
 	return l.receivedAt.Load() > start.UnixNano()
 }
@@ -89,6 +98,8 @@ type monitoredConnection struct {
 	net.Conn
 	node        *liveness
 	hasReceived bool
+	// promptSince is the end of the last silence that exceeded the base timeout.
+	promptSince time.Time
 }
 
 func (c *monitoredConnection) Read(buffer []byte) (int, error) {
@@ -113,6 +124,12 @@ func (c *monitoredConnection) Read(buffer []byte) (int, error) {
 func (c *monitoredConnection) recordData(readStart time.Time) {
 	now := time.Now()
 	c.node.receivedAt.Store(now.UnixNano())
+	if !c.hasReceived || now.Sub(readStart) > c.node.baseTimeout {
+		c.promptSince = now
+	} else if now.Sub(c.promptSince) >= recoveryFactor*c.node.baseTimeout {
+		c.promptSince = now
+		c.node.resetTimeouts()
+	}
 	if !c.hasReceived {
 		// The first read follows the ClientHello. Unlike the TCP handshake, that crosses any proxy.
 		c.hasReceived = true

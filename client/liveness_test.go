@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -48,6 +49,21 @@ func TestConnectionFailsOnlyAfterSilence(t *testing.T) {
 		time.Sleep(2 * timeoutMemory)
 		if actual := nodes[0].getTimeout(); actual != timeout {
 			t.Errorf("timeout is %v long after the last failure, expected %v", actual, timeout)
+		}
+	})
+}
+
+func TestOutageOfAllNodesDoesNotSlowLaterFailovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = defaultFailoverTimeout
+		nodes := newLivenesses(clusterSize, timeout)
+		for _, node := range slices.Repeat(nodes, 3) {
+			measureLifetime(node)
+		}
+		pings := slices.Repeat([]time.Duration{timeout / 2}, 2*recoveryFactor)
+		expected := recoveryFactor*timeout + timeout
+		if actual := measureLifetime(nodes[0], append([]time.Duration{0}, pings...)...); actual != expected {
+			t.Errorf("the connection lasted %v, expected %v", actual, expected)
 		}
 	})
 }
