@@ -78,6 +78,10 @@ func (n *node) checkReadiness() []check {
 		return []check{{"storage", err}}
 	}
 	ownChain := opened.Sequencer.Status()
+	if ownChain.IsReadOnly {
+		// No node of a barred member will ever sign again, and a load balancer must let it read and erase its content.
+		return []check{{"storage", nil}, {"own_chain", nil}}
+	}
 	signingErr := n.getSigningKeyError()
 	if ownChain.Alarm != "" {
 		signingErr = errors.New(ownChain.Alarm)

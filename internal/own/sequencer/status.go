@@ -35,6 +35,7 @@ func (s *Sequencer) updateStatus() {
 		SigningKeySequence: key.FirstSequence,
 		WaitingFor:         s.describeWait(),
 		Alarm:              s.confirmer.describeAlarm(),
+		IsReadOnly:         s.confirmer.isBarred() && s.checkReadable() == nil,
 		PendingErasures:    chain.Log().PendingOverwriteCount(),
 		PendingRepairs:     s.repairer.countPending(),
 		Counters:           s.env.counters,

@@ -129,6 +129,8 @@ type Status struct {
 	WaitingFor string
 	// Alarm says why the node has stopped signing, or is empty.
 	Alarm string
+	// IsReadOnly reports that the organization is barred, and that the node serves reads, erasures and backups.
+	IsReadOnly bool
 	// PendingErasures counts regions of the log that are not yet overwritten.
 	PendingErasures int
 	// PendingRepairs counts corrupt regions that no sibling has supplied yet.

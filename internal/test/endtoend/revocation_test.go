@@ -2,6 +2,7 @@ package endtoend
 
 import (
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -45,4 +46,6 @@ func TestMemberThatWasRevokedWhileOfflineLearnsWhy(t *testing.T) {
 		}
 		return nil
 	})
+	// A load balancer must keep sending it the reads and erasures that it may still make.
+	revoked.waitForMonitoring(0, "/readyz", http.StatusOK, "ok own_chain")
 }

@@ -62,6 +62,8 @@ func TestRetryAtANodeWithADamagedKeyIndexCreatesNoBlock(t *testing.T) {
 		s.WaitUntilReady()
 		o := s.Organizations[0]
 		records := o.appendAndWait(100)
+		s.Clock.RunFor(time.Second)
+		records = append(records, o.appendAndWait(100)...) // A second checkpoint overwrites sectors.
 		o.restartAndScrub()
 		damaged := o.Nodes[seed%3]
 		damage := simdisk.Damages[seed%uint64(len(simdisk.Damages))]
