@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// The number of segments that are indexed in memory, the active one included.
-	minRecentSegments, maxRecentSegments = 2, 6
+	// recentSegmentCount segments are indexed in memory, the active one included.
+	recentSegmentCount = 2
+	// A group of at least bulkGroupBlockCount blocks is a pack of a backlog.
+	bulkGroupBlockCount = 1 << 14
 	// logGrowthBytes of zeros follow a small write that extends the log, so that
 	// the next fsyncs need not write the file's size and extents too.
 	logGrowthBytes = 256 << 10
@@ -78,7 +80,7 @@ func (s *Store) commitGroup(group []*block.HashedRange, headers []recordHeader, 
 		s.buffer = s.files.appendHeader(s.buffer, logFile)
 	}
 	s.versions[committedLevel]++
-	s.hashes.isBulk, active.hasBulkGroup = isBulk, active.hasBulkGroup || isBulk
+	active.hasBulkGroup = active.hasBulkGroup || isBulk
 	for i, hashed := range group {
 		d := describeRange(headers[i], active.size, hashed)
 		s.buffer = appendRecord(s.buffer, position{active.number, d.offset}, &d.recordHeader, &hashed.Range)
@@ -107,14 +109,9 @@ func (s *Store) rotateSegment() error {
 	return nil
 }
 
-// dropSealedSegments frees the in-memory index of sealed segments, except for
-// those that locate the hashes in the ring.
+// dropSealedSegments frees the in-memory index of sealed segments.
 func (s *Store) dropSealedSegments() {
-	for len(s.recent) > minRecentSegments && s.recent[0].isSealed {
-		if len(s.recent) <= maxRecentSegments && s.hashes.getCount() > minHashCount &&
-			s.recent[0].lastSerial > s.hashes.evictedCount {
-			return
-		}
+	for len(s.recent) > recentSegmentCount && s.recent[0].isSealed {
 		s.recent[0] = nil
 		s.recent = s.recent[1:]
 	}

@@ -72,7 +72,7 @@ func appendTraffic(t testing.TB, store *Store, blocksPerRange int, segmentCount 
 
 // sealSmallSegments moves the earlier segments out of the part of the log that is not compacted.
 func sealSmallSegments(t testing.TB, store *Store) {
-	for range maxRecentSegments {
+	for range 3 * recentSegmentCount {
 		added := extendUnsigned(store.Committed().Head(block.MemberID{0xff}), 1, 0)
 		requireNoError(t, errors.Join(store.AppendAndSeal([]*block.HashedRange{added}, time.Now()), store.Sync()))
 	}

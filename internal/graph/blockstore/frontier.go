@@ -49,7 +49,7 @@ func (v View) appendChangedHeadsLocked(dst block.Frontier, since Version) (block
 			continue
 		}
 		start := len(dst)
-		dst = v.appendHead(dst, owner.branches[mainBranch])
+		dst = v.appendHead(dst, &owner.main)
 		for _, b := range owner.listed {
 			if !b.isSponsored(v.level) {
 				dst = v.appendHead(dst, b)

@@ -38,9 +38,6 @@ type branch struct {
 	depth        uint32
 	first        uint64
 	firstSegment uint32
-	heads        [levelCount]head
-	// keyChanges are those in the branch's own blocks, by ascending sequence.
-	keyChanges []keyChange
 	// spanIndex locates the branch in the spans of lastSegment, the last segment that extended it.
 	lastSegment, spanIndex uint32
 	// links is nil unless the branch points to a forked creator, is pointed to, or has children.
@@ -49,6 +46,9 @@ type branch struct {
 	listedIndex int
 	// isDirty is set while the committed head awaits a Flush.
 	isDirty bool
+	// keyChanges are those in the branch's own blocks, by ascending sequence.
+	keyChanges []keyChange
+	heads      [levelCount]head
 }
 
 // forkSpan bounds the sequences of one creator's fork blocks in one segment.
@@ -58,11 +58,20 @@ type forkSpan struct {
 }
 
 // chain is all that the store keeps in memory about one creator.
+//
+// Every range and every pointer reads a chain, mostly with cold caches. So the main branch and its first key are
+// stored in it, and the fields of those lookups are adjacent.
 type chain struct {
+	main     branch
+	hashes   hashWindow
+	branches []*branch // by branch number
+	// initialBranches and initialKeyChanges back branches and main.keyChanges until they grow.
+	initialBranches   [1]*branch
+	initialKeyChanges [1]keyChange
+
 	creator block.MemberID
 	// slot is the chain's index in segment.rows.
 	slot      int
-	branches  []*branch // by branch number
 	forkSpans []forkSpan
 	// listed holds the fork branches whose head no durable block points to.
 	listed []*branch
@@ -78,6 +87,8 @@ type graph struct {
 	networkID block.Hash
 	chains    map[block.MemberID]*chain
 	sorted    []*chain // by creator
+	// unusedChains is allocated in bulk, so that the chains share few pages and TLB entries.
+	unusedChains []chain
 	// forked lists the creators with fork branches. It is only appended to.
 	forked    []block.MemberID
 	forkCount int
@@ -99,9 +110,16 @@ func (g *graph) getOrCreateChain(creator block.MemberID) *chain {
 	if existing := g.chains[creator]; existing != nil {
 		return existing
 	}
-	created := &chain{creator: creator, slot: len(g.sorted)}
+	if len(g.unusedChains) == 0 {
+		g.unusedChains = make([]chain, len(g.sorted)+1)
+	}
+	created := &g.unusedChains[0]
+	g.unusedChains = g.unusedChains[1:]
+	created.creator, created.slot = creator, len(g.sorted)
 	genesis := head{hash: g.networkID}
-	created.branches = []*branch{{chain: created, first: 1, heads: [levelCount]head{genesis, genesis}}}
+	created.main = branch{chain: created, first: 1, heads: [levelCount]head{genesis, genesis}}
+	created.main.keyChanges = created.initialKeyChanges[:0]
+	created.branches = append(created.initialBranches[:0], &created.main)
 	g.chains[creator] = created
 	index := sort.Search(len(g.sorted), func(i int) bool { return g.sorted[i].creator.Compare(creator) > 0 })
 	g.sorted = slices.Insert(g.sorted, index, created)
@@ -110,7 +128,7 @@ func (g *graph) getOrCreateChain(creator block.MemberID) *chain {
 
 func (g *graph) getMainHead(creator block.MemberID, at level) head {
 	if existing := g.chains[creator]; existing != nil {
-		return existing.branches[mainBranch].heads[at]
+		return existing.main.heads[at]
 	}
 	return head{hash: g.networkID}
 }
@@ -262,7 +280,7 @@ func decodeCheckpoint(data []byte, networkID block.Hash, segmentNumber uint32) (
 			last := head{sequence: readSequence(&fields)}
 			fields.ReadInto("head hash", last.hash[:])
 			g.setCommittedHead(b, last)
-			b.keyChanges = readKeyChanges(&fields)
+			b.keyChanges = append(b.keyChanges, readKeyChanges(&fields)...)
 		}
 		for range fields.ReadCount("fork span count", math.MaxInt32, 1) {
 			span := forkSpan{readUvarint32(&fields, "segment"), readSequence(&fields), readSequence(&fields)}

@@ -15,7 +15,7 @@ func TestOldHashesCostOneShortReadEachAndDetectCorruption(t *testing.T) {
 	hashed := extendUnsigned(store.Committed().Head(block.MemberID{1}), 100*sampleInterval+5, 0, tip)
 	appendRanges(t, store, hashed)
 	requireNoError(t, flushAndSync(store))
-	store.hashes = hashRing{addedCount: store.hashes.addedCount, evictedCount: store.hashes.addedCount}
+	store.graph.chains[hashed.Creator].hashes = hashWindow{}
 	for index, expected := range hashed.Hashes {
 		if actual := must(store.Durable().HashAt(hashed.Creator, uint64(index+1))); actual != expected {
 			t.Fatalf("hash of block %d is %s, expected %s", index+1, actual, expected)

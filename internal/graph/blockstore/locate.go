@@ -119,7 +119,7 @@ type location struct {
 
 // findRecentEntry returns the in-memory entry of a committed main-branch block.
 // The caller holds mu.
-func (s *Store) findRecentEntry(owner *chain, sequence uint64) (uint32, *memoryEntry) {
+func (s *Store) findRecentEntry(owner *chain, sequence uint64) (uint32, *entry) {
 	for _, candidate := range slices.Backward(s.recent) {
 		if owner.slot >= len(candidate.rows) {
 			continue
@@ -232,8 +232,14 @@ func (v View) locate(id block.ID) (uint32, location, error) {
 
 // findBranch is locate without the record. It reads nothing for a recent block.
 func (v View) findBranch(id block.ID) (uint32, error) {
-	if hash, isKnown, err := v.getRecentHash(id.Creator, id.Sequence); err == nil && isKnown && hash == id.Hash {
+	v.store.mu.RLock()
+	isOnMain, isKnown := v.matchRecentBlock(v.store.graph.chains[id.Creator], &id)
+	v.store.mu.RUnlock()
+	switch {
+	case isOnMain:
 		return mainBranch, nil
+	case isKnown:
+		return mainBranch, ErrNotFound
 	}
 	number, err := v.findForkBranch(id)
 	if err != nil || number != mainBranch {
@@ -265,29 +271,35 @@ func (v View) checkMainBlock(id block.ID) error {
 	return err
 }
 
-// getRecentHash looks a main-branch hash up in memory. isKnown is false if the
-// block is held but its hash must be read from disk.
-func (v View) getRecentHash(creator block.MemberID, sequence uint64) (hash block.Hash, isKnown bool, err error) {
-	s := v.store
+// matchRecentBlock reports whether memory shows a block on the main branch of owner, which may be nil. Otherwise
+// isKnown is set if no branch holds it. The caller holds mu.
+func (v View) matchRecentBlock(owner *chain, id *block.ID) (isOnMain, isKnown bool) {
+	hash, isHeld := v.findRecentHash(owner, id.Sequence)
+	if isHeld && hash == nil {
+		v.store.hashes.recordMiss(&owner.hashes, id.Sequence)
+		return false, false
+	}
+	return isHeld && *hash == id.Hash, owner == nil || len(owner.branches) == 1
+}
+
+// findRecentHash looks a sequence up on the main branch of owner, which may be nil. The hash of a held block is nil
+// if it must be read from disk. The caller holds mu while it uses the result.
+func (v View) findRecentHash(owner *chain, sequence uint64) (hash *block.Hash, isHeld bool) {
 	if sequence == 0 {
-		return s.networkID, true, nil
+		return &v.store.networkID, true
 	}
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	owner := s.graph.chains[creator]
 	if owner == nil {
-		return hash, false, ErrNotFound
+		return nil, false
 	}
-	switch current := &owner.branches[mainBranch].heads[v.level]; {
+	switch current := &owner.main.heads[v.level]; {
 	case sequence > current.sequence:
-		return hash, false, ErrNotFound
+		return nil, false
 	case sequence == current.sequence:
-		return current.hash, true, nil
+		return &current.hash, true
+	case owner.hashes.holds(sequence):
+		return &owner.hashes.getRest(sequence)[0], true
 	}
-	if _, found := s.findRecentEntry(owner, sequence); found != nil {
-		hash, isKnown = s.hashes.get(found.lastSerial, found.last-sequence)
-	}
-	return hash, isKnown, nil
+	return nil, true
 }
 
 // readLog fills dst from a segment's log, including its buffered end.

@@ -1,98 +1,130 @@
 package blockstore
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/salvora/blocklace/block"
 )
 
 const (
-	// hashRetention is how long the ring keeps a hash, within its bounds. Most
-	// references point to younger blocks, and a miss rehashes a whole range.
-	hashRetention = 6 * time.Second
-	// minHashCount (8 MiB) is 5.8 s of blocks at 45,000 blocks/s, and
-	// maxHashCount (80 MiB) is 5.8 s at 450,000.
+	// minHashCount (8 MiB) is 5.8 s of blocks at 45,000 blocks/s, and maxHashCount (96 MiB) is 3.5 s at 900,000.
 	minHashCount = 1 << 18
-	maxHashCount = 10 * minHashCount
-	// bulkHashCount (24 MiB) bounds growth while groups of at least bulkGroupBlockCount
-	// arrive. They are a backlog's packs, whose arrival rate says nothing of their age.
-	bulkHashCount       = 3 * minHashCount
-	bulkGroupBlockCount = 1 << 14
+	maxHashCount = 12 * minHashCount
+	// A miss costs as much as storing a dozen blocks, so the misses that grow the ring add about 1% to its filling.
+	hashesPerMiss = 1 << 10
+	// capacityDecayTime is the time constant with which the ring shrinks.
+	capacityDecayTime = 8 * time.Second
 	// hashChunkLength is the unit in which the ring is allocated.
-	hashChunkLength = 1 << 8
+	hashChunkLength = 1 << 6
 )
 
-type hashChunk struct {
-	hashes *[hashChunkLength]block.Hash
-	// storedAt is the time of the chunk's first hash, in Unix nanoseconds.
-	storedAt int64
+// hashChunk holds the hashes of one creator from a sequence that is a multiple of hashChunkLength.
+type hashChunk [hashChunkLength]block.Hash
+
+// hashWindow is one creator's part of the ring: the hashes of the main branch from first up to but excluding end.
+// It is indexed by sequence, because every dependent load of a lookup is a cache miss at the start of a tick.
+type hashWindow struct {
+	first, end uint64
+	chunks     []*hashChunk
 }
 
-// hashRing holds the hashes of the most recently stored blocks of all creators.
-// One shared ring retains the same time span for busy and for quiet creators.
-// A hash is addressed by its serial number, which counts from 1.
-type hashRing struct {
-	chunks                   []hashChunk // oldest first
-	addedCount, evictedCount uint64
-	isBulk                   bool // bulkHashCount applies
+// getRest returns the hashes from sequence, which the window holds, to the end of its chunk.
+func (w *hashWindow) getRest(sequence uint64) []block.Hash {
+	return w.chunks[sequence/hashChunkLength-w.first/hashChunkLength][sequence%hashChunkLength:]
 }
 
-// add stores hashes and returns the serial number of the last one.
-func (r *hashRing) add(hashes []block.Hash, storedAt int64) uint64 {
-	for len(hashes) > 0 {
-		offset := r.addedCount % hashChunkLength
-		if offset == 0 {
-			r.appendChunk(storedAt)
-		}
-		count := copy(r.chunks[len(r.chunks)-1].hashes[offset:], hashes)
-		hashes = hashes[count:]
-		r.addedCount += uint64(count)
-	}
-	return r.addedCount
-}
+func (w *hashWindow) holds(sequence uint64) bool { return w.first <= sequence && sequence < w.end }
 
-// appendChunk evicts the expired chunks and reuses the memory of one.
-func (r *hashRing) appendChunk(storedAt int64) {
-	added := hashChunk{storedAt: storedAt}
-	maxCount := uint64(maxHashCount)
-	if r.isBulk {
-		maxCount = max(bulkHashCount, r.getCount()) // a node that fell behind at a high rate still needs them
-	}
-	for r.getCount() >= maxCount || r.getCount() >= minHashCount && storedAt-r.chunks[0].storedAt > int64(hashRetention) {
-		added.hashes, r.chunks[0].hashes = r.chunks[0].hashes, nil
-		r.chunks = r.chunks[1:]
-		r.evictedCount += hashChunkLength
-	}
-	if added.hashes == nil {
-		added.hashes = new([hashChunkLength]block.Hash)
-	}
-	r.chunks = append(r.chunks, added)
-}
-
-func (r *hashRing) getCount() uint64 { return r.addedCount - r.evictedCount }
-
-// get returns the hash that precedes serial number last by distance, unless it
-// was evicted or last is 0.
-func (r *hashRing) get(last, distance uint64) (block.Hash, bool) {
-	if last <= distance+r.evictedCount {
-		return block.Hash{}, false
-	}
-	index := last - distance - r.evictedCount - 1
-	return r.chunks[index/hashChunkLength].hashes[index%hashChunkLength], true
-}
-
-// copyRun returns a copy of the count hashes that end at serial number last, or
-// nil if one was evicted or last is 0.
-func (r *hashRing) copyRun(last uint64, count int) []block.Hash {
-	if last < uint64(count)+r.evictedCount {
+// copyRun returns a copy of the count hashes from sequence first, or nil unless the window holds them all.
+func (w *hashWindow) copyRun(first uint64, count int) []block.Hash {
+	if first < w.first || first+uint64(count) > w.end {
 		return nil
 	}
 	hashes := make([]block.Hash, count)
-	for index, rest := last-uint64(count)-r.evictedCount, hashes; len(rest) > 0; {
-		copiedCount := copy(rest, r.chunks[index/hashChunkLength].hashes[index%hashChunkLength:])
-		index, rest = index+uint64(copiedCount), rest[copiedCount:]
+	for copiedCount := 0; copiedCount < count; {
+		copiedCount += copy(hashes[copiedCount:], w.getRest(first+uint64(copiedCount)))
 	}
 	return hashes
+}
+
+// filledChunk names the chunk of a window that ends before sequence end.
+type filledChunk struct {
+	window *hashWindow
+	end    uint64
+}
+
+// hashRing holds the hashes of the most recently stored blocks, since checking a pointer without them rehashes a whole
+// range. Chunks are evicted in the order in which they were filled, which retains the same time span of every creator.
+//
+// Its capacity follows how far back pointers reach. A retention in this node's time would be too short for a node
+// that lags, and too long during a catch-up. See journal/store-cpu.md.
+type hashRing struct {
+	filled []filledChunk // oldest first
+	spare  *hashChunk
+	// extraCapacity is the number of hashes above minHashCount, as of resizedAt in Unix nanoseconds.
+	extraCapacity float64
+	resizedAt     int64
+	// missCount is the only field that readers change.
+	missCount atomic.Int64
+}
+
+// add stores the hashes from sequence first on.
+func (r *hashRing) add(w *hashWindow, first uint64, hashes []block.Hash, storedAt int64) {
+	if first != w.end {
+		*w = hashWindow{first: first, end: first}
+	}
+	for len(hashes) > 0 {
+		if w.end%hashChunkLength == 0 || len(w.chunks) == 0 {
+			w.chunks = append(w.chunks, r.takeChunk())
+		}
+		count := copy(w.getRest(w.end), hashes)
+		hashes = hashes[count:]
+		w.end += uint64(count)
+		if w.end%hashChunkLength == 0 {
+			r.filled = append(r.filled, filledChunk{w, w.end})
+			r.resize(storedAt)
+		}
+	}
+}
+
+func (r *hashRing) takeChunk() *hashChunk {
+	taken := r.spare
+	r.spare = nil
+	if taken == nil {
+		taken = new(hashChunk)
+	}
+	return taken
+}
+
+func (r *hashRing) getCount() int { return len(r.filled) * hashChunkLength }
+
+// resize updates the capacity and evicts the chunks beyond it.
+func (r *hashRing) resize(now int64) {
+	elapsed := min(max(time.Duration(now-r.resizedAt), 0), capacityDecayTime)
+	r.resizedAt = now
+	r.extraCapacity *= 1 - float64(elapsed)/float64(capacityDecayTime)
+	if r.missCount.Load() > 0 {
+		// Evicted hashes keep missing however large the ring is, so the capacity must not run far ahead of the count.
+		limit := min(r.getCount()*5/4, maxHashCount) - minHashCount
+		grown := r.extraCapacity + float64(r.missCount.Swap(0)*hashesPerMiss)
+		r.extraCapacity = max(r.extraCapacity, min(grown, float64(limit)))
+	}
+	for r.getCount() > minHashCount+int(r.extraCapacity) {
+		oldest := r.filled[0]
+		r.filled = r.filled[1:]
+		if w := oldest.window; w.first < oldest.end { // otherwise the window was restarted after a gap
+			r.spare, w.chunks[0] = w.chunks[0], nil
+			w.first, w.chunks = oldest.end, w.chunks[1:]
+		}
+	}
+}
+
+// recordMiss notes a pointer to an evicted sequence, unless it is so old that a larger ring would not help.
+func (r *hashRing) recordMiss(w *hashWindow, sequence uint64) {
+	if sequence < w.first && w.first-sequence <= 2*(w.end-w.first) {
+		r.missCount.Add(1)
+	}
 }
 
 // HashStoredRange is block.HashRange for a range that was read from this store.
@@ -110,9 +142,5 @@ func (s *Store) copyRecentHashes(stored *block.Range) []block.Hash {
 	if owner == nil || len(owner.branches) > 1 {
 		return nil
 	}
-	_, found := s.findRecentEntry(owner, stored.First)
-	if found == nil || found.last != stored.Last() {
-		return nil
-	}
-	return s.hashes.copyRun(found.lastSerial, stored.Count)
+	return owner.hashes.copyRun(stored.First, stored.Count)
 }

@@ -1,9 +1,12 @@
 package blockstore
 
 import (
+	"encoding/binary"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
@@ -37,21 +40,83 @@ func TestHashStoredRangeEqualsHashRange(t *testing.T) {
 	countRingHits()
 }
 
-func TestRingCopiesRunsAcrossChunksUntilTheyAreEvicted(t *testing.T) {
-	var ring hashRing
-	hashes := make([]block.Hash, 3*hashChunkLength)
+// makeHashes returns count hashes that encode their sequences, from first on.
+func makeHashes(first uint64, count int) []block.Hash {
+	hashes := make([]block.Hash, count)
 	for index := range hashes {
-		hashes[index] = block.Hash{byte(index), byte(index >> 8)}
+		binary.LittleEndian.PutUint64(hashes[index][:], first+uint64(index))
 	}
-	ring.add(make([]block.Hash, hashChunkLength-1), 0)
-	last := ring.add(hashes, 0)
-	if !slices.Equal(ring.copyRun(last, len(hashes)), hashes) {
-		t.Error("copyRun returned other hashes than were added")
+	return hashes
+}
+
+func TestRingCopiesRunsAcrossChunksAndGapsUntilTheyAreEvicted(t *testing.T) {
+	var ring hashRing
+	var quiet, busy hashWindow
+	const afterGap, count = 5*hashChunkLength - 1, 3 * hashChunkLength
+	ring.add(&quiet, 1, makeHashes(1, count), 0)
+	ring.add(&quiet, afterGap, makeHashes(afterGap, count), 0)
+	if !slices.Equal(quiet.copyRun(afterGap, count), makeHashes(afterGap, count)) || quiet.holds(afterGap-1) {
+		t.Error("the window does not hold exactly the hashes after the gap")
 	}
-	for ring.evictedCount == 0 {
-		ring.add(hashes[:1], 2*int64(hashRetention))
+	for sequence := uint64(1); quiet.first == afterGap; sequence++ {
+		ring.add(&busy, sequence, makeHashes(sequence, 1), 0)
 	}
-	if ring.copyRun(last, len(hashes)) != nil || !slices.Equal(ring.copyRun(last, len(hashes)-1), hashes[1:]) {
-		t.Errorf("with %d hashes evicted, only the run's first hash should be missing", ring.evictedCount)
+	if quiet.copyRun(afterGap, count) != nil ||
+		!slices.Equal(quiet.copyRun(afterGap+1, count-1), makeHashes(afterGap+1, count-1)) {
+		t.Errorf("the window starts at %d, expected only hash %d to be evicted", quiet.first, afterGap)
+	}
+}
+
+func TestRingFollowsTheReachOfPointersWithinItsBounds(t *testing.T) {
+	var ring hashRing
+	var window hashWindow
+	random, next, now := rand.New(rand.NewPCG(1, 2)), uint64(1), time.Duration(0)
+	// addBlocks gives one block in 16 a pointer at most reach blocks back, and returns the share that missed.
+	addBlocks := func(count int, blocksPerSecond time.Duration, reach uint64) (missShare float64) {
+		const rangeLength = 16
+		for range count / rangeLength {
+			target := next - min(random.Uint64N(reach)+1, next)
+			if !window.holds(target) && target > 0 {
+				ring.recordMiss(&window, target)
+				missShare += rangeLength / float64(count)
+			} else if target > 0 && binary.LittleEndian.Uint64(window.getRest(target)[0][:]) != target {
+				t.Fatalf("the ring has a wrong hash at sequence %d", target)
+			}
+			ring.add(&window, next, makeHashes(next, rangeLength), int64(now))
+			next, now = next+rangeLength, now+rangeLength*time.Second/blocksPerSecond
+		}
+		return missShare
+	}
+	if addBlocks(2*minHashCount, 1_000_000, minHashCount/2); ring.getCount() != minHashCount {
+		t.Errorf("short pointers at a high rate left %d hashes, expected %d", ring.getCount(), minHashCount)
+	}
+	// A node that lags takes 12 s for these blocks.
+	const reach = 5 * minHashCount
+	addBlocks(2*reach, 110_000, reach)
+	if missShare := addBlocks(reach, 110_000, reach); missShare > 0.03 || ring.getCount() > reach*5/4 {
+		t.Errorf("%.3f of the pointers missed %d hashes, expected about %d hashes", missShare, ring.getCount(), reach)
+	}
+	if addBlocks(maxHashCount, 1_000_000, 2*maxHashCount); ring.getCount() > maxHashCount {
+		t.Errorf("long pointers left %d hashes, expected at most %d", ring.getCount(), maxHashCount)
+	}
+	if addBlocks(minHashCount, 2_000, 1); ring.getCount() != minHashCount {
+		t.Errorf("two minutes without a miss left %d hashes, expected %d", ring.getCount(), minHashCount)
+	}
+}
+
+func TestContainsGrowsTheRing(t *testing.T) {
+	store := openStore(t, simdisk.New(0).FS(), 0)
+	heads := []block.ID{store.Committed().Head(block.MemberID{1})}
+	const rangeLength, reach = 256, minHashCount * 9 / 8
+	for len(heads) < 2*reach/rangeLength {
+		added := extendUnsigned(heads[len(heads)-1], rangeLength, 0)
+		requireNoError(t, store.Append([]*block.HashedRange{added}, time.Unix(1, 0)))
+		heads = append(heads, added.LastID())
+		if target := heads[max(len(heads)-reach/rangeLength, 0)]; !must(store.Committed().Contains(target)) {
+			t.Fatalf("block %s is not held", target)
+		}
+	}
+	if count := store.hashes.getCount(); count < reach-rangeLength {
+		t.Errorf("the ring holds %d hashes, expected at least %d", count, reach-rangeLength)
 	}
 }

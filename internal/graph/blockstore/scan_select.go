@@ -85,7 +85,7 @@ func (s *Scanner) selectFromMemory() (bool, error) {
 			continue
 		}
 		bounds := s.getRowBounds(owner.creator, position{source.number, from})
-		start := sort.Search(len(entries), func(i int) bool { return bounds.isAfterStart(&entries[i].entry) })
+		start := sort.Search(len(entries), func(i int) bool { return bounds.isAfterStart(&entries[i]) })
 		for i := start; i < len(entries) && entries[i].offset < limit && entries[i].last <= bounds.limit; i++ {
 			s.selected = append(s.selected, entries[i].extent)
 		}

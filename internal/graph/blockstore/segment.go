@@ -26,17 +26,10 @@ type entry struct {
 	extent
 }
 
-// memoryEntry is an entry of a recent segment.
-type memoryEntry struct {
-	entry
-	// lastSerial is the last block's serial number in the hash ring, or 0.
-	lastSerial uint64
-}
-
 // row holds one creator's main-branch entries in a segment, by sequence.
 type row struct {
 	first   uint64
-	entries []memoryEntry
+	entries []entry
 }
 
 // search returns the index of the first entry that ends at or after sequence.
@@ -69,7 +62,6 @@ type segment struct {
 	rows        []row  // by chain.slot
 	forks       []forkEntry
 	forkIndexes map[block.Hash]int // into forks
-	lastSerial  uint64             // of the last hash in the ring
 	// spans has one descriptor per extended branch, which stands for all its records in the segment.
 	spans []descriptor
 	// logChecksum is the checksum of the last record.
@@ -121,7 +113,10 @@ func (s *segment) apply(g *graph, d *descriptor, ring *hashRing) *branch {
 	extended := s.applySpan(g, d)
 	location := extent{d.offset, d.length, s.groupOffset}
 	if d.branch == mainBranch {
-		s.addMainEntry(extended.chain.slot, d, location, ring)
+		s.addMainEntry(extended.chain.slot, d, location)
+		if ring != nil {
+			ring.add(&extended.chain.hashes, d.getFirst(), d.hashes, d.storedAt)
+		}
 	} else {
 		s.addForkEntries(d, location)
 	}
@@ -145,12 +140,12 @@ func (s *segment) end(g *graph) {
 		s.ending.checkpoint = g.appendCheckpoint(nil)
 	}
 	for _, owner := range g.sorted {
-		sequence := owner.branches[mainBranch].heads[committedLevel].sequence
+		sequence := owner.main.heads[committedLevel].sequence
 		s.ending.heads = append(s.ending.heads, endingHead{owner.creator, owner.slot, sequence})
 	}
 }
 
-func (s *segment) addMainEntry(slot int, d *descriptor, location extent, ring *hashRing) {
+func (s *segment) addMainEntry(slot int, d *descriptor, location extent) {
 	for slot >= len(s.rows) {
 		s.rows = append(s.rows, row{})
 	}
@@ -158,12 +153,7 @@ func (s *segment) addMainEntry(slot int, d *descriptor, location extent, ring *h
 	if len(target.entries) == 0 {
 		target.first = d.getFirst()
 	}
-	added := memoryEntry{entry: entry{d.last, location}}
-	if ring != nil && len(d.hashes) > 0 {
-		added.lastSerial = ring.add(d.hashes, d.storedAt)
-		s.lastSerial = added.lastSerial
-	}
-	target.entries = append(target.entries, added)
+	target.entries = append(target.entries, entry{d.last, location})
 }
 
 func (s *segment) addForkEntries(d *descriptor, location extent) {

@@ -1,7 +1,6 @@
 package blockstore
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -135,53 +134,6 @@ func TestChangedHeadsFollowTheDurableView(t *testing.T) {
 	<-changed
 	if heads, _ := store.Durable().AppendChangedHeads(nil, version); !slices.Equal(heads, block.Frontier{second.Head()}) {
 		t.Fatalf("changed heads are %v, expected %s", heads, second.Head())
-	}
-}
-
-func TestHashRingRetainsByAgeWithinItsBounds(t *testing.T) {
-	var ring hashRing
-	addHashes := func(count int, at time.Duration) {
-		hashes := make([]block.Hash, count)
-		for i := range hashes {
-			binary.LittleEndian.PutUint64(hashes[i][:], ring.addedCount+uint64(i)+1)
-		}
-		ring.add(hashes[:7], int64(at))
-		ring.add(hashes[7:], int64(at))
-	}
-	for _, step := range []struct {
-		addedCount    int
-		at            time.Duration
-		expectedCount uint64
-	}{
-		{2 * minHashCount, 0, 2 * minHashCount},
-		{minHashCount, hashRetention, 3 * minHashCount},
-		{hashChunkLength, hashRetention + 1, minHashCount + hashChunkLength},
-		{hashChunkLength, time.Hour, minHashCount},
-		{maxHashCount + hashChunkLength, time.Hour, maxHashCount},
-	} {
-		addHashes(step.addedCount, step.at)
-		for _, distance := range []uint64{0, hashChunkLength + 3, step.expectedCount - 1, step.expectedCount} {
-			hash, ok := ring.get(ring.addedCount, distance)
-			if ok != (distance < step.expectedCount) || (ok && binary.LittleEndian.Uint64(hash[:]) != ring.addedCount-distance) {
-				t.Errorf("after step %+v, get at distance %d = %s, %t", step, distance, hash, ok)
-			}
-		}
-	}
-}
-
-func TestHashRingShrinksForTheGroupsOfABacklog(t *testing.T) {
-	store := openStore(t, simdisk.New(0).FS(), 0)
-	parent := store.Committed().Head(block.MemberID{1})
-	for range bulkHashCount/bulkGroupBlockCount + 2 {
-		group := make([]*block.HashedRange, bulkGroupBlockCount/256)
-		for i := range group {
-			group[i] = extendUnsigned(parent, 256, 0)
-			parent = group[i].LastID()
-		}
-		requireNoError(t, store.Append(group, time.Unix(1, 0)))
-	}
-	if count := store.hashes.getCount(); count != bulkHashCount {
-		t.Errorf("the ring holds %d of %d hashes, expected %d", count, parent.Sequence, bulkHashCount)
 	}
 }
 

@@ -48,9 +48,15 @@ func (v View) HasForks(creator block.MemberID) bool { return slices.Contains(v.L
 // HashAt returns the hash of a block on a main branch, or ErrNotFound. Sequence 0
 // gives the network ID. Heads and recent blocks are answered from memory.
 func (v View) HashAt(creator block.MemberID, sequence uint64) (block.Hash, error) {
-	hash, isKnown, err := v.getRecentHash(creator, sequence)
-	if isKnown || err != nil {
-		return hash, err
+	v.store.mu.RLock()
+	hash, isHeld := v.findRecentHash(v.store.graph.chains[creator], sequence)
+	if hash != nil {
+		defer v.store.mu.RUnlock()
+		return *hash, nil
+	}
+	v.store.mu.RUnlock()
+	if !isHeld {
+		return block.Hash{}, ErrNotFound
 	}
 	return v.computeHash(creator, sequence)
 }
