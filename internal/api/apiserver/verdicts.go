@@ -155,9 +155,12 @@ func (s *decisionService) classifyMembers(
 ) (pending, refusing []string) {
 	for i, member := range members {
 		answer := current.FindAnswer(member)
-		if answer == nil {
+		// A dishonest proposer can sign a commit at any time, so only the state tells whether it holds.
+		isCommit := answer != nil && answer.Verdict == block.VerdictCommit
+		switch {
+		case answer == nil, isCommit && current.State == decision.Pending:
 			pending = append(pending, names[i])
-		} else if answer.Verdict != block.VerdictApprove && answer.Verdict != block.VerdictCommit {
+		case isCommit && current.State != decision.Committed, !isCommit && answer.Verdict != block.VerdictApprove:
 			refusing = append(refusing, names[i])
 		}
 	}

@@ -1,0 +1,43 @@
+package apiserver
+
+import (
+	"crypto/rand"
+	"testing"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/base/jsonfile"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+)
+
+func TestWaitForACommitSucceedsOnlyIfTheRuleIsMet(t *testing.T) {
+	const proposer, party = 1, 2
+	for verdict, expectedRefusingCount := range map[block.Verdict]int{block.VerdictApprove: 0, block.VerdictReject: 1} {
+		f := newFixture(t)
+		members := f.network.Members
+		envelope := decision.Envelope{
+			Rule: &decision.Rule{Parties: []block.MemberID{members[party].ID}, RequiredApprovals: 1},
+		}
+		record := testnetwork.Must(block.NewRecord(rand.Reader, block.Metadata{}, envelope.Encode(), nil))
+		f.chains[proposer].AppendHeader(block.Header{Commitment: record.Commitment(members[proposer].ID)})
+		id := f.chains[proposer].Head()
+		f.expose(f.chains[proposer].Publish())
+		request := &lacev1.ListVerdictsRequest{
+			Proposal: &lacev1.Proposal{Disclosure: testnetwork.Must(jsonfile.Encode(record.Disclose(id, block.PartTerms)))},
+			Members:  []string{"member-1"},
+		}
+
+		f.exposeReference(proposer, id, block.VerdictTag(record.Terms.Salt, id, id.Creator, block.VerdictCommit))
+		response := testnetwork.Must(f.api.ListVerdicts(t.Context(), request))
+		if len(response.GetPendingMembers()) != 1 {
+			t.Errorf("response before any approval is {%v}, expected the proposer to be pending", response)
+		}
+
+		f.exposeReference(party, id, block.VerdictTag(record.Terms.Salt, id, members[party].ID, verdict))
+		response = testnetwork.Must(f.api.ListVerdicts(t.Context(), request))
+		if len(response.GetPendingMembers()) != 0 || len(response.GetRefusingMembers()) != expectedRefusingCount {
+			t.Errorf("response after %s is {%v}, expected %d refusing members", verdict, response, expectedRefusingCount)
+		}
+	}
+}
