@@ -99,7 +99,9 @@ type GetStatusResponse struct {
 	// The hashes of the amendments that a change of governors has omitted or outvoted.
 	VoidAmendments []string `protobuf:"bytes,24,rep,name=void_amendments,json=voidAmendments,proto3" json:"void_amendments,omitempty"`
 	// The signing keys that the chain has replaced and that the node still holds.
-	RetiredKeys   []*RetiredKey `protobuf:"bytes,25,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
+	RetiredKeys []*RetiredKey `protobuf:"bytes,25,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
+	// Since when, and why, the node has exposed none of the new blocks that its neighbors hold. Empty while it advances.
+	StallReason   string `protobuf:"bytes,26,opt,name=stall_reason,json=stallReason,proto3" json:"stall_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +309,13 @@ func (x *GetStatusResponse) GetRetiredKeys() []*RetiredKey {
 		return x.RetiredKeys
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetStallReason() string {
+	if x != nil {
+		return x.StallReason
+	}
+	return ""
 }
 
 // ClusterStatus describes the Raft group that orders the own chain.
@@ -1298,7 +1307,7 @@ var File_lacev1_status_proto protoreflect.FileDescriptor
 const file_lacev1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x13lacev1/status.proto\x12\alace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xd8\t\n" +
+	"\x10GetStatusRequest\"\xfb\t\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x16\n" +
@@ -1331,7 +1340,8 @@ const file_lacev1_status_proto_rawDesc = "" +
 	"\amembers\x18\x16 \x03(\v2\x15.lace.v1.MemberStatusR\amembers\x12#\n" +
 	"\rbarred_reason\x18\x17 \x01(\tR\fbarredReason\x12'\n" +
 	"\x0fvoid_amendments\x18\x18 \x03(\tR\x0evoidAmendments\x126\n" +
-	"\fretired_keys\x18\x19 \x03(\v2\x13.lace.v1.RetiredKeyR\vretiredKeys\x1a;\n" +
+	"\fretired_keys\x18\x19 \x03(\v2\x13.lace.v1.RetiredKeyR\vretiredKeys\x12!\n" +
+	"\fstall_reason\x18\x1a \x01(\tR\vstallReason\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aJ\n" +

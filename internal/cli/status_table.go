@@ -33,6 +33,9 @@ func (s nodeStatus) describeState() string {
 	if lostAt := status.GetPeersLostAt(); lostAt != nil {
 		parts = append(parts, "NO PEERS since "+formatSince(lostAt))
 	}
+	if reason := status.GetStallReason(); reason != "" {
+		parts = append(parts, "STALLED "+reason)
+	}
 	if reason := status.GetStaleReason(); reason != "" && status.GetReady() {
 		parts = append(parts, reason)
 	}

@@ -58,7 +58,7 @@ type fakeReplica struct {
 
 func (r *fakeReplica) Roster() *roster.Roster { return r.roster.Load() }
 func (r *fakeReplica) IsRecovered() bool      { return !r.isRecovering.Load() }
-func (r *fakeReplica) IsCatchingUp() bool     { return false }
+func (r *fakeReplica) IsOverloaded() bool     { return false }
 func (r *fakeReplica) Status() replica.Status { return replica.Status{WaitingFor: "node 1"} }
 
 func (r *fakeReplica) IsHeldByPeer(uint64) bool { return !r.isUnreplicated.Load() }

@@ -36,7 +36,7 @@ type Replica interface {
 	IsRecovered() bool
 	IsHeldByPeer(ownSequence uint64) bool
 	CheckCurrent() error
-	IsCatchingUp() bool
+	IsOverloaded() bool
 	OverrideRecovery()
 	Status() replica.Status
 }
@@ -130,7 +130,7 @@ func New(options Options) (*Server, error) {
 	matcher := decisions.NewMatcher(options.Self.Member)
 	references := refindex.Open(refindex.Options{
 		FS: vfs.Default, Directory: filepath.Join(options.Directory, refindex.ReferenceDirectoryName), View: view,
-		AppendKeys: matcher.AppendKeys, IsCatchingUp: options.Replica.IsCatchingUp, Logger: options.Logger,
+		AppendKeys: matcher.AppendKeys, IsOverloaded: options.Replica.IsOverloaded, Logger: options.Logger,
 	})
 	shared := &backend{
 		Options:    options,

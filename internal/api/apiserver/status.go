@@ -79,6 +79,8 @@ func describeCounters(graph replica.Counters, own sequencer.Counters) map[string
 		"committed_blocks":        graph.CommittedBlocks,
 		"signatures":              graph.Signatures,
 		"repairs":                 graph.Repairs,
+		"failovers":               graph.Failovers,
+		"stalls":                  graph.Stalls,
 		"fetches":                 graph.Fetches,
 		"invalid_frames":          graph.InvalidFrames,
 		"imported_fork_ranges":    graph.ImportedForkRanges,

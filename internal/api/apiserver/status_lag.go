@@ -66,6 +66,9 @@ func (s *adminService) addHostStatus(response *lacev1.GetStatusResponse, graph *
 	if err := s.Replica.CheckCurrent(); err != nil {
 		response.StaleReason = err.Error()
 	}
+	if stall := graph.Stall; stall.Cause != "" {
+		response.StallReason = "since " + stall.Since.UTC().Format(time.RFC3339) + ": " + stall.Reason
+	}
 	response.Members = s.describeMemberLags(response, graph.Creators)
 	addQuotas(response.GetMembers(), graph.Quotas)
 	response.BarredReason, response.RetiredKeys = host.BarredReason, host.RetiredKeys

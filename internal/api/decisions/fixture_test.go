@@ -55,6 +55,7 @@ type fakeReplica struct{ *world }
 
 func (r fakeReplica) Roster() *roster.Roster               { return r.roster.Load() }
 func (r fakeReplica) Evidence() []*block.EquivocationProof { return *r.proofs.Load() }
+func (r fakeReplica) IsOverloaded() bool                   { return false }
 func (r fakeReplica) IsRecovered() bool                    { return true }
 
 func (w *world) convict(member int) {
@@ -176,7 +177,7 @@ func (n *node) start() {
 	matcher, logger := NewMatcher(n.Members[0].ID), slog.New(slog.DiscardHandler)
 	n.index = refindex.Open(refindex.Options{
 		FS: vfs.Default, Directory: n.directory + "/references", View: n.store.Durable(), AppendKeys: matcher.AppendKeys,
-		IsCatchingUp: func() bool { return false }, Logger: logger,
+		IsOverloaded: func() bool { return false }, Logger: logger,
 	})
 	n.Service = Start(Options{
 		Self: n.Members[0].ID, Store: n.store, Replica: fakeReplica{n.world}, Sequencer: n.own,

@@ -22,6 +22,7 @@ type Replica interface {
 	Roster() *roster.Roster
 	Evidence() []*block.EquivocationProof
 	IsRecovered() bool
+	IsOverloaded() bool
 }
 
 // Options are the dependencies of a Service.

@@ -86,7 +86,11 @@ func (t *tracker) follow() (stop func()) {
 func (t *tracker) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		storeChanged := t.store.Changed()
-		err := t.step(ctx)
+		var err error
+		// A step indexes the whole log, which can wait while no client follows the decisions.
+		if !t.isLoaded || t.followerCount.Load() > 0 || !t.replica.IsOverloaded() {
+			err = t.step(ctx)
+		}
 		pause := stepInterval
 		if err != nil {
 			pause = retryInterval

@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/pack"
+	"github.com/salvora/blocklace/internal/graph/routing"
 	"github.com/salvora/blocklace/internal/graph/wire"
 )
 
@@ -17,8 +18,8 @@ const (
 	initialWindowBytes = 1 << 20
 	// A fetch beside another one starts with less, since the node's own link may be what is slow.
 	minWindowBytes = 64 << 10
-	// The window is what arrives in twice windowPeriod plus a round trip. More would only queue up on a slow link,
-	// where it delays the cluster's traffic and outlasts a cancellation.
+	// While packs queue up on the link, the window shrinks to what arrives in twice windowPeriod plus a round trip.
+	// More would delay the cluster's traffic and outlast a cancellation.
 	windowPeriod = 200 * time.Millisecond
 	// packsPerWindow keeps the source building, the link sending and the node verifying at once.
 	packsPerWindow = 3
@@ -33,17 +34,16 @@ const (
 
 	// fetchTimeout ends a fetch that has delivered no new block for this long.
 	fetchTimeout = 8 * time.Second
-	// yieldPeriod is how long a backlog fetch gives way to a sibling's that
-	// started at about the same time.
-	yieldPeriod = time.Second
+	// roleRetention is how long a node that takes packs only stays the one that fetches from outside.
+	roleRetention = time.Second
 )
 
 // fetch is the state of one request at the requester.
 type fetch struct {
 	id               uint64
 	isOutsideBacklog bool
+	isHedge          bool       // it started because another fetch delivered too little
 	digest           block.Hash // the source's BarredDigest at the request
-	startedAt        time.Time
 	progressAt       time.Time
 	queuedAt         time.Time // when a pack last waited for verification or commit
 	window, credit   int64
@@ -61,14 +61,15 @@ func (f *Fetcher) startFetch(source *Source, now time.Time) {
 	f.FetchCount++
 	f.lastStartAt, source.checkedAt = now, time.Time{}
 	lead, window := source.neighbor.Lead(), int64(initialWindowBytes)
-	if _, isActive := f.FindActiveSource(); isActive {
+	isHedge := f.isCoveredByOtherFetch(source, lead)
+	if isHedge || f.options.Table.IsCongested(now) {
 		window = minWindowBytes
 	}
 	source.fetch = &fetch{
 		id:               f.FetchCount,
 		isOutsideBacklog: !source.neighbor.IsSibling() && f.isBacklog(lead),
+		isHedge:          isHedge,
 		digest:           source.State.BarredDigest,
-		startedAt:        now,
 		progressAt:       now,
 		window:           window,
 		credit:           window,
@@ -133,6 +134,8 @@ func (s *Source) HandleEnd(message *wire.FetchEnd) {
 // advanceFetch commits verified packs in order, and verifies the next ones off the loop.
 func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 	current := source.fetch
+	isOutside := !source.neighbor.IsSibling()
+	current.isOutsideBacklog = current.isOutsideBacklog || isOutside && f.options.Table.IsLiveSuspended()
 	if len(current.packs) > 0 && !current.isAwaitingReply() {
 		current.queuedAt = now
 	}
@@ -141,7 +144,8 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 		f.startVerification(source, current.packs[current.startedCount])
 	}
 	// One commit per turn of the loop lets steps, and so credit and relayed packs, pass between them.
-	if !current.isCommitPosted && current.hasWork() && f.options.Store.UnsyncedBytes() < MaxUnsyncedBytes {
+	isBlocked := f.options.Store.UnsyncedBytes() >= MaxUnsyncedBytes || isOutside && f.options.Table.IsWaitingForSiblings()
+	if !current.isCommitPosted && current.hasWork() && !isBlocked {
 		current.isCommitPosted = true
 		f.options.Loop.Post(func() {
 			current.isCommitPosted = false
@@ -154,7 +158,7 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 	case current.hasEnded && len(current.packs) == 0 && current.resolution == nil:
 		source.fetchedDigest = current.digest
 		f.endFetch(source, now)
-	case now.Sub(current.progressAt) > fetchTimeout, f.mustYield(current, now):
+	case now.Sub(current.progressAt) > fetchTimeout, f.mustYield(current):
 		f.endFetch(source, now)
 	}
 }
@@ -242,10 +246,16 @@ func (f *Fetcher) grantCredit(source *Source, credit int64) {
 // resizeWindow returns the change of the window after a useful pack. It takes back no more than that pack's credit.
 func (f *Fetcher) resizeWindow(source *Source, credit int64, now time.Time) (change int64) {
 	current := source.fetch
+	limit := min(int64(f.options.JobLimit)*windowBytesPerJob, maxWindowBytes)
+	// A low rate without a queue is a busy source's, and smaller packs would lower it further.
+	if source.neighbor.GetBulkDelay() <= routing.MaxQueueDelay/2 {
+		change = min(credit, limit-current.window)
+		current.window += change
+		return change
+	}
 	period := windowPeriod + source.link.RoundTrip()
 	elapsed := max(now.Sub(current.progressAt), 0)
 	remaining := float64(current.window) * period.Seconds() / (period + elapsed).Seconds()
-	limit := min(int64(f.options.JobLimit)*windowBytesPerJob, maxWindowBytes)
 	gain := float64(2*credit) * period.Seconds() / (period + elapsed).Seconds()
 	change = max(min(max(int64(remaining+gain), minWindowBytes), limit)-current.window, -credit)
 	current.window += change
@@ -254,15 +264,14 @@ func (f *Fetcher) resizeWindow(source *Source, credit int64, now time.Time) (cha
 
 func (s *Source) isDelivering() bool { return s.fetch != nil && s.fetch.isUseful }
 
-// mustYield settles which of two siblings fetches a backlog from outside: the one that is a backlog ahead, or at the
-// start the lower node index. A node that waited for a sibling behind it would stand still until that had passed it.
-func (f *Fetcher) mustYield(current *fetch, now time.Time) bool {
+// mustYield settles which of two siblings fetches a backlog from outside: the one that is a backlog ahead, or else
+// the lower node index. A node that waited for a sibling behind it would stand still until that had passed it.
+func (f *Fetcher) mustYield(current *fetch) bool {
 	return current.isOutsideBacklog && slices.ContainsFunc(f.sources, func(sibling *Source) bool {
 		if !sibling.isFetchingForUs() {
 			return false
 		}
-		isStarting := now.Sub(current.startedAt) < yieldPeriod
-		return isStarting && sibling.link.Peer().NodeIndex < f.options.Self.NodeIndex ||
+		return !current.isHedge && sibling.link.Peer().NodeIndex < f.options.Self.NodeIndex ||
 			sibling.neighbor.Lead() >= backlogBlockCount
 	})
 }

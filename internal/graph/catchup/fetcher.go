@@ -113,7 +113,7 @@ func (f *Fetcher) RemoveSource(source *Source) {
 // IsFetchingBacklog reports whether a backlog is being fetched from another organization.
 func (f *Fetcher) IsFetchingBacklog() bool {
 	// A node that takes packs only keeps the role between two fetches, or its siblings would start their own.
-	if f.options.Table.IsLiveSuspended() && f.options.Loop.Now().Sub(f.outsideEndedAt).Abs() < yieldPeriod {
+	if f.options.Table.IsLiveSuspended() && f.options.Loop.Now().Sub(f.outsideEndedAt).Abs() < roleRetention {
 		return true
 	}
 	return slices.ContainsFunc(
@@ -130,6 +130,15 @@ func (f *Fetcher) FindActiveSource() (peer network.Peer, isActive bool) {
 		}
 	}
 	return network.Peer{}, false
+}
+
+// FindFetchingSibling returns a sibling whose packs from outside are new to this node too.
+func (f *Fetcher) FindFetchingSibling() (peer network.Peer, isFetching bool) {
+	index := slices.IndexFunc(f.sources, (*Source).isFetchingForUs)
+	if index < 0 {
+		return network.Peer{}, false
+	}
+	return f.sources[index].link.Peer(), true
 }
 
 // Advance continues running fetches and starts at most one. It reports whether
@@ -166,6 +175,11 @@ func (f *Fetcher) mayFetch(source *Source, now time.Time) bool {
 	lead := source.neighbor.Lead()
 	if !f.isCoveredByOtherFetch(source, lead) {
 		return true
+	}
+	// On congested links, a second copy from outside would only slow the one that a sibling is fetching.
+	if _, isCovered := f.FindFetchingSibling(); isCovered && !source.neighbor.IsSibling() &&
+		f.options.Table.IsCongested(now) {
+		return false
 	}
 	return f.isStarved(source, lead, now) && f.mayHedge(now) && !f.isRelayedBySibling(source, now)
 }

@@ -48,6 +48,7 @@ type Server struct {
 	lastPackAt         time.Time         // of the last RetainPack
 	ancestorRequests   []ancestorRequest // the next to be served first
 	isReadingAncestors bool
+	startedAt          time.Time
 }
 
 // NewServer returns a server of the committed view that runs at most jobLimit jobs at once.
@@ -58,7 +59,12 @@ func NewServer(
 	jobLimit int,
 	logger *slog.Logger,
 ) *Server {
-	return &Server{loop: loop, view: view, settings: settings, jobLimit: jobLimit, logger: logger}
+	return &Server{loop: loop, view: view, settings: settings, jobLimit: jobLimit, logger: logger, startedAt: loop.Now()}
+}
+
+// GetClock returns the node's current wire.Clock.Milliseconds.
+func (s *Server) GetClock() uint64 {
+	return uint64(max(s.loop.Now().Sub(s.startedAt).Milliseconds(), 0))
 }
 
 // RetainPack keeps a received pack of a backlog for passing on. The caller is about
@@ -129,7 +135,7 @@ func (s *Server) Serve() (isWaiting bool) {
 }
 
 func (s *Server) advanceResponse(current *response) (isWaiting bool) {
-	if err := current.sendFrames(); err != nil {
+	if err := current.sendFrames(s.GetClock()); err != nil {
 		s.endResponse(current, err)
 		return false
 	}
@@ -168,12 +174,13 @@ func (s *Server) advanceResponse(current *response) (isWaiting bool) {
 
 // sendFrames sends the built packs in order while credit remains. It returns a
 // part's error once the packs before it are sent.
-func (r *response) sendFrames() error {
+func (r *response) sendFrames(clock uint64) error {
 	for len(r.parts) > 0 && r.parts[0].isBuilt {
 		first := r.parts[0]
 		for len(first.frames) > 0 && r.credit > 0 {
 			r.credit -= first.frames[0].credit
 			r.link.SendBulk(first.frames[0].data)
+			r.link.SendBulk(wire.Append(nil, &wire.Clock{Milliseconds: clock, IsBulk: true}))
 			first.frames[0], first.frames = packFrame{}, first.frames[1:]
 		}
 		if len(first.frames) > 0 {

@@ -32,7 +32,7 @@ func openNode(t testing.TB, networkID block.Hash) *testNode {
 	node := &testNode{store: store}
 	node.index = refindex.Open(refindex.Options{
 		FS: simdisk.New(0).FS(), Directory: "references", View: store.Durable(), AppendKeys: refindex.AppendReferenceKeys,
-		IsCatchingUp: func() bool { return false }, Logger: slog.New(slog.DiscardHandler),
+		IsOverloaded: func() bool { return false }, Logger: slog.New(slog.DiscardHandler),
 	})
 	t.Cleanup(func() { node.index.Close() })
 	return node

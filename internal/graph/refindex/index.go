@@ -60,8 +60,8 @@ type Options struct {
 	// AppendKeys appends the keys of the blocks of a range to dst, by ascending sequence. Its result must be a
 	// function of each block's header.
 	AppendKeys func(dst []BlockKey, stored *block.HashedRange) []BlockKey
-	// IsCatchingUp reports whether background indexing should leave the CPU to a catch-up.
-	IsCatchingUp func() bool
+	// IsOverloaded reports whether background indexing should leave the CPU to incoming blocks.
+	IsOverloaded func() bool
 	Logger       *slog.Logger
 }
 
@@ -171,10 +171,10 @@ func (x *Index) follow(ctx context.Context) {
 	}
 }
 
-// computePause returns the pause that follows background work of the given duration. During
-// a catch-up the index falls behind in any case, so it leaves the CPU to the packs.
+// computePause returns the pause that follows background work of the given duration. Under
+// overload the index falls behind in any case, so it leaves the CPU to incoming blocks.
 func (x *Index) computePause(duration time.Duration) time.Duration {
-	if x.options.IsCatchingUp() {
+	if x.options.IsOverloaded() {
 		return idleFactor*duration + idleInterval
 	}
 	return idleFactor * duration

@@ -43,7 +43,7 @@ func openNode(t *testing.T, networkID block.Hash) *testNode {
 func (n *testNode) openIndex(directory string) {
 	n.index = Open(Options{
 		FS: vfs.Default, Directory: directory, View: n.store.Durable(), AppendKeys: AppendReferenceKeys,
-		IsCatchingUp: func() bool { return false }, Logger: slog.New(slog.DiscardHandler),
+		IsOverloaded: func() bool { return false }, Logger: slog.New(slog.DiscardHandler),
 	})
 	n.index.stop()
 	n.index.worker.Wait()

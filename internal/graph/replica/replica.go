@@ -90,6 +90,7 @@ type Replica struct {
 	recovery  *recovery
 	ownChain  *ownChainReports
 	barred    barredMembers
+	stall     stallState
 	counters  Counters
 
 	startedAt       time.Time
@@ -156,8 +157,9 @@ func (r *Replica) createComponents() {
 	r.restorer = &restorer{
 		loop: loop, store: store, registry: r.registry, table: r.table, links: r.links, logger: logger,
 		// Pending ranges may point into what was restored.
-		onRestored: func() { r.post(func() { r.ingester.drainGate(loop.Now()) }) },
-		onFailure:  r.fail,
+		onRestored:   func() { r.post(func() { r.ingester.drainGate(loop.Now()) }) },
+		onFailure:    r.fail,
+		isOverloaded: r.IsOverloaded,
 	}
 	r.recovery = &recovery{self: self, store: store, logger: logger}
 	r.freshness = newFreshnessTracker(store.Durable(), r.table, r.links, r.startedAt)

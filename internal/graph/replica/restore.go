@@ -39,14 +39,15 @@ const (
 
 // restorer scrubs the store and repairs its damaged segments from neighbors, one at a time.
 type restorer struct {
-	loop       eventloop.Loop
-	store      *blockstore.Store
-	registry   *membership.Registry
-	table      *routing.Table
-	links      *linkSet
-	logger     *slog.Logger
-	onRestored func()
-	onFailure  func(error)
+	loop         eventloop.Loop
+	store        *blockstore.Store
+	registry     *membership.Registry
+	table        *routing.Table
+	links        *linkSet
+	logger       *slog.Logger
+	onRestored   func()
+	isOverloaded func() bool
+	onFailure    func(error)
 
 	restoredCount uint64
 	nextScrub     time.Time
@@ -74,7 +75,8 @@ type pendingRequest struct {
 	request   wire.RestoreRequest
 }
 
-// compact runs the store's compaction steps, with a pause after each, until none is left.
+// compact runs the store's compaction steps, with a pause after each, until none is left. An overloaded node runs
+// one per heartbeat.
 func (r *restorer) compact() {
 	var hasMore bool
 	var err error
@@ -84,7 +86,7 @@ func (r *restorer) compact() {
 		if err != nil {
 			r.logger.Error("compacting the block store failed", "error", err)
 		}
-		r.isCompacting = hasMore && err == nil
+		r.isCompacting = hasMore && err == nil && !r.isOverloaded()
 		if r.isCompacting {
 			r.loop.PostAfter(scrubJobPause, r.compact)
 		}
@@ -114,7 +116,7 @@ func (r *restorer) runScrubJobs(count int) {
 		if err != nil {
 			r.logger.Error("scrubbing or archiving the block store failed", "error", err)
 		}
-		r.isScrubbing = err == nil && count > 1
+		r.isScrubbing = err == nil && count > 1 && !r.isOverloaded()
 		if r.isScrubbing {
 			r.loop.PostAfter(scrubJobPause, func() { r.runScrubJobs(count - 1) })
 		}

@@ -27,6 +27,7 @@ type Counters struct {
 	// RestoredRanges counts the repaired segments.
 	RestoredRanges uint64
 	Syncs          uint64
+	Stalls         uint64
 }
 
 // LinkStatus describes one open link.
@@ -75,6 +76,7 @@ type Status struct {
 	// PeersLostAt is since when neither this node nor a sibling has a link to another organization, or zero.
 	PeersLostAt  time.Time
 	CatchUp      CatchUpStatus
+	Stall        Stall
 	PendingBytes int
 	// DamagedRangeCount is the number of segments that await a repair.
 	DamagedRangeCount int
@@ -101,6 +103,7 @@ func (r *Replica) publishStatus(now time.Time) {
 		ClosedLinks:       maps.Clone(r.links.closedAt),
 		StartedAt:         r.startedAt,
 		PeersLostAt:       r.freshness.peersLostAt,
+		Stall:             r.stall.current,
 		PendingBytes:      r.gate.PendingBytes(),
 		DamagedRangeCount: len(r.options.Store.Damage()),
 		WaitingFor:        r.recovery.waitingFor,

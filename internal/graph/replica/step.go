@@ -122,6 +122,7 @@ func (r *Replica) runMaintenance(now time.Time) {
 	r.pacing.setActiveCreators(r.table.CountActiveCreators())
 	r.pacing.isCatchingUp.Store(isLagging || r.table.HasBacklog())
 	r.tips.advance(r.options.Store.Durable(), r.quotas.GetTipLimit, r.table.GetMeshRate(), now)
+	r.updateStall(now)
 	r.publishStatus(now)
 }
 
@@ -147,7 +148,7 @@ func (r *Replica) receiveMessages(sender *connection, now time.Time) (hasBacklog
 		switch message.(type) {
 		case *wire.Range:
 			budget -= rangeCost + size/bytesPerCostUnit
-		case *wire.Subscribe, *wire.Unsubscribe, *wire.Tick:
+		case *wire.Subscribe, *wire.Unsubscribe, *wire.Tick, *wire.Clock:
 			budget -= subscriptionCost
 		default:
 			budget -= otherMessageCost + size/bytesPerCostUnit
@@ -233,6 +234,9 @@ func (r *Replica) advertise(recipient *connection, hasUnsentDocuments bool, now 
 		interval = standbyAdvertiseInterval
 	}
 	hasSent := neighbor.Advertise(routingStore{r.view})
+	if hasSent {
+		recipient.Send(&wire.Clock{Milliseconds: r.server.GetClock(), IsDelayed: neighbor.IsDelayedSibling(now)})
+	}
 	recipient.isAdvertising = hasSent && interval == advertiseInterval
 	if !hasSent {
 		interval = pollInterval

@@ -16,6 +16,9 @@ const (
 	// A slow node adds extensionPerDelay times its own delay to its neighbors' deadlines.
 	extensionPerDelay    = 4
 	maxDeadlineExtension = 2 * time.Second
+	// maxDelayPenalty, in milliseconds, makes saturated nodes equal. Their delays vary widely from second to second,
+	// and moving subscriptions between them only adds second copies to their load.
+	maxDelayPenalty = 60
 	// laggingPenalty, in milliseconds, exceeds any detour, so a lagging node relays only what has no other path.
 	laggingPenalty = 200
 	// electionDelay lets the siblings hear of a node's higher penalty, and the node of theirs, before it gives up an
@@ -51,9 +54,10 @@ type load struct {
 	// isLiveSuspended means that the backlog is spread over many creators. The node then takes packs only.
 	isLiveSuspended bool
 	// switchedAt is when isLiveSuspended last changed. A suspension lasts at least for suspension.
-	switchedAt time.Time
-	suspension time.Duration
-	isFetching bool
+	switchedAt  time.Time
+	suspension  time.Duration
+	isFetching  bool
+	congestedAt time.Time
 }
 
 // ComputeLiveGap returns MaxLiveGap, scaled to the mesh's block rate. A fixed gap would make an
@@ -70,6 +74,11 @@ func (t *Table) CountActiveCreators() int { return t.load.activeCreatorCount }
 
 // HasBacklog reports that a sibling, or most peers, are ahead by more than subscriptions deliver.
 func (t *Table) HasBacklog() bool { return t.load.hasBacklog }
+
+// IsBehind reports that a sibling, or most peers, have advertised a block that is not committed.
+func (t *Table) IsBehind() bool {
+	return t.isTrusted(func(neighbor *Neighbor) bool { return neighbor.Lead() > 0 })
+}
 
 // IsLiveSuspended reports that the node takes packs only.
 func (t *Table) IsLiveSuspended() bool { return t.load.isLiveSuspended }
@@ -93,9 +102,9 @@ func (t *Table) SetOwnDelay(delay time.Duration, isLagging bool) {
 
 func (t *Table) getPenalty() int {
 	if t.load.isLagging {
-		return t.load.ownDelay + laggingPenalty
+		return maxDelayPenalty + laggingPenalty
 	}
-	return t.load.ownDelay
+	return min(t.load.ownDelay, maxDelayPenalty)
 }
 
 func (t *Table) updateElectionPenalty(now time.Time) {
@@ -147,6 +156,8 @@ func (t *Table) measureLoad(now time.Time) (wasDue bool) {
 // updateBacklog decides whether the node takes blocks live or in packs. A single peer cannot suspend subscriptions,
 // since it can advertise anything.
 func (t *Table) updateBacklog(now time.Time) {
+	t.updateFollowers(now)
+	t.updateCongestion(now)
 	state, gap := &t.load, t.getLiveGap()
 	overdueGap := min(max(uint64(state.blocksPerSecond*suspensionDelay.Seconds()/2), minBacklogBlocks), gap/2)
 	for _, neighbor := range t.neighbors {
@@ -163,13 +174,14 @@ func (t *Table) updateBacklog(now time.Time) {
 	isAhead := func(neighbor *Neighbor) bool {
 		return neighbor.liveLead > gap || neighbor.liveLead > overdueGap && now.Sub(neighbor.overdueAt) < RepairDelay
 	}
+	isOverloaded := t.isTrusted(isAhead) || t.IsCongested(now) || t.followers.isWaiting
 	if state.isLiveSuspended {
-		if elapsed >= state.suspension && !t.isTrusted(isAhead) && (!state.isFetching || !state.hasBacklog) {
+		if elapsed >= state.suspension && !isOverloaded && (!state.isFetching || !state.hasBacklog) {
 			t.resumeSubscriptions(now)
 		}
 		return
 	}
-	if !t.isTrusted(isAhead) {
+	if !isOverloaded {
 		return
 	}
 	if elapsed > maxSuspension {
@@ -213,11 +225,11 @@ func (t *Table) RecordUnread(now time.Time) { t.load.unreadAt = now }
 // getDeadlineExtension returns what the node adds to each deadline of its neighbors. What a slow
 // node misses is mostly in its own queues, and a second copy would slow it further.
 func (t *Table) getDeadlineExtension(now time.Time) time.Duration {
-	if now.Sub(t.load.unreadAt).Abs() < unreadMemory {
-		return maxDeadlineExtension
-	}
 	if t.load.isLiveSuspended {
 		return 0
+	}
+	if now.Sub(t.load.unreadAt).Abs() < unreadMemory || t.isQueueForming(now) {
+		return maxDeadlineExtension
 	}
 	return min(time.Duration(extensionPerDelay*t.load.ownDelay)*time.Millisecond, maxDeadlineExtension)
 }

@@ -77,6 +77,8 @@ type Neighbor struct {
 	tickedAt, frameDueAt, frameDeadline time.Time
 	lateness                            time.Duration
 	isSilent                            bool
+
+	queue linkQueue
 }
 
 // IsSibling reports whether the neighbor belongs to the same organization.
@@ -196,7 +198,7 @@ func (n *Neighbor) computeCost() int {
 	}
 }
 
-// Handle applies a Members, Progress, Routes, Subscribe, Unsubscribe or Tick message.
+// Handle applies a Members, Progress, Routes, Subscribe, Unsubscribe, Tick or Clock message.
 // An error means that the neighbor has broken the protocol.
 func (n *Neighbor) Handle(message wire.Message, now time.Time) error {
 	switch message := message.(type) {
@@ -239,6 +241,8 @@ func (n *Neighbor) Handle(message wire.Message, now time.Time) error {
 		n.setSubscribed(message.Creator, false)
 	case *wire.Tick:
 		n.handleTick(message, now)
+	case *wire.Clock:
+		n.queue.handleClock(message, now)
 	default:
 		return fmt.Errorf("unexpected message %T", message)
 	}

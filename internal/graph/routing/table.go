@@ -67,6 +67,7 @@ type Table struct {
 	areAllRoutesOutdated bool
 	lacksBarredBlock     bool
 	load                 load
+	followers            followers
 	// RepairCount counts the subscriptions opened because a neighbor was ahead.
 	RepairCount uint64
 	// FailoverCount counts the times that a neighbor's announced frame was overdue.

@@ -9,6 +9,8 @@ const (
 	MaxMemberCount = 1 << 14
 	// MaxTickMilliseconds limits Tick.NextMilliseconds.
 	MaxTickMilliseconds = 10_000
+	// maxClockMilliseconds, 34 years, keeps differences of clocks within a time.Duration.
+	maxClockMilliseconds = 1 << 40
 	// MaxHeadCount limits the entries of Heads.
 	MaxHeadCount = 8
 	// MaxDocumentKeyCount limits the keys of DocumentOffer and DocumentRequest.
@@ -48,6 +50,7 @@ const (
 	typeTick
 	typeAncestorRequest
 	typeAncestorReply
+	typeClock
 )
 
 var constructors = [...]func() Message{
@@ -59,6 +62,7 @@ var constructors = [...]func() Message{
 	typeProbe:           func() Message { return new(Probe) },
 	typeReport:          func() Message { return new(Report) },
 	typeTick:            func() Message { return new(Tick) },
+	typeClock:           func() Message { return new(Clock) },
 	typeSubscribe:       func() Message { return new(Subscribe) },
 	typeUnsubscribe:     func() Message { return new(Unsubscribe) },
 	typeRange:           func() Message { return new(Range) },
@@ -85,6 +89,7 @@ func (*State) messageType() byte           { return typeState }
 func (*Probe) messageType() byte           { return typeProbe }
 func (*Report) messageType() byte          { return typeReport }
 func (*Tick) messageType() byte            { return typeTick }
+func (*Clock) messageType() byte           { return typeClock }
 func (*Subscribe) messageType() byte       { return typeSubscribe }
 func (*Unsubscribe) messageType() byte     { return typeUnsubscribe }
 func (*Range) messageType() byte           { return typeRange }
@@ -142,6 +147,12 @@ func (m *Report) code(c *codec) { c.CodeBool(&m.HasPeers) }
 func (m *Tick) code(c *codec) {
 	c.CodeInteger(&m.Number)
 	c.CodeBounded(&m.NextMilliseconds, MaxTickMilliseconds, "time to the next frame")
+}
+
+func (m *Clock) code(c *codec) {
+	c.CodeBounded(&m.Milliseconds, maxClockMilliseconds, "clock")
+	c.CodeBool(&m.IsBulk)
+	c.CodeBool(&m.IsDelayed)
 }
 
 func (m *Subscribe) code(c *codec) {

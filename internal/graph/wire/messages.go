@@ -79,6 +79,16 @@ type Tick struct {
 	NextMilliseconds uint64
 }
 
+// Clock accompanies an advertisement or follows a Pack. The receiver derives from it how long the link's queues are.
+type Clock struct {
+	// Milliseconds is the time since the sender started.
+	Milliseconds uint64
+	// IsBulk says that it was queued in the lane of the packs.
+	IsBulk bool
+	// IsDelayed tells a sibling that its own messages are queueing up on their way to the sender.
+	IsDelayed bool
+}
+
 // Subscribe asks for a creator's ranges after a sequence, now and from now on.
 type Subscribe struct {
 	Creator int

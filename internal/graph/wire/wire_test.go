@@ -31,6 +31,7 @@ func listSampleMessages() []Message {
 		&Routes{Entries: []RouteEntry{{0, 0}, {299, Unreachable}}},
 		&Heads{IDs: []block.ID{id}},
 		&Probe{},
+		&Clock{Milliseconds: 86_400_000, IsBulk: true},
 		&Tick{Number: 7, NextMilliseconds: 20},
 		&Report{HasPeers: true},
 		&State{MemberCount: 3, IsRecovered: true, BarredDigest: block.Hash{1}},

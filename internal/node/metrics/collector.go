@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -140,6 +141,12 @@ func (e emitter) collectGraph(s *Snapshot) {
 	e.emitCounter("committed_blocks", "Blocks added to the block store.", counters.CommittedBlocks)
 	e.emitCounter("verified_signatures", "Range signatures verified.", counters.Signatures)
 	e.emitCounter("subscription_repairs", "Subscriptions opened because a neighbor stayed ahead.", counters.Repairs)
+	e.emitCounter("failovers", "Times that a neighbor's announced frame was overdue.", counters.Failovers)
+	e.emitCounter("stalls", "Times that the node stopped exposing blocks that its neighbors hold.", counters.Stalls)
+	if stall := status.Stall; stall.Cause != "" {
+		duration := time.Since(stall.Since).Seconds()
+		e.emitGauge("stall_seconds", "Duration of the current stall.", duration, "cause", string(stall.Cause))
+	}
 	e.emitCounter("fetches", "Catch-up requests sent.", counters.Fetches)
 	e.emitCounter("invalid_frames", "Links closed for a protocol violation.", counters.InvalidFrames)
 	e.emitCounter(

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+// runHeavyLoad makes all organizations but the first publish 5,000 blocks/s each.
+func (m *mesh) runHeavyLoad(duration time.Duration) {
+	for end := m.Elapsed() + duration; m.Elapsed() < end; m.RunFor(50 * time.Millisecond) {
+		for organization := 1; organization < len(m.chains); organization++ {
+			m.publish(organization, 250)
+		}
+	}
+}
+
+func (n *node) countExposed() (count uint64) {
+	for _, head := range n.store.Durable().MainHeads() {
+		count += head.Sequence
+	}
+	return count
+}
+
+func TestStalledNodeSaysWhy(t *testing.T) {
+	for cause, applyFault := range map[StallCause]func(*node){
+		StallFsync:        func(n *node) { n.loop.MaxJobDelay = 1000 * time.Hour },
+		StallIngestPaused: func(n *node) { n.SetIngestPaused(true) },
+	} {
+		m := newMesh(t, 3, 1)
+		faulty, healthy := m.getNode(0, 1), m.getNode(0, 0)
+		applyFault(faulty)
+		m.runLoad(2*stallDelay, 1)
+		if status := faulty.Status(); status.Stall.Cause != cause || status.Counters.Stalls != 1 {
+			t.Errorf("stall %d is %+v, expected one with the cause %s", status.Counters.Stalls, status.Stall, cause)
+		}
+		m.RunFor(2 * stallDelay)
+		if count := healthy.Status().Counters.Stalls; count != 0 {
+			t.Errorf("a healthy node counts %d stalls", count)
+		}
+		faulty.SetIngestPaused(false)
+		m.RunFor(2 * stallDelay)
+		if stall := faulty.Status().Stall; (stall.Cause == "") != (cause == StallIngestPaused) {
+			t.Errorf("the stall of cause %s is %+v after the pause has ended", cause, stall)
+		}
+	}
+}
+
+// The sibling with the lower index fetches a backlog of its own, slowly and from far behind.
+func TestNodeDoesNotWaitForAFetchingSiblingThatIsBehindIt(t *testing.T) {
+	m := newMesh(t, 5, 2)
+	behind, ahead := m.getNode(0, 0), m.getNode(0, 1)
+	m.cutPower(behind)
+	m.cutPower(m.getNode(0, 2))
+	m.runHeavyLoad(8 * time.Second)
+	m.cutPower(ahead)
+	m.runHeavyLoad(5 * time.Second)
+
+	m.start(behind)
+	behind.loop.MaxJobDelay = 1000 * time.Hour
+	if !m.RunUntil(5*time.Second, behind.fetcher.IsFetchingBacklog) {
+		t.Fatal("the sibling does not fetch its backlog")
+	}
+	m.start(ahead)
+	for _, chain := range m.chains {
+		m.expectExposed(2*time.Second, []*node{ahead}, chain.Head())
+	}
+}
+
+func TestNodeWaitsOnlyForTwoLaggingSiblingsAndOnlyBriefly(t *testing.T) {
+	for laggingCount := 1; laggingCount < network.NodeCount; laggingCount++ {
+		m := newMesh(t, 3, 1)
+		first := m.getNode(0, 0)
+		m.runHeavyLoad(time.Second)
+		for nodeIndex := 1; nodeIndex <= laggingCount; nodeIndex++ {
+			m.getNode(0, nodeIndex).SetIngestPaused(true)
+		}
+		m.runHeavyLoad(3 * time.Second)
+		lag := m.getNode(1, 0).countExposed() - first.countExposed()
+		if hasWaited := lag > 10_000; hasWaited != (laggingCount == 2) {
+			t.Errorf("beside %d lagging siblings, the node is %d blocks behind its peer", laggingCount, lag)
+		}
+		m.runHeavyLoad(3 * time.Second)
+		m.expectExposed(time.Second, []*node{first}, m.chains[1].Head(), m.chains[2].Head())
+	}
+}

@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/salvora/blocklace/internal/graph/catchup"
+)
+
+// stallDelay exceeds the time that a repair, or the first pack of a fetch, takes.
+const stallDelay = 2 * time.Second
+
+// StallCause says which stage holds up the blocks of a stalled node.
+type StallCause string
+
+// The causes, from the last stage of a block's way into the store to the first.
+const (
+	StallFsync          StallCause = "fsync"
+	StallIngestPaused   StallCause = "ingest_paused"
+	StallSiblingsBehind StallCause = "siblings_behind"
+	StallFetch          StallCause = "fetch"
+	StallSiblingFetch   StallCause = "sibling_fetch"
+	StallMissingBlock   StallCause = "missing_block"
+	StallNoDelivery     StallCause = "no_delivery"
+)
+
+// Stall describes a node that exposes no block of another member, although it has received some or although a sibling
+// or most peers hold some. It is the zero value while the node advances.
+type Stall struct {
+	Since  time.Time
+	Cause  StallCause
+	Reason string
+}
+
+// stallState is what the replica remembers between two checks for a stall.
+type stallState struct {
+	current Stall
+	// exposedCount is the sum of the other members' durable heads at advancedAt.
+	exposedCount uint64
+	advancedAt   time.Time
+}
+
+// updateStall logs the start of a stall, each change of its cause, and its end.
+func (r *Replica) updateStall(now time.Time) {
+	state := &r.stall
+	var exposedCount, committedCount uint64
+	for creator, head := range r.freshness.heads {
+		if r.table.CreatorID(creator) != r.options.Self.Member {
+			exposedCount += head
+			committedCount += r.table.Committed(creator)
+		}
+	}
+	hasUnsynced := committedCount > exposedCount
+	if exposedCount != state.exposedCount || state.advancedAt.IsZero() || !hasUnsynced && !r.table.IsBehind() {
+		if state.current.Cause != "" {
+			r.options.Logger.Info("the node advances again", "stall_duration", now.Sub(state.advancedAt))
+		}
+		*state = stallState{exposedCount: exposedCount, advancedAt: now}
+		return
+	}
+	if now.Sub(state.advancedAt) < stallDelay {
+		return
+	}
+	cause, reason := r.explainStall(committedCount - min(exposedCount, committedCount))
+	if state.current.Cause == "" {
+		r.counters.Stalls++
+	}
+	if cause != state.current.Cause {
+		r.options.Logger.Warn("the node has stopped advancing", "cause", cause, "reason", reason)
+	}
+	state.current = Stall{Since: state.advancedAt, Cause: cause, Reason: reason}
+}
+
+func (r *Replica) explainStall(unsyncedCount uint64) (cause StallCause, reason string) {
+	source, isFetching := r.fetcher.FindActiveSource()
+	sibling, isSiblingFetching := r.fetcher.FindFetchingSibling()
+	missing, isWaiting := r.gate.FindOldestMissing()
+	switch {
+	case unsyncedCount > 0 || r.options.Store.UnsyncedBytes() >= catchup.MaxUnsyncedBytes:
+		return StallFsync, fmt.Sprintf("%d blocks wait for the disk's fsync", unsyncedCount)
+	case r.isIngestPaused():
+		return StallIngestPaused, "storing is paused for lack of disk space"
+	case r.table.IsWaitingForSiblings():
+		return StallSiblingsBehind, "it waits for both siblings, which are behind it"
+	case isFetching:
+		return StallFetch, fmt.Sprintf("the fetch from %s has delivered no new block", source)
+	case isSiblingFetching:
+		return StallSiblingFetch, fmt.Sprintf("it waits for the packs that node %d fetches", sibling.NodeIndex)
+	case isWaiting:
+		return StallMissingBlock, fmt.Sprintf("received ranges wait for block %s", missing)
+	default:
+		return StallNoDelivery, "no neighbor delivers the blocks that it advertises"
+	}
+}

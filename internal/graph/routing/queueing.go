@@ -1,0 +1,120 @@
+package routing
+
+import (
+	"time"
+
+	"github.com/salvora/blocklace/internal/graph/wire"
+)
+
+const (
+	// The base transit time is the lowest of the last one to two basePeriods, which follows clock drift and route changes.
+	basePeriod = 10 * time.Second
+	// queueMemory is how long a sample holds. A congested link delivers few.
+	queueMemory = 2 * time.Second
+	// MaxQueueDelay exceeds the wait for a busy node's next tick, and a detour in the network.
+	MaxQueueDelay = 200 * time.Millisecond
+	// congestionPeriod tells a standing queue from the one that a pause leaves, which the next read drains.
+	congestionPeriod = 300 * time.Millisecond
+	// congestionMemory is how long the queues must stay short before the node tries its subscriptions again.
+	congestionMemory = 3 * time.Second
+)
+
+// linkQueue measures how long a neighbor's messages wait until this node handles them: at the sender, in the network
+// or unread. The clocks need not agree, since a delay is a transit time minus the lowest recent one.
+type linkQueue struct {
+	startedAt, baseStartedAt time.Time
+	base, previousBase       time.Duration
+
+	bulkDelay  time.Duration
+	slowPackAt time.Time // when bulkDelay last exceeded MaxQueueDelay
+	sampledAt  time.Time
+	// delayedAt is since when each sample of the live lane has exceeded MaxQueueDelay, or zero.
+	delayedAt time.Time
+	// isReportedDelayed is about the other direction.
+	isReportedDelayed bool
+	// standingAt is when either direction last had a standing queue.
+	standingAt time.Time
+}
+
+func (q *linkQueue) handleClock(clock *wire.Clock, now time.Time) {
+	isFirst := q.startedAt.IsZero()
+	if isFirst {
+		q.startedAt, q.baseStartedAt = now, now
+	}
+	transit := now.Sub(q.startedAt) - time.Duration(clock.Milliseconds)*time.Millisecond
+	if isFirst {
+		q.base, q.previousBase = transit, transit
+	}
+	if now.Sub(q.baseStartedAt).Abs() >= basePeriod {
+		q.previousBase, q.base, q.baseStartedAt = q.base, transit, now
+	}
+	q.base = min(q.base, transit)
+	delay := transit - min(q.base, q.previousBase)
+	if clock.IsBulk {
+		q.bulkDelay = delay
+		if delay > MaxQueueDelay {
+			q.slowPackAt = now
+		}
+		return
+	}
+	if delay <= MaxQueueDelay {
+		q.delayedAt = time.Time{}
+	} else if !q.isDelayed(0, now) {
+		q.delayedAt = now
+	}
+	q.sampledAt, q.isReportedDelayed = now, clock.IsDelayed
+}
+
+// isDelayed reports that the samples have exceeded MaxQueueDelay for at least period.
+func (q *linkQueue) isDelayed(period time.Duration, now time.Time) bool {
+	return !q.delayedAt.IsZero() && q.sampledAt.Sub(q.delayedAt) >= period && now.Sub(q.sampledAt).Abs() < queueMemory
+}
+
+// GetBulkDelay returns how long the neighbor's last pack took to arrive, beyond the link's base transit time.
+func (n *Neighbor) GetBulkDelay() time.Duration { return n.queue.bulkDelay }
+
+// IsDelayedSibling returns the wire.Clock.IsDelayed that is due to the neighbor.
+func (n *Neighbor) IsDelayedSibling(now time.Time) bool {
+	return n.isSibling && n.queue.isDelayed(congestionPeriod/2, now)
+}
+
+// IsCongested reports that the node's links have recently been unable to carry its subscriptions.
+func (t *Table) IsCongested(now time.Time) bool {
+	return now.Sub(t.load.congestedAt).Abs() < congestionMemory
+}
+
+// updateCongestion looks for standing queues at this node. One such link says that its other end is slow, and peers
+// can delay their links at will, so it takes a sibling and another neighbor, or most peers.
+func (t *Table) updateCongestion(now time.Time) {
+	hasQueue, recentCount := false, 0
+	wasRecent := func(neighbor *Neighbor) bool { return now.Sub(neighbor.queue.standingAt).Abs() < queueMemory }
+	for _, neighbor := range t.neighbors {
+		queue := &neighbor.queue
+		isReported := neighbor.isSibling && queue.isReportedDelayed && now.Sub(queue.sampledAt).Abs() < queueMemory
+		if isReported || queue.isDelayed(congestionPeriod, now) {
+			hasQueue, queue.standingAt = true, now
+		}
+		if wasRecent(neighbor) {
+			recentCount++
+		}
+		// Packs are smaller than live ranges. While even they queue up, the links cannot carry the subscriptions.
+		if t.IsCongested(now) && queue.slowPackAt.After(t.load.congestedAt) {
+			t.load.congestedAt = queue.slowPackAt
+		}
+	}
+	if hasQueue && recentCount >= 2 && t.isTrusted(wasRecent) {
+		t.load.congestedAt = now
+	}
+}
+
+// isQueueForming reports the first delayed messages on the links of a sibling and another neighbor, or of most peers.
+func (t *Table) isQueueForming(now time.Time) bool {
+	isDelayed := func(neighbor *Neighbor) bool { return neighbor.queue.isDelayed(0, now) }
+	delayedCount := 0
+	for _, neighbor := range t.neighbors {
+		if isDelayed(neighbor) {
+			delayedCount++
+		}
+	}
+	return delayedCount >= 2 && t.isTrusted(isDelayed)
+}

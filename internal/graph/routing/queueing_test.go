@@ -1,0 +1,68 @@
+package routing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+// runWithDelay lets every neighbor send its clock ten times per second. Those named in delayed arrive late.
+func (f *fixture) runWithDelay(duration, delay time.Duration, delayed ...string) {
+	for end := f.now.Add(duration); f.now.Before(end); f.advance(100 * time.Millisecond) {
+		sentAt := map[string]time.Time{}
+		for name := range f.neighbors {
+			sentAt[name] = f.now
+		}
+		for _, name := range delayed {
+			sentAt[name] = f.now.Add(-delay)
+		}
+		for name, instant := range sentAt {
+			f.receive(name, &wire.Clock{Milliseconds: uint64(instant.UnixMilli())})
+		}
+		f.SelectParents(f.now)
+	}
+}
+
+func TestOnlyAStandingQueueInFrontOfTheNodeSuspendsSubscriptions(t *testing.T) {
+	for name, test := range map[string]struct {
+		duration    time.Duration
+		delayed     []string
+		isSuspended bool
+	}{
+		"one slow sibling":     {time.Second, []string{"sibling"}, false},
+		"a minority of peers":  {time.Second, []string{"a", "b"}, false},
+		"a pause of the node":  {congestionPeriod / 2, []string{"sibling", "a", "b", "c", "d"}, false},
+		"a sibling and a peer": {time.Second, []string{"sibling", "a"}, true},
+		"most peers":           {time.Second, []string{"a", "b", "c"}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			for _, peer := range []string{"a", "b", "c", "d"} {
+				f.addPeer(peer, 30)
+			}
+			f.addNeighbor("sibling", network.Peer{Member: selfID, NodeIndex: 1}, wire.Unreachable)
+			f.runWithDelay(time.Second, 0)
+			f.runWithDelay(test.duration, 2*MaxQueueDelay, test.delayed...)
+			if f.IsLiveSuspended() != test.isSuspended {
+				t.Errorf("IsLiveSuspended is %t, expected %t", f.IsLiveSuspended(), test.isSuspended)
+			}
+			f.runWithDelay(maxSuspension, 0)
+			if f.IsLiveSuspended() {
+				t.Error("subscriptions stay suspended after the queue has drained")
+			}
+		})
+	}
+}
+
+func TestLongerRouteStopsCountingAsAQueue(t *testing.T) {
+	f := newFixture(t)
+	f.addPeer("a", 30)
+	f.addPeer("b", 30)
+	f.runWithDelay(time.Second, 0)
+	f.runWithDelay(2*basePeriod+queueMemory+congestionMemory, time.Second, "a", "b")
+	if f.IsLiveSuspended() {
+		t.Error("a constant delay keeps subscriptions suspended")
+	}
+}
