@@ -36,6 +36,9 @@ Two holes appeared while writing it. A range can continue past the block that a 
 prevents cutting it, so an offender could have hung forks on that tail at an honest sponsor's expense; the sender now pays for
 the tail's dependencies. And siblings take each other's forks without knowing the sponsor, so it pays three times.
 
+A fetch at first simply restarted after a refusal. A chain that needs an unpaid fork then filled the first pack of every
+fetch, and the honest backlog behind it never arrived. The next requests now leave out the refused creators.
+
 ## Tips
 
 A tip to a block that another node defers makes an honest block wait for a fetch by hash at each hop. The first version

@@ -173,14 +173,14 @@ func (r *Resolver) AddReply(ranges []*block.HashedRange) error {
 }
 
 // IsComplete reports whether the whole pack is stored. Otherwise later packs may depend on the rest.
-func (r *Resolver) IsComplete() bool { return !r.isPackDropped && len(r.ListRefusedCreators()) == 0 }
+func (r *Resolver) IsComplete() bool { return !r.isPackDropped && len(r.ListRefused()) == 0 }
 
-// ListRefusedCreators returns the creators of the pack's ranges that are not stored.
-func (r *Resolver) ListRefusedCreators() (creators []block.MemberID) {
+// ListRefused returns the pack's ranges that are not stored.
+func (r *Resolver) ListRefused() (ranges []*block.HashedRange) {
 	for _, packed := range r.packed {
-		if !packed.isStored && !slices.Contains(creators, packed.Creator) {
-			creators = append(creators, packed.Creator)
+		if !packed.isStored {
+			ranges = append(ranges, packed.HashedRange)
 		}
 	}
-	return creators
+	return ranges
 }

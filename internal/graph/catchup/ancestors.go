@@ -53,12 +53,28 @@ func (f *Fetcher) advanceResolution(source *Source, now time.Time) bool {
 	finished := current.resolution
 	current.resolution = nil
 	if !finished.resolver.IsComplete() {
-		// The next request's limits leave out what was refused, which the packs in flight build on.
-		current.hasRefused = true
+		// The packs in flight build on what was refused, so the next request leaves it out.
+		refused := finished.resolver.ListRefused()
+		for _, signed := range refused {
+			if !slices.Contains(source.refusedCreators, signed.Creator) {
+				source.refusedCreators, current.hasRefused = append(source.refusedCreators, signed.Creator), true
+			}
+		}
+		f.options.Host.DetectForks(refused)
 		return false
 	}
 	f.grantCredit(source, finished.credit)
 	return true
+}
+
+// listLimits returns the limits of a request to another organization.
+func (f *Fetcher) listLimits(source *Source) []wire.Limit {
+	isRefused := func(limit wire.Limit) bool { return slices.Contains(source.refusedCreators, limit.Creator) }
+	limits := slices.DeleteFunc(f.options.Quotas.ListPackLimits(), isRefused)
+	for _, creator := range source.refusedCreators {
+		limits = append(limits, wire.Limit{Creator: creator})
+	}
+	return limits
 }
 
 // commitBatch puts ranges through all the checks of a pack, and stores them.

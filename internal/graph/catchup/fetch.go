@@ -80,7 +80,7 @@ func (f *Fetcher) startFetch(source *Source, now time.Time) {
 		request.Held = f.listHeld(request.Forked)
 	} else {
 		request.Held, request.IsMainOnly = f.options.Store.Committed().MainHeads(), true
-		request.Limits = f.options.Quotas.ListPackLimits()
+		request.Limits = f.listLimits(source)
 	}
 	source.link.SendBulk(wire.Append(nil, request))
 }
@@ -156,7 +156,7 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 	}
 	switch {
 	case current.hasEnded && len(current.packs) == 0 && current.resolution == nil:
-		source.fetchedDigest = current.digest
+		source.fetchedDigest, source.refusedCreators = current.digest, nil
 		f.endFetch(source, now)
 	case now.Sub(current.progressAt) > fetchTimeout, f.mustYield(current):
 		f.endFetch(source, now)

@@ -45,6 +45,8 @@ type Host interface {
 	BarredDigest() block.Hash
 	// RecordPack reports a verified pack, whether or not it is new.
 	RecordPack(ranges []*block.HashedRange)
+	// DetectForks convicts the creators of ranges that are not stored and contradict the store.
+	DetectForks(ranges []*block.HashedRange)
 	// CommitPack appends a closed group. Unless it is nil,
 	// relayable is a pack of a backlog that encodes exactly the group.
 	CommitPack(source network.Peer, group []*block.HashedRange, relayable []byte) error
@@ -74,8 +76,11 @@ type Source struct {
 	fetch    *fetch
 	// fetchedDigest is the State.BarredDigest that the last complete fetch covered.
 	fetchedDigest block.Hash
-	failureCount  int
-	retryAt       time.Time
+	// refusedCreators had ranges in the source's packs that nobody paid for. They are left
+	// out until a fetch completes, or they would precede the other blocks in every fetch.
+	refusedCreators []block.MemberID
+	failureCount    int
+	retryAt         time.Time
 	// While the source waits for another fetch, target is a frontier that it has advertised. missingCount
 	// blocks of that were missing at checkedAt, which is zero unless it is waiting.
 	target       routing.Frontier

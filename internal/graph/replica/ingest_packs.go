@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/causal"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/roster"
 )
@@ -14,6 +15,20 @@ func (h *fetchHost) ListBarred() []block.MemberID { return h.barred.members }
 func (h *fetchHost) BarredDigest() block.Hash     { return h.barred.digest }
 
 func (h *fetchHost) RecordPack(ranges []*block.HashedRange) { h.ingester.countPack(ranges) }
+
+// DetectForks tries one range per creator, since each attempt verifies signatures.
+func (h *fetchHost) DetectForks(ranges []*block.HashedRange) {
+	isTried := map[block.MemberID]bool{}
+	for _, signed := range ranges {
+		if isTried[signed.Creator] || h.registry.HasProof(signed.Creator) {
+			continue
+		}
+		if relation, sequence, _ := h.gate.Classify(signed); relation == causal.Conflict {
+			isTried[signed.Creator] = true
+			h.forks.handleConflictingRange(nil, signed, sequence)
+		}
+	}
+}
 
 func (h *fetchHost) CommitPack(source network.Peer, group []*block.HashedRange, relayable []byte) error {
 	if h.hasFailed {

@@ -3,11 +3,13 @@ package simulator
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/quota"
+	"github.com/salvora/blocklace/internal/graph/routing"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/adversary"
 	"github.com/salvora/blocklace/roster"
@@ -241,4 +243,46 @@ func TestOrganizationRefusesAppendsThatOthersWouldDefer(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// Most peers hold the offender's chain, so the newcomer asks for it, but that chain
+// needs a fork that nobody pays for. The honest backlog follows several packs of it.
+func TestRefusedRangesDoNotBlockTheHonestBlocksBehindThem(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{
+		OrganizationCount: 4, Absent: []int{2, 3}, Dishonest: []int{3}, Edges: [][2]int{{0, 1}, {0, 2}, {1, 2}},
+	})
+	newcomer, offender := s.Organizations[2], s.Organizations[3]
+	identity := offender.GetIdentity()
+	ranges, parent := offender.signChain(1)
+	mainRanges, mainHead := identity.SignBranch(adversary.Branch{Parent: parent, BlockCount: 1})
+	forkRanges, fork := identity.SignBranch(adversary.Branch{Parent: parent, Index: 1, BlockCount: 1})
+	pointerRanges, head := identity.SignBranch(
+		adversary.Branch{Parent: mainHead, BlockCount: 1, Pointers: []block.Pointer{{ID: fork}}})
+	laterRanges, _ := identity.SignBranch(adversary.Branch{Parent: head, BlockCount: 1000, TagCount: block.MaxTags})
+	for _, holder := range s.Organizations[:2] {
+		holder.loadRanges(slices.Concat(ranges, mainRanges, forkRanges, pointerRanges, laterRanges))
+		holder.Start()
+	}
+	s.waitForProof(offender)
+	s.WaitUntilReady()
+	record := s.Organizations[0].appendAndWait(routing.MaxLiveGapPerCreator + 1)[routing.MaxLiveGapPerCreator]
+	newcomer.Start()
+	s.waitForExposure(record.ID, newcomer)
+}
+
+func TestRefusedForkStillConvicts(t *testing.T) {
+	t.Parallel()
+	s := startCoalitionScenario(t)
+	relay, offender := s.Organizations[5], s.Organizations[6]
+	genesis := block.ID{Creator: offender.ID, Hash: s.keys.ID}
+	ranges, fork := offender.GetIdentity().SignBranch(adversary.Branch{Parent: genesis, BlockCount: 1})
+	relay.Attack(func(a *adversary.Adversary) { a.ServePack(ranges[0].AppendEncoding(nil)) })
+	relay.SetBehaviors(adversary.InflateProgress)
+	s.waitForProof(offender)
+	for _, node := range s.ListHonestNodes() {
+		if node.IsExposing(fork) {
+			t.Errorf("%v stores a fork that nobody points to", node)
+		}
+	}
 }
