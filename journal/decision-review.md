@@ -1,7 +1,7 @@
 # Review of the private-decision construction
 
 A model that had no part in the design reviewed it, from the format, the privacy page and the code. It is no
-cryptographer's audit and no proof. Each fault below was first shown by a test that failed.
+cryptographer's audit and no proof.
 
 ## Faults found and fixed
 

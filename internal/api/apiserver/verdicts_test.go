@@ -12,32 +12,37 @@ import (
 )
 
 func TestWaitForACommitSucceedsOnlyIfTheRuleIsMet(t *testing.T) {
-	const proposer, party = 1, 2
 	for verdict, expectedRefusingCount := range map[block.Verdict]int{block.VerdictApprove: 0, block.VerdictReject: 1} {
-		f := newFixture(t)
-		members := f.network.Members
-		envelope := decision.Envelope{
-			Rule: &decision.Rule{Parties: []block.MemberID{members[party].ID}, RequiredApprovals: 1},
-		}
-		record := testnetwork.Must(block.NewRecord(rand.Reader, block.Metadata{}, envelope.Encode(), nil))
-		f.chains[proposer].AppendHeader(block.Header{Commitment: record.Commitment(members[proposer].ID)})
-		id := f.chains[proposer].Head()
-		f.expose(f.chains[proposer].Publish())
-		request := &lacev1.ListVerdictsRequest{
-			Proposal: &lacev1.Proposal{Disclosure: testnetwork.Must(jsonfile.Encode(record.Disclose(id, block.PartTerms)))},
-			Members:  []string{"member-1"},
-		}
+		t.Run(verdict.String(), func(t *testing.T) { checkWaitForCommit(t, verdict, expectedRefusingCount) })
+	}
+}
 
-		f.exposeReference(proposer, id, block.VerdictTag(record.Terms.Salt, id, id.Creator, block.VerdictCommit))
-		response := testnetwork.Must(f.api.ListVerdicts(t.Context(), request))
-		if len(response.GetPendingMembers()) != 1 {
-			t.Errorf("response before any approval is {%v}, expected the proposer to be pending", response)
-		}
+// checkWaitForCommit exposes a commit, and then the only party's verdict.
+func checkWaitForCommit(t *testing.T, verdict block.Verdict, expectedRefusingCount int) {
+	const proposer, party = 1, 2
+	f := newFixture(t)
+	members := f.network.Members
+	envelope := decision.Envelope{
+		Rule: &decision.Rule{Parties: []block.MemberID{members[party].ID}, RequiredApprovals: 1},
+	}
+	record := testnetwork.Must(block.NewRecord(rand.Reader, block.Metadata{}, envelope.Encode(), nil))
+	f.chains[proposer].AppendHeader(block.Header{Commitment: record.Commitment(members[proposer].ID)})
+	id := f.chains[proposer].Head()
+	f.expose(f.chains[proposer].Publish())
+	request := &lacev1.ListVerdictsRequest{
+		Proposal: &lacev1.Proposal{Disclosure: testnetwork.Must(jsonfile.Encode(record.Disclose(id, block.PartTerms)))},
+		Members:  []string{"member-1"},
+	}
 
-		f.exposeReference(party, id, block.VerdictTag(record.Terms.Salt, id, members[party].ID, verdict))
-		response = testnetwork.Must(f.api.ListVerdicts(t.Context(), request))
-		if len(response.GetPendingMembers()) != 0 || len(response.GetRefusingMembers()) != expectedRefusingCount {
-			t.Errorf("response after %s is {%v}, expected %d refusing members", verdict, response, expectedRefusingCount)
-		}
+	f.exposeReference(proposer, id, block.VerdictTag(record.Terms.Salt, id, id.Creator, block.VerdictCommit))
+	response := testnetwork.Must(f.api.ListVerdicts(t.Context(), request))
+	if len(response.GetPendingMembers()) != 1 {
+		t.Errorf("response before any approval is {%v}, expected the proposer to be pending", response)
+	}
+
+	f.exposeReference(party, id, block.VerdictTag(record.Terms.Salt, id, members[party].ID, verdict))
+	response = testnetwork.Must(f.api.ListVerdicts(t.Context(), request))
+	if len(response.GetPendingMembers()) != 0 || len(response.GetRefusingMembers()) != expectedRefusingCount {
+		t.Errorf("response after %s is {%v}, expected %d refusing members", verdict, response, expectedRefusingCount)
 	}
 }
