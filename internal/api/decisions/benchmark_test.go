@@ -130,7 +130,7 @@ func BenchmarkMatcher(b *testing.B) {
 			startCPU := readCPUTime()
 			for b.Loop() {
 				for _, stored := range ranges {
-					keys = matcher.AppendKeys(keys[:0], stored)
+					keys = matcher.AppendKeys(keys[:0], &stored.Range)
 				}
 			}
 			b.ReportMetric(float64(readCPUTime()-startCPU)/float64(b.N)/float64(peakDuration), "cores")

@@ -32,7 +32,7 @@ func NewMatcher(self block.MemberID) *Matcher {
 }
 
 // AppendKeys implements refindex.Options.AppendKeys.
-func (m *Matcher) AppendKeys(dst []refindex.BlockKey, stored *block.HashedRange) []refindex.BlockKey {
+func (m *Matcher) AppendKeys(dst []refindex.BlockKey, stored *block.Range) []refindex.BlockKey {
 	start := len(dst)
 	dst = refindex.AppendReferenceAndTagKeys(dst, stored)
 	if len(dst) == start {

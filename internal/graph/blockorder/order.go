@@ -13,8 +13,6 @@ import (
 type Run struct {
 	Range       *Range
 	First, Last uint64
-	// IsOnMainBranch is set only by OrderGroup.
-	IsOnMainBranch bool
 }
 
 // Range is a stored range whose headers are parsed on first use.
@@ -58,29 +56,25 @@ func OrderGroup(view blockstore.View, group blockstore.Group, isSelected func(bl
 	if !containsCreator(group, isSelected) {
 		return nil, nil
 	}
-	runs := make([]Run, len(group.Ranges))
-	for i, stored := range group.Ranges {
-		signed, err := NewRange(view, stored, group.Times[i])
-		if err != nil {
-			return nil, err
-		}
-		runs[i] = Run{
-			Range:          signed,
-			First:          group.HeldThrough[i] + 1,
-			Last:           signed.Last(),
-			IsOnMainBranch: group.Branches[i] == 0,
-		}
+	spans, err := SortGroup(nil, view, group)
+	if err != nil {
+		return nil, err
 	}
-	if len(runs) > 1 {
-		runs = sortCausally(runs)
-	}
-	selected := runs[:0]
-	for _, candidate := range runs {
-		if isSelected(candidate.Range.Creator) {
-			selected = append(selected, candidate)
+	runs, ranges := make([]Run, 0, len(spans)), make([]*Range, len(group.Ranges))
+	for _, span := range spans {
+		index := span.Index
+		if !isSelected(group.Ranges[index].Creator) {
+			continue
 		}
+		if ranges[index] == nil {
+			ranges[index], err = NewRange(view, group.Ranges[index], group.Times[index])
+			if err != nil {
+				return nil, err
+			}
+		}
+		runs = append(runs, Run{ranges[index], span.First, span.Last})
 	}
-	return selected, nil
+	return runs, nil
 }
 
 func containsCreator(group blockstore.Group, isSelected func(block.MemberID) bool) bool {
@@ -90,75 +84,4 @@ func containsCreator(group blockstore.Group, isSelected func(block.MemberID) boo
 		}
 	}
 	return false
-}
-
-// dependency says that the block at sequence follows a block of another run.
-type dependency struct {
-	sequence uint64
-	target   position
-}
-
-// position is a block of runs[index].
-type position struct {
-	index    int
-	sequence uint64
-}
-
-// sortCausally splits and reorders runs so that every block follows its predecessors. Ranges that
-// were merged for catch-up can depend on each other in a cycle, but blocks cannot, so a depth-first
-// search over blocks terminates. The cost is linear in blocks and pointers.
-func sortCausally(runs []Run) []Run {
-	dependencies := findDependencies(runs)
-	ordered := make([]Run, 0, len(runs))
-	emitThrough := func(index int, last uint64) {
-		if remaining := &runs[index]; remaining.First <= last {
-			ordered = append(ordered, *remaining)
-			ordered[len(ordered)-1].Last, remaining.First = last, last+1
-		}
-	}
-	var stack []position
-	for index := range runs {
-		stack = append(stack, position{index, runs[index].Last})
-		for len(stack) > 0 {
-			goal := stack[len(stack)-1]
-			unmet := dependencies[goal.index]
-			if len(unmet) == 0 || unmet[0].sequence > goal.sequence {
-				emitThrough(goal.index, goal.sequence)
-				stack = stack[:len(stack)-1]
-				continue
-			}
-			dependencies[goal.index] = unmet[1:]
-			if target := unmet[0].target; runs[target.index].First <= target.sequence {
-				stack = append(stack, target)
-			}
-		}
-	}
-	return ordered
-}
-
-// findDependencies returns each run's dependencies on the other runs, by ascending sequence.
-func findDependencies(runs []Run) [][]dependency {
-	blockCount := 0
-	for _, r := range runs {
-		blockCount += r.Range.Count
-	}
-	indexByHash := make(map[block.Hash]int, blockCount)
-	for index, r := range runs {
-		for _, hash := range r.Range.Hashes {
-			indexByHash[hash] = index
-		}
-	}
-	dependencies := make([][]dependency, len(runs))
-	for index, r := range runs {
-		add := func(sequence uint64, target block.ID) {
-			if targetIndex, found := indexByHash[target.Hash]; found && targetIndex != index && sequence >= r.First {
-				dependencies[index] = append(dependencies[index], dependency{sequence, position{targetIndex, target.Sequence}})
-			}
-		}
-		add(r.Range.First, r.Range.ParentID())
-		for sequence, pointer := range r.Range.Pointers() {
-			add(sequence, pointer.ID)
-		}
-	}
-	return dependencies
 }

@@ -11,7 +11,6 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -27,18 +26,20 @@ const (
 	// idleInterval is the pause of background indexing when the log has not grown, and busyInterval
 	// when it has. A query first indexes the rest.
 	idleInterval = time.Second
-	busyInterval = 100 * time.Millisecond
+	busyInterval = 400 * time.Millisecond
 	// saveInterval bounds how much of the log is indexed again after a crash.
 	saveInterval = time.Minute
 	// indexStepBytes is how much of the log is indexed per hold of the mutex. This and the following
 	// sizes keep each burst of work near a millisecond: on one core, live ranges wait for it.
-	indexStepBytes = 128 << 10
+	indexStepBytes = 256 << 10
 	// idleFactor keeps background work to a fifth of one core.
 	idleFactor = 4
 	// mergeStepEntries is how many entries a merge copies between two pauses.
 	mergeStepEntries = 2 << 10
 	// defaultMaxPendingEntries bounds the entries in memory, which are sorted and written at once.
 	defaultMaxPendingEntries = 8 << 10
+	// backlogFactor times as many are kept within a backlog, which saves fsyncs and a level or two of merges.
+	backlogFactor = 8
 	// maxQueryIndexing is how long a query indexes a backlog before it gives up.
 	maxQueryIndexing = 2 * time.Second
 )
@@ -59,7 +60,7 @@ type Options struct {
 	View      blockstore.View
 	// AppendKeys appends the keys of the blocks of a range to dst, by ascending sequence. Its result must be a
 	// function of each block's header.
-	AppendKeys func(dst []BlockKey, stored *block.HashedRange) []BlockKey
+	AppendKeys func(dst []BlockKey, stored *block.Range) []BlockKey
 	// IsOverloaded reports whether background indexing should leave the CPU to incoming blocks.
 	IsOverloaded func() bool
 	Logger       *slog.Logger
@@ -77,15 +78,18 @@ type Index struct {
 	mutex sync.Mutex
 	// table is nil after it failed to open or was found corrupt.
 	table *table
-	// heads ends the indexed blocks. It is always at the end of a group.
+	// heads ends the indexed blocks, except for those in mainAdvances. Both are always at the end of a group.
 	heads            blockorder.HeadSet
+	mainAdvances     map[block.MemberID]*mainAdvance
 	reducedHeadCount int
 	// forkReorderingCount is the view's count when the table was last compared with it.
 	forkReorderingCount uint64
-	keyBuffer           []BlockKey
-	scanner             *blockstore.Scanner
-	lastSave            time.Time
-	indexedByteCount    int
+	buffers             groupBuffers
+	// isAtEnd is set if the last step reached the end of the log.
+	isAtEnd          bool
+	scanner          *blockstore.Scanner
+	lastSave         time.Time
+	indexedByteCount int
 }
 
 // Open returns an index and starts to follow the log. Call it before the store receives blocks from neighbors.
@@ -122,6 +126,9 @@ func (x *Index) Close() error {
 }
 
 func (x *Index) save() error {
+	if err := x.updateHeads(); err != nil {
+		return err
+	}
 	// Forks that indexed blocks point to need no head. Doubling the threshold keeps the attempts rare if none does.
 	if len(x.heads) > max(roster.MaxMembers, 2*x.reducedHeadCount) && x.scanner != nil {
 		heads, err := x.options.View.GetFrontierAt(x.scanner.GetPosition(), len(x.heads))
@@ -194,13 +201,20 @@ func (x *Index) step() (isComplete bool, err error) {
 			return false, fmt.Errorf("open index: %w", err)
 		}
 	}
-	if x.table.nextOrdinal-x.table.getSavedCount() >= x.maxPendingEntries || time.Since(x.lastSave) > saveInterval {
+	maxPendingEntries := x.maxPendingEntries
+	if !x.isAtEnd {
+		maxPendingEntries *= backlogFactor
+	}
+	if x.table.nextOrdinal-x.table.getSavedCount() >= maxPendingEntries || time.Since(x.lastSave) > saveInterval {
 		if err := x.save(); err != nil {
 			return false, fmt.Errorf("save index: %w", err)
 		}
 		x.lastSave = time.Now()
 	}
 	if x.scanner == nil {
+		if err := x.updateHeads(); err != nil {
+			return false, err
+		}
 		x.scanner, err = x.options.View.Scan(x.heads.ToFrontier())
 	}
 	if err == nil {
@@ -209,6 +223,7 @@ func (x *Index) step() (isComplete bool, err error) {
 	if err != nil {
 		x.scanner = nil
 	}
+	x.isAtEnd = isComplete
 	return isComplete, err
 }
 
@@ -229,32 +244,6 @@ func (x *Index) indexGroups() (isComplete bool, err error) {
 		}
 	}
 	return false, nil
-}
-
-func (x *Index) indexGroup(group blockstore.Group) error {
-	runs, err := blockorder.OrderGroup(x.options.View, group, func(block.MemberID) bool { return true })
-	// A range of a merged group can be split into many runs.
-	keysByRange := map[*blockorder.Range][]BlockKey{}
-	for _, run := range runs {
-		keys, isKnown := keysByRange[run.Range]
-		if !isKnown {
-			x.keyBuffer = x.options.AppendKeys(x.keyBuffer[:0], run.Range.HashedRange)
-			keys = x.keyBuffer
-		}
-		for ; len(keys) > 0 && keys[0].Sequence <= run.Last; keys = keys[1:] {
-			if keys[0].Sequence >= run.First {
-				x.table.add(keys[0].Key, run.Range.GetID(keys[0].Sequence), run.IsOnMainBranch)
-			}
-		}
-		if run.Last < run.Range.Last() {
-			if !isKnown {
-				keys = slices.Clone(keys)
-			}
-			keysByRange[run.Range] = keys
-		}
-		x.heads.Advance(run.Range.GetID(run.First-1), run.Range.GetID(run.Last))
-	}
-	return err
 }
 
 // load opens the table, or starts anew if it is unreadable or does not describe this log.
@@ -278,7 +267,7 @@ func (x *Index) load() error {
 			return err
 		}
 	}
-	x.scanner = nil
+	x.scanner, x.mainAdvances = nil, map[block.MemberID]*mainAdvance{}
 	x.table, x.heads, x.lastSave = loaded, blockorder.NewHeadSet(loaded.savedHeads), time.Now()
 	return nil
 }

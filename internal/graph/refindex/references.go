@@ -19,7 +19,7 @@ func GetReferenceKey(target block.ID) (key Key) {
 }
 
 // AppendReferenceKeys is Options.AppendKeys for the reference index.
-func AppendReferenceKeys(dst []BlockKey, stored *block.HashedRange) []BlockKey {
+func AppendReferenceKeys(dst []BlockKey, stored *block.Range) []BlockKey {
 	for sequence, pointer := range stored.Pointers() {
 		if pointer.Kind == block.PointerReference {
 			dst = append(dst, BlockKey{sequence, GetReferenceKey(pointer.ID)})

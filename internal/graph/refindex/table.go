@@ -33,8 +33,9 @@ type table struct {
 	// files have consecutive intervals of ordinals, and cover the blocks up to savedHeads.
 	files      []*sortedFile
 	savedHeads block.Frontier
-	// mainSources has each creator's last source whose hash the entries omit, and savedMainSources
-	// the same for the files. The entries are valid only for a store that has these on its main branches.
+	// mainSources has, for each creator, a block that ends the sources whose hashes the entries omit, and
+	// savedMainSources the same for the files. The entries are valid only for a store that has these on its
+	// main branches.
 	mainSources      map[block.MemberID]block.ID
 	savedMainSources block.Frontier
 	// pending holds the later entries by ordinal, up to nextOrdinal. Queries are rare next to
@@ -124,11 +125,7 @@ func (t *table) close() (err error) {
 	return err
 }
 
-func (t *table) add(key Key, source block.ID, isOnMainBranch bool) {
-	if isOnMainBranch {
-		t.mainSources[source.Creator] = source
-		source.Hash = block.Hash{}
-	}
+func (t *table) add(key Key, source block.ID) {
 	t.pending = append(t.pending, entry{key, t.nextOrdinal, source})
 	t.nextOrdinal++
 }
@@ -174,12 +171,24 @@ func sortEntries(entries []entry) []int {
 		high, low uint64
 		index     int
 	}
+	// One counting pass by the leading bits, which are those of a creator, leaves a few dozen entries per sort.
+	const bucketBits = 11
+	var ends [1 << bucketBits]int32
+	for index := range entries {
+		ends[entries[index].key.getWord(0)>>(64-bucketBits)]++
+	}
+	total := int32(0)
+	for bucket, count := range ends {
+		ends[bucket], total = total, total+count
+	}
 	prefixes := make([]prefix, len(entries))
 	for index := range entries {
 		key := &entries[index].key
-		prefixes[index] = prefix{key.getWord(0), key.getWord(wordBytes), index}
+		end := &ends[key.getWord(0)>>(64-bucketBits)]
+		prefixes[*end] = prefix{key.getWord(0), key.getWord(wordBytes), index}
+		*end++
 	}
-	slices.SortFunc(prefixes, func(a, b prefix) int {
+	compare := func(a, b prefix) int {
 		switch {
 		case a.high != b.high:
 			return cmp.Compare(a.high, b.high)
@@ -187,7 +196,12 @@ func sortEntries(entries []entry) []int {
 			return cmp.Compare(a.low, b.low)
 		}
 		return cmp.Or(entries[a.index].key.compare(&entries[b.index].key), a.index-b.index)
-	})
+	}
+	start := int32(0)
+	for _, end := range ends {
+		slices.SortFunc(prefixes[start:end], compare)
+		start = end
+	}
 	indexes := make([]int, len(entries))
 	for position := range prefixes {
 		indexes[position] = prefixes[position].index

@@ -27,7 +27,7 @@ func (k *Key) GetTagBits() (uint64, bool) {
 }
 
 // AppendReferenceAndTagKeys is Options.AppendKeys for an index that serves FindTags too.
-func AppendReferenceAndTagKeys(dst []BlockKey, stored *block.HashedRange) []BlockKey {
+func AppendReferenceAndTagKeys(dst []BlockKey, stored *block.Range) []BlockKey {
 	start := len(dst)
 	dst = AppendReferenceKeys(dst, stored)
 	referenceEnd := len(dst)
