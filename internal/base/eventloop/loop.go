@@ -18,8 +18,8 @@ type Loop interface {
 	// PostAfter runs callback on the loop once delay has passed.
 	PostAfter(delay time.Duration, callback func())
 	// Offload runs job off the loop, concurrently with the loop and with other
-	// jobs, and then runs done on the loop. It is meant for fsync and for long
-	// computations. The caller bounds the number of jobs in flight.
+	// jobs, and then runs done, unless it is nil, on the loop. It is meant for fsync
+	// and for long computations. The caller bounds the number of jobs in flight.
 	Offload(job, done func())
 }
 

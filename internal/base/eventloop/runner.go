@@ -1,22 +1,37 @@
 package eventloop
 
 import (
+	"container/heap"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
+// maxIdleWorkers bounds the goroutines that wait for the next job. A new goroutine would first have to grow its stack.
+const maxIdleWorkers = 8
+
 // Runner is the Loop of a real node: one goroutine and the system clock.
 type Runner struct {
-	mutex   sync.Mutex
-	queue   []func()
-	stopped bool
-	wakeup  chan struct{}
-	active  sync.WaitGroup // the loop goroutine and offloaded jobs
+	mutex  sync.Mutex
+	queue  []func()
+	timers timerHeap
+	// alarm fires at the earliest of timers. The loop waits for it directly, because time.AfterFunc would start a
+	// goroutine, and wake a thread for it, only to wake the loop.
+	alarm     *time.Timer
+	isStopped bool
+	wakeup    chan struct{}
+
+	// jobs is unbuffered, so only an idle worker takes from it.
+	jobs            chan offloadedJob
+	idleWorkerCount atomic.Int32
+	active          sync.WaitGroup // the loop goroutine and the workers
 }
+
+type offloadedJob struct{ run, done func() }
 
 // Start returns a running Runner.
 func Start() *Runner {
-	runner := &Runner{wakeup: make(chan struct{}, 1)}
+	runner := &Runner{wakeup: make(chan struct{}, 1), jobs: make(chan offloadedJob), alarm: time.NewTimer(0)}
 	runner.active.Go(runner.run)
 	return runner
 }
@@ -25,7 +40,10 @@ func Start() *Runner {
 // callback and for offloaded jobs. It must not be called on the loop.
 func (r *Runner) Stop() {
 	r.mutex.Lock()
-	r.stopped = true
+	if !r.isStopped {
+		r.isStopped = true
+		close(r.jobs)
+	}
 	r.mutex.Unlock()
 	r.wake()
 	r.active.Wait()
@@ -37,7 +55,7 @@ func (r *Runner) Now() time.Time { return time.Now() }
 // Post implements Loop.
 func (r *Runner) Post(callback func()) {
 	r.mutex.Lock()
-	if !r.stopped {
+	if !r.isStopped {
 		r.queue = append(r.queue, callback)
 	}
 	r.mutex.Unlock()
@@ -46,20 +64,45 @@ func (r *Runner) Post(callback func()) {
 
 // PostAfter implements Loop.
 func (r *Runner) PostAfter(delay time.Duration, callback func()) {
-	time.AfterFunc(delay, func() { r.Post(callback) })
+	added := &timer{time.Now().Add(delay), callback}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isStopped {
+		return
+	}
+	heap.Push(&r.timers, added)
+	if r.timers[0] == added {
+		r.alarm.Reset(delay)
+	}
 }
 
 // Offload implements Loop.
 func (r *Runner) Offload(job, done func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.stopped {
+	if r.isStopped {
 		return
 	}
-	r.active.Go(func() {
-		job()
-		r.Post(done)
-	})
+	select {
+	case r.jobs <- offloadedJob{job, done}:
+	default:
+		r.active.Go(func() { r.runWorker(offloadedJob{job, done}) })
+	}
+}
+
+func (r *Runner) runWorker(job offloadedJob) {
+	for isOpen := true; isOpen; {
+		job.run()
+		if job.done != nil {
+			r.Post(job.done)
+		}
+		job = offloadedJob{} // An idle worker must not retain the job's buffers.
+		isOpen = r.idleWorkerCount.Add(1) <= maxIdleWorkers
+		if isOpen {
+			job, isOpen = <-r.jobs
+		}
+		r.idleWorkerCount.Add(-1)
+	}
 }
 
 func (r *Runner) wake() {
@@ -70,13 +113,19 @@ func (r *Runner) wake() {
 }
 
 func (r *Runner) run() {
+	defer r.alarm.Stop()
 	var batch []func()
-	for range r.wakeup {
+	for {
+		select {
+		case <-r.wakeup:
+		case <-r.alarm.C:
+			r.queueDueTimers()
+		}
 		r.mutex.Lock()
 		batch, r.queue = r.queue, batch[:0]
-		stopped := r.stopped
+		isStopped := r.isStopped
 		r.mutex.Unlock()
-		if stopped {
+		if isStopped {
 			return
 		}
 		for _, callback := range batch {
@@ -84,4 +133,37 @@ func (r *Runner) run() {
 		}
 		clear(batch)
 	}
+}
+
+func (r *Runner) queueDueTimers() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for now := time.Now(); len(r.timers) > 0; heap.Pop(&r.timers) {
+		if delay := r.timers[0].dueAt.Sub(now); delay > 0 {
+			r.alarm.Reset(delay)
+			return
+		}
+		r.queue = append(r.queue, r.timers[0].callback)
+	}
+}
+
+type timer struct {
+	dueAt    time.Time
+	callback func()
+}
+
+// timerHeap implements heap.Interface, with the earliest timer first.
+type timerHeap []*timer
+
+func (h timerHeap) Len() int           { return len(h) }
+func (h timerHeap) Less(i, j int) bool { return h[i].dueAt.Before(h[j].dueAt) }
+func (h timerHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *timerHeap) Push(added any)    { *h = append(*h, added.(*timer)) }
+
+func (h *timerHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	last := (*h)[lastIndex]
+	(*h)[lastIndex] = nil
+	*h = (*h)[:lastIndex]
+	return last
 }

@@ -101,7 +101,7 @@ func (r *receiptSigner) offloadBatches(batches []*appendBatch, receiptCount int)
 					batch.done(batch.results)
 				}
 			}
-		}, func() {})
+		}, nil)
 	}
 }
 

@@ -70,7 +70,9 @@ func (l *Loop) Offload(job, done func()) {
 			if job(); l.AfterJob != nil {
 				l.AfterJob()
 			}
-			l.PostAfter(l.drawJobDelay(), done)
+			if delay := l.drawJobDelay(); done != nil {
+				l.PostAfter(delay, done)
+			}
 		}
 	})
 }
