@@ -23,6 +23,8 @@ const (
 	windowPeriod = 200 * time.Millisecond
 	// packsPerWindow keeps the source building, the link sending and the node verifying at once.
 	packsPerWindow = 3
+	// A pack is passed on only once it is complete, so on congested links its size is a sibling's lag.
+	congestedPacksPerWindow = 8
 	// A node with one job is bound by its CPU. With more, the window must cover
 	// their rate over the round trip and the steps of both loops.
 	windowBytesPerJob = 20 << 20
@@ -144,8 +146,7 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 		f.startVerification(source, current.packs[current.startedCount])
 	}
 	// One commit per turn of the loop lets steps, and so credit and relayed packs, pass between them.
-	isBlocked := f.options.Store.UnsyncedBytes() >= MaxUnsyncedBytes || isOutside && f.options.Table.IsWaitingForSiblings()
-	if !current.isCommitPosted && current.hasWork() && !isBlocked {
+	if !current.isCommitPosted && current.hasWork() && f.mayCommit(source, now) {
 		current.isCommitPosted = true
 		f.options.Loop.Post(func() {
 			current.isCommitPosted = false
@@ -161,6 +162,18 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 	case now.Sub(current.progressAt) > fetchTimeout, f.mustYield(current):
 		f.endFetch(source, now)
 	}
+}
+
+// mayCommit reports whether the disk, and for a pack from outside a sibling, keeps up with the earlier packs.
+func (f *Fetcher) mayCommit(source *Source, now time.Time) bool {
+	if f.options.Store.UnsyncedBytes() >= MaxUnsyncedBytes {
+		return false
+	}
+	if source.neighbor.IsSibling() {
+		return true
+	}
+	f.options.Table.UpdateFollowers(now)
+	return !f.options.Table.IsWaitingForSiblings()
 }
 
 // hasWork reports whether commitNext can proceed.
@@ -238,8 +251,12 @@ func (f *Fetcher) grantCredit(source *Source, credit int64) {
 		return
 	}
 	current.credit += credit
+	packCount := int64(packsPerWindow)
+	if f.options.Table.IsCongested(f.options.Loop.Now()) {
+		packCount = congestedPacksPerWindow
+	}
 	source.link.Send(wire.Append(nil, &wire.FetchCredit{
-		FetchID: current.id, Credit: uint64(credit), PackBytes: uint64(current.window / packsPerWindow),
+		FetchID: current.id, Credit: uint64(credit), PackBytes: uint64(current.window / packCount),
 	}))
 }
 

@@ -11,6 +11,8 @@ const (
 	// maxFollowerLag is how far a node runs ahead of both siblings. It covers a pack's way to a busy sibling, and that
 	// sibling's advertisement.
 	maxFollowerLag = 700 * time.Millisecond
+	// congestedFollowerLag is that lead on congested links, in the mesh's traffic. A busy node adds its own delay.
+	congestedFollowerLag = 250 * time.Millisecond
 	// maxFollowerWait bounds the wait for siblings that hang, or that have a backlog of their own.
 	maxFollowerWait = 2500 * time.Millisecond
 )
@@ -33,17 +35,25 @@ type timedTotal struct {
 // blocks that it has held for a while. One faulty sibling never causes that.
 func (t *Table) IsWaitingForSiblings() bool { return t.followers.isWaiting }
 
-func (t *Table) updateFollowers(now time.Time) {
+// UpdateFollowers updates IsWaitingForSiblings. Call it before each pack from outside.
+func (t *Table) UpdateFollowers(now time.Time) {
 	state := &t.followers
 	var total uint64
 	for index := range t.creators {
 		total += t.creators[index].committed
 	}
-	state.totals = append(state.totals, timedTotal{total, now})
+	if len(state.totals) == 0 || now.Sub(state.totals[len(state.totals)-1].at).Abs() >= maxFollowerLag/16 {
+		state.totals = append(state.totals, timedTotal{total, now})
+	}
 	for len(state.totals) > 1 && now.Sub(state.totals[1].at).Abs() >= maxFollowerLag {
 		state.totals = state.totals[1:]
 	}
 	recentCount := total - min(state.totals[0].total, total)
+	if t.IsCongested(now) {
+		// A window of packs commits in an instant, but crosses a slow link to the sibling in seconds.
+		lag := congestedFollowerLag + time.Duration(extensionPerDelay*t.load.ownDelay)*time.Millisecond
+		recentCount = min(recentCount, uint64(t.load.blocksPerSecond*lag.Seconds()))
+	}
 	behindCount := 0
 	for _, neighbor := range t.neighbors {
 		if neighbor.isSibling && neighbor.hasAnnounced && neighbor.Deficit() > recentCount+minBacklogBlocks {

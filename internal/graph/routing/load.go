@@ -54,10 +54,10 @@ type load struct {
 	// isLiveSuspended means that the backlog is spread over many creators. The node then takes packs only.
 	isLiveSuspended bool
 	// switchedAt is when isLiveSuspended last changed. A suspension lasts at least for suspension.
-	switchedAt  time.Time
-	suspension  time.Duration
-	isFetching  bool
-	congestedAt time.Time
+	switchedAt                    time.Time
+	suspension                    time.Duration
+	isFetching, isSiblingFetching bool
+	congestedAt                   time.Time
 }
 
 // ComputeLiveGap returns MaxLiveGap, scaled to the mesh's block rate. A fixed gap would make an
@@ -83,8 +83,11 @@ func (t *Table) IsBehind() bool {
 // IsLiveSuspended reports that the node takes packs only.
 func (t *Table) IsLiveSuspended() bool { return t.load.isLiveSuspended }
 
-// SetFetching reports whether packs are arriving. Suspended subscriptions resume only after the last.
-func (t *Table) SetFetching(isFetching bool) { t.load.isFetching = isFetching }
+// SetFetching reports whether packs are arriving, and whether a sibling fetches them for the organization. Suspended
+// subscriptions resume only after the last pack, and after that sibling's: they would take every block a second time.
+func (t *Table) SetFetching(isFetching, isSiblingFetching bool) {
+	t.load.isFetching, t.load.isSiblingFetching = isFetching, isSiblingFetching
+}
 
 // SetOwnDelay reports how much longer than an unloaded node this one holds a range, and whether it lags behind its
 // siblings. Both add to the distances that the node advertises, so traffic avoids it, which also relieves it. The
@@ -156,7 +159,7 @@ func (t *Table) measureLoad(now time.Time) (wasDue bool) {
 // updateBacklog decides whether the node takes blocks live or in packs. A single peer cannot suspend subscriptions,
 // since it can advertise anything.
 func (t *Table) updateBacklog(now time.Time) {
-	t.updateFollowers(now)
+	t.UpdateFollowers(now)
 	t.updateCongestion(now)
 	state, gap := &t.load, t.getLiveGap()
 	overdueGap := min(max(uint64(state.blocksPerSecond*suspensionDelay.Seconds()/2), minBacklogBlocks), gap/2)
@@ -176,7 +179,8 @@ func (t *Table) updateBacklog(now time.Time) {
 	}
 	isOverloaded := t.isTrusted(isAhead) || t.IsCongested(now) || t.followers.isWaiting
 	if state.isLiveSuspended {
-		if elapsed >= state.suspension && !isOverloaded && (!state.isFetching || !state.hasBacklog) {
+		expectsPacks := state.isFetching && state.hasBacklog || state.isSiblingFetching
+		if elapsed >= state.suspension && !isOverloaded && !expectsPacks {
 			t.resumeSubscriptions(now)
 		}
 		return

@@ -102,7 +102,7 @@ func (t *Table) updateCongestion(now time.Time) {
 			t.load.congestedAt = queue.slowPackAt
 		}
 	}
-	if hasQueue && recentCount >= 2 && t.isTrusted(wasRecent) {
+	if hasQueue && recentCount >= 2 && t.isTrusted(wasRecent) || t.IsCongested(now) && t.followers.isWaiting {
 		t.load.congestedAt = now
 	}
 }
