@@ -41,10 +41,13 @@ fetch, and the honest backlog behind it never arrived. The next requests now lea
 
 ## Tips
 
-A tip to a block that another node defers makes an honest block wait for a fetch by hash at each hop. The first version
-let tips run an eighth of the base ahead, and then follow most peers. Tips now stop at 1 MiB beyond the member's rate
-and follow what most peers held 2 s earlier. With nine simulated organizations and a flood, the worst honest visibility was the
-same either way (248 and 263 ms, against 101 ms without the flood). The second rule stays because it leaves a sponsor far less to pay.
+A tip to a block that another node defers makes an honest block wait for a fetch by hash at each hop.
+
+| Rule for a member that exceeds its rate | Result |
+|---|---|
+| Tips run an eighth of the base ahead, and then follow most peers | Honest blocks depend on the first eighth of a flood. Worst honest visibility with nine simulated organizations: 248 ms, against 101 ms without the flood |
+| From 1 MiB on, tips follow what most peers held 2 s earlier | 263 ms: no gain where CPU time is free. And a member without a majority of peers behind it, as in a network of two, is not witnessed after an import |
+| From 1/512 of the base on, tips wait 2 s; from an eighth on, they also follow most peers | **Chosen.** Not measured by itself |
 
 ## Limits
 
