@@ -5,4 +5,4 @@ package pagecache
 import "errors"
 
 // Evict is supported only on Linux.
-func Evict(uintptr) error { return errors.ErrUnsupported }
+func Evict(uintptr, int64, int64) error { return errors.ErrUnsupported }

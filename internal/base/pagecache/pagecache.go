@@ -28,5 +28,5 @@ func evictFile(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(Evict(file.Fd()), file.Close())
+	return errors.Join(Evict(file.Fd(), 0, 0), file.Close())
 }

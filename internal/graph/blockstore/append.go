@@ -13,9 +13,10 @@ const (
 	recentSegmentCount = 2
 	// A group of at least bulkGroupBlockCount blocks is a pack of a backlog.
 	bulkGroupBlockCount = 1 << 14
-	// logGrowthBytes of zeros follow a small write that extends the log, so that
-	// the next fsyncs need not write the file's size and extents too.
-	logGrowthBytes = 256 << 10
+	// logGrowthBytes of zeros follow a small write that extends the log, so that the next fsyncs need not allocate
+	// blocks and commit the file system's journal. A tick at peak writes a tenth of that.
+	logGrowthBytes     = 512 << 10
+	maxSmallWriteBytes = logGrowthBytes / 4
 )
 
 // Append adds a causally closed group atomically and exposes it in Committed.
@@ -80,6 +81,7 @@ func (s *Store) commitGroup(group []*block.HashedRange, headers []recordHeader, 
 		s.buffer = s.files.appendHeader(s.buffer, logFile)
 	}
 	s.versions[committedLevel]++
+	s.lastStoredAt = headers[0].storedAt
 	active.hasBulkGroup = active.hasBulkGroup || isBulk
 	for i, hashed := range group {
 		d := describeRange(headers[i], active.size, hashed)
@@ -132,12 +134,14 @@ func (s *Store) Flush() error {
 	s.buffer = s.buffer[:0]
 	s.unsynced.addSegment(active, s.journalBuffer)
 	s.journalBuffer = s.journalBuffer[:0]
+	s.unsynced.heads = slices.Grow(s.unsynced.heads, len(s.dirtyBranches))
 	for _, dirty := range s.dirtyBranches {
 		dirty.isDirty = false
 		s.unsynced.heads = append(s.unsynced.heads, headUpdate{dirty, dirty.heads[committedLevel]})
 	}
 	s.dirtyBranches = s.dirtyBranches[:0]
 	s.unsynced.end, s.unsynced.appendedBytes = s.ends[committedLevel], s.appendedBytes
+	s.unsynced.storedAt = s.lastStoredAt
 	return nil
 }
 
@@ -150,9 +154,14 @@ func (s *Store) writeBuffer(active *segment) error {
 		active.log = file
 	}
 	data, end := s.buffer, int64(active.size)
-	if end > active.logFileSize && len(data) < logGrowthBytes/8 && active.ending == nil {
+	if end > active.logFileSize && len(data) < maxSmallWriteBytes && active.ending == nil {
+		if s.zeros == nil {
+			s.zeros = make([]byte, maxSmallWriteBytes+min(logGrowthBytes, s.segmentBytes))
+		}
 		active.logFileSize = min(end+logGrowthBytes, s.segmentBytes)
-		data = append(slices.Clip(data), make([]byte, active.logFileSize-end)...)
+		data = s.zeros[:int64(len(data))+active.logFileSize-end]
+		copy(data, s.buffer)
+		defer clear(data[:len(s.buffer)])
 	}
 	_, err := active.log.WriteAt(data, end-int64(len(s.buffer)))
 	return err

@@ -238,6 +238,12 @@ func (f *fileSet) acquireHandle(key handleKey) (*readHandle, error) {
 	return handle, nil
 }
 
+func (f *fileSet) releaseHandle(handle *readHandle) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	handle.release()
+}
+
 // readAt fills dst. Bytes past the end of the file, or of a missing file, read
 // as zeros and so fail their checksum like any other loss.
 func (f *fileSet) readAt(id fileID, dst []byte, offset int64, pattern accessPattern) error {
@@ -249,9 +255,7 @@ func (f *fileSet) readAt(id fileID, dst []byte, offset int64, pattern accessPatt
 		return fmt.Errorf("open %s: %w", id, err)
 	}
 	count, err := handle.file.ReadAt(dst, offset)
-	f.mu.Lock()
-	handle.release()
-	f.mu.Unlock()
+	f.releaseHandle(handle)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return fmt.Errorf("read %d bytes of %s at offset %d: %w", len(dst), id, offset, err)
 	}

@@ -316,6 +316,7 @@ func (s *Store) readLog(dst []byte, from position, pattern accessPattern) error 
 	if len(dst) == 0 {
 		return nil
 	}
+	s.evictions.recordRead(from)
 	return s.files.readAt(fileID{from.segment, logFile}, dst, int64(from.offset), pattern)
 }
 

@@ -14,8 +14,9 @@ const (
 
 // metadataWork is a journal to sync and, if isEnded, its segment to seal.
 type metadataWork struct {
-	segment *segment
-	isEnded bool
+	segment     *segment
+	journalSize int64
+	isEnded     bool
 }
 
 // queueMetadata returns the length of dueMetadata. The caller holds syncMu.
@@ -25,7 +26,7 @@ func (s *Store) queueMetadata(synced []segmentWork) (dueCount int) {
 	for _, item := range synced {
 		if target := item.segment; item.isEnded || target.journalSize-target.queuedJournalSize >= journalSyncBytes {
 			target.queuedJournalSize = target.journalSize
-			s.dueMetadata = append(s.dueMetadata, metadataWork{target, item.isEnded})
+			s.dueMetadata = append(s.dueMetadata, metadataWork{target, target.journalSize, item.isEnded})
 		}
 	}
 	return len(s.dueMetadata)
@@ -49,6 +50,7 @@ func (s *Store) SyncMetadata() error {
 			err = s.sealSegment(item.segment)
 		} else {
 			err = item.segment.syncJournal()
+			evictPages(item.segment.journal, 0, item.journalSize) // only recovery reads it
 		}
 		if err != nil {
 			return s.recordFailure(err)
@@ -65,7 +67,7 @@ func (s *Store) sealSegment(ended *segment) error {
 	if err := s.writeMetadata(ended); err != nil {
 		return err
 	}
-	s.recyclePageCache(ended)
+	s.recycleBulkPages(ended)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	ended.isSealed = true

@@ -76,6 +76,7 @@ type Store struct {
 	files               *fileSet
 	directories         *directoryCache
 	samples             sampleCache
+	evictions           evictionQueue
 	networkID           block.Hash
 	segmentBytes        int64
 	localBytes          int64
@@ -110,6 +111,8 @@ type Store struct {
 	active        *segment
 	planner       planner
 	journalBuffer []byte
+	zeros         []byte // pads a write that extends the log
+	lastStoredAt  int64
 	dirtyBranches []*branch
 
 	// cachedBulk lists the sealed segments of backlogs that are still cached. Guarded by sealMu.

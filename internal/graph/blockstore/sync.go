@@ -8,6 +8,7 @@ type syncWork struct {
 	heads         []headUpdate
 	end           position
 	appendedBytes int64
+	storedAt      int64 // of the last group
 }
 
 type segmentWork struct {
@@ -66,6 +67,7 @@ func (s *Store) syncFlushedGroups() (dueCount int, err error) {
 		}
 	}
 	s.advanceDurable(&work)
+	s.recycleLivePages(&work)
 	return s.queueMetadata(work.segments), nil
 }
 

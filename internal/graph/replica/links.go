@@ -50,6 +50,18 @@ func (s *linkSet) partition() (siblings, peers []*connection) {
 	return siblings, peers
 }
 
+// isNeighborAway reports whether a link has closed recently and not reopened. Its neighbor will fetch what it misses.
+func (s *linkSet) isNeighborAway(now time.Time) bool {
+	// A longer absence may be for good, and its backlog soon exceeds the page cache.
+	const maxAbsence = 10 * time.Minute
+	for _, closedAt := range s.closedAt {
+		if now.Sub(closedAt) < maxAbsence {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *linkSet) hasPeer() bool {
 	return slices.ContainsFunc(s.open, func(open *connection) bool { return !open.neighbor.IsSibling() })
 }

@@ -99,6 +99,9 @@ func (r *Replica) runHeartbeat() {
 	r.forks.convictStoredForks()
 	r.restorer.restoreDamage()
 	r.restorer.scrub()
+	if r.links.isNeighborAway(r.options.Loop.Now()) {
+		r.options.Store.KeepCached()
+	}
 	r.trigger.Fire()
 	r.options.Loop.PostAfter(heartbeatInterval, r.runHeartbeat)
 }
