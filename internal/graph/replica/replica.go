@@ -63,10 +63,9 @@ type Options struct {
 // Replica is the mesh's network.Handler. Its exported methods are safe for concurrent use.
 type Replica struct {
 	options Options
-	view    blockstore.View // committed
-	// trigger starts a tick, and siblingTrigger reads the siblings' frames between ticks.
-	trigger, siblingTrigger *eventloop.Trigger
-	tips                    *tipSelector
+	view    blockstore.View    // committed
+	trigger *eventloop.Trigger // starts a tick
+	tips    *tipSelector
 
 	status           atomic.Pointer[Status]
 	isPauseRequested atomic.Bool
@@ -137,8 +136,7 @@ func (r *Replica) createComponents() {
 	settings := r.options.Roster.Settings()
 	r.pacing.maxInterval = r.options.FlushInterval
 	r.pacing.setActiveCreators(0)
-	r.trigger = eventloop.NewTrigger(loop, r.pacing.getInterval(), r.startTick)
-	r.siblingTrigger = eventloop.NewTrigger(loop, 0, r.handleSiblingFrames)
+	r.trigger = eventloop.NewTrigger(loop, r.pacing.getInterval(), r.ticker.startTick)
 	r.tips = newTipSelector(r.options.Random, r.startedAt)
 	r.gate = causal.NewGate(r.view, settings.MaxGroupBytes)
 	r.barred.view = r.view
@@ -154,6 +152,10 @@ func (r *Replica) createComponents() {
 		Quotas: r.quotas, Self: self, JobLimit: r.options.PackJobLimit, Logger: logger,
 	})
 	r.syncer = &syncer{loop: loop, store: store, onSync: func() { r.hasChanged = true }, onFailure: r.fail}
+	r.ticker = ticker{
+		host: r, loop: loop, links: r.links, table: r.table, ingester: r.ingester, syncer: r.syncer, pacing: &r.pacing,
+		trigger: r.trigger, siblingTrigger: eventloop.NewTrigger(loop, 0, r.ticker.handleSiblingFrames),
+	}
 	r.restorer = &restorer{
 		loop: loop, store: store, registry: r.registry, table: r.table, links: r.links, logger: logger,
 		// Pending ranges may point into what was restored.

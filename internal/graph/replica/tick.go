@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/graph/routing"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 )
@@ -23,8 +25,28 @@ const (
 	continuousTickCount = 4
 )
 
-// ticker is the state of the ticks.
+// tickHost does the work that a ticker schedules.
+type tickHost interface {
+	receiveFromLinks(isSiblingsOnly bool, now time.Time)
+	sendToLinks(isSiblings, isTick bool, now time.Time) (isBusy bool)
+	maintainRoutes(now time.Time)
+	commitAndServe(now time.Time) (isBusy bool)
+	needsMaintenance() bool
+	isStopped() bool
+}
+
+// ticker decides when the phases of a tick run.
 type ticker struct {
+	host     tickHost
+	loop     eventloop.Loop
+	links    *linkSet
+	table    *routing.Table
+	ingester *ingester
+	syncer   *syncer
+	pacing   *pacing
+	// trigger starts a tick, and siblingTrigger reads the siblings' frames between ticks.
+	trigger, siblingTrigger *eventloop.Trigger
+
 	number uint64
 	// isWaiting is set between the phases.
 	isWaiting    bool
@@ -54,6 +76,151 @@ func (t *ticker) recordActivity(hasRanges bool, interval time.Duration, now time
 	t.isContinuous = t.isContinuous || t.streak >= continuousTickCount
 }
 
+// tickForOwnRange moves the tick to a publication, since every path of a block starts there.
+func (t *ticker) tickForOwnRange() {
+	now := t.loop.Now()
+	if t.mayTickEarly() && now.Sub(t.movedAt).Abs() >= t.pacing.getInterval()/2 {
+		t.movedAt = now
+		t.trigger.RunNow()
+	}
+}
+
+// mayTickEarly is false on a saturated node, where a further tick would only delay the next.
+func (t *ticker) mayTickEarly() bool { return !t.host.isStopped() && !t.pacing.isSaturated() }
+
+func (t *ticker) handleSiblingFrames() {
+	if t.mayTickEarly() {
+		now := t.loop.Now()
+		t.host.receiveFromLinks(true, now)
+		switch {
+		case t.findSiblingTickNumber() > t.number:
+			t.trigger.RunNow()
+			return
+		case t.isWaiting && !t.isSiblingAwaited():
+			t.finishTick(now)
+		case !t.isContinuous && t.ingester.hasStagedOwnRange():
+			t.tickForOwnRange()
+		}
+	}
+	t.trigger.Fire()
+}
+
+// findSiblingTickNumber returns the highest tick that a nearby sibling has started.
+func (t *ticker) findSiblingTickNumber() (number uint64) {
+	for _, open := range t.links.open {
+		if open.isNearbySibling() {
+			number = max(number, open.tickNumber)
+		}
+	}
+	return number
+}
+
+// isSiblingAwaited reports whether a sibling that joined the previous tick has not yet joined this one.
+func (t *ticker) isSiblingAwaited() bool {
+	for _, open := range t.links.open {
+		if open.isNearbySibling() && open.neighbor.IsTicking() && open.tickNumber+1 == t.number {
+			return true
+		}
+	}
+	return false
+}
+
+// startTick runs the first phase.
+func (t *ticker) startTick() {
+	if t.isWaiting {
+		t.finishTick(t.loop.Now())
+	}
+	if t.host.isStopped() {
+		return
+	}
+	now := t.loop.Now()
+	t.host.receiveFromLinks(false, now)
+	t.number = max(t.number+1, t.findSiblingTickNumber())
+	t.recordActivity(t.ingester.takeActivity(), t.pacing.getInterval(), now)
+	t.table.DetectSilence(t.trigger.GetLateness() > siblingTimeout || t.hasUnread, now)
+	t.ingester.admitStaged(now)
+	t.host.maintainRoutes(now)
+	if t.isContinuous {
+		t.host.sendToLinks(true, true, now)
+	}
+	if !t.isContinuous || t.hasUnread || t.pacing.isSaturated() || !t.isSiblingAwaited() {
+		t.finishTick(now)
+		return
+	}
+	t.isWaiting, t.workDuration = true, t.loop.Now().Sub(now)
+	number := t.number
+	t.loop.PostAfter(siblingTimeout, func() {
+		if t.isWaiting && t.number == number && !t.host.isStopped() {
+			now := t.loop.Now()
+			t.host.receiveFromLinks(true, now)
+			t.finishTick(now)
+		}
+	})
+}
+
+// finishTick runs the second phase. startedAt is when the loop began the work that is not yet in workDuration.
+func (t *ticker) finishTick(startedAt time.Time) {
+	t.isWaiting = false
+	if t.isContinuous {
+		// The peers need not wait for the store. What the commit adds for them goes with the next tick.
+		t.ingester.admitStaged(startedAt)
+		t.host.sendToLinks(false, true, startedAt)
+	}
+	isBusy := t.host.commitAndServe(startedAt)
+	if t.host.isStopped() {
+		return
+	}
+	if !t.isContinuous {
+		isBusy = t.host.sendToLinks(true, true, startedAt) || isBusy
+		isBusy = t.host.sendToLinks(false, true, startedAt) || isBusy
+	}
+	t.syncer.start()
+	now := t.loop.Now()
+	t.pacing.recordTick(t.trigger.GetLateness(), t.workDuration+now.Sub(startedAt), now)
+	t.trigger.SetInterval(t.pacing.getInterval())
+	t.workDuration = 0
+	t.scheduleNextStep(isBusy)
+}
+
+// runExtraStep reads on between ticks. It neither waits for the siblings nor makes them tick.
+func (t *ticker) runExtraStep() {
+	t.isExtraPosted = false
+	if t.host.isStopped() {
+		return
+	}
+	now := t.loop.Now()
+	t.host.receiveFromLinks(false, now)
+	isBusy := t.host.commitAndServe(now)
+	if t.host.isStopped() {
+		return
+	}
+	t.host.sendToLinks(true, false, now)
+	t.host.sendToLinks(false, false, now)
+	t.syncer.start()
+	t.scheduleNextStep(isBusy)
+}
+
+func (t *ticker) scheduleNextStep(isBusy bool) {
+	if t.hasUnread && !t.isExtraPosted {
+		t.isExtraPosted = true
+		t.loop.Post(t.runExtraStep)
+	}
+	switch {
+	case t.isContinuous || t.hasUnread:
+		t.trigger.Fire()
+	case (isBusy || t.host.needsMaintenance() || t.table.HasDeadlines()) && !t.isPollScheduled:
+		t.isPollScheduled = true
+		t.loop.PostAfter(pollInterval, func() {
+			t.isPollScheduled = false
+			t.trigger.Fire()
+		})
+	}
+	t.hasUnread = false
+}
+
+func (r *Replica) needsMaintenance() bool { return r.hasChanged }
+func (r *Replica) isStopped() bool        { return r.hasFailed }
+
 // Publish submits a signed range of the organization's own chain. It leaves for the siblings at once, whatever this
 // node lacks. Here it is verified and gated like any other and may be dropped, so the caller publishes it again if
 // the store's own head does not advance.
@@ -67,161 +234,17 @@ func (r *Replica) Publish(signed block.Range) {
 		if err := r.ingester.stageRange(nil, signed); err != nil {
 			r.links.reject(nil, err)
 		}
-		r.tickForOwnRange()
+		r.ticker.tickForOwnRange()
 	})
-}
-
-// tickForOwnRange moves the tick to a publication, since every path of a block starts there.
-func (r *Replica) tickForOwnRange() {
-	now := r.options.Loop.Now()
-	if r.mayTickEarly() && now.Sub(r.ticker.movedAt).Abs() >= r.pacing.getInterval()/2 {
-		r.ticker.movedAt = now
-		r.trigger.RunNow()
-	}
 }
 
 // HandleReadable implements network.Handler.
 func (r *Replica) HandleReadable(link network.Link) {
 	if link.Peer().Member == r.options.Self.Member {
-		r.siblingTrigger.Fire()
+		r.ticker.siblingTrigger.Fire()
 	} else {
 		r.trigger.Fire()
 	}
-}
-
-// mayTickEarly is false on a saturated node, where a further tick would only delay the next.
-func (r *Replica) mayTickEarly() bool { return !r.hasFailed && !r.pacing.isSaturated() }
-
-func (r *Replica) handleSiblingFrames() {
-	if r.mayTickEarly() {
-		now := r.options.Loop.Now()
-		r.receiveFromLinks(true, now)
-		switch {
-		case r.findSiblingTickNumber() > r.ticker.number:
-			r.trigger.RunNow()
-			return
-		case r.ticker.isWaiting && !r.isSiblingAwaited():
-			r.finishTick(now)
-		case !r.ticker.isContinuous && r.ingester.hasStagedOwnRange():
-			r.tickForOwnRange()
-		}
-	}
-	r.trigger.Fire()
-}
-
-// findSiblingTickNumber returns the highest tick that a nearby sibling has started.
-func (r *Replica) findSiblingTickNumber() (number uint64) {
-	for _, open := range r.links.open {
-		if open.isNearbySibling() {
-			number = max(number, open.tickNumber)
-		}
-	}
-	return number
-}
-
-// isSiblingAwaited reports whether a sibling that joined the previous tick has not yet joined this one.
-func (r *Replica) isSiblingAwaited() bool {
-	for _, open := range r.links.open {
-		if open.isNearbySibling() && open.neighbor.IsTicking() && open.tickNumber+1 == r.ticker.number {
-			return true
-		}
-	}
-	return false
-}
-
-// startTick runs the first phase.
-func (r *Replica) startTick() {
-	if r.ticker.isWaiting {
-		r.finishTick(r.options.Loop.Now())
-	}
-	if r.hasFailed {
-		return
-	}
-	now, state := r.options.Loop.Now(), &r.ticker
-	r.receiveFromLinks(false, now)
-	state.number = max(state.number+1, r.findSiblingTickNumber())
-	state.recordActivity(r.ingester.takeActivity(), r.pacing.getInterval(), now)
-	r.table.DetectSilence(r.trigger.GetLateness() > siblingTimeout || state.hasUnread, now)
-	r.ingester.admitStaged(now)
-	r.maintainRoutes(now)
-	if state.isContinuous {
-		r.sendToLinks(true, true, now)
-	}
-	if !state.isContinuous || state.hasUnread || r.pacing.isSaturated() || !r.isSiblingAwaited() {
-		r.finishTick(now)
-		return
-	}
-	state.isWaiting, state.workDuration = true, r.options.Loop.Now().Sub(now)
-	number := state.number
-	r.options.Loop.PostAfter(siblingTimeout, func() {
-		if state.isWaiting && state.number == number && !r.hasFailed {
-			now := r.options.Loop.Now()
-			r.receiveFromLinks(true, now)
-			r.finishTick(now)
-		}
-	})
-}
-
-// finishTick runs the second phase. startedAt is when the loop began the work that is not yet in workDuration.
-func (r *Replica) finishTick(startedAt time.Time) {
-	state := &r.ticker
-	state.isWaiting = false
-	if state.isContinuous {
-		// The peers need not wait for the store. What the commit adds for them goes with the next tick.
-		r.ingester.admitStaged(startedAt)
-		r.sendToLinks(false, true, startedAt)
-	}
-	isBusy := r.commitAndServe(startedAt)
-	if r.hasFailed {
-		return
-	}
-	if !state.isContinuous {
-		isBusy = r.sendToLinks(true, true, startedAt) || isBusy
-		isBusy = r.sendToLinks(false, true, startedAt) || isBusy
-	}
-	r.syncer.start()
-	now := r.options.Loop.Now()
-	r.pacing.recordTick(r.trigger.GetLateness(), state.workDuration+now.Sub(startedAt), now)
-	r.trigger.SetInterval(r.pacing.getInterval())
-	state.workDuration = 0
-	r.scheduleNextStep(isBusy)
-}
-
-// runExtraStep reads on between ticks. It neither waits for the siblings nor makes them tick.
-func (r *Replica) runExtraStep() {
-	r.ticker.isExtraPosted = false
-	if r.hasFailed {
-		return
-	}
-	now := r.options.Loop.Now()
-	r.receiveFromLinks(false, now)
-	isBusy := r.commitAndServe(now)
-	if r.hasFailed {
-		return
-	}
-	r.sendToLinks(true, false, now)
-	r.sendToLinks(false, false, now)
-	r.syncer.start()
-	r.scheduleNextStep(isBusy)
-}
-
-func (r *Replica) scheduleNextStep(isBusy bool) {
-	state := &r.ticker
-	if state.hasUnread && !state.isExtraPosted {
-		state.isExtraPosted = true
-		r.options.Loop.Post(r.runExtraStep)
-	}
-	switch {
-	case state.isContinuous || state.hasUnread:
-		r.trigger.Fire()
-	case (isBusy || r.hasChanged || r.table.HasDeadlines()) && !state.isPollScheduled:
-		state.isPollScheduled = true
-		r.options.Loop.PostAfter(pollInterval, func() {
-			state.isPollScheduled = false
-			r.trigger.Fire()
-		})
-	}
-	state.hasUnread = false
 }
 
 // sendTick ends a tick's frame. It tells the neighbor when to expect the next, so that it notices a stall.
