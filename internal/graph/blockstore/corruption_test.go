@@ -39,17 +39,7 @@ func requireFullRepair(t *testing.T, m *model, fileSystem vfs.FS, original snaps
 		t.Fatal("Check changed the files")
 	}
 	store := openStore(t, fileSystem, corruptionSegmentBytes)
-	if count := m.countGroups(t, store.Durable()); count != len(m.groups) {
-		t.Fatalf("%d of %d groups remain", count, len(m.groups))
-	}
-	for _, group := range m.groups {
-		expected := group[0]
-		stored, err := store.Durable().ReadRange(expected.LastID())
-		isReported := errors.Is(err, ErrCorrupt) && len(store.Damage()) > 0
-		if !isReported && (err != nil || !bytes.Equal(stored.AppendEncoding(nil), expected.AppendEncoding(nil))) {
-			t.Fatalf("range %s was read wrongly, with error %v and damage %v", expected.LastID(), err, store.Damage())
-		}
-	}
+	m.requireNoWrongRead(t, store)
 	// A segment's manifest and index are rebuilt only once the segments before it are intact.
 	for range 2 {
 		requireNoError(t, store.Scrub(math.MaxInt64))
@@ -67,6 +57,21 @@ func requireFullRepair(t *testing.T, m *model, fileSystem vfs.FS, original snaps
 		}
 	}
 	return report.Problems
+}
+
+func (m *model) requireNoWrongRead(t *testing.T, store *Store) {
+	t.Helper()
+	if count := m.countGroups(t, store.Durable()); count != len(m.groups) {
+		t.Fatalf("%d of %d groups remain", count, len(m.groups))
+	}
+	for _, group := range m.groups {
+		expected := group[0]
+		stored, err := store.Durable().ReadRange(expected.LastID())
+		isReported := errors.Is(err, ErrCorrupt) && len(store.Damage()) > 0
+		if !isReported && (err != nil || !bytes.Equal(stored.AppendEncoding(nil), expected.AppendEncoding(nil))) {
+			t.Fatalf("range %s was read wrongly, with error %v and damage %v", expected.LastID(), err, store.Damage())
+		}
+	}
 }
 
 func requireReportAndRepair(t *testing.T, m *model, fileSystem vfs.FS, original snapshot) {
@@ -88,6 +93,18 @@ func (m *model) requireAllBlocks(t *testing.T, view View) {
 	}
 }
 
+// requireDetection checks that a damaged store loses no group, and has rebuilt or reported a file after a scrub.
+func requireDetection(t *testing.T, m *model, fileSystem vfs.FS, original snapshot) {
+	t.Helper()
+	store := openStore(t, fileSystem, corruptionSegmentBytes)
+	defer store.Close()
+	m.requireNoWrongRead(t, store)
+	requireNoError(t, store.Scrub(math.MaxInt64))
+	if len(store.Damage()) == 0 && !maps.EqualFunc(takeSnapshot(fileSystem), original, bytes.Equal) {
+		t.Fatal("the scrub has neither restored the files nor reported damage")
+	}
+}
+
 func TestOneFlippedBitIsReportedAndRepaired(t *testing.T) {
 	m := newModel(11, 18)
 	original := takeModelSnapshot(t, m)
@@ -97,10 +114,15 @@ func TestOneFlippedBitIsReportedAndRepaired(t *testing.T) {
 	for name, data := range original {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for offset := 0; offset < len(data); offset += 23 {
+			for offset := range data {
 				fileSystem := original.restore(t)
 				flipBit(t, fileSystem, name, 8*offset+offset%8)
-				requireReportAndRepair(t, m, fileSystem, original)
+				// A repair rewrites whole files, so it hardly depends on the offset. Detection does.
+				if offset%23 == 0 {
+					requireReportAndRepair(t, m, fileSystem, original)
+				} else {
+					requireDetection(t, m, fileSystem, original)
+				}
 			}
 		})
 	}
@@ -110,7 +132,7 @@ func TestEightRandomFlippedBitsAreRepaired(t *testing.T) {
 	m, random := newModel(12, 25), rand.New(rand.NewPCG(12, 0))
 	original := takeModelSnapshot(t, m)
 	names := original.listNames()
-	for range 60 {
+	for range 300 {
 		fileSystem := original.restore(t)
 		// A segment survives damage to its log or to its manifest, but not to both.
 		sparedSuffix := []string{".log", ""}[random.IntN(2)]

@@ -16,26 +16,37 @@ import (
 
 // testNode is one sibling: a store with its reference index.
 type testNode struct {
-	store *blockstore.Store
-	index *refindex.Index
+	store           *blockstore.Store
+	index           *refindex.Index
+	disk, indexDisk *simdisk.Disk
 }
 
 func openNode(t testing.TB, networkID block.Hash) *testNode {
 	t.Helper()
+	disk := simdisk.New(0)
 	store, err := blockstore.Open(
-		blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: networkID, SegmentBytes: 16 << 10},
+		blockstore.Options{FS: disk.FS(), Directory: "graph", NetworkID: networkID, SegmentBytes: 16 << 10},
 	)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { store.Close() })
-	node := &testNode{store: store}
-	node.index = refindex.Open(refindex.Options{
-		FS: simdisk.New(0).FS(), Directory: "references", View: store.Durable(), AppendKeys: refindex.AppendReferenceKeys,
-		IsOverloaded: func() bool { return false }, Logger: slog.New(slog.DiscardHandler),
-	})
+	node := &testNode{store: store, disk: disk, indexDisk: simdisk.New(0)}
+	node.reopenIndex(t)
 	t.Cleanup(func() { node.index.Close() })
 	return node
+}
+
+func (n *testNode) reopenIndex(t testing.TB) {
+	if n.index != nil {
+		if err := n.index.Close(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	n.index = refindex.Open(refindex.Options{
+		FS: n.indexDisk.FS(), Directory: "references", View: n.store.Durable(), AppendKeys: refindex.AppendReferenceKeys,
+		IsOverloaded: func() bool { return false }, Logger: slog.New(slog.DiscardHandler),
+	})
 }
 
 func (n *testNode) appendGroups(t testing.TB, groups [][]*block.HashedRange) {

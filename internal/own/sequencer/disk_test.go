@@ -73,6 +73,28 @@ func TestReadRepairsCorruptRecordAndKeepsLaterOnes(t *testing.T) {
 	}
 }
 
+func TestRecordIsNotLostWhileItsOnlyIntactHolderIsDown(t *testing.T) {
+	c := startCluster(t, 1)
+	ids := c.nodes[0].appendRecords(300)
+	c.clock.RunFor(time.Second)
+	c.nodes[2].kill()
+	c.clock.RunFor(30 * time.Second) // The others pair, so that they can restart without it.
+	for _, member := range c.nodes[:2] {
+		member.kill()
+		member.flipBitAt(c.acknowledged[ids[0]])
+		member.start()
+	}
+	c.clock.RunFor(30 * time.Second)
+	testnetwork.Must(c.nodes[0].readContent(ids[1]))
+	for _, member := range c.nodes[:2] {
+		_, err := member.readContent(ids[0])
+		c.checkError(err, sequencer.ErrUnavailable)
+	}
+	c.startAll()
+	c.waitUntilReady()
+	c.checkAcknowledged()
+}
+
 func TestRecordCorruptEverywhereIsLostAndErasable(t *testing.T) {
 	c := startCluster(t, 1)
 	ids := c.nodes[0].appendRecords(300)

@@ -148,7 +148,7 @@ func (n *Node) checkAppendResult(record *Record, result sequencer.AppendResult) 
 func (n *Node) checkRetryable(err error) {
 	n.simulation.logf("%v refuses a request: %v", n, err)
 	isRetryable := errors.Is(err, sequencer.ErrUnavailable) || errors.Is(err, sequencer.ErrOverloaded) ||
-		errors.Is(err, sequencer.ErrQuotaExhausted) ||
+		errors.Is(err, sequencer.ErrQuotaExhausted) && n.simulation.config.Settings.Quota == smallQuota ||
 		errors.Is(err, sequencer.ErrSigningStopped) && (n.organization.mayDiverge || n.organization.formerMachine != nil)
 	if !isRetryable && n.organization.isHonest {
 		n.simulation.failf("%v has refused a valid request for good: %v", n, err)

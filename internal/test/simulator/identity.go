@@ -35,6 +35,7 @@ func (n *Node) Replace(snapshot *simdisk.Snapshot, hasNewCertificate bool) *Form
 		return slices.Contains(former.ReachedSiblings, s.nodes[remote])
 	})
 	o.formerMachine = former
+	n.wasReplaced = true
 	// Stopping the node must not stop the former machine's loops.
 	n.process = &process{core: former.process.core, loops: [...]*scheduler.Loop{s.Clock.NewLoop(), s.Clock.NewLoop()}}
 	n.Disk.SetBeforeSync(nil)
@@ -77,6 +78,13 @@ func (f *FormerMachine) Stop() {
 	o.formerMachine = nil
 	f.process.killLoops()
 	f.detach()
+}
+
+// checkSuperseded fails the run if a process gives up its node index although no other machine has run with it.
+func (n *Node) checkSuperseded() {
+	if !n.wasReplaced {
+		n.simulation.failf("%v has stopped as superseded, but was never replaced", n)
+	}
 }
 
 func (n *Node) listSiblings() []*Node {

@@ -39,6 +39,8 @@ type Node struct {
 	clusterProcess *cluster.Process
 	// generation is that of the machine's mesh certificate.
 	generation uint64
+	// wasReplaced is set once two machines have run as this node.
+	wasReplaced bool
 
 	isPoweredOn    bool
 	areJobsHanging bool
@@ -82,7 +84,7 @@ func (n *Node) Start() {
 		n.promisedProofs = nil // updatePeers lists those that have survived
 	}
 	if n.clusterProcess == nil {
-		n.clusterProcess = &cluster.Process{}
+		n.clusterProcess = &cluster.Process{OnSuperseded: n.checkSuperseded}
 		n.clusterProcess.Generation.Store(n.generation)
 	}
 	started := &process{}

@@ -44,7 +44,7 @@ func (s *Simulation) recordClose(local, remote network.Peer, reason error) {
 		return // updatePeers checks every conviction
 	}
 	if errors.Is(reason, cluster.ErrSuperseded) {
-		return // A node that is wrongly superseded never becomes ready.
+		return // The link of a process outlives its power loss. checkSuperseded covers a process that runs.
 	}
 	if closer.organization.isHonest && peer.organization.isHonest && !closer.hasFailedStorage(reason) {
 		s.failf("%v has rejected the honest node %v: %v", closer, peer, reason)

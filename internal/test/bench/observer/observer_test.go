@@ -85,9 +85,9 @@ func TestRecordOfOneOf900MachinesIsSmall(t *testing.T) {
 		t.Fatal(err)
 	}
 	// The rest of a machine's record takes about 10 kB.
-	if info, err := os.Stat(path); err != nil || info.Size() > 150_000 || o.trial.Sampling.Interval != 1000 {
+	if info, err := os.Stat(path); err != nil || info.Size() > 85_000 || o.trial.Sampling.Interval != 1000 {
 		t.Errorf(
-			"the record has %d bytes at a sample interval of %d, error %v; expected at most 150,000 at 1,000",
+			"the record has %d bytes at a sample interval of %d, error %v; expected at most 85,000 at 1,000",
 			info.Size(),
 			o.trial.Sampling.Interval,
 			err,
