@@ -130,6 +130,13 @@ var mutations = []mutation{
 		test:        "TestZeroedContentDoesNotSpreadToReplacedNodes",
 	},
 	{
+		name: "take a reported frontier for reached", directory: "graph/replica",
+		original:    "areDocumentsDurable && t.countMissing(state.frontier) == 0 {",
+		replacement: "areDocumentsDurable {",
+		expected:    `absence: `,
+		test:        "TestStaleNodeGivesNoNegativeAnswer",
+	},
+	{
 		name: "let a retired key sign", directory: "graph/causal",
 		original:    "if len(signed.Credentials) == 0 {",
 		replacement: "if true {",

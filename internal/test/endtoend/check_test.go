@@ -1,0 +1,77 @@
+package endtoend
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/salvora/blocklace/internal/node/core"
+)
+
+// describeFiles returns the mode, the time and the content of everything in directory, by path.
+func describeFiles(t *testing.T, directory string) map[string]string {
+	descriptions := map[string]string{}
+	requireNoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+		if err != nil {
+			return err
+		}
+		content, _ := os.ReadFile(path) // empty for a directory
+		descriptions[path] = fmt.Sprint(info.Mode(), info.ModTime(), string(content))
+		return nil
+	}))
+	return descriptions
+}
+
+func TestCheckWritesNothingAndReportsAZeroedLog(t *testing.T) {
+	t.Parallel()
+	o := createOrganizations(t, 1)[0]
+	startAll(o)
+	id := strings.TrimSpace(runLace(t, "--profile", o.Profile, "append", writeTemporaryFile(t, "payload", "secret")))
+	for _, expectedCount := range []int{1, 0} {
+		erased := runLaceJSON[struct {
+			Count int `json:"erased"`
+		}](t, "--profile", o.Profile, "erase", id, id)
+		if erased.Count != expectedCount {
+			t.Errorf("erase counts %d records, expected %d", erased.Count, expectedCount)
+		}
+	}
+	o.waitForBlock(t, id)
+	node := o.Nodes[o.findLeader()]
+	waitUntil(t, func() error {
+		if data, err := os.ReadFile(filepath.Join(node.DataDirectory, "own", "log")); bytes.Contains(data, []byte("secret")) {
+			return errors.Join(err, errors.New("the erased payload is not overwritten"))
+		}
+		return nil
+	})
+	for _, process := range o.processes {
+		process.Stop()
+	}
+	expectNoWrite := func(t *testing.T, check func()) {
+		before := describeFiles(t, node.DataDirectory)
+		check()
+		if !maps.Equal(describeFiles(t, node.DataDirectory), before) {
+			t.Error("check has changed the data directory")
+		}
+	}
+	expectNoWrite(t, func() {
+		if report := runLaceJSON[core.CheckReport](t, "check", "--config", node.Config); report.ErasedCount != 1 {
+			t.Errorf("report is %+v, expected one erasure", report)
+		}
+	})
+	for _, name := range []string{"graph/00000001.log", "own/log"} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(node.DataDirectory, name)
+			original, err := os.ReadFile(path)
+			requireNoError(t, err)
+			t.Cleanup(func() { requireNoError(t, os.WriteFile(path, original, 0o600)) })
+			requireNoError(t, os.WriteFile(path, make([]byte, len(original)), 0o600))
+			expectNoWrite(t, func() { requireLaceFails(t, "problem", "check", "--config", node.Config) })
+		})
+	}
+}

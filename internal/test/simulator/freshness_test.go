@@ -1,0 +1,44 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/internal/graph/replica"
+)
+
+// checkNegativeAnswers fails the run if the node would deny a new record that its siblings have exposed for long.
+func (n *Node) checkNegativeAnswers(creator *Organization) {
+	s := n.simulation
+	record := creator.appendAndWait(1)[0]
+	s.Clock.RunFor(replica.MaxStaleness + time.Second)
+	for range 100 {
+		if n.IsExposing(record.ID) || !n.listSiblings()[0].IsExposing(record.ID) {
+			s.failf("expected block %s at the siblings of %v only", record.ID, n)
+		}
+		if n.Core().Replica.CheckCurrent() == nil {
+			s.failf("absence: %v would answer not_found for block %s, which its siblings expose", n, record.ID)
+		}
+		s.Clock.RunFor(100 * time.Millisecond)
+	}
+}
+
+func TestStaleNodeGivesNoNegativeAnswer(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 3})
+	node, creator := s.Organizations[0].Nodes[0], s.Organizations[1]
+	isCurrent := func() bool { return node.Core().Replica.CheckCurrent() == nil }
+	hangGraphSyncs := func() func() {
+		node.process.loops[0].SetJobsHanging(true)
+		return func() { node.process.loops[0].SetJobsHanging(false) }
+	}
+	for _, startFault := range []func() func(){hangGraphSyncs, func() func() { return s.Isolate(node) }} {
+		endFault := startFault()
+		node.checkNegativeAnswers(creator)
+		endFault()
+		if !s.Clock.RunUntil(10*time.Second, isCurrent) {
+			t.Fatalf("the node stays stale after the fault: %v", node.Core().Replica.CheckCurrent())
+		}
+	}
+	s.CheckFinalState()
+}
