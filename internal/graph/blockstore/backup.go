@@ -10,7 +10,7 @@ import (
 // their own. Every record is verified on the way, and a corrupt one fails the
 // backup with ErrCorrupt.
 func (s *Store) Backup(ctx context.Context, writeFile func(name string, data []byte) error) error {
-	startedAt := s.rewrites.count.Load()
+	b := backup{store: s, writeFile: writeFile, startedAt: s.rewrites.count.Load()}
 	s.mu.RLock()
 	end := s.ends[durableLevel]
 	s.mu.RUnlock()
@@ -21,7 +21,7 @@ func (s *Store) Backup(ctx context.Context, writeFile func(name string, data []b
 	for number := uint32(1); number <= lastSegment; number++ {
 		err := ctx.Err()
 		if err == nil {
-			err = s.backUpSegment(writeFile, number, end, startedAt)
+			err = b.copySegment(number, end)
 		}
 		if err != nil {
 			return fmt.Errorf("back up segment %d: %w", number, err)
@@ -30,43 +30,46 @@ func (s *Store) Backup(ctx context.Context, writeFile func(name string, data []b
 	return nil
 }
 
-func (s *Store) backUpSegment(
-	writeFile func(name string, data []byte) error,
-	number uint32,
-	end position,
-	startedAt uint64,
-) error {
-	isSealed := s.isSealed(number)
+// backup is one call of Backup.
+type backup struct {
+	store     *Store
+	writeFile func(name string, data []byte) error
+	// startedAt is rewriteLog.count at the call.
+	startedAt uint64
+}
+
+func (b *backup) copySegment(number uint32, end position) error {
+	isSealed := b.store.isSealed(number)
 	if isSealed {
-		if _, err := s.scrubMetadata(number, true); err != nil {
+		if _, err := b.store.scrubMetadata(number, true); err != nil {
 			return err
 		}
 	}
-	loadedAt := s.rewrites.count.Load()
-	if s.rewrites.check(end.segment, startedAt) != nil {
+	loadedAt := b.store.rewrites.count.Load()
+	if b.store.rewrites.check(end.segment, b.startedAt) != nil {
 		end = position{end.segment + 1, fileHeaderBytes} // the offset has lost its meaning, so take the whole segment
 	}
-	logBytes, _, err := s.getDurableLength(number, end)
+	logBytes, _, err := b.store.getDurableLength(number, end)
 	if err != nil {
 		return err
 	}
 	logData := make([]byte, logBytes)
-	if err := s.readLog(logData, position{segment: number}, sequentialAccess); err != nil {
+	if err := b.store.readLog(logData, position{segment: number}, sequentialAccess); err != nil {
 		return err
 	}
-	s.files.appendHeader(logData[:0], logFile)
-	last, err := s.verifyLog(number, logData, loadedAt)
+	b.store.files.appendHeader(logData[:0], logFile)
+	last, err := b.verifyLog(number, logData, loadedAt)
 	if err == nil {
-		err = writeFile(fileID{number, logFile}.String(), logData)
+		err = b.writeFile(fileID{number, logFile}.String(), logData)
 	}
 	// Open derives the other files of an unsealed segment from its log.
 	if err != nil || !isSealed || last.flags&flagSegmentEnd == 0 {
 		return err
 	}
 	for _, kind := range []fileKind{manifestFile, indexFile} {
-		data, err := s.files.readAll(fileID{number, kind})
+		data, err := b.store.files.readAll(fileID{number, kind})
 		if err == nil {
-			err = writeFile(fileID{number, kind}.String(), data)
+			err = b.writeFile(fileID{number, kind}.String(), data)
 		}
 		if err != nil {
 			return err
@@ -76,13 +79,13 @@ func (s *Store) backUpSegment(
 }
 
 // verifyLog checks all records of a log that was read after rewriteLog.count was loadedAt, and returns the last.
-func (s *Store) verifyLog(number uint32, logData []byte, loadedAt uint64) (last record, err error) {
-	if err := s.rewrites.check(number, loadedAt); err != nil {
+func (b *backup) verifyLog(number uint32, logData []byte, loadedAt uint64) (last record, err error) {
+	if err := b.store.rewrites.check(number, loadedAt); err != nil {
 		return last, err
 	}
 	for at := (position{number, fileHeaderBytes}); int(at.offset) < len(logData); at.offset += last.length {
 		if !last.decode(logData[at.offset:], at) {
-			return last, s.reportCorruptRecord(at)
+			return last, b.store.reportCorruptRecord(at)
 		}
 	}
 	return last, nil

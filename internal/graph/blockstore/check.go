@@ -56,8 +56,8 @@ func Check(
 	if err != nil {
 		return c.report, err
 	}
-	c.view, c.report.TotalBlockCount = s.Durable(), s.countBlocks()
-	err = s.scrubAll(ctx)
+	c.view, c.report.TotalBlockCount = s.Durable(), countBlocks(s)
+	err = scrubAll(ctx, s)
 	c.isComplete = len(s.Damage()) == 0
 	for number := uint32(1); number <= s.active.number && err == nil; number++ {
 		err = c.checkSegment(ctx, number, onProgress)
@@ -97,7 +97,7 @@ func (c *checker) checkSegment(ctx context.Context, number uint32, onProgress fu
 	return err
 }
 
-func (s *Store) countBlocks() (count uint64) {
+func countBlocks(s *Store) (count uint64) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, owner := range s.graph.sorted {
@@ -241,11 +241,12 @@ func (c *checker) checkOrder(batch []checkedRange) {
 }
 
 // scrubAll scrubs the whole durable log once.
-func (s *Store) scrubAll(ctx context.Context) error {
+func scrubAll(ctx context.Context, store *Store) error {
 	const stepBytes = 256 << 20
-	var at position
+	whole := scrubber{store: store}
 	for {
-		if isFinished, err := s.scrubFrom(&at, stepBytes); isFinished || err != nil {
+		isFinished, err := whole.advance(stepBytes)
+		if isFinished || err != nil {
 			return err
 		}
 		if err := ctx.Err(); err != nil {

@@ -45,13 +45,17 @@ type compaction struct {
 // Compact does the next few milliseconds of work to shrink sealed segments of short ranges, and reports whether there
 // may be more. It packs only segments that were stored before packBefore. Calls must not overlap.
 func (s *Store) Compact(settings roster.Settings, packBefore time.Time) (hasMore bool, err error) {
-	if s.compaction == nil {
-		hasMore, err = s.startCompaction(packBefore.UnixNano())
+	return s.compactor.step(settings, packBefore)
+}
+
+func (x *compactor) step(settings roster.Settings, packBefore time.Time) (hasMore bool, err error) {
+	if x.current == nil {
+		hasMore, err = x.startCompaction(packBefore.UnixNano())
 	} else {
-		hasMore, err = true, s.continueCompaction(settings)
+		hasMore, err = true, x.continueCompaction(settings)
 	}
 	if err != nil {
-		s.compaction = nil
+		x.current = nil
 	}
 	if errors.Is(err, ErrCorrupt) {
 		return false, nil // the repair comes first, and the next Open tries again
@@ -59,77 +63,79 @@ func (s *Store) Compact(settings roster.Settings, packBefore time.Time) (hasMore
 	return hasMore, err
 }
 
-// compactionProgress ends the segments that need no merging, and those that need no packing either.
-type compactionProgress struct {
+// compactor selects the segments to compact, and runs one compaction at a time.
+type compactor struct {
+	store   *Store
+	current *compaction
+	// These end the segments that need no merging, and those that need no packing either.
 	mergedThrough, packedThrough uint32
 	// nextStoredAt is the time of the segment after packedThrough, if known.
 	nextStoredAt int64
 }
 
-// startCompaction examines the next segment, and sets s.compaction if it needs work.
-func (s *Store) startCompaction(packBefore int64) (hasMore bool, err error) {
-	progress := &s.compacted
-	number := progress.mergedThrough + 1
-	if progress.packedThrough < progress.mergedThrough && progress.nextStoredAt < packBefore {
-		number = progress.packedThrough + 1
+// startCompaction examines the next segment, and sets current if it needs work.
+func (x *compactor) startCompaction(packBefore int64) (hasMore bool, err error) {
+	number := x.mergedThrough + 1
+	if x.packedThrough < x.mergedThrough && x.nextStoredAt < packBefore {
+		number = x.packedThrough + 1
 	}
-	if !s.mayCompact(number) {
+	if !x.mayCompact(number) {
 		return false, nil
 	}
 	c := &compaction{offset: fileHeaderBytes, merged: newSegment(number)}
-	spans, err := s.files.readSpans(number)
+	spans, err := x.store.files.readSpans(number)
 	storedAt, hasForks := int64(0), false
 	for i := range spans {
 		storedAt, c.blockCount = max(storedAt, spans[i].storedAt), c.blockCount+int(spans[i].count)
-		hasForks = hasForks || s.Committed().HasForks(spans[i].creator)
+		hasForks = hasForks || x.store.Committed().HasForks(spans[i].creator)
 	}
-	c.mayPack, progress.mergedThrough = storedAt < packBefore, max(progress.mergedThrough, number)
-	if number == progress.packedThrough+1 {
-		progress.nextStoredAt = storedAt
+	c.mayPack, x.mergedThrough = storedAt < packBefore, max(x.mergedThrough, number)
+	if number == x.packedThrough+1 {
+		x.nextStoredAt = storedAt
 		if c.mayPack {
-			progress.packedThrough = number
+			x.packedThrough = number
 		}
 	}
 	// A position identifies a block only in a chain without forks.
-	if len(spans) == 0 || hasForks || s.files.isPacked(number) {
+	if len(spans) == 0 || hasForks || x.store.files.isPacked(number) {
 		return true, err
 	}
-	if err := s.useIndex(number, func(d *directory) error { c.source = d; return nil }); err != nil {
+	if err := x.store.useIndex(number, func(d *directory) error { c.source = d; return nil }); err != nil {
 		return false, err
 	}
 	var first [recordHeaderBytes]byte
-	err = s.readLog(first[:], position{number, fileHeaderBytes}, randomAccess)
+	err = x.store.readLog(first[:], position{number, fileHeaderBytes}, randomAccess)
 	isMerged := recordFlags(first[3])&flagEarlierTimes != 0
 	if err != nil || isMerged && !c.mayPack || c.isSmallEnough(int(c.source.logBytes), c.source.entryCount) {
 		return true, err
 	}
 	var loadedThrough uint32
-	c.graph, loadedThrough, err = s.files.loadGraph(number - 1)
+	c.graph, loadedThrough, err = x.store.files.loadGraph(number - 1)
 	if err == nil && loadedThrough == number-1 {
-		c.logData, s.compaction = s.files.appendHeader(make([]byte, 0, c.source.logBytes), logFile), c
+		c.logData, x.current = x.store.files.appendHeader(make([]byte, 0, c.source.logBytes), logFile), c
 	}
 	return true, err
 }
 
-func (s *Store) mayCompact(number uint32) bool {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
+func (x *compactor) mayCompact(number uint32) bool {
+	x.store.mu.RLock()
+	defer x.store.mu.RUnlock()
 	listedCount := 0
-	for _, creator := range s.graph.forked {
-		listedCount += len(s.graph.chains[creator].listed)
+	for _, creator := range x.store.graph.forked {
+		listedCount += len(x.store.graph.chains[creator].listed)
 	}
-	return s.failure == nil && len(s.damage) == 0 && listedCount <= maxListedForkCount &&
-		number < s.recent[0].number && number+compactionLag < s.recent[len(s.recent)-1].number
+	return x.store.failure == nil && len(x.store.damage) == 0 && listedCount <= maxListedForkCount &&
+		number < x.store.recent[0].number && number+compactionLag < x.store.recent[len(x.store.recent)-1].number
 }
 
 func (c *compaction) isSmallEnough(logBytes, rangeCount int) bool {
 	return logBytes+rangeCount*entryBytes <= c.blockCount*targetBlockBytes
 }
 
-func (s *Store) continueCompaction(settings roster.Settings) error {
-	c := s.compaction
+func (x *compactor) continueCompaction(settings roster.Settings) error {
+	c := x.current
 	if c.offset < c.source.logBytes {
-		records, err := s.readWindow(c, min(windowBytes, settings.MaxGroupBytes))
+		records, err := x.readWindow(c, min(windowBytes, settings.MaxGroupBytes))
 		if err != nil {
 			return err
 		}
@@ -146,24 +152,24 @@ func (s *Store) continueCompaction(settings roster.Settings) error {
 		if len(c.ends) < len(c.groupEnds) {
 			return c.packGroup()
 		}
-		kind, data = packFile, s.files.encodePack(c.merged, c.ends, c.chunks)
+		kind, data = packFile, x.store.files.encodePack(c.merged, c.ends, c.chunks)
 	}
-	s.compaction = nil
-	s.rebuildMu.Lock()
-	defer s.rebuildMu.Unlock()
-	if err := s.rewrites.check(c.merged.number, c.source.loadedAt); err != nil {
+	x.current = nil
+	x.store.rebuildMu.Lock()
+	defer x.store.rebuildMu.Unlock()
+	if err := x.store.rewrites.check(c.merged.number, c.source.loadedAt); err != nil {
 		return err
 	}
-	return s.rewriteSegment(c.merged, kind, data)
+	return x.store.rewriteSegment(c.merged, kind, data)
 }
 
 // readWindow returns the next whole groups: as many as fit maxBytes, but at least one.
-func (s *Store) readWindow(c *compaction, maxBytes int) (records []record, err error) {
+func (x *compactor) readWindow(c *compaction, maxBytes int) (records []record, err error) {
 	start := position{c.merged.number, c.offset}
 	for size := uint32(maxBytes); len(records) == 0; size *= 2 {
 		data := make([]byte, min(size, c.source.logBytes-start.offset))
-		err := s.readLog(data, start, sequentialAccess)
-		if err := errors.Join(err, s.rewrites.check(start.segment, c.source.loadedAt)); err != nil {
+		err := x.store.readLog(data, start, sequentialAccess)
+		if err := errors.Join(err, x.store.rewrites.check(start.segment, c.source.loadedAt)); err != nil {
 			return nil, err
 		}
 		var decoded record
@@ -176,7 +182,7 @@ func (s *Store) readWindow(c *compaction, maxBytes int) (records []record, err e
 		}
 		records = records[:completeCount]
 		if completeCount == 0 && start.offset+uint32(len(data)) == c.source.logBytes {
-			return nil, s.reportCorruptRecord(at)
+			return nil, x.store.reportCorruptRecord(at)
 		}
 	}
 	return records, nil

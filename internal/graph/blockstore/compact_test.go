@@ -186,7 +186,7 @@ func BenchmarkCompaction(b *testing.B) {
 				sealSmallSegments(b, store)
 				start := time.Now()
 				compactAll(b, store)
-				compactionTime, blockCount = compactionTime+time.Since(start), blockCount+store.countBlocks()
+				compactionTime, blockCount = compactionTime+time.Since(start), blockCount+countBlocks(store)
 				start = time.Now()
 				for creator := range 100 {
 					store.files.chunks.clear()

@@ -10,45 +10,53 @@ import (
 	"strings"
 )
 
+// recovery brings a store that is being opened to the end of its log.
+type recovery struct {
+	store *Store
+	// existing lists the files that the store had, newest first.
+	existing []fileID
+}
+
 // recoverLog loads the newest checkpoint and replays the segments after it.
-func (s *Store) recoverLog() error {
-	if err := s.files.createDirectories(); err != nil {
+func (r *recovery) recoverLog() error {
+	if err := r.store.files.createDirectories(); err != nil {
 		return err
 	}
-	existing, err := s.listFiles()
+	existing, err := r.store.files.listFiles()
 	if err != nil {
 		return err
 	}
+	r.existing = existing
 	var lastSealed, checkpointed uint32
 	for _, id := range existing {
 		if id.isOfSealedSegment() {
 			lastSealed = max(lastSealed, id.segment)
 		}
 	}
-	s.graph, checkpointed, err = s.files.loadGraph(lastSealed)
+	r.store.graph, checkpointed, err = r.store.files.loadGraph(lastSealed)
 	if err != nil {
 		return err
 	}
-	for number := checkpointed + 1; s.active == nil; number++ {
-		if err := s.recoverSegment(number, existing); err != nil {
+	for number := checkpointed + 1; r.store.active == nil; number++ {
+		if err := r.recoverSegment(number); err != nil {
 			return err
 		}
 	}
 	if len(existing) > 0 {
-		if err := s.files.syncDirectory(); err != nil {
+		if err := r.store.files.syncDirectory(); err != nil {
 			return err
 		}
 	}
-	end := position{s.active.number, s.active.size}
-	s.ends, s.versions = [levelCount]position{end, end}, [levelCount]Version{1, 1}
-	for _, owner := range s.graph.sorted {
-		owner.versions, owner.digests[durableLevel] = s.versions, owner.digests[committedLevel]
+	end := position{r.store.active.number, r.store.active.size}
+	r.store.ends, r.store.versions = [levelCount]position{end, end}, [levelCount]Version{1, 1}
+	for _, owner := range r.store.graph.sorted {
+		owner.versions, owner.digests[durableLevel] = r.store.versions, owner.digests[committedLevel]
 		for _, b := range owner.branches {
 			b.heads[durableLevel] = b.heads[committedLevel]
 		}
 	}
-	s.graph.unlistSponsored()
-	return s.findLostFiles(existing, checkpointed)
+	r.store.graph.unlistSponsored()
+	return r.findLostFiles(checkpointed)
 }
 
 // verifiedSegmentCount is how many of the newest sealed segments Open compares with their indexes. A read or the
@@ -56,18 +64,18 @@ func (s *Store) recoverLog() error {
 const verifiedSegmentCount = 8
 
 // findLostFiles reports the sealed segments whose log is missing or, among the newest, truncated or replaced.
-func (s *Store) findLostFiles(existing []fileID, lastSealed uint32) error {
+func (r *recovery) findLostFiles(lastSealed uint32) error {
 	hasLog := map[uint32]bool{}
-	for _, id := range existing {
+	for _, id := range r.existing {
 		hasLog[id.segment] = hasLog[id.segment] || id.kind == logFile || id.kind == packFile
 	}
 	for number := uint32(1); number <= lastSealed; number++ {
 		if !hasLog[number] {
-			s.addDamage(number, "is missing")
+			r.store.addDamage(number, "is missing")
 		} else if number+verifiedSegmentCount > lastSealed {
-			_, err := s.files.readMatchingDirectory(number)
+			_, err := r.store.files.readMatchingDirectory(number)
 			if errors.Is(err, errIndexCorrupt) {
-				err = s.rebuildMetadata(number, err)
+				err = r.store.rebuildMetadata(number, err)
 			}
 			if err != nil && !errors.Is(err, ErrCorrupt) {
 				return err
@@ -80,10 +88,10 @@ func (s *Store) findLostFiles(existing []fileID, lastSealed uint32) error {
 func (id fileID) isOfSealedSegment() bool { return id.kind == indexFile || id.kind == manifestFile }
 
 // listFiles returns the store's files, newest first, and removes temporary ones.
-func (s *Store) listFiles() ([]fileID, error) {
+func (f *fileSet) listFiles() ([]fileID, error) {
 	var ids []fileID
-	for _, directory := range s.files.listDirectories() {
-		names, err := s.files.fs.List(directory)
+	for _, directory := range f.listDirectories() {
+		names, err := f.fs.List(directory)
 		if err != nil {
 			return nil, fmt.Errorf("list files: %w", err)
 		}
@@ -92,7 +100,7 @@ func (s *Store) listFiles() ([]fileID, error) {
 			stem, isTemporary := strings.CutSuffix(name, temporarySuffix)
 			switch id, ok := parseFileName(stem); {
 			case ok && isTemporary:
-				if err := s.files.fs.Remove(filepath.Join(directory, name)); err != nil {
+				if err := f.fs.Remove(filepath.Join(directory, name)); err != nil {
 					return nil, fmt.Errorf("remove %s: %w", name, err)
 				}
 			case ok:
@@ -113,49 +121,49 @@ func (s *Store) listFiles() ([]fileID, error) {
 // after a failed fsync, Linux serves pages from its cache that it will never
 // write. The copy also removes a torn tail, whose intact pages could otherwise
 // reappear behind later appends.
-func (s *Store) recoverSegment(number uint32, existing []fileID) error {
-	replayed, err := s.files.replaySegment(number, s.graph, &s.hashes, true)
+func (r *recovery) recoverSegment(number uint32) error {
+	replayed, err := r.store.files.replaySegment(number, r.store.graph, &r.store.hashes, true)
 	if err != nil {
 		return err
 	}
 	recovered := replayed.segment
-	s.recent = append(s.recent, recovered)
+	r.store.recent = append(r.store.recent, recovered)
 	if recovered.ending == nil {
-		s.active = recovered
-		if err := s.discardTail(replayed, existing); err != nil || recovered.size == fileHeaderBytes {
+		r.store.active = recovered
+		if err := r.discardTail(replayed); err != nil || recovered.size == fileHeaderBytes {
 			return err
 		}
 	}
 	logID, journalID := fileID{number, logFile}, fileID{number, journalFile}
-	if err := s.files.replace(logID, replayed.logData); err != nil {
+	if err := r.store.files.replace(logID, replayed.logData); err != nil {
 		return err
 	}
 	// A descriptor must not become durable before its record.
-	if err := s.files.syncDirectory(); err != nil {
+	if err := r.store.files.syncDirectory(); err != nil {
 		return err
 	}
-	if err := s.files.remove(fileID{number, packFile}); err != nil {
+	if err := r.store.files.remove(fileID{number, packFile}); err != nil {
 		return err
 	}
 	if replayed.isDamaged {
-		s.addDamage(number, "has lost synced records")
+		r.store.addDamage(number, "has lost synced records")
 	}
 	if replayed.isHeaderDamaged {
-		s.reportProblem(slog.LevelWarn, logID.String()+" has a corrupt header")
+		r.store.reportProblem(slog.LevelWarn, logID.String()+" has a corrupt header")
 	}
 	if replayed.isJournalDamaged {
-		s.reportProblem(slog.LevelWarn, fmt.Sprintf("%s is corrupt, or was torn by a power loss", journalID))
+		r.store.reportProblem(slog.LevelWarn, fmt.Sprintf("%s is corrupt, or was torn by a power loss", journalID))
 	}
 	if recovered.ending != nil {
-		return s.sealSegment(recovered)
+		return r.store.sealSegment(recovered)
 	}
-	if err := s.files.replace(journalID, replayed.journalData); err != nil {
+	if err := r.store.files.replace(journalID, replayed.journalData); err != nil {
 		return err
 	}
 	recovered.journalSize = int64(len(replayed.journalData))
 	recovered.queuedJournalSize = recovered.journalSize
-	if recovered.log, err = s.files.openForWriting(logID); err == nil {
-		recovered.journal, err = s.files.openForWriting(journalID)
+	if recovered.log, err = r.store.files.openForWriting(logID); err == nil {
+		recovered.journal, err = r.store.files.openForWriting(journalID)
 	}
 	if err != nil {
 		return fmt.Errorf("open segment %d for writing: %w", number, err)
@@ -165,30 +173,30 @@ func (s *Store) recoverSegment(number uint32, existing []fileID) error {
 
 // discardTail removes the files that follow the end of the recovered log. Their
 // records may depend on the discarded ones.
-func (s *Store) discardTail(last *replayedSegment, existing []fileID) error {
+func (r *recovery) discardTail(last *replayedSegment) error {
 	wasSynced, removedCount := last.wasDiscardSynced, 0
-	for _, id := range existing {
+	for _, id := range r.existing {
 		isKept := id.segment < last.number ||
 			(id.segment == last.number && !id.isOfSealedSegment() && last.size > fileHeaderBytes)
 		if isKept {
 			break
 		}
-		if err := s.files.remove(id); err != nil {
+		if err := r.store.files.remove(id); err != nil {
 			return err
 		}
 		wasSynced = wasSynced || id.isOfSealedSegment() || (id.kind == journalFile && id.segment > last.number)
 		removedCount++
 	}
 	if wasSynced {
-		s.reportProblem(slog.LevelError, fmt.Sprintf(
+		r.store.reportProblem(slog.LevelError, fmt.Sprintf(
 			"%s is corrupt at offset %d and nothing names its blocks; the log is fetched again from there",
 			fileID{last.number, logFile}, last.size))
 	} else if last.discardedBytes > 0 || removedCount > 0 {
-		s.logger.Info("discarded the unsynced end of the block log", "segment", last.number, "offset", last.size,
+		r.store.logger.Info("discarded the unsynced end of the block log", "segment", last.number, "offset", last.size,
 			"discarded_bytes", last.discardedBytes, "removed_files", removedCount)
 	}
 	if removedCount == 0 {
 		return nil
 	}
-	return s.files.syncDirectory()
+	return r.store.files.syncDirectory()
 }

@@ -13,19 +13,28 @@ import (
 func (s *Store) Scrub(maxBytes int64) error {
 	s.scrubMu.Lock()
 	defer s.scrubMu.Unlock()
-	isFinished, err := s.scrubFrom(&s.scrubPosition, maxBytes)
+	isFinished, err := s.scrubber.advance(maxBytes)
 	if isFinished {
-		s.scrubPosition = position{}
+		s.scrubber.at = position{}
 	}
 	return err
 }
 
-// scrubFrom advances at by about maxBytes, and reports whether it reached the end.
-func (s *Store) scrubFrom(at *position, maxBytes int64) (bool, error) {
+// scrubber verifies the files of a store in log order. It is not safe for concurrent use.
+type scrubber struct {
+	store *Store
+	at    position
+	// enteredAt is rewriteLog.count when the scrub entered its segment.
+	enteredAt uint64
+}
+
+// advance checks about maxBytes, and reports whether it reached the end.
+func (s *scrubber) advance(maxBytes int64) (bool, error) {
+	at := &s.at
 	for maxBytes > 0 {
-		s.mu.RLock()
-		end, failure := s.ends[durableLevel], s.failure
-		s.mu.RUnlock()
+		s.store.mu.RLock()
+		end, failure := s.store.ends[durableLevel], s.store.failure
+		s.store.mu.RUnlock()
 		if failure != nil {
 			return false, failure
 		}
@@ -33,7 +42,7 @@ func (s *Store) scrubFrom(at *position, maxBytes int64) (bool, error) {
 		if at.toGroupPosition() >= end.toGroupPosition() || (at.segment == end.segment && end.offset == fileHeaderBytes) {
 			return true, nil
 		}
-		checkedBytes, err := s.scrubNext(at, end, maxBytes)
+		checkedBytes, err := s.scrubNext(end, maxBytes)
 		if errors.Is(err, ErrCorrupt) {
 			*at = position{segment: at.segment + 1} // the segment is rewritten as a whole
 		} else if err != nil {
@@ -63,15 +72,16 @@ func (s *Store) getDurableLength(number uint32, end position) (length uint32, is
 }
 
 // scrubNext advances at, which is before end, and returns the bytes that it read.
-func (s *Store) scrubNext(at *position, end position, maxBytes int64) (int64, error) {
-	limit, isSealed, err := s.getDurableLength(at.segment, end)
+func (s *scrubber) scrubNext(end position, maxBytes int64) (int64, error) {
+	at := &s.at
+	limit, isSealed, err := s.store.getDurableLength(at.segment, end)
 	if err != nil {
 		return 0, err
 	}
 	switch at.offset {
 	case 0:
-		checkedBytes, err := s.scrubMetadata(at.segment, isSealed)
-		s.scrubbedAt = s.rewrites.count.Load()
+		checkedBytes, err := s.store.scrubMetadata(at.segment, isSealed)
+		s.enteredAt = s.store.rewrites.count.Load()
 		if err == nil {
 			at.offset = fileHeaderBytes
 		}
@@ -83,7 +93,7 @@ func (s *Store) scrubNext(at *position, end position, maxBytes int64) (int64, er
 		if at.offset > limit {
 			return 0, errRewritten
 		}
-		return s.scrubRecords(at, limit, maxBytes)
+		return s.scrubRecords(limit, maxBytes)
 	}
 }
 
@@ -134,19 +144,20 @@ func (f *fileSet) verifyIndex(number uint32) (int, error) {
 }
 
 // scrubRecords checks the records that start in the next maxBytes before limit.
-func (s *Store) scrubRecords(at *position, limit uint32, maxBytes int64) (int64, error) {
+func (s *scrubber) scrubRecords(limit uint32, maxBytes int64) (int64, error) {
 	const maxReadBytes = 1 << 20
+	at := &s.at
 	start := at.offset
 	stepBytes := uint32(min(maxBytes, maxReadBytes, int64(limit-start)))
 	data := make([]byte, min(stepBytes+maxRecordBytes, limit-start))
-	err := s.readLog(data, *at, sequentialAccess)
-	if err := cmp.Or(s.rewrites.check(at.segment, s.scrubbedAt), err); err != nil {
+	err := s.store.readLog(data, *at, sequentialAccess)
+	if err := cmp.Or(s.store.rewrites.check(at.segment, s.enteredAt), err); err != nil {
 		return 0, err
 	}
 	var decoded record
 	for ; at.offset-start < stepBytes; at.offset += decoded.length {
 		if !decoded.decode(data[at.offset-start:], *at) {
-			return int64(stepBytes), s.reportCorruptRecord(*at)
+			return int64(stepBytes), s.store.reportCorruptRecord(*at)
 		}
 	}
 	return int64(at.offset - start), nil

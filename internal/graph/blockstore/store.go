@@ -122,13 +122,10 @@ type Store struct {
 	archivedThrough uint32
 
 	// Owned by the caller of Compact.
-	compaction *compaction
-	compacted  compactionProgress
+	compactor compactor
 
-	scrubMu       sync.Mutex
-	scrubPosition position
-	// scrubbedAt is rewriteLog.count when the scrub entered its segment.
-	scrubbedAt uint64
+	scrubMu  sync.Mutex
+	scrubber scrubber
 }
 
 // position is a byte offset in the log.
@@ -159,7 +156,8 @@ func Open(options Options) (*Store, error) {
 		onProblem:    options.onProblem,
 		changed:      make(chan struct{}),
 	}
-	if err := s.recoverLog(); err != nil {
+	s.compactor.store, s.scrubber.store = s, s
+	if err := (&recovery{store: s}).recoverLog(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open block store %s: %w", options.Directory, err), s.closeFiles())
 	}
 	return s, nil

@@ -77,7 +77,7 @@ func (v View) ReadRangeAt(creator block.MemberID, sequence uint64) (StoredRange,
 	if err != nil {
 		return StoredRange{}, err
 	}
-	return v.store.readStoredRange(found)
+	return v.readStoredRange(found)
 }
 
 // ReadRange returns the range that holds a block on any branch, or ErrNotFound.
@@ -86,7 +86,7 @@ func (v View) ReadRange(id block.ID) (StoredRange, error) {
 	if err != nil {
 		return StoredRange{}, err
 	}
-	return v.store.readStoredRange(found)
+	return v.readStoredRange(found)
 }
 
 // LocateGroup returns the position of the group that holds a block, or ErrNotFound.
@@ -95,8 +95,8 @@ func (v View) LocateGroup(id block.ID) (GroupPosition, error) {
 	return position{found.segment, found.groupOffset}.toGroupPosition(), err
 }
 
-func (s *Store) readStoredRange(at location) (StoredRange, error) {
-	stored, err := s.readRecord(at)
+func (v View) readStoredRange(at location) (StoredRange, error) {
+	stored, err := v.store.readRecord(at)
 	if err != nil {
 		return StoredRange{}, err
 	}
