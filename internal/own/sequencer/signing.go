@@ -3,9 +3,11 @@ package sequencer
 import (
 	"crypto"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/signer"
 )
 
 // receiptsPerJob spreads the signatures of a large batch over the cores.
@@ -31,14 +33,14 @@ func (e *environment) getSigner(sequence uint64) (crypto.Signer, error) {
 		}
 		key = credential.Key
 	}
-	signer, isHeld := e.Keyring.Signer(key)
+	held, isHeld := e.Keyring.Signer(key)
 	if !isHeld {
 		return nil, fmt.Errorf("%w: the node lacks signing key %s, or cannot use it", ErrUnavailable, key)
 	}
-	return signer, nil
+	return held, nil
 }
 
-// receiptSigner signs the receipts of committed blocks off the loop.
+// receiptSigner signs the receipts of committed blocks.
 type receiptSigner struct {
 	*environment
 	// queue has the batches of the current callback.
@@ -55,12 +57,12 @@ func (r *receiptSigner) enqueue(batch *appendBatch) {
 		if result.Err != nil {
 			continue
 		}
-		signer, err := r.getSigner(result.ID.Sequence)
+		key, err := r.getSigner(result.ID.Sequence)
 		isSignatureOptional := result.IsDuplicate && r.chain.GetSigningKey(result.ID.Sequence) != currentKey
 		if err != nil && !isSignatureOptional {
 			*result = AppendResult{Err: err}
 		}
-		batch.signers[i] = signer
+		batch.signers[i] = key
 	}
 	r.queue = append(r.queue, batch)
 }
@@ -69,6 +71,11 @@ func (r *receiptSigner) enqueue(batch *appendBatch) {
 func (r *receiptSigner) startJobs() {
 	batches := r.queue
 	r.queue = nil
+	if isCheap(batches) {
+		r.signShare(batches, 0, 1)
+		completeBatches(batches)
+		return
+	}
 	for len(batches) > 0 {
 		count, receiptCount := 1, len(batches[0].results)
 		for ; count < len(batches) && receiptCount+len(batches[count].results) <= receiptsPerJob; count++ {
@@ -79,6 +86,19 @@ func (r *receiptSigner) startJobs() {
 	}
 }
 
+// isCheap reports whether signing batches on the loop delays it less than a hand-off to another thread delays them.
+func isCheap(batches []*appendBatch) bool {
+	receiptCount := 0
+	mayBlock := func(key crypto.Signer) bool { return key != nil && !signer.IsInMemory(key) }
+	for _, batch := range batches {
+		receiptCount += len(batch.results)
+		if receiptCount > receiptsPerJob || slices.ContainsFunc(batch.signers, mayBlock) {
+			return false
+		}
+	}
+	return true
+}
+
 // offloadBatches signs and completes batches, which are either one or fit one job.
 func (r *receiptSigner) offloadBatches(batches []*appendBatch, receiptCount int) {
 	var remainingJobs atomic.Int64
@@ -86,28 +106,36 @@ func (r *receiptSigner) offloadBatches(batches []*appendBatch, receiptCount int)
 	remainingJobs.Store(int64(jobCount))
 	for job := range jobCount {
 		r.Loop.Offload(func() {
-			for _, batch := range batches {
-				for i := job; i < len(batch.results); i += jobCount {
-					if batch.signers[i] != nil {
-						r.signReceipt(batch.signers[i], &batch.results[i])
-					}
-				}
-			}
-			if remainingJobs.Add(-1) > 0 {
-				return
-			}
-			for _, batch := range batches {
-				if batch.operation.finish() {
-					batch.done(batch.results)
-				}
+			r.signShare(batches, job, jobCount)
+			if remainingJobs.Add(-1) == 0 {
+				completeBatches(batches)
 			}
 		}, nil)
 	}
 }
 
-func (r *receiptSigner) signReceipt(signer crypto.Signer, result *AppendResult) {
+// signShare signs the receipts of each batch whose index is job modulo jobCount.
+func (r *receiptSigner) signShare(batches []*appendBatch, job, jobCount int) {
+	for _, batch := range batches {
+		for i := job; i < len(batch.results); i += jobCount {
+			if batch.signers[i] != nil {
+				r.signReceipt(batch.signers[i], &batch.results[i])
+			}
+		}
+	}
+}
+
+func completeBatches(batches []*appendBatch) {
+	for _, batch := range batches {
+		if batch.operation.finish() {
+			batch.done(batch.results)
+		}
+	}
+}
+
+func (r *receiptSigner) signReceipt(key crypto.Signer, result *AppendResult) {
 	var err error
-	result.Signature, err = block.SignBlock(signer, r.NetworkID, result.ID)
+	result.Signature, err = block.SignBlock(key, r.NetworkID, result.ID)
 	if err != nil {
 		*result = AppendResult{
 			Err: fmt.Errorf("%w: block %s is committed, but its receipt failed: %w", ErrUnavailable, result.ID, err),

@@ -29,3 +29,13 @@ func (k acceleratedKey) Sign(random io.Reader, message []byte, options crypto.Si
 	}
 	return voi.Sign(voi.PrivateKey(k.PrivateKey), message), nil
 }
+
+// IsInMemory reports whether key signs within microseconds, as a key in a token may not.
+func IsInMemory(key crypto.Signer) bool {
+	switch key.(type) {
+	case acceleratedKey, ed25519.PrivateKey:
+		return true
+	default:
+		return false
+	}
+}
