@@ -17,30 +17,23 @@ const (
 	targetBatchBytes   = 256 << 10
 	// recordFramingBytes bounds what a record adds to a batch beyond its own encoding.
 	recordFramingBytes = 16
-	// While a batch is unanswered, the next waits for half the node's recent response time, within
-	// these bounds. A node pays more for a packet than for a record, so a node that slows down
-	// gets fewer packets. See journal/append-hot-path.md and journal/one-core-machines.md.
-	minSendInterval = 2 * time.Millisecond
-	maxSendInterval = 20 * time.Millisecond
 	// A batch with this many records or bytes amortizes its packet and is sent at once.
 	undelayedRecordCount = 32
 	undelayedBytes       = 64 << 10
 )
 
-// appendStream multiplexes append calls over one StreamAppend call. A call is sent at once if no
-// batch is unanswered. Otherwise it shares the next batch, which waits for at most maxSendInterval.
+// appendStream multiplexes append calls over one StreamAppend call. Calls share a batch while sendPacer holds it.
 type appendStream struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 	wake    chan struct{}
 
-	mutex        sync.Mutex
-	unsent       []*batch
-	unanswered   map[uint64]*batch
-	lastBatchID  uint64
-	lastSentAt   time.Time
-	responseTime time.Duration // smoothed
-	err          error
+	mutex       sync.Mutex
+	unsent      []*batch
+	unanswered  map[uint64]*batch
+	lastBatchID uint64
+	pacer       sendPacer
+	err         error
 }
 
 type batch struct {
@@ -99,7 +92,8 @@ func (s *appendStream) enqueue(records []*lacev1.AppendRequest, size int) (*batc
 	offset := len(b.request.Records)
 	b.request.Records = append(b.request.Records, records...)
 	b.size += size
-	if offset == 0 || b.isLarge() {
+	s.pacer.recordEnqueue(len(records), time.Now())
+	if offset == 0 || b.isLarge() || !s.isOverlapping() && s.pacer.isComplete() {
 		s.wakeSender()
 	}
 	return b, offset
@@ -108,6 +102,9 @@ func (s *appendStream) enqueue(records []*lacev1.AppendRequest, size int) (*batc
 func (b *batch) isLarge() bool {
 	return len(b.request.GetRecords()) >= undelayedRecordCount || b.size >= undelayedBytes
 }
+
+// isOverlapping reports whether a batch is sent and unanswered.
+func (s *appendStream) isOverlapping() bool { return len(s.unanswered) > len(s.unsent) }
 
 func (s *appendStream) wakeSender() {
 	select {
@@ -125,11 +122,11 @@ func (s *appendStream) takeUnsent() (b *batch, delay time.Duration) {
 		return nil, 0
 	}
 	b, now := s.unsent[0], time.Now()
-	delay = min(max(s.responseTime/2, minSendInterval), maxSendInterval) - now.Sub(s.lastSentAt)
-	if delay > 0 && len(s.unsent) == 1 && len(s.unanswered) > 1 && !b.isLarge() {
+	delay = s.pacer.getDelay(s.isOverlapping(), now)
+	if delay > 0 && len(s.unsent) == 1 && !b.isLarge() {
 		return nil, delay
 	}
-	s.lastSentAt, b.sentAt = now, now
+	s.pacer.lastSentAt, b.sentAt = now, now
 	s.unsent[0] = nil
 	s.unsent = s.unsent[1:]
 	return b, 0
@@ -162,7 +159,7 @@ func (s *appendStream) run(ctx context.Context, service lacev1.LaceServiceClient
 }
 
 func (s *appendStream) sendBatches(ctx context.Context, stream lacev1.LaceServiceStreamAppendClientStream) {
-	timer := time.AfterFunc(minSendInterval, s.wakeSender)
+	timer := time.AfterFunc(minOverlapInterval, s.wakeSender)
 	defer timer.Stop()
 	for {
 		b, delay := s.takeUnsent()
@@ -199,11 +196,10 @@ func (s *appendStream) deliver(response *lacev1.StreamAppendResponse) error {
 		)
 	}
 	delete(s.unanswered, response.GetBatchId())
-	const smoothing = 8
-	s.responseTime += (min(time.Since(b.sentAt), 2*maxSendInterval) - s.responseTime) / smoothing
+	s.pacer.recordResponse(len(b.request.GetRecords()), time.Since(b.sentAt))
 	b.results = response.GetResults()
 	close(b.done)
-	if len(s.unsent) > 0 && len(s.unsent) == len(s.unanswered) {
+	if len(s.unsent) > 0 && !s.isOverlapping() {
 		s.wakeSender()
 	}
 	return nil

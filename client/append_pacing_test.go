@@ -1,0 +1,51 @@
+package client
+
+import (
+	"testing"
+	"time"
+)
+
+// countBatches enqueues a record per gap for 2 s, at a node that answers at once, and counts the last second's batches.
+func countBatches(gap time.Duration) (batchCount int) {
+	var pacer sendPacer
+	start := time.Unix(1e9, 0)
+	pacer.recordEnqueue(100, start) // A peak that no later count reaches.
+	pacer.recordResponse(100, 0)
+	for elapsed := gap; elapsed < 2*time.Second; elapsed += gap {
+		now := start.Add(elapsed)
+		pacer.recordEnqueue(1, now)
+		pacer.current.peakOutstandingCount = 100
+		if pacer.getDelay(false, now) <= 0 {
+			pacer.lastSentAt = now
+			pacer.recordResponse(pacer.outstandingCount, 0)
+			batchCount += int(elapsed / time.Second)
+		}
+	}
+	return batchCount
+}
+
+func TestBatchesGrowWithTheRate(t *testing.T) {
+	if count := countBatches(5 * time.Millisecond); count != 200 {
+		t.Errorf("200 records/s took %d batches/s, expected one each", count)
+	}
+	if count := countBatches(500 * time.Microsecond); count != 100 {
+		t.Errorf("2,000 records/s took %d batches/s, expected 100", count)
+	}
+}
+
+func TestCallersThatAreAllWaitingAreNotDelayed(t *testing.T) {
+	for _, callerCount := range []int{1, 4, 16} {
+		var pacer sendPacer
+		now := time.Unix(1e9, 0)
+		for round := range 1000 {
+			for range callerCount {
+				pacer.recordEnqueue(1, now)
+			}
+			if delay := pacer.getDelay(false, now); delay > 0 {
+				t.Fatalf("round %d of %d callers waits for %v", round, callerCount, delay)
+			}
+			pacer.lastSentAt, now = now, now.Add(time.Millisecond)
+			pacer.recordResponse(callerCount, time.Millisecond)
+		}
+	}
+}
