@@ -8,50 +8,36 @@ import (
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 )
 
-// A write is visible when the slowest node has it, so the leader moves the cost
-// of Raft away from the slowest of the three. Only timing depends on these rules.
-// See journal/slow-nodes.md.
 const (
-	// BusyDelay is the processing delay from which a node's CPU time is worth saving.
-	BusyDelay = 2 * time.Millisecond
-	// busyCommitLatency is the commit latency from which fsyncs are worth saving. Below both,
-	// the first two of three nodes commit an entry, which hides one slow fsync.
-	busyCommitLatency = 4 * time.Millisecond
-	// A follower that is not needed for the quorum gets its entries once per
-	// batchingInterval, or once they amount to maxBatchedBytes.
-	batchingInterval = 40 * time.Millisecond
-	maxBatchedBytes  = 64 << 10
+	// SaturatedDelay is the processing delay from which a node has no spare CPU time: a whole tick of the replica.
+	// A small machine has half of it under the full network's load.
+	SaturatedDelay = 20 * time.Millisecond
+	// laggingDelay is the processing delay from which a node is behind its siblings.
+	laggingDelay = 500 * time.Millisecond
 	// maxReportAgeTicks is how long a follower's report is relied on.
 	maxReportAgeTicks = 2
 
-	// A leader yields when its delay has exceeded both slowLeaderDelay and
-	// slowLeaderFactor times a follower's for slowLeaderTicks. Each time doubles
-	// its wait, so that leadership does not circle among equally slow nodes.
-	slowLeaderDelay  = 5 * time.Millisecond
-	slowLeaderFactor = 1.75
-	slowLeaderTicks  = 10
-	maxYieldBackoff  = 8
-	// laggingDelay is the processing delay from which a node counts as behind. A leader that
-	// lags delays every own block, so it waits only laggingLeaderTicks. No lagging node is chosen.
-	laggingDelay       = 500 * time.Millisecond
+	// A leader is slow if it is saturated and has slowLeaderFactor times a follower's delay.
+	slowLeaderFactor = 2
+	// It yields after slowLeaderTicks, or after laggingLeaderTicks if it lags, since that delays every own block.
+	slowLeaderTicks    = 10
 	laggingLeaderTicks = 3
-	// yieldMemoryTicks without being slow make a node forget one doubling of its wait.
+	// Each yield doubles the node's wait, up to maxYieldBackoff times, so that leadership does not circle among nodes
+	// that leading makes slow. After yieldMemoryTicks without being slow it forgets one doubling.
+	maxYieldBackoff  = 8
 	yieldMemoryTicks = uint64(10 * time.Minute / TickInterval)
 )
 
-// balancer chooses the follower whose entries are batched, and when the leader yields to a faster node.
+// balancer moves leadership away from a slow node: a block is visible only when the slowest node has it. Only timing
+// depends on this. See journal/append-rounds.md.
 type balancer struct {
 	*Options
-	siblings  siblings
 	consensus *consensus
 	election  *election
 
-	// batchedFollower is the follower whose entries are batched, or nil.
-	batchedFollower  *sibling
-	isFlushScheduled bool
-	slowTicks        int
-	yieldCount       int
-	lastSlowTick     uint64
+	slowTicks    int
+	yieldCount   int
+	lastSlowTick uint64
 }
 
 func (b *balancer) handleReport(peer *sibling, report *clusterwire.DelayReport) {
@@ -75,31 +61,14 @@ func (peer *sibling) estimateResponseTime() time.Duration {
 	return peer.link.RoundTrip() + peer.follower.report.ProcessingDelay + peer.follower.report.SyncDuration
 }
 
-func (b *balancer) tick(commitLatency time.Duration) {
-	b.batchedFollower = nil
-	if b.Executor.TickCount() >= b.lastSlowTick+yieldMemoryTicks {
-		b.lastSlowTick = b.Executor.TickCount()
-		b.yieldCount = max(b.yieldCount-1, 0)
-	}
-	followers := b.listResponsiveFollowers()
-	if len(followers) == 0 {
-		b.slowTicks = 0
-		return
-	}
-	ownDelay, _ := b.Application.GetLoad()
-	if len(followers) == len(b.siblings) {
-		slower := followers[1]
-		if max(ownDelay, slower.follower.report.ProcessingDelay) >= BusyDelay || commitLatency >= busyCommitLatency {
-			b.batchedFollower = slower
+// listResponsiveFollowers returns a leader's followers that have a current report and take new entries at once, the
+// fastest first.
+func (c *consensus) listResponsiveFollowers() (followers []*sibling) {
+	for _, peer := range c.siblings {
+		if !c.isLeader() || !peer.isAdmitted || c.Executor.TickCount() >= peer.follower.reportExpiryTick {
+			continue
 		}
-	}
-	b.yieldIfSlower(ownDelay, followers[0])
-}
-
-// listResponsiveFollowers returns a leader's followers with a current report, the fastest first.
-func (b *balancer) listResponsiveFollowers() (followers []*sibling) {
-	for _, peer := range b.siblings {
-		if b.consensus.isLeader() && b.hasCurrentReport(peer) {
+		if progress := c.getProgress(peer); !progress.IsPaused() {
 			followers = append(followers, peer)
 		}
 	}
@@ -109,10 +78,24 @@ func (b *balancer) listResponsiveFollowers() (followers []*sibling) {
 	return followers
 }
 
-func (b *balancer) yieldIfSlower(ownDelay time.Duration, successor *sibling) {
-	successorDelay := successor.follower.report.ProcessingDelay
-	threshold := max(slowLeaderDelay, time.Duration(slowLeaderFactor*float64(successorDelay)))
-	if ownDelay < threshold || successorDelay >= laggingDelay {
+// findFitFollower returns the fastest responsive follower that does not lag, or nil.
+func (c *consensus) findFitFollower() *sibling {
+	for _, peer := range c.listResponsiveFollowers() {
+		if peer.follower.report.ProcessingDelay < laggingDelay {
+			return peer
+		}
+	}
+	return nil
+}
+
+func (b *balancer) tick() {
+	if b.Executor.TickCount() >= b.lastSlowTick+yieldMemoryTicks {
+		b.lastSlowTick = b.Executor.TickCount()
+		b.yieldCount = max(b.yieldCount-1, 0)
+	}
+	ownDelay, _ := b.Application.GetLoad()
+	successor := b.consensus.findFitFollower()
+	if successor == nil || ownDelay < max(SaturatedDelay, slowLeaderFactor*successor.follower.report.ProcessingDelay) {
 		b.slowTicks = max(b.slowTicks-1, 0)
 		return
 	}
@@ -127,39 +110,5 @@ func (b *balancer) yieldIfSlower(ownDelay time.Duration, successor *sibling) {
 	}
 	b.slowTicks = 0
 	b.yieldCount = min(b.yieldCount+1, maxYieldBackoff)
-	b.batchedFollower = nil
 	b.election.startTransfer(successor, "a sibling is faster")
-}
-
-// hasCurrentReport reports whether peer is responsive and takes new entries at once.
-func (b *balancer) hasCurrentReport(peer *sibling) bool {
-	if !peer.isAdmitted || b.Executor.TickCount() >= peer.follower.reportExpiryTick {
-		return false
-	}
-	progress := b.consensus.getProgress(peer)
-	return !progress.IsPaused()
-}
-
-// deferEntries reports whether the entries that were just queued for peer may
-// wait, and if so schedules their flush.
-func (b *balancer) deferEntries(peer *sibling) bool {
-	if peer != b.batchedFollower || peer.outgoing.Size() >= maxBatchedBytes {
-		return false
-	}
-	if peer.follower.awaitedIndex > b.consensus.commit || b.consensus.getTransferee() != nil {
-		return false
-	}
-	if !b.isFlushScheduled {
-		b.isFlushScheduled = true
-		b.Executor.Schedule(batchingInterval, b.releaseBatches)
-	}
-	return true
-}
-
-func (b *balancer) releaseBatches() error {
-	b.isFlushScheduled = false
-	for _, peer := range b.siblings {
-		peer.isFlushDue = peer.isFlushDue || peer.hasBatchedEntries
-	}
-	return nil
 }

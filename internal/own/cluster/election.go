@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -160,18 +161,22 @@ func (e *election) handleLeaderChange(isNewTerm bool) {
 	}
 }
 
-// transferLeadership yields to the connected follower with the longest log, if it reaches minimumIndex.
+// transferLeadership yields to a fit follower, or else to the one with the longest log if it reaches minimumIndex.
 func (e *election) transferLeadership(minimumIndex uint64, reason string) {
-	var best *sibling
+	successor := cmp.Or(e.consensus.findFitFollower(), e.findLongestLog(minimumIndex))
+	if successor != nil && e.consensus.getTransferee() == nil {
+		e.startTransfer(successor, reason)
+	}
+}
+
+func (e *election) findLongestLog(minimumIndex uint64) (longest *sibling) {
 	for _, peer := range e.siblings {
 		match := e.consensus.getProgress(peer).Match
 		if peer.isAdmitted && match >= minimumIndex {
-			best, minimumIndex = peer, match+1
+			longest, minimumIndex = peer, match+1
 		}
 	}
-	if best != nil && e.consensus.getTransferee() == nil {
-		e.startTransfer(best, reason)
-	}
+	return longest
 }
 
 func (e *election) startTransfer(successor *sibling, reason string) {

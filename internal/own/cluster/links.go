@@ -30,7 +30,7 @@ type connection struct {
 	incoming clusterwire.FrameReader
 	// isFlushDue is set if outgoing has a message that is not deferrable.
 	isFlushDue bool
-	// hasBatchedEntries is set if outgoing has entries that wait for batchingInterval.
+	// hasBatchedEntries is set if outgoing has entries that the batcher has deferred.
 	hasBatchedEntries bool
 	// isGreeted is set once this node has sent a hello, and hello is the latest that it has received.
 	isGreeted    bool

@@ -12,7 +12,8 @@
 //	consensus.go   entries apply before the local fsync, and redundant appends are not sent
 //	progress.go    a follower commits what it and the leader have both synced
 //	barrier.go     linearizable reads do not use ReadIndex
-//	balancing.go   the slower follower gets batches, and a slow leader yields
+//	batching.go    the slower follower gets entries in batches, unless a commit is late
+//	balancing.go   a slow leader yields
 //	pacing.go      overlapping requests share an entry
 //
 // A Node is deterministic. Its methods run on its Executor unless they say otherwise.
@@ -119,6 +120,7 @@ type Node struct {
 	progress  *progressExchange
 	barriers  *barriers
 	pacer     *pacer
+	batcher   *batcher
 	balancer  *balancer
 
 	leaderChangeCount uint64
@@ -152,8 +154,9 @@ func Open(options Options) (*Node, error) {
 	n.progress = &progressExchange{Options: n.options, siblings: n.siblings, consensus: n.consensus}
 	n.barriers = &barriers{Options: n.options, siblings: n.siblings, consensus: n.consensus, progress: n.progress}
 	n.pacer = &pacer{executor: options.Executor}
-	n.balancer = &balancer{Options: n.options, siblings: n.siblings, consensus: n.consensus, election: n.election}
-	n.consensus.deferEntries = n.balancer.deferEntries
+	n.batcher = &batcher{Options: n.options, siblings: n.siblings, consensus: n.consensus}
+	n.balancer = &balancer{Options: n.options, consensus: n.consensus, election: n.election}
+	n.consensus.deferEntries = n.batcher.deferEntries
 	n.consensus.onLeaderChange = n.handleLeaderChange
 	n.recovery.onStart = n.handleStart
 	return n, nil
@@ -271,7 +274,7 @@ func (n *Node) DescribeWait() string {
 // acknowledged before the call, unless request finishes first.
 func (n *Node) AwaitBarrier(request Request, run func() error) { n.barriers.await(request, run) }
 
-// YieldLeadership transfers leadership to a follower that holds the committed log, if there is one.
+// YieldLeadership transfers leadership to a follower that is fit or holds the committed log, if there is one.
 func (n *Node) YieldLeadership(reason string) {
 	n.election.transferLeadership(n.consensus.commit, reason)
 }
@@ -305,7 +308,8 @@ func (n *Node) Tick() {
 	}
 	n.election.tick()
 	n.pairing.tick()
-	n.balancer.tick(n.pacer.commitLatency)
+	n.batcher.tick(n.consensus.listResponsiveFollowers())
+	n.balancer.tick()
 	n.barriers.tick()
 }
 
@@ -350,7 +354,7 @@ func (n *Node) advanceRound() error {
 	if err := n.barriers.advance(); err != nil {
 		return err
 	}
-	n.pacer.recordCommit(n.consensus.commit)
+	n.batcher.recordCommit()
 	if err := n.options.Application.ProposeEntries(); err != nil {
 		return err
 	}
@@ -490,7 +494,7 @@ func (n *Node) handleLeaderChange(isNewTerm bool) {
 	for _, peer := range n.siblings {
 		peer.follower = followerState{}
 	}
-	n.balancer.batchedFollower = nil
+	n.batcher.reset()
 	n.barriers.restart()
 	n.options.Application.HandleLeaderChange()
 }

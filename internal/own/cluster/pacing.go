@@ -13,22 +13,17 @@ const (
 	// maxUnsyncedBytes stops a leader whose own disk lags behind its followers'.
 	maxUnsyncedBytes = 32 << 20
 
-	// roundSpacingFactor keeps rounds to half of the time, which leaves a small
-	// machine's core to the rest of the node. See journal/one-core-machines.md.
-	roundSpacingFactor = 2
-	maxRoundSpacing    = 25 * time.Millisecond
-	// unpacedItemCount is the size from which an entry amortizes its round.
-	unpacedItemCount = 32
+	// maxRoundSpacing bounds what pacing adds to an acknowledgement, also while the node lags.
+	maxRoundSpacing = 25 * time.Millisecond
 )
 
 // EntrySize describes an entry before it is encoded.
-type EntrySize struct{ RequestCount, ItemCount, ByteCount int }
+type EntrySize struct{ RequestCount, ByteCount int }
 
 // AdmitEntry reports whether the leader should propose an entry now. If not,
 // Application.ProposeEntries runs again when it may.
 func (n *Node) AdmitEntry(size EntrySize) bool {
-	lastIndex := n.options.Log.Last().Index
-	uncommittedCount := lastIndex - n.consensus.commit
+	uncommittedCount := n.options.Log.Last().Index - n.consensus.commit
 	if n.options.Log.UnsyncedBytes() > maxUnsyncedBytes || n.consensus.getTransferee() != nil {
 		return false
 	}
@@ -39,38 +34,30 @@ func (n *Node) AdmitEntry(size EntrySize) bool {
 		return false
 	}
 	isOverlapping := size.RequestCount > 1 || uncommittedCount > 0
-	return size.ItemCount >= unpacedItemCount || n.pacer.admitRound(lastIndex+1, isOverlapping)
+	delay, _ := n.options.Application.GetLoad()
+	return n.pacer.admitRound(min(delay, maxRoundSpacing), isOverlapping)
 }
 
 // Propose appends an entry to the leader's log, and reports false if Raft has dropped it.
-func (n *Node) Propose(data []byte) bool { return n.consensus.raft.Propose(data) == nil }
+func (n *Node) Propose(data []byte) bool {
+	if n.consensus.raft.Propose(data) != nil {
+		return false
+	}
+	n.batcher.recordProposal(n.options.Log.Last().Index + 1)
+	return true
+}
 
-// pacer spaces the leader's entries while requests overlap. A round costs three
-// fsyncs and four packets whatever it carries, so small rounds back to back
-// can saturate a machine that fewer, larger ones would leave half idle. A
-// request that overlaps no other is never delayed.
+// pacer spaces the leader's entries by the node's processing delay. A round costs the same packets and fsyncs whatever
+// it carries, so the busier the node, the fewer and larger its rounds. A request that overlaps no other is never
+// delayed. See journal/append-rounds.md.
 type pacer struct {
-	executor *Executor
-	// commitLatency is the smoothed time from proposing an entry to its commit.
-	commitLatency     time.Duration
-	timedIndex        uint64 // the entry being timed, or 0
-	timedAt           time.Time
+	executor          *Executor
 	nextRoundAt       time.Time
 	isWakeupScheduled bool
 }
 
-func (p *pacer) recordCommit(commitIndex uint64) {
-	if p.timedIndex == 0 || commitIndex < p.timedIndex {
-		return
-	}
-	const smoothing = 8
-	latency := min(p.executor.Now().Sub(p.timedAt), maxRoundSpacing)
-	p.commitLatency += (latency - p.commitLatency) / smoothing
-	p.timedIndex = 0
-}
-
-// admitRound reports whether the entry at index may be proposed now. If not, it schedules the next attempt.
-func (p *pacer) admitRound(index uint64, isOverlapping bool) bool {
+// admitRound reports whether an entry may be proposed now. If not, it schedules the next attempt.
+func (p *pacer) admitRound(spacing time.Duration, isOverlapping bool) bool {
 	now := p.executor.Now()
 	if delay := p.nextRoundAt.Sub(now); delay > 0 {
 		p.scheduleWakeup(delay)
@@ -78,11 +65,7 @@ func (p *pacer) admitRound(index uint64, isOverlapping bool) bool {
 	}
 	if isOverlapping {
 		// One round's worth of credit lets an occasional overlap pass undelayed.
-		spacing := min(roundSpacingFactor*p.commitLatency, maxRoundSpacing)
 		p.nextRoundAt = now.Add(max(p.nextRoundAt.Sub(now), -spacing) + spacing)
-	}
-	if p.timedIndex == 0 {
-		p.timedIndex, p.timedAt = index, now
 	}
 	return true
 }

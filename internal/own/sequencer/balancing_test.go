@@ -2,6 +2,7 @@ package sequencer_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,9 +28,6 @@ func (c *cluster) appendSteadily(member *node, count int) (syncCounts map[*node]
 func TestBusyFollowerGetsEntriesInBatches(t *testing.T) {
 	c := startCluster(t, 1)
 	leader, fast, slow := c.getRoles()
-	if counts := c.appendSteadily(leader, 100); counts[slow] < 90 {
-		t.Errorf("an idle follower made %d fsyncs for 100 appends, expected one each", counts[slow])
-	}
 	slow.processingDelay = 10 * time.Millisecond
 	c.clock.RunFor(time.Second)
 	if counts := c.appendSteadily(leader, 100); counts[fast] < 90 || counts[slow] > 50 {
@@ -41,6 +39,11 @@ func TestBusyFollowerGetsEntriesInBatches(t *testing.T) {
 	}
 	// The batched follower completes the quorum when the other stops, and then gets each entry at once.
 	fast.setPaused(true)
+	start := c.clock.Elapsed()
+	c.checkError(leader.tryAppend(c.newRequest()).Err, nil)
+	if elapsed := c.clock.Elapsed() - start; elapsed > 20*time.Millisecond {
+		t.Errorf("the first append without the fast follower took %v, expected at most 20 ms", elapsed)
+	}
 	c.appendSteadily(leader, 50)
 	c.clock.RunFor(time.Second)
 	if counts := c.appendSteadily(leader, 100); counts[slow] < 90 {
@@ -51,15 +54,61 @@ func TestBusyFollowerGetsEntriesInBatches(t *testing.T) {
 func TestSlowLeaderYieldsToTheFastestSibling(t *testing.T) {
 	c := startCluster(t, 1)
 	leader, first, second := c.getRoles()
-	leader.processingDelay, first.processingDelay, second.processingDelay = 6*time.Millisecond, 5*time.Millisecond, 4*time.Millisecond
+	leader.processingDelay, first.processingDelay, second.processingDelay = 30*time.Millisecond, 25*time.Millisecond, 20*time.Millisecond
 	c.clock.RunFor(10 * time.Second)
 	if c.findLeader() != leader {
 		t.Fatal("a leader that is 1.5 times as slow as a sibling has yielded")
+	}
+	leader.processingDelay, second.processingDelay = 15*time.Millisecond, time.Millisecond
+	c.clock.RunFor(10 * time.Second)
+	if c.findLeader() != leader {
+		t.Fatal("a leader with spare CPU time has yielded")
 	}
 	leader.processingDelay = 20 * time.Millisecond
 	c.appendSteadily(leader, 500)
 	if c.findLeader() != second {
 		t.Error("the fastest node does not lead")
+	}
+}
+
+func TestResigningLeaderDoesNotChooseALaggingFollower(t *testing.T) {
+	for laggingIndex := range 2 {
+		c := startCluster(t, 1)
+		leader, first, second := c.getRoles()
+		lagging, fit := []*node{first, second}[laggingIndex], []*node{second, first}[laggingIndex]
+		lagging.processingDelay = time.Second
+		c.clock.RunFor(time.Second)
+		leader.Resign(func() {})
+		c.clock.RunFor(200 * time.Millisecond)
+		if c.findLeader() != fit {
+			t.Errorf("node %d does not lead, although its sibling lags", fit.peer.NodeIndex)
+		}
+	}
+}
+
+func TestRoundsGetFewerAsTheLeaderGetsBusier(t *testing.T) {
+	for delay, expected := range map[time.Duration]uint64{5 * time.Millisecond: 200, time.Second: 40} {
+		c := newCluster(t, 1)
+		c.configure = func(options *sequencer.Options) { options.CheckpointBytes = 0 } // Each checkpoint adds an fsync.
+		c.startAll()
+		c.waitUntilReady()
+		leader := c.findLeader()
+		for _, each := range c.nodes {
+			each.processingDelay = delay
+		}
+		syncCount, acknowledgedCount := leader.Status().Counters.SyncCount, 0
+		for range 1000 {
+			requests := slices.Repeat([]sequencer.AppendRequest{{Payload: []byte("payload")}}, 8)
+			leader.Append(requests, func(results []sequencer.AppendResult) {
+				c.checkError(results[0].Err, nil)
+				acknowledgedCount++
+			})
+			c.clock.RunFor(time.Millisecond)
+		}
+		syncCount = leader.Status().Counters.SyncCount - syncCount
+		if syncCount > expected+5 || acknowledgedCount < 950 {
+			t.Errorf("delay %v: %d batches took %d fsyncs, expected %d", delay, acknowledgedCount, syncCount, expected)
+		}
 	}
 }
 

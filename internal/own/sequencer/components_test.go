@@ -71,6 +71,7 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) IsLeader() bool                          { return f.isLeader }
 func (f *fixture) IsRecovered() bool                       { return true }
 func (f *fixture) IsCaughtUp() bool                        { return true }
+func (f *fixture) SelectFastSibling() (int, time.Duration) { return -1, 0 }
 func (f *fixture) IsLinked(int) bool                       { return true }
 func (f *fixture) SiblingIndexes() [2]int                  { return [2]int{1, 2} }
 func (f *fixture) Send(_ int, message clusterwire.Message) { f.Broadcast(message) }

@@ -20,6 +20,8 @@ const (
 	// The scrub takes a step per scrubStepTicks and rests for scrubRestTicks between passes.
 	scrubStepTicks = 2
 	scrubRestTicks = uint64(10 * time.Minute / cluster.TickInterval)
+	// scrubThrottleDelay is the processing delay from which a full step, of up to 25 ms, would delay the replica's ticks.
+	scrubThrottleDelay = 2 * time.Millisecond
 )
 
 // maintainer runs checkpoints, the overwrites of erasure, and the scrub.
@@ -65,7 +67,7 @@ func (m *maintainer) advance() {
 		m.isCheckpointRunning = true
 		m.executor.Offload(m.checkpoint.Run, m.endCheckpoint)
 	}
-	if !m.isScrubbing && m.checkpoint == nil && m.isScrubUrgent() && m.repairer.hasCapacity() && !m.isBusy() {
+	if !m.isScrubbing && m.checkpoint == nil && m.isScrubUrgent() && m.repairer.hasCapacity() && !m.isSaturated() {
 		m.startScrubStep()
 	}
 	for len(m.backups) > 0 && m.backups[0].isDurable() {
@@ -98,8 +100,8 @@ func (m *maintainer) isScrubUrgent() bool {
 	return m.isPassRequested || m.counters.Repairs != m.passRepairCount || m.scrub != nil && m.followsRepair
 }
 
-func (m *maintainer) isBusy() bool {
-	return m.Graph.GetProcessingDelay() >= cluster.BusyDelay || m.Graph.IsCatchingUp()
+func (m *maintainer) isSaturated() bool {
+	return m.Graph.GetProcessingDelay() >= cluster.SaturatedDelay
 }
 
 func (m *maintainer) startScrubStep() {
@@ -110,7 +112,7 @@ func (m *maintainer) startScrubStep() {
 		m.passRepairCount = m.counters.Repairs
 	}
 	m.isScrubbing = true
-	m.scrub.IsThrottled = m.isBusy()
+	m.scrub.IsThrottled = m.Graph.GetProcessingDelay() >= scrubThrottleDelay
 	m.executor.Offload(m.scrub.PrepareStep(), m.endScrubStep)
 }
 

@@ -55,6 +55,7 @@ type pointerQuery struct {
 	answered, everAnswered uint8
 	delay                  time.Duration
 	deadline               time.Time
+	isRepeated             bool
 	done                   func(errs []error) error
 }
 
@@ -102,13 +103,21 @@ func (p *pointerChecker) askSiblings(query *pointerQuery) error {
 		return nil
 	}
 	query.answered = 0
-	isDecided := p.recordAnswer(query, p.Self.NodeIndex, p.findDurableBlocks(query.IDs))
+	areDurable := p.findDurableBlocks(query.IDs)
+	isDecided := p.recordAnswer(query, p.Self.NodeIndex, areDurable)
 	if isDecided || p.executor.Now().After(query.deadline) {
 		return p.finish(query)
 	}
-	p.node.Broadcast(&query.PointerQuery)
-	p.executor.Schedule(query.delay, func() error { return p.askSiblings(query) })
-	query.delay = min(2*query.delay, maxPointerDelay)
+	// A block that is durable here needs one more holder, so the other sibling is asked only if that is late.
+	fastIndex, hedgeDelay := p.node.SelectFastSibling()
+	if fastIndex != cluster.NoNode && !query.isRepeated && !slices.Contains(areDurable, false) {
+		p.node.Send(fastIndex, &query.PointerQuery)
+	} else {
+		p.node.Broadcast(&query.PointerQuery)
+	}
+	delay := max(query.delay, hedgeDelay)
+	p.executor.Schedule(delay, func() error { return p.askSiblings(query) })
+	query.delay, query.isRepeated = min(2*delay, maxPointerDelay), true
 	return nil
 }
 

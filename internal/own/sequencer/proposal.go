@@ -202,7 +202,6 @@ func (p *proposer) selectProposals() (selected []queuedProposal, size cluster.En
 			break
 		}
 		size.RequestCount++
-		size.ItemCount += len(queued.Items)
 		size.ByteCount += queued.size
 	}
 	return eligible[:size.RequestCount], size

@@ -117,6 +117,7 @@ type clusterNode interface {
 
 	SiblingIndexes() [network.NodeCount - 1]int
 	IsLinked(nodeIndex int) bool
+	SelectFastSibling() (nodeIndex int, hedgeDelay time.Duration)
 	Send(nodeIndex int, message clusterwire.Message)
 	Broadcast(message clusterwire.Message)
 }

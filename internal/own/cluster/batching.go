@@ -1,0 +1,109 @@
+package cluster
+
+import "time"
+
+const (
+	// maxBatchedBytes is the size from which deferred entries amortize their packet and fsync.
+	maxBatchedBytes = 64 << 10
+	// An answer is late after hedgeFactor times the usual commit latency, within these bounds.
+	hedgeFactor   = 2
+	minHedgeDelay = 2 * time.Millisecond
+	maxHedgeDelay = 25 * time.Millisecond
+)
+
+// batcher saves a third of a round's packets and fsyncs. The leader and one follower are a quorum, so the other
+// follower gets its entries with the next heartbeat, or as soon as a commit is late. Only timing depends on this.
+// See journal/append-rounds.md.
+type batcher struct {
+	*Options
+	siblings  siblings
+	consensus *consensus
+
+	// batchedFollower is the follower whose entries are deferred, or nil.
+	batchedFollower *sibling
+	// commitLatency is the smoothed time from proposing an entry to its commit.
+	commitLatency time.Duration
+	// proposals are the leader's uncommitted entries, in order.
+	proposals        []timedProposal
+	isHedgeScheduled bool
+}
+
+type timedProposal struct {
+	index uint64
+	at    time.Time
+}
+
+// SelectFastSibling returns the sibling to ask first when one answer suffices, or NoNode, and how long to wait before
+// asking the other too.
+func (n *Node) SelectFastSibling() (nodeIndex int, hedgeDelay time.Duration) {
+	nodeIndex = NoNode
+	if batched := n.batcher.batchedFollower; batched != nil {
+		nodeIndex = n.siblings.getOther(batched).nodeIndex
+	}
+	return nodeIndex, n.batcher.getHedgeDelay()
+}
+
+func (b *batcher) getHedgeDelay() time.Duration {
+	return min(max(hedgeFactor*b.commitLatency, minHedgeDelay), maxHedgeDelay)
+}
+
+func (b *batcher) reset() {
+	b.batchedFollower = nil
+	b.proposals = nil
+}
+
+// tick batches the slower follower, if both are responsive.
+func (b *batcher) tick(followers []*sibling) {
+	b.batchedFollower = nil
+	if len(followers) == len(b.siblings) {
+		b.batchedFollower = followers[1]
+	}
+}
+
+func (b *batcher) recordProposal(index uint64) {
+	b.proposals = append(b.proposals, timedProposal{index, b.Executor.Now()})
+}
+
+func (b *batcher) recordCommit() {
+	const smoothing = 16
+	for len(b.proposals) > 0 && b.proposals[0].index <= b.consensus.commit {
+		latency := min(b.Executor.Now().Sub(b.proposals[0].at), maxHedgeDelay)
+		b.commitLatency += (latency - b.commitLatency) / smoothing
+		b.proposals = b.proposals[1:]
+	}
+}
+
+// deferEntries reports whether the entries that were just queued for peer may wait.
+func (b *batcher) deferEntries(peer *sibling) bool {
+	if peer != b.batchedFollower || peer.outgoing.Size() >= maxBatchedBytes {
+		return false
+	}
+	if peer.follower.awaitedIndex > b.consensus.commit || b.consensus.getTransferee() != nil {
+		return false
+	}
+	return b.scheduleHedge()
+}
+
+// scheduleHedge watches the oldest uncommitted entry, and reports false if it is late already.
+func (b *batcher) scheduleHedge() bool {
+	if len(b.proposals) == 0 {
+		return true
+	}
+	delay := b.proposals[0].at.Add(b.getHedgeDelay()).Sub(b.Executor.Now())
+	if delay > 0 && !b.isHedgeScheduled {
+		b.isHedgeScheduled = true
+		b.Executor.Schedule(delay, b.hedge)
+	}
+	return delay > 0
+}
+
+func (b *batcher) hedge() error {
+	b.isHedgeScheduled = false
+	if b.scheduleHedge() {
+		return nil
+	}
+	for _, peer := range b.siblings {
+		peer.isFlushDue = peer.isFlushDue || peer.hasBatchedEntries
+	}
+	return nil
+}
