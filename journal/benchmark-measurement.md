@@ -54,7 +54,7 @@ generated keys and terminates TLS instead.
   busy machine missed its start time. The history generator syncs its own files, so the call was removed.
 - SIGPIPE was at first treated like SIGINT, so that a closed output would still clean up. A write to a killed node's socket raises it
   too, which ended a run at its first kill. It is now ignored.
-- 900 nodes on this machine all became ready within 50 s, but 60 appends/s then saturated it at 0.035 core per node. That run tested
+- 900 nodes on one machine all became ready within 50 s, but 60 appends/s then saturated it at 0.035 core per node. That run tested
   only the merge (2.5 s). Its 60 messages about timeouts would have hidden any other violation, so messages are now bounded by kind.
 
 ## What the workloads found
