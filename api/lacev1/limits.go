@@ -39,5 +39,5 @@ const (
 	MaxWait = 5 * time.Minute
 )
 
-// LargeRecordsHeader, with the value "true", states that a gRPC client receives messages of 8 MiB.
+// LargeRecordsHeader states, with the value "true", that a gRPC client receives messages of 8 MiB.
 const LargeRecordsHeader = "lace-large-records"

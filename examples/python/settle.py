@@ -13,10 +13,13 @@ import json
 import sys
 import time
 import tomllib
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import grpc
 from google.protobuf.duration_pb2 import Duration
+from google.protobuf.message import Message
 from lacev1 import decisions_pb2 as decisions
 from lacev1 import records_pb2, service_pb2_grpc, status_pb2
 
@@ -29,7 +32,7 @@ BLOCK_WAIT = Duration(seconds=10)
 class Organization:
     """The three nodes of a profile. A call moves to the next node when one is unavailable."""
 
-    def __init__(self, profile_path):
+    def __init__(self, profile_path: Path) -> None:
         profile = tomllib.loads(profile_path.read_text())
         token = profile.get("token") or (profile_path.parent / profile["token_file"]).read_text().strip()
         credentials = grpc.composite_channel_credentials(
@@ -40,13 +43,13 @@ class Organization:
         self.stubs = itertools.cycle([service_pb2_grpc.LaceServiceStub(channel) for channel in channels])
         self.stub = next(self.stubs)
 
-    def fail_over(self, error, deadline):
+    def fail_over(self, error: grpc.RpcError, deadline: float) -> None:
         if error.code() not in RETRYABLE_CODES or time.monotonic() > deadline:
             raise error
         self.stub = next(self.stubs)
         time.sleep(0.1)
 
-    def call(self, method, request):
+    def call(self, method: str, request: Message) -> Any:
         deadline = time.monotonic() + RETRY_SECONDS
         while True:
             try:
@@ -54,7 +57,7 @@ class Organization:
             except grpc.RpcError as error:
                 self.fail_over(error, deadline)
 
-    def follow_changes(self, cursor=""):
+    def follow_changes(self, cursor: str = "") -> Iterator[decisions.DecisionChange]:
         """Yield each change once. An application stores response.cursor with the effects of the changes."""
         deadline = time.monotonic() + RETRY_SECONDS
         while True:
@@ -65,13 +68,13 @@ class Organization:
             except grpc.RpcError as error:
                 self.fail_over(error, deadline)
 
-    def wait_for_state(self, proposal_id, state):
+    def wait_for_state(self, proposal_id: str, state: int) -> None:
         for change in self.follow_changes():
             if change.decision.id == proposal_id and change.decision.state == state:
                 return
 
 
-def main():
+def main() -> None:
     proposer, counterparty = (Organization(Path(path)) for path in sys.argv[1:3])
     reference = sys.argv[3]
 

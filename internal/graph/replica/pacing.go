@@ -71,8 +71,8 @@ func (p *pacing) setActiveCreators(count int) {
 	if affordable <= ticksPerPublication*p.maxInterval/2 {
 		p.baseInterval /= 2
 	}
-	tickCount := max((affordable+p.baseInterval-1)/p.baseInterval, 2)
-	p.publishInterval.Store(int64(tickCount * p.baseInterval))
+	tickCount := max(int64((affordable+p.baseInterval-1)/p.baseInterval), 2)
+	p.publishInterval.Store(tickCount * int64(p.baseInterval))
 }
 
 func (p *pacing) getDelay() time.Duration { return time.Duration(p.processingDelay.Load()) }

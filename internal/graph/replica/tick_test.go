@@ -62,8 +62,9 @@ func TestRangesThatNeverCloseStopSpreading(t *testing.T) {
 }
 
 func TestPublishIntervalFollowsTheActiveMembers(t *testing.T) {
-	for creatorCount, expected := range map[int]time.Duration{0: 20, 30: 20, 100: 30, 300: 80, 1000: 280} {
-		if actual := ComputePublishInterval(DefaultFlushInterval, creatorCount); actual != expected*time.Millisecond {
+	for creatorCount, expected := range map[int]int64{0: 20, 30: 20, 100: 30, 300: 80, 1000: 280} {
+		actual := ComputePublishInterval(DefaultFlushInterval, creatorCount)
+		if actual != time.Duration(expected)*time.Millisecond {
 			t.Errorf("%d active members publish every %v, expected %d ms", creatorCount, actual, expected)
 		}
 	}

@@ -14,19 +14,18 @@ import (
 	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
-// releasedCommit is the last release with protocol version 1.
-const releasedCommit = "e7e182e"
-
-// buildRelease builds the lace command of releasedCommit from the repository's history.
+// buildRelease builds the lace command of the last release from the repository's history. Without that history
+// it skips the test, which .ci/run reports.
 func buildRelease(t *testing.T) (path string) {
-	directory := t.TempDir()
-	archive := exec.CommandContext(t.Context(), testtool.FindProgram(t, "git"), "archive", releasedCommit)
-	archive.Dir = filepath.Join("..", "..", "..")
-	source, err := archive.Output()
-	if err != nil && os.Getenv("CI") != "true" {
-		t.Skipf("the Git history lacks commit %s: %v", releasedCommit, err)
-	}
+	commitFile, err := os.ReadFile(filepath.Join(fixturesPath, "released-commit"))
 	requireNoError(t, err)
+	git, commit, repository := testtool.FindProgram(t, "git"), string(bytes.TrimSpace(commitFile)), "../../.."
+	if exec.CommandContext(t.Context(), git, "-C", repository, "cat-file", "-e", commit+"^{commit}").Run() != nil {
+		t.Skipf("the Git history lacks commit %s; use a complete clone", commit)
+	}
+	source, err := exec.CommandContext(t.Context(), git, "-C", repository, "archive", commit).Output()
+	requireNoError(t, err)
+	directory := t.TempDir()
 	path = filepath.Join(directory, "lace")
 	extract := exec.CommandContext(t.Context(), "tar", "-x")
 	extract.Stdin = bytes.NewReader(source)

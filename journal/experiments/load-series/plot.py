@@ -17,9 +17,7 @@ with open(sys.argv[1]) as results:
         if run["report"]:
             # Blocks that were never exposed are missing from the percentiles.
             if not run["is_complete"]:
-                run["report"]["exposure_ms"]["p99"] = max(
-                    run["report"]["exposure_ms"]["p99"], 10_000
-                )
+                run["report"]["exposure_ms"]["p99"] = max(run["report"]["exposure_ms"]["p99"], 10_000)
             reports_by_rate.setdefault(run["rate"], []).append(run["report"])
 rates = sorted(reports_by_rate)
 METRICS: dict[str, Callable[[Any], float]] = {
@@ -45,9 +43,7 @@ def add_text(x: float, y: float, text: str, attributes: str = "") -> None:
     elements.append(f'<text x="{x:.0f}" y="{y:.0f}" {attributes}>{text}</text>')
 
 
-def add_grid(
-    get_y: Callable[[float], float], labels_by_value: dict[float, str]
-) -> None:
+def add_grid(get_y: Callable[[float], float], labels_by_value: dict[float, str]) -> None:
     for value, label in labels_by_value.items():
         elements.append(
             f'<line x1="{LEFT}" x2="{RIGHT}" y1="{get_y(value):.0f}" y2="{get_y(value):.0f}" stroke="#ddd"/>'
@@ -56,18 +52,11 @@ def add_grid(
 
 
 def add_series(metric: str, get_y: Callable[[float], float], color: str) -> None:
-    points = " ".join(
-        f"{get_x(rate):.0f},{get_y(statistics.median(list_values(rate, metric))):.0f}"
-        for rate in rates
-    )
-    elements.append(
-        f'<polyline points="{points}" fill="none" stroke="{color}" stroke-width="2"/>'
-    )
+    points = " ".join(f"{get_x(rate):.0f},{get_y(statistics.median(list_values(rate, metric))):.0f}" for rate in rates)
+    elements.append(f'<polyline points="{points}" fill="none" stroke="{color}" stroke-width="2"/>')
     for rate in rates:
         for value in list_values(rate, metric):
-            elements.append(
-                f'<circle cx="{get_x(rate):.0f}" cy="{get_y(value):.0f}" r="3" fill="{color}"/>'
-            )
+            elements.append(f'<circle cx="{get_x(rate):.0f}" cy="{get_y(value):.0f}" r="3" fill="{color}"/>')
 
 
 def get_latency_y(milliseconds: float) -> float:
