@@ -13,7 +13,11 @@ import (
 // because range boundaries, and so the bytes of a bundle, differ between nodes.
 func (c *Client) ExportBundle(ctx context.Context, request *lacev1.ExportRequest) ([]byte, error) {
 	for retry := c.newRetrier(); ; {
-		file, err := receiveBundle(ctx, retry.node().service, request)
+		var file []byte
+		err := retry.node().callAfterWatches(ctx, true, func() (err error) {
+			file, err = receiveBundle(ctx, retry.node().service, request)
+			return err
+		})
 		if err == nil {
 			return file, nil
 		}

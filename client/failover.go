@@ -199,10 +199,20 @@ func (u *unaryCall) Receive(response any) error {
 	}
 }
 
-func (u *unaryCall) callNode(ctx context.Context, nodeIndex int, request, response proto.Message) error {
-	// An abandoned attempt can still touch its CallInfo, so each attempt has its own.
-	ctx, _ = connect.NewClientContext(ctx)
-	err := u.client.nodes[nodeIndex].rpc.CallUnary(ctx, u.spec, request, response)
+func (u *unaryCall) callNode(ctx context.Context, nodeIndex int, request, response proto.Message) (err error) {
+	target := u.client.nodes[nodeIndex]
+	call := func() error {
+		// An abandoned attempt can still touch its CallInfo, so each attempt has its own.
+		ctx, _ := connect.NewClientContext(ctx)
+		return target.rpc.CallUnary(ctx, u.spec, request, response)
+	}
+	// A call that waits for its block would wait twice after "not_found".
+	isExhaustive := exhaustiveProcedures[u.spec.Procedure]
+	if !isExhaustive && !u.deadline.IsZero() {
+		err = call()
+	} else {
+		err = target.callAfterWatches(ctx, isExhaustive, call)
+	}
 	// Connect reports a request that it cannot encode like a failed connection.
 	if err != nil && connect.CodeOf(err) == connect.CodeInternal {
 		if _, err := proto.Marshal(request); err != nil {

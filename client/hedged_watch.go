@@ -93,6 +93,7 @@ func (w *hedgedWatch) run(ctx context.Context, yield func(*lacev1.WatchBlocksRes
 		}
 		w.retry.failureCount = 0
 		isNews := w.mergeResponse(event.stream, event.response)
+		w.recordLags(event.response)
 		// A backlog is read from one node only, because three copies of it would gain nothing.
 		hasBacklog := event.response.GetHasMore()
 		if !hasBacklog {

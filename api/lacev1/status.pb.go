@@ -66,9 +66,9 @@ type GetStatusResponse struct {
 	MemberName string                 `protobuf:"bytes,3,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
 	NodeIndex  uint32                 `protobuf:"varint,4,opt,name=node_index,json=nodeIndex,proto3" json:"node_index,omitempty"`
 	Version    string                 `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
-	// Whether the node has recovered and serves both block reads and appends.
+	// Whether the node has recovered, is current, and serves both block reads and appends.
 	Ready bool `protobuf:"varint,6,opt,name=ready,proto3" json:"ready,omitempty"`
-	// Why the node is not ready.
+	// What the node's recovery waits for. stale_reason, problems and cluster.alarm give the other causes of unreadiness.
 	WaitingFor []string       `protobuf:"bytes,7,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	Cluster    *ClusterStatus `protobuf:"bytes,8,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// The number of exposed blocks in the first branches of all creators.
@@ -918,7 +918,9 @@ func (x *CatchUpStatus) GetBlocksPerSecond() float64 {
 }
 
 type GetRosterRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cursor of the previous page. If the roster has changed since, the call fails with "aborted".
+	Cursor        string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -953,12 +955,22 @@ func (*GetRosterRequest) Descriptor() ([]byte, []int) {
 	return file_lacev1_status_proto_rawDescGZIP(), []int{9}
 }
 
+func (x *GetRosterRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+// GetRosterResponse is one page. The members come first, and then the updates.
 type GetRosterResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	NetworkId string                 `protobuf:"bytes,1,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
 	Members   []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// The encoded updates that turn the genesis roster into this one, dependencies first.
 	Updates       [][]byte `protobuf:"bytes,3,rep,name=updates,proto3" json:"updates,omitempty"`
+	Cursor        string   `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	HasMore       bool     `protobuf:"varint,5,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1012,6 +1024,20 @@ func (x *GetRosterResponse) GetUpdates() [][]byte {
 		return x.Updates
 	}
 	return nil
+}
+
+func (x *GetRosterResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *GetRosterResponse) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
 }
 
 type Member struct {
@@ -1409,13 +1435,16 @@ const file_lacev1_status_proto_rawDesc = "" +
 	"\x06active\x18\x01 \x01(\bR\x06active\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12)\n" +
 	"\x10remaining_blocks\x18\x03 \x01(\x04R\x0fremainingBlocks\x12*\n" +
-	"\x11blocks_per_second\x18\x04 \x01(\x01R\x0fblocksPerSecond\"\x12\n" +
-	"\x10GetRosterRequest\"w\n" +
+	"\x11blocks_per_second\x18\x04 \x01(\x01R\x0fblocksPerSecond\"*\n" +
+	"\x10GetRosterRequest\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\"\xaa\x01\n" +
 	"\x11GetRosterResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12)\n" +
 	"\amembers\x18\x02 \x03(\v2\x0f.lace.v1.MemberR\amembers\x12\x18\n" +
-	"\aupdates\x18\x03 \x03(\fR\aupdates\"\xbe\x01\n" +
+	"\aupdates\x18\x03 \x03(\fR\aupdates\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12\x19\n" +
+	"\bhas_more\x18\x05 \x01(\bR\ahasMore\"\xbe\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

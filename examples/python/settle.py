@@ -21,7 +21,8 @@ import grpc
 from google.protobuf.duration_pb2 import Duration
 from google.protobuf.message import Message
 from lacev1 import decisions_pb2 as decisions
-from lacev1 import records_pb2, service_pb2_grpc, status_pb2
+from lacev1 import records_pb2, status_pb2
+from lacev1.service_pb2_grpc import LaceServiceStub
 
 CALL_TIMEOUT_SECONDS = 15
 RETRY_SECONDS = 60
@@ -40,7 +41,7 @@ class Organization:
             grpc.access_token_call_credentials(token),
         )
         channels = [grpc.secure_channel(url.removeprefix("https://"), credentials) for url in profile["endpoints"]]
-        self.stubs = itertools.cycle([service_pb2_grpc.LaceServiceStub(channel) for channel in channels])
+        self.stubs = itertools.cycle([LaceServiceStub(channel) for channel in channels])
         self.stub = next(self.stubs)
 
     def fail_over(self, error: grpc.RpcError, deadline: float) -> None:

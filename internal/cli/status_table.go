@@ -36,7 +36,7 @@ func (s nodeStatus) describeState() string {
 	if reason := status.GetStallReason(); reason != "" {
 		parts = append(parts, "STALLED "+reason)
 	}
-	if reason := status.GetStaleReason(); reason != "" && status.GetReady() {
+	if reason := status.GetStaleReason(); reason != "" && len(status.GetWaitingFor()) == 0 {
 		parts = append(parts, reason)
 	}
 	for _, reason := range status.GetWaitingFor() {

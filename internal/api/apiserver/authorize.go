@@ -44,7 +44,7 @@ var policies = map[string]policy{
 	lacev1.LaceServiceGetFrontierProcedure:    {right: auth.ReadHeaders, needs: stateCurrent},
 	lacev1.LaceServiceWatchFrontierProcedure: {
 		right: auth.ReadHeaders,
-		needs: stateRecovered,
+		needs: stateCurrent,
 		class: admission.ReadStream,
 	},
 	lacev1.LaceServiceGetWitnessesProcedure: {

@@ -38,6 +38,14 @@ func TestStaleNodeServesItsBlocksAndGivesNoNegativeAnswer(t *testing.T) {
 	}
 	atEnd := testnetwork.Must(f.api.WatchBlocks(ctx, &lacev1.WatchBlocksRequest{Cursor: page.GetCursor()}))
 	defer atEnd.Close()
+	fromNow := testnetwork.Must(f.api.WatchBlocks(ctx, &lacev1.WatchBlocksRequest{FromNow: true}))
+	defer fromNow.Close()
+	newFrontier := testnetwork.Must(f.api.WatchFrontier(ctx, &lacev1.WatchFrontierRequest{}))
+	defer newFrontier.Close()
+	status := testnetwork.Must(f.api.GetStatus(ctx, &lacev1.GetStatusRequest{}))
+	if status.GetReady() || status.GetStaleReason() == "" {
+		t.Errorf("ready is %t and stale_reason is %q, expected false and a reason", status.GetReady(), status.GetStaleReason())
+	}
 
 	longWait := durationpb.New(lacev1.MaxWait)
 	for description, err := range map[string]error{
@@ -53,6 +61,8 @@ func TestStaleNodeServesItsBlocksAndGivesNoNegativeAnswer(t *testing.T) {
 		"roster":           getError(f.api.GetRoster(ctx, &lacev1.GetRosterRequest{})),
 		"export":           getError(receiveExport(ctx, f.api, &lacev1.ExportRequest{Offender: "member-1"})),
 		"new watch":        getError(atEnd.Receive()),
+		"watch from now":   getError(fromNow.Receive()),
+		"first frontier":   getError(newFrontier.Receive()),
 		"end of a backlog": getError(backlog.Receive()),
 		"open watch":       getError(blocks.Receive()),
 		"frontier watch":   getError(frontier.Receive()),

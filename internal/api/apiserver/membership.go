@@ -2,39 +2,106 @@ package apiserver
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/api/admission"
+	"github.com/salvora/blocklace/roster"
 )
 
-func (s *adminService) GetRoster(context.Context, *lacev1.GetRosterRequest) (*lacev1.GetRosterResponse, error) {
+// GetRoster pages by position. A cursor includes the digest of the roster, so it is valid on every node that
+// has the same roster, and pages of different rosters are never combined.
+func (s *adminService) GetRoster(
+	ctx context.Context,
+	request *lacev1.GetRosterRequest,
+) (*lacev1.GetRosterResponse, error) {
 	current := s.getStanding()
-	response := &lacev1.GetRosterResponse{NetworkId: current.roster.NetworkID().String(), Updates: encodeUpdates(current)}
-	for _, member := range current.roster.Members() {
-		described := &lacev1.Member{
-			Id: member.ID.String(), Name: member.Name, Role: member.Role,
-			RootKeys: formatAll(member.RootKeys), Endpoints: member.Endpoints, Convicted: current.convicted[member.ID],
-		}
-		if member.Revocation != nil {
-			described.RevokedAfter = member.Revocation.String()
-		}
-		response.Members = append(response.Members, described)
+	members, updates := current.roster.Members(), current.roster.ListEffectiveUpdates()
+	digest := computeRosterDigest(updates)
+	next, err := parseRosterCursor(request.GetCursor(), digest)
+	if err != nil {
+		return nil, err
 	}
-	return response, nil
+	response := &lacev1.GetRosterResponse{NetworkId: current.roster.NetworkID().String()}
+	itemCount := len(members) + len(updates)
+	fill := func(capacityBytes int) (int, error) {
+		budget := pageBudget{capacityBytes: capacityBytes}
+		for ; next < len(members); next++ {
+			described := current.describeMember(members[next])
+			if !budget.admit(described) {
+				return budget.usedBytes, nil
+			}
+			response.Members = append(response.Members, described)
+		}
+		for ; next < itemCount; next++ {
+			encoding := updates[next-len(members)].Encoding
+			if !budget.admit(wrapperspb.Bytes(encoding)) {
+				break
+			}
+			response.Updates = append(response.Updates, encoding)
+		}
+		return budget.usedBytes, nil
+	}
+	// A small roster has one page also when memory is short, so that it is complete for a client that ignores has_more.
+	err = admission.GetCall(ctx).FillPage(ctx, admission.Log, estimateRosterBytes(len(members), updates), fill)
+	response.Cursor, response.HasMore = fmt.Sprintf("%d:%s", next, digest), next < itemCount
+	return response, err
 }
 
-func encodeUpdates(current standing) [][]byte {
-	var encodings [][]byte
-	for _, update := range current.roster.ListEffectiveUpdates() {
-		encodings = append(encodings, update.Encoding)
+func estimateRosterBytes(memberCount int, updates []roster.Update) int {
+	const bytesPerMember, bytesPerField = 1 << 10, 64
+	size := memberCount * bytesPerMember
+	for _, update := range updates {
+		size += len(update.Encoding) + bytesPerField
 	}
-	return encodings
+	return size
 }
+
+func computeRosterDigest(updates []roster.Update) string {
+	digest := sha256.New()
+	for _, update := range updates {
+		digest.Write(update.Hash[:])
+	}
+	return hex.EncodeToString(digest.Sum(nil))
+}
+
+// parseRosterCursor returns the index of the page's first item.
+func parseRosterCursor(cursor, digest string) (int, error) {
+	if cursor == "" {
+		return 0, nil
+	}
+	indexText, cursorDigest, _ := strings.Cut(cursor, ":")
+	index, err := strconv.ParseUint(indexText, 10, 31)
+	if err != nil || len(cursorDigest) != len(digest) {
+		return 0, newInvalidArgument("cursor is not one that GetRoster has returned")
+	}
+	if cursorDigest != digest {
+		return 0, connect.NewError(connect.CodeAborted, "the roster differs from that of cursor; start without a cursor")
+	}
+	return int(index), nil
+}
+
+func (s standing) describeMember(member *roster.Member) *lacev1.Member {
+	described := &lacev1.Member{
+		Id: member.ID.String(), Name: member.Name, Role: member.Role,
+		RootKeys: formatAll(member.RootKeys), Endpoints: member.Endpoints, Convicted: s.convicted[member.ID],
+	}
+	if member.Revocation != nil {
+		described.RevokedAfter = member.Revocation.String()
+	}
+	return described
+}
+
 
 // ListEvidence pages by offender, so that a cursor is valid on every node.
 func (s *adminService) ListEvidence(

@@ -64,7 +64,7 @@ func (s *adminService) addHostStatus(response *lacev1.GetStatusResponse, graph *
 		return cmp.Or(cmp.Compare(a.GetMemberName(), b.GetMemberName()), cmp.Compare(a.GetNodeIndex(), b.GetNodeIndex()))
 	})
 	if err := s.Replica.CheckCurrent(); err != nil {
-		response.StaleReason = err.Error()
+		response.Ready, response.StaleReason = false, err.Error()
 	}
 	if stall := graph.Stall; stall.Cause != "" {
 		response.StallReason = "since " + stall.Since.UTC().Format(time.RFC3339) + ": " + stall.Reason

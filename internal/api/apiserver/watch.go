@@ -45,6 +45,9 @@ func (s *blockService) WatchBlocks(
 	}
 	staleness := s.waitForState(ctx, stateCurrent)
 	if request.GetCursor() == "" && request.GetFromNow() {
+		if staleness != nil {
+			return staleness
+		}
 		_, cursor, err = feed.GetEndCursor(s.view)
 		if err != nil {
 			return err

@@ -143,10 +143,11 @@ func (e emitter) collectGraph(s *Snapshot) {
 	e.emitCounter("subscription_repairs", "Subscriptions opened because a neighbor stayed ahead.", counters.Repairs)
 	e.emitCounter("failovers", "Times that a neighbor's announced frame was overdue.", counters.Failovers)
 	e.emitCounter("stalls", "Times that the node stopped exposing blocks that its neighbors hold.", counters.Stalls)
-	if stall := status.Stall; stall.Cause != "" {
-		duration := time.Since(stall.Since).Seconds()
-		e.emitGauge("stall_seconds", "Duration of the current stall.", duration, "cause", string(stall.Cause))
+	stallSeconds := 0.0
+	if status.Stall.Cause != "" {
+		stallSeconds = time.Since(status.Stall.Since).Seconds()
 	}
+	e.emitGauge("stall_seconds", "Duration of the current stall, or 0.", stallSeconds, "cause", string(status.Stall.Cause))
 	e.emitCounter("fetches", "Catch-up requests sent.", counters.Fetches)
 	e.emitCounter("invalid_frames", "Links closed for a protocol violation.", counters.InvalidFrames)
 	e.emitCounter(

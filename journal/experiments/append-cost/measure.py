@@ -42,9 +42,11 @@ def measure_rate(binaries: str, organization: dict, core: int, rate: str) -> Non
         elapsed, after = time.time() - start, [read_counters(node) for node in organization["nodes"]]
         result = json.loads(load.communicate()[0])
     count = result["appends_per_s"] * elapsed
-    costs = sorted(([(b - a) / count for a, b in zip(*pair)] for pair in zip(before, after)), reverse=True)
+    pairs = zip(before, after, strict=True)
+    costs = sorted(([(b - a) / count for a, b in zip(*pair, strict=True)] for pair in pairs), reverse=True)
     cells = " | ".join("{:5.0f} us {:5.2f} switches {:4.2f} writes {:4.2f} fsyncs".format(*cost) for cost in costs)
-    print(f"{result['appends_per_s']:6.0f}/s p50 {result['ack_ms']['p50']:5.1f} p99 {result['ack_ms']['p99']:5.1f} | {cells}")
+    latency = result["ack_ms"]
+    print(f"{result['appends_per_s']:6.0f}/s p50 {latency['p50']:5.1f} p99 {latency['p99']:5.1f} | {cells}")
 
 
 def main() -> None:

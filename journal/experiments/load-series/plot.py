@@ -102,7 +102,8 @@ for rate in [45_000, *range(150_000, rates[-1] + 1, 150_000)]:
 add_text((LEFT + RIGHT) / 2, 574, "Load (blocks/s)", 'text-anchor="middle"')
 with open(sys.argv[2], "w") as image:
     print(
-        '<svg xmlns="http://www.w3.org/2000/svg" width="720" height="590" viewBox="0 0 720 590" font-family="sans-serif" font-size="13">',
+        '<svg xmlns="http://www.w3.org/2000/svg" width="720" height="590" viewBox="0 0 720 590" '
+        'font-family="sans-serif" font-size="13">',
         file=image,
     )
     print(

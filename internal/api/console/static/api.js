@@ -29,7 +29,7 @@
  * The response of each method that the console calls. All but those of decisions need only the right read_headers.
  * @typedef {object} Responses
  * @property {Status} GetStatus
- * @property {{members: Member[]}} GetRoster
+ * @property {{members: Member[], cursor: string, has_more: boolean}} GetRoster
  * @property {{evidence: Evidence[], cursor: string, has_more: boolean}} ListEvidence
  * @property {{decisions: Decision[], cursor: string, has_more: boolean}} ListDecisions
  * @property {{decision: Decision}} GetDecision

@@ -124,13 +124,24 @@ export class Dashboard {
     return evidence;
   }
 
+  /** The pages after the last member hold only updates, which the console does not show. */
+  async #listMembers() {
+    let page = await this.#client.callMethod("GetRoster");
+    const members = [...page.members];
+    while (page.has_more && members.length < this.#status.member_count) {
+      page = await this.#client.callMethod("GetRoster", { cursor: page.cursor });
+      members.push(...page.members);
+    }
+    return members;
+  }
+
   async #refreshRoster() {
     const { member: ownId, member_count, evidence_count } = this.#status;
     const version = `${member_count}/${evidence_count}/${this.#status.members.filter(({ barred }) => barred).length}`;
     if (version === this.#rosterVersion && performance.now() - this.#rosterReadTime < ROSTER_REFRESH_INTERVAL_MS) {
       return;
     }
-    const [{ members }, evidence] = await Promise.all([this.#client.callMethod("GetRoster"), this.#listEvidence()]);
+    const [members, evidence] = await Promise.all([this.#listMembers(), this.#listEvidence()]);
     this.#members = members.sort(
       (a, b) => Number(b.id === ownId) - Number(a.id === ownId) || nameOrder.compare(a.name, b.name),
     );

@@ -31,12 +31,13 @@ export function listUnreachableMembers(status) {
  */
 export function createStateBadge(status) {
   if (!status.ready) {
-    return createBadge("Not ready", "warning");
+    const isOnlyStale = status.stale_reason && status.waiting_for.length === 0;
+    return createBadge(isOnlyStale ? "Behind" : "Not ready", "warning");
   }
   if (status.peers_lost_at) {
     return createBadge("Isolated", "bad");
   }
-  if (status.catch_up?.active || status.stale_reason) {
+  if (status.catch_up?.active) {
     return createBadge("Behind", "warning");
   }
   return createBadge("Ready", status.problems.length > 0 ? "warning" : "good");
@@ -68,7 +69,7 @@ export function listNotices(status) {
     const remainingCount = unreachable.length - named.length;
     warnings.push(`Unreachable: ${named.join("; ")}${remainingCount > 0 ? `; and ${remainingCount} more` : ""}`);
   }
-  if (status.ready && status.stale_reason) {
+  if (status.stale_reason && status.waiting_for.length === 0) {
     warnings.push(status.stale_reason);
   }
   if (status.catch_up?.active) {

@@ -53,7 +53,7 @@ func (n *Node) checkReadiness(ctx context.Context) error {
 	case len(status.GetLinks()) < n.expectedLinkCount:
 		return fmt.Errorf("it has %d of %d links", len(status.GetLinks()), n.expectedLinkCount)
 	case !status.GetReady() && !n.isCutOffAtStart:
-		return fmt.Errorf("it waits for %q", status.GetWaitingFor())
+		return fmt.Errorf("it waits for %q; %s", status.GetWaitingFor(), status.GetStaleReason())
 	}
 	return nil
 }
