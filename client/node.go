@@ -27,7 +27,7 @@ type node struct {
 	service   lacev1.LaceServiceClient
 	// avoidUntil is the Unix time in nanoseconds until which other nodes are tried first.
 	avoidUntil atomic.Int64
-	watchLags watchLags
+	watchLags  watchLags
 
 	mutex   sync.Mutex
 	appends *appendStream

@@ -44,7 +44,11 @@ func TestStaleNodeServesItsBlocksAndGivesNoNegativeAnswer(t *testing.T) {
 	defer newFrontier.Close()
 	status := testnetwork.Must(f.api.GetStatus(ctx, &lacev1.GetStatusRequest{}))
 	if status.GetReady() || status.GetStaleReason() == "" {
-		t.Errorf("ready is %t and stale_reason is %q, expected false and a reason", status.GetReady(), status.GetStaleReason())
+		t.Errorf(
+			"ready is %t and stale_reason is %q, expected false and a reason",
+			status.GetReady(),
+			status.GetStaleReason(),
+		)
 	}
 
 	longWait := durationpb.New(lacev1.MaxWait)

@@ -102,7 +102,6 @@ func (s standing) describeMember(member *roster.Member) *lacev1.Member {
 	return described
 }
 
-
 // ListEvidence pages by offender, so that a cursor is valid on every node.
 func (s *adminService) ListEvidence(
 	ctx context.Context,

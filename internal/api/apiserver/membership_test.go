@@ -44,7 +44,9 @@ func TestRosterHasPagesOfOneRoster(t *testing.T) {
 	defer api.Close()
 	whole, current := testnetwork.Must(api.GetRoster(t.Context(), nil)), f.replica.roster.Load()
 	hasEncoding := func(encoding []byte, update roster.Update) bool { return slices.Equal(encoding, update.Encoding) }
-	hasID := func(described *lacev1.Member, member *roster.Member) bool { return described.GetId() == member.ID.String() }
+	hasID := func(described *lacev1.Member, member *roster.Member) bool {
+		return described.GetId() == member.ID.String()
+	}
 	if !slices.EqualFunc(whole.GetUpdates(), current.ListEffectiveUpdates(), hasEncoding) ||
 		!slices.EqualFunc(whole.GetMembers(), current.Members(), hasID) {
 		t.Errorf("the pages have %d members and %d updates, which are not the roster's",
