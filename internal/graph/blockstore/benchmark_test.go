@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,4 +72,60 @@ func BenchmarkView(b *testing.B) {
 			view.Frontier()
 		}
 	})
+}
+
+// BenchmarkTickWithColdCaches reports the time per range of what the gate asks of the store at peak: a head, a
+// credential, two tips, one and a half references up to 5 s old, and the Append. It evicts the CPU's private caches and
+// TLB before each tick of 60 ranges, as other work does on a small machine.
+func BenchmarkTickWithColdCaches(b *testing.B) {
+	const tickRangeCount, warmUpRangeCount = 60, 6 * 3000
+	ranges, random := generatePeakRanges(16), rand.New(rand.NewPCG(1, 2))
+	for start := 0; start < len(ranges); start += peakCreatorCount {
+		round := ranges[start:][:peakCreatorCount]
+		random.Shuffle(len(round), func(i, j int) { round[i], round[j] = round[j], round[i] })
+	}
+	drawTarget := func(end, reach int) block.ID {
+		hashed, index := ranges[end-1-random.IntN(reach)], random.IntN(15)
+		return block.ID{Creator: hashed.Creator, Sequence: hashed.First + uint64(index), Hash: hashed.Hashes[index]}
+	}
+	var lookupTimes, appendTimes []time.Duration
+	evictor := make([]byte, 32<<20)
+	for b.Loop() {
+		store := must(Open(Options{FS: vfs.Default, Directory: b.TempDir(), NetworkID: network.ID}))
+		view := store.Committed()
+		for i := range warmUpRangeCount {
+			appendRanges(b, store, ranges[i])
+		}
+		for start := warmUpRangeCount; start < len(ranges); start += tickRangeCount {
+			requireNoError(b, flushAndSync(store))
+			for i := 0; i < len(evictor); i += 64 {
+				evictor[i]++
+			}
+			var lookupTime, appendTime time.Duration
+			for i := start; i < start+tickRangeCount; i++ {
+				arrived := must(block.HashRange(ranges[i].Range))
+				var pointers []block.Pointer
+				for _, reach := range []int{600, 600, 15_000, 15_000}[:3+i%2] {
+					pointers = append(pointers, block.Pointer{ID: drawTarget(i, reach), Kind: block.PointerReference})
+				}
+				slices.SortFunc(pointers, func(a, b block.Pointer) int { return a.ID.Compare(b.ID) })
+				source := extendUnsigned(block.ID{Creator: block.MemberID{7: 1}}, 1, 0, slices.Compact(pointers)...)
+				startedAt := time.Now()
+				_, _ = view.CredentialAt(view.Head(arrived.Creator))
+				if _, areAllHeld := view.CountHeldPointers(&source.Range, 0); !areAllHeld {
+					b.Fatalf("a target of %v is not held", pointers)
+				}
+				lookedUpAt := time.Now()
+				err := store.Append([]*block.HashedRange{arrived}, startedAt)
+				lookupTime, appendTime = lookupTime+lookedUpAt.Sub(startedAt), appendTime+time.Since(lookedUpAt)
+				requireNoError(b, err)
+			}
+			lookupTimes, appendTimes = append(lookupTimes, lookupTime), append(appendTimes, appendTime)
+		}
+		requireNoError(b, store.Close())
+	}
+	for unit, times := range map[string][]time.Duration{"lookup-ns/range": lookupTimes, "append-ns/range": appendTimes} {
+		slices.Sort(times)
+		b.ReportMetric(float64(times[len(times)/2])/tickRangeCount, unit)
+	}
 }

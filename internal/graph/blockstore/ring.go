@@ -20,13 +20,16 @@ const (
 )
 
 // hashChunk holds the hashes of one creator from a sequence that is a multiple of hashChunkLength.
-type hashChunk [hashChunkLength]block.Hash
+// It is a slice because the nil check of a pointer to an array would load a cold cache line.
+type hashChunk []block.Hash
 
 // hashWindow is one creator's part of the ring: the hashes of the main branch from first up to but excluding end.
 // It is indexed by sequence, because every dependent load of a lookup is a cache miss at the start of a tick.
 type hashWindow struct {
 	first, end uint64
-	chunks     []*hashChunk
+	chunks     []hashChunk
+	// unused is the end of the last chunk, which spares add a load from chunks.
+	unused []block.Hash
 }
 
 // getRest returns the hashes from sequence, which the window holds, to the end of its chunk.
@@ -61,7 +64,7 @@ type filledChunk struct {
 // that lags, and too long during a catch-up. See journal/store-cpu.md.
 type hashRing struct {
 	filled []filledChunk // oldest first
-	spare  *hashChunk
+	spare  hashChunk
 	// extraCapacity is the number of hashes above minHashCount, as of resizedAt in Unix nanoseconds.
 	extraCapacity float64
 	resizedAt     int64
@@ -75,24 +78,25 @@ func (r *hashRing) add(w *hashWindow, first uint64, hashes []block.Hash, storedA
 		*w = hashWindow{first: first, end: first}
 	}
 	for len(hashes) > 0 {
-		if w.end%hashChunkLength == 0 || len(w.chunks) == 0 {
-			w.chunks = append(w.chunks, r.takeChunk())
+		if len(w.unused) == 0 {
+			added := r.takeChunk()
+			w.chunks, w.unused = append(w.chunks, added), added[w.end%hashChunkLength:]
 		}
-		count := copy(w.getRest(w.end), hashes)
-		hashes = hashes[count:]
+		count := copy(w.unused, hashes)
+		hashes, w.unused = hashes[count:], w.unused[count:]
 		w.end += uint64(count)
-		if w.end%hashChunkLength == 0 {
+		if len(w.unused) == 0 {
 			r.filled = append(r.filled, filledChunk{w, w.end})
 			r.resize(storedAt)
 		}
 	}
 }
 
-func (r *hashRing) takeChunk() *hashChunk {
+func (r *hashRing) takeChunk() hashChunk {
 	taken := r.spare
 	r.spare = nil
 	if taken == nil {
-		taken = new(hashChunk)
+		taken = make(hashChunk, hashChunkLength)
 	}
 	return taken
 }

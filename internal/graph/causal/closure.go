@@ -13,6 +13,12 @@ func (g *Gate) findGroup(root *queue) []*Entry {
 	var includedCounts map[block.MemberID]int // nil while group has one entry
 	for next := 0; next < len(group); next++ {
 		dependent, pointerCount := group[next], 0
+		var areAllStored bool
+		dependent.storedPointerCount, areAllStored = g.view.CountHeldPointers(
+			&dependent.Range.Range, dependent.storedPointerCount)
+		if areAllStored {
+			continue
+		}
 		for _, pointer := range dependent.Range.Pointers() {
 			if pointerCount++; pointerCount <= dependent.storedPointerCount {
 				continue
