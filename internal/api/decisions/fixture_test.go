@@ -2,6 +2,7 @@ package decisions
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"log/slog"
@@ -148,6 +149,7 @@ func (s *fakeSequencer) erase(id block.ID) {
 	erased := &s.records[id.Sequence-1]
 	erased.State, erased.Record.Terms = sequencer.ContentErased, block.Opening{}
 	s.chain.AppendHeader(block.Header{Empty: true, Tags: drawDecoyTag()})
+	erased.ErasureSequence = cmp.Or(erased.ErasureSequence, s.chain.Head().Sequence)
 	s.records = append(s.records,
 		sequencer.Content{ID: s.chain.Head(), State: sequencer.ContentEmpty, ErasedSequences: []uint64{id.Sequence}})
 }

@@ -198,7 +198,7 @@ func (w *Stream) listChanges(ctx context.Context, visited *record) ([]Change, er
 	case visited.ID.Sequence > to.heads[s.self]:
 		return nil, nil
 	case proposal == nil && isNew:
-		return w.listErasures(ctx, visited.ErasedSequences)
+		return w.listErasures(ctx, visited)
 	case proposal == nil:
 		return nil, nil
 	}
@@ -255,16 +255,17 @@ func compareDecisions(previous, current *Decision, recordID block.ID, barred sta
 	return changes
 }
 
-// listErasures reports the erased records that have a tag, which only those of decisions do.
-func (w *Stream) listErasures(ctx context.Context, sequences []uint64) ([]Change, error) {
+// listErasures reports the records that erasure has erased and that have a tag, which only those of decisions do.
+// Overlapping calls can name one record in two blocks, of which the first has erased it.
+func (w *Stream) listErasures(ctx context.Context, erasure *record) ([]Change, error) {
 	var changes []Change
-	for erased := (selection{listed: slices.Sorted(slices.Values(sequences))}); !erased.isEmpty(); {
+	for erased := (selection{listed: slices.Sorted(slices.Values(erasure.ErasedSequences))}); !erased.isEmpty(); {
 		records, next, err := w.service.chain.readNext(ctx, &erased)
 		if err != nil {
 			return nil, err
 		}
 		for _, candidate := range records {
-			if len(candidate.Tags) > 0 {
+			if len(candidate.Tags) > 0 && candidate.ErasureSequence == erasure.ID.Sequence {
 				changes = append(changes, Change{Kind: Erased, Decision: Decision{Record: candidate.ID}})
 			}
 		}

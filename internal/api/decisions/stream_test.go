@@ -121,8 +121,11 @@ func TestEachChangeArrivesOnceWhileTheStreamMovesBetweenNodes(t *testing.T) {
 					n.start()
 				case 3:
 					if last := w.own.records; len(last) > 0 && len(last[len(last)-1].Tags) > 0 {
-						erased[w.chains[0].Head()] = true
-						w.own.erase(w.chains[0].Head())
+						id := w.chains[0].Head()
+						erased[id] = true
+						// Two overlapping calls each sign a block.
+						w.own.erase(id)
+						w.own.erase(id)
 					}
 				}
 				for _, index := range random.Perm(4) {

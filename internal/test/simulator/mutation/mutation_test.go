@@ -17,7 +17,8 @@ var isEnabled = flag.Bool("mutations", false, "build the simulator with each pla
 const (
 	// maxSeedCount is the number of seeds within which a planted bug must be caught.
 	maxSeedCount = 1000
-	seedsPerRun  = 50
+	// maxSeedsPerRun ends the doubling of the runs, which start with one seed because most bugs need few.
+	maxSeedsPerRun = 32
 )
 
 // mutation replaces the only occurrence of original in a package's source.
@@ -177,18 +178,26 @@ func TestSimulatorCatchesEveryPlantedBug(t *testing.T) {
 	}
 	for _, planted := range mutations {
 		t.Run(planted.name, func(t *testing.T) {
-			overlayPath, expected := planted.writeOverlay(t), regexp.MustCompile(`seed \d+ at .*`+planted.expected+`.*`)
+			t.Parallel()
+			program := filepath.Join(t.TempDir(), "simulator.test")
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-o", program,
+				"-overlay", planted.writeOverlay(t), "-vet=off", "-ldflags=-s -w", "..").CombinedOutput()
+			if err != nil {
+				t.Fatalf("build with the planted bug: %v\n%s", err, output)
+			}
+			expected := regexp.MustCompile(`seed \d+ at .*` + planted.expected + `.*`)
 			// A seed that fails with another symptom does not end the search.
-			var output []byte
-			for firstSeed := 1; firstSeed <= maxSeedCount; firstSeed += seedsPerRun {
-				var err error
-				output, err = exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "..",
-					"-run", "^"+cmp.Or(planted.test, "TestSeeds")+"$",
-					"-seed", strconv.Itoa(firstSeed), "-seeds", strconv.Itoa(seedsPerRun)).CombinedOutput()
+			for firstSeed := 1; firstSeed <= maxSeedCount; {
+				seedCount := min(firstSeed, maxSeedsPerRun, maxSeedCount-firstSeed+1)
+				run := exec.CommandContext(t.Context(), program, "-test.run", "^"+cmp.Or(planted.test, "TestSeeds")+"$",
+					"-seed", strconv.Itoa(firstSeed), "-seeds", strconv.Itoa(seedCount))
+				run.Dir = ".."
+				output, err = run.CombinedOutput()
 				if report := expected.Find(output); err != nil && report != nil {
 					t.Logf("%s", report)
 					return
 				}
+				firstSeed += seedCount
 			}
 			t.Fatalf(
 				"the simulator has not reported %q in %d seeds; the last run printed:\n%.4000s",
