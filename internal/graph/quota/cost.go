@@ -9,8 +9,8 @@ import (
 const (
 	// rangeOverheadBytes covers the record's header and its journal and index entries.
 	rangeOverheadBytes = 160
-	// referenceBytes covers an entry of the reference index.
-	referenceBytes = 48
+	// indexEntryBytes covers the entry of a reference or a tag in the reference index, and its copy during a merge.
+	indexEntryBytes = 48
 	// forkBlockBytes covers the index entry and the journaled hash of a block off the main branch.
 	forkBlockBytes = 128
 	// maxResidentBytes is the price of a fork branch or a signing key. Each stays in
@@ -31,8 +31,11 @@ func computeDiskCost(signed *block.HashedRange) int64 {
 	cost := signed.EncodedSize() + rangeOverheadBytes
 	for _, pointer := range signed.Pointers() {
 		if pointer.Kind == block.PointerReference {
-			cost += referenceBytes
+			cost += indexEntryBytes
 		}
+	}
+	for range signed.Tags() {
+		cost += indexEntryBytes
 	}
 	return int64(cost)
 }

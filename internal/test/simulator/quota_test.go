@@ -75,6 +75,9 @@ func TestFloodCostsOneQuotaThroughRestartsAndAPartition(t *testing.T) {
 	quotaBytes := smallQuota.BaseBytes + smallQuota.BytesPerSecond*uint64(s.Clock.Elapsed().Seconds())
 	for _, node := range s.ListHonestNodes() {
 		byteCount, _, _ := node.measureStoredBytes(flooder)
+		// Nearly all of the flood is tags, and a node also indexes each of those.
+		const tagBytes, indexEntryBytes = 32, 22
+		byteCount += byteCount / tagBytes * indexEntryBytes
 		if uint64(byteCount) < smallQuota.BaseBytes/2 || uint64(byteCount) > quotaBytes+1<<20 {
 			t.Errorf("%v stores %d bytes of the flooder, expected about %d", node, byteCount, quotaBytes)
 		}
