@@ -253,8 +253,8 @@ func (f *Fetcher) isCoveredByOtherFetch(source *Source, lead uint64) bool {
 		case !sibling.neighbor.IsSibling() || sibling == source:
 			return false
 		case source.neighbor.IsSibling():
-			return source.State.IsFetchingBacklog && sibling.link.Peer().NodeIndex == previousIndex &&
-				sibling.neighbor.Deficit() < backlogBlockCount
+			isChain := source.State.IsFetchingBacklog || sibling.State.IsFetchingBacklog
+			return isChain && sibling.link.Peer().NodeIndex == previousIndex && sibling.neighbor.Deficit() < backlogBlockCount
 		default:
 			return sibling.isFetchingForUs() || sibling.neighbor.Lead() > lead/2
 		}
