@@ -35,3 +35,30 @@ func TestDeletedOldestSegmentsAreFetchedAgainAndDiscardNothing(t *testing.T) {
 	}
 	s.CheckFinalState()
 }
+
+func TestLostSegmentOfManyRangesHealsAsAWhole(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 3, SegmentBytes: 256 << 10})
+	node := s.Organizations[0].Nodes[0]
+	stopLoad := s.StartLoad(Load{BatchesPerSecond: 10})
+	isSealed := func() bool {
+		_, err := node.Disk.FS().Stat(path.Join(datadir.Graph, "00000001.index"))
+		return err == nil
+	}
+	if !s.Clock.RunUntil(5*time.Minute, isSealed) {
+		t.Fatal("the first segment is not sealed")
+	}
+	stopLoad()
+	s.WaitForSync()
+	node.Kill()
+	node.exposure.IsDiskCorrupt = true
+	if err := node.Disk.FS().Remove(path.Join(datadir.Graph, "00000001.log")); err != nil {
+		t.Fatal(err)
+	}
+	node.Start()
+	s.Clock.RunFor(2 * time.Second)
+	if _, _, isReadable := node.measureStoredBytes(); !isReadable {
+		t.Fatal("the log is not readable 2 s after the start")
+	}
+	s.CheckFinalState()
+}
