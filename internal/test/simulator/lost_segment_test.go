@@ -36,7 +36,7 @@ func TestDeletedOldestSegmentsAreFetchedAgainAndDiscardNothing(t *testing.T) {
 	s.CheckFinalState()
 }
 
-func TestLostSegmentOfManyRangesHealsAsAWhole(t *testing.T) {
+func TestOneFailedReadHealsAWholeSegment(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, Config{OrganizationCount: 3, SegmentBytes: 256 << 10})
 	node := s.Organizations[0].Nodes[0]
@@ -50,15 +50,14 @@ func TestLostSegmentOfManyRangesHealsAsAWhole(t *testing.T) {
 	}
 	stopLoad()
 	s.WaitForSync()
-	node.Kill()
 	node.exposure.IsDiskCorrupt = true
-	if err := node.Disk.FS().Remove(path.Join(datadir.Graph, "00000001.log")); err != nil {
-		t.Fatal(err)
+	node.Disk.ZeroRange(path.Join(datadir.Graph, "00000001.log"), 4<<10, 200<<10)
+	if _, _, isReadable := node.measureStoredBytes(); isReadable {
+		t.Fatal("the zeroed log is readable")
 	}
-	node.Start()
-	s.Clock.RunFor(2 * time.Second)
+	s.Clock.RunFor(time.Second)
 	if _, _, isReadable := node.measureStoredBytes(); !isReadable {
-		t.Fatal("the log is not readable 2 s after the start")
+		t.Fatal("the log is not readable 1 s after the failed read")
 	}
 	s.CheckFinalState()
 }
