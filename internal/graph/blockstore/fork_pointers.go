@@ -175,6 +175,9 @@ func readForkPointers(fields *binenc.Reader) (pointers []forkPointer) {
 		fields.ReadInto("target creator", pointer.target.creator[:])
 		pointer.target.number = readUvarint32(fields, "target branch")
 		pointer.targetSequence, pointer.sourceSequence = readSequence(fields), readSequence(fields)
+		if fields.Err() != nil {
+			return nil // the count may be garbage
+		}
 		pointers = append(pointers, pointer)
 	}
 	return pointers

@@ -93,8 +93,7 @@ func (d *descriptor) decode(data []byte, segmentNumber uint32) int {
 	}
 	fieldBytes := int(binary.LittleEndian.Uint32(data) & (1<<24 - 1))
 	length := descriptorPrefixBytes + fieldBytes + checksumBytes
-	// The last two tests keep a search through corrupt bytes from computing long
-	// checksums: only forks and credentials make a descriptor long.
+	// Only forks and credentials make a descriptor long.
 	flags := recordFlags(data[descriptorPrefixBytes])
 	if fieldBytes == 0 || length > len(data) || flags&flagEarlierTimes != 0 ||
 		(length > maxCorrectedBytes && flags&(flagFork|flagForkPointers|flagCredentials) == 0) {
@@ -129,6 +128,29 @@ func (d *descriptor) decode(data []byte, segmentNumber uint32) int {
 	return length
 }
 
+// isPlausibleDescriptor is isPlausibleRecord for a journal: the descriptor's length must fit its record's.
+func isPlausibleDescriptor(data []byte) bool {
+	const varintsOffset = descriptorPrefixBytes + 1 + len(block.MemberID{})
+	if len(data) < varintsOffset {
+		return false
+	}
+	var varints [4]uint64 // last sequence, block count, offset and length
+	rest := data[varintsOffset:]
+	for i := range varints {
+		value, size := binary.Uvarint(rest)
+		if size <= 0 {
+			return false
+		}
+		varints[i], rest = value, rest[size:]
+	}
+	blockCount, recordBytes := varints[1], varints[3]
+	fieldBytes := uint64(binary.LittleEndian.Uint32(data) & (1<<24 - 1))
+	// Per block, only a hash and a key change's sequence are not in the record.
+	const blockBytes = uint64(len(block.Hash{}) + binary.MaxVarintLen64)
+	return blockCount <= block.MaxRangeBlocks && recordBytes <= maxRecordBytes &&
+		fieldBytes <= maxCorrectedBytes+recordBytes+blockCount*blockBytes
+}
+
 // decodeCorrected is decode for a descriptor with one flipped bit. CRC-32C has
 // a Hamming distance of at least 6 at these lengths, so the correction is unique.
 func (d *descriptor) decodeCorrected(data []byte, segmentNumber uint32) int {
@@ -159,6 +181,9 @@ func newJournalReader(file []byte, segmentNumber uint32) *journalReader {
 // readNext reads the next surviving descriptor into current.
 func (r *journalReader) readNext() bool {
 	for isAligned := true; len(r.data) > 0; isAligned, r.data = false, r.data[1:] {
+		if !isAligned && !isPlausibleDescriptor(r.data) {
+			continue
+		}
 		length := r.current.decode(r.data, r.segmentNumber)
 		if length == 0 && isAligned {
 			r.sawCorruption = true

@@ -126,6 +126,13 @@ func (r *record) decode(data []byte, at position) bool {
 	return isIntact && r.parse(data)
 }
 
+// isPlausibleRecord reports whether data starts with the fields of a record. A search through corrupt bytes tests
+// this first, since a checksum of a random length at each offset would take quadratic time.
+func isPlausibleRecord(data []byte) bool {
+	var candidate record
+	return candidate.readLength(data) && candidate.length <= maxRecordBytes && candidate.parse(data)
+}
+
 // readLength reports whether data can hold the record at its start.
 func (r *record) readLength(data []byte) bool {
 	if len(data) < recordHeaderBytes {

@@ -110,7 +110,7 @@ func (r *Repair) readIntactRecords() error {
 	r.intact = map[block.Hash]*repairedRange{}
 	var decoded record
 	for offset := uint32(fileHeaderBytes); int(offset) < len(data); {
-		if !decoded.decode(data[offset:], position{r.number, offset}) {
+		if !isPlausibleRecord(data[offset:]) || !decoded.decode(data[offset:], position{r.number, offset}) {
 			offset++
 			continue
 		}
