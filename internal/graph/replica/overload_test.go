@@ -85,3 +85,21 @@ func TestNodeWaitsOnlyForTwoLaggingSiblingsAndOnlyBriefly(t *testing.T) {
 		m.expectExposed(time.Second, []*node{first}, m.chains[1].Head(), m.chains[2].Head())
 	}
 }
+
+func TestOneCreatorsBacklogDoesNotSuspendTheOthers(t *testing.T) {
+	m := newMesh(t, 3, 1)
+	m.isolate(0)
+	for range 1200 {
+		m.publish(1, 250)
+		m.RunFor(5 * time.Millisecond)
+	}
+	// The organization's first node fetches the backlog at once, and its siblings verify it slowly.
+	m.getNode(0, 1).loop.MaxJobDelay = 2 * time.Second
+	m.getNode(0, 2).loop.MaxJobDelay = 2 * time.Second
+	first := m.getNode(0, 0)
+	m.links.Heal()
+	if m.RunUntil(8*time.Second, first.table.IsLiveSuspended) {
+		t.Error("the first node has suspended its subscriptions")
+	}
+	m.expectExposed(time.Second, []*node{first}, m.chains[1].Head())
+}

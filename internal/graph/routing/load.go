@@ -160,7 +160,11 @@ func (t *Table) measureLoad(now time.Time) (wasDue bool) {
 // since it can advertise anything.
 func (t *Table) updateBacklog(now time.Time) {
 	t.UpdateFollowers(now)
-	t.updateCongestion(now)
+	// Suspended subscriptions would put all other creators behind a long chain's packs.
+	isChainInTransfer := t.isChainInTransfer()
+	if !isChainInTransfer {
+		t.updateCongestion(now)
+	}
 	state, gap := &t.load, t.getLiveGap()
 	overdueGap := min(max(uint64(state.blocksPerSecond*suspensionDelay.Seconds()/2), minBacklogBlocks), gap/2)
 	for _, neighbor := range t.neighbors {
@@ -177,7 +181,7 @@ func (t *Table) updateBacklog(now time.Time) {
 	isAhead := func(neighbor *Neighbor) bool {
 		return neighbor.liveLead > gap || neighbor.liveLead > overdueGap && now.Sub(neighbor.overdueAt) < RepairDelay
 	}
-	isOverloaded := t.isTrusted(isAhead) || t.IsCongested(now) || t.followers.isWaiting
+	isOverloaded := t.isTrusted(isAhead) || t.IsCongested(now) || t.followers.isWaiting && !isChainInTransfer
 	if state.isLiveSuspended {
 		expectsPacks := state.isFetching && state.hasBacklog || state.isSiblingFetching
 		if elapsed >= state.suspension && !isOverloaded && !expectsPacks {
@@ -194,6 +198,23 @@ func (t *Table) updateBacklog(now time.Time) {
 		state.suspension = min(max(2*state.suspension, minSuspension), maxSuspension)
 	}
 	state.isLiveSuspended, state.switchedAt, t.areAllRoutesOutdated = true, now, true
+}
+
+// isChainInTransfer reports that this node or a sibling fetches a creator's backlog that no subscription covers.
+// Its packs then fill the links, and their window keeps the queues short.
+func (t *Table) isChainInTransfer() bool {
+	return slices.ContainsFunc(t.neighbors, func(neighbor *Neighbor) bool {
+		if neighbor.totalLead > neighbor.liveLead && (t.load.isFetching || t.load.isSiblingFetching) {
+			return true
+		}
+		if !neighbor.isSibling {
+			return false
+		}
+		total, live := neighbor.sumGaps(func(route *route, creator *creatorState) (uint64, uint64) {
+			return min(creator.committed, creator.limit), route.advertised
+		})
+		return total > live
+	})
 }
 
 func (t *Table) resumeSubscriptions(now time.Time) {
