@@ -72,7 +72,9 @@ func (s *decisionService) logAppend(
 func (s *decisionService) discloseProposal(ctx context.Context, id block.ID, selection *lacev1.Parts) ([]byte, error) {
 	disclosure, err := s.discloseOwnRecord(ctx, id, append(parseParts(selection), block.PartTerms))
 	if err != nil {
-		return nil, err
+		failure := s.translateError(err)
+		return nil, connect.Errorf(failure.Code(),
+			"proposal %s is recorded, but its disclosure failed: %s", id, failure.Message())
 	}
 	return jsonfile.Encode(disclosure)
 }

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"crypto/rand"
+	"strings"
 	"testing"
 
 	"github.com/salvora/blocklace/api/lacev1"
@@ -44,5 +45,15 @@ func checkWaitForCommit(t *testing.T, verdict block.Verdict, expectedRefusingCou
 	response = testnetwork.Must(f.api.ListVerdicts(t.Context(), request))
 	if len(response.GetPendingMembers()) != 0 || len(response.GetRefusingMembers()) != expectedRefusingCount {
 		t.Errorf("response after %s is {%v}, expected %d refusing members", verdict, response, expectedRefusingCount)
+	}
+}
+
+// The fake sequencer's receipts have no creator, so the record cannot be read back.
+func TestProposalWhoseDisclosureFailsNamesItsBlock(t *testing.T) {
+	f := newFixture(t)
+	request := &lacev1.RecordProposalRequest{Record: &lacev1.AppendRequest{Terms: []byte("100")}}
+	_, err := f.api.RecordProposal(t.Context(), request)
+	if expected := "proposal " + (block.ID{Sequence: 1}).String(); err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error is %v, expected it to name %s", err, expected)
 	}
 }
