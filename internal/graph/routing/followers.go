@@ -11,7 +11,7 @@ const (
 	// maxFollowerLag is how far a node runs ahead of both siblings. It covers a pack's way to a busy sibling, and that
 	// sibling's advertisement.
 	maxFollowerLag = 700 * time.Millisecond
-	// congestedFollowerLag is that lead on congested links, in the mesh's traffic. A busy node adds its own delay.
+	// congestedFollowerLag is that lead on congested links, in the recent traffic. A busy node adds its own delay.
 	congestedFollowerLag = 250 * time.Millisecond
 	// maxFollowerWait bounds the wait for siblings that hang, or that have a backlog of their own.
 	maxFollowerWait = 2500 * time.Millisecond
@@ -52,7 +52,8 @@ func (t *Table) UpdateFollowers(now time.Time) {
 	if t.IsCongested(now) {
 		// A window of packs commits in an instant, but crosses a slow link to the sibling in seconds.
 		lag := congestedFollowerLag + time.Duration(extensionPerDelay*t.load.ownDelay)*time.Millisecond
-		recentCount = min(recentCount, uint64(t.load.blocksPerSecond*lag.Seconds()))
+		rate := max(t.load.blocksPerSecond, float64(recentCount)/maxFollowerLag.Seconds())
+		recentCount = min(recentCount, uint64(rate*lag.Seconds()))
 	}
 	behindCount := 0
 	for _, neighbor := range t.neighbors {

@@ -13,6 +13,8 @@ const (
 	queueMemory = 2 * time.Second
 	// MaxQueueDelay exceeds the wait for a busy node's next tick, and a detour in the network.
 	MaxQueueDelay = 200 * time.Millisecond
+	// formingQueueDelay is below RepairDelay, so that a growing queue is noticed before repairs add to it.
+	formingQueueDelay = 80 * time.Millisecond
 	// congestionPeriod tells a standing queue from the one that a pause leaves, which the next read drains.
 	congestionPeriod = 300 * time.Millisecond
 	// congestionMemory is how long the queues must stay short before the node tries its subscriptions again.
@@ -26,7 +28,8 @@ type linkQueue struct {
 	base, previousBase       time.Duration
 
 	bulkDelay  time.Duration
-	slowPackAt time.Time // when bulkDelay last exceeded MaxQueueDelay
+	slowPackAt time.Time     // when bulkDelay last exceeded MaxQueueDelay
+	delay      time.Duration // of the live lane
 	sampledAt  time.Time
 	// delayedAt is since when each sample of the live lane has exceeded MaxQueueDelay, or zero.
 	delayedAt time.Time
@@ -62,7 +65,7 @@ func (q *linkQueue) handleClock(clock *wire.Clock, now time.Time) {
 	} else if !q.isDelayed(0, now) {
 		q.delayedAt = now
 	}
-	q.sampledAt, q.isReportedDelayed = now, clock.IsDelayed
+	q.delay, q.sampledAt, q.isReportedDelayed = delay, now, clock.IsDelayed
 }
 
 // isDelayed reports that the samples have exceeded MaxQueueDelay for at least period.
@@ -109,7 +112,9 @@ func (t *Table) updateCongestion(now time.Time) {
 
 // isQueueForming reports the first delayed messages on the links of a sibling and another neighbor, or of most peers.
 func (t *Table) isQueueForming(now time.Time) bool {
-	isDelayed := func(neighbor *Neighbor) bool { return neighbor.queue.isDelayed(0, now) }
+	isDelayed := func(neighbor *Neighbor) bool {
+		return neighbor.queue.delay > formingQueueDelay && now.Sub(neighbor.queue.sampledAt).Abs() < queueMemory
+	}
 	delayedCount := 0
 	for _, neighbor := range t.neighbors {
 		if isDelayed(neighbor) {
