@@ -1,0 +1,47 @@
+# Overload
+
+The problem: after a burst, a partition or on a saturated link, nodes fell further behind instead of recovering.
+Three workloads show it on one machine: `busy-member.json` (half a core per node, a sixfold burst), `slow-member.json`
+(4 Mbit/s per node) and `lagging-leader.json`. One line of routing state per node and second showed the causes.
+Figures are single runs on eight cores of a shared VM, with `--running 0,1` and `--running 14,15`, unless stated.
+
+## What went wrong
+
+| Observation | Cause |
+|---|---|
+| Saturated siblings received 1.5 copies of each block | Each advertised its processing delay, which varied by 100 ms from second to second. All 299 subscriptions moved to another sibling every second or two |
+| A quarter of a saturated core went to the reference index and compaction | The decision tracker indexed the whole log every second, whatever the load |
+| Two siblings stayed 400,000 blocks behind the third for 25 s after the burst | The pack window followed the arrival rate. A busy source delivers slowly, so the window shrank, and smaller packs made it slower still |
+| Acknowledgements took 12 s, and 32 s on the slow link | One node ran ahead and exposed blocks. An append that references one waits until a second node holds it |
+| On the slow link all three nodes fetched from outside, beside their subscriptions | Lag was measured by advertisements, which queued behind the ranges |
+
+## Changes, in order
+
+| Change | `busy-member`: longest acknowledgement, catch-up after the burst | `slow-member`: longest acknowledgement |
+|---|---|---|
+| Before | 12.5 s, 10.7 s | 32.2 s |
+| Queueing delay from the sender's clock suspends subscriptions and sizes the window; the advertised delay is capped; indexing and compaction yield; a node waits for two lagging siblings | 1.1 s, 0.7 s | 5.1 s |
+| Siblings report each other's delay, so a node notices that its own uplink is full; subscriptions resume only after 3 s without a queue | | 4.4 s |
+| The wait for siblings is checked before each pack; siblings resume only after the node that fetches | | 2.3 s |
+| Smaller packs and a shorter lead on congested links | | 2.1 s |
+
+The four parts of the first change were not measured separately. In that run of `busy-member` the busiest organization
+never suspended its subscriptions, so its gain there comes from the cap and from the background work.
+
+## Wrong guesses
+
+- **A queue means overload.** `returning-creator.json` then took 22 s to expose a live block: the backlog's own packs
+  filled the 50 Mbit/s link, subscriptions were suspended, and new blocks waited behind five million old ones in log
+  order. One creator's backlog now suspends nothing else.
+- **A lead can be bounded in time alone.** A whole window of packs commits in an instant, so it is all "recent", and
+  then takes seconds to cross the slow link to the sibling.
+- **Any sibling that is ahead is a good source.** The next node of the chain leads by a few own blocks. A fetch from it
+  waited at the end of its log for over a second, while the previous node's packs piled up.
+
+## What remains
+
+- On 4 Mbit/s the leader's link carries Raft to two followers and the packs to one: about 4,000 of the 5,000 blocks/s.
+  The slow organization falls up to 12 s behind, while its own appends stay prompt. Fetching through a follower would
+  fit, but leadership moves to the node that is ahead.
+- Above the ceiling, references reach past the hash ring. At 900,000 blocks/s, rehashing their targets took 22% of the
+  leader's core, more than hashing the new blocks.
