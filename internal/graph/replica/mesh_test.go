@@ -151,11 +151,7 @@ func (m *mesh) expectExposed(timeout time.Duration, nodes []*node, ids ...block.
 
 func (m *mesh) expectConvergence(timeout time.Duration) {
 	m.Helper()
-	var heads []block.ID
-	for _, chain := range m.chains {
-		heads = append(heads, chain.Head())
-	}
-	m.expectExposed(timeout, m.nodes, heads...)
+	m.expectExposed(timeout, m.nodes, m.listHeads()...)
 }
 
 func (m *mesh) sumCounters() (sum Counters) {

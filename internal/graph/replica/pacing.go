@@ -81,7 +81,8 @@ func (p *pacing) isSaturated() bool { return p.getDelay() >= p.maxInterval }
 
 func (p *pacing) getInterval() time.Duration {
 	stretched := time.Duration(intervalPerWork * float64(p.workDuration))
-	return min(max(stretched, p.baseInterval), maxStretch*p.maxInterval)
+	// A publication starts a tick. The timer runs a tenth slow, so that this tick replaces the next and adds none.
+	return min(max(stretched, p.baseInterval+p.baseInterval/10), maxStretch*p.maxInterval)
 }
 
 // getRouteDelay returns what the node adds to the distances that it advertises.

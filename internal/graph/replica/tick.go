@@ -137,7 +137,7 @@ func (t *ticker) startTick() {
 	t.host.receiveFromLinks(false, now)
 	t.number = max(t.number+1, t.findSiblingTickNumber())
 	t.recordActivity(t.ingester.takeActivity(), t.pacing.getInterval(), now)
-	t.table.DetectSilence(t.trigger.GetLateness() > siblingTimeout || t.hasUnread, now)
+	t.table.DetectSilence(t.trigger.GetLateness() > t.pacing.getInterval() || t.hasUnread, now)
 	t.ingester.admitStaged(now)
 	t.host.maintainRoutes(now)
 	if t.isContinuous {

@@ -69,3 +69,25 @@ func TestPublishIntervalFollowsTheActiveMembers(t *testing.T) {
 		}
 	}
 }
+
+func TestPausedEntryDelaysItsSiblingsLessThanARepair(t *testing.T) {
+	const organizationCount = 12
+	m := newMesh(t, organizationCount, 3)
+	m.runLoad(2*time.Second, listIndexes(organizationCount)...)
+	paused, sibling := m.getNode(0, 1), m.getNode(0, 2)
+	paused.loop.SetPaused(true)
+	m.runLoad(200*time.Millisecond, listIndexes(organizationCount)...)
+	m.expectExposed(100*time.Millisecond, []*node{sibling}, m.listHeads()...)
+	if counters := sibling.collectCounters(); counters.Failovers == 0 || counters.Repairs > 0 {
+		t.Errorf("the sibling's counters are %+v, expected a failover and no repair", counters)
+	}
+	paused.loop.SetPaused(false)
+	m.expectConvergence(300 * time.Millisecond)
+}
+
+func (m *mesh) listHeads() (heads []block.ID) {
+	for _, chain := range m.chains {
+		heads = append(heads, chain.Head())
+	}
+	return heads
+}

@@ -9,7 +9,7 @@ import (
 
 // failoverDelay is how long an announced frame may be overdue. A false failover costs a few repeated ranges, while a
 // stalled parent delays everything that points to its creators. See journal/organization-tick.md.
-const failoverDelay = 40 * time.Millisecond
+const failoverDelay = 60 * time.Millisecond
 
 // A neighbor's recent lateness, which halves in latenessHalfLife, extends its deadline. On a congested link every
 // frame is late, and the ranges that a failover repeats would congest it further.

@@ -1,0 +1,22 @@
+# When a node may say that something is absent
+
+## Problem
+
+A node that was cut off from its siblings, or whose graph fsync blocked, answered `not_found` for acknowledged blocks, and a wiped node said
+that no member was convicted. Each call had its own idea of readiness, and none looked at time.
+
+## Options
+
+| Evidence that the node is current | Why not |
+|---|---|
+| A link to a sibling is open | The link's keepalives continue while the loop or the disk is blocked |
+| An advertisement arrived within 3 s and its frontier is reached | A process that resumes after a pause, or a slow link, delivers old advertisements now |
+| Ask a sibling for each negative answer | A round trip per call, and a silent watch has no call |
+| **A probe, answered after a current advertisement; the age counts from the probe** | Two tiny messages per second between idle siblings |
+
+One probe per link is open until the node has exposed the frontier that answers it. So every cause of delay shows in one number, and
+`CheckCurrent` reads it without the loop.
+
+Any sibling's fresh report suffices, but a sibling's older report that is still unreached overrides it: two equally stale nodes must not
+confirm each other. Without siblings, half of the peers count, because one peer can report anything. A report that followed a document
+offer proves only what the previous one did, since the document is still on its way.
