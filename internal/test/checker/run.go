@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/internal/test/checker/faults"
@@ -28,7 +29,7 @@ type Options struct {
 // Local describes a network that the checker starts and damages itself.
 type Local struct {
 	Directory         string // Must not exist.
-	OrganizationCount int
+	OrganizationCount int // Without the dishonest member, which the fault "equivocate" adds.
 	FirstPort         int // 0 selects free ports.
 	Faults            []string
 	BacklogSize       int // As in faults.Schedule.
@@ -39,6 +40,8 @@ type External struct {
 	GenesisPath  string
 	ProfilePaths []string // One per organization under test.
 	Partitioned  bool     // As in trace.Setup.
+
+	hasDishonest bool // The last profile is the dishonest member's.
 }
 
 // RecordLocal writes the trace of a run against a new devnet.
@@ -48,14 +51,12 @@ func RecordLocal(ctx context.Context, options Options, local Local) (err error) 
 		return err
 	}
 	defer func() { err = errors.Join(err, writer.Close()) }()
-	devnet, err := faults.StartDevnet(
-		ctx,
-		options.Binary,
-		local.Directory,
-		local.OrganizationCount,
-		local.FirstPort,
-		writer,
-	)
+	hasDishonest := slices.Contains(local.Faults, faults.Equivocate)
+	organizationCount := local.OrganizationCount
+	if hasDishonest {
+		organizationCount++
+	}
+	devnet, err := faults.StartDevnet(ctx, options.Binary, local.Directory, organizationCount, local.FirstPort, writer)
 	if err != nil {
 		return err
 	}
@@ -67,7 +68,7 @@ func RecordLocal(ctx context.Context, options Options, local Local) (err error) 
 		RecoveryTimeout: options.RecoveryTimeout,
 		BacklogSize:     local.BacklogSize,
 	}
-	network := External{GenesisPath: devnet.Genesis, ProfilePaths: devnet.ListProfiles()}
+	network := External{GenesisPath: devnet.Genesis, ProfilePaths: devnet.ListProfiles(), hasDishonest: hasDishonest}
 	workload, err := runWorkload(
 		ctx,
 		options,
@@ -79,7 +80,7 @@ func RecordLocal(ctx context.Context, options Options, local Local) (err error) 
 	if err != nil {
 		return err
 	}
-	if err := devnet.ScanDisks(ctx, workload.GetSecrets()); err != nil {
+	if err := devnet.ScanDisks(ctx, workload); err != nil {
 		return err
 	}
 	return finishTrace(ctx, writer)
@@ -115,7 +116,11 @@ func runWorkload(
 	if err != nil {
 		return nil, err
 	}
-	client, err := load.NewClient(options.Binary, network.ProfilePaths, writer)
+	honestCount := len(network.ProfilePaths)
+	if network.hasDishonest {
+		honestCount--
+	}
+	client, err := load.NewClient(options.Binary, network.ProfilePaths, honestCount, writer)
 	if err != nil {
 		return nil, err
 	}
@@ -135,6 +140,13 @@ func runWorkload(
 		if node.Index == 0 {
 			setup.Members = append(setup.Members, status.Member)
 		}
+	}
+	if network.hasDishonest {
+		status, err := client.WaitUntilReady(ctx, trace.Node{Organization: honestCount}, options.RecoveryTimeout)
+		if err != nil {
+			return nil, err
+		}
+		setup.Dishonest = &status.Member
 	}
 	writer.Add(trace.Event{Method: trace.MethodSetup, Request: trace.Encode(setup)})
 	stopProbes, err := recordHostStalls(ctx, options.TracePath, writer)

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -27,6 +28,8 @@ type Devnet struct {
 		Nodes   []*process `json:"nodes"`
 	} `json:"organizations"`
 	binary string
+	// secondProcesses holds each organization's clone or replaced machine, while it has one.
+	secondProcesses []*process
 	mesh   *mesh
 	trace  *trace.Writer
 }
@@ -36,6 +39,7 @@ type process struct {
 	DataDirectory string `json:"data_directory"`
 	Log           string `json:"log"`
 
+	meshAddress string
 	command    *exec.Cmd
 	exited     chan struct{}
 	isStopping atomic.Bool
@@ -59,6 +63,7 @@ func StartDevnet(
 	if err := json.Unmarshal(manifest, devnet); err != nil {
 		return nil, fmt.Errorf("parse devnet.json: %w", err)
 	}
+	devnet.secondProcesses = make([]*process, organizationCount)
 	if devnet.mesh, err = startMesh(); err != nil {
 		return nil, err
 	}
@@ -135,6 +140,9 @@ func (d *Devnet) listNodes() []trace.Node {
 }
 
 func (d *Devnet) getProcess(node trace.Node) *process {
+	if node.Index == trace.SecondProcessIndex {
+		return d.secondProcesses[node.Organization]
+	}
 	return d.Organizations[node.Organization].Nodes[node.Index]
 }
 
@@ -182,4 +190,13 @@ func (d *Devnet) stopNode(node trace.Node, signal syscall.Signal) {
 	if exited := d.getProcess(node).exited; exited != nil {
 		<-exited
 	}
+}
+
+// runCommand runs the lace program.
+func (d *Devnet) runCommand(ctx context.Context, arguments ...string) error {
+	output, err := exec.CommandContext(ctx, d.binary, arguments...).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("lace %s: %w: %s", strings.Join(arguments, " "), err, output)
+	}
+	return nil
 }

@@ -33,17 +33,19 @@ func addReverseLinks(links []trace.Link) []trace.Link { return append(reverseLin
 
 // impair adds links to counts, which belongs to the mesh, and returns the function that removes them.
 // The trace shows the links as cut for at least as long.
-func (s *scenario) impair(counts map[trace.Link]int, links []trace.Link) (heal func()) {
-	s.devnet.trace.Add(trace.Event{Method: trace.MethodCut, Node: s.nodes[0], Request: trace.Encode(links)})
+func (s *scenario) impair(counts map[trace.Link]int, links []trace.Link, message string) (heal func()) {
+	event := trace.Event{Method: trace.MethodCut, Node: s.nodes[0], Request: trace.Encode(links), Message: message}
+	s.devnet.trace.Add(event)
 	s.devnet.mesh.addToCounts(counts, links, 1)
 	return func() {
+		event.Method, event.Start = trace.MethodHeal, s.devnet.trace.Now()
 		s.devnet.mesh.addToCounts(counts, links, -1)
-		s.devnet.trace.Add(trace.Event{Method: trace.MethodHeal, Node: s.nodes[0], Request: trace.Encode(links)})
+		s.devnet.trace.Add(event)
 	}
 }
 
 func (s *scenario) cut(links []trace.Link) (heal func()) {
-	return s.impair(s.devnet.mesh.cutCounts, links)
+	return s.impair(s.devnet.mesh.cutCounts, links, "")
 }
 
 // partition cuts links for longer than the bound of P3. Two nodes of the organization must remain linked.
@@ -95,7 +97,7 @@ func (s *scenario) killInCatchUp() {
 	returning, links := s.nodes, addReverseLinks(s.listOutgoing(s.nodes, false))
 	heal := s.cut(links)
 	s.workload.AppendBacklog(s.ctx, returning[0].Organization, s.backlogSize)
-	defer s.impair(s.devnet.mesh.slowCounts, links)()
+	defer s.impair(s.devnet.mesh.slowCounts, links, trace.MessageSlow)()
 	heal()
 	for round := range 6 {
 		s.sleep(3 * time.Second)

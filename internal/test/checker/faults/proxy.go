@@ -17,10 +17,10 @@ const slowLinkMbitPerSecond = 4
 // mesh carries the connections between nodes through a proxy, and holds the faults in force on each link.
 type mesh struct {
 	proxy *proxy.Proxy
+
+	mutex sync.Mutex
 	// routes is keyed by the dialing and the accepting node.
 	routes map[trace.Link]*proxy.Link
-
-	mutex                 sync.Mutex
 	cutCounts, slowCounts map[trace.Link]int // Concurrent faults can impair the same link.
 }
 
@@ -37,7 +37,9 @@ func (m *mesh) addRoute(link trace.Link, target string) string {
 	route := &proxy.Link{Target: target, MayBeCapped: true}
 	route.Forward.GetConditions = m.describeDirection(link)
 	route.Backward.GetConditions = m.describeDirection(link.Reverse())
+	m.mutex.Lock()
 	m.routes[link] = route
+	m.mutex.Unlock()
 	return m.proxy.AddLink(route)
 }
 
@@ -65,34 +67,49 @@ func (m *mesh) addToCounts(counts map[trace.Link]int, links []trace.Link, delta 
 
 // closeConnections closes the open connections between the nodes of link.
 func (m *mesh) closeConnections(link trace.Link) {
-	for key, route := range m.routes {
-		if key == link || key == link.Reverse() {
+	m.mutex.Lock()
+	routes := []*proxy.Link{m.routes[link], m.routes[link.Reverse()]}
+	m.mutex.Unlock()
+	for _, route := range routes {
+		if route != nil {
 			route.CloseConnections()
 		}
 	}
 }
 
+// editConfig writes the configuration file of p, after edit has changed its tables.
+func (p *process) editConfig(edit func(getTable func(name string) map[string]any)) error {
+	data, err := os.ReadFile(p.Config)
+	if err != nil {
+		return err
+	}
+	var config map[string]any
+	if err := toml.Unmarshal(data, &config); err != nil {
+		return fmt.Errorf("parse %s: %w", p.Config, err)
+	}
+	getTable := func(name string) map[string]any { return config[name].(map[string]any) }
+	edit(getTable)
+	p.meshAddress = getTable("mesh")["listen"].(string)
+	if data, err = toml.Marshal(config); err != nil {
+		return err
+	}
+	return os.WriteFile(p.Config, data, 0o600)
+}
+
 // routeThroughProxy sets mesh.siblings and mesh.peers in the configuration file of each node.
 func (d *Devnet) routeThroughProxy() error {
-	configs, addresses := map[trace.Node]map[string]any{}, map[trace.Node]string{}
 	for _, node := range d.listNodes() {
-		var config map[string]any
-		var fields struct{ Mesh struct{ Listen string } }
-		data, err := os.ReadFile(d.getProcess(node).Config)
-		if err != nil {
+		// This reads each node's address.
+		if err := d.getProcess(node).editConfig(func(func(string) map[string]any) {}); err != nil {
 			return err
 		}
-		if toml.Unmarshal(data, &config) != nil || toml.Unmarshal(data, &fields) != nil || fields.Mesh.Listen == "" {
-			return fmt.Errorf("%s is not a TOML file with mesh.listen", d.getProcess(node).Config)
-		}
-		configs[node], addresses[node] = config, fields.Mesh.Listen
 	}
-	for node, config := range configs {
+	for _, node := range d.listNodes() {
 		siblings := make([]string, trace.NodesPerOrganization)
-		siblings[node.Index] = addresses[node]
+		siblings[node.Index] = d.getProcess(node).meshAddress
 		var peers []map[string]any
 		for _, link := range d.listLinks(func(link trace.Link) bool { return link.From == node }) {
-			address := d.mesh.addRoute(link, addresses[link.To])
+			address := d.mesh.addRoute(link, d.getProcess(link.To).meshAddress)
 			if link.IsInternal() {
 				siblings[link.To.Index] = address
 				continue
@@ -102,13 +119,10 @@ func (d *Devnet) routeThroughProxy() error {
 				"primary_node_index": (node.Organization + link.To.Organization) % trace.NodesPerOrganization,
 			})
 		}
-		mesh := config["mesh"].(map[string]any)
-		mesh["siblings"], mesh["peers"] = siblings, peers
-		data, err := toml.Marshal(config)
+		err := d.getProcess(node).editConfig(func(getTable func(string) map[string]any) {
+			getTable("mesh")["siblings"], getTable("mesh")["peers"] = siblings, peers
+		})
 		if err != nil {
-			return err
-		}
-		if err := os.WriteFile(d.getProcess(node).Config, data, 0o600); err != nil {
 			return err
 		}
 	}

@@ -83,10 +83,10 @@ func TestClosingConnectionsReachesBothNodes(t *testing.T) {
 }
 
 func TestKillInCatchUpGetsItsOwnRound(t *testing.T) {
-	actual := splitRound([]string{faultKillInCatchUp, "", "wipe-one", faultKillNetwork})
+	actual := splitRound([]string{"kill-in-catch-up", "", "wipe-one", faultKillNetwork})
 	expected := [][]string{
 		{faultKillNetwork, faultKillNetwork, "wipe-one", faultKillNetwork},
-		{faultKillInCatchUp, "", "", ""},
+		{"kill-in-catch-up", "", "", ""},
 	}
 	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("rounds are %q, expected %q", actual, expected)

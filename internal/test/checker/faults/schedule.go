@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -26,17 +25,21 @@ type scenario struct {
 	devnet      *Devnet
 	workload    *load.Workload
 	backlogSize int
+	recoveryTimeout time.Duration
+	damageCycle *damageCycle
 	random      *rand.Rand
 	name        string
 	nodes       []trace.Node // Shuffled. Half of the time the leader is first.
 	err         error
 }
 
-// These faults affect every organization.
-const (
-	faultKillNetwork   = "kill-network"
-	faultKillInCatchUp = "kill-in-catch-up"
-)
+// Equivocate is the fault of the dishonest member. A schedule that has it applies it once, before all others.
+const Equivocate = "equivocate"
+
+const faultKillNetwork = "kill-network"
+
+// exclusiveFaults involve other organizations, so each gets a round of its own.
+var exclusiveFaults = []string{"kill-in-catch-up", "kill-all-beside-dead-peer", "restore", "corrupt-sealed"}
 
 // scenarios holds the faults. Each damages at most one disk, that of nodes[0], as docs/fault-model.md requires.
 var scenarios = map[string]func(s *scenario){
@@ -119,7 +122,15 @@ var scenarios = map[string]func(s *scenario){
 	"overload-connections": func(s *scenario) {
 		s.expectAppends(func() { s.err = s.workload.OverloadConnections(s.ctx, s.nodes[0]) })
 	},
-	faultKillInCatchUp: (*scenario).killInCatchUp,
+	"kill-in-catch-up": (*scenario).killInCatchUp,
+	"corrupt-each-file": (*scenario).corruptEachFile,
+	"corrupt-sealed": (*scenario).corruptSealedSegments,
+	"restart-beside-dead-node": (*scenario).restartBesideDeadNode,
+	"kill-all-beside-dead-peer": (*scenario).killAllBesideDeadPeer,
+	"replace-and-return": (*scenario).replaceAndReturn,
+	"clone": (*scenario).runClone,
+	"restore": (*scenario).restoreBackup,
+	Equivocate: (*scenario).equivocate,
 }
 
 // ListNames returns the names of all faults.
@@ -143,11 +154,16 @@ func (s Schedule) Run(ctx context.Context, devnet *Devnet, workload *load.Worklo
 		}
 	}
 	random := rand.New(rand.NewPCG(s.Seed, 0))
+	template := scenario{
+		ctx: ctx, devnet: devnet, workload: workload, backlogSize: s.BacklogSize, recoveryTimeout: s.RecoveryTimeout,
+		damageCycle: &damageCycle{counts: map[fileDamage]int{}},
+	}
+	cycle := slices.DeleteFunc(slices.Clone(s.Names), func(name string) bool { return name == Equivocate })
 	var queue []string
 	appliedCount := 0
 	selectName := func() string {
 		if len(queue) == 0 {
-			queue = slices.Clone(s.Names)
+			queue = slices.Clone(cycle)
 			random.Shuffle(len(queue), func(a, b int) { queue[a], queue[b] = queue[b], queue[a] })
 		}
 		name := queue[0]
@@ -155,45 +171,52 @@ func (s Schedule) Run(ctx context.Context, devnet *Devnet, workload *load.Worklo
 		appliedCount++
 		return name
 	}
-	for deadline := time.Now().Add(s.Duration); load.Sleep(ctx, time.Second) && (time.Now().Before(deadline) || appliedCount < len(s.Names)); {
-		names := make([]string, len(devnet.Organizations))
+	var rounds [][]string
+	if len(cycle) < len(s.Names) {
+		rounds = [][]string{{Equivocate}}
+	}
+	deadline := time.Now().Add(s.Duration)
+	for load.Sleep(ctx, time.Second) {
+		for _, round := range rounds {
+			hasRecovered, err := runRound(template, round, random)
+			if err != nil || !hasRecovered {
+				return errors.Join(err, ctx.Err())
+			}
+		}
+		if len(cycle) == 0 || time.Now().After(deadline) && appliedCount >= len(cycle) {
+			break
+		}
+		names := make([]string, len(workload.Client.ListNodes())/trace.NodesPerOrganization)
 		for _, organization := range random.Perm(len(names))[:(len(names)+1)/2] {
 			names[organization] = selectName()
 		}
-		for _, round := range splitRound(names) {
-			var group errgroup.Group
-			for organization, name := range round {
-				if name != "" {
-					entry := &scenario{
-						ctx:         ctx,
-						devnet:      devnet,
-						workload:    workload,
-						backlogSize: s.BacklogSize,
-						name:        name,
-						random:      rand.New(rand.NewPCG(random.Uint64(), 0)),
-					}
-					group.Go(func() error { return entry.run(organization) })
-				}
-			}
-			if err := group.Wait(); err != nil {
-				return err
-			}
-			for _, node := range workload.Client.ListNodes() {
-				if _, err := workload.Client.WaitUntilReady(ctx, node, s.RecoveryTimeout); err != nil {
-					return ctx.Err()
-				}
-			}
-		}
+		rounds = splitRound(names)
 	}
 	return ctx.Err()
 }
 
-// splitRound takes a fault name or "" for each organization. It moves each kill-in-catch-up to a round of its own,
+// runRound applies a fault name or "" to each organization, and waits until all nodes are ready.
+func runRound(template scenario, names []string, random *rand.Rand) (hasRecovered bool, _ error) {
+	var group errgroup.Group
+	for organization, name := range names {
+		if name != "" {
+			entry := template
+			entry.name, entry.random = name, rand.New(rand.NewPCG(random.Uint64(), 0))
+			group.Go(func() error { return entry.run(organization) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return false, err
+	}
+	return template.waitUntilReady(template.workload.Client.ListNodes()), nil
+}
+
+// splitRound takes a fault name or "" for each organization. It moves each exclusive fault to a round of its own,
 // and extends kill-network to the organizations without a fault.
 func splitRound(names []string) [][]string {
 	rounds := [][]string{slices.Clone(names)}
 	for organization, name := range names {
-		if name == faultKillInCatchUp {
+		if slices.Contains(exclusiveFaults, name) {
 			alone := make([]string, len(names))
 			alone[organization], rounds[0][organization] = name, ""
 			rounds = append(rounds, alone)
@@ -247,20 +270,53 @@ func (s *scenario) sleep(limit time.Duration) {
 }
 
 func (s *scenario) signal(nodes []trace.Node, signal syscall.Signal) {
+	if signal == syscall.SIGCONT {
+		for _, node := range nodes {
+			s.devnet.trace.Add(trace.Event{Method: trace.MethodResume, Node: node})
+		}
+	}
 	for _, node := range nodes {
 		s.devnet.signalNode(node, signal)
 	}
 	for _, node := range nodes {
 		s.recordStep(node, "signal: "+signal.String())
+		if signal == syscall.SIGSTOP || signal == syscall.SIGKILL {
+			s.devnet.trace.Add(trace.Event{Method: trace.MethodSuspend, Node: node})
+		}
 	}
+}
+
+// stop sends signal to nodes at once, and waits for their exit.
+func (s *scenario) stop(nodes []trace.Node, signal syscall.Signal) {
+	s.signal(nodes, signal)
+	for _, node := range nodes {
+		<-s.devnet.getProcess(node).exited
+	}
+}
+
+func (s *scenario) start(nodes []trace.Node) {
+	for _, node := range nodes {
+		s.runStep(func() error { return s.devnet.startNode(node) })
+	}
+}
+
+// waitUntilReady reports whether nodes became ready in time. Otherwise the trace has a failure.
+func (s *scenario) waitUntilReady(nodes []trace.Node) bool {
+	for _, node := range nodes {
+		if _, err := s.workload.Client.WaitUntilReady(s.ctx, node, s.recoveryTimeout); err != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *scenario) recordFailure(node trace.Node, format string, arguments ...any) {
+	s.devnet.trace.Add(trace.Event{Method: trace.MethodFailure, Node: node, Message: fmt.Sprintf(format, arguments...)})
 }
 
 // restart stops the first count nodes at once, runs damage if it is not nil, and starts them one by one in random order.
 func (s *scenario) restart(count int, signal syscall.Signal, damage func() error) {
-	s.signal(s.nodes[:count], signal)
-	for _, node := range s.nodes[:count] {
-		<-s.devnet.getProcess(node).exited
-	}
+	s.stop(s.nodes[:count], signal)
 	s.runStep(damage)
 	for _, index := range s.random.Perm(count) {
 		s.sleep(2 * time.Second / time.Duration(count))
@@ -357,8 +413,3 @@ func (s *scenario) takeSnapshot() func() error {
 	}
 }
 
-func (s *scenario) corruptDisk(subdirectory string) error {
-	regions, err := corruptFiles(filepath.Join(s.getDataDirectory(), subdirectory), s.random)
-	s.recordStep(s.nodes[0], fmt.Sprintf("inverted in %s/: %s", subdirectory, strings.Join(regions, "; ")))
-	return err
-}

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,29 +45,33 @@ func (w *Workload) waitOrStop(group *sync.WaitGroup, timeout time.Duration) {
 	group.Wait()
 }
 
+// getHeads returns the highest sequence of each honest creator at node. It is empty if the node does not answer.
+func (w *Workload) getHeads(ctx context.Context, node trace.Node) map[spec.Member]uint64 {
+	var frontier trace.Frontier
+	w.Client.call(ctx, trace.Event{Method: "GetFrontier", Node: node}, struct{}{}, &frontier)
+	heads := map[spec.Member]uint64{}
+	for _, head := range frontier.Heads {
+		if !w.isDishonest(head.Creator) {
+			heads[head.Creator] = head.Sequence
+		}
+	}
+	return heads
+}
+
 // waitForConvergence returns the highest sequence of each creator, once every node exposes it or after timeout.
 func (w *Workload) waitForConvergence(ctx context.Context, timeout time.Duration) map[spec.Member]uint64 {
 	target := map[spec.Member]uint64{}
-	getHeads := func(node trace.Node) map[spec.Member]uint64 {
-		var frontier trace.Frontier
-		w.Client.call(ctx, trace.Event{Method: "GetFrontier", Node: node}, struct{}{}, &frontier)
-		heads := map[spec.Member]uint64{}
-		for _, head := range frontier.Heads {
-			heads[head.Creator] = head.Sequence
-		}
-		return heads
-	}
 	deadline := time.Now().Add(timeout)
 	for _, node := range w.Client.ListNodes() {
 		status, _ := w.Client.WaitUntilReady(ctx, node, time.Until(deadline)) // A failure is in the trace.
 		target[status.Member] = max(target[status.Member], status.Cluster.CommittedSequence)
-		for creator, sequence := range getHeads(node) {
+		for creator, sequence := range w.getHeads(ctx, node) {
 			target[creator] = max(target[creator], sequence)
 		}
 	}
 	for _, node := range w.Client.ListNodes() {
 		for isBehind := true; isBehind && time.Now().Before(deadline) && Sleep(ctx, time.Millisecond); {
-			heads := getHeads(node)
+			heads := w.getHeads(ctx, node)
 			isBehind = false
 			for creator, sequence := range target {
 				isBehind = isBehind || heads[creator] < sequence
@@ -109,9 +114,21 @@ func (w *Workload) auditNode(ctx context.Context, node trace.Node, timeout time.
 	for index := 0; index < len(w.proposals); index += len(w.proposals)/auditSampleSize + 1 {
 		call("ListVerdicts", "audit", trace.VerdictRequest{Proposal: w.proposals[index]}, nil)
 	}
+	listDecisions := func(name string, states ...string) {
+		query := trace.DecisionQuery{Filter: trace.DecisionFilter{States: states}, Limit: 100}
+		for page := (trace.DecisionPage{HasMore: true}); page.HasMore; query.Cursor = page.Cursor {
+			page = trace.DecisionPage{}
+			call("ListDecisions", fmt.Sprintf("audit/%s/%s", node, name), query, &page)
+		}
+	}
+	listDecisions("decisions")
+	listDecisions("open", trace.DecisionPending, trace.DecisionApproved, trace.DecisionRejected)
 	var group errgroup.Group
 	group.SetLimit(auditCallsPerNode)
-	for index, id := range w.acknowledged[node.Organization] {
+	for _, d := range w.decisions {
+		group.Go(func() error { call("GetDecision", "audit", trace.VerdictRequest{Proposal: d.Proposal}, nil); return nil })
+	}
+	for index, id := range slices.Concat(w.acknowledged[node.Organization], w.decisionRecords[node.Organization]) {
 		group.Go(func() error {
 			if w.erased[id] || index%trace.NodesPerOrganization == node.Index {
 				call("GetContent", "", trace.Lookup{ID: id}, nil)
@@ -140,13 +157,13 @@ func (w *Workload) auditNode(ctx context.Context, node trace.Node, timeout time.
 	call("GetStatus", "", struct{}{}, nil)
 }
 
-// GetSecrets returns the known salts and content prefixes, each with whether its record was erased.
-func (w *Workload) GetSecrets() map[spec.Hash]bool {
+// GetSecrets returns the known salts and content prefixes, each with whether organization has erased its record.
+func (w *Workload) GetSecrets(organization int) map[spec.Hash]bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	secrets := make(map[spec.Hash]bool, len(w.secrets))
 	for secret, id := range w.secrets {
-		secrets[secret] = w.erased[id]
+		secrets[secret] = w.erased[id] && id.Creator == w.setup.Members[organization]
 	}
 	return secrets
 }

@@ -35,7 +35,7 @@ func (c *Client) post(
 	body io.Reader,
 ) (*http.Response, error) {
 	p := c.profiles[event.Node.Organization]
-	url := strings.TrimSuffix(p.Endpoints[event.Node.Index], "/") + "/" + serviceName + "/" + event.Method
+	url := strings.TrimSuffix(c.getEndpoint(event.Node), "/") + "/" + serviceName + "/" + event.Method
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, body)
 	if err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -86,15 +87,20 @@ type Client struct {
 	Trace    *trace.Writer
 	binary   string
 	profiles []*profile
+	// honestCount is the number of profiles that precede the dishonest member's.
+	honestCount int
+	// secondEndpoints holds the API address of each organization's second process.
+	secondEndpoints sync.Map
 }
 
 // NewClient reads one profile per organization. binary is the lace program, which makes the exports.
-func NewClient(binary string, profilePaths []string, writer *trace.Writer) (*Client, error) {
+// A profile after the first honestCount is the dishonest member's.
+func NewClient(binary string, profilePaths []string, honestCount int, writer *trace.Writer) (*Client, error) {
 	binary, err := exec.LookPath(binary)
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{Trace: writer, binary: binary}
+	client := &Client{Trace: writer, binary: binary, honestCount: honestCount}
 	for _, path := range profilePaths {
 		p, err := readProfile(path)
 		if err != nil {
@@ -113,15 +119,23 @@ func (c *Client) Close() {
 	}
 }
 
-// ListNodes returns every node of every organization.
+// ListNodes returns every node of every honest organization.
 func (c *Client) ListNodes() []trace.Node {
 	var nodes []trace.Node
-	for organization := range c.profiles {
+	for organization := range c.honestCount {
 		for index := range trace.NodesPerOrganization {
 			nodes = append(nodes, trace.Node{Organization: organization, Index: index})
 		}
 	}
 	return nodes
+}
+
+func (c *Client) getEndpoint(node trace.Node) string {
+	if node.Index == trace.SecondProcessIndex {
+		endpoint, _ := c.secondEndpoints.Load(node.Organization)
+		return endpoint.(string)
+	}
+	return c.profiles[node.Organization].Endpoints[node.Index]
 }
 
 // callUntilAnswered repeats a call on one node while its outcome is retryable and ctx is live.

@@ -24,7 +24,7 @@ import (
 
 // serviceDescriptors is the compiled form of the .proto files. The generated Go package would import the product.
 //
-//go:generate buf build ../../../api --exclude-source-info --as-file-descriptor-set -o service.binpb
+//go:generate buf build ../../../../api --exclude-source-info --as-file-descriptor-set -o service.binpb
 //go:embed service.binpb
 var serviceDescriptors []byte
 

@@ -9,13 +9,25 @@ import (
 	"github.com/salvora/blocklace/internal/test/checker/trace"
 )
 
-const frontierInterval = 50 * time.Millisecond
+const (
+	frontierInterval = 50 * time.Millisecond
+	evidenceInterval = 250 * time.Millisecond
+)
 
-func (w *Workload) pollFrontier(ctx context.Context, node trace.Node) {
-	for Sleep(ctx, frontierInterval) {
+// pollNode repeats a call without arguments.
+func (w *Workload) pollNode(ctx context.Context, node trace.Node, method string, interval time.Duration) {
+	for Sleep(ctx, interval) {
 		callContext, cancel := context.WithTimeout(ctx, time.Second)
-		w.Client.call(callContext, trace.Event{Method: "GetFrontier", Node: node}, struct{}{}, nil)
+		w.Client.call(callContext, trace.Event{Method: method, Node: node}, struct{}{}, nil)
 		cancel()
+	}
+}
+
+// keepWatching holds one WatchFrontier stream open for as long as node allows, which shows a watch that goes silent.
+func (w *Workload) keepWatching(ctx context.Context, node trace.Node) {
+	event := trace.Event{Method: "WatchFrontier", Node: node}
+	for Sleep(ctx, evidenceInterval) {
+		callStream(ctx, w.Client, event, map[string]string{"interval": "0.2s"}, func(*trace.Frontier) bool { return true })
 	}
 }
 
@@ -59,7 +71,7 @@ func (a *actor) followBlocks(ctx context.Context, filter trace.Filter, watchShar
 		defer a.mutex.Unlock()
 		for _, block := range page.Blocks {
 			heads[block.Creator] = block.Sequence
-			if watchShare == 1 {
+			if watchShare == 1 && !a.isDishonest(block.Creator) {
 				a.observed[a.organization] = append(a.observed[a.organization], block.ID)
 			}
 		}
@@ -83,4 +95,8 @@ func (a *actor) followBlocks(ctx context.Context, filter trace.Filter, watchShar
 		}
 		cancel()
 	}
+}
+
+func (w *Workload) isDishonest(member spec.Member) bool {
+	return w.setup.Dishonest != nil && *w.setup.Dishonest == member
 }

@@ -3,10 +3,13 @@ package load
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/salvora/blocklace/internal/test/checker/spec"
 	"github.com/salvora/blocklace/internal/test/checker/trace"
@@ -24,11 +27,16 @@ type Workload struct {
 	stopWriting, stopReading context.CancelFunc
 	writers, readers         sync.WaitGroup
 	followers                sync.WaitGroup
+	// operations counts the operations in progress. Pause takes all of it.
+	operations *semaphore.Weighted
 
 	mutex        sync.Mutex
 	acknowledged [][]spec.ID            // By organization.
 	observed     [][]spec.ID            // By organization: blocks that one of its nodes has exposed.
 	proposals    []trace.Proposal       // Those on which a verdict was attempted.
+	answered [][]trace.Proposal // The same, by the answering organization.
+	decisions []decision // Proposals with a rule.
+	decisionRecords [][]spec.ID // By organization: their acknowledged records, which only their own clients erase.
 	replays      [][]trace.Record       // By organization: acknowledged requests that the audit repeats.
 	erased       map[spec.ID]bool       // Records for which a valid erasure was sent.
 	secrets      map[spec.Hash]spec.ID  // Salts and content prefixes, with their record.
@@ -38,7 +46,8 @@ type Workload struct {
 // Start starts the clients. rate is the number of appends per second of an average organization.
 func Start(ctx context.Context, client *Client, setup trace.Setup, seed uint64, rate float64) *Workload {
 	w := &Workload{
-		Client: client, seed: seed, setup: setup,
+		Client: client, seed: seed, setup: setup, operations: semaphore.NewWeighted(math.MaxInt64),
+		answered: make([][]trace.Proposal, len(setup.Members)), decisionRecords: make([][]spec.ID, len(setup.Members)),
 		acknowledged: make([][]spec.ID, len(setup.Members)), observed: make([][]spec.ID, len(setup.Members)),
 		replays: make([][]trace.Record, len(setup.Members)), erased: map[spec.ID]bool{}, secrets: map[spec.Hash]spec.ID{},
 	}
@@ -50,7 +59,10 @@ func Start(ctx context.Context, client *Client, setup trace.Setup, seed uint64, 
 		a := w.newActor(organization)
 		w.writers.Go(func() {
 			for Sleep(writeContext, time.Duration(a.random.ExpFloat64()*float64(meanInterval))) {
-				operation(a, readContext)
+				if w.operations.Acquire(writeContext, 1) == nil {
+					operation(a, readContext)
+					w.operations.Release(1)
+				}
 			}
 		})
 	}
@@ -75,16 +87,23 @@ func Start(ctx context.Context, client *Client, setup trace.Setup, seed uint64, 
 		}
 		repeat(organization, 150*time.Millisecond, (*actor).eraseRecords)
 		repeat(organization, 300*time.Millisecond, (*actor).recordVerdicts)
+		for range 2 {
+			repeat(organization, 300*time.Millisecond, (*actor).runDecision)
+		}
 		repeat(organization, 300*time.Millisecond, (*actor).exportBundle)
 		repeat(organization, retryInterval, (*actor).watchFrontier)
 		watcher, filteredWatcher, lister := w.newActor(organization), w.newActor(organization), w.newActor(organization)
+		decisionWatcher := w.newActor(organization)
+		w.followers.Go(func() { decisionWatcher.followDecisions(readContext) })
 		oneCreator := trace.Filter{Creators: []spec.Member{setup.Members[(organization+1)%len(setup.Members)]}}
 		w.followers.Go(func() { watcher.followBlocks(readContext, trace.Filter{}, 1) })
 		w.followers.Go(func() { filteredWatcher.followBlocks(readContext, oneCreator, 0.5) })
 		w.followers.Go(func() { lister.followBlocks(readContext, trace.Filter{}, 0.1) })
 	}
 	for _, node := range client.ListNodes() {
-		w.readers.Go(func() { w.pollFrontier(readContext, node) })
+		w.readers.Go(func() { w.pollNode(readContext, node, "GetFrontier", frontierInterval) })
+		w.readers.Go(func() { w.pollNode(readContext, node, "ListEvidence", evidenceInterval) })
+		w.readers.Go(func() { w.keepWatching(readContext, node) })
 	}
 	return w
 }

@@ -5,7 +5,6 @@ import (
 	cryptorand "crypto/rand"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -273,8 +272,16 @@ func (a *actor) recordVerdicts(ctx context.Context) {
 		proposer.callOnce(ctx, "Disclose", trace.Lookup{ID: id, Parts: &trace.Parts{Terms: true}}, &response) != "" {
 		return
 	}
-	proposal := trace.Proposal(response)
-	verdicts := slices.Sorted(maps.Keys(trace.VerdictValues))
+	proposal := trace.Proposal{Disclosure: response.Disclosure}
+	a.sendBothVerdicts(ctx, proposal)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.proposals = append(a.proposals, proposal)
+	a.answered[a.organization] = append(a.answered[a.organization], proposal)
+}
+
+func (a *actor) sendBothVerdicts(ctx context.Context, proposal trace.Proposal) {
+	verdicts := []string{trace.VerdictApprove, trace.VerdictReject}
 	if a.random.IntN(2) == 0 {
 		slices.Reverse(verdicts)
 	}
@@ -282,17 +289,11 @@ func (a *actor) recordVerdicts(ctx context.Context) {
 		record := a.newRecord()
 		record.IdempotencyKey, record.References = "", nil
 		request := trace.VerdictRequest{Proposal: proposal, Verdict: verdict, Record: &record}
-		var result trace.Result
-		// A node answers not_found until it exposes the proposal.
-		for a.callWithFailover(ctx, "RecordVerdict", request, &result) == "not_found" && Sleep(ctx, retryInterval) {
-			continue
-		}
-		if result.Receipt != nil {
-			a.addReceipt(record, result.Receipt)
+		var response trace.Recorded
+		a.callWhenExposed(ctx, "RecordVerdict", request, &response)
+		if response.Receipt != nil {
+			a.addReceipt(record, response.Receipt)
 		}
 	}
 	a.callOnce(ctx, "ListVerdicts", trace.VerdictRequest{Proposal: proposal}, nil)
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.proposals = append(a.proposals, proposal)
 }

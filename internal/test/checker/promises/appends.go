@@ -3,8 +3,6 @@ package promises
 import (
 	"cmp"
 	"crypto/sha256"
-	"encoding/json"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -23,6 +21,10 @@ type request struct {
 	verdict        string
 	verdictTag     spec.Hash
 	secrets        []spec.Hash
+	// isDecision marks a proposal or a verdict, whose terms are in an envelope.
+	isDecision bool
+	// mayBeRefused marks a verdict on a proposal with a rule, which can be closed before a retry.
+	mayBeRefused bool
 }
 
 func newRequest(record trace.Record) *request {
@@ -84,6 +86,7 @@ func (c *checker) addAttempt(key string, entry attempt) {
 		c.addID(entry.call, entry.receipt.ID)
 		if organization := entry.node.Organization; !entry.receipt.Duplicate {
 			c.receiptTimes[organization] = append(c.receiptTimes[organization], entry.end)
+			c.addOwnChainAnswer(entry.call)
 		}
 	}
 	c.attempts[key] = append(c.attempts[key], entry)
@@ -148,96 +151,6 @@ func (c *checker) addBatch(at call, event trace.Event, batch trace.Batch, respon
 	return nil
 }
 
-func parseProposal(proposal trace.Proposal) (*spec.Disclosure, error) {
-	var disclosure spec.Disclosure
-	if err := json.Unmarshal(proposal.Disclosure, &disclosure); err != nil {
-		return nil, err
-	}
-	if disclosure.Terms == nil {
-		return nil, fmt.Errorf("disclosure of %s does not open the terms", disclosure.Block)
-	}
-	return &disclosure, nil
-}
-
-// addVerdict treats a verdict as an append whose idempotency key is the member and the proposal.
-func (c *checker) addVerdict(at call, event trace.Event, sent trace.VerdictRequest, result trace.Result) error {
-	proposal, err := parseProposal(sent.Proposal)
-	if err != nil {
-		return err
-	}
-	if event.Code == "not_found" {
-		c.addNotFound(at, proposal.Block)
-		return nil
-	}
-	if event.Code == "" && !c.assert(Receipts, result.Receipt != nil, "%s has no receipt", at) {
-		return nil
-	}
-	member, r := c.getMember(at.node), newRequest(*sent.Record)
-	r.verdict = sent.Verdict
-	r.verdictTag = spec.ComputeVerdictTag(proposal.Terms.Salt, proposal.Block, member, trace.VerdictValues[sent.Verdict])
-	key := formatVerdictKey(member, proposal.Block)
-	c.proposalCopies[member] = append(c.proposalCopies[member], proposalCopy{key, proposal.Terms})
-	c.addAttempt(key, attempt{at, r, result.Receipt, event.Code, event.Message})
-	return nil
-}
-
-func formatVerdictKey(member spec.Member, proposal spec.ID) string {
-	return fmt.Sprintf("verdict of %s on %s", member, proposal)
-}
-
-// addVerdictList checks that a list has only recorded verdicts, and all that its node had exposed.
-func (c *checker) addVerdictList(at call, event trace.Event, sent trace.VerdictRequest, response trace.Verdicts) error {
-	proposal, err := parseProposal(sent.Proposal)
-	if err != nil {
-		return err
-	}
-	if event.Code == "not_found" {
-		c.addNotFound(at, proposal.Block)
-	}
-	if event.Code != "" {
-		return nil
-	}
-	c.deferred = append(c.deferred, func() {
-		listed := map[spec.ID]bool{}
-		for _, verdict := range response.Verdicts {
-			r := c.records[verdict.BlockID]
-			c.assert(
-				Verdicts,
-				r != nil && r.key == formatVerdictKey(verdict.Member, proposal.Block) && r.verdict == verdict.Verdict &&
-					!listed[verdict.BlockID],
-				"%s lists %v on %s, which was not recorded",
-				at,
-				verdict,
-				proposal.Block,
-			)
-			listed[verdict.BlockID] = true
-			c.assert(
-				NoFraming,
-				!verdict.MemberConvicted && !verdict.Revoked,
-				"%s marks the verdict %s of an honest member as convicted or revoked",
-				at,
-				verdict.BlockID,
-			)
-		}
-		for _, verdict := range c.listExposedVerdicts(at, proposal.Block) {
-			c.assert(Verdicts, listed[verdict], "%s omits the verdict %s, which that node had exposed", at, verdict)
-		}
-	})
-	return nil
-}
-
-// listExposedVerdicts returns the verdicts on proposal that the node of at had exposed before that call. It needs the whole trace.
-func (c *checker) listExposedVerdicts(at call, proposal spec.ID) (verdicts []spec.ID) {
-	for _, member := range c.setup.Members {
-		for _, entry := range c.attempts[formatVerdictKey(member, proposal)] {
-			if entry.receipt != nil && entry.receipt.ID.Sequence <= c.getExposedSequence(at.node, member, at.start) {
-				verdicts = append(verdicts, entry.receipt.ID)
-			}
-		}
-	}
-	return verdicts
-}
-
 func (c *checker) checkAppends() {
 	for _, key := range slices.Sorted(maps.Keys(c.attempts)) {
 		c.checkKey(key, c.attempts[key])
@@ -269,15 +182,19 @@ func (c *checker) checkAppends() {
 		if r.verdict != "" {
 			c.assert(Verdicts, slices.Contains(header.Tags, r.verdictTag), "%s lacks the tag of %s", id, r.verdict)
 		}
+		if r.isDecision {
+			c.assert(Privacy, len(header.Tags) == 1, "%s has %d tags, expected 1 like any block of a decision", id, len(header.Tags))
+		}
 	}
 	if !c.setup.Exclusive {
 		return // The audit's listing by kind finds this run's extra blocks.
 	}
 	for at, header := range c.headers {
 		id := spec.ID{Creator: at.creator, Sequence: at.sequence, Hash: c.hashes[at]}
+		isUnconfirmed := len(header.Tags) == 1 && c.unconfirmedTags[header.Tags[0]]
 		c.assert(
 			Idempotency,
-			header.Empty || c.records[id] != nil,
+			header.Empty || c.records[id] != nil || c.importRecords[id] || isUnconfirmed,
 			"%s has a record but no receipt: it repeats an append or comes from a refused one",
 			id,
 		)
@@ -287,6 +204,9 @@ func (c *checker) checkAppends() {
 // checkKey checks all attempts with one idempotency key against the first receipt.
 func (c *checker) checkKey(key string, attempts []attempt) {
 	winnerIndex := slices.IndexFunc(attempts, func(entry attempt) bool { return entry.receipt != nil })
+	if winnerIndex < 0 && attempts[0].request.mayBeRefused {
+		return
+	}
 	for _, entry := range attempts {
 		switch {
 		case entry.code == "not_found":
@@ -332,7 +252,7 @@ func (c *checker) checkKey(key string, attempts []attempt) {
 		if erased, ok := c.erasedBy[id]; ok && erased < entry.start {
 			c.assert(
 				Erasure,
-				entry.code != "already_exists" || !entry.request.equalsAfterErasure(r.request),
+				entry.code != "already_exists" || !entry.request.equalsAfterErasure(r.request) || c.mayBeLost(id, entry.end),
 				"%s compared a request with the erased content of %s",
 				entry.call,
 				id,
@@ -386,14 +306,14 @@ func (c *checker) checkKey(key string, attempts []attempt) {
 	)
 }
 
-// isRefusedAsErased reports whether entry's error names the block of winner, which may have been erased by then and may equal entry.
+// isRefusedAsErased reports whether entry's error names the block of winner, and that block may equal entry
+// and may have been erased or, for a verdict, lost by then.
 func (c *checker) isRefusedAsErased(entry, winner attempt) bool {
-	erasureSent, mayBeErased := c.erasureSent[winner.receipt.ID]
-	// A repeated verdict is refused without a comparison of its record.
-	isSameVerdict := entry.request.verdict != "" && entry.request.verdict == winner.request.verdict
-	mayEqual := isSameVerdict || entry.request.equalsAfterErasure(winner.request)
-	return mayBeErased && erasureSent < entry.end && mayEqual &&
-		strings.Contains(entry.message, winner.receipt.ID.String())
+	id := winner.receipt.ID
+	erasureSent, isErasureSent := c.erasureSent[id]
+	isErased := isErasureSent && erasureSent < entry.end && entry.request.equalsAfterErasure(winner.request)
+	isLost := c.mayBeLost(id, entry.end) && entry.request.verdict != "" && entry.request.verdict == winner.request.verdict
+	return (isErased || isLost) && strings.Contains(entry.message, id.String())
 }
 
 // holdsReferences reports whether nodes of the organization had exposed all references before the attempt.

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/salvora/blocklace/internal/test/checker/spec"
@@ -41,6 +43,12 @@ const (
 	Witnesses    Check = "witnesses"
 	Exports      Check = "exports"
 	Overload     Check = "overload"
+	Freshness Check = "freshness"
+	Fencing Check = "fencing"
+	Restore Check = "restore"
+	Evidence Check = "evidence"
+	Decisions Check = "decisions"
+	Changes Check = "changes"
 	ErrorCodes   Check = "error-codes"
 	Recovery     Check = "recovery"
 )
@@ -70,6 +78,12 @@ var Checks = []Check{
 	Witnesses,
 	Exports,
 	Overload,
+	Freshness,
+Fencing,
+Restore,
+Evidence,
+Decisions,
+Changes,
 	ErrorCodes,
 	Recovery,
 }
@@ -122,6 +136,8 @@ type checker struct {
 	report  *Report
 	setup   trace.Setup
 	network *spec.Network
+	// honestCreators also has the members that the run does not use.
+	honestCreators []spec.Member
 	loadEnd time.Duration
 	isDone  bool
 	// deferred holds assertions that need the whole trace.
@@ -132,6 +148,9 @@ type checker struct {
 	appendState
 	contentState
 	networkState
+	machineState
+	evidenceState
+	decisionState
 }
 
 // Verify checks the events of one trace. It returns an error if the trace is unreadable or incomplete.
@@ -142,6 +161,9 @@ func Verify(events iter.Seq2[trace.Event, error]) (*Report, error) {
 			MaxHostStalls: map[string]time.Duration{},
 		},
 		networkState:  newNetworkState(),
+ machineState: newMachineState(),
+evidenceState: newEvidenceState(),
+decisionState: newDecisionState(),
 		graphState:    newGraphState(),
 		exposureState: newExposureState(),
 		appendState:   newAppendState(),
@@ -163,7 +185,10 @@ func Verify(events iter.Seq2[trace.Event, error]) (*Report, error) {
 		return nil, errors.New("the trace ends before its audit does")
 	}
 	c.checkGraph()
+	c.deriveVerdicts()
 	c.checkAppends()
+	c.checkCommits()
+	c.checkFinalDecisions()
 	c.checkSessions()
 	c.checkFinalExports()
 	for _, assertion := range c.deferred {
@@ -192,6 +217,8 @@ var expectedCodes = map[string][]string{
 	"Append":        {"already_exists", "failed_precondition", "not_found"},
 	"RecordVerdict": {"already_exists", "failed_precondition", "not_found"},
 	"ListVerdicts":  {"not_found"},
+"GetDecision": {"not_found"},
+"ImportDecision": {"not_found"},
 	"GetBlock":      {"not_found"},
 	"GetContent":    {"not_found"},
 	"GetWitnesses":  {"not_found"},
@@ -221,6 +248,10 @@ func (c *checker) addEvent(event trace.Event) error {
 	if c.network == nil && event.Method != trace.MethodSetup {
 		return nil // Calls that wait for the network to start.
 	}
+	isCall := event.Method != strings.ToLower(event.Method)
+	if isCall && event.Node.Organization == len(c.setup.Members) {
+		return nil // The dishonest member's answers promise nothing.
+	}
 	if event.Code != "" {
 		c.assert(ErrorCodes, trace.IsRetryable(event.Code) || slices.Contains(expectedCodes[event.Method], event.Code),
 			"%s at %s failed at %.3f s with %s: %s", event.Method, event.Node, event.End.Seconds(), event.Code, event.Message)
@@ -233,6 +264,18 @@ func (c *checker) addEvent(event trace.Event) error {
 	case trace.MethodStep:
 	case trace.MethodStart:
 		c.addStart(event)
+	case trace.MethodSuspend:
+		c.suspendedSpans[event.Node] = c.suspendedSpans[event.Node].open(event.End)
+	case trace.MethodResume:
+		c.suspendedSpans[event.Node].close(event.End)
+	case trace.MethodClone, trace.MethodReturn:
+		c.addSecondProcess(event)
+	case trace.MethodBackup:
+		return dispatch(event, c.addBackup)
+	case trace.MethodRestore:
+		return dispatch(event, c.addRestore)
+	case trace.MethodForked:
+		c.forkedAt = event.End
 	case trace.MethodCut, trace.MethodHeal:
 		return dispatch(event, c.addLinkChange)
 	case trace.MethodQuorum:
@@ -257,6 +300,16 @@ func (c *checker) addEvent(event trace.Event) error {
 		return dispatch(event, c.addVerdict)
 	case "ListVerdicts":
 		return dispatch(event, c.addVerdictList)
+	case "RecordProposal":
+		return dispatch(event, c.addProposal)
+	case "ImportDecision":
+		return dispatch(event, c.addImport)
+	case "GetDecision":
+		return dispatch(event, c.addDecision)
+	case "ListDecisions":
+		return dispatch(event, c.addDecisionList)
+	case "WatchDecisions":
+		return dispatch(event, c.addChanges)
 	case "GetContent":
 		return dispatch(event, c.addContent)
 	case "Disclose":
@@ -285,12 +338,15 @@ func (c *checker) addEvent(event trace.Event) error {
 
 func (c *checker) addSetup(_ call, _ trace.Event, setup trace.Setup, _ struct{}) (err error) {
 	c.setup = setup
-	c.network, err = spec.ParseGenesis(setup.Genesis)
-	return err
+	if c.network, err = spec.ParseGenesis(setup.Genesis); err != nil {
+		return err
+	}
+	c.honestCreators = slices.DeleteFunc(slices.Collect(maps.Keys(c.network.RootKeys)), c.isDishonest)
+	return nil
 }
 
 func (c *checker) addStatus(at call, _ trace.Event, _ struct{}, status trace.Status) error {
-	c.assert(Recovery, status.Cluster.Alarm == "", "%s reports the signing alarm %q", at, status.Cluster.Alarm)
+	c.assert(Recovery, status.Cluster.Alarm == "" || c.mayBeSuperseded(at), "%s reports the signing alarm %q", at, status.Cluster.Alarm)
 	return nil
 }
 

@@ -1,9 +1,10 @@
 package promises
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/json"
+	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -16,14 +17,7 @@ type recordAtNode struct {
 	node trace.Node
 }
 
-// proposalCopy is the terms that a member's application gave to its nodes with a verdict, whose record keeps them.
-type proposalCopy struct {
-	verdictKey string
-	terms      *spec.Part
-}
-
 type contentState struct {
-	proposalCopies map[spec.Member][]proposalCopy
 	erasureSent    map[spec.ID]time.Duration // The start of the first erasure that may have taken effect.
 	erasedBy       map[spec.ID]time.Duration // The end of the first call that showed the erasure.
 	metadataSalts  map[spec.ID]spec.Hash
@@ -35,7 +29,6 @@ type contentState struct {
 
 func newContentState() contentState {
 	return contentState{
-		proposalCopies: map[spec.Member][]proposalCopy{},
 		erasureSent:    map[spec.ID]time.Duration{},
 		erasedBy:       map[spec.ID]time.Duration{},
 		metadataSalts:  map[spec.ID]spec.Hash{},
@@ -108,16 +101,17 @@ func (c *checker) addParts(at call, id spec.ID, kind *string, terms, payload *sp
 		return new(spec.Hash(sha256.Sum256(part.Content)))
 	}
 	termsDigest, payloadDigest := computeDigest(terms), computeDigest(payload)
-	// The terms of a verdict's record are wrapped in an envelope.
+	// The terms of a proposal or a verdict are wrapped in an envelope.
 	wrappedDigest := termsDigest
 	if terms != nil {
 		if envelope, err := spec.DecodeEnvelope(id.Creator, terms.Content); err == nil {
 			wrappedDigest = computeDigest(&spec.Part{Content: envelope.Terms})
+			c.namedApprovals[id] = envelope.Approvals
 		}
 	}
 	c.deferred = append(c.deferred, func() {
 		if r := c.records[id]; r != nil {
-			if r.verdict != "" {
+			if r.isDecision {
 				termsDigest = wrappedDigest
 			}
 			c.assert(
@@ -135,6 +129,9 @@ func (c *checker) addParts(at call, id spec.ID, kind *string, terms, payload *sp
 func (c *checker) addContent(at call, event trace.Event, lookup trace.Lookup, content trace.Content) error {
 	id, byteCount := lookup.ID, len(content.Terms)+len(content.Payload)
 	isOwn := id.Creator == c.getMember(at.node)
+	if isOwn && event.Code == "" && content.State != trace.StateEmpty {
+		c.addOwnChainAnswer(at)
+	}
 	switch {
 	case event.Code == "not_found" && !isOwn:
 		c.addNotFound(at, id)
@@ -159,6 +156,7 @@ func (c *checker) addContent(at call, event trace.Event, lookup trace.Lookup, co
 		c.assert(Erasure, byteCount == 0, "%s returned %d bytes of the erased %s", at, byteCount, id)
 		c.addParts(at, id, &content.Metadata.Kind, nil, nil)
 		c.addErasedAnswer(at, id)
+	case content.State == trace.StateLost && c.mayBeLost(id, at.end):
 	default:
 		c.deferred = append(c.deferred, func() {
 			c.assert(
@@ -185,6 +183,10 @@ func getOpenedParts(disclosure *spec.Disclosure) trace.Parts {
 
 func (c *checker) addDisclosure(at call, event trace.Event, lookup trace.Lookup, response trace.Disclosed) error {
 	id, parts := lookup.ID, lookup.Parts
+	if event.Code == "failed_precondition" && c.mayBeLost(id, at.end) {
+		c.audited[recordAtNode{id, at.node}] = c.loadEnd > 0
+		return nil
+	}
 	if event.Code == "failed_precondition" &&
 		c.assert(Erasure, parts.Terms || parts.Payload, "%s refused to open the metadata of %s: %s", at, id, event.Message) {
 		c.addErasedAnswer(at, id)
@@ -247,19 +249,35 @@ func (c *checker) addDiskScan(at call, _ trace.Event, _ struct{}, scan trace.Dis
 	return nil
 }
 
-// isInKeptCopy reports whether secret is in terms on which member gave a verdict whose record it has not erased.
-func (c *checker) isInKeptCopy(member spec.Member, secret spec.Hash) bool {
-	isErased := func(entry attempt) bool {
-		if entry.receipt == nil {
-			return false
+// getSecretOwners returns the record of each salt and content prefix. It needs the whole trace.
+func (c *checker) getSecretOwners() map[spec.Hash]spec.ID {
+	owners := maps.Clone(c.salts)
+	for id, r := range c.records {
+		for _, secret := range r.secrets {
+			owners[secret] = id
 		}
-		_, isFound := c.erasedBy[entry.receipt.ID]
-		return isFound
 	}
-	return slices.ContainsFunc(c.proposalCopies[member], func(kept proposalCopy) bool {
-		holdsSecret := kept.terms.Salt == secret || bytes.Contains(kept.terms.Content, secret[:])
-		return holdsSecret && !slices.ContainsFunc(c.attempts[kept.verdictKey], isErased)
-	})
+	return owners
+}
+
+// listKeptSecrets returns, by member, the secrets in other members' terms that it keeps in a record it has not erased.
+func (c *checker) listKeptSecrets() map[spec.Member]map[spec.Hash]bool {
+	kept := map[spec.Member]map[spec.Hash]bool{}
+	for _, member := range c.setup.Members {
+		kept[member] = map[spec.Hash]bool{}
+		for _, d := range c.decisions {
+			record, isKept := d.getKeepingRecord(member)
+			if _, isErased := c.erasedBy[record]; !isKept || isErased || member == d.id.Creator {
+				continue
+			}
+			// The terms of a verdict hold a copy of other terms, so a secret can be at any offset.
+			kept[member][d.terms.Salt] = true
+			for content := d.terms.Content; len(content) >= len(spec.Hash{}); content = content[1:] {
+				kept[member][spec.Hash(content)] = true
+			}
+		}
+	}
+	return kept
 }
 
 // checkRecords checks the final state of each acknowledged record: readable at all three nodes, and on the right disks only.
@@ -270,18 +288,13 @@ func (c *checker) checkRecords() {
 			tagPositions[tag] = at
 		}
 	}
-	owners := c.salts
-	for id, r := range c.records {
-		for _, secret := range r.secrets {
-			owners[secret] = id
-		}
-	}
+	owners, keptSecrets := c.getSecretOwners(), c.listKeptSecrets()
 	diskCounts := map[spec.Hash]int{}
 	for node, secrets := range c.diskScans {
 		for _, secret := range secrets {
 			id := owners[secret]
 			_, isErased := c.erasedBy[id]
-			if (isErased || id.Creator != c.getMember(node)) && c.isInKeptCopy(c.getMember(node), secret) {
+			if (isErased || id.Creator != c.getMember(node)) && keptSecrets[c.getMember(node)][secret] {
 				continue
 			}
 			c.assert(
@@ -305,6 +318,9 @@ func (c *checker) checkRecords() {
 				node,
 				id,
 			)
+		}
+		if c.mayBeLost(id, math.MaxInt64) {
+			continue
 		}
 		if _, isErased := c.erasedBy[id]; isErased {
 			at := tagPositions[spec.ComputeErasureTag(c.metadataSalts[id], id.Sequence)]

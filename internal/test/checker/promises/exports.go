@@ -61,20 +61,46 @@ func (c *checker) addExport(at call, event trace.Event, export trace.Export, bun
 	opensTerms := func(disclosure spec.Disclosure) bool {
 		return disclosure.Block == *export.Decision && disclosure.Terms != nil
 	}
-	if export.Decision != nil && slices.ContainsFunc(bundle.Disclosures, opensTerms) {
-		c.deferred = append(c.deferred, func() {
-			for _, verdict := range c.listExposedVerdicts(at, *export.Decision) {
-				c.assert(
-					Exports,
-					attested[verdict] != nil,
-					"%s omits the verdict %s, which that node had exposed",
-					at,
-					verdict,
-				)
-			}
-		})
+	if export.Decision != nil {
+		isReadable := slices.ContainsFunc(bundle.Disclosures, opensTerms)
+		c.deferred = append(c.deferred, func() { c.checkExportedVerdicts(at, *export.Decision, isReadable, attested) })
+	}
+	if claimed[0].Creator == c.getMember(at.node) {
+		c.deferred = append(c.deferred, func() { c.checkReplicated(at, claimed[0]) })
 	}
 	return nil
+}
+
+// checkExportedVerdicts checks that a bundle has the exposed verdicts on proposal if it opens the terms.
+// Otherwise it must have none.
+func (c *checker) checkExportedVerdicts(at call, proposal spec.ID, isReadable bool, attested map[spec.ID]*spec.Header) {
+	d := c.decisions[proposal]
+	if d == nil {
+		return
+	}
+	for _, entry := range d.verdicts {
+		isAttested := attested[entry.id] != nil
+		if isReadable {
+			c.assert(Exports, isAttested || !c.isExposed(at, entry.id), "%s omits the verdict %s, which that node had exposed", at, entry.id)
+		} else {
+			c.assert(Privacy, !isAttested, "%s has the verdict %s without the terms of %s", at, entry.id, proposal)
+		}
+	}
+}
+
+// checkReplicated checks that the exported own block can have reached another organization.
+func (c *checker) checkReplicated(at call, id spec.ID) {
+	r := c.records[id]
+	if r == nil {
+		return
+	}
+	isCutOff := len(c.setup.Members) > 1
+	for peer := range c.setup.Members {
+		isCutOff = isCutOff && (peer == at.node.Organization || c.isCutOff(at.node.Organization, peer, r.firstSent, at.end))
+	}
+	// The dishonest member is a peer until its conviction.
+	mayHaveOtherPeer := c.setup.Dishonest != nil && !c.hasShownProof(at)
+	c.assert(Exports, !isCutOff || mayHaveOtherPeer, "%s has %s, which no other organization can hold", at, id)
 }
 
 // checkExportedRecords checks that a bundle opens exactly parts of the claimed own records, except what it proves to be erased.
@@ -88,13 +114,16 @@ func (c *checker) checkExportedRecords(
 	opened, isShownErased := map[spec.ID]trace.Parts{}, map[spec.ID]bool{}
 	for _, disclosure := range bundle.Disclosures {
 		opened[disclosure.Block] = getOpenedParts(&disclosure)
-		c.assert(
-			Privacy,
-			slices.Contains(claimed, disclosure.Block),
-			"%s opens %s, which was not requested",
-			at,
-			disclosure.Block,
-		)
+		if !slices.Contains(claimed, disclosure.Block) {
+			isAllowed := bundle.Interval != nil && parts.Terms && opened[disclosure.Block] == trace.Parts{Terms: true}
+			c.deferred = append(c.deferred, func() {
+				c.assert(Privacy, isAllowed && c.isAnsweredBy(at, disclosure.Block, claimed),
+					"%s opens %s, which was not requested", at, disclosure.Block)
+			})
+			if disclosure.Block.Creator != c.getMember(at.node) {
+				continue // The exporter has a copy, which its creator's erasure does not reach.
+			}
+		}
 		c.addParts(at, disclosure.Block, nil, disclosure.Terms, disclosure.Payload) // The commitment covers the kind.
 	}
 	for _, erasure := range bundle.Erasures {
@@ -105,6 +134,10 @@ func (c *checker) checkExportedRecords(
 			continue
 		}
 		expected := parts
+		if c.mayBeLost(id, at.end) && opened[id] == (trace.Parts{}) {
+			continue
+		}
+		c.assert(Exports, !slices.Contains(bundle.Lost, id), "%s shows %s as lost", at, id)
 		if isShownErased[id] {
 			expected.Terms, expected.Payload = false, false
 			c.addErasedAnswer(at, id)
@@ -120,6 +153,18 @@ func (c *checker) checkExportedRecords(
 		}
 		c.assert(Exports, opened[id] == expected, "%s opens %+v of %s, expected %+v", at, opened[id], id, expected)
 	}
+}
+
+// isAnsweredBy reports whether one of claimed is a verdict on proposal, and the exporter still kept its terms.
+func (c *checker) isAnsweredBy(at call, proposal spec.ID, claimed []spec.ID) bool {
+	d := c.decisions[proposal]
+	if d == nil {
+		return false
+	}
+	record, _ := d.getKeepingRecord(c.getMember(at.node))
+	erased, isErased := c.erasedBy[record]
+	isClaimed := func(entry verdict) bool { return slices.Contains(claimed, entry.id) }
+	return slices.ContainsFunc(d.verdicts, isClaimed) && (!isErased || erased > at.start)
 }
 
 func (c *checker) checkFinalExports() {

@@ -3,6 +3,7 @@ package promises
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -25,8 +26,15 @@ type exposure struct {
 	sequence uint64
 }
 
-// uptime is an interval in which a node answered every GetFrontier.
+// uptime is an interval in which a node answered every GetFrontier: the first with a frontier, and the others
+// possibly with the error unavailable. The last frontier came at end.
 type uptime struct{ start, end time.Duration }
+
+// watchedFrontier is the state of a WatchFrontier stream.
+type watchedFrontier struct {
+	heads       sequences
+	lastMessage time.Duration
+}
 
 // stream identifies a streaming call, whose messages share its start time.
 type stream struct {
@@ -39,25 +47,31 @@ type session struct {
 	organization int
 	filter       trace.Filter
 	heads        sequences
+	forkBlocks map[spec.ID]bool // Those of the dishonest member.
 	blocks       []spec.ID // Only for filters that skip blocks of a chain.
 }
 
 type exposureState struct {
-	exposures   map[chainAtNode][]exposure // Ascending in both fields.
+	// exposures ascends in time, and in sequence from the index in firstExposures, which follows the last restore.
+	exposures   map[chainAtNode][]exposure
+	firstExposures map[chainAtNode]int
 	uptimes     map[trace.Node]uptime
 	startTimes  map[trace.Node]time.Duration
 	sessions    map[string]*session
-	streamHeads map[stream]sequences
+	streamHeads map[stream]watchedFrontier
 }
 
 func newExposureState() exposureState {
 	return exposureState{
-		exposures: map[chainAtNode][]exposure{}, uptimes: map[trace.Node]uptime{},
-		startTimes: map[trace.Node]time.Duration{}, sessions: map[string]*session{}, streamHeads: map[stream]sequences{},
+		exposures: map[chainAtNode][]exposure{}, firstExposures: map[chainAtNode]int{}, uptimes: map[trace.Node]uptime{},
+		startTimes: map[trace.Node]time.Duration{}, sessions: map[string]*session{}, streamHeads: map[stream]watchedFrontier{},
 	}
 }
 
 func (c *checker) addExposure(at call, id spec.ID) {
+	if c.isDishonest(id.Creator) {
+		return
+	}
 	key := chainAtNode{at.node, id.Creator}
 	if history := c.exposures[key]; len(history) == 0 || history[len(history)-1].sequence < id.Sequence {
 		c.exposures[key] = append(history, exposure{at.end, id.Sequence})
@@ -76,10 +90,16 @@ func (c *checker) getExposedSequence(node trace.Node, creator spec.Member, limit
 func (c *checker) addStart(event trace.Event) {
 	c.startTimes[event.Node] = event.End
 	delete(c.uptimes, event.Node)
+	c.suspendedSpans[event.Node].close(event.End)
+	c.cloneSpans[event.Node].close(event.End)
 }
 
 // addAbsence checks an answer which says that its node does not expose the block at missing.
 func (c *checker) addAbsence(at call, missing position) {
+	if c.isDishonest(missing.creator) {
+		return
+	}
+	c.checkFreshness(at, missing)
 	exposed := c.getExposedSequence(at.node, missing.creator, at.start)
 	c.assert(
 		NoRetraction,
@@ -126,34 +146,48 @@ func (c *checker) addBlock(at call, event trace.Event, request trace.Lookup, res
 }
 
 func (c *checker) addFrontier(at call, event trace.Event, _ struct{}, frontier trace.Frontier) error {
+	interval, ok := c.uptimes[at.node]
+	if event.Code == "unavailable" && ok && !c.mayBeSuperseded(at) {
+		// A node that lags refuses to answer, which must not exempt it from P3.
+		c.checkVisibility(at, func(creator spec.Member) uint64 { return c.getExposedSequence(at.node, creator, at.end) })
+		return nil
+	}
 	if event.Code != "" {
 		delete(c.uptimes, at.node)
 		return nil
 	}
-	interval, ok := c.uptimes[at.node]
 	if !ok {
 		interval.start = at.end
 	}
 	interval.end = at.end
 	c.uptimes[at.node] = interval
 	heads := c.addHeads(at, sequences{}, frontier.Heads)
-	if !c.setup.Partitioned {
-		c.markSeparated(at.node, at.end)
-		for creator := range c.network.RootKeys {
-			c.checkVisibility(at, position{creator, heads[creator] + 1})
-		}
-	}
+	c.checkVisibility(at, func(creator spec.Member) uint64 { return heads[creator] })
 	return nil
+}
+
+func (c *checker) checkVisibility(at call, getHead func(spec.Member) uint64) {
+	if c.setup.Partitioned {
+		return
+	}
+	c.markSeparated(at.node, at.end)
+	for _, creator := range c.honestCreators {
+		c.checkDelay(at, position{creator, getHead(creator) + 1})
+	}
 }
 
 // addFrontierUpdate checks one message of WatchFrontier, which has only the heads that changed since the previous one.
 func (c *checker) addFrontierUpdate(at call, event trace.Event, _ struct{}, frontier trace.Frontier) error {
 	key := stream{at.node, at.start}
+	watched, isOpen := c.streamHeads[key]
+	if isOpen {
+		c.checkSilence(at, watched.lastMessage, watched.heads)
+	}
 	if event.Code != "" {
 		delete(c.streamHeads, key)
 		return nil
 	}
-	c.streamHeads[key] = c.addHeads(at, c.streamHeads[key], frontier.Heads)
+	c.streamHeads[key] = watchedFrontier{c.addHeads(at, watched.heads, frontier.Heads), at.end}
 	return nil
 }
 
@@ -162,6 +196,9 @@ func (c *checker) addHeads(at call, previous sequences, changed []spec.ID) seque
 	heads := sequences{}
 	maps.Copy(heads, previous)
 	for _, head := range changed {
+		if c.isDishonest(head.Creator) {
+			continue
+		}
 		c.assert(
 			NoRetraction,
 			head.Sequence >= heads[head.Creator],
@@ -176,7 +213,7 @@ func (c *checker) addHeads(at call, previous sequences, changed []spec.ID) seque
 			c.addExposure(at, head)
 		}
 	}
-	for creator := range c.network.RootKeys {
+	for _, creator := range c.honestCreators {
 		c.addAbsence(at, position{creator, heads[creator] + 1})
 	}
 	c.deferred = append(c.deferred, func() {
@@ -199,12 +236,13 @@ func (c *checker) addHeads(at call, previous sequences, changed []spec.ID) seque
 	return heads
 }
 
-// checkVisibility measures for how long the node of at and a node that exposes missing have both been answering and connected.
-func (c *checker) checkVisibility(at call, missing position) {
+// checkDelay measures for how long the node of at and a node that exposes missing have both been answering and connected.
+func (c *checker) checkDelay(at call, missing position) {
 	var delay time.Duration
 	var source trace.Node
 	for node, interval := range c.uptimes {
-		history := c.exposures[chainAtNode{node, missing.creator}]
+		key := chainAtNode{node, missing.creator}
+		history := c.exposures[key][c.firstExposures[key]:]
 		index := sort.Search(len(history), func(index int) bool { return history[index].sequence >= missing.sequence })
 		if index == len(history) {
 			continue
@@ -226,13 +264,7 @@ func (c *checker) checkVisibility(at call, missing position) {
 
 func (c *checker) addPage(at call, event trace.Event, query trace.Query, page trace.Page) error {
 	if event.Code == "" {
-		c.assert(
-			NoFraming,
-			len(page.Evidence) == 0,
-			"%s returned evidence although all members are honest: %s",
-			at,
-			page.Evidence,
-		)
+		c.addEvidence(at, page.Evidence)
 		c.addBlocks(at, page.Blocks, page.Attestations)
 	}
 	if event.Session == "" {
@@ -240,57 +272,50 @@ func (c *checker) addPage(at call, event trace.Event, query trace.Query, page tr
 	}
 	s := c.sessions[event.Session]
 	if s == nil {
-		s = &session{organization: at.node.Organization, filter: query.Filter, heads: sequences{}}
+		s = &session{organization: at.node.Organization, filter: query.Filter, heads: sequences{}, forkBlocks: map[spec.ID]bool{}}
 		c.sessions[event.Session] = s
 	}
 	for _, block := range page.Blocks {
-		previous := s.heads[block.Creator]
-		s.heads[block.Creator] = block.Sequence
-		if s.skipsBlocks() {
-			c.assert(
-				Cursors,
-				block.Sequence > previous,
-				"%s returned %s after sequence %d in session %s",
-				at,
-				block.ID,
-				previous,
-				event.Session,
-			)
-			s.blocks = append(s.blocks, block.ID)
-			continue
-		}
-		c.assert(
-			Cursors,
-			block.Sequence == previous+1 && s.selectsCreator(block.Creator),
-			"%s returned %s after sequence %d in session %s with the creators %v",
-			at,
-			block.ID,
-			previous,
-			event.Session,
-			s.filter.Creators,
-		)
-		for _, pointer := range block.Pointers {
-			if s.selectsCreator(pointer.ID.Creator) {
-				c.assert(
-					Closure,
-					s.heads[pointer.ID.Creator] >= pointer.ID.Sequence,
-					"%s returned %s before its predecessor %s in session %s",
-					at,
-					block.ID,
-					pointer.ID,
-					event.Session,
-				)
-			}
-		}
+		c.addSessionBlock(at, event.Session, block)
 	}
 	if event.Method == "ListBlocks" && event.Code == "" && !page.HasMore && !s.skipsBlocks() {
-		for creator := range c.network.RootKeys {
+		for _, creator := range c.honestCreators {
 			if s.selectsCreator(creator) {
 				c.addAbsence(at, position{creator, s.heads[creator] + 1})
 			}
 		}
 	}
 	return nil
+}
+
+// addSessionBlock checks that a cursor yields block once, and after its predecessors.
+func (c *checker) addSessionBlock(at call, name string, block trace.Block) {
+	s := c.sessions[name]
+	previous := s.heads[block.Creator]
+	isNext := block.Sequence == previous+1
+	if c.isDishonest(block.Creator) {
+		parent := spec.ID{Creator: block.Creator, Sequence: block.Sequence - 1, Hash: block.PreviousHash}
+		isNext = !s.forkBlocks[block.ID] && (block.Sequence == 1 || s.forkBlocks[parent])
+		s.forkBlocks[block.ID] = true
+	}
+	s.heads[block.Creator] = block.Sequence
+	if s.skipsBlocks() {
+		c.assert(Cursors, block.Sequence > previous, "%s returned %s after sequence %d in session %s", at, block.ID, previous, name)
+		s.blocks = append(s.blocks, block.ID)
+		return
+	}
+	c.assert(Cursors, isNext && s.selectsCreator(block.Creator),
+		"%s returned %s after sequence %d in session %s with the creators %v", at, block.ID, previous, name, s.filter.Creators)
+	for _, pointer := range block.Pointers {
+		target := pointer.ID
+		isListed := s.heads[target.Creator] >= target.Sequence
+		if c.isDishonest(target.Creator) {
+			isListed = s.forkBlocks[target]
+		}
+		if s.selectsCreator(target.Creator) {
+			c.assert(Closure, isListed, "%s returned %s before its predecessor %s in session %s", at, block.ID, target, name)
+		}
+	}
 }
 
 func (s *session) skipsBlocks() bool { return s.filter.Kind != "" || s.filter.References != nil }
@@ -326,8 +351,9 @@ func (c *checker) checkSessions() {
 			c.compareSelection(name, s.blocks, referrers[*s.filter.References])
 		case s.filter.Kind != "":
 			var expected []spec.ID
-			for id := range c.records {
-				if id.Creator == c.setup.Members[s.organization] {
+			for id, r := range c.records {
+				isLost := c.mayBeLost(id, math.MaxInt64) && !slices.Contains(s.blocks, id)
+				if id.Creator == c.setup.Members[s.organization] && r.kind == s.filter.Kind && !isLost {
 					expected = append(expected, id)
 				}
 			}

@@ -26,7 +26,7 @@ type graphState struct {
 	attestations     map[spec.Hash]*spec.Attestation // By the hash of the encoding; nil if invalid.
 	credentials      map[position][]byte             // The credential in effect at each block.
 	dependencies     map[position]sequences          // What the chain up to each block points to.
-	ancestors        map[position]sequences          // The cache of getAncestors.
+	ancestors        map[ancestry]sequences          // The cache of getAncestors.
 }
 
 func newGraphState() graphState {
@@ -37,7 +37,7 @@ func newGraphState() graphState {
 		attestations:     map[spec.Hash]*spec.Attestation{},
 		credentials:      map[position][]byte{},
 		dependencies:     map[position]sequences{},
-		ancestors:        map[position]sequences{},
+		ancestors:        map[ancestry]sequences{},
 	}
 }
 
@@ -47,6 +47,9 @@ func (c *checker) copyHighestSequences() sequences { return maps.Clone(c.highest
 
 // addID checks that no other response had another hash at the position of id.
 func (c *checker) addID(at call, id spec.ID) {
+	if c.isDishonest(id.Creator) {
+		return
+	}
 	known, ok := c.hashes[getPosition(id)]
 	if !ok {
 		known, c.hashes[getPosition(id)] = id.Hash, id.Hash
@@ -82,22 +85,19 @@ func (c *checker) addBlocks(at call, blocks []trace.Block, attestations []trace.
 	for _, block := range blocks {
 		computed := block.ComputeID()
 		c.assert(Signatures, attested[block.ID], "%s returned %s without a valid attestation", at, block.ID)
-		c.assert(
-			NoFraming,
-			!block.CreatorConvicted && !block.Revoked,
-			"%s marks the honest creator of %s as convicted or revoked",
-			at,
-			block.ID,
-		)
+		c.checkMarks(at, block.ID, block.CreatorConvicted, block.Revoked)
 		if !c.assert(Hashes, computed == block.ID, "%s returned %s, whose header hashes to %s", at, block.ID, computed) {
 			continue
 		}
 		c.addID(at, block.ID)
 		c.addExposure(at, block.ID)
-		if c.headers[getPosition(block.ID)] != nil {
+		if c.isDishonest(block.Creator) {
+			c.forkHeaders[block.ID] = &block.Header
+		} else if c.headers[getPosition(block.ID)] == nil {
+			c.headers[getPosition(block.ID)] = &block.Header
+		} else {
 			continue
 		}
-		c.headers[getPosition(block.ID)] = &block.Header
 		if block.Sequence > 1 {
 			c.addID(at, spec.ID{Creator: block.Creator, Sequence: block.Sequence - 1, Hash: block.PreviousHash})
 		}
@@ -109,10 +109,27 @@ func (c *checker) addBlocks(at call, blocks []trace.Block, attestations []trace.
 
 // getHeader returns the header of exactly id, or nil if no node returned it.
 func (c *checker) getHeader(id spec.ID) *spec.Header {
+	if c.isDishonest(id.Creator) {
+		return c.forkHeaders[id]
+	}
 	if header := c.headers[getPosition(id)]; header != nil && header.ComputeID() == id {
 		return header
 	}
 	return nil
+}
+
+// listHeaders returns every header that a node returned.
+func (c *checker) listHeaders() map[spec.ID]*spec.Header {
+	headers := maps.Clone(c.forkHeaders)
+	for at, header := range c.headers {
+		headers[c.getID(at)] = header
+	}
+	return headers
+}
+
+// getID returns the ID of an honest member's block.
+func (c *checker) getID(at position) spec.ID {
+	return spec.ID{Creator: at.creator, Sequence: at.sequence, Hash: c.hashes[at]}
 }
 
 // checkGraph derives the credential and the dependencies of each block, and checks the keys of the attestations.
@@ -129,7 +146,9 @@ func (c *checker) checkGraph() {
 				dependencies = maps.Clone(dependencies)
 			}
 			for _, pointer := range header.Pointers {
-				dependencies[pointer.ID.Creator] = max(dependencies[pointer.ID.Creator], pointer.ID.Sequence)
+				if !c.isDishonest(pointer.ID.Creator) {
+					dependencies[pointer.ID.Creator] = max(dependencies[pointer.ID.Creator], pointer.ID.Sequence)
+				}
 			}
 			c.credentials[at], c.dependencies[at] = credential, dependencies
 		}

@@ -9,7 +9,10 @@ import (
 )
 
 type networkState struct {
-	cutCounts map[trace.Link]int
+	cutCounts map[trace.Link]int // Slow links included.
+	// cutSpans holds the times in which a link carried nothing, and blockingCounts the cuts that cause them.
+	cutSpans map[trace.Link]spans
+	blockingCounts map[trace.Link]int
 	// separatedAt holds the last time at which no path joined two nodes, which need not be neighbors.
 	separatedAt  map[[2]trace.Node]time.Duration
 	receiptTimes map[int][]time.Duration // By organization: the ascending times of receipts that are not duplicates.
@@ -19,12 +22,14 @@ type networkState struct {
 func newNetworkState() networkState {
 	return networkState{
 		cutCounts:    map[trace.Link]int{},
+cutSpans: map[trace.Link]spans{},
+blockingCounts: map[trace.Link]int{},
 		separatedAt:  map[[2]trace.Node]time.Duration{},
 		receiptTimes: map[int][]time.Duration{},
 	}
 }
 
-func (c *checker) addLinkChange(at call, _ trace.Event, links []trace.Link, _ struct{}) error {
+func (c *checker) addLinkChange(at call, event trace.Event, links []trace.Link, _ struct{}) error {
 	for node := range c.uptimes {
 		c.markSeparated(node, at.end)
 	}
@@ -33,6 +38,17 @@ func (c *checker) addLinkChange(at call, _ trace.Event, links []trace.Link, _ st
 			c.cutCounts[link]++
 		} else if c.cutCounts[link]--; c.cutCounts[link] == 0 {
 			delete(c.cutCounts, link)
+		}
+		switch {
+		case event.Message == trace.MessageSlow:
+		case at.method == trace.MethodCut:
+			c.blockingCounts[link]++
+			c.cutSpans[link] = c.cutSpans[link].open(at.end + cutDelay)
+		default:
+			c.blockingCounts[link]--
+			if c.blockingCounts[link] == 0 {
+				c.cutSpans[link].close(at.start)
+			}
 		}
 	}
 	return nil

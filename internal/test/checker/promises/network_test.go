@@ -30,7 +30,7 @@ func TestVisibilityCountsOnlyTheTimeWithAPath(t *testing.T) {
 		{name: "just healed", cut: []int{0, 1, 2}, healed: []int{2}},
 		{name: "healed for 10 s", cut: []int{0, 1, 2}, healed: []int{2}, waitsAfterHeal: true, expectsViolation: true},
 	}
-	original := readFixture(t)
+	original := readFixture(t, fixturePath)
 	for _, test := range tests {
 		f := &fixture{t, slices.Clone(original.events)}
 		current, stale := *f.findLast("GetFrontier", ""), *f.findLast("GetFrontier", "")

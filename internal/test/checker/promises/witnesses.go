@@ -7,23 +7,36 @@ import (
 	"github.com/salvora/blocklace/internal/test/checker/trace"
 )
 
-// getAncestors returns the highest sequence of each other creator among the ancestors of the block at at.
+// ancestry selects the ancestors of a block, with or without the paths through the dishonest member's blocks.
+type ancestry struct {
+	id           spec.ID
+	followsForks bool
+}
+
+// getAncestors returns the highest sequence of each other creator among the ancestors of a block.
 // It needs the whole trace. The caller must not modify the result.
-func (c *checker) getAncestors(at position) sequences {
-	header := c.headers[at]
-	if ancestors, ok := c.ancestors[at]; ok || header == nil {
+func (c *checker) getAncestors(key ancestry) sequences {
+	if ancestors, ok := c.ancestors[key]; ok {
 		return ancestors
 	}
-	c.ancestors[at] = nil // Ends the recursion if a fork makes positions cyclic.
-	ancestors := sequences{}
-	maps.Copy(ancestors, c.getAncestors(position{at.creator, at.sequence - 1}))
+	header := c.getHeader(key.id)
+	if header == nil || c.isDishonest(key.id.Creator) && !key.followsForks {
+		return nil
+	}
+	previous := spec.ID{Creator: header.Creator, Sequence: header.Sequence - 1, Hash: header.PreviousHash}
+	ancestors := c.getAncestors(ancestry{previous, key.followsForks})
+	if len(header.Pointers) > 0 {
+		inherited := ancestors
+		ancestors = sequences{}
+		maps.Copy(ancestors, inherited)
+	}
 	for _, pointer := range header.Pointers {
 		ancestors[pointer.ID.Creator] = max(ancestors[pointer.ID.Creator], pointer.ID.Sequence)
-		for creator, sequence := range c.getAncestors(getPosition(pointer.ID)) {
+		for creator, sequence := range c.getAncestors(ancestry{pointer.ID, key.followsForks}) {
 			ancestors[creator] = max(ancestors[creator], sequence)
 		}
 	}
-	c.ancestors[at] = ancestors
+	c.ancestors[key] = ancestors
 	return ancestors
 }
 
@@ -41,17 +54,19 @@ func (c *checker) addWitnesses(at call, event trace.Event, request trace.Lookup,
 		c.addID(at, witness.BlockID)
 		c.addExposure(at, witness.BlockID)
 	}
-	containsTarget := func(member spec.Member, sequence uint64) bool {
-		return c.getAncestors(position{member, sequence})[target.Creator] >= target.Sequence
+	// A path through the dishonest member counts only until the node convicts it.
+	isConvicted := c.hasShownProof(at)
+	containsTarget := func(id spec.ID, followsForks bool) bool {
+		return c.getAncestors(ancestry{id, followsForks})[target.Creator] >= target.Sequence
 	}
 	c.deferred = append(c.deferred, func() {
 		handled := map[spec.Member]bool{target.Creator: true}
 		for _, witness := range response.Witnesses {
-			member, sequence := witness.Member, witness.BlockID.Sequence
+			member, id := witness.Member, witness.BlockID
+			previous := c.getID(position{member, id.Sequence - 1})
 			c.assert(
 				Witnesses,
-				!handled[member] && witness.BlockID.Creator == member && containsTarget(member, sequence) &&
-					!containsTarget(member, sequence-1),
+				!handled[member] && id.Creator == member && containsTarget(id, !isConvicted) && !containsTarget(previous, false),
 				"%s lists %s for %s, which is not another member's first descendant of %s",
 				at,
 				witness.BlockID,
@@ -60,11 +75,11 @@ func (c *checker) addWitnesses(at call, event trace.Event, request trace.Lookup,
 			)
 			handled[member] = true
 		}
-		for member := range c.network.RootKeys {
+		for _, member := range c.honestCreators {
 			if exposed := c.getExposedSequence(at.node, member, at.start); !handled[member] && !response.Truncated {
 				c.assert(
 					Witnesses,
-					!containsTarget(member, exposed),
+					!containsTarget(c.getID(position{member, exposed}), false),
 					"%s omits the witness %s:%d of %s, which that node had exposed",
 					at,
 					member,

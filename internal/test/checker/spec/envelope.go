@@ -14,6 +14,11 @@ const (
 
 // Envelope is the content of a terms part.
 type Envelope struct {
+	// Parties and RequiredApprovals are the rule, if there is one.
+	Parties           []Member
+	RequiredApprovals int
+	// Approvals are those that a commit names.
+	Approvals []ID
 	// Copy opens the terms of the proposal that the record answers. It may be nil.
 	Copy *Disclosure
 	// Terms are the application's bytes.
@@ -29,7 +34,7 @@ func DecodeEnvelope(creator Member, content []byte) (*Envelope, error) {
 	input, envelope := decoder{data: fields}, &Envelope{}
 	flags := input.readBytes(1)[0]
 	if flags&flagRule != 0 {
-		input.skipRule(creator)
+		envelope.Parties, envelope.RequiredApprovals = input.readRule(creator)
 	}
 	var subject ID
 	if flags&flagSubject != 0 {
@@ -41,7 +46,7 @@ func DecodeEnvelope(creator Member, content []byte) (*Envelope, error) {
 	}
 	if flags&flagApprovals != 0 {
 		for count := input.readVarint(); count > 0 && !input.failed; count-- {
-			input.readID()
+			envelope.Approvals = append(envelope.Approvals, input.readID())
 		}
 	}
 	if input.failed || flags >= 2*flagApprovals || flags&flagSubject == 0 && flags > flagRule {
@@ -55,18 +60,19 @@ func (d *decoder) readID() ID {
 	return ID{Creator: Member(d.readBytes(8)), Sequence: d.readVarint(), Hash: Hash(d.readBytes(32))}
 }
 
-// skipRule requires ascending parties other than the proposer, and a number of approvals that they can give.
-func (d *decoder) skipRule(proposer Member) {
+// readRule requires ascending parties other than the proposer, and a number of approvals that they can give.
+func (d *decoder) readRule(proposer Member) (parties []Member, requiredApprovals int) {
 	partyCount := d.readVarint()
 	var previous []byte
 	for index := uint64(0); index < partyCount && !d.failed; index++ {
 		party := d.readBytes(8)
 		d.failed = d.failed || Member(party) == proposer || bytes.Compare(previous, party) >= 0
-		previous = party
+		previous, parties = party, append(parties, Member(party))
 	}
 	requiredCount := d.readVarint()
 	d.readBytes(8) // the deadline
 	d.failed = d.failed || requiredCount < 1 || requiredCount > partyCount
+	return parties, int(requiredCount)
 }
 
 func (d *decoder) readCopy(subject ID) *Disclosure {

@@ -51,8 +51,12 @@ func (id ID) String() string { return fmt.Sprintf("%s:%d:%x", id.Creator, id.Seq
 // MarshalText returns "creator:sequence:hash".
 func (id ID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
 
-// UnmarshalText parses "creator:sequence:hash".
+// UnmarshalText parses "creator:sequence:hash". Empty text is the zero ID.
 func (id *ID) UnmarshalText(text []byte) (err error) {
+	if len(text) == 0 {
+		*id = ID{}
+		return nil
+	}
 	fields := strings.Split(string(text), ":")
 	if len(fields) != 3 {
 		return fmt.Errorf("block ID %q has %d fields, expected 3", text, len(fields))

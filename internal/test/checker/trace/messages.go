@@ -1,10 +1,6 @@
 package trace
 
-import (
-	"encoding/json"
-
-	"github.com/salvora/blocklace/internal/test/checker/spec"
-)
+import "github.com/salvora/blocklace/internal/test/checker/spec"
 
 // Record is the request of Append.
 type Record struct {
@@ -34,7 +30,7 @@ type Batch struct {
 	Records []Record `json:"records"`
 }
 
-// Result is the outcome of one record of a batch, and the response of RecordVerdict.
+// Result is the outcome of one record of a batch.
 type Result struct {
 	Receipt *Receipt `json:"receipt"`
 	Error   *Error   `json:"error"`
@@ -65,6 +61,7 @@ const (
 	StateAvailable     = "CONTENT_STATE_AVAILABLE"
 	StateEmpty         = "CONTENT_STATE_EMPTY"
 	StateErased        = "CONTENT_STATE_ERASED"
+	StateLost = "CONTENT_STATE_LOST"
 	StateHeldElsewhere = "CONTENT_STATE_HELD_ELSEWHERE"
 )
 
@@ -122,11 +119,17 @@ type BlockResult struct {
 	Attestation Attestation `json:"attestation"`
 }
 
+// Evidence is the proof of an equivocation.
+type Evidence struct {
+	Offender spec.Member `json:"offender"`
+	Proof    []byte      `json:"proof"`
+}
+
 // Page is a response of ListBlocks, WatchBlocks or ListEvidence.
 type Page struct {
 	Blocks       []Block           `json:"blocks"`
 	Attestations []Attestation     `json:"attestations"`
-	Evidence     []json.RawMessage `json:"evidence"`
+	Evidence     []Evidence `json:"evidence"`
 	Cursor       string            `json:"cursor"`
 	HasMore      bool              `json:"has_more"`
 }
@@ -164,35 +167,6 @@ type Status struct {
 		Source          string `json:"source"`
 		RemainingBlocks uint64 `json:"remaining_blocks,string"`
 	} `json:"catch_up"`
-}
-
-// Proposal identifies a proposal by a disclosure of its terms.
-type Proposal struct {
-	Disclosure []byte `json:"disclosure"`
-}
-
-// VerdictValues maps the JSON names of a counterparty's verdicts to their values in a tag.
-var VerdictValues = map[string]byte{"VERDICT_APPROVE": 1, "VERDICT_REJECT": 2}
-
-// VerdictRequest is the request of RecordVerdict and ListVerdicts.
-type VerdictRequest struct {
-	Proposal Proposal `json:"proposal"`
-	Verdict  string   `json:"verdict,omitempty"`
-	Record   *Record  `json:"record,omitempty"`
-}
-
-// MemberVerdict is one member's verdict.
-type MemberVerdict struct {
-	Member          spec.Member `json:"member"`
-	Verdict         string      `json:"verdict"`
-	BlockID         spec.ID     `json:"block_id"`
-	MemberConvicted bool        `json:"member_convicted"`
-	Revoked         bool        `json:"revoked"`
-}
-
-// Verdicts is the response of ListVerdicts.
-type Verdicts struct {
-	Verdicts []MemberVerdict `json:"verdicts"`
 }
 
 // Export holds the arguments of "lace export": an own Decision, any member's Proposal, or an interval of the own chain.

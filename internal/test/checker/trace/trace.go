@@ -19,6 +19,9 @@ import (
 // NodesPerOrganization is the size of each cluster.
 const NodesPerOrganization = 3
 
+// SecondProcessIndex addresses a clone of one of an organization's nodes, or the machine that a node has replaced.
+const SecondProcessIndex = NodesPerOrganization
+
 // Node addresses one node.
 type Node struct {
 	Organization int `json:"organization"`
@@ -49,16 +52,26 @@ const (
 	MethodFault     = "fault"      // The fault named in Message begins in the organization of Node.
 	MethodStep      = "step"       // Message describes what a fault did to Node.
 	MethodStart     = "start"      // The process of Node is about to start.
+	MethodSuspend   = "suspend"    // The process of Node has been killed or paused.
+	MethodResume    = "resume"     // The paused process of Node is about to continue.
+	MethodClone     = "clone"      // A copy of Node is about to start, and runs until Node starts again.
+	MethodReturn    = "return"     // The machine that Node has replaced is about to start.
 	MethodFailure   = "failure"    // Node exited by itself or did not recover; Message has the details.
-	MethodCut       = "cut"        // The Links in Request are about to be cut or slowed down.
+	MethodCut       = "cut"        // The Links in Request are about to be cut.
 	MethodHeal      = "heal"       // An earlier cut of the Links in Request has ended.
-	MethodQuorum    = "quorum"     // From Start to End, the fault named in Message left the organization of Node able to append.
+	MethodQuorum    = "quorum"     // From Start to End, the fault in Message left the organization of Node a quorum.
 	MethodOverload  = "overload"   // Clients exceeded the limits of Node from Start to End. Response is an Overload.
+	MethodBackup    = "backup"     // A backup of Node ran from Start to End. Response is a DiskScan of it.
+	MethodRestore   = "restore"    // The stopped organization of Node now has its last backup. Request is a Restore.
+	MethodForked    = "forked"     // The links between the holders of the dishonest member's branches have healed.
 	MethodHostStall = "host_stall" // The checker's host stalled from Start to End. Message is StallCPU or StallFsync.
 	MethodLoadEnd   = "load_end"   // Faults and writes have ended. Every reader must reach what precedes this event.
 	MethodScanDisk  = "scan_disk"  // Response is a DiskScan.
 	MethodAuditDone = "audit_done" // The last event.
 )
+
+// MessageSlow marks a MethodCut or MethodHeal of links that are only slowed down.
+const MessageSlow = "slow"
 
 // The kinds of host stalls.
 const (
@@ -91,6 +104,8 @@ type Setup struct {
 	Genesis []byte        `json:"genesis"`
 	Members []spec.Member `json:"members"` // By organization index.
 	Kind    string        `json:"kind"`    // The kind of this run's records.
+	// Dishonest is the member that equivocates, if any. Its organization index follows those of Members.
+	Dishonest *spec.Member `json:"dishonest,omitempty"`
 	// Exclusive means that the network has no records other than this run's.
 	Exclusive bool `json:"exclusive"`
 	// Partitioned means that nodes which answer may be cut off from each other, so that P3's premise is unknown.
@@ -102,6 +117,12 @@ type Setup struct {
 // DiskScan lists the secrets that occur in a node's files. A secret is a salt or the first 32 bytes of terms or a payload.
 type DiskScan struct {
 	Found []spec.Hash `json:"found"`
+}
+
+// Restore describes a restore of all three nodes.
+type Restore struct {
+	// Holder is the one peer that has the organization's last blocks. Its links to the organization are cut.
+	Holder int `json:"holder"`
 }
 
 // Overload is what a node served while clients exceeded its limits.

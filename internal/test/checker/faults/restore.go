@@ -1,0 +1,78 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/salvora/blocklace/internal/test/checker/load"
+	"github.com/salvora/blocklace/internal/test/checker/trace"
+)
+
+// restoreBackup takes a backup under load, and later restores all three nodes from it.
+// Only one peer has the organization's last blocks, and that peer stays cut off for a while after the restore.
+func (s *scenario) restoreBackup() {
+	organization := s.nodes[0].Organization
+	path := filepath.Join(filepath.Dir(s.devnet.Organizations[organization].Profile), "backup.tar")
+	s.runStep(func() error { return s.takeBackup(path) })
+	s.sleep(4 * time.Second)
+
+	ctx, cancel := context.WithTimeout(s.ctx, 2*s.recoveryTimeout)
+	defer cancel()
+	resume, err := s.workload.Pause(ctx)
+	if err != nil {
+		s.recordFailure(s.nodes[0], "the clients' operations did not end before a restore: %v", err)
+		return
+	}
+	load.Sleep(s.ctx, time.Second)
+	peers := slices.DeleteFunc(s.workload.Client.ListNodes(), func(node trace.Node) bool {
+		return node.Organization == organization
+	})
+	holder := peers[s.random.IntN(len(peers))]
+	isInside := func(node trace.Node) bool {
+		return node.Organization == organization || node.Organization == holder.Organization
+	}
+	healOthers := s.cut(s.devnet.listLinks(func(link trace.Link) bool { return isInside(link.From) != isInside(link.To) }))
+	s.runStep(func() error { return s.workload.WriteWhilePaused(ctx, organization, holder) })
+	healHolder := s.cut(s.devnet.listLinks(func(link trace.Link) bool {
+		return !link.IsInternal() && (link.From.Organization == holder.Organization || link.To.Organization == holder.Organization)
+	}))
+	s.stop(s.nodes, syscall.SIGKILL)
+	for _, link := range s.listOutgoing(s.nodes, false) {
+		s.devnet.mesh.closeConnections(link) // A cut link would deliver the last blocks once it heals.
+	}
+	for _, node := range s.nodes {
+		p := s.devnet.getProcess(node)
+		s.runStep(func() error { return os.RemoveAll(p.DataDirectory) })
+		s.runStep(func() error { return s.devnet.runCommand(s.ctx, "restore", path, "--config", p.Config) })
+	}
+	restore := trace.Restore{Holder: holder.Organization}
+	s.devnet.trace.Add(trace.Event{Method: trace.MethodRestore, Node: s.nodes[0], Request: trace.Encode(restore)})
+	healOthers()
+	s.start(s.nodes)
+	resume()
+	load.Sleep(s.ctx, pairingTime)
+	healHolder()
+	if s.waitUntilReady(s.nodes) {
+		s.workload.RepeatVerdicts(ctx, organization)
+	}
+}
+
+// takeBackup writes a backup of nodes[0] to path, and records the secrets that it holds.
+func (s *scenario) takeBackup(path string) error {
+	event := trace.Event{Method: trace.MethodBackup, Node: s.nodes[0], Start: s.devnet.trace.Now()}
+	err := s.devnet.runCommand(s.ctx, "--profile", s.devnet.Organizations[event.Node.Organization].Profile, "backup", path,
+		"--node", strconv.Itoa(event.Node.Index), fmt.Sprintf("--without-graph=%t", s.random.IntN(2) == 0))
+	if err != nil {
+		return err
+	}
+	scan, _, err := newSecretFinder(s.workload.GetSecrets(event.Node.Organization))(path)
+	event.Response = trace.Encode(scan)
+	s.devnet.trace.Add(event)
+	return err
+}

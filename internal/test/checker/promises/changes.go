@@ -1,0 +1,167 @@
+package promises
+
+import (
+	"math"
+	"slices"
+
+	"github.com/salvora/blocklace/internal/test/checker/spec"
+	"github.com/salvora/blocklace/internal/test/checker/trace"
+)
+
+// watchedDecision is what one cursor of WatchDecisions has shown of a decision.
+type watchedDecision struct {
+	state   string
+	answers []trace.MemberVerdict
+}
+
+// decisionWatch is the state of one cursor of WatchDecisions.
+type decisionWatch struct {
+	organization  int
+	decisions     map[spec.ID]*watchedDecision
+	erasedRecords map[spec.ID]bool
+}
+
+// decisionList is the state of one cursor of ListDecisions.
+type decisionList struct {
+	organization int
+	states       []string
+	decisions    map[spec.ID]trace.Decision
+}
+
+// addChanges checks that a cursor gets each change once, and that the changes of a decision continue each other.
+func (c *checker) addChanges(at call, event trace.Event, _ trace.DecisionQuery, page trace.DecisionPage) error {
+	watch := c.watches[event.Session]
+	if watch == nil {
+		watch = &decisionWatch{at.node.Organization, map[spec.ID]*watchedDecision{}, map[spec.ID]bool{}}
+		c.watches[event.Session] = watch
+	}
+	for _, change := range page.Changes {
+		if record := change.Decision.RecordID; change.Kind == trace.ChangeErased {
+			c.assert(Changes, !watch.erasedRecords[record], "%s repeats the erasure of %s", at, record)
+			c.deferred = append(c.deferred, func() {
+				sent, ok := c.erasureSent[record]
+				c.assert(Changes, ok && sent < at.end, "%s reports an erasure of %s that was not sent", at, record)
+			})
+			watch.erasedRecords[record] = true
+			continue
+		}
+		c.addChange(at, watch, change)
+	}
+	return nil
+}
+
+func (c *checker) addChange(at call, watch *decisionWatch, change trace.Change) {
+	id, state := change.Decision.ID, change.Decision.State
+	watched := watch.decisions[id]
+	isAdded := change.Kind == trace.ChangeAdded
+	if !c.assert(Changes, isAdded == (watched == nil), "%s has %s for %s, whose addition it had shown: %t",
+		at, change.Kind, id, watched != nil) {
+		return
+	}
+	if isAdded {
+		watched = &watchedDecision{state: change.PreviousState}
+		watch.decisions[id] = watched
+	}
+	c.assert(Changes, change.PreviousState == watched.state, "%s changes %s from %s to %s, but its last state was %s",
+		at, id, change.PreviousState, state, watched.state)
+	isForked := c.isDishonest(id.Creator) && state == trace.DecisionDisputed
+	c.assert(Decisions, !isClosed(watched.state) || isForked, "%s has %s for the closed %s", at, change.Kind, id)
+	watched.state = state
+	if answer := change.Verdict; answer != nil {
+		isRepeated := slices.ContainsFunc(watched.answers, func(other trace.MemberVerdict) bool { return other.BlockID == answer.BlockID })
+		c.assert(Changes, !isRepeated, "%s repeats the verdict %s on %s", at, answer.BlockID, id)
+		watched.answers = append(watched.answers, *answer)
+	}
+	answers := watched.answers
+	c.deferred = append(c.deferred, func() {
+		d := c.decisions[id]
+		if !c.assert(Changes, d != nil, "%s has a change of the unknown %s", at, id) {
+			return
+		}
+		isRecorded := change.Verdict == nil || slices.Contains(d.verdicts, verdict{change.Verdict.BlockID, change.Verdict.Verdict})
+		c.assert(Changes, isRecorded && (c.involvesDishonest(d) || state == d.computeState(answers, false)),
+			"%s has %s for %s, which needs %d of %v, after %+v", at, state, id, d.requiredApprovals, d.parties, answers)
+	})
+}
+
+func (c *checker) addDecisionList(at call, event trace.Event, query trace.DecisionQuery, page trace.DecisionPage) error {
+	list := c.lists[event.Session]
+	if list == nil {
+		list = &decisionList{at.node.Organization, query.Filter.States, map[spec.ID]trace.Decision{}}
+		c.lists[event.Session] = list
+	}
+	for _, listed := range page.Decisions {
+		_, isRepeated := list.decisions[listed.ID]
+		c.assert(Decisions, !isRepeated, "%s repeats %s", at, listed.ID)
+		list.decisions[listed.ID] = listed
+	}
+	return nil
+}
+
+// getFinalState returns the state of d once all nodes have converged.
+func (c *checker) getFinalState(d *decision) string {
+	if c.involvesDishonest(d) {
+		return d.finalState
+	}
+	return d.computeHonestState(func(verdict) bool { return true })
+}
+
+// isIntact reports whether record can be neither erased nor lost.
+func (c *checker) isIntact(record spec.ID) bool {
+	_, mayBeErased := c.erasureSent[record]
+	return !mayBeErased && !c.mayBeLost(record, math.MaxInt64)
+}
+
+// checkFinalDecisions checks that each watch and each list ends with the decisions that its member keeps.
+func (c *checker) checkFinalDecisions() {
+	for name, watch := range c.watches {
+		for _, d := range c.decisions {
+			c.checkWatchedDecision(name, watch, d)
+		}
+	}
+	for name, list := range c.lists {
+		for id := range list.decisions {
+			c.assert(Decisions, c.decisions[id] != nil, "session %s lists the unknown %s", name, id)
+		}
+		for _, d := range c.decisions {
+			record, isKept := d.getKeepingRecord(c.setup.Members[list.organization])
+			_, isErased := c.erasedBy[record]
+			state := c.getFinalState(d)
+			isSelected := isKept && !isErased && (list.states == nil || slices.Contains(list.states, state))
+			if listed, ok := list.decisions[d.id]; ok {
+				c.assert(Decisions, isSelected && listed.State == state && listed.RecordID == record,
+					"session %s lists %s as %s in %s, expected %s in %s; erased: %t",
+					name, d.id, listed.State, listed.RecordID, state, record, isErased)
+			} else if isSelected {
+				c.assert(Decisions, !c.isIntact(record), "session %s omits %s, which is kept in %s", name, d.id, record)
+			}
+		}
+	}
+	for _, d := range c.decisions {
+		c.assert(Decisions, d.finalState == "" && d.parties == nil || d.finalState == c.getFinalState(d) && d.finalState != "",
+			"the audit has the state %q for %s, expected %s", d.finalState, d.id, c.getFinalState(d))
+	}
+}
+
+func (c *checker) checkWatchedDecision(name string, watch *decisionWatch, d *decision) {
+	record, isKept := d.getKeepingRecord(c.setup.Members[watch.organization])
+	watched := watch.decisions[d.id]
+	if _, isErased := c.erasedBy[record]; isKept && isErased && !c.mayBeLost(record, math.MaxInt64) {
+		c.assert(Changes, watch.erasedRecords[record], "session %s omits the erasure of %s, which kept %s", name, record, d.id)
+	}
+	if !isKept || !c.isIntact(record) {
+		c.assert(Changes, isKept || watched == nil, "session %s has %s, which its member does not keep", name, d.id)
+		return
+	}
+	if !c.assert(Changes, watched != nil, "session %s omits %s, which is kept in %s", name, d.id, record) {
+		return
+	}
+	// A watch omits verdicts on a fork branch after the conviction, and those of unnamed members.
+	if c.involvesDishonest(d) || d.parties == nil {
+		return
+	}
+	isComplete := isClosed(watched.state) || len(watched.answers) == len(d.verdicts)
+	c.assert(Changes, watched.state == c.getFinalState(d) && isComplete,
+		"session %s leaves %s as %s after %d verdicts, expected %s after %d",
+		name, d.id, watched.state, len(watched.answers), c.getFinalState(d), len(d.verdicts))
+}
