@@ -29,8 +29,8 @@ type Options struct {
 // Local describes a network that the checker starts and damages itself.
 type Local struct {
 	Directory         string // Must not exist.
-	OrganizationCount int // Without the dishonest member, which the fault "equivocate" adds.
-	FirstPort         int // 0 selects free ports.
+	OrganizationCount int    // Without the dishonest member, which the fault "equivocate" adds.
+	FirstPort         int    // 0 selects free ports.
 	Faults            []string
 	BacklogSize       int // As in faults.Schedule.
 }

@@ -182,7 +182,10 @@ func (s *scenario) corruptInTurn(prefix string, count int) {
 func (s *scenario) runOfflineCheck() error {
 	computeDigests := func() (map[string][sha256.Size]byte, error) {
 		digests := map[string][sha256.Size]byte{}
-		return digests, readFiles(s.getDataDirectory(), func(path string, data []byte) { digests[path] = sha256.Sum256(data) })
+		return digests, readFiles(
+			s.getDataDirectory(),
+			func(path string, data []byte) { digests[path] = sha256.Sum256(data) },
+		)
 	}
 	before, beforeErr := computeDigests()
 	// A crash can leave a valid directory that equals the damaged one, so either result is allowed.

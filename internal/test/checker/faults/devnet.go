@@ -30,8 +30,8 @@ type Devnet struct {
 	binary string
 	// secondProcesses holds each organization's clone or replaced machine, while it has one.
 	secondProcesses []*process
-	mesh   *mesh
-	trace  *trace.Writer
+	mesh            *mesh
+	trace           *trace.Writer
 }
 
 type process struct {
@@ -40,9 +40,9 @@ type process struct {
 	Log           string `json:"log"`
 
 	meshAddress string
-	command    *exec.Cmd
-	exited     chan struct{}
-	isStopping atomic.Bool
+	command     *exec.Cmd
+	exited      chan struct{}
+	isStopping  atomic.Bool
 }
 
 // StartDevnet creates a network in the new directory and starts its nodes.

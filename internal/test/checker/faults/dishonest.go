@@ -37,7 +37,9 @@ func (s *scenario) equivocate() {
 		heal := s.cut(addReverseLinks(links))
 		for _, node := range s.nodes {
 			directory := s.devnet.getProcess(node).DataDirectory
-			s.runStep(func() error { return errors.Join(os.RemoveAll(directory), copyDirectory(directory, directory+".snapshot")) })
+			s.runStep(func() error {
+				return errors.Join(os.RemoveAll(directory), copyDirectory(directory, directory+".snapshot"))
+			})
 		}
 		s.start(s.nodes)
 		equivocation.AppendBranch(ctx, organization)

@@ -20,7 +20,7 @@ type mesh struct {
 
 	mutex sync.Mutex
 	// routes is keyed by the dialing and the accepting node.
-	routes map[trace.Link]*proxy.Link
+	routes                map[trace.Link]*proxy.Link
 	cutCounts, slowCounts map[trace.Link]int // Concurrent faults can impair the same link.
 }
 

@@ -40,7 +40,8 @@ func (s *scenario) restoreBackup() {
 	healOthers := s.cut(s.devnet.listLinks(func(link trace.Link) bool { return isInside(link.From) != isInside(link.To) }))
 	s.runStep(func() error { return s.workload.WriteWhilePaused(ctx, organization, holder) })
 	healHolder := s.cut(s.devnet.listLinks(func(link trace.Link) bool {
-		return !link.IsInternal() && (link.From.Organization == holder.Organization || link.To.Organization == holder.Organization)
+		return !link.IsInternal() &&
+			(link.From.Organization == holder.Organization || link.To.Organization == holder.Organization)
 	}))
 	s.stop(s.nodes, syscall.SIGKILL)
 	for _, link := range s.listOutgoing(s.nodes, false) {

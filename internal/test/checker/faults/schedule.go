@@ -21,16 +21,16 @@ import (
 
 // scenario applies one fault to the nodes of one organization. After the first error its steps do nothing.
 type scenario struct {
-	ctx         context.Context
-	devnet      *Devnet
-	workload    *load.Workload
-	backlogSize int
+	ctx             context.Context
+	devnet          *Devnet
+	workload        *load.Workload
+	backlogSize     int
 	recoveryTimeout time.Duration
-	damageCycle *damageCycle
-	random      *rand.Rand
-	name        string
-	nodes       []trace.Node // Shuffled. Half of the time the leader is first.
-	err         error
+	damageCycle     *damageCycle
+	random          *rand.Rand
+	name            string
+	nodes           []trace.Node // Shuffled. Half of the time the leader is first.
+	err             error
 }
 
 // Equivocate is the fault of the dishonest member. A schedule that has it applies it once, before all others.
@@ -122,15 +122,15 @@ var scenarios = map[string]func(s *scenario){
 	"overload-connections": func(s *scenario) {
 		s.expectAppends(func() { s.err = s.workload.OverloadConnections(s.ctx, s.nodes[0]) })
 	},
-	"kill-in-catch-up": (*scenario).killInCatchUp,
-	"corrupt-each-file": (*scenario).corruptEachFile,
-	"corrupt-sealed": (*scenario).corruptSealedSegments,
-	"restart-beside-dead-node": (*scenario).restartBesideDeadNode,
+	"kill-in-catch-up":          (*scenario).killInCatchUp,
+	"corrupt-each-file":         (*scenario).corruptEachFile,
+	"corrupt-sealed":            (*scenario).corruptSealedSegments,
+	"restart-beside-dead-node":  (*scenario).restartBesideDeadNode,
 	"kill-all-beside-dead-peer": (*scenario).killAllBesideDeadPeer,
-	"replace-and-return": (*scenario).replaceAndReturn,
-	"clone": (*scenario).runClone,
-	"restore": (*scenario).restoreBackup,
-	Equivocate: (*scenario).equivocate,
+	"replace-and-return":        (*scenario).replaceAndReturn,
+	"clone":                     (*scenario).runClone,
+	"restore":                   (*scenario).restoreBackup,
+	Equivocate:                  (*scenario).equivocate,
 }
 
 // ListNames returns the names of all faults.
@@ -412,4 +412,3 @@ func (s *scenario) takeSnapshot() func() error {
 		return errors.Join(os.RemoveAll(directory), os.Rename(directory+".snapshot", directory))
 	}
 }
-

@@ -126,7 +126,10 @@ func (w *Workload) auditNode(ctx context.Context, node trace.Node, timeout time.
 	var group errgroup.Group
 	group.SetLimit(auditCallsPerNode)
 	for _, d := range w.decisions {
-		group.Go(func() error { call("GetDecision", "audit", trace.VerdictRequest{Proposal: d.Proposal}, nil); return nil })
+		group.Go(func() error {
+			call("GetDecision", "audit", trace.VerdictRequest{Proposal: d.Proposal}, nil)
+			return nil
+		})
 	}
 	for index, id := range slices.Concat(w.acknowledged[node.Organization], w.decisionRecords[node.Organization]) {
 		group.Go(func() error {

@@ -30,17 +30,17 @@ type Workload struct {
 	// operations counts the operations in progress. Pause takes all of it.
 	operations *semaphore.Weighted
 
-	mutex        sync.Mutex
-	acknowledged [][]spec.ID            // By organization.
-	observed     [][]spec.ID            // By organization: blocks that one of its nodes has exposed.
-	proposals    []trace.Proposal       // Those on which a verdict was attempted.
-	answered [][]trace.Proposal // The same, by the answering organization.
-	decisions []decision // Proposals with a rule.
-	decisionRecords [][]spec.ID // By organization: their acknowledged records, which only their own clients erase.
-	replays      [][]trace.Record       // By organization: acknowledged requests that the audit repeats.
-	erased       map[spec.ID]bool       // Records for which a valid erasure was sent.
-	secrets      map[spec.Hash]spec.ID  // Salts and content prefixes, with their record.
-	finalHeads   map[spec.Member]uint64 // Nil until the network has converged.
+	mutex           sync.Mutex
+	acknowledged    [][]spec.ID            // By organization.
+	observed        [][]spec.ID            // By organization: blocks that one of its nodes has exposed.
+	proposals       []trace.Proposal       // Those on which a verdict was attempted.
+	answered        [][]trace.Proposal     // The same, by the answering organization.
+	decisions       []decision             // Proposals with a rule.
+	decisionRecords [][]spec.ID            // By organization: their acknowledged records, which only their own clients erase.
+	replays         [][]trace.Record       // By organization: acknowledged requests that the audit repeats.
+	erased          map[spec.ID]bool       // Records for which a valid erasure was sent.
+	secrets         map[spec.Hash]spec.ID  // Salts and content prefixes, with their record.
+	finalHeads      map[spec.Member]uint64 // Nil until the network has converged.
 }
 
 // Start starts the clients. rate is the number of appends per second of an average organization.

@@ -183,7 +183,13 @@ func (c *checker) checkAppends() {
 			c.assert(Verdicts, slices.Contains(header.Tags, r.verdictTag), "%s lacks the tag of %s", id, r.verdict)
 		}
 		if r.isDecision {
-			c.assert(Privacy, len(header.Tags) == 1, "%s has %d tags, expected 1 like any block of a decision", id, len(header.Tags))
+			c.assert(
+				Privacy,
+				len(header.Tags) == 1,
+				"%s has %d tags, expected 1 like any block of a decision",
+				id,
+				len(header.Tags),
+			)
 		}
 	}
 	if !c.setup.Exclusive {

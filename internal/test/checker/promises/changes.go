@@ -40,7 +40,7 @@ func (c *checker) addChanges(at call, event trace.Event, _ trace.DecisionQuery, 
 			c.assert(Changes, !watch.erasedRecords[record], "%s repeats the erasure of %s", at, record)
 			c.deferred = append(c.deferred, func() {
 				sent, ok := c.erasureSent[record]
-				c.assert(Changes, ok && sent < at.end, "%s reports an erasure of %s that was not sent", at, record)
+				c.assert(Changes, ok && sent < at.end || c.isOfAnotherRun(record), "%s reports an erasure of %s that was not sent", at, record)
 			})
 			watch.erasedRecords[record] = true
 			continue
@@ -68,23 +68,33 @@ func (c *checker) addChange(at call, watch *decisionWatch, change trace.Change) 
 	c.assert(Decisions, !isClosed(watched.state) || isForked, "%s has %s for the closed %s", at, change.Kind, id)
 	watched.state = state
 	if answer := change.Verdict; answer != nil {
-		isRepeated := slices.ContainsFunc(watched.answers, func(other trace.MemberVerdict) bool { return other.BlockID == answer.BlockID })
+		isRepeated := slices.ContainsFunc(
+			watched.answers,
+			func(other trace.MemberVerdict) bool { return other.BlockID == answer.BlockID },
+		)
 		c.assert(Changes, !isRepeated, "%s repeats the verdict %s on %s", at, answer.BlockID, id)
 		watched.answers = append(watched.answers, *answer)
 	}
 	answers := watched.answers
 	c.deferred = append(c.deferred, func() {
 		d := c.decisions[id]
-		if !c.assert(Changes, d != nil, "%s has a change of the unknown %s", at, id) {
+		if d == nil {
+			c.assert(Changes, c.isOfAnotherRun(id), "%s has a change of the unknown %s", at, id)
 			return
 		}
-		isRecorded := change.Verdict == nil || slices.Contains(d.verdicts, verdict{change.Verdict.BlockID, change.Verdict.Verdict})
+		isRecorded := change.Verdict == nil ||
+			slices.Contains(d.verdicts, verdict{change.Verdict.BlockID, change.Verdict.Verdict})
 		c.assert(Changes, isRecorded && (c.involvesDishonest(d) || state == d.computeState(answers, false)),
 			"%s has %s for %s, which needs %d of %v, after %+v", at, state, id, d.requiredApprovals, d.parties, answers)
 	})
 }
 
-func (c *checker) addDecisionList(at call, event trace.Event, query trace.DecisionQuery, page trace.DecisionPage) error {
+func (c *checker) addDecisionList(
+	at call,
+	event trace.Event,
+	query trace.DecisionQuery,
+	page trace.DecisionPage,
+) error {
 	list := c.lists[event.Session]
 	if list == nil {
 		list = &decisionList{at.node.Organization, query.Filter.States, map[spec.ID]trace.Decision{}}
@@ -96,6 +106,11 @@ func (c *checker) addDecisionList(at call, event trace.Event, query trace.Decisi
 		list.decisions[listed.ID] = listed
 	}
 	return nil
+}
+
+// isOfAnotherRun reports whether id may be a record that this run did not append. It needs the whole trace.
+func (c *checker) isOfAnotherRun(id spec.ID) bool {
+	return !c.setup.Exclusive && c.records[id] == nil && !c.importRecords[id]
 }
 
 // getFinalState returns the state of d once all nodes have converged.
@@ -121,7 +136,7 @@ func (c *checker) checkFinalDecisions() {
 	}
 	for name, list := range c.lists {
 		for id := range list.decisions {
-			c.assert(Decisions, c.decisions[id] != nil, "session %s lists the unknown %s", name, id)
+			c.assert(Decisions, c.decisions[id] != nil || c.isOfAnotherRun(id), "session %s lists the unknown %s", name, id)
 		}
 		for _, d := range c.decisions {
 			record, isKept := d.getKeepingRecord(c.setup.Members[list.organization])
@@ -138,8 +153,14 @@ func (c *checker) checkFinalDecisions() {
 		}
 	}
 	for _, d := range c.decisions {
-		c.assert(Decisions, d.finalState == "" && d.parties == nil || d.finalState == c.getFinalState(d) && d.finalState != "",
-			"the audit has the state %q for %s, expected %s", d.finalState, d.id, c.getFinalState(d))
+		c.assert(
+			Decisions,
+			d.finalState == "" && d.parties == nil || d.finalState == c.getFinalState(d) && d.finalState != "",
+			"the audit has the state %q for %s, expected %s",
+			d.finalState,
+			d.id,
+			c.getFinalState(d),
+		)
 	}
 }
 
@@ -147,7 +168,14 @@ func (c *checker) checkWatchedDecision(name string, watch *decisionWatch, d *dec
 	record, isKept := d.getKeepingRecord(c.setup.Members[watch.organization])
 	watched := watch.decisions[d.id]
 	if _, isErased := c.erasedBy[record]; isKept && isErased && !c.mayBeLost(record, math.MaxInt64) {
-		c.assert(Changes, watch.erasedRecords[record], "session %s omits the erasure of %s, which kept %s", name, record, d.id)
+		c.assert(
+			Changes,
+			watch.erasedRecords[record],
+			"session %s omits the erasure of %s, which kept %s",
+			name,
+			record,
+			d.id,
+		)
 	}
 	if !isKept || !c.isIntact(record) {
 		c.assert(Changes, isKept || watched == nil, "session %s has %s, which its member does not keep", name, d.id)

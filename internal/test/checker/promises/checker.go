@@ -43,12 +43,12 @@ const (
 	Witnesses    Check = "witnesses"
 	Exports      Check = "exports"
 	Overload     Check = "overload"
-	Freshness Check = "freshness"
-	Fencing Check = "fencing"
-	Restore Check = "restore"
-	Evidence Check = "evidence"
-	Decisions Check = "decisions"
-	Changes Check = "changes"
+	Freshness    Check = "freshness"
+	Fencing      Check = "fencing"
+	Restore      Check = "restore"
+	Evidence     Check = "evidence"
+	Decisions    Check = "decisions"
+	Changes      Check = "changes"
 	ErrorCodes   Check = "error-codes"
 	Recovery     Check = "recovery"
 )
@@ -79,16 +79,17 @@ var Checks = []Check{
 	Exports,
 	Overload,
 	Freshness,
-Fencing,
-Restore,
-Evidence,
-Decisions,
-Changes,
+	Fencing,
+	Restore,
+	Evidence,
+	Decisions,
+	Changes,
 	ErrorCodes,
 	Recovery,
 }
 
-const maxExamples = 5
+// maxExamples applies to each kind of message, so that a frequent violation does not hide another.
+const maxExamples = 3
 
 // Outcome counts the evaluations of one check.
 type Outcome struct {
@@ -138,8 +139,9 @@ type checker struct {
 	network *spec.Network
 	// honestCreators also has the members that the run does not use.
 	honestCreators []spec.Member
-	loadEnd time.Duration
-	isDone  bool
+	loadEnd        time.Duration
+	isDone         bool
+	messageCounts  map[string]int // The violations, by the format of their message.
 	// deferred holds assertions that need the whole trace.
 	deferred []func()
 
@@ -160,10 +162,11 @@ func Verify(events iter.Seq2[trace.Event, error]) (*Report, error) {
 			Outcomes:      map[Check]*Outcome{},
 			MaxHostStalls: map[string]time.Duration{},
 		},
+		messageCounts: map[string]int{},
 		networkState:  newNetworkState(),
- machineState: newMachineState(),
-evidenceState: newEvidenceState(),
-decisionState: newDecisionState(),
+		machineState:  newMachineState(),
+		evidenceState: newEvidenceState(),
+		decisionState: newDecisionState(),
 		graphState:    newGraphState(),
 		exposureState: newExposureState(),
 		appendState:   newAppendState(),
@@ -204,7 +207,9 @@ func (c *checker) assert(check Check, holds bool, format string, arguments ...an
 	outcome := c.report.Outcomes[check]
 	outcome.AssertionCount++
 	if !holds {
-		if outcome.ViolationCount++; len(outcome.Examples) < maxExamples {
+		outcome.ViolationCount++
+		c.messageCounts[format]++
+		if c.messageCounts[format] <= maxExamples {
 			outcome.Examples = append(outcome.Examples, fmt.Sprintf(format, arguments...))
 		}
 	}
@@ -214,17 +219,17 @@ func (c *checker) assert(check Check, holds bool, format string, arguments ...an
 // expectedCodes lists the errors, apart from retryable ones, that some request of the workload may get.
 // The handler of each method checks the precondition of the error.
 var expectedCodes = map[string][]string{
-	"Append":        {"already_exists", "failed_precondition", "not_found"},
-	"RecordVerdict": {"already_exists", "failed_precondition", "not_found"},
-	"ListVerdicts":  {"not_found"},
-"GetDecision": {"not_found"},
-"ImportDecision": {"not_found"},
-	"GetBlock":      {"not_found"},
-	"GetContent":    {"not_found"},
-	"GetWitnesses":  {"not_found"},
-	"Export":        {"not_found"},
-	"Disclose":      {"failed_precondition"},
-	"Erase":         {"failed_precondition"},
+	"Append":         {"already_exists", "failed_precondition", "not_found"},
+	"RecordVerdict":  {"already_exists", "failed_precondition", "not_found"},
+	"ListVerdicts":   {"not_found"},
+	"GetDecision":    {"not_found"},
+	"ImportDecision": {"not_found"},
+	"GetBlock":       {"not_found"},
+	"GetContent":     {"not_found"},
+	"GetWitnesses":   {"not_found"},
+	"Export":         {"not_found"},
+	"Disclose":       {"failed_precondition"},
+	"Erase":          {"failed_precondition"},
 }
 
 // dispatch decodes the request and the response of event, and passes them to handle. The response of a failed call is zero.
@@ -346,7 +351,13 @@ func (c *checker) addSetup(_ call, _ trace.Event, setup trace.Setup, _ struct{})
 }
 
 func (c *checker) addStatus(at call, _ trace.Event, _ struct{}, status trace.Status) error {
-	c.assert(Recovery, status.Cluster.Alarm == "" || c.mayBeSuperseded(at), "%s reports the signing alarm %q", at, status.Cluster.Alarm)
+	c.assert(
+		Recovery,
+		status.Cluster.Alarm == "" || c.mayBeSuperseded(at),
+		"%s reports the signing alarm %q",
+		at,
+		status.Cluster.Alarm,
+	)
 	return nil
 }
 

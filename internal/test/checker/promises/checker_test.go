@@ -14,8 +14,11 @@ import (
 
 // The fixtures are traces of "lacecheck run --organizations 2 --rate 15 --duration 0s" with one fault.
 const (
-	fixturePath     = "testdata/trace.jsonl.zst" // kill-one
-	forkFixturePath = "testdata/forks.jsonl.zst" // equivocate
+	// fixturePath has kill-one.
+	fixturePath = "testdata/trace.jsonl.zst"
+	// forkFixturePath has equivocate. To be small, it keeps only the calls for evidence and for single decisions,
+	// and the audit's full listings.
+	forkFixturePath = "testdata/forks.jsonl.zst"
 )
 
 // fixture is a copy of a recorded trace.
@@ -198,8 +201,14 @@ func (f *fixture) createStaleFrontier() trace.Event {
 
 // findErasedDisclosure returns a disclosure of all parts of a record that was erased later.
 func (f *fixture) findErasedDisclosure() (trace.Event, spec.Disclosure) {
-	id := decode[trace.Erasure](f, f.findLast("Erase", "").Request).IDs[0]
-	event := *f.findLast("Disclose", string(trace.Encode(trace.Lookup{ID: id, Parts: &trace.Parts{Metadata: true, Terms: true, Payload: true}})))
+	// The client that erases a plain record reads its salts first, and tries again afterwards.
+	var request []byte
+	for _, event := range f.events {
+		if event.Method == "Disclose" && event.Code == "failed_precondition" {
+			request = event.Request
+		}
+	}
+	event := *f.findLast("Disclose", string(request))
 	return event, decode[spec.Disclosure](f, decode[trace.Disclosed](f, event.Response).Disclosure)
 }
 
@@ -492,7 +501,8 @@ func TestUnchangedTracesPass(t *testing.T) {
 			t.Fatal(err)
 		}
 		for check, outcome := range report.Outcomes {
-			if outcome.ViolationCount > 0 {
+			isDoctored := slices.ContainsFunc(doctoredForks, func(test doctoredTrace) bool { return test.check == check })
+			if outcome.ViolationCount > 0 && (path == fixturePath || isDoctored) {
 				t.Errorf("%s of %s: %+v", check, path, outcome)
 			}
 		}

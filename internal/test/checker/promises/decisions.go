@@ -81,8 +81,12 @@ func (c *checker) getDecision(proposal trace.Proposal) (*decision, error) {
 		return nil, err
 	}
 	d := &decision{
-		id: disclosure.Block, terms: disclosure.Terms, parties: envelope.Parties, requiredApprovals: envelope.RequiredApprovals,
-		imports: map[spec.Member]spec.ID{}, closedStates: map[trace.Node]stateAt{},
+		id:                disclosure.Block,
+		terms:             disclosure.Terms,
+		parties:           envelope.Parties,
+		requiredApprovals: envelope.RequiredApprovals,
+		imports:           map[spec.Member]spec.ID{},
+		closedStates:      map[trace.Node]stateAt{},
 	}
 	c.decisions[d.id] = d
 	return d, nil
@@ -310,7 +314,8 @@ func formatVerdictKey(member spec.Member, proposal spec.ID) string {
 // wasSent reports whether a client had sent a request for the block of entry before limit.
 func (c *checker) wasSent(d *decision, entry verdict, limit time.Duration) bool {
 	isSent := func(sent attempt) bool { return sent.request.verdict == entry.name && sent.start < limit }
-	return c.isDishonest(entry.id.Creator) || slices.ContainsFunc(c.attempts[formatVerdictKey(entry.id.Creator, d.id)], isSent)
+	return c.isDishonest(entry.id.Creator) ||
+		slices.ContainsFunc(c.attempts[formatVerdictKey(entry.id.Creator, d.id)], isSent)
 }
 
 // checkVerdictOutcome checks that a verdict on a proposal with a rule is refused when it must be, and only then.
@@ -322,7 +327,10 @@ func (c *checker) checkVerdictOutcome(at call, event trace.Event, d *decision, n
 		isLate := name == trace.VerdictCommit && receipt != nil && !receipt.Duplicate && c.hasShownProof(at)
 		c.assert(Decisions, !isLate, "%s committed %s on the approval of a member that it knew to be convicted", at, d.id)
 	case event.Code == "failed_precondition":
-		mayBeClosed := slices.ContainsFunc(d.verdicts, func(entry verdict) bool { return isClosing(entry.name) && isSent(entry) })
+		mayBeClosed := slices.ContainsFunc(
+			d.verdicts,
+			func(entry verdict) bool { return isClosing(entry.name) && isSent(entry) },
+		)
 		mayBeUnmet := name == trace.VerdictCommit && exposedState != trace.DecisionApproved
 		c.assert(Decisions, mayBeClosed || mayBeUnmet, "%s refused %s on the open %s: %s", at, name, d.id, event.Message)
 	case receipt != nil && !receipt.Duplicate:
@@ -336,7 +344,12 @@ func (c *checker) checkVerdictOutcome(at call, event trace.Event, d *decision, n
 	}
 }
 
-func (c *checker) addDecision(at call, event trace.Event, sent trace.VerdictRequest, result trace.DecisionResult) error {
+func (c *checker) addDecision(
+	at call,
+	event trace.Event,
+	sent trace.VerdictRequest,
+	result trace.DecisionResult,
+) error {
 	list := trace.Verdicts{Verdicts: result.Decision.Verdicts, State: result.Decision.State}
 	return c.addVerdictList(at, event, sent, list)
 }
@@ -353,8 +366,15 @@ func (c *checker) addVerdictList(at call, event trace.Event, sent trace.VerdictR
 	c.checkListedState(at, d, response.State, response.Verdicts)
 	if closed, ok := d.closedStates[at.node]; ok && closed.time < at.start {
 		isForked := c.isDishonest(d.id.Creator) && response.State == trace.DecisionDisputed
-		c.assert(Decisions, response.State == closed.state || isForked || c.wasRestored(at.node.Organization, closed.time, at.end),
-			"%s reopens %s as %s, which was %s", at, d.id, response.State, closed.state)
+		c.assert(
+			Decisions,
+			response.State == closed.state || isForked || c.wasRestored(at.node.Organization, closed.time, at.end),
+			"%s reopens %s as %s, which was %s",
+			at,
+			d.id,
+			response.State,
+			closed.state,
+		)
 	} else if !ok && isClosed(response.State) {
 		d.closedStates[at.node] = stateAt{response.State, at.end}
 	}
@@ -377,16 +397,33 @@ func (c *checker) addVerdictList(at call, event trace.Event, sent trace.VerdictR
 // checkListedState checks that answers has only recorded verdicts, and all that its node had exposed,
 // and that they yield state.
 func (c *checker) checkListedState(at call, d *decision, state string, answers []trace.MemberVerdict) {
-	hasCommit := slices.ContainsFunc(answers, func(entry trace.MemberVerdict) bool { return entry.Verdict == trace.VerdictCommit })
+	hasCommit := slices.ContainsFunc(
+		answers,
+		func(entry trace.MemberVerdict) bool { return entry.Verdict == trace.VerdictCommit },
+	)
 	for _, answer := range answers {
 		c.checkMarks(at, answer.BlockID, answer.MemberConvicted, answer.Revoked)
 		mayCount := !answer.Disputed || answer.Verdict == trace.VerdictApprove && hasCommit
-		c.assert(Verdicts, answer.Disputed == answer.MemberConvicted && (answer.Counts && mayCount || !answer.Counts && answer.Disputed),
-			"%s has inconsistent flags in %+v", at, answer)
+		c.assert(
+			Verdicts,
+			answer.Disputed == answer.MemberConvicted && (answer.Counts && mayCount || !answer.Counts && answer.Disputed),
+			"%s has inconsistent flags in %+v",
+			at,
+			answer,
+		)
 	}
 	isBarred := c.isDishonest(d.id.Creator)
-	c.assert(Decisions, state == d.computeState(answers, isBarred) || state == d.computeState(answers, isBarred && c.hasShownProof(at)),
-		"%s has %s for %s, which needs %d of %v and has %+v", at, state, d.id, d.requiredApprovals, d.parties, answers)
+	c.assert(
+		Decisions,
+		state == d.computeState(answers, isBarred) || state == d.computeState(answers, isBarred && c.hasShownProof(at)),
+		"%s has %s for %s, which needs %d of %v and has %+v",
+		at,
+		state,
+		d.id,
+		d.requiredApprovals,
+		d.parties,
+		answers,
+	)
 	c.deferred = append(c.deferred, func() {
 		listed := map[spec.ID]bool{}
 		for _, answer := range answers {

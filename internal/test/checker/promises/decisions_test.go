@@ -47,11 +47,17 @@ func editDecisionList(edit func(*trace.DecisionPage)) func(*fixture) {
 	return func(f *fixture) { editResponse(f, f.findLast("ListDecisions", "/decisions"), edit) }
 }
 
-
 // doctoredDecisions is like doctoredTraces.
 var doctoredDecisions = []doctoredTrace{
-	{Decisions, "which needs", editDecision(trace.DecisionCommitted, func(d *trace.Decision) { d.State = trace.DecisionApproved })},
-	{Decisions, "reopens", editDecision(trace.DecisionCommitted, func(d *trace.Decision) { d.State = trace.DecisionPending })},
+	{
+		Decisions,
+		"which needs",
+		editDecision(trace.DecisionCommitted, func(d *trace.Decision) { d.State = trace.DecisionApproved }),
+	},
+	{Decisions, "reopens", func(f *fixture) {
+		f.insert(*f.findLast("GetDecision", trace.DecisionCommitted), 0)
+		editDecision(trace.DecisionCommitted, func(d *trace.Decision) { d.State = trace.DecisionPending })(f)
+	}},
 	{Decisions, "and another node", editDecision(trace.DecisionCommitted, func(d *trace.Decision) {
 		d.State, d.Verdicts = trace.DecisionPending, nil
 	})},
@@ -85,11 +91,23 @@ var doctoredDecisions = []doctoredTrace{
 		event.Request = bytes.Replace(event.Request, []byte(`"required_approvals":1`), []byte(`"required_approvals":2`), 1)
 	}},
 	{Decisions, "keeps", func(f *fixture) {
-		editResponse(f, f.findLast("ImportDecision", ""), func(result *trace.DecisionResult) { result.Decision.ID.Sequence++ })
+		editResponse(
+			f,
+			f.findLast("ImportDecision", ""),
+			func(result *trace.DecisionResult) { result.Decision.ID.Sequence++ },
+		)
 	}},
-	{Decisions, "repeats", editDecisionList(func(page *trace.DecisionPage) { page.Decisions = append(page.Decisions, page.Decisions[0]) })},
+	{
+		Decisions,
+		"repeats",
+		editDecisionList(func(page *trace.DecisionPage) { page.Decisions = append(page.Decisions, page.Decisions[0]) }),
+	},
 	{Decisions, "omits", editDecisionList(func(page *trace.DecisionPage) { page.Decisions = page.Decisions[1:] })},
-	{Decisions, "lists", editDecisionList(func(page *trace.DecisionPage) { page.Decisions[0].State = trace.DecisionDisputed })},
+	{
+		Decisions,
+		"lists",
+		editDecisionList(func(page *trace.DecisionPage) { page.Decisions[0].State = trace.DecisionDisputed }),
+	},
 	{Decisions, "for the closed", editChanges(trace.ChangeVerdict, repeatChange)},
 	{Changes, "whose addition it had shown: true", editChanges(trace.ChangeAdded, repeatChange)},
 	{Changes, "whose addition it had shown: false", editChanges(trace.ChangeAdded, omitChange)},
@@ -143,7 +161,11 @@ func TestStateFollowsTheTableOfTheFormat(t *testing.T) {
 	} {
 		var answers []trace.MemberVerdict
 		for index, letter := range strings.ToLower(letters) {
-			answer := trace.MemberVerdict{Member: spec.Member{byte(index)}, Verdict: names[letter], Disputed: rune(letters[index]) != letter}
+			answer := trace.MemberVerdict{
+				Member:   spec.Member{byte(index)},
+				Verdict:  names[letter],
+				Disputed: rune(letters[index]) != letter,
+			}
 			answers = append(answers, answer)
 		}
 		answers = slices.DeleteFunc(answers, func(answer trace.MemberVerdict) bool { return answer.Verdict == "" })

@@ -81,7 +81,13 @@ func (c *checker) checkExportedVerdicts(at call, proposal spec.ID, isReadable bo
 	for _, entry := range d.verdicts {
 		isAttested := attested[entry.id] != nil
 		if isReadable {
-			c.assert(Exports, isAttested || !c.isExposed(at, entry.id), "%s omits the verdict %s, which that node had exposed", at, entry.id)
+			c.assert(
+				Exports,
+				isAttested || !c.isExposed(at, entry.id),
+				"%s omits the verdict %s, which that node had exposed",
+				at,
+				entry.id,
+			)
 		} else {
 			c.assert(Privacy, !isAttested, "%s has the verdict %s without the terms of %s", at, entry.id, proposal)
 		}
@@ -159,7 +165,7 @@ func (c *checker) checkExportedRecords(
 func (c *checker) isAnsweredBy(at call, proposal spec.ID, claimed []spec.ID) bool {
 	d := c.decisions[proposal]
 	if d == nil {
-		return false
+		return c.isOfAnotherRun(proposal)
 	}
 	record, _ := d.getKeepingRecord(c.getMember(at.node))
 	erased, isErased := c.erasedBy[record]

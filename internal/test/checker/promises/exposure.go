@@ -47,24 +47,28 @@ type session struct {
 	organization int
 	filter       trace.Filter
 	heads        sequences
-	forkBlocks map[spec.ID]bool // Those of the dishonest member.
-	blocks       []spec.ID // Only for filters that skip blocks of a chain.
+	forkBlocks   map[spec.ID]bool // Those of the dishonest member.
+	blocks       []spec.ID        // Only for filters that skip blocks of a chain.
 }
 
 type exposureState struct {
 	// exposures ascends in time, and in sequence from the index in firstExposures, which follows the last restore.
-	exposures   map[chainAtNode][]exposure
+	exposures      map[chainAtNode][]exposure
 	firstExposures map[chainAtNode]int
-	uptimes     map[trace.Node]uptime
-	startTimes  map[trace.Node]time.Duration
-	sessions    map[string]*session
-	streamHeads map[stream]watchedFrontier
+	uptimes        map[trace.Node]uptime
+	startTimes     map[trace.Node]time.Duration
+	sessions       map[string]*session
+	streamHeads    map[stream]watchedFrontier
 }
 
 func newExposureState() exposureState {
 	return exposureState{
-		exposures: map[chainAtNode][]exposure{}, firstExposures: map[chainAtNode]int{}, uptimes: map[trace.Node]uptime{},
-		startTimes: map[trace.Node]time.Duration{}, sessions: map[string]*session{}, streamHeads: map[stream]watchedFrontier{},
+		exposures:      map[chainAtNode][]exposure{},
+		firstExposures: map[chainAtNode]int{},
+		uptimes:        map[trace.Node]uptime{},
+		startTimes:     map[trace.Node]time.Duration{},
+		sessions:       map[string]*session{},
+		streamHeads:    map[stream]watchedFrontier{},
 	}
 }
 
@@ -272,7 +276,12 @@ func (c *checker) addPage(at call, event trace.Event, query trace.Query, page tr
 	}
 	s := c.sessions[event.Session]
 	if s == nil {
-		s = &session{organization: at.node.Organization, filter: query.Filter, heads: sequences{}, forkBlocks: map[spec.ID]bool{}}
+		s = &session{
+			organization: at.node.Organization,
+			filter:       query.Filter,
+			heads:        sequences{},
+			forkBlocks:   map[spec.ID]bool{},
+		}
 		c.sessions[event.Session] = s
 	}
 	for _, block := range page.Blocks {
@@ -300,12 +309,28 @@ func (c *checker) addSessionBlock(at call, name string, block trace.Block) {
 	}
 	s.heads[block.Creator] = block.Sequence
 	if s.skipsBlocks() {
-		c.assert(Cursors, block.Sequence > previous, "%s returned %s after sequence %d in session %s", at, block.ID, previous, name)
+		c.assert(
+			Cursors,
+			block.Sequence > previous,
+			"%s returned %s after sequence %d in session %s",
+			at,
+			block.ID,
+			previous,
+			name,
+		)
 		s.blocks = append(s.blocks, block.ID)
 		return
 	}
-	c.assert(Cursors, isNext && s.selectsCreator(block.Creator),
-		"%s returned %s after sequence %d in session %s with the creators %v", at, block.ID, previous, name, s.filter.Creators)
+	c.assert(
+		Cursors,
+		isNext && s.selectsCreator(block.Creator),
+		"%s returned %s after sequence %d in session %s with the creators %v",
+		at,
+		block.ID,
+		previous,
+		name,
+		s.filter.Creators,
+	)
 	for _, pointer := range block.Pointers {
 		target := pointer.ID
 		isListed := s.heads[target.Creator] >= target.Sequence

@@ -104,7 +104,11 @@ var doctoredFaults = []doctoredTrace{
 	}},
 	{Exports, "no other organization can hold", func(f *fixture) {
 		for organization := range 2 {
-			cut := trace.Event{Method: trace.MethodCut, End: -time.Second, Request: trace.Encode(listLinks(organization, 1-organization))}
+			cut := trace.Event{
+				Method:  trace.MethodCut,
+				End:     -time.Second,
+				Request: trace.Encode(listLinks(organization, 1-organization)),
+			}
 			setupIndex := slices.IndexFunc(f.events, func(event trace.Event) bool { return event.Method == trace.MethodSetup })
 			f.events = slices.Insert(f.events, setupIndex+1, cut)
 		}
@@ -146,8 +150,16 @@ var doctoredForks = []doctoredTrace{
 	}},
 	{Evidence, "invalid proof", editEvidence(func(page *trace.Page) { page.Evidence[0].Proof[20]++ })},
 	{Evidence, "invalid proof", editEvidence(func(page *trace.Page) { page.Evidence[0].Offender[0]++ })},
-	{Evidence, "does not mark", editForkListing(func(page *trace.Page, index int) { page.Blocks[index].CreatorConvicted = false })},
-	{Cursors, "after sequence", editForkListing(func(page *trace.Page, index int) { page.Blocks = append(page.Blocks, page.Blocks[index]) })},
+	{
+		Evidence,
+		"does not mark",
+		editForkListing(func(page *trace.Page, index int) { page.Blocks[index].CreatorConvicted = false }),
+	},
+	{
+		Cursors,
+		"after sequence",
+		editForkListing(func(page *trace.Page, index int) { page.Blocks = append(page.Blocks, page.Blocks[index]) }),
+	},
 	{Closure, "before its predecessor", editForkListing(func(page *trace.Page, index int) {
 		page.Blocks = slices.Delete(page.Blocks, index, index+1)
 	})},

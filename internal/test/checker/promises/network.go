@@ -11,7 +11,7 @@ import (
 type networkState struct {
 	cutCounts map[trace.Link]int // Slow links included.
 	// cutSpans holds the times in which a link carried nothing, and blockingCounts the cuts that cause them.
-	cutSpans map[trace.Link]spans
+	cutSpans       map[trace.Link]spans
 	blockingCounts map[trace.Link]int
 	// separatedAt holds the last time at which no path joined two nodes, which need not be neighbors.
 	separatedAt  map[[2]trace.Node]time.Duration
@@ -21,11 +21,11 @@ type networkState struct {
 
 func newNetworkState() networkState {
 	return networkState{
-		cutCounts:    map[trace.Link]int{},
-cutSpans: map[trace.Link]spans{},
-blockingCounts: map[trace.Link]int{},
-		separatedAt:  map[[2]trace.Node]time.Duration{},
-		receiptTimes: map[int][]time.Duration{},
+		cutCounts:      map[trace.Link]int{},
+		cutSpans:       map[trace.Link]spans{},
+		blockingCounts: map[trace.Link]int{},
+		separatedAt:    map[[2]trace.Node]time.Duration{},
+		receiptTimes:   map[int][]time.Duration{},
 	}
 }
 

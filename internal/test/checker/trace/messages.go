@@ -61,7 +61,7 @@ const (
 	StateAvailable     = "CONTENT_STATE_AVAILABLE"
 	StateEmpty         = "CONTENT_STATE_EMPTY"
 	StateErased        = "CONTENT_STATE_ERASED"
-	StateLost = "CONTENT_STATE_LOST"
+	StateLost          = "CONTENT_STATE_LOST"
 	StateHeldElsewhere = "CONTENT_STATE_HELD_ELSEWHERE"
 )
 
@@ -127,11 +127,11 @@ type Evidence struct {
 
 // Page is a response of ListBlocks, WatchBlocks or ListEvidence.
 type Page struct {
-	Blocks       []Block           `json:"blocks"`
-	Attestations []Attestation     `json:"attestations"`
-	Evidence     []Evidence `json:"evidence"`
-	Cursor       string            `json:"cursor"`
-	HasMore      bool              `json:"has_more"`
+	Blocks       []Block       `json:"blocks"`
+	Attestations []Attestation `json:"attestations"`
+	Evidence     []Evidence    `json:"evidence"`
+	Cursor       string        `json:"cursor"`
+	HasMore      bool          `json:"has_more"`
 }
 
 // Frontier is the response of GetFrontier or WatchFrontier.
