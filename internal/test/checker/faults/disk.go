@@ -63,7 +63,7 @@ func newSecretFinder(secrets map[spec.Hash]bool) func(path string) (_ trace.Disk
 }
 
 // ScanDisks records which secrets occur in each honest node's directory, its log included.
-// The scan of a node is repeated while it finds a secret that its organization has erased, for up to erasureBound.
+// The scan of a node is repeated while it finds a secret that must leave it, for up to erasureBound.
 func (d *Devnet) ScanDisks(ctx context.Context, workload *load.Workload) error {
 	deadline := time.Now().Add(erasureBound)
 	var group errgroup.Group

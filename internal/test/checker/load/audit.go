@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"sync"
@@ -160,13 +161,25 @@ func (w *Workload) auditNode(ctx context.Context, node trace.Node, timeout time.
 	call("GetStatus", "", struct{}{}, nil)
 }
 
-// GetSecrets returns the known salts and content prefixes, each with whether organization has erased its record.
+// GetSecrets returns the known salts and content prefixes, each with whether it must leave the disks of organization.
 func (w *Workload) GetSecrets(organization int) map[spec.Hash]bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	secrets := make(map[spec.Hash]bool, len(w.secrets))
 	for secret, id := range w.secrets {
 		secrets[secret] = w.erased[id] && id.Creator == w.setup.Members[organization]
+	}
+	// The organization keeps the terms that it has answered, and a verdict's terms can hold a copy of its own.
+	for _, proposal := range w.answered[organization] {
+		var disclosure spec.Disclosure
+		if json.Unmarshal(proposal.Disclosure, &disclosure) != nil || disclosure.Terms == nil {
+			continue
+		}
+		for content := disclosure.Terms.Content; len(content) >= len(spec.Hash{}); content = content[1:] {
+			if secrets[spec.Hash(content)] {
+				secrets[spec.Hash(content)] = false
+			}
+		}
 	}
 	return secrets
 }

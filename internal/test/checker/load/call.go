@@ -44,6 +44,7 @@ func (c *Client) post(
 	request.Header.Set("Content-Type", contentType)
 	if event.GRPC {
 		request.Header.Set("TE", "trailers")
+		request.Header.Set("Lace-Large-Records", "true") // This client has no limit on a message.
 		return p.grpcClient.Do(request)
 	}
 	return p.jsonClient.Do(request)

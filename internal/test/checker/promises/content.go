@@ -107,6 +107,9 @@ func (c *checker) addParts(at call, id spec.ID, kind *string, terms, payload *sp
 		if envelope, err := spec.DecodeEnvelope(id.Creator, terms.Content); err == nil {
 			wrappedDigest = computeDigest(&spec.Part{Content: envelope.Terms})
 			c.namedApprovals[id] = envelope.Approvals
+			if envelope.Copy != nil {
+				c.checkCommitment(at, envelope.Copy)
+			}
 		}
 	}
 	c.deferred = append(c.deferred, func() {
@@ -196,10 +199,9 @@ func (c *checker) addDisclosure(at call, event trace.Event, lookup trace.Lookup,
 	}
 	var disclosure spec.Disclosure
 	err := json.Unmarshal(response.Disclosure, &disclosure)
-	var commitment spec.Hash
 	var kind *string
 	if err == nil {
-		commitment, err = disclosure.ComputeCommitment()
+		_, err = disclosure.ComputeCommitment()
 	}
 	if err == nil && disclosure.Metadata != nil {
 		kind = new(string)
@@ -230,18 +232,20 @@ func (c *checker) addDisclosure(at call, event trace.Event, lookup trace.Lookup,
 	if c.loadEnd > 0 {
 		c.audited[recordAtNode{id, at.node}] = true
 	}
+	c.checkCommitment(at, &disclosure)
+	return nil
+}
+
+// checkCommitment compares a disclosure, or the copy of one in an envelope, with the header of its block.
+func (c *checker) checkCommitment(at call, disclosure *spec.Disclosure) {
+	id := disclosure.Block
+	commitment, err := disclosure.ComputeCommitment()
 	c.deferred = append(c.deferred, func() {
 		if header := c.getHeader(id); header != nil {
-			c.assert(
-				Commitments,
-				header.Commitment == commitment,
-				"the disclosure from %s does not yield the commitment of %s",
-				at,
-				id,
-			)
+			c.assert(Commitments, err == nil && header.Commitment == commitment,
+				"the disclosure from %s does not yield the commitment of %s", at, id)
 		}
 	})
-	return nil
 }
 
 func (c *checker) addDiskScan(at call, _ trace.Event, _ struct{}, scan trace.DiskScan) error {
@@ -260,14 +264,16 @@ func (c *checker) getSecretOwners() map[spec.Hash]spec.ID {
 	return owners
 }
 
-// listKeptSecrets returns, by member, the secrets in other members' terms that it keeps in a record it has not erased.
-func (c *checker) listKeptSecrets() map[spec.Member]map[spec.Hash]bool {
+// listKeptSecrets returns, by member, the secrets in other members' terms that it keeps in a record
+// that it had not erased by limit.
+func (c *checker) listKeptSecrets(limit time.Duration) map[spec.Member]map[spec.Hash]bool {
 	kept := map[spec.Member]map[spec.Hash]bool{}
 	for _, member := range c.setup.Members {
 		kept[member] = map[spec.Hash]bool{}
 		for _, d := range c.decisions {
 			record, isKept := d.getKeepingRecord(member)
-			if _, isErased := c.erasedBy[record]; !isKept || isErased || member == d.id.Creator {
+			erased, isErased := c.erasedBy[record]
+			if !isKept || isErased && erased < limit || member == d.id.Creator {
 				continue
 			}
 			// The terms of a verdict hold a copy of other terms, so a secret can be at any offset.
@@ -288,7 +294,7 @@ func (c *checker) checkRecords() {
 			tagPositions[tag] = at
 		}
 	}
-	owners, keptSecrets := c.getSecretOwners(), c.listKeptSecrets()
+	owners, keptSecrets := c.getSecretOwners(), c.listKeptSecrets(math.MaxInt64)
 	diskCounts := map[spec.Hash]int{}
 	for node, secrets := range c.diskScans {
 		for _, secret := range secrets {

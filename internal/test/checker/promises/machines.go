@@ -71,11 +71,12 @@ func (c *checker) checkFencing(at call) {
 func (c *checker) addBackup(at call, _ trace.Event, _ struct{}, scan trace.DiskScan) error {
 	c.backupStarts[at.node.Organization] = at.start
 	c.deferred = append(c.deferred, func() {
-		owners := c.getSecretOwners()
+		owners, kept := c.getSecretOwners(), c.listKeptSecrets(at.start)[c.getMember(at.node)]
 		for _, secret := range scan.Found {
-			if id := owners[secret]; id.Creator == c.getMember(at.node) {
-				erased, ok := c.erasedBy[id]
-				c.assert(Erasure, !ok || erased > at.start, "%s holds the secret %x of the erased %s", at, secret, id)
+			id := owners[secret]
+			erased, isErased := c.erasedBy[id]
+			if id.Creator == c.getMember(at.node) && !kept[secret] {
+				c.assert(Erasure, !isErased || erased > at.start, "%s holds the secret %x of the erased %s", at, secret, id)
 			}
 		}
 	})

@@ -3,9 +3,12 @@ package spec
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 )
 
 const credentialSize = 144
@@ -143,15 +146,30 @@ func (n *Network) verifyAttestation(encoding []byte, visit func(ID, Header)) (*A
 // It applies the cofactorless rule, which every honestly made signature meets under both rules.
 func (n *Network) VerifySignature(credential []byte, id ID, signature []byte) bool {
 	return len(credential) == credentialSize &&
-		ed25519.Verify(credential[8:40], encodeMessage("signature", n.ID[:], id.encodeFixed()), signature)
+		verifyOnce(credential[8:40], encodeMessage("signature", n.ID[:], id.encodeFixed()), signature)
 }
 
 func (n *Network) verifyCredential(credential []byte, id ID) error {
 	firstSequence, rootKey := binary.BigEndian.Uint64(credential[40:]), credential[48:80]
 	if Member(credential[:8]) != id.Creator || firstSequence == 0 || firstSequence > id.Sequence ||
 		!bytes.Equal(rootKey, n.RootKeys[id.Creator]) ||
-		!ed25519.Verify(rootKey, encodeMessage("credential", n.ID[:], credential[:80]), credential[80:]) {
+		!verifyOnce(rootKey, encodeMessage("credential", n.ID[:], credential[:80]), credential[80:]) {
 		return fmt.Errorf("credential %x is invalid for %s", credential[:80], id)
 	}
 	return nil
+}
+
+// validSignatures holds the digest of each key, signature and message that has verified. A trace repeats them often.
+var validSignatures sync.Map
+
+func verifyOnce(key, message, signature []byte) bool {
+	digest := sha256.Sum256(slices.Concat(key, signature, message))
+	if _, ok := validSignatures.Load(digest); ok {
+		return len(signature) == ed25519.SignatureSize
+	}
+	isValid := ed25519.Verify(key, message, signature)
+	if isValid {
+		validSignatures.Store(digest, true)
+	}
+	return isValid
 }

@@ -114,21 +114,6 @@ func checkKeyHistory(attested map[ID]*Header, signers map[ID][][]byte) error {
 	return nil
 }
 
-// verifyEnvelope checks the opened terms of a block, and the copy in them if its block is attested.
-func verifyEnvelope(disclosure *Disclosure, attested map[ID]*Header) error {
-	if disclosure.Terms == nil {
-		return nil
-	}
-	envelope, err := DecodeEnvelope(disclosure.Block.Creator, disclosure.Terms.Content)
-	if err != nil || envelope.Copy == nil || attested[envelope.Copy.Block] == nil {
-		return err
-	}
-	commitment, err := envelope.Copy.ComputeCommitment()
-	if err != nil || commitment != attested[envelope.Copy.Block].Commitment {
-		return fmt.Errorf("the copy in %s does not match %s", disclosure.Block, envelope.Copy.Block)
-	}
-	return nil
-}
 
 // verifyOpenings checks the disclosures and erasures of bundle.
 func verifyOpenings(bundle *Bundle, attested map[ID]*Header) error {
@@ -143,8 +128,10 @@ func verifyOpenings(bundle *Bundle, attested map[ID]*Header) error {
 			header.Commitment != commitment {
 			return errors.Join(fmt.Errorf("disclosure of %s is repeated or matches no attested block", disclosure.Block), err)
 		}
-		if err := verifyEnvelope(&disclosure, attested); err != nil {
-			return err
+		if disclosure.Terms != nil {
+			if _, err := DecodeEnvelope(disclosure.Block.Creator, disclosure.Terms.Content); err != nil {
+				return err
+			}
 		}
 		disclosures[disclosure.Block] = disclosure
 	}
