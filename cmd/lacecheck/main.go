@@ -100,7 +100,7 @@ func newRunCommand() *cobra.Command {
 		"",
 		"directory for the trace and the devnet (default: a temporary one, removed if the check passes)",
 	)
-	flags.IntVar(&local.OrganizationCount, "organizations", 4, "number of organizations")
+	flags.IntVar(&local.OrganizationCount, "organizations", 4, "number of honest organizations")
 	flags.IntVar(&local.FirstPort, "first-port", 0, "first of the devnet's consecutive ports (default: any free ports)")
 	flags.IntVar(
 		&local.BacklogSize,
@@ -117,7 +117,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringSliceVar(
 		&local.Faults,
 		"faults",
-		faults.ListNames(),
+		faults.ListDefaultNames(),
 		"faults to inject; the load lasts until each was injected",
 	)
 	return command

@@ -131,6 +131,7 @@ func (s *scenario) corruptFile(prefix string, selectDamage func(paths []string) 
 		description += fmt.Sprintf(" %d bytes at offset %d", len(region), offset)
 		err = overwriteFile(path, offset, region)
 	}
+	s.devnet.getProcess(s.nodes[0]).isCorrupted = true
 	s.recordStep(s.nodes[0], description)
 	return err
 }
@@ -178,7 +179,7 @@ func (s *scenario) corruptInTurn(prefix string, count int) {
 	}
 }
 
-// runOfflineCheck records a failure if "lace check" changes a file of the stopped node.
+// runOfflineCheck records a failure if "lace check" changes a file of the stopped node, or rejects intact files.
 func (s *scenario) runOfflineCheck() error {
 	computeDigests := func() (map[string][sha256.Size]byte, error) {
 		digests := map[string][sha256.Size]byte{}
@@ -188,9 +189,12 @@ func (s *scenario) runOfflineCheck() error {
 		)
 	}
 	before, beforeErr := computeDigests()
-	// A crash can leave a valid directory that equals the damaged one, so either result is allowed.
 	checkErr := s.devnet.runCommand(s.ctx, "check", "--config", s.devnet.getProcess(s.nodes[0]).Config)
 	s.recordStep(s.nodes[0], fmt.Sprintf("lace check found a problem: %t", checkErr != nil))
+	// The converse does not hold: a truncated log can equal an earlier, valid one.
+	if checkErr != nil && !s.devnet.getProcess(s.nodes[0]).isCorrupted {
+		s.recordFailure(s.nodes[0], "the files of %s are intact, but: %v", s.nodes[0], checkErr)
+	}
 	after, afterErr := computeDigests()
 	if !maps.Equal(before, after) {
 		s.recordFailure(s.nodes[0], "lace check changed the data directory of %s", s.nodes[0])

@@ -39,6 +39,7 @@ type process struct {
 	DataDirectory string `json:"data_directory"`
 	Log           string `json:"log"`
 
+	isCorrupted bool // A fault has damaged one of its files.
 	meshAddress string
 	command     *exec.Cmd
 	exited      chan struct{}

@@ -44,10 +44,10 @@ var exclusiveFaults = []string{"kill-in-catch-up", "kill-all-beside-dead-peer", 
 // scenarios holds the faults. Each damages at most one disk, that of nodes[0], as docs/fault-model.md requires.
 var scenarios = map[string]func(s *scenario){
 	"kill-one":       func(s *scenario) { s.expectAppends(func() { s.restart(1, syscall.SIGKILL, nil) }) },
-	"kill-two":       func(s *scenario) { s.restart(2, syscall.SIGKILL, nil) },
+	"kill-two":       func(s *scenario) { s.restart(2, syscall.SIGKILL, s.runOfflineCheck) },
 	"kill-all":       func(s *scenario) { s.restart(3, syscall.SIGKILL, nil) },
 	faultKillNetwork: func(s *scenario) { s.restart(3, syscall.SIGKILL, nil) },
-	"terminate-one":  func(s *scenario) { s.restart(1, syscall.SIGTERM, nil) },
+	"terminate-one":  func(s *scenario) { s.restart(1, syscall.SIGTERM, s.runOfflineCheck) },
 	"pause-one":      func(s *scenario) { s.pause(1, nil) },
 	"pause-all":      func(s *scenario) { s.pause(3, nil) },
 	"wipe-one":       func(s *scenario) { s.restart(1, syscall.SIGKILL, s.wipeDisk) },
@@ -135,6 +135,11 @@ var scenarios = map[string]func(s *scenario){
 
 // ListNames returns the names of all faults.
 func ListNames() []string { return slices.Sorted(maps.Keys(scenarios)) }
+
+// ListDefaultNames omits corrupt-sealed, whose large headers make the audit and the trace ten times as expensive.
+func ListDefaultNames() []string {
+	return slices.DeleteFunc(ListNames(), func(name string) bool { return name == "corrupt-sealed" })
+}
 
 // Schedule is a seeded sequence of rounds. A round applies faults to half of the organizations and waits for their recovery.
 type Schedule struct {

@@ -41,7 +41,7 @@ func (w *Workload) OverloadCalls(ctx context.Context, node trace.Node) {
 				ctx,
 				w.Client,
 				event,
-				map[string]string{"interval": "5s"},
+				trace.FrontierQuery{Interval: "5s"},
 				func(*trace.Frontier) bool { isOpen = true; return true },
 			)
 			if isOpen && ctx.Err() != nil {

@@ -27,7 +27,7 @@ func (w *Workload) pollNode(ctx context.Context, node trace.Node, method string,
 func (w *Workload) keepWatching(ctx context.Context, node trace.Node) {
 	event := trace.Event{Method: "WatchFrontier", Node: node}
 	for Sleep(ctx, evidenceInterval) {
-		callStream(ctx, w.Client, event, map[string]string{"interval": "0.2s"}, func(*trace.Frontier) bool { return true })
+		callStream(ctx, w.Client, event, trace.FrontierQuery{Interval: "0.2s"}, func(*trace.Frontier) bool { return true })
 	}
 }
 

@@ -40,7 +40,13 @@ func (c *checker) addChanges(at call, event trace.Event, _ trace.DecisionQuery, 
 			c.assert(Changes, !watch.erasedRecords[record], "%s repeats the erasure of %s", at, record)
 			c.deferred = append(c.deferred, func() {
 				sent, ok := c.erasureSent[record]
-				c.assert(Changes, ok && sent < at.end || c.isOfAnotherRun(record), "%s reports an erasure of %s that was not sent", at, record)
+				c.assert(
+					Changes,
+					ok && sent < at.end || c.isOfAnotherRun(record),
+					"%s reports an erasure of %s that was not sent",
+					at,
+					record,
+				)
 			})
 			watch.erasedRecords[record] = true
 			continue

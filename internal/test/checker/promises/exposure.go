@@ -181,11 +181,17 @@ func (c *checker) checkVisibility(at call, getHead func(spec.Member) uint64) {
 }
 
 // addFrontierUpdate checks one message of WatchFrontier, which has only the heads that changed since the previous one.
-func (c *checker) addFrontierUpdate(at call, event trace.Event, _ struct{}, frontier trace.Frontier) error {
+func (c *checker) addFrontierUpdate(
+	at call,
+	event trace.Event,
+	query trace.FrontierQuery,
+	frontier trace.Frontier,
+) error {
 	key := stream{at.node, at.start}
 	watched, isOpen := c.streamHeads[key]
 	if isOpen {
-		c.checkSilence(at, watched.lastMessage, watched.heads)
+		interval, _ := time.ParseDuration(query.Interval) // The default is negligible.
+		c.checkSilence(at, watched.lastMessage+interval, watched.heads)
 	}
 	if event.Code != "" {
 		delete(c.streamHeads, key)

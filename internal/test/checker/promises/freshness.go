@@ -85,11 +85,11 @@ func (c *checker) checkFreshness(at call, missing position) {
 		at, missing.creator, missing.sequence, freshnessBound, hostStalls{c, since, at.end})
 }
 
-// checkSilence treats a watch that was still open just before this message or its end as a negative answer.
+// checkSilence treats a watch that has sent nothing since due as a negative answer just before this message or its end.
 // It needs to know when the node was paused, so it applies only to a run that injects the faults.
-func (c *checker) checkSilence(at call, previous time.Duration, heads sequences) {
+func (c *checker) checkSilence(at call, due time.Duration, heads sequences) {
 	at.start, at.method = at.end-deliveryDelay, "the silence of "+at.method
-	if !c.setup.Exclusive || at.start < previous || c.suspendedSpans[at.node].overlaps(previous, at.end) {
+	if !c.setup.Exclusive || at.start < due || c.suspendedSpans[at.node].overlaps(due, at.end) {
 		return
 	}
 	for _, creator := range c.honestCreators {

@@ -114,7 +114,6 @@ func checkKeyHistory(attested map[ID]*Header, signers map[ID][][]byte) error {
 	return nil
 }
 
-
 // verifyOpenings checks the disclosures and erasures of bundle.
 func verifyOpenings(bundle *Bundle, attested map[ID]*Header) error {
 	disclosures := map[ID]Disclosure{}

@@ -134,6 +134,11 @@ type Page struct {
 	HasMore      bool          `json:"has_more"`
 }
 
+// FrontierQuery is the request of WatchFrontier.
+type FrontierQuery struct {
+	Interval string `json:"interval,omitempty"`
+}
+
 // Frontier is the response of GetFrontier or WatchFrontier.
 type Frontier struct {
 	Heads []spec.ID `json:"heads"`
