@@ -228,7 +228,7 @@ func (f *Fetcher) commitFirstPack(source *Source, now time.Time) bool {
 	if len(group) > 0 {
 		credit += f.resizeWindow(source, credit, now)
 		current.isUseful, current.progressAt = true, now
-	} else if slices.ContainsFunc(f.sources, func(other *Source) bool { return other != source && other.isDelivering() }) {
+	} else if f.isOtherSourceDelivering(source) {
 		return false // a concurrent fetch is ahead of this one
 	}
 	f.grantCredit(source, credit)
@@ -277,6 +277,10 @@ func (f *Fetcher) resizeWindow(source *Source, credit int64, now time.Time) (cha
 	change = max(min(max(int64(remaining+gain), minWindowBytes), limit)-current.window, -credit)
 	current.window += change
 	return change
+}
+
+func (f *Fetcher) isOtherSourceDelivering(source *Source) bool {
+	return slices.ContainsFunc(f.sources, func(other *Source) bool { return other != source && other.isDelivering() })
 }
 
 func (s *Source) isDelivering() bool { return s.fetch != nil && s.fetch.isUseful }

@@ -182,8 +182,8 @@ func (f *Fetcher) mayFetch(source *Source, now time.Time) bool {
 		return true
 	}
 	// On congested links, a second copy from outside would only slow the one that a sibling is fetching.
-	if _, isCovered := f.FindFetchingSibling(); isCovered && !source.neighbor.IsSibling() &&
-		f.options.Table.IsCongested(now) {
+	_, isSiblingFetching := f.FindFetchingSibling()
+	if isSiblingFetching && !source.neighbor.IsSibling() && f.options.Table.IsCongested(now) {
 		return false
 	}
 	return f.isStarved(source, lead, now) && f.mayHedge(now) && !f.isRelayedBySibling(source, now)
@@ -254,7 +254,8 @@ func (f *Fetcher) isCoveredByOtherFetch(source *Source, lead uint64) bool {
 			return false
 		case source.neighbor.IsSibling():
 			isChain := source.State.IsFetchingBacklog || sibling.State.IsFetchingBacklog
-			return isChain && sibling.link.Peer().NodeIndex == previousIndex && sibling.neighbor.Deficit() < backlogBlockCount
+			isPrevious := sibling.link.Peer().NodeIndex == previousIndex
+			return isChain && isPrevious && sibling.neighbor.Deficit() < backlogBlockCount
 		default:
 			return sibling.isFetchingForUs() || sibling.neighbor.Lead() > lead/2
 		}
@@ -273,9 +274,10 @@ func (f *Fetcher) isStarved(source *Source, lead uint64, now time.Time) bool {
 		return false
 	}
 	missingCount := f.options.Table.CountMissing(source.target, f.options.Table.Committed)
+	expectedCount := min(source.missingCount/4, uint64(elapsed.Seconds()*minBlocksPerSecond))
 	if source.checkedAt.IsZero() || missingCount == 0 {
 		source.target, missingCount = source.neighbor.CopyFrontier(), lead
-	} else if missingCount+min(source.missingCount/4, uint64(elapsed.Seconds()*minBlocksPerSecond)) >= source.missingCount {
+	} else if missingCount+expectedCount >= source.missingCount {
 		return true
 	}
 	source.missingCount, source.checkedAt = missingCount, now

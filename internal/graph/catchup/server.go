@@ -166,7 +166,8 @@ func (s *Server) advanceResponse(current *response) (isWaiting bool) {
 	}
 	// Parts are built ahead only as far as the credit would cover them.
 	coveredCount := int((current.credit + int64(current.targetBytes) - 1) / int64(current.targetBytes))
-	if count := min(coveredCount, s.jobLimit+1, maxPartCount) - len(current.parts); count > 0 && s.jobCount < s.jobLimit {
+	count := min(coveredCount, s.jobLimit+1, maxPartCount) - len(current.parts)
+	if count > 0 && s.jobCount < s.jobLimit {
 		s.startSelection(current, count)
 	}
 	return false

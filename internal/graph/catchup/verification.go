@@ -67,9 +67,11 @@ func (f *Fetcher) startVerification(source *Source, received *receivedPack) {
 			if next == nil {
 				return
 			}
-			next.verified, next.err = pack.Verify(next.data, next.members, f.options.Verifier, f.options.Store.Committed())
+			view := f.options.Store.Committed()
+			next.verified, next.err = pack.Verify(next.data, next.members, f.options.Verifier, view)
 			loop.Post(func() {
-				if next.isDone = true; source.fetch == current {
+				next.isDone = true
+				if source.fetch == current {
 					f.advanceFetch(source, loop.Now())
 				}
 			})

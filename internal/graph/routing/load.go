@@ -159,12 +159,28 @@ func (t *Table) measureLoad(now time.Time) (wasDue bool) {
 // updateBacklog decides whether the node takes blocks live or in packs. A single peer cannot suspend subscriptions,
 // since it can advertise anything.
 func (t *Table) updateBacklog(now time.Time) {
+	isFarBehind := t.updateLeads(now)
 	t.UpdateFollowers(now)
 	// Suspended subscriptions would put all other creators behind a long chain's packs.
 	isChainInTransfer := t.isChainInTransfer()
 	if !isChainInTransfer {
 		t.updateCongestion(now)
 	}
+	isOverloaded := isFarBehind || t.IsCongested(now) || t.followers.isWaiting && !isChainInTransfer
+
+	state := &t.load
+	elapsed := now.Sub(state.switchedAt).Abs()
+	expectsPacks := state.isFetching && state.hasBacklog || state.isSiblingFetching
+	switch {
+	case !state.isLiveSuspended && isOverloaded:
+		t.suspendSubscriptions(now)
+	case state.isLiveSuspended && !isOverloaded && !expectsPacks && elapsed >= state.suspension:
+		t.resumeSubscriptions(now)
+	}
+}
+
+// updateLeads updates hasBacklog, and reports whether a sibling or most peers are too far ahead for subscriptions.
+func (t *Table) updateLeads(now time.Time) (isFarBehind bool) {
 	state, gap := &t.load, t.getLiveGap()
 	overdueGap := min(max(uint64(state.blocksPerSecond*suspensionDelay.Seconds()/2), minBacklogBlocks), gap/2)
 	for _, neighbor := range t.neighbors {
@@ -174,25 +190,17 @@ func (t *Table) updateBacklog(now time.Time) {
 		}
 	}
 	state.hasBacklog = t.isTrusted(func(neighbor *Neighbor) bool { return neighbor.totalLead > gap })
-	elapsed := now.Sub(state.switchedAt).Abs()
 	if state.isLiveSuspended {
 		gap /= 2
 	}
-	isAhead := func(neighbor *Neighbor) bool {
+	return t.isTrusted(func(neighbor *Neighbor) bool {
 		return neighbor.liveLead > gap || neighbor.liveLead > overdueGap && now.Sub(neighbor.overdueAt) < RepairDelay
-	}
-	isOverloaded := t.isTrusted(isAhead) || t.IsCongested(now) || t.followers.isWaiting && !isChainInTransfer
-	if state.isLiveSuspended {
-		expectsPacks := state.isFetching && state.hasBacklog || state.isSiblingFetching
-		if elapsed >= state.suspension && !isOverloaded && !expectsPacks {
-			t.resumeSubscriptions(now)
-		}
-		return
-	}
-	if !isOverloaded {
-		return
-	}
-	if elapsed > maxSuspension {
+	})
+}
+
+func (t *Table) suspendSubscriptions(now time.Time) {
+	state := &t.load
+	if now.Sub(state.switchedAt).Abs() > maxSuspension {
 		state.suspension = 0
 	} else {
 		state.suspension = min(max(2*state.suspension, minSuspension), maxSuspension)

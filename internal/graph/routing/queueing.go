@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// The base transit time is the lowest of the last one to two basePeriods, which follows clock drift and route changes.
+	// The base transit time is the lowest of one to two basePeriods, so it follows clock drift and route changes.
 	basePeriod = 10 * time.Second
 	// queueMemory is how long a sample holds. A congested link delivers few.
 	queueMemory = 2 * time.Second
