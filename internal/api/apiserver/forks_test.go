@@ -16,6 +16,9 @@ var forkCount = flag.Int("fork-count", 20_000, "fork branches in TestCursorsStay
 
 func TestCursorsStaySmallBesideManyForks(t *testing.T) {
 	const groupSize, maxCursorBytes = 500, 300 << 10
+	if testing.Short() {
+		t.Skip("its one reader shares no state, and takes two minutes under the race detector")
+	}
 	f := newFixture(t)
 	f.expose(f.chains[1].Extend(1), f.chains[2].Extend(1))
 	target := f.chains[2].Head()

@@ -140,6 +140,9 @@ func (s *fakeSequencer) ListRecords(filter sequencer.RecordFilter, done func(seq
 	if first <= last {
 		page.Records = slices.Clone(s.records[first-1 : end-1])
 	}
+	page.Records = slices.DeleteFunc(page.Records, func(content sequencer.Content) bool {
+		return filter.IsTagged && len(content.Tags) == 0 && len(content.ErasedSequences) == 0
+	})
 	done(page, nil)
 }
 

@@ -162,19 +162,19 @@ func (c ownChain) readNext(ctx context.Context, selected *selection) (records []
 	return records, filter.LastSequence + 1, nil
 }
 
-// listTagged replaces the start of a selection's interval by its blocks that have tags. It reads no
-// content, so that a chain with few decisions is passed quickly.
+// listTagged replaces the start of a selection's interval by its blocks that have tags. The own chain's
+// indexes skip the others, so a chain with few decisions is passed quickly.
 func (c ownChain) listTagged(ctx context.Context, selected *selection) error {
-	filter := sequencer.RecordFilter{FirstSequence: selected.first, LastSequence: selected.last, Limit: MaxReadRecords}
+	filter := sequencer.RecordFilter{
+		FirstSequence: selected.first, LastSequence: selected.last, IsTagged: true, Limit: MaxReadRecords,
+	}
 	page, err := c.readPage(ctx, filter)
 	if err != nil {
 		return err
 	}
 	selected.listed = nil
 	for i := range page.Records {
-		if content := &page.Records[i]; len(content.Tags) > 0 || len(content.ErasedSequences) > 0 {
-			selected.listed = append(selected.listed, content.ID.Sequence)
-		}
+		selected.listed = append(selected.listed, page.Records[i].ID.Sequence)
 	}
 	selected.first = page.NextSequence
 	if !page.HasMore {

@@ -121,6 +121,7 @@ func (c *Chain) appendBlock(item *storedItem, commandOffset int64) (block.ID, er
 		},
 		contentOffset: commandOffset + int64(item.contentOffset),
 		contentBytes:  item.ContentBytes,
+		hasTags:       len(header.Tags) > 0,
 	}
 	switch {
 	case item.Kind == ItemRecord:
@@ -134,6 +135,9 @@ func (c *Chain) appendBlock(item *storedItem, commandOffset int64) (block.ID, er
 		if item.Kind == ItemAdopted && len(header.Tags) > 0 && c.unresolvedSequence == 0 {
 			c.unresolvedSequence = header.Sequence
 		}
+	}
+	if slot.hasTags {
+		c.summary.addKind(taggedKindChecksum)
 	}
 	c.head.Sequence, c.head.Hash = header.Sequence, slot.hash
 	c.blocks.Put(header.Sequence, slot.encode())

@@ -146,6 +146,8 @@ type RecordFilter struct {
 	// available and erased records.
 	Kind                         string
 	RecordedFrom, RecordedBefore time.Time
+	// IsTagged selects the blocks whose headers have tags: those of decisions and of erasures.
+	IsTagged bool
 	// IdempotencyKey selects the block that has used it.
 	IdempotencyKey string
 	// Limit bounds the blocks of one page. The default is 1,000.
@@ -218,7 +220,8 @@ func (c *Chain) ListRecords(filter RecordFilter) (RecordPage, error) {
 			break
 		}
 		index := getSummaryIndex(sequence)
-		if filter.selectsMetadata() && index != matchingSummary && index <= c.head.Sequence/summaryBlocks {
+		usesSummaries := filter.IsTagged || filter.selectsMetadata()
+		if usesSummaries && index != matchingSummary && index <= c.head.Sequence/summaryBlocks {
 			skippedCount, err := c.countSkippedSummaries(index, &filter)
 			if err != nil {
 				return RecordPage{}, err
@@ -245,7 +248,7 @@ func (c *Chain) ListRecords(filter RecordFilter) (RecordPage, error) {
 
 func (c *Chain) selectRecord(sequence uint64, filter *RecordFilter) (_ Content, isSelected bool, _ error) {
 	slot, err := c.getSlot(sequence)
-	if err != nil || filter.selectsMetadata() && !filter.mayMatchSlot(&slot) {
+	if err != nil || filter.IsTagged && !slot.hasTags || filter.selectsMetadata() && !filter.mayMatchSlot(&slot) {
 		return Content{}, false, err
 	}
 	content, err := c.readSlotContent(sequence, &slot, filter.IncludesContent)

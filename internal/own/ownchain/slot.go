@@ -32,8 +32,8 @@ func (s ContentState) HasMetadata() bool { return s == ContentAvailable || s == 
 // A block's slot, indexed by sequence, has these little-endian fields:
 //
 //	hash 32, item offset 6, item length 2, item checksum 4, content distance
-//	from the item 4, content length 3, state 1, recorded_at in seconds 4,
-//	kind checksum 4, slot checksum 4
+//	from the item 4, content length 3, state and hasTagsFlag 1,
+//	recorded_at in seconds 4, kind checksum 4, slot checksum 4
 const blockSlotBytes = 64
 
 type blockSlot struct {
@@ -44,16 +44,22 @@ type blockSlot struct {
 	state           ContentState
 	recordedSeconds uint32
 	kindChecksum    uint32
+	hasTags         bool
 }
+
+// hasTagsFlag is a bit of the state's byte.
+const hasTagsFlag = 0x80
 
 func (s *blockSlot) encode() []byte {
 	order := binary.LittleEndian
 	data := append(make([]byte, 0, blockSlotBytes), s.hash[:]...)
 	data = order.AppendUint32(order.AppendUint64(data, uint64(s.item.Offset)|uint64(s.item.Length)<<48), s.item.Checksum)
-	data = order.AppendUint32(
-		order.AppendUint32(data, uint32(s.contentOffset-s.item.Offset)),
-		s.contentBytes|uint32(s.state)<<24,
-	)
+	stateByte := uint32(s.state)
+	if s.hasTags {
+		stateByte |= hasTagsFlag
+	}
+	data = order.AppendUint32(data, uint32(s.contentOffset-s.item.Offset))
+	data = order.AppendUint32(data, s.contentBytes|stateByte<<24)
 	return order.AppendUint32(order.AppendUint32(data, s.recordedSeconds), s.kindChecksum)[:blockSlotBytes]
 }
 
@@ -67,7 +73,8 @@ func decodeBlockSlot(data []byte) blockSlot {
 	return blockSlot{
 		hash: block.Hash(data), item: item,
 		contentOffset: item.Offset + int64(order.Uint32(data[44:])), contentBytes: order.Uint32(data[48:]) & (1<<24 - 1),
-		state: ContentState(data[51]), recordedSeconds: order.Uint32(data[52:]), kindChecksum: order.Uint32(data[56:]),
+		state: ContentState(data[51] &^ hasTagsFlag), hasTags: data[51]&hasTagsFlag != 0,
+		recordedSeconds: order.Uint32(data[52:]), kindChecksum: order.Uint32(data[56:]),
 	}
 }
 

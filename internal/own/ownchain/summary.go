@@ -10,6 +10,8 @@ const (
 	// summaryBlocks consecutive blocks share one summary.
 	summaryBlocks    = 1024
 	summarySlotBytes = 64
+	// taggedKindChecksum stands for the blocks that have tags in a summary's filter of kinds.
+	taggedKindChecksum = 0x7467
 )
 
 // summary lets a listing skip blocks: it has the bounds of their times and a Bloom filter of their kinds.
@@ -102,7 +104,14 @@ func (c *Chain) countSkippedSummaries(index uint64, filter *RecordFilter) (uint6
 	if err != nil {
 		return 0, err
 	}
-	if first := decodeSummary(data); first.times.overlaps(times) {
+	first := decodeSummary(data)
+	switch {
+	case filter.IsTagged && !first.mayContainKind(taggedKindChecksum):
+		return 1, nil
+	case !filter.selectsMetadata():
+		return 0, nil
+	}
+	if first.times.overlaps(times) {
 		if filter.Kind == "" || first.mayContainKind(getKindChecksum(filter.Kind)) {
 			return 0, nil
 		}

@@ -2,9 +2,11 @@ package ownchain
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
@@ -37,5 +39,32 @@ func TestTimeFilterFindsEverySummaryInLogarithmicallyFewSteps(t *testing.T) {
 		if stepCount > maxStepCount {
 			t.Errorf("the search for summary %d took %d steps, expected at most %d", expected, stepCount, maxStepCount)
 		}
+	}
+}
+
+func TestTaggedBlocksAreListedWithoutVisitingTheOthers(t *testing.T) {
+	const blockCount = 10*summaryBlocks + 5
+	// The summaries of the empty blocks have no times. The last block belongs to no complete summary.
+	expected := []uint64{2, summaryBlocks, 7*summaryBlocks + 1, blockCount}
+	chain := testnetwork.Must(Open(getOptions(simdisk.New(0).FS())))
+	appendKeyedRecords(t, chain, 1, 1)
+	for sequence := uint64(2); sequence <= blockCount; sequence++ {
+		item := Item{Kind: ItemEmpty, Header: block.Header{Empty: true}}
+		if slices.Contains(expected, sequence) {
+			item.Header.Tags = []block.Tag{{1}}
+		}
+		applyItems(t, chain, nil, item)
+	}
+	requireNoError(t, (&Loader{chain: chain}).writeLog())
+	var listed []uint64
+	pageCount := 0
+	for page := (RecordPage{HasMore: true}); page.HasMore; pageCount++ {
+		page = testnetwork.Must(chain.ListRecords(RecordFilter{FirstSequence: page.NextSequence, IsTagged: true}))
+		for _, content := range page.Records {
+			listed = append(listed, content.ID.Sequence)
+		}
+	}
+	if !slices.Equal(listed, expected) || pageCount > 2 {
+		t.Errorf("%d pages list %v, expected at most 2 pages and %v", pageCount, listed, expected)
 	}
 }

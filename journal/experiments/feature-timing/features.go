@@ -107,8 +107,10 @@ func listAll(s service, request *lacev1.ListBlocksRequest, expectedCount int) {
 func newFeatures(own, other *client.Client, directory string) []feature {
 	oldest := must(own.Propose(ctx, &lacev1.AppendRequest{Terms: newPayload(1024)}))
 	must(other.Approve(ctx, oldest.GetDisclosure(), nil))
+	must(other.Append(ctx, &lacev1.AppendRequest{References: []string{oldest.GetId()}}))
 	for range *historyCount / 4000 {
 		must(own.BatchAppend(ctx, newBatch(4000, 1024)))
+		proposeDecisions(own, 4000/recordsPerDecision)
 	}
 	since := time.Now()
 	newest := must(own.Append(ctx, &lacev1.AppendRequest{Kind: "rare"})).GetId()
@@ -136,7 +138,7 @@ func newFeatures(own, other *client.Client, directory string) []feature {
 			[]any{"witnesses", id},
 		}
 	}
-	return []feature{
+	features := []feature{
 		{"Append 1 KiB", func(scale int) trial {
 			request := &lacev1.AppendRequest{Payload: newPayload(scale << 10)}
 			return trial{func(s service) { must(s.Append(ctx, request)) }, []any{"append", writeFile(request.GetPayload())}}
@@ -274,4 +276,5 @@ func newFeatures(own, other *client.Client, directory string) []feature {
 			return trial{func(s service) { must(s.GetStatus(ctx, &lacev1.GetStatusRequest{})) }, []any{"status"}}
 		}},
 	}
+	return append(features, newDecisionFeatures(own, other, writeFile, directory)...)
 }

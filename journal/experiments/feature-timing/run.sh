@@ -1,5 +1,6 @@
 #!/bin/bash
-# Usage: run.sh BIN_DIRECTORY DATA_DIRECTORY. BIN_DIRECTORY holds lace and feature-timing, which is built from *.go here.
+# Usage: run.sh BIN_DIRECTORY DATA_DIRECTORY [FLAG...]. BIN_DIRECTORY holds lace and feature-timing, which is built from
+# *.go here. With flags, such as -history 1000000, only the features are timed.
 bin=$1 data=$(mktemp -d -p "$2")
 "$bin/lace" devnet --organizations 3 --directory "$data/net" >"$data/log" 2>&1 &
 devnet=$!
@@ -9,7 +10,8 @@ mapfile -t profiles < <(grep -oP '"profile": *"\K[^"]+' "$data/net/devnet.json")
 pids=$(grep -oP '"pid": *\K[0-9]+' "$data/net/devnet.json" | head -3)
 print_peak_memory() { echo "peak MiB: $(for pid in $pids; do awk '/VmHWM/ {print int($2 / 1024)}' "/proc/$pid/status"; done | xargs)"; }
 
-"$bin/feature-timing" -mode features "${profiles[@]}"
+"$bin/feature-timing" -mode features "${@:3}" "${profiles[@]}"
+(($# > 2)) && print_peak_memory && exit
 head -c 384000000 /dev/urandom | base64 -w 1024 | sed 's/.*/{"payload":"&"}/' >"$data/import.jsonl"
 sync "$data/import.jsonl"
 "$bin/feature-timing" -mode visibility -duration 15s "${profiles[@]}" &
