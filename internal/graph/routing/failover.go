@@ -40,6 +40,8 @@ func (n *Neighbor) handleTick(tick *wire.Tick, now time.Time) {
 // DetectSilence routes around the neighbors whose frames are overdue. Call it after reading every link. A node that
 // is late itself, or that hears from few neighbors, blames none: the missing frames are probably on its own machine.
 func (t *Table) DetectSilence(isLate bool, now time.Time) {
+	// On congested links, the ranges that a failover repeats would only lengthen the queues.
+	isLate = isLate || t.isQueueForming(now)
 	tickingCount, overdueCount := 0, 0
 	for _, neighbor := range t.neighbors {
 		if !neighbor.IsTicking() {
