@@ -1,9 +1,12 @@
 package checker
 
 import (
+	"io/fs"
 	"math/rand/v2"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -101,6 +104,44 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 				outcome.AssertionCount,
 				strings.Join(outcome.Examples, "\n"),
 			)
+		}
+	}
+}
+
+func TestPromisesPageNamesOnlyExistingTestsAndAllChecks(t *testing.T) {
+	const root = "../../.."
+	page, err := os.ReadFile(filepath.Join(root, "docs", "promises.md"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	isDeclared, declarationPattern := map[string]bool{}, regexp.MustCompile(`(?m)^func (Test\w+)\(`)
+	err = filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		source, err := os.ReadFile(path)
+		for _, match := range declarationPattern.FindAllSubmatch(source, -1) {
+			isDeclared[filepath.Base(filepath.Dir(path))+" "+string(match[1])] = true
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	lists := regexp.MustCompile("[|;] (\\w+) ((?:`Test\\w+`(?:, )?)+)").FindAllStringSubmatch(string(page), -1)
+	if len(lists) == 0 {
+		t.Error("the page names no test")
+	}
+	for _, list := range lists {
+		for name := range strings.SplitSeq(strings.ReplaceAll(list[2], "`", ""), ", ") {
+			if !isDeclared[list[1]+" "+name] {
+				t.Errorf("the page names %s, which package %s does not have", name, list[1])
+			}
+		}
+	}
+	for _, check := range promises.Checks {
+		if !strings.Contains(string(page), "`"+string(check)+"`") {
+			t.Errorf("the page omits the check %s", check)
 		}
 	}
 }

@@ -15,7 +15,8 @@ import (
 
 const stallThreshold = 200 * time.Millisecond
 
-// recordHostStalls records each short sleep, and each fsync of a file beside the trace, that exceeds stallThreshold, until stop is called.
+// recordHostStalls records each short sleep, and each fsync of a file beside the trace, that exceeds stallThreshold,
+// until stop is called.
 func recordHostStalls(ctx context.Context, tracePath string, writer *trace.Writer) (stop func() error, err error) {
 	file, err := os.CreateTemp(filepath.Dir(tracePath), "fsync-probe-")
 	if err != nil {

@@ -12,8 +12,8 @@ import (
 	"github.com/salvora/blocklace/internal/test/checker/trace"
 )
 
-// equivocate separates all organizations, and runs the dishonest member from one copy of its disks once for each of them.
-// Each thus builds on another branch before the links heal. The dishonest member then stays down.
+// equivocate separates all organizations, and runs the dishonest member from one copy of its disks once for each of
+// them. Each thus builds on another branch before the links heal. The dishonest member then stays down.
 func (s *scenario) equivocate() {
 	dishonest := len(s.devnet.Organizations) - 1
 	s.nodes = slices.DeleteFunc(s.devnet.listNodes(), func(node trace.Node) bool { return node.Organization != dishonest })

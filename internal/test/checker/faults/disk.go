@@ -38,8 +38,8 @@ func readFiles(directory string, visit func(path string, data []byte)) error {
 	})
 }
 
-// newSecretFinder returns a function that lists the secrets in the files under a path, and reports whether one is erased.
-// secrets maps each to whether it is erased.
+// newSecretFinder returns a function that lists the secrets in the files under a path, and reports whether one is
+// erased. secrets maps each to whether it is erased.
 func newSecretFinder(secrets map[spec.Hash]bool) func(path string) (_ trace.DiskScan, hasErased bool, _ error) {
 	const filterSize = 1 << 22
 	prefixFilter := make([]bool, filterSize)

@@ -9,7 +9,8 @@ import (
 	"github.com/salvora/blocklace/internal/test/checker/trace"
 )
 
-// listOutgoing returns the links from nodes to their siblings if isInternal is true, and otherwise to other organizations.
+// listOutgoing returns the links from nodes to their siblings if isInternal is true, and otherwise to other
+// organizations.
 func (s *scenario) listOutgoing(nodes []trace.Node, isInternal bool) []trace.Link {
 	return s.devnet.listLinks(func(link trace.Link) bool {
 		return slices.Contains(nodes, link.From) && link.IsInternal() == isInternal

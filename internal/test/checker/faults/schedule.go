@@ -58,8 +58,10 @@ var scenarios = map[string]func(s *scenario){
 	},
 	"pause-and-rollback":      func(s *scenario) { s.pauseAndRollBack(func() { s.sleep(3 * time.Second) }) },
 	"long-pause-and-rollback": func(s *scenario) { s.pauseAndRollBack(s.sleepPastVisibilityBound) },
-	"long-pause-one":          func(s *scenario) { s.suspend(s.nodes[:1], func() { s.expectAppends(s.sleepPastVisibilityBound) }) },
-	"long-pause-two":          func(s *scenario) { s.suspend(s.nodes[:2], s.sleepPastVisibilityBound) },
+	"long-pause-one": func(s *scenario) {
+		s.suspend(s.nodes[:1], func() { s.expectAppends(s.sleepPastVisibilityBound) })
+	},
+	"long-pause-two": func(s *scenario) { s.suspend(s.nodes[:2], s.sleepPastVisibilityBound) },
 	"kill-in-recovery": func(s *scenario) {
 		s.restart(1, syscall.SIGKILL, s.wipeDisk)
 		s.sleep(300 * time.Millisecond)
@@ -101,12 +103,18 @@ var scenarios = map[string]func(s *scenario){
 	"partition-organization-outbound": func(s *scenario) { s.partition(s.listOutgoing(s.nodes, false)) },
 	"partition-organization-inbound":  func(s *scenario) { s.partition(reverseLinks(s.listOutgoing(s.nodes, false))) },
 	"partition-peer":                  (*scenario).partitionPeer,
-	"partition-two-from-peers":        func(s *scenario) { s.partition(addReverseLinks(s.listOutgoing(s.nodes[:2], false))) },
-	"partition-node":                  func(s *scenario) { s.partition(addReverseLinks(s.listAllOutgoing(s.nodes[:1]))) },
-	"partition-sibling":               func(s *scenario) { s.partition(addReverseLinks(s.listOutgoing(s.nodes[:1], true))) },
-	"partition-sibling-outbound":      func(s *scenario) { s.partition(s.listOutgoing(s.nodes[:1], true)) },
-	"partition-sibling-inbound":       func(s *scenario) { s.partition(reverseLinks(s.listOutgoing(s.nodes[:1], true))) },
-	"partition-sibling-pair":          func(s *scenario) { s.partition(addReverseLinks([]trace.Link{{From: s.nodes[0], To: s.nodes[1]}})) },
+	"partition-two-from-peers": func(s *scenario) {
+		s.partition(addReverseLinks(s.listOutgoing(s.nodes[:2], false)))
+	},
+	"partition-node": func(s *scenario) { s.partition(addReverseLinks(s.listAllOutgoing(s.nodes[:1]))) },
+	"partition-sibling": func(s *scenario) {
+		s.partition(addReverseLinks(s.listOutgoing(s.nodes[:1], true)))
+	},
+	"partition-sibling-outbound": func(s *scenario) { s.partition(s.listOutgoing(s.nodes[:1], true)) },
+	"partition-sibling-inbound":  func(s *scenario) { s.partition(reverseLinks(s.listOutgoing(s.nodes[:1], true))) },
+	"partition-sibling-pair": func(s *scenario) {
+		s.partition(addReverseLinks([]trace.Link{{From: s.nodes[0], To: s.nodes[1]}}))
+	},
 	"partition-all-siblings": func(s *scenario) {
 		defer s.cut(s.listOutgoing(s.nodes, true))()
 		s.sleepPastVisibilityBound()
@@ -141,7 +149,8 @@ func ListDefaultNames() []string {
 	return slices.DeleteFunc(ListNames(), func(name string) bool { return name == "corrupt-sealed" })
 }
 
-// Schedule is a seeded sequence of rounds. A round applies faults to half of the organizations and waits for their recovery.
+// Schedule is a seeded sequence of rounds. A round applies faults to half of the organizations and waits for their
+// recovery.
 type Schedule struct {
 	Seed            uint64
 	Names           []string // The faults, which the rounds use in shuffled cycles.
@@ -319,7 +328,8 @@ func (s *scenario) recordFailure(node trace.Node, format string, arguments ...an
 	s.devnet.trace.Add(trace.Event{Method: trace.MethodFailure, Node: node, Message: fmt.Sprintf(format, arguments...)})
 }
 
-// restart stops the first count nodes at once, runs damage if it is not nil, and starts them one by one in random order.
+// restart stops the first count nodes at once, runs damage if it is not nil, and starts them one by one in random
+// order.
 func (s *scenario) restart(count int, signal syscall.Signal, damage func() error) {
 	s.stop(s.nodes[:count], signal)
 	s.runStep(damage)
@@ -357,7 +367,8 @@ func (s *scenario) pauseAndRollBack(wait func()) {
 	})
 }
 
-// sleepPastVisibilityBound waits longer than the 10 s of P3, so that a node which depends on a suspended sibling violates it.
+// sleepPastVisibilityBound waits longer than the 10 s of P3, so that a node which depends on a suspended sibling
+// violates it.
 func (s *scenario) sleepPastVisibilityBound() { load.Sleep(s.ctx, 13*time.Second) }
 
 // throttle starves nodes of CPU until action returns: they run for 10 to 30% of each period of 20 to 200 ms.
@@ -388,7 +399,8 @@ func (s *scenario) sleepWhileThrottled() {
 	s.sleep(5 * time.Second)
 }
 
-// selectThrottledSibling returns nodes[1:2], after swapping the first two nodes half of the time, so that either can be the leader.
+// selectThrottledSibling returns nodes[1:2], after swapping the first two nodes half of the time, so that either can
+// be the leader.
 func (s *scenario) selectThrottledSibling() []trace.Node {
 	if s.random.IntN(2) == 0 {
 		s.nodes[0], s.nodes[1] = s.nodes[1], s.nodes[0]
@@ -403,7 +415,8 @@ func (s *scenario) wipeDisk() error {
 	return os.RemoveAll(s.getDataDirectory())
 }
 
-// takeSnapshot copies the data directory of the suspended node, lets it run on, and returns the step that restores the copy.
+// takeSnapshot copies the data directory of the suspended node, lets it run on, and returns the step that restores the
+// copy.
 func (s *scenario) takeSnapshot() func() error {
 	directory := s.getDataDirectory()
 	s.signal(s.nodes[:1], syscall.SIGSTOP)

@@ -50,7 +50,8 @@ func (c *Client) post(
 	return p.jsonClient.Do(request)
 }
 
-// call makes one unary call and returns its error code, or "" after decoding the answer into response, which may be nil.
+// call makes one unary call and returns its error code, or "" after decoding the answer into response, which may be
+// nil.
 func (c *Client) call(ctx context.Context, event trace.Event, request, response any) string {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -93,7 +94,8 @@ func (c *Client) callJSON(ctx context.Context, event trace.Event) ([]byte, error
 	return nil, &failure
 }
 
-// addOutcome records event with the code of err, and returns that code. The node's echo of the client's own cancellation counts as a timeout.
+// addOutcome records event with the code of err, and returns that code. The node's echo of the client's own
+// cancellation counts as a timeout.
 func (c *Client) addOutcome(ctx context.Context, event trace.Event, err error) string {
 	if err != nil {
 		failure := &callError{Code: trace.CodeTransport, Message: err.Error()}

@@ -20,7 +20,8 @@ type decision struct {
 	parties []spec.Member
 }
 
-// newDecisionRecord returns a record with a kind of its own, because a verdict whose retry is refused can lack a receipt.
+// newDecisionRecord returns a record with a kind of its own, because a verdict whose retry is refused can lack a
+// receipt.
 func (a *actor) newDecisionRecord() trace.Record {
 	record := a.newPlainRecord(32)
 	record.Kind += "/decision"

@@ -43,7 +43,8 @@ func (w *Workload) PrepareEquivocation(ctx context.Context) *Equivocation {
 }
 
 // AppendBranch runs while the dishonest member is linked to organization alone. On an even organization's branch it
-// approves and commits everything, and on the others it rejects and cancels. The organization then builds on the branch.
+// approves and commits everything, and on the others it rejects and cancels. The organization then builds on the
+// branch.
 func (e *Equivocation) AppendBranch(ctx context.Context, organization int) {
 	client, a := e.dishonest.Client, e.honest[organization]
 	for isReady := false; !isReady && Sleep(ctx, 2*retryInterval); {

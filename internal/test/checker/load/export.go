@@ -19,7 +19,8 @@ import (
 
 const maxExportedBlocks = 300
 
-// exportBundle exports an interval of the own chain, an own decision, or a proposal that has verdicts, with random parts.
+// exportBundle exports an interval of the own chain, an own decision, or a proposal that has verdicts, with random
+// parts.
 func (a *actor) exportBundle(ctx context.Context) {
 	id, ok := a.selectID(a.acknowledged, a.organization)
 	if !ok {
@@ -44,7 +45,8 @@ func (a *actor) exportBundle(ctx context.Context) {
 	a.Client.export(ctx, a.newEvent("Export").Node, export)
 }
 
-// export runs "lace export" against one node, records it as a call whose response is the bundle, and returns its error code.
+// export runs "lace export" against one node, records it as a call whose response is the bundle, and returns its error
+// code.
 func (c *Client) export(ctx context.Context, node trace.Node, export trace.Export) string {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -86,7 +88,10 @@ func (c *Client) runExportCommand(ctx context.Context, node trace.Node, export t
 		)
 	}
 	var parts []string
-	for name, isOpened := range map[string]bool{"metadata": export.Parts.Metadata, "terms": export.Parts.Terms, "payload": export.Parts.Payload} {
+	selection := map[string]bool{
+		"metadata": export.Parts.Metadata, "terms": export.Parts.Terms, "payload": export.Parts.Payload,
+	}
+	for name, isOpened := range selection {
 		if isOpened {
 			parts = append(parts, name)
 		}
@@ -102,7 +107,8 @@ func (c *Client) runExportCommand(ctx context.Context, node trace.Node, export t
 
 var commandErrorPattern = regexp.MustCompile(`^\{"error":"([a-z_]+): `)
 
-// parseCommandError takes the API's error code from the standard error of a failed command. err is nil if its output was not JSON.
+// parseCommandError takes the API's error code from the standard error of a failed command. err is nil if its output
+// was not JSON.
 func parseCommandError(err error) error {
 	var exit *exec.ExitError
 	if !errors.As(err, &exit) {

@@ -10,7 +10,8 @@ import (
 	"github.com/salvora/blocklace/internal/test/checker/trace"
 )
 
-// recordCodes runs calls against a server that gives every gRPC call the same body and status, and returns the codes in the trace.
+// recordCodes runs calls against a server that gives every gRPC call the same body and status, and returns the codes
+// in the trace.
 func recordCodes(t *testing.T, body []byte, status string, calls func(*actor)) (codes []string) {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		_, _ = writer.Write(body)

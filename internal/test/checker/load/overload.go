@@ -21,11 +21,13 @@ const (
 	overloadTransferCount   = 48 // Of 1 MiB or more each.
 	overloadConnectionCount = 1100
 	maxPayloadSize          = 4 << 20
-	// overloadTimeout is the time in which the node must end stalled calls for a waiting one. Its stall timeouts are up to 5 s.
+	// overloadTimeout is the time in which the node must end stalled calls for a waiting one. Its stall timeouts are up
+	// to 5 s.
 	overloadTimeout = 30 * time.Second
 )
 
-// OverloadCalls holds too many streams, stalled uploads and unread responses open at node, and records what it still serves.
+// OverloadCalls holds too many streams, stalled uploads and unread responses open at node, and records what it still
+// serves.
 func (w *Workload) OverloadCalls(ctx context.Context, node trace.Node) {
 	ctx, cancel := context.WithTimeout(ctx, 2*overloadTimeout)
 	defer cancel()

@@ -36,7 +36,7 @@ type Workload struct {
 	proposals       []trace.Proposal       // Those on which a verdict was attempted.
 	answered        [][]trace.Proposal     // The same, by the answering organization.
 	decisions       []decision             // Proposals with a rule.
-	decisionRecords [][]spec.ID            // By organization: their acknowledged records, which only their own clients erase.
+	decisionRecords [][]spec.ID            // By organization: their acknowledged records.
 	replays         [][]trace.Record       // By organization: acknowledged requests that the audit repeats.
 	erased          map[spec.ID]bool       // Records for which a valid erasure was sent.
 	secrets         map[spec.Hash]spec.ID  // Salts and content prefixes, with their record.
@@ -142,7 +142,8 @@ func (a *actor) newEvent(method string) trace.Event {
 	return trace.Event{Method: method, Node: node, GRPC: a.random.IntN(2) == 0}
 }
 
-// selectID returns an element of lists[organization]: half of the time one of the last few, which are the most likely to race.
+// selectID returns an element of lists[organization]: half of the time one of the last few, which are the most likely
+// to race.
 func (a *actor) selectID(lists [][]spec.ID, organization int) (spec.ID, bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -16,7 +16,8 @@ import (
 // On average, one operation in four appends a batch of 2 to 8 records.
 const meanRecordsPerOperation = 2
 
-// backlogTimeout ends a backlog that the nodes do not accept. The check then finds records that were never acknowledged.
+// backlogTimeout ends a backlog that the nodes do not accept. The check then finds records that were never
+// acknowledged.
 const backlogTimeout = 10 * time.Minute
 
 var allParts = &trace.Parts{Metadata: true, Terms: true, Payload: true}
@@ -105,8 +106,8 @@ func (a *actor) appendRecords(ctx context.Context) {
 	}
 }
 
-// appendAtNode appends a record without references, whose payload is padded with zeros to payloadSize, at the node with index.
-// Unlike appendRecords, it never waits for another node's failure or for a referenced block.
+// appendAtNode appends a record without references, whose payload is padded with zeros to payloadSize, at the node
+// with index. Unlike appendRecords, it never waits for another node's failure or for a referenced block.
 func (a *actor) appendAtNode(ctx context.Context, index, payloadSize int) (spec.ID, bool) {
 	event, record := a.newEvent("Append"), a.newPlainRecord(32)
 	event.Node.Index, record.Payload = index, append(record.Payload, make([]byte, payloadSize-len(record.Payload))...)
@@ -174,7 +175,8 @@ func (a *actor) addResults(batch trace.Batch, response trace.BatchResults) (rema
 	return remaining
 }
 
-// streamBatches pipelines batches on one StreamAppend and records each as a call. It then repeats the rest with BatchAppend.
+// streamBatches pipelines batches on one StreamAppend and records each as a call. It then repeats the rest with
+// BatchAppend.
 func (a *actor) streamBatches(ctx context.Context, batches []trace.Batch) {
 	event := a.newEvent("StreamAppend")
 	event.GRPC, event.Start = true, a.Client.Trace.Now()

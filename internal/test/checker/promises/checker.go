@@ -232,7 +232,8 @@ var expectedCodes = map[string][]string{
 	"Erase":          {"failed_precondition"},
 }
 
-// dispatch decodes the request and the response of event, and passes them to handle. The response of a failed call is zero.
+// dispatch decodes the request and the response of event, and passes them to handle. The response of a failed call is
+// zero.
 func dispatch[Request, Response any](event trace.Event, handle func(call, trace.Event, Request, Response) error) error {
 	var request Request
 	var response Response

@@ -131,7 +131,8 @@ func editExportRequest(edit func(*trace.Export)) func(*fixture) {
 func eraseExportedRecord(f *fixture) {
 	event := *f.findLast("Export", "interval")
 	disclosures := decode[spec.Bundle](f, event.Response).Disclosures
-	opened := disclosures[slices.IndexFunc(disclosures, func(disclosure spec.Disclosure) bool { return disclosure.Payload != nil })]
+	hasPayload := func(disclosure spec.Disclosure) bool { return disclosure.Payload != nil }
+	opened := disclosures[slices.IndexFunc(disclosures, hasPayload)]
 	f.insert(
 		trace.Event{Method: "Erase", Node: event.Node, Request: trace.Encode(trace.Erasure{IDs: []spec.ID{opened.Block}})},
 		0,

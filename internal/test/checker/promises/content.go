@@ -286,7 +286,8 @@ func (c *checker) listKeptSecrets(limit time.Duration) map[spec.Member]map[spec.
 	return kept
 }
 
-// checkRecords checks the final state of each acknowledged record: readable at all three nodes, and on the right disks only.
+// checkRecords checks the final state of each acknowledged record: readable at all three nodes, and on the right disks
+// only.
 func (c *checker) checkRecords() {
 	tagPositions := map[spec.Hash]position{}
 	for at, header := range c.headers {

@@ -109,7 +109,8 @@ func (c *checker) checkReplicated(at call, id spec.ID) {
 	c.assert(Exports, !isCutOff || mayHaveOtherPeer, "%s has %s, which no other organization can hold", at, id)
 }
 
-// checkExportedRecords checks that a bundle opens exactly parts of the claimed own records, except what it proves to be erased.
+// checkExportedRecords checks that a bundle opens exactly parts of the claimed own records, except what it proves to
+// be erased.
 func (c *checker) checkExportedRecords(
 	at call,
 	parts trace.Parts,

@@ -246,7 +246,8 @@ func (c *checker) addHeads(at call, previous sequences, changed []spec.ID) seque
 	return heads
 }
 
-// checkDelay measures for how long the node of at and a node that exposes missing have both been answering and connected.
+// checkDelay measures for how long the node of at and a node that exposes missing have both been answering and
+// connected.
 func (c *checker) checkDelay(at call, missing position) {
 	var delay time.Duration
 	var source trace.Node
@@ -355,7 +356,8 @@ func (s *session) selectsCreator(creator spec.Member) bool {
 	return len(s.filter.Creators) == 0 || slices.Contains(s.filter.Creators, creator)
 }
 
-// checkSessions checks that each cursor, and a full listing of each node, reached everything from before the end of the load.
+// checkSessions checks that each cursor, and a full listing of each node, reached everything from before the end of
+// the load.
 func (c *checker) checkSessions() {
 	for organization := range c.setup.Members {
 		for _, node := range listNodes(organization) {

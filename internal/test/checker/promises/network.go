@@ -101,7 +101,8 @@ func (c *checker) addHostStall(event trace.Event) {
 	c.report.MaxHostStalls[event.Message] = max(c.report.MaxHostStalls[event.Message], event.End-event.Start)
 }
 
-// hostStalls describes, in the message of a violation, the stalls of the checker's host between start and end. They excuse nothing.
+// hostStalls describes, in the message of a violation, the stalls of the checker's host between start and end. They
+// excuse nothing.
 type hostStalls struct {
 	checker    *checker
 	start, end time.Duration

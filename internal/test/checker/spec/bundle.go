@@ -32,7 +32,8 @@ type Bundle struct {
 	Lost         []ID         `json:"lost,omitempty"`
 }
 
-// VerifyBundle applies the steps in docs/format.md. It returns the attested blocks, and those among them that the claim covers.
+// VerifyBundle applies the steps in docs/format.md. It returns the attested blocks, and those among them that the
+// claim covers.
 func (n *Network) VerifyBundle(bundle *Bundle) (attested map[ID]*Header, claimed []ID, err error) {
 	if bundle.Format != "lace-bundle/1" || bundle.Network != n.ID || (bundle.Decision == nil) == (bundle.Interval == nil) {
 		return nil, nil, errors.New("bundle has another format or network, or not exactly one claim")

@@ -1,4 +1,5 @@
-// Package trace defines the record of a check: every request, response and fault, as JSON Lines compressed with Zstandard.
+// Package trace defines the record of a check: every request, response and fault, as JSON Lines compressed with
+// Zstandard.
 package trace
 
 import (
@@ -86,7 +87,7 @@ const CodeTransport = "transport"
 type Event struct {
 	Method   string          `json:"method"`
 	Node     Node            `json:"node"`
-	GRPC     bool            `json:"grpc,omitempty"`    // The call used gRPC. Request and Response are then the JSON forms of its messages.
+	GRPC     bool            `json:"grpc,omitempty"`    // Request and Response are JSON even so.
 	Session  string          `json:"session,omitempty"` // Calls that pass one cursor along.
 	Start    time.Duration   `json:"start"`             // Monotonic time since the trace began.
 	End      time.Duration   `json:"end"`
@@ -114,7 +115,8 @@ type Setup struct {
 	MaxAppendGap time.Duration `json:"max_append_gap"`
 }
 
-// DiskScan lists the secrets that occur in a node's files. A secret is a salt or the first 32 bytes of terms or a payload.
+// DiskScan lists the secrets that occur in a node's files. A secret is a salt or the first 32 bytes of terms or a
+// payload.
 type DiskScan struct {
 	Found []spec.Hash `json:"found"`
 }
