@@ -1,4 +1,4 @@
-// Package refindex finds the stored blocks that carry a 32-byte key, such as those that reference a given block.
+// Package refindex finds the stored blocks that carry a 16-byte key, such as those that reference a given block.
 //
 // An index follows the durable log off the path of incoming blocks. It is a log-structured merge table, and is rebuilt
 // from the log if any of its files is lost or corrupt.

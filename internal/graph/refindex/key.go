@@ -7,7 +7,7 @@ import (
 )
 
 // Key is what blocks are looked up by. Shared prefixes and trailing zeros take no space.
-type Key [32]byte
+type Key [16]byte
 
 // compare works on words, because a call of bytes.Compare takes several times as long for a key.
 func (k *Key) compare(other *Key) int {

@@ -40,13 +40,31 @@ type table struct {
 	savedMainSources block.Frontier
 	// pending holds the later entries by ordinal, up to nextOrdinal. Queries are rare next to
 	// additions, so they search it linearly.
-	pending     []entry
+	pending []pendingEntry
+	// forkHashes has the source hashes of the pending entries that have one, by ordinal.
+	forkHashes  map[uint64]block.Hash
 	nextOrdinal uint64
+	// sorted is a buffer of save.
+	sorted []pendingEntry
+}
+
+// pendingEntry is an entry without its source's hash, which few have. Sorting moves half the bytes.
+type pendingEntry struct {
+	key      Key
+	ordinal  uint64
+	creator  block.MemberID
+	sequence uint64
+}
+
+func (t *table) expand(dst *entry, pending *pendingEntry) {
+	dst.key, dst.ordinal = pending.key, pending.ordinal
+	dst.source = block.ID{Creator: pending.creator, Sequence: pending.sequence, Hash: t.forkHashes[pending.ordinal]}
 }
 
 // openTable opens the table in directory, and deletes the files that its checkpoint omits.
 func openTable(fileSystem vfs.FS, path string) (*table, error) {
 	t := &table{directory: directory{fileSystem, path, rand.Uint64()}, mainSources: map[block.MemberID]block.ID{}}
+	t.forkHashes = map[uint64]block.Hash{}
 	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
@@ -126,7 +144,10 @@ func (t *table) close() (err error) {
 }
 
 func (t *table) add(key Key, source block.ID) {
-	t.pending = append(t.pending, entry{key, t.nextOrdinal, source})
+	if source.Hash != (block.Hash{}) {
+		t.forkHashes[t.nextOrdinal] = source.Hash
+	}
+	t.pending = append(t.pending, pendingEntry{key, t.nextOrdinal, source.Creator, source.Sequence})
 	t.nextOrdinal++
 }
 
@@ -147,8 +168,11 @@ func (t *table) save(heads block.Frontier) error {
 		return t.writeCheckpoint(t.files, heads, t.savedMainSources)
 	}
 	file, err := t.directory.createSortedFile(t.getSavedCount(), t.nextOrdinal, func(yield func(*entry, error) bool) {
-		for _, index := range sortEntries(t.pending) {
-			if !yield(&t.pending[index], nil) {
+		var next entry
+		t.sorted = sortEntries(t.sorted, t.pending)
+		for index := range t.sorted {
+			t.expand(&next, &t.sorted[index])
+			if !yield(&next, nil) {
 				return
 			}
 		}
@@ -161,16 +185,12 @@ func (t *table) save(heads block.Frontier) error {
 		return errors.Join(err, file.file.Close())
 	}
 	t.pending = t.pending[:0]
+	clear(t.forkHashes)
 	return nil
 }
 
-// sortEntries returns the indexes of entries, which have ascending ordinals, in the order of a sorted file.
-func sortEntries(entries []entry) []int {
-	// Sorting copies of the first two words avoids a cache miss per comparison.
-	type prefix struct {
-		high, low uint64
-		index     int
-	}
+// sortEntries returns entries in the order of a sorted file, in the memory of buffer if that suffices.
+func sortEntries(buffer, entries []pendingEntry) []pendingEntry {
 	// One counting pass by the leading bits, which are those of a creator, leaves a few dozen entries per sort.
 	const bucketBits = 11
 	var ends [1 << bucketBits]int32
@@ -181,32 +201,23 @@ func sortEntries(entries []entry) []int {
 	for bucket, count := range ends {
 		ends[bucket], total = total, total+count
 	}
-	prefixes := make([]prefix, len(entries))
+	sorted := slices.Grow(buffer[:0], len(entries))[:len(entries)]
 	for index := range entries {
-		key := &entries[index].key
-		end := &ends[key.getWord(0)>>(64-bucketBits)]
-		prefixes[*end] = prefix{key.getWord(0), key.getWord(wordBytes), index}
+		end := &ends[entries[index].key.getWord(0)>>(64-bucketBits)]
+		sorted[*end] = entries[index]
 		*end++
-	}
-	compare := func(a, b prefix) int {
-		switch {
-		case a.high != b.high:
-			return cmp.Compare(a.high, b.high)
-		case a.low != b.low:
-			return cmp.Compare(a.low, b.low)
-		}
-		return cmp.Or(entries[a.index].key.compare(&entries[b.index].key), a.index-b.index)
 	}
 	start := int32(0)
 	for _, end := range ends {
-		slices.SortFunc(prefixes[start:end], compare)
+		slices.SortFunc(sorted[start:end], func(a, b pendingEntry) int {
+			if order := a.key.compare(&b.key); order != 0 {
+				return order
+			}
+			return cmp.Compare(a.ordinal, b.ordinal)
+		})
 		start = end
 	}
-	indexes := make([]int, len(entries))
-	for position := range prefixes {
-		indexes[position] = prefixes[position].index
-	}
-	return indexes
+	return sorted
 }
 
 // selectMerge returns the newest files if they should be merged. Merging whenever a file is small
@@ -255,8 +266,10 @@ func (t *table) visit(low *entry, high *Key, visit func(*entry) bool) error {
 	}
 	savedCount := t.getSavedCount()
 	for index := max(low.ordinal, savedCount); index < t.nextOrdinal && continues; index++ {
-		if e := &t.pending[index-savedCount]; !e.precedes(low) && e.key.compare(high) <= 0 {
-			continues = visit(e)
+		if pending := &t.pending[index-savedCount]; pending.key.compare(&low.key) >= 0 && pending.key.compare(high) <= 0 {
+			var found entry
+			t.expand(&found, pending)
+			continues = visit(&found)
 		}
 	}
 	return nil

@@ -92,7 +92,9 @@ func (t *table) visitKeys(keys []Key, firstOrdinal uint64, visit func(*entry) bo
 	for ordinal := max(firstOrdinal, savedCount); ordinal < t.nextOrdinal; ordinal++ {
 		if e := &t.pending[ordinal-savedCount]; hasByte[e.key[filterIndex]] {
 			if _, isFound := slices.BinarySearchFunc(keys, e.key, func(a, b Key) int { return a.compare(&b) }); isFound {
-				visit(e)
+				var found entry
+				t.expand(&found, e)
+				visit(&found)
 			}
 		}
 	}
