@@ -43,14 +43,15 @@ type compaction struct {
 }
 
 // Compact does the next few milliseconds of work to shrink sealed segments of short ranges, and reports whether there
-// may be more. It packs only segments that were stored before packBefore. Calls must not overlap.
-func (s *Store) Compact(settings roster.Settings, packBefore time.Time) (hasMore bool, err error) {
-	return s.compactor.step(settings, packBefore)
+// may be more. It merges only segments that were stored before mergeBefore, and packs only those before packBefore.
+// Calls must not overlap.
+func (s *Store) Compact(settings roster.Settings, mergeBefore, packBefore time.Time) (hasMore bool, err error) {
+	return s.compactor.step(settings, mergeBefore, packBefore)
 }
 
-func (x *compactor) step(settings roster.Settings, packBefore time.Time) (hasMore bool, err error) {
+func (x *compactor) step(settings roster.Settings, mergeBefore, packBefore time.Time) (hasMore bool, err error) {
 	if x.current == nil {
-		hasMore, err = x.startCompaction(packBefore.UnixNano())
+		hasMore, err = x.startCompaction(mergeBefore.UnixNano(), packBefore.UnixNano())
 	} else {
 		hasMore, err = true, x.continueCompaction(settings)
 	}
@@ -71,15 +72,17 @@ type compactor struct {
 	mergedThrough, packedThrough uint32
 	// nextStoredAt is the time of the segment after packedThrough, if known.
 	nextStoredAt int64
+	// deferredStoredAt is the time of the last segment that was too young to merge.
+	deferredStoredAt int64
 }
 
 // startCompaction examines the next segment, and sets current if it needs work.
-func (x *compactor) startCompaction(packBefore int64) (hasMore bool, err error) {
+func (x *compactor) startCompaction(mergeBefore, packBefore int64) (hasMore bool, err error) {
 	number := x.mergedThrough + 1
 	if x.packedThrough < x.mergedThrough && x.nextStoredAt < packBefore {
 		number = x.packedThrough + 1
 	}
-	if !x.mayCompact(number) {
+	if number > x.mergedThrough && x.deferredStoredAt >= mergeBefore || !x.mayCompact(number) {
 		return false, nil
 	}
 	c := &compaction{offset: fileHeaderBytes, merged: newSegment(number)}
@@ -88,6 +91,10 @@ func (x *compactor) startCompaction(packBefore int64) (hasMore bool, err error) 
 	for i := range spans {
 		storedAt, c.blockCount = max(storedAt, spans[i].storedAt), c.blockCount+int(spans[i].count)
 		hasForks = hasForks || x.store.Committed().HasForks(spans[i].creator)
+	}
+	if number > x.mergedThrough && storedAt >= mergeBefore {
+		x.deferredStoredAt = storedAt
+		return false, nil
 	}
 	c.mayPack, x.mergedThrough = storedAt < packBefore, max(x.mergedThrough, number)
 	if number == x.packedThrough+1 {

@@ -24,7 +24,7 @@ func compactAll(t testing.TB, store *Store) {
 			t.Fatal("segment 2 was packed before its time")
 		}
 		for hasMore := true; hasMore; {
-			hasMore = must(store.Compact(network.Roster.Settings(), packBefore))
+			hasMore = must(store.Compact(network.Roster.Settings(), time.Unix(4_000_000_000, 0), packBefore))
 		}
 	}
 }
@@ -107,6 +107,21 @@ func TestCompactedSegmentIsSmallAndKeepsBlocksAndTimes(t *testing.T) {
 				t.Error("the blocks or their stored times have changed")
 			}
 		})
+	}
+}
+
+func TestMergingWaitsUntilASegmentIsOldEnough(t *testing.T) {
+	store := openStore(t, simdisk.New(0).FS(), 1<<20)
+	appendTraffic(t, store, 1, 1)
+	sealSmallSegments(t, store)
+	storedAt := time.Unix(0, must(store.files.readSpans(1))[0].storedAt)
+	for _, age := range []time.Duration{-time.Hour, -time.Hour, time.Hour} {
+		for hasMore := true; hasMore; {
+			hasMore = must(store.Compact(network.Roster.Settings(), storedAt.Add(age), time.Unix(0, 0)))
+		}
+		if count := store.Durable().CountRewrites(); (count > 0) != (age > 0) {
+			t.Errorf("%d segments are rewritten with mergeBefore %v after the first block", count, age)
+		}
 	}
 }
 

@@ -24,6 +24,10 @@ const (
 	scrubJobPause = 40 * time.Millisecond
 	// packAge keeps what a member misses in a day's absence unpacked, because serving a pack takes twice the CPU.
 	packAge = 48 * time.Hour
+	// From busyBlocksPerSecond, half the peak, merging waits for a quieter hour, but at most for maxMergeDelay. At peak
+	// it would write the log twice and take 0.04 core, and waiting takes at most about 8 GB.
+	busyBlocksPerSecond = 22_500
+	maxMergeDelay       = 4 * time.Hour
 
 	// A repair has up to maxRestoreRequestCount requests open, for about maxRequestedBytes of replies, which a link
 	// queues without counting as full.
@@ -80,9 +84,13 @@ type pendingRequest struct {
 func (r *restorer) compact() {
 	var hasMore bool
 	var err error
-	settings, packBefore := r.registry.State().Roster.Settings(), r.loop.Now().Add(-packAge)
+	settings, now := r.registry.State().Roster.Settings(), r.loop.Now()
+	mergeBefore := now
+	if r.table.GetMeshRate() >= busyBlocksPerSecond || r.isOverloaded() {
+		mergeBefore = now.Add(-maxMergeDelay)
+	}
 	r.isCompacting = true
-	r.loop.Offload(func() { hasMore, err = r.store.Compact(settings, packBefore) }, func() {
+	r.loop.Offload(func() { hasMore, err = r.store.Compact(settings, mergeBefore, now.Add(-packAge)) }, func() {
 		if err != nil {
 			r.logger.Error("compacting the block store failed", "error", err)
 		}
