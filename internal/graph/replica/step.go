@@ -124,7 +124,10 @@ func (r *Replica) runMaintenance(now time.Time) {
 	r.table.SetOwnDelay(r.pacing.getRouteDelay(), isLagging)
 	r.table.SelectParents(now)
 	r.pacing.setActiveCreators(r.table.CountActiveCreators())
-	r.pacing.isCatchingUp.Store(isLagging || r.table.HasBacklog())
+	// A congested organization's packs pass along a chain. Its later nodes lag by design, and must keep the leadership:
+	// the first node's link has no room for the own chain's replication.
+	isInChain := isSiblingFetching && r.table.IsCongested(now)
+	r.pacing.isCatchingUp.Store(isLagging && !isInChain || r.table.HasBacklog())
 	r.tips.advance(r.options.Store.Durable(), r.quotas.GetTipLimit, r.table.GetMeshRate(), now)
 	r.updateStall(now)
 	r.publishStatus(now)
