@@ -19,7 +19,7 @@ func TestRunnerRunsEachTimerWhenItIsDue(t *testing.T) {
 			runner.PostAfter(delay, record)
 		}
 		runner.PostAfter(20, func() { runner.PostAfter(5, record) })
-		time.Sleep(100)
+		time.Sleep(100 * time.Nanosecond)
 		runner.Stop()
 		if expected := []time.Duration{0, 10, 10, 20, 25, 30}; !slices.Equal(runTimes, expected) {
 			t.Errorf("the timers ran at %v, expected %v", runTimes, expected)
