@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -79,4 +80,23 @@ func BenchmarkFrontierAndScanBesideForks(b *testing.B) {
 			}
 		})
 	}
+}
+
+func BenchmarkOpenBesideForks(b *testing.B) {
+	const forkCount = 500_000
+	store, fileSystem := openStoreWithImportedForks(b, forkCount, 0)
+	requireNoError(b, store.Close())
+	measureHeap := func() float64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return float64(stats.HeapAlloc)
+	}
+	before := measureHeap()
+	for b.Loop() {
+		store = must(Open(Options{FS: fileSystem, Directory: store.files.directory, NetworkID: network.ID}))
+		requireNoError(b, store.Close())
+	}
+	b.ReportMetric((measureHeap()-before)/forkCount, "B/fork")
+	runtime.KeepAlive(store)
 }

@@ -209,7 +209,7 @@ func (g *graph) canApplyAll(descriptors []descriptor) bool {
 	if first := &descriptors[0]; first.flags&flagStartDigest != 0 && first.startDigest != g.digest {
 		return false
 	}
-	lastSequences, branchCounts := map[branchKey]uint64{}, map[block.MemberID]uint32{}
+	lastSequences, branchCounts := make(map[branchKey]uint64, len(descriptors)), map[block.MemberID]uint32{}
 	for i := range descriptors {
 		d := &descriptors[i]
 		key, owner := branchKey{d.creator, d.branch}, g.chains[d.creator]

@@ -91,7 +91,7 @@ func (d *descriptor) decode(data []byte, segmentNumber uint32) int {
 	if len(data) < descriptorPrefixBytes+checksumBytes {
 		return 0
 	}
-	fieldBytes := int(binary.LittleEndian.Uint32(data) & (1<<24 - 1))
+	fieldBytes := getFieldBytes(data)
 	length := descriptorPrefixBytes + fieldBytes + checksumBytes
 	// Only forks and credentials make a descriptor long.
 	flags := recordFlags(data[descriptorPrefixBytes])
@@ -144,12 +144,23 @@ func isPlausibleDescriptor(data []byte) bool {
 		varints[i], rest = value, rest[size:]
 	}
 	blockCount, recordBytes := varints[1], varints[3]
-	fieldBytes := uint64(binary.LittleEndian.Uint32(data) & (1<<24 - 1))
+	fieldBytes := uint64(getFieldBytes(data))
 	// Per block, only a hash and a key change's sequence are not in the record.
 	const blockBytes = uint64(len(block.Hash{}) + binary.MaxVarintLen64)
 	return blockCount <= block.MaxRangeBlocks && recordBytes <= maxRecordBytes &&
 		fieldBytes <= maxCorrectedBytes+recordBytes+blockCount*blockBytes
 }
+
+// countDescriptors returns the number of descriptors in intact data.
+func countDescriptors(data []byte) (count int) {
+	for ; len(data) > descriptorPrefixBytes; count++ {
+		length := descriptorPrefixBytes + getFieldBytes(data) + checksumBytes
+		data = data[min(length, len(data)):]
+	}
+	return count
+}
+
+func getFieldBytes(data []byte) int { return int(binary.LittleEndian.Uint32(data) & (1<<24 - 1)) }
 
 // decodeCorrected is decode for a descriptor with one flipped bit. CRC-32C has
 // a Hamming distance of at least 6 at these lengths, so the correction is unique.

@@ -74,6 +74,7 @@ func (f *fileSet) readSpans(number uint32) ([]descriptor, error) {
 	var spans []descriptor
 	data, err := f.readManifest(number)
 	if err == nil {
+		spans = make([]descriptor, 0, countDescriptors(data[manifestSpansOffset:]))
 		for reader := (journalReader{data: data[manifestSpansOffset:], segmentNumber: number}); reader.readNext(); {
 			spans = append(spans, reader.current)
 		}

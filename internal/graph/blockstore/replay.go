@@ -131,11 +131,14 @@ func (f *fileSet) loadGraph(number uint32) (g *graph, loadedThrough uint32, err 
 		g = newGraph(f.networkID)
 	}
 	for ; loadedThrough < number; loadedThrough++ {
-		applied, err := f.applyManifest(loadedThrough+1, g)
+		spans, err := f.readSpans(loadedThrough + 1)
 		if err != nil {
 			return nil, 0, err
 		}
-		if applied != nil {
+		if len(spans) > 0 && g.canApplyAll(spans) {
+			for i := range spans {
+				g.apply(&spans[i], loadedThrough+1)
+			}
 			continue
 		}
 		replayed, err := f.replaySegment(loadedThrough+1, g, nil, true)
