@@ -52,7 +52,7 @@ type keyBatch struct {
 	sequences map[KeyDigest]uint64
 }
 
-// keyGeneration is one hash table of the series.
+// keyGeneration is one hash table of the series. Its slotCount is a power of 2.
 type keyGeneration struct{ firstSlot, slotCount, firstOrdinal uint64 }
 
 // firstKeyGeneration is small so that a short chain has a small file.
@@ -86,7 +86,7 @@ func getWrittenSlotEnd(keyCount uint64) uint64 {
 
 // getRun returns the first slot of the run that a probe for digest reads at distance.
 func (g keyGeneration) getRun(digest KeyDigest, distance uint64) uint64 {
-	return g.firstSlot + (binary.LittleEndian.Uint64(digest[:])/probeSlots*probeSlots+distance)%g.slotCount
+	return g.firstSlot + (binary.LittleEndian.Uint64(digest[:])/probeSlots*probeSlots+distance)&(g.slotCount-1)
 }
 
 // getFilterBits includes bit 0, which marks a filter as known.

@@ -9,11 +9,12 @@ import (
 )
 
 const (
-	// The file grows by an eighth of its size within these bounds, filled with
-	// zeros. An fdatasync inside written extents needs no file system journal
-	// commit. See journal/own-chain-log.md.
-	minGrowthBytes = 16 << 10
-	maxGrowthBytes = 1 << 20
+	// The file grows in steps that are filled with zeros, because an fdatasync inside written extents needs no file
+	// system journal commit. All three nodes take a step in the same round, so it is kept short: writesPerGrowth
+	// writes like the current one, within these bounds. See journal/own-chain-log.md and journal/append-rounds.md.
+	writesPerGrowth = 16
+	minGrowthBytes  = 64 << 10
+	maxGrowthBytes  = 1 << 20
 	// largeWriteBytes is the size from which a write amortizes its own journal
 	// commit, so that zero-filling ahead would only double the bytes written.
 	largeWriteBytes = 64 << 10
@@ -142,7 +143,8 @@ func (l *Log) BeginWrite(committedOffset int64) *Write {
 		write.truncation = overwrite{offset: write.framesOffset, length: l.truncatedEnd - write.framesOffset}
 	}
 	if l.endOffset > l.fileBytes && len(l.frames) < largeWriteBytes {
-		write.growth = overwrite{offset: l.endOffset, length: min(max(l.endOffset/8, minGrowthBytes), maxGrowthBytes)}
+		length := min(max(writesPerGrowth*len(l.frames), minGrowthBytes), maxGrowthBytes)
+		write.growth = overwrite{offset: l.endOffset, length: int64(length)}
 	}
 	l.fileBytes = max(l.fileBytes, l.endOffset+write.growth.length)
 	l.frames, l.spareFrames, l.truncatedEnd, l.activeWrite = l.spareFrames, nil, 0, write
