@@ -16,8 +16,9 @@ type CreateFunc func(name string, size int64) (io.Writer, error)
 // WriteBackup copies the log up to endOffset, which is committed and durable,
 // and a state file that matches. Opening the copy rebuilds the entry index. It
 // fails with ErrChecksum at a corrupt entry, where the copy would end when it is
-// opened. It is safe for concurrent use.
-func (l *Log) WriteBackup(endOffset int64, create CreateFunc) error {
+// opened. checkContent judges each entry whose content has changed since it was
+// written. It is safe for concurrent use.
+func (l *Log) WriteBackup(endOffset int64, create CreateFunc, checkContent func(command, content []byte) error) error {
 	initial := state{generation: 1, protectedOffset: endOffset}
 	stateData := stateLayout.EncodeFile(initial.generation, 1+initial.generation%2, initial.encode(l.identity))
 	writer, err := create(stateFileName, int64(len(stateData)))
@@ -28,7 +29,7 @@ func (l *Log) WriteBackup(endOffset int64, create CreateFunc) error {
 		writer, err = create(logFileName, endOffset)
 	}
 	if err == nil {
-		err = l.copyFrames(writer, endOffset)
+		err = l.copyFrames(writer, endOffset, checkContent)
 	}
 	if err != nil {
 		return fmt.Errorf("back up the own chain: %w", err)
@@ -36,10 +37,16 @@ func (l *Log) WriteBackup(endOffset int64, create CreateFunc) error {
 	return nil
 }
 
-func (l *Log) copyFrames(writer io.Writer, endOffset int64) error {
+func (l *Log) copyFrames(writer io.Writer, endOffset int64, checkContent func(command, content []byte) error) error {
 	buffered := bufio.NewWriterSize(writer, scanBufferBytes)
 	scanner := newScanner(l.file, 0, 0, endOffset, endOffset)
 	for scanner.scanFrame() {
+		if !hasIntactContent(scanner.frame, int(scanner.location.prefix.Length)) {
+			command, content, _ := SplitData(getFrameData(scanner.frame)) // The scanner has split it once.
+			if err := checkContent(command, content); err != nil {
+				return fmt.Errorf("entry %d: %w", scanner.index, err)
+			}
+		}
 		if _, err := buffered.Write(scanner.frame); err != nil {
 			return err
 		}

@@ -157,17 +157,24 @@ func TestBarredMemberReadsAndErasesWithoutPeersOrBlocks(t *testing.T) {
 }
 
 func TestBackupOfACorruptEntryFailsAndStartsItsRepair(t *testing.T) {
-	c := startCluster(t, 1)
-	ids := c.nodes[0].appendRecords(3)
-	c.clock.RunFor(time.Minute) // The scrub now rests.
-	damaged := c.nodes[1]
-	salt := testnetwork.Must(damaged.readContent(ids[0])).Record.Metadata.Salt
-	damaged.disk.ZeroRange(logPath, bytes.Index(damaged.readLog(), salt[:]), len(salt))
-	backup := testnetwork.Must(waitForValue(c, damaged.Backup))
-	err := backup.WriteFiles(func(string, int64) (io.Writer, error) { return io.Discard, nil })
-	c.checkError(err, raftlog.ErrChecksum)
-	c.clock.RunFor(time.Second)
-	if !bytes.Contains(damaged.takeBackup()["log"].Bytes(), salt[:]) {
-		t.Fatal("the next backup lacks the repaired bytes")
+	for name, selectBytes := range map[string]func(*block.Record) []byte{
+		"item":    func(record *block.Record) []byte { return record.Metadata.Salt[:] },
+		"content": func(record *block.Record) []byte { return record.Payload.Salt[:] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1)
+			ids := c.nodes[0].appendRecords(3)
+			c.clock.RunFor(time.Minute) // The scrub now rests.
+			damaged := c.nodes[1]
+			salt := selectBytes(new(testnetwork.Must(damaged.readContent(ids[0])).Record))
+			damaged.disk.ZeroRange(logPath, bytes.Index(damaged.readLog(), salt), len(salt))
+			backup := testnetwork.Must(waitForValue(c, damaged.Backup))
+			err := backup.WriteFiles(func(string, int64) (io.Writer, error) { return io.Discard, nil })
+			c.checkError(err, raftlog.ErrChecksum)
+			c.clock.RunFor(time.Second)
+			if !bytes.Contains(damaged.takeBackup()["log"].Bytes(), salt) {
+				t.Fatal("the next backup lacks the repaired bytes")
+			}
+		})
 	}
 }

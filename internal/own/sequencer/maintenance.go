@@ -143,7 +143,7 @@ func (m *maintainer) requestPass() error {
 
 // addBackup completes request once the applied entries are durable, and their erasures have overwritten the log.
 func (m *maintainer) addBackup(request *operation, done func(*Backup, error)) {
-	backup := &Backup{Head: m.chain.Head(), log: m.chain.Log(), endOffset: m.chain.AppliedOffset()}
+	backup := &Backup{Head: m.chain.Head(), log: m.chain.Log(), write: m.chain.PrepareBackup()}
 	backup.onDamage = func() { m.executor.Post(m.requestPass) }
 	m.backups = append(m.backups, pendingBackup{
 		operation:      request,
@@ -158,10 +158,10 @@ func (m *maintainer) addBackup(request *operation, done func(*Backup, error)) {
 // Backup is a consistent state of the own chain that can be copied while the node runs.
 type Backup struct {
 	// Head is the last block in the backup.
-	Head      block.ID
-	log       *raftlog.Log
-	endOffset int64
-	onDamage  func()
+	Head     block.ID
+	log      *raftlog.Log
+	write    func(raftlog.CreateFunc) error
+	onDamage func()
 }
 
 type pendingBackup struct {
@@ -192,7 +192,7 @@ func (s *Sequencer) Backup(done func(*Backup, error)) {
 // for it. It runs on the caller's goroutine, and fails if the Sequencer is
 // closed meanwhile. A directory with only these files restores the own chain.
 func (b *Backup) WriteFiles(create func(name string, size int64) (io.Writer, error)) error {
-	err := b.log.WriteBackup(b.endOffset, create)
+	err := b.write(create)
 	if errors.Is(err, raftlog.ErrChecksum) {
 		b.onDamage()
 		return fmt.Errorf("%w; the node now repairs it from its siblings, so repeat the backup", err)
