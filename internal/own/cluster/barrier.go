@@ -24,6 +24,7 @@ type barriers struct {
 	siblings  siblings
 	consensus *consensus
 	progress  *progressExchange
+	batcher   *batcher
 
 	// queued wait for the next round, asking for the answer to the current one,
 	// and applying for their index.
@@ -63,9 +64,25 @@ func (b *barriers) advance() error {
 		b.asking, b.queued = b.queued, nil
 		b.askedTick = b.Executor.TickCount()
 		b.round++
-		b.query()
+		b.startRound()
 	}
 	return nil
+}
+
+// startRound asks the batched follower only if the other is late: a question would also flush its entries.
+func (b *barriers) startRound() {
+	batched, round := b.batcher.batchedFollower, b.round
+	if batched == nil {
+		b.query()
+		return
+	}
+	b.siblings.getOther(batched).send(&clusterwire.BarrierQuery{Round: round})
+	b.Executor.Schedule(b.batcher.getHedgeDelay(), func() error {
+		if b.round == round && len(b.asking) > 0 {
+			b.query()
+		}
+		return nil
+	})
 }
 
 func (b *barriers) query() {

@@ -152,9 +152,15 @@ func Open(options Options) (*Node, error) {
 	}
 	n.election = &election{Options: n.options, siblings: n.siblings, consensus: n.consensus, recovery: n.recovery}
 	n.progress = &progressExchange{Options: n.options, siblings: n.siblings, consensus: n.consensus}
-	n.barriers = &barriers{Options: n.options, siblings: n.siblings, consensus: n.consensus, progress: n.progress}
-	n.pacer = &pacer{executor: options.Executor}
 	n.batcher = &batcher{Options: n.options, siblings: n.siblings, consensus: n.consensus}
+	n.barriers = &barriers{
+		Options:   n.options,
+		siblings:  n.siblings,
+		consensus: n.consensus,
+		progress:  n.progress,
+		batcher:   n.batcher,
+	}
+	n.pacer = &pacer{executor: options.Executor}
 	n.balancer = &balancer{Options: n.options, consensus: n.consensus, election: n.election}
 	n.consensus.deferEntries = n.batcher.deferEntries
 	n.consensus.onLeaderChange = n.handleLeaderChange

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 // appendSteadily appends at member every 5 ms, and returns how many fsyncs each node made meanwhile.
@@ -48,6 +49,27 @@ func TestBusyFollowerGetsEntriesInBatches(t *testing.T) {
 	c.clock.RunFor(time.Second)
 	if counts := c.appendSteadily(leader, 100); counts[slow] < 90 {
 		t.Errorf("the only follower made %d fsyncs for 100 appends, expected one each", counts[slow])
+	}
+}
+
+func TestReadsAskTheBatchedFollowerOnlyIfTheOtherIsLate(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, fast, slow := c.getRoles()
+	slow.processingDelay = 10 * time.Millisecond
+	id := leader.appendRecords(1)[0]
+	c.clock.RunFor(time.Second)
+	frameCount := c.frameCount
+	for range 100 {
+		testnetwork.Must(leader.readContent(id))
+	}
+	if count := c.frameCount - frameCount; count > 300 {
+		t.Errorf("100 reads took %d frames, expected about 200", count)
+	}
+	fast.setPaused(true)
+	start := c.clock.Elapsed()
+	testnetwork.Must(leader.readContent(id))
+	if elapsed := c.clock.Elapsed() - start; elapsed > 20*time.Millisecond {
+		t.Errorf("the first read without the fast follower took %v, expected at most 20 ms", elapsed)
 	}
 }
 
