@@ -28,9 +28,10 @@ const (
 	damageTruncate = "truncate"
 	damageDelete   = "delete"
 	damageSwap     = "swap"
+	damageRevert   = "revert" // To its content at the node's previous damage, as if the writes since were lost.
 )
 
-var damages = []string{damageInvert, damageZero, damageTruncate, damageDelete, damageSwap}
+var damages = []string{damageInvert, damageZero, damageTruncate, damageDelete, damageSwap, damageRevert}
 
 // fileDamage is one damage of one kind of file. The kind is the file's path without its numbers.
 type fileDamage struct{ kind, damage string }
@@ -59,12 +60,15 @@ func (c *damageCycle) selectNext(paths []string, random *rand.Rand) (path, damag
 	return path, best.damage
 }
 
-// readUsedBytes returns the content of each file under directory, by relative path, without preallocated space.
-func readUsedBytes(directory string) (map[string][]byte, error) {
+// trimPreallocation removes the zeros at the end of a file, which hold nothing to corrupt.
+func trimPreallocation(data []byte) []byte { return bytes.TrimRight(data, "\x00") }
+
+// readUsedFiles returns the content of each file under directory that has some, by relative path.
+func readUsedFiles(directory string) (map[string][]byte, error) {
 	contents := map[string][]byte{}
 	err := readFiles(directory, func(path string, data []byte) {
-		if used := bytes.TrimRight(data, "\x00"); len(used) > 0 {
-			contents[strings.TrimPrefix(path, directory+string(filepath.Separator))] = used
+		if len(trimPreallocation(data)) > 0 {
+			contents[strings.TrimPrefix(path, directory+string(filepath.Separator))] = data
 		}
 	})
 	return contents, err
@@ -86,7 +90,10 @@ func (s *scenario) corruptDisk(subdirectory string) error {
 // corruptFile damages one of the files of nodes[0] whose path starts with prefix, as selectDamage decides.
 func (s *scenario) corruptFile(prefix string, selectDamage func(paths []string) (path, damage string)) error {
 	directory := s.getDataDirectory()
-	contents, err := readUsedBytes(directory)
+	contents, err := readUsedFiles(directory)
+	p := s.devnet.getProcess(s.nodes[0])
+	earlierContents := p.contentsAtDamage
+	p.contentsAtDamage = maps.Clone(contents)
 	maps.DeleteFunc(contents, func(path string, _ []byte) bool { return !strings.HasPrefix(path, prefix) })
 	if err != nil || len(contents) == 0 {
 		return err
@@ -103,13 +110,16 @@ func (s *scenario) corruptFile(prefix string, selectDamage func(paths []string) 
 	if len(others) == 0 && damage == damageSwap {
 		damage = damageDelete
 	}
-	data := contents[path]
+	data, earlierData := trimPreallocation(contents[path]), earlierContents[path]
 	offset := s.random.IntN(len(data))
 	description := fmt.Sprintf("%s (%d bytes used): %s", path, len(data), damage)
 	path = filepath.Join(directory, path)
 	switch damage {
 	case damageDelete:
 		err = os.Remove(path)
+	case damageRevert:
+		description += fmt.Sprintf(" to %d earlier bytes", len(earlierData))
+		err = os.WriteFile(path, earlierData, 0o600)
 	case damageTruncate:
 		offset *= min(s.random.IntN(4), 1) // A quarter of the time, nothing remains.
 		description += fmt.Sprintf(" to %d bytes", offset)
@@ -131,7 +141,6 @@ func (s *scenario) corruptFile(prefix string, selectDamage func(paths []string) 
 		description += fmt.Sprintf(" %d bytes at offset %d", len(region), offset)
 		err = overwriteFile(path, offset, region)
 	}
-	s.devnet.getProcess(s.nodes[0]).isCorrupted = true
 	s.recordStep(s.nodes[0], description)
 	return err
 }
@@ -192,7 +201,7 @@ func (s *scenario) runOfflineCheck() error {
 	checkErr := s.devnet.runCommand(s.ctx, "check", "--config", s.devnet.getProcess(s.nodes[0]).Config)
 	s.recordStep(s.nodes[0], fmt.Sprintf("lace check found a problem: %t", checkErr != nil))
 	// The converse does not hold: a truncated log can equal an earlier, valid one.
-	if checkErr != nil && !s.devnet.getProcess(s.nodes[0]).isCorrupted {
+	if checkErr != nil && s.devnet.getProcess(s.nodes[0]).contentsAtDamage == nil {
 		s.recordFailure(s.nodes[0], "the files of %s are intact, but: %v", s.nodes[0], checkErr)
 	}
 	after, afterErr := computeDigests()

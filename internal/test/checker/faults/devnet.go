@@ -39,11 +39,12 @@ type process struct {
 	DataDirectory string `json:"data_directory"`
 	Log           string `json:"log"`
 
-	isCorrupted bool // A fault has damaged one of its files.
-	meshAddress string
-	command     *exec.Cmd
-	exited      chan struct{}
-	isStopping  atomic.Bool
+	// contentsAtDamage holds its files just before a fault last damaged one, and is nil if none has.
+	contentsAtDamage map[string][]byte
+	meshAddress      string
+	command          *exec.Cmd
+	exited           chan struct{}
+	isStopping       atomic.Bool
 }
 
 // StartDevnet creates a network in the new directory and starts its nodes.
