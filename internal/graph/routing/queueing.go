@@ -28,7 +28,7 @@ type linkQueue struct {
 	base, previousBase       time.Duration
 
 	bulkDelay  time.Duration
-	slowPackAt time.Time     // when bulkDelay last exceeded MaxQueueDelay
+	slowPackAt time.Time     // when bulkDelay last showed that the link limits the packs
 	delay      time.Duration // of the live lane
 	sampledAt  time.Time
 	// delayedAt is since when each sample of the live lane has exceeded MaxQueueDelay, or zero.
@@ -55,7 +55,7 @@ func (q *linkQueue) handleClock(clock *wire.Clock, now time.Time) {
 	delay := transit - min(q.base, q.previousBase)
 	if clock.IsBulk {
 		q.bulkDelay = delay
-		if delay > MaxQueueDelay {
+		if delay > MaxQueueDelay/2 {
 			q.slowPackAt = now
 		}
 		return
@@ -74,11 +74,21 @@ func (q *linkQueue) isDelayed(period time.Duration, now time.Time) bool {
 }
 
 // GetBulkDelay returns how long the neighbor's last pack took to arrive, beyond the link's base transit time.
-func (n *Neighbor) GetBulkDelay() time.Duration { return n.queue.bulkDelay }
+func (n *Neighbor) GetBulkDelay() time.Duration {
+	if n.table.isSaturated() {
+		return 0
+	}
+	return n.queue.bulkDelay
+}
+
+// isSaturated reports that the node reads its links late, so their delays say nothing about the network. The small
+// packs that suit a slow link would cost it still more CPU time.
+func (t *Table) isSaturated() bool { return t.load.ownDelay > 0 }
 
 // IsDelayedSibling returns the wire.Clock.IsDelayed that is due to the neighbor.
 func (n *Neighbor) IsDelayedSibling(now time.Time) bool {
-	return n.isSibling && n.queue.isDelayed(congestionPeriod/2, now)
+	hasSlowPacks := n.table.IsCongested(now) && now.Sub(n.queue.slowPackAt).Abs() < queueMemory
+	return n.isSibling && !n.table.isSaturated() && (hasSlowPacks || n.queue.isDelayed(congestionPeriod/2, now))
 }
 
 // IsCongested reports that the node's links have recently been unable to carry its subscriptions.
@@ -89,6 +99,9 @@ func (t *Table) IsCongested(now time.Time) bool {
 // updateCongestion looks for standing queues at this node. One such link says that its other end is slow, and peers
 // can delay their links at will, so it takes a sibling and another neighbor, or most peers.
 func (t *Table) updateCongestion(now time.Time) {
+	if t.isSaturated() {
+		return
+	}
 	hasQueue, recentCount := false, 0
 	wasRecent := func(neighbor *Neighbor) bool { return now.Sub(neighbor.queue.standingAt).Abs() < queueMemory }
 	for _, neighbor := range t.neighbors {
@@ -104,8 +117,11 @@ func (t *Table) updateCongestion(now time.Time) {
 		if t.IsCongested(now) && queue.slowPackAt.After(t.load.congestedAt) {
 			t.load.congestedAt = queue.slowPackAt
 		}
+		if t.IsCongested(now) && isReported {
+			t.load.congestedAt = now
+		}
 	}
-	if hasQueue && recentCount >= 2 && t.isTrusted(wasRecent) || t.IsCongested(now) && t.followers.isWaiting {
+	if hasQueue && recentCount >= 2 && t.isTrusted(wasRecent) {
 		t.load.congestedAt = now
 	}
 }
@@ -121,5 +137,5 @@ func (t *Table) isQueueForming(now time.Time) bool {
 			delayedCount++
 		}
 	}
-	return delayedCount >= 2 && t.isTrusted(isDelayed)
+	return !t.isSaturated() && delayedCount >= 2 && t.isTrusted(isDelayed)
 }

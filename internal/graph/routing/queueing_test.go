@@ -66,3 +66,39 @@ func TestLongerRouteStopsCountingAsAQueue(t *testing.T) {
 		t.Error("a constant delay keeps subscriptions suspended")
 	}
 }
+
+func TestSaturatedNodeDoesNotTakeItsOwnDelayForCongestion(t *testing.T) {
+	f := newFixture(t)
+	f.addPeer("a", 30)
+	f.addPeer("b", 30)
+	f.runWithDelay(time.Second, 0)
+	f.SetOwnDelay(100*time.Millisecond, false)
+	f.runWithDelay(time.Second, time.Second, "a", "b")
+	if f.IsCongested(f.now) {
+		t.Error("IsCongested is true")
+	}
+}
+
+func TestWaitingForSiblingsDoesNotProlongCongestion(t *testing.T) {
+	f := newFixture(t)
+	f.addPeer("a", 30)
+	for nodeIndex, name := range []string{"first", "second"} {
+		f.addNeighbor(name, network.Peer{Member: selfID, NodeIndex: nodeIndex + 1}, wire.Unreachable)
+	}
+	f.runWithDelay(time.Second, 0)
+	f.runWithDelay(time.Second, time.Second, "a", "first")
+	if !f.IsCongested(f.now) {
+		t.Fatal("IsCongested is false beside standing queues")
+	}
+	// The siblings take 400 ms for each batch of blocks, without a queue.
+	for sequence := uint64(5000); sequence <= 60_000; sequence += 5000 {
+		f.SetProgress(creatorIndex, sequence, sequence)
+		f.runWithDelay(400*time.Millisecond, 0)
+		f.advertise("first", sequence)
+		f.advertise("second", sequence)
+		f.runWithDelay(100*time.Millisecond, 0)
+	}
+	if f.IsCongested(f.now) {
+		t.Error("IsCongested is true long after the queues have drained")
+	}
+}
