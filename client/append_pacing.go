@@ -12,7 +12,7 @@ const (
 	// While a batch is unanswered, the next also waits for half the node's recent response time, within these bounds.
 	// So a node that slows down gets fewer packets.
 	minOverlapInterval = 2 * time.Millisecond
-	maxOverlapInterval = 20 * time.Millisecond
+	maxOverlapInterval = 40 * time.Millisecond
 )
 
 // sendPacer decides how long a small batch waits for further records.

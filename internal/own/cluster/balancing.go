@@ -17,7 +17,8 @@ const (
 	// maxReportAgeTicks is how long a follower's report is relied on.
 	maxReportAgeTicks = 2
 
-	// A leader is slow if it is saturated and has slowLeaderFactor times a follower's delay.
+	// A leader is slow if it is saturated and has slowLeaderFactor times the delay of a follower that is not. Among
+	// saturated nodes the delays swing by more than that, and leading would only saturate the next one further.
 	slowLeaderFactor = 2
 	// It yields after slowLeaderTicks, or after laggingLeaderTicks if it lags, since that delays every own block.
 	slowLeaderTicks    = 10
@@ -88,6 +89,13 @@ func (c *consensus) findFitFollower() *sibling {
 	return nil
 }
 
+func isSlower(leaderDelay, followerDelay time.Duration) bool {
+	if leaderDelay >= laggingDelay {
+		return true
+	}
+	return followerDelay < SaturatedDelay && leaderDelay >= max(SaturatedDelay, slowLeaderFactor*followerDelay)
+}
+
 func (b *balancer) tick() {
 	if b.Executor.TickCount() >= b.lastSlowTick+yieldMemoryTicks {
 		b.lastSlowTick = b.Executor.TickCount()
@@ -95,7 +103,7 @@ func (b *balancer) tick() {
 	}
 	ownDelay, _ := b.Application.GetLoad()
 	successor := b.consensus.findFitFollower()
-	if successor == nil || ownDelay < max(SaturatedDelay, slowLeaderFactor*successor.follower.report.ProcessingDelay) {
+	if successor == nil || !isSlower(ownDelay, successor.follower.report.ProcessingDelay) {
 		b.slowTicks = max(b.slowTicks-1, 0)
 		return
 	}

@@ -8,7 +8,7 @@ const (
 	// An answer is late after hedgeFactor times the usual commit latency, within these bounds.
 	hedgeFactor   = 2
 	minHedgeDelay = 2 * time.Millisecond
-	maxHedgeDelay = 25 * time.Millisecond
+	maxHedgeDelay = 50 * time.Millisecond
 )
 
 // batcher saves a third of a round's packets and fsyncs. The leader and one follower are a quorum, so the other

@@ -14,7 +14,7 @@ const (
 	maxUnsyncedBytes = 32 << 20
 
 	// maxRoundSpacing bounds what pacing adds to an acknowledgement, also while the node lags.
-	maxRoundSpacing = 25 * time.Millisecond
+	maxRoundSpacing = 40 * time.Millisecond
 )
 
 // EntrySize describes an entry before it is encoded.

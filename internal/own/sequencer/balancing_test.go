@@ -76,10 +76,15 @@ func TestReadsAskTheBatchedFollowerOnlyIfTheOtherIsLate(t *testing.T) {
 func TestSlowLeaderYieldsToTheFastestSibling(t *testing.T) {
 	c := startCluster(t, 1)
 	leader, first, second := c.getRoles()
-	leader.processingDelay, first.processingDelay, second.processingDelay = 30*time.Millisecond, 25*time.Millisecond, 20*time.Millisecond
+	leader.processingDelay, first.processingDelay, second.processingDelay = 25*time.Millisecond, 18*time.Millisecond, 16*time.Millisecond
 	c.clock.RunFor(10 * time.Second)
 	if c.findLeader() != leader {
 		t.Fatal("a leader that is 1.5 times as slow as a sibling has yielded")
+	}
+	leader.processingDelay, first.processingDelay, second.processingDelay = 170*time.Millisecond, 50*time.Millisecond, 40*time.Millisecond
+	c.clock.RunFor(10 * time.Second)
+	if c.findLeader() != leader {
+		t.Fatal("the leader has yielded to a saturated sibling")
 	}
 	leader.processingDelay, second.processingDelay = 15*time.Millisecond, time.Millisecond
 	c.clock.RunFor(10 * time.Second)
@@ -109,7 +114,7 @@ func TestResigningLeaderDoesNotChooseALaggingFollower(t *testing.T) {
 }
 
 func TestRoundsGetFewerAsTheLeaderGetsBusier(t *testing.T) {
-	for delay, expected := range map[time.Duration]uint64{5 * time.Millisecond: 200, time.Second: 40} {
+	for delay, expected := range map[time.Duration]uint64{5 * time.Millisecond: 200, time.Second: 25} {
 		c := newCluster(t, 1)
 		c.configure = func(options *sequencer.Options) { options.CheckpointBytes = 0 } // Each checkpoint adds an fsync.
 		c.startAll()
