@@ -234,14 +234,18 @@ func compareDecisions(previous, current *Decision, recordID block.ID, barred sta
 		}
 	}
 	var changes []Change
-	state := previous.State
+	state, isFinal := previous.State, false
 	addChange := func(kind ChangeKind, answer *Answer) {
 		outcome := newDecision(current.Proposal, known, barred).Outcome
+		// A reader that had come earlier would have stopped following the decision by now.
+		if isFinal {
+			kind, answer = Reevaluated, nil
+		}
 		if kind != Reevaluated || outcome.State != state {
 			after := Decision{Proposal: current.Proposal, Outcome: outcome, Record: recordID}
 			changes = append(changes, Change{kind, after, state, answer})
 		}
-		state = outcome.State
+		state, isFinal = outcome.State, outcome.IsFinal()
 	}
 	if state == 0 {
 		addChange(Added, nil)

@@ -21,6 +21,7 @@ type consumer struct {
 	states  map[block.ID]decision.State
 	isSeen  map[block.ID]bool
 	erasure map[block.ID]bool
+	isFinal map[block.ID]bool
 }
 
 func (c *consumer) read(n *node, limit int) (changeCount int) {
@@ -38,7 +39,10 @@ func (c *consumer) read(n *node, limit int) (changeCount int) {
 		if change.PreviousState != c.states[id] || (change.Kind == Added) != (c.states[id] == 0) {
 			c.Errorf("change %+v follows the state %v", change, c.states[id])
 		}
-		c.states[id] = change.Decision.State
+		if c.isFinal[id] && change.Answer != nil {
+			c.Errorf("verdict %s follows the end of decision %s", change.Answer.Block, id)
+		}
+		c.states[id], c.isFinal[id] = change.Decision.State, change.Decision.IsFinal()
 		if change.Answer != nil {
 			if c.isSeen[change.Answer.Block] {
 				c.Errorf("verdict %s is repeated", change.Answer.Block)
@@ -50,7 +54,10 @@ func (c *consumer) read(n *node, limit int) (changeCount int) {
 }
 
 func newConsumer(t *testing.T) *consumer {
-	return &consumer{t, "", map[block.ID]decision.State{}, map[block.ID]bool{}, map[block.ID]bool{}}
+	return &consumer{
+		T: t, states: map[block.ID]decision.State{},
+		isSeen: map[block.ID]bool{}, erasure: map[block.ID]bool{}, isFinal: map[block.ID]bool{},
+	}
 }
 
 // hasReached reports whether the node can serve the consumer's cursor without waiting.
@@ -145,6 +152,23 @@ func TestEachChangeArrivesOnceWhileTheStreamMovesBetweenNodes(t *testing.T) {
 			}
 			reader.compareWithList(nodes[0])
 		})
+	}
+}
+
+func TestApprovalAfterTheOneThatCompletesACommitMakesNoChange(t *testing.T) {
+	w := newWorld(t, 4)
+	n, reader := w.startNode(), newConsumer(t)
+	proposal := w.proposeAs(1, w.newRule(1, 0, 2, 3))
+	answer(w.chains[1], proposal, block.VerdictCommit)
+	n.receive(w.chains...)
+	must(t, n.Import(n.Context(), proposal).Err)
+	n.receive(w.chains...)
+	reader.read(n, 10)
+	answer(w.chains[2], proposal, block.VerdictApprove)
+	answer(w.chains[3], proposal, block.VerdictApprove)
+	n.receive(w.chains...)
+	if count := reader.read(n, 10); count != 1 || reader.states[proposal.Block] != decision.Committed {
+		t.Errorf("%d changes lead to the state %v, expected 1 and committed", count, reader.states[proposal.Block])
 	}
 }
 

@@ -84,12 +84,11 @@ func openTable(fileSystem vfs.FS, path string) (*table, error) {
 }
 
 func (t *table) loadCheckpoint(data []byte) error {
-	if !hasValidChecksum(data, 0) || data[0] != checkpointVersion {
-		return fmt.Errorf(
-			"%w: the checkpoint has a wrong checksum or is not of version %d",
-			errIndexCorrupt,
-			checkpointVersion,
-		)
+	if !hasValidChecksum(data, 0) {
+		return fmt.Errorf("%w: the checkpoint has a wrong checksum", errIndexCorrupt)
+	}
+	if data[0] != checkpointVersion {
+		return fmt.Errorf("another release has written the index in version %d, expected %d", data[0], checkpointVersion)
 	}
 	reader := binenc.NewReader(data[1:])
 	t.directory.generation = reader.ReadUint64("generation")

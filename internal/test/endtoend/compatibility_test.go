@@ -2,6 +2,7 @@ package endtoend
 
 import (
 	"encoding/json"
+	"maps"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -29,6 +30,8 @@ type fixtureContents struct {
 	ErasedID   string                   `json:"erased_id"`
 	ProposalID string                   `json:"proposal_id"`
 	Bundles    map[string]bundle.Report `json:"bundles"`
+	// DecisionStates has the decisions that the organization lists, by proposal ID. Format 1 has none.
+	DecisionStates map[string]lacev1.DecisionState `json:"decision_states"`
 }
 
 func newKeptRecord() *lacev1.AppendRequest {
@@ -160,15 +163,8 @@ func checkFixtureData(t *testing.T, fixture string, expected fixtureContents) {
 			runLace(t, "restore", filepath.Join(fixture, "backup.tar"), "--config", node.Config)
 		}
 		// The offline check comes first, since a running node would take unreadable data from its siblings.
-		if report := runLaceJSON[core.CheckReport](
-			t,
-			"check",
-			"--config",
-			node.Config,
-		); !reflect.DeepEqual(
-			report,
-			expectedReport,
-		) {
+		report := runLaceJSON[core.CheckReport](t, "check", "--config", node.Config)
+		if !reflect.DeepEqual(report, expectedReport) {
 			t.Errorf("node %d holds %+v, expected %+v", nodeIndex, report, expectedReport)
 		}
 	}
@@ -186,6 +182,14 @@ func checkFixtureData(t *testing.T, fixture string, expected fixtureContents) {
 	}
 	requireLaceFails(t, "is erased", profile, "content", expected.ErasedID)
 	runLace(t, profile, "verdicts", expected.ProposalID, "--wait-for", "org-0,org-1")
+	states := map[string]lacev1.DecisionState{}
+	for listed, err := range o.api.Decisions(newContext(t), nil) {
+		requireNoError(t, err)
+		states[listed.GetId()] = listed.GetState()
+	}
+	if !maps.Equal(states, expected.DecisionStates) {
+		t.Errorf("the decisions are %v, expected %v", states, expected.DecisionStates)
+	}
 	if accesses := runLace(t, profile, "access-log", "--id", expected.ErasedID); !strings.Contains(accesses, " erase ") {
 		t.Errorf("the access log lacks the erasure:\n%s", accesses)
 	}

@@ -63,12 +63,13 @@ func TestWriteFixture(t *testing.T) {
 		process.Stop()
 	}
 	requireNoError(t, os.CopyFS(filepath.Join(fixture, "data"), os.DirFS(own.Nodes[0].DataDirectory)))
+	requireNoError(t, os.Remove(filepath.Join(fixture, "data", datadir.ReserveName))) // 8 MiB without content
 	requireNoError(t, os.RemoveAll(own.Nodes[1].DataDirectory))
 	runLace(t, "restore", backupPath, "--config", own.Nodes[1].Config)
 	for nodeIndex, report := range []*core.CheckReport{&contents.Data, &contents.Backup} {
 		*report = runLaceJSON[core.CheckReport](t, "check", "--config", own.Nodes[nodeIndex].Config)
-		if report.UpdateCount != 1 || report.ProofCount != 1 || report.ErasedCount != 1 {
-			t.Fatalf("node %d holds %+v, expected one update, one proof and one erased record", nodeIndex, report)
+		if report.UpdateCount == 0 || report.ProofCount != 1 || report.ErasedCount != 1 {
+			t.Fatalf("node %d holds %+v, expected roster updates, one proof and one erased record", nodeIndex, report)
 		}
 	}
 	encoding, err := jsonfile.Encode(contents)
@@ -118,13 +119,8 @@ func storeForkedChain(t *testing.T, dataDirectory string, networkID block.Hash, 
 }
 
 func revokeForkedMember(t *testing.T, directory string, submitter *organization) {
-	genesis, amendment := "--genesis="+filepath.Join(
-		directory,
-		devnet.GenesisName,
-	), filepath.Join(
-		directory,
-		"amendment.json",
-	)
+	genesis := "--genesis=" + filepath.Join(directory, devnet.GenesisName)
+	amendment := filepath.Join(directory, "amendment.json")
 	waitUntil(t, func() error {
 		evidence, err := submitter.api.Node(0).ListEvidence(newContext(t), &lacev1.ListEvidenceRequest{})
 		if len(evidence.GetEvidence()) == 0 {
@@ -146,17 +142,25 @@ func appendFixtureRecords(t *testing.T, own, other *organization) fixtureContent
 	erased, err := own.api.Append(ctx, &lacev1.AppendRequest{Payload: []byte("erased payload")})
 	requireNoError(t, err)
 	runLace(t, "--profile", own.Profile, "erase", erased.GetId())
-	proposal, err := own.api.Propose(ctx, &lacev1.AppendRequest{Kind: "settlement", Terms: []byte(`{"amount": "100.00"}`)})
+	record := &lacev1.AppendRequest{Kind: "settlement", Terms: []byte(`{"amount": "100.00"}`)}
+	proposal, err := own.api.ProposeWithRule(ctx, record, &lacev1.Rule{Parties: []string{"org-1"}})
 	requireNoError(t, err)
 	approval, err := other.api.Approve(ctx, proposal.GetDisclosure(), nil)
 	requireNoError(t, err)
 	own.waitForBlock(t, approval.GetId())
 	own.waitForBlock(t, strings.TrimSpace(runLace(t, "--profile", own.Profile, "commit", proposal.GetId())))
+	// An answer to another member's proposal keeps a copy of its terms.
+	foreign, err := other.api.ProposeWithRule(ctx, record, &lacev1.Rule{Parties: []string{"org-0"}})
+	requireNoError(t, err)
+	rejection, err := own.api.Reject(ctx, foreign.GetDisclosure(), nil)
+	requireNoError(t, err)
+	own.waitForBlock(t, rejection.GetId())
 	return fixtureContents{
-		BlockIDs: own.listIDs(
-			t,
-			nil,
-		),
+		DecisionStates: map[string]lacev1.DecisionState{
+			proposal.GetId(): lacev1.DecisionState_DECISION_STATE_COMMITTED,
+			foreign.GetId():  lacev1.DecisionState_DECISION_STATE_REJECTED,
+		},
+		BlockIDs:   own.listIDs(t, nil),
 		KeptID:     kept.GetId(),
 		ErasedID:   erased.GetId(),
 		ProposalID: proposal.GetId(),

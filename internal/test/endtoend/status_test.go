@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/internal/node/config"
 	"github.com/salvora/blocklace/internal/pki"
 )
@@ -61,6 +62,11 @@ func TestCertificateOutsideItsPeriodIsReportedAndNotReloaded(t *testing.T) {
 	own.startNodes(0, 1, 2)
 	own.waitForStatusLine(`^0 .*PROBLEM: mesh.certificate: .*expired`)
 
+	// A node that is still starting would load the next certificate as its first.
+	waitUntil(t, func() error {
+		_, err := own.api.Node(1).GetStatus(newContext(t), &lacev1.GetStatusRequest{})
+		return err
+	})
 	own.reissueMeshCertificate(1, time.Hour, 2*time.Hour)
 	requireLaceFails(t, "not yet valid", "config", "check", "--config", own.Nodes[1].Config)
 	waitUntil(t, func() error {
