@@ -24,15 +24,28 @@ Figures are single runs on eight cores of a shared VM, with `--running 0,1` and 
 | Siblings report each other's delay, so a node notices that its own uplink is full; subscriptions resume only after 3 s without a queue | | 4.4 s |
 | The wait for siblings is checked before each pack; siblings resume only after the node that fetches | | 2.3 s |
 | Smaller packs and a shorter lead on congested links | | 2.1 s |
+| No repairs while a queue forms; the lead follows the sibling's rate | | 1.0 s |
 
 The four parts of the first change were not measured separately. In that run of `busy-member` the busiest organization
 never suspended its subscriptions, so its gain there comes from the cap and from the background work.
+
+Whole workloads on a quiet 32-core VM, at the end of that series:
+
+| Workload | Result |
+|---|---|
+| `busy-member` | Passes: catch-up 3.9 s after the partition and 1.8 s after the burst, at most 1.13 copies per node |
+| `slow-member` | 3.1 s and failing before the last change. With it, no failovers while a queue forms, and the leadership kept in place: 0.6, 1.1 and 1.3 s. On eight overloaded cores it still failed, with 6.6 s |
+| `lagging-leader` | Passes: visibility at most 0.14 s |
+| `relay`, 20 s from a cold start | 600,000 blocks/s at 0.6 core, exposure p99 171 ms. At 900,000 the lag grows by about 0.25 s per second. A burst of 1.5 million for 4 s is absorbed within 4 s more |
 
 ## Wrong guesses
 
 - **A queue means overload.** `returning-creator.json` then took 22 s to expose a live block: the backlog's own packs
   filled the 50 Mbit/s link, subscriptions were suspended, and new blocks waited behind five million old ones in log
   order. One creator's backlog now suspends nothing else.
+- **A queue is the link's.** On small VMs, saturated nodes read late and took that for congestion. The short lead that
+  they then kept over their siblings made them wait, and waiting renewed the state: one organization stayed 12 to 28 s
+  behind for a minute, with idle cores. A saturated node now ignores its links' delays, and only a queue renews the state.
 - **A lead can be bounded in time alone.** A whole window of packs commits in an instant, so it is all "recent", and
   then takes seconds to cross the slow link to the sibling.
 - **Any sibling that is ahead is a good source.** The next node of the chain leads by a few own blocks. A fetch from it
@@ -41,7 +54,7 @@ never suspended its subscriptions, so its gain there comes from the cap and from
 ## What remains
 
 - On 4 Mbit/s the leader's link carries Raft to two followers and the packs to one: about 4,000 of the 5,000 blocks/s.
-  The slow organization falls up to 12 s behind, while its own appends stay prompt. Fetching through a follower would
-  fit, but leadership moves to the node that is ahead.
+  The slow organization falls 6 to 12 s behind, while its own appends stay prompt. Nothing makes a follower the node
+  that fetches.
 - Above the ceiling, references reach past the hash ring. At 900,000 blocks/s, rehashing their targets took 22% of the
   leader's core, more than hashing the new blocks.
