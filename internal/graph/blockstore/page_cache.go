@@ -48,7 +48,6 @@ func (q *evictionQueue) advance(end position, storedAt int64) (evicted logSpan, 
 	if end.segment != q.next.segment {
 		q.next = position{segment: end.segment}
 	}
-	// The kernel evicts only whole folios, which are aligned to their size.
 	end.offset -= end.offset % evictionBytes
 	if end.offset == q.next.offset {
 		return evicted, false
@@ -77,6 +76,13 @@ func (q *evictionQueue) recordRead(at position) {
 	}
 }
 
+// isEvicted reports whether the log is being evicted, and has been up to a position.
+func (q *evictionQueue) isEvicted(end position) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.spans) >= minCachedSpanCount && end.precedes(q.spans[0].start)
+}
+
 // KeepCached leaves the cached part of the log to the kernel. Call it every few seconds while a neighbor is away that
 // will fetch those blocks.
 func (s *Store) KeepCached() {
@@ -89,6 +95,13 @@ func (s *Store) KeepCached() {
 func (s *Store) recycleLivePages(synced *syncWork) {
 	if span, isDue := s.evictions.advance(synced.end, synced.storedAt); isDue {
 		s.files.evictLog(span.start, span.end)
+	}
+}
+
+// recycleScrubbedPages evicts what the scrub has read back into the cache.
+func (s *Store) recycleScrubbedPages(start position, end uint32) {
+	if s.evictions.isEvicted(position{start.segment, end}) {
+		s.files.evictLog(start, end)
 	}
 }
 
@@ -111,7 +124,9 @@ func (f *fileSet) evictLog(start position, end uint32) {
 		return // the next read or scrub of the segment reports it
 	}
 	defer f.releaseHandle(handle)
-	evictPages(handle.file, int64(start.offset), int64(end))
+	// The kernel evicts only whole folios, so the previous call may have left one that holds start.
+	const maxFolioBytes = 2 << 20
+	evictPages(handle.file, int64(start.offset-start.offset%maxFolioBytes), int64(end))
 }
 
 // evictPages drops the synced pages between two offsets. That is only advice, so it ignores errors.

@@ -99,6 +99,7 @@ func TestBusyLogLeavesThePageCacheUnlessItIsNeeded(t *testing.T) {
 				requireNoError(t, flushAndSync(store))
 				scenario.eachStep(store)
 			}
+			requireNoError(t, store.Scrub(stepCount*evictionBytes))
 			path := store.files.getPath(fileID{2, logFile})
 			if isKept := isCached(t, path, 10*evictionBytes); isKept != scenario.expectsKept {
 				t.Errorf("an old page is cached: %t, expected %t", isKept, scenario.expectsKept)

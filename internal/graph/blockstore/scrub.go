@@ -160,5 +160,6 @@ func (s *scrubber) scrubRecords(limit uint32, maxBytes int64) (int64, error) {
 			return int64(stepBytes), s.store.reportCorruptRecord(*at)
 		}
 	}
+	s.store.recycleScrubbedPages(position{at.segment, start}, at.offset)
 	return int64(at.offset - start), nil
 }
