@@ -31,4 +31,4 @@ restart, and a digest of the forks once all are passed, which any sibling can co
   the index's ordinal as a hint.
 
 `BenchmarkFrontierAndScanBesideForks` takes 4.6 µs without forks and 1.9 µs beside a million imported ones (one run each, on a busy
-machine). Memory and start-up still grow with the branches, and a scan still visits every fork that nothing points to.
+machine). Memory and start-up [still grow](store-cpu.md#not-solved) with the branches, and a scan still visits every fork that nothing points to.

@@ -46,4 +46,4 @@ group into runs in causal order, which also helps the second hop of a catch-up.
 ## Cost
 
 Merging took 5 µs of CPU per original range. At peak that is nothing with 15 blocks per range, which are not rewritten, and about 0.04 core
-with 7 (calculated). Each segment is then written twice.
+with 7 (calculated). Each segment is then written twice. A busy node therefore [defers it](store-cpu.md#merging).

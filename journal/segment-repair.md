@@ -24,6 +24,12 @@ them; otherwise 130,000 signatures would take 3.6 s (calculated).
 A log of 16 MiB with 378,516 blocks, deleted on a stopped node: ready after 0.9 s at 169 MiB, against 0.5 s after a wipe. With 6 MiB it
 was 0.4 s against 0.3 s. Each ran once, on a machine too busy to write 24 MiB in two minutes.
 
+A later run with 24 MiB and 563,040 blocks took 1.1 s against 0.5 s.
+
+The independent check swapped the logs of two full segments, and neither was repaired: the search for the next intact record computed a
+checksum of up to 16 MiB at each of 33 million offsets. The tests' segments were too small to show it, and the journal's search had the
+same fault. Both now test a candidate's fields first, and the node recovers from that swap in 5 s.
+
 ## What it costs
 
 - Offsets change, so every reader checks a rewrite counter. [Compaction](sealed-history.md) reuses that.

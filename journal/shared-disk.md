@@ -23,7 +23,7 @@ follow the CPU time that the host withheld.
 A small write that extends the block log also writes 256 KiB of zeros, so the following fsyncs change no file size. In this workload
 the gain is within the noise, and the improvement over f66e98d comes from other changes. It stays because the
 [microbenchmark](block-repair.md#preallocation) shows an fsync p99 of 0.70 ms against 0.92. It writes live traffic twice; catch-up's
-large writes are exempt.
+large writes are exempt. It was [later doubled](store-cpu.md#writing), because a tick at peak counted as large.
 
 ## Fewer fsyncs when commits are slow
 
