@@ -16,6 +16,10 @@ A backlog is read from one node. A unary read goes to the others after 10 ms wit
 a page three times at 1 Mbit/s (6.6 s for 1,000 blocks), so a handshake and a page now get more time. `not_found` needs all reachable nodes, because the watch can deliver a block
 that the preferred node lacks for a few more milliseconds.
 
+That left other reads behind the watch: a list, or `GetContent` of another member's block, could go to a node that lacked a block just yielded.
+The watch's cursor does not fit into a header in a large network, and asking all nodes for the end of a list waits for the slowest. Now the client notes
+which streams lag, and first lists one block from the watch's cursor at such a node, which the node answers only once it has caught up.
+
 ## Measurement
 
 [experiments/hedged-reads](experiments/hedged-reads/main.go): two organizations on one shared, busy machine, 200 appends/s,
