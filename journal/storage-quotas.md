@@ -49,7 +49,34 @@ A tip to a block that another node defers makes an honest block wait for a fetch
 | From 1 MiB on, tips follow what most peers held 2 s earlier | 263 ms: no gain where CPU time is free. And a member without a majority of peers behind it, as in a network of two, is not witnessed after an import |
 | From 1/512 of the base on, tips wait 2 s; from an eighth on, they also follow most peers | **Chosen.** Not measured by itself |
 
+## References
+
+The model had tips only. `coalition.json` also references whatever a node has just exposed, weighted by blocks, so
+during the flood nearly every reference named the flooder's head. On a quiet 32-core machine, honest visibility p99 was
+1,951 ms against a limit of 500: 2 s during the burst, and up to 3.3 s whenever one node's account resumed and the
+others had to fetch those blocks by hash, hop by hop. The first guess, that the flood suspended the subscriptions or
+filled the links, explained little. The simulator showed nothing until its load had references too.
+
+| Option | Result |
+|---|---|
+| The append waits until the target has spread | Not built. The same delay, in the acknowledgement |
+| A pending pointer raises the target creator's live limit | Not built. Still a round trip per hop, and the referencing member pays three times the flood |
+| Refuse references beyond the tip limit | Not built. An honest member stays above an eighth of its base for hours after a large import |
+| Refuse references to a member that has just used an eighth of its base, or was just exhausted | **Chosen** |
+
+An honest member meets that rule only with a burst of 1 GiB, or for about a minute at a node that has caught up on
+over 8 GiB of its blocks. Three smaller changes came with it, and the four were measured only together:
+
+- A dishonest peer answered a walk through ancestors with one range per round trip. The walk counted as a busy fetch,
+  so the node did not ask its siblings for 5 s.
+- One pending range with a barred dependency made the node fetch packs for every creator's ordinary gaps, while a
+  deferred dependency waited 900 ms per hop. Both now cause a fetch at once, for the waiting creator only.
+- One creator's overdue gap no longer suspends the subscriptions of all.
+
 ## Limits
+
+A node that takes an importer's forks from a sibling does not charge the importer, and so accepts references to it.
+That is the likely cause of the remaining peaks of 750 ms.
 
 The majority rule goes by sequence. A dishonest creator and source can give a lagging node a fork with larger blocks in
 place of the blocks that it lacks. That convicts the creator, and is bounded by the lag times the largest block.

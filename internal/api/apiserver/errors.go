@@ -30,6 +30,7 @@ var errorCodes = []struct {
 	{sequencer.ErrUnknownReference, connect.CodeNotFound},
 	{sequencer.ErrNotFound, connect.CodeNotFound},
 	{sequencer.ErrBarredReference, connect.CodeFailedPrecondition},
+	{sequencer.ErrFloodReference, connect.CodeFailedPrecondition},
 	{blockstore.ErrCorrupt, connect.CodeUnavailable},
 	{feed.ErrForeignCursor, connect.CodeUnavailable},
 	{refindex.ErrBehind, connect.CodeUnavailable},

@@ -138,7 +138,7 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 	current := source.fetch
 	isOutside := !source.neighbor.IsSibling()
 	current.isOutsideBacklog = current.isOutsideBacklog || isOutside && f.options.Table.IsLiveSuspended()
-	if len(current.packs) > 0 && !current.isAwaitingReply() {
+	if len(current.packs) > 0 && current.resolution == nil {
 		current.queuedAt = now
 	}
 	// Each job has one pack waiting. More would only pile up in decoded form.

@@ -241,7 +241,11 @@ func (f *Fetcher) hasBacklog() bool {
 // a chain, from the node that fetches it to the next node index and on to the
 // third, so that no node sends it twice.
 func (f *Fetcher) isCoveredByOtherFetch(source *Source, lead uint64) bool {
-	if _, isActive := f.FindActiveSource(); isActive {
+	// A peer decides how long a walk through ancestors takes, so a sibling's blocks do not wait for one.
+	isCovering := func(other *Source) bool {
+		return other.fetch != nil && (other.fetch.resolution == nil || !source.neighbor.IsSibling())
+	}
+	if slices.ContainsFunc(f.sources, isCovering) {
 		return true
 	}
 	if !f.isBacklog(lead) {

@@ -5,6 +5,7 @@ package causal
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 	"sort"
 	"time"
@@ -217,6 +218,17 @@ func (g *Gate) FindOldestMissing() (missing block.ID, isWaiting bool) {
 		return block.ID{}, false
 	}
 	return g.order[0].missing, g.order[0].missing.Sequence > 0
+}
+
+// Missing yields each creator with pending ranges, and the block that those last lacked.
+func (g *Gate) Missing() iter.Seq2[block.MemberID, block.ID] {
+	return func(yield func(block.MemberID, block.ID) bool) {
+		for _, pending := range g.order {
+			if pending.missing.Sequence > 0 && !yield(pending.creator, pending.missing) {
+				return
+			}
+		}
+	}
 }
 
 func (g *Gate) updateByteCounts(pending *queue, size int) {

@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -84,20 +85,25 @@ type account struct {
 	importedAt     time.Time
 	sponsoredBytes uint64
 	spread         spread
+	flood          floodState
 }
 
 func (a *account) isBarred() bool { return a.liveLimit != Unlimited }
 
+func (a *account) getUsedBytes() float64 { return float64(a.base) - a.balance }
+
 // getUsedShare returns the part of the base that is spent.
 func (a *account) getUsedShare() float64 { return 1 - a.balance/float64(a.base) }
 
-// Ledger holds a node's accounts. Only CheckOwnQuota is safe off the loop.
+// Ledger holds a node's accounts. Only CheckOwnQuota and GetReferenceLimit are safe off the loop.
 type Ledger struct {
 	options  Options
 	accounts map[block.MemberID]*account
 	order    []*account // as the roster lists the members
 	barred   []block.MemberID
 	own      ownUsage
+	// referenceLimits maps the ID of each flooding member to a sequence.
+	referenceLimits sync.Map
 	// restoredUsage has the used bytes that the file held at the start.
 	restoredUsage map[block.MemberID]uint64
 	refilledAt    time.Time
@@ -150,6 +156,8 @@ func (l *Ledger) getOrCreateAccount(member *roster.Member) *account {
 	created := &account{id: member.ID, base: int64(member.Quota.BaseBytes), liveLimit: Unlimited}
 	created.balance = float64(created.base) - float64(l.restoredUsage[member.ID])
 	created.savedBalance = created.balance
+	sample := floodSample{l.options.View.Head(member.ID).Sequence, created.getUsedBytes()}
+	created.flood = floodState{settled: sample, latest: sample}
 	l.accounts[member.ID] = created
 	return created
 }
@@ -171,6 +179,7 @@ func (l *Ledger) Charge(group []*block.HashedRange) {
 			l.updateExhaustion(creator)
 			l.publishLimit(creator)
 		}
+		l.updateReferenceLimit(creator)
 	}
 }
 
@@ -203,6 +212,7 @@ func (l *Ledger) Advance(now time.Time, isRecovered bool) {
 		}
 		current.balance = min(current.balance+refill, float64(current.base))
 		l.sampleSpread(current, now)
+		l.sampleFlood(current, now)
 		if l.isNew {
 			l.extendFreeSequence(current, isRecovered)
 		}
@@ -210,6 +220,7 @@ func (l *Ledger) Advance(now time.Time, isRecovered bool) {
 			l.updateExhaustion(current)
 			l.publishLimit(current)
 		}
+		l.updateReferenceLimit(current)
 	}
 	l.isNew = l.isNew && (!isRecovered || !l.options.Holdings.HaveMostPeersReported())
 	l.updateOwnUsage()
@@ -305,7 +316,7 @@ func (l *Ledger) ListUsage() []Usage {
 		usages[index] = Usage{
 			Member:         current.id,
 			Quota:          roster.Quota{BaseBytes: uint64(current.base), BytesPerSecond: uint64(current.rate)},
-			UsedBytes:      uint64(float64(current.base) - current.balance),
+			UsedBytes:      uint64(current.getUsedBytes()),
 			SponsoredBytes: current.sponsoredBytes,
 			IsExhausted:    current.isExhausted && !current.isBarred(),
 			IsBarred:       current.isBarred(),

@@ -125,5 +125,6 @@ func (p *Plan) Commit() {
 		current.importedAt = l.options.Loop.Now()
 		l.updateExhaustion(current)
 		l.publishLimit(current)
+		l.updateReferenceLimit(current)
 	}
 }

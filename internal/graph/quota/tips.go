@@ -42,7 +42,7 @@ type spread struct {
 }
 
 func (a *account) isBursting() bool {
-	return float64(a.base)-a.balance > max(burstShare*float64(a.base), minBurstBytes)
+	return a.getUsedBytes() > max(burstShare*float64(a.base), minBurstBytes)
 }
 
 func (l *Ledger) sampleSpread(current *account, now time.Time) {

@@ -85,6 +85,11 @@ func (r *Replica) GetReplicatedOwnSequence() uint64 { return r.holdings.replicat
 // CheckQuota returns why other nodes might defer a further own record, or nil.
 func (r *Replica) CheckQuota() error { return r.quotas.CheckOwnQuota() }
 
+// GetReferenceLimit returns the highest sequence of a member that a new own block may point to.
+func (r *Replica) GetReferenceLimit(member block.MemberID) uint64 {
+	return r.quotas.GetReferenceLimit(member)
+}
+
 func (r *Replica) openQuotas() (err error) {
 	r.holdings = &holdings{
 		table: r.table, links: r.links, getPeerCount: func() int { return len(r.ListPeers()) },

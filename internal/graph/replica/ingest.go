@@ -234,6 +234,18 @@ func (in *ingester) recordEvictions() {
 	}
 }
 
+// listBlockedCreators returns the creators whose pending ranges wait for a barred or deferred block.
+func (in *ingester) listBlockedCreators() (creators []int) {
+	for id, missing := range in.gate.Missing() {
+		target, isKnown := in.table.FindCreator(missing.Creator)
+		if isKnown && (missing.Sequence > in.table.Limit(target) || in.registry.State().IsBarred(missing.Creator)) {
+			creator, _ := in.table.FindCreator(id)
+			creators = append(creators, creator)
+		}
+	}
+	return creators
+}
+
 func (in *ingester) hasStagedOwnRange() bool {
 	self, isMember := in.table.FindCreator(in.self.Member)
 	return isMember && in.stagedTails[self] > 0

@@ -1,6 +1,9 @@
 package routing
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// RepairDelay is how long a neighbor must be ahead before it is asked. It
@@ -45,8 +48,8 @@ func (n *Neighbor) RecordOwnRange(index int, last uint64, now time.Time) {
 // IsStalled reports that subscriptions do not close the gap to the neighbor.
 func (n *Neighbor) IsStalled(now time.Time) bool { return now.Sub(n.stalledAt) < RepairDelay }
 
-// SetLacksBarredBlock reports whether a pending range waits for a block that no subscription delivers.
-func (t *Table) SetLacksBarredBlock(isLacking bool) { t.lacksBarredBlock = isLacking }
+// SetBlockedCreators reports the creators whose pending ranges wait for a block that no subscription delivers.
+func (t *Table) SetBlockedCreators(creators []int) { t.blockedCreators = creators }
 
 // HasDeadlines reports whether Repair has work to do in the near future.
 func (t *Table) HasDeadlines() bool { return len(t.gaps)+len(t.tentativeCreators) > 0 }
@@ -76,7 +79,7 @@ func (t *Table) repairGap(gap *advertisedGap, age time.Duration, now time.Time) 
 	neighbor, creator := gap.neighbor, &t.creators[gap.creator]
 	canServeLive := neighbor.canServeLive(gap.creator)
 	// The creator itself could ask for a fetch with every range, so only a relay is fetched from at once.
-	needsPack := t.lacksBarredBlock && creator.received >= gap.target && creator.id != neighbor.peer.Member
+	needsPack := creator.id != neighbor.peer.Member && slices.Contains(t.blockedCreators, gap.creator)
 	if !canServeLive || needsPack || age >= stallDelay+neighbor.roundTrip {
 		neighbor.stalledAt = now
 	}

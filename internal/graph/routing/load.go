@@ -194,7 +194,9 @@ func (t *Table) updateLeads(now time.Time) (isFarBehind bool) {
 		gap /= 2
 	}
 	return t.isTrusted(func(neighbor *Neighbor) bool {
-		return neighbor.liveLead > gap || neighbor.liveLead > overdueGap && now.Sub(neighbor.overdueAt) < RepairDelay
+		// No single creator suspends the subscriptions of the others.
+		isOverdue := neighbor.broadLead > overdueGap && now.Sub(neighbor.overdueAt) < RepairDelay
+		return neighbor.liveLead > gap || isOverdue
 	})
 }
 

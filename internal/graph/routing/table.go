@@ -65,7 +65,7 @@ type Table struct {
 	gaps                 []advertisedGap // in order of checkAt
 	tentativeCreators    []int           // a superset of the creators whose tentative subscription has a deadline
 	areAllRoutesOutdated bool
-	lacksBarredBlock     bool
+	blockedCreators      []int
 	load                 load
 	followers            followers
 	// RepairCount counts the subscriptions opened because a neighbor was ahead.

@@ -78,6 +78,7 @@ func (f *fixture) Send(_ int, message clusterwire.Message) { f.Broadcast(message
 func (f *fixture) Broadcast(message clusterwire.Message)   { f.sent = append(f.sent, message) }
 func (f *fixture) YieldLeadership(string)                  { f.yieldCount++ }
 func (f *fixture) Roster() *roster.Roster                  { return f.consortium.Roster }
+func (f *fixture) GetReferenceLimit(block.MemberID) uint64 { return ^uint64(0) }
 func (f *fixture) IsBarred(block.MemberID) bool            { return false }
 func (f *fixture) GetPublishInterval() time.Duration       { return 100 * time.Millisecond }
 func (f *fixture) Publish(signed block.Range)              { f.published = append(f.published, signed) }

@@ -169,9 +169,13 @@ func (p *pointerChecker) recordAnswer(query *pointerQuery, nodeIndex int, areDur
 			query.holders[i] |= 1 << nodeIndex
 		}
 		holderCount := bits.OnesCount8(query.holders[i])
-		isDecided = isDecided && (holderCount >= 2 || holderCount == 0 && isFullyAnswered)
+		isDecided = isDecided && (holderCount >= 2 || holderCount == 0 && isFullyAnswered || p.isInFlood(query.IDs[i]))
 	}
 	return isDecided
+}
+
+func (p *pointerChecker) isInFlood(id block.ID) bool {
+	return id.Sequence > p.Graph.GetReferenceLimit(id.Creator)
 }
 
 func (p *pointerChecker) finish(query *pointerQuery) error {
@@ -181,6 +185,8 @@ func (p *pointerChecker) finish(query *pointerQuery) error {
 		switch holderCount := bits.OnesCount8(query.holders[i]); {
 		case p.Graph.IsBarred(id.Creator):
 			errs[i] = fmt.Errorf("%w: %s", ErrBarredReference, id)
+		case p.isInFlood(id):
+			errs[i] = fmt.Errorf("%w: %s", ErrFloodReference, id)
 		case holderCount == 0 && bits.OnesCount8(query.everAnswered) < network.NodeCount:
 			errs[i] = fmt.Errorf("%w: referenced block %s can only be on a node that does not answer", ErrUnavailable, id)
 		case holderCount == 0:

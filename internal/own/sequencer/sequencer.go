@@ -50,6 +50,8 @@ type Graph interface {
 	IsCatchingUp() bool
 	// CheckQuota returns why other nodes might defer a further record, or nil.
 	CheckQuota() error
+	// GetReferenceLimit returns the highest sequence of a member that a new block may point to.
+	GetReferenceLimit(member block.MemberID) uint64
 	GetProcessingDelay() time.Duration
 	GetPublishInterval() time.Duration
 	ListPeers() []block.MemberID

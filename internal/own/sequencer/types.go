@@ -41,6 +41,8 @@ var (
 	ErrUnknownReference = errors.New("referenced block is unknown")
 	// ErrBarredReference means that a referenced block's creator is convicted or revoked.
 	ErrBarredReference = errors.New("creator of the referenced block is convicted or revoked")
+	// ErrFloodReference means that a referenced block has not yet spread, and its creator is overusing its quota.
+	ErrFloodReference = errors.New("creator of the referenced block exceeds its storage quota's rate; retry later")
 	// ErrNotFound means that an ID is not a block of the own chain.
 	ErrNotFound = errors.New("block is not in the own chain")
 	// ErrSigningStopped means that the node has raised the alarm in Status.Alarm.

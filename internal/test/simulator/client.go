@@ -126,7 +126,8 @@ func (n *Node) Append(records []*Record, reply func(isSuccessful bool)) {
 func (n *Node) checkAppendResult(record *Record, result sequencer.AppendResult) (isSuccessful bool) {
 	s := n.simulation
 	switch err := result.Err; {
-	case errors.Is(err, sequencer.ErrBarredReference), errors.Is(err, sequencer.ErrUnknownReference):
+	case errors.Is(err, sequencer.ErrBarredReference), errors.Is(err, sequencer.ErrUnknownReference),
+		errors.Is(err, sequencer.ErrFloodReference):
 		record.Request.References, record.hasDroppedReferences = nil, true
 		return false
 	case errors.Is(err, sequencer.ErrKeyConflict) && record.hasDroppedReferences:
