@@ -27,8 +27,17 @@ A checksum does not catch a sector that has reverted to an older valid state, so
 | The leader looks each key up and records the answer | Rejected: a third lookup per append on the busiest node |
 | The proposing node records up to which block it found the key unused | Chosen. It had made that lookup already. Applying searches only later blocks, normally in memory, so it also saves a lookup |
 
-With a reverted sector at the proposing node, a retry can still create a second block. All three nodes then agree on that block, so
-nothing forks.
+With a reverted sector at the proposing node, a retry could still create a second block, on which all three nodes agreed. Comparing the nodes'
+states would not have found that. So no index may have an older valid state that goes unnoticed:
+
+| Index | Rule |
+|---|---|
+| Keys | No key is ever removed. The checkpoint counts the keys of each 4 KiB page, and every read compares: a byte per page, and about 2% of the CPU time at the highest rate |
+| Summaries | The incomplete one moved into the checkpoint, so each slot is written once |
+| Blocks | Only erasure changes a slot. Content that fails its checksum while the key table has its erasure means a reverted slot |
+
+Each finding rebuilds the indexes. Two cases remain, and both make the node unavailable for that record or entry instead of wrong: the slot of a record that a barred
+member erased, and a slot of `log.index` whose entry was replaced.
 
 ## Replicated content
 
