@@ -57,6 +57,11 @@ Huge pages gained about 15%, but need `madvise` on memory that the runtime owns.
 the creators' time, and misses references that are 3 s old just when it can least afford to. A catch-up needed a second rule for the
 opposite error. Now each miss near the ring's end adds 1,024 hashes, and the excess over 8 MiB decays in 8 s.
 
+At 250,000 blocks/s with 35% references, on oversubscribed cores, the old node spent 24% of its CPU time on rehashing in one of two runs,
+and took 277 MiB. The new one spent 1 to 2% in three runs, and took 168 to 214 MiB. Other changes to overload came between the two.
+A catch-up of 4 million blocks (`lacebench store measure`) is no slower: 2.9, 3.4 and 2.9 CPU seconds against 3.2 each when dense, and
+2.5, 2.3 and 2.8 against 2.9, 2.7 and 2.8 when deep.
+
 ## The reference index
 
 `BenchmarkIndexPeakLog`, in ns per block:
