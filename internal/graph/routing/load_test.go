@@ -84,3 +84,38 @@ func TestOnlyASiblingOrMostPeersSuspendSubscriptions(t *testing.T) {
 	f.SelectParents(f.now)
 	f.expectSubscriptions("parent")
 }
+
+func TestOneOverdueCreatorSuspendsNoSubscription(t *testing.T) {
+	for _, overdueCount := range []int{1, 2} {
+		f := newFixture(t)
+		others := []block.MemberID{{3}, {4}}
+		f.AddCreators(others)
+		f.addPeer("parent", 30)
+		f.receive("parent", &wire.Members{IDs: others})
+		for index := range overdueCount {
+			entries := []wire.ProgressEntry{{Creator: 2 + index, Increase: MaxLiveGapPerCreator / 2}}
+			f.receive("parent", &wire.Progress{Entries: entries})
+		}
+		f.advance(2 * suspensionDelay)
+		f.SelectParents(f.now)
+		if expected := overdueCount > 1; f.IsLiveSuspended() != expected {
+			t.Errorf("IsLiveSuspended is %t with %d overdue creators, expected %t", !expected, overdueCount, expected)
+		}
+	}
+}
+
+func TestOnlyABlockedCreatorsGapIsFetchedAtOnce(t *testing.T) {
+	const gapCreator, otherCreator = 1, 0
+	for _, blockedCreator := range []int{gapCreator, otherCreator} {
+		f := newFixture(t)
+		relay := f.addPeer("relay", 30)
+		f.deliver("relay", 10)
+		f.SetProgress(gapCreator, 0, 10)
+		f.advertise("relay", 10)
+		f.SetBlockedCreators([]int{blockedCreator})
+		f.advance(2 * gapCheckInterval)
+		if expected := blockedCreator == gapCreator; relay.IsStalled(f.now) != expected {
+			t.Errorf("IsStalled is %t while creator %d is blocked, expected %t", !expected, blockedCreator, expected)
+		}
+	}
+}

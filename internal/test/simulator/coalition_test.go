@@ -1,0 +1,98 @@
+package simulator
+
+import (
+	"bytes"
+	"cmp"
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/test/adversary"
+)
+
+func TestReferencesToAFloodNeitherDelayNorChargeHonestMembers(t *testing.T) {
+	t.Parallel()
+	s := startCoalitionScenario(t)
+	flooder := s.Organizations[5]
+	earlyBlock := flooder.getHead()
+	stopLoad := s.StartLoad(Load{BatchesPerSecond: 20, ReferenceRate: 1})
+	flooder.Attack(func(a *adversary.Adversary) { a.FloodWithTags(200, 16*time.Second) })
+	latency := s.Organizations[0].measureWorstVisibility(16 * time.Second)
+	expectAtMost(t, "honest visibility", latency, 300*time.Millisecond)
+	stopLoad()
+	s.Organizations[0].appendReference(earlyBlock)
+	for _, node := range s.ListHonestNodes() {
+		for _, honest := range s.ListHonest() {
+			if usage := node.getUsage(honest); usage.SponsoredBytes > 0 {
+				t.Errorf("%v has charged %v with %d bytes of the flood", node, honest, usage.SponsoredBytes)
+			}
+		}
+	}
+	s.CheckFinalState()
+}
+
+func TestFloodCanBeReferencedOnceItHasEnded(t *testing.T) {
+	t.Parallel()
+	s := startCoalitionScenario(t)
+	flooder, honest := s.Organizations[5], s.Organizations[0]
+	flooder.Attack(func(a *adversary.Adversary) { a.FloodWithTags(200, time.Second) })
+	s.Clock.RunFor(2 * time.Second)
+	target := honest.Nodes[0].Core().Store.Durable().Head(flooder.ID)
+	record := honest.NewRecord(0, target)
+	honest.Append(record)
+	s.WaitForAcknowledgment(record)
+	if !record.hasDroppedReferences {
+		t.Errorf("%v has accepted a reference to %v during the flood", honest, target)
+	}
+	s.Clock.RunFor(30 * time.Second)
+	honest.appendReference(target)
+}
+
+// The importer answers a walk through its chain with one range per round trip.
+func TestSlowWalkThroughAncestorsDoesNotDelayASiblingsBlocks(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 3, Dishonest: []int{1, 2}})
+	importer, offender := s.Organizations[1], s.Organizations[2]
+	for _, dishonest := range s.Organizations[1:] {
+		dishonest.appendAndWait(2)
+		s.Clock.RunFor(time.Second)
+		dishonest.StopSequencing()
+	}
+	s.Clock.RunFor(2 * time.Second)
+	offender.Revoke(s.Organizations[0].Nodes[0], offender.getHead())
+	s.Clock.RunFor(time.Second)
+	var lastRange block.Range
+	var walker *Node
+	s.observeMessages(func(from, _ *Node, message wire.Message) {
+		switch message := message.(type) {
+		case *wire.Range:
+			if from.organization == importer && message.Range.Creator == importer.ID {
+				lastRange = message.Range
+				lastRange.Bodies = bytes.Clone(lastRange.Bodies)
+			}
+		case *wire.AncestorRequest:
+			if from.organization.isHonest {
+				walker = cmp.Or(walker, from)
+			}
+		}
+	})
+	forks := adversary.Import{Offender: offender.GetIdentity(), Count: 1500, Duration: 100 * time.Millisecond}
+	importer.Attack(func(a *adversary.Adversary) { a.ImportForks(forks) })
+	s.Clock.RunFor(300 * time.Millisecond)
+	importer.Attack(func(a *adversary.Adversary) { a.ServePack(lastRange.AppendEncoding(nil)) })
+	if !s.Clock.RunUntil(SyncTimeout, func() bool { return walker != nil }) {
+		t.Fatal("no node has requested an ancestor")
+	}
+
+	// No subscription delivers a barred member's block, so it takes a fetch from the sibling.
+	sibling := walker.organization.Nodes[(walker.peer.NodeIndex+1)%network.NodeCount]
+	ranges, barredBlock := offender.GetIdentity().SignBranch(adversary.Branch{Parent: offender.getHead(), BlockCount: 1})
+	sibling.PowerOff()
+	sibling.loadRanges(ranges)
+	sibling.Start()
+	start := s.Clock.Elapsed()
+	s.Clock.RunUntil(SyncTimeout, func() bool { return walker.IsExposing(barredBlock) })
+	expectAtMost(t, "time to take the sibling's block", s.Clock.Elapsed()-start, time.Second)
+}
