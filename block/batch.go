@@ -35,7 +35,8 @@ var expandedBasePoint = curve.NewExpandedEdwardsPoint(curve.ED25519_BASEPOINT_PO
 
 // reset prepares for signatureCount calls of add.
 func (b *signatureBatch) reset(signatureCount int) {
-	if clear(b.keyIndexes); b.keyIndexes == nil {
+	clear(b.keyIndexes)
+	if b.keyIndexes == nil {
 		b.keyIndexes = map[*expandedKey]int{}
 	}
 	b.keyPoints, b.keyScalars = append(b.keyPoints[:0], expandedBasePoint), append(b.keyScalars[:0], scalar.Scalar{})

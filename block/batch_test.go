@@ -35,7 +35,8 @@ func TestBatchWithRepeatedKeysAcceptsExactlyTheValidOnes(t *testing.T) {
 			if !checker.verifyBatch(batch) {
 				t.Errorf("a batch of %d valid signatures is refused", count)
 			}
-			if corrupt(batch); checker.verifyBatch(batch) {
+			corrupt(batch)
+			if checker.verifyBatch(batch) {
 				t.Errorf("a batch of %d signatures with %s is accepted", count, name)
 			}
 		}
@@ -66,9 +67,8 @@ func TestBatchGivesTheResultOfEachEdgeCaseVector(t *testing.T) {
 		for index, vector := range vectors {
 			// Repeats of the vector share the terms of its key.
 			for _, filler := range []int{0, index} {
-				if actual := checker.verifyBatch(
-					append(slices.Repeat(checks[filler:filler+1], count), checks[index]),
-				); actual != vector.ZIP215 {
+				actual := checker.verifyBatch(append(slices.Repeat(checks[filler:filler+1], count), checks[index]))
+				if actual != vector.ZIP215 {
 					t.Errorf(
 						"%q after %d times %q: result is %t, expected %t",
 						vector.Name,

@@ -13,10 +13,8 @@ func TestFrontierOfManyForksDecodes(t *testing.T) {
 	for index := range frontier {
 		frontier[index].Sequence = uint64(index)
 	}
-	if decoded, _, err := block.DecodeFrontier(
-		frontier.AppendEncoding(nil),
-	); err != nil ||
-		!slices.Equal(decoded, frontier) {
+	decoded, _, err := block.DecodeFrontier(frontier.AppendEncoding(nil))
+	if err != nil || !slices.Equal(decoded, frontier) {
 		t.Errorf("decoded %d heads with error %v, expected %d", len(decoded), err, len(frontier))
 	}
 }

@@ -62,10 +62,8 @@ func FuzzEquivocationProof(f *testing.F) {
 		if err != nil {
 			return nil, nil, err
 		}
-		if conflict, err := network.Roster.FindEquivocation(
-			proof,
-		); err == nil && conflict != expected &&
-			conflict != [2]block.ID{expected[1], expected[0]} {
+		conflict, err := network.Roster.FindEquivocation(proof)
+		if err == nil && conflict != expected && conflict != [2]block.ID{expected[1], expected[0]} {
 			t.Errorf("proof convicts with blocks %v, expected %v", conflict, expected)
 		}
 		return proof, nil, nil
@@ -82,10 +80,8 @@ func FuzzFrontier(f *testing.F) {
 			t.Errorf("frontier %v is not sorted and distinct", frontier)
 		}
 		for _, head := range frontier {
-			if heads := frontier.HeadsOf(
-				head.Creator,
-			); !slices.Contains(heads, head) ||
-				heads[0].Creator != heads[len(heads)-1].Creator {
+			heads := frontier.HeadsOf(head.Creator)
+			if !slices.Contains(heads, head) || heads[0].Creator != heads[len(heads)-1].Creator {
 				t.Errorf("HeadsOf(%s) is %v", head.Creator, heads)
 			}
 		}

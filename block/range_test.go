@@ -153,11 +153,8 @@ func TestFindConflictMatchesForkPoint(t *testing.T) {
 		}
 		a, b := drawRange(chain), drawRange(fork)
 		expected := max(shared+1, a.First-1, b.First-1)
-		if sequence, found := block.FindConflict(
-			a,
-			b,
-		); found != (expected <= min(a.Last(), b.Last())) ||
-			found && sequence != expected {
+		sequence, found := block.FindConflict(a, b)
+		if found != (expected <= min(a.Last(), b.Last())) || found && sequence != expected {
 			t.Fatalf("FindConflict returned %d, %t; the first candidate is %d", sequence, found, expected)
 		}
 	})

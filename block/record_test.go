@@ -50,7 +50,8 @@ func TestDisclosureOpensExactlyItsParts(t *testing.T) {
 		}
 		fields := [][]byte{disclosure.Block.Creator[:], disclosure.Block.Hash[:]}
 		for part, opening := range disclosure.Openings() {
-			if fields = append(fields, disclosure.Digests[part][:]); opening != nil {
+			fields = append(fields, disclosure.Digests[part][:])
+			if opening != nil {
 				fields = append(fields, opening.Salt[:], opening.Content)
 			}
 		}
@@ -63,7 +64,8 @@ func TestDisclosureOpensExactlyItsParts(t *testing.T) {
 				field[i] ^= 1
 			}
 		}
-		if disclosure.Block.Sequence++; disclosure.Verify(&header) == nil {
+		disclosure.Block.Sequence++
+		if disclosure.Verify(&header) == nil {
 			t.Errorf("parts %v: disclosure verifies with another sequence", parts)
 		}
 	}

@@ -68,10 +68,8 @@ func (r SignatureRule) Verify(key PublicKey, message []byte, signature Signature
 func (k PublicKey) Validate() error {
 	compressed := curve.CompressedEdwardsY(k)
 	var point curve.EdwardsPoint
-	if _, err := point.SetCompressedY(
-		&compressed,
-	); err != nil || !compressed.IsCanonicalVartime() ||
-		point.IsSmallOrder() {
+	_, err := point.SetCompressedY(&compressed)
+	if err != nil || !compressed.IsCanonicalVartime() || point.IsSmallOrder() {
 		return fmt.Errorf("%w: public key %s is not a canonical Ed25519 point of large order", ErrMalformed, k)
 	}
 	return nil

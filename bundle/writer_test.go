@@ -36,12 +36,8 @@ func TestWriterProducesTheBundleOfItsEvidence(t *testing.T) {
 		if err := errors.Join(err, writer.Close()); err != nil {
 			t.Fatal(err)
 		}
-		if parsed := testnetwork.Must(
-			Parse(file.Bytes()),
-		); !bytes.Equal(
-			testnetwork.Must(parsed.Encode()),
-			testnetwork.Must(expected.Encode()),
-		) {
+		parsed := testnetwork.Must(Parse(file.Bytes()))
+		if !bytes.Equal(testnetwork.Must(parsed.Encode()), testnetwork.Must(expected.Encode())) {
 			t.Errorf("file with %d disclosures and %d erasures differs from its evidence:\n%s", counts/3, counts%3, &file)
 		}
 	}

@@ -52,11 +52,8 @@ func TestCallsFailOver(t *testing.T) {
 				}
 				fail(t, cluster.nodes[0])
 				mustAppend(t, writer, "after")
-				if status, err := reader.GetStatus(
-					t.Context(),
-					&lacev1.GetStatusRequest{},
-				); err != nil ||
-					status.GetNodeIndex() == 0 {
+				status, err := reader.GetStatus(t.Context(), &lacev1.GetStatusRequest{})
+				if err != nil || status.GetNodeIndex() == 0 {
 					t.Errorf("GetStatus = %v, %v, expected an answer from another node", status, err)
 				}
 			})
@@ -67,12 +64,8 @@ func TestCallsFailOver(t *testing.T) {
 func TestLostResponseCreatesOneBlock(t *testing.T) {
 	cluster := startFakeCluster(t)
 	cluster.nodes[0].dropsResponses.Store(true)
-	if receipt := mustAppend(
-		t,
-		cluster.newClient(t, Options{}),
-		"once",
-	); !receipt.GetDuplicate() ||
-		cluster.getBlockCount() != 1 {
+	receipt := mustAppend(t, cluster.newClient(t, Options{}), "once")
+	if !receipt.GetDuplicate() || cluster.getBlockCount() != 1 {
 		t.Errorf("receipt = %v with %d blocks, expected a duplicate and 1 block", receipt, cluster.getBlockCount())
 	}
 }
@@ -126,7 +119,8 @@ func TestWatchResumesFromLastCursor(t *testing.T) {
 		if err != nil || response.GetBlocks()[0].GetSequence() != expected {
 			t.Fatalf("response = %v, %v, expected sequence %d", response, err, expected)
 		}
-		if expected++; expected == 20 {
+		expected++
+		if expected == 20 {
 			break
 		}
 	}
@@ -138,7 +132,8 @@ func TestFollowFrontierContinuesOnTheNextNode(t *testing.T) {
 			if err != nil {
 				return heads, err
 			}
-			if heads = append(heads, response.GetHeads()...); onHead(heads[len(heads)-1]) {
+			heads = append(heads, response.GetHeads()...)
+			if onHead(heads[len(heads)-1]) {
 				break
 			}
 		}
@@ -152,13 +147,8 @@ func TestFollowFrontierContinuesOnTheNextNode(t *testing.T) {
 			func(head string) bool { return head == "2:1:1s" },
 		)
 		// A reset of node 0's stream can discard its responses.
-		if expected := []string{
-			"1:0:1s",
-			"1:1:1s",
-			"2:0:1s",
-			"2:1:1s",
-		}; err != nil || len(heads) < 4 ||
-			!slices.Equal(heads[len(heads)-4:], expected) {
+		expected := []string{"1:0:1s", "1:1:1s", "2:0:1s", "2:1:1s"}
+		if err != nil || len(heads) < 4 || !slices.Equal(heads[len(heads)-4:], expected) {
 			t.Fatalf("heads = %v, %v, expected them to end with %v", heads, err, expected)
 		}
 		// Leaving the loop must end the call on the node.
@@ -200,13 +190,8 @@ func TestFollowFrontierContinuesOnTheNextNode(t *testing.T) {
 	t.Run("wrong token", func(t *testing.T) {
 		cluster := startFakeCluster(t)
 		cluster.profile.Token = "wrong"
-		if _, err := follow(
-			t,
-			cluster.newClient(t, Options{FailoverTimeout: time.Minute}),
-			nil,
-		); connect.CodeOf(
-			err,
-		) != connect.CodeUnauthenticated {
+		_, err := follow(t, cluster.newClient(t, Options{FailoverTimeout: time.Minute}), nil)
+		if connect.CodeOf(err) != connect.CodeUnauthenticated {
 			t.Fatalf("error = %v, expected code %v", err, connect.CodeUnauthenticated)
 		}
 	})
@@ -222,11 +207,11 @@ func TestFinalErrors(t *testing.T) {
 		return err
 	}
 	unlimitedOptions := Options{RetryTimeout: -1, FailoverTimeout: time.Minute}
-	if err := appendWith(
+	err := appendWith(
 		t.Context(),
 		cluster.newClient(t, Options{RetryTimeout: time.Millisecond, FailoverTimeout: time.Minute}),
-	); connect.CodeOf(err) != connect.CodeUnavailable ||
-		!strings.Contains(err.Error(), "no leader") {
+	)
+	if connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "no leader") {
 		t.Errorf("after the retry timeout: %v", err)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
@@ -240,20 +225,13 @@ func TestFinalErrors(t *testing.T) {
 		t.Errorf("after Close: %v", err)
 	}
 	cluster.profile.Token = "wrong"
-	if err := appendWith(
-		t.Context(),
-		cluster.newClient(t, unlimitedOptions),
-	); connect.CodeOf(
-		err,
-	) != connect.CodeUnauthenticated {
+	err = appendWith(t.Context(), cluster.newClient(t, unlimitedOptions))
+	if connect.CodeOf(err) != connect.CodeUnauthenticated {
 		t.Errorf("with a wrong token: %v", err)
 	}
 	cluster.profile.ServerName = "other.invalid"
-	if err := appendWith(
-		t.Context(),
-		cluster.newClient(t, unlimitedOptions),
-	); err == nil ||
-		!strings.Contains(err.Error(), "certificate") {
+	err = appendWith(t.Context(), cluster.newClient(t, unlimitedOptions))
+	if err == nil || !strings.Contains(err.Error(), "certificate") {
 		t.Errorf("with a wrong server name: %v", err)
 	}
 }
@@ -262,10 +240,11 @@ func TestLoadProfile(t *testing.T) {
 	directory := t.TempDir()
 	load := func(text string) (Profile, error) {
 		path := filepath.Join(directory, "profile.toml")
-		if err := errors.Join(
+		err := errors.Join(
 			os.WriteFile(path, []byte(text), 0o600),
 			os.WriteFile(filepath.Join(directory, "token"), []byte("\ufeffsecret\r\n"), 0o600),
-		); err != nil {
+		)
+		if err != nil {
 			t.Fatal(err)
 		}
 		return LoadProfile(path)
@@ -280,9 +259,8 @@ func TestLoadProfile(t *testing.T) {
 	if token, err := profile.LoadToken(); token != "ok" {
 		t.Errorf("token from UTF-16 = %q, %v", token, err)
 	}
-	if _, err := load(
-		"endpoints = ['a:1']\ntokn = 'x'\n",
-	); err == nil ||
+	_, err = load("endpoints = ['a:1']\ntokn = 'x'\n")
+	if err == nil ||
 		!strings.Contains(err.Error(), `:2: unknown key "tokn"`) {
 		t.Errorf("unknown key: %v", err)
 	}
@@ -296,12 +274,8 @@ func TestLoadProfile(t *testing.T) {
 
 func TestUnencodableRequestIsNotRetried(t *testing.T) {
 	api := startFakeCluster(t).newClient(t, Options{FailoverTimeout: time.Minute})
-	if _, err := api.GetBlock(
-		t.Context(),
-		&lacev1.GetBlockRequest{Id: "\xff"},
-	); connect.CodeOf(
-		err,
-	) != connect.CodeInvalidArgument {
+	_, err := api.GetBlock(t.Context(), &lacev1.GetBlockRequest{Id: "\xff"})
+	if connect.CodeOf(err) != connect.CodeInvalidArgument {
 		t.Errorf("GetBlock = %v, expected code %v", err, connect.CodeInvalidArgument)
 	}
 	if api.nodes[0].isAvoided(time.Now()) {

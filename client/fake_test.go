@@ -75,11 +75,12 @@ func startCluster(t *testing.T, newHandler func(*fakeNode) lacev1.LaceServiceHan
 		t.Cleanup(n.kill)
 		c.nodes[index], c.profile.Endpoints = n, append(c.profile.Endpoints, n.server.URL)
 	}
-	if err := os.WriteFile(
+	err := os.WriteFile(
 		c.profile.CAFile,
 		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: c.nodes[0].server.Certificate().Raw}),
 		0o600,
-	); err != nil {
+	)
+	if err != nil {
 		t.Fatal(err)
 	}
 	return c
@@ -103,11 +104,8 @@ func (c *fakeCluster) getBlockCount() int {
 
 func requireToken(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
-		if info, _ := connect.CallInfoForServerContext(
-			ctx,
-		); info.RequestHeader().Get(
-			"Authorization",
-		) != "Bearer "+testToken {
+		info, _ := connect.CallInfoForServerContext(ctx)
+		if info.RequestHeader().Get("Authorization") != "Bearer "+testToken {
 			return connect.NewError(connect.CodeUnauthenticated, "unknown token")
 		}
 		return next(ctx, spec, stream)
@@ -183,12 +181,13 @@ func (n *fakeNode) WatchBlocks(
 	sequence := parseCursor(request.GetCursor())
 	for range 3 {
 		sequence++
-		if err := stream.Send(
+		err := stream.Send(
 			&lacev1.WatchBlocksResponse{
 				Blocks: []*lacev1.Block{{Id: fmt.Sprint(sequence), Sequence: sequence}},
 				Cursor: fmt.Sprint(sequence),
 			},
-		); err != nil {
+		)
+		if err != nil {
 			return err
 		}
 	}

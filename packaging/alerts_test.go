@@ -33,13 +33,8 @@ func TestAlertsFireOnFailuresOnly(t *testing.T) {
 			t.Errorf("alerts_test.yml has no case for %s", match[1])
 		}
 	}
-	if output, err := exec.CommandContext(
-		t.Context(),
-		promtool,
-		"test",
-		"rules",
-		"alerts_test.yml",
-	).CombinedOutput(); err != nil {
+	output, err := exec.CommandContext(t.Context(), promtool, "test", "rules", "alerts_test.yml").CombinedOutput()
+	if err != nil {
 		t.Errorf("%v\n%s", err, output)
 	}
 }

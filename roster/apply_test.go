@@ -137,11 +137,8 @@ func TestUpdatesMergeInAnyOrder(t *testing.T) {
 			t.Fatalf("the last update was not applied")
 		}
 	})
-	if after := fmt.Sprint(
-		*network.Roster.Members()[0],
-		*network.Roster.Members()[1],
-		*network.Roster.Members()[2],
-	); after != genesisState {
+	after := fmt.Sprint(*network.Roster.Members()[0], *network.Roster.Members()[1], *network.Roster.Members()[2])
+	if after != genesisState {
 		t.Errorf("Merge modified its receiver: %s", after)
 	}
 }
@@ -152,10 +149,8 @@ func TestOnlyTheLatestEndpointUpdateIsKept(t *testing.T) {
 	for i := range 10 {
 		members = must(members.Merge(moveMember(members, member.ID, member.RootKey, fmt.Sprint("host", i))))
 	}
-	if updated, _ := members.Member(
-		member.ID,
-	); updated.Endpoints[0] != "host9:1" || len(members.Updates()) != 1 ||
-		must(members.Merge(stale)) != members {
+	updated, _ := members.Member(member.ID)
+	if updated.Endpoints[0] != "host9:1" || len(members.Updates()) != 1 || must(members.Merge(stale)) != members {
 		t.Errorf("endpoints are %v with %d updates, expected host9 with 1", updated.Endpoints, len(members.Updates()))
 	}
 }
@@ -163,10 +158,8 @@ func TestOnlyTheLatestEndpointUpdateIsKept(t *testing.T) {
 func TestReplacedRootKeyKeepsOnlyItsCredentials(t *testing.T) {
 	member, newRoot := network.Members[0], network.DeriveKey("new root")
 	newCredential := must(block.SignCredential(newRoot, network.ID, member.ID, member.Credential.Key, 1))
-	if err := network.Roster.VerifyCredential(
-		&newCredential,
-	); !errors.Is(err, roster.ErrUnknownRootKey) ||
-		!errors.Is(err, roster.ErrMissingDependency) {
+	err := network.Roster.VerifyCredential(&newCredential)
+	if !errors.Is(err, roster.ErrUnknownRootKey) || !errors.Is(err, roster.ErrMissingDependency) {
 		t.Errorf("error before the amendment is %v, expected a missing root key", err)
 	}
 	redirection := moveMember(network.Roster, member.ID, member.RootKey, "redirected")
@@ -175,16 +168,12 @@ func TestReplacedRootKeyKeepsOnlyItsCredentials(t *testing.T) {
 			[][]byte{redirection, replaceRootKey(network.Roster, member.ID, newRoot, "restored"), redirection},
 		),
 	)
-	if err := errors.Join(
-		members.VerifyCredential(&newCredential),
-		members.VerifyCredential(&member.Credential),
-	); err != nil {
+	err = errors.Join(members.VerifyCredential(&newCredential), members.VerifyCredential(&member.Credential))
+	if err != nil {
 		t.Error(err)
 	}
-	if updated, _ := members.Member(
-		member.ID,
-	); updated.Endpoints[0] != "restored:1" ||
-		updated.CurrentRootKey() != newCredential.RootKey {
+	updated, _ := members.Member(member.ID)
+	if updated.Endpoints[0] != "restored:1" || updated.CurrentRootKey() != newCredential.RootKey {
 		t.Errorf("member is %+v, expected the amendment's key and endpoints", updated)
 	}
 }
@@ -247,18 +236,13 @@ func FuzzFiles(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if genesis, err := roster.ParseGenesis(data); err == nil {
-			if again := must(
-				roster.ParseGenesis(must(genesis.Encode())),
-			); must(
-				roster.New(again),
-			).NetworkID() != genesis.NetworkID() {
+			again := must(roster.ParseGenesis(must(genesis.Encode())))
+			if must(roster.New(again)).NetworkID() != genesis.NetworkID() {
 				t.Errorf("network ID changes when %q is saved again", data)
 			}
 		}
-		if description, err := roster.ParseJoinFile(
-			data,
-		); err == nil &&
-			description.Name != network.Members[0].Description.Name {
+		description, err := roster.ParseJoinFile(data)
+		if err == nil && description.Name != network.Members[0].Description.Name {
 			t.Errorf("accepted the unsigned description %+v", description)
 		}
 		if update, err := roster.ParseUpdateFile(data); err == nil && len(update) <= roster.MaxUpdateBytes {

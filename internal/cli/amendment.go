@@ -113,10 +113,8 @@ func newAmendmentSubmitCommand(env *environment) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if _, err := api.SubmitUpdate(
-				command.Context(),
-				&lacev1.SubmitUpdateRequest{Update: amendment.AppendEncoding(nil)},
-			); err != nil {
+			_, err = api.SubmitUpdate(command.Context(), &lacev1.SubmitUpdateRequest{Update: amendment.AppendEncoding(nil)})
+			if err != nil {
 				return err
 			}
 			return env.printResult(

@@ -123,10 +123,11 @@ func newSigningKeyCommand(env *environment) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if _, err := api.RotateSigningKey(
+			_, err = api.RotateSigningKey(
 				command.Context(),
 				&lacev1.RotateSigningKeyRequest{Credential: credential.AppendEncoding(nil)},
-			); err != nil {
+			)
+			if err != nil {
 				return err
 			}
 			return env.printResult(

@@ -29,10 +29,8 @@ func (c offlineNetwork) execute(commandLine string) (output string, exitCode int
 // expectSuccess checks that the output has expected, ignoring column alignment.
 func (c offlineNetwork) expectSuccess(commandLine, expected string) {
 	c.Helper()
-	if output, exitCode := c.execute(
-		commandLine,
-	); exitCode != 0 ||
-		!strings.Contains(strings.Join(strings.Fields(output), " "), expected) {
+	output, exitCode := c.execute(commandLine)
+	if exitCode != 0 || !strings.Contains(strings.Join(strings.Fields(output), " "), expected) {
 		c.Fatalf("lace %s: exit code %d, expected 0 and %q:\n%s", commandLine, exitCode, expected, output)
 	}
 }
@@ -177,9 +175,8 @@ func TestFoundersAssembleTheSameGenesis(t *testing.T) {
 		"genesis create --name consortium --signature-rule cofactorless --governor b -o strict.json a.join b.join",
 		"1 of 1 must sign",
 	)
-	if genesis := testnetwork.Must(
-		jsonfile.ReadFile("strict.json", roster.ParseGenesis),
-	); genesis.Settings.SignatureRule.String() != "cofactorless" {
+	genesis := testnetwork.Must(jsonfile.ReadFile("strict.json", roster.ParseGenesis))
+	if genesis.Settings.SignatureRule.String() != "cofactorless" {
 		t.Errorf("settings are %+v", genesis.Settings)
 	}
 	testnetwork.Must(
@@ -211,11 +208,8 @@ func TestVerifyCommand(t *testing.T) {
 		Decision struct{ Terms, Payload []byte }
 	}
 	output, _ := c.execute(command + "decision.json --json")
-	if err := json.Unmarshal(
-		[]byte(output),
-		&report,
-	); err != nil || string(report.Decision.Terms) != "pay 100 EUR" ||
-		report.Decision.Payload != nil {
+	err := json.Unmarshal([]byte(output), &report)
+	if err != nil || string(report.Decision.Terms) != "pay 100 EUR" || report.Decision.Payload != nil {
 		t.Errorf("JSON report is %s (%v), expected the terms and no payload", output, err)
 	}
 }

@@ -123,7 +123,8 @@ func readFirstReceipt(path string) (receipt importer.Receipt, err error) {
 	}
 	defer file.Close() //nolint:errcheck // The file is only read.
 	lines := bufio.NewScanner(file)
-	if lines.Scan(); jsonfile.Decode(lines.Bytes(), &receipt) != nil {
+	lines.Scan()
+	if jsonfile.Decode(lines.Bytes(), &receipt) != nil {
 		return receipt, errors.Join(fmt.Errorf("%s does not start with a receipt", path), lines.Err())
 	}
 	return receipt, nil

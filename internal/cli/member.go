@@ -38,10 +38,8 @@ func newJoinFileCommand(env *environment) *cobra.Command {
 			return err
 		}
 		description.RootKey = roster.Key(key)
-		if err := createDocument(
-			*outputPath,
-			func() ([]byte, error) { return roster.EncodeJoinFile(description, root) },
-		); err != nil {
+		err = createDocument(*outputPath, func() ([]byte, error) { return roster.EncodeJoinFile(description, root) })
+		if err != nil {
 			return err
 		}
 		return env.printResult(map[string]any{"id": description.ID(), "root_key": description.RootKey}, func(w io.Writer) {

@@ -54,11 +54,8 @@ func TestMistakesExitWithAJSONErrorThatNamesTheCause(t *testing.T) {
 	} {
 		stdout, stderr, exitCode := runCommandLine(t, strings.Fields("--json "+commandLine)...)
 		var report struct{ Error string }
-		if err := json.Unmarshal(
-			[]byte(stderr),
-			&report,
-		); err != nil || exitCode != 1 || stdout != "" ||
-			!strings.Contains(report.Error, expected) {
+		err := json.Unmarshal([]byte(stderr), &report)
+		if err != nil || exitCode != 1 || stdout != "" || !strings.Contains(report.Error, expected) {
 			t.Errorf(
 				"lace %s: exit code %d, output %q, diagnostics %q; expected an error with %q",
 				commandLine,
@@ -103,27 +100,12 @@ func TestTokensOfOneNameAreRevokedByID(t *testing.T) {
 			t.Fatal(err, stderr)
 		}
 	}
-	if stdout, _, _ := runCommandLine(
-		t,
-		"token",
-		"list",
-		"--file",
-		path,
-	); !strings.Contains(stdout, created[1].ID) ||
-		strings.Contains(stdout, created[1].Secret) {
+	stdout, _, _ := runCommandLine(t, "token", "list", "--file", path)
+	if !strings.Contains(stdout, created[1].ID) || strings.Contains(stdout, created[1].Secret) {
 		t.Errorf("list is %q, expected IDs and no secret", stdout)
 	}
-	if _, stderr, _ := runCommandLine(
-		t,
-		"token",
-		"revoke",
-		"ledger",
-		"--file",
-		path,
-	); !strings.Contains(
-		stderr,
-		"2 tokens",
-	) {
+	_, stderr, _ := runCommandLine(t, "token", "revoke", "ledger", "--file", path)
+	if !strings.Contains(stderr, "2 tokens") {
 		t.Errorf("revoking an ambiguous name printed %q", stderr)
 	}
 	runCommandLine(t, "token", "revoke", created[0].ID, "--file", path)

@@ -82,7 +82,8 @@ func newAppendCommand(env *environment) *cobra.Command {
 	flags.addKeyFlag(command)
 	command.Flags().StringVar(&flags.termsPath, "terms", "", "`file` with the terms that counterparties may be shown")
 	command.RunE = env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) error {
-		if flags.payloadPath = arguments[0]; flags.payloadPath == "" {
+		flags.payloadPath = arguments[0]
+		if flags.payloadPath == "" {
 			return errors.New("FILE is the empty string")
 		}
 		record, err := flags.load(env)

@@ -82,7 +82,8 @@ func waitForAnswer(t *testing.T, url, expected string) {
 		if response, err := http.Get(url); err == nil {
 			body, _ := io.ReadAll(response.Body)
 			response.Body.Close()
-			if answer = fmt.Sprintf("%d %s", response.StatusCode, body); strings.Contains(answer, expected) {
+			answer = fmt.Sprintf("%d %s", response.StatusCode, body)
+			if strings.Contains(answer, expected) {
 				return
 			}
 		}
@@ -117,13 +118,8 @@ func TestNodeReportsAFullDiskAndRecoversWithoutARestart(t *testing.T) {
 	waitForAnswer(t, monitoringURL+"/readyz", "no space left on device")
 	waitForAnswer(t, monitoringURL+"/livez", "200 ok")
 	waitForAnswer(t, monitoringURL+"/metrics", "\nlace_ready 0\n")
-	if _, err := api.Node(
-		0,
-	).GetBlock(
-		t.Context(),
-		&lacev1.GetBlockRequest{Id: receipt.GetId()},
-	); err == nil ||
-		!strings.Contains(err.Error(), "unavailable") {
+	_, err = api.Node(0).GetBlock(t.Context(), &lacev1.GetBlockRequest{Id: receipt.GetId()})
+	if err == nil || !strings.Contains(err.Error(), "unavailable") {
 		t.Errorf("the failed node answered a read with %v, expected unavailable", err)
 	}
 
@@ -149,11 +145,8 @@ func TestFailedReloadKeepsThePreviousCredentials(t *testing.T) {
 		{configs[1].API.Certificate, configs[0].API.Tokens, "api.tokens"},
 	} {
 		requireNoError(t, os.Rename(testCase.source, testCase.target))
-		if _, err := first.Reload(
-			t.Context(),
-			&lacev1.ReloadRequest{},
-		); err == nil ||
-			!strings.Contains(err.Error(), testCase.expected) {
+		_, err := first.Reload(t.Context(), &lacev1.ReloadRequest{})
+		if err == nil || !strings.Contains(err.Error(), testCase.expected) {
 			t.Errorf("reload returned %v, expected %q", err, testCase.expected)
 		}
 	}

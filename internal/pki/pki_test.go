@@ -103,10 +103,8 @@ func TestReadPublicKeyLoadsNoModule(t *testing.T) {
 	if _, err := ReadPublicKey(path); !errors.Is(err, ErrTokenKey) {
 		t.Errorf("error is %v, expected ErrTokenKey", err)
 	}
-	if _, err := ReadPrivateKey(
-		path,
-	); err == nil || !strings.Contains(err.Error(), "PKCS #11") ||
-		errors.Is(err, ErrTokenKey) {
+	_, err := ReadPrivateKey(path)
+	if err == nil || !strings.Contains(err.Error(), "PKCS #11") || errors.Is(err, ErrTokenKey) {
 		t.Errorf("error is %v, expected an attempt to open the token", err)
 	}
 }

@@ -57,11 +57,8 @@ func TestEveryCallNeedsExactlyItsRight(t *testing.T) {
 			connect.CodePermissionDenied,
 		)
 		// An empty ListVerdicts or GetDecision has no disclosure, and so needs read_content too.
-		if err := f.callOverGRPC(
-			method,
-			"Bearer "+f.addToken(right),
-		); connect.CodeOf(err) == connect.CodePermissionDenied &&
-			name != "ListVerdicts" && name != "GetDecision" {
+		err := f.callOverGRPC(method, "Bearer "+f.addToken(right))
+		if connect.CodeOf(err) == connect.CodePermissionDenied && name != "ListVerdicts" && name != "GetDecision" {
 			t.Errorf("%s with the right %q: %v", name, right, err)
 		}
 	}

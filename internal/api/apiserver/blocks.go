@@ -108,7 +108,8 @@ func (s *blockService) GetWitnesses(
 	var eligible, others []block.MemberID
 	for _, member := range current.roster.Members() {
 		if !s.Replica.IsBarred(member.ID) && !s.view.HasForks(member.ID) {
-			if eligible = append(eligible, member.ID); member.ID != target.ID.Creator {
+			eligible = append(eligible, member.ID)
+			if member.ID != target.ID.Creator {
 				others = append(others, member.ID)
 			}
 		}

@@ -116,11 +116,12 @@ func (e *exporter) writeInterval(ctx context.Context, first, last uint64) error 
 	if first == 0 || last < first {
 		return newInvalidArgument("interval is %d to %d, expected 1 <= first_sequence <= last_sequence", first, last)
 	}
-	if err := lacev1.CheckLimit(
+	err := lacev1.CheckLimit(
 		"number of blocks in the interval",
 		int(min(last-first, block.MaxSequence))+1,
 		lacev1.MaxExportBlocks,
-	); err != nil {
+	)
+	if err != nil {
 		return err
 	}
 	e.detail += fmt.Sprintf(" of sequences %d to %d", first, last)

@@ -123,10 +123,8 @@ func TestSlowExportsRunSideBySide(t *testing.T) {
 	var exports sync.WaitGroup
 	for range 2 {
 		exports.Go(func() {
-			if report, err := f.verifyExport(
-				request,
-			); err != nil ||
-				report.Interval.Counts[bundle.StatusDisclosed] != 10*fakePageRecords {
+			report, err := f.verifyExport(request)
+			if err != nil || report.Interval.Counts[bundle.StatusDisclosed] != 10*fakePageRecords {
 				t.Errorf("export failed or lacks disclosures: %v", err)
 			}
 		})
@@ -205,7 +203,8 @@ func TestIntervalProvesErasuresOnEveryPage(t *testing.T) {
 	}
 	for _, request.Parts = range []*lacev1.Parts{nil, {Metadata: true}, {Payload: true}} {
 		report, err := f.verifyExport(request)
-		if f.check(err); report.Interval.Counts[bundle.StatusErased] != 3 {
+		f.check(err)
+		if report.Interval.Counts[bundle.StatusErased] != 3 {
 			t.Errorf("with parts %v the counts are %v, expected 3 erased records", request.GetParts(), report.Interval.Counts)
 		}
 	}
@@ -222,10 +221,8 @@ func TestRecordErasedAfterItsDisclosureIsNotAlsoShownAsErased(t *testing.T) {
 		}
 	}
 	report, err := f.verifyExport(request)
-	if f.check(
-		err,
-	); report.Interval.Counts[bundle.StatusErased] != 2 ||
-		report.Interval.Counts[bundle.StatusDisclosed] != 1 {
+	f.check(err)
+	if report.Interval.Counts[bundle.StatusErased] != 2 || report.Interval.Counts[bundle.StatusDisclosed] != 1 {
 		t.Errorf("the counts are %v, expected 2 erased records and 1 disclosed", report.Interval.Counts)
 	}
 }

@@ -48,7 +48,8 @@ func (s *blockService) WatchFrontier(
 ) error {
 	interval := defaultFrontierInterval
 	if request.GetInterval() != nil {
-		if interval = request.GetInterval().AsDuration(); interval < 0 || interval > lacev1.MaxWait {
+		interval = request.GetInterval().AsDuration()
+		if interval < 0 || interval > lacev1.MaxWait {
 			return newInvalidArgument("interval is %v, expected 0 to %v", interval, lacev1.MaxWait)
 		}
 	}

@@ -144,7 +144,8 @@ func TestRequestWaitsOnlyIfItsConnectionSendsNoOther(t *testing.T) {
 		), httptest.NewRecorder()
 		request.RemoteAddr, request.ContentLength = remoteAddress, int64(len(encoding))
 		request.Header = http.Header{"Content-Type": {"application/proto"}, "Authorization": {"Bearer " + f.profile.Token}}
-		if f.server.ServeHTTP(recorder, request); recorder.Code != expectedStatus || ctx.Err() != nil {
+		f.server.ServeHTTP(recorder, request)
+		if recorder.Code != expectedStatus || ctx.Err() != nil {
 			t.Errorf(
 				"call from %s has status %d and context error %v, expected %d and none",
 				remoteAddress,
@@ -260,14 +261,15 @@ func TestRequestOfTooManyElementsIsRefusedBeforeDecoding(t *testing.T) {
 	request := &lacev1.BatchAppendRequest{}
 	request.ProtoReflect().SetUnknown(bytes.Repeat([]byte{0x0a, 0}, 1<<20)) // empty records
 	_, err := f.api.BatchAppend(t.Context(), request)
-	if f.expectCode("binary", err, connect.CodeResourceExhausted); !strings.Contains(err.Error(), "decoded size") {
+	f.expectCode("binary", err, connect.CodeResourceExhausted)
+	if !strings.Contains(err.Error(), "decoded size") {
 		t.Errorf("error is %v, expected it to name the decoded size", err)
 	}
-	if status, response := f.postJSON(
+	status, response := f.postJSON(
 		"BatchAppend",
 		`{"records": [`+strings.Repeat("{},", 1<<20)+`{}]}`,
-	); status != 429 ||
-		!strings.Contains(response, "decoded size") {
+	)
+	if status != 429 || !strings.Contains(response, "decoded size") {
 		t.Errorf("JSON response is %d %s, expected 429 and the decoded size", status, response)
 	}
 }
@@ -282,7 +284,8 @@ func TestBodyOfUnknownLengthIsReadWhole(t *testing.T) {
 			body,
 		), httptest.NewRecorder()
 		request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + f.profile.Token}}
-		if f.server.ServeHTTP(recorder, request); recorder.Code != http.StatusOK {
+		f.server.ServeHTTP(recorder, request)
+		if recorder.Code != http.StatusOK {
 			t.Errorf("response to %d bytes is %d %s", size, recorder.Code, recorder.Body)
 		}
 	}

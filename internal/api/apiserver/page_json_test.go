@@ -58,11 +58,8 @@ func TestPageJSONEqualsProtoJSON(t *testing.T) {
 			json.Compact(&expected, general.Bytes()),
 		)
 		var compact bytes.Buffer
-		if err = errors.Join(
-			err,
-			json.Compact(&compact, actual.Bytes()),
-		); err != nil ||
-			compact.String() != expected.String() {
+		err = errors.Join(err, json.Compact(&compact, actual.Bytes()))
+		if err != nil || compact.String() != expected.String() {
 			t.Errorf("error is %v and JSON is\n%s\nexpected\n%s", err, &compact, &expected)
 		}
 	}
@@ -92,7 +89,8 @@ func BenchmarkPageJSON(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				if buffer.Reset(); marshal() != nil {
+				buffer.Reset()
+				if marshal() != nil {
 					b.Fatal("encoding failed")
 				}
 			}

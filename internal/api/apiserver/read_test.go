@@ -41,11 +41,8 @@ func TestOnlyDurableBlocksOfARecoveredNodeAreExposed(t *testing.T) {
 	f.check(err)
 	_, err = f.api.GetBlock(t.Context(), &lacev1.GetBlockRequest{Id: "member-3:1"})
 	f.expectCode("GetBlock of an absent block during recovery", err, connect.CodeUnavailable)
-	if status, err := f.api.GetStatus(
-		t.Context(),
-		&lacev1.GetStatusRequest{},
-	); err != nil || status.GetReady() ||
-		len(status.GetWaitingFor()) == 0 {
+	status, err := f.api.GetStatus(t.Context(), &lacev1.GetStatusRequest{})
+	if err != nil || status.GetReady() || len(status.GetWaitingFor()) == 0 {
 		t.Errorf("GetStatus during recovery = %v, %v", status, err)
 	}
 }
@@ -125,9 +122,8 @@ func TestConvictionReachesWatchEvidenceAndWitnesses(t *testing.T) {
 	if response := testnetwork.Must(stream.Receive()); len(response.GetBlocks()) > 0 || len(response.GetEvidence()) != 1 {
 		t.Errorf("watch sent %v, expected only evidence", response)
 	}
-	if response := testnetwork.Must(
-		f.api.GetBlock(t.Context(), &lacev1.GetBlockRequest{Id: "member-1:1"}),
-	); !response.GetBlock().GetCreatorConvicted() {
+	response := testnetwork.Must(f.api.GetBlock(t.Context(), &lacev1.GetBlockRequest{Id: "member-1:1"}))
+	if !response.GetBlock().GetCreatorConvicted() {
 		t.Error("the offender's block is not marked")
 	}
 	listed := testnetwork.Must(f.api.ListEvidence(t.Context(), &lacev1.ListEvidenceRequest{IncludeOwnReferences: true}))
@@ -137,10 +133,8 @@ func TestConvictionReachesWatchEvidenceAndWitnesses(t *testing.T) {
 	) {
 		t.Errorf("own references = %v, expected %s", references, ownReference)
 	}
-	if report, err := f.verifyExport(
-		&lacev1.ExportRequest{Offender: "member-1"},
-	); err != nil ||
-		report.Equivocation.OffenderName != "member-1" {
+	report, err := f.verifyExport(&lacev1.ExportRequest{Offender: "member-1"})
+	if err != nil || report.Equivocation.OffenderName != "member-1" {
 		t.Errorf("exported proof gives %+v, %v", report, err)
 	}
 	if count := countWitnesses(); count != 0 {
@@ -176,13 +170,8 @@ func TestExportWithForkedVerdictsVerifies(t *testing.T) {
 	for _, answer := range report.Decision.Answers {
 		verdicts[answer.ID] = answer.Verdict
 	}
-	if expected := map[block.ID]block.Verdict{
-		first:  block.VerdictApprove,
-		honest: block.VerdictReject,
-	}; !maps.Equal(
-		verdicts,
-		expected,
-	) {
+	expected := map[block.ID]block.Verdict{first: block.VerdictApprove, honest: block.VerdictReject}
+	if !maps.Equal(verdicts, expected) {
 		t.Errorf("bundle has the verdicts %v, expected %v", verdicts, expected)
 	}
 }

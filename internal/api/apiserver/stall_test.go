@@ -165,7 +165,8 @@ func TestStalledWatchesLeaveRoomForSmallReads(t *testing.T) {
 			f.check(err)
 			f.expose(f.chains[2].Extend(10))
 			response, err := watch.Receive()
-			if f.check(err); len(response.GetBlocks()) != 10 {
+			f.check(err)
+			if len(response.GetBlocks()) != 10 {
 				t.Errorf("watch returned %d blocks, expected 10", len(response.GetBlocks()))
 			}
 		})

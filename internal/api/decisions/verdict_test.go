@@ -49,13 +49,8 @@ func TestCommitNeedsTheRuleAndARetryOutlivesIt(t *testing.T) {
 		n.expectRefusal(proposal, block.VerdictCancel, connect.CodeAlreadyExists)
 		n.receive(n.chains[0])
 	}
-	if named := n.expectState(
-		proposal,
-		decision.Committed,
-	).FindAnswer(
-		n.Members[3].ID,
-	); named == nil ||
-		!named.IsDisputed {
+	named := n.expectState(proposal, decision.Committed).FindAnswer(n.Members[3].ID)
+	if named == nil || !named.IsDisputed {
 		t.Errorf("approval of the convicted party is %+v, expected it to count and be flagged", named)
 	}
 }

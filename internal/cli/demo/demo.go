@@ -133,12 +133,8 @@ func (s *scenario) propose(ctx context.Context) (err error) {
 		s.report.VisibilityMilliseconds,
 	)
 	for index := range s.Regulator.NodeCount() {
-		if _, err := s.Regulator.Node(
-			index,
-		).GetBlock(
-			ctx,
-			&lacev1.GetBlockRequest{Id: s.proposal.GetId(), Wait: wait},
-		); err != nil {
+		_, err := s.Regulator.Node(index).GetBlock(ctx, &lacev1.GetBlockRequest{Id: s.proposal.GetId(), Wait: wait})
+		if err != nil {
 			return err
 		}
 	}
@@ -151,11 +147,8 @@ func (s *scenario) propose(ctx context.Context) (err error) {
 
 func (s *scenario) approve(ctx context.Context) error {
 	early := &lacev1.RecordVerdictRequest{Proposal: s.proposal, Verdict: lacev1.Verdict_VERDICT_COMMIT}
-	if _, err := s.Proposer.RecordVerdict(
-		ctx,
-		early,
-	); err == nil ||
-		connect.CodeOf(err) != connect.CodeFailedPrecondition {
+	_, err := s.Proposer.RecordVerdict(ctx, early)
+	if err == nil || connect.CodeOf(err) != connect.CodeFailedPrecondition {
 		return fmt.Errorf("commit without approvals returned the error %w, expected failed_precondition", err)
 	}
 	s.printAction(s.Proposer, "tries to commit at once, and its own nodes refuse")
@@ -262,7 +255,8 @@ func (s *scenario) erase(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if s.report.FinalStatus = decision.Status; decision.Status != bundle.StatusErased {
+	s.report.FinalStatus = decision.Status
+	if decision.Status != bundle.StatusErased {
 		return fmt.Errorf("bundle shows the record as %s, expected erased", decision.Status)
 	}
 	s.printAction(s.Proposer, "exports the decision again: it still verifies, and proves the erasure")

@@ -35,7 +35,8 @@ func FindFreeAddresses(count int) ([]string, error) {
 			return nil, fmt.Errorf("found %d of %d free ports: %w", len(addresses), count, lastErr)
 		}
 		address := formatAddress(firstPort + (start+offset)%portCount)
-		if lastErr = reserveAddress(address); lastErr == nil {
+		lastErr = reserveAddress(address)
+		if lastErr == nil {
 			addresses = append(addresses, address)
 		}
 	}
@@ -53,7 +54,10 @@ func ReservePortRange(count int) (first int, err error) {
 		}
 		if reserveErr := reserveAddress(formatAddress(port)); reserveErr != nil {
 			freeCount, err = 0, reserveErr
-		} else if freeCount++; freeCount == count {
+			continue
+		}
+		freeCount++
+		if freeCount == count {
 			return port - count + 1, nil
 		}
 	}

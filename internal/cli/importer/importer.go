@@ -91,17 +91,20 @@ func Import(
 	var malformed []LineError
 	var readError error
 	for next, err := range readBatches(ctx, input) {
-		if readError = err; err != nil {
+		readError = err
+		if err != nil {
 			break
 		}
-		if malformed = next.failures; len(malformed) > 0 {
+		malformed = next.failures
+		if len(malformed) > 0 {
 			break
 		}
 		// The first response moves the client to the leader, and references are confirmed before
 		// they are ordered. In both cases a later batch could overtake this one.
 		mayBeOvertaken := recordCount == 0
 		for _, record := range next.records {
-			if recordCount++; record.GetIdempotencyKey() == "" {
+			recordCount++
+			if record.GetIdempotencyKey() == "" {
 				record.IdempotencyKey = formatDefaultKey(name, recordCount)
 			}
 			mayBeOvertaken = mayBeOvertaken || len(record.GetReferences()) > 0

@@ -42,7 +42,8 @@ func (c *fakeChain) StartBatchAppend(
 		response.Results = append(response.Results, result)
 	}
 	var err error
-	if c.callCount++; c.callCount == c.failingCall {
+	c.callCount++
+	if c.callCount == c.failingCall {
 		response, err = nil, errors.New("connection lost")
 	}
 	return func(context.Context) (*lacev1.BatchAppendResponse, error) { return response, err }
@@ -136,12 +137,8 @@ func TestCheckNamesLineAndCause(t *testing.T) {
 			t.Errorf("Check(%q) = %+v, %v, expected line 3 and %q", text, failures, err, expected)
 		}
 	}
-	if _, err := Check(
-		t.Context(),
-		strings.NewReader("\n"+strings.Repeat("a", maxLineBytes+1)),
-		"name",
-	); err == nil ||
-		!strings.Contains(err.Error(), "line 2 exceeds") {
+	_, err := Check(t.Context(), strings.NewReader("\n"+strings.Repeat("a", maxLineBytes+1)), "name")
+	if err == nil || !strings.Contains(err.Error(), "line 2 exceeds") {
 		t.Errorf("Check of a long line = %v", err)
 	}
 }

@@ -43,10 +43,8 @@ func (c *keyChecker) addRecord(lineNumber int, record *lacev1.AppendRequest) err
 		record.IdempotencyKey = formatDefaultKey(c.name, c.recordCount)
 		return record.Validate()
 	}
-	if prefix := formatKeyPrefix(
-		c.name,
-	); strings.HasPrefix(key, prefix) &&
-		key != formatDefaultKey(c.name, c.recordCount) {
+	prefix := formatKeyPrefix(c.name)
+	if strings.HasPrefix(key, prefix) && key != formatDefaultKey(c.name, c.recordCount) {
 		return fmt.Errorf("idempotency_key %q starts with %q, which is reserved for records without a key", key, prefix)
 	}
 	encoding, err := proto.MarshalOptions{Deterministic: true}.Marshal(record)

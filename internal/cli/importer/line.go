@@ -90,10 +90,8 @@ func (t *text) UnmarshalJSON(data []byte) error {
 	}
 	// The decoder substitutes U+FFFD for half of a surrogate pair.
 	const replacement = string(utf8.RuneError)
-	if count := strings.Count(
-		string(*t),
-		replacement,
-	); count > 0 &&
+	count := strings.Count(string(*t), replacement)
+	if count > 0 &&
 		count > bytes.Count(data, []byte(replacement))+bytes.Count(bytes.ToLower(data), []byte(`\ufffd`)) {
 		return errors.New("string has an unpaired surrogate escape")
 	}

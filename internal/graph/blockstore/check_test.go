@@ -71,11 +71,8 @@ func TestBackupRefusesCorruptRecords(t *testing.T) {
 	fileSystem := takeModelSnapshot(t, newModel(23, 30)).restore(t)
 	store := openStore(t, fileSystem, 0)
 	flipBit(t, fileSystem, "00000002.log", 1000)
-	if err := store.Backup(
-		t.Context(),
-		func(string, []byte) error { return nil },
-	); !errors.Is(err, ErrCorrupt) ||
-		len(store.Damage()) != 1 {
+	err := store.Backup(t.Context(), func(string, []byte) error { return nil })
+	if !errors.Is(err, ErrCorrupt) || len(store.Damage()) != 1 {
 		t.Errorf("error is %v and damage %v, expected ErrCorrupt and one range", err, store.Damage())
 	}
 }

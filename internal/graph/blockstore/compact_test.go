@@ -99,7 +99,8 @@ func TestCompactedSegmentIsSmallAndKeepsBlocksAndTimes(t *testing.T) {
 			}
 			before := measure()
 			compactAll(t, store)
-			if t.Logf("%.1f bytes per block, then %.1f", before, measure()); measure() > maxBlockBytes {
+			t.Logf("%.1f bytes per block, then %.1f", before, measure())
+			if measure() > maxBlockBytes {
 				t.Errorf("expected at most %v bytes per block", maxBlockBytes)
 			}
 			requireNoError(t, store.Close())

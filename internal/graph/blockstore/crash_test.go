@@ -16,7 +16,8 @@ import (
 func requireRecovery(t *testing.T, m *model, fileSystem vfs.FS, segmentBytes int64, minCount int) (recoveredCount int) {
 	t.Helper()
 	store := openStore(t, fileSystem, segmentBytes)
-	if recoveredCount = m.countGroups(t, store.Durable()); recoveredCount < minCount || len(store.Damage()) > 0 {
+	recoveredCount = m.countGroups(t, store.Durable())
+	if recoveredCount < minCount || len(store.Damage()) > 0 {
 		t.Fatalf(
 			"recovered %d groups with damage %v, expected at least %d and none",
 			recoveredCount,
@@ -76,7 +77,8 @@ func runUntilCrash(
 	var store *Store
 	exposedCount = minCount
 	fileSystem := &observedFS{FS: disk.FS(), beforeChange: func() {
-		if changeIndex--; changeIndex == -1 {
+		changeIndex--
+		if changeIndex == -1 {
 			if store != nil {
 				exposedCount = m.countGroups(t, store.Durable())
 			}
@@ -126,13 +128,8 @@ func TestFailedWriteOrSyncNeverCountsAsDurable(t *testing.T) {
 			requireNoError(t, flushAndSync(store))
 
 			setFault(disk, true)
-			if err := errors.Join(
-				m.appendGroups(store, syncedCount, syncedCount+3),
-				flushAndSync(store),
-			); !errors.Is(
-				err,
-				expected,
-			) {
+			err := errors.Join(m.appendGroups(store, syncedCount, syncedCount+3), flushAndSync(store))
+			if !errors.Is(err, expected) {
 				t.Fatalf("error is %v, expected %v", err, expected)
 			}
 			setFault(disk, false)

@@ -124,7 +124,8 @@ type readHandle struct {
 }
 
 func (h *readHandle) release() {
-	if h.referenceCount--; h.referenceCount == 0 {
+	h.referenceCount--
+	if h.referenceCount == 0 {
 		_ = h.file.Close() // a read-only handle has no data to lose
 	}
 }

@@ -59,10 +59,8 @@ func TestFrontierAndScanCostsDoNotGrowWithImportedForks(t *testing.T) {
 			}
 		}))
 		readByteCounts = append(readByteCounts, fileSystem.readBytes.Load())
-		if count := countRanges(
-			t,
-			must(view.ScanMain(nil, map[block.MemberID]uint64{importer: 2, bystander: 0})),
-		); count != 3 {
+		count := countRanges(t, must(view.ScanMain(nil, map[block.MemberID]uint64{importer: 2, bystander: 0})))
+		if count != 3 {
 			t.Errorf("ScanMain has %d ranges, expected one of the offender and two of the importer", count)
 		}
 	}

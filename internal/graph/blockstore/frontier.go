@@ -222,7 +222,8 @@ func (v View) listMainHeadsBefore(end position) (heads block.Frontier, err error
 		err = v.store.addMainSequences(sequences, end, false)
 	}
 	for _, head := range v.MainHeads() {
-		if head.Sequence = sequences[head.Creator]; head.Sequence > 0 && err == nil {
+		head.Sequence = sequences[head.Creator]
+		if head.Sequence > 0 && err == nil {
 			head.Hash, err = v.HashAt(head.Creator, head.Sequence)
 			heads = append(heads, head)
 		}

@@ -40,11 +40,8 @@ func TestSampleCacheEvictsTheOldestRanges(t *testing.T) {
 		cache.add(&sampledRange{first: first, last: first + 99}, 3*sampledRangeOverheadBytes)
 	}
 	for sequence, expectedFirst := range map[uint64]uint64{1: 1, 100: 1, 101: 101, 250: 0, 400: 301, 401: 0} {
-		if found := cache.find(
-			block.MemberID{},
-			sequence,
-		); (found == nil) != (expectedFirst == 0) ||
-			found != nil && found.first != expectedFirst {
+		found := cache.find(block.MemberID{}, sequence)
+		if (found == nil) != (expectedFirst == 0) || found != nil && found.first != expectedFirst {
 			t.Errorf("find(%d) is %v, expected the range from %d (0 for none)", sequence, found, expectedFirst)
 		}
 	}

@@ -214,7 +214,8 @@ func (m *model) requireScan(t testing.TB, scanner *Scanner, held block.Frontier,
 			continue
 		}
 		actual, err := scanner.Next()
-		if actual.Branches = nil; err != nil || !reflect.DeepEqual(actual, expected) {
+		actual.Branches = nil
+		if err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("group %d is %v, %v; expected %v", i, actual, err, expected)
 		}
 	}

@@ -21,12 +21,13 @@ func isCached(t *testing.T, path string, offset int64) bool {
 	defer file.Close()
 	mapped := must(unix.Mmap(int(file.Fd()), offset, 1, unix.PROT_READ, unix.MAP_SHARED))
 	var residency byte
-	if _, _, errno := unix.Syscall(
+	_, _, errno := unix.Syscall(
 		unix.SYS_MINCORE,
 		uintptr(unsafe.Pointer(&mapped[0])),
 		1,
 		uintptr(unsafe.Pointer(&residency)),
-	); errno != 0 {
+	)
+	if errno != 0 {
 		t.Fatal(errno)
 	}
 	requireNoError(t, unix.Munmap(mapped))
@@ -36,7 +37,8 @@ func isCached(t *testing.T, path string, offset int64) bool {
 func openOnDisk(t *testing.T, segmentBytes int64) *Store {
 	options := Options{FS: vfs.Default, Directory: t.TempDir(), NetworkID: network.ID, SegmentBytes: segmentBytes}
 	var fileSystem unix.Statfs_t
-	if requireNoError(t, unix.Statfs(options.Directory, &fileSystem)); fileSystem.Type == unix.TMPFS_MAGIC {
+	requireNoError(t, unix.Statfs(options.Directory, &fileSystem))
+	if fileSystem.Type == unix.TMPFS_MAGIC {
 		t.Skip("tmpfs cannot drop a file from the page cache")
 	}
 	store := must(Open(options))

@@ -96,10 +96,8 @@ func (p *planner) assignFork(s *Store, hashed *block.HashedRange) (recordHeader,
 	}
 	header := recordHeader{flags: flagFork, branch: parentBranch}
 	if p.getHead(s, branchKey{hashed.Creator, parentBranch}) != (head{parent.Sequence, parent.Hash}) {
-		if err := p.refuseHeldBlock(
-			s,
-			block.ID{Creator: hashed.Creator, Sequence: hashed.First, Hash: hashed.Hashes[0]},
-		); err != nil {
+		err := p.refuseHeldBlock(s, block.ID{Creator: hashed.Creator, Sequence: hashed.First, Hash: hashed.Hashes[0]})
+		if err != nil {
 			return recordHeader{}, err
 		}
 		storedCount := 1

@@ -18,12 +18,8 @@ func TestHashStoredRangeEqualsHashRange(t *testing.T) {
 	requireNoError(t, m.appendGroups(store, 0, len(m.groups)))
 	countRingHits := func() (hitCount int) {
 		for _, hashed := range slices.Concat(m.groups...) {
-			if actual := must(
-				store.Committed().HashStoredRange(hashed.Range),
-			); !reflect.DeepEqual(
-				actual,
-				must(block.HashRange(hashed.Range)),
-			) {
+			actual := must(store.Committed().HashStoredRange(hashed.Range))
+			if !reflect.DeepEqual(actual, must(block.HashRange(hashed.Range))) {
 				t.Fatalf("HashStoredRange differs from HashRange for %s", hashed.LastID())
 			}
 			if store.copyRecentHashes(&hashed.Range) != nil {
@@ -87,7 +83,8 @@ func TestRingFollowsTheReachOfPointersWithinItsBounds(t *testing.T) {
 		}
 		return missShare
 	}
-	if addBlocks(2*minHashCount, 1_000_000, minHashCount/2); ring.getCount() != minHashCount {
+	addBlocks(2*minHashCount, 1_000_000, minHashCount/2)
+	if ring.getCount() != minHashCount {
 		t.Errorf("short pointers at a high rate left %d hashes, expected %d", ring.getCount(), minHashCount)
 	}
 	// A node that lags takes 12 s for these blocks.
@@ -96,10 +93,12 @@ func TestRingFollowsTheReachOfPointersWithinItsBounds(t *testing.T) {
 	if missShare := addBlocks(reach, 110_000, reach); missShare > 0.03 || ring.getCount() > reach*5/4 {
 		t.Errorf("%.3f of the pointers missed %d hashes, expected about %d hashes", missShare, ring.getCount(), reach)
 	}
-	if addBlocks(maxHashCount, 1_000_000, 2*maxHashCount); ring.getCount() > maxHashCount {
+	addBlocks(maxHashCount, 1_000_000, 2*maxHashCount)
+	if ring.getCount() > maxHashCount {
 		t.Errorf("long pointers left %d hashes, expected at most %d", ring.getCount(), maxHashCount)
 	}
-	if addBlocks(minHashCount, 2_000, 1); ring.getCount() != minHashCount {
+	addBlocks(minHashCount, 2_000, 1)
+	if ring.getCount() != minHashCount {
 		t.Errorf("two minutes without a miss left %d hashes, expected %d", ring.getCount(), minHashCount)
 	}
 }

@@ -192,7 +192,8 @@ func TestPeakTrafficTakesAtMost64BytesPerBlock(t *testing.T) {
 		totalBytes += len(data)
 	}
 	bytesPerBlock := float64(totalBytes) / (creatorCount * roundCount * blocksPerRange)
-	if t.Logf("%.1f bytes per block", bytesPerBlock); bytesPerBlock > 64 || files["00000001.index"] == nil {
+	t.Logf("%.1f bytes per block", bytesPerBlock)
+	if bytesPerBlock > 64 || files["00000001.index"] == nil {
 		t.Errorf(
 			"files %v take %.1f bytes per block, expected a sealed segment and at most 64",
 			files.listNames(),

@@ -187,11 +187,8 @@ func (s *Scanner) readAhead() error {
 		}
 		runBytes := int(runEnd - runOffset)
 		s.buffer = slices.Grow(s.buffer, runBytes)[:runStart+runBytes]
-		if err := s.view.store.readLog(
-			s.buffer[runStart:],
-			position{s.selectedSegment, runOffset},
-			sequentialAccess,
-		); err != nil {
+		err := s.view.store.readLog(s.buffer[runStart:], position{s.selectedSegment, runOffset}, sequentialAccess)
+		if err != nil {
 			return err
 		}
 	}

@@ -66,7 +66,8 @@ func (s *Scanner) Split(accept func(GroupSummary) bool) (*Scanner, error) {
 		if count > 0 {
 			part.selections = append(part.selections, selection{s.selectedSegment, slices.Clone(s.queue[:count]), s.selectedAt})
 		}
-		if s.queue = s.queue[count:]; len(s.queue) > 0 {
+		s.queue = s.queue[count:]
+		if len(s.queue) > 0 {
 			break
 		}
 	}

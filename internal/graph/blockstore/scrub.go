@@ -58,7 +58,8 @@ func (s *scrubber) advance(maxBytes int64) (bool, error) {
 func (s *Store) getDurableLength(number uint32, end position) (length uint32, isSealed bool, err error) {
 	s.mu.RLock()
 	first := s.recent[0].number
-	if isSealed = true; number >= first {
+	isSealed = true
+	if number >= first {
 		length, isSealed = s.recent[number-first].size, s.recent[number-first].isSealed
 	}
 	s.mu.RUnlock()

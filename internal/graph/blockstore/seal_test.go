@@ -52,12 +52,14 @@ func TestDurableGroupsSurviveAFaultWhileSealingBesideTheLog(t *testing.T) {
 				if isSyncingLog || changeCount > faultIndex {
 					return
 				}
-				if isSyncingLog = true; syncedCount < len(m.groups) {
+				isSyncingLog = true
+				if syncedCount < len(m.groups) {
 					requireNoError(t, m.appendGroups(store, syncedCount, syncedCount+1))
 					must(store.SyncLog())
 					syncedCount++
 				}
-				if changeCount++; changeCount > faultIndex {
+				changeCount++
+				if changeCount > faultIndex {
 					injectFault(disk)
 				}
 				isSyncingLog = false

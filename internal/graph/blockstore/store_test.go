@@ -181,11 +181,8 @@ func TestReadersSyncAndScrubRunBesideTheWriter(t *testing.T) {
 		t.Errorf("%d files are open, expected at most %d", count, maxOpenFiles+2)
 	}
 	requireNoError(t, store.Close())
-	if _, err := store.Durable().ReadRangeAt(
-		network.Members[0].ID,
-		1,
-	); !errors.Is(err, ErrClosed) ||
-		fileSystem.openFileCount.Load() != 0 {
+	_, err := store.Durable().ReadRangeAt(network.Members[0].ID, 1)
+	if !errors.Is(err, ErrClosed) || fileSystem.openFileCount.Load() != 0 {
 		t.Errorf("after Close, a read gave %v and %d files are open", err, fileSystem.openFileCount.Load())
 	}
 }

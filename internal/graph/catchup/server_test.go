@@ -115,10 +115,8 @@ func TestConcurrentlyBuiltPacksArriveInOrderAndWithinTheCredit(t *testing.T) {
 			}
 			usedCredit += computePackCredit(len(data))
 			verified := must(pack.Verify(data, graph.Network.Roster, graph.Network.Roster.Verifier(), receiver.Committed()))
-			if err := errors.Join(
-				receiver.Append(must(verified.Close(receiver.Committed())), scheduler.Epoch),
-				receiver.Flush(),
-			); err != nil {
+			err := errors.Join(receiver.Append(must(verified.Close(receiver.Committed())), scheduler.Epoch), receiver.Flush())
+			if err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -177,7 +175,8 @@ func TestRelayCacheIsBoundedBySizeAndAge(t *testing.T) {
 		s.RetainPack(s.store.GetNextGroupPosition(), 1, data)
 	}
 	fullCount := len(s.relayed.packs)
-	if s.RunFor(relayRetention + time.Second); fullCount != 4 || s.relayed.byteCount != 0 {
+	s.RunFor(relayRetention + time.Second)
+	if fullCount != 4 || s.relayed.byteCount != 0 {
 		t.Errorf("the cache held %d packs and later %d bytes, expected 4 and 0", fullCount, s.relayed.byteCount)
 	}
 }

@@ -30,7 +30,8 @@ func (q *verificationQueue) push(received *receivedPack, jobLimit int) (needsJob
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.packs = append(q.packs, received)
-	if needsJob = q.jobCount < jobLimit; needsJob {
+	needsJob = q.jobCount < jobLimit
+	if needsJob {
 		q.jobCount++
 	}
 	return needsJob

@@ -20,7 +20,8 @@ func (g *Gate) findGroup(root *queue) []*Entry {
 			continue
 		}
 		for _, pointer := range dependent.Range.Pointers() {
-			if pointerCount++; pointerCount <= dependent.storedPointerCount {
+			pointerCount++
+			if pointerCount <= dependent.storedPointerCount {
 				continue
 			}
 			target := pointer.ID
@@ -41,7 +42,8 @@ func (g *Gate) findGroup(root *queue) []*Entry {
 			}
 			for ; includedCounts[target.Creator] <= index; includedCounts[target.Creator]++ {
 				dependency := g.queues[target.Creator].entries[includedCounts[target.Creator]]
-				if groupBytes += dependency.Range.EncodedSize(); groupBytes > g.maxGroupBytes {
+				groupBytes += dependency.Range.EncodedSize()
+				if groupBytes > g.maxGroupBytes {
 					return nil
 				}
 				group = append(group, dependency)

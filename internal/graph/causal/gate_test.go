@@ -92,10 +92,8 @@ func TestPredictedHeadsAreThoseThatCommit(t *testing.T) {
 				f.offer(signed)
 			}
 			for _, signed := range arriving {
-				if head := f.store.Committed().Head(
-					signed.Creator,
-				); predicted != nil &&
-					head.Sequence != predicted[signed.Creator] {
+				head := f.store.Committed().Head(signed.Creator)
+				if predicted != nil && head.Sequence != predicted[signed.Creator] {
 					t.Fatalf("head is %s, but sequence %d was predicted", head, predicted[signed.Creator])
 				}
 			}

@@ -99,7 +99,8 @@ func TestCursorOmitsImportedForksAndResumesOnEverySibling(t *testing.T) {
 	var delivered []Block
 	for last, index := (page{hasMore: true}), 0; last.hasMore; index++ {
 		last = testnetwork.Must(siblings[index%2].readPage(t, last.cursor.Encode(), Filter{}, maxHeads, 7))
-		if delivered = append(delivered, last.blocks...); len(last.cursor.Heads) > maxHeads {
+		delivered = append(delivered, last.blocks...)
+		if len(last.cursor.Heads) > maxHeads {
 			t.Fatalf("the cursor has %d heads, expected at most %d", len(last.cursor.Heads), maxHeads)
 		}
 	}

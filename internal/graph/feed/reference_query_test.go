@@ -46,7 +46,8 @@ func TestPageMemoryIsIndependentOfReferenceCount(t *testing.T) {
 		return pageBytes
 	}
 	small, large := measurePageBytes(10_240), measurePageBytes(102_400)
-	if t.Logf("%d and %d bytes per page", small, large); large > 2*small {
+	t.Logf("%d and %d bytes per page", small, large)
+	if large > 2*small {
 		t.Errorf("a page allocates %d bytes, and %d among ten times as many references", small, large)
 	}
 }

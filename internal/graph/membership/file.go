@@ -33,13 +33,14 @@ func (r *Registry) load() error {
 		return err
 	}
 	// The previous process may have stopped between a rename and its sync.
-	if err := errors.Join(
+	err := errors.Join(
 		durable.SyncDirectory(filesystem, directory),
 		durable.SyncDirectory(filesystem, filepath.Dir(directory)),
-	); err != nil {
+	)
+	if err != nil {
 		return err
 	}
-	err := r.readFile()
+	err = r.readFile()
 	if errors.Is(err, errFileCorrupt) {
 		r.options.Logger.Error("the membership documents are corrupted; neighbors will send them again", "path", r.getPath())
 		return nil

@@ -22,11 +22,8 @@ func TestCatchUpFromCompactedSegmentsDerivesTheirPointers(t *testing.T) {
 	for i := range blockCount {
 		tips := block.NewFrontier([]block.ID{chains[(i+2)%4].Head(), chains[(i+3)%4].Head()})
 		added := chains[i%4].Extend(1, tips...)
-		if err := errors.Join(
-			sender.Append([]*block.HashedRange{added}, time.Unix(int64(i), 0)),
-			sender.Flush(),
-			sender.Sync(),
-		); err != nil {
+		err := errors.Join(sender.Append([]*block.HashedRange{added}, time.Unix(int64(i), 0)), sender.Flush(), sender.Sync())
+		if err != nil {
 			t.Fatal(err)
 		}
 	}

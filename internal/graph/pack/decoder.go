@@ -106,7 +106,8 @@ func (d *decoder) decodeExtension(reader *binenc.Reader) error {
 		}
 		derivedOffsets, bodies = append(derivedOffsets, len(bodies)), pointer.AppendEncoding(bodies)
 	}
-	if d.bodies, d.derivedOffsets = bodies, derivedOffsets; reader.Err() != nil {
+	d.bodies, d.derivedOffsets = bodies, derivedOffsets
+	if reader.Err() != nil {
 		return reader.Err()
 	}
 	if err := extended.Extend(bodies); err != nil {

@@ -26,9 +26,8 @@ func TestPointersWithinAPackAreSentWithoutHashes(t *testing.T) {
 	}
 	sender, receiver := newNode(t, ranges...), newNode(t)
 	packs := sender.buildPacks(nil, network.Roster.Settings(), 1<<20)
-	if err := receiver.receiveAhead(
-		packs...); err != nil ||
-		!slices.Equal(receiver.Durable().Frontier(), sender.Durable().Frontier()) {
+	err := receiver.receiveAhead(packs...)
+	if err != nil || !slices.Equal(receiver.Durable().Frontier(), sender.Durable().Frontier()) {
 		t.Fatalf("error is %v, or the frontiers differ", err)
 	}
 	if len(packs) != 1 || len(packs[0]) > 48*blockCount {

@@ -206,9 +206,8 @@ func TestBuilderKeepsMergedRangesWithinMaxRangeBytes(t *testing.T) {
 		chain.AppendHeader(block.Header{Empty: true, Tags: make([]block.Tag, block.MaxTags)})
 		sender.appendGroup(chain.Publish())
 	}
-	if err := receiver.receiveAhead(
-		sender.buildPacks(nil, network.Roster.Settings(), 1<<20)...); err != nil ||
-		receiver.signatureCount != 4 {
+	err := receiver.receiveAhead(sender.buildPacks(nil, network.Roster.Settings(), 1<<20)...)
+	if err != nil || receiver.signatureCount != 4 {
 		t.Fatalf("error is %v after %d signatures, expected none after 4", err, receiver.signatureCount)
 	}
 }
@@ -307,10 +306,8 @@ func FuzzReceivePack(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		receiver := newNode(t, ranges[:12]...)
-		if err := receiver.receivePack(
-			data,
-		); err != nil && !errors.Is(err, pack.ErrInvalid) &&
-			!errors.Is(err, pack.ErrNotClosed) {
+		err := receiver.receivePack(data)
+		if err != nil && !errors.Is(err, pack.ErrInvalid) && !errors.Is(err, pack.ErrNotClosed) {
 			t.Fatalf("error %v has no class", err)
 		}
 		receiver.requireValid()

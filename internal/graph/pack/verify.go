@@ -75,12 +75,8 @@ func Verify(data []byte, members *roster.Roster, verifier block.Verifier, view b
 		return nil, fmt.Errorf("%w: %d bytes, expected 1 to %d", ErrInvalid, len(data), limit)
 	}
 	p, index := &Pack{verifier: verifier}, blockIndex{}
-	if err := p.decode(
-		data,
-		members,
-		index,
-	); errors.Is(err, roster.ErrMissingDependency) ||
-		errors.Is(err, block.ErrUnsupportedVersion) {
+	err := p.decode(data, members, index)
+	if errors.Is(err, roster.ErrMissingDependency) || errors.Is(err, block.ErrUnsupportedVersion) {
 		return nil, fmt.Errorf("%w: %w", ErrNotClosed, err)
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)

@@ -64,10 +64,8 @@ func buildIndexedNode(t *testing.T) (*testgraph.Graph, *testNode) {
 	node := openNode(t, graph.Network.ID)
 	for groups := range slices.Chunk(graph.DrawLog(random, 10), 2) {
 		node.appendGroups(t, groups)
-		if err := errors.Join(
-			node.index.query(t.Context(), func() error { return nil }),
-			node.index.mergeFiles(t.Context()),
-		); err != nil {
+		err := errors.Join(node.index.query(t.Context(), func() error { return nil }), node.index.mergeFiles(t.Context()))
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -232,7 +230,8 @@ func TestSortedFileOfALongHistoryIsCompactAndSearchable(t *testing.T) {
 	)
 	defer file.file.Close()
 	size := testnetwork.Must(file.file.Stat()).Size()
-	if t.Logf("%.1f bytes per entry", float64(size)/entryCount); size > 20*entryCount {
+	t.Logf("%.1f bytes per entry", float64(size)/entryCount)
+	if size > 20*entryCount {
 		t.Errorf("%d entries take %d bytes, expected at most 20 each", entryCount, size)
 	}
 	findEntries := func(key Key) (found []entry, err error) {
@@ -271,13 +270,8 @@ func TestFindReferencesToCreator(t *testing.T) {
 	if err != nil || isTruncated || len(expected) < 2 || !slices.Equal(sources, expected) {
 		t.Errorf("FindReferencesTo = %v, %t, %v, expected %v", sources, isTruncated, err, expected)
 	}
-	if sources, isTruncated, err = node.index.FindReferencesTo(
-		t.Context(),
-		offender,
-		self,
-		1,
-	); err != nil || !isTruncated ||
-		len(sources) != 1 {
+	sources, isTruncated, err = node.index.FindReferencesTo(t.Context(), offender, self, 1)
+	if err != nil || !isTruncated || len(sources) != 1 {
 		t.Errorf("FindReferencesTo with limit 1 = %v, %t, %v", sources, isTruncated, err)
 	}
 }

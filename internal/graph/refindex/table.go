@@ -233,14 +233,14 @@ func (t *table) selectMerge() []*sortedFile {
 // replaceFiles installs merged in place of the consecutive files in sources.
 func (t *table) replaceFiles(sources []*sortedFile, merged *sortedFile) error {
 	start := slices.Index(t.files, sources[0])
-	if err := t.writeCheckpoint(
+	err := t.writeCheckpoint(
 		slices.Replace(slices.Clone(t.files), start, start+len(sources), merged),
 		t.savedHeads,
 		t.savedMainSources,
-	); err != nil {
+	)
+	if err != nil {
 		return errors.Join(err, merged.file.Close())
 	}
-	var err error
 	for _, source := range sources {
 		err = errors.Join(err, source.remove())
 	}

@@ -51,7 +51,8 @@ type connection struct {
 
 // Send implements wire.Outbox.
 func (c *connection) Send(message wire.Message) {
-	if c.unsent = wire.Append(c.unsent, message); len(c.unsent) >= splitFrameBytes {
+	c.unsent = wire.Append(c.unsent, message)
+	if len(c.unsent) >= splitFrameBytes {
 		c.flush()
 	}
 }
@@ -110,7 +111,8 @@ func (c *connection) readMessage() (message wire.Message, size int, err error) {
 	if len(c.unread) == 0 && !c.isClosed {
 		c.unread = c.link.Receive()
 	}
-	if size = len(c.unread); size == 0 {
+	size = len(c.unread)
+	if size == 0 {
 		c.unread = nil
 		return nil, 0, nil
 	}

@@ -92,7 +92,8 @@ func TestOnlyANodeThatFetchesABacklogIsCatchingUp(t *testing.T) {
 		t.Errorf("IsCatchingUp is %t at the returning node and %t at another", returning.IsCatchingUp(), other.IsCatchingUp())
 	}
 	m.expectConvergence(5 * time.Second)
-	if m.RunFor(2 * time.Second); returning.IsCatchingUp() {
+	m.RunFor(2 * time.Second)
+	if returning.IsCatchingUp() {
 		t.Error("IsCatchingUp is true after the catch-up")
 	}
 }
@@ -106,10 +107,8 @@ func TestWipedNodeIsRecoveredOnlyWhenItHoldsWhatBothSiblingsHeld(t *testing.T) {
 	m.cutPower(absent)
 	wiped.disk.Wipe()
 	m.start(wiped)
-	if m.RunFor(
-		8 * time.Second,
-	); wiped.IsRecovered() ||
-		wiped.Status().WaitingFor != "a link to node 2 and its roster updates" {
+	m.RunFor(8 * time.Second)
+	if wiped.IsRecovered() || wiped.Status().WaitingFor != "a link to node 2 and its roster updates" {
 		t.Fatalf("recovered %t, waiting for %q", wiped.IsRecovered(), wiped.Status().WaitingFor)
 	}
 	m.start(absent)

@@ -32,7 +32,8 @@ func (l *manualLoop) Now() time.Time       { return l.now }
 func (l *manualLoop) Post(callback func()) { l.queue = append(l.queue, callback) }
 
 func (l *manualLoop) Offload(job, done func()) {
-	if job(); l.jobDelay > 0 {
+	job()
+	if l.jobDelay > 0 {
 		l.PostAfter(l.jobDelay, done)
 	} else {
 		l.Post(done)
@@ -47,7 +48,8 @@ func (l *manualLoop) PostAfter(delay time.Duration, callback func()) {
 func (l *manualLoop) runFor(milliseconds int) {
 	for range milliseconds {
 		l.now = l.now.Add(time.Millisecond)
-		if l.queue = append(l.queue, l.timers[l.now.UnixMilli()]...); len(l.queue) > 0 {
+		l.queue = append(l.queue, l.timers[l.now.UnixMilli()]...)
+		if len(l.queue) > 0 {
 			callback := l.queue[0]
 			l.queue = l.queue[1:]
 			callback()
@@ -111,7 +113,8 @@ func TestEndlessBacklogDoesNotAccumulateSteps(t *testing.T) {
 		return frame
 	}
 	node.HandleOpen(link)
-	if loop.runFor(1000); len(loop.queue) > 3 {
+	loop.runFor(1000)
+	if len(loop.queue) > 3 {
 		t.Errorf("%d callbacks are queued, expected at most 3", len(loop.queue))
 	}
 }
@@ -211,10 +214,8 @@ func TestBacklogOfRangesIsMergedUnlessItIsForwardedOrOpen(t *testing.T) {
 			if name == "open from the eleventh" {
 				expectedHead = chain.IDAt(1 + rangeCount)
 			}
-			if head, count := view.Head(
-				expectedHead.Creator,
-			), node.Status().Counters.Signatures; head != expectedHead ||
-				count != expectedSignatures {
+			head, count := view.Head(expectedHead.Creator), node.Status().Counters.Signatures
+			if head != expectedHead || count != expectedSignatures {
 				t.Errorf("the head is %s after %d signatures, expected %s after %d", head, count, expectedHead, expectedSignatures)
 			}
 		})
@@ -250,7 +251,8 @@ func TestClosedLinkIsNotAskedForRepairs(t *testing.T) {
 	loop.runFor(500)
 	send(&wire.Range{Range: foreign.NewChain().Extend(1).Range})
 	node.HandleClose(link)
-	if loop.runFor(5000); node.Status().Counters.Repairs != 0 {
+	loop.runFor(5000)
+	if node.Status().Counters.Repairs != 0 {
 		t.Errorf("a node without links started %d repairs", node.Status().Counters.Repairs)
 	}
 }
@@ -295,7 +297,8 @@ func TestRangesOverTheQuotaDoNotEachDrainTheGate(t *testing.T) {
 	next := ranges[node.Status().PendingBytes/rangeBytes-1]
 	readCount = 0
 	send(slices.Repeat([]wire.Message{next}, repeatCount)...)
-	if loop.runFor(50); readCount == 0 || readCount > repeatCount/4 {
+	loop.runFor(50)
+	if readCount == 0 || readCount > repeatCount/4 {
 		t.Errorf("%d ranges over the quota caused %d reads, expected 1 to %d", repeatCount, readCount, repeatCount/4)
 	}
 }

@@ -16,7 +16,8 @@ func TestOwnBacklogDefersRepairsForALimitedTime(t *testing.T) {
 	var repairAge, stallAge time.Duration
 	for start := f.now; stallAge == 0 && f.now.Sub(start) < 2*maxDeadlineExtension; {
 		f.RecordUnread(f.now)
-		if f.advance(10 * time.Millisecond); repairAge == 0 && f.RepairCount > 0 {
+		f.advance(10 * time.Millisecond)
+		if repairAge == 0 && f.RepairCount > 0 {
 			repairAge = f.now.Sub(start)
 		}
 		if other.IsStalled(f.now) {
@@ -53,7 +54,8 @@ func TestLiveGapFollowsTheMedianAdvertisedRate(t *testing.T) {
 			f.advertise(name, sequences[name])
 		}
 		f.now = f.now.Add(loadInterval)
-		if f.SelectParents(f.now); f.getLiveGap() != second.expected {
+		f.SelectParents(f.now)
+		if f.getLiveGap() != second.expected {
 			t.Errorf("live gap is %d after increases of %v, expected %d", f.getLiveGap(), second.increases, second.expected)
 		}
 	}

@@ -129,7 +129,8 @@ func (f *fixture) expectSubscriptions(expected ...string) {
 			names = append(names, name)
 		}
 	}
-	if slices.Sort(names); !slices.Equal(names, expected) {
+	slices.Sort(names)
+	if !slices.Equal(names, expected) {
 		f.Fatalf("subscribed at %v, expected %v", names, expected)
 	}
 }

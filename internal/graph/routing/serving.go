@@ -70,7 +70,8 @@ func (n *Neighbor) Replay(store Store, rangeLimit int) {
 		if !route.isSubscribed || route.cursor >= min(creator.committed, creator.limit) {
 			continue
 		}
-		if route.cursor = max(route.cursor, route.advertised); route.cursor >= creator.committed {
+		route.cursor = max(route.cursor, route.advertised)
+		if route.cursor >= creator.committed {
 			continue
 		}
 		if creator.committed-route.cursor > 2*MaxLiveGapPerCreator {
@@ -137,7 +138,8 @@ func (n *Neighbor) selectHeads(store Store) (heads []block.ID) {
 		route, creator := &n.routes[n.headPosition], &n.table.creators[n.headPosition]
 		if route.remoteIndex >= 0 && creator.committed > route.sentHeadSequence {
 			route.sentHeadSequence = creator.committed
-			if heads = append(heads, store.Head(creator.id)); len(heads) == headsPerAdvertisement {
+			heads = append(heads, store.Head(creator.id))
+			if len(heads) == headsPerAdvertisement {
 				break
 			}
 		}

@@ -23,7 +23,8 @@ func Decode(frame []byte) (message Message, rest []byte, err error) {
 		return nil, nil, fmt.Errorf("%w: unknown message type %d", binenc.ErrMalformed, messageType)
 	}
 	message = constructors[messageType]()
-	if message.code(&c); c.Input.Err() != nil {
+	message.code(&c)
+	if c.Input.Err() != nil {
 		return nil, nil, fmt.Errorf("decode %T: %w", message, c.Input.Err())
 	}
 	return message, c.Input.Rest(), nil

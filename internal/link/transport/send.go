@@ -93,7 +93,8 @@ func (s *sender) fillBatch() {
 		for !queue.isEmpty() && len(s.batch) < maxChunkBytes {
 			frame := queue.front()
 			s.batchBytes[frameLane] += min(len(*frame), maxChunkBytes)
-			if s.batch, *frame = appendChunk(s.batch, frameLane, *frame); len(*frame) == 0 {
+			s.batch, *frame = appendChunk(s.batch, frameLane, *frame)
+			if len(*frame) == 0 {
 				queue.pop()
 			}
 		}

@@ -52,13 +52,8 @@ func TestRestoreInstallsFilesOnlyIntoAnEmptyDirectory(t *testing.T) {
 		if err := datadir.MarkBootstrap(directory.Path); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := Restore(
-			bytes.NewReader(archive),
-			directory,
-			testNetwork,
-			self,
-		); err != nil || directory.IsBootstrap() ||
-			!directory.IsRestored() {
+		_, err := Restore(bytes.NewReader(archive), directory, testNetwork, self)
+		if err != nil || directory.IsBootstrap() || !directory.IsRestored() {
 			t.Fatalf(
 				"Restore returned %v; bootstrap mark: %t, restored mark: %t",
 				err,
@@ -72,13 +67,8 @@ func TestRestoreInstallsFilesOnlyIntoAnEmptyDirectory(t *testing.T) {
 				t.Errorf("node %d: %s holds %q; expected to be restored: %t", nodeIndex, name, data, expected)
 			}
 		}
-		if _, err := Restore(
-			bytes.NewReader(archive),
-			directory,
-			testNetwork,
-			self,
-		); err == nil ||
-			!strings.Contains(err.Error(), "not empty") {
+		_, err = Restore(bytes.NewReader(archive), directory, testNetwork, self)
+		if err == nil || !strings.Contains(err.Error(), "not empty") {
 			t.Errorf("second Restore returned %v", err)
 		}
 	}
@@ -106,13 +96,8 @@ func TestRestoreRefusesBadArchivesAndChangesNothing(t *testing.T) {
 		"repeated entry":   {buildArchive(t, "own/log", "own/log"), "exists"},
 	} {
 		directory := lockDirectory(t)
-		if _, err := Restore(
-			bytes.NewReader(testCase.archive),
-			directory,
-			testNetwork,
-			testNode,
-		); err == nil ||
-			!strings.Contains(err.Error(), testCase.expected) {
+		_, err := Restore(bytes.NewReader(testCase.archive), directory, testNetwork, testNode)
+		if err == nil || !strings.Contains(err.Error(), testCase.expected) {
 			t.Errorf("%s: error is %v, expected %q", name, err, testCase.expected)
 		}
 		if entries, _ := os.ReadDir(directory.Path); len(entries) != 1 {

@@ -77,11 +77,8 @@ func createDurably(path string) error {
 		return err
 	}
 	// A parent that the node may not read was set up by an administrator.
-	if err := durable.SyncDirectory(
-		vfs.Default,
-		parent,
-	); err != nil && !errors.Is(err, fs.ErrPermission) &&
-		!errors.Is(err, syscall.EROFS) {
+	err := durable.SyncDirectory(vfs.Default, parent)
+	if err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) {
 		return err
 	}
 	return nil

@@ -168,7 +168,8 @@ func TestKeysSurviveInterruptedCheckpoints(t *testing.T) {
 		chain = testnetwork.Must(Open(getOptions(disk.FS())))
 		entry, _, err := chain.log.ReadEntry(batch + 1)
 		requireNoError(t, err)
-		if requireNoError(t, chain.Apply(entry, func(Outcome) {})); chain.Head() != expectedHead {
+		requireNoError(t, chain.Apply(entry, func(Outcome) {}))
+		if chain.Head() != expectedHead {
 			t.Fatalf("replay of batch %d yields head %s, expected %s", batch, chain.Head(), expectedHead)
 		}
 		requireNoError(t, (&Loader{chain: chain}).writeCheckpoint())
@@ -226,7 +227,8 @@ func BenchmarkLoader(b *testing.B) {
 
 func runScrub(t testing.TB, chain *Chain) (stepCount int) {
 	for scrub := chain.NewScrub(); !scrub.IsComplete; stepCount++ {
-		if requireNoError(t, scrub.PrepareStep()()); len(scrub.Damages)+len(scrub.IncompleteErasures) > 0 {
+		requireNoError(t, scrub.PrepareStep()())
+		if len(scrub.Damages)+len(scrub.IncompleteErasures) > 0 {
 			t.Fatalf("an intact chain has damages %v and incomplete erasures %v", scrub.Damages, scrub.IncompleteErasures)
 		}
 	}

@@ -53,7 +53,8 @@ func (l *Loader) Add(header *block.Header, record *block.Record, isErased bool) 
 	item.Header, l.expectedHead = *header, header.ID()
 	encoding := item.Encode()
 	l.pending.Items, l.pending.Contents = append(l.pending.Items, encoding), append(l.pending.Contents, content)
-	if l.pendingBytes += len(encoding) + len(content); l.pendingBytes < loaderEntryBytes {
+	l.pendingBytes += len(encoding) + len(content)
+	if l.pendingBytes < loaderEntryBytes {
 		return nil
 	}
 	if err := l.applyPending(); err != nil || l.chain.log.UnsyncedBytes() < checkpointBytes {

@@ -20,12 +20,8 @@ func TestRecentBodiesHoldTheLatestBlocks(t *testing.T) {
 	for sequence := uint64(firstSequence); sequence <= lastSequence; sequence++ {
 		recent.add(createHeader(sequence))
 	}
-	if heldBytes := len(
-		recent.current.data,
-	) + len(
-		recent.previous.data,
-	); heldBytes < recentBodyBytes ||
-		heldBytes > 3*recentBodyBytes {
+	heldBytes := len(recent.current.data) + len(recent.previous.data)
+	if heldBytes < recentBodyBytes || heldBytes > 3*recentBodyBytes {
 		t.Fatalf("%d bytes are held, expected about %d to %d", heldBytes, recentBodyBytes, 2*recentBodyBytes)
 	}
 	chain := &Chain{recentBodies: recent}

@@ -38,10 +38,8 @@ func TestEveryNodeAppendsWithReceiptAndCommitment(t *testing.T) {
 		c.checkSignature(c.member.Credential.Key, result.ID, result.Signature)
 		content, err := c.nodes[(index+1)%3].readContent(result.ID)
 		c.checkError(err, nil)
-		if header := c.getPublishedHeader(
-			result.ID.Sequence,
-		); header.ID() != result.ID ||
-			header.Commitment != content.Record.Commitment(c.member.ID) {
+		header := c.getPublishedHeader(result.ID.Sequence)
+		if header.ID() != result.ID || header.Commitment != content.Record.Commitment(c.member.ID) {
 			t.Fatalf("published header %+v does not commit to the record of %s", header, result.ID)
 		}
 	}
@@ -91,7 +89,8 @@ func TestConcurrentUsesOfOneKeyCreateOneBlock(t *testing.T) {
 		retry.Signature != original.Signature {
 		t.Fatalf("results are %+v and %+v, expected one block and its duplicate", original, retry)
 	}
-	if c.checkError(conflict.Err, sequencer.ErrKeyConflict); conflict.ID != original.ID {
+	c.checkError(conflict.Err, sequencer.ErrKeyConflict)
+	if conflict.ID != original.ID {
 		t.Fatalf("conflict names %s, expected %s", conflict.ID, original.ID)
 	}
 	otherVerdict := request
@@ -116,10 +115,8 @@ func TestRetryAfterLostResponseAndFailoverReturnsOriginal(t *testing.T) {
 	}
 	leader.start()
 	c.waitUntilReady()
-	if retry := leader.tryAppend(
-		request,
-	); !retry.IsDuplicate || retry.ID != original.ID ||
-		leader.Status().Head.Sequence != 601 {
+	retry := leader.tryAppend(request)
+	if !retry.IsDuplicate || retry.ID != original.ID || leader.Status().Head.Sequence != 601 {
 		t.Fatalf("retry after a restart has result %+v, expected a duplicate of %s", retry, original.ID)
 	}
 }
@@ -167,18 +164,15 @@ func TestReferenceWaitsUntilDurableOnTwoNodes(t *testing.T) {
 	c.checkError(first.tryAppend(request).Err, sequencer.ErrUnavailable)
 	pending := first.startAppend(request)
 	own := first.appendRecords(1)[0]
-	if c.clock.RunFor(300 * time.Millisecond); *pending != nil {
+	c.clock.RunFor(300 * time.Millisecond)
+	if *pending != nil {
 		t.Fatalf("a block that one node holds was referenced: %+v", *pending)
 	}
 	leader.storeRange(foreign)
 	result := c.waitForResults(pending)[0]
 	c.checkError(result.Err, nil)
-	if pointers := c.getPublishedHeader(
-		result.ID.Sequence,
-	).Pointers; !slices.Equal(
-		pointers,
-		[]block.Pointer{{ID: foreign.LastID(), Kind: block.PointerReference}},
-	) {
+	pointers := c.getPublishedHeader(result.ID.Sequence).Pointers
+	if !slices.Equal(pointers, []block.Pointer{{ID: foreign.LastID(), Kind: block.PointerReference}}) {
 		t.Fatalf("pointers are %v, expected the reference", pointers)
 	}
 
@@ -227,12 +221,8 @@ func TestTipsAreDurableOnTwoNodes(t *testing.T) {
 	follower.appendRecords(1)
 	c.clock.RunFor(2 * time.Second)
 	id := follower.appendRecords(1)[0]
-	if pointers := c.getPublishedHeader(
-		id.Sequence,
-	).Pointers; !slices.Equal(
-		pointers,
-		[]block.Pointer{{ID: replicated.LastID()}},
-	) {
+	pointers := c.getPublishedHeader(id.Sequence).Pointers
+	if !slices.Equal(pointers, []block.Pointer{{ID: replicated.LastID()}}) {
 		t.Fatalf("pointers are %v, expected only the tip %s", pointers, replicated.LastID())
 	}
 }
@@ -260,7 +250,8 @@ func TestPublicationFollowsIntervalAndRangeLimit(t *testing.T) {
 		c.findLeader().startAppend(c.newRequest())
 		c.clock.RunFor(5 * time.Millisecond)
 	}
-	if c.checkAcknowledged(); len(c.published) > 12 {
+	c.checkAcknowledged()
+	if len(c.published) > 12 {
 		t.Fatalf("one second of appends was published in %d ranges, expected at most 12", len(c.published))
 	}
 
@@ -325,10 +316,8 @@ func TestKeyRotationNeedsTheKeyOnAllNodes(t *testing.T) {
 	}
 	after := c.nodes[1].tryAppend(c.newRequest())
 	c.checkSignature(testnetwork.PublicKey(key), after.ID, after.Signature)
-	if retry := c.nodes[2].tryAppend(
-		request,
-	); after.ID.Sequence != 3 || retry.ID != before.ID || retry.Err != nil ||
-		retry.Signature != (block.Signature{}) {
+	retry := c.nodes[2].tryAppend(request)
+	if after.ID.Sequence != 3 || retry.ID != before.ID || retry.Err != nil || retry.Signature != (block.Signature{}) {
 		t.Fatalf("results are %+v and %+v, expected block 3 and an unsigned duplicate of block 1", after, retry)
 	}
 }
@@ -346,8 +335,8 @@ func TestForwardedAppendCostsOneSyncPerNodeAndFewFrames(t *testing.T) {
 		c.clock.RunFor(5 * time.Millisecond)
 	}
 	// The proposal, two appends, two acknowledgements, at most two progress messages, and heartbeats.
-	if frameCount, syncCount = c.frameCount-frameCount, other.Status().Counters.SyncCount-syncCount; frameCount > 7.5*appendCount ||
-		syncCount > appendCount {
+	frameCount, syncCount = c.frameCount-frameCount, other.Status().Counters.SyncCount-syncCount
+	if frameCount > 7.5*appendCount || syncCount > appendCount {
 		t.Fatalf("%d appends took %d frames and %d syncs", appendCount, frameCount, syncCount)
 	}
 }
@@ -357,10 +346,8 @@ func TestIsolatedNodeFailsItsRequestsPromptly(t *testing.T) {
 		c := startCluster(t, 1)
 		c.isolate(c.nodes[index])
 		start := c.clock.Elapsed()
-		if c.checkError(
-			c.nodes[index].tryAppend(c.newRequest()).Err,
-			sequencer.ErrUnavailable,
-		); c.clock.Elapsed()-start > 1400*time.Millisecond {
+		c.checkError(c.nodes[index].tryAppend(c.newRequest()).Err, sequencer.ErrUnavailable)
+		if c.clock.Elapsed()-start > 1400*time.Millisecond {
 			t.Fatalf("node %d held an append for %s of simulated time", index, c.clock.Elapsed()-start)
 		}
 	}

@@ -143,7 +143,8 @@ func TestLeadershipDoesNotCircleWhenLeadingMakesANodeSlow(t *testing.T) {
 	c := startCluster(t, 1)
 	c.clock.Repeat(100*time.Millisecond, func() {
 		for _, each := range c.nodes {
-			if each.processingDelay = time.Millisecond; each.Status().Role == sequencer.RoleLeader {
+			each.processingDelay = time.Millisecond
+			if each.Status().Role == sequencer.RoleLeader {
 				each.processingDelay = 50 * time.Millisecond
 			}
 		}

@@ -176,7 +176,8 @@ func TestNoAcknowledgementWithOneWorkingDisk(t *testing.T) {
 		for _, member := range c.nodes {
 			member.startErase(ids, func(err error) { c.checkError(err, sequencer.ErrUnavailable) })
 		}
-		if c.checkError(c.waitForResults(pending)[0].Err, sequencer.ErrUnavailable); len(c.signedHashes) > 1 {
+		c.checkError(c.waitForResults(pending)[0].Err, sequencer.ErrUnavailable)
+		if len(c.signedHashes) > 1 {
 			t.Fatalf("node %d signed a block that is durable on one node", workingIndex)
 		}
 	}

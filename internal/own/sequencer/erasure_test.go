@@ -72,7 +72,8 @@ func TestErasureDestroysEveryCopy(t *testing.T) {
 		c.waitForError(func(done func(error)) { follower.startErase([]block.ID{others[150], {Sequence: 1}}, done) }),
 		sequencer.ErrNotFound,
 	)
-	if c.checkAbsent(secrets...); follower.Status().Head != head {
+	c.checkAbsent(secrets...)
+	if follower.Status().Head != head {
 		t.Fatal("a repeated or refused erasure has appended a block")
 	}
 }
@@ -126,10 +127,8 @@ func TestRetryAfterErasureGetsNoReceiptOnAnyNode(t *testing.T) {
 	head := leader.Status().Head
 	guess := leader.tryAppend(request)
 	request.Payload = []byte("pay 100")
-	if retry := leader.tryAppend(
-		request,
-	); retry.Err == nil || retry.Err.Error() != guess.Err.Error() ||
-		leader.Status().Head != head {
+	retry := leader.tryAppend(request)
+	if retry.Err == nil || retry.Err.Error() != guess.Err.Error() || leader.Status().Head != head {
 		t.Fatalf("the erased payload has result %+v and another has %+v, expected equal errors and no block", retry, guess)
 	}
 	request.Payload = []byte("pay 9999")

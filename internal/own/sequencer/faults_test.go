@@ -42,7 +42,8 @@ func (c *client) startRequest() {
 	c.retryAtAnyNode(func(member *node, done func(error)) {
 		member.Append([]sequencer.AppendRequest{request}, func(results []sequencer.AppendResult) {
 			if id := results[0].ID; results[0].Err == nil {
-				if c.acknowledged[id] = request.Payload; c.random.IntN(4) == 0 {
+				c.acknowledged[id] = request.Payload
+				if c.random.IntN(4) == 0 {
 					c.acknowledged[id], c.erasedPayloads = nil, append(c.erasedPayloads, request.Payload)
 					c.retryAtAnyNode(func(member *node, done func(error)) { member.startErase([]block.ID{id}, done) })
 				}
@@ -128,10 +129,8 @@ func runRandomFaults(t *testing.T, seed uint64, preparations ...func(*cluster)) 
 	c.clock.RunFor(10 * time.Second)
 	c.checkAcknowledged()
 	c.checkAbsent(c.erasedPayloads...)
-	if records, err := c.nodes[0].listRecords(
-		sequencer.RecordFilter{Kind: "test"},
-	); err != nil ||
-		len(records) != c.appendCount {
+	records, err := c.nodes[0].listRecords(sequencer.RecordFilter{Kind: "test"})
+	if err != nil || len(records) != c.appendCount {
 		t.Fatalf("the chain has %d records with error %v, expected %d", len(records), err, c.appendCount)
 	}
 	return c.cluster

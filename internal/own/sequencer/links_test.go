@@ -31,7 +31,8 @@ func TestMalformedFramesCloseTheLinkAndChangeNothing(t *testing.T) {
 		c.waitUntilReady()
 		c.nodes[0].appendRecords(1)
 	}
-	if c.checkAcknowledged(); c.nodes[0].Status().Head.Sequence != uint64(len(frames)) {
+	c.checkAcknowledged()
+	if c.nodes[0].Status().Head.Sequence != uint64(len(frames)) {
 		t.Fatalf("head is %s, expected sequence %d", c.nodes[0].Status().Head, len(frames))
 	}
 }

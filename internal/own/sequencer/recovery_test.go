@@ -20,7 +20,8 @@ import (
 func (n *node) checkWaiting(expectedReason string) {
 	n.cluster.Helper()
 	err := n.tryAppend(n.cluster.newRequest()).Err
-	if n.cluster.checkError(err, sequencer.ErrUnavailable); !strings.Contains(err.Error(), expectedReason) {
+	n.cluster.checkError(err, sequencer.ErrUnavailable)
+	if !strings.Contains(err.Error(), expectedReason) {
 		n.cluster.Fatalf("node %d refuses with %q, expected the reason %q", n.peer.NodeIndex, err, expectedReason)
 	}
 }
@@ -136,7 +137,8 @@ func TestEmptyPeerSetConfirmsOnlyAChainThatNoOtherMemberCanHold(t *testing.T) {
 				for range 2 {
 					c.killAll()
 					c.startAll()
-					if c.clock.RunFor(5 * time.Second); test.isWaiting {
+					c.clock.RunFor(5 * time.Second)
+					if test.isWaiting {
 						c.findLeader().checkWaiting("this node has none")
 					}
 				}
@@ -165,7 +167,8 @@ func TestResigningLeaderHasASuccessorBeforeItStops(t *testing.T) {
 	term := successor.Status().Term
 	leader.kill()
 	c.checkError(c.waitForResults(pending)[0].Err, nil)
-	if follower.appendRecords(1); successor.Status().Term != term {
+	follower.appendRecords(1)
+	if successor.Status().Term != term {
 		t.Fatalf("term is %d after the stop, expected %d", successor.Status().Term, term)
 	}
 }
@@ -283,7 +286,8 @@ func TestStaleDiskCountsTowardNoQuorum(t *testing.T) {
 		leader.appendRecords(20)
 		leader.kill()
 		stale.kill()
-		if stale.disk.Restore(snapshot); isWiped {
+		stale.disk.Restore(snapshot)
+		if isWiped {
 			stale.disk.Wipe()
 		}
 		c.links.Heal()
@@ -327,7 +331,8 @@ func TestWipedFollowerCatchesUpUnderLiveLeader(t *testing.T) {
 	follower.start()
 	c.waitUntil("a new term", func() bool { return leader.Status().Term > term })
 	start := c.clock.Elapsed()
-	if leader.appendRecords(1); c.clock.Elapsed()-start > 100*time.Millisecond {
+	leader.appendRecords(1)
+	if c.clock.Elapsed()-start > 100*time.Millisecond {
 		t.Fatalf("the new term delayed an append by %s of simulated time", c.clock.Elapsed()-start)
 	}
 	c.checkAcknowledged()

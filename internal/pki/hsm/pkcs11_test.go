@@ -39,12 +39,8 @@ func TestTokenSignsLikeTheSoftwareKey(t *testing.T) {
 	signer := testnetwork.Must(OpenKey(uri))
 	signed := member.NewChain().Extend(1)
 	checkSignature := func() {
-		if signature, err := block.SignBlock(
-			signer,
-			network.ID,
-			signed.LastID(),
-		); err != nil ||
-			signature != signed.Signature {
+		signature, err := block.SignBlock(signer, network.ID, signed.LastID())
+		if err != nil || signature != signed.Signature {
 			t.Errorf("signature is %s (%v), expected %s", signature, err, signed.Signature)
 		}
 	}

@@ -29,7 +29,8 @@ func parseURI(uri string) (location keyLocation, err error) {
 		}
 	}
 	for _, attribute := range attributes {
-		if *attribute.value = values[attribute.name]; *attribute.value == "" {
+		*attribute.value = values[attribute.name]
+		if *attribute.value == "" {
 			return keyLocation{}, fmt.Errorf("PKCS #11 URI lacks the attribute %q", attribute.name)
 		}
 		delete(values, attribute.name)

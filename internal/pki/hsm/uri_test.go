@@ -16,10 +16,8 @@ func TestParseURI(t *testing.T) {
 		uri + "&pin-value=1234":                        `"pin-value" is not supported`,
 		uri + "&pin-value=1234%":                       "invalid percent escape",
 	} {
-		if _, err := parseURI(
-			invalid,
-		); err == nil || !strings.Contains(err.Error(), expected) ||
-			strings.Contains(err.Error(), "1234") {
+		_, err := parseURI(invalid)
+		if err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), "1234") {
 			t.Errorf("error is %v, expected %q without the PIN", err, expected)
 		}
 	}

@@ -82,9 +82,10 @@ func TestEquivocationGivesEachPeerItsOwnConflictingBranches(t *testing.T) {
 	if len(first) != 10 || len(second) != 10 {
 		t.Fatalf("the peers have %d and %d ranges, expected 5 branches of 2 ranges each", len(first), len(second))
 	}
-	if err := f.keys.Roster.VerifyEquivocation(
+	err := f.keys.Roster.VerifyEquivocation(
 		&block.EquivocationProof{First: f.attest(first[0]), Second: f.attest(second[0])},
-	); err != nil {
+	)
+	if err != nil {
 		t.Error(err)
 	}
 }
@@ -139,7 +140,8 @@ func TestReadingResumesWhenTheBehaviorEnds(t *testing.T) {
 	f.peers[0].links[0].Send(wire.Append(nil, &wire.Heads{}))
 	f.clock.RunFor(time.Second)
 	countBefore := len(f.inner.messages)
-	if f.adversary.SetBehaviors(0); countBefore != 0 || len(f.inner.messages) != 1 {
+	f.adversary.SetBehaviors(0)
+	if countBefore != 0 || len(f.inner.messages) != 1 {
 		t.Errorf("the replica had %d and then %d messages, expected 0 and 1", countBefore, len(f.inner.messages))
 	}
 }

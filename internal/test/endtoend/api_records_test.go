@@ -151,14 +151,8 @@ func checkRecordLifecycle(t *testing.T, own, other *organization) {
 		t.Fatalf("kind-3 selects %d blocks, expected %d with payload 13 second", len(selected), recordCount/10)
 	}
 	now := timestamppb.New(time.Now())
-	if before, after := own.listIDs(
-		t,
-		&lacev1.Filter{RecordedBefore: now},
-	), own.listIDs(
-		t,
-		&lacev1.Filter{RecordedFrom: now},
-	); len(before) != recordCount ||
-		len(after) != 0 {
+	before, after := own.listIDs(t, &lacev1.Filter{RecordedBefore: now}), own.listIDs(t, &lacev1.Filter{RecordedFrom: now})
+	if len(before) != recordCount || len(after) != 0 {
 		t.Errorf("%d records are before now and %d after, expected %d and 0", len(before), len(after), recordCount)
 	}
 	cursorPath := filepath.Join(t.TempDir(), "cursor")
@@ -186,14 +180,8 @@ func checkRecordLifecycle(t *testing.T, own, other *organization) {
 	requireLaceFails(t, "is erased", profile, "content", selected[1])
 	requireLaceFails(t, "are erased", profile, "disclose", selected[1])
 	requireLaceFails(t, "held by another organization", "--profile", other.Profile, "content", selected[1])
-	if accesses := runLace(
-		t,
-		profile,
-		"access-log",
-		"--id",
-		selected[1],
-	); !strings.Contains(accesses, " read ") ||
-		!strings.Contains(accesses, " erase ") {
+	accesses := runLace(t, profile, "access-log", "--id", selected[1])
+	if !strings.Contains(accesses, " read ") || !strings.Contains(accesses, " erase ") {
 		t.Errorf("access log lacks the read or the erasure:\n%.1000s", accesses)
 	}
 
@@ -220,13 +208,11 @@ func checkRecordLifecycle(t *testing.T, own, other *organization) {
 	}
 	receipts, err := os.ReadFile(receiptsPath)
 	requireNoError(t, err)
-	if expected := fmt.Sprintf(
+	expected := fmt.Sprintf(
 		`{"line":14,"id":%q,"erased":true}`,
 		selected[1],
-	); !strings.Contains(
-		string(receipts),
-		expected,
-	) {
+	)
+	if !strings.Contains(string(receipts), expected) {
 		t.Errorf("receipts lack %s", expected)
 	}
 
@@ -254,12 +240,8 @@ func checkVerdictRules(t *testing.T, proposer, counterparty *organization) {
 	requireCode(t, err, connect.CodeFailedPrecondition)
 	rejection, err := counterparty.api.Reject(ctx, original.GetDisclosure(), nil)
 	requireNoError(t, err)
-	if again, err := counterparty.api.Reject(
-		ctx,
-		original.GetDisclosure(),
-		nil,
-	); err != nil ||
-		again.GetId() != rejection.GetId() {
+	again, err := counterparty.api.Reject(ctx, original.GetDisclosure(), nil)
+	if err != nil || again.GetId() != rejection.GetId() {
 		t.Fatalf("repeated rejection = %v, %v, expected block %s", again, err, rejection.GetId())
 	}
 	// The same kind leaves only the tag to tell the two verdicts apart.
@@ -327,10 +309,8 @@ func checkVerdictRules(t *testing.T, proposer, counterparty *organization) {
 			t.Errorf("verdicts on %s are listed as %v and proved as %v, expected %v", id, listed, proved, expected)
 		}
 	}
-	if ids := proposer.listIDs(
-		t,
-		&lacev1.Filter{References: original.GetId(), Creators: []string{counterparty.Name}},
-	); len(ids) > 0 {
+	ids := proposer.listIDs(t, &lacev1.Filter{References: original.GetId(), Creators: []string{counterparty.Name}})
+	if len(ids) > 0 {
 		t.Errorf("references to the proposal = %v, expected none", ids)
 	}
 	requireLaceFails(t, "only 1 members", "--profile", proposer.Profile, "witnesses", revisedID, "--min-count=2")

@@ -92,14 +92,8 @@ func TestStatusAndOverrideWithAnUnreachableSibling(t *testing.T) {
 	o.killNodes(1, 2)
 	o.startNodes(1)
 	o.waitForMonitoring(1, "/readyz", http.StatusServiceUnavailable, "node 2")
-	if output := runLace(
-		t,
-		"--profile",
-		o.Profile,
-		"status",
-		"--links",
-	); !strings.Contains(output, "no answer") ||
-		!strings.Contains(output, "waiting for") {
+	output := runLace(t, "--profile", o.Profile, "status", "--links")
+	if !strings.Contains(output, "no answer") || !strings.Contains(output, "waiting for") {
 		t.Errorf("status is:\n%s", output)
 	}
 	requireLaceFails(t, "not ready after", "--profile", o.Profile, "status", "--wait", "1ms")
@@ -138,13 +132,8 @@ func TestCheckFindsAFlippedBit(t *testing.T) {
 		process.Stop()
 	}
 	count := uint64(len(l.listAcknowledged()))
-	if report := runLaceJSON[core.CheckReport](
-		t,
-		"check",
-		"--config",
-		leader.Config,
-	); report.RecordCount != count ||
-		report.BlockCount < count {
+	report := runLaceJSON[core.CheckReport](t, "check", "--config", leader.Config)
+	if report.RecordCount != count || report.BlockCount < count {
 		t.Fatalf("report is %+v, expected %d records", report, count)
 	}
 	paths, err := filepath.Glob(filepath.Join(leader.DataDirectory, "own", "*"))

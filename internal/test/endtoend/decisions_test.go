@@ -82,16 +82,12 @@ func TestDecisionCommands(t *testing.T) {
 
 func (d decisionTest) checkDisclosure() {
 	_, path := d.propose()
-	if review := d.run(
-		d.party,
-		"review",
-		path,
-	); strings.Contains(review, "offer") ||
-		strings.Contains(review, "recorded") {
+	review := d.run(d.party, "review", path)
+	if strings.Contains(review, "offer") || strings.Contains(review, "recorded") {
 		d.Errorf("disclosure opens the metadata:\n%s", review)
 	}
 	id, path := d.propose("--parts=metadata", "--parties", d.party.Name, "--deadline=2020-01-01")
-	review := d.run(d.party, "review", path)
+	review = d.run(d.party, "review", path)
 	d.expectText(review, `kind "offer"`, "rule 1 of "+d.party.Name, `terms "100"`)
 	d.expectText(d.run(d.party, "decisions", "import", path), "pending (overdue)")
 	d.expectText(d.run(d.party, "decisions", "--state=pending", "--party", d.proposer.Name), id)
@@ -208,11 +204,8 @@ func (d decisionTest) checkTokens() {
 	requireNoError(d.T, err)
 	proposal, err := maker.Propose(ctx, record)
 	requireNoError(d.T, err)
-	if again, err := maker.Propose(
-		ctx,
-		record,
-	); err != nil ||
-		!reflect.DeepEqual(again.GetDisclosure(), proposal.GetDisclosure()) {
+	again, err := maker.Propose(ctx, record)
+	if err != nil || !reflect.DeepEqual(again.GetDisclosure(), proposal.GetDisclosure()) {
 		d.Errorf("retry returns {%v} and %v, expected the first disclosure", again, err)
 	}
 	_, err = maker.Commit(ctx, proposal.GetId(), nil)

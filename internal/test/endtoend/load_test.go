@@ -134,11 +134,8 @@ func (l *load) checkBlocks(observers ...*organization) {
 				l.t.Fatalf("node %d of %s exposes %d records of %s, which are not the %d acknowledged ones",
 					nodeIndex, observer.Name, len(actual), l.Name, len(expected))
 			}
-			if evidence, err := node.ListEvidence(
-				ctx,
-				&lacev1.ListEvidenceRequest{},
-			); err != nil ||
-				len(evidence.GetEvidence()) > 0 {
+			evidence, err := node.ListEvidence(ctx, &lacev1.ListEvidenceRequest{})
+			if err != nil || len(evidence.GetEvidence()) > 0 {
 				l.t.Fatalf("evidence at node %d of %s is %v, %v; expected none", nodeIndex, observer.Name, evidence, err)
 			}
 		}
@@ -167,12 +164,8 @@ func (o *organization) findLeader() (leaderIndex int) {
 	ctx := newContext(o.t)
 	waitUntil(o.t, func() error {
 		for leaderIndex = range o.processes {
-			if status, _ := o.api.Node(
-				leaderIndex,
-			).GetStatus(
-				ctx,
-				&lacev1.GetStatusRequest{},
-			); status.GetCluster().GetRole() == "leader" {
+			status, _ := o.api.Node(leaderIndex).GetStatus(ctx, &lacev1.GetStatusRequest{})
+			if status.GetCluster().GetRole() == "leader" {
 				return nil
 			}
 		}

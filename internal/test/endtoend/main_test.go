@@ -112,10 +112,8 @@ func newOrganization(t *testing.T, manifest devnet.OrganizationManifest) *organi
 				continue
 			}
 			process.Kill()
-			if log, _ := os.ReadFile(
-				o.Nodes[nodeIndex].Log,
-			); bytes.Contains(log, []byte("DATA RACE")) ||
-				bytes.Contains(log, []byte("panic: ")) {
+			log, _ := os.ReadFile(o.Nodes[nodeIndex].Log)
+			if bytes.Contains(log, []byte("DATA RACE")) || bytes.Contains(log, []byte("panic: ")) {
 				t.Errorf("log of node %d of %s:\n%s", nodeIndex, o.Name, log)
 			} else if t.Failed() {
 				t.Logf("log of node %d of %s:\n%s", nodeIndex, o.Name, process.ReadLogTail(15))

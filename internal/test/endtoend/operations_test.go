@@ -75,7 +75,8 @@ func startSiteLoad(s *site) *load {
 	l := &load{organization: s.organization}
 	var ids []string
 	waitUntil(s.t, func() error {
-		if ids = l.listRecordIDs(s.api); len(ids) != 1 {
+		ids = l.listRecordIDs(s.api)
+		if len(ids) != 1 {
 			return fmt.Errorf("%s exposes %d own records, expected 1", s.Name, len(ids))
 		}
 		return nil
@@ -126,11 +127,8 @@ func restoreOrganization(s *site, l *load, observer *site) map[string]string {
 		if id == erasedID {
 			expected = lacev1.ContentState_CONTENT_STATE_ERASED
 		}
-		if content, err := s.api.GetContent(
-			newContext(s.t),
-			&lacev1.GetContentRequest{Id: id},
-		); err != nil ||
-			content.GetState() != expected {
+		content, err := s.api.GetContent(newContext(s.t), &lacev1.GetContentRequest{Id: id})
+		if err != nil || content.GetState() != expected {
 			s.t.Fatalf("content of %s after the restore is %v, %v; expected %v", id, content, err, expected)
 		}
 	}

@@ -154,13 +154,8 @@ func (s *site) rotateToken(l *load) {
 	g.deliver(s.offline, s.nodes...)
 	g.run(title, 1, s.workstation)
 	for index := range s.nodes {
-		if _, err := oldClient.Node(
-			index,
-		).GetStatus(
-			newContext(s.t),
-			&lacev1.GetStatusRequest{},
-		); err == nil ||
-			!strings.Contains(err.Error(), "unauthenticated") {
+		_, err := oldClient.Node(index).GetStatus(newContext(s.t), &lacev1.GetStatusRequest{})
+		if err == nil || !strings.Contains(err.Error(), "unauthenticated") {
 			s.t.Fatalf("node %d answered the revoked token with %v", index, err)
 		}
 	}

@@ -125,7 +125,8 @@ func (s forkScenario) sendBranch(creator, recipient *Organization, branch advers
 func (o *Organization) appendReference(target block.ID) {
 	record := o.NewRecord(0, target)
 	o.Append(record)
-	if o.simulation.WaitForAcknowledgment(record); record.hasDroppedReferences {
+	o.simulation.WaitForAcknowledgment(record)
+	if record.hasDroppedReferences {
 		o.simulation.failf("%v has refused a reference to %v", o, target)
 	}
 }

@@ -54,7 +54,8 @@ func (n *Node) FailNextSync() {
 func (n *Node) StopBeforeSync(count int, stop func()) (cancel func()) {
 	cancel = func() { n.Disk.SetBeforeSync(nil) }
 	n.Disk.SetBeforeSync(func() {
-		if count--; count == 0 {
+		count--
+		if count == 0 {
 			cancel()
 			stop()
 		}

@@ -97,7 +97,8 @@ func (i *injector) sendRandomBranches(*Node) func() {
 		for branch.Parent.Sequence > 0 && i.random.IntN(3) == 0 {
 			branch.Parent = i.checker.FindBlock(branch.Parent).Predecessors[0]
 		}
-		if branch.HasCredential = i.random.IntN(2) == 0; branch.HasCredential {
+		branch.HasCredential = i.random.IntN(2) == 0
+		if branch.HasCredential {
 			key := i.keys.DeriveKey(fmt.Sprintf("branch %d", branch.Index))
 			identity.Signer, identity.Credential = key, o.member.Certify(key, 1)
 		}

@@ -75,7 +75,8 @@ func (n *Node) IsExposing(id block.ID) bool { return n.process != nil && n.expos
 
 // Start starts the node unless it is running.
 func (n *Node) Start() {
-	if n.isPoweredOn = true; n.process != nil {
+	n.isPoweredOn = true
+	if n.process != nil {
 		return
 	}
 	s, o := n.simulation, n.organization
@@ -186,7 +187,8 @@ func (n *Node) SetPaused(isPaused bool) {
 // SetJobsHanging makes every fsync of the node hang, or ends that fault.
 func (n *Node) SetJobsHanging(areHanging bool) {
 	n.simulation.logf("%v has a hanging disk: %v", n, areHanging)
-	if n.areJobsHanging = areHanging; n.process != nil {
+	n.areJobsHanging = areHanging
+	if n.process != nil {
 		for _, loop := range n.process.loops {
 			loop.SetJobsHanging(areHanging)
 		}

@@ -63,7 +63,8 @@ func (s *Simulation) newOrganization(index int, member *testnetwork.Member) *Org
 		isHonest: !slices.Contains(s.config.Dishonest, index), isAbsent: slices.Contains(s.config.Absent, index),
 	}
 	s.checker.AddMember(o.ID, testnetwork.PublicKey(member.RootKey), o.isHonest)
-	if o.roster = s.keys.Roster; index > 0 && index == s.config.Applicant {
+	o.roster = s.keys.Roster
+	if index > 0 && index == s.config.Applicant {
 		o.roster = testnetwork.Must(o.roster.Apply(s.admission))
 	}
 	o.addKey(member.SigningKey)

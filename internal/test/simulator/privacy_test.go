@@ -109,7 +109,8 @@ func TestNoSecretLeavesTheOrganizationOrReachesALog(t *testing.T) {
 			record.Content.Payload.Salt[:],
 		)
 		commitment := s.checker.FindBlock(record.ID).Commitment
-		if commitments[commitment] = true; !bytes.Contains(captured.Bytes(), commitment[:]) {
+		commitments[commitment] = true
+		if !bytes.Contains(captured.Bytes(), commitment[:]) {
 			t.Errorf("the capture lacks the commitment of %v, so it is incomplete", record.ID)
 		}
 	}

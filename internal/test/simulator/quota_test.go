@@ -128,10 +128,8 @@ func TestForksThatNobodyPointsToAreNotStored(t *testing.T) {
 	relay.SetBehaviors(adversary.InflateProgress)
 	s.waitForExposure(head, s.ListHonest()...)
 	for _, node := range s.ListHonestNodes() {
-		if stored := node.Core().Store.Committed().Frontier().HeadsOf(
-			offender.ID,
-		); len(stored) != 1 ||
-			stored[0].Sequence != offender.getHead().Sequence {
+		stored := node.Core().Store.Committed().Frontier().HeadsOf(offender.ID)
+		if len(stored) != 1 || stored[0].Sequence != offender.getHead().Sequence {
 			t.Errorf("%v stores the heads %v of the offender, expected only its last good block", node, stored)
 		}
 	}
@@ -211,7 +209,8 @@ func TestOrganizationRefusesAppendsThatOthersWouldDefer(t *testing.T) {
 			requests[index].Tags = make([]block.Tag, block.MaxTags)
 		}
 		o.FindLeader().Core().Sequencer.Append(requests, func(results []sequencer.AppendResult) {
-			if refusal = results[len(results)-1].Err; refusal == nil {
+			refusal = results[len(results)-1].Err
+			if refusal == nil {
 				last = results[len(results)-1].ID
 			}
 		})
@@ -224,7 +223,8 @@ func TestOrganizationRefusesAppendsThatOthersWouldDefer(t *testing.T) {
 		}
 		s.Clock.RunFor(time.Minute)
 	}
-	if appendBatch(); !errors.Is(refusal, sequencer.ErrQuotaExhausted) {
+	appendBatch()
+	if !errors.Is(refusal, sequencer.ErrQuotaExhausted) {
 		t.Fatalf("error is %v, expected ErrQuotaExhausted", refusal)
 	}
 	o.Erase(erased)
@@ -241,7 +241,8 @@ func TestOrganizationRefusesAppendsThatOthersWouldDefer(t *testing.T) {
 	increase := &roster.QuotaIncrease{Quota: roster.DefaultQuota(), Member: &o.ID}
 	s.Organizations[1].Nodes[0].Amend(roster.Change{RaiseQuota: increase})
 	s.WaitUntil(SyncTimeout, "an append under the raised quota", func() error {
-		if appendBatch(); refusal != nil {
+		appendBatch()
+		if refusal != nil {
 			return fmt.Errorf("append: %w", refusal)
 		}
 		return nil

@@ -211,7 +211,8 @@ func TestFloodOfAWithholdingPeerDoesNotDelayRepairs(t *testing.T) {
 	var edges [][2]int
 	var path []block.MemberID
 	for index := range pathLength {
-		if edges = append(edges, [2]int{index, pathLength}); index > 0 {
+		edges = append(edges, [2]int{index, pathLength})
+		if index > 0 {
 			edges = append(edges, [2]int{index - 1, index})
 		}
 	}

@@ -72,16 +72,8 @@ func TestSeeds(t *testing.T) {
 
 func TestSeedReproducesRun(t *testing.T) {
 	runSeeds(t, max(*seedCount/8, 1), func(t *testing.T, seed uint64) {
-		if first, second := RunSeed(
-			t,
-			seed,
-			nil,
-		).TraceDigest, RunSeed(
-			t,
-			seed,
-			nil,
-		).TraceDigest; first != second ||
-			first == 0 {
+		first, second := RunSeed(t, seed, nil).TraceDigest, RunSeed(t, seed, nil).TraceDigest
+		if first != second || first == 0 {
 			t.Errorf("trace digests are %08x and %08x, expected one nonzero value", first, second)
 		}
 	})

@@ -40,7 +40,8 @@ func TestRestoredOrganizationSignsNothingUntilPeersReturnItsChain(t *testing.T) 
 		lost[0].ID,
 		func(content sequencer.Content, _ error) { state = content.State },
 	)
-	if s.Clock.RunFor(time.Second); state != sequencer.ContentLost {
+	s.Clock.RunFor(time.Second)
+	if state != sequencer.ContentLost {
 		t.Errorf("an adopted block's content is in state %d, expected ContentLost", state)
 	}
 }
@@ -128,7 +129,8 @@ func TestNodeWithStaleDiskDoesNotCountTowardAQuorum(t *testing.T) {
 			healLagging()
 			healPeers()
 			next := organization.AppendMany(1)[0]
-			if s.Clock.RunFor(2 * SyncTimeout); next.IsAcknowledged() || stale.IsReady() {
+			s.Clock.RunFor(2 * SyncTimeout)
+			if next.IsAcknowledged() || stale.IsReady() {
 				t.Fatalf(
 					"without the only current node, the append has ID %v and the stale node's readiness is %v",
 					next.ID,
@@ -227,7 +229,8 @@ func TestHistoryAcrossKeyRotationsIsFetchedOnce(t *testing.T) {
 	}
 	var err error
 	rotating.Nodes[0].Core().Sequencer.RotateKey(rotating.keys[1].Credential, func(result error) { err = result })
-	if s.Clock.RunFor(time.Second); !errors.Is(err, sequencer.ErrInvalid) {
+	s.Clock.RunFor(time.Second)
+	if !errors.Is(err, sequencer.ErrInvalid) {
 		t.Errorf("a rotation back to a retired key has returned %v, expected ErrInvalid", err)
 	}
 	// While routes settle, a second neighbor can send the same small history.
@@ -252,14 +255,16 @@ func TestWipedNodeAdvertisesItsBlocksBeforeItReportsRecovery(t *testing.T) {
 				}
 			}
 			if state, isState := message.(*wire.State); isState && from == wiped && state.IsRecovered {
-				if reportCount++; advertisedCount < blockCount {
+				reportCount++
+				if advertisedCount < blockCount {
 					t.Errorf("%v reports recovery after advertising %d blocks, expected %d", wiped, advertisedCount, blockCount)
 				}
 			}
 		})
 		wiped.Wipe()
 		wiped.Start()
-		if s.Clock.RunFor(2 * time.Second); reportCount == 0 {
+		s.Clock.RunFor(2 * time.Second)
+		if reportCount == 0 {
 			t.Errorf("%v has not reported recovery", wiped)
 		}
 	}

@@ -233,7 +233,8 @@ func (v *cachingVerifier) Verify(checks []block.SignatureCheck) []bool {
 	results := make([]bool, len(checks))
 	for index, check := range checks {
 		var isCached bool
-		if results[index], isCached = v.results[check]; !isCached {
+		results[index], isCached = v.results[check]
+		if !isCached {
 			results[index] = v.inner.Verify(checks[index : index+1])[0]
 			v.results[check] = results[index]
 		}

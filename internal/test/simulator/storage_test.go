@@ -136,7 +136,8 @@ func TestIdleNodeRepairsHeavyCorruption(t *testing.T) {
 			node.exposure.Restart()
 			// The timeout ends before the next step of the scrub.
 			s.WaitUntil(3*time.Second, "a read of the whole chain", func() error {
-				if node.inspectBlocks(); !node.IsExposing(head) {
+				node.inspectBlocks()
+				if !node.IsExposing(head) {
 					return nodeError{node}
 				}
 				return nil

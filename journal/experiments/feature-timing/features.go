@@ -69,7 +69,8 @@ func timeFeatures(profile client.Profile, clients []*client.Client) {
 					}
 					times = append(times, time.Since(start))
 				}
-				if slices.Sort(times); len(times) == 0 {
+				slices.Sort(times)
+				if len(times) == 0 {
 					fmt.Printf(" %7s", "-")
 				} else {
 					fmt.Printf(" %7.1f", times[repeatCount/2].Seconds()*1000)
@@ -87,7 +88,8 @@ func runCommand(arguments []any) {
 		command.Args = append(command.Args, fmt.Sprint(argument))
 	}
 	var stderr strings.Builder
-	if command.Stderr = &stderr; command.Run() != nil {
+	command.Stderr = &stderr
+	if command.Run() != nil {
 		panic(fmt.Sprint(command.Args, ": ", &stderr))
 	}
 }
@@ -97,7 +99,8 @@ func listAll(s service, request *lacev1.ListBlocksRequest, expectedCount int) {
 	request.Cursor = ""
 	for count := 0; count < expectedCount; {
 		page := must(s.ListBlocks(ctx, request))
-		if count += len(page.GetBlocks()); count < expectedCount && !page.GetHasMore() {
+		count += len(page.GetBlocks())
+		if count < expectedCount && !page.GetHasMore() {
 			panic(fmt.Sprint("ListBlocks returned ", count, " blocks, expected ", expectedCount))
 		}
 		request.Cursor = page.GetCursor()

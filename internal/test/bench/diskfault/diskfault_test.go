@@ -12,13 +12,14 @@ import (
 func TestFlipBitsSparesOtherLinksAndCopies(t *testing.T) {
 	root := t.TempDir()
 	getPath := func(name string) string { return filepath.Join(root, name) }
-	if err := errors.Join(
+	err := errors.Join(
 		os.MkdirAll(getPath("data/graph"), 0o700),
 		os.WriteFile(getPath("data/private"), make([]byte, 50_000), 0o600),
 		os.WriteFile(getPath("other"), make([]byte, 50_000), 0o600),
 		os.Link(getPath("other"), getPath("data/graph/shared")),
 		Copy(getPath("data"), getPath("copy")),
-	); err != nil {
+	)
+	if err != nil {
 		t.Fatal(err)
 	}
 	if _, err := FlipBits(getPath("data"), 20, rand.New(rand.NewPCG(1, 2))); err != nil {
@@ -36,12 +37,8 @@ func TestFlipBitsSparesOtherLinksAndCopies(t *testing.T) {
 		}
 		return count
 	}
-	if shared, private := countSetBits(
-		"data/graph/shared",
-	), countSetBits(
-		"data/private",
-	); shared == 0 || private == 0 ||
-		shared+private != 20 {
+	shared, private := countSetBits("data/graph/shared"), countSetBits("data/private")
+	if shared == 0 || private == 0 || shared+private != 20 {
 		t.Errorf("flipped %d and %d bits, expected 20 spread over both files", shared, private)
 	}
 	if count := countSetBits("other", "copy/graph/shared", "copy/private"); count != 0 {

@@ -95,7 +95,8 @@ func (h *Histogram) Merge(other *Histogram) {
 func (h *Histogram) Percentile(percent int) Value {
 	remaining := (h.Count*percent + 99) / 100
 	for _, key := range slices.Sorted(maps.Keys(h.Buckets)) {
-		if remaining -= h.Buckets[key]; remaining > 0 {
+		remaining -= h.Buckets[key]
+		if remaining > 0 {
 			continue
 		}
 		if key == zeroKey {

@@ -147,7 +147,8 @@ func (g *generator) syncBatch(stores []*blockstore.Store, batch []publication) (
 	for _, store := range stores {
 		err = errors.Join(err, store.Sync())
 	}
-	if g.blockCount += countBlocks(batch); g.options.OnProgress != nil {
+	g.blockCount += countBlocks(batch)
+	if g.options.OnProgress != nil {
 		g.options.OnProgress(g.blockCount)
 	}
 	return err

@@ -117,10 +117,8 @@ func TestRangesFollowThePublishInterval(t *testing.T) {
 	publishedAt := map[block.MemberID]time.Time{}
 	for i, group := range groups {
 		signed := group.Ranges[0]
-		if gap := group.Times[0].List(1)[0].Sub(
-			publishedAt[signed.Creator],
-		); gap < history.PublishInterval-time.Microsecond &&
-			group.Times[0].List(1)[0].Before(options.End) {
+		gap := group.Times[0].List(1)[0].Sub(publishedAt[signed.Creator])
+		if gap < history.PublishInterval-time.Microsecond && group.Times[0].List(1)[0].Before(options.End) {
 			t.Fatalf("range %d follows its predecessor after %s", i, gap)
 		}
 		publishedAt[signed.Creator] = group.Times[0].List(1)[0]

@@ -59,7 +59,8 @@ func (p *publisher) advance() bool {
 		}
 		for p.pendingCount > 0 && p.next.count < p.maxCount && p.nextArrival <= p.publishedAt {
 			p.next.count++
-			if p.pendingCount--; p.pendingCount > 0 {
+			p.pendingCount--
+			if p.pendingCount > 0 {
 				p.drawArrival()
 			}
 		}

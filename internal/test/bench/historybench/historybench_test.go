@@ -7,12 +7,8 @@ func TestEveryRoundTransfersTheBacklog(t *testing.T) {
 	o := Options{BlockCount: 2 * backlogCount, BacklogCount: backlogCount, RoundCount: 2, ReadCount: 20}
 	o.Testbed.Directory = t.TempDir()
 	var rounds []RoundResult
-	if err := Run(
-		t.Context(),
-		o,
-		func(measured RoundResult) error { rounds = append(rounds, measured); return nil },
-	); err != nil ||
-		len(rounds) != 2 {
+	err := Run(t.Context(), o, func(measured RoundResult) error { rounds = append(rounds, measured); return nil })
+	if err != nil || len(rounds) != 2 {
 		t.Fatalf("%d rounds ended with %v, expected 2 without an error", len(rounds), err)
 	}
 	for _, measured := range rounds {

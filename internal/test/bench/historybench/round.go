@@ -97,12 +97,13 @@ func (b *benchmark) measureRound(ctx context.Context) (measured RoundResult, err
 // The organizations are partitioned while the trial's clock is negative.
 func (b *benchmark) startPartitioned(ctx context.Context, _ *RoundResult) error {
 	b.trial.Clock.SetStart(time.Now().Add(24 * time.Hour))
-	if err := b.network.RestartNodes(b.network.Nodes, func() (err error) {
+	err := b.network.RestartNodes(b.network.Nodes, func() (err error) {
 		for _, n := range b.returning {
 			err = errors.Join(err, b.removeBacklog(n))
 		}
 		return err
-	}); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	return b.network.WaitUntilReady(ctx, time.Now().Add(stepTimeout))
@@ -159,14 +160,15 @@ func (b *benchmark) sumDiskReadBytes() (totals [2]int64, err error) {
 func (b *benchmark) measureRestart(ctx context.Context, measured *RoundResult) error {
 	restarted := b.returning[:1]
 	var start time.Time
-	if err := b.network.RestartNodes(restarted, func() error {
+	err := b.network.RestartNodes(restarted, func() error {
 		defer func() { start = time.Now() }()
 		return pagecache.EvictFiles(b.options.Testbed.Directory)
-	}); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	b.peakMemoryBytes = 0
-	err := b.waitUntil(ctx, restarted, func() error {
+	err = b.waitUntil(ctx, restarted, func() error {
 		if status, err := restarted[0].GetStatus(ctx, stepTimeout); !status.GetReady() {
 			return errors.Join(fmt.Errorf("node %v waits for %q", restarted[0].ID, status.GetWaitingFor()), err)
 		}
@@ -219,7 +221,8 @@ func (b *benchmark) checkFrontier(ctx context.Context, n *testbed.Node) error {
 func (b *benchmark) waitUntil(ctx context.Context, nodes []*testbed.Node, check func() error) error {
 	for deadline := time.Now().Add(stepTimeout); ; {
 		err := check()
-		if b.sampleMemory(nodes); err == nil || time.Now().After(deadline) || !ctxtime.Sleep(ctx, pollInterval) {
+		b.sampleMemory(nodes)
+		if err == nil || time.Now().After(deadline) || !ctxtime.Sleep(ctx, pollInterval) {
 			return err
 		}
 	}

@@ -105,10 +105,11 @@ func (g *Generator) resolveTarget(ctx context.Context, t target) (block.ID, erro
 
 func (g *Generator) readBlock(ctx context.Context, t target) (block.ID, error) {
 	var response *lacev1.GetBlockResponse
-	if err := retry(ctx, func() (err error) {
+	err := retry(ctx, func() (err error) {
 		response, err = g.options.Client.GetBlock(ctx, &lacev1.GetBlockRequest{Id: t.String()})
 		return err
-	}); err != nil {
+	})
+	if err != nil {
 		return block.ID{}, err
 	}
 	header, err := parseHeader(response.GetBlock())
@@ -133,7 +134,7 @@ func (g *Generator) scanChain(ctx context.Context, t target, length int) error {
 		Filter: &lacev1.Filter{Creators: []string{t.Creator.String()}, FirstSequence: first, LastSequence: last},
 	}
 	var messages []*lacev1.Block
-	if err := retry(ctx, func() error {
+	err := retry(ctx, func() error {
 		messages, request.Cursor = messages[:0], ""
 		for hasMore := true; hasMore; {
 			page, err := g.options.Client.ListBlocks(ctx, request)
@@ -152,7 +153,8 @@ func (g *Generator) scanChain(ctx context.Context, t target, length int) error {
 			)
 		}
 		return nil
-	}); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	var previous block.Hash
@@ -183,10 +185,11 @@ func (g *Generator) eraseContent(ctx context.Context, t target) error {
 	if err != nil {
 		return err
 	}
-	if err := retry(ctx, func() error {
+	err = retry(ctx, func() error {
 		_, err := g.options.Client.Erase(ctx, &lacev1.EraseRequest{Ids: []string{id.String()}})
 		return err
-	}); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	g.mutex.Lock()
@@ -204,10 +207,11 @@ func (g *Generator) readContent(ctx context.Context, t target) error {
 	}
 	began := g.trial.Clock.Now()
 	var response *lacev1.GetContentResponse
-	if err := retry(ctx, func() (err error) {
+	err = retry(ctx, func() (err error) {
 		response, err = g.options.Client.GetContent(ctx, &lacev1.GetContentRequest{Id: id.String()})
 		return err
-	}); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	g.mutex.Lock()

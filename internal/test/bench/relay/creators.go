@@ -53,7 +53,8 @@ func newCreators(network *devnet.Network) []*creator {
 			head:         block.ID{Creator: organization.ID, Hash: network.Roster.NetworkID()},
 		}
 		added.targets.Store(new([]block.ID))
-		if creators = append(creators, added); index != realIndex {
+		creators = append(creators, added)
+		if index != realIndex {
 			totalWeight += weight
 		}
 	}
@@ -76,7 +77,8 @@ func (c *creator) run(
 	for next := time.Now().Add(time.Duration(random.Int64N(int64(interval)))); ctxtime.Sleep(ctx, time.Until(next)); next = next.Add(interval) {
 		c.owedBlocks += c.share * getTotalRate(next) * interval.Seconds()
 		blockCount := int(c.owedBlocks)
-		if c.owedBlocks -= float64(blockCount); blockCount == 0 {
+		c.owedBlocks -= float64(blockCount)
+		if blockCount == 0 {
 			continue
 		}
 		ranges, err := c.sign(random, all, members, blockCount)

@@ -110,7 +110,8 @@ func (b *bench) measure(ctx context.Context, exposures *exposures) (*Report, err
 	}
 	var lastLateAt time.Time
 	report.FetchCount = b.peers.fetchCount.Load()
-	if report.ExposureMs, lastLateAt = exposures.summarize(); b.options.BurstRate > 0 && lastLateAt.After(burstEnd) {
+	report.ExposureMs, lastLateAt = exposures.summarize()
+	if b.options.BurstRate > 0 && lastLateAt.After(burstEnd) {
 		report.RecoverySeconds = lastLateAt.Sub(burstEnd).Seconds()
 	}
 	return report, exposures.check()

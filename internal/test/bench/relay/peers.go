@@ -108,7 +108,8 @@ func (p *peers) withLink(link network.Link, callback func(*peerLink)) {
 }
 
 func (l *peerLink) send(message wire.Message) {
-	if l.unsent = wire.Append(l.unsent, message); len(l.unsent) > network.MaxFrameBytes/2 {
+	l.unsent = wire.Append(l.unsent, message)
+	if len(l.unsent) > network.MaxFrameBytes/2 {
 		l.Send(l.unsent)
 		l.unsent = nil
 	}

@@ -59,11 +59,8 @@ func (p *peers) serve() {
 func (p *peers) replay(link *peerLink) {
 	var liveGap uint64
 	for index, current := range link.subscriptions {
-		if gap := p.stored[index] - min(
-			max(current.cursor, current.advertised),
-			p.stored[index],
-		); current.isActive &&
-			gap <= routing.MaxLiveGapPerCreator {
+		gap := p.stored[index] - min(max(current.cursor, current.advertised), p.stored[index])
+		if current.isActive && gap <= routing.MaxLiveGapPerCreator {
 			liveGap += gap
 		}
 	}
@@ -78,7 +75,8 @@ func (p *peers) replay(link *peerLink) {
 				continue
 			}
 			stored, err := p.store.Committed().ReadRangeAt(p.creators[index].organization.ID, current.cursor+1)
-			if p.recordFailure(err); err != nil {
+			p.recordFailure(err)
+			if err != nil {
 				return
 			}
 			link.send(&wire.Range{Range: stored.Range})

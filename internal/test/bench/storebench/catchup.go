@@ -115,7 +115,8 @@ func (t *transfer) buildPacks(ctx context.Context, group *errgroup.Group) error 
 	for builder := pack.NewBuilder(scanner, getNetwork().Roster.Settings()); ; {
 		start := time.Now()
 		data, err := builder.AppendNext(nil, t.options.PackBytes)
-		if t.buildTimer.addSince(start); errors.Is(err, io.EOF) {
+		t.buildTimer.addSince(start)
+		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
@@ -145,7 +146,8 @@ func (t *transfer) commitPacks() error {
 		}
 		start := time.Now()
 		group, err := verified.Close(t.receiver.Committed())
-		if t.closeTimer.addSince(start); err != nil {
+		t.closeTimer.addSince(start)
+		if err != nil {
 			return err
 		}
 		start = time.Now()

@@ -118,7 +118,8 @@ func measureReads(view blockstore.View, blockCount uint64, readCount int) ([]tim
 		if err == nil {
 			_, err = block.HashRange(stored.Range)
 		}
-		if latencies[i] = time.Since(start); err != nil || stored.First > sequence || stored.Last() < sequence {
+		latencies[i] = time.Since(start)
+		if err != nil || stored.First > sequence || stored.Last() < sequence {
 			return nil, errors.Join(fmt.Errorf("cannot read block %d of %s", sequence, heads[0].Creator), err)
 		}
 	}

@@ -24,11 +24,12 @@ func (b *Testbed) deriveNetwork() (err error) {
 		}
 	}
 	for _, assignment := range b.settings.GenesisSettings {
-		if err := applyAssignment(assignment, func(key, value string) error {
+		err := applyAssignment(assignment, func(key, value string) error {
 			decoder := json.NewDecoder(strings.NewReader(fmt.Sprintf("{%q: %s}", key, value)))
 			decoder.DisallowUnknownFields()
 			return decoder.Decode(&settings)
-		}); err != nil {
+		})
+		if err != nil {
 			return fmt.Errorf("genesis setting: %w", err)
 		}
 	}

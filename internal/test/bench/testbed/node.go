@@ -135,7 +135,8 @@ func (n *Node) cutPower() error {
 func (n *Node) endOutage() error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.downCount--; n.downCount > 0 {
+	n.downCount--
+	if n.downCount > 0 {
 		return nil
 	}
 	n.killLocked()
@@ -160,7 +161,8 @@ func (n *Node) pause() error {
 func (n *Node) resume() error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.pauseCount--; n.pauseCount == 0 {
+	n.pauseCount--
+	if n.pauseCount == 0 {
 		n.signalLocked(syscall.SIGCONT)
 	}
 	return nil

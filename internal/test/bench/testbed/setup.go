@@ -74,11 +74,12 @@ func (b *Testbed) createNodes() error {
 	if b.options.AbridgesLogs {
 		logDirectory = b.getPath(logsName)
 	}
-	if err := errors.Join(
+	err := errors.Join(
 		os.RemoveAll(setupDirectory),
 		b.network.WriteGenesis(setupDirectory),
 		os.MkdirAll(logDirectory, 0o700),
-	); err != nil {
+	)
+	if err != nil {
 		return err
 	}
 	if b.shouldInspect() {

@@ -60,7 +60,8 @@ func (d SizeDistribution) Draw(random *rand.Rand) int {
 	remaining := random.Float64() * d.sumWeights()
 	var row SizeRange
 	for _, row = range d {
-		if remaining -= row.Weight; remaining < 0 {
+		remaining -= row.Weight
+		if remaining < 0 {
 			break
 		}
 	}

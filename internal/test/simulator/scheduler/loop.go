@@ -67,7 +67,8 @@ func (l *Loop) Offload(job, done func()) {
 		case l.isPaused || l.areJobsHanging:
 			l.blockedJobs = append(l.blockedJobs, func() { l.Offload(job, done) })
 		default:
-			if job(); l.AfterJob != nil {
+			job()
+			if l.AfterJob != nil {
 				l.AfterJob()
 			}
 			if delay := l.drawJobDelay(); done != nil {

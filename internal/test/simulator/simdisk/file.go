@@ -79,7 +79,8 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 func (f *file) Sync() error {
 	unlock := f.fileSystem.disk.lock()
 	hook := f.fileSystem.faults.beforeSync
-	if unlock(); hook != nil {
+	unlock()
+	if hook != nil {
 		hook()
 	}
 	defer f.fileSystem.disk.lock()()

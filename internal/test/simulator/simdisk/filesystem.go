@@ -29,7 +29,8 @@ func newPathError(operation, name string, cause error) error {
 func (f *fileSystem) findInode(operation, name string) (*inode, error) {
 	found := f.root
 	for _, element := range splitPath(name) {
-		if found = found.entries[element]; found == nil {
+		found = found.entries[element]
+		if found == nil {
 			return nil, newPathError(operation, name, syscall.ENOENT)
 		}
 	}
