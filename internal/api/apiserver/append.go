@@ -87,10 +87,10 @@ func (s *recordService) StreamAppend(ctx context.Context, stream lacev1.LaceServ
 			batch, err = s.parseBatch(ctx, request.GetRecords())
 		}
 		if err != nil {
-			// Answer the batches in progress first. This fails only if the stream is gone.
-			_ = window.Acquire(sendContext, maxStreamBytes)
+			// Answer the batches in progress first. The status OK states that each batch has its answer.
+			unanswered := window.Acquire(sendContext, maxStreamBytes)
 			if errors.Is(err, io.EOF) {
-				return nil
+				return unanswered
 			}
 			return err
 		}

@@ -120,6 +120,22 @@ func TestStreamAnswersEveryBatchBeforeItEnds(t *testing.T) {
 	}
 }
 
+func TestCloseFailsAHalfClosedStreamWithAnUnansweredBatch(t *testing.T) {
+	f := newFixture(t)
+	f.sequencer.appendDelay = time.Hour
+	stream, err := f.api.StreamAppend(t.Context())
+	f.check(err)
+	defer stream.Close()
+	f.check(stream.Send(&lacev1.StreamAppendRequest{Records: []*lacev1.AppendRequest{{}}}))
+	f.check(stream.CloseSend())
+	// This call follows the end of the stream on one connection.
+	f.check(getError(f.api.GetFrontier(t.Context(), &lacev1.GetFrontierRequest{})))
+	f.waitUntil("the batch reaches the sequencer", func() bool { return f.sequencer.recordCount.Load() == 1 })
+	f.check(f.closeServer())
+	_, err = stream.Receive()
+	f.expectCode("StreamAppend", err, connect.CodeUnavailable)
+}
+
 func TestCloseEndsIdleAndBlockedStreams(t *testing.T) {
 	f := newFixture(t)
 	// More blocks than the flow control windows hold, for a watch that stops reading.

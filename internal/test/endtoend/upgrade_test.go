@@ -43,8 +43,11 @@ func buildRelease(t *testing.T) (path string) {
 // startReleasedNetwork lets the release create all files, and returns its running organizations.
 func startReleasedNetwork(t *testing.T, release string, count int) (organizations []*organization) {
 	directory := t.TempDir()
+	// The ports must stay reserved after the creator has ended.
+	firstPort, err := devnet.ReservePortRange(devnet.PortsPerOrganization * count)
+	requireNoError(t, err)
 	creator := exec.CommandContext(t.Context(), release,
-		"devnet", "--organizations", fmt.Sprint(count), "--directory", directory)
+		"devnet", "--organizations", fmt.Sprint(count), "--directory", directory, "--first-port", fmt.Sprint(firstPort))
 	creator.Cancel = func() error { return creator.Process.Signal(os.Interrupt) }
 	requireNoError(t, creator.Start())
 	var manifest devnet.Manifest
