@@ -83,12 +83,8 @@ func (b *signatureBatch) verify() bool {
 	b.noncePointers = appendPointers(b.noncePointers[:0], b.nonces)
 	keyCount := len(b.keyPoints)
 	var sum curve.EdwardsPoint
-	return sum.ExpandedMultiscalarMulVartime(
-		b.scalarPointers[:keyCount],
-		b.keyPoints,
-		b.scalarPointers[keyCount:],
-		b.noncePointers,
-	).IsSmallOrder()
+	keyScalars, nonceScalars := b.scalarPointers[:keyCount], b.scalarPointers[keyCount:]
+	return sum.ExpandedMultiscalarMulVartime(keyScalars, b.keyPoints, nonceScalars, b.noncePointers).IsSmallOrder()
 }
 
 func appendPointers[T any](pointers []*T, values []T) []*T {

@@ -168,8 +168,10 @@ func TestValidateRejectsUnencodableHeaders(t *testing.T) {
 		"257 pointers":          {Sequence: 2, Pointers: slices.Repeat([]block.Pointer{{ID: other}}, 257)},
 		"257 tags":              {Sequence: 2, Tags: make([]block.Tag, 257)},
 		"unknown pointer kind":  {Sequence: 2, Pointers: []block.Pointer{{ID: other, Kind: 2}}},
-		"pointer overflow":      {Sequence: 2, Pointers: []block.Pointer{{ID: block.ID{Creator: other.Creator, Sequence: 1<<63 + 1}}}},
-		"pointer to itself":     {Sequence: 2, Pointers: []block.Pointer{{ID: block.ID{Sequence: 2}}}},
+		"pointer overflow": {
+			Sequence: 2, Pointers: []block.Pointer{{ID: block.ID{Creator: other.Creator, Sequence: 1<<63 + 1}}},
+		},
+		"pointer to itself": {Sequence: 2, Pointers: []block.Pointer{{ID: block.ID{Sequence: 2}}}},
 	} {
 		if err := header.Validate(); !errors.Is(err, block.ErrMalformed) {
 			t.Errorf("%s: error is %v, expected ErrMalformed", name, err)

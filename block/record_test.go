@@ -98,7 +98,8 @@ func TestVerdictNeedsTheTermsSalt(t *testing.T) {
 
 func TestNewRecordRejectsUnencodableMetadata(t *testing.T) {
 	for _, metadata := range []block.Metadata{
-		{Kind: strings.Repeat("k", block.MaxKindBytes+1)}, {Kind: "\xff"}, {EffectiveAt: time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC)},
+		{Kind: strings.Repeat("k", block.MaxKindBytes+1)}, {Kind: "\xff"},
+		{EffectiveAt: time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC)},
 	} {
 		if _, err := block.NewRecord(rand.Reader, metadata, nil, nil); !errors.Is(err, block.ErrMalformed) {
 			t.Errorf("%+v: error is %v, expected ErrMalformed", metadata, err)

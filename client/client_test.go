@@ -128,7 +128,8 @@ func TestWatchResumesFromLastCursor(t *testing.T) {
 
 func TestFollowFrontierContinuesOnTheNextNode(t *testing.T) {
 	follow := func(t *testing.T, api *Client, onHead func(head string) (isLast bool)) (heads []string, err error) {
-		for response, err := range api.FollowFrontier(t.Context(), &lacev1.WatchFrontierRequest{Interval: durationpb.New(time.Second)}) {
+		request := &lacev1.WatchFrontierRequest{Interval: durationpb.New(time.Second)}
+		for response, err := range api.FollowFrontier(t.Context(), request) {
 			if err != nil {
 				return heads, err
 			}
@@ -284,15 +285,8 @@ func TestUnencodableRequestIsNotRetried(t *testing.T) {
 }
 
 func TestExportBundleDiscardsTheChunksOfFailedNodes(t *testing.T) {
-	file, err := startFakeCluster(
-		t,
-	).newClient(
-		t,
-		Options{FailoverTimeout: time.Minute},
-	).ExportBundle(
-		t.Context(),
-		&lacev1.ExportRequest{},
-	)
+	api := startFakeCluster(t).newClient(t, Options{FailoverTimeout: time.Minute})
+	file, err := api.ExportBundle(t.Context(), &lacev1.ExportRequest{})
 	if expected := "2:0 2:1 "; err != nil || string(file) != expected {
 		t.Errorf("file is %q with error %v, expected %q", file, err, expected)
 	}

@@ -165,11 +165,8 @@ func ParseJoinFile(data []byte) (Description, error) {
 	if err := jsonfile.Decode(data, &file); err != nil {
 		return Description{}, err
 	}
-	if !block.RuleCofactorless.Verify(
-		block.PublicKey(file.Member.RootKey),
-		file.Member.appendEncoding([]byte(joinDomain)),
-		file.Signature,
-	) {
+	message := file.Member.appendEncoding([]byte(joinDomain))
+	if !block.RuleCofactorless.Verify(block.PublicKey(file.Member.RootKey), message, file.Signature) {
 		return Description{}, fmt.Errorf(
 			"join file of %q was changed after it was signed: %w",
 			file.Member.Name,

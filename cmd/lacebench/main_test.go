@@ -46,7 +46,8 @@ func writeWorkload(t *testing.T, organizationCount int, streams, fields string) 
 	path := filepath.Join(t.TempDir(), "workload.json")
 	text := fmt.Sprintf(`{"name": "test", "seed": 1, "duration_s": 3, "organization_count": %d,
 	 "network": {"topology": "random", "degree": %d, "sites": ["0-%[2]d"], "rtt_ms": [[10]], "internal_rtt_ms": 0},
-	 "streams": [{"operation": "append", "organizations": "0-%[2]d", "rate": [[0, 40], [3, 40]], "payload_bytes": [[1, 50, 500]], "reference_fraction": 0.2} %s], %s}`,
+	 "streams": [{"operation": "append", "organizations": "0-%[2]d", "rate": [[0, 40], [3, 40]],
+	  "payload_bytes": [[1, 50, 500]], "reference_fraction": 0.2} %s], %s}`,
 		organizationCount, organizationCount-1, streams, fields)
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
@@ -93,10 +94,13 @@ const completionLimits = `{"metric": "visibility_ms", "at_most": 1e6}, {"metric"
 func TestRunAppliesFaultsAndMeasuresEveryMetric(t *testing.T) {
 	t.Parallel()
 	limits := completionLimits + `, {"metric": "residual_count", "at_most": 1e6, "from_s": 3}`
-	for metric := range strings.FieldsSeq("ack_ms read_ms scan_ms erase_ms catch_up_s proof_s fork_block_count cpu_cores memory_mib received_bytes_per_s") {
+	names := "ack_ms read_ms scan_ms erase_ms catch_up_s proof_s fork_block_count " +
+		"cpu_cores memory_mib received_bytes_per_s"
+	for metric := range strings.FieldsSeq(names) {
 		limits += fmt.Sprintf(`, {"metric": %q, "at_most": 1e9}`, metric)
 	}
-	streams := `, {"operation": "scan", "organizations": "0-1", "rate": [[0, 10], [3, 10]], "scan_length": 20, "target_creators": "0-1"}`
+	streams := `, {"operation": "scan", "organizations": "0-1", "rate": [[0, 10], [3, 10]],
+	 "scan_length": 20, "target_creators": "0-1"}`
 	for operation := range strings.FieldsSeq("read_block read_content erase") {
 		streams += fmt.Sprintf(
 			`, {"operation": %q, "organizations": "0-1", "rate": [[0, 10], [3, 10]], "target_creators": "0-1"}`,
@@ -105,7 +109,8 @@ func TestRunAppliesFaultsAndMeasuresEveryMetric(t *testing.T) {
 	}
 	directory := t.TempDir()
 	report := runForReport(t, 0, "run", "--data-directory", directory, writeWorkload(t, 3, streams, `
-	 "history": [{"creators": "0-2", "block_count": 600, "span_s": 60, "payload_bytes": [[1, 20, 40]], "erased_fraction": 0.1}],
+	 "history": [{"creators": "0-2", "block_count": 600, "span_s": 60, "payload_bytes": [[1, 20, 40]],
+	  "erased_fraction": 0.1}],
 	 "faults": [
 	  {"at_s": 1, "duration_s": 0.5, "action": "power_loss", "organizations": "0", "nodes": "leader"},
 	  {"at_s": 1, "duration_s": 0.5, "action": "rollback", "organizations": "1", "nodes": [1], "age_s": 0.5},
@@ -126,7 +131,8 @@ func TestSimulatedMembersCreateAndRelay(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "workload.json")
 	text := `{"name": "test", "seed": 1, "duration_s": 3, "organization_count": 12, "running": "0,4,8",
 	 "network": {"topology": "ring", "degree": 4, "sites": ["0-11"], "rtt_ms": [[10]], "internal_rtt_ms": 0},
-	 "history": [{"creators": "0-11", "block_count": 600, "span_s": 60, "payload_bytes": [[1, 20, 40]], "missing_at": "4"}],
+	 "history": [{"creators": "0-11", "block_count": 600, "span_s": 60, "payload_bytes": [[1, 20, 40]],
+	  "missing_at": "4"}],
 	 "streams": [{"operation": "append", "organizations": "0-3,5-11", "rate": [[0, 200], [3, 200]],
 	  "payload_bytes": [[1, 50, 500]], "reference_fraction": 0.3, "target_age_s": [0, 1]}],
 	 "faults": [{"at_s": 1, "duration_s": 1, "action": "partition", "organizations": "0"},
@@ -153,7 +159,8 @@ func TestFloodAndImportReachAnHonestNode(t *testing.T) {
 			 "quota": {"base_mib": 8, "kib_per_s": 64},
 			 "faults": [{"at_s": 0.2, "duration_s": 0.2, "action": "equivocate", "organizations": "2", "count": 2},
 			  {"at_s": 1.5, "duration_s": 1, "organizations": "1", `+fault+`}],
-			 "limits": [{"metric": "stored_mib", "at_most": 64}, {"metric": "fork_block_count", "at_most": 1e6, "from_s": 1.5}]`))
+			 "limits": [{"metric": "stored_mib", "at_most": 64},
+			  {"metric": "fork_block_count", "at_most": 1e6, "from_s": 1.5}]`))
 			// Without the faults, a node stores under 1 MiB and receives no fork after the conviction.
 			storedMiB, forkCount := *report.Limits[0].Measured, *report.Limits[1].Measured
 			if name == "flood" && storedMiB < 2 || name == "import" && forkCount == 0 {

@@ -55,9 +55,10 @@ var plantedBugs = []plantedBug{
 			return nil
 		}`,
 		organizationCount: 1,
-		streams:           `, {"operation": "append", "organizations": "0", "rate": [[0, 200], [3, 200]], "payload_bytes": [[1, 9, 9]]}`,
-		faults:            `{"at_s": 1, "duration_s": 0.5, "action": "power_loss", "organizations": "0"}`,
-		expected:          `two appends got the receipts|is not in the chain|CONTENT_STATE_LOST`,
+		streams: `, {"operation": "append", "organizations": "0", "rate": [[0, 200], [3, 200]],
+		 "payload_bytes": [[1, 9, 9]]}`,
+		faults:   `{"at_s": 1, "duration_s": 0.5, "action": "power_loss", "organizations": "0"}`,
+		expected: `two appends got the receipts|is not in the chain|CONTENT_STATE_LOST`,
 	},
 	{
 		name: "no signature check on packs", directory: "graph/pack",

@@ -20,7 +20,8 @@ func newRelayCommand() *cobra.Command {
 		Use:   "relay",
 		Short: "Measure one real organization under the load of 299 simulated ones",
 		Long: "Run three real nodes, each pinned to a core, with 20 simulated peers that deliver the blocks of 299\n" +
-			"other members and take the relayed ones. Print the cost and the latencies as JSON. The lace binary must be beside lacebench.",
+			"other members and take the relayed ones. Print the cost and the latencies as JSON. " +
+			"The lace binary must be beside lacebench.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			executable, err := os.Executable()

@@ -45,8 +45,8 @@ var recoveryOverrides = []recoveryOverride{
 		name:    "siblings",
 		scope:   lacev1.RecoveryScope_RECOVERY_SCOPE_SIBLINGS,
 		summary: "Make a node stop waiting for an unreachable sibling",
-		risk: "If this node's disk was wiped or rolled back, appends that only it and the unreachable sibling held are lost, " +
-			"and their sequence numbers may be signed again, which convicts the organization of equivocation.",
+		risk: "If this node's disk was wiped or rolled back, appends that only it and the unreachable sibling held " +
+			"are lost, and their sequence numbers may be signed again, which convicts the organization of equivocation.",
 	},
 	{
 		name: "peers", scope: lacev1.RecoveryScope_RECOVERY_SCOPE_PEERS,

@@ -30,8 +30,9 @@ func newGenesisCreateCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "create JOIN_FILE...",
 		Short: "Assemble a genesis file from the founders' join files",
-		Long:  "Assemble a genesis file from the founders' join files.\n\nWithout --governor, every founder's root key governs.",
-		Args:  cobra.MinimumNArgs(1),
+		Long: "Assemble a genesis file from the founders' join files.\n\n" +
+			"Without --governor, every founder's root key governs.",
+		Args: cobra.MinimumNArgs(1),
 	}
 	settings, flags := roster.DefaultSettings(), command.Flags()
 	name := flags.String("name", "", "the network's name")

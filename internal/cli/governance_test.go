@@ -47,7 +47,8 @@ func (c offlineNetwork) createApplicant(file, name string) {
 	c.expectSuccess("key generate "+file+".key", "ed25519:")
 	c.expectSuccess(
 		fmt.Sprintf(
-			"member join-file --name %s --role bank --root-key %s.key --endpoint %[2]s:1,%[2]s:2 --endpoint %[2]s:3 -o %[2]s.join",
+			"member join-file --name %s --role bank --root-key %s.key "+
+				"--endpoint %[2]s:1,%[2]s:2 --endpoint %[2]s:3 -o %[2]s.join",
 			name,
 			file,
 		),
@@ -111,7 +112,10 @@ func TestEveryAmendmentKindFromTheCommandLine(t *testing.T) {
 		"1 of the required 1",
 	)
 
-	for _, expected := range []string{"d bank active x:1 y:1 z:1", "c bank revoked after block 0", "c bank active c2:1", "format version 2", "2 of 2 must sign"} {
+	for _, expected := range []string{
+		"d bank active x:1 y:1 z:1", "c bank revoked after block 0", "c bank active c2:1", "format version 2",
+		"2 of 2 must sign",
+	} {
 		c.expectSuccess("member list"+rosterArguments, expected)
 	}
 	c.expectSuccess("amendment show signed/5.json --genesis genesis.json", "admit d")

@@ -140,7 +140,8 @@ func (e *environment) printImportSummary(path string, summary *importer.Summary)
 		if summary.ErasedCount > 0 {
 			fmt.Fprintf(w, "erased:\t%d\n", summary.ErasedCount)
 			e.printNote(
-				"the keys of %d lines belong to erased records, so these lines were neither compared nor stored; if this is a new file, pass a new --name",
+				"the keys of %d lines belong to erased records, so these lines were neither compared nor stored; "+
+					"if this is a new file, pass a new --name",
 				summary.ErasedCount,
 			)
 		}
@@ -149,10 +150,8 @@ func (e *environment) printImportSummary(path string, summary *importer.Summary)
 		return err
 	}
 	hint := "correct the lines and run the same command again"
-	if slices.ContainsFunc(
-		summary.Failures,
-		func(f importer.LineError) bool { return f.Code == connect.CodeAlreadyExists.String() },
-	) {
+	isConflict := func(f importer.LineError) bool { return f.Code == connect.CodeAlreadyExists.String() }
+	if slices.ContainsFunc(summary.Failures, isConflict) {
 		hint = "an earlier import of this name had other content; if this is a new file, pass a new --name"
 	}
 	return withHint(

@@ -46,8 +46,9 @@ func TestMistakesExitWithAJSONErrorThatNamesTheCause(t *testing.T) {
 		"status --wait soon":          `invalid argument "soon"`,
 		"verdicts id --wait-for=":     "--wait-for is empty",
 		"append - --idempotency-key=": "--idempotency-key is empty",
-		"api-certificate host --days 0 --authority " + directory + "/ca --output " + directory + "/api":     "--days is 0",
-		"api-certificate https://host:7401 --authority " + directory + "/ca --output " + directory + "/api": "neither an IP address nor a DNS name",
+		"api-certificate host --days 0 --authority " + directory + "/ca --output " + directory + "/api": "--days is 0",
+		"api-certificate https://host:7401 --authority " + directory + "/ca --output " +
+			directory + "/api": "neither an IP address nor a DNS name",
 		"devnet --organizations 0":                                         "--organizations is 0",
 		"devnet --first-port 65530 --directory " + directory:               "do not fit",
 		"token create name --rights write --file " + directory + "/t.toml": `right "write"`,

@@ -125,12 +125,8 @@ func TestNodeReportsAFullDiskAndRecoversWithoutARestart(t *testing.T) {
 
 	isFull.Store(false)
 	waitForAnswer(t, monitoringURL+"/readyz", "200 ok")
-	_, err = api.Node(
-		0,
-	).GetBlock(
-		t.Context(),
-		&lacev1.GetBlockRequest{Id: receipt.GetId(), Wait: durationpb.New(testTimeout)},
-	)
+	blockRequest := &lacev1.GetBlockRequest{Id: receipt.GetId(), Wait: durationpb.New(testTimeout)}
+	_, err = api.Node(0).GetBlock(t.Context(), blockRequest)
 	requireNoError(t, err)
 }
 
@@ -164,12 +160,8 @@ func TestNodeRefusesFilesOfAnotherNetwork(t *testing.T) {
 	receipt, err := api.Append(t.Context(), &lacev1.AppendRequest{})
 	requireNoError(t, err)
 	waitForAnswer(t, organization.Nodes[0].MonitoringURL+"/readyz", "200 ok")
-	_, err = api.Node(
-		0,
-	).GetBlock(
-		t.Context(),
-		&lacev1.GetBlockRequest{Id: receipt.GetId(), Wait: durationpb.New(testTimeout)},
-	)
+	blockRequest := &lacev1.GetBlockRequest{Id: receipt.GetId(), Wait: durationpb.New(testTimeout)}
+	_, err = api.Node(0).GetBlock(t.Context(), blockRequest)
 	requireNoError(t, err)
 	for _, stop := range stops {
 		stop()
@@ -259,12 +251,8 @@ func TestRestoredOrganizationWithoutPeersWaitsForAnOverride(t *testing.T) {
 	if _, err := api.Node(0).Append(t.Context(), &lacev1.AppendRequest{}); err == nil {
 		t.Fatal("a restored organization without peers accepted an append")
 	}
-	_, err := api.Node(
-		0,
-	).OverrideRecovery(
-		t.Context(),
-		&lacev1.OverrideRecoveryRequest{Scope: lacev1.RecoveryScope_RECOVERY_SCOPE_PEERS},
-	)
+	override := &lacev1.OverrideRecoveryRequest{Scope: lacev1.RecoveryScope_RECOVERY_SCOPE_PEERS}
+	_, err := api.Node(0).OverrideRecovery(t.Context(), override)
 	requireNoError(t, err)
 	for deadline := time.Now().Add(testTimeout); directory.IsRestored() && time.Now().Before(deadline); {
 		time.Sleep(10 * time.Millisecond)

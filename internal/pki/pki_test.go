@@ -65,7 +65,10 @@ func TestVerify(t *testing.T) {
 		{"expired", genesis, valid, end.Add(time.Second), "expired"},
 		{"not yet valid", genesis, valid, start.Add(-time.Second), "not yet valid"},
 		{"replaced root key", replaced, valid, start, "not signed by the current root key"},
-		{"another member's root key", genesis, issue(consortium.Members[1].RootKey, node), start, "not signed by the current root key"},
+		{
+			"another member's root key", genesis, issue(consortium.Members[1].RootKey, node), start,
+			"not signed by the current root key",
+		},
 		{"unknown member", genesis, issue(applicant.RootKey, network.Peer{Member: applicant.ID}), start, "unknown member"},
 		{"revoked", revoked, valid, start, "revoked"},
 		{"no node name", genesis, &x509.Certificate{}, start, "no subject alternative name"},

@@ -147,7 +147,9 @@ func hasErasablePart(parts []block.Part) bool {
 
 func parseParts(selection *lacev1.Parts) []block.Part {
 	var parts []block.Part
-	for part, isSelected := range [block.PartCount]bool{selection.GetMetadata(), selection.GetTerms(), selection.GetPayload()} {
+	for part, isSelected := range [block.PartCount]bool{
+		selection.GetMetadata(), selection.GetTerms(), selection.GetPayload(),
+	} {
 		if isSelected {
 			parts = append(parts, block.Part(part))
 		}

@@ -146,7 +146,8 @@ func TestStalledExportHoldsOnePageAndHasLoggedIt(t *testing.T) {
 	_, err := f.verifyExport(request) // needs the stalled export's reservation
 	f.check(err)
 	loggedCount := 0
-	for _, entry := range testnetwork.Must(f.server.backend.accessLog.Read(accesslog.Query{Limit: 100, MaxBytes: 1 << 20})).Entries[1:] {
+	logPage := testnetwork.Must(f.server.backend.accessLog.Read(accesslog.Query{Limit: 100, MaxBytes: 1 << 20}))
+	for _, entry := range logPage.Entries[1:] {
 		loggedCount += len(entry.IDs)
 	}
 	if loggedCount != 10*fakePageRecords {
@@ -234,7 +235,10 @@ func TestBadExportsGetClearErrors(t *testing.T) {
 		code    connect.Code
 		message string
 	}{
-		{&lacev1.ExportRequest{FirstSequence: 1, LastSequence: math.MaxUint64}, connect.CodeResourceExhausted, "limit of 100000"},
+		{
+			&lacev1.ExportRequest{FirstSequence: 1, LastSequence: math.MaxUint64}, connect.CodeResourceExhausted,
+			"limit of 100000",
+		},
 		{&lacev1.ExportRequest{Offender: "member-1"}, connect.CodeNotFound, "no proof"},
 		{&lacev1.ExportRequest{Offender: "member-1", LastSequence: 1}, connect.CodeInvalidArgument, "exactly one"},
 	} {

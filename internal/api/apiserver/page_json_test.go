@@ -23,8 +23,10 @@ func setField(message protoreflect.Message, field protoreflect.FieldDescriptor) 
 			return empty
 		}
 		return protoreflect.ValueOf(map[protoreflect.Kind]any{
-			protoreflect.StringKind: string(field.Name()) + ` "é<\` + "\n", protoreflect.BytesKind: []byte{0xff, 0xfe}, protoreflect.BoolKind: true,
-			protoreflect.Uint64Kind: uint64(1 << 60), protoreflect.Int64Kind: int64(1e9), protoreflect.Int32Kind: int32(1e6), protoreflect.EnumKind: protoreflect.EnumNumber(1),
+			protoreflect.StringKind: string(field.Name()) + ` "é<\` + "\n", protoreflect.BytesKind: []byte{0xff, 0xfe},
+			protoreflect.BoolKind:   true,
+			protoreflect.Uint64Kind: uint64(1 << 60), protoreflect.Int64Kind: int64(1e9), protoreflect.Int32Kind: int32(1e6),
+			protoreflect.EnumKind: protoreflect.EnumNumber(1),
 		}[field.Kind()])
 	}
 	if !field.IsList() {

@@ -104,9 +104,8 @@ func TestConvictionReachesWatchEvidenceAndWitnesses(t *testing.T) {
 	f.expose(f.chains[1].Extend(1, target), f.chains[2].Extend(1, f.chains[1].Head()))
 	ownReference := f.exposeReference(0, f.chains[1].Head())
 	countWitnesses := func() int {
-		return len(
-			testnetwork.Must(f.api.GetWitnesses(t.Context(), &lacev1.GetWitnessesRequest{Id: target.String()})).GetWitnesses(),
-		)
+		response := testnetwork.Must(f.api.GetWitnesses(t.Context(), &lacev1.GetWitnessesRequest{Id: target.String()}))
+		return len(response.GetWitnesses())
 	}
 	if count := countWitnesses(); count != 3 {
 		t.Errorf("block has %d witnesses, expected 3", count)
@@ -127,10 +126,8 @@ func TestConvictionReachesWatchEvidenceAndWitnesses(t *testing.T) {
 		t.Error("the offender's block is not marked")
 	}
 	listed := testnetwork.Must(f.api.ListEvidence(t.Context(), &lacev1.ListEvidenceRequest{IncludeOwnReferences: true}))
-	if references := listed.GetEvidence()[0].GetOwnReferences(); !slices.Equal(
-		references,
-		[]string{ownReference.String()},
-	) {
+	references := listed.GetEvidence()[0].GetOwnReferences()
+	if !slices.Equal(references, []string{ownReference.String()}) {
 		t.Errorf("own references = %v, expected %s", references, ownReference)
 	}
 	report, err := f.verifyExport(&lacev1.ExportRequest{Offender: "member-1"})
@@ -143,7 +140,9 @@ func TestConvictionReachesWatchEvidenceAndWitnesses(t *testing.T) {
 }
 
 // exposeProposal exposes a block of member-1 with terms, and returns its disclosure and the tag of each verdict on it.
-func (f *fixture) exposeProposal() (proposal *lacev1.Proposal, id block.ID, getTag func(member int, verdict block.Verdict) block.Tag) {
+func (f *fixture) exposeProposal() (
+	proposal *lacev1.Proposal, id block.ID, getTag func(member int, verdict block.Verdict) block.Tag,
+) {
 	record := testnetwork.Must(block.NewRecord(rand.Reader, block.Metadata{}, []byte("terms"), nil))
 	header := f.chains[1].AppendHeader(block.Header{Commitment: record.Commitment(f.network.Members[1].ID)})
 	f.expose(f.chains[1].Publish())
@@ -186,9 +185,8 @@ func TestBlocksAndVerdictsAfterARevocationAreMarked(t *testing.T) {
 	f.replica.roster.Store(testnetwork.Must(f.network.Roster.Apply(revocation)))
 
 	blocks := testnetwork.Must(f.api.ListBlocks(t.Context(), &lacev1.ListBlocksRequest{})).GetBlocks()
-	verdicts := testnetwork.Must(
-		f.api.ListVerdicts(t.Context(), &lacev1.ListVerdictsRequest{Proposal: proposal}),
-	).GetVerdicts()
+	request := &lacev1.ListVerdictsRequest{Proposal: proposal}
+	verdicts := testnetwork.Must(f.api.ListVerdicts(t.Context(), request)).GetVerdicts()
 	if len(blocks) != 4 || len(verdicts) != 2 {
 		t.Fatalf("node lists %d blocks and %d verdicts, expected 4 and 2", len(blocks), len(verdicts))
 	}
@@ -213,7 +211,8 @@ func TestOnlyAMembersFirstValidVerdictCounts(t *testing.T) {
 	request := &lacev1.ListVerdictsRequest{Proposal: proposal, Members: []string{"member-2", "member-3"}}
 	response := testnetwork.Must(f.api.ListVerdicts(t.Context(), request))
 	if verdicts := response.GetVerdicts(); len(verdicts) != 1 || verdicts[0].GetBlockId() != first.String() ||
-		verdicts[0].GetVerdict() != lacev1.Verdict_VERDICT_REJECT || !slices.Equal(response.GetPendingMembers(), []string{"member-3"}) {
+		verdicts[0].GetVerdict() != lacev1.Verdict_VERDICT_REJECT ||
+		!slices.Equal(response.GetPendingMembers(), []string{"member-3"}) {
 		t.Errorf("ListVerdicts = %v, expected one rejection and member-3 pending", response)
 	}
 

@@ -52,15 +52,24 @@ func TestBadRequestsGetClearErrorsAndChangeNothing(t *testing.T) {
 		{"GetBlock", `{"id": "` + unknown.String() + `"}`, 404, "does not expose"},
 		{"GetBlock", `{"id": "` + foreign + `", "wait": "301s"}`, 400, "5m0s"},
 		{"ListBlocks", `{"cursor": "!"}`, 400, "cursor is malformed"},
-		{"ListBlocks", `{"cursor": "` + feed.Cursor{Heads: block.Frontier{unknown}}.Encode() + `"}`, 503, "does not yet expose"},
+		{
+			"ListBlocks", `{"cursor": "` + feed.Cursor{Heads: block.Frontier{unknown}}.Encode() + `"}`, 503,
+			"does not yet expose",
+		},
 		{"ListBlocks", `{"limit": 10001}`, 429, "limit of 10000"},
 		{"ListBlocks", `{"filter": {"first_sequence": 1}}`, 400, "exactly one"},
 		{"ListBlocks", `{"filter": {"creators": ["member-1"], "kind": "a"}}`, 400, "private"},
 		{"GetWitnesses", `{"id": "` + foreign + `", "min_count": 4}`, 400, "only 3 members"},
 		{"Erase", `{"ids": ["` + foreign + `"]}`, 400, "another organization"},
 		{"Disclose", `{"id": "` + foreign + `"}`, 400, "another organization"},
-		{"RecordVerdict", `{"proposal": {"id": "` + foreign + `"}, "verdict": "VERDICT_APPROVE"}`, 400, "disclosure is required"},
-		{"RecordVerdict", `{"proposal": {"disclosure": "e30="}, "verdict": "VERDICT_APPROVE"}`, 400, "not a document from Disclose"},
+		{
+			"RecordVerdict", `{"proposal": {"id": "` + foreign + `"}, "verdict": "VERDICT_APPROVE"}`, 400,
+			"disclosure is required",
+		},
+		{
+			"RecordVerdict", `{"proposal": {"disclosure": "e30="}, "verdict": "VERDICT_APPROVE"}`, 400,
+			"not a document from Disclose",
+		},
 		{"SubmitUpdate", `{"update": "AAAA"}`, 400, "update"},
 	} {
 		if status, response := f.postJSON(c.method, c.body); status != c.status || !strings.Contains(response, c.message) {
@@ -89,10 +98,7 @@ func TestBatchResultsKeepRequestOrderAroundRefusals(t *testing.T) {
 		block.ID{Sequence: 1}.String(),
 		"invalid_argument",
 		block.ID{Sequence: 2}.String(),
-	}; !slices.Equal(
-		outcomes,
-		expected,
-	) {
+	}; !slices.Equal(outcomes, expected) {
 		t.Errorf("results = %q, expected %q", outcomes, expected)
 	}
 }
@@ -105,9 +111,8 @@ func TestStreamAnswersEveryBatchBeforeItEnds(t *testing.T) {
 	defer stream.Close()
 	go func() {
 		for id := range uint64(batchCount) {
-			_ = stream.Send(
-				&lacev1.StreamAppendRequest{BatchId: id, Records: []*lacev1.AppendRequest{{}}},
-			) // Receive reports a failure
+			// Receive reports a failure.
+			_ = stream.Send(&lacev1.StreamAppendRequest{BatchId: id, Records: []*lacev1.AppendRequest{{}}})
 		}
 		_ = stream.CloseSend()
 	}()

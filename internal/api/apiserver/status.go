@@ -64,7 +64,8 @@ func (s *adminService) GetStatus(context.Context, *lacev1.GetStatusRequest) (*la
 	}
 	if graph.CatchUp.Active {
 		response.CatchUp.Source = graph.CatchUp.Source.String()
-		response.CatchUp.RemainingBlocks, response.CatchUp.BlocksPerSecond = graph.CatchUp.RemainingBlocks, graph.CatchUp.BlocksPerSecond
+		response.CatchUp.RemainingBlocks = graph.CatchUp.RemainingBlocks
+		response.CatchUp.BlocksPerSecond = graph.CatchUp.BlocksPerSecond
 	}
 	for _, received := range graph.ReceivedBlocksByCreator {
 		response.ReceivedBlocksByCreator[received.Creator.String()] = received.BlockCount

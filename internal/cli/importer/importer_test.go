@@ -77,7 +77,8 @@ func TestInterruptedImportResumesInOrder(t *testing.T) {
 }
 
 func TestSavedFormsGiveTheSameRecords(t *testing.T) {
-	const clean = `{"kind":"a","payload":"é\n","effective_at":"2027-01-31T00:00:00Z"}` + "\n" + `{"terms":{"b": 1.0},"payload_base64":"AP8="}` + "\n"
+	const clean = `{"kind":"a","payload":"é\n","effective_at":"2027-01-31T00:00:00Z"}` + "\n" +
+		`{"terms":{"b": 1.0},"payload_base64":"AP8="}` + "\n"
 	expected := []*lacev1.AppendRequest{
 		{
 			Kind:           "a",

@@ -171,10 +171,8 @@ func TestCompactionSurvivesACrashAtEveryOperation(t *testing.T) {
 	fileSystem.beforeChange = func() { states = append(states, takeSnapshot(fileSystem.FS)) }
 	compactAll(t, store)
 	fileSystem.beforeChange = nil
-	if !slices.ContainsFunc(
-		takeSnapshot(fileSystem).listNames(),
-		func(n string) bool { return filepath.Ext(n) == ".pack" },
-	) {
+	isPack := func(n string) bool { return filepath.Ext(n) == ".pack" }
+	if !slices.ContainsFunc(takeSnapshot(fileSystem).listNames(), isPack) {
 		t.Fatal("no segment was packed")
 	}
 	for _, state := range append(states, takeSnapshot(fileSystem)) {

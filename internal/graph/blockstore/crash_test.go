@@ -54,7 +54,8 @@ func TestTornTailIsDiscardedAtEveryOffset(t *testing.T) {
 		hole := slices.Clone(log)
 		hole[offset] = 0
 		for name, torn := range map[string][]byte{
-			"truncated": log[:offset], "zero-filled": append(log[:offset:offset], make([]byte, len(log)-offset)...), "hole": hole,
+			"truncated": log[:offset], "zero-filled": append(log[:offset:offset], make([]byte, len(log)-offset)...),
+			"hole": hole,
 		} {
 			files[logName] = torn
 			if count := requireRecovery(t, m, files.restore(t), 0, syncedCount); count != syncedCount+index-1 {
@@ -160,10 +161,8 @@ func TestWriterNeverSyncsAndFlushesWithOneWrite(t *testing.T) {
 		requireNoError(t, m.appendGroups(store, 0, len(m.groups)))
 		requireNoError(t, store.Flush())
 		files := takeSnapshot(fileSystem)
-		if writeCount, syncCount := fileSystem.writeCount.Load(), fileSystem.syncCount.Load(); writeCount != int64(
-			len(files),
-		) ||
-			syncCount != 0 {
+		writeCount, syncCount := fileSystem.writeCount.Load(), fileSystem.syncCount.Load()
+		if writeCount != int64(len(files)) || syncCount != 0 {
 			t.Errorf(
 				"%d writes and %d syncs for %v, expected one write per file",
 				writeCount,

@@ -32,7 +32,8 @@ func (r *rewriteLog) check(number uint32, loadedAt uint64) error {
 }
 
 // rewriteSegment replaces the manifest and the index of a sealed segment and, unless logData is nil, its log by a
-// file of logKind. A crash can leave files that do not match, which the next read or scrub rebuilds. The caller holds rebuildMu.
+// file of logKind. A crash can leave files that do not match, which the next read or scrub rebuilds.
+// The caller holds rebuildMu.
 func (s *Store) rewriteSegment(rewritten *segment, logKind fileKind, logData []byte) (err error) {
 	if err := s.Err(); err != nil {
 		return err

@@ -272,8 +272,8 @@ func (s *Store) addMainSequences(sequences map[block.MemberID]uint64, end positi
 }
 
 // CompleteFrontier returns options.Held, which another store may have made, with the blocks that it implies without
-// this store knowing: it has not listed the pointers that it stored before a creator's first fork, or in format 1. It reads the
-// log from the first block that is in doubt to the last head.
+// this store knowing: it has not listed the pointers that it stored before a creator's first fork, or in format 1.
+// It reads the log from the first block that is in doubt to the last head.
 func (v View) CompleteFrontier(options ScanOptions) (block.Frontier, error) {
 	for options.Creators = v.ListForked(); len(options.Creators) > 0; {
 		added, err := v.findUnlistedTargets(options)

@@ -212,7 +212,8 @@ func (r *Repair) addFetchedRange(span *repairedSpan, received block.Range) error
 	return err
 }
 
-// resolveOverlap handles a range whose signature lies beyond span.missing, in next or, if that is nil, the next segment.
+// resolveOverlap handles a range whose signature lies beyond span.missing, in next or, if that is nil,
+// the next segment.
 func (r *Repair) resolveOverlap(
 	span *repairedSpan,
 	hashed *block.HashedRange,

@@ -172,7 +172,8 @@ func (s *Scanner) decodeGroup() error {
 // one read per run of nearby records.
 func (s *Scanner) readAhead() error {
 	count, byteCount := 0, 0
-	for count < len(s.queue) && (byteCount < s.readAheadBytes || s.queue[count].groupOffset == s.queue[count-1].groupOffset) {
+	for count < len(s.queue) &&
+		(byteCount < s.readAheadBytes || s.queue[count].groupOffset == s.queue[count-1].groupOffset) {
 		byteCount += int(s.queue[count].length)
 		count++
 	}

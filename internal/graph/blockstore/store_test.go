@@ -160,7 +160,8 @@ func TestReadersSyncAndScrubRunBesideTheWriter(t *testing.T) {
 			group, err := scanner.Next()
 			if errors.Is(err, io.EOF) {
 				return nil
-			} else if err != nil || len(group.Ranges) != len(m.groups[index]) || group.Times[0].last != getGroupTime(index).UnixNano() {
+			} else if err != nil || len(group.Ranges) != len(m.groups[index]) ||
+				group.Times[0].last != getGroupTime(index).UnixNano() {
 				return errors.Join(fmt.Errorf("group %d is %v", index, group), err)
 			}
 			_, err = view.ReadRange(m.groups[index][0].LastID())

@@ -135,7 +135,6 @@ func (v View) IsChainAncestor(ancestor, descendant block.ID) (bool, error) {
 	}
 	v.store.mu.RLock()
 	defer v.store.mu.RUnlock()
-	return v.store.graph.chains[descendant.Creator].branches[descendantBranch].findAncestor(
-		ancestor.Sequence,
-	).number == ancestorBranch, nil
+	branches := v.store.graph.chains[descendant.Creator].branches
+	return branches[descendantBranch].findAncestor(ancestor.Sequence).number == ancestorBranch, nil
 }

@@ -70,9 +70,8 @@ func (d *decoder) reserveRanges(reader *binenc.Reader, remainingBytes int) {
 	for range reader.ReadCount("size count", len(d.ranges), 3) {
 		hashed := d.readRange(reader)
 		addedCount := int(reader.ReadUvarint("added block count", 1, block.MaxRangeBlocks))
-		addedBytes := int(
-			reader.ReadUvarint("added body bytes", uint64(addedCount), uint64(min(block.MaxRangeBytes, remainingBytes))),
-		)
+		maxAddedBytes := uint64(min(block.MaxRangeBytes, remainingBytes))
+		addedBytes := int(reader.ReadUvarint("added body bytes", uint64(addedCount), maxAddedBytes))
 		if cap(hashed.Bodies) > len(hashed.Bodies) {
 			reader.Failf("range %s has two sizes", hashed.LastID())
 		}

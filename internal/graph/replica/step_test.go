@@ -158,8 +158,8 @@ func TestOwnRangesDoNotWaitForAStep(t *testing.T) {
 		node.HandleReadable(sibling)
 	}
 	own, foreign := consortium.Members[0].NewChain(), consortium.Members[1].NewChain()
-	// isExpedited submits a range just after a step.
-	isExpedited := func(submit func(block.Range), signed *block.HashedRange) bool {
+	// isCommittedEarly submits a range just after a step, and reports whether it is committed before the next.
+	isCommittedEarly := func(submit func(block.Range), signed *block.HashedRange) bool {
 		marker := foreign.Extend(1)
 		for send(marker.Range); view.Head(marker.Creator) != marker.LastID(); {
 			loop.runFor(1)
@@ -168,24 +168,26 @@ func TestOwnRangesDoNotWaitForAStep(t *testing.T) {
 		loop.runFor(flushMilliseconds / 10)
 		return view.Head(signed.Creator) == signed.LastID()
 	}
-	if !isExpedited(node.Publish, own.Extend(1)) {
+	if !isCommittedEarly(node.Publish, own.Extend(1)) {
 		t.Error("a published range waited for a step")
 	}
 	second := own.Extend(1)
 	send(second.Range)
 	loop.runFor(flushMilliseconds / 10)
 	if view.Head(second.Creator) == second.LastID() {
-		t.Error("two ranges in a row were expedited")
+		t.Error("two ranges in a row were committed early")
 	}
 	loop.runFor(10 * flushMilliseconds)
-	if !isExpedited(send, own.Extend(1)) {
+	if !isCommittedEarly(send, own.Extend(1)) {
 		t.Error("the leader's range waited for a step")
 	}
 }
 
 func TestBacklogOfRangesIsMergedUnlessItIsForwardedOrOpen(t *testing.T) {
 	const rangeCount = 20
-	for name, expectedSignatures := range map[string]uint64{"closed": 2, "forwarded": 1 + rangeCount, "open from the eleventh": 2 + rangeCount/2} {
+	for name, expectedSignatures := range map[string]uint64{
+		"closed": 2, "forwarded": 1 + rangeCount, "open from the eleventh": 2 + rangeCount/2,
+	} {
 		t.Run(name, func(t *testing.T) {
 			consortium := testnetwork.New(1, 3)
 			node, loop, view := startManualReplica(t, consortium, 0)

@@ -291,7 +291,9 @@ func TestRedundantEntryTakesTheTwoNearestOfThreeEntries(t *testing.T) {
 }
 
 func TestSlowNodeRepairsLaterButWithinABound(t *testing.T) {
-	for ownDelay, extension := range map[time.Duration]time.Duration{100 * time.Millisecond: 400 * time.Millisecond, time.Hour: 2 * time.Second} {
+	for ownDelay, extension := range map[time.Duration]time.Duration{
+		100 * time.Millisecond: 400 * time.Millisecond, time.Hour: 2 * time.Second,
+	} {
 		f := newFixture(t)
 		f.addPeer("parent", 0)
 		f.addPeer("witness", 60)

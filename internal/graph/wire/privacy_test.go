@@ -9,7 +9,8 @@ import (
 	"testing"
 )
 
-// listFieldNames descends into lists and into this package's structs. docs/format.md defines the types of package block.
+// listFieldNames descends into lists and into this package's structs.
+// docs/format.md defines the types of package block.
 func listFieldNames(t *testing.T, declared reflect.Type) (names []string) {
 	t.Helper()
 	switch declared.Kind() {

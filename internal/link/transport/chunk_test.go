@@ -61,10 +61,8 @@ func FuzzFrameDecoder(f *testing.F) {
 				t.Fatalf("frame on lane %d has %d bytes", frameLane, len(frame))
 			}
 			consumed := input[:len(input)-reader.Len()]
-			if lastChunkBytes := (len(frame)-1)%maxChunkBytes + 1; !bytes.HasSuffix(
-				consumed,
-				frame[len(frame)-lastChunkBytes:],
-			) {
+			lastChunkBytes := (len(frame)-1)%maxChunkBytes + 1
+			if !bytes.HasSuffix(consumed, frame[len(frame)-lastChunkBytes:]) {
 				t.Fatal("frame does not end with the last chunk read")
 			}
 			decodedBytes += len(encodeFrame(frameLane, frame))

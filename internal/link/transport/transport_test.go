@@ -16,7 +16,9 @@ func TestSiblingsGetBothChannels(t *testing.T) {
 	first, second := startNode(t, makePeer(1, 0)), startNode(t, makePeer(1, 2))
 	first.SetTargets([]Target{second.getTarget()})
 	second.SetTargets([]Target{first.getTarget()})
-	for name, pair := range map[string][2]*recorder{"mesh": {first.mesh, second.mesh}, "cluster": {first.cluster, second.cluster}} {
+	for name, pair := range map[string][2]*recorder{
+		"mesh": {first.mesh, second.mesh}, "cluster": {first.cluster, second.cluster},
+	} {
 		sender, receiver := await(t, pair[0].opened), await(t, pair[1].opened)
 		sender.Send([]byte(name))
 		if frame := pair[1].receiveFrame(receiver); string(frame) != name {

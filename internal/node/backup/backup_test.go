@@ -84,10 +84,12 @@ func TestRestoreRefusesBadArchivesAndChangesNothing(t *testing.T) {
 		archive  []byte
 		expected string
 	}{
-		"empty file":       {nil, "not a backup"},
-		"flipped bit":      {replace("data of graph", "data of Graph"), `entry "graph/00000001.log" does not match`},
-		"truncated":        {intact[:3*entryBytes], "incomplete"},
-		"entry removed":    {append(bytes.Clone(intact[:3*entryBytes]), intact[4*entryBytes:]...), "lists entries that it lacks"},
+		"empty file":  {nil, "not a backup"},
+		"flipped bit": {replace("data of graph", "data of Graph"), `entry "graph/00000001.log" does not match`},
+		"truncated":   {intact[:3*entryBytes], "incomplete"},
+		"entry removed": {
+			append(bytes.Clone(intact[:3*entryBytes]), intact[4*entryBytes:]...), "lists entries that it lacks",
+		},
 		"later version":    {replace("lace-backup/1", "lace-backup/2"), "lace-backup/2"},
 		"another member":   {replace(testNode.Member.String(), block.MemberID{3}.String()), "belongs to member 03"},
 		"another network":  {replace(testNetwork.String(), block.Hash{3}.String()), "of network 03"},

@@ -87,7 +87,8 @@ func TestFilesAsEditorsSaveThemEqualTheCleanOne(t *testing.T) {
 		"UTF-16":           utf16,
 		"no final newline": strings.TrimSpace(cleanFile),
 		"trailing spaces":  strings.ReplaceAll(cleanFile, "\n", " \t\n"),
-		"letter case":      strings.NewReplacer("[mesh]", "[Mesh]", "listen", "Listen", "warn", "WARN").Replace(cleanFile) + `format = "JSON"`,
+		"letter case": strings.NewReplacer("[mesh]", "[Mesh]", "listen", "Listen", "warn", "WARN").
+			Replace(cleanFile) + `format = "JSON"`,
 	} {
 		if actual, err := loadText(t, directory, text); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("%s: loaded %+v, %v", name, actual, err)

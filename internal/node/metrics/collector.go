@@ -73,7 +73,11 @@ func (e emitter) collectTraffic(counters *transport.Counters) {
 	for _, class := range []struct {
 		channel, scope string
 		traffic        *transport.Traffic
-	}{{"cluster", "sibling", &counters.Cluster}, {"mesh", "sibling", &counters.Sibling}, {"mesh", "external", &counters.External}} {
+	}{
+		{"cluster", "sibling", &counters.Cluster},
+		{"mesh", "sibling", &counters.Sibling},
+		{"mesh", "external", &counters.External},
+	} {
 		labels := []string{"channel", class.channel, "scope", class.scope}
 		e.emitCounter("sent_bytes", "Socket bytes sent to other nodes.", class.traffic.SentBytes.Load(), labels...)
 		e.emitCounter(

@@ -183,10 +183,8 @@ func (a *adopter) stepErasureScan(scan *erasureScan) (items [][]byte, _ error) {
 			tag := block.ErasureTag(item.Metadata.Salt, *cursor)
 			if tagSequence, isErased := scan.tagSequences[tag]; isErased {
 				delete(scan.tagSequences, tag)
-				items = append(
-					items,
-					(&ownchain.Item{Kind: ownchain.ItemErasure, ErasedSequences: []uint64{*cursor}, TagSequence: tagSequence}).Encode(),
-				)
+				erasure := ownchain.Item{Kind: ownchain.ItemErasure, ErasedSequences: []uint64{*cursor}, TagSequence: tagSequence}
+				items = append(items, erasure.Encode())
 			}
 		}
 		*cursor++

@@ -84,7 +84,8 @@ func TestConcurrentUsesOfOneKeyCreateOneBlock(t *testing.T) {
 		first.startAppend(request),
 		second.startAppend(conflicting),
 	}
-	original, retry, conflict := c.waitForResults(pending[0])[0], c.waitForResults(pending[1])[0], c.waitForResults(pending[2])[0]
+	original, retry := c.waitForResults(pending[0])[0], c.waitForResults(pending[1])[0]
+	conflict := c.waitForResults(pending[2])[0]
 	if original.Err != nil || original.IsDuplicate || !retry.IsDuplicate || retry.ID != original.ID ||
 		retry.Signature != original.Signature {
 		t.Fatalf("results are %+v and %+v, expected one block and its duplicate", original, retry)

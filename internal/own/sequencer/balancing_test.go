@@ -76,12 +76,14 @@ func TestReadsAskTheBatchedFollowerOnlyIfTheOtherIsLate(t *testing.T) {
 func TestSlowLeaderYieldsToTheFastestSibling(t *testing.T) {
 	c := startCluster(t, 1)
 	leader, first, second := c.getRoles()
-	leader.processingDelay, first.processingDelay, second.processingDelay = 25*time.Millisecond, 18*time.Millisecond, 16*time.Millisecond
+	leader.processingDelay = 25 * time.Millisecond
+	first.processingDelay, second.processingDelay = 18*time.Millisecond, 16*time.Millisecond
 	c.clock.RunFor(10 * time.Second)
 	if c.findLeader() != leader {
 		t.Fatal("a leader that is 1.5 times as slow as a sibling has yielded")
 	}
-	leader.processingDelay, first.processingDelay, second.processingDelay = 170*time.Millisecond, 50*time.Millisecond, 40*time.Millisecond
+	leader.processingDelay = 170 * time.Millisecond
+	first.processingDelay, second.processingDelay = 50*time.Millisecond, 40*time.Millisecond
 	c.clock.RunFor(10 * time.Second)
 	if c.findLeader() != leader {
 		t.Fatal("the leader has yielded to a saturated sibling")
@@ -174,7 +176,8 @@ func TestFollowerWithASlowDiskIsNotTheOneThatCompletesTheQuorum(t *testing.T) {
 		leader, first, second := c.getRoles()
 		slow, fast := []*node{first, second}[slowIndex], []*node{second, first}[slowIndex]
 		// The other follower has the longer processing delay.
-		slow.loop.MaxJobDelay, fast.processingDelay, leader.processingDelay = 20*time.Millisecond, 3*time.Millisecond, 3*time.Millisecond
+		slow.loop.MaxJobDelay = 20 * time.Millisecond
+		fast.processingDelay, leader.processingDelay = 3*time.Millisecond, 3*time.Millisecond
 		c.appendSteadily(leader, 200)
 		if counts := c.appendSteadily(leader, 100); counts[fast] < 90 || counts[slow] > 50 {
 			t.Errorf(

@@ -49,11 +49,8 @@ func TestScrubRepairsRandomBitFlips(t *testing.T) {
 func TestReadRepairsCorruptRecordAndKeepsLaterOnes(t *testing.T) {
 	c := startCluster(t, 1)
 	ids := c.nodes[0].appendRecords(25_000) // The scrub reaches the last ones after the reads do.
-	record, other := testnetwork.Must(
-		c.nodes[0].readContent(ids[24_500]),
-	).Record, testnetwork.Must(
-		c.nodes[0].readContent(ids[24_000]),
-	).Record
+	record := testnetwork.Must(c.nodes[0].readContent(ids[24_500])).Record
+	other := testnetwork.Must(c.nodes[0].readContent(ids[24_000])).Record
 	c.clock.RunFor(time.Second)
 	faulty := c.nodes[2]
 	faulty.kill()

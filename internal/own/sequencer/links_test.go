@@ -45,7 +45,9 @@ func FuzzClusterMessage(f *testing.F) {
 		for messageType := range uint8(messageTypeCount) {
 			f.Add(route, messageType, []byte{1, 1, 1, 1, 1, 1, 1, 1})
 		}
-		for _, raftType := range []raftpb.MessageType{raftpb.MsgProp, raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgVote, raftpb.MsgSnap, raftpb.MsgHeartbeatResp} {
+		for _, raftType := range []raftpb.MessageType{
+			raftpb.MsgProp, raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgVote, raftpb.MsgSnap, raftpb.MsgHeartbeatResp,
+		} {
 			one := new(uint64(1))
 			message := &raftpb.Message{Type: &raftType, Term: one, LogTerm: one, Index: one, Commit: one}
 			f.Add(route, uint8(raftMessage), testnetwork.Must(proto.Marshal(message)))

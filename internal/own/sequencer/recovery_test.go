@@ -95,7 +95,8 @@ func TestThreeRestoredNodesSignNothingUntilPeersAnswer(t *testing.T) {
 		t.Fatalf("next sequence is %d, expected 1022", next.Sequence)
 	}
 	for id, expected := range map[block.ID]sequencer.ContentState{
-		kept[0]: sequencer.ContentAvailable, kept[3]: sequencer.ContentErased, kept[4]: sequencer.ContentErased, lost[999]: sequencer.ContentLost,
+		kept[0]: sequencer.ContentAvailable, kept[3]: sequencer.ContentErased, kept[4]: sequencer.ContentErased,
+		lost[999]: sequencer.ContentLost,
 	} {
 		content, err := c.nodes[1].readContent(id)
 		if err != nil || content.State != expected ||
@@ -178,10 +179,8 @@ func TestResignationEndsIfAllNodesStop(t *testing.T) {
 	for _, member := range c.nodes {
 		member.Resign(func() { c.clock.Schedule(0, member.kill) })
 	}
-	if !c.clock.RunUntil(
-		100*time.Millisecond,
-		func() bool { return !slices.ContainsFunc(c.nodes[:], func(n *node) bool { return n.isRunning }) },
-	) {
+	areAllStopped := func() bool { return !slices.ContainsFunc(c.nodes[:], func(n *node) bool { return n.isRunning }) }
+	if !c.clock.RunUntil(100*time.Millisecond, areAllStopped) {
 		t.Fatal("a node still waits for a successor")
 	}
 }

@@ -20,9 +20,15 @@ func parseURI(uri string) (location keyLocation, err error) {
 	attributes := []struct {
 		name  string
 		value *string
-	}{{"token", &location.token}, {"object", &location.object}, {"module-path", &location.modulePath}, {"pin-source", &location.pinPath}}
+	}{
+		{"token", &location.token},
+		{"object", &location.object},
+		{"module-path", &location.modulePath},
+		{"pin-source", &location.pinPath},
+	}
 	values := map[string]string{}
-	for field := range strings.FieldsFuncSeq(strings.TrimPrefix(uri, URIPrefix), func(r rune) bool { return strings.ContainsRune(";?&", r) }) {
+	isSeparator := func(r rune) bool { return strings.ContainsRune(";?&", r) }
+	for field := range strings.FieldsFuncSeq(strings.TrimPrefix(uri, URIPrefix), isSeparator) {
 		name, value, _ := strings.Cut(field, "=")
 		if values[name], err = url.PathUnescape(value); err != nil {
 			return keyLocation{}, fmt.Errorf("PKCS #11 URI attribute %q has an invalid percent escape", name)

@@ -6,7 +6,8 @@ import (
 )
 
 func TestParseURI(t *testing.T) {
-	const uri = "pkcs11:token=Bank%20A;object=signing;type=private?module-path=/usr/lib/hsm.so&pin-source=file:/etc/lace/pin"
+	const uri = "pkcs11:token=Bank%20A;object=signing;type=private" +
+		"?module-path=/usr/lib/hsm.so&pin-source=file:/etc/lace/pin"
 	expected := keyLocation{"Bank A", "signing", "/usr/lib/hsm.so", "/etc/lace/pin"}
 	if actual, err := parseURI(uri); err != nil || actual != expected {
 		t.Errorf("location is %+v (%v), expected %+v", actual, err, expected)

@@ -89,12 +89,8 @@ func (o *organization) listIDs(t *testing.T, filter *lacev1.Filter) (ids []strin
 func (o *organization) waitForBlock(t *testing.T, id string) {
 	t.Helper()
 	for index := range o.api.NodeCount() {
-		_, err := o.api.Node(
-			index,
-		).GetBlock(
-			newContext(t),
-			&lacev1.GetBlockRequest{Id: id, Wait: durationpb.New(testTimeout)},
-		)
+		request := &lacev1.GetBlockRequest{Id: id, Wait: durationpb.New(testTimeout)}
+		_, err := o.api.Node(index).GetBlock(newContext(t), request)
 		requireNoError(t, err)
 	}
 }
@@ -156,22 +152,8 @@ func checkRecordLifecycle(t *testing.T, own, other *organization) {
 		t.Errorf("%d records are before now and %d after, expected %d and 0", len(before), len(after), recordCount)
 	}
 	cursorPath := filepath.Join(t.TempDir(), "cursor")
-	listed := runLace(
-		t,
-		profile,
-		"list",
-		"--kind=kind-3",
-		"--limit=7",
-		"--cursor-file",
-		cursorPath,
-	) + runLace(
-		t,
-		profile,
-		"list",
-		"--kind=kind-3",
-		"--cursor-file",
-		cursorPath,
-	)
+	listed := runLace(t, profile, "list", "--kind=kind-3", "--limit=7", "--cursor-file", cursorPath)
+	listed += runLace(t, profile, "list", "--kind=kind-3", "--cursor-file", cursorPath)
 	if strings.Count(listed, "\n") != len(selected) || strings.Count(listed, selected[7]) != 1 {
 		t.Errorf("two lists with a cursor file printed %d lines, expected %d", strings.Count(listed, "\n"), len(selected))
 	}
@@ -218,7 +200,9 @@ func checkRecordLifecycle(t *testing.T, own, other *organization) {
 
 	last, err := block.ParseID(first.LastID)
 	requireNoError(t, err)
-	for parts, status := range map[string]bundle.Status{"": bundle.StatusWithheld, "metadata": bundle.StatusDisclosed, "terms,payload": bundle.StatusDisclosed} {
+	for parts, status := range map[string]bundle.Status{
+		"": bundle.StatusWithheld, "metadata": bundle.StatusDisclosed, "terms,payload": bundle.StatusDisclosed,
+	} {
 		report, exported := own.verifyExport(t, "--first=1", fmt.Sprint("--last=", last.Sequence), "--parts="+parts)
 		if counts := report.Interval.Counts; counts[bundle.StatusErased] != len(selected) ||
 			counts[status] != recordCount-len(selected) {

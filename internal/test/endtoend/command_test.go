@@ -155,7 +155,8 @@ func TestNodeExportsEveryMetricThatAlertsAndTheGuideName(t *testing.T) {
 	for _, path := range []string{"../../../packaging/alerts.yml", guidePath} {
 		text, err := os.ReadFile(path)
 		requireNoError(t, err)
-		for _, match := range regexp.MustCompile(`[^:](lace_[a-z_]+?)(_bucket|_sum|_count)?\b`).FindAllStringSubmatch(string(text), -1) {
+		metricPattern := regexp.MustCompile(`[^:](lace_[a-z_]+?)(_bucket|_sum|_count)?\b`)
+		for _, match := range metricPattern.FindAllStringSubmatch(string(text), -1) {
 			if !strings.Contains(exported, "# TYPE "+match[1]+" ") {
 				t.Errorf("%s names %s, which the node does not export", path, match[1])
 			}

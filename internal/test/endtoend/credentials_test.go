@@ -205,7 +205,10 @@ func TestOnlyTheOrganizationsOwnTokensOpenItsData(t *testing.T) {
 	}{
 		{"own token", http.MethodPost, lacev1.LaceServiceGetStatusProcedure, ownToken, http.StatusOK},
 		{"mesh certificate", http.MethodPost, lacev1.LaceServiceGetStatusProcedure, "", http.StatusUnauthorized},
-		{"another member's token", http.MethodPost, lacev1.LaceServiceGetStatusProcedure, otherToken, http.StatusUnauthorized},
+		{
+			"another member's token", http.MethodPost, lacev1.LaceServiceGetStatusProcedure, otherToken,
+			http.StatusUnauthorized,
+		},
 		{"backup with own token", http.MethodGet, lacev1.BackupPath, ownToken, http.StatusOK},
 		{"backup with mesh certificate", http.MethodGet, lacev1.BackupPath, "", http.StatusUnauthorized},
 		{"backup without read_content", http.MethodGet, lacev1.BackupPath, administerToken, http.StatusForbidden},

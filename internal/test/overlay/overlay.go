@@ -1,4 +1,5 @@
-// Package overlay plants bugs in a build of the product, for the tests of the test tools. The source tree is not changed.
+// Package overlay plants bugs in a build of the product, for the tests of the test tools.
+// The source tree is not changed.
 package overlay
 
 import (

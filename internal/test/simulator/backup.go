@@ -72,7 +72,7 @@ func (o *Organization) isChainSafeAtPeers(backup Backup) bool {
 	for _, peer := range o.peers {
 		nodeCount := 0
 		for _, node := range peer.organization.listRunning() {
-			if !node.isDiskSuspect() && node.Core().Store.Durable().Head(o.ID).Sequence >= o.publishedSequence {
+			if !node.hasFaultyDisk() && node.Core().Store.Durable().Head(o.ID).Sequence >= o.publishedSequence {
 				nodeCount++
 			}
 		}
@@ -146,10 +146,8 @@ func (o *Organization) handleDivergence() {
 		return
 	}
 	s := o.simulation
-	if !slices.ContainsFunc(
-		running,
-		func(node *Node) bool { return s.checker.IsContradicting(node.Core().Sequencer.Status().Head) },
-	) {
+	isContradicting := func(node *Node) bool { return s.checker.IsContradicting(node.Core().Sequencer.Status().Head) }
+	if !slices.ContainsFunc(running, isContradicting) {
 		s.failf("%v has raised an alarm although its log agrees with its chain\n%s", o, s.describeNodes())
 	}
 	o.RestoreAll(newBackup(simdisk.New(0)))

@@ -202,7 +202,8 @@ func (n *Node) checkContent(record *Record, content *sequencer.Content, wasErase
 		return fmt.Errorf("P1: the content of %v is in state %d", record.ID, content.State)
 	case wasErased:
 		return fmt.Errorf("P5: the content of %v is readable after its erasure", record.ID)
-	case !bytes.Equal(actual.Payload.Content, record.Request.Payload) || !bytes.Equal(actual.Terms.Content, record.Request.Terms):
+	case !bytes.Equal(actual.Payload.Content, record.Request.Payload) ||
+		!bytes.Equal(actual.Terms.Content, record.Request.Terms):
 		return fmt.Errorf(
 			"P1: block %v has payload %q, expected %q",
 			record.ID,

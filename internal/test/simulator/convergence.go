@@ -59,7 +59,7 @@ func (s *Simulation) WaitForAcknowledgment(records ...*Record) {
 // ready, exposes every honest block that is exposed or acknowledged now, and
 // holds a proof against every member that one of them can convict now.
 func (s *Simulation) WaitForSync() {
-	heads, suspects := s.listHonestHeads(), s.listSuspects()
+	heads, accusations := s.listHonestHeads(), s.listAccusations()
 	s.WaitUntil(SyncTimeout, "convergence", func() error {
 		if err := s.findUnreadyNode(); err != nil {
 			return err
@@ -71,7 +71,7 @@ func (s *Simulation) WaitForSync() {
 					return fmt.Errorf("P3: %v does not expose %v", node, head)
 				}
 			}
-			for _, accused := range suspects {
+			for _, accused := range accusations {
 				if !slices.Contains(node.promisedProofs, accused.member) && node.mustConvict(accused) {
 					return fmt.Errorf("P4: %v has no proof against %v", node, accused.member)
 				}
@@ -104,29 +104,29 @@ func (s *Simulation) listHonestHeads() (heads []block.ID) {
 	return heads
 }
 
-// suspect is what the honest nodes hold against a dishonest member at one time.
-type suspect struct {
+// accusation is what the honest nodes hold against a dishonest member at one time.
+type accusation struct {
 	member      block.MemberID
 	heads       []block.ID
 	isConvicted bool
 }
 
-func (s *Simulation) listSuspects() (suspects []suspect) {
+func (s *Simulation) listAccusations() (accusations []accusation) {
 	for _, index := range s.config.Dishonest {
-		next := suspect{member: s.Organizations[index].ID}
+		next := accusation{member: s.Organizations[index].ID}
 		for _, node := range s.ListHonestNodes() {
 			next.heads = append(next.heads, node.exposure.Frontier().HeadsOf(next.member)...)
 			next.isConvicted = next.isConvicted || slices.Contains(node.promisedProofs, next.member)
 		}
-		suspects = append(suspects, next)
+		accusations = append(accusations, next)
 	}
-	return suspects
+	return accusations
 }
 
-// mustConvict reports whether an honest node had a proof against the suspect, or
+// mustConvict reports whether an honest node had a proof against the member, or
 // honest nodes exposed two of its blocks that ignore each other. Blocks after a
 // revocation do not count: they are not relayed, so no node may ever see both.
-func (n *Node) mustConvict(accused suspect) bool {
+func (n *Node) mustConvict(accused accusation) bool {
 	lastSequence := uint64(block.MaxSequence)
 	if member, _ := n.Core().Replica.Roster().Member(accused.member); member.Revocation != nil {
 		lastSequence = member.Revocation.Sequence

@@ -107,9 +107,9 @@ func (s *Simulation) noteRecoveries() {
 	}
 }
 
-// isDiskSuspect reports whether the node uses up its organization's allowance
-// of one bad disk. Corruption can stay latent, so it never stops counting.
-func (n *Node) isDiskSuspect() bool {
+// hasFaultyDisk reports whether the node has the one faulty disk that the fault model
+// permits per organization. Corruption can stay latent, so it never stops counting.
+func (n *Node) hasFaultyDisk() bool {
 	former := n.organization.formerMachine
 	return n.hasLostData || n.exposure.IsDiskCorrupt || former != nil && former.node == n && former.isStaleDisk()
 }
@@ -118,6 +118,6 @@ func (n *Node) isDiskSuspect() bool {
 func (n *Node) mayLoseDisk() bool {
 	return !slices.ContainsFunc(
 		n.organization.Nodes,
-		func(sibling *Node) bool { return sibling != n && sibling.isDiskSuspect() },
+		func(sibling *Node) bool { return sibling != n && sibling.hasFaultyDisk() },
 	)
 }

@@ -119,10 +119,8 @@ func (s *Simulation) waitForExposure(id block.ID, organizations ...*Organization
 func (s *Simulation) waitForProof(offender *Organization) {
 	s.WaitUntil(SyncTimeout, "the conviction of "+offender.String(), func() error {
 		for _, node := range s.ListHonestNodes() {
-			if !slices.ContainsFunc(
-				node.Core().Replica.Evidence(),
-				func(proof *block.EquivocationProof) bool { return proof.Offender() == offender.ID },
-			) {
+			isAgainstOffender := func(proof *block.EquivocationProof) bool { return proof.Offender() == offender.ID }
+			if !slices.ContainsFunc(node.Core().Replica.Evidence(), isAgainstOffender) {
 				return nodeError{node}
 			}
 		}

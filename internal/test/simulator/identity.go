@@ -149,7 +149,7 @@ func (i *injector) restartBesideDeadNode(target *Node) func() {
 // checkRestartBesideDeadNode requires two intact disks to continue by themselves.
 func (i *injector) checkRestartBesideDeadNode() {
 	survivors := i.victim.listRunning()
-	if len(survivors) != 2 || slices.ContainsFunc(survivors, (*Node).isDiskSuspect) {
+	if len(survivors) != 2 || slices.ContainsFunc(survivors, (*Node).hasFaultyDisk) {
 		return
 	}
 	i.counts["restart beside a lasting failure"]++

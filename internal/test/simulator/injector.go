@@ -117,7 +117,7 @@ func (i *injector) injectFaults(duration time.Duration) {
 // takeBackup sometimes adds a backup of an organization whose disks are all sound.
 func (i *injector) takeBackup(target *Node) {
 	o := target.organization
-	if slices.ContainsFunc(o.Nodes, (*Node).isDiskSuspect) {
+	if slices.ContainsFunc(o.Nodes, (*Node).hasFaultyDisk) {
 		return
 	}
 	addBackup := func(backup Backup) {
@@ -275,7 +275,7 @@ func (i *injector) resetLinks(target *Node) func() {
 
 // overrideRecovery uses an override only where the documentation calls it safe: no disk has lost data.
 func (i *injector) overrideRecovery(target *Node) func() {
-	if target.process == nil || slices.ContainsFunc(target.organization.Nodes, (*Node).isDiskSuspect) {
+	if target.process == nil || slices.ContainsFunc(target.organization.Nodes, (*Node).hasFaultyDisk) {
 		return nil
 	}
 	overrides := []func(){

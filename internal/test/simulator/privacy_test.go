@@ -118,7 +118,9 @@ func TestNoSecretLeavesTheOrganizationOrReachesALog(t *testing.T) {
 		t.Errorf("%d equal payloads have %d commitments, expected all to differ", len(records), len(commitments))
 	}
 	for _, secret := range secrets {
-		for _, encoded := range []string{string(secret), hex.EncodeToString(secret), base64.StdEncoding.EncodeToString(secret[:len(secret)/3*3])} {
+		for _, encoded := range []string{
+			string(secret), hex.EncodeToString(secret), base64.StdEncoding.EncodeToString(secret[:len(secret)/3*3]),
+		} {
 			if bytes.Contains(captured.Bytes(), []byte(encoded)) {
 				t.Errorf("the traffic or a log contains the secret %q", encoded)
 			}

@@ -224,9 +224,8 @@ func TestFloodOfAWithholdingPeerDoesNotDelayRepairs(t *testing.T) {
 	shortcut.SetBehaviors(adversary.UnderstateDistance)
 	s.Organizations[0].measureVisibility()
 	s.Clock.RunFor(5 * time.Second)
-	shortcut.SetBehaviors(
-		adversary.UnderstateDistance | adversary.StopReading,
-	) // It neither forwards nor advertises the block.
+	// It neither forwards nor advertises the block.
+	shortcut.SetBehaviors(adversary.UnderstateDistance | adversary.StopReading)
 	// Ranges of an unknown creator are dropped, but 300 of them exceed a link's budget for one step.
 	unknown := slices.Repeat([]block.Range{testnetwork.New(99, 1).Members[0].NewChain().Extend(1).Range}, 300)
 	s.Clock.Repeat(

@@ -53,18 +53,10 @@ func newScenario() *scenario {
 	answer(0, block.PointerReference, 0, block.VerdictCommit)
 	proposer.AppendHeader(block.Header{Empty: true, Tags: []block.Tag{block.ErasureTag(s.erased.Metadata.Salt, 2)}})
 	answer(1, block.PointerReference, 1, block.VerdictApprove)
-	answer(
-		1,
-		block.PointerReference,
-		1,
-		block.VerdictReject,
-	) // The first verdict is final.
-	answer(
-		2,
-		block.PointerReference,
-		1,
-		block.VerdictApprove,
-	) // A copy of another member's tag.
+	// The first verdict is final.
+	answer(1, block.PointerReference, 1, block.VerdictReject)
+	// A copy of another member's tag.
+	answer(2, block.PointerReference, 1, block.VerdictApprove)
 	answer(2, block.PointerTip, 2, block.VerdictCancel, block.VerdictReject, block.VerdictApprove) // Needs no reference.
 	answer(3, block.PointerReference, 3, block.VerdictApprove)
 

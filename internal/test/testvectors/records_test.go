@@ -59,7 +59,10 @@ func TestRecords(t *testing.T) {
 		return vector
 	}
 	for _, vector := range syncVectors(t, "records.json", []recordVector{
-		newVector("all parts", newRecord(1, block.Metadata{Kind: "règlement", RecordedAt: recordTime, EffectiveAt: time.Unix(-1, 0)}, "pay 100 EUR", "\x00\xff")),
+		newVector("all parts", newRecord(
+			1, block.Metadata{Kind: "règlement", RecordedAt: recordTime, EffectiveAt: time.Unix(-1, 0)},
+			"pay 100 EUR", "\x00\xff",
+		)),
 		newVector("empty parts", newRecord(2, block.Metadata{RecordedAt: recordTime}, "", "")),
 	}) {
 		record := block.Record{

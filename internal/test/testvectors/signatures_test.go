@@ -108,28 +108,10 @@ func buildSignatureVectors() []signatureVector {
 		craftSignature("R has an unreduced y", key, unreducedIdentity, secret, 0, false).expect(true, false),
 		craftSignature("R has a sign bit with x = 0", key, negativeIdentity, secret, 0, false).expect(true, false),
 		craftSignature("R is not on the curve", key, offCurve, secret, nonce, false),
-		craftSignature(
-			"A has a torsion component",
-			encodePoint(secret, 1),
-			commitment,
-			secret,
-			nonce,
-			false,
-		).expect(
-			true,
-			false,
-		),
-		craftSignature(
-			"A has a torsion component that k cancels",
-			encodePoint(secret, 1),
-			commitment,
-			secret,
-			nonce,
-			true,
-		).expect(
-			true,
-			true,
-		),
+		craftSignature("A has a torsion component", encodePoint(secret, 1), commitment, secret, nonce, false).
+			expect(true, false),
+		craftSignature("A has a torsion component that k cancels", encodePoint(secret, 1), commitment, secret, nonce, true).
+			expect(true, true),
 		craftSignature("A is the identity", identity, commitment, 0, nonce, false),
 		craftSignature("A has order 8", encodePoint(0, 1), commitment, 0, nonce, true),
 		craftSignature("A has an unreduced y", unreducedIdentity, commitment, 0, nonce, false),

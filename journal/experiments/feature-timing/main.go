@@ -2,7 +2,7 @@
 
 // Feature-timing measures a running devnet of at least three organizations.
 //
-//	-mode features    median time of each call over JSON, gRPC, the Go client and the CLI, at a usual size and at ten times that
+//	-mode features    median time of each call over JSON, gRPC, the Go client and the CLI, at two sizes
 //	-mode visibility  time from an append at organization 1 until all nodes expose it
 //	-mode overload    outcomes of more concurrent calls than organization 0 can take
 package main

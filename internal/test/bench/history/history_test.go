@@ -179,10 +179,12 @@ func readTree(t *testing.T, fileSystem vfs.FS, path string) (content []byte) {
 
 func TestInvalidDescriptionsAreRefused(t *testing.T) {
 	for expected, segments := range map[string][]history.Segment{
-		"must be missing wherever": {{Creators: []int{1}, BlockCount: 5, MissingAt: []int{0}}, {Creators: []int{1}, BlockCount: 5}},
-		"creator 6 is outside":     {{Creators: []int{6}, BlockCount: 5}},
-		"1 creators, 2 weights":    {{Creators: []int{0}, Weights: []float64{1, 1}}},
-		"sum must be positive":     {{Creators: []int{0}, Weights: []float64{0}}},
+		"must be missing wherever": {
+			{Creators: []int{1}, BlockCount: 5, MissingAt: []int{0}}, {Creators: []int{1}, BlockCount: 5},
+		},
+		"creator 6 is outside":  {{Creators: []int{6}, BlockCount: 5}},
+		"1 creators, 2 weights": {{Creators: []int{0}, Weights: []float64{1, 1}}},
+		"sum must be positive":  {{Creators: []int{0}, Weights: []float64{0}}},
 	} {
 		if _, err := history.New(newOptions(segments...)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected one containing %q", err, expected)
@@ -195,13 +197,8 @@ func TestWriteStopsWhenCanceled(t *testing.T) {
 	defer cancel()
 	options := newOptions(history.Segment{Creators: []int{1, 2}, BlockCount: 1 << 40, HasFullRanges: true})
 	options.SegmentBytes, options.OnProgress = 0, func(uint64) { cancel() }
-	err := testnetwork.Must(
-		history.New(options),
-	).Write(
-		ctx,
-		simdisk.New(0).FS(),
-		[]history.Node{{GraphDirectory: "graph"}},
-	)
+	generated := testnetwork.Must(history.New(options))
+	err := generated.Write(ctx, simdisk.New(0).FS(), []history.Node{{GraphDirectory: "graph"}})
 	if !errors.Is(err, context.Canceled) {
 		t.Fatalf("error is %v, expected context.Canceled", err)
 	}

@@ -52,7 +52,9 @@ func (h *History) GetRecord(organization int, sequence uint64) (record *block.Re
 	if segment.DrawPayloadSize != nil {
 		record.Payload.Content = make([]byte, segment.DrawPayloadSize(random))
 	}
-	for _, field := range [][]byte{record.Metadata.Salt[:], record.Terms.Salt[:], record.Payload.Salt[:], record.Payload.Content} {
+	for _, field := range [][]byte{
+		record.Metadata.Salt[:], record.Terms.Salt[:], record.Payload.Salt[:], record.Payload.Content,
+	} {
 		fillRandom(field, &source)
 	}
 	return record, random.Float64() < segment.ErasedFraction

@@ -82,7 +82,9 @@ func getSavedIndexPath(n *testbed.Node) string { return n.DataDirectory + "-refe
 
 func (b *benchmark) measureRound(ctx context.Context) (measured RoundResult, err error) {
 	measured.BlockCount = b.options.BlockCount
-	for _, step := range []func(context.Context, *RoundResult) error{b.startPartitioned, b.measureCatchUp, b.measureRestart, b.measureReads} {
+	for _, step := range []func(context.Context, *RoundResult) error{
+		b.startPartitioned, b.measureCatchUp, b.measureRestart, b.measureReads,
+	} {
 		if err := step(ctx, &measured); err != nil {
 			return measured, err
 		}

@@ -20,7 +20,8 @@ import (
 const workloadText = `{"name": "test", "seed": 1, "duration_s": 5, "organization_count": 1,
  "network": {"topology": "ring", "degree": 0, "sites": ["0"], "rtt_ms": [[0]], "internal_rtt_ms": 0},
  "streams": [
-  {"operation": "append", "organizations": "0", "rate": [[0, 20], [5, 20]], "arrival": "uniform", "payload_bytes": [[1, 50, 90]]},
+  {"operation": "append", "organizations": "0", "rate": [[0, 20], [5, 20]], "arrival": "uniform",
+   "payload_bytes": [[1, 50, 90]]},
   {"operation": "erase", "organizations": "0", "rate": [[2, 10], [5, 10]], "arrival": "uniform"},
   {"operation": "read_content", "organizations": "0", "rate": [[1, 20], [5, 20]]}],
  "limits": [{"metric": "ack_ms", "at_most": 10, "from_s": 1, "to_s": 3}]}`

@@ -101,19 +101,11 @@ func (g *Generator) selectTarget(streamIndex int, request workload.Request) (tar
 	var all candidates
 	log := g.targetLogs[streamIndex]
 	if log != nil {
-		all = log.listBlocks(
-			oldest,
-			newest,
-		).concat(
-			g.listHistory(func(creator int) bool { return log.isEligible[creator] }, oldest, newest),
-		)
+		history := g.listHistory(func(creator int) bool { return log.isEligible[creator] }, oldest, newest)
+		all = log.listBlocks(oldest, newest).concat(history)
 	} else if stream.TargetCreators.Contains(g.options.Organization) {
-		all = g.listReceipts(
-			oldest,
-			newest,
-		).concat(
-			g.listHistory(func(creator int) bool { return creator == g.options.Organization }, oldest, newest),
-		)
+		history := g.listHistory(func(creator int) bool { return creator == g.options.Organization }, oldest, newest)
+		all = g.listReceipts(oldest, newest).concat(history)
 	}
 	random := rand.New(rand.NewPCG(request.TargetSeed, 0))
 	for range min(4*all.count, maxTargetProbes) {

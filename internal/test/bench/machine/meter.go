@@ -133,9 +133,8 @@ func (m *meter) fillRecord(record *result.Node) {
 		case metric == workload.CPUCores && to > from:
 			record.LimitValues[i] = histogram.Value(usage.CPUCores)
 		case metric == workload.StoredMiB:
-			record.LimitValues[i] = histogram.Value(
-				max(0, m.readings[to].storedBytes-m.readings[from].storedBytes),
-			) / bytesPerMiB
+			storedBytes := max(0, m.readings[to].storedBytes-m.readings[from].storedBytes)
+			record.LimitValues[i] = histogram.Value(storedBytes) / bytesPerMiB
 		case metric == workload.MemoryMiB:
 			if peakBytes, isSampled := m.peakBytes[i]; isSampled {
 				record.LimitValues[i] = histogram.Value(peakBytes) / bytesPerMiB

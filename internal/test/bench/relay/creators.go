@@ -74,7 +74,8 @@ func (c *creator) run(
 	deliver func(publication),
 ) error {
 	random := rand.New(rand.NewPCG(uint64(c.index), 0))
-	for next := time.Now().Add(time.Duration(random.Int64N(int64(interval)))); ctxtime.Sleep(ctx, time.Until(next)); next = next.Add(interval) {
+	start := time.Now().Add(time.Duration(random.Int64N(int64(interval))))
+	for next := start; ctxtime.Sleep(ctx, time.Until(next)); next = next.Add(interval) {
 		c.owedBlocks += c.share * getTotalRate(next) * interval.Seconds()
 		blockCount := int(c.owedBlocks)
 		c.owedBlocks -= float64(blockCount)

@@ -103,7 +103,11 @@ func (b *bench) measure(ctx context.Context, exposures *exposures) (*Report, err
 	if err := errors.Join(b.measureCosts(ctx, report), load.Wait(), ctx.Err()); err != nil {
 		return nil, err
 	}
-	for deadline := time.Now().Add(completionTimeout); ctxtime.Sleep(ctx, 100*time.Millisecond) && exposures.check() != nil && time.Now().Before(deadline); {
+	deadline := time.Now().Add(completionTimeout)
+	for ctxtime.Sleep(ctx, 100*time.Millisecond) {
+		if exposures.check() == nil || !time.Now().Before(deadline) {
+			break
+		}
 	}
 	if failure := b.peers.failure.Load(); failure != nil {
 		return nil, fmt.Errorf("store of the simulated peers: %w", *failure)
@@ -160,12 +164,8 @@ func (b *bench) saveProfile(ctx context.Context, nodeIndex int) error {
 
 // observe follows a node's frontier. If the stream fails, the final check does.
 func (b *bench) observe(ctx context.Context, nodeIndex int, exposures *exposures) {
-	stream, err := b.client.Node(
-		nodeIndex,
-	).WatchFrontier(
-		ctx,
-		&lacev1.WatchFrontierRequest{Interval: durationpb.New(frontierInterval), Packed: true},
-	)
+	request := &lacev1.WatchFrontierRequest{Interval: durationpb.New(frontierInterval), Packed: true}
+	stream, err := b.client.Node(nodeIndex).WatchFrontier(ctx, request)
 	for err == nil {
 		var response *lacev1.WatchFrontierResponse
 		if response, err = stream.Receive(); err == nil {

@@ -149,7 +149,8 @@ func (b *bench) startNodes() error {
 
 func (b *bench) configureNode(settings *config.Config, nodeIndex int) {
 	settings.Mesh.Degree, settings.Monitoring.PprofListen = 0, b.pprofAddresses[nodeIndex]
-	settings.Mesh.FlushInterval.Duration, settings.Signing.PublishInterval.Duration = b.options.FlushInterval, b.options.PublishInterval
+	settings.Mesh.FlushInterval.Duration = b.options.FlushInterval
+	settings.Signing.PublishInterval.Duration = b.options.PublishInterval
 	for peerIndex := range peerCount {
 		member := b.network.Organizations[realIndex+1+peerIndex].ID.String()
 		settings.Mesh.Peers = append(

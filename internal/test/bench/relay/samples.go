@@ -34,9 +34,8 @@ func (b *bench) collectSamples(ctx context.Context, exposures *exposures) (sampl
 		now, cpuTimes := time.Now(), b.getCPUTimes()
 		sample := Sample{Seconds: now.Sub(start).Seconds(), LagSeconds: exposures.getLag(now).Seconds()}
 		for nodeIndex, started := range b.processes {
-			sample.CPUCores[nodeIndex] = (cpuTimes[nodeIndex] - previousTimes[nodeIndex]).Seconds() / now.Sub(
-				previousAt,
-			).Seconds()
+			cpuTime := cpuTimes[nodeIndex] - previousTimes[nodeIndex]
+			sample.CPUCores[nodeIndex] = cpuTime.Seconds() / now.Sub(previousAt).Seconds()
 			sample.MemoryMiB[nodeIndex] = started.GetAnonymousBytes() >> 20
 			// A count that cannot be read stays 0.
 			files, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", started.GetID()))

@@ -19,10 +19,8 @@ type usage struct {
 
 func getUsage() usage {
 	var raw unix.Rusage
-	_ = unix.Getrusage(
-		unix.RUSAGE_SELF,
-		&raw,
-	) // fails only for invalid arguments
+	// It fails only for invalid arguments.
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &raw)
 	cpuTime := time.Duration(raw.Utime.Nano() + raw.Stime.Nano())
 	//nolint:unconvert // The fields have 32 bits on some platforms.
 	return usage{cpuTime, 512 * int64(raw.Inblock), 1024 * int64(raw.Maxrss)}

@@ -9,12 +9,15 @@ import (
 	"github.com/salvora/blocklace/internal/test/proxy"
 )
 
-const linkWorkloadText = `{"name": "test", "seed": 1, "duration_s": 900, "organization_count": 3, "streams": [], "limits": [],
- "network": {"topology": "ring", "degree": 2, "sites": ["0-1", "2"], "rtt_ms": [[10, 80], [80, 0]], "internal_rtt_ms": 0},
+const linkWorkloadText = `{"name": "test", "seed": 1, "duration_s": 900, "organization_count": 3,
+ "streams": [], "limits": [],
+ "network": {"topology": "ring", "degree": 2, "sites": ["0-1", "2"], "rtt_ms": [[10, 80], [80, 0]],
+  "internal_rtt_ms": 0},
  "faults": [
   {"at_s": 0, "duration_s": 100, "action": "partition", "organizations": "0", "others": "1"},
   {"at_s": 200, "duration_s": 100, "action": "partition", "organizations": "1", "nodes": "leader"},
-  {"at_s": 400, "duration_s": 100, "action": "degrade", "organizations": "0-1", "nodes": [0], "delay_ms": 100, "mbit_s": 8}]}`
+  {"at_s": 400, "duration_s": 100, "action": "degrade", "organizations": "0-1", "nodes": [0],
+   "delay_ms": 100, "mbit_s": 8}]}`
 
 func TestLinkConditionsFollowFaults(t *testing.T) {
 	w, err := workload.Parse([]byte(linkWorkloadText))
@@ -48,7 +51,8 @@ func TestLinkConditionsFollowFaults(t *testing.T) {
 		model.trial.Clock.SetStart(time.Now().Add(-time.Duration(test.second) * time.Second))
 		getConditions, _ := model.describeDirection(test.from, test.to)
 		conditions := getConditions()
-		if actual := (state{int(conditions.Delay.Milliseconds()), len(conditions.Limiters), conditions.IsPartitioned}); actual != test.expected {
+		actual := state{int(conditions.Delay.Milliseconds()), len(conditions.Limiters), conditions.IsPartitioned}
+		if actual != test.expected {
 			t.Errorf(
 				"at %d s the link from %v to %v is %+v, expected %+v",
 				test.second,

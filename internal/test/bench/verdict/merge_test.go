@@ -123,11 +123,16 @@ func TestLimitValues(t *testing.T) {
 		expected histogram.Value
 		verdict  string
 	}{
-		"slowest node counts":     {limit: visibility, getDelay: getConstantDelay, expected: 80, verdict: Passed},
-		"clock skew is corrected": {limit: visibility, skew: 300 * time.Millisecond, getDelay: getConstantDelay, expected: 80, verdict: Passed},
-		"unexposed block":         {limit: visibility, getDelay: delayBlock(100, -1), expected: histogram.Infinite, verdict: Failed},
+		"slowest node counts": {limit: visibility, getDelay: getConstantDelay, expected: 80, verdict: Passed},
+		"clock skew is corrected": {
+			limit: visibility, skew: 300 * time.Millisecond, getDelay: getConstantDelay, expected: 80, verdict: Passed,
+		},
+		"unexposed block": {
+			limit: visibility, getDelay: delayBlock(100, -1), expected: histogram.Infinite, verdict: Failed,
+		},
 		"block outside the window": {
-			limit: `{"metric":"visibility_ms","at_most":100,"to_s":9}`, getDelay: delayBlock(95, time.Second), expected: 80, verdict: Passed,
+			limit: `{"metric":"visibility_ms","at_most":100,"to_s":9}`, getDelay: delayBlock(95, time.Second), expected: 80,
+			verdict: Passed,
 		},
 		"unacknowledged append": {
 			limit: visibility, getDelay: getConstantDelay, expected: histogram.Infinite, verdict: Failed,
@@ -144,7 +149,8 @@ func TestLimitValues(t *testing.T) {
 			modify: func(appender *result.Client, _ *result.Node) { appender.ChainRecordCount++ },
 		},
 		"catch-up waits for acknowledged blocks": {
-			limit: `{"metric":"catch_up_s","at_most":3,"from_s":6}`, getDelay: delayBlock(50, 3*time.Second), expected: 2, verdict: Passed,
+			limit: `{"metric":"catch_up_s","at_most":3,"from_s":6}`, getDelay: delayBlock(50, 3*time.Second), expected: 2,
+			verdict: Passed,
 		},
 		"catch-up waits for lost blocks": {
 			limit: `{"metric":"catch_up_s","at_most":3,"from_s":6}`, getDelay: getConstantDelay, expected: 4, verdict: Failed,
@@ -176,7 +182,9 @@ func TestLimitValues(t *testing.T) {
 func TestVisibilityScopes(t *testing.T) {
 	// Organization 0 exposes a block at once. The nodes of organization 1 take 80, 200 and 900 ms, and a fault
 	// excludes the first of them.
-	for scope, expected := range map[string]histogram.Value{"last_node": 900, "last_organization": 80, "median_node": 200} {
+	for scope, expected := range map[string]histogram.Value{
+		"last_node": 900, "last_organization": 80, "median_node": 200,
+	} {
 		limit := fmt.Sprintf(`{"metric":"visibility_ms","at_most":1000,"scope":%q}`, scope)
 		machines := buildRecords(limit, 1, 0, getConstantDelay)
 		machines[1].Nodes[0].Exclusions = []result.Interval{{To: time.Hour}}

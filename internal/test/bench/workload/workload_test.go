@@ -12,7 +12,8 @@ import (
 
 const exampleText = `{"name": "example", "seed": 1, "duration_s": 100, "organization_count": 4,
  "network": {"topology": "ring", "degree": 2, "sites": ["0-3"], "rtt_ms": [[10]], "internal_rtt_ms": 0},
- "streams": [{"operation": "append", "organizations": "3,0", "zipf": 1, "rate": [[0, 0], [100, 600]], "payload_bytes": [[1, 100, 200]]}],
+ "streams": [{"operation": "append", "organizations": "3,0", "zipf": 1, "rate": [[0, 0], [100, 600]],
+  "payload_bytes": [[1, 100, 200]]}],
  "faults": [{"at_s": 10, "duration_s": 5, "action": "kill", "organizations": "1", "nodes": [2]}],
  "limits": [{"metric": "visibility_ms", "at_most": 10000}]}`
 

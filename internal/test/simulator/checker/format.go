@@ -88,11 +88,8 @@ func (c *Checker) verifySignature(check block.SignatureCheck) error {
 	if c.validSignatures[check] {
 		return nil
 	}
-	if !ed25519.Verify(
-		check.Key[:],
-		slices.Concat([]byte(signatureDomain), c.networkID[:], encodeID(check.ID)),
-		check.Signature[:],
-	) {
+	message := slices.Concat([]byte(signatureDomain), c.networkID[:], encodeID(check.ID))
+	if !ed25519.Verify(check.Key[:], message, check.Signature[:]) {
 		return fmt.Errorf("key %v did not sign %v", check.Key, check.ID)
 	}
 	c.validSignatures[check] = true
