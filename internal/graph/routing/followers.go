@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"math"
 	"time"
 
 	"github.com/salvora/blocklace/internal/link/network"
@@ -13,17 +14,22 @@ const (
 	maxFollowerLag = 700 * time.Millisecond
 	// congestedFollowerLag is that lead on congested links, in the recent traffic. A busy node adds its own delay.
 	congestedFollowerLag = 250 * time.Millisecond
-	// maxFollowerWait bounds the wait for siblings that hang, or that have a backlog of their own.
-	maxFollowerWait = 2500 * time.Millisecond
+	// The node stops waiting for siblings that hang, or that have a long backlog of their own: those that do not close
+	// 1/closingDivisor of the gap within maxFollowerWait. It tries again after followerRetryDelay.
+	maxFollowerWait    = 2500 * time.Millisecond
+	closingDivisor     = 8
+	followerRetryDelay = 10 * time.Second
 )
 
 // followers tracks whether a sibling keeps up with this node. An append with a reference waits until two nodes hold
 // the target, so a node that ran ahead of both siblings would expose blocks that its clients cannot use.
 type followers struct {
 	// totals are the recent sums of the committed sequences, oldest first. The first is at least maxFollowerLag old.
-	totals     []timedTotal
-	followedAt time.Time
-	isWaiting  bool
+	totals []timedTotal
+	// checkedDeficit is what the nearer sibling lacked at checkedAt, when it last followed or was closing the gap.
+	checkedDeficit uint64
+	checkedAt      time.Time
+	isWaiting      bool
 }
 
 type timedTotal struct {
@@ -55,14 +61,25 @@ func (t *Table) UpdateFollowers(now time.Time) {
 		rate := max(t.load.blocksPerSecond, float64(recentCount)/maxFollowerLag.Seconds())
 		recentCount = min(recentCount, uint64(rate*lag.Seconds()))
 	}
-	behindCount := 0
+	behindCount, lowestDeficit := 0, uint64(math.MaxUint64)
 	for _, neighbor := range t.neighbors {
-		if neighbor.isSibling && neighbor.hasAnnounced && neighbor.Deficit() > recentCount+minBacklogBlocks {
+		if !neighbor.isSibling || !neighbor.hasAnnounced {
+			continue
+		}
+		deficit := neighbor.Deficit()
+		lowestDeficit = min(lowestDeficit, deficit)
+		if deficit > recentCount+minBacklogBlocks {
 			behindCount++
 		}
 	}
-	if behindCount < siblingCount {
-		state.followedAt = now
+	elapsed := now.Sub(state.checkedAt).Abs()
+	isClosing := lowestDeficit <= state.checkedDeficit-state.checkedDeficit/closingDivisor
+	if behindCount < siblingCount || isClosing || elapsed >= followerRetryDelay {
+		state.checkedAt, state.checkedDeficit, elapsed = now, lowestDeficit, 0
 	}
-	state.isWaiting = behindCount == siblingCount && now.Sub(state.followedAt).Abs() < maxFollowerWait
+	// Packs that were committed just before the wait began are part of the gap to be closed.
+	if elapsed < maxFollowerWait {
+		state.checkedDeficit = max(state.checkedDeficit, lowestDeficit)
+	}
+	state.isWaiting = behindCount == siblingCount && elapsed < maxFollowerWait
 }
