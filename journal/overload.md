@@ -33,9 +33,10 @@ Whole workloads on a quiet 32-core VM, at the end of that series:
 
 | Workload | Result |
 |---|---|
-| `busy-member` | Passes: catch-up 3.9 s after the partition and 1.8 s after the burst, at most 1.13 copies per node |
-| `slow-member` | 3.1 s and failing before the last change. With it, no failovers while a queue forms, and the leadership kept in place: 0.6, 1.1 and 1.3 s. On eight overloaded cores it still failed, with 6.6 s |
-| `lagging-leader` | Passes: visibility at most 0.14 s |
+| `busy-member` | Passed two runs of two: catch-up 3.9 and 4.5 s after the partition, 1.8 and 0.5 s after the burst; at most 1.13 copies per node |
+| `slow-member` | 3.1 s and failing before the last change. With it, no failovers while a queue forms, and the leadership kept in place: 0.6 to 1.3 s in six runs. On eight overloaded cores it still failed, with 6.6 s |
+| `lagging-leader` | Passed four runs of four: visibility at most 0.24 s |
+| `returning-creator` | Passes: 5.0 s, and 39 s at 50 Mbit/s; at most 1.03 copies per node |
 | `relay`, 20 s from a cold start | 600,000 blocks/s at 0.6 core, exposure p99 171 ms. At 900,000 the lag grows by about 0.25 s per second. A burst of 1.5 million for 4 s is absorbed within 4 s more |
 
 ## Wrong guesses
@@ -46,6 +47,9 @@ Whole workloads on a quiet 32-core VM, at the end of that series:
 - **A queue is the link's.** On small VMs, saturated nodes read late and took that for congestion. The short lead that
   they then kept over their siblings made them wait, and waiting renewed the state: one organization stayed 12 to 28 s
   behind for a minute, with idle cores. A saturated node now ignores its links' delays, and only a queue renews the state.
+- **A fixed timeout can end the wait for siblings.** With 0.35 core per node it expired once, and the node then ran two
+  million blocks ahead: acknowledgements took 20 s. Waiting for as long as a sibling closes the gap gave 5.7 s, in a run
+  whose simulated members were short of CPU time too.
 - **A lead can be bounded in time alone.** A whole window of packs commits in an instant, so it is all "recent", and
   then takes seconds to cross the slow link to the sibling.
 - **Any sibling that is ahead is a good source.** The next node of the chain leads by a few own blocks. A fetch from it
