@@ -221,4 +221,41 @@ of a shared machine, at a load average of 3 to 21. Neither recorded a host stall
 | 1601 | 4 | 60 | 70,000 | all | 44 | 140,429 | 9,544 | 0.49 s | 1.07 s | 0 |
 | 1602 | 5 | 40 | 70,000 | all | 44 | 126,168 | 9,950 | 0.82 s | 0.87 s | 0 |
 
-Not done: no independent run has a dishonest member, so P4 rests on the simulator, the workloads and the one-off script above.
+## Damaged files, second processes, restores, forks and decisions
+
+The check reached none of these, and authors of product code had meanwhile edited it. It was extended from the documents and
+the `.proto` files, again without reading the implementation.
+
+| Edit by others | Judgment |
+|---|---|
+| `c194251`: a shared proxy and parser | No weaker. A cut still holds data back, which `freshness` now depends on |
+| `e22b10b`: more kinds of damage | Stronger, but only in `own/` and `graph/`, and only by chance for a given file |
+| `48a275e`: a member may hold terms that it answered | Too wide: an attempted verdict was enough. Now only the record that keeps the terms excuses them |
+| `48a275e`: only a bundle with the terms has verdicts | Follows the manual. The converse is now checked too |
+| `d5bbb4f`: a repeated verdict is not compared after an erasure | **Looser than the manual.** Restored, and the product was fixed |
+
+Two weaknesses came from no edit. A lagging node now answers `unavailable`, which exempted it from `visibility`; it now counts
+with the heads that it last returned. And the embedded gRPC descriptors were stale, so new fields were dropped unseen.
+
+| Question | Choice | Why |
+|---|---|---|
+| When is a negative answer wrong? | If each neighbor was down, cut off or already ahead for 3 s | A client cannot see reports. This never accuses a legal answer, but one lagging neighbor excuses all |
+| How to fork without the protocol? | Run the real nodes from one snapshot once per organization, each time linked to that one alone | No second implementation, and each organization builds on its own branch. It cannot exceed a quota, so floods stay with `lacebench` |
+| How to keep the checks strict across a restore? | Pause the clients until one peer has the whole chain | Then only content is lost, in a known interval of sequences. Lost blocks would void `no-fork` |
+| What is a decision's true state? | The table of `format.md`, applied to the tags in the headers | It does not depend on receipts, which a refused retry lacks |
+
+| Violation | Seed | Product |
+|---|---|---|
+| A repeated verdict with another record got `failed_precondition` after an erasure | 2 | `736251f` |
+| A cut-off node began a new `WatchFrontier` with its stale frontier, and failed only 1 s later | 3, 4 | `736251f` |
+| `WatchDecisions` reported an erasure twice after two overlapping `Erase` calls | 3, 4 | `736251f` |
+| Two swapped segments of 33 MB were not repaired in 5 minutes. A log in the place of a journal delayed a start by 3 minutes or more | 2103; 2105, 2106 | `736251f`; `30e2dfe` |
+| `WatchDecisions` reported a verdict on a decision that a late approval had just closed | 2105 | `30e2dfe` |
+| On SIGTERM, `StreamAppend` ended with status OK and an unanswered batch | 2109 | `910d3c1` |
+
+None lost a record. The false alarms were all in new checks: an interval's export opens the proposals that it answers; a verdict's
+terms hold a copy of the proposal's, so erased terms can return to their author inside another member's disclosure; a replaced machine
+is reported by its siblings, not by its own alarm; a watch is silent for its `interval`; and `lace check` rightly lists erasures that a
+stopped node had not yet overwritten.
+
+`lace check` took 39 s of CPU for 55,000 blocks, half of them with 64 references, on a machine at a load average of 200.

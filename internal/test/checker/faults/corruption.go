@@ -201,7 +201,8 @@ func (s *scenario) runOfflineCheck() error {
 	checkErr := s.devnet.runCommand(s.ctx, "check", "--config", s.devnet.getProcess(s.nodes[0]).Config)
 	s.recordStep(s.nodes[0], fmt.Sprintf("lace check found a problem: %t", checkErr != nil))
 	// The converse does not hold: a truncated log can equal an earlier, valid one.
-	if checkErr != nil && s.devnet.getProcess(s.nodes[0]).contentsAtDamage == nil {
+	if checkErr != nil && !reportsOnlyPendingErasures(checkErr.Error()) &&
+		s.devnet.getProcess(s.nodes[0]).contentsAtDamage == nil {
 		s.recordFailure(s.nodes[0], "the files of %s are intact, but: %v", s.nodes[0], checkErr)
 	}
 	after, afterErr := computeDigests()
@@ -209,4 +210,11 @@ func (s *scenario) runOfflineCheck() error {
 		s.recordFailure(s.nodes[0], "lace check changed the data directory of %s", s.nodes[0])
 	}
 	return errors.Join(beforeErr, afterErr)
+}
+
+// reportsOnlyPendingErasures reports whether the only problems in the output of "lace check" are erasures that the
+// node had not yet overwritten when it stopped, which an intact directory can have.
+func reportsOnlyPendingErasures(output string) bool {
+	pendingCount := strings.Count(output, "is not overwritten yet")
+	return pendingCount > 0 && pendingCount == strings.Count(output, "\nproblem ")
 }
