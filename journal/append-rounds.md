@@ -74,3 +74,5 @@ On four cores the profile is flat: receipts 9%, the three sequencer loops 14%, t
   of the whole organization had doubled its timeout three times. Five seconds of prompt answers now reset it, and the slowest append took 1.0 s.
 - That publication stalls for a second after a transfer of leadership. Own blocks were exposed without a gap around three transfers, and the gaps came with full gates. Probably a range with 50 references, each on
   two nodes but not the same two, waits for the slowest node.
+- That these rules made `erasure.json` fail its latency limits, with erasures at a p99 of 0.5 and 40 s in two runs on the saturated VM. The first release, run beside this version on a 25 s
+  excerpt, was as slow: 8.7 s against 6.7 s on the disk, and 256 against 279 ms on tmpfs. Scattered overwrites share the appends' fsync, so a disk that runs out of operations delays both.
