@@ -22,7 +22,7 @@ Calculated for 3,750 ranges/s with 3.5 pointers each, 50 fsyncs/s and 2.5 MB/s, 
 ## Result
 
 Three real nodes beside simulated members, `peak-300.json` without faults, three alternating runs on a machine with a load average
-above 60. Milliseconds of CPU per second and node. This machine takes no faults in its host, so it cannot show the gain of eviction.
+above 60. Milliseconds of CPU per second and node. The test machine takes no faults in its host, so it cannot show the gain of eviction.
 
 | | Before | After |
 |---|---|---|
