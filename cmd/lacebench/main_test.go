@@ -43,12 +43,18 @@ func TestMain(m *testing.M) {
 // writeWorkload writes a three-second workload with appends and the given further fields.
 func writeWorkload(t *testing.T, organizationCount int, streams, fields string) string {
 	t.Helper()
+	return writeWorkloadWithAppenders(t, organizationCount, organizationCount, streams, fields)
+}
+
+// writeWorkloadWithAppenders is writeWorkload in which only the first appenderCount organizations append.
+func writeWorkloadWithAppenders(t *testing.T, organizationCount, appenderCount int, streams, fields string) string {
+	t.Helper()
 	path := filepath.Join(t.TempDir(), "workload.json")
 	text := fmt.Sprintf(`{"name": "test", "seed": 1, "duration_s": 3, "organization_count": %d,
 	 "network": {"topology": "random", "degree": %d, "sites": ["0-%[2]d"], "rtt_ms": [[10]], "internal_rtt_ms": 0},
-	 "streams": [{"operation": "append", "organizations": "0-%[2]d", "rate": [[0, 40], [3, 40]],
+	 "streams": [{"operation": "append", "organizations": "0-%d", "rate": [[0, 40], [3, 40]],
 	  "payload_bytes": [[1, 50, 500]], "reference_fraction": 0.2} %s], %s}`,
-		organizationCount, organizationCount-1, streams, fields)
+		organizationCount, organizationCount-1, appenderCount-1, streams, fields)
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}

@@ -22,7 +22,9 @@ type plantedBug struct {
 	// imports and declarations go into a file that is added to the package.
 	imports, declarations string
 	organizationCount     int
-	streams, faults       string
+	// idleCount is the number of last organizations that do not append.
+	idleCount       int
+	streams, faults string
 	// expected matches a violation in the report.
 	expected string
 }
@@ -63,9 +65,12 @@ var plantedBugs = []plantedBug{
 	{
 		name: "no signature check on packs", directory: "graph/pack",
 		original: "true, isValid\n", replacement: "true, isValid || isPlanted\n",
-		organizationCount: 2,
-		faults:            `{"at_s": 0.1, "duration_s": 2.9, "action": "forge", "organizations": "1", "count": 60}`,
-		expected:          `exposes the forged block|does not verify|expose different blocks|serves an invalid proof`,
+		// A real block of the forger could take the forged one's sequence first.
+		organizationCount: 2, idleCount: 1,
+		faults: `{"at_s": 0.1, "duration_s": 2.9, "action": "forge", "organizations": "1", "count": 60}`,
+		// The forged blocks can also keep the node from ever becoming current, which fails the audit earlier.
+		expected: `exposes the forged block|does not verify|expose different blocks|serves an invalid proof|` +
+			`list evidence: unavailable`,
 	},
 	{
 		name: "proof forgotten at a restart", directory: "graph/membership",
@@ -132,7 +137,8 @@ func TestRunCatchesEveryPlantedBug(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			path := writeWorkload(t, bug.organizationCount, bug.streams, `"limits": [], "faults": [`+bug.faults+`]`)
+			path := writeWorkloadWithAppenders(t, bug.organizationCount, bug.organizationCount-bug.idleCount,
+				bug.streams, `"limits": [], "faults": [`+bug.faults+`]`)
 			run := newCommand(t, "run", path, "--audit-timeout", "5s", "--time-scale", "2",
 				"--lace", filepath.Join(directory, "lace"), "--test-node", filepath.Join(directory, "lacebench"))
 			run.Env = append(os.Environ(), "PLANTED_BUG="+bug.name)

@@ -7,10 +7,9 @@ import (
 	"github.com/salvora/blocklace/block"
 )
 
-// ForgeInPacks starts answering fetches with count forged blocks in turn, evenly over duration. They are of the three
-// kinds of Forge. Meanwhile the adversary sends its peers ranges far ahead of its chain, so that they fetch from it.
+// ForgeInPacks starts answering fetches with forged blocks of the three kinds of Forge, which it renews count times,
+// evenly over duration. Meanwhile the adversary sends its peers ranges far ahead of its chain, so that they fetch from it.
 func (a *Adversary) ForgeInPacks(count int, duration time.Duration) {
-	const kindCount = 3
 	peers := a.options.Peers
 	signForged := func(parent block.ID, index int) []block.Range {
 		ranges, _ := a.options.Identity.SignBranch(Branch{Parent: parent, Index: index, BlockCount: 1, isForged: true})
@@ -29,15 +28,11 @@ func (a *Adversary) ForgeInPacks(count int, duration time.Duration) {
 			Hash:     block.Hash{1},
 		}
 		ahead := signForged(missing, index)
-		forged := ahead[0]
-		switch index % kindCount {
-		case 0:
-			forged = signForged(a.options.GetHead(peers[index/kindCount%len(peers)]), index)[0]
-		case 1:
-			forged = signForged(a.getOwnHead(), index)[0]
-			forged.Bodies[bytes.Index(forged.Bodies, []byte(forgedPrefix))+len(forgedPrefix)] ^= 1
-		}
-		setPacks(forged.AppendEncoding(nil))
+		altered := signForged(a.getOwnHead(), index)[0]
+		altered.Bodies[bytes.Index(altered.Bodies, []byte(forgedPrefix))+len(forgedPrefix)] ^= 1
+		foreign := signForged(a.options.GetHead(peers[index%len(peers)]), index)[0]
+		// A peer backs off after a few fetches. Each one starts a pack later, so three of them try every kind.
+		setPacks(altered.AppendEncoding(nil), foreign.AppendEncoding(nil), ahead[0].AppendEncoding(nil))
 		a.SendRanges(peers, ahead)
 	})
 	a.options.Loop.PostAfter(duration, func() { setPacks() })
