@@ -73,6 +73,11 @@ over 8 GiB of its blocks. Three smaller changes came with it, and the four were 
   deferred dependency waited 900 ms per hop. Both now cause a fetch at once, for the waiting creator only.
 - One creator's overdue gap no longer suspends the subscriptions of all.
 
+Four runs then had a p99 of 330, 215, 216 and 195 ms. Their slowest acknowledgements took 166, 348, 266 and 5,958 ms,
+so **the fourth failed** that limit of 2,000 ms. The cause is unknown. A reference waits until two nodes hold its target,
+and a fetch from a sibling that brings nothing backs off for up to 3.2 s, which might leave an importer's block on one
+node. Eight simulated imports never did so for more than 300 ms.
+
 ## Limits
 
 A node that takes an importer's forks from a sibling does not charge the importer, and so accepts references to it.

@@ -21,9 +21,6 @@ const (
 // IsTicking reports whether the neighbor has announced a further frame.
 func (n *Neighbor) IsTicking() bool { return !n.frameDeadline.IsZero() }
 
-// IsSilent reports whether an announced frame is overdue.
-func (n *Neighbor) IsSilent() bool { return n.isSilent }
-
 func (n *Neighbor) handleTick(tick *wire.Tick, now time.Time) {
 	halfLives := now.Sub(n.tickedAt).Abs().Seconds() / latenessHalfLife.Seconds()
 	decayed := time.Duration(float64(n.lateness) * math.Exp2(-halfLives))
