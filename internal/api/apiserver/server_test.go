@@ -93,12 +93,13 @@ func TestBatchResultsKeepRequestOrderAroundRefusals(t *testing.T) {
 	for _, result := range response.GetResults() {
 		outcomes = append(outcomes, result.GetError().GetCode()+result.GetReceipt().GetId())
 	}
-	if expected := []string{
+	expected := []string{
 		"invalid_argument",
 		block.ID{Sequence: 1}.String(),
 		"invalid_argument",
 		block.ID{Sequence: 2}.String(),
-	}; !slices.Equal(outcomes, expected) {
+	}
+	if !slices.Equal(outcomes, expected) {
 		t.Errorf("results = %q, expected %q", outcomes, expected)
 	}
 }

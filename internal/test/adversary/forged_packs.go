@@ -8,7 +8,8 @@ import (
 )
 
 // ForgeInPacks starts answering fetches with forged blocks of the three kinds of Forge, which it renews count times,
-// evenly over duration. Meanwhile the adversary sends its peers ranges far ahead of its chain, so that they fetch from it.
+// evenly over duration. Meanwhile the adversary sends its peers ranges far ahead of its chain,
+// so that they fetch from it.
 func (a *Adversary) ForgeInPacks(count int, duration time.Duration) {
 	peers := a.options.Peers
 	signForged := func(parent block.ID, index int) []block.Range {
