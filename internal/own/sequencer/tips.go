@@ -16,7 +16,7 @@ const (
 	tipQueryDelay = 40 * time.Millisecond
 )
 
-// tipSelector makes the leader's blocks point to other members' latest blocks.
+// tipSelector makes the leader's blocks point to recent blocks of other members.
 type tipSelector struct {
 	*environment
 	publisher *publisher
