@@ -252,6 +252,7 @@ with the heads that it last returned. And the embedded gRPC descriptors were sta
 | Two swapped segments of 33 MB were not repaired in 5 minutes. A log in the place of a journal delayed a start by 3 minutes or more | 2103; 2105, 2106 | `736251f`; `30e2dfe` |
 | `WatchDecisions` reported a verdict on a decision that a late approval had just closed | 2105 | `30e2dfe` |
 | On SIGTERM, `StreamAppend` ended with status OK and an unanswered batch | 2109 | `910d3c1` |
+| A stale node gave negative answers on the report of a sibling that was still recovering from a rollback or a wipe | 2122; 2124 | `8dc9829`; `45b11f3` |
 
 None lost a record. The false alarms were all in new checks: an interval's export opens the proposals that it answers; a verdict's
 terms hold a copy of the proposal's, so erased terms can return to their author inside another member's disclosure; a replaced machine
@@ -259,3 +260,21 @@ is reported by its siblings, not by its own alarm; a watch is silent for its `in
 stopped node had not yet overwritten.
 
 `lace check` took 39 s of CPU for 55,000 blocks, half of them with 64 references, on a machine at a load average of 200.
+
+### Runs
+
+Each seed ran once, up to three at a time on 24 shared cores, at a load average of 20 to 220. No violation coincided with a host stall.
+"All" omits `corrupt-sealed`, and `partition-with-wiped-sibling`, which was written to reproduce seed 2122.
+
+| Product | Seed | Honest organizations | Rate | Fault kinds | Faults | Records | Longest visibility delay | Longest gap between appends | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| `eea1f38` | 2107 | 3 | 20 | forks, restore, second processes, kills | 25 | 23,860 | 2.47 s | 0.93 s | passed |
+| `910d3c1` | 2108 | 4 | 30 | all | 51 | 82,834 | 2.71 s | 1.20 s | 2 false alarms of `lace check` |
+| `598a33e` | 2110 | 3 | 60 | forks, restore, second processes, damage | 15 | 36,833 | 2.76 s | | passed |
+| `598a33e` | 2111 | 2 | 10 | `corrupt-sealed` | 1 | 27,039 | 1.18 s | | passed |
+| `e7a2e83` | 2112 | 4 | 40 | all | 51 | 113,992 | 2.22 s | 0.97 s | passed |
+| `e7a2e83` | 2113 | 3 | 40 | damage, clone, dead sibling | 24 | 42,032 | 2.54 s | 0.17 s | passed |
+| `8dc9829` | 2121 | 4 | 60 | all | 51 | 151,187 | 2.22 s | 1.20 s | passed |
+| `8dc9829` | 2122 | 3 | 100 | all but `equivocate` | 49 | 153,365 | 2.74 s | 1.25 s | **failed**: 20 `freshness` |
+| `8dc9829` | 2123 | 5 | 20 | all | 51 | 76,557 | 2.24 s | 1.08 s | passed |
+| `45b11f3` | 2124 | 2 | 20 | `partition-with-wiped-sibling` | 1 | 814 | 0.07 s | | **failed**: 323 `freshness` |

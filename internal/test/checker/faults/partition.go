@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/salvora/blocklace/internal/test/checker/load"
 	"github.com/salvora/blocklace/internal/test/checker/trace"
 )
 
@@ -90,6 +91,20 @@ func (s *scenario) partitionAndRollBack() {
 	s.restart(1, syscall.SIGKILL, restore)
 	heal()
 	s.sleep(6 * time.Second)
+}
+
+// partitionWithWipedSibling cuts nodes[1] off until it is stale, and then links it to a wiped sibling alone,
+// whose empty frontier must not make it current.
+func (s *scenario) partitionWithWipedSibling() {
+	heal := s.cut(addReverseLinks(s.listAllOutgoing(s.nodes[1:2])))
+	load.Sleep(s.ctx, 6*time.Second)
+	outside := slices.DeleteFunc(s.listAllOutgoing(s.nodes[:2]), func(link trace.Link) bool {
+		return slices.Contains(s.nodes[:2], link.To)
+	})
+	defer s.cut(addReverseLinks(outside))()
+	s.restart(1, syscall.SIGKILL, s.wipeDisk)
+	heal()
+	load.Sleep(s.ctx, 6*time.Second)
 }
 
 // killInCatchUp cuts the organization off while the others append a backlog. It then returns over slow links,

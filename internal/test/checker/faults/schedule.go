@@ -119,8 +119,9 @@ var scenarios = map[string]func(s *scenario){
 		defer s.cut(s.listOutgoing(s.nodes, true))()
 		s.sleepPastVisibilityBound()
 	},
-	"partition-flapping":     (*scenario).flapLinks,
-	"partition-and-rollback": (*scenario).partitionAndRollBack,
+	"partition-with-wiped-sibling": (*scenario).partitionWithWipedSibling,
+	"partition-flapping":           (*scenario).flapLinks,
+	"partition-and-rollback":       (*scenario).partitionAndRollBack,
 	"partition-kill-all-rollback": func(s *scenario) {
 		defer s.cut(addReverseLinks(s.listOutgoing(s.nodes, false)))()
 		s.restart(3, syscall.SIGKILL, s.takeSnapshot())
