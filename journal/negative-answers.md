@@ -20,3 +20,6 @@ One probe per link is open until the node has exposed the frontier that answers 
 Any sibling's fresh report suffices, but a sibling's older report that is still unreached overrides it: two equally stale nodes must not
 confirm each other. Without siblings, half of the peers count, because one peer can report anything. A report that followed a document
 offer proves only what the previous one did, since the document is still on its way.
+
+The first version accepted a report from a sibling that was itself recovering. The independent check cut a node off for 8 s and let only
+a wiped sibling reach it: 0.1 s later the node gave its old frontier as current. Such a report can now only show that the node is behind.

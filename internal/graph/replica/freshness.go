@@ -99,7 +99,7 @@ func (r *Replica) CheckCurrent() error {
 // sendProbe probes the neighbor if that is due. An idle link to a peer stays idle while the siblings report.
 func (t *freshnessTracker) sendProbe(recipient *connection, isLinkActive bool, now time.Time) {
 	state := &recipient.probe
-	isIncomplete := state.reachedAt.Before(state.sentAt)
+	isIncomplete := state.reachedAt.Before(state.sentAt) && recipient.source.State.IsRecovered
 	if state.isOpen || !isIncomplete && now.Sub(state.sentAt).Abs() < probeInterval {
 		return
 	}
@@ -126,6 +126,10 @@ func (t *freshnessTracker) handleReport(sender *connection, report *wire.Report,
 	state.provenAt = state.sentAt
 	if state.hasSeenDocuments {
 		state.provenAt = state.answeredAt
+	}
+	// A neighbor that is recovering may have lost blocks. Its frontier can show this node to be behind, but not current.
+	if !sender.source.State.IsRecovered {
+		state.provenAt = state.reachedAt
 	}
 	state.answeredAt, state.hasSeenDocuments = state.sentAt, false
 	state.frontier, state.reportedAt = neighbor.CopyFrontier(), now

@@ -69,3 +69,22 @@ func TestIsolatedOrganizationServesItsOwnViewAndSaysSinceWhen(t *testing.T) {
 		t.Errorf("PeersLostAt is %v after the partition, expected 0 to 6 s", delay)
 	}
 }
+
+func TestWipedSiblingDoesNotMakeAStaleNodeCurrent(t *testing.T) {
+	m := newMesh(t, 3, 1)
+	stale, wiped := m.getNode(0, 1), m.getNode(0, 2)
+	m.cutPower(wiped)
+	isInside := func(peer network.Peer) bool { return peer == stale.peer || peer == wiped.peer }
+	m.links.Partition(func(from, to network.Peer) bool { return isInside(from) != isInside(to) })
+	m.runLoad(stalenessLimit, 1, 2)
+	m.expectStale(stale)
+	wiped.disk.Wipe()
+	m.start(wiped)
+	if m.RunUntil(10*time.Second, func() bool { return stale.CheckCurrent() == nil }) {
+		t.Fatal("the node is current by the report of a sibling that is recovering")
+	}
+	m.links.Heal()
+	if !m.RunUntil(5*time.Second, func() bool { return stale.CheckCurrent() == nil }) {
+		t.Fatal(stale.CheckCurrent())
+	}
+}
