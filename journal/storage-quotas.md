@@ -74,9 +74,19 @@ over 8 GiB of its blocks. Three smaller changes came with it, and the four were 
 - One creator's overdue gap no longer suspends the subscriptions of all.
 
 Four runs then had a p99 of 330, 215, 216 and 195 ms. Their slowest acknowledgements took 166, 348, 266 and 5,958 ms,
-so **the fourth failed** that limit of 2,000 ms. The cause is unknown. A reference waits until two nodes hold its target,
-and a fetch from a sibling that brings nothing backs off for up to 3.2 s, which might leave an importer's block on one
-node. Eight simulated imports never did so for more than 300 ms.
+so **the fourth failed** that limit of 2,000 ms. An append waits until two nodes hold the block that it references, so the
+simulator was searched for blocks that stay on one node while the leader accepts references to them.
+
+- Wrong guess: a fetch from a sibling that brings nothing backs off for up to 3.2 s. In six runs with an import and a
+  flood, the delay never exceeded 400 ms.
+- Three more runs of the workload, on an overloaded machine, failed every latency limit and showed nothing.
+- With a flood, an import and a partition, one of 130 seeds kept a flooder's block on the leader alone for 4.5 s. The
+  leader had a few KiB of balance left, and both siblings had none. Their limit follows the leader's advertisement, but
+  rises only after it, so that advertisement opened no gap. They took the block when their accounts resumed.
+
+A raised limit now opens the gaps to the siblings. The longest such wait in 120 seeds is then 980 ms, about the delay
+before a fetch. The 5 s until an account resumes and that delay add up to the failed run's figure, but its
+logs were not kept, so this is the likely cause and not a proven one. The workload has not been run on a quiet machine since.
 
 ## Limits
 

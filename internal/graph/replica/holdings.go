@@ -99,7 +99,7 @@ func (r *Replica) openQuotas() (err error) {
 		View: r.view, Holdings: r.holdings, Logger: r.options.Logger, OnFailure: r.fail,
 		SetLiveLimit: func(member block.MemberID, limit uint64) {
 			creator, _ := r.table.FindCreator(member)
-			r.table.SetLimit(creator, limit)
+			r.table.SetLimit(creator, limit, r.options.Loop.Now())
 		},
 	})
 	return err

@@ -305,3 +305,16 @@ func TestSlowNodeRepairsLaterButWithinABound(t *testing.T) {
 		f.expectSubscriptions("parent", "witness")
 	}
 }
+
+// An exhausted creator's limit follows the siblings' advertisements, so it rises only after them.
+func TestRaisedLimitRepairsTheGapToASibling(t *testing.T) {
+	f := newFixture(t)
+	sibling := f.addNeighbor("sibling", network.Peer{Member: selfID, NodeIndex: 1}, wire.Unreachable)
+	f.SetLimit(creatorIndex, 0, f.now)
+	f.advertise("sibling", 10)
+	f.SetLimit(creatorIndex, 10, f.now)
+	f.advance(stallDelay + sibling.RoundTrip() + 2*gapCheckInterval)
+	if !sibling.IsStalled(f.now) {
+		t.Error("IsStalled is false for a sibling that stays ahead within the limit, expected true")
+	}
+}

@@ -125,13 +125,20 @@ func (t *Table) SetProgress(creator int, committed, received uint64) {
 	t.creators[creator].committed, t.creators[creator].received = committed, received
 }
 
-// SetLimit stops live traffic of a barred creator after a sequence.
-func (t *Table) SetLimit(creator int, limit uint64) {
+// SetLimit stops live traffic of a barred or exhausted creator after a sequence.
+func (t *Table) SetLimit(creator int, limit uint64, now time.Time) {
+	isRaised := limit > t.creators[creator].limit
 	t.creators[creator].limit, t.creators[creator].isRouteOutdated = limit, true
 	if t.creators[creator].committed >= limit {
 		t.endTentative(creator)
 		t.setSecondParent(creator, nil)
 		t.setParent(creator, nil)
+	}
+	// The advertisement that raises an exhausted creator's limit has opened no gap, and may be the sibling's last.
+	for _, neighbor := range t.neighbors {
+		if isRaised && neighbor.isSibling {
+			neighbor.openGap(creator, now)
+		}
 	}
 }
 

@@ -96,3 +96,26 @@ func TestSlowWalkThroughAncestorsDoesNotDelayASiblingsBlocks(t *testing.T) {
 	s.Clock.RunUntil(SyncTimeout, func() bool { return walker.IsExposing(barredBlock) })
 	expectAtMost(t, "time to take the sibling's block", s.Clock.Elapsed()-start, time.Second)
 }
+
+// An append that references the block waits until a second node holds it.
+func TestSiblingsBlockIsTakenWhileItsCreatorIsExhausted(t *testing.T) {
+	t.Parallel()
+	s := startCoalitionScenario(t)
+	flooder, honest := s.Organizations[5], s.Organizations[0]
+	holder, sibling := honest.Nodes[0], honest.Nodes[1]
+	flooder.Attack(func(a *adversary.Adversary) { a.FloodWithTags(200, time.Second) })
+	s.Clock.RunFor(1500 * time.Millisecond)
+	s.Partition(func(from, to *Node) bool { return (from.organization == honest) != (to.organization == honest) })
+	s.Clock.RunFor(200 * time.Millisecond)
+	parent := holder.Core().Store.Durable().Head(flooder.ID)
+	ranges, target := flooder.GetIdentity().SignBranch(adversary.Branch{Parent: parent, BlockCount: 1})
+	holder.PowerOff()
+	holder.loadRanges(ranges)
+	holder.Start()
+	start := s.Clock.Elapsed()
+	s.Clock.RunUntil(SyncTimeout, func() bool { return sibling.IsExposing(target) })
+	expectAtMost(t, "time to take the sibling's block", s.Clock.Elapsed()-start, 1500*time.Millisecond)
+	if !sibling.getUsage(flooder).IsExhausted {
+		t.Errorf("%v has refilled the account of %v, expected it to be exhausted", sibling, flooder)
+	}
+}
