@@ -37,7 +37,7 @@ that run kept only 10 s of blocks and served no packs.
 ## Result
 
 [experiments/load-series](experiments/load-series/run.sh) at commit 0722ad2: 6 s of warm-up and 12 s measured, the organization appending its 1/300 of the load,
-on a disk that other jobs shared. Median (worst). From 600,000 on the lag grows for as long as the run lasts.
+on a disk that other jobs shared ([results](experiments/load-series/results-0722ad2.jsonl)). Median (worst). From 600,000 on the lag grows for as long as the run lasts.
 
 | Blocks/s | Runs | Exposure p50, ms | p99 | Cores, busiest node | MiB | Acknowledgement p99 | Bytes per block |
 |---|---|---|---|---|---|---|---|
