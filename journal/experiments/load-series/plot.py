@@ -10,7 +10,7 @@ COLORS_BY_START = {"cold": "#1d4ed8", "burst": "#b45309"}
 
 with open(sys.argv[1]) as results:
     runs = sorted((json.loads(line) for line in results), key=lambda run: run["rate"])
-max_rate = runs[-1]["rate"]
+max_rate: int = runs[-1]["rate"]
 elements: list[str] = []
 
 
