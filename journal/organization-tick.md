@@ -72,8 +72,21 @@ What the levers are for shows when a relay stalls. Simulated replicas without CP
 
 Failover at 40 ms cost 1% of copies on the VMs for no gain there, so it waits 60 ms.
 
+## On 900 VMs
+
+The release and the new code on the same VMs, `peak-300`, one run each: **no gain**. The p99 was 561 against 549 ms at the last node,
+345 against 366 at the last organization and 228 against 233 at the median node. A node took 0.337 against 0.332 core, and the median
+VM was 63% against 59% busy. The 1,046 ms above belonged to that set of VMs, not to the code. Storage became 0.03 core cheaper
+([store-cpu](store-cpu.md)); where that went was not profiled. Two entries, for 35 s without faults, gave 311 ms at the last
+organization and 245 at the median node, for 1.70 copies and 0.37 core.
+
+With 30 members on one large VM, the shorter publish interval cut the visibility p99 from 285 to 222-278 ms. It also raised a node's CPU
+from 0.14 to 0.21 core and the acknowledgement p99 from 21 to 31-47 ms, with 90 nodes on one disk.
+
 ## Failures and wrong guesses
 
+- **`GOMAXPROCS` on one core.** At 1,700 appends/s on VMs 90% busy, 1, 2 and 4 gave a visibility p99 of 403, 660 and 1,286 ms, and an
+  acknowledgement p99 of 192, 133 and 574 ms. At ordinary load they did not differ. It stays 2.
 - **Per-key multiplication tables** would need about 78 point additions per signature and no square root. One addition of
   `filippo.io/edwards25519` took 325 ns on the core where the present batch took 17 µs per signature, so they would be slower: the
   batch's additions use AVX2, which no library exposes. Not built.

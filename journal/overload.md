@@ -55,6 +55,21 @@ Whole workloads on a quiet 32-core VM, at the end of that series:
 - **Any sibling that is ahead is a good source.** The next node of the chain leads by a few own blocks. A fetch from it
   waited at the end of its log for over a second, while the previous node's packs piled up.
 
+## On 900 VMs
+
+`uneven-300`, with the release on the same VMs; [the manual](../docs/performance.md#the-whole-consortium) has the table. The steady phase
+and the burst improved by 3 to 30 times. **The end of the partition did not**: 28 s against 17, although a rehearsal with four real
+organizations took 3.3 s. Simulated members have no CPU limit, so they hid it.
+
+- The 25 returning organizations brought only about 50,000 blocks, and the median node outside them was level again after 10 s.
+- 272 nodes in 157 organizations became stale, for 5.4 s at the median and 23 s at most. In 33 organizations all three did.
+  A stale node ends `WatchFrontier`, so its true lag is unknown. Appends of up to 17 s show that some lag was real.
+- The slowest node logged no stall, so it kept advancing. Its siblings' links timed out several at a time, and leadership moved 582
+  times in 25 s. The median VM's longest timer delay in the run was 488 ms, against 200 with the release.
+- Unconfirmed guess: live ranges that point to the returning blocks suspend subscriptions almost everywhere at once. Every node then
+  builds and verifies packs beside its relaying, which saturates the core and starves the VM's packet tunnel. The next step is a
+  profile of that period, and a fetch of the missing creators alone while subscriptions continue.
+
 ## What remains
 
 - On 4 Mbit/s the leader's link carries Raft to two followers and the packs to one: about 4,000 of the 5,000 blocks/s.
