@@ -278,3 +278,10 @@ Each seed ran once, up to three at a time on 24 shared cores, at a load average 
 | `8dc9829` | 2122 | 3 | 100 | all but `equivocate` | 49 | 153,365 | 2.74 s | 1.25 s | **failed**: 20 `freshness` |
 | `8dc9829` | 2123 | 5 | 20 | all | 51 | 76,557 | 2.24 s | 1.08 s | passed |
 | `45b11f3` | 2124 | 2 | 20 | `partition-with-wiped-sibling` | 1 | 814 | 0.07 s | | **failed**: 323 `freshness` |
+| `67af035` | 2124 | 2 | 20 | `partition-with-wiped-sibling` | 1 | 789 | 0.09 s | | passed |
+| `67af035` | 2122 | 3 | 100 | as before | 49 | 157,430 | 2.29 s | 1.20 s | passed |
+| `67af035` | 2131 | 4 | 30 | all, and `partition-with-wiped-sibling` | 51 | 81,700 | 2.71 s | 1.19 s | passed |
+| `67af035` | 2132 | 3 | 20 | restarts, rollbacks, restore | 16 | 9,158 | 1.14 s | 0.17 s | passed |
+
+Every violation above was fixed in the product; the last by `67af035`. The visibility delays exceed those of earlier sections partly because
+a node that answers `unavailable` now counts.
