@@ -166,6 +166,11 @@ func (p *proposer) handleProposal(nodeIndex int, message *clusterwire.Proposal) 
 
 // proposeEntry appends the front of the leader's queue to the log as one entry.
 func (p *proposer) proposeEntry() {
+	// A restarted leader's chain is empty until it has applied its log. It would complete
+	// a later block with the credential of block 1, whose key may be retired by then.
+	if p.chain.Head().Sequence == 0 && p.node.AppliedTerm() != p.node.Term() {
+		return
+	}
 	selected, size := p.selectProposals()
 	if len(selected) == 0 || !p.node.AdmitEntry(size) {
 		return
