@@ -1,0 +1,48 @@
+package sequencer
+
+import (
+	"testing"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/cluster"
+	"github.com/salvora/blocklace/internal/own/ownchain"
+)
+
+// electedNode leads term 2, and counts the entries that are proposed to it.
+type electedNode struct {
+	clusterNode
+	appliedTerm uint64
+	entryCount  int
+}
+
+func (n *electedNode) Term() uint64                      { return 2 }
+func (n *electedNode) AppliedTerm() uint64               { return n.appliedTerm }
+func (n *electedNode) AdmitEntry(cluster.EntrySize) bool { return true }
+func (n *electedNode) Propose([]byte) bool {
+	n.entryCount++
+	return true
+}
+
+// A leader that completed a proposal earlier would add the credential of block 1 to a later block.
+func TestRestartedLeaderCompletesNoProposalBeforeItHasAppliedItsLog(t *testing.T) {
+	f := newFixture(t)
+	node := &electedNode{clusterNode: f}
+	f.env.node, f.isSigningAllowed = node, true
+	var completedHeads []uint64
+	p := &proposer{environment: f.env, maySign: f.maySign}
+	p.completeProposal = func(proposal *ownchain.Proposal) *ownchain.Proposal {
+		completedHeads = append(completedHeads, f.env.chain.Head().Sequence)
+		return proposal
+	}
+	item := ownchain.Item{Kind: ownchain.ItemEmpty, Header: block.Header{Empty: true}}
+	p.enqueue(&ownchain.Proposal{Items: [][]byte{item.Encode()}}, f.env.Self.NodeIndex, false)
+
+	p.proposeEntry()
+	f.commitRecords(3)
+	node.appliedTerm = node.Term()
+	p.proposeEntry()
+
+	if node.entryCount != 1 || len(completedHeads) != 1 || completedHeads[0] != 3 {
+		t.Fatalf("%d entries were completed at the heads %v, expected one at head 3", node.entryCount, completedHeads)
+	}
+}
