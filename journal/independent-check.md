@@ -285,3 +285,8 @@ Each seed ran once, up to three at a time on 24 shared cores, at a load average 
 
 Every violation above was fixed in the product; the last by `67af035`. The visibility delays exceed those of earlier sections partly because
 a node that answers `unavailable` now counts.
+
+
+On 12 VMs with real power loss, at 100 appends/s, two runs had no violation: seed 2151 at `dbf0ccd`, with pauses and a slow disk
+(27,946 records, longest visibility delay 0.82 s), and seed 2152 with the code of `d2e781a`, with partitions. The check's author
+did not reread those traces.

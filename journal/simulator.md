@@ -36,6 +36,15 @@ of seeds, and several appeared only after a new kind of fault was added. Numbers
 | 9 | The node did not sync the parent of a new data directory | An early power loss could remove all data | Every seed | `datadir` syncs it. The simulator does not run that package; it showed the loss with a new directory of its own |
 | 10 | Raft repeated a probe, with its entries, for each of the heartbeat responses that a stalled link delivered at once | 17 MB of duplicates kept a wiped node from recovering within 10 s on a 1 MiB/s link | 1 in 10,000 | One copy of a probe per tick |
 
+With replaced machines, restores, stale sectors and governor races among the faults, 5 of the 10,800 seeds from 100001 failed at `8dc9829`:
+
+- **Seed 104573.** A restarted leader had not yet applied its log, took its chain for empty, and added the credential of block 1 to
+  block 117. That key was retired, so its sibling refused the range. A leader with an empty chain now waits for an entry of its own term.
+  Dropping the credential when the entry is applied was rejected: a replayed log must give the same hashes. Tests with whole
+  clusters did not hit the window, so the test drives the proposer alone.
+- **Seeds 100288, 103613 and 105089; not fixed.** A stale sector brought erased bytes back on a running node. The scrub removed them after
+  600 s, and the check allows 60. A pass every minute does not scale to large logs. Seed 104051 was stopped in the same wait.
+
 ## Limits of the design that it showed
 
 - Volume snapshots of all three disks can hold an entry that a later leader replaced. After a restore it commits, and
