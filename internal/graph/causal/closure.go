@@ -1,59 +1,185 @@
 package causal
 
-import "github.com/salvora/blocklace/block"
+import (
+	"slices"
 
-// findGroup returns the first entry of root together with the pending entries
-// that it depends on, each creator's in order. Blocks cannot depend on each
-// other in a cycle, but ranges can once they are merged, so a group may need
-// several. It returns nil if a dependency is neither committed nor pending, and
-// records that dependency in root, or if the group would exceed maxGroupBytes.
-func (g *Gate) findGroup(root *queue) []*Entry {
-	group := []*Entry{root.entries[0]}
-	groupBytes := group[0].Range.EncodedSize()
-	var includedCounts map[block.MemberID]int // nil while group has one entry
-	for next := 0; next < len(group); next++ {
-		dependent, pointerCount := group[next], 0
-		var areAllStored bool
-		dependent.storedPointerCount, areAllStored = g.view.CountHeldPointers(
-			&dependent.Range.Range, dependent.storedPointerCount)
-		if areAllStored {
-			continue
-		}
-		for _, pointer := range dependent.Range.Pointers() {
-			pointerCount++
-			if pointerCount <= dependent.storedPointerCount {
-				continue
-			}
-			target := pointer.ID
-			entry, index := g.findPending(target.Creator, target.Sequence)
-			if entry == nil || !containsBlock(entry, target) {
-				// A block that cannot be read is as good as missing until it is restored.
-				if isHeld, err := g.view.Contains(target); err != nil || !isHeld {
-					root.missing = target
-					return nil
-				}
-				if dependent.storedPointerCount == pointerCount-1 {
-					dependent.storedPointerCount++
-				}
-				continue
-			}
-			if includedCounts == nil {
-				includedCounts = map[block.MemberID]int{root.creator: 1}
-			}
-			for ; includedCounts[target.Creator] <= index; includedCounts[target.Creator]++ {
-				dependency := g.queues[target.Creator].entries[includedCounts[target.Creator]]
-				groupBytes += dependency.Range.EncodedSize()
-				if groupBytes > g.maxGroupBytes {
-					return nil
-				}
-				group = append(group, dependency)
+	"github.com/salvora/blocklace/block"
+)
+
+// group is a set of entries that all depend on each other, so that they can only commit together. Blocks cannot form
+// a cycle, but ranges can once they are merged. Each entry depends on its predecessor, so a group consists of prefixes
+// of queues, and a queue is part of at most one group.
+//
+// Drain finds the groups with a path-based search for strongly connected components. A group keeps its progress
+// between drains, so the total work is linear in the entries and their pointers, plus one visit per queue and drain.
+type group struct {
+	// queues each contribute their first queue.groupedCount entries.
+	queues []*queue
+	// unchecked are the entries that may still point to a block outside the group and the store.
+	unchecked    []*Entry
+	encodedBytes int
+	isOnPath     bool
+	// blockedDrain is the last Gate.drainCount at which the group could not close. missing is the block that it
+	// lacked then, directly or through another group. Its Sequence is 0 if the cause was a group over the size limit.
+	blockedDrain uint64
+	missing      block.ID
+}
+
+// Drain passes every group that closes to commit, which must append it to the store and must not retain the slice.
+// Each creator's entries are in order.
+func (g *Gate) Drain(commit func(group []*Entry) error) error {
+	g.drainCount++
+	for _, pending := range g.order {
+		for len(pending.entries) > 0 && pending.getGroup().blockedDrain != g.drainCount {
+			if err := g.closeGroup(pending.group, commit); err != nil {
+				return err
 			}
 		}
 	}
-	return group
+	g.order = slices.DeleteFunc(g.order, func(pending *queue) bool { return len(pending.entries) == 0 })
+	g.detachFromFrames()
+	return nil
 }
 
-func containsBlock(entry *Entry, id block.ID) bool {
-	hash, _ := entry.Range.HashAt(id.Sequence)
-	return hash == id.Hash
+// closeGroup commits root after the groups that it depends on, or marks it as blocked for this drain.
+func (g *Gate) closeGroup(root *group, commit func(group []*Entry) error) error {
+	root.isOnPath = true
+	for path := append(make([]*group, 0, 8), root); len(path) > 0; {
+		current := path[len(path)-1]
+		switch dependency, isBlocked := g.findDependency(current); {
+		case isBlocked:
+			for _, blocked := range path {
+				blocked.isOnPath, blocked.blockedDrain, blocked.missing = false, g.drainCount, current.missing
+			}
+			return nil
+		case dependency == nil:
+			if err := g.commitGroup(current, commit); err != nil {
+				return err
+			}
+			path = path[:len(path)-1]
+		case dependency.isOnPath:
+			start := slices.Index(path, dependency)
+			path = append(path[:start], mergeGroups(path[start:]))
+		default:
+			dependency.isOnPath, path = true, append(path, dependency)
+		}
+	}
+	return nil
+}
+
+// findDependency continues the check of current's pointers. It returns another group that current depends on, or nil
+// if current is closed. If it reports isBlocked, it has set current.missing.
+func (g *Gate) findDependency(current *group) (dependency *group, isBlocked bool) {
+	for len(current.unchecked) > 0 {
+		if len(current.queues) > 1 && current.encodedBytes > g.maxGroupBytes {
+			current.missing = block.ID{}
+			return nil, true
+		}
+		dependent := current.unchecked[0]
+		target, hasTarget := dependent.findNextTarget(g.view)
+		if !hasTarget {
+			current.unchecked = current.unchecked[1:]
+			continue
+		}
+		entry, index := g.findPending(target.Creator, target.Sequence)
+		if entry == nil || !entry.containsBlock(target) {
+			if !g.isStored(target, current.missing) {
+				current.missing = target
+				return nil, true
+			}
+			dependent.markTargetStored()
+			continue
+		}
+		pending := g.queues[target.Creator]
+		if dependency = pending.getGroup(); dependency != current {
+			current.missing = dependency.missing
+			return dependency, dependency.blockedDrain == g.drainCount
+		}
+		current.includePrefix(pending, index+1)
+		dependent.markTargetGrouped()
+	}
+	return nil, false
+}
+
+// isStored reports whether the store holds target. It does not look up lastMissing again until its chain reaches it.
+// A block that cannot be read is as good as missing until it is restored.
+func (g *Gate) isStored(target, lastMissing block.ID) bool {
+	if target == lastMissing && g.Tail(target.Creator).Sequence < target.Sequence {
+		return false
+	}
+	isHeld, err := g.view.Contains(target)
+	return isHeld && err == nil
+}
+
+func (g *Gate) commitGroup(closed *group, commit func(group []*Entry) error) error {
+	entries := g.commitBuffer[:0]
+	for _, pending := range closed.queues {
+		entries = append(entries, pending.entries[:pending.groupedCount]...)
+	}
+	g.commitBuffer = entries
+	defer clear(entries)
+	if err := commit(entries); err != nil {
+		return err
+	}
+	for _, pending := range closed.queues {
+		for range pending.groupedCount {
+			g.updateByteCounts(pending, -pending.entries[0].countBytes())
+			pending.entries[0], pending.entries = nil, pending.entries[1:]
+		}
+		if len(pending.entries) == 0 {
+			delete(g.queues, pending.creator)
+		}
+	}
+	closed.releaseQueues()
+	return nil
+}
+
+// getGroup returns the group of the queue's first entry.
+func (q *queue) getGroup() *group {
+	if q.group == nil {
+		q.group = &group{queues: []*queue{q}}
+		q.group.includePrefix(q, 1)
+	}
+	return q.group
+}
+
+// getMissing returns the block that the queue's first entry last lacked. Its Sequence is 0 if there is none.
+func (q *queue) getMissing() block.ID {
+	if q.group == nil {
+		return block.ID{}
+	}
+	return q.group.missing
+}
+
+// includePrefix extends the group to the first entryCount entries of one of its queues.
+func (c *group) includePrefix(pending *queue, entryCount int) {
+	for ; pending.groupedCount < entryCount; pending.groupedCount++ {
+		entry := pending.entries[pending.groupedCount]
+		entry.groupedTargetCount = 0
+		c.unchecked = append(c.unchecked, entry)
+		c.encodedBytes += entry.Range.EncodedSize()
+	}
+}
+
+func (c *group) releaseQueues() {
+	for _, pending := range c.queues {
+		pending.group, pending.groupedCount = nil, 0
+	}
+}
+
+// mergeGroups moves the groups of a cycle into the largest of them, and returns that.
+func mergeGroups(cycle []*group) *group {
+	merged := slices.MaxFunc(cycle, func(a, b *group) int { return a.encodedBytes - b.encodedBytes })
+	for _, other := range cycle {
+		if other == merged {
+			continue
+		}
+		for _, pending := range other.queues {
+			pending.group = merged
+		}
+		merged.queues = append(merged.queues, other.queues...)
+		merged.unchecked = append(merged.unchecked, other.unchecked...)
+		merged.encodedBytes += other.encodedBytes
+	}
+	return merged
 }

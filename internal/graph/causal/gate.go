@@ -19,25 +19,7 @@ const (
 	MaxPendingBytesPerCreator = 2 << 20
 	// MaxPendingBytes is shared by all links, since honest neighbors forward ranges that never close too.
 	MaxPendingBytes = 32 << 20
-
-	entryOverheadBytes = 512
 )
-
-// Entry is a range whose signature is verified with Credential's key.
-type Entry struct {
-	Range      *block.HashedRange
-	Credential block.Credential
-	ArrivedAt  time.Time
-
-	ownsBodies bool // Range.Bodies no longer aliases a received frame
-	// storedPointerCount is how many leading pointers are known to be in the
-	// store, where a second lookup could cost a disk read.
-	storedPointerCount int
-}
-
-func (e *Entry) countBytes() int {
-	return entryOverheadBytes + len(e.Range.Bodies) + len(e.Range.Hashes)*len(block.Hash{})
-}
 
 // Relation says how a range relates to its creator's committed and pending blocks.
 type Relation int
@@ -59,8 +41,9 @@ type queue struct {
 	creator block.MemberID
 	entries []*Entry
 	bytes   int
-	// missing is the dependency that last blocked entries[0]; its Sequence is 0 if unknown.
-	missing block.ID
+	// group, unless nil, holds the first groupedCount entries.
+	group        *group
+	groupedCount int
 }
 
 // Gate holds the pending set. It is not safe for concurrent use.
@@ -71,6 +54,8 @@ type Gate struct {
 	order         []*queue // the values of queues, oldest first
 	pendingBytes  int
 	evicted       []block.MemberID
+	drainCount    uint64
+	commitBuffer  []*Entry
 }
 
 // NewGate returns an empty gate in front of the committed view of a store.
@@ -165,7 +150,7 @@ func (g *Gate) findPending(creator block.MemberID, sequence uint64) (entry *Entr
 func (g *Gate) Add(entry *Entry) bool {
 	creator := entry.Range.Creator
 	if tail := g.Tail(creator); entry.Range.First <= tail.Sequence {
-		entry.Range, entry.storedPointerCount = entry.Range.TrimBefore(tail.Sequence+1), 0
+		entry.Range, entry.areTargetsListed = entry.Range.TrimBefore(tail.Sequence+1), false
 	}
 	pending := g.queues[creator]
 	creatorBytes := g.CountCreatorBytes(creator) + entry.countBytes()
@@ -188,6 +173,9 @@ func (g *Gate) makeRoom(byteCount, minEvictedBytes int) (fits bool) {
 		largest := slices.MaxFunc(g.order, func(a, b *queue) int { return a.bytes - b.bytes })
 		if largest.bytes <= minEvictedBytes {
 			return false
+		}
+		if largest.group != nil {
+			largest.group.releaseQueues()
 		}
 		g.pendingBytes -= largest.bytes
 		delete(g.queues, largest.creator)
@@ -217,14 +205,15 @@ func (g *Gate) FindOldestMissing() (missing block.ID, isWaiting bool) {
 	if len(g.order) == 0 {
 		return block.ID{}, false
 	}
-	return g.order[0].missing, g.order[0].missing.Sequence > 0
+	missing = g.order[0].getMissing()
+	return missing, missing.Sequence > 0
 }
 
 // Missing yields each creator with pending ranges, and the block that those last lacked.
 func (g *Gate) Missing() iter.Seq2[block.MemberID, block.ID] {
 	return func(yield func(block.MemberID, block.ID) bool) {
 		for _, pending := range g.order {
-			if pending.missing.Sequence > 0 && !yield(pending.creator, pending.missing) {
+			if missing := pending.getMissing(); missing.Sequence > 0 && !yield(pending.creator, missing) {
 				return
 			}
 		}
@@ -246,44 +235,6 @@ func (g *Gate) TakeAll() []*Entry {
 	}
 	*g = *NewGate(g.view, g.maxGroupBytes)
 	return entries
-}
-
-// Drain passes every group that closes to commit, which must append it to the store.
-func (g *Gate) Drain(commit func(group []*Entry) error) error {
-	for hasProgressed := true; hasProgressed; {
-		hasProgressed = false
-		for _, pending := range g.order {
-			for len(pending.entries) > 0 && g.mayClose(pending) {
-				group := g.findGroup(pending)
-				if group == nil {
-					break
-				}
-				if err := commit(group); err != nil {
-					return err
-				}
-				g.remove(group)
-				hasProgressed = true
-			}
-		}
-		g.order = slices.DeleteFunc(g.order, func(pending *queue) bool { return len(pending.entries) == 0 })
-	}
-	g.detachFromFrames()
-	return nil
-}
-
-func (g *Gate) mayClose(pending *queue) bool {
-	return pending.missing.Sequence == 0 || g.Tail(pending.missing.Creator).Sequence >= pending.missing.Sequence
-}
-
-func (g *Gate) remove(group []*Entry) {
-	for _, entry := range group {
-		pending := g.queues[entry.Range.Creator]
-		g.updateByteCounts(pending, -entry.countBytes())
-		pending.entries[0], pending.entries, pending.missing = nil, pending.entries[1:], block.ID{}
-		if len(pending.entries) == 0 {
-			delete(g.queues, pending.creator)
-		}
-	}
 }
 
 // detachFromFrames copies the bodies of entries that stay pending, so that a

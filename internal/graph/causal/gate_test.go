@@ -12,7 +12,7 @@ import (
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
-var testNetwork = testnetwork.New(1, 4)
+var testNetwork = testnetwork.New(1, 20)
 
 type fixture struct {
 	*Gate
@@ -26,7 +26,7 @@ func newFixture(t rapid.TB, maxGroupBytes int) *fixture {
 		blockstore.Open(blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: testNetwork.ID}),
 	)
 	f := &fixture{Gate: NewGate(store.Committed(), maxGroupBytes), t: t, store: store}
-	for _, member := range testNetwork.Members {
+	for _, member := range testNetwork.Members[:4] {
 		f.chains = append(f.chains, member.NewChain())
 	}
 	return f

@@ -6,8 +6,11 @@ import (
 	"github.com/salvora/blocklace/block"
 )
 
-// maxPredictionRounds bounds the work on a long chain of dependencies.
-const maxPredictionRounds = 16
+// These limits keep the work of a prediction proportional to the ranges that arrive.
+const (
+	maxPredictionRounds  = 16
+	maxPendingPerArrival = 4
+)
 
 // PredictHeads returns, for the creators of arriving, the sequence up to which Drain would commit
 // if those ranges were added in order. It compares sequences only and verifies nothing. It returns nil
@@ -15,6 +18,9 @@ const maxPredictionRounds = 16
 func (g *Gate) PredictHeads(arriving []*block.HashedRange) map[block.MemberID]uint64 {
 	var ranges []*block.HashedRange
 	for _, pending := range g.order {
+		if len(ranges)+len(pending.entries) > maxPendingPerArrival*len(arriving) {
+			return nil
+		}
 		for _, entry := range pending.entries {
 			ranges = append(ranges, entry.Range)
 		}
