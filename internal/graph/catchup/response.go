@@ -3,6 +3,8 @@ package catchup
 import (
 	"errors"
 	"io"
+	"iter"
+	"maps"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -18,6 +20,8 @@ import (
 type response struct {
 	link        network.Link
 	request     *wire.FetchRequest
+	advertised  iter.Seq2[block.MemberID, uint64]
+	endPosition blockstore.GroupPosition // the groups from here on are not sent
 	credit      int64
 	targetBytes int // of a pack
 	// parts are not completely sent, and are in log order.
@@ -27,10 +31,18 @@ type response struct {
 	selectionError error
 	selectedAt     time.Time // when the last selection started
 
-	// These belong to the selection job while it runs.
-	scanner *blockstore.Scanner // nil before the first job
-	// requesterLead counts the blocks that the requester held beyond this store.
-	requesterLead uint64
+	// scanner belongs to the selection job while that runs. It is nil before the first.
+	scanner *blockstore.Scanner
+}
+
+// listHeldSequences returns the sequences that the requester has advertised, without those of forked creators, whose
+// sequences identify no block.
+func (r *response) listHeldSequences() map[block.MemberID]uint64 {
+	sequences := maps.Collect(r.advertised)
+	for _, creator := range r.request.Forked {
+		delete(sequences, creator)
+	}
+	return sequences
 }
 
 // part is a run of groups, which normally becomes one pack.
@@ -47,17 +59,25 @@ type packFrame struct {
 }
 
 // selectParts cuts up to count parts from the scan. It runs off the loop.
-func (s *Server) selectParts(current *response, count, targetBytes int) (parts []*part, err error) {
+func (s *Server) selectParts(
+	current *response,
+	heldSequences map[block.MemberID]uint64,
+	count, targetBytes int,
+) (parts []*part, err error) {
 	if current.scanner == nil {
 		if current.scanner, err = s.openScanner(current); err != nil {
 			return nil, err
 		}
 	}
+	current.scanner.OmitMainThrough(heldSequences)
 	for len(parts) < count {
 		// A part is either one group whose pack is cached, or groups without one.
 		var relayed []byte
 		budget, isFirst := pack.NewBudget(targetBytes), true
 		scanner, err := current.scanner.Split(func(group blockstore.GroupSummary) bool {
+			if group.Position >= current.endPosition {
+				return false
+			}
 			cached := s.relayed.find(group)
 			if isFirst {
 				isFirst, relayed = false, cached
@@ -68,6 +88,9 @@ func (s *Server) selectParts(current *response, count, targetBytes int) (parts [
 		})
 		if err != nil {
 			return parts, err
+		}
+		if isFirst {
+			return parts, io.EOF
 		}
 		selected := &part{scanner: scanner}
 		if relayed != nil {
@@ -123,7 +146,6 @@ func (s *Server) openScanner(current *response) (*blockstore.Scanner, error) {
 			}
 			local.Sequence, local.Hash = id.Sequence, hash
 		}
-		current.requesterLead += min(id.Sequence-local.Sequence, backlogBlockCount)
 		held = append(held, local)
 		if local.Sequence != id.Sequence || local.Hash == id.Hash {
 			continue

@@ -6,10 +6,13 @@ package catchup
 import (
 	"errors"
 	"io"
+	"iter"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/wire"
@@ -26,7 +29,7 @@ const (
 	maxQueuedPackBytes = 8 << 20
 	// maxPartCount bounds the parts that one fetch holds in memory.
 	maxPartCount = 4
-	// followPeriod is how long after this node's last pack of a backlog a response
+	// followPeriod is how long after this node's last pack of a backlog a response to a sibling
 	// at the end of the log waits for the next, so that the requester keeps its window.
 	followPeriod = 600 * time.Millisecond
 	// followInterval is the least time between two selections of a waiting response.
@@ -74,14 +77,23 @@ func (s *Server) RetainPack(position blockstore.GroupPosition, rangeCount int, d
 	s.relayed.add(relayedPack{position, rangeCount, data, s.lastPackAt})
 }
 
-// HandleRequest starts a fetch and ends the link's earlier one.
-func (s *Server) HandleRequest(link network.Link, request *wire.FetchRequest) {
+// HandleRequest starts a fetch and ends the link's earlier one. Each iteration of advertised yields the sequences that
+// the requester has advertised by then, which the response skips.
+func (s *Server) HandleRequest(
+	link network.Link,
+	request *wire.FetchRequest,
+	advertised iter.Seq2[block.MemberID, uint64],
+) {
 	s.removeResponse(link)
-	credit := int64(min(request.Credit, maxWindowBytes))
-	s.responses = append(
-		s.responses,
-		&response{link: link, request: request, credit: credit, targetBytes: s.clampPackBytes(request.Credit / 2)},
-	)
+	started := &response{
+		link: link, request: request, advertised: advertised, endPosition: math.MaxUint64,
+		credit: int64(min(request.Credit, maxWindowBytes)), targetBytes: s.clampPackBytes(request.Credit / 2),
+	}
+	// Another organization has its own sources for what this node stores later, and may well be the source of it.
+	if request.IsMainOnly {
+		started.endPosition = s.view.GetEndPosition()
+	}
+	s.responses = append(s.responses, started)
 }
 
 // HandleCredit adds to a fetch's credit.
@@ -147,8 +159,7 @@ func (s *Server) advanceResponse(current *response) (isWaiting bool) {
 	if current.isSelecting {
 		return false
 	}
-	// A requester that was ahead by a backlog would receive blocks that it holds.
-	if errors.Is(current.selectionError, io.EOF) && current.requesterLead < backlogBlockCount &&
+	if errors.Is(current.selectionError, io.EOF) && !current.request.IsMainOnly &&
 		current.selectedAt.Sub(s.lastPackAt) < followPeriod {
 		if s.loop.Now().Sub(current.selectedAt) < followInterval {
 			return true
@@ -205,10 +216,10 @@ func (s *Server) endResponse(current *response, cause error) {
 
 func (s *Server) startSelection(current *response, count int) {
 	current.isSelecting, current.selectedAt = true, s.loop.Now()
-	targetBytes := current.targetBytes
+	targetBytes, heldSequences := current.targetBytes, current.listHeldSequences()
 	var parts []*part
 	var err error
-	s.startJob(current, func() { parts, err = s.selectParts(current, count, targetBytes) }, func() {
+	s.startJob(current, func() { parts, err = s.selectParts(current, heldSequences, count, targetBytes) }, func() {
 		current.isSelecting, current.selectionError, current.parts = false, err, append(current.parts, parts...)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -29,8 +30,9 @@ func must[T any](value T, err error) T { return testnetwork.Must(value, err) }
 // recordingLink keeps what a server sends.
 type recordingLink struct {
 	network.Link
-	packs    [][]byte
-	hasEnded bool
+	packs      [][]byte
+	hasEnded   bool
+	advertised map[block.MemberID]uint64
 }
 
 func (l *recordingLink) QueuedBytes() (live, bulk int) { return 0, 0 }
@@ -72,8 +74,15 @@ func newTestServer(t *testing.T, networkID block.Hash, settings roster.Settings)
 }
 
 func (s *testServer) startFetch(credit uint64, held ...block.ID) *recordingLink {
-	link := &recordingLink{}
-	s.HandleRequest(link, &wire.FetchRequest{FetchID: 1, Credit: credit, Held: held})
+	return s.sendRequest(&wire.FetchRequest{FetchID: 1, Credit: credit, Held: held})
+}
+
+func (s *testServer) sendRequest(request *wire.FetchRequest) *recordingLink {
+	link := &recordingLink{advertised: map[block.MemberID]uint64{}}
+	for _, id := range request.Held {
+		link.advertised[id.Creator] = id.Sequence
+	}
+	s.HandleRequest(link, request, maps.All(link.advertised))
 	return link
 }
 
@@ -178,5 +187,44 @@ func TestRelayCacheIsBoundedBySizeAndAge(t *testing.T) {
 	s.RunFor(relayRetention + time.Second)
 	if fullCount != 4 || s.relayed.byteCount != 0 {
 		t.Errorf("the cache held %d packs and later %d bytes, expected 4 and 0", fullCount, s.relayed.byteCount)
+	}
+}
+
+func TestFetchOfAnotherOrganizationEndsAtTheFrontierOfItsRequest(t *testing.T) {
+	s, chain := newTestServer(t, members.ID, members.Roster.Settings()), members.Members[0].NewChain()
+	expected := [][]byte{s.receiveBacklogPack(t, extendLargeGroup(chain)...)}
+	link := s.sendRequest(&wire.FetchRequest{FetchID: 1, Credit: maxWindowBytes, IsMainOnly: true})
+	for _, later := range []*testnetwork.Chain{members.Members[1].NewChain(), chain} {
+		s.receiveBacklogPack(t, extendLargeGroup(later)...)
+		s.RunFor(followPeriod / 4)
+	}
+	if !link.hasEnded || !slices.EqualFunc(link.packs, expected, bytes.Equal) {
+		t.Errorf("hasEnded is %t after %d packs, expected an end after the first", link.hasEnded, len(link.packs))
+	}
+}
+
+func TestFetchSkipsWhatItsRequesterAdvertisesLaterUnlessTheCreatorHasForked(t *testing.T) {
+	const groupCount, advertisedCount = 20, 18
+	for _, isForked := range []bool{false, true} {
+		s, chain := newTestServer(t, members.ID, members.Roster.Settings()), members.Members[0].NewChain()
+		var expected [][]byte
+		for range groupCount {
+			expected = append(expected, s.receiveBacklogPack(t, extendLargeGroup(chain)...))
+		}
+		head, request := chain.Head(), &wire.FetchRequest{FetchID: 1, Credit: minPackCredit}
+		if isForked {
+			request.Forked = []block.MemberID{head.Creator}
+		} else {
+			expected = slices.Delete(expected, 1, advertisedCount)
+		}
+		link := s.sendRequest(request)
+		s.RunFor(100 * time.Millisecond)
+		link.advertised[head.Creator] = head.Sequence / groupCount * advertisedCount
+		s.HandleCredit(link, &wire.FetchCredit{FetchID: 1, Credit: maxWindowBytes})
+		s.RunFor(2 * followPeriod)
+		if !link.hasEnded || !slices.EqualFunc(link.packs, expected, bytes.Equal) {
+			t.Errorf("with isForked=%t, hasEnded is %t after %d packs, expected an end after %d",
+				isForked, link.hasEnded, len(link.packs), len(expected))
+		}
 	}
 }

@@ -187,7 +187,7 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 		sender.probe.hasSeenDocuments = true
 		return sender.exchange.Handle(message)
 	case *wire.FetchRequest:
-		r.server.HandleRequest(sender.link, message)
+		r.server.HandleRequest(sender.link, message, sender.neighbor.AdvertisedSequences())
 	case *wire.FetchCredit:
 		r.server.HandleCredit(sender.link, message)
 	case *wire.FetchCancel:

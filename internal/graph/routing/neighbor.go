@@ -2,6 +2,7 @@ package routing
 
 import (
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -98,6 +99,17 @@ func (n *Neighbor) HasUnknownMembers() bool { return n.hasUnknownMembers }
 
 // Advertised returns the sequence that the neighbor has advertised for a creator.
 func (n *Neighbor) Advertised(creator int) uint64 { return n.routes[creator].advertised }
+
+// AdvertisedSequences yields each creator and the sequence that the neighbor has advertised by the time of iteration.
+func (n *Neighbor) AdvertisedSequences() iter.Seq2[block.MemberID, uint64] {
+	return func(yield func(block.MemberID, uint64) bool) {
+		for index := range n.routes {
+			if !yield(n.table.creators[index].id, n.routes[index].advertised) {
+				return
+			}
+		}
+	}
+}
 
 // IsSubscriber reports whether the neighbor takes a creator from this node.
 func (n *Neighbor) IsSubscriber() bool { return n.subscriptionCount > 0 }

@@ -138,7 +138,7 @@ func (p *peers) receive(link *peerLink) {
 				}
 			case *wire.FetchRequest:
 				p.fetchCount.Add(1)
-				p.server.HandleRequest(link.Link, message)
+				p.server.HandleRequest(link.Link, message, func(func(block.MemberID, uint64) bool) {}) // no advertisements
 			case *wire.FetchCredit:
 				p.server.HandleCredit(link.Link, message)
 			case *wire.FetchCancel:
