@@ -57,8 +57,8 @@ var mutations = []mutation{
 	},
 	{
 		name: "expose before a predecessor", directory: "graph/causal",
-		original:    "err != nil || !isHeld {",
-		replacement: "err != nil && !isHeld {",
+		original:    "return isHeld && err == nil",
+		replacement: "return isHeld || err == nil",
 		expected:    `P2: .* is exposed before its predecessor`,
 	},
 	{
