@@ -61,6 +61,7 @@ func (r *Replica) applyMembership() {
 	}
 	r.quotas.SetMembers(state)
 	r.tips.setCreators(eligible, r.options.Store.Durable())
+	r.tips.setBarred(r.barred.members)
 	r.links.closeBarred(state)
 	r.ingester.reviewPending(r.options.Loop.Now())
 }

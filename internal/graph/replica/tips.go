@@ -29,7 +29,7 @@ type tipCreator struct {
 	selectedAt         time.Time
 	// witnessed is the highest sequence that an own block points to.
 	witnessed uint64
-	// lastRecord is the last block that is not empty, or a later one.
+	// lastRecord is at least the last block that has a record, or has a barred member's new block in its past.
 	lastRecord uint64
 }
 
@@ -41,6 +41,7 @@ type tipSelector struct {
 	random     *rand.Rand
 	order      []*tipCreator
 	creators   map[block.MemberID]*tipCreator
+	barred     barredHeads
 	position   int
 	advancedAt time.Time
 }
@@ -49,7 +50,7 @@ func newTipSelector(random *rand.Rand, now time.Time) *tipSelector {
 	return &tipSelector{random: random, advancedAt: now}
 }
 
-// setCreators sets the members that may be pointed to.
+// setCreators sets the other members in good standing.
 func (s *tipSelector) setCreators(ids []block.MemberID, durable blockstore.View) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -66,6 +67,13 @@ func (s *tipSelector) setCreators(ids []block.MemberID, durable blockstore.View)
 	s.random.Shuffle(len(s.order), func(i, j int) { s.order[i], s.order[j] = s.order[j], s.order[i] })
 }
 
+// setBarred sets the convicted and revoked members.
+func (s *tipSelector) setBarred(ids []block.MemberID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.barred.members = ids
+}
+
 func (s *tipSelector) recordGroup(group []*block.HashedRange, self block.MemberID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -77,6 +85,7 @@ func (s *tipSelector) recordGroup(group []*block.HashedRange, self block.MemberI
 			continue
 		}
 		for _, pointer := range signed.Pointers() {
+			s.barred.recordOwnPointer(pointer.ID)
 			if creator := s.creators[pointer.ID.Creator]; creator != nil && pointer.Kind == block.PointerTip {
 				creator.witnessed = max(creator.witnessed, pointer.ID.Sequence)
 			}
@@ -98,6 +107,11 @@ func (s *tipSelector) advance(
 	creatorBudget := uint64(seconds * tipBlocksPerSecond)
 	budget := uint64(seconds * min(max(2*meshBlocksPerSecond, tipBlocksPerSecond), maxTipBlocksPerSecond))
 	s.advancedAt = now
+	for _, head := range s.barred.scan(durable, now) {
+		if creator := s.creators[head.Creator]; creator != nil {
+			creator.lastRecord = max(creator.lastRecord, head.Sequence)
+		}
+	}
 	type lag struct {
 		creator    *tipCreator
 		blockCount uint64
@@ -120,14 +134,21 @@ func (s *tipSelector) advance(
 // than that member's last tip. With recordsOnly it skips members whose new
 // blocks are all empty, so that witnessing stops when the network is quiet.
 func (r *Replica) SelectTips(limit int, recordsOnly bool) []block.ID {
-	var tips []block.ID
-	for _, tip := range r.tips.selectSequences(limit, recordsOnly, r.options.Loop.Now()) {
+	now := r.options.Loop.Now()
+	tips := r.tips.selectBarredHeads(limit, now)
+	for _, tip := range r.tips.selectSequences(limit-len(tips), recordsOnly, now) {
 		var err error
 		if tip.Hash, err = r.options.Store.Durable().HashAt(tip.Creator, tip.Sequence); err == nil {
 			tips = append(tips, tip)
 		}
 	}
 	return tips
+}
+
+func (s *tipSelector) selectBarredHeads(limit int, now time.Time) []block.ID {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.barred.selectTips(limit, now)
 }
 
 func (s *tipSelector) selectSequences(limit int, recordsOnly bool, now time.Time) (tips []block.ID) {

@@ -183,7 +183,7 @@ func (p *pointerChecker) finish(query *pointerQuery) error {
 	errs := make([]error, len(query.IDs))
 	for i, id := range query.IDs {
 		switch holderCount := bits.OnesCount8(query.holders[i]); {
-		case p.Graph.IsBarred(id.Creator):
+		case !query.IsDeferrable && p.Graph.IsBarred(id.Creator):
 			errs[i] = fmt.Errorf("%w: %s", ErrBarredReference, id)
 		case p.isInFlood(id):
 			errs[i] = fmt.Errorf("%w: %s", ErrFloodReference, id)

@@ -72,7 +72,7 @@ func (t *tipSelector) completeFirstBlock(proposal *ownchain.Proposal) *ownchain.
 // takeTips removes the held tips and returns pointers to at most limit of them.
 func (t *tipSelector) takeTips(limit int) (pointers []block.Pointer) {
 	for _, id := range t.tips {
-		if len(pointers) < limit && !t.Graph.IsBarred(id.Creator) {
+		if len(pointers) < limit {
 			pointers = append(pointers, block.Pointer{ID: id, Kind: block.PointerTip})
 		}
 	}
