@@ -124,7 +124,8 @@ func describeWait(waitingFor string) error {
 func (n *node) takeSnapshot() metrics.Snapshot {
 	setup := n.setup.Load()
 	snapshot := metrics.Snapshot{
-		Self: setup.Self, IsReady: !hasFailure(n.checkReadiness()), Directory: n.directory, Traffic: &n.traffic,
+		LongStepCount: n.watchdog.CountLongSteps(),
+		Self:          setup.Self, IsReady: !hasFailure(n.checkReadiness()), Directory: n.directory, Traffic: &n.traffic,
 		MeshCertificateExpiry: setup.MeshCertificate.Leaf.NotAfter, APICertificateExpiry: setup.APICertificate.Leaf.NotAfter,
 	}
 	if opened := n.instance.Load(); opened != nil {

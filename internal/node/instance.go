@@ -57,6 +57,8 @@ func (n *node) openInstance() (*instance, error) {
 		isBootstrap: n.directory.IsBootstrap(), isRestored: n.directory.IsRestored(),
 		failures: make(chan error, 1), targets: make(chan []transport.Target, 1),
 	}
+	n.watchdog.Watch(i.replicaLoop, "replica", n.logger)
+	n.watchdog.Watch(i.sequencerLoop, "sequencer", n.logger)
 	for _, start := range []func() error{i.openCore, i.startAPI, i.startTransport} {
 		if err := start(); err != nil {
 			return nil, errors.Join(err, i.close())

@@ -61,6 +61,7 @@ type node struct {
 	superseded chan struct{}
 
 	traffic   transport.Counters
+	watchdog  eventloop.Watchdog
 	metrics   *metrics.Registry
 	instance  atomic.Pointer[instance] // nil while the core is closed
 	lastError atomic.Pointer[error]    // why the core last closed

@@ -20,6 +20,9 @@ type Runner struct {
 	alarm     *time.Timer
 	isStopped bool
 	wakeup    chan struct{}
+	exited    chan struct{} // closed when the loop goroutine ends
+	// runningStep is the number of the running callback, or 0 between callbacks.
+	runningStep atomic.Uint64
 
 	// jobs is unbuffered, so only an idle worker takes from it.
 	jobs            chan offloadedJob
@@ -32,6 +35,7 @@ type offloadedJob struct{ run, done func() }
 // Start returns a running Runner.
 func Start() *Runner {
 	runner := &Runner{wakeup: make(chan struct{}, 1), jobs: make(chan offloadedJob), alarm: time.NewTimer(0)}
+	runner.exited = make(chan struct{})
 	runner.active.Go(runner.run)
 	return runner
 }
@@ -114,7 +118,9 @@ func (r *Runner) wake() {
 
 func (r *Runner) run() {
 	defer r.alarm.Stop()
+	defer close(r.exited)
 	var batch []func()
+	var stepCount uint64
 	for {
 		select {
 		case <-r.wakeup:
@@ -129,8 +135,11 @@ func (r *Runner) run() {
 			return
 		}
 		for _, callback := range batch {
+			stepCount++
+			r.runningStep.Store(stepCount)
 			callback()
 		}
+		r.runningStep.Store(0)
 		clear(batch)
 	}
 }

@@ -83,7 +83,9 @@ func (l *link) sendKeepalive() {
 func (l *link) checkLiveness() error {
 	k := &l.keepalive
 	k.silentTicks++
-	if l.socket.hasReceived.Swap(false) || l.receiver.isFull() {
+	// A polled link reads nothing while its loop is blocked, which is not the peer's fault.
+	if l.socket.hasReceived.Swap(false) || l.receiver.isFull() ||
+		k.silentTicks >= timeoutTicks && l.socket.hasUnreadBytes() {
 		k.silentTicks = 0
 	}
 	k.blockedTicks++

@@ -46,3 +46,29 @@ func TestPolledLinkClosesWithItsPeer(t *testing.T) {
 		<-p.acceptorLink.finished
 	}
 }
+
+func TestPolledLinkIsSilentOnlyOnceItsDataIsRead(t *testing.T) {
+	p := startPair(t, withoutTimer)
+	p.acceptorLink.SetPolled(true)
+	// The mutex keeps out the reader goroutine, which may still be on its first read.
+	p.acceptorLink.receiver.drainMutex.Lock()
+	p.dialerLink.Send([]byte("frame"))
+	waitUntil(t, "the frame is in the socket", p.acceptorLink.socket.hasUnreadBytes)
+	checkRepeatedly := func() (err error) {
+		for range 2 * timeoutTicks {
+			err = errors.Join(err, p.acceptorLink.checkLiveness())
+		}
+		return err
+	}
+	if err := checkRepeatedly(); err != nil {
+		t.Errorf("a link with an unread frame fails with %v", err)
+	}
+	p.acceptorLink.receiver.drainMutex.Unlock()
+	waitUntil(t, "a poll has read the frame", func() bool {
+		p.acceptorLink.Poll()
+		return p.acceptorLink.Receive() != nil
+	})
+	if err := checkRepeatedly(); !errors.Is(err, errSilent) {
+		t.Errorf("a drained link fails with %v, expected %v", err, errSilent)
+	}
+}

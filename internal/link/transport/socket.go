@@ -130,6 +130,15 @@ func (s *socket) tryRead(descriptor uintptr) {
 	}
 }
 
+// hasUnreadBytes reports whether the kernel holds received bytes, even fewer than the receive threshold.
+func (s *socket) hasUnreadBytes() bool {
+	var count int
+	_ = s.raw.Control(func(descriptor uintptr) {
+		count, _, _ = unix.Recvfrom(int(descriptor), make([]byte, 1), unix.MSG_PEEK)
+	})
+	return count > 0
+}
+
 // setReceiveThreshold sets how many bytes must be queued before the kernel reports the socket as readable. A
 // non-blocking read returns fewer too. A kernel that refuses costs only wake-ups.
 func (s *socket) setReceiveThreshold(byteCount int) {

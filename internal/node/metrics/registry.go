@@ -26,6 +26,7 @@ type Snapshot struct {
 	Traffic               *transport.Counters
 	MeshCertificateExpiry time.Time
 	APICertificateExpiry  time.Time
+	LongStepCount         uint64
 }
 
 // Registry holds the metrics of one node.
