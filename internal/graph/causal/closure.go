@@ -18,19 +18,24 @@ type group struct {
 	// unchecked are the entries that may still point to a block outside the group and the store.
 	unchecked    []*Entry
 	encodedBytes int
-	isOnPath     bool
+	// pathDrain is the last Gate.drainCount at which the search reached the group. The group stays on the search's
+	// path until it commits or is blocked.
+	pathDrain uint64
 	// blockedDrain is the last Gate.drainCount at which the group could not close. missing is the block that it
 	// lacked then, directly or through another group. Its Sequence is 0 if the cause was a group over the size limit.
 	blockedDrain uint64
 	missing      block.ID
 }
 
-// Drain passes every group that closes to commit, which must append it to the store and must not retain the slice.
-// Each creator's entries are in order.
+// maxDrainBytes bounds the pending bytes that one drain commits, apart from its last group.
+const maxDrainBytes = 4 << 20
+
+// Drain passes the groups that close to commit, which must append each to the store and must not retain the slice.
+// Each creator's entries are in order. See IsDrainIncomplete.
 func (g *Gate) Drain(commit func(group []*Entry) error) error {
-	g.drainCount++
+	g.drainCount, g.drainedBytes = g.drainCount+1, 0
 	for _, pending := range g.order {
-		for len(pending.entries) > 0 && pending.getGroup().blockedDrain != g.drainCount {
+		for len(pending.entries) > 0 && !g.IsDrainIncomplete() && pending.getGroup().blockedDrain != g.drainCount {
 			if err := g.closeGroup(pending.group, commit); err != nil {
 				return err
 			}
@@ -41,15 +46,21 @@ func (g *Gate) Drain(commit func(group []*Entry) error) error {
 	return nil
 }
 
+// IsDrainIncomplete reports that the last Drain used up its budget, so that another may commit more.
+func (g *Gate) IsDrainIncomplete() bool { return g.drainedBytes >= maxDrainBytes }
+
+// CountChecks returns how often the gate has looked for a pointer's target, which measures its work.
+func (g *Gate) CountChecks() uint64 { return g.checkCount }
+
 // closeGroup commits root after the groups that it depends on, or marks it as blocked for this drain.
 func (g *Gate) closeGroup(root *group, commit func(group []*Entry) error) error {
-	root.isOnPath = true
-	for path := append(make([]*group, 0, 8), root); len(path) > 0; {
+	root.pathDrain = g.drainCount
+	for path := append(make([]*group, 0, 8), root); len(path) > 0 && !g.IsDrainIncomplete(); {
 		current := path[len(path)-1]
 		switch dependency, isBlocked := g.findDependency(current); {
 		case isBlocked:
 			for _, blocked := range path {
-				blocked.isOnPath, blocked.blockedDrain, blocked.missing = false, g.drainCount, current.missing
+				blocked.blockedDrain, blocked.missing = g.drainCount, current.missing
 			}
 			return nil
 		case dependency == nil:
@@ -57,11 +68,11 @@ func (g *Gate) closeGroup(root *group, commit func(group []*Entry) error) error 
 				return err
 			}
 			path = path[:len(path)-1]
-		case dependency.isOnPath:
+		case dependency.pathDrain == g.drainCount:
 			start := slices.Index(path, dependency)
 			path = append(path[:start], mergeGroups(path[start:]))
 		default:
-			dependency.isOnPath, path = true, append(path, dependency)
+			dependency.pathDrain, path = g.drainCount, append(path, dependency)
 		}
 	}
 	return nil
@@ -81,6 +92,7 @@ func (g *Gate) findDependency(current *group) (dependency *group, isBlocked bool
 			current.unchecked = current.unchecked[1:]
 			continue
 		}
+		g.checkCount++
 		entry, index := g.findPending(target.Creator, target.Sequence)
 		if entry == nil || !entry.containsBlock(target) {
 			if !g.isStored(target, current.missing) {
@@ -123,6 +135,7 @@ func (g *Gate) commitGroup(closed *group, commit func(group []*Entry) error) err
 	}
 	for _, pending := range closed.queues {
 		for range pending.groupedCount {
+			g.drainedBytes += pending.entries[0].countBytes()
 			g.updateByteCounts(pending, -pending.entries[0].countBytes())
 			pending.entries[0], pending.entries = nil, pending.entries[1:]
 		}

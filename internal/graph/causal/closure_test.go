@@ -78,3 +78,22 @@ func TestEvictionDissolvesTheGroupOfTheEvictedCreator(t *testing.T) {
 		t.Errorf("committed groups of %v ranges, expected one of 2", sizes)
 	}
 }
+
+func TestDrainCommitsABoundedShareOfABacklog(t *testing.T) {
+	f := newFixture(t, 1<<20)
+	for _, member := range testNetwork.Members[4:10] {
+		for chain := member.NewChain(); f.Add(&Entry{Range: chain.Extend(256)}); {
+		}
+	}
+	duplicate, drainCount := f.chains[0].Extend(1), 0
+	for isIncomplete := true; isIncomplete; isIncomplete = f.IsDrainIncomplete() {
+		before := f.PendingBytes()
+		f.offer(duplicate)
+		if drainCount++; before-f.PendingBytes() > maxDrainBytes*11/10 {
+			t.Errorf("a drain committed %d bytes, expected about %d", before-f.PendingBytes(), maxDrainBytes)
+		}
+	}
+	if f.PendingBytes() != 0 || drainCount != 3 {
+		t.Errorf("%d bytes are pending after %d drains, expected 0 after 3", f.PendingBytes(), drainCount)
+	}
+}

@@ -55,6 +55,8 @@ type Gate struct {
 	pendingBytes  int
 	evicted       []block.MemberID
 	drainCount    uint64
+	drainedBytes  int // by the last Drain
+	checkCount    uint64
 	commitBuffer  []*Entry
 }
 
@@ -233,7 +235,8 @@ func (g *Gate) TakeAll() []*Entry {
 	for _, pending := range g.order {
 		entries = append(entries, pending.entries...)
 	}
-	*g = *NewGate(g.view, g.maxGroupBytes)
+	clear(g.queues)
+	g.order, g.evicted, g.pendingBytes = nil, nil, 0
 	return entries
 }
 

@@ -15,6 +15,8 @@ type Counters struct {
 	ReceivedBlocks  uint64
 	CommittedBlocks uint64
 	Signatures      uint64
+	// GateChecks counts the gate's searches for a pointer's target.
+	GateChecks uint64
 	// Repairs counts subscriptions opened because a neighbor stayed ahead.
 	Repairs uint64
 	// Failovers counts the times that a neighbor's announced frame was overdue.
@@ -132,6 +134,7 @@ func (r *Replica) publishStatus(now time.Time) {
 
 func (r *Replica) collectCounters() Counters {
 	counters := r.counters
+	counters.GateChecks = r.gate.CountChecks()
 	counters.Repairs = r.table.RepairCount
 	counters.Failovers = r.table.FailoverCount
 	counters.Fetches = r.fetcher.FetchCount

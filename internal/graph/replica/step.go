@@ -48,7 +48,7 @@ func (r *Replica) commitAndServe(now time.Time) (isBusy bool) {
 	r.ingester.drainGate(now)
 	r.barred.updateDigest()
 	isBusy = !r.isIngestPaused() && r.fetcher.Advance(now)
-	return r.server.Serve() || isBusy
+	return r.server.Serve() || isBusy || r.gate.IsDrainIncomplete()
 }
 
 // receiveFromLinks stages the ranges, and handles the other messages, that have arrived.
