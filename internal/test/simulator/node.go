@@ -61,6 +61,7 @@ type process struct {
 	core      *core.Core
 	adversary *adversary.Adversary
 	loops     [2]*scheduler.Loop
+	verifier  countingVerifier
 }
 
 func (n *Node) String() string {
@@ -88,7 +89,7 @@ func (n *Node) Start() {
 		n.clusterProcess = &cluster.Process{OnSuperseded: n.checkSuperseded}
 		n.clusterProcess.Generation.Store(n.generation)
 	}
-	started := &process{}
+	started := &process{verifier: countingVerifier{inner: s.verifier}}
 	clockOffset := s.Clock.DrawDuration(-s.config.MaxClockOffset, s.config.MaxClockOffset)
 	for index := range started.loops {
 		loop := s.Clock.NewLoop()
@@ -106,7 +107,7 @@ func (n *Node) Start() {
 		Roster:          o.roster,
 		Self:            n.peer,
 		Keyring:         o.keyring,
-		Verifier:        s.verifier,
+		Verifier:        &started.verifier,
 		Logger:          n.newLogger(),
 		ReplicaRandom:   s.Clock.NewRandom(),
 		SequencerRandom: s.newChaCha8(),

@@ -113,6 +113,7 @@ func New(reporter Reporter, config Config) *Simulation {
 
 	options := config.Link
 	options.Delay, options.Tap, options.OnClose = s.getDelay, s.inspectFrame, s.recordClose
+	options.GetClockLead = s.getClockLead
 	s.mesh, s.cluster = simnet.New(s.Clock, options), simnet.New(s.Clock, options)
 	s.mesh.Partition(s.isBlocked)
 	s.cluster.Partition(s.isBlocked)

@@ -13,7 +13,7 @@ const (
 	maxWakeupDelay = 100 * time.Microsecond
 )
 
-// Loop is an eventloop.Loop in simulated time. Callbacks take no time.
+// Loop is an eventloop.Loop in simulated time. Callbacks take no time without SetCPUMeter.
 type Loop struct {
 	// MaxJobDelay bounds the random delay before an offloaded job runs, and
 	// again between the job and its completion callback.
@@ -24,6 +24,7 @@ type Loop struct {
 	AfterJob func()
 
 	scheduler      *Scheduler
+	cpu            processor
 	queue          []func()
 	spareQueue     []func()
 	blockedJobs    []func()
@@ -38,17 +39,19 @@ var _ eventloop.Loop = (*Loop)(nil)
 
 // NewLoop returns a running Loop with a MaxJobDelay of 1 ms.
 func (s *Scheduler) NewLoop() *Loop {
-	loop := &Loop{MaxJobDelay: time.Millisecond, scheduler: s}
+	loop := &Loop{MaxJobDelay: time.Millisecond, scheduler: s, cpu: processor{scheduler: s}}
 	loop.drain = loop.runQueue
 	return loop
 }
 
 // Now implements eventloop.Loop.
-func (l *Loop) Now() time.Time { return l.scheduler.Now().Add(l.ClockOffset) }
+func (l *Loop) Now() time.Time { return l.scheduler.Now().Add(l.ClockOffset + l.GetClockLead()) }
 
 // Post implements eventloop.Loop.
 func (l *Loop) Post(callback func()) {
-	if !l.isKilled {
+	if l.cpu.running == &l.cpu.jobsBusyUntil {
+		l.PostAfter(0, callback)
+	} else if !l.isKilled {
 		l.queue = append(l.queue, callback)
 		l.scheduleWakeup()
 	}
@@ -56,22 +59,22 @@ func (l *Loop) Post(callback func()) {
 
 // PostAfter implements eventloop.Loop.
 func (l *Loop) PostAfter(delay time.Duration, callback func()) {
-	l.scheduler.Schedule(delay, func() { l.Post(callback) })
+	l.scheduler.Schedule(l.GetClockLead()+delay, func() { l.Post(callback) })
 }
 
 // Offload implements eventloop.Loop. The job runs atomically.
 func (l *Loop) Offload(job, done func()) {
-	l.scheduler.Schedule(l.drawJobDelay(), func() {
+	l.scheduler.Schedule(l.GetClockLead()+l.drawJobDelay(), func() {
 		switch {
 		case l.isKilled:
 		case l.isPaused || l.areJobsHanging:
 			l.blockedJobs = append(l.blockedJobs, func() { l.Offload(job, done) })
 		default:
-			job()
+			duration := l.cpu.runJob(job)
 			if l.AfterJob != nil {
 				l.AfterJob()
 			}
-			if delay := l.drawJobDelay(); done != nil {
+			if delay := duration + l.drawJobDelay(); done != nil {
 				l.PostAfter(delay, done)
 			}
 		}
@@ -115,6 +118,10 @@ func (l *Loop) scheduleWakeup() {
 }
 
 func (l *Loop) runQueue() {
+	if busyTime := l.cpu.loopBusyUntil - l.scheduler.elapsed; busyTime > 0 {
+		l.scheduler.Schedule(busyTime, l.drain)
+		return
+	}
 	l.isScheduled = false
 	batch := l.queue
 	l.queue = l.spareQueue
@@ -127,7 +134,7 @@ func (l *Loop) runQueue() {
 			l.queue = append(batch[index:], l.queue...)
 			return
 		}
-		callback()
+		l.cpu.runCallback(callback)
 	}
 	clear(batch)
 	l.spareQueue = batch[:0]

@@ -65,6 +65,8 @@ func (l *link) Receive() []byte {
 		return nil
 	}
 	next := removeFirst(&l.receiveQueue)
+	l.host.consumed.FrameCount++
+	l.host.consumed.ByteCount += int64(len(next.frame))
 	l.incoming[next.laneIndex].windowBytes -= len(next.frame)
 	l.transmitQueued(next.laneIndex)
 	return bytes.Clone(next.frame)
@@ -117,7 +119,11 @@ func (l *link) transmitFrame(laneIndex int, frame []byte) {
 	if options.BytesPerSecond > 0 {
 		duration = time.Duration(len(frame)) * time.Second / time.Duration(options.BytesPerSecond)
 	}
-	incoming.busyUntil = max(incoming.busyUntil, now) + duration
+	sentAt := now
+	if options.GetClockLead != nil {
+		sentAt += options.GetClockLead(l.Peer())
+	}
+	incoming.busyUntil = max(incoming.busyUntil, sentAt) + duration
 	if laneIndex == liveLane {
 		l.incoming[bulkLane].busyUntil += duration
 	}

@@ -31,6 +31,8 @@ type Options struct {
 	// WindowBytes bounds the bytes of one lane that are in transit or in the
 	// receive queue. Further frames count as QueuedBytes. The default is 1 MiB.
 	WindowBytes int
+	// GetClockLead, if set, returns how far a sender is ahead of the scheduler's clock.
+	GetClockLead func(sender network.Peer) time.Duration
 	// Tap, if set, sees every frame when it is sent.
 	Tap func(from, to network.Peer, frame []byte)
 	// OnClose, if set, sees every call of Link.Close on an open link.
@@ -56,10 +58,10 @@ type host struct {
 	peer network.Peer
 	process
 	// former, if set, is a second process with the same identity.
-	former   *formerProcess
-	isPaused bool
-	routes   []*route
-	received Traffic
+	former             *formerProcess
+	isPaused           bool
+	routes             []*route
+	received, consumed Traffic
 }
 
 type process struct {
@@ -135,6 +137,9 @@ func (n *Network) Disconnect(first, second network.Peer) {
 	}
 	n.ResetLink(removed.links[0])
 }
+
+// GetConsumed counts the frames that a node has taken with Link.Receive.
+func (n *Network) GetConsumed(peer network.Peer) Traffic { return n.getHost(peer).consumed }
 
 // ResetLink closes both ends of a link of this Network, like a TCP reset.
 func (n *Network) ResetLink(end network.Link) {
