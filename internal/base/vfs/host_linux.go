@@ -22,6 +22,14 @@ func DisableReadahead(file File) {
 	}
 }
 
+// BypassPageCache makes the reads of file reach the device, if its file system supports that. Their offsets, lengths
+// and buffers must then be aligned to 4 KiB.
+func BypassPageCache(file File) {
+	if descriptor := file.Fd(); descriptor != InvalidFd {
+		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
+	}
+}
+
 // PunchHole frees the disk space of a range of file that holds zeros. A failure is ignored: the range reads the same
 // on a file system without holes.
 func PunchHole(file File, offset, length int64) {

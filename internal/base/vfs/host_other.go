@@ -9,6 +9,9 @@ func (f hostFile) SyncData() error { return f.Sync() }
 // DisableReadahead has an effect only on Linux.
 func DisableReadahead(File) {}
 
+// BypassPageCache has an effect only on Linux.
+func BypassPageCache(File) {}
+
 // PunchHole has an effect only on Linux.
 func PunchHole(File, int64, int64) {}
 

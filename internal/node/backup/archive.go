@@ -3,7 +3,8 @@
 // An archive is a tar file. Its first entry is manifest.json and its last is
 // SHA256SUMS, in the format of sha256sum, which covers every other entry and so
 // also proves that the archive is complete. The entries between them have their
-// paths in the data directory. An archive holds content but no key.
+// paths in the data directory. The own chain's files are in parts that omit the
+// zeros of erased content; see sparse.go. An archive holds content but no key.
 package backup
 
 import (
@@ -29,18 +30,30 @@ const (
 
 // Manifest says whose data an archive holds.
 type Manifest struct {
-	Format    jsonfile.Format[archiveFormat] `json:"format"`
-	Network   block.Hash                     `json:"network"`
-	Member    block.MemberID                 `json:"member"`
-	NodeIndex int                            `json:"node_index"`
-	CreatedAt time.Time                      `json:"created_at"`
+	Format    archiveFormat  `json:"format"`
+	Network   block.Hash     `json:"network"`
+	Member    block.MemberID `json:"member"`
+	NodeIndex int            `json:"node_index"`
+	CreatedAt time.Time      `json:"created_at"`
 	// HasGraph is false if the block store was left out, to be fetched from peers after a restore.
 	HasGraph bool `json:"has_graph"`
 }
 
-type archiveFormat struct{}
+type archiveFormat string
 
-func (archiveFormat) String() string { return "lace-backup/1" }
+const (
+	currentFormat archiveFormat = "lace-backup/3"
+	// denseFormat has no parts. The releases with data formats 1 and 2 write it.
+	denseFormat archiveFormat = "lace-backup/1"
+)
+
+func (f *archiveFormat) UnmarshalText(text []byte) error {
+	*f = archiveFormat(text)
+	if *f != currentFormat && *f != denseFormat {
+		return fmt.Errorf("file has format %.60q, expected %q or %q", text, currentFormat, denseFormat)
+	}
+	return nil
+}
 
 // checksumList builds the text of SHA256SUMS.
 type checksumList struct {
@@ -70,6 +83,7 @@ type archiveWriter struct {
 }
 
 func newArchiveWriter(w io.Writer, manifest Manifest) (*archiveWriter, error) {
+	manifest.Format = currentFormat
 	data, err := jsonfile.Encode(manifest)
 	if err != nil {
 		return nil, err

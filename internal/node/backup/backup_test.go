@@ -90,11 +90,13 @@ func TestRestoreRefusesBadArchivesAndChangesNothing(t *testing.T) {
 		"entry removed": {
 			append(bytes.Clone(intact[:3*entryBytes]), intact[4*entryBytes:]...), "lists entries that it lacks",
 		},
-		"later version":    {replace("lace-backup/1", "lace-backup/2"), "lace-backup/2"},
+		"later version":    {replace("lace-backup/3", "lace-backup/4"), "lace-backup/4"},
 		"another member":   {replace(testNode.Member.String(), block.MemberID{3}.String()), "belongs to member 03"},
 		"another network":  {replace(testNetwork.String(), block.Hash{3}.String()), "of network 03"},
 		"parent directory": {buildArchive(t, "own/../../outside"), "path is outside"},
 		"bootstrap mark":   {buildArchive(t, "BOOTSTRAP"), "path is outside"},
+		"missing part":     {buildArchive(t, "own/log.part-2"), `expected entry "own/log.part-1"`},
+		"truncated run":    {buildArchive(t, "own/log.part-1"), "run of"},
 		"repeated entry":   {buildArchive(t, "own/log", "own/log"), "exists"},
 	} {
 		directory := lockDirectory(t)

@@ -9,6 +9,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/durable"
@@ -45,6 +46,7 @@ func Restore(
 		return manifest, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(staging)) }()
+	files := &extractor{directory: staging}
 	err = archive.readFiles(func(name string, data io.Reader) error {
 		if !fs.ValidPath(name) || !slices.Contains(entryDirectories, path.Dir(name)) {
 			return fmt.Errorf("path is outside %v", entryDirectories)
@@ -52,24 +54,56 @@ func Restore(
 		if path.Dir(name) == accessLogDirectory && manifest.NodeIndex != self.NodeIndex {
 			return nil
 		}
-		return extractFile(filepath.Join(staging, name), data)
+		return files.extractEntry(name, data)
 	})
-	if err != nil {
+	if err := errors.Join(err, files.current.close()); err != nil {
 		return manifest, err
 	}
 	return manifest, install(staging, directory)
 }
 
-func extractFile(target string, data io.Reader) error {
-	if err := os.MkdirAll(filepath.Dir(target), 0o700); err != nil {
+// extractor writes the entries of an archive to files under directory.
+type extractor struct {
+	directory string
+	// current is the file of the last entry. It has the name currentName and, so far, partCount parts.
+	current     *sparseFile
+	currentName string
+	partCount   int
+}
+
+func (e *extractor) extractEntry(entryName string, data io.Reader) error {
+	name, _, isPart := strings.Cut(entryName, partSeparator)
+	if !isPart || path.Dir(entryName) != datadir.Own {
+		err := e.createFile(entryName)
+		if err == nil {
+			_, err = io.Copy(e.current, data)
+		}
 		return err
 	}
-	file, err := os.OpenFile(target, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+	if name != e.currentName || e.partCount == 0 {
+		if err := e.createFile(name); err != nil {
+			return err
+		}
+	}
+	e.partCount++
+	if expected := formatPartName(name, e.partCount); entryName != expected {
+		return fmt.Errorf("expected entry %q", expected)
+	}
+	return e.current.appendPart(data)
+}
+
+func (e *extractor) createFile(name string) error {
+	target := filepath.Join(e.directory, name)
+	err := errors.Join(e.current.close(), os.MkdirAll(filepath.Dir(target), 0o700))
+	e.current = nil
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(file, data)
-	return errors.Join(err, file.Sync(), file.Close())
+	file, err := os.OpenFile(target, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+	if err == nil {
+		e.current, e.currentName, e.partCount = &sparseFile{file: file}, name, 0
+	}
+	return err
 }
 
 // install moves the staged directories into place. If it is interrupted, the

@@ -42,7 +42,7 @@ func (s Source) Write(ctx context.Context, w io.Writer, includesGraph bool) erro
 		return err
 	}
 	err = ownChain.WriteFiles(func(name string, size int64) (io.Writer, error) {
-		return archive.createFile(path.Join(datadir.Own, name), size)
+		return &partWriter{archive: archive, name: path.Join(datadir.Own, name), size: size}, nil
 	})
 	if err != nil {
 		return fmt.Errorf("back up the own chain: %w", err)

@@ -114,6 +114,7 @@ func openAt(options Options, checkpoint state) (*Chain, error) {
 	if err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
+	log.AddErasedRegions(checkpoint.erasedRegions)
 	return c, nil
 }
 

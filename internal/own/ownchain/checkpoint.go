@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/binenc"
 	"github.com/salvora/blocklace/internal/base/checksum"
 	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/own/raftlog"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
 
@@ -49,6 +50,8 @@ type state struct {
 	summary summary
 	// keyPageCounts is keyCensus.pageCounts. It is current only in a checkpoint that has run.
 	keyPageCounts []byte
+	// erasedRegions is raftlog.Log.ListErasedRegions, likewise. A checkpoint of format 2 ends before it.
+	erasedRegions []raftlog.Extent
 }
 
 func newEmptyState(options *Options) state {
@@ -71,6 +74,9 @@ func (s *state) encode(options *Options) []byte {
 	data = s.missingContent.appendEncoding(data)
 	data = append(data, s.summary.encode()...)
 	data = binenc.AppendPrefixed(data, s.keyPageCounts)
+	for _, region := range s.erasedRegions {
+		data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(region.Offset)), uint64(region.Length))
+	}
 	return binary.BigEndian.AppendUint64(data, uint64(checksum.ComputeSeeded(options.getSeed(checkpointFileName), data)))
 }
 
@@ -108,6 +114,12 @@ func readCheckpoint(options *Options) (stored state, err error) {
 	stored.missingContent = readSequenceSet(&reader)
 	summarySlot := reader.ReadBytes("summary", summarySlotBytes)
 	stored.keyPageCounts = reader.ReadPrefixed("key page counts", math.MaxInt32)
+	for reader.Err() == nil && len(reader.Rest()) > 0 {
+		stored.erasedRegions = append(stored.erasedRegions, raftlog.Extent{
+			Offset: int64(reader.ReadUvarint("erased offset", 0, uint64(stored.appliedOffset))),
+			Length: uint32(reader.ReadUvarint("erased length", 0, raftlog.MaxDataBytes)),
+		})
+	}
 	if reader.Finish() != nil {
 		return state{}, errCorrupt
 	}
@@ -152,6 +164,7 @@ func (c *Chain) BeginCheckpoint() *Checkpoint {
 	c.log.Protect(c.appliedOffset)
 	stamp, captured := c.appliedIndex, c.state
 	captured.missingContent = c.missingContent.clone()
+	captured.erasedRegions = c.log.ListErasedRegions()
 	return &Checkpoint{
 		chain:          c,
 		state:          captured,

@@ -51,6 +51,8 @@ type Log struct {
 	file      vfs.File
 	index     *slotfile.Table
 	stateFile *slotfile.File
+	// reopen returns a second, read-only handle of file.
+	reopen func() (vfs.File, error)
 
 	state          state
 	isStateChanged bool

@@ -13,12 +13,14 @@ import (
 // CreateFunc returns the writer for the next file of a backup.
 type CreateFunc func(name string, size int64) (io.Writer, error)
 
+// FilterFunc verifies the content of an entry, whose command is at commandOffset, and clears what a backup must omit.
+type FilterFunc func(commandOffset int64, command, content []byte) error
+
 // WriteBackup copies the log up to endOffset, which is committed and durable,
 // and a state file that matches. Opening the copy rebuilds the entry index. It
 // fails with ErrChecksum at a corrupt entry, where the copy would end when it is
-// opened. checkContent judges each entry whose content has changed since it was
-// written. It is safe for concurrent use.
-func (l *Log) WriteBackup(endOffset int64, create CreateFunc, checkContent func(command, content []byte) error) error {
+// opened. It is safe for concurrent use.
+func (l *Log) WriteBackup(endOffset int64, create CreateFunc, filter FilterFunc) error {
 	initial := state{generation: 1, protectedOffset: endOffset}
 	stateData := stateLayout.EncodeFile(initial.generation, 1+initial.generation%2, initial.encode(l.identity))
 	writer, err := create(stateFileName, int64(len(stateData)))
@@ -29,7 +31,7 @@ func (l *Log) WriteBackup(endOffset int64, create CreateFunc, checkContent func(
 		writer, err = create(logFileName, endOffset)
 	}
 	if err == nil {
-		err = l.copyFrames(writer, endOffset, checkContent)
+		err = l.copyFrames(writer, endOffset, filter)
 	}
 	if err != nil {
 		return fmt.Errorf("back up the own chain: %w", err)
@@ -37,15 +39,13 @@ func (l *Log) WriteBackup(endOffset int64, create CreateFunc, checkContent func(
 	return nil
 }
 
-func (l *Log) copyFrames(writer io.Writer, endOffset int64, checkContent func(command, content []byte) error) error {
+func (l *Log) copyFrames(writer io.Writer, endOffset int64, filter FilterFunc) error {
 	buffered := bufio.NewWriterSize(writer, scanBufferBytes)
 	scanner := newScanner(l.file, 0, 0, endOffset, endOffset)
 	for scanner.scanFrame() {
-		if !hasIntactContent(scanner.frame, int(scanner.location.prefix.Length)) {
-			command, content, _ := SplitData(getFrameData(scanner.frame)) // The scanner has split it once.
-			if err := checkContent(command, content); err != nil {
-				return fmt.Errorf("entry %d: %w", scanner.index, err)
-			}
+		command, content, _ := SplitData(getFrameData(scanner.frame)) // The scanner has split it once.
+		if err := filter(getCommandOffset(scanner.location.prefix.Offset), command, content); err != nil {
+			return fmt.Errorf("entry %d: %w", scanner.index, err)
 		}
 		if _, err := buffered.Write(scanner.frame); err != nil {
 			return err
@@ -82,25 +82,15 @@ func OpenReadOnly(
 	if log.fileBytes > 0 && intactCount == 0 || log.state.generation > 1 && intactCount == 1 {
 		problems = append(problems, stateFileName+" is corrupt or missing")
 	}
-	isTailZero, err := log.isZeroFrom(log.endOffset)
+	nonzeroEnd, err := newZeroScanner(log.file).findNonzeroEnd(log.endOffset, log.fileBytes)
 	if err != nil {
 		return nil, nil, err
 	}
 	entry := fmt.Sprintf("entry %d at offset %d of the log", log.last.Index+1, log.endOffset)
 	if log.endOffset < log.state.protectedOffset {
 		problems = append(problems, entry+" is corrupt or missing")
-	} else if !isTailZero {
+	} else if nonzeroEnd != 0 {
 		problems = append(problems, entry+" is torn or corrupt; the node discards it and what follows when it starts")
 	}
 	return log, problems, nil
-}
-
-func (l *Log) isZeroFrom(offset int64) (bool, error) {
-	for ; offset < l.fileBytes; offset += maxGrowthBytes {
-		data, err := l.ReadStored(offset, uint32(min(l.fileBytes-offset, maxGrowthBytes)))
-		if err != nil || !slotfile.IsZero(data) {
-			return false, err
-		}
-	}
-	return true, nil
 }

@@ -27,6 +27,7 @@ const (
 // the first of those that is torn or corrupt, and the rest is overwritten.
 func Open(fs vfs.FS, directory string, identity Identity, checkpointIndex uint64) (_ *Log, err error) {
 	log := &Log{identity: identity}
+	log.reopen = func() (vfs.File, error) { return fs.Open(filepath.Join(directory, logFileName)) }
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, log.Close())

@@ -48,3 +48,47 @@ func TestErasureFreesTheSpaceOfAdjacentRecords(t *testing.T) {
 		t.Fatalf("erasing %d bytes has freed %d", len(content), freedBytes)
 	}
 }
+
+func TestCopyAndReplayOfErasedContentTakeLittleSpace(t *testing.T) {
+	const recordBytes, recordCount = 4 << 20, 6
+	directory := t.TempDir()
+	log, err := Open(vfs.Default, directory, Identity{1}, 0)
+	requireNoError(t, err)
+	defer log.Close()
+	data := EncodeData(nil, [][]byte{make([]byte, recordBytes*recordCount)})
+	requireNoError(t, log.Append([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(1)), Data: data}}))
+	writeAll(t, log)
+	if allocatedBytes := getAllocatedBytes(t, filepath.Join(directory, logFileName)); allocatedBytes > 1<<20 {
+		t.Errorf("an entry of zeros takes %d bytes, expected at most 1 MiB", allocatedBytes)
+	}
+	for i := range int64(recordCount) {
+		log.Erase(getCommandOffset(0)+i*recordBytes, recordBytes)
+	}
+	log.ReleaseOverwrites()
+	if count := len(log.BeginWrite(log.endOffset).overwrites); count*recordBytes > maxOverwriteBytes {
+		t.Errorf("one write fills %d holes of %d bytes, expected at most %d bytes", count, recordBytes, maxOverwriteBytes)
+	}
+}
+
+func TestErasureCheckReadsUnalignedRegionsOfARealFile(t *testing.T) {
+	log, err := Open(vfs.Default, t.TempDir(), Identity{1}, 0)
+	requireNoError(t, err)
+	defer log.Close()
+	const recordBytes = scanBufferBytes + 1001
+	data := EncodeData(nil, [][]byte{bytes.Repeat([]byte{1}, 4*recordBytes)})
+	requireNoError(t, log.Append([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(1)), Data: data}}))
+	for _, index := range []int64{3, 0, 2} {
+		log.Erase(getCommandOffset(0)+index*recordBytes, recordBytes)
+	}
+	writeAll(t, log)
+	_, err = log.file.WriteAt([]byte{1}, getCommandOffset(0)+4*recordBytes-1)
+	requireNoError(t, err)
+	for _, expectedCount := range []int{1, 0} {
+		check := log.BeginErasureCheck()
+		requireNoError(t, check.Run())
+		if staleCount := check.End(); staleCount != expectedCount {
+			t.Fatalf("the check finds %d lost overwrites, expected %d", staleCount, expectedCount)
+		}
+		writeAll(t, log)
+	}
+}

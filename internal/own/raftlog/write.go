@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/salvora/blocklace/internal/base/sparse"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
@@ -23,10 +24,10 @@ const (
 	// so the delay is small unless erasure falls behind.
 	minOverwritesPerWrite = 16
 	maxOverwritesPerWrite = 512
+	// maxOverwriteBytes ends the overwrites of a write. A replay overwrites holes, which takes disk space until the sync.
+	maxOverwriteBytes = 8 << 20
 	// maxSpareBytes bounds the frame buffer that is kept for reuse.
 	maxSpareBytes = 1 << 20
-	// fileSystemBlockBytes is the unit of allocation of ext4 and XFS.
-	fileSystemBlockBytes = 4 << 10
 )
 
 var zeros [maxGrowthBytes]byte
@@ -54,6 +55,7 @@ type writeQueue struct {
 	// lastOverwriteCount is the share of the last write, if it left due overwrites.
 	lastOverwriteCount int
 	activeWrite        *Write
+	erased             erasedRegions
 }
 
 // Write is a batch of changes to the files.
@@ -155,7 +157,9 @@ func (l *Log) BeginWrite(committedOffset int64) *Write {
 func (l *Log) takeOverwrites(committedOffset int64) []overwrite {
 	dueCount := int(l.dueOverwriteCount - l.durableOverwriteCount)
 	limit, count := min(dueCount, max(2*l.lastOverwriteCount, minOverwritesPerWrite), maxOverwritesPerWrite), 0
-	for ; count < limit && l.overwrites[count].offset < min(committedOffset, l.durableOffset); count++ {
+	endOffset, byteCount := min(committedOffset, l.durableOffset), int64(0)
+	for ; count < limit && byteCount < maxOverwriteBytes && l.overwrites[count].offset < endOffset; count++ {
+		byteCount += l.overwrites[count].length
 		if l.overwrites[count].offset >= l.state.protectedOffset {
 			l.Protect(committedOffset)
 		}
@@ -196,19 +200,25 @@ func (w *Write) Run() error {
 			w.log.deallocateErased(region)
 		}
 	}
+	// Entries that are copied from a sibling have zeros long before the entry that erases them arrives.
+	for run := range sparse.SplitRuns(w.framesOffset, w.frames) {
+		if run.IsHole {
+			vfs.PunchHole(w.log.file, run.Offset, int64(len(run.Data)))
+		}
+	}
 	return nil
 }
 
 // deallocateErased frees the file system blocks that erased has left all zeros. A block at either end qualifies if
 // the records next to erased are erased too.
 func (l *Log) deallocateErased(erased overwrite) {
-	start := erased.offset / fileSystemBlockBytes * fileSystemBlockBytes
-	end := (erased.offset + erased.length + fileSystemBlockBytes - 1) / fileSystemBlockBytes * fileSystemBlockBytes
+	start := erased.offset / sparse.BlockBytes * sparse.BlockBytes
+	end := (erased.offset + erased.length + sparse.BlockBytes - 1) / sparse.BlockBytes * sparse.BlockBytes
 	if !l.isZeroBlock(start) {
-		start += fileSystemBlockBytes
+		start += sparse.BlockBytes
 	}
-	if start < end && !l.isZeroBlock(end-fileSystemBlockBytes) {
-		end -= fileSystemBlockBytes
+	if start < end && !l.isZeroBlock(end-sparse.BlockBytes) {
+		end -= sparse.BlockBytes
 	}
 	if start < end {
 		vfs.PunchHole(l.file, start, end-start)
@@ -216,7 +226,7 @@ func (l *Log) deallocateErased(erased overwrite) {
 }
 
 func (l *Log) isZeroBlock(offset int64) bool {
-	data, err := l.ReadStored(offset, fileSystemBlockBytes)
+	data, err := l.ReadStored(offset, sparse.BlockBytes)
 	return err == nil && slotfile.IsZero(data)
 }
 
@@ -225,6 +235,7 @@ func (l *Log) EndWrite() {
 	write := l.activeWrite
 	l.durable, l.durableOffset, l.activeWrite = write.last, write.endOffset, nil
 	l.durableOverwriteCount += uint64(len(write.overwrites))
+	l.erased.regions = appendErasedRegions(l.erased.regions, write.overwrites)
 	if cap(write.frames) <= maxSpareBytes {
 		l.spareFrames = write.frames[:0]
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 	"github.com/salvora/blocklace/internal/own/raftlog"
+	"github.com/salvora/blocklace/internal/own/slotfile"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	checkpointTicks = uint64(time.Minute / cluster.TickInterval)
 	// overwriteTicks lets erasures accumulate: each round can cost one extra fsync.
 	overwriteTicks = 4
+	// erasureCheckTicks leaves time to repeat a lost overwrite twice within the 60 s in which content must be gone.
+	erasureCheckTicks = uint64(20 * time.Second / cluster.TickInterval)
 	// The scrub takes a step per scrubStepTicks and rests for scrubRestTicks between passes.
 	scrubStepTicks = 2
 	scrubRestTicks = uint64(10 * time.Minute / cluster.TickInterval)
@@ -24,7 +27,7 @@ const (
 	scrubThrottleDelay = 2 * time.Millisecond
 )
 
-// maintainer runs checkpoints, the overwrites of erasure, and the scrub.
+// maintainer runs checkpoints, the overwrites of erasure with their checks, and the scrub.
 type maintainer struct {
 	*environment
 	repairer *repairer
@@ -33,6 +36,9 @@ type maintainer struct {
 	isCheckpointRunning bool
 	checkpointTick      uint64
 
+	isCheckingErasures bool
+	erasureCheckTick   uint64
+
 	scrub         *ownchain.Scrub
 	isScrubbing   bool
 	nextScrubTick uint64
@@ -40,7 +46,7 @@ type maintainer struct {
 	// reports that it had grown since the pass before.
 	passRepairCount uint64
 	followsRepair   bool
-	// isPassRequested is set when a backup has found damage that the scrub has not.
+	// isPassRequested is set when a backup or an erasure check has found damage that the scrub has not.
 	isPassRequested bool
 
 	backups []pendingBackup
@@ -70,7 +76,8 @@ func (m *maintainer) advance() {
 	if !m.isScrubbing && m.checkpoint == nil && m.isScrubUrgent() && m.repairer.hasCapacity() && !m.isSaturated() {
 		m.startScrubStep()
 	}
-	for len(m.backups) > 0 && m.backups[0].isDurable() {
+	m.checkErasures()
+	for len(m.backups) > 0 && m.backups[0].index <= m.chain.Log().Durable().Index {
 		next := m.backups[0]
 		m.backups = m.backups[1:]
 		if next.operation.finish() {
@@ -92,6 +99,28 @@ func (m *maintainer) endCheckpoint() error {
 	m.checkpoint = nil
 	m.isCheckpointRunning = false
 	return nil
+}
+
+func (m *maintainer) checkErasures() {
+	log, tickCount := m.chain.Log(), m.executor.TickCount()
+	if m.isCheckingErasures || tickCount-m.erasureCheckTick < erasureCheckTicks && !log.IsErasureCheckUrgent() {
+		return
+	}
+	m.erasureCheckTick = tickCount
+	check := log.BeginErasureCheck()
+	if check == nil {
+		return
+	}
+	m.isCheckingErasures = true
+	m.executor.Offload(check.Run, func() error {
+		m.isCheckingErasures = false
+		staleCount := check.End()
+		if staleCount == 0 {
+			return nil
+		}
+		m.Logger.Warn("the disk has lost overwrites of erased content; the node repeats them", "region_count", staleCount)
+		return m.requestPass()
+	})
 }
 
 // isScrubUrgent holds from a repair until a whole pass has needed none. Damage is rarely confined to one record,
@@ -141,16 +170,15 @@ func (m *maintainer) requestPass() error {
 	return nil
 }
 
-// addBackup completes request once the applied entries are durable, and their erasures have overwritten the log.
+// addBackup completes request once the applied entries are durable.
 func (m *maintainer) addBackup(request *operation, done func(*Backup, error)) {
-	backup := &Backup{Head: m.chain.Head(), log: m.chain.Log(), write: m.chain.PrepareBackup()}
+	backup := &Backup{Head: m.chain.Head(), write: m.chain.PrepareBackup()}
 	backup.onDamage = func() { m.executor.Post(m.requestPass) }
 	m.backups = append(m.backups, pendingBackup{
-		operation:      request,
-		index:          m.chain.AppliedIndex(),
-		overwriteCount: m.chain.Log().ReleaseOverwrites(),
-		backup:         backup,
-		done:           done,
+		operation: request,
+		index:     m.chain.AppliedIndex(),
+		backup:    backup,
+		done:      done,
 	})
 	m.executor.Wake()
 }
@@ -159,22 +187,15 @@ func (m *maintainer) addBackup(request *operation, done func(*Backup, error)) {
 type Backup struct {
 	// Head is the last block in the backup.
 	Head     block.ID
-	log      *raftlog.Log
 	write    func(raftlog.CreateFunc) error
 	onDamage func()
 }
 
 type pendingBackup struct {
-	operation      *operation
-	index          uint64
-	overwriteCount uint64
-	backup         *Backup
-	done           func(*Backup, error)
-}
-
-func (p *pendingBackup) isDurable() bool {
-	log := p.backup.log
-	return p.index <= log.Durable().Index && p.overwriteCount <= log.DurableOverwriteCount()
+	operation *operation
+	index     uint64
+	backup    *Backup
+	done      func(*Backup, error)
 }
 
 // Backup returns a Backup with every append and erasure that was acknowledged before the call.
@@ -193,9 +214,9 @@ func (s *Sequencer) Backup(done func(*Backup, error)) {
 // closed meanwhile. A directory with only these files restores the own chain.
 func (b *Backup) WriteFiles(create func(name string, size int64) (io.Writer, error)) error {
 	err := b.write(create)
-	if errors.Is(err, raftlog.ErrChecksum) {
+	if errors.Is(err, raftlog.ErrChecksum) || errors.Is(err, slotfile.ErrCorrupt) {
 		b.onDamage()
-		return fmt.Errorf("%w; the node now repairs it from its siblings, so repeat the backup", err)
+		return fmt.Errorf("%w; the node now repairs it, so repeat the backup", err)
 	}
 	return err
 }

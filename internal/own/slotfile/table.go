@@ -3,15 +3,18 @@ package slotfile
 import (
 	"maps"
 	"slices"
+	"sync"
 )
 
 // chunkBytes bounds one read or write of consecutive slots.
 const chunkBytes = 256 << 10
 
 // Table is a File whose changes stay in memory until a flush, so that an event
-// loop never waits for a write. Its own methods belong to one goroutine.
+// loop never waits for a write. Its own methods, except ReadCurrent, belong to one goroutine.
 type Table struct {
 	*File
+	// mutex orders the changes of the maps with ReadCurrent.
+	mutex    sync.Mutex
 	changed  map[uint64][]byte
 	flushing map[uint64][]byte
 }
@@ -27,10 +30,7 @@ func OpenTable(open OpenFunc, path string, layout Layout) (*Table, error) {
 
 // Get returns the slot at index. The caller must not modify it.
 func (t *Table) Get(index uint64) ([]byte, error) {
-	if slot, isChanged := t.changed[index]; isChanged {
-		return slot, nil
-	}
-	if slot, isFlushing := t.flushing[index]; isFlushing {
+	if slot := t.findUnflushed(index); slot != nil {
 		return slot, nil
 	}
 	slot := make([]byte, t.SlotBytes)
@@ -38,7 +38,36 @@ func (t *Table) Get(index uint64) ([]byte, error) {
 }
 
 // Put sets the slot at index, which is at least 1, and retains slot.
-func (t *Table) Put(index uint64, slot []byte) { t.changed[index] = slot }
+func (t *Table) Put(index uint64, slot []byte) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.changed[index] = slot
+}
+
+// ReadCurrent is Read that includes the changes in memory. It is safe for concurrent use.
+func (t *Table) ReadCurrent(first uint64, slots []byte) error {
+	unflushed := make([][]byte, len(slots)/t.SlotBytes)
+	storedCount := 0 // The file may end before the slots that follow these.
+	t.mutex.Lock()
+	for i := range unflushed {
+		if unflushed[i] = t.findUnflushed(first + uint64(i)); unflushed[i] == nil {
+			storedCount = i + 1
+		}
+	}
+	t.mutex.Unlock()
+	err := t.Read(first, slots[:storedCount*t.SlotBytes])
+	for i, slot := range unflushed {
+		copy(slots[i*t.SlotBytes:], slot)
+	}
+	return err
+}
+
+func (t *Table) findUnflushed(index uint64) []byte {
+	if slot, isChanged := t.changed[index]; isChanged {
+		return slot
+	}
+	return t.flushing[index]
+}
 
 // ChangedCount returns the number of slots that the next flush would write.
 func (t *Table) ChangedCount() int { return len(t.changed) }
@@ -46,6 +75,8 @@ func (t *Table) ChangedCount() int { return len(t.changed) }
 // BeginFlush returns a job, for any goroutine, that makes the changes so far
 // durable under stamp. Call EndFlush after it has succeeded.
 func (t *Table) BeginFlush(stamp uint64) func() error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	flushing := t.changed
 	t.flushing, t.changed = flushing, map[uint64][]byte{}
 	return func() error {
@@ -66,4 +97,8 @@ func (t *Table) BeginFlush(stamp uint64) func() error {
 }
 
 // EndFlush releases the memory of the flushed changes.
-func (t *Table) EndFlush() { t.flushing = nil }
+func (t *Table) EndFlush() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.flushing = nil
+}
