@@ -47,3 +47,12 @@ group into runs in causal order, which also helps the second hop of a catch-up.
 
 Merging took 5 µs of CPU per original range. At peak that is nothing with 15 blocks per range, which are not rewritten, and about 0.04 core
 with 7 (calculated). Each segment is then written twice. A busy node therefore [defers it](store-cpu.md#merging).
+
+## Packing was removed
+
+I had measured packing only for a catch-up, which reads each chunk once. A read of one block decodes and rehashes a whole chunk too. In
+`old-history.json` the read p99 rose from the first release's 9 ms to 100, and the append p99 from 9 to 54. With packing switched off and nothing
+else changed, they were 7 and 5 ms. Packing saved 70 bytes per block, and only of blocks that were published alone, so the target of 80 is withdrawn.
+
+The decoder remains for the migration. A pack decodes to exactly its merged log, so the index, the manifest and cursors stay valid. Converting
+at start was rejected: the start would take as long as the history and need the archive, and `lace check`, which writes nothing, needs the decoder anyway.

@@ -12,7 +12,7 @@ import (
 // Options.ArchiveDirectory, and reports whether it moved one. Reads continue meanwhile. The manifest stays, so a lost
 // archive is repaired like any other damage.
 func (s *Store) Archive() (hasMoved bool, err error) {
-	if s.files.archiveDirectory == "" {
+	if s.files.archiveDirectory == "" || len(s.packed) > 0 {
 		return false, nil
 	}
 	s.rebuildMu.Lock()
@@ -22,7 +22,7 @@ func (s *Store) Archive() (hasMoved bool, err error) {
 	s.mu.RUnlock()
 	last := int64(activeNumber) - 1 - s.localBytes/s.segmentBytes
 	for failure == nil && !hasMoved && int64(s.archivedThrough) < last && s.isSealed(s.archivedThrough+1) {
-		for _, kind := range []fileKind{logFile, packFile, indexFile} {
+		for _, kind := range []fileKind{logFile, indexFile} {
 			wasLocal, err := s.files.moveToArchive(fileID{s.archivedThrough + 1, kind})
 			if err != nil {
 				return false, fmt.Errorf("move segment %d to %s: %w", s.archivedThrough+1, s.files.archiveDirectory, err)

@@ -1,7 +1,6 @@
 package blockstore
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,11 +11,11 @@ import (
 )
 
 const (
-	// targetBlockBytes is the size per block above which a segment is merged and, if that is not enough, packed. It
-	// leaves room for the reference index below 64. Full-rate traffic is smaller as it is, and so costs no CPU.
+	// targetBlockBytes is the size per block above which a segment is merged. Full-rate traffic is smaller as it is,
+	// and so costs no CPU.
 	targetBlockBytes = 60
 	// windowBytes of records become one group. That gives each of 300 creators a dozen blocks under one signature if
-	// all were published alone, and bounds one step, and the decoding for one read, to a few milliseconds.
+	// all were published alone, and bounds one step to a few milliseconds.
 	windowBytes = 1 << 20
 	// compactionLag is how many sealed segments stay as they are, because scans that follow the log are still in them.
 	compactionLag = 2
@@ -31,27 +30,18 @@ type compaction struct {
 	// offset ends the source's records that are merged.
 	offset     uint32
 	blockCount int
-	mayPack    bool
 	// graph is at the end of logData.
 	graph   *graph
 	merged  *segment
 	logData []byte
-	// groupEnds are offsets in logData. ends and chunks hold the first groups in packed form.
-	groupEnds []uint32
-	ends      []chunkEnd
-	chunks    []byte
 }
 
 // Compact does the next few milliseconds of work to shrink sealed segments of short ranges, and reports whether there
-// may be more. It merges only segments that were stored before mergeBefore, and packs only those before packBefore.
-// Calls must not overlap.
-func (s *Store) Compact(settings roster.Settings, mergeBefore, packBefore time.Time) (hasMore bool, err error) {
-	return s.compactor.step(settings, mergeBefore, packBefore)
-}
-
-func (x *compactor) step(settings roster.Settings, mergeBefore, packBefore time.Time) (hasMore bool, err error) {
+// may be more. It merges only segments that were stored before mergeBefore. Calls must not overlap.
+func (s *Store) Compact(settings roster.Settings, mergeBefore time.Time) (hasMore bool, err error) {
+	x := &s.compactor
 	if x.current == nil {
-		hasMore, err = x.startCompaction(mergeBefore.UnixNano(), packBefore.UnixNano())
+		hasMore, err = x.startCompaction(mergeBefore.UnixNano())
 	} else {
 		hasMore, err = true, x.continueCompaction(settings)
 	}
@@ -68,21 +58,16 @@ func (x *compactor) step(settings roster.Settings, mergeBefore, packBefore time.
 type compactor struct {
 	store   *Store
 	current *compaction
-	// These end the segments that need no merging, and those that need no packing either.
-	mergedThrough, packedThrough uint32
-	// nextStoredAt is the time of the segment after packedThrough, if known.
-	nextStoredAt int64
+	// mergedThrough ends the segments that need no merging.
+	mergedThrough uint32
 	// deferredStoredAt is the time of the last segment that was too young to merge.
 	deferredStoredAt int64
 }
 
 // startCompaction examines the next segment, and sets current if it needs work.
-func (x *compactor) startCompaction(mergeBefore, packBefore int64) (hasMore bool, err error) {
+func (x *compactor) startCompaction(mergeBefore int64) (hasMore bool, err error) {
 	number := x.mergedThrough + 1
-	if x.packedThrough < x.mergedThrough && x.nextStoredAt < packBefore {
-		number = x.packedThrough + 1
-	}
-	if number > x.mergedThrough && x.deferredStoredAt >= mergeBefore || !x.mayCompact(number) {
+	if x.deferredStoredAt >= mergeBefore || !x.mayCompact(number) {
 		return false, nil
 	}
 	c := &compaction{offset: fileHeaderBytes, merged: newSegment(number)}
@@ -92,19 +77,13 @@ func (x *compactor) startCompaction(mergeBefore, packBefore int64) (hasMore bool
 		storedAt, c.blockCount = max(storedAt, spans[i].storedAt), c.blockCount+int(spans[i].count)
 		hasForks = hasForks || x.store.Committed().HasForks(spans[i].creator)
 	}
-	if number > x.mergedThrough && storedAt >= mergeBefore {
+	if storedAt >= mergeBefore {
 		x.deferredStoredAt = storedAt
 		return false, nil
 	}
-	c.mayPack, x.mergedThrough = storedAt < packBefore, max(x.mergedThrough, number)
-	if number == x.packedThrough+1 {
-		x.nextStoredAt = storedAt
-		if c.mayPack {
-			x.packedThrough = number
-		}
-	}
+	x.mergedThrough = number
 	// A position identifies a block only in a chain without forks.
-	if len(spans) == 0 || hasForks || x.store.files.isPacked(number) {
+	if len(spans) == 0 || hasForks {
 		return true, err
 	}
 	if err := x.store.useIndex(number, func(d *directory) error { c.source = d; return nil }); err != nil {
@@ -113,7 +92,7 @@ func (x *compactor) startCompaction(mergeBefore, packBefore int64) (hasMore bool
 	var first [recordHeaderBytes]byte
 	err = x.store.readLog(first[:], position{number, fileHeaderBytes}, randomAccess)
 	isMerged := recordFlags(first[3])&flagEarlierTimes != 0
-	if err != nil || isMerged && !c.mayPack || c.isSmallEnough(int(c.source.logBytes), c.source.entryCount) {
+	if err != nil || isMerged || int(c.source.logBytes)+c.source.entryCount*entryBytes <= c.blockCount*targetBlockBytes {
 		return true, err
 	}
 	var loadedThrough uint32
@@ -135,10 +114,6 @@ func (x *compactor) mayCompact(number uint32) bool {
 		number < x.store.recent[0].number && number+compactionLag < x.store.recent[len(x.store.recent)-1].number
 }
 
-func (c *compaction) isSmallEnough(logBytes, rangeCount int) bool {
-	return logBytes+rangeCount*entryBytes <= c.blockCount*targetBlockBytes
-}
-
 func (x *compactor) continueCompaction(settings roster.Settings) error {
 	c := x.current
 	if c.offset < c.source.logBytes {
@@ -148,26 +123,13 @@ func (x *compactor) continueCompaction(settings roster.Settings) error {
 		}
 		return c.addGroup(mergeRecords(records, settings.MaxBlocksPerSignature))
 	}
-	rangeCount := 0
-	for i := range c.merged.rows {
-		rangeCount += len(c.merged.rows[i].entries)
-	}
-	// Merging alone is preferred, because a read from a pack decodes a whole group.
-	const maxChunkCount = (directoryReadBytes - packTableOffset - checksumBytes) / 8
-	kind, data := logFile, c.logData
-	if c.mayPack && !c.isSmallEnough(len(c.logData), rangeCount) && len(c.groupEnds) <= maxChunkCount {
-		if len(c.ends) < len(c.groupEnds) {
-			return c.packGroup()
-		}
-		kind, data = packFile, x.store.files.encodePack(c.merged, c.ends, c.chunks)
-	}
 	x.current = nil
 	x.store.rebuildMu.Lock()
 	defer x.store.rebuildMu.Unlock()
 	if err := x.store.rewrites.check(c.merged.number, c.source.loadedAt); err != nil {
 		return err
 	}
-	return x.store.rewriteSegment(c.merged, kind, data)
+	return x.store.rewriteSegment(c.merged, c.logData)
 }
 
 // readWindow returns the next whole groups: as many as fit maxBytes, but at least one.
@@ -229,23 +191,6 @@ func (c *compaction) addGroup(group []record) error {
 		isGroupEnd := i == len(group)-1
 		c.logData = c.merged.appendRewrittenRecord(
 			c.logData, c.graph, group[i].recordHeader, hashed, isGroupEnd, isGroupEnd && c.offset == c.source.logBytes)
-	}
-	c.groupEnds = append(c.groupEnds, c.merged.size)
-	return nil
-}
-
-// packGroup encodes the next group, and decodes it again, since the chunk is about to be the only local copy.
-func (c *compaction) packGroup() error {
-	at, start := position{c.merged.number, fileHeaderBytes}, len(c.chunks)
-	if len(c.ends) > 0 {
-		at.offset = c.ends[len(c.ends)-1].logOffset
-	}
-	end := c.groupEnds[len(c.ends)]
-	records := c.logData[at.offset:end]
-	c.chunks = appendChunk(c.chunks, records, at)
-	c.ends = append(c.ends, chunkEnd{end, uint32(len(c.chunks))})
-	if !bytes.Equal(decodeChunk(c.chunks[start:], at, len(records)), records) {
-		return fmt.Errorf("the group at offset %d of segment %d has a pointer with a wrong hash", at.offset, at.segment)
 	}
 	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -18,14 +17,8 @@ import (
 
 func compactAll(t testing.TB, store *Store) {
 	t.Helper()
-	// The first pass only merges, and the second finds all segments old enough to pack.
-	for _, packBefore := range []time.Time{time.Unix(0, 0), time.Unix(4_000_000_000, 0)} {
-		if store.files.isPacked(2) {
-			t.Fatal("segment 2 was packed before its time")
-		}
-		for hasMore := true; hasMore; {
-			hasMore = must(store.Compact(network.Roster.Settings(), time.Unix(4_000_000_000, 0), packBefore))
-		}
+	for hasMore := true; hasMore; {
+		hasMore = must(store.Compact(network.Roster.Settings(), time.Unix(4_000_000_000, 0)))
 	}
 }
 
@@ -79,7 +72,7 @@ func sealSmallSegments(t testing.TB, store *Store) {
 }
 
 func TestCompactedSegmentIsSmallAndKeepsBlocksAndTimes(t *testing.T) {
-	for blocksPerRange, maxBlockBytes := range map[int]float64{1: 80, 7: 62} {
+	for blocksPerRange, maxBlockBytes := range map[int]float64{1: 140, 7: 62} {
 		t.Run(fmt.Sprint(blocksPerRange, " blocks per range"), func(t *testing.T) {
 			t.Parallel()
 			fileSystem := simdisk.New(0).FS()
@@ -94,7 +87,7 @@ func TestCompactedSegmentIsSmallAndKeepsBlocksAndTimes(t *testing.T) {
 				files := takeSnapshot(fileSystem)
 				// The checkpoint and the manifest take the same space in a segment of the default size.
 				fixedBytes := len(files["manifest-00000002"]) + must(store.files.readDirectory(2)).checkpointBytes
-				size := len(files["00000002.log"]) + len(files["00000002.pack"]) + len(files["00000002.index"])
+				size := len(files["00000002.log"]) + len(files["00000002.index"])
 				return float64(size+len(files["manifest-00000002"])-fixedBytes*7/8) / float64(blockCount)
 			}
 			before := measure()
@@ -118,47 +111,11 @@ func TestMergingWaitsUntilASegmentIsOldEnough(t *testing.T) {
 	storedAt := time.Unix(0, must(store.files.readSpans(1))[0].storedAt)
 	for _, age := range []time.Duration{-time.Hour, -time.Hour, time.Hour} {
 		for hasMore := true; hasMore; {
-			hasMore = must(store.Compact(network.Roster.Settings(), storedAt.Add(age), time.Unix(0, 0)))
+			hasMore = must(store.Compact(network.Roster.Settings(), storedAt.Add(age)))
 		}
 		if count := store.Durable().CountRewrites(); (count > 0) != (age > 0) {
 			t.Errorf("%d segments are rewritten with mergeBefore %v after the first block", count, age)
 		}
-	}
-}
-
-// newCompactedSnapshot returns a model without forks, and its compacted store.
-func newCompactedSnapshot(t *testing.T) (*model, snapshot) {
-	m := newModelWithForks(31, 60, false)
-	fileSystem := takeModelSnapshot(t, m).restore(t)
-	store := openStore(t, fileSystem, corruptionSegmentBytes)
-	compactAll(t, store)
-	requireNoError(t, store.Close())
-	files := takeSnapshot(fileSystem)
-	if files["00000002.pack"] == nil || files["00000002.log"] != nil {
-		t.Fatalf("files are %v, expected a pack in place of the second log", files.listNames())
-	}
-	return m, files
-}
-
-func TestDamagedPackIsReportedAndRepaired(t *testing.T) {
-	m, original := newCompactedSnapshot(t)
-	const name = "00000002.pack"
-	damages := []snapshot{{name: original[name][:len(original[name])/2]}, {name: original["00000003.pack"]}, {name: nil}}
-	for offset := 0; offset < len(original[name]); offset += 13 + offset/4 {
-		data := slices.Clone(original[name])
-		data[offset] ^= 1
-		damages = append(damages, snapshot{name: data})
-	}
-	for _, damage := range damages {
-		fileSystem := original.restore(t)
-		writeFile(t, fileSystem, name, damage[name])
-		if len(must(Check(t.Context(), newOptions(fileSystem, 0), network.Roster, nil)).Problems) == 0 {
-			t.Fatal("Check reported no problem")
-		}
-		store := openStore(t, fileSystem, corruptionSegmentBytes)
-		requireNoError(t, store.Scrub(math.MaxInt64))
-		m.repairDamage(t, store)
-		m.requireAllBlocks(t, store.Durable())
 	}
 }
 
@@ -171,9 +128,8 @@ func TestCompactionSurvivesACrashAtEveryOperation(t *testing.T) {
 	fileSystem.beforeChange = func() { states = append(states, takeSnapshot(fileSystem.FS)) }
 	compactAll(t, store)
 	fileSystem.beforeChange = nil
-	isPack := func(n string) bool { return filepath.Ext(n) == ".pack" }
-	if !slices.ContainsFunc(takeSnapshot(fileSystem).listNames(), isPack) {
-		t.Fatal("no segment was packed")
+	if store.Durable().CountRewrites() == 0 {
+		t.Fatal("no segment was merged")
 	}
 	for _, state := range append(states, takeSnapshot(fileSystem)) {
 		restored := state.restore(t)
@@ -188,7 +144,7 @@ func TestCompactionSurvivesACrashAtEveryOperation(t *testing.T) {
 	}
 }
 
-// BenchmarkCompaction reports the time per block of compacting a segment, and of a read from it with cold caches.
+// BenchmarkCompaction reports the time per block of compacting a segment, and of a read from it.
 func BenchmarkCompaction(b *testing.B) {
 	for _, blocksPerRange := range []int{1, 7} {
 		b.Run(fmt.Sprint(blocksPerRange), func(b *testing.B) {
@@ -203,7 +159,6 @@ func BenchmarkCompaction(b *testing.B) {
 				compactionTime, blockCount = compactionTime+time.Since(start), blockCount+countBlocks(store)
 				start = time.Now()
 				for creator := range 100 {
-					store.files.chunks.clear()
 					must(store.Durable().ReadRangeAt(block.MemberID{0, byte(creator)}, 100))
 				}
 				readTime += time.Since(start) / 100

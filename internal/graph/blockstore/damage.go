@@ -31,10 +31,10 @@ func (r *rewriteLog) check(number uint32, loadedAt uint64) error {
 	return nil
 }
 
-// rewriteSegment replaces the manifest and the index of a sealed segment and, unless logData is nil, its log by a
-// file of logKind. A crash can leave files that do not match, which the next read or scrub rebuilds.
+// rewriteSegment replaces the manifest and the index of a sealed segment and, unless logData is nil, its log.
+// A crash can leave files that do not match, which the next read or scrub rebuilds.
 // The caller holds rebuildMu.
-func (s *Store) rewriteSegment(rewritten *segment, logKind fileKind, logData []byte) (err error) {
+func (s *Store) rewriteSegment(rewritten *segment, logData []byte) (err error) {
 	if err := s.Err(); err != nil {
 		return err
 	}
@@ -43,7 +43,9 @@ func (s *Store) rewriteSegment(rewritten *segment, logKind fileKind, logData []b
 	s.archivedThrough = min(s.archivedThrough, rewritten.number-1)
 	if logData != nil {
 		s.forgetSegments(rewritten.number)
-		err = s.files.replaceLog(rewritten.number, logKind, logData)
+		if err = s.files.replace(fileID{rewritten.number, logFile}, logData); err == nil {
+			err = s.files.syncDirectory()
+		}
 	}
 	if err == nil {
 		err = s.writeMetadata(rewritten)
@@ -137,7 +139,7 @@ func (s *Store) rebuildMetadata(number uint32, cause error) error {
 	if !errors.Is(cause, errNeedsManifest) {
 		s.reportProblem(slog.LevelWarn, cause.Error())
 	}
-	return s.rewriteSegment(replayed.segment, logFile, nil)
+	return s.rewriteSegment(replayed.segment, nil)
 }
 
 // isContinued reports whether the segment after number starts from a graph with digest, as far as that is known.

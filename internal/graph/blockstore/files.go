@@ -110,8 +110,6 @@ type fileSet struct {
 	directory, archiveDirectory string
 	networkID                   block.Hash
 
-	chunks chunkCache
-
 	mu       sync.Mutex
 	handles  *lruCache[handleKey, *readHandle]
 	isClosed bool
@@ -134,7 +132,6 @@ func newFileSet(options *Options) *fileSet {
 	return &fileSet{
 		fs: options.FS, directory: options.Directory, archiveDirectory: options.ArchiveDirectory,
 		networkID: options.NetworkID, handles: newLRUCache[handleKey](maxOpenFiles, (*readHandle).release),
-		chunks: chunkCache{cache: newLRUCache[chunkKey, []byte](chunkCacheBytes, nil)},
 	}
 }
 
@@ -147,47 +144,28 @@ func (f *fileSet) listDirectories() []string {
 	return []string{f.directory, f.archiveDirectory}
 }
 
-// open returns a file for reading. A log may be stored as a pack.
 func (f *fileSet) open(id fileID) (file vfs.File, err error) {
 	for _, directory := range f.listDirectories() {
-		file, err = f.fs.Open(filepath.Join(directory, id.String()))
-		if errors.Is(err, fs.ErrNotExist) && id.kind == logFile {
-			file, err = f.fs.Open(filepath.Join(directory, fileID{id.segment, packFile}.String()))
-			if err == nil {
-				return f.openPackedLog(file, id.segment)
-			}
-		}
-		if !errors.Is(err, fs.ErrNotExist) {
+		if file, err = f.openIn(directory, id); !errors.Is(err, fs.ErrNotExist) {
 			break
 		}
 	}
 	return file, err
 }
 
-func (f *fileSet) isPacked(number uint32) bool {
-	file, err := f.open(fileID{number, logFile})
-	if err != nil {
-		return false
+func (f *fileSet) openIn(directory string, id fileID) (vfs.File, error) {
+	path := filepath.Join(directory, id.String())
+	file, err := f.fs.Open(path)
+	if !errors.Is(err, fs.ErrNotExist) || id.kind != logFile {
+		return file, err
 	}
-	_ = file.Close() // a read-only handle has no data to lose
-	_, isPacked := file.(*packedLog)
-	return isPacked
-}
-
-// replaceLog durably stores a segment's log as a file of kind, and then removes its other form.
-func (f *fileSet) replaceLog(number uint32, kind fileKind, data []byte) error {
-	other := packFile
-	if kind == packFile {
-		other = logFile
+	file, err = f.fs.Open(filepath.Join(directory, fileID{id.segment, packFile}.String()))
+	if errors.Is(err, fs.ErrNotExist) {
+		return f.fs.Open(path) // Unpack may have just replaced the pack
+	} else if err != nil {
+		return nil, err
 	}
-	defer f.dropHandle(fileID{number, logFile})
-	if err := f.replace(fileID{number, kind}, data); err != nil {
-		return err
-	}
-	if err := f.syncDirectory(); err != nil {
-		return err
-	}
-	return f.remove(fileID{number, other})
+	return openPackedLog(file, id.segment)
 }
 
 func (f *fileSet) appendHeader(dst []byte, kind fileKind) []byte {
@@ -267,22 +245,26 @@ func (f *fileSet) readAt(id fileID, dst []byte, offset int64, pattern accessPatt
 // readAll returns a file's content, which is empty if the file is missing. It bypasses the cached handles, which
 // would hide that the file was deleted or replaced.
 func (f *fileSet) readAll(id fileID) ([]byte, error) {
-	file, err := f.open(id)
+	data, err := readAndClose(f.open(id))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
-	} else if err != nil {
-		return nil, fmt.Errorf("open %s: %w", id, err)
 	}
-	var data []byte
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", id, err)
+	}
+	return data, nil
+}
+
+func readAndClose(file vfs.File, openErr error) (data []byte, err error) {
+	if openErr != nil {
+		return nil, openErr
+	}
 	info, err := file.Stat()
 	if err == nil {
 		data = make([]byte, info.Size())
 		_, err = io.ReadFull(io.NewSectionReader(file, 0, info.Size()), data)
 	}
-	if err := errors.Join(err, file.Close()); err != nil {
-		return nil, fmt.Errorf("read %s: %w", id, err)
-	}
-	return data, nil
+	return data, errors.Join(err, file.Close())
 }
 
 func (f *fileSet) create(id fileID) (vfs.File, error) { return f.createFile(f.getPath(id)) }

@@ -16,41 +16,16 @@ import (
 //
 // Integers are varints. Decoding derives the hashes, and the records' own checksums confirm them.
 
-// parseRecords returns the ranges of consecutive intact records, which alias data, and the end of each one's bodies.
-func parseRecords(data []byte) (ranges []block.Range, bodiesEnds []int, isValid bool) {
+// parseRecords returns the ranges of consecutive intact records, which alias data.
+func parseRecords(data []byte) (ranges []block.Range, isValid bool) {
 	var parsed record
-	for end := 0; end < len(data); {
-		if !parsed.readLength(data[end:]) || !parsed.parse(data[end:]) {
-			return nil, nil, false
+	for ; len(data) > 0; data = data[parsed.length:] {
+		if !parsed.readLength(data) || !parsed.parse(data) {
+			return nil, false
 		}
-		end += int(parsed.length)
-		ranges, bodiesEnds = append(ranges, parsed.signed), append(bodiesEnds, end-checksumBytes-len(block.Signature{}))
+		ranges = append(ranges, parsed.signed)
 	}
-	return ranges, bodiesEnds, true
-}
-
-// appendChunk encodes the records of a group whose creators have no forks.
-func appendChunk(dst, records []byte, at position) []byte {
-	start := len(dst)
-	ranges, bodiesEnds, _ := parseRecords(records)
-	dst = appendUvarints(dst, uint64(len(ranges)))
-	for i := range ranges {
-		dst = appendUvarints(append(dst, ranges[i].Creator[:]...), ranges[i].First)
-	}
-	walker, literalStart := newRunWalker(ranges), 0
-	for i := range ranges {
-		bodies := ranges[i].Bodies
-		bodiesStart := bodiesEnds[i] - len(bodies)
-		for span := range block.FindPointers(bodies) {
-			pointer := span.Parse(bodies)
-			if index, isFound := walker.findRange(pointer.ID.Creator, pointer.ID.Sequence); isFound {
-				dst = binenc.AppendPrefixed(dst, records[literalStart:bodiesStart+span.Start])
-				dst = appendUvarints(dst, uint64(index), (pointer.ID.Sequence-ranges[index].First)<<1|uint64(pointer.Kind))
-				literalStart = bodiesStart + span.End
-			}
-		}
-	}
-	return appendChecksum(binenc.AppendPrefixed(dst, records[literalStart:]), start, at.getChecksumSeed())
+	return ranges, true
 }
 
 // decodeChunk returns the size bytes of records that a chunk holds, or nil if it is corrupt.
@@ -81,7 +56,7 @@ func decodeChunk(chunk []byte, at position, size int) []byte {
 
 // deriveHashes fills in the hash of each pointer to a block of the same records.
 func deriveHashes(records []byte) bool {
-	ranges, _, isValid := parseRecords(records)
+	ranges, isValid := parseRecords(records)
 	walker, hashes := newRunWalker(ranges), make([][]block.Hash, len(ranges))
 	walker.walkAll(func(run Run) {
 		for span := range block.FindPointers(run.Bodies) {

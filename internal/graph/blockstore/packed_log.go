@@ -6,60 +6,36 @@ import (
 	"io"
 	"io/fs"
 	"sort"
-	"sync"
+	"sync/atomic"
 
 	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
-// A pack file takes the place of a log, and reads as that log:
+// Format 2 could store a pack file in place of a log. Until Unpack has converted it, it reads as that log:
 //
 //	file header | chunk count (4) | the log's last checksum (4) |
 //	per chunk: its end in the log (4), and after this table (4) | CRC-32C (4) | chunks
-const (
-	packTableOffset = fileHeaderBytes + 8
-	// chunkCacheBytes serves several scans, and lookups near each other, with one decoding.
-	chunkCacheBytes = 16 << 20
-)
+const packTableOffset = fileHeaderBytes + 8
 
 type chunkEnd struct{ logOffset, packOffset uint32 }
 
-// chunkKey includes the log's checksum, so that a rewritten segment has other keys.
-type chunkKey struct {
-	segment, logChecksum uint32
-	index                int
-}
-
-type chunkCache struct {
-	mu    sync.Mutex
-	cache *lruCache[chunkKey, []byte]
-}
-
-func (c *chunkCache) clear() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.cache.removeAll()
-}
-
-func (f *fileSet) encodePack(encoded *segment, ends []chunkEnd, chunks []byte) []byte {
-	dst := appendUint32s(f.appendHeader(nil, logFile), uint32(len(ends)), encoded.logChecksum)
-	for _, end := range ends {
-		dst = appendUint32s(dst, end.logOffset, end.packOffset)
-	}
-	return append(appendChecksum(dst, fileHeaderBytes, encoded.number), chunks...)
+type decodedChunk struct {
+	index   int
+	records []byte
 }
 
 // packedLog supports ReadAt, Stat and Close. Whatever is corrupt reads as zeros, like a lost part of a log.
 type packedLog struct {
 	vfs.File
 	fs.FileInfo
-	cache       *chunkCache
+	lastChunk   atomic.Pointer[decodedChunk]
 	segment     uint32
 	logChecksum uint32
 	ends        []chunkEnd
 	chunksStart int64
 }
 
-func (f *fileSet) openPackedLog(file vfs.File, number uint32) (vfs.File, error) {
+func openPackedLog(file vfs.File, number uint32) (vfs.File, error) {
 	info, err := file.Stat()
 	table := make([]byte, directoryReadBytes)
 	if err == nil {
@@ -68,7 +44,7 @@ func (f *fileSet) openPackedLog(file vfs.File, number uint32) (vfs.File, error) 
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, errors.Join(err, file.Close())
 	}
-	opened := &packedLog{File: file, FileInfo: info, cache: &f.chunks, segment: number}
+	opened := &packedLog{File: file, FileInfo: info, segment: number}
 	opened.chunksStart = packTableOffset + 8*int64(binary.LittleEndian.Uint32(table[fileHeaderBytes:])) + checksumBytes
 	fields, isIntact := stripChecksum(table[fileHeaderBytes:min(opened.chunksStart, directoryReadBytes)], number)
 	if !isIntact || len(fields) < 16 {
@@ -117,12 +93,8 @@ func (p *packedLog) ReadAt(dst []byte, offset int64) (count int, err error) {
 }
 
 func (p *packedLog) readChunk(index int) ([]byte, error) {
-	key := chunkKey{p.segment, p.logChecksum, index}
-	p.cache.mu.Lock()
-	records, isCached := p.cache.cache.get(key)
-	p.cache.mu.Unlock()
-	if isCached {
-		return records, nil
+	if last := p.lastChunk.Load(); last != nil && last.index == index {
+		return last.records, nil
 	}
 	start, end := chunkEnd{fileHeaderBytes, 0}, p.ends[index]
 	if index > 0 {
@@ -132,12 +104,10 @@ func (p *packedLog) readChunk(index int) ([]byte, error) {
 	if _, err := p.File.ReadAt(chunk, p.chunksStart+int64(start.packOffset)); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	records = decodeChunk(chunk, position{p.segment, start.logOffset}, size)
+	records := decodeChunk(chunk, position{p.segment, start.logOffset}, size)
 	if records == nil {
 		return make([]byte, size), nil
 	}
-	p.cache.mu.Lock()
-	defer p.cache.mu.Unlock()
-	p.cache.cache.put(key, records, size)
+	p.lastChunk.Store(&decodedChunk{index, records})
 	return records, nil
 }

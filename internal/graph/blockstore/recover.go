@@ -31,6 +31,8 @@ func (r *recovery) recoverLog() error {
 	for _, id := range existing {
 		if id.isOfSealedSegment() {
 			lastSealed = max(lastSealed, id.segment)
+		} else if id.kind == packFile {
+			r.store.packed = append(r.store.packed, id.segment)
 		}
 	}
 	r.store.graph, checkpointed, err = r.store.files.loadGraph(lastSealed)
@@ -142,9 +144,6 @@ func (r *recovery) recoverSegment(number uint32) error {
 	if err := r.store.files.syncDirectory(); err != nil {
 		return err
 	}
-	if err := r.store.files.remove(fileID{number, packFile}); err != nil {
-		return err
-	}
 	if replayed.isDamaged {
 		r.store.addDamage(number, "has lost synced records")
 	}
@@ -179,7 +178,7 @@ func (r *recovery) discardTail(last *replayedSegment) error {
 		isKept := id.segment < last.number ||
 			(id.segment == last.number && !id.isOfSealedSegment() && last.size > fileHeaderBytes)
 		if isKept {
-			break
+			continue
 		}
 		if err := r.store.files.remove(id); err != nil {
 			return err

@@ -265,7 +265,7 @@ func (r *Repair) Finish() error {
 	if g.digest != r.endGraph.digest {
 		return fmt.Errorf("%w: segment %d is incomplete", ErrRepairMismatch, r.number)
 	}
-	if err := s.rewriteSegment(rewritten, logFile, logData); err != nil {
+	if err := s.rewriteSegment(rewritten, logData); err != nil {
 		return err
 	}
 	if len(g.forked) > 0 {

@@ -105,7 +105,6 @@ func (s *Store) scrubMetadata(number uint32, isSealed bool) (int64, error) {
 	for kind := range fileKinds {
 		s.files.dropHandle(fileID{number, fileKind(kind)}) // a handle hides that its file was deleted or replaced
 	}
-	s.files.chunks.clear()
 	id, header := fileID{number, logFile}, make([]byte, fileHeaderBytes)
 	err := s.files.readAt(id, header, 0, sequentialAccess)
 	if err == nil {

@@ -121,6 +121,9 @@ type Store struct {
 	// archivedThrough ends the segments that are known to be archived. Guarded by rebuildMu.
 	archivedThrough uint32
 
+	// packed lists the segments that Unpack has yet to convert, newest first.
+	packed []uint32
+
 	// Owned by the caller of Compact.
 	compactor compactor
 

@@ -30,7 +30,7 @@ func TestCatchUpFromCompactedSegmentsDerivesTheirPointers(t *testing.T) {
 	settings := network.Roster.Settings()
 	originalBytes := len(slices.Concat(sender.buildPacks(nil, settings, 1<<20)...))
 	for hasMore := true; hasMore; {
-		hasMore = must(sender.Compact(settings, time.Now(), time.Now()))
+		hasMore = must(sender.Compact(settings, time.Now()))
 	}
 	if stored := must(sender.Durable().ReadRangeAt(chains[0].Head().Creator, 5)); stored.Count == 1 {
 		t.Fatal("no range was merged")

@@ -22,8 +22,6 @@ const (
 	scrubJobCount = 16
 	scrubJobBytes = 256 << 10
 	scrubJobPause = 40 * time.Millisecond
-	// packAge keeps what a member misses in a day's absence unpacked, because serving a pack takes twice the CPU.
-	packAge = 48 * time.Hour
 	// From busyBlocksPerSecond, half the peak, merging waits for a quieter hour, but at most for maxMergeDelay. At peak
 	// it would write the log twice and take 0.04 core, and waiting takes at most about 8 GB.
 	busyBlocksPerSecond = 22_500
@@ -57,6 +55,8 @@ type restorer struct {
 	nextScrub     time.Time
 	isCompacting  bool
 	isScrubbing   bool
+	isMoving      bool
+	nextMove      time.Time
 
 	repair *blockstore.Repair
 	// isRepairBusy is set while a job uses repair.
@@ -90,7 +90,7 @@ func (r *restorer) compact() {
 		mergeBefore = now.Add(-maxMergeDelay)
 	}
 	r.isCompacting = true
-	r.loop.Offload(func() { hasMore, err = r.store.Compact(settings, mergeBefore, now.Add(-packAge)) }, func() {
+	r.loop.Offload(func() { hasMore, err = r.store.Compact(settings, mergeBefore) }, func() {
 		if err != nil {
 			r.logger.Error("compacting the block store failed", "error", err)
 		}
@@ -106,6 +106,9 @@ func (r *restorer) scrub() {
 		r.compact()
 	}
 	now := r.loop.Now()
+	if !r.isMoving && !now.Before(r.nextMove) {
+		r.moveSegments()
+	}
 	if r.isScrubbing || now.Before(r.nextScrub) {
 		return
 	}
@@ -113,16 +116,32 @@ func (r *restorer) scrub() {
 	r.runScrubJobs(scrubJobCount)
 }
 
-func (r *restorer) runScrubJobs(count int) {
+// moveSegments unpacks or archives one segment after another, with a pause after each. It is a job of its own, because
+// the archive may be slow.
+func (r *restorer) moveSegments() {
+	var hasMoved bool
 	var err error
+	r.isMoving, r.nextMove = true, r.loop.Now().Add(scrubInterval)
 	r.loop.Offload(func() {
-		err = r.store.Scrub(scrubJobBytes)
-		if err == nil {
-			_, err = r.store.Archive()
+		if hasMoved, err = r.store.Unpack(); !hasMoved && err == nil {
+			hasMoved, err = r.store.Archive()
 		}
 	}, func() {
 		if err != nil {
-			r.logger.Error("scrubbing or archiving the block store failed", "error", err)
+			r.logger.Error("unpacking or archiving a segment failed", "error", err)
+		}
+		r.isMoving = hasMoved && !r.isOverloaded()
+		if r.isMoving {
+			r.loop.PostAfter(scrubJobPause, r.moveSegments)
+		}
+	})
+}
+
+func (r *restorer) runScrubJobs(count int) {
+	var err error
+	r.loop.Offload(func() { err = r.store.Scrub(scrubJobBytes) }, func() {
+		if err != nil {
+			r.logger.Error("scrubbing the block store failed", "error", err)
 		}
 		r.isScrubbing = err == nil && count > 1 && !r.isOverloaded()
 		if r.isScrubbing {
