@@ -18,9 +18,8 @@ type manifestFormat struct{}
 
 func (manifestFormat) String() string { return "lace-audit/1" }
 
-// Manifest claims that the interval bundles of a directory hold all blocks of one member from its
-// first record at or after From, up to its first record at or after Before. Consecutive periods
-// therefore share no block and omit none, although the clocks of a member's nodes differ.
+// Manifest claims that the interval bundles of a directory hold all records of one member from the
+// time From until Before. The clocks of a member's nodes differ, so records of other times can lie between them.
 type Manifest struct {
 	Format jsonfile.Format[manifestFormat] `json:"format"`
 	From   time.Time                       `json:"from"`
@@ -42,9 +41,10 @@ type AuditReport struct {
 	PrecedingRecord *Block `json:"preceding_record,omitempty"`
 	// FollowingRecord is the record after the period.
 	FollowingRecord Block `json:"following_record"`
-	// Counts and Verdicts cover the blocks between those two.
+	// Counts and Verdicts cover the blocks between those two, except those with a time outside the period.
 	Counts   map[Status]int        `json:"counts"`
 	Verdicts map[block.Verdict]int `json:"verdicts"`
+	Notes    []Note                `json:"notes,omitempty"`
 }
 
 // VerifyAudit checks that the bundles of directory are continuous and span the period of its
@@ -67,68 +67,101 @@ func VerifyAudit(directory fs.FS, trusted *roster.Roster) (*AuditReport, error) 
 		Counts:   newCounts(),
 		Verdicts: map[block.Verdict]int{},
 	}
+	surplusName := GetBundleName(manifest.BundleCount + 1)
+	if _, err := fs.Stat(directory, surplusName); err == nil {
+		return nil, fmt.Errorf("%s exists, but bundle_count is %d", surplusName, manifest.BundleCount)
+	}
 	var last *block.ID
+	notes := newChainNotes()
 	for number := 1; number <= manifest.BundleCount; number++ {
-		interval, err := verifyIntervalFile(directory, GetBundleName(number), trusted)
+		var blocks []IntervalBlock
+		interval, verified, err := verifyIntervalFile(directory, GetBundleName(number), trusted)
 		if err == nil {
-			err = report.addInterval(interval, last, number == manifest.BundleCount)
+			blocks, err = report.linkInterval(interval, last, number == manifest.BundleCount)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", GetBundleName(number), err)
 		}
+		for i := range blocks {
+			report.countBlock(verified, &blocks[i], notes)
+		}
 		last = new(interval.Blocks[len(interval.Blocks)-1].ID)
 	}
+	report.checkBoundaries(notes.noteSet)
+	report.Notes = notes.listByCode()
 	return report, nil
 }
 
-func verifyIntervalFile(directory fs.FS, name string, trusted *roster.Roster) (*IntervalReport, error) {
+func verifyIntervalFile(directory fs.FS, name string, trusted *roster.Roster) (*IntervalReport, *evidence, error) {
 	data, err := fs.ReadFile(directory, name)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	parsed, err := Parse(data)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	report, err := parsed.Verify(trusted)
+	report, verified, err := parsed.verifyClaim(trusted)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if report.Interval == nil {
-		return nil, errors.New("bundle is not an interval")
+		return nil, nil, errors.New("bundle is not an interval")
 	}
-	return report.Interval, nil
+	return report.Interval, verified, nil
 }
 
-// addInterval accounts for the interval that follows previous, which is nil for the first.
-func (r *AuditReport) addInterval(interval *IntervalReport, previous *block.ID, isLast bool) error {
+// linkInterval checks that interval follows previous, which is nil for the first. It returns the
+// interval's blocks without the two records that are adjacent to the period.
+func (r *AuditReport) linkInterval(interval *IntervalReport, previous *block.ID, isLast bool) ([]IntervalBlock, error) {
 	blocks := interval.Blocks
 	first := blocks[0]
 	parent := block.ID{Creator: first.ID.Creator, Sequence: first.ID.Sequence - 1, Hash: interval.PreviousHash}
 	switch {
 	case previous != nil && parent != *previous:
-		return fmt.Errorf("interval follows block %s, but the bundle before it ends at %s", parent, previous)
+		return nil, fmt.Errorf("interval follows block %s, but the bundle before it ends at %s", parent, previous)
 	case previous != nil:
 	case first.Metadata != nil && first.Metadata.RecordedAt.Before(r.From):
 		r.PrecedingRecord = &first.Block
 		blocks = blocks[1:]
 	case first.ID.Sequence != 1:
-		return fmt.Errorf("first block %s does not show a time before %s", first.ID, r.From.Format(time.RFC3339Nano))
+		return nil, fmt.Errorf("first block %s does not show a time before %s", first.ID, r.From.Format(time.RFC3339Nano))
 	}
 	r.Member, r.MemberName = first.ID.Creator, first.CreatorName
 	if isLast {
 		last := interval.Blocks[len(interval.Blocks)-1]
 		if last.Metadata == nil || last.Metadata.RecordedAt.Before(r.Before) {
-			return fmt.Errorf("last block %s does not show a time from %s on", last.ID, r.Before.Format(time.RFC3339Nano))
+			return nil, fmt.Errorf("last block %s does not show a time from %s on", last.ID, r.Before.Format(time.RFC3339Nano))
 		}
 		r.FollowingRecord = last.Block
 		blocks = blocks[:len(blocks)-1]
 	}
-	for i := range blocks {
-		r.Counts[blocks[i].Status]++
-		if blocks[i].Verdict != 0 {
-			r.Verdicts[blocks[i].Verdict]++
+	return blocks, nil
+}
+
+func (r *AuditReport) countBlock(verified *evidence, entry *IntervalBlock, notes chainNotes) {
+	metadata := entry.Metadata
+	isOutside := metadata != nil && (metadata.RecordedAt.Before(r.From) || !metadata.RecordedAt.Before(r.Before))
+	notes.addIf(isOutside, NoteOutsidePeriod, entry.ID)
+	if isOutside {
+		return
+	}
+	notes.checkBlock(verified, entry)
+	r.Counts[entry.Status]++
+	if entry.Verdict != 0 {
+		r.Verdicts[entry.Verdict]++
+	}
+}
+
+// checkBoundaries notes an adjacent record that is further from the period than the period is long.
+// A directory that was cut at a record of a wrong clock looks like that.
+func (r *AuditReport) checkBoundaries(notes noteSet) {
+	from, before := r.From.UnixMicro(), r.Before.UnixMicro()
+	for _, record := range []*Block{r.PrecedingRecord, &r.FollowingRecord} {
+		if record != nil {
+			recordedAt := record.Metadata.RecordedAt.UnixMicro()
+			notes.addIf(max(from-recordedAt, recordedAt-before) > before-from, NoteDistantBoundary, record.ID)
+			notes.addIf(record.IsCreatorRevoked, NoteCreatorRevoked, record.ID)
 		}
 	}
-	return nil
 }

@@ -9,22 +9,24 @@ import (
 	"github.com/salvora/blocklace/decision"
 )
 
-func (e *evidence) reportDecision(id block.ID) (*DecisionReport, error) {
+func (e *evidence) reportDecision(id block.ID, notes noteSet) (*DecisionReport, error) {
 	attested, err := e.findBlock(id)
 	if err != nil {
 		return nil, fmt.Errorf("decision: %w", err)
 	}
 	report := &DecisionReport{Block: e.reportBlock(attested), Answers: []Answer{}}
+	notes.checkRecord(&report.Block)
 	proposal := attested.proposal
 	if proposal == nil {
 		for _, candidate := range e.listTaggedBlocks() {
 			if slices.Contains(candidate.header.ListReferences(), id) {
 				report.Answers = append(report.Answers, Answer{Block: e.reportBlock(candidate)})
+				notes.addIf(true, NoteUnreadableTag, candidate.id)
 			}
 		}
 		return report, nil
 	}
-	answers := e.findAnswers(proposal)
+	answers := e.findAnswers(attested, notes)
 	report.Commit = e.reportCommit(proposal, answers)
 	proposer, _ := e.members.Member(id.Creator)
 	report.State = proposal.Evaluate(answers, proposer.Revocation != nil).State.String()
@@ -41,6 +43,7 @@ func (e *evidence) reportDecision(id block.ID) (*DecisionReport, error) {
 			}
 		}
 	}
+	e.checkAnswers(report, notes)
 	return report, nil
 }
 
@@ -55,16 +58,32 @@ func (e *evidence) listTaggedBlocks() []*attestedBlock {
 	return tagged
 }
 
-// findAnswers returns each member's earliest verdict in the bundle.
-func (e *evidence) findAnswers(proposal *decision.Proposal) []decision.Answer {
-	var answers []decision.Answer
+// findAnswers returns each member's earliest verdict in the bundle, and notes its others.
+//
+// The first release, whose proposals have neither tag nor rule, read only verdicts that reference
+// the proposal. For such a proposal those take precedence, so that its bundles keep their meaning.
+func (e *evidence) findAnswers(subject *attestedBlock, notes noteSet) []decision.Answer {
+	verdictsByMember := map[block.MemberID][]decision.Answer{}
 	for _, candidate := range e.listTaggedBlocks() {
-		if len(answers) > 0 && answers[len(answers)-1].Block.Creator == candidate.id.Creator {
-			continue
+		if verdict, isFound := subject.proposal.FindVerdict(candidate.header); isFound {
+			id := candidate.id
+			verdictsByMember[id.Creator] = append(verdictsByMember[id.Creator],
+				decision.Answer{Block: id, Verdict: verdict, IsDisputed: e.members.IsRevoked(id)})
 		}
-		if verdict, isFound := proposal.FindVerdict(candidate.header); isFound {
-			isRevoked := e.members.IsRevoked(candidate.id)
-			answers = append(answers, decision.Answer{Block: candidate.id, Verdict: verdict, IsDisputed: isRevoked})
+	}
+	var answers []decision.Answer
+	for _, member := range slices.SortedFunc(maps.Keys(verdictsByMember), block.MemberID.Compare) {
+		verdicts, index := verdictsByMember[member], 0
+		if len(subject.header.Tags) == 0 && subject.proposal.Rule == nil {
+			index = slices.IndexFunc(verdicts, func(a decision.Answer) bool {
+				return slices.Contains(e.blocks[a.Block].header.ListReferences(), subject.id)
+			})
+			notes.addIf(index != 0, NoteAmbiguousVerdict, verdicts[0].Block)
+			index = max(index, 0)
+		}
+		answers = append(answers, verdicts[index])
+		for _, repeated := range verdicts[index+1:] {
+			notes.addIf(true, NoteRepeatedVerdict, repeated.Block)
 		}
 	}
 	return answers
@@ -95,28 +114,35 @@ func (e *evidence) reportCommit(proposal *decision.Proposal, answers []decision.
 	return report
 }
 
-// indexProposalsByTag maps the tag of each verdict that member may give to its readable proposal.
-// A verdict is then found although its own terms are withheld, erased or name another subject.
-func (e *evidence) indexProposalsByTag(member block.MemberID) map[block.Tag]*decision.Proposal {
-	proposals := map[block.Tag]*decision.Proposal{}
-	for _, attested := range e.blocks {
-		if attested.proposal == nil {
-			continue
-		}
-		for _, tag := range attested.proposal.ComputeTags(member) {
-			proposals[tag] = attested.proposal
-		}
+// checkAnswers notes what could make the state of a readable decision differ from the report's.
+func (e *evidence) checkAnswers(report *DecisionReport, notes noteSet) {
+	var named []block.ID
+	if commit := report.Commit; commit != nil {
+		named = commit.Approvals
+		notes.addIf(len(named) == 0 || commit.MeetsRule != nil && !*commit.MeetsRule, NoteCommitUnproved, commit.ID)
 	}
-	return proposals
+	isClosed := false
+	for i := range report.Answers {
+		answer := &report.Answers[i]
+		isClosed = isClosed || answer.ID.Creator == report.ID.Creator
+		notes.checkVerdictTime(e.blocks[answer.ID], e.blocks[report.ID], answer.Verdict)
+		notes.addIf(answer.Metadata == nil && hasDeadline(report.Rule, answer.Verdict), NoteMetadataUnopened, answer.ID)
+		notes.addIf(answer.IsCreatorRevoked, NoteCreatorRevoked, answer.ID)
+		notes.addIf(!slices.Contains(named, answer.ID) && e.hasGapBefore(answer.ID, report.ID), NoteChainGap, answer.ID)
+	}
+	notes.addIf(!isClosed, NoteNoClosing, report.ID)
+	notes.addIf(report.Rule == nil, NoteNoRule, report.ID)
+	notes.addIf(len(report.MissingParties) > 0, NoteMissingVerdict, report.ID)
 }
 
-// findVerdict returns the verdict of the block's first tag that is in proposals.
-func findVerdict(header *block.Header, proposals map[block.Tag]*decision.Proposal) (block.Verdict, *block.ID) {
-	for _, tag := range header.Tags {
-		if proposal := proposals[tag]; proposal != nil {
-			verdict, _ := proposal.FindVerdict(header)
-			return verdict, &proposal.ID
+// hasGapBefore reports whether the attested predecessors of id reach neither proposal nor the start of their chain.
+func (e *evidence) hasGapBefore(id, proposal block.ID) bool {
+	for id.Sequence > 0 && id != proposal {
+		attested := e.blocks[id]
+		if attested == nil {
+			return true
 		}
+		id.Sequence, id.Hash = id.Sequence-1, attested.header.PreviousHash
 	}
-	return 0, nil
+	return false
 }

@@ -17,6 +17,7 @@ type evidence struct {
 	hashes map[position]block.Hash
 	// tagSequences holds the highest sequence at which a creator used a tag.
 	tagSequences map[creatorTag]uint64
+	isErasureTag map[block.Tag]bool
 }
 
 type attestedBlock struct {
@@ -42,7 +43,10 @@ type creatorTag struct {
 }
 
 func (b *Bundle) verifyEvidence(members *roster.Roster, attestations []block.Attestation) (*evidence, error) {
-	e := &evidence{members, map[block.ID]*attestedBlock{}, map[position]block.Hash{}, map[creatorTag]uint64{}}
+	e := &evidence{
+		members: members, blocks: map[block.ID]*attestedBlock{}, hashes: map[position]block.Hash{},
+		tagSequences: map[creatorTag]uint64{}, isErasureTag: map[block.Tag]bool{},
+	}
 	for i := range attestations {
 		if err := e.addAttestation(&attestations[i]); err != nil {
 			return nil, fmt.Errorf("attestations[%d]: %w", i, err)
@@ -169,14 +173,15 @@ func (e *evidence) addErasure(erasure Erasure) error {
 		return err
 	}
 	id := attested.id
+	tag := block.ErasureTagFromKey(erasure.Key, id.Sequence)
 	switch {
 	case attested.header.Empty:
 		return fmt.Errorf("block %s has no record to erase", id)
-	case e.tagSequences[creatorTag{id.Creator, block.ErasureTagFromKey(erasure.Key, id.Sequence)}] <= id.Sequence:
+	case e.tagSequences[creatorTag{id.Creator, tag}] <= id.Sequence:
 		return fmt.Errorf("no later block of its creator holds the erasure tag of block %s", id)
 	case attested.metadata != nil && block.ErasureKey(attested.disclosure.Metadata.Salt) != erasure.Key:
 		return errors.New("key does not derive from the disclosed metadata salt")
 	}
-	attested.isErased = true
+	attested.isErased, e.isErasureTag[tag] = true, true
 	return nil
 }

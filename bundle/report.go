@@ -14,6 +14,8 @@ type Report struct {
 	Decision     *DecisionReport     `json:"decision,omitempty"`
 	Interval     *IntervalReport     `json:"interval,omitempty"`
 	Equivocation *EquivocationReport `json:"equivocation,omitempty"`
+	// Notes name what is missing, unopened, late or out of order.
+	Notes []Note `json:"notes,omitempty"`
 }
 
 // Status says what a bundle shows of a block's record.

@@ -2,7 +2,6 @@ package bundle
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/roster"
@@ -12,45 +11,52 @@ import (
 // and returns what it proves. trusted is the genesis roster, with any
 // amendments that the caller knows.
 func (b *Bundle) Verify(trusted *roster.Roster) (*Report, error) {
-	if err := b.Validate(); err != nil {
-		return nil, err
-	}
-	if b.Network != trusted.NetworkID() {
-		return nil, fmt.Errorf("bundle is for network %s, the genesis is of network %s", b.Network, trusted.NetworkID())
-	}
-	members, err := applyAmendments(trusted, b.Amendments)
+	report, verified, err := b.verifyClaim(trusted)
 	if err != nil {
 		return nil, err
 	}
-	attestations, err := decodeAttestations(b.Attestations)
-	if err != nil {
-		return nil, err
-	}
-	report := &Report{Network: b.Network}
-	if b.Equivocation != nil {
-		report.Equivocation, err = verifyEquivocation(members, *b.Equivocation, attestations)
-	} else {
-		report.Decision, report.Interval, err = b.verifyBlocks(members, attestations)
-	}
-	if err != nil {
-		return nil, err
+	if report.Interval != nil {
+		notes := newChainNotes()
+		for i := range report.Interval.Blocks {
+			notes.checkBlock(verified, &report.Interval.Blocks[i])
+		}
+		report.Notes = notes.listByCode()
 	}
 	return report, nil
 }
 
-func (b *Bundle) verifyBlocks(
-	members *roster.Roster,
-	attestations []block.Attestation,
-) (decision *DecisionReport, interval *IntervalReport, err error) {
+// verifyClaim leaves the notes of an interval to its caller, because an audit covers only some of the blocks.
+func (b *Bundle) verifyClaim(trusted *roster.Roster) (*Report, *evidence, error) {
+	if err := b.Validate(); err != nil {
+		return nil, nil, err
+	}
+	if b.Network != trusted.NetworkID() {
+		return nil, nil, fmt.Errorf("bundle is for network %s, the genesis is of network %s", b.Network, trusted.NetworkID())
+	}
+	members, err := applyAmendments(trusted, b.Amendments)
+	if err != nil {
+		return nil, nil, err
+	}
+	attestations, err := decodeAttestations(b.Attestations)
+	if err != nil {
+		return nil, nil, err
+	}
+	report := &Report{Network: b.Network}
+	if b.Equivocation != nil {
+		report.Equivocation, err = verifyEquivocation(members, *b.Equivocation, attestations)
+		return report, nil, err
+	}
 	verified, err := b.verifyEvidence(members, attestations)
 	switch {
 	case err != nil:
 	case b.Decision != nil:
-		decision, err = verified.reportDecision(*b.Decision)
+		notes := noteSet{}
+		report.Decision, err = verified.reportDecision(*b.Decision, notes)
+		report.Notes = notes.listByCode()
 	default:
-		interval, err = verified.reportInterval(*b.Interval)
+		report.Interval, err = verified.reportInterval(*b.Interval)
 	}
-	return decision, interval, err
+	return report, verified, err
 }
 
 // applyAmendments refuses what Roster.Apply would skip without verifying it:
@@ -103,26 +109,6 @@ func verifyEquivocation(
 	}
 	offender, _ := members.Member(accused)
 	return &EquivocationReport{accused, offender.Name, conflict}, nil
-}
-
-// reportInterval follows the previous hashes from the last block, so it misses no block.
-func (e *evidence) reportInterval(interval Interval) (*IntervalReport, error) {
-	report := &IntervalReport{Counts: newCounts()}
-	proposals := e.indexProposalsByTag(interval.LastBlock.Creator)
-	for id := interval.LastBlock; id.Sequence >= interval.FirstSequence; {
-		attested, err := e.findBlock(id)
-		if err != nil {
-			return nil, fmt.Errorf("interval: %w", err)
-		}
-		entry := IntervalBlock{Block: e.reportBlock(attested)}
-		entry.Verdict, entry.Proposal = findVerdict(attested.header, proposals)
-		report.Blocks = append(report.Blocks, entry)
-		report.Counts[entry.Status]++
-		report.PreviousHash = attested.header.PreviousHash
-		id.Sequence, id.Hash = id.Sequence-1, attested.header.PreviousHash
-	}
-	slices.Reverse(report.Blocks)
-	return report, nil
 }
 
 func (e *evidence) reportBlock(attested *attestedBlock) Block {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -12,11 +13,22 @@ import (
 	"github.com/salvora/blocklace/internal/base/jsonfile"
 )
 
-// precedingWindow is how many own blocks one search for the record before a period covers.
-const precedingWindow = 256
+const (
+	// precedingWindow is how many own blocks one search for the record before a period covers.
+	precedingWindow = 256
+	// maxClockSkew is how far ahead of the client's clock a record may be, and still prove that a period is over.
+	maxClockSkew = time.Minute
+)
 
-// ExportAudit passes the files of an audit directory to writeFile, the manifest last. They hold the own
-// records from the time from until before, with the given parts, and the metadata of the two adjacent records.
+// auditSection is a run of own blocks whose records are all inside a period, or all outside it.
+type auditSection struct {
+	first, last uint64
+	isInPeriod  bool
+}
+
+// ExportAudit passes the files of an audit directory to writeFile, the manifest last. They hold every own
+// record from the time from until before, with the given parts, wherever a wrong clock has put it in the chain.
+// Of the two adjacent records, and of others between them, they hold only the metadata.
 func (c *Client) ExportAudit(
 	ctx context.Context,
 	from, before time.Time,
@@ -35,28 +47,16 @@ func (c *Client) ExportAudit(
 			manifest.Before,
 		)
 	}
-	following, err := c.findFirstRecord(ctx, manifest.Before)
+	sections, err := c.findSections(ctx, manifest.From, manifest.Before)
 	if err != nil {
 		return err
 	}
-	first, err := c.findFirstRecord(ctx, manifest.From)
-	if err != nil {
-		return err
-	}
-	preceding, err := c.findRecordBefore(ctx, first)
-	if err != nil {
-		return err
-	}
-	metadata := &lacev1.Parts{Metadata: true}
-	for _, section := range []struct {
-		first, last uint64
-		parts       *lacev1.Parts
-	}{
-		{max(preceding, 1), first.GetSequence() - 1, metadata},
-		{first.GetSequence(), following.GetSequence() - 1, parts},
-		{following.GetSequence(), following.GetSequence(), metadata},
-	} {
-		err := c.exportIntervals(ctx, section.first, section.last, section.parts, func(file []byte) error {
+	for _, section := range sections {
+		opened := &lacev1.Parts{Metadata: true}
+		if section.isInPeriod {
+			opened = parts
+		}
+		err := c.exportIntervals(ctx, section.first, section.last, opened, func(file []byte) error {
 			manifest.BundleCount++
 			return writeFile(bundle.GetBundleName(manifest.BundleCount), file)
 		})
@@ -71,31 +71,74 @@ func (c *Client) ExportAudit(
 	return writeFile(bundle.ManifestName, file)
 }
 
-func (c *Client) findFirstRecord(ctx context.Context, from time.Time) (*lacev1.Block, error) {
-	request := &lacev1.ListBlocksRequest{Filter: &lacev1.Filter{RecordedFrom: timestamppb.New(from)}, Limit: 1}
-	for found, err := range c.List(ctx, request) {
-		return found, err
-	}
-	return nil, connect.Errorf(connect.CodeFailedPrecondition,
-		"no own record has a time from %s on, so nothing proves where the period ends; once it is over, append any record",
-		from.Format(time.RFC3339))
+// recordSearch finds own records by their time. After its first error it finds none.
+type recordSearch struct {
+	client *Client
+	err    error
 }
 
-// findRecordBefore returns the sequence of the last own record before a block, or 0.
-func (c *Client) findRecordBefore(ctx context.Context, next *lacev1.Block) (sequence uint64, err error) {
-	for last := next.GetSequence() - 1; last > 0 && sequence == 0; last -= min(last, precedingWindow) {
-		filter := &lacev1.Filter{
-			Creators: []string{next.GetCreator()}, OwnRecords: true,
-			FirstSequence: last - min(last, precedingWindow) + 1, LastSequence: last,
-		}
-		for found, err := range c.List(ctx, &lacev1.ListBlocksRequest{Filter: filter}) {
-			if err != nil {
-				return 0, err
-			}
-			sequence = found.GetSequence()
+// findSections returns consecutive sections from the record before a period to the record after it.
+func (c *Client) findSections(ctx context.Context, fromTime, beforeTime time.Time) ([]auditSection, error) {
+	now, search := time.Now(), recordSearch{client: c}
+	from, before, latest := timestamppb.New(fromTime), timestamppb.New(beforeTime), timestamppb.New(now.Add(maxClockSkew))
+	findInside := func(first uint64) uint64 {
+		return search.findFirst(ctx, &lacev1.Filter{FirstSequence: first, RecordedFrom: from, RecordedBefore: before})
+	}
+	findFollowing := func(first uint64) uint64 {
+		return search.findFirst(ctx, &lacev1.Filter{FirstSequence: first, RecordedFrom: before, RecordedBefore: latest})
+	}
+	inside := findInside(1)
+	start := inside
+	if inside == 0 {
+		start = findFollowing(1)
+	}
+	var sections []auditSection
+	outside := max(search.findLast(ctx, max(start, 1)-1, from), 1)
+	for inside != 0 && outside != 0 {
+		sections = append(sections, auditSection{outside, inside - 1, false})
+		later := search.findFirst(ctx, &lacev1.Filter{FirstSequence: inside, RecordedFrom: before})
+		earlier := search.findFirst(ctx, &lacev1.Filter{FirstSequence: inside, LastSequence: later, RecordedBefore: from})
+		if outside = cmp.Or(earlier, later); outside != 0 {
+			sections = append(sections, auditSection{inside, outside - 1, true})
+			inside = findInside(outside)
 		}
 	}
-	return sequence, nil
+	if outside != 0 && !now.Before(beforeTime) {
+		if following := findFollowing(outside); following != 0 {
+			return append(sections, auditSection{outside, following, false}), nil
+		}
+	}
+	if search.err != nil {
+		return nil, search.err
+	}
+	return nil, connect.Errorf(connect.CodeFailedPrecondition,
+		"no own record has a time from %s on that has passed and follows all records of the period, "+
+			"so nothing proves where the period ends; once it is over, append any record",
+		beforeTime.Format(time.RFC3339))
+}
+
+// findFirst returns the sequence of the first record that filter selects, or 0.
+func (s *recordSearch) findFirst(ctx context.Context, filter *lacev1.Filter) uint64 {
+	if s.err == nil {
+		for found, err := range s.client.List(ctx, &lacev1.ListBlocksRequest{Filter: filter, Limit: 1}) {
+			s.err = err
+			return found.GetSequence()
+		}
+	}
+	return 0
+}
+
+// findLast returns the highest sequence up to last of a record with a time before the given one, or 0.
+func (s *recordSearch) findLast(ctx context.Context, last uint64, before *timestamppb.Timestamp) (sequence uint64) {
+	for ; last > 0 && sequence == 0 && s.err == nil; last -= min(last, precedingWindow) {
+		filter := &lacev1.Filter{
+			RecordedBefore: before, FirstSequence: last - min(last, precedingWindow) + 1, LastSequence: last,
+		}
+		for found, err := range s.client.List(ctx, &lacev1.ListBlocksRequest{Filter: filter}) {
+			sequence, s.err = found.GetSequence(), err
+		}
+	}
+	return sequence
 }
 
 // exportIntervals covers the sequences from first to last with bundles that stay within the limits of an export.

@@ -4,8 +4,9 @@ import datetime
 from collections import Counter
 from pathlib import Path
 
-from bundle import STATUSES, Report, format_time, verify_bundle
+from bundle import STATUSES, format_time, verify_claim
 from codec import BlockID, InvalidError, check_type, match_string, parse_block_id, parse_json, parse_object, require
+from notes import Notes, Report
 
 EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 
@@ -42,10 +43,13 @@ def verify_audit(genesis_file: bytes, directory: Path) -> Report:
     report: Report = {"from": format_time(start), "before": format_time(end)}
     statuses = Counter(dict.fromkeys(STATUSES, 0))
     verdicts: Counter[str] = Counter()
-    previous_id = None
+    surplus_name = f"{bundle_count + 1:06}.json"
+    require(not (directory / surplus_name).exists(), f"{surplus_name} exists, but bundle_count is {bundle_count}")
+    previous_id, notes = None, Notes()
     for number in range(1, bundle_count + 1):
         name = f"{number:06}.json"
-        interval = verify_bundle(genesis_file, read_file(directory / name)).get("interval", {})
+        claim, attested = verify_claim(genesis_file, read_file(directory / name), notes)
+        interval = claim.get("interval", {})
         require(interval, f"{name} is not an interval")
         blocks = interval["blocks"]
         first, last = blocks[0], blocks[-1]
@@ -63,7 +67,18 @@ def verify_audit(genesis_file: bytes, directory: Path) -> Report:
             require(is_after, f"last block {last['id']} does not show a time after the period")
             report["following_record"] = describe_record(blocks.pop())
         report |= {"member": creator.hex(), "member_name": first["creator_name"]}
-        statuses.update(block["status"] for block in blocks)
-        verdicts.update(block["verdict"] for block in blocks if "verdict" in block)
+        for block in blocks:
+            recorded_at = get_recorded_at(block)
+            if recorded_at is not None and not start <= recorded_at < end:
+                notes.add_codes(block["id"], outside_period=True)
+                continue
+            attested.check_interval_block(block, notes)
+            statuses[block["status"]] += 1
+            if "verdict" in block:
+                verdicts[block["verdict"]] += 1
         previous_id = parse_block_id(last["id"])
-    return report | {"counts": dict(statuses), "verdicts": dict(verdicts)}
+    for record in filter(None, (report.get("preceding_record"), report["following_record"])):
+        time = parse_time(record["metadata"]["recorded_at"])
+        is_distant = max(start - time, time - end) > end - start
+        notes.add_codes(record["id"], distant_boundary=is_distant, creator_revoked="creator_revoked" in record)
+    return report | {"counts": dict(statuses), "verdicts": dict(verdicts)} | notes.describe_notes()

@@ -4,7 +4,6 @@ import base64
 import contextlib
 import datetime
 from functools import partial
-from typing import Any
 
 from blocks import Block, Range, check_signing_keys, find_conflict, read_verified_attestation
 from codec import (
@@ -21,7 +20,8 @@ from codec import (
     parse_object,
     require,
 )
-from decisions import Envelope, Proposal, Rule, decode_envelope, derive_state, open_proposal
+from decisions import PREFIX, Envelope, Proposal, Rule, decode_envelope, derive_state, open_proposal
+from notes import Notes, Report
 from records import (
     MIN_TIME,
     Part,
@@ -32,7 +32,6 @@ from records import (
 )
 from roster import Roster
 
-Report = dict[str, Any]
 STATUSES = ("disclosed", "empty", "erased", "lost", "withheld")
 
 
@@ -56,6 +55,10 @@ def describe_rule(rule: Rule) -> Report:
     return report
 
 
+def get_deadline(rule: Rule | None, verdict: str) -> int | None:
+    return rule.deadline if rule and rule.deadline != MIN_TIME and verdict in ("approve", "commit") else None
+
+
 class AttestedBlocks:
     """The blocks of a bundle's attestations, with what the bundle proves about their records."""
 
@@ -66,6 +69,7 @@ class AttestedBlocks:
         self.envelopes: dict[BlockID, Envelope] = {}
         self.proposals: dict[BlockID, Proposal] = {}
         self.erased_ids: set[BlockID] = set()
+        self.erasure_tags: set[bytes] = set()
         self.lost_ids: set[BlockID] = set()
         self.ids_by_position: dict[tuple[bytes, int], BlockID] = {}
         for signed in ranges:
@@ -114,6 +118,7 @@ class AttestedBlocks:
         if metadata := self.opened_parts.get(block_id, {}).get("metadata"):
             require(key == derive_erasure_key(metadata.salt), f"erasure key of {block_id} is not from its salt")
         self.erased_ids.add(block_id)
+        self.erasure_tags.add(tag)
 
     def get_status(self, block: Block) -> str:
         if block.commitment is None:
@@ -139,13 +144,76 @@ class AttestedBlocks:
                 report[part_name] = base64.b64encode(shown).decode()
         return report
 
-    def find_answers(self, proposal: Proposal) -> dict[BlockID, str]:
-        """Return each member's earliest verdict, in the order of the block IDs."""
-        earliest: dict[bytes, tuple[BlockID, str]] = {}
+    def find_answers(self, proposal: Proposal, notes: Notes) -> dict[BlockID, str]:
+        """Return each member's answer, in the order of the block IDs, and note its other verdicts."""
+        verdicts_by_member: dict[bytes, list[tuple[Block, str]]] = {}
         for block_id, block in sorted(self.blocks.items()):
             if verdict := proposal.find_verdict(block):
-                earliest.setdefault(block_id.creator, (block_id, verdict))
-        return dict(earliest.values())
+                verdicts_by_member.setdefault(block_id.creator, []).append((block, verdict))
+        answers = {}
+        for verdicts in verdicts_by_member.values():
+            index = 0
+            if not self.blocks[proposal.id].tags and not proposal.rule:
+                has_reference = [proposal.id in block.references for block, _ in verdicts]
+                notes.add_codes(verdicts[0][0].id, ambiguous_verdict=not has_reference[0])
+                index = has_reference.index(True) if any(has_reference) else 0
+            answers[verdicts[index][0].id] = verdicts[index][1]
+            for block, _ in verdicts[index + 1 :]:
+                notes.add_codes(block.id, repeated_verdict=True)
+        return answers
+
+    def check_verdict_time(self, answer_id: BlockID, proposal: Proposal, verdict: str, notes: Notes) -> None:
+        openings = [self.opened_parts.get(block_id, {}).get("metadata") for block_id in (proposal.id, answer_id)]
+        times = [decode_whole(opening.content, read_metadata).recorded_at for opening in openings if opening]
+        deadline = get_deadline(proposal.rule, verdict)
+        is_late = deadline is not None and any(time > deadline for time in times)
+        notes.add_codes(answer_id, backdated=times != sorted(times), late=is_late)
+
+    def has_gap_before(self, answer_id: BlockID, proposal_id: BlockID) -> bool:
+        creator = answer_id.creator
+        start = proposal_id.sequence if creator == proposal_id.creator else 1
+        positions = ((creator, sequence) for sequence in range(start, answer_id.sequence))
+        return any(self.ids_by_position.get(position) not in self.blocks for position in positions)
+
+    def check_answers(self, proposal: Proposal, report: Report, notes: Notes) -> None:
+        named = []
+        if commit := report.get("commit"):
+            named = commit["approvals"]
+            notes.add_codes(commit["id"], commit_unproved=not commit.get("meets_rule", named))
+        is_closed = False
+        for answer in report["answers"]:
+            answer_id, verdict = parse_block_id(answer["id"]), answer["verdict"]
+            is_closed |= answer_id.creator == proposal.id.creator
+            self.check_verdict_time(answer_id, proposal, verdict, notes)
+            notes.add_codes(
+                answer_id,
+                metadata_unopened="metadata" not in answer and get_deadline(proposal.rule, verdict) is not None,
+                creator_revoked="creator_revoked" in answer,
+                chain_gap=answer["id"] not in named and self.has_gap_before(answer_id, proposal.id),
+            )
+        notes.add_codes(
+            proposal.id,
+            no_closing=not is_closed,
+            no_rule=not proposal.rule,
+            missing_verdict="missing_parties" in report,
+        )
+
+    def has_random_tag(self, block: Block) -> bool:
+        """Return whether the opened terms are those of a proposal or an import."""
+        if block.id not in self.envelopes or self.envelopes[block.id].verdict:
+            return False
+        return self.opened_parts[block.id]["terms"].content.startswith(PREFIX) or not block.references
+
+    def check_interval_block(self, entry: Report, notes: Notes) -> None:
+        notes.check_record(entry)
+        block = self.blocks[parse_block_id(entry["id"])]
+        other_tag_count = sum(tag not in self.erasure_tags for tag in block.tags)
+        readable_count = int("verdict" in entry or self.has_random_tag(block))
+        notes.add_codes(block.id, unreadable_tag=other_tag_count > readable_count)
+        if proposal_id := entry.get("proposal"):
+            self.check_verdict_time(block.id, self.proposals[parse_block_id(proposal_id)], entry["verdict"], notes)
+            notes.add_codes(block.id, repeated_verdict=proposal_id in notes.answered_proposals)
+            notes.answered_proposals.add(proposal_id)
 
     def describe_commit(self, commit: BlockID, rule: Rule | None, answers: dict[BlockID, str]) -> Report:
         named = [
@@ -160,14 +228,17 @@ class AttestedBlocks:
             report["meets_rule"] = len(approvals) >= rule.required_approvals
         return report
 
-    def describe_decision(self, value: object) -> Report:
+    def describe_decision(self, value: object, notes: Notes) -> Report:
         decision = self.get_block(parse_block_id(value))
         report = self.describe_block(decision)
+        notes.check_record(report)
         proposal = self.proposals.get(decision.id)
         if proposal is None:
             referencing = [block for _, block in sorted(self.blocks.items()) if decision.id in block.references]
+            for block in referencing:
+                notes.add_codes(block.id, unreadable_tag=block.tags)
             return report | {"answers": [self.describe_block(block) for block in referencing if block.tags]}
-        answers = self.find_answers(proposal)
+        answers = self.find_answers(proposal, notes)
         report["answers"] = [
             self.describe_block(self.blocks[block_id]) | {"verdict": verdict} for block_id, verdict in answers.items()
         ]
@@ -180,6 +251,7 @@ class AttestedBlocks:
         for block_id, verdict in answers.items():
             if verdict == "commit":
                 report["commit"] = self.describe_commit(block_id, rule, answers)
+        self.check_answers(proposal, report, notes)
         return report
 
     def describe_interval(self, value: object) -> Report:
@@ -217,6 +289,15 @@ def describe_equivocation(roster: Roster, ranges: list[Range], value: object) ->
 
 def verify_bundle(genesis_file: bytes, bundle_file: bytes) -> Report:
     """Return what the bundle proves, or raise InvalidError."""
+    notes = Notes()
+    report, attested = verify_claim(genesis_file, bundle_file, notes)
+    for entry in report.get("interval", {}).get("blocks", []):
+        attested.check_interval_block(entry, notes)
+    return report | notes.describe_notes()
+
+
+def verify_claim(genesis_file: bytes, bundle_file: bytes, notes: Notes) -> tuple[Report, AttestedBlocks]:
+    """Leave the notes of an interval to the caller, because an audit covers only some of the blocks."""
     roster = Roster(genesis_file)
     fields = parse_object(
         parse_json(bundle_file),
@@ -238,7 +319,7 @@ def verify_bundle(genesis_file: bytes, bundle_file: bytes) -> Report:
 
     if claim == "equivocation":
         require(not disclosures + erasures + losses, "equivocation claim has a disclosure, an erasure or a loss")
-        result = describe_equivocation(roster, ranges, fields[claim])
+        attested, result = AttestedBlocks(roster, []), describe_equivocation(roster, ranges, fields[claim])
     else:
         attested = AttestedBlocks(roster, ranges)
         for disclosure in disclosures:
@@ -247,6 +328,8 @@ def verify_bundle(genesis_file: bytes, bundle_file: bytes) -> Report:
             attested.add_erasure(erasure)
         for loss in losses:
             attested.add_loss(loss)
-        describe_claim = attested.describe_decision if claim == "decision" else attested.describe_interval
-        result = describe_claim(fields[claim])
-    return {"network": roster.network_id.hex(), claim: result}
+        if claim == "decision":
+            result = attested.describe_decision(fields[claim], notes)
+        else:
+            result = attested.describe_interval(fields[claim])
+    return {"network": roster.network_id.hex(), claim: result}, attested

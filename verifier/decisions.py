@@ -22,6 +22,7 @@ class Rule(NamedTuple):
 class Envelope(NamedTuple):
     rule: Rule | None
     subject: BlockID | None
+    verdict: int
     copy: Disclosure | None
     approvals: list[BlockID]
     terms: bytes
@@ -67,17 +68,16 @@ def read_copy(reader: Reader, subject: BlockID) -> Disclosure:
 
 def decode_envelope(creator: bytes, content: bytes) -> Envelope:
     if not content.startswith(PREFIX):
-        return Envelope(None, None, None, [], content)
+        return Envelope(None, None, 0, None, [], content)
     reader = Reader(content.removeprefix(PREFIX))
     flags = check_bounds("envelope flags", reader.read_u8(), 0, RULE | SUBJECT | COPY | APPROVALS)
     require(flags & SUBJECT or not flags & (COPY | APPROVALS), "envelope has a copy or approvals without a subject")
     rule = read_rule(reader, creator) if flags & RULE else None
     subject = read_id(reader) if flags & SUBJECT else None
-    if subject:
-        check_bounds("verdict", reader.read_u8(), 0, 5)
+    verdict = check_bounds("verdict", reader.read_u8(), 0, 5) if subject else 0
     copy = read_copy(reader, subject) if subject and flags & COPY else None
     approvals = reader.read_list("approvals", 1, MAX_PARTIES, read_id) if flags & APPROVALS else []
-    return Envelope(rule, subject, copy, approvals, reader.data[reader.offset :])
+    return Envelope(rule, subject, verdict, copy, approvals, reader.data[reader.offset :])
 
 
 def open_proposal(block_id: BlockID, terms: Part) -> Proposal:

@@ -110,7 +110,8 @@ class VectorTest(unittest.TestCase):
         )
 
     def test_bundles(self) -> None:
-        self.check_vectors(
-            "bundles",
-            lambda vector: {"report": verify_bundle(GENESIS_FILE, (VECTOR_DIRECTORY / vector["file"]).read_bytes())},
-        )
+        def compute_fields(vector: Vector) -> Vector:
+            return {"report": verify_bundle(GENESIS_FILE, (VECTOR_DIRECTORY / vector["file"]).read_bytes())}
+
+        self.check_vectors("bundles", compute_fields)
+        self.check_vectors("notes", compute_fields)

@@ -19,6 +19,11 @@ import (
 // contentPreviewLength limits the characters of a part in text output. JSON output has all of it.
 const contentPreviewLength = 200
 
+// notePreviewCount limits the blocks of a note in text output.
+const notePreviewCount = 10
+
+const rosterScope = "a conviction, or a revocation that neither the proof nor --amendment supplies"
+
 func newVerifyCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify FILE|DIRECTORY",
@@ -38,7 +43,7 @@ func newVerifyCommand(env *environment) *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("audit directory is not valid: %w", err)
 			}
-			return env.printResult(report, func(w io.Writer) { describeAudit(w, members.Name(), report) })
+			return env.printResult(report, func(w io.Writer) { describeAudit(w, members, report) })
 		}
 		proof, err := readBundle(env, arguments[0])
 		if err != nil {
@@ -84,7 +89,23 @@ func describeBundleReport(w io.Writer, members *roster.Roster, report *bundle.Re
 		proof := report.Equivocation
 		fmt.Fprintf(w, "verified\tequivocation of %s (%s) in %s\n", proof.OffenderName, proof.Offender, members.Name())
 		fmt.Fprintf(w, "signed\t%s\nalso signed\t%s\n", proof.Blocks[0], proof.Blocks[1])
+		return
 	}
+	describeNotes(w, members, report.Notes)
+}
+
+func describeNotes(w io.Writer, members *roster.Roster, notes []bundle.Note) {
+	for _, note := range notes {
+		var names []string
+		for _, id := range note.Blocks[:min(len(note.Blocks), notePreviewCount)] {
+			names = append(names, fmt.Sprintf("%s:%d", formatParties(members, []block.MemberID{id.Creator}), id.Sequence))
+		}
+		if note.Count > len(names) {
+			names = append(names, "...")
+		}
+		fmt.Fprintf(w, "note\t%s (%d: %s)\n", note.Code.Describe(), note.Count, strings.Join(names, ", "))
+	}
+	fmt.Fprintf(w, "never shown\t%s\n", rosterScope)
 }
 
 func describeCounts(w io.Writer, statusCounts map[bundle.Status]int, verdictCounts map[block.Verdict]int) {
@@ -96,14 +117,11 @@ func describeCounts(w io.Writer, statusCounts map[bundle.Status]int, verdictCoun
 			fmt.Fprintf(w, "verdict %s\t%d\n", verdict, count)
 		}
 	}
-	if statusCounts[bundle.StatusLost] > 0 {
-		fmt.Fprintln(w, "note\tthat a record is lost is the exporter's statement")
-	}
 }
 
-func describeAudit(w io.Writer, networkName string, report *bundle.AuditReport) {
+func describeAudit(w io.Writer, members *roster.Roster, report *bundle.AuditReport) {
 	fmt.Fprintf(w, "verified\tall blocks of %s in %s from %s before %s\n", formatBundleCreator(report.FollowingRecord),
-		networkName, report.From.Format(time.RFC3339Nano), report.Before.Format(time.RFC3339Nano))
+		members.Name(), report.From.Format(time.RFC3339Nano), report.Before.Format(time.RFC3339Nano))
 	describeAdjacent := func(name string, record *bundle.Block) {
 		fmt.Fprintf(w, "%s\tblock %d at %s\n", name, record.ID.Sequence, record.Metadata.RecordedAt.Format(time.RFC3339Nano))
 	}
@@ -114,6 +132,8 @@ func describeAudit(w io.Writer, networkName string, report *bundle.AuditReport) 
 	}
 	describeAdjacent("followed by", &report.FollowingRecord)
 	describeCounts(w, report.Counts, report.Verdicts)
+	describeNotes(w, members, report.Notes)
+	fmt.Fprintln(w, "never shown\tthat the member's clocks were right, or the times beyond the two adjacent records")
 }
 
 func describeBundleDecision(w io.Writer, members *roster.Roster, report *bundle.DecisionReport) {
@@ -133,19 +153,12 @@ func describeBundleDecision(w io.Writer, members *roster.Roster, report *bundle.
 		fmt.Fprintf(w, "%s\t%s in %s\n", verdict, formatBundleCreator(answer.Block), answer.ID)
 	}
 	if report.State == "" {
-		fmt.Fprintln(w, "note\tthe bundle does not open the terms, so the verdicts are unreadable")
 		return
 	}
 	fmt.Fprintf(w, "state\t%s\n", report.State)
 	describeCommit(w, report)
-	if report.Rule == nil {
-		fmt.Fprintln(w, "note\tthe proposal names no parties, so any member's verdict may have been left out")
-	} else if len(report.MissingParties) > 0 {
-		fmt.Fprintf(
-			w,
-			"note\tno verdict of %s: none was given, or it was left out\n",
-			formatParties(members, report.MissingParties),
-		)
+	if len(report.MissingParties) > 0 {
+		fmt.Fprintf(w, "missing\tno verdict of %s\n", formatParties(members, report.MissingParties))
 	}
 }
 

@@ -57,7 +57,8 @@ func newScenario() *scenario {
 	answer(1, block.PointerReference, 1, block.VerdictReject)
 	// A copy of another member's tag.
 	answer(2, block.PointerReference, 1, block.VerdictApprove)
-	answer(2, block.PointerTip, 2, block.VerdictCancel, block.VerdictReject, block.VerdictApprove) // Needs no reference.
+	answer(2, block.PointerTip, 2, block.VerdictApprove) // No reference.
+	answer(2, block.PointerReference, 2, block.VerdictCancel, block.VerdictReject, block.VerdictApprove)
 	answer(3, block.PointerReference, 3, block.VerdictApprove)
 
 	s.members = s.network.Roster
@@ -164,11 +165,11 @@ func (s *scenario) listCases() []bundleCase {
 	const intervalSummary = "0:1 disclosed, 0:2 erased, 0:3 withheld, 0:4 commit, 0:4 withheld, 0:5 empty"
 
 	return []bundleCase{
-		{"decision", must(decision.Encode()), "0:1 disclosed, 0:4 commit, 1:1 approve, 2:2 reject revoked, 3:1 approve"},
+		{"decision", must(decision.Encode()), "0:1 disclosed, 0:4 commit, 1:1 approve, 2:3 reject revoked, 3:1 approve"},
 		{
 			"decision-without-terms",
 			must(s.buildDecision().Encode()),
-			"0:1 withheld, 0:4 unknown, 1:1 unknown, 1:2 unknown, 2:1 unknown, 3:1 unknown",
+			"0:1 withheld, 0:4 unknown, 1:1 unknown, 1:2 unknown, 2:1 unknown, 2:3 unknown revoked, 3:1 unknown",
 		},
 		{"interval", must(interval.Encode()), intervalSummary},
 		{"interval-with-metadata-of-erased-record", edit(interval, func(b *bundle.Bundle) {
@@ -250,17 +251,18 @@ func (s *scenario) verify(file []byte) (*bundle.Report, error) {
 	return parsed.Verify(s.network.Roster)
 }
 
+type bundleVector struct {
+	Name    string         `json:"name"`
+	File    string         `json:"file"`
+	IsValid bool           `json:"valid"`
+	Report  *bundle.Report `json:"report,omitempty"`
+}
+
 func TestBundles(t *testing.T) {
-	type vector struct {
-		Name    string         `json:"name"`
-		File    string         `json:"file"`
-		IsValid bool           `json:"valid"`
-		Report  *bundle.Report `json:"report,omitempty"`
-	}
 	s := newScenario()
-	var vectors []vector
+	var vectors []bundleVector
 	for _, c := range slices.Concat(s.listCases(), listRuleCases(), listRetiredKeyCases()) {
-		entry := vector{Name: c.name, File: "bundles/" + c.name + ".json", IsValid: c.summary != ""}
+		entry := bundleVector{Name: c.name, File: "bundles/" + c.name + ".json", IsValid: c.summary != ""}
 		var err error
 		entry.Report, err = s.verify(syncFile(t, entry.File, c.file))
 		if checkValidity(t, c.name, entry.IsValid, err) && s.summarize(entry.Report) != c.summary {

@@ -21,10 +21,12 @@ type ruleScenario struct {
 	chains      [3]*testnetwork.Chain
 	proposal    *block.Disclosure
 	recordCount int
+	// parts are those that appendRecord discloses.
+	parts []block.Part
 }
 
 func newRuleScenario() *ruleScenario {
-	s := &ruleScenario{Network: newNetwork()}
+	s := &ruleScenario{Network: newNetwork(), parts: []block.Part{block.PartMetadata, block.PartTerms}}
 	for i := range s.chains {
 		s.chains[i] = s.Members[i].NewChain()
 	}
@@ -36,7 +38,7 @@ func newRuleScenario() *ruleScenario {
 	return s
 }
 
-// appendRecord records each block one hour after the last, and returns a disclosure of its metadata and terms.
+// appendRecord records each block one hour after the last, and returns its disclosure.
 func (s *ruleScenario) appendRecord(
 	member int,
 	kind string,
@@ -49,7 +51,7 @@ func (s *ruleScenario) appendRecord(
 	s.chains[member].AppendHeader(
 		block.Header{Commitment: record.Commitment(s.Members[member].ID), Tags: []block.Tag{tag}},
 	)
-	return record.Disclose(s.chains[member].Head(), block.PartMetadata, block.PartTerms)
+	return record.Disclose(s.chains[member].Head(), s.parts...)
 }
 
 // answer labels every verdict as an approval, as a dishonest member may.
@@ -183,6 +185,20 @@ func TestAudits(t *testing.T) {
 	s.chains[1] = s.chains[1].Fork(2)
 	s.chains[1].Extend(1)
 	forked := s.encode(bundle.NewInterval(s.Roster, 3, s.chains[1].Head()), []int{1})
+	// On this branch, a clock that is ahead stamps block 3.
+	s.chains[1] = s.chains[1].Fork(2)
+	skewed := slices.Clone(files[:2])
+	for _, hour := range []int{100, 4, 5} {
+		s.recordCount = hour - 1
+		record := s.appendRecord(1, "", new(decision.Envelope), block.Tag{})
+		skewed = append(skewed, s.encodeBlocks(bundle.NewInterval(s.Roster, record.Block.Sequence, record.Block), record))
+	}
+	expectedNotes := map[string]string{
+		"period":             "payload_unopened 1:2 1:3",
+		"start-of-chain":     "payload_unopened 1:1 1:2 1:3",
+		"wrong-clock":        "outside_period 1:3, payload_unopened 1:2 1:4",
+		"cut-at-wrong-clock": "distant_boundary 1:3, payload_unopened 1:2",
+	}
 
 	type vector struct {
 		Name      string              `json:"name"`
@@ -200,6 +216,8 @@ func TestAudits(t *testing.T) {
 	}{
 		{"period", 3, files, 2},
 		{"start-of-chain", 1, files, 3},
+		{"wrong-clock", 3, skewed, 2},
+		{"cut-at-wrong-clock", 3, skewed[:3], 1},
 		{"gap", 3, [][]byte{files[0], files[1], files[3]}, 0},
 		{"other-branch", 3, [][]byte{files[0], files[1], forked, files[3]}, 0},
 		{"late-start", 3, files[1:], 0},
@@ -218,6 +236,9 @@ func TestAudits(t *testing.T) {
 		var err error
 		entry.Report, err = bundle.VerifyAudit(directory, s.Roster)
 		if checkValidity(t, c.name, entry.IsValid, err) {
+			if actual := summarizeNotes(s.Network, entry.Report.Notes); actual != expectedNotes[c.name] {
+				t.Errorf("%s: notes are %q, expected %q", c.name, actual, expectedNotes[c.name])
+			}
 			if entry.Report.Counts[bundle.StatusDisclosed] != c.recordCount || entry.Report.Verdicts[block.VerdictReject] != 1 {
 				t.Errorf("%s: report is %+v, expected %d records and one rejection", c.name, entry.Report, c.recordCount)
 			}

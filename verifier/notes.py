@@ -1,0 +1,43 @@
+"""The notes of a report: the blocks for which a proof cannot vouch, by reason."""
+
+from collections import Counter, defaultdict
+from typing import Any
+
+from codec import BlockID
+
+Report = dict[str, Any]
+MAX_NOTE_BLOCKS = 1000
+
+
+class Notes:
+    def __init__(self) -> None:
+        self.counts: Counter[str] = Counter()
+        self.blocks: defaultdict[str, list[str]] = defaultdict(list)
+        self.answered_proposals: set[str] = set()
+
+    def add_codes(self, block_id: BlockID | str, **conditions: object) -> None:
+        """Add the block to the note of each code whose condition is true."""
+        for code, condition in conditions.items():
+            if condition:
+                self.counts[code] += 1
+                if self.counts[code] <= MAX_NOTE_BLOCKS:
+                    self.blocks[code].append(str(block_id))
+
+    def check_record(self, block: Report) -> None:
+        status = block["status"]
+        has_content = status in ("disclosed", "withheld")
+        self.add_codes(
+            block["id"],
+            creator_revoked="creator_revoked" in block,
+            erased=status == "erased",
+            lost=status == "lost",
+            metadata_unopened=(has_content or status == "erased") and "metadata" not in block,
+            terms_unopened=has_content and "terms" not in block,
+            payload_unopened=has_content and "payload" not in block,
+        )
+
+    def describe_notes(self) -> Report:
+        notes = [
+            {"code": code, "count": count, "blocks": self.blocks[code]} for code, count in sorted(self.counts.items())
+        ]
+        return {"notes": notes} if notes else {}
