@@ -141,7 +141,9 @@ func (l *Log) scheduleSync() {
 }
 
 // Sync makes the appended entries durable, and starts a new segment if the last is full.
+// Concurrent calls share one fsync.
 func (l *Log) Sync() error {
+	required := l.getEnd()
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
 	l.mutex.Lock()
@@ -149,6 +151,10 @@ func (l *Log) Sync() error {
 	l.mutex.Unlock()
 	if file == nil {
 		return fmt.Errorf("sync access log: %w", fs.ErrClosed)
+	}
+	isDurable := required.Segment < end.Segment || required.Offset <= end.Offset-int64(len(unsynced))
+	if isDurable && !hadFailed && end.Offset < l.segmentBytes {
+		return nil
 	}
 	var err error
 	if hadFailed {

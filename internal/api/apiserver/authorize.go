@@ -2,13 +2,10 @@ package apiserver
 
 import (
 	"context"
-	"time"
 
 	"connectrpc.com/connect/v2"
 
 	"github.com/salvora/blocklace/api/lacev1"
-	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/api/accesslog"
 	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/api/auth"
 	"github.com/salvora/blocklace/internal/api/healthv1"
@@ -157,17 +154,4 @@ func (s *authorizedStream) Send(message any) error {
 		}
 	}
 	return s.ServerStream.Send(message)
-}
-
-// logAccess records an access by the caller. The access must not happen if it fails.
-func (s *backend) logAccess(ctx context.Context, action, detail string, ids ...block.ID) error {
-	token, err := s.authenticate(ctx)
-	if err != nil {
-		return err
-	}
-	info, _ := connect.CallInfoForServerContext(ctx)
-	return s.accessLog.Append(accesslog.Entry{
-		Time: time.Now().UTC(), Principal: token.Name, RemoteAddress: info.PeerAddr,
-		Action: action, IDs: formatAll(ids), Detail: detail,
-	})
 }

@@ -31,6 +31,9 @@ func (s *decisionService) ImportDecision(
 	if err != nil {
 		return nil, err
 	}
+	if err := s.logIntent(ctx, "import", nil, proposal.ID); err != nil {
+		return nil, err
+	}
 	result := s.decisions.Import(ctx, proposal.disclosure)
 	if err := s.logAppend(ctx, "import", result, result.Err, proposal.ID); err != nil {
 		return nil, err

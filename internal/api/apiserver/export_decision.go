@@ -227,7 +227,9 @@ func (e *exporter) addVerdicts(
 	case commit != nil || !hasCommit || proposal.ID.Creator != e.Self.Member || len(e.parts) == 0:
 		return commit, nil
 	}
-	return e.discloseOwnTerms(ctx, closing.Block)
+	// The commit's metadata shows whether it met the deadline.
+	parts := slices.DeleteFunc(slices.Clone(e.parts), func(part block.Part) bool { return part == block.PartPayload })
+	return e.discloseOwnParts(ctx, closing.Block, parts...)
 }
 
 func listNamedApprovals(commit *block.Disclosure) ([]block.ID, error) {
@@ -241,14 +243,14 @@ func listNamedApprovals(commit *block.Disclosure) ([]block.ID, error) {
 	return envelope.Approvals, nil
 }
 
-// discloseOwnTerms returns nil if the terms are erased or lost.
-func (e *exporter) discloseOwnTerms(ctx context.Context, id block.ID) (*block.Disclosure, error) {
+// discloseOwnParts returns nil if all of parts are erased or lost.
+func (e *exporter) discloseOwnParts(ctx context.Context, id block.ID, parts ...block.Part) (*block.Disclosure, error) {
 	page, err := e.listRecords(ctx,
 		sequencer.RecordFilter{FirstSequence: id.Sequence, LastSequence: id.Sequence, IncludesContent: true})
 	if err != nil || len(page.Records) == 0 || page.Records[0].ID != id {
 		return nil, err
 	}
-	return e.discloseParts(&page.Records[0], []block.Part{block.PartTerms}), nil
+	return e.discloseParts(&page.Records[0], parts), nil
 }
 
 // writeDecisionStatus shows that an own record is erased or lost.
@@ -311,7 +313,7 @@ func (e *exporter) writeSubjects(ctx context.Context, records []sequencer.Conten
 func (e *exporter) writeSubjectTerms(ctx context.Context, subject block.ID) (err error) {
 	var disclosure *block.Disclosure
 	if subject.Creator == e.Self.Member {
-		disclosure, err = e.discloseOwnTerms(ctx, subject)
+		disclosure, err = e.discloseOwnParts(ctx, subject, block.PartTerms)
 	} else {
 		var record block.ID
 		if disclosure, record, err = e.decisions.FindKept(ctx, subject); disclosure != nil {

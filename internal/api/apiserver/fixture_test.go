@@ -87,7 +87,8 @@ type fakeSequencer struct {
 	Sequencer
 	recordCount atomic.Uint64
 	// appendDelay is the time from an Append to its results.
-	appendDelay time.Duration
+	appendDelay  time.Duration
+	beforeAppend func([]sequencer.AppendRequest)
 	// records is the own chain. onList runs before each page of it is returned.
 	records []sequencer.Content
 	onList  func(sequencer.RecordFilter)
@@ -101,6 +102,9 @@ func (s *fakeSequencer) LeaderIndex() (int, bool) { return 0, true }
 func (s *fakeSequencer) Status() sequencer.Status { return sequencer.Status{} }
 
 func (s *fakeSequencer) Append(requests []sequencer.AppendRequest, done func([]sequencer.AppendResult)) {
+	if s.beforeAppend != nil {
+		s.beforeAppend(requests)
+	}
 	results := make([]sequencer.AppendResult, len(requests))
 	for i := range results {
 		results[i].ID.Sequence = s.recordCount.Add(1)

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"crypto/rand"
 	"slices"
 	"time"
 
@@ -13,7 +14,6 @@ import (
 	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/api/auth"
 	"github.com/salvora/blocklace/internal/base/jsonfile"
-	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
 // maxEnvelopeBytes exceeds what an envelope adds to a record, apart from a copy of the proposal's terms.
@@ -37,35 +37,18 @@ func (s *decisionService) RecordProposal(
 	if err != nil {
 		return nil, err
 	}
+	// The random tag is drawn here, because it identifies the block in the access log.
+	record.Tags = make([]block.Tag, 1)
+	_, _ = rand.Read(record.Tags[0][:]) // never fails
+	if err := s.logIntent(ctx, "propose", record.Tags); err != nil {
+		return nil, err
+	}
 	result := s.decisions.Propose(ctx, record, rule)
 	if err := s.logAppend(ctx, "propose", result, result.Err); err != nil {
 		return nil, err
 	}
 	disclosure, err := s.discloseProposal(ctx, result.ID, request.GetParts())
 	return &lacev1.RecordProposalResponse{Receipt: describeReceipt(&result), Disclosure: disclosure}, err
-}
-
-// logAppend names the caller behind a block, and returns failure. A call that has timed out is
-// logged too, because its block may yet commit.
-func (s *decisionService) logAppend(
-	ctx context.Context,
-	action string,
-	result sequencer.AppendResult,
-	failure error,
-	subjects ...block.ID,
-) error {
-	switch {
-	case failure == nil && result.IsDuplicate:
-		return s.logAccess(ctx, action, "repeated", append(subjects, result.ID)...)
-	case failure == nil:
-		return s.logAccess(ctx, action, "", append(subjects, result.ID)...)
-	}
-	translated := s.translateError(failure)
-	mayCommit := []connect.Code{connect.CodeUnavailable, connect.CodeCanceled, connect.CodeDeadlineExceeded}
-	if slices.Contains(mayCommit, translated.Code()) {
-		_ = s.logAccess(ctx, action, "unconfirmed", subjects...) // failure is the more useful error
-	}
-	return translated
 }
 
 // discloseProposal needs no right to read, because the caller has just supplied the record.

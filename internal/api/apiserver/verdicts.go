@@ -37,6 +37,9 @@ func (s *decisionService) RecordVerdict(
 	if err := checkReadable(ctx, contentBytes); err != nil {
 		return nil, err
 	}
+	if err := s.logIntent(ctx, parsed.Verdict.String(), nil, proposal.ID); err != nil {
+		return nil, err
+	}
 	var result sequencer.AppendResult
 	var refusal error
 	if limit := time.Now().Add(approvalWait); limit.Before(deadline) {

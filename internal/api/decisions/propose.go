@@ -34,7 +34,9 @@ func (s *Service) Propose(
 	if rule != nil || len(request.References) > 0 {
 		request.Terms = (&decision.Envelope{Rule: rule, Terms: terms}).Encode()
 	}
-	request.Tags = drawDecoyTag()
+	if request.Tags == nil {
+		request.Tags = drawDecoyTag()
+	}
 	result := s.chain.append(ctx, request)
 	if !errors.Is(result.Err, sequencer.ErrKeyConflict) {
 		return result
