@@ -31,8 +31,8 @@ type Channel string
 
 // The channels. An incompatible change to a channel's frames changes its name.
 const (
-	Mesh    Channel = "lace-mesh/2"
-	Cluster Channel = "lace-cluster/2"
+	Mesh    Channel = "lace-mesh/3"
+	Cluster Channel = "lace-cluster/3"
 )
 
 const (
