@@ -8,18 +8,17 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/salvora/blocklace/internal/cli/devnet"
 	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
-// buildRelease builds the lace command of the last release from the repository's history. Without that history
+// buildRelease builds the lace command of a released commit from the repository's history. Without that history
 // it skips the test, which .ci/run reports.
-func buildRelease(t *testing.T) (path string) {
-	commitFile, err := os.ReadFile(filepath.Join(fixturesPath, "released-commit"))
-	requireNoError(t, err)
-	git, commit, repository := testtool.FindProgram(t, "git"), string(bytes.TrimSpace(commitFile)), "../../.."
+func buildRelease(t *testing.T, commit string) (path string) {
+	git, repository := testtool.FindProgram(t, "git"), "../../.."
 	if exec.CommandContext(t.Context(), git, "-C", repository, "cat-file", "-e", commit+"^{commit}").Run() != nil {
 		t.Skipf("the Git history lacks commit %s; use a complete clone", commit)
 	}
@@ -98,9 +97,20 @@ func waitForLog(t *testing.T, text string, organizations ...*organization) {
 	})
 }
 
-func TestOrganizationsUpgradeFromTheReleaseAtDifferentTimes(t *testing.T) {
+func TestOrganizationsUpgradeFromEachReleaseAtDifferentTimes(t *testing.T) {
 	t.Parallel()
-	organizations := startReleasedNetwork(t, buildRelease(t), 3)
+	commits, err := os.ReadFile(filepath.Join(fixturesPath, "released-commits"))
+	requireNoError(t, err)
+	for commit := range strings.FieldsSeq(string(commits)) {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			checkUpgrade(t, buildRelease(t, commit))
+		})
+	}
+}
+
+func checkUpgrade(t *testing.T, release string) {
+	organizations := startReleasedNetwork(t, release, 3)
 	var loads []*load
 	for _, o := range organizations {
 		loads = append(loads, startLoad(o))
