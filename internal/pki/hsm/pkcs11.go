@@ -20,8 +20,7 @@ const mechanismEdDSA = 0x1057
 // invalidHandle is CK_INVALID_HANDLE.
 const invalidHandle = 0
 
-// A module is initialized once per process, and reloading a key directory must
-// not open a session each time, so both are kept until the process exits.
+// Reloading a key directory must not open a session each time, so keys are kept until the process exits.
 var (
 	openMutex sync.Mutex
 	openKeys  = map[keyLocation]*Key{}
@@ -39,9 +38,9 @@ func OpenKey(uri string) (crypto.Signer, error) {
 	if key := openKeys[location]; key != nil {
 		return key, nil
 	}
-	module := pkcs11.New(location.modulePath)
-	if module == nil {
-		return nil, fmt.Errorf("cannot load PKCS #11 module %s", location.modulePath)
+	module, err := loadModule(location.modulePath)
+	if err != nil {
+		return nil, err
 	}
 	key, err := newKey(location, &tokenSession{location: location, module: module})
 	if err != nil {
@@ -54,12 +53,19 @@ func OpenKey(uri string) (crypto.Signer, error) {
 // tokenSession implements session with a vendor's library.
 type tokenSession struct {
 	location keyLocation
-	module   *pkcs11.Ctx
-	session  pkcs11.SessionHandle
-	handle   pkcs11.ObjectHandle
+	module   *module
+	// generation is that of the module when session was opened.
+	generation uint64
+	session    pkcs11.SessionHandle
+	handle     pkcs11.ObjectHandle
 }
 
 func (s *tokenSession) sign(message []byte) ([]byte, error) {
+	s.module.mutex.RLock()
+	defer s.module.mutex.RUnlock()
+	if !s.isOpen() {
+		return nil, pkcs11.Error(pkcs11.CKR_SESSION_CLOSED)
+	}
 	mechanisms := []*pkcs11.Mechanism{pkcs11.NewMechanism(mechanismEdDSA, nil)}
 	if err := s.module.SignInit(s.session, mechanisms, s.handle); err != nil {
 		return nil, err
@@ -67,18 +73,32 @@ func (s *tokenSession) sign(message []byte) ([]byte, error) {
 	return s.module.Sign(s.session, message)
 }
 
+func (s *tokenSession) isOpen() bool {
+	return s.session != invalidHandle && s.generation == s.module.generation
+}
+
 func (s *tokenSession) closeSession() {
-	if s.session != invalidHandle {
+	if s.isOpen() {
 		_ = s.module.CloseSession(s.session) // The token may have closed it already.
 		s.session = invalidHandle
 	}
 }
 
-// connect opens a session, logs in, finds the private key and returns the public key.
-func (s *tokenSession) connect() (public ed25519.PublicKey, err error) {
+func (s *tokenSession) connect() (ed25519.PublicKey, error) {
+	public, err := s.openSession()
+	if err != nil && !errors.Is(err, ErrPINRejected) {
+		s.module.reset()
+	}
+	return public, err
+}
+
+// openSession logs in, finds the private key and returns the public key.
+func (s *tokenSession) openSession() (public ed25519.PublicKey, err error) {
+	s.module.mutex.RLock()
+	defer s.module.mutex.RUnlock()
 	s.closeSession()
-	err = s.module.Initialize()
-	if err != nil && !errors.Is(err, pkcs11.Error(pkcs11.CKR_CRYPTOKI_ALREADY_INITIALIZED)) {
+	s.session, s.generation = invalidHandle, s.module.generation
+	if err := s.module.initialize(); err != nil {
 		return nil, fmt.Errorf("initialize PKCS #11 module %s: %w", s.location.modulePath, err)
 	}
 	slot, flags, err := s.findSlot()

@@ -3,27 +3,51 @@
 package hsm
 
 import (
+	"crypto"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
-
-	"github.com/miekg/pkcs11"
+	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/internal/test/testtoken"
 )
 
+func closeKeys() {
+	clear(openKeys)
+	for _, loaded := range modules {
+		loaded.reset()
+	}
+}
+
+func TestKeysSignAgainAfterTheirTokenWasAbsent(t *testing.T) {
+	uri, pinPath := testtoken.Create(t, testnetwork.New(1, 1).Members[0].SigningKey)
+	t.Cleanup(closeKeys)
+	testnetwork.Must(0, os.Link(pinPath, pinPath+"-copy"))
+	keys := []crypto.Signer{testnetwork.Must(OpenKey(uri)), testnetwork.Must(OpenKey(uri + "-copy"))}
+	directory, absentPath := filepath.Dir(pinPath), filepath.Join(t.TempDir(), "absent")
+	for range 2 {
+		for _, paths := range [][2]string{{directory, absentPath}, {absentPath, directory}} {
+			testnetwork.Must(0, os.Rename(paths[0], paths[1]))
+			for index, signer := range keys {
+				key := signer.(*Key)
+				key.failedAt = time.Time{} // skips reconnectInterval
+				if err, isPresent := key.Probe(), paths[1] == directory; isPresent != (err == nil) {
+					t.Fatalf("key %d: error is %v while the token's presence is %t", index, err, isPresent)
+				}
+			}
+		}
+	}
+}
+
 func TestTokenSignsLikeTheSoftwareKey(t *testing.T) {
 	network := testnetwork.New(1, 1)
 	member := network.Members[0]
 	uri, pinPath := testtoken.Create(t, member.SigningKey)
-	t.Cleanup(func() {
-		clear(openKeys)
-		testnetwork.Must(0, pkcs11.New(testtoken.ModulePath).Finalize())
-	})
+	t.Cleanup(closeKeys)
 	testnetwork.Must(0, os.WriteFile(pinPath+"-incorrect", []byte("0000"), 0o600))
 	for _, test := range []struct{ uri, expected string }{
 		{uri + "-incorrect", "CKR_PIN_INCORRECT"},
