@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -22,17 +23,20 @@ const arbitraryID = 1_000_740_000
 
 type container struct {
 	Args         []string
-	VolumeMounts []struct {
-		Name      string
-		MountPath string `yaml:"mountPath"`
-	} `yaml:"volumeMounts"`
+	VolumeMounts []volumeMount `yaml:"volumeMounts"`
+}
+
+type volumeMount struct {
+	Name      string
+	MountPath string `yaml:"mountPath"`
 }
 
 // manifest has the fields that the test needs of a ConfigMap and a StatefulSet.
 type manifest struct {
 	Data map[string]string
 	Spec struct {
-		PodManagementPolicy string `yaml:"podManagementPolicy"`
+		PodManagementPolicy string                `yaml:"podManagementPolicy"`
+		UpdateStrategy      struct{ Type string } `yaml:"updateStrategy"`
 		Template            struct {
 			Spec struct {
 				Containers     []container
@@ -82,7 +86,7 @@ func listVolumeFiles(t *testing.T, nodes []*config.Config, index int) map[string
 		replacements = append(replacements, name+":7400", name+formatPort(node.Mesh.Listen))
 	}
 	replacements = append(replacements, ":7400", own.Mesh.Listen, ":7401", own.API.Listen, ":7402", own.Monitoring.Listen)
-	volumes := map[string]map[string]string{"config": {}, "signing": {}, "node": {
+	volumes := map[string]map[string]string{"config": {}, "amendments": {}, "signing": {}, "node": {
 		"genesis.json": readFile(t, own.Genesis), "tokens.toml": readFile(t, own.API.Tokens),
 		"api.crt": readFile(t, own.API.Certificate), "api.key": readFile(t, own.API.Key),
 		fmt.Sprintf("mesh-%d.crt", index): readFile(t, own.Mesh.Certificate),
@@ -111,6 +115,27 @@ func newContainerCommand(t *testing.T, root, podName string, described container
 	return command
 }
 
+func TestEveryContainerReadsTheAmendments(t *testing.T) {
+	const directory = "/etc/lace/amendments"
+	for name, text := range readManifest(t, "base/configuration.yaml").Data {
+		path := filepath.Join(t.TempDir(), name)
+		requireNoError(t, os.WriteFile(path, []byte(text), 0o600))
+		settings, err := config.Load(path)
+		requireNoError(t, err)
+		if !slices.Contains(settings.Amendments, directory) {
+			t.Errorf("amendments of %s are %q, expected %s", name, settings.Amendments, directory)
+		}
+	}
+	for _, path := range []string{"base/statefulset.yaml", "first-start/bootstrap.yaml"} {
+		pod := readManifest(t, path).Spec.Template.Spec
+		for _, described := range slices.Concat(pod.Containers, pod.InitContainers) {
+			if !slices.Contains(described.VolumeMounts, volumeMount{"amendments", directory}) {
+				t.Errorf("%s mounts %v, expected also %s", path, described.VolumeMounts, directory)
+			}
+		}
+	}
+}
+
 func TestStatefulSetRunsFromTheImageRoot(t *testing.T) {
 	if os.Geteuid() != 0 && os.Getenv("CI") != "true" {
 		t.Skip("changing the root directory and the user needs root")
@@ -126,6 +151,9 @@ func TestStatefulSetRunsFromTheImageRoot(t *testing.T) {
 	statefulSet := readManifest(t, "base/statefulset.yaml").Spec
 	if statefulSet.PodManagementPolicy != "Parallel" {
 		t.Fatal("the first pod would wait for siblings that never start")
+	}
+	if strategy := statefulSet.UpdateStrategy.Type; strategy != "OnDelete" {
+		t.Errorf("update strategy is %q, expected OnDelete: a rolling update ignores the disruption budget", strategy)
 	}
 	bootstrap := readManifest(t, "first-start/bootstrap.yaml").Spec.Template.Spec.InitContainers[0]
 	node := statefulSet.Template.Spec.Containers[0]

@@ -5,6 +5,7 @@ metadata: { name: lace }
 data:
   lace-0.toml: |
     genesis = "/etc/lace/node/genesis.json"
+    amendments = ["/etc/lace/amendments"]
     data_directory = "/var/lib/lace"
     signing.key_directory = "/etc/lace/signing"
     monitoring.listen = ":7402"
@@ -20,6 +21,7 @@ data:
     tokens = "/etc/lace/node/tokens.toml"
   lace-1.toml: |
     genesis = "/etc/lace/node/genesis.json"
+    amendments = ["/etc/lace/amendments"]
     data_directory = "/var/lib/lace"
     signing.key_directory = "/etc/lace/signing"
     monitoring.listen = ":7402"
@@ -35,6 +37,7 @@ data:
     tokens = "/etc/lace/node/tokens.toml"
   lace-2.toml: |
     genesis = "/etc/lace/node/genesis.json"
+    amendments = ["/etc/lace/amendments"]
     data_directory = "/var/lib/lace"
     signing.key_directory = "/etc/lace/signing"
     monitoring.listen = ":7402"

@@ -6,6 +6,8 @@ spec:
   replicas: 3
   # No node is ready without its siblings, so the default of one pod after another would never finish.
   podManagementPolicy: Parallel
+  # A rolling update of parallel pods deletes a ready one while another is not ready. ../roll-out replaces them safely.
+  updateStrategy: { type: OnDelete, rollingUpdate: null }
   selector:
     matchLabels: { app.kubernetes.io/name: lace }
   template:
@@ -52,10 +54,12 @@ spec:
           volumeMounts:
             - { name: config, mountPath: /etc/lace/config }
             - { name: node, mountPath: /etc/lace/node }
+            - { name: amendments, mountPath: /etc/lace/amendments }
             - { name: signing, mountPath: /etc/lace/signing }
             - { name: data, mountPath: /var/lib/lace }
       volumes:
         - { name: config, configMap: { name: lace } }
+        - { name: amendments, configMap: { name: lace-amendments, optional: true } }
         # 288 is mode 0440. A node refuses a key that every user can read.
         - { name: node, secret: { secretName: lace-node, defaultMode: 288 } }
         - { name: signing, secret: { secretName: lace-signing, defaultMode: 288 } }

@@ -17,5 +17,6 @@ spec:
           volumeMounts:
             - { name: config, mountPath: /etc/lace/config }
             - { name: node, mountPath: /etc/lace/node }
+            - { name: amendments, mountPath: /etc/lace/amendments }
             - { name: signing, mountPath: /etc/lace/signing }
             - { name: data, mountPath: /var/lib/lace }

@@ -1,5 +1,5 @@
-# Apply this once, and ../base as soon as the pods are ready. If it stayed, three lost volumes would look like a first
-# start. A pod that restarts in between stays in its init container, which refuses a volume with data.
+# Apply this once, and roll out ../base as soon as the pods are ready. If it stayed, three lost volumes would look like
+# a first start. A pod that restarts in between stays in its init container, which refuses a volume with data.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 resources: [../base]
