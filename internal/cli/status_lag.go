@@ -25,8 +25,12 @@ func formatLag(members ...*lacev1.MemberStatus) string {
 		lagBlocks += member.GetLagBlocks()
 		isKnown = isKnown && (member.GetLagKnown() || member.GetBarred())
 	}
+	return formatLagBlocks(lagBlocks, isKnown)
+}
+
+func formatLagBlocks(lagBlocks uint64, isExact bool) string {
 	switch {
-	case isKnown:
+	case isExact:
 		return strconv.FormatUint(lagBlocks, 10)
 	case lagBlocks > 0:
 		return fmt.Sprintf("at least %d", lagBlocks)

@@ -113,14 +113,15 @@ func (c *clusterStatus) writeLinks(w io.Writer) {
 	fmt.Fprintln(w, "\nNODE\tNEIGHBOR\tKIND\tROUND TRIP\tLAG\tSUBSCRIPTIONS")
 	for _, node := range c.Nodes {
 		for _, link := range node.getResponse().GetLinks() {
-			kind := "primary"
+			isExact := node.getResponse().GetStaleReason() == "" && node.getResponse().GetStallReason() == ""
+			kind, lag := "primary", formatLagBlocks(link.GetLagBlocks(), isExact)
 			if link.GetMember() == node.getResponse().GetMember() {
 				kind = "sibling"
 			} else if link.GetStandby() {
 				kind = "standby"
 			}
-			fmt.Fprintf(w, "%d\t%s/%d\t%s\t%s\t%d\t%d\n", node.NodeIndex, link.GetMemberName(), link.GetNodeIndex(), kind,
-				link.GetRoundTrip().AsDuration().Round(10*time.Microsecond), link.GetLagBlocks(), link.GetSubscriptionCount())
+			fmt.Fprintf(w, "%d\t%s/%d\t%s\t%s\t%s\t%d\n", node.NodeIndex, link.GetMemberName(), link.GetNodeIndex(), kind,
+				link.GetRoundTrip().AsDuration().Round(10*time.Microsecond), lag, link.GetSubscriptionCount())
 		}
 	}
 }

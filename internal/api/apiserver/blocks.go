@@ -48,7 +48,7 @@ func (s *backend) locateBlock(ctx context.Context, text string, deadline time.Ti
 	sequence, err := strconv.ParseUint(number, 10, 64)
 	isHash := len(number) == 2*len(block.Hash{})
 	if err != nil || sequence == 0 || separator < 0 || isHash {
-		id, err := parseID("id", text)
+		id, err := parseID(`id is neither a block ID nor "member:sequence"`, text)
 		if err != nil {
 			return feed.Block{}, err
 		}

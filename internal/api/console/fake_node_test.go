@@ -43,8 +43,8 @@ type fakeNode struct {
 	startTime time.Time
 	url       string
 
-	isTokenRevoked, isUnavailable, isDegraded atomic.Bool
-	refreshCount, listedBlockCount            atomic.Int64
+	isTokenRevoked, isUnavailable, isDegraded, isStalled atomic.Bool
+	refreshCount, listedBlockCount                       atomic.Int64
 }
 
 func startFakeNode(t *testing.T, namePrefix string) *fakeNode {
@@ -161,6 +161,10 @@ func (n *fakeNode) GetStatus(context.Context, *lacev1.GetStatusRequest) (*lacev1
 			Id: member.GetId(), Name: member.GetName(), HeadSequence: status.GetCluster().GetCommittedSequence(),
 			LagBlocks: uint64(index % 2 * 10), LagKnown: true,
 		})
+	}
+	if n.isStalled.Load() {
+		status.Ready, status.StaleReason = false, "node is behind"
+		status.StallReason, status.BarredReason = "since 09:00: an fsync has not returned", "revoked after block 7"
 	}
 	if n.isDegraded.Load() {
 		status.Ready, status.WaitingFor = false, []string{"node 0 has not answered"}

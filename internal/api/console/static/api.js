@@ -10,18 +10,20 @@
  * @typedef {{member: string, member_name: string, node_index: number, standby: boolean, round_trip?: string,
  *   lag_blocks: string, subscription_count: number}} Link
  * @typedef {{role: string, leader_index?: number, term: string, committed_sequence: string, alarm: string,
- *   paired: boolean}} Cluster
+ *   paired: boolean, pending_repairs: string}} Cluster
  * @typedef {{member: string, member_name: string, node_index: number, since: string}} DownLink
  * @typedef {{id: string, name: string, head_sequence: string, lag_blocks: string, lag_known: boolean,
  *   unreachable_since?: string, barred: boolean,
  *   quota?: {base_bytes: string, used_bytes: string, exhausted: boolean}}} MemberStatus
  * @typedef {{member_name: string, verdict: string, block_id: string, disputed: boolean}} MemberVerdict
  * @typedef {{id: string, proposer_name: string, state: string, overdue: boolean, verdicts: MemberVerdict[],
- *   rule?: object}} Decision
+ *   rule?: {party_names: string[]}}} Decision
  * @typedef {{active: boolean, source: string, remaining_blocks: string, blocks_per_second: number}} CatchUp
  * @typedef {{network_id: string, member: string, member_name: string, node_index: number, version: string,
  *   ready: boolean, waiting_for: string[], cluster?: Cluster, block_count: string, member_count: number,
  *   evidence_count: number, links: Link[], catch_up?: CatchUp, problems: string[], stale_reason: string,
+ *   stall_reason: string, barred_reason: string, damaged_range_count: string, void_amendments: string[],
+ *   retired_keys: {key: string, removable: boolean}[],
  *   peers_lost_at?: string, down_links: DownLink[], members: MemberStatus[]}} Status
  */
 
@@ -43,6 +45,9 @@ const REQUEST_TIMEOUT_MS = 5000;
 
 /** The node refused the token, or the token lacks the right for the call. */
 export class AuthorizationError extends Error {}
+
+/** The request names nothing that the node could return, so repeating it does not help. */
+export class RequestError extends Error {}
 
 /**
  * A browser reveals no more about a failed request than whether it timed out.
@@ -84,7 +89,10 @@ export class Client {
       return response.json().catch(explainNetworkError);
     }
     const { message = `HTTP status ${response.status}` } = await response.json().catch(() => ({}));
-    throw response.status === 401 || response.status === 403 ? new AuthorizationError(message) : new Error(message);
+    if (response.status === 401 || response.status === 403) {
+      throw new AuthorizationError(message);
+    }
+    throw response.status === 400 || response.status === 404 ? new RequestError(message) : new Error(message);
   }
 }
 

@@ -1,6 +1,7 @@
 // The details of one block. Witnesses, references and the creator's standing change, so they are read again.
 
-import { parseBlockId } from "./api.js";
+import { AuthorizationError, parseBlockId, RequestError } from "./api.js";
+import { DECISION_REFRESH_INTERVAL_MS, describeDecision } from "./decisions.js";
 import { createBadge, createBlockLink, createElement, getElement, updateChildren } from "./dom.js";
 import { formatError, formatNumber, formatTimestamp } from "./format.js";
 
@@ -40,6 +41,9 @@ export class BlockPanel {
   selectedId;
   /** @type {{Witnesses: Child[], "Referenced by": Child[]}} */
   #relations = { Witnesses: [], "Referenced by": [] };
+  /** @type {Child[]} */
+  #decision = [];
+  #nextDecisionTime = 0;
   #lookupCount = 0;
   #nextRefreshTime = 0;
 
@@ -66,6 +70,8 @@ export class BlockPanel {
       }
       this.selectedId = block.id;
       this.#relations = { Witnesses: ["…"], "Referenced by": ["…"] };
+      this.#decision = [];
+      this.#nextDecisionTime = 0;
       this.#renderBlock(block);
       void this.#readRelations(block);
       return true;
@@ -105,14 +111,37 @@ export class BlockPanel {
     /** @param {unknown} error */
     const describeFailure = (error) => [`unknown: ${formatError(error)}`];
     const request = { filter: { references: block.id }, limit: MAX_REFERENCING_BLOCKS };
-    const [witnesses, references] = await Promise.all([
+    const [witnesses, references, decision] = await Promise.all([
       this.#client.callMethod("GetWitnesses", { id: block.id }).then(describeWitnesses, describeFailure),
       this.#client.callMethod("ListBlocks", request).then((page) => this.#describeReferences(page), describeFailure),
+      this.#readDecision(block).catch(describeFailure),
     ]);
     if (lookupNumber === this.#lookupCount) {
       this.#relations = { Witnesses: witnesses, "Referenced by": references };
+      this.#decision = decision;
       this.#renderBlock(block);
       this.#nextRefreshTime = performance.now() + REFRESH_INTERVAL_MS;
+    }
+  }
+
+  /**
+   * @param {Block} block
+   * @returns {Promise<Child[]>} nothing unless it is a proposal that the organization keeps and the token may read
+   */
+  async #readDecision({ id, tags }) {
+    if (tags.length === 0 || performance.now() < this.#nextDecisionTime) {
+      return this.#decision;
+    }
+    this.#nextDecisionTime = performance.now() + DECISION_REFRESH_INTERVAL_MS;
+    try {
+      const { decision } = await this.#client.callMethod("GetDecision", { proposal: { id } });
+      // The API treats any record with terms as a proposal without a rule, also a verdict's.
+      return decision.rule || decision.verdicts.length > 0 ? describeDecision(decision) : [];
+    } catch (error) {
+      if (error instanceof AuthorizationError || error instanceof RequestError) {
+        return [];
+      }
+      throw error;
     }
   }
 
@@ -146,6 +175,7 @@ export class BlockPanel {
 
     /** @type {Record<string, Child[]>} */
     const fields = {
+      Decision: this.#decision,
       ID: [createHash(block.id)],
       Stored: [formatTimestamp(Date.parse(block.exposed_at))],
       Commitment: [block.commitment ? createHash(block.commitment) : "none (empty block)"],

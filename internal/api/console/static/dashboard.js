@@ -56,28 +56,26 @@ export class Dashboard {
       }
       const since = formatSince(this.#answeredAt.toISOString());
       panels.renderIdentity(this.#status, false);
-      panels.renderNotices(this.#status, `The data below is from ${since}: ${formatError(error)}`);
+      panels.renderFailure(`The data below is from ${since}: ${formatError(error)}`);
       return;
     }
     this.#answeredAt = new Date();
     this.#activity.addSample(this.#status.members, performance.now());
     panels.renderIdentity(this.#status, true);
-    panels.renderNotices(this.#status, undefined);
+    panels.renderNotices(this.#status);
     panels.renderCluster(this.#status);
     panels.renderPeers(this.#status);
     void this.#decisionPanel.refreshPage();
     // A node that recovers reports its status but refuses other reads, so those only affect their own panels.
-    /** @type {unknown[]} */
-    const failures = [];
-    await this.#refreshRoster().catch((error) => failures.push(error));
+    await this.#refreshRoster().catch(() => this.#takeMembersFromStatus());
     panels.renderSummary(this.#status, this.#members, this.#activity);
     this.renderMembers();
     void this.#blockPanel.refreshBlock();
     if (!this.isGraphPaused) {
-      await this.#refreshGraph().catch((error) => failures.push(error));
+      const failure = await this.#refreshGraph().then(() => "", formatError);
+      getElement("graph").classList.toggle("outdated", failure !== "" || this.#status.stale_reason !== "");
+      getElement("graph-error").textContent = failure;
     }
-    getElement("graph").classList.toggle("outdated", failures.length > 0);
-    getElement("graph-error").textContent = failures.length > 0 ? formatError(failures[0]) : "";
   }
 
   renderMembers() {
@@ -86,7 +84,7 @@ export class Dashboard {
 
   renderGraph() {
     getElement("graph-caption").textContent = `${this.#lanes.length} of ${formatCount(this.#members.length, "member")}`;
-    renderGraph(this.#lanes, this.#status.member, this.#blockPanel.selectedId);
+    renderGraph(this.#lanes, this.#status, this.#blockPanel.selectedId);
   }
 
   /** @param {string} memberId */
@@ -135,23 +133,46 @@ export class Dashboard {
     return members;
   }
 
+  /** @param {Member[]} members */
+  #setMembers(members) {
+    const ownId = this.#status.member;
+    this.#members = members.sort(
+      (a, b) => Number(b.id === ownId) - Number(a.id === ownId) || nameOrder.compare(a.name, b.name),
+    );
+  }
+
+  /** A node that is not current refuses its roster, but its status names the members that it knows. */
+  #takeMembersFromStatus() {
+    const knownById = new Map(this.#members.map((member) => [member.id, member]));
+    this.#setMembers(
+      this.#status.members.map(
+        ({ id, name }) => knownById.get(id) ?? { id, name, role: "–", revoked_after: "", convicted: false },
+      ),
+    );
+    this.#rosterVersion = "";
+    panels.renderEvidence(undefined);
+  }
+
   async #refreshRoster() {
-    const { member: ownId, member_count, evidence_count } = this.#status;
+    const { member_count, evidence_count } = this.#status;
     const version = `${member_count}/${evidence_count}/${this.#status.members.filter(({ barred }) => barred).length}`;
     if (version === this.#rosterVersion && performance.now() - this.#rosterReadTime < ROSTER_REFRESH_INTERVAL_MS) {
       return;
     }
     const [members, evidence] = await Promise.all([this.#listMembers(), this.#listEvidence()]);
-    this.#members = members.sort(
-      (a, b) => Number(b.id === ownId) - Number(a.id === ownId) || nameOrder.compare(a.name, b.name),
-    );
+    this.#setMembers(members);
     this.#rosterVersion = version;
     this.#rosterReadTime = performance.now();
     panels.renderEvidence(evidence);
   }
 
   async #refreshGraph() {
-    const lanes = selectLanes(this.#lanes, this.#members, this.#pinnedIds, this.#activity);
+    // A convicted member can have any number of blocks at one sequence, so it has no chain to draw.
+    const barredIds = new Set(this.#status.members.filter(({ barred }) => barred).map(({ id }) => id));
+    const members = this.#members.filter(
+      ({ id, convicted, revoked_after }) => !convicted && (revoked_after || !barredIds.has(id)),
+    );
+    const lanes = selectLanes(this.#lanes, members, this.#pinnedIds, this.#activity);
     // Waiting for every request, also after a failure, keeps two reads of one lane from overlapping.
     const results = await Promise.allSettled(
       lanes.map((lane) => lane.readNewBlocks(this.#client, this.#activity.getHeadSequence(lane.member.id))),

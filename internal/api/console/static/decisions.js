@@ -17,7 +17,7 @@ import { formatError, formatNumber } from "./format.js";
 
 const PAGE_SIZE = 25;
 /** Each read adds an entry to the node's access log. */
-const REFRESH_INTERVAL_MS = 10_000;
+export const DECISION_REFRESH_INTERVAL_MS = 10_000;
 
 /** @type {Record<string, "good" | "bad">} */
 const SEVERITY_BY_STATE = { approved: "good", committed: "good", rejected: "bad", disputed: "bad" };
@@ -32,13 +32,30 @@ function createAnswer({ block_id, member_name, verdict, disputed }) {
   return createBlockLink(block_id, `${member_name}: ${formatEnum(verdict)}${disputed ? " (disputed)" : ""}`);
 }
 
-/** @param {Decision} decision */
-function createCells({ id, proposer_name, state, overdue, verdicts }) {
+/**
+ * @param {Decision} decision
+ * @returns the state, and the answers with the parties that have given none
+ */
+export function describeDecision({ state, overdue, verdicts, rule }) {
   const stateName = formatEnum(state);
+  const answeredNames = new Set(verdicts.map(({ member_name }) => member_name));
+  const missingNames = rule?.party_names.filter((name) => !answeredNames.has(name)) ?? [];
+  const answers = [
+    ...verdicts.map(createAnswer),
+    ...missingNames.map((name) => createElement("span", { class: "muted" }, `${name}: no answer`)),
+  ];
+  return [
+    createBadge(overdue ? `${stateName}, overdue` : stateName, SEVERITY_BY_STATE[stateName] ?? "warning"),
+    createElement("div", { class: "names" }, ...(answers.length > 0 ? answers : ["none"])),
+  ];
+}
+
+/** @param {Decision} decision */
+function createCells(decision) {
+  const { id, proposer_name } = decision;
   return [
     createBlockLink(id, `${proposer_name} #${formatNumber(parseBlockId(id).sequence)}`),
-    createBadge(overdue ? `${stateName}, overdue` : stateName, SEVERITY_BY_STATE[stateName] ?? "warning"),
-    verdicts.length > 0 ? createElement("div", { class: "names" }, ...verdicts.map(createAnswer)) : "none",
+    ...describeDecision(decision),
   ];
 }
 
@@ -79,7 +96,7 @@ export class DecisionPanel {
   /** @param {string[]} cursors */
   async #showPage(cursors) {
     const requestNumber = ++this.#requestCount;
-    this.#nextRefreshTime = performance.now() + REFRESH_INTERVAL_MS;
+    this.#nextRefreshTime = performance.now() + DECISION_REFRESH_INTERVAL_MS;
     const state = getInput("decisions-state").value;
     const request = { filter: { states: state ? [state] : [] }, cursor: cursors.at(-1), limit: PAGE_SIZE };
     /** @type {Element} */
@@ -102,8 +119,8 @@ export class DecisionPanel {
     } catch (error) {
       if (error instanceof AuthorizationError) {
         this.#nextRefreshTime = Number.POSITIVE_INFINITY;
-        getElement("decisions-panel").hidden = true;
       }
+      getElement("decisions-panel").hidden = error instanceof AuthorizationError;
       content = createEmptyMessage(`The decisions are unavailable: ${formatError(error)}`);
     }
     updateChildren(getElement("decisions"), [content]);

@@ -5,6 +5,7 @@ import { createEmptyMessage, createSvgElement, getElement, updateChildren } from
 import { formatCount, formatNumber } from "./format.js";
 import { MAX_MARKS_PER_LANE } from "./lanes.js";
 
+/** @import { Status } from "./api.js" */
 /** @import { Lane, Mark } from "./lanes.js" */
 /** @typedef {{x: number, y: number}} Point */
 
@@ -78,14 +79,15 @@ function createLaneAxis({ member }, y, endX) {
 
 /**
  * @param {Lane[]} lanes
- * @param {string} ownId the member whose node serves the console
+ * @param {Status} status
  * @param {string | undefined} selectedId the block whose edges are highlighted
  */
-export function renderGraph(lanes, ownId, selectedId) {
+export function renderGraph(lanes, { member: ownId, block_count }, selectedId) {
   const container = getElement("graph");
   const endTime = Math.max(...lanes.map((lane) => lane.marks.at(-1)?.time ?? 0));
   if (endTime <= 0) {
-    updateChildren(container, [createEmptyMessage("This node exposes no blocks yet.")]);
+    const message = Number(block_count) > 0 ? "No block can be shown now." : "This node exposes no blocks yet.";
+    updateChildren(container, [createEmptyMessage(message)]);
     return;
   }
   const window = selectWindow(lanes, endTime);

@@ -1,14 +1,32 @@
 // How far behind the node is. A lower bound is never shown as if it were exact.
 
 import { createBadge } from "./dom.js";
-import { formatNumber, formatSince } from "./format.js";
+import { formatCount, formatNumber, formatSince } from "./format.js";
 
-/** @import { MemberStatus, Status } from "./api.js" */
+/** @import { Link, MemberStatus, Status } from "./api.js" */
 
 /** @param {MemberStatus[]} members */
 export function formatLag(members) {
   const lagBlocks = members.reduce((sum, member) => sum + Number(member.lag_blocks), 0);
-  if (members.every((member) => member.lag_known || member.barred)) {
+  const isExact = members.every((member) => member.lag_known || member.barred);
+  return formatLagBlocks(lagBlocks, isExact);
+}
+
+/**
+ * A stale or stalled node may not have read what the neighbor advertises.
+ * @param {Status} status
+ * @param {Link} link
+ */
+export function formatLinkLag(status, link) {
+  return formatLagBlocks(Number(link.lag_blocks), !status.stale_reason && !status.stall_reason);
+}
+
+/**
+ * @param {number} lagBlocks
+ * @param {boolean} isExact
+ */
+function formatLagBlocks(lagBlocks, isExact) {
+  if (isExact) {
     return formatNumber(lagBlocks);
   }
   return lagBlocks > 0 ? `≥ ${formatNumber(lagBlocks)}` : "unknown";
@@ -30,6 +48,9 @@ export function listUnreachableMembers(status) {
  * @param {Status} status
  */
 export function createStateBadge(status) {
+  if (status.barred_reason || status.stall_reason) {
+    return createBadge(status.barred_reason ? "Barred" : "Stalled", "bad");
+  }
   if (!status.ready) {
     const isOnlyStale = status.stale_reason && status.waiting_for.length === 0;
     return createBadge(isOnlyStale ? "Behind" : "Not ready", "warning");
@@ -40,7 +61,8 @@ export function createStateBadge(status) {
   if (status.catch_up?.active) {
     return createBadge("Behind", "warning");
   }
-  return createBadge("Ready", status.problems.length > 0 ? "warning" : "good");
+  const hasError = listNotices(status).some(({ severity }) => severity === "bad");
+  return createBadge("Ready", hasError ? "warning" : "good");
 }
 
 const MAX_NAMED_MEMBERS = 3;
@@ -54,6 +76,25 @@ export function listNotices(status) {
   const warnings = status.waiting_for.map((reason) => `Not ready: waiting for ${reason}`);
   if (status.cluster?.alarm) {
     errors.push(`Signing has stopped: ${status.cluster.alarm}`);
+  }
+  if (status.barred_reason) {
+    errors.push(`Barred: ${status.barred_reason}`);
+  }
+  if (status.stall_reason) {
+    errors.push(`Stalled ${status.stall_reason}`);
+  }
+  for (const { node_index, since } of status.down_links.filter(({ member }) => member === status.member)) {
+    errors.push(`No link to node ${node_index} since ${formatSince(since)}. Appends need two of the three nodes.`);
+  }
+  const repairCount = Number(status.damaged_range_count) + Number(status.cluster?.pending_repairs ?? 0);
+  if (repairCount > 0) {
+    warnings.push(`Repairing ${formatCount(repairCount, "corrupted region")}`);
+  }
+  for (const { key } of status.retired_keys.filter(({ removable }) => removable)) {
+    warnings.push(`Remove the retired signing key ${key.slice(0, 16)}`);
+  }
+  if (status.void_amendments.length > 0) {
+    warnings.push(`${formatCount(status.void_amendments.length, "amendment")} without effect: see lace status`);
   }
   for (const { name } of status.members.filter(({ quota }) => quota?.exhausted).slice(0, MAX_NAMED_MEMBERS)) {
     warnings.push(`${name} has spent its storage quota, so its new blocks are deferred`);

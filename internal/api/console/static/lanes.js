@@ -81,10 +81,9 @@ export function selectLanes(currentLanes, members, pinnedIds, activity) {
     (activity.getRate(id) > 0 ? 4 : 0) +
     (activity.getHeadSequence(id) > 0 ? 2 : 0) +
     (lanesById.has(id) ? 1 : 0);
-  // A convicted member can have any number of blocks at one sequence, so it has no chain to draw.
-  const ranking = members
-    .filter(({ convicted }) => !convicted)
-    .sort((a, b) => getPriority(b) - getPriority(a) || activity.getHeadSequence(b.id) - activity.getHeadSequence(a.id));
+  const ranking = members.toSorted(
+    (a, b) => getPriority(b) - getPriority(a) || activity.getHeadSequence(b.id) - activity.getHeadSequence(a.id),
+  );
   const selected = new Set(ranking.slice(0, MAX_LANE_COUNT));
   return members
     .filter((member) => selected.has(member))

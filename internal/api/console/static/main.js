@@ -1,9 +1,10 @@
 // Sign-in, event handlers and the refresh loop.
 
-import { Client } from "./api.js";
+import { AuthorizationError, Client } from "./api.js";
 import { Dashboard } from "./dashboard.js";
 import { formatBlockAddress, getElement, getInput } from "./dom.js";
 import { formatError } from "./format.js";
+import { renderFailure } from "./panels.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 const TOKEN_KEY = "token";
@@ -22,6 +23,7 @@ function signOut(reason) {
 /** @param {string} message */
 function showSignIn(message) {
   sessionStorage.removeItem(TOKEN_KEY);
+  getElement("console").hidden = true;
   getElement("sign-in-error").textContent = message;
   getElement("sign-in").hidden = false;
   getElement("token").focus();
@@ -44,7 +46,6 @@ function addEventListeners(dashboard) {
     getElement("pause").classList.toggle("primary", isPaused);
   };
   getElement("pause").addEventListener("click", () => setPaused(!dashboard.isGraphPaused));
-  getElement("sign-out").addEventListener("click", () => signOut(""));
   getElement("member-filter").addEventListener("input", () => dashboard.renderMembers());
   getElement("members").addEventListener("scroll", () => dashboard.renderMembers());
   getElement("lookup").addEventListener("submit", (event) => {
@@ -95,23 +96,44 @@ async function runRefreshLoop(dashboard) {
   }
 }
 
+/**
+ * Retries until the node answers. Only its refusal of the token is thrown.
+ * @param {Client} client
+ */
+async function waitForStatus(client) {
+  for (;;) {
+    try {
+      return await client.callMethod("GetStatus");
+    } catch (error) {
+      if (error instanceof AuthorizationError) {
+        throw error;
+      }
+      getElement("console").hidden = false;
+      renderFailure(`Waiting for the node: ${formatError(error)}`);
+      await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+    }
+  }
+}
+
 /** @param {string} token */
 async function signIn(token) {
   getElement("sign-in").hidden = true;
   getInput("token").value = "";
+  sessionStorage.setItem(TOKEN_KEY, token);
   const client = new Client(token);
-  const status = await client.callMethod("GetStatus").catch((error) => showSignIn(formatError(error)));
+  const status = await waitForStatus(client).catch((error) => showSignIn(formatError(error)));
   if (!status) {
     return;
   }
-  sessionStorage.setItem(TOKEN_KEY, token);
   getElement("console").hidden = false;
+  getElement("panels").hidden = false;
   const dashboard = new Dashboard(client, status);
   addEventListeners(dashboard);
   showAddressedBlock(dashboard);
   await runRefreshLoop(dashboard).catch((error) => signOut(formatError(error)));
 }
 
+getElement("sign-out").addEventListener("click", () => signOut(""));
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   void signIn(getInput("token").value.trim());

@@ -13,7 +13,7 @@ import {
   updateChildren,
 } from "./dom.js";
 import { formatCount, formatNumber, formatRoundTrip, formatSince } from "./format.js";
-import { createStateBadge, formatLag, formatQuota, listNotices, listUnreachableMembers } from "./lag.js";
+import { createStateBadge, formatLag, formatLinkLag, formatQuota, listNotices, listUnreachableMembers } from "./lag.js";
 
 /** @import { Activity } from "./activity.js" */
 /** @import { Evidence, Member, Status } from "./api.js" */
@@ -58,16 +58,18 @@ export function renderIdentity(status, isAnswering) {
   ]);
 }
 
-/**
- * @param {Status} status
- * @param {string | undefined} failure why the node's status could not be read
- */
-export function renderNotices(status, failure) {
-  const notices = failure ? [{ text: failure, severity: "bad" }] : listNotices(status);
-  getElement("console").classList.toggle("stale", failure !== undefined);
+/** @param {string} text why the node's status could not be read */
+export function renderFailure(text) {
+  getElement("console").classList.add("stale");
+  updateChildren(getElement("notices"), [createElement("p", { class: "bad" }, text)]);
+}
+
+/** @param {Status} status */
+export function renderNotices(status) {
+  getElement("console").classList.remove("stale");
   updateChildren(
     getElement("notices"),
-    notices.map(({ text, severity }) => createElement("p", { class: severity }, text)),
+    listNotices(status).map(({ text, severity }) => createElement("p", { class: severity }, text)),
   );
 }
 
@@ -131,7 +133,7 @@ export function renderSummary(status, members, activity) {
       formatNumber(status.block_count),
       `${formatNumber(activity.getHeadSequence(status.member))} own`,
     ),
-    createTile("Members", formatNumber(members.length), `${formatNumber(activeCount)} creating blocks now`),
+    createTile("Members", formatNumber(status.member_count), `${formatNumber(activeCount)} creating blocks now`),
     lagTile,
     peerTile,
     evidenceTile,
@@ -155,8 +157,8 @@ export function renderMembers(status, members, activity, pinnedIds) {
   const rowLimit = Math.ceil((container.scrollTop + container.clientHeight) / MIN_ROW_HEIGHT) + EXTRA_ROW_COUNT;
   const rows = matches.slice(0, rowLimit).map(({ id, name, role, convicted, revoked_after }) => {
     const [headSequence, rate] = [activity.getHeadSequence(id), activity.getRate(id)];
-    const standing = convicted ? "convicted" : revoked_after ? "revoked" : undefined;
     const current = statusById.get(id);
+    const standing = convicted ? "convicted" : revoked_after ? "revoked" : current?.barred ? "barred" : undefined;
     const state = current?.unreachable_since ? createDownBadge(current.unreachable_since) : role;
     const pinAttributes = {
       "data-pin": id,
@@ -199,7 +201,7 @@ export function renderPeers(status) {
       createName(link.member_name),
       link.standby ? "standby" : "primary",
       formatRoundTrip(link.round_trip),
-      formatNumber(link.lag_blocks),
+      formatLinkLag(status, link),
       formatNumber(link.subscription_count),
     ]);
   const rows = [...downRows, ...openRows];
@@ -221,15 +223,19 @@ export function renderCluster(status) {
       return [`node ${index}`, down ? createDownBadge(down.since) : createBadge("unreachable", "bad"), "–", "–"];
     }
     const state = createBadge(index === leader_index ? "leader" : "connected", "good");
-    return [`node ${index}`, state, formatRoundTrip(link.round_trip), formatNumber(link.lag_blocks)];
+    return [`node ${index}`, state, formatRoundTrip(link.round_trip), formatLinkLag(status, link)];
   });
   const caption = `term ${formatNumber(term)}, sequence ${formatNumber(committed_sequence)}${status.cluster?.paired ? ", paired" : ""}`;
   getElement("cluster-caption").textContent = leader_index === undefined ? `no leader, ${caption}` : caption;
   updateChildren(getElement("cluster"), [createTable({ Node: "", State: "", RTT: "number", Lag: "number" }, rows)]);
 }
 
-/** @param {Evidence[]} evidence */
+/** @param {Evidence[] | undefined} evidence undefined if the node cannot list it */
 export function renderEvidence(evidence) {
+  if (!evidence) {
+    updateChildren(getElement("evidence"), [createEmptyMessage("Unknown until the node is current.")]);
+    return;
+  }
   const rows = evidence.map(({ offender, offender_name, proof }) => [
     createName(offender_name),
     createElement("code", {}, offender),
