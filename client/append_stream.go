@@ -54,6 +54,11 @@ func (c *Client) getAppendStream(n *node) *appendStream {
 		ctx, cancel := context.WithCancel(c.lifetime)
 		s := &appendStream{cancel: cancel, wake: make(chan struct{}, 1), unanswered: map[uint64]*batch{}}
 		s.workers.Go(func() { s.fail(s.run(ctx, n.service, c.followLeaderHint)) })
+		s.workers.Go(func() {
+			if err := c.waitUntilUnready(ctx, n, func() bool { return s.hasOverdueBatch(c.options.FailoverTimeout) }); err != nil {
+				s.fail(err)
+			}
+		})
 		n.appends = s
 	}
 	return n.appends
@@ -218,6 +223,17 @@ func (s *appendStream) fail(err error) {
 		close(b.done)
 	}
 	s.unanswered, s.unsent = nil, nil
+}
+
+func (s *appendStream) hasOverdueBatch(timeout time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, b := range s.unanswered {
+		if !b.sentAt.IsZero() && time.Since(b.sentAt) > timeout {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *appendStream) hasFailed() bool {

@@ -16,6 +16,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,6 +59,11 @@ type Client struct {
 	lifetime          context.Context
 	cancel            context.CancelFunc
 
+	// attemptSlots maps a procedure to a channel with one element per attempt in progress.
+	attemptSlots sync.Map
+	// hedgeCount counts the calls in progress that were hedged because of a delay.
+	hedgeCount atomic.Int32
+
 	keyPrefix string
 	keyCount  atomic.Uint64
 }
@@ -98,17 +104,17 @@ func New(profile Profile, options Options) (*Client, error) {
 	options.FailoverTimeout = cmp.Or(options.FailoverTimeout, profileTimeout)
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, defaultRetryTimeout)
 	c := &Client{options: options, keyPrefix: rand.Text()}
+	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	monitors := newLivenesses(len(profile.Endpoints), options.FailoverTimeout)
 	for index, endpoint := range profile.Endpoints {
 		baseURL, err := parseEndpoint(endpoint)
 		if err != nil {
 			return nil, err
 		}
-		c.nodes = append(c.nodes, newNode(baseURL, token, tlsConfig, monitors[index]))
+		c.nodes = append(c.nodes, newNode(c.lifetime, baseURL, token, tlsConfig, monitors[index]))
 	}
 	c.preferred.Store(int32(options.FirstNode))
 	c.reader.Store(int32(options.FirstNode))
-	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.LaceServiceClient = lacev1.NewLaceServiceClient(connect.NewClient(failoverTransport{c}))
 	return c, nil
 }

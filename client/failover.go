@@ -19,6 +19,11 @@ const (
 	avoidDuration = 2 * time.Second
 	minBackoff    = 5 * time.Millisecond
 	maxBackoff    = 100 * time.Millisecond
+	// maxReadBackoff ends the exponential backoff of a read that every node has refused.
+	maxReadBackoff = 500 * time.Millisecond
+	// maxConcurrentAttempts limits the unary calls of one procedure that are at the nodes, except those with a wait.
+	// The others queue in the client, where they cost the nodes nothing and are not ahead of appends on a connection.
+	maxConcurrentAttempts = 256
 )
 
 var errClosed = connect.NewError(connect.CodeCanceled, "client is closed")
@@ -29,6 +34,8 @@ type retrier struct {
 	index        int
 	failureCount int
 	firstFailure time.Time
+	// triesAllAtOnce is set if one failed attempt has been to every node, so that a backoff follows each.
+	triesAllAtOnce bool
 }
 
 func (c *Client) newRetrier() retrier {
@@ -78,10 +85,13 @@ func (r *retrier) advance(ctx context.Context, failure error) error {
 	c.preferred.CompareAndSwap(int32(r.index), int32(next))
 	c.reader.CompareAndSwap(int32(r.index), int32(next))
 	r.index = next
-	if !triedAll {
+	if !triedAll && !r.triesAllAtOnce {
 		return nil
 	}
 	backoff := min(maxBackoff, minBackoff*time.Duration(r.failureCount))
+	if r.triesAllAtOnce {
+		backoff = min(maxReadBackoff, max(minHedgeDelay, now.Sub(r.firstFailure)))
+	}
 	select {
 	case <-time.After(backoff/2 + rand.N(backoff/2)):
 		return nil
@@ -178,15 +188,11 @@ func (u *unaryCall) Receive(response any) error {
 	retry, isHedged := u.client.newRetrier(), u.client.isHedging() && hedgedProcedures[u.spec.Procedure]
 	if isHedged {
 		retry = u.client.newReadRetrier()
+		retry.triesAllAtOnce = true
 	}
 	for {
-		var err error
 		start := time.Now()
-		if isHedged {
-			err = u.callHedged(retry.index, message)
-		} else {
-			err = u.callNode(u.ctx, retry.index, u.getRequest(), message)
-		}
+		err := u.runAttempt(&retry, isHedged, message)
 		if err == nil {
 			return nil
 		}
@@ -197,6 +203,46 @@ func (u *unaryCall) Receive(response any) error {
 			return err
 		}
 	}
+}
+
+func (u *unaryCall) runAttempt(retry *retrier, isHedged bool, response proto.Message) error {
+	if u.deadline.IsZero() {
+		slots := u.client.getAttemptSlots(u.spec.Procedure)
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+		case <-u.ctx.Done():
+			return u.ctx.Err()
+		}
+		if isHedged && len(slots) > maxConcurrentAttempts/2 {
+			retry.index = rand.IntN(len(u.client.nodes)) // one node does not keep up
+		}
+		if now := time.Now(); retry.failureCount == 0 && retry.node().isAvoided(now) {
+			retry.index = u.client.selectNodeAfter(retry.index, now) // the node failed while the call was queued
+		}
+	}
+	if isHedged {
+		return u.callHedged(retry.index, response)
+	}
+	ctx, cancel := context.WithCancelCause(u.ctx)
+	defer cancel(nil)
+	if target := retry.node(); u.deadline.IsZero() {
+		timer := time.AfterFunc(u.client.options.FailoverTimeout, func() {
+			cancel(u.client.waitUntilUnready(ctx, target, func() bool { return true }))
+		})
+		defer timer.Stop()
+	}
+	err := u.callNode(ctx, retry.index, u.getRequest(), response)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+func (c *Client) getAttemptSlots(procedure string) chan struct{} {
+	stored, _ := c.attemptSlots.LoadOrStore(procedure, make(chan struct{}, maxConcurrentAttempts))
+	slots, _ := stored.(chan struct{})
+	return slots
 }
 
 func (u *unaryCall) callNode(ctx context.Context, nodeIndex int, request, response proto.Message) (err error) {

@@ -16,6 +16,8 @@ import (
 const (
 	// minHedgeDelay is above the usual time of a read, so that a healthy node gets no duplicates.
 	minHedgeDelay = 10 * time.Millisecond
+	// maxConcurrentHedges keeps hedges from multiplying a load that is itself the cause of the delay.
+	maxConcurrentHedges = 64
 	// pageHedgeDelay is added for a full page, and handshakeHedgeDelay while the round trip is unknown.
 	pageHedgeDelay, handshakeHedgeDelay = 50 * time.Millisecond, 100 * time.Millisecond
 )
@@ -82,8 +84,13 @@ func (u *unaryCall) callHedged(firstIndex int, response proto.Message) error {
 			if u.deadline.IsZero() && first.liveness.hasReceivedSince(checkedAt) {
 				checkedAt = time.Now()
 				timer.Reset(delay)
-			} else {
+			} else if c.hedgeCount.Load() < maxConcurrentHedges {
+				c.hedgeCount.Add(1)
+				defer c.hedgeCount.Add(-1)
 				startOthers()
+			} else {
+				delay = min(2*delay, maxReadBackoff)
+				timer.Reset(delay)
 			}
 		case result := <-attempts:
 			openCount--

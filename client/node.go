@@ -22,7 +22,7 @@ type node struct {
 	token     string
 	tlsConfig *tls.Config
 	liveness  *liveness
-	transport *http.Transport
+	prober    *prober
 	rpc       *connect.Client
 	service   lacev1.LaceServiceClient
 	// avoidUntil is the Unix time in nanoseconds until which other nodes are tried first.
@@ -50,15 +50,18 @@ func newTransport(tlsConfig *tls.Config, monitor *liveness, pingDelay time.Durat
 	}
 }
 
-func newNode(baseURL, token string, tlsConfig *tls.Config, monitor *liveness) *node {
-	transport := newTransport(tlsConfig, monitor, monitor.baseTimeout*3/10)
+func newNode(lifetime context.Context, baseURL, token string, tlsConfig *tls.Config, monitor *liveness) *node {
+	transport := &prober{
+		baseURL: baseURL, liveness: monitor, lifetime: lifetime, calls: map[*probedCall]struct{}{},
+		transport: newTransport(tlsConfig, monitor, monitor.baseTimeout*3/10),
+	}
 	rpc := connect.NewClient(
 		connecthttp.NewTransport(&http.Client{Transport: transport}, baseURL,
 			connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(lacev1.MaxResponseBytes)),
 		addBearerToken(token))
 	return &node{
 		baseURL: baseURL, token: token, tlsConfig: tlsConfig, liveness: monitor,
-		transport: transport, rpc: rpc, service: lacev1.NewLaceServiceClient(rpc),
+		prober: transport, rpc: rpc, service: lacev1.NewLaceServiceClient(rpc),
 	}
 }
 
@@ -90,5 +93,5 @@ func (n *node) close() {
 	if appends != nil {
 		appends.workers.Wait()
 	}
-	n.transport.CloseIdleConnections()
+	n.prober.transport.CloseIdleConnections()
 }
