@@ -31,6 +31,7 @@ type Call struct {
 
 	controller    *Controller
 	class         Class
+	isRead        bool
 	remoteAddress string
 	body          requestBody
 	writer        responseWriter
@@ -65,8 +66,9 @@ func newCall(controller *Controller, w http.ResponseWriter, request *http.Reques
 	c.elements = Account{budget: controller.Elements, call: c, quotaBytes: unaryQuotaBytes}
 	c.Responses = Account{budget: controller.Responses, call: c, quotaBytes: unaryQuotaBytes}
 	c.pages = Account{budget: controller.Pages, call: c}
+	c.isRead = class == Unary || class == Traversal || class == ReadStream
 	switch class {
-	case Anonymous:
+	case Anonymous, AnonymousStream:
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(anonymousReadTimeout))
 	case ReadStream:
 		c.Responses.quotaBytes = streamQuotaBytes
@@ -125,7 +127,7 @@ func (c *Call) BeginWait() error {
 	if c.class == ReadStream || c.class == AppendStream {
 		return nil
 	}
-	if c.class == Unary {
+	if c.class == Unary || c.class == Urgent {
 		if err := c.controller.moveToWaiting(c); err != nil {
 			return err
 		}
@@ -186,7 +188,11 @@ type limitedStream struct {
 
 func (s *limitedStream) Receive(message any) error {
 	s.call.body.prepareMessage()
-	return s.ServerStream.Receive(message)
+	// The request is read first, because unread data would fill the receive window that appends share.
+	if err := s.ServerStream.Receive(message); err != nil {
+		return err
+	}
+	return s.call.yield(s.ctx)
 }
 
 func (s *limitedStream) Send(message any) (err error) {
@@ -197,7 +203,8 @@ func (s *limitedStream) Send(message any) (err error) {
 	call.releaseRequest()
 	// A handler that builds a large response has reserved it already.
 	response, _ := message.(proto.Message)
-	if size := call.Responses.GetMissingBytes(int64(proto.Size(response)) - call.pages.getHeldBytes()); size > 0 {
+	responseBytes := int64(proto.Size(response))
+	if size := call.Responses.GetMissingBytes(responseBytes - call.pages.getHeldBytes()); size > 0 {
 		var granted Reservation
 		// A call that waits keeps its response in memory, so only calls whose number is small may.
 		if call.class == ReadStream {
@@ -209,6 +216,11 @@ func (s *limitedStream) Send(message any) (err error) {
 			return err
 		}
 		defer granted.Release()
+	}
+	if call.class == ReadStream || responseBytes > SmallCallBytes {
+		if err := call.yield(s.ctx); err != nil {
+			return err
+		}
 	}
 	return s.ServerStream.Send(message)
 }

@@ -1,4 +1,4 @@
-// Package admission bounds the number and the memory of a node's API calls, so that clients that
+// Package admission bounds the number, the memory and the CPU time of a node's API calls, so that clients that
 // overload the node, stall or wait leave room for the others.
 //
 // A [Controller] admits each call by its [Class]. The [Call] then reserves memory before it uses it:
@@ -23,8 +23,10 @@ import (
 type Class int
 
 const (
-	// Unary is a call with one response.
+	// Unary is a read with one response.
 	Unary Class = iota
+	// Urgent is a unary call that does not queue with the reads: it changes something, or reports the status.
+	Urgent
 	// Traversal is a unary call that keeps about 100 KiB of state for as long as it runs.
 	Traversal
 	// ReadStream is a stream of responses.
@@ -33,7 +35,9 @@ const (
 	AppendStream
 	// Anonymous is a unary call that needs no token. It gets little memory and time.
 	Anonymous
-	// waiting is a Unary call after Call.BeginWait.
+	// AnonymousStream is a stream of small responses that needs no token.
+	AnonymousStream
+	// waiting is a Unary or Urgent call after Call.BeginWait.
 	waiting
 	classCount
 )
@@ -46,7 +50,7 @@ const (
 	maxTraversals     = 512
 	maxAnonymousCalls = 64
 	// MaxCalls is the sum of the limits of all classes.
-	MaxCalls = MaxUnaryCalls + MaxWaits + maxTraversals + maxAnonymousCalls + MaxStreams + appendStreamReserve
+	MaxCalls = 2*MaxUnaryCalls + MaxWaits + maxTraversals + maxAnonymousCalls + 2*MaxStreams + appendStreamReserve
 	// appendStreamReserve is how far append streams may exceed MaxStreams, so that readers cannot exclude them.
 	appendStreamReserve = 64
 	// maxWaitBytes limits the requests and records that waiting calls keep.
@@ -62,7 +66,10 @@ type Controller struct {
 	Requests, Elements, Responses *Budget
 	// Pages extends pages beyond their minimum. No call waits for it, so a slow reader delays nobody.
 	Pages *Budget
+	// IsOverloaded reports whether sync is short of CPU time. It may be nil.
+	IsOverloaded func() bool
 
+	reads     *readQueue
 	slots     [sourceCount]*semaphore.Weighted
 	waitBytes *semaphore.Weighted
 	// maxOccupiedConnections limits the connections with a wait or a read stream. Over HTTP/1.1 each
@@ -102,6 +109,7 @@ func NewController(maxConnections int) *Controller {
 			Description: "12 MiB of large pages in progress",
 			LargeBytes:  12 << 20, MaxStall: time.Minute,
 		}),
+		reads:                  newReadQueue(),
 		waitBytes:              semaphore.NewWeighted(maxWaitBytes),
 		maxOccupiedConnections: cmp.Or(maxConnections*3/4, MaxCalls),
 		calls:                  map[*Call]struct{}{},
@@ -180,6 +188,9 @@ func (c *Controller) checkLimits(class Class, remoteAddress string) error {
 		limit, description = maxTraversals, "GetWitnesses calls in progress"
 	case Anonymous:
 		limit, description = maxAnonymousCalls, "health checks in progress"
+	case AnonymousStream:
+		// Callers without a token must not be able to occupy most connections.
+		limit, description = min(MaxStreams, c.maxOccupiedConnections*2/3), "health watches"
 	case ReadStream:
 		count, limit, description = streamCount, MaxStreams, "streams"
 	case AppendStream:
@@ -194,6 +205,9 @@ func (c *Controller) checkLimits(class Class, remoteAddress string) error {
 	}
 	return nil
 }
+
+// IsAnonymous reports whether a call of the class needs no token.
+func (c Class) IsAnonymous() bool { return c == Anonymous || c == AnonymousStream }
 
 // isLong reports whether a call of the class can last for minutes without any work by its client.
 func (c Class) isLong() bool { return c == waiting || c == Traversal || c == ReadStream }

@@ -42,6 +42,9 @@ func (c *Call) RunInSlot(ctx context.Context, source Source, run func() error) e
 		}
 	}
 	defer slots.Release(1)
+	if err := c.yield(ctx); err != nil {
+		return err
+	}
 	return run()
 }
 

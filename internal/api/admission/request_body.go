@@ -112,7 +112,7 @@ func (b *requestBody) reserveMessage() error {
 		previous.Release()
 		size = lacev1.MaxRequestBytes
 	}
-	if b.call.class == Anonymous {
+	if b.call.class.IsAnonymous() {
 		if err := lacev1.CheckLimit("request size in bytes", int(size), unaryQuotaBytes); err != nil {
 			return err
 		}

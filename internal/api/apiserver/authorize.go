@@ -23,18 +23,18 @@ type policy struct {
 
 // policies lists every procedure. One that is missing is refused for everyone.
 var policies = map[string]policy{
-	lacev1.LaceServiceAppendProcedure:         {right: auth.Append},
-	lacev1.LaceServiceBatchAppendProcedure:    {right: auth.Append},
+	lacev1.LaceServiceAppendProcedure:         {right: auth.Append, class: admission.Urgent},
+	lacev1.LaceServiceBatchAppendProcedure:    {right: auth.Append, class: admission.Urgent},
 	lacev1.LaceServiceStreamAppendProcedure:   {right: auth.Append, class: admission.AppendStream},
-	lacev1.LaceServiceRecordProposalProcedure: {right: auth.Append},
-	lacev1.LaceServiceImportDecisionProcedure: {right: auth.Append, needs: stateRecovered},
-	lacev1.LaceServiceRecordVerdictProcedure:  {right: auth.Decide, needs: stateRecovered},
+	lacev1.LaceServiceRecordProposalProcedure: {right: auth.Append, class: admission.Urgent},
+	lacev1.LaceServiceImportDecisionProcedure: {right: auth.Append, needs: stateRecovered, class: admission.Urgent},
+	lacev1.LaceServiceRecordVerdictProcedure:  {right: auth.Decide, needs: stateRecovered, class: admission.Urgent},
 	lacev1.LaceServiceGetDecisionProcedure:    {right: auth.ReadHeaders, needs: stateCurrent},
 	lacev1.LaceServiceListDecisionsProcedure:  {right: auth.ReadContent, needs: stateCurrent},
 	lacev1.LaceServiceWatchDecisionsProcedure: {right: auth.ReadContent, needs: stateCurrent, class: admission.ReadStream},
 	lacev1.LaceServiceGetContentProcedure:     {right: auth.ReadContent},
 	lacev1.LaceServiceDiscloseProcedure:       {right: auth.ReadContent},
-	lacev1.LaceServiceEraseProcedure:          {right: auth.Erase},
+	lacev1.LaceServiceEraseProcedure:          {right: auth.Erase, class: admission.Urgent},
 	lacev1.LaceServiceGetBlockProcedure:       {right: auth.ReadHeaders},
 	lacev1.LaceServiceListBlocksProcedure:     {right: auth.ReadHeaders},
 	lacev1.LaceServiceWatchBlocksProcedure:    {right: auth.ReadHeaders, class: admission.ReadStream},
@@ -56,16 +56,17 @@ var policies = map[string]policy{
 		needs: stateCurrent,
 		class: admission.ReadStream,
 	},
-	lacev1.LaceServiceGetStatusProcedure:        {right: auth.ReadHeaders},
+	lacev1.LaceServiceGetStatusProcedure:        {right: auth.ReadHeaders, class: admission.Urgent},
 	lacev1.LaceServiceGetRosterProcedure:        {right: auth.ReadHeaders, needs: stateCurrent},
 	lacev1.LaceServiceListEvidenceProcedure:     {right: auth.ReadHeaders, needs: stateCurrent},
-	lacev1.LaceServiceSubmitUpdateProcedure:     {right: auth.Administer},
+	lacev1.LaceServiceSubmitUpdateProcedure:     {right: auth.Administer, class: admission.Urgent},
 	lacev1.LaceServiceListAccessLogProcedure:    {right: auth.Administer},
-	lacev1.LaceServiceOverrideRecoveryProcedure: {right: auth.Administer},
-	lacev1.LaceServiceReloadProcedure:           {right: auth.Administer},
-	lacev1.LaceServiceRotateSigningKeyProcedure: {right: auth.Administer},
+	lacev1.LaceServiceOverrideRecoveryProcedure: {right: auth.Administer, class: admission.Urgent},
+	lacev1.LaceServiceReloadProcedure:           {right: auth.Administer, class: admission.Urgent},
+	lacev1.LaceServiceRotateSigningKeyProcedure: {right: auth.Administer, class: admission.Urgent},
 
 	healthv1.HealthCheckProcedure: {class: admission.Anonymous},
+	healthv1.HealthWatchProcedure: {class: admission.AnonymousStream},
 	reflectionProcedure:           {acceptsAnyToken: true, class: admission.ReadStream},
 	alphaReflectionProcedure:      {acceptsAnyToken: true, class: admission.ReadStream},
 }
@@ -105,7 +106,7 @@ func (s *backend) intercept(next connect.ServerFunc) connect.ServerFunc {
 
 func (s *backend) checkAccess(ctx context.Context, required policy) (err error) {
 	switch {
-	case required.class == admission.Anonymous:
+	case required.class.IsAnonymous():
 	case required.acceptsAnyToken:
 		_, err = s.authenticate(ctx)
 	default:

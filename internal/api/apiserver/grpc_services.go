@@ -2,17 +2,21 @@ package apiserver
 
 import (
 	"context"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/grpcreflect/v2"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/internal/api/healthv1"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 )
 
 const (
 	reflectionProcedure      = "/" + grpcreflect.ReflectV1ServiceName + "/ServerReflectionInfo"
 	alphaReflectionProcedure = "/" + grpcreflect.ReflectV1AlphaServiceName + "/ServerReflectionInfo"
+
+	healthPollInterval = 200 * time.Millisecond
 )
 
 // registerStandardServices adds what gRPC tools and load balancers expect: health checks and reflection.
@@ -27,11 +31,36 @@ func (s healthService) Check(
 	_ context.Context,
 	request *healthv1.HealthCheckRequest,
 ) (*healthv1.HealthCheckResponse, error) {
-	if name := request.GetService(); name != "" && name != lacev1.LaceServiceName {
-		return nil, connect.Errorf(connect.CodeNotFound, "service %q is unknown", name)
+	status := s.getServingStatus(request.GetService())
+	if status == healthv1.HealthCheckResponse_SERVICE_UNKNOWN {
+		return nil, connect.Errorf(connect.CodeNotFound, "service %q is unknown", request.GetService())
 	}
-	if s.IsReady != nil && !s.IsReady() {
-		return &healthv1.HealthCheckResponse{Status: healthv1.HealthCheckResponse_NOT_SERVING}, nil
+	return &healthv1.HealthCheckResponse{Status: status}, nil
+}
+
+func (s healthService) Watch(
+	ctx context.Context,
+	request *healthv1.HealthCheckRequest,
+	stream healthv1.HealthWatchServerStream,
+) error {
+	for sent := healthv1.HealthCheckResponse_UNKNOWN; ctx.Err() == nil; ctxtime.Sleep(ctx, healthPollInterval) {
+		if status := s.getServingStatus(request.GetService()); status != sent {
+			if err := stream.Send(&healthv1.HealthCheckResponse{Status: status}); err != nil {
+				return err
+			}
+			sent = status
+		}
 	}
-	return &healthv1.HealthCheckResponse{Status: healthv1.HealthCheckResponse_SERVING}, nil
+	return ctx.Err()
+}
+
+func (s healthService) getServingStatus(serviceName string) healthv1.HealthCheckResponse_ServingStatus {
+	switch {
+	case serviceName != "" && serviceName != lacev1.LaceServiceName:
+		return healthv1.HealthCheckResponse_SERVICE_UNKNOWN
+	case s.IsReady != nil && !s.IsReady():
+		return healthv1.HealthCheckResponse_NOT_SERVING
+	default:
+		return healthv1.HealthCheckResponse_SERVING
+	}
 }

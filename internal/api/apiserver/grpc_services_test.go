@@ -54,3 +54,23 @@ func TestReflectionDescribesTheServiceToAnyToken(t *testing.T) {
 	defer anonymous.Close()
 	f.expectCode("reflection without a token", getError(anonymous.ListServices()), connect.CodeUnauthenticated)
 }
+
+func TestHealthWatchNeedsNoTokenAndSendsEachChange(t *testing.T) {
+	f := newFixture(t)
+	f.server.backend.IsReady = func() bool { return !f.replica.isStale.Load() }
+	health := healthv1.NewHealthClient(f.connectOverGRPC())
+	stream := testnetwork.Must(health.Watch(t.Context(), &healthv1.HealthCheckRequest{}))
+	defer stream.Close()
+	for _, isStale := range []bool{false, true, false} {
+		f.replica.isStale.Store(isStale)
+		status := testnetwork.Must(stream.Receive()).GetStatus()
+		if (status == healthv1.HealthCheckResponse_SERVING) == isStale {
+			t.Errorf("status is %v with isStale %t", status, isStale)
+		}
+	}
+	unknown := testnetwork.Must(health.Watch(t.Context(), &healthv1.HealthCheckRequest{Service: "other"}))
+	defer unknown.Close()
+	if status := testnetwork.Must(unknown.Receive()).GetStatus(); status != healthv1.HealthCheckResponse_SERVICE_UNKNOWN {
+		t.Errorf("status is %v, expected SERVICE_UNKNOWN", status)
+	}
+}

@@ -26,6 +26,8 @@ const (
 const (
 	// HealthCheckProcedure is the procedure name of the Health's Check RPC.
 	HealthCheckProcedure = "/grpc.health.v1.Health/Check"
+	// HealthWatchProcedure is the procedure name of the Health's Watch RPC.
+	HealthWatchProcedure = "/grpc.health.v1.Health/Watch"
 )
 
 var (
@@ -36,12 +38,21 @@ var (
 			Procedure:  HealthCheckProcedure,
 		}
 	})
+	healthWatchSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeServer,
+			Schema:     File_healthv1_health_proto.Services().ByName("Health").Methods().ByName("Watch"),
+			Procedure:  HealthWatchProcedure,
+		}
+	})
 )
 
 // HealthClient is a client for the grpc.health.v1.Health service.
 type HealthClient interface {
 	// Reports what /readyz does. It needs no token.
 	Check(context.Context, *HealthCheckRequest) (*HealthCheckResponse, error)
+	// Sends the result of Check at once, and again whenever it changes. It needs no token.
+	Watch(context.Context, *HealthCheckRequest) (HealthWatchClientStream, error)
 }
 
 // NewHealthClient constructs a client for the grpc.health.v1.Health service. Multiple service
@@ -50,10 +61,32 @@ func NewHealthClient(client *connect.Client) HealthClient {
 	return &healthClient{client: client}
 }
 
+// HealthWatchClientStream is the client stream for the Health's Watch RPC.
+type HealthWatchClientStream struct {
+	stream connect.ClientStream
+}
+
+// Receive returns the next response message from the server.
+func (s HealthWatchClientStream) Receive() (*HealthCheckResponse, error) {
+	var res HealthCheckResponse
+	if err := s.stream.Receive(&res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+// Close releases the stream's resources. It is idempotent and is typically deferred to clean up a
+// stream abandoned before io.EOF.
+func (s HealthWatchClientStream) Close() error {
+	return s.stream.Close()
+}
+
 // HealthHandler is an implementation of the grpc.health.v1.Health service.
 type HealthHandler interface {
 	// Reports what /readyz does. It needs no token.
 	Check(context.Context, *HealthCheckRequest) (*HealthCheckResponse, error)
+	// Sends the result of Check at once, and again whenever it changes. It needs no token.
+	Watch(context.Context, *HealthCheckRequest, HealthWatchServerStream) error
 }
 
 // RegisterHealthHandler registers svc as the grpc.health.v1.Health implementation on server.
@@ -61,7 +94,23 @@ func RegisterHealthHandler(server *connect.Server, svc HealthHandler) {
 	adapter := healthHandler{svc: svc}
 	server.Register(
 		connect.Method{Spec: healthCheckSpec(), Handler: adapter.check},
+		connect.Method{Spec: healthWatchSpec(), Handler: adapter.watch},
 	)
+}
+
+// HealthWatchServerStream is the server stream for the Health's Watch RPC.
+type HealthWatchServerStream struct {
+	stream connect.ServerStream
+}
+
+// SendHeaders flushes the response headers without a message. The first Send does this implicitly.
+func (s HealthWatchServerStream) SendHeaders() error {
+	return s.stream.SendHeaders()
+}
+
+// Send sends a response message to the client.
+func (s HealthWatchServerStream) Send(res *HealthCheckResponse) error {
+	return s.stream.Send(res)
 }
 
 // UnimplementedHealthHandler returns CodeUnimplemented from all methods.
@@ -69,6 +118,10 @@ type UnimplementedHealthHandler struct{}
 
 func (UnimplementedHealthHandler) Check(context.Context, *HealthCheckRequest) (*HealthCheckResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "grpc.health.v1.Health.Check is not implemented")
+}
+
+func (UnimplementedHealthHandler) Watch(context.Context, *HealthCheckRequest, HealthWatchServerStream) error {
+	return connect.NewError(connect.CodeUnimplemented, "grpc.health.v1.Health.Watch is not implemented")
 }
 
 type healthClient struct {
@@ -83,6 +136,14 @@ func (c *healthClient) Check(ctx context.Context, req *HealthCheckRequest) (*Hea
 	return &res, nil
 }
 
+func (c *healthClient) Watch(ctx context.Context, req *HealthCheckRequest) (HealthWatchClientStream, error) {
+	stream, err := c.client.CallServerStream(ctx, healthWatchSpec(), req)
+	if err != nil {
+		return HealthWatchClientStream{}, err
+	}
+	return HealthWatchClientStream{stream: stream}, nil
+}
+
 type healthHandler struct{ svc HealthHandler }
 
 func (h healthHandler) check(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
@@ -95,4 +156,12 @@ func (h healthHandler) check(ctx context.Context, _ connect.Spec, stream connect
 		return err
 	}
 	return stream.Send(res)
+}
+
+func (h healthHandler) watch(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req HealthCheckRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	return h.svc.Watch(ctx, &req, HealthWatchServerStream{stream: stream})
 }

@@ -29,6 +29,8 @@ const (
 	HealthCheckResponse_UNKNOWN     HealthCheckResponse_ServingStatus = 0
 	HealthCheckResponse_SERVING     HealthCheckResponse_ServingStatus = 1
 	HealthCheckResponse_NOT_SERVING HealthCheckResponse_ServingStatus = 2
+	// Only Watch reports this.
+	HealthCheckResponse_SERVICE_UNKNOWN HealthCheckResponse_ServingStatus = 3
 )
 
 // Enum value maps for HealthCheckResponse_ServingStatus.
@@ -37,11 +39,13 @@ var (
 		0: "UNKNOWN",
 		1: "SERVING",
 		2: "NOT_SERVING",
+		3: "SERVICE_UNKNOWN",
 	}
 	HealthCheckResponse_ServingStatus_value = map[string]int32{
-		"UNKNOWN":     0,
-		"SERVING":     1,
-		"NOT_SERVING": 2,
+		"UNKNOWN":         0,
+		"SERVING":         1,
+		"NOT_SERVING":     2,
+		"SERVICE_UNKNOWN": 3,
 	}
 )
 
@@ -167,15 +171,17 @@ const file_healthv1_health_proto_rawDesc = "" +
 	"\n" +
 	"\x15healthv1/health.proto\x12\x0egrpc.health.v1\".\n" +
 	"\x12HealthCheckRequest\x12\x18\n" +
-	"\aservice\x18\x01 \x01(\tR\aservice\"\x9c\x01\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\"\xb1\x01\n" +
 	"\x13HealthCheckResponse\x12I\n" +
-	"\x06status\x18\x01 \x01(\x0e21.grpc.health.v1.HealthCheckResponse.ServingStatusR\x06status\":\n" +
+	"\x06status\x18\x01 \x01(\x0e21.grpc.health.v1.HealthCheckResponse.ServingStatusR\x06status\"O\n" +
 	"\rServingStatus\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\v\n" +
 	"\aSERVING\x10\x01\x12\x0f\n" +
-	"\vNOT_SERVING\x10\x022Z\n" +
+	"\vNOT_SERVING\x10\x02\x12\x13\n" +
+	"\x0fSERVICE_UNKNOWN\x10\x032\xae\x01\n" +
 	"\x06Health\x12P\n" +
-	"\x05Check\x12\".grpc.health.v1.HealthCheckRequest\x1a#.grpc.health.v1.HealthCheckResponseB4Z2github.com/salvora/blocklace/internal/api/healthv1b\x06proto3"
+	"\x05Check\x12\".grpc.health.v1.HealthCheckRequest\x1a#.grpc.health.v1.HealthCheckResponse\x12R\n" +
+	"\x05Watch\x12\".grpc.health.v1.HealthCheckRequest\x1a#.grpc.health.v1.HealthCheckResponse0\x01B4Z2github.com/salvora/blocklace/internal/api/healthv1b\x06proto3"
 
 var (
 	file_healthv1_health_proto_rawDescOnce sync.Once
@@ -199,9 +205,11 @@ var file_healthv1_health_proto_goTypes = []any{
 var file_healthv1_health_proto_depIdxs = []int32{
 	0, // 0: grpc.health.v1.HealthCheckResponse.status:type_name -> grpc.health.v1.HealthCheckResponse.ServingStatus
 	1, // 1: grpc.health.v1.Health.Check:input_type -> grpc.health.v1.HealthCheckRequest
-	2, // 2: grpc.health.v1.Health.Check:output_type -> grpc.health.v1.HealthCheckResponse
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
+	1, // 2: grpc.health.v1.Health.Watch:input_type -> grpc.health.v1.HealthCheckRequest
+	2, // 3: grpc.health.v1.Health.Check:output_type -> grpc.health.v1.HealthCheckResponse
+	2, // 4: grpc.health.v1.Health.Watch:output_type -> grpc.health.v1.HealthCheckResponse
+	3, // [3:5] is the sub-list for method output_type
+	1, // [1:3] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
