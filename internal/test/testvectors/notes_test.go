@@ -14,11 +14,12 @@ import (
 )
 
 // newOpenScenario returns a proposal at block 0:2 and hour 2 that needs the approval of member 1.
-func newOpenScenario(deadlineHour time.Duration) *ruleScenario {
+func newOpenScenario(deadlineHour int) *ruleScenario {
 	s := newRuleScenario()
 	s.parts = append(s.parts, block.PartPayload)
 	rule := &decision.Rule{
-		Parties: []block.MemberID{s.Members[1].ID}, RequiredApprovals: 1, Deadline: recordTime.Add(deadlineHour * time.Hour),
+		Parties: []block.MemberID{s.Members[1].ID}, RequiredApprovals: 1,
+		Deadline: recordTime.Add(time.Duration(deadlineHour) * time.Hour),
 	}
 	s.proposal = s.appendRecord(0, "", &decision.Envelope{Rule: rule, Terms: []byte("pay 100 EUR")}, block.Tag{2})
 	return s

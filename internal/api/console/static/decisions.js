@@ -45,7 +45,11 @@ export function describeDecision({ state, overdue, verdicts, rule }) {
     ...missingNames.map((name) => createElement("span", { class: "muted" }, `${name}: no answer`)),
   ];
   return [
-    createBadge(overdue ? `${stateName}, overdue` : stateName, SEVERITY_BY_STATE[stateName] ?? "warning"),
+    createElement(
+      "div",
+      {},
+      createBadge(overdue ? `${stateName}, overdue` : stateName, SEVERITY_BY_STATE[stateName] ?? "warning"),
+    ),
     createElement("div", { class: "names" }, ...(answers.length > 0 ? answers : ["none"])),
   ];
 }
