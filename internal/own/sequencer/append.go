@@ -51,10 +51,6 @@ func (s *Sequencer) Append(requests []AppendRequest, done func([]AppendResult)) 
 			ErrInvalid, len(requests), size, MaxBatchRecords, MaxBatchBytes))
 		return
 	}
-	if err := s.env.Graph.CheckQuota(); err != nil {
-		failAll(fmt.Errorf("%w: %w", ErrQuotaExhausted, err))
-		return
-	}
 	for i := range requests {
 		size += requestOverheadBytes + 64*(len(requests[i].References)+len(requests[i].Tags))
 	}
@@ -166,6 +162,7 @@ func (a *appender) start(batch *appendBatch) error {
 
 func (a *appender) checkRecords(batch *appendBatch) (err error) {
 	var references []block.ID
+	quotaErr := a.Graph.CheckQuota()
 	for i := range batch.records {
 		// A retry that is recognized here leaves no copy of its content in the log.
 		record := &batch.records[i]
@@ -173,7 +170,9 @@ func (a *appender) checkRecords(batch *appendBatch) (err error) {
 		if err != nil {
 			return err
 		}
-		if record.duplicateOf == 0 {
+		if record.duplicateOf == 0 && quotaErr != nil && batch.isUndecided(i) {
+			batch.results[i].Err = fmt.Errorf("%w: %w", ErrQuotaExhausted, quotaErr)
+		} else if record.duplicateOf == 0 {
 			record.item.KeyCheckedSequence = a.chain.Head().Sequence
 			for _, pointer := range record.item.Header.Pointers {
 				references = append(references, pointer.ID)
