@@ -78,8 +78,7 @@ func (t *Table) Repair(now time.Time) {
 func (t *Table) repairGap(gap *advertisedGap, age time.Duration, now time.Time) {
 	neighbor, creator := gap.neighbor, &t.creators[gap.creator]
 	canServeLive := neighbor.canServeLive(gap.creator)
-	// The creator itself could ask for a fetch with every range, so only a relay is fetched from at once.
-	needsPack := creator.id != neighbor.peer.Member && slices.Contains(t.blockedCreators, gap.creator)
+	needsPack := slices.Contains(t.blockedCreators, gap.creator)
 	if !canServeLive || needsPack || age >= stallDelay+neighbor.roundTrip {
 		neighbor.stalledAt = now
 	}
