@@ -158,7 +158,7 @@ func (c *Client) FollowDecisions(
 ) iter.Seq2[*lacev1.WatchDecisionsResponse, error] {
 	return func(yield func(*lacev1.WatchDecisionsResponse, error) bool) {
 		request := proto.CloneOf(cmp.Or(request, new(lacev1.WatchDecisionsRequest)))
-		open := func(service lacev1.LaceServiceClient) (receiver[lacev1.WatchDecisionsResponse], error) {
+		open := func(ctx context.Context, service lacev1.LaceServiceClient) (receiver[lacev1.WatchDecisionsResponse], error) {
 			return service.WatchDecisions(ctx, request)
 		}
 		followStream(ctx, c, open, func(response *lacev1.WatchDecisionsResponse, err error) bool {

@@ -202,6 +202,7 @@ func (u *unaryCall) Receive(response any) error {
 		if err := retry.advance(u.ctx, err); err != nil {
 			return err
 		}
+		u.ctx = retry.getAttemptContext(u.ctx)
 	}
 }
 

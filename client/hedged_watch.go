@@ -112,7 +112,7 @@ func (w *hedgedWatch) run(ctx context.Context, yield func(*lacev1.WatchBlocksRes
 func (w *hedgedWatch) openStream(ctx context.Context, nodeIndex int) {
 	request := proto.CloneOf(w.request)
 	request.Cursor = w.getCursor()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(w.retry.getAttemptContext(ctx))
 	stream := &watchStream{
 		nodeIndex: nodeIndex, cancel: cancel, lag: map[string]struct{}{},
 		isFromNow: request.GetFromNow() && request.GetCursor() == "",

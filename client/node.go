@@ -71,6 +71,9 @@ func addBearerToken(token string) connect.ClientInterceptor {
 		return func(ctx context.Context, spec connect.Spec) (connect.ClientStream, error) {
 			if info, ok := connect.CallInfoForClientContext(ctx); ok {
 				info.RequestHeader().Set("Authorization", authorization)
+				if acceptsIsolated(ctx) {
+					info.RequestHeader().Set(lacev1.AcceptIsolatedHeader, "true")
+				}
 			}
 			return next(ctx, spec)
 		}

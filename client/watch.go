@@ -57,7 +57,7 @@ func (c *Client) FollowFrontier(
 	request *lacev1.WatchFrontierRequest,
 ) iter.Seq2[*lacev1.WatchFrontierResponse, error] {
 	return func(yield func(*lacev1.WatchFrontierResponse, error) bool) {
-		open := func(service lacev1.LaceServiceClient) (receiver[lacev1.WatchFrontierResponse], error) {
+		open := func(ctx context.Context, service lacev1.LaceServiceClient) (receiver[lacev1.WatchFrontierResponse], error) {
 			return service.WatchFrontier(ctx, request)
 		}
 		followStream(ctx, c, open, yield)
@@ -73,13 +73,13 @@ type receiver[T any] interface {
 func followStream[T any](
 	ctx context.Context,
 	c *Client,
-	open func(lacev1.LaceServiceClient) (receiver[T], error),
+	open func(context.Context, lacev1.LaceServiceClient) (receiver[T], error),
 	yield func(*T, error) bool,
 ) {
 	retry := c.newRetrier()
 	// receiveAll returns nil if yield asks to stop.
 	receiveAll := func() error {
-		stream, err := open(retry.node().service)
+		stream, err := open(retry.getAttemptContext(ctx), retry.node().service)
 		if err != nil {
 			return err
 		}

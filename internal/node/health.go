@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/internal/api/apiserver"
 	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/node/metrics"
 )
 
@@ -86,10 +87,14 @@ func (n *node) checkReadiness() []check {
 	if ownChain.Alarm != "" {
 		signingErr = errors.New(ownChain.Alarm)
 	}
+	staleness := opened.Replica.CheckCurrent()
+	if errors.Is(staleness, replica.ErrIsolated) {
+		staleness = nil
+	}
 	checks := []check{
 		{"storage", nil},
 		{"graph", describeWait(opened.Replica.Status().WaitingFor)},
-		{"current", opened.Replica.CheckCurrent()},
+		{"current", staleness},
 		{"own_chain", describeWait(ownChain.WaitingFor)},
 		{"signing", signingErr},
 	}

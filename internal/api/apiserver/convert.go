@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"strings"
 
@@ -37,7 +38,7 @@ func parseIDs(field string, texts []string) (ids []block.ID, err error) {
 
 // resolveMember returns the member with the given ID or name.
 func (s *backend) resolveMember(field, text string) (block.MemberID, error) {
-	staleness := s.checkCurrent()
+	staleness := s.checkCurrent(context.Background()) // an isolated node never calls a member unknown
 	member, err := s.Replica.Roster().FindMember(text)
 	if err != nil {
 		return block.MemberID{}, cmp.Or(staleness, newInvalidArgument("%s: %v", field, err))

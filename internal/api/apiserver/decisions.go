@@ -182,7 +182,7 @@ func (s *decisionService) WatchDecisions(
 		return err
 	}
 	for pulse := (heartbeat{sentAt: time.Now()}); ctx.Err() == nil; {
-		staleness := s.checkCurrent()
+		staleness := s.checkCurrent(ctx)
 		response, hasMore, err := s.readChanges(ctx, changes, filter)
 		isDue := len(response.GetChanges()) > 0
 		if err == nil && !isDue {

@@ -49,11 +49,13 @@ type fixture struct {
 
 type fakeReplica struct {
 	Replica
-	roster         atomic.Pointer[roster.Roster]
-	isRecovering   atomic.Bool
-	isStale        atomic.Bool
-	isUnreplicated atomic.Bool
-	proof          atomic.Pointer[block.EquivocationProof]
+	roster           atomic.Pointer[roster.Roster]
+	isRecovering     atomic.Bool
+	isStale          atomic.Bool
+	isIsolated       atomic.Bool
+	isSurveyComplete atomic.Bool
+	isUnreplicated   atomic.Bool
+	proof            atomic.Pointer[block.EquivocationProof]
 }
 
 func (r *fakeReplica) Roster() *roster.Roster { return r.roster.Load() }
@@ -66,6 +68,9 @@ func (r *fakeReplica) IsHeldByPeer(uint64) bool { return !r.isUnreplicated.Load(
 func (r *fakeReplica) CheckCurrent() error {
 	if r.isStale.Load() {
 		return replica.ErrStale
+	}
+	if r.isIsolated.Load() {
+		return replica.ErrIsolated
 	}
 	return nil
 }
@@ -94,6 +99,8 @@ type fakeSequencer struct {
 	onList  func(sequencer.RecordFilter)
 	// listError fails every page but the first.
 	listError error
+	// readError fails ReadContent.
+	readError error
 	// afterRead runs once ReadContent has delivered its record.
 	afterRead func()
 }

@@ -2,11 +2,14 @@ package apiserver
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"connectrpc.com/connect/v2"
 
+	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
+	"github.com/salvora/blocklace/internal/graph/replica"
 )
 
 // One rule covers every negative answer, such as "not_found", the end of a list or a silent stream: the
@@ -39,24 +42,30 @@ const (
 )
 
 // checkCurrent returns "unavailable" unless a lookup that follows it may give a negative answer.
-func (s *backend) checkCurrent() error { return s.checkState(stateCurrent) }
+func (s *backend) checkCurrent(ctx context.Context) error { return s.checkState(ctx, stateCurrent) }
 
-func (s *backend) checkState(state nodeState) error {
+func (s *backend) checkState(ctx context.Context, state nodeState) error {
 	if state != stateAny && !s.Replica.IsRecovered() {
 		return connect.NewError(connect.CodeUnavailable, "node is recovering: "+s.Replica.Status().WaitingFor)
 	}
 	if state == stateCurrent {
-		if err := s.Replica.CheckCurrent(); err != nil {
+		err := s.Replica.CheckCurrent()
+		if err != nil && (!errors.Is(err, replica.ErrIsolated) || !acceptsIsolated(ctx)) {
 			return connect.NewError(connect.CodeUnavailable, err.Error())
 		}
 	}
 	return nil
 }
 
+func acceptsIsolated(ctx context.Context) bool {
+	info, isCall := connect.CallInfoForServerContext(ctx)
+	return isCall && info.RequestHeader().Get(lacev1.AcceptIsolatedHeader) == "true"
+}
+
 // waitForState is checkState with a wait of up to stateWait.
 func (s *backend) waitForState(ctx context.Context, state nodeState) error {
 	for waited := time.Duration(0); ; waited += statePollInterval {
-		err := s.checkState(state)
+		err := s.checkState(ctx, state)
 		if err == nil || waited >= stateWait {
 			return err
 		}

@@ -60,7 +60,7 @@ func (s *blockService) WatchFrontier(
 	poll := time.NewTicker(maxStaleSilence)
 	defer poll.Stop()
 	for {
-		changed, staleness := s.Store.Changed(), s.checkCurrent()
+		changed, staleness := s.Store.Changed(), s.checkCurrent(ctx)
 		delta, version = s.view.AppendChangedHeads(delta[:0], version)
 		now := time.Now()
 		isDue, err := beat.isDue(staleness)

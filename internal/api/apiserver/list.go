@@ -3,20 +3,10 @@ package apiserver
 import (
 	"cmp"
 	"context"
-	"strings"
-	"time"
-
-	"connectrpc.com/connect/v2"
 
 	"github.com/salvora/blocklace/api/lacev1"
-	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/graph/feed"
-)
-
-const (
-	// cursorWait is how long a node waits for the heads of a cursor that a sibling issued.
-	cursorWait = time.Second
 )
 
 // pager reads the blocks that one filter selects.
@@ -63,7 +53,7 @@ func (s *blockService) ListBlocks(
 	response := &lacev1.ListBlocksResponse{}
 	fill := func(capacityBytes int) (_ int, err error) {
 		next := s.newPage(limit, capacityBytes-len(request.GetCursor()), request.GetIncludeAttestations())
-		staleness := s.checkCurrent()
+		staleness := s.checkCurrent(ctx)
 		if response.HasMore, err = source.fillPage(ctx, next); err != nil {
 			return 0, err
 		}
@@ -94,70 +84,6 @@ func selectsRecords(filter *lacev1.Filter) bool {
 
 func parsePageSize(limit uint32) (int, error) {
 	return cmp.Or(int(limit), lacev1.DefaultPageSize), lacev1.CheckLimit("limit", int(limit), lacev1.MaxPageSize)
-}
-
-// waitForCursor parses a cursor, or the union of several, and waits until the node exposes its heads.
-func (s *backend) waitForCursor(ctx context.Context, text string) (union feed.Cursor, err error) {
-	parts := strings.SplitN(text, lacev1.CursorSeparator, lacev1.MaxJoinedCursors)
-	for _, part := range parts {
-		cursor, err := s.waitForSingleCursor(ctx, part)
-		if err != nil || len(parts) == 1 {
-			return cursor, err
-		}
-		if union, err = feed.JoinCursors(s.view, union, cursor); err != nil {
-			return union, err
-		}
-	}
-	return union, nil
-}
-
-func (s *backend) waitForSingleCursor(ctx context.Context, text string) (feed.Cursor, error) {
-	cursor, err := feed.DecodeCursor(text)
-	if err != nil {
-		return cursor, err
-	}
-	members := s.Replica.Roster()
-	missing := cursor.Heads
-	isHeld, err := s.waitUntil(ctx, time.Now().Add(cursorWait), func() (bool, error) {
-		for ; len(missing) > 0; missing = missing[1:] {
-			if isHeld, err := s.view.Contains(missing[0]); !isHeld {
-				return false, err
-			}
-		}
-		return true, nil
-	})
-	if err != nil || isHeld {
-		return cursor, err
-	}
-	if s.isLostOwnBlock(missing[0]) {
-		return cursor, connect.Errorf(
-			connect.CodeFailedPrecondition,
-			"cursor names block %s, which this organization has lost in a restore; start from an earlier cursor",
-			missing[0],
-		)
-	}
-	if _, found := members.Member(missing[0].Creator); !found {
-		return cursor, connect.Errorf(
-			connect.CodeUnavailable,
-			"cursor names block %s of an unknown member; it may belong to another network",
-			missing[0],
-		)
-	}
-	return cursor, connect.Errorf(connect.CodeUnavailable, "node does not yet expose block %s of the cursor", missing[0])
-}
-
-// isLostOwnBlock reports whether a block that a current node lacks can never arrive. Another member's block can, from
-// its peers. An own block was committed before any node exposed it, so the own chain would have it by now.
-func (s *backend) isLostOwnBlock(id block.ID) bool {
-	if id.Creator != s.Self.Member {
-		return false
-	}
-	own := s.Sequencer.Status()
-	if id.Sequence > own.Head.Sequence {
-		return own.WaitingFor == ""
-	}
-	hash, err := s.view.HashAt(id.Creator, id.Sequence)
-	return err == nil && hash != id.Hash
 }
 
 func (s *blockService) newPager(ctx context.Context, request *lacev1.Filter, cursor feed.Cursor) (pager, error) {

@@ -101,7 +101,7 @@ func useBudget(target **admission.Budget, largeBytes int64, maxWait, maxStall ti
 func (s *fakeSequencer) ReadContent(_ block.ID, done func(sequencer.Content, error)) {
 	content := sequencer.Content{State: sequencer.ContentAvailable}
 	content.Record.Payload.Content = make([]byte, 3<<20)
-	done(content, nil)
+	done(content, s.readError)
 	if s.afterRead != nil {
 		s.afterRead()
 	}

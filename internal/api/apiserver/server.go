@@ -36,6 +36,7 @@ type Replica interface {
 	IsRecovered() bool
 	IsHeldByPeer(ownSequence uint64) bool
 	CheckCurrent() error
+	StartSurvey() (isComplete func() bool)
 	IsOverloaded() bool
 	OverrideRecovery()
 	Status() replica.Status

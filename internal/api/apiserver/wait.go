@@ -26,7 +26,7 @@ func parseWait(wait *durationpb.Duration) (time.Time, error) {
 func (s *backend) waitUntil(ctx context.Context, deadline time.Time, condition func() (bool, error)) (bool, error) {
 	var timer *time.Timer
 	for currentAt := time.Now(); ; {
-		changed, staleness := s.Store.Changed(), s.checkCurrent()
+		changed, staleness := s.Store.Changed(), s.checkCurrent(ctx)
 		isMet, err := condition()
 		if isMet || err != nil {
 			return isMet, err

@@ -118,7 +118,7 @@ func (w *watch) fillResponse(
 		capacityBytes -= backlogReaderBytes
 	}
 	capacityBytes -= len(w.sentCursor)
-	staleness := w.checkCurrent()
+	staleness := w.checkCurrent(ctx)
 	usedBytes = w.addNewEvidence(response, capacityBytes)
 	// The first response has no blocks: it fixes the starting cursor. Evidence also travels without blocks.
 	hasNews := w.sentAt.IsZero() || usedBytes > 0

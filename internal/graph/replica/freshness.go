@@ -20,15 +20,20 @@ const MaxStaleness = 3 * time.Second
 // probeInterval is the least time between two probes of a link. An idle node probes with each heartbeat.
 const probeInterval = 250 * time.Millisecond
 
-// A node lags when a sibling's probe has been open for lagThreshold, and for lagMemory afterwards. A healthy probe
-// takes up to two advertiseIntervals: one until its report, and one until the update that closes it.
+// A node lags when a sibling's probe has been open for lagThreshold, and for lagHoldDuration afterwards. A healthy
+// probe takes up to two advertiseIntervals: one until its report, and one until the update that closes it.
 const (
-	lagThreshold = 600 * time.Millisecond
-	lagMemory    = time.Second
+	lagThreshold    = 600 * time.Millisecond
+	lagHoldDuration = time.Second
 )
 
-// ErrStale is wrapped by the errors of CheckCurrent.
-var ErrStale = errors.New("the node may lack blocks that its organization holds")
+var (
+	// ErrStale is wrapped by the errors of CheckCurrent.
+	ErrStale = errors.New("the node may lack blocks that its organization holds")
+	// ErrIsolated is the error of CheckCurrent at two nodes that reach only each other. They cannot
+	// tell whether the third is down, or receives the blocks of other organizations.
+	ErrIsolated = fmt.Errorf("%w: it reaches only one sibling, and neither reaches another organization", ErrStale)
+)
 
 // probe is the state of one link's probes. One is open at a time: from when it is sent until the node has reached
 // the frontier that answers it.
@@ -42,7 +47,9 @@ type probe struct {
 	// answeredAt is the sentAt of the last answered probe.
 	answeredAt time.Time
 	// reachedAt is the provenAt of the last frontier that the node has reached.
-	reachedAt        time.Time
+	reachedAt time.Time
+	// contactAt is the latest time at which the link is known to have led to a majority of another organization.
+	contactAt        time.Time
 	hasSeenDocuments bool // since the last report
 	hasPeers         bool
 }
@@ -52,6 +59,10 @@ type freshnessState struct {
 	// currentAt is the latest time at which the node is known to have held everything that its neighbors did.
 	currentAt time.Time
 	reason    string
+	// contactAt is the latest time at which it was in contact with both siblings, or with another organization.
+	contactAt time.Time
+	// completeAt is the latest time at which it held everything that both siblings and half of its peers did.
+	completeAt time.Time
 }
 
 // freshnessTracker measures how far the node is behind its neighbors, in time. Whatever delays a block delays this
@@ -65,7 +76,13 @@ type freshnessTracker struct {
 	peersLostAt time.Time
 	// siblingReachedAt outlives a link, so that the node stays current while it turns to its peers.
 	siblingReachedAt time.Time
-	laggedAt         time.Time
+	// siblingsAnsweredAt is the latest time after which both siblings have answered a probe.
+	siblingsAnsweredAt time.Time
+	// peerContactAt is the latest contactAt of any link to a peer.
+	peerContactAt time.Time
+	// surveyedAt is the time of the last StartSurvey.
+	surveyedAt time.Time
+	laggedAt   time.Time
 
 	heads        []uint64 // durable, by creator index
 	headsVersion blockstore.Version
@@ -89,24 +106,46 @@ func (r *Replica) CheckCurrent() error {
 	if !r.IsRecovered() {
 		return fmt.Errorf("%w: it is recovering", ErrStale)
 	}
-	state := r.freshness.state.Load()
-	if r.options.Loop.Now().Sub(state.currentAt).Abs() > MaxStaleness {
+	state, now := r.freshness.state.Load(), r.options.Loop.Now()
+	if now.Sub(state.currentAt).Abs() > MaxStaleness {
 		return fmt.Errorf("%w: %s", ErrStale, state.reason)
+	}
+	if now.Sub(state.contactAt).Abs() > MaxStaleness {
+		return ErrIsolated
 	}
 	return nil
 }
 
-// sendProbe probes the neighbor if that is due. An idle link to a peer stays idle while the siblings report.
+// StartSurvey probes every neighbor for MaxStaleness. isComplete reports whether the node holds everything that
+// both siblings and half of the peers held at the start. A block that it then lacks is lost to its organization.
+func (r *Replica) StartSurvey() (isComplete func() bool) {
+	startedAt := r.options.Loop.Now()
+	r.post(func() { r.freshness.surveyedAt = startedAt })
+	return func() bool { return !r.freshness.state.Load().completeAt.Before(startedAt) }
+}
+
+// sendProbe probes the neighbor if that is due. An idle link to a peer stays idle while both siblings report.
 func (t *freshnessTracker) sendProbe(recipient *connection, isLinkActive bool, now time.Time) {
 	state := &recipient.probe
 	isIncomplete := state.reachedAt.Before(state.sentAt) && recipient.source.State.IsRecovered
 	if state.isOpen || !isIncomplete && now.Sub(state.sentAt).Abs() < probeInterval {
 		return
 	}
-	if recipient.neighbor.IsSibling() || isLinkActive || now.Sub(t.siblingReachedAt) > MaxStaleness/2 {
+	needsPeers := now.Sub(selectEarlier(t.siblingReachedAt, t.siblingsAnsweredAt)) > MaxStaleness/2 ||
+		now.Sub(t.surveyedAt).Abs() < MaxStaleness
+	if recipient.neighbor.IsSibling() || isLinkActive || needsPeers {
 		state.isOpen, state.sentAt = true, now
 		recipient.Send(&wire.Probe{})
 	}
+}
+
+func (t *freshnessTracker) buildReport(recipient *connection, now time.Time) *wire.Report {
+	report, evidenceAt := &wire.Report{}, t.siblingReachedAt
+	if recipient.neighbor.IsSibling() {
+		report.HasPeers, evidenceAt = t.links.hasPeer(), t.peerContactAt
+	}
+	report.EvidenceAgeMilliseconds = min(uint64(now.Sub(evidenceAt).Abs().Milliseconds()), wire.MaxEvidenceAgeMilliseconds)
+	return report
 }
 
 // handleReport returns the reported frontier, or nil if the report proves nothing.
@@ -126,6 +165,12 @@ func (t *freshnessTracker) handleReport(sender *connection, report *wire.Report,
 	state.provenAt = state.sentAt
 	if state.hasSeenDocuments {
 		state.provenAt = state.answeredAt
+	}
+	state.contactAt = state.sentAt.Add(-time.Duration(report.EvidenceAgeMilliseconds) * time.Millisecond)
+	// A peer that has lost its siblings may be as stale as this node.
+	if !neighbor.IsSibling() {
+		state.provenAt = selectEarlier(state.provenAt, state.contactAt)
+		t.peerContactAt = selectLater(t.peerContactAt, state.contactAt)
 	}
 	// A neighbor that is recovering may have lost blocks. Its frontier can show this node to be behind, but not current.
 	if !sender.source.State.IsRecovered {
@@ -154,7 +199,8 @@ func (t *freshnessTracker) updateHeads() {
 }
 
 // update closes the probes whose frontier is reached, and publishes the result.
-func (t *freshnessTracker) update(areDocumentsDurable bool, now time.Time) {
+// expectsPeers is false if no other organization links to this one even in a healthy network.
+func (t *freshnessTracker) update(areDocumentsDurable, expectsPeers bool, now time.Time) {
 	t.updateHeads()
 	for _, open := range t.links.open {
 		state := &open.probe
@@ -163,7 +209,14 @@ func (t *freshnessTracker) update(areDocumentsDurable bool, now time.Time) {
 		}
 	}
 	siblings, peers := t.links.partition()
-	t.state.Store(t.computeState(siblings, peers, now))
+	state := t.computeState(siblings, peers, now)
+	state.contactAt, state.completeAt = t.updateContact(siblings), findTimeReachedAtBoth(siblings)
+	if expectsPeers {
+		state.completeAt = selectEarlier(state.completeAt, findTimeReachedAtHalf(peers))
+	} else {
+		state.contactAt = now
+	}
+	t.state.Store(state)
 	if isBehindSiblings(siblings, now) {
 		t.laggedAt = now
 	}
@@ -178,20 +231,14 @@ func (t *freshnessTracker) update(areDocumentsDurable bool, now time.Time) {
 
 func (t *freshnessTracker) computeState(siblings, peers []*connection, now time.Time) *freshnessState {
 	for _, sibling := range siblings {
-		if sibling.probe.reachedAt.After(t.siblingReachedAt) {
-			t.siblingReachedAt = sibling.probe.reachedAt
-		}
+		t.siblingReachedAt = selectLater(t.siblingReachedAt, sibling.probe.reachedAt)
 	}
 	state := &freshnessState{
 		currentAt: t.siblingReachedAt,
-		reason:    "no neighbor has reported a frontier that it has reached",
+		reason:    "it has reached no recent frontier of a sibling, nor of peers that reach their siblings",
 	}
-	if len(peers) > 0 && now.Sub(t.siblingReachedAt) > MaxStaleness/2 {
-		// Half of the peers suffice, since a dishonest one can report any frontier.
-		slices.SortFunc(peers, func(a, b *connection) int { return a.probe.reachedAt.Compare(b.probe.reachedAt) })
-		if reachedAt := peers[len(peers)/2].probe.reachedAt; reachedAt.After(state.currentAt) {
-			state.currentAt = reachedAt
-		}
+	if now.Sub(t.siblingReachedAt) > MaxStaleness/2 {
+		state.currentAt = selectLater(state.currentAt, findTimeReachedAtHalf(peers))
 	}
 	// One sibling that is just as stale must not hide that the other is ahead.
 	for _, sibling := range siblings {
@@ -202,12 +249,60 @@ func (t *freshnessTracker) computeState(siblings, peers []*connection, now time.
 	return state
 }
 
+// updateContact returns freshnessState.contactAt.
+func (t *freshnessTracker) updateContact(siblings []*connection) time.Time {
+	if len(siblings) == network.NodeCount-1 {
+		answeredAt := selectEarlier(siblings[0].probe.answeredAt, siblings[1].probe.answeredAt)
+		t.siblingsAnsweredAt = selectLater(t.siblingsAnsweredAt, answeredAt)
+	}
+	contactAt := selectLater(t.siblingsAnsweredAt, t.peerContactAt)
+	for _, sibling := range siblings {
+		contactAt = selectLater(contactAt, sibling.probe.contactAt)
+	}
+	return contactAt
+}
+
+// findTimeReachedAtBoth returns the latest time at which the node held all that both siblings did. A frontier
+// omits forks, so it returns zero while their digests differ.
+func findTimeReachedAtBoth(siblings []*connection) time.Time {
+	hasOtherForks := func(sibling *connection) bool {
+		return sibling.sentState == nil || sibling.sentState.BarredDigest != sibling.source.State.BarredDigest
+	}
+	if len(siblings) < network.NodeCount-1 || slices.ContainsFunc(siblings, hasOtherForks) {
+		return time.Time{}
+	}
+	return selectEarlier(siblings[0].probe.reachedAt, siblings[1].probe.reachedAt)
+}
+
+// findTimeReachedAtHalf returns the median reachedAt. Half suffice, since a dishonest peer can report any frontier.
+func findTimeReachedAtHalf(peers []*connection) time.Time {
+	if len(peers) == 0 {
+		return time.Time{}
+	}
+	slices.SortFunc(peers, func(a, b *connection) int { return a.probe.reachedAt.Compare(b.probe.reachedAt) })
+	return peers[len(peers)/2].probe.reachedAt
+}
+
+func selectEarlier(first, second time.Time) time.Time {
+	if second.Before(first) {
+		return second
+	}
+	return first
+}
+
+func selectLater(first, second time.Time) time.Time {
+	if second.After(first) {
+		return second
+	}
+	return first
+}
+
 func describeLag(sibling network.Peer, missingCount uint64) string {
 	return fmt.Sprintf("it has not exposed %d blocks that node %d holds", missingCount, sibling.NodeIndex)
 }
 
 func (t *freshnessTracker) isLagging(now time.Time) bool {
-	return now.Sub(t.laggedAt).Abs() < lagMemory
+	return now.Sub(t.laggedAt).Abs() < lagHoldDuration
 }
 
 // isBehindSiblings reports whether a sibling's frontier is overdue, or the reports of both. One overdue report may

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -86,5 +87,60 @@ func TestWipedSiblingDoesNotMakeAStaleNodeCurrent(t *testing.T) {
 	m.links.Heal()
 	if !m.RunUntil(5*time.Second, func() bool { return stale.CheckCurrent() == nil }) {
 		t.Fatal(stale.CheckCurrent())
+	}
+}
+
+// configurePeers makes the nodes of organization 0 expect links to the other two.
+func (m *mesh) configurePeers() {
+	for nodeIndex := range network.NodeCount {
+		m.getNode(0, nodeIndex).SetPeers([]block.MemberID{m.getNode(1, 0).peer.Member, m.getNode(2, 0).peer.Member})
+	}
+}
+
+func TestPeersWithoutSiblingsAreNoEvidence(t *testing.T) {
+	m := newMesh(t, 3, 1)
+	stale := m.getNode(0, 0)
+	m.links.Partition(func(from, to network.Peer) bool { return (from.NodeIndex == 0) != (to.NodeIndex == 0) })
+	m.expectAlwaysCurrent(stalenessLimit, m.getNode(0, 1))
+	for range 100 {
+		m.expectStale(stale)
+		m.expectAlwaysCurrent(100*time.Millisecond, m.getNode(0, 1))
+	}
+}
+
+func TestTwoNodesThatReachOnlyEachOtherAreIsolated(t *testing.T) {
+	m := newMesh(t, 3, 1)
+	m.configurePeers()
+	pair, connected := []*node{m.getNode(0, 0), m.getNode(0, 1)}, m.getNode(0, 2)
+	isInside := func(peer network.Peer) bool { return peer == pair[0].peer || peer == pair[1].peer }
+	m.links.Partition(func(from, to network.Peer) bool { return isInside(from) != isInside(to) })
+	m.expectAlwaysCurrent(stalenessLimit, connected)
+	for range 100 {
+		for _, n := range pair {
+			if err := n.CheckCurrent(); !errors.Is(err, ErrIsolated) {
+				t.Fatalf("CheckCurrent of %s returned %v, expected ErrIsolated", n.peer, err)
+			}
+		}
+		m.expectAlwaysCurrent(100*time.Millisecond, connected)
+	}
+}
+
+func TestSurveyNeedsBothSiblingsAndThePeers(t *testing.T) {
+	for name, startFault := range map[string]func(*mesh){
+		"sibling down": func(m *mesh) { m.cutPower(m.getNode(0, 2)) },
+		"no peers":     func(m *mesh) { m.isolate(0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMesh(t, 3, 1)
+			m.configurePeers()
+			m.RunFor(5 * time.Second)
+			if !m.RunUntil(MaxStaleness, m.getNode(0, 0).StartSurvey()) {
+				t.Fatal("the survey of a healthy, idle network is incomplete")
+			}
+			startFault(m)
+			if m.RunUntil(10*time.Second, m.getNode(0, 0).StartSurvey()) {
+				t.Fatal("the survey is complete during the fault")
+			}
+		})
 	}
 }

@@ -113,7 +113,7 @@ func (r *Replica) runMaintenance(now time.Time) {
 	}
 	r.quotas.Advance(now, r.IsRecovered())
 	r.holdings.updateReplicatedOwnSequence(r.options.Store.Durable().Head(r.options.Self.Member))
-	r.freshness.update(r.registry.IsDurable(), now)
+	r.freshness.update(r.registry.IsDurable(), len(r.ListPeers()) > 0 && !r.IsBarred(r.options.Self.Member), now)
 	r.recovery.update(r.freshness)
 	isLagging := r.freshness.isLagging(now)
 	_, isFetching := r.fetcher.FindActiveSource()
@@ -254,7 +254,7 @@ func (r *Replica) advertise(recipient *connection, hasUnsentDocuments bool, now 
 	}
 	if recipient.isProbed && !hasUnsentDocuments {
 		recipient.isProbed = false
-		recipient.Send(&wire.Report{HasPeers: neighbor.IsSibling() && r.links.hasPeer()})
+		recipient.Send(r.freshness.buildReport(recipient, now))
 	}
 	r.freshness.sendProbe(recipient, hasSent, now)
 }

@@ -142,7 +142,10 @@ func (m *State) code(c *codec) {
 
 func (*Probe) code(*codec) {}
 
-func (m *Report) code(c *codec) { c.CodeBool(&m.HasPeers) }
+func (m *Report) code(c *codec) {
+	c.CodeBool(&m.HasPeers)
+	c.CodeBounded(&m.EvidenceAgeMilliseconds, MaxEvidenceAgeMilliseconds, "evidence age")
+}
 
 func (m *Tick) code(c *codec) {
 	c.CodeInteger(&m.Number)

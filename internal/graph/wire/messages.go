@@ -65,10 +65,16 @@ type State struct {
 // Probe asks for a Report. The answer is no older than the question, however long either waits in a queue.
 type Probe struct{}
 
+// MaxEvidenceAgeMilliseconds limits Report.EvidenceAgeMilliseconds.
+const MaxEvidenceAgeMilliseconds = 10_000
+
 // Report answers a Probe. It follows a current Progress and the offers of all documents that the sender holds.
 type Report struct {
 	// HasPeers tells a sibling that the sender has a link to another organization.
 	HasPeers bool
+	// EvidenceAgeMilliseconds tells a peer how long ago the sender held all that a sibling did, and tells a
+	// sibling how long ago it was in contact with a majority of another organization. The limit stands for any more.
+	EvidenceAgeMilliseconds uint64
 }
 
 // Tick ends the frame of a node that ticks continuously.

@@ -1,0 +1,86 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/feed"
+	"github.com/salvora/blocklace/internal/graph/replica"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+)
+
+// cursorWait is how long a node waits for the heads of a cursor before it asks whether one is lost.
+const cursorWait = time.Second
+
+// waitForCursor parses a cursor, or the union of several, and waits until the node exposes its heads.
+func (s *backend) waitForCursor(ctx context.Context, text string) (union feed.Cursor, err error) {
+	parts := strings.SplitN(text, lacev1.CursorSeparator, lacev1.MaxJoinedCursors)
+	for _, part := range parts {
+		cursor, err := feed.DecodeCursor(part)
+		if err == nil {
+			err = s.waitForHeads(ctx, cursor.Heads)
+		}
+		if err != nil || len(parts) == 1 {
+			return cursor, err
+		}
+		if union, err = feed.JoinCursors(s.view, union, cursor); err != nil {
+			return union, err
+		}
+	}
+	return union, nil
+}
+
+// waitForHeads returns nil once the node exposes the heads of a cursor, "failed_precondition" if
+// the organization has lost one, and otherwise "unavailable".
+func (s *backend) waitForHeads(ctx context.Context, missing block.Frontier) error {
+	isHeld, err := s.waitUntil(ctx, time.Now().Add(cursorWait), func() (bool, error) {
+		for ; len(missing) > 0; missing = missing[1:] {
+			if isHeld, err := s.view.Contains(missing[0]); !isHeld {
+				return false, err
+			}
+		}
+		return true, nil
+	})
+	if err != nil || isHeld {
+		return err
+	}
+	isLost, err := s.isBlockLost(ctx, missing[0])
+	switch {
+	case err != nil:
+		return err
+	case isLost:
+		return connect.Errorf(connect.CodeFailedPrecondition, "cursor names block %s, which this organization has "+
+			"lost in a restore or which belongs to another network; start from an earlier cursor", missing[0])
+	default:
+		return connect.Errorf(connect.CodeUnavailable, "node does not yet expose block %s of the cursor", missing[0])
+	}
+}
+
+// isBlockLost reports whether no node of the organization holds a block or is about to. Being current does not
+// prove that, since a sibling may have exposed the block a moment ago: the evidence must be newer than the call.
+func (s *backend) isBlockLost(ctx context.Context, id block.ID) (isLost bool, err error) {
+	if id.Creator == s.Self.Member {
+		_, err := await(ctx, func(done func(sequencer.Content, error)) { s.Sequencer.ReadContent(id, done) })
+		if !errors.Is(err, sequencer.ErrNotFound) {
+			return false, err
+		}
+		// The graph of a convicted organization can hold a branch that its own chain lacks.
+		if !s.Replica.IsBarred(id.Creator) {
+			return true, nil
+		}
+	}
+	isSurveyComplete := s.Replica.StartSurvey()
+	_, err = s.waitUntil(ctx, time.Now().Add(replica.MaxStaleness), func() (bool, error) {
+		isComplete := isSurveyComplete()
+		isHeld, err := s.view.Contains(id)
+		isLost = isComplete && !isHeld
+		return isComplete || isHeld, err
+	})
+	return isLost, err
+}
