@@ -76,6 +76,7 @@ type Replica struct {
 	registry  *membership.Registry
 	quotas    *quota.Ledger
 	holdings  *holdings
+	holders   *holderQueries
 	table     *routing.Table
 	gate      *causal.Gate
 	links     *linkSet
@@ -151,6 +152,7 @@ func (r *Replica) createComponents() {
 		Loop: loop, Store: store, Verifier: r.options.Verifier, Host: (*fetchHost)(r), Table: r.table,
 		Quotas: r.quotas, Self: self, JobLimit: r.options.PackJobLimit, Logger: logger,
 	})
+	r.holders = &holderQueries{loop: loop, durable: store.Durable(), links: r.links, open: map[uint64]*holderQuery{}}
 	r.syncer = &syncer{loop: loop, store: store, onSync: func() { r.hasChanged = true }, onFailure: r.fail}
 	r.ticker = ticker{
 		host: r, loop: loop, links: r.links, table: r.table, ingester: r.ingester, syncer: r.syncer, pacing: &r.pacing,

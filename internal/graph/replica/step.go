@@ -200,6 +200,10 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 		r.server.HandleAncestorRequest(sender.link, message)
 	case *wire.AncestorReply:
 		return r.fetcher.HandleAncestorReply(sender.source, message, now)
+	case *wire.HolderQuery:
+		r.holders.handleQuery(sender, message)
+	case *wire.HolderAnswer:
+		r.holders.handleAnswer(sender, message)
 	case *wire.RestoreRequest:
 		r.restorer.serveRestore(sender, message)
 	case *wire.RestoreReply:

@@ -21,6 +21,8 @@ const (
 	MaxHeldCount = 1 << 18
 	// MaxAncestorRequestCount limits AncestorRequest.Blocks.
 	MaxAncestorRequestCount = 256
+	// MaxHolderQueryCount limits HolderQuery.Blocks.
+	MaxHolderQueryCount = 256
 	// MaxRestoredRangeCount limits the ranges of RestoreReply and AncestorReply.
 	MaxRestoredRangeCount = 1 << 12
 )
@@ -51,6 +53,8 @@ const (
 	typeAncestorRequest
 	typeAncestorReply
 	typeClock
+	typeHolderQuery
+	typeHolderAnswer
 )
 
 var constructors = [...]func() Message{
@@ -79,6 +83,8 @@ var constructors = [...]func() Message{
 	typeRestoreReply:    func() Message { return new(RestoreReply) },
 	typeAncestorRequest: func() Message { return new(AncestorRequest) },
 	typeAncestorReply:   func() Message { return new(AncestorReply) },
+	typeHolderQuery:     func() Message { return new(HolderQuery) },
+	typeHolderAnswer:    func() Message { return new(HolderAnswer) },
 }
 
 func (*Members) messageType() byte         { return typeMembers }
@@ -106,6 +112,8 @@ func (*RestoreRequest) messageType() byte  { return typeRestoreRequest }
 func (*RestoreReply) messageType() byte    { return typeRestoreReply }
 func (*AncestorRequest) messageType() byte { return typeAncestorRequest }
 func (*AncestorReply) messageType() byte   { return typeAncestorReply }
+func (*HolderQuery) messageType() byte     { return typeHolderQuery }
+func (*HolderAnswer) messageType() byte    { return typeHolderAnswer }
 
 func (m *Members) code(c *codec) { binenc.CodeList(&c.Codec, &m.IDs, MaxMemberCount, c.codeMemberID) }
 
@@ -205,6 +213,16 @@ func (m *AncestorRequest) code(c *codec) {
 func (m *AncestorReply) code(c *codec) {
 	c.CodeInteger(&m.FetchID)
 	binenc.CodeList(&c.Codec, &m.Ranges, MaxRestoredRangeCount, c.codeRange)
+}
+
+func (m *HolderQuery) code(c *codec) {
+	c.CodeInteger(&m.Serial)
+	binenc.CodeList(&c.Codec, &m.Blocks, MaxHolderQueryCount, c.codeID)
+}
+
+func (m *HolderAnswer) code(c *codec) {
+	c.CodeInteger(&m.Serial)
+	binenc.CodeList(&c.Codec, &m.AreDurable, MaxHolderQueryCount, c.CodeBool)
 }
 
 func (m *FetchCredit) code(c *codec) {

@@ -178,6 +178,18 @@ type AncestorReply struct {
 	Ranges  []block.Range
 }
 
+// HolderQuery asks which of Blocks the receiver holds durably.
+type HolderQuery struct {
+	Serial uint64
+	Blocks []block.ID
+}
+
+// HolderAnswer answers a HolderQuery, in the order of its blocks.
+type HolderAnswer struct {
+	Serial     uint64
+	AreDurable []bool
+}
+
 // FetchCredit adds to a fetch's credit.
 type FetchCredit struct {
 	FetchID, Credit uint64

@@ -48,6 +48,8 @@ func listSampleMessages() []Message {
 		},
 		&AncestorRequest{FetchID: 1, Blocks: []block.ID{id}, Depth: 4},
 		&AncestorReply{FetchID: 1, Ranges: []block.Range{signed}},
+		&HolderQuery{Serial: 2, Blocks: []block.ID{id}},
+		&HolderAnswer{Serial: 2, AreDurable: []bool{true, false}},
 		&FetchCredit{FetchID: 1, Credit: 1 << 20},
 		&FetchCancel{FetchID: 1},
 		&FetchEnd{FetchID: 1},
