@@ -93,18 +93,6 @@ func (m *model) requireAllBlocks(t *testing.T, view View) {
 	}
 }
 
-// requireDetection checks that a damaged store loses no group, and has rebuilt or reported a file after a scrub.
-func requireDetection(t *testing.T, m *model, fileSystem vfs.FS, original snapshot) {
-	t.Helper()
-	store := openStore(t, fileSystem, corruptionSegmentBytes)
-	defer store.Close()
-	m.requireNoWrongRead(t, store)
-	requireNoError(t, store.Scrub(math.MaxInt64))
-	if len(store.Damage()) == 0 && !maps.EqualFunc(takeSnapshot(fileSystem), original, bytes.Equal) {
-		t.Fatal("the scrub has neither restored the files nor reported damage")
-	}
-}
-
 func TestOneFlippedBitIsReportedAndRepaired(t *testing.T) {
 	m := newModel(11, 18)
 	original := takeModelSnapshot(t, m)
@@ -117,12 +105,7 @@ func TestOneFlippedBitIsReportedAndRepaired(t *testing.T) {
 			for offset := range data {
 				fileSystem := original.restore(t)
 				flipBit(t, fileSystem, name, 8*offset+offset%8)
-				// A repair rewrites whole files, so it hardly depends on the offset. Detection does.
-				if offset%23 == 0 {
-					requireReportAndRepair(t, m, fileSystem, original)
-				} else {
-					requireDetection(t, m, fileSystem, original)
-				}
+				requireReportAndRepair(t, m, fileSystem, original)
 			}
 		})
 	}
@@ -134,12 +117,8 @@ func TestEightRandomFlippedBitsAreRepaired(t *testing.T) {
 	names := original.listNames()
 	for range 300 {
 		fileSystem := original.restore(t)
-		// A segment survives damage to its log or to its manifest, but not to both.
-		sparedSuffix := []string{".log", ""}[random.IntN(2)]
 		for _, index := range random.Perm(len(names))[:8] {
-			if filepath.Ext(names[index]) != sparedSuffix {
-				flipBit(t, fileSystem, names[index], random.IntN(8*len(original[names[index]])))
-			}
+			flipBit(t, fileSystem, names[index], random.IntN(8*len(original[names[index]])))
 		}
 		requireFullRepair(t, m, fileSystem, original)
 	}
@@ -238,6 +217,7 @@ func TestArchivedSegmentsAreReadAndRepaired(t *testing.T) {
 	for _, losesArchive := range []bool{false, false, true} {
 		if losesArchive {
 			requireNoError(t, options.FS.RemoveAll(options.ArchiveDirectory))
+			requireNoError(t, options.FS.MkdirAll(options.ArchiveDirectory, 0o750))
 		}
 		store := must(Open(options))
 		m.repairDamage(t, store)

@@ -4,6 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"math/bits"
+
+	"github.com/salvora/blocklace/internal/base/checksum"
 )
 
 // A manifest names the blocks of a sealed segment in a few bytes per branch:
@@ -68,21 +72,50 @@ func getEndDigest(manifest []byte) uint64 {
 	return binary.LittleEndian.Uint64(manifest[manifestSpansOffset-8:])
 }
 
+// decodeSpans returns nil unless a manifest is intact or has one flipped bit. The log may be damaged too, and
+// without a manifest it would be cut there.
+func decodeSpans(manifest []byte, number uint32) []descriptor {
+	if len(manifest) <= manifestSpansOffset+checksumBytes || !correctBit(manifest, number) {
+		return nil
+	}
+	data := manifest[manifestSpansOffset : len(manifest)-checksumBytes]
+	spans := make([]descriptor, countDescriptors(data))
+	for i := range spans {
+		length := spans[i].decode(data, number)
+		if length == 0 {
+			return nil // a span's own checksum refutes a wrong correction
+		}
+		data = data[length:]
+	}
+	return spans
+}
+
+// correctBit flips at most one bit of data so that its final checksum holds, and reports whether that is possible.
+// A CRC is linear, so the difference between the checksums depends only on that bit's distance from the end.
+func correctBit(data []byte, seed uint32) bool {
+	end := len(data) - checksumBytes
+	syndrome := getLastChecksum(data) ^ checksum.ComputeSeeded(seed, data[:end])
+	if bits.OnesCount32(syndrome) <= 1 {
+		return true
+	}
+	for bit, effect := 8*end-1, uint32(1); bit >= 0; bit-- {
+		if effect = effect>>1 ^ crc32.Castagnoli*(effect&1); effect == syndrome {
+			data[bit/8] ^= 1 << (bit % 8)
+			return true
+		}
+	}
+	return false
+}
+
 // readSpans returns descriptors of all blocks of a sealed segment, from its manifest or else its journal. It returns
 // nil if neither is intact.
 func (f *fileSet) readSpans(number uint32) ([]descriptor, error) {
+	data, err := f.readCompatible(fileID{number, manifestFile})
+	if spans := decodeSpans(data, number); spans != nil || err != nil {
+		return spans, err
+	}
 	var spans []descriptor
-	data, err := f.readManifest(number)
-	if err == nil {
-		spans = make([]descriptor, 0, countDescriptors(data[manifestSpansOffset:]))
-		for reader := (journalReader{data: data[manifestSpansOffset:], segmentNumber: number}); reader.readNext(); {
-			spans = append(spans, reader.current)
-		}
-		return spans, nil
-	}
-	if errors.Is(err, errManifestCorrupt) {
-		data, err = f.readCompatible(fileID{number, journalFile})
-	}
+	data, err = f.readCompatible(fileID{number, journalFile})
 	journal, offset := newJournalReader(data, number), uint32(fileHeaderBytes)
 	for ; journal.readNext() && journal.current.offset == offset; offset += journal.current.length {
 		spans = append(spans, journal.current)
