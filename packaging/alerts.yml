@@ -152,6 +152,14 @@ groups:
           summary: "{{ $labels.instance }} has corrupted data that no other node has supplied."
           action: Check the links to its siblings, and replace its disk.
 
+      - alert: LaceArchiveFailed
+        expr: lace_archive_failed == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The archive of {{ $labels.instance }} hangs, is full or is not mounted."
+          action: Run lace status for the cause. Old blocks may be unreadable, and new ones fill the local disk.
+
       - alert: LaceStorageFailure
         expr: increase(lace_storage_failures_total[10m]) > 0
         labels: { severity: critical }

@@ -83,6 +83,15 @@ tests:
           - { labels: '{job="lace",instance="a"}', value: 10 }
           - { labels: '{job="lace",instance="b"}', value: 1 }
 
+  - name: a failed archive raises a warning
+    interval: 1m
+    input_series:
+      - { series: 'lace_archive_failed{job="lace",instance="a"}', values: 1x5 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="LaceArchiveFailed",alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
   - name: the loss of all nodes is critical, also after their targets are removed
     interval: 1m
     input_series:

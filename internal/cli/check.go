@@ -43,13 +43,9 @@ It writes nothing, so the directory can be a read-only snapshot.`,
 			return err
 		}
 		defer unlock()
-		archiveDirectory, err := node.LocateArchive(&settings.Graph, setup.Self)
-		if err != nil {
-			return err
-		}
 		bar := env.newProgressBar("opening", 1)
 		report, err := core.Check(command.Context(), core.CheckOptions{
-			ArchiveDirectory: archiveDirectory,
+			ArchiveDirectory: node.LocateArchive(&settings.Graph, setup.Self),
 			FS:               vfs.Default, Directory: directory, Roster: setup.Roster, Member: setup.Self.Member,
 			Logger: slog.New(slog.NewTextHandler(env.stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
 			OnProgress: func(stage string, done, total int64) {

@@ -2,21 +2,16 @@ package node
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/node/config"
 )
 
-// LocateArchive returns a node's subdirectory of graph.archive_directory, or "" without that setting. The directory
-// must exist, so that a volume that is not mounted does not pass for a lost archive.
-func LocateArchive(settings *config.Graph, self network.Peer) (string, error) {
+// LocateArchive returns a node's subdirectory of graph.archive_directory, or "" without that setting.
+func LocateArchive(settings *config.Graph, self network.Peer) string {
 	if settings.ArchiveDirectory == "" {
-		return "", nil
+		return ""
 	}
-	if _, err := os.Stat(settings.ArchiveDirectory); err != nil {
-		return "", fmt.Errorf("graph.archive_directory: %w", err)
-	}
-	return filepath.Join(settings.ArchiveDirectory, fmt.Sprintf("%s-%d", self.Member, self.NodeIndex)), nil
+	return filepath.Join(settings.ArchiveDirectory, fmt.Sprintf("%s-%d", self.Member, self.NodeIndex))
 }

@@ -2,14 +2,10 @@ package node
 
 import (
 	"os"
-	"path/filepath"
 	"testing"
-
-	"github.com/salvora/blocklace/internal/link/network"
-	"github.com/salvora/blocklace/internal/node/config"
 )
 
-func TestNodesOpenTheirOwnPartsOfAnArchiveThatMustExist(t *testing.T) {
+func TestNodesOpenTheirOwnPartsOfAnArchive(t *testing.T) {
 	organization, configs := createOrganization(t)
 	archive := t.TempDir()
 	for _, settings := range configs {
@@ -21,9 +17,5 @@ func TestNodesOpenTheirOwnPartsOfAnArchiveThatMustExist(t *testing.T) {
 	}
 	if entries, err := os.ReadDir(archive); err != nil || len(entries) != len(configs) {
 		t.Errorf("the archive holds %v, error %v; expected one directory per node", entries, err)
-	}
-	unmounted := config.Graph{ArchiveDirectory: filepath.Join(archive, "unmounted")}
-	if _, err := LocateArchive(&unmounted, network.Peer{}); err == nil {
-		t.Error("a missing graph.archive_directory was accepted")
 	}
 }

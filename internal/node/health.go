@@ -111,6 +111,9 @@ func (i *instance) getHostStatus() apiserver.HostStatus {
 	if err := i.node.setup.Load().Check(i.Replica.Roster()); err != nil {
 		status.Problems = strings.Split(err.Error(), "\n")
 	}
+	if err := i.Store.ArchiveErr(); err != nil {
+		status.Problems = append(status.Problems, "graph.archive_directory: "+err.Error())
+	}
 	status.BarredReason = i.Replica.DescribeBar(i.node.setup.Load().Self.Member)
 	for _, retired := range i.ListRetiredKeys() {
 		status.RetiredKeys = append(status.RetiredKeys,

@@ -70,12 +70,8 @@ func (n *node) openInstance() (*instance, error) {
 
 func (i *instance) openCore() (err error) {
 	n, setup := i.node, i.node.setup.Load()
-	archiveDirectory, err := LocateArchive(&n.config.Graph, setup.Self)
-	if err != nil {
-		return err
-	}
 	i.Core, err = core.Open(core.Options{
-		ArchiveDirectory: archiveDirectory, LocalBytes: int64(n.config.Graph.LocalGiB) << 30,
+		ArchiveDirectory: LocateArchive(&n.config.Graph, setup.Self), LocalBytes: int64(n.config.Graph.LocalGiB) << 30,
 		ReplicaLoop: i.replicaLoop, SequencerLoop: i.sequencerLoop, FS: n.options.FS, Directory: n.directory.Path,
 		Roster: setup.Roster, Self: setup.Self, Keyring: (*currentKeyring)(n), Logger: n.logger,
 		UpdatePeers: i.updatePeers, OnFailure: i.reportFailure, Process: &n.process,

@@ -91,6 +91,9 @@ func Run(ctx context.Context, settings *config.Config, options Options) error {
 	defer n.directory.Unlock()
 	n.metrics = metrics.NewRegistry(n.takeSnapshot)
 	n.options.FS = n.metrics.InstrumentFS(n.options.FS, n.directory.Path)
+	if archive := LocateArchive(&settings.Graph, setup.Self); archive != "" {
+		n.options.FS = newArchiveFS(n.options.FS, archive)
+	}
 
 	stopServers, err := n.startServers()
 	if err != nil {

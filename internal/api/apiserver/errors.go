@@ -32,6 +32,7 @@ var errorCodes = []struct {
 	{sequencer.ErrBarredReference, connect.CodeFailedPrecondition},
 	{sequencer.ErrFloodReference, connect.CodeFailedPrecondition},
 	{blockstore.ErrCorrupt, connect.CodeUnavailable},
+	{blockstore.ErrArchiveUnavailable, connect.CodeUnavailable},
 	{feed.ErrForeignCursor, connect.CodeUnavailable},
 	{refindex.ErrBehind, connect.CodeUnavailable},
 	{feed.ErrMalformedCursor, connect.CodeInvalidArgument},

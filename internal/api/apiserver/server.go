@@ -147,6 +147,7 @@ func New(options Options) (*Server, error) {
 	records := &recordService{shared}
 	handler := services{records, &blockService{shared}, &decisionService{records}, &adminService{shared}}
 	s := &Server{backend: shared, admission: admission.NewController(options.MaxConnections), routes: http.NewServeMux()}
+	s.admission.IsOverloaded = options.Replica.IsOverloaded
 
 	dispatcher := connect.NewServer(shared.intercept)
 	lacev1.RegisterLaceServiceHandler(dispatcher, handler)

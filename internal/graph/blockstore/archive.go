@@ -1,55 +1,160 @@
 package blockstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
+	"slices"
 
 	"github.com/salvora/blocklace/internal/base/durable"
 )
 
-// Archive moves the log and the index of the oldest sealed segment beyond Options.LocalBytes to
-// Options.ArchiveDirectory, and reports whether it moved one. Reads continue meanwhile. The manifest stays, so a lost
-// archive is repaired like any other damage.
-func (s *Store) Archive() (hasMoved bool, err error) {
+// archiveMarkerName is an empty local file, which shows that the archive directory has existed.
+const archiveMarkerName = "archive-created"
+
+// ErrArchiveUnavailable reports a failure of Options.ArchiveDirectory. Unlike damage it starts no repair, since the
+// files are likely to return.
+var ErrArchiveUnavailable = errors.New("the archive is unavailable")
+
+// Archive moves the log of the oldest sealed segment beyond Options.LocalBytes to Options.ArchiveDirectory, and reports
+// whether it copied a file. The index is kept in both directories, and the manifest stays, so that only a read of an
+// archived record needs the archive. It holds no lock while it uses the archive. Calls must not overlap.
+func (s *Store) Archive() (hasCopied bool, err error) {
 	if s.files.archiveDirectory == "" || len(s.packed) > 0 {
 		return false, nil
 	}
-	s.rebuildMu.Lock()
-	defer s.rebuildMu.Unlock()
-	s.mu.RLock()
-	activeNumber, failure := s.recent[len(s.recent)-1].number, s.failure
-	s.mu.RUnlock()
-	last := int64(activeNumber) - 1 - s.localBytes/s.segmentBytes
-	for failure == nil && !hasMoved && int64(s.archivedThrough) < last && s.isSealed(s.archivedThrough+1) {
-		for _, kind := range []fileKind{logFile, indexFile} {
-			wasLocal, err := s.files.moveToArchive(fileID{s.archivedThrough + 1, kind})
-			if err != nil {
-				return false, fmt.Errorf("move segment %d to %s: %w", s.archivedThrough+1, s.files.archiveDirectory, err)
-			}
-			hasMoved = hasMoved || wasLocal
-		}
-		s.archivedThrough++
+	if err := s.Err(); err != nil {
+		return false, err
 	}
-	return hasMoved, failure
+	for err = s.files.checkArchive(); err == nil && !hasCopied; {
+		s.rebuildMu.Lock()
+		number, loadedAt := s.archivedThrough+1, s.rewrites.count.Load()
+		s.rebuildMu.Unlock()
+		s.mu.RLock()
+		activeNumber := s.recent[len(s.recent)-1].number
+		s.mu.RUnlock()
+		if int64(number) >= int64(activeNumber)-s.localBytes/s.segmentBytes || !s.isSealed(number) {
+			break
+		}
+		if hasCopied, err = s.archiveSegment(number, loadedAt); err != nil {
+			hasCopied, err = false, fmt.Errorf("move segment %d to the archive: %w", number, err)
+		}
+	}
+	s.archiveFailure.Store(&err)
+	return hasCopied, err
 }
 
-// moveToArchive removes the local file only once its copy is durable.
-func (f *fileSet) moveToArchive(id fileID) (wasLocal bool, err error) {
-	if _, err := f.fs.Stat(f.getPath(id)); errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+// ArchiveErr returns why the latest call of Archive or Unpack could not use the archive, or nil.
+func (s *Store) ArchiveErr() error {
+	if failure := s.archiveFailure.Load(); failure != nil {
+		return *failure
 	}
-	data, err := f.readAll(id)
-	if err == nil {
-		err = f.replaceIn(f.archiveDirectory, id, data)
+	return nil
+}
+
+// archiveSegment keeps a log that was rewritten since rewriteLog.count was loadedAt, which Archive then copies again.
+func (s *Store) archiveSegment(number uint32, loadedAt uint64) (hasCopied bool, err error) {
+	f, logID, indexID := s.files, fileID{number, logFile}, fileID{number, indexFile}
+	var archivedIndex []byte
+	if hasCopied = f.isLocal(logID); hasCopied {
+		err = f.copyToArchive(logID, indexID)
+	} else if !f.isLocal(indexID) {
+		archivedIndex, err = f.readAll(indexID) // format 2 kept no local copy
 	}
-	if err == nil {
-		err = durable.SyncDirectory(f.fs, f.archiveDirectory)
+	s.rebuildMu.Lock()
+	defer s.rebuildMu.Unlock()
+	err = cmp.Or(err, s.Err())
+	if err != nil || s.rewrites.check(number, loadedAt) != nil || s.archivedThrough+1 != number {
+		return hasCopied, err
 	}
-	if err == nil {
-		err = f.fs.Remove(f.getPath(id))
+	if archivedIndex != nil {
+		return true, f.replace(indexID, archivedIndex)
 	}
-	f.dropHandle(fileID{id.segment, logFile})
-	f.dropHandle(id) // an open handle would keep the space allocated
-	return true, err
+	f.lastArchivable.Store(max(number, f.lastArchivable.Load()))
+	if hasCopied {
+		defer f.dropHandle(logID) // an open handle would keep the space allocated
+		if err := f.fs.Remove(f.getPath(logID)); err != nil {
+			return false, err
+		}
+	}
+	s.archivedThrough = number
+	return hasCopied, nil
+}
+
+func (f *fileSet) isLocal(id fileID) bool {
+	_, err := f.fs.Stat(f.getPath(id))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func (f *fileSet) copyToArchive(ids ...fileID) error {
+	for _, id := range ids {
+		data, err := f.readAll(id)
+		if err == nil {
+			err = f.replaceIn(f.archiveDirectory, id, data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return durable.SyncDirectory(f.fs, f.archiveDirectory)
+}
+
+// listDirectories returns where a file may be, in order of precedence.
+func (f *fileSet) listDirectories(id fileID) []string {
+	if f.archiveDirectory == "" || id.kind == journalFile || id.kind == manifestFile ||
+		id.segment > f.lastArchivable.Load() {
+		return []string{f.directory}
+	}
+	return []string{f.directory, f.archiveDirectory}
+}
+
+// checkArchive tells a volume that is not mounted from an archive that has lost its files.
+func (f *fileSet) checkArchive() error {
+	_, err := f.fs.Stat(f.archiveDirectory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %s is missing; mount its volume or, if its files are lost, create that directory",
+			ErrArchiveUnavailable, f.archiveDirectory)
+	}
+	return f.classifyError(f.archiveDirectory, err)
+}
+
+// classifyError turns the failure of an operation in the archive into ErrArchiveUnavailable. A missing file remains
+// fs.ErrNotExist if the archive directory exists.
+func (f *fileSet) classifyError(directory string, err error) error {
+	switch {
+	case err == nil || directory != f.archiveDirectory:
+		return err
+	case errors.Is(err, fs.ErrNotExist):
+		return cmp.Or(f.checkArchive(), err)
+	default:
+		return fmt.Errorf("%w: %w", ErrArchiveUnavailable, err)
+	}
+}
+
+// openArchive returns the archive's files. It creates the directory only for a store that has never had one.
+func (f *fileSet) openArchive(local []fileID) ([]fileID, error) {
+	markerPath := filepath.Join(f.directory, archiveMarkerName)
+	_, err := f.fs.Stat(markerPath)
+	isMarked := !errors.Is(err, fs.ErrNotExist)
+	// Format 2 has no marker, but an archive that it used holds the first log.
+	isFirstLog := func(id fileID) bool { return id == fileID{1, logFile} || id == fileID{1, packFile} }
+	if !isMarked && (len(local) == 0 || slices.ContainsFunc(local, isFirstLog)) {
+		if _, err := f.fs.Stat(filepath.Dir(f.archiveDirectory)); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrArchiveUnavailable, err)
+		}
+		if err := f.createDirectory(f.archiveDirectory); err != nil {
+			return nil, f.classifyError(f.archiveDirectory, err)
+		}
+	}
+	archived, err := f.listFiles(f.archiveDirectory)
+	if err != nil || isMarked {
+		return archived, f.classifyError(f.archiveDirectory, err)
+	}
+	marker, err := f.fs.Create(markerPath)
+	if err != nil {
+		return nil, err
+	}
+	return archived, errors.Join(marker.Close(), f.syncDirectory())
 }

@@ -49,9 +49,6 @@ func Check(
 	if _, err := options.FS.Stat(options.Directory); errors.Is(err, fs.ErrNotExist) {
 		return CheckReport{Problems: []string{options.Directory + " is missing"}}, nil
 	}
-	if _, err := options.FS.Stat(options.ArchiveDirectory); errors.Is(err, fs.ErrNotExist) {
-		options.ArchiveDirectory = ""
-	}
 	s, err := Open(options)
 	if err != nil {
 		return c.report, err

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/checksum"
@@ -109,15 +110,20 @@ type fileSet struct {
 	// A file in directory hides one of the same name in archiveDirectory, which may be empty.
 	directory, archiveDirectory string
 	networkID                   block.Hash
+	// lastArchivable is the last segment whose files may be in the archive.
+	lastArchivable atomic.Uint32
 
-	mu       sync.Mutex
-	handles  *lruCache[handleKey, *readHandle]
-	isClosed bool
+	mu      sync.Mutex
+	handles *lruCache[handleKey, *readHandle]
+	// dropCount counts the calls of dropHandle.
+	dropCount uint64
+	isClosed  bool
 }
 
 // readHandle is closed when the cache and all readers have released it.
 type readHandle struct {
 	file           vfs.File
+	directory      string
 	referenceCount int
 }
 
@@ -137,20 +143,15 @@ func newFileSet(options *Options) *fileSet {
 
 func (f *fileSet) getPath(id fileID) string { return filepath.Join(f.directory, id.String()) }
 
-func (f *fileSet) listDirectories() []string {
-	if f.archiveDirectory == "" {
-		return []string{f.directory}
+// open returns a file for reading, and its directory.
+func (f *fileSet) open(id fileID) (file vfs.File, directory string, err error) {
+	file, err = f.openIn(f.directory, id)
+	// The list is read after that attempt, because Archive may just have moved the file.
+	if !errors.Is(err, fs.ErrNotExist) || len(f.listDirectories(id)) == 1 {
+		return file, f.directory, err
 	}
-	return []string{f.directory, f.archiveDirectory}
-}
-
-func (f *fileSet) open(id fileID) (file vfs.File, err error) {
-	for _, directory := range f.listDirectories() {
-		if file, err = f.openIn(directory, id); !errors.Is(err, fs.ErrNotExist) {
-			break
-		}
-	}
-	return file, err
+	file, err = f.openIn(f.archiveDirectory, id)
+	return file, f.archiveDirectory, err
 }
 
 func (f *fileSet) openIn(directory string, id fileID) (vfs.File, error) {
@@ -201,19 +202,25 @@ func (f *fileSet) acquireHandle(key handleKey) (*readHandle, error) {
 	if f.isClosed {
 		return nil, ErrClosed
 	}
-	handle, ok := f.handles.get(key)
-	if !ok {
-		file, err := f.open(key.id)
-		if err != nil {
-			return nil, err
-		}
-		if key.pattern == randomAccess {
-			vfs.DisableReadahead(file)
-		}
-		handle = &readHandle{file: file, referenceCount: 1}
+	if handle, isCached := f.handles.get(key); isCached {
+		handle.referenceCount++
+		return handle, nil
+	}
+	dropCount := f.dropCount
+	f.mu.Unlock() // a slow archive must not delay the readers of other files
+	file, directory, err := f.open(key.id)
+	if err = f.classifyError(directory, err); err == nil && key.pattern == randomAccess {
+		vfs.DisableReadahead(file)
+	}
+	f.mu.Lock()
+	if err != nil {
+		return nil, err
+	}
+	handle := &readHandle{file: file, directory: directory, referenceCount: 1}
+	if _, isCached := f.handles.get(key); !isCached && !f.isClosed && dropCount == f.dropCount {
+		handle.referenceCount++
 		f.handles.put(key, handle, 1)
 	}
-	handle.referenceCount++
 	return handle, nil
 }
 
@@ -236,7 +243,7 @@ func (f *fileSet) readAt(id fileID, dst []byte, offset int64, pattern accessPatt
 	count, err := handle.file.ReadAt(dst, offset)
 	f.releaseHandle(handle)
 	if err != nil && !errors.Is(err, io.EOF) {
-		return fmt.Errorf("read %d bytes of %s at offset %d: %w", len(dst), id, offset, err)
+		return fmt.Errorf("read %d bytes of %s at offset %d: %w", len(dst), id, offset, f.classifyError(handle.directory, err))
 	}
 	clear(dst[count:])
 	return nil
@@ -245,7 +252,9 @@ func (f *fileSet) readAt(id fileID, dst []byte, offset int64, pattern accessPatt
 // readAll returns a file's content, which is empty if the file is missing. It bypasses the cached handles, which
 // would hide that the file was deleted or replaced.
 func (f *fileSet) readAll(id fileID) ([]byte, error) {
-	data, err := readAndClose(f.open(id))
+	file, directory, err := f.open(id)
+	data, err := readAndClose(file, err)
+	err = f.classifyError(directory, err)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -318,7 +327,7 @@ func writeAndClose(file vfs.File, data []byte) error {
 
 func (f *fileSet) remove(id fileID) error {
 	defer f.dropHandle(id)
-	for _, directory := range slices.Backward(f.listDirectories()) {
+	for _, directory := range slices.Backward(f.listDirectories(id)) {
 		err := f.fs.Remove(filepath.Join(directory, id.String()))
 		if err == nil && directory == f.archiveDirectory {
 			err = durable.SyncDirectory(f.fs, directory)
@@ -330,17 +339,11 @@ func (f *fileSet) remove(id fileID) error {
 	return nil
 }
 
-// createDirectories durably creates the store's directories.
-func (f *fileSet) createDirectories() error {
-	for _, directory := range f.listDirectories() {
-		if err := f.fs.MkdirAll(directory, 0o750); err != nil {
-			return fmt.Errorf("create directory %s: %w", directory, err)
-		}
-		if err := durable.SyncDirectory(f.fs, filepath.Dir(directory)); err != nil {
-			return err
-		}
+func (f *fileSet) createDirectory(directory string) error {
+	if err := f.fs.MkdirAll(directory, 0o750); err != nil {
+		return fmt.Errorf("create directory %s: %w", directory, err)
 	}
-	return nil
+	return durable.SyncDirectory(f.fs, filepath.Dir(directory))
 }
 
 func (f *fileSet) syncDirectory() error { return durable.SyncDirectory(f.fs, f.directory) }
@@ -348,6 +351,7 @@ func (f *fileSet) syncDirectory() error { return durable.SyncDirectory(f.fs, f.d
 func (f *fileSet) dropHandle(id fileID) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.dropCount++
 	f.handles.remove(handleKey{id, sequentialAccess})
 	f.handles.remove(handleKey{id, randomAccess})
 }

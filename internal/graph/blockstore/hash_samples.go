@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -104,6 +105,15 @@ func (v View) computeHash(creator block.MemberID, sequence uint64) (block.Hash, 
 		return block.Hash{}, err
 	}
 	stored, err := v.store.readRecord(found)
+	if errors.Is(err, ErrArchiveUnavailable) {
+		// Tips and cursors name the last block that a quiet creator made before a pause, whose hash is in the manifest.
+		spans, _ := v.store.files.readSpans(found.segment)
+		for i := range spans {
+			if span := &spans[i]; span.creator == creator && span.branch == mainBranch && span.last == sequence {
+				return span.lastHash, nil
+			}
+		}
+	}
 	if err != nil {
 		return block.Hash{}, err
 	}

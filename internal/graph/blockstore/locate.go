@@ -35,6 +35,10 @@ func (s *Store) loadDirectory(segmentNumber uint32) (*directory, error) {
 	loaded, err := s.files.readDirectory(segmentNumber)
 	if err == nil {
 		err = s.files.checkSameLog(loaded, logFile)
+		if errors.Is(err, ErrArchiveUnavailable) {
+			loaded.loadedAt = loadedAt
+			return loaded, nil // a search passes segments whose records it does not read
+		}
 	}
 	if err != nil {
 		return nil, err

@@ -19,10 +19,7 @@ type recovery struct {
 
 // recoverLog loads the newest checkpoint and replays the segments after it.
 func (r *recovery) recoverLog() error {
-	if err := r.store.files.createDirectories(); err != nil {
-		return err
-	}
-	existing, err := r.store.files.listFiles()
+	existing, err := r.listFiles()
 	if err != nil {
 		return err
 	}
@@ -73,13 +70,15 @@ func (r *recovery) findLostFiles(lastSealed uint32) error {
 	}
 	for number := uint32(1); number <= lastSealed; number++ {
 		if !hasLog[number] {
-			r.store.addDamage(number, "is missing")
+			if r.store.ArchiveErr() == nil {
+				r.store.addDamage(number, "is missing")
+			}
 		} else if number+verifiedSegmentCount > lastSealed {
 			_, err := r.store.files.readMatchingDirectory(number)
 			if errors.Is(err, errIndexCorrupt) {
 				err = r.store.rebuildMetadata(number, err)
 			}
-			if err != nil && !errors.Is(err, ErrCorrupt) {
+			if err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrArchiveUnavailable) {
 				return err
 			}
 		}
@@ -89,31 +88,56 @@ func (r *recovery) findLostFiles(lastSealed uint32) error {
 
 func (id fileID) isOfSealedSegment() bool { return id.kind == indexFile || id.kind == manifestFile }
 
-// listFiles returns the store's files, newest first, and removes temporary ones.
-func (f *fileSet) listFiles() ([]fileID, error) {
-	var ids []fileID
-	for _, directory := range f.listDirectories() {
-		names, err := f.fs.List(directory)
-		if err != nil {
-			return nil, fmt.Errorf("list files: %w", err)
+// listFiles returns the store's files, newest first. It omits those of an unavailable archive, unless the local
+// directory is empty: a new log would then contradict them.
+func (r *recovery) listFiles() ([]fileID, error) {
+	f := r.store.files
+	if err := f.createDirectory(f.directory); err != nil {
+		return nil, err
+	}
+	ids, err := f.listFiles(f.directory)
+	if err == nil && f.archiveDirectory != "" {
+		var archived []fileID
+		if archived, err = f.openArchive(ids); errors.Is(err, ErrArchiveUnavailable) && len(ids) > 0 {
+			r.store.archiveFailure.Store(new(err))
+			err = nil
 		}
-		slices.Sort(names)
-		for _, name := range names {
-			stem, isTemporary := strings.CutSuffix(name, temporarySuffix)
-			switch id, ok := parseFileName(stem); {
-			case ok && isTemporary:
-				if err := f.fs.Remove(filepath.Join(directory, name)); err != nil {
-					return nil, fmt.Errorf("remove %s: %w", name, err)
-				}
-			case ok:
-				ids = append(ids, id)
+		var last uint32
+		for _, id := range ids {
+			if last = max(last, id.segment-1); id.isOfSealedSegment() {
+				last = max(last, id.segment)
 			}
 		}
+		for _, id := range archived {
+			last, ids = max(last, id.segment), append(ids, id)
+		}
+		f.lastArchivable.Store(last)
 	}
 	slices.SortFunc(
 		ids,
 		func(a, b fileID) int { return cmp.Or(cmp.Compare(b.segment, a.segment), cmp.Compare(b.kind, a.kind)) },
 	)
+	return ids, err
+}
+
+// listFiles returns the store's files in directory, and removes temporary ones.
+func (f *fileSet) listFiles(directory string) (ids []fileID, err error) {
+	names, err := f.fs.List(directory)
+	if err != nil {
+		return nil, fmt.Errorf("list files: %w", err)
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		stem, isTemporary := strings.CutSuffix(name, temporarySuffix)
+		switch id, ok := parseFileName(stem); {
+		case ok && isTemporary:
+			if err := f.fs.Remove(filepath.Join(directory, name)); err != nil {
+				return nil, fmt.Errorf("remove %s: %w", name, err)
+			}
+		case ok:
+			ids = append(ids, id)
+		}
+	}
 	return ids, nil
 }
 

@@ -123,7 +123,7 @@ func (f *fileSet) loadGraph(number uint32) (g *graph, loadedThrough uint32, err 
 		if g != nil {
 			break
 		}
-		if err != nil && !errors.Is(err, errIndexCorrupt) {
+		if err != nil && !errors.Is(err, errIndexCorrupt) && !errors.Is(err, ErrArchiveUnavailable) {
 			return nil, 0, err
 		}
 	}

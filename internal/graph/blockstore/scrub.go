@@ -45,6 +45,9 @@ func (s *scrubber) advance(maxBytes int64) (bool, error) {
 		checkedBytes, err := s.scrubNext(end, maxBytes)
 		if errors.Is(err, ErrCorrupt) {
 			*at = position{segment: at.segment + 1} // the segment is rewritten as a whole
+		} else if errors.Is(err, ErrArchiveUnavailable) && s.store.onProblem == nil {
+			*at = position{segment: at.segment + 1}
+			return false, nil
 		} else if err != nil {
 			return false, fmt.Errorf("scrub segment %d: %w", at.segment, err)
 		}

@@ -56,7 +56,7 @@ type Options struct {
 	// Directory is created if it is missing. The caller ensures that no other
 	// store has it open.
 	Directory string
-	// ArchiveDirectory, if set, receives the logs and indexes of sealed segments, except for the newest LocalBytes.
+	// ArchiveDirectory, if set, receives the logs of sealed segments, except for the newest LocalBytes.
 	ArchiveDirectory string
 	LocalBytes       int64
 	NetworkID        block.Hash
@@ -120,6 +120,7 @@ type Store struct {
 
 	// archivedThrough ends the segments that are known to be archived. Guarded by rebuildMu.
 	archivedThrough uint32
+	archiveFailure  atomic.Pointer[error]
 
 	// packed lists the segments that Unpack has yet to convert, newest first.
 	packed []uint32

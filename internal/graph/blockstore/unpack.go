@@ -22,7 +22,10 @@ func (s *Store) Unpack() (hasUnpacked bool, err error) {
 	}
 	s.rebuildMu.Unlock()
 	if err == nil && s.files.archiveDirectory != "" {
-		err = s.files.unpackIn(s.files.archiveDirectory, number)
+		if err = s.files.checkArchive(); err == nil {
+			err = s.files.unpackIn(s.files.archiveDirectory, number)
+		}
+		s.archiveFailure.Store(new(err))
 	}
 	if err != nil {
 		return false, fmt.Errorf("convert %s: %w", fileID{number, packFile}, err)

@@ -254,8 +254,8 @@ func (x *Index) load() error {
 		if err != nil {
 			err = errors.Join(err, loaded.close())
 		}
-		if errors.Is(err, blockstore.ErrCorrupt) {
-			return err // the log is being repaired
+		if errors.Is(err, blockstore.ErrCorrupt) || errors.Is(err, blockstore.ErrArchiveUnavailable) {
+			return err // the log will be readable again
 		}
 	}
 	if err != nil {

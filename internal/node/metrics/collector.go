@@ -64,6 +64,8 @@ func (e emitter) collectNode(s *Snapshot) {
 	const expiryName, expiryHelp = "certificate_expiry_timestamp_seconds", "When the node's certificate expires."
 	e.emitGauge(expiryName, expiryHelp, float64(s.MeshCertificateExpiry.Unix()), "certificate", "mesh")
 	e.emitGauge(expiryName, expiryHelp, float64(s.APICertificateExpiry.Unix()), "certificate", "api")
+	e.emitFlag("archive_failed", "Whether the archive hangs, is full or is not mounted.",
+		s.Core != nil && s.Core.Store.ArchiveErr() != nil)
 	if availableBytes, totalBytes, err := s.Directory.MeasureSpace(); err == nil {
 		e.emitGauge("disk_available_bytes", "Free space of the data directory's file system.", float64(availableBytes))
 		e.emitGauge("disk_total_bytes", "Size of the data directory's file system.", float64(totalBytes))

@@ -1,0 +1,118 @@
+package blockstore
+
+import (
+	"errors"
+	"math"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
+)
+
+// archiveHookFS calls onCreate, unless it is nil, before it creates a file in the archive.
+type archiveHookFS struct {
+	vfs.FS
+	onCreate func() error
+}
+
+func (f *archiveHookFS) Create(name string) (vfs.File, error) {
+	if f.onCreate != nil && strings.HasPrefix(name, "archive/") {
+		if err := f.onCreate(); err != nil {
+			return nil, err
+		}
+	}
+	return f.FS.Create(name)
+}
+
+// openHalfFilledStore returns a store with an empty archive, and the first half of the model's groups.
+func openHalfFilledStore(t *testing.T, m *model, fileSystem vfs.FS) (*Store, Options) {
+	options := newOptions(fileSystem, corruptionSegmentBytes)
+	options.ArchiveDirectory = "archive"
+	store := must(Open(options))
+	requireNoError(t, errors.Join(m.appendGroups(store, 0, len(m.groups)/2), flushAndSync(store)))
+	return store, options
+}
+
+func archiveAll(store *Store) {
+	for hasMore := true; hasMore; {
+		hasMore = must(store.Archive())
+	}
+}
+
+func TestStoreWorksWhileAWriteToTheArchiveHangsAndThenFails(t *testing.T) {
+	m, fileSystem := newModel(20, 120), &archiveHookFS{FS: simdisk.New(0).FS()}
+	store, _ := openHalfFilledStore(t, m, fileSystem)
+	fileSystem.onCreate = func() error {
+		requireNoError(t, errors.Join(m.appendGroups(store, len(m.groups)/2, len(m.groups)), flushAndSync(store)))
+		flipBit(t, fileSystem, "00000001.log", 8*(fileHeaderBytes+100))
+		requireNoError(t, store.Scrub(math.MaxInt64))
+		m.repairDamage(t, store)
+		return syscall.ENOSPC
+	}
+	if _, err := store.Archive(); err == nil || !errors.Is(store.ArchiveErr(), syscall.ENOSPC) || store.Err() != nil {
+		t.Fatalf("ArchiveErr is %v and Err %v, expected only a full archive", store.ArchiveErr(), store.Err())
+	}
+	m.requireAllBlocks(t, store.Durable())
+	fileSystem.onCreate = nil
+	archiveAll(store)
+	requireNoError(t, store.ArchiveErr())
+	m.requireAllBlocks(t, store.Durable())
+}
+
+func TestNewStoreRefusesAnArchiveWhoseParentIsMissing(t *testing.T) {
+	options := newOptions(simdisk.New(0).FS(), 0)
+	options.ArchiveDirectory = "unmounted/node"
+	if _, err := Open(options); !errors.Is(err, ErrArchiveUnavailable) {
+		t.Errorf("Open gave %v, expected ErrArchiveUnavailable", err)
+	}
+}
+
+func TestUnmountedArchiveFailsOnlyReadsOfItsRecords(t *testing.T) {
+	for _, isFormat2 := range []bool{false, true} {
+		m, fileSystem := newModelWithForks(20, 120, false), simdisk.New(0).FS()
+		store, options := openHalfFilledStore(t, m, fileSystem)
+		archiveAll(store)
+		requireNoError(t, store.Close())
+		archived := must(fileSystem.List("archive"))
+		moveArchive := func(from, to string) {
+			requireNoError(t, fileSystem.MkdirAll(to, 0o750))
+			for _, name := range archived {
+				requireNoError(t, fileSystem.Rename(filepath.Join(from, name), filepath.Join(to, name)))
+			}
+			requireNoError(t, fileSystem.RemoveAll(from))
+		}
+		moveArchive("archive", "volume")
+		for name := range takeSnapshot(fileSystem) {
+			if isFormat2 && (name == archiveMarkerName || filepath.Ext(name) == ".index") {
+				requireNoError(t, fileSystem.Remove(filepath.Join(testDirectory, name)))
+			}
+		}
+		if _, err := Check(t.Context(), options, network.Roster, nil); !errors.Is(err, ErrArchiveUnavailable) {
+			t.Errorf("Check gave %v, expected ErrArchiveUnavailable", err)
+		}
+
+		store = must(Open(options))
+		half := len(m.groups) / 2
+		requireNoError(t, errors.Join(m.appendGroups(store, half, len(m.groups)), flushAndSync(store), store.Scrub(math.MaxInt64)))
+		_, readErr := store.Durable().ReadRange(m.groups[0][0].LastID())
+		_, moveErr := store.Archive()
+		_, statErr := fileSystem.Stat("archive")
+		if !errors.Is(readErr, ErrArchiveUnavailable) || moveErr == nil || statErr == nil || len(store.Damage()) > 0 {
+			t.Fatalf("a read gave %v, Archive %v and Stat %v, with damage %v", readErr, moveErr, statErr, store.Damage())
+		}
+		if !isFormat2 {
+			frontier := m.getFrontier(half)
+			m.requireScan(t, must(store.Durable().Scan(frontier)), frontier, half, len(m.groups))
+		}
+
+		moveArchive("volume", "archive")
+		archiveAll(store)
+		m.requireAllBlocks(t, store.Durable())
+		if store.ArchiveErr() != nil || !store.files.isLocal(fileID{1, indexFile}) {
+			t.Errorf("ArchiveErr is %v, expected nil and a local copy of the first index", store.ArchiveErr())
+		}
+	}
+}

@@ -1,0 +1,183 @@
+package node
+
+import (
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/salvora/blocklace/internal/base/vfs"
+)
+
+const (
+	// archiveReadTimeout is short, because an event loop reads the archive to check a pointer to an old block.
+	archiveReadTimeout = 500 * time.Millisecond
+	// archiveBulkTimeout is for listings, for changes, and for transfers of over maxArchiveReadBytes.
+	archiveBulkTimeout  = 10 * time.Second
+	maxArchiveReadBytes = 2 << 20
+	// archivePieceBytes is the most that one operation transfers, so that a slow archive does not pass for a hung one.
+	archivePieceBytes = 4 << 20
+)
+
+// operationGuard abandons an operation after timeout, since a system call on a hung mount cannot be interrupted.
+// Until that operation has returned, the others fail at once, so they occupy no threads and none is reordered.
+type operationGuard struct {
+	directory string
+	timeout   time.Duration
+	hungCount atomic.Int32
+}
+
+func (g *operationGuard) checkHang() error {
+	if g.hungCount.Load() > 0 {
+		return fmt.Errorf("%s hangs: an operation has not returned within %v", g.directory, g.timeout)
+	}
+	return nil
+}
+
+// runGuarded requires an operation that writes to none of the caller's memory.
+func runGuarded[T any](g *operationGuard, operation func() (T, error)) (zero T, _ error) {
+	if err := g.checkHang(); err != nil {
+		return zero, err
+	}
+	var result T
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		result, err = operation()
+	}()
+	select {
+	case <-done:
+		return result, err
+	case <-time.After(g.timeout):
+	}
+	g.hungCount.Add(1)
+	hang := g.checkHang()
+	go func() {
+		<-done
+		if file, isFile := any(result).(vfs.File); isFile && err == nil {
+			_ = file.Close() // nothing was written
+		}
+		g.hungCount.Add(-1)
+	}()
+	return zero, hang
+}
+
+func (g *operationGuard) run(operation func() error) error {
+	_, err := runGuarded(g, func() (struct{}, error) { return struct{}{}, operation() })
+	return err
+}
+
+// archiveFS puts a timeout on the block store's operations in its archive directory.
+type archiveFS struct {
+	vfs.FS
+	reads, bulk operationGuard
+}
+
+func newArchiveFS(fileSystem vfs.FS, directory string) *archiveFS {
+	return &archiveFS{
+		FS:    fileSystem,
+		reads: operationGuard{directory: directory, timeout: archiveReadTimeout},
+		bulk:  operationGuard{directory: directory, timeout: archiveBulkTimeout},
+	}
+}
+
+func (a *archiveFS) isArchivePath(name string) bool {
+	directory := a.reads.directory
+	return name == directory || strings.HasPrefix(name, directory+"/") || name == filepath.Dir(directory)
+}
+
+func runAtPath[T any](a *archiveFS, g *operationGuard, name string, operation func(string) (T, error)) (T, error) {
+	if !a.isArchivePath(name) {
+		return operation(name)
+	}
+	return runGuarded(g, func() (T, error) { return operation(name) })
+}
+
+func (a *archiveFS) changePath(name string, change func(string) error) error {
+	_, err := runAtPath(a, &a.bulk, name, func(name string) (struct{}, error) { return struct{}{}, change(name) })
+	return err
+}
+
+func (a *archiveFS) openFile(g *operationGuard, name string, open func(string) (vfs.File, error)) (vfs.File, error) {
+	file, err := runAtPath(a, g, name, open)
+	if err == nil && a.isArchivePath(name) {
+		file = archiveFile{file, a}
+	}
+	return file, err
+}
+
+func (a *archiveFS) Open(name string) (vfs.File, error) { return a.openFile(&a.reads, name, a.FS.Open) }
+
+func (a *archiveFS) Create(name string) (vfs.File, error) {
+	return a.openFile(&a.bulk, name, a.FS.Create)
+}
+
+func (a *archiveFS) OpenReadWrite(name string) (vfs.File, error) {
+	return a.openFile(&a.bulk, name, a.FS.OpenReadWrite)
+}
+
+func (a *archiveFS) Stat(name string) (fs.FileInfo, error) {
+	return runAtPath(a, &a.reads, name, a.FS.Stat)
+}
+
+func (a *archiveFS) List(name string) ([]string, error) {
+	return runAtPath(a, &a.bulk, name, a.FS.List)
+}
+
+func (a *archiveFS) Remove(name string) error { return a.changePath(name, a.FS.Remove) }
+
+func (a *archiveFS) Rename(oldName, newName string) error {
+	return a.changePath(oldName, func(oldName string) error { return a.FS.Rename(oldName, newName) })
+}
+
+func (a *archiveFS) MkdirAll(name string, mode fs.FileMode) error {
+	return a.changePath(name, func(name string) error { return a.FS.MkdirAll(name, mode) })
+}
+
+type archiveFile struct {
+	vfs.File
+	archive *archiveFS
+}
+
+func (f archiveFile) ReadAt(dst []byte, offset int64) (total int, _ error) {
+	guard := &f.archive.reads
+	if len(dst) > maxArchiveReadBytes {
+		guard = &f.archive.bulk
+	}
+	for piece := range slices.Chunk(dst, archivePieceBytes) {
+		buffer, start := make([]byte, len(piece)), offset+int64(total)
+		count, err := runGuarded(guard, func() (int, error) { return f.File.ReadAt(buffer, start) })
+		if total += copy(piece, buffer[:count]); err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}
+
+// WriteAt syncs each piece, so that no later sync has more to write.
+func (f archiveFile) WriteAt(data []byte, offset int64) (total int, _ error) {
+	for piece := range slices.Chunk(data, archivePieceBytes) {
+		buffer, start := slices.Clone(piece), offset+int64(total)
+		count, err := runGuarded(&f.archive.bulk, func() (int, error) { return f.File.WriteAt(buffer, start) })
+		if total += count; err == nil {
+			err = f.SyncData()
+		}
+		if err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}
+
+func (f archiveFile) Stat() (fs.FileInfo, error) { return runGuarded(&f.archive.reads, f.File.Stat) }
+func (f archiveFile) Sync() error                { return f.archive.bulk.run(f.File.Sync) }
+func (f archiveFile) SyncData() error            { return f.archive.bulk.run(f.File.SyncData) }
+
+func (f archiveFile) Close() error {
+	go func() { _ = f.File.Close() }() // it may hang too, and every write is synced
+	return nil
+}
