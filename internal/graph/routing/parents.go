@@ -44,11 +44,12 @@ func (t *Table) SelectParents(now time.Time) {
 	t.updateBacklog(now)
 	t.updateElectionPenalty(now)
 	for index := range t.creators {
-		if t.areAllRoutesOutdated || t.creators[index].isRouteOutdated {
+		creator := &t.creators[index]
+		if t.areAllRoutesOutdated || creator.isRouteOutdated {
 			t.selectParent(index, now)
-			t.creators[index].distance = t.computeDistance(index)
-			t.creators[index].isRouteOutdated = false
+			creator.distance, creator.isRouteOutdated = t.computeDistance(index), false
 		}
+		creator.reachability.updateHoldDown(creator.received, int(creator.distance)-t.getPenalty(), now)
 	}
 	t.areAllRoutesOutdated = false
 }
@@ -152,7 +153,7 @@ func (c *creatorState) getAdvertisedDistance(recipient *Neighbor) uint16 {
 	switch {
 	case c.id == recipient.table.self.Member:
 		return c.distance
-	case c.committed >= c.limit:
+	case c.committed >= c.limit, c.reachability.isWithdrawn():
 		return wire.Unreachable
 	case recipient.isSibling:
 		return c.entryDistance

@@ -6,59 +6,61 @@ import (
 	"github.com/salvora/blocklace/internal/graph/wire"
 )
 
-// When a creator stops, the remaining nodes offer each other routes in a loop, and the distance counts up to
-// wire.Unreachable for about a minute. A detour raises it once or twice, and load moves it both ways.
+// When a creator is cut off, the remaining nodes offer each other routes in a loop, and the distance would count up to
+// wire.Unreachable for a minute, moving subscriptions at each round. So a node withdraws a route that has become much
+// longer without delivering a block. See journal/member-reachability.md.
 const (
-	minRiseCount = 3
-	// minRiseDistance, in milliseconds, exceeds the changes that load causes.
-	minRiseDistance = 200
-	// settleTime without a rise ends a count.
-	settleTime = 5 * time.Second
+	// maxQuietRise, in milliseconds, exceeds an ordinary detour.
+	maxQuietRise = 150
+	// holdDownPeriod lets every other node withdraw the route too, also over idle standby links.
+	holdDownPeriod = 3 * time.Second
 )
 
-// reachability tells a route from a count to infinity. It only informs operators, and affects no routing decision.
+// reachability tells a route from a count to infinity.
 type reachability struct {
-	sequence                    uint64
-	startDistance, peakDistance int
-	riseCount                   int
-	firstRiseAt, lastRiseAt     time.Time
+	// lowestDistance is the minimum since the last hold-down, or since sequence was first seen at advancedAt.
+	lowestDistance int
+	sequence       uint64
+	advancedAt     time.Time
+	// withdrawnAt is the start of a hold-down, or zero.
+	withdrawnAt      time.Time
+	unreachableSince time.Time
 }
 
-// addSample takes the creator's highest sequence and lowest distance at any neighbor. It returns since when the
-// creator has been unreachable, or zero.
-func (r *reachability) addSample(sequence uint64, distance int, now time.Time) time.Time {
-	// Near its end a count is withdrawn and offered again, which is no recovery.
-	hasFallen := distance+minRiseDistance < r.peakDistance && distance < wire.Unreachable/2
-	hasSettled := distance < wire.Unreachable && now.Sub(r.lastRiseAt) > settleTime
-	if sequence != r.sequence || hasFallen || hasSettled {
-		*r = reachability{sequence: sequence, startDistance: distance, peakDistance: distance, lastRiseAt: now}
-	}
-	if distance > r.peakDistance || distance == wire.Unreachable {
-		if r.riseCount == 0 {
-			r.firstRiseAt = now
+func (r *reachability) isWithdrawn() bool { return !r.withdrawnAt.IsZero() }
+
+// updateHoldDown takes the creator's last received sequence, and its distance over the parent.
+func (r *reachability) updateHoldDown(sequence uint64, distance int, now time.Time) {
+	switch {
+	case sequence != r.sequence || r.advancedAt.IsZero():
+		r.sequence, r.advancedAt = sequence, now
+		r.lowestDistance, r.withdrawnAt = distance, time.Time{}
+	case r.isWithdrawn():
+		if now.Sub(r.withdrawnAt).Abs() >= holdDownPeriod {
+			r.lowestDistance, r.withdrawnAt = distance, time.Time{}
 		}
-		r.riseCount++
-		r.peakDistance, r.lastRiseAt = distance, now
+	case distance > r.lowestDistance+maxQuietRise && now.Sub(r.advancedAt).Abs() >= quietPeriod:
+		r.withdrawnAt = now
+	default:
+		r.lowestDistance = min(r.lowestDistance, distance)
 	}
-	if distance == wire.Unreachable || r.riseCount >= minRiseCount && r.peakDistance >= r.startDistance+minRiseDistance {
-		return r.firstRiseAt
-	}
-	return time.Time{}
 }
 
-// SampleRoutes returns a creator's highest sequence here or at a neighbor, and since when no route to it has existed,
-// or zero. Call it about once per second.
+// SampleRoutes returns a creator's highest sequence here or at a neighbor, and since when no neighbor has offered a
+// route to it, or zero. Call it about once per second.
 func (t *Table) SampleRoutes(index int, now time.Time) (sequence uint64, unreachableSince time.Time) {
 	creator := &t.creators[index]
 	sequence = creator.committed
-	distance := wire.Unreachable
+	hasRoute := creator.id == t.self.Member
 	for _, neighbor := range t.neighbors {
 		route := &neighbor.routes[index]
 		sequence = max(sequence, min(route.advertised, creator.limit))
-		distance = min(distance, int(route.distance))
+		hasRoute = hasRoute || route.distance < wire.Unreachable
 	}
-	if creator.id == t.self.Member {
-		return sequence, time.Time{}
+	if state := &creator.reachability; hasRoute {
+		state.unreachableSince = time.Time{}
+	} else if state.unreachableSince.IsZero() {
+		state.unreachableSince = now
 	}
-	return sequence, creator.reachability.addSample(sequence, distance, now)
+	return sequence, creator.reachability.unreachableSince
 }

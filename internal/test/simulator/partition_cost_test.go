@@ -1,0 +1,37 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/internal/graph/wire"
+)
+
+func TestRoutesToAnUnreachableMemberSettle(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: selectSize(12, 60), Degree: selectSize(5, 20)})
+	stopLoad, lost := s.StartLoad(Load{BatchesPerSecond: 2}), s.Organizations[0]
+	s.Clock.RunFor(2 * time.Second)
+	heal := s.Isolate(lost.Nodes...)
+	s.Clock.RunFor(8 * time.Second)
+	messageCount := 0
+	s.observeMessages(func(_, _ *Node, message wire.Message) {
+		switch message.(type) {
+		case *wire.Subscribe, *wire.Routes:
+			messageCount++
+		}
+	})
+	s.Clock.RunFor(8 * time.Second)
+	expectAtMost(t, "subscriptions and route changes from 8 s after the cut", messageCount, 0)
+	for _, node := range s.ListHonestNodes() {
+		for _, creator := range node.Core().Replica.Status().Creators {
+			expected := (creator.ID == lost.ID) == (node.organization == lost)
+			if creator.UnreachableSince.IsZero() != expected {
+				t.Errorf("%v: %v is reachable: %t, expected %t", node, creator.ID, !expected, expected)
+			}
+		}
+	}
+	heal()
+	stopLoad()
+	s.CheckFinalState()
+}
