@@ -146,7 +146,7 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 		f.startVerification(source, current.packs[current.startedCount])
 	}
 	// One commit per turn of the loop lets steps, and so credit and relayed packs, pass between them.
-	if !current.isCommitPosted && current.hasWork() && f.mayCommit(source, now) {
+	if !current.isCommitPosted && current.hasWork() && f.options.Store.UnsyncedBytes() < MaxUnsyncedBytes {
 		current.isCommitPosted = true
 		f.options.Loop.Post(func() {
 			current.isCommitPosted = false
@@ -162,18 +162,6 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 	case now.Sub(current.progressAt) > fetchTimeout, f.mustYield(current):
 		f.endFetch(source, now)
 	}
-}
-
-// mayCommit reports whether the disk, and for a pack from outside a sibling, keeps up with the earlier packs.
-func (f *Fetcher) mayCommit(source *Source, now time.Time) bool {
-	if f.options.Store.UnsyncedBytes() >= MaxUnsyncedBytes {
-		return false
-	}
-	if source.neighbor.IsSibling() {
-		return true
-	}
-	f.options.Table.UpdateFollowers(now)
-	return !f.options.Table.IsWaitingForSiblings()
 }
 
 // hasWork reports whether commitNext can proceed.

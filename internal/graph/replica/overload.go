@@ -7,4 +7,6 @@ const overloadedDelay = 50 * time.Millisecond
 
 // IsOverloaded reports that work which can wait, such as indexing, scrubbing and compaction, should leave the CPU to
 // incoming blocks.
-func (r *Replica) IsOverloaded() bool { return r.GetProcessingDelay() >= overloadedDelay }
+func (r *Replica) IsOverloaded() bool {
+	return r.IsCatchingUp() || r.GetProcessingDelay() >= overloadedDelay
+}

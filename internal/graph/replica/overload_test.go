@@ -68,7 +68,7 @@ func TestNodeDoesNotWaitForAFetchingSiblingThatIsBehindIt(t *testing.T) {
 	}
 }
 
-func TestNodeWaitsOnlyForTwoLaggingSiblingsAndOnlyBriefly(t *testing.T) {
+func TestNodeDoesNotWaitForLaggingSiblings(t *testing.T) {
 	for laggingCount := 1; laggingCount < network.NodeCount; laggingCount++ {
 		m := newMesh(t, 3, 1)
 		first := m.getNode(0, 0)
@@ -78,7 +78,7 @@ func TestNodeWaitsOnlyForTwoLaggingSiblingsAndOnlyBriefly(t *testing.T) {
 		}
 		m.runHeavyLoad(3 * time.Second)
 		lag := m.getNode(1, 0).countExposed() - first.countExposed()
-		if hasWaited := lag > 10_000; hasWaited != (laggingCount == 2) {
+		if lag > 10_000 {
 			t.Errorf("beside %d lagging siblings, the node is %d blocks behind its peer", laggingCount, lag)
 		}
 		m.runHeavyLoad(3 * time.Second)

@@ -22,8 +22,6 @@ const (
 	maxStallWeight = 1.0 / 8
 	// unloadedDelay is the part of the processing delay that every link's cost includes.
 	unloadedDelay = 8 * time.Millisecond
-	// laggingDelay stands for the delay of a node that is catching up. It exceeds that of any node that is not.
-	laggingDelay = delayWindow / 2
 )
 
 // pacing measures the node's load and derives the intervals of ticks and publications from it.
@@ -43,12 +41,7 @@ type pacing struct {
 
 // GetProcessingDelay is the node's measure of load: how long it has recently taken to handle a range, beyond the wait
 // for the next tick. Routes, leadership and background work all follow it.
-func (r *Replica) GetProcessingDelay() time.Duration {
-	if r.IsCatchingUp() {
-		return laggingDelay
-	}
-	return r.pacing.getDelay()
-}
+func (r *Replica) GetProcessingDelay() time.Duration { return r.pacing.getDelay() }
 
 // IsCatchingUp reports that the node is well behind a sibling or most of its peers. No single peer can feign that.
 func (r *Replica) IsCatchingUp() bool { return r.pacing.isCatchingUp.Load() }

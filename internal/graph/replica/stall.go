@@ -15,13 +15,12 @@ type StallCause string
 
 // The causes, from the last stage of a block's way into the store to the first.
 const (
-	StallFsync          StallCause = "fsync"
-	StallIngestPaused   StallCause = "ingest_paused"
-	StallSiblingsBehind StallCause = "siblings_behind"
-	StallFetch          StallCause = "fetch"
-	StallSiblingFetch   StallCause = "sibling_fetch"
-	StallMissingBlock   StallCause = "missing_block"
-	StallNoDelivery     StallCause = "no_delivery"
+	StallFsync        StallCause = "fsync"
+	StallIngestPaused StallCause = "ingest_paused"
+	StallFetch        StallCause = "fetch"
+	StallSiblingFetch StallCause = "sibling_fetch"
+	StallMissingBlock StallCause = "missing_block"
+	StallNoDelivery   StallCause = "no_delivery"
 )
 
 // Stall describes a node that exposes no block of another member, although it has received some or although a sibling
@@ -80,8 +79,6 @@ func (r *Replica) explainStall(unsyncedCount uint64) (cause StallCause, reason s
 		return StallFsync, fmt.Sprintf("%d blocks wait for the disk's fsync", unsyncedCount)
 	case r.isIngestPaused():
 		return StallIngestPaused, "storing is paused for lack of disk space"
-	case r.table.IsWaitingForSiblings():
-		return StallSiblingsBehind, "it waits for both siblings, which are behind it"
 	case isFetching:
 		return StallFetch, fmt.Sprintf("the fetch from %s has delivered no new block", source)
 	case isSiblingFetching:

@@ -160,13 +160,11 @@ func (t *Table) measureLoad(now time.Time) (wasDue bool) {
 // since it can advertise anything.
 func (t *Table) updateBacklog(now time.Time) {
 	isFarBehind := t.updateLeads(now)
-	t.UpdateFollowers(now)
 	// Suspended subscriptions would put all other creators behind a long chain's packs.
-	isChainInTransfer := t.isChainInTransfer()
-	if !isChainInTransfer {
+	if !t.isChainInTransfer() {
 		t.updateCongestion(now)
 	}
-	isOverloaded := isFarBehind || t.IsCongested(now) || t.followers.isWaiting && !isChainInTransfer
+	isOverloaded := isFarBehind || t.IsCongested(now)
 
 	state := &t.load
 	elapsed := now.Sub(state.switchedAt).Abs()

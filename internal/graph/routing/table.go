@@ -67,7 +67,6 @@ type Table struct {
 	areAllRoutesOutdated bool
 	blockedCreators      []int
 	load                 load
-	followers            followers
 	// RepairCount counts the subscriptions opened because a neighbor was ahead.
 	RepairCount uint64
 	// FailoverCount counts the times that a neighbor's announced frame was overdue.

@@ -12,21 +12,18 @@ const (
 	// SaturatedDelay is the processing delay from which a node has no spare CPU time: a whole tick of the replica.
 	// A small machine has half of it under the full network's load.
 	SaturatedDelay = 20 * time.Millisecond
-	// laggingDelay is the processing delay from which a node is behind its siblings.
-	laggingDelay = 500 * time.Millisecond
 	// maxReportAgeTicks is how long a follower's report is relied on.
 	maxReportAgeTicks = 2
 
 	// A leader is slow if it is saturated and has slowLeaderFactor times the delay of a follower that is not. Among
 	// saturated nodes the delays swing by more than that, and leading would only saturate the next one further.
 	slowLeaderFactor = 2
-	// It yields after slowLeaderTicks, or after laggingLeaderTicks if it lags, since that delays every own block.
-	slowLeaderTicks    = 10
-	laggingLeaderTicks = 3
+	// It yields after slowLeaderTicks.
+	slowLeaderTicks = 10
 	// Each yield doubles the node's wait, up to maxYieldBackoff times, so that leadership does not circle among nodes
-	// that leading makes slow. After yieldMemoryTicks without being slow it forgets one doubling.
-	maxYieldBackoff  = 8
-	yieldMemoryTicks = uint64(10 * time.Minute / TickInterval)
+	// that leading makes slow. After backoffDecayTicks without being slow it forgets one doubling.
+	maxYieldBackoff   = 8
+	backoffDecayTicks = uint64(10 * time.Minute / TickInterval)
 )
 
 // balancer moves leadership away from a slow node: a block is visible only when the slowest node has it. Only timing
@@ -79,41 +76,32 @@ func (c *consensus) listResponsiveFollowers() (followers []*sibling) {
 	return followers
 }
 
-// findFitFollower returns the fastest responsive follower that does not lag, or nil.
-func (c *consensus) findFitFollower() *sibling {
-	for _, peer := range c.listResponsiveFollowers() {
-		if peer.follower.report.ProcessingDelay < laggingDelay {
-			return peer
-		}
+// findFastestFollower returns the first of listResponsiveFollowers, or nil.
+func (c *consensus) findFastestFollower() *sibling {
+	if followers := c.listResponsiveFollowers(); len(followers) > 0 {
+		return followers[0]
 	}
 	return nil
 }
 
 func isSlower(leaderDelay, followerDelay time.Duration) bool {
-	if leaderDelay >= laggingDelay {
-		return true
-	}
 	return followerDelay < SaturatedDelay && leaderDelay >= max(SaturatedDelay, slowLeaderFactor*followerDelay)
 }
 
 func (b *balancer) tick() {
-	if b.Executor.TickCount() >= b.lastSlowTick+yieldMemoryTicks {
+	if b.Executor.TickCount() >= b.lastSlowTick+backoffDecayTicks {
 		b.lastSlowTick = b.Executor.TickCount()
 		b.yieldCount = max(b.yieldCount-1, 0)
 	}
 	ownDelay, _ := b.Application.GetLoad()
-	successor := b.consensus.findFitFollower()
+	successor := b.consensus.findFastestFollower()
 	if successor == nil || !isSlower(ownDelay, successor.follower.report.ProcessingDelay) {
 		b.slowTicks = max(b.slowTicks-1, 0)
 		return
 	}
 	b.slowTicks++
 	b.lastSlowTick = b.Executor.TickCount()
-	waitTicks := slowLeaderTicks
-	if ownDelay >= laggingDelay {
-		waitTicks = laggingLeaderTicks
-	}
-	if b.slowTicks < waitTicks<<b.yieldCount || b.consensus.getTransferee() != nil {
+	if b.slowTicks < slowLeaderTicks<<b.yieldCount || b.consensus.getTransferee() != nil {
 		return
 	}
 	b.slowTicks = 0

@@ -163,7 +163,7 @@ func (e *election) handleLeaderChange(isNewTerm bool) {
 
 // transferLeadership yields to a fit follower, or else to the one with the longest log if it reaches minimumIndex.
 func (e *election) transferLeadership(minimumIndex uint64, reason string) {
-	successor := cmp.Or(e.consensus.findFitFollower(), e.findLongestLog(minimumIndex))
+	successor := cmp.Or(e.consensus.findFastestFollower(), e.findLongestLog(minimumIndex))
 	if successor != nil && e.consensus.getTransferee() == nil {
 		e.startTransfer(successor, reason)
 	}

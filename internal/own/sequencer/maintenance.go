@@ -130,7 +130,7 @@ func (m *maintainer) isScrubUrgent() bool {
 }
 
 func (m *maintainer) isSaturated() bool {
-	return m.Graph.GetProcessingDelay() >= cluster.SaturatedDelay
+	return m.Graph.IsCatchingUp() || m.Graph.GetProcessingDelay() >= cluster.SaturatedDelay
 }
 
 func (m *maintainer) startScrubStep() {
@@ -141,7 +141,7 @@ func (m *maintainer) startScrubStep() {
 		m.passRepairCount = m.counters.Repairs
 	}
 	m.isScrubbing = true
-	m.scrub.IsThrottled = m.Graph.GetProcessingDelay() >= scrubThrottleDelay
+	m.scrub.IsThrottled = m.Graph.IsCatchingUp() || m.Graph.GetProcessingDelay() >= scrubThrottleDelay
 	m.executor.Offload(m.scrub.PrepareStep(), m.endScrubStep)
 }
 
