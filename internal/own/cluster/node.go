@@ -224,8 +224,13 @@ func (n *Node) IsParticipating() bool { return n.consensus.isStarted() && !n.isE
 // IsRecovered reports whether the log holds everything that the node may have acknowledged before its start.
 func (n *Node) IsRecovered() bool { return n.recovery.isComplete }
 
-// IsPaired reports whether the node holds a promise or a voucher.
-func (n *Node) IsPaired() bool { return n.record.Promise != raft.None || n.record.Voucher != raft.None }
+// IsPaired reports whether the node and one sibling can each restart without the third.
+func (n *Node) IsPaired() bool { return n.pairing.isComplete() }
+
+// HasPairingState reports whether the node holds a promise or a voucher.
+func (n *Node) HasPairingState() bool {
+	return n.record.Promise != raft.None || n.record.Voucher != raft.None
+}
 
 // IsCaughtUp reports whether the node has applied an entry of a term while that term was current.
 func (n *Node) IsCaughtUp() bool { return n.consensus.isCaughtUp }

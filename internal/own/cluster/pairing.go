@@ -55,6 +55,13 @@ func (r *record) excludes(peer *sibling) bool {
 // getPartner returns the sibling that has this node's promise, or nil.
 func (p *pairing) getPartner() *sibling { return p.siblings.get(getNodeIndex(p.record.Promise)) }
 
+// isComplete reports that both promises and both vouchers are durable.
+func (p *pairing) isComplete() bool {
+	partner := p.getPartner()
+	return partner != nil && partner.hasVoucher && !p.isReleasing &&
+		p.record.Voucher == partner.getRaftID() && p.record.isDurable()
+}
+
 func (p *pairing) mayPairWith(peer *sibling) bool {
 	return p.recovery.isComplete && p.record.Promise == raft.None && p.siblings.getOther(peer).absentTicks >= pairingTicks
 }
@@ -75,7 +82,7 @@ func (p *pairing) tick() {
 		case p.isReleasing:
 			peer.send(&clusterwire.ReleaseQuery{Serial: p.releaseSerial})
 		case p.recovery.isComplete && p.record.isDurable():
-			peer.send(&clusterwire.Promise{Position: p.getPosition()})
+			peer.send(&clusterwire.Promise{Position: p.getPosition(), HasVoucher: p.record.Voucher == peer.getRaftID()})
 		}
 	}
 }
@@ -99,6 +106,7 @@ func (p *pairing) handleOffer(peer *sibling) {
 
 func (p *pairing) handlePromise(peer *sibling, promise *clusterwire.Promise) {
 	p.handleOffer(peer)
+	peer.hasVoucher = promise.HasVoucher
 	// Under load, a later position might never be reached.
 	if peer.pendingPromise == nil && p.record.Voucher != peer.getRaftID() {
 		peer.pendingPromise = promise
@@ -108,6 +116,7 @@ func (p *pairing) handlePromise(peer *sibling, promise *clusterwire.Promise) {
 func (p *pairing) handleReleaseQuery(peer *sibling, query *clusterwire.ReleaseQuery) {
 	peer.pendingPromise = nil
 	peer.pendingRelease = query
+	peer.hasVoucher = false
 	if p.record.Voucher == peer.getRaftID() {
 		p.record.Voucher = raft.None
 	}
@@ -132,6 +141,7 @@ func (p *pairing) requestRelease() {
 }
 
 func (p *pairing) dropPromise() {
+	p.getPartner().hasVoucher = false
 	excluded := p.siblings.getOther(p.getPartner())
 	p.record.Promise = raft.None
 	p.isReleasing = false

@@ -98,7 +98,10 @@ func (m *Hello) code(c *binenc.Codec) {
 
 func (*PairingOffer) code(*binenc.Codec) {}
 
-func (m *Promise) code(c *binenc.Codec) { codeCounters(c, &m.Position.Term, &m.Position.Index) }
+func (m *Promise) code(c *binenc.Codec) {
+	codeCounters(c, &m.Position.Term, &m.Position.Index)
+	c.CodeBool(&m.HasVoucher)
+}
 
 func (m *ReleaseQuery) code(c *binenc.Codec) { c.CodeInteger(&m.Serial) }
 

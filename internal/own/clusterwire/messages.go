@@ -74,7 +74,11 @@ func (i Incarnation) IsBefore(other Incarnation) bool {
 type PairingOffer struct{}
 
 // Promise reports that the sender works only with the receiver, and has acknowledged nothing beyond Position.
-type Promise struct{ Position raftlog.Position }
+type Promise struct {
+	Position raftlog.Position
+	// HasVoucher reports that the sender's voucher for the receiver is durable.
+	HasVoucher bool
+}
 
 // ReleaseQuery asks the receiver to drop its voucher for the sender.
 type ReleaseQuery struct{ Serial uint64 }

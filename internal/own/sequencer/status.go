@@ -30,6 +30,7 @@ func (s *Sequencer) updateStatus() {
 		LeaderIndex:        s.node.LeaderIndex(),
 		Term:               s.node.Term(),
 		IsPaired:           s.node.IsPaired(),
+		HasPairingState:    s.node.HasPairingState(),
 		Head:               chain.Head(),
 		SigningKey:         key.Key,
 		SigningKeySequence: key.FirstSequence,

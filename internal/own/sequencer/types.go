@@ -118,7 +118,8 @@ type Status struct {
 	LeaderIndex int
 	Term        uint64
 	// IsPaired reports that the node and one sibling work only with each other, because the third is absent.
-	IsPaired bool
+	// Either can then restart. HasPairingState also holds while a pairing begins or ends.
+	IsPaired, HasPairingState bool
 	// Head is the last own block that this node has applied.
 	Head block.ID
 	// PublishedSequence is the last own block in this node's block store.

@@ -58,7 +58,7 @@ func (f *FormerMachine) Status() sequencer.Status { return f.process.core.Sequen
 
 // isStaleDisk reports whether the machine counts as the organization's one bad disk.
 // A sibling that is rolled back could recover from its voucher alone.
-func (f *FormerMachine) isStaleDisk() bool { return f.Status().IsPaired }
+func (f *FormerMachine) isStaleDisk() bool { return f.Status().HasPairingState }
 
 // Append makes one attempt at the former machine.
 func (f *FormerMachine) Append(record *Record) {
@@ -94,7 +94,7 @@ func (n *Node) listSiblings() []*Node {
 // maySkipSibling reports whether the documentation allows `lace override siblings` whatever
 // happens next. A sibling that misses the override can keep a voucher that is no longer true.
 func (n *Node) maySkipSibling() bool {
-	return n.organization.formerMachine == nil && !n.Core().Sequencer.Status().IsPaired
+	return n.organization.formerMachine == nil && !n.Core().Sequencer.Status().HasPairingState
 }
 
 // replaceMachine lets the siblings reach the former machine and its successor in changing combinations.
