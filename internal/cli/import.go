@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -24,6 +25,8 @@ type importOptions struct {
 	path, name, receiptsPath string
 }
 
+func (o importOptions) getName() string { return cmp.Or(o.name, filepath.Base(o.path)) }
+
 func newImportCommand(env *environment) *cobra.Command {
 	var options importOptions
 	command := &cobra.Command{
@@ -34,7 +37,9 @@ kind, effective_at, terms, payload, references and idempotency_key, of which pay
 is required. Binary content goes in terms_base64 and payload_base64.
 
 A file is checked completely before the first append. A record without idempotency_key is
-identified by --name and its position, so running an import again duplicates nothing.`,
+identified by --name and its position, so running an import again duplicates nothing.
+Without --name, only the unchanged file at the same path resumes an import, and another
+file with its base name is refused.`,
 		Args: cobra.ExactArgs(1),
 		RunE: env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) error {
 			options.path = arguments[0]
@@ -42,7 +47,7 @@ identified by --name and its position, so running an import again duplicates not
 			if summary == nil {
 				return err
 			}
-			return errors.Join(err, env.printImportSummary(options.path, summary))
+			return errors.Join(err, env.printImportSummary(options, summary))
 		}),
 	}
 	command.Flags().StringVar(
@@ -71,7 +76,8 @@ func (e *environment) importFile(
 	}
 	defer input.Close()
 	size := int64(-1)
-	if info, err := os.Stat(options.path); err == nil && options.path != "-" && info.Mode().IsRegular() {
+	info, err := os.Stat(options.path)
+	if err == nil && options.path != "-" && info.Mode().IsRegular() {
 		size = info.Size()
 	}
 	// Receipts may also go to a pipe or a device.
@@ -80,6 +86,7 @@ func (e *environment) importFile(
 			return nil, err
 		}
 	}
+	settings := importer.Options{Name: options.getName()}
 	if options.name == "" {
 		if size < 0 {
 			return nil, withHint(
@@ -87,16 +94,15 @@ func (e *environment) importFile(
 				"pass --name",
 			)
 		}
-		options.name = filepath.Base(options.path)
+		settings.Origin = importOrigin{e, options.path, info}
 	}
 	if file, isFile := input.(io.ReaderAt); isFile && size >= 0 {
 		bar := e.newProgressBar("checking", size, progressbar.OptionShowBytes(true))
-		failures, err := importer.Check(ctx, io.TeeReader(io.NewSectionReader(file, 0, size), bar), options.name)
+		failures, err := importer.Check(ctx, io.TeeReader(io.NewSectionReader(file, 0, size), bar), settings.Name)
 		if err != nil || len(failures) > 0 {
 			return &importer.Summary{Failures: failures}, err
 		}
 	}
-	var onReceipt func(importer.Receipt) error
 	if options.receiptsPath != "" {
 		file, createError := os.Create(options.receiptsPath)
 		if createError != nil {
@@ -105,11 +111,11 @@ func (e *environment) importFile(
 		receipts := bufio.NewWriter(file)
 		defer func() { err = errors.Join(err, receipts.Flush(), file.Close()) }()
 		encoder := json.NewEncoder(receipts)
-		onReceipt = func(receipt importer.Receipt) error { return encoder.Encode(receipt) }
+		settings.OnReceipt = func(receipt importer.Receipt) error { return encoder.Encode(receipt) }
 	}
 	bar := e.newProgressBar("importing", size, progressbar.OptionShowBytes(true))
 	defer bar.Finish() //nolint:errcheck // The bar is only a diagnostic.
-	if summary, err = importer.Import(ctx, api, io.TeeReader(input, bar), options.name, onReceipt); err != nil {
+	if summary, err = importer.Import(ctx, api, io.TeeReader(input, bar), settings); err != nil {
 		err = withHint(err, "run the same command again to resume")
 	}
 	return summary, err
@@ -131,7 +137,8 @@ func readFirstReceipt(path string) (receipt importer.Receipt, err error) {
 }
 
 // printImportSummary returns an error if a line failed.
-func (e *environment) printImportSummary(path string, summary *importer.Summary) error {
+func (e *environment) printImportSummary(options importOptions, summary *importer.Summary) error {
+	path := options.path
 	err := e.printResult(summary, func(w io.Writer) {
 		for _, failure := range summary.Failures {
 			e.printNote("%s:%d: %s", path, failure.Line, failure.Message)
@@ -149,10 +156,14 @@ func (e *environment) printImportSummary(path string, summary *importer.Summary)
 	if err != nil || len(summary.Failures) == 0 {
 		return err
 	}
-	hint := "correct the lines and run the same command again"
+	hint := fmt.Sprintf("correct the lines, and resume with --name %q", options.getName())
+	if summary.FirstID == "" {
+		hint = "correct the lines and run the same command again"
+	}
 	isConflict := func(f importer.LineError) bool { return f.Code == connect.CodeAlreadyExists.String() }
 	if slices.ContainsFunc(summary.Failures, isConflict) {
-		hint = "an earlier import of this name had other content; if this is a new file, pass a new --name"
+		hint = fmt.Sprintf(
+			"if this is a new file, pass a new --name; if it continues the earlier import, pass --name %q", options.getName())
 	}
 	return withHint(
 		fmt.Errorf("import stopped: %s:%d: %s", path, summary.Failures[0].Line, summary.Failures[0].Message),

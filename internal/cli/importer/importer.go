@@ -75,19 +75,20 @@ func Check(ctx context.Context, input io.Reader, name string) ([]LineError, erro
 	return failures[:min(len(failures), maxFailures)], nil
 }
 
+// Options describes one import.
+type Options struct {
+	// Name and its position among the records give a record without an idempotency key its default key. That key
+	// does not depend on content, because a key's digest outlives erasure.
+	Name string
+	// Origin is nil if the user has chosen Name. Otherwise only the file that began an import can resume it.
+	Origin Origin
+	// OnReceipt may be nil.
+	OnReceipt func(Receipt) error
+}
+
 // Import appends the records of input. It sends no further batch once it learns that a line failed.
-//
-// A record without an idempotency key gets one from name and its position among the records. The
-// key does not depend on content, because a key's digest outlives erasure. onReceipt may be nil.
-func Import(
-	ctx context.Context,
-	api Appender,
-	input io.Reader,
-	name string,
-	onReceipt func(Receipt) error,
-) (*Summary, error) {
-	p := &pipeline{onReceipt: onReceipt}
-	recordCount := 0
+func Import(ctx context.Context, api Appender, input io.Reader, options Options) (*Summary, error) {
+	p := &pipeline{api: api, originGuard: originGuard{Options: options}}
 	var malformed []LineError
 	var readError error
 	for next, err := range readBatches(ctx, input) {
@@ -99,25 +100,7 @@ func Import(
 		if len(malformed) > 0 {
 			break
 		}
-		// The first response moves the client to the leader, and references are confirmed before
-		// they are ordered. In both cases a later batch could overtake this one.
-		mayBeOvertaken := recordCount == 0
-		for _, record := range next.records {
-			recordCount++
-			if record.GetIdempotencyKey() == "" {
-				record.IdempotencyKey = formatDefaultKey(name, recordCount)
-			}
-			mayBeOvertaken = mayBeOvertaken || len(record.GetReferences()) > 0
-		}
-		p.inProgress = append(
-			p.inProgress,
-			sentBatch{next.lineNumbers, api.StartBatchAppend(&lacev1.BatchAppendRequest{Records: next.records})},
-		)
-		remainingCount := maxBatchesInProgress - 1
-		if mayBeOvertaken {
-			remainingCount = 0
-		}
-		if err := p.completeBatches(ctx, remainingCount); err != nil {
+		if err := p.sendBatch(ctx, next.lineNumbers, next.records); err != nil {
 			return &p.summary, err
 		}
 		if len(p.summary.Failures) > 0 {
@@ -130,16 +113,54 @@ func Import(
 	return &p.summary, cmp.Or(err, readError)
 }
 
-// pipeline collects the results of batches in the order in which they were sent.
+// pipeline sends batches, and collects their results in the same order.
 type pipeline struct {
-	onReceipt  func(Receipt) error
-	inProgress []sentBatch
-	summary    Summary
+	originGuard
+	api         Appender
+	recordCount int
+	inProgress  []sentBatch
+	summary     Summary
 }
 
 type sentBatch struct {
-	lineNumbers []int
-	wait        func(context.Context) (*lacev1.BatchAppendResponse, error)
+	lineNumbers   []int
+	hasDefaultKey []bool
+	wait          func(context.Context) (*lacev1.BatchAppendResponse, error)
+}
+
+func lacksKey(record *lacev1.AppendRequest) bool { return record.GetIdempotencyKey() == "" }
+
+// sendBatch sends nothing after the first record with a default key until the guard has accepted that record.
+func (p *pipeline) sendBatch(ctx context.Context, lineNumbers []int, records []*lacev1.AppendRequest) error {
+	if p.Origin != nil && p.firstID.Sequence == 0 && slices.ContainsFunc(records, lacksKey) {
+		count := slices.IndexFunc(records, lacksKey) + 1
+		p.startAppend(lineNumbers[:count], records[:count])
+		lineNumbers, records = lineNumbers[count:], records[count:]
+		if err := p.completeBatches(ctx, 0); err != nil || len(p.summary.Failures) > 0 || len(records) == 0 {
+			return err
+		}
+	}
+	// The first response moves the client to the leader, and references are confirmed before
+	// they are ordered. In both cases a later batch could overtake this one.
+	remainingCount := maxBatchesInProgress - 1
+	hasReferences := func(record *lacev1.AppendRequest) bool { return len(record.GetReferences()) > 0 }
+	if p.recordCount == 0 || slices.ContainsFunc(records, hasReferences) {
+		remainingCount = 0
+	}
+	p.startAppend(lineNumbers, records)
+	return p.completeBatches(ctx, remainingCount)
+}
+
+func (p *pipeline) startAppend(lineNumbers []int, records []*lacev1.AppendRequest) {
+	hasDefaultKey := make([]bool, len(records))
+	for i, record := range records {
+		p.recordCount++
+		if hasDefaultKey[i] = lacksKey(record); hasDefaultKey[i] {
+			record.IdempotencyKey = formatDefaultKey(p.Name, p.recordCount)
+		}
+	}
+	wait := p.api.StartBatchAppend(&lacev1.BatchAppendRequest{Records: records})
+	p.inProgress = append(p.inProgress, sentBatch{lineNumbers, hasDefaultKey, wait})
 }
 
 // completeBatches waits for the oldest batches until remainingCount are in progress.
@@ -151,8 +172,11 @@ func (p *pipeline) completeBatches(ctx context.Context, remainingCount int) erro
 			return fmt.Errorf("append from line %d: %w", oldest.lineNumbers[0], err)
 		}
 		for i, result := range response.GetResults() {
-			if receipt, hasBlock := p.summary.addResult(oldest.lineNumbers[i], result); hasBlock && p.onReceipt != nil {
-				if err := p.onReceipt(receipt); err != nil {
+			if oldest.hasDefaultKey[i] {
+				result = p.checkResult(result)
+			}
+			if receipt, hasBlock := p.summary.addResult(oldest.lineNumbers[i], result); hasBlock && p.OnReceipt != nil {
+				if err := p.OnReceipt(receipt); err != nil {
 					return err
 				}
 			}

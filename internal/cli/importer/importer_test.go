@@ -56,10 +56,10 @@ func TestInterruptedImportResumesInOrder(t *testing.T) {
 		fmt.Fprintf(&file, "{\"payload\":%d}\n", i)
 	}
 	chain := &fakeChain{failingCall: 2}
-	if _, err := Import(t.Context(), chain, strings.NewReader(file.String()), "name", nil); err == nil {
+	if _, err := Import(t.Context(), chain, strings.NewReader(file.String()), Options{Name: "name"}); err == nil {
 		t.Fatal("the first import did not fail")
 	}
-	summary, err := Import(t.Context(), chain, strings.NewReader(file.String()), "name", nil)
+	summary, err := Import(t.Context(), chain, strings.NewReader(file.String()), Options{Name: "name"})
 	if err != nil || summary.DuplicateCount != (maxBatchesInProgress+1)*batchLines ||
 		summary.AppendedCount != batchLines+7 ||
 		len(chain.records) != recordCount {
@@ -70,7 +70,7 @@ func TestInterruptedImportResumesInOrder(t *testing.T) {
 			t.Fatalf("record %d has payload %q", i, record.GetPayload())
 		}
 	}
-	summary, err = Import(t.Context(), chain, strings.NewReader("\n{\"payload\":\"other\"}"), "name", nil)
+	summary, err = Import(t.Context(), chain, strings.NewReader("\n{\"payload\":\"other\"}"), Options{Name: "name"})
 	if err != nil || len(summary.Failures) != 1 || summary.Failures[0].Line != 2 {
 		t.Errorf("Import of other content = %+v, %v, expected a failure of line 2", summary, err)
 	}
@@ -103,7 +103,7 @@ func TestSavedFormsGiveTheSameRecords(t *testing.T) {
 		"offset":           strings.Replace(clean, "T00:00:00Z", " 01:00:00+0100", 1),
 	} {
 		chain := &fakeChain{}
-		summary, err := Import(t.Context(), chain, strings.NewReader(text), "name", nil)
+		summary, err := Import(t.Context(), chain, strings.NewReader(text), Options{Name: "name"})
 		if err != nil ||
 			!proto.Equal(&lacev1.BatchAppendRequest{Records: chain.records}, &lacev1.BatchAppendRequest{Records: expected}) {
 			t.Errorf("%s: records = %v with %+v, %v", name, chain.records, summary, err)
