@@ -16,4 +16,10 @@ count over standby links, hence the third rule, which still failed 1 of 20 runs 
 cause: a surviving node's loop had deadlocked while it closed a polled link, and its neighbors kept its last routes. That deadlock is
 fixed, but the limit remains: a neighbor that hangs with open links, or lies, keeps a stopped member reachable.
 
-The result affects only status and the console, never routing.
+## Ending the count
+
+That rule informed only status. The count went on, and moved 20 to 330 subscriptions per node and second on 495 VMs. Now a node
+withdraws a route for 3 s if it grows by 150 ms while its creator is quiet, and status only asks whether any neighbor offers one.
+With one of 12 simulated organizations cut off, the subscriptions and route messages from 8 to 16 s after the cut fell from 4,247
+to 0. A feasibility condition, as in Babel, was rejected on paper: it needs new sequence numbers, which an idle member does not
+issue. The price is that an idle member can show as down for about 3 s when its only route becomes much longer.
