@@ -2,22 +2,33 @@ package replica
 
 import (
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/catchup"
 	"github.com/salvora/blocklace/internal/graph/causal"
+	"github.com/salvora/blocklace/internal/graph/membership"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/roster"
 )
 
-// fetchHost is the replica as a catchup.Host.
-type fetchHost Replica
+// packReceiver implements catchup.Host.
+type packReceiver struct {
+	ingester  *ingester
+	registry  *membership.Registry
+	gate      *causal.Gate
+	forks     *forkDetector
+	barred    *barredMembers
+	server    *catchup.Server
+	isStopped func() bool
+	onCommit  func()
+}
 
-func (h *fetchHost) Roster() *roster.Roster       { return h.registry.State().Roster }
-func (h *fetchHost) ListBarred() []block.MemberID { return h.barred.members }
-func (h *fetchHost) BarredDigest() block.Hash     { return h.barred.digest }
+func (h *packReceiver) Roster() *roster.Roster       { return h.registry.State().Roster }
+func (h *packReceiver) ListBarred() []block.MemberID { return h.barred.members }
+func (h *packReceiver) BarredDigest() block.Hash     { return h.barred.digest }
 
-func (h *fetchHost) RecordPack(ranges []*block.HashedRange) { h.ingester.countPack(ranges) }
+func (h *packReceiver) RecordPack(ranges []*block.HashedRange) { h.ingester.countPack(ranges) }
 
 // DetectForks tries one range per creator, since each attempt verifies signatures.
-func (h *fetchHost) DetectForks(ranges []*block.HashedRange) {
+func (h *packReceiver) DetectForks(ranges []*block.HashedRange) {
 	isTried := map[block.MemberID]bool{}
 	for _, signed := range ranges {
 		if isTried[signed.Creator] || h.registry.HasProof(signed.Creator) {
@@ -30,22 +41,21 @@ func (h *fetchHost) DetectForks(ranges []*block.HashedRange) {
 	}
 }
 
-func (h *fetchHost) CommitPack(source network.Peer, group []*block.HashedRange, relayable []byte) error {
-	if h.hasFailed {
+func (h *packReceiver) CommitPack(source network.Peer, group []*block.HashedRange, relayable []byte) error {
+	if h.isStopped() {
 		return ErrStopped
 	}
 	// A server job may reach the group as soon as it is appended. A failed append
 	// stops the replica, so no other group takes the position.
 	beforeAppend := func() {
 		if relayable != nil {
-			h.server.RetainPack(h.options.Store.GetNextGroupPosition(), len(group), relayable)
+			h.server.RetainPack(h.ingester.store.GetNextGroupPosition(), len(group), relayable)
 		}
 	}
 	if err := h.ingester.commitPack(source, group, beforeAppend); err != nil {
 		return err
 	}
-	h.syncer.start()
-	h.trigger.Fire()
+	h.onCommit()
 	return nil
 }
 

@@ -50,8 +50,8 @@ func (s *linkSet) partition() (siblings, peers []*connection) {
 	return siblings, peers
 }
 
-// isNeighborAway reports whether a link has closed recently and not reopened. Its neighbor will fetch what it misses.
-func (s *linkSet) isNeighborAway(now time.Time) bool {
+// hasRecentlyClosedLink reports whether a link has closed and not reopened. Its neighbor will fetch what it misses.
+func (s *linkSet) hasRecentlyClosedLink(now time.Time) bool {
 	// A longer absence may be for good, and its backlog soon exceeds the page cache.
 	const maxAbsence = 10 * time.Minute
 	for _, closedAt := range s.closedAt {

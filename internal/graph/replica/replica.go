@@ -148,8 +148,16 @@ func (r *Replica) createComponents() {
 		onAppend: r.handleAppend, onFailure: r.fail, stagedTails: map[int]uint64{}, hasExpired: map[int]bool{},
 	}
 	r.server = catchup.NewServer(loop, r.view, settings, r.options.PackJobLimit, logger)
+	packs := &packReceiver{
+		ingester: r.ingester, registry: r.registry, gate: r.gate, forks: r.forks, barred: &r.barred, server: r.server,
+		isStopped: r.isStopped,
+		onCommit: func() {
+			r.syncer.start()
+			r.trigger.Fire()
+		},
+	}
 	r.fetcher = catchup.NewFetcher(catchup.FetcherOptions{
-		Loop: loop, Store: store, Verifier: r.options.Verifier, Host: (*fetchHost)(r), Table: r.table,
+		Loop: loop, Store: store, Verifier: r.options.Verifier, Host: packs, Table: r.table,
 		Quotas: r.quotas, Self: self, JobLimit: r.options.PackJobLimit, Logger: logger,
 	})
 	r.holders = &holderQueries{loop: loop, durable: store.Durable(), links: r.links, open: map[uint64]*holderQuery{}}

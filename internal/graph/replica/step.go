@@ -99,7 +99,7 @@ func (r *Replica) runHeartbeat() {
 	r.forks.convictStoredForks()
 	r.restorer.restoreDamage()
 	r.restorer.scrub()
-	if r.links.isNeighborAway(r.options.Loop.Now()) {
+	if r.links.hasRecentlyClosedLink(r.options.Loop.Now()) {
 		r.options.Store.KeepCached()
 	}
 	r.trigger.Fire()

@@ -11,8 +11,8 @@ const (
 	// maxScaledLiveGap is about what the pending set holds.
 	maxScaledLiveGap = 8 * MaxLiveGap
 	loadInterval     = time.Second
-	// unreadMemory is how long a node counts as behind its own receive queues.
-	unreadMemory = 200 * time.Millisecond
+	// unreadRetention is how long a node counts as behind its own receive queues.
+	unreadRetention = 200 * time.Millisecond
 	// A slow node adds extensionPerDelay times its own delay to its neighbors' deadlines.
 	extensionPerDelay    = 4
 	maxDeadlineExtension = 2 * time.Second
@@ -21,9 +21,9 @@ const (
 	maxDelayPenalty = 60
 	// laggingPenalty, in milliseconds, exceeds any detour, so a lagging node relays only what has no other path.
 	laggingPenalty = 200
-	// electionDelay lets the siblings hear of a node's higher penalty, and the node of theirs, before it gives up an
+	// entryHandoverDelay lets the siblings hear of a node's higher penalty, and the node of theirs, before it gives up an
 	// entry. Load rises at all three at once, and each would otherwise leave the entry to another.
-	electionDelay = 300 * time.Millisecond
+	entryHandoverDelay = 300 * time.Millisecond
 	// replayPeriod is how long new subscriptions get to deliver what followed the last pack.
 	replayPeriod = 400 * time.Millisecond
 	// Subscriptions have fallen behind once a gap is suspensionDelay old and the lead is half of that in traffic.
@@ -46,7 +46,7 @@ type load struct {
 	// ownDelay is the delay that this node adds beyond an unloaded one, in milliseconds.
 	ownDelay  int
 	isLagging bool
-	// electionPenalty follows getPenalty, but rises only electionDelay after it did at penaltyRoseAt.
+	// electionPenalty follows getPenalty, but rises only entryHandoverDelay after it did at penaltyRoseAt.
 	electionPenalty int
 	penaltyRoseAt   time.Time
 	// hasBacklog means that a sibling, or most peers, are ahead by over the live gap.
@@ -77,7 +77,7 @@ func (t *Table) HasBacklog() bool { return t.load.hasBacklog }
 
 // IsBehind reports that a sibling, or most peers, have advertised a block that is not committed.
 func (t *Table) IsBehind() bool {
-	return t.isTrusted(func(neighbor *Neighbor) bool { return neighbor.Lead() > 0 })
+	return t.isTrueOfSiblingOrMostPeers(func(neighbor *Neighbor) bool { return neighbor.Lead() > 0 })
 }
 
 // IsLiveSuspended reports that the node takes packs only.
@@ -115,7 +115,7 @@ func (t *Table) updateElectionPenalty(now time.Time) {
 	if penalty > state.electionPenalty && state.penaltyRoseAt.IsZero() {
 		state.penaltyRoseAt = now
 	}
-	if penalty <= state.electionPenalty || now.Sub(state.penaltyRoseAt).Abs() >= electionDelay {
+	if penalty <= state.electionPenalty || now.Sub(state.penaltyRoseAt).Abs() >= entryHandoverDelay {
 		t.areAllRoutesOutdated = t.areAllRoutesOutdated || penalty != state.electionPenalty
 		state.electionPenalty, state.penaltyRoseAt = penalty, time.Time{}
 	}
@@ -187,11 +187,11 @@ func (t *Table) updateLeads(now time.Time) (isFarBehind bool) {
 			neighbor.updateLead()
 		}
 	}
-	state.hasBacklog = t.isTrusted(func(neighbor *Neighbor) bool { return neighbor.totalLead > gap })
+	state.hasBacklog = t.isTrueOfSiblingOrMostPeers(func(neighbor *Neighbor) bool { return neighbor.totalLead > gap })
 	if state.isLiveSuspended {
 		gap /= 2
 	}
-	return t.isTrusted(func(neighbor *Neighbor) bool {
+	return t.isTrueOfSiblingOrMostPeers(func(neighbor *Neighbor) bool {
 		// No single creator suspends the subscriptions of the others.
 		isOverdue := neighbor.broadLead > overdueGap && now.Sub(neighbor.overdueAt) < RepairDelay
 		return neighbor.liveLead > gap || isOverdue
@@ -235,8 +235,8 @@ func (t *Table) resumeSubscriptions(now time.Time) {
 	}
 }
 
-// isTrusted reports whether condition holds for a sibling or for most peers.
-func (t *Table) isTrusted(condition func(*Neighbor) bool) bool {
+// isTrueOfSiblingOrMostPeers reports whether condition holds for a sibling or for most peers.
+func (t *Table) isTrueOfSiblingOrMostPeers(condition func(*Neighbor) bool) bool {
 	peerBalance := 0
 	for _, neighbor := range t.neighbors {
 		switch isTrue := condition(neighbor); {
@@ -261,7 +261,7 @@ func (t *Table) getDeadlineExtension(now time.Time) time.Duration {
 	if t.load.isLiveSuspended {
 		return 0
 	}
-	if now.Sub(t.load.unreadAt).Abs() < unreadMemory || t.isQueueForming(now) {
+	if now.Sub(t.load.unreadAt).Abs() < unreadRetention || t.isQueueForming(now) {
 		return maxDeadlineExtension
 	}
 	return min(time.Duration(extensionPerDelay*t.load.ownDelay)*time.Millisecond, maxDeadlineExtension)

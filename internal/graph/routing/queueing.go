@@ -9,16 +9,16 @@ import (
 const (
 	// The base transit time is the lowest of one to two basePeriods, so it follows clock drift and route changes.
 	basePeriod = 10 * time.Second
-	// queueMemory is how long a sample holds. A congested link delivers few.
-	queueMemory = 2 * time.Second
+	// queueSampleLifetime is how long a sample holds. A congested link delivers few.
+	queueSampleLifetime = 2 * time.Second
 	// MaxQueueDelay exceeds the wait for a busy node's next tick, and a detour in the network.
 	MaxQueueDelay = 200 * time.Millisecond
 	// formingQueueDelay is below RepairDelay, so that a growing queue is noticed before repairs add to it.
 	formingQueueDelay = 80 * time.Millisecond
 	// congestionPeriod tells a standing queue from the one that a pause leaves, which the next read drains.
 	congestionPeriod = 300 * time.Millisecond
-	// congestionMemory is how long the queues must stay short before the node tries its subscriptions again.
-	congestionMemory = 3 * time.Second
+	// congestionRetention is how long the queues must stay short before the node tries its subscriptions again.
+	congestionRetention = 3 * time.Second
 )
 
 // linkQueue measures how long a neighbor's messages wait until this node handles them: at the sender, in the network
@@ -70,7 +70,8 @@ func (q *linkQueue) handleClock(clock *wire.Clock, now time.Time) {
 
 // isDelayed reports that the samples have exceeded MaxQueueDelay for at least period.
 func (q *linkQueue) isDelayed(period time.Duration, now time.Time) bool {
-	return !q.delayedAt.IsZero() && q.sampledAt.Sub(q.delayedAt) >= period && now.Sub(q.sampledAt).Abs() < queueMemory
+	return !q.delayedAt.IsZero() && q.sampledAt.Sub(q.delayedAt) >= period &&
+		now.Sub(q.sampledAt).Abs() < queueSampleLifetime
 }
 
 // GetBulkDelay returns how long the neighbor's last pack took to arrive, beyond the link's base transit time.
@@ -87,13 +88,13 @@ func (t *Table) isSaturated() bool { return t.load.ownDelay > 0 }
 
 // IsDelayedSibling returns the wire.Clock.IsDelayed that is due to the neighbor.
 func (n *Neighbor) IsDelayedSibling(now time.Time) bool {
-	hasSlowPacks := n.table.IsCongested(now) && now.Sub(n.queue.slowPackAt).Abs() < queueMemory
+	hasSlowPacks := n.table.IsCongested(now) && now.Sub(n.queue.slowPackAt).Abs() < queueSampleLifetime
 	return n.isSibling && !n.table.isSaturated() && (hasSlowPacks || n.queue.isDelayed(congestionPeriod/2, now))
 }
 
 // IsCongested reports that the node's links have recently been unable to carry its subscriptions.
 func (t *Table) IsCongested(now time.Time) bool {
-	return now.Sub(t.load.congestedAt).Abs() < congestionMemory
+	return now.Sub(t.load.congestedAt).Abs() < congestionRetention
 }
 
 // updateCongestion looks for standing queues at this node. One such link says that its other end is slow, and peers
@@ -103,10 +104,10 @@ func (t *Table) updateCongestion(now time.Time) {
 		return
 	}
 	hasQueue, recentCount := false, 0
-	wasRecent := func(neighbor *Neighbor) bool { return now.Sub(neighbor.queue.standingAt).Abs() < queueMemory }
+	wasRecent := func(neighbor *Neighbor) bool { return now.Sub(neighbor.queue.standingAt).Abs() < queueSampleLifetime }
 	for _, neighbor := range t.neighbors {
 		queue := &neighbor.queue
-		isReported := neighbor.isSibling && queue.isReportedDelayed && now.Sub(queue.sampledAt).Abs() < queueMemory
+		isReported := neighbor.isSibling && queue.isReportedDelayed && now.Sub(queue.sampledAt).Abs() < queueSampleLifetime
 		if isReported || queue.isDelayed(congestionPeriod, now) {
 			hasQueue, queue.standingAt = true, now
 		}
@@ -121,7 +122,7 @@ func (t *Table) updateCongestion(now time.Time) {
 			t.load.congestedAt = now
 		}
 	}
-	if hasQueue && recentCount >= 2 && t.isTrusted(wasRecent) {
+	if hasQueue && recentCount >= 2 && t.isTrueOfSiblingOrMostPeers(wasRecent) {
 		t.load.congestedAt = now
 	}
 }
@@ -129,7 +130,7 @@ func (t *Table) updateCongestion(now time.Time) {
 // isQueueForming reports the first delayed messages on the links of a sibling and another neighbor, or of most peers.
 func (t *Table) isQueueForming(now time.Time) bool {
 	isDelayed := func(neighbor *Neighbor) bool {
-		return neighbor.queue.delay > formingQueueDelay && now.Sub(neighbor.queue.sampledAt).Abs() < queueMemory
+		return neighbor.queue.delay > formingQueueDelay && now.Sub(neighbor.queue.sampledAt).Abs() < queueSampleLifetime
 	}
 	delayedCount := 0
 	for _, neighbor := range t.neighbors {
@@ -137,5 +138,5 @@ func (t *Table) isQueueForming(now time.Time) bool {
 			delayedCount++
 		}
 	}
-	return !t.isSaturated() && delayedCount >= 2 && t.isTrusted(isDelayed)
+	return !t.isSaturated() && delayedCount >= 2 && t.isTrueOfSiblingOrMostPeers(isDelayed)
 }

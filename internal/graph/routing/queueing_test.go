@@ -61,7 +61,7 @@ func TestLongerRouteStopsCountingAsAQueue(t *testing.T) {
 	f.addPeer("a", 30)
 	f.addPeer("b", 30)
 	f.runWithDelay(time.Second, 0)
-	f.runWithDelay(2*basePeriod+queueMemory+congestionMemory, time.Second, "a", "b")
+	f.runWithDelay(2*basePeriod+queueSampleLifetime+congestionRetention, time.Second, "a", "b")
 	if f.IsLiveSuspended() {
 		t.Error("a constant delay keeps subscriptions suspended")
 	}

@@ -243,7 +243,7 @@ func TestSaturatedNodeLeavesTheEntryToASibling(t *testing.T) {
 	}{{19, "peer"}, {20, "sibling"}, {11, "sibling"}, {9, "peer"}} {
 		f.SetOwnDelay(time.Duration(step.delayMs)*time.Millisecond, false)
 		f.SelectParents(f.now)
-		f.advance(electionDelay)
+		f.advance(entryHandoverDelay)
 		f.SelectParents(f.now)
 		f.expectSubscriptions(step.expected)
 	}
@@ -317,4 +317,18 @@ func TestRaisedLimitRepairsTheGapToASibling(t *testing.T) {
 	if !sibling.IsStalled(f.now) {
 		t.Error("IsStalled is false for a sibling that stays ahead within the limit, expected true")
 	}
+}
+
+func TestSilentParentIsRepairedAtTheFirstCheck(t *testing.T) {
+	f := newFixture(t)
+	f.addPeer("parent", 0)
+	f.addPeer("witness", 60)
+	f.advance(10 * time.Millisecond)
+	f.deliver("parent", 10)
+	f.advance(interruptionPeriod - gapCheckInterval)
+	f.advertise("witness", 20)
+	f.advance(gapCheckInterval - 10*time.Millisecond)
+	f.expectSubscriptions("parent")
+	f.advance(10 * time.Millisecond)
+	f.expectSubscriptions("parent", "witness")
 }

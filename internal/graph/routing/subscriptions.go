@@ -21,11 +21,11 @@ var (
 	routeBackoff  = backoff{2 * time.Second, 64 * time.Second}
 )
 
-// failureMemory is how long a route must go without a failure for its count to restart.
-const failureMemory = 3 * time.Minute
+// failureRetention is how long a route must go without a failure for its count to restart.
+const failureRetention = 3 * time.Minute
 
 func (r *route) recordFailure(now time.Time) {
-	if time.Duration(now.UnixNano()-r.failedAt) > failureMemory {
+	if time.Duration(now.UnixNano()-r.failedAt) > failureRetention {
 		r.failureCount = 0
 	}
 	r.failureCount, r.failedAt = min(r.failureCount+1, 16), now.UnixNano()

@@ -35,3 +35,32 @@ func TestRoutesToAnUnreachableMemberSettle(t *testing.T) {
 	stopLoad()
 	s.CheckFinalState()
 }
+
+func TestHealedSplitCostsBusyNodesBoundedWork(t *testing.T) {
+	t.Parallel()
+	const organizationCount = 10
+	s := startScenario(t, Config{OrganizationCount: organizationCount, Degree: 4})
+	for _, node := range s.ListHonestNodes() {
+		node.SetCPUCost(8)
+	}
+	stopLoad := s.StartLoad(Load{BatchesPerSecond: 20, MaxBatchSize: 3, ReferenceRate: 0.5})
+	isLeft := func(node *Node) bool { return node.organization.index < organizationCount/2 }
+	heal := s.Partition(func(from, to *Node) bool { return isLeft(from) != isLeft(to) })
+	s.Clock.RunFor(8 * time.Second)
+	heal()
+	s.WaitForSync()
+	stopLoad()
+	s.CheckFinalState()
+	var longestStep time.Duration
+	var checksPerBlock float64
+	for _, node := range s.ListHonestNodes() {
+		counters := node.Core().Replica.Status().Counters
+		checksPerBlock = max(checksPerBlock, float64(counters.GateChecks)/float64(counters.CommittedBlocks))
+		longestStep = max(longestStep, node.process.loops[0].GetLongestStep())
+	}
+	expectAtMost(t, "checks of the gate per block", checksPerBlock, 4)
+	expectAtMost(t, "longest step", longestStep, time.Second)
+	if longestStep == 0 {
+		t.Error("no step took simulated time, expected a CPU cost")
+	}
+}
