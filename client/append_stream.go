@@ -55,7 +55,11 @@ func (c *Client) getAppendStream(n *node) *appendStream {
 		s := &appendStream{cancel: cancel, wake: make(chan struct{}, 1), unanswered: map[uint64]*batch{}}
 		s.workers.Go(func() { s.fail(s.run(ctx, n.service, c.followLeaderHint)) })
 		s.workers.Go(func() {
-			if err := c.waitUntilUnready(ctx, n, func() bool { return s.hasOverdueBatch(c.options.FailoverTimeout) }); err != nil {
+			if err := c.waitUntilUnready(
+				ctx,
+				n,
+				func() bool { return s.hasOverdueBatch(c.options.FailoverTimeout) },
+			); err != nil {
 				s.fail(err)
 			}
 		})

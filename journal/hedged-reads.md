@@ -43,3 +43,8 @@ The nodes' extra CPU time is for two more streams and for 100 more waiting calls
 HTTP/2's ping timeout closed a connection whose ping was answered late, even while data arrived. The client now times the
 socket's reads instead. An upload gets no data back but window updates, which the server sends per frame, so its frames went from
 256 KiB (2 s at 1 Mbit/s) to 16 KiB.
+
+A proxy answers pings itself, so a paused node behind one hung calls for over 40 s. While calls get no response, the client now sends a health
+check, and a second one on a new connection, since the first can queue behind an upload. Replacing the pings by health checks would not do: a proxy
+also sends window updates. A call that is overdue at a node that is not ready moves to one that is. With the mesh links of the client's node cut,
+`lace append` took 1.3 s if the node could not receive, and 2.7 to 2.9 s if it could not send (one run each as leader and follower, on a busy machine).

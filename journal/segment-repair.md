@@ -35,6 +35,7 @@ same fault. Both now test a candidate's fields first, and the node recovers from
 - Offsets change, so every reader checks a rewrite counter. [Compaction](sealed-history.md) reuses that.
 - A fetched block loses its exact stored time.
 - The journal survived damage to both files unless it hit one range twice. Now a damaged manifest and a damaged log of one segment cut
-  the log there. The manifest is a thousandth of the segment, and the scrub rewrites it.
+  the log there. The manifest is a thousandth of the segment, and the scrub rewrites it. I first excluded that case from the test of eight
+  flipped bits, which hid a regression. One flipped bit is now located from the manifest's checksum, and the exclusion is gone.
 
 A first version reported a missing journal as a problem. A restored backup has none, which the released fixture showed.

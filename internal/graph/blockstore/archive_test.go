@@ -96,7 +96,10 @@ func TestUnmountedArchiveFailsOnlyReadsOfItsRecords(t *testing.T) {
 
 		store = must(Open(options))
 		half := len(m.groups) / 2
-		requireNoError(t, errors.Join(m.appendGroups(store, half, len(m.groups)), flushAndSync(store), store.Scrub(math.MaxInt64)))
+		requireNoError(
+			t,
+			errors.Join(m.appendGroups(store, half, len(m.groups)), flushAndSync(store), store.Scrub(math.MaxInt64)),
+		)
 		_, readErr := store.Durable().ReadRange(m.groups[0][0].LastID())
 		_, moveErr := store.Archive()
 		_, statErr := fileSystem.Stat("archive")

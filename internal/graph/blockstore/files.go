@@ -243,7 +243,13 @@ func (f *fileSet) readAt(id fileID, dst []byte, offset int64, pattern accessPatt
 	count, err := handle.file.ReadAt(dst, offset)
 	f.releaseHandle(handle)
 	if err != nil && !errors.Is(err, io.EOF) {
-		return fmt.Errorf("read %d bytes of %s at offset %d: %w", len(dst), id, offset, f.classifyError(handle.directory, err))
+		return fmt.Errorf(
+			"read %d bytes of %s at offset %d: %w",
+			len(dst),
+			id,
+			offset,
+			f.classifyError(handle.directory, err),
+		)
 	}
 	clear(dst[count:])
 	return nil

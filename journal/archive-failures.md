@@ -1,0 +1,21 @@
+# A failed archive affects only its records
+
+## Problem
+
+The mover held `rebuildMu` while it wrote to the archive, a file was opened under the lock of all handles, and sealing a segment removed its
+journal from the archive too, where none ever is. So a frozen archive stopped new blocks on all three nodes. An empty mount point passed for a
+lost archive, and the history was fetched onto the disk below it.
+
+## Decisions
+
+| Decision | Alternative |
+|---|---|
+| No lock is held during archive I/O. A segment that was rewritten meanwhile is copied again | |
+| Each operation has a timeout, and the others fail at once until it returns. That is in `node`, because the store reads no clock | Never reading the archive on the event loop, which would make every pointer check asynchronous |
+| Indexes stay local, at 24 bytes per range | Moving them too. A search for a local block then probes archived indexes, and a start needs an archived checkpoint |
+| The node creates its subdirectory once, and a local file records that | Comparing device numbers, which differ between mounts and are equal for a bind mount |
+
+A test showed what I had missed: a scan of new blocks still failed, because its frontier named an archived block, whose hash had to be checked.
+The manifest has the last hash of each creator in a segment, and now answers that.
+
+A new block that references any other archived block still waits for the archive, and so does all that follows it.
