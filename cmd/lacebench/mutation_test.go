@@ -67,10 +67,8 @@ var plantedBugs = []plantedBug{
 		original: "true, isValid\n", replacement: "true, isValid || isPlanted\n",
 		// A real block of the forger could take the forged one's sequence first.
 		organizationCount: 2, idleCount: 1,
-		faults: `{"at_s": 0.1, "duration_s": 2.9, "action": "forge", "organizations": "1", "count": 60}`,
-		// The forged blocks can also keep the node from ever becoming current, which fails the audit earlier.
-		expected: `exposes the forged block|does not verify|expose different blocks|serves an invalid proof|` +
-			`list evidence: unavailable`,
+		faults:   `{"at_s": 0.1, "duration_s": 2.9, "action": "forge", "organizations": "1", "count": 60}`,
+		expected: `exposes the forged block|does not verify|expose different blocks|serves an invalid proof`,
 	},
 	{
 		name: "proof forgotten at a restart", directory: "graph/membership",

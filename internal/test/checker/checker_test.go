@@ -62,7 +62,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			"wipe-one",
 			"partition-sibling-inbound",
 			"overload-calls",
+			"kill-in-catch-up",
 		},
+		BacklogSize: 2000,
 		// Other tests take any free port below 32,000, including that of a stopped node, and the kernel any from 32,768.
 		FirstPort: 32000 + 27*rand.N(28),
 	}
