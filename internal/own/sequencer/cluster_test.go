@@ -206,7 +206,9 @@ func (n *node) IsBarred(member block.MemberID) bool {
 	return member == n.cluster.barredMember || n.cluster.areOthersBarred && member != n.peer.Member
 }
 
-func (n *node) IsRecovered() bool                       { return true }
+func (n *node) IsRecovered() bool                                { return true }
+func (n *node) AskPeers([]block.ID, replica.HolderAnswerHandler) {}
+
 func (n *node) GetReferenceLimit(block.MemberID) uint64 { return ^uint64(0) }
 
 func (n *node) CheckQuota() error                 { return nil }

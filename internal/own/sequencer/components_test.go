@@ -35,10 +35,10 @@ type fixture struct {
 	clock      *scheduler.Scheduler
 	consortium *testnetwork.Network
 
-	isLeader, isSigningAllowed bool
-	sent                       []clusterwire.Message
-	published                  []block.Range
-	yieldCount                 int
+	isLeader, isSigningAllowed, isCatchingUp bool
+	sent                                     []clusterwire.Message
+	published                                []block.Range
+	yieldCount                               int
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -79,6 +79,7 @@ func (f *fixture) Broadcast(message clusterwire.Message)   { f.sent = append(f.s
 func (f *fixture) YieldLeadership(string)                  { f.yieldCount++ }
 func (f *fixture) Roster() *roster.Roster                  { return f.consortium.Roster }
 func (f *fixture) GetReferenceLimit(block.MemberID) uint64 { return ^uint64(0) }
+func (f *fixture) IsCatchingUp() bool                      { return f.isCatchingUp }
 func (f *fixture) IsBarred(block.MemberID) bool            { return false }
 func (f *fixture) GetPublishInterval() time.Duration       { return 100 * time.Millisecond }
 func (f *fixture) Publish(signed block.Range)              { f.published = append(f.published, signed) }
@@ -149,6 +150,12 @@ func TestPublisherSignsOnlyAsAConfirmedLeaderAndYieldsWhenStalled(t *testing.T) 
 		t.Fatalf("published ranges are %+v, expected blocks 1 to 4 and 5 to 6", f.published)
 	}
 	// The store never receives the blocks.
+	f.isCatchingUp = true
+	runTicks(transferTicks)
+	if f.yieldCount != 0 {
+		t.Error("a leader that is catching up has yielded")
+	}
+	f.isCatchingUp = false
 	runTicks(transferTicks)
 	if len(f.published) <= 2 || f.yieldCount != 1 {
 		t.Errorf("%d ranges are published with %d transfers, expected repetitions and one", len(f.published), f.yieldCount)

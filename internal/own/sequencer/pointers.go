@@ -16,7 +16,7 @@ const (
 	// The delay between the questions of a pointerQuery doubles within these bounds.
 	minPointerDelay = 4 * time.Millisecond
 	maxPointerDelay = 100 * time.Millisecond
-	// maxPointerWait ends a query for a block that fewer than two nodes hold.
+	// maxPointerWait ends a query for a block that has no second holder.
 	maxPointerWait = time.Second
 
 	// A node asks for a sibling's heads at each of the headsQueryTicks ticks after a reference.
@@ -27,9 +27,9 @@ const (
 	maxReportedHeads = 4096
 )
 
-// pointerChecker finds out whether other members' blocks are durable on two
-// nodes. The chain points to no others: one lost disk could leave it with a
-// predecessor that nobody holds.
+// pointerChecker finds out whether other members' blocks have a second holder: a sibling or, for a
+// reference, most peers. The chain points to no others: one lost disk could leave it with a predecessor
+// that nobody holds. See journal/second-holder.md.
 type pointerChecker struct {
 	*environment
 	queries    map[uint64]*pointerQuery
@@ -49,12 +49,11 @@ type siblingHeads struct {
 
 type pointerQuery struct {
 	clusterwire.PointerQuery
-	// holders has a bit per node index for each ID, answered for the current question,
-	// and everAnswered for any.
-	holders                []uint8
+	holders []holderSet // of each ID
+	// answered has a bit per node index for the current question, and everAnswered for any.
 	answered, everAnswered uint8
 	delay                  time.Duration
-	deadline               time.Time
+	startedAt              time.Time
 	isRepeated             bool
 	done                   func(errs []error) error
 }
@@ -63,7 +62,7 @@ func newPointerChecker(env *environment) *pointerChecker {
 	return &pointerChecker{environment: env, queries: map[uint64]*pointerQuery{}}
 }
 
-// checkReferences calls done with nil for each ID that is durable on two nodes.
+// checkReferences calls done with nil for each ID that has a second holder.
 func (p *pointerChecker) checkReferences(ids []block.ID, done func(errs []error) error) error {
 	if len(ids) > 0 {
 		p.headsQueryEndTick = p.executor.TickCount() + headsQueryTicks
@@ -71,7 +70,7 @@ func (p *pointerChecker) checkReferences(ids []block.ID, done func(errs []error)
 	return p.start(clusterwire.PointerQuery{IDs: ids}, minPointerDelay, done)
 }
 
-// checkTips is checkReferences for blocks that no request waits for.
+// checkTips is checkReferences for blocks that no request waits for. Only siblings are asked.
 func (p *pointerChecker) checkTips(ids []block.ID, done func(errs []error) error) error {
 	return p.start(clusterwire.PointerQuery{IDs: ids, IsDeferrable: true}, tipQueryDelay, done)
 }
@@ -81,15 +80,15 @@ func (p *pointerChecker) start(message clusterwire.PointerQuery, delay time.Dura
 	message.Serial = p.lastSerial
 	query := &pointerQuery{
 		PointerQuery: message,
-		holders:      make([]uint8, len(message.IDs)),
+		holders:      make([]holderSet, len(message.IDs)),
 		delay:        delay,
-		deadline:     p.executor.Now().Add(maxPointerWait),
+		startedAt:    p.executor.Now(),
 		done:         done,
 	}
 	for i, id := range query.IDs {
 		for _, nodeIndex := range p.node.SiblingIndexes() {
 			if p.isReportedDurable(nodeIndex, id) {
-				query.holders[i] = 1 << nodeIndex
+				query.holders[i].nodes = 1 << nodeIndex
 				break
 			}
 		}
@@ -103,9 +102,9 @@ func (p *pointerChecker) askSiblings(query *pointerQuery) error {
 		return nil
 	}
 	query.answered = 0
-	areDurable := p.findDurableBlocks(query.IDs)
-	isDecided := p.recordAnswer(query, p.Self.NodeIndex, areDurable)
-	if isDecided || p.executor.Now().After(query.deadline) {
+	areDurable := p.Store.Durable().ContainsEach(query.IDs)
+	query.recordAnswer(p.Self.NodeIndex, areDurable)
+	if p.areAllDecided(query) || p.executor.Now().Sub(query.startedAt) > maxPointerWait {
 		return p.finish(query)
 	}
 	// A block that is durable here needs one more holder, so the other sibling is asked only if that is late.
@@ -121,22 +120,11 @@ func (p *pointerChecker) askSiblings(query *pointerQuery) error {
 	return nil
 }
 
-// findDurableBlocks reports for each ID whether it is durable here. A block that
-// cannot be read counts as absent; the replica reports and repairs the store.
-func (p *pointerChecker) findDurableBlocks(ids []block.ID) []bool {
-	areDurable := make([]bool, len(ids))
-	for i, id := range ids {
-		isHeld, err := p.Store.Durable().Contains(id)
-		areDurable[i] = isHeld && err == nil
-	}
-	return areDurable
-}
-
 func (p *pointerChecker) handleQuery(nodeIndex int, query *clusterwire.PointerQuery) {
 	p.node.Send(nodeIndex, &clusterwire.PointerAnswer{
 		Serial:       query.Serial,
 		IsDeferrable: query.IsDeferrable,
-		AreDurable:   p.findDurableBlocks(query.IDs),
+		AreDurable:   p.Store.Durable().ContainsEach(query.IDs),
 	})
 }
 
@@ -145,61 +133,89 @@ func (p *pointerChecker) handleAnswer(nodeIndex int, answer *clusterwire.Pointer
 	if query == nil || len(answer.AreDurable) != len(query.IDs) {
 		return nil
 	}
-	isDecided := p.recordAnswer(query, nodeIndex, answer.AreDurable)
-	if !isDecided {
+	query.recordAnswer(nodeIndex, answer.AreDurable)
+	return p.finishIfDecided(query)
+}
+
+func (q *pointerQuery) recordAnswer(nodeIndex int, areDurable []bool) {
+	q.answered |= 1 << nodeIndex
+	q.everAnswered |= q.answered
+	for i, isDurable := range areDurable {
+		if isDurable {
+			q.holders[i].nodes |= 1 << nodeIndex
+		}
+	}
+}
+
+// isFullyAnswered reports whether each linked sibling, and at least one, has answered the current question.
+func (p *pointerChecker) isFullyAnswered(query *pointerQuery) bool {
+	for _, siblingIndex := range p.node.SiblingIndexes() {
+		if p.node.IsLinked(siblingIndex) && query.answered&(1<<siblingIndex) == 0 {
+			return false
+		}
+	}
+	return bits.OnesCount8(query.answered) > 1
+}
+
+// isDecided reports whether no further answer is needed for the block at index i of query.
+func (p *pointerChecker) isDecided(query *pointerQuery, i int) bool {
+	holders := &query.holders[i]
+	if holders.nodes == 0 {
+		return p.isFullyAnswered(query)
+	}
+	return holders.hasSecondHolder() && !p.isInFlood(query, i) || p.isBarredReference(query, i)
+}
+
+func (h *holderSet) hasSecondHolder() bool { return bits.OnesCount8(h.nodes) >= 2 || h.isAtMostPeers }
+
+func (p *pointerChecker) isBarredReference(query *pointerQuery, i int) bool {
+	return !query.IsDeferrable && p.Graph.IsBarred(query.IDs[i].Creator)
+}
+
+func (p *pointerChecker) isInFlood(query *pointerQuery, i int) bool {
+	id := query.IDs[i]
+	return !query.IsDeferrable && !query.holders[i].isAtThirdOfPeers && id.Sequence > p.Graph.GetReferenceLimit(id.Creator)
+}
+
+func (p *pointerChecker) areAllDecided(query *pointerQuery) bool {
+	for i := range query.IDs {
+		if !p.isDecided(query, i) {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *pointerChecker) finishIfDecided(query *pointerQuery) error {
+	if p.queries[query.Serial] == nil || !p.areAllDecided(query) {
 		return nil
 	}
 	return p.finish(query)
-}
-
-// recordAnswer reports whether the answer decides the query: each block is
-// either on two nodes or on none of those that can answer.
-func (p *pointerChecker) recordAnswer(query *pointerQuery, nodeIndex int, areDurable []bool) (isDecided bool) {
-	query.answered |= 1 << nodeIndex
-	query.everAnswered |= query.answered
-	isFullyAnswered := bits.OnesCount8(query.answered) > 1
-	for _, siblingIndex := range p.node.SiblingIndexes() {
-		if p.node.IsLinked(siblingIndex) && query.answered&(1<<siblingIndex) == 0 {
-			isFullyAnswered = false
-		}
-	}
-	isDecided = true
-	for i, isDurable := range areDurable {
-		if isDurable {
-			query.holders[i] |= 1 << nodeIndex
-		}
-		holderCount := bits.OnesCount8(query.holders[i])
-		isDecided = isDecided && (holderCount >= 2 || holderCount == 0 && isFullyAnswered || p.isInFlood(query.IDs[i]))
-	}
-	return isDecided
-}
-
-func (p *pointerChecker) isInFlood(id block.ID) bool {
-	return id.Sequence > p.Graph.GetReferenceLimit(id.Creator)
 }
 
 func (p *pointerChecker) finish(query *pointerQuery) error {
 	delete(p.queries, query.Serial)
 	errs := make([]error, len(query.IDs))
 	for i, id := range query.IDs {
-		switch holderCount := bits.OnesCount8(query.holders[i]); {
-		case !query.IsDeferrable && p.Graph.IsBarred(id.Creator):
+		switch holders := &query.holders[i]; {
+		case p.isBarredReference(query, i):
 			errs[i] = fmt.Errorf("%w: %s", ErrBarredReference, id)
-		case p.isInFlood(id):
+		case p.isInFlood(query, i):
 			errs[i] = fmt.Errorf("%w: %s", ErrFloodReference, id)
-		case holderCount == 0 && bits.OnesCount8(query.everAnswered) < network.NodeCount:
+		case holders.nodes == 0 && bits.OnesCount8(query.everAnswered) < network.NodeCount:
 			errs[i] = fmt.Errorf("%w: referenced block %s can only be on a node that does not answer", ErrUnavailable, id)
-		case holderCount == 0:
+		case holders.nodes == 0:
 			errs[i] = fmt.Errorf("%w: %s", ErrUnknownReference, id)
-		case holderCount == 1:
-			errs[i] = fmt.Errorf("%w: referenced block %s is durable on only one node", ErrUnavailable, id)
+		case !holders.hasSecondHolder():
+			errs[i] = fmt.Errorf("%w: referenced block %s is durable on only one node, and at too few peers", ErrUnavailable, id)
 		}
 	}
 	return query.done(errs)
 }
 
-// tick asks the siblings in turn for their heads while appends have references.
+// tick asks the peers about open references, and the siblings in turn for their heads while appends have references.
 func (p *pointerChecker) tick() {
+	p.askPeers()
 	tickCount := p.executor.TickCount()
 	if tickCount >= p.headsQueryEndTick {
 		return

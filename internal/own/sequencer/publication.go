@@ -16,7 +16,7 @@ const (
 	// maxUngatedBlocks bounds what is published beyond the store's own head.
 	maxUngatedBlocks = 4 * maxJobBlocks
 	// After republishTicks without progress of the store's own head, the leader
-	// publishes again and adds no tips. After transferTicks it yields.
+	// publishes again and adds no tips. After transferTicks it yields, unless it is catching up.
 	republishTicks = 7
 	transferTicks  = 4 * republishTicks
 )
@@ -169,6 +169,12 @@ func (p *publisher) readRanges(first, last uint64) (ranges []unsignedRange, err 
 	return ranges, nil
 }
 
+// isPublishingDuringCatchUp reports that the targets of the own blocks are on their way to this node, and that it can
+// hand every new block to the nodes that have them meanwhile.
+func (p *publisher) isPublishingDuringCatchUp() bool {
+	return p.Graph.IsCatchingUp() && p.chain.Head().Sequence <= p.storeSequence+maxUngatedBlocks
+}
+
 func (p *publisher) tick() {
 	storeSequence := p.getStoreHead().Sequence
 	isStalled := storeSequence == p.storeSequence && storeSequence < p.chain.Head().Sequence && p.mayPublish()
@@ -177,7 +183,7 @@ func (p *publisher) tick() {
 	switch {
 	case !isStalled:
 		p.stalledTicks = 0
-	case p.stalledTicks%transferTicks == 0:
+	case p.stalledTicks%transferTicks == 0 && !p.isPublishingDuringCatchUp():
 		p.node.YieldLeadership("its own blocks do not pass its gate")
 	case p.stalledTicks%republishTicks == 0:
 		p.publishedSequence = 0

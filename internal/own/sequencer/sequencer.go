@@ -55,6 +55,7 @@ type Graph interface {
 	GetProcessingDelay() time.Duration
 	GetPublishInterval() time.Duration
 	ListPeers() []block.MemberID
+	AskPeers(ids []block.ID, handleAnswer replica.HolderAnswerHandler)
 	ListPeerReports() []replica.PeerReport
 	Publish(signed block.Range)
 	SelectTips(limit int, recordsOnly bool) []block.ID

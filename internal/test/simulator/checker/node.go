@@ -142,9 +142,9 @@ func (n *Node) checkPredecessors(exposed *Block) error {
 				holderCount++
 			}
 		}
-		if holderCount < 2 {
+		if holderCount == 0 || holderCount == 1 && n.checker.countOtherHolders(predecessor, exposed.ID.Creator) < 2 {
 			return fmt.Errorf(
-				"P1: %v points to %v, which is durable on %d of its creator's nodes",
+				"P1: %v points to %v, which is durable on %d of its creator's nodes and at under two peers",
 				exposed.ID,
 				predecessor,
 				holderCount,
@@ -152,4 +152,15 @@ func (n *Node) checkPredecessors(exposed *Block) error {
 		}
 	}
 	return nil
+}
+
+// countOtherHolders counts the organizations besides referrer and the creator of target that have exposed target.
+func (c *Checker) countOtherHolders(target block.ID, referrer block.MemberID) (count int) {
+	hasExposed := func(holder *Node) bool { return c.isInSet(holder.everExposed, target) }
+	for id, other := range c.organizations {
+		if id != referrer && id != target.Creator && slices.ContainsFunc(other.nodes[:], hasExposed) {
+			count++
+		}
+	}
+	return count
 }
