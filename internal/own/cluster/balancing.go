@@ -15,9 +15,11 @@ const (
 	// maxReportAgeTicks is how long a follower's report is relied on.
 	maxReportAgeTicks = 2
 
-	// A leader is slow if it is saturated and has slowLeaderFactor times the delay of a follower that is not. Among
+	// A leader is slow if it has slowLeaderFactor times the delay of a follower that is not saturated. Among
 	// saturated nodes the delays swing by more than that, and leading would only saturate the next one further.
 	slowLeaderFactor = 2
+	// Below minSlowLeaderDelay a transfer costs more than it gains. See journal/roofline.md.
+	minSlowLeaderDelay = 5 * time.Millisecond
 	// It yields after slowLeaderTicks.
 	slowLeaderTicks = 10
 	// Each yield doubles the node's wait, up to maxYieldBackoff times, so that leadership does not circle among nodes
@@ -85,7 +87,7 @@ func (c *consensus) findFastestFollower() *sibling {
 }
 
 func isSlower(leaderDelay, followerDelay time.Duration) bool {
-	return followerDelay < SaturatedDelay && leaderDelay >= max(SaturatedDelay, slowLeaderFactor*followerDelay)
+	return followerDelay < SaturatedDelay && leaderDelay >= max(minSlowLeaderDelay, slowLeaderFactor*followerDelay)
 }
 
 func (b *balancer) tick() {

@@ -88,12 +88,12 @@ func TestSlowLeaderYieldsToTheFastestSibling(t *testing.T) {
 	if c.findLeader() != leader {
 		t.Fatal("the leader has yielded to a saturated sibling")
 	}
-	leader.processingDelay, second.processingDelay = 15*time.Millisecond, time.Millisecond
+	leader.processingDelay, second.processingDelay = 4*time.Millisecond, time.Millisecond
 	c.clock.RunFor(10 * time.Second)
 	if c.findLeader() != leader {
-		t.Fatal("a leader with spare CPU time has yielded")
+		t.Fatal("a leader with a delay of 4 ms has yielded")
 	}
-	leader.processingDelay = 20 * time.Millisecond
+	leader.processingDelay = 5 * time.Millisecond
 	c.appendSteadily(leader, 500)
 	if c.findLeader() != second {
 		t.Error("the fastest node does not lead")
