@@ -69,9 +69,10 @@ type Controller struct {
 	// IsOverloaded reports whether sync is short of CPU time. It may be nil.
 	IsOverloaded func() bool
 
-	reads     *readQueue
-	slots     [sourceCount]*semaphore.Weighted
-	waitBytes *semaphore.Weighted
+	// Streams have their own queue, so that a backlog of other reads does not delay a watch.
+	reads, streams *readQueue
+	slots          [sourceCount]*semaphore.Weighted
+	waitBytes      *semaphore.Weighted
 	// maxOccupiedConnections limits the connections with a wait or a read stream. Over HTTP/1.1 each
 	// such call has its own, and they would otherwise fill the port.
 	maxOccupiedConnections int
@@ -109,6 +110,7 @@ func NewController(maxConnections int) *Controller {
 			Description: "12 MiB of large pages in progress",
 			LargeBytes:  12 << 20, MaxStall: time.Minute,
 		}),
+		streams:                newReadQueue(),
 		reads:                  newReadQueue(),
 		waitBytes:              semaphore.NewWeighted(maxWaitBytes),
 		maxOccupiedConnections: cmp.Or(maxConnections*3/4, MaxCalls),

@@ -46,7 +46,7 @@ func (q *readQueue) wait(ctx context.Context, isOverloaded func() bool) error {
 	if q.queuedCount.Load() > 1 && isOverloaded != nil && isOverloaded() {
 		time.Sleep(overloadPause)
 	}
-	if q.countRunnableGoroutines() > 0 {
+	if count := q.countRunnableGoroutines(); count > q.processorCount || count > 0 && q.queuedCount.Load() > 1 {
 		runtime.Gosched()
 		// Gosched runs only this processor's goroutines, so a loop of it would spin while those of another wait.
 		for start := time.Now(); q.countRunnableGoroutines() > q.processorCount && time.Since(start) < maxYieldTime; {
@@ -67,5 +67,9 @@ func (c *Call) yield(ctx context.Context) error {
 	if !c.isRead {
 		return nil
 	}
-	return c.controller.reads.wait(ctx, c.controller.IsOverloaded)
+	queue := c.controller.reads
+	if c.class == ReadStream {
+		queue = c.controller.streams
+	}
+	return queue.wait(ctx, c.controller.IsOverloaded)
 }
