@@ -1,0 +1,19 @@
+# Peers as a reference's second holder
+
+**Problem.** A reference waited until two nodes held its target. Siblings lag each other by seconds in a catch-up, so appends waited up to 17 s.
+To limit that, the fastest node waited for its siblings, and a lagging node reported a constant delay of 1 s, which moved the leadership.
+
+| Prototype, `return-165` on 495 one-core VMs, one run each | Longest append |
+|---|---|
+| Fetches end at the server's frontier | 2.9 s |
+| Also one holder suffices, no waiting for siblings, no constant delay | 0.5 s |
+
+One holder is unsafe: a dishonest creator can give a branch to one node, whose disk is then lost.
+
+**Decision.** Most unbarred peers, asked by hash, stand in for the second node, if two of them are not the target's creator. Networks of two or three members
+thus always need a sibling. Peers are asked once per tick, about references that have waited 50 ms, and only about blocks that a node holds, since a client
+could otherwise send 32 bytes of its choice outside. Tips ask only siblings, because no request waits for them. The safe form's gain was not measured by itself.
+
+**Not built.** A separate fetch of the chain's targets after a wipe: the new leader publishes the range, the peers admit it, and the fetch that brings it back
+requests the missing target by hash. That needs one peer that holds all targets of the range. A wait per record: a batch is still proposed and answered as a whole,
+so a reference without a second holder delays its batch by up to 1 s, and then fails alone.
