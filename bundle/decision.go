@@ -26,6 +26,9 @@ func (e *evidence) reportDecision(id block.ID, notes noteSet) (*DecisionReport, 
 		}
 		return report, nil
 	}
+	if envelope := attested.envelope; envelope != nil && envelope.Verdict == block.VerdictSupersede {
+		report.Supersedes = envelope.Subject
+	}
 	answers := e.findAnswers(attested, notes)
 	report.Commit = e.reportCommit(proposal, answers)
 	proposer, _ := e.members.Member(id.Creator)

@@ -24,6 +24,7 @@ from decisions import PREFIX, Envelope, Proposal, Rule, decode_envelope, derive_
 from notes import Notes, Report
 from records import (
     MIN_TIME,
+    VERDICTS,
     Part,
     compute_erasure_tag,
     derive_erasure_key,
@@ -238,6 +239,8 @@ class AttestedBlocks:
             for block in referencing:
                 notes.add_codes(block.id, unreadable_tag=block.tags)
             return report | {"answers": [self.describe_block(block) for block in referencing if block.tags]}
+        if (envelope := self.envelopes.get(decision.id)) and envelope.verdict == VERDICTS["supersede"]:
+            report["supersedes"] = str(envelope.subject)
         answers = self.find_answers(proposal, notes)
         report["answers"] = [
             self.describe_block(self.blocks[block_id]) | {"verdict": verdict} for block_id, verdict in answers.items()

@@ -139,6 +139,9 @@ func describeAudit(w io.Writer, members *roster.Roster, report *bundle.AuditRepo
 func describeBundleDecision(w io.Writer, members *roster.Roster, report *bundle.DecisionReport) {
 	fmt.Fprintf(w, "verified\tdecision of %s in %s\n", formatBundleCreator(report.Block), members.Name())
 	describeBundleBlock(w, report.Block)
+	if report.Supersedes != nil {
+		fmt.Fprintf(w, "supersedes\t%s, as its terms state\n", report.Supersedes)
+	}
 	if rule := report.Rule; rule != nil {
 		fmt.Fprintf(w, "rule\t%d of %s\n", rule.RequiredApprovals, formatParties(members, rule.Parties))
 		if !rule.Deadline.IsZero() {

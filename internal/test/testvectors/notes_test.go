@@ -86,6 +86,15 @@ func TestNotes(t *testing.T) {
 	backdated.recordCount = 0
 
 	s := newScenario()
+	superseded := newOpenScenario(9)
+	replaced := superseded.proposal.Block
+	tag := block.VerdictTag(superseded.proposal.Terms.Salt, replaced, replaced.Creator, block.VerdictSupersede)
+	envelope := &decision.Envelope{Subject: &replaced, Verdict: block.VerdictSupersede}
+	superseded.proposal = superseded.appendRecord(0, "", envelope, tag)
+	if actual := must(s.verify(superseded.encodeAnswers())).Decision.Supersedes; actual == nil || *actual != replaced {
+		t.Errorf("the successor supersedes %v, expected %s", actual, replaced)
+	}
+
 	var vectors []bundleVector
 	for _, c := range []struct {
 		name     string
@@ -107,6 +116,7 @@ func TestNotes(t *testing.T) {
 		{"cancellation", cancelled.encodeAnswers(unusedApproval, cancellation), ""},
 		{"cancellation-left-out", cancelled.encodeAnswers(unusedApproval), "no_closing 0:2"},
 		{"commit-hides-cancellation", cancelled.encodeAnswers(unusedApproval, secondClosing), "chain_gap 0:4"},
+		{"supersession", superseded.encodeAnswers(), "no_closing 0:3, no_rule 0:3"},
 		{"backdated", backdated.encodeAnswers(backdated.answer(1, block.VerdictApprove)), "backdated 1:1, no_closing 0:2"},
 		{
 			"first-release", must(s.buildDecision(block.PartMetadata, block.PartTerms, block.PartPayload).Encode()),
