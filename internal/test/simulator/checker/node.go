@@ -158,7 +158,7 @@ func (n *Node) checkPredecessors(exposed *Block) error {
 func (c *Checker) countOtherHolders(target block.ID, referrer block.MemberID) (count int) {
 	hasExposed := func(holder *Node) bool { return c.isInSet(holder.everExposed, target) }
 	for id, other := range c.organizations {
-		if id != referrer && id != target.Creator && slices.ContainsFunc(other.nodes[:], hasExposed) {
+		if id != referrer && id != target.Creator && slices.ContainsFunc(other.nodes, hasExposed) {
 			count++
 		}
 	}
