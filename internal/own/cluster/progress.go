@@ -10,7 +10,8 @@ import (
 // localHeartbeat marks the heartbeat of progressExchange.commit, whose response is not sent.
 var localHeartbeat = []byte("local")
 
-// progressExchange shortens the wait of a request at a follower. Two of three
+// progressExchange shortens the wait of a request at a follower, and that of
+// the leader for what a follower derives from an entry. Two of three
 // nodes are a quorum, so an entry of the leader's term that is durable at the
 // leader and at the follower is committed. The follower need not wait for its
 // acknowledgement to reach the leader and the commit index to come back.
@@ -24,7 +25,7 @@ type progressExchange struct {
 	announcedIndex uint64
 }
 
-// AnnounceEntry makes the leader report progress to a follower until the entry at index is committed.
+// AnnounceEntry makes the leader report progress to a follower at once, until the entry at index is committed.
 func (n *Node) AnnounceEntry(nodeIndex int, index uint64) {
 	follower := &n.siblings.get(nodeIndex).follower
 	follower.awaitedIndex = max(follower.awaitedIndex, index)
@@ -37,11 +38,18 @@ func (p *progressExchange) send() {
 	durable, commit := p.Log.Durable().Index, p.consensus.commit
 	for _, peer := range p.siblings {
 		awaited, sent := peer.follower.awaitedIndex, peer.follower.sentProgress
-		isCommitDue := awaited > sent.CommitIndex && commit > sent.CommitIndex
+		// A follower needs no commit index for entries that it and the leader have both synced.
+		isCommitDue := awaited > sent.CommitIndex && commit > sent.CommitIndex &&
+			(commit > sent.DurableIndex || commit > p.consensus.getProgress(peer).Match)
 		isDurableDue := awaited > max(sent.DurableIndex, sent.CommitIndex) && durable > sent.DurableIndex
-		if isCommitDue || isDurableDue {
-			peer.follower.sentProgress = clusterwire.Progress{Term: p.consensus.term, DurableIndex: durable, CommitIndex: commit}
-			p.announcedIndex = max(p.announcedIndex, durable)
+		if !isCommitDue && !isDurableDue && max(durable, commit) <= max(sent.DurableIndex, sent.CommitIndex) {
+			continue
+		}
+		peer.follower.sentProgress = clusterwire.Progress{Term: p.consensus.term, DurableIndex: durable, CommitIndex: commit}
+		p.announcedIndex = max(p.announcedIndex, durable)
+		if peer.isAdmitted && peer.hasBatchedEntries && !isCommitDue && !isDurableDue {
+			peer.outgoing.Add(&peer.follower.sentProgress) // It is deferred with the entries.
+		} else {
 			peer.send(&peer.follower.sentProgress)
 		}
 	}

@@ -42,7 +42,7 @@ var prototypes = []Message{
 	&KeyQuery{}, &KeyAnswer{},
 	&HeadsQuery{}, &HeadsAnswer{},
 	&Hello{}, &PairingOffer{}, &Promise{}, &ReleaseQuery{}, &ReleaseAnswer{},
-	&SpaceReport{},
+	&SpaceReport{}, &AppliedState{},
 }
 
 var typeBytes = func() map[reflect.Type]byte {
@@ -128,6 +128,13 @@ func (m *Proposal) code(c *binenc.Codec) {
 }
 
 func (m *Progress) code(c *binenc.Codec) { codeCounters(c, &m.Term, &m.DurableIndex, &m.CommitIndex) }
+
+func (m *AppliedState) code(c *binenc.Codec) {
+	codeCounters(c, &m.Index)
+	c.CodeBounded(&m.Sequence, block.MaxSequence, "sequence")
+	c.CodeArray(m.Hash[:])
+	c.CodeBool(&m.IsAnswerDue)
+}
 
 func (m *DelayReport) code(c *binenc.Codec) {
 	binenc.CodeNumber(c, &m.ProcessingDelay, MaxDuration, "processing delay")

@@ -99,6 +99,14 @@ type Proposal struct {
 // Progress tells a follower how far the log is durable and committed at the leader of Term.
 type Progress struct{ Term, DurableIndex, CommitIndex uint64 }
 
+// AppliedState reports the last block that the sender has derived from the entries up to Index.
+type AppliedState struct {
+	Index, Sequence uint64
+	Hash            block.Hash
+	// IsAnswerDue asks for the receiver's state, once it has applied Index.
+	IsAnswerDue bool
+}
+
 // RecoveryQuery asks what the sender, which has restarted, may have acknowledged.
 type RecoveryQuery struct{}
 

@@ -335,9 +335,10 @@ func TestForwardedAppendCostsOneSyncPerNodeAndFewFrames(t *testing.T) {
 		follower.appendRecords(1)
 		c.clock.RunFor(5 * time.Millisecond)
 	}
-	// The proposal, two appends, two acknowledgements, at most two progress messages, and heartbeats.
+	// The proposal, two appends, two acknowledgements, at most two progress messages, heartbeats, and
+	// the exchange of applied states, which often shares their frames.
 	frameCount, syncCount = c.frameCount-frameCount, other.Status().Counters.SyncCount-syncCount
-	if frameCount > 7.5*appendCount || syncCount > appendCount {
+	if frameCount > 9.5*appendCount || syncCount > appendCount {
 		t.Fatalf("%d appends took %d frames and %d syncs", appendCount, frameCount, syncCount)
 	}
 }

@@ -29,11 +29,7 @@ func (a application) Apply(entries []*raftpb.Entry) error {
 			return err
 		}
 	}
-	if err := a.proposer.completeApplied(); err != nil {
-		return err
-	}
-	a.publisher.schedule()
-	return nil
+	return a.proposer.completeApplied()
 }
 
 func (a application) recordOutcome(outcome ownchain.Outcome) {
@@ -72,17 +68,23 @@ func (a application) HandleStart(areSiblingsConfirmed bool) {
 
 func (a application) HandleLinkOpen(nodeIndex int) {
 	a.pointers.forgetHeads(nodeIndex)
+	a.agreement.resetSibling(nodeIndex)
 	a.confirmer.query(nodeIndex)
 	a.proposer.resend(nodeIndex)
 	a.space.handleLinkOpen(nodeIndex)
 }
 
-func (a application) HandleLinkClose(nodeIndex int) { a.pointers.forgetHeads(nodeIndex) }
+func (a application) HandleLinkClose(nodeIndex int) {
+	a.pointers.forgetHeads(nodeIndex)
+	a.agreement.resetSibling(nodeIndex)
+}
 
 func (a application) HandleMessage(nodeIndex int, message clusterwire.Message) error {
 	switch message := message.(type) {
 	case *clusterwire.Proposal:
 		return a.proposer.handleProposal(nodeIndex, message)
+	case *clusterwire.AppliedState:
+		a.agreement.handleState(nodeIndex, *message)
 	case *clusterwire.ConfirmationQuery:
 		return a.confirmer.handleQuery(nodeIndex, message)
 	case *clusterwire.ConfirmationAnswer:

@@ -136,7 +136,8 @@ func TestPublisherSignsOnlyAsAConfirmedLeaderAndYieldsWhenStalled(t *testing.T) 
 			f.clock.RunFor(cluster.TickInterval)
 		}
 	}
-	f.commitRecords(6)
+	f.commitRecords(7)
+	f.env.agreedSequence = 6 // No sibling has reported block 7.
 	for _, isLeader := range []bool{false, true} {
 		f.isLeader, f.isSigningAllowed = isLeader, !isLeader
 		runTicks(2)

@@ -68,7 +68,7 @@ func (p *publisher) reset() {
 }
 
 func (p *publisher) schedule() {
-	if p.mayPublish() && p.chain.Head().Sequence > max(p.publishedSequence, p.storeSequence) {
+	if p.mayPublish() && p.agreedSequence > max(p.publishedSequence, p.storeSequence) {
 		p.trigger.SetInterval(cmp.Or(p.PublishInterval, p.Graph.GetPublishInterval()))
 		p.trigger.Fire()
 	}
@@ -83,14 +83,14 @@ func (p *publisher) publishBlocks() error {
 		return err
 	}
 	published := max(p.publishedSequence, storeHead.Sequence)
-	last := min(p.chain.Head().Sequence, published+maxJobBlocks, storeHead.Sequence+maxUngatedBlocks)
+	last := min(p.agreedSequence, published+maxJobBlocks, storeHead.Sequence+maxUngatedBlocks)
 	ranges, err := p.collectRanges(published+1, last)
 	if err != nil || len(ranges) == 0 || !p.mayPublish() {
 		return err
 	}
 	p.isSigning = true
 	p.publishedSequence = ranges[len(ranges)-1].Last()
-	isBacklogged := p.publishedSequence < p.chain.Head().Sequence
+	isBacklogged := p.publishedSequence < p.agreedSequence
 	p.executor.Offload(func() error {
 		p.signRanges(ranges)
 		return nil
@@ -177,7 +177,7 @@ func (p *publisher) isPublishingDuringCatchUp() bool {
 
 func (p *publisher) tick() {
 	storeSequence := p.getStoreHead().Sequence
-	isStalled := storeSequence == p.storeSequence && storeSequence < p.chain.Head().Sequence && p.mayPublish()
+	isStalled := storeSequence == p.storeSequence && storeSequence < p.agreedSequence && p.mayPublish()
 	p.storeSequence = storeSequence
 	p.stalledTicks++
 	switch {

@@ -239,10 +239,17 @@ func (r *repairer) handleAnswer(nodeIndex int, answer *clusterwire.RepairAnswer)
 	case len(answer.Data) == 0:
 		return r.recordCorruptSibling(pending, nodeIndex)
 	case extent.Verify(answer.Data) == nil:
+		stored, err := r.chain.Log().ReadStored(extent.Offset, extent.Length)
+		if err != nil {
+			return err
+		}
+		// A read and the scrub can find the same damage, as an item and as its entry. It counts once.
+		if extent.Verify(stored) != nil {
+			r.counters.Repairs++
+		}
 		// Overwrites are ordered, so an erasure that is applied later still wins.
 		r.chain.Log().Restore(extent.Offset, answer.Data)
 		pending.overwriteCount = r.chain.Log().ReleaseOverwrites()
-		r.counters.Repairs++
 	}
 	return nil
 }

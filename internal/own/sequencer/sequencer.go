@@ -133,6 +133,8 @@ type environment struct {
 	chain      *ownchain.Chain
 	operations *operationTable
 	counters   Counters
+	// agreedSequence is the last block that a sibling has derived too. No later one may be signed.
+	agreedSequence uint64
 }
 
 // getStoreHead returns the last own block in this node's block store.
@@ -148,6 +150,7 @@ type Sequencer struct {
 
 	proposer   *proposer
 	appender   *appender
+	agreement  *agreement
 	receipts   *receiptSigner
 	rotator    *keyRotator
 	pointers   *pointerChecker
@@ -234,6 +237,12 @@ func (s *Sequencer) createComponents(processID uint64) {
 	s.confirmer = newConfirmer(env, processID, s.proposer, s.repairer)
 	s.publisher = newPublisher(env, s.confirmer, s.repairer)
 	s.tips = newTipSelector(env, s.publisher, s.pointers, s.proposer)
+	s.agreement = &agreement{
+		environment: env,
+		onAgreed:    s.publisher.schedule,
+		onReleased:  s.signReceipts,
+		onDiverged:  s.handleDivergence,
+	}
 	s.receipts = &receiptSigner{environment: env}
 	s.rotator = &keyRotator{environment: env, proposer: s.proposer}
 	s.appender = &appender{
@@ -241,7 +250,7 @@ func (s *Sequencer) createComponents(processID uint64) {
 		proposer:    s.proposer,
 		pointers:    s.pointers,
 		repairer:    s.repairer,
-		onResolved:  s.signReceipts,
+		onResolved:  s.agreement.awaitBatch,
 	}
 	s.proposer.maySign = s.confirmer.maySign
 	s.proposer.completeProposal = s.tips.completeFirstBlock
@@ -341,6 +350,9 @@ func (s *Sequencer) advance() error {
 	if err := s.node.Advance(); err != nil {
 		return err
 	}
+	if err := s.agreement.advance(); err != nil {
+		return err
+	}
 	if s.isStarted {
 		s.maintainer.advance()
 	}
@@ -360,6 +372,7 @@ func (s *Sequencer) handleTick() error {
 	if err := s.confirmer.tick(); err != nil {
 		return err
 	}
+	s.agreement.tick()
 	s.proposer.tick()
 	s.pointers.tick()
 	s.publisher.tick()
@@ -369,6 +382,14 @@ func (s *Sequencer) handleTick() error {
 	}
 	s.maintainer.tick()
 	return nil
+}
+
+// handleDivergence leaves the chain to the siblings. It runs at each comparison, which repeats a failed transfer.
+func (s *Sequencer) handleDivergence(reason string) {
+	s.confirmer.raiseAlarm(reason)
+	if s.node.IsLeader() {
+		s.node.YieldLeadership(reason)
+	}
 }
 
 func (s *Sequencer) handleFailure(err error) {

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"fmt"
 )
 
@@ -68,10 +69,7 @@ func (s *Sequencer) describeWait() string {
 	if alarm := s.confirmer.describeAlarm(); alarm != "" {
 		return "an operator, because signing has stopped: " + alarm
 	}
-	if waitingFor := s.node.DescribeWait(); waitingFor != "" {
-		return waitingFor
-	}
-	return s.confirmer.describeWait()
+	return cmp.Or(s.node.DescribeWait(), s.agreement.describeWait(), s.confirmer.describeWait())
 }
 
 // checkReady returns the error for a request that arrives now and needs a signature.

@@ -1,0 +1,190 @@
+package sequencer
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/own/cluster"
+	"github.com/salvora/blocklace/internal/own/clusterwire"
+)
+
+// maxUncomparedStates bounds the reports that are kept from a sibling that has applied more than this node.
+const maxUncomparedStates = 8
+
+// agreement keeps a node from signing what it alone has derived from the log. Raft makes the entries equal, but each
+// node computes the blocks itself, and one signature on a wrong hash convicts the organization. So a block is signed
+// only once a sibling has reported the same hash for it or for a later block. See journal/applied-state.md.
+type agreement struct {
+	*environment
+	// onAgreed follows each increase of environment.agreedSequence.
+	onAgreed func()
+	// onReleased receives each batch of awaitBatch.
+	onReleased func(*appendBatch)
+	onDiverged func(reason string)
+
+	siblings         [network.NodeCount]siblingAgreement
+	waiting          []awaitedBatch
+	isHedgeScheduled bool
+	// tickSequences are the heads at the last two ticks, the older first.
+	tickSequences [2]uint64
+}
+
+// siblingAgreement lasts as long as the link to a sibling.
+type siblingAgreement struct {
+	// uncompared are its reports of entries that this node has not applied.
+	uncompared []clusterwire.AppliedState
+	// isEqual and isDifferent are the result of the last comparison.
+	isEqual, isDifferent bool
+	// reportedSequence and askedSequence are the heads of the last report to it, and of the last that asked for its own.
+	reportedSequence, askedSequence uint64
+}
+
+type awaitedBatch struct {
+	batch        *appendBatch
+	lastSequence uint64
+}
+
+func (a *agreement) resetSibling(nodeIndex int) { a.siblings[nodeIndex] = siblingAgreement{} }
+
+// awaitBatch holds batch until its blocks may be signed.
+func (a *agreement) awaitBatch(batch *appendBatch) {
+	awaited := awaitedBatch{batch: batch}
+	for i := range batch.results {
+		awaited.lastSequence = max(awaited.lastSequence, batch.results[i].ID.Sequence)
+	}
+	a.waiting = append(a.waiting, awaited)
+}
+
+func (a *agreement) handleState(nodeIndex int, state clusterwire.AppliedState) {
+	sibling := &a.siblings[nodeIndex]
+	if len(sibling.uncompared) == maxUncomparedStates {
+		state.IsAnswerDue = state.IsAnswerDue || sibling.uncompared[maxUncomparedStates-1].IsAnswerDue
+		sibling.uncompared = sibling.uncompared[:maxUncomparedStates-1]
+	}
+	sibling.uncompared = append(sibling.uncompared, state)
+}
+
+// advance follows the application of entries and precedes the flush, so a report shares an acknowledgement's packet.
+func (a *agreement) advance() error {
+	for _, nodeIndex := range a.node.SiblingIndexes() {
+		if err := a.compareStates(nodeIndex); err != nil {
+			return err
+		}
+	}
+	a.waiting = slices.DeleteFunc(a.waiting, func(awaited awaitedBatch) bool {
+		if awaited.batch.operation.IsFinished() {
+			return true
+		}
+		isAgreed := awaited.lastSequence <= a.agreedSequence
+		if isAgreed {
+			a.onReleased(awaited.batch)
+		}
+		return isAgreed
+	})
+	isWaiting := len(a.waiting) > 0
+	if leaderIndex := a.node.LeaderIndex(); leaderIndex != cluster.NoNode && !a.node.IsLeader() {
+		a.sendStateIfNew(leaderIndex, isWaiting)
+	}
+	if isWaiting && !a.isHedgeScheduled {
+		a.scheduleHedge(a.waiting[0].lastSequence)
+	}
+	return nil
+}
+
+// scheduleHedge asks both siblings if the report on sequence is late.
+func (a *agreement) scheduleHedge(sequence uint64) {
+	a.isHedgeScheduled = true
+	_, delay := a.node.SelectFastSibling()
+	a.executor.Schedule(delay, func() error {
+		a.isHedgeScheduled = false
+		for _, nodeIndex := range a.node.SiblingIndexes() {
+			if a.agreedSequence < sequence {
+				a.sendStateIfNew(nodeIndex, true)
+			}
+		}
+		return nil
+	})
+}
+
+// tick lets a follower compare although it signs nothing, and repeats the questions that are open.
+func (a *agreement) tick() {
+	first, second := a.getSiblings()
+	isDisputed := first.isDifferent || second.isDifferent
+	isLate := a.agreedSequence < a.tickSequences[0]
+	a.tickSequences = [...]uint64{a.tickSequences[1], a.chain.Head().Sequence}
+	for _, nodeIndex := range a.node.SiblingIndexes() {
+		if isDisputed || isLate {
+			a.sendState(nodeIndex, true)
+		} else if a.node.IsLeader() {
+			a.sendStateIfNew(nodeIndex, false)
+		}
+	}
+}
+
+func (a *agreement) getSiblings() (first, second *siblingAgreement) {
+	indexes := a.node.SiblingIndexes()
+	return &a.siblings[indexes[0]], &a.siblings[indexes[1]]
+}
+
+func (a *agreement) sendStateIfNew(nodeIndex int, isAnswerDue bool) {
+	sibling, sequence := &a.siblings[nodeIndex], a.chain.Head().Sequence
+	if sequence > sibling.reportedSequence || isAnswerDue && sequence > sibling.askedSequence {
+		a.sendState(nodeIndex, isAnswerDue)
+	}
+}
+
+func (a *agreement) sendState(nodeIndex int, isAnswerDue bool) {
+	sibling, head := &a.siblings[nodeIndex], a.chain.Head()
+	sibling.reportedSequence = head.Sequence
+	if isAnswerDue {
+		sibling.askedSequence = head.Sequence
+	}
+	a.node.Send(nodeIndex, &clusterwire.AppliedState{
+		Index: a.chain.AppliedIndex(), Sequence: head.Sequence, Hash: head.Hash, IsAnswerDue: isAnswerDue,
+	})
+}
+
+func (a *agreement) compareStates(nodeIndex int) error {
+	sibling := &a.siblings[nodeIndex]
+	for len(sibling.uncompared) > 0 && sibling.uncompared[0].Index <= a.chain.AppliedIndex() {
+		state := sibling.uncompared[0]
+		sibling.uncompared = slices.Delete(sibling.uncompared, 0, 1)
+		own := a.chain.Head()
+		if state.Index < a.chain.AppliedIndex() && state.Sequence < own.Sequence {
+			var err error
+			if own, err = a.chain.GetID(state.Sequence); err != nil {
+				return err
+			}
+		}
+		a.recordComparison(nodeIndex, &state, own.Hash == state.Hash)
+		if state.IsAnswerDue {
+			a.sendState(nodeIndex, false)
+		}
+	}
+	return nil
+}
+
+func (a *agreement) recordComparison(nodeIndex int, state *clusterwire.AppliedState, isEqual bool) {
+	sibling := &a.siblings[nodeIndex]
+	if !isEqual && !sibling.isDifferent {
+		a.Logger.Error("a sibling has derived other blocks from the log", "sibling_node", nodeIndex, "entry", state.Index)
+	}
+	sibling.isEqual, sibling.isDifferent = isEqual, !isEqual
+	if isEqual && state.Sequence > a.agreedSequence {
+		a.agreedSequence = state.Sequence
+		a.onAgreed()
+	}
+	if first, second := a.getSiblings(); first.isDifferent && second.isDifferent {
+		a.onDiverged(fmt.Sprintf("both siblings have derived other blocks from the log up to entry %d", state.Index))
+	}
+}
+
+// describeWait says why the node cannot tell whether its blocks are right, or returns "".
+func (a *agreement) describeWait() string {
+	first, second := a.getSiblings()
+	if (first.isDifferent || second.isDifferent) && !first.isEqual && !second.isEqual {
+		return "its other sibling, because one has derived other blocks from the log"
+	}
+	return ""
+}
