@@ -29,3 +29,15 @@ Maxima in ms, one run each on a busy 32-core machine, with each node on one core
 
 I had overlooked that the excess hedges also spread the load: without them one node served every read. The two changes of the third row were not
 measured apart.
+
+Streams first shared the queue with all other reads, and every read yielded if any goroutine was runnable. `old-history.json` then once exceeded its
+CPU limit, at 1.17 cores. Now streams have their own queue, and a lone read yields only to a full scheduler: 0.72 core, beside 0.69 without any queue.
+
+| | Append | Visibility | Read |
+|---|---|---|---|
+| One queue, and the previous release's client, which has no limits | 3,946 | 11,946 | 17,887 |
+| Two queues, and that client | 1,971 | 2,224 | 8,661 |
+| Two queues, and the current client | 54 | 109 | 254 |
+
+**A client without limits still misses the workload's limits.** Its appends share a connection with its reads, and the queue starts only after the
+HTTP/2 work of a request. That is the likely cause; I did not profile it.
