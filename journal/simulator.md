@@ -42,7 +42,7 @@ With replaced machines, restores, stale sectors and governor races among the fau
   block 117. That key was retired, so its sibling refused the range. A leader with an empty chain now waits for an entry of its own term.
   Dropping the credential when the entry is applied was rejected: a replayed log must give the same hashes. Tests with whole
   clusters did not hit the window, so the test drives the proposer alone.
-- **Seeds 100288, 103613 and 105089; not fixed.** A stale sector brought erased bytes back on a running node. The scrub removed them after
+- **Seeds 100288, 103613 and 105089; [fixed later](erasure-and-backups.md).** A stale sector brought erased bytes back on a running node. The scrub removed them after
   600 s, and the check allows 60. A pass every minute does not scale to large logs. Seed 104051 was stopped in the same wait.
 
 ## Limits of the design that it showed
