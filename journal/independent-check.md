@@ -290,3 +290,22 @@ a node that answers `unavailable` now counts.
 On 12 VMs with real power loss, at 100 appends/s, two runs had no violation: seed 2151 at `dbf0ccd`, with pauses and a slow disk
 (27,946 records, longest visibility delay 0.82 s), and seed 2152 with the code of `d2e781a`, with partitions. The check's author
 did not reread those traces.
+
+## Protocol version 3, on the code of `3c478fd`
+
+The check is unchanged since `92605c6`. Each seed ran once, side by side on 32 shared cores, with 4 honest organizations and
+`--rate 40 --backlog 20000`, both below the defaults. Each took `equivocate` and alternate entries of the other default faults, so
+together they cover all 49 kinds. Neither recorded a host stall.
+
+| Seed | Entries, counted from 1 | Faults | Records | Erased | Longest visibility delay | Longest gap between appends | Violations |
+|---|---|---|---|---|---|---|---|
+| 3101 | even | 27 | 63,795 | 7,600 | 1.22 s | 1.22 s | 0 |
+| 3102 | odd | 25 | 40,184 | 6,866 | 2.26 s | 0.83 s | 0 |
+
+These runs cover no later commit. Besides the check's [limits](../docs/promises.md#the-independent-check), they leave these new promises unchecked:
+
+- Storage: a failed archive, the conversion of packs, a lost overwrite, a backup of a zeroed record, and files of earlier releases.
+- Signing: siblings that derive different hashes, and a PKCS #11 token that returns.
+- Sync: the hold-down of routes. No fault is aimed at a reference whose target only one node and the peers hold.
+- Clients: the Go client's failover and limits, the priority of appends over reads, import names, and the console.
+- Audit and operation: the verifiers' notes, exports with a wrong clock, `unconfirmed` access log entries, and the Kubernetes rollout.
