@@ -23,3 +23,7 @@ offer proves only what the previous one did, since the document is still on its 
 
 The first version accepted a report from a sibling that was itself recovering. The independent check cut a node off for 8 s and let only
 a wiped sibling reach it: 0.1 s later the node gave its old frontier as current. Such a report can now only show that the node is behind.
+
+The second version accepted any peer. With node 0 of every organization cut off, those nodes confirmed each other without end. A peer's
+report now proves no more than its last contact with a sibling. Two nodes that reach only each other cannot tell a dead third from a
+connected one, so the client, which can, decides with a header.
