@@ -112,6 +112,7 @@ type fileSet struct {
 	networkID                   block.Hash
 	// lastArchivable is the last segment whose files may be in the archive.
 	lastArchivable atomic.Uint32
+	chunks         chunkCache
 
 	mu      sync.Mutex
 	handles *lruCache[handleKey, *readHandle]
@@ -138,6 +139,7 @@ func newFileSet(options *Options) *fileSet {
 	return &fileSet{
 		fs: options.FS, directory: options.Directory, archiveDirectory: options.ArchiveDirectory,
 		networkID: options.NetworkID, handles: newLRUCache[handleKey](maxOpenFiles, (*readHandle).release),
+		chunks: chunkCache{cache: newLRUCache[position, []byte](chunkCacheBytes, nil)},
 	}
 }
 
@@ -166,7 +168,7 @@ func (f *fileSet) openIn(directory string, id fileID) (vfs.File, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return openPackedLog(file, id.segment)
+	return f.openPackedLog(file, id.segment)
 }
 
 func (f *fileSet) appendHeader(dst []byte, kind fileKind) []byte {

@@ -6,7 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"sort"
-	"sync/atomic"
+	"sync"
 
 	"github.com/salvora/blocklace/internal/base/vfs"
 )
@@ -19,23 +19,27 @@ const packTableOffset = fileHeaderBytes + 8
 
 type chunkEnd struct{ logOffset, packOffset uint32 }
 
-type decodedChunk struct {
-	index   int
-	records []byte
+// chunkCacheBytes holds the chunks that one batch of Check points to.
+const chunkCacheBytes = 16 << 20
+
+// chunkCache maps the start of a chunk in its log to its records. No pack is ever rewritten.
+type chunkCache struct {
+	mu    sync.Mutex
+	cache *lruCache[position, []byte]
 }
 
 // packedLog supports ReadAt, Stat and Close. Whatever is corrupt reads as zeros, like a lost part of a log.
 type packedLog struct {
 	vfs.File
 	fs.FileInfo
-	lastChunk   atomic.Pointer[decodedChunk]
+	chunks      *chunkCache
 	segment     uint32
 	logChecksum uint32
 	ends        []chunkEnd
 	chunksStart int64
 }
 
-func openPackedLog(file vfs.File, number uint32) (vfs.File, error) {
+func (f *fileSet) openPackedLog(file vfs.File, number uint32) (vfs.File, error) {
 	info, err := file.Stat()
 	table := make([]byte, directoryReadBytes)
 	if err == nil {
@@ -44,7 +48,7 @@ func openPackedLog(file vfs.File, number uint32) (vfs.File, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, errors.Join(err, file.Close())
 	}
-	opened := &packedLog{File: file, FileInfo: info, segment: number}
+	opened := &packedLog{File: file, FileInfo: info, chunks: &f.chunks, segment: number}
 	opened.chunksStart = packTableOffset + 8*int64(binary.LittleEndian.Uint32(table[fileHeaderBytes:])) + checksumBytes
 	fields, isIntact := stripChecksum(table[fileHeaderBytes:min(opened.chunksStart, directoryReadBytes)], number)
 	if !isIntact || len(fields) < 16 {
@@ -93,21 +97,27 @@ func (p *packedLog) ReadAt(dst []byte, offset int64) (count int, err error) {
 }
 
 func (p *packedLog) readChunk(index int) ([]byte, error) {
-	if last := p.lastChunk.Load(); last != nil && last.index == index {
-		return last.records, nil
-	}
 	start, end := chunkEnd{fileHeaderBytes, 0}, p.ends[index]
 	if index > 0 {
 		start = p.ends[index-1]
+	}
+	at := position{p.segment, start.logOffset}
+	p.chunks.mu.Lock()
+	records, isCached := p.chunks.cache.get(at)
+	p.chunks.mu.Unlock()
+	if isCached {
+		return records, nil
 	}
 	chunk, size := make([]byte, end.packOffset-start.packOffset), int(end.logOffset-start.logOffset)
 	if _, err := p.File.ReadAt(chunk, p.chunksStart+int64(start.packOffset)); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	records := decodeChunk(chunk, position{p.segment, start.logOffset}, size)
+	records = decodeChunk(chunk, at, size)
 	if records == nil {
 		return make([]byte, size), nil
 	}
-	p.lastChunk.Store(&decodedChunk{index, records})
+	p.chunks.mu.Lock()
+	defer p.chunks.mu.Unlock()
+	p.chunks.cache.put(at, records, size)
 	return records, nil
 }
