@@ -202,7 +202,7 @@ func (u *unaryCall) Receive(response any) error {
 		if err := retry.advance(u.ctx, err); err != nil {
 			return err
 		}
-		u.ctx = retry.getAttemptContext(u.ctx)
+		u.ctx = retry.getAttemptContext(u.ctx) //nolint:fatcontext // It wraps a context at most once.
 	}
 }
 
@@ -241,7 +241,10 @@ func (u *unaryCall) runAttempt(retry *retrier, isHedged bool, response proto.Mes
 }
 
 func (c *Client) getAttemptSlots(procedure string) chan struct{} {
-	stored, _ := c.attemptSlots.LoadOrStore(procedure, make(chan struct{}, maxConcurrentAttempts))
+	stored, isKnown := c.attemptSlots.Load(procedure)
+	if !isKnown {
+		stored, _ = c.attemptSlots.LoadOrStore(procedure, make(chan struct{}, maxConcurrentAttempts))
+	}
 	slots, _ := stored.(chan struct{})
 	return slots
 }
