@@ -27,6 +27,8 @@ type plantedBug struct {
 	streams, faults string
 	// expected matches a violation in the report.
 	expected string
+	// secondEdit disables a mechanism in another package that would mask the bug.
+	secondEdit *plantedBug
 }
 
 var plantedBugs = []plantedBug{
@@ -81,6 +83,11 @@ var plantedBugs = []plantedBug{
 		 {"at_s": 2, "duration_s": 0.1, "action": "kill", "organizations": "0"},
 		 {"at_s": 2, "duration_s": 4, "action": "partition", "organizations": "0"}`,
 		expected: `node 0/. has lost the proof`,
+		// A node that stores both branches would derive the proof again.
+		secondEdit: &plantedBug{
+			directory: "graph/replica",
+			original:  "r.forks.convictStoredForks()", replacement: "if !isPlanted { r.forks.convictStoredForks() }",
+		},
 	},
 	{
 		name: "interior piece of a payload sent to a peer", directory: "own/sequencer",
@@ -101,12 +108,14 @@ var plantedBugs = []plantedBug{
 func writePlantedBugs(t *testing.T) (overlayPath string) {
 	var edits []overlay.Edit
 	for _, bug := range plantedBugs {
-		edits = append(edits, overlay.Edit{
-			Directory: filepath.Join("..", "..", "internal", bug.directory),
-			Original:  bug.original, Replacement: bug.replacement,
-			AddedFile: fmt.Sprintf("package %s\nimport (\"os\"; %s)\nvar isPlanted = os.Getenv(\"PLANTED_BUG\") == %q\n%s\n",
-				filepath.Base(bug.directory), bug.imports, bug.name, bug.declarations),
-		})
+		for edit := &bug; edit != nil; edit = edit.secondEdit {
+			edits = append(edits, overlay.Edit{
+				Directory: filepath.Join("..", "..", "internal", edit.directory),
+				Original:  edit.original, Replacement: edit.replacement,
+				AddedFile: fmt.Sprintf("package %s\nimport (\"os\"; %s)\nvar isPlanted = os.Getenv(\"PLANTED_BUG\") == %q\n%s\n",
+					filepath.Base(edit.directory), edit.imports, bug.name, edit.declarations),
+			})
+		}
 	}
 	return overlay.Write(t, edits...)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -61,7 +62,9 @@ func (r *runner) auditNode(ctx context.Context, n *testbed.Node) {
 			return
 		}
 		if errors.Is(err, load.ErrUnverifiable) || !ctxtime.Sleep(ctx, auditRetryInterval) {
-			r.trial.Findings.AddViolation("node %v failed the checks after the run: %v", n.ID, err)
+			for failure := range strings.SplitSeq(err.Error(), "\n") {
+				r.trial.Findings.AddViolation("node %v failed the checks after the run: %s", n.ID, failure)
+			}
 			return
 		}
 	}
@@ -79,16 +82,16 @@ func (r *runner) auditForgeries(ctx context.Context, n *testbed.Node) error {
 			r.trial.Findings.AddViolation("node %v exposes the forged block %v", n.ID, header.ID())
 		}
 	}
+	var errs []error
 	for creator, head := range r.meters[n].observer.ListHighestSequences() {
 		firstSequence := max(head, 1)
 		if w.FindFault(workload.Forge, creator) != nil {
 			firstSequence = r.trial.Sampling.GetHistoryHead(creator) + 1
 		}
-		if err := load.ListVerifiedBlocks(ctx, r.trial, n.Service, creator, firstSequence, checkHeader); err != nil {
-			return err
-		}
+		// A forgery can make the node refuse one creator's list, which must not hide the forger's.
+		errs = append(errs, load.ListVerifiedBlocks(ctx, r.trial, n.Service, creator, firstSequence, checkHeader))
 	}
-	return nil
+	return errors.Join(errs...)
 }
 
 // countResiduals scans the nodes' files at the end of each residual_count limit's
