@@ -176,11 +176,14 @@ func checkRecordLifecycle(t *testing.T, own, other *organization) {
 		t.Errorf("append with an erased record's key failed with %v, expected an ErasedKeyError with %s", err, selected[1])
 	}
 	receiptsPath := filepath.Join(t.TempDir(), "receipts")
+	extendedPath := writeTemporaryFile(t, "records.jsonl", lines.String()+`{"payload": "new"}`)
+	requireLaceFails(t, "--name", profile, "import", extendedPath)
 	resumed := runLaceJSON[importer.Summary](
 		t,
 		profile,
 		"import",
-		writeTemporaryFile(t, "records.jsonl", lines.String()+`{"payload": "new"}`),
+		extendedPath,
+		"--name=records.jsonl",
 		"--receipts",
 		receiptsPath,
 	)

@@ -88,7 +88,8 @@ func TestSlowWalkThroughAncestorsDoesNotDelayASiblingsBlocks(t *testing.T) {
 
 	// No subscription delivers a barred member's block, so it takes a fetch from the sibling.
 	sibling := walker.organization.Nodes[(walker.peer.NodeIndex+1)%network.NodeCount]
-	ranges, barredBlock := offender.GetIdentity().SignBranch(adversary.Branch{Parent: offender.getHead(), BlockCount: 1})
+	unimported := adversary.Branch{Parent: offender.getHead(), Index: forks.Count, BlockCount: 1}
+	ranges, barredBlock := offender.GetIdentity().SignBranch(unimported)
 	sibling.PowerOff()
 	sibling.loadRanges(ranges)
 	sibling.Start()
