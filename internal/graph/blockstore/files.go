@@ -139,7 +139,7 @@ func newFileSet(options *Options) *fileSet {
 	return &fileSet{
 		fs: options.FS, directory: options.Directory, archiveDirectory: options.ArchiveDirectory,
 		networkID: options.NetworkID, handles: newLRUCache[handleKey](maxOpenFiles, (*readHandle).release),
-		chunks: chunkCache{cache: newLRUCache[position, []byte](chunkCacheBytes, nil)},
+		chunks: chunkCache{cache: newLRUCache[chunkKey, []byte](chunkCacheBytes, nil)},
 	}
 }
 

@@ -22,10 +22,16 @@ type chunkEnd struct{ logOffset, packOffset uint32 }
 // chunkCacheBytes holds the chunks that one batch of Check points to.
 const chunkCacheBytes = 16 << 20
 
-// chunkCache maps the start of a chunk in its log to its records. No pack is ever rewritten.
+// chunkKey names the open file, so that a pack which is opened again, as by the scrub, is read again.
+type chunkKey struct {
+	pack  *packedLog
+	index int
+}
+
+// chunkCache maps chunks to their records.
 type chunkCache struct {
 	mu    sync.Mutex
-	cache *lruCache[position, []byte]
+	cache *lruCache[chunkKey, []byte]
 }
 
 // packedLog supports ReadAt, Stat and Close. Whatever is corrupt reads as zeros, like a lost part of a log.
@@ -101,9 +107,9 @@ func (p *packedLog) readChunk(index int) ([]byte, error) {
 	if index > 0 {
 		start = p.ends[index-1]
 	}
-	at := position{p.segment, start.logOffset}
+	key := chunkKey{p, index}
 	p.chunks.mu.Lock()
-	records, isCached := p.chunks.cache.get(at)
+	records, isCached := p.chunks.cache.get(key)
 	p.chunks.mu.Unlock()
 	if isCached {
 		return records, nil
@@ -112,12 +118,12 @@ func (p *packedLog) readChunk(index int) ([]byte, error) {
 	if _, err := p.File.ReadAt(chunk, p.chunksStart+int64(start.packOffset)); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	records = decodeChunk(chunk, at, size)
+	records = decodeChunk(chunk, position{p.segment, start.logOffset}, size)
 	if records == nil {
 		return make([]byte, size), nil
 	}
 	p.chunks.mu.Lock()
 	defer p.chunks.mu.Unlock()
-	p.chunks.cache.put(at, records, size)
+	p.chunks.cache.put(key, records, size)
 	return records, nil
 }
