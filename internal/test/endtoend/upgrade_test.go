@@ -101,15 +101,19 @@ func TestOrganizationsUpgradeFromEachReleaseAtDifferentTimes(t *testing.T) {
 	t.Parallel()
 	commits, err := os.ReadFile(filepath.Join(fixturesPath, "released-commits"))
 	requireNoError(t, err)
-	for commit := range strings.FieldsSeq(string(commits)) {
+	for index, commit := range strings.Fields(string(commits)) {
+		mismatchMessage := "the same protocol version"
+		if index == 0 {
+			mismatchMessage = "application protocol" // The first release logs only the TLS error.
+		}
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
-			checkUpgrade(t, buildRelease(t, commit))
+			checkUpgrade(t, buildRelease(t, commit), mismatchMessage)
 		})
 	}
 }
 
-func checkUpgrade(t *testing.T, release string) {
+func checkUpgrade(t *testing.T, release, mismatchMessage string) {
 	organizations := startReleasedNetwork(t, release, 3)
 	var loads []*load
 	for _, o := range organizations {
@@ -126,7 +130,7 @@ func checkUpgrade(t *testing.T, release string) {
 	organizations[0].upgrade()
 	organizations[0].waitForMonitoring(0, "/readyz", http.StatusServiceUnavailable, "no later own block")
 	waitForLog(t, "the same protocol version", organizations[0])
-	waitForLog(t, "application protocol", organizations[1:]...)
+	waitForLog(t, mismatchMessage, organizations[1:]...)
 	waitForProgress(loads[1:]...)
 
 	// Both sides of the version boundary append.

@@ -88,8 +88,11 @@ func TestSlowWalkThroughAncestorsDoesNotDelayASiblingsBlocks(t *testing.T) {
 
 	// No subscription delivers a barred member's block, so it takes a fetch from the sibling.
 	sibling := walker.organization.Nodes[(walker.peer.NodeIndex+1)%network.NodeCount]
-	unimported := adversary.Branch{Parent: offender.getHead(), Index: forks.Count, BlockCount: 1}
+	unimported := adversary.Branch{Parent: offender.getHead(), Index: forks.Count + 1, BlockCount: 1}
 	ranges, barredBlock := offender.GetIdentity().SignBranch(unimported)
+	if walker.IsExposing(barredBlock) {
+		t.Fatalf("the walker exposes %v before its sibling holds it", barredBlock)
+	}
 	sibling.PowerOff()
 	sibling.loadRanges(ranges)
 	sibling.Start()
