@@ -16,9 +16,9 @@ import (
 const (
 	// silenceSteps divides a silence timeout, so that a pause of the client itself counts as one step only.
 	silenceSteps = 5
-	// maxTimeoutDoublings and timeoutMemory bound how far and for how long a slow network extends the timeout.
+	// maxTimeoutDoublings and timeoutResetPeriod bound how far and for how long a slow network extends the timeout.
 	maxTimeoutDoublings = 4
-	timeoutMemory       = time.Minute
+	timeoutResetPeriod  = time.Minute
 	// recoveryFactor base timeouts without a long silence show that the timeouts came from an outage of the nodes,
 	// such as a power failure, and not from the network.
 	recoveryFactor = 10
@@ -65,7 +65,7 @@ func (l *liveness) getRoundTrip() time.Duration { return time.Duration(l.roundTr
 func (l *liveness) countTimeouts(addedCount int) int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.timeoutCount > 0 && time.Since(l.timedOutAt) > timeoutMemory {
+	if l.timeoutCount > 0 && time.Since(l.timedOutAt) > timeoutResetPeriod {
 		l.timeoutCount = 0
 	}
 	if addedCount > 0 {

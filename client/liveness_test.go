@@ -46,7 +46,7 @@ func TestConnectionFailsOnlyAfterSilence(t *testing.T) {
 				t.Errorf("the connection to %s lasted %v, expected %v", step.description, actual, step.expected)
 			}
 		}
-		time.Sleep(2 * timeoutMemory)
+		time.Sleep(2 * timeoutResetPeriod)
 		if actual := nodes[0].getTimeout(); actual != timeout {
 			t.Errorf("timeout is %v long after the last failure, expected %v", actual, timeout)
 		}

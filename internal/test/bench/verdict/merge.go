@@ -7,7 +7,6 @@ import (
 	"math"
 	"reflect"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/salvora/blocklace/internal/test/bench/result"
@@ -89,9 +88,7 @@ func (m *merger) collectRecords(machineCount int, clockOffsets map[int]time.Dura
 				m.clients = append(m.clients, &client{record, clockOffsets[machine.Index]})
 			}
 		}
-		appendMessages(&m.findings.Violations, machine.Findings.Violations)
-		appendMessages(&m.findings.Invalid, machine.Findings.Invalid)
-		appendMessages(&m.findings.Notes, machine.Findings.Notes)
+		m.findings.Merge(machine.Findings)
 	}
 	var missing []int
 	for index := range machineCount {
@@ -102,33 +99,6 @@ func (m *merger) collectRecords(machineCount int, clockOffsets map[int]time.Dura
 	if missing != nil {
 		m.findings.AddInvalid("the results of the machines %v are missing", missing)
 	}
-}
-
-// appendMessages adds the messages that are new. It bounds their number by kind,
-// so that a problem on hundreds of machines does not hide a rare one.
-func appendMessages(merged *[]string, messages []string) {
-	const maxMessagesPerKind = 10
-	for _, message := range messages {
-		kind, kindCount := getMessageKind(message), 0
-		for _, other := range *merged {
-			if getMessageKind(other) == kind {
-				kindCount++
-			}
-		}
-		if kindCount < maxMessagesPerKind && !slices.Contains(*merged, message) {
-			*merged = append(*merged, message)
-		}
-	}
-}
-
-// getMessageKind returns the message's first words that hold no number or ID.
-func getMessageKind(message string) string {
-	const wordCount = 6
-	words := slices.DeleteFunc(
-		strings.Fields(message),
-		func(word string) bool { return strings.ContainsAny(word, "0123456789") },
-	)
-	return strings.Join(words[:min(len(words), wordCount)], " ")
 }
 
 // selectObservers returns the nodes that count toward the limit.

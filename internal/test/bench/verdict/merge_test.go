@@ -259,13 +259,27 @@ func TestRecordsThatMustNotPass(t *testing.T) {
 	}
 }
 
-func TestFrequentMessagesDoNotHideRareOnes(t *testing.T) {
-	var merged []string
-	for index := range 900 {
-		appendMessages(&merged, []string{fmt.Sprintf("organization %d does not serve its chain after the run", index)})
+func TestFrequentMessagesHideNoOtherNodeOrKind(t *testing.T) {
+	const format, nodeCount = "node %d/1 failed the checks after the run: %s", 900
+	var machine, merged result.Findings
+	for index := range nodeCount {
+		for creator := range 20 {
+			machine.AddViolation(format, index, fmt.Sprintf("the list of creator %d was refused", creator))
+		}
 	}
-	appendMessages(&merged, []string{"node 3/1 accuses the honest organization 7"})
-	if len(merged) != 11 || !strings.Contains(merged[10], "accuses") {
-		t.Errorf("merged messages are %q, expected ten of the frequent kind and the rare one", merged)
+	machine.AddViolation(format, 0, "a signature is invalid")
+	merged.Merge(&machine)
+	if expected := 5*nodeCount + 1; len(merged.Violations) != expected {
+		t.Errorf("the report has %d violations, expected %d", len(merged.Violations), expected)
+	}
+	var text strings.Builder
+	writeMessages(&text, "violation", merged.Violations)
+	if lineCount := strings.Count(text.String(), "\n"); lineCount != 12 {
+		t.Errorf("the text has %d lines, expected 11 of the frequent kind and the rare one", lineCount)
+	}
+	for _, expected := range []string{"node 2/1", "node 899/1", "a signature is invalid"} {
+		if !strings.Contains(text.String(), expected) {
+			t.Errorf("the text lacks %q", expected)
+		}
 	}
 }

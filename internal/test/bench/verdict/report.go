@@ -159,9 +159,32 @@ func (d *Diagnosis) writeText(table io.Writer) {
 	fmt.Fprintln(table)
 }
 
+// writeMessages writes the first messages of each kind, and names the subjects of the remaining ones.
 func writeMessages(output io.Writer, label string, messages []string) {
+	const maxMessagesPerKind = 10
+	var kinds []string
+	messagesByKind := map[string][]string{}
 	for _, message := range messages {
-		fmt.Fprintf(output, "%s: %s\n", label, message)
+		kind := result.ParseTopic(message).Kind
+		if messagesByKind[kind] == nil {
+			kinds = append(kinds, kind)
+		}
+		messagesByKind[kind] = append(messagesByKind[kind], message)
+	}
+	for _, kind := range kinds {
+		var subjects []string
+		for index, message := range messagesByKind[kind] {
+			if index < maxMessagesPerKind {
+				fmt.Fprintf(output, "%s: %s\n", label, message)
+			} else {
+				subjects = append(subjects, result.ParseTopic(message).Subject)
+			}
+		}
+		if subjects != nil {
+			slices.Sort(subjects)
+			fmt.Fprintf(output, "%s: %d more of this kind: %s\n",
+				label, len(subjects), strings.Join(slices.Compact(slices.Clone(subjects)), ", "))
+		}
 	}
 }
 
