@@ -10,7 +10,7 @@ leaves out TLS, the API server and process management. `lacecheck` was written b
 
 | Question | Choice | Why |
 |---|---|---|
-| Check during the run, or afterwards? | Afterwards, from a trace of the raw JSON | Timing is not reproducible, so the trace is the evidence. Each check can be tested on a doctored trace |
+| Check during the run, or afterwards? | Afterwards, from a trace of the raw JSON | Timing is not reproducible, so the trace is the evidence. Each check can be tested on a mutated trace |
 | A general linearizability search? | No | A record only goes from available to erased, and sequences give the order of appends. Comparing intervals is enough. Not tried |
 | Who restarts nodes? | `lace devnet` creates the network and is stopped; the nodes then run as children of the check | A node that exits by itself is noticed |
 | Compression | Zstandard | With gzip, a 60 s run took 280 MB, and 2 s runs took 0.8 to 1.9 MB. A 2 s run with Zstandard took 0.27 MB |
@@ -183,7 +183,7 @@ The first bound of `availability`, 10 s, was a mistake: the check passed, and on
 
 **Three streamed exports showed a record as both disclosed and erased** (seed 106). In each case the erasure was sent and acknowledged during the export.
 The manual of the stream allowed this at the time, and `caad4a6` loosened the check to follow it. That was a mistake: a bundle that proves
-an erasure must not carry the erased content. `8679311` fixed the product and the manual, and the strict check is restored. Its doctored trace,
+an erasure must not carry the erased content. `8679311` fixed the product and the manual, and the strict check is restored. Its mutated trace,
 a bundle that opens a record and proves its erasure, passes the loosened check and fails the strict one.
 
 ## With the strict `exports` check, on the code of `fc60804`

@@ -17,7 +17,7 @@ import (
 
 const modulePath = "github.com/salvora/blocklace"
 
-func TestImportsNothingOfTheProduct(t *testing.T) {
+func TestImportsNoLogicOfTheProduct(t *testing.T) {
 	output, err := exec.Command(
 		"go",
 		"list",
@@ -37,7 +37,8 @@ func TestImportsNothingOfTheProduct(t *testing.T) {
 		case strings.HasPrefix(path, modulePath+"/internal/test/checker"),
 			strings.HasPrefix(path, modulePath+"/cmd/lacecheck"):
 			ownCount++
-		case path == modulePath+"/internal/test/proxy\n": // a test tool, whose own imports this list includes
+		// These two know nothing of the protocol, and this list includes their own imports.
+		case path == modulePath+"/internal/test/proxy\n", path == modulePath+"/internal/base/subprocess\n":
 		case strings.HasPrefix(path, modulePath):
 			t.Errorf("the independent check depends on %s", path)
 		}

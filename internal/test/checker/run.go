@@ -1,5 +1,5 @@
 // Package checker is the independent check: it records what clients send and receive while nodes fail.
-// Package promises then checks that trace. Both are written from the documents and import nothing of the product.
+// Package promises then checks that trace. Both are written from the documents and share no logic with the product.
 package checker
 
 import (

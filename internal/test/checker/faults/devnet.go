@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/salvora/blocklace/internal/base/subprocess"
 	"github.com/salvora/blocklace/internal/test/checker/load"
 	"github.com/salvora/blocklace/internal/test/checker/trace"
 )
@@ -42,7 +43,7 @@ type process struct {
 	// contentsAtDamage holds its files just before a fault last damaged one, and is nil if none has.
 	contentsAtDamage map[string][]byte
 	meshAddress      string
-	command          *exec.Cmd
+	child            *subprocess.Process
 	exited           chan struct{}
 	isStopping       atomic.Bool
 }
@@ -150,40 +151,32 @@ func (d *Devnet) getProcess(node trace.Node) *process {
 
 func (d *Devnet) startNode(node trace.Node) error {
 	p := d.getProcess(node)
-	log, err := os.OpenFile(p.Log, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = log.Close() }() // The child has its own descriptor.
-	command := exec.Command(d.binary, "node", "--config", p.Config)
-	command.Env = append(os.Environ(), "GOMAXPROCS=2")
-	command.Stdout, command.Stderr = log, log
 	d.trace.Add(trace.Event{Method: trace.MethodStart, Node: node})
-	if err := command.Start(); err != nil {
-		return fmt.Errorf("start %s: %w", node, err)
+	child, err := subprocess.Start(subprocess.Options{
+		Arguments:   []string{d.binary, "node", "--config", p.Config},
+		Environment: []string{"GOMAXPROCS=2"},
+		LogPath:     p.Log,
+	})
+	if err != nil {
+		return fmt.Errorf("node %s: %w", node, err)
 	}
 	exited := make(chan struct{})
-	p.command, p.exited = command, exited
+	p.child, p.exited = child, exited
 	p.isStopping.Store(false)
 	go func() {
 		defer close(exited)
-		if err := command.Wait(); !p.isStopping.Load() {
-			d.trace.Add(
-				trace.Event{
-					Method:  trace.MethodFailure,
-					Node:    node,
-					Message: fmt.Sprintf("%s exited by itself (%v); see %s", node, err, p.Log),
-				},
-			)
+		if state := child.GetState(); !p.isStopping.Load() {
+			message := fmt.Sprintf("%s exited by itself (%v); see %s", node, state, p.Log)
+			d.trace.Add(trace.Event{Method: trace.MethodFailure, Node: node, Message: message})
 		}
 	}()
 	return nil
 }
 
 func (d *Devnet) signalNode(node trace.Node, signal syscall.Signal) {
-	if p := d.getProcess(node); p.command != nil {
+	if p := d.getProcess(node); p.child != nil {
 		p.isStopping.Store(signal == syscall.SIGKILL || signal == syscall.SIGTERM)
-		_ = p.command.Process.Signal(signal) // Fails only after an exit, which startNode records.
+		p.child.Signal(signal)
 	}
 }
 

@@ -225,14 +225,14 @@ func (f *fixture) deleteEvents(matches func(trace.Event) bool) {
 	f.events = slices.DeleteFunc(f.events, matches)
 }
 
-// doctoredTrace is a change to a fixture, with a part of the message that check must then have.
-type doctoredTrace struct {
+// traceMutation is a change to a fixture, with a part of the message that check must then have.
+type traceMutation struct {
 	check   Check
 	message string
 	doctor  func(*fixture)
 }
 
-var doctoredTraces = []doctoredTrace{
+var traceMutations = []traceMutation{
 	{Durability, "no node exposes", func(f *fixture) {
 		event := *f.findLast("Append", "")
 		event.Request = trace.Encode(trace.Record{IdempotencyKey: "lost"})
@@ -502,19 +502,19 @@ func TestUnchangedTracesPass(t *testing.T) {
 			t.Fatal(err)
 		}
 		for check, outcome := range report.Outcomes {
-			isDoctored := slices.ContainsFunc(doctoredForks, func(test doctoredTrace) bool { return test.check == check })
-			if outcome.ViolationCount > 0 && (path == fixturePath || isDoctored) {
+			hasMutation := slices.ContainsFunc(forkMutations, func(test traceMutation) bool { return test.check == check })
+			if outcome.ViolationCount > 0 && (path == fixturePath || hasMutation) {
 				t.Errorf("%s of %s: %+v", check, path, outcome)
 			}
 		}
 	}
 }
 
-func TestEachCheckFailsOnDoctoredTrace(t *testing.T) {
+func TestEachCheckFailsOnMutatedTrace(t *testing.T) {
 	untested := slices.Clone(Checks)
-	for path, tests := range map[string][]doctoredTrace{
-		fixturePath:     slices.Concat(doctoredTraces, doctoredFaults, doctoredDecisions),
-		forkFixturePath: doctoredForks,
+	for path, tests := range map[string][]traceMutation{
+		fixturePath:     slices.Concat(traceMutations, faultMutations, decisionMutations),
+		forkFixturePath: forkMutations,
 	} {
 		original := readFixture(t, path)
 		for _, test := range tests {
@@ -526,11 +526,11 @@ func TestEachCheckFailsOnDoctoredTrace(t *testing.T) {
 		}
 	}
 	if len(untested) > 0 {
-		t.Errorf("no doctored trace covers %v", untested)
+		t.Errorf("no mutated trace covers %v", untested)
 	}
 }
 
-func (d doctoredTrace) run(f *fixture) {
+func (d traceMutation) run(f *fixture) {
 	d.doctor(f)
 	report, err := f.verify()
 	if err != nil {

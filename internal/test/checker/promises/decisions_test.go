@@ -47,8 +47,8 @@ func editDecisionList(edit func(*trace.DecisionPage)) func(*fixture) {
 	return func(f *fixture) { editResponse(f, f.findLast("ListDecisions", "/decisions"), edit) }
 }
 
-// doctoredDecisions is like doctoredTraces.
-var doctoredDecisions = []doctoredTrace{
+// decisionMutations is like traceMutations.
+var decisionMutations = []traceMutation{
 	{
 		Decisions,
 		"which needs",

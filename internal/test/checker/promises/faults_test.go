@@ -49,8 +49,8 @@ func listLinks(from, to int) (links []trace.Link) {
 	return links
 }
 
-// doctoredFaults is like doctoredTraces, for the faults that the fixture lacks.
-var doctoredFaults = []doctoredTrace{
+// faultMutations is like traceMutations, for the faults that the fixture lacks.
+var faultMutations = []traceMutation{
 	{Freshness, "GetFrontier", repeatInIsolation("GetFrontier", trace.MethodCut)},
 	{Freshness, "GetFrontier", repeatInIsolation("GetFrontier", trace.MethodSuspend)},
 	{Freshness, "down, cut off or ahead", func(f *fixture) {
@@ -137,8 +137,8 @@ func editForkListing(edit func(page *trace.Page, index int)) func(*fixture) {
 	}
 }
 
-// doctoredForks is like doctoredTraces, for the fixture with a dishonest member.
-var doctoredForks = []doctoredTrace{
+// forkMutations is like traceMutations, for the fixture with a dishonest member.
+var forkMutations = []traceMutation{
 	{Evidence, "lists no proof", editEvidence(func(page *trace.Page) { page.Evidence = nil })},
 	{Evidence, "lists no proof", func(f *fixture) {
 		event := *f.findLast("ListEvidence", "proof")
