@@ -166,3 +166,10 @@ groups:
         annotations:
           summary: "A write or fsync failed on {{ $labels.instance }}."
           action: Read the node's log, and free space or replace the disk. The node retries by itself.
+
+      - alert: LaceVoidAmendment
+        expr: delta(lace_void_amendments[1d]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "An amendment has lost its effect at {{ $labels.instance }}."
+          action: Run lace status, and have the governors in office sign that change again.

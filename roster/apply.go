@@ -22,20 +22,22 @@ const (
 //
 // The result does not depend on the order of updates. An amendment is therefore
 // kept even if it has no effect, up to a limit that ErrRetiredGovernors reports.
-func (r *Roster) Merge(update []byte) (*Roster, error) {
+func (r *Roster) Merge(update []byte) (*Roster, error) { return r.merge(update, maxVoidBytes) }
+
+func (r *Roster) merge(update []byte, voidByteLimit int) (*Roster, error) {
 	amendment, err := DecodeUpdate(update)
 	if err != nil {
 		return nil, err
 	}
 	added := &heldUpdate{amendment, Update{amendment.Hash(), bytes.Clone(update)}}
-	next, err := r.add(added)
+	next, err := r.add(added, voidByteLimit)
 	if err != nil {
 		return nil, fmt.Errorf("update %s: %w", added.encoded.Hash, err)
 	}
 	return next, nil
 }
 
-func (r *Roster) add(update *heldUpdate) (*Roster, error) {
+func (r *Roster) add(update *heldUpdate, voidByteLimit int) (*Roster, error) {
 	if err := r.checkDependencies(update.Amendment); err != nil {
 		return nil, err
 	}
@@ -49,7 +51,7 @@ func (r *Roster) add(update *heldUpdate) (*Roster, error) {
 	next.updateSet = r.copyWith(update)
 	next.updateStanding()
 	if update.IsAmendment() && !next.isInEffect[update.encoded.Hash] {
-		if size := next.countVoidBytes(next.findBranchPoint(update)); size > maxVoidBytes {
+		if size := next.countVoidBytes(next.findBranchPoint(update)); size > voidByteLimit {
 			return nil, fmt.Errorf("%w, whose amendments without effect exceed %d bytes", ErrRetiredGovernors, maxVoidBytes)
 		}
 	}

@@ -96,7 +96,7 @@ func (r *Roster) Updates() []Update {
 		switch {
 		case r.isInEffect[update.encoded.Hash]:
 			group = 0
-		case update.Vote != nil && r.isInEffect[update.Vote.Amendment] && r.isEstablished[update.Vote.getVoter()]:
+		case r.isVoteInEffect(update):
 			group = 1
 		case update.IsAmendment():
 			group = 2

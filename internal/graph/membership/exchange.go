@@ -1,11 +1,13 @@
 package membership
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/roster"
 )
 
 // Exchange spreads documents over one link. Each is offered once, and sent at
@@ -18,6 +20,8 @@ type Exchange struct {
 	// Its value is true while the neighbor may still request the document.
 	isSendable map[wire.DocumentKey]bool
 	requested  []wire.DocumentKey
+	// branch is nil until the roster has had no room for one of the neighbor's amendments.
+	branch *roster.Branch
 }
 
 // NewExchange returns the exchange of a new link.
@@ -41,13 +45,29 @@ func (e *Exchange) Handle(message wire.Message) error {
 			}
 		}
 	case *wire.Document:
-		if err := e.registry.Add(message); !IsUndecidable(err) {
+		if err := e.addDocument(message); !IsUndecidable(err) {
 			return err
 		}
 	default:
 		return fmt.Errorf("unexpected message %T", message)
 	}
 	return nil
+}
+
+func (e *Exchange) addDocument(document *wire.Document) error {
+	err := e.registry.Add(document)
+	if e.branch == nil && errors.Is(err, roster.ErrRetiredGovernors) {
+		e.branch = e.registry.latest.Roster.StartBranch()
+	}
+	if e.branch == nil || document.Kind != wire.RosterUpdate {
+		return err
+	}
+	members, err := e.branch.Add(document.Encoding, e.registry.latest.Roster)
+	if err == nil {
+		e.registry.setRoster(members)
+		e.registry.save()
+	}
+	return err
 }
 
 // Flush offers new documents and sends requested ones while the outbox has

@@ -142,9 +142,7 @@ func (r *Registry) add(document *wire.Document) error {
 		if err != nil {
 			return fmt.Errorf("roster update: %w", err)
 		}
-		if members != r.latest.Roster {
-			r.latest = newState(members, selectValidProofs(members, r.latest.Proofs))
-		}
+		r.setRoster(members)
 	case wire.EquivocationProof:
 		proof, err := block.DecodeEquivocationProof(encoding)
 		if err != nil {
@@ -161,6 +159,12 @@ func (r *Registry) add(document *wire.Document) error {
 		return fmt.Errorf("unknown document kind %d", document.Kind)
 	}
 	return nil
+}
+
+func (r *Registry) setRoster(members *roster.Roster) {
+	if members != r.latest.Roster {
+		r.latest = newState(members, selectValidProofs(members, r.latest.Proofs))
+	}
 }
 
 // selectValidProofs drops the proofs that rest on a root key whose amendment has lost its effect.

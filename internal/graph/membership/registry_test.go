@@ -1,0 +1,85 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/internal/test/simulator/scheduler"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+	"github.com/salvora/blocklace/roster"
+)
+
+var consortium = testnetwork.New(1, 5)
+
+// openRegistry returns a registry on an empty disk, and a function that completes its writes.
+func openRegistry(t *testing.T) (_ *Registry, completeWrites func()) {
+	clock := scheduler.New(1)
+	return testnetwork.Must(Open(Options{
+		Loop: clock.NewLoop(), FS: simdisk.New(1).FS(), Directory: "/membership", Genesis: consortium.Roster,
+		Logger: slog.New(slog.DiscardHandler), OnChange: func() {}, OnFailure: func(err error) { t.Error(err) },
+	})), func() { clock.RunFor(time.Minute) }
+}
+
+func makeDocument(update []byte) *wire.Document {
+	return &wire.Document{Kind: wire.RosterUpdate, Encoding: update}
+}
+
+func revokeMember(current *roster.Roster, index int) []byte {
+	lastGood := block.ID{Creator: consortium.Members[index].ID}
+	return consortium.Amend(current, roster.Change{Revoke: &roster.Revocation{LastGood: lastGood}})
+}
+
+func installGovernor(current *roster.Roster, name string) []byte {
+	governor := roster.Governor{Name: name, Key: roster.Key(testnetwork.PublicKey(consortium.DeriveKey(name)))}
+	governance := roster.NewGovernance([]roster.Governor{governor})
+	return consortium.Amend(current, roster.Change{ChangeGovernors: &roster.GovernorChange{Governance: governance}})
+}
+
+func TestUpdateTakesEffectOnceVerifiedAndDurable(t *testing.T) {
+	registry, completeWrites := openRegistry(t)
+	update, revoked := revokeMember(consortium.Roster, 4), consortium.Members[4].ID
+	forged := slices.Clone(update)
+	forged[len(forged)-40] ^= 1
+	if err := registry.NewExchange(nil).Handle(makeDocument(forged)); !errors.Is(err, block.ErrInvalidSignature) {
+		t.Errorf("a forged update gives %v, expected ErrInvalidSignature", err)
+	}
+	isDone := false
+	registry.SubmitUpdate(update, func(err error) { isDone = err == nil })
+	if isDone || registry.State().IsBarred(revoked) {
+		t.Error("the update is in effect before it is durable")
+	}
+	completeWrites()
+	if !isDone || !testnetwork.Must(Open(registry.options)).State().IsBarred(revoked) {
+		t.Error("the update is not in effect after its write")
+	}
+}
+
+func TestVotesWinAfterRetiredGovernorsHaveFilledTheLimit(t *testing.T) {
+	registry, completeWrites := openRegistry(t)
+	var err error
+	for index := 0; err == nil; index++ {
+		err = registry.Add(makeDocument(installGovernor(consortium.Roster, fmt.Sprint("invented ", index))))
+	}
+	genuine := installGovernor(consortium.Roster, "genuine")
+	if err := registry.Add(makeDocument(genuine)); !errors.Is(err, roster.ErrRetiredGovernors) {
+		t.Fatalf("the genuine change alone gives %v, expected ErrRetiredGovernors", err)
+	}
+	exchange, expected := registry.NewExchange(nil), testnetwork.Must(consortium.Roster.Merge(genuine))
+	testnetwork.Must(0, exchange.Handle(makeDocument(genuine)))
+	for _, member := range consortium.Members {
+		vote := expected.ProposeVotes(member.ID, []block.Credential{member.Credential})[0]
+		testnetwork.Must(0, vote.Sign(member.SigningKey))
+		testnetwork.Must(0, exchange.Handle(makeDocument(vote.AppendEncoding(nil))))
+	}
+	completeWrites()
+	if actual := testnetwork.Must(Open(registry.options)).State().Roster.Governance(); actual.Governors[0].Name != "genuine" {
+		t.Errorf("governors are %v, expected the genuine one", actual)
+	}
+}
