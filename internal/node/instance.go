@@ -52,6 +52,10 @@ type instance struct {
 }
 
 func (n *node) openInstance() (*instance, error) {
+	select {
+	case <-n.superseded: // the new sequencer repeats it if it still holds
+	default:
+	}
 	i := &instance{
 		node: n, replicaLoop: eventloop.Start(), sequencerLoop: eventloop.Start(),
 		isBootstrap: n.directory.IsBootstrap(), isRestored: n.directory.IsRestored(),
@@ -172,7 +176,10 @@ func (i *instance) reportFailure(err error) {
 func (i *instance) run(ctx context.Context) error {
 	newTargets, superseded := i.targets, i.node.superseded
 	for {
-		var markPoll <-chan time.Time
+		var markPoll, rejoinPoll <-chan time.Time
+		if superseded == nil {
+			rejoinPoll = time.After(markPollInterval)
+		}
 		if i.isBootstrap || i.isRestored {
 			markPoll = time.After(markPollInterval)
 		}
@@ -191,6 +198,10 @@ func (i *instance) run(ctx context.Context) error {
 			// Each link of this process would displace one of its successor.
 			newTargets, superseded = nil, nil
 			i.transport.SetTargets(nil)
+		case <-rejoinPoll:
+			if i.node.process.MayRejoin() {
+				return errors.New("the node restarts with its renewed mesh certificate")
+			}
 		case targets := <-newTargets:
 			i.setTargets(targets)
 		case <-markPoll:

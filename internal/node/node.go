@@ -57,7 +57,7 @@ type node struct {
 	signingKeyError atomic.Pointer[error]
 
 	process cluster.Process
-	// superseded is closed when another process has taken the node index.
+	// superseded receives a value when another process has taken the node index.
 	superseded chan struct{}
 
 	traffic   transport.Counters
@@ -76,8 +76,13 @@ func Run(ctx context.Context, settings *config.Config, options Options) error {
 		return err
 	}
 	n := &node{config: settings, options: options}
-	n.superseded = make(chan struct{})
-	n.process.OnSuperseded = sync.OnceFunc(func() { close(n.superseded) })
+	n.superseded = make(chan struct{}, 1)
+	n.process.OnSuperseded = func() {
+		select {
+		case n.superseded <- struct{}{}:
+		default:
+		}
+	}
 	n.options.FS = cmp.Or(options.FS, vfs.Default)
 	n.logger = cmp.Or(options.Logger, newLogger(settings.Log)).With("node", setup.Self.String())
 	n.portLimits = selectPortLimits(n.logger)
@@ -131,6 +136,10 @@ func (n *node) superviseCore(ctx context.Context) error {
 			closeErr := opened.close()
 			if ctx.Err() != nil {
 				return closeErr
+			}
+			if n.process.MayRejoin() {
+				n.logger.Warn("the node takes its index back with its renewed mesh certificate", "close_error", closeErr)
+				continue
 			}
 			if time.Since(openedAt) > maxReopenBackoff {
 				backoff = minReopenBackoff

@@ -14,6 +14,7 @@ import (
 type link struct {
 	endpoint
 	certificate *x509.Certificate
+	options     *Options
 	target      Target // as of the handshake
 	isStandby   bool
 	openedAt    time.Time
@@ -35,6 +36,7 @@ func newLink(h *handshake, socket *socket) *link {
 		endpoint:    h.endpoint,
 		certificate: h.tls.ConnectionState().PeerCertificates[0],
 		target:      h.target,
+		options:     &h.transport.options,
 		// While two rosters differ, a link that either end relies on is primary.
 		isStandby: h.target.IsStandby && h.isPeerStandby,
 		openedAt:  time.Now(),

@@ -18,6 +18,22 @@ var errRenewed = errors.New("this node has renewed its certificate")
 // Generation returns the generation of the peer's certificate.
 func (l *link) Generation() uint64 { return generation.Get(l.certificate) }
 
+// Certificate returns the DER encoding of the peer's certificate.
+func (l *link) Certificate() string { return string(l.certificate.Raw) }
+
+// VerifySiblingCertificate returns the generation of a certificate that the peer has relayed. It may have expired.
+func (l *link) VerifySiblingCertificate(nodeIndex int, encoding string) (uint64, error) {
+	certificate, err := x509.ParseCertificate([]byte(encoding))
+	if err != nil {
+		return 0, err
+	}
+	actual, err := l.options.AuthenticateMember(certificate)
+	if expected := (network.Peer{Member: l.options.Self.Member, NodeIndex: nodeIndex}); err == nil && actual != expected {
+		err = fmt.Errorf("certificate names node %s, expected %s", actual, expected)
+	}
+	return generation.Get(certificate), err
+}
+
 // checkGeneration refuses a certificate that a later one has replaced, so that its holder
 // cannot displace the link of the current node. The caller holds the mutex.
 func (t *Transport) checkGeneration(peer network.Peer, certificate *x509.Certificate) error {

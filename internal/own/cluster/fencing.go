@@ -3,18 +3,12 @@ package cluster
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 )
 
-const (
-	// refusalTicks keeps a refused link open until its process has read why.
-	refusalTicks = 3
-	// maxGenerationLead bounds how far a reported certificate may be dated ahead
-	// of this node's clock. A later date would fence every renewal until then.
-	maxGenerationLead = time.Hour
-)
+// refusalTicks keeps a refused link open until its process has read why.
+const refusalTicks = 3
 
 // ErrSuperseded is the reason for closing the link of a process that no longer counts.
 var ErrSuperseded = errors.New("a later process or mesh certificate has replaced it")
@@ -60,7 +54,7 @@ func (f *fence) chooseIncarnation() (supersededReason string) {
 
 func (f *fence) describeReplacedCertificate() string {
 	const format = "a later mesh certificate has replaced that of node %d; " +
-		"retire this machine, or give it a new certificate and restart it"
+		"retire this machine, or give it a new certificate and reload it"
 	return fmt.Sprintf(format, f.Self.NodeIndex)
 }
 
@@ -74,32 +68,40 @@ func (f *fence) checkSelf() (supersededReason string) {
 	case !f.consensus.isStarted():
 		return f.chooseIncarnation()
 	default:
-		const format = "another process has started as node %d; stop one of the two, and restart this one if it is to stay"
+		const format = "another process has started as node %d; " +
+			"stop this one, or give it a new mesh key and certificate and reload it"
 		return fmt.Sprintf(format, f.Self.NodeIndex)
 	}
 }
 
 // mergeHello records what a sibling knows, unless its certificate has been replaced.
 func (f *fence) mergeHello(peer *sibling, hello *clusterwire.Hello) error {
-	maxGeneration := uint64(f.Executor.Now().Add(maxGenerationLead).UnixNano())
-	for nodeIndex, incarnation := range hello.Incarnations {
-		if max(incarnation.Generation, hello.Generations[nodeIndex]) > maxGeneration {
-			return fmt.Errorf("%w: the certificate of node %d is dated ahead of this node's clock", ErrInvalidMessage, nodeIndex)
-		}
-	}
 	peer.hello = hello
 	if !f.hasCurrentCertificate(peer) {
 		return nil
 	}
+	for nodeIndex, certificate := range hello.Certificates {
+		if certificate == "" || hello.Generations[nodeIndex] <= f.record.Generations[nodeIndex] {
+			continue
+		}
+		generation, err := peer.link.VerifySiblingCertificate(nodeIndex, certificate)
+		if err != nil {
+			return fmt.Errorf("%w: the certificate of node %d: %w", ErrInvalidMessage, nodeIndex, err)
+		}
+		f.record.addCertificate(nodeIndex, generation, certificate)
+	}
 	for nodeIndex, incarnation := range hello.Incarnations {
-		if f.record.Incarnations[nodeIndex].IsBefore(incarnation) {
+		known := f.record.Incarnations[nodeIndex]
+		isProven := nodeIndex == peer.nodeIndex ||
+			incarnation.Generation <= max(known.Generation, f.record.Generations[nodeIndex]) ||
+			nodeIndex == f.Self.NodeIndex && incarnation.Generation <= f.Process.Generation.Load()
+		if isProven && known.IsBefore(incarnation) {
 			f.record.Incarnations[nodeIndex] = incarnation
 		}
-		f.record.Generations[nodeIndex] = max(f.record.Generations[nodeIndex], hello.Generations[nodeIndex])
 	}
-	// Only the handshake proves a generation, and only the current process may raise it.
+	// Only the current process may put a new certificate into use.
 	if f.hasCurrentIncarnation(peer) {
-		f.record.Generations[peer.nodeIndex] = max(f.record.Generations[peer.nodeIndex], peer.link.Generation())
+		f.record.addCertificate(peer.nodeIndex, peer.link.Generation(), peer.link.Certificate())
 	}
 	return nil
 }
@@ -125,10 +127,12 @@ func (f *fence) mayAdmit(peer *sibling) bool {
 
 // announce sends a hello on each link that lacks the current one. It precedes every message that relies on a change.
 func (f *fence) announce() {
-	hello := clusterwire.Hello{Identities: f.record.Identities, IsStarted: f.consensus.isStarted()}
+	hello := clusterwire.Hello{
+		Identities: f.record.Identities, Certificates: f.record.Certificates, IsStarted: f.consensus.isStarted(),
+	}
 	for _, peer := range f.siblings {
-		if peer.link != nil && (hello != f.announced || !peer.isGreeted) {
-			peer.isGreeted = true
+		if peer.link != nil && (hello != f.announced || !peer.hasSentHello) {
+			peer.hasSentHello = true
 			peer.outgoing.Add(new(hello))
 			peer.isFlushDue = true
 		}
@@ -188,6 +192,9 @@ func (n *Node) closeRefusedLinks() {
 // supersede ends this process's part for good. Taking a new incarnation would only displace the other process in turn.
 func (n *Node) supersede(reason string) {
 	n.supersededReason = reason
+	selfIndex := n.options.Self.NodeIndex
+	successor := max(n.record.Generations[selfIndex], n.record.Incarnations[selfIndex].Generation)
+	n.options.Process.supersededBy.Store(&successor)
 	n.exclude(reason)
 	for _, peer := range n.siblings {
 		if peer.link != nil {

@@ -32,8 +32,8 @@ type connection struct {
 	isFlushDue bool
 	// hasBatchedEntries is set if outgoing has entries that the batcher has deferred.
 	hasBatchedEntries bool
-	// isGreeted is set once this node has sent a hello, and hello is the latest that it has received.
-	isGreeted    bool
+	// hasSentHello is set once this node has sent a hello, and hello is the latest that it has received.
+	hasSentHello bool
 	hello        *clusterwire.Hello
 	refusedTicks int
 	session

@@ -175,6 +175,10 @@ func (n *Node) Start() error {
 		n.record.record = *memory.record
 	}
 	reason := memory.supersededReason
+	if n.options.Process.MayRejoin() {
+		n.options.Process.supersededBy.Store(nil)
+		reason, memory.supersededReason, memory.isRecovered = "", "", false
+	}
 	if reason == "" {
 		n.fence.incarnation = n.record.Incarnations[n.options.Self.NodeIndex]
 		isResumed, err := n.recovery.resume(memory)

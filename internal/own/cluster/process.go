@@ -18,7 +18,16 @@ type Process struct {
 	OnSuperseded func()
 
 	knownGenerations [network.NodeCount]atomic.Uint64
-	memory           memory
+	// supersededBy is the generation of the process that has taken the node index, or nil.
+	supersededBy atomic.Pointer[uint64]
+	memory       memory
+}
+
+// MayRejoin reports whether the process was superseded, but now has a later certificate than its successor.
+// Its next Node then starts as a new process, which fences that successor. It is safe for concurrent use.
+func (p *Process) MayRejoin() bool {
+	successor := p.supersededBy.Load()
+	return successor != nil && p.Generation.Load() > *successor
 }
 
 // GetKnownGeneration returns the latest certificate generation that the
@@ -47,4 +56,8 @@ type certifiedLink interface {
 	// Generation orders the certificates of the peer's node index. It is the
 	// start of the certificate's validity, in nanoseconds since 1970.
 	Generation() uint64
+	// Certificate returns the encoding of the peer's certificate.
+	Certificate() string
+	// VerifySiblingCertificate returns the generation of a certificate that a root key has issued for nodeIndex.
+	VerifySiblingCertificate(nodeIndex int, encoding string) (generation uint64, err error)
 }

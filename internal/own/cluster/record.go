@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"github.com/salvora/blocklace/internal/base/binenc"
 	"github.com/salvora/blocklace/internal/base/checksum"
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/base/vfs"
@@ -16,14 +17,15 @@ import (
 const (
 	// RecordFileName is the file beside the log that holds what the node has told its siblings.
 	RecordFileName = "siblings"
-	recordVersion  = 1
+	// recordVersion 1 lacks the certificates.
+	recordVersion = 2
 )
 
 // ErrCorruptRecord reports a file RecordFileName that fails its checksum.
 var ErrCorruptRecord = errors.New("the record of the siblings is corrupt")
 
 // record is the durable state of fencing and pairing. Its file holds a version
-// byte, these fields in little-endian order, and a CRC-32C. The zero value is
+// byte, these fields with little-endian numbers, and a CRC-32C. The zero value is
 // that of a new disk.
 type record struct {
 	clusterwire.Identities
@@ -31,11 +33,45 @@ type record struct {
 	Promise uint64
 	// Voucher is the Raft ID of a sibling that has given this node its promise, or 0.
 	Voucher uint64
+	// Certificates prove Identities.Generations.
+	Certificates clusterwire.Certificates
 }
 
-func (r *record) encode() []byte {
-	data, _ := binary.Append([]byte{recordVersion}, binary.LittleEndian, r) // Every field has a fixed size.
-	return binary.LittleEndian.AppendUint32(data, checksum.Compute(data))
+// addCertificate keeps the latest certificate of a node index.
+func (r *record) addCertificate(nodeIndex int, generation uint64, certificate string) {
+	if known := r.Generations[nodeIndex]; generation > known || generation == known && r.Certificates[nodeIndex] == "" {
+		r.Generations[nodeIndex], r.Certificates[nodeIndex] = generation, certificate
+	}
+}
+
+// recordNumbers is the part of a record that has a fixed size.
+type recordNumbers struct {
+	clusterwire.Identities
+	Promise, Voucher uint64
+}
+
+func (r *record) encode() []byte { return r.encodeVersion(recordVersion) }
+
+func (r *record) encodeVersion(version byte) []byte {
+	var c binenc.Codec
+	c.Output, _ = binary.Append([]byte{version}, binary.LittleEndian, recordNumbers{r.Identities, r.Promise, r.Voucher})
+	if version > 1 {
+		r.Certificates.Code(&c)
+	}
+	return binary.LittleEndian.AppendUint32(c.Output, checksum.Compute(c.Output))
+}
+
+func decodeRecord(data []byte) (stored record, isValid bool) {
+	var numbers recordNumbers
+	size, err := binary.Decode(data[min(len(data), 1):], binary.LittleEndian, &numbers)
+	if err != nil || data[0] < 1 || data[0] > recordVersion {
+		return stored, false
+	}
+	stored = record{Identities: numbers.Identities, Promise: numbers.Promise, Voucher: numbers.Voucher}
+	if data[0] > 1 {
+		stored.Certificates.Code(&binenc.Codec{IsDecoding: true, Input: binenc.NewReader(data[1+size:])})
+	}
+	return stored, string(stored.encodeVersion(data[0])) == string(data)
 }
 
 func readRecord(fileSystem vfs.FS, directory string) (stored record, err error) {
@@ -46,8 +82,8 @@ func readRecord(fileSystem vfs.FS, directory string) (stored record, err error) 
 	} else if err != nil {
 		return record{}, err
 	}
-	_, err = binary.Decode(data[min(len(data), 1):], binary.LittleEndian, &stored)
-	if err != nil || string(stored.encode()) != string(data) {
+	stored, isValid := decodeRecord(data)
+	if !isValid {
 		return record{}, fmt.Errorf("%w: %s", ErrCorruptRecord, path)
 	}
 	return stored, nil

@@ -93,7 +93,18 @@ func (m *Hello) code(c *binenc.Codec) {
 		c.CodeBounded(&incarnation.Counter, MaxCounter, "incarnation counter")
 		c.CodeInteger(&incarnation.Nonce)
 	}
+	m.Certificates.Code(c)
 	c.CodeBool(&m.IsStarted)
+}
+
+// Code reads or writes the certificates.
+func (all *Certificates) Code(c *binenc.Codec) {
+	const maxCertificateBytes = 64 << 10
+	for nodeIndex := range all {
+		encoding := []byte(all[nodeIndex])
+		c.CodePrefixed(&encoding, maxCertificateBytes, "certificate")
+		all[nodeIndex] = string(encoding)
+	}
 }
 
 func (*PairingOffer) code(*binenc.Codec) {}

@@ -15,6 +15,8 @@ import (
 func fillValue(value reflect.Value, counter *uint64) {
 	*counter++
 	switch value.Kind() {
+	case reflect.String:
+		value.SetString("certificate")
 	case reflect.Bool:
 		value.SetBool(true)
 	case reflect.Int, reflect.Int64:

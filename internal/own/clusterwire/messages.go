@@ -41,9 +41,14 @@ func IsDeferrable(message Message) bool {
 type Hello struct {
 	// Identities has the sender's own incarnation at its node index.
 	Identities
+	// Certificates prove Identities.Generations, which the holder of a leaked mesh key could otherwise invent.
+	Certificates Certificates
 	// IsStarted reports that the sender takes part in Raft.
 	IsStarted bool
 }
+
+// Certificates has one encoded mesh certificate, or "", by node index.
+type Certificates [network.NodeCount]string
 
 // Identities has the highest values that a node knows, by node index.
 type Identities struct {
