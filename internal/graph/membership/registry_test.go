@@ -79,7 +79,8 @@ func TestVotesWinAfterRetiredGovernorsHaveFilledTheLimit(t *testing.T) {
 		testnetwork.Must(0, exchange.Handle(makeDocument(vote.AppendEncoding(nil))))
 	}
 	completeWrites()
-	if actual := testnetwork.Must(Open(registry.options)).State().Roster.Governance(); actual.Governors[0].Name != "genuine" {
+	reopened := testnetwork.Must(Open(registry.options))
+	if actual := reopened.State().Roster.Governance(); actual.Governors[0].Name != "genuine" {
 		t.Errorf("governors are %v, expected the genuine one", actual)
 	}
 }
