@@ -39,7 +39,9 @@ sends the winning branch and its votes before anything else, and drops a proof w
 | Refuse such signatures at submission | A dishonest member's node does not |
 | Make the revocation a change of governors | **Chosen.** The cost: two revocations in circulation compete, and the loser is signed again |
 
-## Limits
+## The limit on amendments without effect
 
-Amendments without effect are kept up to 16 MiB per governor set. Retired governors who fill that can keep the genuine
-change from a new node that hears them first and has no configured amendments.
+They are kept up to 16 MiB per governor set. The genuine change of governors has no effect until its votes arrive, and those
+depend on it. So retired governors who filled the limit at a new node kept it out for good. Now a link whose amendment is
+refused for the limit collects that neighbor's updates apart, up to another 16 MiB, and the node adopts that branch's
+amendments and votes once they win. Evicting held amendments was rejected: the same governors choose what arrives next.

@@ -69,6 +69,19 @@ organization sign a sequence twice in a scenario of `identity_test.go`.
 Pairing has a price. If the third node was only cut off, and one partner dies before the release, the other two wait for the
 dead one or for an override. The first release continued in that case, and stopped in the more common one, a restart.
 
+## A holder that is already connected
+
+The holder of a leaked key starts later than the real node, so it supersedes it. The superseded node closed its links for
+good, and its renewed certificate never reached the siblings: `lace reload` reported three nodes, and the holder copied 20 of
+20 later payloads. A superseded process whose certificate is now later than its successor's therefore reopens as a new
+process, with a full recovery. It cannot displace the other in turn, because only the root key issues a later certificate.
+
+Hellos also carried bare generations, bounded by an hour ahead of the clock. A holder could thereby fence all three indexes
+and every certificate issued within that time. A generation now travels with the certificate that proves it, and the bound is gone.
+
+The Kubernetes files use `mesh.sibling_listen`, as the manual's configuration does. A devnet does not: it listens only on the
+loopback interface, so it has no public port, and a fourth port per node would move the ports that scripts derive from `--first-port`.
+
 ## Results
 
 | Scenario on real processes, one run each | Before | After |

@@ -8,5 +8,5 @@ RUN packaging/build-image-root /image
 FROM scratch
 COPY --from=build /image /
 USER 65532:65532
-EXPOSE 7400 7401 7402
+EXPOSE 7400 7401 7402 7403
 ENTRYPOINT ["/usr/bin/lace"]

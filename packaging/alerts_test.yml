@@ -92,6 +92,17 @@ tests:
         eval_time: 4m
         exp_samples: [{ labels: "{}", value: 1 }]
 
+  - name: an amendment that loses its effect raises a warning for a day
+    interval: 1h
+    input_series:
+      - { series: 'lace_void_amendments{job="lace",instance="a"}', values: 1x3 2x40 }
+      - { series: 'lace_void_amendments{job="lace",instance="b"}', values: 1x44 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="LaceVoidAmendment",alertstate="firing"})
+        eval_time: 5h
+        exp_samples: [{ labels: "{}", value: 1 }]
+      - { expr: 'count(ALERTS{alertname="LaceVoidAmendment"})', eval_time: 30h, exp_samples: [] }
+
   - name: the loss of all nodes is critical, also after their targets are removed
     interval: 1m
     input_series:

@@ -78,13 +78,14 @@ func formatPort(address string) string { return address[strings.LastIndex(addres
 
 // listVolumeFiles returns the files of a pod's volumes by volume name. The pods share the host's network, so each
 // port of the configuration becomes one of the devnet's.
-func listVolumeFiles(t *testing.T, nodes []*config.Config, index int) map[string]map[string]string {
+func listVolumeFiles(t *testing.T, nodes []*config.Config, siblings []string, index int) map[string]map[string]string {
 	own := nodes[index]
 	var replacements []string
-	for i, node := range nodes {
+	for i, address := range siblings {
 		name := fmt.Sprintf("lace-%d.lace", i)
-		replacements = append(replacements, name+":7400", name+formatPort(node.Mesh.Listen))
+		replacements = append(replacements, name+":7403", name+formatPort(address))
 	}
+	replacements = append(replacements, ":7403", siblings[index])
 	replacements = append(replacements, ":7400", own.Mesh.Listen, ":7401", own.API.Listen, ":7402", own.Monitoring.Listen)
 	volumes := map[string]map[string]string{"config": {}, "amendments": {}, "signing": {}, "node": {
 		"genesis.json": readFile(t, own.Genesis), "tokens.toml": readFile(t, own.API.Tokens),
@@ -115,7 +116,7 @@ func newContainerCommand(t *testing.T, root, podName string, described container
 	return command
 }
 
-func TestEveryContainerReadsTheAmendments(t *testing.T) {
+func TestConfigurationHasAmendmentsAndASiblingPort(t *testing.T) {
 	const directory = "/etc/lace/amendments"
 	for name, text := range readManifest(t, "base/configuration.yaml").Data {
 		path := filepath.Join(t.TempDir(), name)
@@ -124,6 +125,9 @@ func TestEveryContainerReadsTheAmendments(t *testing.T) {
 		requireNoError(t, err)
 		if !slices.Contains(settings.Amendments, directory) {
 			t.Errorf("amendments of %s are %q, expected %s", name, settings.Amendments, directory)
+		}
+		if settings.Mesh.SiblingListen == "" {
+			t.Errorf("%s lacks mesh.sibling_listen, so the port for other members serves content", name)
 		}
 	}
 	for _, path := range []string{"base/statefulset.yaml", "first-start/bootstrap.yaml"} {
@@ -167,10 +171,12 @@ func TestStatefulSetRunsFromTheImageRoot(t *testing.T) {
 		requireNoError(t, err)
 		nodes = append(nodes, settings)
 	}
+	siblings, err := devnet.FindFreeAddresses(len(nodes))
+	requireNoError(t, err)
 	for index := range nodes {
 		root, podName := t.TempDir(), fmt.Sprint("lace-", index)
 		requireNoError(t, os.Chmod(root, 0o755), os.CopyFS(root, os.DirFS(image)))
-		volumes := listVolumeFiles(t, nodes, index)
+		volumes := listVolumeFiles(t, nodes, siblings, index)
 		for _, mount := range node.VolumeMounts {
 			createVolume(t, root+mount.MountPath, volumes[mount.Name])
 		}

@@ -11,7 +11,8 @@ data:
     monitoring.listen = ":7402"
     [mesh]
     listen = ":7400"
-    siblings = ["lace-0.lace:7400", "lace-1.lace:7400", "lace-2.lace:7400"]
+    sibling_listen = ":7403"
+    siblings = ["lace-0.lace:7403", "lace-1.lace:7403", "lace-2.lace:7403"]
     certificate = "/etc/lace/node/mesh-0.crt"
     key = "/etc/lace/node/mesh-0.key"
     [api]
@@ -27,7 +28,8 @@ data:
     monitoring.listen = ":7402"
     [mesh]
     listen = ":7400"
-    siblings = ["lace-0.lace:7400", "lace-1.lace:7400", "lace-2.lace:7400"]
+    sibling_listen = ":7403"
+    siblings = ["lace-0.lace:7403", "lace-1.lace:7403", "lace-2.lace:7403"]
     certificate = "/etc/lace/node/mesh-1.crt"
     key = "/etc/lace/node/mesh-1.key"
     [api]
@@ -43,7 +45,8 @@ data:
     monitoring.listen = ":7402"
     [mesh]
     listen = ":7400"
-    siblings = ["lace-0.lace:7400", "lace-1.lace:7400", "lace-2.lace:7400"]
+    sibling_listen = ":7403"
+    siblings = ["lace-0.lace:7403", "lace-1.lace:7403", "lace-2.lace:7403"]
     certificate = "/etc/lace/node/mesh-2.crt"
     key = "/etc/lace/node/mesh-2.key"
     [api]

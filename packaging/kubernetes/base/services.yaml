@@ -10,6 +10,7 @@ spec:
     - { name: mesh, port: 7400 }
     - { name: api, port: 7401 }
     - { name: monitoring, port: 7402 }
+    - { name: siblings, port: 7403 }
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

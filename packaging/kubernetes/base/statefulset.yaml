@@ -38,6 +38,7 @@ spec:
             - { name: mesh, containerPort: 7400 }
             - { name: api, containerPort: 7401 }
             - { name: monitoring, containerPort: 7402 }
+            - { name: siblings, containerPort: 7403 }
           livenessProbe:
             httpGet: { path: /livez, port: monitoring }
             timeoutSeconds: 15
