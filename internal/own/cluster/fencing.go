@@ -91,11 +91,10 @@ func (f *fence) mergeHello(peer *sibling, hello *clusterwire.Hello) error {
 		f.record.addCertificate(nodeIndex, generation, certificate)
 	}
 	for nodeIndex, incarnation := range hello.Incarnations {
-		known := f.record.Incarnations[nodeIndex]
-		isProven := nodeIndex == peer.nodeIndex ||
-			incarnation.Generation <= max(known.Generation, f.record.Generations[nodeIndex]) ||
-			nodeIndex == f.Self.NodeIndex && incarnation.Generation <= f.Process.Generation.Load()
-		if isProven && known.IsBefore(incarnation) {
+		if nodeIndex != peer.nodeIndex && incarnation.Generation > f.getProvenGeneration(nodeIndex) {
+			continue
+		}
+		if f.record.Incarnations[nodeIndex].IsBefore(incarnation) {
 			f.record.Incarnations[nodeIndex] = incarnation
 		}
 	}
@@ -104,6 +103,15 @@ func (f *fence) mergeHello(peer *sibling, hello *clusterwire.Hello) error {
 		f.record.addCertificate(peer.nodeIndex, peer.link.Generation(), peer.link.Certificate())
 	}
 	return nil
+}
+
+// getProvenGeneration returns the latest generation of nodeIndex for which a certificate is known to exist.
+func (f *fence) getProvenGeneration(nodeIndex int) uint64 {
+	generation := max(f.record.Incarnations[nodeIndex].Generation, f.record.Generations[nodeIndex])
+	if nodeIndex == f.Self.NodeIndex {
+		return max(generation, f.Process.Generation.Load())
+	}
+	return generation
 }
 
 func (f *fence) hasCurrentCertificate(peer *sibling) bool {
