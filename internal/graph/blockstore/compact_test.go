@@ -72,7 +72,7 @@ func sealSmallSegments(t testing.TB, store *Store) {
 }
 
 func TestCompactedSegmentIsSmallAndKeepsBlocksAndTimes(t *testing.T) {
-	for blocksPerRange, maxBlockBytes := range map[int]float64{1: 140, 7: 62} {
+	for blocksPerRange, maxBlockBytes := range map[int]float64{1: 135, 7: 62} {
 		t.Run(fmt.Sprint(blocksPerRange, " blocks per range"), func(t *testing.T) {
 			t.Parallel()
 			fileSystem := simdisk.New(0).FS()

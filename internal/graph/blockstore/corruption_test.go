@@ -51,12 +51,25 @@ func requireFullRepair(t *testing.T, m *model, fileSystem vfs.FS, original snaps
 	if len(after.Problems) > 0 || after.BlockCount != uint64(len(m.blocks)) {
 		t.Fatalf("the repaired store has %d of %d blocks and problems %v", after.BlockCount, len(m.blocks), after.Problems)
 	}
-	for name := range original {
-		if _, err := fileSystem.Stat(filepath.Join(testDirectory, name)); err != nil && !strings.HasSuffix(name, ".journal") {
-			t.Fatalf("%s was not restored: %v", name, err)
+	requireOriginalFiles(t, original, damaged, takeSnapshot(fileSystem))
+	return report.Problems
+}
+
+// requireOriginalFiles compares the bytes of each file whose segment's log was intact. A log that is fetched again
+// can have other range boundaries, so requireAllBlocks compares its blocks.
+func requireOriginalFiles(t *testing.T, original, damaged, repaired snapshot) {
+	t.Helper()
+	for name, expected := range original {
+		id, _ := parseFileName(name)
+		logName := fileID{id.segment, logFile}.String()
+		switch actual, exists := repaired[name]; {
+		case id.kind == journalFile: // removed when its segment is sealed
+		case !exists:
+			t.Fatalf("%s was not restored", name)
+		case bytes.Equal(damaged[logName], original[logName]) && !bytes.Equal(actual, expected):
+			t.Fatalf("%s differs from the original, although %s was intact", name, logName)
 		}
 	}
-	return report.Problems
 }
 
 func (m *model) requireNoWrongRead(t *testing.T, store *Store) {
@@ -84,8 +97,12 @@ func requireReportAndRepair(t *testing.T, m *model, fileSystem vfs.FS, original 
 func (m *model) requireAllBlocks(t *testing.T, view View) {
 	t.Helper()
 	for id, expected := range m.blocks {
-		if _, err := view.ReadRange(id); err != nil {
+		stored, err := view.ReadRange(id)
+		if err != nil {
 			t.Fatalf("ReadRange(%s) gave %v", id, err)
+		}
+		if hash, _ := must(block.HashRange(stored.Range)).HashAt(id.Sequence); hash != id.Hash {
+			t.Fatalf("the bytes of %s have the hash %s", id, hash)
 		}
 		if hash, err := view.HashAt(id.Creator, id.Sequence); (err == nil && hash == id.Hash) != expected.isMain {
 			t.Fatalf("HashAt of %s is %s, %v; isMain is %t", id, hash, err, expected.isMain)

@@ -23,6 +23,7 @@ type Block struct {
 	Tags         []block.Tag
 
 	index      int
+	references []block.ID
 	credential *block.Credential
 	key        block.PublicKey // in effect at this block
 }

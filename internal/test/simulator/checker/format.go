@@ -30,6 +30,9 @@ func convertBlock(parent block.ID, header *spec.Header, id spec.ID) *Block {
 	converted := &Block{ID: convertID(id), Predecessors: []block.ID{parent}, Commitment: block.Hash(header.Commitment)}
 	for _, pointer := range header.Pointers {
 		converted.Predecessors = append(converted.Predecessors, convertID(pointer.ID))
+		if pointer.Kind == spec.PointerReference {
+			converted.references = append(converted.references, convertID(pointer.ID))
+		}
 	}
 	for _, tag := range header.Tags {
 		converted.Tags = append(converted.Tags, block.Tag(tag))

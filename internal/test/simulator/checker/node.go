@@ -142,9 +142,14 @@ func (n *Node) checkPredecessors(exposed *Block) error {
 				holderCount++
 			}
 		}
-		if holderCount == 0 || holderCount == 1 && n.checker.countOtherHolders(predecessor, exposed.ID.Creator) < 2 {
+		// Peers stand in for the second node of a reference, but never of a tip.
+		if slices.Contains(exposed.references, predecessor) && holderCount == 1 &&
+			n.checker.countOtherHolders(predecessor, exposed.ID.Creator) >= 2 {
+			continue
+		}
+		if holderCount < 2 {
 			return fmt.Errorf(
-				"P1: %v points to %v, which is durable on %d of its creator's nodes and at under two peers",
+				"P1: %v points to %v, which is durable on %d of its creator's nodes and has no other second holder",
 				exposed.ID,
 				predecessor,
 				holderCount,
