@@ -14,9 +14,9 @@ import (
 )
 
 // Append adds one record and returns its receipt once it is durable on two nodes. Concurrent calls
-// share batches on one stream. After the error "unavailable" or the end of ctx, the record may
-// or may not exist; set IdempotencyKey to repeat such a call safely. If the key's record has been
-// erased since, the error wraps a [*lacev1.ErasedKeyError].
+// share batches on one stream, but none waits for another's references. After the error "unavailable"
+// or the end of ctx, the record may or may not exist; set IdempotencyKey to repeat such a call safely.
+// If the key's record has been erased since, the error wraps a [*lacev1.ErasedKeyError].
 //
 // The client may read request until a successful return, and for a moment after a failed one.
 func (c *Client) Append(ctx context.Context, request *lacev1.AppendRequest) (*lacev1.AppendResponse, error) {
@@ -71,8 +71,8 @@ type appendCall struct {
 	size    int
 	// refusal is set if no node would accept the records.
 	refusal error
-	// The current attempt is the records from offset in batch.
-	batch  *batch
+	// The current attempt is the records from offset in part.
+	part   *batchPart
 	offset int
 }
 
@@ -100,7 +100,7 @@ func (a *appendCall) start(requests []*lacev1.AppendRequest) {
 }
 
 func (a *appendCall) send() {
-	a.batch, a.offset = a.retry.client.getAppendStream(a.retry.node()).enqueue(a.records, a.size)
+	a.part, a.offset = a.retry.client.getAppendStream(a.retry.node()).enqueue(a.records, a.size)
 }
 
 func (a *appendCall) wait(ctx context.Context) ([]*lacev1.AppendResult, error) {
@@ -108,7 +108,7 @@ func (a *appendCall) wait(ctx context.Context) ([]*lacev1.AppendResult, error) {
 		return nil, a.refusal
 	}
 	for {
-		results, err := a.batch.wait(ctx)
+		results, err := a.part.wait(ctx)
 		if err == nil {
 			results = slices.Clip(results[a.offset:][:len(a.records)])
 			if err = findRetryableError(results); err == nil {

@@ -39,9 +39,10 @@ func (p *sendPacer) recordEnqueue(recordCount int, now time.Time) {
 	p.current.peakOutstandingCount = max(p.current.peakOutstandingCount, p.outstandingCount)
 }
 
-func (p *sendPacer) recordResponse(recordCount int, responseTime time.Duration) {
+func (p *sendPacer) recordResults(recordCount int) { p.outstandingCount -= recordCount }
+
+func (p *sendPacer) recordResponseTime(responseTime time.Duration) {
 	const smoothing = 8
-	p.outstandingCount -= recordCount
 	p.responseTime += (min(responseTime, 2*maxOverlapInterval) - p.responseTime) / smoothing
 }
 

@@ -10,14 +10,14 @@ func countBatches(gap time.Duration) (batchCount int) {
 	var pacer sendPacer
 	start := time.Unix(1e9, 0)
 	pacer.recordEnqueue(100, start) // A peak that no later count reaches.
-	pacer.recordResponse(100, 0)
+	pacer.recordResults(100)
 	for elapsed := gap; elapsed < 2*time.Second; elapsed += gap {
 		now := start.Add(elapsed)
 		pacer.recordEnqueue(1, now)
 		pacer.current.peakOutstandingCount = 100
 		if pacer.getDelay(false, now) <= 0 {
 			pacer.lastSentAt = now
-			pacer.recordResponse(pacer.outstandingCount, 0)
+			pacer.recordResults(pacer.outstandingCount)
 			batchCount += int(elapsed / time.Second)
 		}
 	}
@@ -45,7 +45,8 @@ func TestCallersThatAreAllWaitingAreNotDelayed(t *testing.T) {
 				t.Fatalf("round %d of %d callers waits for %v", round, callerCount, delay)
 			}
 			pacer.lastSentAt, now = now, now.Add(time.Millisecond)
-			pacer.recordResponse(callerCount, time.Millisecond)
+			pacer.recordResults(callerCount)
+			pacer.recordResponseTime(time.Millisecond)
 		}
 	}
 }

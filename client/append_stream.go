@@ -11,17 +11,6 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 )
 
-const (
-	// A batch takes no further calls beyond these sizes, so that the node works on several at once.
-	targetBatchRecords = 64
-	targetBatchBytes   = 256 << 10
-	// recordFramingBytes bounds what a record adds to a batch beyond its own encoding.
-	recordFramingBytes = 16
-	// A batch with this many records or bytes amortizes its packet and is sent at once.
-	undelayedRecordCount = 32
-	undelayedBytes       = 64 << 10
-)
-
 // appendStream multiplexes append calls over one StreamAppend call. Calls share a batch while sendPacer holds it.
 type appendStream struct {
 	cancel  context.CancelFunc
@@ -32,18 +21,10 @@ type appendStream struct {
 	unsent      []*batch
 	unanswered  map[uint64]*batch
 	lastBatchID uint64
-	pacer       sendPacer
-	err         error
-}
-
-type batch struct {
-	request lacev1.StreamAppendRequest
-	size    int
-	sentAt  time.Time
-	// Closing done publishes results and err.
-	done    chan struct{}
-	results []*lacev1.AppendResult
-	err     error
+	// overlappingCount is the number of batches that are sent and have had no response.
+	overlappingCount int
+	pacer            sendPacer
+	err              error
 }
 
 // getAppendStream returns the node's stream, and opens one if there is none or it has failed.
@@ -68,52 +49,36 @@ func (c *Client) getAppendStream(n *node) *appendStream {
 	return n.appends
 }
 
-func (b *batch) wait(ctx context.Context) ([]*lacev1.AppendResult, error) {
-	select {
-	case <-b.done:
-		return b.results, b.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-}
-
-// enqueue adds records, whose encoded size is size, to an unsent batch. It returns the batch and
-// the offset of the first record.
-func (s *appendStream) enqueue(records []*lacev1.AppendRequest, size int) (*batch, int) {
+// enqueue adds records, whose encoded size is size, to an unsent batch. It returns their part and
+// the offset of the first record in it.
+func (s *appendStream) enqueue(records []*lacev1.AppendRequest, size int) (*batchPart, int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.err != nil {
-		failed := &batch{done: make(chan struct{}), err: s.err}
-		close(failed.done)
+		failed := newBatchPart()
+		failed.complete(nil, s.err)
 		return failed, 0
 	}
 	var b *batch
 	if len(s.unsent) > 0 {
 		b = s.unsent[len(s.unsent)-1]
 	}
-	if b == nil || b.size+size > targetBatchBytes || len(b.request.Records)+len(records) > targetBatchRecords {
+	isNew := b == nil || !b.accepts(records, size)
+	if isNew {
 		s.lastBatchID++
-		b = &batch{done: make(chan struct{})}
-		b.request.BatchId = s.lastBatchID
+		b = &batch{id: s.lastBatchID}
 		s.unsent = append(s.unsent, b)
-		s.unanswered[s.lastBatchID] = b
+		s.unanswered[b.id] = b
 	}
-	offset := len(b.request.Records)
-	b.request.Records = append(b.request.Records, records...)
-	b.size += size
+	part, offset := b.add(records, size)
 	s.pacer.recordEnqueue(len(records), time.Now())
-	if offset == 0 || b.isLarge() || !s.isOverlapping() && s.pacer.isComplete() {
+	if isNew || b.isLarge() || !s.isOverlapping() && s.pacer.isComplete() {
 		s.wakeSender()
 	}
-	return b, offset
+	return part, offset
 }
 
-func (b *batch) isLarge() bool {
-	return len(b.request.GetRecords()) >= undelayedRecordCount || b.size >= undelayedBytes
-}
-
-// isOverlapping reports whether a batch is sent and unanswered.
-func (s *appendStream) isOverlapping() bool { return len(s.unanswered) > len(s.unsent) }
+func (s *appendStream) isOverlapping() bool { return s.overlappingCount > 0 }
 
 func (s *appendStream) wakeSender() {
 	select {
@@ -136,6 +101,7 @@ func (s *appendStream) takeUnsent() (b *batch, delay time.Duration) {
 		return nil, delay
 	}
 	s.pacer.lastSentAt, b.sentAt = now, now
+	s.overlappingCount++
 	s.unsent[0] = nil
 	s.unsent = s.unsent[1:]
 	return b, 0
@@ -173,7 +139,7 @@ func (s *appendStream) sendBatches(ctx context.Context, stream lacev1.LaceServic
 	for {
 		b, delay := s.takeUnsent()
 		if b != nil {
-			if err := stream.Send(&b.request); err != nil {
+			if err := stream.Send(b.createRequest()); err != nil {
 				// After io.EOF, Receive reports the node's reason.
 				if !errors.Is(err, io.EOF) {
 					s.fail(err)
@@ -197,17 +163,20 @@ func (s *appendStream) deliver(response *lacev1.StreamAppendResponse) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	b := s.unanswered[response.GetBatchId()]
-	if b == nil || len(response.GetResults()) != len(b.request.GetRecords()) {
-		return fmt.Errorf(
-			"response to batch %d with %d results matches no request",
-			response.GetBatchId(),
-			len(response.GetResults()),
-		)
+	if b == nil || b.sentAt.IsZero() || !b.deliver(int(response.GetFirstIndex()), response.GetResults()) {
+		return fmt.Errorf("response to batch %d with %d results from index %d matches no request",
+			response.GetBatchId(), len(response.GetResults()), response.GetFirstIndex())
 	}
-	delete(s.unanswered, response.GetBatchId())
-	s.pacer.recordResponse(len(b.request.GetRecords()), time.Since(b.sentAt))
-	b.results = response.GetResults()
-	close(b.done)
+	s.pacer.recordResults(len(response.GetResults()))
+	// A record that waits for a referenced block says nothing about the node's load.
+	if !b.hasResponse {
+		b.hasResponse = true
+		s.overlappingCount--
+		s.pacer.recordResponseTime(time.Since(b.sentAt))
+	}
+	if b.isAnswered() {
+		delete(s.unanswered, b.id)
+	}
 	if len(s.unsent) > 0 && !s.isOverlapping() {
 		s.wakeSender()
 	}
@@ -223,8 +192,7 @@ func (s *appendStream) fail(err error) {
 	s.err = err
 	s.cancel()
 	for _, b := range s.unanswered {
-		b.err = err
-		close(b.done)
+		b.fail(err)
 	}
 	s.unanswered, s.unsent = nil, nil
 }

@@ -25,6 +25,8 @@ const (
 	MaxResponseBytes = 128 << 20
 	// MaxBatchRecords limits the records of one batch.
 	MaxBatchRecords = 4096
+	// MaxIndependentRecords limits StreamAppendRequest.IndependentCount.
+	MaxIndependentRecords = 64
 	// MaxEraseIDs limits the block IDs of one Erase call.
 	MaxEraseIDs = 4096
 	// DefaultPageSize applies to a list request whose limit is 0.

@@ -447,10 +447,13 @@ func (x *ItemError) GetErasedId() string {
 type StreamAppendRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the client and returned in the response.
-	BatchId       uint64           `protobuf:"varint,1,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
-	Records       []*AppendRequest `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BatchId uint64           `protobuf:"varint,1,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
+	Records []*AppendRequest `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	// The last independent_count records, at most 64, are appended in any order and answered in one response
+	// each. One that waits for a referenced block then delays no other.
+	IndependentCount uint32 `protobuf:"varint,3,opt,name=independent_count,json=independentCount,proto3" json:"independent_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StreamAppendRequest) Reset() {
@@ -497,13 +500,22 @@ func (x *StreamAppendRequest) GetRecords() []*AppendRequest {
 	return nil
 }
 
+func (x *StreamAppendRequest) GetIndependentCount() uint32 {
+	if x != nil {
+		return x.IndependentCount
+	}
+	return 0
+}
+
 type StreamAppendResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	BatchId uint64                 `protobuf:"varint,1,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
-	// One result per record, in request order.
+	// One result per record from first_index, in request order.
 	Results []*AppendResult `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
 	// The index of the node that orders appends, if known. Sending to it saves one hop.
-	LeaderIndex   *uint32 `protobuf:"varint,3,opt,name=leader_index,json=leaderIndex,proto3,oneof" json:"leader_index,omitempty"`
+	LeaderIndex *uint32 `protobuf:"varint,3,opt,name=leader_index,json=leaderIndex,proto3,oneof" json:"leader_index,omitempty"`
+	// The index in the request of the first result's record. It is 0 unless independent_count was set.
+	FirstIndex    uint32 `protobuf:"varint,4,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -555,6 +567,13 @@ func (x *StreamAppendResponse) GetResults() []*AppendResult {
 func (x *StreamAppendResponse) GetLeaderIndex() uint32 {
 	if x != nil && x.LeaderIndex != nil {
 		return *x.LeaderIndex
+	}
+	return 0
+}
+
+func (x *StreamAppendResponse) GetFirstIndex() uint32 {
+	if x != nil {
+		return x.FirstIndex
 	}
 	return 0
 }
@@ -853,14 +872,17 @@ const file_lacev1_records_proto_rawDesc = "" +
 	"\tItemError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1b\n" +
-	"\terased_id\x18\x03 \x01(\tR\berasedId\"b\n" +
+	"\terased_id\x18\x03 \x01(\tR\berasedId\"\x8f\x01\n" +
 	"\x13StreamAppendRequest\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\x04R\abatchId\x120\n" +
-	"\arecords\x18\x02 \x03(\v2\x16.lace.v1.AppendRequestR\arecords\"\x9b\x01\n" +
+	"\arecords\x18\x02 \x03(\v2\x16.lace.v1.AppendRequestR\arecords\x12+\n" +
+	"\x11independent_count\x18\x03 \x01(\rR\x10independentCount\"\xbc\x01\n" +
 	"\x14StreamAppendResponse\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\x04R\abatchId\x12/\n" +
 	"\aresults\x18\x02 \x03(\v2\x15.lace.v1.AppendResultR\aresults\x12&\n" +
-	"\fleader_index\x18\x03 \x01(\rH\x00R\vleaderIndex\x88\x01\x01B\x0f\n" +
+	"\fleader_index\x18\x03 \x01(\rH\x00R\vleaderIndex\x88\x01\x01\x12\x1f\n" +
+	"\vfirst_index\x18\x04 \x01(\rR\n" +
+	"firstIndexB\x0f\n" +
 	"\r_leader_index\"\x9a\x01\n" +
 	"\bMetadata\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12;\n" +

@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/semaphore"
@@ -57,20 +58,23 @@ func (s *recordService) BatchAppend(
 	ctx context.Context,
 	request *lacev1.BatchAppendRequest,
 ) (*lacev1.BatchAppendResponse, error) {
-	batch, err := s.parseBatch(ctx, request.GetRecords())
+	batch, err := s.parseBatch(ctx, request.GetRecords(), 0)
 	if err != nil {
 		return nil, err
 	}
-	if err := awaitError(ctx, func(done func(error)) { s.submitBatch(batch, func() { done(nil) }) }); err != nil {
+	part, err := await(ctx, func(done func(*batchPart, error)) {
+		s.submitBatch(batch, func(part *batchPart) { done(part, nil) })
+	})
+	if err != nil {
 		return nil, err
 	}
-	return &lacev1.BatchAppendResponse{Results: s.describeResults(batch)}, nil
+	return &lacev1.BatchAppendResponse{Results: s.describeResults(part)}, nil
 }
 
 func (s *recordService) StreamAppend(ctx context.Context, stream lacev1.LaceServiceStreamAppendServerStream) error {
-	// Every batch weighs at least 1/maxStreamBatches of the window, so completed never blocks the sequencer.
+	// Every part weighs at least 1/maxStreamBatches of the window, so completed never blocks the sequencer.
 	window := semaphore.NewWeighted(maxStreamBytes)
-	completed := make(chan *appendBatch, maxStreamBatches)
+	completed := make(chan *batchPart, maxStreamBatches)
 	sendContext, stopSending := context.WithCancel(ctx)
 	var sender sync.WaitGroup
 	defer sender.Wait()
@@ -84,7 +88,7 @@ func (s *recordService) StreamAppend(ctx context.Context, stream lacev1.LaceServ
 		request, err := stream.Receive()
 		var batch *appendBatch
 		if err == nil {
-			batch, err = s.parseBatch(ctx, request.GetRecords())
+			batch, err = s.parseBatch(ctx, request.GetRecords(), int(request.GetIndependentCount()))
 		}
 		if err != nil {
 			// Answer the batches in progress first. The status OK states that each batch has its answer.
@@ -98,9 +102,11 @@ func (s *recordService) StreamAppend(ctx context.Context, stream lacev1.LaceServ
 		if err := window.Acquire(sendContext, batch.getWeight()); err != nil {
 			return err
 		}
-		s.submitBatch(batch, func() {
-			batch.memory.Encoding.Release() // a client that reads no results holds only their elements
-			completed <- batch
+		s.submitBatch(batch, func(part *batchPart) {
+			if batch.incompleteCount.Add(-1) == 0 {
+				batch.memory.Encoding.Release() // a client that reads no results holds only their elements
+			}
+			completed <- part
 		})
 	}
 }
@@ -108,7 +114,7 @@ func (s *recordService) StreamAppend(ctx context.Context, stream lacev1.LaceServ
 func (s *recordService) sendResults(
 	ctx context.Context,
 	stream lacev1.LaceServiceStreamAppendServerStream,
-	completed <-chan *appendBatch,
+	completed <-chan *batchPart,
 	window *semaphore.Weighted,
 ) {
 	call := admission.GetCall(ctx)
@@ -117,8 +123,13 @@ func (s *recordService) sendResults(
 		select {
 		case <-ctx.Done():
 			return
-		case batch := <-completed:
-			response := &lacev1.StreamAppendResponse{BatchId: batch.id, Results: s.describeResults(batch)}
+		case part := <-completed:
+			batch := part.batch
+			response := &lacev1.StreamAppendResponse{
+				BatchId:    batch.id,
+				FirstIndex: uint32(part.firstIndex),
+				Results:    s.describeResults(part),
+			}
 			if index, isKnown := s.Sequencer.LeaderIndex(); isKnown {
 				response.LeaderIndex = new(uint32(index))
 			}
@@ -126,70 +137,110 @@ func (s *recordService) sendResults(
 			if stream.Send(response) != nil {
 				return
 			}
-			batch.memory.Elements.Release()
-			window.Release(batch.getWeight())
+			if batch.sentCount++; batch.sentCount == len(batch.parts) {
+				batch.memory.Elements.Release()
+				window.Release(batch.getWeight())
+			}
 		}
 	}
 }
 
-// appendBatch is a batch on its way through the sequencer.
+// appendBatch is one request on its way through the sequencer.
 type appendBatch struct {
-	id     uint64
-	memory admission.RequestMemory
-	// refusals has one element per record of the request; a nil one stands for the next of records.
-	refusals     []error
-	records      []sequencer.AppendRequest
-	contentBytes int
-	outcomes     []sequencer.AppendResult
+	id                        uint64
+	memory                    admission.RequestMemory
+	recordCount, contentBytes int
+	// parts has the ordered records first, unless all records are independent, and then each independent one.
+	parts []batchPart
+	// incompleteCount is the number of parts without outcomes, and sentCount that of parts with a response.
+	incompleteCount atomic.Int64
+	sentCount       int
 }
 
-// getWeight returns the batch's part of its stream's window.
+// batchPart is the records of one response.
+type batchPart struct {
+	batch      *appendBatch
+	firstIndex int
+	// refusals has one element per record of the part; a nil one stands for the next of records.
+	refusals []error
+	records  []sequencer.AppendRequest
+	outcomes []sequencer.AppendResult
+}
+
+// getWeight returns the batch's share of its stream's window.
 func (b *appendBatch) getWeight() int64 {
-	resultBytes := 2 * admission.MessageElementBytes * len(b.refusals)
-	return int64(min(max(b.contentBytes, resultBytes, maxStreamBytes/maxStreamBatches), maxStreamBytes))
+	resultBytes := 2 * admission.MessageElementBytes * b.recordCount
+	return int64(min(max(b.contentBytes, resultBytes, len(b.parts)*(maxStreamBytes/maxStreamBatches)), maxStreamBytes))
 }
 
-func (s *recordService) parseBatch(ctx context.Context, requests []*lacev1.AppendRequest) (*appendBatch, error) {
+func (s *recordService) parseBatch(
+	ctx context.Context,
+	requests []*lacev1.AppendRequest,
+	independentCount int,
+) (*appendBatch, error) {
 	if err := lacev1.CheckLimit("number of records", len(requests), lacev1.MaxBatchRecords); err != nil {
 		return nil, err
+	}
+	if limit := min(len(requests), lacev1.MaxIndependentRecords); independentCount > limit {
+		return nil, newInvalidArgument("independent_count is %d, expected at most %d", independentCount, limit)
 	}
 	keyPrefix, err := s.getKeyPrefix(ctx)
 	if err != nil {
 		return nil, err
 	}
-	batch := &appendBatch{
-		refusals: make([]error, len(requests)),
-		records:  make([]sequencer.AppendRequest, 0, len(requests)),
+	batch := &appendBatch{recordCount: len(requests), parts: make([]batchPart, 0, 1+independentCount)}
+	orderedCount := len(requests) - independentCount
+	if orderedCount > 0 || independentCount == 0 {
+		batch.addPart(ctx, requests[:orderedCount], 0, keyPrefix)
 	}
-	for i, request := range requests {
-		record, err := parseRecord(ctx, request, keyPrefix)
-		batch.refusals[i] = err
-		if err == nil {
-			batch.records = append(batch.records, record)
-			batch.contentBytes += len(record.Terms) + len(record.Payload)
-		}
+	for index := orderedCount; index < len(requests); index++ {
+		batch.addPart(ctx, requests[index:index+1], index, keyPrefix)
 	}
+	batch.incompleteCount.Store(int64(len(batch.parts)))
 	return batch, nil
 }
 
-func (s *recordService) submitBatch(batch *appendBatch, done func()) {
-	records := batch.records
-	batch.records = nil
-	if len(records) == 0 {
-		done()
-		return
+func (b *appendBatch) addPart(ctx context.Context, requests []*lacev1.AppendRequest, firstIndex int, keyPrefix string) {
+	part := batchPart{
+		batch:      b,
+		firstIndex: firstIndex,
+		refusals:   make([]error, len(requests)),
+		records:    make([]sequencer.AppendRequest, 0, len(requests)),
 	}
-	s.Sequencer.Append(records, func(outcomes []sequencer.AppendResult) {
-		batch.outcomes = outcomes
-		done()
-	})
+	for i, request := range requests {
+		record, err := parseRecord(ctx, request, keyPrefix)
+		part.refusals[i] = err
+		if err == nil {
+			part.records = append(part.records, record)
+			b.contentBytes += len(record.Terms) + len(record.Payload)
+		}
+	}
+	b.parts = append(b.parts, part)
 }
 
-func (s *recordService) describeResults(batch *appendBatch) []*lacev1.AppendResult {
-	results := make([]*lacev1.AppendResult, len(batch.refusals))
-	storage := make([]lacev1.AppendResult, len(batch.refusals))
-	outcomes := batch.outcomes
-	for i, err := range batch.refusals {
+// submitBatch calls done once for each part.
+func (s *recordService) submitBatch(batch *appendBatch, done func(*batchPart)) {
+	submitted := make([]sequencer.Batch, 0, len(batch.parts))
+	for i := range batch.parts {
+		part := &batch.parts[i]
+		if len(part.records) == 0 {
+			done(part)
+			continue
+		}
+		submitted = append(submitted, sequencer.Batch{Requests: part.records, Done: func(outcomes []sequencer.AppendResult) {
+			part.outcomes = outcomes
+			done(part)
+		}})
+		part.records = nil
+	}
+	s.Sequencer.AppendBatches(submitted)
+}
+
+func (s *recordService) describeResults(part *batchPart) []*lacev1.AppendResult {
+	results := make([]*lacev1.AppendResult, len(part.refusals))
+	storage := make([]lacev1.AppendResult, len(part.refusals))
+	outcomes := part.outcomes
+	for i, err := range part.refusals {
 		results[i] = &storage[i]
 		var erasedID string
 		if err == nil {

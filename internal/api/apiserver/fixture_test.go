@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -92,8 +93,10 @@ type fakeSequencer struct {
 	Sequencer
 	recordCount atomic.Uint64
 	// appendDelay is the time from an Append to its results.
-	appendDelay  time.Duration
-	beforeAppend func([]sequencer.AppendRequest)
+	appendDelay time.Duration
+	// referencesHeld, unless it is nil, delays the results of a batch with references until it is closed.
+	referencesHeld chan struct{}
+	beforeAppend   func([]sequencer.AppendRequest)
 	// records is the own chain. onList runs before each page of it is returned.
 	records []sequencer.Content
 	onList  func(sequencer.RecordFilter)
@@ -116,7 +119,19 @@ func (s *fakeSequencer) Append(requests []sequencer.AppendRequest, done func([]s
 	for i := range results {
 		results[i].ID.Sequence = s.recordCount.Add(1)
 	}
-	time.AfterFunc(s.appendDelay, func() { done(results) })
+	hasReferences := slices.ContainsFunc(requests, func(r sequencer.AppendRequest) bool { return len(r.References) > 0 })
+	time.AfterFunc(s.appendDelay, func() {
+		if hasReferences && s.referencesHeld != nil {
+			<-s.referencesHeld
+		}
+		done(results)
+	})
+}
+
+func (s *fakeSequencer) AppendBatches(batches []sequencer.Batch) {
+	for _, batch := range batches {
+		s.Append(batch.Requests, batch.Done)
+	}
 }
 
 func newFixture(t *testing.T) *fixture {

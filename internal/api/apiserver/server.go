@@ -45,6 +45,7 @@ type Replica interface {
 // Sequencer is what the API needs from a *sequencer.Sequencer.
 type Sequencer interface {
 	Append(requests []sequencer.AppendRequest, done func([]sequencer.AppendResult))
+	AppendBatches(batches []sequencer.Batch)
 	ReadContent(id block.ID, done func(sequencer.Content, error))
 	ListRecords(filter sequencer.RecordFilter, done func(sequencer.RecordPage, error))
 	EraseRecords(ids []block.ID, done func(erasedCount int, err error))

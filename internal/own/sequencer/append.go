@@ -40,6 +40,27 @@ func (b *appendBatch) isUndecided(i int) bool {
 // the block and its record are durable on two nodes. A request that fails does
 // not affect the others. Append does not retain the requests' memory.
 func (s *Sequencer) Append(requests []AppendRequest, done func([]AppendResult)) {
+	s.AppendBatches([]Batch{{requests, done}})
+}
+
+// AppendBatches is Append for each batch. Those that need not wait for a referenced block share a log entry.
+func (s *Sequencer) AppendBatches(batches []Batch) {
+	admitted := make([]*appendBatch, 0, len(batches))
+	for _, batch := range batches {
+		if prepared := s.prepareBatch(batch.Requests, batch.Done); prepared != nil {
+			admitted = append(admitted, prepared)
+		}
+	}
+	if s.env.executor.Post(func() error { return s.startBatches(admitted) }) {
+		return
+	}
+	for _, batch := range admitted {
+		batch.operation.fail(newUnavailableError(s.Status().WaitingFor))
+	}
+}
+
+// prepareBatch runs on the caller's goroutine. It returns nil if it has refused the requests.
+func (s *Sequencer) prepareBatch(requests []AppendRequest, done func([]AppendResult)) *appendBatch {
 	requestCount := len(requests)
 	failAll := func(err error) { done(slices.Repeat([]AppendResult{{Err: err}}, requestCount)) }
 	size := 0
@@ -49,14 +70,14 @@ func (s *Sequencer) Append(requests []AppendRequest, done func([]AppendResult)) 
 	if len(requests) > MaxBatchRecords || size > MaxBatchBytes {
 		failAll(fmt.Errorf("%w: the batch has %d records of %d bytes; the limits are %d and %d",
 			ErrInvalid, len(requests), size, MaxBatchRecords, MaxBatchBytes))
-		return
+		return nil
 	}
 	for i := range requests {
 		size += requestOverheadBytes + 64*(len(requests[i].References)+len(requests[i].Tags))
 	}
 	request := s.env.operations.admit(min(size, 2*MaxBatchBytes), failAll)
 	if request == nil {
-		return
+		return nil
 	}
 	batch := &appendBatch{
 		operation: request,
@@ -68,13 +89,26 @@ func (s *Sequencer) Append(requests []AppendRequest, done func([]AppendResult)) 
 	for i := range requests {
 		batch.records[i], batch.results[i].Err = s.appender.prepareRecord(&requests[i], now)
 	}
-	s.postOperation(request, s.checkReady, func() error {
-		if !s.space.mayAppend() {
-			request.fail(errLowSpace)
-			return nil
+	return batch
+}
+
+func (s *Sequencer) startBatches(batches []*appendBatch) error {
+	refusal := s.checkReady()
+	if refusal == nil && !s.space.mayAppend() {
+		refusal = errLowSpace
+	}
+	for _, batch := range batches {
+		if refusal != nil {
+			batch.operation.fail(refusal)
 		}
-		return s.appender.start(batch)
-	})
+		if batch.operation.IsFinished() {
+			continue
+		}
+		if err := s.appender.start(batch); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // signReceipts completes a batch whose results are decided.

@@ -65,6 +65,12 @@ type AppendRequest struct {
 	IdempotencyKey string
 }
 
+// Batch is the arguments of one Append.
+type Batch struct {
+	Requests []AppendRequest
+	Done     func([]AppendResult)
+}
+
 // AppendResult is the receipt or the error of one AppendRequest.
 type AppendResult struct {
 	// ID is the new block. With IsDuplicate, ErrKeyConflict or ErrKeyErased, it is
