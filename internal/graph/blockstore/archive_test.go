@@ -72,7 +72,8 @@ func TestNewStoreRefusesAnArchiveWhoseParentIsMissing(t *testing.T) {
 
 func TestUnmountedArchiveFailsOnlyReadsOfItsRecords(t *testing.T) {
 	for _, isFormat2 := range []bool{false, true} {
-		m, fileSystem := newModelWithForks(20, 120, false), simdisk.New(0).FS()
+		// Without local indexes, a fork's branch cannot be found.
+		m, fileSystem := newModelWithForks(20, 120, !isFormat2), simdisk.New(0).FS()
 		store, options := openHalfFilledStore(t, m, fileSystem)
 		archiveAll(store)
 		requireNoError(t, store.Close())

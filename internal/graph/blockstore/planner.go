@@ -124,10 +124,10 @@ func (p *planner) findBranch(s *Store, id block.ID) (uint32, error) {
 	}
 	err = s.Committed().checkMainBlock(id)
 	// The caller's guarantee decides for a main-branch block that cannot be read:
-	// one in a corrupt record, or one that this group adds.
+	// one in an unreadable record, or one that this group adds.
 	isAddedToMain := id.Sequence > s.graph.getMainHead(id.Creator, committedLevel).sequence &&
 		id.Sequence <= p.getHead(s, branchKey{id.Creator, mainBranch}).sequence
-	if errors.Is(err, ErrCorrupt) || (errors.Is(err, ErrNotFound) && isAddedToMain) {
+	if isUnreadable(err) || (errors.Is(err, ErrNotFound) && isAddedToMain) {
 		return mainBranch, nil
 	}
 	return number, err
@@ -135,11 +135,16 @@ func (p *planner) findBranch(s *Store, id block.ID) (uint32, error) {
 
 func (p *planner) refuseHeldBlock(s *Store, id block.ID) error {
 	isHeld, err := s.Committed().Contains(id)
-	if err != nil && !errors.Is(err, ErrCorrupt) {
+	if err != nil && !isUnreadable(err) {
 		return err
 	}
 	if _, isPlanned := p.forkBlocks[id.Hash]; isHeld || isPlanned {
 		return fmt.Errorf("block %s is already held", id)
 	}
 	return nil
+}
+
+// isUnreadable reports whether err concerns only a stored record, which a repair or the archive's return restores.
+func isUnreadable(err error) bool {
+	return errors.Is(err, ErrCorrupt) || errors.Is(err, ErrArchiveUnavailable)
 }
