@@ -1,6 +1,6 @@
 // Package ancestry stores a pack that needs blocks which packs leave out: forks, and blocks beyond
 // their creator's quota or standing. Such a block is fetched by hash, and only when a signed block
-// of a member that can pay for it has it in its past. Whatever else a neighbor sends is dropped.
+// has it in its past, and package quota may admit it. Whatever else a neighbor sends is dropped.
 //
 // The package is a state machine: it reads the store and performs no other I/O.
 package ancestry
@@ -19,6 +19,7 @@ const (
 	// short chain's length, and at most half of what arrives is held already.
 	initialDepth, maxDepth = 4, 4096
 	// maxBatchRangeCount keeps the verification of one batch, which runs on the loop, at about 10 ms.
+	// The last root of a batch may add as many ranges as one sponsor brings branches.
 	maxBatchRangeCount = 256
 	// maxCheckpointCount bounds the memory of a walk, and its length to far more than any quota.
 	maxCheckpointCount = 4096
@@ -34,21 +35,26 @@ type Options struct {
 	// Source is the member that has sent the pack.
 	Source        block.MemberID
 	MaxGroupBytes int
+	// VerifySignature reports whether a fetched range is known to be signed by its creator.
+	VerifySignature func(*block.HashedRange) bool
 }
 
-// need is a block with the member that pays for it, if its creator does not.
+// need is a block with the reason to admit it.
 type need struct {
-	id      block.ID
-	sponsor block.MemberID
+	id block.ID
+	quota.Sponsorship
 }
 
 // entry is a range that waits.
 type entry struct {
 	*block.HashedRange
 	// isSigned means that the creator's signature is verified, so that it can be made to pay.
-	isSigned bool
-	isStored bool
-	search   searchState
+	// isSignatureChecked is set once that is decided.
+	isSigned, isSignatureChecked bool
+	// exemptSequence is the last block that a quorum of peers is known to hold, or 0.
+	exemptSequence uint64
+	isStored       bool
+	search         searchState
 }
 
 // Resolver takes one pack apart. It is not safe for concurrent use.
@@ -64,6 +70,10 @@ type Resolver struct {
 	requested   []need
 	depth       uint64
 	searchCount int
+	// exemptions tells for each candidate so far whether a quorum of peers holds it.
+	exemptions map[block.ID]bool
+	// areExemptionsFinal means that the peers held none of the last candidates.
+	areExemptionsFinal bool
 	// isPackDropped means that the pack's ranges were given up.
 	isPackDropped bool
 }
@@ -71,7 +81,7 @@ type Resolver struct {
 // NewResolver returns the resolver of a pack's ranges. isSigned tells whether the
 // signature of the range at an index is verified.
 func NewResolver(options Options, ranges []*block.HashedRange, isSigned func(index int) bool) *Resolver {
-	r := &Resolver{options: options, depth: initialDepth}
+	r := &Resolver{options: options, depth: initialDepth, exemptions: map[block.ID]bool{}}
 	for index, signed := range ranges {
 		r.packed = append(r.packed, &entry{HashedRange: signed, isSigned: isSigned(index)})
 	}
@@ -104,19 +114,24 @@ func (r *Resolver) find(id block.ID) *entry {
 	return found
 }
 
-// Step is what a resolver needs next. If both lists are empty, it has finished.
+// Step is what a resolver needs next. If all lists are empty, it has finished.
 type Step struct {
 	// Batch is a causally closed group that the plan pays for. The caller verifies and stores it.
 	Batch []*block.HashedRange
 	// Missing lists blocks to request with Depth. The caller passes the reply to AddReply.
 	Missing []block.ID
 	Depth   uint64
+	// Candidates lists blocks to ask the peers about. The caller passes the answer to AddExemptions.
+	Candidates []Candidate
 }
 
 // Advance returns the next step. plan must be empty.
 func (r *Resolver) Advance(plan *quota.Plan) (Step, error) {
 	for {
 		s := r.search(plan)
+		if len(s.batch) == 0 && (len(s.missing) == 0 || s.isCheckpointRefused) && !r.areExemptionsFinal {
+			s.selectCandidates()
+		}
 		switch {
 		case s.err != nil:
 			return Step{}, s.err
@@ -127,6 +142,8 @@ func (r *Resolver) Advance(plan *quota.Plan) (Step, error) {
 			r.packed, r.isPackDropped = nil, true
 			r.checkpoints = append(r.checkpoints, s.oversized)
 			r.dropFetched()
+		case len(s.candidates) > 0:
+			return Step{Candidates: s.candidates}, nil
 		case len(s.oversized) > 0 || s.isCheckpointRefused:
 			r.isPackDropped = true
 			return Step{}, nil

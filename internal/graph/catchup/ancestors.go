@@ -17,20 +17,43 @@ import (
 type resolution struct {
 	resolver *ancestry.Resolver
 	// credit is the pack's, which the source gets back at the end.
-	credit          int64
-	isAwaitingReply bool
+	credit int64
+	// isAwaitingReply is set while the source, or with isAskingPeers the peers, have yet to answer.
+	isAwaitingReply, isAskingPeers bool
 }
 
 func (f *Fetcher) startResolution(source *Source, received *receivedPack) {
 	options := ancestry.Options{
-		View:          f.options.Store.Committed(),
-		Source:        source.link.Peer().Member,
-		MaxGroupBytes: received.members.Settings().MaxGroupBytes,
+		View:            f.options.Store.Committed(),
+		Source:          source.link.Peer().Member,
+		MaxGroupBytes:   received.members.Settings().MaxGroupBytes,
+		VerifySignature: f.verifyWithCurrentKey,
 	}
 	source.fetch.resolution = &resolution{
 		resolver: ancestry.NewResolver(options, received.verified.Ranges(), received.verified.IsSigned),
 		credit:   computePackCredit(len(received.data)),
 	}
+}
+
+// verifyWithCurrentKey checks a range's signature under the key of its creator's last stored block.
+func (f *Fetcher) verifyWithCurrentKey(signed *block.HashedRange) bool {
+	view := f.options.Store.Committed()
+	credential, err := view.CredentialAt(view.Head(signed.Creator))
+	check := block.SignatureCheck{Key: credential.Key, ID: signed.LastID(), Signature: signed.Signature}
+	return err == nil && f.options.Verifier.Verify([]block.SignatureCheck{check})[0]
+}
+
+// requestExemptions suspends a resolution until the peers have said which of candidates they hold.
+func (f *Fetcher) requestExemptions(source *Source, candidates []ancestry.Candidate) {
+	current := source.fetch
+	current.resolution.isAwaitingReply, current.resolution.isAskingPeers = true, true
+	f.options.FindExemptBlocks(candidates, func(areExempt []bool) {
+		if source.fetch == current {
+			current.resolution.resolver.AddExemptions(candidates, areExempt)
+			current.resolution.isAwaitingReply, current.resolution.isAskingPeers = false, false
+			f.advanceFetch(source, f.options.Loop.Now())
+		}
+	})
 }
 
 // advanceResolution takes one step, and reports whether the fetch should continue.
@@ -43,6 +66,9 @@ func (f *Fetcher) advanceResolution(source *Source, now time.Time) bool {
 	case len(step.Batch) > 0:
 		current.isUseful, current.progressAt = true, now
 		return f.checkPackError(source, f.commitBatch(source, step.Batch, plan))
+	case len(step.Candidates) > 0:
+		f.requestExemptions(source, step.Candidates)
+		return true
 	case len(step.Missing) > 0:
 		current.resolution.isAwaitingReply = true
 		source.link.Send(
@@ -116,7 +142,9 @@ func (f *Fetcher) HandleAncestorReply(source *Source, reply *wire.AncestorReply,
 	return nil
 }
 
-func (c *fetch) isAwaitingReply() bool { return c.resolution != nil && c.resolution.isAwaitingReply }
+func (c *fetch) isAwaitingReply() bool {
+	return c.resolution != nil && c.resolution.isAwaitingReply && !c.resolution.isAskingPeers
+}
 
 // ancestorRequest is a request that waits for a job.
 type ancestorRequest struct {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/graph/ancestry"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/routing"
@@ -60,7 +61,9 @@ type FetcherOptions struct {
 	Host     Host
 	Table    *routing.Table
 	Quotas   *quota.Ledger
-	Self     network.Peer
+	// FindExemptBlocks calls done later, on the loop, with whether a quorum of peers holds each candidate.
+	FindExemptBlocks func(candidates []ancestry.Candidate, done func(areExempt []bool))
+	Self             network.Peer
 	// JobLimit is the number of packs of one fetch that are verified at once.
 	JobLimit int
 	Logger   *slog.Logger

@@ -15,13 +15,14 @@ import (
 	"github.com/salvora/blocklace/internal/base/durable"
 )
 
-// FileName is the file that keeps a restart from refilling the accounts:
+// FileName is the file that keeps a restart from refilling the buckets:
 //
-//	for each member: ID (8 bytes) | used bytes (varint)
+//	for each entry: member ID (8 bytes) | value (varint)
 //	CRC-32C of all that precedes (4 bytes)
 //
-// It has no time, so no clock can refill an account; what others admitted while this node was
-// down needs no balance. It is derived data. Without it every account starts full.
+// A member's entries are the used bytes of its account and of its allowance, and its sponsored branches. Those
+// that are missing are zero. The file has no time, so no clock can refill a bucket; what others admitted while this
+// node was down needs no balance. It is derived data. Without it every bucket starts full.
 const FileName = "quotas"
 
 const (
@@ -30,9 +31,42 @@ const (
 	maxUnsavedShare = 1.0 / 64
 )
 
+// The indexes of savedUsage.
+const (
+	accountIndex = iota
+	allowanceIndex
+	branchIndex
+	savedValueCount
+)
+
+type savedUsage [savedValueCount]uint64
+
+type balanceFile struct {
+	saved    map[block.MemberID]savedUsage
+	isSaving bool
+}
+
+func (f *balanceFile) restoreMember(id block.MemberID) *memberState {
+	saved := f.saved[id]
+	return &memberState{
+		id:          id,
+		account:     bucket{usedBytes: float64(saved[accountIndex])},
+		allowance:   bucket{usedBytes: float64(saved[allowanceIndex])},
+		branchCount: saved[branchIndex],
+	}
+}
+
+func (f *balanceFile) isOutdated(current *memberState) bool {
+	saved, maxDifference := f.saved[current.id], maxUnsavedShare*current.account.capacity
+	return saved[branchIndex] != current.branchCount ||
+		math.Abs(float64(saved[accountIndex])-current.account.usedBytes) > maxDifference ||
+		math.Abs(float64(saved[allowanceIndex])-current.allowance.usedBytes) > maxDifference
+}
+
 func (l *Ledger) getPath() string { return filepath.Join(l.options.Directory, FileName) }
 
-func (l *Ledger) load() error {
+func (l *Ledger) loadBalances() error {
+	l.file.saved = map[block.MemberID]savedUsage{}
 	data, err := durable.ReadFile(l.options.FS, l.getPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -45,25 +79,30 @@ func (l *Ledger) load() error {
 		return nil
 	}
 	reader := binenc.NewReader(data[:end])
-	l.restoredUsage = map[block.MemberID]uint64{}
+	entryCounts := map[block.MemberID]int{}
 	for len(reader.Rest()) > 0 && reader.Err() == nil {
 		var member block.MemberID
 		reader.ReadInto("member", member[:])
-		l.restoredUsage[member] = reader.ReadUvarint("used bytes", 0, math.MaxInt64)
+		saved := l.file.saved[member]
+		saved[entryCounts[member]%savedValueCount] = reader.ReadUvarint("value", 0, math.MaxInt64)
+		l.file.saved[member] = saved
+		entryCounts[member]++
 	}
 	return reader.Err()
 }
 
 func (l *Ledger) saveIfOutdated() {
-	isOutdated := func(a *account) bool { return math.Abs(a.savedBalance-a.balance) > maxUnsavedShare*float64(a.base) }
-	if l.isSaving || !slices.ContainsFunc(l.order, isOutdated) {
+	if l.file.isSaving || !slices.ContainsFunc(l.order, l.file.isOutdated) {
 		return
 	}
-	l.isSaving = true
+	l.file.isSaving = true
 	var data []byte
 	for _, current := range l.order {
-		current.savedBalance = current.balance
-		data = binary.AppendUvarint(append(data, current.id[:]...), uint64(float64(current.base)-current.balance))
+		saved := savedUsage{uint64(current.account.usedBytes), uint64(current.allowance.usedBytes), current.branchCount}
+		l.file.saved[current.id] = saved
+		for _, value := range saved {
+			data = binary.AppendUvarint(append(data, current.id[:]...), value)
+		}
 	}
 	data = binary.BigEndian.AppendUint32(data, checksum.Compute(data))
 	var err error
@@ -72,6 +111,6 @@ func (l *Ledger) saveIfOutdated() {
 			l.options.OnFailure(fmt.Errorf("save the quota balances: %w", err))
 			return
 		}
-		l.isSaving = false
+		l.file.isSaving = false
 	})
 }

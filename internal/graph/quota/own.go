@@ -10,7 +10,7 @@ import (
 
 // An organization keeps within a part of its quota, so that no other node ever defers its blocks.
 const (
-	// ownLimitShare of the base ends appends. The rest is the reserve for erasures, tips and sponsoring.
+	// ownLimitShare of the base ends appends. The rest is the reserve for erasures and tips.
 	ownLimitShare = 1.0 / 2
 	// ownWarningShare of the base is logged.
 	ownWarningShare = 1.0 / 4
@@ -21,7 +21,12 @@ const (
 	unsharedTimeout = 5 * time.Second
 )
 
-type ownUsage struct {
+// ownState belongs to the organization's own account. Only the leader debits that, and its siblings adopt the result.
+type ownState struct {
+	// chargedSequence is the last own block that the account has paid for, at this node or at a sibling.
+	chargedSequence uint64
+	// publishedSequence is the last own block that this node has published.
+	publishedSequence uint64
 	// refusal is nil while appends are allowed.
 	refusal   atomic.Pointer[error]
 	hasWarned bool
@@ -39,9 +44,15 @@ func (l *Ledger) CheckOwnQuota() error {
 	return nil
 }
 
-// isOwnHistory reports an own range that most peers hold already, as after a restore.
-func (l *Ledger) isOwnHistory(signed *block.HashedRange) bool {
-	return signed.Creator == l.options.Self && signed.Last() <= l.options.Holdings.GetSequenceAtMostPeers(signed.Creator)
+// RecordPublication precedes the charge of the own blocks up to sequence, which this node publishes as the leader.
+func (l *Ledger) RecordPublication(sequence uint64) { l.own.publishedSequence = sequence }
+
+// chargeOwnRange skips a range that arrives from a neighbor, or that is published again: a leader has charged it.
+func (l *Ledger) chargeOwnRange(own *memberState, signed *block.HashedRange) {
+	if signed.Last() > l.own.chargedSequence && signed.Last() <= l.own.publishedSequence {
+		l.own.chargedSequence = signed.Last()
+		own.account.usedBytes += own.computeCost(signed)
+	}
 }
 
 func (l *Ledger) getOwnRefillShare(now time.Time) float64 {
@@ -57,14 +68,14 @@ func (l *Ledger) getOwnRefillShare(now time.Time) float64 {
 }
 
 func (l *Ledger) updateOwnUsage() {
-	own := l.accounts[l.options.Self]
+	own := l.members[l.options.Self]
 	if own == nil {
 		return
 	}
-	share, limitBytes := own.getUsedShare(), int64(ownLimitShare*float64(own.base))
+	share, limitBytes := own.account.usedBytes/own.account.capacity, int64(ownLimitShare*own.account.capacity)
 	if share >= ownWarningShare && !l.own.hasWarned {
 		l.options.Logger.Warn("the organization approaches its storage quota; appends are refused at the limit",
-			"used_bytes", own.base-int64(own.balance), "limit_bytes", limitBytes)
+			"used_bytes", int64(own.account.usedBytes), "limit_bytes", limitBytes)
 	}
 	l.own.hasWarned = share >= ownWarningShare || l.own.hasWarned && share > ownWarningShare/2
 	if share < ownLimitShare {
@@ -73,5 +84,5 @@ func (l *Ledger) updateOwnUsage() {
 	}
 	l.own.refusal.Store(new(fmt.Errorf(
 		"the organization has used its %d bytes, which refill at %.0f bytes per second while a peer takes its blocks; "+
-			"the governors can raise the quota", limitBytes, ownRefillShare*float64(own.rate))))
+			"the governors can raise the quota", limitBytes, ownRefillShare*own.account.bytesPerSecond)))
 }

@@ -2,12 +2,18 @@ package quota
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/salvora/blocklace/block"
 )
 
-// maxOverdraftBytes is how far one cycle of ranges, which must be stored as a whole, may overdraw a sponsor.
-const maxOverdraftBytes = 4 << 20
+// Sponsorship says why a range is needed that its creator may not, or cannot, pay for.
+type Sponsorship struct {
+	// Sponsors have signed arriving blocks that have the range in their past. The nearest is first.
+	Sponsors []block.MemberID
+	// IsExempt means that a quorum of peers holds the range, by hash, so that no balance is needed.
+	IsExempt bool
+}
 
 // Plan decides who pays for the ranges of one group before it is stored.
 type Plan struct {
@@ -17,46 +23,86 @@ type Plan struct {
 
 // planEntry is the effect of the planned ranges on one member.
 type planEntry struct {
-	head, forkTip block.ID
-	// spentBytes includes sponsoredBytes.
-	spentBytes, sponsoredBytes int64
+	head block.ID
+	// forkHeads end the planned fork ranges. extendedHeads are the planned or stored fork heads that the plan continues.
+	forkHeads, extendedHeads     []block.ID
+	accountBytes, allowanceBytes float64
+	branchCount                  uint64
 }
 
 // NewPlan returns an empty plan. It holds until the next change of the store.
 func (l *Ledger) NewPlan() *Plan { return &Plan{ledger: l, entries: map[block.MemberID]planEntry{}} }
 
+// CreateSavepoint returns a function that removes what the plan gains from now on.
+func (p *Plan) CreateSavepoint() (rollBack func()) {
+	entries := maps.Clone(p.entries)
+	return func() { p.entries = entries }
+}
+
 func (p *Plan) getEntry(member block.MemberID) planEntry {
 	if entry, isPlanned := p.entries[member]; isPlanned {
 		return entry
 	}
-	return planEntry{head: p.ledger.options.View.Head(member), forkTip: p.ledger.accounts[member].forkTip}
+	return planEntry{head: p.ledger.options.View.Head(member)}
 }
 
-// CanSponsor reports whether a member is in good standing and has a balance.
-func (p *Plan) CanSponsor(member block.MemberID) bool {
-	current := p.ledger.accounts[member]
-	if member == p.ledger.options.Self {
-		return current != nil
+// IsBarred reports whether a member is convicted, revoked or unknown.
+func (p *Plan) IsBarred(member block.MemberID) bool {
+	current := p.ledger.members[member]
+	return current == nil || current.isBarred()
+}
+
+// IsWithinStanding reports whether the standing of a range's creator admits it without a sponsor.
+func (p *Plan) IsWithinStanding(signed *block.HashedRange) bool {
+	creator := p.ledger.members[signed.Creator]
+	return creator != nil && (signed.First <= creator.standingLimit || creator.id == p.ledger.options.Self)
+}
+
+// MayAdmit reports whether a block of creator that is still missing is worth requesting.
+func (p *Plan) MayAdmit(creator block.MemberID, sponsorship Sponsorship) bool {
+	current := p.ledger.members[creator]
+	if current == nil || current.isBarred() && !p.hasUnbarredSponsor(creator, sponsorship) {
+		return false
 	}
-	return current != nil && !current.isBarred() && current.hasBalance(p.entries[member].spentBytes)
+	return sponsorship.IsExempt || p.findPayer(creator, sponsorship) != nil ||
+		!current.isBarred() && current.hasBalance(p.entries[creator].accountBytes)
 }
 
-// IsWithinLimit reports whether a range needs no sponsor, provided that it extends its creator's main branch.
-func (p *Plan) IsWithinLimit(signed *block.HashedRange) bool {
-	creator := p.ledger.accounts[signed.Creator]
-	return creator != nil && signed.First <= p.ledger.getPackLimit(creator, p.entries[signed.Creator].spentBytes)
+// hasUnbarredSponsor does not count creator: a member that needs a fork of its own is about to be convicted.
+func (p *Plan) hasUnbarredSponsor(creator block.MemberID, sponsorship Sponsorship) bool {
+	return slices.ContainsFunc(sponsorship.Sponsors, func(sponsor block.MemberID) bool {
+		return sponsor != creator && (!p.IsBarred(sponsor) || sponsor == p.ledger.options.Self)
+	})
 }
 
-// Add plans all of ranges, each after its parent, or none. sponsors[i] pays for ranges[i] if its
-// creator cannot or may not; it must have signed a descendant of that range. sponsors may be nil.
-func (p *Plan) Add(ranges []*block.HashedRange, sponsors []block.MemberID) bool {
+// findPayer returns the nearest sponsor other than creator that has an allowance left, or nil.
+// The own chain's past is stored at any cost.
+func (p *Plan) findPayer(creator block.MemberID, sponsorship Sponsorship) *memberState {
+	for _, id := range sponsorship.Sponsors {
+		sponsor, planned := p.ledger.members[id], p.entries[id]
+		if sponsor == nil || id == creator {
+			continue
+		}
+		if id == p.ledger.options.Self || sponsor.allowance.getBalance() > planned.allowanceBytes &&
+			sponsor.branchCount+planned.branchCount < sponsor.maxBranchCount {
+			return sponsor
+		}
+	}
+	return nil
+}
+
+// Add plans all of ranges, each after its parent, or none. sponsorships is nil, or has an element for each range.
+func (p *Plan) Add(ranges []*block.HashedRange, sponsorships []Sponsorship) bool {
 	previous := p.entries
 	if len(ranges) > 1 {
 		previous = maps.Clone(p.entries)
 	}
 	for index, signed := range ranges {
-		if p.ledger.accounts[signed.Creator] == nil ||
-			!p.addUnsponsored(signed) && (sponsors == nil || !p.addSponsored(signed, sponsors[index])) {
+		var sponsorship Sponsorship
+		if sponsorships != nil {
+			sponsorship = sponsorships[index]
+		}
+		if !p.addRange(signed, sponsorship) {
 			p.entries = previous
 			return false
 		}
@@ -64,67 +110,70 @@ func (p *Plan) Add(ranges []*block.HashedRange, sponsors []block.MemberID) bool 
 	return true
 }
 
-// extends reports whether a range continues after tip, possibly with an overlap.
-func extends(signed *block.HashedRange, tip block.ID) bool {
-	hash, isAttested := signed.HashAt(tip.Sequence)
-	return isAttested && hash == tip.Hash && signed.Last() > tip.Sequence
+// extends reports whether a range continues after head, possibly with an overlap.
+func extends(signed *block.HashedRange, head block.ID) bool {
+	hash, isAttested := signed.HashAt(head.Sequence)
+	return isAttested && hash == head.Hash && signed.Last() > head.Sequence
 }
 
-func (p *Plan) addUnsponsored(signed *block.HashedRange) bool {
-	creator, entry := p.ledger.accounts[signed.Creator], p.getEntry(signed.Creator)
-	if !extends(signed, entry.head) || !p.IsWithinLimit(signed) {
+// addRange changes nothing if it returns false.
+func (p *Plan) addRange(signed *block.HashedRange, sponsorship Sponsorship) bool {
+	creator := p.ledger.members[signed.Creator]
+	if creator == nil {
 		return false
 	}
-	entry.head = signed.LastID()
-	if signed.Last() > creator.freeSequence {
-		entry.spentBytes += computeDiskCost(signed) + creator.computeKeyCost(signed)
+	entry := p.getEntry(creator.id)
+	isMain := extends(signed, entry.head)
+	if (!isMain || !p.IsWithinStanding(signed)) && !p.hasUnbarredSponsor(creator.id, sponsorship) {
+		return false
 	}
-	p.entries[signed.Creator] = entry
-	return true
-}
+	var payer *memberState
+	if !isMain || !creator.hasBalance(entry.accountBytes) && creator.id != p.ledger.options.Self {
+		payer = p.findPayer(creator.id, sponsorship)
+		if payer == nil && !sponsorship.IsExempt {
+			return false
+		}
+	}
 
-func (p *Plan) addSponsored(signed *block.HashedRange, sponsorID block.MemberID) bool {
-	// A member that needs a fork of its own is about to be convicted.
-	if sponsorID == signed.Creator || !p.CanSponsor(sponsorID) {
-		return false
-	}
-	sponsor, payment, entry := p.ledger.accounts[sponsorID], p.getEntry(sponsorID), p.getEntry(signed.Creator)
-	cost := computeDiskCost(signed) + sponsor.computeKeyCost(signed)
-	if extends(signed, entry.head) {
+	cost, isNewBranch := creator.computeCost(signed), false
+	entry.accountBytes += cost
+	if isMain {
 		entry.head = signed.LastID()
 	} else {
-		if !extends(signed, entry.forkTip) {
-			cost += sponsor.getResidentCost()
+		isNewBranch = p.addFork(&entry, signed)
+	}
+	p.entries[creator.id] = entry
+	if payer != nil {
+		payment := p.getEntry(payer.id)
+		payment.allowanceBytes += cost
+		if isNewBranch {
+			payment.branchCount++
 		}
-		cost += int64(signed.Count) * forkBlockBytes
-		entry.forkTip = signed.LastID()
+		p.entries[payer.id] = payment
 	}
-	payment.spentBytes += sponsorFactor * cost
-	payment.sponsoredBytes += sponsorFactor * cost
-	if float64(payment.spentBytes) > sponsor.balance+maxOverdraftBytes && sponsorID != p.ledger.options.Self {
-		return false
-	}
-	p.entries[signed.Creator], p.entries[sponsorID] = entry, payment
 	return true
 }
 
-// Commit charges the sponsors, as the planned ranges are stored. Ledger.Charge charges the creators.
+// addFork records a range off the main branch in its creator's entry, and reports whether it starts a branch.
+func (p *Plan) addFork(entry *planEntry, signed *block.HashedRange) (isNewBranch bool) {
+	head, isExtension := p.ledger.options.View.FindExtendedForkHead(signed)
+	if index := slices.IndexFunc(entry.forkHeads, func(id block.ID) bool { return extends(signed, id) }); index >= 0 {
+		head, isExtension = entry.forkHeads[index], true
+	}
+	isNewBranch = !isExtension || slices.Contains(entry.extendedHeads, head)
+	if !isNewBranch {
+		entry.extendedHeads = append(entry.extendedHeads, head)
+	}
+	entry.forkHeads = append(entry.forkHeads, signed.LastID())
+	return isNewBranch
+}
+
+// Commit debits the allowances, as the planned ranges are stored. Ledger.Charge debits the accounts.
 func (p *Plan) Commit() {
-	l := p.ledger
-	for _, current := range l.order {
-		entry, isPlanned := p.entries[current.id]
-		if !isPlanned {
-			continue
+	for _, sponsor := range p.ledger.order {
+		if entry := p.entries[sponsor.id]; entry.allowanceBytes > 0 {
+			sponsor.debitAllowance(entry.allowanceBytes, entry.branchCount, p.ledger.options.Loop.Now())
+			p.ledger.allowanceDebitCount++
 		}
-		current.forkTip = entry.forkTip
-		if entry.sponsoredBytes == 0 || current.id == l.options.Self {
-			continue
-		}
-		current.balance -= float64(entry.sponsoredBytes)
-		current.sponsoredBytes += uint64(entry.sponsoredBytes)
-		current.importedAt = l.options.Loop.Now()
-		l.updateExhaustion(current)
-		l.publishLimit(current)
-		l.updateReferenceLimit(current)
 	}
 }

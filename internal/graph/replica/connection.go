@@ -46,6 +46,7 @@ type connection struct {
 	hasReceivedState  bool
 	probe             probe
 	isProbed          bool // the neighbor awaits a Report
+	sentBalances      sentBalances
 	sentState         *wire.State
 	nextAdvertisement time.Time
 	isAdvertising     bool // the last advertisement was not empty, so more may be due

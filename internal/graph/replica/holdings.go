@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/routing"
+	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -14,17 +17,18 @@ import (
 type holdings struct {
 	table *routing.Table
 	links *linkSet
-	// getPeerCount counts the peers that are down too.
-	getPeerCount func() int
+	// countPeersExcept counts the peers that are down too.
+	countPeersExcept func(excluded ...block.MemberID) int
 	// replicatedOwnSequence only rises, so that a neighbor's restart does not take a report back.
 	replicatedOwnSequence atomic.Uint64
 }
 
-// listSequences returns what the linked siblings, or peers, advertise of a creator, highest first.
+// listSequences returns what the linked siblings, or peers other than creator, advertise of it, highest first.
 func (h *holdings) listSequences(creator block.MemberID, isSiblings bool) (sequences []uint64) {
 	index, isKnown := h.table.FindCreator(creator)
 	for _, open := range h.links.open {
-		if isKnown && !open.isClosed && open.neighbor.IsSibling() == isSiblings {
+		isCreator := !isSiblings && open.link.Peer().Member == creator
+		if isKnown && !open.isClosed && !isCreator && open.neighbor.IsSibling() == isSiblings {
 			sequences = append(sequences, open.neighbor.Advertised(index))
 		}
 	}
@@ -41,17 +45,13 @@ func (h *holdings) getSequenceAt(count int, creator block.MemberID, isSiblings b
 	return 0
 }
 
-func (h *holdings) GetSequenceAtMostPeers(creator block.MemberID) uint64 {
-	count := h.getPeerCount()/2 + 1
-	isCreator := func(open *connection) bool { return !open.neighbor.IsSibling() && open.link.Peer().Member == creator }
-	if count == 1 && slices.ContainsFunc(h.links.open, isCreator) {
-		return 0
-	}
-	return h.getSequenceAt(count, creator, false)
+func (h *holdings) GetSequenceAtPeerQuorum(creator block.MemberID) (sequence uint64, hasPeers bool) {
+	peerCount := h.countPeersExcept(creator)
+	return h.getSequenceAt(quota.ComputePeerQuorum(peerCount), creator, false), peerCount > 0
 }
 
 func (h *holdings) GetSequenceAtAnyPeer(creator block.MemberID) uint64 {
-	if h.getPeerCount() == 0 {
+	if h.countPeersExcept() == 0 {
 		return quota.Unlimited
 	}
 	return h.getSequenceAt(1, creator, false)
@@ -68,7 +68,7 @@ func (h *holdings) HaveMostPeersReported() bool {
 			count++
 		}
 	}
-	return 2*count > h.getPeerCount()
+	return 2*count > h.countPeersExcept()
 }
 
 // updateReplicatedOwnSequence takes the organization's durable head at this node.
@@ -85,19 +85,46 @@ func (r *Replica) GetReplicatedOwnSequence() uint64 { return r.holdings.replicat
 // CheckQuota returns why other nodes might defer a further own record, or nil.
 func (r *Replica) CheckQuota() error { return r.quotas.CheckOwnQuota() }
 
-// GetReferenceLimit returns the highest sequence of a member that a new own block may point to.
+// GetReferenceLimit returns the last sequence of a member that a reference may name before a quorum of peers holds it.
 func (r *Replica) GetReferenceLimit(member block.MemberID) uint64 {
 	return r.quotas.GetReferenceLimit(member)
 }
 
+// sentBalances describes the last wire.Balances on a link.
+type sentBalances struct {
+	allowanceVersion, ownSequence uint64
+	sentAt                        time.Time
+}
+
+// sendBalances tells a sibling of a debited allowance at once, so that it knows before it takes the blocks.
+func (r *Replica) sendBalances(recipient *connection, now time.Time) {
+	sent := &recipient.sentBalances
+	current := sentBalances{r.quotas.GetAllowanceVersion(), r.quotas.GetChargedOwnSequence(), now}
+	isDue := current.allowanceVersion != sent.allowanceVersion ||
+		current.ownSequence > sent.ownSequence && now.Sub(sent.sentAt).Abs() >= advertiseInterval
+	if isDue && recipient.neighbor.IsSibling() {
+		*sent = current
+		recipient.Send(r.quotas.GetBalances())
+	}
+}
+
+func (r *Replica) handleBalances(sender *connection, balances *wire.Balances) error {
+	if !sender.neighbor.IsSibling() {
+		return errors.New("quota balances from another organization")
+	}
+	sender.sentBalances.ownSequence = max(sender.sentBalances.ownSequence, balances.OwnSequence)
+	r.quotas.MergeBalances(balances)
+	return nil
+}
+
 func (r *Replica) openQuotas() (err error) {
 	r.holdings = &holdings{
-		table: r.table, links: r.links, getPeerCount: func() int { return len(r.ListPeers()) },
+		table: r.table, links: r.links, countPeersExcept: r.countPeersExcept,
 	}
 	r.quotas, err = quota.Open(quota.Options{
 		Loop: r.options.Loop, FS: r.options.FS, Directory: r.options.Directory, Self: r.options.Self.Member,
 		View: r.view, Holdings: r.holdings, Logger: r.options.Logger, OnFailure: r.fail,
-		SetLiveLimit: func(member block.MemberID, limit uint64) {
+		SetLimit: func(member block.MemberID, limit uint64) {
 			creator, _ := r.table.FindCreator(member)
 			r.table.SetLimit(creator, limit, r.options.Loop.Now())
 		},

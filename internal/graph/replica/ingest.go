@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/causal"
 	"github.com/salvora/blocklace/internal/graph/membership"
+	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/routing"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/roster"
@@ -40,13 +41,14 @@ type ingester struct {
 	verifier block.Verifier
 	registry *membership.Registry
 	table    *routing.Table
+	quotas   *quota.Ledger
 	gate     *causal.Gate
 	links    *linkSet
 	forks    *forkDetector
 	logger   *slog.Logger
 	counters *Counters
 	// onAppend runs after each group that enters the store.
-	onAppend  func(group []*block.HashedRange)
+	onAppend  func(group []*block.HashedRange, isLive bool)
 	onFailure func(error)
 
 	staged      []stagedRange
@@ -177,6 +179,9 @@ func (in *ingester) admit(staged *stagedRange, now time.Time) error {
 		in.forks.handleConflictingRange(staged.sender, signed, sequence)
 		return nil
 	}
+	if !in.quotas.MayAdmitLive(signed.Creator) {
+		return nil
+	}
 
 	for index := range signed.Credentials {
 		if err := in.getRoster().VerifyCredential(&signed.Credentials[index]); membership.IsUndecidable(err) {
@@ -269,7 +274,7 @@ func (in *ingester) drainGate(now time.Time) {
 		for _, entry := range group {
 			ranges = append(ranges, entry.Range)
 		}
-		if err := in.appendGroup(ranges, now); err != nil {
+		if err := in.appendGroup(ranges, true, now); err != nil {
 			return err
 		}
 		for _, entry := range group {
@@ -286,11 +291,11 @@ func (in *ingester) drainGate(now time.Time) {
 }
 
 // appendGroup is the only way into the store.
-func (in *ingester) appendGroup(group []*block.HashedRange, now time.Time) error {
+func (in *ingester) appendGroup(group []*block.HashedRange, isLive bool, now time.Time) error {
 	if err := in.store.Append(group, now); err != nil {
 		return err
 	}
-	in.onAppend(group)
+	in.onAppend(group, isLive)
 	for _, signed := range group {
 		in.counters.CommittedBlocks += uint64(signed.Count)
 	}

@@ -74,7 +74,7 @@ func (in *ingester) commitPack(source network.Peer, group []*block.HashedRange, 
 	now := in.loop.Now()
 	pending := in.gate.TakeAll()
 	beforeAppend()
-	if err := in.appendGroup(group, now); err != nil {
+	if err := in.appendGroup(group, false, now); err != nil {
 		in.fail(err)
 		return err
 	}

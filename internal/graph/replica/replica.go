@@ -144,7 +144,7 @@ func (r *Replica) createComponents() {
 	r.forks = &forkDetector{view: r.view, gate: r.gate, registry: r.registry, logger: logger}
 	r.ingester = &ingester{
 		loop: loop, self: self, store: store, verifier: r.options.Verifier, registry: r.registry, table: r.table,
-		gate: r.gate, links: r.links, forks: r.forks, logger: logger, counters: &r.counters,
+		quotas: r.quotas, gate: r.gate, links: r.links, forks: r.forks, logger: logger, counters: &r.counters,
 		onAppend: r.handleAppend, onFailure: r.fail, stagedTails: map[int]uint64{}, hasExpired: map[int]bool{},
 	}
 	r.server = catchup.NewServer(loop, r.view, settings, r.options.PackJobLimit, logger)
@@ -158,7 +158,7 @@ func (r *Replica) createComponents() {
 	}
 	r.fetcher = catchup.NewFetcher(catchup.FetcherOptions{
 		Loop: loop, Store: store, Verifier: r.options.Verifier, Host: packs, Table: r.table,
-		Quotas: r.quotas, Self: self, JobLimit: r.options.PackJobLimit, Logger: logger,
+		Quotas: r.quotas, FindExemptBlocks: r.findExemptBlocks, Self: self, JobLimit: r.options.PackJobLimit, Logger: logger,
 	})
 	r.holders = &holderQueries{loop: loop, durable: store.Durable(), links: r.links, open: map[uint64]*holderQuery{}}
 	r.syncer = &syncer{loop: loop, store: store, onSync: func() { r.hasChanged = true }, onFailure: r.fail}
@@ -178,9 +178,9 @@ func (r *Replica) createComponents() {
 	r.ownChain = &ownChainReports{self: self.Member, table: r.table}
 }
 
-func (r *Replica) handleAppend(group []*block.HashedRange) {
+func (r *Replica) handleAppend(group []*block.HashedRange, isLive bool) {
 	r.syncer.hasUnsyncedBlocks, r.hasChanged = true, true
-	r.quotas.Charge(group)
+	r.quotas.Charge(group, isLive)
 	r.tips.recordGroup(group, r.options.Self.Member)
 	for _, signed := range group {
 		r.barred.recordCommit(signed.Creator)

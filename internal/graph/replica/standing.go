@@ -59,7 +59,7 @@ func (r *Replica) applyMembership() {
 			eligible = append(eligible, member.ID)
 		}
 	}
-	r.quotas.SetMembers(state)
+	r.quotas.SetMembers(state.Roster, state.IsConvicted)
 	r.tips.setCreators(eligible, r.options.Store.Durable())
 	r.tips.setBarred(r.barred.members)
 	r.links.closeBarred(state)

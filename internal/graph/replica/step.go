@@ -179,6 +179,8 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 		sender.isProbed = true
 	case *wire.Report:
 		r.recovery.recordReport(sender, r.freshness.handleReport(sender, message, now))
+	case *wire.Balances:
+		return r.handleBalances(sender, message)
 	case *wire.Heads:
 		r.forks.compareHeads(sender, message.IDs)
 	case *wire.Conflict:
@@ -218,6 +220,7 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 func (r *Replica) queueMessages(recipient *connection, now time.Time) (isBusy bool) {
 	neighbor := recipient.neighbor
 	hasUnsentDocuments := recipient.exchange.Flush()
+	r.sendBalances(recipient, now)
 	neighbor.Replay(routingStore{r.view}, replayRangeBudget)
 	if neighbor.HasAnnounced() {
 		r.advertise(recipient, hasUnsentDocuments, now)

@@ -231,6 +231,7 @@ func (r *Replica) Publish(signed block.Range) {
 				open.Send(&wire.Range{Range: signed})
 			}
 		}
+		r.quotas.RecordPublication(signed.Last())
 		if err := r.ingester.stageRange(nil, signed); err != nil {
 			r.links.reject(nil, err)
 		}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
-	"github.com/salvora/blocklace/internal/link/network"
 )
 
 const (
@@ -15,8 +14,8 @@ const (
 	barredTipDelay = 2 * time.Second
 	// barredScanInterval is the least time between two reads of the frontier.
 	barredScanInterval = 500 * time.Millisecond
-	// maxPendingHeadCount is how many heads of one member wait for a tip at once: one from each node.
-	maxPendingHeadCount = network.NodeCount
+	// maxPendingHeadCount is how many heads of one member wait for a tip at once: what one witness block takes.
+	maxPendingHeadCount = block.MaxPointers
 )
 
 type barredHead struct {

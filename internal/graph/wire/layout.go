@@ -55,6 +55,7 @@ const (
 	typeClock
 	typeHolderQuery
 	typeHolderAnswer
+	typeBalances
 )
 
 var constructors = [...]func() Message{
@@ -63,6 +64,7 @@ var constructors = [...]func() Message{
 	typeRoutes:          func() Message { return new(Routes) },
 	typeHeads:           func() Message { return new(Heads) },
 	typeState:           func() Message { return new(State) },
+	typeBalances:        func() Message { return new(Balances) },
 	typeProbe:           func() Message { return new(Probe) },
 	typeReport:          func() Message { return new(Report) },
 	typeTick:            func() Message { return new(Tick) },
@@ -92,6 +94,7 @@ func (*Progress) messageType() byte        { return typeProgress }
 func (*Routes) messageType() byte          { return typeRoutes }
 func (*Heads) messageType() byte           { return typeHeads }
 func (*State) messageType() byte           { return typeState }
+func (*Balances) messageType() byte        { return typeBalances }
 func (*Probe) messageType() byte           { return typeProbe }
 func (*Report) messageType() byte          { return typeReport }
 func (*Tick) messageType() byte            { return typeTick }
@@ -136,6 +139,16 @@ func (m *Routes) code(c *codec) {
 	binenc.CodeList(&c.Codec, &m.Entries, MaxMemberCount, func(entry *RouteEntry) {
 		c.codeIndex(&entry.Creator)
 		c.CodeBounded(&entry.Distance, Unreachable, "distance")
+	})
+}
+
+func (m *Balances) code(c *codec) {
+	c.CodeInteger(&m.OwnSequence)
+	c.CodeInteger(&m.OwnUsedBytes)
+	binenc.CodeList(&c.Codec, &m.Allowances, MaxMemberCount, func(entry *Allowance) {
+		c.codeMemberID(&entry.Sponsor)
+		c.CodeInteger(&entry.UsedBytes)
+		c.CodeInteger(&entry.BranchCount)
 	})
 }
 

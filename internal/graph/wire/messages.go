@@ -62,6 +62,20 @@ type State struct {
 	BarredDigest block.Hash
 }
 
+// Balances carries quota balances to a sibling. It is never sent to another organization.
+type Balances struct {
+	// OwnUsedBytes is the use of the organization's own account, which has paid for its blocks up to OwnSequence.
+	OwnSequence, OwnUsedBytes uint64
+	// Allowances omits those that are unused.
+	Allowances []Allowance
+}
+
+// Allowance is what a member has spent on other members' blocks.
+type Allowance struct {
+	Sponsor                block.MemberID
+	UsedBytes, BranchCount uint64
+}
+
 // Probe asks for a Report. The answer is no older than the question, however long either waits in a queue.
 type Probe struct{}
 

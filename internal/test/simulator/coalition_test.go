@@ -33,21 +33,54 @@ func TestReferencesToAFloodNeitherDelayNorChargeHonestMembers(t *testing.T) {
 	s.CheckFinalState()
 }
 
-func TestFloodCanBeReferencedOnceItHasEnded(t *testing.T) {
+func TestFloodCanBeReferencedOnceThePeersHoldIt(t *testing.T) {
 	t.Parallel()
 	s := startCoalitionScenario(t)
 	flooder, honest := s.Organizations[5], s.Organizations[0]
-	flooder.Attack(func(a *adversary.Adversary) { a.FloodWithTags(200, time.Second) })
-	s.Clock.RunFor(2 * time.Second)
+	heal := forkScenario{Simulation: s}.separateHonest()
+	flooder.Attack(func(a *adversary.Adversary) { a.FloodWithTags(200, 20*time.Second) })
+	s.Clock.RunFor(time.Second)
 	target := honest.Nodes[0].Core().Store.Durable().Head(flooder.ID)
 	record := honest.NewRecord(0, target)
 	honest.Append(record)
 	s.WaitForAcknowledgment(record)
 	if !record.hasDroppedReferences {
-		t.Errorf("%v has accepted a reference to %v during the flood", honest, target)
+		t.Errorf("%v has accepted a reference to %v, which no peer holds", honest, target)
 	}
-	s.Clock.RunFor(30 * time.Second)
+	heal()
+	s.waitForExposure(target, s.ListHonest()...)
+	s.Clock.RunFor(time.Second)
 	honest.appendReference(target)
+}
+
+// Each node of one organization gets its own branch of nearly a base, from each of two offenders.
+func TestBranchesOfTwoForkersReachEveryNodeAndSpareHonestAccounts(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 4, Dishonest: []int{2, 3}, Settings: newSettings(smallQuota)})
+	recipient, offenders := s.Organizations[0], s.Organizations[2:]
+	recipient.PowerOff()
+	var heads []block.ID
+	for _, offender := range offenders {
+		offender.PowerOff()
+		for index, node := range recipient.Nodes {
+			ranges, head := offender.GetIdentity().SignBranch(adversary.Branch{
+				Parent: block.ID{Creator: offender.ID, Hash: s.keys.ID}, Index: index,
+				BlockCount: int(smallQuota.BaseBytes) / (90 * block.MaxTags), TagCount: block.MaxTags,
+			})
+			node.loadRanges(ranges)
+			heads = append(heads, head)
+		}
+	}
+	recipient.Start()
+	s.CheckFinalState()
+	for _, head := range heads {
+		s.waitForExposure(head, s.ListHonest()...)
+	}
+	expectAtMost(t, "honest visibility", recipient.measureVisibility(), time.Second)
+	s.Clock.RunFor(time.Second) // a status snapshot lags
+	for _, node := range s.Organizations[1].Nodes {
+		expectAtMost(t, "used bytes of the honest account", node.getUsage(recipient).UsedBytes, smallQuota.BaseBytes/16)
+	}
 }
 
 // The importer answers a walk through its chain with one range per round trip.

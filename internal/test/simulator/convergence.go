@@ -11,6 +11,8 @@ import (
 const (
 	// SyncTimeout is the bound of P3. It also bounds recovery and the spread of proofs.
 	SyncTimeout = 10 * time.Second
+	// BlockSetTimeout bounds the spread of dishonest members' blocks, which wait for paced tips and witness blocks.
+	BlockSetTimeout = 30 * time.Second
 	// ErasureTimeout is the bound of P5.
 	ErasureTimeout = 60 * time.Second
 )
@@ -143,12 +145,32 @@ func (s *Simulation) CheckFinalState() {
 		organization.checkNoDuplicates()
 	}
 	s.checkRecords()
+	s.WaitUntil(BlockSetTimeout, "equal block sets", s.compareDishonestBlocks)
 	s.WaitUntil(ErasureTimeout, "the removal of erased bytes", s.findErasedBytes)
 	for _, node := range s.ListHonestNodes() {
 		// Every block is read again, which finds latent corruption and a bad index.
 		node.exposure.Restart()
 	}
 	s.WaitForSync()
+}
+
+// compareDishonestBlocks requires the honest nodes to expose the same blocks of each dishonest member, and to agree
+// on its standing. With the honest blocks and the roster, those are all the inputs of a decision's state.
+func (s *Simulation) compareDishonestBlocks() error {
+	nodes := s.ListHonestNodes()
+	for _, index := range s.config.Dishonest {
+		member := s.Organizations[index]
+		describeState := func(node *Node) string {
+			digest, _ := node.Core().Store.Durable().GetDigest([]block.MemberID{member.ID})
+			return fmt.Sprintf("digest %v and barred=%t", digest, node.Core().Replica.IsBarred(member.ID))
+		}
+		for _, node := range nodes {
+			if actual, expected := describeState(node), describeState(nodes[0]); actual != expected {
+				return fmt.Errorf("P3: for %v, %v has %s, and %v has %s", member, node, actual, nodes[0], expected)
+			}
+		}
+	}
+	return nil
 }
 
 // checkNoDuplicates requires every block with a record to be one that a client knows.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/causal"
+	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/test/adversary"
 	"github.com/salvora/blocklace/internal/test/simulator/simnet"
@@ -167,10 +168,8 @@ func TestForksOfAnyHeightsAreProvedAndTheirDependentsExposed(t *testing.T) {
 			s.admitNewcomer()
 			s.waitForProof(s.offender)
 			s.CheckFinalState()
-			if fork.isReferenced {
-				s.waitForExposure(leftHead, s.ListHonest()...)
-				s.waitForExposure(rightHead, s.ListHonest()...)
-			}
+			s.waitForExposure(leftHead, s.ListHonest()...)
+			s.waitForExposure(rightHead, s.ListHonest()...)
 		})
 	}
 }
@@ -283,10 +282,17 @@ func TestAccompliceThatImportsForksDoesNotStallHonestBlocks(t *testing.T) {
 	maxForkCount := 0
 	for _, node := range s.ListHonestNodes() {
 		maxForkCount = max(maxForkCount, node.countReceivedBlocks(s.offender))
-		for _, usage := range node.Core().Replica.Status().Quotas {
-			if usage.SponsoredBytes > 0 && usage.Member != s.colluder.ID {
-				expectAtMost(t, "branches that an honest member has sponsored", usage.SponsoredBytes/(3<<20), 4)
-			}
+		// The first fork may become the main branch. Each of the offender's two peers may have another main branch.
+		const allowedCount = quota.MaxSponsoredBranchCount / 4
+		if count := node.getUsage(s.colluder).SponsoredBranchCount; count < allowedCount-1 || count > allowedCount {
+			t.Errorf("%v attributes %d branches to the accomplice, expected %d", node, count, allowedCount)
+		}
+		var otherCount uint64
+		for _, honest := range s.ListHonest() {
+			otherCount += node.getUsage(honest).SponsoredBranchCount
+		}
+		if otherCount > 2 {
+			t.Errorf("%v attributes %d branches to honest members, expected at most 2", node, otherCount)
 		}
 	}
 	expectAtMost(t, "copies of each fork at the worst node", float64(maxForkCount)/float64(forkCount), 10)

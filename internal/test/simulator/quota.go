@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/causal"
+	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/test/adversary"
 	"github.com/salvora/blocklace/roster"
 )
@@ -69,8 +70,9 @@ func (n *Node) measureStoredBytes(creators ...*Organization) (byteCount, branchC
 	return byteCount, branchCount, errors.Is(err, io.EOF)
 }
 
-// checkStorageBound requires that the dishonest organizations have cost no honest node more than the sum of
-// their quotas. It reads the stores, and not the nodes' own accounts.
+// checkStorageBound requires that the dishonest organizations have cost no honest node more than their accounts,
+// and the allowances of those that may have brought forks.
+// It reads the stores, and not the nodes' own accounts.
 func (s *Simulation) checkStorageBound() {
 	var coalition []*Organization
 	for _, index := range s.config.Dishonest {
@@ -86,16 +88,21 @@ func (s *Simulation) checkStorageBound() {
 			}
 		}
 	}
-	quota := cmp.Or(s.config.Settings.Quota, roster.DefaultQuota())
-	refilledBytes := int(s.Clock.Elapsed().Seconds() * float64(quota.BytesPerSecond))
-	quotaBytes := len(coalition) * (baseCount*int(quota.BaseBytes) + refilledBytes)
-	// Ranges that are in the gate when an account runs out are still stored.
-	maxByteCount := quotaBytes + len(coalition)*causal.MaxPendingBytesPerCreator
-	// Each creator has a main branch, and each honest organization may have pointed to another.
-	const maxBranchBytes, minBranchCount = 1 << 20, 64
-	branchBytes := min(maxBranchBytes, int(quota.BaseBytes)/minBranchCount)
-	maxBranchCount := quotaBytes/branchBytes + len(coalition)*len(s.ListHonestNodes())
+	limit := cmp.Or(s.config.Settings.Quota, roster.DefaultQuota())
+	refilledBytes := int(s.Clock.Elapsed().Seconds() * float64(limit.BytesPerSecond))
+	quotaBytes := len(coalition) * (baseCount*int(limit.BaseBytes) + refilledBytes)
 	for _, node := range s.ListHonestNodes() {
+		const maxMultiplier = 12
+		multiplier := [...]int{0, 3, maxMultiplier}[min(len(node.Core().Replica.Evidence()), 2)]
+		// Ranges that are in the gate when an account runs out are still stored.
+		maxByteCount := (1+multiplier)*quotaBytes + len(coalition)*causal.MaxPendingBytesPerCreator
+		// Each honest node may have had its own main branch of each creator. A lone forker sponsors nothing.
+		importerCount := len(coalition)
+		if multiplier < maxMultiplier {
+			importerCount--
+		}
+		maxBranchCount := len(coalition)*len(s.ListHonestNodes()) +
+			max(importerCount, 0)*baseCount*quota.MaxSponsoredBranchCount*multiplier/maxMultiplier
 		byteCount, branchCount, isReadable := node.measureStoredBytes(coalition...)
 		if isReadable && byteCount > maxByteCount || branchCount > maxBranchCount {
 			s.failf("quota: %v stores %d bytes in %d branches of the coalition, expected at most %d in %d",

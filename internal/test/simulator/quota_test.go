@@ -96,17 +96,15 @@ func TestImportedForksAreChargedToTheImporter(t *testing.T) {
 	expectAtMost(t, "honest visibility", s.Organizations[0].measureWorstVisibility(10*time.Second), time.Second)
 	stopLoad()
 	s.CheckFinalState()
-	var importerBytes uint64
 	for _, node := range s.ListHonestNodes() {
-		importerBytes += node.getUsage(importer).SponsoredBytes
+		if usage := node.getUsage(importer); usage.AllowanceUsedShare < 1 {
+			t.Errorf("%v has charged the importer %+v, expected its whole allowance", node, usage)
+		}
 		for _, honest := range s.ListHonest() {
 			if usage := node.getUsage(honest); usage.SponsoredBytes > 0 {
 				t.Errorf("%v has charged %v with %d bytes of forks", node, honest, usage.SponsoredBytes)
 			}
 		}
-	}
-	if importerBytes < smallQuota.BaseBytes {
-		t.Errorf("the importer has paid %d bytes at all nodes together, expected its quota", importerBytes)
 	}
 }
 

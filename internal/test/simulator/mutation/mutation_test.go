@@ -146,14 +146,14 @@ var mutations = []mutation{
 	},
 	{
 		name: "charge nothing for a range", directory: "graph/quota",
-		original:    "creator.balance-float64(computeDiskCost(signed))",
-		replacement: "creator.balance",
+		original:    "creator.account.usedBytes += creator.computeCost(signed)",
+		replacement: "",
 		expected:    `quota: `,
 		test:        "TestFloodCostsOneQuotaThroughRestartsAndAPartition",
 	},
 	{
 		name: "charge nothing for a fork", directory: "graph/quota",
-		original:    "current.balance -= float64(entry.sponsoredBytes)",
+		original:    "m.branchCount += branchCount",
 		replacement: "",
 		expected:    `quota: `,
 		test:        "TestImportedForksAreChargedToTheImporter",

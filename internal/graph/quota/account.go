@@ -1,0 +1,76 @@
+package quota
+
+import (
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/roster"
+)
+
+const (
+	// An allowance is this many quotas. Each of an honest member's nodes can have admitted one account of a forker.
+	// From a second forker, each can have admitted an account and that first allowance.
+	oneForkerMultiplier = network.NodeCount
+	maxMultiplier       = network.NodeCount * (1 + oneForkerMultiplier)
+
+	// MaxSponsoredBranchCount is how many branches the largest allowance brings under the genesis quota.
+	// A branch stays in memory for good, so only a higher base raises the count.
+	MaxSponsoredBranchCount = 1000
+
+	// resumePeriod of refill ends an exhaustion, so that limits and fetches do not change with every range.
+	resumePeriod = 5 * time.Second
+)
+
+// bucket is a token bucket of bytes. It pays for a range while it has any balance, so it can be overdrawn.
+type bucket struct{ capacity, bytesPerSecond, usedBytes float64 }
+
+func (b *bucket) getBalance() float64 { return b.capacity - b.usedBytes }
+
+func (b *bucket) refill(seconds float64) { b.usedBytes = max(b.usedBytes-seconds*b.bytesPerSecond, 0) }
+
+// memberState is what a node keeps about one member.
+type memberState struct {
+	id block.MemberID
+	// account pays for the member's main branch, and allowance for the blocks that it sponsors.
+	account, allowance          bucket
+	branchCount, maxBranchCount uint64
+	// sponsoredBytes is the sum of the allowance's debits since the node started.
+	sponsoredBytes uint64
+	// isExhausted means that the account ran out, and has not refilled by getResumeBytes since.
+	isExhausted bool
+	// standingLimit is the last sequence that the member's standing admits without a sponsor.
+	standingLimit uint64
+	// historySequence ends the history that a new node is loading, or is 0.
+	historySequence uint64
+	pacing          pacingState
+}
+
+func (m *memberState) setQuota(quota, genesisQuota roster.Quota, convictionCount int) {
+	multiplier := float64(oneForkerMultiplier)
+	if convictionCount > 1 {
+		multiplier = maxMultiplier
+	}
+	base, rate := float64(quota.BaseBytes), float64(quota.BytesPerSecond)
+	m.account.capacity, m.account.bytesPerSecond = base, rate
+	m.allowance.capacity, m.allowance.bytesPerSecond = multiplier*base, multiplier*rate
+	m.maxBranchCount = uint64(base / float64(genesisQuota.BaseBytes) * MaxSponsoredBranchCount * multiplier / maxMultiplier)
+}
+
+func (m *memberState) isBarred() bool { return m.standingLimit != Unlimited }
+
+func (m *memberState) getResumeBytes() float64 {
+	return min(resumePeriod.Seconds()*m.account.bytesPerSecond, m.account.capacity/8)
+}
+
+// hasBalance reports whether the account pays for another range after plannedBytes.
+func (m *memberState) hasBalance(plannedBytes float64) bool {
+	return !m.isExhausted && m.account.getBalance() > plannedBytes
+}
+
+func (m *memberState) debitAllowance(byteCount float64, branchCount uint64, now time.Time) {
+	m.allowance.usedBytes += byteCount
+	m.branchCount += branchCount
+	m.sponsoredBytes += uint64(byteCount)
+	m.pacing.sponsoredAt = now
+}

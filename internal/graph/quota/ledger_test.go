@@ -1,0 +1,217 @@
+package quota_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/quota"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+	"github.com/salvora/blocklace/internal/test/testquota"
+)
+
+const (
+	self, honest, importer = testquota.Self, testquota.Honest, testquota.Importer
+	offender               = testquota.Offender
+	// A range of rangeBlockCount blocks costs less than a hundredth of the base.
+	rangeBlockCount = 256
+)
+
+type node struct{ *testquota.Node }
+
+func (n node) admitRange(signed *block.HashedRange, isExempt bool, sponsors ...int) bool {
+	sponsorship := quota.Sponsorship{IsExempt: isExempt}
+	for _, index := range sponsors {
+		sponsorship.Sponsors = append(sponsorship.Sponsors, n.GetID(index))
+	}
+	plan := n.NewPlan()
+	if !plan.Add([]*block.HashedRange{signed}, []quota.Sponsorship{sponsorship}) {
+		return false
+	}
+	plan.Commit()
+	n.StorePack(signed)
+	return true
+}
+
+// extendUntilDeferred returns the admitted bytes in bases, and the first deferred range.
+func (n node) extendUntilDeferred(chain *testnetwork.Chain, sponsors ...int) (float64, *block.HashedRange) {
+	const maxBaseCount = 20
+	for baseCount := 0.0; ; {
+		signed := chain.Extend(rangeBlockCount - 1)
+		if baseCount > maxBaseCount || !n.admitRange(signed, false, sponsors...) {
+			return baseCount, signed
+		}
+		baseCount += float64(signed.EncodedSize()) / testquota.BaseBytes
+	}
+}
+
+// newNodeWithOffender returns a node that holds two blocks of the offender.
+func newNodeWithOffender(t *testing.T) (node, *testnetwork.Chain) {
+	t.Helper()
+	n := node{testquota.NewNode(t)}
+	chain := n.NewChain(offender)
+	n.StorePack(chain.Extend(2))
+	return n, chain
+}
+
+func expectBaseCount(t *testing.T, actual, expected float64) {
+	t.Helper()
+	if actual < 0.95*expected || actual > 1.01*expected {
+		t.Errorf("admitted %.2f bases, expected %.0f", actual, expected)
+	}
+}
+
+func TestAccountPaysOneBaseAndRefillsAtItsRate(t *testing.T) {
+	n, chain := newNodeWithOffender(t)
+	n.AdvanceTime(time.Hour)
+	baseCount, deferred := n.extendUntilDeferred(chain, offender)
+	expectBaseCount(t, baseCount, 1)
+	if limit := n.Limits[n.GetID(offender)]; limit != 0 {
+		t.Errorf("limit is %d, expected 0", limit)
+	}
+	n.AdvanceTime(time.Second)
+	if n.admitRange(deferred, false) {
+		t.Error("the account has resumed after 1 s")
+	}
+	n.AdvanceTime(5 * time.Second)
+	if !n.admitRange(deferred, false) {
+		t.Error("the account has not resumed after 6 s")
+	}
+}
+
+func TestAllowanceGrowsWithTheSecondConvictionAndSparesTheAccount(t *testing.T) {
+	convicted := []int{offender, testquota.SecondOffender, importer}
+	for convictionCount, expected := range []float64{3, 3, 12, 12} {
+		n, chain := newNodeWithOffender(t)
+		n.ConvictMembers(convicted[:convictionCount]...)
+		baseCount, _ := n.extendUntilDeferred(testquota.StartFork(chain, 1, 0), honest)
+		expectBaseCount(t, baseCount, expected)
+		baseCount, _ = n.extendUntilDeferred(n.NewChain(honest))
+		expectBaseCount(t, baseCount, 1)
+	}
+}
+
+func TestForkCostsWhatTheMainBranchDoes(t *testing.T) {
+	n, chain := newNodeWithOffender(t)
+	usedBytes := n.GetUsage(offender).UsedBytes
+	n.admitRange(testquota.StartFork(chain, 2, 0).Extend(9), false, honest)
+	expected := n.GetUsage(offender).UsedBytes - usedBytes
+	n.admitRange(testquota.StartFork(chain, 2, 1).Extend(9), false, honest)
+	if actual := n.GetUsage(honest).SponsoredBytes; actual != expected || actual == 0 {
+		t.Errorf("the sponsor has paid %d bytes, expected %d", actual, expected)
+	}
+}
+
+func TestForkAndBarredBlockNeedAnotherMemberInGoodStanding(t *testing.T) {
+	n, chain := newNodeWithOffender(t)
+	fork := testquota.StartFork(chain, 1, 0).Publish()
+	if n.admitRange(fork, true, offender) {
+		t.Error("a creator has sponsored its own fork")
+	}
+	n.ConvictMembers(offender, importer)
+	for _, signed := range []*block.HashedRange{fork, chain.Extend(1)} {
+		if n.admitRange(signed, true) || n.admitRange(signed, true, importer) {
+			t.Fatalf("%v is admitted without a sponsor in good standing", signed.LastID())
+		}
+		if !n.admitRange(signed, false, importer, honest) {
+			t.Errorf("%v is deferred although an honest block needs it", signed.LastID())
+		}
+	}
+	if near, far := n.GetUsage(importer), n.GetUsage(honest); near.SponsoredBranchCount != 1 || far.SponsoredBytes != 0 {
+		t.Errorf("the sponsors have paid %+v and %+v, expected the first alone to pay", near, far)
+	}
+}
+
+func TestBranchLimitHoldsThroughTimeRestartsAndSiblings(t *testing.T) {
+	n, chain := newNodeWithOffender(t)
+	sibling, _ := newNodeWithOffender(t)
+	for _, current := range []node{n, sibling} {
+		current.ConvictMembers(offender, testquota.SecondOffender)
+	}
+	count := 0
+	for count <= quota.MaxSponsoredBranchCount &&
+		n.admitRange(testquota.StartFork(chain, 1, count).Publish(), false, importer) {
+		count++
+	}
+	if count != quota.MaxSponsoredBranchCount {
+		t.Fatalf("the importer has brought %d branches, expected %d", count, quota.MaxSponsoredBranchCount)
+	}
+	n.AdvanceTime(24 * time.Hour)
+	n.ReopenLedger()
+	sibling.MergeBalances(n.GetBalances())
+	next := testquota.StartFork(chain, 1, count).Publish()
+	for index, current := range []node{n, sibling} {
+		if current.admitRange(next, false, importer) || !current.admitRange(next, false, importer, honest) {
+			t.Errorf("node %d does not charge a further branch to the next sponsor", index)
+		}
+	}
+}
+
+func TestAlternatingExtensionsCountEachBranchOnce(t *testing.T) {
+	n, chain := newNodeWithOffender(t)
+	forks := []*testnetwork.Chain{testquota.StartFork(chain, 1, 0), testquota.StartFork(chain, 1, 1)}
+	for index := range 10 {
+		n.admitRange(forks[index%2].Extend(1), false, honest)
+	}
+	if count := n.GetUsage(honest).SponsoredBranchCount; count != 2 {
+		t.Errorf("the sponsor has paid for %d branches, expected 2", count)
+	}
+}
+
+func TestExemptBlocksAreDebitedDownToZeroAndLiveRangesOverdrawLittle(t *testing.T) {
+	n, chain := newNodeWithOffender(t)
+	for range 400 {
+		if !n.admitRange(chain.Extend(rangeBlockCount), true) {
+			t.Fatal("an exempt range is deferred")
+		}
+	}
+	expectBaseCount(t, float64(n.GetUsage(offender).UsedBytes)/testquota.BaseBytes, 1)
+	liveBytes := 0
+	for n.MayAdmitLive(n.GetID(offender)) && liveBytes < testquota.BaseBytes {
+		signed := chain.Extend(rangeBlockCount)
+		n.Charge([]*block.HashedRange{signed}, true)
+		liveBytes += signed.EncodedSize()
+	}
+	if liveBytes == 0 || liveBytes > testquota.BaseBytes/4 {
+		t.Errorf("admitted %d live bytes beyond the account, expected 1 to %d", liveBytes, testquota.BaseBytes/4)
+	}
+}
+
+func TestSiblingsFollowTheLeadersOwnAccount(t *testing.T) {
+	leader, follower := testquota.NewNode(t), testquota.NewNode(t)
+	chain, staleBalances := leader.NewChain(self), follower.GetBalances()
+	for range 70 {
+		signed := chain.Extend(rangeBlockCount)
+		leader.RecordPublication(signed.Last())
+		for _, current := range []*testquota.Node{leader, follower} {
+			current.StorePack(signed)
+			current.AdvanceTime(0)
+		}
+	}
+	if err := follower.CheckOwnQuota(); err != nil {
+		t.Errorf("a node has charged own blocks that it did not publish: %v", err)
+	}
+	leader.MergeBalances(staleBalances)
+	follower.MergeBalances(leader.GetBalances())
+	if leader.CheckOwnQuota() == nil || follower.CheckOwnQuota() == nil {
+		t.Errorf("refusals are %v and %v, expected two errors", leader.CheckOwnQuota(), follower.CheckOwnQuota())
+	}
+}
+
+func TestPointersFollowABurstAfterADelay(t *testing.T) {
+	n, chain := newNodeWithOffender(t)
+	id := n.GetID(offender)
+	for range 100 {
+		n.StorePack(chain.Extend(rangeBlockCount))
+	}
+	head := chain.Head().Sequence
+	if limit := max(n.GetTipLimit(id), n.GetReferenceLimit(id)); limit >= head {
+		t.Errorf("limit is %d during the burst, expected less than %d", limit, head)
+	}
+	for range 5 {
+		n.AdvanceTime(time.Second)
+	}
+	if limit := min(n.GetTipLimit(id), n.GetReferenceLimit(id)); limit < head {
+		t.Errorf("limit is %d after the burst, expected at least %d", limit, head)
+	}
+}

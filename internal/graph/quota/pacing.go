@@ -1,0 +1,92 @@
+package quota
+
+import (
+	"time"
+
+	"github.com/salvora/blocklace/block"
+)
+
+// A block is visible at a node only after its past, and a past that the node has deferred takes a fetch by hash at
+// each hop. So pointers follow a burst at a distance. That serves latency only. See journal/storage-quotas.md.
+const (
+	// samplePeriod separates the samples of a member's head. A paced tip names the last sample but one.
+	samplePeriod = 2 * time.Second
+	// Tips are paced while a member is ahead of its rate by pacedTipShare of its base, and by minPacedTipBytes.
+	pacedTipShare, minPacedTipBytes = 1.0 / 512, 128 << 10
+	// They are also paced for sponsorPacingPeriod after the member has sponsored a block.
+	sponsorPacingPeriod = 3 * samplePeriod
+	// References are paced while a member has used burstShare of its base since the last sample but one.
+	burstShare = 1.0 / 8
+	// A member floods for floodPeriod after an exhaustion. One that keeps sending is exhausted in each resumePeriod.
+	floodPeriod = 3 * resumePeriod
+)
+
+type headSample struct {
+	sequence  uint64
+	usedBytes float64
+}
+
+type pacingState struct {
+	// settled was sampled one to two samplePeriods ago, and latest at sampledAt.
+	settled, latest                     headSample
+	sampledAt, exhaustedAt, sponsoredAt time.Time
+	hasReferenceLimit                   bool
+}
+
+// GetReferenceLimit returns the last sequence of a member that a reference may name before a quorum of peers holds it.
+// It is safe for concurrent use.
+func (l *Ledger) GetReferenceLimit(member block.MemberID) uint64 {
+	if limit, isLimited := l.referenceLimits.Load(member); isLimited {
+		return limit.(uint64)
+	}
+	return Unlimited
+}
+
+// GetTipLimit returns the highest sequence of a member in good standing that a new tip may name.
+func (l *Ledger) GetTipLimit(member block.MemberID) uint64 {
+	current := l.members[member]
+	if l.isFlooding(current) {
+		return 0
+	}
+	if current.account.usedBytes > max(pacedTipShare*current.account.capacity, minPacedTipBytes) ||
+		l.refilledAt.Sub(current.pacing.sponsoredAt).Abs() < sponsorPacingPeriod {
+		return current.pacing.settled.sequence
+	}
+	return Unlimited
+}
+
+func (l *Ledger) isFlooding(current *memberState) bool {
+	return l.refilledAt.Sub(current.pacing.exhaustedAt).Abs() < floodPeriod
+}
+
+// sampleHead starts the next samplePeriod, if that is due.
+func (l *Ledger) sampleHead(current *memberState, now time.Time) {
+	state := &current.pacing
+	if now.Sub(state.sampledAt).Abs() < samplePeriod {
+		return
+	}
+	sample := headSample{l.options.View.Head(current.id).Sequence, current.account.usedBytes}
+	if l.isFlooding(current) {
+		sample.sequence = min(sample.sequence, l.GetReferenceLimit(current.id))
+	}
+	state.settled, state.latest, state.sampledAt = state.latest, sample, now
+}
+
+func (l *Ledger) updateReferenceLimit(current *memberState) {
+	state := &current.pacing
+	if current.isExhausted {
+		state.exhaustedAt = l.refilledAt
+	}
+	burstBytes := current.account.usedBytes - min(state.settled.usedBytes, state.latest.usedBytes)
+	if l.isFlooding(current) || burstBytes > burstShare*current.account.capacity {
+		if sequence, hasPeers := l.options.Holdings.GetSequenceAtPeerQuorum(current.id); hasPeers {
+			l.referenceLimits.Store(current.id, max(sequence, state.settled.sequence))
+			state.hasReferenceLimit = true
+			return
+		}
+	}
+	if state.hasReferenceLimit {
+		l.referenceLimits.Delete(current.id)
+		state.hasReferenceLimit = false
+	}
+}

@@ -1,0 +1,46 @@
+package quota
+
+import "github.com/salvora/blocklace/internal/graph/wire"
+
+// GetAllowanceVersion returns a positive number that changes whenever a plan debits an allowance.
+func (l *Ledger) GetAllowanceVersion() uint64 { return l.allowanceDebitCount + 1 }
+
+// GetChargedOwnSequence returns the last own block that the own account has paid for.
+func (l *Ledger) GetChargedOwnSequence() uint64 { return l.own.chargedSequence }
+
+// GetBalances returns what the siblings pass to MergeBalances.
+func (l *Ledger) GetBalances() *wire.Balances {
+	balances := &wire.Balances{OwnSequence: l.own.chargedSequence}
+	for _, current := range l.order {
+		if current.id == l.options.Self {
+			balances.OwnUsedBytes = uint64(current.account.usedBytes)
+		}
+		if usedBytes := uint64(current.allowance.usedBytes); usedBytes > 0 || current.branchCount > 0 {
+			entry := wire.Allowance{Sponsor: current.id, UsedBytes: usedBytes, BranchCount: current.branchCount}
+			balances.Allowances = append(balances.Allowances, entry)
+		}
+	}
+	return balances
+}
+
+// MergeBalances adopts a sibling's own account if that has paid for a later block, so all three follow the leader's.
+//
+// It also raises the use of each allowance to the sibling's. A node stores whatever a sibling holds without seeing
+// who sponsors it, so a sponsor could otherwise spend its allowance at each node in turn.
+func (l *Ledger) MergeBalances(balances *wire.Balances) {
+	if own := l.members[l.options.Self]; own != nil && balances.OwnSequence > l.own.chargedSequence {
+		l.own.chargedSequence, own.account.usedBytes = balances.OwnSequence, float64(balances.OwnUsedBytes)
+		l.updateOwnUsage()
+	}
+	for _, entry := range balances.Allowances {
+		sponsor := l.members[entry.Sponsor]
+		if sponsor == nil {
+			continue
+		}
+		byteCount := max(float64(entry.UsedBytes)-sponsor.allowance.usedBytes, 0)
+		branchCount := entry.BranchCount - min(entry.BranchCount, sponsor.branchCount)
+		if byteCount > 0 || branchCount > 0 {
+			sponsor.debitAllowance(byteCount, branchCount, l.options.Loop.Now())
+		}
+	}
+}
