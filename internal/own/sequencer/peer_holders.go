@@ -74,6 +74,9 @@ type holderSet struct {
 	// isAtMostPeers lets the peers stand in for a second node: most of them hold the block, and two besides its
 	// creator, so that one false answer cannot leave the block on one disk.
 	isAtMostPeers bool
+	// isAtThirdOfPeers means that over a third of the peers besides its creator hold the block. Nodes admit such a
+	// block whatever its creator's quota.
+	isAtThirdOfPeers bool
 }
 
 // addPeer records that peer holds a block of creator. Only unbarredPeers count.
@@ -81,15 +84,19 @@ func (h *holderSet) addPeer(peer, creator block.MemberID, unbarredPeers []block.
 	if !slices.Contains(h.peers, peer) {
 		h.peers = append(h.peers, peer)
 	}
-	var holderCount, otherHolderCount int
+	var holderCount, otherCount, otherHolderCount int
 	for _, member := range unbarredPeers {
 		isHolder := slices.Contains(h.peers, member)
 		if isHolder {
 			holderCount++
+		}
+		if member != creator {
+			otherCount++
 		}
 		if isHolder && member != creator {
 			otherHolderCount++
 		}
 	}
 	h.isAtMostPeers = 2*holderCount > len(unbarredPeers) && otherHolderCount >= 2
+	h.isAtThirdOfPeers = 3*otherHolderCount > otherCount
 }

@@ -163,7 +163,7 @@ func (p *pointerChecker) isDecided(query *pointerQuery, i int) bool {
 	if holders.nodes == 0 {
 		return p.isFullyAnswered(query)
 	}
-	return holders.hasSecondHolder() || p.isInFlood(query, i) || p.isBarredReference(query, i)
+	return holders.hasSecondHolder() && !p.isInFlood(query, i) || p.isBarredReference(query, i)
 }
 
 func (h *holderSet) hasSecondHolder() bool { return bits.OnesCount8(h.nodes) >= 2 || h.isAtMostPeers }
@@ -174,7 +174,7 @@ func (p *pointerChecker) isBarredReference(query *pointerQuery, i int) bool {
 
 func (p *pointerChecker) isInFlood(query *pointerQuery, i int) bool {
 	id := query.IDs[i]
-	return !query.IsDeferrable && id.Sequence > p.Graph.GetReferenceLimit(id.Creator)
+	return !query.IsDeferrable && !query.holders[i].isAtThirdOfPeers && id.Sequence > p.Graph.GetReferenceLimit(id.Creator)
 }
 
 func (p *pointerChecker) areAllDecided(query *pointerQuery) bool {
