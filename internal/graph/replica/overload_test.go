@@ -97,8 +97,18 @@ func TestOneCreatorsBacklogDoesNotSuspendTheOthers(t *testing.T) {
 	m.getNode(0, 1).loop.MaxJobDelay = 2 * time.Second
 	m.getNode(0, 2).loop.MaxJobDelay = 2 * time.Second
 	first := m.getNode(0, 0)
-	m.links.Heal()
-	if m.RunUntil(8*time.Second, first.table.IsLiveSuspended) {
+	// Otherwise the order in which the links reconnect would decide which node fetches.
+	m.links.Partition(func(from, to network.Peer) bool {
+		isSibling := func(peer network.Peer) bool { return peer.Member == first.peer.Member && peer != first.peer }
+		return from.Member != to.Member && (isSibling(from) || isSibling(to))
+	})
+	isSuspended := m.RunUntil(8*time.Second, func() bool {
+		if first.fetcher.IsFetchingBacklog() {
+			m.links.Heal()
+		}
+		return first.table.IsLiveSuspended()
+	})
+	if isSuspended {
 		t.Error("the first node has suspended its subscriptions")
 	}
 	m.expectExposed(time.Second, []*node{first}, m.chains[1].Head())
