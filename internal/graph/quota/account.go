@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/roster"
 )
@@ -35,6 +36,8 @@ type memberState struct {
 	// account pays for the member's main branch, and allowance for the blocks that it sponsors.
 	account, allowance          bucket
 	branchCount, maxBranchCount uint64
+	// siblingAllowance is a sibling's report that is ahead of this node's head of the member, or nil.
+	siblingAllowance *wire.Allowance
 	// sponsoredBytes is the sum of the allowance's debits since the node started.
 	sponsoredBytes uint64
 	// isExhausted means that the account ran out, and has not refilled by getResumeBytes since.

@@ -124,6 +124,7 @@ func (l *Ledger) MayAdmitLive(creator block.MemberID) bool {
 func (l *Ledger) Charge(group []*block.HashedRange, isLive bool) {
 	for _, signed := range group {
 		creator := l.members[signed.Creator]
+		l.adoptSiblingAllowance(creator, signed.Last())
 		if creator.id == l.options.Self {
 			l.chargeOwnRange(creator, signed)
 			continue

@@ -147,6 +147,25 @@ func TestBranchLimitHoldsThroughTimeRestartsAndSiblings(t *testing.T) {
 	}
 }
 
+func TestForksThatASiblingHasReportedAreDebitedOnce(t *testing.T) {
+	n, chain := newNodeWithOffender(t)
+	fetching, _ := newNodeWithOffender(t)
+	relayed, _ := newNodeWithOffender(t)
+	fork, importing := testquota.StartFork(chain, 1, 0).Publish(), n.NewChain(importer).Extend(1)
+	n.admitRange(fork, false, importer)
+	n.StorePack(importing)
+	fetching.MergeBalances(n.GetBalances())
+	fetching.admitRange(fork, false, importer)
+	fetching.StorePack(importing)
+	relayed.MergeBalances(n.GetBalances())
+	relayed.StorePack(fork, importing)
+	for index, sibling := range []node{fetching, relayed} {
+		if count := sibling.GetUsage(importer).SponsoredBranchCount; count != 1 {
+			t.Errorf("sibling %d has charged the importer with %d branches, expected 1", index, count)
+		}
+	}
+}
+
 func TestAlternatingExtensionsCountEachBranchOnce(t *testing.T) {
 	n, chain := newNodeWithOffender(t)
 	forks := []*testnetwork.Chain{testquota.StartFork(chain, 1, 0), testquota.StartFork(chain, 1, 1)}

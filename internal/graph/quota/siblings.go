@@ -16,8 +16,10 @@ func (l *Ledger) GetBalances() *wire.Balances {
 			balances.OwnUsedBytes = uint64(current.account.usedBytes)
 		}
 		if usedBytes := uint64(current.allowance.usedBytes); usedBytes > 0 || current.branchCount > 0 {
-			entry := wire.Allowance{Sponsor: current.id, UsedBytes: usedBytes, BranchCount: current.branchCount}
-			balances.Allowances = append(balances.Allowances, entry)
+			balances.Allowances = append(balances.Allowances, wire.Allowance{
+				Sponsor: current.id, Sequence: l.options.View.Head(current.id).Sequence,
+				UsedBytes: usedBytes, BranchCount: current.branchCount,
+			})
 		}
 	}
 	return balances
@@ -37,10 +39,24 @@ func (l *Ledger) MergeBalances(balances *wire.Balances) {
 		if sponsor == nil {
 			continue
 		}
-		byteCount := max(float64(entry.UsedBytes)-sponsor.allowance.usedBytes, 0)
-		branchCount := entry.BranchCount - min(entry.BranchCount, sponsor.branchCount)
-		if byteCount > 0 || branchCount > 0 {
-			sponsor.debitAllowance(byteCount, branchCount, l.options.Loop.Now())
+		if pending := sponsor.siblingAllowance; pending == nil || entry.Sequence >= pending.Sequence {
+			sponsor.siblingAllowance = &entry
 		}
+		l.adoptSiblingAllowance(sponsor, l.options.View.Head(sponsor.id).Sequence)
+	}
+}
+
+// adoptSiblingAllowance applies a sibling's report once this node has stored the sponsor's blocks that the report
+// covers. Until then a peer may deliver the same blocks, and they would be debited twice.
+func (l *Ledger) adoptSiblingAllowance(sponsor *memberState, storedSequence uint64) {
+	reported := sponsor.siblingAllowance
+	if reported == nil || storedSequence < reported.Sequence {
+		return
+	}
+	sponsor.siblingAllowance = nil
+	byteCount := max(float64(reported.UsedBytes)-sponsor.allowance.usedBytes, 0)
+	branchCount := reported.BranchCount - min(reported.BranchCount, sponsor.branchCount)
+	if byteCount > 0 || branchCount > 0 {
+		sponsor.debitAllowance(byteCount, branchCount, l.options.Loop.Now())
 	}
 }

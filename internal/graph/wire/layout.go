@@ -147,6 +147,7 @@ func (m *Balances) code(c *codec) {
 	c.CodeInteger(&m.OwnUsedBytes)
 	binenc.CodeList(&c.Codec, &m.Allowances, MaxMemberCount, func(entry *Allowance) {
 		c.codeMemberID(&entry.Sponsor)
+		c.CodeInteger(&entry.Sequence)
 		c.CodeInteger(&entry.UsedBytes)
 		c.CodeInteger(&entry.BranchCount)
 	})

@@ -70,10 +70,10 @@ type Balances struct {
 	Allowances []Allowance
 }
 
-// Allowance is what a member has spent on other members' blocks.
+// Allowance is what a member's blocks up to Sequence have spent on other members' blocks.
 type Allowance struct {
-	Sponsor                block.MemberID
-	UsedBytes, BranchCount uint64
+	Sponsor                          block.MemberID
+	Sequence, UsedBytes, BranchCount uint64
 }
 
 // Probe asks for a Report. The answer is no older than the question, however long either waits in a queue.
