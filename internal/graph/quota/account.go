@@ -57,7 +57,8 @@ func (m *memberState) setQuota(quota, genesisQuota roster.Quota, convictionCount
 	base, rate := float64(quota.BaseBytes), float64(quota.BytesPerSecond)
 	m.account.capacity, m.account.bytesPerSecond = base, rate
 	m.allowance.capacity, m.allowance.bytesPerSecond = multiplier*base, multiplier*rate
-	m.maxBranchCount = uint64(base / float64(genesisQuota.BaseBytes) * MaxSponsoredBranchCount * multiplier / maxMultiplier)
+	scale := base / float64(genesisQuota.BaseBytes)
+	m.maxBranchCount = uint64(scale * MaxSponsoredBranchCount * multiplier / maxMultiplier)
 }
 
 func (m *memberState) isBarred() bool { return m.standingLimit != Unlimited }

@@ -237,9 +237,10 @@ func (l *Ledger) ListUsage() []Usage {
 	for index, current := range l.order {
 		account, allowance := &current.account, &current.allowance
 		branchShare := float64(current.branchCount) / float64(current.maxBranchCount)
+		quota := roster.Quota{BaseBytes: uint64(account.capacity), BytesPerSecond: uint64(account.bytesPerSecond)}
 		usages[index] = Usage{
 			Member:               current.id,
-			Quota:                roster.Quota{BaseBytes: uint64(account.capacity), BytesPerSecond: uint64(account.bytesPerSecond)},
+			Quota:                quota,
 			UsedBytes:            uint64(account.usedBytes),
 			SponsoredBytes:       current.sponsoredBytes,
 			SponsoredBranchCount: current.branchCount,
