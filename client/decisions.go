@@ -132,8 +132,21 @@ func (c *Client) WaitForVerdicts(
 // Decisions yields every decision that ListDecisions returns for filter, which may be nil, page after
 // page. It stops after the first error.
 func (c *Client) Decisions(ctx context.Context, filter *lacev1.DecisionFilter) iter.Seq2[*lacev1.Decision, error] {
+	return c.listDecisions(ctx, filter, false)
+}
+
+// NewestDecisions is Decisions in the reverse order.
+func (c *Client) NewestDecisions(ctx context.Context, filter *lacev1.DecisionFilter) iter.Seq2[*lacev1.Decision, error] {
+	return c.listDecisions(ctx, filter, true)
+}
+
+func (c *Client) listDecisions(
+	ctx context.Context,
+	filter *lacev1.DecisionFilter,
+	isNewestFirst bool,
+) iter.Seq2[*lacev1.Decision, error] {
 	return func(yield func(*lacev1.Decision, error) bool) {
-		request := &lacev1.ListDecisionsRequest{Filter: filter}
+		request := &lacev1.ListDecisionsRequest{Filter: filter, NewestFirst: isNewestFirst}
 		for hasMore := true; hasMore; {
 			page, err := c.ListDecisions(ctx, request)
 			if err != nil {

@@ -15,6 +15,9 @@ type Proposal struct {
 	Rule *Rule
 	// Terms are the application's bytes.
 	Terms []byte
+	// Supersedes is the proposer's earlier proposal that this one states to replace, or nil. Only the
+	// state of that proposal shows that it is withdrawn.
+	Supersedes *block.ID
 }
 
 // OpenProposal reads the proposal from a disclosure that the caller has verified.
@@ -26,7 +29,11 @@ func OpenProposal(disclosure *block.Disclosure) (*Proposal, error) {
 	if err != nil {
 		return nil, fmt.Errorf("terms of block %s: %w", disclosure.Block, err)
 	}
-	return &Proposal{disclosure.Block, disclosure.Terms.Salt, envelope.Rule, envelope.Terms}, nil
+	proposal := &Proposal{ID: disclosure.Block, TermsSalt: disclosure.Terms.Salt, Rule: envelope.Rule, Terms: envelope.Terms}
+	if envelope.Verdict == block.VerdictSupersede && envelope.Subject.Creator == proposal.ID.Creator {
+		proposal.Supersedes = envelope.Subject
+	}
+	return proposal, nil
 }
 
 // MayAnswer reports whether verdicts of member are part of the decision.

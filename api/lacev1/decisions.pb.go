@@ -160,7 +160,7 @@ const (
 	ChangeKind_CHANGE_KIND_ADDED ChangeKind = 1
 	// A verdict has arrived before the decision was closed.
 	ChangeKind_CHANGE_KIND_VERDICT ChangeKind = 2
-	// A conviction or a revocation has changed the state.
+	// A conviction, a revocation or a block of such a member has changed the state.
 	ChangeKind_CHANGE_KIND_REEVALUATED ChangeKind = 3
 	// An own record of a decision is erased. Only decision.record_id is set.
 	ChangeKind_CHANGE_KIND_ERASED ChangeKind = 4
@@ -435,7 +435,11 @@ type CheckDisclosureResponse struct {
 	// Set if the terms are opened and have one.
 	Rule *Rule `protobuf:"bytes,7,opt,name=rule,proto3" json:"rule,omitempty"`
 	// Whether the creator has recorded that it erased the record. Known only if the metadata is opened.
-	Erased        bool `protobuf:"varint,8,opt,name=erased,proto3" json:"erased,omitempty"`
+	Erased bool `protobuf:"varint,8,opt,name=erased,proto3" json:"erased,omitempty"`
+	// As in Decision.
+	Supersedes string `protobuf:"bytes,9,opt,name=supersedes,proto3" json:"supersedes,omitempty"`
+	// The verdict with which the creator has closed the proposal. Known only if the terms are opened.
+	Closing       *MemberVerdict `protobuf:"bytes,10,opt,name=closing,proto3" json:"closing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,6 +528,20 @@ func (x *CheckDisclosureResponse) GetErased() bool {
 		return x.Erased
 	}
 	return false
+}
+
+func (x *CheckDisclosureResponse) GetSupersedes() string {
+	if x != nil {
+		return x.Supersedes
+	}
+	return ""
+}
+
+func (x *CheckDisclosureResponse) GetClosing() *MemberVerdict {
+	if x != nil {
+		return x.Closing
+	}
+	return nil
 }
 
 // Rule says whose approvals a proposal needs. It is committed with the terms, and as private.
@@ -979,8 +997,8 @@ type ListVerdictsResponse struct {
 	Verdicts []*MemberVerdict       `protobuf:"bytes,1,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// The elements of the request's members that have no verdict that counts.
 	PendingMembers []string `protobuf:"bytes,2,rep,name=pending_members,json=pendingMembers,proto3" json:"pending_members,omitempty"`
-	// The elements that have rejected, cancelled or superseded. It has the proposer's name if that has
-	// withdrawn the proposal while members are pending.
+	// The elements that have rejected, cancelled or superseded. If there is none, but the decision is rejected,
+	// cancelled, superseded or disputed, the names of the members that have made it so.
 	RefusingMembers []string      `protobuf:"bytes,3,rep,name=refusing_members,json=refusingMembers,proto3" json:"refusing_members,omitempty"`
 	State           DecisionState `protobuf:"varint,4,opt,name=state,proto3,enum=lace.v1.DecisionState" json:"state,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1169,7 +1187,11 @@ type Decision struct {
 	// Without a rule, only GetDecision lists those of members other than the proposer and this one.
 	Verdicts []*MemberVerdict `protobuf:"bytes,6,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// The own block that keeps the terms, if there is one. Erase it to erase them.
-	RecordId      string `protobuf:"bytes,7,opt,name=record_id,json=recordId,proto3" json:"record_id,omitempty"`
+	RecordId string `protobuf:"bytes,7,opt,name=record_id,json=recordId,proto3" json:"record_id,omitempty"`
+	// The proposer's earlier proposal that this one states to replace. Only that one's state shows that it is withdrawn.
+	Supersedes string `protobuf:"bytes,8,opt,name=supersedes,proto3" json:"supersedes,omitempty"`
+	// The names of the parties that have yet to answer. Empty once the decision is closed.
+	AwaitedNames  []string `protobuf:"bytes,9,rep,name=awaited_names,json=awaitedNames,proto3" json:"awaited_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1253,9 +1275,23 @@ func (x *Decision) GetRecordId() string {
 	return ""
 }
 
+func (x *Decision) GetSupersedes() string {
+	if x != nil {
+		return x.Supersedes
+	}
+	return ""
+}
+
+func (x *Decision) GetAwaitedNames() []string {
+	if x != nil {
+		return x.AwaitedNames
+	}
+	return nil
+}
+
 type ImportDecisionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Opens the terms of another member's proposal.
+	// Opens the terms of another member's proposal, or of an own one whose record a restore has lost.
 	Disclosure []byte `protobuf:"bytes,1,opt,name=disclosure,proto3" json:"disclosure,omitempty"`
 	// How long to wait for the proposal's block.
 	Wait          *durationpb.Duration `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
@@ -1462,7 +1498,9 @@ type DecisionFilter struct {
 	// Empty selects all.
 	States []DecisionState `protobuf:"varint,1,rep,packed,name=states,proto3,enum=lace.v1.DecisionState" json:"states,omitempty"`
 	// A member that is the proposer or one of the rule's parties.
-	Party         string `protobuf:"bytes,2,opt,name=party,proto3" json:"party,omitempty"`
+	Party string `protobuf:"bytes,2,opt,name=party,proto3" json:"party,omitempty"`
+	// Selects the decisions that are overdue. A deadline that passes is no change.
+	Overdue       bool `protobuf:"varint,3,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1511,13 +1549,22 @@ func (x *DecisionFilter) GetParty() string {
 	return ""
 }
 
+func (x *DecisionFilter) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
+	}
+	return false
+}
+
 type ListDecisionsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Filter *DecisionFilter        `protobuf:"bytes,1,opt,name=filter,proto3" json:"filter,omitempty"`
 	// The cursor of an earlier response, from any node. Empty starts at the beginning.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The most decisions to return. 0 selects 1,000.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Reverses the order. Keep it the same for all pages.
+	NewestFirst   bool `protobuf:"varint,4,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1571,6 +1618,13 @@ func (x *ListDecisionsRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListDecisionsRequest) GetNewestFirst() bool {
+	if x != nil {
+		return x.NewestFirst
+	}
+	return false
 }
 
 type ListDecisionsResponse struct {
@@ -1761,6 +1815,9 @@ type DecisionChange struct {
 	Verdict *MemberVerdict `protobuf:"bytes,3,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// Differs from decision.state in the one change that enters that state.
 	PreviousState DecisionState `protobuf:"varint,4,opt,name=previous_state,json=previousState,proto3,enum=lace.v1.DecisionState" json:"previous_state,omitempty"`
+	// Set on the first changes of a decision that is kept after a restore, if the node cannot tell whether this stream has
+	// delivered them through a record that is now lost. Look up decision.id before acting on them.
+	MayRepeat     bool `protobuf:"varint,5,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1821,6 +1878,13 @@ func (x *DecisionChange) GetPreviousState() DecisionState {
 		return x.PreviousState
 	}
 	return DecisionState_DECISION_STATE_UNSPECIFIED
+}
+
+func (x *DecisionChange) GetMayRepeat() bool {
+	if x != nil {
+		return x.MayRepeat
+	}
+	return false
 }
 
 // ExportRequest selects one decision, an interval of the own chain, or an equivocation.
@@ -1989,7 +2053,7 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\n" +
 	"disclosure\x18\x01 \x01(\fR\n" +
 	"disclosure\x12-\n" +
-	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\x8c\x02\n" +
+	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\xde\x02\n" +
 	"\x17CheckDisclosureResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fcreator_name\x18\x02 \x01(\tR\vcreatorName\x12$\n" +
@@ -1998,7 +2062,12 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\x05terms\x18\x05 \x01(\fR\x05terms\x12\x18\n" +
 	"\apayload\x18\x06 \x01(\fR\apayload\x12!\n" +
 	"\x04rule\x18\a \x01(\v2\r.lace.v1.RuleR\x04rule\x12\x16\n" +
-	"\x06erased\x18\b \x01(\bR\x06erased\"\xa8\x01\n" +
+	"\x06erased\x18\b \x01(\bR\x06erased\x12\x1e\n" +
+	"\n" +
+	"supersedes\x18\t \x01(\tR\n" +
+	"supersedes\x120\n" +
+	"\aclosing\x18\n" +
+	" \x01(\v2\x16.lace.v1.MemberVerdictR\aclosing\"\xa8\x01\n" +
 	"\x04Rule\x12\x18\n" +
 	"\aparties\x18\x01 \x03(\tR\aparties\x12-\n" +
 	"\x12required_approvals\x18\x02 \x01(\rR\x11requiredApprovals\x126\n" +
@@ -2051,7 +2120,7 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\x10member_convicted\x18\x06 \x01(\bR\x0fmemberConvicted\x12\x18\n" +
 	"\arevoked\x18\a \x01(\bR\arevoked\x12\x1a\n" +
 	"\bdisputed\x18\b \x01(\bR\bdisputed\x12\x16\n" +
-	"\x06counts\x18\t \x01(\bR\x06counts\"\xfb\x01\n" +
+	"\x06counts\x18\t \x01(\bR\x06counts\"\xc0\x02\n" +
 	"\bDecision\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\rproposer_name\x18\x02 \x01(\tR\fproposerName\x12,\n" +
@@ -2059,7 +2128,11 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\x04rule\x18\x04 \x01(\v2\r.lace.v1.RuleR\x04rule\x12\x18\n" +
 	"\aoverdue\x18\x05 \x01(\bR\aoverdue\x122\n" +
 	"\bverdicts\x18\x06 \x03(\v2\x16.lace.v1.MemberVerdictR\bverdicts\x12\x1b\n" +
-	"\trecord_id\x18\a \x01(\tR\brecordId\"f\n" +
+	"\trecord_id\x18\a \x01(\tR\brecordId\x12\x1e\n" +
+	"\n" +
+	"supersedes\x18\b \x01(\tR\n" +
+	"supersedes\x12#\n" +
+	"\rawaited_names\x18\t \x03(\tR\fawaitedNames\"f\n" +
 	"\x15ImportDecisionRequest\x12\x1e\n" +
 	"\n" +
 	"disclosure\x18\x01 \x01(\fR\n" +
@@ -2072,14 +2145,16 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"Z\n" +
 	"\x13GetDecisionResponse\x12-\n" +
 	"\bdecision\x18\x01 \x01(\v2\x11.lace.v1.DecisionR\bdecision\x12\x14\n" +
-	"\x05terms\x18\x02 \x01(\fR\x05terms\"V\n" +
+	"\x05terms\x18\x02 \x01(\fR\x05terms\"p\n" +
 	"\x0eDecisionFilter\x12.\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x16.lace.v1.DecisionStateR\x06states\x12\x14\n" +
-	"\x05party\x18\x02 \x01(\tR\x05party\"u\n" +
+	"\x05party\x18\x02 \x01(\tR\x05party\x12\x18\n" +
+	"\aoverdue\x18\x03 \x01(\bR\aoverdue\"\x98\x01\n" +
 	"\x14ListDecisionsRequest\x12/\n" +
 	"\x06filter\x18\x01 \x01(\v2\x17.lace.v1.DecisionFilterR\x06filter\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"{\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12!\n" +
+	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\"{\n" +
 	"\x15ListDecisionsResponse\x12/\n" +
 	"\tdecisions\x18\x01 \x03(\v2\x11.lace.v1.DecisionR\tdecisions\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
@@ -2090,12 +2165,14 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\bfrom_now\x18\x03 \x01(\bR\afromNow\"c\n" +
 	"\x16WatchDecisionsResponse\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.lace.v1.DecisionChangeR\achanges\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\xd9\x01\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\xf8\x01\n" +
 	"\x0eDecisionChange\x12'\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x13.lace.v1.ChangeKindR\x04kind\x12-\n" +
 	"\bdecision\x18\x02 \x01(\v2\x11.lace.v1.DecisionR\bdecision\x120\n" +
 	"\averdict\x18\x03 \x01(\v2\x16.lace.v1.MemberVerdictR\averdict\x12=\n" +
-	"\x0eprevious_state\x18\x04 \x01(\x0e2\x16.lace.v1.DecisionStateR\rpreviousState\"\xa8\x02\n" +
+	"\x0eprevious_state\x18\x04 \x01(\x0e2\x16.lace.v1.DecisionStateR\rpreviousState\x12\x1d\n" +
+	"\n" +
+	"may_repeat\x18\x05 \x01(\bR\tmayRepeat\"\xa8\x02\n" +
 	"\rExportRequest\x12-\n" +
 	"\bproposal\x18\x01 \x01(\v2\x11.lace.v1.ProposalR\bproposal\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
@@ -2187,48 +2264,49 @@ var file_lacev1_decisions_proto_depIdxs = []int32{
 	3,  // 2: lace.v1.CheckDisclosureResponse.parts:type_name -> lace.v1.Parts
 	31, // 3: lace.v1.CheckDisclosureResponse.metadata:type_name -> lace.v1.Metadata
 	8,  // 4: lace.v1.CheckDisclosureResponse.rule:type_name -> lace.v1.Rule
-	32, // 5: lace.v1.Rule.deadline:type_name -> google.protobuf.Timestamp
-	33, // 6: lace.v1.RecordProposalRequest.record:type_name -> lace.v1.AppendRequest
-	8,  // 7: lace.v1.RecordProposalRequest.rule:type_name -> lace.v1.Rule
-	3,  // 8: lace.v1.RecordProposalRequest.parts:type_name -> lace.v1.Parts
-	34, // 9: lace.v1.RecordProposalResponse.receipt:type_name -> lace.v1.AppendResponse
-	11, // 10: lace.v1.RecordVerdictRequest.proposal:type_name -> lace.v1.Proposal
-	0,  // 11: lace.v1.RecordVerdictRequest.verdict:type_name -> lace.v1.Verdict
-	33, // 12: lace.v1.RecordVerdictRequest.record:type_name -> lace.v1.AppendRequest
-	30, // 13: lace.v1.RecordVerdictRequest.wait:type_name -> google.protobuf.Duration
-	8,  // 14: lace.v1.RecordVerdictRequest.rule:type_name -> lace.v1.Rule
-	3,  // 15: lace.v1.RecordVerdictRequest.parts:type_name -> lace.v1.Parts
-	34, // 16: lace.v1.RecordVerdictResponse.receipt:type_name -> lace.v1.AppendResponse
-	11, // 17: lace.v1.ListVerdictsRequest.proposal:type_name -> lace.v1.Proposal
-	30, // 18: lace.v1.ListVerdictsRequest.wait:type_name -> google.protobuf.Duration
-	16, // 19: lace.v1.ListVerdictsResponse.verdicts:type_name -> lace.v1.MemberVerdict
-	1,  // 20: lace.v1.ListVerdictsResponse.state:type_name -> lace.v1.DecisionState
-	0,  // 21: lace.v1.MemberVerdict.verdict:type_name -> lace.v1.Verdict
-	32, // 22: lace.v1.MemberVerdict.exposed_at:type_name -> google.protobuf.Timestamp
-	1,  // 23: lace.v1.Decision.state:type_name -> lace.v1.DecisionState
-	8,  // 24: lace.v1.Decision.rule:type_name -> lace.v1.Rule
-	16, // 25: lace.v1.Decision.verdicts:type_name -> lace.v1.MemberVerdict
-	30, // 26: lace.v1.ImportDecisionRequest.wait:type_name -> google.protobuf.Duration
-	17, // 27: lace.v1.ImportDecisionResponse.decision:type_name -> lace.v1.Decision
-	11, // 28: lace.v1.GetDecisionRequest.proposal:type_name -> lace.v1.Proposal
-	30, // 29: lace.v1.GetDecisionRequest.wait:type_name -> google.protobuf.Duration
-	17, // 30: lace.v1.GetDecisionResponse.decision:type_name -> lace.v1.Decision
-	1,  // 31: lace.v1.DecisionFilter.states:type_name -> lace.v1.DecisionState
-	22, // 32: lace.v1.ListDecisionsRequest.filter:type_name -> lace.v1.DecisionFilter
-	17, // 33: lace.v1.ListDecisionsResponse.decisions:type_name -> lace.v1.Decision
-	22, // 34: lace.v1.WatchDecisionsRequest.filter:type_name -> lace.v1.DecisionFilter
-	27, // 35: lace.v1.WatchDecisionsResponse.changes:type_name -> lace.v1.DecisionChange
-	2,  // 36: lace.v1.DecisionChange.kind:type_name -> lace.v1.ChangeKind
-	17, // 37: lace.v1.DecisionChange.decision:type_name -> lace.v1.Decision
-	16, // 38: lace.v1.DecisionChange.verdict:type_name -> lace.v1.MemberVerdict
-	1,  // 39: lace.v1.DecisionChange.previous_state:type_name -> lace.v1.DecisionState
-	11, // 40: lace.v1.ExportRequest.proposal:type_name -> lace.v1.Proposal
-	3,  // 41: lace.v1.ExportRequest.parts:type_name -> lace.v1.Parts
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	16, // 5: lace.v1.CheckDisclosureResponse.closing:type_name -> lace.v1.MemberVerdict
+	32, // 6: lace.v1.Rule.deadline:type_name -> google.protobuf.Timestamp
+	33, // 7: lace.v1.RecordProposalRequest.record:type_name -> lace.v1.AppendRequest
+	8,  // 8: lace.v1.RecordProposalRequest.rule:type_name -> lace.v1.Rule
+	3,  // 9: lace.v1.RecordProposalRequest.parts:type_name -> lace.v1.Parts
+	34, // 10: lace.v1.RecordProposalResponse.receipt:type_name -> lace.v1.AppendResponse
+	11, // 11: lace.v1.RecordVerdictRequest.proposal:type_name -> lace.v1.Proposal
+	0,  // 12: lace.v1.RecordVerdictRequest.verdict:type_name -> lace.v1.Verdict
+	33, // 13: lace.v1.RecordVerdictRequest.record:type_name -> lace.v1.AppendRequest
+	30, // 14: lace.v1.RecordVerdictRequest.wait:type_name -> google.protobuf.Duration
+	8,  // 15: lace.v1.RecordVerdictRequest.rule:type_name -> lace.v1.Rule
+	3,  // 16: lace.v1.RecordVerdictRequest.parts:type_name -> lace.v1.Parts
+	34, // 17: lace.v1.RecordVerdictResponse.receipt:type_name -> lace.v1.AppendResponse
+	11, // 18: lace.v1.ListVerdictsRequest.proposal:type_name -> lace.v1.Proposal
+	30, // 19: lace.v1.ListVerdictsRequest.wait:type_name -> google.protobuf.Duration
+	16, // 20: lace.v1.ListVerdictsResponse.verdicts:type_name -> lace.v1.MemberVerdict
+	1,  // 21: lace.v1.ListVerdictsResponse.state:type_name -> lace.v1.DecisionState
+	0,  // 22: lace.v1.MemberVerdict.verdict:type_name -> lace.v1.Verdict
+	32, // 23: lace.v1.MemberVerdict.exposed_at:type_name -> google.protobuf.Timestamp
+	1,  // 24: lace.v1.Decision.state:type_name -> lace.v1.DecisionState
+	8,  // 25: lace.v1.Decision.rule:type_name -> lace.v1.Rule
+	16, // 26: lace.v1.Decision.verdicts:type_name -> lace.v1.MemberVerdict
+	30, // 27: lace.v1.ImportDecisionRequest.wait:type_name -> google.protobuf.Duration
+	17, // 28: lace.v1.ImportDecisionResponse.decision:type_name -> lace.v1.Decision
+	11, // 29: lace.v1.GetDecisionRequest.proposal:type_name -> lace.v1.Proposal
+	30, // 30: lace.v1.GetDecisionRequest.wait:type_name -> google.protobuf.Duration
+	17, // 31: lace.v1.GetDecisionResponse.decision:type_name -> lace.v1.Decision
+	1,  // 32: lace.v1.DecisionFilter.states:type_name -> lace.v1.DecisionState
+	22, // 33: lace.v1.ListDecisionsRequest.filter:type_name -> lace.v1.DecisionFilter
+	17, // 34: lace.v1.ListDecisionsResponse.decisions:type_name -> lace.v1.Decision
+	22, // 35: lace.v1.WatchDecisionsRequest.filter:type_name -> lace.v1.DecisionFilter
+	27, // 36: lace.v1.WatchDecisionsResponse.changes:type_name -> lace.v1.DecisionChange
+	2,  // 37: lace.v1.DecisionChange.kind:type_name -> lace.v1.ChangeKind
+	17, // 38: lace.v1.DecisionChange.decision:type_name -> lace.v1.Decision
+	16, // 39: lace.v1.DecisionChange.verdict:type_name -> lace.v1.MemberVerdict
+	1,  // 40: lace.v1.DecisionChange.previous_state:type_name -> lace.v1.DecisionState
+	11, // 41: lace.v1.ExportRequest.proposal:type_name -> lace.v1.Proposal
+	3,  // 42: lace.v1.ExportRequest.parts:type_name -> lace.v1.Parts
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_lacev1_decisions_proto_init() }

@@ -101,7 +101,9 @@ type GetStatusResponse struct {
 	// The signing keys that the chain has replaced and that the node still holds.
 	RetiredKeys []*RetiredKey `protobuf:"bytes,25,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
 	// Since when, and why, the node has exposed none of the new blocks that its neighbors hold. Empty while it advances.
-	StallReason   string `protobuf:"bytes,26,opt,name=stall_reason,json=stallReason,proto3" json:"stall_reason,omitempty"`
+	StallReason string `protobuf:"bytes,26,opt,name=stall_reason,json=stallReason,proto3" json:"stall_reason,omitempty"`
+	// For how long the stored decision states have been behind the node's blocks. Beyond 2 s the node is not ready.
+	DecisionLag   *durationpb.Duration `protobuf:"bytes,30,opt,name=decision_lag,json=decisionLag,proto3" json:"decision_lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +318,13 @@ func (x *GetStatusResponse) GetStallReason() string {
 		return x.StallReason
 	}
 	return ""
+}
+
+func (x *GetStatusResponse) GetDecisionLag() *durationpb.Duration {
+	if x != nil {
+		return x.DecisionLag
+	}
+	return nil
 }
 
 // ClusterStatus describes the Raft group that orders the own chain.
@@ -1333,7 +1342,8 @@ var File_lacev1_status_proto protoreflect.FileDescriptor
 const file_lacev1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x13lacev1/status.proto\x12\alace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xfb\t\n" +
+	"\x10GetStatusRequest\"\xb9\n" +
+	"\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x16\n" +
@@ -1367,7 +1377,8 @@ const file_lacev1_status_proto_rawDesc = "" +
 	"\rbarred_reason\x18\x17 \x01(\tR\fbarredReason\x12'\n" +
 	"\x0fvoid_amendments\x18\x18 \x03(\tR\x0evoidAmendments\x126\n" +
 	"\fretired_keys\x18\x19 \x03(\v2\x13.lace.v1.RetiredKeyR\vretiredKeys\x12!\n" +
-	"\fstall_reason\x18\x1a \x01(\tR\vstallReason\x1a;\n" +
+	"\fstall_reason\x18\x1a \x01(\tR\vstallReason\x12<\n" +
+	"\fdecision_lag\x18\x1e \x01(\v2\x19.google.protobuf.DurationR\vdecisionLag\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aJ\n" +
@@ -1511,17 +1522,18 @@ var file_lacev1_status_proto_depIdxs = []int32{
 	4,  // 6: lace.v1.GetStatusResponse.down_links:type_name -> lace.v1.DownLink
 	5,  // 7: lace.v1.GetStatusResponse.members:type_name -> lace.v1.MemberStatus
 	7,  // 8: lace.v1.GetStatusResponse.retired_keys:type_name -> lace.v1.RetiredKey
-	18, // 9: lace.v1.LinkStatus.round_trip:type_name -> google.protobuf.Duration
-	17, // 10: lace.v1.DownLink.since:type_name -> google.protobuf.Timestamp
-	17, // 11: lace.v1.MemberStatus.unreachable_since:type_name -> google.protobuf.Timestamp
-	6,  // 12: lace.v1.MemberStatus.quota:type_name -> lace.v1.QuotaStatus
-	11, // 13: lace.v1.GetRosterResponse.members:type_name -> lace.v1.Member
-	14, // 14: lace.v1.ListEvidenceResponse.evidence:type_name -> lace.v1.Evidence
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	18, // 9: lace.v1.GetStatusResponse.decision_lag:type_name -> google.protobuf.Duration
+	18, // 10: lace.v1.LinkStatus.round_trip:type_name -> google.protobuf.Duration
+	17, // 11: lace.v1.DownLink.since:type_name -> google.protobuf.Timestamp
+	17, // 12: lace.v1.MemberStatus.unreachable_since:type_name -> google.protobuf.Timestamp
+	6,  // 13: lace.v1.MemberStatus.quota:type_name -> lace.v1.QuotaStatus
+	11, // 14: lace.v1.GetRosterResponse.members:type_name -> lace.v1.Member
+	14, // 15: lace.v1.ListEvidenceResponse.evidence:type_name -> lace.v1.Evidence
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_lacev1_status_proto_init() }

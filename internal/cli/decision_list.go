@@ -30,8 +30,9 @@ func addDecisionFilterFlags(command *cobra.Command) func() (*lacev1.DecisionFilt
 	const states = "pending, approved, rejected, committed, cancelled, superseded, disputed"
 	names := command.Flags().StringSlice("state", nil, "only these `states`: "+states)
 	party := command.Flags().String("party", "", "only decisions that this `member` has proposed or is a party of")
+	isOverdue := command.Flags().Bool("overdue", false, "only open decisions whose deadline has passed")
 	return func() (*lacev1.DecisionFilter, error) {
-		filter := &lacev1.DecisionFilter{Party: *party}
+		filter := &lacev1.DecisionFilter{Party: *party, Overdue: *isOverdue}
 		for _, name := range *names {
 			state := lacev1.DecisionState_value[statePrefix+strings.ToUpper(strings.TrimSpace(name))]
 			if state == 0 {
@@ -50,12 +51,17 @@ func newDecisionListCommand(env *environment, use string) *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	readFilter := addDecisionFilterFlags(command)
+	isNewestFirst := command.Flags().Bool("newest-first", false, "start at the newest decision")
 	command.RunE = env.withClient(func(command *cobra.Command, api *client.Client, _ []string) error {
 		filter, err := readFilter()
 		if err != nil {
 			return err
 		}
-		for listed, err := range api.Decisions(command.Context(), filter) {
+		listDecisions := api.Decisions
+		if *isNewestFirst {
+			listDecisions = api.NewestDecisions
+		}
+		for listed, err := range listDecisions(command.Context(), filter) {
 			if err != nil {
 				return err
 			}
@@ -102,6 +108,9 @@ func writeChanges(w io.Writer, changes []*lacev1.DecisionChange) {
 		if verdict := change.GetVerdict(); verdict != nil {
 			event = formatVerdict(verdict) + " by " + verdict.GetMemberName()
 		}
+		if change.GetMayRepeat() {
+			event += " (may repeat a change from before a restore)"
+		}
 		if change.GetKind() == lacev1.ChangeKind_CHANGE_KIND_ERASED {
 			fmt.Fprintf(w, "%s  %s\n", change.GetDecision().GetRecordId(), event)
 		} else {
@@ -127,7 +136,11 @@ func newDecisionShowCommand(env *environment) *cobra.Command {
 			shown := response.GetDecision()
 			return env.printResult(response, func(w io.Writer) {
 				fmt.Fprintf(w, "id\t%s\nproposer\t%s\nstate\t%s\n", shown.GetId(), shown.GetProposerName(), formatState(shown))
+				writeSuperseded(w, shown.GetSupersedes())
 				writeRule(w, shown.GetRule())
+				if awaited := shown.GetAwaitedNames(); len(awaited) > 0 {
+					fmt.Fprintf(w, "awaits\t%s\n", strings.Join(awaited, ", "))
+				}
 				fmt.Fprintf(w, "terms\t%q\n", response.GetTerms())
 				if shown.GetRecordId() != "" {
 					fmt.Fprintf(w, "kept in\t%s\n", shown.GetRecordId())
@@ -183,6 +196,12 @@ func writeVerdicts(w io.Writer, verdicts []*lacev1.MemberVerdict) {
 	for _, verdict := range verdicts {
 		name := formatMemberName(verdict.GetMemberName(), verdict.GetMemberConvicted(), verdict.GetRevoked())
 		fmt.Fprintf(w, "%s\t%s\t%s\n", name, formatVerdict(verdict), verdict.GetBlockId())
+	}
+}
+
+func writeSuperseded(w io.Writer, id string) {
+	if id != "" {
+		fmt.Fprintf(w, "supersedes\t%s\n", id)
 	}
 }
 

@@ -204,6 +204,10 @@ func newReviewCommand(env *environment) *cobra.Command {
 				if opened.GetErased() {
 					fmt.Fprintln(w, "erased\tthe creator has erased its terms and payload")
 				}
+				writeSuperseded(w, opened.GetSupersedes())
+				if closing := opened.GetClosing(); closing != nil {
+					fmt.Fprintf(w, "closed\t%s in block %s\n", formatVerdict(closing), closing.GetBlockId())
+				}
 				writeRule(w, opened.GetRule())
 				if opened.GetParts().GetTerms() {
 					fmt.Fprintf(w, "terms\t%q\n", opened.GetTerms())
@@ -285,7 +289,7 @@ func newVerdictsCommand(env *environment) *cobra.Command {
 		&request.Members,
 		"wait-for",
 		nil,
-		"`members` whose approvals to wait for; fails without them, and at the first rejection",
+		"`members` whose approvals to wait for; fails without them, and once the proposal is refused or withdrawn",
 	)
 	command.Flags().DurationVar(&wait, "wait", blockWait, "how long to wait")
 	return command

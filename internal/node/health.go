@@ -97,6 +97,7 @@ func (n *node) checkReadiness() []check {
 		{"current", staleness},
 		{"own_chain", describeWait(ownChain.WaitingFor)},
 		{"signing", signingErr},
+		{"decisions", describeWait(opened.api.GetDecisions().DescribeWait())},
 	}
 	// Open links outlast the certificate's replacement, so it only explains another failure.
 	if hasFailure(checks) {
@@ -138,6 +139,7 @@ func (n *node) takeSnapshot() metrics.Snapshot {
 	}
 	if opened := n.instance.Load(); opened != nil {
 		snapshot.Core = opened.Core
+		snapshot.DecisionLag = opened.api.GetDecisions().GetLag()
 	}
 	return snapshot
 }

@@ -74,6 +74,9 @@ func (s *recordService) Erase(ctx context.Context, request *lacev1.EraseRequest)
 			return nil, err
 		}
 	}
+	if err := s.decisions.CheckErasable(ctx, ids); err != nil {
+		return nil, err
+	}
 	// The entry comes first, because an erasure that times out can still take effect.
 	if err := s.logAccess(ctx, "erase", "", ids...); err != nil {
 		return nil, err

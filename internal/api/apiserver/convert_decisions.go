@@ -54,6 +54,13 @@ func (s standing) describeVerdicts(answers []decisions.Answer) []*lacev1.MemberV
 }
 
 func (s standing) describeDecision(current *decisions.Decision) *lacev1.Decision {
+	described := s.summarizeDecision(current)
+	described.Verdicts = s.describeVerdicts(current.Answers)
+	return described
+}
+
+// summarizeDecision omits the verdicts.
+func (s standing) summarizeDecision(current *decisions.Decision) *lacev1.Decision {
 	described := &lacev1.Decision{}
 	if current.Record.Sequence != 0 {
 		described.RecordId = current.Record.String()
@@ -65,9 +72,12 @@ func (s standing) describeDecision(current *decisions.Decision) *lacev1.Decision
 	described.ProposerName = s.getName(current.ID.Creator)
 	described.State = lacev1.DecisionState(current.State)
 	described.Rule = s.describeRule(current.Rule)
-	described.Verdicts = s.describeVerdicts(current.Answers)
-	if described.GetRule().GetDeadline() != nil {
-		described.Overdue = current.Closing == nil && time.Now().After(current.Rule.Deadline)
+	described.Overdue = current.IsOverdue(time.Now())
+	if current.Supersedes != nil {
+		described.Supersedes = current.Supersedes.String()
+	}
+	for _, party := range current.ListAwaited() {
+		described.AwaitedNames = append(described.AwaitedNames, s.getName(party))
 	}
 	return described
 }
@@ -75,7 +85,7 @@ func (s standing) describeDecision(current *decisions.Decision) *lacev1.Decision
 func (s standing) describeChange(change *decisions.Change) *lacev1.DecisionChange {
 	described := &lacev1.DecisionChange{
 		Kind:          lacev1.ChangeKind(change.Kind),
-		Decision:      s.describeDecision(&change.Decision),
+		Decision:      s.summarizeDecision(&change.Decision),
 		PreviousState: lacev1.DecisionState(change.PreviousState),
 	}
 	if change.Answer != nil {

@@ -2,7 +2,6 @@ package apiserver
 
 import (
 	"context"
-	"slices"
 	"strconv"
 	"time"
 
@@ -69,44 +68,29 @@ func (s *decisionService) GetDecision(
 	return &lacev1.GetDecisionResponse{Decision: s.getStanding().describeDecision(current), Terms: proposal.Terms}, err
 }
 
-// decisionFilter is a parsed lacev1.DecisionFilter.
-type decisionFilter struct {
-	states []lacev1.DecisionState
-	party  *block.MemberID
-}
-
 // parseDecisionFilter also logs the access, since a list and a watch return rules and verdicts.
 func (s *decisionService) parseDecisionFilter(
 	ctx context.Context,
 	request *lacev1.DecisionFilter,
-) (*decisionFilter, error) {
-	filter := &decisionFilter{states: request.GetStates()}
-	for _, state := range filter.states {
+) (*decisions.ListRequest, error) {
+	filter := &decisions.ListRequest{}
+	if request.GetOverdue() {
+		filter.OverdueAt = time.Now()
+	}
+	for _, state := range request.GetStates() {
 		if state < lacev1.DecisionState_DECISION_STATE_PENDING || state > lacev1.DecisionState_DECISION_STATE_DISPUTED {
 			return nil, newInvalidArgument("filter.states has %v, which is no state of a decision", state)
 		}
+		filter.States = append(filter.States, decision.State(state))
 	}
 	if request.GetParty() != "" {
 		party, err := s.resolveMember("filter.party", request.GetParty())
 		if err != nil {
 			return nil, err
 		}
-		filter.party = &party
+		filter.Party = party
 	}
 	return filter, s.logAccess(ctx, "list_decisions", "")
-}
-
-func (f *decisionFilter) selectsProposal(proposal *decision.Proposal) bool {
-	return f.party == nil || *f.party == proposal.ID.Creator || proposal.Rule != nil && proposal.Rule.HasParty(*f.party)
-}
-
-func (f *decisionFilter) selectsState(state decision.State) bool {
-	return len(f.states) == 0 || slices.Contains(f.states, lacev1.DecisionState(state))
-}
-
-func (f *decisionFilter) isOpenOnly() bool {
-	return !slices.ContainsFunc(
-		[]decision.State{decision.Committed, decision.Cancelled, decision.Superseded, decision.Disputed}, f.selectsState)
 }
 
 // pageBudget admits the elements of a response while they fit. The first always does.
@@ -130,8 +114,11 @@ func (s *decisionService) ListDecisions(
 		return nil, err
 	}
 	var next uint64
+	if request.GetNewestFirst() {
+		next = block.MaxSequence
+	}
 	if request.GetCursor() != "" {
-		if next, err = strconv.ParseUint(request.GetCursor(), 10, 62); err != nil {
+		if next, err = strconv.ParseUint(request.GetCursor(), 10, 64); err != nil {
 			return nil, newInvalidArgument("cursor is not one that ListDecisions has returned")
 		}
 	}
@@ -140,17 +127,10 @@ func (s *decisionService) ListDecisions(
 		return nil, err
 	}
 	response, members := &lacev1.ListDecisionsResponse{}, s.getStanding()
-	query := decisions.ListRequest{
-		FirstSequence: next,
-		IsOpenOnly:    filter.isOpenOnly(),
-		IsSelected:    filter.selectsProposal,
-	}
+	filter.StartSequence, filter.IsNewestFirst = next, request.GetNewestFirst()
 	err = admission.GetCall(ctx).FillPage(ctx, admission.Index, 0, func(capacityBytes int) (int, error) {
 		budget := pageBudget{capacityBytes: capacityBytes}
-		next, response.HasMore, err = s.decisions.List(ctx, query, func(listed *decisions.Decision) bool {
-			if !filter.selectsState(listed.State) {
-				return true
-			}
+		next, response.HasMore, err = s.decisions.List(ctx, *filter, limit, func(listed *decisions.Decision) bool {
 			described := members.describeDecision(listed)
 			if len(response.GetDecisions()) == limit || !budget.admit(described) {
 				return false
@@ -206,19 +186,20 @@ func (s *decisionService) WatchDecisions(
 func (s *decisionService) readChanges(
 	ctx context.Context,
 	changes *decisions.Stream,
-	filter *decisionFilter,
+	filter *decisions.ListRequest,
 ) (response *lacev1.WatchDecisionsResponse, hasMore bool, err error) {
 	if _, err := s.authorize(ctx, auth.ReadContent); err != nil {
 		return nil, false, err
 	}
 	response = &lacev1.WatchDecisionsResponse{}
 	members := s.getStanding()
+	if !filter.OverdueAt.IsZero() {
+		filter.OverdueAt = time.Now()
+	}
 	err = admission.GetCall(ctx).FillPage(ctx, admission.Index, 0, func(capacityBytes int) (int, error) {
 		budget := pageBudget{capacityBytes: capacityBytes}
 		hasMore, err = changes.Read(ctx, func(change *decisions.Change) bool {
-			after := &change.Decision
-			if change.Kind != decisions.Erased &&
-				(!filter.selectsProposal(after.Proposal) || !filter.selectsState(after.State)) {
+			if change.Kind != decisions.Erased && !filter.Selects(&change.Decision) {
 				return true
 			}
 			described := members.describeChange(change)

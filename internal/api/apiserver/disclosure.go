@@ -78,11 +78,32 @@ func (s *decisionService) CheckDisclosure(
 			return nil, newInvalidArgument("disclosure: %v", err)
 		}
 		response.Terms, response.Rule = proposal.Terms, s.getStanding().describeRule(proposal.Rule)
+		if proposal.Supersedes != nil {
+			response.Supersedes = proposal.Supersedes.String()
+		}
+		if response.Closing, err = s.findClosing(ctx, proposal); err != nil {
+			return nil, err
+		}
 	}
 	if disclosure.Payload != nil {
 		response.Payload = disclosure.Payload.Content
 	}
 	return response, nil
+}
+
+// findClosing returns the proposer's verdict, or nil. Only a current node reports that there is none.
+func (s *decisionService) findClosing(ctx context.Context, proposal *decision.Proposal) (*lacev1.MemberVerdict, error) {
+	staleness := s.waitForState(ctx, stateCurrent)
+	current, err := s.decisions.EvaluateMembers(ctx, proposal, nil)
+	if err != nil {
+		return nil, err
+	}
+	for i, answer := range current.Answers {
+		if current.Closing != nil && answer.Block == current.Closing.Block {
+			return s.getStanding().describeVerdict(&current.Answers[i]), nil
+		}
+	}
+	return nil, staleness
 }
 
 // verifyDisclosure parses a disclosure, waits for its block and checks that it opens the commitment.

@@ -128,9 +128,13 @@ func (s *decisionService) openProposal(
 }
 
 func (s *decisionService) readKeptTerms(ctx context.Context, id block.ID) (*block.Disclosure, block.ID, error) {
+	absence := newInvalidArgument("this member does not keep the terms of proposal %s, so its disclosure is required", id)
 	if id.Creator == s.Self.Member {
 		disclosure, err := s.discloseOwnRecord(ctx, id, []block.Part{block.PartTerms})
-		return disclosure, id, err
+		if err == nil || s.translateError(err).Code() == connect.CodeUnavailable {
+			return disclosure, id, err
+		}
+		absence = err // unless an import has replaced a lost record
 	}
 	var disclosure *block.Disclosure
 	var record block.ID
@@ -141,7 +145,7 @@ func (s *decisionService) readKeptTerms(ctx context.Context, id block.ID) (*bloc
 			return err
 		}
 		if disclosure == nil {
-			return newInvalidArgument("this member does not keep the terms of proposal %s, so its disclosure is required", id)
+			return absence
 		}
 		_, err = call.Responses.Reserve(ctx, int64(len(disclosure.Terms.Content)))
 		return err

@@ -142,7 +142,7 @@ func New(options Options) (*Server, error) {
 		decisions: decisions.Start(decisions.Options{
 			Self: options.Self.Member, Store: options.Store, Replica: options.Replica, Sequencer: options.Sequencer,
 			Index: references, Matcher: matcher, Logger: options.Logger,
-			FS: vfs.Default, Directory: filepath.Join(options.Directory, "decisions"),
+			Directory: filepath.Join(options.Directory, "decisions"),
 		}),
 	}
 	records := &recordService{shared}
@@ -170,6 +170,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	w.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold back the messages of a stream
 	s.admission.Serve(w, request, policies[request.URL.Path].class, s.routes)
 }
+
+// GetDecisions returns the service whose lag the node reports.
+func (s *Server) GetDecisions() *decisions.Service { return s.backend.decisions }
 
 // Close ends the calls in progress and waits for them. Call it once, before closing the store.
 func (s *Server) Close() error {

@@ -48,6 +48,10 @@ func (s *adminService) GetStatus(context.Context, *lacev1.GetStatusRequest) (*la
 		response.WaitingFor = append(response.WaitingFor, own.WaitingFor)
 	}
 	response.Ready = isRecovered && own.WaitingFor == "" && own.Alarm == ""
+	response.DecisionLag = durationpb.New(s.decisions.GetLag())
+	if waitingFor := s.decisions.DescribeWait(); waitingFor != "" && response.GetReady() {
+		response.Ready, response.WaitingFor = false, append(response.WaitingFor, waitingFor)
+	}
 	for _, member := range current.roster.Members() {
 		response.BlockCount += s.view.Head(member.ID).Sequence
 	}

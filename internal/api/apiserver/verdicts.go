@@ -167,9 +167,26 @@ func (s *decisionService) classifyMembers(
 			refusing = append(refusing, names[i])
 		}
 	}
-	isWithdrawn := current.State == decision.Cancelled || current.State == decision.Superseded
-	if isWithdrawn && len(pending) > 0 && len(refusing) == 0 {
-		refusing = []string{s.getStanding().getName(current.ID.Creator)}
+	if len(members) > 0 && len(refusing) == 0 {
+		for _, member := range listRefusing(current) {
+			refusing = append(refusing, s.getStanding().getName(member))
+		}
 	}
 	return pending, refusing
+}
+
+// listRefusing returns the members because of which the decision cannot take effect, whoever else approves it.
+func listRefusing(current *decisions.Decision) (members []block.MemberID) {
+	if slices.Contains([]decision.State{decision.Pending, decision.Approved, decision.Committed}, current.State) {
+		return nil
+	}
+	for _, answer := range current.Answers {
+		if answer.Verdict == block.VerdictReject || answer.IsDisputed {
+			members = append(members, answer.Block.Creator)
+		}
+	}
+	if current.Closing != nil || len(members) == 0 {
+		return []block.MemberID{current.ID.Creator}
+	}
+	return slices.Compact(members)
 }

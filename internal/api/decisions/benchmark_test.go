@@ -123,7 +123,8 @@ func BenchmarkMatcher(b *testing.B) {
 			const tagsPerDecision = 7 // a proposer and two parties
 			matcher := NewMatcher(w.Members[0].ID)
 			for range openCount * tagsPerDecision {
-				matcher.addExpected([]refindex.Key{refindex.GetTagKey(block.MemberID{}, &drawDecoyTag()[0])}, 1)
+				awaited := lookup{keys: []refindex.Key{refindex.GetTagKey(block.MemberID{}, &drawDecoyTag()[0])}}
+				matcher.replaceExpected(1, nil, awaited.listTagBits())
 			}
 			var keys []refindex.BlockKey
 			runtime.GC()

@@ -2,12 +2,11 @@ package decisions
 
 import (
 	"context"
-	"errors"
 	"slices"
+	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
-	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/refindex"
 )
 
@@ -28,6 +27,21 @@ func (d *Decision) FindAnswer(member block.MemberID) *Answer {
 		return nil
 	}
 	return &d.Answers[index]
+}
+
+// IsOverdue reports whether the decision is not closed, and has a deadline before now.
+func (d *Decision) IsOverdue(now time.Time) bool {
+	return d.Closing == nil && d.Rule != nil && !d.Rule.Deadline.IsZero() && now.After(d.Rule.Deadline)
+}
+
+// ListAwaited returns the parties that have not answered a decision that is not closed.
+func (d *Decision) ListAwaited() []block.MemberID {
+	if d.Closing != nil || d.Rule == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(d.Rule.Parties), func(party block.MemberID) bool {
+		return slices.ContainsFunc(d.Answers, func(a Answer) bool { return a.Block.Creator == party })
+	})
 }
 
 // Evaluate returns the decision by all blocks of the node. Without a rule it looks for the verdicts
@@ -93,14 +107,16 @@ func (s *Service) decide(
 	found []foundAnswer,
 	position *Position,
 ) (_ *Decision, err error) {
-	var answers []Answer
+	answers := make([]Answer, 0, len(found))
 	var named []block.ID
 	for i := range found {
-		if !position.includes(&found[i]) {
+		if isIncluded, err := position.includes(s.view, found[i].Block); err != nil {
+			return nil, err
+		} else if !isIncluded {
 			continue
 		}
 		answer := found[i].Answer
-		if answer.IsDisputed, err = s.isDisputed(answer.Block, position.standing); err != nil {
+		if answer.IsDisputed, err = s.isDisputed(answer.Block, position); err != nil {
 			return nil, err
 		}
 		answers = append(answers, answer)
@@ -129,16 +145,17 @@ func (d *Decision) nameApprovals(named []block.ID) {
 }
 
 // isDisputed compares hashes, since a leaked key can sign another block at any sequence.
-func (s *Service) isDisputed(id block.ID, barred standing) (bool, error) {
-	lastGood, isBarred := barred[id.Creator]
-	if !isBarred || id.Sequence > lastGood.Sequence {
-		return isBarred, nil
+// A last good block vouches for its ancestors only once position includes it.
+func (s *Service) isDisputed(id block.ID, position *Position) (bool, error) {
+	lastGood, isBarred := position.standing[id.Creator]
+	if !isBarred {
+		return false, nil
 	}
-	isAncestor, err := s.view.IsChainAncestor(id, lastGood)
-	if errors.Is(err, blockstore.ErrNotFound) {
-		return true, nil
+	isVouched, err := isAncestor(s.view, id, lastGood)
+	if isVouched {
+		isVouched, err = position.includes(s.view, lastGood)
 	}
-	return !isAncestor, err
+	return !isVouched, err
 }
 
 // IsErased reports whether the creator of block id has signed that it erased the block's record.

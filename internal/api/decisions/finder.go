@@ -29,8 +29,7 @@ type Answer struct {
 
 type foundAnswer struct {
 	Answer
-	isOnMainBranch bool
-	references     []block.ID
+	references []block.ID
 }
 
 // search is what is known of one member's answers to one proposal.
@@ -82,10 +81,7 @@ func (f *finder) find(
 	proposal *decision.Proposal,
 	members []block.MemberID,
 ) ([]foundAnswer, error) {
-	var start refindex.Position
-	if proposal.ID.Creator == f.self {
-		start = f.floors.find(proposal.ID.Sequence)
-	}
+	start := f.findStart(proposal)
 	var answers []foundAnswer
 	// The searches that ended at one position continue in one query.
 	outdated := map[refindex.Position]map[block.MemberID]*search{}
@@ -132,9 +128,11 @@ func (f *finder) continueSearches(
 	}
 	// A block is then visited after its ancestors.
 	slices.SortFunc(sources, block.ID.Compare)
-	loader := feed.Loader{View: f.view}
+	loader := sourceLoader{Loader: feed.Loader{View: f.view}}
 	for _, source := range sources {
-		if err := cmp.Or(ctx.Err(), f.addSource(proposal, searches[source.Creator], source, &loader)); err != nil {
+		result := searches[source.Creator]
+		result.answers, err = f.addSource(proposal, result.answers, source, &loader)
+		if err := cmp.Or(ctx.Err(), err); err != nil {
 			return err
 		}
 	}
@@ -145,34 +143,64 @@ func (f *finder) continueSearches(
 	return nil
 }
 
-// addSource adds the block's verdict, unless it has none or follows another on its branch.
-func (f *finder) addSource(proposal *decision.Proposal, result *search, source block.ID, loader *feed.Loader) error {
-	isOnMainBranch := source.Hash == block.Hash{}
-	source, err := f.index.CompleteSource(source)
-	if err != nil {
-		return err
+// findStart returns a position of the index that precedes all verdicts on proposal.
+func (f *finder) findStart(proposal *decision.Proposal) refindex.Position {
+	if proposal.ID.Creator != f.self {
+		return refindex.Position{}
 	}
-	for _, earlier := range result.answers {
-		if isAncestor, err := f.view.IsChainAncestor(earlier.Block, source); isAncestor || err != nil {
-			return err
-		}
+	return f.floors.find(proposal.ID.Sequence)
+}
+
+// sourceLoader reads the blocks that the index names. It keeps the last range, so that neighboring blocks cost one read.
+type sourceLoader struct {
+	feed.Loader
+	// mainRange is the last range that was loaded from a main branch.
+	mainRange *block.HashedRange
+}
+
+// load returns the block source, which lacks its hash if it is on a main branch.
+func (l *sourceLoader) load(source block.ID) (stored feed.Block, err error) {
+	if source.Hash != (block.Hash{}) {
+		return l.Load(source)
 	}
-	stored, err := loader.Load(source)
+	if r := l.mainRange; r != nil && r.Creator == source.Creator && r.First <= source.Sequence && source.Sequence <= r.Last() &&
+		!l.View.HasForks(source.Creator) {
+		source.Hash = r.Hashes[source.Sequence-r.First]
+	} else if source.Hash, err = l.View.HashAt(source.Creator, source.Sequence); err != nil {
+		return stored, err
+	}
+	stored, err = l.Load(source)
+	l.mainRange = stored.Range
+	return stored, err
+}
+
+// addSource adds the verdict of source to answers, which are sorted, unless it has none or follows another on its branch.
+func (f *finder) addSource(
+	proposal *decision.Proposal,
+	answers []foundAnswer,
+	source block.ID,
+	loader *sourceLoader,
+) ([]foundAnswer, error) {
+	stored, err := loader.load(source)
 	if err != nil {
-		return err
+		return answers, err
 	}
 	verdict, isFound := proposal.FindVerdict(stored.Header)
 	equalCount := 0
-	for _, earlier := range result.answers {
-		if earlier.Verdict == verdict {
+	for _, earlier := range answers {
+		if isLater, err := isAncestor(f.view, earlier.Block, stored.ID); isLater || err != nil {
+			return answers, err
+		}
+		if earlier.Verdict == verdict && earlier.Block.Creator == source.Creator {
 			equalCount++
 		}
 	}
-	if isFound && (isOnMainBranch || equalCount < maxForkedAnswers) {
-		answer := Answer{decision.Answer{Block: source, Verdict: verdict}, stored.ExposedAt}
-		result.answers = append(result.answers, foundAnswer{answer, isOnMainBranch, stored.Header.ListReferences()})
+	if isOnMainBranch := (source.Hash == block.Hash{}); isFound && (isOnMainBranch || equalCount < maxForkedAnswers) {
+		answer := Answer{decision.Answer{Block: stored.ID, Verdict: verdict}, stored.ExposedAt}
+		answers = append(answers, foundAnswer{answer, stored.Header.ListReferences()})
+		slices.SortFunc(answers, func(a, b foundAnswer) int { return a.Block.Compare(b.Block) })
 	}
-	return nil
+	return answers, nil
 }
 
 func appendTagKeys(keys []refindex.Key, proposal *decision.Proposal, member block.MemberID) []refindex.Key {

@@ -3,7 +3,6 @@ package decisions
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"crypto/rand"
 	"log/slog"
 	"slices"
@@ -186,7 +185,7 @@ func (n *node) start() {
 	})
 	n.Service = Start(Options{
 		Self: n.Members[0].ID, Store: n.store, Replica: fakeReplica{n.world}, Sequencer: n.own,
-		Index: n.index, Matcher: matcher, FS: vfs.Default, Directory: n.directory + "/decisions", Logger: logger,
+		Index: n.index, Matcher: matcher, Directory: n.directory + "/decisions", Logger: logger,
 	})
 }
 
@@ -228,22 +227,16 @@ func (n *node) evaluate(disclosure *block.Disclosure) *Decision {
 
 // waitForTracker returns once the tracker has seen the node's blocks and standing.
 func (n *node) waitForTracker() {
-	defer n.tracker.follow()()
-	expected := &Position{heads: map[block.MemberID]uint64{}, standing: readStanding(n.replica)}
-	for _, member := range n.Members {
-		expected.heads[member.ID] = n.view.Head(member.ID).Sequence
-	}
-	ctx, cancel := context.WithTimeout(n.Context(), 5*time.Minute)
-	defer cancel()
-	for {
-		head, advanced := n.tracker.journal.getHead()
-		if head.position != nil && head.position.covers(expected) {
-			return
-		}
-		select {
-		case <-advanced:
-		case <-ctx.Done():
-			n.Fatal("the tracker does not advance")
+	n.waitUntil("the tracker catches up", func() bool {
+		_, err := n.tracker.catchUp(n.Context())
+		return err == nil
+	})
+}
+
+func (w *world) waitUntil(description string, isMet func() bool) {
+	for deadline := time.Now().Add(2 * time.Minute); !isMet(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			w.Fatal("timed out waiting until", description)
 		}
 	}
 }

@@ -2,70 +2,106 @@ package decisions
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
 )
 
-// maxListReads bounds the reads of the own chain for one page.
-const maxListReads = 16
-
-// ListRequest selects the decisions of one page.
+// ListRequest selects the decisions of one page. Zero fields select all.
 type ListRequest struct {
-	// FirstSequence is the first own block to look at.
-	FirstSequence uint64
-	// IsOpenOnly allows skipping the decisions that are closed, whose number grows with the history.
-	IsOpenOnly bool
-	// IsSelected is asked before a proposal's verdicts are looked up.
-	IsSelected func(*decision.Proposal) bool
+	States []decision.State
+	// Party is the proposer or one of the rule's parties.
+	Party block.MemberID
+	// OverdueAt selects the decisions that are not closed and have an earlier deadline.
+	OverdueAt     time.Time
+	IsNewestFirst bool
+	// StartSequence is the first own block to look at.
+	StartSequence uint64
 }
 
-// List passes decisions to deliver in the order in which the member kept them, until that refuses one
-// or a bounded amount of work is done. It returns the FirstSequence of the next page.
+func (r *ListRequest) selectsState(state decision.State) bool {
+	return len(r.States) == 0 || slices.Contains(r.States, state)
+}
+
+// Selects reports whether a decision meets the conditions of the request.
+func (r *ListRequest) Selects(d *Decision) bool {
+	return r.selectsState(d.State) && (r.OverdueAt.IsZero() || d.IsOverdue(r.OverdueAt)) &&
+		(r.Party == anyMember || r.Party == d.ID.Creator || d.Rule != nil && d.Rule.HasParty(r.Party))
+}
+
+// List passes up to limit decisions to deliver, by the own blocks that keep them, until that refuses
+// one. It returns the StartSequence of the next page.
 func (s *Service) List(
 	ctx context.Context,
 	request ListRequest,
+	limit int,
 	deliver func(*Decision) bool,
 ) (next uint64, hasMore bool, err error) {
-	next = max(request.FirstSequence, 1)
-	selected := selection{first: 1, last: block.MaxSequence}
-	if request.IsOpenOnly {
-		if selected, err = s.selectOpen(ctx); err != nil {
+	if _, err := s.tracker.catchUp(ctx); err != nil {
+		return 0, false, err
+	}
+	var rows []*row
+	var saved checkpoint
+	err = s.database.read(func(stored tables) (err error) {
+		if saved, err = stored.getLatestCheckpoint(); err == nil {
+			rows, err = stored.getRows(stored.listSequences(&request, limit+1))
+		}
+		return err
+	})
+	if len(rows) == 0 {
+		return request.StartSequence, false, err
+	}
+	hasMore, rows = len(rows) > limit, rows[:min(limit, len(rows))]
+	if next = rows[len(rows)-1].record.Sequence + 1; request.IsNewestFirst {
+		next = rows[len(rows)-1].record.Sequence - 1
+	}
+	if rows, err = s.omitErased(ctx, rows, saved.position); err != nil {
+		return 0, false, err
+	}
+	if err := s.addLateAnswers(ctx, rows, saved.position.standing); err != nil {
+		return 0, false, err
+	}
+	all := &Position{standing: saved.position.standing}
+	for _, listed := range rows {
+		current, err := s.decide(listed.proposal, listed.answers, all)
+		if err != nil {
 			return 0, false, err
 		}
-	}
-	selected.removeBefore(next)
-	position := &Position{standing: readStanding(s.replica)}
-	for readCount := 0; readCount < maxListReads && !selected.isEmpty(); readCount++ {
-		var records []*record
-		if records, next, err = s.chain.readNext(ctx, &selected); err != nil {
-			return 0, false, err
+		if current.Record = listed.record; request.Selects(current) && !deliver(current) {
+			return listed.record.Sequence, true, nil
 		}
-		for _, kept := range records {
-			proposal := kept.getKeptProposal()
-			if proposal == nil || !request.IsSelected(proposal) {
-				continue
-			}
-			current, err := s.evaluateAt(ctx, proposal, position)
-			if err != nil {
-				return 0, false, err
-			}
-			current.Record = kept.ID
-			if !deliver(current) {
-				return kept.ID.Sequence, true, nil
-			}
-		}
-		selected.removeBefore(next)
 	}
-	return next, !selected.isEmpty(), nil
+	return next, hasMore, nil
 }
 
-// selectOpen returns the decisions that the tracker has open, and the own blocks that it has yet to see.
-func (s *Service) selectOpen(ctx context.Context) (selection, error) {
-	defer s.tracker.follow()()
-	if _, err := s.waitForPosition(ctx, &Position{}); err != nil {
-		return selection{}, err
+// addLateAnswers looks up the verdicts that rows no longer await. They make no change, so no row stores them.
+func (s *Service) addLateAnswers(ctx context.Context, rows []*row, barred standing) error {
+	var lookups []lookup
+	for _, listed := range rows {
+		if listed.isFinal() {
+			members := slices.DeleteFunc(s.listMembers(listed.proposal), func(member block.MemberID) bool {
+				return listed.awaits(member, barred) || listed.hasAnswer(member) && !barred.isBarred(member)
+			})
+			lookups = append(lookups, newLookup(listed, members...))
+		}
 	}
-	open, trackedSequence := s.tracker.listOpen()
-	return selection{listed: open, first: trackedSequence + 1, last: block.MaxSequence}, nil
+	return s.finder.runLookups(ctx, lookups)
+}
+
+// omitErased removes the rows that a barred member has erased, which the tracker notices only later.
+func (s *Service) omitErased(ctx context.Context, rows []*row, position *Position) ([]*row, error) {
+	if !position.standing.isBarred(s.self) {
+		return rows, nil
+	}
+	var sequences []uint64
+	for _, candidate := range rows {
+		sequences = append(sequences, candidate.record.Sequence)
+	}
+	slices.Sort(sequences)
+	erased, err := s.chain.listErased(ctx, sequences)
+	return slices.DeleteFunc(rows, func(candidate *row) bool {
+		return slices.ContainsFunc(erased, func(r *record) bool { return r.ID == candidate.record })
+	}), err
 }

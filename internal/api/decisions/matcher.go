@@ -1,9 +1,14 @@
 package decisions
 
 import (
+	"errors"
+	"io"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/refindex"
 )
 
@@ -15,20 +20,21 @@ type Matcher struct {
 	mutex sync.Mutex
 	// expected maps the bits of each awaited tag to the own sequence that keeps its decision.
 	expected map[uint64]uint64
-	// matches has the highest sequence of each match that was not yet taken.
-	matches map[match]uint64
+	matches  []match
 	// lastOwnTagged is the sequence of the last own block with a tag.
 	lastOwnTagged uint64
 }
 
+// match is a block that may answer the decision that the own block at recordSequence keeps.
 type match struct {
 	recordSequence uint64
 	member         block.MemberID
+	sequence       uint64
 }
 
 // NewMatcher returns the Matcher for a node of self.
 func NewMatcher(self block.MemberID) *Matcher {
-	return &Matcher{self: self, expected: map[uint64]uint64{}, matches: map[match]uint64{}}
+	return &Matcher{self: self, expected: map[uint64]uint64{}}
 }
 
 // AppendKeys implements refindex.Options.AppendKeys.
@@ -46,47 +52,73 @@ func (m *Matcher) AppendKeys(dst []refindex.BlockKey, stored *block.Range) []ref
 			m.lastOwnTagged = max(m.lastOwnTagged, dst[i].Sequence)
 		}
 		if recordSequence, isExpected := m.expected[bits]; isExpected {
-			key := match{recordSequence, stored.Creator}
-			m.matches[key] = max(m.matches[key], dst[i].Sequence)
+			m.matches = append(m.matches, match{recordSequence, stored.Creator, dst[i].Sequence})
 		}
 	}
 	return dst
 }
 
-func (m *Matcher) addMatch(recordSequence uint64, id block.ID) {
+// loadExpected replaces the awaited tags by the stored ones.
+func (m *Matcher) loadExpected(stored tables) (err error) {
+	expected := map[uint64]uint64{}
+	var tags []uint64
+	for sequence, value := range scanSequences(stored.awaited, nil, 0, false) {
+		if tags, err = decodeTagBits(tags[:0], value); err != nil {
+			return err
+		}
+		for _, bits := range tags {
+			expected[bits] = sequence
+		}
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	key := match{recordSequence, id.Creator}
-	m.matches[key] = max(m.matches[key], id.Sequence)
+	m.expected = expected
+	return nil
 }
 
-func (m *Matcher) addExpected(keys []refindex.Key, recordSequence uint64) {
+// matchLog matches the main branches after held, which the index may have read before their tags were awaited.
+func (m *Matcher) matchLog(view blockstore.View, held *Position) error {
+	scanner, err := view.ScanMain(slices.SortedFunc(maps.Values(held.heads), block.ID.Compare), nil)
+	var keys []refindex.BlockKey
+	for err == nil && m.hasExpected() {
+		var group blockstore.Group
+		group, err = scanner.Next()
+		for i := range group.Ranges {
+			keys = m.AppendKeys(keys[:0], &group.Ranges[i])
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+func (m *Matcher) hasExpected() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for i := range keys {
-		bits, _ := keys[i].GetTagBits()
+	return len(m.expected) > 0
+}
+
+func (m *Matcher) addMatches(matches ...match) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.matches = append(m.matches, matches...)
+}
+
+func (m *Matcher) replaceExpected(recordSequence uint64, removed, added []uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, bits := range removed {
+		delete(m.expected, bits)
+	}
+	for _, bits := range added {
 		m.expected[bits] = recordSequence
 	}
 }
 
-func (m *Matcher) removeExpected(keys []refindex.Key) {
+func (m *Matcher) takeMatches() (matches []match, lastOwnTagged uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for i := range keys {
-		bits, _ := keys[i].GetTagBits()
-		delete(m.expected, bits)
-	}
-}
-
-// takeMatches adds the decisions with a match to changed. It keeps the matches beyond position for the next call.
-func (m *Matcher) takeMatches(position *Position, changed map[uint64]bool) (lastOwnTagged uint64) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for key, sequence := range m.matches {
-		changed[key.recordSequence] = true
-		if sequence <= position.heads[key.member] || position.standing.isBarred(key.member) {
-			delete(m.matches, key)
-		}
-	}
-	return m.lastOwnTagged
+	matches, m.matches = m.matches, nil
+	return matches, m.lastOwnTagged
 }

@@ -2,15 +2,17 @@ package decisions
 
 import (
 	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/binenc"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
 )
 
-// maxMembers bounds a decoded position.
-const maxMembers = 1 << 16
+// maxEncodedCount bounds each list of a decoded position or row.
+const maxEncodedCount = 1 << 24
 
 // standing maps each convicted or revoked member to its last good block, which has sequence 0 if there is none.
 type standing map[block.MemberID]block.ID
@@ -35,97 +37,169 @@ func (s standing) isBarred(member block.MemberID) bool {
 
 // Position is a set of blocks and sanctions that means the same on every node. It is immutable.
 type Position struct {
-	// heads has the last sequence of each main branch. A nil map stands for all blocks of the node.
-	heads map[block.MemberID]uint64
-	// ownHash is the hash of the own head, which tells whether a restore has replaced that block.
-	ownHash  block.Hash
+	// heads has one head for each member. A head without a hash, from a cursor of format 2, is on the main branch.
+	// A nil map stands for all blocks of the node.
+	heads map[block.MemberID]block.ID
+	// forks has further heads of barred members, as far as they matter to a decision.
+	forks    []block.ID
 	standing standing
+	loss     loss
 }
 
-// includes reports whether the block of an answer is part of the position. Nodes differ in which
-// branch is the main one, so all other branches join a position with their member's conviction.
-func (p *Position) includes(found *foundAnswer) bool {
-	if !found.isOnMainBranch {
-		return p.standing.isBarred(found.Block.Creator)
+func newEmptyPosition() *Position {
+	return &Position{heads: map[block.MemberID]block.ID{}, standing: standing{}}
+}
+
+func (p *Position) clone() *Position {
+	return &Position{maps.Clone(p.heads), slices.Clone(p.forks), maps.Clone(p.standing), p.loss}
+}
+
+// isAncestor reports whether view holds both blocks, and ancestor is descendant or precedes it.
+func isAncestor(view blockstore.View, ancestor, descendant block.ID) (bool, error) {
+	if ancestor.Creator != descendant.Creator || ancestor.Sequence > descendant.Sequence {
+		return false, nil
 	}
-	return p.heads == nil || found.Block.Sequence <= p.heads[found.Block.Creator]
+	isFound, err := view.IsChainAncestor(ancestor, descendant)
+	if errors.Is(err, blockstore.ErrNotFound) {
+		return false, nil
+	}
+	return isFound, err
 }
 
-// hasBlocksOf reports whether p has reached the heads of other. Barred members are exempt, because
-// their blocks need not reach every node.
-func (p *Position) hasBlocksOf(other *Position) bool {
-	for member, sequence := range other.heads {
-		if p.heads[member] < sequence && !p.standing.isBarred(member) && !other.standing.isBarred(member) {
-			return false
+// includes reports whether a block that view holds is part of the position. Nodes differ in which
+// branch of a forked chain is the main one, so a barred member's blocks are compared by hash.
+func (p *Position) includes(view blockstore.View, id block.ID) (bool, error) {
+	head := p.heads[id.Creator]
+	if p.heads == nil {
+		if p.standing.isBarred(id.Creator) || !view.HasForks(id.Creator) {
+			return true, nil
+		}
+		head = view.Head(id.Creator)
+	}
+	if !p.standing.isBarred(id.Creator) && !view.HasForks(id.Creator) {
+		return id.Sequence <= head.Sequence, nil
+	}
+	for _, fork := range p.forks {
+		if isFound, err := isAncestor(view, id, fork); isFound || err != nil {
+			return isFound, err
 		}
 	}
-	return true
+	if id.Sequence > head.Sequence {
+		return false, nil
+	}
+	if isHeld, err := view.Contains(head); err != nil {
+		return false, err
+	} else if !isHeld {
+		head = view.Head(id.Creator)
+	}
+	return isAncestor(view, id, head)
 }
 
-// covers reports whether everything that other stands for is part of p.
-func (p *Position) covers(other *Position) bool {
+func (p *Position) listHeads() []block.ID {
+	return slices.AppendSeq(slices.Clone(p.forks), maps.Values(p.heads))
+}
+
+// covers reports whether everything that other stands for is part of p. view holds the blocks of other.
+func (p *Position) covers(view blockstore.View, other *Position) (bool, error) {
 	for member, lastGood := range other.standing {
-		if known, isBarred := p.standing[member]; !isBarred || known != lastGood {
-			return false
+		if p.standing[member] != lastGood {
+			return false, nil
 		}
 	}
-	for member, sequence := range other.heads {
-		if p.heads[member] < sequence {
-			return false
+	for _, head := range other.listHeads() {
+		if isIncluded, err := p.includes(view, head); !isIncluded || err != nil {
+			return false, err
 		}
 	}
-	return true
+	return true, nil
+}
+
+// addFork extends a position that is under construction by the block id and its ancestors.
+func (p *Position) addFork(view blockstore.View, id block.ID) error {
+	if id == p.heads[id.Creator] || slices.Contains(p.forks, id) {
+		return nil
+	}
+	isIncluded, err := isAncestor(view, id, p.heads[id.Creator])
+	remaining := []block.ID{id}
+	for i := 0; i < len(p.forks) && !isIncluded && err == nil; i++ {
+		var isReplaced bool
+		if isReplaced, err = isAncestor(view, p.forks[i], id); !isReplaced && err == nil {
+			remaining = append(remaining, p.forks[i])
+			isIncluded, err = isAncestor(view, id, p.forks[i])
+		}
+	}
+	if !isIncluded && err == nil {
+		p.forks = remaining
+	}
+	return err
 }
 
 // merge adds to p what other has beyond it, so that a stream never moves back when it changes nodes.
-func (p *Position) merge(other *Position) *Position {
-	if p.covers(other) {
-		return p
-	}
-	merged := &Position{maps.Clone(p.heads), p.ownHash, maps.Clone(p.standing)}
-	for member, sequence := range other.heads {
-		merged.heads[member] = max(merged.heads[member], sequence)
-	}
+func (p *Position) merge(view blockstore.View, other *Position) (*Position, error) {
+	merged := p.clone()
 	for member, lastGood := range other.standing {
 		if merged.standing[member].Sequence == 0 {
 			merged.standing[member] = lastGood
 		}
 	}
-	return merged
+	forks := slices.Clone(other.forks)
+	for member, head := range other.heads {
+		if current := merged.heads[member]; head.Sequence > current.Sequence {
+			merged.heads[member], head = head, current
+		}
+		if merged.standing.isBarred(member) && head.Hash != (block.Hash{}) {
+			forks = append(forks, head)
+		}
+	}
+	for _, fork := range forks {
+		if err := merged.addFork(view, fork); err != nil {
+			return nil, err
+		}
+	}
+	return merged, nil
 }
 
 func (p *Position) appendEncoding(dst []byte) []byte {
-	dst = binary.AppendUvarint(append(dst, p.ownHash[:]...), uint64(len(p.heads)))
-	for _, member := range slices.SortedFunc(maps.Keys(p.heads), block.MemberID.Compare) {
-		dst = binary.AppendUvarint(append(dst, member[:]...), p.heads[member])
-	}
-	dst = binary.AppendUvarint(dst, uint64(len(p.standing)))
-	for _, lastGood := range slices.SortedFunc(maps.Values(p.standing), block.ID.Compare) {
-		dst = lastGood.AppendEncoding(dst)
-	}
-	return dst
-}
-
-func newEmptyPosition() *Position {
-	return &Position{heads: map[block.MemberID]uint64{}, standing: standing{}}
+	dst = appendIDs(dst, slices.SortedFunc(maps.Values(p.heads), block.ID.Compare))
+	dst = appendIDs(dst, slices.SortedFunc(maps.Values(p.standing), block.ID.Compare))
+	return binary.AppendUvarint(binary.AppendUvarint(appendIDs(dst, p.forks), p.loss.count), p.loss.lastSequence)
 }
 
 func readPosition(reader *binenc.Reader) *Position {
 	position := newEmptyPosition()
-	readHead := func() (id block.ID) {
-		reader.ReadInto("member", id.Creator[:])
-		id.Sequence = reader.ReadUvarint("sequence", 0, block.MaxSequence)
-		return id
+	for _, head := range readIDs(reader) {
+		position.heads[head.Creator] = head
 	}
-	reader.ReadInto("own hash", position.ownHash[:])
-	for range reader.ReadCount("head count", maxMembers, len(block.MemberID{})) {
-		head := readHead()
-		position.heads[head.Creator] = head.Sequence
-	}
-	for range reader.ReadCount("barred member count", maxMembers, len(block.MemberID{})) {
-		lastGood := readHead()
-		reader.ReadInto("hash", lastGood.Hash[:])
+	for _, lastGood := range readIDs(reader) {
 		position.standing[lastGood.Creator] = lastGood
 	}
+	position.forks = readIDs(reader)
+	position.loss = loss{readSequence(reader), readSequence(reader)}
 	return position
+}
+
+func appendIDs(dst []byte, ids []block.ID) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(ids)))
+	for _, id := range ids {
+		dst = id.AppendEncoding(dst)
+	}
+	return dst
+}
+
+func readSequence(reader *binenc.Reader) uint64 {
+	return reader.ReadUvarint("sequence", 0, block.MaxSequence)
+}
+
+func readID(reader *binenc.Reader) (id block.ID) {
+	reader.ReadInto("member", id.Creator[:])
+	id.Sequence = readSequence(reader)
+	reader.ReadInto("hash", id.Hash[:])
+	return id
+}
+
+func readIDs(reader *binenc.Reader) (ids []block.ID) {
+	for range reader.ReadCount("ID count", maxEncodedCount, len(block.Hash{})) {
+		ids = append(ids, readID(reader))
+	}
+	return ids
 }

@@ -53,13 +53,23 @@ func (s *Service) Propose(
 	return s.chain.append(ctx, request)
 }
 
-// Import keeps another member's proposal, given its verified disclosure. The result has the own block that keeps it.
+// checkImportable refuses an own proposal unless a restore has lost its record.
+func (s *Service) checkImportable(ctx context.Context, id block.ID) error {
+	if id.Creator != s.self {
+		return nil
+	}
+	original, err := s.chain.readRecord(ctx, id.Sequence)
+	if err == nil && (original == nil || !original.isLostByRestore()) {
+		return connect.Errorf(connect.CodeInvalidArgument, "block %s is an own proposal, which needs no import", id)
+	}
+	return err
+}
+
+// Import keeps a proposal, given its verified disclosure. The result has the own block that keeps it.
 func (s *Service) Import(ctx context.Context, disclosure *block.Disclosure) sequencer.AppendResult {
 	id := disclosure.Block
-	if id.Creator == s.self {
-		return sequencer.AppendResult{
-			Err: connect.Errorf(connect.CodeInvalidArgument, "block %s is an own proposal, which needs no import", id),
-		}
+	if err := s.checkImportable(ctx, id); err != nil {
+		return sequencer.AppendResult{Err: err}
 	}
 	result := s.chain.append(ctx, sequencer.AppendRequest{
 		Kind:           importKind,

@@ -3,6 +3,7 @@ package decisions
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
@@ -68,6 +69,9 @@ func (r *record) getKeptProposal() *decision.Proposal {
 	return proposal
 }
 
+// isLostByRestore reports whether the block was adopted from the peers, without its record.
+func (r *record) isLostByRestore() bool { return r.State == sequencer.ContentLost && len(r.Tags) == 0 }
+
 // ownChain makes the sequencer's calls blocking. Every read reflects all acknowledged appends and erasures.
 type ownChain struct{ Sequencer }
 
@@ -115,6 +119,33 @@ func (c ownChain) readByKey(ctx context.Context, key string) (*record, error) {
 	return c.readFirst(ctx, sequencer.RecordFilter{IdempotencyKey: key})
 }
 
+// contains reports whether id is an own block, or has sequence 0.
+func (c ownChain) contains(ctx context.Context, id block.ID) (bool, error) {
+	if id.Sequence == 0 {
+		return true, nil
+	}
+	page, err := c.readPage(ctx, sequencer.RecordFilter{FirstSequence: id.Sequence, LastSequence: id.Sequence})
+	return len(page.Records) > 0 && page.Records[0].ID == id, err
+}
+
+// listRecords returns the records at sequences, which ascend, without their content.
+func (c ownChain) listRecords(ctx context.Context, sequences []uint64) (listed []*record, _ error) {
+	for selected := (selection{listed: slices.Compact(sequences)}); !selected.isEmpty(); {
+		records, next, err := c.readNext(ctx, &selected, false)
+		if err != nil {
+			return nil, err
+		}
+		listed = append(listed, records...)
+		selected.removeBefore(next)
+	}
+	return listed, nil
+}
+
+func (c ownChain) listErased(ctx context.Context, sequences []uint64) ([]*record, error) {
+	records, err := c.listRecords(ctx, sequences)
+	return slices.DeleteFunc(records, func(r *record) bool { return r.State != sequencer.ContentErased }), err
+}
+
 // selection is a set of own sequences: those listed, in ascending order, and then those from first to last.
 // A last of block.MaxSequence stands for the end of the chain.
 type selection struct {
@@ -132,16 +163,34 @@ func (s *selection) removeBefore(sequence uint64) {
 	s.first = max(s.first, sequence)
 }
 
+// take removes and returns up to limit first sequences. It skips those of the interval that have no row.
+func (s *selection) take(stored tables, limit int) []uint64 {
+	sequences := slices.Clone(s.listed[:min(limit, len(s.listed))])
+	s.listed = s.listed[len(sequences):]
+	for sequence := range scanSequences(stored.rows, nil, s.first, false) {
+		if sequence > s.last {
+			break
+		}
+		if len(sequences) == limit {
+			s.first = sequence
+			return sequences
+		}
+		sequences = append(sequences, sequence)
+	}
+	s.last = 0
+	return sequences
+}
+
 // readNext returns some first records of a selection that is not empty, and the sequence that follows them.
 // It may omit records without a tag.
-func (c ownChain) readNext(ctx context.Context, selected *selection) (records []*record, next uint64, err error) {
+func (c ownChain) readNext(ctx context.Context, selected *selection, includesContent bool) (records []*record, next uint64, err error) {
 	if len(selected.listed) == 0 {
 		if err := c.listTagged(ctx, selected); err != nil || len(selected.listed) == 0 {
 			return nil, selected.first, err
 		}
 	}
 	listed := selected.listed
-	filter := sequencer.RecordFilter{FirstSequence: listed[0], LastSequence: listed[0], IncludesContent: true}
+	filter := sequencer.RecordFilter{FirstSequence: listed[0], LastSequence: listed[0], IncludesContent: includesContent}
 	for i := 1; i < len(listed) && listed[i]-listed[i-1] <= maxReadGap && listed[i]-listed[0] < MaxReadRecords; i++ {
 		filter.LastSequence = listed[i]
 	}
@@ -183,7 +232,7 @@ func (c ownChain) listTagged(ctx context.Context, selected *selection) error {
 	return nil
 }
 
-// FindKept returns the disclosure of another member's proposal and the own block that keeps it. The
+// FindKept returns the disclosure of a proposal and the own block that keeps a copy of it. The
 // disclosure is nil if the member has never kept it, or has erased it.
 func (s *Service) FindKept(ctx context.Context, proposal block.ID) (*block.Disclosure, block.ID, error) {
 	kept, err := s.chain.readByKey(ctx, keepingKeyPrefix+proposal.String())

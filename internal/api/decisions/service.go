@@ -1,8 +1,9 @@
 // Package decisions keeps a member's joint decisions, and follows their verdicts.
 //
-// The only stored state is the own chain: a proposal, or the first record that answers or imports
+// The source of truth is the own chain: a proposal, or the first record that answers or imports
 // another member's, keeps the terms. Verdicts are found by their tags in the shared graph, so a
 // decision's state is a function of that record and a Position, and is the same on all three nodes.
+// The tracker stores each decision's answers and state in a database, from which lists and streams are served.
 package decisions
 
 import (
@@ -11,7 +12,6 @@ import (
 	"sync"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/refindex"
 	"github.com/salvora/blocklace/roster"
@@ -34,20 +34,20 @@ type Options struct {
 	// Index must take its keys from Matcher.AppendKeys.
 	Index   *refindex.Index
 	Matcher *Matcher
-	FS      vfs.FS
-	// Directory holds checkpoints, which only shorten a start.
+	// Directory holds the stored states, which are rebuilt if they are lost or corrupt.
 	Directory string
 	Logger    *slog.Logger
 }
 
 // Service is safe for concurrent use. Its errors for clients are *connect.Error values.
 type Service struct {
-	self    block.MemberID
-	view    blockstore.View
-	replica Replica
-	chain   ownChain
-	finder  *finder
-	tracker *tracker
+	self     block.MemberID
+	view     blockstore.View
+	replica  Replica
+	chain    ownChain
+	finder   *finder
+	tracker  *tracker
+	database *database
 
 	stop   context.CancelFunc
 	worker sync.WaitGroup
@@ -57,11 +57,12 @@ type Service struct {
 func Start(options Options) *Service {
 	view := options.Store.Durable()
 	s := &Service{
-		self:    options.Self,
-		view:    view,
-		replica: options.Replica,
-		chain:   ownChain{options.Sequencer},
-		finder:  &finder{self: options.Self, view: view, index: options.Index},
+		self:     options.Self,
+		view:     view,
+		replica:  options.Replica,
+		database: &database{directory: options.Directory},
+		chain:    ownChain{options.Sequencer},
+		finder:   &finder{self: options.Self, view: view, index: options.Index},
 	}
 	s.tracker = newTracker(s, options)
 	var ctx context.Context
@@ -74,4 +75,5 @@ func Start(options Options) *Service {
 func (s *Service) Close() {
 	s.stop()
 	s.worker.Wait()
+	_ = s.database.close() // every transaction is already synced
 }

@@ -62,17 +62,11 @@ func newConsumer(t *testing.T) *consumer {
 
 // hasReached reports whether the node can serve the consumer's cursor without waiting.
 func (c *consumer) hasReached(n *node) bool {
-	decoded, err := decodeCursor(c.cursor)
+	decoded, err := decodeCursor(c.cursor, n.self)
 	must(c, err)
-	if decoded.to != nil {
-		decoded.from = decoded.to
-	}
-	for member, sequence := range decoded.from.heads {
-		if n.view.Head(member).Sequence < sequence {
-			return false
-		}
-	}
-	return true
+	missing, err := n.listMissing(decoded.getEnd())
+	must(c, err)
+	return len(missing) == 0
 }
 
 // actRandomly makes one member propose, answer, close or import.
@@ -172,12 +166,18 @@ func TestApprovalAfterTheOneThatCompletesACommitMakesNoChange(t *testing.T) {
 	}
 }
 
-func (n *node) list(isOpenOnly bool) (listed []*Decision) {
-	request := ListRequest{IsOpenOnly: isOpenOnly, IsSelected: func(*decision.Proposal) bool { return true }}
+func (n *node) list(isOpenOnly bool) []*Decision {
+	if isOpenOnly {
+		return n.listSelected(ListRequest{States: []decision.State{decision.Pending, decision.Approved, decision.Rejected}})
+	}
+	return n.listSelected(ListRequest{})
+}
+
+func (n *node) listSelected(request ListRequest) (listed []*Decision) {
 	for hasMore := true; hasMore; {
 		var err error
 		pageEnd := len(listed) + 3
-		request.FirstSequence, hasMore, err = n.List(n.Context(), request, func(next *Decision) bool {
+		request.StartSequence, hasMore, err = n.List(n.Context(), request, 2+len(listed)%4, func(next *Decision) bool {
 			if len(listed) == pageEnd {
 				return false
 			}
@@ -248,7 +248,7 @@ func TestNodeWithoutCheckpointFindsTheOpenDecisionsOfALongChain(t *testing.T) {
 	n.stop()
 	must(t, os.RemoveAll(n.directory+"/decisions"))
 	open, closed := n.propose(n.newRule(1, 1)), n.propose(nil)
-	for range loadStepRecords + 10 {
+	for range maxStepRecords + 10 {
 		must(t, n.chain.append(t.Context(), sequencer.AppendRequest{}).Err)
 	}
 	n.receive(n.chains...)

@@ -4,104 +4,134 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/decision"
+	"connectrpc.com/connect/v2"
+
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/refindex"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
 const (
-	// stepInterval is the least time between two steps, and so the most that tracking adds to a change's latency.
+	// maxLag is how long a call waits for the stored states, before the client should try another node.
+	maxLag = 2 * time.Second
+	// stepInterval separates two steps unless a call waits, and so is the most that pacing adds to a change's latency.
 	stepInterval = 20 * time.Millisecond
 	// idleInterval separates the steps of a node that no client follows, and notices sanctions in a quiet network.
 	idleInterval = time.Second
-	// loadStepRecords takes about as long as stepInterval.
-	loadStepRecords = 4096
-	// idleIndexingTime covers what the index lags at peak, and is a small part of idleInterval.
-	idleIndexingTime = 20 * time.Millisecond
 	// retryInterval follows a step that failed, as while the node recovers.
 	retryInterval = 100 * time.Millisecond
 	// warningInterval keeps a lasting failure from filling the log.
 	warningInterval = time.Minute
 )
 
-// tracker follows the open decisions, and tells the journal which of them may have changed.
+var (
+	errNotCaughtUp = connect.NewError(connect.CodeUnavailable, "node has not yet caught up with the member's decisions")
+	errRecovering  = errors.New("node is recovering")
+)
+
+// stepResult is the end of a step that has left no backlog.
+type stepResult struct {
+	checkpoint
+	// requestCount is that of the tracker at the step's start.
+	requestCount uint64
+	// generation is that of the database.
+	generation uint64
+	// advanced is closed by the next such step.
+	advanced chan struct{}
+}
+
+// tracker schedules the steps that keep the stored states current.
 type tracker struct {
-	*Service
-	store       *blockstore.Store
-	matcher     *Matcher
-	logger      *slog.Logger
-	checkpoints checkpointStore
-	journal     journal
-	// followerCount counts the calls that wait for steps. wakeup announces a new one.
+	*updater
+	store  *blockstore.Store
+	logger *slog.Logger
+
+	result atomic.Pointer[stepResult]
+	// followerCount counts the streams and calls that wait for steps, and requestCount the calls of catchUp so far.
 	followerCount atomic.Int64
+	requestCount  atomic.Uint64
 	wakeup        chan struct{}
-
-	// open has the proposals without their terms, by the own sequence that keeps them. Only run
-	// changes it, and so reads it without the mutex.
-	open      map[uint64]*decision.Proposal
-	openMutex sync.Mutex
-
-	// The remaining fields belong to run.
-	position *Position
-	version  blockstore.Version
-	// changed outlives a step that fails.
-	changed map[uint64]bool
-	// isLoaded is set once the matcher has seen every block after position.
-	isLoaded          bool
-	warnedAt, floorAt time.Time
+	// behindSince is the start of the oldest step whose work is not finished, or nil.
+	behindSince atomic.Pointer[time.Time]
+	warnedAt    time.Time
 }
 
 func newTracker(service *Service, options Options) *tracker {
-	return &tracker{
-		Service:     service,
-		store:       options.Store,
-		matcher:     options.Matcher,
-		logger:      options.Logger,
-		checkpoints: checkpointStore{fs: options.FS, directory: options.Directory},
-		journal:     journal{advanced: make(chan struct{})},
-		wakeup:      make(chan struct{}, 1),
-		open:        map[uint64]*decision.Proposal{},
-		changed:     map[uint64]bool{},
+	t := &tracker{
+		updater: &updater{Service: service, matcher: options.Matcher},
+		store:   options.Store, logger: options.Logger, wakeup: make(chan struct{}, 1),
 	}
+	t.result.Store(&stepResult{advanced: make(chan struct{})})
+	return t
+}
+
+// GetLag returns for how long the stored states have been behind the node's blocks.
+func (s *Service) GetLag() time.Duration {
+	if since := s.tracker.behindSince.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
+}
+
+// DescribeWait returns what the node's readiness waits for, or "" if lists and streams are served.
+func (s *Service) DescribeWait() string {
+	if lag := s.GetLag(); lag > maxLag {
+		return "the decision states, which lag by " + lag.Round(time.Second).String()
+	}
+	return ""
 }
 
 // follow keeps the steps prompt until its result is called.
 func (t *tracker) follow() (stop func()) {
 	t.followerCount.Add(1)
+	return func() { t.followerCount.Add(-1) }
+}
+
+// catchUp waits until the stored states reflect the node's blocks, and every acknowledged append and erasure.
+func (t *tracker) catchUp(ctx context.Context) (*stepResult, error) {
+	defer t.follow()()
+	requestCount, timeout := t.requestCount.Add(1), time.After(maxLag)
 	select {
 	case t.wakeup <- struct{}{}:
 	default:
 	}
-	return func() { t.followerCount.Add(-1) }
+	for {
+		result := t.result.Load()
+		if result.requestCount >= requestCount {
+			return result, nil
+		}
+		select {
+		case <-result.advanced:
+		case <-timeout:
+			return nil, errNotCaughtUp
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 }
 
 func (t *tracker) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		storeChanged := t.store.Changed()
-		var err error
-		// A step indexes the whole log, which can wait while no client follows the decisions.
-		if !t.isLoaded || t.followerCount.Load() > 0 || !t.replica.IsOverloaded() {
-			err = t.step(ctx)
-		}
-		pause := stepInterval
-		if err != nil {
-			pause = retryInterval
+		hasBacklog, err := t.runStep(ctx)
+		if err = errors.Join(err, t.scrubIfDue()); err != nil {
 			t.logFailure(err)
+		}
+		pause, wakeup := stepInterval, t.wakeup
+		if err != nil {
+			pause, wakeup = retryInterval, nil
 		}
 		select {
 		case <-time.After(pause):
+		case <-wakeup:
+			continue
 		case <-ctx.Done():
 		}
 		isFollowed := t.followerCount.Load() > 0
-		if err != nil && isFollowed || err == nil && !t.isLoaded {
+		if hasBacklog || err != nil && (isFollowed || t.current.position == nil) {
 			continue
 		}
 		if !isFollowed {
@@ -116,233 +146,37 @@ func (t *tracker) run(ctx context.Context) {
 	}
 }
 
-func (t *tracker) logFailure(err error) {
-	for _, expected := range []error{context.Canceled, sequencer.ErrUnavailable, refindex.ErrBehind, errRecovering} {
-		if errors.Is(err, expected) {
-			return
-		}
-	}
-	if time.Since(t.warnedAt) > warningInterval {
-		t.warnedAt = time.Now()
-		t.logger.Warn("following decisions failed and will be retried", "error", err)
-	}
-}
-
-var errRecovering = errors.New("node is recovering")
-
-// readPosition returns the node's current position.
-func (t *tracker) readPosition() (*Position, blockstore.Version) {
-	changedHeads, version := t.view.AppendChangedHeads(nil, t.version)
-	position := &Position{maps.Clone(t.position.heads), t.position.ownHash, readStanding(t.replica)}
-	for _, changed := range changedHeads {
-		head := t.view.Head(changed.Creator)
-		position.heads[head.Creator] = head.Sequence
-		if head.Creator == t.self {
-			position.ownHash = head.Hash
-		}
-	}
-	return position, version
-}
-
-func (t *tracker) step(ctx context.Context) error {
-	if !t.replica.IsRecovered() {
-		return errRecovering
-	}
-	if t.position == nil {
-		if err := t.loadCheckpoint(ctx); err != nil {
-			return err
-		}
-	}
-	position, version := t.readPosition()
-	isPartial, err := t.limitOwnHead(position)
-	if err != nil {
-		return err
-	}
-	indexEnd, err := t.indexLog(ctx)
-	if err != nil {
-		return err
-	}
-	lastOwnTagged := t.matcher.takeMatches(position, t.changed)
-	if previous := t.position.heads[t.self]; lastOwnTagged > previous || !t.isLoaded {
-		if err := t.addRecords(ctx, selection{first: previous + 1, last: position.heads[t.self]}); err != nil {
-			return err
-		}
-		if err := t.addFloorIfDue(ctx, indexEnd, position); err != nil {
-			return err
-		}
-	}
-	if !maps.Equal(position.standing, t.position.standing) {
-		for sequence := range t.open {
-			t.changed[sequence] = true
-		}
-	}
-	for sequence := range t.changed {
-		if err := t.closeIfFinal(ctx, sequence, position); err != nil {
-			return err
-		}
-	}
-	if !isPartial {
-		t.journal.advance(position, slices.Collect(maps.Keys(t.changed)), t.isLoaded)
-		t.version, t.isLoaded = version, true
-	}
-	t.position, t.changed = position, map[uint64]bool{}
-	if err := t.checkpoints.saveIfDue(position, maps.Keys(t.open)); err != nil {
-		t.logger.Warn("saving the open decisions failed, so the next start reads more records", "error", err)
-	}
-	return nil
-}
-
-// indexLog leaves a backlog to the index's own pace, unless a client waits for the step.
-func (t *tracker) indexLog(ctx context.Context) (refindex.Position, error) {
-	if t.followerCount.Load() == 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, idleIndexingTime)
-		defer cancel()
-	}
-	return t.finder.index.IndexLog(ctx)
-}
-
-// addFloorIfDue reads the end of the own chain, which must happen after the index has reached indexEnd.
-func (t *tracker) addFloorIfDue(ctx context.Context, indexEnd refindex.Position, position *Position) error {
-	if time.Since(t.floorAt) < floorInterval {
-		return nil
-	}
-	t.floorAt = time.Now()
-	page, err := t.chain.readPage(ctx, sequencer.RecordFilter{
-		FirstSequence: position.heads[t.self] + 1, LastSequence: block.MaxSequence, Limit: MaxReadRecords,
-	})
-	if err == nil && !page.HasMore && page.NextSequence > 0 {
-		t.finder.floors.add(floor{page.NextSequence - 1, indexEnd})
-	}
-	return err
-}
-
-// limitOwnHead divides the first pass over a long own chain into steps, which leave the CPU to other
-// work in between, and whose checkpoints survive a restart. It reports whether more steps must follow.
-func (t *tracker) limitOwnHead(position *Position) (isPartial bool, err error) {
-	limit := t.position.heads[t.self] + loadStepRecords
-	if t.isLoaded || position.heads[t.self] <= limit {
+func (t *tracker) runStep(ctx context.Context) (hasBacklog bool, err error) {
+	previous, requestCount := t.result.Load(), t.requestCount.Load()
+	isFollowed := t.followerCount.Load() > 0
+	switch {
+	case !t.replica.IsRecovered():
+		return false, errRecovering
+	case !isFollowed && t.replica.IsOverloaded() && time.Since(t.savedAt) < maxDeferral:
+		// A step indexes the whole log, which can wait while no client follows the decisions.
 		return false, nil
 	}
-	position.heads[t.self] = limit
-	position.ownHash, err = t.view.HashAt(t.self, limit)
-	return true, err
+	isFirstAttempt := t.behindSince.CompareAndSwap(nil, new(time.Now()))
+	hasBacklog, err = t.step(ctx, requestCount > previous.requestCount, isFollowed)
+	switch {
+	case err == nil && !hasBacklog:
+		t.behindSince.Store(nil)
+		t.result.Store(&stepResult{t.current, requestCount, t.database.generation.Load(), make(chan struct{})})
+		close(previous.advanced)
+	case isFirstAttempt && !isFollowed && isTransient(err):
+		t.behindSince.Store(nil) // the step was deferred, and nobody waits for it
+	}
+	return hasBacklog, err
 }
 
-// loadCheckpoint starts at the newest checkpoint that describes this node's blocks.
-func (t *tracker) loadCheckpoint(ctx context.Context) error {
-	start := t.checkpoints.find(func(saved *Position) bool {
-		for member, sequence := range saved.heads {
-			if t.view.Head(member).Sequence < sequence {
-				return false
-			}
-		}
-		return t.hasOwnHead(saved)
-	})
-	if err := t.addRecords(ctx, selection{listed: start.open}); err != nil {
-		return err
-	}
-	t.position = start.position
-	return nil
+func isTransient(err error) bool {
+	return errors.Is(err, context.Canceled) || errors.Is(err, sequencer.ErrUnavailable) ||
+		errors.Is(err, refindex.ErrBehind) || errors.Is(err, errRecovering)
 }
 
-// hasOwnHead reports whether the node's chain contains the own head of position.
-func (s *Service) hasOwnHead(position *Position) bool {
-	sequence := position.heads[s.self]
-	hash, err := s.view.HashAt(s.self, sequence)
-	return sequence == 0 || err == nil && hash == position.ownHash
-}
-
-func (t *tracker) addRecords(ctx context.Context, selected selection) error {
-	for !selected.isEmpty() {
-		records, next, err := t.chain.readNext(ctx, &selected)
-		if err != nil {
-			return err
-		}
-		for _, added := range records {
-			t.addRecord(added)
-		}
-		selected.removeBefore(next)
+func (t *tracker) logFailure(err error) {
+	if !isTransient(err) && time.Since(t.warnedAt) > warningInterval {
+		t.warnedAt = time.Now()
+		t.logger.Warn("updating the decision states failed and will be retried", "error", err)
 	}
-	return nil
-}
-
-func (t *tracker) addRecord(added *record) {
-	sequence := added.ID.Sequence
-	for _, erased := range added.ErasedSequences {
-		t.changed[sequence] = true
-		t.close(erased)
-	}
-	proposal := added.getKeptProposal()
-	if proposal == nil {
-		return
-	}
-	// The tags are expected before they are looked up, so that no verdict falls between the two.
-	proposal.Terms = nil
-	t.openMutex.Lock()
-	t.open[sequence] = proposal
-	t.openMutex.Unlock()
-	t.matcher.addExpected(t.listTagKeys(proposal), sequence)
-	t.changed[sequence] = true
-}
-
-func (t *tracker) closeIfFinal(ctx context.Context, sequence uint64, position *Position) error {
-	proposal := t.open[sequence]
-	if proposal == nil {
-		return nil
-	}
-	// A verdict that the index read before its tag was expected has no match. If it lies beyond
-	// position, only this lookup can tell a later step about it.
-	found, err := t.finder.find(ctx, proposal, t.listMembers(proposal))
-	if err != nil {
-		return err
-	}
-	for i := range found {
-		if !position.includes(&found[i]) {
-			t.matcher.addMatch(sequence, found[i].Block)
-		}
-	}
-	current, err := t.decide(proposal, found, position)
-	if err == nil && current.IsFinal() {
-		t.close(sequence)
-	}
-	return err
-}
-
-func (t *tracker) close(sequence uint64) {
-	if proposal := t.open[sequence]; proposal != nil {
-		t.matcher.removeExpected(t.listTagKeys(proposal))
-		t.openMutex.Lock()
-		delete(t.open, sequence)
-		t.openMutex.Unlock()
-	}
-}
-
-func (t *tracker) listTagKeys(proposal *decision.Proposal) []refindex.Key {
-	var keys []refindex.Key
-	for _, member := range t.listMembers(proposal) {
-		keys = appendTagKeys(keys, proposal, member)
-	}
-	return keys
-}
-
-// selectChanged returns the own sequences that can have a change after from, and up to the journal's end at head.
-func (t *tracker) selectChanged(from *Position, fromOffset int64, head journalHead) selection {
-	if listed, isKnown := t.journal.list(from, fromOffset, head.offset); isKnown {
-		return selection{listed: listed}
-	}
-	start := t.checkpoints.find(from.covers)
-	return selection{listed: start.open, first: start.position.heads[t.self] + 1, last: head.position.heads[t.self]}
-}
-
-// listOpen returns the decisions that are open, in ascending order, among the own blocks up to trackedSequence.
-func (t *tracker) listOpen() (open []uint64, trackedSequence uint64) {
-	head, _ := t.journal.getHead()
-	trackedSequence = head.position.heads[t.self]
-	t.openMutex.Lock()
-	open = slices.Collect(maps.Keys(t.open))
-	t.openMutex.Unlock()
-	open = slices.DeleteFunc(open, func(sequence uint64) bool { return sequence > trackedSequence })
-	slices.Sort(open)
-	return open, trackedSequence
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -16,6 +17,9 @@ import (
 
 // ErrAwaitsApprovals is the cause of a refused commit whose rule can still be met.
 var ErrAwaitsApprovals = errors.New("decision is pending")
+
+// importHint is part of the errors of verdicts that leave the member without a record of the decision.
+const importHint = "import its disclosure to list and watch the decision"
 
 // VerdictRequest is the input of RecordVerdict.
 type VerdictRequest struct {
@@ -69,16 +73,12 @@ func (s *Service) RecordVerdict(ctx context.Context, request VerdictRequest) (se
 		return call.appendVerdict(ctx)
 	}
 	// The state may have changed since the original of a retry, which need not be published yet.
-	for _, key := range call.listKeys() {
-		original, err := s.chain.readByKey(ctx, key)
-		if err != nil {
-			return sequencer.AppendResult{}, err
-		}
-		if call.isVerdict(original) {
-			return call.repeat(ctx, original, key)
-		}
-	}
-	if ownIndex < 0 {
+	switch original, key, err := call.findOriginal(ctx); {
+	case err != nil:
+		return sequencer.AppendResult{}, err
+	case original != nil:
+		return call.repeat(ctx, original, key)
+	case ownIndex < 0:
 		return sequencer.AppendResult{}, refusal
 	}
 	// A restore has lost the record and its key, but the peers have returned the block.
@@ -86,7 +86,17 @@ func (s *Service) RecordVerdict(ctx context.Context, request VerdictRequest) (se
 	if given.Verdict != request.Verdict {
 		return sequencer.AppendResult{}, call.newFinalityError(given.Block)
 	}
-	return sequencer.AppendResult{}, newUncomparedError(given.Block, "lost")
+	return sequencer.AppendResult{}, newUncomparedError(given.Block, "lost ("+importHint+")")
+}
+
+// findOriginal returns the record of the member's verdict and its idempotency key, or nil.
+func (c *verdictCall) findOriginal(ctx context.Context) (*record, string, error) {
+	for _, key := range c.listKeys() {
+		if original, err := c.chain.readByKey(ctx, key); err != nil || c.isVerdict(original) {
+			return original, key, err
+		}
+	}
+	return nil, "", nil
 }
 
 func (c *verdictCall) validate() error {
@@ -110,8 +120,11 @@ func (c *verdictCall) checkNewVerdict(current *Decision) error {
 			"record.kind is %q, which would mislabel the verdict %s", c.Record.Kind, c.Verdict)
 	}
 	if closing := current.Closing; closing != nil {
-		return connect.Errorf(connect.CodeFailedPrecondition,
-			"proposal %s is closed: block %s has the verdict %s", id, closing.Block, closing.Verdict)
+		message := fmt.Sprintf("proposal %s is closed: block %s has the verdict %s", id, closing.Block, closing.Verdict)
+		if id.Creator != c.self {
+			message += "; " + importHint
+		}
+		return connect.NewError(connect.CodeFailedPrecondition, message)
 	}
 	if c.Verdict != block.VerdictCommit || rule == nil || current.State == decision.Approved {
 		return nil

@@ -26,6 +26,7 @@ type Snapshot struct {
 	Traffic               *transport.Counters
 	MeshCertificateExpiry time.Time
 	APICertificateExpiry  time.Time
+	DecisionLag           time.Duration
 	LongStepCount         uint64
 }
 

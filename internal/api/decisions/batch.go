@@ -1,0 +1,230 @@
+package decisions
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/feed"
+)
+
+// batch is the work of one step, which one transaction stores.
+type batch struct {
+	*Service
+	matcher *Matcher
+	// checkpoint is where the batch ends.
+	checkpoint
+	// logEnd follows only blocks that the matcher has seen when the batch takes its matches.
+	logEnd blockstore.GroupPosition
+
+	added  []*row
+	erased []uint64
+	// reevaluated has the members whose standing has changed, or whose last good block has arrived.
+	reevaluated []block.MemberID
+	// tagChanges are applied to the matcher once the transaction has succeeded.
+	tagChanges []tagChange
+}
+
+type tagChange struct {
+	sequence       uint64
+	removed, added []uint64
+}
+
+func (b *batch) isEmpty() bool { return len(b.added)+len(b.erased)+len(b.reevaluated) == 0 }
+
+// readRecords reads own blocks from firstSequence on. If it leaves a backlog, the position ends before that.
+func (b *batch) readRecords(ctx context.Context, firstSequence uint64) (hasBacklog bool, _ error) {
+	selected := selection{first: firstSequence, last: block.MaxSequence}
+	for readCount := 0; !selected.isEmpty() && readCount < maxStepRecords; {
+		records, next, err := b.chain.readNext(ctx, &selected, true)
+		for i := 0; i < len(records) && err == nil; i++ {
+			err = b.addRecord(ctx, records[i])
+		}
+		if err != nil {
+			return false, err
+		}
+		readCount += len(records)
+		selected.removeBefore(next)
+	}
+	if !selected.isEmpty() && b.position.heads[b.self].Sequence > b.recorded.Sequence {
+		b.position.heads[b.self] = b.recorded
+	}
+	return !selected.isEmpty(), nil
+}
+
+func (b *batch) addRecord(ctx context.Context, source *record) error {
+	b.recorded = source.ID
+	if source.isLostByRestore() {
+		b.position.loss = loss{b.position.loss.count + 1, source.ID.Sequence}
+	}
+	added := &row{record: source.ID, proposal: source.getKeptProposal()}
+	erased, err := b.chain.listErased(ctx, slices.Sorted(slices.Values(source.ErasedSequences)))
+	for _, candidate := range erased {
+		// Only the records of decisions have tags. Overlapping calls can name one in two blocks, and the first erases it.
+		if len(candidate.Tags) > 0 && candidate.ErasureSequence == source.ID.Sequence {
+			added.erased, b.erased = append(added.erased, candidate.ID), append(b.erased, candidate.ID.Sequence)
+		}
+	}
+	if added.proposal != nil {
+		added.proposal.Terms = nil
+	}
+	if added.proposal != nil || len(added.erased) > 0 {
+		b.added = append(b.added, added)
+	}
+	return err
+}
+
+// includeBlock reports whether the position includes id, after extending it by a barred member's branch.
+func (b *batch) includeBlock(id block.ID) (bool, error) {
+	if isIncluded, err := b.position.includes(b.view, id); isIncluded || err != nil {
+		return isIncluded, err
+	}
+	group, err := b.view.LocateGroup(id)
+	if errors.Is(err, blockstore.ErrNotFound) || group >= b.logEnd || !b.position.standing.isBarred(id.Creator) {
+		return false, nil
+	}
+	return true, errors.Join(err, b.position.addFork(b.view, id))
+}
+
+func (b *batch) commit(ctx context.Context, matches []match) error {
+	b.revision++
+	err := b.database.write(func(stored tables) error {
+		for _, member := range b.reevaluated {
+			if err := b.reevaluateMember(ctx, stored, member); err != nil {
+				return err
+			}
+		}
+		if err := b.applyMatches(ctx, stored, matches); err != nil {
+			return err
+		}
+		if err := b.insertAdded(ctx, stored); err != nil {
+			return err
+		}
+		for _, sequence := range b.erased {
+			awaited, err := stored.deleteRow(sequence)
+			if err != nil {
+				return err
+			}
+			b.tagChanges = append(b.tagChanges, tagChange{sequence: sequence, removed: awaited})
+		}
+		return stored.putCheckpoint(b.checkpoint)
+	})
+	for i := 0; i < len(b.tagChanges) && err == nil; i++ {
+		b.matcher.replaceExpected(b.tagChanges[i].sequence, b.tagChanges[i].removed, b.tagChanges[i].added)
+	}
+	return err
+}
+
+func (b *batch) insertAdded(ctx context.Context, stored tables) error {
+	var lookups []lookup
+	for _, added := range b.added {
+		if added.proposal != nil {
+			lookups = append(lookups, newLookup(added, b.listMembers(added.proposal)...))
+		} else if err := stored.insertRow(added, b.revision, nil); err != nil {
+			return err
+		}
+	}
+	return b.updateRows(ctx, stored, lookups)
+}
+
+// reevaluateMember updates the decisions that the standing of member, or a block on one of its forks, can change.
+func (b *batch) reevaluateMember(ctx context.Context, stored tables, member block.MemberID) error {
+	for request := (ListRequest{Party: member}); ; {
+		rows, err := stored.getRows(stored.listSequences(&request, maxStepRecords))
+		if len(rows) == 0 {
+			return err
+		}
+		request.StartSequence = rows[len(rows)-1].record.Sequence + 1
+		var lookups []lookup
+		for _, listed := range rows {
+			if listed.awaits(member, b.position.standing) {
+				lookups = append(lookups, newLookup(listed, member))
+			}
+		}
+		if err := b.updateRows(ctx, stored, lookups); err != nil {
+			return err
+		}
+	}
+}
+
+func (b *batch) applyMatches(ctx context.Context, stored tables, matches []match) error {
+	sources := map[uint64][]block.ID{}
+	for _, m := range matches {
+		sources[m.recordSequence] = append(sources[m.recordSequence], block.ID{Creator: m.member, Sequence: m.sequence})
+	}
+	rows, err := stored.getRows(slices.Sorted(maps.Keys(sources)))
+	if err != nil {
+		return err
+	}
+	lookups, loader := make([]lookup, len(rows)), sourceLoader{Loader: feed.Loader{View: b.view}}
+	var candidates []candidate
+	for i, matched := range rows {
+		// A sequence does not identify a block of a forked chain.
+		var forked []block.MemberID
+		for _, source := range sources[matched.record.Sequence] {
+			if !b.view.HasForks(source.Creator) {
+				candidates = append(candidates, candidate{matched, source})
+			} else if !slices.Contains(forked, source.Creator) {
+				forked = append(forked, source.Creator)
+			}
+		}
+		lookups[i] = newLookup(matched, forked...)
+	}
+	// Each range is then loaded once, and a block after its ancestors.
+	slices.SortFunc(candidates, func(a, b candidate) int { return a.source.Compare(b.source) })
+	for _, c := range candidates {
+		if c.row.answers, err = b.finder.addSource(c.row.proposal, c.row.answers, c.source, &loader); err != nil {
+			return err
+		}
+	}
+	return b.updateRows(ctx, stored, lookups)
+}
+
+// candidate is a main-branch block, without its hash, that may answer the decision of row.
+type candidate struct {
+	row    *row
+	source block.ID
+}
+
+// updateRows runs the lookups, and stores their rows as of the position.
+func (b *batch) updateRows(ctx context.Context, stored tables, lookups []lookup) error {
+	// The tags are awaited before they are looked up, so that no verdict falls between the two.
+	for _, l := range lookups {
+		b.matcher.replaceExpected(l.row.record.Sequence, nil, l.listTagBits())
+	}
+	err := b.finder.runLookups(ctx, lookups)
+	for i := 0; i < len(lookups) && err == nil; i++ {
+		err = b.storeRow(stored, lookups[i])
+	}
+	return err
+}
+
+func (b *batch) storeRow(stored tables, completed lookup) error {
+	updated, sequence := completed.row, completed.row.record.Sequence
+	var included []foundAnswer
+	for _, answer := range updated.answers {
+		switch isIncluded, err := b.includeBlock(answer.Block); {
+		case err != nil:
+			return err
+		case isIncluded:
+			included = append(included, answer)
+		default:
+			b.matcher.addMatches(match{sequence, answer.Block.Creator, answer.Block.Sequence})
+		}
+	}
+	current, err := b.decide(updated.proposal, included, b.position)
+	if err != nil {
+		return err
+	}
+	updated.answers, updated.state, updated.isClosed = included, current.State, current.Closing != nil
+	members := slices.DeleteFunc(b.listMembers(updated.proposal), func(member block.MemberID) bool {
+		return !updated.awaits(member, b.position.standing)
+	})
+	awaited := newLookup(updated, members...).listTagBits()
+	removed, err := stored.deleteRow(sequence)
+	b.tagChanges = append(b.tagChanges, tagChange{sequence, append(removed, completed.listTagBits()...), awaited})
+	return errors.Join(err, stored.insertRow(updated, b.revision, awaited))
+}

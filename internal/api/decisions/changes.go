@@ -1,0 +1,108 @@
+package decisions
+
+import (
+	"slices"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
+)
+
+// ChangeKind says what has happened to a decision.
+type ChangeKind uint8
+
+// Kinds of changes.
+const (
+	// Added means that the member has proposed, answered or imported the decision.
+	Added ChangeKind = iota + 1
+	// Answered means that a verdict has arrived.
+	Answered
+	// Reevaluated means that a sanction, or a barred member's block, has changed the state.
+	Reevaluated
+	// Erased means that an own record of a decision is erased.
+	Erased
+)
+
+// Change is one event in the life of a decision.
+type Change struct {
+	Kind ChangeKind
+	// Decision is as of the change. In an erasure only its Record is set.
+	Decision Decision
+	// PreviousState is 0 if Kind is Added or Erased.
+	PreviousState decision.State
+	// Answer is set if Kind is Answered.
+	Answer *Answer
+	// MayRepeat is set if the stream may have delivered the change through a record that a restore has lost.
+	MayRepeat bool
+}
+
+// listChanges returns the changes that a row has between the positions of c.
+func (s *Service) listChanges(visited *row, c *cursor) (changes []Change, err error) {
+	for _, id := range visited.erased {
+		changes = append(changes, Change{Kind: Erased, Decision: Decision{Record: id}})
+	}
+	if visited.proposal == nil {
+		return changes, nil
+	}
+	from, mayRepeat, previous := c.from, false, new(Decision)
+	if visited.record.Sequence > from.heads[s.self].Sequence {
+		from, mayRepeat = c.findDelivered(visited, s.self)
+	}
+	if from != nil {
+		if previous, err = s.decide(visited.proposal, visited.answers, from); err != nil {
+			return nil, err
+		}
+	}
+	current, err := s.decide(visited.proposal, visited.answers, c.to)
+	if err != nil {
+		return nil, err
+	}
+	changes = compareDecisions(previous, current, visited.record, c.to.standing)
+	for i := range changes {
+		changes[i].MayRepeat = mayRepeat
+	}
+	return changes, nil
+}
+
+// compareDecisions returns the changes that lead from previous to current, with the proposer's verdict last.
+// previous is zero for a decision that is new.
+func compareDecisions(previous, current *Decision, recordID block.ID, barred standing) []Change {
+	var answers, closings []Answer
+	known := make([]Answer, 0, len(current.Answers))
+	for _, answer := range current.Answers {
+		switch {
+		case slices.ContainsFunc(previous.Answers, func(a Answer) bool { return a.Block == answer.Block }):
+			known = append(known, answer)
+		case answer.Block.Creator == current.ID.Creator:
+			closings = append(closings, answer)
+		default:
+			answers = append(answers, answer)
+		}
+	}
+	changes := make([]Change, 0, 1+len(answers)+len(closings))
+	state, isFinal := previous.State, previous.IsFinal()
+	addChange := func(kind ChangeKind, answer *Answer) {
+		after := newDecision(current.Proposal, known, barred)
+		// Nodes do not await the verdicts on a final decision, so only a change of state is the same on all.
+		if isFinal {
+			kind, answer = Reevaluated, nil
+		}
+		if after.Record = recordID; kind != Reevaluated || after.State != state {
+			changes = append(changes, Change{Kind: kind, Decision: *after, PreviousState: state, Answer: answer})
+		}
+		state, isFinal = after.State, after.IsFinal()
+	}
+	if state == 0 {
+		addChange(Added, nil)
+	} else {
+		addChange(Reevaluated, nil)
+	}
+	for i := range answers {
+		known = append(known, answers[i])
+		addChange(Answered, &answers[i])
+	}
+	// Conflicting closings make one change, so that no reader acts on a commit that is known to be disputed.
+	if known = append(known, closings...); len(closings) > 0 {
+		addChange(Answered, &closings[0])
+	}
+	return changes
+}

@@ -1,0 +1,99 @@
+package decisions
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/base/binenc"
+)
+
+// row is what the store holds for one own block: a decision that the block keeps, or an erasure.
+type row struct {
+	record block.ID
+	// erased has the records of decisions that the block has erased. The other fields are then zero.
+	erased []block.ID
+
+	// proposal lacks its terms.
+	proposal *decision.Proposal
+	// answers is sorted by block ID.
+	answers []foundAnswer
+	// state and isClosed are as of the store's position.
+	state    decision.State
+	isClosed bool
+}
+
+func (r *row) isFinal() bool { return r.isClosed && r.state != decision.Pending }
+
+func (r *row) hasAnswer(member block.MemberID) bool {
+	return slices.ContainsFunc(r.answers, func(a foundAnswer) bool { return a.Block.Creator == member })
+}
+
+// awaits reports whether a further block of member can make a change. A second verdict needs a fork, which bars it.
+func (r *row) awaits(member block.MemberID, barred standing) bool {
+	if !barred.isBarred(member) {
+		return !r.isFinal() && !r.hasAnswer(member)
+	}
+	return !r.isFinal() || member == r.proposal.ID.Creator || r.state == decision.Disputed
+}
+
+// getDeadline returns the Unix microseconds after which the decision is overdue.
+func (r *row) getDeadline() int64 {
+	if r.isClosed || r.proposal.Rule == nil || r.proposal.Rule.Deadline.IsZero() {
+		return math.MaxInt64
+	}
+	return r.proposal.Rule.Deadline.UnixMicro()
+}
+
+// closedFlag is a bit of the state's byte.
+const closedFlag = 0x80
+
+func (r *row) encode() []byte {
+	data := appendIDs(r.record.AppendEncoding(nil), r.erased)
+	if r.proposal == nil {
+		return data
+	}
+	state := byte(r.state)
+	if r.isClosed {
+		state |= closedFlag
+	}
+	data = append(r.proposal.ID.AppendEncoding(append(data, state)), r.proposal.TermsSalt[:]...)
+	data = binenc.AppendPrefixed(data, (&decision.Envelope{Rule: r.proposal.Rule, Subject: r.proposal.Supersedes}).Encode())
+	data = binary.AppendUvarint(data, uint64(len(r.answers)))
+	for _, answer := range r.answers {
+		data = append(answer.Block.AppendEncoding(data), byte(answer.Verdict))
+		data = appendIDs(binary.BigEndian.AppendUint64(data, uint64(answer.ExposedAt.UnixMicro())), answer.references)
+	}
+	return data
+}
+
+// decodeRow returns a row that does not alias data.
+func decodeRow(data []byte) (*row, error) {
+	reader := binenc.NewReader(data)
+	r := &row{record: readID(&reader), erased: readIDs(&reader)}
+	if len(r.erased) == 0 {
+		state := reader.ReadUint8("state")
+		r.state, r.isClosed = decision.State(state&^closedFlag), state&closedFlag != 0
+		r.proposal = &decision.Proposal{ID: readID(&reader)}
+		reader.ReadInto("terms salt", r.proposal.TermsSalt[:])
+		envelope, err := decision.DecodeEnvelope(r.proposal.ID.Creator, reader.ReadPrefixed("envelope", math.MaxInt32))
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", errCorrupt, err)
+		}
+		r.proposal.Rule, r.proposal.Supersedes = envelope.Rule, envelope.Subject
+		r.answers = make([]foundAnswer, reader.ReadCount("answer count", maxEncodedCount, len(block.Hash{})))
+		for i := range r.answers {
+			answer := &r.answers[i]
+			answer.Block, answer.Verdict = readID(&reader), block.Verdict(reader.ReadUint8("verdict"))
+			answer.ExposedAt, answer.references = time.UnixMicro(int64(reader.ReadUint64("time"))), readIDs(&reader)
+		}
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("%w: %w", errCorrupt, err)
+	}
+	return r, nil
+}

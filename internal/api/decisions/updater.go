@@ -1,0 +1,201 @@
+package decisions
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/refindex"
+)
+
+const (
+	// maxStepRecords divides a backlog of own records into steps, which leave the CPU to other work in between.
+	maxStepRecords = 4096
+	// idleIndexingTime covers what the index lags at peak, and is a small part of idleInterval.
+	idleIndexingTime = 20 * time.Millisecond
+	// saveInterval bounds the part of the log that a start matches again.
+	saveInterval = 10 * time.Second
+	// maxDeferral and scrubInterval keep the removal of an erased decision within a minute on an overloaded node.
+	maxDeferral   = 40 * time.Second
+	scrubInterval = 2 * time.Second
+)
+
+// updater applies new blocks and sanctions to the stored states. It belongs to the tracker's goroutine.
+type updater struct {
+	*Service
+	matcher *Matcher
+
+	// current has no position until the database is open. It is saved with the next transaction.
+	current checkpoint
+	version blockstore.Version
+	// isLoaded is set once a step has applied what the matcher has missed before the database was open.
+	isLoaded   bool
+	needsScrub bool
+	// sweptSequence is where the search for a barred member's erasures continues.
+	sweptSequence                         uint64
+	savedAt, scrubbedAt, sweptAt, floorAt time.Time
+}
+
+// load opens the database. It discards one that describes blocks which the node does not hold.
+func (u *updater) load(ctx context.Context) error {
+	var initial blockstore.Version
+	u.current, u.version, u.isLoaded, u.needsScrub = checkpoint{}, initial, false, false
+	if err := u.database.open(); err != nil {
+		return err
+	}
+	var saved checkpoint
+	err := u.database.read(func(stored tables) (err error) {
+		if saved, err = stored.getLatestCheckpoint(); err != nil {
+			return err
+		}
+		return u.matcher.loadExpected(stored)
+	})
+	if err != nil {
+		return err
+	}
+	isHeld, err := u.chain.contains(ctx, saved.recorded)
+	if err != nil {
+		return err
+	}
+	missing, err := u.listMissing(saved.position)
+	if err != nil {
+		return err
+	}
+	if !isHeld || len(missing) > 0 {
+		u.database.isCorrupt.Store(true)
+		return fmt.Errorf("%w: they name blocks that the node does not hold", errCorrupt)
+	}
+	if err := u.matcher.matchLog(u.view, saved.position); err != nil {
+		return err
+	}
+	u.current, u.needsScrub, u.savedAt = saved, true, time.Now()
+	return nil
+}
+
+// step changes nothing if it fails. isRequested includes the own records that are not yet published.
+func (u *updater) step(ctx context.Context, isRequested, isFollowed bool) (hasBacklog bool, err error) {
+	if u.current.position == nil || u.database.isCorrupt.Load() {
+		if err := u.load(ctx); err != nil {
+			return false, err
+		}
+	}
+	next, version, err := u.startBatch()
+	if err != nil {
+		return false, err
+	}
+	indexEnd, err := u.indexLog(ctx, isFollowed || time.Since(u.savedAt) >= maxDeferral)
+	if err != nil {
+		return false, err
+	}
+	matches, lastOwnTagged := u.matcher.takeMatches()
+	readSequence := max(u.current.recorded.Sequence, u.current.position.heads[u.self].Sequence)
+	if isRequested || !u.isLoaded || lastOwnTagged > readSequence {
+		hasBacklog, err = next.readRecords(ctx, readSequence+1)
+		if err == nil && !hasBacklog && time.Since(u.floorAt) >= floorInterval {
+			u.floorAt = time.Now()
+			u.finder.floors.add(floor{max(readSequence, next.recorded.Sequence), indexEnd})
+		}
+	}
+	if err == nil && next.position.standing.isBarred(u.self) {
+		err = u.sweepErased(ctx, next)
+	}
+	if err == nil && (len(matches) > 0 || !next.isEmpty() || time.Since(u.savedAt) >= saveInterval) {
+		err = next.commit(ctx, matches)
+		u.savedAt, u.needsScrub = time.Now(), u.needsScrub || len(next.erased) > 0
+	}
+	if err != nil {
+		u.matcher.addMatches(matches...)
+		return false, err
+	}
+	if u.current = next.checkpoint; !hasBacklog {
+		u.version, u.isLoaded = version, true
+	}
+	return hasBacklog, nil
+}
+
+// startBatch returns the batch that leads to the node's current position.
+func (u *updater) startBatch() (*batch, blockstore.Version, error) {
+	next := &batch{Service: u.Service, matcher: u.matcher, checkpoint: u.current}
+	// The end is read before the heads, so they cover every main-branch block before it.
+	next.forkDigest, next.logEnd = u.view.GetDigest(u.view.ListForked())
+	next.position = u.current.position.clone()
+	next.position.standing = readStanding(u.replica)
+	changedHeads, version := u.view.AppendChangedHeads(nil, u.version)
+	for _, changed := range changedHeads {
+		next.position.heads[changed.Creator] = u.view.Head(changed.Creator)
+	}
+	hasMissedForks := !u.isLoaded && next.forkDigest != u.current.forkDigest
+	for member, lastGood := range next.position.standing {
+		isNew, err := u.includeLastGood(next, lastGood)
+		if err != nil {
+			return nil, version, err
+		}
+		if isNew || u.current.position.standing[member] != lastGood || hasMissedForks && u.view.HasForks(member) {
+			next.reevaluated = append(next.reevaluated, member)
+		}
+	}
+	return next, version, nil
+}
+
+// includeLastGood reports whether next is the first batch to include lastGood, which can arrive after its revocation.
+func (u *updater) includeLastGood(next *batch, lastGood block.ID) (isNew bool, _ error) {
+	if isHeld, err := u.view.Contains(lastGood); !isHeld || lastGood.Sequence == 0 {
+		return false, err
+	}
+	if wasIncluded, err := u.current.position.includes(u.view, lastGood); wasIncluded || err != nil {
+		return false, err
+	}
+	return next.includeBlock(lastGood)
+}
+
+// indexLog leaves a backlog to the index's own pace, unless isUrgent is set.
+func (u *updater) indexLog(ctx context.Context, isUrgent bool) (refindex.Position, error) {
+	if !isUrgent {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, idleIndexingTime)
+		defer cancel()
+	}
+	return u.finder.index.IndexLog(ctx)
+}
+
+// sweepErased checks the next rows against the own chain, because a barred member erases without a block.
+func (u *updater) sweepErased(ctx context.Context, next *batch) error {
+	const maxSweepPages = 64
+	if time.Since(u.sweptAt) < idleInterval {
+		return nil
+	}
+	u.sweptAt = time.Now()
+	remaining := selection{first: u.sweptSequence + 1, last: block.MaxSequence}
+	for i := 0; i < maxSweepPages && !remaining.isEmpty(); i++ {
+		var sequences []uint64
+		err := u.database.read(func(stored tables) error {
+			sequences = remaining.take(stored, MaxReadRecords)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		erased, err := u.chain.listErased(ctx, sequences)
+		if err != nil {
+			return err
+		}
+		for _, content := range erased {
+			next.erased = append(next.erased, content.ID.Sequence)
+		}
+	}
+	if u.sweptSequence = remaining.first - 1; remaining.isEmpty() {
+		u.sweptSequence = 0
+	}
+	return nil
+}
+
+func (u *updater) scrubIfDue() error {
+	if !u.needsScrub || time.Since(u.scrubbedAt) < scrubInterval {
+		return nil
+	}
+	err := u.database.scrub()
+	u.needsScrub, u.scrubbedAt = err != nil, time.Now()
+	return err
+}
