@@ -20,8 +20,10 @@ type batch struct {
 	// logEnd follows only blocks that the matcher has seen when the batch takes its matches.
 	logEnd blockstore.GroupPosition
 
-	added  []*row
-	erased []uint64
+	// readSequence is the last own block that readRecords has passed, with or without a tag.
+	readSequence uint64
+	added        []*row
+	erased       []uint64
 	// reevaluated has the members whose standing has changed, or whose last good block has arrived.
 	reevaluated []block.MemberID
 	// tagChanges are applied to the matcher once the transaction has succeeded.
@@ -49,6 +51,7 @@ func (b *batch) readRecords(ctx context.Context, firstSequence uint64) (hasBackl
 		readCount += len(records)
 		selected.removeBefore(next)
 	}
+	b.readSequence = selected.first - 1
 	if !selected.isEmpty() && b.position.heads[b.self].Sequence > b.recorded.Sequence {
 		b.position.heads[b.self] = b.recorded
 	}

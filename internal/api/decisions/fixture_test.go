@@ -140,7 +140,8 @@ func (s *fakeSequencer) ListRecords(filter sequencer.RecordFilter, done func(seq
 		page.Records = slices.Clone(s.records[first-1 : end-1])
 	}
 	page.Records = slices.DeleteFunc(page.Records, func(content sequencer.Content) bool {
-		return filter.IsTagged && len(content.Tags) == 0 && len(content.ErasedSequences) == 0
+		return filter.IsTagged && len(content.Tags) == 0 && len(content.ErasedSequences) == 0 &&
+			content.State != sequencer.ContentLost
 	})
 	done(page, nil)
 }

@@ -57,10 +57,7 @@ func (s *Service) List(
 	if next = rows[len(rows)-1].record.Sequence + 1; request.IsNewestFirst {
 		next = rows[len(rows)-1].record.Sequence - 1
 	}
-	if rows, err = s.omitErased(ctx, rows, saved.position); err != nil {
-		return 0, false, err
-	}
-	if err := s.addLateAnswers(ctx, rows, saved.position.standing); err != nil {
+	if rows, err = s.refreshRows(ctx, rows, saved.position); err != nil {
 		return 0, false, err
 	}
 	all := &Position{standing: saved.position.standing}
@@ -76,8 +73,10 @@ func (s *Service) List(
 	return next, hasMore, nil
 }
 
-// addLateAnswers looks up the verdicts that rows no longer await. They make no change, so no row stores them.
-func (s *Service) addLateAnswers(ctx context.Context, rows []*row, barred standing) error {
+// refreshRows adds the verdicts that rows no longer await. Nodes receive verdicts in different orders, and so
+// differ in which of them came after a decision was final.
+func (s *Service) refreshRows(ctx context.Context, rows []*row, position *Position) ([]*row, error) {
+	barred := position.standing
 	var lookups []lookup
 	for _, listed := range rows {
 		if listed.isFinal() {
@@ -87,14 +86,14 @@ func (s *Service) addLateAnswers(ctx context.Context, rows []*row, barred standi
 			lookups = append(lookups, newLookup(listed, members...))
 		}
 	}
-	return s.finder.runLookups(ctx, lookups)
+	if err := s.finder.runLookups(ctx, lookups); err != nil || !barred.isBarred(s.self) {
+		return rows, err
+	}
+	return s.omitErased(ctx, rows)
 }
 
 // omitErased removes the rows that a barred member has erased, which the tracker notices only later.
-func (s *Service) omitErased(ctx context.Context, rows []*row, position *Position) ([]*row, error) {
-	if !position.standing.isBarred(s.self) {
-		return rows, nil
-	}
+func (s *Service) omitErased(ctx context.Context, rows []*row) ([]*row, error) {
 	var sequences []uint64
 	for _, candidate := range rows {
 		sequences = append(sequences, candidate.record.Sequence)

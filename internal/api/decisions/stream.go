@@ -163,7 +163,7 @@ func (w *Stream) Read(ctx context.Context, deliver func(*Change) bool) (hasMore 
 		return err
 	})
 	if err == nil {
-		rows, err = s.omitErased(ctx, rows, s.tracker.result.Load().position)
+		rows, err = s.refreshRows(ctx, rows, s.tracker.result.Load().position)
 	}
 	if err != nil {
 		return false, err

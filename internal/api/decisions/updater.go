@@ -95,7 +95,7 @@ func (u *updater) step(ctx context.Context, isRequested, isFollowed bool) (hasBa
 		hasBacklog, err = next.readRecords(ctx, readSequence+1)
 		if err == nil && !hasBacklog && time.Since(u.floorAt) >= floorInterval {
 			u.floorAt = time.Now()
-			u.finder.floors.add(floor{max(readSequence, next.recorded.Sequence), indexEnd})
+			u.finder.floors.add(floor{next.readSequence, indexEnd})
 		}
 	}
 	if err == nil && next.position.standing.isBarred(u.self) {

@@ -1,0 +1,114 @@
+package decisions
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+)
+
+// expectState reads all changes, and checks the state of the stream, the list and a direct evaluation.
+func (c *consumer) expectState(n *node, proposal *block.Disclosure, expected decision.State) {
+	c.Helper()
+	for c.read(n, 2) > 0 {
+	}
+	n.expectState(proposal, expected)
+	if state := c.states[proposal.Block]; state != expected {
+		c.Errorf("stream ends at %v, expected %v", state, expected)
+	}
+	listed := n.listSelected(ListRequest{States: []decision.State{expected}})
+	if !slices.ContainsFunc(listed, func(d *Decision) bool { return d.ID == proposal.Block }) {
+		c.Errorf("list of %v decisions omits %s", expected, proposal.Block)
+	}
+}
+
+func TestLastGoodBlockAfterItsRevocationMakesAChange(t *testing.T) {
+	n, reader := newWorld(t, 2).startNode(), newConsumer(t)
+	proposal := n.propose(n.newRule(1, 1))
+	answer(n.chains[1], proposal, block.VerdictApprove)
+	n.receive(n.chains...)
+	reader.expectState(n, proposal, decision.Approved)
+	n.revoke(n.chains[1].Append())
+	reader.expectState(n, proposal, decision.Disputed)
+	n.receive(n.chains...)
+	reader.expectState(n, proposal, decision.Approved)
+}
+
+func TestClosingOnAForkDisputesACommit(t *testing.T) {
+	for _, isStopped := range []bool{false, true} {
+		n, reader := newWorld(t, 2).startNode(), newConsumer(t)
+		proposal := n.proposeAs(1, n.newRule(1, 0))
+		testnetwork.Must(n.decideOn(proposal, block.VerdictApprove))
+		fork := n.chains[1].Fork(proposal.Block.Sequence)
+		answer(n.chains[1], proposal, block.VerdictCommit)
+		answer(fork, proposal, block.VerdictCancel)
+		n.receive(n.chains...)
+		reader.expectState(n, proposal, decision.Committed)
+		n.convict(1)
+		reader.expectState(n, proposal, decision.Committed)
+		if isStopped {
+			n.stop()
+		}
+		n.receive(fork)
+		if isStopped {
+			n.start()
+		}
+		reader.expectState(n, proposal, decision.Disputed)
+		changes, _ := n.readChanges("", 100)
+		if slices.ContainsFunc(changes, func(c Change) bool { return c.Decision.State == decision.Committed }) {
+			t.Errorf("a new stream reports a commit that is known to be disputed: %+v", changes)
+		}
+	}
+}
+
+func TestStreamEndsInTheEvaluatedStateOnNodesWithDifferentMainBranches(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random, w, reader := rand.New(rand.NewPCG(seed, 0)), newWorld(t, 3), newConsumer(t)
+			nodes := []*node{w.startNode(), w.startNode()}
+			var proposals []*block.Disclosure
+			for i := range 12 {
+				proposals = append(proposals, w.proposeAs(1+i%2, w.newRule(1, 2-i%2)))
+				must(t, nodes[0].Import(t.Context(), proposals[i]).Err)
+			}
+			chains := append(slices.Clone(w.chains), w.chains[1].Fork(w.chains[1].Head().Sequence))
+			answerRandomly := func(chain *testnetwork.Chain) {
+				proposal, verdict := proposals[random.IntN(len(proposals))], block.VerdictApprove
+				if proposal.Block.Creator == chain.Head().Creator {
+					verdict = block.VerdictCommit
+				}
+				answer(chain, proposal, verdict+block.Verdict(random.IntN(2)))
+			}
+			for i, n := range nodes {
+				chains[1+2*i].AppendHeader(block.Header{Tags: drawDecoyTag()})
+				answerRandomly(chains[1+2*i])
+				n.receive(chains[0], chains[2], chains[1+2*i])
+			}
+			reader.read(nodes[0], 100)
+			w.convict(1)
+			for round := range 40 {
+				chain, n := chains[1+random.IntN(3)], nodes[random.IntN(2)]
+				if answerRandomly(chain); round == 25 {
+					w.revoke(chains[3].Append())
+				}
+				n.receive(chain)
+				for _, index := range random.Perm(len(chains)) {
+					if !reader.hasReached(n) {
+						n.receive(chains[index])
+					}
+				}
+				reader.read(n, 1+random.IntN(4))
+			}
+			for i, proposal := range proposals {
+				n := nodes[i%2]
+				n.receive(chains...)
+				reader.expectState(n, proposal, n.evaluate(proposal).State)
+			}
+		})
+	}
+}
