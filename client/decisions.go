@@ -136,7 +136,10 @@ func (c *Client) Decisions(ctx context.Context, filter *lacev1.DecisionFilter) i
 }
 
 // NewestDecisions is Decisions in the reverse order.
-func (c *Client) NewestDecisions(ctx context.Context, filter *lacev1.DecisionFilter) iter.Seq2[*lacev1.Decision, error] {
+func (c *Client) NewestDecisions(
+	ctx context.Context,
+	filter *lacev1.DecisionFilter,
+) iter.Seq2[*lacev1.Decision, error] {
 	return c.listDecisions(ctx, filter, true)
 }
 

@@ -29,7 +29,12 @@ func OpenProposal(disclosure *block.Disclosure) (*Proposal, error) {
 	if err != nil {
 		return nil, fmt.Errorf("terms of block %s: %w", disclosure.Block, err)
 	}
-	proposal := &Proposal{ID: disclosure.Block, TermsSalt: disclosure.Terms.Salt, Rule: envelope.Rule, Terms: envelope.Terms}
+	proposal := &Proposal{
+		ID:        disclosure.Block,
+		TermsSalt: disclosure.Terms.Salt,
+		Rule:      envelope.Rule,
+		Terms:     envelope.Terms,
+	}
 	if envelope.Verdict == block.VerdictSupersede && envelope.Subject.Creator == proposal.ID.Creator {
 		proposal.Supersedes = envelope.Subject
 	}

@@ -163,10 +163,14 @@ func (l *sourceLoader) load(source block.ID) (stored feed.Block, err error) {
 	if source.Hash != (block.Hash{}) {
 		return l.Load(source)
 	}
-	if r := l.mainRange; r != nil && r.Creator == source.Creator && r.First <= source.Sequence && source.Sequence <= r.Last() &&
+	if r := l.mainRange; r != nil && r.Creator == source.Creator && r.First <= source.Sequence &&
+		source.Sequence <= r.Last() &&
 		!l.View.HasForks(source.Creator) {
 		source.Hash = r.Hashes[source.Sequence-r.First]
-	} else if source.Hash, err = l.View.HashAt(source.Creator, source.Sequence); err != nil {
+	} else if source.Hash, err = l.View.HashAt(
+		source.Creator,
+		source.Sequence,
+	); err != nil {
 		return stored, err
 	}
 	stored, err = l.Load(source)

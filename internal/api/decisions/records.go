@@ -183,7 +183,11 @@ func (s *selection) take(stored tables, limit int) []uint64 {
 
 // readNext returns some first records of a selection that is not empty, and the sequence that follows them.
 // It may omit records without a tag.
-func (c ownChain) readNext(ctx context.Context, selected *selection, includesContent bool) (records []*record, next uint64, err error) {
+func (c ownChain) readNext(
+	ctx context.Context,
+	selected *selection,
+	includesContent bool,
+) (records []*record, next uint64, err error) {
 	if len(selected.listed) == 0 {
 		if err := c.listTagged(ctx, selected); err != nil || len(selected.listed) == 0 {
 			return nil, selected.first, err

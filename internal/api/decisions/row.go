@@ -62,7 +62,10 @@ func (r *row) encode() []byte {
 		state |= closedFlag
 	}
 	data = append(r.proposal.ID.AppendEncoding(append(data, state)), r.proposal.TermsSalt[:]...)
-	data = binenc.AppendPrefixed(data, (&decision.Envelope{Rule: r.proposal.Rule, Subject: r.proposal.Supersedes}).Encode())
+	data = binenc.AppendPrefixed(
+		data,
+		(&decision.Envelope{Rule: r.proposal.Rule, Subject: r.proposal.Supersedes}).Encode(),
+	)
 	data = binary.AppendUvarint(data, uint64(len(r.answers)))
 	for _, answer := range r.answers {
 		data = append(answer.Block.AppendEncoding(data), byte(answer.Verdict))

@@ -156,7 +156,10 @@ func (t tables) listIndexEntries(r *row, revision uint64) []indexEntry {
 	}
 	deadline := encodeIntegers(nil, uint64(r.getDeadline()))
 	for _, member := range members {
-		entries = append(entries, indexEntry{t.listing, encodeIntegers(getListingPrefix(member, r.state), sequence), deadline})
+		entries = append(
+			entries,
+			indexEntry{t.listing, encodeIntegers(getListingPrefix(member, r.state), sequence), deadline},
+		)
 	}
 	return entries
 }

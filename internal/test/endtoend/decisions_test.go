@@ -94,6 +94,8 @@ func (d decisionTest) checkDisclosure() {
 	if strings.Contains(review, "erased") {
 		d.Errorf("review shows an erasure before there is one:\n%s", review)
 	}
+	requireLaceFails(d.T, "commit or cancel it before erasing", "--profile", d.proposer.Profile, "erase", id)
+	d.run(d.proposer, "cancel", id)
 	d.run(d.proposer, "erase", id)
 	waitUntil(d.T, func() error {
 		if !strings.Contains(d.run(d.party, "review", path), "erased") {
@@ -109,7 +111,7 @@ func (d decisionTest) checkDisclosure() {
 	}](d.T, "--profile", d.party.Profile, "decisions", "show", id)
 	d.run(d.party, "erase", shown.Decision.RecordID)
 	requireLaceFails(d.T, "does not keep the terms", "--profile", d.party.Profile, "decisions", "show", id)
-	if listed := d.run(d.party, "decisions", "--state=pending"); strings.Contains(listed, id) {
+	if listed := d.run(d.party, "decisions"); strings.Contains(listed, id) {
 		d.Errorf("list still has the erased decision:\n%s", listed)
 	}
 }

@@ -116,7 +116,8 @@ func (a *actor) runDecision(ctx context.Context) {
 		verdict, response := a.closeDecision(ctx, d)
 		holders.Wait()
 		a.readDecision(ctx, d)
-		if a.random.IntN(5) == 0 {
+		// A proposal cannot be erased while it is open.
+		if a.random.IntN(3) == 0 && response.Receipt != nil {
 			a.sendErasure(ctx, trace.Erasure{IDs: []spec.ID{d.id}})
 		}
 		ok = verdict == trace.VerdictSupersede && response.Receipt != nil
