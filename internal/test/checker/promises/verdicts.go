@@ -124,7 +124,9 @@ func (c *checker) addVerdictList(at call, event trace.Event, sent trace.VerdictR
 		})
 	}
 	hasSucceeded := len(response.PendingMembers)+len(response.RefusingMembers) == 0
-	c.assert(Decisions, hasSucceeded != slices.ContainsFunc(sent.Members, isMissing),
+	isRefused := len(sent.Members) > 0 &&
+		!slices.Contains([]string{trace.DecisionPending, trace.DecisionApproved, trace.DecisionCommitted}, response.State)
+	c.assert(Decisions, hasSucceeded != (isRefused || slices.ContainsFunc(sent.Members, isMissing)),
 		"the wait of %s for %v on %s has the outcome %+v", at, sent.Members, d.id, response)
 	return nil
 }
