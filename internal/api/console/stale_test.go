@@ -59,9 +59,10 @@ func TestFailedRequestKeepsTheUserSignedIn(t *testing.T) {
 func TestProposalLeadsToItsDecisionAndTheMissingAnswers(t *testing.T) {
 	own := testdevnet.Start(t, organizations[:2]).Organizations[0]
 	disclosure := filepath.Join(t.TempDir(), "disclosure.json")
+	runLace(t, own, "propose", "-", "--disclosure", disclosure+".older")
 	id := runLace(t, own, "propose", "-", "--parties", "birch-bank", "--disclosure", disclosure)
 	page := openConsole(t, own)
-	page.waitForText("#decisions tr", "birch-bank: no answer")
+	page.waitForText("#decisions tbody tr:first-child", "birch-bank: no answer")
 	page.waitForText("#graph .lane:has(.mark)", "alder-bank")
 	page.submitInput("#lookup-id", id)
 	page.waitForText("#block", "Decisionpendingbirch-bank: no answer")

@@ -17,7 +17,7 @@
  *   quota?: {base_bytes: string, used_bytes: string, exhausted: boolean}}} MemberStatus
  * @typedef {{member_name: string, verdict: string, block_id: string, disputed: boolean}} MemberVerdict
  * @typedef {{id: string, proposer_name: string, state: string, overdue: boolean, verdicts: MemberVerdict[],
- *   rule?: {party_names: string[]}}} Decision
+ *   awaited_names: string[], rule?: object}} Decision
  * @typedef {{active: boolean, source: string, remaining_blocks: string, blocks_per_second: number}} CatchUp
  * @typedef {{network_id: string, member: string, member_name: string, node_index: number, version: string,
  *   ready: boolean, waiting_for: string[], cluster?: Cluster, block_count: string, member_count: number,

@@ -1,4 +1,4 @@
-// The organization's decisions, one page at a time. The panel appears only if the token may list them.
+// The organization's decisions, newest first, one page at a time. The panel appears only if the token may list them.
 
 import { AuthorizationError, parseBlockId } from "./api.js";
 import {
@@ -36,13 +36,11 @@ function createAnswer({ block_id, member_name, verdict, disputed }) {
  * @param {Decision} decision
  * @returns the state, and the answers with the parties that have given none
  */
-export function describeDecision({ state, overdue, verdicts, rule }) {
+export function describeDecision({ state, overdue, verdicts, awaited_names }) {
   const stateName = formatEnum(state);
-  const answeredNames = new Set(verdicts.map(({ member_name }) => member_name));
-  const missingNames = rule?.party_names.filter((name) => !answeredNames.has(name)) ?? [];
   const answers = [
     ...verdicts.map(createAnswer),
-    ...missingNames.map((name) => createElement("span", { class: "muted" }, `${name}: no answer`)),
+    ...awaited_names.map((name) => createElement("span", { class: "muted" }, `${name}: no answer`)),
   ];
   return [
     createElement(
@@ -102,7 +100,8 @@ export class DecisionPanel {
     const requestNumber = ++this.#requestCount;
     this.#nextRefreshTime = performance.now() + DECISION_REFRESH_INTERVAL_MS;
     const state = getInput("decisions-state").value;
-    const request = { filter: { states: state ? [state] : [] }, cursor: cursors.at(-1), limit: PAGE_SIZE };
+    const filter = state === "overdue" ? { overdue: true } : { states: state ? [state] : [] };
+    const request = { filter, newest_first: true, cursor: cursors.at(-1), limit: PAGE_SIZE };
     /** @type {Element} */
     let content;
     try {
