@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"time"
 	"unicode/utf8"
 
 	"connectrpc.com/connect/v2"
@@ -71,6 +72,7 @@ type appendCall struct {
 	size    int
 	// refusal is set if no node would accept the records.
 	refusal error
+	isProbe bool
 	// The current attempt is the records from offset in part.
 	part   *batchPart
 	offset int
@@ -107,19 +109,55 @@ func (a *appendCall) wait(ctx context.Context) ([]*lacev1.AppendResult, error) {
 	if a.refusal != nil {
 		return nil, a.refusal
 	}
+	defer a.endProbe()
 	for {
-		results, err := a.part.wait(ctx)
+		results, err := a.awaitResults(ctx)
 		if err == nil {
-			results = slices.Clip(results[a.offset:][:len(a.records)])
-			if err = findRetryableError(results); err == nil {
-				return results, nil
-			}
+			return results, nil
 		}
 		if err := a.retry.advance(ctx, err); err != nil {
 			return nil, err
 		}
+		a.endProbe()
+		if a.awaitRetry(ctx); ctx.Err() != nil {
+			return nil, describeContextError(ctx, err)
+		}
 		// Repeating all records is safe: those that succeeded return their receipts again.
 		a.send()
+	}
+}
+
+// awaitResults ends the current attempt.
+func (a *appendCall) awaitResults(ctx context.Context) ([]*lacev1.AppendResult, error) {
+	results, err := a.part.wait(ctx)
+	if err != nil {
+		return nil, err
+	}
+	results = slices.Clip(results[a.offset:][:len(a.records)])
+	if err := findRetryableError(results); err != nil {
+		return nil, err
+	}
+	a.retry.client.outage.recordSuccess()
+	return results, nil
+}
+
+// awaitRetry passes the outageGate once each node has failed the call and the first again.
+func (a *appendCall) awaitRetry(ctx context.Context) {
+	c := a.retry.client
+	if a.retry.failureCount <= len(c.nodes) {
+		return
+	}
+	var timeout <-chan time.Time
+	if c.options.RetryTimeout > 0 {
+		timeout = time.After(c.options.RetryTimeout - time.Since(a.retry.firstFailure))
+	}
+	a.isProbe = c.outage.wait(ctx, c.lifetime, timeout)
+}
+
+func (a *appendCall) endProbe() {
+	if a.isProbe {
+		a.isProbe = false
+		a.retry.client.outage.endProbe()
 	}
 }
 

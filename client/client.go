@@ -63,6 +63,7 @@ type Client struct {
 	attemptSlots sync.Map
 	// hedgeCount counts the calls in progress that were hedged because of a delay.
 	hedgeCount atomic.Int32
+	outage     *outageGate
 
 	keyPrefix string
 	keyCount  atomic.Uint64
@@ -103,7 +104,7 @@ func New(profile Profile, options Options) (*Client, error) {
 	}
 	options.FailoverTimeout = cmp.Or(options.FailoverTimeout, profileTimeout)
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, defaultRetryTimeout)
-	c := &Client{options: options, keyPrefix: rand.Text()}
+	c := &Client{options: options, outage: newOutageGate(), keyPrefix: rand.Text()}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	monitors := newLivenesses(len(profile.Endpoints), options.FailoverTimeout)
 	for index, endpoint := range profile.Endpoints {
