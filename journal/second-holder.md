@@ -14,6 +14,11 @@ One holder is unsafe: a dishonest creator can give a branch to one node, whose d
 thus always need a sibling. Peers are asked once per tick, about references that have waited 50 ms, and only about blocks that a node holds, since a client
 could otherwise send 32 bytes of its choice outside. Tips ask only siblings, because no request waits for them. The safe form's gain was not measured by itself.
 
-**Not built.** A separate fetch of the chain's targets after a wipe: the new leader publishes the range, the peers admit it, and the fetch that brings it back
-requests the missing target by hash. That needs one peer that holds all targets of the range. A wait per record: a batch is still proposed and answered as a whole,
-so a reference without a second holder delays its batch by up to 1 s, and then fails alone.
+**After a wipe.** The first version had no fetch of its own: the new leader publishes the range, the peers admit it, and the fetch that brings it back
+requests the target by hash. That fails if no peer stores the range, as when each lacks another target. A leader whose blocks have been stuck for a second now
+asks the peers for the missing targets and fetches them by hash. The first test of this used a revoked creator, and passed without the fetch: ordinary sync
+carries a revoked member's blocks as far as most peers hold them. Only a fork is never carried.
+
+**A wait per record.** `BatchAppend` promises order, so its later records must wait. The damage came from the Go client, which merges independent calls into one batch.
+It now marks single records with references as independent, and the node proposes and answers each by itself. One message per call would have needed no
+new field, but Connect flushes each message, which costs a packet and a wake-up.

@@ -23,16 +23,19 @@ type resolution struct {
 }
 
 func (f *Fetcher) startResolution(source *Source, received *receivedPack) {
-	options := ancestry.Options{
-		View:            f.options.Store.Committed(),
-		Source:          source.link.Peer().Member,
-		MaxGroupBytes:   received.members.Settings().MaxGroupBytes,
-		VerifySignature: f.verifyWithCurrentKey,
-	}
 	source.fetch.resolution = &resolution{
-		resolver: ancestry.NewResolver(options, received.verified.Ranges(), received.verified.IsSigned),
+		resolver: f.newResolver(source, received.verified.Ranges(), received.verified.IsSigned),
 		credit:   computePackCredit(len(received.data)),
 	}
+}
+
+func (f *Fetcher) newResolver(source *Source, ranges []*block.HashedRange, isSigned func(int) bool) *ancestry.Resolver {
+	return ancestry.NewResolver(ancestry.Options{
+		View:            f.options.Store.Committed(),
+		Source:          source.link.Peer().Member,
+		MaxGroupBytes:   f.options.Host.Roster().Settings().MaxGroupBytes,
+		VerifySignature: f.verifyWithCurrentKey,
+	}, ranges, isSigned)
 }
 
 // verifyWithCurrentKey checks a range's signature under the key of its creator's last stored block.

@@ -212,6 +212,7 @@ func (n *node) AskPeers([]block.ID, replica.HolderAnswerHandler) {}
 func (n *node) GetReferenceLimit(block.MemberID) uint64 { return ^uint64(0) }
 
 func (n *node) CheckQuota() error                 { return nil }
+func (n *node) FetchTargets([]block.Range)        {}
 func (n *node) IsCatchingUp() bool                { return false }
 func (n *node) GetPublishInterval() time.Duration { return 100 * time.Millisecond }
 func (n *node) GetProcessingDelay() time.Duration { return n.processingDelay }

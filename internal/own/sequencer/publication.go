@@ -16,7 +16,8 @@ const (
 	// maxUngatedBlocks bounds what is published beyond the store's own head.
 	maxUngatedBlocks = 4 * maxJobBlocks
 	// After republishTicks without progress of the store's own head, the leader
-	// publishes again and adds no tips. After transferTicks it yields, unless it is catching up.
+	// publishes again, fetches the blocks' targets by hash and adds no tips. After transferTicks it
+	// yields, unless it is catching up.
 	republishTicks = 7
 	transferTicks  = 4 * republishTicks
 )
@@ -91,8 +92,11 @@ func (p *publisher) publishBlocks() error {
 	p.isSigning = true
 	p.publishedSequence = ranges[len(ranges)-1].Last()
 	isBacklogged := p.publishedSequence < p.agreedSequence
+	isStuck := published == storeHead.Sequence && p.stalledTicks >= republishTicks
 	p.executor.Offload(func() error {
-		p.signRanges(ranges)
+		if signed := p.signRanges(ranges); isStuck {
+			p.Graph.FetchTargets(signed)
+		}
 		return nil
 	}, func() error {
 		p.isSigning = false
@@ -110,16 +114,18 @@ func (p *publisher) publishBlocks() error {
 }
 
 // signRanges runs off the loop. After a failure, tick publishes the rest again.
-func (p *publisher) signRanges(ranges []unsignedRange) {
+func (p *publisher) signRanges(ranges []unsignedRange) (signed []block.Range) {
 	for _, unsigned := range ranges {
 		signature, err := block.SignBlock(unsigned.signer, p.NetworkID, unsigned.lastID)
 		if err != nil {
 			p.Logger.Error("a range cannot be signed", "last_sequence", unsigned.Last(), "error", err)
-			return
+			break
 		}
 		unsigned.Signature = signature
 		p.Graph.Publish(unsigned.Range)
+		signed = append(signed, unsigned.Range)
 	}
+	return signed
 }
 
 // collectRanges returns the committed blocks from first to last, or as many as one job can sign.

@@ -58,6 +58,7 @@ type Graph interface {
 	AskPeers(ids []block.ID, handleAnswer replica.HolderAnswerHandler)
 	ListPeerReports() []replica.PeerReport
 	Publish(signed block.Range)
+	FetchTargets(own []block.Range)
 	SelectTips(limit int, recordsOnly bool) []block.ID
 }
 

@@ -80,3 +80,29 @@ func TestCreatorAndOnePeerDoNotStandInForASibling(t *testing.T) {
 		})
 	}
 }
+
+func TestOrganizationFetchesAForkedTargetByHashAfterItsOnlyHolderIsWiped(t *testing.T) {
+	t.Parallel()
+	for name, arePeersStoring := range map[string]bool{"peers store the range": true, "peers do not": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, record, target := referenceAtOneNode(t, 4)
+			o, creator := s.Organizations[0], s.Organizations[1]
+			for _, peer := range s.Organizations[2:] {
+				for _, node := range peer.Nodes {
+					node.Core().Replica.SetIngestPaused(!arePeersStoring)
+				}
+			}
+			s.WaitForAcknowledgment(record)
+			o.FindLeader().Wipe()
+			creator.PowerOff()
+			// The organization now has another branch, so no ordinary sync brings the target.
+			otherBranch, _ := creator.signChain(int(target.Sequence) + 1)
+			o.loadRanges(otherBranch)
+			o.Start()
+			for _, id := range []block.ID{target, record.ID} {
+				s.waitForExposure(id, o)
+			}
+		})
+	}
+}
