@@ -59,6 +59,9 @@ func (b *barriers) advance() error {
 		if err := next.run(); err != nil {
 			return err
 		}
+		if b.Executor.isStepOver() {
+			break
+		}
 	}
 	if len(b.asking) == 0 && len(b.queued) > 0 && b.consensus.leader != raft.None {
 		b.asking, b.queued = b.queued, nil

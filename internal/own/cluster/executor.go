@@ -8,8 +8,13 @@ import (
 	"github.com/salvora/blocklace/internal/base/eventloop"
 )
 
-// TickInterval is the heartbeat interval and the unit of the election timeouts.
-const TickInterval = 150 * time.Millisecond
+const (
+	// TickInterval is the heartbeat interval and the unit of the election timeouts.
+	TickInterval = 150 * time.Millisecond
+	// stepBudget is the time after which a step of the loop leaves the rest of the requests' work to the next, so
+	// that heartbeats and acknowledgements pass between them.
+	stepBudget = 10 * time.Millisecond
+)
 
 // Hooks are the callbacks of an Executor. All run on the loop.
 type Hooks struct {
@@ -30,6 +35,8 @@ type Executor struct {
 	hooks     Hooks
 	wakeup    *eventloop.Trigger
 	tickCount uint64
+	// stepStart is when the current entry point of the loop began.
+	stepStart time.Time
 
 	inboxMutex sync.Mutex
 	inbox      []func() error
@@ -74,6 +81,34 @@ func (e *Executor) Post(callback func() error) bool {
 	return true
 }
 
+// isStepOver reports whether the current step has used its budget. If so, another step follows at once.
+func (e *Executor) isStepOver() bool {
+	isOver := e.Now().Sub(e.stepStart).Abs() >= stepBudget
+	if isOver {
+		e.Wake()
+	}
+	return isOver
+}
+
+// ForEach calls visit with each index below count, and then done. It starts at once, and continues behind the other
+// posted callbacks whenever the step is over. It is for work whose size a request decides.
+func (e *Executor) ForEach(count int, visit func(index int) error, done func() error) error {
+	return e.visitFrom(0, count, visit, done)
+}
+
+func (e *Executor) visitFrom(first, count int, visit func(index int) error, done func() error) error {
+	for index := first; index < count; index++ {
+		if index > first && e.isStepOver() {
+			e.Post(func() error { return e.visitFrom(index, count, visit, done) })
+			return nil
+		}
+		if err := visit(index); err != nil {
+			return err
+		}
+	}
+	return done()
+}
+
 // Schedule runs callback on the loop after delay.
 func (e *Executor) Schedule(delay time.Duration, callback func() error) {
 	e.loop.PostAfter(delay, e.bind(callback))
@@ -107,7 +142,14 @@ func (e *Executor) drainInbox() error {
 	callbacks := e.inbox
 	e.inbox = nil
 	e.inboxMutex.Unlock()
-	for _, callback := range callbacks {
+	for index, callback := range callbacks {
+		if index > 0 && e.isStepOver() {
+			e.inboxMutex.Lock()
+			e.inbox = append(callbacks[index:], e.inbox...)
+			e.inboxMutex.Unlock()
+			break
+		}
+		callbacks[index] = nil
 		if err := callback(); err != nil {
 			return err
 		}
@@ -129,6 +171,7 @@ func (e *Executor) bind(callback func() error) func() {
 
 func (e *Executor) run(callback func() error) (err error) {
 	defer recoverStorageFailure(&err)
+	e.stepStart = e.Now()
 	if err := callback(); err != nil {
 		return err
 	}

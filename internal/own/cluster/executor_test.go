@@ -39,3 +39,39 @@ func TestFirstErrorStopsTheExecutor(t *testing.T) {
 		})
 	}
 }
+
+func TestStepEndsAtItsBudgetAndTheRestKeepsItsOrder(t *testing.T) {
+	const workCount, workPerStep = 100, 5
+	for name, submit := range map[string]func(e *Executor, work func(int) error){
+		"callbacks": func(e *Executor, work func(int) error) {
+			for index := range workCount {
+				e.Post(func() error { return work(index) })
+			}
+		},
+		"ForEach": func(e *Executor, work func(int) error) {
+			e.Post(func() error { return e.ForEach(workCount-1, work, func() error { return work(workCount - 1) }) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clock := scheduler.New(1)
+			loop := clock.NewLoop()
+			var doneCount, countInStep int
+			executor := NewExecutor(loop, Hooks{
+				OnWake:        func() error { return nil },
+				AfterCallback: func() error { countInStep = 0; return nil },
+			})
+			submit(executor, func(index int) error {
+				if countInStep++; index != doneCount || countInStep > workPerStep {
+					t.Fatalf("work %d runs after %d others, as number %d of its step", index, doneCount, countInStep)
+				}
+				doneCount++
+				loop.ClockOffset += stepBudget / workPerStep
+				return nil
+			})
+			clock.RunFor(time.Second)
+			if doneCount != workCount {
+				t.Errorf("%d of %d pieces of work have run", doneCount, workCount)
+			}
+		})
+	}
+}

@@ -235,20 +235,19 @@ func (a *appender) checkReferences(request *operation, ids []block.ID, done func
 	}
 	return a.awaitOwnBlocks(request, own, func() error {
 		errs := map[block.ID]error{}
-		for _, id := range own {
-			isHeld, err := a.chain.Contains(id)
-			if err != nil {
-				return err
-			}
+		return a.executor.ForEach(len(own), func(i int) error {
+			isHeld, err := a.chain.Contains(own[i])
 			if !isHeld {
-				errs[id] = fmt.Errorf("%w: %s", ErrUnknownReference, id)
+				errs[own[i]] = fmt.Errorf("%w: %s", ErrUnknownReference, own[i])
 			}
-		}
-		return a.pointers.checkReferences(foreign, func(foreignErrs []error) error {
-			for i, id := range foreign {
-				errs[id] = foreignErrs[i]
-			}
-			return done(errs)
+			return err
+		}, func() error {
+			return a.pointers.checkReferences(foreign, func(foreignErrs []error) error {
+				for i, id := range foreign {
+					errs[id] = foreignErrs[i]
+				}
+				return done(errs)
+			})
 		})
 	})
 }
@@ -291,28 +290,31 @@ func (a *appender) proposeRecords(batch *appendBatch, referenceErrs map[block.ID
 }
 
 // resolveDuplicates compares each retry with the original.
-func (a *appender) resolveDuplicates(batch *appendBatch) (err error) {
-	for i := range batch.records {
+func (a *appender) resolveDuplicates(batch *appendBatch) error {
+	var readErr error
+	return a.executor.ForEach(len(batch.records), func(i int) (err error) {
 		record, result := &batch.records[i], &batch.results[i]
+		if readErr != nil || batch.operation.IsFinished() {
+			return nil
+		}
 		if result.Err != nil && result.ID.Sequence == 0 {
 			// The references of a retry were checked if this node had not yet applied the original.
 			record.duplicateOf, err = a.chain.FindKey(record.item.Key)
-			if err != nil {
-				return err
-			}
 			if record.duplicateOf != 0 {
 				result.Err = nil
 			}
 		}
-		if !batch.isUndecided(i) {
-			continue
+		if err == nil && batch.isUndecided(i) {
+			readErr = a.compareWithOriginal(record, result)
 		}
-		if err := a.compareWithOriginal(record, result); err != nil {
-			return a.repairer.retryAfterRepair(err, batch.operation, func() error { return a.resolveDuplicates(batch) })
+		return err
+	}, func() error {
+		if readErr != nil {
+			return a.repairer.retryAfterRepair(readErr, batch.operation, func() error { return a.resolveDuplicates(batch) })
 		}
-	}
-	a.onResolved(batch)
-	return nil
+		a.onResolved(batch)
+		return nil
+	})
 }
 
 func (a *appender) compareWithOriginal(record *appendRecord, result *AppendResult) error {

@@ -67,7 +67,7 @@ func (a application) HandleStart(areSiblingsConfirmed bool) {
 }
 
 func (a application) HandleLinkOpen(nodeIndex int) {
-	a.pointers.forgetHeads(nodeIndex)
+	a.pointers.resetSibling(nodeIndex)
 	a.agreement.resetSibling(nodeIndex)
 	a.confirmer.query(nodeIndex)
 	a.proposer.resend(nodeIndex)
@@ -75,7 +75,7 @@ func (a application) HandleLinkOpen(nodeIndex int) {
 }
 
 func (a application) HandleLinkClose(nodeIndex int) {
-	a.pointers.forgetHeads(nodeIndex)
+	a.pointers.resetSibling(nodeIndex)
 	a.agreement.resetSibling(nodeIndex)
 }
 
@@ -90,7 +90,7 @@ func (a application) HandleMessage(nodeIndex int, message clusterwire.Message) e
 	case *clusterwire.ConfirmationAnswer:
 		a.confirmer.handleAnswer(message)
 	case *clusterwire.PointerQuery:
-		a.pointers.handleQuery(nodeIndex, message)
+		return a.pointers.handleQuery(nodeIndex, message)
 	case *clusterwire.PointerAnswer:
 		return a.pointers.handleAnswer(nodeIndex, message)
 	case *clusterwire.HeadsQuery:

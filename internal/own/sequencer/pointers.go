@@ -37,6 +37,8 @@ type pointerChecker struct {
 	// heads is indexed by node.
 	heads             [network.NodeCount]siblingHeads
 	headsQueryEndTick uint64
+	// linkEpochs count the openings and closings of each sibling's link. A serial is valid on one link only.
+	linkEpochs [network.NodeCount]uint64
 }
 
 // siblingHeads is a sibling's durable frontier, as reported on the current link.
@@ -82,27 +84,48 @@ func (p *pointerChecker) start(message clusterwire.PointerQuery, delay time.Dura
 		PointerQuery: message,
 		holders:      make([]holderSet, len(message.IDs)),
 		delay:        delay,
-		startedAt:    p.executor.Now(),
 		done:         done,
 	}
-	for i, id := range query.IDs {
+	return p.executor.ForEach(len(query.IDs), func(i int) error {
 		for _, nodeIndex := range p.node.SiblingIndexes() {
-			if p.isReportedDurable(nodeIndex, id) {
+			if p.isReportedDurable(nodeIndex, query.IDs[i]) {
 				query.holders[i].nodes = 1 << nodeIndex
 				break
 			}
 		}
-	}
-	p.queries[query.Serial] = query
-	return p.askSiblings(query)
+		return nil
+	}, func() error {
+		return p.lookUpBlocks(query.IDs, func(areDurable []bool) error {
+			query.startedAt = p.executor.Now()
+			p.queries[query.Serial] = query
+			return p.askSiblings(query, areDurable)
+		})
+	})
 }
 
-func (p *pointerChecker) askSiblings(query *pointerQuery) error {
+// lookUpBlocks calls done with whether this node holds each of ids durably. A block that cannot be read counts as absent.
+func (p *pointerChecker) lookUpBlocks(ids []block.ID, done func(areDurable []bool) error) error {
+	areDurable := make([]bool, len(ids))
+	return p.executor.ForEach(len(ids), func(i int) error {
+		isHeld, err := p.Store.Durable().Contains(ids[i])
+		areDurable[i] = isHeld && err == nil
+		return nil
+	}, func() error { return done(areDurable) })
+}
+
+func (p *pointerChecker) repeatQuery(query *pointerQuery) error {
+	if p.queries[query.Serial] == nil {
+		return nil
+	}
+	return p.lookUpBlocks(query.IDs, func(areDurable []bool) error { return p.askSiblings(query, areDurable) })
+}
+
+// askSiblings starts a question with this node's own answer.
+func (p *pointerChecker) askSiblings(query *pointerQuery, areDurable []bool) error {
 	if p.queries[query.Serial] == nil {
 		return nil
 	}
 	query.answered = 0
-	areDurable := p.Store.Durable().ContainsEach(query.IDs)
 	query.recordAnswer(p.Self.NodeIndex, areDurable)
 	if p.areAllDecided(query) || p.executor.Now().Sub(query.startedAt) > maxPointerWait {
 		return p.finish(query)
@@ -115,16 +138,19 @@ func (p *pointerChecker) askSiblings(query *pointerQuery) error {
 		p.node.Broadcast(&query.PointerQuery)
 	}
 	delay := max(query.delay, hedgeDelay)
-	p.executor.Schedule(delay, func() error { return p.askSiblings(query) })
+	p.executor.Schedule(delay, func() error { return p.repeatQuery(query) })
 	query.delay, query.isRepeated = min(2*delay, maxPointerDelay), true
 	return nil
 }
 
-func (p *pointerChecker) handleQuery(nodeIndex int, query *clusterwire.PointerQuery) {
-	p.node.Send(nodeIndex, &clusterwire.PointerAnswer{
-		Serial:       query.Serial,
-		IsDeferrable: query.IsDeferrable,
-		AreDurable:   p.Store.Durable().ContainsEach(query.IDs),
+func (p *pointerChecker) handleQuery(nodeIndex int, query *clusterwire.PointerQuery) error {
+	linkEpoch := p.linkEpochs[nodeIndex]
+	return p.lookUpBlocks(query.IDs, func(areDurable []bool) error {
+		if linkEpoch == p.linkEpochs[nodeIndex] {
+			answer := &clusterwire.PointerAnswer{Serial: query.Serial, IsDeferrable: query.IsDeferrable, AreDurable: areDurable}
+			p.node.Send(nodeIndex, answer)
+		}
+		return nil
 	})
 }
 
@@ -237,7 +263,10 @@ func (p *pointerChecker) handleHeadsAnswer(nodeIndex int, answer *clusterwire.He
 	p.heads[nodeIndex] = siblingHeads{answer.Frontier, p.executor.Now()}
 }
 
-func (p *pointerChecker) forgetHeads(nodeIndex int) { p.heads[nodeIndex] = siblingHeads{} }
+func (p *pointerChecker) resetSibling(nodeIndex int) {
+	p.heads[nodeIndex] = siblingHeads{}
+	p.linkEpochs[nodeIndex]++
+}
 
 // isReportedDurable reports whether id is a chain ancestor of a head that a sibling has recently reported.
 func (p *pointerChecker) isReportedDurable(nodeIndex int, id block.ID) bool {
