@@ -44,6 +44,9 @@ func (s *Service) checkClosed(ctx context.Context, id block.ID) error {
 	}
 	// An acknowledged closing need not be published yet.
 	call := verdictCall{Service: s, proposal: proposal}
+	if err := call.selectKeys(ctx); err != nil {
+		return err
+	}
 	if closing, _, err := call.findOriginal(ctx); closing != nil || err != nil {
 		return err
 	}

@@ -13,8 +13,9 @@ import (
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
-// importKind is the kind of a record that only keeps a proposal.
-const importKind = "decision"
+// defaultKind is the kind of an import, and of a verdict that names none. A kind outlives an erasure, so it
+// does not say which verdict the record gives.
+const defaultKind = "decision"
 
 // drawDecoyTag returns a tag that nobody recognizes. With it, a proposal or an import has the header of a verdict.
 func drawDecoyTag() []block.Tag {
@@ -71,17 +72,21 @@ func (s *Service) Import(ctx context.Context, disclosure *block.Disclosure) sequ
 	if err := s.checkImportable(ctx, id); err != nil {
 		return sequencer.AppendResult{Err: err}
 	}
+	key, err := s.chain.selectKey(ctx, keepingKeyPrefix, id, disclosure.Terms.Salt)
+	if err != nil {
+		return sequencer.AppendResult{Err: err}
+	}
 	result := s.chain.append(ctx, sequencer.AppendRequest{
-		Kind:           importKind,
+		Kind:           defaultKind,
 		Terms:          (&decision.Envelope{Subject: &id, Copy: disclosure}).Encode(),
 		Tags:           drawDecoyTag(),
-		IdempotencyKey: keepingKeyPrefix + id.String(),
+		IdempotencyKey: key,
 	})
 	if !errors.Is(result.Err, sequencer.ErrKeyConflict) {
 		return result
 	}
-	kept, _, err := s.FindKept(ctx, id)
-	if err == nil && kept == nil {
+	kept, err := s.chain.readByKey(ctx, key)
+	if err == nil && (kept == nil || kept.envelope == nil) {
 		err = connect.Errorf(connect.CodeFailedPrecondition, "block %s kept proposal %s, and is erased", result.ID, id)
 	}
 	return sequencer.AppendResult{ID: result.ID, IsDuplicate: true, Err: err}

@@ -1,7 +1,6 @@
 package decisions
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
@@ -11,11 +10,6 @@ import (
 )
 
 const (
-	// keepingKeyPrefix starts the idempotency key of the record that keeps another member's proposal, so a
-	// member keeps it once, whether it first imports or answers it. Any other verdict has verdictKeyPrefix.
-	keepingKeyPrefix = "decision/"
-	verdictKeyPrefix = "verdict/"
-
 	// maxReadGap is how many unneeded records a read may include, to save a round trip to the siblings.
 	maxReadGap = 32
 	// MaxReadRecords bounds the work between two chances to stop.
@@ -234,18 +228,4 @@ func (c ownChain) listTagged(ctx context.Context, selected *selection) error {
 		selected.last = 0
 	}
 	return nil
-}
-
-// FindKept returns the disclosure of a proposal and the own block that keeps a copy of it. The
-// disclosure is nil if the member has never kept it, or has erased it.
-func (s *Service) FindKept(ctx context.Context, proposal block.ID) (*block.Disclosure, block.ID, error) {
-	kept, err := s.chain.readByKey(ctx, keepingKeyPrefix+proposal.String())
-	if kept == nil || kept.envelope == nil {
-		return nil, block.ID{}, err
-	}
-	disclosure := kept.getKeptDisclosure()
-	if disclosure != nil {
-		disclosure.Terms.Content = bytes.Clone(disclosure.Terms.Content) // releases the record's payload
-	}
-	return disclosure, kept.ID, nil
 }

@@ -39,6 +39,7 @@ type verdictCall struct {
 	proposal *decision.Proposal
 	tag      block.Tag
 	current  *Decision
+	keys     []string
 }
 
 // RecordVerdict appends the member's verdict, or returns the receipt of the same earlier request.
@@ -52,9 +53,11 @@ func (s *Service) RecordVerdict(ctx context.Context, request VerdictRequest) (se
 	if request.Verdict == block.VerdictSupersede {
 		call.Rule = cmp.Or(request.Rule, proposal.Rule)
 	}
-	call.Record.Kind = cmp.Or(call.Record.Kind, request.Verdict.String())
 	call.Record.Tags = []block.Tag{tag}
 	if err := call.validate(); err != nil {
+		return sequencer.AppendResult{}, err
+	}
+	if err := call.selectKeys(ctx); err != nil {
 		return sequencer.AppendResult{}, err
 	}
 	var current *Decision
@@ -91,7 +94,7 @@ func (s *Service) RecordVerdict(ctx context.Context, request VerdictRequest) (se
 
 // findOriginal returns the record of the member's verdict and its idempotency key, or nil.
 func (c *verdictCall) findOriginal(ctx context.Context) (*record, string, error) {
-	for _, key := range c.listKeys() {
+	for _, key := range c.keys {
 		if original, err := c.chain.readByKey(ctx, key); err != nil || c.isVerdict(original) {
 			return original, key, err
 		}
@@ -147,13 +150,16 @@ func listApprovals(current *Decision) []block.ID {
 	return approvals
 }
 
-// listKeys returns the idempotency keys that the verdict's record can have, in the order in which they are tried.
-func (c *verdictCall) listKeys() []string {
-	id := c.proposal.ID
-	if id.Creator == c.self {
-		return []string{verdictKeyPrefix + id.String()}
+// selectKeys sets the idempotency keys that the verdict's record can have, in the order in which they are tried.
+func (c *verdictCall) selectKeys(ctx context.Context) (err error) {
+	c.keys = []string{keepingKeyPrefix, verdictKeyPrefix}
+	if c.proposal.ID.Creator == c.self {
+		c.keys = c.keys[1:]
 	}
-	return []string{keepingKeyPrefix + id.String(), verdictKeyPrefix + id.String()}
+	for i := 0; i < len(c.keys) && err == nil; i++ {
+		c.keys[i], err = c.chain.selectKey(ctx, c.keys[i], c.proposal.ID, c.proposal.TermsSalt)
+	}
+	return err
 }
 
 // isVerdict reports whether a record, which may be nil, gives any verdict on the proposal.
@@ -181,7 +187,7 @@ func (c *verdictCall) newEnvelope(key string) *decision.Envelope {
 // verdicts reference their proposal.
 func (c *verdictCall) submit(ctx context.Context, key string, envelope *decision.Envelope) sequencer.AppendResult {
 	request := c.Record
-	request.IdempotencyKey = key
+	request.IdempotencyKey, request.Kind = key, cmp.Or(request.Kind, defaultKind)
 	if envelope != nil {
 		request.Terms = envelope.Encode()
 	} else {
@@ -191,7 +197,7 @@ func (c *verdictCall) submit(ctx context.Context, key string, envelope *decision
 }
 
 func (c *verdictCall) appendVerdict(ctx context.Context) (result sequencer.AppendResult, _ error) {
-	for _, key := range c.listKeys() {
+	for _, key := range c.keys {
 		result = c.submit(ctx, key, c.newEnvelope(key))
 		if !errors.Is(result.Err, sequencer.ErrKeyConflict) && !errors.Is(result.Err, sequencer.ErrKeyErased) {
 			break
@@ -211,6 +217,10 @@ func (c *verdictCall) appendVerdict(ctx context.Context) (result sequencer.Appen
 // repeat returns the receipt of original if the request differs from it only in what a node adds. Since
 // original has key, the sequencer compares each submission with it and stores nothing.
 func (c *verdictCall) repeat(ctx context.Context, original *record, key string) (sequencer.AppendResult, error) {
+	// Earlier releases used the verdict's name as the default kind.
+	if c.Record.Kind == "" && original.Metadata.Kind == c.Verdict.String() {
+		c.Record.Kind = original.Metadata.Kind
+	}
 	envelope := c.newEnvelope(key)
 	if original.envelope != nil {
 		envelope.Approvals = original.envelope.Approvals
@@ -236,7 +246,7 @@ func (c *verdictCall) mayRepeatErasedCommit(original *record) bool {
 		func(a Answer) bool { return a.Verdict == block.VerdictApprove },
 	)
 	return c.Verdict == block.VerdictCommit && hasApprovals && original.envelope == nil &&
-		slices.Contains(original.Tags, c.tag) && original.Metadata.Kind == c.Record.Kind &&
+		slices.Contains(original.Tags, c.tag) && original.Metadata.Kind == cmp.Or(c.Record.Kind, defaultKind) &&
 		original.Metadata.EffectiveAt.UnixMicro() == c.Record.EffectiveAt.UnixMicro()
 }
 

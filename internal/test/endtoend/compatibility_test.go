@@ -190,6 +190,15 @@ func checkFixtureData(t *testing.T, fixture string, expected fixtureContents) {
 	if !maps.Equal(states, expected.DecisionStates) {
 		t.Errorf("the decisions are %v, expected %v", states, expected.DecisionStates)
 	}
+	for id, state := range states {
+		verdict := "reject"
+		if state == lacev1.DecisionState_DECISION_STATE_COMMITTED {
+			verdict = "commit"
+		}
+		if repeated := strings.TrimSpace(runLace(t, profile, verdict, id)); !slices.Contains(expected.BlockIDs, repeated) {
+			t.Errorf("the repeated %s of %s returned block %s, expected the original", verdict, id, repeated)
+		}
+	}
 	if accesses := runLace(t, profile, "access-log", "--id", expected.ErasedID); !strings.Contains(accesses, " erase ") {
 		t.Errorf("the access log lacks the erasure:\n%s", accesses)
 	}

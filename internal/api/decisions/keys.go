@@ -1,0 +1,61 @@
+package decisions
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+)
+
+const (
+	// keepingKeyPrefix starts the idempotency key of the record that keeps another member's proposal, so a
+	// member keeps it once, whether it first imports or answers it. Any other verdict has verdictKeyPrefix.
+	keepingKeyPrefix = "decision/"
+	verdictKeyPrefix = "verdict/"
+)
+
+// selectKey returns the idempotency key of a record about a proposal. The key's hash outlives an erasure, so it
+// depends on the terms' salt and names no proposal afterwards. Earlier releases' records keep their keys.
+func (c ownChain) selectKey(ctx context.Context, prefix string, id block.ID, termsSalt block.Salt) (string, error) {
+	unsalted := prefix + id.String()
+	page, err := c.readPage(ctx, sequencer.RecordFilter{IdempotencyKey: unsalted})
+	if len(page.Records) > 0 {
+		return unsalted, err
+	}
+	return unsalted + "/" + termsSalt.String(), err
+}
+
+// FindKept returns the disclosure of a proposal and the own block that keeps a copy of it. The
+// disclosure is nil if the member has never kept it, or has erased it.
+func (s *Service) FindKept(ctx context.Context, id block.ID) (*block.Disclosure, block.ID, error) {
+	// The own chain confirms what is found, so only an absence needs current states.
+	if disclosure, record, err := s.readKept(ctx, id); disclosure != nil {
+		return disclosure, record, err
+	}
+	if _, err := s.tracker.catchUp(ctx); err != nil {
+		return nil, block.ID{}, err
+	}
+	return s.readKept(ctx, id)
+}
+
+func (s *Service) readKept(ctx context.Context, id block.ID) (*block.Disclosure, block.ID, error) {
+	var sequences []uint64
+	err := s.database.read(func(stored tables) error {
+		for sequence := range scanSequences(stored.proposals, encodeIntegers(id.Creator[:], id.Sequence), 0, false) {
+			sequences = append(sequences, sequence)
+		}
+		return nil
+	})
+	for i := 0; i < len(sequences) && err == nil; i++ {
+		var kept *record
+		if kept, err = s.chain.readRecord(ctx, sequences[i]); kept == nil {
+			continue
+		}
+		if disclosure := kept.getKeptDisclosure(); disclosure != nil && disclosure.Block == id {
+			disclosure.Terms.Content = bytes.Clone(disclosure.Terms.Content) // releases the record's payload
+			return disclosure, kept.ID, nil
+		}
+	}
+	return nil, block.ID{}, err
+}

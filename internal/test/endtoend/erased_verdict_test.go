@@ -1,0 +1,66 @@
+package endtoend
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/ownchain"
+)
+
+// findTraces returns the names of the traces that any data directory holds outside its access log.
+func (o *organization) findTraces(traces map[string][]byte) map[string]string {
+	paths := map[string]string{}
+	for _, node := range o.Nodes {
+		requireNoError(o.t, filepath.WalkDir(node.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && entry.Type().IsRegular() && filepath.Base(filepath.Dir(path)) != "access" {
+				var data []byte
+				data, err = os.ReadFile(path)
+				for name, trace := range traces {
+					if bytes.Contains(data, trace) {
+						paths[name] = path
+					}
+				}
+			}
+			if os.IsNotExist(err) {
+				return nil // the running node has removed the file
+			}
+			return err
+		}))
+	}
+	return paths
+}
+
+func TestErasedVerdictLeavesNeitherProposalNorOutcome(t *testing.T) {
+	organizations := createOrganizations(t, 2)
+	startAll(organizations...)
+	d := decisionTest{t, organizations[0], organizations[1]}
+	id, path := d.propose("--parties", d.party.Name)
+	document, err := os.ReadFile(path)
+	requireNoError(t, err)
+	var disclosure block.Disclosure
+	requireNoError(t, json.Unmarshal(document, &disclosure))
+	traces := map[string][]byte{"terms salt": disclosure.Terms.Salt[:], "outcome": []byte("reject")}
+	for _, key := range []string{"decision/" + id, "verdict/" + id} {
+		digest := ownchain.HashKey(key)
+		traces["hash of "+key] = digest[:]
+	}
+	rejection := d.run(d.party, "reject", path)
+	d.expectText(d.run(d.party, "decisions", "show", id), "rejected")
+	if d.party.findTraces(traces)["terms salt"] == "" {
+		t.Fatal("the scan does not find the terms salt before the erasure")
+	}
+	d.run(d.party, "erase", rejection)
+	waitUntil(t, func() error {
+		if paths := d.party.findTraces(traces); len(paths) > 0 {
+			return fmt.Errorf("files hold traces of the erased verdict: %v", paths)
+		}
+		return nil
+	})
+	requireLaceFails(t, "is final", "--profile", d.party.Profile, "approve", path)
+}
