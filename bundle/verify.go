@@ -72,9 +72,10 @@ func applyAmendments(members *roster.Roster, amendments [][]byte) (*roster.Roste
 			return nil, fmt.Errorf("amendments[%d] is no amendment, or a duplicate", i)
 		}
 		isApplied[amendment.Hash()] = true
-		if members, err = members.Apply(encoding); err != nil {
-			return nil, fmt.Errorf("amendments[%d]: %w", i, err)
-		}
+	}
+	members, err := members.Apply(amendments...)
+	if err != nil {
+		return nil, fmt.Errorf("amendments: %w", err)
 	}
 	return members, nil
 }

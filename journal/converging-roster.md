@@ -37,7 +37,30 @@ sends the winning branch and its votes before anything else, and drops a proof w
 |---|---|
 | Do not count a revoked key's signatures | The amendments of one governor set have no order, so earlier ones would lose their threshold. A hash also excludes the signatures, so nodes hold different sets of them |
 | Refuse such signatures at submission | A dishonest member's node does not |
-| Make the revocation a change of governors | **Chosen.** The cost: two revocations in circulation compete, and the loser is signed again |
+| Make the revocation a change of governors | **Chosen.** But two revocations then compete |
+
+## Concurrent revocations
+
+Two revocations, submitted at two members that were briefly disconnected, both succeeded. After the vote, one member was active
+and a governor again. Each revocation also voided every amendment that was being signed.
+
+| Option | Result |
+|---|---|
+| Keep any well-signed revocation of an earlier set | One governor with enough removed keys revokes all the others. It also changes what stored documents mean |
+| Keep the member revoked, but not its removal from the governors | The member governs again, and the next change of governors undoes the revocation |
+| An amendment counts if enough of its signers are still governors | **Chosen**, as a new kind, so that earlier documents keep their meaning |
+
+The votes still choose one path; the loser takes effect beside it. What that needed, in the order found:
+
+- **Signatures add up.** Effect now depends on who signed, and a relay could strip signers. Nodes therefore keep the union, and
+  name a document by its whole encoding.
+- **A revocation needs half, not a majority.** Its signers may include the target of the other. This is the price: exactly half of
+  the governors, with one removed key, can revoke the rest until the next `change-governors`. With three or more concurrent
+  revocations, one that the other targets have signed can still fall short; the alert reports it.
+- **An amendment lists the removals beside its authority.** The first design kept the winner's set as the signers. Writing the test vectors
+  showed that this freezes a network: of three governors one remained, and the winner's set needed two.
+- **The removal with the most signers goes first.** In order of hash, a test's one governor and two removed keys revoked another member,
+  because one of those keys had not been removed yet.
 
 ## The limit on amendments without effect
 

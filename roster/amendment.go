@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,8 +14,12 @@ import (
 	"github.com/salvora/blocklace/internal/base/jsonfile"
 )
 
-// updateVersion is the first byte of every encoded update. The second is its kind.
-const updateVersion = 1
+// The first byte of an encoded update is its version, and the second its kind.
+const (
+	plainVersion = 1
+	// removalsVersion is that of an amendment with Removals.
+	removalsVersion = 2
+)
 
 const (
 	kindAdmit = iota + 1
@@ -26,6 +31,7 @@ const (
 	kindRemoveGovernor
 	kindRaiseQuota
 	kindVote
+	kindRemoveInEpoch
 )
 
 type amendmentFormat struct{}
@@ -42,6 +48,9 @@ type Amendment struct {
 	// the hash of the amendment that installed the set. In an endpoint update
 	// or a vote it is the network ID.
 	Authority block.Hash `json:"authority"`
+	// Removals lists the removals of governors that competed with Authority and also
+	// took effect, in that order. The set that must sign is the one that they leave.
+	Removals []block.Hash `json:"removals,omitempty"`
 	Change
 	Signatures []Endorsement `json:"signatures,omitempty"`
 }
@@ -86,6 +95,13 @@ func (a *Amendment) Validate() error {
 	if len(actions) != 1 {
 		return fmt.Errorf("amendment has %d changes, expected exactly one", len(actions))
 	}
+	if _, hasCause := actions[0].(governorRemoval); a.isRemoval() && !hasCause {
+		return errors.New("keeps_epoch is set without revoke or replace_root_key")
+	}
+	distinct := slices.Compact(slices.SortedFunc(slices.Values(a.Removals), compareHashes))
+	if len(distinct) < len(a.Removals) || len(distinct) > MaxGovernors || len(distinct) > 0 && !a.IsAmendment() {
+		return fmt.Errorf("removals must be at most %d distinct hashes, and only in an amendment", MaxGovernors)
+	}
 	return actions[0].Validate()
 }
 
@@ -122,8 +138,15 @@ func (a *Amendment) AddSignature(endorsement Endorsement) {
 
 func (a *Amendment) appendBody(dst []byte) []byte {
 	action := a.listActions()[0]
-	dst = append(append(dst, updateVersion, action.getKind()), a.Network[:]...)
-	return action.appendEncoding(append(dst, a.Authority[:]...))
+	version := byte(plainVersion)
+	if len(a.Removals) > 0 {
+		version = removalsVersion
+	}
+	dst = append(append(append(dst, version, action.getKind()), a.Network[:]...), a.Authority[:]...)
+	if version == removalsVersion {
+		dst = appendHashes(dst, a.Removals)
+	}
+	return action.appendEncoding(dst)
 }
 
 // AppendEncoding appends the argument of Roster.Apply. The amendment must pass Validate.
@@ -146,13 +169,17 @@ func DecodeUpdate(data []byte) (*Amendment, error) {
 		return nil, fmt.Errorf("%w: update has %d bytes, the limit is %d", block.ErrMalformed, len(data), MaxUpdateBytes)
 	}
 	reader := binenc.NewReader(data)
-	if version := reader.ReadUint8("version"); version != updateVersion && reader.Err() == nil {
+	version := reader.ReadUint8("version")
+	if version != plainVersion && version != removalsVersion && reader.Err() == nil {
 		return nil, fmt.Errorf("decode update: %w %d", block.ErrUnsupportedVersion, version)
 	}
-	kind := reader.ReadUvarint("kind", kindAdmit, kindVote)
+	kind := reader.ReadUvarint("kind", kindAdmit, kindRemoveInEpoch)
 	var amendment Amendment
 	reader.ReadInto("network", amendment.Network[:])
 	reader.ReadInto("authority", amendment.Authority[:])
+	if version == removalsVersion {
+		amendment.Removals = readHashes(&reader, "removal count")
+	}
 	amendment.Change = readChange(&reader, kind)
 	for range reader.ReadCount("signature count", MaxGovernors, len(Key{})+len(block.Signature{})) {
 		endorsement := Endorsement{Key: readKey(&reader)}

@@ -29,7 +29,7 @@ func (r *Roster) merge(update []byte, voidByteLimit int) (*Roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	added := &heldUpdate{amendment, Update{amendment.Hash(), bytes.Clone(update)}}
+	added := &heldUpdate{Amendment: amendment, encoded: Update{amendment.Hash(), bytes.Clone(update)}}
 	next, err := r.add(added, voidByteLimit)
 	if err != nil {
 		return nil, fmt.Errorf("update %s: %w", added.encoded.Hash, err)
@@ -44,11 +44,19 @@ func (r *Roster) add(update *heldUpdate, voidByteLimit int) (*Roster, error) {
 	if !r.isNew(update) {
 		return r, nil
 	}
-	if err := r.CheckSignatures(update.Amendment); err != nil {
+	signers, err := r.FindSigners(update.Amendment)
+	if err == nil {
+		err = r.verifySignatures(update.Amendment, &signers)
+	}
+	if err != nil {
 		return nil, err
 	}
+	update.epoch, update.signers = r.getEpoch(update.Authority), signers
 	next := *r
 	next.updateSet = r.copyWith(update)
+	if len(next.bySlot[update.getSlot()].encoded.Encoding) > MaxUpdateBytes {
+		return r, nil // The held copy has no room for more signatures.
+	}
 	next.updateStanding()
 	if update.IsAmendment() && !next.isInEffect[update.encoded.Hash] {
 		if size := next.countVoidBytes(next.findBranchPoint(update)); size > voidByteLimit {
@@ -104,14 +112,18 @@ func (r *Roster) checkDependencies(amendment *Amendment) error {
 }
 
 func (r *Roster) checkRatified(change *Amendment) error {
+	if _, err := r.FindSigners(change); err != nil {
+		return err
+	}
 	for _, hash := range change.ChangeGovernors.Ratified {
 		ratified := r.findAmendment(hash)
 		if ratified == nil {
 			return fmt.Errorf("%w: amendment %s", ErrMissingDependency, hash)
 		}
-		if ratified.Authority != change.Authority || ratified.ChangeGovernors != nil {
-			return fmt.Errorf("%w: ratified amendment %s changes the governors or has authority %s, expected %s",
-				block.ErrMalformed, hash, ratified.Authority, change.Authority)
+		isCompetitor := ratified.ChangeGovernors != nil && ratified.Authority == change.Authority
+		if ratified.epoch != r.getEpoch(change.Authority) || ratified.startsEpoch() || isCompetitor {
+			return fmt.Errorf("%w: ratified amendment %s competes with the change, or is not of the epoch of authority %s",
+				block.ErrMalformed, hash, change.Authority)
 		}
 	}
 	return nil
@@ -157,8 +169,8 @@ func (r *Roster) getGovernance(authority block.Hash) Governance {
 	return r.findAmendment(authority).ChangeGovernors.Governance
 }
 
-// FindSigners returns those who may sign an update: the governors of its
-// authority, or the key that an endpoint update or a vote names.
+// FindSigners returns those who may sign an update: the governors of its authority
+// after its Removals, or the key that an endpoint update or a vote names.
 func (r *Roster) FindSigners(amendment *Amendment) (Governance, error) {
 	if err := r.checkNetwork(amendment); err != nil {
 		return Governance{}, err
@@ -181,7 +193,7 @@ func (r *Roster) FindSigners(amendment *Amendment) (Governance, error) {
 		err := credential.Verify(r.networkID, r.genesis.Settings.SignatureRule)
 		return NewGovernance([]Governor{{"the member's signing key", Key(credential.Key)}}), err
 	}
-	return r.getGovernance(amendment.Authority), nil
+	return r.applyListedRemovals(amendment)
 }
 
 // CheckSignatures verifies every signature of an update against FindSigners. If
@@ -191,6 +203,10 @@ func (r *Roster) CheckSignatures(amendment *Amendment) error {
 	if err != nil {
 		return err
 	}
+	return r.verifySignatures(amendment, &signers)
+}
+
+func (r *Roster) verifySignatures(amendment *Amendment, signers *Governance) error {
 	message := amendment.buildSignedMessage()
 	hasSigned := map[Key]bool{}
 	for _, endorsement := range amendment.Signatures {
@@ -211,11 +227,25 @@ func (r *Roster) CheckSignatures(amendment *Amendment) error {
 
 // ApplyAll applies updates in any order that satisfies their dependencies.
 func (r *Roster) ApplyAll(updates [][]byte) (*Roster, error) {
+	return r.applyAll(updates, (*Roster).Merge)
+}
+
+// PinAll is ApplyAll for trusted updates, which carry no votes. Among changes
+// of one governor set, the first wins, and the result is pinned.
+func (r *Roster) PinAll(updates [][]byte) (*Roster, error) {
+	r, err := r.applyAll(updates, func(r *Roster, update []byte) (*Roster, error) { return r.Pin().Merge(update) })
+	if err != nil {
+		return nil, err
+	}
+	return r.Pin(), nil
+}
+
+func (r *Roster) applyAll(updates [][]byte, merge func(*Roster, []byte) (*Roster, error)) (*Roster, error) {
 	for len(updates) > 0 {
 		var deferred [][]byte
 		var lastErr error
 		for _, update := range updates {
-			next, err := r.Merge(update)
+			next, err := merge(r, update)
 			switch {
 			case errors.Is(err, ErrMissingDependency):
 				deferred, lastErr = append(deferred, update), err
@@ -233,30 +263,50 @@ func (r *Roster) ApplyAll(updates [][]byte) (*Roster, error) {
 	return r, nil
 }
 
-// CheckAuthority returns ErrRetiredGovernors unless the amendment is in effect
-// or is for the current governors.
+// CheckAuthority returns ErrRetiredGovernors unless the amendment is in effect, is for the current
+// governors, or is for another set of their epoch and does not end that epoch.
 func (r *Roster) CheckAuthority(amendment *Amendment) error {
-	if !amendment.IsAmendment() || amendment.Authority == r.authority || r.isInEffect[amendment.Hash()] {
+	if !amendment.IsAmendment() || amendment.Authority == r.authority || r.isInEffect[amendment.Hash()] ||
+		r.getEpoch(amendment.Authority) == r.getEpoch(r.authority) && !amendment.startsEpoch() {
 		return nil
 	}
 	return ErrRetiredGovernors
 }
 
-// Apply is Merge for one history without competing amendments, as a bundle carries it and
-// as an operator extends it. It refuses an update that has no effect or voids an earlier one.
-func (r *Roster) Apply(update []byte) (*Roster, error) {
-	next, err := r.Merge(update)
-	if err != nil {
-		return nil, err
+// Apply is Merge for one history in order, as a bundle carries it and as an operator extends it.
+// It refuses updates that end up without effect, or that void an earlier one.
+func (r *Roster) Apply(updates ...[]byte) (*Roster, error) {
+	var expected []block.Hash
+	for _, update := range r.amendments {
+		expected = append(expected, update.Hash)
 	}
-	amendment, err := DecodeUpdate(update)
-	if err != nil {
-		return nil, err
+	for _, update := range updates {
+		amendment, err := DecodeUpdate(update)
+		if err != nil {
+			return nil, err
+		}
+		base, hash := r, amendment.Hash()
+		if amendment.isRemoval() && amendment.Authority != r.authority {
+			base = r.Pin()
+		}
+		next, err := base.Merge(update)
+		if err != nil {
+			return nil, err
+		}
+		if err := r.checkFollows(amendment); err != nil {
+			return nil, fmt.Errorf("update %s: %w", hash, err)
+		}
+		if r = next; amendment.IsAmendment() {
+			expected = append(expected, hash)
+		}
 	}
-	if err := r.checkFollows(amendment); err != nil {
-		return nil, fmt.Errorf("update %s: %w", amendment.Hash(), err)
+	for _, hash := range expected {
+		if !r.isInEffect[hash] {
+			return nil, fmt.Errorf("%w: amendment %s would be without effect, since too few of its signers remain "+
+				"governors; collect more signatures, or propose again from the current roster", ErrBelowThreshold, hash)
+		}
 	}
-	return next, nil
+	return r, nil
 }
 
 func (r *Roster) checkFollows(amendment *Amendment) error {
@@ -274,9 +324,9 @@ func (r *Roster) checkFollows(amendment *Amendment) error {
 			return err
 		}
 	}
-	if change := amendment.ChangeGovernors; change != nil {
-		for _, hash := range r.listCurrentAmendments() {
-			if !slices.Contains(change.Ratified, hash) {
+	if amendment.startsEpoch() {
+		for _, hash := range r.listUnratified() {
+			if !slices.Contains(amendment.ChangeGovernors.Ratified, hash) {
 				return fmt.Errorf("governor change does not ratify amendment %s; propose it again from the current roster", hash)
 			}
 		}

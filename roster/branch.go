@@ -27,10 +27,10 @@ func (b *Branch) Add(update []byte, current *Roster) (*Roster, error) {
 	}
 	b.roster = extended
 	b.addedBytes += len(update)
-	if extended.held[len(extended.held)-1].IsAmendment() {
+	if amendment, err := DecodeUpdate(update); err == nil && amendment.IsAmendment() {
 		b.addedBytes += max(minVoidAmendmentBytes-len(update), 0)
 	}
-	if current.isInEffect[extended.authority] {
+	if current.isOnPath[extended.authority] {
 		return current, nil
 	}
 	next := *current
@@ -39,7 +39,7 @@ func (b *Branch) Add(update []byte, current *Roster) (*Roster, error) {
 			next.updateSet = next.copyWith(held)
 		}
 	}
-	if next.updateStanding(); !next.isInEffect[extended.authority] {
+	if next.updateStanding(); !next.isOnPath[extended.authority] {
 		return current, nil
 	}
 	return &next, nil

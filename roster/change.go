@@ -151,9 +151,12 @@ func (u *EndpointUpdate) appendEncoding(dst []byte) []byte {
 // GovernorChange replaces the governors.
 type GovernorChange struct {
 	Governance Governance `json:"governance"`
-	// Ratified lists every other amendment of the outgoing governors. Those
-	// that it omits lose their effect.
+	// Ratified lists every amendment in effect that no earlier change has ratified.
+	// Unless KeepsEpoch is set, those that it omits lose their effect.
 	Ratified []block.Hash `json:"ratified,omitempty"`
+	// KeepsEpoch lets an omitted or competing amendment keep its effect if enough of its
+	// signers remain governors. It requires a Revocation or a RootKeyChange.
+	KeepsEpoch bool `json:"keeps_epoch,omitempty"`
 }
 
 // Validate checks the new governors.
@@ -162,11 +165,24 @@ func (c *GovernorChange) getKind() byte   { return kindChangeGovernors }
 
 func (c *GovernorChange) appendEncoding(dst []byte) []byte {
 	ratified := slices.Compact(slices.SortedFunc(slices.Values(c.Ratified), compareHashes))
-	dst = binary.AppendUvarint(c.Governance.appendEncoding(dst), uint64(len(ratified)))
-	for _, hash := range ratified {
+	return appendHashes(c.Governance.appendEncoding(dst), ratified)
+}
+
+func appendHashes(dst []byte, hashes []block.Hash) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(hashes)))
+	for _, hash := range hashes {
 		dst = append(dst, hash[:]...)
 	}
 	return dst
+}
+
+func readHashes(reader *binenc.Reader, countField string) (hashes []block.Hash) {
+	for range reader.ReadCount(countField, math.MaxInt32, len(block.Hash{})) {
+		var hash block.Hash
+		reader.ReadInto("hash", hash[:])
+		hashes = append(hashes, hash)
+	}
+	return hashes
 }
 
 // governorRemoval is a revocation or a replacement of a root key together with the change of
@@ -180,7 +196,13 @@ type governorRemoval struct {
 func (r governorRemoval) Validate() error {
 	return errors.Join(r.cause.Validate(), r.governors.Validate())
 }
-func (r governorRemoval) getKind() byte { return kindRemoveGovernor }
+
+func (r governorRemoval) getKind() byte {
+	if r.governors.KeepsEpoch {
+		return kindRemoveInEpoch
+	}
+	return kindRemoveGovernor
+}
 
 func (r governorRemoval) appendEncoding(dst []byte) []byte {
 	return r.governors.appendEncoding(r.cause.appendEncoding(append(dst, r.cause.getKind())))
@@ -231,16 +253,15 @@ func readChange(reader *binenc.Reader, kind uint64) (change Change) {
 		change.ReplaceRootKey = &RootKeyChange{readRootState()}
 	case kindChangeGovernors:
 		change.ChangeGovernors = &GovernorChange{Governance: readGovernance(reader)}
-		for range reader.ReadCount("ratified count", math.MaxInt32, len(block.Hash{})) {
-			change.ChangeGovernors.Ratified = append(change.ChangeGovernors.Ratified, readHash())
-		}
+		change.ChangeGovernors.Ratified = readHashes(reader, "ratified count")
 	case kindActivateFormat:
 		change.ActivateFormat = &FormatActivation{readNumber("version")}
 	case kindUpdateEndpoints:
 		change.UpdateEndpoints = &EndpointUpdate{readRootState(), readNumber("serial")}
-	case kindRemoveGovernor:
+	case kindRemoveGovernor, kindRemoveInEpoch:
 		change = readChange(reader, reader.ReadUvarint("kind of the cause", kindRevoke, kindReplaceRootKey))
 		change.ChangeGovernors = readChange(reader, kindChangeGovernors).ChangeGovernors
+		change.ChangeGovernors.KeepsEpoch = kind == kindRemoveInEpoch
 	case kindRaiseQuota:
 		change.RaiseQuota = &QuotaIncrease{Quota: Quota{readNumber("base bytes"), readNumber("bytes per second")}}
 		if reader.ReadUvarint("member flag", 0, 1) == 1 {

@@ -18,8 +18,11 @@ func (r *Roster) Propose(change Change) (*Amendment, error) {
 	if err := r.completeAmendment(amendment); err != nil {
 		return nil, err
 	}
+	if amendment.IsAmendment() {
+		amendment.Removals = slices.Clone(r.removals)
+	}
 	if amendment.ChangeGovernors != nil {
-		amendment.ChangeGovernors.Ratified = r.listCurrentAmendments()
+		amendment.ChangeGovernors.Ratified = r.listUnratified()
 	}
 	if err := amendment.Validate(); err != nil {
 		return nil, err
@@ -41,10 +44,10 @@ func (r *Roster) completeAmendment(amendment *Amendment) error {
 	}
 	switch {
 	case amendment.Revoke != nil:
-		return r.removeGovernor(amendment, member, nil)
+		return r.removeGovernor(amendment, member)
 	case amendment.ReplaceRootKey != nil:
 		amendment.ReplaceRootKey.Generation = member.RootGeneration + 1
-		return r.removeGovernor(amendment, member, &amendment.ReplaceRootKey.RootKey)
+		return r.removeGovernor(amendment, member)
 	case amendment.UpdateEndpoints != nil:
 		update := amendment.UpdateEndpoints
 		update.RootKey, update.Generation = Key(member.CurrentRootKey()), member.RootGeneration
@@ -55,51 +58,51 @@ func (r *Roster) completeAmendment(amendment *Amendment) error {
 }
 
 // removeGovernor adds a change of governors without the member's root keys, if one of them governs.
-// replacement, unless it is nil, governs instead. A threshold that was the smallest majority stays that.
-func (r *Roster) removeGovernor(amendment *Amendment, member *Member, replacement *Key) error {
-	previous := r.Governance()
+func (r *Roster) removeGovernor(amendment *Amendment, member *Member) error {
 	isMemberKey := func(governor Governor) bool { return member.hasRootKey(block.PublicKey(governor.Key)) }
-	index := slices.IndexFunc(previous.Governors, isMemberKey)
-	if index < 0 || amendment.ChangeGovernors != nil {
+	next, isChanged := r.governance.removeGovernors(isMemberKey, amendment.getReplacementKey())
+	if !isChanged || amendment.ChangeGovernors != nil {
 		return nil
 	}
-	governors := slices.DeleteFunc(slices.Clone(previous.Governors), isMemberKey)
-	if replacement != nil {
-		governors = append(governors, Governor{previous.Governors[index].Name, *replacement})
-	}
-	if len(governors) == 0 {
+	if len(next.Governors) == 0 {
 		return errors.New("the member is the only governor; change the governors first")
 	}
-	next := NewGovernance(governors)
-	if previous.Threshold > NewGovernance(previous.Governors).Threshold {
-		next.Threshold = min(previous.Threshold, len(governors))
-	}
-	amendment.ChangeGovernors = &GovernorChange{Governance: next}
+	amendment.ChangeGovernors = &GovernorChange{Governance: next, KeepsEpoch: true}
 	return nil
 }
 
-// listCurrentAmendments returns the amendments that the current governors signed.
-func (r *Roster) listCurrentAmendments() (hashes []block.Hash) {
-	for _, update := range r.held {
-		if update.IsAmendment() && update.Authority == r.authority {
-			hashes = append(hashes, update.encoded.Hash)
-		}
+// listUnratified returns the amendments in effect that the next change of governors must ratify.
+func (s *standing) listUnratified() (hashes []block.Hash) {
+	for _, update := range s.amendments[s.ratifiedCount:] {
+		hashes = append(hashes, update.Hash)
 	}
 	return hashes
 }
 
 // CheckSubmission is for the node at which an operator submits an update. It refuses the mistakes that
-// Merge cannot refuse without depending on order: those of Apply, and an admission under a member's name.
+// Merge cannot refuse without depending on order: those of Apply and CheckThreshold, and an admission
+// under a member's name.
 func (r *Roster) CheckSubmission(update []byte) error {
 	next, err := r.Apply(update)
-	if err != nil || next == r {
+	if err != nil {
 		return err
 	}
 	amendment, err := DecodeUpdate(update)
-	if err != nil || amendment.Admit == nil {
+	if err != nil || !amendment.IsAmendment() || r.isInEffect[amendment.Hash()] {
 		return err
 	}
-	return r.checkNameIsFree(amendment.Admit)
+	if amendment.Admit != nil {
+		return r.checkNameIsFree(amendment.Admit)
+	}
+	return r.governance.checkSigners(next.findAmendment(amendment.Hash()).Amendment)
+}
+
+// CheckThreshold is CheckSignatures, but also requires enough signers who are still governors.
+func (r *Roster) CheckThreshold(amendment *Amendment) error {
+	if err := r.CheckSignatures(amendment); err != nil || !amendment.IsAmendment() || r.isInEffect[amendment.Hash()] {
+		return err
+	}
+	return r.governance.checkSigners(amendment)
 }
 
 // checkNameIsFree lets an admission reuse a name only if its predecessor has that name.

@@ -96,7 +96,7 @@ func (r *Roster) Settings() Settings { return r.genesis.Settings }
 func (r *Roster) Verifier() block.Verifier { return r.verifier }
 
 // Governance returns the current governors.
-func (r *Roster) Governance() Governance { return r.getGovernance(r.authority) }
+func (r *Roster) Governance() Governance { return r.governance }
 
 // FormatVersion returns the highest block format version that the governors
 // have activated. If it exceeds block.FormatVersion, this software is outdated.

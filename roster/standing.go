@@ -9,14 +9,21 @@ import (
 )
 
 // standing is the effect of a set of updates. Changes of governors form a tree under the genesis.
-// One path wins, and only its changes, the amendments that they ratify and those of its last
-// governors take effect.
+// One path wins, and only its changes, the amendments that they ratify and those that its last
+// epoch's remaining governors have signed take effect.
 type standing struct {
 	members    []*Member // sorted by ID
 	memberByID map[block.MemberID]*Member
 	// authority identifies the current governor set: the network ID, or the
 	// hash of the amendment that installed it.
-	authority       block.Hash
+	authority block.Hash
+	// isOnPath has the changes of governors from the genesis to authority.
+	isOnPath map[block.Hash]bool
+	// governance is that of authority after removals, which are in effect beside the path.
+	governance Governance
+	removals   []block.Hash
+	// ratifiedCount is the number of leading amendments that are on the path or ratified by it.
+	ratifiedCount   int
 	amendments      []Update
 	isInEffect      map[block.Hash]bool // by amendment
 	endpointUpdates []Update
@@ -30,6 +37,8 @@ func (r *Roster) resolveStanding() *standing {
 	s := &standing{
 		memberByID:    make(map[block.MemberID]*Member, len(r.founders)),
 		authority:     r.networkID,
+		isOnPath:      map[block.Hash]bool{},
+		governance:    r.genesis.Governance,
 		isInEffect:    map[block.Hash]bool{},
 		isEstablished: map[memberKey]bool{},
 		formatVersion: block.FormatVersion,
@@ -45,18 +54,15 @@ func (r *Roster) resolveStanding() *standing {
 		}
 	}
 	for {
-		signed := byAuthority[s.authority]
-		winner := r.selectGovernorChange(signed, s.memberByID)
+		winner := r.selectGovernorChange(byAuthority[s.authority], s.memberByID)
 		if winner == nil {
-			s.applyAmendments(signed)
 			break
 		}
-		isOmitted := func(update *heldUpdate) bool {
-			return !slices.Contains(winner.ChangeGovernors.Ratified, update.encoded.Hash)
-		}
-		s.applyAmendments(append(slices.DeleteFunc(signed, isOmitted), winner))
-		s.authority = winner.encoded.Hash
+		s.applyAmendment(&r.updateSet, winner)
+		s.authority, s.governance = winner.encoded.Hash, winner.ChangeGovernors.Governance
+		s.isOnPath[s.authority], s.ratifiedCount = true, len(s.amendments)
 	}
+	s.applyUnratified(&r.updateSet)
 	for _, member := range s.memberByID {
 		for _, key := range member.RootKeys {
 			s.isEstablished[memberKey{member.ID, Key(key)}] = true
@@ -69,21 +75,26 @@ func (r *Roster) resolveStanding() *standing {
 	return s
 }
 
-// applyAmendments puts amendments of one governor set into effect. Admissions go first,
+// applyAmendments puts amendments of one epoch into effect. Admissions go first,
 // and the other kinds commute, so the order of arrival does not matter.
-func (s *standing) applyAmendments(updates []*heldUpdate) {
+func (s *standing) applyAmendments(updates *updateSet, selected []*heldUpdate) {
 	for _, isAdmission := range []bool{true, false} {
-		for _, update := range updates {
+		for _, update := range selected {
 			if (update.Admit != nil) == isAdmission {
-				s.applyAmendment(update)
+				s.applyAmendment(updates, update)
 			}
 		}
 	}
 }
 
-// applyAmendment gives no effect to an amendment about a member that is not admitted.
-func (s *standing) applyAmendment(update *heldUpdate) {
+// applyAmendment first applies what update builds on. It gives
+// no effect to an amendment about a member that is not admitted.
+func (s *standing) applyAmendment(updates *updateSet, update *heldUpdate) {
 	hash := update.encoded.Hash
+	if s.isInEffect[hash] {
+		return
+	}
+	s.applyAmendments(updates, updates.listDependencies(update.Amendment))
 	subject, hasSubject := update.findSubject()
 	switch {
 	case hasSubject && s.memberByID[subject] == nil:

@@ -12,6 +12,10 @@ import (
 type heldUpdate struct {
 	*Amendment
 	encoded Update
+	// epoch is that of an amendment's authority.
+	epoch block.Hash
+	// signers is the result of FindSigners.
+	signers Governance
 }
 
 // memberKey is one root key of one member.
@@ -42,6 +46,20 @@ func (s *updateSet) findAmendment(hash block.Hash) *heldUpdate {
 	return s.bySlot[slot{amendment: hash}]
 }
 
+// listDependencies returns the amendments that a held amendment names.
+func (s *updateSet) listDependencies(amendment *Amendment) (dependencies []*heldUpdate) {
+	hashes := append([]block.Hash{amendment.Authority}, amendment.Removals...)
+	if amendment.ChangeGovernors != nil {
+		hashes = append(hashes, amendment.ChangeGovernors.Ratified...)
+	}
+	for _, hash := range hashes {
+		if dependency := s.findAmendment(hash); dependency != nil { // nil for the network ID
+			dependencies = append(dependencies, dependency)
+		}
+	}
+	return dependencies
+}
+
 func (u *heldUpdate) getSlot() slot {
 	switch {
 	case u.UpdateEndpoints != nil:
@@ -68,20 +86,39 @@ func (u *heldUpdate) getSerial() uint64 {
 	return 0
 }
 
-// isNew reports whether the update is neither held nor superseded.
+// isNew reports whether the update is neither held nor superseded. An amendment
+// is also new if it has another signer, who may stay in office when the others leave.
 func (s *updateSet) isNew(update *heldUpdate) bool {
 	previous := s.bySlot[update.getSlot()]
-	return previous == nil || compareSerials(update, previous) > 0
+	if previous == nil || !update.IsAmendment() {
+		return previous == nil || compareSerials(update, previous) > 0
+	}
+	return len(previous.joinSignatures(update).Signatures) > len(previous.Signatures)
+}
+
+// joinSignatures returns the amendment with the signers of another copy added.
+func (u *heldUpdate) joinSignatures(other *heldUpdate) *heldUpdate {
+	amendment := *u.Amendment
+	amendment.Signatures = slices.Clone(other.Signatures)
+	for _, endorsement := range u.Signatures {
+		amendment.AddSignature(endorsement)
+	}
+	return &heldUpdate{&amendment, Update{u.encoded.Hash, amendment.AppendEncoding(nil)}, u.epoch, u.signers}
 }
 
 // copyWith returns the set with update in its slot.
 func (s *updateSet) copyWith(update *heldUpdate) updateSet {
 	target := update.getSlot()
 	next := updateSet{held: slices.Clone(s.held), bySlot: maps.Clone(s.bySlot)}
-	if previous := s.bySlot[target]; previous != nil {
-		next.held = slices.DeleteFunc(next.held, func(other *heldUpdate) bool { return other == previous })
+	switch previous := s.bySlot[target]; {
+	case previous == nil:
+		next.held = append(next.held, update)
+	case update.IsAmendment():
+		update = previous.joinSignatures(update)
+		next.held[slices.Index(next.held, previous)] = update
+	default:
+		next.held = append(slices.DeleteFunc(next.held, func(other *heldUpdate) bool { return other == previous }), update)
 	}
-	next.held = append(next.held, update)
 	next.bySlot[target] = update
 	return next
 }
@@ -114,8 +151,8 @@ func (r *Roster) ListEffectiveUpdates() []Update {
 	return slices.Concat(r.amendments, r.endpointUpdates)
 }
 
-// ListVoidAmendments returns the well-signed amendments that have no effect: those that a change
-// of governors has omitted, and those of a branch that the members have outvoted.
+// ListVoidAmendments returns the well-signed amendments that have no effect: those that a change of governors
+// has omitted, those of a branch that the members have outvoted, and those that depend on a removed governor.
 func (r *Roster) ListVoidAmendments() (updates []Update) {
 	for _, update := range r.held {
 		if update.IsAmendment() && !r.isInEffect[update.encoded.Hash] {

@@ -100,11 +100,11 @@ func (s *updateSet) findChangeUnder(authority, descendant block.Hash) *heldUpdat
 	return change
 }
 
-// Pin returns the roster in which the changes of governors that are now in effect
-// stay so, whatever later updates say.
+// Pin returns the roster in which the changes of governors that have won so far
+// keep winning, whatever later updates say.
 func (r *Roster) Pin() *Roster {
 	next := *r
-	next.pinned = r.isInEffect
+	next.pinned = r.isOnPath
 	return &next
 }
 

@@ -28,7 +28,7 @@ from codec import (
 )
 
 ADMIT, REVOKE, REPLACE_ROOT_KEY, CHANGE_GOVERNORS, ACTIVATE_FORMAT, UPDATE_ENDPOINTS = range(1, 7)
-REMOVE_GOVERNOR, RAISE_QUOTA = 7, 8
+REMOVE_GOVERNOR, RAISE_QUOTA, VOTE, REMOVE_IN_EPOCH = range(7, 11)
 MAX_UPDATE_BYTES = 262_144
 
 
@@ -44,7 +44,7 @@ class Description(NamedTuple):
 
 class Governance(NamedTuple):
     threshold: int
-    keys: list[bytes]
+    keys: dict[bytes, str]  # With the governors' names.
 
 
 class KeyStatement(NamedTuple):
@@ -78,9 +78,23 @@ class Update(NamedTuple):
     kind: int
     network_id: bytes
     authority: bytes
+    removals: list[bytes]
     changes: list[Change]
     hash: bytes
     signatures: list[tuple[bytes, bytes]]
+
+    def list_dependencies(self) -> list[bytes]:
+        last = self.changes[-1]
+        return [self.authority, *self.removals, *(last.ratified_hashes if isinstance(last, GovernorChange) else [])]
+
+    def has_enough_signers(self, in_office: Governance) -> bool:
+        required = in_office.threshold
+        if isinstance(self.changes[0], BlockID):
+            required = max(required - 1, (len(in_office.keys) + 1) // 2)
+        return self.count_signers(in_office) >= required
+
+    def count_signers(self, in_office: Governance) -> int:
+        return sum(key in in_office.keys for key, _ in self.signatures)
 
 
 @dataclass
@@ -123,9 +137,9 @@ def read_governance(reader: Reader) -> Governance:
     governors = reader.read_list(
         "governors", 1, 1024, lambda reader: (reader.read_text("name"), read_valid_key(reader))
     )
-    keys = [key for _, key in governors]
+    keys, names = [key for _, key in governors], {key: name for name, key in governors}
     check_ascending("governor keys", keys)
-    return Governance(check_bounds("threshold", threshold, len(keys) // 2 + 1, len(keys)), keys)
+    return Governance(check_bounds("threshold", threshold, len(keys) // 2 + 1, len(keys)), names)
 
 
 def read_quota(reader: Reader) -> None:
@@ -134,7 +148,7 @@ def read_quota(reader: Reader) -> None:
 
 
 def read_changes(reader: Reader, kind: int) -> list[Change]:
-    if kind != REMOVE_GOVERNOR:
+    if kind not in (REMOVE_GOVERNOR, REMOVE_IN_EPOCH):
         return [read_change(reader, kind)]
     cause_kind = check_bounds("kind of the cause", reader.read_u8(), REVOKE, REPLACE_ROOT_KEY)
     return [read_change(reader, cause_kind), read_change(reader, CHANGE_GOVERNORS)]
@@ -165,13 +179,18 @@ def read_change(reader: Reader, kind: int) -> Change:
 
 
 def read_update(reader: Reader) -> Update:
-    require(reader.read_u8() == 1, "update has an unknown version")
-    kind = check_bounds("update kind", reader.read_u8(), ADMIT, RAISE_QUOTA)
-    network_id, authority, changes = reader.read_fixed(32), reader.read_fixed(32), read_changes(reader, kind)
+    version = check_bounds("update version", reader.read_u8(), 1, 2)
+    kind = check_bounds("update kind", reader.read_u8(), ADMIT, REMOVE_IN_EPOCH)
+    require(kind != VOTE, "update is a vote")
+    network_id, authority = reader.read_fixed(32), reader.read_fixed(32)
+    removals = reader.read_list("removals", 1, 1024, lambda reader: reader.read_fixed(32)) if version == 2 else []
+    require(len(set(removals)) == len(removals), "update lists a removal twice")
+    require(not removals or kind != UPDATE_ENDPOINTS, "endpoint update lists removals")
+    changes = read_changes(reader, kind)
     update_hash = compute_hash("update", reader.data[: reader.offset])
     signatures = reader.read_list("signatures", 0, 1024, lambda reader: (reader.read_key(), reader.read_fixed(64)))
     check_ascending("keys of the signatures", [key for key, _ in signatures])
-    return Update(kind, network_id, authority, changes, update_hash, signatures)
+    return Update(kind, network_id, authority, removals, changes, update_hash, signatures)
 
 
 def encode_json_text(value: object) -> bytes:
@@ -224,6 +243,13 @@ def encode_genesis(data: bytes) -> bytes:
     return encoding
 
 
+def remove_with_dependencies(updates: dict[bytes, Update], first_hash: bytes) -> None:
+    pending_hashes = [first_hash]
+    while pending_hashes:
+        if update := updates.pop(pending_hashes.pop(), None):
+            pending_hashes += update.list_dependencies()
+
+
 class Roster:
     def __init__(self, genesis_file: bytes) -> None:
         reader = Reader(encode_genesis(genesis_file))
@@ -236,8 +262,10 @@ class Roster:
         self.governance = read_governance(reader)
         if reader.offset < len(reader.data):
             read_quota(reader)
-        self.amendment_hashes: set[bytes] = set()
-        self.current_hashes: set[bytes] = set()  # The amendments of the current authority.
+        self.signers_by_amendment: dict[bytes, Governance] = {}
+        self.epoch_governances = {self.authority: self.governance}  # By authority.
+        self.epoch_amendments: dict[bytes, Update] = {}
+        self.unratified: dict[bytes, Update] = {}
         self.members: dict[bytes, Member] = {}
         for description in founders:
             self.admit_member(description, b"")
@@ -266,26 +294,32 @@ class Roster:
         """Apply an update and report whether it is a new amendment."""
         check_bounds("size of the update", len(encoding), 0, MAX_UPDATE_BYTES)
         update = decode_whole(encoding, read_update)
-        if update.hash in self.amendment_hashes:
+        if update.hash in self.signers_by_amendment:
             return False
         require(update.network_id == self.network_id, "update belongs to another network")
-        authority, signers = self.authority, self.governance
+        authorities = self.epoch_governances
         if isinstance(update.changes[0], KeyChange) and update.kind == UPDATE_ENDPOINTS:
-            authority, signers = self.network_id, Governance(1, [update.changes[0].statement.root_key])
-        require(update.authority == authority, f"update has the authority {update.authority.hex()}")
+            authorities = {self.network_id: Governance(1, {update.changes[0].statement.root_key: ""})}
+        elif update.kind in (CHANGE_GOVERNORS, REMOVE_GOVERNOR):
+            authorities = {self.authority: self.governance}
+        require(update.authority in authorities, f"update has the authority {update.authority.hex()}")
+        signers = authorities[update.authority]
+        for removal_hash in update.removals:
+            removal = self.epoch_amendments.get(removal_hash)
+            is_valid = removal is not None and removal.kind == REMOVE_IN_EPOCH and removal.has_enough_signers(signers)
+            require(is_valid, "a listed removal is not of the current epoch, or has too few signers")
+            signers = self.apply_removal(signers, self.epoch_amendments[removal_hash])
         check_bounds("signature count", len(update.signatures), signers.threshold, len(signers.keys))
         for key, signature in update.signatures:
             require(key in signers.keys, f"key {key.hex()} may not sign the update")
             self.check_signature(key, "update", update.hash, signature)
 
+        if update.kind != UPDATE_ENDPOINTS:
+            self.signers_by_amendment[update.hash] = signers
+            self.epoch_amendments[update.hash] = self.unratified[update.hash] = update
         for change in update.changes:
             self.apply_change(update, change)
-        if update.kind == UPDATE_ENDPOINTS:
-            return False
-        self.amendment_hashes.add(update.hash)
-        if update.hash != self.authority:
-            self.current_hashes.add(update.hash)
-        return True
+        return update.kind != UPDATE_ENDPOINTS
 
     def apply_change(self, update: Update, change: Change) -> None:
         match change:
@@ -301,6 +335,59 @@ class Roster:
                 member.statements.append(statement._replace(update_hash=update.hash))
             case QuotaIncrease(member_id) if member_id:
                 self.get_member(member_id)
-            case GovernorChange(governance, ratified_hashes):
-                require(self.current_hashes == set(ratified_hashes), "ratified amendments are not the authority's")
-                self.authority, self.governance, self.current_hashes = update.hash, governance, set()
+            case GovernorChange() as governor_change:
+                self.change_governors(update, governor_change)
+
+    def change_governors(self, update: Update, change: GovernorChange) -> None:
+        for ratified_hash in change.ratified_hashes:
+            require(ratified_hash in self.epoch_amendments, "a ratified amendment is not of the current epoch")
+            ratified = self.epoch_amendments[ratified_hash]
+            require(
+                ratified.kind != REMOVE_IN_EPOCH or ratified.authority != update.authority, "a competitor is ratified"
+            )
+        if update.kind != REMOVE_IN_EPOCH:
+            require(self.unratified.keys() <= {update.hash, *change.ratified_hashes}, "an amendment is not ratified")
+            self.epoch_governances, self.epoch_amendments = {}, {}
+        self.epoch_governances[update.hash] = change.governance
+        if update.authority == self.authority:
+            remove_with_dependencies(self.unratified, update.hash)
+            self.authority, self.governance = update.hash, change.governance
+
+    def check_unratified(self) -> None:
+        """Require enough signers in office for each amendment that no change of governors has ratified."""
+        remaining, in_office = dict(sorted(self.unratified.items())), self.governance
+
+        def list_applicable() -> list[Update]:
+            return [
+                update
+                for update in remaining.values()
+                if update.has_enough_signers(in_office)
+                and remaining.keys().isdisjoint([update.authority, *update.removals])
+            ]
+
+        while removals := [update for update in list_applicable() if update.kind == REMOVE_IN_EPOCH]:
+            removal = max(
+                removals, key=lambda update: update.count_signers(in_office)
+            )  # The first has the lowest hash.
+            remove_with_dependencies(remaining, removal.hash)
+            in_office = self.apply_removal(in_office, removal)
+        for update in list_applicable():
+            remove_with_dependencies(remaining, update.hash)
+        require(not remaining, "too few signers of an amendment remain governors")
+
+    def apply_removal(self, governance: Governance, removal: Update) -> Governance:
+        """Repeat on governance a removal that another set of governors has signed."""
+        before, after = self.signers_by_amendment[removal.hash].keys, self.epoch_governances[removal.hash].keys
+        names = {name for key, name in before.items() if key not in after}
+        removed = [
+            key
+            for key, name in sorted(governance.keys.items())
+            if (key not in after if key in before else name in names)
+        ]
+        keys = {key: name for key, name in governance.keys.items() if key not in removed}
+        if removed and isinstance(removal.changes[0], KeyChange):
+            keys.setdefault(removal.changes[0].statement.root_key, governance.keys[removed[0]])
+        if not removed or not keys:
+            return governance
+        is_smallest_majority = governance.threshold == len(governance.keys) // 2 + 1
+        return Governance(len(keys) // 2 + 1 if is_smallest_majority else min(governance.threshold, len(keys)), keys)

@@ -195,7 +195,7 @@ func printAmendment(env *environment, members *roster.Roster, amendment *roster.
 		err = members.CheckAuthority(amendment)
 	}
 	if err == nil {
-		err = members.CheckSignatures(amendment)
+		err = members.CheckThreshold(amendment)
 	}
 	isComplete := err == nil
 	if isComplete || errors.Is(err, roster.ErrBelowThreshold) {

@@ -75,8 +75,13 @@ func (e *Exchange) addDocument(document *wire.Document) error {
 func (e *Exchange) Flush() (hasRemaining bool) {
 	state := e.registry.State()
 	if state != e.offered {
+		isReplaced := func(key wire.DocumentKey) bool { return !state.hasDocument(key) }
+		if e.offered != nil && slices.ContainsFunc(e.offered.amendmentKeys, isReplaced) {
+			// An amendment has gained a signer. The neighbor may have dropped what arrived without the earlier copy.
+			clear(e.isSendable)
+		}
 		e.offered = state
-		maps.DeleteFunc(e.isSendable, func(key wire.DocumentKey, _ bool) bool { return !state.hasDocument(key) })
+		maps.DeleteFunc(e.isSendable, func(key wire.DocumentKey, _ bool) bool { return isReplaced(key) })
 		var added []wire.DocumentKey
 		for _, key := range state.keys {
 			if _, isOffered := e.isSendable[key]; !isOffered {

@@ -5,6 +5,7 @@ package membership
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -27,6 +28,8 @@ type State struct {
 
 	keys      []wire.DocumentKey // dependencies first
 	encodings map[wire.DocumentKey][]byte
+	// amendmentKeys are the keys of the amendments, on which other documents depend.
+	amendmentKeys []wire.DocumentKey
 }
 
 func newState(members *roster.Roster, proofs []*block.EquivocationProof) *State {
@@ -35,12 +38,20 @@ func newState(members *roster.Roster, proofs []*block.EquivocationProof) *State 
 		state.keys, state.encodings[key] = append(state.keys, key), encoding
 	}
 	for _, update := range members.Updates() {
-		add(wire.DocumentKey{Kind: wire.RosterUpdate, Name: update.Hash}, update.Encoding)
+		add(makeUpdateKey(update), update.Encoding)
+	}
+	for _, update := range slices.Concat(members.Amendments(), members.ListVoidAmendments()) {
+		state.amendmentKeys = append(state.amendmentKeys, makeUpdateKey(update))
 	}
 	for _, proof := range proofs {
 		add(makeProofKey(proof.Offender()), proof.AppendEncoding(nil))
 	}
 	return state
+}
+
+// makeUpdateKey covers the signatures, so that nodes with different signers of one amendment exchange them.
+func makeUpdateKey(update roster.Update) wire.DocumentKey {
+	return wire.DocumentKey{Kind: wire.RosterUpdate, Name: sha256.Sum256(update.Encoding)}
 }
 
 func makeProofKey(offender block.MemberID) wire.DocumentKey {

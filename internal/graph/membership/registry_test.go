@@ -84,3 +84,43 @@ func TestVotesWinAfterRetiredGovernorsHaveFilledTheLimit(t *testing.T) {
 		t.Errorf("governors are %v, expected the genuine one", actual)
 	}
 }
+
+// messageQueue implements wire.Outbox.
+type messageQueue []wire.Message
+
+func (q *messageQueue) Send(message wire.Message) { *q = append(*q, message) }
+func (*messageQueue) IsFull() bool                { return false }
+
+func (q *messageQueue) deliverTo(receiver *Exchange) {
+	for _, message := range *q {
+		testnetwork.Must(0, receiver.Handle(message))
+	}
+	*q = nil
+}
+
+func TestAmendmentThatGainsASignerStillSpreadsWithItsDependents(t *testing.T) {
+	sender, completeSenderWrites := openRegistry(t)
+	receiver, completeReceiverWrites := openRegistry(t)
+	first := revokeMember(consortium.Roster, 4)
+	for _, update := range [][]byte{first, installGovernor(testnetwork.Must(consortium.Roster.Merge(first)), "next")} {
+		testnetwork.Must(0, sender.Add(makeDocument(update)))
+	}
+	completeSenderWrites()
+	var toReceiver, toSender messageQueue
+	sending, receiving := sender.NewExchange(&toReceiver), receiver.NewExchange(&toSender)
+	for round := range 6 {
+		sending.Flush()
+		toReceiver.deliverTo(receiving)
+		toSender.deliverTo(sending)
+		completeReceiverWrites()
+		if round == 0 || round == 3 { // between the request and its answer, and after the receiver has a copy
+			amendment := testnetwork.Must(roster.DecodeUpdate(first))
+			testnetwork.Must(0, amendment.Sign(consortium.Members[3+round/3].RootKey))
+			testnetwork.Must(0, sender.Add(makeDocument(amendment.AppendEncoding(nil))))
+			completeSenderWrites()
+		}
+	}
+	if actual, expected := receiver.State().keys, sender.State().keys; !slices.Equal(actual, expected) {
+		t.Errorf("the receiver has %v, expected %v", actual, expected)
+	}
+}

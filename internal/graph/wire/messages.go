@@ -134,7 +134,7 @@ const (
 	EquivocationProof
 )
 
-// DocumentKey names a document: a roster update by its hash, and a proof by
+// DocumentKey names a document: a roster update by the SHA-256 of its encoding, and a proof by
 // its offender's ID followed by zeros, since one proof per offender suffices.
 type DocumentKey struct {
 	Kind DocumentKind

@@ -35,10 +35,10 @@ func Load(genesisPath string, amendmentPaths []string, updates ...[]byte) (*rost
 			updates = append(updates, update)
 		}
 	}
-	if members, err = members.ApplyAll(updates); err != nil {
+	if members, err = members.PinAll(updates); err != nil {
 		return nil, err
 	}
-	return members.Pin(), checkOneBranch(members)
+	return members, checkOneBranch(members)
 }
 
 // checkOneBranch refuses competing changes of governors, because files carry no votes to choose one.

@@ -100,10 +100,15 @@ func TestSidesThatRevokedEachOtherMeetAgain(t *testing.T) {
 	last.revoke(middle)
 	heal()
 	s.WaitUntil(SyncTimeout, "the end of the split", s.checkRostersAgree)
-	for _, node := range last.Nodes {
+	for _, node := range s.ListHonestNodes() {
 		graph := node.Core().Replica
-		if reason := graph.DescribeBar(last.ID); graph.IsBarred(middle.ID) || !strings.Contains(reason, "revoked") {
-			t.Errorf("%v is barred because %q, and bars the other side: %v", node, reason, graph.IsBarred(middle.ID))
+		for _, revoked := range []*Organization{middle, last} {
+			if reason := graph.DescribeBar(revoked.ID); !strings.Contains(reason, "revoked") {
+				t.Errorf("%v bars member %v because %q, expected its revocation", node, revoked.ID, reason)
+			}
+		}
+		if governors := graph.Roster().Governance().Governors; len(governors) != 1 {
+			t.Errorf("the governors at %v are %v, expected only the unrevoked one", node, governors)
 		}
 	}
 }

@@ -168,7 +168,9 @@ func buildUpdateVectors(network *testnetwork.Network) []updateVector {
 	move := roster.Change{
 		UpdateEndpoints: &roster.EndpointUpdate{RootState: roster.RootState{Member: first.ID, Endpoints: endpoints}},
 	}
-	revokeGovernor := network.SignAmendment(network.Roster, propose(revoke(early)))
+	endsEpoch := propose(revoke(early))
+	endsEpoch.ChangeGovernors.KeepsEpoch = false
+	revokeGovernor := network.SignAmendment(network.Roster, endsEpoch)
 	afterRevocation := must(must(network.Roster.Apply(revokeGovernor)).Propose(admission))
 	byRevokedGovernor := signUpdate(afterRevocation, first.RootKey, second.RootKey)
 	raiseQuota := func(member *block.MemberID) roster.Change {
@@ -238,14 +240,71 @@ func buildUpdateVectors(network *testnetwork.Network) []updateVector {
 	}
 }
 
+// buildEpochVectors covers removals that keep the epoch. The network has three governors and the threshold 2.
+func buildEpochVectors(network *testnetwork.Network) []updateVector {
+	a, b, c, applicant := network.Members[0], network.Members[1], network.Members[2], network.NewApplicant(3)
+	sign := func(base *roster.Roster, change roster.Change, keys ...ed25519.PrivateKey) []byte {
+		return signUpdate(must(base.Propose(change)), keys...)
+	}
+	revoke := func(member *testnetwork.Member) roster.Change {
+		return roster.Change{Revoke: &roster.Revocation{LastGood: block.ID{Creator: member.ID, Sequence: 1}}}
+	}
+	newValid := func(name string, updates ...hexBytes) updateVector {
+		members := network.Roster
+		for _, update := range updates {
+			members = must(members.Pin().Merge(update))
+		}
+		return updateVector{name, updates, true, listMemberStates(members)}
+	}
+	newInvalid := func(name string, updates ...hexBytes) updateVector { return updateVector{Name: name, Updates: updates} }
+
+	genesis, newKey := network.Roster, network.DeriveKey("replacement")
+	admission := roster.Change{Admit: &roster.Admission{Member: applicant.Description}}
+	admit, admitByC := sign(genesis, admission, a.RootKey, b.RootKey), sign(genesis, admission, a.RootKey, c.RootKey)
+	revokeC, revokeB := sign(genesis, revoke(c), a.RootKey, b.RootKey), sign(genesis, revoke(b), a.RootKey, c.RootKey)
+	replaceA := sign(genesis, roster.Change{ReplaceRootKey: &roster.RootKeyChange{
+		RootState: roster.RootState{Member: a.ID, RootKey: roster.Key(testnetwork.PublicKey(newKey))},
+	}}, a.RootKey, b.RootKey)
+	change := roster.Change{ChangeGovernors: &roster.GovernorChange{Governance: genesis.Governance()}}
+	changeAtGenesis := sign(genesis, change, a.RootKey, b.RootKey)
+	changeAfterC := sign(must(genesis.Apply(revokeC)), change, a.RootKey, b.RootKey)
+	changeAfterBoth := sign(must(genesis.Apply(revokeC, revokeB)), change, a.RootKey)
+	afterReplacement := must(genesis.Apply(revokeC, replaceA))
+	admitByOldKey := sign(must(genesis.Apply(revokeC)), admission, a.RootKey, b.RootKey)
+
+	return []updateVector{
+		newValid("admission before a removal that omits it", admit, revokeC),
+		newValid("admission after a removal", revokeC, admit),
+		newValid("two removals", revokeC, revokeB),
+		newValid("removal and replacement", revokeC, replaceA),
+		newValid("replacement and removal", replaceA, sign(genesis, revoke(c), b.RootKey, c.RootKey)),
+		newValid("replacement signs", revokeC, replaceA, sign(afterReplacement, admission, newKey, b.RootKey)),
+		newValid("last governor signs", revokeC, revokeB, sign(must(genesis.Apply(revokeC, revokeB)), admission, a.RootKey)),
+		newValid("ratified removal", revokeC, revokeB, changeAfterBoth),
+		newValid("removal ratifies what its governor signed", admitByC,
+			sign(must(genesis.Apply(admitByC)), revoke(c), a.RootKey, b.RootKey)),
+		newValid("removal brings what it ratifies", revokeC, admitByC,
+			sign(must(genesis.Apply(admitByC)), revoke(b), a.RootKey, c.RootKey)),
+		newInvalid("admission that depends on a removed governor", revokeC, admitByC),
+		newInvalid("removal that voids an admission", admitByC, revokeC),
+		newInvalid("admission that depends on a replaced key", revokeC, replaceA, admitByOldKey),
+		newInvalid("listed removal is missing", revokeC, changeAfterBoth),
+		newInvalid("removal by less than half", replaceA, sign(genesis, revoke(b), a.RootKey, c.RootKey)),
+		newInvalid("governor change that omits a removal", revokeC, revokeB, changeAfterC),
+		newInvalid("governor change for an earlier set", revokeC, changeAtGenesis),
+		newInvalid("removal after the epoch", changeAtGenesis, revokeC),
+	}
+}
+
 func TestUpdates(t *testing.T) {
 	network := newNetwork()
-	for _, vector := range syncVectors(t, "updates.json", buildUpdateVectors(network)) {
-		members := network.Roster
-		var err error
-		for i := 0; i < len(vector.Updates) && err == nil; i++ {
-			members, err = members.Apply(vector.Updates[i])
+	vectors := append(buildUpdateVectors(network), buildEpochVectors(network)...)
+	for _, vector := range syncVectors(t, "updates.json", vectors) {
+		var updates [][]byte
+		for _, update := range vector.Updates {
+			updates = append(updates, update)
 		}
+		members, err := network.Roster.Apply(updates...)
 		if checkValidity(t, vector.Name, vector.IsValid, err) &&
 			!reflect.DeepEqual(listMemberStates(members), vector.Members) {
 			t.Errorf("%s: members are %v, expected %v", vector.Name, listMemberStates(members), vector.Members)
