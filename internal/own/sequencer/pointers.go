@@ -231,12 +231,21 @@ func (p *pointerChecker) finish(query *pointerQuery) error {
 		case holders.nodes == 0 && bits.OnesCount8(query.everAnswered) < network.NodeCount:
 			errs[i] = fmt.Errorf("%w: referenced block %s can only be on a node that does not answer", ErrUnavailable, id)
 		case holders.nodes == 0:
-			errs[i] = fmt.Errorf("%w: %s", ErrUnknownReference, id)
+			errs[i] = p.explainAbsence(id)
 		case !holders.hasSecondHolder():
 			errs[i] = fmt.Errorf("%w: referenced block %s is durable on only one node, and at too few peers", ErrUnavailable, id)
 		}
 	}
 	return query.done(errs)
+}
+
+// explainAbsence returns the error for a block that no node has confirmed. A node denies a block that it cannot read,
+// and all three can share one archive.
+func (p *pointerChecker) explainAbsence(id block.ID) error {
+	if _, err := p.Store.Durable().Contains(id); err != nil {
+		return fmt.Errorf("%w: referenced block %s cannot be read: %w", ErrUnavailable, id, err)
+	}
+	return fmt.Errorf("%w: %s", ErrUnknownReference, id)
 }
 
 // tick asks the peers about open references, and the siblings in turn for their heads while appends have references.
