@@ -69,6 +69,20 @@ func TestFrontierAndScanCostsDoNotGrowWithImportedForks(t *testing.T) {
 	}
 }
 
+func TestFrontierOmitsACreatorsFirstForksIfTheirGroupPointsToThem(t *testing.T) {
+	fileSystem := simdisk.New(0).FS()
+	store := openStore(t, fileSystem, 0)
+	genesis := store.Committed().Head(offender)
+	main, fork := extendUnsigned(genesis, 1, 0), extendUnsigned(genesis, 1, 1)
+	importing := extendUnsigned(store.Committed().Head(importer), 1, 0, block.Pointer{ID: fork.LastID()})
+	requireNoError(t, store.AppendAndSeal([]*block.HashedRange{main, fork, importing}, time.Unix(1, 0)))
+	requireNoError(t, store.Close())
+	actual := openStore(t, fileSystem, 0).Durable().Frontier()
+	if expected := (block.Frontier{main.LastID(), importing.LastID()}); !slices.Equal(actual, expected) {
+		t.Errorf("the frontier is %v, expected %v", actual, expected)
+	}
+}
+
 func BenchmarkFrontierAndScanBesideForks(b *testing.B) {
 	for _, forkCount := range []int{0, 1_000_000} {
 		b.Run(fmt.Sprint(forkCount), func(b *testing.B) {

@@ -47,22 +47,23 @@ func (p *planner) assignBranches(s *Store, group []*block.HashedRange) ([]record
 			p.heads[branchKey{hashed.Creator, header.branch}] = head{hashed.Last(), hashed.Hashes[hashed.Count-1]}
 		}
 	}
-	if len(s.graph.forked) > 0 {
+	if len(s.graph.forked) > 0 || p.forkBlocks != nil {
 		return p.headers, p.resolveForkPointers(s, group)
 	}
 	return p.headers, nil
 }
 
-// resolveForkPointers lists in each header the range's pointers to creators that had forks before the group.
+// resolveForkPointers lists in each header the range's pointers to the group's fork blocks, and to creators that had
+// forks before the group.
 func (p *planner) resolveForkPointers(s *Store, group []*block.HashedRange) (err error) {
 	for i, hashed := range group {
 		for sequence, pointer := range hashed.Pointers() {
 			target := pointer.ID
-			if owner := s.graph.chains[target.Creator]; owner == nil || len(owner.branches) == 1 {
-				continue
-			}
 			number, isInGroup := p.forkBlocks[target.Hash]
 			if !isInGroup {
+				if owner := s.graph.chains[target.Creator]; owner == nil || len(owner.branches) == 1 {
+					continue
+				}
 				number, err = s.Committed().findForkBranch(target)
 			}
 			if err != nil {
