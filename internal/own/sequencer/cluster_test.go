@@ -44,6 +44,7 @@ type cluster struct {
 	hasNoPeers        bool
 	barredMember      block.MemberID
 	areOthersBarred   bool
+	quotaErr          error
 	// acknowledged has the payload of each acknowledged append, or nil after its erasure.
 	acknowledged map[block.ID][]byte
 	frameCount   int
@@ -211,7 +212,7 @@ func (n *node) AskPeers([]block.ID, replica.HolderAnswerHandler) {}
 
 func (n *node) GetReferenceLimit(block.MemberID) uint64 { return ^uint64(0) }
 
-func (n *node) CheckQuota() error                 { return nil }
+func (n *node) CheckQuota() error                 { return n.cluster.quotaErr }
 func (n *node) FetchTargets([]block.Range)        {}
 func (n *node) IsCatchingUp() bool                { return false }
 func (n *node) GetPublishInterval() time.Duration { return 100 * time.Millisecond }

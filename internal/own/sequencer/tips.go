@@ -115,8 +115,11 @@ func (t *tipSelector) selectTips(limit int, recordsOnly bool, done func()) {
 	t.executor.Schedule(tipQueryDelay, func() error { return t.pointers.checkTips(candidates, handleResults) })
 }
 
+// holdTip replaces an earlier tip of the same chain. A barred member may have several branches.
 func (t *tipSelector) holdTip(id block.ID) {
-	t.tips = slices.DeleteFunc(t.tips, func(held block.ID) bool { return held.Creator == id.Creator })
+	t.tips = slices.DeleteFunc(t.tips, func(held block.ID) bool {
+		return held == id || held.Creator == id.Creator && !t.Graph.IsBarred(id.Creator)
+	})
 	t.tips = append(t.tips, id)
 }
 
