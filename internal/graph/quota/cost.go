@@ -8,6 +8,9 @@ const (
 	rangeOverheadBytes = 160
 	// indexEntryBytes covers the entry of a reference or a tag in the reference index, and its copy during a merge.
 	indexEntryBytes = 48
+	// minBlockBytes is the encoding of a block with a record. An empty block takes one byte, but on a fork branch
+	// each block also takes about 71 bytes of log and index.
+	minBlockBytes = 33
 	// maxKeyBytes is the price of a signing key. A key stays in memory for good, so the price limits their number.
 	maxKeyBytes = 1 << 20
 	// minKeyCount is how many keys the smallest base pays for.
@@ -17,7 +20,7 @@ const (
 // computeCost returns the price of one of the member's ranges. It is the same on every branch and for every payer,
 // because one node's main branch is another node's fork.
 func (m *memberState) computeCost(signed *block.HashedRange) float64 {
-	cost := signed.EncodedSize() + rangeOverheadBytes
+	cost := max(signed.EncodedSize(), signed.Count*minBlockBytes) + rangeOverheadBytes
 	for _, pointer := range signed.Pointers() {
 		if pointer.Kind == block.PointerReference {
 			cost += indexEntryBytes

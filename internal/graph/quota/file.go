@@ -20,9 +20,10 @@ import (
 //	for each entry: member ID (8 bytes) | value (varint)
 //	CRC-32C of all that precedes (4 bytes)
 //
-// A member's entries are the used bytes of its account and of its allowance, and its sponsored branches. Those
-// that are missing are zero. The file has no time, so no clock can refill a bucket; what others admitted while this
-// node was down needs no balance. It is derived data. Without it every bucket starts full.
+// A member's entries are the used bytes of its account and of its allowance, its sponsored branches and, for
+// the own member, the last block that its account has paid for. Those that are missing are zero. The file has no time,
+// so no clock can refill a bucket; what others admitted while this node was down needs no balance. It is derived
+// data. Without it every bucket starts full.
 const FileName = "quotas"
 
 const (
@@ -36,6 +37,7 @@ const (
 	accountIndex = iota
 	allowanceIndex
 	branchIndex
+	ownSequenceIndex
 	savedValueCount
 )
 
@@ -88,6 +90,8 @@ func (l *Ledger) loadBalances() error {
 		l.file.saved[member] = saved
 		entryCounts[member]++
 	}
+	self := l.options.Self
+	l.own.chargedSequence = min(l.file.saved[self][ownSequenceIndex], l.options.View.Head(self).Sequence)
 	return reader.Err()
 }
 
@@ -99,6 +103,9 @@ func (l *Ledger) saveIfOutdated() {
 	var data []byte
 	for _, current := range l.order {
 		saved := savedUsage{uint64(current.account.usedBytes), uint64(current.allowance.usedBytes), current.branchCount}
+		if current.id == l.options.Self {
+			saved[ownSequenceIndex] = l.own.chargedSequence
+		}
 		l.file.saved[current.id] = saved
 		for _, value := range saved {
 			data = binary.AppendUvarint(append(data, current.id[:]...), value)

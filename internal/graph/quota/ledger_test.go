@@ -1,6 +1,7 @@
 package quota_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -166,6 +167,18 @@ func TestForksThatASiblingHasReportedAreDebitedOnce(t *testing.T) {
 	}
 }
 
+func TestEmptyBlockCostsAsMuchAsARecord(t *testing.T) {
+	n, chain := newNodeWithOffender(t)
+	before := n.GetUsage(offender).UsedBytes
+	for range rangeBlockCount {
+		chain.AppendHeader(block.Header{Empty: true})
+	}
+	n.StorePack(chain.Publish())
+	if cost := n.GetUsage(offender).UsedBytes - before; cost < rangeBlockCount*uint64(len(block.Hash{})) {
+		t.Errorf("%d empty blocks cost %d bytes, expected at least a commitment each", rangeBlockCount, cost)
+	}
+}
+
 func TestAlternatingExtensionsCountEachBranchOnce(t *testing.T) {
 	n, chain := newNodeWithOffender(t)
 	forks := []*testnetwork.Chain{testquota.StartFork(chain, 1, 0), testquota.StartFork(chain, 1, 1)}
@@ -214,6 +227,33 @@ func TestSiblingsFollowTheLeadersOwnAccount(t *testing.T) {
 	follower.MergeBalances(leader.GetBalances())
 	if leader.CheckOwnQuota() == nil || follower.CheckOwnQuota() == nil {
 		t.Errorf("refusals are %v and %v, expected two errors", leader.CheckOwnQuota(), follower.CheckOwnQuota())
+	}
+}
+
+func TestReturningNodeAdoptsTheRefilledOwnAccountAndAWipedOneResetsNothing(t *testing.T) {
+	leader, returning, wiped := testquota.NewNode(t), testquota.NewNode(t), testquota.NewNode(t)
+	chain := leader.NewChain(self)
+	for range 70 {
+		signed := chain.Extend(rangeBlockCount)
+		leader.RecordPublication(signed.Last())
+		leader.StorePack(signed)
+		returning.StorePack(signed)
+	}
+	returning.MergeBalances(leader.GetBalances())
+	for _, current := range []*testquota.Node{leader, returning} {
+		current.AdvanceTime(0)
+		current.ReopenLedger()
+		current.MergeBalances(wiped.GetBalances())
+		if current.CheckOwnQuota() == nil {
+			t.Fatal("a restart beside a wiped sibling has refilled the own account")
+		}
+	}
+	leader.SharedOwnSequence = chain.Head().Sequence
+	leader.AdvanceTime(time.Hour)
+	leader.MergeBalances(returning.GetBalances())
+	returning.MergeBalances(leader.GetBalances())
+	if err := errors.Join(leader.CheckOwnQuota(), returning.CheckOwnQuota()); err != nil {
+		t.Errorf("appends are refused after an hour: %v", err)
 	}
 }
 

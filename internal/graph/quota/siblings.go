@@ -25,15 +25,16 @@ func (l *Ledger) GetBalances() *wire.Balances {
 	return balances
 }
 
-// MergeBalances adopts a sibling's own account if that has paid for a later block, so all three follow the leader's.
+// IsNearOwnLimit reports that the own account's refill decides about appends, so that siblings should compare it.
+func (l *Ledger) IsNearOwnLimit() bool { return l.own.hasWarned }
+
+// MergeBalances adopts a sibling's own account if that has paid for a later block, or for the same one and has
+// refilled further. So all three follow the leader's, also after a downtime or without links to peers.
 //
 // It also raises the use of each allowance to the sibling's. A node stores whatever a sibling holds without seeing
 // who sponsors it, so a sponsor could otherwise spend its allowance at each node in turn.
 func (l *Ledger) MergeBalances(balances *wire.Balances) {
-	if own := l.members[l.options.Self]; own != nil && balances.OwnSequence > l.own.chargedSequence {
-		l.own.chargedSequence, own.account.usedBytes = balances.OwnSequence, float64(balances.OwnUsedBytes)
-		l.updateOwnUsage()
-	}
+	l.mergeOwnAccount(balances.OwnSequence, float64(balances.OwnUsedBytes))
 	for _, entry := range balances.Allowances {
 		sponsor := l.members[entry.Sponsor]
 		if sponsor == nil {
@@ -43,6 +44,17 @@ func (l *Ledger) MergeBalances(balances *wire.Balances) {
 			sponsor.siblingAllowance = &entry
 		}
 		l.adoptSiblingAllowance(sponsor, l.options.View.Head(sponsor.id).Sequence)
+	}
+}
+
+func (l *Ledger) mergeOwnAccount(sequence uint64, usedBytes float64) {
+	own := l.members[l.options.Self]
+	if own == nil || sequence < l.own.chargedSequence || sequence == 0 {
+		return
+	}
+	if sequence > l.own.chargedSequence || usedBytes < own.account.usedBytes {
+		l.own.chargedSequence, own.account.usedBytes = sequence, usedBytes
+		l.updateOwnUsage()
 	}
 }
 

@@ -100,8 +100,9 @@ type sentBalances struct {
 func (r *Replica) sendBalances(recipient *connection, now time.Time) {
 	sent := &recipient.sentBalances
 	current := sentBalances{r.quotas.GetAllowanceVersion(), r.quotas.GetChargedOwnSequence(), now}
+	isOwnChanged := current.ownSequence > sent.ownSequence || r.quotas.IsNearOwnLimit()
 	isDue := current.allowanceVersion != sent.allowanceVersion ||
-		current.ownSequence > sent.ownSequence && now.Sub(sent.sentAt).Abs() >= advertiseInterval
+		isOwnChanged && now.Sub(sent.sentAt).Abs() >= advertiseInterval
 	if isDue && recipient.neighbor.IsSibling() {
 		*sent = current
 		recipient.Send(r.quotas.GetBalances())

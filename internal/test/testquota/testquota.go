@@ -32,13 +32,15 @@ const (
 	memberCount
 )
 
-// Node is one node's store and ledger. Its neighbors advertise nothing. All nodes have the same members.
+// Node is one node's store and ledger. Its neighbors advertise no other member's block. All nodes have the same members.
 type Node struct {
 	*quota.Ledger
 	Network *testnetwork.Network
 	Store   *blockstore.Store
 	// Limits has the last limit that the ledger has set for each member.
 	Limits map[block.MemberID]uint64
+	// SharedOwnSequence is the last own block that a peer holds.
+	SharedOwnSequence uint64
 
 	t         testing.TB
 	clock     *scheduler.Scheduler
@@ -46,10 +48,10 @@ type Node struct {
 	convicted []block.MemberID
 }
 
-type silentNeighbors struct{}
+type silentNeighbors struct{ node *Node }
 
 func (silentNeighbors) GetSequenceAtPeerQuorum(block.MemberID) (uint64, bool) { return 0, true }
-func (silentNeighbors) GetSequenceAtAnyPeer(block.MemberID) uint64            { return 0 }
+func (s silentNeighbors) GetSequenceAtAnyPeer(block.MemberID) uint64          { return s.node.SharedOwnSequence }
 func (silentNeighbors) GetSequenceAtAnySibling(block.MemberID) uint64         { return 0 }
 func (silentNeighbors) HaveMostPeersReported() bool                           { return true }
 
@@ -65,7 +67,7 @@ func NewNode(tb testing.TB) *Node {
 	tb.Cleanup(func() { n.requireNoError(n.Store.Close()) })
 	n.options = quota.Options{
 		Loop: n.clock.NewLoop(), FS: fs, Directory: "graph", Self: n.GetID(Self), View: n.Store.Committed(),
-		Holdings: silentNeighbors{}, Logger: slog.New(slog.DiscardHandler), OnFailure: n.requireNoError,
+		Holdings: silentNeighbors{n}, Logger: slog.New(slog.DiscardHandler), OnFailure: n.requireNoError,
 		SetLimit: func(member block.MemberID, limit uint64) { n.Limits[member] = limit },
 	}
 	n.ReopenLedger()
