@@ -77,6 +77,7 @@ func newRootCommand(out *output) *cobra.Command {
 		newStoreCommand(),
 		newHistoryCommand(),
 		newDecisionsCommand(),
+		newDecisionScaleCommand(),
 		newTestNodeCommand(),
 	)
 	return root
