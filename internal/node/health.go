@@ -91,13 +91,14 @@ func (n *node) checkReadiness() []check {
 	if errors.Is(staleness, replica.ErrIsolated) {
 		staleness = nil
 	}
+	states := opened.api.GetDecisions()
 	checks := []check{
 		{"storage", nil},
 		{"graph", describeWait(opened.Replica.Status().WaitingFor)},
 		{"current", staleness},
 		{"own_chain", describeWait(ownChain.WaitingFor)},
 		{"signing", signingErr},
-		{"decisions", describeWait(opened.api.GetDecisions().DescribeWait())},
+		{fmt.Sprintf("decisions (lag %s)", states.GetLag().Round(time.Second)), describeWait(states.DescribeWait())},
 	}
 	// Open links outlast the certificate's replacement, so it only explains another failure.
 	if hasFailure(checks) {

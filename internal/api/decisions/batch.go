@@ -9,9 +9,10 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/feed"
+	"github.com/salvora/blocklace/internal/graph/refindex"
 )
 
-// batch is the work of one step, which one transaction stores.
+// batch is the work of one step, which takes effect with its checkpoint.
 type batch struct {
 	*Service
 	matcher *Matcher
@@ -94,31 +95,41 @@ func (b *batch) includeBlock(id block.ID) (bool, error) {
 
 func (b *batch) commit(ctx context.Context, matches []match) error {
 	b.revision++
-	err := b.database.write(func(stored tables) error {
-		for _, member := range b.reevaluated {
-			if err := b.reevaluateMember(ctx, stored, member); err != nil {
-				return err
-			}
+	for _, member := range b.reevaluated {
+		if err := b.reevaluateMember(ctx, member); err != nil {
+			return err
 		}
+	}
+	return b.write(func(stored tables) error {
 		if err := b.applyMatches(ctx, stored, matches); err != nil {
 			return err
 		}
 		if err := b.insertAdded(ctx, stored); err != nil {
 			return err
 		}
-		for _, sequence := range b.erased {
-			awaited, err := stored.deleteRow(sequence)
-			if err != nil {
-				return err
-			}
-			b.tagChanges = append(b.tagChanges, tagChange{sequence: sequence, removed: awaited})
-		}
-		return stored.putCheckpoint(b.checkpoint)
+		return errors.Join(b.deleteErased(stored), stored.putCheckpoint(b.checkpoint))
 	})
+}
+
+// write runs one transaction, and then tells the matcher its changes.
+func (b *batch) write(access func(tables) error) error {
+	b.tagChanges = nil
+	err := b.database.write(access)
 	for i := 0; i < len(b.tagChanges) && err == nil; i++ {
 		b.matcher.replaceExpected(b.tagChanges[i].sequence, b.tagChanges[i].removed, b.tagChanges[i].added)
 	}
 	return err
+}
+
+func (b *batch) deleteErased(stored tables) error {
+	for _, sequence := range b.erased {
+		awaited, err := stored.deleteRow(sequence)
+		if err != nil {
+			return err
+		}
+		b.tagChanges = append(b.tagChanges, tagChange{sequence: sequence, removed: awaited})
+	}
+	return nil
 }
 
 func (b *batch) insertAdded(ctx context.Context, stored tables) error {
@@ -134,22 +145,29 @@ func (b *batch) insertAdded(ctx context.Context, stored tables) error {
 }
 
 // reevaluateMember updates the decisions that the standing of member, or a block on one of its forks, can change.
-func (b *batch) reevaluateMember(ctx context.Context, stored tables, member block.MemberID) error {
+// Each page is a transaction of its own. The checkpoint follows the last, so a batch that fails is repeated.
+func (b *batch) reevaluateMember(ctx context.Context, member block.MemberID) error {
 	for request := (ListRequest{Party: member}); ; {
-		rows, err := stored.getRows(stored.listSequences(&request, maxStepRecords))
-		if len(rows) == 0 {
+		var rows []*row
+		err := b.write(func(stored tables) (err error) {
+			if rows, err = stored.getRows(stored.listSequences(&request, maxStepRecords)); err != nil {
+				return err
+			}
+			var lookups []lookup
+			for _, listed := range rows {
+				if listed.awaits(member, b.position.standing) {
+					lookups = append(lookups, newLookup(listed, member))
+				}
+			}
+			return b.updateRows(ctx, stored, lookups)
+		})
+		switch {
+		case errors.Is(err, refindex.ErrBehind) && ctx.Err() == nil:
+			continue // the lookup has advanced the index, and the earlier pages are kept
+		case err != nil || len(rows) < maxStepRecords:
 			return err
 		}
 		request.StartSequence = rows[len(rows)-1].record.Sequence + 1
-		var lookups []lookup
-		for _, listed := range rows {
-			if listed.awaits(member, b.position.standing) {
-				lookups = append(lookups, newLookup(listed, member))
-			}
-		}
-		if err := b.updateRows(ctx, stored, lookups); err != nil {
-			return err
-		}
 	}
 }
 

@@ -20,7 +20,7 @@ func (n *node) getDatabasePath() string { return filepath.Join(n.directory, "dec
 
 func TestErasedDecisionLeavesTheFile(t *testing.T) {
 	t.Parallel()
-	for _, isBarred := range []bool{false, true} {
+	for _, condition := range []string{"listed", "barred", "overloaded"} {
 		n := newWorld(t, 2).startNode()
 		var proposals []*block.Disclosure
 		for range 200 {
@@ -43,7 +43,8 @@ func TestErasedDecisionLeavesTheFile(t *testing.T) {
 		if !hasTrace() {
 			t.Fatal("the file lacks the decision before its erasure")
 		}
-		if isBarred {
+		n.isOverloaded.Store(condition == "overloaded")
+		if condition == "barred" {
 			n.convict(0)
 			n.own.mutex.Lock()
 			n.own.records[erased.Record.Sequence-1].State = sequencer.ContentErased
@@ -51,10 +52,14 @@ func TestErasedDecisionLeavesTheFile(t *testing.T) {
 		} else {
 			n.own.erase(erased.Record)
 		}
-		if listedCount := len(n.list(false)); listedCount != len(proposals)-1 {
-			t.Errorf("%d decisions are listed after the erasure, expected %d", listedCount, len(proposals)-1)
+		waitForRemoval := func() { n.waitUntil("the file has no trace of the decision", func() bool { return !hasTrace() }) }
+		if condition == "overloaded" {
+			waitForRemoval() // without a step, and without the erasure's block in the graph
 		}
-		n.waitUntil("the file has no trace of the decision", func() bool { return !hasTrace() })
+		if listedCount := len(n.list(false)); listedCount != len(proposals)-1 {
+			t.Errorf("%s: %d decisions are listed after the erasure, expected %d", condition, listedCount, len(proposals)-1)
+		}
+		waitForRemoval()
 	}
 }
 

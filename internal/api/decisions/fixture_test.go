@@ -37,6 +37,8 @@ type world struct {
 	own    *fakeSequencer
 	roster atomic.Pointer[roster.Roster]
 	proofs atomic.Pointer[[]*block.EquivocationProof]
+
+	isOverloaded atomic.Bool
 }
 
 func newWorld(t testing.TB, memberCount int) *world {
@@ -55,7 +57,7 @@ type fakeReplica struct{ *world }
 
 func (r fakeReplica) Roster() *roster.Roster               { return r.roster.Load() }
 func (r fakeReplica) Evidence() []*block.EquivocationProof { return *r.proofs.Load() }
-func (r fakeReplica) IsOverloaded() bool                   { return false }
+func (r fakeReplica) IsOverloaded() bool                   { return r.isOverloaded.Load() }
 func (r fakeReplica) IsRecovered() bool                    { return true }
 
 func (w *world) convict(member int) {

@@ -112,3 +112,26 @@ func TestStreamEndsInTheEvaluatedStateOnNodesWithDifferentMainBranches(t *testin
 		})
 	}
 }
+
+func TestConvictionReevaluatesMoreDecisionsThanOneTransactionHolds(t *testing.T) {
+	n := newWorld(t, 2).startNode()
+	const decisionCount = maxStepRecords + 100
+	for range decisionCount {
+		answer(n.chains[1], n.propose(n.newRule(1, 1)), block.VerdictApprove)
+	}
+	n.receive(n.chains...)
+	_, cursor := n.readChanges("", 2*decisionCount+1)
+	n.convict(1)
+	changes, _ := n.readChanges(cursor, 2*decisionCount)
+	isOther := func(c Change) bool { return c.Kind != Reevaluated || c.Decision.State != decision.Disputed }
+	if len(changes) != decisionCount || slices.ContainsFunc(changes, isOther) {
+		t.Errorf("the conviction makes %d changes, expected %d that dispute a decision", len(changes), decisionCount)
+	}
+	must(t, n.database.read(func(stored tables) error {
+		disputed := stored.listSequences(&ListRequest{States: []decision.State{decision.Disputed}}, 2*decisionCount)
+		if len(disputed) != decisionCount {
+			t.Errorf("%d decisions are stored as disputed, expected %d", len(disputed), decisionCount)
+		}
+		return nil
+	}))
+}

@@ -56,7 +56,9 @@ type tracker struct {
 	wakeup        chan struct{}
 	// behindSince is the start of the oldest step whose work is not finished, or nil.
 	behindSince atomic.Pointer[time.Time]
-	warnedAt    time.Time
+	// isRebuilding is set while the steps work off a backlog of own records, and none has finished since the start.
+	isRebuilding atomic.Bool
+	warnedAt     time.Time
 }
 
 func newTracker(service *Service, options Options) *tracker {
@@ -76,9 +78,10 @@ func (s *Service) GetLag() time.Duration {
 	return 0
 }
 
-// DescribeWait returns what the node's readiness waits for, or "" if lists and streams are served.
+// DescribeWait returns what the node's readiness waits for, or "". A later lag does not count: its causes
+// affect all three nodes at once, and would then stop the appends too.
 func (s *Service) DescribeWait() string {
-	if lag := s.GetLag(); lag > maxLag {
+	if lag := s.GetLag(); lag > maxLag && s.tracker.isRebuilding.Load() {
 		return "the decision states, which lag by " + lag.Round(time.Second).String()
 	}
 	return ""
@@ -117,8 +120,11 @@ func (t *tracker) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		storeChanged := t.store.Changed()
 		hasBacklog, err := t.runStep(ctx)
-		if err = errors.Join(err, t.scrubIfDue()); err != nil {
-			t.logFailure(err)
+		t.isRebuilding.Store(hasBacklog && t.result.Load().position == nil)
+		t.logFailure(err)
+		if t.current.position != nil {
+			t.logFailure(t.eraser.removeErased(ctx, t.current.recorded.Sequence))
+			t.logFailure(t.eraser.scrubIfDue())
 		}
 		pause, wakeup := stepInterval, t.wakeup
 		if err != nil {
@@ -149,22 +155,19 @@ func (t *tracker) run(ctx context.Context) {
 func (t *tracker) runStep(ctx context.Context) (hasBacklog bool, err error) {
 	previous, requestCount := t.result.Load(), t.requestCount.Load()
 	isFollowed := t.followerCount.Load() > 0
-	switch {
-	case !t.replica.IsRecovered():
+	if !t.replica.IsRecovered() {
 		return false, errRecovering
-	case !isFollowed && t.replica.IsOverloaded() && time.Since(t.savedAt) < maxDeferral:
-		// A step indexes the whole log, which can wait while no client follows the decisions.
-		return false, nil
 	}
-	isFirstAttempt := t.behindSince.CompareAndSwap(nil, new(time.Now()))
+	t.behindSince.CompareAndSwap(nil, new(time.Now()))
+	// A step indexes the whole log, which can wait on an overloaded node while no client follows the decisions.
+	if err := t.load(ctx); err != nil || !isFollowed && t.replica.IsOverloaded() {
+		return false, err
+	}
 	hasBacklog, err = t.step(ctx, requestCount > previous.requestCount, isFollowed)
-	switch {
-	case err == nil && !hasBacklog:
+	if err == nil && !hasBacklog {
 		t.behindSince.Store(nil)
 		t.result.Store(&stepResult{t.current, requestCount, t.database.generation.Load(), make(chan struct{})})
 		close(previous.advanced)
-	case isFirstAttempt && !isFollowed && isTransient(err):
-		t.behindSince.Store(nil) // the step was deferred, and nobody waits for it
 	}
 	return hasBacklog, err
 }
@@ -175,7 +178,7 @@ func isTransient(err error) bool {
 }
 
 func (t *tracker) logFailure(err error) {
-	if !isTransient(err) && time.Since(t.warnedAt) > warningInterval {
+	if err != nil && !isTransient(err) && time.Since(t.warnedAt) > warningInterval {
 		t.warnedAt = time.Now()
 		t.logger.Warn("updating the decision states failed and will be retried", "error", err)
 	}

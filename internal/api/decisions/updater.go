@@ -17,9 +17,6 @@ const (
 	idleIndexingTime = 20 * time.Millisecond
 	// saveInterval bounds the part of the log that a start matches again.
 	saveInterval = 10 * time.Second
-	// maxDeferral and scrubInterval keep the removal of an erased decision within a minute on an overloaded node.
-	maxDeferral   = 40 * time.Second
-	scrubInterval = 2 * time.Second
 )
 
 // updater applies new blocks and sanctions to the stored states. It belongs to the tracker's goroutine.
@@ -31,17 +28,21 @@ type updater struct {
 	current checkpoint
 	version blockstore.Version
 	// isLoaded is set once a step has applied what the matcher has missed before the database was open.
-	isLoaded   bool
-	needsScrub bool
-	// sweptSequence is where the search for a barred member's erasures continues.
-	sweptSequence                         uint64
-	savedAt, scrubbedAt, sweptAt, floorAt time.Time
+	isLoaded         bool
+	savedAt, floorAt time.Time
+	eraser           eraser
 }
 
-// load opens the database. It discards one that describes blocks which the node does not hold.
+// load opens the database unless it is open and intact. It discards one that describes blocks which the node does not hold.
 func (u *updater) load(ctx context.Context) error {
+	if u.current.position != nil && !u.database.isCorrupt.Load() {
+		return nil
+	}
 	var initial blockstore.Version
-	u.current, u.version, u.isLoaded, u.needsScrub = checkpoint{}, initial, false, false
+	u.current, u.version, u.isLoaded, u.eraser = checkpoint{}, initial, false, eraser{
+		Service: u.Service,
+		matcher: u.matcher,
+	}
 	if err := u.database.open(); err != nil {
 		return err
 	}
@@ -70,22 +71,17 @@ func (u *updater) load(ctx context.Context) error {
 	if err := u.matcher.matchLog(u.view, saved.position); err != nil {
 		return err
 	}
-	u.current, u.needsScrub, u.savedAt = saved, true, time.Now()
+	u.current, u.eraser.needsScrub, u.savedAt = saved, true, time.Now()
 	return nil
 }
 
 // step changes nothing if it fails. isRequested includes the own records that are not yet published.
 func (u *updater) step(ctx context.Context, isRequested, isFollowed bool) (hasBacklog bool, err error) {
-	if u.current.position == nil || u.database.isCorrupt.Load() {
-		if err := u.load(ctx); err != nil {
-			return false, err
-		}
-	}
 	next, version, err := u.startBatch()
 	if err != nil {
 		return false, err
 	}
-	indexEnd, err := u.indexLog(ctx, isFollowed || time.Since(u.savedAt) >= maxDeferral)
+	indexEnd, err := u.indexLog(ctx, isFollowed)
 	if err != nil {
 		return false, err
 	}
@@ -98,12 +94,9 @@ func (u *updater) step(ctx context.Context, isRequested, isFollowed bool) (hasBa
 			u.finder.floors.add(floor{next.readSequence, indexEnd})
 		}
 	}
-	if err == nil && next.position.standing.isBarred(u.self) {
-		err = u.sweepErased(ctx, next)
-	}
 	if err == nil && (len(matches) > 0 || !next.isEmpty() || time.Since(u.savedAt) >= saveInterval) {
 		err = next.commit(ctx, matches)
-		u.savedAt, u.needsScrub = time.Now(), u.needsScrub || len(next.erased) > 0
+		u.savedAt, u.eraser.needsScrub = time.Now(), u.eraser.needsScrub || len(next.erased) > 0
 	}
 	if err != nil {
 		u.matcher.addMatches(matches...)
@@ -158,44 +151,4 @@ func (u *updater) indexLog(ctx context.Context, isUrgent bool) (refindex.Positio
 		defer cancel()
 	}
 	return u.finder.index.IndexLog(ctx)
-}
-
-// sweepErased checks the next rows against the own chain, because a barred member erases without a block.
-func (u *updater) sweepErased(ctx context.Context, next *batch) error {
-	const maxSweepPages = 64
-	if time.Since(u.sweptAt) < idleInterval {
-		return nil
-	}
-	u.sweptAt = time.Now()
-	remaining := selection{first: u.sweptSequence + 1, last: block.MaxSequence}
-	for i := 0; i < maxSweepPages && !remaining.isEmpty(); i++ {
-		var sequences []uint64
-		err := u.database.read(func(stored tables) error {
-			sequences = remaining.take(stored, MaxReadRecords)
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		erased, err := u.chain.listErased(ctx, sequences)
-		if err != nil {
-			return err
-		}
-		for _, content := range erased {
-			next.erased = append(next.erased, content.ID.Sequence)
-		}
-	}
-	if u.sweptSequence = remaining.first - 1; remaining.isEmpty() {
-		u.sweptSequence = 0
-	}
-	return nil
-}
-
-func (u *updater) scrubIfDue() error {
-	if !u.needsScrub || time.Since(u.scrubbedAt) < scrubInterval {
-		return nil
-	}
-	err := u.database.scrub()
-	u.needsScrub, u.scrubbedAt = err != nil, time.Now()
-	return err
 }

@@ -86,7 +86,7 @@ func MeasureScale(ctx context.Context, options ScaleOptions) (*ScaleResult, erro
 	defer network.Stop()
 	r := &scaleRun{ScaleOptions: options}
 	for _, c := range []struct {
-		api                         **client.Client
+		api                              **client.Client
 		organizationIndex, endpointCount int
 	}{{&r.proposer, 0, 3}, {&r.party, 1, 3}, {&r.measured, 0, 1}} {
 		profile, err := client.LoadProfile(manifest.Organizations[c.organizationIndex].Profile)

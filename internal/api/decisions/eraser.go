@@ -1,0 +1,101 @@
+package decisions
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+)
+
+const (
+	erasureCheckInterval = 5 * time.Second
+	scrubInterval        = 2 * time.Second
+	// maxSweepPages lets a barred member's nodes check a million rows in 40 s.
+	maxSweepPages = 256
+)
+
+// eraser removes erased decisions from the file. It reads only the own chain, so it keeps working while steps
+// are deferred or wait for the graph. It belongs to the tracker's goroutine.
+type eraser struct {
+	*Service
+	matcher *Matcher
+
+	needsScrub bool
+	// checkedSequence is the last own block whose erasures are applied, and sweptSequence the last row that is swept.
+	checkedSequence, sweptSequence uint64
+	checkedAt, scrubbedAt          time.Time
+}
+
+// removeErased deletes the rows that own blocks after recordedSequence, which no step has read, have erased.
+func (e *eraser) removeErased(ctx context.Context, recordedSequence uint64) error {
+	if recordedSequence == 0 || time.Since(e.checkedAt) < erasureCheckInterval {
+		return nil
+	}
+	e.checkedAt = time.Now()
+	candidates, err := e.listSwept()
+	unread := selection{first: max(recordedSequence, e.checkedSequence) + 1, last: block.MaxSequence}
+	for err == nil && !unread.isEmpty() {
+		var records []*record
+		var next uint64
+		records, next, err = e.chain.readNext(ctx, &unread, false)
+		for _, erasure := range records {
+			candidates = append(candidates, erasure.ErasedSequences...)
+		}
+		unread.removeBefore(next)
+	}
+	if err == nil {
+		err = e.deleteRows(ctx, candidates)
+	}
+	if err == nil {
+		e.checkedSequence = unread.first - 1
+	}
+	return err
+}
+
+// listSwept returns the next rows of a barred member, which erases without a block.
+func (e *eraser) listSwept() (sequences []uint64, _ error) {
+	if !readStanding(e.replica).isBarred(e.self) {
+		return nil, nil
+	}
+	remaining := selection{first: e.sweptSequence + 1, last: block.MaxSequence}
+	err := e.database.read(func(stored tables) error {
+		sequences = remaining.take(stored, maxSweepPages*MaxReadRecords)
+		return nil
+	})
+	if e.sweptSequence = remaining.first - 1; remaining.isEmpty() {
+		e.sweptSequence = 0
+	}
+	return sequences, err
+}
+
+// deleteRows deletes the rows of those candidates whose records are erased.
+func (e *eraser) deleteRows(ctx context.Context, candidates []uint64) error {
+	removal := batch{Service: e.Service, matcher: e.matcher}
+	slices.Sort(candidates)
+	for page := range slices.Chunk(candidates, MaxReadRecords) {
+		erased, err := e.chain.listErased(ctx, page)
+		if err != nil {
+			return err
+		}
+		for _, content := range erased {
+			if len(content.Tags) > 0 {
+				removal.erased = append(removal.erased, content.ID.Sequence)
+			}
+		}
+	}
+	if len(removal.erased) == 0 {
+		return nil
+	}
+	e.needsScrub = true
+	return removal.write(removal.deleteErased)
+}
+
+func (e *eraser) scrubIfDue() error {
+	if !e.needsScrub || time.Since(e.scrubbedAt) < scrubInterval {
+		return nil
+	}
+	err := e.database.scrub()
+	e.needsScrub, e.scrubbedAt = err != nil, time.Now()
+	return err
+}
