@@ -135,6 +135,10 @@ func (f *fence) mayAdmit(peer *sibling) bool {
 
 // announce sends a hello on each link that lacks the current one. It precedes every message that relies on a change.
 func (f *fence) announce() {
+	// Otherwise the next process on this disk could take a lower incarnation, and stop when a sibling reports this one.
+	if f.record.durableIncarnation != f.incarnation {
+		return
+	}
 	hello := clusterwire.Hello{
 		Identities: f.record.Identities, Certificates: f.record.Certificates, IsStarted: f.consensus.isStarted(),
 	}

@@ -38,3 +38,18 @@ func TestOnlyACertificateRaisesAGeneration(t *testing.T) {
 		}
 	}
 }
+
+func TestIncarnationIsAnnouncedOnlyOnceDurable(t *testing.T) {
+	peer := &sibling{nodeIndex: 1, connection: connection{link: fakeLink{}}}
+	f := fence{
+		Options: &Options{Process: new(Process)}, record: new(recordFile), consensus: new(consensus),
+		siblings: siblings{peer, new(sibling)}, incarnation: clusterwire.Incarnation{Counter: 2},
+	}
+	if f.announce(); peer.hasSentHello {
+		t.Error("a hello precedes the write of its incarnation")
+	}
+	f.record.durableIncarnation = f.incarnation
+	if f.announce(); !peer.hasSentHello {
+		t.Error("no hello follows the write")
+	}
+}

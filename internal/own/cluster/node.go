@@ -165,6 +165,7 @@ func Open(options Options) (*Node, error) {
 	n.consensus.deferEntries = n.batcher.deferEntries
 	n.consensus.onLeaderChange = n.handleLeaderChange
 	n.recovery.onStart = n.handleStart
+	n.record.onWritten = n.fence.announce
 	return n, nil
 }
 

@@ -101,6 +101,9 @@ type recordFile struct {
 	options   *Options
 	written   record
 	isWriting bool
+	// durableIncarnation is this node's in the file.
+	durableIncarnation clusterwire.Incarnation
+	onWritten          func()
 }
 
 // openRecordFile treats a corrupt file as a rollback, which recovery expects of any disk.
@@ -111,7 +114,8 @@ func openRecordFile(options *Options) (*recordFile, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return &recordFile{record: stored, options: options, written: stored}, nil
+	incarnation := stored.Incarnations[options.Self.NodeIndex]
+	return &recordFile{record: stored, options: options, written: stored, durableIncarnation: incarnation}, nil
 }
 
 func (f *recordFile) isDurable() bool { return !f.isWriting && f.record == f.written }
@@ -126,7 +130,8 @@ func (f *recordFile) startWrite() {
 	f.options.Executor.Offload(func() error {
 		return durable.ReplaceFile(f.options.FS, filepath.Join(f.options.Directory, RecordFileName), data)
 	}, func() error {
-		f.isWriting = false
+		f.isWriting, f.durableIncarnation = false, f.written.Incarnations[f.options.Self.NodeIndex]
+		f.onWritten()
 		return nil
 	})
 }
