@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/feed"
 	"github.com/salvora/blocklace/internal/graph/replica"
+	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
@@ -83,4 +85,55 @@ func (s *backend) isBlockLost(ctx context.Context, id block.ID) (isLost bool, er
 		return isComplete || isHeld, err
 	})
 	return isLost, err
+}
+
+// checkForeignCursor returns cause, but "failed_precondition" for a feed.ErrForeignCursor that no sibling can resolve.
+func (s *backend) checkForeignCursor(ctx context.Context, text string, cause error) error {
+	if !errors.Is(cause, feed.ErrForeignCursor) {
+		return cause
+	}
+	// Once this node holds all that its siblings do, a digest that fails here fails there.
+	isSurveyComplete := s.Replica.StartSurvey()
+	isComplete, err := s.waitUntil(ctx, time.Now().Add(replica.MaxStaleness), func() (bool, error) {
+		return isSurveyComplete(), nil
+	})
+	if !isComplete {
+		return cmp.Or(err, cause)
+	}
+	anchors, hasAll, err := s.listRequiredAnchors(text)
+	if err != nil || hasAll {
+		return cmp.Or(err, cause)
+	}
+	ctx, cancel := context.WithTimeout(ctx, replica.MaxStaleness)
+	defer cancel()
+	isAbsent, _ := await(ctx, func(done func(bool, error)) {
+		s.Replica.AskSiblings(anchors, func(isAbsent bool) { done(isAbsent, nil) })
+	})
+	if !isAbsent {
+		return cause
+	}
+	return connect.NewError(connect.CodeFailedPrecondition, "cursor holds a position in a block log that no node of "+
+		"this organization has any more, as after a wipe or a repair; start from an earlier cursor")
+}
+
+// listRequiredAnchors returns the anchors that a node needs to resolve a cursor, and whether this one has them all.
+func (s *backend) listRequiredAnchors(text string) (anchors []wire.Anchor, hasAll bool, err error) {
+	hasAll = true
+	for _, part := range strings.SplitN(text, lacev1.CursorSeparator, lacev1.MaxJoinedCursors) {
+		cursor, err := feed.DecodeCursor(part)
+		if err != nil {
+			return nil, false, err
+		}
+		forks := &cursor.Forks
+		if _, isMatch := forks.MatchDigest(s.view); isMatch || len(forks.Creators) == 0 {
+			continue
+		}
+		hasAnchor, err := forks.HasAnchorIn(s.view)
+		if err != nil {
+			return nil, false, err
+		}
+		hasAll = hasAll && hasAnchor
+		anchors = append(anchors, wire.Anchor{Position: uint64(forks.Position), Checksum: uint64(forks.Anchor)})
+	}
+	return anchors, hasAll, nil
 }

@@ -37,7 +37,8 @@ func (p headerPager) fillPage(ctx context.Context, target *page) (bool, error) {
 func (s *blockService) ListBlocks(
 	ctx context.Context,
 	request *lacev1.ListBlocksRequest,
-) (*lacev1.ListBlocksResponse, error) {
+) (_ *lacev1.ListBlocksResponse, err error) {
+	defer func() { err = s.checkForeignCursor(ctx, request.GetCursor(), err) }()
 	limit, err := parsePageSize(request.GetLimit())
 	if err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/feed"
+	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
@@ -34,6 +35,41 @@ func TestCursorIsRefusedForGoodOnlyOnEvidenceNewerThanTheCall(t *testing.T) {
 			cursor := feed.Cursor{Heads: block.Frontier{f.chains[test.creatorIndex].Extend(1).LastID()}}
 			_, err := f.api.ListBlocks(t.Context(), &lacev1.ListBlocksRequest{Cursor: cursor.Encode()})
 			f.expectCode("ListBlocks", err, test.expected)
+		})
+	}
+}
+
+// siblingAnchor is the only checksum that the fake siblings' logs have.
+const siblingAnchor = 7
+
+func (*fakeReplica) AskSiblings(anchors []wire.Anchor, done func(isAbsent bool)) {
+	done(anchors[0].Checksum != siblingAnchor)
+}
+
+func TestCursorOfALogThatNoNodeHasIsRefusedForGood(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		anchor           uint32
+		isSurveyComplete bool
+		expected         connect.Code
+	}{
+		"log that a sibling has":         {siblingAnchor, true, connect.CodeUnavailable},
+		"log that none has":              {siblingAnchor + 1, true, connect.CodeFailedPrecondition},
+		"a sibling may match the digest": {siblingAnchor + 1, false, connect.CodeUnavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.replica.isSurveyComplete.Store(test.isSurveyComplete)
+			creator := f.chains[1].Extend(1).LastID().Creator
+			forks := feed.ForkSummary{Creators: []block.MemberID{creator}, Position: 1 << 50, Anchor: test.anchor}
+			cursor := feed.Cursor{Forks: forks}.Encode()
+			_, err := f.api.ListBlocks(t.Context(), &lacev1.ListBlocksRequest{Cursor: cursor})
+			f.expectCode("ListBlocks", err, test.expected)
+			stream, err := f.api.WatchBlocks(t.Context(), &lacev1.WatchBlocksRequest{Cursor: cursor})
+			for err == nil { // A heartbeat comes first.
+				_, err = stream.Receive()
+			}
+			f.expectCode("WatchBlocks", err, test.expected)
 		})
 	}
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/refindex"
 	"github.com/salvora/blocklace/internal/graph/replica"
+	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/roster"
@@ -37,6 +38,7 @@ type Replica interface {
 	IsHeldByPeer(ownSequence uint64) bool
 	CheckCurrent() error
 	StartSurvey() (isComplete func() bool)
+	AskSiblings(anchors []wire.Anchor, done func(isAbsent bool))
 	IsOverloaded() bool
 	OverrideRecovery()
 	Status() replica.Status

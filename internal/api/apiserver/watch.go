@@ -38,7 +38,8 @@ func (s *blockService) WatchBlocks(
 	ctx context.Context,
 	request *lacev1.WatchBlocksRequest,
 	stream lacev1.LaceServiceWatchBlocksServerStream,
-) error {
+) (err error) {
+	defer func() { err = s.checkForeignCursor(ctx, request.GetCursor(), err) }()
 	cursor, err := s.waitForCursor(ctx, request.GetCursor())
 	if err != nil {
 		return err

@@ -53,21 +53,35 @@ type ForkSummary struct {
 }
 
 // translate makes Position and Anchor those of view's log, or returns ErrForeignCursor.
-func (f *ForkSummary) translate(view blockstore.View) error {
+func (f *ForkSummary) translate(view blockstore.View) (err error) {
 	if len(f.Creators) == 0 {
 		return nil
 	}
-	anchor, err := view.GetAnchor(f.Position)
-	if err == nil && anchor == f.Anchor || err != nil && !errors.Is(err, blockstore.ErrNotFound) {
+	if hasAnchor, err := f.HasAnchorIn(view); hasAnchor || err != nil {
 		return err
 	}
-	digest, end := view.GetDigest(f.Creators)
-	if digest != f.Digest || digest == (block.Hash{}) {
+	end, isMatch := f.MatchDigest(view)
+	if !isMatch {
 		return ErrForeignCursor
 	}
 	f.Position = end
 	f.Anchor, err = view.GetAnchor(end)
 	return err
+}
+
+// HasAnchorIn reports whether Position is one of view's log.
+func (f *ForkSummary) HasAnchorIn(view blockstore.View) (bool, error) {
+	anchor, err := view.GetAnchor(f.Position)
+	if errors.Is(err, blockstore.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil && anchor == f.Anchor, err
+}
+
+// MatchDigest reports whether the passed blocks of Creators are exactly those that view has before end.
+func (f *ForkSummary) MatchDigest(view blockstore.View) (end blockstore.GroupPosition, isMatch bool) {
+	digest, end := view.GetDigest(f.Creators)
+	return end, digest == f.Digest && digest != block.Hash{}
 }
 
 // IndexHint lets the reference index that has Generation skip the entries before Ordinal, which Heads covers too.

@@ -37,7 +37,8 @@ type connection struct {
 	isClosed          bool
 	isPolled          bool
 
-	holderQueries []*wire.HolderQuery // unanswered; the first is being looked up
+	holderQueries    []*wire.HolderQuery // unanswered; the first is being looked up
+	isReadingAnchors bool
 
 	tickNumber  uint64 // of the neighbor's last Tick
 	expectsTick bool   // the last Tick sent has announced another

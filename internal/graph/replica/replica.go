@@ -77,6 +77,7 @@ type Replica struct {
 	quotas    *quota.Ledger
 	holdings  *holdings
 	holders   *holderQueries
+	anchors   *anchorQueries
 	table     *routing.Table
 	gate      *causal.Gate
 	links     *linkSet
@@ -161,6 +162,7 @@ func (r *Replica) createComponents() {
 		Quotas: r.quotas, FindExemptBlocks: r.findExemptBlocks, Self: self, JobLimit: r.options.PackJobLimit, Logger: logger,
 	})
 	r.holders = &holderQueries{loop: loop, durable: store.Durable(), links: r.links, open: map[uint64]*holderQuery{}}
+	r.anchors = &anchorQueries{loop: loop, durable: store.Durable(), links: r.links, open: map[uint64]*anchorQuery{}}
 	r.syncer = &syncer{loop: loop, store: store, onSync: func() { r.hasChanged = true }, onFailure: r.fail}
 	r.ticker = ticker{
 		host: r, loop: loop, links: r.links, table: r.table, ingester: r.ingester, syncer: r.syncer, pacing: &r.pacing,

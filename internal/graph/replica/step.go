@@ -202,6 +202,10 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 		r.server.HandleAncestorRequest(sender.link, message)
 	case *wire.AncestorReply:
 		return r.fetcher.HandleAncestorReply(sender.source, message, now)
+	case *wire.AnchorQuery:
+		r.anchors.handleQuery(sender, message)
+	case *wire.AnchorAnswer:
+		r.anchors.handleAnswer(sender, message)
 	case *wire.HolderQuery:
 		r.holders.handleQuery(sender, message)
 	case *wire.HolderAnswer:

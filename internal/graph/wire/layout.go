@@ -23,6 +23,8 @@ const (
 	MaxAncestorRequestCount = 256
 	// MaxHolderQueryCount limits HolderQuery.Blocks.
 	MaxHolderQueryCount = 256
+	// maxAnchorCount limits AnchorQuery.Anchors.
+	maxAnchorCount = 16
 	// MaxRestoredRangeCount limits the ranges of RestoreReply and AncestorReply.
 	MaxRestoredRangeCount = 1 << 12
 )
@@ -56,6 +58,8 @@ const (
 	typeHolderQuery
 	typeHolderAnswer
 	typeBalances
+	typeAnchorQuery
+	typeAnchorAnswer
 )
 
 var constructors = [...]func() Message{
@@ -85,6 +89,8 @@ var constructors = [...]func() Message{
 	typeRestoreReply:    func() Message { return new(RestoreReply) },
 	typeAncestorRequest: func() Message { return new(AncestorRequest) },
 	typeAncestorReply:   func() Message { return new(AncestorReply) },
+	typeAnchorQuery:     func() Message { return new(AnchorQuery) },
+	typeAnchorAnswer:    func() Message { return new(AnchorAnswer) },
 	typeHolderQuery:     func() Message { return new(HolderQuery) },
 	typeHolderAnswer:    func() Message { return new(HolderAnswer) },
 }
@@ -115,6 +121,8 @@ func (*RestoreRequest) messageType() byte  { return typeRestoreRequest }
 func (*RestoreReply) messageType() byte    { return typeRestoreReply }
 func (*AncestorRequest) messageType() byte { return typeAncestorRequest }
 func (*AncestorReply) messageType() byte   { return typeAncestorReply }
+func (*AnchorQuery) messageType() byte     { return typeAnchorQuery }
+func (*AnchorAnswer) messageType() byte    { return typeAnchorAnswer }
 func (*HolderQuery) messageType() byte     { return typeHolderQuery }
 func (*HolderAnswer) messageType() byte    { return typeHolderAnswer }
 
@@ -227,6 +235,19 @@ func (m *AncestorRequest) code(c *codec) {
 func (m *AncestorReply) code(c *codec) {
 	c.CodeInteger(&m.FetchID)
 	binenc.CodeList(&c.Codec, &m.Ranges, MaxRestoredRangeCount, c.codeRange)
+}
+
+func (m *AnchorQuery) code(c *codec) {
+	c.CodeInteger(&m.Serial)
+	binenc.CodeList(&c.Codec, &m.Anchors, maxAnchorCount, func(anchor *Anchor) {
+		c.CodeInteger(&anchor.Position)
+		c.CodeInteger(&anchor.Checksum)
+	})
+}
+
+func (m *AnchorAnswer) code(c *codec) {
+	c.CodeInteger(&m.Serial)
+	c.CodeBool(&m.IsAbsent)
 }
 
 func (m *HolderQuery) code(c *codec) {

@@ -192,6 +192,21 @@ type AncestorReply struct {
 	Ranges  []block.Range
 }
 
+// Anchor identifies a prefix of one node's block log by the checksum of the record before Position.
+type Anchor struct{ Position, Checksum uint64 }
+
+// AnchorQuery asks a sibling whether its log has all of Anchors.
+type AnchorQuery struct {
+	Serial  uint64
+	Anchors []Anchor
+}
+
+// AnchorAnswer answers an AnchorQuery.
+type AnchorAnswer struct {
+	Serial   uint64
+	IsAbsent bool
+}
+
 // HolderQuery asks which of Blocks the receiver holds durably.
 type HolderQuery struct {
 	Serial uint64

@@ -49,6 +49,8 @@ func listSampleMessages() []Message {
 		},
 		&AncestorRequest{FetchID: 1, Blocks: []block.ID{id}, Depth: 4},
 		&AncestorReply{FetchID: 1, Ranges: []block.Range{signed}},
+		&AnchorQuery{Serial: 2, Anchors: []Anchor{{Position: 1 << 40, Checksum: 7}}},
+		&AnchorAnswer{Serial: 2, IsAbsent: true},
 		&HolderQuery{Serial: 2, Blocks: []block.ID{id}},
 		&HolderAnswer{Serial: 2, AreDurable: []bool{true, false}},
 		&FetchCredit{FetchID: 1, Credit: 1 << 20},
