@@ -72,6 +72,7 @@ func sealSmallSegments(t testing.TB, store *Store) {
 }
 
 func TestCompactedSegmentIsSmallAndKeepsBlocksAndTimes(t *testing.T) {
+	t.Parallel()
 	for blocksPerRange, maxBlockBytes := range map[int]float64{1: 135, 7: 62} {
 		t.Run(fmt.Sprint(blocksPerRange, " blocks per range"), func(t *testing.T) {
 			t.Parallel()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
+	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
 const corruptionSegmentBytes = 2500
@@ -110,29 +112,44 @@ func (m *model) requireAllBlocks(t *testing.T, view View) {
 	}
 }
 
+// forEachOffset calls check with each offset from start to end, in parallel subtests. With -short it takes every 31st.
+func forEachOffset(t *testing.T, name string, start, end int, check func(t *testing.T, offset int)) {
+	const shardCount = 31
+	for shard := range shardCount {
+		if testing.Short() && shard > 0 {
+			return
+		}
+		t.Run(fmt.Sprint(name, " shard ", shard), func(t *testing.T) {
+			t.Parallel()
+			for offset := start + shard; offset < end; offset += shardCount {
+				check(t, offset)
+			}
+		})
+	}
+}
+
 func TestOneFlippedBitIsReportedAndRepaired(t *testing.T) {
+	t.Parallel()
 	m := newModel(11, 18)
 	original := takeModelSnapshot(t, m)
 	if names := original.listNames(); len(names) < 8 || len(names)%3 != 2 {
 		t.Fatalf("files are %v, expected sealed segments and an active one", names)
 	}
 	for name, data := range original {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			for offset := range data {
-				fileSystem := original.restore(t)
-				flipBit(t, fileSystem, name, 8*offset+offset%8)
-				requireReportAndRepair(t, m, fileSystem, original)
-			}
+		forEachOffset(t, name, 0, len(data), func(t *testing.T, offset int) {
+			fileSystem := original.restore(t)
+			flipBit(t, fileSystem, name, 8*offset+offset%8)
+			requireReportAndRepair(t, m, fileSystem, original)
 		})
 	}
 }
 
 func TestEightRandomFlippedBitsAreRepaired(t *testing.T) {
+	t.Parallel()
 	m, random := newModel(12, 25), rand.New(rand.NewPCG(12, 0))
 	original := takeModelSnapshot(t, m)
 	names := original.listNames()
-	for range 300 {
+	for range testtool.SelectCaseCount(300) {
 		fileSystem := original.restore(t)
 		for _, index := range random.Perm(len(names))[:8] {
 			flipBit(t, fileSystem, names[index], random.IntN(8*len(original[names[index]])))
@@ -142,6 +159,7 @@ func TestEightRandomFlippedBitsAreRepaired(t *testing.T) {
 }
 
 func TestLostSectorsAndFilesAreRepaired(t *testing.T) {
+	t.Parallel()
 	m := newModel(13, 25)
 	original := takeModelSnapshot(t, m)
 	for name, data := range original {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
+	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
 // requireRecovery opens a store after a crash, checks that it holds an undamaged
@@ -33,6 +34,7 @@ func requireRecovery(t *testing.T, m *model, fileSystem vfs.FS, segmentBytes int
 }
 
 func TestTornTailIsDiscardedAtEveryOffset(t *testing.T) {
+	t.Parallel()
 	const syncedCount, logName = 3, "00000001.log"
 	m, fileSystem := newModel(4, 6), simdisk.New(0).FS()
 	store := openStore(t, fileSystem, 0)
@@ -46,9 +48,9 @@ func TestTornTailIsDiscardedAtEveryOffset(t *testing.T) {
 	requireNoError(t, store.Flush())
 	files := takeSnapshot(fileSystem)
 	log := files[logName]
-	for offset := groupEnds[0]; offset < len(log); offset++ {
+	forEachOffset(t, logName, groupEnds[0], len(log), func(t *testing.T, offset int) {
 		if log[offset] == 0 {
-			continue // zero-filling from here equals zero-filling from the next byte
+			return // zero-filling from here equals zero-filling from the next byte
 		}
 		index, _ := slices.BinarySearch(groupEnds, offset+1)
 		hole := slices.Clone(log)
@@ -57,12 +59,13 @@ func TestTornTailIsDiscardedAtEveryOffset(t *testing.T) {
 			"truncated": log[:offset], "zero-filled": append(log[:offset:offset], make([]byte, len(log)-offset)...),
 			"hole": hole,
 		} {
+			files := maps.Clone(files)
 			files[logName] = torn
 			if count := requireRecovery(t, m, files.restore(t), 0, syncedCount); count != syncedCount+index-1 {
 				t.Fatalf("%s at offset %d: recovered %d groups, expected %d", name, offset, count, syncedCount+index-1)
 			}
 		}
-	}
+	})
 }
 
 // runUntilCrash appends the rest of the model, and crashes before the given change
@@ -103,8 +106,9 @@ func runUntilCrash(
 }
 
 func TestDurableGroupsSurviveACrashAtEveryOperation(t *testing.T) {
+	t.Parallel()
 	m := newModel(5, 20)
-	for seed := range uint64(6) {
+	for seed := range testtool.SelectCaseCount[uint64](6) {
 		for changeIndex, hasCrashed := 0, true; hasCrashed; changeIndex++ {
 			disk := simdisk.New(seed<<16 + uint64(changeIndex))
 			firstCrash := []func(){disk.PowerLoss, disk.Kill}[seed%2]

@@ -73,6 +73,7 @@ func TestOnlyTheOlderSegmentsOfABacklogLeaveThePageCache(t *testing.T) {
 }
 
 func TestBusyLogLeavesThePageCacheUnlessItIsNeeded(t *testing.T) {
+	t.Parallel()
 	const stepCount, stepInterval = 50, cacheRetention / 30
 	for name, scenario := range map[string]struct {
 		interval    time.Duration

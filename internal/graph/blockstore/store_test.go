@@ -12,12 +12,16 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
+	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
 func TestViewsMatchTheModelAcrossFlushSyncAndReopen(t *testing.T) {
+	t.Parallel()
 	for seed, segmentBytes := range []int64{1, 700, 3000, 9000, 0} {
 		t.Run(fmt.Sprint("SegmentBytes=", segmentBytes), func(t *testing.T) {
-			m, random, fileSystem := newModel(uint64(seed), 120), rand.New(rand.NewPCG(uint64(seed), 1)), simdisk.New(0).FS()
+			t.Parallel()
+			m := newModel(uint64(seed), testtool.SelectCaseCount(120))
+			random, fileSystem := rand.New(rand.NewPCG(uint64(seed), 1)), simdisk.New(0).FS()
 			store := openStore(t, fileSystem, segmentBytes)
 			tail, tailCount, durableCount := must(store.Durable().Scan(nil)), 0, 0
 			for count := 0; count < len(m.groups); {

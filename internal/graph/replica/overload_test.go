@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
 // runHeavyLoad makes all organizations but the first publish 5,000 blocks/s each.
@@ -49,6 +50,8 @@ func TestStalledNodeSaysWhy(t *testing.T) {
 
 // The sibling with the lower index fetches a backlog of its own, slowly and from far behind.
 func TestNodeDoesNotWaitForAFetchingSiblingThatIsBehindIt(t *testing.T) {
+	testtool.SkipIfShort(t)
+	t.Parallel()
 	m := newMesh(t, 5, 2)
 	behind, ahead := m.getNode(0, 0), m.getNode(0, 1)
 	m.cutPower(behind)
@@ -69,6 +72,7 @@ func TestNodeDoesNotWaitForAFetchingSiblingThatIsBehindIt(t *testing.T) {
 }
 
 func TestNodeDoesNotWaitForLaggingSiblings(t *testing.T) {
+	t.Parallel()
 	for laggingCount := 1; laggingCount < network.NodeCount; laggingCount++ {
 		m := newMesh(t, 3, 1)
 		first := m.getNode(0, 0)
@@ -87,6 +91,8 @@ func TestNodeDoesNotWaitForLaggingSiblings(t *testing.T) {
 }
 
 func TestOneCreatorsBacklogDoesNotSuspendTheOthers(t *testing.T) {
+	testtool.SkipIfShort(t)
+	t.Parallel()
 	m := newMesh(t, 3, 1)
 	m.isolate(0)
 	for range 1200 {

@@ -8,9 +8,11 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
 func TestEachBlockEntersEachNodeOnceWithoutRepairs(t *testing.T) {
+	t.Parallel()
 	m := newMesh(t, 10, 2)
 	m.runLoad(3*time.Second, listIndexes(10)...)
 	m.expectConvergence(200 * time.Millisecond)
@@ -59,6 +61,8 @@ func TestBlocksBypassASilentNode(t *testing.T) {
 }
 
 func TestBacklogEntersTheOrganizationOnceInFewRoundTrips(t *testing.T) {
+	testtool.SkipIfShort(t)
+	t.Parallel()
 	m := newMesh(t, 5, 2)
 	m.isolate(0)
 	m.RunFor(4 * time.Second)
@@ -79,6 +83,8 @@ func TestBacklogEntersTheOrganizationOnceInFewRoundTrips(t *testing.T) {
 }
 
 func TestOnlyANodeThatFetchesABacklogIsCatchingUp(t *testing.T) {
+	testtool.SkipIfShort(t)
+	t.Parallel()
 	m := newMesh(t, 3, 1)
 	m.isolate(0)
 	for range 2400 {
@@ -155,6 +161,7 @@ func TestInvalidInputClosesTheLinkAndChangesNothing(t *testing.T) {
 
 // Two organizations each take one branch while the network is split, and point to it.
 func TestForksAreProvedEverywhereAndTheirDependentsExposed(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		firstLength, secondLength int
 		isReferenced, hasOwnKey   bool
@@ -236,6 +243,8 @@ func TestCorruptedRangesAreRestoredFromASibling(t *testing.T) {
 }
 
 func TestTipsAdvanceAtABoundedRateWithoutStarvingOtherCreators(t *testing.T) {
+	testtool.SkipIfShort(t)
+	t.Parallel()
 	m := newMesh(t, 3, 1)
 	for range 8 {
 		for range 100 {
@@ -257,6 +266,8 @@ func TestTipsAdvanceAtABoundedRateWithoutStarvingOtherCreators(t *testing.T) {
 }
 
 func TestSlowNodeDoesNotFetchTheSameBlocksFromSeveralNeighbors(t *testing.T) {
+	testtool.SkipIfShort(t)
+	t.Parallel()
 	m := newMesh(t, 7, 3)
 	slow := m.getNode(0, 1)
 	m.cutPower(slow)

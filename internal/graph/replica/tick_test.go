@@ -9,6 +9,7 @@ import (
 )
 
 func TestSiblingsTickTogetherOnlyUnderLoad(t *testing.T) {
+	t.Parallel()
 	m := newMesh(t, 10, 2)
 	m.runLoad(2*time.Second, listIndexes(10)...)
 	first := m.getNode(0, 0)
@@ -71,6 +72,7 @@ func TestPublishIntervalFollowsTheActiveMembers(t *testing.T) {
 }
 
 func TestPausedEntryDelaysItsSiblingsLessThanARepair(t *testing.T) {
+	t.Parallel()
 	const organizationCount = 12
 	m := newMesh(t, organizationCount, 3)
 	m.runLoad(2*time.Second, listIndexes(organizationCount)...)

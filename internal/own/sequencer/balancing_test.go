@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
+	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
 // appendSteadily appends at member every 5 ms, and returns how many fsyncs each node made meanwhile.
@@ -116,6 +117,8 @@ func TestResigningLeaderDoesNotChooseALaggingFollower(t *testing.T) {
 }
 
 func TestRoundsGetFewerAsTheLeaderGetsBusier(t *testing.T) {
+	testtool.SkipIfShort(t)
+	t.Parallel()
 	for delay, expected := range map[time.Duration]uint64{5 * time.Millisecond: 200, time.Second: 25} {
 		c := newCluster(t, 1)
 		c.configure = func(options *sequencer.Options) { options.CheckpointBytes = 0 } // Each checkpoint adds an fsync.
@@ -158,7 +161,8 @@ func TestLeadershipDoesNotCircleWhenLeadingMakesANodeSlow(t *testing.T) {
 }
 
 func TestRandomFaultsOnNodesOfChangingSpeed(t *testing.T) {
-	for seed := range *seedCount / 2 {
+	t.Parallel()
+	for seed := range testtool.SelectCaseCount(*seedCount / 2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runRandomFaults(t, seed, func(c *cluster) {

@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/blocklace/internal/own/raftlog"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
+	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
 var logPath = path.Join(ownDirectory, "log")
@@ -31,6 +32,8 @@ func (n *node) replaceDisk() {
 }
 
 func TestLargeZeroedRegionHealsWithoutReads(t *testing.T) {
+	testtool.SkipIfShort(t)
+	t.Parallel()
 	c := startCluster(t, 1)
 	c.nodes[0].appendRecords(20_000)
 	c.clock.RunFor(time.Second)
@@ -48,7 +51,8 @@ func TestLargeZeroedRegionHealsWithoutReads(t *testing.T) {
 }
 
 func TestErasedContentIsNeverTakenForCorruption(t *testing.T) {
-	for seed := range uint64(10) {
+	t.Parallel()
+	for seed := range testtool.SelectCaseCount[uint64](10) {
 		var output bytes.Buffer
 		c := newCluster(t, seed)
 		c.configure = func(options *sequencer.Options) { options.Logger = slog.New(slog.NewTextHandler(&output, nil)) }

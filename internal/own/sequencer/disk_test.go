@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
+	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
 // flipBitAt inverts a bit at the first occurrence of pattern in a stopped node's log.
@@ -27,7 +28,8 @@ func (n *node) checkOffline() sequencer.CheckReport {
 }
 
 func TestScrubRepairsRandomBitFlips(t *testing.T) {
-	for seed := range uint64(30) {
+	t.Parallel()
+	for seed := range testtool.SelectCaseCount[uint64](30) {
 		c := startCluster(t, seed)
 		ids := c.nodes[0].appendRecords(300)
 		c.nodes[1].eraseRecords(ids[:30]...)
@@ -47,6 +49,8 @@ func TestScrubRepairsRandomBitFlips(t *testing.T) {
 }
 
 func TestReadRepairsCorruptRecordAndKeepsLaterOnes(t *testing.T) {
+	testtool.SkipIfShort(t)
+	t.Parallel()
 	c := startCluster(t, 1)
 	ids := c.nodes[0].appendRecords(25_000) // The scrub reaches the last ones after the reads do.
 	record := testnetwork.Must(c.nodes[0].readContent(ids[24_500])).Record

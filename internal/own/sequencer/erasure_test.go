@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
+	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
 func TestLeaderReadWaitsForWhatFollowerCommittedByItself(t *testing.T) {
@@ -79,7 +80,8 @@ func TestErasureDestroysEveryCopy(t *testing.T) {
 }
 
 func TestErasureCompletesAcrossPowerLoss(t *testing.T) {
-	for step := range 60 {
+	t.Parallel()
+	for step := range testtool.SelectCaseCount(60) {
 		c := startCluster(t, uint64(step))
 		request := c.newRequest()
 		request.Payload = bytes.Repeat(request.Payload, 200)

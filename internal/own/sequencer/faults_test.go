@@ -9,6 +9,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
+	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
 var seedCount = flag.Uint64("seeds", 40, "number of seeds of TestRandomFaults")
@@ -137,7 +138,8 @@ func runRandomFaults(t *testing.T, seed uint64, preparations ...func(*cluster)) 
 }
 
 func TestRandomFaults(t *testing.T) {
-	for seed := range *seedCount {
+	t.Parallel()
+	for seed := range testtool.SelectCaseCount(*seedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runRandomFaults(t, seed)
@@ -146,6 +148,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestSeedDeterminesTheRun(t *testing.T) {
+	t.Parallel()
 	first, second := runRandomFaults(t, 1), runRandomFaults(t, 1)
 	if first.nodes[0].Status() != second.nodes[0].Status() || first.clock.EventCount() != second.clock.EventCount() {
 		t.Fatalf("two runs of one seed end in %+v and %+v", first.nodes[0].Status(), second.nodes[0].Status())

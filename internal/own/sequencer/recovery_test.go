@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
+	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
 // checkWaiting checks that a node refuses appends and says why.
@@ -110,6 +111,7 @@ func TestThreeRestoredNodesSignNothingUntilPeersAnswer(t *testing.T) {
 }
 
 func TestEmptyPeerSetConfirmsOnlyAChainThatNoOtherMemberCanHold(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		isSoleMember  bool
 		restoredCount int
@@ -121,7 +123,7 @@ func TestEmptyPeerSetConfirmsOnlyAChainThatNoOtherMemberCanHold(t *testing.T) {
 		"restore of one node, two left empty": {true, 1, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for seed := range uint64(10) {
+			for seed := range testtool.SelectCaseCount[uint64](10) {
 				c := newCluster(t, seed)
 				c.hasNoPeers, c.areOthersBarred = true, test.isSoleMember
 				c.startAll()
@@ -235,7 +237,8 @@ func TestOneRestartNeedsNoPeers(t *testing.T) {
 }
 
 func TestPowerLossAtEachStepLosesNothingAcknowledged(t *testing.T) {
-	for step := range 90 {
+	t.Parallel()
+	for step := range testtool.SelectCaseCount(90) {
 		c := startCluster(t, uint64(step))
 		for elapsed := 0; elapsed < 100+step/3; elapsed++ {
 			if elapsed%4 == 0 {

@@ -1,4 +1,4 @@
-// Package testtool locates the external programs that some tests need.
+// Package testtool adapts tests to the machine: it locates external programs, and selects the number of cases.
 package testtool
 
 import (
@@ -21,4 +21,21 @@ func FindProgram(t testing.TB, names ...string) string {
 	}
 	t.Skipf("none of the programs %q is on PATH", names)
 	return ""
+}
+
+// SelectCaseCount returns how many seeds or shards a test runs: fullCount, or a tenth of it with -short. The race
+// detector, which is ten times slower, runs with -short.
+func SelectCaseCount[Count int | uint64](fullCount Count) Count {
+	if testing.Short() {
+		return (fullCount + 9) / 10
+	}
+	return fullCount
+}
+
+// SkipIfShort skips a large test with -short. It is for tests that run on one goroutine, and so cannot have a data race.
+func SkipIfShort(t testing.TB) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("the test is large, and -short is set")
+	}
 }
