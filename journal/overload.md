@@ -57,7 +57,7 @@ Whole workloads on a quiet 32-core VM, at the end of that series:
 
 ## On 900 VMs
 
-`uneven-300`, with the release on the same VMs; [the manual](../docs/performance.md#the-whole-consortium) has the table. The steady phase
+`uneven-300`, with the release on the same VMs; [that release's figures](second-release-figures.md#the-whole-consortium) have the table. The steady phase
 and the burst improved by 2.6 to 29 times. **The end of the partition did not**: 28 s against 17, although a rehearsal with four real
 organizations took 3.3 s. Simulated members have no CPU limit, so they hid it.
 

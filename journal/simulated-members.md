@@ -31,11 +31,27 @@ The whole tool, with its clients and proxy, took 2.4 cores in `busy-member`.
 
 ## What failed
 
-- **It cannot measure a node's ceiling.** The shared replica has one loop and does a node's work, except for signatures. At 900,000 blocks/s on
-  the loaded machine it fell behind, which makes a run invalid. `relay` therefore stays.
+- **We concluded that it cannot measure a node's ceiling**, because at 900,000 blocks/s on the loaded machine the shared replica fell
+  behind. That was the machine; see below.
 - **Frontiers every 5 s could not establish a maximum of 3 s** on 900 machines. Compressing them piecewise linearly was estimated to
   leave an error of a second anyway, so they are now recorded every second, and a result file is about three times as large.
 - **A power loss almost never hit an fsync in progress**, so an acknowledgement that ran concurrently with its fsync passed. Stalling all syncs
   for 100 ms before the cut catches it.
 - **Three fragments per payload missed a leak of any other part.** Indexing all parts would take 23 million entries for `slow-member`. Payloads
   now come from a shift register, so any 16 bytes are recognized without an index.
+
+## Replacing `relay`
+
+One run each on an idle 32-core VM, shortly after `650f4fb`: `one-organization.json` against `relay`.
+
+| Blocks/s | Cores of the busiest node: workload / `relay` | p99 in ms: visibility / `relay`'s exposure |
+|---|---|---|
+| 45,000 | 0.35 / 0.35 | 137 / 51 |
+| 600,000 | 0.67 / 0.66 | 311 / 477 |
+| 750,000 | 0.82 / 0.83 | 811 / 764 |
+| 900,000 | 0.94 / 0.89 | 724 / 8,737 |
+| 1,200,000 | Invalid: the simulated members fell behind | |
+
+The CPU figures agree, so `relay` and its second implementation of the protocol were deleted. Visibility includes the wait for the
+creator's publication, which exposure did not. At 900,000 the two disagree: `relay`'s nodes fell back to packs and lagged, and the
+workload's did not. We did not find out why, so ceilings from the two tools are not comparable.

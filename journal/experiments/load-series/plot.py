@@ -1,4 +1,4 @@
-"""Usage: plot.py results.jsonl docs/images/carried-load.svg. Reads the output of run.sh."""
+"""Usage: plot.py results.jsonl carried-load.svg. Reads the output of run.sh."""
 
 import json
 import math

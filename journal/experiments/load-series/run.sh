@@ -1,5 +1,5 @@
 #!/bin/bash
-# Usage: run.sh BIN_DIRECTORY cold|burst RATE... >> results.jsonl. Needs jq and eight cores.
+# Usage: run.sh BIN_DIRECTORY cold|burst RATE... >> results.jsonl. Needs jq, eight cores and a build of 92605c6.
 # The real organization appends its 1/300 of each rate. The carried rate is what the slowest node stores in the last
 # 10 s. With "burst", 4 s at 1.8 million blocks/s come first.
 bin=$1 start=$2
