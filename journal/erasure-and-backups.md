@@ -13,3 +13,6 @@ The disk kept such bytes until the next scrub, 10 minutes later.
 with this change applied to that commit all four pass.
 
 **Still open.** The scrub does not cover a retry's void copy, so only the read-back finds a lost overwrite of one.
+
+**The entry cache.** One of 3,600 simulator seeds read erased content. A stale sector had reverted the record's slot, and the log's
+cache of recent entries still held the bytes, so no checksum failed. Reads now bypass a cached entry once the file is overwritten.

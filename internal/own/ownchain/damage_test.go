@@ -115,6 +115,19 @@ func TestStaleSlotOfAnErasedRecordIsCorrupt(t *testing.T) {
 	}
 }
 
+func TestStaleSlotDoesNotRevealErasedContentInTheCache(t *testing.T) {
+	chain := testnetwork.Must(Open(getOptions(simdisk.New(0).FS())))
+	appendKeyedRecords(t, chain, 1, 1)
+	appendKeyedRecords(t, chain, 2, 9)
+	staleSlot := testnetwork.Must(chain.blocks.Get(7))
+	applyItems(t, chain, nil, Item{Kind: ItemErasure, ErasedSequences: []uint64{7}, TagSequence: 9})
+	requireNoError(t, (&Loader{chain: chain}).writeCheckpoint())
+	requireNoError(t, chain.blocks.Write(7, staleSlot))
+	if content, err := chain.ReadContent(7, true); len(content.Record.Payload.Content) > 0 {
+		t.Fatalf("the erased payload is readable, with error %v", err)
+	}
+}
+
 func TestCheckedItemMeansTheSameWithAnyKeyTable(t *testing.T) {
 	chain := testnetwork.Must(Open(getOptions(writeKeyedChain(t, 0).FS())))
 	item, content := NewRecordItem(testMember.ID, newRecord(7))

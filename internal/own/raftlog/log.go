@@ -43,6 +43,8 @@ func (p Position) IsBefore(other Position) bool {
 type cachedEntry struct {
 	entry *raftpb.Entry
 	location
+	// isOverwritten is set once the file differs from entry, which still has the erased content.
+	isOverwritten bool
 }
 
 // Log is the Raft log of one node.
@@ -124,7 +126,7 @@ func (l *Log) Append(entries []*raftpb.Entry) error {
 		}
 		l.frames, l.last, l.endOffset = frames, Position{stored.term, entry.GetIndex()}, stored.getEnd()
 		l.index.Put(l.last.Index, stored.encode())
-		l.cache = append(l.cache, cachedEntry{entry, stored})
+		l.cache = append(l.cache, cachedEntry{entry: entry, location: stored})
 		l.cachedBytes += int(stored.frameBytes) + cachedEntryOverhead
 	}
 	return nil
@@ -233,10 +235,14 @@ func (l *Log) readEntry(index uint64, verifiesContent bool) (*raftpb.Entry, Exte
 	return &raftpb.Entry{Term: &stored.term, Index: &index, Data: getFrameData(frame)}, stored.prefix, nil
 }
 
+// findCached returns the index in cache of the first entry that ends after offset, or its length.
+func (l *Log) findCached(offset int64) int {
+	return sort.Search(len(l.cache), func(i int) bool { return l.cache[i].getEnd() > offset })
+}
+
 // Read returns the verified bytes of an extent. The caller must not modify them.
 func (l *Log) Read(extent Extent) ([]byte, error) {
-	i := sort.Search(len(l.cache), func(i int) bool { return l.cache[i].getEnd() > extent.Offset })
-	if i < len(l.cache) {
+	if i := l.findCached(extent.Offset); i < len(l.cache) && !l.cache[i].isOverwritten {
 		data, start := l.cache[i].entry.GetData(), extent.Offset-l.cache[i].prefix.Offset-headerBytes
 		end := start + int64(extent.Length)
 		if start >= 0 && end <= int64(len(data)) && extent.Verify(data[start:end]) == nil {

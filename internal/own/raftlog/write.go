@@ -236,6 +236,11 @@ func (l *Log) EndWrite() {
 	l.durable, l.durableOffset, l.activeWrite = write.last, write.endOffset, nil
 	l.durableOverwriteCount += uint64(len(write.overwrites))
 	l.erased.regions = appendErasedRegions(l.erased.regions, write.overwrites)
+	for _, region := range write.overwrites {
+		if i := l.findCached(region.offset); i < len(l.cache) && l.cache[i].prefix.Offset <= region.offset {
+			l.cache[i].isOverwritten = true
+		}
+	}
 	if cap(write.frames) <= maxSpareBytes {
 		l.spareFrames = write.frames[:0]
 	}
