@@ -56,6 +56,8 @@ organization sign a sequence twice in a scenario of `identity_test.go`.
   restarted together from confirming its chain. It now skips the sibling that the own chain has skipped.
 - **A refused link was to be logged as a duplicate.** After a power loss, a sibling hears of the new process before the old link
   times out. Only a hello from a replaced process is logged.
+- **Announcing an incarnation before writing it was thought harmless.** In one of 1,500 simulator seeds, power failed in between. The
+  next process had an earlier clock and took a lower incarnation, started by an override, and stopped as superseded.
 
 ## Choices
 

@@ -27,3 +27,17 @@ a wiped sibling reach it: 0.1 s later the node gave its old frontier as current.
 The second version accepted any peer. With node 0 of every organization cut off, those nodes confirmed each other without end. A peer's
 report now proves no more than its last contact with a sibling. Two nodes that reach only each other cannot tell a dead third from a
 connected one, so the client, which can, decides with a header.
+
+## A cursor that no node can serve
+
+Beside more than 4,096 forks, a cursor names a position in one node's log. After a wipe of that node, all three answered
+`unavailable` for ever.
+
+| Option | Why not |
+|---|---|
+| Refuse it for good at any node that lacks the log | A client behind a load balancer would start again, and get blocks twice |
+| Let the client decide after three refusals | Only the Go client would |
+| Name the issuing node in the cursor, which alone refuses it | Earlier cursors lack the name, and a client of one sibling still waits for ever |
+| **Ask both siblings whether their logs have the anchor** | Two messages, only on this error path |
+
+A sibling could also resume the cursor by its digest, so the node first waits until it holds all that they do.
