@@ -99,6 +99,8 @@ func (a *application) handleChanges(ctx context.Context, changes []*lacev1.Decis
 		current := change.GetDecision()
 		switch state := current.GetState(); {
 		case state == change.GetPreviousState():
+		case state == lacev1.DecisionState_DECISION_STATE_COMMITTED && change.GetMayRepeat():
+			log.Printf("decision %s needs a review: it may have been booked before the restore", current.GetId())
 		case state == lacev1.DecisionState_DECISION_STATE_COMMITTED:
 			payment := new(order)
 			booked = append(booked, payment)

@@ -9,6 +9,9 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 )
 
+// minShownDecisionLag is the lag from which a node answers lists of decisions with "unavailable".
+const minShownDecisionLag = 2 * time.Second
+
 func (s nodeStatus) describeState() string {
 	status := s.getResponse()
 	if status == nil {
@@ -41,6 +44,9 @@ func (s nodeStatus) describeState() string {
 	}
 	for _, reason := range status.GetWaitingFor() {
 		parts = append(parts, "waiting for "+reason)
+	}
+	if lag := status.GetDecisionLag().AsDuration(); lag > minShownDecisionLag && status.GetReady() {
+		parts = append(parts, "decisions lag by "+lag.Round(time.Second).String())
 	}
 	if status.GetCatchUp().GetActive() {
 		parts = append(parts, describeCatchUp(status))
