@@ -29,6 +29,13 @@ func main() {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return verifyTrace(command.OutOrStdout(), arguments[0])
 		},
+	}, &cobra.Command{
+		Use:   "build FILE",
+		Short: "Build ./cmd/lace with a clock that the fault wrong-clock can set",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return faults.BuildWithClock(command.Context(), "./cmd/lace", arguments[0])
+		},
 	})
 	err := root.ExecuteContext(ctx)
 	stop()

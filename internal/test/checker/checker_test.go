@@ -60,6 +60,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			"equivocate",
 			"kill-all-rollback",
 			"pause-one",
+			"rotate-key",
+			"backup-corrupt",
 			"wipe-one",
 			"partition-sibling-inbound",
 			"overload-calls",

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"time"
@@ -46,6 +47,10 @@ type External struct {
 
 // RecordLocal writes the trace of a run against a new devnet.
 func RecordLocal(ctx context.Context, options Options, local Local) (err error) {
+	if hasClock, err := faults.HasClock(options.Binary); !hasClock && slices.Contains(local.Faults, faults.WrongClock) {
+		return errors.Join(err, fmt.Errorf(`%s needs a program from "lacecheck build", which %s is not`,
+			faults.WrongClock, options.Binary))
+	}
 	writer, err := trace.Create(options.TracePath)
 	if err != nil {
 		return err

@@ -43,6 +43,7 @@ type process struct {
 	// contentsAtDamage holds its files just before a fault last damaged one, and is nil if none has.
 	contentsAtDamage map[string][]byte
 	meshAddress      string
+	clockOffset      time.Duration
 	child            *subprocess.Process
 	exited           chan struct{}
 	isStopping       atomic.Bool
@@ -151,10 +152,13 @@ func (d *Devnet) getProcess(node trace.Node) *process {
 
 func (d *Devnet) startNode(node trace.Node) error {
 	p := d.getProcess(node)
+	if err := p.writeClockOffset(); err != nil {
+		return err
+	}
 	d.trace.Add(trace.Event{Method: trace.MethodStart, Node: node})
 	child, err := subprocess.Start(subprocess.Options{
 		Arguments:   []string{d.binary, "node", "--config", p.Config},
-		Environment: []string{"GOMAXPROCS=2"},
+		Environment: []string{"GOMAXPROCS=2", clockVariable + "=" + p.getClockPath()},
 		LogPath:     p.Log,
 	})
 	if err != nil {

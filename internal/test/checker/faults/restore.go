@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,8 +19,10 @@ import (
 // Only one peer has the organization's last blocks, and that peer stays cut off for a while after the restore.
 func (s *scenario) restoreBackup() {
 	organization := s.nodes[0].Organization
-	path := filepath.Join(filepath.Dir(s.devnet.Organizations[organization].Profile), "backup.tar")
-	s.runStep(func() error { return s.takeBackup(path) })
+	s.runStep(s.takeBackup)
+	if s.random.IntN(2) == 0 {
+		s.rotateKey(nil)
+	}
 	s.sleep(4 * time.Second)
 
 	ctx, cancel := context.WithTimeout(s.ctx, 2*s.recoveryTimeout)
@@ -50,7 +53,7 @@ func (s *scenario) restoreBackup() {
 	for _, node := range s.nodes {
 		p := s.devnet.getProcess(node)
 		s.runStep(func() error { return os.RemoveAll(p.DataDirectory) })
-		s.runStep(func() error { return s.devnet.runCommand(s.ctx, "restore", path, "--config", p.Config) })
+		s.runStep(func() error { return s.devnet.runCommand(s.ctx, "restore", s.getBackupPath(), "--config", p.Config) })
 	}
 	restore := trace.Restore{Holder: holder.Organization}
 	s.devnet.trace.Add(trace.Event{Method: trace.MethodRestore, Node: s.nodes[0], Request: trace.Encode(restore)})
@@ -64,8 +67,33 @@ func (s *scenario) restoreBackup() {
 	}
 }
 
-// takeBackup writes a backup of nodes[0] to path, and records the secrets that it holds.
-func (s *scenario) takeBackup(path string) error {
+// backUpCorruptLog damages the log of a running node, and repeats a backup of that node until it succeeds.
+func (s *scenario) backUpCorruptLog() {
+	s.pause(1, func() (err error) {
+		for range 4 {
+			err = errors.Join(err, s.corruptFile("own/log", func(paths []string) (path, damage string) {
+				return paths[0], []string{damageZero, damageInvert}[s.random.IntN(2)]
+			}))
+		}
+		return err
+	})
+	deadline := time.Now().Add(s.recoveryTimeout)
+	for err := s.takeBackup(); err != nil && load.Sleep(s.ctx, 200*time.Millisecond); err = s.takeBackup() {
+		if time.Now().After(deadline) {
+			s.recordFailure(s.nodes[0], "no backup of the damaged %s succeeded: %v", s.nodes[0], err)
+			return
+		}
+		s.recordStep(s.nodes[0], err.Error())
+	}
+}
+
+func (s *scenario) getBackupPath() string {
+	return filepath.Join(filepath.Dir(s.devnet.Organizations[s.nodes[0].Organization].Profile), "backup.tar")
+}
+
+// takeBackup writes a backup of nodes[0], and records the secrets that it holds.
+func (s *scenario) takeBackup() error {
+	path := s.getBackupPath()
 	event := trace.Event{Method: trace.MethodBackup, Node: s.nodes[0], Start: s.devnet.trace.Now()}
 	err := s.devnet.runCommand(s.ctx, "--profile", s.devnet.Organizations[event.Node.Organization].Profile, "backup", path,
 		"--node", strconv.Itoa(event.Node.Index), fmt.Sprintf("--without-graph=%t", s.random.IntN(2) == 0))

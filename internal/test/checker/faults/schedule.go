@@ -36,6 +36,9 @@ type scenario struct {
 // Equivocate is the fault of the dishonest member. A schedule that has it applies it once, before all others.
 const Equivocate = "equivocate"
 
+// WrongClock is the fault that needs a program from BuildWithClock.
+const WrongClock = "wrong-clock"
+
 const faultKillNetwork = "kill-network"
 
 // exclusiveFaults involve other organizations, so each gets a round of its own.
@@ -139,15 +142,23 @@ var scenarios = map[string]func(s *scenario){
 	"replace-and-return":        (*scenario).replaceAndReturn,
 	"clone":                     (*scenario).runClone,
 	"restore":                   (*scenario).restoreBackup,
-	Equivocate:                  (*scenario).equivocate,
+	"backup-corrupt":            (*scenario).backUpCorruptLog,
+	"rotate-key":                func(s *scenario) { s.expectAppends(func() { s.rotateKey(nil) }) },
+	"rotate-key-and-kill": func(s *scenario) {
+		s.rotateKey(func() { s.restart(1+s.random.IntN(3), syscall.SIGKILL, nil) })
+	},
+	"rotate-key-and-rollback": (*scenario).rotateKeyAndRollBack,
+	WrongClock:                (*scenario).stepClocks,
+	Equivocate:                (*scenario).equivocate,
 }
 
 // ListNames returns the names of all faults.
 func ListNames() []string { return slices.Sorted(maps.Keys(scenarios)) }
 
-// ListDefaultNames omits corrupt-sealed, whose large headers make the audit and the trace ten times as expensive.
+// ListDefaultNames omits corrupt-sealed, whose large headers make the audit and the trace ten times as expensive,
+// and WrongClock.
 func ListDefaultNames() []string {
-	return slices.DeleteFunc(ListNames(), func(name string) bool { return name == "corrupt-sealed" })
+	return slices.DeleteFunc(ListNames(), func(name string) bool { return name == "corrupt-sealed" || name == WrongClock })
 }
 
 // Schedule is a seeded sequence of rounds. A round applies faults to half of the organizations and waits for their

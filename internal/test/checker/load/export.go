@@ -51,7 +51,11 @@ func (c *Client) export(ctx context.Context, node trace.Node, export trace.Expor
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	event := trace.Event{Method: "Export", Node: node, Request: trace.Encode(export), Start: c.Trace.Now()}
-	bundle, err := c.runExportCommand(ctx, node, export)
+	var bundle []byte
+	err := c.withNodeProfile(node, func(directory string, run commandRunner) (err error) {
+		bundle, err = runExportCommand(ctx, directory, run, export)
+		return err
+	})
 	if err == nil && json.Valid(bundle) {
 		event.Response = bundle
 	} else if err == nil || ctx.Err() == nil {
@@ -60,24 +64,44 @@ func (c *Client) export(ctx context.Context, node trace.Node, export trace.Expor
 	return c.addOutcome(ctx, event, err)
 }
 
-func (c *Client) runExportCommand(ctx context.Context, node trace.Node, export trace.Export) ([]byte, error) {
+// commandRunner runs lace with a profile, and returns its standard output.
+type commandRunner func(ctx context.Context, arguments ...string) ([]byte, error)
+
+// withNodeProfile passes use a temporary directory, and a runner whose profile names node three times.
+func (c *Client) withNodeProfile(node trace.Node, use func(directory string, run commandRunner) error) error {
 	directory, err := os.MkdirTemp("", "lacecheck-export-")
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer func() { _ = os.RemoveAll(directory) }()
 	p := *c.profiles[node.Organization]
 	p.Endpoints, p.TokenFile = slices.Repeat(p.Endpoints[node.Index:node.Index+1], trace.NodesPerOrganization), ""
-	profilePath, disclosurePath := filepath.Join(directory, "profile.toml"), filepath.Join(directory, "disclosure.json")
+	profilePath := filepath.Join(directory, "profile.toml")
 	data, err := toml.Marshal(p)
-	err = errors.Join(err, os.WriteFile(profilePath, data, 0o600))
-	arguments := []string{"--json", "--profile", profilePath, "export"}
+	if err := errors.Join(err, os.WriteFile(profilePath, data, 0o600)); err != nil {
+		return err
+	}
+	return use(directory, func(ctx context.Context, arguments ...string) ([]byte, error) {
+		return exec.CommandContext(
+			ctx,
+			c.binary,
+			append([]string{"--json", "--profile", profilePath}, arguments...)...).Output()
+	})
+}
+
+func runExportCommand(
+	ctx context.Context,
+	directory string,
+	run commandRunner,
+	export trace.Export,
+) (_ []byte, err error) {
+	arguments, disclosurePath := []string{"export"}, filepath.Join(directory, "disclosure.json")
 	switch {
 	case export.Decision != nil:
 		arguments = append(arguments, export.Decision.String())
 	case export.Proposal != nil:
 		arguments = append(arguments, "--disclosure", disclosurePath)
-		err = errors.Join(err, os.WriteFile(disclosurePath, export.Proposal.Disclosure, 0o600))
+		err = os.WriteFile(disclosurePath, export.Proposal.Disclosure, 0o600)
 	default:
 		arguments = append(
 			arguments,
@@ -102,7 +126,7 @@ func (c *Client) runExportCommand(ctx context.Context, node trace.Node, export t
 	if err != nil {
 		return nil, err
 	}
-	return exec.CommandContext(ctx, c.binary, arguments...).Output()
+	return run(ctx, arguments...)
 }
 
 var commandErrorPattern = regexp.MustCompile(`^\{"error":"([a-z_]+): `)

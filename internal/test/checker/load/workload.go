@@ -91,6 +91,7 @@ func Start(ctx context.Context, client *Client, setup trace.Setup, seed uint64, 
 			repeat(organization, 300*time.Millisecond, (*actor).runDecision)
 		}
 		repeat(organization, 300*time.Millisecond, (*actor).exportBundle)
+		repeat(organization, time.Second, (*actor).exportPeriod)
 		repeat(organization, retryInterval, (*actor).watchFrontier)
 		watcher, filteredWatcher, lister := w.newActor(organization), w.newActor(organization), w.newActor(organization)
 		decisionWatcher := w.newActor(organization)

@@ -289,7 +289,8 @@ func (c *checker) checkKey(key string, attempts []attempt) {
 				key,
 			)
 		}
-		if credential, ok := c.credentials[getPosition(entry.receipt.ID)]; ok {
+		credential, ok := c.credentials[getPosition(entry.receipt.ID)]
+		if ok && (len(entry.receipt.Signature) > 0 || !c.mayLackSignature(entry, credential)) {
 			c.assert(
 				Receipts,
 				entry.receipt.ID.Creator == c.getMember(entry.node) &&

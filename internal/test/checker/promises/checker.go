@@ -42,6 +42,9 @@ const (
 	Verdicts     Check = "verdicts"
 	Witnesses    Check = "witnesses"
 	Exports      Check = "exports"
+	Periods      Check = "periods"
+	Rotation     Check = "rotation"
+	Backups      Check = "backups"
 	Overload     Check = "overload"
 	Freshness    Check = "freshness"
 	Fencing      Check = "fencing"
@@ -77,6 +80,9 @@ var Checks = []Check{
 	Verdicts,
 	Witnesses,
 	Exports,
+	Periods,
+	Rotation,
+	Backups,
 	Overload,
 	Freshness,
 	Fencing,
@@ -153,6 +159,8 @@ type checker struct {
 	machineState
 	evidenceState
 	decisionState
+	periodState
+	rotations []rotation
 }
 
 // Verify checks the events of one trace. It returns an error if the trace is unreadable or incomplete.
@@ -171,6 +179,7 @@ func Verify(events iter.Seq2[trace.Event, error]) (*Report, error) {
 		exposureState: newExposureState(),
 		appendState:   newAppendState(),
 		contentState:  newContentState(),
+		periodState:   periodState{recordTimes: map[spec.ID]time.Time{}},
 	}
 	for _, check := range Checks {
 		c.report.Outcomes[check] = &Outcome{}
@@ -190,6 +199,7 @@ func Verify(events iter.Seq2[trace.Event, error]) (*Report, error) {
 	c.checkGraph()
 	c.deriveVerdicts()
 	c.checkAppends()
+	c.checkRotations()
 	c.checkCommits()
 	c.checkFinalDecisions()
 	c.checkSessions()
@@ -228,6 +238,7 @@ var expectedCodes = map[string][]string{
 	"GetContent":     {"not_found"},
 	"GetWitnesses":   {"not_found"},
 	"Export":         {"not_found"},
+	"ExportPeriod":   {"failed_precondition"},
 	"Disclose":       {"failed_precondition"},
 	"Erase":          {"failed_precondition"},
 }
@@ -280,6 +291,8 @@ func (c *checker) addEvent(event trace.Event) error {
 		return dispatch(event, c.addBackup)
 	case trace.MethodRestore:
 		return dispatch(event, c.addRestore)
+	case trace.MethodRotate:
+		return dispatch(event, c.addRotation)
 	case trace.MethodForked:
 		c.forkedAt = event.End
 	case trace.MethodCut, trace.MethodHeal:
@@ -322,6 +335,8 @@ func (c *checker) addEvent(event trace.Event) error {
 		return dispatch(event, c.addDisclosure)
 	case "Export":
 		return dispatch(event, c.addExport)
+	case "ExportPeriod":
+		return dispatch(event, c.addPeriod)
 	case "Erase":
 		return dispatch(event, c.addErasure)
 	case "GetBlock":

@@ -513,7 +513,7 @@ func TestUnchangedTracesPass(t *testing.T) {
 func TestEachCheckFailsOnMutatedTrace(t *testing.T) {
 	untested := slices.Clone(Checks)
 	for path, tests := range map[string][]traceMutation{
-		fixturePath:     slices.Concat(traceMutations, faultMutations, decisionMutations),
+		fixturePath:     slices.Concat(traceMutations, faultMutations, decisionMutations, operationMutations),
 		forkFixturePath: forkMutations,
 	} {
 		original := readFixture(t, path)

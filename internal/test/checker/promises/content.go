@@ -219,6 +219,9 @@ func (c *checker) addDisclosure(at call, event trace.Event, lookup trace.Lookup,
 	) {
 		return nil
 	}
+	if disclosure.Metadata != nil {
+		c.recordTimes[id] = spec.DecodeRecordedAt(disclosure.Metadata.Content)
+	}
 	opened := getOpenedParts(&disclosure)
 	c.assert(Privacy, opened == *parts, "%s opened %+v of %s, expected %+v", at, opened, id, *parts)
 	c.addParts(at, id, kind, disclosure.Terms, disclosure.Payload)

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/internal/test/checker/spec"
@@ -67,16 +68,26 @@ func (c *checker) checkFencing(at call) {
 	}
 }
 
-// addBackup checks that a backup holds no content whose erasure preceded it.
+// addBackup checks that a backup holds the content that was acknowledged before it, except what was erased by then.
 func (c *checker) addBackup(at call, _ trace.Event, _ struct{}, scan trace.DiskScan) error {
 	c.backupStarts[at.node.Organization] = at.start
 	c.deferred = append(c.deferred, func() {
 		owners, kept := c.getSecretOwners(), c.listKeptSecrets(at.start)[c.getMember(at.node)]
+		isFound := map[spec.Hash]bool{}
 		for _, secret := range scan.Found {
+			isFound[secret] = true
 			id := owners[secret]
 			erased, isErased := c.erasedBy[id]
 			if id.Creator == c.getMember(at.node) && !kept[secret] {
 				c.assert(Erasure, !isErased || erased > at.start, "%s holds the secret %x of the erased %s", at, secret, id)
+			}
+		}
+		for id, r := range c.records {
+			erasureSent, isErasureSent := c.erasureSent[id]
+			mayBeGone := isErasureSent && erasureSent < at.end || c.mayBeLost(id, at.end)
+			if id.Creator == c.getMember(at.node) && r.acknowledged < at.start && !mayBeGone {
+				isMissing := slices.ContainsFunc(r.secrets, func(secret spec.Hash) bool { return !isFound[secret] })
+				c.assert(Backups, !isMissing, "%s lacks content of %s, acknowledged at %.3f s", at, id, r.acknowledged.Seconds())
 			}
 		}
 	})

@@ -149,6 +149,9 @@ func (n *Network) VerifySignature(credential []byte, id ID, signature []byte) bo
 		verifyOnce(credential[8:40], encodeMessage("signature", n.ID[:], id.encodeFixed()), signature)
 }
 
+// GetSigningKey returns the key that a valid credential certifies.
+func GetSigningKey(credential []byte) PublicKey { return PublicKey(credential[8:40]) }
+
 func (n *Network) verifyCredential(credential []byte, id ID) error {
 	firstSequence, rootKey := binary.BigEndian.Uint64(credential[40:]), credential[48:80]
 	if Member(credential[:8]) != id.Creator || firstSequence == 0 || firstSequence > id.Sequence ||

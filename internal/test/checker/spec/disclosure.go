@@ -1,8 +1,10 @@
 package spec
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 )
 
 // Part is an opened part of a record.
@@ -40,6 +42,11 @@ func DecodeKind(metadata []byte) (string, error) {
 		return "", errors.New("metadata is truncated or has trailing bytes")
 	}
 	return string(kind), nil
+}
+
+// DecodeRecordedAt returns the time in the content of a metadata part that DecodeKind accepts.
+func DecodeRecordedAt(metadata []byte) time.Time {
+	return time.UnixMicro(int64(binary.BigEndian.Uint64(metadata))).UTC()
 }
 
 // ComputeErasureTag returns the tag that records the erasure of the block at sequence.

@@ -16,22 +16,26 @@ type Network struct {
 	MaxBlocksPerSignature uint64
 }
 
-// publicKey is the JSON form "ed25519:HEX".
-type publicKey [32]byte
+// PublicKey is an Ed25519 key.
+type PublicKey [32]byte
 
-func (k *publicKey) UnmarshalText(text []byte) error {
+// MarshalText returns the key in hexadecimal.
+func (k PublicKey) MarshalText() ([]byte, error) { return Hash(k).MarshalText() }
+
+// UnmarshalText parses 64 hexadecimal digits, which may follow "ed25519:".
+func (k *PublicKey) UnmarshalText(text []byte) error {
 	return decodeHex(k[:], strings.TrimPrefix(strings.ToLower(string(text)), "ed25519:"))
 }
 
 type genesisMember struct {
 	Name, Role string
-	RootKey    publicKey `json:"root_key"`
+	RootKey    PublicKey `json:"root_key"`
 	Endpoints  []string
 }
 
 type governor struct {
 	Name string
-	Key  publicKey
+	Key  PublicKey
 }
 
 // ParseGenesis computes the network ID and the member IDs of a genesis file.
@@ -63,7 +67,7 @@ func ParseGenesis(data []byte) (*Network, error) {
 	var encoding []byte
 	writeNumber := func(value uint64) { encoding = binary.AppendUvarint(encoding, value) }
 	writeText := func(text string) { writeNumber(uint64(len(text))); encoding = append(encoding, text...) }
-	writeKey := func(key publicKey) { encoding = append(append(encoding, 1), key[:]...) }
+	writeKey := func(key PublicKey) { encoding = append(append(encoding, 1), key[:]...) }
 	network := &Network{RootKeys: map[Member][]byte{}, MaxBlocksPerSignature: settings.MaxBlocksPerSignature}
 	writeText(genesis.Name)
 	writeNumber(settings.MaxBlocksPerSignature)

@@ -1,6 +1,10 @@
 package trace
 
-import "github.com/salvora/blocklace/internal/test/checker/spec"
+import (
+	"time"
+
+	"github.com/salvora/blocklace/internal/test/checker/spec"
+)
 
 // Record is the request of Append.
 type Record struct {
@@ -69,7 +73,8 @@ const (
 type Content struct {
 	State    string `json:"state"`
 	Metadata struct {
-		Kind string `json:"kind"`
+		Kind       string    `json:"kind"`
+		RecordedAt time.Time `json:"recorded_at"`
 	} `json:"metadata"`
 	Terms   []byte `json:"terms"`
 	Payload []byte `json:"payload"`
@@ -181,4 +186,10 @@ type Export struct {
 	FirstSequence uint64    `json:"first_sequence,omitempty"`
 	LastSequence  uint64    `json:"last_sequence,omitempty"`
 	Parts         Parts     `json:"parts"`
+}
+
+// Period holds the arguments of "lace export" for a period, which is recorded as ExportPeriod with a list of bundles.
+type Period struct {
+	From   time.Time `json:"from"`
+	Before time.Time `json:"before"`
 }

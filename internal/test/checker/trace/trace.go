@@ -64,6 +64,7 @@ const (
 	MethodOverload  = "overload"   // Clients exceeded the limits of Node from Start to End. Response is an Overload.
 	MethodBackup    = "backup"     // A backup of Node ran from Start to End. Response is a DiskScan of it.
 	MethodRestore   = "restore"    // The stopped organization of Node now has its last backup. Request is a Restore.
+	MethodRotate    = "rotate"     // The organization of Node activated a key from Start to End. Request is a Rotation.
 	MethodForked    = "forked"     // The links between the holders of the dishonest member's branches have healed.
 	MethodHostStall = "host_stall" // The checker's host stalled from Start to End. Message is StallCPU or StallFsync.
 	MethodLoadEnd   = "load_end"   // Faults and writes have ended. Every reader must reach what precedes this event.
@@ -125,6 +126,11 @@ type DiskScan struct {
 type Restore struct {
 	// Holder is the one peer that has the organization's last blocks. Its links to the organization are cut.
 	Holder int `json:"holder"`
+}
+
+// Rotation names a new signing key, as its credential file does.
+type Rotation struct {
+	Key spec.PublicKey `json:"key"`
 }
 
 // Overload is what a node served while clients exceeded its limits.
