@@ -199,6 +199,9 @@ func verifyTrace(output io.Writer, path string) error {
 		report.MaxHostStalls[trace.StallCPU].Seconds(),
 		report.MaxHostStalls[trace.StallFsync].Seconds(),
 	)
+	if report.MaxQuotaShare >= 0.01 {
+		fmt.Fprintf(output, "largest chain of the dishonest member: %.0f%% of its quota\n", 100*report.MaxQuotaShare)
+	}
 	if count := report.CountViolations(); count > 0 {
 		return fmt.Errorf("%d violations", count)
 	}

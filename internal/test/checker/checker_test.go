@@ -58,6 +58,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		OrganizationCount: 2,
 		Faults: []string{
 			"equivocate",
+			"revoke",
 			"kill-all-rollback",
 			"pause-one",
 			"rotate-key",

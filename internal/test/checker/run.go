@@ -30,7 +30,7 @@ type Options struct {
 // Local describes a network that the checker starts and damages itself.
 type Local struct {
 	Directory         string // Must not exist.
-	OrganizationCount int    // Without the dishonest member, which the fault "equivocate" adds.
+	OrganizationCount int    // Without the dishonest member, which its faults add.
 	FirstPort         int    // 0 selects free ports.
 	Faults            []string
 	BacklogSize       int // As in faults.Schedule.
@@ -56,12 +56,13 @@ func RecordLocal(ctx context.Context, options Options, local Local) (err error) 
 		return err
 	}
 	defer func() { err = errors.Join(err, writer.Close()) }()
-	hasDishonest := slices.Contains(local.Faults, faults.Equivocate)
+	hasDishonest := slices.ContainsFunc(local.Faults, faults.IsOfDishonest)
 	organizationCount := local.OrganizationCount
 	if hasDishonest {
 		organizationCount++
 	}
-	devnet, err := faults.StartDevnet(ctx, options.Binary, local.Directory, organizationCount, local.FirstPort, writer)
+	devnet, err := faults.StartDevnet(ctx, options.Binary, local.Directory, organizationCount, local.FirstPort,
+		slices.ContainsFunc(local.Faults, faults.NeedsSmallQuota), writer)
 	if err != nil {
 		return err
 	}

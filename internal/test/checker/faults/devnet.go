@@ -54,6 +54,7 @@ func StartDevnet(
 	ctx context.Context,
 	binary, directory string,
 	organizationCount, firstPort int,
+	hasSmallQuota bool,
 	writer *trace.Writer,
 ) (*Devnet, error) {
 	if err := os.Mkdir(directory, 0o700); err != nil {
@@ -66,6 +67,11 @@ func StartDevnet(
 	devnet := &Devnet{binary: binary, trace: writer}
 	if err := json.Unmarshal(manifest, devnet); err != nil {
 		return nil, fmt.Errorf("parse devnet.json: %w", err)
+	}
+	if hasSmallQuota {
+		if err := devnet.refoundWithSmallQuota(ctx); err != nil {
+			return nil, err
+		}
 	}
 	devnet.secondProcesses = make([]*process, organizationCount)
 	if devnet.mesh, err = startMesh(); err != nil {

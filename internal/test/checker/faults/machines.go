@@ -184,6 +184,6 @@ func (s *scenario) renewCertificate() error {
 	}
 	s.recordStep(s.nodes[0], "mesh certificate renewed")
 	return s.devnet.runCommand(s.ctx, "certificate", "issue", keyPath+".pub", "--genesis", s.devnet.Genesis,
-		"--root-key", filepath.Join(directory, "..", "root.key"), "--node-index", strconv.Itoa(s.nodes[0].Index),
+		"--root-key", s.devnet.getRootKeyPath(s.nodes[0].Organization), "--node-index", strconv.Itoa(s.nodes[0].Index),
 		"--output", filepath.Join(directory, "mesh.crt"))
 }

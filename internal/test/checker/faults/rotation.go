@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,8 +23,15 @@ func (s *scenario) runOperatorCommand(arguments ...string) (ok bool) {
 	return err == nil
 }
 
-func (s *scenario) getKeyDirectory(node trace.Node) string {
-	return filepath.Join(filepath.Dir(s.devnet.getProcess(node).Config), "signing")
+func (p *process) getKeyDirectory() string { return filepath.Join(filepath.Dir(p.Config), "signing") }
+
+func (d *Devnet) getRootKeyPath(organization int) string {
+	return filepath.Join(filepath.Dir(d.Organizations[organization].Profile), "root.key")
+}
+
+func (d *Devnet) certifyKey(ctx context.Context, organization int, keyPath, credentialPath string) error {
+	return d.runCommand(ctx, "signing-key", "certify", keyPath, "--genesis", d.Genesis,
+		"--root-key", d.getRootKeyPath(organization), "--output", credentialPath)
 }
 
 // rotateKey follows the operator's guide to replace the signing key and destroy the old one. interrupt, unless it is
@@ -31,7 +39,7 @@ func (s *scenario) getKeyDirectory(node trace.Node) string {
 func (s *scenario) rotateKey(interrupt func()) {
 	var oldPaths []string
 	for _, node := range s.nodes {
-		paths, _ := filepath.Glob(filepath.Join(s.getKeyDirectory(node), "*")) // The pattern is valid.
+		paths, _ := filepath.Glob(filepath.Join(s.devnet.getProcess(node).getKeyDirectory(), "*")) // The pattern is valid.
 		oldPaths = append(oldPaths, paths...)
 	}
 	var credentialPath string
@@ -69,8 +77,7 @@ func (s *scenario) installKey() (credentialPath string, rotation trace.Rotation,
 	keyPath, credentialPath := filepath.Join(directory, name+".key"), filepath.Join(directory, name+".credential")
 	err := errors.Join(
 		s.devnet.runCommand(s.ctx, "key", "generate", keyPath),
-		s.devnet.runCommand(s.ctx, "signing-key", "certify", keyPath+".pub", "--genesis", s.devnet.Genesis,
-			"--root-key", filepath.Join(directory, "root.key"), "--output", credentialPath),
+		s.devnet.certifyKey(s.ctx, s.nodes[0].Organization, keyPath, credentialPath),
 	)
 	if err != nil {
 		return "", rotation, err
@@ -79,7 +86,7 @@ func (s *scenario) installKey() (credentialPath string, rotation trace.Rotation,
 	credential, credentialErr := os.ReadFile(credentialPath)
 	err = errors.Join(keyErr, credentialErr, json.Unmarshal(credential, &rotation))
 	for _, node := range s.nodes {
-		prefix := filepath.Join(s.getKeyDirectory(node), name)
+		prefix := filepath.Join(s.devnet.getProcess(node).getKeyDirectory(), name)
 		err = errors.Join(err, os.WriteFile(prefix+".key", key, 0o600), os.WriteFile(prefix+".credential", credential, 0o600))
 	}
 	return credentialPath, rotation, err

@@ -33,9 +33,6 @@ type scenario struct {
 	err             error
 }
 
-// Equivocate is the fault of the dishonest member. A schedule that has it applies it once, before all others.
-const Equivocate = "equivocate"
-
 // WrongClock is the fault that needs a program from BuildWithClock.
 const WrongClock = "wrong-clock"
 
@@ -149,16 +146,19 @@ var scenarios = map[string]func(s *scenario){
 	},
 	"rotate-key-and-rollback": (*scenario).rotateKeyAndRollBack,
 	WrongClock:                (*scenario).stepClocks,
-	Equivocate:                (*scenario).equivocate,
 }
 
 // ListNames returns the names of all faults.
-func ListNames() []string { return slices.Sorted(maps.Keys(scenarios)) }
+func ListNames() []string {
+	return append(slices.Sorted(maps.Keys(scenarios)), Equivocate, ImportForks, Flood, Revoke)
+}
 
-// ListDefaultNames omits corrupt-sealed, whose large headers make the audit and the trace ten times as expensive,
-// and WrongClock.
+// ListDefaultNames omits WrongClock, and the faults whose large headers make the audit and the trace ten times as
+// expensive.
 func ListDefaultNames() []string {
-	return slices.DeleteFunc(ListNames(), func(name string) bool { return name == "corrupt-sealed" || name == WrongClock })
+	return slices.DeleteFunc(ListNames(), func(name string) bool {
+		return name == "corrupt-sealed" || name == WrongClock || NeedsSmallQuota(name)
+	})
 }
 
 // Schedule is a seeded sequence of rounds. A round applies faults to half of the organizations and waits for their
@@ -175,16 +175,19 @@ type Schedule struct {
 // which the trace then shows.
 func (s Schedule) Run(ctx context.Context, devnet *Devnet, workload *load.Workload) error {
 	for _, name := range s.Names {
-		if scenarios[name] == nil {
+		if scenarios[name] == nil && !IsOfDishonest(name) {
 			return fmt.Errorf("unknown fault %q, expected one of %s", name, strings.Join(ListNames(), ", "))
 		}
+	}
+	if slices.Contains(s.Names, Flood) && (slices.Contains(s.Names, Equivocate) || slices.Contains(s.Names, ImportForks)) {
+		return fmt.Errorf("%s excludes %s and %s, which bar the one dishonest member too", Flood, Equivocate, ImportForks)
 	}
 	random := rand.New(rand.NewPCG(s.Seed, 0))
 	template := scenario{
 		ctx: ctx, devnet: devnet, workload: workload, backlogSize: s.BacklogSize, recoveryTimeout: s.RecoveryTimeout,
 		damageCycle: &damageCycle{counts: map[fileDamage]int{}},
 	}
-	cycle := slices.DeleteFunc(slices.Clone(s.Names), func(name string) bool { return name == Equivocate })
+	cycle := slices.DeleteFunc(slices.Clone(s.Names), IsOfDishonest)
 	var queue []string
 	appliedCount := 0
 	selectName := func() string {
@@ -197,11 +200,15 @@ func (s Schedule) Run(ctx context.Context, devnet *Devnet, workload *load.Worklo
 		appliedCount++
 		return name
 	}
-	var rounds [][]string
-	if len(cycle) < len(s.Names) {
-		rounds = [][]string{{Equivocate}}
-	}
 	deadline := time.Now().Add(s.Duration)
+	if len(cycle) < len(s.Names) && load.Sleep(ctx, time.Second) {
+		first := template
+		first.name, first.random = "the dishonest member's faults", rand.New(rand.NewPCG(random.Uint64(), 0))
+		if first.runDishonest(s.Names); first.err != nil || !first.waitUntilReady(workload.Client.ListNodes()) {
+			return errors.Join(first.err, ctx.Err())
+		}
+	}
+	var rounds [][]string
 	for load.Sleep(ctx, time.Second) {
 		for _, round := range rounds {
 			hasRecovered, err := runRound(template, round, random)

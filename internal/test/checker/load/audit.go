@@ -157,6 +157,7 @@ func (w *Workload) auditNode(ctx context.Context, node trace.Node, timeout time.
 			continue
 		}
 	}
+	call("GetRoster", "audit", struct{}{}, nil)
 	call("ListEvidence", "", struct{}{}, nil)
 	call("GetStatus", "", struct{}{}, nil)
 }

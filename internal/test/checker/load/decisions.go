@@ -156,7 +156,8 @@ func (a *actor) answerDecision(ctx context.Context, d decision) {
 // closeDecision tries to commit d whether or not its rule is met. Failing that, it may cancel or supersede it.
 func (a *actor) closeDecision(ctx context.Context, d decision) (verdict string, response trace.Recorded) {
 	record := a.newDecisionRecord()
-	for range a.random.IntN(8) {
+	commitCount := a.random.IntN(8)
+	for range commitCount {
 		response = a.sendVerdict(ctx, d, trace.VerdictCommit, record)
 		if response.Receipt != nil {
 			return trace.VerdictCommit, response
@@ -166,6 +167,11 @@ func (a *actor) closeDecision(ctx context.Context, d decision) (verdict string, 
 	}
 	verdict = []string{trace.VerdictCancel, trace.VerdictSupersede, ""}[a.random.IntN(3)]
 	if verdict == "" {
+		if commitCount == 0 {
+			event := a.newEvent("Erase")
+			event.Session = trace.SessionOpenProposal
+			a.Client.call(ctx, event, trace.Erasure{IDs: []spec.ID{d.id}}, nil)
+		}
 		return "", response
 	}
 	return verdict, a.sendVerdict(ctx, d, verdict, a.newDecisionRecord())

@@ -104,6 +104,7 @@ func Start(ctx context.Context, client *Client, setup trace.Setup, seed uint64, 
 	for _, node := range client.ListNodes() {
 		w.readers.Go(func() { w.pollNode(readContext, node, "GetFrontier", frontierInterval) })
 		w.readers.Go(func() { w.pollNode(readContext, node, "ListEvidence", evidenceInterval) })
+		w.readers.Go(func() { w.pollNode(readContext, node, "GetRoster", evidenceInterval) })
 		w.readers.Go(func() { w.keepWatching(readContext, node) })
 	}
 	return w

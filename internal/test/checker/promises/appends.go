@@ -232,6 +232,8 @@ func (c *checker) checkKey(key string, attempts []attempt) {
 				entry.call,
 				key,
 			)
+		case entry.code == "failed_precondition" && c.referencesDishonest(entry.request):
+			return // It may be barred or flooding. An earlier attempt can have succeeded, but checkAppends finds that.
 		case entry.code == "failed_precondition":
 			c.assert(Idempotency, winnerIndex >= 0 && c.isRefusedAsErased(entry, attempts[winnerIndex]),
 				"%s failed with %q, but key %q has no such erased record", entry.call, entry.message, key)
@@ -300,6 +302,9 @@ func (c *checker) checkKey(key string, attempts []attempt) {
 				entry.receipt.ID,
 			)
 		}
+	}
+	if c.referencesDishonest(r.request) {
+		c.checkBarredReference(winner, r.firstSent)
 	}
 	c.assert(
 		Idempotency,

@@ -50,6 +50,8 @@ const (
 	Fencing      Check = "fencing"
 	Restore      Check = "restore"
 	Evidence     Check = "evidence"
+	Revocation   Check = "revocation"
+	Quota        Check = "quota"
 	Decisions    Check = "decisions"
 	Changes      Check = "changes"
 	ErrorCodes   Check = "error-codes"
@@ -88,6 +90,8 @@ var Checks = []Check{
 	Fencing,
 	Restore,
 	Evidence,
+	Revocation,
+	Quota,
 	Decisions,
 	Changes,
 	ErrorCodes,
@@ -110,7 +114,9 @@ type Report struct {
 	// MaxVisibilityDelay is the longest time for which one answering node was seen to lack a block of another.
 	MaxVisibilityDelay time.Duration
 	// MaxAppendGap is the longest time for which an organization with a fault and a quorum acknowledged no new record.
-	MaxAppendGap  time.Duration
+	MaxAppendGap time.Duration
+	// MaxQuotaShare is the largest share of its quota that the bodies of a chain of the dishonest member took.
+	MaxQuotaShare float64
 	MaxHostStalls map[string]time.Duration // By kind of stall.
 }
 
@@ -158,32 +164,39 @@ type checker struct {
 	networkState
 	machineState
 	evidenceState
+	revocationState
 	decisionState
 	periodState
 	rotations []rotation
 }
 
-// Verify checks the events of one trace. It returns an error if the trace is unreadable or incomplete.
-func Verify(events iter.Seq2[trace.Event, error]) (*Report, error) {
+func newChecker() *checker {
 	c := &checker{
 		report: &Report{
 			Outcomes:      map[Check]*Outcome{},
 			MaxHostStalls: map[string]time.Duration{},
 		},
-		messageCounts: map[string]int{},
-		networkState:  newNetworkState(),
-		machineState:  newMachineState(),
-		evidenceState: newEvidenceState(),
-		decisionState: newDecisionState(),
-		graphState:    newGraphState(),
-		exposureState: newExposureState(),
-		appendState:   newAppendState(),
-		contentState:  newContentState(),
-		periodState:   periodState{recordTimes: map[spec.ID]time.Time{}},
+		messageCounts:   map[string]int{},
+		networkState:    newNetworkState(),
+		machineState:    newMachineState(),
+		evidenceState:   newEvidenceState(),
+		revocationState: newRevocationState(),
+		decisionState:   newDecisionState(),
+		graphState:      newGraphState(),
+		exposureState:   newExposureState(),
+		appendState:     newAppendState(),
+		contentState:    newContentState(),
+		periodState:     periodState{recordTimes: map[spec.ID]time.Time{}},
 	}
 	for _, check := range Checks {
 		c.report.Outcomes[check] = &Outcome{}
 	}
+	return c
+}
+
+// Verify checks the events of one trace. It returns an error if the trace is unreadable or incomplete.
+func Verify(events iter.Seq2[trace.Event, error]) (*Report, error) {
+	c := newChecker()
 	for event, err := range events {
 		if err != nil {
 			return nil, err
@@ -295,6 +308,10 @@ func (c *checker) addEvent(event trace.Event) error {
 		return dispatch(event, c.addRotation)
 	case trace.MethodForked:
 		c.forkedAt = event.End
+	case trace.MethodRevoke:
+		return dispatch(event, c.addRevocation)
+	case trace.MethodRevoked:
+		c.revokedAt = event.End
 	case trace.MethodCut, trace.MethodHeal:
 		return dispatch(event, c.addLinkChange)
 	case trace.MethodQuorum:
@@ -349,6 +366,8 @@ func (c *checker) addEvent(event trace.Event) error {
 		return dispatch(event, c.addFrontierUpdate)
 	case "GetWitnesses":
 		return dispatch(event, c.addWitnesses)
+	case "GetRoster":
+		return dispatch(event, c.addRoster)
 	case "GetStatus":
 		return dispatch(event, c.addStatus)
 	default:

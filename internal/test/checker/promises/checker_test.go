@@ -502,7 +502,10 @@ func TestUnchangedTracesPass(t *testing.T) {
 			t.Fatal(err)
 		}
 		for check, outcome := range report.Outcomes {
-			hasMutation := slices.ContainsFunc(forkMutations, func(test traceMutation) bool { return test.check == check })
+			hasMutation := slices.ContainsFunc(
+				slices.Concat(forkMutations, revocationMutations),
+				func(test traceMutation) bool { return test.check == check },
+			)
 			if outcome.ViolationCount > 0 && (path == fixturePath || hasMutation) {
 				t.Errorf("%s of %s: %+v", check, path, outcome)
 			}
@@ -511,10 +514,11 @@ func TestUnchangedTracesPass(t *testing.T) {
 }
 
 func TestEachCheckFailsOnMutatedTrace(t *testing.T) {
-	untested := slices.Clone(Checks)
+	// No fixture is as large as a quota, so TestChainBeyondTheQuotaFails covers that check.
+	untested := slices.DeleteFunc(slices.Clone(Checks), func(check Check) bool { return check == Quota })
 	for path, tests := range map[string][]traceMutation{
 		fixturePath:     slices.Concat(traceMutations, faultMutations, decisionMutations, operationMutations),
-		forkFixturePath: forkMutations,
+		forkFixturePath: slices.Concat(forkMutations, revocationMutations),
 	} {
 		original := readFixture(t, path)
 		for _, test := range tests {

@@ -46,6 +46,10 @@ func storeMinimum(times map[spec.ID]time.Duration, id spec.ID, value time.Durati
 }
 
 func (c *checker) addErasure(at call, event trace.Event, erasure trace.Erasure, _ struct{}) error {
+	if event.Session == trace.SessionOpenProposal {
+		c.assert(Decisions, event.Code != "", "%s succeeded for the open proposal %v", at, erasure.IDs)
+		return nil
+	}
 	if slices.ContainsFunc(erasure.IDs, func(id spec.ID) bool { return id.Creator != c.getMember(at.node) }) {
 		c.assert(Erasure, event.Code != "", "%s succeeded for %v, which includes another member's block", at, erasure.IDs)
 		return nil

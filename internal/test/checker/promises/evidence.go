@@ -15,12 +15,14 @@ type evidenceState struct {
 	// proofTimes holds the end of the first call in which a node returned the proof.
 	proofTimes  map[trace.Node]time.Duration
 	validProofs map[string]spec.Member
+	// chainBytes holds the size of the chain up to a block, or 0 for a head whose size is not yet counted.
+	chainBytes map[spec.ID]uint64
 }
 
 func newEvidenceState() evidenceState {
 	return evidenceState{
 		forkHeaders: map[spec.ID]*spec.Header{}, proofTimes: map[trace.Node]time.Duration{},
-		validProofs: map[string]spec.Member{},
+		validProofs: map[string]spec.Member{}, chainBytes: map[spec.ID]uint64{},
 	}
 }
 
@@ -63,6 +65,7 @@ func (c *checker) addEvidence(at call, evidence []trace.Evidence) {
 func (c *checker) checkMarks(at call, id spec.ID, isConvicted, isRevoked bool) {
 	if c.isDishonest(id.Creator) {
 		c.assert(Evidence, isConvicted || !c.hasShownProof(at), "%s does not mark the convicted creator of %s", at, id)
+		c.checkRevokedMark(at, id, isRevoked)
 		return
 	}
 	c.assert(NoFraming, !isConvicted && !isRevoked, "%s marks the honest creator of %s as convicted or revoked", at, id)

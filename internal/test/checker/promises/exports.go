@@ -104,8 +104,8 @@ func (c *checker) checkReplicated(at call, id spec.ID) {
 	for peer := range c.setup.Members {
 		isCutOff = isCutOff && (peer == at.node.Organization || c.isCutOff(at.node.Organization, peer, r.firstSent, at.end))
 	}
-	// The dishonest member is a peer until its conviction.
-	mayHaveOtherPeer := c.setup.Dishonest != nil && !c.hasShownProof(at)
+	// The dishonest member is a peer until it is barred.
+	mayHaveOtherPeer := c.setup.Dishonest != nil && !c.hasShownBarring(at)
 	c.assert(Exports, !isCutOff || mayHaveOtherPeer, "%s has %s, which no other organization can hold", at, id)
 }
 

@@ -207,6 +207,7 @@ func (c *checker) addHeads(at call, previous sequences, changed []spec.ID) seque
 	maps.Copy(heads, previous)
 	for _, head := range changed {
 		if c.isDishonest(head.Creator) {
+			c.addDishonestHead(at, head)
 			continue
 		}
 		c.assert(
@@ -369,6 +370,7 @@ func (c *checker) checkSessions() {
 			)
 		}
 	}
+	c.checkBarredBlocks()
 	referrers := map[spec.ID][]spec.ID{}
 	for at, header := range c.headers {
 		for _, target := range header.GetReferences() {

@@ -168,7 +168,7 @@ var forkMutations = []traceMutation{
 			d.Verdicts[index].Disputed = false
 		}
 	})},
-	{Decisions, "knew to be convicted", func(f *fixture) {
+	{Decisions, "knew to be barred", func(f *fixture) {
 		for _, event := range f.events {
 			if event.Method == "RecordVerdict" && event.Code == "" && event.Node.Organization == 0 &&
 				decode[trace.VerdictRequest](f, event.Request).Verdict == trace.VerdictCommit {

@@ -113,6 +113,7 @@ func (c *checker) addRestore(at call, _ trace.Event, request trace.Restore, _ st
 			c.firstExposures[key] = len(c.exposures[key])
 		}
 		delete(c.proofTimes, node)
+		delete(c.revocationTimes, node)
 	}
 	return nil
 }

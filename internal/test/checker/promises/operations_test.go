@@ -68,6 +68,7 @@ var operationMutations = []traceMutation{
 		disclosures := (*bundles)[0].Disclosures
 		(*bundles)[0].Disclosures = []spec.Disclosure{disclosures[0], disclosures[len(disclosures)-1]}
 	})},
+	{Decisions, "the open proposal", func(f *fixture) { f.findLast("Erase", "").Session = trace.SessionOpenProposal }},
 	{Rotation, "expected one of", func(f *fixture) { f.insertRotation(spec.PublicKey{1}) }},
 	{Receipts, "did not sign", editReceipt(func(receipt *trace.Receipt) { receipt.Signature = nil })},
 	{Backups, "lacks content", insertBackup(func(secret spec.Hash) bool { return secret[0] < math.MaxUint8/4 })},

@@ -59,8 +59,10 @@ func (c *checker) checkVerdictOutcome(at call, event trace.Event, d *decision, n
 	isSent := func(entry verdict) bool { return c.wasSent(d, entry, at.end) }
 	switch {
 	case c.involvesDishonest(d):
-		isLate := name == trace.VerdictCommit && receipt != nil && !receipt.Duplicate && c.hasShownProof(at)
-		c.assert(Decisions, !isLate, "%s committed %s on the approval of a member that it knew to be convicted", at, d.id)
+		isLate := name == trace.VerdictCommit && receipt != nil && !receipt.Duplicate && c.hasShownBarring(at)
+		isGood := func(entry verdict) bool { return entry.name == trace.VerdictApprove && c.mayBeGood(at, entry.id) }
+		c.assert(Decisions, !isLate || slices.ContainsFunc(d.verdicts, isGood),
+			"%s committed %s on the approval of a member that it knew to be barred", at, d.id)
 	case event.Code == "failed_precondition":
 		mayBeClosed := slices.ContainsFunc(
 			d.verdicts,
@@ -140,10 +142,11 @@ func (c *checker) checkListedState(at call, d *decision, state string, answers [
 	)
 	for _, answer := range answers {
 		c.checkMarks(at, answer.BlockID, answer.MemberConvicted, answer.Revoked)
+		c.checkDisputedFlag(at, answer)
 		mayCount := !answer.Disputed || answer.Verdict == trace.VerdictApprove && hasCommit
 		c.assert(
 			Verdicts,
-			answer.Disputed == answer.MemberConvicted && (answer.Counts && mayCount || !answer.Counts && answer.Disputed),
+			answer.Counts && mayCount || !answer.Counts && answer.Disputed,
 			"%s has inconsistent flags in %+v",
 			at,
 			answer,
@@ -152,7 +155,7 @@ func (c *checker) checkListedState(at call, d *decision, state string, answers [
 	isBarred := c.isDishonest(d.id.Creator)
 	c.assert(
 		Decisions,
-		state == d.computeState(answers, isBarred) || state == d.computeState(answers, isBarred && c.hasShownProof(at)),
+		state == d.computeState(answers, isBarred) || state == d.computeState(answers, isBarred && c.hasShownBarring(at)),
 		"%s has %s for %s, which needs %d of %v and has %+v",
 		at,
 		state,

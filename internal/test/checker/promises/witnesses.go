@@ -54,8 +54,8 @@ func (c *checker) addWitnesses(at call, event trace.Event, request trace.Lookup,
 		c.addID(at, witness.BlockID)
 		c.addExposure(at, witness.BlockID)
 	}
-	// A path through the dishonest member counts only until the node convicts it.
-	isConvicted := c.hasShownProof(at)
+	// A path through the dishonest member counts only until the node bars it.
+	isBarred := c.hasShownBarring(at)
 	containsTarget := func(id spec.ID, followsForks bool) bool {
 		return c.getAncestors(ancestry{id, followsForks})[target.Creator] >= target.Sequence
 	}
@@ -66,7 +66,7 @@ func (c *checker) addWitnesses(at call, event trace.Event, request trace.Lookup,
 			previous := c.getID(position{member, id.Sequence - 1})
 			c.assert(
 				Witnesses,
-				!handled[member] && id.Creator == member && containsTarget(id, !isConvicted) && !containsTarget(previous, false),
+				!handled[member] && id.Creator == member && containsTarget(id, !isBarred) && !containsTarget(previous, false),
 				"%s lists %s for %s, which is not another member's first descendant of %s",
 				at,
 				witness.BlockID,

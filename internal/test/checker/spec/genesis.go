@@ -14,6 +14,13 @@ type Network struct {
 	ID                    Hash
 	RootKeys              map[Member][]byte
 	MaxBlocksPerSignature uint64
+	Quota                 Quota
+}
+
+// Quota is what each member may make a node store.
+type Quota struct {
+	BaseBytes      uint64 `json:"base_bytes"`
+	BytesPerSecond uint64 `json:"bytes_per_second"`
 }
 
 // PublicKey is an Ed25519 key.
@@ -46,6 +53,7 @@ func ParseGenesis(data []byte) (*Network, error) {
 			MaxBlocksPerSignature uint64 `json:"max_blocks_per_signature"`
 			MaxGroupBytes         uint64 `json:"max_group_bytes"`
 			SignatureRule         string `json:"signature_rule"`
+			Quota                 *Quota
 		}
 		Members    []genesisMember
 		Governance struct {
@@ -90,6 +98,12 @@ func ParseGenesis(data []byte) (*Network, error) {
 	for _, entry := range governors {
 		writeText(entry.Name)
 		writeKey(entry.Key)
+	}
+	network.Quota = Quota{BaseBytes: 1 << 33, BytesPerSecond: 347_222}
+	if settings.Quota != nil {
+		network.Quota = *settings.Quota
+		writeNumber(network.Quota.BaseBytes)
+		writeNumber(network.Quota.BytesPerSecond)
 	}
 	network.ID = computeHash("genesis", encoding)
 	return network, nil

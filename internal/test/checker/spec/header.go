@@ -106,8 +106,8 @@ const (
 	flagsVersion1 = 0x20
 )
 
-// ComputeID encodes and hashes the header.
-func (h *Header) ComputeID() ID {
+// EncodeBody returns the fields that follow previous_hash.
+func (h *Header) EncodeBody() []byte {
 	body := []byte{flagsVersion1}
 	if h.Empty {
 		body[0] |= flagEmpty
@@ -137,11 +137,13 @@ func (h *Header) ComputeID() ID {
 		body[0] |= flagCredential
 		body = append(body, h.Credential...)
 	}
-	return ID{
-		h.Creator,
-		h.Sequence,
-		computeHash("header", h.Creator[:], encodeUint64(h.Sequence), h.PreviousHash[:], body),
-	}
+	return body
+}
+
+// ComputeID encodes and hashes the header.
+func (h *Header) ComputeID() ID {
+	hash := computeHash("header", h.Creator[:], encodeUint64(h.Sequence), h.PreviousHash[:], h.EncodeBody())
+	return ID{h.Creator, h.Sequence, hash}
 }
 
 // GetReferences returns the targets of the pointers of kind reference.

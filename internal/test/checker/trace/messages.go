@@ -139,6 +139,17 @@ type Page struct {
 	HasMore      bool          `json:"has_more"`
 }
 
+// RosterMember is one member of a roster.
+type RosterMember struct {
+	ID           spec.Member `json:"id"`
+	RevokedAfter spec.ID     `json:"revoked_after"` // Zero unless it is revoked.
+}
+
+// Roster is the first page of GetRoster.
+type Roster struct {
+	Members []RosterMember `json:"members"`
+}
+
 // FrontierQuery is the request of WatchFrontier.
 type FrontierQuery struct {
 	Interval string `json:"interval,omitempty"`

@@ -66,6 +66,8 @@ const (
 	MethodRestore   = "restore"    // The stopped organization of Node now has its last backup. Request is a Restore.
 	MethodRotate    = "rotate"     // The organization of Node activated a key from Start to End. Request is a Rotation.
 	MethodForked    = "forked"     // The links between the holders of the dishonest member's branches have healed.
+	MethodRevoke    = "revoke"     // A revocation is about to be submitted. Request is the ID of its last good block.
+	MethodRevoked   = "revoked"    // The revocations are submitted, and the links have healed.
 	MethodHostStall = "host_stall" // The checker's host stalled from Start to End. Message is StallCPU or StallFsync.
 	MethodLoadEnd   = "load_end"   // Faults and writes have ended. Every reader must reach what precedes this event.
 	MethodScanDisk  = "scan_disk"  // Response is a DiskScan.
@@ -74,6 +76,9 @@ const (
 
 // MessageSlow marks a MethodCut or MethodHeal of links that are only slowed down.
 const MessageSlow = "slow"
+
+// SessionOpenProposal marks an Erase of an own proposal that no client tries to close.
+const SessionOpenProposal = "open-proposal"
 
 // The kinds of host stalls.
 const (
@@ -106,7 +111,7 @@ type Setup struct {
 	Genesis []byte        `json:"genesis"`
 	Members []spec.Member `json:"members"` // By organization index.
 	Kind    string        `json:"kind"`    // The kind of this run's records.
-	// Dishonest is the member that equivocates, if any. Its organization index follows those of Members.
+	// Dishonest is the member that forks, floods or is revoked, if any. Its organization index follows those of Members.
 	Dishonest *spec.Member `json:"dishonest,omitempty"`
 	// Exclusive means that the network has no records other than this run's.
 	Exclusive bool `json:"exclusive"`
