@@ -1,6 +1,10 @@
 package blockstore
 
-import "github.com/salvora/blocklace/block"
+import (
+	"slices"
+
+	"github.com/salvora/blocklace/block"
+)
 
 // pointerBatchLength is about the number of cache misses that a core can have outstanding.
 const pointerBatchLength = 16
@@ -29,6 +33,21 @@ func (v View) CountHeldPointers(source *block.Range, heldCount int) (_ int, areA
 	}
 	count := v.countHeldPrefix(batch)
 	return heldCount + count, count == len(batch)
+}
+
+// RemoveRecentBlocks removes from ids, in place, the main-branch blocks whose hashes are in memory. The view may hold
+// those that remain too.
+func (v View) RemoveRecentBlocks(ids []block.ID) []block.ID {
+	kept := ids[:0]
+	for batch := range slices.Chunk(ids, pointerBatchLength) {
+		isMatched, _ := v.matchBatch(batch)
+		for i := range batch {
+			if !isMatched[i] {
+				kept = append(kept, batch[i])
+			}
+		}
+	}
+	return kept
 }
 
 func (v View) countHeldPrefix(ids []block.ID) int {

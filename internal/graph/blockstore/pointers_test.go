@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/salvora/blocklace/block"
@@ -38,5 +39,25 @@ func TestCountHeldPointersStopsAtTheFirstThatIsNotHeld(t *testing.T) {
 				t.Errorf("the durable view holds %d unsynced targets", count)
 			}
 		}
+	}
+}
+
+func TestRemoveRecentBlocksKeepsThoseThatDiffer(t *testing.T) {
+	const blockCount = 2*pointerBatchLength + 3
+	store := openStore(t, simdisk.New(0).FS(), 0)
+	held := extendUnsigned(store.Committed().Head(block.MemberID{1}), blockCount, 0)
+	appendRanges(t, store, held)
+	unknown := []block.ID{{Creator: block.MemberID{2}, Sequence: 1}, {Creator: held.Creator, Sequence: blockCount + 1}}
+	ids, expected := slices.Clone(unknown), slices.Clone(unknown)
+	for i, hash := range held.Hashes {
+		id := block.ID{Creator: held.Creator, Sequence: uint64(i + 1), Hash: hash}
+		if i%5 == 0 {
+			id.Hash[0]++
+			expected = append(expected, id)
+		}
+		ids = append(ids, id)
+	}
+	if kept := store.Committed().RemoveRecentBlocks(ids); !slices.Equal(kept, expected) {
+		t.Errorf("RemoveRecentBlocks = %v, expected %v", kept, expected)
 	}
 }

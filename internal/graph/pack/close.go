@@ -30,6 +30,7 @@ func (p *Pack) Close(view blockstore.View) ([]*block.HashedRange, error) {
 	if err := p.checkKeys(view); err != nil {
 		return nil, err
 	}
+	p.unresolved = view.RemoveRecentBlocks(p.unresolved)
 	for _, id := range p.unresolved {
 		if isHeld, err := view.Contains(id); err != nil {
 			return nil, fmt.Errorf("read pointer target %s: %w", id, err)

@@ -93,7 +93,7 @@ func Verify(data []byte, members *roster.Roster, verifier block.Verifier, view b
 	// Each target is looked up once: a silent creator's last block is the target
 	// of many pointers, and finding an old block reads and hashes its range.
 	isSeen := map[block.ID]bool{}
-	p.unresolved = slices.Clone(slices.DeleteFunc(p.unresolved, func(id block.ID) bool {
+	p.unresolved = slices.Clone(slices.DeleteFunc(view.RemoveRecentBlocks(p.unresolved), func(id block.ID) bool {
 		if index.find(&id) != noRange || isSeen[id] {
 			return true
 		}
