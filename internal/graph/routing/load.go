@@ -142,18 +142,27 @@ func (t *Table) measureLoad(now time.Time) (wasDue bool) {
 		neighbor.advertisedTotal = total
 	}
 	slices.Sort(increases)
-	t.load.measuredAt, t.load.blocksPerSecond, t.load.activeCreatorCount = now, 0, 0
+	t.updateActiveCreatorCount()
+	t.load.measuredAt, t.load.blocksPerSecond = now, 0
 	if len(increases) > 0 && elapsed > 0 {
 		t.load.blocksPerSecond = float64(increases[(len(increases)-1)/2]) / elapsed.Seconds()
 	}
+	return true
+}
+
+// updateActiveCreatorCount lets the count fall by only one per loadInterval. Each side of a partition would otherwise
+// publish as if it were the whole mesh, and leave the other a backlog of short ranges. See journal/catch-up-modes.md.
+func (t *Table) updateActiveCreatorCount() {
+	count := 0
 	for index := range t.creators {
 		creator := &t.creators[index]
-		if creator.committed > creator.measuredSequence {
-			t.load.activeCreatorCount++
+		// The first measurement finds the whole history.
+		if creator.committed > creator.measuredSequence && !t.load.measuredAt.IsZero() {
+			count++
 		}
 		creator.measuredSequence = creator.committed
 	}
-	return true
+	t.load.activeCreatorCount = max(count, t.load.activeCreatorCount-1)
 }
 
 // updateBacklog decides whether the node takes blocks live or in packs. A single peer cannot suspend subscriptions,

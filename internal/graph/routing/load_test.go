@@ -121,3 +121,21 @@ func TestOnlyABlockedCreatorsGapIsFetchedAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestActiveCreatorCountFallsByOnePerSecond(t *testing.T) {
+	f := newFixture(t)
+	f.AddCreators([]block.MemberID{{3}, {4}, {5}})
+	for index, second := range []struct{ publisherCount, expected int }{
+		{5, 0}, // the history
+		{5, 5}, {1, 4}, {1, 3}, {4, 4},
+	} {
+		for creator := range second.publisherCount {
+			f.RecordCommit(creator, f.Committed(creator)+1)
+		}
+		f.now = f.now.Add(loadInterval)
+		f.SelectParents(f.now)
+		if count := f.CountActiveCreators(); count != second.expected {
+			t.Errorf("%d creators are active in second %d, expected %d", count, index, second.expected)
+		}
+	}
+}
