@@ -6,6 +6,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/ancestry"
+	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/internal/test/testquota"
@@ -123,7 +124,9 @@ func TestFetchedRangeSponsorsOnlyWithAValidSignature(t *testing.T) {
 		f.areSignaturesValid = isValid
 		imported := f.pointAtSource(testquota.Importer, f.forkAtSource(1))
 		f.expectResolution(true, f.pointAtSource(testquota.Honest, imported.LastID()))
-		if allowances := f.GetBalances().Allowances; len(allowances) != 1 || allowances[0].Sponsor != f.GetID(payer) {
+		allowances := f.GetBalances().Allowances
+		// The importer is between the honest member and the fork.
+		if len(allowances) != 1 || allowances[0].Sponsor != f.GetID(payer) || (allowances[0].DirectCount == 1) != isValid {
 			t.Errorf("with validity %t the used allowances are %v, expected that of member %d", isValid, allowances, payer)
 		}
 	}
@@ -137,7 +140,8 @@ func TestUnsponsoredForkIsDroppedEvenIfThePeersHoldIt(t *testing.T) {
 
 func TestExhaustedSponsorCausesNoRequest(t *testing.T) {
 	f := newFixture(t)
-	f.MergeBalances(&wire.Balances{Allowances: []wire.Allowance{{Sponsor: f.GetID(testquota.Importer), BranchCount: 250}}})
+	exhausted := wire.Allowance{Sponsor: f.GetID(testquota.Importer), DirectCount: quota.MaxDirectBranchCount}
+	f.MergeBalances(&wire.Balances{Allowances: []wire.Allowance{exhausted}})
 	f.ConvictMembers(testquota.Offender)
 	f.expectResolution(false, f.pointAtSource(testquota.Importer, f.forkAtSource(1)))
 	if f.requestCount != 0 || f.questionCount != 1 {

@@ -169,7 +169,13 @@ func (s *search) deriveSponsorship(dependent *entry, sequence uint64, target nee
 	}
 	derived.IsExempt = derived.IsExempt || sequence <= dependent.exemptSequence
 	creator := dependent.Creator
-	if len(derived.Sponsors) > 0 && derived.Sponsors[0] == creator || !s.isChargeable(dependent) {
+	if len(derived.Sponsors) > 0 && derived.Sponsors[0] == creator {
+		return derived
+	}
+	if !s.isChargeable(dependent) {
+		if !slices.Contains(derived.Unverified, creator) {
+			derived.Unverified = append(slices.Clip(derived.Unverified), creator)
+		}
 		return derived
 	}
 	sponsors := append(make([]block.MemberID, 0, len(derived.Sponsors)+1), creator)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/roster"
@@ -15,9 +16,11 @@ const (
 	oneForkerMultiplier = network.NodeCount
 	maxMultiplier       = network.NodeCount * (1 + oneForkerMultiplier)
 
-	// MaxSponsoredBranchCount is how many branches the largest allowance brings under the genesis quota.
-	// A branch stays in memory for good, so only a higher base raises the count.
+	// MaxSponsoredBranchCount is how many branches a sponsor brings under the genesis quota. A branch stays in memory
+	// for good, so only a higher base raises the count.
 	MaxSponsoredBranchCount = 1000
+	// MaxDirectBranchCount of them are direct. The rest exceeds what one importer brings to all of a member's nodes.
+	MaxDirectBranchCount = MaxSponsoredBranchCount / (network.NodeCount + 2)
 
 	// resumePeriod of refill ends an exhaustion, so that limits and fetches do not change with every range.
 	resumePeriod = 5 * time.Second
@@ -34,8 +37,8 @@ func (b *bucket) refill(seconds float64) { b.usedBytes = max(b.usedBytes-seconds
 type memberState struct {
 	id block.MemberID
 	// account pays for the member's main branch, and allowance for the blocks that it sponsors.
-	account, allowance          bucket
-	branchCount, maxBranchCount uint64
+	account, allowance            bucket
+	branchCounts, maxBranchCounts blockstore.BranchCounts
 	// siblingAllowance is a sibling's report that is ahead of this node's head of the member, or nil.
 	siblingAllowance *wire.Allowance
 	// sponsoredBytes is the sum of the allowance's debits since the node started.
@@ -58,7 +61,8 @@ func (m *memberState) setQuota(quota, genesisQuota roster.Quota, convictionCount
 	m.account.capacity, m.account.bytesPerSecond = base, rate
 	m.allowance.capacity, m.allowance.bytesPerSecond = multiplier*base, multiplier*rate
 	scale := base / float64(genesisQuota.BaseBytes)
-	m.maxBranchCount = uint64(scale * MaxSponsoredBranchCount * multiplier / maxMultiplier)
+	m.maxBranchCounts.Direct = uint64(scale * MaxDirectBranchCount)
+	m.maxBranchCounts.Indirect = uint64(scale * (MaxSponsoredBranchCount - MaxDirectBranchCount))
 }
 
 func (m *memberState) isBarred() bool { return m.standingLimit != Unlimited }
@@ -72,9 +76,9 @@ func (m *memberState) hasBalance(plannedBytes float64) bool {
 	return !m.isExhausted && m.account.getBalance() > plannedBytes
 }
 
-func (m *memberState) debitAllowance(byteCount float64, branchCount uint64, now time.Time) {
+func (m *memberState) debitAllowance(byteCount float64, branchCounts blockstore.BranchCounts, now time.Time) {
 	m.allowance.usedBytes += byteCount
-	m.branchCount += branchCount
+	m.branchCounts = m.branchCounts.Add(branchCounts)
 	m.sponsoredBytes += uint64(byteCount)
 	m.pacing.sponsoredAt = now
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/binenc"
 	"github.com/salvora/blocklace/internal/base/checksum"
 	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
 )
 
 // FileName is the file that keeps a restart from refilling the buckets:
@@ -20,10 +21,9 @@ import (
 //	for each entry: member ID (8 bytes) | value (varint)
 //	CRC-32C of all that precedes (4 bytes)
 //
-// A member's entries are the used bytes of its account and of its allowance, its sponsored branches and, for
-// the own member, the last block that its account has paid for. Those that are missing are zero. The file has no time,
-// so no clock can refill a bucket; what others admitted while this node was down needs no balance. It is derived
-// data. Without it every bucket starts full.
+// A member's entries are those of savedUsage, and missing ones are zero. The file has no time, so no clock can refill a
+// bucket; what others admitted while this node was down needs no balance. It is derived data. Without it every bucket
+// starts full.
 const FileName = "quotas"
 
 const (
@@ -36,12 +36,17 @@ const (
 const (
 	accountIndex = iota
 	allowanceIndex
-	branchIndex
-	ownSequenceIndex
+	directBranchIndex
+	indirectBranchIndex
+	ownSequenceIndex // ownState.chargedSequence, for the own member
 	savedValueCount
 )
 
 type savedUsage [savedValueCount]uint64
+
+func (u *savedUsage) getBranchCounts() blockstore.BranchCounts {
+	return blockstore.BranchCounts{Direct: u[directBranchIndex], Indirect: u[indirectBranchIndex]}
+}
 
 type balanceFile struct {
 	saved    map[block.MemberID]savedUsage
@@ -51,16 +56,16 @@ type balanceFile struct {
 func (f *balanceFile) restoreMember(id block.MemberID) *memberState {
 	saved := f.saved[id]
 	return &memberState{
-		id:          id,
-		account:     bucket{usedBytes: float64(saved[accountIndex])},
-		allowance:   bucket{usedBytes: float64(saved[allowanceIndex])},
-		branchCount: saved[branchIndex],
+		id:           id,
+		account:      bucket{usedBytes: float64(saved[accountIndex])},
+		allowance:    bucket{usedBytes: float64(saved[allowanceIndex])},
+		branchCounts: saved.getBranchCounts(),
 	}
 }
 
 func (f *balanceFile) isOutdated(current *memberState) bool {
 	saved, maxDifference := f.saved[current.id], maxUnsavedShare*current.account.capacity
-	return saved[branchIndex] != current.branchCount ||
+	return saved.getBranchCounts() != current.branchCounts ||
 		math.Abs(float64(saved[accountIndex])-current.account.usedBytes) > maxDifference ||
 		math.Abs(float64(saved[allowanceIndex])-current.allowance.usedBytes) > maxDifference
 }
@@ -102,7 +107,10 @@ func (l *Ledger) saveIfOutdated() {
 	l.file.isSaving = true
 	var data []byte
 	for _, current := range l.order {
-		saved := savedUsage{uint64(current.account.usedBytes), uint64(current.allowance.usedBytes), current.branchCount}
+		saved := savedUsage{
+			uint64(current.account.usedBytes), uint64(current.allowance.usedBytes),
+			current.branchCounts.Direct, current.branchCounts.Indirect,
+		}
 		if current.id == l.options.Self {
 			saved[ownSequenceIndex] = l.own.chargedSequence
 		}

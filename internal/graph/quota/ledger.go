@@ -236,14 +236,15 @@ func (l *Ledger) ListUsage() []Usage {
 	usages := make([]Usage, len(l.order))
 	for index, current := range l.order {
 		account, allowance := &current.account, &current.allowance
-		branchShare := float64(current.branchCount) / float64(current.maxBranchCount)
+		counts, limit := current.branchCounts, current.maxBranchCounts
+		branchShare := max(float64(counts.Direct)/float64(limit.Direct), float64(counts.Indirect)/float64(limit.Indirect))
 		quota := roster.Quota{BaseBytes: uint64(account.capacity), BytesPerSecond: uint64(account.bytesPerSecond)}
 		usages[index] = Usage{
 			Member:               current.id,
 			Quota:                quota,
 			UsedBytes:            uint64(account.usedBytes),
 			SponsoredBytes:       current.sponsoredBytes,
-			SponsoredBranchCount: current.branchCount,
+			SponsoredBranchCount: counts.Direct + counts.Indirect,
 			AllowanceUsedShare:   max(allowance.usedBytes/allowance.capacity, branchShare),
 			IsExhausted:          current.isExhausted && !current.isBarred(),
 			IsBarred:             current.isBarred(),

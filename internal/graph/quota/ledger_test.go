@@ -130,19 +130,27 @@ func TestBranchLimitHoldsThroughTimeRestartsAndSiblings(t *testing.T) {
 		current.ConvictMembers(offender, testquota.SecondOffender)
 	}
 	count := 0
-	for count <= quota.MaxSponsoredBranchCount &&
-		n.admitRange(testquota.StartFork(chain, 1, count).Publish(), false, importer) {
+	admitNext := func(current node, sponsors ...int) bool {
+		return current.admitRange(testquota.StartFork(chain, 1, count).Publish(), false, sponsors...)
+	}
+	for count <= quota.MaxSponsoredBranchCount && admitNext(n, importer) {
 		count++
 	}
-	if count != quota.MaxSponsoredBranchCount {
-		t.Fatalf("the importer has brought %d branches, expected %d", count, quota.MaxSponsoredBranchCount)
+	if count != quota.MaxDirectBranchCount {
+		t.Fatalf("the importer has brought %d direct branches, expected %d", count, quota.MaxDirectBranchCount)
+	}
+	for count < 2*quota.MaxSponsoredBranchCount && admitNext(n, testquota.SecondOffender, importer) {
+		count++
+	}
+	if actual := n.GetUsage(importer).SponsoredBranchCount; actual != quota.MaxSponsoredBranchCount {
+		t.Fatalf("the importer has brought %d branches, expected %d", actual, quota.MaxSponsoredBranchCount)
 	}
 	n.AdvanceTime(24 * time.Hour)
 	n.ReopenLedger()
 	sibling.MergeBalances(n.GetBalances())
-	next := testquota.StartFork(chain, 1, count).Publish()
 	for index, current := range []node{n, sibling} {
-		if current.admitRange(next, false, importer) || !current.admitRange(next, false, importer, honest) {
+		if admitNext(current, importer) || admitNext(current, testquota.SecondOffender, importer) ||
+			!admitNext(current, importer, honest) {
 			t.Errorf("node %d does not charge a further branch to the next sponsor", index)
 		}
 	}

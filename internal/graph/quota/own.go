@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
 )
 
 // An organization keeps within a part of its quota, so that no other node ever defers its blocks.
@@ -16,6 +17,9 @@ const (
 	ownWarningShare = 1.0 / 4
 	// ownRefillShare of the rate leaves room for clocks and range boundaries that differ at other nodes.
 	ownRefillShare = 3.0 / 4
+	// ownBranchShare of the branches ends tips to barred heads. The rest is the reserve for branches that are main
+	// branches here, and for those that the chain had in its past before their creator was barred.
+	ownBranchShare = 7.0 / 8
 	// unsharedTimeout is how long no peer may take a new own block before the account stops refilling.
 	// A backlog reaches the peers at once, and their accounts hold no more than the base.
 	unsharedTimeout = 5 * time.Second
@@ -42,6 +46,15 @@ func (l *Ledger) CheckOwnQuota() error {
 		return *refusal
 	}
 	return nil
+}
+
+// GetOwnBranchLimit returns how many fork branches the organization's tips may bring into its chain's past.
+func (l *Ledger) GetOwnBranchLimit() (limit blockstore.BranchCounts) {
+	if own := l.members[l.options.Self]; own != nil {
+		limit.Direct = uint64(ownBranchShare * float64(own.maxBranchCounts.Direct))
+		limit.Indirect = uint64(ownBranchShare * float64(own.maxBranchCounts.Indirect))
+	}
+	return limit
 }
 
 // RecordPublication precedes the charge of the own blocks up to sequence, which this node publishes as the leader.

@@ -5,14 +5,27 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
 )
 
 // Sponsorship says why a range is needed that its creator may not, or cannot, pay for.
 type Sponsorship struct {
 	// Sponsors have signed arriving blocks that have the range in their past. The nearest is first.
 	Sponsors []block.MemberID
+	// Unverified have such blocks too, but cannot be made to pay.
+	Unverified []block.MemberID
 	// IsExempt means that a quorum of peers holds the range, by hash, so that no balance is needed.
 	IsExempt bool
+}
+
+// countBranch returns one branch of creator, which is indirect if a third member is between it and payer.
+func (s *Sponsorship) countBranch(creator, payer block.MemberID) blockstore.BranchCounts {
+	isThird := func(member block.MemberID) bool { return member != creator && member != payer }
+	nearer := s.Sponsors[:slices.Index(s.Sponsors, payer)]
+	if slices.ContainsFunc(nearer, isThird) || slices.ContainsFunc(s.Unverified, isThird) {
+		return blockstore.BranchCounts{Indirect: 1}
+	}
+	return blockstore.BranchCounts{Direct: 1}
 }
 
 // Plan decides who pays for the ranges of one group before it is stored.
@@ -27,7 +40,7 @@ type planEntry struct {
 	// forkHeads end the planned fork ranges. extendedHeads are the planned or stored fork heads that the plan continues.
 	forkHeads, extendedHeads     []block.ID
 	accountBytes, allowanceBytes float64
-	branchCount                  uint64
+	branchCounts                 blockstore.BranchCounts
 }
 
 // NewPlan returns an empty plan. It holds until the next change of the store.
@@ -83,8 +96,12 @@ func (p *Plan) findPayer(creator block.MemberID, sponsorship Sponsorship) *membe
 		if sponsor == nil || id == creator {
 			continue
 		}
-		if id == p.ledger.options.Self || sponsor.allowance.getBalance() > planned.allowanceBytes &&
-			sponsor.branchCount+planned.branchCount < sponsor.maxBranchCount {
+		counts, limit := sponsor.branchCounts.Add(planned.branchCounts), sponsor.maxBranchCounts
+		hasBranch := counts.Direct < limit.Direct
+		if sponsorship.countBranch(creator, id).Indirect > 0 {
+			hasBranch = counts.Indirect < limit.Indirect
+		}
+		if id == p.ledger.options.Self || hasBranch && sponsor.allowance.getBalance() > planned.allowanceBytes {
 			return sponsor
 		}
 	}
@@ -147,7 +164,7 @@ func (p *Plan) addRange(signed *block.HashedRange, sponsorship Sponsorship) bool
 		payment := p.getEntry(payer.id)
 		payment.allowanceBytes += cost
 		if isNewBranch {
-			payment.branchCount++
+			payment.branchCounts = payment.branchCounts.Add(sponsorship.countBranch(creator.id, payer.id))
 		}
 		p.entries[payer.id] = payment
 	}
@@ -172,7 +189,7 @@ func (p *Plan) addFork(entry *planEntry, signed *block.HashedRange) (isNewBranch
 func (p *Plan) Commit() {
 	for _, sponsor := range p.ledger.order {
 		if entry := p.entries[sponsor.id]; entry.allowanceBytes > 0 {
-			sponsor.debitAllowance(entry.allowanceBytes, entry.branchCount, p.ledger.options.Loop.Now())
+			sponsor.debitAllowance(entry.allowanceBytes, entry.branchCounts, p.ledger.options.Loop.Now())
 			p.ledger.allowanceDebitCount++
 		}
 	}

@@ -1,6 +1,9 @@
 package quota
 
-import "github.com/salvora/blocklace/internal/graph/wire"
+import (
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/wire"
+)
 
 // GetAllowanceVersion returns a positive number that changes whenever a plan debits an allowance.
 func (l *Ledger) GetAllowanceVersion() uint64 { return l.allowanceDebitCount + 1 }
@@ -15,10 +18,11 @@ func (l *Ledger) GetBalances() *wire.Balances {
 		if current.id == l.options.Self {
 			balances.OwnUsedBytes = uint64(current.account.usedBytes)
 		}
-		if usedBytes := uint64(current.allowance.usedBytes); usedBytes > 0 || current.branchCount > 0 {
+		usedBytes, counts := uint64(current.allowance.usedBytes), current.branchCounts
+		if usedBytes > 0 || counts != (blockstore.BranchCounts{}) {
 			balances.Allowances = append(balances.Allowances, wire.Allowance{
 				Sponsor: current.id, Sequence: l.options.View.Head(current.id).Sequence,
-				UsedBytes: usedBytes, BranchCount: current.branchCount,
+				UsedBytes: usedBytes, DirectCount: counts.Direct, IndirectCount: counts.Indirect,
 			})
 		}
 	}
@@ -67,8 +71,11 @@ func (l *Ledger) adoptSiblingAllowance(sponsor *memberState, storedSequence uint
 	}
 	sponsor.siblingAllowance = nil
 	byteCount := max(float64(reported.UsedBytes)-sponsor.allowance.usedBytes, 0)
-	branchCount := reported.BranchCount - min(reported.BranchCount, sponsor.branchCount)
-	if byteCount > 0 || branchCount > 0 {
-		sponsor.debitAllowance(byteCount, branchCount, l.options.Loop.Now())
+	counts := blockstore.BranchCounts{
+		Direct:   reported.DirectCount - min(reported.DirectCount, sponsor.branchCounts.Direct),
+		Indirect: reported.IndirectCount - min(reported.IndirectCount, sponsor.branchCounts.Indirect),
+	}
+	if byteCount > 0 || counts != (blockstore.BranchCounts{}) {
+		sponsor.debitAllowance(byteCount, counts, l.options.Loop.Now())
 	}
 }

@@ -61,7 +61,10 @@ func (r *Replica) applyMembership() {
 	}
 	r.quotas.SetMembers(state.Roster, state.IsConvicted)
 	r.tips.setCreators(eligible, r.options.Store.Durable())
-	r.tips.setBarred(r.barred.members)
+	r.tips.setBarred(barredTipRules{
+		self: r.options.Self.Member, members: r.barred.members, others: eligible,
+		branchLimit: r.quotas.GetOwnBranchLimit(),
+	})
 	r.links.closeBarred(state)
 	r.ingester.reviewPending(r.options.Loop.Now())
 }

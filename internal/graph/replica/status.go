@@ -91,6 +91,8 @@ type Status struct {
 	ReceivedBlocksByCreator []CreatorCount
 	// Quotas is as old as Creators.
 	Quotas []quota.Usage
+	// WithheldHeadCount is the number of barred members' heads that the own allowance cannot bring to other members.
+	WithheldHeadCount int
 
 	takenAt        time.Time
 	detailsTakenAt time.Time
@@ -108,6 +110,7 @@ func (r *Replica) publishStatus(now time.Time) {
 		Stall:             r.stall.current,
 		PendingBytes:      r.gate.PendingBytes(),
 		DamagedRangeCount: len(r.options.Store.Damage()),
+		WithheldHeadCount: r.tips.countWithheldHeads(),
 		WaitingFor:        r.recovery.waitingFor,
 		Counters:          r.collectCounters(),
 		takenAt:           now,

@@ -67,11 +67,16 @@ func (s *tipSelector) setCreators(ids []block.MemberID, durable blockstore.View)
 	s.random.Shuffle(len(s.order), func(i, j int) { s.order[i], s.order[j] = s.order[j], s.order[i] })
 }
 
-// setBarred sets the convicted and revoked members.
-func (s *tipSelector) setBarred(ids []block.MemberID) {
+func (s *tipSelector) setBarred(rules barredTipRules) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.barred.members = ids
+	s.barred.barredTipRules, s.barred.digest = rules, block.Hash{}
+}
+
+func (s *tipSelector) countWithheldHeads() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.barred.withheldCount
 }
 
 func (s *tipSelector) recordGroup(group []*block.HashedRange, self block.MemberID) {

@@ -25,10 +25,20 @@ type barredHead struct {
 	isWitnessed bool
 }
 
+// barredTipRules is what the roster and the proofs decide about tips to barred members.
+type barredTipRules struct {
+	self block.MemberID
+	// members are barred, and others are the other members in good standing.
+	members, others []block.MemberID
+	branchLimit     blockstore.BranchCounts
+}
+
 // barredHeads selects tips among the blocks of convicted and revoked members. No neighbor relays those, so they
 // reach other organizations only in the past of an own block. It is not safe for concurrent use.
 type barredHeads struct {
-	members []block.MemberID
+	barredTipRules
+	// withheldCount heads get no tip, because other nodes would defer a block with so many branches in its past.
+	withheldCount int
 	// heads were in the frontier at scannedAt, when the members' blocks had digest.
 	heads     []barredHead
 	digest    block.Hash
@@ -47,21 +57,26 @@ func (b *barredHeads) scan(durable blockstore.View, now time.Time) block.Frontie
 		return nil
 	}
 	frontier, pendingCounts := durable.Frontier(), map[block.MemberID]int{}
-	var heads []barredHead
+	var candidates []block.ID
 	for _, member := range b.members {
-		for _, id := range frontier.HeadsOf(member) {
-			if pendingCounts[member] == maxPendingHeadCount {
-				break
-			}
-			head := barredHead{id: id, foundAt: now}
-			if known := b.findHead(id); known != nil {
-				head = *known
-			}
-			if !head.isWitnessed {
-				pendingCounts[member]++
-			}
-			heads = append(heads, head)
+		candidates = append(candidates, frontier.HeadsOf(member)...)
+	}
+	selected := durable.SelectHeadsWithinLimit(candidates, b.self, b.others, b.branchLimit)
+	b.withheldCount = len(candidates) - len(selected)
+	var heads []barredHead
+	for _, id := range selected {
+		if pendingCounts[id.Creator] == maxPendingHeadCount {
+			digest = block.Hash{} // The next scan continues.
+			continue
 		}
+		head := barredHead{id: id, foundAt: now}
+		if known := b.findHead(id); known != nil {
+			head = *known
+		}
+		if !head.isWitnessed {
+			pendingCounts[id.Creator]++
+		}
+		heads = append(heads, head)
 	}
 	b.heads, b.digest = heads, digest
 	return frontier

@@ -157,7 +157,8 @@ func (m *Balances) code(c *codec) {
 		c.codeMemberID(&entry.Sponsor)
 		c.CodeInteger(&entry.Sequence)
 		c.CodeInteger(&entry.UsedBytes)
-		c.CodeInteger(&entry.BranchCount)
+		c.CodeInteger(&entry.DirectCount)
+		c.CodeInteger(&entry.IndirectCount)
 	})
 }
 

@@ -72,8 +72,10 @@ type Balances struct {
 
 // Allowance is what a member's blocks up to Sequence have spent on other members' blocks.
 type Allowance struct {
-	Sponsor                          block.MemberID
-	Sequence, UsedBytes, BranchCount uint64
+	Sponsor             block.MemberID
+	Sequence, UsedBytes uint64
+	// DirectCount and IndirectCount are fork branches.
+	DirectCount, IndirectCount uint64
 }
 
 // Probe asks for a Report. The answer is no older than the question, however long either waits in a queue.

@@ -17,7 +17,10 @@ func (e emitter) collectStanding(s *Snapshot) {
 		}
 	}
 	e.emitGauge("removable_signing_keys", "Retired signing keys that nothing needs.", float64(removableCount))
-	e.collectQuotas(s.Self.Member, graph.Status().Quotas)
+	status := graph.Status()
+	const help = "Barred members' heads that the own allowance cannot bring to other members."
+	e.emitGauge("withheld_heads", help, float64(status.WithheldHeadCount))
+	e.collectQuotas(s.Self.Member, status.Quotas)
 }
 
 func (e emitter) collectQuotas(self block.MemberID, usages []quota.Usage) {
@@ -29,9 +32,13 @@ func (e emitter) collectQuotas(self block.MemberID, usages []quota.Usage) {
 		if !usage.IsBarred {
 			e.emitGauge("quota_used_ratio", "The spent part of a member's base quota.", ratio, "creator", member)
 		}
+		if !usage.IsBarred && (usage.AllowanceUsedShare > 0 || usage.Member == self) {
+			const help = "The spent part of the bytes or branches that a member may sponsor."
+			e.emitGauge("allowance_used_ratio", help, usage.AllowanceUsedShare, "sponsor", member)
+		}
 		// The own member's series makes the metric exist before any import.
 		if usage.SponsoredBytes > 0 || usage.Member == self {
-			const help = "Quota that a member has paid for forks and other members' blocks."
+			const help = "Allowance that a member has paid for forks and other members' blocks."
 			e.emitCounter("sponsored_bytes", help, usage.SponsoredBytes, "sponsor", member)
 		}
 	}

@@ -28,9 +28,10 @@ type Branch struct {
 	// Index distinguishes branches with the same Parent.
 	Index      int
 	BlockCount int
-	// Pointers go into the last block.
+	// Pointers and Tags go into the last block.
 	Pointers []block.Pointer
-	// TagCount is the number of tags of each block.
+	Tags     []block.Tag
+	// TagCount is the number of further tags of each block.
 	TagCount int
 	// HasCredential puts the signer's credential into the first block, as in a key rotation.
 	HasCredential bool
@@ -56,7 +57,7 @@ func (i Identity) SignBranch(branch Branch) (ranges []block.Range, head block.ID
 				header.Credential = &i.Credential
 			}
 			if remaining == 1 {
-				header.Pointers = branch.Pointers
+				header.Pointers, header.Tags = branch.Pointers, append(header.Tags, branch.Tags...)
 			}
 			signed.Bodies = header.AppendBody(signed.Bodies)
 			signed.Count++

@@ -15,6 +15,10 @@ type Import struct {
 	Offender Identity
 	Count    int
 	Duration time.Duration
+	// FirstIndex is the Branch.Index of the first fork.
+	FirstIndex int
+	// Recipients get the importer's blocks unrequested; nil means all peers.
+	Recipients []block.MemberID
 }
 
 // importedRanges is what an importer serves in place of its store.
@@ -34,17 +38,25 @@ type importFetch struct {
 // each behind a pointer of its own chain, all behind one pointer, and in packs with no pointer at all.
 func (a *Adversary) ImportForks(attack Import) {
 	head, forkParent := a.getOwnHead(), a.options.GetHead(attack.Offender.Credential.Member)
+	if attack.Recipients == nil {
+		attack.Recipients = a.options.Peers
+	}
+	signFork := func(index int) block.ID {
+		branch := Branch{Parent: forkParent, Index: attack.FirstIndex + index, BlockCount: 1}
+		_, fork := a.signImported(attack.Offender, branch)
+		return fork
+	}
 	pointTo := func(target block.ID) {
 		branch := Branch{Parent: head, BlockCount: 1, Pointers: []block.Pointer{{ID: target}}}
 		var ranges []block.Range
 		ranges, head = a.signImported(a.options.Identity, branch)
-		a.SendRanges(a.options.Peers, ranges)
+		a.SendRanges(attack.Recipients, ranges)
 	}
 	// The collector is a branch of the offender that points to its other forks, which must have lower sequences.
-	_, collector := a.signImported(attack.Offender, Branch{Parent: forkParent, Index: attack.Count, BlockCount: 1})
+	collector := signFork(attack.Count)
 	var uncollected []block.Pointer
 	a.spreadSteps(attack.Count, attack.Duration, func(index int) {
-		_, fork := a.signImported(attack.Offender, Branch{Parent: forkParent, Index: index, BlockCount: 1})
+		fork := signFork(index)
 		switch index % 3 {
 		case 0:
 			pointTo(fork)

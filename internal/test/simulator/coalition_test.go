@@ -3,10 +3,12 @@ package simulator
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/adversary"
@@ -80,6 +82,71 @@ func TestBranchesOfTwoForkersReachEveryNodeAndSpareHonestAccounts(t *testing.T) 
 	s.Clock.RunFor(time.Second) // a status snapshot lags
 	for _, node := range s.Organizations[1].Nodes {
 		expectAtMost(t, "used bytes of the honest account", node.getUsage(recipient).UsedBytes, smallQuota.BaseBytes/16)
+	}
+}
+
+// startImportScenario has three honest organizations, and an importer and an offender that do not run.
+func startImportScenario(t *testing.T) (s *Simulation, importer, offender *Organization) {
+	t.Helper()
+	s = startScenario(t, Config{OrganizationCount: 5, Dishonest: []int{3, 4}})
+	importer, offender = s.Organizations[3], s.Organizations[4]
+	importer.PowerOff()
+	offender.PowerOff()
+	return s, importer, offender
+}
+
+// signForks returns count branches of one block each, and the pointers to them.
+func (o *Organization) signForks(firstIndex, count int) (ranges []block.Range, pointers []block.Pointer) {
+	for index := range count {
+		fork, head := o.GetIdentity().SignBranch(adversary.Branch{
+			Parent: block.ID{Creator: o.ID, Hash: o.simulation.keys.ID}, Index: firstIndex + index, BlockCount: 1,
+		})
+		ranges, pointers = append(ranges, fork...), append(pointers, block.Pointer{ID: head})
+	}
+	return ranges, pointers
+}
+
+// signImport returns as many forks of offender as an importer may bring, and then a chain that points to them.
+func (o *Organization) signImport(offender *Organization, chainIndex int) []block.Range {
+	ranges, pointers := offender.signForks(chainIndex<<16, quota.MaxDirectBranchCount)
+	head := block.ID{Creator: o.ID, Hash: o.simulation.keys.ID}
+	for chunk := range slices.Chunk(pointers, block.MaxPointers) {
+		var next []block.Range
+		next, head = o.GetIdentity().SignBranch(adversary.Branch{Parent: head, BlockCount: 1, Pointers: chunk})
+		ranges = append(ranges, next...)
+	}
+	return ranges
+}
+
+func TestImporterThatSpendsItsAllowanceAtEachNodeDefersNoHonestBlock(t *testing.T) {
+	t.Parallel()
+	s, importer, offender := startImportScenario(t)
+	recipient := s.Organizations[0]
+	recipient.PowerOff()
+	for index, node := range recipient.Nodes {
+		node.loadRanges(importer.signImport(offender, index))
+	}
+	recipient.Start()
+	s.waitForProof(importer)
+	s.CheckFinalState()
+	expectAtMost(t, "honest visibility", recipient.measureVisibility(), time.Second)
+}
+
+// An importer that ends a long walk early leaves forks to which no block points.
+func TestOrganizationWithholdsTipsThatItsAllowanceCannotPay(t *testing.T) {
+	t.Parallel()
+	s, _, offender := startImportScenario(t)
+	recipient := s.Organizations[0]
+	forks, _ := offender.signForks(0, quota.MaxDirectBranchCount+5)
+	recipient.loadRanges(forks)
+	recipient.Start()
+	s.waitForProof(offender)
+	s.Clock.RunFor(BlockSetTimeout)
+	expectAtMost(t, "honest visibility", recipient.measureVisibility(), time.Second)
+	withheldCount := recipient.FindLeader().Core().Replica.Status().WithheldHeadCount
+	spreadCount := len(s.Organizations[1].Nodes[0].Core().Store.Durable().ListAllHeads().HeadsOf(offender.ID))
+	if withheldCount == 0 || withheldCount+spreadCount != len(forks) {
+		t.Errorf("%d heads are withheld and %d have spread, expected %d together", withheldCount, spreadCount, len(forks))
 	}
 }
 

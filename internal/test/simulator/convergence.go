@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -145,7 +146,9 @@ func (s *Simulation) CheckFinalState() {
 		organization.checkNoDuplicates()
 	}
 	s.checkRecords()
-	s.WaitUntil(BlockSetTimeout, "equal block sets", s.compareDishonestBlocks)
+	s.WaitUntil(BlockSetTimeout, "equal decision states and block sets", func() error {
+		return errors.Join(s.compareDecisionStates(), s.compareDishonestBlocks())
+	})
 	s.WaitUntil(ErasureTimeout, "the removal of erased bytes", s.findErasedBytes)
 	for _, node := range s.ListHonestNodes() {
 		// Every block is read again, which finds latent corruption and a bad index.
@@ -155,7 +158,7 @@ func (s *Simulation) CheckFinalState() {
 }
 
 // compareDishonestBlocks requires the honest nodes to expose the same blocks of each dishonest member, and to agree
-// on its standing. With the honest blocks and the roster, those are all the inputs of a decision's state.
+// on its standing.
 func (s *Simulation) compareDishonestBlocks() error {
 	nodes := s.ListHonestNodes()
 	for _, index := range s.config.Dishonest {

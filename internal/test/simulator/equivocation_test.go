@@ -283,7 +283,7 @@ func TestAccompliceThatImportsForksDoesNotStallHonestBlocks(t *testing.T) {
 	for _, node := range s.ListHonestNodes() {
 		maxForkCount = max(maxForkCount, node.countReceivedBlocks(s.offender))
 		// The first fork may become the main branch. Each of the offender's two peers may have another main branch.
-		const allowedCount = quota.MaxSponsoredBranchCount / 4
+		const allowedCount = quota.MaxDirectBranchCount
 		if count := node.getUsage(s.colluder).SponsoredBranchCount; count < allowedCount-1 || count > allowedCount {
 			t.Errorf("%v attributes %d branches to the accomplice, expected %d", node, count, allowedCount)
 		}

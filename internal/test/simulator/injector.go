@@ -54,6 +54,8 @@ var faultKinds = []faultKind{
 	{"flood", (*injector).flood},
 	{"fork import", (*injector).importManyForks},
 	{"dishonest branches", (*injector).sendRandomBranches},
+	{"fork import on several branches", (*injector).importOnSeveralBranches},
+	{"joint decision", (*injector).decideJointly},
 }
 
 // injector draws the faults of one seed.

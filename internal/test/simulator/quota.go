@@ -45,6 +45,24 @@ func (i *injector) importManyForks(*Node) func() {
 	return func() {}
 }
 
+// importOnSeveralBranches makes an importer fork: each of its peers gets another chain, which points to other forks.
+func (i *injector) importOnSeveralBranches(*Node) func() {
+	o, offender := i.selectDishonest(), i.selectDishonest()
+	if o == offender || i.counts["fork import on several branches"] > 0 {
+		return nil
+	}
+	i.logf("%v imports forks of %v on several branches", o, offender)
+	count, duration := selectOne(i.random, 5, 90), i.drawFaultDuration()
+	for index, peer := range o.listPeerIDs() {
+		forks := adversary.Import{
+			Offender: offender.GetIdentity(), Count: count, Duration: duration,
+			FirstIndex: (index + 1) << 16, Recipients: []block.MemberID{peer},
+		}
+		o.Attack(func(a *adversary.Adversary) { a.ImportForks(forks) })
+	}
+	return func() {}
+}
+
 // measureStoredBytes returns the size of the ranges of creators in the node's store,
 // and their number of branches. It reports false if some range is unreadable.
 func (n *Node) measureStoredBytes(creators ...*Organization) (byteCount, branchCount int, isReadable bool) {
@@ -96,13 +114,14 @@ func (s *Simulation) checkStorageBound() {
 		multiplier := [...]int{0, 3, maxMultiplier}[min(len(node.Core().Replica.Evidence()), 2)]
 		// Ranges that are in the gate when an account runs out are still stored.
 		maxByteCount := (1+multiplier)*quotaBytes + len(coalition)*causal.MaxPendingBytesPerCreator
-		// Each honest node may have had its own main branch of each creator. A lone forker sponsors nothing.
-		importerCount := len(coalition)
-		if multiplier < maxMultiplier {
-			importerCount--
+		// Each honest node may have had its own main branch of each creator. A lone forker sponsors nothing, an
+		// indirect branch takes a third member, and an importer that forks spends its allowance once per branch.
+		sponsoredCount := [...]int{0, quota.MaxDirectBranchCount, quota.MaxSponsoredBranchCount}[min(max(len(coalition)-1, 0), 2)]
+		importerCount := len(coalition) - 1
+		if multiplier == maxMultiplier {
+			importerCount, sponsoredCount = len(coalition), quota.MaxSponsoredBranchCount
 		}
-		maxBranchCount := len(coalition)*len(s.ListHonestNodes()) +
-			max(importerCount, 0)*baseCount*quota.MaxSponsoredBranchCount*multiplier/maxMultiplier
+		maxBranchCount := len(coalition)*len(s.ListHonestNodes()) + importerCount*baseCount*sponsoredCount
 		byteCount, branchCount, isReadable := node.measureStoredBytes(coalition...)
 		if isReadable && byteCount > maxByteCount || branchCount > maxBranchCount {
 			s.failf("quota: %v stores %d bytes in %d branches of the coalition, expected at most %d in %d",

@@ -97,8 +97,10 @@ func TestImportedForksAreChargedToTheImporter(t *testing.T) {
 	stopLoad()
 	s.CheckFinalState()
 	for _, node := range s.ListHonestNodes() {
-		if usage := node.getUsage(importer); usage.AllowanceUsedShare < 1 {
-			t.Errorf("%v has charged the importer %+v, expected its whole allowance", node, usage)
+		// A range is stored with all of its forks or not at all, and the importer's have up to MaxPointers.
+		count := node.getUsage(importer).SponsoredBranchCount
+		if count > quota.MaxDirectBranchCount || count+block.MaxPointers <= quota.MaxDirectBranchCount {
+			t.Errorf("%v has charged the importer with %d branches, expected all that fit its allowance", node, count)
 		}
 		for _, honest := range s.ListHonest() {
 			if usage := node.getUsage(honest); usage.SponsoredBytes > 0 {

@@ -81,6 +81,7 @@ type Simulation struct {
 	traceDigest   uint32
 	admission     []byte
 	partitions    []*partition
+	decisions     []*jointDecision
 }
 
 // New starts a consortium. Simulated time passes only in the methods of Clock

@@ -153,7 +153,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "charge nothing for a fork", directory: "graph/quota",
-		original:    "m.branchCount += branchCount",
+		original:    "m.branchCounts = m.branchCounts.Add(branchCounts)",
 		replacement: "",
 		expected:    `quota: `,
 		test:        "TestImportedForksAreChargedToTheImporter",
