@@ -63,13 +63,21 @@ groups:
           summary: A member signed conflicting blocks.
           action: Run lace evidence, and review the decisions that reference the offender's blocks.
 
-      # An honest member sponsors a branch or two of an offender, at 3 MiB each.
+      # An honest member sponsors a few branches of each offender, and what an importer has left at its nodes.
       - alert: LaceForkImport
-        expr: max by (job, sponsor) (lace_sponsored_bytes_total) >= 48 * 1024 * 1024
+        expr: max by (job, sponsor) (lace_allowance_used_ratio) >= 0.5
         labels: { severity: critical }
         annotations:
-          summary: "Member {{ $labels.sponsor }} points to many conflicting blocks of an offender."
-          action: Ask the governors to revoke it.
+          summary: "Member {{ $labels.sponsor }} has used {{ $value | humanizePercentage }} of its allowance for others' forks."
+          action: At 100% its blocks may be deferred. Ask the governors to revoke it if it brought the forks first, or else to raise its quota.
+
+      - alert: LaceWithheldHeads
+        expr: max by (job) (lace_withheld_heads) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The organization holds more forks than it can bring to the other members, so decision states may differ.
+          action: Ask the governors to revoke the importer and to raise the organization's quota.
 
       # An honest member stops at 0.5.
       - alert: LaceMemberNearQuota

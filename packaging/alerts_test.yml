@@ -39,8 +39,9 @@ tests:
       - { series: 'lace_links{job="lace",instance="a",kind="sibling"}', values: 1x90 }
       - { series: 'lace_links{job="lace",instance="a",kind="primary"}', values: 0x90 }
       - { series: 'lace_evidence_proofs{job="lace",instance="a"}', values: 1x80 2x10 }
-      - { series: 'lace_sponsored_bytes_total{job="lace",instance="a",sponsor="x"}', values: 60000000x90 }
-      - { series: 'lace_sponsored_bytes_total{job="lace",instance="a",sponsor="y"}', values: 7000000x90 }
+      - { series: 'lace_allowance_used_ratio{job="lace",instance="a",sponsor="x"}', values: 1x90 }
+      - { series: 'lace_allowance_used_ratio{job="lace",instance="a",sponsor="y"}', values: 0.1x90 }
+      - { series: 'lace_withheld_heads{job="lace",instance="a"}', values: 3x90 }
       - { series: 'lace_quota_used_ratio{job="lace",instance="a",creator="x"}', values: 1x90 }
       - { series: 'lace_quota_used_ratio{job="lace",instance="a",creator="y"}', values: 0.5x90 }
       - { series: 'lace_own_quota_used_ratio{job="lace",instance="a"}', values: 0.5x90 }
@@ -65,6 +66,7 @@ tests:
           - { labels: '{alertname="LaceNoPeers",severity="critical"}', value: 1 }
           - { labels: '{alertname="LaceEquivocation",severity="critical"}', value: 1 }
           - { labels: '{alertname="LaceForkImport",severity="critical"}', value: 1 }
+          - { labels: '{alertname="LaceWithheldHeads",severity="critical"}', value: 1 }
           - { labels: '{alertname="LaceMemberNearQuota",severity="warning"}', value: 1 }
           - { labels: '{alertname="LaceOwnQuota",severity="warning"}', value: 1 }
           - { labels: '{alertname="LaceOwnQuota",severity="critical"}', value: 1 }
