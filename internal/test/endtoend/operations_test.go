@@ -3,6 +3,7 @@ package endtoend
 import (
 	"fmt"
 	"maps"
+	"os"
 	"testing"
 
 	"github.com/salvora/blocklace/api/lacev1"
@@ -113,7 +114,9 @@ func restoreOrganization(s *site, l *load, observer *site) map[string]string {
 	for erasedID = range backedUp {
 		break
 	}
-	runLace(s.t, "--profile", s.Profile, "erase", erasedID)
+	requireNoError(s.t, os.WriteFile(s.workstation.locate("request.ids"), []byte(erasedID+"\n"), 0o600))
+	s.guide.run("Answer an erasure request", 0, s.workstation)
+	s.guide.run("Answer an erasure request", 1, s.workstation)
 	l.resume()
 	l.waitForProgress()
 	l.stop()

@@ -74,10 +74,13 @@ func startReleasedNetwork(t *testing.T, release string, count int) (organization
 	return organizations
 }
 
-// upgrade follows CHANGELOG.md: it stops all three nodes, and starts them with the new program.
+// upgrade follows CHANGELOG.md: it stops all three nodes, checks their configuration and starts the new program.
 func (o *organization) upgrade() {
 	for _, process := range o.processes {
 		process.Stop()
+	}
+	for _, node := range o.Nodes {
+		runLace(o.t, "config", "check", "--config", node.Config)
 	}
 	o.startNodes(0, 1, 2)
 }
@@ -108,7 +111,9 @@ func TestOrganizationsUpgradeFromEachReleaseAtDifferentTimes(t *testing.T) {
 		}
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
-			checkUpgrade(t, buildRelease(t, commit), mismatchMessage)
+			release := buildRelease(t, commit)
+			t.Run("under load", func(t *testing.T) { checkUpgrade(t, release, mismatchMessage) })
+			t.Run("stored state", func(t *testing.T) { checkReleasedState(t, release, index == 0) })
 		})
 	}
 }
