@@ -72,7 +72,6 @@ func newRootCommand(out *output) *cobra.Command {
 		newMachineCommand(),
 		newMergeCommand(out),
 		newServeCommand(),
-		newRelayCommand(),
 		newAppendCommand(),
 		newStoreCommand(),
 		newHistoryCommand(),
