@@ -95,6 +95,9 @@ func newSampledRange(hashed *block.HashedRange, at location) *sampledRange {
 
 // computeHash returns the hash of a main-branch block that is held but not in the ring.
 func (v View) computeHash(creator block.MemberID, sequence uint64) (block.Hash, error) {
+	if hash, isFetched := v.store.fetched.find(creator, sequence); isFetched {
+		return hash, nil
+	}
 	if sampled := v.store.samples.find(creator, sequence); sampled != nil {
 		if hash, isIntact := v.store.hashBetweenSamples(sampled, sequence); isIntact {
 			return hash, nil
@@ -107,11 +110,8 @@ func (v View) computeHash(creator block.MemberID, sequence uint64) (block.Hash, 
 	stored, err := v.store.readRecord(found)
 	if errors.Is(err, ErrArchiveUnavailable) {
 		// Tips and cursors name the last block that a quiet creator made before a pause, whose hash is in the manifest.
-		spans, _ := v.store.files.readSpans(found.segment)
-		for i := range spans {
-			if span := &spans[i]; span.creator == creator && span.branch == mainBranch && span.last == sequence {
-				return span.lastHash, nil
-			}
+		if end, _ := v.store.findSpanEnd(found.segment, creator, sequence); end.Sequence == sequence {
+			return end.Hash, nil
 		}
 	}
 	if err != nil {

@@ -76,6 +76,7 @@ type Store struct {
 	files               *fileSet
 	directories         *directoryCache
 	samples             sampleCache
+	fetched             fetchedHashes
 	evictions           evictionQueue
 	networkID           block.Hash
 	segmentBytes        int64

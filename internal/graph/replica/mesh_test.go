@@ -33,6 +33,8 @@ type node struct {
 	disk  *simdisk.Disk
 	loop  *scheduler.Loop
 	store *blockstore.Store
+	// editStore, unless it is nil, changes the options of the store.
+	editStore func(*blockstore.Options)
 }
 
 // newMesh starts organizations in a ring in which each has 2*reach peers.
@@ -80,7 +82,11 @@ func (m *mesh) getNode(organization, nodeIndex int) *node {
 func (m *mesh) start(n *node) {
 	fs := n.disk.FS()
 	n.loop = m.NewLoop()
-	n.store = testnetwork.Must(blockstore.Open(blockstore.Options{FS: fs, Directory: "graph", NetworkID: m.members.ID}))
+	options := blockstore.Options{FS: fs, Directory: "graph", NetworkID: m.members.ID}
+	if n.editStore != nil {
+		n.editStore(&options)
+	}
+	n.store = testnetwork.Must(blockstore.Open(options))
 	n.Replica = testnetwork.Must(New(Options{
 		Loop:      n.loop,
 		FS:        fs,

@@ -78,6 +78,7 @@ type Replica struct {
 	holdings  *holdings
 	holders   *holderQueries
 	anchors   *anchorQueries
+	hashes    *hashFetcher
 	table     *routing.Table
 	gate      *causal.Gate
 	links     *linkSet
@@ -175,6 +176,8 @@ func (r *Replica) createComponents() {
 		onFailure:    r.fail,
 		isOverloaded: r.IsOverloaded,
 	}
+	r.hashes = &hashFetcher{loop: loop, store: store, links: r.links, drainGate: r.restorer.onRestored}
+	r.gate.OnArchiveFailure = r.hashes.fetchHash
 	r.recovery = &recovery{self: self, store: store, logger: logger}
 	r.freshness = newFreshnessTracker(store.Durable(), r.table, r.links, r.startedAt)
 	r.ownChain = &ownChainReports{self: self.Member, table: r.table}

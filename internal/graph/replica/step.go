@@ -99,6 +99,7 @@ func (r *Replica) runHeartbeat() {
 	r.forks.convictStoredForks()
 	r.restorer.restoreDamage()
 	r.restorer.scrub()
+	r.hashes.retryOverdue()
 	if r.links.hasRecentlyClosedLink(r.options.Loop.Now()) {
 		r.options.Store.KeepCached()
 	}
@@ -214,6 +215,7 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 		r.restorer.serveRestore(sender, message)
 	case *wire.RestoreReply:
 		r.restorer.handleRestoreReply(sender, message)
+		r.hashes.handleReply(sender, message)
 	default:
 		return sender.neighbor.Handle(message, now)
 	}
