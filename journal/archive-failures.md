@@ -18,4 +18,15 @@ lost archive, and the history was fetched onto the disk below it.
 A test showed what I had missed: a scan of new blocks still failed, because its frontier named an archived block, whose hash had to be checked.
 The manifest has the last hash of each creator in a segment, and now answers that.
 
-A new block that references any other archived block still waits for the archive, and so does all that follows it.
+## References to archived blocks
+
+A new block that referenced any other archived block still waited for the archive, with all that followed it. Any member could cause that.
+
+| Option | Result |
+|---|---|
+| Keep every hash locally | 32 of a block's 64 bytes, which defeats the archive |
+| Believe the peers that they hold the block | This node may hold another branch, and would expose a block without its predecessor |
+| **Fetch the creator's blocks from the end of the segment back to the target** | The manifest's hash proves them. It reuses the repair's messages and writes nothing |
+
+One reference can cost all of a creator's blocks in one segment. Only pointers start a fetch, so an application's reads still cause no mesh traffic.
+An archive that is slow but within the timeout still delays the loop.
