@@ -17,12 +17,14 @@ const maxUncomparedStates = 8
 // only once a sibling has reported the same hash for it or for a later block. See journal/applied-state.md.
 type agreement struct {
 	*environment
-	// onAgreed follows each increase of environment.agreedSequence.
-	onAgreed func()
+	// onAgreed receives each new agreedSequence.
+	onAgreed func(sequence uint64)
 	// onReleased receives each batch of awaitBatch.
 	onReleased func(*appendBatch)
 	onDiverged func(reason string)
 
+	// agreedSequence is the last block that a sibling has derived too.
+	agreedSequence   uint64
 	siblings         [network.NodeCount]siblingAgreement
 	waiting          []awaitedBatch
 	isHedgeScheduled bool
@@ -173,7 +175,7 @@ func (a *agreement) recordComparison(nodeIndex int, state *clusterwire.AppliedSt
 	sibling.isEqual, sibling.isDifferent = isEqual, !isEqual
 	if isEqual && state.Sequence > a.agreedSequence {
 		a.agreedSequence = state.Sequence
-		a.onAgreed()
+		a.onAgreed(a.agreedSequence)
 	}
 	if first, second := a.getSiblings(); first.isDifferent && second.isDifferent {
 		a.onDiverged(fmt.Sprintf("both siblings have derived other blocks from the log up to entry %d", state.Index))

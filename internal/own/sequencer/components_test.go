@@ -138,7 +138,7 @@ func TestPublisherSignsOnlyAsAConfirmedLeaderAndYieldsWhenStalled(t *testing.T) 
 		}
 	}
 	f.commitRecords(7)
-	f.env.agreedSequence = 6 // No sibling has reported block 7.
+	p.handleAgreement(6) // No sibling has reported block 7.
 	for _, isLeader := range []bool{false, true} {
 		f.isLeader, f.isSigningAllowed = isLeader, !isLeader
 		runTicks(2)

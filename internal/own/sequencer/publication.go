@@ -38,6 +38,8 @@ type publisher struct {
 
 	trigger   *eventloop.Trigger
 	isSigning bool
+	// agreedSequence is the last block that may be signed.
+	agreedSequence uint64
 	// publishedSequence is the last block that this leader has handed over.
 	publishedSequence uint64
 	// storeSequence is the store's own head at the last tick. It has been behind
@@ -56,6 +58,11 @@ func newPublisher(env *environment, guard signingGuard, repairer *repairer) *pub
 	p := &publisher{environment: env, guard: guard, repairer: repairer}
 	p.trigger = env.executor.NewTrigger(0, p.publishBlocks)
 	return p
+}
+
+func (p *publisher) handleAgreement(sequence uint64) {
+	p.agreedSequence = sequence
+	p.schedule()
 }
 
 func (p *publisher) mayPublish() bool { return p.node.IsLeader() && p.guard.maySign() }

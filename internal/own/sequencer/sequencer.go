@@ -126,7 +126,8 @@ type clusterNode interface {
 	Broadcast(message clusterwire.Message)
 }
 
-// environment is what the components of a Sequencer share. Each component owns the rest of its state.
+// environment holds the dependencies and counters of a Sequencer's components. Each component owns its state, and
+// reaches neither the Sequencer nor another component through it.
 type environment struct {
 	Options
 	executor   *cluster.Executor
@@ -134,8 +135,6 @@ type environment struct {
 	chain      *ownchain.Chain
 	operations *operationTable
 	counters   Counters
-	// agreedSequence is the last block that a sibling has derived too. No later one may be signed.
-	agreedSequence uint64
 }
 
 // getStoreHead returns the last own block in this node's block store.
@@ -240,7 +239,7 @@ func (s *Sequencer) createComponents(processID uint64) {
 	s.tips = newTipSelector(env, s.publisher, s.pointers, s.proposer)
 	s.agreement = &agreement{
 		environment: env,
-		onAgreed:    s.publisher.schedule,
+		onAgreed:    s.publisher.handleAgreement,
 		onReleased:  s.signReceipts,
 		onDiverged:  s.handleDivergence,
 	}
