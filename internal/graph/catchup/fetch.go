@@ -206,6 +206,11 @@ func (f *Fetcher) commitFirstPack(source *Source, now time.Time) bool {
 		if slices.Equal(group, received.verified.Ranges()) && f.hasBacklog() {
 			relayable = received.data
 		}
+		for _, signed := range group {
+			if creator, isKnown := f.options.Table.FindCreator(signed.Creator); isKnown {
+				f.options.Table.RecordPackedBlocks(source.neighbor, creator, signed.Count, now)
+			}
+		}
 		err = f.options.Host.CommitPack(source.link.Peer(), group, relayable)
 	}
 	if !f.checkPackError(source, err) {

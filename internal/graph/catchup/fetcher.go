@@ -149,6 +149,18 @@ func (f *Fetcher) FindFetchingSibling() (peer network.Peer, isFetching bool) {
 	return f.sources[index].link.Peer(), true
 }
 
+// DescribeFetches returns the running fetches of the node and its siblings.
+func (f *Fetcher) DescribeFetches() (fetches routing.Fetches) {
+	for _, source := range f.sources {
+		fetches.IsFetching = fetches.IsFetching || source.fetch != nil
+		if source.isFetchingForUs() {
+			fetches.IsSiblingFetching = true
+			fetches.IsSiblingReceiving = fetches.IsSiblingReceiving || source.State.IsReceivingBacklog
+		}
+	}
+	return fetches
+}
+
 // Advance continues running fetches and starts at most one. It reports whether
 // it must be called again soon.
 func (f *Fetcher) Advance(now time.Time) (isBusy bool) {
@@ -195,6 +207,8 @@ func (f *Fetcher) mayFetch(source *Source, now time.Time) bool {
 // computeRank orders sources that have failed equally often: siblings, then primary links.
 func (s *Source) computeRank() int {
 	switch {
+	case s.isLaggingSibling():
+		return 3
 	case s.neighbor.IsSibling():
 		return 0
 	case !s.link.IsStandby():
@@ -202,6 +216,12 @@ func (s *Source) computeRank() int {
 	default:
 		return 2
 	}
+}
+
+// isLaggingSibling reports a sibling that holds far fewer blocks than this node. Its response stays open while it
+// catches up, although it has next to nothing to send.
+func (s *Source) isLaggingSibling() bool {
+	return s.neighbor.IsSibling() && s.neighbor.Deficit() >= s.neighbor.Lead()+routing.MaxLiveGap
 }
 
 // mayHedge reports whether a fetch may start beside the running ones. While
@@ -246,7 +266,8 @@ func (f *Fetcher) hasBacklog() bool {
 func (f *Fetcher) isCoveredByOtherFetch(source *Source, lead uint64) bool {
 	// A peer decides how long a walk through ancestors takes, so a sibling's blocks do not wait for one.
 	isCovering := func(other *Source) bool {
-		return other.fetch != nil && (other.fetch.resolution == nil || !source.neighbor.IsSibling())
+		return other.fetch != nil && !other.isLaggingSibling() &&
+			(other.fetch.resolution == nil || !source.neighbor.IsSibling())
 	}
 	if slices.ContainsFunc(f.sources, isCovering) {
 		return true

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/salvora/blocklace/internal/graph/routing"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/testtool"
 )
@@ -67,6 +68,34 @@ func TestNodeDoesNotWaitForAFetchingSiblingThatIsBehindIt(t *testing.T) {
 	}
 	m.start(ahead)
 	for _, chain := range m.chains {
+		m.expectExposed(2*time.Second, []*node{ahead}, chain.Head())
+	}
+}
+
+func TestFetchFromALaggingSiblingDoesNotDelayTheBacklog(t *testing.T) {
+	testtool.SkipIfShort(t)
+	t.Parallel()
+	m := newMesh(t, 5, 2)
+	behind, ahead := m.getNode(0, 0), m.getNode(0, 1)
+	m.cutPower(m.getNode(0, 2))
+	behind.SetIngestPaused(true)
+	m.runHeavyLoad(8 * time.Second)
+	m.cutPower(ahead)
+	m.runHeavyLoad(5 * time.Second)
+	m.isolate(0)
+	for range routing.MaxLiveGapPerCreator/250 + 1 {
+		m.publish(0, 250)
+		m.RunFor(5 * time.Millisecond)
+	}
+
+	behind.loop.MaxJobDelay = 1000 * time.Hour
+	m.start(ahead)
+	isFetching := func() bool { return ahead.fetcher.DescribeFetches().IsFetching }
+	if !m.RunUntil(5*time.Second, isFetching) {
+		t.Fatal("the node does not fetch the own blocks from its sibling")
+	}
+	m.links.Heal()
+	for _, chain := range m.chains[1:] {
 		m.expectExposed(2*time.Second, []*node{ahead}, chain.Head())
 	}
 }

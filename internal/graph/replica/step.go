@@ -117,16 +117,15 @@ func (r *Replica) runMaintenance(now time.Time) {
 	r.freshness.update(r.registry.IsDurable(), len(r.ListPeers()) > 0 && !r.IsBarred(r.options.Self.Member), now)
 	r.recovery.update(r.freshness)
 	isLagging := r.freshness.isLagging(now)
-	_, isFetching := r.fetcher.FindActiveSource()
 	r.table.SetBlockedCreators(r.ingester.listBlockedCreators())
-	_, isSiblingFetching := r.fetcher.FindFetchingSibling()
-	r.table.SetFetching(isFetching, isSiblingFetching)
+	fetches := r.fetcher.DescribeFetches()
+	r.table.SetFetches(fetches)
 	r.table.SetOwnDelay(r.pacing.getRouteDelay(), isLagging)
 	r.table.SelectParents(now)
 	r.pacing.setActiveCreators(r.table.CountActiveCreators())
 	// A congested organization's packs pass along a chain. Its later nodes lag by design, and must keep the leadership:
 	// the first node's link has no room for the own chain's replication.
-	isInChain := isSiblingFetching && r.table.IsCongested(now)
+	isInChain := fetches.IsSiblingFetching && r.table.IsCongested(now)
 	r.pacing.isCatchingUp.Store(isLagging && !isInChain || r.table.HasBacklog())
 	r.tips.advance(r.options.Store.Durable(), r.quotas.GetTipLimit, r.table.GetMeshRate(), now)
 	r.updateStall(now)
@@ -241,6 +240,7 @@ func (r *Replica) advertise(recipient *connection, hasUnsentDocuments bool, now 
 	state := wire.State{MemberCount: uint64(neighbor.MemberCount()), IsRecovered: r.IsRecovered()}
 	if neighbor.IsSibling() {
 		state.IsFetchingBacklog, state.BarredDigest = r.fetcher.IsFetchingBacklog(), r.barred.digest
+		state.IsReceivingBacklog = state.IsFetchingBacklog && r.table.IsReceivingBacklog(now)
 	}
 	hasStateChanged := recipient.sentState == nil || state != *recipient.sentState
 	// A busy link's next advertisement is soon enough for a Report.

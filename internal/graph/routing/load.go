@@ -11,6 +11,8 @@ const (
 	// maxScaledLiveGap is about what the pending set holds.
 	maxScaledLiveGap = 8 * MaxLiveGap
 	loadInterval     = time.Second
+	// The mesh's rate is the lowest of rateSampleCount measurements, since peers that catch up advertise a multiple of it.
+	rateSampleCount = 3
 	// unreadRetention is how long a node counts as behind its own receive queues.
 	unreadRetention = 200 * time.Millisecond
 	// A slow node adds extensionPerDelay times its own delay to its neighbors' deadlines.
@@ -40,6 +42,7 @@ const (
 type load struct {
 	measuredAt         time.Time
 	blocksPerSecond    float64
+	rateSamples        [rateSampleCount]float64 // newest first
 	activeCreatorCount int
 	unreadAt           time.Time
 
@@ -54,10 +57,20 @@ type load struct {
 	// isLiveSuspended means that the backlog is spread over many creators. The node then takes packs only.
 	isLiveSuspended bool
 	// switchedAt is when isLiveSuspended last changed. A suspension lasts at least for suspension.
-	switchedAt                    time.Time
-	suspension                    time.Duration
-	isFetching, isSiblingFetching bool
-	congestedAt                   time.Time
+	switchedAt  time.Time
+	suspension  time.Duration
+	fetches     Fetches
+	inflow      packInflow
+	congestedAt time.Time
+}
+
+// Fetches describes the transfers of packs into the organization.
+type Fetches struct {
+	// IsFetching means that this node has a fetch open, from any neighbor.
+	IsFetching bool
+	// IsSiblingFetching means that a sibling fetches a backlog from outside that this node lacks too.
+	// IsSiblingReceiving adds that Table.IsReceivingBacklog holds there.
+	IsSiblingFetching, IsSiblingReceiving bool
 }
 
 // ComputeLiveGap returns MaxLiveGap, scaled to the mesh's block rate. A fixed gap would make an
@@ -83,11 +96,9 @@ func (t *Table) IsBehind() bool {
 // IsLiveSuspended reports that the node takes packs only.
 func (t *Table) IsLiveSuspended() bool { return t.load.isLiveSuspended }
 
-// SetFetching reports whether packs are arriving, and whether a sibling fetches them for the organization. Suspended
-// subscriptions resume only after the last pack, and after that sibling's: they would take every block a second time.
-func (t *Table) SetFetching(isFetching, isSiblingFetching bool) {
-	t.load.isFetching, t.load.isSiblingFetching = isFetching, isSiblingFetching
-}
+// SetFetches reports the running fetches. Suspended subscriptions resume only after the last pack, and after the
+// sibling's: they would take every block a second time.
+func (t *Table) SetFetches(fetches Fetches) { t.load.fetches = fetches }
 
 // SetOwnDelay reports how much longer than an unloaded node this one holds a range, and whether it lags behind its
 // siblings. Both add to the distances that the node advertises, so traffic avoids it, which also relieves it. The
@@ -143,10 +154,13 @@ func (t *Table) measureLoad(now time.Time) (wasDue bool) {
 	}
 	slices.Sort(increases)
 	t.updateActiveCreatorCount()
-	t.load.measuredAt, t.load.blocksPerSecond = now, 0
+	samples := t.load.rateSamples[:]
+	copy(samples[1:], samples)
+	samples[0] = 0
 	if len(increases) > 0 && elapsed > 0 {
-		t.load.blocksPerSecond = float64(increases[(len(increases)-1)/2]) / elapsed.Seconds()
+		samples[0] = float64(increases[(len(increases)-1)/2]) / elapsed.Seconds()
 	}
+	t.load.measuredAt, t.load.blocksPerSecond = now, slices.Min(samples)
 	return true
 }
 
@@ -165,19 +179,18 @@ func (t *Table) updateActiveCreatorCount() {
 	t.load.activeCreatorCount = max(count, t.load.activeCreatorCount-1)
 }
 
-// updateBacklog decides whether the node takes blocks live or in packs. A single peer cannot suspend subscriptions,
-// since it can advertise anything.
+// updateBacklog decides whether the node takes blocks live or in packs. A single peer cannot suspend subscriptions
+// by what it advertises.
 func (t *Table) updateBacklog(now time.Time) {
 	isFarBehind := t.updateLeads(now)
 	// Suspended subscriptions would put all other creators behind a long chain's packs.
 	if !t.isChainInTransfer() {
 		t.updateCongestion(now)
 	}
-	isOverloaded := isFarBehind || t.IsCongested(now)
-
 	state := &t.load
+	isOverloaded := isFarBehind || t.IsCongested(now) || t.IsReceivingBacklog(now) || state.fetches.IsSiblingReceiving
 	elapsed := now.Sub(state.switchedAt).Abs()
-	expectsPacks := state.isFetching && state.hasBacklog || state.isSiblingFetching
+	expectsPacks := state.fetches.IsFetching && state.hasBacklog || state.fetches.IsSiblingFetching
 	switch {
 	case !state.isLiveSuspended && isOverloaded:
 		t.suspendSubscriptions(now)
@@ -221,7 +234,7 @@ func (t *Table) suspendSubscriptions(now time.Time) {
 // Its packs then fill the links, and their window keeps the queues short.
 func (t *Table) isChainInTransfer() bool {
 	return slices.ContainsFunc(t.neighbors, func(neighbor *Neighbor) bool {
-		if neighbor.totalLead > neighbor.liveLead && (t.load.isFetching || t.load.isSiblingFetching) {
+		if neighbor.totalLead > neighbor.liveLead && (t.load.fetches.IsFetching || t.load.fetches.IsSiblingFetching) {
 			return true
 		}
 		if !neighbor.isSibling {

@@ -40,21 +40,25 @@ func TestLiveGapFollowsTheMedianAdvertisedRate(t *testing.T) {
 		f.addPeer(name, 30)
 	}
 	for _, second := range []struct {
-		increases map[string]uint64
-		expected  uint64
+		increases   map[string]uint64
+		sampleCount int
+		expected    uint64
 	}{
-		{map[string]uint64{"a": 1e9, "b": 1e9, "c": 1e9}, MaxLiveGap}, // the history
-		{map[string]uint64{"a": 45_000, "b": 45_000, "c": 1e9}, MaxLiveGap},
-		{map[string]uint64{"a": 200_000, "b": 200_000, "c": 1}, 140_000},
-		{map[string]uint64{"a": 1e9, "b": 1e9, "c": 1e9}, maxScaledLiveGap},
-		{nil, MaxLiveGap},
+		{map[string]uint64{"a": 1e9, "b": 1e9, "c": 1e9}, 1, MaxLiveGap}, // the history
+		{map[string]uint64{"a": 45_000, "b": 45_000, "c": 1e9}, rateSampleCount, MaxLiveGap},
+		{map[string]uint64{"a": 200_000, "b": 200_000, "c": 1}, rateSampleCount - 1, MaxLiveGap}, // peers that catch up
+		{map[string]uint64{"a": 200_000, "b": 200_000, "c": 1}, 1, 140_000},
+		{map[string]uint64{"a": 1e9, "b": 1e9, "c": 1e9}, rateSampleCount, maxScaledLiveGap},
+		{nil, 1, MaxLiveGap},
 	} {
-		for name, increase := range second.increases {
-			sequences[name] += increase
-			f.advertise(name, sequences[name])
+		for range second.sampleCount {
+			for name, increase := range second.increases {
+				sequences[name] += increase
+				f.advertise(name, sequences[name])
+			}
+			f.now = f.now.Add(loadInterval)
+			f.SelectParents(f.now)
 		}
-		f.now = f.now.Add(loadInterval)
-		f.SelectParents(f.now)
 		if f.getLiveGap() != second.expected {
 			t.Errorf("live gap is %d after increases of %v, expected %d", f.getLiveGap(), second.increases, second.expected)
 		}

@@ -168,6 +168,7 @@ func (m *State) code(c *codec) {
 	c.CodeBounded(&m.MemberCount, MaxMemberCount, "member count")
 	c.CodeBool(&m.IsRecovered)
 	c.CodeBool(&m.IsFetchingBacklog)
+	c.CodeBool(&m.IsReceivingBacklog)
 	c.CodeArray(m.BarredDigest[:])
 }
 

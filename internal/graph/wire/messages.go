@@ -57,6 +57,8 @@ type State struct {
 	// IsFetchingBacklog tells a sibling that the sender is fetching a large
 	// backlog from another organization.
 	IsFetchingBacklog bool
+	// IsReceivingBacklog adds that its packs bring new blocks faster than the mesh produces them.
+	IsReceivingBacklog bool
 	// BarredDigest tells a sibling which heads of barred creators the sender
 	// holds. It is zero on links to other organizations.
 	BarredDigest block.Hash

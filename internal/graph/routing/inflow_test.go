@@ -1,0 +1,42 @@
+package routing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/wire"
+)
+
+func TestOnePeerSuspendsSubscriptionsOnlyByDeliveringABacklog(t *testing.T) {
+	const longChain, shortChain = 2, 3
+	for name, test := range map[string]struct {
+		creator, blocksPerSecond int
+		expected                 bool
+	}{
+		"a backlog":       {shortChain, 200_000, true},
+		"the mesh's rate": {shortChain, 45_000, false},
+		"one long chain":  {longChain, 200_000, false},
+	} {
+		f := newFixture(t)
+		others := []block.MemberID{{3}, {4}}
+		f.AddCreators(others)
+		f.addPeer("parent", 30)
+		source := f.addPeer("source", 60)
+		f.receive("source", &wire.Members{IDs: others})
+		f.receive("source", &wire.Progress{Entries: []wire.ProgressEntry{
+			{Creator: longChain, Increase: 1e6}, {Creator: shortChain, Increase: MaxLiveGapPerCreator},
+		}})
+		for range 10 {
+			f.RecordPackedBlocks(source.Neighbor, test.creator, test.blocksPerSecond/10, f.now)
+			f.SelectParents(f.now)
+			f.now = f.now.Add(100 * time.Millisecond)
+		}
+		if f.IsLiveSuspended() != test.expected {
+			t.Errorf("IsLiveSuspended is %t after packs with %s, expected %t", !test.expected, name, test.expected)
+		}
+		f.now = f.now.Add(time.Second)
+		f.SelectParents(f.now)
+		f.expectSubscriptions("parent")
+	}
+}
