@@ -190,11 +190,11 @@ func (c *checker) checkWatchedDecision(name string, watch *decisionWatch, d *dec
 	if !c.assert(Changes, watched != nil, "session %s omits %s, which is kept in %s", name, d.id, record) {
 		return
 	}
-	// A watch omits verdicts on a fork branch after the conviction, and those of unnamed members.
-	if c.involvesDishonest(d) || d.parties == nil {
-		return
+	if d.parties == nil {
+		return // A watch omits the verdicts of unnamed members.
 	}
-	isComplete := isClosed(watched.state) || len(watched.answers) == len(d.verdicts)
+	// A fork can add verdicts to a decision that it has reopened as disputed, which the watch omitted while it was closed.
+	isComplete := isClosed(watched.state) || c.involvesDishonest(d) || len(watched.answers) == len(d.verdicts)
 	c.assert(Changes, watched.state == c.getFinalState(d) && isComplete,
 		"session %s leaves %s as %s after %d verdicts, expected %s after %d",
 		name, d.id, watched.state, len(watched.answers), c.getFinalState(d), len(d.verdicts))

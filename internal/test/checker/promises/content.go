@@ -110,7 +110,9 @@ func (c *checker) addParts(at call, id spec.ID, kind *string, terms, payload *sp
 	if terms != nil {
 		if envelope, err := spec.DecodeEnvelope(id.Creator, terms.Content); err == nil {
 			wrappedDigest = computeDigest(&spec.Part{Content: envelope.Terms})
-			c.namedApprovals[id] = envelope.Approvals
+			if at.method != "GetContent" { // That call returns the terms without their envelope.
+				c.namedApprovals[id] = envelope.Approvals
+			}
 			if envelope.Copy != nil {
 				c.checkCommitment(at, envelope.Copy)
 			}

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -48,7 +49,7 @@ func (c *checker) mayBeRevoked(at call) bool {
 	return len(c.revocations) > 0 && c.revocations[0].time < at.end
 }
 
-// addRoster checks that a revocation reaches every node, stays there, and in the end is the same everywhere.
+// addRoster checks that a revocation reaches every node, stays there, and that the lowest wins in the end.
 func (c *checker) addRoster(at call, event trace.Event, _ struct{}, roster trace.Roster) error {
 	if event.Code != "" {
 		return nil
@@ -73,8 +74,11 @@ func (c *checker) addRoster(at call, event trace.Event, _ struct{}, roster trace
 		c.revocationTimes[at.node] = at.end
 	}
 	if event.Session == "audit" {
-		c.assert(Revocation, c.finalLastGood == nil || *c.finalLastGood == lastGood,
-			"%s has the last good block %s, and another node %s", at, lastGood, c.finalLastGood)
+		for _, entry := range c.revocations {
+			other := entry.lastGood
+			order := cmp.Or(cmp.Compare(lastGood.Sequence, other.Sequence), slices.Compare(lastGood.Hash[:], other.Hash[:]))
+			c.assert(Revocation, order <= 0, "%s has the last good block %s, although %s is lower", at, lastGood, other)
+		}
 		c.finalLastGood = &lastGood
 	}
 	return nil

@@ -62,10 +62,10 @@ var revocationMutations = []traceMutation{
 		event, id := f.findDisputed()
 		f.insertRoster(event.Node, id.Creator, id)
 	}},
-	{Revocation, "and another node", func(f *fixture) {
+	{Revocation, "is lower", func(f *fixture) {
 		_, id := f.findDisputed()
 		f.revoke(trace.Node{}, id)
-		id.Sequence--
+		id.Sequence++
 		f.revoke(trace.Node{Index: 1}, id)
 	}},
 	{Revocation, "before any revocation", editForkListing(func(page *trace.Page, index int) {
