@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"strconv"
 	"strings"
@@ -56,7 +57,10 @@ func ParseID(text string) (ID, error) {
 }
 
 func (id ID) String() string {
-	return id.Creator.String() + ":" + strconv.FormatUint(id.Sequence, 10) + ":" + id.Hash.String()
+	var buffer [128]byte // keeps the intermediate text on the stack
+	text := append(hex.AppendEncode(buffer[:0], id.Creator[:]), ':')
+	text = append(strconv.AppendUint(text, id.Sequence, 10), ':')
+	return string(hex.AppendEncode(text, id.Hash[:]))
 }
 
 // MarshalText returns "creator:sequence:hash".

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/internal/api/decisions"
 )
@@ -54,27 +55,48 @@ func (s standing) describeVerdicts(answers []decisions.Answer) []*lacev1.MemberV
 }
 
 func (s standing) describeDecision(current *decisions.Decision) *lacev1.Decision {
-	described := s.summarizeDecision(current)
+	described := s.summarizeDecision(current, s.describeProposal(current), time.Now())
 	described.Verdicts = s.describeVerdicts(current.Answers)
 	return described
 }
 
-// summarizeDecision omits the verdicts.
-func (s standing) summarizeDecision(current *decisions.Decision) *lacev1.Decision {
-	described := &lacev1.Decision{}
+// describedProposal has the fields of a decision that never change. Its messages share them.
+type describedProposal struct {
+	record                                 block.ID
+	id, recordID, proposerName, supersedes string
+	rule                                   *lacev1.Rule
+}
+
+func (s standing) describeProposal(current *decisions.Decision) describedProposal {
+	described := describedProposal{record: current.Record}
 	if current.Record.Sequence != 0 {
-		described.RecordId = current.Record.String()
+		described.recordID = current.Record.String()
 	}
 	if current.Proposal == nil {
 		return described
 	}
-	described.Id = current.ID.String()
-	described.ProposerName = s.getName(current.ID.Creator)
-	described.State = lacev1.DecisionState(current.State)
-	described.Rule = s.describeRule(current.Rule)
-	described.Overdue = current.IsOverdue(time.Now())
+	if described.id = described.recordID; current.ID != current.Record {
+		described.id = current.ID.String()
+	}
+	described.proposerName, described.rule = s.getName(current.ID.Creator), s.describeRule(current.Rule)
 	if current.Supersedes != nil {
-		described.Supersedes = current.Supersedes.String()
+		described.supersedes = current.Supersedes.String()
+	}
+	return described
+}
+
+// summarizeDecision omits the verdicts.
+func (s standing) summarizeDecision(
+	current *decisions.Decision,
+	proposal describedProposal,
+	now time.Time,
+) *lacev1.Decision {
+	if current.Proposal == nil {
+		return &lacev1.Decision{RecordId: proposal.recordID}
+	}
+	described := &lacev1.Decision{
+		Id: proposal.id, RecordId: proposal.recordID, ProposerName: proposal.proposerName, Rule: proposal.rule,
+		Supersedes: proposal.supersedes, State: lacev1.DecisionState(current.State), Overdue: current.IsOverdue(now),
 	}
 	for _, party := range current.ListAwaited() {
 		described.AwaitedNames = append(described.AwaitedNames, s.getName(party))
@@ -82,14 +104,25 @@ func (s standing) summarizeDecision(current *decisions.Decision) *lacev1.Decisio
 	return described
 }
 
-func (s standing) describeChange(change *decisions.Change) *lacev1.DecisionChange {
+// changeDescriber converts the changes of one response, in which those of a decision are adjacent.
+type changeDescriber struct {
+	standing
+	now      time.Time
+	proposal describedProposal
+}
+
+func (d *changeDescriber) describeChange(change *decisions.Change) *lacev1.DecisionChange {
+	if d.proposal.record != change.Decision.Record {
+		d.proposal = d.describeProposal(&change.Decision)
+	}
 	described := &lacev1.DecisionChange{
 		Kind:          lacev1.ChangeKind(change.Kind),
-		Decision:      s.summarizeDecision(&change.Decision),
+		Decision:      d.summarizeDecision(&change.Decision, d.proposal, d.now),
 		PreviousState: lacev1.DecisionState(change.PreviousState),
+		MayRepeat:     change.MayRepeat,
 	}
 	if change.Answer != nil {
-		described.Verdict = s.describeVerdict(change.Answer)
+		described.Verdict = d.describeVerdict(change.Answer)
 	}
 	return described
 }

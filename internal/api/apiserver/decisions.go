@@ -192,9 +192,9 @@ func (s *decisionService) readChanges(
 		return nil, false, err
 	}
 	response = &lacev1.WatchDecisionsResponse{}
-	members := s.getStanding()
+	describer := changeDescriber{standing: s.getStanding(), now: time.Now()}
 	if !filter.OverdueAt.IsZero() {
-		filter.OverdueAt = time.Now()
+		filter.OverdueAt = describer.now
 	}
 	err = admission.GetCall(ctx).FillPage(ctx, admission.Index, 0, func(capacityBytes int) (int, error) {
 		budget := pageBudget{capacityBytes: capacityBytes}
@@ -202,7 +202,7 @@ func (s *decisionService) readChanges(
 			if change.Kind != decisions.Erased && !filter.Selects(&change.Decision) {
 				return true
 			}
-			described := members.describeChange(change)
+			described := describer.describeChange(change)
 			if !budget.admit(described) {
 				return false
 			}
