@@ -48,3 +48,11 @@ A proxy answers pings itself, so a paused node behind one hung calls for over 40
 check, and a second one on a new connection, since the first can queue behind an upload. Replacing the pings by health checks would not do: a proxy
 also sends window updates. A call that is overdue at a node that is not ready moves to one that is. With the mesh links of the client's node cut,
 `lace append` took 1.3 s if the node could not receive, and 2.7 to 2.9 s if it could not send (one run each as leader and follower, on a busy machine).
+
+A node that cannot send still receives heartbeats, so it held its requests until the link's timeout of 3 s. The leader now tells a sibling that it has not
+heard for 1.35 s. Counting that only while it led was too slow for a cut leader, so the count includes the time for which that sibling was the leader.
+
+| `lace append` at a node that cannot send, three runs each | Before | After |
+|---|---|---|
+| Leader | 2.95, 2.95, 2.96 s | 1.32, 1.23, 1.28 s |
+| Follower | 2.77, 2.95, 3.16 s | 1.34, 1.33, 1.33 s |

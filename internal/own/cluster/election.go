@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 )
 
@@ -31,6 +32,8 @@ const (
 	// lower limit made leadership circle among three equally slow disks.
 	hangingWriteTicks = 14
 	maxWriteTicks     = 20
+	// noticeTicks is how long a SilenceNotice holds. The leader repeats it at each tick.
+	noticeTicks = 2
 	// disconnectDelay gives the other follower time to see its link close too.
 	disconnectDelay = 10 * time.Millisecond
 )
@@ -46,6 +49,8 @@ type election struct {
 	silentTicks        int
 	ticksUntilCampaign int
 	hasResigned        bool
+	// unheardTicks is positive while the leader reports that it does not hear this node.
+	unheardTicks int
 }
 
 // getSuccessorRank returns 0 for the node after leaderIndex and 1 for the other.
@@ -61,6 +66,15 @@ func (e *election) recordLeaderContact(leader *sibling) {
 func (e *election) recordFollowerContact() {
 	if e.consensus.isLeader() {
 		e.silentTicks = 0
+	}
+}
+
+// handleSilenceNotice fails the requests of a follower whose link works in one direction only.
+// Its own timeout never expires, since it still receives heartbeats.
+func (e *election) handleSilenceNotice(peer *sibling) {
+	if peer.getRaftID() == e.consensus.leader {
+		e.unheardTicks = noticeTicks
+		e.Application.HandleUnavailable()
 	}
 }
 
@@ -104,6 +118,7 @@ func (e *election) startCampaign() {
 
 func (e *election) tick() {
 	e.silentTicks++
+	e.countSiblingSilence()
 	if e.silentTicks == maxSilentTicks {
 		e.Application.HandleUnavailable()
 	}
@@ -115,6 +130,19 @@ func (e *election) tick() {
 	// A new campaign would only discard the votes that are being written.
 	if e.ticksUntilCampaign <= 0 && !e.consensus.isWritingResponses() {
 		e.startCampaign()
+	}
+}
+
+// countSiblingSilence includes the time for which a sibling was a silent leader, so its successor tells it early.
+func (e *election) countSiblingSilence() {
+	e.unheardTicks = max(e.unheardTicks-1, 0)
+	for _, peer := range e.siblings {
+		if e.consensus.isLeader() || e.consensus.leader == peer.getRaftID() {
+			peer.silentTicks++
+		}
+		if e.consensus.isLeader() && peer.silentTicks >= maxSilentTicks {
+			peer.send(&clusterwire.SilenceNotice{})
+		}
 	}
 }
 

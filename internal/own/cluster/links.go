@@ -43,6 +43,8 @@ type connection struct {
 type session struct {
 	isAdmitted bool
 	follower   followerState
+	// silentTicks count from its last message, while it leads or follows this node.
+	silentTicks int
 	// hasVoucher is from the sibling's last promise.
 	hasVoucher bool
 	// These are the sibling's requests that wait for this node's disk.

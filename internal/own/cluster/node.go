@@ -277,6 +277,8 @@ func (n *Node) DescribeWait() string {
 		return "a node with the bootstrap setting, because all three own chains are empty"
 	case !hasLeader && !n.consensus.isCaughtUp || n.election.silentTicks >= maxSilentTicks:
 		return "a leader with a quorum, which needs a link to one sibling"
+	case n.election.unheardTicks > 0:
+		return "a link on which the leader receives its messages"
 	case !n.consensus.isCaughtUp:
 		return "the application of the committed log"
 	case n.consensus.getWriteTicks() >= maxWriteTicks:
@@ -388,6 +390,7 @@ func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 	if !peer.isAdmitted {
 		return nil
 	}
+	peer.silentTicks = 0
 	switch message := message.(type) {
 	case *clusterwire.RecoveryQuery:
 		peer.isAnswerDue = true
@@ -418,6 +421,8 @@ func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 		n.barriers.handleQuery(peer, message)
 	case *clusterwire.BarrierAnswer:
 		n.barriers.handleAnswer(message)
+	case *clusterwire.SilenceNotice:
+		n.election.handleSilenceNotice(peer)
 	case *clusterwire.PairingOffer:
 		n.pairing.handleOffer(peer)
 	case *clusterwire.Promise:

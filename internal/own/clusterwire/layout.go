@@ -42,7 +42,7 @@ var prototypes = []Message{
 	&KeyQuery{}, &KeyAnswer{},
 	&HeadsQuery{}, &HeadsAnswer{},
 	&Hello{}, &PairingOffer{}, &Promise{}, &ReleaseQuery{}, &ReleaseAnswer{},
-	&SpaceReport{}, &AppliedState{},
+	&SpaceReport{}, &AppliedState{}, &SilenceNotice{},
 }
 
 var typeBytes = func() map[reflect.Type]byte {
@@ -106,6 +106,8 @@ func (all *Certificates) Code(c *binenc.Codec) {
 		all[nodeIndex] = string(encoding)
 	}
 }
+
+func (*SilenceNotice) code(*binenc.Codec) {}
 
 func (*PairingOffer) code(*binenc.Codec) {}
 

@@ -75,6 +75,9 @@ func (i Incarnation) IsBefore(other Incarnation) bool {
 	) < 0
 }
 
+// SilenceNotice tells a follower that its leader has had no response from it for too long.
+type SilenceNotice struct{}
+
 // PairingOffer reports that the sender has lost the third node.
 type PairingOffer struct{}
 
