@@ -37,9 +37,9 @@ const (
 	// mergeStepEntries is how many entries a merge copies between two pauses.
 	mergeStepEntries = 2 << 10
 	// defaultMaxPendingEntries bounds the entries in memory, which are sorted and written at once.
-	defaultMaxPendingEntries = 8 << 10
+	defaultMaxPendingEntries = 16 << 10
 	// backlogFactor times as many are kept within a backlog, which saves fsyncs and a level or two of merges.
-	backlogFactor = 8
+	backlogFactor = 4
 	// maxQueryIndexing is how long a query indexes a backlog before it gives up.
 	maxQueryIndexing = 2 * time.Second
 )

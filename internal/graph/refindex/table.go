@@ -24,7 +24,7 @@ const (
 	checkpointName    = "checkpoint"
 	checkpointVersion = 3
 	// mergeFactor is the number of files of one size that are merged into one.
-	mergeFactor = 4
+	mergeFactor = 8
 )
 
 // table is a log-structured merge table of entries. Its owner serializes all calls.
