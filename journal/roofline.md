@@ -35,3 +35,52 @@ In those four runs each organization used each of two options twice, so VMs canc
 | Transparent huge pages | -2.1% ± 0.4, for 5% more memory | No |
 
 `GOMAXPROCS=1` took 0.249 core on 24 VMs, between the baseline's 0.239 and 0.255.
+
+## Two organizations among simulated members
+
+Six one-core VMs ran two organizations of `steady-165.json`, and a seventh the other members. These VMs were slower than the 495:
+a node took 0.34 to 0.36 core. Samples of the whole machine, in CPU ms per second and grouped to about 5:
+
+| Part | Product | Why the relay has less |
+|---|---|---|
+| Signatures; hashes | 97; 15 | It has the same |
+| Own appends: sequencer, Raft log, HTTP/2, receipts | 75 | It has no clients, and one fixed leader |
+| Gate, quota and block log | 55 | It has no quota, descriptor journal or fork index |
+| Links: system calls, TLS, decoding | 45 | It polls every socket, and sends no advertisements |
+| Runtime: scheduler, monitor thread, collector | 35 | It has one goroutine, and allocates nothing per range |
+| Reference index | 17 | It has none |
+| Outside the node: the VMs' tunnel; kernel workers; load generator | 90; 50; 43 | About 2,200 packets and 170 fsyncs per second |
+
+Sampling one process (`perf record -p`) had shown the runtime at 55, because it reprograms a timer at every context switch.
+
+**Allocations and the index.** Four runs, in which the two organizations swapped the versions each time:
+
+| Change | Measured as | Before | After |
+|---|---|---|---|
+| `Link.Send` copies into the batch, and the gate allocates half as often | Time in the allocator and collector | 26.2 | 23.6 |
+| Lists and advertisements reserve their length | Decoding and advertising | 10.7 | 8.7 |
+| The index saves 16,384 entries at once and merges eight files, not 8,192 and four | The index | 17.7 | 15.3 |
+| All | The node; kernel workers | 365; 59 | 358; 53 |
+
+That is 2%. No function besides signatures, hashes and socket calls is above 11, and most of each is cache misses.
+
+**Scheduling.** The variants alternated every 5 s within one run of 150 s, so that the VMs cancel out. The first two groups are separate runs.
+
+| Variant | CPU ms/s | Acknowledgement p50, ms | Kept |
+|---|---|---|---|
+| Two processors, as shipped | 313 | 8.5 | |
+| Four; one | 330; 302 | 7.4; 7.9 | No: with one, every fsync blocks both loops |
+| Four, and the replica's thread with a 20 ms slice; also at nice 5; in `SCHED_IDLE` | 326; 322; 343 | 6.8; 7.1; 7.6 | No |
+| Timer slack of 0.5 ms, as shipped | 338, of which the runtime's monitor thread 20 | 8.5 | |
+| 3 ms; 10 ms for the monitor thread alone | 320; 323 | 8.2; 8.1 | No: it needs `CAP_SYS_NICE`, and the threads that the monitor starts inherit it |
+
+A 100 ms slice for the monitor thread, or `SCHED_BATCH`, needs no privilege and saved 4 and 3 of its 22. In every variant the
+acknowledgement p99 of a window varied from under 30 to over 35 ms. So the earlier gain from a lower priority was probably noise.
+
+**A slow acknowledgement**, by event traces of the two leaders: a commit takes 2.5 to 3.3 ms at the median, of which the fsync 0.4 to 0.7. The
+rest of the server's p99 of 12 to 20 ms is the wait for a paced round (up to 10 ms) and for the core, which a tick holds for 4 to 6 of
+every 20 ms. The client adds a round trip and its own batching.
+
+Calculated and not built: batch coefficients with 15 non-zero digits instead of 21 would save 6 of about 84 point operations per
+signature, or 1% of a node, for a less common security argument. Sending the nonce's second coordinate would save the decompression, a fifth of a
+signature, but the library cannot import a point that way.

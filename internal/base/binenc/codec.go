@@ -3,6 +3,7 @@ package binenc
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 )
 
 // Codec appends fields to a buffer or, when decoding, reads them. A message
@@ -85,11 +86,17 @@ func CodeNested[T any](c *Codec, value *T, encode func(*T, []byte) []byte, decod
 	c.Input.ReadBytes("nested value", len(c.Input.Rest())-len(rest))
 }
 
-// CodeList codes a count and that many elements. A decoded list grows as its
-// elements are read, so a false count allocates nothing.
+// maxReservedElements covers one element per member of a full-size network.
+const maxReservedElements = 512
+
+// CodeList codes a count and that many elements. A decoded list reserves no more elements
+// than bytes remain, and at most maxReservedElements, so a false count allocates little.
 func CodeList[T any](c *Codec, list *[]T, limit uint64, codeElement func(*T)) {
 	count := uint64(len(*list))
 	c.CodeBounded(&count, limit, "element count")
+	if c.IsDecoding {
+		*list = slices.Grow(*list, int(min(count, uint64(len(c.Input.Rest())), maxReservedElements)))
+	}
 	for index := uint64(0); index < count && c.Input.Err() == nil; index++ {
 		if c.IsDecoding {
 			*list = append(*list, *new(T))

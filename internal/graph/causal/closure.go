@@ -27,6 +27,10 @@ type group struct {
 	// lacked then, directly or through another group. Its Sequence is 0 if the cause was a group over the size limit.
 	blockedDrain uint64
 	missing      block.ID
+
+	// These back queues and unchecked in a group of one entry, as most are.
+	queueBuffer     [1]*queue
+	uncheckedBuffer [1]*Entry
 }
 
 // maxDrainBytes bounds the pending bytes that one drain commits, apart from its last group.
@@ -155,7 +159,8 @@ func (g *Gate) commitGroup(closed *group, commit func(group []*Entry) error) err
 // getGroup returns the group of the queue's first entry.
 func (q *queue) getGroup() *group {
 	if q.group == nil {
-		q.group = &group{queues: []*queue{q}}
+		q.group = &group{queueBuffer: [1]*queue{q}}
+		q.group.queues, q.group.unchecked = q.group.queueBuffer[:], q.group.uncheckedBuffer[:0]
 		q.group.includePrefix(q, 1)
 	}
 	return q.group

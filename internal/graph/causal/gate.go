@@ -44,6 +44,8 @@ type queue struct {
 	// group, unless nil, holds the first groupedCount entries.
 	group        *group
 	groupedCount int
+	// entryBuffer backs entries while there is one, as there mostly is.
+	entryBuffer [1]*Entry
 }
 
 // Gate holds the pending set. It is not safe for concurrent use.
@@ -164,6 +166,7 @@ func (g *Gate) Add(entry *Entry) bool {
 	}
 	if pending == nil {
 		pending = &queue{creator: creator}
+		pending.entries = pending.entryBuffer[:0]
 		g.queues[creator] = pending
 		g.order = append(g.order, pending)
 	}

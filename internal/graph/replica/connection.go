@@ -80,8 +80,7 @@ func (c *connection) flush() {
 		c.close(fmt.Errorf("the peer has left %d bytes unread", queued))
 	}
 	if !c.isClosed {
-		// The copy has the exact size, and the buffer is reused.
-		c.link.Send(append([]byte(nil), c.unsent...))
+		c.link.Send(c.unsent)
 	}
 	c.unsent = c.unsent[:0]
 }

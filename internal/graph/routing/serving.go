@@ -1,6 +1,8 @@
 package routing
 
 import (
+	"slices"
+
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/wire"
 )
@@ -104,7 +106,7 @@ func (n *Neighbor) Advertise(store Store) (hasChanged bool) {
 		}
 		if creator.committed > route.sentSequence {
 			progress.Entries = append(
-				progress.Entries,
+				slices.Grow(progress.Entries, len(n.routes)-index),
 				wire.ProgressEntry{Creator: int(route.remoteIndex), Increase: creator.committed - route.sentSequence},
 			)
 			route.sentSequence = creator.committed

@@ -39,11 +39,10 @@ type Link interface {
 	IsStandby() bool
 	// RoundTrip returns the lowest recent round-trip time.
 	RoundTrip() time.Duration
-	// Send queues a non-empty frame, which the caller must not modify afterwards.
-	// The caller bounds the queue with QueuedBytes.
+	// Send queues a copy of a non-empty frame. The caller bounds the queue with QueuedBytes.
 	Send(frame []byte)
 	// SendBulk is Send on a second lane, which is transmitted in small chunks
-	// whenever the first lane is empty.
+	// whenever the first lane is empty. It takes ownership of frame.
 	SendBulk(frame []byte)
 	// QueuedBytes returns the bytes passed to Send, and to SendBulk, that are
 	// not yet written to the socket.

@@ -110,6 +110,21 @@ func TestLiveFrameOvertakesQueuedBulkFrames(t *testing.T) {
 	}
 }
 
+func TestQueuedFrameDoesNotAliasTheCallersBuffer(t *testing.T) {
+	p := startPair(t, withoutTimer)
+	fillLink(t, p)
+	buffer := []byte("live")
+	p.dialerLink.Send(buffer)
+	clear(buffer)
+	frame := p.acceptor.mesh.receiveFrame(p.acceptorLink)
+	for len(frame) != len(buffer) {
+		frame = p.acceptor.mesh.receiveFrame(p.acceptorLink)
+	}
+	if string(frame) != "live" {
+		t.Errorf("received frame %q, expected %q", frame, "live")
+	}
+}
+
 func TestUndrainedLinkTimesOutAtTheSenderOnly(t *testing.T) {
 	p := startPair(t, withoutTimer)
 	fillLink(t, p)

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"fmt"
 	"sync"
 )
@@ -17,8 +18,9 @@ type sender struct {
 	isWriting   bool
 	wakeup      chan struct{}
 
-	batch      []byte         // the chunks being written
-	batchBytes [laneCount]int // their payload bytes
+	batch            []byte         // the chunks being written
+	batchBytes       [laneCount]int // their payload bytes
+	isBatchEncrypted bool
 }
 
 func (l *link) Send(frame []byte) { l.enqueue(laneLive, frame) }
@@ -40,15 +42,24 @@ func (l *link) enqueue(frameLane lane, frame []byte) {
 	}
 	s := &l.sender
 	s.mutex.Lock()
-	s.queues[frameLane].push(frame)
 	s.queuedBytes[frameLane] += len(frame)
 	wasWriting := s.isWriting
 	s.isWriting = true
+	// The batch is a copy, so a frame that enters it before this call returns needs no other.
+	isDirect := !wasWriting && len(frame) <= maxChunkBytes
+	switch {
+	case isDirect:
+		s.addToBatch(frameLane, &frame)
+	case frameLane == laneBulk:
+		s.queues[frameLane].push(frame)
+	default:
+		s.queues[frameLane].push(bytes.Clone(frame))
+	}
 	s.mutex.Unlock()
 	if wasWriting {
 		return
 	}
-	if len(frame) <= maxChunkBytes && l.writeBatch(false) && !s.finishBatch() {
+	if isDirect && l.writeBatch(false) && !s.finishBatch() {
 		return
 	}
 	notify(s.wakeup)
@@ -70,8 +81,9 @@ func (l *link) runWriter() {
 // whether all of it reached the socket. An error closes the link.
 func (l *link) writeBatch(mayBlock bool) (isComplete bool) {
 	var err error
-	if s := &l.sender; len(s.batch) == 0 {
+	if s := &l.sender; !s.isBatchEncrypted {
 		s.fillBatch()
+		s.isBatchEncrypted = true
 		_, err = l.tls.Write(s.batch)
 	}
 	if err == nil {
@@ -92,13 +104,18 @@ func (s *sender) fillBatch() {
 		queue := &s.queues[frameLane]
 		for !queue.isEmpty() && len(s.batch) < maxChunkBytes {
 			frame := queue.front()
-			s.batchBytes[frameLane] += min(len(*frame), maxChunkBytes)
-			s.batch, *frame = appendChunk(s.batch, frameLane, *frame)
+			s.addToBatch(frameLane, frame)
 			if len(*frame) == 0 {
 				queue.pop()
 			}
 		}
 	}
+}
+
+// addToBatch moves the first chunk of frame into the batch.
+func (s *sender) addToBatch(frameLane lane, frame *[]byte) {
+	s.batchBytes[frameLane] += min(len(*frame), maxChunkBytes)
+	s.batch, *frame = appendChunk(s.batch, frameLane, *frame)
 }
 
 // finishBatch accounts for a written batch. It reports whether more is
@@ -109,7 +126,7 @@ func (s *sender) finishBatch() (hasMore bool) {
 	for frameLane := range laneCount {
 		s.queuedBytes[frameLane] -= s.batchBytes[frameLane]
 	}
-	s.batch, s.batchBytes = s.batch[:0], [laneCount]int{}
+	s.batch, s.batchBytes, s.isBatchEncrypted = s.batch[:0], [laneCount]int{}, false
 	s.isWriting = s.queuedBytes != [laneCount]int{}
 	return s.isWriting
 }

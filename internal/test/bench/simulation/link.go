@@ -75,7 +75,7 @@ type timedBytes struct {
 // Send implements network.Link.
 func (l *linkAdapter) Send(frame []byte) {
 	l.queueMutex.Lock()
-	l.submitted = append(l.submitted, timedBytes{frame, time.Now()})
+	l.submitted = append(l.submitted, timedBytes{slices.Clone(frame), time.Now()})
 	l.queuedBytes += len(frame)
 	l.queueMutex.Unlock()
 	l.wakeSender()

@@ -53,7 +53,7 @@ func (l *link) RoundTrip() time.Duration {
 	return l.network.options.Delay(l.host.peer, l.Peer()) + l.network.options.Delay(l.Peer(), l.host.peer)
 }
 
-func (l *link) Send(frame []byte)     { l.queueFrame(liveLane, frame, network.MaxFrameBytes) }
+func (l *link) Send(frame []byte)     { l.queueFrame(liveLane, bytes.Clone(frame), network.MaxFrameBytes) }
 func (l *link) SendBulk(frame []byte) { l.queueFrame(bulkLane, frame, network.MaxBulkFrameBytes) }
 
 func (l *link) QueuedBytes() (live, bulk int) {
