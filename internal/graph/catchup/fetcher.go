@@ -21,6 +21,8 @@ const (
 	// backlogBlockCount is the lead from which siblings coordinate, so that the
 	// blocks enter the organization once.
 	backlogBlockCount = 2 * routing.MaxLiveGap
+	// longBacklogBlockCount is the lead from which the transfer takes far longer than a pack's way through a sibling.
+	longBacklogBlockCount = 1_500_000
 	// A source waits for another fetch only while what it has advertised arrives: a
 	// quarter of it, or minBlocksPerSecond, in each period. Otherwise it is fetched
 	// from as well, so a source that trickles cannot hold up an honest one.
@@ -44,6 +46,8 @@ type Host interface {
 	ListBarred() []block.MemberID
 	// BarredDigest summarizes the heads of the barred members.
 	BarredDigest() block.Hash
+	// IsPublishing reports that the node leads its organization's own chain.
+	IsPublishing() bool
 	// RecordPack reports a verified pack, whether or not it is new.
 	RecordPack(ranges []*block.HashedRange)
 	// DetectForks convicts the creators of ranges that are not stored and contradict the store.
@@ -98,6 +102,8 @@ type Fetcher struct {
 	lastStartAt time.Time
 	// outsideEndedAt is when the last complete fetch of a backlog from another organization ended.
 	outsideEndedAt time.Time
+	// deferredAt is since when the node has left a backlog to its siblings, or zero.
+	deferredAt time.Time
 	// FetchCount counts the fetches started; it is also the last fetch's ID.
 	FetchCount uint64
 }
@@ -183,12 +189,30 @@ func (f *Fetcher) Advance(now time.Time) (isBusy bool) {
 			ready = append(ready, source)
 		}
 	}
-	if len(ready) > 0 {
-		f.startFetch(slices.MinFunc(ready, func(a, b *Source) int {
-			return cmp.Or(cmp.Compare(a.failureCount, b.failureCount), cmp.Compare(a.computeRank(), b.computeRank()))
-		}), now)
+	if len(ready) == 0 {
+		f.deferredAt = time.Time{}
+		return isBusy
+	}
+	best := slices.MinFunc(ready, func(a, b *Source) int {
+		return cmp.Or(cmp.Compare(a.failureCount, b.failureCount), cmp.Compare(a.computeRank(), b.computeRank()))
+	})
+	if !f.deferToSiblings(best, now) {
+		f.startFetch(best, now)
 	}
 	return isBusy
+}
+
+// deferToSiblings reports whether the leader waits for a sibling to take a backlog into the organization. The leader
+// has the least CPU time and bandwidth to spare for passing it on.
+func (f *Fetcher) deferToSiblings(source *Source, now time.Time) bool {
+	if source.neighbor.IsSibling() || !f.options.Host.IsPublishing() || f.IsFetchingBacklog() ||
+		!f.isBacklog(source.neighbor.Lead()) {
+		return false
+	}
+	if f.deferredAt.IsZero() {
+		f.deferredAt = now
+	}
+	return now.Sub(f.deferredAt).Abs() < hedgeInterval
 }
 
 func (f *Fetcher) mayFetch(source *Source, now time.Time) bool {
@@ -260,9 +284,7 @@ func (f *Fetcher) hasBacklog() bool {
 }
 
 // isCoveredByOtherFetch reports whether the source's lead can be expected to
-// arrive without a fetch from it. A backlog passes through the organization as
-// a chain, from the node that fetches it to the next node index and on to the
-// third, so that no node sends it twice.
+// arrive without a fetch from it.
 func (f *Fetcher) isCoveredByOtherFetch(source *Source, lead uint64) bool {
 	// A peer decides how long a walk through ancestors takes, so a sibling's blocks do not wait for one.
 	isCovering := func(other *Source) bool {
@@ -280,6 +302,8 @@ func (f *Fetcher) isCoveredByOtherFetch(source *Source, lead uint64) bool {
 		switch {
 		case !sibling.neighbor.IsSibling() || sibling == source:
 			return false
+		case source.neighbor.IsSibling() && !f.needsChain():
+			return sibling.isFetchingForUs() && !source.State.IsFetchingBacklog
 		case source.neighbor.IsSibling():
 			isChain := source.State.IsFetchingBacklog || sibling.State.IsFetchingBacklog
 			isPrevious := sibling.link.Peer().NodeIndex == previousIndex
@@ -288,6 +312,13 @@ func (f *Fetcher) isCoveredByOtherFetch(source *Source, lead uint64) bool {
 			return sibling.isFetchingForUs() || sibling.neighbor.Lead() > lead/2
 		}
 	})
+}
+
+// needsChain reports that a backlog passes from the node that fetches it to the next node index and on to the third,
+// so that no node sends it twice. Otherwise both siblings take it from the first, which saves a hop.
+func (f *Fetcher) needsChain() bool {
+	return f.options.Table.IsCongested(f.options.Loop.Now()) ||
+		slices.ContainsFunc(f.sources, func(source *Source) bool { return source.neighbor.Lead() >= longBacklogBlockCount })
 }
 
 // isStarved reports that too little of the source's target has arrived during its last check period. The target

@@ -32,8 +32,9 @@ const (
 	// followPeriod is how long after this node's last pack of a backlog a response to a sibling
 	// at the end of the log waits for the next, so that the requester keeps its window.
 	followPeriod = 600 * time.Millisecond
-	// followInterval is the least time between two selections of a waiting response.
-	followInterval = 10 * time.Millisecond
+	// followInterval is the least time between two selections of a waiting response, unless a pack arrives. Each live
+	// group would otherwise become a pack, with a signature per creator.
+	followInterval = 100 * time.Millisecond
 )
 
 func computePackCredit(packBytes int) int64 { return int64(max(packBytes, minPackCredit)) }
@@ -51,6 +52,7 @@ type Server struct {
 	lastPackAt         time.Time         // of the last RetainPack
 	ancestorRequests   []ancestorRequest // the next to be served first
 	isReadingAncestors bool
+	isFetchingBacklog  bool
 	startedAt          time.Time
 }
 
@@ -76,6 +78,9 @@ func (s *Server) RetainPack(position blockstore.GroupPosition, rangeCount int, d
 	s.lastPackAt = s.loop.Now()
 	s.relayed.add(relayedPack{position, rangeCount, data, s.lastPackAt})
 }
+
+// SetFetchingBacklog keeps the responses to siblings open while the node fetches a backlog for them.
+func (s *Server) SetFetchingBacklog(isFetching bool) { s.isFetchingBacklog = isFetching }
 
 // HandleRequest starts a fetch and ends the link's earlier one. Each iteration of advertised yields the sequences that
 // the requester has advertised by then, which the response skips.
@@ -160,8 +165,8 @@ func (s *Server) advanceResponse(current *response) (isWaiting bool) {
 		return false
 	}
 	if errors.Is(current.selectionError, io.EOF) && !current.request.IsMainOnly &&
-		current.selectedAt.Sub(s.lastPackAt) < followPeriod {
-		if s.loop.Now().Sub(current.selectedAt) < followInterval {
+		(s.isFetchingBacklog || current.selectedAt.Sub(s.lastPackAt) < followPeriod) {
+		if s.loop.Now().Sub(current.selectedAt) < followInterval && s.lastPackAt.Before(current.selectedAt) {
 			return true
 		}
 		current.selectionError = nil

@@ -61,6 +61,7 @@ type ingester struct {
 	hasExpired  map[int]bool
 	hasActivity bool // a range was staged since the last takeActivity
 	hasFailed   bool
+	publishedAt time.Time // of the last range without a sender
 }
 
 func (in *ingester) getRoster() *roster.Roster { return in.registry.State().Roster }
@@ -78,6 +79,8 @@ func (in *ingester) stageRange(sender *connection, signed block.Range) error {
 	}
 	if sender != nil {
 		in.countReceived(creator, signed.Count)
+	} else {
+		in.publishedAt = in.loop.Now()
 	}
 	if signed.First > in.table.Limit(creator) || in.registry.HasProof(signed.Creator) {
 		return nil

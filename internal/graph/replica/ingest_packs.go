@@ -25,6 +25,10 @@ func (h *packReceiver) Roster() *roster.Roster       { return h.registry.State()
 func (h *packReceiver) ListBarred() []block.MemberID { return h.barred.members }
 func (h *packReceiver) BarredDigest() block.Hash     { return h.barred.digest }
 
+func (h *packReceiver) IsPublishing() bool {
+	return h.ingester.loop.Now().Sub(h.ingester.publishedAt).Abs() < heartbeatInterval
+}
+
 func (h *packReceiver) RecordPack(ranges []*block.HashedRange) { h.ingester.countPack(ranges) }
 
 // DetectForks tries one range per creator, since each attempt verifies signatures.

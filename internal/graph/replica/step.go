@@ -48,6 +48,7 @@ func (r *Replica) commitAndServe(now time.Time) (isBusy bool) {
 	r.ingester.drainGate(now)
 	r.barred.updateDigest()
 	isBusy = !r.isIngestPaused() && r.fetcher.Advance(now)
+	r.server.SetFetchingBacklog(r.fetcher.IsFetchingBacklog())
 	return r.server.Serve() || isBusy || r.gate.IsDrainIncomplete()
 }
 

@@ -58,9 +58,9 @@ func (t *Table) HasDeadlines() bool { return len(t.gaps)+len(t.tentativeCreators
 func (t *Table) Repair(now time.Time) {
 	t.expireTentative(now)
 	extension := t.getDeadlineExtension(now)
-	for len(t.gaps) > 0 && !t.gaps[0].checkAt.After(now) {
-		gap := t.gaps[0]
-		t.gaps = t.gaps[1:]
+	checkedCount := 0
+	for ; checkedCount < len(t.gaps) && !t.gaps[checkedCount].checkAt.After(now); checkedCount++ {
+		gap := t.gaps[checkedCount]
 		creator := &t.creators[gap.creator]
 		if creator.committed >= min(gap.target, creator.limit) {
 			gap.neighbor.routes[gap.creator].hasGap = false
@@ -73,6 +73,8 @@ func (t *Table) Repair(now time.Time) {
 			t.repairGap(&gap, age, now)
 		}
 	}
+	// Slicing instead would make each append reallocate thousands of gaps.
+	t.gaps = slices.Delete(t.gaps, 0, checkedCount)
 }
 
 func (t *Table) repairGap(gap *advertisedGap, age time.Duration, now time.Time) {
