@@ -28,5 +28,6 @@ A new block that referenced any other archived block still waited for the archiv
 | Believe the peers that they hold the block | This node may hold another branch, and would expose a block without its predecessor |
 | **Fetch the creator's blocks from the end of the segment back to the target** | The manifest's hash proves them. It reuses the repair's messages and writes nothing |
 
-One reference can cost all of a creator's blocks in one segment. Only pointers start a fetch, so an application's reads still cause no mesh traffic.
+One reference can cost all of a creator's blocks in one segment. Only the replica's lookups start a fetch, so an application's reads still cause no mesh traffic.
+The first version started it from the gate, and missed the references that arrive in packs; the store now reports the failed lookup.
 An archive that is slow but within the timeout still delays the loop.

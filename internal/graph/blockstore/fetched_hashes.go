@@ -3,6 +3,7 @@ package blockstore
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/salvora/blocklace/block"
 )
@@ -13,8 +14,9 @@ const maxFetchedHashCount = 16 << 10
 // fetchedHashes keeps hashes of main-branch blocks that neighbors have proven while the archive was unavailable.
 // The zero value is empty. It is safe for concurrent use.
 type fetchedHashes struct {
-	mu    sync.Mutex
-	cache *lruCache[mainBlockKey, block.Hash]
+	mu        sync.Mutex
+	cache     *lruCache[mainBlockKey, block.Hash]
+	onMissing atomic.Pointer[func(creator block.MemberID, sequence uint64)]
 }
 
 type mainBlockKey struct {
@@ -41,6 +43,18 @@ func (f *fetchedHashes) add(hashed *block.HashedRange, last uint64) {
 	for sequence := hashed.First - 1; sequence <= last; sequence++ {
 		hash, _ := hashed.HashAt(sequence)
 		f.cache.put(mainBlockKey{hashed.Creator, sequence}, hash, 1)
+	}
+}
+
+// OnMissingHash sets the handler of main-branch hashes that the Committed view cannot read from the archive. It runs
+// on the reader's goroutine. The Durable view reports none, so that what applications read causes no mesh traffic.
+func (s *Store) OnMissingHash(handle func(creator block.MemberID, sequence uint64)) {
+	s.fetched.onMissing.Store(&handle)
+}
+
+func (v View) reportMissingHash(creator block.MemberID, sequence uint64) {
+	if handle := v.store.fetched.onMissing.Load(); handle != nil && v.level == committedLevel {
+		(*handle)(creator, sequence)
 	}
 }
 

@@ -113,6 +113,7 @@ func (v View) computeHash(creator block.MemberID, sequence uint64) (block.Hash, 
 		if end, _ := v.store.findSpanEnd(found.segment, creator, sequence); end.Sequence == sequence {
 			return end.Hash, nil
 		}
+		v.reportMissingHash(creator, sequence)
 	}
 	if err != nil {
 		return block.Hash{}, err

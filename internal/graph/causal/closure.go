@@ -1,11 +1,9 @@
 package causal
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/graph/blockstore"
 )
 
 // group is a set of entries that all depend on each other, so that they can only commit together. Blocks cannot form
@@ -126,9 +124,6 @@ func (g *Gate) isStored(target, lastMissing block.ID) bool {
 		return false
 	}
 	isHeld, err := g.view.Contains(target)
-	if errors.Is(err, blockstore.ErrArchiveUnavailable) && g.OnArchiveFailure != nil {
-		g.OnArchiveFailure(target)
-	}
 	return isHeld && err == nil
 }
 

@@ -50,9 +50,6 @@ type queue struct {
 
 // Gate holds the pending set. It is not safe for concurrent use.
 type Gate struct {
-	// OnArchiveFailure, unless it is nil, receives each pointer target that Drain cannot look up in the archive.
-	OnArchiveFailure func(target block.ID)
-
 	view          blockstore.View
 	maxGroupBytes int
 	queues        map[block.MemberID]*queue

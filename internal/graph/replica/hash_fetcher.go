@@ -9,8 +9,11 @@ import (
 	"github.com/salvora/blocklace/internal/graph/wire"
 )
 
-// maxHashFetchCount bounds the open fetches. The gate repeats a target that finds no room.
-const maxHashFetchCount = 8
+// These bound the open fetches and those that wait. The gate or a catch-up repeats a target that finds no room.
+const (
+	maxHashFetchCount  = 8
+	maxQueuedHashCount = 1024
+)
 
 // hashFetcher gets the hashes of archived blocks from neighbors while the archive is unavailable, so that the
 // blocks that point to them need not wait. The store checks the replies against its manifests.
@@ -21,6 +24,7 @@ type hashFetcher struct {
 	drainGate func()
 
 	fetches []*hashFetch
+	queue   []block.ID // without hashes
 	// sourceIndex selects the neighbor that is asked.
 	sourceIndex int
 }
@@ -35,14 +39,25 @@ type hashFetch struct {
 	isOverdue bool
 }
 
-// fetchHash starts a fetch for the main-branch block at the creator and sequence of target, unless one is open.
-func (f *hashFetcher) fetchHash(target block.ID) {
-	isSame := func(open *hashFetch) bool {
-		return open.gap.Last.Creator == target.Creator && open.gap.First == target.Sequence
+// postFetch queues a fetch for a main-branch block, unless there is one. It is safe to call off the loop.
+func (f *hashFetcher) postFetch(creator block.MemberID, sequence uint64) {
+	target := block.ID{Creator: creator, Sequence: sequence}
+	isSame := func(open *hashFetch) bool { return open.gap.Last.Creator == creator && open.gap.First == sequence }
+	f.loop.Post(func() {
+		if len(f.queue) < maxQueuedHashCount && !slices.Contains(f.queue, target) && !slices.ContainsFunc(f.fetches, isSame) {
+			f.queue = append(f.queue, target)
+			f.startQueuedFetches()
+		}
+	})
+}
+
+func (f *hashFetcher) startQueuedFetches() {
+	for ; len(f.queue) > 0 && len(f.fetches) < maxHashFetchCount; f.queue = f.queue[1:] {
+		f.startFetch(f.queue[0])
 	}
-	if len(f.fetches) == maxHashFetchCount || slices.ContainsFunc(f.fetches, isSame) {
-		return
-	}
+}
+
+func (f *hashFetcher) startFetch(target block.ID) {
 	fetch := &hashFetch{gap: blockstore.Gap{First: target.Sequence, Last: target}, isBusy: true}
 	f.fetches = append(f.fetches, fetch)
 	var gap blockstore.Gap
@@ -82,6 +97,7 @@ func (f *hashFetcher) handleReply(sender *connection, reply *wire.RestoreReply) 
 	f.loop.Offload(func() { remaining, isFilled, err = f.store.FillHashGap(fetch.gap, reply.Ranges) }, func() {
 		if fetch.isBusy = false; isFilled {
 			f.fetches = slices.DeleteFunc(f.fetches, func(open *hashFetch) bool { return open == fetch })
+			f.startQueuedFetches()
 			f.drainGate()
 		} else if err == nil && remaining != fetch.gap {
 			f.requestGap(fetch, remaining)
@@ -99,6 +115,7 @@ func (f *hashFetcher) retryOverdue() {
 	}
 	if len(f.fetches) < openCount {
 		f.sourceIndex++
+		f.startQueuedFetches()
 		f.drainGate()
 	}
 }

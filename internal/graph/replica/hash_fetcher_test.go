@@ -51,6 +51,20 @@ func TestReferenceToAnArchivedBlockDoesNotWaitForTheArchive(t *testing.T) {
 	m.getNode(2, 0).Publish(referring.Range)
 	m.expectExposed(5*time.Second, archiving, referring.LastID())
 
+	// A backlog arrives in packs.
+	m.links.Partition(func(from, to network.Peer) bool {
+		return (from.Member == archiving[0].peer.Member) != (to.Member == archiving[0].peer.Member)
+	})
+	for index := range uint64(3 * maxHashFetchCount) {
+		m.getNode(2, 0).Publish(m.chains[2].Extend(1, m.chains[1].IDAt(2300+300*index)).Range)
+	}
+	for range 100 {
+		m.publish(2, 200)
+		m.RunFor(50 * time.Millisecond)
+	}
+	m.links.Heal()
+	m.expectExposed(15*time.Second, archiving, m.chains[2].Head())
+
 	store, other := archiving[0].store, m.members.Members[1].NewChain()
 	gap, err := store.FindHashGap(target.Creator, 900)
 	if err != nil {

@@ -177,7 +177,7 @@ func (r *Replica) createComponents() {
 		isOverloaded: r.IsOverloaded,
 	}
 	r.hashes = &hashFetcher{loop: loop, store: store, links: r.links, drainGate: r.restorer.onRestored}
-	r.gate.OnArchiveFailure = r.hashes.fetchHash
+	store.OnMissingHash(r.hashes.postFetch)
 	r.recovery = &recovery{self: self, store: store, logger: logger}
 	r.freshness = newFreshnessTracker(store.Durable(), r.table, r.links, r.startedAt)
 	r.ownChain = &ownChainReports{self: self.Member, table: r.table}
