@@ -36,8 +36,6 @@ const (
 
 	// fetchTimeout ends a fetch that has delivered no new block for this long.
 	fetchTimeout = 8 * time.Second
-	// roleRetention is how long a node that takes packs only stays the one that fetches from outside.
-	roleRetention = time.Second
 )
 
 // fetch is the state of one request at the requester.
@@ -298,9 +296,6 @@ func (s *Source) isFetchingForUs() bool {
 func (f *Fetcher) endFetch(source *Source, now time.Time) {
 	current := source.fetch
 	source.dropFetch()
-	if current.isOutsideBacklog && current.hasEnded {
-		f.outsideEndedAt = now
-	}
 	if !current.hasEnded {
 		source.link.Send(wire.Append(nil, &wire.FetchCancel{FetchID: current.id}))
 	}

@@ -100,8 +100,6 @@ type Fetcher struct {
 	options     FetcherOptions
 	sources     []*Source
 	lastStartAt time.Time
-	// outsideEndedAt is when the last complete fetch of a backlog from another organization ended.
-	outsideEndedAt time.Time
 	// deferredAt is since when the node has left a backlog to its siblings, or zero.
 	deferredAt time.Time
 	// FetchCount counts the fetches started; it is also the last fetch's ID.
@@ -126,10 +124,6 @@ func (f *Fetcher) RemoveSource(source *Source) {
 
 // IsFetchingBacklog reports whether a backlog is being fetched from another organization.
 func (f *Fetcher) IsFetchingBacklog() bool {
-	// A node that takes packs only keeps the role between two fetches, or its siblings would start their own.
-	if f.options.Table.IsLiveSuspended() && f.options.Loop.Now().Sub(f.outsideEndedAt).Abs() < roleRetention {
-		return true
-	}
 	return slices.ContainsFunc(
 		f.sources,
 		func(source *Source) bool { return source.fetch != nil && source.fetch.isOutsideBacklog },
@@ -225,14 +219,12 @@ func (f *Fetcher) mayFetch(source *Source, now time.Time) bool {
 	if isSiblingFetching && !source.neighbor.IsSibling() && f.options.Table.IsCongested(now) {
 		return false
 	}
-	return f.isStarved(source, lead, now) && f.mayHedge(now) && !f.isRelayedBySibling(source, now)
+	return f.isStarved(source, lead, now) && f.mayHedge(now)
 }
 
 // computeRank orders sources that have failed equally often: siblings, then primary links.
 func (s *Source) computeRank() int {
 	switch {
-	case s.isLaggingSibling():
-		return 3
 	case s.neighbor.IsSibling():
 		return 0
 	case !s.link.IsStandby():
@@ -240,12 +232,6 @@ func (s *Source) computeRank() int {
 	default:
 		return 2
 	}
-}
-
-// isLaggingSibling reports a sibling that holds far fewer blocks than this node. Its response stays open while it
-// catches up, although it has next to nothing to send.
-func (s *Source) isLaggingSibling() bool {
-	return s.neighbor.IsSibling() && s.neighbor.Deficit() >= s.neighbor.Lead()+routing.MaxLiveGap
 }
 
 // mayHedge reports whether a fetch may start beside the running ones. While
@@ -263,16 +249,6 @@ func (f *Fetcher) mayHedge(now time.Time) bool {
 	return busyCount == 0 && elapsed >= hedgeInterval || busyCount == 1 && elapsed >= busyHedgeInterval
 }
 
-// isRelayedBySibling reports that the source is a sibling whose backlog is arriving
-// through the other sibling. Its lead stays constant for as long as it fetches.
-func (f *Fetcher) isRelayedBySibling(source *Source, now time.Time) bool {
-	return source.neighbor.IsSibling() && source.State.IsFetchingBacklog &&
-		slices.ContainsFunc(f.sources, func(other *Source) bool {
-			return other.neighbor.IsSibling() && other.isDelivering() &&
-				now.Sub(other.fetch.progressAt) < smallLeadCheckPeriod
-		})
-}
-
 // isBacklog reports whether the siblings coordinate the fetch of a lead.
 func (f *Fetcher) isBacklog(lead uint64) bool {
 	return lead >= backlogBlockCount || f.options.Table.IsLiveSuspended()
@@ -286,10 +262,17 @@ func (f *Fetcher) hasBacklog() bool {
 // isCoveredByOtherFetch reports whether the source's lead can be expected to
 // arrive without a fetch from it.
 func (f *Fetcher) isCoveredByOtherFetch(source *Source, lead uint64) bool {
-	// A peer decides how long a walk through ancestors takes, so a sibling's blocks do not wait for one.
 	isCovering := func(other *Source) bool {
-		return other.fetch != nil && !other.isLaggingSibling() &&
-			(other.fetch.resolution == nil || !source.neighbor.IsSibling())
+		switch {
+		case other.fetch == nil:
+			return false
+		case other.neighbor.IsSibling():
+			// A sibling that is catching up keeps its response open, even if it has next to nothing to send.
+			return !f.isBacklog(lead) || other.isFetchingForUs() || other.neighbor.Lead() > lead/2
+		default:
+			// A peer decides how long a walk through ancestors takes, so a sibling's blocks do not wait for one.
+			return other.fetch.resolution == nil || !source.neighbor.IsSibling()
+		}
 	}
 	if slices.ContainsFunc(f.sources, isCovering) {
 		return true

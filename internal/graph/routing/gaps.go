@@ -84,9 +84,6 @@ func (t *Table) repairGap(gap *advertisedGap, age time.Duration, now time.Time) 
 	if !canServeLive || needsPack || age >= stallDelay+neighbor.roundTrip {
 		neighbor.stalledAt = now
 	}
-	if age >= suspensionDelay+neighbor.roundTrip {
-		neighbor.overdueAt = now
-	}
 	if !canServeLive || neighbor.isSilent || creator.received >= gap.target || creator.tentative.isRepair {
 		return
 	}

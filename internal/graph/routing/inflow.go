@@ -32,6 +32,11 @@ func (t *Table) getInflow(now time.Time) float64 {
 // advertised. Subscriptions would take the same blocks from neighbors that are catching up too.
 func (t *Table) IsReceivingBacklog(now time.Time) bool {
 	gap := t.getLiveGap()
+	// A short backlog ends sooner than a suspension, which delays every other creator.
+	minLead := 2 * gap
+	if t.load.isLiveSuspended {
+		minLead = gap / 2
+	}
 	return t.getInflow(now) > float64(gap/4) &&
-		slices.ContainsFunc(t.neighbors, func(neighbor *Neighbor) bool { return neighbor.totalLead > gap/2 })
+		slices.ContainsFunc(t.neighbors, func(neighbor *Neighbor) bool { return neighbor.totalLead > minLead })
 }

@@ -12,11 +12,13 @@ func TestOnePeerSuspendsSubscriptionsOnlyByDeliveringABacklog(t *testing.T) {
 	const longChain, shortChain = 2, 3
 	for name, test := range map[string]struct {
 		creator, blocksPerSecond int
+		lead                     uint64
 		expected                 bool
 	}{
-		"a backlog":       {shortChain, 200_000, true},
-		"the mesh's rate": {shortChain, 45_000, false},
-		"one long chain":  {longChain, 200_000, false},
+		"a backlog":       {shortChain, 200_000, 1e6, true},
+		"the mesh's rate": {shortChain, 45_000, 1e6, false},
+		"a short backlog": {shortChain, 200_000, MaxLiveGap, false},
+		"one long chain":  {longChain, 200_000, 1e6, false},
 	} {
 		f := newFixture(t)
 		others := []block.MemberID{{3}, {4}}
@@ -25,7 +27,7 @@ func TestOnePeerSuspendsSubscriptionsOnlyByDeliveringABacklog(t *testing.T) {
 		source := f.addPeer("source", 60)
 		f.receive("source", &wire.Members{IDs: others})
 		f.receive("source", &wire.Progress{Entries: []wire.ProgressEntry{
-			{Creator: longChain, Increase: 1e6}, {Creator: shortChain, Increase: MaxLiveGapPerCreator},
+			{Creator: longChain, Increase: test.lead}, {Creator: shortChain, Increase: MaxLiveGapPerCreator},
 		}})
 		for range 10 {
 			f.RecordPackedBlocks(source.Neighbor, test.creator, test.blocksPerSecond/10, f.now)

@@ -28,14 +28,6 @@ const (
 	entryHandoverDelay = 300 * time.Millisecond
 	// replayPeriod is how long new subscriptions get to deliver what followed the last pack.
 	replayPeriod = 400 * time.Millisecond
-	// Subscriptions have fallen behind once a gap is suspensionDelay old and the lead is half of that in traffic.
-	suspensionDelay = 500 * time.Millisecond
-	// Subscriptions that fall behind again within maxSuspension stay suspended twice as long. Packs are smaller than
-	// live ranges, so a link may carry the one and not the other.
-	minSuspension = 500 * time.Millisecond
-	maxSuspension = 8 * time.Second
-	// minBacklogBlocks is a lead that costs too little to coordinate.
-	minBacklogBlocks = 1024
 )
 
 // load is what a table knows about the mesh's traffic and the node's own backlog.
@@ -56,12 +48,9 @@ type load struct {
 	hasBacklog bool
 	// isLiveSuspended means that the backlog is spread over many creators. The node then takes packs only.
 	isLiveSuspended bool
-	// switchedAt is when isLiveSuspended last changed. A suspension lasts at least for suspension.
-	switchedAt  time.Time
-	suspension  time.Duration
-	fetches     Fetches
-	inflow      packInflow
-	congestedAt time.Time
+	fetches         Fetches
+	inflow          packInflow
+	congestedAt     time.Time
 }
 
 // Fetches describes the transfers of packs into the organization.
@@ -182,30 +171,28 @@ func (t *Table) updateActiveCreatorCount() {
 // updateBacklog decides whether the node takes blocks live or in packs. A single peer cannot suspend subscriptions
 // by what it advertises.
 func (t *Table) updateBacklog(now time.Time) {
-	isFarBehind := t.updateLeads(now)
+	isFarBehind := t.updateLeads()
 	// Suspended subscriptions would put all other creators behind a long chain's packs.
 	if !t.isChainInTransfer() {
 		t.updateCongestion(now)
 	}
 	state := &t.load
 	isOverloaded := isFarBehind || t.IsCongested(now) || t.IsReceivingBacklog(now) || state.fetches.IsSiblingReceiving
-	elapsed := now.Sub(state.switchedAt).Abs()
 	expectsPacks := state.fetches.IsFetching && state.hasBacklog || state.fetches.IsSiblingFetching
 	switch {
 	case !state.isLiveSuspended && isOverloaded:
-		t.suspendSubscriptions(now)
-	case state.isLiveSuspended && !isOverloaded && !expectsPacks && elapsed >= state.suspension:
+		state.isLiveSuspended, t.areAllRoutesOutdated = true, true
+	case state.isLiveSuspended && !isOverloaded && !expectsPacks:
 		t.resumeSubscriptions(now)
 	}
 }
 
 // updateLeads updates hasBacklog, and reports whether a sibling or most peers are too far ahead for subscriptions.
-func (t *Table) updateLeads(now time.Time) (isFarBehind bool) {
+func (t *Table) updateLeads() (isFarBehind bool) {
 	state, gap := &t.load, t.getLiveGap()
-	overdueGap := min(max(uint64(state.blocksPerSecond*suspensionDelay.Seconds()/2), minBacklogBlocks), gap/2)
 	for _, neighbor := range t.neighbors {
 		// A lead grows only with a Progress, which measures it.
-		if neighbor.totalLead > overdueGap {
+		if neighbor.totalLead > gap/2 {
 			neighbor.updateLead()
 		}
 	}
@@ -213,21 +200,7 @@ func (t *Table) updateLeads(now time.Time) (isFarBehind bool) {
 	if state.isLiveSuspended {
 		gap /= 2
 	}
-	return t.isTrueOfSiblingOrMostPeers(func(neighbor *Neighbor) bool {
-		// No single creator suspends the subscriptions of the others.
-		isOverdue := neighbor.broadLead > overdueGap && now.Sub(neighbor.overdueAt) < RepairDelay
-		return neighbor.liveLead > gap || isOverdue
-	})
-}
-
-func (t *Table) suspendSubscriptions(now time.Time) {
-	state := &t.load
-	if now.Sub(state.switchedAt).Abs() > maxSuspension {
-		state.suspension = 0
-	} else {
-		state.suspension = min(max(2*state.suspension, minSuspension), maxSuspension)
-	}
-	state.isLiveSuspended, state.switchedAt, t.areAllRoutesOutdated = true, now, true
+	return t.isTrueOfSiblingOrMostPeers(func(neighbor *Neighbor) bool { return neighbor.liveLead > gap })
 }
 
 // isChainInTransfer reports that this node or a sibling fetches a creator's backlog that no subscription covers.
@@ -248,7 +221,7 @@ func (t *Table) isChainInTransfer() bool {
 }
 
 func (t *Table) resumeSubscriptions(now time.Time) {
-	t.load.isLiveSuspended, t.load.switchedAt, t.areAllRoutesOutdated = false, now, true
+	t.load.isLiveSuspended, t.areAllRoutesOutdated = false, true
 	for index := range t.gaps {
 		t.gaps[index].openedAt = now.Add(replayPeriod)
 	}

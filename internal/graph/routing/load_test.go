@@ -91,25 +91,6 @@ func TestOnlyASiblingOrMostPeersSuspendSubscriptions(t *testing.T) {
 	f.expectSubscriptions("parent")
 }
 
-func TestOneOverdueCreatorSuspendsNoSubscription(t *testing.T) {
-	for _, overdueCount := range []int{1, 2} {
-		f := newFixture(t)
-		others := []block.MemberID{{3}, {4}}
-		f.AddCreators(others)
-		f.addPeer("parent", 30)
-		f.receive("parent", &wire.Members{IDs: others})
-		for index := range overdueCount {
-			entries := []wire.ProgressEntry{{Creator: 2 + index, Increase: MaxLiveGapPerCreator / 2}}
-			f.receive("parent", &wire.Progress{Entries: entries})
-		}
-		f.advance(2 * suspensionDelay)
-		f.SelectParents(f.now)
-		if expected := overdueCount > 1; f.IsLiveSuspended() != expected {
-			t.Errorf("IsLiveSuspended is %t with %d overdue creators, expected %t", !expected, overdueCount, expected)
-		}
-	}
-}
-
 func TestOnlyABlockedCreatorsGapIsFetchedAtOnce(t *testing.T) {
 	const gapCreator, otherCreator = 1, 0
 	for _, blockedCreator := range []int{gapCreator, otherCreator} {

@@ -64,17 +64,13 @@ type Neighbor struct {
 	// totalLead is how many blocks it holds beyond the received ones, and liveLead
 	// the part of that which belongs to creators within MaxLiveGapPerCreator.
 	totalLead, liveLead uint64
-	// broadLead is liveLead without the creator that contributes the most.
-	broadLead         uint64
-	isFarAhead        bool // liveLead exceeds the live gap
-	isLagging         bool // some subscription's cursor may be behind the committed head
-	subscriptionCount int  // of the creators that it takes from this node
-	replayPosition    int
-	advertisedTotal   uint64 // the sum of advertised at the last measurement of the load
-	headPosition      int
-	stalledAt         time.Time // when one of its gaps was last found stalled
-	// overdueAt is when one of its gaps was last found older than suspensionDelay.
-	overdueAt time.Time
+	isFarAhead          bool // liveLead exceeds the live gap
+	isLagging           bool // some subscription's cursor may be behind the committed head
+	subscriptionCount   int  // of the creators that it takes from this node
+	replayPosition      int
+	advertisedTotal     uint64 // the sum of advertised at the last measurement of the load
+	headPosition        int
+	stalledAt           time.Time // when one of its gaps was last found stalled
 
 	// The Tick of tickedAt announced a frame for frameDueAt, unless frameDeadline is zero.
 	tickedAt, frameDueAt, frameDeadline time.Time
@@ -177,15 +173,9 @@ func (n *Neighbor) sumGaps(compare func(*route, *creatorState) (ahead, behind ui
 }
 
 func (n *Neighbor) updateLead() {
-	var largestGap uint64
 	n.totalLead, n.liveLead = n.sumGaps(func(route *route, creator *creatorState) (uint64, uint64) {
-		held := min(route.held, creator.limit)
-		if gap := held - min(held, creator.received); gap <= MaxLiveGapPerCreator {
-			largestGap = max(largestGap, gap)
-		}
-		return held, creator.received
+		return min(route.held, creator.limit), creator.received
 	})
-	n.broadLead = n.liveLead - largestGap
 	if isFarAhead := n.liveLead > n.table.getLiveGap(); isFarAhead != n.isFarAhead {
 		n.isFarAhead, n.table.areAllRoutesOutdated = isFarAhead, true
 	}

@@ -48,7 +48,7 @@ func TestOnlyAStandingQueueInFrontOfTheNodeSuspendsSubscriptions(t *testing.T) {
 			if f.IsLiveSuspended() != test.isSuspended {
 				t.Errorf("IsLiveSuspended is %t, expected %t", f.IsLiveSuspended(), test.isSuspended)
 			}
-			f.runWithDelay(maxSuspension, 0)
+			f.runWithDelay(2*congestionRetention, 0)
 			if f.IsLiveSuspended() {
 				t.Error("subscriptions stay suspended after the queue has drained")
 			}
