@@ -20,9 +20,13 @@ type Decision struct {
 	Record block.ID
 }
 
-// FindAnswer returns the answer of member that counts, or nil.
+// FindAnswer returns the answer of member that counts, or nil. An approval that the commit names precedes
+// the verdict of another branch, since a fork repudiates nothing.
 func (d *Decision) FindAnswer(member block.MemberID) *Answer {
-	index := slices.IndexFunc(d.Answers, func(a Answer) bool { return a.Block.Creator == member && a.Counts() })
+	index := slices.IndexFunc(d.Answers, func(a Answer) bool { return a.Block.Creator == member && a.IsNamed })
+	if index < 0 {
+		index = slices.IndexFunc(d.Answers, func(a Answer) bool { return a.Block.Creator == member && a.Counts() })
+	}
 	if index < 0 {
 		return nil
 	}

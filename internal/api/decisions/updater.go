@@ -71,6 +71,10 @@ func (u *updater) load(ctx context.Context) error {
 	if err := u.matcher.matchLog(u.view, saved.position); err != nil {
 		return err
 	}
+	if saved.recorded.Sequence == 0 {
+		// The records that are yet to be read reflect the erasures so far.
+		u.eraser.checkedSequence = u.view.Head(u.self).Sequence
+	}
 	u.current, u.eraser.needsScrub, u.savedAt = saved, true, time.Now()
 	return nil
 }

@@ -83,6 +83,25 @@ func TestForkedVerdictsAreDisputedInAnyOrder(t *testing.T) {
 	}
 }
 
+func TestNamedApprovalPrecedesTheRejectionOnTheLastGoodBranch(t *testing.T) {
+	n := newWorld(t, 2).startNode()
+	proposal := n.propose(n.newRule(1, 1))
+	n.chains[1].Append()
+	fork := n.chains[1].Fork(1)
+	rejection := answer(fork, proposal, block.VerdictReject)
+	n.chains[1].Append()
+	approval := answer(n.chains[1], proposal, block.VerdictApprove)
+	n.receive(n.chains...)
+	_, err := n.decideOn(proposal, block.VerdictCommit)
+	must(t, err)
+	n.revoke(rejection)
+	n.receive(n.chains[0], fork)
+	current := n.expectState(proposal, decision.Committed)
+	if counted := current.FindAnswer(approval.Creator); len(current.Answers) != 3 || counted.Block != approval {
+		t.Errorf("of the answers %+v, %+v counts; expected the approval", current.Answers, counted)
+	}
+}
+
 func TestAnswerIsRefusedOnAClosedProposalAndForOtherMembers(t *testing.T) {
 	n := newWorld(t, 3).startNode()
 	closed, foreign := n.proposeAs(1, nil), n.proposeAs(1, n.newRule(1, 2))
