@@ -29,6 +29,22 @@ func (f *Fetcher) startResolution(source *Source, received *receivedPack) {
 	}
 }
 
+// ResolvePending fetches the missing past of a live range, whose signature is verified, by hash. That takes one round
+// trip, and any number of sources can work at once. It reports false if source is busy or backing off.
+func (f *Fetcher) ResolvePending(source *Source, signed *block.HashedRange, now time.Time) bool {
+	if source.fetch != nil || now.Before(source.retryAt) {
+		return false
+	}
+	f.FetchCount++
+	resolver := f.newResolver(source, []*block.HashedRange{signed}, func(int) bool { return true })
+	source.fetch = &fetch{
+		id: f.FetchCount, digest: source.fetchedDigest, progressAt: now,
+		resolution: &resolution{resolver: resolver}, hasEnded: true,
+	}
+	f.advanceFetch(source, now)
+	return true
+}
+
 func (f *Fetcher) newResolver(source *Source, ranges []*block.HashedRange, isSigned func(int) bool) *ancestry.Resolver {
 	return ancestry.NewResolver(ancestry.Options{
 		View:            f.options.Store.Committed(),

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -14,6 +15,8 @@ type barredMembers struct {
 	members         []block.MemberID
 	digest          block.Hash
 	isDigestCurrent bool
+	// requested maps a creator to the last barred block that was requested by hash for its pending ranges.
+	requested map[block.MemberID]block.ID
 }
 
 func (b *barredMembers) recordCommit(creator block.MemberID) {
@@ -26,6 +29,30 @@ func (b *barredMembers) updateDigest() {
 	}
 	b.digest, _ = b.view.GetDigest(b.members)
 	b.isDigestCurrent = true
+}
+
+// requestBarredTargets asks for each barred block that a pending range lacks, once, and from a neighbor that holds the
+// range. If that fails, a fetch of packs follows.
+func (r *Replica) requestBarredTargets(now time.Time) {
+	if len(r.barred.members) == 0 || r.isIngestPaused() {
+		return
+	}
+	for creator, missing := range r.gate.Missing() {
+		if r.barred.requested[creator] == missing || !slices.Contains(r.barred.members, missing.Creator) {
+			continue
+		}
+		entry := r.gate.FindPending(creator, r.view.Head(creator).Sequence+1)
+		index, _ := r.table.FindCreator(creator)
+		siblings, peers := r.links.partition()
+		for _, open := range append(siblings, peers...) {
+			isCreator := open.link.Peer().Member == creator && !open.neighbor.IsSibling()
+			isHolder := entry != nil && (isCreator || open.neighbor.Advertised(index) >= entry.Range.Last())
+			if isHolder && !open.isClosed && r.fetcher.ResolvePending(open.source, entry.Range, now) {
+				r.barred.requested[creator] = missing
+				break
+			}
+		}
+	}
 }
 
 func (r *Replica) handleMembershipChange() {
@@ -51,6 +78,7 @@ func (r *Replica) applyMembership() {
 	r.table.AddCreators(ids)
 
 	r.barred.members, r.barred.isDigestCurrent = nil, false
+	r.barred.requested = map[block.MemberID]block.ID{}
 	var eligible []block.MemberID
 	for _, member := range members {
 		if state.IsBarred(member.ID) {

@@ -132,6 +132,26 @@ func TestImporterThatSpendsItsAllowanceAtEachNodeDefersNoHonestBlock(t *testing.
 	expectAtMost(t, "honest visibility", recipient.measureVisibility(), time.Second)
 }
 
+func TestTipsToBarredHeadsDelayHonestBlocksByAboutOneRoundTrip(t *testing.T) {
+	t.Parallel()
+	s, _, offender := startImportScenario(t)
+	for index, recipient := range s.ListHonest() {
+		forks, _ := offender.signForks(2*index, 2)
+		recipient.loadRanges(forks)
+		recipient.Start()
+	}
+	s.WaitUntilReady()
+	s.waitForProof(offender)
+	s.Organizations[0].measureVisibility() // The subscriptions start.
+	stopLoad := s.StartLoad(lightLoad)
+	latency := s.Organizations[0].measureWorstVisibility(5 * time.Second)
+	stopLoad()
+	expectAtMost(t, "honest visibility", latency, 4*s.config.RoundTrip)
+	if err := s.compareDishonestBlocks(); err != nil {
+		t.Errorf("the heads have not spread during the measurement: %v", err)
+	}
+}
+
 // An importer that ends a long walk early leaves forks to which no block points.
 func TestOrganizationWithholdsTipsThatItsAllowanceCannotPay(t *testing.T) {
 	t.Parallel()
