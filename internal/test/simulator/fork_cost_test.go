@@ -47,7 +47,9 @@ func measureCatchUpBesideImporters(t *testing.T, forkCount int) (cost catchUpCos
 	s.waitForExposure(creator.getHead(), returning)
 	s.waitForExposure(records[len(records)-1].ID, returning)
 	view := returning.Nodes[0].Core().Store.Durable()
-	return catchUpCost{s.Clock.Elapsed() - start, countBytes() - startBytes, len(view.ListAllHeads()), len(view.Frontier())}
+	cost.duration, cost.receivedBytes = s.Clock.Elapsed()-start, countBytes()-startBytes
+	cost.branchCount, cost.frontierSize = len(view.ListAllHeads()), len(view.Frontier())
+	return cost
 }
 
 func TestImportedForksAddLittleToACatchUpAndAFrontier(t *testing.T) {
