@@ -171,8 +171,8 @@ func (p *proposer) proposeEntry() {
 	if p.chain.Head().Sequence == 0 && p.node.AppliedTerm() != p.node.Term() {
 		return
 	}
-	selected, size := p.selectProposals()
-	if len(selected) == 0 || !p.node.AdmitEntry(size) {
+	selected, byteCount := p.selectProposals()
+	if len(selected) == 0 || !p.node.AdmitEntry(byteCount) {
 		return
 	}
 	batch := make([]*ownchain.Proposal, len(selected))
@@ -190,7 +190,7 @@ func (p *proposer) proposeEntry() {
 }
 
 // selectProposals returns the part of the queue that forms the next entry.
-func (p *proposer) selectProposals() (selected []queuedProposal, size cluster.EntrySize) {
+func (p *proposer) selectProposals() (selected []queuedProposal, byteCount int) {
 	eligible := p.queue
 	if !p.maySign() {
 		// A leader that may not sign orders only what creates no new block.
@@ -198,18 +198,15 @@ func (p *proposer) selectProposals() (selected []queuedProposal, size cluster.En
 			return queued.isAdoption || isBlocklessErasure(queued.Proposal)
 		})
 		if i < 0 {
-			return nil, size
+			return nil, 0
 		}
 		eligible = p.queue[i : i+1]
 	}
-	for _, queued := range eligible {
-		if size.ByteCount >= cluster.FullEntryBytes {
-			break
-		}
-		size.RequestCount++
-		size.ByteCount += queued.size
+	count := 0
+	for ; count < len(eligible) && byteCount < cluster.FullEntryBytes; count++ {
+		byteCount += eligible[count].size
 	}
-	return eligible[:size.RequestCount], size
+	return eligible[:count], byteCount
 }
 
 // tick drops the queued proposals whose origins have given up.
