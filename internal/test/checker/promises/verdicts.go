@@ -128,10 +128,6 @@ func (c *checker) addVerdictList(at call, event trace.Event, sent trace.VerdictR
 	hasSucceeded := len(response.PendingMembers)+len(response.RefusingMembers) == 0
 	isRefused := len(sent.Members) > 0 &&
 		!slices.Contains([]string{trace.DecisionPending, trace.DecisionApproved, trace.DecisionCommitted}, response.State)
-	// A member that has forked can have both an approval that the commit names and a rejection that counts.
-	isRefused = isRefused || slices.ContainsFunc(response.Verdicts, func(entry trace.MemberVerdict) bool {
-		return slices.Contains(sent.Members, entry.Member) && entry.Verdict == trace.VerdictReject && entry.Counts
-	})
 	c.assert(Decisions, hasSucceeded != (isRefused || slices.ContainsFunc(sent.Members, isMissing)),
 		"the wait of %s for %v on %s has the outcome %+v", at, sent.Members, d.id, response)
 	return nil
