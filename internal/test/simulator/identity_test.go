@@ -170,16 +170,17 @@ func TestRolledBackVoucherDoesNotBreakAPromise(t *testing.T) {
 	s.Clock.RunFor(pairingDuration)
 	snapshotOfB := b.Disk.TakeSnapshot()
 	// a returns with a voucher for b and gets the answer of c. Then b restarts and reaches only a.
-	healAB := s.cutLink(a, b)
+	healAB, healBC := s.cutLink(a, b), s.cutLink(b, c)
 	a.RollBack(snapshotOfA)
 	a.Start()
 	s.Clock.RunFor(settlingDuration)
-	healAC, healBC := s.cutLink(a, c), s.cutLink(b, c)
+	healAC := s.cutLink(a, c)
 	b.Kill()
-	healAB()
-	// b cannot answer yet, so a still has its voucher when it answers b.
-	b.SetJobsHanging(true)
 	b.Start()
+	s.Clock.RunFor(settlingDuration) // b announces itself only once its incarnation is durable
+	// b cannot answer before it has stored a's incarnation, so a still has its voucher when it answers b.
+	b.SetJobsHanging(true)
+	healAB()
 	s.Clock.RunFor(settlingDuration)
 	b.SetJobsHanging(false)
 	if b.tryAppend() == nil {
