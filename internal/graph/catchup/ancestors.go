@@ -29,18 +29,16 @@ func (f *Fetcher) startResolution(source *Source, received *receivedPack) {
 	}
 }
 
-// ResolvePending fetches the missing past of a live range, whose signature is verified, by hash. That takes one round
-// trip, and any number of sources can work at once. It reports false if source is busy or backing off.
-func (f *Fetcher) ResolvePending(source *Source, signed *block.HashedRange, now time.Time) bool {
+// FetchPast requests by hash the missing past of ranges whose signatures are verified, and stores it with them. That
+// takes one round trip, and any number of sources can work at once. It reports false if source is busy or backing off.
+func (f *Fetcher) FetchPast(source *Source, ranges []*block.HashedRange, now time.Time) (isStarted bool) {
 	if source.fetch != nil || now.Before(source.retryAt) {
 		return false
 	}
 	f.FetchCount++
-	resolver := f.newResolver(source, []*block.HashedRange{signed}, func(int) bool { return true })
-	source.fetch = &fetch{
-		id: f.FetchCount, digest: source.fetchedDigest, progressAt: now,
-		resolution: &resolution{resolver: resolver}, hasEnded: true,
-	}
+	// It is a fetch whose only pack has arrived.
+	source.fetch = &fetch{id: f.FetchCount, digest: source.fetchedDigest, progressAt: now, hasEnded: true}
+	source.fetch.resolution = &resolution{resolver: f.newResolver(source, ranges, func(int) bool { return true })}
 	f.advanceFetch(source, now)
 	return true
 }

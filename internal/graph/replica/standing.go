@@ -47,7 +47,7 @@ func (r *Replica) requestBarredTargets(now time.Time) {
 		for _, open := range append(siblings, peers...) {
 			isCreator := open.link.Peer().Member == creator && !open.neighbor.IsSibling()
 			isHolder := entry != nil && (isCreator || open.neighbor.Advertised(index) >= entry.Range.Last())
-			if isHolder && !open.isClosed && r.fetcher.ResolvePending(open.source, entry.Range, now) {
+			if isHolder && !open.isClosed && r.fetcher.FetchPast(open.source, []*block.HashedRange{entry.Range}, now) {
 				r.barred.requested[creator] = missing
 				break
 			}
