@@ -9,7 +9,7 @@ announces each fsync, so a follower commits by itself and can report with its ac
 **Rejected without building.** A head hash in each entry costs no packet, but misses a difference in the last entry,
 which is the one being signed.
 
-**Cost.** 100 appends at a follower take 898 frames in simulation; the test's bound rose from 750 to 950. A version that
+**Cost.** 100 appends at a follower take 898 frames in simulation; the test's bound rose from 750 to 900. A version that
 sent more commit messages took 760, but the other follower then synced 41 times against 82, so the runs do not compare.
 Latency and CPU time were not measured.
 

@@ -338,7 +338,7 @@ func TestForwardedAppendCostsOneSyncPerNodeAndFewFrames(t *testing.T) {
 	// The proposal, two appends, two acknowledgements, at most two progress messages, heartbeats, and
 	// the exchange of applied states, which often shares their frames.
 	frameCount, syncCount = c.frameCount-frameCount, other.Status().Counters.SyncCount-syncCount
-	if frameCount > 9.5*appendCount || syncCount > appendCount {
+	if frameCount > 9*appendCount || syncCount > appendCount {
 		t.Fatalf("%d appends took %d frames and %d syncs", appendCount, frameCount, syncCount)
 	}
 }
