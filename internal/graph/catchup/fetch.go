@@ -157,7 +157,7 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 	case current.hasEnded && len(current.packs) == 0 && current.resolution == nil:
 		source.fetchedDigest, source.refusedCreators = current.digest, nil
 		f.endFetch(source, now)
-	case now.Sub(current.progressAt) > fetchTimeout, f.mustYield(current):
+	case now.Sub(current.progressAt) > fetchTimeout, f.mustYield(current), !current.isHedge && f.isAcrossChain(source):
 		f.endFetch(source, now)
 	}
 }

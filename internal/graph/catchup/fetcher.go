@@ -280,20 +280,25 @@ func (f *Fetcher) isCoveredByOtherFetch(source *Source, lead uint64) bool {
 	if !f.isBacklog(lead) {
 		return false
 	}
-	previousIndex := (f.options.Self.NodeIndex + network.NodeCount - 1) % network.NodeCount
-	return slices.ContainsFunc(f.sources, func(sibling *Source) bool {
+	return f.isAcrossChain(source) || slices.ContainsFunc(f.sources, func(sibling *Source) bool {
 		switch {
 		case !sibling.neighbor.IsSibling() || sibling == source:
 			return false
-		case source.neighbor.IsSibling() && !f.needsChain():
-			return sibling.isFetchingForUs() && !source.State.IsFetchingBacklog
 		case source.neighbor.IsSibling():
-			isChain := source.State.IsFetchingBacklog || sibling.State.IsFetchingBacklog
-			isPrevious := sibling.link.Peer().NodeIndex == previousIndex
-			return isChain && isPrevious && sibling.neighbor.Deficit() < backlogBlockCount
+			return sibling.isFetchingForUs() && !source.State.IsFetchingBacklog && !f.needsChain()
 		default:
 			return sibling.isFetchingForUs() || sibling.neighbor.Lead() > lead/2
 		}
+	})
+}
+
+// isAcrossChain reports that the source is a sibling whose backlog must come through the other sibling.
+func (f *Fetcher) isAcrossChain(source *Source) bool {
+	previousIndex := (f.options.Self.NodeIndex + network.NodeCount - 1) % network.NodeCount
+	return source.neighbor.IsSibling() && slices.ContainsFunc(f.sources, func(other *Source) bool {
+		return other != source && other.neighbor.IsSibling() && other.link.Peer().NodeIndex == previousIndex &&
+			(source.State.IsFetchingBacklog || other.State.IsFetchingBacklog) &&
+			other.neighbor.Deficit() < backlogBlockCount && f.needsChain()
 	})
 }
 

@@ -291,3 +291,31 @@ func TestSlowNodeDoesNotFetchTheSameBlocksFromSeveralNeighbors(t *testing.T) {
 		t.Errorf("the node received %.2f copies of each block although it could not keep up with one", copies)
 	}
 }
+
+func TestBacklogEntersThroughAFollowerThatServesBothSiblings(t *testing.T) {
+	testtool.SkipIfShort(t)
+	t.Parallel()
+	m := newMesh(t, 5, 2)
+	for _, n := range m.nodes[:network.NodeCount] {
+		n.SetIngestPaused(true)
+	}
+	m.runHeavyLoad(10 * time.Second)
+	m.publish(0, 1)
+	m.RunFor(100 * time.Millisecond)
+	for _, n := range m.nodes[:network.NodeCount] {
+		n.SetIngestPaused(false)
+		n.loop.MaxJobDelay = 50 * time.Millisecond
+	}
+	isIdle := func(n *node) bool { return !n.fetcher.DescribeFetches().IsFetching }
+	if !m.RunUntil(time.Second, func() bool { return !slices.ContainsFunc(m.nodes[:network.NodeCount], isIdle) }) {
+		t.Fatal("the three nodes never fetch at the same time")
+	}
+	entry := m.getNode(0, 1)
+	for _, n := range m.nodes[:network.NodeCount] {
+		source, _ := n.fetcher.FindActiveSource()
+		if n.fetcher.IsFetchingBacklog() != (n == entry) || n != entry && source != entry.peer {
+			t.Errorf("%s fetches from %s, expected the backlog to enter through %s", n.peer, source, entry.peer)
+		}
+	}
+	m.expectConvergence(3 * time.Second)
+}

@@ -173,12 +173,14 @@ func (t *Table) updateActiveCreatorCount() {
 func (t *Table) updateBacklog(now time.Time) {
 	isFarBehind := t.updateLeads()
 	// Suspended subscriptions would put all other creators behind a long chain's packs.
-	if !t.isChainInTransfer() {
+	isChainInTransfer := t.isChainInTransfer()
+	if !isChainInTransfer {
 		t.updateCongestion(now)
 	}
 	state := &t.load
 	isOverloaded := isFarBehind || t.IsCongested(now) || t.IsReceivingBacklog(now) || state.fetches.IsSiblingReceiving
-	expectsPacks := state.fetches.IsFetching && state.hasBacklog || state.fetches.IsSiblingFetching
+	expectsPacks := (state.fetches.IsFetching && state.hasBacklog || state.fetches.IsSiblingFetching) &&
+		!isChainInTransfer
 	switch {
 	case !state.isLiveSuspended && isOverloaded:
 		state.isLiveSuspended, t.areAllRoutesOutdated = true, true

@@ -124,3 +124,17 @@ func TestActiveCreatorCountFallsByOnePerSecond(t *testing.T) {
 		}
 	}
 }
+
+func TestSuspensionDoesNotOutlastItsCauseDuringALongChain(t *testing.T) {
+	f := newFixture(t)
+	f.addPeer("parent", 30)
+	f.AddCreators([]block.MemberID{{3}})
+	f.receive("parent", &wire.Members{IDs: []block.MemberID{{3}}})
+	f.receive("parent", &wire.Progress{Entries: []wire.ProgressEntry{{Creator: 2, Increase: 5e6}}})
+	f.SetFetches(Fetches{IsSiblingFetching: true, IsSiblingReceiving: true})
+	f.SelectParents(f.now)
+	f.expectSubscriptions()
+	f.SetFetches(Fetches{IsSiblingFetching: true})
+	f.SelectParents(f.now)
+	f.expectSubscriptions("parent")
+}
