@@ -82,7 +82,7 @@ func (s *Store) commitGroup(group []*block.HashedRange, headers []recordHeader, 
 	}
 	s.versions[committedLevel]++
 	s.lastStoredAt = headers[0].storedAt
-	s.hashes.isBulk, active.hasBulkGroup = isBulk, active.hasBulkGroup || isBulk
+	active.hasBulkGroup = active.hasBulkGroup || isBulk
 	for i, hashed := range group {
 		d := describeRange(headers[i], active.size, hashed)
 		s.buffer = appendRecord(s.buffer, position{active.number, d.offset}, &d.recordHeader, &hashed.Range)

@@ -11,8 +11,6 @@ const (
 	// minHashCount (8 MiB) is 5.8 s of blocks at 45,000 blocks/s, and maxHashCount (96 MiB) is 3.5 s at 900,000.
 	minHashCount = 1 << 18
 	maxHashCount = 12 * minHashCount
-	// bulkHashCount (24 MiB) is the limit while the groups of a backlog arrive, whose packs need the memory.
-	bulkHashCount = 3 * minHashCount
 	// A miss costs as much as storing a dozen blocks, so the misses that grow the ring add about 1% to its filling.
 	hashesPerMiss = 1 << 10
 	// capacityDecayTime is the time constant with which the ring shrinks.
@@ -70,7 +68,6 @@ type hashRing struct {
 	// extraCapacity is the number of hashes above minHashCount, as of resizedAt in Unix nanoseconds.
 	extraCapacity float64
 	resizedAt     int64
-	isBulk        bool // bulkHashCount applies
 	// missCount is the only field that readers change.
 	missCount atomic.Int64
 }
@@ -116,9 +113,6 @@ func (r *hashRing) resize(now int64) {
 		limit := min(r.getCount()*5/4, maxHashCount) - minHashCount
 		grown := r.extraCapacity + float64(r.missCount.Swap(0)*hashesPerMiss)
 		r.extraCapacity = max(r.extraCapacity, min(grown, float64(limit)))
-	}
-	if r.isBulk {
-		r.extraCapacity = min(r.extraCapacity, bulkHashCount-minHashCount)
 	}
 	for r.getCount() > minHashCount+int(r.extraCapacity) {
 		oldest := r.filled[0]

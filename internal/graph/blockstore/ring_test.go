@@ -120,10 +120,10 @@ func TestContainsGrowsTheRing(t *testing.T) {
 	}
 }
 
-func TestRingIsCappedForTheGroupsOfABacklog(t *testing.T) {
+func TestMissesGrowTheRingDuringABacklogUpToItsLimit(t *testing.T) {
 	store := openStore(t, simdisk.New(0).FS(), 0)
 	parent := store.Committed().Head(block.MemberID{1})
-	for range bulkHashCount/bulkGroupBlockCount + 2 {
+	for range maxHashCount/bulkGroupBlockCount + 2 {
 		group := make([]*block.HashedRange, bulkGroupBlockCount/256)
 		for i := range group {
 			group[i] = extendUnsigned(parent, 256, 0)
@@ -132,7 +132,7 @@ func TestRingIsCappedForTheGroupsOfABacklog(t *testing.T) {
 		store.hashes.missCount.Add(bulkGroupBlockCount) // without misses the ring would not grow at all
 		requireNoError(t, store.Append(group, time.Unix(1, 0)))
 	}
-	if count := store.hashes.getCount(); count != bulkHashCount {
-		t.Errorf("the ring holds %d of %d hashes, expected %d", count, parent.Sequence, bulkHashCount)
+	if count := store.hashes.getCount(); count != maxHashCount {
+		t.Errorf("the ring holds %d of %d hashes, expected %d", count, parent.Sequence, maxHashCount)
 	}
 }
