@@ -193,6 +193,7 @@ func TestDeletingTheOldestSegmentsDiscardsNoLaterOne(t *testing.T) {
 }
 
 func TestFileOfAnotherSegmentOrStoreIsReportedAndRepaired(t *testing.T) {
+	t.Parallel()
 	m := newModel(18, 40)
 	original, foreign := takeModelSnapshot(t, m), takeModelSnapshot(t, newModel(19, 40))
 	for number := uint32(1); number <= 3; number++ {
@@ -246,6 +247,7 @@ func TestScanFailsInASegmentThatWasRewrittenUnderIt(t *testing.T) {
 }
 
 func TestArchivedSegmentsAreReadAndRepaired(t *testing.T) {
+	t.Parallel()
 	m := newModel(20, 60)
 	options := newOptions(takeModelSnapshot(t, m).restore(t), corruptionSegmentBytes)
 	options.ArchiveDirectory, options.LocalBytes = "archive", 2*corruptionSegmentBytes

@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
+	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
 var offender, importer, bystander = block.MemberID{1}, block.MemberID{2}, block.MemberID{3}
@@ -41,6 +42,7 @@ func openStoreWithImportedForks(t testing.TB, forkCount int, segmentBytes int64)
 }
 
 func TestFrontierAndScanCostsDoNotGrowWithImportedForks(t *testing.T) {
+	testtool.SkipIfShort(t)
 	var allocationCounts []float64
 	var readByteCounts []int64
 	for _, forkCount := range []int{100, 20_000} {

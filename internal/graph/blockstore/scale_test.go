@@ -172,6 +172,7 @@ func TestForkLookupsDoNotDependOnTheNumberOrLengthOfBranches(t *testing.T) {
 }
 
 func TestPeakTrafficTakesAtMost64BytesPerBlock(t *testing.T) {
+	t.Parallel()
 	const creatorCount, roundCount, blocksPerRange = 300, 150, 15
 	fileSystem := simdisk.New(0).FS()
 	store := openStore(t, fileSystem, 0)

@@ -52,6 +52,7 @@ func TestViewsMatchTheModelAcrossFlushSyncAndReopen(t *testing.T) {
 }
 
 func TestScansStartAtAnyBlockOfAnyBranch(t *testing.T) {
+	t.Parallel()
 	m, random, fileSystem := newModel(9, 150), rand.New(rand.NewPCG(9, 1)), simdisk.New(0).FS()
 	m.writeStore(t, fileSystem, 2500)
 	view := openStore(t, fileSystem, 2500).Durable()

@@ -77,6 +77,7 @@ func TestArchivedPacksAreUnpackedInTheArchive(t *testing.T) {
 }
 
 func TestDamagedPackIsReportedAndRepaired(t *testing.T) {
+	t.Parallel()
 	m, original := readPackedStore()
 	const name = "00000002.pack"
 	damages := [][]byte{original[name][:len(original[name])/2], original["00000003.pack"], nil}

@@ -133,6 +133,7 @@ func TestLeaderRepairsCorruptEntryForWipedFollower(t *testing.T) {
 }
 
 func TestStorageErrorsCountAsNotDurable(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []error{syscall.ENOSPC, syscall.EIO} {
 		for seed := range uint64(6) {
 			c := startCluster(t, seed)
@@ -185,6 +186,7 @@ func TestNoAcknowledgementWithOneWorkingDisk(t *testing.T) {
 }
 
 func TestEquallySlowDisksKeepTheirLeader(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1)
 	c.configure = func(options *sequencer.Options) { options.CheckpointBytes = 0 }
 	c.startAll()

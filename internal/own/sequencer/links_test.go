@@ -62,6 +62,7 @@ func FuzzClusterMessage(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, route, messageType uint8, body []byte) {
+		t.Parallel()
 		c := startCluster(t, 1)
 		c.nodes[0].appendRecords(2)
 		sender := c.nodes[route%3].peer

@@ -6,6 +6,7 @@ import (
 )
 
 func TestEitherPartnerCanRestartOnceOneReportsPaired(t *testing.T) {
+	t.Parallel()
 	for seed := range 24 {
 		c := startCluster(t, uint64(seed))
 		partners := []*node{c.nodes[(seed+1)%3], c.nodes[(seed+2)%3]}

@@ -324,6 +324,7 @@ func TestRecoveringNodeVotesForNoShorterLog(t *testing.T) {
 }
 
 func TestWipedFollowerCatchesUpUnderLiveLeader(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1)
 	leader, follower, _ := c.getRoles()
 	leader.appendRecords(3000)
