@@ -21,4 +21,8 @@ carries a revoked member's blocks as far as most peers hold them. Only a fork is
 
 **A wait per record.** `BatchAppend` promises order, so its later records must wait. The damage came from the Go client, which merges independent calls into one batch.
 It now marks single records with references as independent, and the node proposes and answers each by itself. One message per call would have needed no
-new field, but Connect flushes each message, which costs a packet and a wake-up.
+new field, but Connect flushes each message, which costs a packet and a wake-up. At 1,500 appends/s, 30% of them with a reference to a block under a second old,
+the acknowledgement p99 was 19, 20 and 22 ms against 21, 39 and 37, at the same CPU time (side by side on a contended VM).
+
+**What stays.** A leader whose blocks do not pass its own gate for 4.2 s still yields, unless it is catching up. `lagging-leader.json` passes without either rule (one run each),
+but only the first replaces a leader whose replica is stuck, and only the second keeps a long catch-up from moving the leadership.
