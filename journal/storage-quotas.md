@@ -1,5 +1,7 @@
 # Storage quotas
 
+[allowances](allowances.md) has since replaced what a sponsor pays, and the majority rule.
+
 ## Problem
 
 One member sent valid blocks at 49 to 59 MB/s to every node. A colluder brought 50,000 forks of a revoked member to

@@ -1,0 +1,70 @@
+# Allowances and equal block sets
+
+This replaces the sponsor's price and the majority rule of [storage-quotas](storage-quotas.md).
+
+## Problem
+
+Reproduced with real processes and one dishonest member:
+
+- It sent a commit to one party and a cancellation to the other, on two branches. They stayed `committed` and `cancelled`.
+- It gave two organizations different branches, and one referenced the longer. A sponsor paid up to 14 times a block's
+  price from its own account, so that honest organization's blocks were missing at the other after 240 s.
+- A returning node paid for its own organization's backlog at once, and then refused appends.
+
+## Rules
+
+[governance.md](../docs/governance.md#storage-quotas) has them. They came from a model without latency, ranges or a sparse mesh.
+
+| Option | Result |
+|---|---|
+| Tips to barred heads alone | Equal decision states, but honest accounts paid for the tips |
+| A separate allowance of 3 quotas, and 12 from the second conviction | **Chosen** |
+| Four times more with each further conviction | Soon bounds nothing |
+| Buckets refill only while two thirds of the members are heard | Bounds a long partition, but a few idle members would stop the network |
+| The own account in the replicated log | Not built: it changes the log's and the checkpoint's format. The leader alone debits, and its siblings adopt the balance by message. A failover can forget 100 ms of debits |
+
+## What the model missed
+
+| Fault | Found by | Fix |
+|---|---|---|
+| A node paid for forks both through a sibling's report and through its own fetch. The excess, 250 branches, fell on honest members | The test of an accomplice's attribution | A report applies only once the node holds the sponsor's blocks that it covers |
+| The store recorded no pointers to a creator's first forks, so about 150 stayed in the frontier. A witness block took one head per member | Simulator seed 287 of 1,500 | Both corrected |
+| Only the first 64 heads of a member ever got a tip | The test of withheld tips | The scan continues |
+| An empty block cost 1 byte, and took 72 on a fork branch | Measuring a store: 1,024,000 blocks took 35 MB on a main branch and 107 MB on a fork | A block costs at least 33 bytes |
+| An importer and the honest member that relays it had the same branch limit, so the importer could use up the honest one's for good | Reading | 200 direct branches and 800 indirect ones, whatever the convictions |
+| A long past is stored in parts, before the block that needs it. An importer that stops there leaves forks for which the honest member must pay | Reading | The member withholds tips beyond 7/8 of its branches |
+
+The last fix gives up equal block sets to keep the honest chain moving. A cap or a surcharge on forks that are stored ahead
+of their sponsor does not work: an honest block can need three times what an importer may leave at one node, whatever the
+cap is. Keeping the whole past in a temporary file until its sponsor closes would work, and is not built.
+
+## Latency of the tips
+
+A block with a tip to a fork first waited for a gap check, a fetch of packs and then a request by hash, and a node ran one
+such fetch at a time. In `forks.json`, 29 organizations sign those tips at about the same time. Now a pending range causes
+the request by hash at once, from any neighbor that holds it.
+
+| Honest visibility, ms | Through packs | By hash at once |
+|---|---|---|
+| Simulator, 30 organizations of degree 20: p97 in the first 5 s, three seeds | 500, 580, 580 | 100, 120, 130 |
+| Simulator, 12 of degree 6: worst (90 without tips to barred heads) | 487 | 361 |
+| `forks.json` on an idle 32-core machine: p99 (limit 400) | 657, 724, 773 | FORKS |
+| `coalition.json` there: p99 (limit 500) | 450, 472, 697 | COALITION |
+
+A node that is no peer of the tip's creator still waits for a neighbor's advertisement, up to 100 ms per hop.
+
+## Cost beside forks
+
+| Three importers have brought 602 branches, and answer every request (simulator) | Without | With |
+|---|---|---|
+| Catch-up of 20,000 blocks | 250 ms | 300 ms |
+| Bytes received by the organization | 2.02 MB | 2.35 MB |
+| Heads in a frontier, and so in a cursor | 9 | 9 |
+
+| Branches in the store (`BenchmarkOpenBesideForks` with other counts, on a busy machine) | 0 | 1,000 | 11,000 |
+|---|---|---|---|
+| Time to open | 0.08 ms | 1.9 ms | 21 ms |
+| Memory kept | 5 kB | 0.6 MB | 6.4 MB |
+
+Each pointer into a fork costs an index lookup in three passes. A branch with 147,000 such references takes about a second,
+and three of them once took 10.1 s on a machine with a load of 80 on 32 cores.
