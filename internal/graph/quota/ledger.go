@@ -124,6 +124,9 @@ func (l *Ledger) MayAdmitLive(creator block.MemberID) bool {
 func (l *Ledger) Charge(group []*block.HashedRange, isLive bool) {
 	for _, signed := range group {
 		creator := l.members[signed.Creator]
+		if creator == nil {
+			continue // A sibling's pack can extend a stored chain whose creator is not, or not yet, in the roster.
+		}
 		l.adoptSiblingAllowance(creator, signed.Last())
 		if creator.id == l.options.Self {
 			l.chargeOwnRange(creator, signed)

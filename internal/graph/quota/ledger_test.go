@@ -187,6 +187,16 @@ func TestEmptyBlockCostsAsMuchAsARecord(t *testing.T) {
 	}
 }
 
+func TestRangeOfAnUnknownCreatorChargesNoMember(t *testing.T) {
+	n := testquota.NewNode(t)
+	n.StorePack(n.Network.NewApplicant(len(n.Network.Members)).NewChain().Extend(1))
+	for _, usage := range n.ListUsage() {
+		if usage.UsedBytes > 0 {
+			t.Errorf("member %v has paid %d bytes", usage.Member, usage.UsedBytes)
+		}
+	}
+}
+
 func TestAlternatingExtensionsCountEachBranchOnce(t *testing.T) {
 	n, chain := newNodeWithOffender(t)
 	forks := []*testnetwork.Chain{testquota.StartFork(chain, 1, 0), testquota.StartFork(chain, 1, 1)}
