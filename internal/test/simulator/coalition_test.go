@@ -152,6 +152,20 @@ func TestTipsToBarredHeadsDelayHonestBlocksByAboutOneRoundTrip(t *testing.T) {
 	}
 }
 
+func TestImportersChainIsNotFetchedOneRangePerRoundTrip(t *testing.T) {
+	t.Parallel()
+	s := startForkScenario(t)
+	s.colluder.SetBehaviors(0)
+	s.offender.Revoke(s.left.Nodes[0], s.offender.getHead())
+	s.Clock.RunFor(time.Second)
+	countFetches := func() uint64 { return s.left.Nodes[0].Core().Replica.Status().Counters.Fetches }
+	startCount := countFetches()
+	forks := adversary.Import{Offender: s.offender.GetIdentity(), Count: 3000, Duration: time.Second}
+	s.colluder.Attack(func(a *adversary.Adversary) { a.ImportForks(forks) })
+	s.Clock.RunFor(5 * time.Second)
+	expectAtMost(t, "fetches", countFetches()-startCount, 30)
+}
+
 // An importer that ends a long walk early leaves forks to which no block points.
 func TestOrganizationWithholdsTipsThatItsAllowanceCannotPay(t *testing.T) {
 	t.Parallel()
