@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/wire"
 )
 
@@ -53,9 +54,7 @@ func (p *pointerChecker) handlePeerAnswer(targets []peerTarget, peer block.Membe
 	peers := slices.DeleteFunc(slices.Clone(p.Graph.ListPeers()), p.Graph.IsBarred)
 	for i, target := range targets {
 		query := target.query
-		if areDurable[i] {
-			query.holders[target.index].addPeer(peer, query.IDs[target.index].Creator, peers)
-		}
+		query.holders[target.index].recordPeer(peer, query.IDs[target.index].Creator, areDurable[i], peers)
 		if i+1 < len(targets) && targets[i+1].query == query {
 			continue
 		}
@@ -70,33 +69,41 @@ func (p *pointerChecker) handlePeerAnswer(targets []peerTarget, peer block.Membe
 type holderSet struct {
 	// nodes has a bit per node index of this organization.
 	nodes uint8
-	peers []block.MemberID
+	// peers tells for each peer that has answered whether it holds the block.
+	peers map[block.MemberID]bool
 	// isAtMostPeers lets the peers stand in for a second node: most of them hold the block, and two besides its
 	// creator, so that one false answer cannot leave the block on one disk.
 	isAtMostPeers bool
 	// isAtThirdOfPeers means that over a third of the peers besides its creator hold the block. Nodes admit such a
 	// block whatever its creator's quota.
 	isAtThirdOfPeers bool
+	// isDeniedByPeers means that too many peers lack the block for that.
+	isDeniedByPeers bool
 }
 
-// addPeer records that peer holds a block of creator. Only unbarredPeers count.
-func (h *holderSet) addPeer(peer, creator block.MemberID, unbarredPeers []block.MemberID) {
-	if !slices.Contains(h.peers, peer) {
-		h.peers = append(h.peers, peer)
+// recordPeer records whether peer holds a block of creator. Only unbarredPeers count.
+func (h *holderSet) recordPeer(peer, creator block.MemberID, isHeld bool, unbarredPeers []block.MemberID) {
+	if h.peers == nil {
+		h.peers = map[block.MemberID]bool{}
 	}
-	var holderCount, otherCount, otherHolderCount int
+	h.peers[peer] = h.peers[peer] || isHeld
+	var holderCount, otherCount, otherHolderCount, denierCount int
 	for _, member := range unbarredPeers {
-		isHolder := slices.Contains(h.peers, member)
+		isHolder, hasAnswered := h.peers[member]
 		if isHolder {
 			holderCount++
 		}
-		if member != creator {
-			otherCount++
+		if member == creator {
+			continue
 		}
-		if isHolder && member != creator {
+		otherCount++
+		if isHolder {
 			otherHolderCount++
+		} else if hasAnswered {
+			denierCount++
 		}
 	}
+	quorum := quota.ComputePeerQuorum(otherCount)
 	h.isAtMostPeers = 2*holderCount > len(unbarredPeers) && otherHolderCount >= 2
-	h.isAtThirdOfPeers = 3*otherHolderCount > otherCount
+	h.isAtThirdOfPeers, h.isDeniedByPeers = otherHolderCount >= quorum, otherCount-denierCount < quorum
 }

@@ -28,7 +28,7 @@ func TestPeersStandInOnlyAsAMajorityWithTwoBesidesTheCreator(t *testing.T) {
 		}
 		var holders holderSet
 		for _, peer := range test.answers {
-			holders.addPeer(block.MemberID{peer}, block.MemberID{creator}, peers)
+			holders.recordPeer(block.MemberID{peer}, block.MemberID{creator}, true, peers)
 		}
 		if holders.isAtMostPeers != test.expected {
 			t.Errorf("%s: isAtMostPeers is %t, expected %t", name, holders.isAtMostPeers, test.expected)

@@ -189,7 +189,10 @@ func (p *pointerChecker) isDecided(query *pointerQuery, i int) bool {
 	if holders.nodes == 0 {
 		return p.isFullyAnswered(query)
 	}
-	return holders.hasSecondHolder() && !p.isInFlood(query, i) || p.isBarredReference(query, i)
+	if p.isInFlood(query, i) {
+		return holders.isDeniedByPeers || p.isBarredReference(query, i)
+	}
+	return holders.hasSecondHolder() || p.isBarredReference(query, i)
 }
 
 func (h *holderSet) hasSecondHolder() bool { return bits.OnesCount8(h.nodes) >= 2 || h.isAtMostPeers }

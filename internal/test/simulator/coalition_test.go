@@ -35,6 +35,24 @@ func TestReferencesToAFloodNeitherDelayNorChargeHonestMembers(t *testing.T) {
 	s.CheckFinalState()
 }
 
+func TestReferenceToAFloodIsRefusedAsSoonAsThePeersDenyIt(t *testing.T) {
+	t.Parallel()
+	s := startCoalitionScenario(t)
+	flooder, honest := s.Organizations[5], s.Organizations[0]
+	for _, other := range s.ListHonest()[1:] {
+		for _, node := range other.Nodes {
+			node.Core().Replica.SetIngestPaused(true)
+		}
+	}
+	flooder.Attack(func(a *adversary.Adversary) { a.FloodWithTags(200, 2*time.Second) })
+	s.Clock.RunFor(time.Second)
+	record := honest.NewRecord(0, honest.Nodes[0].Core().Store.Durable().Head(flooder.ID))
+	start := s.Clock.Elapsed()
+	honest.Nodes[0].Append([]*Record{record}, func(bool) {})
+	s.Clock.RunUntil(SyncTimeout, func() bool { return record.hasDroppedReferences })
+	expectAtMost(t, "time to the refusal", s.Clock.Elapsed()-start, 300*time.Millisecond)
+}
+
 func TestFloodCanBeReferencedOnceThePeersHoldIt(t *testing.T) {
 	t.Parallel()
 	s := startCoalitionScenario(t)
