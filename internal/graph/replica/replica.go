@@ -95,6 +95,8 @@ type Replica struct {
 	stall     stallState
 	counters  Counters
 
+	peerReplayer, siblingReplayer replayer
+
 	startedAt       time.Time
 	hasFailed       bool
 	hasChanged      bool // something happened since the last maintenance

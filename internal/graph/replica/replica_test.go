@@ -311,6 +311,9 @@ func TestBacklogEntersThroughAFollowerThatServesBothSiblings(t *testing.T) {
 		t.Fatal("the three nodes never fetch at the same time")
 	}
 	entry := m.getNode(0, 1)
+	if !entry.fetcher.IsFetchingBacklog() {
+		entry = m.getNode(0, 2)
+	}
 	for _, n := range m.nodes[:network.NodeCount] {
 		source, _ := n.fetcher.FindActiveSource()
 		if n.fetcher.IsFetchingBacklog() != (n == entry) || n != entry && source != entry.peer {

@@ -23,12 +23,11 @@ const (
 
 	// Each link gets the same budget per step, in units of about 5 µs, so a
 	// neighbor that floods the node takes only its share of the loop.
-	receiveBudget     = 1024
-	rangeCost         = 4
-	subscriptionCost  = 1
-	otherMessageCost  = 32
-	bytesPerCostUnit  = 512
-	replayRangeBudget = 256
+	receiveBudget    = 1024
+	rangeCost        = 4
+	subscriptionCost = 1
+	otherMessageCost = 32
+	bytesPerCostUnit = 512
 	// siblingShare is how many budgets a sibling gets: it carries the ranges of its seven peers.
 	siblingShare = 7
 )
@@ -78,6 +77,11 @@ func (r *Replica) receiveFromLinks(isSiblingsOnly bool, now time.Time) {
 
 // sendToLinks writes one frame to each sibling, or to each peer, and reports whether more is due soon.
 func (r *Replica) sendToLinks(isSiblings, isTick bool, now time.Time) (isBusy bool) {
+	turns := &r.peerReplayer
+	if isSiblings {
+		turns = &r.siblingReplayer
+	}
+	turns.replay(r.links.open, isSiblings, routingStore{r.view}, r.options.Loop.Now)
 	for _, open := range r.links.open {
 		if open.neighbor.IsSibling() != isSiblings {
 			continue
@@ -228,7 +232,6 @@ func (r *Replica) queueMessages(recipient *connection, now time.Time) (isBusy bo
 	neighbor := recipient.neighbor
 	hasUnsentDocuments := recipient.exchange.Flush()
 	r.sendBalances(recipient, now)
-	neighbor.Replay(routingStore{r.view}, replayRangeBudget)
 	if neighbor.HasAnnounced() {
 		r.advertise(recipient, hasUnsentDocuments, now)
 	}

@@ -52,20 +52,20 @@ func (n *Neighbor) IsLagging() bool { return n.isLagging }
 // Replay sends up to rangeLimit stored ranges to the neighbor's subscriptions
 // that are behind, one creator after another. A neighbor that is far behind
 // gets none: it will fetch packs, and its advertisements then move its cursors.
-func (n *Neighbor) Replay(store Store, rangeLimit int) {
+func (n *Neighbor) Replay(store Store, rangeLimit int) (sentCount int) {
 	if !n.isLagging {
-		return
+		return sentCount
 	}
 	_, liveGap := n.sumGaps(func(route *route, creator *creatorState) (uint64, uint64) {
 		return min(creator.committed, creator.limit), max(route.advertised, route.cursor)
 	})
 	if liveGap > 2*n.table.getLiveGap() {
-		return
+		return sentCount
 	}
 	hasDistantCursor := false
 	for idleCount := 0; idleCount < len(n.routes); idleCount++ {
-		if rangeLimit == 0 || n.outbox.IsFull() {
-			return
+		if sentCount == rangeLimit || n.outbox.IsFull() {
+			return sentCount
 		}
 		n.replayPosition = (n.replayPosition + 1) % len(n.routes)
 		route, creator := &n.routes[n.replayPosition], &n.table.creators[n.replayPosition]
@@ -88,10 +88,11 @@ func (n *Neighbor) Replay(store Store, rangeLimit int) {
 		}
 		n.outbox.Send(&wire.Range{Range: signed})
 		route.cursor = signed.Last()
-		rangeLimit--
+		sentCount++
 		idleCount = -1
 	}
 	n.isLagging = hasDistantCursor
+	return sentCount
 }
 
 // Advertise sends the neighbor the sequences and distances that have changed,
