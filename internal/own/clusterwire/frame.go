@@ -12,13 +12,16 @@ const (
 	frameContinues
 )
 
+// maxReusedBytes bounds the buffer that a FrameWriter keeps.
+const maxReusedBytes = 256 << 10
+
 // FrameWriter collects the messages that are sent together. The zero value is empty.
 type FrameWriter struct{ frame []byte }
 
 // Add appends a message.
 func (w *FrameWriter) Add(message Message) {
 	if len(w.frame) == 0 {
-		w.frame = append(make([]byte, 0, 64), frameEnds)
+		w.frame = append(w.frame, frameEnds)
 	}
 	w.frame = Append(w.frame, message)
 }
@@ -26,10 +29,13 @@ func (w *FrameWriter) Add(message Message) {
 // Size returns the number of bytes that Flush would send.
 func (w *FrameWriter) Size() int { return len(w.frame) }
 
-// Flush passes the messages to send as frames of at most network.MaxFrameBytes.
+// Flush passes the messages to send as frames of at most network.MaxFrameBytes, which it must not retain.
 func (w *FrameWriter) Flush(send func(frame []byte)) {
 	frame := w.frame
 	w.frame = nil
+	if cap(frame) <= maxReusedBytes {
+		w.frame = frame[:0]
+	}
 	for len(frame) > network.MaxFrameBytes {
 		send(append([]byte{frameContinues}, frame[1:network.MaxFrameBytes]...))
 		frame = frame[network.MaxFrameBytes-1:]
