@@ -24,5 +24,9 @@ It now marks single records with references as independent, and the node propose
 new field, but Connect flushes each message, which costs a packet and a wake-up. At 1,500 appends/s, 30% of them with a reference to a block under a second old,
 the acknowledgement p99 was 19, 20 and 22 ms against 21, 39 and 37, at the same CPU time (side by side on a contended VM).
 
+**The longest appends on 495 VMs** still took 3.1 s in `split-165`. In two of the three organizations examined they ended when the node that fetched the backlog, having finished, took 1,000 to 3,000 blocks from a sibling.
+That sibling had suspended its subscriptions last, and so held some blocks alone; most peers were catching up too. The backlog's fetch counted as covering them, but brings them last.
+A sibling's small lead is now fetched at once: 80 ms against 3.3 s in the test, not yet measured on VMs. In the third organization, two nodes stayed over 200,000 blocks behind the other for 5 s.
+
 **What stays.** A leader whose blocks do not pass its own gate for 4.2 s still yields, unless it is catching up. `lagging-leader.json` passes without either rule (one run each),
 but only the first replaces a leader whose replica is stuck, and only the second keeps a long catch-up from moving the leadership.

@@ -270,8 +270,9 @@ func (f *Fetcher) isCoveredByOtherFetch(source *Source, lead uint64) bool {
 			// A sibling that is catching up keeps its response open, even if it has next to nothing to send.
 			return !f.isBacklog(lead) || other.isFetchingForUs() || other.neighbor.Lead() > lead/2
 		default:
-			// A peer decides how long a walk through ancestors takes, so a sibling's blocks do not wait for one.
-			return other.fetch.resolution == nil || !source.neighbor.IsSibling()
+			// A sibling's few blocks come last in a peer's log, and references to them wait for a second node. A peer
+			// also decides how long a walk through ancestors takes.
+			return !source.neighbor.IsSibling() || lead >= backlogBlockCount && other.fetch.resolution == nil
 		}
 	}
 	if slices.ContainsFunc(f.sources, isCovering) {
