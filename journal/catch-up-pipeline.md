@@ -38,7 +38,7 @@ cache and never returned to it, since packs built from the log are 2.5 times as 
 gets the old speed. Making the fetching node wait for it was rejected, because a slow sibling would then delay the whole organization.
 
 The larger window took the dense workload to 549 MiB. A third of the live heap was the hash ring, which keeps 6 s of blocks, a span that means
-nothing for a backlog. It is now bounded to 24 MiB while packs arrive.
+nothing for a backlog. It was then bounded to 24 MiB while packs arrive; [that cap is gone again](catch-up-modes.md).
 
 A response at the end of its log waits for the next pack of a backlog. With 250 ms, a one-core sibling restarted its fetch up to six times; with 600 ms it
 needed one, at about the same total time. A fast path for one-byte varints was kept, but its gain is within the noise.

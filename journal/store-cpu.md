@@ -56,7 +56,7 @@ Huge pages gained about 15%, but need `madvise` on memory that the runtime owns.
 **The ring's size** followed this node's clock: 6 s of stored blocks. A node that takes 200,000 of 450,000 blocks/s then keeps 2.7 s of
 the creators' time, and misses references that are 3 s old just when it can least afford to. A catch-up needed a second rule for the
 opposite error. Now each miss near the ring's end adds 1,024 hashes, and the excess over 8 MiB decays in 8 s. That change dropped the cap of
-24 MiB during a backlog, and its test. Misses can grow the ring there too, so both are back.
+24 MiB during a backlog, and its test. Misses can grow the ring there too, so both came back, until [the cap lowered the ceiling](catch-up-modes.md).
 
 At 250,000 blocks/s with 35% references, on oversubscribed cores, the old node spent 24% of its CPU time on rehashing in one of two runs,
 and took 277 MiB. The new one spent 1 to 2% in three runs, and took 168 to 214 MiB. Other changes to overload came between the two.
