@@ -19,7 +19,7 @@ The leader without appends took 0.257 core.
 | Variant | Busy: leader's cores | p50, p99 (ms) | Slow: leader's, median node's cores | p50, p99 (ms) |
 |---|---|---|---|---|
 | All modes | 0.424 | 9.5, 26 | 0.285, 0.244 | 26, 93 |
-| **The leader does not space its rounds** | 0.423 | 9.5, 29 | 0.293, 0.243 | 22, 85 |
+| The leader does not space its rounds | 0.423 | 9.5, 29 | 0.293, 0.243 | 22, 85 |
 | Both followers get each entry at once | 0.418 | 9.3, 21 | 0.298, 0.250 | 19, 74 |
 | The client ignores the node's response time | 0.421 | 9.5, 25 | 0.291, 0.243 | 29, 87 |
 | The client holds a batch for 5 ms, not 10 | 0.488 | 6.4, 17 | | |
@@ -27,8 +27,16 @@ The leader without appends took 0.257 core.
 | Up to 64 receipts are signed on the loop | 0.419 | 9.6, 26 | | |
 | `GOMAXPROCS=1`; 0.248 core without appends | 0.405 | 9.8, 27 | | |
 
-The leader's spacing is deleted. It saved nothing with 64 clients either (356 and 366 µs per append with it, 318 and 367 without, on a contended VM).
-Batching the slower follower stays for its CPU time, although it costs latency on slow nodes. The client's rule stays because it is now the only one that reacts to overload.
+The leader's spacing saved nothing here, nor with 64 clients (356 and 366 µs per append with it, 318 and 367 without, on a contended VM), so it was deleted.
+**That was wrong.** A small VM pays for packets and fsyncs outside the process too. Two alternating runs on 63 one-core VMs, with four organizations returning:
+
+| | Median VM busy | Node's cores | Catch-up (s) | Steady acknowledgement p50 (ms) | p99 after the heal (ms) |
+|---|---|---|---|---|---|
+| **With spacing, as restored** | 0.678, 0.681 | 0.339, 0.335 | 9.0, 7.0 | 13.9, 14.8 | 583, 485 |
+| Without | 0.711, 0.711 | 0.345, 0.348 | 9.8, 9.5 | 10.8, 12.1 | 773, 287 |
+
+The figures of the second large VM below were measured without the spacing.
+Batching the slower follower stays for its CPU time, although it costs latency on slow nodes. The client's rule stays because it also sheds packets, which this machine does not show.
 
 ## The bottleneck
 

@@ -14,7 +14,7 @@
 //	barrier.go     linearizable reads do not use ReadIndex
 //	batching.go    the slower follower gets entries in batches, unless a commit is late
 //	balancing.go   a slow leader yields
-//	proposing.go   requests share an entry while earlier ones are uncommitted
+//	pacing.go      overlapping requests share an entry
 //
 // A Node is deterministic. Its methods run on its Executor unless they say otherwise.
 package cluster
@@ -119,6 +119,7 @@ type Node struct {
 	election  *election
 	progress  *progressExchange
 	barriers  *barriers
+	pacer     *pacer
 	batcher   *batcher
 	balancer  *balancer
 
@@ -159,6 +160,7 @@ func Open(options Options) (*Node, error) {
 		progress:  n.progress,
 		batcher:   n.batcher,
 	}
+	n.pacer = &pacer{executor: options.Executor}
 	n.balancer = &balancer{Options: n.options, consensus: n.consensus, election: n.election}
 	n.consensus.deferEntries = n.batcher.deferEntries
 	n.consensus.onLeaderChange = n.handleLeaderChange

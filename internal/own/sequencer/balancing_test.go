@@ -2,6 +2,7 @@ package sequencer_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -115,26 +116,31 @@ func TestResigningLeaderDoesNotChooseALaggingFollower(t *testing.T) {
 	}
 }
 
-func TestRequestsShareEntriesWhileTheDisksAreBusy(t *testing.T) {
-	const batchCount = 1000
-	c := newCluster(t, 1)
-	c.configure = func(options *sequencer.Options) { options.CheckpointBytes = 0 } // Each checkpoint adds an fsync.
-	c.startAll()
-	c.waitUntilReady()
-	leader := c.findLeader()
-	for _, each := range c.nodes {
-		each.loop.MaxJobDelay = 40 * time.Millisecond
-	}
-	frameCount, acknowledgedCount := c.frameCount, 0
-	for range batchCount {
-		leader.Append([]sequencer.AppendRequest{{Payload: []byte("payload")}}, func(results []sequencer.AppendResult) {
-			c.checkError(results[0].Err, nil)
-			acknowledgedCount++
-		})
-		c.clock.RunFor(time.Millisecond)
-	}
-	if frameCount = c.frameCount - frameCount; frameCount > batchCount/2 || acknowledgedCount < batchCount*8/10 {
-		t.Errorf("%d acknowledged batches took %d frames", acknowledgedCount, frameCount)
+func TestRoundsGetFewerAsTheLeaderGetsBusier(t *testing.T) {
+	testtool.SkipIfShort(t)
+	t.Parallel()
+	for delay, expected := range map[time.Duration]uint64{5 * time.Millisecond: 200, time.Second: 25} {
+		c := newCluster(t, 1)
+		c.configure = func(options *sequencer.Options) { options.CheckpointBytes = 0 } // Each checkpoint adds an fsync.
+		c.startAll()
+		c.waitUntilReady()
+		leader := c.findLeader()
+		for _, each := range c.nodes {
+			each.processingDelay = delay
+		}
+		syncCount, acknowledgedCount := leader.Status().Counters.SyncCount, 0
+		for range 1000 {
+			requests := slices.Repeat([]sequencer.AppendRequest{{Payload: []byte("payload")}}, 8)
+			leader.Append(requests, func(results []sequencer.AppendResult) {
+				c.checkError(results[0].Err, nil)
+				acknowledgedCount++
+			})
+			c.clock.RunFor(time.Millisecond)
+		}
+		syncCount = leader.Status().Counters.SyncCount - syncCount
+		if syncCount > expected+5 || acknowledgedCount < 950 {
+			t.Errorf("delay %v: %d batches took %d fsyncs, expected %d", delay, acknowledgedCount, syncCount, expected)
+		}
 	}
 }
 

@@ -171,8 +171,8 @@ func (p *proposer) proposeEntry() {
 	if p.chain.Head().Sequence == 0 && p.node.AppliedTerm() != p.node.Term() {
 		return
 	}
-	selected, byteCount := p.selectProposals()
-	if len(selected) == 0 || !p.node.AdmitEntry(byteCount) {
+	selected, size := p.selectProposals()
+	if len(selected) == 0 || !p.node.AdmitEntry(size) {
 		return
 	}
 	batch := make([]*ownchain.Proposal, len(selected))
@@ -190,7 +190,7 @@ func (p *proposer) proposeEntry() {
 }
 
 // selectProposals returns the part of the queue that forms the next entry.
-func (p *proposer) selectProposals() (selected []queuedProposal, byteCount int) {
+func (p *proposer) selectProposals() (selected []queuedProposal, size cluster.EntrySize) {
 	eligible := p.queue
 	if !p.maySign() {
 		// A leader that may not sign orders only what creates no new block.
@@ -198,15 +198,18 @@ func (p *proposer) selectProposals() (selected []queuedProposal, byteCount int) 
 			return queued.isAdoption || isBlocklessErasure(queued.Proposal)
 		})
 		if i < 0 {
-			return nil, 0
+			return nil, size
 		}
 		eligible = p.queue[i : i+1]
 	}
-	count := 0
-	for ; count < len(eligible) && byteCount < cluster.FullEntryBytes; count++ {
-		byteCount += eligible[count].size
+	for _, queued := range eligible {
+		if size.ByteCount >= cluster.FullEntryBytes {
+			break
+		}
+		size.RequestCount++
+		size.ByteCount += queued.size
 	}
-	return eligible[:count], byteCount
+	return eligible[:size.RequestCount], size
 }
 
 // tick drops the queued proposals whose origins have given up.

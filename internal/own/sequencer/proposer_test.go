@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 )
 
@@ -14,9 +15,9 @@ type electedNode struct {
 	entryCount  int
 }
 
-func (n *electedNode) Term() uint64        { return 2 }
-func (n *electedNode) AppliedTerm() uint64 { return n.appliedTerm }
-func (n *electedNode) AdmitEntry(int) bool { return true }
+func (n *electedNode) Term() uint64                      { return 2 }
+func (n *electedNode) AppliedTerm() uint64               { return n.appliedTerm }
+func (n *electedNode) AdmitEntry(cluster.EntrySize) bool { return true }
 func (n *electedNode) Propose([]byte) bool {
 	n.entryCount++
 	return true

@@ -115,7 +115,7 @@ type clusterNode interface {
 	YieldLeadership(reason string)
 	AwaitBarrier(request cluster.Request, run func() error)
 
-	AdmitEntry(byteCount int) bool
+	AdmitEntry(size cluster.EntrySize) bool
 	Propose(data []byte) bool
 	AnnounceEntry(nodeIndex int, index uint64)
 

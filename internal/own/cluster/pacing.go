@@ -1,0 +1,82 @@
+package cluster
+
+import "time"
+
+const (
+	// FullEntryBytes is the size from which an entry is not worth filling further.
+	FullEntryBytes = 512 << 10
+	// maxUncommittedEntries lets proposals accumulate while the disks are busy,
+	// so that a batch costs one packet. See journal/own-chain-log.md.
+	maxUncommittedEntries = 4
+	// maxUncommittedFullEntries is the limit for entries of FullEntryBytes.
+	maxUncommittedFullEntries = 16
+	// maxUnsyncedBytes stops a leader whose own disk lags behind its followers'.
+	maxUnsyncedBytes = 32 << 20
+
+	// maxRoundSpacing bounds what pacing adds to an acknowledgement, also while the node lags.
+	maxRoundSpacing = 40 * time.Millisecond
+)
+
+// EntrySize describes an entry before it is encoded.
+type EntrySize struct{ RequestCount, ByteCount int }
+
+// AdmitEntry reports whether the leader should propose an entry now. If not,
+// Application.ProposeEntries runs again when it may.
+func (n *Node) AdmitEntry(size EntrySize) bool {
+	uncommittedCount := n.options.Log.Last().Index - n.consensus.commit
+	if n.options.Log.UnsyncedBytes() > maxUnsyncedBytes || n.consensus.getTransferee() != nil {
+		return false
+	}
+	if size.ByteCount >= FullEntryBytes {
+		return uncommittedCount < maxUncommittedFullEntries
+	}
+	if uncommittedCount >= maxUncommittedEntries {
+		return false
+	}
+	isOverlapping := size.RequestCount > 1 || uncommittedCount > 0
+	delay, _ := n.options.Application.GetLoad()
+	return n.pacer.admitRound(min(delay, maxRoundSpacing), isOverlapping)
+}
+
+// Propose appends an entry to the leader's log, and reports false if Raft has dropped it.
+func (n *Node) Propose(data []byte) bool {
+	if n.consensus.raft.Propose(data) != nil {
+		return false
+	}
+	n.batcher.recordProposal(n.options.Log.Last().Index + 1)
+	return true
+}
+
+// pacer spaces the leader's entries by the node's processing delay. A round costs the same packets and fsyncs whatever
+// it carries, so the busier the node, the fewer and larger its rounds. A request that overlaps no other is never
+// delayed. See journal/append-rounds.md.
+type pacer struct {
+	executor          *Executor
+	nextRoundAt       time.Time
+	isWakeupScheduled bool
+}
+
+// admitRound reports whether an entry may be proposed now. If not, it schedules the next attempt.
+func (p *pacer) admitRound(spacing time.Duration, isOverlapping bool) bool {
+	now := p.executor.Now()
+	if delay := p.nextRoundAt.Sub(now); delay > 0 {
+		p.scheduleWakeup(delay)
+		return false
+	}
+	if isOverlapping {
+		// One round's worth of credit lets an occasional overlap pass undelayed.
+		p.nextRoundAt = now.Add(max(p.nextRoundAt.Sub(now), -spacing) + spacing)
+	}
+	return true
+}
+
+func (p *pacer) scheduleWakeup(delay time.Duration) {
+	if p.isWakeupScheduled {
+		return
+	}
+	p.isWakeupScheduled = true
+	p.executor.Schedule(delay, func() error {
+		p.isWakeupScheduled = false
+		return nil
+	})
+}
