@@ -14,7 +14,7 @@ needed a reference. And after kills, 19 of 4,416 proposals and verdicts had no e
 | Omissions | One list of notes, derived in `bundle` and in the Python verifier, with a code, a count and block IDs | Refusing incomplete bundles: withholding is the purpose of a disclosure. Remarks in the CLI, as before: JSON readers and the second verifier had none |
 | Wrong clocks | The export searches the whole chain, and opens only the metadata of other records in between | Monotonic times: one wrong clock would falsify 30 days of records. One span with all parts: it discloses other periods |
 | First-release verdicts | On a proposal without tag and rule, a referencing verdict takes precedence, and a note marks any difference | Either rule alone changes the meaning of one release's bundles |
-| Access log | An fsynced entry before the append, with the proposal's ID or tag. Concurrent calls share the fsync | The token's name in the Raft entry: it survives a lost disk, but changes the stored format |
+| Access log | An fsynced entry before the append, with the block's tag or an import's proposal. Concurrent calls share the fsync | The token's name in the Raft entry: it survives a lost disk, but changes the stored format |
 
 ## What remains
 

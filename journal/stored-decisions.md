@@ -16,7 +16,7 @@ Only the chosen options were built.
 | The log of changes | Each row's last revision. The changes are the difference of two positions | A numbered log: the three nodes' orders differ, so its cursor would not move between them |
 | A cursor across a restore | It keeps its progress at the restore, from which an imported decision continues | Refusing it, after which a ledger must find the repeated commits itself |
 | A verdict's idempotency key | It includes the terms' salt, and the store finds a kept proposal by ID | The proposal's ID alone: the key's hash outlives an erasure, and can be tested against each block |
-| The access log after an erasure | Unchanged: it names a verdict and its proposal | Logging only the verdict's block: an auditor could no longer ask who answered a proposal |
+| The access log after an erasure | It names only a verdict's tag and block, which both are public. An auditor finds the block through the decision | Rewriting the log at an erasure, which reaches no shipped copy and alters an audit trail |
 
 [private-decisions.md](private-decisions.md) rejected states on disk because erasure would have to reach them. It now does, and two tests scan the files.
 

@@ -26,7 +26,7 @@ func (s *backend) logAccess(ctx context.Context, action, detail string, ids ...b
 }
 
 // logIntent durably names the caller before its block can be signed, so that no crash separates the two.
-// Subjects identify a verdict or an import, and tags a proposal.
+// Subjects identify an import, and tags a proposal or a verdict.
 func (s *backend) logIntent(ctx context.Context, action string, tags []block.Tag, subjects ...block.ID) error {
 	detail := "unconfirmed"
 	if len(tags) > 0 {

@@ -34,7 +34,13 @@ func (s *decisionService) ImportDecision(
 		return nil, err
 	}
 	result := s.decisions.Import(ctx, proposal.disclosure)
-	if err := s.logAppend(ctx, "import", result, result.Err, proposal.ID); err != nil {
+	if result.Err == nil && result.IsDuplicate {
+		// The block that keeps the proposal can be a verdict, which no entry may link to it.
+		err = s.logAccess(ctx, "import", "repeated", proposal.ID)
+	} else {
+		err = s.logAppend(ctx, "import", result, result.Err, proposal.ID)
+	}
+	if err != nil {
 		return nil, err
 	}
 	current, err := s.evaluateIfCurrent(ctx, proposal.Proposal)
@@ -63,7 +69,7 @@ func (s *decisionService) GetDecision(
 	}
 	current.Record = proposal.record
 	if proposal.record.Sequence != 0 {
-		err = s.logAccess(ctx, "read", "terms of "+proposal.ID.String(), proposal.record)
+		err = s.logAccess(ctx, "read", "terms of a proposal", proposal.record)
 	}
 	return &lacev1.GetDecisionResponse{Decision: s.getStanding().describeDecision(current), Terms: proposal.Terms}, err
 }

@@ -37,7 +37,9 @@ func (s *decisionService) RecordVerdict(
 	if err := checkReadable(ctx, contentBytes); err != nil {
 		return nil, err
 	}
-	if err := s.logIntent(ctx, parsed.Verdict.String(), nil, proposal.ID); err != nil {
+	// The log outlives an erasure, so it names neither the proposal nor the outcome. Only the terms' salt opens the tag.
+	tag := block.VerdictTag(proposal.TermsSalt, proposal.ID, s.Self.Member, parsed.Verdict)
+	if err := s.logIntent(ctx, "verdict", []block.Tag{tag}); err != nil {
 		return nil, err
 	}
 	var result sequencer.AppendResult
@@ -58,8 +60,7 @@ func (s *decisionService) RecordVerdict(
 	if err != nil {
 		return nil, err
 	}
-	ids := []block.ID{proposal.ID}
-	if err := s.logAppend(ctx, parsed.Verdict.String(), result, refusal, ids...); err != nil {
+	if err := s.logAppend(ctx, "verdict", result, refusal); err != nil {
 		return nil, err
 	}
 	response := &lacev1.RecordVerdictResponse{Receipt: describeReceipt(&result)}

@@ -215,5 +215,6 @@ func (d decisionTest) checkTokens() {
 	commit, err := checker.Commit(ctx, proposal.GetId(), nil)
 	requireNoError(d.T, err)
 	log := d.run(d.proposer, "access-log", "--id", proposal.GetId())
-	d.expectText(log, `"maker"`, "propose "+proposal.GetId(), `"checker"`, "commit "+proposal.GetId()+" "+commit.GetId())
+	d.expectText(log, `"maker"`, "propose "+proposal.GetId())
+	d.expectText(d.run(d.proposer, "access-log", "--id", commit.GetId()), `"checker"`, "verdict "+commit.GetId())
 }

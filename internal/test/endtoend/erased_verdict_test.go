@@ -13,12 +13,12 @@ import (
 	"github.com/salvora/blocklace/internal/own/ownchain"
 )
 
-// findTraces returns the names of the traces that any data directory holds outside its access log.
+// findTraces returns the names of the traces that any data directory holds.
 func (o *organization) findTraces(traces map[string][]byte) map[string]string {
 	paths := map[string]string{}
 	for _, node := range o.Nodes {
 		requireNoError(o.t, filepath.WalkDir(node.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
-			if err == nil && entry.Type().IsRegular() && filepath.Base(filepath.Dir(path)) != "access" {
+			if err == nil && entry.Type().IsRegular() {
 				var data []byte
 				data, err = os.ReadFile(path)
 				for name, trace := range traces {
@@ -45,7 +45,7 @@ func TestErasedVerdictLeavesNeitherProposalNorOutcome(t *testing.T) {
 	requireNoError(t, err)
 	var disclosure block.Disclosure
 	requireNoError(t, json.Unmarshal(document, &disclosure))
-	traces := map[string][]byte{"terms salt": disclosure.Terms.Salt[:], "outcome": []byte("reject")}
+	traces := map[string][]byte{"terms salt": disclosure.Terms.Salt[:], "outcome": []byte("reject"), "proposal": []byte(id)}
 	for _, key := range []string{"decision/" + id, "verdict/" + id} {
 		digest := ownchain.HashKey(key)
 		traces["hash of "+key] = digest[:]
@@ -62,5 +62,9 @@ func TestErasedVerdictLeavesNeitherProposalNorOutcome(t *testing.T) {
 		}
 		return nil
 	})
+	signed, err := block.ParseID(rejection)
+	requireNoError(t, err)
+	tag := block.VerdictTag(disclosure.Terms.Salt, disclosure.Block, signed.Creator, block.VerdictReject)
+	d.expectText(d.run(d.party, "access-log"), "unconfirmed, tag "+tag.String(), "verdict "+rejection)
 	requireLaceFails(t, "is final", "--profile", d.party.Profile, "approve", path)
 }
