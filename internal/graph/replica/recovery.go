@@ -3,7 +3,6 @@ package replica
 import (
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -22,8 +21,8 @@ type recovery struct {
 	// targets has each sibling's first reported frontier; nil until it is heard from.
 	targets    [network.NodeCount]routing.Frontier
 	waitingFor string
-	// needsOneSibling accepts the report of either sibling in place of both.
-	needsOneSibling bool
+	// isSufficient has the siblings whose report is accepted in place of both.
+	isSufficient [network.NodeCount]bool
 }
 
 // IsRecovered reports whether the node durably holds what both siblings held
@@ -34,9 +33,11 @@ func (r *Replica) IsRecovered() bool { return r.recovery.isComplete.Load() }
 // while, blocks that this node had exposed before it lost them.
 func (r *Replica) OverrideRecovery() { r.post(func() { r.recovery.isComplete.Store(true) }) }
 
-// RecoverFromOneSibling lets the node skip a sibling that it cannot reach. The caller
-// knows that the node has not worked with that sibling alone, or has not restarted.
-func (r *Replica) RecoverFromOneSibling() { r.post(func() { r.recovery.needsOneSibling = true }) }
+// RecoverFromOneSibling lets the node recover with the report of the sibling at nodeIndex alone. The caller
+// knows that the node has not worked with the other sibling alone, or has not restarted.
+func (r *Replica) RecoverFromOneSibling(nodeIndex int) {
+	r.post(func() { r.recovery.isSufficient[nodeIndex] = true })
+}
 
 // recordReport keeps the first frontier of each link. A sibling that has reconnected may have lost blocks that
 // exist nowhere else, so its earlier frontier could be unreachable.
@@ -60,9 +61,12 @@ func (r *recovery) update(freshness *freshnessTracker) {
 }
 
 func (r *recovery) describeWait(freshness *freshnessTracker) string {
-	hasReport := slices.ContainsFunc(r.targets[:], func(target routing.Frontier) bool { return target != nil })
+	hasSufficientReport := false
 	for nodeIndex, target := range r.targets {
-		if nodeIndex == r.self.NodeIndex || target == nil && hasReport && r.needsOneSibling {
+		hasSufficientReport = hasSufficientReport || target != nil && r.isSufficient[nodeIndex]
+	}
+	for nodeIndex, target := range r.targets {
+		if nodeIndex == r.self.NodeIndex || target == nil && hasSufficientReport {
 			continue
 		}
 		if target == nil {

@@ -96,8 +96,9 @@ type Options struct {
 	// Bootstrap lets the node become the leader of three empty logs.
 	Bootstrap bool
 	Process   *Process
-	// OnOneSiblingSuffices, unless it is nil, runs if the node starts on a voucher or has not restarted.
-	OnOneSiblingSuffices func()
+	// OnOneSiblingSuffices, unless it is nil, runs for the sibling on whose voucher the node starts, or for each
+	// sibling if the node has not restarted.
+	OnOneSiblingSuffices func(nodeIndex int)
 }
 
 // Counters are totals since New.

@@ -43,7 +43,9 @@ func (r *recovery) resume(memory *memory) (isResumed bool, err error) {
 	}
 	r.Log.SetVote(memory.term, memory.vote)
 	r.isComplete = true
-	r.reportOneSiblingSuffices()
+	for _, peer := range r.siblings {
+		r.reportOneSiblingSuffices(peer)
+	}
 	return true, r.startConsensus(memory.isConfirmed)
 }
 
@@ -184,7 +186,7 @@ func (r *recovery) adoptPairing(partner *sibling) {
 	r.record.Promise = raft.None
 	if partner != nil {
 		r.record.Promise = partner.getRaftID()
-		r.reportOneSiblingSuffices()
+		r.reportOneSiblingSuffices(partner)
 	}
 	vouched := r.siblings.get(getNodeIndex(r.record.Voucher))
 	if vouched == nil || vouched.answer == nil || !vouched.answer.HasPromise {
@@ -192,9 +194,9 @@ func (r *recovery) adoptPairing(partner *sibling) {
 	}
 }
 
-func (r *recovery) reportOneSiblingSuffices() {
+func (r *recovery) reportOneSiblingSuffices(peer *sibling) {
 	if r.OnOneSiblingSuffices != nil {
-		r.OnOneSiblingSuffices()
+		r.OnOneSiblingSuffices(peer.nodeIndex)
 	}
 }
 

@@ -97,8 +97,8 @@ type Options struct {
 	CheckpointBytes int64
 	// Process is shared by the successive Sequencers of one process. nil stands for a new process.
 	Process *cluster.Process
-	// OnOneSiblingSuffices, unless it is nil, reports that the node may recover without its other sibling.
-	OnOneSiblingSuffices func()
+	// OnOneSiblingSuffices, unless it is nil, reports a sibling from which the node may recover without the other.
+	OnOneSiblingSuffices func(nodeIndex int)
 	// OnFailure is called once, on the loop, when a storage error has stopped
 	// the Sequencer for good. A new one recovers the directory.
 	OnFailure func(error)
