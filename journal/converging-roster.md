@@ -19,6 +19,21 @@ The model had one vote per member and governor set. Once each revocation changes
 per revocation, offered on every new link. A vote therefore names only the last change and counts for its ancestors,
 which keeps one vote per member and root key.
 
+## Votes that swap sides
+
+Simulator seed 450206 on f47c290 ended with equal amendments everywhere, different rosters, and vote serials above 20. Each
+member followed a majority that had already switched, every 500 ms, while a vote took as long to cross the network.
+Concurrent revocations were suspected first and had no part in it.
+
+Members that count the same votes pick the same winner, and each switch then widens its lead. So one pause as long as the
+propagation time ends the race, and a node now backs off exponentially before it switches. A vote that stays on its branch is not
+delayed, since retired governors could otherwise win by hash for longer.
+
+| Simulation | Before | After |
+|---|---|---|
+| Lines, rings and stars of 3 to 6 members, two changes, round trips of 200 to 800 ms: runs that still differ after 29 s | 34 of 639 | 0; the slowest took 11.5 s |
+| A line of 7 members with 7 changes, 200 ms, 8 seeds: time until agreement | 1.25 to 2.75 s | 1.25 to 4.25 s |
+
 ## What a losing branch may still do
 
 The first design let the members and root keys of every branch count for validity, so that no block ever waits for a

@@ -142,6 +142,16 @@ func (r *Roster) ProposeVotes(id block.MemberID, credentials []block.Credential)
 	return votes
 }
 
+// IsOutvoted reports whether the member's latest vote is for a change of governors that has lost.
+func (r *Roster) IsOutvoted(id block.MemberID) bool {
+	member := r.memberByID[id]
+	if member == nil {
+		return false
+	}
+	vote := r.findLatestVote(member)
+	return vote != nil && !r.isOnPath[vote.Vote.Amendment]
+}
+
 // isVoteOwed reports whether the member's latest vote, or that under rootKey, is not for the current governors.
 func (r *Roster) isVoteOwed(member *Member, rootKey block.PublicKey) bool {
 	if r.authority == r.networkID {

@@ -9,9 +9,15 @@ import (
 	"github.com/salvora/blocklace/roster"
 )
 
-// voteInterval is the time between two checks for owed votes. It lets a burst of
-// updates arrive as a whole, and notices a reloaded key.
-const voteInterval = 500 * time.Millisecond
+const (
+	// voteInterval is the time between two checks for owed votes. It lets a burst of
+	// updates arrive as a whole, and notices a reloaded key.
+	voteInterval = 500 * time.Millisecond
+	// maxSwitchDelay must exceed the time in which a vote reaches every member.
+	maxSwitchDelay = 32 * time.Second
+	// switchDelayLifetime is the time without a lost vote after which the backoff restarts.
+	switchDelayLifetime = 10 * time.Minute
+)
 
 // voter signs the organization's votes for the amendments that the node follows. It is
 // here because the replica, which talks to other organizations, has no access to keys.
@@ -19,9 +25,27 @@ type voter struct {
 	options *Options
 	replica *replica.Replica
 	logger  *slog.Logger
+
+	switchDelay    time.Duration
+	lastOutvotedAt time.Time
 }
 
-func (v *voter) scheduleVotes() { v.options.ReplicaLoop.PostAfter(voteInterval, v.castVotes) }
+func (v *voter) scheduleVotes() { v.options.ReplicaLoop.PostAfter(voteInterval, v.checkVotes) }
+
+// checkVotes backs off exponentially before a vote switches branches. Members that switch while others'
+// votes are in flight can swap sides forever; once all have counted the same votes, they pick one winner.
+func (v *voter) checkVotes() {
+	if !v.replica.Roster().IsOutvoted(v.options.Self.Member) || !v.replica.IsRecovered() {
+		v.castVotes()
+		return
+	}
+	now := v.options.ReplicaLoop.Now()
+	if now.Sub(v.lastOutvotedAt) > switchDelayLifetime {
+		v.switchDelay = 0
+	}
+	v.switchDelay, v.lastOutvotedAt = min(max(2*v.switchDelay, voteInterval), maxSwitchDelay), now
+	v.options.ReplicaLoop.PostAfter(v.switchDelay, v.castVotes)
+}
 
 func (v *voter) castVotes() {
 	votes := v.replica.Roster().ProposeVotes(v.options.Self.Member, v.options.Keyring.Credentials())

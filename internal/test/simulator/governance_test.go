@@ -53,6 +53,29 @@ func TestCompetingGovernorChangesConverge(t *testing.T) {
 	}
 }
 
+// Each member's neighbors follow the other change, so prompt votes swap sides in every round.
+func TestVotesInFlightDoNotSwapSidesForever(t *testing.T) {
+	for name, config := range map[string]Config{
+		"line": {OrganizationCount: 3, Edges: [][2]int{{0, 1}, {1, 2}}},
+		"ring": {OrganizationCount: 4, Edges: [][2]int{{0, 1}, {1, 2}, {2, 3}, {0, 3}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config.RoundTrip = 400 * time.Millisecond
+			s := startScenario(t, config)
+			for index, organization := range s.Organizations {
+				organization.Nodes[0].Amend(newGovernorChange(organization.getRoster(), fmt.Sprint(index%2)))
+			}
+			s.Clock.RunFor(SyncTimeout)
+			for range 50 {
+				s.Clock.RunFor(100 * time.Millisecond)
+				if err := s.checkRostersAgree(); err != nil {
+					t.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
 func TestBlocksThatPointToAVoidAdmissionStillSpread(t *testing.T) {
 	s := startScenario(t, Config{
 		OrganizationCount: 4, Applicant: 3, Absent: []int{3}, Edges: [][2]int{{0, 1}, {1, 2}, {2, 3}},
