@@ -71,6 +71,11 @@ organization sign a sequence twice in a scenario of `identity_test.go`.
 Pairing has a price. If the third node was only cut off, and one partner dies before the release, the other two wait for the
 dead one or for an override. The first release continued in that case, and stopped in the more common one, a restart.
 
+That window outlasts the third node's return by the release. In simulator seed 452865 on 55f286c, a partner died 77 ms after the
+request for it. It had never stored a voucher, but its answer waited for the write of its own promise. It now answers at once in
+that case. With a stored voucher, the wait for one write remains: a node that dropped its promise unasked could commit with the
+third, be rolled back, and recover from the voucher alone.
+
 ## A holder that is already connected
 
 The holder of a leaked key starts later than the real node, so it supersedes it. The superseded node closed its links for

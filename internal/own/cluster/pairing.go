@@ -157,7 +157,8 @@ func (p *pairing) advance() {
 			p.record.Voucher = peer.getRaftID()
 			peer.pendingPromise = nil
 		}
-		if peer.pendingRelease != nil && p.record.isDurable() {
+		// The partner has no quorum if this node dies before it answers, so an unrelated write must not delay that.
+		if peer.pendingRelease != nil && (p.record.isDurable() || p.record.isDurablyWithoutVoucher()) {
 			peer.send(&clusterwire.ReleaseAnswer{Serial: peer.pendingRelease.Serial})
 			peer.pendingRelease = nil
 		}

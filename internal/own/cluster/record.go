@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/salvora/blocklace/internal/base/binenc"
 	"github.com/salvora/blocklace/internal/base/checksum"
 	"github.com/salvora/blocklace/internal/base/durable"
@@ -103,7 +105,9 @@ type recordFile struct {
 	isWriting bool
 	// durableIncarnation is this node's in the file.
 	durableIncarnation clusterwire.Incarnation
-	onWritten          func()
+	// isFileWithoutVoucher is set while this process's last completed write had no voucher.
+	isFileWithoutVoucher bool
+	onWritten            func()
 }
 
 // openRecordFile treats a corrupt file as a rollback, which recovery expects of any disk.
@@ -120,6 +124,11 @@ func openRecordFile(options *Options) (*recordFile, error) {
 
 func (f *recordFile) isDurable() bool { return !f.isWriting && f.record == f.written }
 
+// isDurablyWithoutVoucher reports that no crash can bring back a voucher, whatever else is being written.
+func (f *recordFile) isDurablyWithoutVoucher() bool {
+	return f.isFileWithoutVoucher && f.written.Voucher == raft.None && f.Voucher == raft.None
+}
+
 func (f *recordFile) startWrite() {
 	if f.isWriting || f.record == f.written {
 		return
@@ -131,6 +140,7 @@ func (f *recordFile) startWrite() {
 		return durable.ReplaceFile(f.options.FS, filepath.Join(f.options.Directory, RecordFileName), data)
 	}, func() error {
 		f.isWriting, f.durableIncarnation = false, f.written.Incarnations[f.options.Self.NodeIndex]
+		f.isFileWithoutVoucher = f.written.Voucher == raft.None
 		f.onWritten()
 		return nil
 	})

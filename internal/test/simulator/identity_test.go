@@ -129,6 +129,33 @@ func TestNodeWhosePartnerDiesWaitsForAnOverride(t *testing.T) {
 	s.CheckFinalState()
 }
 
+func TestReleaseWaitsOnlyForTheRemovalOfAStoredVoucher(t *testing.T) {
+	for name, hasStoredVoucher := range map[string]bool{"no stored voucher": false, "stored voucher": true} {
+		t.Run(name, func(t *testing.T) {
+			s, a, b, c := startOrganization(t)
+			heal := s.Isolate(a)
+			if !s.Clock.RunUntil(pairingDuration, func() bool { return c.Core().Sequencer.Status().HasPairingState }) {
+				t.Fatalf("%v has made no promise", c)
+			}
+			c.SetJobsHanging(!hasStoredVoucher)
+			s.Clock.RunFor(500 * time.Millisecond)
+			if !b.Core().Sequencer.Status().HasPairingState {
+				t.Fatalf("%v has made no promise", b)
+			}
+			c.SetJobsHanging(true)
+			heal()
+			s.Clock.RunFor(2 * settlingDuration)
+			c.PowerOff()
+			if isAcknowledged := b.tryAppend() != nil; isAcknowledged == hasStoredVoucher {
+				t.Errorf("the append's acknowledgment is %v, expected %v", isAcknowledged, !hasStoredVoucher)
+			}
+			c.SetJobsHanging(false)
+			c.Start()
+			s.CheckFinalState()
+		})
+	}
+}
+
 func TestRolledBackPromiseIsNoVoucher(t *testing.T) {
 	s, a, b, c := startOrganization(t)
 	snapshot := s.snapshotPairedDisk(b, a)
