@@ -30,4 +30,20 @@ A new block that referenced any other archived block still waited for the archiv
 
 One reference can cost all of a creator's blocks in one segment. Only the replica's lookups start a fetch, so an application's reads still cause no mesh traffic.
 The first version started it from the gate, and missed the references that arrive in packs; the store now reports the failed lookup.
-An archive that is slow but within the timeout still delays the loop.
+
+## A slow archive
+
+An archive that answered within the timeout delayed the replica's loop by each read.
+
+| Option | Result |
+|---|---|
+| A shorter timeout | An application's reads of a slow archive would fail |
+| The loop never reads the archive | Each reference would wait for a second pass of the gate, also with a fast archive |
+| **The gate's lookups run on a goroutine, and the loop waits for them for 10 ms in 200 ms** | A late lookup counts as failed, so the neighbors are asked too. The first answer is cached |
+
+The test's references caused 51 archive operations on the loops without the budget in the gate's closure, and none with it. I also added a
+prefetch for packs, and removed it: the test passed without, since a pack's targets were already looked up off the loop.
+The search for a local block could probe the ends of archived logs, and now starts after them.
+
+Comparing a received range with archived blocks still waits, as does a catch-up's search for missing ancestors: a late answer there
+would drop the evidence of a fork.

@@ -76,7 +76,8 @@ func (i *instance) openCore() (err error) {
 	n, setup := i.node, i.node.setup.Load()
 	i.Core, err = core.Open(core.Options{
 		ArchiveDirectory: LocateArchive(&n.config.Graph, setup.Self), LocalBytes: int64(n.config.Graph.LocalGiB) << 30,
-		ReplicaLoop: i.replicaLoop, SequencerLoop: i.sequencerLoop, FS: n.options.FS, Directory: n.directory.Path,
+		RunArchiveLookup: new(archiveBudget).runLookup,
+		ReplicaLoop:      i.replicaLoop, SequencerLoop: i.sequencerLoop, FS: n.options.FS, Directory: n.directory.Path,
 		Roster: setup.Roster, Self: setup.Self, Keyring: (*currentKeyring)(n), Logger: n.logger,
 		UpdatePeers: i.updatePeers, OnFailure: i.reportFailure, Process: &n.process,
 		ReplicaRandom: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),

@@ -11,7 +11,7 @@ import (
 // maxFetchedHashCount bounds fetchedHashes to about 3 MiB.
 const maxFetchedHashCount = 16 << 10
 
-// fetchedHashes keeps hashes of main-branch blocks that neighbors have proven while the archive was unavailable.
+// fetchedHashes keeps hashes of archived main-branch blocks, which the archive has returned or neighbors have proven.
 // The zero value is empty. It is safe for concurrent use.
 type fetchedHashes struct {
 	mu        sync.Mutex
@@ -33,16 +33,20 @@ func (f *fetchedHashes) find(creator block.MemberID, sequence uint64) (hash bloc
 	return f.cache.get(mainBlockKey{creator, sequence})
 }
 
-// add keeps the hashes of a range's parent and of its blocks up to last.
-func (f *fetchedHashes) add(hashed *block.HashedRange, last uint64) {
+func (f *fetchedHashes) put(creator block.MemberID, sequence uint64, hash block.Hash) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.cache == nil {
 		f.cache = newLRUCache[mainBlockKey, block.Hash](maxFetchedHashCount, nil)
 	}
+	f.cache.put(mainBlockKey{creator, sequence}, hash, 1)
+}
+
+// add keeps the hashes of a range's parent and of its blocks up to last.
+func (f *fetchedHashes) add(hashed *block.HashedRange, last uint64) {
 	for sequence := hashed.First - 1; sequence <= last; sequence++ {
 		hash, _ := hashed.HashAt(sequence)
-		f.cache.put(mainBlockKey{hashed.Creator, sequence}, hash, 1)
+		f.put(hashed.Creator, sequence, hash)
 	}
 }
 

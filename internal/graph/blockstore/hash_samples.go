@@ -98,6 +98,15 @@ func (v View) computeHash(creator block.MemberID, sequence uint64) (block.Hash, 
 	if hash, isFetched := v.store.fetched.find(creator, sequence); isFetched {
 		return hash, nil
 	}
+	archived := v.store.loadLastArchivedDirectory()
+	if archived != nil && sequence <= archived.findRow(creator).headSequence {
+		return v.readArchivedHash(creator, sequence)
+	}
+	return v.readHash(creator, sequence)
+}
+
+// readHash computes the hash of a main-branch block from its record.
+func (v View) readHash(creator block.MemberID, sequence uint64) (block.Hash, error) {
 	if sampled := v.store.samples.find(creator, sequence); sampled != nil {
 		if hash, isIntact := v.store.hashBetweenSamples(sampled, sequence); isIntact {
 			return hash, nil

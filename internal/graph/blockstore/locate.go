@@ -150,8 +150,13 @@ func (v View) locateMain(creator block.MemberID, sequence uint64) (location, err
 	firstRecent := s.recent[0].number
 	s.mu.RUnlock()
 
+	// Loading an archived segment's directory reads the end of its log, which a local block must not wait for.
+	first, archived := uint32(1), s.loadLastArchivedDirectory()
+	if archived != nil && archived.segment < firstRecent && sequence > archived.findRow(creator).headSequence {
+		first = archived.segment + 1
+	}
 	number, err := s.searchSegments(
-		1,
+		first,
 		firstRecent,
 		func(d *directory) bool { return d.findRow(creator).headSequence >= sequence },
 	)

@@ -62,6 +62,9 @@ type Options struct {
 	NetworkID        block.Hash
 	// SegmentBytes is DefaultSegmentBytes if zero.
 	SegmentBytes int64
+	// RunArchiveLookup starts lookup for a view with an archive budget, and reports whether it has finished within that
+	// budget. Otherwise lookup continues on another goroutine, or is dropped. If it is nil, every view waits.
+	RunArchiveLookup func(lookup func()) (isDone bool)
 	// Logger may be nil.
 	Logger *slog.Logger
 
@@ -83,6 +86,7 @@ type Store struct {
 	localBytes          int64
 	logger              *slog.Logger
 	onProblem           func(string)
+	runArchiveLookup    func(lookup func()) (isDone bool)
 	rewrites            rewriteLog
 	forkReorderingCount atomic.Uint64
 
@@ -122,6 +126,8 @@ type Store struct {
 	// archivedThrough ends the segments that are known to be archived. Guarded by rebuildMu.
 	archivedThrough uint32
 	archiveFailure  atomic.Pointer[error]
+	// lastArchivedDirectory caches the result of loadLastArchivedDirectory.
+	lastArchivedDirectory atomic.Pointer[directory]
 
 	// packed lists the segments that Unpack has yet to convert, newest first.
 	packed []uint32
@@ -152,14 +158,15 @@ func Open(options Options) (*Store, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Store{
-		files:        newFileSet(&options),
-		directories:  newDirectoryCache(),
-		networkID:    options.NetworkID,
-		segmentBytes: options.SegmentBytes,
-		localBytes:   options.LocalBytes,
-		logger:       options.Logger,
-		onProblem:    options.onProblem,
-		changed:      make(chan struct{}),
+		files:            newFileSet(&options),
+		directories:      newDirectoryCache(),
+		networkID:        options.NetworkID,
+		segmentBytes:     options.SegmentBytes,
+		localBytes:       options.LocalBytes,
+		logger:           options.Logger,
+		onProblem:        options.onProblem,
+		runArchiveLookup: options.RunArchiveLookup,
+		changed:          make(chan struct{}),
 	}
 	s.compactor.store, s.scrubber.store = s, s
 	if err := (&recovery{store: s}).recoverLog(); err != nil {

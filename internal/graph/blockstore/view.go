@@ -15,6 +15,8 @@ import (
 type View struct {
 	store *Store
 	level level
+	// hasArchiveBudget is set by WithArchiveBudget.
+	hasArchiveBudget bool
 }
 
 // Version counts the changes of one view since Open. It is never 0.

@@ -123,7 +123,7 @@ func (g *Gate) isStored(target, lastMissing block.ID) bool {
 	if target == lastMissing && g.Tail(target.Creator).Sequence < target.Sequence {
 		return false
 	}
-	isHeld, err := g.view.Contains(target)
+	isHeld, err := g.view.WithArchiveBudget().Contains(target)
 	return isHeld && err == nil
 }
 

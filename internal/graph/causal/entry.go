@@ -54,7 +54,7 @@ func (e *Entry) markTargetGrouped() { e.groupedTargetCount++ }
 
 // listUnstoredTargets returns the pointers of source, from the first that view lacks.
 func listUnstoredTargets(source *block.Range, view blockstore.View) (targets []block.ID) {
-	skipCount, areAllStored := view.CountHeldPointers(source, 0)
+	skipCount, areAllStored := view.WithArchiveBudget().CountHeldPointers(source, 0)
 	if areAllStored {
 		return nil
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"runtime/debug"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,9 +14,11 @@ import (
 	"github.com/salvora/blocklace/internal/test/hookfs"
 )
 
-func TestReferenceToAnArchivedBlockDoesNotWaitForTheArchive(t *testing.T) {
-	m, isArchiveFailing := newMesh(t, 3, 1), false
-	archiving := m.nodes[:network.NodeCount]
+// newArchivingMesh returns a mesh whose first organization has archived blocks of the second, and has none of their
+// hashes in memory. With isSlow every lookup exceeds the budget. hook runs before each later operation in an archive.
+func newArchivingMesh(t *testing.T, isSlow bool, hook func() error) (m *mesh, archiving []*node) {
+	m, isHookEnabled := newMesh(t, 3, 1), false
+	archiving = m.nodes[:network.NodeCount]
 	restartAll := func() {
 		for _, n := range archiving {
 			m.cutPower(n)
@@ -26,9 +29,17 @@ func TestReferenceToAnArchivedBlockDoesNotWaitForTheArchive(t *testing.T) {
 	for _, n := range archiving {
 		n.editStore = func(options *blockstore.Options) {
 			options.ArchiveDirectory, options.SegmentBytes = "archive", 256<<10
+			options.RunArchiveLookup = func(lookup func()) bool {
+				if isSlow {
+					n.loop.Offload(lookup, nil)
+				} else {
+					lookup()
+				}
+				return !isSlow
+			}
 			options.FS = hookfs.Wrap(options.FS, func(_ hookfs.Operation, path string) error {
-				if isArchiveFailing && strings.HasPrefix(path, "archive") {
-					return syscall.EIO
+				if isHookEnabled && strings.HasPrefix(path, "archive") {
+					return hook()
 				}
 				return nil
 			})
@@ -41,13 +52,13 @@ func TestReferenceToAnArchivedBlockDoesNotWaitForTheArchive(t *testing.T) {
 	}
 	m.RunFor(3 * scrubInterval)
 	restartAll() // drops the hashes in memory
-	isArchiveFailing = true
-	target := m.chains[1].IDAt(300)
-	if _, err := archiving[0].store.Durable().Contains(target); !errors.Is(err, blockstore.ErrArchiveUnavailable) {
-		t.Fatalf("the lookup of %s gives %v, expected ErrArchiveUnavailable", target, err)
-	}
+	isHookEnabled = true
+	return m, archiving
+}
 
-	referring := m.chains[2].Extend(1, target)
+// expectArchivedReferencesExposed publishes references to archived blocks, live and as a backlog.
+func (m *mesh) expectArchivedReferencesExposed(archiving []*node) {
+	referring := m.chains[2].Extend(1, m.chains[1].IDAt(300))
 	m.getNode(2, 0).Publish(referring.Range)
 	m.expectExposed(5*time.Second, archiving, referring.LastID())
 
@@ -64,6 +75,35 @@ func TestReferenceToAnArchivedBlockDoesNotWaitForTheArchive(t *testing.T) {
 	}
 	m.links.Heal()
 	m.expectExposed(15*time.Second, archiving, m.chains[2].Head())
+}
+
+func TestReferencesToArchivedBlocksReadTheArchiveOffTheLoop(t *testing.T) {
+	var jobCount int
+	var loopStacks []string
+	m, archiving := newArchivingMesh(t, true, func() error {
+		if stack := string(debug.Stack()); strings.Contains(stack, "(*Loop).Offload") {
+			jobCount++
+		} else {
+			loopStacks = append(loopStacks, stack)
+		}
+		return nil
+	})
+	m.expectArchivedReferencesExposed(archiving)
+	if len(loopStacks) > 0 {
+		t.Errorf("%d archive operations ran on a loop, expected 0. The first:\n%s", len(loopStacks), loopStacks[0])
+	}
+	if jobCount == 0 {
+		t.Error("no job has used the archive")
+	}
+}
+
+func TestReferenceToAnArchivedBlockDoesNotWaitForTheArchive(t *testing.T) {
+	m, archiving := newArchivingMesh(t, false, func() error { return syscall.EIO })
+	target := m.chains[1].IDAt(300)
+	if _, err := archiving[0].store.Durable().Contains(target); !errors.Is(err, blockstore.ErrArchiveUnavailable) {
+		t.Fatalf("the lookup of %s gives %v, expected ErrArchiveUnavailable", target, err)
+	}
+	m.expectArchivedReferencesExposed(archiving)
 
 	store, other := archiving[0].store, m.members.Members[1].NewChain()
 	gap, err := store.FindHashGap(target.Creator, 900)

@@ -50,6 +50,7 @@ type Options struct {
 	SegmentBytes     int64
 	ArchiveDirectory string
 	LocalBytes       int64
+	RunArchiveLookup func(lookup func()) (isDone bool)
 
 	ReplicaRandom  *rand.Rand
 	Verifier       block.Verifier
@@ -86,7 +87,7 @@ func Open(options Options) (*Core, error) {
 		FS: options.FS, Directory: filepath.Join(options.Directory, datadir.Graph),
 		NetworkID: options.Roster.NetworkID(), SegmentBytes: options.SegmentBytes,
 		ArchiveDirectory: options.ArchiveDirectory, LocalBytes: options.LocalBytes,
-		Logger: logger.With("component", "store"),
+		RunArchiveLookup: options.RunArchiveLookup, Logger: logger.With("component", "store"),
 	})
 	if err != nil {
 		return c, fmt.Errorf("open block store: %w", err)

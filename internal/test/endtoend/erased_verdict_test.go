@@ -45,7 +45,9 @@ func TestErasedVerdictLeavesNeitherProposalNorOutcome(t *testing.T) {
 	requireNoError(t, err)
 	var disclosure block.Disclosure
 	requireNoError(t, json.Unmarshal(document, &disclosure))
-	traces := map[string][]byte{"terms salt": disclosure.Terms.Salt[:], "outcome": []byte("reject"), "proposal": []byte(id)}
+	traces := map[string][]byte{
+		"terms salt": disclosure.Terms.Salt[:], "outcome": []byte("reject"), "proposal": []byte(id),
+	}
 	for _, key := range []string{"decision/" + id, "verdict/" + id} {
 		digest := ownchain.HashKey(key)
 		traces["hash of "+key] = digest[:]
