@@ -31,6 +31,8 @@ Each gain is from an earlier form of the model, with or without that one change.
 | A fetch from a sibling holds up only sources with a similar lead | The node that was ahead asked a lagging sibling for a few blocks, whose response stayed open for 3 s | Seen in traces only |
 | Both siblings take a short backlog from the first node, which is a follower | A hop costs 0.5 to 1 s, and the leader has the least CPU time | Return 6.8 to 5.8 s. The follower alone: none in the model |
 | Replays share 4 ms per step | On VMs, a node that was ahead of all its neighbors read ranges for them for 0.8 s per second, and its siblings got one pack per second | Not measured by itself |
+| No repairs while packs outpace the mesh | Slow nodes took a fifth of the blocks twice | On machines 1.5 times slower: half the repairs, and uninvolved members' delay in return 2.3; 2.4 s against 2.9; 4.2 |
+| Another source is tried when a backlog arrives more slowly than the mesh grows for 1.5 s; peers with a short lead come last | On VMs, 14,000 blocks/s from a saturated sibling counted as progress, and follow-up fetches went to peers that were catching up too | None in the model; not measured on VMs |
 | The hash ring may grow during packs | Past the ceiling a node takes packs, and the ring shrank to 24 MiB. Rehashing targets took 39% of the core | See below |
 
 `one-organization.json` at 990,000 blocks/s, one run each on a contended machine: without the ring's cap, rehashing took 27%, and the median node received
@@ -55,7 +57,7 @@ members could not keep their schedule at that rate, so the runs are formally inv
 |---|---|---|---|---|
 | Nothing, before the deletions | 2 of 3 | 0.5-3.5 | 1.04-1.26 | |
 | Suspension for overdue gaps; its doubling minimum duration; keeping the fetching role for 1 s; no hedge for a relayed backlog | Each 1 of 1; together 7 of 7 | 0.6-1.4 | 1.00-1.06 | Deleted |
-| Also: no hedge from outside on congested links; smaller packs there; the penalty for lag | 3 of 3 | 0.6-1.3 | 1.03-1.07 | The first two deleted. The penalty is for slow VMs, which this workload lacks |
+| Also: no hedge from outside on congested links; smaller packs there; the penalty for lag | 3 of 3 | 0.6-1.3 | 1.03-1.07 | The first deleted. Smaller packs stay, since the first window has grown. The penalty is for slow VMs, which this workload lacks |
 | Those, and slow packs prolong congestion | 1 of 3 | 1.6-22 | 1.20-1.54 | Kept |
 | Those, and no repairs while a queue forms, a neighbor's lateness, the delayed handover of an entry | 5 of 6 | 0.5-3.6 | 1.10-1.45 | Kept; not separated |
 | Those, and the window that follows the link | 0 of 6 | 2.2-26 | 1.51-1.73 | Kept |

@@ -24,11 +24,11 @@ const (
 	// longBacklogBlockCount is the lead from which the transfer takes far longer than a pack's way through a sibling.
 	longBacklogBlockCount = 1_500_000
 	// A source waits for another fetch only while what it has advertised arrives: a
-	// quarter of it, or minBlocksPerSecond, in each period. Otherwise it is fetched
-	// from as well, so a source that trickles cannot hold up an honest one.
+	// quarter of it in each period, or faster than both minBlocksPerSecond and the mesh's rate. Otherwise it is
+	// fetched from as well, so a source that trickles, or is saturated, cannot hold up another.
 	minBlocksPerSecond   = 10_000
 	smallLeadCheckPeriod = 700 * time.Millisecond
-	backlogCheckPeriod   = 3 * time.Second
+	backlogCheckPeriod   = 1500 * time.Millisecond
 	// hedgeInterval separates the starts of concurrent fetches.
 	hedgeInterval = 300 * time.Millisecond
 	// busyHedgeInterval applies while packs wait for this node's own CPU. It is
@@ -187,13 +187,30 @@ func (f *Fetcher) Advance(now time.Time) (isBusy bool) {
 		f.deferredAt = time.Time{}
 		return isBusy
 	}
-	best := slices.MinFunc(ready, func(a, b *Source) int {
+	best := slices.MinFunc(removeShortLeads(ready), func(a, b *Source) int {
 		return cmp.Or(cmp.Compare(a.failureCount, b.failureCount), cmp.Compare(a.computeRank(), b.computeRank()))
 	})
 	if !f.deferToSiblings(best, now) {
 		f.startFetch(best, now)
 	}
 	return isBusy
+}
+
+// removeShortLeads removes the peers that have far less to offer than others, such as those that are catching up too.
+// The standard is the upper quartile, which a few false advertisements do not move.
+func removeShortLeads(sources []*Source) []*Source {
+	leads := make([]uint64, len(sources))
+	for index, source := range sources {
+		leads[index] = source.neighbor.Lead()
+	}
+	slices.Sort(leads)
+	minLead := leads[(len(leads)-1)*3/4] / 2
+	isShort := func(source *Source) bool { return !source.neighbor.IsSibling() && source.neighbor.Lead() < minLead }
+	// Once every long lead has failed, a short one may be the only honest one.
+	if slices.ContainsFunc(sources, func(source *Source) bool { return source.failureCount == 0 && !isShort(source) }) {
+		return slices.DeleteFunc(sources, isShort)
+	}
+	return sources
 }
 
 // deferToSiblings reports whether the leader waits for a sibling to take a backlog into the organization. The leader
@@ -213,11 +230,6 @@ func (f *Fetcher) mayFetch(source *Source, now time.Time) bool {
 	lead := source.neighbor.Lead()
 	if !f.isCoveredByOtherFetch(source, lead) {
 		return true
-	}
-	// On congested links, a second copy from outside would only slow the one that a sibling is fetching.
-	_, isSiblingFetching := f.FindFetchingSibling()
-	if isSiblingFetching && !source.neighbor.IsSibling() && f.options.Table.IsCongested(now) {
-		return false
 	}
 	return f.isStarved(source, lead, now) && f.mayHedge(now)
 }
@@ -322,7 +334,8 @@ func (f *Fetcher) isStarved(source *Source, lead uint64, now time.Time) bool {
 		return false
 	}
 	missingCount := f.options.Table.CountMissing(source.target, f.options.Table.Committed)
-	expectedCount := min(source.missingCount/4, uint64(elapsed.Seconds()*minBlocksPerSecond))
+	minRate := max(minBlocksPerSecond, f.options.Table.GetMeshRate())
+	expectedCount := min(source.missingCount/4, uint64(elapsed.Seconds()*minRate))
 	if source.checkedAt.IsZero() || missingCount == 0 {
 		source.target, missingCount = source.neighbor.CopyFrontier(), lead
 	} else if missingCount+expectedCount >= source.missingCount {

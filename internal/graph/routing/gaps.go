@@ -87,6 +87,10 @@ func (t *Table) repairGap(gap *advertisedGap, age time.Duration, now time.Time) 
 	if !canServeLive || neighbor.isSilent || creator.received >= gap.target || creator.tentative.isRepair {
 		return
 	}
+	// While packs outpace the mesh, they close the gap, and a replay would bring the same blocks.
+	if t.getInflow(now) > 0 {
+		return
+	}
 	// The parent itself is asked again only after deliveryTimeout, since
 	// what it has advertised is normally already in flight.
 	isInterrupted := !creator.lastFreshAt.IsZero() && now.Sub(creator.lastFreshAt) >= interruptionPeriod

@@ -42,3 +42,17 @@ func TestOnePeerSuspendsSubscriptionsOnlyByDeliveringABacklog(t *testing.T) {
 		f.expectSubscriptions("parent")
 	}
 }
+
+func TestRepairsWaitOnlyWhilePacksOutpaceTheMesh(t *testing.T) {
+	f := newFixture(t)
+	f.addPeer("parent", 30)
+	other := f.addPeer("other", 60)
+	f.advertise("other", 10)
+	f.RecordPackedBlocks(other.Neighbor, creatorIndex, MaxLiveGap, f.now)
+	f.advance(liveGapPeriod / 2)
+	f.expectSubscriptions("parent")
+	f.advance(liveGapPeriod / 2)
+	if f.RepairCount == 0 {
+		t.Error("RepairCount is 0 after the packs have ended")
+	}
+}
