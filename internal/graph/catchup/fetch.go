@@ -13,9 +13,12 @@ import (
 )
 
 const (
-	// The window starts small and grows with each pack that holds new blocks,
-	// so a source that delivers nothing useful ties up little memory.
-	initialWindowBytes = 1 << 20
+	// The window grows with each pack that holds new blocks. A busy source needs up to a second to answer credit, so
+	// from 1 MiB it grew more slowly than live traffic adds to the backlog. See journal/partition-stalls.md.
+	initialWindowBytes = 8 << 20
+	// Each failed fetch divides the source's next window by 2^failureWindowShift. So one that delivers nothing useful
+	// ties up little memory, and a link that is too slow for a large pack within fetchTimeout gets small ones.
+	failureWindowShift = 3
 	// A fetch beside another one starts with less, since the node's own link may be what is slow.
 	minWindowBytes = 64 << 10
 	// While packs queue up on the link, the window shrinks to what arrives in twice windowPeriod plus a round trip.
@@ -60,7 +63,8 @@ type fetch struct {
 func (f *Fetcher) startFetch(source *Source, now time.Time) {
 	f.FetchCount++
 	f.lastStartAt, source.checkedAt = now, time.Time{}
-	lead, window := source.neighbor.Lead(), int64(initialWindowBytes)
+	lead := source.neighbor.Lead()
+	window := max(int64(initialWindowBytes)>>(failureWindowShift*source.failureCount), minWindowBytes)
 	isHedge := f.isCoveredByOtherFetch(source, lead)
 	if isHedge || f.options.Table.IsCongested(now) {
 		window = minWindowBytes

@@ -92,7 +92,7 @@ func (s *Server) HandleRequest(
 	s.removeResponse(link)
 	started := &response{
 		link: link, request: request, advertised: advertised, endPosition: math.MaxUint64,
-		credit: int64(min(request.Credit, maxWindowBytes)), targetBytes: s.clampPackBytes(request.Credit / 2),
+		credit: int64(min(request.Credit, maxWindowBytes)), targetBytes: s.clampPackBytes(request.Credit / 4),
 	}
 	// Another organization has its own sources for what this node stores later, and may well be the source of it.
 	if request.IsMainOnly {
