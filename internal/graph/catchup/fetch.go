@@ -252,6 +252,8 @@ func (f *Fetcher) grantCredit(source *Source, credit int64) {
 	}
 	source.link.Send(wire.Append(nil, &wire.FetchCredit{
 		FetchID: current.id, Credit: uint64(credit), PackBytes: uint64(current.window / packCount),
+		// A second request would leave the node idle until a busy source answers it.
+		IsRenewal: source.neighbor.Lead() >= backlogBlockCount,
 	}))
 }
 

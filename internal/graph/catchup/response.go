@@ -62,6 +62,7 @@ type packFrame struct {
 func (s *Server) selectParts(
 	current *response,
 	heldSequences map[block.MemberID]uint64,
+	endPosition blockstore.GroupPosition,
 	count, targetBytes int,
 ) (parts []*part, err error) {
 	if current.scanner == nil {
@@ -75,7 +76,7 @@ func (s *Server) selectParts(
 		var relayed []byte
 		budget, isFirst := pack.NewBudget(targetBytes), true
 		scanner, err := current.scanner.Split(func(group blockstore.GroupSummary) bool {
-			if group.Position >= current.endPosition {
+			if group.Position >= endPosition {
 				return false
 			}
 			cached := s.relayed.find(group)

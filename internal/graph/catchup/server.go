@@ -103,9 +103,14 @@ func (s *Server) HandleRequest(
 
 // HandleCredit adds to a fetch's credit.
 func (s *Server) HandleCredit(link network.Link, message *wire.FetchCredit) {
-	if current := s.find(link, message.FetchID); current != nil {
-		current.credit = min(current.credit+int64(min(message.Credit, maxWindowBytes)), maxWindowBytes)
-		current.targetBytes = s.clampPackBytes(message.PackBytes)
+	current := s.find(link, message.FetchID)
+	if current == nil {
+		return
+	}
+	current.credit = min(current.credit+int64(min(message.Credit, maxWindowBytes)), maxWindowBytes)
+	current.targetBytes = s.clampPackBytes(message.PackBytes)
+	if message.IsRenewal && current.request.IsMainOnly {
+		current.endPosition = s.view.GetEndPosition()
 	}
 }
 
@@ -221,10 +226,12 @@ func (s *Server) endResponse(current *response, cause error) {
 
 func (s *Server) startSelection(current *response, count int) {
 	current.isSelecting, current.selectedAt = true, s.loop.Now()
-	targetBytes, heldSequences := current.targetBytes, current.listHeldSequences()
+	targetBytes, endPosition, heldSequences := current.targetBytes, current.endPosition, current.listHeldSequences()
 	var parts []*part
 	var err error
-	s.startJob(current, func() { parts, err = s.selectParts(current, heldSequences, count, targetBytes) }, func() {
+	s.startJob(current, func() {
+		parts, err = s.selectParts(current, heldSequences, endPosition, count, targetBytes)
+	}, func() {
 		current.isSelecting, current.selectionError, current.parts = false, err, append(current.parts, parts...)
 	})
 }

@@ -203,6 +203,20 @@ func TestFetchOfAnotherOrganizationEndsAtTheFrontierOfItsRequest(t *testing.T) {
 	}
 }
 
+func TestRenewalMovesTheEndOfAFetchToThePresentFrontier(t *testing.T) {
+	s, chain := newTestServer(t, members.ID, members.Roster.Settings()), members.Members[0].NewChain()
+	expected := [][]byte{s.receiveBacklogPack(t, extendLargeGroup(chain)...)}
+	link := s.sendRequest(&wire.FetchRequest{FetchID: 1, Credit: 1, IsMainOnly: true})
+	expected = append(expected, s.receiveBacklogPack(t, extendLargeGroup(chain)...))
+	s.HandleCredit(link, &wire.FetchCredit{FetchID: 1, Credit: maxWindowBytes, IsRenewal: true})
+	s.receiveBacklogPack(t, extendLargeGroup(chain)...)
+	s.Serve()
+	s.RunFor(followPeriod / 4)
+	if !link.hasEnded || !slices.EqualFunc(link.packs, expected, bytes.Equal) {
+		t.Errorf("hasEnded is %t after %d packs, expected an end after the second", link.hasEnded, len(link.packs))
+	}
+}
+
 func TestFetchSkipsWhatItsRequesterAdvertisesLaterUnlessTheCreatorHasForked(t *testing.T) {
 	const groupCount, advertisedCount = 20, 18
 	for _, isForked := range []bool{false, true} {

@@ -304,7 +304,7 @@ func TestBacklogEntersThroughAFollowerThatServesBothSiblings(t *testing.T) {
 	m.RunFor(100 * time.Millisecond)
 	for _, n := range m.nodes[:network.NodeCount] {
 		n.SetIngestPaused(false)
-		n.loop.MaxJobDelay = 50 * time.Millisecond
+		n.loop.MaxJobDelay = 200 * time.Millisecond
 	}
 	isIdle := func(n *node) bool { return !n.fetcher.DescribeFetches().IsFetching }
 	if !m.RunUntil(time.Second, func() bool { return !slices.ContainsFunc(m.nodes[:network.NodeCount], isIdle) }) {

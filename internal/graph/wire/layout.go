@@ -266,6 +266,7 @@ func (m *FetchCredit) code(c *codec) {
 	c.CodeInteger(&m.FetchID)
 	c.CodeInteger(&m.Credit)
 	c.CodeInteger(&m.PackBytes)
+	c.CodeBool(&m.IsRenewal)
 }
 
 func (m *FetchCancel) code(c *codec) { c.CodeInteger(&m.FetchID) }

@@ -228,6 +228,8 @@ type FetchCredit struct {
 	FetchID, Credit uint64
 	// PackBytes is the size of the packs that the sender can take promptly.
 	PackBytes uint64
+	// IsRenewal moves the end of a fetch between organizations to the server's present frontier, as a new request would.
+	IsRenewal bool
 }
 
 // FetchCancel ends a fetch early.
