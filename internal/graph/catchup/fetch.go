@@ -19,8 +19,7 @@ const (
 	// Each failed fetch divides the source's next window by 2^failureWindowShift. So one that delivers nothing useful
 	// ties up little memory, and a link that is too slow for a large pack within fetchTimeout gets small ones.
 	failureWindowShift = 3
-	// A fetch beside another one starts with less, since the node's own link may be what is slow.
-	minWindowBytes = 64 << 10
+	minWindowBytes     = 64 << 10
 	// While packs queue up on the link, the window shrinks to what arrives in twice windowPeriod plus a round trip.
 	// More would delay the cluster's traffic and outlast a cancellation.
 	windowPeriod = 200 * time.Millisecond
@@ -64,11 +63,8 @@ func (f *Fetcher) startFetch(source *Source, now time.Time) {
 	f.FetchCount++
 	f.lastStartAt, source.checkedAt = now, time.Time{}
 	lead := source.neighbor.Lead()
-	window := max(int64(initialWindowBytes)>>(failureWindowShift*source.failureCount), minWindowBytes)
 	isHedge := f.isCoveredByOtherFetch(source, lead)
-	if isHedge || f.options.Table.IsCongested(now) {
-		window = minWindowBytes
-	}
+	window := f.computeInitialWindow(source, isHedge, now)
 	source.fetch = &fetch{
 		id:               f.FetchCount,
 		isOutsideBacklog: !source.neighbor.IsSibling() && f.isBacklog(lead),
@@ -87,6 +83,17 @@ func (f *Fetcher) startFetch(source *Source, now time.Time) {
 		request.Limits = f.listLimits(source)
 	}
 	source.link.SendBulk(wire.Append(nil, request))
+}
+
+func (f *Fetcher) computeInitialWindow(source *Source, isHedge bool, now time.Time) int64 {
+	if f.options.Table.IsCongested(now) {
+		return minWindowBytes
+	}
+	failureCount := source.failureCount
+	if isHedge {
+		failureCount++ // This node's own link may be what is slow.
+	}
+	return max(int64(initialWindowBytes)>>(failureWindowShift*failureCount), minWindowBytes)
 }
 
 // listHeld returns the frontier and, for each forked creator, ancestors at
