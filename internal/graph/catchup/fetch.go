@@ -13,12 +13,13 @@ import (
 )
 
 const (
-	// The window grows with each pack that holds new blocks. A busy source needs up to a second to answer credit, so
-	// from 1 MiB it grew more slowly than live traffic adds to the backlog. See journal/partition-stalls.md.
-	initialWindowBytes = 8 << 20
-	// Each failed fetch divides the source's next window by 2^failureWindowShift. So one that delivers nothing useful
-	// ties up little memory, and a link that is too slow for a large pack within fetchTimeout gets small ones.
-	failureWindowShift = 3
+	// The window starts at the size of the gap, within these bounds, and grows with each pack that holds new blocks. A
+	// busy source needs up to a second to answer credit, so a window that starts small lags behind the live traffic.
+	// See journal/busy-sources.md.
+	minInitialWindowBytes = 1 << 20
+	maxInitialWindowBytes = 8 << 20
+	// expectedBlockBytes is the size in a pack of a block with a few references.
+	expectedBlockBytes = 64
 	minWindowBytes     = 64 << 10
 	// While packs queue up on the link, the window shrinks to what arrives in twice windowPeriod plus a round trip.
 	// More would delay the cluster's traffic and outlast a cancellation.
@@ -89,11 +90,16 @@ func (f *Fetcher) computeInitialWindow(source *Source, isHedge bool, now time.Ti
 	if f.options.Table.IsCongested(now) {
 		return minWindowBytes
 	}
-	failureCount := source.failureCount
-	if isHedge {
-		failureCount++ // This node's own link may be what is slow.
+	// A source that has delivered nothing gets little memory. Beside another fetch, this node's link may be what is slow.
+	if isHedge || source.failureCount > 0 {
+		return minInitialWindowBytes
 	}
-	return max(int64(initialWindowBytes)>>(failureWindowShift*failureCount), minWindowBytes)
+	// A sibling's own lead is small while the backlog is still on its way there.
+	var largestLead uint64
+	for _, other := range f.sources {
+		largestLead = max(largestLead, other.neighbor.Lead())
+	}
+	return max(int64(min(largestLead, maxInitialWindowBytes/expectedBlockBytes))*expectedBlockBytes, minInitialWindowBytes)
 }
 
 // listHeld returns the frontier and, for each forked creator, ancestors at
