@@ -15,6 +15,7 @@ thresholds apply. A run takes 2.5 minutes and 9 GB. Figures are single seeds, wh
 |---|---|---|---|---|---|
 | Before | 2.5; 2.6 | 4.0; 6.5 | 1.18; 1.24 | 94; 144 | 4.7; 5.0 |
 | With the first five changes | 1.9; 1.8 | 4.0; 3.1 | 1.08; 1.06 | 72; 76 | 3.9; 4.3 |
+| With all, and the [larger first window](partition-stalls.md) | 1.8; 1.7 | 3.1; 3.1 | 1.05; 1.04 | 65; 63 | Not run; 4.5 |
 
 **The model was too kind.** On 495 VMs, nearly that code took 7.8 s in split and 10.5 s in return: no better than before, on another set of VMs.
 There the sources were the bottleneck. They idle at 0.7 core, and a read of the store took up to 160 µs, for which the model charges about 10.
