@@ -282,6 +282,11 @@ func (f *Fetcher) isCoveredByOtherFetch(source *Source, lead uint64) bool {
 			// A sibling that is catching up keeps its response open, even if it has next to nothing to send.
 			return !f.isBacklog(lead) || other.isFetchingForUs() || other.neighbor.Lead() > lead/2
 		default:
+			// A walk through ancestors that has stored nothing holds up another source only briefly.
+			if other.fetch.resolution != nil && !other.fetch.isUseful &&
+				f.options.Loop.Now().Sub(f.lastStartAt) >= hedgeInterval {
+				return false
+			}
 			// A sibling's few blocks come last in a peer's log, and references to them wait for a second node. A peer
 			// also decides how long a walk through ancestors takes.
 			return !source.neighbor.IsSibling() || lead >= backlogBlockCount && other.fetch.resolution == nil
