@@ -48,10 +48,31 @@ the request by hash at once, from any neighbor that holds it.
 |---|---|---|
 | Simulator, 30 organizations of degree 20: p97 in the first 5 s, three seeds | 500, 580, 580 | 100, 120, 130 |
 | Simulator, 12 of degree 6: worst (90 without tips to barred heads) | 487 | 361 |
-| `forks.json` on an idle 32-core machine: p99 (limit 400) | 657, 724, 773 | FORKS |
-| `coalition.json` there: p99 (limit 500) | 450, 472, 697 | COALITION |
+| `forks.json` on an idle 32-core machine: p99 (limit 400) | 657, 724, 773 | 241, 301, 308 |
 
 A node that is no peer of the tip's creator still waits for a neighbor's advertisement, up to 100 ms per hop.
+
+## `coalition.json` still fails one limit
+
+Its honest visibility must have a p99 of 500 ms. These are three runs each on an idle 32-core machine, where the other limits
+held. Catch-up changed between the rows too, so no row shows one change alone.
+
+| State | p99, ms | Slowest append, ms |
+|---|---|---|
+| Allowances, with barred targets through packs | 450, 472, 697 | 1,107 |
+| Barred targets by hash at once | 1,440, 2,714, 3,539 | 1,117 |
+| **Today:** with the three corrections below | 555, 712, 1,099 | 1,056 |
+| Not kept: a reference into a burst needs all peers, not a third | 599, 701, 764 | 385 |
+
+- An importer's chain advanced by one range per round trip, and held up other fetches for 12 s. A creator now gets three
+  requests by hash in 5 s.
+- A reference to a flood was refused only after 1 s, and 1% of the appends had one. The peers' denials now refuse it in 160 ms.
+- A walk through an importer's ancestors that stored nothing held up an organization's backlog for 4 s. It now does so for 300 ms.
+
+What remains is in the flood's first 5 s (p99 0.8 to 2.5 s), and in the 15 s after the partition heals. The likely cause is
+that honest chains reference flood blocks which other nodes have yet to load. With every such reference refused, as in
+[storage-quotas](storage-quotas.md#references), the p99 was 195 to 330 ms, but references to an honest backlog failed too. The
+simulator shows the same weakness: `TestReferencesToAFloodNeitherDelayNorChargeHonestMembers` fails for three of six seeds.
 
 ## Cost beside forks
 
