@@ -309,3 +309,35 @@ These runs cover no later commit. Besides the check's [limits](../docs/promises.
 - Sync: the hold-down of routes. No fault is aimed at a reference whose target only one node and the peers hold.
 - Clients: the Go client's failover and limits, the priority of appends over reads, import names, and the console.
 - Audit and operation: the verifiers' notes, exports with a wrong clock, `unconfirmed` access log entries, and the Kubernetes rollout.
+
+## Floods, imported forks, revocations, rotations, clocks and backups
+
+The check already restored backups and compared the final decision states of all nodes. The rest was added from the documents and
+the `.proto` files, again without reading the implementation. Authors of product code had made two edits, which both follow the manual:
+a wait fails on a refused decision, and only closed proposals are erased. The refusal to erase an open one is now checked too.
+
+| Question | Choice | Why |
+|---|---|---|
+| How to set a clock? | `lacecheck build` overlays `time.Now` with an offset in a mapped file | Go reads the clock without the C library, and a time namespace does not move the wall clock. The price: that fault does not run the shipped program |
+| How to flood with the real program? | A genesis with a quota of 24 MiB, and nodes that lose their own account between rounds | Bootstrapping alone stopped after two rounds, since it needs peers that hold the whole chain. Deleting `membership/` continues. In seed 4107 the member offered 13,900 blocks, and an honest node stored 5,694 |
+| How strict is `quota`? | Bodies only | The manual gives no exact price. A node charged about twice that, so floods end at 47% of the bound |
+| Many branches, or a dishonest importer? | Not done | A real node convicts at the second branch. That stays with the simulator and `coalition.json` |
+
+| Violation | Seed | Product | Outcome |
+|---|---|---|---|
+| A wiped node declared itself recovered on a stale sibling's report. For about 150 ms it denied blocks that it had exposed, and made that sibling current | 4127; 4128, 4129 | `a06cfe0`; `8f8f50d` | Fixed by `fcf78b2`. The last two runs failed within 18 such faults each; then 146 passed |
+| A wait on a forked party succeeded or failed by the order of its verdicts | 4111, 4120 | `e77b1ce`, `7912ce6` | Fixed by `0bfdaf7`. It was first taken for a false alarm; the corrected check then failed on another call of the same trace |
+| A node whose clock was a day behind refused its sibling's renewed certificate, although the manual assumed nothing about clocks | 4121 | `7912ce6` | **Not fixed.** The fault model now states the limit, and `wrong-clock` goes back by 50 minutes at most |
+| Honest blocks waited 10.1 s behind three imported branches of 147,000 references each, at a load average of 80 | 4109 | `5166cd7` | **Not fixed.** Three other runs at about half that load had 2.4 to 3.4 s |
+
+Two alarms were false. A backup's framing split one secret of a record, so `backups` now requires one of the two. And a commit
+that was read without its envelope seemed to name no approvals.
+
+The simulator ran beside it, on new seeds for each commit, at about 0.45 s of CPU per seed:
+
+| Product | Seeds | Failures |
+|---|---|---|
+| `650f4fb` | 3,600 | 413038: erased content was readable from a cache, behind a stale index sector |
+| `541562f` | 3,000 | 421277: a node stopped as superseded, but was never replaced |
+| `f47c290` | 3,000 | 450206: rosters did not converge. 452865: a paired node waited for a release. 452966: a nil pointer in the quota ledger |
+| Five other commits, up to `8f8f50d` | 15,000 | None |
