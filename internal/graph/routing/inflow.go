@@ -29,7 +29,8 @@ func (t *Table) getInflow(now time.Time) float64 {
 }
 
 // IsReceivingBacklog reports that packs bring new blocks faster than the mesh produces them, and that more are
-// advertised. Subscriptions would take the same blocks from neighbors that are catching up too.
+// advertised. Subscriptions would take the same blocks from neighbors that are catching up too. A chain that no
+// subscription could deliver does not count, or one member's flood would suspend every other creator.
 func (t *Table) IsReceivingBacklog(now time.Time) bool {
 	gap := t.getLiveGap()
 	// A short backlog ends sooner than a suspension, which delays every other creator.
@@ -38,5 +39,5 @@ func (t *Table) IsReceivingBacklog(now time.Time) bool {
 		minLead = gap / 2
 	}
 	return t.getInflow(now) > float64(gap/4) &&
-		slices.ContainsFunc(t.neighbors, func(neighbor *Neighbor) bool { return neighbor.totalLead > minLead })
+		slices.ContainsFunc(t.neighbors, func(neighbor *Neighbor) bool { return neighbor.liveLead > minLead })
 }

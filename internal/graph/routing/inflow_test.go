@@ -12,23 +12,29 @@ func TestOnePeerSuspendsSubscriptionsOnlyByDeliveringABacklog(t *testing.T) {
 	const longChain, shortChain = 2, 3
 	for name, test := range map[string]struct {
 		creator, blocksPerSecond int
-		lead                     uint64
+		longLead                 uint64
+		shortChainCount          int
 		expected                 bool
 	}{
-		"a backlog":       {shortChain, 200_000, 1e6, true},
-		"the mesh's rate": {shortChain, 45_000, 1e6, false},
-		"a short backlog": {shortChain, 200_000, MaxLiveGap, false},
-		"one long chain":  {longChain, 200_000, 1e6, false},
+		"a backlog":       {shortChain, 200_000, 1e6, 5, true},
+		"the mesh's rate": {shortChain, 45_000, 1e6, 5, false},
+		"a short backlog": {shortChain, 200_000, 1, 3, false},
+		"one long chain":  {longChain, 200_000, 1e6, 5, false},
+		// A flood's packs count as a short chain's while they are ahead of their source's advertisement.
+		"a flood": {shortChain, 200_000, 1e6, 1, false},
 	} {
 		f := newFixture(t)
-		others := []block.MemberID{{3}, {4}}
+		others := []block.MemberID{{3}}
+		entries := []wire.ProgressEntry{{Creator: longChain, Increase: test.longLead}}
+		for i := range test.shortChainCount {
+			others = append(others, block.MemberID{byte(4 + i)})
+			entries = append(entries, wire.ProgressEntry{Creator: shortChain + i, Increase: MaxLiveGapPerCreator})
+		}
 		f.AddCreators(others)
 		f.addPeer("parent", 30)
 		source := f.addPeer("source", 60)
 		f.receive("source", &wire.Members{IDs: others})
-		f.receive("source", &wire.Progress{Entries: []wire.ProgressEntry{
-			{Creator: longChain, Increase: test.lead}, {Creator: shortChain, Increase: MaxLiveGapPerCreator},
-		}})
+		f.receive("source", &wire.Progress{Entries: entries})
 		for range 10 {
 			f.RecordPackedBlocks(source.Neighbor, test.creator, test.blocksPerSecond/10, f.now)
 			f.SelectParents(f.now)
