@@ -245,13 +245,19 @@ func (in *ingester) recordEvictions() {
 // listBlockedCreators returns the creators whose pending ranges wait for a barred or deferred block.
 func (in *ingester) listBlockedCreators() (creators []int) {
 	for id, missing := range in.gate.Missing() {
-		target, isKnown := in.table.FindCreator(missing.Creator)
-		if isKnown && (missing.Sequence > in.table.Limit(target) || in.registry.State().IsBarred(missing.Creator)) {
+		if in.needsSponsor(missing) {
 			creator, _ := in.table.FindCreator(id)
 			creators = append(creators, creator)
 		}
 	}
 	return creators
+}
+
+// needsSponsor reports that no subscription delivers a block, because its creator is barred or has no quota left.
+func (in *ingester) needsSponsor(id block.ID) bool {
+	creator, isKnown := in.table.FindCreator(id.Creator)
+	return isKnown && (id.Sequence > in.table.Limit(creator) || !in.quotas.MayAdmitLive(id.Creator) ||
+		in.registry.State().IsBarred(id.Creator))
 }
 
 func (in *ingester) hasStagedOwnRange() bool {

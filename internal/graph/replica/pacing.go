@@ -8,8 +8,9 @@ import (
 const (
 	// rangesPerSecond is the rate of signed ranges that the whole mesh aims at. Every node verifies each of them.
 	rangesPerSecond = 3750
-	// ticksPerPublication trades packets and fsyncs against the wait at each hop.
-	ticksPerPublication = 4
+	// minTicksPerPublication applies in a small mesh, where more ranges would cost CPU time and save little latency.
+	// See journal/small-networks.md.
+	minTicksPerPublication = 3
 
 	// The tick interval follows the duration of ticks within these bounds: on a
 	// saturated core, fewer and larger frames delay a block less than its queues
@@ -26,8 +27,7 @@ const (
 
 // pacing measures the node's load and derives the intervals of ticks and publications from it.
 type pacing struct {
-	// maxInterval is the tick interval in a mesh whose members are all active. A quieter mesh gets down to half of it.
-	maxInterval  time.Duration
+	// baseInterval is the tick interval of a node that is not saturated.
 	baseInterval time.Duration
 	workDuration time.Duration // of a tick, smoothed
 	endedAt      time.Time
@@ -53,29 +53,25 @@ func (r *Replica) GetPublishInterval() time.Duration {
 
 // ComputePublishInterval is GetPublishInterval of a node with the given Options.FlushInterval.
 func ComputePublishInterval(flushInterval time.Duration, activeCreatorCount int) time.Duration {
-	state := pacing{maxInterval: flushInterval}
+	state := pacing{baseInterval: flushInterval}
 	state.setActiveCreators(activeCreatorCount)
 	return time.Duration(state.publishInterval.Load())
 }
 
 func (p *pacing) setActiveCreators(count int) {
 	affordable := time.Duration(count) * time.Second / rangesPerSecond
-	p.baseInterval = p.maxInterval
-	if affordable <= ticksPerPublication*p.maxInterval/2 {
-		p.baseInterval /= 2
-	}
-	tickCount := max(int64((affordable+p.baseInterval-1)/p.baseInterval), 2)
+	tickCount := max(int64((affordable+p.baseInterval-1)/p.baseInterval), minTicksPerPublication)
 	p.publishInterval.Store(tickCount * int64(p.baseInterval))
 }
 
 func (p *pacing) getDelay() time.Duration { return time.Duration(p.processingDelay.Load()) }
 
-func (p *pacing) isSaturated() bool { return p.getDelay() >= p.maxInterval }
+func (p *pacing) isSaturated() bool { return p.getDelay() >= p.baseInterval }
 
 func (p *pacing) getInterval() time.Duration {
 	stretched := time.Duration(intervalPerWork * float64(p.workDuration))
 	// A publication starts a tick. The timer runs a tenth slow, so that this tick replaces the next and adds none.
-	return min(max(stretched, p.baseInterval+p.baseInterval/10), maxStretch*p.maxInterval)
+	return min(max(stretched, p.baseInterval+p.baseInterval/10), maxStretch*p.baseInterval)
 }
 
 // getRouteDelay returns what the node adds to the distances that it advertises.
@@ -83,7 +79,7 @@ func (p *pacing) getRouteDelay() time.Duration { return max(2*(p.getDelay()-unlo
 
 func (p *pacing) recordTick(lateness, work time.Duration, now time.Time) {
 	const smoothing = 8
-	p.workDuration += (min(work, maxStretch*p.maxInterval) - p.workDuration) / smoothing
+	p.workDuration += (min(work, maxStretch*p.baseInterval) - p.workDuration) / smoothing
 
 	delay, sample := p.getDelay(), min(lateness+work, delayWindow/4)
 	weight := min(now.Sub(p.endedAt).Abs(), delayWindow).Seconds() / delayWindow.Seconds()

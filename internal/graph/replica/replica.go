@@ -45,8 +45,7 @@ type Options struct {
 	Verifier block.Verifier
 	Random   *rand.Rand
 	Logger   *slog.Logger
-	// FlushInterval is the time between the ticks of a busy mesh, each of which
-	// sends one frame per link and starts at most one fsync.
+	// FlushInterval is the time between ticks, each of which sends one frame per link and starts at most one fsync.
 	FlushInterval time.Duration
 	// PackJobLimit is how many packs are built, and verified, at once. The default is 1.
 	PackJobLimit int
@@ -95,6 +94,8 @@ type Replica struct {
 	stall     stallState
 	counters  Counters
 
+	targetRequests map[block.MemberID]targetRequests
+
 	peerReplayer, siblingReplayer replayer
 
 	startedAt       time.Time
@@ -139,7 +140,7 @@ func New(options Options) (*Replica, error) {
 func (r *Replica) createComponents() {
 	loop, store, logger, self := r.options.Loop, r.options.Store, r.options.Logger, r.options.Self
 	settings := r.options.Roster.Settings()
-	r.pacing.maxInterval = r.options.FlushInterval
+	r.pacing.baseInterval = r.options.FlushInterval
 	r.pacing.setActiveCreators(0)
 	r.trigger = eventloop.NewTrigger(loop, r.pacing.getInterval(), r.ticker.startTick)
 	r.tips = newTipSelector(r.options.Random, r.startedAt)

@@ -292,33 +292,58 @@ func TestSlowNodeDoesNotFetchTheSameBlocksFromSeveralNeighbors(t *testing.T) {
 	}
 }
 
-func TestBacklogEntersThroughAFollowerThatServesBothSiblings(t *testing.T) {
-	testtool.SkipIfShort(t)
-	t.Parallel()
-	m := newMesh(t, 5, 2)
-	for _, n := range m.nodes[:network.NodeCount] {
+// resumeBehindBacklog lets the first organization, which node 0 leads, fall behind for duration and then resume.
+func resumeBehindBacklog(t *testing.T, duration time.Duration) (m *mesh, lagging []*node) {
+	t.Helper()
+	m = newMesh(t, 5, 2)
+	lagging = m.nodes[:network.NodeCount]
+	for _, n := range lagging {
 		n.SetIngestPaused(true)
 	}
-	m.runHeavyLoad(10 * time.Second)
+	m.runHeavyLoad(duration)
 	m.publish(0, 1)
 	m.RunFor(100 * time.Millisecond)
-	for _, n := range m.nodes[:network.NodeCount] {
+	for _, n := range lagging {
 		n.SetIngestPaused(false)
 		n.loop.MaxJobDelay = 200 * time.Millisecond
 	}
-	isIdle := func(n *node) bool { return !n.fetcher.DescribeFetches().IsFetching }
-	if !m.RunUntil(time.Second, func() bool { return !slices.ContainsFunc(m.nodes[:network.NodeCount], isIdle) }) {
-		t.Fatal("the three nodes never fetch at the same time")
+	return m, lagging
+}
+
+func TestBacklogEntersThroughAFollowerThatServesBothSiblings(t *testing.T) {
+	testtool.SkipIfShort(t)
+	t.Parallel()
+	m, lagging := resumeBehindBacklog(t, 10*time.Second)
+	sources := map[*node]network.Peer{}
+	haveAllFetched := func() bool {
+		for _, n := range lagging {
+			source, isActive := n.fetcher.FindActiveSource()
+			if previous, hasFetched := sources[n]; isActive && hasFetched && source != previous {
+				t.Fatalf("%s fetches from %s after %s", n.peer, source, previous)
+			} else if isActive {
+				sources[n] = source
+			}
+		}
+		return len(sources) == len(lagging)
 	}
-	entry := m.getNode(0, 1)
-	if !entry.fetcher.IsFetchingBacklog() {
-		entry = m.getNode(0, 2)
+	if !m.RunUntil(time.Second, haveAllFetched) {
+		t.Fatalf("only %d nodes fetch", len(sources))
 	}
-	for _, n := range m.nodes[:network.NodeCount] {
-		source, _ := n.fetcher.FindActiveSource()
-		if n.fetcher.IsFetchingBacklog() != (n == entry) || n != entry && source != entry.peer {
-			t.Errorf("%s fetches from %s, expected the backlog to enter through %s", n.peer, source, entry.peer)
+	entry := sources[lagging[0]]
+	for n, source := range sources {
+		if isOutside := source.Member != n.peer.Member; isOutside != (n.peer == entry) || !isOutside && source != entry {
+			t.Errorf("%s fetches from %s, expected the backlog to enter through the follower %s", n.peer, source, entry)
 		}
 	}
 	m.expectConvergence(3 * time.Second)
+}
+
+func TestSiblingsTakeABacklogWhileItStillArrives(t *testing.T) {
+	testtool.SkipIfShort(t)
+	t.Parallel()
+	m, lagging := resumeBehindBacklog(t, 25*time.Second)
+	isIdle := func(n *node) bool { return !n.fetcher.DescribeFetches().IsFetching }
+	if !m.RunUntil(time.Second, func() bool { return !slices.ContainsFunc(lagging, isIdle) }) {
+		t.Error("the three nodes never fetch at the same time")
+	}
 }

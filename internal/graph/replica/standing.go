@@ -2,23 +2,10 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
-	"github.com/salvora/blocklace/internal/link/network"
 )
-
-// An honest member needs a request for each of its nodes' heads. An importer's chain would advance by one range per
-// round trip, and keep packs from being fetched meanwhile.
-const maxTargetRequestCount, targetRequestPeriod = network.NodeCount, 5 * time.Second
-
-// targetRequests counts the requests by hash for one creator's pending ranges since startedAt.
-type targetRequests struct {
-	last      block.ID
-	startedAt time.Time
-	count     int
-}
 
 // barredMembers tracks convicted and revoked members. Their blocks arrive only
 // in packs, so siblings compare a digest of their heads to notice a difference.
@@ -27,7 +14,6 @@ type barredMembers struct {
 	members         []block.MemberID
 	digest          block.Hash
 	isDigestCurrent bool
-	requests        map[block.MemberID]targetRequests
 }
 
 func (b *barredMembers) recordCommit(creator block.MemberID) {
@@ -40,38 +26,6 @@ func (b *barredMembers) updateDigest() {
 	}
 	b.digest, _ = b.view.GetDigest(b.members)
 	b.isDigestCurrent = true
-}
-
-// requestBarredTargets asks for each barred block that a pending range lacks, once, and from a neighbor that holds the
-// range. If that fails, or the creator needs too many requests, a fetch of packs follows.
-func (r *Replica) requestBarredTargets(now time.Time) {
-	if len(r.barred.members) == 0 || r.isIngestPaused() {
-		return
-	}
-	for creator, missing := range r.gate.Missing() {
-		requests := r.barred.requests[creator]
-		if now.Sub(requests.startedAt).Abs() > targetRequestPeriod {
-			requests.startedAt, requests.count = now, 0
-		}
-		if requests.last == missing || requests.count == maxTargetRequestCount ||
-			!slices.Contains(r.barred.members, missing.Creator) {
-			continue
-		}
-		entry := r.gate.FindPending(creator, r.view.Head(creator).Sequence+1)
-		if entry != nil && r.fetchPastFromHolder(entry.Range, now) {
-			r.barred.requests[creator] = targetRequests{missing, requests.startedAt, requests.count + 1}
-		}
-	}
-}
-
-func (r *Replica) fetchPastFromHolder(signed *block.HashedRange, now time.Time) (isStarted bool) {
-	index, _ := r.table.FindCreator(signed.Creator)
-	siblings, peers := r.links.partition()
-	return slices.ContainsFunc(append(siblings, peers...), func(open *connection) bool {
-		isCreator := open.link.Peer().Member == signed.Creator && !open.neighbor.IsSibling()
-		return (isCreator || open.neighbor.Advertised(index) >= signed.Last()) && !open.isClosed &&
-			r.fetcher.FetchPast(open.source, []*block.HashedRange{signed}, now)
-	})
 }
 
 func (r *Replica) handleMembershipChange() {
@@ -97,7 +51,7 @@ func (r *Replica) applyMembership() {
 	r.table.AddCreators(ids)
 
 	r.barred.members, r.barred.isDigestCurrent = nil, false
-	r.barred.requests = map[block.MemberID]targetRequests{}
+	r.targetRequests = map[block.MemberID]targetRequests{}
 	var eligible []block.MemberID
 	for _, member := range members {
 		if state.IsBarred(member.ID) {

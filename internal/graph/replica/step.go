@@ -46,7 +46,7 @@ func (r *Replica) commitAndServe(now time.Time) (isBusy bool) {
 	r.ingester.admitStaged(now)
 	r.ingester.drainGate(now)
 	r.barred.updateDigest()
-	r.requestBarredTargets(now)
+	r.requestSponsoredTargets(now)
 	isBusy = !r.isIngestPaused() && r.fetcher.Advance(now)
 	r.server.SetFetchingBacklog(r.fetcher.IsFetchingBacklog())
 	return r.server.Serve() || isBusy || r.gate.IsDrainIncomplete()

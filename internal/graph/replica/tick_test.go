@@ -63,7 +63,7 @@ func TestRangesThatNeverCloseStopSpreading(t *testing.T) {
 }
 
 func TestPublishIntervalFollowsTheActiveMembers(t *testing.T) {
-	for creatorCount, expected := range map[int]int64{0: 20, 30: 20, 100: 30, 300: 80, 1000: 280} {
+	for creatorCount, expected := range map[int]int64{0: 60, 30: 60, 225: 60, 226: 80, 300: 80, 1000: 280} {
 		actual := ComputePublishInterval(DefaultFlushInterval, creatorCount)
 		if actual != time.Duration(expected)*time.Millisecond {
 			t.Errorf("%d active members publish every %v, expected %d ms", creatorCount, actual, expected)

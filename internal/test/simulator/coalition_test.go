@@ -14,25 +14,35 @@ import (
 	"github.com/salvora/blocklace/internal/test/adversary"
 )
 
-func TestReferencesToAFloodNeitherDelayNorChargeHonestMembers(t *testing.T) {
+// A node that has exhausted the flooder's account admits a referenced block from the referencing member's allowance,
+// which holds three quotas. Tips are never sponsored.
+func TestFloodDelaysNoHonestMemberAndChargesOnlyForReferences(t *testing.T) {
 	t.Parallel()
-	s := startCoalitionScenario(t)
-	flooder := s.Organizations[5]
-	earlyBlock := flooder.getHead()
-	stopLoad := s.StartLoad(Load{BatchesPerSecond: 20, ReferenceRate: 1})
-	flooder.Attack(func(a *adversary.Adversary) { a.FloodWithTags(200, 16*time.Second) })
-	latency := s.Organizations[0].measureWorstVisibility(16 * time.Second)
-	expectAtMost(t, "honest visibility", latency, 300*time.Millisecond)
-	stopLoad()
-	s.Organizations[0].appendReference(earlyBlock)
-	for _, node := range s.ListHonestNodes() {
-		for _, honest := range s.ListHonest() {
-			if usage := node.getUsage(honest); usage.SponsoredBytes > 0 {
-				t.Errorf("%v has charged %v with %d bytes of the flood", node, honest, usage.SponsoredBytes)
+	for name, test := range map[string]struct {
+		referenceRate     float64
+		maxSponsoredBytes uint64
+	}{"tips": {0, 0}, "references": {1, smallQuota.BaseBytes / 2}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startCoalitionScenario(t)
+			flooder := s.Organizations[5]
+			earlyBlock := flooder.getHead()
+			stopLoad := s.StartLoad(Load{BatchesPerSecond: 20, ReferenceRate: test.referenceRate})
+			flooder.Attack(func(a *adversary.Adversary) { a.FloodWithTags(200, 16*time.Second) })
+			latency := s.Organizations[0].measureWorstVisibility(16 * time.Second)
+			expectAtMost(t, "honest visibility", latency, 300*time.Millisecond)
+			stopLoad()
+			s.Organizations[0].appendReference(earlyBlock)
+			for _, node := range s.ListHonestNodes() {
+				for _, honest := range s.ListHonest() {
+					if usage := node.getUsage(honest); usage.SponsoredBytes > test.maxSponsoredBytes || usage.IsExhausted {
+						t.Errorf("%v has charged %v for the flood: %+v", node, honest, usage)
+					}
+				}
 			}
-		}
+			s.CheckFinalState()
+		})
 	}
-	s.CheckFinalState()
 }
 
 func TestReferenceToAFloodIsRefusedAsSoonAsThePeersDenyIt(t *testing.T) {
