@@ -216,8 +216,15 @@ func removeShortLeads(sources []*Source) []*Source {
 // deferToSiblings reports whether the leader waits for a sibling to take a backlog into the organization. The leader
 // has the least CPU time and bandwidth to spare for passing it on.
 func (f *Fetcher) deferToSiblings(source *Source, now time.Time) bool {
-	if source.neighbor.IsSibling() || !f.options.Host.IsPublishing() || f.IsFetchingBacklog() ||
-		!f.isBacklog(source.neighbor.Lead()) {
+	if source.neighbor.IsSibling() || !f.options.Host.IsPublishing() || f.IsFetchingBacklog() {
+		return false
+	}
+	// A flood arrives as many short backlogs of one chain, and the wait would add up at each hop.
+	lead := source.neighbor.Lead()
+	if !f.needsChain() {
+		lead -= source.neighbor.FindLargestCreatorLead()
+	}
+	if !f.isBacklog(lead) {
 		return false
 	}
 	if f.deferredAt.IsZero() {

@@ -157,6 +157,16 @@ func (n *Neighbor) Lead() uint64 {
 	return total
 }
 
+// FindLargestCreatorLead returns the largest part of Lead that belongs to one creator.
+func (n *Neighbor) FindLargestCreatorLead() (lead uint64) {
+	for index := range n.routes {
+		creator := &n.table.creators[index]
+		held := min(n.routes[index].held, creator.limit)
+		lead = max(lead, min(held-min(held, creator.committed), maxGap))
+	}
+	return lead
+}
+
 // sumGaps sums the amounts by which ahead exceeds behind. live leaves out the
 // creators beyond MaxLiveGapPerCreator.
 func (n *Neighbor) sumGaps(compare func(*route, *creatorState) (ahead, behind uint64)) (total, live uint64) {
