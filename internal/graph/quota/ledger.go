@@ -139,7 +139,7 @@ func (l *Ledger) Charge(group []*block.HashedRange, isLive bool) {
 		if creator.account.getBalance() <= 0 && !creator.isExhausted {
 			l.updateLimit(creator)
 		}
-		if !creator.pacing.hasReferenceLimit {
+		if !creator.pacing.hasReferenceLimit() {
 			l.updateReferenceLimit(creator)
 		}
 	}

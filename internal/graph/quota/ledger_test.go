@@ -282,13 +282,27 @@ func TestPointersFollowABurstAfterADelay(t *testing.T) {
 		n.StorePack(chain.Extend(rangeBlockCount))
 	}
 	head := chain.Head().Sequence
-	if limit := max(n.GetTipLimit(id), n.GetReferenceLimit(id)); limit >= head {
+	if limit := max(n.GetTipLimit(id), n.GetReferenceLimit(id).HeldSequence); limit >= head {
 		t.Errorf("limit is %d during the burst, expected less than %d", limit, head)
 	}
 	for range 5 {
 		n.AdvanceTime(time.Second)
 	}
-	if limit := min(n.GetTipLimit(id), n.GetReferenceLimit(id)); limit < head {
+	if limit := min(n.GetTipLimit(id), n.GetReferenceLimit(id).HeldSequence); limit < head {
 		t.Errorf("limit is %d after the burst, expected at least %d", limit, head)
+	}
+}
+
+func TestReferencesFollowAFloodAfterItsSpreadPeriod(t *testing.T) {
+	n, chain := newNodeWithOffender(t)
+	for range 100 {
+		n.StorePack(chain.Extend(rangeBlockCount))
+	}
+	for step, expected := range []bool{false, false, false, true} {
+		n.AdvanceTime(100 * time.Millisecond)
+		limit := n.GetReferenceLimit(n.GetID(offender))
+		if hasSpread := limit.SpreadSequence >= chain.Head().Sequence; hasSpread != expected {
+			t.Errorf("the limit is %+v at step %d, with the head at %d", limit, step, chain.Head().Sequence)
+		}
 	}
 }

@@ -19,6 +19,9 @@ const (
 	burstShare = 1.0 / 8
 	// A member floods for floodPeriod after an exhaustion. One that keeps sending is exhausted in each resumePeriod.
 	floodPeriod = 3 * resumePeriod
+	// spreadPeriod is how long a flood's block must have been here before a reference names it. It crosses the mesh
+	// more slowly than the referencing block would. See journal/allowances.md.
+	spreadPeriod = 300 * time.Millisecond
 )
 
 type headSample struct {
@@ -26,20 +29,52 @@ type headSample struct {
 	usedBytes float64
 }
 
+// arrival is a member's head from arrivedAt on.
+type arrival struct {
+	sequence  uint64
+	arrivedAt time.Time
+}
+
+// ReferenceLimit paces the references to a flooding member.
+type ReferenceLimit struct {
+	// A block after HeldSequence needs a quorum of peers that hold it.
+	HeldSequence uint64
+	// A block after SpreadSequence is probably still on its way to distant nodes.
+	SpreadSequence uint64
+}
+
+// NoReferenceLimit returns the limit of a member that does not flood.
+func NoReferenceLimit() ReferenceLimit { return ReferenceLimit{Unlimited, Unlimited} }
+
 type pacingState struct {
 	// settled was sampled one to two samplePeriods ago, and latest at sampledAt.
 	settled, latest                     headSample
 	sampledAt, exhaustedAt, sponsoredAt time.Time
-	hasReferenceLimit                   bool
+	// arrivals cover the last spreadPeriod, oldest first. It is empty unless references are paced.
+	arrivals []arrival
 }
 
-// GetReferenceLimit returns the last sequence of a member that a reference may name before a quorum of peers holds it.
-// It is safe for concurrent use.
-func (l *Ledger) GetReferenceLimit(member block.MemberID) uint64 {
-	if limit, isLimited := l.referenceLimits.Load(member); isLimited {
-		return limit.(uint64)
+func (p *pacingState) hasReferenceLimit() bool { return len(p.arrivals) > 0 }
+
+// recordArrival takes the member's current head, and returns its ReferenceLimit.SpreadSequence.
+func (p *pacingState) recordArrival(sequence uint64, now time.Time) (spreadSequence uint64) {
+	if !p.hasReferenceLimit() {
+		p.arrivals = []arrival{{sequence: p.latest.sequence}}
 	}
-	return Unlimited
+	p.arrivals = append(p.arrivals, arrival{sequence, now})
+	for len(p.arrivals) > 1 && now.Sub(p.arrivals[1].arrivedAt).Abs() >= spreadPeriod {
+		p.arrivals = p.arrivals[1:]
+	}
+	return p.arrivals[0].sequence
+}
+
+// GetReferenceLimit returns how far references to a member are free of pacing.
+// It is safe for concurrent use.
+func (l *Ledger) GetReferenceLimit(member block.MemberID) ReferenceLimit {
+	if limit, isLimited := l.referenceLimits.Load(member); isLimited {
+		return limit.(ReferenceLimit)
+	}
+	return NoReferenceLimit()
 }
 
 // GetTipLimit returns the highest sequence of a member in good standing that a new tip may name.
@@ -67,7 +102,7 @@ func (l *Ledger) sampleHead(current *memberState, now time.Time) {
 	}
 	sample := headSample{l.options.View.Head(current.id).Sequence, current.account.usedBytes}
 	if l.isFlooding(current) {
-		sample.sequence = min(sample.sequence, l.GetReferenceLimit(current.id))
+		sample.sequence = min(sample.sequence, l.GetReferenceLimit(current.id).HeldSequence)
 	}
 	state.settled, state.latest, state.sampledAt = state.latest, sample, now
 }
@@ -80,13 +115,15 @@ func (l *Ledger) updateReferenceLimit(current *memberState) {
 	burstBytes := current.account.usedBytes - min(state.settled.usedBytes, state.latest.usedBytes)
 	if l.isFlooding(current) || burstBytes > burstShare*current.account.capacity {
 		if sequence, hasPeers := l.options.Holdings.GetSequenceAtPeerQuorum(current.id); hasPeers {
-			l.referenceLimits.Store(current.id, max(sequence, state.settled.sequence))
-			state.hasReferenceLimit = true
+			l.referenceLimits.Store(current.id, ReferenceLimit{
+				HeldSequence:   max(sequence, state.settled.sequence),
+				SpreadSequence: state.recordArrival(l.options.View.Head(current.id).Sequence, l.refilledAt),
+			})
 			return
 		}
 	}
-	if state.hasReferenceLimit {
+	if state.hasReferenceLimit() {
 		l.referenceLimits.Delete(current.id)
-		state.hasReferenceLimit = false
+		state.arrivals = nil
 	}
 }

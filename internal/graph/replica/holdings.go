@@ -85,8 +85,8 @@ func (r *Replica) GetReplicatedOwnSequence() uint64 { return r.holdings.replicat
 // CheckQuota returns why other nodes might defer a further own record, or nil.
 func (r *Replica) CheckQuota() error { return r.quotas.CheckOwnQuota() }
 
-// GetReferenceLimit returns the last sequence of a member that a reference may name before a quorum of peers holds it.
-func (r *Replica) GetReferenceLimit(member block.MemberID) uint64 {
+// GetReferenceLimit returns how far references to a member are free of pacing.
+func (r *Replica) GetReferenceLimit(member block.MemberID) quota.ReferenceLimit {
 	return r.quotas.GetReferenceLimit(member)
 }
 

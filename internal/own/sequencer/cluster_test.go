@@ -11,6 +11,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/sequencer"
@@ -210,7 +211,9 @@ func (n *node) IsBarred(member block.MemberID) bool {
 func (n *node) IsRecovered() bool                                { return true }
 func (n *node) AskPeers([]block.ID, replica.HolderAnswerHandler) {}
 
-func (n *node) GetReferenceLimit(block.MemberID) uint64 { return ^uint64(0) }
+func (n *node) GetReferenceLimit(block.MemberID) quota.ReferenceLimit {
+	return quota.NoReferenceLimit()
+}
 
 func (n *node) CheckQuota() error                 { return n.cluster.quotaErr }
 func (n *node) FetchTargets([]block.Range)        {}

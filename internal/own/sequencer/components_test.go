@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
@@ -78,14 +79,18 @@ func (f *fixture) Send(_ int, message clusterwire.Message) { f.Broadcast(message
 func (f *fixture) Broadcast(message clusterwire.Message)   { f.sent = append(f.sent, message) }
 func (f *fixture) YieldLeadership(string)                  { f.yieldCount++ }
 func (f *fixture) Roster() *roster.Roster                  { return f.consortium.Roster }
-func (f *fixture) GetReferenceLimit(block.MemberID) uint64 { return ^uint64(0) }
-func (f *fixture) IsCatchingUp() bool                      { return f.isCatchingUp }
-func (f *fixture) IsBarred(block.MemberID) bool            { return false }
-func (f *fixture) GetPublishInterval() time.Duration       { return 100 * time.Millisecond }
-func (f *fixture) Publish(signed block.Range)              { f.published = append(f.published, signed) }
-func (f *fixture) FetchTargets([]block.Range)              {}
-func (f *fixture) maySign() bool                           { return f.isSigningAllowed }
-func (f *fixture) checkOwnBlocks() (block.ID, error)       { return f.env.getStoreHead(), nil }
+
+func (f *fixture) GetReferenceLimit(block.MemberID) quota.ReferenceLimit {
+	return quota.NoReferenceLimit()
+}
+
+func (f *fixture) IsCatchingUp() bool                { return f.isCatchingUp }
+func (f *fixture) IsBarred(block.MemberID) bool      { return false }
+func (f *fixture) GetPublishInterval() time.Duration { return 100 * time.Millisecond }
+func (f *fixture) Publish(signed block.Range)        { f.published = append(f.published, signed) }
+func (f *fixture) FetchTargets([]block.Range)        {}
+func (f *fixture) maySign() bool                     { return f.isSigningAllowed }
+func (f *fixture) checkOwnBlocks() (block.ID, error) { return f.env.getStoreHead(), nil }
 
 func (f *fixture) requireNoError(err error) {
 	f.Helper()

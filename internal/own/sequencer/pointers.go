@@ -16,7 +16,7 @@ const (
 	// The delay between the questions of a pointerQuery doubles within these bounds.
 	minPointerDelay = 4 * time.Millisecond
 	maxPointerDelay = 100 * time.Millisecond
-	// maxPointerWait ends a query for a block that has no second holder.
+	// maxPointerWait ends a query for a block that has no second holder, or is still spreading.
 	maxPointerWait = time.Second
 
 	// A node asks for a sibling's heads at each of the headsQueryTicks ticks after a reference.
@@ -192,7 +192,7 @@ func (p *pointerChecker) isDecided(query *pointerQuery, i int) bool {
 	if p.isInFlood(query, i) {
 		return holders.isDeniedByPeers || p.isBarredReference(query, i)
 	}
-	return holders.hasSecondHolder() || p.isBarredReference(query, i)
+	return holders.hasSecondHolder() && !p.isSpreading(query, i) || p.isBarredReference(query, i)
 }
 
 func (h *holderSet) hasSecondHolder() bool { return bits.OnesCount8(h.nodes) >= 2 || h.isAtMostPeers }
@@ -203,7 +203,15 @@ func (p *pointerChecker) isBarredReference(query *pointerQuery, i int) bool {
 
 func (p *pointerChecker) isInFlood(query *pointerQuery, i int) bool {
 	id := query.IDs[i]
-	return !query.IsDeferrable && !query.holders[i].isAtThirdOfPeers && id.Sequence > p.Graph.GetReferenceLimit(id.Creator)
+	return !query.IsDeferrable && !query.holders[i].isAtThirdOfPeers &&
+		id.Sequence > p.Graph.GetReferenceLimit(id.Creator).HeldSequence
+}
+
+// isSpreading reports a reference to a flood's block that distant nodes probably lack. Its record waits here, or the
+// whole chain would wait there.
+func (p *pointerChecker) isSpreading(query *pointerQuery, i int) bool {
+	id := query.IDs[i]
+	return !query.IsDeferrable && id.Sequence > p.Graph.GetReferenceLimit(id.Creator).SpreadSequence
 }
 
 func (p *pointerChecker) areAllDecided(query *pointerQuery) bool {

@@ -25,6 +25,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/cluster"
@@ -50,8 +51,8 @@ type Graph interface {
 	IsCatchingUp() bool
 	// CheckQuota returns why other nodes might defer a further record, or nil.
 	CheckQuota() error
-	// GetReferenceLimit returns the highest sequence of a member that a new block may point to.
-	GetReferenceLimit(member block.MemberID) uint64
+	// GetReferenceLimit returns how far references to a member are free of pacing.
+	GetReferenceLimit(member block.MemberID) quota.ReferenceLimit
 	GetProcessingDelay() time.Duration
 	GetPublishInterval() time.Duration
 	ListPeers() []block.MemberID

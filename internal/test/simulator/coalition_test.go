@@ -63,6 +63,19 @@ func TestReferenceToAFloodIsRefusedAsSoonAsThePeersDenyIt(t *testing.T) {
 	expectAtMost(t, "time to the refusal", s.Clock.Elapsed()-start, 300*time.Millisecond)
 }
 
+func TestReferenceToAFloodWaitsUntilItsTargetHasSpread(t *testing.T) {
+	t.Parallel()
+	s := startCoalitionScenario(t)
+	flooder, honest := s.Organizations[5], s.Organizations[0]
+	flooder.Attack(func(a *adversary.Adversary) { a.FloodWithTags(10, time.Second) })
+	s.Clock.RunFor(time.Second)
+	start := s.Clock.Elapsed()
+	honest.appendReference(honest.Nodes[0].Core().Store.Durable().Head(flooder.ID))
+	if delay := s.Clock.Elapsed() - start; delay < 300*time.Millisecond || delay > 600*time.Millisecond {
+		t.Errorf("the append took %v, expected 300 to 600 ms", delay)
+	}
+}
+
 func TestFloodCanBeReferencedOnceThePeersHoldIt(t *testing.T) {
 	t.Parallel()
 	s := startCoalitionScenario(t)
