@@ -344,6 +344,35 @@ func TestSiblingsTakeABacklogWhileItStillArrives(t *testing.T) {
 	m, lagging := resumeBehindBacklog(t, 25*time.Second)
 	isIdle := func(n *node) bool { return !n.fetcher.DescribeFetches().IsFetching }
 	if !m.RunUntil(time.Second, func() bool { return !slices.ContainsFunc(lagging, isIdle) }) {
-		t.Error("the three nodes never fetch at the same time")
+		t.Fatal("the three nodes never fetch at the same time")
+	}
+	entry, _ := lagging[0].fetcher.FindActiveSource()
+	for _, n := range lagging {
+		source, _ := n.fetcher.FindActiveSource()
+		if n.fetcher.IsFetchingBacklog() != (n.peer == entry) || n.peer != entry && source != entry {
+			t.Errorf("%s fetches from %s, expected the backlog to enter through the follower %s", n.peer, source, entry)
+		}
+	}
+	m.expectConvergence(3 * time.Second)
+}
+
+func TestLeaderFetchesOneChainsBacklogWithoutWaitingForItsSiblings(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 2, 1)
+	leader := m.getNode(0, 0)
+	for _, n := range m.nodes[:network.NodeCount] {
+		n.SetIngestPaused(true)
+	}
+	for range 300 {
+		m.publish(1, 250)
+		m.RunFor(10 * time.Millisecond)
+	}
+	m.RunFor(2 * time.Second)
+	m.publish(0, 1)
+	m.RunFor(100 * time.Millisecond)
+	leader.SetIngestPaused(false)
+	leader.loop.MaxJobDelay = 200 * time.Millisecond
+	if !m.RunUntil(200*time.Millisecond, leader.fetcher.IsFetchingBacklog) {
+		t.Error("the leader does not fetch the backlog within 200 ms")
 	}
 }

@@ -8,6 +8,9 @@ import (
 // inflowRatio is how much faster than the mesh's rate packs must bring new blocks to prove a backlog.
 const inflowRatio = 1.5
 
+// A creator counts for one of inflowSharesPerGap shares of the live gap per loadInterval, so a flood proves no backlog.
+const inflowSharesPerGap = 8
+
 // packInflow is a leaky bucket of the new blocks that packs have brought. A peer can advertise any lead, but it can
 // fill the bucket only if the node really is behind. See journal/catch-up-modes.md.
 type packInflow struct {
@@ -18,9 +21,13 @@ type packInflow struct {
 // RecordPackedBlocks reports that a pack from source adds blockCount blocks of a creator. A chain that no
 // subscription could deliver does not count, so its packs delay no other creator.
 func (t *Table) RecordPackedBlocks(source *Neighbor, index, blockCount int, now time.Time) {
-	if source.routes[index].held <= t.creators[index].committed+MaxLiveGapPerCreator {
-		t.load.inflow = packInflow{min(t.getInflow(now)+float64(blockCount), 2*float64(t.getLiveGap())), now}
+	creator, gap := &t.creators[index], t.getLiveGap()
+	if source.routes[index].held > creator.committed+MaxLiveGapPerCreator {
+		return
 	}
+	count := min(uint64(blockCount), max(gap/inflowSharesPerGap, creator.inflowCount)-creator.inflowCount)
+	creator.inflowCount += count
+	t.load.inflow = packInflow{min(t.getInflow(now)+float64(count), 2*float64(gap)), now}
 }
 
 func (t *Table) getInflow(now time.Time) float64 {
@@ -29,8 +36,7 @@ func (t *Table) getInflow(now time.Time) float64 {
 }
 
 // IsReceivingBacklog reports that packs bring new blocks faster than the mesh produces them, and that more are
-// advertised. Subscriptions would take the same blocks from neighbors that are catching up too. A chain that no
-// subscription could deliver does not count, or one member's flood would suspend every other creator.
+// advertised. Subscriptions would take the same blocks from neighbors that are catching up too.
 func (t *Table) IsReceivingBacklog(now time.Time) bool {
 	gap := t.getLiveGap()
 	// A short backlog ends sooner than a suspension, which delays every other creator.
@@ -39,5 +45,5 @@ func (t *Table) IsReceivingBacklog(now time.Time) bool {
 		minLead = gap / 2
 	}
 	return t.getInflow(now) > float64(gap/4) &&
-		slices.ContainsFunc(t.neighbors, func(neighbor *Neighbor) bool { return neighbor.liveLead > minLead })
+		slices.ContainsFunc(t.neighbors, func(neighbor *Neighbor) bool { return neighbor.totalLead > minLead })
 }

@@ -9,26 +9,24 @@ import (
 )
 
 func TestOnePeerSuspendsSubscriptionsOnlyByDeliveringABacklog(t *testing.T) {
-	const longChain, shortChain = 2, 3
+	const firstCreator, creatorCount = 2, 50
 	for name, test := range map[string]struct {
-		creator, blocksPerSecond int
-		longLead                 uint64
-		shortChainCount          int
-		expected                 bool
+		deliveredCreatorCount, blocksPerSecond int
+		leadPerCreator                         uint64
+		expected                               bool
 	}{
-		"a backlog":       {shortChain, 200_000, 1e6, 5, true},
-		"the mesh's rate": {shortChain, 45_000, 1e6, 5, false},
-		"a short backlog": {shortChain, 200_000, 1, 3, false},
-		"one long chain":  {longChain, 200_000, 1e6, 5, false},
-		// A flood's packs count as a short chain's while they are ahead of their source's advertisement.
-		"a flood": {shortChain, 200_000, 1e6, 1, false},
+		"a backlog":                        {creatorCount, 200_000, MaxLiveGapPerCreator, true},
+		"the mesh's rate":                  {creatorCount, 45_000, MaxLiveGapPerCreator, false},
+		"a short backlog":                  {creatorCount, 200_000, 1000, false},
+		"long chains":                      {creatorCount, 200_000, 1e6, false},
+		"a flood and false advertisements": {1, 900_000, MaxLiveGapPerCreator, false},
 	} {
 		f := newFixture(t)
-		others := []block.MemberID{{3}}
-		entries := []wire.ProgressEntry{{Creator: longChain, Increase: test.longLead}}
-		for i := range test.shortChainCount {
-			others = append(others, block.MemberID{byte(4 + i)})
-			entries = append(entries, wire.ProgressEntry{Creator: shortChain + i, Increase: MaxLiveGapPerCreator})
+		var others []block.MemberID
+		var entries []wire.ProgressEntry
+		for i := range creatorCount {
+			others = append(others, block.MemberID{byte(3 + i)})
+			entries = append(entries, wire.ProgressEntry{Creator: firstCreator + i, Increase: test.leadPerCreator})
 		}
 		f.AddCreators(others)
 		f.addPeer("parent", 30)
@@ -36,7 +34,9 @@ func TestOnePeerSuspendsSubscriptionsOnlyByDeliveringABacklog(t *testing.T) {
 		f.receive("source", &wire.Members{IDs: others})
 		f.receive("source", &wire.Progress{Entries: entries})
 		for range 10 {
-			f.RecordPackedBlocks(source.Neighbor, test.creator, test.blocksPerSecond/10, f.now)
+			for i := range test.deliveredCreatorCount {
+				f.RecordPackedBlocks(source.Neighbor, firstCreator+i, test.blocksPerSecond/10/test.deliveredCreatorCount, f.now)
+			}
 			f.SelectParents(f.now)
 			f.now = f.now.Add(100 * time.Millisecond)
 		}
@@ -54,7 +54,10 @@ func TestRepairsWaitOnlyWhilePacksOutpaceTheMesh(t *testing.T) {
 	f.addPeer("parent", 30)
 	other := f.addPeer("other", 60)
 	f.advertise("other", 10)
-	f.RecordPackedBlocks(other.Neighbor, creatorIndex, MaxLiveGap, f.now)
+	for i := range inflowSharesPerGap {
+		f.AddCreators([]block.MemberID{{byte(3 + i)}})
+		f.RecordPackedBlocks(other.Neighbor, f.CreatorCount()-1, MaxLiveGap/inflowSharesPerGap, f.now)
+	}
 	f.advance(liveGapPeriod / 2)
 	f.expectSubscriptions("parent")
 	f.advance(liveGapPeriod / 2)

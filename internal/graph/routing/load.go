@@ -163,7 +163,7 @@ func (t *Table) updateActiveCreatorCount() {
 		if creator.committed > creator.measuredSequence && !t.load.measuredAt.IsZero() {
 			count++
 		}
-		creator.measuredSequence = creator.committed
+		creator.measuredSequence, creator.inflowCount = creator.committed, 0
 	}
 	t.load.activeCreatorCount = max(count, t.load.activeCreatorCount-1)
 }

@@ -39,6 +39,8 @@ type creatorState struct {
 	lastFreshAt time.Time
 	// measuredSequence is committed at the last measurement of the load.
 	measuredSequence uint64
+	// inflowCount is what the creator has added to the inflow of packs since then.
+	inflowCount uint64
 
 	// subscribers spares each range a look at every neighbor's route, which is a cache miss.
 	subscribers []*Neighbor

@@ -34,10 +34,12 @@ func TestFloodDelaysNoHonestMemberAndChargesOnlyForReferences(t *testing.T) {
 			stopLoad()
 			s.Organizations[0].appendReference(earlyBlock)
 			for _, node := range s.ListHonestNodes() {
+				var sponsoredBytes uint64
 				for _, honest := range s.ListHonest() {
-					if usage := node.getUsage(honest); usage.SponsoredBytes > test.maxSponsoredBytes || usage.IsExhausted {
-						t.Errorf("%v has charged %v for the flood: %+v", node, honest, usage)
-					}
+					sponsoredBytes += node.getUsage(honest).SponsoredBytes
+				}
+				if sponsoredBytes > test.maxSponsoredBytes {
+					t.Errorf("%v has charged the honest members with %d bytes of the flood", node, sponsoredBytes)
 				}
 			}
 			s.CheckFinalState()
