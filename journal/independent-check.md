@@ -341,3 +341,35 @@ The simulator ran beside it, on new seeds for each commit, at about 0.45 s of CP
 | `541562f` | 3,000 | 421277: a node stopped as superseded, but was never replaced |
 | `f47c290` | 3,000 | 450206: rosters did not converge. 452865: a paired node waited for a release. 452966: a nil pointer in the quota ledger |
 | Five other commits, up to `8f8f50d` | 15,000 | None |
+
+## Repetition on `0e522b3`
+
+Each seed ran once, with 4 honest organizations and the default limits, up to three at a time on 32 shared cores at a load average
+of 8 to 35. Seeds 7301 and 7306 used `--rate 60`, the others the default of 150. None recorded a host stall.
+
+| Seed | Fault kinds | Faults | Events | Records | Longest visibility delay | Violations |
+|---|---|---|---|---|---|---|
+| 7301 | all 54 defaults | 56 | 1,716,453 | 217,336 | 2.17 s | 0 |
+| 7302 | `flood` | 1 | 444,685 | 55,686 | 0.23 s | 0 |
+| 7303 | `import-forks` | 1 | 209,771 | 26,836 | 5.73 s | 0 |
+| 7304 | `revoke`, `kill-one`, `partition-organization` | 7 | 306,020 | 39,750 | 0.15 s | 0 |
+| 7305 | `wrong-clock`, `kill-one`, `rotate-key` | 8 | 341,635 | 43,287 | 0.28 s | **3** `periods` |
+| 7306 | `flood`, `kill-in-catch-up`, `partition-organization` | 3 | 808,702 | 138,204 | 1.40 s | 0 |
+
+**Seed 7305: `lace export --from --before` succeeded without acknowledged records of its period**, in 2 of 124 successful exports.
+A node whose clock was 50 minutes behind had accepted the three records, and a sibling served each export. The exports started 3 and 6 ms
+after the acknowledgement, and 33 and 55 ms before any client saw the blocks exposed. The probable cause, inferred from the trace alone:
+the export searches only published blocks, and an earlier record with a correct time seems to prove the period's end. No record was lost.
+
+Earlier, an author of the product ran `lacecheck observe` on `ab56c54`, on 12 VMs with real power loss: seed 9117, five losses of all nodes
+and five of one, 616,523 events, 56,253 acknowledged appends, 0 violations.
+
+Each of P1 to P5 has a check or a test in [promises.md](../docs/promises.md), and every test named there exists. A search of the tests'
+names and keywords found nothing that checks these statements:
+
+- Two honest parties that [wait for witnesses](../docs/decisions.md#before-you-book-a-commit) cannot book different outcomes. Only the parts are tested.
+- The [cost of a coalition](../docs/threat-model.md#what-a-coalition-costs) with 3 or 10 convictions, which that page calls derived.
+- The block store's caches take at most about 170 MiB. Only the heap's growth at start and a workload's total memory are checked.
+- `cofactorless` suits FIPS 140-3 mode. Nothing enables that mode.
+
+At this commit, the largest backlog that P3 requires to be published is `TBD` in `docs/performance.md`, as are the workloads' results.
