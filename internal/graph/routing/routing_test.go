@@ -306,16 +306,18 @@ func TestSlowNodeRepairsLaterButWithinABound(t *testing.T) {
 	}
 }
 
-// An exhausted creator's limit follows the siblings' advertisements, so it rises only after them.
-func TestRaisedLimitRepairsTheGapToASibling(t *testing.T) {
-	f := newFixture(t)
-	sibling := f.addNeighbor("sibling", network.Peer{Member: selfID, NodeIndex: 1}, wire.Unreachable)
-	f.SetLimit(creatorIndex, 0, f.now)
-	f.advertise("sibling", 10)
-	f.SetLimit(creatorIndex, 10, f.now)
-	f.advance(stallDelay + sibling.RoundTrip() + 2*gapCheckInterval)
-	if !sibling.IsStalled(f.now) {
-		t.Error("IsStalled is false for a sibling that stays ahead within the limit, expected true")
+// An exhausted creator's limit follows the neighbors' advertisements, so it rises only after them.
+func TestRaisedLimitRepairsTheGapToEachNeighbor(t *testing.T) {
+	for name, member := range map[string]block.MemberID{"sibling": selfID, "peer": {9}} {
+		f := newFixture(t)
+		neighbor := f.addNeighbor(name, network.Peer{Member: member, NodeIndex: 1}, wire.Unreachable)
+		f.SetLimit(creatorIndex, 0, f.now)
+		f.advertise(name, 10)
+		f.SetLimit(creatorIndex, 10, f.now)
+		f.advance(stallDelay + neighbor.RoundTrip() + 2*gapCheckInterval)
+		if !neighbor.IsStalled(f.now) {
+			t.Errorf("IsStalled is false for a %s that stays ahead within the limit, expected true", name)
+		}
 	}
 }
 

@@ -135,9 +135,9 @@ func (t *Table) SetLimit(creator int, limit uint64, now time.Time) {
 		t.setSecondParent(creator, nil)
 		t.setParent(creator, nil)
 	}
-	// The advertisement that raises an exhausted creator's limit has opened no gap, and may be the sibling's last.
-	for _, neighbor := range t.neighbors {
-		if isRaised && neighbor.isSibling {
+	// The advertisement that raises an exhausted creator's limit has opened no gap, and may be the neighbor's last.
+	if isRaised {
+		for _, neighbor := range t.neighbors {
 			neighbor.openGap(creator, now)
 		}
 	}
