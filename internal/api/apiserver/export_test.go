@@ -47,6 +47,7 @@ func (s *fakeSequencer) ListRecords(filter sequencer.RecordFilter, done func(seq
 			Records:      s.records[filter.FirstSequence-1 : last],
 			NextSequence: last + 1,
 			HasMore:      last < filter.LastSequence,
+			LastSequence: filter.LastSequence,
 		},
 		nil,
 	)

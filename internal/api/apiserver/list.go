@@ -51,6 +51,11 @@ func (s *blockService) ListBlocks(
 	if err != nil {
 		return nil, err
 	}
+	if records, isOwn := source.(*recordPager); isOwn && request.GetFilter().GetRecordedBefore() != nil {
+		if err := records.waitForPublication(ctx); err != nil {
+			return nil, err
+		}
+	}
 	response := &lacev1.ListBlocksResponse{}
 	fill := func(capacityBytes int) (_ int, err error) {
 		next := s.newPage(limit, capacityBytes-len(request.GetCursor()), request.GetIncludeAttestations())

@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
+
+	"connectrpc.com/connect/v2"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
@@ -11,6 +14,9 @@ import (
 	"github.com/salvora/blocklace/internal/graph/feed"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
+
+// publicationTimeout exceeds an election, after which the new leader publishes.
+const publicationTimeout = 2 * time.Second
 
 // recordPager selects own blocks by their private metadata.
 type recordPager struct {
@@ -58,6 +64,26 @@ func (s *blockService) newRecordPager(
 func (p *recordPager) Cursor() feed.Cursor { return feed.Cursor{Heads: p.cursor} }
 
 func (p *recordPager) ReleaseBuffers() {}
+
+// waitForPublication returns once the node exposes every acknowledged record that the filter selects. A wrong clock
+// can put the newest record into a period that looks complete without it.
+func (p *recordPager) waitForPublication(ctx context.Context) error {
+	s, filter := p.backend, p.filter
+	filter.FirstSequence = max(filter.FirstSequence, s.view.Head(s.Self.Member).Sequence+1)
+	unpublished, err := s.listRecords(ctx, filter)
+	if err != nil || len(unpublished.Records) == 0 && !unpublished.HasMore {
+		return err
+	}
+	last := unpublished.LastSequence
+	isExposed, err := s.waitUntil(ctx, time.Now().Add(publicationTimeout), func() (bool, error) {
+		// A barred member's last blocks are never published.
+		return s.view.Head(s.Self.Member).Sequence >= last || s.Replica.IsBarred(s.Self.Member), nil
+	})
+	if err == nil && !isExposed {
+		return connect.Errorf(connect.CodeUnavailable, "own blocks up to sequence %d are not yet published", last)
+	}
+	return err
+}
 
 func (p *recordPager) fillPage(ctx context.Context, target *page) (hasMore bool, err error) {
 	s, filter := p.backend, p.filter

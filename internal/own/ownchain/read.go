@@ -164,6 +164,8 @@ type RecordPage struct {
 	// NextSequence is the FirstSequence of the next page.
 	NextSequence uint64
 	HasMore      bool
+	// LastSequence is where the last page would end now.
+	LastSequence uint64
 }
 
 const (
@@ -213,7 +215,7 @@ func (c *Chain) ListRecords(filter RecordFilter) (RecordPage, error) {
 	if filter.Limit <= 0 {
 		filter.Limit = defaultPageRecords
 	}
-	var page RecordPage
+	page := RecordPage{LastSequence: last}
 	matchingSummary, pageBytes := uint64(math.MaxUint64), 0
 	for range maxPageSlots {
 		if sequence > last || len(page.Records) >= filter.Limit || pageBytes >= maxPageBytes {
