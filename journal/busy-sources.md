@@ -38,3 +38,9 @@ Renewals and the order of sources were not measured by themselves.
 - That appends in a catch-up wait for Go's processors. Four instead of two changed nothing beyond the noise. Traces showed references that
   waited 100 to 350 ms for a second holder, and the sequencer's loop standing for 30 to 60 ms during the commit of a pack.
 - That six VMs, whose sources are simulated, would do. They reproduced the receiver's CPU time, 1.5 s for 900,000 blocks, but none of the above.
+
+## Result on 495 VMs
+
+At `0e522b3`, with complete audits, the last node caught up after 6.2 s in split and 6.4 s in return, against a limit of 6. The VMs were
+0.64 to 0.68 busy at the median. In split the last node was also the last for 31% of all sampled blocks. In return, two nodes had
+one step of over a second, while they read messages during the partition. The results of the scaled `uneven-300.json` were not collected.

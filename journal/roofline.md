@@ -84,3 +84,19 @@ every 20 ms. The client adds a round trip and its own batching.
 Calculated and not built: batch coefficients with 15 non-zero digits instead of 21 would save 6 of about 84 point operations per
 signature, or 1% of a node, for a less common security argument. Sending the nonce's second coordinate would save the decompression, a fifth of a
 signature, but the library cannot import a point that way.
+
+## Side by side on 495 VMs
+
+`steady-165.json`, three rounds of relay, second release and `0e522b3`, in that order. The hosts withheld up to 58% of the slowest VMs' time.
+Only the last run had time for its content audit.
+
+| | Relay | `92605c6` | `0e522b3` |
+|---|---|---|---|
+| p99 at the last node, ms | 6,128; 673; 429 | 811; 1,335; 880 | 724; 1,058; 1,372 |
+| At the last organization | 5,867; 538; 349 | 330; 318; 323 | 341; 320; 337 |
+| At the median node | 147; 171; 168 | 224; 197; 198 | 215; 195; 215 |
+| Acknowledgement p99 | 19; 55; 41 | 51; 49; 49 | 56; 47; 64 |
+| Cores, median | 0.150; 0.150; 0.151 | 0.282; 0.275; 0.278 | 0.290; 0.285; 0.287 |
+| Cores, p99 | 0.205 | 0.426; 0.416; 0.419 | 0.403; 0.401; 0.399 |
+
+**The steady state gained nothing.** The busiest nodes take 5% less, and the median node 3% more.
