@@ -360,6 +360,7 @@ of 8 to 35. Seeds 7301 and 7306 used `--rate 60`, the others the default of 150.
 A node whose clock was 50 minutes behind had accepted the three records, and a sibling served each export. The exports started 3 and 6 ms
 after the acknowledgement, and 33 and 55 ms before any client saw the blocks exposed. The probable cause, inferred from the trace alone:
 the export searches only published blocks, and an earlier record with a correct time seems to prove the period's end. No record was lost.
+**Fixed by `faf23f5`**; the next section repeats the seed.
 
 Earlier, an author of the product ran `lacecheck observe` on `ab56c54`, on 12 VMs with real power loss: seed 9117, five losses of all nodes
 and five of one, 616,523 events, 56,253 acknowledged appends, 0 violations.
@@ -373,3 +374,23 @@ names and keywords found nothing that checks these statements:
 - `cofactorless` suits FIPS 140-3 mode. Nothing enables that mode.
 
 At this commit, the largest backlog that P3 requires to be published is `TBD` in `docs/performance.md`, as are the workloads' results.
+
+## Repetition on `150aa35`
+
+This commit includes the fixes for the export of a period (`faf23f5`) and for the end of a deferred chain (`ba4a16a`). Each seed ran once,
+with 4 honest organizations and the default limits, up to three at a time on 32 shared cores. The load average at the end of a run was
+17 to 57. Seed 7401 used `--rate 60`, the others 150. None recorded a host stall, and the longest gap between appends was 1.16 s.
+
+| Seed | Fault kinds | Faults | Events | Records | Longest visibility delay | Violations |
+|---|---|---|---|---|---|---|
+| 7401 | all 54 defaults | 56 | 1,729,595 | 217,661 | 2.67 s | 0 |
+| 7305 | `wrong-clock`, `kill-one`, `rotate-key` | 8 | 337,293 | 42,455 | 0.18 s | 0 |
+| 7402 | the same | 10 | 354,583 | 45,021 | 0.23 s | 0 |
+| 7403 | the same | 10 | 348,916 | 43,638 | 0.17 s | 0 |
+| 7404 | `flood` | 1 | 394,996 | 49,874 | 0.14 s | 0 |
+| 7405 | `import-forks` | 1 | 201,908 | 25,717 | 3.04 s | 0 |
+| 7406 | `revoke`, `kill-one`, `partition-organization` | 7 | 305,845 | 39,669 | 0.18 s | 0 |
+
+In the three runs with `wrong-clock`, none of 434 successful exports of a period omitted a record, against 2 of 124 before the fix.
+The other 216 got `failed_precondition`. A seed does not fix the timing, so this evidence is statistical.
+The `flood` runs also passed before `ba4a16a`, so seed 7404 shows no regression but does not confirm that fix.
