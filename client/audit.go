@@ -97,11 +97,14 @@ func (c *Client) findSections(ctx context.Context, fromTime, beforeTime time.Tim
 	for inside != 0 && outside != 0 {
 		sections = append(sections, auditSection{outside, inside - 1, false})
 		later := search.findFirst(ctx, &lacev1.Filter{FirstSequence: inside, RecordedFrom: before})
-		earlier := search.findFirst(ctx, &lacev1.Filter{FirstSequence: inside, LastSequence: later, RecordedBefore: from})
-		if outside = cmp.Or(earlier, later); outside != 0 {
-			sections = append(sections, auditSection{inside, outside - 1, true})
-			inside = findInside(outside)
+		if later == 0 {
+			outside = 0
+			break
 		}
+		earlier := search.findFirst(ctx, &lacev1.Filter{FirstSequence: inside, LastSequence: later, RecordedBefore: from})
+		outside = cmp.Or(earlier, later)
+		sections = append(sections, auditSection{inside, outside - 1, true})
+		inside = findInside(outside)
 	}
 	if outside != 0 && !now.Before(beforeTime) {
 		if following := findFollowing(outside); following != 0 {

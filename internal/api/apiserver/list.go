@@ -51,7 +51,7 @@ func (s *blockService) ListBlocks(
 	if err != nil {
 		return nil, err
 	}
-	if records, isOwn := source.(*recordPager); isOwn && request.GetFilter().GetRecordedBefore() != nil {
+	if records, isOwn := source.(*recordPager); isOwn && selectsPeriod(request.GetFilter()) {
 		if err := records.waitForPublication(ctx); err != nil {
 			return nil, err
 		}
@@ -84,8 +84,11 @@ func selectSource(filter *lacev1.Filter) admission.Source {
 }
 
 func selectsRecords(filter *lacev1.Filter) bool {
-	return filter.GetOwnRecords() || filter.GetKind() != "" || filter.GetRecordedFrom() != nil ||
-		filter.GetRecordedBefore() != nil
+	return filter.GetOwnRecords() || filter.GetKind() != "" || selectsPeriod(filter)
+}
+
+func selectsPeriod(filter *lacev1.Filter) bool {
+	return filter.GetRecordedFrom() != nil || filter.GetRecordedBefore() != nil
 }
 
 func parsePageSize(limit uint32) (int, error) {
