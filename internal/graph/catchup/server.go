@@ -79,6 +79,9 @@ func (s *Server) RetainPack(position blockstore.GroupPosition, rangeCount int, d
 	s.relayed.add(relayedPack{position, rangeCount, data, s.lastPackAt})
 }
 
+// DiscardPacks drops the retained packs.
+func (s *Server) DiscardPacks() { s.relayed.evict(s.lastPackAt.Add(2 * relayRetention)) }
+
 // SetFetchingBacklog keeps the responses to siblings open while the node fetches a backlog for them.
 func (s *Server) SetFetchingBacklog(isFetching bool) { s.isFetchingBacklog = isFetching }
 

@@ -295,6 +295,14 @@ func (in *ingester) drainGate(now time.Time) {
 		return nil
 	})
 	if err != nil {
+		in.handleAppendError(err)
+	}
+}
+
+// handleAppendError stops the replica, unless the group only points into a damaged segment. The store is then unchanged,
+// and the group waits for the repair, which a restart would interrupt.
+func (in *ingester) handleAppendError(err error) {
+	if !errors.Is(err, blockstore.ErrCorrupt) || in.store.Err() != nil {
 		in.fail(err)
 	}
 }

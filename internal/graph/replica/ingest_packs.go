@@ -49,14 +49,13 @@ func (h *packReceiver) CommitPack(source network.Peer, group []*block.HashedRang
 	if h.isStopped() {
 		return ErrStopped
 	}
-	// A server job may reach the group as soon as it is appended. A failed append
-	// stops the replica, so no other group takes the position.
+	// A server job may reach the group as soon as it is appended. After a failed append, another group takes the position.
 	beforeAppend := func() {
 		if relayable != nil {
 			h.server.RetainPack(h.ingester.store.GetNextGroupPosition(), len(group), relayable)
 		}
 	}
-	if err := h.ingester.commitPack(source, group, beforeAppend); err != nil {
+	if err := h.ingester.commitPack(source, group, beforeAppend, h.server.DiscardPacks); err != nil {
 		return err
 	}
 	h.onCommit()
@@ -73,13 +72,20 @@ func (in *ingester) countPack(ranges []*block.HashedRange) {
 }
 
 // commitPack appends a closed group, which bypasses the gate.
-func (in *ingester) commitPack(source network.Peer, group []*block.HashedRange, beforeAppend func()) error {
+func (in *ingester) commitPack(
+	source network.Peer,
+	group []*block.HashedRange,
+	beforeAppend, afterFailure func(),
+) error {
 	branchCount := in.countOffMainRanges(group)
 	now := in.loop.Now()
 	pending := in.gate.TakeAll()
 	beforeAppend()
 	if err := in.appendGroup(group, false, now); err != nil {
-		in.fail(err)
+		if in.handleAppendError(err); !in.hasFailed {
+			afterFailure()
+			in.readmitPending(pending, now)
+		}
 		return err
 	}
 	if branchCount > 0 {

@@ -78,3 +78,9 @@ func TestSeedReproducesRun(t *testing.T) {
 		}
 	})
 }
+
+// Seed 742568 damages a segment with a fork that later blocks point to.
+func TestNodeRepairsASegmentThatArrivingBlocksPointInto(t *testing.T) {
+	t.Parallel()
+	RunSeed(t, 742568, nil)
+}
