@@ -68,11 +68,14 @@ func (n *Node) BackUpOwnChain(done func(Backup)) {
 // isChainSafeAtPeers reports whether the peers of a stopped organization hold all that it has published: any one
 // of them if the nodes learn of the restore and so wait for every peer, and otherwise most of them.
 func (o *Organization) isChainSafeAtPeers(backup Backup) bool {
-	holderCount := 0
+	holderCount, publishedSequence := 0, o.publishedSequence
+	if o.formerMachine != nil { // The restore destroys its blocks too.
+		publishedSequence = max(publishedSequence, o.formerMachine.process.core.Store.Committed().Head(o.ID).Sequence)
+	}
 	for _, peer := range o.peers {
 		nodeCount := 0
 		for _, node := range peer.organization.listRunning() {
-			if !node.hasFaultyDisk() && node.Core().Store.Durable().Head(o.ID).Sequence >= o.publishedSequence {
+			if !node.hasFaultyDisk() && node.Core().Store.Durable().Head(o.ID).Sequence >= publishedSequence {
 				nodeCount++
 			}
 		}
