@@ -94,6 +94,9 @@ end that its peers had advertised earlier. With that fixed, all 16 stay below 22
 That test had also demanded that no honest member's allowance is charged, which held in 2 seeds of 16 and contradicts the rules: a reference
 that a third of the peers hold is accepted, and an exhausted node charges its sponsor. It now bounds the charge at half a base, and at zero for tips.
 
+**The workload still fails one run in three.** Its p99 was 485, 380, 875, 490, 452 and 543 ms before that last fix, and 1,179, 399 and 366 after it.
+The flood crosses each organization and each sibling as a pack, at 0.2 to 0.5 s per hop, and a chain that references it waits as long.
+
 ## Cost beside forks
 
 | Three importers have brought 602 branches, and answer every request (simulator) | Without | With |

@@ -12,7 +12,7 @@ not take longer as history grows, and a node that ingests 45,000 blocks/s on one
 | Scan the log from the proposal onward | No cost at ingest, but an audit of a day-old proposal reads 3.9 billion blocks (calculated). Rejected |
 | Index in the gate, as blocks commit | Adds work and a second file to the path that visibility depends on. Rejected without a measurement |
 | Follow the durable log into Pebble | Written first, never measured. It would have been the only Pebble database in the binary, and Pebble's logger must end the process on some write errors. An index that can be rebuilt should not be able to stop a node |
-| **Follow the durable log into sorted files** | Fixed-size checksummed entries, merged four at a time. Any damage means a rebuild from the log |
+| **Follow the durable log into sorted files** | Fixed-size checksummed entries, merged eight at a time. Any damage means a rebuild from the log |
 
 A query first indexes the rest of the log, so it is never stale. The background work runs in steps of 256 KiB and pauses four times as
 long as it worked.

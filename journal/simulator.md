@@ -89,3 +89,12 @@ is sent. The proof enters an organization 14 times on average, over its 60 prima
 
 An accomplice costs more. With 50,000 forks imported in 5 s among 7 organizations, honest visibility reached 0.9 s, and
 the worst node received each fork 4.2 times from an accomplice that answers every fetch with all of them.
+
+## 20,000 seeds after the work on floods
+
+| Seed | Cause | Outcome |
+|---|---|---|
+| 736351 | The end of a deferred chain was [never fetched](allowances.md) | Fixed |
+| 742568 | A group pointed to a fork in a damaged segment. The node restarted, each time before the repair had finished | Fixed |
+| 747821 | The simulator restored all three nodes although only a replaced machine held the last two blocks, which is outside the fault model | Its precondition now counts that machine |
+| 742640 | A paired node died 130 ms after its recovery, before it had released its partner. Appends wait until it is back | **Not fixed.** The fault model states this limit |

@@ -33,5 +33,6 @@ On a second VM, where the first release had 0.144-0.166 core and 15-29 ms:
 One tick interval for every size, and a publication every three ticks at least. That deletes a mode. The guess that batching causes the
 remaining acknowledgement tail was wrong; it varies as much in the first release. 25 / 75 would add 5 ms per hop to the full network too.
 
-The price is paid by a network of a few members on idle machines: the visibility p99 of `old-history.json` rose from 87 to 142 ms.
+The price is paid by a network of a few members on idle machines: the visibility p99 of `old-history.json` rose from 87 to 142 ms,
+and a decision's median time from proposal to commit is 109 ms, against 78 in the second release.
 `mesh.flush_interval = "10ms"` halves both intervals.
