@@ -373,7 +373,6 @@ names and keywords found nothing that checks these statements:
 - The block store's caches take at most about 170 MiB. Only the heap's growth at start and a workload's total memory are checked.
 - `cofactorless` suits FIPS 140-3 mode. Nothing enables that mode.
 
-At this commit, the largest backlog that P3 requires to be published is `TBD` in `docs/performance.md`, as are the workloads' results.
 
 ## Repetition on `150aa35`
 

@@ -1,6 +1,7 @@
 package causal
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/salvora/blocklace/block"
@@ -22,7 +23,7 @@ type group struct {
 	// path until it commits or is blocked.
 	pathDrain uint64
 	// blockedDrain is the last Gate.drainCount at which the group could not close. missing is the block that it
-	// lacked then, directly or through another group. Its Sequence is 0 if the cause was a group over the size limit.
+	// lacked then, directly or through another group. Its Sequence is 0 if the cause was an oversized or deferred group.
 	blockedDrain uint64
 	missing      block.ID
 
@@ -33,6 +34,9 @@ type group struct {
 
 // maxDrainBytes bounds the pending bytes that one drain commits, apart from its last group.
 const maxDrainBytes = 4 << 20
+
+// ErrDeferred, from the commit function of Drain, keeps a group and its dependents pending. The others continue.
+var ErrDeferred = errors.New("the group cannot be stored yet")
 
 // Drain passes the groups that close to commit, which must append each to the store and must not retain the slice.
 // Each creator's entries are in order. See IsDrainIncomplete.
@@ -63,12 +67,13 @@ func (g *Gate) closeGroup(root *group, commit func(group []*Entry) error) error 
 		current := path[len(path)-1]
 		switch dependency, isBlocked := g.findDependency(current); {
 		case isBlocked:
-			for _, blocked := range path {
-				blocked.blockedDrain, blocked.missing = g.drainCount, current.missing
-			}
+			g.markBlocked(path, current.missing)
 			return nil
 		case dependency == nil:
-			if err := g.commitGroup(current, commit); err != nil {
+			if err := g.commitGroup(current, commit); errors.Is(err, ErrDeferred) {
+				g.markBlocked(path, block.ID{})
+				return nil
+			} else if err != nil {
 				return err
 			}
 			path = path[:len(path)-1]
@@ -80,6 +85,12 @@ func (g *Gate) closeGroup(root *group, commit func(group []*Entry) error) error 
 		}
 	}
 	return nil
+}
+
+func (g *Gate) markBlocked(path []*group, missing block.ID) {
+	for _, blocked := range path {
+		blocked.blockedDrain, blocked.missing = g.drainCount, missing
+	}
 }
 
 // findDependency continues the check of current's pointers. It returns another group that current depends on, or nil

@@ -196,3 +196,24 @@ func TestFullPendingSetEvictsTheLargestCreator(t *testing.T) {
 		t.Errorf("the set holds %d bytes after the eviction of %v", f.PendingBytes(), evicted)
 	}
 }
+
+func TestDeferredGroupDelaysNoOtherCreator(t *testing.T) {
+	f := newFixture(t, 1<<20)
+	for _, chain := range f.chains {
+		chain.AppendHeader(block.Header{})
+		f.Add(&Entry{Range: chain.SignRange(1, 1)})
+	}
+	for round, expectedCount := range []int{len(f.chains) - 1, 1} {
+		committedCount := 0
+		err := f.Drain(func(group []*Entry) error {
+			if round == 0 && group[0].Range.Creator == f.chains[1].Head().Creator {
+				return ErrDeferred
+			}
+			committedCount++
+			return nil
+		})
+		if err != nil || committedCount != expectedCount || f.HasEntryBefore(time.Now()) != (round == 0) {
+			t.Errorf("drain %d committed %d groups (%v), expected %d", round, committedCount, err, expectedCount)
+		}
+	}
+}

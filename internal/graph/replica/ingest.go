@@ -295,21 +295,16 @@ func (in *ingester) drainGate(now time.Time) {
 		return nil
 	})
 	if err != nil {
-		in.handleAppendError(err)
-	}
-}
-
-// handleAppendError stops the replica, unless the group only points into a damaged segment. The store is then unchanged,
-// and the group waits for the repair, which a restart would interrupt.
-func (in *ingester) handleAppendError(err error) {
-	if !errors.Is(err, blockstore.ErrCorrupt) || in.store.Err() != nil {
 		in.fail(err)
 	}
 }
 
 // appendGroup is the only way into the store.
 func (in *ingester) appendGroup(group []*block.HashedRange, isLive bool, now time.Time) error {
-	if err := in.store.Append(group, now); err != nil {
+	if err := in.store.Append(group, now); errors.Is(err, blockstore.ErrCorrupt) && in.store.Err() == nil {
+		// The group points into a damaged segment. It waits for the repair, which a restart would interrupt.
+		return fmt.Errorf("%w: %w", causal.ErrDeferred, err)
+	} else if err != nil {
 		return err
 	}
 	in.onAppend(group, isLive)

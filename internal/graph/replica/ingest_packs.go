@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/catchup"
 	"github.com/salvora/blocklace/internal/graph/causal"
@@ -81,11 +83,12 @@ func (in *ingester) commitPack(
 	now := in.loop.Now()
 	pending := in.gate.TakeAll()
 	beforeAppend()
-	if err := in.appendGroup(group, false, now); err != nil {
-		if in.handleAppendError(err); !in.hasFailed {
-			afterFailure()
-			in.readmitPending(pending, now)
-		}
+	if err := in.appendGroup(group, false, now); errors.Is(err, causal.ErrDeferred) {
+		afterFailure()
+		in.readmitPending(pending, now)
+		return err
+	} else if err != nil {
+		in.fail(err)
 		return err
 	}
 	if branchCount > 0 {
