@@ -35,7 +35,7 @@ type group struct {
 // maxDrainBytes bounds the pending bytes that one drain commits, apart from its last group.
 const maxDrainBytes = 4 << 20
 
-// ErrDeferred, from the commit function of Drain, keeps a group and its dependents pending. The others continue.
+// ErrDeferred is returned by the commit function of Drain to keep a group and its dependents pending.
 var ErrDeferred = errors.New("the group cannot be stored yet")
 
 // Drain passes the groups that close to commit, which must append each to the store and must not retain the slice.
