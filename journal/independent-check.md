@@ -393,3 +393,9 @@ with 4 honest organizations and the default limits, up to three at a time on 32 
 In the three runs with `wrong-clock`, none of 434 successful exports of a period omitted a record, against 2 of 124 before the fix.
 The other 216 got `failed_precondition`. A seed does not fix the timing, so this evidence is statistical.
 The `flood` runs also passed before `ba4a16a`, so seed 7404 shows no regression but does not confirm that fix.
+
+## An open violation
+
+`TestPromisesHoldUnderFaults` failed once beside a benchmark, after "Let other groups pass one that waits for a repair"; the two
+CI runs before that commit had passed. From 0.6 to 0.7 s after its start, a node returned three frontiers without one block that its sibling had exposed
+before that start. **The cause is unknown, and it is not fixed.**
