@@ -65,6 +65,7 @@ func (l *Ledger) chargeOwnRange(own *memberState, signed *block.HashedRange) {
 	if signed.Last() > l.own.chargedSequence && signed.Last() <= l.own.publishedSequence {
 		l.own.chargedSequence = signed.Last()
 		own.account.usedBytes += own.computeCost(signed)
+		l.updateOwnUsage()
 	}
 }
 
