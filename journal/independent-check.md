@@ -394,8 +394,12 @@ In the three runs with `wrong-clock`, none of 434 successful exports of a period
 The other 216 got `failed_precondition`. A seed does not fix the timing, so this evidence is statistical.
 The `flood` runs also passed before `ba4a16a`, so seed 7404 shows no regression but does not confirm that fix.
 
-## An open violation
+## Blocks that only a rolled-back disk held
 
-`TestPromisesHoldUnderFaults` failed once beside a benchmark, after "Let other groups pass one that waits for a repair"; the two
-CI runs before that commit had passed. From 0.6 to 0.7 s after its start, a node returned three frontiers without one block that its sibling had exposed
-before that start. **The cause is unknown, and it is not fixed.**
+`TestPromisesHoldUnderFaults` failed once beside a benchmark: a restarted node's frontier lacked a block that its sibling had exposed. The
+first guess, recovery from one sibling's report, was wrong. With each devnet confined to one core, `kill-all-rollback` reproduced it in 2 runs of 12
+(seeds 7 and 8). The leader had exposed own blocks that neither sibling had written yet, and its disk was rolled back. All three then agreed on a
+frontier without them, until the chain was confirmed and they were published again. A simulator test showed the same for a peer's block.
+
+A starting node now gives no negative answer until both kinds are back (`replica/rollback_guard.go`). Exposing a block only once a sibling has it would
+need no wait, but would add a tick to every block's visibility. An unbounded wait for the peers would keep a returning organization unready for its whole catch-up.

@@ -40,14 +40,13 @@ func (s *adminService) GetStatus(context.Context, *lacev1.GetStatusRequest) (*la
 	if own.LeaderIndex >= 0 {
 		response.Cluster.LeaderIndex = new(uint32(own.LeaderIndex))
 	}
-	isRecovered := s.Replica.IsRecovered()
-	if !isRecovered && graph.WaitingFor != "" {
+	if graph.WaitingFor != "" {
 		response.WaitingFor = append(response.WaitingFor, graph.WaitingFor)
 	}
 	if own.WaitingFor != "" {
 		response.WaitingFor = append(response.WaitingFor, own.WaitingFor)
 	}
-	response.Ready = isRecovered && own.WaitingFor == "" && own.Alarm == ""
+	response.Ready = s.Replica.IsRecovered() && len(response.GetWaitingFor()) == 0 && own.Alarm == ""
 	response.DecisionLag = durationpb.New(s.decisions.GetLag())
 	if waitingFor := s.decisions.DescribeWait(); waitingFor != "" && response.GetReady() {
 		response.Ready, response.WaitingFor = false, append(response.WaitingFor, waitingFor)

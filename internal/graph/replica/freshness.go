@@ -103,7 +103,7 @@ func newFreshnessTracker(
 // CheckCurrent returns nil if the node may report that a block, a roster update or a proof is absent. Call it before
 // the lookup that finds nothing. It does not depend on the loop, so it also fails when the loop is blocked.
 func (r *Replica) CheckCurrent() error {
-	if !r.IsRecovered() {
+	if !r.rollbackGuard.isReleased.Load() {
 		return fmt.Errorf("%w: it is recovering", ErrStale)
 	}
 	state, now := r.freshness.state.Load(), r.options.Loop.Now()
@@ -132,7 +132,7 @@ func (t *freshnessTracker) sendProbe(recipient *connection, isLinkActive bool, n
 		return
 	}
 	needsPeers := now.Sub(selectEarlier(t.siblingReachedAt, t.siblingsAnsweredAt)) > MaxStaleness/2 ||
-		now.Sub(t.surveyedAt).Abs() < MaxStaleness
+		now.Sub(t.surveyedAt).Abs() < MaxStaleness || state.reachedAt.IsZero()
 	if recipient.neighbor.IsSibling() || isLinkActive || needsPeers {
 		state.isOpen, state.sentAt = true, now
 		recipient.Send(&wire.Probe{})
@@ -199,7 +199,6 @@ func (t *freshnessTracker) updateHeads() {
 }
 
 // update closes the probes whose frontier is reached, and publishes the result.
-// expectsPeers is false if no other organization links to this one even in a healthy network.
 func (t *freshnessTracker) update(areDocumentsDurable, expectsPeers bool, now time.Time) {
 	t.updateHeads()
 	for _, open := range t.links.open {
@@ -281,6 +280,12 @@ func findTimeReachedAtHalf(peers []*connection) time.Time {
 	}
 	slices.SortFunc(peers, func(a, b *connection) int { return a.probe.reachedAt.Compare(b.probe.reachedAt) })
 	return peers[len(peers)/2].probe.reachedAt
+}
+
+// hasReachedHalfOfPeers reports whether the node has ever held a frontier of half of the linked peers.
+func (t *freshnessTracker) hasReachedHalfOfPeers() bool {
+	_, peers := t.links.partition()
+	return !findTimeReachedAtHalf(peers).IsZero()
 }
 
 func selectEarlier(first, second time.Time) time.Time {

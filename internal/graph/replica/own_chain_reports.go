@@ -39,6 +39,11 @@ func (r *Replica) ListPeers() []block.MemberID {
 	return nil
 }
 
+// expectsPeers reports whether other organizations link to this one in a healthy network.
+func (r *Replica) expectsPeers() bool {
+	return len(r.ListPeers()) > 0 && !r.IsBarred(r.options.Self.Member)
+}
+
 // ListPeerReports returns the report of each open link to a peer. The caller must not modify it.
 func (r *Replica) ListPeerReports() []PeerReport { return r.status.Load().peerReports }
 

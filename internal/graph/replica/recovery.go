@@ -31,7 +31,12 @@ func (r *Replica) IsRecovered() bool { return r.recovery.isComplete.Load() }
 
 // OverrideRecovery ends the wait for siblings. Clients may then miss, for a
 // while, blocks that this node had exposed before it lost them.
-func (r *Replica) OverrideRecovery() { r.post(func() { r.recovery.isComplete.Store(true) }) }
+func (r *Replica) OverrideRecovery() {
+	r.post(func() {
+		r.recovery.isComplete.Store(true)
+		r.rollbackGuard.isReleased.Store(true)
+	})
+}
 
 // RecoverFromOneSibling lets the node recover with the report of the sibling at nodeIndex alone. The caller
 // knows that the node has not worked with the other sibling alone, or has not restarted.

@@ -70,6 +70,7 @@ type Replica struct {
 	isPauseRequested atomic.Bool
 	ticker           ticker
 	pacing           pacing
+	rollbackGuard    rollbackGuard
 
 	// The components belong to the loop, except for the methods that say otherwise.
 	registry  *membership.Registry

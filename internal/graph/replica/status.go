@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -111,7 +112,7 @@ func (r *Replica) publishStatus(now time.Time) {
 		PendingBytes:      r.gate.PendingBytes(),
 		DamagedRangeCount: len(r.options.Store.Damage()),
 		WithheldHeadCount: r.tips.countWithheldHeads(),
-		WaitingFor:        r.recovery.waitingFor,
+		WaitingFor:        cmp.Or(r.recovery.waitingFor, r.rollbackGuard.waitingFor),
 		Counters:          r.collectCounters(),
 		takenAt:           now,
 		peerReports:       r.ownChain.collectReports(r.links.open),

@@ -120,8 +120,9 @@ func (r *Replica) runMaintenance(now time.Time) {
 	}
 	r.quotas.Advance(now, r.IsRecovered())
 	r.holdings.updateReplicatedOwnSequence(r.options.Store.Durable().Head(r.options.Self.Member))
-	r.freshness.update(r.registry.IsDurable(), len(r.ListPeers()) > 0 && !r.IsBarred(r.options.Self.Member), now)
+	r.freshness.update(r.registry.IsDurable(), r.expectsPeers(), now)
 	r.recovery.update(r.freshness)
+	r.updateRollbackGuard(now)
 	isLagging := r.freshness.isLagging(now)
 	r.table.SetBlockedCreators(r.ingester.listBlockedCreators())
 	fetches := r.fetcher.DescribeFetches()

@@ -216,6 +216,7 @@ func (n *node) GetReferenceLimit(block.MemberID) quota.ReferenceLimit {
 }
 
 func (n *node) CheckQuota() error                 { return n.cluster.quotaErr }
+func (n *node) SetRecoveredOwnSequence(uint64)    {}
 func (n *node) FetchTargets([]block.Range)        {}
 func (n *node) IsCatchingUp() bool                { return false }
 func (n *node) GetPublishInterval() time.Duration { return 100 * time.Millisecond }

@@ -88,6 +88,7 @@ func (f *fixture) IsCatchingUp() bool                { return f.isCatchingUp }
 func (f *fixture) IsBarred(block.MemberID) bool      { return false }
 func (f *fixture) GetPublishInterval() time.Duration { return 100 * time.Millisecond }
 func (f *fixture) Publish(signed block.Range)        { f.published = append(f.published, signed) }
+func (f *fixture) SetRecoveredOwnSequence(uint64)    {}
 func (f *fixture) FetchTargets([]block.Range)        {}
 func (f *fixture) maySign() bool                     { return f.isSigningAllowed }
 func (f *fixture) checkOwnBlocks() (block.ID, error) { return f.env.getStoreHead(), nil }

@@ -60,6 +60,7 @@ type Graph interface {
 	ListPeerReports() []replica.PeerReport
 	Publish(signed block.Range)
 	FetchTargets(own []block.Range)
+	SetRecoveredOwnSequence(sequence uint64)
 	SelectTips(limit int, recordsOnly bool) []block.ID
 }
 
@@ -148,6 +149,7 @@ type Sequencer struct {
 	node *cluster.Node
 	// isStarted is set once the node's recovery has adopted a term.
 	isStarted bool
+	recovered recoveredLog
 
 	proposer   *proposer
 	appender   *appender
@@ -220,6 +222,7 @@ func New(options Options) (*Sequencer, error) {
 		operations: &operationTable{getTime: options.Loop.Now},
 	}
 	s.createComponents(random.Uint64() | 1)
+	options.Graph.SetRecoveredOwnSequence(replica.UnknownOwnSequence)
 	s.updateStatus()
 	executor.Post(s.node.Start)
 	executor.StartTicks()
@@ -357,6 +360,7 @@ func (s *Sequencer) advance() error {
 	if s.isStarted {
 		s.maintainer.advance()
 	}
+	s.reportRecoveredSequence()
 	s.node.Flush()
 	s.receipts.startJobs()
 	s.env.operations.dropFinished()

@@ -42,3 +42,43 @@ func TestStaleNodeGivesNoNegativeAnswer(t *testing.T) {
 	}
 	s.CheckFinalState()
 }
+
+func TestRolledBackNodeDeniesNoBlockThatOnlyItHadStored(t *testing.T) {
+	t.Parallel()
+	for creatorIndex, name := range []string{"own block", "block of a peer"} {
+		t.Run(name, func(t *testing.T) {
+			s := startScenario(t, Config{OrganizationCount: 3})
+			organization := s.Organizations[0]
+			organization.appendAndWait(1)
+			s.Clock.RunFor(time.Second)
+			node := organization.FindLeader()
+			snapshot := node.Disk.TakeSnapshot()
+			for _, sibling := range node.listSiblings() {
+				sibling.process.loops[0].SetJobsHanging(true)
+			}
+			id := s.Organizations[creatorIndex].appendAndWait(1)[0].ID
+			if !s.Clock.RunUntil(time.Second, func() bool { return node.IsExposing(id) }) {
+				t.Fatalf("%v does not expose %s", node, id)
+			}
+			heal := s.Isolate(organization.Nodes[:]...)
+			for _, stopped := range organization.Nodes {
+				stopped.PowerOff()
+			}
+			node.RollBack(snapshot)
+			for _, stopped := range organization.Nodes {
+				stopped.Start()
+				if stopped.IsExposing(id) {
+					t.Fatalf("%v has kept %s, so the fault had no effect", stopped, id)
+				}
+			}
+			isCurrent := func() bool { return node.Core().Replica.CheckCurrent() == nil }
+			if !s.Clock.RunUntil(replica.MaxStaleness*2/3, isCurrent) {
+				heal()
+			}
+			if !s.Clock.RunUntil(10*time.Second, isCurrent) || !node.IsExposing(id) {
+				t.Fatalf("%v is current: %v; it exposes %s: %v", node, isCurrent(), id, node.IsExposing(id))
+			}
+			s.CheckFinalState()
+		})
+	}
+}
