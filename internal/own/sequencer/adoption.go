@@ -3,9 +3,11 @@ package sequencer
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 )
@@ -16,9 +18,14 @@ const adoptionStepBlocks = 4096
 // adopter commits the own blocks that the graph holds and a rolled-back log
 // lacks, and repeats the erasures that they record. Only a leader uses it.
 type adopter struct {
-	*environment
-	proposer *proposer
-	repairer *repairer
+	member     block.MemberID
+	executor   *cluster.Executor
+	chain      *ownchain.Chain
+	store      *blockstore.Store
+	operations *operationTable
+	logger     *slog.Logger
+	proposer   *proposer
+	repairer   *repairer
 	// onDone follows the commit of a step.
 	onDone     func() error
 	onConflict func(reason string)
@@ -37,7 +44,7 @@ func (a *adopter) adoptBlocks(lastSequence uint64) {
 	for previous.Sequence < lastSequence && len(items) < adoptionStepBlocks {
 		headers, err := a.readStoredHeaders(previous.Sequence + 1)
 		if err != nil {
-			a.Logger.Warn("an own block cannot be read from the graph yet", "sequence", previous.Sequence+1, "error", err)
+			a.logger.Warn("an own block cannot be read from the graph yet", "sequence", previous.Sequence+1, "error", err)
 			break
 		}
 		for _, header := range headers {
@@ -57,7 +64,7 @@ func (a *adopter) adoptBlocks(lastSequence uint64) {
 		}
 	}
 	if len(items) > 0 {
-		a.Logger.Warn("the log adopts own blocks from the graph; their records are lost",
+		a.logger.Warn("the log adopts own blocks from the graph; their records are lost",
 			"first_sequence", a.chain.Head().Sequence+1, "block_count", len(items))
 		a.proposeItems(items, a.onDone)
 	}
@@ -65,7 +72,7 @@ func (a *adopter) adoptBlocks(lastSequence uint64) {
 
 // isRetired reports whether the own chain has replaced key by the stored block last.
 func (a *adopter) isRetired(key block.PublicKey, last block.ID) bool {
-	history, err := a.Store.Committed().ReadKeyHistory(last)
+	history, err := a.store.Committed().ReadKeyHistory(last)
 	if err == nil {
 		_, err = history.Add(key)
 	}
@@ -74,7 +81,7 @@ func (a *adopter) isRetired(key block.PublicKey, last block.ID) bool {
 
 // readStoredHeaders returns the own blocks from sequence to the end of its stored range.
 func (a *adopter) readStoredHeaders(sequence uint64) ([]block.Header, error) {
-	stored, err := a.Store.Committed().ReadRangeAt(a.Self.Member, sequence)
+	stored, err := a.store.Committed().ReadRangeAt(a.member, sequence)
 	if err != nil {
 		return nil, err
 	}

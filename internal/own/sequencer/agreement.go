@@ -2,11 +2,13 @@ package sequencer
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
+	"github.com/salvora/blocklace/internal/own/ownchain"
 )
 
 // maxUncomparedStates bounds the reports that are kept from a sibling that has applied more than this node.
@@ -16,7 +18,10 @@ const maxUncomparedStates = 8
 // node computes the blocks itself, and one signature on a wrong hash convicts the organization. So a block is signed
 // only once a sibling has reported the same hash for it or for a later block. See journal/applied-state.md.
 type agreement struct {
-	*environment
+	executor *cluster.Executor
+	node     clusterNode
+	chain    *ownchain.Chain
+	logger   *slog.Logger
 	// onAgreed receives each new agreedSequence.
 	onAgreed func(sequence uint64)
 	// onReleased receives each batch of awaitBatch.
@@ -170,7 +175,7 @@ func (a *agreement) compareStates(nodeIndex int) error {
 func (a *agreement) recordComparison(nodeIndex int, state *clusterwire.AppliedState, isEqual bool) {
 	sibling := &a.siblings[nodeIndex]
 	if !isEqual && !sibling.isDifferent {
-		a.Logger.Error("a sibling has derived other blocks from the log", "sibling_node", nodeIndex, "entry", state.Index)
+		a.logger.Error("a sibling has derived other blocks from the log", "sibling_node", nodeIndex, "entry", state.Index)
 	}
 	sibling.isEqual, sibling.isDifferent = isEqual, !isEqual
 	if isEqual && state.Sequence > a.agreedSequence {

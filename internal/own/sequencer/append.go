@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"crypto"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 )
 
@@ -51,7 +53,7 @@ func (s *Sequencer) AppendBatches(batches []Batch) {
 			admitted = append(admitted, prepared)
 		}
 	}
-	if s.env.executor.Post(func() error { return s.startBatches(admitted) }) {
+	if s.executor.Post(func() error { return s.startBatches(admitted) }) {
 		return
 	}
 	for _, batch := range admitted {
@@ -75,7 +77,7 @@ func (s *Sequencer) prepareBatch(requests []AppendRequest, done func([]AppendRes
 	for i := range requests {
 		size += requestOverheadBytes + 64*(len(requests[i].References)+len(requests[i].Tags))
 	}
-	request := s.env.operations.admit(min(size, 2*MaxBatchBytes), failAll)
+	request := s.operations.admit(min(size, 2*MaxBatchBytes), failAll)
 	if request == nil {
 		return nil
 	}
@@ -85,7 +87,7 @@ func (s *Sequencer) prepareBatch(requests []AppendRequest, done func([]AppendRes
 		results:   make([]AppendResult, len(requests)),
 		done:      done,
 	}
-	now := s.env.executor.Now()
+	now := s.executor.Now()
 	for i := range requests {
 		batch.records[i], batch.results[i].Err = s.appender.prepareRecord(&requests[i], now)
 	}
@@ -123,10 +125,17 @@ func (s *Sequencer) signReceipts(batch *appendBatch) {
 // appender takes a batch from its requests to committed blocks: it checks the
 // references, proposes the records, and compares each retry with its original.
 type appender struct {
-	*environment
-	proposer *proposer
-	pointers *pointerChecker
-	repairer *repairer
+	member       block.MemberID
+	executor     *cluster.Executor
+	node         clusterNode
+	chain        *ownchain.Chain
+	graph        Graph
+	keys         *keySelector
+	random       io.Reader
+	getStoreHead func() block.ID
+	proposer     *proposer
+	pointers     *pointerChecker
+	repairer     *repairer
 	// onResolved receives a batch in which every result has an ID or an error.
 	onResolved func(*appendBatch)
 }
@@ -137,11 +146,11 @@ func (a *appender) prepareRecord(request *AppendRequest, now time.Time) (appendR
 	if err := validateRequest(request, &metadata); err != nil {
 		return appendRecord{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	record, err := block.NewRecord(a.Random, metadata, request.Terms, request.Payload)
+	record, err := block.NewRecord(a.random, metadata, request.Terms, request.Payload)
 	if err != nil {
 		return appendRecord{}, err
 	}
-	item, content := ownchain.NewRecordItem(a.Self.Member, record)
+	item, content := ownchain.NewRecordItem(a.member, record)
 	item.Key = ownchain.HashKey(request.IdempotencyKey)
 	item.Header.Tags = slices.Clone(request.Tags)
 	for _, id := range request.References {
@@ -180,12 +189,12 @@ func (a *appender) start(batch *appendBatch) error {
 		batch.operation.refuse(fmt.Sprintf("more than %d own blocks are not yet published", maxUnpublishedBlocks))
 		return nil
 	}
-	if _, err := a.getSigner(a.chain.Head().Sequence + 1); err == nil {
+	if _, err := a.keys.getSigner(a.chain.Head().Sequence + 1); err == nil {
 		return a.checkRecords(batch)
 	}
 	// This node may not have applied the rotation that retired the key.
 	a.node.AwaitBarrier(batch.operation, func() error {
-		if _, err := a.getSigner(a.chain.Head().Sequence + 1); err != nil {
+		if _, err := a.keys.getSigner(a.chain.Head().Sequence + 1); err != nil {
 			batch.operation.fail(err)
 			return nil
 		}
@@ -196,7 +205,7 @@ func (a *appender) start(batch *appendBatch) error {
 
 func (a *appender) checkRecords(batch *appendBatch) (err error) {
 	var references []block.ID
-	quotaErr := a.Graph.CheckQuota()
+	quotaErr := a.graph.CheckQuota()
 	for i := range batch.records {
 		// A retry that is recognized here leaves no copy of its content in the log.
 		record := &batch.records[i]
@@ -227,13 +236,13 @@ func (a *appender) checkReferences(request *operation, ids []block.ID, done func
 	slices.SortFunc(ids, block.ID.Compare)
 	var own, foreign []block.ID
 	for _, id := range slices.Compact(ids) {
-		if id.Creator == a.Self.Member {
+		if id.Creator == a.member {
 			own = append(own, id)
 		} else {
 			foreign = append(foreign, id)
 		}
 	}
-	return a.awaitOwnBlocks(request, own, func() error {
+	return awaitOwnBlocks(a.node, a.chain, request, own, func() error {
 		errs := map[block.ID]error{}
 		return a.executor.ForEach(len(own), func(i int) error {
 			isHeld, err := a.chain.Contains(own[i])

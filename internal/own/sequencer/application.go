@@ -17,15 +17,15 @@ const maxCheckpointLoad = 3
 type application struct{ *Sequencer }
 
 func (a application) GetApplied() (index uint64, offset int64) {
-	return a.env.chain.AppliedIndex(), a.env.chain.AppliedOffset()
+	return a.chain.AppliedIndex(), a.chain.AppliedOffset()
 }
 
-func (a application) MayApply() bool { return a.env.chain.GetCheckpointLoad() <= maxCheckpointLoad }
+func (a application) MayApply() bool { return a.chain.GetCheckpointLoad() <= maxCheckpointLoad }
 
 func (a application) Apply(entries []*raftpb.Entry) error {
 	for _, entry := range entries {
 		a.proposer.retryProposalsBefore(entry.GetTerm())
-		if err := a.env.chain.Apply(entry, a.recordOutcome); err != nil {
+		if err := a.chain.Apply(entry, a.recordOutcome); err != nil {
 			return err
 		}
 	}
@@ -33,7 +33,7 @@ func (a application) Apply(entries []*raftpb.Entry) error {
 }
 
 func (a application) recordOutcome(outcome ownchain.Outcome) {
-	counters := &a.env.counters
+	counters := &a.counters
 	counters.ErasedRecords += uint64(outcome.ErasedCount)
 	if outcome.ID.Sequence != 0 && outcome.Kind == ownchain.ItemAdopted {
 		counters.AdoptedBlocks++
@@ -52,7 +52,7 @@ func (a application) ProposeEntries() error {
 func (a application) MayLead() bool { return !a.confirmer.isAlarmRefusingReads() }
 
 func (a application) GetLoad() (delay time.Duration, isAvailable bool) {
-	return a.env.Graph.GetProcessingDelay(), a.describeWait() == "" && a.env.Graph.IsRecovered()
+	return a.graph.GetProcessingDelay(), a.describeWait() == "" && a.graph.IsRecovered()
 }
 
 func (a application) GetChainState() clusterwire.ChainState { return a.confirmer.getChainState() }

@@ -13,19 +13,19 @@ import (
 func TestReferenceToABlockInAnUnavailableArchiveIsNotUnknown(t *testing.T) {
 	f := newFixture(t)
 	options := blockstore.Options{
-		FS: f.env.FS, Directory: "local", ArchiveDirectory: "archive", NetworkID: f.consortium.ID, SegmentBytes: 1000,
+		FS: f.options.FS, Directory: "local", ArchiveDirectory: "archive", NetworkID: f.consortium.ID, SegmentBytes: 1000,
 	}
-	f.env.Store = testnetwork.Must(blockstore.Open(options))
+	f.options.Store = testnetwork.Must(blockstore.Open(options))
 	chain := f.consortium.Members[1].NewChain()
 	for range 100 {
 		f.storeRange(chain.Extend(3))
 	}
-	for testnetwork.Must(f.env.Store.Archive()) {
+	for testnetwork.Must(f.options.Store.Archive()) {
 	}
-	f.requireNoError(errors.Join(f.env.Store.Close(), f.env.FS.RemoveAll(options.ArchiveDirectory)))
-	f.env.Store = testnetwork.Must(blockstore.Open(options))
+	f.requireNoError(errors.Join(f.options.Store.Close(), f.options.FS.RemoveAll(options.ArchiveDirectory)))
+	f.options.Store = testnetwork.Must(blockstore.Open(options))
 
-	p := newPointerChecker(f.env)
+	p := f.createComponents().pointers
 	var results []error
 	f.requireNoError(p.checkReferences([]block.ID{chain.IDAt(2)}, func(errs []error) error {
 		results = errs

@@ -32,7 +32,9 @@ type fixture struct {
 	*testing.T
 	clusterNode
 	Graph
-	env        *environment
+	options    Options
+	executor   *cluster.Executor
+	chain      *ownchain.Chain
 	clock      *scheduler.Scheduler
 	consortium *testnetwork.Network
 
@@ -50,23 +52,25 @@ func newFixture(t *testing.T) *fixture {
 	storeOptions := blockstore.Options{FS: fileSystem, Directory: "graph", NetworkID: f.consortium.ID}
 	succeed := func() error { return nil }
 	hooks := cluster.Hooks{OnWake: succeed, OnTick: succeed, AfterCallback: succeed, OnFailure: f.requireNoError}
-	f.env = &environment{
-		Options: Options{
-			Loop:      loop,
-			FS:        fileSystem,
-			NetworkID: f.consortium.ID,
-			Self:      network.Peer{Member: member.ID},
-			Store:     testnetwork.Must(blockstore.Open(storeOptions)),
-			Graph:     f,
-			Keyring:   signer.New(signer.Key{Signer: member.SigningKey, Credential: member.Credential}),
-			Logger:    slog.New(slog.DiscardHandler),
-		},
-		executor:   cluster.NewExecutor(loop, hooks),
-		node:       f,
-		chain:      testnetwork.Must(ownchain.Open(chainOptions)),
-		operations: &operationTable{getTime: loop.Now},
+	f.options = Options{
+		Loop:      loop,
+		FS:        fileSystem,
+		NetworkID: f.consortium.ID,
+		Self:      network.Peer{Member: member.ID},
+		Store:     testnetwork.Must(blockstore.Open(storeOptions)),
+		Keyring:   signer.New(signer.Key{Signer: member.SigningKey, Credential: member.Credential}),
+		Logger:    slog.New(slog.DiscardHandler),
 	}
+	f.executor = cluster.NewExecutor(loop, hooks)
+	f.chain = testnetwork.Must(ownchain.Open(chainOptions))
 	return f
+}
+
+// createComponents returns a Sequencer that only holds components. Nothing drives them but the test.
+func (f *fixture) createComponents() *Sequencer {
+	s := &Sequencer{executor: f.executor, chain: f.chain, graph: f}
+	s.createComponents(&f.options, f, 1)
+	return s
 }
 
 func (f *fixture) IsLeader() bool                          { return f.isLeader }
@@ -91,7 +95,9 @@ func (f *fixture) Publish(signed block.Range)        { f.published = append(f.pu
 func (f *fixture) SetRecoveredOwnSequence(uint64)    {}
 func (f *fixture) FetchTargets([]block.Range)        {}
 func (f *fixture) maySign() bool                     { return f.isSigningAllowed }
-func (f *fixture) checkOwnBlocks() (block.ID, error) { return f.env.getStoreHead(), nil }
+func (f *fixture) checkOwnBlocks() (block.ID, error) {
+	return f.options.Store.Committed().Head(f.options.Self.Member), nil
+}
 
 func (f *fixture) requireNoError(err error) {
 	f.Helper()
@@ -101,8 +107,8 @@ func (f *fixture) requireNoError(err error) {
 }
 
 func (f *fixture) writeLog() {
-	log := f.env.chain.Log()
-	f.requireNoError(log.BeginWrite(f.env.chain.AppliedOffset()).Run())
+	log := f.chain.Log()
+	f.requireNoError(log.BeginWrite(f.chain.AppliedOffset()).Run())
 	log.EndWrite()
 }
 
@@ -110,13 +116,13 @@ const fixturePayload = "payload of the fixture"
 
 // commitRecords applies count records, and returns their blocks.
 func (f *fixture) commitRecords(count int) (ids []block.ID) {
-	chain, random := f.env.chain, rand.NewChaCha8([32]byte{})
+	chain, random := f.chain, rand.NewChaCha8([32]byte{})
 	for range count {
 		metadata := block.Metadata{Kind: "trade", RecordedAt: f.clock.Now()}
 		record := testnetwork.Must(block.NewRecord(random, metadata, nil, []byte(fixturePayload)))
-		item, content := ownchain.NewRecordItem(f.env.Self.Member, record)
+		item, content := ownchain.NewRecordItem(f.options.Self.Member, record)
 		if chain.Head().Sequence == 0 {
-			item.Header.Credential = f.env.findFirstCredential()
+			item.Header.Credential = &f.consortium.Members[0].Credential
 		}
 		data := ownchain.EncodeEntry(&ownchain.Proposal{Items: [][]byte{item.Encode()}, Contents: [][]byte{content}})
 		entry := &raftpb.Entry{Term: new(uint64(1)), Index: new(chain.AppliedIndex() + 1), Data: data}
@@ -129,14 +135,14 @@ func (f *fixture) commitRecords(count int) (ids []block.ID) {
 }
 
 func (f *fixture) storeRange(signed *block.HashedRange) {
-	store := f.env.Store
+	store := f.options.Store
 	f.requireNoError(errors.Join(store.Append([]*block.HashedRange{signed}, f.clock.Now()), store.Flush(), store.Sync()))
 }
 
 func TestPublisherSignsOnlyAsAConfirmedLeaderAndYieldsWhenStalled(t *testing.T) {
 	f := newFixture(t)
-	p := newPublisher(f.env, f, nil)
-	p.onPublished = func() {}
+	p := f.createComponents().publisher
+	p.guard = f
 	runTicks := func(count int) {
 		for range count {
 			p.tick()
@@ -172,7 +178,7 @@ func TestPublisherSignsOnlyAsAConfirmedLeaderAndYieldsWhenStalled(t *testing.T) 
 
 func TestConfirmerIgnoresAnAnswerFromBeforeARestart(t *testing.T) {
 	f := newFixture(t)
-	c := newConfirmer(f.env, 1, nil, nil)
+	c := f.createComponents().confirmer
 	c.start(true)
 	restart := &clusterwire.ConfirmationQuery{Restarts: []uint64{7}}
 	for _, step := range []struct {
@@ -195,7 +201,7 @@ func TestConfirmerIgnoresAnAnswerFromBeforeARestart(t *testing.T) {
 
 func TestConfirmerRaisesTheAlarmForAnotherBlockAtACommittedSequence(t *testing.T) {
 	f := newFixture(t)
-	c := newConfirmer(f.env, 1, nil, nil)
+	c := f.createComponents().confirmer
 	alarmCount := 0
 	c.onAlarm = func() { alarmCount++ }
 	c.start(true)
@@ -225,7 +231,7 @@ func TestPointerCheckerNeedsTwoHoldersOrThreeDenials(t *testing.T) {
 			if testCase.isHeldHere {
 				f.storeRange(foreign)
 			}
-			p := newPointerChecker(f.env)
+			p := f.createComponents().pointers
 			var results []error
 			f.requireNoError(p.checkReferences([]block.ID{foreign.LastID()}, func(errs []error) error {
 				results = append(results, errs...)
@@ -246,18 +252,18 @@ func TestPointerCheckerNeedsTwoHoldersOrThreeDenials(t *testing.T) {
 func TestRepairerWritesOnlyBytesThatMatchTheChecksum(t *testing.T) {
 	f := newFixture(t)
 	f.commitRecords(1)
-	readLog := func() []byte { return testnetwork.Must(durable.ReadFile(f.env.FS, "own/log")) }
+	readLog := func() []byte { return testnetwork.Must(durable.ReadFile(f.options.FS, "own/log")) }
 	intact := readLog()
-	_, extent, err := f.env.chain.Log().ReadEntry(1)
+	_, extent, err := f.chain.Log().ReadEntry(1)
 	f.requireNoError(err)
 	region := intact[extent.Offset:extent.End()]
-	file := testnetwork.Must(f.env.FS.OpenReadWrite("own/log"))
+	file := testnetwork.Must(f.options.FS.OpenReadWrite("own/log"))
 	testnetwork.Must(file.WriteAt(make([]byte, len(region)), extent.Offset))
 
-	r := newRepairer(f.env)
+	r := f.createComponents().repairer
 	retryCount := 0
 	damageErr := &ownchain.DamageError{Damage: ownchain.Damage{Extent: extent}}
-	f.requireNoError(r.retryAfterRepair(damageErr, f.env.operations.addInternal(), func() error {
+	f.requireNoError(r.retryAfterRepair(damageErr, r.operations.addInternal(), func() error {
 		retryCount++
 		return nil
 	}))
@@ -282,11 +288,12 @@ func TestRepairerWritesOnlyBytesThatMatchTheChecksum(t *testing.T) {
 
 func TestReceiptSignerCompletesEachBatchOnceWithValidSignatures(t *testing.T) {
 	f := newFixture(t)
-	r := &receiptSigner{environment: f.env}
+	s := f.createComponents()
+	r := s.receipts
 	var completed [][]AppendResult
 	sizes := []int{1, 2, 3 * receiptsPerJob, 0}
 	for _, size := range sizes {
-		batch := &appendBatch{operation: f.env.operations.addInternal(), results: []AppendResult{{Err: ErrInvalid}}}
+		batch := &appendBatch{operation: s.operations.addInternal(), results: []AppendResult{{Err: ErrInvalid}}}
 		batch.done = func(results []AppendResult) { completed = append(completed, results) }
 		if size > 0 {
 			for _, id := range f.commitRecords(size) {

@@ -2,12 +2,15 @@ package sequencer
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
+	"github.com/salvora/blocklace/internal/own/ownchain"
 	"github.com/salvora/blocklace/roster"
 )
 
@@ -23,12 +26,19 @@ const (
 // disks may be older than blocks that were published, so nothing is signed or
 // read until the leader has heard from its peers that they hold no later block.
 type confirmer struct {
-	*environment
-	processID   uint64
-	adopter     *adopter
-	reports     *peerReports
-	onConfirmed func()
-	onAlarm     func()
+	member       block.MemberID
+	executor     *cluster.Executor
+	node         clusterNode
+	chain        *ownchain.Chain
+	graph        Graph
+	operations   *operationTable
+	logger       *slog.Logger
+	getStoreHead func() block.ID
+	processID    uint64
+	adopter      *adopter
+	reports      *peerReports
+	onConfirmed  func()
+	onAlarm      func()
 
 	isConfirmed bool
 	// restarts holds the IDs of processes that started while a sibling was
@@ -52,21 +62,9 @@ type confirmer struct {
 	unappliedTick  uint64
 }
 
-func newConfirmer(env *environment, processID uint64, proposer *proposer, repairer *repairer) *confirmer {
-	c := &confirmer{environment: env, processID: processID, isRestored: env.IsRestored, reports: newPeerReports(env)}
-	c.adopter = &adopter{
-		environment: env,
-		proposer:    proposer,
-		repairer:    repairer,
-		onDone:      c.confirmChain,
-		onConflict:  c.raiseAlarm,
-	}
-	return c
-}
-
 func (c *confirmer) override() error {
 	if !c.isConfirmed {
-		c.Logger.Warn("the operator has overridden the wait for the peers' report on the own chain")
+		c.logger.Warn("the operator has overridden the wait for the peers' report on the own chain")
 		c.isOverridden = true
 	}
 	return nil
@@ -74,7 +72,7 @@ func (c *confirmer) override() error {
 
 func (c *confirmer) excludePeers(members []block.MemberID) {
 	if !c.isConfirmed {
-		c.Logger.Warn("the operator has excluded peers from the report on the own chain", "peers", c.listNames(members))
+		c.logger.Warn("the operator has excluded peers from the report on the own chain", "peers", c.listNames(members))
 		c.reports.exclude(members)
 	}
 }
@@ -160,13 +158,13 @@ func (c *confirmer) confirm() {
 	c.isConfirmed = true
 	c.isOverridden = false
 	c.waitingFor = ""
-	c.reports = newPeerReports(c.environment)
+	c.reports = newPeerReports(c.executor, c.graph)
 }
 
 func (c *confirmer) tick() error {
 	isBarred := c.isBarred()
 	if isBarred && !c.wasBarred {
-		c.Logger.Error("signing has stopped", "reason", c.describeAlarm())
+		c.logger.Error("signing has stopped", "reason", c.describeAlarm())
 	}
 	c.wasBarred = isBarred
 	if _, err := c.checkOwnBlocks(); err != nil {
@@ -208,7 +206,7 @@ func (c *confirmer) confirmChain() error {
 		return c.adopter.startErasureScan()
 	default:
 		c.confirm()
-		c.Logger.Info("the end of the own chain is confirmed", "sequence", c.chain.Head().Sequence)
+		c.logger.Info("the end of the own chain is confirmed", "sequence", c.chain.Head().Sequence)
 		c.onConfirmed()
 	}
 	return nil
@@ -224,14 +222,14 @@ func (c *confirmer) describeMissingReport(storeSequence uint64) string {
 			c.listNames(peers.missing)
 	case c.isOverridden:
 		return ""
-	case !c.Graph.IsRecovered():
+	case !c.graph.IsRecovered():
 		return "the recovery of the graph, which may hold later own blocks"
 	case len(peers.ahead) > 0:
 		return "later own blocks from these peers: " + c.listNames(peers.ahead)
 	case 2*len(peers.missing) > peers.count:
 		return fmt.Sprintf("half of the %d peers to report no later own block; these have not: %s",
 			peers.count, c.listNames(peers.missing))
-	case len(c.Graph.ListPeers()) == 0 && c.mayHaveUnknownPeers():
+	case len(c.graph.ListPeers()) == 0 && c.mayHaveUnknownPeers():
 		return "peers to report no later own block; this node has none, so give it the missing amendments or peer settings"
 	default:
 		return ""
@@ -242,7 +240,7 @@ func (c *confirmer) listNames(ids []block.MemberID) string {
 	names := make([]string, len(ids))
 	for i, id := range ids {
 		names[i] = id.String()
-		if member, isKnown := c.Graph.Roster().Member(id); isKnown {
+		if member, isKnown := c.graph.Roster().Member(id); isKnown {
 			names[i] = member.Name
 		}
 		names[i] = strconv.Quote(names[i])
@@ -255,10 +253,10 @@ func (c *confirmer) listNames(ids []block.MemberID) string {
 // and the configuration can have lost the peers that the chain was published to.
 func (c *confirmer) mayHaveUnknownPeers() bool {
 	isPossiblePeer := func(member *roster.Member) bool {
-		return member.ID != c.Self.Member && !c.Graph.IsBarred(member.ID)
+		return member.ID != c.member && !c.graph.IsBarred(member.ID)
 	}
 	return c.isRestored ||
-		c.chain.Head().Sequence > 0 && slices.ContainsFunc(c.Graph.Roster().Members(), isPossiblePeer)
+		c.chain.Head().Sequence > 0 && slices.ContainsFunc(c.graph.Roster().Members(), isPossiblePeer)
 }
 
 // describeWait says why the chain is unconfirmed, or returns "".
@@ -277,7 +275,7 @@ func (c *confirmer) describeWait() string {
 func (c *confirmer) maySign() bool { return c.isConfirmed && c.describeAlarm() == "" }
 
 // isBarred can become false again: a revocation on a losing branch of the roster has no effect.
-func (c *confirmer) isBarred() bool { return c.Graph.IsBarred(c.Self.Member) }
+func (c *confirmer) isBarred() bool { return c.graph.IsBarred(c.member) }
 
 // describeAlarm says why the node has stopped signing, or returns "".
 func (c *confirmer) describeAlarm() string {
@@ -343,7 +341,7 @@ func (c *confirmer) checkUnappliedBlock(id block.ID) {
 func (c *confirmer) raiseAlarm(reason string) {
 	if c.alarm == "" {
 		c.alarm = reason
-		c.Logger.Error("signing has stopped", "reason", reason)
+		c.logger.Error("signing has stopped", "reason", reason)
 		c.onAlarm()
 	}
 }

@@ -17,16 +17,16 @@ const maxPendingErasures = 1 << 14
 // erasure that was acknowledged before the call.
 func (s *Sequencer) ReadContent(id block.ID, done func(Content, error)) {
 	readLinearizably(s, done, func() (Content, error) {
-		if err := s.env.checkOwnBlock(id); err != nil {
+		if err := s.checkOwnBlock(id); err != nil {
 			return Content{}, err
 		}
-		return s.env.chain.ReadContent(id.Sequence, true)
+		return s.chain.ReadContent(id.Sequence, true)
 	})
 }
 
 // ListRecords returns one page of own blocks, with the guarantee of ReadContent.
 func (s *Sequencer) ListRecords(filter RecordFilter, done func(RecordPage, error)) {
-	readLinearizably(s, done, func() (RecordPage, error) { return s.env.chain.ListRecords(filter) })
+	readLinearizably(s, done, func() (RecordPage, error) { return s.chain.ListRecords(filter) })
 }
 
 // readLinearizably calls read after a barrier, and again after each repair that it needs.
@@ -63,8 +63,8 @@ func (s *Sequencer) handleReadError(err error, request *operation, retry func() 
 }
 
 // checkOwnBlock returns ErrNotFound unless the chain holds id, or a storage error.
-func (e *environment) checkOwnBlock(id block.ID) error {
-	isHeld, err := e.chain.Contains(id)
+func (s *Sequencer) checkOwnBlock(id block.ID) error {
+	isHeld, err := s.chain.Contains(id)
 	if err == nil && !isHeld {
 		return fmt.Errorf("%w: %s", ErrNotFound, id)
 	}
@@ -72,9 +72,15 @@ func (e *environment) checkOwnBlock(id block.ID) error {
 }
 
 // awaitOwnBlocks calls run when the chain holds each of ids that exists.
-func (e *environment) awaitOwnBlocks(request *operation, ids []block.ID, run func() error) error {
-	if slices.ContainsFunc(ids, func(id block.ID) bool { return id.Sequence > e.chain.Head().Sequence }) {
-		e.node.AwaitBarrier(request, run)
+func awaitOwnBlocks(
+	node clusterNode,
+	chain *ownchain.Chain,
+	request *operation,
+	ids []block.ID,
+	run func() error,
+) error {
+	if slices.ContainsFunc(ids, func(id block.ID) bool { return id.Sequence > chain.Head().Sequence }) {
+		node.AwaitBarrier(request, run)
 		return nil
 	}
 	return run()
@@ -93,11 +99,11 @@ func (s *Sequencer) EraseRecords(ids []block.ID, done func(erasedCount int, err 
 	}
 	ids = slices.Compact(slices.SortedFunc(slices.Values(ids), block.ID.Compare))
 	s.startOperation(len(ids)*128, onError, func(request *operation) error {
-		if count := s.env.chain.Log().PendingOverwriteCount(); count > maxPendingErasures {
+		if count := s.chain.Log().PendingOverwriteCount(); count > maxPendingErasures {
 			request.refuse(fmt.Sprintf("%d erasures are not yet on disk", count))
 			return nil
 		}
-		return s.env.awaitOwnBlocks(request, ids, func() error { return s.proposeErasure(request, ids, done) })
+		return awaitOwnBlocks(s.node, s.chain, request, ids, func() error { return s.proposeErasure(request, ids, done) })
 	})
 }
 
@@ -130,10 +136,10 @@ func (s *Sequencer) createErasureItems(ids []block.ID) (items [][]byte, _ error)
 	var tags []block.Tag
 	var sequences []uint64
 	for _, id := range ids {
-		if err := s.env.checkOwnBlock(id); err != nil {
+		if err := s.checkOwnBlock(id); err != nil {
 			return nil, err
 		}
-		item, state, err := s.env.chain.ReadItem(id.Sequence)
+		item, state, err := s.chain.ReadItem(id.Sequence)
 		if err != nil {
 			return nil, err
 		}

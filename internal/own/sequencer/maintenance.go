@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -29,7 +30,11 @@ const (
 
 // maintainer runs checkpoints, the overwrites of erasure with their checks, and the scrub.
 type maintainer struct {
-	*environment
+	executor *cluster.Executor
+	chain    *ownchain.Chain
+	graph    Graph
+	counters *Counters
+	logger   *slog.Logger
 	repairer *repairer
 
 	checkpoint          *ownchain.Checkpoint
@@ -118,7 +123,7 @@ func (m *maintainer) checkErasures() {
 		if staleCount == 0 {
 			return nil
 		}
-		m.Logger.Warn("the disk has lost overwrites of erased content; the node repeats them", "region_count", staleCount)
+		m.logger.Warn("the disk has lost overwrites of erased content; the node repeats them", "region_count", staleCount)
 		return m.requestPass()
 	})
 }
@@ -130,7 +135,7 @@ func (m *maintainer) isScrubUrgent() bool {
 }
 
 func (m *maintainer) isSaturated() bool {
-	return m.Graph.IsCatchingUp() || m.Graph.GetProcessingDelay() >= cluster.SaturatedDelay
+	return m.graph.IsCatchingUp() || m.graph.GetProcessingDelay() >= cluster.SaturatedDelay
 }
 
 func (m *maintainer) startScrubStep() {
@@ -141,7 +146,7 @@ func (m *maintainer) startScrubStep() {
 		m.passRepairCount = m.counters.Repairs
 	}
 	m.isScrubbing = true
-	m.scrub.IsThrottled = m.Graph.IsCatchingUp() || m.Graph.GetProcessingDelay() >= scrubThrottleDelay
+	m.scrub.IsThrottled = m.graph.IsCatchingUp() || m.graph.GetProcessingDelay() >= scrubThrottleDelay
 	m.executor.Offload(m.scrub.PrepareStep(), m.endScrubStep)
 }
 

@@ -44,14 +44,14 @@ func (p *pointerChecker) askPeers() {
 		for i, target := range chunk {
 			ids[i] = target.query.IDs[target.index]
 		}
-		p.Graph.AskPeers(ids, func(peer block.MemberID, areDurable []bool) {
+		p.graph.AskPeers(ids, func(peer block.MemberID, areDurable []bool) {
 			p.executor.Post(func() error { return p.handlePeerAnswer(chunk, peer, areDurable) })
 		})
 	}
 }
 
 func (p *pointerChecker) handlePeerAnswer(targets []peerTarget, peer block.MemberID, areDurable []bool) error {
-	peers := slices.DeleteFunc(slices.Clone(p.Graph.ListPeers()), p.Graph.IsBarred)
+	peers := slices.DeleteFunc(slices.Clone(p.graph.ListPeers()), p.graph.IsBarred)
 	for i, target := range targets {
 		query := target.query
 		query.holders[target.index].recordPeer(peer, query.IDs[target.index].Creator, areDurable[i], peers)

@@ -24,7 +24,9 @@ const (
 // peerReports collects, during one wait for confirmation, what the peers hold of the own chain. Each node links
 // to the node of its own index at each peer, so the three nodes together hear from all nodes of a peer.
 type peerReports struct {
-	*environment
+	executor *cluster.Executor
+	graph    Graph
+
 	siblings [network.NodeCount]siblingReports
 	excluded []block.MemberID
 	// firstAheadTicks has when each peer first reported a later own block.
@@ -46,12 +48,12 @@ type peerClasses struct {
 	ahead []block.MemberID
 }
 
-func newPeerReports(env *environment) *peerReports {
-	return &peerReports{environment: env, firstAheadTicks: map[block.MemberID]uint64{}}
+func newPeerReports(executor *cluster.Executor, graph Graph) *peerReports {
+	return &peerReports{executor: executor, graph: graph, firstAheadTicks: map[block.MemberID]uint64{}}
 }
 
 func (p *peerReports) listOwn() (reports []clusterwire.PeerReport) {
-	for _, report := range p.Graph.ListPeerReports() {
+	for _, report := range p.graph.ListPeerReports() {
 		reports = append(reports, clusterwire.PeerReport(report))
 	}
 	return reports
@@ -90,7 +92,7 @@ func (p *peerReports) classifyPeers(storeSequence uint64, isRestored bool) (clas
 	if isRestored {
 		requiredCount = restoreReportCount
 	}
-	for _, peer := range p.Graph.ListPeers() {
+	for _, peer := range p.graph.ListPeers() {
 		if isAhead[peer] && p.isFetchInTime(peer) {
 			classes.ahead = append(classes.ahead, peer)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
@@ -31,7 +32,12 @@ const (
 // reference, most peers. The chain points to no others: one lost disk could leave it with a predecessor
 // that nobody holds. See journal/second-holder.md.
 type pointerChecker struct {
-	*environment
+	selfIndex int
+	executor  *cluster.Executor
+	node      clusterNode
+	store     *blockstore.Store
+	graph     Graph
+
 	queries    map[uint64]*pointerQuery
 	lastSerial uint64
 	// heads is indexed by node.
@@ -58,10 +64,6 @@ type pointerQuery struct {
 	startedAt              time.Time
 	isRepeated             bool
 	done                   func(errs []error) error
-}
-
-func newPointerChecker(env *environment) *pointerChecker {
-	return &pointerChecker{environment: env, queries: map[uint64]*pointerQuery{}}
 }
 
 // checkReferences calls done with nil for each ID that has a second holder.
@@ -107,7 +109,7 @@ func (p *pointerChecker) start(message clusterwire.PointerQuery, delay time.Dura
 func (p *pointerChecker) lookUpBlocks(ids []block.ID, done func(areDurable []bool) error) error {
 	areDurable := make([]bool, len(ids))
 	return p.executor.ForEach(len(ids), func(i int) error {
-		isHeld, err := p.Store.Durable().Contains(ids[i])
+		isHeld, err := p.store.Durable().Contains(ids[i])
 		areDurable[i] = isHeld && err == nil
 		return nil
 	}, func() error { return done(areDurable) })
@@ -126,7 +128,7 @@ func (p *pointerChecker) askSiblings(query *pointerQuery, areDurable []bool) err
 		return nil
 	}
 	query.answered = 0
-	query.recordAnswer(p.Self.NodeIndex, areDurable)
+	query.recordAnswer(p.selfIndex, areDurable)
 	if p.areAllDecided(query) || p.executor.Now().Sub(query.startedAt) > maxPointerWait {
 		return p.finish(query)
 	}
@@ -198,20 +200,20 @@ func (p *pointerChecker) isDecided(query *pointerQuery, i int) bool {
 func (h *holderSet) hasSecondHolder() bool { return bits.OnesCount8(h.nodes) >= 2 || h.isAtMostPeers }
 
 func (p *pointerChecker) isBarredReference(query *pointerQuery, i int) bool {
-	return !query.IsDeferrable && p.Graph.IsBarred(query.IDs[i].Creator)
+	return !query.IsDeferrable && p.graph.IsBarred(query.IDs[i].Creator)
 }
 
 func (p *pointerChecker) isInFlood(query *pointerQuery, i int) bool {
 	id := query.IDs[i]
 	return !query.IsDeferrable && !query.holders[i].isAtThirdOfPeers &&
-		id.Sequence > p.Graph.GetReferenceLimit(id.Creator).HeldSequence
+		id.Sequence > p.graph.GetReferenceLimit(id.Creator).HeldSequence
 }
 
 // isSpreading reports a reference to a flood's block that distant nodes probably lack. Its record waits here, or the
 // whole chain would wait there.
 func (p *pointerChecker) isSpreading(query *pointerQuery, i int) bool {
 	id := query.IDs[i]
-	return !query.IsDeferrable && id.Sequence > p.Graph.GetReferenceLimit(id.Creator).SpreadSequence
+	return !query.IsDeferrable && id.Sequence > p.graph.GetReferenceLimit(id.Creator).SpreadSequence
 }
 
 func (p *pointerChecker) areAllDecided(query *pointerQuery) bool {
@@ -253,7 +255,7 @@ func (p *pointerChecker) finish(query *pointerQuery) error {
 // explainAbsence returns the error for a block that no node has confirmed. A node denies a block that it cannot read,
 // and all three can share one archive.
 func (p *pointerChecker) explainAbsence(id block.ID) error {
-	if _, err := p.Store.Durable().Contains(id); err != nil {
+	if _, err := p.store.Durable().Contains(id); err != nil {
 		return fmt.Errorf("%w: referenced block %s cannot be read: %w", ErrUnavailable, id, err)
 	}
 	return fmt.Errorf("%w: %s", ErrUnknownReference, id)
@@ -275,7 +277,7 @@ func (p *pointerChecker) tick() {
 }
 
 func (p *pointerChecker) handleHeadsQuery(nodeIndex int) {
-	frontier := p.Store.Durable().Frontier()
+	frontier := p.store.Durable().Frontier()
 	p.node.Send(nodeIndex, &clusterwire.HeadsAnswer{Frontier: frontier[:min(len(frontier), maxReportedHeads)]})
 }
 
@@ -298,6 +300,6 @@ func (p *pointerChecker) isReportedDurable(nodeIndex int, id block.ID) bool {
 	if index == len(frontier) || frontier[index].Creator != id.Creator {
 		return false
 	}
-	isAncestor, err := p.Store.Committed().IsChainAncestor(id, frontier[index])
+	isAncestor, err := p.store.Committed().IsChainAncestor(id, frontier[index])
 	return isAncestor && err == nil
 }

@@ -14,7 +14,10 @@ import (
 // The leader drops repetitions within its term. If the origin applies a later
 // term without having seen the proposal, it is lost for good and is sent again.
 type proposer struct {
-	*environment
+	selfIndex int
+	executor  *cluster.Executor
+	node      clusterNode
+	chain     *ownchain.Chain
 	// processID is the origin of this node's proposals.
 	processID uint64
 	maySign   func() bool
@@ -95,7 +98,7 @@ func (p *proposer) submit() {
 		pending.Origin, pending.Serial = p.processID, p.lastSerial
 		pending.term = p.node.Term()
 		if p.node.IsLeader() {
-			p.enqueue(new(pending.Proposal), p.Self.NodeIndex, pending.isAdoption)
+			p.enqueue(new(pending.Proposal), p.selfIndex, pending.isAdoption)
 		} else {
 			p.forward(pending)
 		}
@@ -178,7 +181,7 @@ func (p *proposer) proposeEntry() {
 	batch := make([]*ownchain.Proposal, len(selected))
 	for i, queued := range selected {
 		batch[i] = queued.Proposal
-		if queued.originIndex != p.Self.NodeIndex {
+		if queued.originIndex != p.selfIndex {
 			p.node.AnnounceEntry(queued.originIndex, p.chain.Log().Last().Index+1)
 		}
 	}

@@ -27,15 +27,15 @@ func (n *electedNode) Propose([]byte) bool {
 func TestRestartedLeaderCompletesNoProposalBeforeItHasAppliedItsLog(t *testing.T) {
 	f := newFixture(t)
 	node := &electedNode{clusterNode: f}
-	f.env.node, f.isSigningAllowed = node, true
+	f.isSigningAllowed = true
 	var completedHeads []uint64
-	p := &proposer{environment: f.env, maySign: f.maySign}
+	p := &proposer{executor: f.executor, node: node, chain: f.chain, maySign: f.maySign}
 	p.completeProposal = func(proposal *ownchain.Proposal) *ownchain.Proposal {
-		completedHeads = append(completedHeads, f.env.chain.Head().Sequence)
+		completedHeads = append(completedHeads, f.chain.Head().Sequence)
 		return proposal
 	}
 	item := ownchain.Item{Kind: ownchain.ItemEmpty, Header: block.Header{Empty: true}}
-	p.enqueue(&ownchain.Proposal{Items: [][]byte{item.Encode()}}, f.env.Self.NodeIndex, false)
+	p.enqueue(&ownchain.Proposal{Items: [][]byte{item.Encode()}}, f.options.Self.NodeIndex, false)
 
 	p.proposeEntry()
 	f.commitRecords(3)

@@ -3,9 +3,13 @@ package sequencer
 import (
 	"cmp"
 	"crypto"
+	"log/slog"
+	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/own/cluster"
+	"github.com/salvora/blocklace/internal/own/ownchain"
 )
 
 const (
@@ -31,10 +35,19 @@ type signingGuard interface {
 
 // publisher hands the leader's committed blocks to the graph as signed ranges.
 type publisher struct {
-	*environment
-	guard       signingGuard
-	repairer    *repairer
-	onPublished func()
+	networkID       block.Hash
+	publishInterval time.Duration
+	executor        *cluster.Executor
+	node            clusterNode
+	chain           *ownchain.Chain
+	graph           Graph
+	keys            *keySelector
+	counters        *Counters
+	logger          *slog.Logger
+	getStoreHead    func() block.ID
+	guard           signingGuard
+	repairer        *repairer
+	onPublished     func()
 
 	trigger   *eventloop.Trigger
 	isSigning bool
@@ -54,12 +67,6 @@ type unsignedRange struct {
 	signer crypto.Signer
 }
 
-func newPublisher(env *environment, guard signingGuard, repairer *repairer) *publisher {
-	p := &publisher{environment: env, guard: guard, repairer: repairer}
-	p.trigger = env.executor.NewTrigger(0, p.publishBlocks)
-	return p
-}
-
 func (p *publisher) handleAgreement(sequence uint64) {
 	p.agreedSequence = sequence
 	p.schedule()
@@ -77,7 +84,7 @@ func (p *publisher) reset() {
 
 func (p *publisher) schedule() {
 	if p.mayPublish() && p.agreedSequence > max(p.publishedSequence, p.storeSequence) {
-		p.trigger.SetInterval(cmp.Or(p.PublishInterval, p.Graph.GetPublishInterval()))
+		p.trigger.SetInterval(cmp.Or(p.publishInterval, p.graph.GetPublishInterval()))
 		p.trigger.Fire()
 	}
 }
@@ -102,7 +109,7 @@ func (p *publisher) publishBlocks() error {
 	isStuck := published == storeHead.Sequence && p.stalledTicks >= republishTicks
 	p.executor.Offload(func() error {
 		if signed := p.signRanges(ranges); isStuck {
-			p.Graph.FetchTargets(signed)
+			p.graph.FetchTargets(signed)
 		}
 		return nil
 	}, func() error {
@@ -123,13 +130,13 @@ func (p *publisher) publishBlocks() error {
 // signRanges runs off the loop. After a failure, tick publishes the rest again.
 func (p *publisher) signRanges(ranges []unsignedRange) (signed []block.Range) {
 	for _, unsigned := range ranges {
-		signature, err := block.SignBlock(unsigned.signer, p.NetworkID, unsigned.lastID)
+		signature, err := block.SignBlock(unsigned.signer, p.networkID, unsigned.lastID)
 		if err != nil {
-			p.Logger.Error("a range cannot be signed", "last_sequence", unsigned.Last(), "error", err)
+			p.logger.Error("a range cannot be signed", "last_sequence", unsigned.Last(), "error", err)
 			break
 		}
 		unsigned.Signature = signature
-		p.Graph.Publish(unsigned.Range)
+		p.graph.Publish(unsigned.Range)
 		signed = append(signed, unsigned.Range)
 	}
 	return signed
@@ -147,9 +154,9 @@ func (p *publisher) collectRanges(first, last uint64) ([]unsignedRange, error) {
 		if err != nil {
 			return nil, err
 		}
-		unsigned.signer, err = p.getSigner(unsigned.Last())
+		unsigned.signer, err = p.keys.getSigner(unsigned.Last())
 		if err != nil {
-			p.Logger.Error("a range cannot be signed", "last_sequence", unsigned.Last(), "error", err)
+			p.logger.Error("a range cannot be signed", "last_sequence", unsigned.Last(), "error", err)
 			return ranges[:i], nil
 		}
 	}
@@ -157,7 +164,7 @@ func (p *publisher) collectRanges(first, last uint64) ([]unsignedRange, error) {
 }
 
 func (p *publisher) readRanges(first, last uint64) (ranges []unsignedRange, err error) {
-	maxBlocks := p.Graph.Roster().Settings().MaxBlocksPerSignature
+	maxBlocks := p.graph.Roster().Settings().MaxBlocksPerSignature
 	var current *unsignedRange
 	var body []byte
 	byteCount := 0
@@ -185,7 +192,7 @@ func (p *publisher) readRanges(first, last uint64) (ranges []unsignedRange, err 
 // isPublishingDuringCatchUp reports that the targets of the own blocks are on their way to this node, and that it can
 // hand every new block to the nodes that have them meanwhile.
 func (p *publisher) isPublishingDuringCatchUp() bool {
-	return p.Graph.IsCatchingUp() && p.chain.Head().Sequence <= p.storeSequence+maxUngatedBlocks
+	return p.graph.IsCatchingUp() && p.chain.Head().Sequence <= p.storeSequence+maxUngatedBlocks
 }
 
 func (p *publisher) tick() {

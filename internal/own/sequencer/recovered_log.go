@@ -11,7 +11,7 @@ type recoveredLog struct {
 
 // reportRecoveredSequence tells the graph which own blocks to await, once the recovered log is applied.
 func (s *Sequencer) reportRecoveredSequence() {
-	recovered, chain := &s.recovered, s.env.chain
+	recovered, chain := &s.recovered, s.chain
 	if !recovered.isKnown && s.node.IsRecovered() {
 		recovered.isKnown, recovered.lastIndex = true, chain.Log().Last().Index
 	}
@@ -28,6 +28,6 @@ func (s *Sequencer) reportRecoveredSequence() {
 	}
 	if !recovered.isReported || sequence != recovered.reportedSequence {
 		recovered.isReported, recovered.reportedSequence = true, sequence
-		s.env.Graph.SetRecoveredOwnSequence(sequence)
+		s.graph.SetRecoveredOwnSequence(sequence)
 	}
 }

@@ -3,9 +3,11 @@ package sequencer
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 
 	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 	"github.com/salvora/blocklace/internal/own/raftlog"
@@ -24,7 +26,13 @@ const (
 
 // repairer replaces corrupt regions of the log with a sibling's bytes.
 type repairer struct {
-	*environment
+	executor   *cluster.Executor
+	node       clusterNode
+	chain      *ownchain.Chain
+	operations *operationTable
+	counters   *Counters
+	logger     *slog.Logger
+
 	pending  []*repair
 	byExtent map[raftlog.Extent]*repair
 	// activeCount and activeBytes cover the pending repairs whose bytes are not known to be lost.
@@ -35,10 +43,6 @@ type repairer struct {
 	barrier *operation
 	// nextWarningTick limits the log to one line per tick.
 	nextWarningTick uint64
-}
-
-func newRepairer(env *environment) *repairer {
-	return &repairer{environment: env, byExtent: map[raftlog.Extent]*repair{}}
 }
 
 type repair struct {
@@ -186,7 +190,7 @@ func (r *repairer) add(damage ownchain.Damage) (*repair, error) {
 	extent := damage.Extent
 	if tickCount := r.executor.TickCount(); tickCount >= r.nextWarningTick {
 		r.nextWarningTick = tickCount + 1
-		r.Logger.Warn("a region of the own chain's log is corrupt", "offset", extent.Offset, "length", extent.Length)
+		r.logger.Warn("a region of the own chain's log is corrupt", "offset", extent.Offset, "length", extent.Length)
 	}
 	added := &repair{damage: damage}
 	r.pending = append(r.pending, added)
@@ -263,7 +267,7 @@ func (r *repairer) recordCorruptSibling(pending *repair, nodeIndex int) error {
 	if pending.isLost || sequence == 0 || !pending.isCorruptAt[siblings[0]] || !pending.isCorruptAt[siblings[1]] {
 		return nil
 	}
-	r.Logger.Error("the content of an own block is intact on no node", "sequence", sequence)
+	r.logger.Error("the content of an own block is intact on no node", "sequence", sequence)
 	r.countActive(pending, -1)
 	pending.isLost = true
 	r.chain.MarkLost(sequence)

@@ -27,9 +27,14 @@ func (s *Sequencer) RotateKey(credential block.Credential, done func(error)) {
 
 // keyRotator proposes a new signing key once both siblings have said that they hold it.
 type keyRotator struct {
-	*environment
-	proposer *proposer
-	pending  []*rotation
+	member    block.MemberID
+	selfIndex int
+	node      clusterNode
+	chain     *ownchain.Chain
+	graph     Graph
+	keyring   Keyring
+	proposer  *proposer
+	pending   []*rotation
 }
 
 // rotation is a call of RotateKey.
@@ -63,15 +68,15 @@ func (k *keyRotator) start(request *rotation) {
 }
 
 func (k *keyRotator) checkCredential(credential *block.Credential) error {
-	if err := k.Graph.Roster().VerifyCredential(credential); err != nil {
+	if err := k.graph.Roster().VerifyCredential(credential); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	if next := k.chain.Head().Sequence + 1; credential.Member != k.Self.Member || credential.FirstSequence > next {
+	if next := k.chain.Head().Sequence + 1; credential.Member != k.member || credential.FirstSequence > next {
 		return fmt.Errorf("%w: the credential is for member %s from sequence %d, and the next block is %s:%d",
-			ErrInvalid, credential.Member, credential.FirstSequence, k.Self.Member, next)
+			ErrInvalid, credential.Member, credential.FirstSequence, k.member, next)
 	}
-	if _, isHeld := k.Keyring.Signer(credential.Key); !isHeld {
-		return newMissingKeyError(k.Self.NodeIndex, credential.Key)
+	if _, isHeld := k.keyring.Signer(credential.Key); !isHeld {
+		return newMissingKeyError(k.selfIndex, credential.Key)
 	}
 	return nil
 }
@@ -81,7 +86,7 @@ func newMissingKeyError(nodeIndex int, key block.PublicKey) error {
 }
 
 func (k *keyRotator) handleQuery(nodeIndex int, query *clusterwire.KeyQuery) {
-	_, isHeld := k.Keyring.Signer(query.Key)
+	_, isHeld := k.keyring.Signer(query.Key)
 	k.node.Send(nodeIndex, &clusterwire.KeyAnswer{Key: query.Key, IsHeld: isHeld})
 }
 

@@ -29,7 +29,6 @@ import (
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/cluster"
-	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 	"github.com/salvora/blocklace/roster"
@@ -106,47 +105,19 @@ type Options struct {
 	OnFailure func(error)
 }
 
-// clusterNode is the part of cluster.Node that the components use.
-type clusterNode interface {
-	IsLeader() bool
-	LeaderIndex() int
-	Term() uint64
-	AppliedTerm() uint64
-	IsRecovered() bool
-	IsCaughtUp() bool
-	YieldLeadership(reason string)
-	AwaitBarrier(request cluster.Request, run func() error)
-
-	AdmitEntry(size cluster.EntrySize) bool
-	Propose(data []byte) bool
-	AnnounceEntry(nodeIndex int, index uint64)
-
-	SiblingIndexes() [network.NodeCount - 1]int
-	IsLinked(nodeIndex int) bool
-	SelectFastSibling() (nodeIndex int, hedgeDelay time.Duration)
-	Send(nodeIndex int, message clusterwire.Message)
-	Broadcast(message clusterwire.Message)
-}
-
-// environment holds the dependencies and counters of a Sequencer's components. Each component owns its state, and
-// reaches neither the Sequencer nor another component through it.
-type environment struct {
-	Options
-	executor   *cluster.Executor
-	node       clusterNode
-	chain      *ownchain.Chain
-	operations *operationTable
-	counters   Counters
-}
-
-// getStoreHead returns the last own block in this node's block store.
-func (e *environment) getStoreHead() block.ID { return e.Store.Committed().Head(e.Self.Member) }
-
 // Sequencer is one node's part in the own chain, and the network.Handler of the cluster channel.
 type Sequencer struct {
 	network.Handler
-	env  *environment
-	node *cluster.Node
+	executor  *cluster.Executor
+	node      *cluster.Node
+	chain     *ownchain.Chain
+	graph     Graph
+	onFailure func(error)
+	// getStoreHead returns the last own block in this node's block store.
+	getStoreHead func() block.ID
+
+	operations *operationTable
+	counters   Counters
 	// isStarted is set once the node's recovery has adopted a term.
 	isStarted bool
 	recovered recoveredLog
@@ -190,8 +161,8 @@ func New(options Options) (*Sequencer, error) {
 		return nil, err
 	}
 	random := rand.New(rand.NewChaCha8(seed))
-	s := &Sequencer{}
-	executor := cluster.NewExecutor(options.Loop, cluster.Hooks{
+	s := &Sequencer{chain: chain, graph: options.Graph, onFailure: options.OnFailure}
+	s.executor = cluster.NewExecutor(options.Loop, cluster.Hooks{
 		OnWake:        func() error { return s.node.Receive() },
 		OnTick:        s.handleTick,
 		AfterCallback: s.advance,
@@ -202,7 +173,7 @@ func New(options Options) (*Sequencer, error) {
 		Directory:            options.Directory,
 		OnOneSiblingSuffices: options.OnOneSiblingSuffices,
 		Process:              cmp.Or(options.Process, &cluster.Process{}),
-		Executor:             executor,
+		Executor:             s.executor,
 		Application:          application{s},
 		Log:                  chain.Log(),
 		Self:                 options.Self,
@@ -214,60 +185,19 @@ func New(options Options) (*Sequencer, error) {
 		return nil, errors.Join(err, chain.Close())
 	}
 	s.Handler = s.node
-	s.env = &environment{
-		Options:    options,
-		executor:   executor,
-		node:       s.node,
-		chain:      chain,
-		operations: &operationTable{getTime: options.Loop.Now},
-	}
-	s.createComponents(random.Uint64() | 1)
+	s.createComponents(&options, s.node, random.Uint64()|1)
 	options.Graph.SetRecoveredOwnSequence(replica.UnknownOwnSequence)
 	s.updateStatus()
-	executor.Post(s.node.Start)
-	executor.StartTicks()
+	s.executor.Post(s.node.Start)
+	s.executor.StartTicks()
 	return s, nil
-}
-
-// createComponents connects the components. processID distinguishes this
-// Sequencer from earlier ones of all three nodes.
-func (s *Sequencer) createComponents(processID uint64) {
-	env := s.env
-	s.repairer = newRepairer(env)
-	s.space = &spaceTracker{environment: env}
-	s.maintainer = &maintainer{environment: env, repairer: s.repairer}
-	s.pointers = newPointerChecker(env)
-	s.proposer = &proposer{environment: env, processID: processID}
-	s.confirmer = newConfirmer(env, processID, s.proposer, s.repairer)
-	s.publisher = newPublisher(env, s.confirmer, s.repairer)
-	s.tips = newTipSelector(env, s.publisher, s.pointers, s.proposer)
-	s.agreement = &agreement{
-		environment: env,
-		onAgreed:    s.publisher.handleAgreement,
-		onReleased:  s.signReceipts,
-		onDiverged:  s.handleDivergence,
-	}
-	s.receipts = &receiptSigner{environment: env}
-	s.rotator = &keyRotator{environment: env, proposer: s.proposer}
-	s.appender = &appender{
-		environment: env,
-		proposer:    s.proposer,
-		pointers:    s.pointers,
-		repairer:    s.repairer,
-		onResolved:  s.agreement.awaitBatch,
-	}
-	s.proposer.maySign = s.confirmer.maySign
-	s.proposer.completeProposal = s.tips.completeFirstBlock
-	s.publisher.onPublished = s.tips.markDue
-	s.confirmer.onConfirmed = s.publisher.schedule
-	s.confirmer.onAlarm = s.failOperations
 }
 
 // Close fails the requests in progress and closes the files. Call it on the
 // loop or after the loop has stopped, and close the cluster links.
 func (s *Sequencer) Close() error {
 	s.stop(errors.New("the sequencer is closed"))
-	return s.env.chain.Close()
+	return s.chain.Close()
 }
 
 // Check verifies the own chain in the directory of a stopped node or of a backup.
@@ -284,17 +214,17 @@ func Check(
 // OverrideSiblings ends the wait for an unreachable sibling's answer or release. If this
 // node's disk was wiped or rolled back, acknowledged appends that only the
 // missing sibling still holds are lost, and their sequences can be signed again.
-func (s *Sequencer) OverrideSiblings() { s.env.executor.Post(s.node.OverrideSiblings) }
+func (s *Sequencer) OverrideSiblings() { s.executor.Post(s.node.OverrideSiblings) }
 
 // OverridePeers lets the chain continue without the report of half of the
 // peers, unless it is known to be restored. If two nodes were rolled back and a peer holds a later own block, the
 // next append forks the chain and the organization is convicted.
-func (s *Sequencer) OverridePeers() { s.env.executor.Post(s.confirmer.override) }
+func (s *Sequencer) OverridePeers() { s.executor.Post(s.confirmer.override) }
 
 // ExcludePeers lets the chain continue without the reports of members, also after a restore. If one of them holds
 // a later own block, the next append forks the chain and the organization is convicted.
 func (s *Sequencer) ExcludePeers(members []block.MemberID) {
-	s.env.executor.Post(func() error {
+	s.executor.Post(func() error {
 		s.confirmer.excludePeers(members)
 		return nil
 	})
@@ -312,7 +242,7 @@ func (s *Sequencer) Resign(done func()) {
 
 func (s *Sequencer) awaitSuccessor(request *operation, done func()) error {
 	if s.node.IsElectionPending() && !request.IsFinished() {
-		s.env.executor.Schedule(successorPollInterval, func() error { return s.awaitSuccessor(request, done) })
+		s.executor.Schedule(successorPollInterval, func() error { return s.awaitSuccessor(request, done) })
 	} else if request.finish() {
 		done()
 	}
@@ -321,7 +251,7 @@ func (s *Sequencer) awaitSuccessor(request *operation, done func()) error {
 
 // postOperation runs start on the loop unless check returns an error. It is safe for concurrent use.
 func (s *Sequencer) postOperation(request *operation, check, start func() error) {
-	isPosted := s.env.executor.Post(func() error {
+	isPosted := s.executor.Post(func() error {
 		if err := check(); err != nil {
 			request.fail(err)
 		}
@@ -337,7 +267,7 @@ func (s *Sequencer) postOperation(request *operation, check, start func() error)
 
 // startOperation admits and posts a request that needs no preparation and no signature.
 func (s *Sequencer) startOperation(size int, onError func(error), start func(*operation) error) {
-	if request := s.env.operations.admit(size, onError); request != nil {
+	if request := s.operations.admit(size, onError); request != nil {
 		s.postOperation(request, s.checkReadable, func() error { return start(request) })
 	}
 }
@@ -345,7 +275,7 @@ func (s *Sequencer) startOperation(size int, onError func(error), start func(*op
 // failOperations ends the requests in progress of a node that can serve none.
 func (s *Sequencer) failOperations() {
 	if err := s.checkReadable(); err != nil {
-		s.env.operations.failAll(err)
+		s.operations.failAll(err)
 	}
 }
 
@@ -363,13 +293,13 @@ func (s *Sequencer) advance() error {
 	s.reportRecoveredSequence()
 	s.node.Flush()
 	s.receipts.startJobs()
-	s.env.operations.dropFinished()
+	s.operations.dropFinished()
 	s.updateStatus()
 	return nil
 }
 
 func (s *Sequencer) handleTick() error {
-	s.env.operations.expire()
+	s.operations.expire()
 	s.node.Tick()
 	if !s.isStarted {
 		return nil
@@ -400,17 +330,17 @@ func (s *Sequencer) handleDivergence(reason string) {
 func (s *Sequencer) handleFailure(err error) {
 	if errors.Is(err, slotfile.ErrCorrupt) {
 		err = fmt.Errorf("%w; the next start rebuilds it from the log", err)
-		err = errors.Join(err, s.env.chain.DiscardCheckpoint())
+		err = errors.Join(err, s.chain.DiscardCheckpoint())
 	}
 	err = fmt.Errorf("own chain: %w", err)
 	s.stop(err)
-	if s.env.OnFailure != nil {
-		s.env.OnFailure(err)
+	if s.onFailure != nil {
+		s.onFailure(err)
 	}
 }
 
 func (s *Sequencer) stop(cause error) {
-	if !s.env.executor.Stop() {
+	if !s.executor.Stop() {
 		return
 	}
 	s.statusMutex.Lock()
@@ -418,6 +348,6 @@ func (s *Sequencer) stop(cause error) {
 	s.status.LeaderIndex = cluster.NoNode
 	s.status.WaitingFor = "a restart, because " + cause.Error()
 	s.statusMutex.Unlock()
-	s.env.operations.failAll(fmt.Errorf("%w: %w", ErrUnavailable, cause))
+	s.operations.failAll(fmt.Errorf("%w: %w", ErrUnavailable, cause))
 	s.node.Stop(cause)
 }

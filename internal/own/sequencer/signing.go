@@ -7,16 +7,25 @@ import (
 	"sync/atomic"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/own/ownchain"
 	"github.com/salvora/blocklace/internal/own/signer"
 )
 
 // receiptsPerJob spreads the signatures of a large batch over the cores.
 const receiptsPerJob = 16
 
+// keySelector finds the key of an own block in the node's keyring.
+type keySelector struct {
+	member  block.MemberID
+	chain   *ownchain.Chain
+	keyring Keyring
+}
+
 // findFirstCredential returns a credential for block 1, or nil.
-func (e *environment) findFirstCredential() *block.Credential {
-	for _, credential := range e.Keyring.Credentials() {
-		if credential.FirstSequence == 1 && credential.Member == e.Self.Member {
+func (k *keySelector) findFirstCredential() *block.Credential {
+	for _, credential := range k.keyring.Credentials() {
+		if credential.FirstSequence == 1 && credential.Member == k.member {
 			return &credential
 		}
 	}
@@ -24,16 +33,16 @@ func (e *environment) findFirstCredential() *block.Credential {
 }
 
 // getSigner returns the signer of the block at sequence, or of the next block.
-func (e *environment) getSigner(sequence uint64) (crypto.Signer, error) {
-	key := e.chain.GetSigningKey(sequence).Key
-	if e.chain.Head().Sequence == 0 {
-		credential := e.findFirstCredential()
+func (k *keySelector) getSigner(sequence uint64) (crypto.Signer, error) {
+	key := k.chain.GetSigningKey(sequence).Key
+	if k.chain.Head().Sequence == 0 {
+		credential := k.findFirstCredential()
 		if credential == nil {
 			return nil, fmt.Errorf("%w: the node has no signing key with a credential from sequence 1", ErrUnavailable)
 		}
 		key = credential.Key
 	}
-	held, isHeld := e.Keyring.Signer(key)
+	held, isHeld := k.keyring.Signer(key)
 	if !isHeld {
 		return nil, fmt.Errorf("%w: the node lacks signing key %s, or cannot use it", ErrUnavailable, key)
 	}
@@ -42,7 +51,11 @@ func (e *environment) getSigner(sequence uint64) (crypto.Signer, error) {
 
 // receiptSigner signs the receipts of committed blocks.
 type receiptSigner struct {
-	*environment
+	networkID block.Hash
+	loop      eventloop.Loop
+	chain     *ownchain.Chain
+	keys      *keySelector
+
 	// queue has the batches of the current callback.
 	queue []*appendBatch
 }
@@ -57,7 +70,7 @@ func (r *receiptSigner) enqueue(batch *appendBatch) {
 		if result.Err != nil {
 			continue
 		}
-		key, err := r.getSigner(result.ID.Sequence)
+		key, err := r.keys.getSigner(result.ID.Sequence)
 		isSignatureOptional := result.IsDuplicate && r.chain.GetSigningKey(result.ID.Sequence) != currentKey
 		if err != nil && !isSignatureOptional {
 			*result = AppendResult{Err: err}
@@ -105,7 +118,7 @@ func (r *receiptSigner) offloadBatches(batches []*appendBatch, receiptCount int)
 	jobCount := max((receiptCount+receiptsPerJob-1)/receiptsPerJob, 1)
 	remainingJobs.Store(int64(jobCount))
 	for job := range jobCount {
-		r.Loop.Offload(func() {
+		r.loop.Offload(func() {
 			r.signShare(batches, job, jobCount)
 			if remainingJobs.Add(-1) == 0 {
 				completeBatches(batches)
@@ -135,7 +148,7 @@ func completeBatches(batches []*appendBatch) {
 
 func (r *receiptSigner) signReceipt(key crypto.Signer, result *AppendResult) {
 	var err error
-	result.Signature, err = block.SignBlock(key, r.NetworkID, result.ID)
+	result.Signature, err = block.SignBlock(key, r.networkID, result.ID)
 	if err != nil {
 		*result = AppendResult{
 			Err: fmt.Errorf("%w: block %s is committed, but its receipt failed: %w", ErrUnavailable, result.ID, err),

@@ -13,21 +13,23 @@ var errLowSpace = fmt.Errorf("%w: fewer than two nodes have disk space for new r
 
 // spaceTracker knows which of the three nodes are low on disk space.
 type spaceTracker struct {
-	*environment
+	selfIndex int
+	node      clusterNode
+
 	isLow [network.NodeCount]bool
 }
 
 // SetLowOnSpace states whether this node's disk has room only for erasures.
 func (s *Sequencer) SetLowOnSpace(isLow bool) {
-	s.env.executor.Post(func() error {
+	s.executor.Post(func() error {
 		s.space.setLow(isLow)
 		return nil
 	})
 }
 
 func (t *spaceTracker) setLow(isLow bool) {
-	if t.isLow[t.Self.NodeIndex] != isLow {
-		t.isLow[t.Self.NodeIndex] = isLow
+	if t.isLow[t.selfIndex] != isLow {
+		t.isLow[t.selfIndex] = isLow
 		t.node.Broadcast(&clusterwire.SpaceReport{IsLow: isLow})
 	}
 }
@@ -35,7 +37,7 @@ func (t *spaceTracker) setLow(isLow bool) {
 // handleLinkOpen starts both ends of a link from the assumption that the other has space.
 func (t *spaceTracker) handleLinkOpen(nodeIndex int) {
 	t.isLow[nodeIndex] = false
-	if t.isLow[t.Self.NodeIndex] {
+	if t.isLow[t.selfIndex] {
 		t.node.Send(nodeIndex, &clusterwire.SpaceReport{IsLow: true})
 	}
 }
@@ -44,7 +46,7 @@ func (t *spaceTracker) handleLinkOpen(nodeIndex int) {
 func (t *spaceTracker) mayAppend() bool {
 	availableCount := 0
 	for nodeIndex, isLow := range t.isLow {
-		if !isLow && (nodeIndex == t.Self.NodeIndex || t.node.IsLinked(nodeIndex)) {
+		if !isLow && (nodeIndex == t.selfIndex || t.node.IsLinked(nodeIndex)) {
 			availableCount++
 		}
 	}

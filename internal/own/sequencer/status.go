@@ -10,9 +10,9 @@ func (s *Sequencer) Status() Status {
 	s.statusMutex.Lock()
 	status := s.status
 	s.statusMutex.Unlock()
-	status.QueuedBytes = s.env.operations.queuedBytes.Load()
-	status.Counters.OverloadErrors = s.env.operations.overloadErrorCount.Load()
-	status.PublishedSequence = s.env.getStoreHead().Sequence
+	status.QueuedBytes = s.operations.queuedBytes.Load()
+	status.Counters.OverloadErrors = s.operations.overloadErrorCount.Load()
+	status.PublishedSequence = s.getStoreHead().Sequence
 	return status
 }
 
@@ -24,7 +24,7 @@ func (s *Sequencer) LeaderIndex() (int, bool) {
 }
 
 func (s *Sequencer) updateStatus() {
-	chain := s.env.chain
+	chain := s.chain
 	key := chain.GetSigningKey(chain.Head().Sequence)
 	status := Status{
 		Role:               s.getRole(),
@@ -40,7 +40,7 @@ func (s *Sequencer) updateStatus() {
 		IsReadOnly:         s.confirmer.isBarred() && s.checkReadable() == nil,
 		PendingErasures:    chain.Log().PendingOverwriteCount(),
 		PendingRepairs:     s.repairer.countPending(),
-		Counters:           s.env.counters,
+		Counters:           s.counters,
 	}
 	nodeCounters := s.node.Counters()
 	status.Counters.LeaderChanges = nodeCounters.LeaderChanges

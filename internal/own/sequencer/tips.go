@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 )
 
@@ -18,10 +19,15 @@ const (
 
 // tipSelector makes the leader's blocks point to recent blocks of other members.
 type tipSelector struct {
-	*environment
-	publisher *publisher
-	pointers  *pointerChecker
-	proposer  *proposer
+	witnessInterval time.Duration
+	executor        *cluster.Executor
+	chain           *ownchain.Chain
+	graph           Graph
+	keys            *keySelector
+	operations      *operationTable
+	publisher       *publisher
+	pointers        *pointerChecker
+	proposer        *proposer
 
 	// tips are durable on two nodes. They go into the first block after a publication.
 	tips        []block.ID
@@ -29,16 +35,6 @@ type tipSelector struct {
 	isSelecting bool
 	// lastActivity is the time of the last block with a record or the last attempt to witness.
 	lastActivity time.Time
-}
-
-func newTipSelector(env *environment, publisher *publisher, pointers *pointerChecker, proposer *proposer) *tipSelector {
-	return &tipSelector{
-		environment:  env,
-		publisher:    publisher,
-		pointers:     pointers,
-		proposer:     proposer,
-		lastActivity: env.executor.Now(),
-	}
 }
 
 func (t *tipSelector) markDue() { t.isDue = true }
@@ -58,7 +54,7 @@ func (t *tipSelector) completeFirstBlock(proposal *ownchain.Proposal) *ownchain.
 		return proposal
 	}
 	if t.chain.Head().Sequence == 0 && item.Header.Credential == nil {
-		item.Header.Credential = t.findFirstCredential()
+		item.Header.Credential = t.keys.findFirstCredential()
 	}
 	if item.Kind == ownchain.ItemRecord {
 		t.addTips(&item.Header)
@@ -96,7 +92,7 @@ func (t *tipSelector) selectTips(limit int, recordsOnly bool, done func()) {
 	if t.isSelecting {
 		return
 	}
-	candidates := t.Graph.SelectTips(limit, recordsOnly)
+	candidates := t.graph.SelectTips(limit, recordsOnly)
 	if len(candidates) == 0 {
 		done()
 		return
@@ -118,7 +114,7 @@ func (t *tipSelector) selectTips(limit int, recordsOnly bool, done func()) {
 // holdTip replaces an earlier tip of the same chain. A barred member may have several branches.
 func (t *tipSelector) holdTip(id block.ID) {
 	t.tips = slices.DeleteFunc(t.tips, func(held block.ID) bool {
-		return held == id || held.Creator == id.Creator && !t.Graph.IsBarred(id.Creator)
+		return held == id || held.Creator == id.Creator && !t.graph.IsBarred(id.Creator)
 	})
 	t.tips = append(t.tips, id)
 }
@@ -127,7 +123,7 @@ func (t *tipSelector) holdTip(id block.ID) {
 // other members' records. Empty blocks are not witnessed, so a quiet network stays quiet.
 func (t *tipSelector) witnessRecords() {
 	now := t.executor.Now()
-	if t.WitnessInterval < 0 || now.Sub(t.lastActivity) < t.WitnessInterval || !t.publisher.isProgressing() {
+	if t.witnessInterval < 0 || now.Sub(t.lastActivity) < t.witnessInterval || !t.publisher.isProgressing() {
 		return
 	}
 	t.lastActivity = now

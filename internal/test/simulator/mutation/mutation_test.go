@@ -41,16 +41,24 @@ var mutations = []mutation{
 	},
 	{
 		name: "sign before commit", directory: "own/sequencer",
-		original: "clear(selected)",
+		original: "a.proposer.proposeEntry()",
 		// The prediction is right unless the leader fails before the entry commits.
-		replacement: `clear(selected)
-			item, _ := ownchain.DecodeItem(batch[0].Items[0])
-			original, _ := p.chain.FindKey(item.Key)
-			if item.Kind == ownchain.ItemRecord && p.chain.AppliedIndex() == p.chain.Log().Last().Index && original == 0 {
-				head := p.chain.Head()
+		replacement: `var first *ownchain.Proposal
+			a.proposer.completeProposal = func(proposal *ownchain.Proposal) *ownchain.Proposal {
+				first = a.tips.completeFirstBlock(proposal)
+				return first
+			}
+			queuedCount := len(a.proposer.queue)
+			if a.proposer.proposeEntry(); len(a.proposer.queue) == queuedCount {
+				return nil
+			}
+			item, _ := ownchain.DecodeItem(first.Items[0])
+			original, _ := a.chain.FindKey(item.Key)
+			if item.Kind == ownchain.ItemRecord && a.chain.AppliedIndex() == a.chain.Log().Last().Index && original == 0 {
+				head := a.chain.Head()
 				item.Header.Creator, item.Header.Sequence, item.Header.PreviousHash = head.Creator, head.Sequence+1, head.Hash
-				if signer, err := p.getSigner(head.Sequence + 1); err == nil {
-					(&receiptSigner{environment: p.environment}).signReceipt(signer, &AppendResult{ID: item.Header.ID()})
+				if signer, err := a.receipts.keys.getSigner(head.Sequence + 1); err == nil {
+					a.receipts.signReceipt(signer, &AppendResult{ID: item.Header.ID()})
 				}
 			}`,
 		expected: `P1: an honest chain has forked`,

@@ -1,0 +1,181 @@
+package sequencer
+
+import (
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/own/cluster"
+	"github.com/salvora/blocklace/internal/own/clusterwire"
+	"github.com/salvora/blocklace/internal/own/raftlog"
+)
+
+// clusterNode is the part of cluster.Node that the components use.
+type clusterNode interface {
+	IsLeader() bool
+	LeaderIndex() int
+	Term() uint64
+	AppliedTerm() uint64
+	IsRecovered() bool
+	IsCaughtUp() bool
+	YieldLeadership(reason string)
+	AwaitBarrier(request cluster.Request, run func() error)
+
+	AdmitEntry(size cluster.EntrySize) bool
+	Propose(data []byte) bool
+	AnnounceEntry(nodeIndex int, index uint64)
+
+	SiblingIndexes() [network.NodeCount - 1]int
+	IsLinked(nodeIndex int) bool
+	SelectFastSibling() (nodeIndex int, hedgeDelay time.Duration)
+	Send(nodeIndex int, message clusterwire.Message)
+	Broadcast(message clusterwire.Message)
+}
+
+// createComponents connects the components. Each owns its state, and has no pointer to the Sequencer.
+// processID distinguishes this Sequencer from earlier ones of all three nodes.
+func (s *Sequencer) createComponents(options *Options, node clusterNode, processID uint64) {
+	s.operations = &operationTable{getTime: options.Loop.Now}
+	s.getStoreHead = func() block.ID { return options.Store.Committed().Head(options.Self.Member) }
+	keys := &keySelector{member: options.Self.Member, chain: s.chain, keyring: options.Keyring}
+	s.createStorageComponents(options, node)
+	s.createProposalComponents(options, node, keys, processID)
+	s.createConfirmer(options, node, processID)
+	s.createSigningComponents(options, node, keys)
+
+	s.appender.onResolved = s.agreement.awaitBatch
+	s.proposer.maySign = s.confirmer.maySign
+	s.proposer.completeProposal = s.tips.completeFirstBlock
+	s.publisher.onPublished = s.tips.markDue
+	s.confirmer.onConfirmed = s.publisher.schedule
+}
+
+func (s *Sequencer) createStorageComponents(options *Options, node clusterNode) {
+	s.space = &spaceTracker{selfIndex: options.Self.NodeIndex, node: node}
+	s.repairer = &repairer{
+		executor:   s.executor,
+		node:       node,
+		chain:      s.chain,
+		operations: s.operations,
+		counters:   &s.counters,
+		logger:     options.Logger,
+		byExtent:   map[raftlog.Extent]*repair{},
+	}
+	s.maintainer = &maintainer{
+		executor: s.executor,
+		chain:    s.chain,
+		graph:    s.graph,
+		counters: &s.counters,
+		logger:   options.Logger,
+		repairer: s.repairer,
+	}
+}
+
+func (s *Sequencer) createProposalComponents(options *Options, node clusterNode, keys *keySelector, processID uint64) {
+	s.pointers = &pointerChecker{
+		selfIndex: options.Self.NodeIndex,
+		executor:  s.executor,
+		node:      node,
+		store:     options.Store,
+		graph:     s.graph,
+		queries:   map[uint64]*pointerQuery{},
+	}
+	s.proposer = &proposer{
+		selfIndex: options.Self.NodeIndex,
+		executor:  s.executor,
+		node:      node,
+		chain:     s.chain,
+		processID: processID,
+	}
+	s.rotator = &keyRotator{
+		member:    options.Self.Member,
+		selfIndex: options.Self.NodeIndex,
+		node:      node,
+		chain:     s.chain,
+		graph:     s.graph,
+		keyring:   options.Keyring,
+		proposer:  s.proposer,
+	}
+	s.appender = &appender{
+		member:       options.Self.Member,
+		executor:     s.executor,
+		node:         node,
+		chain:        s.chain,
+		graph:        s.graph,
+		keys:         keys,
+		random:       options.Random,
+		getStoreHead: s.getStoreHead,
+		proposer:     s.proposer,
+		pointers:     s.pointers,
+		repairer:     s.repairer,
+	}
+}
+
+func (s *Sequencer) createConfirmer(options *Options, node clusterNode, processID uint64) {
+	s.confirmer = &confirmer{
+		member:       options.Self.Member,
+		executor:     s.executor,
+		node:         node,
+		chain:        s.chain,
+		graph:        s.graph,
+		operations:   s.operations,
+		logger:       options.Logger,
+		getStoreHead: s.getStoreHead,
+		processID:    processID,
+		reports:      newPeerReports(s.executor, s.graph),
+		onAlarm:      s.failOperations,
+		isRestored:   options.IsRestored,
+	}
+	s.confirmer.adopter = &adopter{
+		member:     options.Self.Member,
+		executor:   s.executor,
+		chain:      s.chain,
+		store:      options.Store,
+		operations: s.operations,
+		logger:     options.Logger,
+		proposer:   s.proposer,
+		repairer:   s.repairer,
+		onDone:     s.confirmer.confirmChain,
+		onConflict: s.confirmer.raiseAlarm,
+	}
+}
+
+func (s *Sequencer) createSigningComponents(options *Options, node clusterNode, keys *keySelector) {
+	s.receipts = &receiptSigner{networkID: options.NetworkID, loop: options.Loop, chain: s.chain, keys: keys}
+	s.publisher = &publisher{
+		networkID:       options.NetworkID,
+		publishInterval: options.PublishInterval,
+		executor:        s.executor,
+		node:            node,
+		chain:           s.chain,
+		graph:           s.graph,
+		keys:            keys,
+		counters:        &s.counters,
+		logger:          options.Logger,
+		getStoreHead:    s.getStoreHead,
+		guard:           s.confirmer,
+		repairer:        s.repairer,
+	}
+	s.publisher.trigger = s.executor.NewTrigger(0, s.publisher.publishBlocks)
+	s.tips = &tipSelector{
+		witnessInterval: options.WitnessInterval,
+		executor:        s.executor,
+		chain:           s.chain,
+		graph:           s.graph,
+		keys:            keys,
+		operations:      s.operations,
+		publisher:       s.publisher,
+		pointers:        s.pointers,
+		proposer:        s.proposer,
+		lastActivity:    s.executor.Now(),
+	}
+	s.agreement = &agreement{
+		executor:   s.executor,
+		node:       node,
+		chain:      s.chain,
+		logger:     options.Logger,
+		onAgreed:   s.publisher.handleAgreement,
+		onReleased: s.signReceipts,
+		onDiverged: s.handleDivergence,
+	}
+}
