@@ -11,6 +11,8 @@ import (
 
 // pager reads the blocks that one filter selects.
 type pager interface {
+	// waitForPublication returns once the node exposes the acknowledged blocks that a list must include.
+	waitForPublication(ctx context.Context) error
 	// fillPage adds blocks until target is full. hasMore is false if it reached the current end of the store.
 	fillPage(ctx context.Context, target *page) (hasMore bool, err error)
 	Cursor() feed.Cursor
@@ -19,6 +21,8 @@ type pager interface {
 }
 
 type headerPager struct{ *feed.Reader }
+
+func (headerPager) waitForPublication(context.Context) error { return nil }
 
 // fillPage reads only as many blocks at a time as are sure to fit, because a reader takes none back.
 func (p headerPager) fillPage(ctx context.Context, target *page) (bool, error) {
@@ -51,10 +55,8 @@ func (s *blockService) ListBlocks(
 	if err != nil {
 		return nil, err
 	}
-	if records, isOwn := source.(*recordPager); isOwn && selectsPeriod(request.GetFilter()) {
-		if err := records.waitForPublication(ctx); err != nil {
-			return nil, err
-		}
+	if err := source.waitForPublication(ctx); err != nil {
+		return nil, err
 	}
 	response := &lacev1.ListBlocksResponse{}
 	fill := func(capacityBytes int) (_ int, err error) {

@@ -22,6 +22,7 @@ const publicationTimeout = 2 * time.Second
 type recordPager struct {
 	backend    *backend
 	filter     sequencer.RecordFilter
+	hasPeriod  bool
 	references *block.ID
 	cursor     block.Frontier
 }
@@ -43,6 +44,7 @@ func (s *blockService) newRecordPager(
 	}
 	p := &recordPager{
 		backend:    s.backend,
+		hasPeriod:  selectsPeriod(request),
 		references: filter.References,
 		cursor:     cursor.HeadsOf(s.Self.Member),
 		filter: sequencer.RecordFilter{
@@ -65,9 +67,12 @@ func (p *recordPager) Cursor() feed.Cursor { return feed.Cursor{Heads: p.cursor}
 
 func (p *recordPager) ReleaseBuffers() {}
 
-// waitForPublication returns once the node exposes every acknowledged record that the filter selects. A wrong clock
+// waitForPublication returns once the node exposes every acknowledged record of the selected period. A wrong clock
 // can put the newest record into a period that looks complete without it.
 func (p *recordPager) waitForPublication(ctx context.Context) error {
+	if !p.hasPeriod {
+		return nil
+	}
 	s, filter := p.backend, p.filter
 	filter.FirstSequence = max(filter.FirstSequence, s.view.Head(s.Self.Member).Sequence+1)
 	unpublished, err := s.listRecords(ctx, filter)
