@@ -47,44 +47,21 @@ func (h *packReceiver) DetectForks(ranges []*block.HashedRange) {
 	}
 }
 
+// CommitPack appends a closed group, which bypasses the gate.
 func (h *packReceiver) CommitPack(source network.Peer, group []*block.HashedRange, relayable []byte) error {
 	if h.isStopped() {
 		return ErrStopped
 	}
-	// A server job may reach the group as soon as it is appended. After a failed append, another group takes the position.
-	beforeAppend := func() {
-		if relayable != nil {
-			h.server.RetainPack(h.ingester.store.GetNextGroupPosition(), len(group), relayable)
-		}
-	}
-	if err := h.ingester.commitPack(source, group, beforeAppend, h.server.DiscardPacks); err != nil {
-		return err
-	}
-	h.onCommit()
-	return nil
-}
-
-func (in *ingester) countPack(ranges []*block.HashedRange) {
-	in.counters.Signatures += uint64(len(ranges))
-	for _, signed := range ranges {
-		if creator, isKnown := in.table.FindCreator(signed.Creator); isKnown {
-			in.countReceived(creator, signed.Count)
-		}
-	}
-}
-
-// commitPack appends a closed group, which bypasses the gate.
-func (in *ingester) commitPack(
-	source network.Peer,
-	group []*block.HashedRange,
-	beforeAppend, afterFailure func(),
-) error {
+	in := h.ingester
 	branchCount := in.countOffMainRanges(group)
 	now := in.loop.Now()
 	pending := in.gate.TakeAll()
-	beforeAppend()
+	if relayable != nil {
+		// A server job may reach the group as soon as it is appended.
+		h.server.RetainPack(in.store.GetNextGroupPosition(), len(group), relayable)
+	}
 	if err := in.appendGroup(group, false, now); errors.Is(err, causal.ErrDeferred) {
-		afterFailure()
+		h.server.DiscardPacks() // Another group takes the position.
 		in.readmitPending(pending, now)
 		return err
 	} else if err != nil {
@@ -99,7 +76,17 @@ func (in *ingester) commitPack(
 	}
 	in.readmitPending(pending, now)
 	in.table.MarkLagging()
+	h.onCommit()
 	return nil
+}
+
+func (in *ingester) countPack(ranges []*block.HashedRange) {
+	in.counters.Signatures += uint64(len(ranges))
+	for _, signed := range ranges {
+		if creator, isKnown := in.table.FindCreator(signed.Creator); isKnown {
+			in.countReceived(creator, signed.Count)
+		}
+	}
 }
 
 // countOffMainRanges counts the ranges of a closed group that do not extend their creator's main branch.
