@@ -28,7 +28,7 @@ type meter struct {
 	// latest reading of the process with the start count lastStartCount.
 	counters, lastCounters testbed.Counters
 	lastStartCount         int
-	// readings are taken at the edges of the run and of every limit's window.
+	// readings are taken in the middle of the run, and at its edges and those of every limit's window.
 	readings map[workload.Seconds]reading
 	// peakBytes holds the highest anonymous memory in each limit's window, and runPeakBytes overall.
 	peakBytes    map[int]int64
@@ -71,7 +71,7 @@ func (m *meter) updateCounters(ctx context.Context) (isCurrent bool) {
 // takeReadings returns after the last reading, at the end of the run.
 func (m *meter) takeReadings(ctx context.Context) {
 	w := m.trial.Workload
-	edges := map[workload.Seconds]bool{0: true, w.Duration: true}
+	edges := map[workload.Seconds]bool{0: true, w.Duration / 2: true, w.Duration: true}
 	for i := range w.Limits {
 		from, to := getWindow(w, &w.Limits[i])
 		edges[from], edges[to] = true, true
@@ -150,6 +150,7 @@ func (m *meter) fillRecord(record *result.Node) {
 	}
 	record.Usage, _ = m.computeUsage(0, w.Duration)
 	record.Usage.MemoryMiB = float64(m.runPeakBytes) / bytesPerMiB
+	record.Usage.CommitRate = m.computeCommitRate(w.Duration/2, w.Duration)
 	if resources := w.NodeResources; resources != nil && record.Usage.MemoryMiB > resources.MemoryGiB*1024 {
 		m.trial.Findings.AddViolation(
 			"node %v used %.0f MiB, more than its memory_gib of %v",
@@ -158,6 +159,15 @@ func (m *meter) fillRecord(record *result.Node) {
 			resources.MemoryGiB,
 		)
 	}
+}
+
+// computeCommitRate returns the blocks committed per second, or 0 if a reading has failed.
+func (m *meter) computeCommitRate(from, to workload.Seconds) float64 {
+	first, last := m.readings[from], m.readings[to]
+	if first.hasFailed || last.hasFailed {
+		return 0
+	}
+	return (last.Counters[testbed.CommittedBlocks] - first.Counters[testbed.CommittedBlocks]) / float64(to-from)
 }
 
 func (m *meter) computeUsage(from, to workload.Seconds) (usage result.Usage, forkBlockCount float64) {

@@ -114,6 +114,8 @@ type Usage struct {
 	SiblingBytes       float64 `json:"sibling_bytes"`
 	ReceivedBlockCount float64 `json:"received_block_count"`
 	ForeignBlockCount  float64 `json:"foreign_block_count"`
+	// CommitRate is the blocks committed per second in the second half of the run, which excludes the warm-up.
+	CommitRate float64 `json:"commit_rate"`
 }
 
 // Head is a creator's index, a sequence, and the first three bytes of that block's hash.

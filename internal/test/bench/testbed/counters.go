@@ -25,6 +25,8 @@ const (
 	ForeignBlocks
 	// EquivocatorBlocks is the part of ForeignBlocks whose creators equivocate.
 	EquivocatorBlocks
+	// CommittedBlocks counts the blocks added to the store.
+	CommittedBlocks
 	counterCount
 )
 
@@ -46,6 +48,7 @@ func (n *Node) ReadCounters(ctx context.Context) (counters Counters, err error) 
 	if err != nil {
 		return counters, err
 	}
+	counters[CommittedBlocks] = float64(status.GetCounters()["committed_blocks"])
 	for organization, member := range n.trial.MemberIDs {
 		blockCount := float64(status.GetReceivedBlocksByCreator()[member.String()])
 		if organization != n.ID.Organization {

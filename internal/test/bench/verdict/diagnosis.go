@@ -225,6 +225,7 @@ func (m *merger) computeFigures() map[string]histogram.Summary {
 		addRatio("node_cpu_cores", n.Usage.CPUCores, 1)
 		addRatio("node_memory_mib", n.Usage.MemoryMiB, 1)
 		addRatio("node_received_bytes_per_s", n.Usage.PeerBytes+n.Usage.SiblingBytes, float64(m.workload.Duration))
+		addRatio("node_committed_blocks_per_s", n.Usage.CommitRate, 1)
 		addRatio("node_copies_per_block", n.Usage.ReceivedBlockCount, n.Usage.ForeignBlockCount)
 		addRatio("node_sibling_round_trip_ms", float64(n.SiblingRoundTrip), float64(time.Millisecond))
 		addRatio("node_peer_round_trip_ms", float64(n.PeerRoundTrip), float64(time.Millisecond))
