@@ -284,11 +284,17 @@ func (v View) checkMainBlock(id block.ID) error {
 // isKnown is set if no branch holds it. The caller holds mu.
 func (v View) matchRecentBlock(owner *chain, id *block.ID) (isOnMain, isKnown bool) {
 	hash, isHeld := v.findRecentHash(owner, id.Sequence)
-	if isHeld && hash == nil {
-		v.store.hashes.recordMiss(&owner.hashes, id.Sequence)
-		return false, false
+	if hash != nil {
+		isOnMain = *hash == id.Hash
+	} else if isHeld {
+		found := owner.hashes.findFingerprint(id.Sequence)
+		if found == nil {
+			v.store.hashes.recordMiss(&owner.hashes, id.Sequence)
+			return false, false
+		}
+		isOnMain = *found == computeFingerprint(&id.Hash)
 	}
-	return isHeld && *hash == id.Hash, owner == nil || len(owner.branches) == 1
+	return isOnMain, owner == nil || len(owner.branches) == 1
 }
 
 // findRecentHash looks a sequence up on the main branch of owner, which may be nil. The hash of a held block is nil

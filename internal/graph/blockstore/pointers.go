@@ -35,7 +35,7 @@ func (v View) CountHeldPointers(source *block.Range, heldCount int) (_ int, areA
 	return heldCount + count, count == len(batch)
 }
 
-// RemoveRecentBlocks removes from ids, in place, the main-branch blocks whose hashes are in memory. The view may hold
+// RemoveRecentBlocks removes from ids, in place, the main-branch blocks that are heads or in the ring. The view may hold
 // those that remain too.
 func (v View) RemoveRecentBlocks(ids []block.ID) []block.ID {
 	kept := ids[:0]
@@ -75,18 +75,25 @@ func (v View) matchBatch(ids []block.ID) (isMatched, isEvicted [pointerBatchLeng
 		owners[i] = v.store.graph.chains[ids[i].Creator]
 	}
 	var hashes [pointerBatchLength]*block.Hash
+	var fingerprints [pointerBatchLength]*fingerprint
 	for i := range ids {
 		hash, isHeld := v.findRecentHash(owners[i], ids[i].Sequence)
-		hashes[i], isEvicted[i] = hash, isHeld && hash == nil && len(owners[i].branches) == 1
+		if hashes[i] = hash; isHeld && hash == nil {
+			fingerprints[i], isEvicted[i] = owners[i].hashes.findFingerprint(ids[i].Sequence), len(owners[i].branches) == 1
+		}
 	}
-	var loaded [pointerBatchLength]block.Hash
+	var loadedHashes [pointerBatchLength]block.Hash
+	var loadedFingerprints [pointerBatchLength]fingerprint
 	for i := range ids {
 		if hashes[i] != nil {
-			loaded[i] = *hashes[i]
+			loadedHashes[i] = *hashes[i]
+		} else if fingerprints[i] != nil {
+			loadedFingerprints[i] = *fingerprints[i]
 		}
 	}
 	for i := range ids {
-		isMatched[i] = hashes[i] != nil && loaded[i] == ids[i].Hash
+		isMatched[i] = hashes[i] != nil && loadedHashes[i] == ids[i].Hash ||
+			fingerprints[i] != nil && loadedFingerprints[i] == computeFingerprint(&ids[i].Hash)
 	}
 	return isMatched, isEvicted
 }

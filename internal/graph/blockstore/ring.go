@@ -8,11 +8,13 @@ import (
 )
 
 const (
-	// minHashCount (8 MiB) is 5.8 s of blocks at 45,000 blocks/s, and maxHashCount (96 MiB) is 3.5 s at 900,000.
+	// minHashCount whole hashes (8 MiB) are 5.8 s of blocks at 45,000 blocks/s. Older ones are kept as fingerprints, up
+	// to a total of maxHashCount (86 MiB), which is 5 s at 2 million blocks/s.
 	minHashCount = 1 << 18
-	maxHashCount = 12 * minHashCount
-	// A miss costs as much as storing a dozen blocks, so the misses that grow the ring add about 1% to its filling.
-	hashesPerMiss = 1 << 10
+	maxHashCount = 40 * minHashCount
+	// A miss hashes a whole range, which costs as much as receiving 80 blocks. So the misses that grow the ring add
+	// about 1% to its filling.
+	hashesPerMiss = 1 << 13
 	// capacityDecayTime is the time constant with which the ring shrinks.
 	capacityDecayTime = 8 * time.Second
 	// hashChunkLength is the unit in which the ring is allocated.
@@ -30,6 +32,17 @@ type hashWindow struct {
 	chunks     []hashChunk
 	// unused is the end of the last chunk, which spares add a load from chunks.
 	unused []block.Hash
+	// fingerprints holds the chunks from sequence oldest up to but excluding first.
+	oldest       uint64
+	fingerprints [][]fingerprint
+}
+
+// findFingerprint returns nil unless the window holds sequence as a fingerprint.
+func (w *hashWindow) findFingerprint(sequence uint64) *fingerprint {
+	if sequence < w.oldest || sequence >= w.first {
+		return nil
+	}
+	return &w.fingerprints[sequence/hashChunkLength-w.oldest/hashChunkLength][sequence%hashChunkLength]
 }
 
 // getRest returns the hashes from sequence, which the window holds, to the end of its chunk.
@@ -60,12 +73,13 @@ type filledChunk struct {
 // hashRing holds the hashes of the most recently stored blocks, since checking a pointer without them rehashes a whole
 // range. Chunks are evicted in the order in which they were filled, which retains the same time span of every creator.
 //
-// Its capacity follows how far back pointers reach. A retention in this node's time would be too short for a node
-// that lags, and too long during a catch-up. See journal/store-cpu.md.
+// A check only compares a hash, so chunks beyond minHashCount are reduced to fingerprints, at a quarter of the size.
+// Their number follows how far back pointers reach. A retention in this node's time would be too short for a node
+// that lags, and too long during a catch-up. See journal/store-cpu.md and journal/ceiling.md.
 type hashRing struct {
-	filled []filledChunk // oldest first
-	spare  hashChunk
-	// extraCapacity is the number of hashes above minHashCount, as of resizedAt in Unix nanoseconds.
+	filled, reduced []filledChunk // of hashes and of fingerprints, oldest first
+	spare           hashChunk
+	// extraCapacity is the number of fingerprints, as of resizedAt in Unix nanoseconds.
 	extraCapacity float64
 	resizedAt     int64
 	// missCount is the only field that readers change.
@@ -75,7 +89,7 @@ type hashRing struct {
 // add stores the hashes from sequence first on.
 func (r *hashRing) add(w *hashWindow, first uint64, hashes []block.Hash, storedAt int64) {
 	if first != w.end {
-		*w = hashWindow{first: first, end: first}
+		*w = hashWindow{oldest: first, first: first, end: first}
 	}
 	for len(hashes) > 0 {
 		if len(w.unused) == 0 {
@@ -101,7 +115,7 @@ func (r *hashRing) takeChunk() hashChunk {
 	return taken
 }
 
-func (r *hashRing) getCount() int { return len(r.filled) * hashChunkLength }
+func (r *hashRing) getCount() int { return (len(r.filled) + len(r.reduced)) * hashChunkLength }
 
 // resize updates the capacity and evicts the chunks beyond it.
 func (r *hashRing) resize(now int64) {
@@ -114,19 +128,51 @@ func (r *hashRing) resize(now int64) {
 		grown := r.extraCapacity + float64(r.missCount.Swap(0)*hashesPerMiss)
 		r.extraCapacity = max(r.extraCapacity, min(grown, float64(limit)))
 	}
-	for r.getCount() > minHashCount+int(r.extraCapacity) {
-		oldest := r.filled[0]
-		r.filled = r.filled[1:]
-		if w := oldest.window; w.first < oldest.end { // otherwise the window was restarted after a gap
-			r.spare, w.chunks[0] = w.chunks[0], nil
-			w.first, w.chunks = oldest.end, w.chunks[1:]
+	if len(r.filled)*hashChunkLength > minHashCount {
+		r.evictHashes(r.takeFingerprintChunk())
+	}
+}
+
+// takeFingerprintChunk evicts fingerprints until another chunk fits, and returns that, or nil if none can.
+func (r *hashRing) takeFingerprintChunk() (taken []fingerprint) {
+	maxChunkCount := int(r.extraCapacity) / hashChunkLength
+	for ; len(r.reduced) >= max(maxChunkCount, 1); r.reduced = r.reduced[1:] {
+		if w, end := r.reduced[0].window, r.reduced[0].end; w.oldest < end { // otherwise w was restarted after a gap
+			taken, w.fingerprints[0] = w.fingerprints[0], nil
+			w.oldest, w.fingerprints = end, w.fingerprints[1:]
 		}
 	}
+	switch {
+	case maxChunkCount == 0:
+		return nil
+	case taken == nil:
+		return make([]fingerprint, hashChunkLength)
+	}
+	return taken
+}
+
+// evictHashes evicts the oldest chunk of hashes, and keeps their fingerprints in reduced unless that is nil.
+func (r *hashRing) evictHashes(reduced []fingerprint) {
+	evicted, w := r.filled[0], r.filled[0].window
+	r.filled = r.filled[1:]
+	if w.first >= evicted.end {
+		return // w was restarted after a gap
+	}
+	r.spare, w.chunks[0] = w.chunks[0], nil
+	w.first, w.chunks = evicted.end, w.chunks[1:]
+	if reduced == nil {
+		w.oldest = w.first
+		return
+	}
+	for i := range reduced {
+		reduced[i] = computeFingerprint(&r.spare[i])
+	}
+	w.fingerprints, r.reduced = append(w.fingerprints, reduced), append(r.reduced, evicted)
 }
 
 // recordMiss notes a pointer to an evicted sequence, unless it is so old that a larger ring would not help.
 func (r *hashRing) recordMiss(w *hashWindow, sequence uint64) {
-	if sequence < w.first && w.first-sequence <= 2*(w.end-w.first) {
+	if sequence < w.oldest && w.oldest-sequence <= 2*(w.end-w.oldest) {
 		r.missCount.Add(1)
 	}
 }

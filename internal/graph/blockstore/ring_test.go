@@ -72,10 +72,12 @@ func TestRingFollowsTheReachOfPointersWithinItsBounds(t *testing.T) {
 		const rangeLength = 16
 		for range count / rangeLength {
 			target := next - min(random.Uint64N(reach)+1, next)
-			if !window.holds(target) && target > 0 {
+			expected, found := &makeHashes(target, 1)[0], window.findFingerprint(target)
+			if !window.holds(target) && found == nil && target > 0 {
 				ring.recordMiss(&window, target)
 				missShare += rangeLength / float64(count)
-			} else if target > 0 && binary.LittleEndian.Uint64(window.getRest(target)[0][:]) != target {
+			} else if window.holds(target) && window.getRest(target)[0] != *expected ||
+				found != nil && *found != computeFingerprint(expected) {
 				t.Fatalf("the ring has a wrong hash at sequence %d", target)
 			}
 			ring.add(&window, next, makeHashes(next, rangeLength), int64(now))
