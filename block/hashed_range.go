@@ -1,7 +1,6 @@
 package block
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"slices"
 )
@@ -35,7 +34,7 @@ func RestoreHashedRange(r Range, knownHashes []Hash) (*HashedRange, error) {
 	if cap(knownHashes) < r.Count {
 		hashed.Hashes = make([]Hash, 0, r.Count)
 	}
-	if err := hashed.hashBodies(r.Bodies, r.PreviousHash, r.Count, knownHashes); err != nil {
+	if err := hashed.hashBodies(r.Bodies, &hashed.PreviousHash, r.Count, knownHashes); err != nil {
 		return nil, err
 	}
 	if len(hashed.Hashes) < r.Count {
@@ -53,7 +52,7 @@ func RestoreHashedRange(r Range, knownHashes []Hash) (*HashedRange, error) {
 // is for assembling a range that no one else uses yet: it appends to r.Bodies and
 // r.Hashes, and keeps r.Signature. After an error r must be discarded.
 func (r *HashedRange) Extend(bodies []byte) error {
-	if err := r.hashBodies(bodies, r.Hashes[r.Count-1], MaxRangeBlocks, nil); err != nil {
+	if err := r.hashBodies(bodies, &r.Hashes[r.Count-1], MaxRangeBlocks, nil); err != nil {
 		return err
 	}
 	r.Count, r.Bodies = len(r.Hashes), append(r.Bodies, bodies...)
@@ -62,9 +61,9 @@ func (r *HashedRange) Extend(bodies []byte) error {
 
 // hashBodies appends the hash of each body in data to r.Hashes, whose length may
 // reach maxCount. It computes only those that knownHashes lacks.
-func (r *HashedRange) hashBodies(data []byte, previousHash Hash, maxCount int, knownHashes []Hash) error {
-	var buffer [hashBufferSize]byte
-	input := buffer[:0]
+func (r *HashedRange) hashBodies(data []byte, previousHash *Hash, maxCount int, knownHashes []Hash) error {
+	hasher, _ := chainHasherPool.Get().(*chainHasher)
+	defer chainHasherPool.Put(hasher)
 	for sequence := r.First + uint64(len(r.Hashes)); len(data) > 0; sequence++ {
 		if len(r.Hashes) == maxCount {
 			return fmt.Errorf("%w: %d bytes follow the body of block %s:%d", ErrMalformed, len(data), r.Creator, sequence-1)
@@ -84,12 +83,11 @@ func (r *HashedRange) hashBodies(data []byte, previousHash Hash, maxCount int, k
 			r.CredentialSequences = append(r.CredentialSequences, sequence)
 		}
 		if index := len(r.Hashes); index < len(knownHashes) {
-			previousHash = knownHashes[index]
+			previousHash = &knownHashes[index]
 		} else {
-			input = append(appendHashPrefix(input[:0], r.Creator, sequence, previousHash), data[:size]...)
-			previousHash = sha256.Sum256(input)
+			previousHash = hasher.hashBlock(r.Creator, sequence, previousHash, data[:size])
 		}
-		r.Hashes = append(r.Hashes, previousHash)
+		r.Hashes = append(r.Hashes, *previousHash)
 		data = data[size:]
 	}
 	return nil
