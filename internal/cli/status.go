@@ -14,6 +14,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/client"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -177,10 +178,8 @@ func waitForCluster(
 		if time.Now().After(deadline) {
 			return status, fmt.Errorf("not ready after %s: %w", timeout, err)
 		}
-		select {
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, statusPollInterval) {
 			return status, ctx.Err()
-		case <-time.After(statusPollInterval):
 		}
 	}
 }

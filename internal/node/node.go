@@ -15,6 +15,7 @@ import (
 	"github.com/salvora/blocklace/internal/api/apiport"
 	"github.com/salvora/blocklace/internal/api/auth"
 	"github.com/salvora/blocklace/internal/base/buildinfo"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -149,10 +150,8 @@ func (n *node) superviseCore(ctx context.Context) error {
 		}
 		n.metrics.CountStorageFailure()
 		n.logger.Error("storage failed", "error", err, "reopen_after", backoff.String())
-		select {
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, backoff) {
 			return nil
-		case <-time.After(backoff):
 		}
 		backoff = min(2*backoff, maxReopenBackoff)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 )
 
 // keyProbeInterval finds a failed token on an idle node, and a recovered one on a node that gets no calls.
@@ -18,10 +19,8 @@ func (n *node) probeSigningKeys(ctx context.Context) {
 		if opened != nil {
 			opened.probeSigningKey()
 		}
-		select {
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, keyProbeInterval) {
 			return
-		case <-time.After(keyProbeInterval):
 		}
 	}
 }

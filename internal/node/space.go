@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/node/datadir"
 )
 
@@ -32,10 +33,8 @@ func (n *node) watchSpace(ctx context.Context) {
 			notified = opened
 		}
 		wasLow, hadError = isLow, err != nil
-		select {
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, spacePollInterval) {
 			return
-		case <-time.After(spacePollInterval):
 		}
 	}
 }

@@ -110,18 +110,18 @@ func (s *backend) checkAccess(ctx context.Context, required policy) (err error) 
 	case required.acceptsAnyToken:
 		_, err = s.authenticate(ctx)
 	default:
-		_, err = s.authorize(ctx, required.right)
+		err = s.authorize(ctx, required.right)
 	}
 	return err
 }
 
-// authorize returns the caller's token if it grants right.
-func (s *backend) authorize(ctx context.Context, right auth.Right) (*auth.Token, error) {
+// authorize returns an error unless the caller's token grants right.
+func (s *backend) authorize(ctx context.Context, right auth.Right) error {
 	token, err := s.authenticate(ctx)
 	if err == nil && !token.Has(right) {
-		return nil, connect.Errorf(connect.CodePermissionDenied, "token %q lacks the right %q", token.Name, right)
+		return connect.Errorf(connect.CodePermissionDenied, "token %q lacks the right %q", token.Name, right)
 	}
-	return token, err
+	return err
 }
 
 func (s *backend) authenticate(ctx context.Context) (*auth.Token, error) {

@@ -194,7 +194,7 @@ func (s *decisionService) readChanges(
 	changes *decisions.Stream,
 	filter *decisions.ListRequest,
 ) (response *lacev1.WatchDecisionsResponse, hasMore bool, err error) {
-	if _, err := s.authorize(ctx, auth.ReadContent); err != nil {
+	if err := s.authorize(ctx, auth.ReadContent); err != nil {
 		return nil, false, err
 	}
 	response = &lacev1.WatchDecisionsResponse{}

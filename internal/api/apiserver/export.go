@@ -86,7 +86,7 @@ func (e *exporter) logDisclosures(ctx context.Context) error {
 
 func (e *exporter) authorizeParts(ctx context.Context) (err error) {
 	if len(e.parts) > 0 {
-		_, err = e.authorize(ctx, auth.ReadContent)
+		err = e.authorize(ctx, auth.ReadContent)
 	}
 	return err
 }

@@ -98,7 +98,7 @@ func (s *decisionService) readProposal(
 	deadline time.Time,
 ) (*openedProposal, error) {
 	if len(request.GetDisclosure()) == 0 {
-		if _, err := s.authorize(ctx, auth.ReadContent); err != nil {
+		if err := s.authorize(ctx, auth.ReadContent); err != nil {
 			return nil, err
 		}
 	}

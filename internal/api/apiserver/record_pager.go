@@ -33,7 +33,7 @@ func (s *blockService) newRecordPager(
 	filter feed.Filter,
 	cursor block.Frontier,
 ) (pager, error) {
-	if _, err := s.authorize(ctx, auth.ReadContent); err != nil {
+	if err := s.authorize(ctx, auth.ReadContent); err != nil {
 		return nil, err
 	}
 	if slices.ContainsFunc(filter.Creators, func(creator block.MemberID) bool { return creator != s.Self.Member }) {
@@ -92,7 +92,7 @@ func (p *recordPager) waitForPublication(ctx context.Context) error {
 
 func (p *recordPager) fillPage(ctx context.Context, target *page) (hasMore bool, err error) {
 	s, filter := p.backend, p.filter
-	if _, err := s.authorize(ctx, auth.ReadContent); err != nil {
+	if err := s.authorize(ctx, auth.ReadContent); err != nil {
 		return false, err
 	}
 	// The sequencer is ahead of the store by the blocks that are not yet published.

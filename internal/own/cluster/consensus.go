@@ -44,8 +44,7 @@ type consensus struct {
 	isWriting                         bool
 	writeStartTick                    uint64
 
-	syncCount    uint64
-	syncDuration time.Duration
+	syncCount uint64
 	// writeLatency is the smoothed time of a write, including the wait for a thread.
 	writeLatency time.Duration
 }
@@ -243,17 +242,10 @@ func (c *consensus) runWrite(write *raftlog.Write) {
 	c.writingResponses, c.queuedResponses = c.queuedResponses, nil
 	c.isWriting = true
 	c.writeStartTick = c.Executor.TickCount()
-	var duration time.Duration
 	offloadedAt := c.Executor.Now()
-	c.Executor.Offload(func() error {
-		start := c.Executor.Now()
-		err := write.Run()
-		duration = c.Executor.Now().Sub(start)
-		return err
-	}, func() error {
+	c.Executor.Offload(write.Run, func() error {
 		const smoothing = 16
 		c.syncCount++
-		c.syncDuration += duration
 		c.writeLatency += (c.Executor.Now().Sub(offloadedAt) - c.writeLatency) / smoothing
 		c.Log.EndWrite()
 		c.isWriting = false

@@ -105,7 +105,6 @@ type Options struct {
 type Counters struct {
 	LeaderChanges uint64
 	SyncCount     uint64
-	SyncDuration  time.Duration
 }
 
 // Node is one of the three nodes, and the network.Handler of the cluster channel.
@@ -263,7 +262,7 @@ func (n *Node) AppliedTerm() uint64 { return n.consensus.appliedTerm }
 
 // Counters returns the totals since New.
 func (n *Node) Counters() Counters {
-	return Counters{n.leaderChangeCount, n.consensus.syncCount, n.consensus.syncDuration}
+	return Counters{n.leaderChangeCount, n.consensus.syncCount}
 }
 
 // DescribeWait says why the node cannot serve requests, or returns "".

@@ -114,15 +114,9 @@ func (p *pairing) handlePromise(peer *sibling, promise *clusterwire.Promise) {
 }
 
 func (p *pairing) handleReleaseQuery(peer *sibling, query *clusterwire.ReleaseQuery) {
-	peer.pendingPromise = nil
 	peer.pendingRelease = query
 	peer.hasVoucher = false
-	if p.record.Voucher == peer.getRaftID() {
-		p.record.Voucher = raft.None
-	}
-	if peer == p.getPartner() {
-		p.requestRelease()
-	}
+	p.unpair(peer)
 }
 
 func (p *pairing) handleReleaseAnswer(peer *sibling, answer *clusterwire.ReleaseAnswer) {

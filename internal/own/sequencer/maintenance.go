@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 	"github.com/salvora/blocklace/internal/own/raftlog"
@@ -177,7 +176,7 @@ func (m *maintainer) requestPass() error {
 
 // addBackup completes request once the applied entries are durable.
 func (m *maintainer) addBackup(request *operation, done func(*Backup, error)) {
-	backup := &Backup{Head: m.chain.Head(), write: m.chain.PrepareBackup()}
+	backup := &Backup{write: m.chain.PrepareBackup()}
 	backup.onDamage = func() { m.executor.Post(m.requestPass) }
 	m.backups = append(m.backups, pendingBackup{
 		operation: request,
@@ -190,8 +189,6 @@ func (m *maintainer) addBackup(request *operation, done func(*Backup, error)) {
 
 // Backup is a consistent state of the own chain that can be copied while the node runs.
 type Backup struct {
-	// Head is the last block in the backup.
-	Head     block.ID
 	write    func(raftlog.CreateFunc) error
 	onDamage func()
 }

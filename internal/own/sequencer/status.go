@@ -45,7 +45,6 @@ func (s *Sequencer) updateStatus() {
 	nodeCounters := s.node.Counters()
 	status.Counters.LeaderChanges = nodeCounters.LeaderChanges
 	status.Counters.SyncCount = nodeCounters.SyncCount
-	status.Counters.SyncDuration = nodeCounters.SyncDuration
 	s.statusMutex.Lock()
 	s.status = status
 	s.statusMutex.Unlock()

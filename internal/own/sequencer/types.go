@@ -160,5 +160,4 @@ type Counters struct {
 	RepairRequests  uint64
 	OverloadErrors  uint64
 	SyncCount       uint64
-	SyncDuration    time.Duration
 }

@@ -1,5 +1,6 @@
 // Package host measures the machine that a benchmark runs on: its stalls, so
 // that its noise can be told from the product's, and the offset of its clock.
+// It also evicts files from the page cache.
 package host
 
 import (
