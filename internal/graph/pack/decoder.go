@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/binenc"
@@ -18,6 +19,14 @@ type decoder struct {
 	// bodies holds the current extension, and derivedOffsets its derived pointers.
 	bodies         []byte
 	derivedOffsets []int
+}
+
+var decoderPool = sync.Pool{New: func() any { return &decoder{} }}
+
+// release gives the decoder's buffers to a later pack. The ranges stay valid.
+func (d *decoder) release() {
+	d.ranges, d.targets = nil, d.targets[:0]
+	decoderPool.Put(d)
 }
 
 func (d *decoder) decodePack(data []byte, maxGroupBytes int) error {

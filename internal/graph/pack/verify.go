@@ -75,7 +75,9 @@ func Verify(data []byte, members *roster.Roster, verifier block.Verifier, view b
 		return nil, fmt.Errorf("%w: %d bytes, expected 1 to %d", ErrInvalid, len(data), limit)
 	}
 	p, index := &Pack{verifier: verifier}, blockIndex{}
-	err := p.decode(data, members, index)
+	d, _ := decoderPool.Get().(*decoder)
+	defer d.release()
+	err := p.decode(d, data, members, index)
 	if errors.Is(err, roster.ErrMissingDependency) || errors.Is(err, block.ErrUnsupportedVersion) {
 		return nil, fmt.Errorf("%w: %w", ErrNotClosed, err)
 	} else if err != nil {
@@ -93,7 +95,7 @@ func Verify(data []byte, members *roster.Roster, verifier block.Verifier, view b
 	// Each target is looked up once: a silent creator's last block is the target
 	// of many pointers, and finding an old block reads and hashes its range.
 	isSeen := map[block.ID]bool{}
-	p.unresolved = slices.Clone(slices.DeleteFunc(view.RemoveRecentBlocks(p.unresolved), func(id block.ID) bool {
+	p.unresolved = slices.Clone(slices.DeleteFunc(view.RemoveRecentBlocks(d.targets), func(id block.ID) bool {
 		if index.find(&id) != noRange || isSeen[id] {
 			return true
 		}
@@ -104,14 +106,12 @@ func Verify(data []byte, members *roster.Roster, verifier block.Verifier, view b
 	return p, nil
 }
 
-// decode fills in the ranges and the index, and lists as unresolved the targets of
-// all pointers that were not derived.
-func (p *Pack) decode(data []byte, members *roster.Roster, index blockIndex) error {
-	var d decoder
+// decode fills in the ranges and the index.
+func (p *Pack) decode(d *decoder, data []byte, members *roster.Roster, index blockIndex) error {
 	if err := d.decodePack(data, members.Settings().MaxGroupBytes); err != nil {
 		return err
 	}
-	p.unresolved, p.ranges = d.targets, make([]packedRange, len(d.ranges))
+	p.ranges = make([]packedRange, len(d.ranges))
 	for i, hashed := range d.ranges {
 		err := members.CheckRange(&hashed.Range)
 		for j := 0; j < len(hashed.Credentials) && err == nil; j++ {
