@@ -15,8 +15,9 @@ const (
 	// splitFrameBytes leaves room in network.MaxFrameBytes for the largest message.
 	splitFrameBytes = 256 << 10
 	// fullQueueBytes is the queue length from which ranges are held back, to be
-	// replayed from the store when the neighbor has read the queue.
-	fullQueueBytes = 512 << 10
+	// replayed from the store when the neighbor has read the queue. It exceeds what one core verifies in a tick, so a
+	// burst ends no subscription on a link that keeps up. See journal/allowances.md.
+	fullQueueBytes = 2 << 20
 	// So is a link that has not taken a whole frame for maxBlockedFlushCount flushes. On a slow link, the bytes
 	// alone would be seconds of ranges in front of every control message.
 	maxBlockedFlushCount = 4
