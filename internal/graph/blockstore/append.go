@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/durable"
 )
 
 const (
@@ -13,10 +14,9 @@ const (
 	recentSegmentCount = 2
 	// A group of at least bulkGroupBlockCount blocks is a pack of a backlog.
 	bulkGroupBlockCount = 1 << 14
-	// logGrowthBytes of zeros follow a small write that extends the log, so that the next fsyncs need not allocate
-	// blocks and commit the file system's journal. A tick at peak writes a tenth of that.
-	logGrowthBytes     = 512 << 10
-	maxSmallWriteBytes = logGrowthBytes / 4
+	// Up to maxGrowthBytes of zeros follow a small write that extends the log. A tick at peak writes a tenth of that.
+	maxGrowthBytes     = 512 << 10
+	maxSmallWriteBytes = maxGrowthBytes / 4
 )
 
 // Append adds a causally closed group atomically and exposes it in Committed.
@@ -156,9 +156,9 @@ func (s *Store) writeBuffer(active *segment) error {
 	data, end := s.buffer, int64(active.size)
 	if end > active.logFileSize && len(data) < maxSmallWriteBytes && active.ending == nil {
 		if s.zeros == nil {
-			s.zeros = make([]byte, maxSmallWriteBytes+min(logGrowthBytes, s.segmentBytes))
+			s.zeros = make([]byte, maxSmallWriteBytes+min(maxGrowthBytes, s.segmentBytes))
 		}
-		active.logFileSize = min(end+logGrowthBytes, s.segmentBytes)
+		active.logFileSize = min(end+durable.ComputeGrowth(len(data), maxGrowthBytes), s.segmentBytes)
 		data = s.zeros[:int64(len(data))+active.logFileSize-end]
 		copy(data, s.buffer)
 		defer clear(data[:len(s.buffer)])

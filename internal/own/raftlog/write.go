@@ -4,18 +4,15 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/base/sparse"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
 
 const (
-	// The file grows in steps that are filled with zeros, because an fdatasync inside written extents needs no file
-	// system journal commit. All three nodes take a step in the same round, so it is kept short: writesPerGrowth
-	// writes like the current one, within these bounds. See journal/own-chain-log.md and journal/append-rounds.md.
-	writesPerGrowth = 16
-	minGrowthBytes  = 64 << 10
-	maxGrowthBytes  = 1 << 20
+	// maxGrowthBytes bounds the zeros that follow a write which extends the file. See journal/own-chain-log.md.
+	maxGrowthBytes = 1 << 20
 	// largeWriteBytes is the size from which a write amortizes its own journal
 	// commit, so that zero-filling ahead would only double the bytes written.
 	largeWriteBytes = 64 << 10
@@ -145,8 +142,7 @@ func (l *Log) BeginWrite(committedOffset int64) *Write {
 		write.truncation = overwrite{offset: write.framesOffset, length: l.truncatedEnd - write.framesOffset}
 	}
 	if l.endOffset > l.fileBytes && len(l.frames) < largeWriteBytes {
-		length := min(max(writesPerGrowth*len(l.frames), minGrowthBytes), maxGrowthBytes)
-		write.growth = overwrite{offset: l.endOffset, length: int64(length)}
+		write.growth = overwrite{offset: l.endOffset, length: durable.ComputeGrowth(len(l.frames), maxGrowthBytes)}
 	}
 	l.fileBytes = max(l.fileBytes, l.endOffset+write.growth.length)
 	l.frames, l.spareFrames, l.truncatedEnd, l.activeWrite = l.spareFrames, nil, 0, write
