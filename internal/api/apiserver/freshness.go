@@ -23,7 +23,7 @@ type nodeState int
 const (
 	// stateAny suffices for calls that check for themselves before a negative answer, as waitUntil does.
 	stateAny nodeState = iota
-	// stateRecovered means that the node holds everything that it exposed before its last start.
+	// stateRecovered means that the node holds everything that its siblings held at its last start.
 	stateRecovered
 	// stateCurrent means that it holds what its neighbors reported within replica.MaxStaleness.
 	// It is for calls whose every answer claims to be complete.

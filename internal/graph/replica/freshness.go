@@ -282,10 +282,14 @@ func findTimeReachedAtHalf(peers []*connection) time.Time {
 	return peers[len(peers)/2].probe.reachedAt
 }
 
-// hasReachedHalfOfPeers reports whether the node has ever held a frontier of half of the linked peers.
-func (t *freshnessTracker) hasReachedHalfOfPeers() bool {
-	_, peers := t.links.partition()
-	return !findTimeReachedAtHalf(peers).IsZero()
+// countReachedPeers counts the linked peers of which the node has ever held a frontier.
+func (t *freshnessTracker) countReachedPeers() (count int) {
+	for _, open := range t.links.open {
+		if !open.neighbor.IsSibling() && !open.probe.reachedAt.IsZero() {
+			count++
+		}
+	}
+	return count
 }
 
 func selectEarlier(first, second time.Time) time.Time {

@@ -7,7 +7,9 @@ import "github.com/salvora/blocklace/block"
 func (r *Replica) SetIngestPaused(isPaused bool) { r.isPauseRequested.Store(isPaused) }
 
 // isIngestPaused is false during recovery, which reads of own content wait for after a restart.
-func (r *Replica) isIngestPaused() bool { return r.isPauseRequested.Load() && r.IsRecovered() }
+func (r *Replica) isIngestPaused() bool {
+	return r.isPauseRequested.Load() && r.rollbackGuard.hasAwaitedPeers
+}
 
 // mayIngest reports whether a range is stored. One that is not is fetched after the pause like any other gap.
 func (r *Replica) mayIngest(signed *block.Range) bool {

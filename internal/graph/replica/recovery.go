@@ -34,6 +34,7 @@ func (r *Replica) IsRecovered() bool { return r.recovery.isComplete.Load() }
 func (r *Replica) OverrideRecovery() {
 	r.post(func() {
 		r.recovery.isComplete.Store(true)
+		r.rollbackGuard.hasAwaitedPeers = true
 		r.rollbackGuard.isReleased.Store(true)
 	})
 }

@@ -92,7 +92,8 @@ func (n *Node) loseData(cause string) {
 
 // IsReady reports whether the node runs and tells its operator that it has recovered.
 func (n *Node) IsReady() bool {
-	return n.process != nil && n.Core().Replica.IsRecovered() && n.Core().Sequencer.Status().WaitingFor == ""
+	return n.process != nil && n.Core().Replica.IsRecovered() && n.Core().Replica.Status().WaitingFor == "" &&
+		n.Core().Sequencer.Status().WaitingFor == ""
 }
 
 func (s *Simulation) noteRecoveries() {

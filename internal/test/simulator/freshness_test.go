@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -80,5 +81,43 @@ func TestRolledBackNodeDeniesNoBlockThatOnlyItHadStored(t *testing.T) {
 			}
 			s.CheckFinalState()
 		})
+	}
+}
+
+func TestRolledBackNodeAwaitsHalfOfItsPeersAlsoWhenLowOnSpace(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 4, Edges: [][2]int{{0, 1}, {0, 2}, {0, 3}, {1, 2}}})
+	organization, stale := s.Organizations[0], s.Organizations[3]
+	organization.appendAndWait(1)
+	s.Clock.RunFor(time.Second)
+	node := organization.FindLeader()
+	snapshot := node.Disk.TakeSnapshot()
+	healStale := s.Isolate(stale.Nodes[:]...)
+	for _, sibling := range node.listSiblings() {
+		sibling.process.loops[0].SetJobsHanging(true)
+	}
+	id := s.Organizations[1].appendAndWait(1)[0].ID
+	if !s.Clock.RunUntil(time.Second, func() bool { return node.IsExposing(id) }) {
+		t.Fatalf("%v does not expose %s", node, id)
+	}
+	heal := s.Isolate(slices.Concat(organization.Nodes[:], stale.Nodes[:])...)
+	organization.PowerOff()
+	stale.PowerOff()
+	s.Clock.RunFor(5 * time.Second)
+	healStale()
+	stale.Start()
+	s.Clock.RunFor(5 * time.Second)
+	node.RollBack(snapshot)
+	for _, stopped := range organization.Nodes {
+		stopped.Start()
+		stopped.setLowOnSpace(true)
+	}
+	isCurrent := func() bool { return node.Core().Replica.CheckCurrent() == nil }
+	if s.Clock.RunUntil(replica.MaxStaleness*2/3, isCurrent) {
+		t.Fatalf("%v is current although it reaches only one peer of three", node)
+	}
+	heal()
+	if !s.Clock.RunUntil(10*time.Second, isCurrent) || !node.IsExposing(id) {
+		t.Fatalf("%v is current: %v; it exposes %s: %v", node, isCurrent(), id, node.IsExposing(id))
 	}
 }
