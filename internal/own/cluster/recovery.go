@@ -228,9 +228,13 @@ func (r *recovery) getTarget() (target raftlog.Position) {
 	return target
 }
 
+// isAwaitingRelease reports a sibling whose promise excludes a node that is back: this one, or the third.
 func (r *recovery) isAwaitingRelease() bool {
 	for _, peer := range r.siblings {
-		if peer.isAdmitted && peer.answer != nil && peer.answer.IsExcluded {
+		if !peer.isAdmitted || peer.answer == nil {
+			continue
+		}
+		if peer.answer.IsExcluded || peer.answer.HasPromise && r.siblings.getOther(peer).isPresent() {
 			return r.Executor.TickCount() < r.startTick+maxReleaseTicks
 		}
 	}

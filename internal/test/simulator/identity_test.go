@@ -286,3 +286,26 @@ func TestReplacedCertificateStaysFencedAfterRestartsAndAWipe(t *testing.T) {
 	a.Start()
 	s.CheckFinalState()
 }
+
+func TestRestartedNodeIsNotReadyWhileASiblingIsBoundToIt(t *testing.T) {
+	s, a, b, c := startOrganization(t)
+	isBound := func() bool { return c.Core().Sequencer.Status().HasPairingState }
+	healA := s.Isolate(a)
+	s.Clock.RunUntil(pairingDuration, isBound)
+	healLink := s.cutLink(a, c)
+	b.PowerOff() // before it has stored its own promise
+	healA()
+	b.Start()
+	s.Clock.RunFor(settlingDuration)
+	if !isBound() || b.IsReady() {
+		t.Fatalf("%v is bound: %v; %v is ready: %v", c, isBound(), b, b.IsReady())
+	}
+	healLink()
+	s.WaitUntilReady()
+	b.Kill()
+	if c.tryAppend() == nil {
+		t.Error("the two remaining nodes acknowledge no append")
+	}
+	b.Start()
+	s.CheckFinalState()
+}
