@@ -94,8 +94,17 @@ end that its peers had advertised earlier. With that fixed, all 16 stay below 22
 That test had also demanded that no honest member's allowance is charged, which held in 2 seeds of 16 and contradicts the rules: a reference
 that a third of the peers hold is accepted, and an exhausted node charges its sponsor. It now bounds the charge at half a base, and at zero for tips.
 
-**The workload still fails one run in three.** Its p99 was 485, 380, 875, 490, 452 and 543 ms before that last fix, and 1,179, 399 and 366 after it.
-The flood crosses each organization and each sibling as a pack, at 0.2 to 0.5 s per hop, and a chain that references it waits as long.
+The workload still failed one run in three: its p99 was 485, 380, 875, 490, 452 and 543 ms before that last fix, and 1,179, 399 and 366 after it.
+The flood crossed each organization and each sibling as a pack, at 0.2 to 0.5 s per hop. Every attempt so far had tried to speed those packs up.
+**The flood should not have needed packs.** It is 30 MB/s, and a link took 512 KiB of live ranges per tick, which is 23 MB/s. The first node that held a range back put all
+nodes behind it on packs. Share of blocks over 500 ms in the flood's first 6 s, of which the workload allows about 15%, in five alternating runs on an idle 32-core VM:
+
+| Change, each by itself | Share, % |
+|---|---|
+| None | 20 or more, 1, 9, 5, 0 |
+| Not kept: advertise at once after a pack, fetch at once beyond the live gap, and let no fetch with a short lead hold up another | 5, 0, 1, 8, 10 |
+| **2 MiB of live ranges per link** | 2, 1, 1, 1, 1 |
+| Both | 1, 2, 16, 0, 0 |
 
 ## Cost beside forks
 

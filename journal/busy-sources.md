@@ -44,3 +44,14 @@ Renewals and the order of sources were not measured by themselves.
 At `0e522b3`, with complete audits, the last node caught up after 6.2 s in split and 6.4 s in return, against a limit of 6. The VMs were
 0.64 to 0.68 busy at the median. In split the last node was also the last for 31% of all sampled blocks. In return, two nodes had
 one step of over a second, while they read messages during the partition. The results of the scaled `uneven-300.json` were not collected.
+
+## 13 million blocks on small VMs
+
+`catch-up-under-load.json` on 30 VMs took 25 s. The three receiving VMs were never idle, and their windows were full, so neither the source nor the link limits it.
+Samples of the whole middle VM, in percent; its host withheld a further 15% of the time:
+
+| Hashing blocks | Zeroing new pages, half for the heap and half for the page cache | Decoding, copies, signatures, TLS and the rest of the node | The VMs' tunnel | Load generator | Writeback |
+|---|---|---|---|---|---|
+| 15 | 15 | 39 | 17 | 6 | 4 |
+
+No other function exceeds 4%. 10 s would need the node's own share to fall to a seventh.

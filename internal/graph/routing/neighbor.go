@@ -150,21 +150,25 @@ func (t *Table) CountMissing(frontier Frontier, getHead func(creator int) uint64
 }
 
 // Lead returns how many blocks the neighbor advertises beyond the committed ones.
-func (n *Neighbor) Lead() uint64 {
-	total, _ := n.sumGaps(func(route *route, creator *creatorState) (uint64, uint64) {
-		return min(route.held, creator.limit), creator.committed
-	})
-	return total
+func (n *Neighbor) Lead() (lead uint64) {
+	for index := range n.routes {
+		lead += n.getCreatorLead(index)
+	}
+	return lead
 }
 
 // FindLargestCreatorLead returns the largest part of Lead that belongs to one creator.
 func (n *Neighbor) FindLargestCreatorLead() (lead uint64) {
 	for index := range n.routes {
-		creator := &n.table.creators[index]
-		held := min(n.routes[index].held, creator.limit)
-		lead = max(lead, min(held-min(held, creator.committed), maxGap))
+		lead = max(lead, n.getCreatorLead(index))
 	}
 	return lead
+}
+
+func (n *Neighbor) getCreatorLead(index int) uint64 {
+	creator := &n.table.creators[index]
+	held := min(n.routes[index].held, creator.limit)
+	return min(held-min(held, creator.committed), maxGap)
 }
 
 // sumGaps sums the amounts by which ahead exceeds behind. live leaves out the

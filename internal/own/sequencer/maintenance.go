@@ -77,7 +77,7 @@ func (m *maintainer) advance() {
 		m.isCheckpointRunning = true
 		m.executor.Offload(m.checkpoint.Run, m.endCheckpoint)
 	}
-	if !m.isScrubbing && m.checkpoint == nil && m.isScrubUrgent() && m.repairer.hasCapacity() && !m.isSaturated() {
+	if !m.isScrubbing && m.checkpoint == nil && m.isScrubUrgent() && m.repairer.hasCapacity() && !m.mustYieldCPU() {
 		m.startScrubStep()
 	}
 	m.checkErasures()
@@ -133,7 +133,7 @@ func (m *maintainer) isScrubUrgent() bool {
 	return m.isPassRequested || m.counters.Repairs != m.passRepairCount || m.scrub != nil && m.followsRepair
 }
 
-func (m *maintainer) isSaturated() bool {
+func (m *maintainer) mustYieldCPU() bool {
 	return m.graph.IsCatchingUp() || m.graph.GetProcessingDelay() >= cluster.SaturatedDelay
 }
 
