@@ -67,6 +67,7 @@ held. Catch-up changed between the rows too, so no row shows one change alone.
 - An importer's chain advanced by one range per round trip, and held up other fetches for 12 s. A creator now gets three
   requests by hash in 5 s.
 - A reference to a flood was refused only after 1 s, and 1% of the appends had one. The peers' denials now refuse it in 160 ms.
+  That also refused a reference to an honest backlog which the peers stored 0.3 s later, so it applies only once the creator's quota is exhausted.
 - A walk through an importer's ancestors that stored nothing held up an organization's backlog for 4 s. It now does so for 300 ms.
 
 What remained was mostly in the flood's first 5 s, in which 2 million blocks arrive and nearly every reference names one. A trace of

@@ -41,10 +41,14 @@ type ReferenceLimit struct {
 	HeldSequence uint64
 	// A block after SpreadSequence is probably still on its way to distant nodes.
 	SpreadSequence uint64
+	// IsFlooding means that the member has exhausted its quota. Otherwise the burst can be an honest backlog.
+	IsFlooding bool
 }
 
 // NoReferenceLimit returns the limit of a member that does not flood.
-func NoReferenceLimit() ReferenceLimit { return ReferenceLimit{Unlimited, Unlimited} }
+func NoReferenceLimit() ReferenceLimit {
+	return ReferenceLimit{HeldSequence: Unlimited, SpreadSequence: Unlimited}
+}
 
 type pacingState struct {
 	// settled was sampled one to two samplePeriods ago, and latest at sampledAt.
@@ -118,6 +122,7 @@ func (l *Ledger) updateReferenceLimit(current *memberState) {
 			l.referenceLimits.Store(current.id, ReferenceLimit{
 				HeldSequence:   max(sequence, state.settled.sequence),
 				SpreadSequence: state.recordArrival(l.options.View.Head(current.id).Sequence, l.refilledAt),
+				IsFlooding:     l.isFlooding(current),
 			})
 			return
 		}

@@ -192,7 +192,9 @@ func (p *pointerChecker) isDecided(query *pointerQuery, i int) bool {
 		return p.isFullyAnswered(query)
 	}
 	if p.isInFlood(query, i) {
-		return holders.isDeniedByPeers || p.isBarredReference(query, i)
+		// Peers that lack a block within its creator's quota are about to store it.
+		isDenied := holders.isDeniedByPeers && p.graph.GetReferenceLimit(query.IDs[i].Creator).IsFlooding
+		return isDenied || p.isBarredReference(query, i)
 	}
 	return holders.hasSecondHolder() && !p.isSpreading(query, i) || p.isBarredReference(query, i)
 }
