@@ -403,3 +403,33 @@ frontier without them, until the chain was confirmed and they were published aga
 
 A starting node now gives no negative answer until both kinds are back (`replica/rollback_guard.go`). Exposing a block only once a sibling has it would
 need no wait, but would add a tick to every block's visibility. An unbounded wait for the peers would keep a returning organization unready for its whole catch-up.
+
+## Repetition on `81151b9`
+
+This commit includes that fix (`7f03ef4`), and the check is unchanged since `150aa35`. Each seed ran once, and **none had a violation**.
+Seeds 7501 to 7503 used `--rate 60`, and together cover all 54 default kinds. The runs on one machine shared 20 cores; the longest host stall was 0.31 s.
+
+| Seed | Fault kinds | Faults | Events | Records | Longest visibility delay |
+|---|---|---|---|---|---|
+| 7501 | `equivocate` and every third default, from the first | 21 | 392,971 | 34,735 | 0.87 s |
+| 7502 | the same, from the second | 19 | 905,871 | 145,406 | 2.65 s |
+| 7503 | the same, from the third | 20 | 565,656 | 51,029 | 0.99 s |
+| 7504 | `flood` | 1 | 448,906 | 54,552 | 0.33 s |
+| 7505 | `import-forks` | 1 | 243,038 | 31,108 | 4.13 s |
+| 7506 | `wrong-clock`, `kill-one`, `rotate-key` | 8 | 353,504 | 44,711 | 0.23 s |
+| 7511-7518, 7531-7542 | `kill-all-rollback`, `kill-all-wipe`, `wipe-one` | 556 | 2,719,206 | 202,047 | 0.39 s |
+| 7521 | real power loss | 11 | 572,183 | 51,494 | 0.31 s |
+
+The 20 seeds of one row each had one core and `--organizations 2 --rate 40 --duration 120s --max-append-gap 10s`; `availability` made no assertion
+in them. Similar runs violated `no-retraction` in 2 of 12 before the fix. At that rate, 20 passes have a probability of 3%.
+
+Seed 7521 was `lacecheck observe --rate 80 --duration 170s` against `lace node` on 12 one-core VMs, with 40 ms between the 4 organizations.
+One node lost power four times, one organization twice, and all nodes five times, once 3 s after their restart. The trace was not kept.
+
+Every test that [promises.md](../docs/promises.md) names exists. That page lacked the 3 s bound of the wait after a rollback, and now states it.
+The four statements listed under `0e522b3` remain unchecked. A search of the tests' names and keywords also found nothing for these:
+
+- The wait for the peers after a rollback ends within 3 s.
+- A barred member's lists by time and exports end at its last published block.
+- A node serves at most 512 health watches and 64 health checks.
+- A reference to a burst within its quota waits for the peers. `81151b9` changed that without a test, and no fault of the check is aimed at it.
