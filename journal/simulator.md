@@ -98,3 +98,4 @@ the worst node received each fork 4.2 times from an accomplice that answers ever
 | 742568 | A group pointed to a fork in a damaged segment. The node restarted, each time before the repair had finished | Fixed |
 | 747821 | The simulator restored all three nodes although only a replaced machine held the last two blocks, which is outside the fault model | Its precondition now counts that machine |
 | 742640 | A paired node died 130 ms after its recovery, before it had released its partner. All three had reported ready, and appends waited until it was back | A starting node now stays unready for up to 2.1 s while a sibling is bound to it. A node that dies unready still leaves its partner waiting |
+| 750551 | A deposed leader saw later own blocks in its graph, and took that for a restore. All three then waited for every peer | It first asks its quorum |

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -37,6 +38,8 @@ type fixture struct {
 	chain      *ownchain.Chain
 	clock      *scheduler.Scheduler
 	consortium *testnetwork.Network
+
+	referenceLimit *quota.ReferenceLimit
 
 	isLeader, isSigningAllowed, isCatchingUp bool
 	sent                                     []clusterwire.Message
@@ -85,7 +88,7 @@ func (f *fixture) YieldLeadership(string)                  { f.yieldCount++ }
 func (f *fixture) Roster() *roster.Roster                  { return f.consortium.Roster }
 
 func (f *fixture) GetReferenceLimit(block.MemberID) quota.ReferenceLimit {
-	return quota.NoReferenceLimit()
+	return *cmp.Or(f.referenceLimit, new(quota.NoReferenceLimit()))
 }
 
 func (f *fixture) IsCatchingUp() bool                { return f.isCatchingUp }
@@ -314,6 +317,18 @@ func TestReceiptSignerCompletesEachBatchOnceWithValidSignatures(t *testing.T) {
 		}
 		if result.Signature != expected {
 			t.Errorf("block %s with error %v has signature %x, expected %x", result.ID, result.Err, result.Signature, expected)
+		}
+	}
+}
+
+func TestPeersDenialRefusesAReferenceOnlyBeyondItsCreatorsQuota(t *testing.T) {
+	for _, isFlooding := range []bool{false, true} {
+		f := newFixture(t)
+		f.referenceLimit = &quota.ReferenceLimit{IsFlooding: isFlooding}
+		query := &pointerQuery{holders: []holderSet{{nodes: 0b11, isDeniedByPeers: true}}}
+		query.IDs = []block.ID{{Creator: f.consortium.Members[1].ID, Sequence: 1}}
+		if isDecided := f.createComponents().pointers.isDecided(query, 0); isDecided != isFlooding {
+			t.Errorf("isDecided is %t with IsFlooding %t", isDecided, isFlooding)
 		}
 	}
 }

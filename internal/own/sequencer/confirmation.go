@@ -196,9 +196,12 @@ func (c *confirmer) confirmChain() error {
 		return err
 	case storeHead.Sequence > c.chain.Head().Sequence:
 		c.waitingFor = fmt.Sprintf("the adoption of own blocks up to sequence %d from the graph", storeHead.Sequence)
-		// The log has lost published blocks, so this is a restore even if it was one of volume snapshots.
-		c.isRestored = true
-		c.adopter.adoptBlocks(storeHead.Sequence)
+		if c.isRestored {
+			c.adopter.adoptBlocks(storeHead.Sequence)
+		} else {
+			// A log that has lost published blocks was restored, even if from volume snapshots.
+			c.checkUnappliedBlock(storeHead, func(uint64) { c.isRestored = true })
+		}
 	case missingReport != "":
 		c.waitingFor = missingReport
 	case c.chain.UnresolvedSequence() != 0:
@@ -320,18 +323,22 @@ func (c *confirmer) checkOwnBlocks() (block.ID, error) {
 		c.unappliedBlock, c.unappliedTick = storeHead, tickCount
 	case tickCount-c.unappliedTick >= maxStoreLeadTicks:
 		c.unappliedTick = tickCount
-		c.checkUnappliedBlock(c.unappliedBlock)
+		id := c.unappliedBlock
+		c.checkUnappliedBlock(id, func(committed uint64) {
+			c.raiseAlarm(fmt.Sprintf("the graph holds own block %s, beyond the committed sequence %d", id, committed))
+		})
 	}
 	return storeHead, nil
 }
 
-// checkUnappliedBlock tells a lagging node from a key that signs outside the log.
-func (c *confirmer) checkUnappliedBlock(id block.ID) {
+// checkUnappliedBlock calls onUncommitted if the quorum's log lacks id too. A lagging node or a deposed leader
+// cannot tell that from its own.
+func (c *confirmer) checkUnappliedBlock(id block.ID, onUncommitted func(headSequence uint64)) {
 	internal, round := c.operations.addInternal(), c.round
 	c.node.AwaitBarrier(internal, func() error {
 		headSequence := c.chain.Head().Sequence
 		if internal.finish() && round == c.round && id.Sequence > headSequence {
-			c.raiseAlarm(fmt.Sprintf("the graph holds own block %s, beyond the committed sequence %d", id, headSequence))
+			onUncommitted(headSequence)
 		}
 		return nil
 	})
