@@ -16,6 +16,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/quota"
+	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
@@ -330,5 +331,35 @@ func TestPeersDenialRefusesAReferenceOnlyBeyondItsCreatorsQuota(t *testing.T) {
 		if isDecided := f.createComponents().pointers.isDecided(query, 0); isDecided != isFlooding {
 			t.Errorf("isDecided is %t with IsFlooding %t", isDecided, isFlooding)
 		}
+	}
+}
+
+// deposedLeader believes that it leads, and passes a barrier only when the test says so.
+type deposedLeader struct {
+	*fixture
+	passBarrier func() error
+}
+
+func (*deposedLeader) Term() uint64        { return 1 }
+func (*deposedLeader) AppliedTerm() uint64 { return 1 }
+
+func (l *deposedLeader) AwaitBarrier(_ cluster.Request, run func() error) { l.passBarrier = run }
+
+func (f *fixture) ListPeers() []block.MemberID           { return nil }
+func (f *fixture) ListPeerReports() []replica.PeerReport { return nil }
+
+func TestLeaderAssumesARestoreOnlyAfterABarrier(t *testing.T) {
+	f := newFixture(t)
+	published := f.consortium.Members[0].NewChain().Extend(2)
+	f.requireNoError(f.options.Store.Append([]*block.HashedRange{published}, f.clock.Now()))
+	leader, confirmer := &deposedLeader{fixture: f}, f.createComponents().confirmer
+	confirmer.node = leader
+	f.requireNoError(confirmer.confirmChain())
+	if confirmer.isRestored {
+		t.Fatal("isRestored is set before the barrier")
+	}
+	f.requireNoError(leader.passBarrier())
+	if !confirmer.isRestored || len(f.sent) != 2 {
+		t.Errorf("after the barrier, isRestored is %t and %d messages are sent", confirmer.isRestored, len(f.sent))
 	}
 }

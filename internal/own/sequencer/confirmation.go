@@ -200,7 +200,10 @@ func (c *confirmer) confirmChain() error {
 			c.adopter.adoptBlocks(storeHead.Sequence)
 		} else {
 			// A log that has lost published blocks was restored, even if from volume snapshots.
-			c.checkUnappliedBlock(storeHead, func(uint64) { c.isRestored = true })
+			c.checkUnappliedBlock(storeHead, func(uint64) {
+				c.isRestored = true
+				c.querySiblings()
+			})
 		}
 	case missingReport != "":
 		c.waitingFor = missingReport
