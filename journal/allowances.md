@@ -107,6 +107,10 @@ nodes behind it on packs. Share of blocks over 500 ms in the flood's first 6 s, 
 | **2 MiB of live ranges per link** | 2, 1, 1, 1, 1 |
 | Both | 1, 2, 16, 0, 0 |
 
+**The short runs promised too much.** On a quiet host, the whole workload then had a p99 of 636, 323 and 440 ms, and with the later wait for an
+honest burst 368, 586 and 424. In both failures, the slow blocks were still those of the flood's first 5 s. Not tried: a live gap per creator that
+follows its rate. 16,384 blocks are 18 ms of the flood, so any neighbor that is a tick ahead still starts a fetch of packs.
+
 ## Cost beside forks
 
 | Three importers have brought 602 branches, and answer every request (simulator) | Without | With |

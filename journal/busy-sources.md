@@ -55,3 +55,4 @@ Samples of the whole middle VM, in percent; its host withheld a further 15% of t
 | 15 | 15 | 39 | 17 | 6 | 4 |
 
 No other function exceeds 4%. 10 s would need the node's own share to fall to a seventh.
+Six runs that were to measure the [faster hashing](ceiling.md) there are invalid: the sources had not loaded their history by the start.

@@ -433,3 +433,5 @@ The four statements listed under `0e522b3` remain unchecked. A search of the tes
 - A barred member's lists by time and exports end at its last published block.
 - A node serves at most 512 health watches and 64 health checks.
 - A reference to a burst within its quota waits for the peers. `81151b9` changed that without a test, and no fault of the check is aimed at it.
+
+An author of the product repeated the 54 default fault kinds on `1a8064e`, with seeds 7601 to 7603: 58 faults, 231,342 records, no violation.

@@ -50,3 +50,10 @@ Acknowledgement p99 in ms, in alternating runs; the limit is 20.
 
 The newer code looked worse on the loaded machines, and [back-to-back fsyncs](slow-nodes.md#what-the-slowest-node-is-doing) were the suspect. Without them the quiet VM gave
 15, 16, 14, 27 and 17 ms, so they stayed. A small regression under contention is not ruled out.
+
+## Bursts of zeros
+
+On tmpfs the acknowledgement p99 is 7 ms, against 21 on the disk, whose single queue takes 12,000 fsyncs per second. Samples every 25 ms showed 3 MB of writes, and 45 to 60 MB
+in bursts: all 90 block logs have the same length, so they took their step of 512 KiB together. The step is now 16 writes' worth, as in the own log.
+That removed those bursts, and left a smaller one, probably from the journals' syncs. **No gain in the p99 was shown**: 19, 31 and 17 ms with ten writes' worth, against 14 and 23, in 14 s runs that
+include the start-up. A journal sync every 64 KiB gave 26 to 63 ms against 30 to 55, on a contended host.
