@@ -28,6 +28,8 @@ const (
 	// stateCurrent means that it holds what its neighbors reported within replica.MaxStaleness.
 	// It is for calls whose every answer claims to be complete.
 	stateCurrent
+	// stateDocumentsCurrent is stateCurrent for the roster and the proofs.
+	stateDocumentsCurrent
 )
 
 const (
@@ -48,11 +50,15 @@ func (s *backend) checkState(ctx context.Context, state nodeState) error {
 	if state != stateAny && !s.Replica.IsRecovered() {
 		return connect.NewError(connect.CodeUnavailable, "node is recovering: "+s.Replica.Status().WaitingFor)
 	}
+	var err error
 	if state == stateCurrent {
-		err := s.Replica.CheckCurrent()
-		if err != nil && (!errors.Is(err, replica.ErrIsolated) || !acceptsIsolated(ctx)) {
-			return connect.NewError(connect.CodeUnavailable, err.Error())
-		}
+		err = s.Replica.CheckCurrent()
+	}
+	if state == stateDocumentsCurrent {
+		err = s.Replica.CheckDocumentsCurrent()
+	}
+	if err != nil && (!errors.Is(err, replica.ErrIsolated) || !acceptsIsolated(ctx)) {
+		return connect.NewError(connect.CodeUnavailable, err.Error())
 	}
 	return nil
 }

@@ -37,6 +37,7 @@ type Replica interface {
 	IsRecovered() bool
 	IsHeldByPeer(ownSequence uint64) bool
 	CheckCurrent() error
+	CheckDocumentsCurrent() error
 	StartSurvey() (isComplete func() bool)
 	AskSiblings(anchors []wire.Anchor, done func(isAbsent bool))
 	IsOverloaded() bool

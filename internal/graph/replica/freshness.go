@@ -100,10 +100,19 @@ func newFreshnessTracker(
 	return tracker
 }
 
-// CheckCurrent returns nil if the node may report that a block, a roster update or a proof is absent. Call it before
-// the lookup that finds nothing. It does not depend on the loop, so it also fails when the loop is blocked.
+// CheckCurrent returns nil if the node may report that a block is absent. Call it before the lookup that finds
+// nothing. It does not depend on the loop, so it also fails when the loop is blocked.
 func (r *Replica) CheckCurrent() error {
 	if !r.rollbackGuard.isReleased.Load() {
+		return fmt.Errorf("%w: it is recovering", ErrStale)
+	}
+	return r.CheckDocumentsCurrent()
+}
+
+// CheckDocumentsCurrent is CheckCurrent for roster updates and proofs. The operator of an isolated organization needs
+// those while it cannot sign.
+func (r *Replica) CheckDocumentsCurrent() error {
+	if !r.IsRecovered() {
 		return fmt.Errorf("%w: it is recovering", ErrStale)
 	}
 	state, now := r.freshness.state.Load(), r.options.Loop.Now()

@@ -61,7 +61,7 @@ func TestRolledBackNodeDeniesNoBlockThatOnlyItHadStored(t *testing.T) {
 			if !s.Clock.RunUntil(time.Second, func() bool { return node.IsExposing(id) }) {
 				t.Fatalf("%v does not expose %s", node, id)
 			}
-			heal := s.Isolate(organization.Nodes[:]...)
+			heal := s.Isolate(organization.Nodes...)
 			for _, stopped := range organization.Nodes {
 				stopped.PowerOff()
 			}
@@ -92,7 +92,7 @@ func TestRolledBackNodeAwaitsHalfOfItsPeersAlsoWhenLowOnSpace(t *testing.T) {
 	s.Clock.RunFor(time.Second)
 	node := organization.FindLeader()
 	snapshot := node.Disk.TakeSnapshot()
-	healStale := s.Isolate(stale.Nodes[:]...)
+	healStale := s.Isolate(stale.Nodes...)
 	for _, sibling := range node.listSiblings() {
 		sibling.process.loops[0].SetJobsHanging(true)
 	}
@@ -100,7 +100,7 @@ func TestRolledBackNodeAwaitsHalfOfItsPeersAlsoWhenLowOnSpace(t *testing.T) {
 	if !s.Clock.RunUntil(time.Second, func() bool { return node.IsExposing(id) }) {
 		t.Fatalf("%v does not expose %s", node, id)
 	}
-	heal := s.Isolate(slices.Concat(organization.Nodes[:], stale.Nodes[:])...)
+	heal := s.Isolate(slices.Concat(organization.Nodes, stale.Nodes)...)
 	organization.PowerOff()
 	stale.PowerOff()
 	s.Clock.RunFor(5 * time.Second)
