@@ -34,7 +34,7 @@ func (o *Observer) watchProofs(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-o.connected:
+		case <-o.streamChanged:
 		case <-due:
 		}
 		// A node that is down serves no proof.

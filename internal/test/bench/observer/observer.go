@@ -34,8 +34,8 @@ type Observer struct {
 	// onHead is called for each head beyond all that the node exposed before.
 	onHead func(creator int, head block.ID, at time.Duration)
 
-	// connected signals each new frontier stream, which may be that of a new process.
-	connected chan struct{}
+	// streamChanged signals the start and the end of each frontier stream, since the node may have restarted.
+	streamChanged chan struct{}
 
 	mutex    sync.Mutex
 	record   *result.Node
@@ -64,7 +64,7 @@ func New(
 ) *Observer {
 	creatorCount := t.Workload.OrganizationCount
 	o := &Observer{trial: t, service: service, onHead: onHead, creators: make([]creatorState, creatorCount)}
-	o.connected = make(chan struct{}, 1)
+	o.streamChanged = make(chan struct{}, 1)
 	o.record = &result.Node{
 		ID: id, ExposureMS: make([]result.Series, creatorCount), Snapshots: make([]result.Series, creatorCount),
 		ProofTimes: map[int]time.Duration{},
@@ -89,8 +89,16 @@ func (o *Observer) Run(ctx context.Context, interval, readInterval time.Duration
 			break
 		}
 		o.handleDisconnect(o.trial.Clock.Now())
+		o.signalStreamChange() // A restarted node can serve its proofs before its frontier.
 	}
 	group.Wait()
+}
+
+func (o *Observer) signalStreamChange() {
+	select {
+	case o.streamChanged <- struct{}{}:
+	default:
+	}
 }
 
 // followStream returns when the stream fails, which is normal while the node is down.
@@ -121,10 +129,7 @@ func (o *Observer) followStream(ctx context.Context, interval, readInterval time
 		now := o.trial.Clock.Now()
 		o.handleHeads(heads, isFirst, now)
 		if isFirst {
-			select {
-			case o.connected <- struct{}{}:
-			default:
-			}
+			o.signalStreamChange()
 		}
 		if len(heads) > 0 && now >= nextRead {
 			nextRead = now + readInterval
