@@ -224,3 +224,5 @@ func (f *fixture) exposeReference(member int, target block.ID, tags ...block.Tag
 	f.expose(f.chains[member].Publish())
 	return f.chains[member].Head()
 }
+
+func (r *fakeReplica) CheckDocumentsCurrent() error { return r.CheckCurrent() }
