@@ -31,8 +31,8 @@ type Channel string
 
 // The channels. An incompatible change to a channel's frames changes its name.
 const (
-	Mesh    Channel = "lace-mesh/3"
-	Cluster Channel = "lace-cluster/3"
+	Mesh    Channel = "lace-mesh/4"
+	Cluster Channel = "lace-cluster/4"
 )
 
 const (
