@@ -12,15 +12,46 @@ import (
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
+// callRecord is what a call has logged and stored so far. It belongs to the call's goroutine.
+type callRecord struct {
+	// principal is the name that the token had at the last logAccess.
+	principal string
+	// storedID is the block that the call has created, or zero.
+	storedID block.ID
+}
+
+type callRecordKey struct{}
+
+func getCallRecord(ctx context.Context) *callRecord {
+	record, _ := ctx.Value(callRecordKey{}).(*callRecord)
+	return record
+}
+
+// reportStored returns the error of a call that has failed with failure. Any code but "unavailable" would
+// tell the client that nothing is stored.
+func (r *callRecord) reportStored(failure *connect.Error) *connect.Error {
+	if r.storedID.Sequence == 0 {
+		return failure
+	}
+	return connect.Errorf(connect.CodeUnavailable,
+		"block %s is stored, but the response failed: %s", r.storedID, failure.Message())
+}
+
 // logAccess records an access by the caller. The access must not happen if it fails.
 func (s *backend) logAccess(ctx context.Context, action, detail string, ids ...block.ID) error {
 	token, err := s.authenticate(ctx)
 	if err != nil {
 		return err
 	}
+	getCallRecord(ctx).principal = token.Name
+	return s.logOutcome(ctx, action, detail, ids...)
+}
+
+// logOutcome adds an entry to that of logAccess. It does not authenticate, since the write has already been submitted.
+func (s *backend) logOutcome(ctx context.Context, action, detail string, ids ...block.ID) error {
 	info, _ := connect.CallInfoForServerContext(ctx)
 	return s.accessLog.Append(accesslog.Entry{
-		Time: time.Now().UTC(), Principal: token.Name, RemoteAddress: info.PeerAddr,
+		Time: time.Now().UTC(), Principal: getCallRecord(ctx).principal, RemoteAddress: info.PeerAddr,
 		Action: action, IDs: formatAll(ids), Detail: detail,
 	})
 }
@@ -49,14 +80,15 @@ func (s *backend) logAppend(
 ) error {
 	switch {
 	case failure == nil && result.IsDuplicate:
-		return s.logAccess(ctx, action, "repeated", append(subjects, result.ID)...)
+		return s.logOutcome(ctx, action, "repeated", append(subjects, result.ID)...)
 	case failure == nil:
-		return s.logAccess(ctx, action, "", append(subjects, result.ID)...)
+		getCallRecord(ctx).storedID = result.ID
+		return s.logOutcome(ctx, action, "", append(subjects, result.ID)...)
 	}
 	translated := s.translateError(failure)
 	mayCommit := []connect.Code{connect.CodeUnavailable, connect.CodeCanceled, connect.CodeDeadlineExceeded}
 	if !slices.Contains(mayCommit, translated.Code()) {
-		_ = s.logAccess(ctx, action+"_failed", translated.Code().String(), subjects...) // failure is the more useful error
+		_ = s.logOutcome(ctx, action+"_failed", translated.Code().String(), subjects...) // failure is the more useful error
 	}
 	return translated
 }

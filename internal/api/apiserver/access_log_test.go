@@ -4,7 +4,10 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect/v2"
+
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/internal/api/auth"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
@@ -22,4 +25,32 @@ func TestProposalIsLoggedBeforeItCanBeSigned(t *testing.T) {
 	if _, err := f.api.RecordProposal(t.Context(), request); f.sequencer.recordCount.Load() != 1 {
 		t.Errorf("the proposal was not appended: %v", err)
 	}
+}
+
+func TestTokenRevokedDuringTheAppendGetsItsReceipt(t *testing.T) {
+	f := newFixture(t)
+	f.sequencer.creator = f.network.Members[0].ID
+	application := f.connect(f.addToken(auth.Append))
+	f.sequencer.beforeAppend = func([]sequencer.AppendRequest) { f.check(f.tokens.Replace(f.accepted[:1])) }
+	request := &lacev1.RecordProposalRequest{Record: &lacev1.AppendRequest{Terms: []byte("100")}}
+	response, err := application.RecordProposal(t.Context(), request)
+	f.check(err)
+	query := &lacev1.ListAccessLogRequest{Id: response.GetReceipt().GetId()}
+	entries := testnetwork.Must(f.api.ListAccessLog(t.Context(), query)).GetEntries()
+	if len(entries) != 1 || entries[0].GetPrincipal() != "test" {
+		t.Errorf("entries of the block are %v, expected one that names the caller", entries)
+	}
+	_, err = application.RecordProposal(t.Context(), request)
+	f.expectCode("call after the revocation", err, connect.CodeUnauthenticated)
+	if count := f.sequencer.recordCount.Load(); count != 1 {
+		t.Errorf("%d records are stored, expected 1", count)
+	}
+}
+
+func TestFailureAfterTheAppendIsUnavailable(t *testing.T) {
+	f := newFixture(t)
+	f.sequencer.creator, f.sequencer.readError = f.network.Members[0].ID, sequencer.ErrNotFound
+	request := &lacev1.RecordProposalRequest{Record: &lacev1.AppendRequest{Terms: []byte("100")}}
+	_, err := f.api.RecordProposal(t.Context(), request)
+	f.expectCode("proposal whose disclosure fails", err, connect.CodeUnavailable)
 }

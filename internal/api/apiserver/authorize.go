@@ -78,6 +78,8 @@ func (s *backend) intercept(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
 		info, _ := connect.CallInfoForServerContext(ctx)
 		ctx = context.WithValue(ctx, sessionKey{}, s.Tokens.NewSession(info.RequestHeader().Get("Authorization")))
+		record := new(callRecord)
+		ctx = context.WithValue(ctx, callRecordKey{}, record)
 		required := policies[spec.Procedure]
 		if err := s.checkAccess(ctx, required); err != nil {
 			return err
@@ -100,7 +102,7 @@ func (s *backend) intercept(next connect.ServerFunc) connect.ServerFunc {
 		if refusal := admission.GetRefusal(ctx); refusal != nil {
 			return refusal
 		}
-		return s.translateError(err)
+		return record.reportStored(s.translateError(err))
 	}
 }
 

@@ -87,7 +87,7 @@ func (s *recordService) Erase(ctx context.Context, request *lacev1.EraseRequest)
 		syncError = s.accessLog.Sync()
 	})
 	if err != nil {
-		_ = s.logAccess(ctx, "erase_failed", s.translateError(err).Error(), ids...) // err is the more useful error
+		_ = s.logOutcome(ctx, "erase_failed", s.translateError(err).Error(), ids...) // err is the more useful error
 		return nil, err
 	}
 	return &lacev1.EraseResponse{ErasedCount: uint32(erasedCount)}, syncError

@@ -36,7 +36,7 @@ func (s *decisionService) ImportDecision(
 	result := s.decisions.Import(ctx, proposal.disclosure)
 	if result.Err == nil && result.IsDuplicate {
 		// The block that keeps the proposal can be a verdict, which no entry may link to it.
-		err = s.logAccess(ctx, "import", "repeated", proposal.ID)
+		err = s.logOutcome(ctx, "import", "repeated", proposal.ID)
 	} else {
 		err = s.logAppend(ctx, "import", result, result.Err, proposal.ID)
 	}

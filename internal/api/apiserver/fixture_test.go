@@ -91,6 +91,7 @@ func (r *fakeReplica) Evidence() []*block.EquivocationProof {
 // fakeSequencer numbers the records that it receives.
 type fakeSequencer struct {
 	Sequencer
+	creator     block.MemberID
 	recordCount atomic.Uint64
 	// appendDelay is the time from an Append to its results.
 	appendDelay time.Duration
@@ -117,7 +118,7 @@ func (s *fakeSequencer) Append(requests []sequencer.AppendRequest, done func([]s
 	}
 	results := make([]sequencer.AppendResult, len(requests))
 	for i := range results {
-		results[i].ID.Sequence = s.recordCount.Add(1)
+		results[i].ID = block.ID{Creator: s.creator, Sequence: s.recordCount.Add(1)}
 	}
 	hasReferences := slices.ContainsFunc(requests, func(r sequencer.AppendRequest) bool { return len(r.References) > 0 })
 	time.AfterFunc(s.appendDelay, func() {

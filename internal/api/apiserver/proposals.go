@@ -56,8 +56,7 @@ func (s *decisionService) discloseProposal(ctx context.Context, id block.ID, sel
 	disclosure, err := s.discloseOwnRecord(ctx, id, append(parseParts(selection), block.PartTerms))
 	if err != nil {
 		failure := s.translateError(err)
-		return nil, connect.Errorf(failure.Code(),
-			"proposal %s is recorded, but its disclosure failed: %s", id, failure.Message())
+		return nil, connect.Errorf(failure.Code(), "disclosure of proposal %s: %s", id, failure.Message())
 	}
 	return jsonfile.Encode(disclosure)
 }
