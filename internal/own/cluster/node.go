@@ -515,6 +515,7 @@ func (n *Node) handleLeaderChange(isNewTerm bool) {
 	for _, peer := range n.siblings {
 		peer.follower = followerState{}
 	}
+	n.progress.announcedIndex = 0
 	n.batcher.reset()
 	n.barriers.restart()
 	n.options.Application.HandleLeaderChange()

@@ -21,7 +21,8 @@ type progressExchange struct {
 	consensus *consensus
 
 	received clusterwire.Progress
-	// announcedIndex is the last entry that a follower may have committed by itself from this node's messages.
+	// announcedIndex is the last entry that a follower may have committed by itself from this node's messages in
+	// the current term. A later leader can discard that entry, and consensus.termStartIndex covers the earlier terms.
 	announcedIndex uint64
 }
 

@@ -21,3 +21,33 @@ func TestLeaderThatOnlySendsIsReplacedWithinTenTicks(t *testing.T) {
 		first.appendRecords(1)
 	}
 }
+
+func TestReelectedLeaderServesReadsAfterItsTailWasDiscarded(t *testing.T) {
+	c := startCluster(t, 1)
+	deposed, first, second := c.getRoles()
+	id := deposed.appendRecords(1)[0]
+	c.isolate(deposed)
+	for range 8 {
+		request := c.newRequest()
+		request.Payload = make([]byte, 600<<10)
+		deposed.startAppend(request)
+		c.clock.RunFor(20 * time.Millisecond)
+	}
+	c.clock.RunFor(3 * time.Second)
+	c.links.Heal()
+	c.clock.RunFor(3 * time.Second)
+	for round := 0; c.findLeader() != deposed; round++ {
+		if round == 2 {
+			t.Fatalf("node %d leads, expected node %d", c.findLeader().peer.NodeIndex, deposed.peer.NodeIndex)
+		}
+		restarted := c.findLeader()
+		restarted.kill()
+		c.clock.RunFor(time.Second)
+		restarted.start()
+		c.waitUntilReady()
+	}
+	for _, member := range []*node{deposed, first, second} {
+		_, err := member.readContent(id)
+		c.checkError(err, nil)
+	}
+}
