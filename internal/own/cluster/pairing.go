@@ -180,8 +180,9 @@ func (p *pairing) isBlocked() bool {
 	return partner != nil && !partner.isAdmitted && p.siblings.getOther(partner).isPresent()
 }
 
+// override leaves a stored promise alone until Raft has started, since recovery.adoptPairing replaces it.
 func (p *pairing) override() {
-	if p.isBlocked() {
+	if p.consensus.isStarted() && p.isBlocked() {
 		p.Logger.Warn("the operator has overridden the wait for a sibling's release")
 		p.dropPromise()
 	}

@@ -20,3 +20,22 @@ func TestEitherPartnerCanRestartOnceOneReportsPaired(t *testing.T) {
 		restarted.appendRecords(1)
 	}
 }
+
+func TestOverrideStartsANodeWhosePartnerIsDead(t *testing.T) {
+	c := startCluster(t, 1)
+	survivor, partner, third := c.getRoles()
+	c.isolate(third)
+	c.waitUntil("the pairing", func() bool { return survivor.Status().IsPaired && partner.Status().IsPaired })
+	survivor.appendRecords(3)
+	survivor.powerOff()
+	partner.powerOff()
+	c.links.Heal()
+	survivor.start()
+	c.clock.RunFor(10 * time.Second)
+	survivor.checkWaiting("an answer from node")
+	survivor.OverrideSiblings()
+	c.waitUntil("two ready nodes", func() bool { return survivor.isReady() && third.isReady() })
+	third.appendRecords(1)
+	partner.start()
+	c.checkAcknowledged()
+}
