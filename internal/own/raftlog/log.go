@@ -43,8 +43,6 @@ func (p Position) IsBefore(other Position) bool {
 type cachedEntry struct {
 	entry *raftpb.Entry
 	location
-	// isOverwritten is set once the file differs from entry, which still has the erased content.
-	isOverwritten bool
 }
 
 // Log is the Raft log of one node.
@@ -62,7 +60,7 @@ type Log struct {
 	endOffset      int64
 	durable        Position
 	durableOffset  int64
-	// cache is a suffix of the log that includes every entry that is not durable.
+	// cache is a suffix of the log that includes every entry that is not durable, and none that is overwritten.
 	cache       []cachedEntry
 	cachedBytes int
 
@@ -149,8 +147,10 @@ func (l *Log) truncateAfter(index uint64) error {
 	return nil
 }
 
-func (l *Log) trimCache() {
-	for len(l.cache) > 0 && l.cachedBytes > cacheBytes && l.cache[0].getEnd() <= l.durableOffset {
+// trimCache evicts the entries that start before overwrittenEnd, and durable ones beyond cacheBytes.
+func (l *Log) trimCache(overwrittenEnd int64) {
+	for len(l.cache) > 0 && l.cache[0].getEnd() <= l.durableOffset &&
+		(l.cachedBytes > cacheBytes || l.cache[0].prefix.Offset < overwrittenEnd) {
 		l.cachedBytes -= int(l.cache[0].frameBytes) + cachedEntryOverhead
 		l.cache[0] = cachedEntry{}
 		l.cache = l.cache[1:]
@@ -242,7 +242,7 @@ func (l *Log) findCached(offset int64) int {
 
 // Read returns the verified bytes of an extent. The caller must not modify them.
 func (l *Log) Read(extent Extent) ([]byte, error) {
-	if i := l.findCached(extent.Offset); i < len(l.cache) && !l.cache[i].isOverwritten {
+	if i := l.findCached(extent.Offset); i < len(l.cache) {
 		data, start := l.cache[i].entry.GetData(), extent.Offset-l.cache[i].prefix.Offset-headerBytes
 		end := start + int64(extent.Length)
 		if start >= 0 && end <= int64(len(data)) && extent.Verify(data[start:end]) == nil {

@@ -232,15 +232,14 @@ func (l *Log) EndWrite() {
 	l.durable, l.durableOffset, l.activeWrite = write.last, write.endOffset, nil
 	l.durableOverwriteCount += uint64(len(write.overwrites))
 	l.erased.regions = appendErasedRegions(l.erased.regions, write.overwrites)
+	var overwrittenEnd int64
 	for _, region := range write.overwrites {
-		if i := l.findCached(region.offset); i < len(l.cache) && l.cache[i].prefix.Offset <= region.offset {
-			l.cache[i].isOverwritten = true
-		}
+		overwrittenEnd = max(overwrittenEnd, region.offset+region.length)
 	}
 	if cap(write.frames) <= maxSpareBytes {
 		l.spareFrames = write.frames[:0]
 	}
-	l.trimCache()
+	l.trimCache(overwrittenEnd)
 }
 
 func writeAndSync(file vfs.File, regions ...overwrite) error {

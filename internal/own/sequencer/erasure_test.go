@@ -138,3 +138,20 @@ func TestRetryAfterErasureGetsNoReceiptOnAnyNode(t *testing.T) {
 	request.Terms = []byte("term")
 	c.checkError(leader.tryAppend(request).Err, sequencer.ErrKeyConflict)
 }
+
+func TestReplacedNodeReceivesNoErasedContent(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, replaced, _ := c.getRoles()
+	id := leader.appendRecords(3)[1]
+	payload := c.acknowledged[id]
+	leader.eraseRecords(id)
+	c.clock.RunFor(time.Second)
+	replaced.kill()
+	replaced.disk.Wipe()
+	replaced.start()
+	c.waitUntil("the replacement", func() bool {
+		c.checkAbsent(payload)
+		return replaced.isReady()
+	})
+	c.checkAcknowledged()
+}
