@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"unsafe"
 
@@ -84,7 +85,7 @@ func (l *Log) BeginErasureCheck() *ErasureCheck {
 
 // Run reads the regions.
 func (c *ErasureCheck) Run() error {
-	file, err := c.log.reopen()
+	file, err := c.log.fs.Open(filepath.Join(c.log.directory, logFileName))
 	if err != nil {
 		// A lack of descriptors must not stop the node. This check then reads through the page cache.
 		return c.readRegions(newZeroScanner(c.log.file))

@@ -51,8 +51,8 @@ type Log struct {
 	file      vfs.File
 	index     *slotfile.Table
 	stateFile *slotfile.File
-	// reopen returns a second, read-only handle of file.
-	reopen func() (vfs.File, error)
+	fs        vfs.FS
+	directory string
 
 	state          state
 	isStateChanged bool

@@ -26,8 +26,7 @@ const (
 // slotfile.ErrCorrupt, and reads only the entries after it. The log ends before
 // the first of those that is torn or corrupt, and the rest is overwritten.
 func Open(fs vfs.FS, directory string, identity Identity, checkpointIndex uint64) (_ *Log, err error) {
-	log := &Log{identity: identity}
-	log.reopen = func() (vfs.File, error) { return fs.Open(filepath.Join(directory, logFileName)) }
+	log := &Log{identity: identity, fs: fs, directory: directory}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, log.Close())

@@ -172,6 +172,13 @@ func (l *Log) takeOverwrites(committedOffset int64) []overwrite {
 
 // Run performs the write and syncs it. After an error the Log must be reopened.
 func (w *Write) Run() error {
+	if err := w.writeFiles(); err != nil {
+		return err
+	}
+	return w.log.CheckPaths()
+}
+
+func (w *Write) writeFiles() error {
 	if w.state != nil {
 		if err := writeState(w.log.stateFile, w.log.identity, *w.state); err != nil {
 			return err

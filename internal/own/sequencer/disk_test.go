@@ -207,3 +207,47 @@ func TestEquallySlowDisksKeepTheirLeader(t *testing.T) {
 	}
 	c.waitUntil("the overwrites", func() bool { return c.nodes[0].Status().PendingErasures == 0 })
 }
+
+func TestLogThatIsDeletedOrReplacedAtARunningNodeIsCopiedAgain(t *testing.T) {
+	deleteFile := func(n *node, name string) { n.disk.DeleteFile(name) }
+	replaceFile := func(n *node, name string) {
+		data := testnetwork.Must(durable.ReadFile(n.disk.FS(), name))
+		n.cluster.checkError(durable.ReplaceFile(n.disk.FS(), name, data), nil)
+	}
+	for name, test := range map[string]struct {
+		path        string
+		damage      func(*node, string)
+		recordCount int
+	}{
+		"deleted log of an idle node": {logPath, deleteFile, 0},
+		"deleted log":                 {logPath, deleteFile, 3},
+		"replaced log":                {logPath, replaceFile, 3},
+		"deleted state":               {logPath + ".state", deleteFile, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1)
+			c.nodes[0].appendRecords(3)
+			for index, member := range c.nodes {
+				test.damage(member, test.path)
+				c.nodes[(index+1)%3].appendRecords(test.recordCount)
+				c.clock.RunFor(3 * time.Second)
+				c.waitUntilReady()
+				if len(member.failures) != 1 {
+					t.Fatalf("node %d has failures %v, expected one", index, member.failures)
+				}
+			}
+			c.killAll()
+			c.startAll()
+			c.checkAcknowledged()
+		})
+	}
+}
+
+func TestWriteToADeletedLogIsNotAcknowledged(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, follower, absent := c.getRoles()
+	leader.appendRecords(1)
+	c.isolate(absent)
+	follower.disk.DeleteFile(logPath)
+	c.checkError(leader.tryAppend(c.newRequest()).Err, sequencer.ErrUnavailable)
+}

@@ -20,6 +20,8 @@ const (
 	overwriteTicks = 4
 	// erasureCheckTicks leaves time to repeat a lost overwrite twice within the 60 s in which content must be gone.
 	erasureCheckTicks = uint64(20 * time.Second / cluster.TickInterval)
+	// pathCheckTicks is how soon an idle node notices that its log was deleted. A write notices at once.
+	pathCheckTicks = uint64(time.Second / cluster.TickInterval)
 	// The scrub takes a step per scrubStepTicks and rests for scrubRestTicks between passes.
 	scrubStepTicks = 2
 	scrubRestTicks = uint64(10 * time.Minute / cluster.TickInterval)
@@ -56,7 +58,7 @@ type maintainer struct {
 	backups []pendingBackup
 }
 
-func (m *maintainer) tick() {
+func (m *maintainer) tick() error {
 	tickCount := m.executor.TickCount()
 	if tickCount%overwriteTicks == 0 {
 		m.chain.Log().ReleaseOverwrites()
@@ -67,6 +69,10 @@ func (m *maintainer) tick() {
 	if !m.isScrubbing && tickCount >= m.nextScrubTick {
 		m.startScrubStep()
 	}
+	if tickCount%pathCheckTicks == 0 {
+		return m.chain.Log().CheckPaths()
+	}
+	return nil
 }
 
 func (m *maintainer) advance() {

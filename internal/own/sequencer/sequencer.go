@@ -315,8 +315,7 @@ func (s *Sequencer) handleTick() error {
 	if err := s.repairer.tick(); err != nil {
 		return err
 	}
-	s.maintainer.tick()
-	return nil
+	return s.maintainer.tick()
 }
 
 // handleDivergence leaves the chain to the siblings. It runs at each comparison, which repeats a failed transfer.

@@ -59,6 +59,9 @@ func Open(open OpenFunc, path string, layout Layout) (*File, error) {
 // Close closes the file.
 func (f *File) Close() error { return f.file.Close() }
 
+// CheckPath fails if the file was deleted or replaced. It is safe for concurrent use.
+func (f *File) CheckPath(fs vfs.FS) error { return vfs.CheckPath(fs, f.path, f.file) }
+
 // Read fills slots with consecutive slots from index first and verifies them.
 func (f *File) Read(first uint64, slots []byte) error {
 	err := f.readOnce(first, slots)

@@ -98,7 +98,7 @@ func (f *file) Sync() error {
 
 func (f *file) Stat() (fs.FileInfo, error) {
 	defer f.fileSystem.disk.lock()()
-	return fileInfo{path.Base(f.name), int64(len(f.inode.data)), f.inode.isDirectory()}, nil
+	return fileInfo{path.Base(f.name), int64(len(f.inode.data)), f.inode.isDirectory(), f.inode}, nil
 }
 
 func (f *file) SyncData() error { return f.Sync() }
@@ -109,13 +109,14 @@ type fileInfo struct {
 	name        string
 	size        int64
 	isDirectory bool
+	inode       *inode
 }
 
 func (i fileInfo) Name() string     { return i.name }
 func (i fileInfo) Size() int64      { return i.size }
 func (i fileInfo) IsDir() bool      { return i.isDirectory }
 func (fileInfo) ModTime() time.Time { return time.Time{} }
-func (fileInfo) Sys() any           { return nil }
+func (i fileInfo) Sys() any         { return i.inode }
 
 func (i fileInfo) Mode() fs.FileMode {
 	if i.isDirectory {

@@ -1,0 +1,23 @@
+package vfs
+
+import (
+	"fmt"
+	"os"
+)
+
+// CheckPath fails unless path still names file. An FS other than the operating system's identifies its files by
+// the result of fs.FileInfo.Sys.
+func CheckPath(fileSystem FS, path string, file File) error {
+	opened, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	named, err := fileSystem.Stat(path)
+	if err != nil {
+		return fmt.Errorf("an open file is no longer at its path: %w", err)
+	}
+	if !os.SameFile(opened, named) && opened.Sys() != named.Sys() {
+		return fmt.Errorf("another file has replaced %s while it was open", path)
+	}
+	return nil
+}
