@@ -14,15 +14,30 @@ func TestRoutesToAnUnreachableMemberSettle(t *testing.T) {
 	s.Clock.RunFor(2 * time.Second)
 	heal := s.Isolate(lost.Nodes...)
 	s.Clock.RunFor(8 * time.Second)
-	messageCount := 0
-	s.observeMessages(func(_, _ *Node, message wire.Message) {
-		switch message.(type) {
-		case *wire.Subscribe, *wire.Routes:
+	// A late range of any reachable creator starts a repair, with one subscription, also without a cut.
+	countRepairs := func() (count int) {
+		for _, node := range s.ListHonestNodes() {
+			count += int(node.Core().Replica.Status().Counters.Repairs)
+		}
+		return count
+	}
+	messageCount, lostCount, earlierRepairCount := 0, 0, countRepairs()
+	s.observeMessages(func(_, to *Node, message wire.Message) {
+		switch message := message.(type) {
+		case *wire.Routes:
 			messageCount++
+		case *wire.Subscribe:
+			messageCount++
+			creator := to.Core().Replica.Status().Creators[message.Creator].ID
+			if (creator == lost.ID) != (to.organization == lost) {
+				lostCount++
+			}
 		}
 	})
 	s.Clock.RunFor(8 * time.Second)
-	expectAtMost(t, "subscriptions and route changes from 8 s after the cut", messageCount, 0)
+	messageCount -= countRepairs() - earlierRepairCount
+	expectAtMost(t, "subscriptions, other than repairs, and route changes from 8 s after the cut", messageCount, 0)
+	expectAtMost(t, "subscriptions to an unreachable member from 8 s after the cut", lostCount, 0)
 	for _, node := range s.ListHonestNodes() {
 		for _, creator := range node.Core().Replica.Status().Creators {
 			expected := (creator.ID == lost.ID) == (node.organization == lost)
