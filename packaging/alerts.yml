@@ -176,7 +176,7 @@ groups:
           action: Read the node's log, and free space or replace the disk. The node retries by itself.
 
       - alert: LaceVoidAmendment
-        expr: delta(lace_void_amendments[1d]) > 0
+        expr: delta(lace_void_amendments[1d]) > 0 or increase(lace_lost_amendments_total[1d]) > 0
         labels: { severity: warning }
         annotations:
           summary: "An amendment has lost its effect at {{ $labels.instance }}."

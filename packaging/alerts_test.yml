@@ -105,6 +105,17 @@ tests:
         exp_samples: [{ labels: "{}", value: 1 }]
       - { expr: 'count(ALERTS{alertname="LaceVoidAmendment"})', eval_time: 30h, exp_samples: [] }
 
+  - name: an amendment that loses its effect while another regains it raises the alert
+    interval: 1h
+    input_series:
+      - { series: 'lace_void_amendments{job="lace",instance="a"}', values: 1x44 }
+      - { series: 'lace_lost_amendments_total{job="lace",instance="a"}', values: 0x3 1x40 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="LaceVoidAmendment",alertstate="firing"})
+        eval_time: 5h
+        exp_samples: [{ labels: "{}", value: 1 }]
+      - { expr: 'count(ALERTS{alertname="LaceVoidAmendment"})', eval_time: 30h, exp_samples: [] }
+
   - name: the loss of all nodes is critical, also after their targets are removed
     interval: 1m
     input_series:

@@ -30,7 +30,7 @@ func (b *Branch) Add(update []byte, current *Roster) (*Roster, error) {
 	if amendment, err := DecodeUpdate(update); err == nil && amendment.IsAmendment() {
 		b.addedBytes += max(minVoidAmendmentBytes-len(update), 0)
 	}
-	if current.isOnPath[extended.authority] {
+	if current.leadsTo(extended.position, current.position) {
 		return current, nil
 	}
 	next := *current
@@ -39,7 +39,7 @@ func (b *Branch) Add(update []byte, current *Roster) (*Roster, error) {
 			next.updateSet = next.copyWith(held)
 		}
 	}
-	if next.updateStanding(); !next.isOnPath[extended.authority] {
+	if next.updateStanding(); !next.leadsTo(extended.position, next.position) {
 		return current, nil
 	}
 	return &next, nil

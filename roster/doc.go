@@ -34,6 +34,10 @@ var (
 	// ErrRetiredGovernors reports an amendment that has no effect, because its governor
 	// set was replaced by an amendment that does not ratify it, or never took office.
 	ErrRetiredGovernors = errors.New("amendment is signed by a retired governor set")
+	// ErrVotesPending reports a submission that would compete with an earlier one until that has a vote.
+	ErrVotesPending = errors.New("the previous change of governors has no vote yet; submit this amendment again")
+	// ErrPinOutvoted reports a node whose configuration keeps it from the roster of the other members.
+	ErrPinOutvoted = errors.New("the other members have outvoted a configured change of governors")
 	// ErrNameInUse reports an admission under the name of a member that is not its predecessor.
 	ErrNameInUse = errors.New("name is in use")
 	// ErrBelowThreshold reports an amendment with too few signatures.

@@ -17,11 +17,7 @@ var consortium = testnetwork.New(2, 5)
 
 // signAs returns the amendment that base proposes, signed by the root keys of the members at signerIndexes.
 func signAs(base *roster.Roster, change roster.Change, signerIndexes ...int) []byte {
-	amendment := must(base.Propose(change))
-	for _, index := range signerIndexes {
-		must(0, amendment.Sign(consortium.Members[index].RootKey))
-	}
-	return amendment.AppendEncoding(nil)
+	return signProposal(must(base.Propose(change)), signerIndexes...)
 }
 
 func newRevocation(index int) roster.Change {
@@ -47,15 +43,23 @@ func listEncodings(updates []roster.Update) (encodings [][]byte) {
 	return encodings
 }
 
-func TestConcurrentRevocationsBothStandWhoeverSignedThem(t *testing.T) {
+// The one that loses the vote stands exactly if the target of the other is not needed for its threshold.
+func TestConcurrentRevocationsBothStandIfTheirSignersRemain(t *testing.T) {
 	genesis := consortium.Roster
 	rapid.Check(t, func(t *rapid.T) {
-		drawSigners := func() []int { return rapid.Permutation([]int{0, 1, 2, 3, 4}).Draw(t, "signers")[:3] }
-		updates := [][]byte{
-			signAs(genesis, newRevocation(3), drawSigners()...), signAs(genesis, newRevocation(4), drawSigners()...),
+		drawSigners := func() []int {
+			return rapid.Permutation([]int{0, 1, 2, 3, 4}).Draw(t, "signers")[:rapid.IntRange(3, 5).Draw(t, "signerCount")]
 		}
-		winner := applyAll(genesis, rapid.SampledFrom(updates).Draw(t, "winner"))
-		members := applyAll(genesis, append(updates, signVotes(winner, consortium.Members...)...)...)
+		targets, loserSigners := rapid.Permutation([]int{3, 4}).Draw(t, "targets"), drawSigners()
+		winner := signAs(genesis, newRevocation(targets[0]), drawSigners()...)
+		loser := signAs(genesis, newRevocation(targets[1]), loserSigners...)
+		members := applyAll(genesis, append(signVotes(applyAll(genesis, winner), consortium.Members...), winner, loser)...)
+		if len(loserSigners) == 3 && slices.Contains(loserSigners, targets[0]) {
+			if void := listEncodings(members.ListVoidAmendments()); !reflect.DeepEqual(void, [][]byte{loser}) {
+				t.Fatalf("%d amendments are void, expected the revocation with 2 signers of 4 in office", len(void))
+			}
+			members = applyAll(members, signAs(genesis, newRevocation(targets[1]), 0, 1, 2))
+		}
 		if names := listGovernorNames(members); !slices.Equal(names, []string{"member-0", "member-1", "member-2"}) {
 			t.Fatalf("governors are %v", names)
 		}

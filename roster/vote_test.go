@@ -18,8 +18,7 @@ import (
 func signVotes(current *roster.Roster, members ...*testnetwork.Member) (votes [][]byte) {
 	for _, member := range members {
 		for _, vote := range current.ProposeVotes(member.ID, []block.Credential{member.Credential}) {
-			must(0, vote.Sign(member.SigningKey))
-			votes = append(votes, vote.AppendEncoding(nil))
+			votes = append(votes, signUpdateWith(vote, member))
 		}
 	}
 	return votes

@@ -314,7 +314,7 @@ def verify_claim(genesis_file: bytes, bundle_file: bytes, notes: Notes) -> tuple
     require(parse_hex(fields["network"]) == roster.network_id, "bundle belongs to another network")
     for encoding in parse_list(fields.get("amendments", []), parse_base64):
         require(roster.apply_update(encoding), "amendment is repeated, or is an endpoint update")
-    roster.check_unratified()
+    roster.finish_updates()
     read_attestation = partial(read_verified_attestation, roster=roster)
     ranges = [decode_whole(encoding, read_attestation) for encoding in parse_list(fields["attestations"], parse_base64)]
     disclosures, erasures, losses = (

@@ -9,6 +9,7 @@ from codec import (
     KEY_ALGORITHM,
     MAX_SEQUENCE,
     BlockID,
+    InvalidError,
     Reader,
     check_ascending,
     check_bounds,
@@ -29,6 +30,7 @@ from codec import (
 
 ADMIT, REVOKE, REPLACE_ROOT_KEY, CHANGE_GOVERNORS, ACTIVATE_FORMAT, UPDATE_ENDPOINTS = range(1, 7)
 REMOVE_GOVERNOR, RAISE_QUOTA, VOTE, REMOVE_IN_EPOCH = range(7, 11)
+ORDERED_VERSION = 3
 MAX_UPDATE_BYTES = 262_144
 
 
@@ -75,6 +77,7 @@ Change = Description | BlockID | KeyChange | GovernorChange | QuotaIncrease | in
 
 
 class Update(NamedTuple):
+    version: int
     kind: int
     network_id: bytes
     authority: bytes
@@ -83,13 +86,23 @@ class Update(NamedTuple):
     hash: bytes
     signatures: list[tuple[bytes, bytes]]
 
-    def list_dependencies(self) -> list[bytes]:
+    def get_governor_change(self) -> GovernorChange | None:
         last = self.changes[-1]
-        return [self.authority, *self.removals, *(last.ratified_hashes if isinstance(last, GovernorChange) else [])]
+        return last if isinstance(last, GovernorChange) else None
 
-    def has_enough_signers(self, in_office: Governance) -> bool:
+    def list_dependencies(self) -> list[bytes]:
+        change = self.get_governor_change()
+        return [self.authority, *self.removals, *(change.ratified_hashes if change else [])]
+
+    def starts_epoch(self) -> bool:
+        return self.kind in (CHANGE_GOVERNORS, REMOVE_GOVERNOR)
+
+    def crosses_epochs(self) -> bool:
+        return self.version == ORDERED_VERSION and isinstance(self.changes[0], BlockID)
+
+    def has_enough_signers(self, in_office: Governance, is_legacy: bool) -> bool:
         required = in_office.threshold
-        if isinstance(self.changes[0], BlockID):
+        if is_legacy and isinstance(self.changes[0], BlockID):
             required = max(required - 1, (len(in_office.keys) + 1) // 2)
         return self.count_signers(in_office) >= required
 
@@ -179,18 +192,20 @@ def read_change(reader: Reader, kind: int) -> Change:
 
 
 def read_update(reader: Reader) -> Update:
-    version = check_bounds("update version", reader.read_u8(), 1, 2)
+    version = check_bounds("update version", reader.read_u8(), 1, ORDERED_VERSION)
     kind = check_bounds("update kind", reader.read_u8(), ADMIT, REMOVE_IN_EPOCH)
     require(kind != VOTE, "update is a vote")
     network_id, authority = reader.read_fixed(32), reader.read_fixed(32)
-    removals = reader.read_list("removals", 1, 1024, lambda reader: reader.read_fixed(32)) if version == 2 else []
+    removals = []
+    if version > 1:
+        removals = reader.read_list("removals", int(version < ORDERED_VERSION), 1024, lambda each: each.read_fixed(32))
     require(len(set(removals)) == len(removals), "update lists a removal twice")
-    require(not removals or kind != UPDATE_ENDPOINTS, "endpoint update lists removals")
+    require(version == 1 or kind != UPDATE_ENDPOINTS, f"endpoint update has version {version}")
     changes = read_changes(reader, kind)
     update_hash = compute_hash("update", reader.data[: reader.offset])
     signatures = reader.read_list("signatures", 0, 1024, lambda reader: (reader.read_key(), reader.read_fixed(64)))
     check_ascending("keys of the signatures", [key for key, _ in signatures])
-    return Update(kind, network_id, authority, removals, changes, update_hash, signatures)
+    return Update(version, kind, network_id, authority, removals, changes, update_hash, signatures)
 
 
 def encode_json_text(value: object) -> bytes:
@@ -243,13 +258,6 @@ def encode_genesis(data: bytes) -> bytes:
     return encoding
 
 
-def remove_with_dependencies(updates: dict[bytes, Update], first_hash: bytes) -> None:
-    pending_hashes = [first_hash]
-    while pending_hashes:
-        if update := updates.pop(pending_hashes.pop(), None):
-            pending_hashes += update.list_dependencies()
-
-
 class Roster:
     def __init__(self, genesis_file: bytes) -> None:
         reader = Reader(encode_genesis(genesis_file))
@@ -259,13 +267,14 @@ class Roster:
         reader.read_varint("max_group_bytes", 131_072, 16_777_216)
         self.signature_rule = ed25519.RULES[reader.read_u8()]
         founders = reader.read_list("members", 1, 4096, read_description)
-        self.governance = read_governance(reader)
+        self.governance = self.founding_governance = read_governance(reader)
         if reader.offset < len(reader.data):
             read_quota(reader)
         self.signers_by_amendment: dict[bytes, Governance] = {}
-        self.epoch_governances = {self.authority: self.governance}  # By authority.
-        self.epoch_amendments: dict[bytes, Update] = {}
-        self.unratified: dict[bytes, Update] = {}
+        self.amendments: dict[bytes, Update] = {}
+        self.endpoint_updates: list[KeyChange] = []
+        self.removals: list[bytes] = []  # Beside self.authority. self.governance is the set that they leave.
+        self.effective_hashes = {self.network_id}
         self.members: dict[bytes, Member] = {}
         for description in founders:
             self.admit_member(description, b"")
@@ -290,94 +299,139 @@ class Roster:
         if admission_hash < member.admission_hash:
             member.description, member.admission_hash = description, admission_hash
 
+    def get_epoch(self, authority: bytes) -> bytes:
+        while authority != self.network_id and self.amendments[authority].kind == REMOVE_IN_EPOCH:
+            authority = self.amendments[authority].authority
+        return authority
+
+    def is_legacy(self, authority: bytes) -> bool:
+        change = self.amendments.get(authority)
+        return change is not None and change.kind == REMOVE_IN_EPOCH and change.version < ORDERED_VERSION
+
+    def get_governance(self, authority: bytes) -> Governance:
+        if authority == self.network_id:
+            return self.founding_governance
+        change = self.amendments[authority].get_governor_change() if authority in self.amendments else None
+        if change is None:
+            raise InvalidError(f"update has the authority {authority.hex()}")
+        return change.governance
+
     def apply_update(self, encoding: bytes) -> bool:
-        """Apply an update and report whether it is a new amendment."""
+        """Take the next update and report whether it is a new amendment. Call finish_updates after the last."""
         check_bounds("size of the update", len(encoding), 0, MAX_UPDATE_BYTES)
         update = decode_whole(encoding, read_update)
-        if update.hash in self.signers_by_amendment:
+        if update.hash in self.amendments:
             return False
         require(update.network_id == self.network_id, "update belongs to another network")
-        authorities = self.epoch_governances
-        if isinstance(update.changes[0], KeyChange) and update.kind == UPDATE_ENDPOINTS:
-            authorities = {self.network_id: Governance(1, {update.changes[0].statement.root_key: ""})}
-        elif update.kind in (CHANGE_GOVERNORS, REMOVE_GOVERNOR):
-            authorities = {self.authority: self.governance}
-        require(update.authority in authorities, f"update has the authority {update.authority.hex()}")
-        signers = authorities[update.authority]
+        if isinstance(move := update.changes[0], KeyChange) and update.kind == UPDATE_ENDPOINTS:
+            require(update.authority == self.network_id, f"update has the authority {update.authority.hex()}")
+            self.check_signers(update, Governance(1, {move.statement.root_key: ""}))
+            self.endpoint_updates.append(move._replace(statement=move.statement._replace(update_hash=update.hash)))
+            return False
+        signers = self.find_signers(update)
+        self.check_signers(update, signers)
+        self.check_ratified(update)
+        self.amendments[update.hash], self.signers_by_amendment[update.hash] = update, signers
+        if update.get_governor_change():
+            self.apply_governor_changes(is_last=False)
+        return True
+
+    def find_signers(self, update: Update) -> Governance:
+        signers = self.get_governance(update.authority)
         for removal_hash in update.removals:
-            removal = self.epoch_amendments.get(removal_hash)
-            is_valid = removal is not None and removal.kind == REMOVE_IN_EPOCH and removal.has_enough_signers(signers)
-            require(is_valid, "a listed removal is not of the current epoch, or has too few signers")
-            signers = self.apply_removal(signers, self.epoch_amendments[removal_hash])
+            removal = self.amendments.get(removal_hash)
+            require(
+                removal is not None
+                and removal.kind == REMOVE_IN_EPOCH
+                and (removal.crosses_epochs() or self.get_epoch(removal_hash) == self.get_epoch(update.authority))
+                and removal.has_enough_signers(signers, self.is_legacy(update.authority)),
+                "a listed removal is unknown, is of another epoch, or has too few signers",
+            )
+            signers = self.apply_removal(signers, self.amendments[removal_hash]) or signers
+        return signers
+
+    def check_signers(self, update: Update, signers: Governance) -> None:
         check_bounds("signature count", len(update.signatures), signers.threshold, len(signers.keys))
         for key, signature in update.signatures:
             require(key in signers.keys, f"key {key.hex()} may not sign the update")
             self.check_signature(key, "update", update.hash, signature)
 
-        if update.kind != UPDATE_ENDPOINTS:
-            self.signers_by_amendment[update.hash] = signers
-            self.epoch_amendments[update.hash] = self.unratified[update.hash] = update
-        for change in update.changes:
-            self.apply_change(update, change)
-        return update.kind != UPDATE_ENDPOINTS
+    def check_ratified(self, update: Update) -> None:
+        change = update.get_governor_change()
+        for ratified_hash in change.ratified_hashes if change else []:
+            require(ratified_hash in self.amendments, f"ratified amendment {ratified_hash.hex()} is unknown")
+            ratified = self.amendments[ratified_hash]
+            require(not ratified.starts_epoch(), "a ratified amendment starts an epoch")
+            if update.version < ORDERED_VERSION:
+                is_competitor = ratified.kind == REMOVE_IN_EPOCH and ratified.authority == update.authority
+                is_foreign = self.get_epoch(ratified.authority) != self.get_epoch(update.authority)
+                require(not is_competitor and not is_foreign, "a ratified amendment competes, or is of another epoch")
 
-    def apply_change(self, update: Update, change: Change) -> None:
-        match change:
-            case Description() as description:
-                self.admit_member(description, update.hash)
-            case BlockID() as block_id:
-                member = self.get_member(block_id.creator)
-                member.last_good_block = min(block_id, member.last_good_block or block_id)
-            case KeyChange(member_id, statement):
-                member = self.get_member(member_id)
-                if update.kind == UPDATE_ENDPOINTS:
-                    require(statement[:2] == member.get_current_statement()[:2], "root key is not the current one")
-                member.statements.append(statement._replace(update_hash=update.hash))
-            case QuotaIncrease(member_id) if member_id:
-                self.get_member(member_id)
-            case GovernorChange() as governor_change:
-                self.change_governors(update, governor_change)
+    def is_direct(self, update: Update) -> bool:
+        return (
+            update.get_governor_change() is not None
+            and update.authority == self.authority
+            and (update.removals == self.removals or self.is_legacy(self.authority))
+        )
 
-    def change_governors(self, update: Update, change: GovernorChange) -> None:
-        for ratified_hash in change.ratified_hashes:
-            require(ratified_hash in self.epoch_amendments, "a ratified amendment is not of the current epoch")
-            ratified = self.epoch_amendments[ratified_hash]
-            require(
-                ratified.kind != REMOVE_IN_EPOCH or ratified.authority != update.authority, "a competitor is ratified"
-            )
-        if update.kind != REMOVE_IN_EPOCH:
-            require(self.unratified.keys() <= {update.hash, *change.ratified_hashes}, "an amendment is not ratified")
-            self.epoch_governances, self.epoch_amendments = {}, {}
-        self.epoch_governances[update.hash] = change.governance
-        if update.authority == self.authority:
-            remove_with_dependencies(self.unratified, update.hash)
-            self.authority, self.governance = update.hash, change.governance
+    def is_applicable(self, update: Update) -> bool:
+        is_legacy = self.is_legacy(self.authority)
+        is_of_epoch = self.get_epoch(update.authority) == self.get_epoch(self.authority)
+        return (
+            update.hash not in self.effective_hashes
+            and not update.starts_epoch()
+            and (is_of_epoch or (update.crosses_epochs() and not is_legacy))
+            and self.effective_hashes.issuperset([update.authority, *update.removals])
+            and update.has_enough_signers(self.governance, is_legacy)
+            and (update.kind != REMOVE_IN_EPOCH or is_legacy or self.apply_removal(self.governance, update) is not None)
+        )
 
-    def check_unratified(self) -> None:
-        """Require enough signers in office for each amendment that no change of governors has ratified."""
-        remaining, in_office = dict(sorted(self.unratified.items())), self.governance
+    def apply_governor_changes(self, is_last: bool) -> None:
+        """Advance the position. Under a legacy authority, late removals wait until the last update is in."""
+        while True:
+            updates = [update for _, update in sorted(self.amendments.items())]
+            if direct := next(filter(self.is_direct, updates), None):
+                self.apply_amendments([direct])
+                self.authority, self.removals, self.governance = direct.hash, [], self.get_governance(direct.hash)
+                continue
+            late = [update for update in updates if update.kind == REMOVE_IN_EPOCH and self.is_applicable(update)]
+            if not late or (self.is_legacy(self.authority) and not is_last):
+                return
+            # Among equals, max returns the first, which has the lowest hash.
+            removal = max(late, key=lambda update: update.count_signers(self.governance))
+            self.apply_amendments([removal])
+            self.removals.append(removal.hash)
+            self.governance = self.apply_removal(self.governance, removal) or self.governance
 
-        def list_applicable() -> list[Update]:
-            return [
-                update
-                for update in remaining.values()
-                if update.has_enough_signers(in_office)
-                and remaining.keys().isdisjoint([update.authority, *update.removals])
-            ]
+    def finish_updates(self) -> None:
+        """Apply the amendments that no change of governors has ratified, and require that all are in effect."""
+        self.apply_governor_changes(is_last=True)
+        self.apply_amendments([update for _, update in sorted(self.amendments.items()) if self.is_applicable(update)])
+        require(self.effective_hashes.issuperset(self.amendments), "an amendment is without effect")
+        for member_id, statement in self.endpoint_updates:
+            member = self.get_member(member_id)
+            require(statement[:2] == member.get_current_statement()[:2], "root key is not the current one")
+            member.statements.append(statement)
 
-        while removals := [update for update in list_applicable() if update.kind == REMOVE_IN_EPOCH]:
-            removal = max(
-                removals, key=lambda update: update.count_signers(in_office)
-            )  # The first has the lowest hash.
-            remove_with_dependencies(remaining, removal.hash)
-            in_office = self.apply_removal(in_office, removal)
-        for update in list_applicable():
-            remove_with_dependencies(remaining, update.hash)
-        require(not remaining, "too few signers of an amendment remain governors")
+    def apply_amendments(self, updates: list[Update]) -> None:
+        """Put updates into effect, admissions first, and each after the amendments that it names."""
+        for update in sorted(updates, key=lambda update: update.kind != ADMIT):
+            if update.hash in self.effective_hashes:
+                continue
+            named_hashes = [each for each in update.list_dependencies() if each not in self.effective_hashes]
+            self.apply_amendments([self.amendments[each] for each in named_hashes])
+            self.effective_hashes.add(update.hash)
+            match update.changes[0]:
+                case Description() as description:
+                    self.admit_member(description, update.hash)
+                case BlockID() as block_id if member := self.members.get(block_id.creator):
+                    member.last_good_block = min(block_id, member.last_good_block or block_id)
+                case KeyChange(member_id, statement) if member_id in self.members:
+                    self.members[member_id].statements.append(statement._replace(update_hash=update.hash))
 
-    def apply_removal(self, governance: Governance, removal: Update) -> Governance:
-        """Repeat on governance a removal that another set of governors has signed."""
-        before, after = self.signers_by_amendment[removal.hash].keys, self.epoch_governances[removal.hash].keys
+    def apply_removal(self, governance: Governance, removal: Update) -> Governance | None:
+        """Repeat on governance a removal that another set of governors has signed. Return None if no key remains."""
+        before, after = self.signers_by_amendment[removal.hash].keys, self.get_governance(removal.hash).keys
         names = {name for key, name in before.items() if key not in after}
         removed = [
             key
@@ -387,7 +441,9 @@ class Roster:
         keys = {key: name for key, name in governance.keys.items() if key not in removed}
         if removed and isinstance(removal.changes[0], KeyChange):
             keys.setdefault(removal.changes[0].statement.root_key, governance.keys[removed[0]])
-        if not removed or not keys:
+        if not removed:
             return governance
+        if not keys:
+            return None
         is_smallest_majority = governance.threshold == len(governance.keys) // 2 + 1
         return Governance(len(keys) // 2 + 1 if is_smallest_majority else min(governance.threshold, len(keys)), keys)

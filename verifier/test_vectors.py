@@ -88,7 +88,7 @@ class VectorTest(unittest.TestCase):
             roster = Roster(GENESIS_FILE)
             for encoding in vector["updates"]:
                 roster.apply_update(bytes.fromhex(encoding))
-            roster.check_unratified()
+            roster.finish_updates()
             for expected_member in vector.get("members", []):
                 expected_member["root_keys"].sort()  # The specification defines no order.
             members = [

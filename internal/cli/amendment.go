@@ -117,6 +117,10 @@ func newAmendmentSubmitCommand(env *environment) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if amendment.IsAmendment() {
+				env.printNote("the amendment is in effect at this node; a concurrent one can still void it, " +
+					"which 'lace status' then shows")
+			}
 			return env.printResult(
 				map[string]any{"hash": amendment.Hash()},
 				func(w io.Writer) { fmt.Fprintf(w, "submitted %s\n", amendment.Hash()) },

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/generation"
+	"github.com/salvora/blocklace/roster"
 )
 
 // reload reads certificates, signing keys and tokens again. After an error all
@@ -21,6 +23,9 @@ func (n *node) reload() error {
 	setup, err := LoadSetup(n.config)
 	if err == nil {
 		err = checkNewCertificates(n.setup.Load(), setup)
+	}
+	if opened := n.instance.Load(); err == nil && opened != nil {
+		err = checkVoteIsKept(opened.Replica.Roster(), n.setup.Load(), setup)
 	}
 	if err == nil {
 		err = n.applySetup(setup)
@@ -48,6 +53,20 @@ func checkNewCertificates(current, next *Setup) error {
 		err := checkValidity(pair[1])
 		if err != nil && !pair[1].Leaf.Equal(pair[0].Leaf) {
 			return fmt.Errorf("the new %s %w", key, err)
+		}
+	}
+	return nil
+}
+
+// checkVoteIsKept refuses to drop the last credential of a root key before the node has accepted the next
+// root key with it. The member could no longer vote against the governors who replaced the key.
+func checkVoteIsKept(members *roster.Roster, current, next *Setup) error {
+	kept := next.Keyring.Credentials()
+	all := slices.Concat(current.Keyring.Credentials(), kept)
+	for _, rootKey := range members.ListAcceptingRootKeys(next.Self.Member, all) {
+		if !slices.ContainsFunc(kept, func(credential block.Credential) bool { return credential.RootKey == rootKey }) {
+			return fmt.Errorf("signing.key_directory has no credential of root key %s, which has yet to accept the new one; "+
+				"reload with the old and a new signing key, and remove the old one after 'lace status --wait'", rootKey)
 		}
 	}
 	return nil

@@ -2,7 +2,9 @@ package apiserver
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -11,14 +13,16 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/api/accesslog"
 	"github.com/salvora/blocklace/internal/api/admission"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
+	"github.com/salvora/blocklace/roster"
 )
 
 func (s *adminService) SubmitUpdate(
 	ctx context.Context,
 	request *lacev1.SubmitUpdateRequest,
 ) (*lacev1.SubmitUpdateResponse, error) {
-	if err := s.Replica.Roster().CheckSubmission(request.GetUpdate()); err != nil {
-		return nil, newInvalidArgument("update: %v", err)
+	if err := s.waitUntilSubmittable(ctx, request.GetUpdate()); err != nil {
+		return nil, err
 	}
 	if err := s.logAccess(ctx, "submit_update", ""); err != nil {
 		return nil, err
@@ -27,6 +31,21 @@ func (s *adminService) SubmitUpdate(
 		ctx,
 		func(done func(error)) { s.Replica.SubmitUpdate(request.GetUpdate(), done) },
 	)
+}
+
+// waitUntilSubmittable lets an amendment wait for the node's vote for the previous one.
+func (s *adminService) waitUntilSubmittable(ctx context.Context, update []byte) error {
+	const voteTimeout, votePollInterval = 2 * time.Second, 100 * time.Millisecond
+	for waited := time.Duration(0); ; waited += votePollInterval {
+		switch err := s.Replica.Roster().CheckSubmission(update); {
+		case err == nil:
+			return nil
+		case !errors.Is(err, roster.ErrVotesPending):
+			return newInvalidArgument("update: %v", err)
+		case waited >= voteTimeout || !ctxtime.Sleep(ctx, votePollInterval):
+			return err
+		}
+	}
 }
 
 func (s *adminService) ListAccessLog(

@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/feed"
 	"github.com/salvora/blocklace/internal/graph/refindex"
 	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/roster"
 )
 
 // errorCodes lists the errors whose text is meant for clients.
@@ -36,6 +37,7 @@ var errorCodes = []struct {
 	{feed.ErrForeignCursor, connect.CodeUnavailable},
 	{refindex.ErrBehind, connect.CodeUnavailable},
 	{feed.ErrMalformedCursor, connect.CodeInvalidArgument},
+	{roster.ErrVotesPending, connect.CodeUnavailable},
 	{block.ErrDisclosureMismatch, connect.CodeInvalidArgument},
 }
 

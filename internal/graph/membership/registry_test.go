@@ -124,3 +124,41 @@ func TestAmendmentThatGainsASignerStillSpreadsWithItsDependents(t *testing.T) {
 		t.Errorf("the receiver has %v, expected %v", actual, expected)
 	}
 }
+
+func castVotes(registry *Registry, followed *roster.Roster, members ...*testnetwork.Member) {
+	for _, member := range members {
+		for _, vote := range followed.ProposeVotes(member.ID, []block.Credential{member.Credential}) {
+			testnetwork.Must(0, vote.Sign(member.SigningKey))
+			testnetwork.Must(0, registry.Add(makeDocument(vote.AppendEncoding(nil))))
+		}
+	}
+}
+
+func TestLostAmendmentIsCountedAlthoughTheVoidCountStays(t *testing.T) {
+	registry, completeWrites := openRegistry(t)
+	first, second := installGovernor(consortium.Roster, "first"), installGovernor(consortium.Roster, "second")
+	testnetwork.Must(0, errors.Join(registry.Add(makeDocument(first)), registry.Add(makeDocument(second))))
+	completeWrites()
+	lostCount, void := registry.CountLostAmendments(), registry.State().Roster.ListVoidAmendments()
+	castVotes(registry, testnetwork.Must(consortium.Roster.Merge(void[0].Encoding)), consortium.Members...)
+	completeWrites()
+	if actual := registry.CountLostAmendments(); actual != lostCount+1 {
+		t.Errorf("%d amendments are counted as lost, expected %d", actual, lostCount+1)
+	}
+}
+
+func TestOutvotedConfigurationIsReportedUntilItIsRemoved(t *testing.T) {
+	registry, completeWrites := openRegistry(t)
+	winner := installGovernor(consortium.Roster, "winner")
+	testnetwork.Must(0, registry.Add(makeDocument(winner)))
+	castVotes(registry, testnetwork.Must(consortium.Roster.Merge(winner)), consortium.Members...)
+	completeWrites()
+	options := registry.options
+	options.Genesis = testnetwork.Must(consortium.Roster.PinAll([][]byte{installGovernor(consortium.Roster, "loser")}))
+	if err := testnetwork.Must(Open(options)).CheckPin(); !errors.Is(err, roster.ErrPinOutvoted) {
+		t.Errorf("error with the losing change is %v, expected ErrPinOutvoted", err)
+	}
+	if err := testnetwork.Must(Open(registry.options)).CheckPin(); err != nil {
+		t.Errorf("error without it is %v", err)
+	}
+}

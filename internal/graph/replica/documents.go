@@ -14,6 +14,9 @@ func (r *Replica) DescribeBar(member block.MemberID) string {
 	return r.registry.State().DescribeBar(member)
 }
 
+// CountLostAmendments returns how often an amendment has lost its effect since the replica was opened.
+func (r *Replica) CountLostAmendments() uint64 { return r.registry.CountLostAmendments() }
+
 // AddUpdate takes an update, such as the own member's vote, as if a neighbor had sent it.
 func (r *Replica) AddUpdate(update []byte) {
 	r.post(func() {

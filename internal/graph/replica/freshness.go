@@ -115,6 +115,9 @@ func (r *Replica) CheckDocumentsCurrent() error {
 	if !r.IsRecovered() {
 		return fmt.Errorf("%w: it is recovering", ErrStale)
 	}
+	if err := r.registry.CheckPin(); err != nil {
+		return fmt.Errorf("%w: %w", ErrStale, err)
+	}
 	state, now := r.freshness.state.Load(), r.options.Loop.Now()
 	if now.Sub(state.currentAt).Abs() > MaxStaleness {
 		return fmt.Errorf("%w: %s", ErrStale, state.reason)

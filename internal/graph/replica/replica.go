@@ -122,7 +122,7 @@ func New(options Options) (*Replica, error) {
 	var err error
 	r.registry, err = membership.Open(membership.Options{
 		Loop: options.Loop, FS: options.FS, Directory: options.Directory, Genesis: options.Roster, Logger: options.Logger,
-		OnChange: r.handleMembershipChange, OnFailure: r.fail,
+		Self: options.Self.Member, OnChange: r.handleMembershipChange, OnFailure: r.fail,
 	})
 	if err != nil {
 		return nil, err

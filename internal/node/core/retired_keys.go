@@ -10,7 +10,7 @@ import (
 type RetiredKey struct {
 	Key block.PublicKey
 	// IsRemovable reports that all three nodes and another organization store the rotation. Until
-	// then, a lost disk can leave blocks that only this key can sign.
+	// then, a lost disk can leave blocks that only this key can sign. The node must also have accepted a later root key.
 	IsRemovable bool
 }
 
@@ -24,9 +24,11 @@ func (c *Core) ListRetiredKeys() (keys []RetiredKey) {
 	member := credentials[0].Member
 	replaced := c.listReplacedKeys(member, c.Store.Durable().Head(member).Sequence)
 	removable := c.listReplacedKeys(member, c.Replica.GetReplicatedOwnSequence())
+	accepting := c.Replica.Roster().ListAcceptingRootKeys(member, credentials)
 	for _, credential := range credentials {
 		if slices.Contains(replaced, credential.Key) {
-			keys = append(keys, RetiredKey{credential.Key, slices.Contains(removable, credential.Key)})
+			isRemovable := slices.Contains(removable, credential.Key) && !slices.Contains(accepting, credential.RootKey)
+			keys = append(keys, RetiredKey{credential.Key, isRemovable})
 		}
 	}
 	return keys

@@ -10,6 +10,7 @@ func (e emitter) collectStanding(s *Snapshot) {
 	e.emitFlag("barred", "Whether the organization is convicted or revoked.", graph.IsBarred(s.Self.Member))
 	voidCount := len(graph.Roster().ListVoidAmendments())
 	e.emitGauge("void_amendments", "Amendments that a change of governors has omitted or outvoted.", float64(voidCount))
+	e.emitCounter("lost_amendments", "Amendments that have lost their effect at this node.", graph.CountLostAmendments())
 	removableCount := 0
 	for _, key := range s.Core.ListRetiredKeys() {
 		if key.IsRemovable {

@@ -66,7 +66,7 @@ func newScenario() *scenario {
 		{Admit: &roster.Admission{Member: parties[3].Description}},
 		{Revoke: &roster.Revocation{LastGood: s.chains[2].IDAt(1)}},
 	} {
-		s.members = must(s.members.Apply(s.network.Amend(s.members, change)))
+		s.members = must(s.members.Apply(amendVersion2(s.network, s.members, change)))
 	}
 	return s
 }

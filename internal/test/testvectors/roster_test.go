@@ -118,13 +118,27 @@ func signUpdate(amendment *roster.Amendment, keys ...ed25519.PrivateKey) []byte 
 	return amendment.AppendEncoding(nil)
 }
 
+// proposeVersion2 is Roster.Propose with the versions 1 and 2, which the earlier releases wrote.
+func proposeVersion2(base *roster.Roster, change roster.Change) *roster.Amendment {
+	amendment := must(base.Propose(change))
+	amendment.Version = 0
+	return amendment
+}
+
+// amendVersion2 is Network.Amend with proposeVersion2.
+func amendVersion2(network *testnetwork.Network, base *roster.Roster, change roster.Change) []byte {
+	amendment := proposeVersion2(base, change)
+	amendment.ChangeGovernors = change.ChangeGovernors
+	return network.SignAmendment(base, amendment)
+}
+
 func buildUpdateVectors(network *testnetwork.Network) []updateVector {
 	first, second, applicant := network.Members[0], network.Members[1], network.NewApplicant(3)
 	newKey := network.DeriveKey("replacement")
 	newPublicKey := testnetwork.PublicKey(newKey)
 	endpoints := []string{"x.example:1", "y.example:2", "z.example:65535"}
-	propose := func(change roster.Change) *roster.Amendment { return must(network.Roster.Propose(change)) }
-	amend := func(change roster.Change) []byte { return network.Amend(network.Roster, change) }
+	propose := func(change roster.Change) *roster.Amendment { return proposeVersion2(network.Roster, change) }
+	amend := func(change roster.Change) []byte { return amendVersion2(network, network.Roster, change) }
 	revoke := func(id block.ID) roster.Change { return roster.Change{Revoke: &roster.Revocation{LastGood: id}} }
 	// newValid expects the genesis members, with edit applied to the member of the given ID.
 	newValid := func(name string, id block.MemberID, edit func(*memberState), updates ...hexBytes) updateVector {
@@ -157,12 +171,13 @@ func buildUpdateVectors(network *testnetwork.Network) []updateVector {
 	}
 	admitted := must(network.Roster.Apply(admit))
 	governance := roster.NewGovernance([]roster.Governor{{Name: "secretariat", Key: roster.Key(newPublicKey)}})
-	changeGovernors := network.Amend(
+	changeGovernors := amendVersion2(
+		network,
 		admitted,
 		roster.Change{ChangeGovernors: &roster.GovernorChange{Governance: governance}},
 	)
 	byNewGovernor := signUpdate(
-		must(must(admitted.Apply(changeGovernors)).Propose(revoke(block.ID{Creator: applicant.ID, Hash: network.ID}))),
+		proposeVersion2(must(admitted.Apply(changeGovernors)), revoke(block.ID{Creator: applicant.ID, Hash: network.ID})),
 		newKey,
 	)
 	move := roster.Change{
@@ -223,7 +238,8 @@ func buildUpdateVectors(network *testnetwork.Network) []updateVector {
 		newValid("raise a quota", first.ID, func(*memberState) {}, amend(raiseQuota(nil)), amend(raiseQuota(&first.ID))),
 		newInvalid("signature of a revoked governor", revokeGovernor, byRevokedGovernor),
 		newInvalid("governor change that omits an amendment", admit, revokeGovernor),
-		newInvalid("quota of an unknown member", network.Amend(admitted, raiseQuota(&applicant.ID))),
+		newValid("quota of an unknown member", first.ID, func(*memberState) {},
+			amendVersion2(network, admitted, raiseQuota(&applicant.ID))),
 		newInvalid("below the threshold", signUpdate(propose(admission), first.RootKey)),
 		newInvalid("one governor signs twice", slices.Concat(body, bytes.Repeat(last, 2))),
 		newInvalid("signatures are not sorted", slices.Concat(body, last, admit[len(body):len(body)+signatureSize])),
@@ -232,7 +248,8 @@ func buildUpdateVectors(network *testnetwork.Network) []updateVector {
 		newInvalid("changed name", flipBit(admit, 68)),
 		newInvalid("trailing byte", slices.Concat(admit, []byte{0})),
 		newInvalid("another network", signUpdate(otherNetwork, first.RootKey, second.RootKey)),
-		newInvalid("revocation of an unknown member", network.Amend(admitted, revoke(block.ID{Creator: applicant.ID}))),
+		newValid("revocation of an unknown member", first.ID, func(*memberState) {},
+			amendVersion2(network, admitted, revoke(block.ID{Creator: applicant.ID}))),
 		newInvalid("governor change without its ratified amendment", changeGovernors),
 		newInvalid("new governors without the change", admit, byNewGovernor),
 		newInvalid("retired governors", admit, changeGovernors, amend(revoke(early))),
@@ -244,7 +261,7 @@ func buildUpdateVectors(network *testnetwork.Network) []updateVector {
 func buildEpochVectors(network *testnetwork.Network) []updateVector {
 	a, b, c, applicant := network.Members[0], network.Members[1], network.Members[2], network.NewApplicant(3)
 	sign := func(base *roster.Roster, change roster.Change, keys ...ed25519.PrivateKey) []byte {
-		return signUpdate(must(base.Propose(change)), keys...)
+		return signUpdate(proposeVersion2(base, change), keys...)
 	}
 	revoke := func(member *testnetwork.Member) roster.Change {
 		return roster.Change{Revoke: &roster.Revocation{LastGood: block.ID{Creator: member.ID, Sequence: 1}}}
@@ -298,7 +315,7 @@ func buildEpochVectors(network *testnetwork.Network) []updateVector {
 
 func TestUpdates(t *testing.T) {
 	network := newNetwork()
-	vectors := append(buildUpdateVectors(network), buildEpochVectors(network)...)
+	vectors := slices.Concat(buildUpdateVectors(network), buildEpochVectors(network), buildOrderedVectors(network))
 	for _, vector := range syncVectors(t, "updates.json", vectors) {
 		var updates [][]byte
 		for _, update := range vector.Updates {

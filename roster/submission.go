@@ -1,0 +1,110 @@
+package roster
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// These checks are for the governors who sign an amendment, and for the node at which an operator submits it.
+// They refuse the mistakes that Merge cannot refuse without depending on order.
+
+// CheckSubmission returns nil if the update takes effect in r and voids no amendment. It returns
+// ErrVotesPending if that holds only once the changes of governors in effect have a vote.
+func (r *Roster) CheckSubmission(update []byte) error {
+	merged, err := r.Merge(update)
+	if err != nil {
+		return err
+	}
+	amendment, err := DecodeUpdate(update)
+	if err != nil {
+		return err
+	}
+	if held := merged.findAmendment(amendment.Hash()); held != nil {
+		amendment = held.Amendment // It also has the signatures of earlier copies.
+	}
+	if err := r.checkFollows(amendment); err != nil {
+		return fmt.Errorf("update %s: %w", amendment.Hash(), err)
+	}
+	expected, err := r.Apply(update)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(expected.amendments, func(update Update) bool { return !merged.isInEffect[update.Hash] }) {
+		return ErrVotesPending
+	}
+	return nil
+}
+
+func (r *Roster) checkFollows(amendment *Amendment) error {
+	if r.isInEffect[amendment.Hash()] {
+		return nil
+	}
+	if err := r.CheckAuthority(amendment); err != nil {
+		return err
+	}
+	if subject, ok := amendment.findSubject(); ok {
+		if _, err := r.requireMember(subject); err != nil {
+			return err
+		}
+	}
+	if amendment.startsEpoch() {
+		for _, hash := range r.listUnratified() {
+			if !slices.Contains(amendment.ChangeGovernors.Ratified, hash) {
+				return fmt.Errorf("governor change does not ratify amendment %s; propose it again from the current roster", hash)
+			}
+		}
+	}
+	if amendment.Admit != nil {
+		if err := r.checkNameIsFree(amendment.Admit); err != nil {
+			return err
+		}
+	}
+	return r.CheckThreshold(amendment)
+}
+
+// CheckAuthority returns ErrRetiredGovernors unless the amendment is in effect, or its authority lets it take effect:
+// a change that ends the epoch must be direct, and any other amendment must be of the current epoch or outlast its own.
+func (r *Roster) CheckAuthority(amendment *Amendment) error {
+	isCurrent := amendment.crossesEpochs() || r.getEpoch(amendment.Authority) == r.getEpoch(r.authority)
+	if amendment.startsEpoch() {
+		isCurrent = r.isDirect(&r.updateSet, amendment)
+	}
+	if isCurrent || !amendment.IsAmendment() || r.isInEffect[amendment.Hash()] {
+		return nil
+	}
+	return ErrRetiredGovernors
+}
+
+// CheckThreshold is CheckSignatures, but also requires enough signers who are still governors.
+// Before that, it refuses a change of governors that would give removed keys any weight.
+func (r *Roster) CheckThreshold(amendment *Amendment) error {
+	if !amendment.IsAmendment() || r.isInEffect[amendment.Hash()] {
+		return r.CheckSignatures(amendment)
+	}
+	if err := r.checkGovernorChange(amendment); err != nil {
+		return err
+	}
+	if err := r.CheckSignatures(amendment); err != nil {
+		return err
+	}
+	return r.governance.checkSigners(amendment, false)
+}
+
+func (r *Roster) checkGovernorChange(amendment *Amendment) error {
+	if amendment.ChangeGovernors == nil {
+		return nil
+	}
+	// It would become a legacy authority.
+	if amendment.isRemoval() && amendment.Version != orderedVersion {
+		return errors.New("the amendment removes a governor's key by the rules of an earlier release; propose it again")
+	}
+	// Whatever a change names takes effect with it, whoever has signed that.
+	for _, hash := range slices.Concat(amendment.Removals, amendment.ChangeGovernors.Ratified) {
+		if !r.isInEffect[hash] {
+			return fmt.Errorf("%w: the change of governors names amendment %s, which is not in effect",
+				ErrMissingDependency, hash)
+		}
+	}
+	return nil
+}
