@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	markPollInterval = 100 * time.Millisecond
+	rejoinPollInterval = 100 * time.Millisecond
 	// resignTimeout bounds the wait of a stopping leader for its successor.
 	resignTimeout = time.Second
 )
@@ -40,9 +40,6 @@ type instance struct {
 	sequencerLoop *eventloop.Runner
 	transport     *transport.Transport
 	api           *apiserver.Server
-
-	// These mirror the marks of the data directory, which last until the node is first ready.
-	isBootstrap, isRestored bool
 
 	// neighbors mirrors the latest targets.
 	neighbors atomic.Pointer[[]network.Peer]
@@ -58,7 +55,6 @@ func (n *node) openInstance() (*instance, error) {
 	}
 	i := &instance{
 		node: n, replicaLoop: eventloop.Start(), sequencerLoop: eventloop.Start(),
-		isBootstrap: n.directory.IsBootstrap(), isRestored: n.directory.IsRestored(),
 		failures: make(chan error, 1), targets: make(chan []transport.Target, 1),
 	}
 	n.watchdog.Watch(i.replicaLoop, "replica", n.logger)
@@ -83,7 +79,7 @@ func (i *instance) openCore() (err error) {
 		ReplicaRandom: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		FlushInterval: n.config.Mesh.FlushInterval.Duration, RedundantEntry: n.config.Mesh.RedundantEntry,
 		PackJobLimit: coreCount * 3 / 4,
-		Bootstrap:    i.isBootstrap, IsRestored: i.isRestored, PublishInterval: n.config.Signing.PublishInterval.Duration,
+		Bootstrap:    n.directory.IsBootstrap(), PublishInterval: n.config.Signing.PublishInterval.Duration,
 	})
 	return err
 }
@@ -177,12 +173,9 @@ func (i *instance) reportFailure(err error) {
 func (i *instance) run(ctx context.Context) error {
 	newTargets, superseded := i.targets, i.node.superseded
 	for {
-		var markPoll, rejoinPoll <-chan time.Time
+		var rejoinPoll <-chan time.Time
 		if superseded == nil {
-			rejoinPoll = time.After(markPollInterval)
-		}
-		if i.isBootstrap || i.isRestored {
-			markPoll = time.After(markPollInterval)
+			rejoinPoll = time.After(rejoinPollInterval)
 		}
 		select {
 		case <-ctx.Done():
@@ -205,14 +198,6 @@ func (i *instance) run(ctx context.Context) error {
 			}
 		case targets := <-newTargets:
 			i.setTargets(targets)
-		case <-markPoll:
-			if i.Sequencer.Status().WaitingFor != "" {
-				continue
-			}
-			if err := i.node.directory.ClearMarks(); err != nil {
-				return err
-			}
-			i.isBootstrap, i.isRestored = false, false
 		}
 	}
 }

@@ -254,8 +254,8 @@ func TestRestoredOrganizationWithoutPeersWaitsForAnOverride(t *testing.T) {
 	override := &lacev1.OverrideRecoveryRequest{Scope: lacev1.RecoveryScope_RECOVERY_SCOPE_PEERS}
 	_, err := api.Node(0).OverrideRecovery(t.Context(), override)
 	requireNoError(t, err)
-	for deadline := time.Now().Add(testTimeout); directory.IsRestored() && time.Now().Before(deadline); {
-		time.Sleep(10 * time.Millisecond)
+	for _, described := range organization.Nodes {
+		waitForAnswer(t, described.MonitoringURL+"/readyz", "200 ok")
 	}
 	stopAll(stops)
 	startAll("200 ok")

@@ -115,7 +115,7 @@ func install(staging string, directory *datadir.Directory) error {
 		}
 		return err
 	})
-	if err := errors.Join(err, directory.MarkRestored()); err != nil {
+	if err := errors.Join(err, directory.ClearMarks(), directory.MarkRestored()); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(staging)

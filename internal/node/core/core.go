@@ -61,7 +61,6 @@ type Options struct {
 	Process         *cluster.Process
 	SequencerRandom io.Reader
 	Bootstrap       bool
-	IsRestored      bool
 	PublishInterval time.Duration
 	CheckpointBytes int64
 }
@@ -95,11 +94,12 @@ func Open(options Options) (*Core, error) {
 	if c.Replica, err = openReplica(options, c.Store, logger.With("component", "replica")); err != nil {
 		return c, fmt.Errorf("open replica: %w", err)
 	}
+	marks := datadir.Marks{FS: options.FS, Path: options.Directory}
 	c.Sequencer, err = sequencer.New(sequencer.Options{
 		Loop: options.SequencerLoop, FS: options.FS, Directory: filepath.Join(options.Directory, datadir.Own),
 		NetworkID: options.Roster.NetworkID(), Self: options.Self, Store: c.Store, Graph: c.Replica,
 		Keyring: options.Keyring, Random: options.SequencerRandom, Logger: logger.With("component", "sequencer"),
-		Bootstrap: options.Bootstrap, IsRestored: options.IsRestored, PublishInterval: options.PublishInterval,
+		Bootstrap: options.Bootstrap, IsRestored: marks.IsRestored(), Marks: marks, PublishInterval: options.PublishInterval,
 		CheckpointBytes: options.CheckpointBytes, OnFailure: options.OnFailure, Process: options.Process,
 		OnOneSiblingSuffices: c.Replica.RecoverFromOneSibling,
 	})

@@ -25,18 +25,14 @@ const (
 	API = "api"
 )
 
-const (
-	lockName      = "LOCK"
-	bootstrapName = "BOOTSTRAP"
-	restoredName  = "RESTORED"
-)
+const lockName = "LOCK"
 
 // ErrLocked reports that another process has locked the data directory.
 var ErrLocked = errors.New("in use by another process")
 
 // Directory is a data directory that this process has locked.
 type Directory struct {
-	Path string
+	Marks
 	lock *os.File
 }
 
@@ -60,7 +56,7 @@ func Lock(path string) (*Directory, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("lock data directory %s: %w", path, err), lock.Close())
 	}
-	return &Directory{Path: path, lock: lock}, nil
+	return &Directory{Marks: Marks{FS: vfs.Default, Path: path}, lock: lock}, nil
 }
 
 // createDurably is os.MkdirAll with a sync of each parent. Without it, a power
@@ -97,49 +93,6 @@ func (d *Directory) RequireEmpty() error {
 		}
 	}
 	return nil
-}
-
-// MarkBootstrap permits the node to start a new own chain together with two
-// equally empty siblings. The permission lives in the data directory and not in
-// the configuration, so that a wiped disk never looks like a first start.
-func MarkBootstrap(path string) error {
-	if err := createDurably(path); err != nil {
-		return fmt.Errorf("create data directory: %w", err)
-	}
-	return os.WriteFile(filepath.Join(path, bootstrapName), nil, 0o600)
-}
-
-// IsBootstrap reports whether the directory has the mark of MarkBootstrap.
-func (d *Directory) IsBootstrap() bool {
-	_, err := os.Stat(filepath.Join(d.Path, bootstrapName))
-	return err == nil
-}
-
-// MarkRestored durably records that the directory's data comes from a backup,
-// and removes the mark of MarkBootstrap.
-func (d *Directory) MarkRestored() error {
-	if err := os.WriteFile(filepath.Join(d.Path, restoredName), nil, 0o600); err != nil {
-		return err
-	}
-	return d.removeMarks(bootstrapName)
-}
-
-// IsRestored reports whether the directory may have the mark of MarkRestored.
-func (d *Directory) IsRestored() bool {
-	_, err := os.Stat(filepath.Join(d.Path, restoredName))
-	return !errors.Is(err, fs.ErrNotExist)
-}
-
-// ClearMarks removes the marks of MarkBootstrap and MarkRestored, if there are any.
-func (d *Directory) ClearMarks() error { return d.removeMarks(bootstrapName, restoredName) }
-
-func (d *Directory) removeMarks(names ...string) error {
-	for _, name := range names {
-		if err := os.RemoveAll(filepath.Join(d.Path, name)); err != nil {
-			return err
-		}
-	}
-	return durable.SyncDirectory(vfs.Default, d.Path)
 }
 
 // MeasureSpace returns the available and total bytes of the directory's file system.

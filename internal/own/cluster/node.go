@@ -5,6 +5,7 @@
 // It departs from the library's defaults in these places, each of which gives its reason:
 //
 //	recovery.go    a starting node does not trust its own disk
+//	history.go     a restore moves to terms that no disk from before it has
 //	fencing.go     only the latest process of a node index counts
 //	pairing.go     two nodes that have lost the third work only with each other, so that either may restart
 //	election.go    the timers are ours, and a closed link starts an election at once
@@ -62,8 +63,8 @@ type Application interface {
 	// GetChainState returns the state that a recovering sibling is told.
 	GetChainState() clusterwire.ChainState
 
-	// HandleRecoveryAnswer receives a sibling's GetChainState while the node recovers.
-	HandleRecoveryAnswer(state clusterwire.ChainState)
+	// HandleRecoveryAnswer receives the GetChainState of each sibling on whose answer the node starts.
+	HandleRecoveryAnswer(state clusterwire.ChainState) error
 	// HandleStart precedes the node's first Raft message.
 	HandleStart(areSiblingsConfirmed bool)
 	HandleLinkOpen(nodeIndex int)

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// overrideTermIncrease makes it unlikely that a node that recovers without a
-	// sibling reuses a term whose entries only that sibling holds.
+	// overrideTermIncrease makes it unlikely that a node reuses a term whose entries
+	// only an absent sibling holds, or a disk from before a restore.
 	overrideTermIncrease = 1 << 20
 	// maxReleaseTicks bounds the wait for paired siblings to release each other.
 	// An operator takes a ready node as the signal that the next may be stopped.
@@ -106,7 +106,6 @@ func (r *recovery) createAnswer(peer *sibling) (answer *clusterwire.RecoveryAnsw
 }
 
 func (r *recovery) handleAnswer(peer *sibling, answer *clusterwire.RecoveryAnswer) error {
-	r.Application.HandleRecoveryAnswer(answer.Chain)
 	peer.answer = answer
 	return r.adoptTerm()
 }
@@ -138,6 +137,9 @@ func (r *recovery) findVoucher() *sibling {
 			continue
 		}
 		other := r.siblings.getOther(peer).answer
+		if other == nil && r.isHistoryDisputed(peer) {
+			continue
+		}
 		if r.record.Promise == peer.getRaftID() || other != nil && !other.HasVoucher {
 			return peer
 		}
@@ -149,7 +151,7 @@ func (r *recovery) findVoucher() *sibling {
 func (r *recovery) adoptTerm() error {
 	partner := r.findVoucher()
 	isAnswerMissing := r.findSilentSibling() != nil && partner == nil
-	if r.consensus.isStarted() || isAnswerMissing && !r.isOverridden {
+	if r.consensus.isStarted() || isAnswerMissing && !r.isOverridden || r.isSelfOutvoted() {
 		return nil
 	}
 	storedTerm, vote := r.Log.GetVote()
@@ -157,8 +159,12 @@ func (r *recovery) adoptTerm() error {
 	holdsMatches := true
 	areSiblingsConfirmed := !isAnswerMissing
 	for _, peer := range r.siblings {
-		if peer.answer == nil {
+		areSiblingsConfirmed = areSiblingsConfirmed && (peer.answer == nil || peer.answer.Chain.IsConfirmed)
+		if !r.hasValidAnswer(peer) {
 			continue
+		}
+		if err := r.Application.HandleRecoveryAnswer(peer.answer.Chain); err != nil {
+			return err
 		}
 		isHeld, err := r.holdsEntry(peer.answer.Match)
 		if err != nil {
@@ -166,12 +172,16 @@ func (r *recovery) adoptTerm() error {
 		}
 		holdsMatches = holdsMatches && isHeld
 		term = max(term, peer.answer.Term)
-		areSiblingsConfirmed = areSiblingsConfirmed && peer.answer.Chain.IsConfirmed
 	}
 	if isAnswerMissing {
 		term += overrideTermIncrease
 	} else if !holdsMatches {
 		term++ // A leader forgets what its followers hold only when it loses its term.
+	}
+	areLogsEmpty := r.Log.Last().Index == 0 && r.getTarget().Index == 0
+	if !areSiblingsConfirmed && (r.Application.GetChainState().IsRestored || areLogsEmpty && r.Bootstrap) {
+		// The entries that precede Node.BeginHistory must match none of a discarded log.
+		term += overrideTermIncrease + r.Random.Uint64N(overrideTermIncrease)
 	}
 	if term > storedTerm || vote == raft.None {
 		vote = getRaftID(r.Self.NodeIndex)
@@ -220,7 +230,7 @@ func (r *recovery) holdsEntry(position raftlog.Position) (bool, error) {
 // getTarget returns the position that the log must reach.
 func (r *recovery) getTarget() (target raftlog.Position) {
 	for _, peer := range r.siblings {
-		isCounted := peer.answer != nil && (peer.isAdmitted || !r.isOverridden)
+		isCounted := r.hasValidAnswer(peer) && (peer.isAdmitted || !r.isOverridden)
 		if isCounted && target.IsBefore(peer.answer.Last) {
 			target = peer.answer.Last
 		}
@@ -251,6 +261,9 @@ func (r *recovery) advance() {
 
 func (r *recovery) describeWait() string {
 	switch {
+	case !r.consensus.isStarted() && r.isSelfOutvoted():
+		return "an operator, because its log belongs to a history that a restore of its siblings has discarded; " +
+			"keep a copy of its own chain, and empty its data directory"
 	case !r.consensus.isStarted():
 		const format = "an answer from node %d, because this node cannot tell whether its disk was rolled back"
 		return fmt.Sprintf(format, r.findSilentSibling().nodeIndex)

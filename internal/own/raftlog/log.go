@@ -141,6 +141,9 @@ func (l *Log) truncateAfter(index uint64) error {
 	}
 	l.discardFrames(Position{kept.term, index}, kept.getEnd())
 	l.last, l.endOffset = Position{kept.term, index}, kept.getEnd()
+	if l.state.protectedOffset > l.endOffset { // A restore of the siblings has discarded committed entries.
+		l.state.protectedOffset, l.isStateChanged = l.endOffset, true
+	}
 	if l.durable.Index > index {
 		l.durable, l.durableOffset = l.last, l.endOffset
 	}

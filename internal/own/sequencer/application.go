@@ -57,8 +57,8 @@ func (a application) GetLoad() (delay time.Duration, isAvailable bool) {
 
 func (a application) GetChainState() clusterwire.ChainState { return a.confirmer.getChainState() }
 
-func (a application) HandleRecoveryAnswer(state clusterwire.ChainState) {
-	a.confirmer.recordSiblingState(state)
+func (a application) HandleRecoveryAnswer(state clusterwire.ChainState) error {
+	return a.confirmer.recordSiblingState(state)
 }
 
 func (a application) HandleStart(areSiblingsConfirmed bool) {

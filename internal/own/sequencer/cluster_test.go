@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/own/signer"
 	"github.com/salvora/blocklace/internal/test/simulator/scheduler"
@@ -140,6 +141,8 @@ func (n *node) start() {
 		Keyring:         n.keyring,
 		Random:          rand.NewChaCha8(seed),
 		Bootstrap:       true,
+		IsRestored:      n.getMarks().IsRestored(),
+		Marks:           n.getMarks(),
 		CheckpointBytes: 16 << 10,
 		OnFailure:       n.restartAfter,
 	}
@@ -152,6 +155,8 @@ func (n *node) start() {
 	n.Sequencer, n.isRunning = opened, true
 	c.links.Attach(n.peer, opened)
 }
+
+func (n *node) getMarks() datadir.Marks { return datadir.Marks{FS: n.disk.FS(), Path: "/"} }
 
 // restartAfter does what a real node does after a storage error.
 func (n *node) restartAfter(err error) {

@@ -16,6 +16,9 @@ type clusterNode interface {
 	LeaderIndex() int
 	Term() uint64
 	AppliedTerm() uint64
+	History() uint64
+	BeginHistory() error
+	FindNodeWithoutTerm() int
 	IsRecovered() bool
 	IsCaughtUp() bool
 	YieldLeadership(reason string)
@@ -124,7 +127,9 @@ func (s *Sequencer) createConfirmer(options *Options, node clusterNode, processI
 		processID:    processID,
 		reports:      newPeerReports(s.executor, s.graph),
 		onAlarm:      s.failOperations,
+		marks:        options.Marks,
 		isRestored:   options.IsRestored,
+		isBootstrap:  options.Bootstrap,
 	}
 	s.confirmer.adopter = &adopter{
 		member:     options.Self.Member,

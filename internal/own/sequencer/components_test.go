@@ -18,6 +18,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/internal/own/ownchain"
@@ -63,6 +64,7 @@ func newFixture(t *testing.T) *fixture {
 		Self:      network.Peer{Member: member.ID},
 		Store:     testnetwork.Must(blockstore.Open(storeOptions)),
 		Keyring:   signer.New(signer.Key{Signer: member.SigningKey, Credential: member.Credential}),
+		Marks:     datadir.Marks{FS: fileSystem, Path: "/"},
 		Logger:    slog.New(slog.DiscardHandler),
 	}
 	f.executor = cluster.NewExecutor(loop, hooks)
@@ -79,6 +81,7 @@ func (f *fixture) createComponents() *Sequencer {
 
 func (f *fixture) IsLeader() bool                          { return f.isLeader }
 func (f *fixture) IsRecovered() bool                       { return true }
+func (f *fixture) History() uint64                         { return 1 }
 func (f *fixture) IsCaughtUp() bool                        { return true }
 func (f *fixture) SelectFastSibling() (int, time.Duration) { return -1, 0 }
 func (f *fixture) IsLinked(int) bool                       { return true }

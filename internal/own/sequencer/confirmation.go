@@ -37,6 +37,7 @@ type confirmer struct {
 	processID    uint64
 	adopter      *adopter
 	reports      *peerReports
+	marks        Marks
 	onConfirmed  func()
 	onAlarm      func()
 
@@ -48,9 +49,14 @@ type confirmer struct {
 	round uint64
 	// isOverridden skips the peers' report until the next withdrawal, unless isRestored is set.
 	isOverridden bool
-	// isRestored reports that this node or a sibling started from a backup since the last confirmation.
-	isRestored bool
-	waitingFor string
+	// areSiblingsOverridden lets a new history begin on two nodes.
+	areSiblingsOverridden bool
+	// isRestored reports that this node or a sibling has learned of a restore since the last confirmation.
+	isRestored  bool
+	isBootstrap bool
+	// previousHistory is the log's history at the node's start or at the last confirmation.
+	previousHistory uint64
+	waitingFor      string
 
 	alarm      string
 	isExcluded bool
@@ -82,12 +88,16 @@ func (c *confirmer) getChainState() clusterwire.ChainState {
 }
 
 // recordSiblingState inherits a restore, because an empty node can copy a restored sibling's log and then lead.
-func (c *confirmer) recordSiblingState(state clusterwire.ChainState) {
-	c.isRestored = c.isRestored || state.IsRestored
+func (c *confirmer) recordSiblingState(state clusterwire.ChainState) error {
+	if !state.IsRestored {
+		return nil
+	}
+	return c.recordRestore()
 }
 
 func (c *confirmer) start(areSiblingsConfirmed bool) {
 	c.isConfirmed = areSiblingsConfirmed && len(c.restarts) == 0
+	c.previousHistory = c.node.History()
 	if !areSiblingsConfirmed {
 		c.restarts = append(c.restarts, c.processID)
 	}
@@ -122,7 +132,9 @@ func (c *confirmer) handleQuery(nodeIndex int, query *clusterwire.ConfirmationQu
 		}
 	}
 	if !c.isConfirmed {
-		c.isRestored = c.isRestored || query.IsRestored
+		if err := c.recordSiblingState(clusterwire.ChainState{IsRestored: query.IsRestored}); err != nil {
+			return err
+		}
 		c.reports.recordSibling(nodeIndex, query)
 	}
 	if !c.node.IsLeader() {
@@ -156,7 +168,8 @@ func (c *confirmer) handleAnswer(answer *clusterwire.ConfirmationAnswer) {
 
 func (c *confirmer) confirm() {
 	c.isConfirmed = true
-	c.isOverridden = false
+	c.isOverridden, c.areSiblingsOverridden = false, false
+	c.previousHistory = c.node.History()
 	c.waitingFor = ""
 	c.reports = newPeerReports(c.executor, c.graph)
 }
@@ -170,9 +183,7 @@ func (c *confirmer) tick() error {
 	if _, err := c.checkOwnBlocks(); err != nil {
 		return err
 	}
-	if c.isConfirmed && c.node.IsRecovered() {
-		c.isRestored = false
-	} else if c.node.IsLeader() && !c.isConfirmed {
+	if c.node.IsLeader() && !c.isConfirmed {
 		if err := c.confirmChain(); err != nil {
 			return err
 		}
@@ -188,6 +199,9 @@ func (c *confirmer) confirmChain() error {
 	if c.adopter.isProposing() || c.alarm != "" || c.node.AppliedTerm() != c.node.Term() {
 		return nil
 	}
+	if isSeparate, err := c.separateHistory(); !isSeparate {
+		return err
+	}
 	// The graph's recovery refers to a head of the store, so the head is read again after it.
 	missingReport := c.describeMissingReport(c.getStoreHead().Sequence)
 	storeHead, err := c.checkOwnBlocks()
@@ -198,11 +212,11 @@ func (c *confirmer) confirmChain() error {
 		c.waitingFor = fmt.Sprintf("the adoption of own blocks up to sequence %d from the graph", storeHead.Sequence)
 		if c.isRestored {
 			c.adopter.adoptBlocks(storeHead.Sequence)
-		} else {
+		} else if !c.isBarred() { // The graph of a barred member can hold blocks of a stolen key.
 			// A log that has lost published blocks was restored, even if from volume snapshots.
-			c.checkUnappliedBlock(storeHead, func(uint64) {
-				c.isRestored = true
-				c.querySiblings()
+			c.checkUnappliedBlock(storeHead, func(uint64) error {
+				defer c.querySiblings()
+				return c.recordRestore()
 			})
 		}
 	case missingReport != "":
@@ -327,8 +341,9 @@ func (c *confirmer) checkOwnBlocks() (block.ID, error) {
 	case tickCount-c.unappliedTick >= maxStoreLeadTicks:
 		c.unappliedTick = tickCount
 		id := c.unappliedBlock
-		c.checkUnappliedBlock(id, func(committed uint64) {
+		c.checkUnappliedBlock(id, func(committed uint64) error {
 			c.raiseAlarm(fmt.Sprintf("the graph holds own block %s, beyond the committed sequence %d", id, committed))
+			return nil
 		})
 	}
 	return storeHead, nil
@@ -336,12 +351,12 @@ func (c *confirmer) checkOwnBlocks() (block.ID, error) {
 
 // checkUnappliedBlock calls onUncommitted if the quorum's log lacks id too. A lagging node or a deposed leader
 // cannot tell that from its own.
-func (c *confirmer) checkUnappliedBlock(id block.ID, onUncommitted func(headSequence uint64)) {
+func (c *confirmer) checkUnappliedBlock(id block.ID, onUncommitted func(headSequence uint64) error) {
 	internal, round := c.operations.addInternal(), c.round
 	c.node.AwaitBarrier(internal, func() error {
 		headSequence := c.chain.Head().Sequence
 		if internal.finish() && round == c.round && id.Sequence > headSequence {
-			onUncommitted(headSequence)
+			return onUncommitted(headSequence)
 		}
 		return nil
 	})

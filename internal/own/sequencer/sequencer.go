@@ -86,9 +86,10 @@ type Options struct {
 	// Bootstrap lets the node become the leader of three empty logs. It skips
 	// no recovery rule, so it is safe to leave it set.
 	Bootstrap bool
-	// IsRestored states that Directory comes from a backup and that the node
-	// has not been ready since. Every peer must then report, and an empty peer set confirms nothing.
+	// IsRestored states that Directory was restored, and that the chain has not been
+	// confirmed since. Every peer must then report, and an empty peer set confirms nothing.
 	IsRestored bool
+	Marks      Marks
 	// PublishInterval is the least time between publications. The default is Graph.GetPublishInterval.
 	PublishInterval time.Duration
 	// WitnessInterval is how long the chain stays idle before an empty block
@@ -214,7 +215,12 @@ func Check(
 // OverrideSiblings ends the wait for an unreachable sibling's answer or release. If this
 // node's disk was wiped or rolled back, acknowledged appends that only the
 // missing sibling still holds are lost, and their sequences can be signed again.
-func (s *Sequencer) OverrideSiblings() { s.executor.Post(s.node.OverrideSiblings) }
+func (s *Sequencer) OverrideSiblings() {
+	s.executor.Post(func() error {
+		s.confirmer.overrideSiblings()
+		return s.node.OverrideSiblings()
+	})
+}
 
 // OverridePeers lets the chain continue without the report of half of the
 // peers, unless it is known to be restored. If two nodes were rolled back and a peer holds a later own block, the
@@ -285,6 +291,9 @@ func (s *Sequencer) advance() error {
 		return err
 	}
 	if err := s.agreement.advance(); err != nil {
+		return err
+	}
+	if err := s.confirmer.finishRestore(); err != nil {
 		return err
 	}
 	if s.isStarted {

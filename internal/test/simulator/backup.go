@@ -96,7 +96,9 @@ func (o *Organization) RestoreAll(backup Backup) {
 	}
 	for index, node := range o.Nodes {
 		node.RollBack(backup.Disks[index])
-		node.isRestored = backup.isArchive
+		if backup.isArchive {
+			o.simulation.check(node, datadir.Marks{FS: node.Disk.FS(), Path: dataDirectory}.MarkRestored())
+		}
 	}
 	o.isRestoring = true
 	o.restoreCount, o.restoredSequence, o.pendingOperationCount = o.restoreCount+1, o.publishedSequence, 0

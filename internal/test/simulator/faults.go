@@ -85,7 +85,6 @@ func (n *Node) Corrupt(bitCount int, isEligible func(path string) bool) {
 func (n *Node) loseData(cause string) {
 	n.Kill()
 	n.simulation.logf("%v %s", n, cause)
-	n.isRestored = false
 	n.dataLossCount++
 	n.hasLostData, n.promisedFrontier, n.promisedProofs = true, nil, nil
 }
@@ -103,7 +102,6 @@ func (s *Simulation) noteRecoveries() {
 		organization.overrideAbsentPeers()
 		for _, node := range organization.Nodes {
 			node.hasLostData = node.hasLostData && !node.IsReady()
-			node.isRestored = node.isRestored && node.hasLostData
 		}
 	}
 }

@@ -49,8 +49,6 @@ type Node struct {
 	// hasLostData is set from a loss of synced data until the node has recovered.
 	hasLostData   bool
 	dataLossCount int
-	// isRestored is the mark that `lace restore` leaves in the data directory.
-	isRestored bool
 	// promisedFrontier and promisedProofs are what the node has exposed, and so must keep.
 	promisedFrontier block.Frontier
 	promisedProofs   []block.MemberID
@@ -113,7 +111,6 @@ func (n *Node) Start() {
 		SequencerRandom: s.newChaCha8(),
 		Process:         n.clusterProcess,
 		Bootstrap:       true,
-		IsRestored:      n.isRestored,
 		SegmentBytes:    s.config.SegmentBytes,
 		CheckpointBytes: s.config.CheckpointBytes,
 		RedundantEntry:  s.config.RedundantEntry,

@@ -1,0 +1,63 @@
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/base/vfs"
+)
+
+const (
+	bootstrapName = "BOOTSTRAP"
+	restoredName  = "RESTORED"
+)
+
+// Marks are the empty files that tell a node how the data directory at Path was filled.
+// They last until the end of the own chain is confirmed.
+type Marks struct {
+	FS   vfs.FS
+	Path string
+}
+
+// MarkBootstrap permits the node to start a new own chain together with two
+// equally empty siblings. The permission lives in the data directory and not in
+// the configuration, so that a wiped disk never looks like a first start.
+func MarkBootstrap(path string) error {
+	if err := createDurably(path); err != nil {
+		return fmt.Errorf("create data directory: %w", err)
+	}
+	return durable.ReplaceFile(vfs.Default, filepath.Join(path, bootstrapName), nil)
+}
+
+// IsBootstrap reports whether the directory has the mark of MarkBootstrap.
+func (m Marks) IsBootstrap() bool {
+	_, err := m.FS.Stat(filepath.Join(m.Path, bootstrapName))
+	return err == nil
+}
+
+// MarkRestored durably records that the own chain may lack blocks that the organization has published.
+func (m Marks) MarkRestored() error {
+	return durable.ReplaceFile(m.FS, filepath.Join(m.Path, restoredName), nil)
+}
+
+// IsRestored reports whether the directory may have the mark of MarkRestored.
+func (m Marks) IsRestored() bool {
+	_, err := m.FS.Stat(filepath.Join(m.Path, restoredName))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// ClearMarks durably removes the marks of MarkBootstrap and MarkRestored, if there are any.
+func (m Marks) ClearMarks() error {
+	if !m.IsBootstrap() && !m.IsRestored() {
+		return nil
+	}
+	for _, name := range []string{bootstrapName, restoredName} {
+		if err := m.FS.RemoveAll(filepath.Join(m.Path, name)); err != nil {
+			return err
+		}
+	}
+	return durable.SyncDirectory(m.FS, m.Path)
+}

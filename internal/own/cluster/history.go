@@ -1,0 +1,84 @@
+package cluster
+
+import (
+	"github.com/salvora/blocklace/internal/own/clusterwire"
+)
+
+// A restore or a bootstrap discards the end of the log, which a rolled-back disk can bring back. So the upper bits of
+// a term number the log's history, and each restore begins a new one:
+//
+//  1. Once all three logs hold an entry of its term, the leader moves to a higher, random history.
+//  2. Nothing is acknowledged until all three logs hold an entry of that history.
+//  3. Raft overwrites a disk from a lower history. Two restores of one backup have no order, so a disk can also
+//     return from a higher one. Neither sibling has then been in that history, and they outvote it.
+//
+// See journal/bugs/54-rollback-across-restore.md.
+const (
+	historyShift = 32
+	// maxHistoryIncrease makes it unlikely that two restores of one backup draw the same history.
+	maxHistoryIncrease = 1 << 20
+)
+
+func getHistory(term uint64) uint64 { return term >> historyShift }
+
+// isAheadInHistory reports whether candidate's log ends in a higher history than other's, and other has no term in it.
+func isAheadInHistory(candidate, other *clusterwire.RecoveryAnswer) bool {
+	history := getHistory(candidate.Last.Term)
+	return other.Last.Index > 0 && history > getHistory(other.Last.Term) && history != getHistory(other.Term)
+}
+
+// isOutvoted reports whether candidate's log belongs to a history that the other two nodes have discarded. A silent
+// node is nil. A confirmed node has not restarted since its quorum confirmed it, so its disk was not rolled back.
+func isOutvoted(candidate, first, second *clusterwire.RecoveryAnswer) bool {
+	return candidate != nil && first != nil && second != nil && !candidate.Chain.IsConfirmed &&
+		isAheadInHistory(candidate, first) && isAheadInHistory(candidate, second)
+}
+
+// getOwnPosition returns the term and the last entry of this node.
+func (r *recovery) getOwnPosition() *clusterwire.RecoveryAnswer {
+	term, _ := r.Log.GetVote()
+	return &clusterwire.RecoveryAnswer{Term: term, Last: r.Log.Last()}
+}
+
+func (r *recovery) isSelfOutvoted() bool {
+	return isOutvoted(r.getOwnPosition(), r.siblings[0].answer, r.siblings[1].answer)
+}
+
+// hasValidAnswer reports whether peer has answered, and is not outvoted.
+func (r *recovery) hasValidAnswer(peer *sibling) bool {
+	return peer.answer != nil && !isOutvoted(peer.answer, r.getOwnPosition(), r.siblings.getOther(peer).answer)
+}
+
+// isHistoryDisputed reports that only the third node can tell whether this node's or peer's history is the current one.
+func (r *recovery) isHistoryDisputed(peer *sibling) bool {
+	own := r.getOwnPosition()
+	return isAheadInHistory(own, peer.answer) || isAheadInHistory(peer.answer, own)
+}
+
+// History returns the number of the current term's history. It is 0 in a log that has never begun one.
+func (n *Node) History() uint64 { return getHistory(n.consensus.term) }
+
+// FindNodeWithoutTerm returns, at the leader, the index of a node that holds no durable entry of the term, or NoNode.
+func (n *Node) FindNodeWithoutTerm() int {
+	for _, peer := range n.siblings {
+		if n.consensus.getProgress(peer).Match < n.consensus.termStartIndex {
+			return peer.nodeIndex
+		}
+	}
+	if n.options.Log.Durable().Index < n.consensus.termStartIndex {
+		return n.options.Self.NodeIndex
+	}
+	return NoNode
+}
+
+// BeginHistory makes the leader campaign in a new history.
+func (n *Node) BeginHistory() error {
+	history := n.History() + 1 + n.options.Random.Uint64N(maxHistoryIncrease)
+	n.options.Logger.Info("the own chain's log begins a new history", "history", history)
+	n.consensus.raiseTerm(n.siblings[0], history<<historyShift)
+	if err := n.consensus.processReady(); err != nil {
+		return err
+	}
+	n.election.startCampaign()
+	return nil
+}

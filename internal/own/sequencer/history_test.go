@@ -1,0 +1,157 @@
+package sequencer_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/internal/test/testtool"
+)
+
+// startRestored restores backup, or bootstraps if it is nil, and starts the nodes.
+func (c *cluster) startRestored(backup map[string]*bytes.Buffer) {
+	c.restoreAll(backup)
+	clear(c.acknowledged)
+	for _, member := range c.nodes {
+		if backup != nil {
+			c.checkError(member.getMarks().MarkRestored(), nil)
+		}
+	}
+	c.startAll()
+}
+
+// raiseTerm restarts the leader count times.
+func (c *cluster) raiseTerm(count int) {
+	for range count {
+		leader := c.findLeader()
+		leader.kill()
+		leader.start()
+		c.waitUntilReady()
+	}
+}
+
+func TestDiskFromBeforeARestoreDestroysNoLaterRecord(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"restore", "second restore", "bootstrap", "snapshots"} {
+		for seed := range testtool.SelectCaseCount[uint64](8) {
+			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
+				c := startCluster(t, seed)
+				c.nodes[0].appendRecords(5)
+				backup := c.nodes[0].takeBackup()
+				switch name {
+				case "second restore":
+					c.checkAcknowledged()
+					c.startRestored(backup)
+					c.waitUntilReady()
+				case "bootstrap":
+					backup = nil
+				}
+				c.raiseTerm(4)
+				c.nodes[0].appendRecords(1 + int(seed%2)*300) // 300 records are followed by a checkpoint.
+				c.checkAcknowledged()
+				stale, intact := c.nodes[seed%3], c.nodes[(seed+1)%3]
+				snapshot := stale.disk.TakeSnapshot()
+				if name == "snapshots" { // The nodes have no mark, and detect the restore.
+					c.restoreAll(backup)
+					clear(c.acknowledged)
+					c.startAll()
+				} else {
+					c.startRestored(backup)
+				}
+				c.waitUntilReady()
+				ids := intact.appendRecords(30)
+
+				c.killAll()
+				stale.disk.Restore(snapshot)
+				c.startAll()
+				c.clock.RunFor(5 * time.Second)
+				for _, id := range append(ids, intact.appendRecords(1)...) {
+					if content, err := intact.readContent(id); err != nil || content.State != sequencer.ContentAvailable {
+						t.Fatalf("block %d has state %d and error %v, expected its record", id.Sequence, content.State, err)
+					}
+				}
+				if waitingFor := stale.Status().WaitingFor; waitingFor != "" {
+					if !strings.HasPrefix(waitingFor, "an operator") {
+						t.Fatalf("the rolled-back node waits for %q, expected it to be ready or to need an operator", waitingFor)
+					}
+					stale.kill()
+					stale.disk.Wipe()
+					stale.start()
+				}
+				c.checkAcknowledged()
+			})
+		}
+	}
+}
+
+func TestRestoreSurvivesAPowerLossAtEachStep(t *testing.T) {
+	t.Parallel()
+	for step := range testtool.SelectCaseCount[uint64](60) {
+		c := startCluster(t, step)
+		kept := c.nodes[0].appendRecords(5)[0]
+		backup, payload := c.nodes[0].takeBackup(), c.acknowledged[kept]
+		c.nodes[0].appendRecords(5)
+		c.checkAcknowledged()
+		c.startRestored(backup)
+		c.acknowledged[kept] = payload
+		c.waitUntil("a leader", func() bool { return c.findLeader() != nil })
+		firstTerm := c.findLeader().Status().Term
+		c.waitUntil("a new history", func() bool { return c.nodes[step%3].Status().Term>>32 > firstTerm>>32 })
+		c.clock.RunFor(time.Duration(step) * 100 * time.Microsecond)
+		for _, member := range c.nodes {
+			member.powerOff()
+		}
+		c.startAll()
+		c.waitUntilReady()
+		c.nodes[0].appendRecords(1)
+		c.checkAcknowledged()
+	}
+}
+
+func TestRestoreNeedsAllThreeLogsUnlessOverridden(t *testing.T) {
+	c := startCluster(t, 1)
+	c.nodes[0].appendRecords(5)
+	c.checkAcknowledged()
+	c.startRestored(c.nodes[0].takeBackup())
+	c.waitUntil("a leader", func() bool { return c.findLeader() != nil })
+	leader, _, absent := c.getRoles()
+	absent.kill()
+	c.clock.RunFor(20 * time.Second)
+	leader.checkWaiting(fmt.Sprintf("node %d to store the log", absent.peer.NodeIndex))
+	for _, member := range c.nodes {
+		member.OverrideSiblings()
+	}
+	c.waitUntil("a ready node", leader.isReady)
+	leader.appendRecords(1)
+	absent.start()
+	c.checkAcknowledged()
+}
+
+func TestRestartKeepsTheWaitOfADetectedRestore(t *testing.T) {
+	c := startCluster(t, 1)
+	c.nodes[0].appendRecords(5)
+	c.checkAcknowledged()
+	for _, member := range c.nodes {
+		member.unlinkedPeers = member.ListPeers()[1:]
+	}
+	c.startRestored(nil)
+	for range 2 {
+		c.clock.RunFor(20 * time.Second)
+		c.findLeader().checkWaiting("because the own chain was restored")
+		for _, member := range c.nodes {
+			member.powerOff()
+		}
+		c.startAll()
+	}
+	for _, member := range c.nodes {
+		member.unlinkedPeers = nil
+	}
+	c.waitUntilReady()
+	if slices.ContainsFunc(c.nodes[:], func(member *node) bool { return member.getMarks().IsRestored() }) {
+		t.Error("a ready node keeps the mark of the restore")
+	}
+}

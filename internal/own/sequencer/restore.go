@@ -1,0 +1,57 @@
+package sequencer
+
+import (
+	"fmt"
+
+	"github.com/salvora/blocklace/internal/own/cluster"
+)
+
+// Marks keeps Options.IsRestored and Options.Bootstrap across restarts. Each change is durable when its method returns.
+type Marks interface {
+	MarkRestored() error
+	ClearMarks() error
+}
+
+// recordRestore makes a restore durable before the node acts on it. After the adoption, the log equals the graph, so
+// a later process could not detect the restore again.
+func (c *confirmer) recordRestore() error {
+	if c.isRestored {
+		return nil
+	}
+	if err := c.marks.MarkRestored(); err != nil {
+		return fmt.Errorf("mark the data directory as restored: %w", err)
+	}
+	c.isRestored = true
+	return nil
+}
+
+// finishRestore ends a restore or a bootstrap once the chain is confirmed.
+func (c *confirmer) finishRestore() error {
+	if !c.isConfirmed || !c.node.IsRecovered() || !c.isRestored && !c.isBootstrap {
+		return nil
+	}
+	if err := c.marks.ClearMarks(); err != nil {
+		return fmt.Errorf("clear the marks of the data directory: %w", err)
+	}
+	c.isRestored, c.isBootstrap = false, false
+	return nil
+}
+
+func (c *confirmer) overrideSiblings() { c.areSiblingsOverridden = !c.isConfirmed }
+
+// separateHistory takes the leader's next step toward a history that all three logs share with no disk from before a
+// restore or a bootstrap. It reports whether they have one, or need none.
+func (c *confirmer) separateHistory() (isSeparate bool, _ error) {
+	isNewChain := c.chain.Head().Sequence == 0 && (c.isBootstrap || c.node.History() == 0)
+	if !c.isRestored && !isNewChain {
+		return true, nil
+	}
+	if nodeIndex := c.node.FindNodeWithoutTerm(); nodeIndex != cluster.NoNode && !c.areSiblingsOverridden {
+		c.waitingFor = fmt.Sprintf("node %d to store the log, because a restore or a bootstrap needs all three", nodeIndex)
+		return false, nil
+	}
+	if c.node.History() == c.previousHistory {
+		return false, c.node.BeginHistory()
+	}
+	return true, nil
+}
