@@ -186,7 +186,7 @@ func (c *Chain) eraseRecord(sequence, tagSequence uint64) (bool, error) {
 	if sequence > c.head.Sequence {
 		return false, nil
 	}
-	slot, err := c.getSlot(sequence)
+	slot, err := c.getContentSlot(sequence)
 	if err != nil || slot.contentBytes == 0 {
 		return false, err
 	}
@@ -205,6 +205,7 @@ func (c *Chain) eraseRecord(sequence, tagSequence uint64) (bool, error) {
 	wasAvailable := slot.state == ContentAvailable
 	slot.state = ContentErased
 	c.blocks.Put(sequence, slot.encode())
+	c.erasedPages[sequence/blockPageSlots] = true
 	c.log.Erase(slot.contentOffset, slot.contentBytes)
 	return wasAvailable, nil
 }

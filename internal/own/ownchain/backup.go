@@ -7,35 +7,29 @@ import (
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
 
-// backupReadSlots is the number of block slots that a backup reads at once.
-const backupReadSlots = 1024
-
 // PrepareBackup returns a job, for any goroutine, that copies the applied entries once they are durable. The copy
 // has the content of the records that the chain lists as available, and zeros for all other content, whatever the
 // log holds there. The job fails with raftlog.ErrChecksum at a corrupt entry or record, unless that record is intact
 // on no node, which must not prevent backups.
 func (c *Chain) PrepareBackup() func(raftlog.CreateFunc) error {
-	endOffset, lastSequence, lostContent := c.appliedOffset, c.head.Sequence, c.lostContent.clone()
+	endOffset, initial := c.appliedOffset, contentFilter{c.newSlotCursor(1, c.head.Sequence), c.lostContent.clone()}
 	return func(create raftlog.CreateFunc) error {
-		filter := contentFilter{blocks: c.blocks, lostContent: lostContent, sequence: 1, lastSequence: lastSequence}
+		filter := initial
 		return c.log.WriteBackup(endOffset, create, filter.filterEntry)
 	}
 }
 
 // contentFilter follows the entries of the log through the block slots, which are in the same order.
 type contentFilter struct {
-	blocks      *slotfile.Table
+	slotCursor
 	lostContent sequenceSet
-	// sequence is the next block, and the first of slots.
-	sequence, lastSequence uint64
-	slots                  []byte
 }
 
 // filterEntry verifies the content of the next entry's available records, and clears the rest of content.
 func (f *contentFilter) filterEntry(commandOffset int64, command, content []byte) error {
 	contentOffset := commandOffset + int64(len(command))
 	var keptEnd int64
-	for ; f.sequence <= f.lastSequence; f.sequence, f.slots = f.sequence+1, f.slots[blockSlotBytes:] {
+	for ; f.hasSlot(); f.advance() {
 		slot, err := f.readSlot()
 		if err != nil {
 			return err
@@ -82,14 +76,4 @@ func (f *contentFilter) checkContent(extent raftlog.Extent, content []byte) (isK
 		return false, fmt.Errorf("the content of block %d: %w", f.sequence, errCorrupt)
 	}
 	return false, err
-}
-
-func (f *contentFilter) readSlot() (blockSlot, error) {
-	if len(f.slots) == 0 {
-		f.slots = make([]byte, min(f.lastSequence-f.sequence+1, backupReadSlots)*blockSlotBytes)
-		if err := f.blocks.ReadCurrent(f.sequence, f.slots); err != nil {
-			return blockSlot{}, err
-		}
-	}
-	return decodeBlockSlot(f.slots), nil
 }

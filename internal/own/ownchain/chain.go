@@ -68,6 +68,8 @@ type Chain struct {
 	// lostContent has the records whose content is intact on no node, as far as this process knows.
 	lostContent  sequenceSet
 	recentBodies recentBodies
+	// erasedPages has the pages of blocks with an erasure that no checkpoint has taken yet.
+	erasedPages map[uint64]bool
 }
 
 // Open opens or creates the chain at its last checkpoint. The caller applies
@@ -121,7 +123,7 @@ func openAt(options Options, checkpoint state) (*Chain, error) {
 func newChain(options Options, log *raftlog.Log, checkpoint state) *Chain {
 	return &Chain{
 		options: options, log: log, files: []io.Closer{log},
-		state: checkpoint, checkpointed: checkpoint,
+		state: checkpoint, checkpointed: checkpoint, erasedPages: map[uint64]bool{},
 	}
 }
 

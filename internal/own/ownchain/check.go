@@ -68,7 +68,7 @@ func (r *CheckReport) openChain(options *Options) (*Chain, error) {
 		}
 	}
 	switch {
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, errFormat1Checkpoint): // A backup has no checkpoint.
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, errEarlierCheckpoint): // A backup has no checkpoint.
 	case errors.Is(err, slotfile.ErrCorrupt):
 		for problem := range strings.SplitSeq(err.Error(), "\n") {
 			if !slices.Contains(r.Problems, problem) {
@@ -94,7 +94,10 @@ func (r *CheckReport) openChainAt(options *Options, checkpoint state) (*Chain, e
 			err = errors.Join(err, index.Verify(0, index.end))
 		}
 		if err == nil {
-			err = chain.keys.census.verify(chain.keys.file, keyPageSlots, getKeySlotEnd(checkpoint.keyCount))
+			err = errors.Join(
+				chain.keys.census.verify(chain.keys.file, keyPageSlots, getKeySlotEnd(checkpoint.keyCount)),
+				chain.getErasureCensus().verify(1, checkpoint.head.Sequence),
+			)
 		}
 	}
 	if err != nil {

@@ -17,6 +17,8 @@ import (
 
 const (
 	checkpointFileName = "checkpoint"
+	// checkpointSeedName seeds the checksum, and so tells the format.
+	checkpointSeedName = checkpointFileName + "/4"
 
 	// A checkpoint is due after this many changed slots or bytes of log. They
 	// bound the memory of the indexes and the replay at start-up.
@@ -30,8 +32,9 @@ type SigningKey struct {
 	Key           block.PublicKey
 }
 
-// errFormat1Checkpoint makes Open rebuild the indexes, whose unused slots were zeros in format 1.
-var errFormat1Checkpoint = fmt.Errorf("%w: the checkpoint has format 1", slotfile.ErrCorrupt)
+// errEarlierCheckpoint makes Open rebuild the indexes. Their unused slots were zeros in format 1, and formats 2 and 3
+// have no erasureCensus.
+var errEarlierCheckpoint = fmt.Errorf("%w: the checkpoint has an earlier format", slotfile.ErrCorrupt)
 
 // state is what a checkpoint file holds, followed by its checksum.
 type state struct {
@@ -50,7 +53,9 @@ type state struct {
 	summary summary
 	// keyPageCounts is keyCensus.pageCounts. It is current only in a checkpoint that has run.
 	keyPageCounts []byte
-	// erasedRegions is raftlog.Log.ListErasedRegions, likewise. A checkpoint of format 2 ends before it.
+	// erasedPageCounts is erasureCensus.pageCounts, likewise.
+	erasedPageCounts []byte
+	// erasedRegions is raftlog.Log.ListErasedRegions, likewise.
 	erasedRegions []raftlog.Extent
 }
 
@@ -74,10 +79,11 @@ func (s *state) encode(options *Options) []byte {
 	data = s.missingContent.appendEncoding(data)
 	data = append(data, s.summary.encode()...)
 	data = binenc.AppendPrefixed(data, s.keyPageCounts)
+	data = binenc.AppendPrefixed(data, s.erasedPageCounts)
 	for _, region := range s.erasedRegions {
 		data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(region.Offset)), uint64(region.Length))
 	}
-	return binary.BigEndian.AppendUint64(data, uint64(checksum.ComputeSeeded(options.getSeed(checkpointFileName), data)))
+	return binary.BigEndian.AppendUint64(data, uint64(checksum.ComputeSeeded(options.getSeed(checkpointSeedName), data)))
 }
 
 func readCheckpoint(options *Options) (stored state, err error) {
@@ -93,9 +99,9 @@ func readCheckpoint(options *Options) (stored state, err error) {
 	}
 	fields := data[:len(data)-checksumBytes]
 	switch binary.BigEndian.Uint64(data[len(fields):]) {
-	case uint64(checksum.ComputeSeeded(options.getSeed(checkpointFileName), fields)):
-	case uint64(checksum.Compute(fields)):
-		return state{}, errFormat1Checkpoint
+	case uint64(checksum.ComputeSeeded(options.getSeed(checkpointSeedName), fields)):
+	case uint64(checksum.ComputeSeeded(options.getSeed(checkpointFileName), fields)), uint64(checksum.Compute(fields)):
+		return state{}, errEarlierCheckpoint
 	default:
 		return state{}, errCorrupt
 	}
@@ -114,6 +120,7 @@ func readCheckpoint(options *Options) (stored state, err error) {
 	stored.missingContent = readSequenceSet(&reader)
 	summarySlot := reader.ReadBytes("summary", summarySlotBytes)
 	stored.keyPageCounts = reader.ReadPrefixed("key page counts", math.MaxInt32)
+	stored.erasedPageCounts = reader.ReadPrefixed("erased page counts", math.MaxInt32)
 	for reader.Err() == nil && len(reader.Rest()) > 0 {
 		stored.erasedRegions = append(stored.erasedRegions, raftlog.Extent{
 			Offset: int64(reader.ReadUvarint("erased offset", 0, uint64(stored.appliedOffset))),
@@ -165,17 +172,18 @@ func (c *Chain) BeginCheckpoint() *Checkpoint {
 	stamp, captured := c.appliedIndex, c.state
 	captured.missingContent = c.missingContent.clone()
 	captured.erasedRegions = c.log.ListErasedRegions()
-	return &Checkpoint{
+	checkpoint := &Checkpoint{
 		chain:          c,
 		state:          captured,
 		overwriteCount: c.log.ReleaseOverwrites(),
-		flushes: []func() error{
-			c.log.Index().BeginFlush(stamp),
-			c.blocks.BeginFlush(stamp),
-			c.summaries.BeginFlush(stamp),
-		},
-		keyFlush: c.keys.beginFlush(stamp, c.head.Sequence),
+		keyFlush:       c.keys.beginFlush(stamp, c.head.Sequence),
 	}
+	checkpoint.flushes = []func() error{
+		c.log.Index().BeginFlush(stamp),
+		c.beginBlockFlush(stamp, &checkpoint.state),
+		c.summaries.BeginFlush(stamp),
+	}
+	return checkpoint
 }
 
 // IsRunnable reports whether the log has made durable what the checkpoint

@@ -5,7 +5,6 @@ import (
 	"iter"
 
 	"github.com/salvora/blocklace/internal/own/raftlog"
-	"github.com/salvora/blocklace/internal/own/slotfile"
 )
 
 // Damage is a region of the log that fails its checksum. A sibling that has
@@ -30,14 +29,8 @@ func (c *Chain) MarkMissing(sequence uint64) error {
 	if err != nil || isErased {
 		return err
 	}
-	// Erasure is the only change to a block's slot, so this finds a slot that has reverted.
-	tagSequence, err := c.FindKey(getErasureKey(sequence))
-	if tagSequence != 0 {
-		const format = "%w: slot %d of %s lacks the erasure in block %d"
-		return fmt.Errorf(format, slotfile.ErrCorrupt, sequence, blockFileName, tagSequence)
-	}
 	c.missingContent.add(sequence)
-	return err
+	return nil
 }
 
 // MarkLost records that the content of a record is intact on no node. Reads then report ContentLost.
@@ -60,7 +53,7 @@ func (c *Chain) ListMissing() iter.Seq[uint64] { return c.missingContent.list }
 
 // CheckContent fails with a *DamageError if the item or the content of an available record needs repair.
 func (c *Chain) CheckContent(sequence uint64) error {
-	slot, err := c.getSlot(sequence)
+	slot, err := c.getContentSlot(sequence)
 	if err != nil || slot.state != ContentAvailable {
 		return err
 	}
@@ -82,7 +75,7 @@ func (c *Chain) IsErased(damage Damage) (bool, error) {
 	if damage.Sequence == 0 {
 		return false, nil
 	}
-	slot, err := c.getSlot(damage.Sequence)
+	slot, err := c.getContentSlot(damage.Sequence)
 	return slot.state == ContentErased, err
 }
 

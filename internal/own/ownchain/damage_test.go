@@ -3,6 +3,7 @@ package ownchain
 import (
 	"bytes"
 	"errors"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -189,5 +190,55 @@ func TestCheckpointOfAnotherLogIsRefused(t *testing.T) {
 	}
 	if chain := testnetwork.Must(Open(getOptions(disk.FS()))); chain.AppliedIndex() != 0 {
 		t.Fatalf("the chain has opened at entry %d, expected a rebuild", chain.AppliedIndex())
+	}
+}
+
+func TestRevertedSlotAndContentOfAnErasedRecordAreNeverRead(t *testing.T) {
+	for name, tagSequence := range map[string]uint64{"with an erasure tag": 9, "of a barred member": 0} {
+		t.Run(name, func(t *testing.T) {
+			disk := writeKeyedChain(t, 0)
+			chain := testnetwork.Must(Open(getOptions(disk.FS())))
+			const sequence = 700
+			staleSlot := testnetwork.Must(chain.blocks.Get(sequence))
+			staleLog := testnetwork.Must(durable.ReadFile(disk.FS(), "own/log"))
+			erase := func(sequence uint64) error {
+				applyItems(t, chain, nil, Item{Kind: ItemErasure, ErasedSequences: []uint64{sequence}, TagSequence: tagSequence})
+				return (&Loader{chain: chain}).writeCheckpoint()
+			}
+			requireNoError(t, erase(sequence))
+			slot := decodeBlockSlot(staleSlot)
+			chain.log.Restore(slot.contentOffset, staleLog[slot.contentOffset:][:slot.contentBytes])
+			requireNoError(t, errors.Join((&Loader{chain: chain}).writeCheckpoint(), chain.blocks.Write(sequence, staleSlot)))
+			disk.Kill()
+
+			if len(checkReadOnly(t, disk).Problems) == 0 {
+				t.Error("the check reports no problem")
+			}
+			chain = testnetwork.Must(Open(getOptions(disk.FS())))
+			_, readErr := chain.ReadContent(sequence, true)
+			_, listErr := chain.ListRecords(RecordFilter{FirstSequence: sequence, IncludesContent: true})
+			_, repairErr := chain.ReadForRepair(Damage{Sequence: sequence})
+			for operation, err := range map[string]error{
+				"read": readErr, "list": listErr, "repair": repairErr,
+				"backup": chain.PrepareBackup()(func(string, int64) (io.Writer, error) { return io.Discard, nil }),
+				"scrub":  chain.NewScrub().PrepareStep()(),
+			} {
+				if !errors.Is(err, slotfile.ErrCorrupt) {
+					t.Errorf("%s has error %v, expected %v", operation, err, slotfile.ErrCorrupt)
+				}
+			}
+		})
+	}
+}
+
+func TestLaterErasureDoesNotHideARevertedSlot(t *testing.T) {
+	chain := testnetwork.Must(Open(getOptions(writeKeyedChain(t, 0).FS())))
+	staleSlot := testnetwork.Must(chain.blocks.Get(700))
+	applyItems(t, chain, nil, Item{Kind: ItemErasure, ErasedSequences: []uint64{700}})
+	requireNoError(t, (&Loader{chain: chain}).writeCheckpoint())
+	applyItems(t, chain, nil, Item{Kind: ItemErasure, ErasedSequences: []uint64{701}})
+	requireNoError(t, chain.blocks.Write(700, staleSlot))
+	if err := (&Loader{chain: chain}).writeCheckpoint(); !errors.Is(err, slotfile.ErrCorrupt) {
+		t.Fatalf("the checkpoint has error %v, expected %v", err, slotfile.ErrCorrupt)
 	}
 }

@@ -42,6 +42,15 @@ func (c *Chain) getSlot(sequence uint64) (blockSlot, error) {
 	return decodeBlockSlot(data), nil
 }
 
+// getContentSlot is getSlot for a caller that relies on an available state, which can have reverted.
+func (c *Chain) getContentSlot(sequence uint64) (blockSlot, error) {
+	slot, err := c.getSlot(sequence)
+	if err == nil && slot.state == ContentAvailable {
+		err = c.getErasureCensus().verify(sequence, sequence)
+	}
+	return slot, err
+}
+
 // GetID returns the ID of the block at sequence, which is 0 to Head's.
 func (c *Chain) GetID(sequence uint64) (block.ID, error) {
 	if sequence == 0 {
@@ -80,7 +89,7 @@ func (c *Chain) readSlotItem(slot *blockSlot) (Item, error) {
 // ReadItem returns the item that created a block, which the caller must not
 // modify, and the state of its content. It can fail with a *DamageError.
 func (c *Chain) ReadItem(sequence uint64) (Item, ContentState, error) {
-	slot, err := c.getSlot(sequence)
+	slot, err := c.getContentSlot(sequence)
 	if err != nil {
 		return Item{}, 0, err
 	}
@@ -91,19 +100,15 @@ func (c *Chain) ReadItem(sequence uint64) (Item, ContentState, error) {
 // ReadContent returns a copy of a block's record, with the terms and the payload
 // if includesContent is set. It can fail with a *DamageError.
 func (c *Chain) ReadContent(sequence uint64, includesContent bool) (Content, error) {
-	slot, err := c.getSlot(sequence)
+	slot, err := c.getContentSlot(sequence)
 	if err != nil {
 		return Content{}, err
 	}
-	return c.readSlotContent(sequence, &slot, includesContent)
-}
-
-func (c *Chain) readSlotContent(sequence uint64, slot *blockSlot, includesContent bool) (Content, error) {
 	content := Content{ID: block.ID{Creator: c.head.Creator, Sequence: sequence, Hash: slot.hash}, State: slot.state}
 	if slot.state == ContentLost {
 		return content, nil
 	}
-	item, err := c.readSlotItem(slot)
+	item, err := c.readSlotItem(&slot)
 	if err != nil {
 		return Content{}, err
 	}
@@ -253,6 +258,6 @@ func (c *Chain) selectRecord(sequence uint64, filter *RecordFilter) (_ Content, 
 	if err != nil || filter.IsTagged && !slot.hasTags || filter.selectsMetadata() && !filter.mayMatchSlot(&slot) {
 		return Content{}, false, err
 	}
-	content, err := c.readSlotContent(sequence, &slot, filter.IncludesContent)
+	content, err := c.ReadContent(sequence, filter.IncludesContent)
 	return content, !filter.selectsMetadata() || filter.matchesMetadata(&content.Metadata), err
 }

@@ -75,6 +75,7 @@ func (c *Chain) NewScrub() *Scrub { return &Scrub{chain: c} }
 // PrepareStep returns a job, for any goroutine, that checks the next part.
 func (s *Scrub) PrepareStep() func() error {
 	limit := s.chain.checkpointed
+	contentCursor := s.chain.newSlotCursor(s.sequence+1, limit.head.Sequence)
 	return func() error {
 		s.Damages, s.IncompleteErasures = nil, nil
 		if limit.appliedIndex == 0 {
@@ -87,7 +88,7 @@ func (s *Scrub) PrepareStep() func() error {
 			limit.getKeyCensus().verify(s.chain.keys.file, firstKeySlot-firstKeySlot%keyPageSlots, s.keySlot),
 			s.chain.summaries.Verify(firstSummarySlot, s.summarySlot),
 			s.checkEntries(limit.appliedIndex),
-			s.checkContents(limit.head.Sequence),
+			s.checkContents(&contentCursor),
 		)
 		s.IsComplete = s.keySlot == keyEnd && s.summarySlot == summaryEnd &&
 			s.index == limit.appliedIndex && s.sequence == limit.head.Sequence
@@ -119,16 +120,19 @@ func (s *Scrub) checkEntries(lastIndex uint64) error {
 	return err
 }
 
-func (s *Scrub) checkContents(lastSequence uint64) error {
-	slots := make([]byte, min(lastSequence-s.sequence, s.scaleLimit(scrubStepCount))*blockSlotBytes)
-	err := s.chain.blocks.Read(s.sequence+1, slots)
-	reader := &windowReader{log: s.chain.log}
-	for ; err == nil && len(slots) > 0 && s.hasBudget(reader); slots = slots[blockSlotBytes:] {
-		slot := decodeBlockSlot(slots)
+func (s *Scrub) checkContents(cursor *slotCursor) error {
+	cursor.lastSequence = min(cursor.lastSequence, s.sequence+s.scaleLimit(scrubStepCount))
+	for reader := (&windowReader{log: s.chain.log}); cursor.hasSlot() && s.hasBudget(reader); cursor.advance() {
+		slot, err := cursor.readSlot()
+		if err != nil {
+			return err
+		}
 		s.sequence++
-		err = s.checkContent(reader, &slot)
+		if err := s.checkContent(reader, &slot); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 func (s *Scrub) hasBudget(reader *windowReader) bool {
