@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/salvora/blocklace/internal/own/raftlog"
-	"github.com/salvora/blocklace/internal/own/slotfile"
 )
 
 // PrepareBackup returns a job, for any goroutine, that copies the applied entries once they are durable. The copy
@@ -44,7 +43,7 @@ func (f *contentFilter) filterEntry(commandOffset int64, command, content []byte
 		end := start + int64(slot.contentBytes)
 		if slot.item.Offset < commandOffset || slot.item.End() > contentOffset || start < keptEnd ||
 			end > int64(len(content)) {
-			return fmt.Errorf("%w: slot %d of %s lies outside its entry", slotfile.ErrCorrupt, f.sequence, blockFileName)
+			return f.newMisplacedError()
 		}
 		item, err := DecodeItem(command[slot.item.Offset-commandOffset:][:slot.item.Length])
 		if err != nil {

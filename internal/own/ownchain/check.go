@@ -42,7 +42,10 @@ func Check(options Options, progress func(doneCount, totalCount int64)) (CheckRe
 	var report CheckReport
 	chain, err := report.openChain(&options)
 	if err == nil {
-		err = report.checkEntries(chain)
+		err = report.checkVoidContent(chain)
+		if err == nil {
+			err = report.checkEntries(chain)
+		}
 		if err == nil {
 			err = report.checkRecords(chain, progress)
 		}
@@ -105,6 +108,31 @@ func (r *CheckReport) openChainAt(options *Options, checkpoint state) (*Chain, e
 	}
 	r.Problems = append(r.Problems, problems...)
 	return chain, nil
+}
+
+// checkVoidContent covers the checkpointed entries, whose overwrites were complete when the checkpoint was written.
+func (r *CheckReport) checkVoidContent(chain *Chain) error {
+	cursor := chain.newSlotCursor(1, chain.head.Sequence)
+	for index := uint64(1); index <= chain.appliedIndex; index++ {
+		entries, err := chain.log.ListStoredEntries(index, 1)
+		if err != nil {
+			return err
+		}
+		regions, err := cursor.listVoidContent(entries[0])
+		if err != nil {
+			return err
+		}
+		for _, region := range regions {
+			data, err := chain.log.ReadStored(region.Offset, region.Length)
+			if err != nil {
+				return err
+			}
+			if !slotfile.IsZero(data) {
+				r.addProblem("entry %d holds content of no block at offset %d, which is not overwritten yet", index, region.Offset)
+			}
+		}
+	}
+	return nil
 }
 
 func (r *CheckReport) checkEntries(chain *Chain) error {

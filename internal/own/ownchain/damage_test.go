@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/own/raftlog"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 	"github.com/salvora/blocklace/internal/test/hookfs"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
@@ -240,5 +241,40 @@ func TestLaterErasureDoesNotHideARevertedSlot(t *testing.T) {
 	requireNoError(t, chain.blocks.Write(700, staleSlot))
 	if err := (&Loader{chain: chain}).writeCheckpoint(); !errors.Is(err, slotfile.ErrCorrupt) {
 		t.Fatalf("the checkpoint has error %v, expected %v", err, slotfile.ErrCorrupt)
+	}
+}
+
+func TestScrubAndCheckFindTheContentOfAnItemWithoutABlock(t *testing.T) {
+	disk := writeKeyedChain(t, 0)
+	chain := testnetwork.Must(Open(getOptions(disk.FS())))
+	var items []Item
+	var contents [][]byte
+	for _, sequence := range []uint64{7, 2000, 8, 2001, 9} { // 7, 8 and 9 are retries.
+		item, content := NewRecordItem(testMember.ID, newRecord(sequence))
+		item.Key = getKey(sequence)
+		items, contents = append(items, item), append(contents, content)
+	}
+	applyItems(t, chain, slices.Concat(contents...), items...)
+	requireNoError(t, (&Loader{chain: chain}).writeCheckpoint())
+	runScrub := func() (regions []raftlog.Extent) {
+		for scrub := chain.NewScrub(); !scrub.IsComplete; {
+			requireNoError(t, scrub.PrepareStep()())
+			regions = append(regions, scrub.IncompleteErasures...)
+		}
+		return regions
+	}
+	if regions, report := runScrub(), checkReadOnly(t, disk); len(regions)+len(report.Problems) > 0 {
+		t.Fatalf("an intact chain has incomplete erasures %v and problems %q", regions, report.Problems)
+	}
+	expected := chain.log.ListErasedRegions()
+	for index, region := range expected {
+		chain.log.Restore(region.Offset, contents[2*index])
+	}
+	requireNoError(t, (&Loader{chain: chain}).writeCheckpoint())
+	if regions := runScrub(); len(expected) != 3 || !slices.Equal(regions, expected) {
+		t.Errorf("the scrub finds %v, expected the three regions %v", regions, expected)
+	}
+	if report := checkReadOnly(t, disk); len(report.Problems) != 3 {
+		t.Errorf("the check reports %q, expected three problems", report.Problems)
 	}
 }

@@ -25,9 +25,11 @@ type Scrub struct {
 	chain *Chain
 	// The pass has checked everything up to these.
 	index, sequence, keySlot, summarySlot uint64
+	// entrySequence is the last block of the entries up to index.
+	entrySequence uint64
 	// Damages are the corrupt regions that the last step found.
 	Damages []Damage
-	// IncompleteErasures are the erased contents that the last step found not to be all zeros.
+	// IncompleteErasures are the erased contents, and those without a block, that the last step found not to be all zeros.
 	IncompleteErasures []raftlog.Extent
 	// IsComplete reports that the last step reached the end.
 	IsComplete bool
@@ -75,6 +77,7 @@ func (c *Chain) NewScrub() *Scrub { return &Scrub{chain: c} }
 // PrepareStep returns a job, for any goroutine, that checks the next part.
 func (s *Scrub) PrepareStep() func() error {
 	limit := s.chain.checkpointed
+	entryCursor := s.chain.newSlotCursor(s.entrySequence+1, limit.head.Sequence)
 	contentCursor := s.chain.newSlotCursor(s.sequence+1, limit.head.Sequence)
 	return func() error {
 		s.Damages, s.IncompleteErasures = nil, nil
@@ -87,7 +90,7 @@ func (s *Scrub) PrepareStep() func() error {
 		err := errors.Join(
 			limit.getKeyCensus().verify(s.chain.keys.file, firstKeySlot-firstKeySlot%keyPageSlots, s.keySlot),
 			s.chain.summaries.Verify(firstSummarySlot, s.summarySlot),
-			s.checkEntries(limit.appliedIndex),
+			s.checkEntries(limit.appliedIndex, &entryCursor),
 			s.checkContents(&contentCursor),
 		)
 		s.IsComplete = s.keySlot == keyEnd && s.summarySlot == summaryEnd &&
@@ -110,12 +113,31 @@ func (s *Scrub) advanceCursor(cursor *uint64, end uint64) (first uint64) {
 	return first
 }
 
-func (s *Scrub) checkEntries(lastIndex uint64) error {
-	prefixes, err := s.chain.log.ListStoredPrefixes(s.index+1, int(min(lastIndex-s.index, s.scaleLimit(scrubStepCount))))
+func (s *Scrub) checkEntries(lastIndex uint64, cursor *slotCursor) error {
+	entries, err := s.chain.log.ListStoredEntries(s.index+1, int(min(lastIndex-s.index, s.scaleLimit(scrubStepCount))))
 	reader := &windowReader{log: s.chain.log}
-	for i := 0; err == nil && i < len(prefixes) && s.hasBudget(reader); i++ {
-		_, err = s.checkExtent(reader, Damage{Extent: prefixes[i]})
-		s.index++
+	for i := 0; err == nil && i < len(entries) && s.hasBudget(reader); i++ {
+		err = s.checkEntry(reader, entries[i], cursor)
+		s.index, s.entrySequence = s.index+1, cursor.sequence-1
+	}
+	return err
+}
+
+func (s *Scrub) checkEntry(reader *windowReader, entry raftlog.StoredEntry, cursor *slotCursor) error {
+	if _, err := s.checkExtent(reader, Damage{Extent: entry.Prefix}); err != nil {
+		return err
+	}
+	regions, err := cursor.listVoidContent(entry)
+	for i := 0; err == nil && i < len(regions); i++ {
+		err = s.checkErased(reader, regions[i])
+	}
+	return err
+}
+
+func (s *Scrub) checkErased(reader *windowReader, region raftlog.Extent) error {
+	data, err := reader.read(contentWindow, region.Offset, region.Length)
+	if !slotfile.IsZero(data) {
+		s.IncompleteErasures = append(s.IncompleteErasures, region)
 	}
 	return err
 }
@@ -142,14 +164,7 @@ func (s *Scrub) hasBudget(reader *windowReader) bool {
 func (s *Scrub) checkContent(reader *windowReader, slot *blockSlot) error {
 	switch slot.state {
 	case ContentErased:
-		data, err := reader.read(contentWindow, slot.contentOffset, slot.contentBytes)
-		if !slotfile.IsZero(data) {
-			s.IncompleteErasures = append(
-				s.IncompleteErasures,
-				raftlog.Extent{Offset: slot.contentOffset, Length: slot.contentBytes},
-			)
-		}
-		return err
+		return s.checkErased(reader, raftlog.Extent{Offset: slot.contentOffset, Length: slot.contentBytes})
 	case ContentAvailable:
 		encoding, err := s.checkExtent(reader, Damage{Extent: slot.item})
 		if encoding == nil {

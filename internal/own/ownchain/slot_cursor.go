@@ -1,6 +1,11 @@
 package ownchain
 
-import "github.com/salvora/blocklace/internal/own/slotfile"
+import (
+	"fmt"
+
+	"github.com/salvora/blocklace/internal/own/raftlog"
+	"github.com/salvora/blocklace/internal/own/slotfile"
+)
 
 // cursorReadSlots is the number of block slots that a slotCursor reads at once.
 const cursorReadSlots = 1024
@@ -36,4 +41,35 @@ func (c *slotCursor) readSlot() (blockSlot, error) {
 		c.slots = slots
 	}
 	return decodeBlockSlot(c.slots), nil
+}
+
+// listVoidContent advances past the blocks of the next entry, and returns the regions of its content that belong to
+// none of them: those of retries and of invalid items, which must be zeros.
+func (c *slotCursor) listVoidContent(entry raftlog.StoredEntry) (regions []raftlog.Extent, _ error) {
+	offset := entry.Prefix.End()
+	addRegion := func(end int64) {
+		if end > offset {
+			regions = append(regions, raftlog.Extent{Offset: offset, Length: uint32(end - offset)})
+		}
+	}
+	for ; c.hasSlot(); c.advance() {
+		slot, err := c.readSlot()
+		if err != nil {
+			return nil, err
+		}
+		if slot.item.Offset >= entry.Prefix.End() {
+			break
+		}
+		if slot.item.Offset < entry.Prefix.Offset || slot.contentOffset < offset {
+			return nil, c.newMisplacedError()
+		}
+		addRegion(slot.contentOffset)
+		offset = slot.contentOffset + int64(slot.contentBytes)
+	}
+	addRegion(entry.ContentEnd)
+	return regions, nil
+}
+
+func (c *slotCursor) newMisplacedError() error {
+	return fmt.Errorf("%w: slot %d of %s lies outside its entry", slotfile.ErrCorrupt, c.sequence, blockFileName)
 }

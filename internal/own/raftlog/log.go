@@ -268,18 +268,25 @@ func (l *Log) ReadStored(offset int64, length uint32) ([]byte, error) {
 	return data, nil
 }
 
-// ListStoredPrefixes returns the immutable extents of count entries from index
-// first, which a checkpoint must cover. It is safe for concurrent use.
-func (l *Log) ListStoredPrefixes(first uint64, count int) ([]Extent, error) {
+// StoredEntry locates an entry. Its content follows the immutable Prefix, up to ContentEnd.
+type StoredEntry struct {
+	Prefix     Extent
+	ContentEnd int64
+}
+
+// ListStoredEntries locates count entries from index first, which a checkpoint must cover. It is safe for
+// concurrent use.
+func (l *Log) ListStoredEntries(first uint64, count int) ([]StoredEntry, error) {
 	slots := make([]byte, count*locationSlotBytes)
 	if err := l.index.Read(first, slots); err != nil {
 		return nil, err
 	}
-	extents := make([]Extent, count)
-	for i := range extents {
-		extents[i] = decodeLocation(slots[i*locationSlotBytes:]).prefix
+	entries := make([]StoredEntry, count)
+	for i := range entries {
+		stored := decodeLocation(slots[i*locationSlotBytes:])
+		entries[i] = StoredEntry{stored.prefix, stored.getEnd() - trailerBytes}
 	}
-	return extents, nil
+	return entries, nil
 }
 
 // Index returns the entry index, which the caller flushes with each checkpoint.
