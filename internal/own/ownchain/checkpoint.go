@@ -179,9 +179,10 @@ func (c *Chain) BeginCheckpoint() *Checkpoint {
 		keyFlush:       c.keys.beginFlush(stamp, c.head.Sequence),
 	}
 	checkpoint.flushes = []func() error{
-		c.log.Index().BeginFlush(stamp),
+		// The slot of a committed entry never changes, so it has no older valid value to revert to.
+		c.log.Index().BeginFlush(stamp, c.appliedIndex),
 		c.beginBlockFlush(stamp, &checkpoint.state),
-		c.summaries.BeginFlush(stamp),
+		c.summaries.BeginFlush(stamp, c.head.Sequence/summaryBlocks),
 	}
 	return checkpoint
 }

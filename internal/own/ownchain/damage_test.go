@@ -278,3 +278,24 @@ func TestScrubAndCheckFindTheContentOfAnItemWithoutABlock(t *testing.T) {
 		t.Errorf("the check reports %q, expected three problems", report.Problems)
 	}
 }
+
+func TestEntryIndexHoldsNoSlotThatALeaderCanReplace(t *testing.T) {
+	disk := writeKeyedChain(t, 0)
+	chain := testnetwork.Must(Open(getOptions(disk.FS())))
+	applyItems(t, chain, nil, Item{Kind: ItemErasure, ErasedSequences: []uint64{7}})
+	index := chain.AppliedIndex() + 1
+	requireNoError(t, chain.log.Append([]*raftpb.Entry{{Term: new(uint64(1)), Index: &index}}))
+	requireNoError(t, (&Loader{chain: chain}).writeCheckpoint())
+	staleIndex := testnetwork.Must(durable.ReadFile(disk.FS(), "own/log.index"))
+	applyItems(t, chain, nil, Item{Kind: ItemErasure, ErasedSequences: []uint64{8}}) // It replaces the entry.
+	applyItems(t, chain, nil, Item{Kind: ItemErasure, ErasedSequences: []uint64{9}})
+	requireNoError(t, (&Loader{chain: chain}).writeCheckpoint())
+	const slotBytes = 32
+	staleSlot := make([]byte, slotBytes)
+	copy(staleSlot, staleIndex[min(int(index)*slotBytes, len(staleIndex)):])
+	file := testnetwork.Must(disk.FS().OpenReadWrite("own/log.index"))
+	testnetwork.Must(file.WriteAt(staleSlot, int64(index)*slotBytes))
+	if err := chain.NewScrub().PrepareStep()(); !errors.Is(err, slotfile.ErrCorrupt) {
+		t.Fatalf("the scrub of a reverted slot has error %v, expected %v", err, slotfile.ErrCorrupt)
+	}
+}

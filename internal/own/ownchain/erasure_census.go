@@ -61,7 +61,8 @@ func (c erasureCensus) countErased(page uint64) (count byte, _ error) {
 
 // beginBlockFlush returns a job that makes the block slots durable, and stores their census in captured.
 func (c *Chain) beginBlockFlush(stamp uint64, captured *state) func() error {
-	previous, flush, pages := c.getErasureCensus(), c.blocks.BeginFlush(stamp), slices.Sorted(maps.Keys(c.erasedPages))
+	previous, flush := c.getErasureCensus(), c.blocks.BeginFlush(stamp, c.head.Sequence)
+	pages := slices.Sorted(maps.Keys(c.erasedPages))
 	clear(c.erasedPages)
 	return func() error {
 		next := erasureCensus{previous.file, captured.head.Sequence, slices.Clone(previous.pageCounts)}

@@ -127,7 +127,8 @@ func (l *Log) recoverTail(checkpointIndex uint64) error {
 			return nil
 		}
 		defer l.index.EndFlush()
-		return l.index.BeginFlush(checkpointIndex)()
+		// A leader may replace the last few entries, whose slots must then have no earlier value on disk.
+		return l.index.BeginFlush(checkpointIndex, l.last.Index-maxScannedLocations/2)()
 	})
 	if err != nil {
 		return err

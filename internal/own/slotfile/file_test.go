@@ -16,7 +16,7 @@ func TestEveryBitFlipAndMisplacedSlotIsDetected(t *testing.T) {
 	for _, index := range []uint64{1, 2, 3, 4} {
 		table.Put(index, append([]byte{byte(index)}, make([]byte, slotBytes-1)...))
 	}
-	if err := errors.Join(table.BeginFlush(9)(), table.Verify(0, 5), table.CheckStamp(9, 9)); err != nil {
+	if err := errors.Join(table.BeginFlush(9, 4)(), table.Verify(0, 5), table.CheckStamp(9, 9)); err != nil {
 		t.Fatal(err)
 	}
 	table.EndFlush()

@@ -72,13 +72,19 @@ func (t *Table) findUnflushed(index uint64) []byte {
 // ChangedCount returns the number of slots that the next flush would write.
 func (t *Table) ChangedCount() int { return len(t.changed) }
 
-// BeginFlush returns a job, for any goroutine, that makes the changes so far
-// durable under stamp. Call EndFlush after it has succeeded.
-func (t *Table) BeginFlush(stamp uint64) func() error {
+// BeginFlush returns a job, for any goroutine, that makes the changes so far, up to the slot at
+// lastIndex, durable under stamp. Call EndFlush after it has succeeded.
+func (t *Table) BeginFlush(stamp, lastIndex uint64) func() error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	flushing := t.changed
 	t.flushing, t.changed = flushing, map[uint64][]byte{}
+	for index, slot := range flushing {
+		if index > lastIndex {
+			t.changed[index] = slot
+			delete(flushing, index)
+		}
+	}
 	return func() error {
 		var run []byte
 		indexes := slices.Sorted(maps.Keys(flushing))
