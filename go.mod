@@ -25,10 +25,7 @@ require (
 	pgregory.net/rapid v1.3.0
 )
 
-require (
-	github.com/cockroachdb/datadriven v1.0.3-0.20250407164829-2945557346d5 // indirect
-	go.etcd.io/bbolt v1.5.0
-)
+require github.com/cockroachdb/datadriven v1.0.3-0.20250407164829-2945557346d5 // indirect
 
 require (
 	github.com/beorn7/perks v1.0.1 // indirect

@@ -20,6 +20,8 @@ Only the chosen options were built.
 
 [private-decisions.md](private-decisions.md) rejected states on disk because erasure would have to reach them. It now does, and two tests scan the files.
 
+[Damage to the file](bugs/9-damaged-decision-states.md) later replaced bbolt by a tree of our own.
+
 ## Figures
 
 [docs/performance.md](../docs/performance.md#decisions) has the current ones. These are single runs on a contended 32-core VM, with a million decisions.

@@ -145,7 +145,7 @@ func New(options Options) (*Server, error) {
 		decisions: decisions.Start(decisions.Options{
 			Self: options.Self.Member, Store: options.Store, Replica: options.Replica, Sequencer: options.Sequencer,
 			Index: references, Matcher: matcher, Logger: options.Logger,
-			Directory: filepath.Join(options.Directory, "decisions"),
+			FS: vfs.Default, Directory: filepath.Join(options.Directory, "decisions"),
 		}),
 	}
 	records := &recordService{shared}

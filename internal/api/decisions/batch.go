@@ -107,7 +107,8 @@ func (b *batch) commit(ctx context.Context, matches []match) error {
 		if err := b.insertAdded(ctx, stored); err != nil {
 			return err
 		}
-		return errors.Join(b.deleteErased(stored), stored.putCheckpoint(b.checkpoint))
+		stored.putCheckpoint(b.checkpoint)
+		return b.deleteErased(stored)
 	})
 }
 
@@ -137,8 +138,8 @@ func (b *batch) insertAdded(ctx context.Context, stored tables) error {
 	for _, added := range b.added {
 		if added.proposal != nil {
 			lookups = append(lookups, newLookup(added, b.listMembers(added.proposal)...))
-		} else if err := stored.insertRow(added, b.revision, nil); err != nil {
-			return err
+		} else {
+			stored.insertRow(added, b.revision, nil)
 		}
 	}
 	return b.updateRows(ctx, stored, lookups)
@@ -247,5 +248,6 @@ func (b *batch) storeRow(stored tables, completed lookup) error {
 	awaited := newLookup(updated, members...).listTagBits()
 	removed, err := stored.deleteRow(sequence)
 	b.tagChanges = append(b.tagChanges, tagChange{sequence, append(removed, completed.listTagBits()...), awaited})
-	return errors.Join(err, stored.insertRow(updated, b.revision, awaited))
+	stored.insertRow(updated, b.revision, awaited)
+	return err
 }

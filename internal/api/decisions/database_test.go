@@ -2,9 +2,12 @@ package decisions
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,7 +15,9 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/internal/test/hookfs"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
@@ -20,47 +25,73 @@ func (n *node) getDatabasePath() string { return filepath.Join(n.directory, "dec
 
 func TestErasedDecisionLeavesTheFile(t *testing.T) {
 	t.Parallel()
-	for _, condition := range []string{"listed", "barred", "overloaded"} {
-		n := newWorld(t, 2).startNode()
-		var proposals []*block.Disclosure
-		for range 200 {
-			proposals = append(proposals, n.proposeAs(1, n.newRule(1, 0)))
-			testnetwork.Must(n.decideOn(proposals[len(proposals)-1], block.VerdictApprove))
-		}
-		n.receive(n.chains...)
-		n.waitForTracker()
-		for _, proposal := range proposals {
-			answer(n.chains[1], proposal, block.VerdictCommit)
-		}
-		n.receive(n.chains...)
-		erased := n.list(false)[100]
-		listingKey := encodeIntegers(getListingPrefix(erased.ID.Creator, decision.Committed), erased.Record.Sequence)
-		hasTrace := func() bool {
-			data := testnetwork.Must(os.ReadFile(n.getDatabasePath()))
-			return slices.ContainsFunc([][]byte{erased.TermsSalt[:], erased.ID.Hash[:], listingKey},
-				func(trace []byte) bool { return bytes.Contains(data, trace) })
-		}
-		if !hasTrace() {
-			t.Fatal("the file lacks the decision before its erasure")
-		}
-		n.isOverloaded.Store(condition == "overloaded")
-		if condition == "barred" {
-			n.convict(0)
-			n.own.mutex.Lock()
-			n.own.records[erased.Record.Sequence-1].State = sequencer.ContentErased
-			n.own.mutex.Unlock()
-		} else {
-			n.own.erase(erased.Record)
-		}
-		waitForRemoval := func() { n.waitUntil("the file has no trace of the decision", func() bool { return !hasTrace() }) }
-		if condition == "overloaded" {
-			waitForRemoval() // without a step, and without the erasure's block in the graph
-		}
-		if listedCount := len(n.list(false)); listedCount != len(proposals)-1 {
-			t.Errorf("%s: %d decisions are listed after the erasure, expected %d", condition, listedCount, len(proposals)-1)
-		}
-		waitForRemoval()
+	for _, condition := range []string{"listed", "barred", "overloaded", "recovering", "disk full"} {
+		t.Run(condition, func(t *testing.T) {
+			t.Parallel()
+			checkErasedDecisionLeavesTheFile(t, condition)
+		})
 	}
+}
+
+func checkErasedDecisionLeavesTheFile(t *testing.T, condition string) {
+	n := newWorld(t, 2).startNode()
+	var proposals []*block.Disclosure
+	for range 200 {
+		proposals = append(proposals, n.proposeAs(1, n.newRule(1, 0)))
+		testnetwork.Must(n.decideOn(proposals[len(proposals)-1], block.VerdictApprove))
+	}
+	n.receive(n.chains...)
+	n.waitForTracker()
+	for _, proposal := range proposals {
+		answer(n.chains[1], proposal, block.VerdictCommit)
+	}
+	n.receive(n.chains...)
+	erased := n.list(false)[100]
+	listingKey := encodeIntegers(getListingPrefix(erased.ID.Creator, decision.Committed), erased.Record.Sequence)
+	hasTrace := func() bool {
+		data, _ := os.ReadFile(n.getDatabasePath()) // a rebuild removes it
+		return slices.ContainsFunc([][]byte{erased.TermsSalt[:], erased.ID.Hash[:], listingKey},
+			func(trace []byte) bool { return bytes.Contains(data, trace) })
+	}
+	if !hasTrace() {
+		t.Fatal("the file lacks the decision before its erasure")
+	}
+	n.isOverloaded.Store(condition == "overloaded")
+	var isFull atomic.Bool
+	if condition == "recovering" || condition == "disk full" {
+		n.stop()
+		n.isRecovering.Store(condition == "recovering")
+		n.statesFS = hookfs.Wrap(vfs.Default, func(operation hookfs.Operation, _ string) error {
+			if operation == hookfs.Sync && isFull.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		n.start()
+	}
+	if condition == "disk full" {
+		n.waitForTracker()
+		isFull.Store(true)
+	}
+	if condition == "barred" {
+		n.convict(0)
+		n.own.mutex.Lock()
+		n.own.records[erased.Record.Sequence-1].State = sequencer.ContentErased
+		n.own.mutex.Unlock()
+	} else {
+		n.own.erase(erased.Record)
+	}
+	waitForRemoval := func() { n.waitUntil("the file has no trace of the decision", func() bool { return !hasTrace() }) }
+	if condition != "listed" && condition != "barred" {
+		waitForRemoval() // without a step, and without the erasure's block in the graph
+	}
+	n.isRecovering.Store(false)
+	isFull.Store(false)
+	n.waitForTracker()
+	if listedCount := len(n.list(false)); listedCount != len(proposals)-1 {
+		t.Errorf("%s: %d decisions are listed after the erasure, expected %d", condition, listedCount, len(proposals)-1)
+	}
+	waitForRemoval()
 }
 
 func TestCorruptFileIsRebuilt(t *testing.T) {
@@ -90,6 +121,113 @@ func TestCorruptFileIsRebuilt(t *testing.T) {
 		if len(listed) != 1 || listed[0].State != decision.Approved || listed[0].TermsSalt != proposal.Terms.Salt {
 			t.Errorf("%s: list is %+v, expected the approved decision", name, listed)
 		}
+	}
+}
+
+// listAfterDamage returns the first list that succeeds. Until then each must be unavailable.
+func (n *node) listAfterDamage() (listed []*Decision) {
+	n.waitUntil("a list succeeds", func() bool {
+		listed = nil
+		_, _, err := n.List(n.Context(), ListRequest{}, 1000, func(d *Decision) bool {
+			listed = append(listed, d)
+			return true
+		})
+		if err != nil && connect.CodeOf(err) != connect.CodeUnavailable {
+			n.Fatalf("error is %v, expected unavailable", err)
+		}
+		return err == nil
+	})
+	return listed
+}
+
+func TestDamageToAnyPageChangesNoAnswer(t *testing.T) {
+	t.Parallel()
+	const pageBytes, sectorBytes = 4096, 512
+	n, reader, random := newWorld(t, 2).startNode(), newConsumer(t), rand.New(rand.NewPCG(1, 0))
+	var proposals []*block.Disclosure
+	for range 40 {
+		proposals = append(proposals, n.propose(n.newRule(1, 1)))
+	}
+	n.receive(n.chains...)
+	reader.read(n, 1000)
+	older := testnetwork.Must(os.ReadFile(n.getDatabasePath()))
+	for round, proposal := range proposals {
+		isStopped := round%2 == 1
+		if isStopped {
+			n.stop()
+		}
+		var file *os.File
+		n.waitUntil("no rebuild has removed the file", func() bool {
+			file, _ = os.OpenFile(n.getDatabasePath(), os.O_RDWR, 0)
+			return file != nil
+		})
+		pageCount := max(int(testnetwork.Must(file.Stat()).Size())/pageBytes, 1)
+		offset := round/2%pageCount*pageBytes + sectorBytes*random.IntN(pageBytes/sectorBytes)*(round/2%2)
+		sector := make([]byte, sectorBytes)
+		switch round / 2 % 3 {
+		case 0:
+			_, _ = file.ReadAt(sector, int64(offset)) // a new file can be empty
+			sector[random.IntN(sectorBytes)] ^= 1 << random.IntN(8)
+		case 1:
+			copy(sector, older[min(offset, len(older)):])
+		}
+		testnetwork.Must(file.WriteAt(sector, int64(offset)))
+		if round%7 == 6 {
+			must(t, file.Truncate(int64(offset)))
+		}
+		must(t, file.Close())
+		if isStopped {
+			n.start()
+		}
+		answer(n.chains[1], proposal, block.VerdictApprove)
+		n.receive(n.chains...)
+		listed := n.listAfterDamage()
+		approvedCount := slices.IndexFunc(append(listed, new(Decision)), func(d *Decision) bool {
+			return d.State != decision.Approved
+		})
+		if len(listed) != len(proposals) || approvedCount != round+1 {
+			t.Fatalf("round %d: %d decisions are listed, and the first %d are approved", round, len(listed), approvedCount)
+		}
+		var changes []Change
+		n.waitUntil("a watch succeeds", func() bool {
+			var cursor string
+			var err error
+			if changes, cursor, err = n.tryReadChanges(reader.cursor, 1000); err == nil {
+				reader.cursor = cursor
+			}
+			return err == nil
+		})
+		if len(changes) != 1 || changes[0].Decision.ID != proposal.Block {
+			t.Fatalf("round %d: changes are %+v, expected the approval of %s", round, changes, proposal.Block)
+		}
+	}
+}
+
+func TestSaltThatReturnsToTheFileIsOverwritten(t *testing.T) {
+	t.Parallel()
+	n := newWorld(t, 2).startNode()
+	proposal := n.propose(nil)
+	n.receive(n.chains...)
+	n.waitForTracker()
+	older := testnetwork.Must(os.ReadFile(n.getDatabasePath()))
+	n.own.erase(proposal.Block)
+	n.waitForTracker()
+	hasNoSalt := func() bool {
+		data, _ := os.ReadFile(n.getDatabasePath()) // a rebuild removes it
+		return !bytes.Contains(data, proposal.Terms.Salt[:])
+	}
+	n.waitUntil("the salt is overwritten", hasNoSalt)
+	// The link keeps the contents of a file that is merely removed.
+	linkPath := filepath.Join(n.directory, "link")
+	must(t, os.Link(n.getDatabasePath(), linkPath))
+	file := testnetwork.Must(os.OpenFile(linkPath, os.O_RDWR, 0))
+	testnetwork.Must(file.WriteAt(older, 0))
+	must(t, file.Close())
+	n.waitUntil("the salt is overwritten again", func() bool {
+		return !bytes.Contains(testnetwork.Must(os.ReadFile(linkPath)), proposal.Terms.Salt[:])
+	})
+	if listed := n.listAfterDamage(); len(listed) != 0 {
+		t.Errorf("list is %+v, expected none", listed)
 	}
 }
 

@@ -2,6 +2,7 @@ package decisions
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 const (
 	erasureCheckInterval = 5 * time.Second
 	scrubInterval        = 2 * time.Second
+	// verifyInterval separates two steps of a pass over the file, and passInterval two passes.
+	verifyInterval = time.Second
+	passInterval   = 10 * time.Second
 	// maxSweepPages lets a barred member's nodes check a million rows in 40 s.
 	maxSweepPages = 256
 )
@@ -25,6 +29,7 @@ type eraser struct {
 	// checkedSequence is the last own block whose erasures are applied, and sweptSequence the last row that is swept.
 	checkedSequence, sweptSequence uint64
 	checkedAt, scrubbedAt          time.Time
+	nextVerification               time.Time
 }
 
 // removeErased deletes the rows that own blocks after recordedSequence, which no step has read, have erased.
@@ -59,7 +64,7 @@ func (e *eraser) listSwept() (sequences []uint64, _ error) {
 		return nil, nil
 	}
 	remaining := selection{first: e.sweptSequence + 1, last: block.MaxSequence}
-	err := e.database.read(func(stored tables) error {
+	err := e.database.view(func(stored tables) error {
 		sequences = remaining.take(stored, maxSweepPages*MaxReadRecords)
 		return nil
 	})
@@ -88,14 +93,30 @@ func (e *eraser) deleteRows(ctx context.Context, candidates []uint64) error {
 		return nil
 	}
 	e.needsScrub = true
-	return removal.write(removal.deleteErased)
+	if err := removal.write(removal.deleteErased); err != nil {
+		// Overwriting the whole file needs no free space.
+		return errors.Join(err, e.database.discard("holds erased decisions that cannot be deleted"))
+	}
+	return nil
 }
 
 func (e *eraser) scrubIfDue() error {
 	if !e.needsScrub || time.Since(e.scrubbedAt) < scrubInterval {
 		return nil
 	}
-	err := e.database.scrub()
+	err := e.database.tree.ZeroFreePages()
 	e.needsScrub, e.scrubbedAt = err != nil, time.Now()
 	return err
+}
+
+// verifyIfDue continues the pass over the file. A sector that reverts can bring back the salt of an erased decision.
+func (e *eraser) verifyIfDue() error {
+	if time.Now().Before(e.nextVerification) {
+		return nil
+	}
+	isPassComplete, err := e.database.tree.Scrub()
+	if e.nextVerification = time.Now().Add(verifyInterval); isPassComplete {
+		e.nextVerification = time.Now().Add(passInterval)
+	}
+	return e.database.recordCorruption(err)
 }

@@ -38,7 +38,7 @@ type world struct {
 	roster atomic.Pointer[roster.Roster]
 	proofs atomic.Pointer[[]*block.EquivocationProof]
 
-	isOverloaded atomic.Bool
+	isOverloaded, isRecovering atomic.Bool
 }
 
 func newWorld(t testing.TB, memberCount int) *world {
@@ -58,7 +58,7 @@ type fakeReplica struct{ *world }
 func (r fakeReplica) Roster() *roster.Roster               { return r.roster.Load() }
 func (r fakeReplica) Evidence() []*block.EquivocationProof { return *r.proofs.Load() }
 func (r fakeReplica) IsOverloaded() bool                   { return r.isOverloaded.Load() }
-func (r fakeReplica) IsRecovered() bool                    { return true }
+func (r fakeReplica) IsRecovered() bool                    { return !r.isRecovering.Load() }
 
 func (w *world) convict(member int) {
 	proof := &block.EquivocationProof{First: w.chains[member].Attest(1, 1)}
@@ -165,10 +165,11 @@ type node struct {
 	store     *blockstore.Store
 	index     *refindex.Index
 	directory string
+	statesFS  vfs.FS
 }
 
 func (w *world) startNode() *node {
-	n := &node{world: w, directory: w.TempDir()}
+	n := &node{world: w, directory: w.TempDir(), statesFS: vfs.Default}
 	n.store = testnetwork.Must(
 		blockstore.Open(blockstore.Options{FS: vfs.Default, Directory: n.directory + "/graph", NetworkID: w.ID}),
 	)
@@ -188,7 +189,7 @@ func (n *node) start() {
 	})
 	n.Service = Start(Options{
 		Self: n.Members[0].ID, Store: n.store, Replica: fakeReplica{n.world}, Sequencer: n.own,
-		Index: n.index, Matcher: matcher, Directory: n.directory + "/decisions", Logger: logger,
+		Index: n.index, Matcher: matcher, FS: n.statesFS, Directory: n.directory + "/decisions", Logger: logger,
 	})
 }
 
@@ -247,17 +248,25 @@ func (w *world) waitUntil(description string, isMet func() bool) {
 // readChanges returns up to limit changes after cursor, and the cursor that follows them.
 func (n *node) readChanges(cursor string, limit int) ([]Change, string) {
 	n.waitForTracker()
-	stream := testnetwork.Must(n.Watch(n.Context(), cursor, false))
+	changes, cursor, err := n.tryReadChanges(cursor, limit)
+	must(n, err)
+	return changes, cursor
+}
+
+func (n *node) tryReadChanges(cursor string, limit int) (changes []Change, next string, _ error) {
+	stream, err := n.Watch(n.Context(), cursor, false)
+	if err != nil {
+		return nil, "", err
+	}
 	defer stream.Close()
-	var changes []Change
-	for hasMore, isFull := true, false; hasMore && !isFull; {
-		hasMore = testnetwork.Must(stream.Read(n.Context(), func(change *Change) bool {
+	for hasMore, isFull := true, false; hasMore && !isFull && err == nil; {
+		hasMore, err = stream.Read(n.Context(), func(change *Change) bool {
 			isFull = len(changes) == limit
 			if !isFull {
 				changes = append(changes, *change)
 			}
 			return !isFull
-		}))
+		})
 	}
-	return changes, stream.Cursor()
+	return changes, stream.Cursor(), err
 }

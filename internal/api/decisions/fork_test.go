@@ -127,7 +127,7 @@ func TestConvictionReevaluatesMoreDecisionsThanOneTransactionHolds(t *testing.T)
 	if len(changes) != decisionCount || slices.ContainsFunc(changes, isOther) {
 		t.Errorf("the conviction makes %d changes, expected %d that dispute a decision", len(changes), decisionCount)
 	}
-	must(t, n.database.read(func(stored tables) error {
+	must(t, n.database.read(n.tracker.result.Load().generation, func(stored tables) error {
 		disputed := stored.listSequences(&ListRequest{States: []decision.State{decision.Disputed}}, 2*decisionCount)
 		if len(disputed) != decisionCount {
 			t.Errorf("%d decisions are stored as disputed, expected %d", len(disputed), decisionCount)

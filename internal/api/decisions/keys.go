@@ -30,18 +30,19 @@ func (c ownChain) selectKey(ctx context.Context, prefix string, id block.ID, ter
 // disclosure is nil if the member has never kept it, or has erased it.
 func (s *Service) FindKept(ctx context.Context, id block.ID) (*block.Disclosure, block.ID, error) {
 	// The own chain confirms what is found, so only an absence needs current states.
-	if disclosure, record, err := s.readKept(ctx, id); disclosure != nil {
+	if disclosure, record, err := s.readKept(ctx, s.tracker.result.Load().generation, id); disclosure != nil {
 		return disclosure, record, err
 	}
-	if _, err := s.tracker.catchUp(ctx); err != nil {
+	head, err := s.tracker.catchUp(ctx)
+	if err != nil {
 		return nil, block.ID{}, err
 	}
-	return s.readKept(ctx, id)
+	return s.readKept(ctx, head.generation, id)
 }
 
-func (s *Service) readKept(ctx context.Context, id block.ID) (*block.Disclosure, block.ID, error) {
+func (s *Service) readKept(ctx context.Context, generation uint64, id block.ID) (*block.Disclosure, block.ID, error) {
 	var sequences []uint64
-	err := s.database.read(func(stored tables) error {
+	err := s.database.read(generation, func(stored tables) error {
 		for sequence := range scanSequences(stored.proposals, encodeIntegers(id.Creator[:], id.Sequence), 0, false) {
 			sequences = append(sequences, sequence)
 		}

@@ -39,18 +39,19 @@ func (s *Service) List(
 	limit int,
 	deliver func(*Decision) bool,
 ) (next uint64, hasMore bool, err error) {
-	if _, err := s.tracker.catchUp(ctx); err != nil {
+	head, err := s.tracker.catchUp(ctx)
+	if err != nil {
 		return 0, false, err
 	}
 	var rows []*row
 	var saved checkpoint
-	err = s.database.read(func(stored tables) (err error) {
+	err = s.database.read(head.generation, func(stored tables) (err error) {
 		if saved, err = stored.getLatestCheckpoint(); err == nil {
 			rows, err = stored.getRows(stored.listSequences(&request, limit+1))
 		}
 		return err
 	})
-	if len(rows) == 0 {
+	if err != nil || len(rows) == 0 {
 		return request.StartSequence, false, err
 	}
 	hasMore, rows = len(rows) > limit, rows[:min(limit, len(rows))]

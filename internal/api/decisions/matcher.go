@@ -59,13 +59,11 @@ func (m *Matcher) AppendKeys(dst []refindex.BlockKey, stored *block.Range) []ref
 }
 
 // loadExpected replaces the awaited tags by the stored ones.
-func (m *Matcher) loadExpected(stored tables) (err error) {
+func (m *Matcher) loadExpected(stored tables) error {
 	expected := map[uint64]uint64{}
 	var tags []uint64
 	for sequence, value := range scanSequences(stored.awaited, nil, 0, false) {
-		if tags, err = decodeTagBits(tags[:0], value); err != nil {
-			return err
-		}
+		tags = decodeTagBits(tags[:0], value)
 		for _, bits := range tags {
 			expected[bits] = sequence
 		}

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/refindex"
 	"github.com/salvora/blocklace/roster"
@@ -34,6 +35,7 @@ type Options struct {
 	// Index must take its keys from Matcher.AppendKeys.
 	Index   *refindex.Index
 	Matcher *Matcher
+	FS      vfs.FS
 	// Directory holds the stored states, which are rebuilt if they are lost or corrupt.
 	Directory string
 	Logger    *slog.Logger
@@ -60,7 +62,7 @@ func Start(options Options) *Service {
 		self:     options.Self,
 		view:     view,
 		replica:  options.Replica,
-		database: &database{directory: options.Directory},
+		database: &database{fs: options.FS, directory: options.Directory},
 		chain:    ownChain{options.Sequencer},
 		finder:   &finder{self: options.Self, view: view, index: options.Index},
 	}

@@ -50,7 +50,7 @@ func (s *Service) Watch(ctx context.Context, text string, isFromNow bool) (_ *St
 		w.cursor.from = head.position
 	}
 	w.cursor.passRestore(head.position.loss, s.self)
-	return w, s.database.read(func(stored tables) (err error) {
+	return w, s.database.read(w.generation, func(stored tables) (err error) {
 		w.revision, err = stored.findRevision(s.view, w.cursor.from)
 		if w.targetRevision = w.revision; w.cursor.to != nil {
 			w.selectChanged(stored)
@@ -151,10 +151,7 @@ func (w *Stream) Read(ctx context.Context, deliver func(*Change) bool) (hasMore 
 	}
 	var rows []*row
 	var rest selection
-	err = s.database.read(func(stored tables) (err error) {
-		if w.generation != s.database.generation.Load() {
-			return errNotCaughtUp
-		}
+	err = s.database.read(w.generation, func(stored tables) (err error) {
 		if isNewInterval {
 			w.selectChanged(stored)
 		}

@@ -3,66 +3,70 @@ package decisions
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"iter"
 	"math"
 	"math/bits"
 	"slices"
 
-	"go.etcd.io/bbolt"
-
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/internal/base/binenc"
-	"github.com/salvora/blocklace/internal/base/checksum"
+	"github.com/salvora/blocklace/internal/base/pagetree"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 )
 
-// tables are the buckets of one transaction. Integers are big-endian, and a sequence is that of a row's own block.
+// tables are the key ranges of one transaction. Integers are big-endian, and a sequence is that of a row's own block.
 type tables struct {
-	// rows maps sequence to the revision of the last change | row | CRC-32C.
-	rows *bbolt.Bucket
+	// rows maps sequence to the revision of the last change | row.
+	rows table
 	// listing maps member | state | sequence to the deadline. Every decision is also listed under anyMember.
-	listing *bbolt.Bucket
+	listing table
 	// proposals has the keys proposer | the proposal's sequence | sequence, for rows that keep a copy.
-	proposals *bbolt.Bucket
+	proposals table
 	// changes has the keys revision | sequence, for the last change of each row.
-	changes *bbolt.Bucket
-	// awaited maps sequence to the bits of the tags that can change the decision | CRC-32C.
-	awaited *bbolt.Bucket
+	changes table
+	// awaited maps sequence to the bits of the tags that can change the decision.
+	awaited table
 	// checkpoints has the latest checkpoint, and that of revision n under the number of n's trailing zero bits.
 	// Their ages then grow exponentially, so a cursor of any age finds one that is at most a few times as old.
-	checkpoints *bbolt.Bucket
+	checkpoints table
 }
 
 var (
-	tableNames          = [...]string{"rows", "listing", "proposals", "changes", "awaited", "checkpoints"}
 	latestCheckpointKey = []byte("latest")
 	anyMember           block.MemberID
 )
 
-const (
-	integerBytes = 8
-	// appendFillFraction suits tables whose keys mostly ascend.
-	appendFillFraction = 0.9
-)
+const integerBytes = 8
 
-func createTables(tx *bbolt.Tx) error {
-	for _, name := range tableNames {
-		if _, err := tx.CreateBucketIfNotExists([]byte(name)); err != nil {
-			return err
-		}
-	}
-	return nil
+// table is the keys of a transaction that start with number.
+type table struct {
+	tx     *pagetree.Transaction
+	number byte
 }
 
-func openTables(tx *bbolt.Tx) (t tables) {
-	for i, field := range [...]**bbolt.Bucket{&t.rows, &t.listing, &t.proposals, &t.changes, &t.awaited, &t.checkpoints} {
-		*field = tx.Bucket([]byte(tableNames[i]))
-		(*field).FillPercent = appendFillFraction
+func (t table) qualifyKey(key []byte) []byte { return append([]byte{t.number}, key...) }
+func (t table) get(key []byte) []byte        { return t.tx.Get(t.qualifyKey(key)) }
+func (t table) put(key, value []byte)        { t.tx.Put(t.qualifyKey(key), value) }
+func (t table) delete(key []byte)            { t.tx.Delete(t.qualifyKey(key)) }
+
+// scanEntries yields the entries whose keys have prefix, beginning at start.
+func (t table) scanEntries(prefix, start []byte, isDescending bool) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for key, value := range t.tx.Scan(t.qualifyKey(start), isDescending) {
+			if key[0] != t.number || !bytes.HasPrefix(key[1:], prefix) || !yield(key[1:], value) {
+				return
+			}
+		}
 	}
-	return t
+}
+
+func openTables(tx *pagetree.Transaction) tables {
+	return tables{
+		rows: table{tx, 0}, listing: table{tx, 1}, proposals: table{tx, 2}, changes: table{tx, 3},
+		awaited: table{tx, 4}, checkpoints: table{tx, 5},
+	}
 }
 
 func encodeIntegers(prefix []byte, integers ...uint64) []byte {
@@ -79,45 +83,22 @@ func getListingPrefix(member block.MemberID, state decision.State) []byte {
 	return append(member[:], byte(state))
 }
 
-func appendChecksum(data []byte) []byte {
-	return binary.BigEndian.AppendUint32(data, checksum.Compute(data))
-}
-
-func verifyChecksum(value []byte) ([]byte, error) {
-	size := len(value) - checksum.Size
-	if size < 1 || checksum.Compute(value[:size]) != binary.BigEndian.Uint32(value[size:]) {
-		return nil, fmt.Errorf("%w: checksum mismatch in a value of %d bytes", errCorrupt, len(value))
-	}
-	return value[:size], nil
-}
-
 // scanSequences yields the sequences and values of the keys prefix | sequence, beginning at start.
-func scanSequences(bucket *bbolt.Bucket, prefix []byte, start uint64, isDescending bool) iter.Seq2[uint64, []byte] {
+func scanSequences(bucket table, prefix []byte, start uint64, isDescending bool) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
-		entries, startKey := bucket.Cursor(), encodeIntegers(prefix, start)
-		advance := entries.Next
-		key, value := entries.Seek(startKey)
-		if isDescending {
-			if advance = entries.Prev; key == nil {
-				key, value = entries.Last()
-			} else if !bytes.Equal(key, startKey) {
-				key, value = entries.Prev()
+		for key, value := range bucket.scanEntries(prefix, encodeIntegers(prefix, start), isDescending) {
+			if !yield(getKeySequence(key), value) {
+				return
 			}
-		}
-		for key != nil && bytes.HasPrefix(key, prefix) && yield(getKeySequence(key), value) {
-			key, value = advance()
 		}
 	}
 }
 
 // getRow returns nil if there is no row at sequence.
 func (t tables) getRow(sequence uint64) (stored *row, revision uint64, err error) {
-	value := t.rows.Get(encodeIntegers(nil, sequence))
+	value := t.rows.get(encodeIntegers(nil, sequence))
 	if value == nil {
 		return nil, 0, nil
-	}
-	if value, err = verifyChecksum(value); err != nil {
-		return nil, 0, err
 	}
 	stored, err = decodeRow(value[integerBytes:])
 	return stored, binary.BigEndian.Uint64(value), err
@@ -137,7 +118,7 @@ func (t tables) getRows(sequences []uint64) ([]*row, error) {
 }
 
 type indexEntry struct {
-	bucket     *bbolt.Bucket
+	bucket     table
 	key, value []byte
 }
 
@@ -171,39 +152,36 @@ func (t tables) deleteRow(sequence uint64) (awaited []uint64, err error) {
 		return nil, err
 	}
 	key := encodeIntegers(nil, sequence)
-	if value := t.awaited.Get(key); value != nil {
-		awaited, err = decodeTagBits(nil, value)
-	}
+	awaited = decodeTagBits(nil, t.awaited.get(key))
 	for _, entry := range t.listIndexEntries(stored, revision) {
-		err = errors.Join(err, entry.bucket.Delete(entry.key))
+		entry.bucket.delete(entry.key)
 	}
-	return awaited, errors.Join(err, t.awaited.Delete(key), t.rows.Delete(key))
+	t.awaited.delete(key)
+	t.rows.delete(key)
+	return awaited, nil
 }
 
-func (t tables) insertRow(r *row, revision uint64, awaited []uint64) error {
+func (t tables) insertRow(r *row, revision uint64, awaited []uint64) {
 	key := encodeIntegers(nil, r.record.Sequence)
-	err := t.rows.Put(key, appendChecksum(append(encodeIntegers(nil, revision), r.encode()...)))
+	t.rows.put(key, append(encodeIntegers(nil, revision), r.encode()...))
 	for _, entry := range t.listIndexEntries(r, revision) {
-		err = errors.Join(err, entry.bucket.Put(entry.key, entry.value))
+		entry.bucket.put(entry.key, entry.value)
 	}
 	if len(awaited) > 0 {
-		err = errors.Join(err, t.awaited.Put(key, appendChecksum(encodeIntegers(nil, awaited...))))
+		t.awaited.put(key, encodeIntegers(nil, awaited...))
 	}
-	return err
 }
 
-func decodeTagBits(dst []uint64, value []byte) ([]uint64, error) {
-	data, err := verifyChecksum(value)
-	for encoded := range slices.Chunk(data, integerBytes) {
+func decodeTagBits(dst []uint64, value []byte) []uint64 {
+	for encoded := range slices.Chunk(value, integerBytes) {
 		dst = append(dst, binary.BigEndian.Uint64(encoded))
 	}
-	return dst, err
+	return dst
 }
 
 // listChanged returns the ascending sequences of the decisions that have changed after revision, unless they exceed limit.
 func (t tables) listChanged(revision uint64, limit int) (sequences []uint64, isComplete bool) {
-	entries := t.changes.Cursor()
-	for key, _ := entries.Seek(encodeIntegers(nil, revision+1)); key != nil; key, _ = entries.Next() {
+	for key := range t.changes.scanEntries(nil, encodeIntegers(nil, revision+1), false) {
 		if len(sequences) == limit {
 			return nil, false
 		}
@@ -224,42 +202,46 @@ type checkpoint struct {
 	forkDigest block.Hash
 }
 
-func (t tables) putCheckpoint(c checkpoint) error {
-	data := c.recorded.AppendEncoding(encodeIntegers(c.forkDigest[:], c.revision))
-	data = appendChecksum(c.position.appendEncoding(data))
-	level := []byte{byte(bits.TrailingZeros64(c.revision))}
-	return errors.Join(t.checkpoints.Put(latestCheckpointKey, data), t.checkpoints.Put(level, data))
+func (t tables) putCheckpoint(c checkpoint) {
+	data := c.position.appendEncoding(c.recorded.AppendEncoding(encodeIntegers(c.forkDigest[:], c.revision)))
+	t.checkpoints.put(latestCheckpointKey, data)
+	t.checkpoints.put([]byte{byte(bits.TrailingZeros64(c.revision))}, data)
 }
 
 func decodeCheckpoint(value []byte) (saved checkpoint, _ error) {
 	if value == nil {
 		return checkpoint{position: newEmptyPosition()}, nil
 	}
-	data, err := verifyChecksum(value)
-	reader := binenc.NewReader(data)
+	reader := binenc.NewReader(value)
 	reader.ReadInto("fork digest", saved.forkDigest[:])
 	saved.revision, saved.recorded, saved.position = reader.ReadUint64("revision"), readID(&reader), readPosition(&reader)
-	return saved, errors.Join(err, reader.Finish())
+	if err := reader.Finish(); err != nil {
+		return saved, fmt.Errorf("%w: checkpoint: %w", errCorrupt, err)
+	}
+	return saved, nil
 }
 
 func (t tables) getLatestCheckpoint() (checkpoint, error) {
-	return decodeCheckpoint(t.checkpoints.Get(latestCheckpointKey))
+	return decodeCheckpoint(t.checkpoints.get(latestCheckpointKey))
 }
 
 // findRevision returns the revision of the newest checkpoint that position covers, or 0.
 func (t tables) findRevision(view blockstore.View, position *Position) (revision uint64, _ error) {
-	err := t.checkpoints.ForEach(func(_, value []byte) error {
+	for _, value := range t.checkpoints.scanEntries(nil, nil, false) {
 		saved, err := decodeCheckpoint(value)
-		if err != nil || saved.revision <= revision {
-			return err
+		if err != nil {
+			return 0, err
 		}
-		isCovered, err := position.covers(view, saved.position)
-		if isCovered {
+		if saved.revision <= revision {
+			continue
+		}
+		if isCovered, err := position.covers(view, saved.position); err != nil {
+			return 0, err
+		} else if isCovered {
 			revision = saved.revision
 		}
-		return err
-	})
-	return revision, err
+	}
+	return revision, nil
 }
 
 // listSequences returns the first limit sequences that request selects, in its order.

@@ -122,9 +122,10 @@ func (t *tracker) run(ctx context.Context) {
 		hasBacklog, err := t.runStep(ctx)
 		t.isRebuilding.Store(hasBacklog && t.result.Load().position == nil)
 		t.logFailure(err)
-		if t.current.position != nil {
+		if t.isOpen {
 			t.logFailure(t.eraser.removeErased(ctx, t.current.recorded.Sequence))
 			t.logFailure(t.eraser.scrubIfDue())
+			t.logFailure(t.eraser.verifyIfDue())
 		}
 		pause, wakeup := stepInterval, t.wakeup
 		if err != nil {
@@ -137,7 +138,7 @@ func (t *tracker) run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 		isFollowed := t.followerCount.Load() > 0
-		if hasBacklog || err != nil && (isFollowed || t.current.position == nil) {
+		if hasBacklog || t.database.isCorrupt.Load() || err != nil && (isFollowed || !t.isMatching) {
 			continue
 		}
 		if !isFollowed {
@@ -155,18 +156,24 @@ func (t *tracker) run(ctx context.Context) {
 func (t *tracker) runStep(ctx context.Context) (hasBacklog bool, err error) {
 	previous, requestCount := t.result.Load(), t.requestCount.Load()
 	isFollowed := t.followerCount.Load() > 0
+	if t.replica.IsRecovered() {
+		t.behindSince.CompareAndSwap(nil, new(time.Now()))
+	}
+	// The eraser needs the file also while the graph cannot recover.
+	if err := t.open(ctx); err != nil {
+		return false, err
+	}
 	if !t.replica.IsRecovered() {
 		return false, errRecovering
 	}
-	t.behindSince.CompareAndSwap(nil, new(time.Now()))
 	// A step indexes the whole log, which can wait on an overloaded node while no client follows the decisions.
-	if err := t.load(ctx); err != nil || !isFollowed && t.replica.IsOverloaded() {
+	if err := t.load(); err != nil || !isFollowed && t.replica.IsOverloaded() {
 		return false, err
 	}
 	hasBacklog, err = t.step(ctx, requestCount > previous.requestCount, isFollowed)
 	if err == nil && !hasBacklog {
 		t.behindSince.Store(nil)
-		t.result.Store(&stepResult{t.current, requestCount, t.database.generation.Load(), make(chan struct{})})
+		t.result.Store(&stepResult{t.current, requestCount, t.database.generation, make(chan struct{})})
 		close(previous.advanced)
 	}
 	return hasBacklog, err

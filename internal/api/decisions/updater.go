@@ -2,7 +2,6 @@ package decisions
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -24,7 +23,9 @@ type updater struct {
 	*Service
 	matcher *Matcher
 
-	// current has no position until the database is open. It is saved with the next transaction.
+	// isOpen is set once the file matches the own chain, and isMatching once the matcher awaits its tags.
+	isOpen, isMatching bool
+	// current is saved with the next transaction.
 	current checkpoint
 	version blockstore.Version
 	// isLoaded is set once a step has applied what the matcher has missed before the database was open.
@@ -33,49 +34,52 @@ type updater struct {
 	eraser           eraser
 }
 
-// load opens the database unless it is open and intact. It discards one that describes blocks which the node does not hold.
-func (u *updater) load(ctx context.Context) error {
-	if u.current.position != nil && !u.database.isCorrupt.Load() {
+// open opens the database unless it is open and intact. It discards one that describes another own chain.
+func (u *updater) open(ctx context.Context) error {
+	if u.isOpen && !u.database.isCorrupt.Load() {
 		return nil
 	}
-	var initial blockstore.Version
-	u.current, u.version, u.isLoaded, u.eraser = checkpoint{}, initial, false, eraser{
-		Service: u.Service,
-		matcher: u.matcher,
-	}
+	*u = updater{Service: u.Service, matcher: u.matcher}
 	if err := u.database.open(); err != nil {
 		return err
 	}
-	var saved checkpoint
-	err := u.database.read(func(stored tables) (err error) {
-		if saved, err = stored.getLatestCheckpoint(); err != nil {
-			return err
-		}
-		return u.matcher.loadExpected(stored)
+	err := u.database.view(func(stored tables) (err error) {
+		u.current, err = stored.getLatestCheckpoint()
+		return err
 	})
 	if err != nil {
 		return err
 	}
-	isHeld, err := u.chain.contains(ctx, saved.recorded)
-	if err != nil {
+	if isHeld, err := u.chain.contains(ctx, u.current.recorded); err != nil {
 		return err
+	} else if !isHeld {
+		return u.database.discard("names an own block that the chain lacks")
 	}
-	missing, err := u.listMissing(saved.position)
-	if err != nil {
-		return err
-	}
-	if !isHeld || len(missing) > 0 {
-		u.database.isCorrupt.Store(true)
-		return fmt.Errorf("%w: they name blocks that the node does not hold", errCorrupt)
-	}
-	if err := u.matcher.matchLog(u.view, saved.position); err != nil {
-		return err
-	}
-	if saved.recorded.Sequence == 0 {
+	u.isOpen, u.eraser = true, eraser{Service: u.Service, matcher: u.matcher, needsScrub: true}
+	if u.current.recorded.Sequence == 0 {
 		// The records that are yet to be read reflect the erasures so far.
 		u.eraser.checkedSequence = u.view.Head(u.self).Sequence
 	}
-	u.current, u.eraser.needsScrub, u.savedAt = saved, true, time.Now()
+	return nil
+}
+
+// load prepares the first step in an open database. It discards one that describes blocks which the node does not hold.
+func (u *updater) load() error {
+	if u.isMatching {
+		return nil
+	}
+	if missing, err := u.listMissing(u.current.position); err != nil {
+		return err
+	} else if len(missing) > 0 {
+		return u.database.discard("names blocks that the node does not hold")
+	}
+	if err := u.database.view(u.matcher.loadExpected); err != nil {
+		return err
+	}
+	if err := u.matcher.matchLog(u.view, u.current.position); err != nil {
+		return err
+	}
+	u.isMatching, u.savedAt = true, time.Now()
 	return nil
 }
 

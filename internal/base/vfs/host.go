@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"unsafe"
 )
 
 // Default is the operating system's file system.
@@ -51,4 +52,11 @@ func (hostFS) List(directory string) ([]string, error) {
 	}
 	names, err := file.Readdirnames(0)
 	return names, errors.Join(err, file.Close())
+}
+
+// NewAlignedBuffer returns size bytes for a read after BypassPageCache.
+func NewAlignedBuffer(size int) []byte {
+	const alignmentBytes = 4 << 10
+	buffer := make([]byte, size+alignmentBytes)
+	return buffer[-uintptr(unsafe.Pointer(&buffer[0]))%alignmentBytes:][:size]
 }

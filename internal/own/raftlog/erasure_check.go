@@ -8,7 +8,6 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
-	"unsafe"
 
 	"github.com/salvora/blocklace/internal/base/sparse"
 	"github.com/salvora/blocklace/internal/base/vfs"
@@ -136,9 +135,7 @@ type zeroScanner struct {
 }
 
 func newZeroScanner(file vfs.File) *zeroScanner {
-	buffer := make([]byte, scanBufferBytes+sparse.BlockBytes)
-	padding := -uintptr(unsafe.Pointer(&buffer[0])) % sparse.BlockBytes
-	return &zeroScanner{file: file, buffer: buffer[padding:][:scanBufferBytes]}
+	return &zeroScanner{file: file, buffer: vfs.NewAlignedBuffer(scanBufferBytes)}
 }
 
 // findNonzeroEnd returns the offset after the last nonzero byte from offset to end, or 0 if there is none.
