@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 	"sync"
 	"time"
 
@@ -87,10 +88,14 @@ func (n *node) startServers() (stop func(), err error) {
 }
 
 func (n *node) newAPIHandler() http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle(console.Path, console.NewHandler())
-	mux.Handle("/{$}", http.RedirectHandler(console.Path, http.StatusFound))
-	mux.HandleFunc("/", func(response http.ResponseWriter, request *http.Request) {
+	pages := http.NewServeMux()
+	pages.Handle(console.Path, console.NewHandler())
+	pages.Handle("/{$}", http.RedirectHandler(console.Path, http.StatusFound))
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if path := request.URL.Path; path == "/" || strings.HasPrefix(path+"/", console.Path) {
+			apiport.ServeAnonymous(response, request, pages.ServeHTTP)
+			return
+		}
 		message := "the node's data directory is not open; /readyz names the cause"
 		if request.ProtoMajor == 1 && request.Context().Err() != nil {
 			// The read deadline with which the API ends a call also cancels the
@@ -102,11 +107,12 @@ func (n *node) newAPIHandler() http.Handler {
 			return
 		}
 		// The caller is not authenticated yet, so the cause goes to /readyz only.
-		response.Header().Set("Content-Type", "application/json")
-		response.WriteHeader(http.StatusServiceUnavailable)
-		_ = json.NewEncoder(response).Encode(map[string]string{"code": "unavailable", "message": message})
+		apiport.ServeAnonymous(response, request, func(response http.ResponseWriter, _ *http.Request) {
+			response.Header().Set("Content-Type", "application/json")
+			response.WriteHeader(http.StatusServiceUnavailable)
+			_ = json.NewEncoder(response).Encode(map[string]string{"code": "unavailable", "message": message})
+		})
 	})
-	return mux
 }
 
 func (n *node) newMonitoringHandler() http.Handler {

@@ -14,8 +14,8 @@ const (
 	// Each call has a quota in a budget, which stalled clients cannot take from it. The limits on calls
 	// bound the sum. A stream's quota also keeps it out of the small pools.
 	unaryQuotaBytes, streamQuotaBytes = 4 << 10, SmallCallBytes
-	// anonymousReadTimeout keeps callers without a token from holding the slots of their class.
-	anonymousReadTimeout = 2 * time.Second
+	// checkInterval is the time between the checks of Call.InterruptOnError.
+	checkInterval = time.Second
 	// errorWriteTimeout is how long an interrupted or refused call may take to write its error.
 	errorWriteTimeout = time.Second
 	// finalWriteTimeout limits the write of a response's buffered end, which follows the handler
@@ -68,8 +68,6 @@ func newCall(controller *Controller, w http.ResponseWriter, request *http.Reques
 	c.pages = Account{budget: controller.Pages, call: c}
 	c.isRead = class == Unary || class == Traversal || class == ReadStream
 	switch class {
-	case Anonymous, AnonymousStream:
-		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(anonymousReadTimeout))
 	case ReadStream:
 		c.Responses.quotaBytes = streamQuotaBytes
 	case AppendStream:
@@ -101,6 +99,26 @@ func (c *Call) interrupt(cause error) {
 			_ = controller.SetWriteDeadline(time.Now().Add(errorWriteTimeout))
 		}()
 	})
+}
+
+// InterruptOnError ends the call with the first error of check, also while the call is idle or blocked in a write.
+// check runs on another goroutine, once per checkInterval.
+func (c *Call) InterruptOnError(check func() error) {
+	time.AfterFunc(checkInterval, func() {
+		if c.body.ctx.Err() != nil {
+			return
+		}
+		if err := check(); err != nil {
+			c.interrupt(err)
+		} else {
+			c.InterruptOnError(check)
+		}
+	})
+}
+
+// RenewWriteDeadline lets a stream that has a write deadline continue for finalWriteTimeout.
+func (c *Call) RenewWriteDeadline() {
+	_ = http.NewResponseController(c.writer.ResponseWriter).SetWriteDeadline(time.Now().Add(finalWriteTimeout))
 }
 
 func (c *Call) close() {
@@ -167,10 +185,12 @@ func (c *Call) DeferFlush(isDeferred bool) { c.writer.isFlushDeferred = isDeferr
 
 // GetRefusal returns the error with which admission ended the call of ctx, or nil.
 func GetRefusal(ctx context.Context) error {
-	if cause := context.Cause(ctx); connect.CodeOf(cause) == connect.CodeUnavailable {
+	switch cause := context.Cause(ctx); connect.CodeOf(cause) {
+	case connect.CodeUnavailable, connect.CodeUnauthenticated, connect.CodePermissionDenied:
 		return cause
+	default:
+		return GetCall(ctx).decodingRefusal
 	}
-	return GetCall(ctx).decodingRefusal
 }
 
 // LimitStream returns a stream that reserves each request before it is read, and each response until it is

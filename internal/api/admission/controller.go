@@ -44,13 +44,14 @@ const (
 
 // The limits on calls in progress.
 const (
-	MaxUnaryCalls     = 4096
-	MaxWaits          = 4096
-	MaxStreams        = 512
-	maxTraversals     = 512
-	maxAnonymousCalls = 64
+	MaxUnaryCalls = 4096
+	MaxWaits      = 4096
+	MaxStreams    = 512
+	maxTraversals = 512
+	// MaxAnonymousCalls is also the limit of all requests without an accepted token, which take about 20 KiB each.
+	MaxAnonymousCalls = 1024
 	// MaxCalls is the sum of the limits of all classes.
-	MaxCalls = 2*MaxUnaryCalls + MaxWaits + maxTraversals + maxAnonymousCalls + 2*MaxStreams + appendStreamReserve
+	MaxCalls = 2*MaxUnaryCalls + MaxWaits + maxTraversals + MaxAnonymousCalls + 2*MaxStreams + appendStreamReserve
 	// appendStreamReserve is how far append streams may exceed MaxStreams, so that readers cannot exclude them.
 	appendStreamReserve = 64
 	// maxWaitBytes limits the requests and records that waiting calls keep.
@@ -189,7 +190,7 @@ func (c *Controller) checkLimits(class Class, remoteAddress string) error {
 	case Traversal:
 		limit, description = maxTraversals, "GetWitnesses calls in progress"
 	case Anonymous:
-		limit, description = maxAnonymousCalls, "health checks in progress"
+		limit, description = MaxAnonymousCalls, "health checks in progress"
 	case AnonymousStream:
 		// Callers without a token must not be able to occupy most connections.
 		limit, description = min(MaxStreams, c.maxOccupiedConnections*2/3), "health watches"

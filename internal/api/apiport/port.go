@@ -5,6 +5,7 @@ package apiport
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"log"
@@ -30,6 +31,8 @@ const (
 	maxFrameBytes = 16 << 10
 	// refusalTimeout is the lifetime of a connection beyond the limit.
 	refusalTimeout = 2 * time.Second
+	// closeTimeout is how long a new connection waits for the slot of one that the port has closed for it.
+	closeTimeout = 100 * time.Millisecond
 	// acceptRetryDelay follows a failed accept, such as one without a free file descriptor.
 	acceptRetryDelay = 100 * time.Millisecond
 )
@@ -40,7 +43,7 @@ type Limits struct {
 	LargeWindow, SmallWindow int
 	// Refused connections get "unavailable" and are closed. Any more wait in the listen queue.
 	Refused int
-	// MinIdleTime is how long a connection must have had no call before a full port closes it.
+	// MinIdleTime is how long a connection must have had no authorized call before a full port closes it.
 	MinIdleTime time.Duration
 }
 
@@ -57,14 +60,18 @@ type Port struct {
 	largeWindow, smallWindow, refused *tier
 	handshakeLog                      rate.Sometimes
 
-	mutex     sync.Mutex
-	idleSince map[net.Conn]time.Time
+	startedAt time.Time
+
+	mutex sync.Mutex
+	// connections has the open connections by their TLS layer.
+	connections    map[net.Conn]*connection
+	anonymousCount int
 }
 
-// New returns a port that serves handler. It completes the configuration of servers from
-// newServer, which the caller closes.
+// New returns a port that serves handler, which must pass each request to ServeAuthorized or ServeAnonymous.
+// It completes the configuration of servers from newServer, which the caller closes.
 func New(limits Limits, tlsConfig *tls.Config, handler http.Handler, newServer func(http.Handler) *http.Server) *Port {
-	p := &Port{limits: limits, tlsConfig: tlsConfig, idleSince: map[net.Conn]time.Time{}}
+	p := &Port{limits: limits, tlsConfig: tlsConfig, startedAt: time.Now(), connections: map[net.Conn]*connection{}}
 	p.handshakeLog.Interval = handshakeLogInterval
 	p.largeWindow = p.newTier(newServer(handler), limits.LargeWindow, 1<<20)
 	p.smallWindow = p.newTier(newServer(handler), limits.SmallWindow, 64<<10)
@@ -84,9 +91,20 @@ func (p *Port) newTier(server *http.Server, connectionCount, windowBytes int) *t
 		MaxConcurrentStreams: maxStreamsPerConnection, SendPingTimeout: pingInterval, WriteByteTimeout: writeTimeout,
 		MaxReceiveBufferPerConnection: windowBytes, MaxReceiveBufferPerStream: windowBytes, MaxReadFrameSize: maxFrameBytes,
 	}
-	server.ConnState = func(connection net.Conn, state http.ConnState) {
-		p.recordState(connection, state)
+	server.DisableGeneralOptionsHandler = true // It would answer "OPTIONS *" without any limit.
+	server.ConnContext = func(ctx context.Context, secured net.Conn) context.Context {
+		accepted := &connection{port: p, socket: secured.(*tls.Conn).NetConn(), isRefused: created == p.refused}
+		accepted.usedAt.Store(int64(time.Since(p.startedAt)))
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.connections[secured] = accepted
+		return context.WithValue(ctx, connectionKey{}, accepted)
+	}
+	server.ConnState = func(secured net.Conn, state http.ConnState) {
 		if state == http.StateClosed || state == http.StateHijacked {
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			p.closeConnection(secured)
 			<-created.slots
 		}
 	}
@@ -95,8 +113,10 @@ func (p *Port) newTier(server *http.Server, connectionCount, windowBytes int) *t
 
 func (p *Port) refuseCall(w http.ResponseWriter, request *http.Request) {
 	w.Header().Set("Connection", "close") // HTTP/2 sends GOAWAY instead
-	admission.WriteRefusal(w, request, connect.Errorf(connect.CodeUnavailable,
-		"node has reached its limit of %d connections", p.limits.CountConnections()))
+	ServeAnonymous(w, request, func(w http.ResponseWriter, request *http.Request) {
+		admission.WriteRefusal(w, request, connect.Errorf(connect.CodeUnavailable,
+			"node has reached its limit of %d connections", p.limits.CountConnections()))
+	})
 }
 
 // Serve accepts connections until listener is closed.
@@ -130,34 +150,20 @@ func (p *Port) selectTier(connection net.Conn) *tier {
 		default:
 		}
 	}
-	p.closeIdleConnections()
+	if p.closeUnusedConnections() {
+		select {
+		case p.largeWindow.slots <- struct{}{}:
+			return p.largeWindow
+		case p.smallWindow.slots <- struct{}{}:
+			return p.smallWindow
+		case <-time.After(closeTimeout):
+		}
+	}
 	select { // waits for at most refusalTimeout
 	case p.smallWindow.slots <- struct{}{}:
 		return p.smallWindow
 	case p.refused.slots <- struct{}{}:
 		time.AfterFunc(refusalTimeout, func() { _ = connection.Close() })
 		return p.refused
-	}
-}
-
-func (p *Port) recordState(connection net.Conn, state http.ConnState) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if state == http.StateIdle {
-		p.idleSince[connection] = time.Now()
-	} else {
-		delete(p.idleSince, connection)
-	}
-}
-
-// closeIdleConnections makes room for the retries of refused clients.
-func (p *Port) closeIdleConnections() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for connection, since := range p.idleSince {
-		if secured, isTLS := connection.(*tls.Conn); isTLS && time.Since(since) >= p.limits.MinIdleTime {
-			_ = secured.NetConn().Close() // closing the TLS layer could block on a write
-			delete(p.idleSince, connection)
-		}
 	}
 }

@@ -18,6 +18,9 @@ import (
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
+// anonymousPath is the path of the requests that the test's port serves as having no token.
+const anonymousPath = "/anonymous"
+
 // startPort returns the URL of a port, and a function that returns a client with its own connection.
 func startPort(
 	t *testing.T,
@@ -30,7 +33,14 @@ func startPort(
 	certified.Close()
 	certified.TLS.NextProtos = []string{"h2", "http/1.1"}
 	listener := testnetwork.Must(net.Listen("tcp", "127.0.0.1:0"))
-	port := New(limits, certified.TLS, handler, func(handler http.Handler) *http.Server {
+	authorize := http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == anonymousPath {
+			ServeAnonymous(w, request, handler)
+		} else {
+			ServeAuthorized(w, request, handler)
+		}
+	})
+	port := New(limits, certified.TLS, authorize, func(handler http.Handler) *http.Server {
 		server := &http.Server{Handler: handler, ReadHeaderTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0)}
 		t.Cleanup(func() { _ = server.Close() })
 		return server

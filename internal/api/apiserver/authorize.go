@@ -65,6 +65,8 @@ var policies = map[string]policy{
 	lacev1.LaceServiceReloadProcedure:           {right: auth.Administer, class: admission.Urgent},
 	lacev1.LaceServiceRotateSigningKeyProcedure: {right: auth.Administer, class: admission.Urgent},
 
+	lacev1.BackupPath: {right: auth.Administer}, // and auth.ReadContent
+
 	healthv1.HealthCheckProcedure: {class: admission.Anonymous},
 	healthv1.HealthWatchProcedure: {class: admission.AnonymousStream},
 	reflectionProcedure:           {acceptsAnyToken: true, class: admission.ReadStream},
@@ -76,8 +78,6 @@ type sessionKey struct{}
 // intercept enforces each procedure's policy and translates its error.
 func (s *backend) intercept(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
-		info, _ := connect.CallInfoForServerContext(ctx)
-		ctx = context.WithValue(ctx, sessionKey{}, s.Tokens.NewSession(info.RequestHeader().Get("Authorization")))
 		record := new(callRecord)
 		ctx = context.WithValue(ctx, callRecordKey{}, record)
 		required := policies[spec.Procedure]
@@ -85,12 +85,13 @@ func (s *backend) intercept(next connect.ServerFunc) connect.ServerFunc {
 			return err
 		}
 		stream = admission.LimitStream(ctx, stream, required.right == auth.Append)
-		if spec.StreamType != connect.StreamTypeUnary {
-			stream = &authorizedStream{
-				ServerStream: stream,
-				checksSends:  spec.StreamType == connect.StreamTypeServer,
-				authorize:    func() error { return s.checkAccess(ctx, required) },
-			}
+		authorize := func() error { return s.checkAccess(ctx, required) }
+		if required.class != admission.Urgent {
+			checksSends := required.class != admission.AppendStream
+			stream = &authorizedStream{ServerStream: stream, authorize: authorize, checksSends: checksSends}
+		}
+		if required.class == admission.ReadStream {
+			admission.GetCall(ctx).InterruptOnError(authorize)
 		}
 		err := s.waitForState(ctx, required.needs)
 		if err == nil {
@@ -135,7 +136,7 @@ func (s *backend) authenticate(ctx context.Context) (*auth.Token, error) {
 	return token, nil
 }
 
-// authorizedStream ends a stream at its next message once the token is removed or has expired.
+// authorizedStream ends a stream or a read at its next message once the token is removed or has expired.
 type authorizedStream struct {
 	connect.ServerStream
 	authorize func() error

@@ -1,28 +1,26 @@
 package apiserver
 
 import (
-	"fmt"
+	"cmp"
 	"net/http"
 	"time"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/internal/api/accesslog"
+	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/api/auth"
 )
 
 // serveBackup handles lacev1.BackupPath.
 func (s *adminService) serveBackup(w http.ResponseWriter, request *http.Request) {
-	token, err := s.Tokens.Authenticate(request.Header.Get("Authorization"))
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusUnauthorized)
+	ctx := request.Context()
+	authorize := func() error { return cmp.Or(s.authorize(ctx, auth.Administer), s.authorize(ctx, auth.ReadContent)) }
+	token, err := s.authenticate(ctx)
+	if err = cmp.Or(err, authorize()); err != nil {
+		admission.WriteRefusal(w, request, err)
 		return
 	}
-	for _, right := range []auth.Right{auth.Administer, auth.ReadContent} {
-		if !token.Has(right) {
-			http.Error(w, fmt.Sprintf("token %q lacks the right %q", token.Name, right), http.StatusForbidden)
-			return
-		}
-	}
+	admission.GetCall(ctx).InterruptOnError(authorize)
 	err = s.accessLog.Append(accesslog.Entry{
 		Time: time.Now().UTC(), Principal: token.Name, RemoteAddress: request.RemoteAddr, Action: "backup",
 	})
@@ -32,8 +30,9 @@ func (s *adminService) serveBackup(w http.ResponseWriter, request *http.Request)
 	}
 	w.Header().Set("Content-Type", "application/x-tar")
 	w.Header().Set("Trailer", lacev1.BackupErrorTrailer)
-	body := &trackingWriter{ResponseWriter: w}
-	if err := s.WriteBackup(request.Context(), body, request.URL.Query().Get("graph") != "false"); err != nil {
+	body := &trackingWriter{ResponseWriter: w, authorize: authorize}
+	if err := s.WriteBackup(ctx, body, request.URL.Query().Get("graph") != "false"); err != nil {
+		err = cmp.Or(authorize(), err)
 		s.Logger.Error("backup failed", "error", err)
 		if body.hasWritten {
 			w.Header().Set(lacev1.BackupErrorTrailer, err.Error())
@@ -43,12 +42,17 @@ func (s *adminService) serveBackup(w http.ResponseWriter, request *http.Request)
 	}
 }
 
+// trackingWriter writes nothing once authorize fails.
 type trackingWriter struct {
 	http.ResponseWriter
+	authorize  func() error
 	hasWritten bool
 }
 
 func (t *trackingWriter) Write(data []byte) (int, error) {
+	if err := t.authorize(); err != nil {
+		return 0, err
+	}
 	t.hasWritten = true
 	return t.ResponseWriter.Write(data)
 }

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/grpcreflect/v2"
 
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/api/healthv1"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
 )
@@ -44,6 +45,7 @@ func (s healthService) Watch(
 	stream healthv1.HealthWatchServerStream,
 ) error {
 	for sent := healthv1.HealthCheckResponse_UNKNOWN; ctx.Err() == nil; ctxtime.Sleep(ctx, healthPollInterval) {
+		admission.GetCall(ctx).RenewWriteDeadline()
 		if status := s.getServingStatus(request.GetService()); status != sent {
 			if err := stream.Send(&healthv1.HealthCheckResponse{Status: status}); err != nil {
 				return err

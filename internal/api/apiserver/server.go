@@ -16,6 +16,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/api/accesslog"
 	"github.com/salvora/blocklace/internal/api/admission"
+	"github.com/salvora/blocklace/internal/api/apiport"
 	"github.com/salvora/blocklace/internal/api/auth"
 	"github.com/salvora/blocklace/internal/api/decisions"
 	"github.com/salvora/blocklace/internal/base/vfs"
@@ -171,7 +172,28 @@ func New(options Options) (*Server, error) {
 func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold back the messages of a stream
-	s.admission.Serve(w, request, policies[request.URL.Path].class, s.routes)
+	session := s.backend.Tokens.NewSession(request.Header.Get("Authorization"))
+	request = request.WithContext(context.WithValue(request.Context(), sessionKey{}, session))
+	required, isListed := policies[request.URL.Path]
+	admit := func(w http.ResponseWriter, request *http.Request) {
+		s.admission.Serve(w, request, required.class, s.routes)
+	}
+	// The token is checked before the call takes a slot, which a caller without one could otherwise keep.
+	switch err := s.backend.checkAccess(request.Context(), required); {
+	case !isListed:
+		apiport.ServeAnonymous(w, request, s.routes.ServeHTTP)
+	case err != nil:
+		apiport.ServeAnonymous(w, request, func(w http.ResponseWriter, request *http.Request) {
+			if request.ProtoMajor == 1 {
+				w.Header().Set("Connection", "close") // The server would otherwise read the body before it answers.
+			}
+			admission.WriteRefusal(w, request, err)
+		})
+	case required.class.IsAnonymous():
+		apiport.ServeAnonymous(w, request, admit)
+	default:
+		apiport.ServeAuthorized(w, request, admit)
+	}
 }
 
 // GetDecisions returns the service whose lag the node reports.

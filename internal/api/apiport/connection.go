@@ -1,0 +1,89 @@
+package apiport
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+// connection is the port's state of one accepted connection.
+type connection struct {
+	port *Port
+	// socket is below the TLS layer, whose Close could block on a write.
+	socket net.Conn
+	// authorizedCount is the number of calls in progress whose token the node has accepted.
+	authorizedCount atomic.Int64
+	hasAuthorized   atomic.Bool
+	// usedAt is the port's age when it accepted the connection, or when an authorized call on it last ended.
+	usedAt atomic.Int64
+	// isRefused means that the connection is beyond the limit, so closing it frees no slot.
+	isRefused bool
+
+	// The port's mutex guards these. anonymousCount is the connection's part of the port's, until isClosed.
+	anonymousCount int
+	isClosed       bool
+}
+
+type connectionKey struct{}
+
+// getConnection returns nil for a request that has not arrived through a Port.
+func getConnection(ctx context.Context) *connection {
+	current, _ := ctx.Value(connectionKey{}).(*connection)
+	return current
+}
+
+// ServeAuthorized passes a call whose token the node has accepted to handler. Only such calls keep a full port from
+// closing their connection.
+func ServeAuthorized(w http.ResponseWriter, request *http.Request, handler http.HandlerFunc) {
+	if current := getConnection(request.Context()); current != nil {
+		current.authorizedCount.Add(1)
+		current.hasAuthorized.Store(true)
+		defer func() {
+			current.usedAt.Store(int64(time.Since(current.port.startedAt)))
+			current.authorizedCount.Add(-1)
+		}()
+	}
+	handler(w, request)
+}
+
+// closeConnection requires p.mutex. The connection's slot is free once its server has noticed.
+func (p *Port) closeConnection(secured net.Conn) {
+	closed := p.connections[secured]
+	if closed == nil {
+		return
+	}
+	_ = closed.socket.Close()
+	p.anonymousCount -= closed.anonymousCount
+	closed.isClosed = true
+	delete(p.connections, secured)
+}
+
+// closeUnusedConnections makes room in a full port. It closes the connections without an authorized call for
+// MinIdleTime. If there is none, and over a quarter of the port has never had such a call, it closes the oldest of
+// those, so that reconnecting keeps no client with a token out. It reports whether it has closed any.
+func (p *Port) closeUnusedConnections() (hasClosed bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var oldest net.Conn
+	unauthorizedCount, age := 0, time.Since(p.startedAt)
+	for secured, open := range p.connections {
+		switch {
+		case open.isRefused || open.authorizedCount.Load() > 0:
+		case age-time.Duration(open.usedAt.Load()) >= p.limits.MinIdleTime:
+			p.closeConnection(secured)
+			hasClosed = true
+		case !open.hasAuthorized.Load():
+			unauthorizedCount++
+			if oldest == nil || open.usedAt.Load() < p.connections[oldest].usedAt.Load() {
+				oldest = secured
+			}
+		}
+	}
+	if hasClosed || unauthorizedCount <= p.limits.CountConnections()/4 {
+		return hasClosed
+	}
+	p.closeConnection(oldest)
+	return true
+}
