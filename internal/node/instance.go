@@ -129,6 +129,7 @@ func (i *instance) startTransport() error {
 			return pki.VerifyMembership(i.Replica.Roster(), certificate)
 		},
 		MeshHandler: meshHandler, ClusterHandler: i.Sequencer, DocumentHandler: i.Replica.NewDocumentHandler(),
+		UnverifiedDocumentHandler: i.Replica.NewUnverifiedDocumentHandler(), Identify: pki.Identify,
 		Counters: &n.traffic, Logger: n.logger.With("component", "transport"),
 	})
 	i.setTargets(<-i.targets)

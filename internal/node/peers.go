@@ -20,14 +20,10 @@ func selectTargets(
 	isBarred func(block.MemberID) bool,
 ) (siblings, peers []transport.Target) {
 	own, _ := members.Member(self.Member)
-	siblingAddresses := mesh.Siblings
-	if len(siblingAddresses) == 0 {
-		siblingAddresses = own.Endpoints
-	}
 	for nodeIndex := range network.NodeCount {
 		target := transport.Target{Peer: network.Peer{Member: self.Member, NodeIndex: nodeIndex}}
 		if nodeIndex > self.NodeIndex {
-			target.Address = getEndpoint(siblingAddresses, nodeIndex)
+			target.Address = getSiblingAddress(mesh, own, nodeIndex)
 		}
 		if nodeIndex != self.NodeIndex {
 			siblings = append(siblings, target)
@@ -69,7 +65,7 @@ func selectPeers(mesh *config.Mesh, self block.MemberID, members *roster.Roster)
 }
 
 // selectDocumentTargets returns the nodes that may hold other roster updates or proofs than self, and
-// have no mesh link to send them: those of its peers and, in a derived mesh, of all barred members.
+// have no mesh link to send them: its siblings, those of its peers and, in a derived mesh, of all barred members.
 func selectDocumentTargets(
 	mesh *config.Mesh,
 	self network.Peer,
@@ -90,6 +86,12 @@ func selectDocumentTargets(
 			targets = append(targets, transport.Target{Peer: node, Address: address})
 		}
 	}
+	for nodeIndex := range network.NodeCount {
+		if address := getSiblingAddress(mesh, own, nodeIndex); nodeIndex != self.NodeIndex && address != "" {
+			sibling := network.Peer{Member: self.Member, NodeIndex: nodeIndex}
+			targets = append(targets, transport.Target{Peer: sibling, Address: address})
+		}
+	}
 	return targets
 }
 
@@ -101,6 +103,10 @@ func IsDialer(self, peer *roster.Member) bool {
 		return len(self.Endpoints) == 0
 	}
 	return slices.Compare(self.ID[:], peer.ID[:]) < 0
+}
+
+func getSiblingAddress(mesh *config.Mesh, own *roster.Member, nodeIndex int) string {
+	return cmp.Or(getEndpoint(mesh.Siblings, nodeIndex), getEndpoint(own.Endpoints, nodeIndex))
 }
 
 func getEndpoint(endpoints []string, nodeIndex int) string {

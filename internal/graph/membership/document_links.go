@@ -2,6 +2,7 @@ package membership
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	maxDocumentLinkAge = 10 * time.Second
 	// maxQueuedDocumentBytes holds documents back until the peer has read the earlier ones.
 	maxQueuedDocumentBytes = 256 << 10
+	// maxUnreadBytes closes a link whose peer keeps offering documents, and does not read the requests.
+	maxUnreadBytes = 4 << 20
 )
 
 var errExchangeEnded = errors.New("the exchange of documents has ended")
@@ -29,9 +32,10 @@ var errExchangeEnded = errors.New("the exchange of documents has ended")
 // that keep no mesh link because their rosters differ or one has barred the other. So a barred
 // member learns why, and two sides that have revoked each other meet again.
 type DocumentLinks struct {
-	registry  *Registry
-	links     []*documentLink // oldest first
-	isPolling bool
+	registry     *Registry
+	links        []*documentLink // oldest first
+	isPolling    bool
+	isUnverified bool
 }
 
 // documentLink implements wire.Outbox.
@@ -52,6 +56,12 @@ func (l *documentLink) IsFull() bool {
 // NewDocumentLinks returns a handler without links.
 func (r *Registry) NewDocumentLinks() *DocumentLinks { return &DocumentLinks{registry: r} }
 
+// NewUnverifiedDocumentLinks returns a handler for links whose peer is not authenticated. It offers
+// nothing and takes only roster updates, which carry their own signatures.
+func (r *Registry) NewUnverifiedDocumentLinks() *DocumentLinks {
+	return &DocumentLinks{registry: r, isUnverified: true}
+}
+
 // HandleOpen implements network.Handler.
 func (d *DocumentLinks) HandleOpen(link network.Link) {
 	loop := d.registry.options.Loop
@@ -62,6 +72,7 @@ func (d *DocumentLinks) HandleOpen(link network.Link) {
 		}
 		opened := &documentLink{Link: link, openedAt: loop.Now(), heardAt: loop.Now()}
 		opened.exchange = d.registry.NewExchange(opened)
+		opened.exchange.isUnverified = d.isUnverified
 		d.links = append(d.links, opened)
 		d.schedulePoll()
 	})
@@ -104,6 +115,9 @@ func (l *documentLink) exchangeDocuments(now time.Time) error {
 		}
 		if len(l.unread) == 0 {
 			break
+		}
+		if queued, _ := l.QueuedBytes(); queued > maxUnreadBytes {
+			return fmt.Errorf("the peer has left %d bytes unread", queued)
 		}
 		message, rest, err := wire.Decode(l.unread)
 		if err != nil {

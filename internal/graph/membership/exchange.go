@@ -22,6 +22,8 @@ type Exchange struct {
 	requested  []wire.DocumentKey
 	// branch is nil until the roster has had no room for one of the neighbor's amendments.
 	branch *roster.Branch
+	// isUnverified limits the exchange to the receipt of roster updates.
+	isUnverified bool
 }
 
 // NewExchange returns the exchange of a new link.
@@ -34,7 +36,7 @@ func (r *Registry) NewExchange(outbox wire.Outbox) *Exchange {
 func (e *Exchange) Handle(message wire.Message) error {
 	switch message := message.(type) {
 	case *wire.DocumentOffer:
-		if missing := slices.DeleteFunc(message.Keys, e.registry.latest.hasDocument); len(missing) > 0 {
+		if missing := slices.DeleteFunc(message.Keys, e.isUnneeded); len(missing) > 0 {
 			e.outbox.Send(&wire.DocumentRequest{Keys: missing})
 		}
 	case *wire.DocumentRequest:
@@ -54,7 +56,14 @@ func (e *Exchange) Handle(message wire.Message) error {
 	return nil
 }
 
+func (e *Exchange) isUnneeded(key wire.DocumentKey) bool {
+	return e.registry.latest.hasDocument(key) || e.isUnverified && key.Kind != wire.RosterUpdate
+}
+
 func (e *Exchange) addDocument(document *wire.Document) error {
+	if e.isUnverified && document.Kind != wire.RosterUpdate {
+		return fmt.Errorf("an unauthenticated peer has sent a document of kind %d", document.Kind)
+	}
 	err := e.registry.Add(document)
 	if e.branch == nil && errors.Is(err, roster.ErrRetiredGovernors) {
 		e.branch = e.registry.latest.Roster.StartBranch()
@@ -74,7 +83,7 @@ func (e *Exchange) addDocument(document *wire.Document) error {
 // room. It reports whether any remain.
 func (e *Exchange) Flush() (hasRemaining bool) {
 	state := e.registry.State()
-	if state != e.offered {
+	if state != e.offered && !e.isUnverified {
 		isReplaced := func(key wire.DocumentKey) bool { return !state.hasDocument(key) }
 		if e.offered != nil && slices.ContainsFunc(e.offered.amendmentKeys, isReplaced) {
 			// An amendment has gained a signer. The neighbor may have dropped what arrived without the earlier copy.

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/wire"
+	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/simulator/scheduler"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -160,5 +162,58 @@ func TestOutvotedConfigurationIsReportedUntilItIsRemoved(t *testing.T) {
 	}
 	if err := testnetwork.Must(Open(registry.options)).CheckPin(); err != nil {
 		t.Errorf("error without it is %v", err)
+	}
+}
+
+func TestUnverifiedPeerIsOnlyAskedForRosterUpdates(t *testing.T) {
+	registry, completeWrites := openRegistry(t)
+	testnetwork.Must(0, registry.Add(makeDocument(revokeMember(consortium.Roster, 4))))
+	completeWrites()
+	var sent messageQueue
+	exchange, update := registry.NewExchange(&sent), revokeMember(consortium.Roster, 3)
+	exchange.isUnverified = true
+	key := makeUpdateKey(roster.Update{Encoding: update})
+	exchange.Flush()
+	for _, message := range []wire.Message{
+		&wire.DocumentOffer{Keys: []wire.DocumentKey{key, makeProofKey(consortium.Members[0].ID)}},
+		&wire.DocumentRequest{Keys: registry.State().keys}, makeDocument(update),
+	} {
+		testnetwork.Must(0, exchange.Handle(message))
+	}
+	completeWrites()
+	exchange.Flush()
+	if expected := (messageQueue{&wire.DocumentRequest{Keys: []wire.DocumentKey{key}}}); !reflect.DeepEqual(
+		sent,
+		expected,
+	) {
+		t.Errorf("the node has sent %+v, expected one request for the update", sent)
+	}
+	if !registry.State().IsBarred(consortium.Members[3].ID) {
+		t.Error("the update is not in effect")
+	}
+}
+
+// unreadLink receives frame without end, and never drains what is sent.
+type unreadLink struct {
+	network.Link
+	frame       []byte
+	queuedBytes int
+}
+
+func (l *unreadLink) Receive() []byte                   { return l.frame }
+func (l *unreadLink) Send(frame []byte)                 { l.queuedBytes += len(frame) }
+func (l *unreadLink) QueuedBytes() (live int, bulk int) { return l.queuedBytes, 0 }
+func (l *unreadLink) RoundTrip() time.Duration          { return 0 }
+
+func TestDocumentLinkClosesIfItsRequestsStayUnread(t *testing.T) {
+	registry, _ := openRegistry(t)
+	keys := slices.Repeat([]wire.DocumentKey{{Kind: wire.RosterUpdate}}, wire.MaxDocumentKeyCount)
+	peer := &unreadLink{frame: wire.Append(nil, &wire.DocumentOffer{Keys: keys})}
+	link := &documentLink{Link: peer}
+	link.exchange = registry.NewExchange(link)
+	for link.exchangeDocuments(time.Time{}) == nil {
+		if peer.queuedBytes > 2*maxUnreadBytes {
+			t.Fatalf("the link is open with %d unread bytes", peer.queuedBytes)
+		}
 	}
 }

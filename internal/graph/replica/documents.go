@@ -9,6 +9,11 @@ import (
 // NewDocumentHandler returns the handler of the links that carry only roster updates and proofs.
 func (r *Replica) NewDocumentHandler() network.Handler { return r.registry.NewDocumentLinks() }
 
+// NewUnverifiedDocumentHandler returns the handler of such links whose peer is not authenticated.
+func (r *Replica) NewUnverifiedDocumentHandler() network.Handler {
+	return r.registry.NewUnverifiedDocumentLinks()
+}
+
 // DescribeBar returns why member is barred, or "" if it is not.
 func (r *Replica) DescribeBar(member block.MemberID) string {
 	return r.registry.State().DescribeBar(member)

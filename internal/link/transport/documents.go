@@ -104,6 +104,10 @@ func (s *documentSchedule) recordAcceptance(peer network.Peer, now time.Time) (i
 // runDocumentLink returns once the link has closed. It needs no keepalive, because its handler limits its age.
 func (t *Transport) runDocumentLink(l *link) {
 	defer context.AfterFunc(t.ctx, func() { l.Close(errShutdown) })()
-	reason := l.run(t.options.DocumentHandler)
+	handler := t.options.DocumentHandler
+	if l.isUnverified {
+		handler = t.options.UnverifiedDocumentHandler
+	}
+	reason := l.run(handler)
 	t.options.Logger.Debug("exchanged documents", "peer", l.peer.String(), "reason", reason)
 }

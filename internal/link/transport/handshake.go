@@ -33,6 +33,8 @@ type handshake struct {
 	// Set by verifyConnection.
 	endpoint endpoint
 	target   Target
+	// isUnverified is set if only the certificate's name was checked.
+	isUnverified bool
 	// Set by exchangeHellos.
 	isPeerStandby bool
 	roundTrip     time.Duration
@@ -110,6 +112,11 @@ func (h *handshake) verifyConnection(state tls.ConnectionState) error {
 		authenticate = h.transport.options.AuthenticateMember
 	}
 	peer, err := authenticate(state.PeerCertificates[0])
+	// The dialed node may have a new root key, whose amendment only this link can bring.
+	if err != nil && isForDocuments && h.dialed != nil && h.transport.options.UnverifiedDocumentHandler != nil {
+		h.isUnverified = true
+		peer, err = h.transport.options.Identify(state.PeerCertificates[0])
+	}
 	if err != nil {
 		return err
 	}

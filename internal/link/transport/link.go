@@ -13,13 +13,14 @@ import (
 // link implements network.Link and network.Poller.
 type link struct {
 	endpoint
-	certificate *x509.Certificate
-	options     *Options
-	target      Target // as of the handshake
-	isStandby   bool
-	openedAt    time.Time
-	socket      *socket
-	tls         *tls.Conn
+	certificate  *x509.Certificate
+	options      *Options
+	target       Target // as of the handshake
+	isStandby    bool
+	isUnverified bool
+	openedAt     time.Time
+	socket       *socket
+	tls          *tls.Conn
 
 	ctx      context.Context // ends when the link closes; the cause is the reason
 	cancel   context.CancelCauseFunc
@@ -33,10 +34,11 @@ type link struct {
 
 func newLink(h *handshake, socket *socket) *link {
 	l := &link{
-		endpoint:    h.endpoint,
-		certificate: h.tls.ConnectionState().PeerCertificates[0],
-		target:      h.target,
-		options:     &h.transport.options,
+		endpoint:     h.endpoint,
+		certificate:  h.tls.ConnectionState().PeerCertificates[0],
+		target:       h.target,
+		isUnverified: h.isUnverified,
+		options:      &h.transport.options,
 		// While two rosters differ, a link that either end relies on is primary.
 		isStandby: h.target.IsStandby && h.isPeerStandby,
 		openedAt:  time.Now(),

@@ -73,6 +73,10 @@ type Options struct {
 	// AuthenticateMember takes the place of Authenticate.
 	DocumentHandler    network.Handler
 	AuthenticateMember func(*x509.Certificate) (network.Peer, error)
+	// UnverifiedDocumentHandler, unless it is nil, serves a document link that this node has dialed and whose
+	// certificate AuthenticateMember refuses. Identify then returns the node that the certificate names.
+	UnverifiedDocumentHandler network.Handler
+	Identify                  func(*x509.Certificate) (network.Peer, error)
 	// Counters accumulates traffic. It may outlive the Transport.
 	Counters *Counters
 	Logger   *slog.Logger
