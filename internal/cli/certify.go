@@ -11,13 +11,14 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/client"
+	"github.com/salvora/blocklace/internal/base/isotime"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/signer"
 	"github.com/salvora/blocklace/internal/pki"
 	"github.com/salvora/blocklace/roster"
 )
 
-// meshCertificateBackdating tolerates peers whose clocks are behind the issuer's.
+// meshCertificateBackdating must stay that of earlier releases, because the start orders a node's certificates.
 const meshCertificateBackdating = time.Hour
 
 var errZeroDays = errors.New("--days is 0, expected at least 1")
@@ -33,6 +34,8 @@ func newMeshCertificateCommand(env *environment) *cobra.Command {
 	rootKey := addRootKeyFlags(issue)
 	nodeIndex := issue.Flags().Int("node-index", 0, "the node's `index`: 0, 1 or 2")
 	dayCount := issue.Flags().Uint16("days", 365, "validity period in days")
+	laterThan := issue.Flags().String("later-than", "",
+		"start after this `time`, to replace a certificate from a host whose clock was ahead")
 	outputPath := addOutputFlag(issue, "certificate `file` to create or replace")
 	requireFlags(issue, "node-index")
 	issue.RunE = func(_ *cobra.Command, arguments []string) error {
@@ -47,13 +50,17 @@ func newMeshCertificateCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		node, now := network.Peer{Member: root.member, NodeIndex: *nodeIndex}, time.Now()
+		issuedAt, err := selectIssueTime(*laterThan)
+		if err != nil {
+			return err
+		}
+		node := network.Peer{Member: root.member, NodeIndex: *nodeIndex}
 		certificate, err := pki.IssueCertificate(
 			root.signer,
 			node,
 			key,
-			now.Add(-meshCertificateBackdating),
-			now.AddDate(0, 0, int(*dayCount)),
+			issuedAt.Add(-meshCertificateBackdating),
+			issuedAt.AddDate(0, 0, int(*dayCount)),
 		)
 		if err != nil {
 			return err
@@ -72,6 +79,22 @@ func newMeshCertificateCommand(env *environment) *cobra.Command {
 		)
 	}
 	return newParentCommand("certificate", "Issue and renew the certificates of mesh nodes", issue)
+}
+
+// selectIssueTime returns the current time, or the earliest whose certificate starts after the second laterThan.
+func selectIssueTime(laterThan string) (time.Time, error) {
+	now := time.Now()
+	if laterThan == "" {
+		return now, nil
+	}
+	previousStart, err := isotime.Parse(laterThan)
+	if err != nil {
+		return now, fmt.Errorf("--later-than: %w", err)
+	}
+	if earliest := previousStart.Add(time.Second + meshCertificateBackdating); earliest.After(now) {
+		return earliest, nil
+	}
+	return now, nil
 }
 
 func newSigningKeyCommand(env *environment) *cobra.Command {

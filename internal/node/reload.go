@@ -2,8 +2,6 @@ package node
 
 import (
 	"crypto"
-	"crypto/tls"
-	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -46,14 +44,17 @@ func (n *node) reload() error {
 // checkNewCertificates refuses a replacement that nobody would accept now. An unchanged certificate passes, so that
 // its expiry does not also prevent the revocation of a token.
 func checkNewCertificates(current, next *Setup) error {
-	for key, pair := range map[string][2]*tls.Certificate{
-		"mesh.certificate": {current.MeshCertificate, next.MeshCertificate},
-		"api.certificate":  {current.APICertificate, next.APICertificate},
-	} {
-		err := checkValidity(pair[1])
-		if err != nil && !pair[1].Leaf.Equal(pair[0].Leaf) {
-			return fmt.Errorf("the new %s %w", key, err)
-		}
+	if err := checkExpiry(
+		next.MeshCertificate,
+	); err != nil &&
+		!next.MeshCertificate.Leaf.Equal(current.MeshCertificate.Leaf) {
+		return fmt.Errorf("the new mesh.certificate %w", err)
+	}
+	if err := checkValidity(
+		next.APICertificate,
+	); err != nil &&
+		!next.APICertificate.Leaf.Equal(current.APICertificate.Leaf) {
+		return fmt.Errorf("the new api.certificate %w", err)
 	}
 	return nil
 }
@@ -79,8 +80,9 @@ func (n *node) applySetup(setup *Setup) error {
 			setup.Self, setup.Roster.NetworkID(), current.Self, current.Roster.NetworkID())
 	}
 	certificateGeneration := generation.Get(setup.MeshCertificate.Leaf)
-	if certificateGeneration < n.process.Generation.Load() {
-		return errors.New("mesh.certificate was issued before the one in use, so other nodes would refuse it; issue it again")
+	if inUse := n.process.Generation.Load(); certificateGeneration < inUse {
+		return fmt.Errorf("mesh.certificate was issued before the one in use, so other nodes would refuse it; "+
+			"issue it again with --later-than %s", generation.Format(inUse))
 	}
 	if err := n.tokens.Replace(setup.Tokens); err != nil {
 		return err

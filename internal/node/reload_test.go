@@ -1,7 +1,10 @@
 package node
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"testing"
+	"time"
 
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/signer"
@@ -35,5 +38,19 @@ func TestReloadKeepsTheKeyThatOwesAnAcceptance(t *testing.T) {
 	members = testnetwork.Must(members.Merge(acceptance.AppendEncoding(nil)))
 	if err := checkVoteIsKept(members, both, newSetup(newKey)); err != nil {
 		t.Errorf("the old key cannot be dropped after the acceptance: %v", err)
+	}
+}
+
+func TestReloadRequiresTheStartOfOnlyTheAPICertificate(t *testing.T) {
+	newCertificate := func(start time.Time) *tls.Certificate {
+		return &tls.Certificate{
+			Leaf: &x509.Certificate{Raw: []byte(start.String()), NotBefore: start, NotAfter: start.AddDate(1, 0, 0)},
+		}
+	}
+	started, future := newCertificate(time.Now().Add(-time.Hour)), newCertificate(time.Now().Add(time.Hour))
+	current := &Setup{MeshCertificate: started, APICertificate: started}
+	requireNoError(t, checkNewCertificates(current, &Setup{MeshCertificate: future, APICertificate: started}))
+	if checkNewCertificates(current, &Setup{MeshCertificate: started, APICertificate: future}) == nil {
+		t.Error("an API certificate that clients would refuse is accepted")
 	}
 }

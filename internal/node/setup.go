@@ -109,11 +109,16 @@ func (s *Setup) Check(members *roster.Roster) error {
 
 // checkValidity returns an error, whose subject the caller adds, if the time is outside the certificate's period.
 func checkValidity(certificate *tls.Certificate) error {
-	switch now, leaf := time.Now(), certificate.Leaf; {
-	case now.Before(leaf.NotBefore):
-		return fmt.Errorf("is not valid until %s", leaf.NotBefore.Format(time.RFC3339))
-	case now.After(leaf.NotAfter):
-		return fmt.Errorf("expired at %s", leaf.NotAfter.Format(time.RFC3339))
+	if notBefore := certificate.Leaf.NotBefore; time.Now().Before(notBefore) {
+		return fmt.Errorf("is not valid until %s", notBefore.Format(time.RFC3339))
+	}
+	return checkExpiry(certificate)
+}
+
+// checkExpiry is checkValidity for the end of the period alone.
+func checkExpiry(certificate *tls.Certificate) error {
+	if notAfter := certificate.Leaf.NotAfter; time.Now().After(notAfter) {
+		return fmt.Errorf("expired at %s", notAfter.Format(time.RFC3339))
 	}
 	return nil
 }

@@ -99,8 +99,9 @@ func Identify(certificate *x509.Certificate) (network.Peer, error) {
 }
 
 // Verify returns the node that a certificate names if the current root key of
-// an unrevoked member signed it and it is valid at now. With ErrRevoked it also
-// returns the node.
+// an unrevoked member signed it and it has not expired at now. With ErrRevoked it also
+// returns the node. NotBefore only orders a node's certificates, so that a clock
+// behind the issuer's refuses no renewal.
 func Verify(members *roster.Roster, certificate *x509.Certificate, now time.Time) (network.Peer, error) {
 	node, err := Identify(certificate)
 	if err != nil {
@@ -117,14 +118,9 @@ func Verify(members *roster.Roster, certificate *x509.Certificate, now time.Time
 			member.Name,
 			block.ErrInvalidSignature,
 		)
-	case now.Before(certificate.NotBefore) || now.After(certificate.NotAfter):
-		return network.Peer{}, fmt.Errorf(
-			"certificate of node %s is expired or not yet valid: its period is %s to %s, the time is %s",
-			node,
-			formatTime(certificate.NotBefore),
-			formatTime(certificate.NotAfter),
-			formatTime(now),
-		)
+	case now.After(certificate.NotAfter):
+		return network.Peer{}, fmt.Errorf("certificate of node %s has expired at %s, the time is %s",
+			node, formatTime(certificate.NotAfter), formatTime(now))
 	case member.Revocation != nil:
 		return node, fmt.Errorf("certificate of node %s: %w", node, ErrRevoked)
 	}

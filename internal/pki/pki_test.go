@@ -63,7 +63,7 @@ func TestVerify(t *testing.T) {
 		{"valid", genesis, valid, start, ""},
 		{"new root key", replaced, issue(newRoot, node), end, ""},
 		{"expired", genesis, valid, end.Add(time.Second), "expired"},
-		{"not yet valid", genesis, valid, start.Add(-time.Second), "not yet valid"},
+		{"clock behind the issuer's", genesis, valid, start.AddDate(-1, 0, 0), ""},
 		{"replaced root key", replaced, valid, start, "not signed by the current root key"},
 		{
 			"another member's root key", genesis, issue(consortium.Members[1].RootKey, node), start,

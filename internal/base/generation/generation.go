@@ -22,3 +22,8 @@ func Set(template *x509.Certificate, notBefore time.Time) {
 		template.Subject.SerialNumber = strconv.Itoa(nanoseconds)
 	}
 }
+
+// Format returns the start of a generation's validity, in whole seconds.
+func Format(generation uint64) string {
+	return time.Unix(int64(generation/uint64(time.Second)), 0).UTC().Format(time.RFC3339)
+}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/salvora/blocklace/internal/base/generation"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -45,7 +44,7 @@ func (t *Transport) checkGeneration(peer network.Peer, certificate *x509.Certifi
 		return nil
 	}
 	return fmt.Errorf("node %s presents its certificate of %s, which that of %s has replaced", peer,
-		certificate.NotBefore.UTC().Format(time.RFC3339), time.Unix(0, int64(latest)).UTC().Format(time.RFC3339))
+		generation.Format(generation.Get(certificate)), generation.Format(latest))
 }
 
 func isSameCertificate(first, second *tls.Certificate) bool {

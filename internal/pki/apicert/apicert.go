@@ -22,8 +22,8 @@ import (
 
 const (
 	authorityValidity = 20 * 365 * 24 * time.Hour
-	// backdating tolerates a verifier whose clock is behind the issuer's.
-	backdating = time.Hour
+	// backdating tolerates a verifier whose clock is behind the issuer's, also by the difference of any two time zones.
+	backdating = 48 * time.Hour
 )
 
 // GenerateKey returns a new private key.

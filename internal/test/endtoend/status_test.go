@@ -55,7 +55,7 @@ func (o *organization) reissueMeshCertificate(nodeIndex int, start, end time.Dur
 	requireNoError(o.t, pki.WriteCertificate(settings.Mesh.Certificate, certificate))
 }
 
-func TestCertificateOutsideItsPeriodIsReportedAndNotReloaded(t *testing.T) {
+func TestExpiredCertificateIsReportedAndNotReloaded(t *testing.T) {
 	t.Parallel()
 	own := createOrganizations(t, 1)[0]
 	own.reissueMeshCertificate(0, -2*time.Hour, -time.Hour)
@@ -67,13 +67,42 @@ func TestCertificateOutsideItsPeriodIsReportedAndNotReloaded(t *testing.T) {
 		_, err := own.api.Node(1).GetStatus(newContext(t), &lacev1.GetStatusRequest{})
 		return err
 	})
-	own.reissueMeshCertificate(1, time.Hour, 2*time.Hour)
-	requireLaceFails(t, "not yet valid", "config", "check", "--config", own.Nodes[1].Config)
+	own.reissueMeshCertificate(1, -time.Minute, -time.Second)
+	requireLaceFails(t, "has expired", "config", "check", "--config", own.Nodes[1].Config)
 	waitUntil(t, func() error {
 		_, stderr, _ := tryLace(t, "--profile", own.Profile, "reload")
-		if !strings.Contains(stderr, "the new mesh.certificate is not valid until") {
+		if !strings.Contains(stderr, "the new mesh.certificate expired at") {
 			return fmt.Errorf("reload printed %q", stderr)
 		}
 		return nil
 	})
+}
+
+func TestCertificateFromAClockThatIsAheadIsUsedAndCanBeReplaced(t *testing.T) {
+	t.Parallel()
+	own := createOrganizations(t, 1)[0]
+	startAll(own)
+	settings := own.loadConfig(0)
+	own.reissueMeshCertificate(0, 300*24*time.Hour, 400*24*time.Hour)
+	runLace(t, "config", "check", "--config", own.Nodes[0].Config)
+	runLace(t, "--profile", own.Profile, "reload")
+	own.killNodes(0)
+	own.startNodes(0)
+	own.waitUntilReady()
+
+	issue := []string{
+		"certificate", "issue", settings.Mesh.Certificate, "--node-index", "0", "-o", settings.Mesh.Certificate,
+		"--genesis", settings.Genesis, "--root-key", own.getRootKeyPath(),
+	}
+	runLace(t, issue...)
+	_, stderr, _ := tryLace(t, "--profile", own.Profile, "reload")
+	hint := regexp.MustCompile(`--later-than [0-9T:-]+Z`).FindString(stderr)
+	if hint == "" {
+		t.Fatalf("the reload of an earlier certificate printed %q, expected a value for --later-than", stderr)
+	}
+	runLace(t, append(issue, strings.Fields(hint)...)...)
+	runLace(t, "--profile", own.Profile, "reload")
+	own.killNodes(0)
+	own.startNodes(0)
+	own.waitUntilReady()
 }
