@@ -112,7 +112,9 @@ func New(profile Profile, options Options) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.nodes = append(c.nodes, newNode(c.lifetime, baseURL, token, tlsConfig, monitors[index]))
+		added := newNode(c.lifetime, baseURL, token, tlsConfig, monitors[index])
+		added.monitored = lacev1.NewLaceServiceClient(connect.NewClient(monitoredTransport{c, added}))
+		c.nodes = append(c.nodes, added)
 	}
 	c.preferred.Store(int32(options.FirstNode))
 	c.reader.Store(int32(options.FirstNode))

@@ -15,7 +15,7 @@ func (c *Client) ExportBundle(ctx context.Context, request *lacev1.ExportRequest
 	for retry := c.newRetrier(); ; {
 		var file []byte
 		err := retry.node().callAfterWatches(ctx, true, func() (err error) {
-			file, err = receiveBundle(retry.getAttemptContext(ctx), retry.node().service, request)
+			file, err = receiveBundle(retry.getAttemptContext(ctx), retry.node().monitored, request)
 			return err
 		})
 		if err == nil {

@@ -143,14 +143,19 @@ func describeContextError(ctx context.Context, lastFailure error) error {
 	return connect.NewError(code, message).WithCause(ctx.Err())
 }
 
-// failoverTransport repeats unary calls across nodes. It opens streams on the preferred node.
+// failoverTransport repeats unary calls across nodes. It opens streams on the preferred node, unless that is avoided.
 type failoverTransport struct{ client *Client }
 
 func (t failoverTransport) NewClientStream(ctx context.Context, spec connect.Spec) (connect.ClientStream, error) {
-	if spec.StreamType != connect.StreamTypeUnary {
-		return t.client.nodes[t.client.preferred.Load()].rpc.CallClientStream(ctx, spec)
+	c := t.client
+	if spec.StreamType == connect.StreamTypeUnary {
+		return &unaryCall{client: c, ctx: ctx, spec: spec}, nil
 	}
-	return &unaryCall{client: t.client, ctx: ctx, spec: spec}, nil
+	index, now := int(c.preferred.Load()), time.Now()
+	if c.nodes[index].isAvoided(now) {
+		index = c.selectNodeAfter(index, now)
+	}
+	return monitoredTransport{c, c.nodes[index]}.NewClientStream(ctx, spec)
 }
 
 // unaryCall holds its request until Receive, which makes all attempts.
@@ -225,19 +230,7 @@ func (u *unaryCall) runAttempt(retry *retrier, isHedged bool, response proto.Mes
 	if isHedged {
 		return u.callHedged(retry.index, response)
 	}
-	ctx, cancel := context.WithCancelCause(u.ctx)
-	defer cancel(nil)
-	if target := retry.node(); u.deadline.IsZero() {
-		timer := time.AfterFunc(u.client.options.FailoverTimeout, func() {
-			cancel(u.client.waitUntilUnready(ctx, target, func() bool { return true }))
-		})
-		defer timer.Stop()
-	}
-	err := u.callNode(ctx, retry.index, u.getRequest(), response)
-	if err != nil && ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	return err
+	return u.callNode(u.ctx, retry.index, u.getRequest(), response)
 }
 
 func (c *Client) getAttemptSlots(procedure string) chan struct{} {
@@ -249,8 +242,13 @@ func (c *Client) getAttemptSlots(procedure string) chan struct{} {
 	return slots
 }
 
-func (u *unaryCall) callNode(ctx context.Context, nodeIndex int, request, response proto.Message) (err error) {
-	target := u.client.nodes[nodeIndex]
+func (u *unaryCall) callNode(ctx context.Context, nodeIndex int, request, response proto.Message) error {
+	monitor := u.client.newAttemptMonitor(ctx, u.client.nodes[nodeIndex])
+	defer monitor.cancel(nil)
+	return monitor.awaitResponse(func() error { return u.sendRequest(monitor.ctx, monitor.target, request, response) })
+}
+
+func (u *unaryCall) sendRequest(ctx context.Context, target *node, request, response proto.Message) (err error) {
 	call := func() error {
 		// An abandoned attempt can still touch its CallInfo, so each attempt has its own.
 		ctx, _ := connect.NewClientContext(ctx)

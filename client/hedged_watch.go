@@ -125,7 +125,7 @@ func (w *hedgedWatch) openStream(ctx context.Context, nodeIndex int) {
 			case <-ctx.Done():
 			}
 		}
-		responses, err := w.client.nodes[nodeIndex].service.WatchBlocks(ctx, request)
+		responses, err := w.client.nodes[nodeIndex].monitored.WatchBlocks(ctx, request)
 		if err != nil {
 			publish(watchEvent{stream: stream, err: err})
 			return

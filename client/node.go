@@ -25,6 +25,8 @@ type node struct {
 	prober    *prober
 	rpc       *connect.Client
 	service   lacev1.LaceServiceClient
+	// monitored is service for the streams that another node could serve.
+	monitored lacev1.LaceServiceClient
 	// avoidUntil is the Unix time in nanoseconds until which other nodes are tried first.
 	avoidUntil atomic.Int64
 	watchLags  watchLags
@@ -83,9 +85,11 @@ func addBearerToken(token string) connect.ClientInterceptor {
 // recordFailure avoids the node if its connection failed, unless the end of ctx was the cause.
 func (n *node) recordFailure(ctx context.Context, failure error) {
 	if ctx.Err() == nil && isConnectionError(failure) {
-		n.avoidUntil.Store(time.Now().Add(avoidDuration).UnixNano())
+		n.avoid()
 	}
 }
+
+func (n *node) avoid() { n.avoidUntil.Store(time.Now().Add(avoidDuration).UnixNano()) }
 
 func (n *node) isAvoided(now time.Time) bool { return now.UnixNano() < n.avoidUntil.Load() }
 

@@ -14,8 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect/v2"
-
 	"github.com/salvora/blocklace/internal/base/ctxtime"
 )
 
@@ -185,26 +183,4 @@ func (p *prober) getStatus() string {
 		return ""
 	}
 	return last.status
-}
-
-// checkReadiness returns "unavailable" if current is not ready and another node is. A node that is cut off from its
-// siblings still answers health checks, but keeps a call that needs the leader for seconds.
-func (c *Client) checkReadiness(current *node) error {
-	isServing := func(other *node) bool { return other.prober.getStatus() == "SERVING" }
-	if current.prober.getStatus() == "NOT_SERVING" && slices.ContainsFunc(c.nodes, isServing) {
-		return connect.Errorf(connect.CodeUnavailable, "%s is not ready, and has not answered the call", current.baseURL)
-	}
-	return nil
-}
-
-// waitUntilUnready returns the first error of checkReadiness while isOverdue holds, or nil at the end of ctx.
-func (c *Client) waitUntilUnready(ctx context.Context, current *node, isOverdue func() bool) error {
-	for ctxtime.Sleep(ctx, c.options.FailoverTimeout/silenceSteps) {
-		if isOverdue() {
-			if err := c.checkReadiness(current); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

@@ -89,7 +89,7 @@ func (n *node) callAfterWatches(ctx context.Context, isExhaustive bool, call fun
 	for watch, yielded := range cursors {
 		// A node answers a list only once it exposes the heads of its cursor.
 		ctx, _ := connect.NewClientContext(ctx)
-		_, err := n.service.ListBlocks(ctx, &lacev1.ListBlocksRequest{Cursor: yielded.cursor, Limit: 1})
+		_, err := n.monitored.ListBlocks(ctx, &lacev1.ListBlocksRequest{Cursor: yielded.cursor, Limit: 1})
 		if err != nil && isRetryable(err) {
 			return err
 		}

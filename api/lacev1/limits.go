@@ -37,6 +37,9 @@ const (
 	MaxExportBlocks = 100_000
 	// MaxBundleBytes limits the file of one Export call, which a verifier reads into memory.
 	MaxBundleBytes = 256 << 20
+	// HeartbeatInterval is how often a watch without news sends a response. It is well below the
+	// 60 s after which proxies commonly close a silent stream.
+	HeartbeatInterval = 5 * time.Second
 	// MaxWait limits the wait field of a request.
 	MaxWait = 5 * time.Minute
 )

@@ -75,6 +75,9 @@ func probeLoop(loop eventloop.Loop) error {
 // siblings fails it. Lag behind other organizations does not: appends continue in a partition.
 func (n *node) checkReadiness() []check {
 	opened, err := n.getInstance()
+	if err == nil {
+		err = opened.api.CheckAccessLog()
+	}
 	if err != nil {
 		return []check{{"storage", err}}
 	}

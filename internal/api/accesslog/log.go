@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/salvora/blocklace/internal/base/durable"
@@ -48,6 +49,8 @@ type Log struct {
 	options      Options
 	segmentBytes int64
 	index        *index
+	// stalledCount counts the operations that continue after their timeout.
+	stalledCount atomic.Int64
 
 	// syncMutex is held during an fsync and a change of segment. It is locked before mutex,
 	// which appends need only briefly.
@@ -94,18 +97,21 @@ func (l *Log) openLastSegment() error {
 }
 
 // Append writes entry to the operating system and schedules an fsync. It fails while earlier
-// entries cannot be made durable.
+// entries cannot be made durable. After ErrStalled the entry may still be written.
 func (l *Log) Append(entry Entry) error {
 	line, err := json.Marshal(entry)
 	if err != nil {
 		return fmt.Errorf("encode access log entry: %w", err)
 	}
-	line = append(line, '\n')
+	return l.runUnlessStalled(func() error { return l.appendLine(append(line, '\n')) })
+}
+
+func (l *Log) appendLine(line []byte) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for !l.isClosed && (l.syncError != nil || l.end.Offset >= l.segmentBytes) {
 		l.mutex.Unlock()
-		err := l.Sync()
+		err := l.syncLines()
 		l.mutex.Lock()
 		if err != nil {
 			return err
@@ -134,7 +140,7 @@ func (l *Log) scheduleSync() {
 		l.syncTimer = nil
 		hadFailed := l.syncError != nil
 		l.mutex.Unlock()
-		if err := l.Sync(); err != nil && !hadFailed && !errors.Is(err, fs.ErrClosed) {
+		if err := l.runWithTimeout(l.syncLines); err != nil && !hadFailed && !errors.Is(err, fs.ErrClosed) {
 			l.options.Logger.Error("calls that need the access log fail until its disk recovers", "error", err)
 		}
 	})
@@ -142,7 +148,9 @@ func (l *Log) scheduleSync() {
 
 // Sync makes the appended entries durable, and starts a new segment if the last is full.
 // Concurrent calls share one fsync.
-func (l *Log) Sync() error {
+func (l *Log) Sync() error { return l.runUnlessStalled(l.syncLines) }
+
+func (l *Log) syncLines() error {
 	required := l.getEnd()
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
@@ -199,7 +207,7 @@ func (l *Log) Close() error {
 		return nil
 	}
 	l.index.stop()
-	err := l.Sync()
+	err := l.syncLines()
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
 	l.mutex.Lock()

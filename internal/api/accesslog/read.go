@@ -58,7 +58,10 @@ type Query struct {
 // Read returns the page that query selects. A search for an ID reads two index entries per segment,
 // and the lines that it finds.
 func (l *Log) Read(query Query) (*Page, error) {
-	end := l.getEnd()
+	var end Position
+	if err := l.runUnlessStalled(func() error { end = l.getEnd(); return nil }); err != nil {
+		return nil, err
+	}
 	segments, err := l.listSegments()
 	if err != nil {
 		return nil, fmt.Errorf("list access log: %w", err)

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/api/accesslog"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/feed"
 	"github.com/salvora/blocklace/internal/graph/refindex"
@@ -32,6 +33,7 @@ var errorCodes = []struct {
 	{sequencer.ErrNotFound, connect.CodeNotFound},
 	{sequencer.ErrBarredReference, connect.CodeFailedPrecondition},
 	{sequencer.ErrFloodReference, connect.CodeFailedPrecondition},
+	{accesslog.ErrStalled, connect.CodeUnavailable},
 	{blockstore.ErrCorrupt, connect.CodeUnavailable},
 	{blockstore.ErrArchiveUnavailable, connect.CodeUnavailable},
 	{feed.ErrForeignCursor, connect.CodeUnavailable},

@@ -38,9 +38,6 @@ const (
 	statePollInterval = 10 * time.Millisecond
 	// maxStaleSilence is how long a wait or a stream without news lasts on a node that is not current.
 	maxStaleSilence = time.Second
-	// heartbeatInterval is how often a stream without news sends a response. It is well below the
-	// 60 s after which proxies commonly close a silent stream.
-	heartbeatInterval = 5 * time.Second
 )
 
 // checkCurrent returns "unavailable" unless a lookup that follows it may give a negative answer.
@@ -94,5 +91,5 @@ func (h *heartbeat) isDue(staleness error) (bool, error) {
 	if staleness != nil && silence > maxStaleSilence {
 		return false, staleness
 	}
-	return silence > heartbeatInterval, nil
+	return silence > lacev1.HeartbeatInterval, nil
 }

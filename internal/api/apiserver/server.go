@@ -199,6 +199,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 // GetDecisions returns the service whose lag the node reports.
 func (s *Server) GetDecisions() *decisions.Service { return s.backend.decisions }
 
+// CheckAccessLog fails while the disk blocks the access log, and so every call that it records.
+func (s *Server) CheckAccessLog() error { return s.backend.accessLog.CheckStall() }
+
 // Close ends the calls in progress and waits for them. Call it once, before closing the store.
 func (s *Server) Close() error {
 	s.admission.Close()
