@@ -91,7 +91,7 @@ func (w *hedgedWatch) run(ctx context.Context, yield func(*lacev1.WatchBlocksRes
 			}
 			continue
 		}
-		w.retry.failureCount = 0
+		w.retry.recordResponse(!event.stream.hasResponded, event.response)
 		isNews := w.mergeResponse(event.stream, event.response)
 		w.recordLags(event.response)
 		// A backlog is read from one node only, because three copies of it would gain nothing.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"reflect"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -103,5 +104,56 @@ func TestEveryMethodLeavesANodeWhoseDiskHangs(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// failingWatchNode sends only the first response of a watch, which precedes any read.
+type failingWatchNode struct {
+	*fakeNode
+	streamCount *atomic.Int64
+}
+
+func (n failingWatchNode) WatchBlocks(
+	_ context.Context,
+	_ *lacev1.WatchBlocksRequest,
+	stream lacev1.LaceServiceWatchBlocksServerStream,
+) error {
+	return n.failStream(stream.Send(&lacev1.WatchBlocksResponse{Cursor: "0"}))
+}
+
+func (n failingWatchNode) WatchDecisions(
+	_ context.Context,
+	_ *lacev1.WatchDecisionsRequest,
+	stream lacev1.LaceServiceWatchDecisionsServerStream,
+) error {
+	return n.failStream(stream.Send(&lacev1.WatchDecisionsResponse{Cursor: "0"}))
+}
+
+func (n failingWatchNode) WatchFrontier(
+	_ context.Context,
+	_ *lacev1.WatchFrontierRequest,
+	stream lacev1.LaceServiceWatchFrontierServerStream,
+) error {
+	return n.failStream(stream.Send(&lacev1.WatchFrontierResponse{}))
+}
+
+func (n failingWatchNode) failStream(error) error {
+	n.streamCount.Add(1)
+	return connect.NewError(connect.CodeUnavailable, "no leader")
+}
+
+func TestWatchThatNoNodeServesBacksOffAndEnds(t *testing.T) {
+	for _, name := range []string{"Watch", "FollowDecisions", "FollowFrontier"} {
+		t.Run(name, func(t *testing.T) {
+			var streamCount atomic.Int64
+			cluster := startCluster(t, func(n *fakeNode) lacev1.LaceServiceHandler { return failingWatchNode{n, &streamCount} })
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			api := cluster.newClient(t, Options{RetryTimeout: time.Second})
+			err := callMethod(ctx, reflect.ValueOf(api).MethodByName(name))
+			if connect.CodeOf(err) != connect.CodeUnavailable || streamCount.Load() > 100 {
+				t.Errorf("error is %v after %d streams, expected unavailable after at most 100", err, streamCount.Load())
+			}
+		})
 	}
 }

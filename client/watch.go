@@ -64,6 +64,21 @@ func (c *Client) FollowFrontier(
 	}
 }
 
+// recordResponse ends a series of failures once a watch makes progress. A node sends the first response of a
+// stream before it reads, so that one counts only with news.
+func (r *retrier) recordResponse(isFirst bool, response any) {
+	newsCount := 0
+	switch response := response.(type) {
+	case *lacev1.WatchBlocksResponse:
+		newsCount = len(response.GetBlocks())
+	case *lacev1.WatchDecisionsResponse:
+		newsCount = len(response.GetChanges())
+	}
+	if !isFirst || newsCount > 0 {
+		r.failureCount = 0
+	}
+}
+
 type receiver[T any] interface {
 	Receive() (*T, error)
 	Close() error
@@ -84,12 +99,12 @@ func followStream[T any](
 			return err
 		}
 		defer stream.Close() //nolint:errcheck // The stream is abandoned or has already failed.
-		for {
+		for isFirst := true; ; isFirst = false {
 			response, err := stream.Receive()
 			if err != nil {
 				return err
 			}
-			retry.failureCount = 0
+			retry.recordResponse(isFirst, response)
 			if !yield(response, nil) {
 				return nil
 			}
