@@ -44,9 +44,11 @@ type cluster struct {
 	published         []*block.HashedRange
 	arePeersReachable bool
 	hasNoPeers        bool
-	barredMember      block.MemberID
-	areOthersBarred   bool
-	quotaErr          error
+	// emptyPeer reports no own block.
+	emptyPeer       block.MemberID
+	barredMember    block.MemberID
+	areOthersBarred bool
+	quotaErr        error
 	// acknowledged has the payload of each acknowledged append, or nil after its erasure.
 	acknowledged map[block.ID][]byte
 	frameCount   int
@@ -241,6 +243,9 @@ func (n *node) ListPeerReports() (reports []replica.PeerReport) {
 	for _, peer := range n.ListPeers() {
 		if n.cluster.arePeersReachable && !slices.Contains(n.unlinkedPeers, peer) {
 			report := replica.PeerReport{Member: peer, Sequence: n.cluster.getPublishedSequence(), IsRecovered: true}
+			if peer == n.cluster.emptyPeer {
+				report.Sequence = 0
+			}
 			reports = append(reports, report)
 		}
 	}

@@ -235,11 +235,15 @@ func (c *confirmer) confirmChain() error {
 // describeMissingReport says why other members may hold a later own block than storeSequence, or returns "".
 func (c *confirmer) describeMissingReport(storeSequence uint64) string {
 	peers := c.reports.classifyPeers(storeSequence, c.isRestored)
+	isEmpty := storeSequence == 0 && c.chain.Head().Sequence == 0
 	switch {
 	case c.isRestored && len(peers.missing) > 0:
 		// No general override applies: one silent peer with a later block is enough for a conviction.
 		return "these peers to report no later own block, because the own chain was restored: " +
 			c.listNames(peers.missing)
+	case isEmpty && len(peers.holders) > 0:
+		// The first block proves a restore, but can follow a long history of other members.
+		return "the own chain from these peers, which have reported blocks of it: " + c.listNames(peers.holders)
 	case c.isOverridden:
 		return ""
 	case !c.graph.IsRecovered():
@@ -249,6 +253,8 @@ func (c *confirmer) describeMissingReport(storeSequence uint64) string {
 	case 2*len(peers.missing) > peers.count:
 		return fmt.Sprintf("half of the %d peers to report no later own block; these have not: %s",
 			peers.count, c.listNames(peers.missing))
+	case isEmpty && len(peers.missing) > 0 && peers.isEarly:
+		return "these peers to report no own block, for a few seconds at most: " + c.listNames(peers.missing)
 	case len(c.graph.ListPeers()) == 0 && c.mayHaveUnknownPeers():
 		return "peers to report no later own block; this node has none, so give it the missing amendments or peer settings"
 	default:

@@ -155,3 +155,42 @@ func TestRestartKeepsTheWaitOfADetectedRestore(t *testing.T) {
 		t.Error("a ready node keeps the mark of the restore")
 	}
 }
+
+func TestBootstrapWaitsForAPeerThatHasReportedOwnBlocks(t *testing.T) {
+	for _, isExcluded := range []bool{false, true} {
+		c := startCluster(t, 1)
+		c.nodes[0].appendRecords(5)
+		c.checkAcknowledged()
+		peers := c.nodes[0].ListPeers()
+		c.emptyPeer = peers[0]
+		holder := peers[1:]
+		c.startRestored(nil)
+		// The holder's links open late, and close again before its blocks arrive.
+		for _, step := range []struct {
+			isLinked bool
+			duration time.Duration
+		}{{false, 3 * time.Second}, {true, 10 * time.Second}, {false, 10 * time.Second}} {
+			for _, member := range c.nodes {
+				member.isGateClosed, member.unlinkedPeers = true, holder
+				if step.isLinked {
+					member.unlinkedPeers = nil
+					member.OverridePeers()
+				}
+			}
+			c.clock.RunFor(step.duration)
+			c.findLeader().checkWaiting("these peers")
+		}
+		if isExcluded {
+			c.nodes[1].ExcludePeers(holder)
+			c.waitUntilReady()
+			continue
+		}
+		for _, member := range c.nodes {
+			member.isGateClosed, member.unlinkedPeers = false, nil
+		}
+		c.waitUntilReady()
+		if next := c.nodes[0].appendRecords(1)[0]; next.Sequence != 6 {
+			t.Fatalf("next sequence is %d, expected 6", next.Sequence)
+		}
+	}
+}

@@ -31,6 +31,9 @@ type peerReports struct {
 	excluded []block.MemberID
 	// firstAheadTicks has when each peer first reported a later own block.
 	firstAheadTicks map[block.MemberID]uint64
+	// startTick is the tick of the first classification, if isStarted is set.
+	startTick uint64
+	isStarted bool
 }
 
 type siblingReports struct {
@@ -46,6 +49,10 @@ type peerClasses struct {
 	missing []block.MemberID
 	// ahead are the peers whose later own block may still be fetched.
 	ahead []block.MemberID
+	// holders are the peers, not excluded, that have reported a later own block, however long ago.
+	holders []block.MemberID
+	// isEarly reports that the wait began less than fetchTimeoutTicks ago.
+	isEarly bool
 }
 
 func newPeerReports(executor *cluster.Executor, graph Graph) *peerReports {
@@ -74,6 +81,10 @@ func (p *peerReports) exclude(members []block.MemberID) {
 
 // classifyPeers compares the reports with storeSequence, the last own block in this node's store.
 func (p *peerReports) classifyPeers(storeSequence uint64, isRestored bool) (classes peerClasses) {
+	if !p.isStarted {
+		p.isStarted, p.startTick = true, p.executor.TickCount()
+	}
+	classes.isEarly = p.executor.TickCount()-p.startTick < fetchTimeoutTicks
 	reports := p.listOwn()
 	for _, sibling := range p.siblings {
 		if p.executor.TickCount()-sibling.tick <= maxSiblingReportTicks {
@@ -100,6 +111,11 @@ func (p *peerReports) classifyPeers(storeSequence uint64, isRestored bool) (clas
 			continue
 		}
 		classes.count++
+		// A closed link does not take a report back.
+		_, wasAhead := p.firstAheadTicks[peer]
+		if isAhead[peer] || wasAhead && recoveredCounts[peer] < restoreReportCount {
+			classes.holders = append(classes.holders, peer)
+		}
 		if isAhead[peer] || recoveredCounts[peer] < requiredCount {
 			classes.missing = append(classes.missing, peer)
 		}

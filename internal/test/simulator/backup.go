@@ -6,6 +6,7 @@ import (
 	"io"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/durable"
@@ -112,10 +113,14 @@ func (o *Organization) RestoreAll(backup Backup) {
 	}
 }
 
-// excludeDishonestPeers plays the operator after a restore, who stops waiting for the peers that may never report.
+// excludeDishonestPeers plays the operator after a restore or a first start, who stops waiting for the peers that may
+// never report, or report blocks that do not exist.
 func (o *Organization) excludeDishonestPeers() {
 	o.isRestoring = o.isRestoring && slices.ContainsFunc(o.Nodes, func(node *Node) bool { return node.hasLostData })
-	if !o.isRestoring {
+	isHeldUp := func(node *Node) bool {
+		return strings.HasPrefix(node.Core().Sequencer.Status().WaitingFor, "the own chain from these peers")
+	}
+	if !o.isRestoring && !slices.ContainsFunc(o.listRunning(), isHeldUp) {
 		return
 	}
 	for _, peer := range o.peers {
