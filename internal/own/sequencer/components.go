@@ -47,7 +47,7 @@ func (s *Sequencer) createComponents(options *Options, node clusterNode, process
 	s.createSigningComponents(options, node, keys)
 
 	s.appender.onResolved = s.agreement.awaitBatch
-	s.proposer.maySign = s.confirmer.maySign
+	s.proposer.maySign = s.confirmer.mayExtendChain
 	s.proposer.completeProposal = s.tips.completeFirstBlock
 	s.publisher.onPublished = s.tips.markDue
 	s.confirmer.onConfirmed = s.publisher.schedule

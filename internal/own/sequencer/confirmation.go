@@ -84,7 +84,10 @@ func (c *confirmer) excludePeers(members []block.MemberID) {
 }
 
 func (c *confirmer) getChainState() clusterwire.ChainState {
-	return clusterwire.ChainState{IsConfirmed: c.isConfirmed, IsRestored: c.isRestored && !c.isConfirmed}
+	// The alarm lives in memory, so a sibling that restarts must establish the end of the chain again. An exclusion
+	// concerns only this node.
+	isEndKnown := c.isConfirmed && (c.alarm == "" || c.isExcluded)
+	return clusterwire.ChainState{IsConfirmed: isEndKnown, IsRestored: c.isRestored && !c.isConfirmed}
 }
 
 // recordSiblingState inherits a restore, because an empty node can copy a restored sibling's log and then lead.
@@ -299,6 +302,12 @@ func (c *confirmer) describeWait() string {
 
 // maySign reports whether committed blocks may be signed.
 func (c *confirmer) maySign() bool { return c.isConfirmed && c.describeAlarm() == "" }
+
+// mayExtendChain reports whether the leader may order a new block. While its store is ahead of its chain, that block
+// could take a published sequence.
+func (c *confirmer) mayExtendChain() bool {
+	return c.maySign() && c.getStoreHead().Sequence <= c.chain.Head().Sequence
+}
 
 // isBarred can become false again: a revocation on a losing branch of the roster has no effect.
 func (c *confirmer) isBarred() bool { return c.graph.IsBarred(c.member) }

@@ -194,3 +194,47 @@ func TestBootstrapWaitsForAPeerThatHasReportedOwnBlocks(t *testing.T) {
 		}
 	}
 }
+
+// The cluster fails the test if a sequence is signed twice.
+func TestPublishedSequenceIsNotSignedAgainAroundTheAlarm(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		c := startCluster(t, 1)
+		c.nodes[0].appendRecords(1)
+		backup := c.nodes[0].takeBackup()
+		c.checkAcknowledged()
+		earlyCount := len(c.published)
+		c.nodes[0].appendRecords(1)
+		c.checkAcknowledged()
+		// The nodes lose block 2, and its only holder returns after their confirmation.
+		published := c.published
+		c.published = published[:earlyCount]
+		c.restoreAll(backup)
+		clear(c.acknowledged)
+		c.startAll()
+		c.waitUntilReady()
+		c.published = published
+		leader := c.findLeader()
+		leader.fetchPublished()
+		if !isRestarted {
+			_, follower, _ := c.getRoles()
+			c.checkError(follower.tryAppend(c.newRequest()).Err, sequencer.ErrSigningStopped)
+			if head := leader.Status().Head; head.Sequence != 1 {
+				t.Fatalf("the log has committed block %s, which prevents the adoption of the published one", head)
+			}
+			continue
+		}
+		for _, member := range c.nodes {
+			c.waitUntil("the alarm", func() bool { return member.Status().Alarm != "" })
+		}
+		leader.kill()
+		leader.isGateClosed = true
+		leader.start()
+		c.clock.RunFor(3 * time.Second)
+		leader.checkWaiting("later own blocks")
+		leader.isGateClosed = false
+		c.waitUntil("the adoption", leader.isReady)
+		if next := leader.appendRecords(1)[0]; next.Sequence != 3 {
+			t.Fatalf("next sequence is %d, expected 3", next.Sequence)
+		}
+	}
+}
