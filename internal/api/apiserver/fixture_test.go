@@ -91,8 +91,8 @@ func (r *fakeReplica) Evidence() []*block.EquivocationProof {
 // fakeSequencer numbers the records that it receives.
 type fakeSequencer struct {
 	Sequencer
-	creator     block.MemberID
-	recordCount atomic.Uint64
+	creator                      block.MemberID
+	recordCount, adoptedSequence atomic.Uint64
 	// appendDelay is the time from an Append to its results.
 	appendDelay time.Duration
 	// referencesHeld, unless it is nil, delays the results of a batch with references until it is closed.
@@ -111,6 +111,10 @@ type fakeSequencer struct {
 
 func (s *fakeSequencer) LeaderIndex() (int, bool) { return 0, true }
 func (s *fakeSequencer) Status() sequencer.Status { return sequencer.Status{} }
+
+func (s *fakeSequencer) GetAdoptedSequence(done func(uint64, error)) {
+	done(s.adoptedSequence.Load(), nil)
+}
 
 func (s *fakeSequencer) Append(requests []sequencer.AppendRequest, done func([]sequencer.AppendResult)) {
 	if s.beforeAppend != nil {

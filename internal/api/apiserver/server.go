@@ -53,6 +53,7 @@ type Sequencer interface {
 	ReadContent(id block.ID, done func(sequencer.Content, error))
 	ListRecords(filter sequencer.RecordFilter, done func(sequencer.RecordPage, error))
 	EraseRecords(ids []block.ID, done func(erasedCount int, err error))
+	GetAdoptedSequence(done func(sequence uint64, err error))
 	RotateKey(credential block.Credential, done func(error))
 	OverrideSiblings()
 	OverridePeers()

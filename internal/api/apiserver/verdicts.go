@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
@@ -15,6 +17,9 @@ import (
 
 // approvalWait covers a node that lags the one at which the client has seen the approvals.
 const approvalWait = 3 * time.Second
+
+// adoptedBlockWait is short, because a sibling can take the verdict instead.
+const adoptedBlockWait = time.Second
 
 func (s *decisionService) RecordVerdict(
 	ctx context.Context,
@@ -40,6 +45,9 @@ func (s *decisionService) RecordVerdict(
 	// The log outlives an erasure, so it names neither the proposal nor the outcome. Only the terms' salt opens the tag.
 	tag := block.VerdictTag(proposal.TermsSalt, proposal.ID, s.Self.Member, parsed.Verdict)
 	if err := s.logIntent(ctx, "verdict", []block.Tag{tag}); err != nil {
+		return nil, err
+	}
+	if err := s.waitForAdoptedBlocks(ctx); err != nil {
 		return nil, err
 	}
 	var result sequencer.AppendResult
@@ -68,6 +76,23 @@ func (s *decisionService) RecordVerdict(
 		response.Disclosure, err = s.discloseProposal(ctx, result.ID, request.GetParts())
 	}
 	return response, err
+}
+
+// waitForAdoptedBlocks keeps a verdict final after a restore. The own chain has lost the verdict's record, so only the
+// graph can show it.
+func (s *decisionService) waitForAdoptedBlocks(ctx context.Context) error {
+	sequence, err := await(ctx, s.Sequencer.GetAdoptedSequence)
+	if err != nil {
+		return err
+	}
+	isHeld, err := s.waitUntil(ctx, time.Now().Add(adoptedBlockWait), func() (bool, error) {
+		return s.view.Head(s.Self.Member).Sequence >= sequence, nil
+	})
+	if err == nil && !isHeld {
+		return connect.Errorf(connect.CodeUnavailable,
+			"the node's graph lacks own blocks up to sequence %d, which may hold a verdict", sequence)
+	}
+	return err
 }
 
 func (s *decisionService) parseVerdict(

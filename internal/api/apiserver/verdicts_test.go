@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect/v2"
+
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
@@ -56,4 +58,30 @@ func TestProposalWhoseDisclosureFailsNamesItsBlock(t *testing.T) {
 	if expected := "proposal " + (block.ID{Sequence: 1}).String(); err == nil || !strings.Contains(err.Error(), expected) {
 		t.Errorf("error is %v, expected it to name %s", err, expected)
 	}
+}
+
+func TestVerdictStaysFinalAtANodeWhoseGraphLacksTheAdoptedBlock(t *testing.T) {
+	const self, proposer = 0, 1
+	f := newFixture(t)
+	members := f.network.Members
+	envelope := decision.Envelope{Rule: &decision.Rule{Parties: []block.MemberID{members[self].ID}, RequiredApprovals: 1}}
+	record := testnetwork.Must(block.NewRecord(rand.Reader, block.Metadata{}, envelope.Encode(), nil))
+	f.chains[proposer].AppendHeader(block.Header{Commitment: record.Commitment(members[proposer].ID)})
+	id := f.chains[proposer].Head()
+	f.expose(f.chains[proposer].Publish())
+	f.sequencer.adoptedSequence.Store(1)
+	request := &lacev1.RecordVerdictRequest{
+		Proposal: &lacev1.Proposal{Disclosure: testnetwork.Must(jsonfile.Encode(record.Disclose(id, block.PartTerms)))},
+		Verdict:  lacev1.Verdict_VERDICT_REJECT,
+	}
+	requireRefusal := func(expected connect.Code) {
+		t.Helper()
+		_, err := f.api.RecordVerdict(t.Context(), request)
+		if count := f.sequencer.recordCount.Load(); connect.CodeOf(err) != expected || count != 0 {
+			t.Fatalf("RecordVerdict returns %v after %d appends, expected %v and none", err, count, expected)
+		}
+	}
+	requireRefusal(connect.CodeUnavailable)
+	f.exposeReference(self, id, block.VerdictTag(record.Terms.Salt, id, members[self].ID, block.VerdictApprove))
+	requireRefusal(connect.CodeAlreadyExists)
 }

@@ -37,6 +37,7 @@ func (a application) recordOutcome(outcome ownchain.Outcome) {
 	counters.ErasedRecords += uint64(outcome.ErasedCount)
 	if outcome.ID.Sequence != 0 && outcome.Kind == ownchain.ItemAdopted {
 		counters.AdoptedBlocks++
+		a.Sequencer.adoptedSequence = outcome.ID.Sequence
 	} else if outcome.ID.Sequence != 0 {
 		counters.AppendedBlocks++
 	}

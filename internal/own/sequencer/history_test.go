@@ -238,3 +238,21 @@ func TestPublishedSequenceIsNotSignedAgainAroundTheAlarm(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryNodeKnowsTheAdoptedSequenceAcrossRestarts(t *testing.T) {
+	c := startCluster(t, 1)
+	c.nodes[0].appendRecords(300) // A checkpoint follows their adoption.
+	c.checkAcknowledged()
+	c.startRestored(nil)
+	for range 2 {
+		c.waitUntilReady()
+		for _, member := range c.nodes {
+			if sequence, err := waitForValue(c, member.GetAdoptedSequence); sequence != 300 || err != nil {
+				t.Fatalf("node %d returns %d and error %v, expected 300", member.peer.NodeIndex, sequence, err)
+			}
+		}
+		c.clock.RunFor(2 * time.Minute)
+		c.killAll()
+		c.startAll()
+	}
+}

@@ -55,3 +55,21 @@ func (c *confirmer) separateHistory() (isSeparate bool, _ error) {
 	}
 	return true, nil
 }
+
+// GetAdoptedSequence returns a sequence that no adopted block exceeds. Such a block has no record and no idempotency
+// key, so only a graph that has reached this sequence knows its tags.
+func (s *Sequencer) GetAdoptedSequence(done func(sequence uint64, err error)) {
+	s.startOperation(0, func(err error) { done(0, err) }, func(request *operation) error {
+		if err := s.checkReady(); err != nil {
+			request.fail(err)
+			return nil
+		}
+		s.node.AwaitBarrier(request, func() error {
+			if request.finish() {
+				done(s.adoptedSequence, nil)
+			}
+			return nil
+		})
+		return nil
+	})
+}

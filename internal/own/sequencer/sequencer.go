@@ -122,6 +122,8 @@ type Sequencer struct {
 	// isStarted is set once the node's recovery has adopted a term.
 	isStarted bool
 	recovered recoveredLog
+	// adoptedSequence is the last adopted block that this process has applied, or else the head of its checkpoint.
+	adoptedSequence uint64
 
 	proposer   *proposer
 	appender   *appender
@@ -163,6 +165,7 @@ func New(options Options) (*Sequencer, error) {
 	}
 	random := rand.New(rand.NewChaCha8(seed))
 	s := &Sequencer{chain: chain, graph: options.Graph, onFailure: options.OnFailure}
+	s.adoptedSequence = chain.Head().Sequence
 	s.executor = cluster.NewExecutor(options.Loop, cluster.Hooks{
 		OnWake:        func() error { return s.node.Receive() },
 		OnTick:        s.handleTick,
