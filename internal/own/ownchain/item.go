@@ -182,6 +182,9 @@ func (i *Item) Encode() []byte {
 	}
 }
 
+// GetItemKind returns the kind of an encoded item, which must not be empty.
+func GetItemKind(data []byte) ItemKind { return ItemKind(data[0] & itemKindMask) }
+
 // DecodeItem is the inverse of Encode. The metadata aliases data.
 func DecodeItem(data []byte) (item Item, err error) {
 	reader := binenc.NewReader(data)

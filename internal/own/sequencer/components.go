@@ -48,6 +48,7 @@ func (s *Sequencer) createComponents(options *Options, node clusterNode, process
 
 	s.appender.onResolved = s.agreement.awaitBatch
 	s.proposer.maySign = s.confirmer.mayExtendChain
+	s.proposer.isRotationUnpublished = s.publisher.isRotationUnpublished
 	s.proposer.completeProposal = s.tips.completeFirstBlock
 	s.publisher.onPublished = s.tips.markDue
 	s.confirmer.onConfirmed = s.publisher.schedule

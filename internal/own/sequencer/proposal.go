@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/internal/own/ownchain"
@@ -21,6 +22,8 @@ type proposer struct {
 	// processID is the origin of this node's proposals.
 	processID uint64
 	maySign   func() bool
+	// isRotationUnpublished reports that the last applied block is a rotation which the block store lacks.
+	isRotationUnpublished func() bool
 	// completeProposal returns the first proposal of an entry with what only the leader knows.
 	completeProposal func(*ownchain.Proposal) *ownchain.Proposal
 
@@ -33,6 +36,8 @@ type proposer struct {
 	// queue and lastSerials, by origin, belong to the leader's current term.
 	queue       []queuedProposal
 	lastSerials map[uint64]uint64
+	// rotationIndex is the entry of the last rotation that the leader has proposed in its term.
+	rotationIndex uint64
 }
 
 type pendingProposal struct {
@@ -53,7 +58,11 @@ type queuedProposal struct {
 	size        int
 	tick        uint64
 	isAdoption  bool
+	// credential is that of a rotation, or nil.
+	credential *block.Credential
 }
+
+func (q queuedProposal) isRotation() bool { return q.credential != nil }
 
 // propose calls done with the outcome of each item, unless the operation fails first.
 func (p *proposer) propose(
@@ -113,7 +122,9 @@ func (p *proposer) forward(pending *pendingProposal) {
 }
 
 func (p *proposer) enqueue(proposal *ownchain.Proposal, originIndex int, isAdoption bool) {
-	p.queue = append(p.queue, queuedProposal{proposal, originIndex, proposal.Size(), p.executor.TickCount(), isAdoption})
+	p.queue = append(p.queue, queuedProposal{
+		proposal, originIndex, proposal.Size(), p.executor.TickCount(), isAdoption, findRotation(proposal),
+	})
 }
 
 // resend repeats what a closed link to a sibling may have lost, if that sibling leads.
@@ -129,7 +140,7 @@ func (p *proposer) resend(nodeIndex int) {
 }
 
 func (p *proposer) handleLeaderChange() {
-	p.queue, p.lastSerials = nil, nil
+	p.queue, p.lastSerials, p.rotationIndex = nil, nil, 0
 	if leaderIndex := p.node.LeaderIndex(); leaderIndex != cluster.NoNode && !p.node.IsLeader() {
 		p.resend(leaderIndex)
 	}
@@ -169,9 +180,9 @@ func (p *proposer) handleProposal(nodeIndex int, message *clusterwire.Proposal) 
 
 // proposeEntry appends the front of the leader's queue to the log as one entry.
 func (p *proposer) proposeEntry() {
-	// A restarted leader's chain is empty until it has applied its log. It would complete
-	// a later block with the credential of block 1, whose key may be retired by then.
-	if p.chain.Head().Sequence == 0 && p.node.AppliedTerm() != p.node.Term() {
+	// Until a leader has applied its log, it cannot tell whether that ends in a rotation. With an empty chain, it would
+	// also complete a later block with the credential of block 1, whose key may be retired by then.
+	if len(p.queue) == 0 || p.node.AppliedTerm() != p.node.Term() {
 		return
 	}
 	selected, size := p.selectProposals()
@@ -185,6 +196,9 @@ func (p *proposer) proposeEntry() {
 			p.node.AnnounceEntry(queued.originIndex, p.chain.Log().Last().Index+1)
 		}
 	}
+	if selected[0].isRotation() {
+		p.rotationIndex = p.chain.Log().Last().Index + 1
+	}
 	batch[0] = p.completeProposal(batch[0])
 	if p.node.Propose(ownchain.EncodeEntry(batch...)) {
 		clear(selected)
@@ -195,15 +209,21 @@ func (p *proposer) proposeEntry() {
 // selectProposals returns the part of the queue that forms the next entry.
 func (p *proposer) selectProposals() (selected []queuedProposal, size cluster.EntrySize) {
 	eligible := p.queue
-	if !p.maySign() {
-		// A leader that may not sign orders only what creates no new block.
+	// The key of a delayed rotation may be destroyed by now. Another rotation repairs that only if both fit one
+	// range, so no other block follows a rotation until it is published.
+	maySign, isRotationApplied := p.maySign(), p.chain.AppliedIndex() >= p.rotationIndex
+	if !maySign || !isRotationApplied || p.isRotationUnpublished() {
+		currentKey := p.chain.GetSigningKey(p.chain.Head().Sequence).Key
 		i := slices.IndexFunc(p.queue, func(queued queuedProposal) bool {
-			return queued.isAdoption || isBlocklessErasure(queued.Proposal)
+			return queued.isAdoption || isBlocklessErasure(queued.Proposal) ||
+				maySign && isRotationApplied && queued.isRotation() && queued.credential.Key != currentKey
 		})
 		if i < 0 {
 			return nil, size
 		}
 		eligible = p.queue[i : i+1]
+	} else if i := slices.IndexFunc(p.queue, queuedProposal.isRotation); i >= 0 {
+		eligible = p.queue[:max(i, 1)] // A rotation is an entry by itself.
 	}
 	for _, queued := range eligible {
 		if size.ByteCount >= cluster.FullEntryBytes {

@@ -174,7 +174,9 @@ func (p *publisher) readRanges(first, last uint64) (ranges []unsignedRange, err 
 			return ranges, p.repairer.repairDamage(err)
 		}
 		byteCount += len(body)
-		if current == nil || current.Count == maxBlocks || len(current.Bodies)+len(body) > block.MaxRangeBytes {
+		// Only a later rotation in the same range can sign a rotation to a destroyed key.
+		if current == nil || current.Count == maxBlocks || len(current.Bodies)+len(body) > block.MaxRangeBytes ||
+			p.keys.isRotationToMissingKey(sequence) {
 			previous, err := p.chain.GetID(sequence - 1)
 			if err != nil {
 				return nil, err
@@ -192,7 +194,8 @@ func (p *publisher) readRanges(first, last uint64) (ranges []unsignedRange, err 
 // isPublishingDuringCatchUp reports that the targets of the own blocks are on their way to this node, and that it can
 // hand every new block to the nodes that have them meanwhile.
 func (p *publisher) isPublishingDuringCatchUp() bool {
-	return p.graph.IsCatchingUp() && p.chain.Head().Sequence <= p.storeSequence+maxUngatedBlocks
+	return p.graph.IsCatchingUp() && p.chain.Head().Sequence <= p.storeSequence+maxUngatedBlocks &&
+		!p.isRotationUnpublished()
 }
 
 func (p *publisher) tick() {

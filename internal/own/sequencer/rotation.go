@@ -110,3 +110,33 @@ func (k *keyRotator) handleAnswer(nodeIndex int, answer *clusterwire.KeyAnswer) 
 		return len(request.awaitedNodes) == 0 || request.operation.IsFinished()
 	})
 }
+
+// findRotation returns the credential of a proposal of RotateKey, or nil.
+func findRotation(proposal *ownchain.Proposal) *block.Credential {
+	if ownchain.GetItemKind(proposal.Items[0]) != ownchain.ItemEmpty {
+		return nil
+	}
+	item, _ := ownchain.DecodeItem(proposal.Items[0]) // The proposal is valid.
+	return item.Header.Credential
+}
+
+// isRotationUnpublished reports whether the last applied block is a rotation that the block store lacks.
+func (p *publisher) isRotationUnpublished() bool {
+	head := p.chain.Head().Sequence
+	if p.chain.GetSigningKey(head).FirstSequence != head || p.getStoreHead().Sequence >= head {
+		return false
+	}
+	// Block 1 always has a credential, also if it is an ordinary record.
+	_, state, err := p.chain.ReadItem(head)
+	return err != nil || state == ContentEmpty
+}
+
+// isRotationToMissingKey reports whether this node can sign the block before sequence, but not that block.
+func (k *keySelector) isRotationToMissingKey(sequence uint64) bool {
+	if sequence == 1 || k.chain.GetSigningKey(sequence).FirstSequence != sequence {
+		return false
+	}
+	_, errBefore := k.getSigner(sequence - 1)
+	_, err := k.getSigner(sequence)
+	return errBefore == nil && err != nil
+}
