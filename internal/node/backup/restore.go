@@ -18,8 +18,6 @@ import (
 	"github.com/salvora/blocklace/internal/node/datadir"
 )
 
-const stagingName = "restoring"
-
 // entryDirectories are the only directories that an archive may write to.
 var entryDirectories = []string{datadir.Own, datadir.Graph, datadir.Membership, accessLogDirectory}
 
@@ -41,8 +39,8 @@ func Restore(
 		return manifest, fmt.Errorf("backup belongs to member %s of network %s, but the node to member %s of network %s",
 			manifest.Member, manifest.Network, self.Member, networkID)
 	}
-	staging := filepath.Join(directory.Path, stagingName)
-	if err := errors.Join(directory.RequireEmpty(), os.RemoveAll(staging)); err != nil {
+	staging := filepath.Join(directory.Path, datadir.Staging)
+	if err := directory.RequireEmpty(); err != nil {
 		return manifest, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(staging)) }()

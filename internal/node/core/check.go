@@ -47,6 +47,9 @@ type CheckReport struct {
 func Check(ctx context.Context, options CheckOptions) (CheckReport, error) {
 	locate := func(name string) string { return filepath.Join(options.Directory, name) }
 	report := CheckReport{Problems: []string{}}
+	if _, err := options.FS.Stat(locate(datadir.Staging)); err == nil {
+		report.Problems = append(report.Problems, locate(datadir.Staging)+" holds content of an interrupted restore")
+	}
 	state, problem := membership.Check(membership.Options{
 		FS: options.FS, Directory: locate(datadir.Membership), Genesis: options.Roster, Logger: options.Logger,
 	})

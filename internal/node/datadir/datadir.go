@@ -23,6 +23,8 @@ const (
 	Own = "own"
 	// API holds the access log and the API's indexes.
 	API = "api"
+	// Staging holds a backup while it is being restored.
+	Staging = "restoring"
 )
 
 const lockName = "LOCK"
@@ -37,7 +39,8 @@ type Directory struct {
 }
 
 // Lock creates the directory if needed, restricts it to its owner if it may, and locks
-// it. The kernel releases the lock when the process ends.
+// it. The kernel releases the lock when the process ends. Lock also removes what an
+// interrupted restore has left in Staging, since no erasure would reach that content.
 func Lock(path string) (*Directory, error) {
 	if err := createDurably(path); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
@@ -56,7 +59,21 @@ func Lock(path string) (*Directory, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("lock data directory %s: %w", path, err), lock.Close())
 	}
+	if err := removeStaging(path); err != nil {
+		return nil, errors.Join(fmt.Errorf("remove the files of an interrupted restore: %w", err), lock.Close())
+	}
 	return &Directory{Marks: Marks{FS: vfs.Default, Path: path}, lock: lock}, nil
+}
+
+func removeStaging(path string) error {
+	staging := filepath.Join(path, Staging)
+	if _, err := os.Lstat(staging); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := os.RemoveAll(staging); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(vfs.Default, path)
 }
 
 // createDurably is os.MkdirAll with a sync of each parent. Without it, a power
