@@ -118,6 +118,25 @@ This is needed only when all three nodes have lost their data: one empty node re
 	})
 }
 
+func newMarkRestoredCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "mark-restored --config FILE",
+		Short: "Tell a stopped node that all three nodes have lost their latest data",
+		Long: `Tell a stopped node that all three nodes have lost their latest data. Run it on each of them after
+restoring volume snapshots, or after lace bootstrap in place of a lost backup. The nodes then wait for every peer
+before they sign. They cannot tell such a start from a restart or a first start, and could fork their chain.`,
+		Args: cobra.NoArgs,
+	}
+	return runOffline(command, func(directory *datadir.Directory, _ *node.Setup, _ []string) error {
+		if err := directory.MarkRestored(); err != nil {
+			return err
+		}
+		return env.printResult(map[string]string{"data_directory": directory.Path}, func(w io.Writer) {
+			fmt.Fprintf(w, "%s is marked as restored\n", directory.Path)
+		})
+	})
+}
+
 // runOffline is runWithConfig for a command that needs the data directory of a stopped node.
 func runOffline(
 	command *cobra.Command,

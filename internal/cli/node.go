@@ -31,7 +31,8 @@ func newBootstrapCommand(env *environment) *cobra.Command {
 		Long: `Prepare an empty data directory for an organization's first start. Run it on all three nodes.
 
 Three empty nodes cannot tell a first start from the loss of every disk, so they wait
-unless this command has run. A node that replaces a failed one does not need it.`,
+unless this command has run. A node that replaces a failed one does not need it.
+If the organization has run before, also run lace mark-restored.`,
 		Args: cobra.NoArgs,
 	}
 	return runOffline(command, func(directory *datadir.Directory, _ *node.Setup, _ []string) error {

@@ -21,6 +21,7 @@ func newOperationCommands(env *environment) []*cobra.Command {
 		newOverrideCommand(env),
 		newBackupCommand(env),
 		newRestoreCommand(env),
+		newMarkRestoredCommand(env),
 		newCheckCommand(env),
 	}
 }

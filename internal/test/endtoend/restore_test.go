@@ -3,11 +3,16 @@ package endtoend
 import (
 	"errors"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/node/datadir"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 func (o *organization) stopAll() {
@@ -28,5 +33,62 @@ func TestContentOfAnInterruptedRestoreIsReportedAndRemoved(t *testing.T) {
 	startAll(o)
 	if _, err := os.Stat(staging); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("a ready node keeps %s; error: %v", staging, err)
+	}
+}
+
+func (o *organization) appendRecord() block.ID {
+	receipt, err := o.api.Append(newContext(o.t), &lacev1.AppendRequest{Payload: []byte("record")})
+	requireNoError(o.t, err)
+	return testnetwork.Must(block.ParseID(receipt.GetId()))
+}
+
+func TestMarkedNodesWaitForTheOnlyPeerWithTheirLastBlock(t *testing.T) {
+	t.Parallel()
+	for _, source := range []string{"snapshots", "bootstrap"} {
+		t.Run(source, func(t *testing.T) {
+			t.Parallel()
+			organizations := createOrganizations(t, 3)
+			o, holder, other := organizations[0], organizations[1], organizations[2]
+			startAll(organizations...)
+			if source == "snapshots" {
+				other.waitForBlock(t, o.appendRecord().String())
+			}
+			o.stopAll()
+			other.stopAll()
+			for _, node := range o.Nodes {
+				requireNoError(t, os.CopyFS(node.DataDirectory+".snapshot", os.DirFS(node.DataDirectory)))
+			}
+			startAll(o)
+			last := o.appendRecord()
+			holder.waitForBlock(t, last.String())
+			o.stopAll()
+			holder.stopAll()
+
+			for _, node := range o.Nodes {
+				requireNoError(t, os.RemoveAll(node.DataDirectory))
+				if source == "snapshots" {
+					requireNoError(t, os.Rename(node.DataDirectory+".snapshot", node.DataDirectory))
+				} else {
+					runLace(t, "bootstrap", "--config", node.Config)
+				}
+				runLace(t, "mark-restored", "--config", node.Config)
+			}
+			o.startNodes(0, 1, 2)
+			startAll(other)
+			// Half of the peers have reported, which would end the wait after a restart.
+			for index := range o.Nodes {
+				o.waitForMonitoring(index, "/readyz", http.StatusServiceUnavailable, "restored: "+strconv.Quote(holder.Name)+"\n")
+			}
+			if receipt, err := o.api.Node(0).Append(newContext(t), &lacev1.AppendRequest{}); err == nil {
+				t.Fatalf("block %s is signed while the holder of block %s is down", receipt.GetId(), last)
+			}
+			startAll(holder)
+			o.waitUntilReady()
+			next := o.appendRecord()
+			if next.Sequence <= last.Sequence {
+				t.Fatalf("block %s follows block %s", next, last)
+			}
+			holder.waitForBlock(t, next.String())
+		})
 	}
 }

@@ -210,6 +210,7 @@ func (s *site) restoreBackup() {
 		requireNoError(s.t, os.RemoveAll(s.Nodes[index].DataDirectory))
 		copyFile(s.t, s.workstation.locate("backup.tar"), node.locate("backup.tar"))
 		s.guide.run("Restore an organization", 0, node)
+		s.guide.run("Restore an organization", 1, node) // It changes nothing after lace restore.
 	}
 	startAll(s.organization)
 }
