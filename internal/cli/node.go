@@ -36,6 +36,9 @@ If the organization has run before, also run lace mark-restored.`,
 		Args: cobra.NoArgs,
 	}
 	return runOffline(command, func(directory *datadir.Directory, _ *node.Setup, _ []string) error {
+		if err := directory.RequireNoOwnChain(); err != nil {
+			return withHint(err, "start the node without this command")
+		}
 		if err := datadir.MarkBootstrap(directory.Path); err != nil {
 			return err
 		}

@@ -112,6 +112,21 @@ func (d *Directory) RequireEmpty() error {
 	return nil
 }
 
+// RequireNoOwnChain returns an error if the directory holds an own chain, unless its bootstrap is still in progress.
+// A node that waits for a bootstrap has created its directories, but its log is empty.
+func (d *Directory) RequireNoOwnChain() error {
+	logPath := filepath.Join(Own, "log")
+	info, err := os.Stat(filepath.Join(d.Path, logPath))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err == nil && info.Size() > 0 && !d.IsBootstrap():
+		return fmt.Errorf("data directory %s is not empty: it contains %s", d.Path, logPath)
+	default:
+		return err
+	}
+}
+
 // MeasureSpace returns the available and total bytes of the directory's file system.
 func (d *Directory) MeasureSpace() (availableBytes, totalBytes uint64, err error) {
 	var stat syscall.Statfs_t

@@ -117,6 +117,11 @@ func TestWipedOrganizationWaitsForAnOperator(t *testing.T) {
 	}
 	o.startNodes(0, 1, 2)
 	o.waitForMonitoring(0, "/readyz", http.StatusServiceUnavailable, "bootstrap")
+	o.stopAll()
+	for _, node := range o.Nodes {
+		runLace(t, "bootstrap", "--config", node.Config)
+	}
+	startAll(o)
 }
 
 func TestCheckFindsAFlippedBit(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
@@ -90,5 +91,16 @@ func TestMarkedNodesWaitForTheOnlyPeerWithTheirLastBlock(t *testing.T) {
 			}
 			holder.waitForBlock(t, next.String())
 		})
+	}
+}
+
+func TestBootstrapRefusesADirectoryWithAnOwnChain(t *testing.T) {
+	t.Parallel()
+	o := createOrganizations(t, 1)[0]
+	startAll(o)
+	o.stopAll()
+	requireLaceFails(t, "not empty", "bootstrap", "--config", o.Nodes[0].Config)
+	if (datadir.Marks{FS: vfs.Default, Path: o.Nodes[0].DataDirectory}).IsBootstrap() {
+		t.Error("the refused command has left its mark")
 	}
 }
