@@ -107,6 +107,12 @@ func (e *extractor) createFile(name string) error {
 // install moves the staged directories into place. If it is interrupted, the
 // node lacks whole directories, which it recovers from as from a wiped disk.
 func install(staging string, directory *datadir.Directory) error {
+	// An archive has no entry for an empty directory, and a check takes a missing one for damage.
+	for _, name := range []string{datadir.Graph, datadir.Membership} {
+		if err := os.MkdirAll(filepath.Join(staging, name), 0o700); err != nil {
+			return err
+		}
+	}
 	err := filepath.WalkDir(staging, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.IsDir() {
 			return durable.SyncDirectory(vfs.Default, path)

@@ -12,6 +12,7 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/node/core"
 	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
@@ -102,5 +103,24 @@ func TestBootstrapRefusesADirectoryWithAnOwnChain(t *testing.T) {
 	requireLaceFails(t, "not empty", "bootstrap", "--config", o.Nodes[0].Config)
 	if (datadir.Marks{FS: vfs.Default, Path: o.Nodes[0].DataDirectory}).IsBootstrap() {
 		t.Error("the refused command has left its mark")
+	}
+}
+
+func TestRestoredDirectoryPassesTheCheck(t *testing.T) {
+	t.Parallel()
+	o := createOrganizations(t, 1)[0]
+	startAll(o)
+	o.appendRecord()
+	paths := []string{filepath.Join(t.TempDir(), "full.tar"), filepath.Join(t.TempDir(), "without-graph.tar")}
+	runLace(t, "--profile", o.Profile, "backup", paths[0])
+	runLace(t, "--profile", o.Profile, "backup", paths[1], "--without-graph")
+	o.stopAll()
+	for index, path := range paths {
+		node := o.Nodes[index]
+		requireNoError(t, os.RemoveAll(node.DataDirectory))
+		runLace(t, "restore", path, "--config", node.Config)
+		if report := runLaceJSON[core.CheckReport](t, "check", "--config", node.Config); report.RecordCount != 1 {
+			t.Errorf("the report on %s is %+v, expected one record", path, report)
+		}
 	}
 }
