@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/testtool"
 )
@@ -254,5 +255,30 @@ func TestEveryNodeKnowsTheAdoptedSequenceAcrossRestarts(t *testing.T) {
 		c.clock.RunFor(2 * time.Minute)
 		c.killAll()
 		c.startAll()
+	}
+}
+
+func TestRestoredBarredMemberNamesItsWaitAndNeedsOneOverride(t *testing.T) {
+	c := startCluster(t, 1)
+	id := c.nodes[0].appendRecords(1)[0]
+	backup := c.nodes[0].takeBackup()
+	c.barredMember, c.hasNoPeers = c.member.ID, true
+	c.startRestored(backup)
+	c.clock.RunFor(20 * time.Second)
+	if status := c.nodes[0].Status(); status.IsReadOnly || !strings.Contains(status.WaitingFor, "lace override peers") {
+		t.Fatalf("the status is %+v, expected a wait that names the override", status)
+	}
+	c.nodes[0].OverridePeers()
+	// A block of a stolen key is no sign of another restore.
+	for _, published := range [][]*block.HashedRange{nil, {c.member.NewChain().Extend(5)}} {
+		c.clock.RunFor(20 * time.Second)
+		c.killAll()
+		c.published = published
+		c.startAll()
+		c.clock.RunFor(5 * time.Second)
+		for _, member := range c.nodes {
+			_, err := member.readContent(id)
+			c.checkError(err, nil)
+		}
 	}
 }

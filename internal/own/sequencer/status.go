@@ -5,6 +5,9 @@ import (
 	"fmt"
 )
 
+const barredRestoreHint = "no peer reports to a barred member, so only `lace override peers` ends this wait, " +
+	"and erasures since the backup must then be repeated"
+
 // Status returns the state after the loop's last callback.
 func (s *Sequencer) Status() Status {
 	s.statusMutex.Lock()
@@ -66,6 +69,9 @@ func (s *Sequencer) getRole() Role {
 // describeWait says why the node refuses requests, or returns "".
 func (s *Sequencer) describeWait() string {
 	if alarm := s.confirmer.describeAlarm(); alarm != "" {
+		if s.confirmer.isBarred() && s.confirmer.isRestored && !s.confirmer.isConfirmed {
+			alarm += "; reads and erasures wait for " + s.confirmer.describeWait() + "; " + barredRestoreHint
+		}
 		return "an operator, because signing has stopped: " + alarm
 	}
 	return cmp.Or(s.node.DescribeWait(), s.agreement.describeWait(), s.confirmer.describeWait())
