@@ -86,7 +86,7 @@ func (n *node) checkReadiness() []check {
 		// No node of a barred member will ever sign again, and a load balancer must let it read and erase its content.
 		return []check{{"storage", nil}, {"own_chain", nil}}
 	}
-	signingErr := n.getSigningKeyError()
+	signingErr := opened.checkSigning()
 	if ownChain.Alarm != "" {
 		signingErr = errors.New(ownChain.Alarm)
 	}
@@ -112,7 +112,7 @@ func (n *node) checkReadiness() []check {
 }
 
 func (i *instance) getHostStatus() apiserver.HostStatus {
-	status := apiserver.HostStatus{SigningKeyError: i.node.getSigningKeyError(), Neighbors: *i.neighbors.Load()}
+	status := apiserver.HostStatus{SigningKeyError: i.checkSigning(), Neighbors: *i.neighbors.Load()}
 	if err := i.node.setup.Load().Check(i.Replica.Roster()); err != nil {
 		status.Problems = strings.Split(err.Error(), "\n")
 	}

@@ -25,6 +25,10 @@ func (n *node) reload() error {
 	if opened := n.instance.Load(); err == nil && opened != nil {
 		err = checkVoteIsKept(opened.Replica.Roster(), n.setup.Load(), setup)
 	}
+	// A key that is missing already must not also prevent the revocation of a token.
+	if opened := n.instance.Load(); err == nil && opened != nil && opened.checkCurrentKey(n.setup.Load()) == nil {
+		err = opened.checkCurrentKey(setup)
+	}
 	if err == nil {
 		err = n.applySetup(setup)
 	}

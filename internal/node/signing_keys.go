@@ -1,8 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -65,4 +68,28 @@ func (n *node) getSigningKeyError() error {
 func (n *node) getKeyFailure() *keyFailure {
 	failure, _ := errors.AsType[*keyFailure](n.getSigningKeyError())
 	return failure
+}
+
+// checkCurrentKey returns an error if setup lacks the key that signs the next own block. A node that waits for
+// anything else may not know that key yet.
+func (i *instance) checkCurrentKey(setup *Setup) error {
+	status := i.Sequencer.Status()
+	if status.WaitingFor != "" {
+		return nil
+	}
+	if status.Head.Sequence == 0 {
+		isFirst := func(credential block.Credential) bool { return credential.FirstSequence == 1 }
+		if !slices.ContainsFunc(setup.Keyring.Credentials(), isFirst) {
+			return errors.New("signing.key_directory has no key with a credential from sequence 1")
+		}
+	} else if _, isHeld := setup.Keyring.Signer(status.SigningKey); !isHeld {
+		return fmt.Errorf("signing.key_directory lacks key %s, which signs the own chain since sequence %d",
+			status.SigningKey, status.SigningKeySequence)
+	}
+	return nil
+}
+
+// checkSigning returns why the node cannot sign with the current key, or nil.
+func (i *instance) checkSigning() error {
+	return cmp.Or(i.checkCurrentKey(i.node.setup.Load()), i.node.getSigningKeyError())
 }
