@@ -19,9 +19,11 @@ const rangesPerBase = 120
 // fixture is a requester and its source. Both hold two blocks of the offender.
 type fixture struct {
 	*testquota.Node
-	t        *testing.T
-	source   *testquota.Node
-	offender *testnetwork.Chain
+	t      *testing.T
+	source *testquota.Node
+	// sourceIndex is the member that the source belongs to.
+	sourceIndex int
+	offender    *testnetwork.Chain
 	// isHeldByPeers answers for a quorum of the peers.
 	isHeldByPeers               func(block.ID) bool
 	areSignaturesValid          bool
@@ -32,6 +34,7 @@ func newFixture(t *testing.T) *fixture {
 	t.Helper()
 	f := &fixture{Node: testquota.NewNode(t), t: t, source: testquota.NewNode(t), areSignaturesValid: true}
 	f.offender, f.isHeldByPeers = f.NewChain(testquota.Offender), func(block.ID) bool { return false }
+	f.sourceIndex = testquota.SecondOffender
 	common := f.offender.Extend(2)
 	f.StorePack(common)
 	f.source.StorePack(common)
@@ -62,7 +65,7 @@ func (f *fixture) forkAtSource(rangeCount int) block.ID {
 
 func (f *fixture) resolvePack(ranges ...*block.HashedRange) (isComplete bool, err error) {
 	resolver := ancestry.NewResolver(ancestry.Options{
-		View: f.Store.Committed(), Source: f.GetID(testquota.SecondOffender), MaxGroupBytes: roster.MinGroupBytesLimit,
+		View: f.Store.Committed(), Source: f.GetID(f.sourceIndex), MaxGroupBytes: roster.MinGroupBytesLimit,
 		VerifySignature: func(*block.HashedRange) bool { return f.areSignaturesValid },
 	}, ranges, func(int) bool { return true })
 	for err == nil {
@@ -99,7 +102,7 @@ func (f *fixture) expectResolution(expected bool, ranges ...*block.HashedRange) 
 }
 
 func TestLongForkIsStoredUpToTheAllowance(t *testing.T) {
-	for baseCount, expected := range map[int]bool{2: true, 4: false} {
+	for baseCount, expected := range map[int]bool{3: true, 5: false} {
 		f := newFixture(t)
 		f.expectResolution(expected, f.pointAtSource(testquota.Honest, f.forkAtSource(baseCount*rangesPerBase)))
 	}
@@ -107,15 +110,15 @@ func TestLongForkIsStoredUpToTheAllowance(t *testing.T) {
 
 func TestForkBeyondOneAllowanceIsStoredForASecondSponsorThePeersOrTheOwnChain(t *testing.T) {
 	f := newFixture(t)
-	imported := f.pointAtSource(testquota.Importer, f.forkAtSource(4*rangesPerBase))
+	imported := f.pointAtSource(testquota.Importer, f.forkAtSource(5*rangesPerBase))
 	f.expectResolution(true, f.pointAtSource(testquota.Honest, imported.LastID()))
 
 	f = newFixture(t)
 	f.isHeldByPeers = func(id block.ID) bool { return id.Creator == f.GetID(testquota.Offender) }
-	f.expectResolution(true, f.pointAtSource(testquota.Honest, f.forkAtSource(5*rangesPerBase)))
+	f.expectResolution(true, f.pointAtSource(testquota.Honest, f.forkAtSource(6*rangesPerBase)))
 
 	f = newFixture(t)
-	f.expectResolution(true, f.pointAtSource(testquota.Self, f.forkAtSource(4*rangesPerBase)))
+	f.expectResolution(true, f.pointAtSource(testquota.Self, f.forkAtSource(5*rangesPerBase)))
 }
 
 func TestFetchedRangeSponsorsOnlyWithAValidSignature(t *testing.T) {
@@ -171,5 +174,24 @@ func TestSourceThatLacksAPointersTargetEndsTheResolution(t *testing.T) {
 	signed := f.NewChain(testquota.Importer).Extend(1, testquota.StartFork(f.offender, 1, 0).Head())
 	if _, err := f.resolvePack(signed); !errors.Is(err, ancestry.ErrNotDelivered) {
 		t.Errorf("error is %v, expected ErrNotDelivered", err)
+	}
+}
+
+func TestRangeFromItsOwnCreatorIsNeverSponsored(t *testing.T) {
+	for _, hasForkedEnds := range []bool{true, false} {
+		f := newFixture(t)
+		f.sourceIndex = testquota.Offender
+		for range 20 {
+			last := f.offender.Append().Sequence
+			sent := f.offender.Fork(last)
+			if hasForkedEnds {
+				sent.Append()
+			}
+			f.source.StorePack(sent.SignRange(last, sent.Head().Sequence))
+		}
+		f.expectResolution(!hasForkedEnds, f.pointAtSource(testquota.Honest, f.offender.Head()))
+		if usage := f.GetUsage(testquota.Honest); usage.SponsoredBytes > 0 {
+			t.Errorf("the honest member has paid %d bytes for %d branches", usage.SponsoredBytes, usage.SponsoredBranchCount)
+		}
 	}
 }

@@ -228,6 +228,7 @@ func (s *search) addToBatch(component []*entry) outcome {
 	byteCount := 0
 	for index, member := range component {
 		ranges[index], sponsorships[index] = member.HashedRange, member.search.target.Sponsorship
+		sponsorships[index].IsFromCreator = member.Creator == s.options.Source
 		byteCount += member.EncodedSize()
 	}
 	if isDependency := len(component) < len(s.stack); isDependency && s.rollBack == nil {

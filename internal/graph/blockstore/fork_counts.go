@@ -16,31 +16,39 @@ func (c BranchCounts) Add(other BranchCounts) BranchCounts {
 	return BranchCounts{c.Direct + other.Direct, c.Indirect + other.Indirect}
 }
 
+// ByteBudget limits the price of the branches that a member points to.
+type ByteBudget interface {
+	// GetBranchPrice returns the price of the branch that ends in head.
+	GetBranchPrice(head block.ID) float64
+	// ChargePast takes the price of all that the member points to. It returns what the budget has left, and can have.
+	ChargePast(totalBytes float64) (availableBytes, maxBytes float64)
+}
+
 // SelectHeadsWithinLimit returns those of heads to which sponsor can point, in addition to its stored pointers, without
-// having more than limit branches in its past. Branches that the chain of one of others points to do not count.
+// having more than limit branches in its past or exceeding budget. A head that exceeds the whole budget takes all of
+// it. A branch counts also if another member points to it: a node that lacks that pointer charges sponsor.
 func (v View) SelectHeadsWithinLimit(
 	heads []block.ID,
 	sponsor block.MemberID,
-	others []block.MemberID,
 	limit BranchCounts,
+	budget ByteBudget,
 ) (selected []block.ID) {
 	v.store.mu.RLock()
 	defer v.store.mu.RUnlock()
-	chains, walk := v.store.graph.chains, branchWalk{reached: map[*branch]uint64{}}
-	for _, other := range others {
-		walk.visitTargets(chains[other])
-	}
-	total := walk.visitTargets(chains[sponsor])
+	chains, walk := v.store.graph.chains, branchWalk{reached: map[*branch]uint64{}, budget: budget}
+	total, totalBytes := walk.visitTargets(chains[sponsor])
+	availableBytes, maxBytes := budget.ChargePast(totalBytes)
 	for _, id := range heads {
 		owner := chains[id.Creator]
 		start := cmp.Or(owner.forkHeads[id.Hash], &owner.main)
-		added := walk.visit(walkStep{branch: start, sequence: id.Sequence, origin: owner})
-		sum := total.Add(added)
-		if added.Direct > 0 && sum.Direct > limit.Direct || added.Indirect > 0 && sum.Indirect > limit.Indirect {
+		added, addedBytes := walk.visit(walkStep{branch: start, sequence: id.Sequence, origin: owner})
+		sum, addedBytes := total.Add(added), min(addedBytes, maxBytes)
+		if added.Direct > 0 && sum.Direct > limit.Direct || added.Indirect > 0 && sum.Indirect > limit.Indirect ||
+			addedBytes > max(availableBytes, 0) {
 			walk.undoVisit()
 			continue
 		}
-		total, selected = sum, append(selected, id)
+		total, availableBytes, selected = sum, availableBytes-addedBytes, append(selected, id)
 	}
 	return selected
 }
@@ -55,24 +63,26 @@ type walkStep struct {
 
 // branchWalk follows parents and fork pointers, and visits each block once.
 type branchWalk struct {
+	budget  ByteBudget
 	reached map[*branch]uint64
 	// previous holds the values of reached that the last visit has replaced.
 	previous []walkStep
 }
 
 // visitTargets visits what the main branch of source, which may be nil, points to.
-func (w *branchWalk) visitTargets(source *chain) (counts BranchCounts) {
+func (w *branchWalk) visitTargets(source *chain) (counts BranchCounts, byteCount float64) {
 	if source == nil {
-		return counts
+		return counts, 0
 	}
 	for _, e := range source.main.getLinks().outgoing {
-		counts = counts.Add(w.visit(walkStep{branch: e.target, sequence: e.targetSequence, origin: e.target.chain}))
+		added, addedBytes := w.visit(walkStep{branch: e.target, sequence: e.targetSequence, origin: e.target.chain})
+		counts, byteCount = counts.Add(added), byteCount+addedBytes
 	}
-	return counts
+	return counts, byteCount
 }
 
-// visit counts the fork branches that it reaches for the first time.
-func (w *branchWalk) visit(start walkStep) (counts BranchCounts) {
+// visit counts the fork branches that it reaches for the first time, and prices those and their main branches.
+func (w *branchWalk) visit(start walkStep) (counts BranchCounts, byteCount float64) {
 	w.previous = w.previous[:0]
 	for stack := []walkStep{start}; len(stack) > 0; {
 		step := stack[len(stack)-1]
@@ -83,6 +93,9 @@ func (w *branchWalk) visit(start walkStep) (counts BranchCounts) {
 		}
 		w.reached[b], w.previous = step.sequence, append(w.previous, walkStep{branch: b, sequence: visited})
 		isIndirect := step.isIndirect || b.chain != step.origin
+		if last := b.heads[committedLevel]; visited == 0 && len(b.chain.branches) > 1 {
+			byteCount += w.budget.GetBranchPrice(block.ID{Creator: b.chain.creator, Sequence: last.sequence, Hash: last.hash})
+		}
 		if visited == 0 && b.parent != nil {
 			stack = append(stack, walkStep{b.parent, b.first - 1, step.origin, isIndirect})
 			if isIndirect {
@@ -98,7 +111,7 @@ func (w *branchWalk) visit(start walkStep) (counts BranchCounts) {
 			stack = append(stack, walkStep{e.target, e.targetSequence, step.origin, isIndirect})
 		}
 	}
-	return counts
+	return counts, byteCount
 }
 
 func (w *branchWalk) undoVisit() {

@@ -2,6 +2,16 @@ package causal
 
 import "github.com/salvora/blocklace/block"
 
+// CountPendingCredentials returns the number of credentials in a creator's pending ranges.
+func (g *Gate) CountPendingCredentials(creator block.MemberID) (count int) {
+	if pending := g.queues[creator]; pending != nil {
+		for _, entry := range pending.entries {
+			count += len(entry.Range.Credentials)
+		}
+	}
+	return count
+}
+
 // CheckKeys returns block.ErrRetiredKey if a range whose relation is Extends puts a
 // key into effect that its chain has replaced. Any other error is a read error.
 func (g *Gate) CheckKeys(signed *block.HashedRange) error {

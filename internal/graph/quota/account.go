@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// An allowance is this many quotas. Each of an honest member's nodes can have admitted one account of a forker.
-	// From a second forker, each can have admitted an account and that first allowance.
-	oneForkerMultiplier = network.NodeCount
+	// An allowance is this many quotas. Each of an honest member's nodes can have admitted one account of a forker, and
+	// one more quota covers their overdrafts. From a second forker, each can have admitted that first allowance too.
+	oneForkerMultiplier = network.NodeCount + 1
 	maxMultiplier       = network.NodeCount * (1 + oneForkerMultiplier)
 
 	// MaxSponsoredBranchCount is how many branches a sponsor brings under the genesis quota. A branch stays in memory
@@ -71,7 +71,8 @@ func (m *memberState) getResumeBytes() float64 {
 	return min(resumePeriod.Seconds()*m.account.bytesPerSecond, m.account.capacity/8)
 }
 
-// hasBalance reports whether the account pays for another range after plannedBytes.
+// hasBalance reports whether the account pays for another range after plannedBytes. Those include the range's keys,
+// which never overdraw an account: one range of them would cost hundreds of MiB.
 func (m *memberState) hasBalance(plannedBytes float64) bool {
 	return !m.isExhausted && m.account.getBalance() > plannedBytes
 }

@@ -29,5 +29,9 @@ func (m *memberState) computeCost(signed *block.HashedRange) float64 {
 	for range signed.Tags() {
 		cost += indexEntryBytes
 	}
-	return float64(cost) + float64(len(signed.Credentials))*min(maxKeyBytes, m.account.capacity/minKeyCount)
+	return float64(cost) + m.computeKeyCost(len(signed.Credentials))
+}
+
+func (m *memberState) computeKeyCost(credentialCount int) float64 {
+	return float64(credentialCount) * min(maxKeyBytes, m.account.capacity/minKeyCount)
 }

@@ -4,6 +4,7 @@
 // for the forks, and the blocks beyond their creator's account, that the member sponsors by having them in its past.
 //
 //   - A fork, or a barred member's block, is admitted only from a sibling, or with a sponsor in good standing.
+//   - A range that its own creator sends has no sponsor.
 //   - A block that a sibling holds, or by hash a quorum of peers, needs no balance. It is still debited, down to zero.
 //
 // The package is a state machine on the replica's loop.
@@ -65,6 +66,7 @@ type Ledger struct {
 	members map[block.MemberID]*memberState
 	order   []*memberState // as the roster lists the members
 	own     ownState
+	tips    tipBudget
 	file    balanceFile
 	// referenceLimits maps a member's ID to the result of GetReferenceLimit, unless that is Unlimited.
 	referenceLimits     sync.Map
@@ -77,6 +79,7 @@ type Ledger struct {
 // Open returns a ledger without members.
 func Open(options Options) (*Ledger, error) {
 	l := &Ledger{options: options, members: map[block.MemberID]*memberState{}, refilledAt: options.Loop.Now()}
+	l.tips.branchBytes = map[block.Hash]float64{}
 	l.isNew = len(options.View.MainHeads()) == 0
 	return l, l.loadBalances()
 }
@@ -120,6 +123,13 @@ func (l *Ledger) MayAdmitLive(creator block.MemberID) bool {
 	return !current.isExhausted || current.account.getBalance() > -2*current.getResumeBytes()
 }
 
+// MayAdmitLiveKeys reports whether the account of creator covers credentialCount credentials. The count includes
+// those that wait in the gate, which are not charged yet.
+func (l *Ledger) MayAdmitLiveKeys(creator block.MemberID, credentialCount int) bool {
+	current := l.members[creator]
+	return creator == l.options.Self || current.hasBalance(current.computeKeyCost(credentialCount))
+}
+
 // Charge debits the accounts of a stored group's creators. isLive tells that it has passed the gate.
 func (l *Ledger) Charge(group []*block.HashedRange, isLive bool) {
 	for _, signed := range group {
@@ -132,9 +142,11 @@ func (l *Ledger) Charge(group []*block.HashedRange, isLive bool) {
 			l.chargeOwnRange(creator, signed)
 			continue
 		}
+		cost := creator.computeCost(signed)
+		l.tips.recordRange(signed, cost)
 		// What a pack brings beyond the balance is sponsored or exempt.
 		if isLive || creator.account.getBalance() > 0 {
-			creator.account.usedBytes += creator.computeCost(signed)
+			creator.account.usedBytes += cost
 		}
 		if creator.account.getBalance() <= 0 && !creator.isExhausted {
 			l.updateLimit(creator)
@@ -154,6 +166,7 @@ func (l *Ledger) Advance(now time.Time, isRecovered bool) {
 		current.allowance.refill(seconds)
 		if current.id == l.options.Self {
 			current.account.refill(seconds * l.getOwnRefillShare(now))
+			l.tips.usedBytes = max(l.tips.usedBytes-seconds*ownRefillShare*current.allowance.bytesPerSecond, 0)
 			continue
 		}
 		current.account.refill(seconds)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/quota"
+	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/internal/test/testquota"
 )
@@ -82,7 +83,7 @@ func TestAccountPaysOneBaseAndRefillsAtItsRate(t *testing.T) {
 
 func TestAllowanceGrowsWithTheSecondConvictionAndSparesTheAccount(t *testing.T) {
 	convicted := []int{offender, testquota.SecondOffender, importer}
-	for convictionCount, expected := range []float64{3, 3, 12, 12} {
+	for convictionCount, expected := range []float64{4, 4, 15, 15} {
 		n, chain := newNodeWithOffender(t)
 		n.ConvictMembers(convicted[:convictionCount]...)
 		baseCount, _ := n.extendUntilDeferred(testquota.StartFork(chain, 1, 0), honest)
@@ -304,5 +305,93 @@ func TestReferencesFollowAFloodAfterItsSpreadPeriod(t *testing.T) {
 		if hasSpread := limit.SpreadSequence >= chain.Head().Sequence; hasSpread != expected {
 			t.Errorf("the limit is %+v at step %d, with the head at %d", limit, step, chain.Head().Sequence)
 		}
+	}
+}
+
+// extendWithKeys returns a range of keyCount blocks that each carry a new key.
+func extendWithKeys(chain *testnetwork.Chain, keyCount int) *block.HashedRange {
+	for range keyCount {
+		chain.RotateKey()
+		chain.Append()
+	}
+	return chain.Publish()
+}
+
+// The base pays for 64 keys.
+func TestKeysNeverOverdrawAnAccount(t *testing.T) {
+	n, chain := newNodeWithOffender(t)
+	if !n.admitRange(extendWithKeys(chain, 40), false) {
+		t.Fatal("keys that the balance covers are deferred")
+	}
+	second := extendWithKeys(chain, 40)
+	if n.admitRange(second, false) || n.MayAdmitLiveKeys(second.Creator, 40) {
+		t.Fatal("keys that exceed the balance are admitted")
+	}
+	n.AdvanceTime(time.Minute)
+	if !n.MayAdmitLiveKeys(second.Creator, 40) || !n.admitRange(second, false) {
+		t.Error("the keys are deferred after the account has refilled")
+	}
+}
+
+func TestOneAllowancePaysForTheAccountsOfThreeNodesWithTheirOverdrafts(t *testing.T) {
+	distant, chain := newNodeWithOffender(t)
+	distant.StorePack(testquota.StartFork(chain, 2, network.NodeCount).Publish())
+	for index := range network.NodeCount {
+		recipient, _ := newNodeWithOffender(t)
+		branch := testquota.StartFork(chain, 2, index)
+		for _, keyCount := range []int{62, 255} {
+			head := branch.Head().Sequence
+			signed := extendWithKeys(branch, keyCount)
+			if !recipient.admitRange(signed, false) {
+				branch = branch.Fork(head)
+			} else if !distant.admitRange(signed, false, honest) {
+				t.Fatalf("the allowance does not pay for %d keys on branch %d", keyCount, index)
+			}
+		}
+		for signed := branch.Extend(255); recipient.admitRange(signed, false); signed = branch.Extend(255) {
+			if !distant.admitRange(signed, false, honest) {
+				t.Fatalf("the allowance does not pay for block %v on branch %d", signed.LastID(), index)
+			}
+		}
+	}
+}
+
+func TestTipsToForksStopBeforeTheAllowanceIsSpentAndResumeAsItRefills(t *testing.T) {
+	const branchCount = 5
+	n, chain := newNodeWithOffender(t)
+	var heads []block.ID
+	for index := range branchCount {
+		branch := testquota.StartFork(chain, 1, index)
+		n.StorePack(extendWithKeys(branch, 60))
+		heads = append(heads, branch.Head())
+	}
+	selectHeads := func() []block.ID {
+		return n.Store.Committed().SelectHeadsWithinLimit(heads, n.GetID(self), n.GetOwnBranchLimit(), n.Ledger)
+	}
+	selected := selectHeads()
+	n.StorePack(n.NewChain(self).Extend(1, selected...))
+	if again := selectHeads(); len(selected) != 3 || len(again) != 3 {
+		t.Fatalf("%d and then %d heads of almost a base are selected, expected 3", len(selected), len(again))
+	}
+	n.AdvanceTime(time.Minute)
+	if count := len(selectHeads()); count != branchCount {
+		t.Errorf("%d heads are selected after a refill, expected %d", count, branchCount)
+	}
+}
+
+func TestBranchCountsForTipsAlthoughAnotherMemberPointsIntoIt(t *testing.T) {
+	n, chain := newNodeWithOffender(t)
+	pointing := n.NewChain(honest)
+	var heads []block.ID
+	for index := range quota.MaxDirectBranchCount {
+		branch := testquota.StartFork(chain, 1, index)
+		n.StorePack(branch.Extend(1))
+		n.StorePack(pointing.Extend(1, branch.IDAt(2)))
+		heads = append(heads, branch.Head())
+	}
+	limit := n.GetOwnBranchLimit()
+	count := len(n.Store.Committed().SelectHeadsWithinLimit(heads, n.GetID(self), limit, n.Ledger))
+	if count != int(limit.Direct) {
+		t.Errorf("%d heads are selected, expected %d", count, limit.Direct)
 	}
 }

@@ -17,7 +17,7 @@ const (
 	ownWarningShare = 1.0 / 4
 	// ownRefillShare of the rate leaves room for clocks and range boundaries that differ at other nodes.
 	ownRefillShare = 3.0 / 4
-	// ownBranchShare of the branches ends tips to barred heads. The rest is the reserve for branches that are main
+	// ownBranchShare of the allowance ends tips to barred heads. The rest is the reserve for branches that are main
 	// branches here, and for those that the chain had in its past before their creator was barred.
 	ownBranchShare = 7.0 / 8
 	// unsharedTimeout is how long no peer may take a new own block before the account stops refilling.

@@ -16,6 +16,9 @@ type Sponsorship struct {
 	Unverified []block.MemberID
 	// IsExempt means that a quorum of peers holds the range, by hash, so that no balance is needed.
 	IsExempt bool
+	// IsFromCreator means that the range's creator has sent it. The creator chooses where its ranges begin and end, and
+	// so could make a sponsor pay for any number of branches and signatures. Such a range has only the creator's account.
+	IsFromCreator bool
 }
 
 // countBranch returns one branch of creator, which is indirect if a third member is between it and payer.
@@ -140,12 +143,15 @@ func (p *Plan) addRange(signed *block.HashedRange, sponsorship Sponsorship) bool
 		return false
 	}
 	entry := p.getEntry(creator.id)
-	isMain := extends(signed, entry.head)
+	isMain, isOwn := extends(signed, entry.head), creator.id == p.ledger.options.Self
+	if sponsorship.IsFromCreator && !isOwn {
+		sponsorship.Sponsors = nil
+	}
 	if (!isMain || !p.IsWithinStanding(signed)) && !p.hasUnbarredSponsor(creator.id, sponsorship) {
 		return false
 	}
 	var payer *memberState
-	if !isMain || !creator.hasBalance(entry.accountBytes) && creator.id != p.ledger.options.Self {
+	if !isMain || !isOwn && !creator.hasBalance(entry.accountBytes+creator.computeKeyCost(len(signed.Credentials))) {
 		payer = p.findPayer(creator.id, sponsorship)
 		if payer == nil && !sponsorship.IsExempt {
 			return false

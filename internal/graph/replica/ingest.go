@@ -182,7 +182,7 @@ func (in *ingester) admit(staged *stagedRange, now time.Time) error {
 		in.forks.handleConflictingRange(staged.sender, signed, sequence)
 		return nil
 	}
-	if !in.quotas.MayAdmitLive(signed.Creator) {
+	if !in.hasQuota(signed) {
 		return nil
 	}
 
@@ -225,6 +225,12 @@ func (in *ingester) admit(staged *stagedRange, now time.Time) error {
 		in.table.Forward(staged.creator, &entry.Range.Range)
 	}
 	return nil
+}
+
+func (in *ingester) hasQuota(signed *block.HashedRange) bool {
+	creator, count := signed.Creator, len(signed.Credentials)
+	return in.quotas.MayAdmitLive(creator) &&
+		(count == 0 || in.quotas.MayAdmitLiveKeys(creator, count+in.gate.CountPendingCredentials(creator)))
 }
 
 // mayForwardEarly reports whether a range leaves before its predecessors have arrived here, so that a block which

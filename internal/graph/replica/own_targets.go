@@ -36,18 +36,20 @@ func (r *Replica) fetchTargets(own []block.Range) {
 	if len(missing) == 0 {
 		return
 	}
-	// A peer is fetched from if it holds a block that no earlier answer has offered.
+	// A peer is fetched from if it holds a block that no earlier answer has offered. The offer of a block's own
+	// creator excludes no other peer, since its ranges get no sponsor.
 	isOffered := make([]bool, len(missing))
 	r.holders.askPeers(missing, func(peer block.MemberID, areDurable []bool) {
-		union := slices.Clone(isOffered)
+		union, hasNewBlock := slices.Clone(isOffered), false
 		for i, isDurable := range areDurable {
-			union[i] = union[i] || isDurable
+			hasNewBlock = hasNewBlock || isDurable && !isOffered[i]
+			union[i] = union[i] || isDurable && missing[i].Creator != peer
 		}
 		_, peers := r.links.partition()
 		index := slices.IndexFunc(peers, func(open *connection) bool {
 			return !open.isClosed && open.link.Peer().Member == peer
 		})
-		if index < 0 || slices.Equal(union, isOffered) {
+		if index < 0 || !hasNewBlock {
 			return
 		}
 		if r.fetcher.FetchPast(peers[index].source, ranges, r.options.Loop.Now()) {

@@ -37,16 +37,20 @@ func (r *Replica) requestSponsoredTargets(now time.Time) {
 			continue
 		}
 		entry := r.gate.FindPending(creator, r.view.Head(creator).Sequence+1)
-		if entry != nil && r.fetchPastFromHolder(entry.Range, now) {
+		if entry != nil && r.fetchPastFromHolder(entry.Range, missing, now) {
 			r.targetRequests[creator] = targetRequests{missing, requests.startedAt, requests.count + 1}
 		}
 	}
 }
 
-func (r *Replica) fetchPastFromHolder(signed *block.HashedRange, now time.Time) (isStarted bool) {
+// fetchPastFromHolder skips the creator of missing, whose own ranges get no sponsor.
+func (r *Replica) fetchPastFromHolder(signed *block.HashedRange, missing block.ID, now time.Time) (isStarted bool) {
 	index, _ := r.table.FindCreator(signed.Creator)
 	siblings, peers := r.links.partition()
 	return slices.ContainsFunc(append(siblings, peers...), func(open *connection) bool {
+		if open.link.Peer().Member == missing.Creator && !open.neighbor.IsSibling() {
+			return false
+		}
 		isCreator := open.link.Peer().Member == signed.Creator && !open.neighbor.IsSibling()
 		return (isCreator || open.neighbor.Advertised(index) >= signed.Last()) && !open.isClosed &&
 			r.fetcher.FetchPast(open.source, []*block.HashedRange{signed}, now)

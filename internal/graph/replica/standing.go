@@ -63,8 +63,8 @@ func (r *Replica) applyMembership() {
 	r.quotas.SetMembers(state.Roster, state.IsConvicted)
 	r.tips.setCreators(eligible, r.options.Store.Durable())
 	r.tips.setBarred(barredTipRules{
-		self: r.options.Self.Member, members: r.barred.members, others: eligible,
-		branchLimit: r.quotas.GetOwnBranchLimit(),
+		self: r.options.Self.Member, members: r.barred.members,
+		branchLimit: r.quotas.GetOwnBranchLimit(), byteBudget: r.quotas,
 	})
 	r.links.closeBarred(state)
 	r.ingester.reviewPending(r.options.Loop.Now())

@@ -17,6 +17,7 @@ import (
 	"github.com/salvora/blocklace/internal/test/hookfs"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
+	"github.com/salvora/blocklace/roster"
 )
 
 // manualLoop is an eventloop.Loop on which each callback takes a millisecond.
@@ -313,5 +314,29 @@ func TestOnePauseAddsLittleToTheProcessingDelay(t *testing.T) {
 	loop.runFor(1)
 	if delay := node.GetProcessingDelay(); delay < 10*time.Millisecond || delay > 100*time.Millisecond {
 		t.Errorf("the processing delay after a pause of 10 s is %v, expected 10 to 100 ms", delay)
+	}
+}
+
+func TestKeysThatWaitInTheGateCountAgainstTheAccount(t *testing.T) {
+	const paidKeyCount = 64
+	consortium := testnetwork.New(1, 3, func(genesis *roster.Genesis) {
+		genesis.Settings.Quota = roster.Quota{BaseBytes: roster.MinQuotaBaseBytes, BytesPerSecond: 16 << 10}
+	})
+	node, loop, view := startManualReplica(t, consortium, 0)
+	_, send := openScriptedLink(node, network.Peer{Member: consortium.Members[1].ID})
+	chain, awaited := consortium.Members[1].NewChain(), consortium.Members[2].NewChain().Extend(1)
+	send(&wire.Range{Range: chain.Extend(1, awaited.LastID()).Range})
+	for range 10 {
+		for range paidKeyCount / 4 {
+			chain.RotateKey()
+			chain.Append()
+		}
+		send(&wire.Range{Range: chain.Publish().Range})
+	}
+	loop.runFor(100)
+	send(&wire.Range{Range: awaited.Range})
+	loop.runFor(100)
+	if count := view.Head(chain.Head().Creator).Sequence; count < paidKeyCount/2 || count > paidKeyCount {
+		t.Errorf("%d keys are stored, expected %d to %d", count, paidKeyCount/2, paidKeyCount)
 	}
 }

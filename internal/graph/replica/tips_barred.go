@@ -28,16 +28,17 @@ type barredHead struct {
 // barredTipRules is what the roster and the proofs decide about tips to barred members.
 type barredTipRules struct {
 	self block.MemberID
-	// members are barred, and others are the other members in good standing.
-	members, others []block.MemberID
-	branchLimit     blockstore.BranchCounts
+	// members are barred.
+	members     []block.MemberID
+	branchLimit blockstore.BranchCounts
+	byteBudget  blockstore.ByteBudget
 }
 
 // barredHeads selects tips among the blocks of convicted and revoked members. No neighbor relays those, so they
 // reach other organizations only in the past of an own block. It is not safe for concurrent use.
 type barredHeads struct {
 	barredTipRules
-	// withheldCount heads get no tip, because other nodes would defer a block with so many branches in its past.
+	// withheldCount heads get no tip, because other nodes would defer a block with so much in its past.
 	withheldCount int
 	// heads were in the frontier at scannedAt, when the members' blocks had digest.
 	heads     []barredHead
@@ -53,7 +54,10 @@ func (b *barredHeads) scan(durable blockstore.View, now time.Time) block.Frontie
 	}
 	b.scannedAt = now
 	digest, _ := durable.GetDigest(b.members)
-	if digest == b.digest && !slices.ContainsFunc(b.heads, func(head barredHead) bool { return !head.isWitnessed }) {
+	isSettled := digest == b.digest &&
+		!slices.ContainsFunc(b.heads, func(head barredHead) bool { return !head.isWitnessed })
+	// A withheld head is selected once the byte budget has refilled.
+	if isSettled && b.withheldCount == 0 {
 		return nil
 	}
 	frontier, pendingCounts := durable.Frontier(), map[block.MemberID]int{}
@@ -61,7 +65,7 @@ func (b *barredHeads) scan(durable blockstore.View, now time.Time) block.Frontie
 	for _, member := range b.members {
 		candidates = append(candidates, frontier.HeadsOf(member)...)
 	}
-	selected := durable.SelectHeadsWithinLimit(candidates, b.self, b.others, b.branchLimit)
+	selected := durable.SelectHeadsWithinLimit(candidates, b.self, b.branchLimit, b.byteBudget)
 	b.withheldCount = len(candidates) - len(selected)
 	var heads []barredHead
 	for _, id := range selected {
@@ -79,6 +83,9 @@ func (b *barredHeads) scan(durable blockstore.View, now time.Time) block.Frontie
 		heads = append(heads, head)
 	}
 	b.heads, b.digest = heads, digest
+	if isSettled {
+		return nil
+	}
 	return frontier
 }
 

@@ -15,7 +15,7 @@ import (
 )
 
 // A node that has exhausted the flooder's account admits a referenced block from the referencing member's allowance,
-// which holds three quotas. Tips are never sponsored.
+// which holds four quotas. Tips are never sponsored.
 func TestFloodDelaysNoHonestMemberAndChargesOnlyForReferences(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {

@@ -110,8 +110,8 @@ func (s *Simulation) checkStorageBound() {
 	refilledBytes := int(s.Clock.Elapsed().Seconds() * float64(limit.BytesPerSecond))
 	quotaBytes := len(coalition) * (baseCount*int(limit.BaseBytes) + refilledBytes)
 	for _, node := range s.ListHonestNodes() {
-		const maxMultiplier = 12
-		multiplier := [...]int{0, 3, maxMultiplier}[min(len(node.Core().Replica.Evidence()), 2)]
+		const maxMultiplier = 15
+		multiplier := [...]int{0, 4, maxMultiplier}[min(len(node.Core().Replica.Evidence()), 2)]
 		// Ranges that are in the gate when an account runs out are still stored.
 		maxByteCount := (1+multiplier)*quotaBytes + len(coalition)*causal.MaxPendingBytesPerCreator
 		// Each honest node may have had its own main branch of each creator. A lone forker sponsors nothing, an

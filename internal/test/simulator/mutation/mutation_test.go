@@ -154,7 +154,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "charge nothing for a range", directory: "graph/quota",
-		original:    "creator.account.usedBytes += creator.computeCost(signed)",
+		original:    "creator.account.usedBytes += cost",
 		replacement: "",
 		expected:    `quota: `,
 		test:        "TestFloodCostsOneQuotaThroughRestartsAndAPartition",
