@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -85,7 +86,7 @@ func Run(ctx context.Context, settings *config.Config, options Options) error {
 		}
 	}
 	n.options.FS = cmp.Or(options.FS, vfs.Default)
-	n.logger = cmp.Or(options.Logger, newLogger(settings.Log)).With("node", setup.Self.String())
+	n.logger = cmp.Or(options.Logger, newLogger(settings.Log, os.Stderr)).With("node", setup.Self.String())
 	n.portLimits = selectPortLimits(n.logger)
 	if err := n.applySetup(setup); err != nil {
 		return err

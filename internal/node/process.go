@@ -1,6 +1,8 @@
 package node
 
 import (
+	"bytes"
+	"io"
 	"log/slog"
 	"os"
 	"runtime"
@@ -40,10 +42,17 @@ func tuneProcess() (release func()) {
 	return func() { runtime.KeepAlive(ballast) }
 }
 
-func newLogger(settings config.Log) *slog.Logger {
+func newLogger(settings config.Log, output io.Writer) *slog.Logger {
 	options := &slog.HandlerOptions{Level: settings.Level}
-	if settings.Format == "text" {
-		return slog.New(slog.NewTextHandler(os.Stderr, options))
+	newDirectLogger := func(output io.Writer) *slog.Logger {
+		if settings.Format == "text" {
+			return slog.New(slog.NewTextHandler(output, options))
+		}
+		return slog.New(slog.NewJSONHandler(output, options))
 	}
-	return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	return newDirectLogger(&logWriter{output: output, formatDropNotice: func(count int) []byte {
+		var line bytes.Buffer
+		newDirectLogger(&line).Error("log lines were dropped while standard error was blocked", "line_count", count)
+		return line.Bytes()
+	}})
 }
