@@ -57,13 +57,13 @@ func (n *node) openInstance() (*instance, error) {
 		node: n, replicaLoop: eventloop.Start(), sequencerLoop: eventloop.Start(),
 		failures: make(chan error, 1), targets: make(chan []transport.Target, 1),
 	}
-	n.watchdog.Watch(i.replicaLoop, "replica", n.logger)
-	n.watchdog.Watch(i.sequencerLoop, "sequencer", n.logger)
+	n.watchdog.Watch(i.replicaLoop, "replica", n.logger, nil) // Its readiness has an age of its own.
 	for _, start := range []func() error{i.openCore, i.startAPI, i.startTransport} {
 		if err := start(); err != nil {
 			return nil, errors.Join(err, i.close())
 		}
 	}
+	n.watchdog.Watch(i.sequencerLoop, "sequencer", n.logger, i.Sequencer.HandleBlockedLoop)
 	i.logSetupProblems()
 	return i, nil
 }

@@ -15,6 +15,8 @@ const (
 	longStepDuration = time.Second
 	// A Watchdog counts samples instead of time, so that a pause of the whole process is no long step.
 	samplesPerLongStep = 4
+	// blockedSampleCount is the number of samples from which a step counts as blocked: 3 s.
+	blockedSampleCount = 3 * samplesPerLongStep
 	loopLabel          = "loop"
 )
 
@@ -27,8 +29,9 @@ type Watchdog struct {
 // CountLongSteps returns the number of callbacks that have been reported.
 func (w *Watchdog) CountLongSteps() uint64 { return w.longStepCount.Load() }
 
-// Watch observes runner until it stops. name identifies it in the log and in profiles.
-func (w *Watchdog) Watch(runner *Runner, name string, logger *slog.Logger) {
+// Watch observes runner until it stops. name identifies it in the log and in profiles. onBlocked, unless it is nil,
+// runs off the loop at each sample of a step that has lasted for 3 s.
+func (w *Watchdog) Watch(runner *Runner, name string, logger *slog.Logger, onBlocked func()) {
 	runner.Post(func() {
 		pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels(loopLabel, name)))
 	})
@@ -46,6 +49,9 @@ func (w *Watchdog) Watch(runner *Runner, name string, logger *slog.Logger) {
 			if repeatCount == samplesPerLongStep {
 				logger.Warn("a step blocks an event loop", loopLabel, name, "for", longStepDuration, "stack", readStack(name))
 				w.longStepCount.Add(1)
+			}
+			if repeatCount >= blockedSampleCount && onBlocked != nil {
+				onBlocked()
 			}
 		}
 	})

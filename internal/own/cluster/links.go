@@ -115,6 +115,7 @@ func (n *Node) HandleOpen(link network.Link) {
 		link.Close(fmt.Errorf("node %s is not a sibling", link.Peer()))
 		return
 	}
+	n.latestLinks[peer.nodeIndex].Store(&link)
 	isPosted := n.options.Executor.Post(func() error {
 		if n.supersededReason != "" {
 			link.Close(fmt.Errorf("this node: %w", ErrSuperseded))
@@ -133,6 +134,16 @@ func (n *Node) HandleOpen(link network.Link) {
 		reason = fmt.Errorf("%w: %w", reason, *cause)
 	}
 	link.Close(reason)
+}
+
+// CloseLinks makes the siblings treat the node as absent until its loop greets them on new links. It is safe for
+// concurrent use.
+func (n *Node) CloseLinks(reason error) {
+	for index := range n.latestLinks {
+		if link := n.latestLinks[index].Load(); link != nil {
+			(*link).Close(reason)
+		}
+	}
 }
 
 // HandleReadable implements network.Handler.

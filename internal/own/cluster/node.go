@@ -131,6 +131,8 @@ type Node struct {
 	supersededReason string
 	// stopReason is the argument of Stop. Links that open afterwards are closed with it.
 	stopReason atomic.Pointer[error]
+	// latestLinks is by node index, for use off the loop.
+	latestLinks [network.NodeCount]atomic.Pointer[network.Link]
 }
 
 // Open returns a node that does nothing until Start.

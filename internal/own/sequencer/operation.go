@@ -118,6 +118,19 @@ func (t *operationTable) expire() {
 
 func (t *operationTable) failAll(err error) { t.failFirst(func(*operation) bool { return true }, err) }
 
+// failAdmitted fails the requests of clients. Unlike those of internal operations, their handlers may run off the loop.
+func (t *operationTable) failAdmitted(err error) {
+	t.mutex.Lock()
+	selected := slices.Clone(t.pending)
+	t.mutex.Unlock()
+	for _, pending := range selected {
+		if pending.size > 0 {
+			pending.fail(err)
+		}
+	}
+	t.dropFinished()
+}
+
 // failFirst fails the oldest operations, for as long as isSelected holds.
 func (t *operationTable) failFirst(isSelected func(*operation) bool, err error) {
 	t.mutex.Lock()

@@ -3,6 +3,8 @@ package sequencer_test
 import (
 	"testing"
 	"time"
+
+	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
 func TestEitherPartnerCanRestartOnceOneReportsPaired(t *testing.T) {
@@ -38,4 +40,38 @@ func TestOverrideStartsANodeWhosePartnerIsDead(t *testing.T) {
 	third.appendRecords(1)
 	partner.start()
 	c.checkAcknowledged()
+}
+
+func TestNodeRestartsBesideASiblingWhoseDiskHangs(t *testing.T) {
+	for name, setHanging := range map[string]func(*node, bool){
+		"fsync": func(n *node, isHanging bool) { n.loop.SetJobsHanging(isHanging) },
+		"read on the loop": func(n *node, isHanging bool) {
+			n.loop.SetPaused(isHanging)
+			if isHanging {
+				pending := n.startAppend(n.cluster.newRequest())
+				n.HandleBlockedLoop()
+				n.cluster.checkError((*pending)[0].Err, sequencer.ErrUnavailable)
+			}
+		},
+	} {
+		for index := range 3 {
+			t.Run(name, func(t *testing.T) {
+				c := startCluster(t, 1)
+				hanging, restarted, other := c.nodes[index], c.nodes[(index+1)%3], c.nodes[(index+2)%3]
+				setHanging(hanging, true)
+				c.clock.RunFor(2 * time.Second)
+				other.appendRecords(1)
+				c.clock.RunFor(10 * time.Second)
+				if hanging.isReady() {
+					t.Fatal("the hanging node is ready")
+				}
+				restarted.kill()
+				restarted.start()
+				c.waitUntil("two ready nodes", func() bool { return restarted.isReady() && other.isReady() })
+				restarted.appendRecords(1)
+				setHanging(hanging, false)
+				c.checkAcknowledged()
+			})
+		}
+	}
 }
