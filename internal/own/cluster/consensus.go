@@ -262,6 +262,9 @@ func (c *consensus) getWriteTicks() uint64 {
 	return c.Executor.TickCount() - c.writeStartTick
 }
 
+// isDiskHanging reports that the node can neither acknowledge entries nor answer a sibling's recovery.
+func (c *consensus) isDiskHanging() bool { return c.getWriteTicks() >= maxWriteTicks }
+
 // isWritingResponses reports whether a vote or an acknowledgement waits for the disk.
 func (c *consensus) isWritingResponses() bool {
 	return c.isWriting && len(c.queuedResponses)+len(c.writingResponses) > 0

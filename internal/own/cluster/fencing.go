@@ -140,7 +140,8 @@ func (f *fence) announce() {
 		return
 	}
 	hello := clusterwire.Hello{
-		Identities: f.record.Identities, Certificates: f.record.Certificates, IsStarted: f.consensus.isStarted(),
+		Identities: f.record.Identities, Certificates: f.record.Certificates,
+		IsStarted: f.consensus.isStarted() && !f.consensus.isDiskHanging(),
 	}
 	for _, peer := range f.siblings {
 		if peer.link != nil && (hello != f.announced || !peer.hasSentHello) {

@@ -274,6 +274,8 @@ func (n *Node) DescribeWait() string {
 	switch {
 	case !n.recovery.isComplete:
 		return n.recovery.describeWait()
+	case n.consensus.isDiskHanging():
+		return "an fsync of the own chain's log that has not returned"
 	case n.pairing.isBlocked():
 		return n.pairing.describeWait()
 	case !hasLeader && n.election.needsBootstrap():
@@ -284,8 +286,6 @@ func (n *Node) DescribeWait() string {
 		return "a link on which the leader receives its messages"
 	case !n.consensus.isCaughtUp:
 		return "the application of the committed log"
-	case n.consensus.getWriteTicks() >= maxWriteTicks:
-		return "an fsync of the own chain's log that has not returned"
 	default:
 		return ""
 	}
@@ -327,6 +327,7 @@ func (n *Node) Tick() {
 	if !n.IsParticipating() {
 		return
 	}
+	n.fence.announce()
 	n.election.tick()
 	n.pairing.tick()
 	n.batcher.tick(n.consensus.listResponsiveFollowers())

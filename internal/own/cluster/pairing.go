@@ -63,7 +63,8 @@ func (p *pairing) isComplete() bool {
 }
 
 func (p *pairing) mayPairWith(peer *sibling) bool {
-	return p.recovery.isComplete && p.record.Promise == raft.None && p.siblings.getOther(peer).absentTicks >= pairingTicks
+	return p.recovery.isComplete && p.record.Promise == raft.None && !p.consensus.isDiskHanging() &&
+		peer.isPresent() && p.siblings.getOther(peer).absentTicks >= pairingTicks
 }
 
 // tick repeats the current step, since a link may have lost it.

@@ -43,7 +43,7 @@ type Hello struct {
 	Identities
 	// Certificates prove Identities.Generations, which the holder of a leaked mesh key could otherwise invent.
 	Certificates Certificates
-	// IsStarted reports that the sender takes part in Raft.
+	// IsStarted reports that the sender takes part in Raft, and that its disk does not hang.
 	IsStarted bool
 }
 
