@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/feed"
 	"github.com/salvora/blocklace/internal/graph/refindex"
+	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
 // batch is the work of one step, which takes effect with its checkpoint.
@@ -24,7 +25,8 @@ type batch struct {
 	// readSequence is the last own block that readRecords has passed, with or without a tag.
 	readSequence uint64
 	added        []*row
-	erased       []uint64
+	// erased has the erased records of decisions, without their content.
+	erased []*record
 	// reevaluated has the members whose standing has changed, or whose last good block has arrived.
 	reevaluated []block.MemberID
 	// tagChanges are applied to the matcher once the transaction has succeeded.
@@ -64,20 +66,27 @@ func (b *batch) addRecord(ctx context.Context, source *record) error {
 	if source.isLostByRestore() {
 		b.position.loss = loss{b.position.loss.count + 1, source.ID.Sequence}
 	}
-	added := &row{record: source.ID, proposal: source.getKeptProposal()}
-	erased, err := b.chain.listErased(ctx, slices.Sorted(slices.Values(source.ErasedSequences)))
-	for _, candidate := range erased {
-		// Only the records of decisions have tags. Overlapping calls can name one in two blocks, and the first erases it.
-		if len(candidate.Tags) > 0 && candidate.ErasureSequence == source.ID.Sequence {
-			added.erased, b.erased = append(added.erased, candidate.ID), append(b.erased, candidate.ID.Sequence)
-		}
+	if len(source.Tags) > 0 {
+		b.keptSequence = source.ID.Sequence
 	}
-	if added.proposal != nil {
-		added.proposal.Terms = nil
+	if proposal := source.getKeptProposal(); proposal != nil {
+		proposal.Terms = nil
+		b.added = append(b.added, &row{record: source.ID, proposal: proposal})
 	}
-	if added.proposal != nil || len(added.erased) > 0 {
-		b.added = append(b.added, added)
+	if source.State == sequencer.ContentErased {
+		b.erased = append(b.erased, source)
 	}
+	if err := b.checkErasure(source, b.initialSequence); err != nil {
+		return err
+	}
+	return b.addErased(ctx, source.ErasedSequences)
+}
+
+// addErased adds those of the own records at sequences that belong to decisions, and are erased.
+func (b *batch) addErased(ctx context.Context, sequences []uint64) error {
+	erased, err := b.chain.listErased(ctx, slices.Sorted(slices.Values(sequences)))
+	// Only the records of decisions have tags.
+	b.erased = append(b.erased, slices.DeleteFunc(erased, func(r *record) bool { return len(r.Tags) == 0 })...)
 	return err
 }
 
@@ -123,8 +132,13 @@ func (b *batch) write(access func(tables) error) error {
 }
 
 func (b *batch) deleteErased(stored tables) error {
-	for _, sequence := range b.erased {
+	for _, erased := range b.erased {
+		sequence := erased.ID.Sequence
 		awaited, err := stored.deleteRow(sequence)
+		// Overlapping calls can name a record in two blocks. ErasureSequence is the first, or 0 without a block.
+		if err == nil && erased.ErasureSequence != 0 {
+			err = stored.addErasure(erased.ErasureSequence, erased.ID, b.revision)
+		}
 		if err != nil {
 			return err
 		}
@@ -136,11 +150,7 @@ func (b *batch) deleteErased(stored tables) error {
 func (b *batch) insertAdded(ctx context.Context, stored tables) error {
 	var lookups []lookup
 	for _, added := range b.added {
-		if added.proposal != nil {
-			lookups = append(lookups, newLookup(added, b.listMembers(added.proposal)...))
-		} else {
-			stored.insertRow(added, b.revision, nil)
-		}
+		lookups = append(lookups, newLookup(added, b.listMembers(added.proposal)...))
 	}
 	return b.updateRows(ctx, stored, lookups)
 }

@@ -1,9 +1,9 @@
 package decisions
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -32,20 +32,23 @@ type eraser struct {
 	nextVerification               time.Time
 }
 
-// removeErased deletes the rows that own blocks after recordedSequence, which no step has read, have erased.
-func (e *eraser) removeErased(ctx context.Context, recordedSequence uint64) error {
-	if recordedSequence == 0 || time.Since(e.checkedAt) < erasureCheckInterval {
+// removeErased deletes the rows that own blocks after those of current, which no step has read, have erased.
+func (e *eraser) removeErased(ctx context.Context, current checkpoint) error {
+	if current.recorded.Sequence == 0 || time.Since(e.checkedAt) < erasureCheckInterval {
 		return nil
 	}
 	e.checkedAt = time.Now()
 	candidates, err := e.listSwept()
-	unread := selection{first: max(recordedSequence, e.checkedSequence) + 1, last: block.MaxSequence}
+	// The rows were read after the erasures up to initialSequence.
+	checkedSequence := max(current.recorded.Sequence, current.initialSequence, e.checkedSequence)
+	unread := selection{first: checkedSequence + 1, last: block.MaxSequence}
 	for err == nil && !unread.isEmpty() {
 		var records []*record
 		var next uint64
 		records, next, err = e.chain.readNext(ctx, &unread, false)
 		for _, erasure := range records {
 			candidates = append(candidates, erasure.ErasedSequences...)
+			err = cmp.Or(err, e.checkErasure(erasure, current.initialSequence))
 		}
 		unread.removeBefore(next)
 	}
@@ -77,17 +80,8 @@ func (e *eraser) listSwept() (sequences []uint64, _ error) {
 // deleteRows deletes the rows of those candidates whose records are erased.
 func (e *eraser) deleteRows(ctx context.Context, candidates []uint64) error {
 	removal := batch{Service: e.Service, matcher: e.matcher}
-	slices.Sort(candidates)
-	for page := range slices.Chunk(candidates, MaxReadRecords) {
-		erased, err := e.chain.listErased(ctx, page)
-		if err != nil {
-			return err
-		}
-		for _, content := range erased {
-			if len(content.Tags) > 0 {
-				removal.erased = append(removal.erased, content.ID.Sequence)
-			}
-		}
+	if err := removal.addErased(ctx, candidates); err != nil {
+		return err
 	}
 	if len(removal.erased) == 0 {
 		return nil

@@ -46,7 +46,7 @@ func newWorld(t testing.TB, memberCount int) *world {
 	for _, member := range w.Members {
 		w.chains = append(w.chains, member.NewChain())
 	}
-	w.own = &fakeSequencer{chain: w.chains[0], keys: map[string]uint64{}}
+	w.own = &fakeSequencer{chain: w.chains[0], keys: map[string]uint64{}, erasedByBlock: map[uint64]uint64{}}
 	w.roster.Store(w.Network.Roster)
 	w.proofs.Store(new([]*block.EquivocationProof))
 	return w
@@ -100,6 +100,8 @@ type fakeSequencer struct {
 	chain   *testnetwork.Chain
 	records []sequencer.Content
 	keys    map[string]uint64
+	// erasedByBlock has the record that the tag of each erasure names.
+	erasedByBlock map[uint64]uint64
 }
 
 func (s *fakeSequencer) Append(requests []sequencer.AppendRequest, done func([]sequencer.AppendResult)) {
@@ -130,20 +132,19 @@ func (s *fakeSequencer) Append(requests []sequencer.AppendRequest, done func([]s
 func (s *fakeSequencer) ListRecords(filter sequencer.RecordFilter, done func(sequencer.RecordPage, error)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	first, last := filter.FirstSequence, min(filter.LastSequence, uint64(len(s.records)))
+	first, last := filter.FirstSequence, min(cmp.Or(filter.LastSequence, block.MaxSequence), uint64(len(s.records)))
 	if filter.IdempotencyKey != "" {
 		last = s.keys[filter.IdempotencyKey]
 		first = max(last, 1)
 	}
 	// Short pages exercise the continuation of a read.
 	end := max(first, min(last+1, first+40))
-	page := sequencer.RecordPage{NextSequence: end, HasMore: end <= last}
+	page := sequencer.RecordPage{NextSequence: end, HasMore: end <= last, LastSequence: last}
 	if first <= last {
 		page.Records = slices.Clone(s.records[first-1 : end-1])
 	}
 	page.Records = slices.DeleteFunc(page.Records, func(content sequencer.Content) bool {
-		return filter.IsTagged && len(content.Tags) == 0 && len(content.ErasedSequences) == 0 &&
-			content.State != sequencer.ContentLost
+		return filter.IsTagged && len(content.Tags) == 0 && content.State.HasMetadata()
 	})
 	done(page, nil)
 }
@@ -151,12 +152,17 @@ func (s *fakeSequencer) ListRecords(filter sequencer.RecordFilter, done func(seq
 func (s *fakeSequencer) erase(id block.ID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	erased := &s.records[id.Sequence-1]
-	erased.State, erased.Record.Terms = sequencer.ContentErased, block.Opening{}
 	s.chain.AppendHeader(block.Header{Empty: true, Tags: drawDecoyTag()})
-	erased.ErasureSequence = cmp.Or(erased.ErasureSequence, s.chain.Head().Sequence)
+	s.erasedByBlock[s.chain.Head().Sequence] = id.Sequence
+	s.markErased(id.Sequence, s.chain.Head().Sequence)
 	s.records = append(s.records,
 		sequencer.Content{ID: s.chain.Head(), State: sequencer.ContentEmpty, ErasedSequences: []uint64{id.Sequence}})
+}
+
+func (s *fakeSequencer) markErased(sequence, erasureSequence uint64) {
+	erased := &s.records[sequence-1]
+	erased.State, erased.Record.Terms = sequencer.ContentErased, block.Opening{}
+	erased.ErasureSequence = cmp.Or(erased.ErasureSequence, erasureSequence)
 }
 
 type node struct {

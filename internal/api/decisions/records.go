@@ -66,6 +66,12 @@ func (r *record) getKeptProposal() *decision.Proposal {
 // isLostByRestore reports whether the block was adopted from the peers, without its record.
 func (r *record) isLostByRestore() bool { return r.State == sequencer.ContentLost && len(r.Tags) == 0 }
 
+// isAdoptedErasure reports whether a block with tags is an erasure that was adopted from the peers. Only the records
+// that it has erased then tell which those are.
+func (r *record) isAdoptedErasure() bool {
+	return r.State == sequencer.ContentEmpty && len(r.ErasedSequences) == 0
+}
+
 // ownChain makes the sequencer's calls blocking. Every read reflects all acknowledged appends and erasures.
 type ownChain struct{ Sequencer }
 
@@ -120,6 +126,11 @@ func (c ownChain) contains(ctx context.Context, id block.ID) (bool, error) {
 	}
 	page, err := c.readPage(ctx, sequencer.RecordFilter{FirstSequence: id.Sequence, LastSequence: id.Sequence})
 	return len(page.Records) > 0 && page.Records[0].ID == id, err
+}
+
+func (c ownChain) readLastSequence(ctx context.Context) (uint64, error) {
+	page, err := c.readPage(ctx, sequencer.RecordFilter{FirstSequence: block.MaxSequence})
+	return page.LastSequence, err
 }
 
 // listRecords returns the records at sequences, which ascend, without their content.

@@ -1,7 +1,9 @@
 package decisions
 
 import (
+	"bytes"
 	"encoding/base64"
+	"maps"
 	"os"
 	"slices"
 	"testing"
@@ -14,15 +16,101 @@ import (
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
-// restoreEmptyBackup keeps the own blocks, as the peers return them, and loses their records.
-func (n *node) restoreEmptyBackup() {
-	n.stop()
-	must(n, os.RemoveAll(n.directory+"/decisions"))
-	for i, content := range n.own.records {
-		n.own.records[i] = sequencer.Content{ID: content.ID, State: sequencer.ContentLost}
+// backup is a copy of the own chain's records.
+type backup struct {
+	records []sequencer.Content
+	keys    map[string]uint64
+}
+
+func (s *fakeSequencer) takeBackup() backup {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return backup{slices.Clone(s.records), maps.Clone(s.keys)}
+}
+
+// restore adopts the blocks after the backup, as the peers return them, and repeats their erasures.
+func (s *fakeSequencer) restore(restored backup) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	adopted := s.records[len(restored.records):]
+	s.records, s.keys = slices.Clone(restored.records), map[string]uint64{}
+	maps.Copy(s.keys, restored.keys)
+	for _, content := range adopted {
+		sequence, state := content.ID.Sequence, sequencer.ContentLost
+		if content.State == sequencer.ContentEmpty {
+			state = sequencer.ContentEmpty
+		}
+		if erased := s.erasedByBlock[sequence]; erased != 0 && s.records[erased-1].State == sequencer.ContentAvailable {
+			s.markErased(erased, sequence)
+		}
+		s.records = append(s.records, sequencer.Content{ID: content.ID, State: state})
 	}
-	clear(n.own.keys)
+}
+
+// restoreBackup restores the chain beside the stored states of the time of the call, or without any.
+func (n *node) restoreBackup(restored backup, keepsStates bool) {
+	n.stop()
+	if !keepsStates {
+		must(n, os.RemoveAll(n.directory+"/decisions"))
+	}
+	n.own.restore(restored)
 	n.start()
+}
+
+func (n *node) restoreEmptyBackup() { n.restoreBackup(backup{}, false) }
+
+func TestStatesThatOutliveARestoreAreRebuilt(t *testing.T) {
+	n, reader := newWorld(t, 2).startNode(), newConsumer(t)
+	first := n.propose(n.newRule(1, 1))
+	older := n.own.takeBackup()
+	second := n.propose(n.newRule(1, 1))
+	newer := n.own.takeBackup()
+	answer(n.chains[1], first, block.VerdictApprove)
+	n.receive(n.chains...)
+	reader.expectState(n, first, decision.Approved)
+	for _, c := range []struct {
+		restored backup
+		expected []block.ID
+	}{{older, []block.ID{first.Block}}, {newer, []block.ID{first.Block, second.Block}}, {backup{}, nil}} {
+		n.restoreBackup(c.restored, true)
+		var listed []block.ID
+		for _, current := range n.listAfterDamage() {
+			listed = append(listed, current.ID)
+		}
+		if !slices.Equal(listed, c.expected) {
+			t.Errorf("list is %v, expected %v", listed, c.expected)
+		}
+	}
+	must(t, n.Import(t.Context(), first).Err)
+	n.receive(n.chains...)
+	reader.expectState(n, first, decision.Approved) // and no change repeats
+}
+
+func TestErasureThatARestoreRepeatsReachesListsAndWatches(t *testing.T) {
+	for _, isSnapshot := range []bool{false, true} {
+		n, reader := newWorld(t, 2).startNode(), newConsumer(t)
+		proposal := n.propose(nil)
+		cancellation := testnetwork.Must(n.decideOn(proposal, block.VerdictCancel))
+		n.receive(n.chains...)
+		reader.expectState(n, proposal, decision.Cancelled)
+		restored := n.own.takeBackup()
+		n.stop()
+		n.own.erase(proposal.Block)
+		n.own.erase(cancellation.ID)
+		n.own.restore(restored)
+		n.receive(n.chains...)
+		if !isSnapshot {
+			must(t, os.RemoveAll(n.directory+"/decisions"))
+		}
+		n.start()
+		reader.read(n, 100)
+		if listed := n.list(false); len(listed) != 0 || !reader.erasure[proposal.Block] || !reader.erasure[cancellation.ID] {
+			t.Errorf("snapshot %t: %d decisions are listed, and the erasures are %v", isSnapshot, len(listed), reader.erasure)
+		}
+		if bytes.Contains(testnetwork.Must(os.ReadFile(n.getDatabasePath())), proposal.Terms.Salt[:]) {
+			t.Errorf("snapshot %t: the file holds the erased salt", isSnapshot)
+		}
+	}
 }
 
 func TestImportAfterARestoreContinuesTheDecisionsChanges(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 
 // row is what the store holds for one own block: a decision that the block keeps, or an erasure.
 type row struct {
+	// record lacks its hash in an erasure.
 	record block.ID
 	// erased has the records of decisions that the block has erased. The other fields are then zero.
 	erased []block.ID

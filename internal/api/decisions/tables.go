@@ -172,6 +172,19 @@ func (t tables) insertRow(r *row, revision uint64, awaited []uint64) {
 	}
 }
 
+// addErasure adds id to the row of the own block at sequence, which has erased it.
+func (t tables) addErasure(sequence uint64, id block.ID, revision uint64) error {
+	stored, _, err := t.getRow(sequence)
+	if stored == nil {
+		stored = &row{record: block.ID{Creator: id.Creator, Sequence: sequence}}
+	}
+	if index, isFound := slices.BinarySearchFunc(stored.erased, id, block.ID.Compare); !isFound {
+		stored.erased = slices.Insert(stored.erased, index, id)
+		t.insertRow(stored, revision, nil)
+	}
+	return err
+}
+
 func decodeTagBits(dst []uint64, value []byte) []uint64 {
 	for encoded := range slices.Chunk(value, integerBytes) {
 		dst = append(dst, binary.BigEndian.Uint64(encoded))
@@ -198,12 +211,17 @@ type checkpoint struct {
 	position *Position
 	// recorded is the last own block that has been read. It can be ahead of position, since it need not be published.
 	recorded block.ID
+	// keptSequence is the last of those blocks that has a tag and a record, which may be erased.
+	keptSequence uint64
+	// initialSequence is the end of the own chain when the file was created.
+	initialSequence uint64
 	// forkDigest identifies the blocks of the forked chains.
 	forkDigest block.Hash
 }
 
 func (t tables) putCheckpoint(c checkpoint) {
-	data := c.position.appendEncoding(c.recorded.AppendEncoding(encodeIntegers(c.forkDigest[:], c.revision)))
+	data := encodeIntegers(c.forkDigest[:], c.keptSequence, c.initialSequence, c.revision)
+	data = c.position.appendEncoding(c.recorded.AppendEncoding(data))
 	t.checkpoints.put(latestCheckpointKey, data)
 	t.checkpoints.put([]byte{byte(bits.TrailingZeros64(c.revision))}, data)
 }
@@ -214,6 +232,7 @@ func decodeCheckpoint(value []byte) (saved checkpoint, _ error) {
 	}
 	reader := binenc.NewReader(value)
 	reader.ReadInto("fork digest", saved.forkDigest[:])
+	saved.keptSequence, saved.initialSequence = reader.ReadUint64("kept sequence"), reader.ReadUint64("initial sequence")
 	saved.revision, saved.recorded, saved.position = reader.ReadUint64("revision"), readID(&reader), readPosition(&reader)
 	if err := reader.Finish(); err != nil {
 		return saved, fmt.Errorf("%w: checkpoint: %w", errCorrupt, err)

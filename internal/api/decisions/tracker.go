@@ -123,7 +123,7 @@ func (t *tracker) run(ctx context.Context) {
 		t.isRebuilding.Store(hasBacklog && t.result.Load().position == nil)
 		t.logFailure(err)
 		if t.isOpen {
-			t.logFailure(t.eraser.removeErased(ctx, t.current.recorded.Sequence))
+			t.logFailure(t.eraser.removeErased(ctx, t.current))
 			t.logFailure(t.eraser.scrubIfDue())
 			t.logFailure(t.eraser.verifyIfDue())
 		}

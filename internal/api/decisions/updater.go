@@ -50,17 +50,13 @@ func (u *updater) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if isHeld, err := u.chain.contains(ctx, u.current.recorded); err != nil {
-		return err
-	} else if !isHeld {
-		return u.database.discard("names an own block that the chain lacks")
+	if u.current.revision == 0 {
+		u.current.initialSequence, err = u.chain.readLastSequence(ctx)
+	} else {
+		err = u.checkHistory(ctx, u.current)
 	}
-	u.isOpen, u.eraser = true, eraser{Service: u.Service, matcher: u.matcher, needsScrub: true}
-	if u.current.recorded.Sequence == 0 {
-		// The records that are yet to be read reflect the erasures so far.
-		u.eraser.checkedSequence = u.view.Head(u.self).Sequence
-	}
-	return nil
+	u.isOpen, u.eraser = err == nil, eraser{Service: u.Service, matcher: u.matcher, needsScrub: true}
+	return err
 }
 
 // load prepares the first step in an open database. It discards one that describes blocks which the node does not hold.
