@@ -108,7 +108,9 @@ func writeChanges(w io.Writer, changes []*lacev1.DecisionChange) {
 		if verdict := change.GetVerdict(); verdict != nil {
 			event = formatVerdict(verdict) + " by " + verdict.GetMemberName()
 		}
-		if change.GetMayRepeat() {
+		if change.GetMayRepeat() && change.GetKind() == lacev1.ChangeKind_CHANGE_KIND_ERASED {
+			event += " (earlier changes may have been missed)"
+		} else if change.GetMayRepeat() {
 			event += " (may repeat a change from before a restore)"
 		}
 		if change.GetKind() == lacev1.ChangeKind_CHANGE_KIND_ERASED {

@@ -27,6 +27,8 @@ type batch struct {
 	added        []*row
 	// erased has the erased records of decisions, without their content.
 	erased []*record
+	// unreadErasure is the last block that has erased a record before the batch read it.
+	unreadErasure uint64
 	// reevaluated has the members whose standing has changed, or whose last good block has arrived.
 	reevaluated []block.MemberID
 	// tagChanges are applied to the matcher once the transaction has succeeded.
@@ -64,7 +66,8 @@ func (b *batch) readRecords(ctx context.Context, firstSequence uint64) (hasBackl
 func (b *batch) addRecord(ctx context.Context, source *record) error {
 	b.recorded = source.ID
 	if source.isLostByRestore() {
-		b.position.loss = loss{b.position.loss.count + 1, source.ID.Sequence}
+		b.position.loss = b.position.loss.extend(source.ID.Sequence, b.keptSequence)
+		b.lostCount++
 	}
 	if len(source.Tags) > 0 {
 		b.keptSequence = source.ID.Sequence
@@ -75,6 +78,7 @@ func (b *batch) addRecord(ctx context.Context, source *record) error {
 	}
 	if source.State == sequencer.ContentErased {
 		b.erased = append(b.erased, source)
+		b.unreadErasure = max(b.unreadErasure, source.ErasureSequence)
 	}
 	if err := b.checkErasure(source, b.initialSequence); err != nil {
 		return err
@@ -132,18 +136,33 @@ func (b *batch) write(access func(tables) error) error {
 }
 
 func (b *batch) deleteErased(stored tables) error {
+	if len(b.erased) == 0 {
+		return nil
+	}
+	bounds := stored.getErasures()
+	bounds.lastOpenBlock = max(bounds.lastOpenBlock, b.unreadErasure)
 	for _, erased := range b.erased {
-		sequence := erased.ID.Sequence
-		awaited, err := stored.deleteRow(sequence)
 		// Overlapping calls can name a record in two blocks. ErasureSequence is the first, or 0 without a block.
-		if err == nil && erased.ErasureSequence != 0 {
-			err = stored.addErasure(erased.ErasureSequence, erased.ID, b.revision)
+		sequence, erasureSequence := erased.ID.Sequence, erased.ErasureSequence
+		bounds.lastRecord, bounds.lastBlock = max(bounds.lastRecord, sequence), max(bounds.lastBlock, erasureSequence)
+		deleted, revision, err := stored.getRow(sequence)
+		if deleted != nil && !deleted.isFinal() {
+			bounds.lastOpenBlock = max(bounds.lastOpenBlock, erasureSequence)
 		}
+		bounds.lastRevision = max(bounds.lastRevision, revision)
+		if err == nil && erasureSequence != 0 {
+			err = stored.addErasure(erasureSequence, erased.ID, b.revision)
+		}
+		if err != nil {
+			return err
+		}
+		awaited, err := stored.deleteRow(sequence)
 		if err != nil {
 			return err
 		}
 		b.tagChanges = append(b.tagChanges, tagChange{sequence: sequence, removed: awaited})
 	}
+	stored.putErasures(bounds)
 	return nil
 }
 

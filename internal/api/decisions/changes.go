@@ -31,21 +31,24 @@ type Change struct {
 	PreviousState decision.State
 	// Answer is set if Kind is Answered.
 	Answer *Answer
-	// MayRepeat is set if the stream may have delivered the change through a record that a restore has lost.
+	// MayRepeat is set if the cursor does not prove what the stream has delivered of the decision. A restore can then
+	// have made the change repeat, and an erasure can have hidden earlier changes.
 	MayRepeat bool
 }
 
 // listChanges returns the changes that a row has between the positions of c.
 func (s *Service) listChanges(visited *row, c *cursor) (changes []Change, err error) {
-	for _, id := range visited.erased {
-		changes = append(changes, Change{Kind: Erased, Decision: Decision{Record: id}})
-	}
 	if visited.proposal == nil {
-		return changes, nil
+		return s.listErasures(visited, c), nil
+	}
+	if !c.to.follows(s.self, visited.record.Sequence) {
+		return nil, nil // the interval began before a restore returned the record
 	}
 	from, mayRepeat, previous := c.from, false, new(Decision)
-	if visited.record.Sequence > from.heads[s.self].Sequence {
-		from, mayRepeat = c.findDelivered(visited, s.self)
+	if !from.follows(s.self, visited.record.Sequence) {
+		if from, mayRepeat, err = s.findDelivered(visited, c.beforeRestore); err != nil {
+			return nil, err
+		}
 	}
 	if from != nil {
 		if previous, err = s.decide(visited.proposal, visited.answers, from); err != nil {
@@ -61,6 +64,19 @@ func (s *Service) listChanges(visited *row, c *cursor) (changes []Change, err er
 		changes[i].MayRepeat = mayRepeat
 	}
 	return changes, nil
+}
+
+// listErasures is listChanges for the row of an erasure, which the stream cannot name while its record is lost.
+func (s *Service) listErasures(visited *row, c *cursor) (changes []Change) {
+	sequence := visited.record.Sequence
+	for _, id := range visited.erased {
+		wasLost := c.from.loss.contains(id.Sequence)
+		if !c.to.loss.contains(id.Sequence) && (wasLost || sequence > c.from.heads[s.self].Sequence) {
+			mayRepeat := wasLost || sequence <= c.unprovenErasure
+			changes = append(changes, Change{Kind: Erased, Decision: Decision{Record: id}, MayRepeat: mayRepeat})
+		}
+	}
+	return changes
 }
 
 // compareDecisions returns the changes that lead from previous to current, with the proposer's verdict last.

@@ -15,7 +15,8 @@ import (
 // The versions differ from the first byte of a block cursor.
 const (
 	format2CursorVersion = 'D'
-	cursorVersion        = 'E'
+	format3CursorVersion = 'E'
+	cursorVersion        = 'F'
 )
 
 // progress stands for all changes up to from, and for some of those between from and to. Those have
@@ -32,11 +33,26 @@ type progress struct {
 // cursor is the progress of a stream.
 type cursor struct {
 	progress
-	// beforeRestores has the progress at each restore that the stream has passed, oldest first.
-	beforeRestores []progress
+	// beforeRestore is the progress at the last restore that has lost records which the stream followed, or nil.
+	beforeRestore *restoredProgress
+	// lastErasedRecord is the highest sequence of a record that was erased when the stream read the rows.
+	lastErasedRecord uint64
+	// unprovenErasure is the last own block whose erasures may have hidden changes from the stream.
+	unprovenErasure uint64
+	// earlierLoss is set in a cursor of an earlier format, until it is converted.
+	earlierLoss *lossSummary
 }
 
+// lossSummary is what a cursor of format 3 has of a loss. Any record up to lastSequence may be among the lost ones.
+type lossSummary struct{ count, lastSequence uint64 }
+
+// unknownLoss is that of a cursor of format 2, which may have been issued before or after any restore.
+var unknownLoss = lossSummary{lastSequence: block.MaxSequence}
+
 func (p *progress) getEnd() *Position { return cmp.Or(p.to, p.from) }
+
+// hasReturnedRecords reports whether a newer backup has returned records that the stream did not follow at p.from.
+func (p *progress) hasReturnedRecords() bool { return p.from.loss.findFirstOutside(p.to.loss) != 0 }
 
 func (p *progress) appendEncoding(dst []byte) []byte {
 	dst = p.from.appendEncoding(dst)
@@ -52,7 +68,7 @@ func (p *progress) readInterval(reader *binenc.Reader, to *Position) {
 	p.deliveredCount = int(reader.ReadUvarint("delivered count", 0, math.MaxInt32))
 }
 
-func readProgress(reader *binenc.Reader) progress {
+func readProgress(reader *binenc.Reader, readPosition func(*binenc.Reader) *Position) progress {
 	decoded := progress{from: readPosition(reader)}
 	if reader.ReadUvarint("interval flag", 0, 1) == 1 {
 		decoded.readInterval(reader, readPosition(reader))
@@ -62,8 +78,11 @@ func readProgress(reader *binenc.Reader) progress {
 
 func (c *cursor) encode() string {
 	data := c.appendEncoding([]byte{cursorVersion})
-	for _, earlier := range c.beforeRestores {
-		data = earlier.appendEncoding(data)
+	data = binary.AppendUvarint(binary.AppendUvarint(data, c.lastErasedRecord), c.unprovenErasure)
+	if earlier := c.beforeRestore; earlier != nil {
+		if data = append(earlier.appendEncoding(data), 0); earlier.hasErasure {
+			data[len(data)-1] = 1
+		}
 	}
 	return base64.RawURLEncoding.EncodeToString(data)
 }
@@ -74,13 +93,16 @@ func decodeCursor(text string, self block.MemberID) (decoded cursor, _ error) {
 	}
 	data, err := base64.RawURLEncoding.DecodeString(text)
 	reader := binenc.NewReader(data)
-	if reader.ReadUvarint("version", format2CursorVersion, cursorVersion) == cursorVersion {
-		decoded.progress = readProgress(&reader)
-		for reader.Err() == nil && len(reader.Rest()) > 0 {
-			decoded.beforeRestores = append(decoded.beforeRestores, readProgress(&reader))
+	switch reader.ReadUvarint("version", format2CursorVersion, cursorVersion) {
+	case cursorVersion:
+		decoded = readCursor(&reader)
+	case format3CursorVersion:
+		decoded = readFormat3Cursor(&reader)
+	default:
+		decoded.earlierLoss = &unknownLoss
+		if decoded.from = readFormat2Position(&reader, self); len(reader.Rest()) > 0 {
+			decoded.readInterval(&reader, readFormat2Position(&reader, self))
 		}
-	} else if decoded.from = readFormat2Position(&reader, self); len(reader.Rest()) > 0 {
-		decoded.readInterval(&reader, readFormat2Position(&reader, self))
 	}
 	if err != nil || reader.Finish() != nil {
 		return cursor{}, connect.NewError(connect.CodeInvalidArgument, "cursor is not one that WatchDecisions has returned")
@@ -88,10 +110,35 @@ func decodeCursor(text string, self block.MemberID) (decoded cursor, _ error) {
 	return decoded, nil
 }
 
+func readCursor(reader *binenc.Reader) (decoded cursor) {
+	decoded.progress = readProgress(reader, readPosition)
+	decoded.lastErasedRecord, decoded.unprovenErasure = readSequence(reader), readSequence(reader)
+	if len(reader.Rest()) > 0 {
+		decoded.beforeRestore = &restoredProgress{progress: readProgress(reader, readPosition)}
+		decoded.beforeRestore.hasErasure = reader.ReadUvarint("erasure flag", 0, 1) == 1
+	}
+	return decoded
+}
+
+func readFormat3Cursor(reader *binenc.Reader) (decoded cursor) {
+	var summary *lossSummary
+	readFormat3Position := func(reader *binenc.Reader) *Position {
+		position := readBlocks(reader)
+		summary = &lossSummary{readSequence(reader), readSequence(reader)}
+		position.loss = newLossUpTo(summary.lastSequence)
+		return position
+	}
+	decoded.progress = readProgress(reader, readFormat3Position)
+	decoded.earlierLoss = summary
+	for reader.Err() == nil && len(reader.Rest()) > 0 {
+		decoded.beforeRestore = &restoredProgress{readProgress(reader, readFormat3Position), true}
+	}
+	return decoded
+}
+
 // readFormat2Position reads a position that has the hash of the head of self only.
 func readFormat2Position(reader *binenc.Reader, self block.MemberID) *Position {
 	position := newEmptyPosition()
-	position.loss = unknownLoss
 	var ownHash block.Hash
 	reader.ReadInto("own hash", ownHash[:])
 	for range reader.ReadCount("head count", maxEncodedCount, len(block.MemberID{})) {

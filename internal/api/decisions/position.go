@@ -43,7 +43,8 @@ type Position struct {
 	// forks has further heads of barred members, as far as they matter to a decision.
 	forks    []block.ID
 	standing standing
-	loss     loss
+	// loss has the records whose decisions a stream at this position has not followed.
+	loss loss
 }
 
 func newEmptyPosition() *Position {
@@ -52,6 +53,15 @@ func newEmptyPosition() *Position {
 
 func (p *Position) clone() *Position {
 	return &Position{maps.Clone(p.heads), slices.Clone(p.forks), maps.Clone(p.standing), p.loss}
+}
+
+func (p *Position) withLoss(lost loss) *Position {
+	return &Position{p.heads, p.forks, p.standing, lost}
+}
+
+// follows reports whether a stream at the position has delivered the decision that the block of self at sequence keeps.
+func (p *Position) follows(self block.MemberID, sequence uint64) bool {
+	return sequence <= p.heads[self].Sequence && !p.loss.contains(sequence)
 }
 
 // isAncestor reports whether view holds both blocks, and ancestor is descendant or precedes it.
@@ -162,10 +172,17 @@ func (p *Position) merge(view blockstore.View, other *Position) (*Position, erro
 func (p *Position) appendEncoding(dst []byte) []byte {
 	dst = appendIDs(dst, slices.SortedFunc(maps.Values(p.heads), block.ID.Compare))
 	dst = appendIDs(dst, slices.SortedFunc(maps.Values(p.standing), block.ID.Compare))
-	return binary.AppendUvarint(binary.AppendUvarint(appendIDs(dst, p.forks), p.loss.count), p.loss.lastSequence)
+	return p.loss.appendEncoding(appendIDs(dst, p.forks))
 }
 
 func readPosition(reader *binenc.Reader) *Position {
+	position := readBlocks(reader)
+	position.loss = readLoss(reader)
+	return position
+}
+
+// readBlocks reads a position up to its loss.
+func readBlocks(reader *binenc.Reader) *Position {
 	position := newEmptyPosition()
 	for _, head := range readIDs(reader) {
 		position.heads[head.Creator] = head
@@ -174,7 +191,6 @@ func readPosition(reader *binenc.Reader) *Position {
 		position.standing[lastGood.Creator] = lastGood
 	}
 	position.forks = readIDs(reader)
-	position.loss = loss{readSequence(reader), readSequence(reader)}
 	return position
 }
 

@@ -3,7 +3,9 @@ package decisions
 import (
 	"bytes"
 	"encoding/base64"
+	"fmt"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"testing"
@@ -160,6 +162,196 @@ func TestRepeatedImportOfALostImportIsFlagged(t *testing.T) {
 	n.receive(n.chains...)
 	if changes, _ := n.readChanges(cursor, 100); len(changes) != 2 || !changes[0].MayRepeat || changes[1].MayRepeat {
 		t.Errorf("changes are %+v, expected two additions of which only the first may repeat", changes)
+	}
+}
+
+// ledger follows a watch across restores, and checks that no change repeats without its flag.
+type ledger struct {
+	*testing.T
+	cursor string
+	states map[block.ID]decision.State
+	// isSeen has the verdicts and the erased records, and isFinal the decisions that were seen to end.
+	isSeen, isFinal map[block.ID]bool
+	// unflaggedErasures has the records whose erasure came with the claim that nothing was missed.
+	unflaggedErasures []block.ID
+}
+
+func newLedger(t *testing.T) *ledger {
+	return &ledger{
+		T: t, states: map[block.ID]decision.State{}, isSeen: map[block.ID]bool{}, isFinal: map[block.ID]bool{},
+	}
+}
+
+func (l *ledger) read(n *node, limit int) (changes []Change) {
+	changes, l.cursor = n.readChanges(l.cursor, limit)
+	for _, change := range changes {
+		subject := change.Decision.Record
+		if change.Kind == Erased && !change.MayRepeat {
+			l.unflaggedErasures = append(l.unflaggedErasures, subject)
+		} else if change.Kind != Erased {
+			id := change.Decision.ID
+			if !change.MayRepeat && change.PreviousState != l.states[id] {
+				l.Errorf("change %+v follows the state %v, and lacks its flag", change, l.states[id])
+			}
+			l.states[id], l.isFinal[id] = change.Decision.State, l.isFinal[id] || change.Decision.IsFinal()
+			if change.Answer == nil {
+				continue
+			}
+			subject = change.Answer.Block
+			subject.Hash[0]++ // an own verdict can be erased too
+		}
+		if l.isSeen[subject] && !change.MayRepeat {
+			l.Errorf("change %+v repeats without its flag", change)
+		}
+		l.isSeen[subject] = true
+	}
+	return changes
+}
+
+func (l *ledger) readAll(n *node) {
+	for len(l.read(n, 100)) > 0 {
+	}
+	for _, listed := range n.list(false) {
+		if l.states[listed.ID] != listed.State {
+			l.Errorf("watch ends at %v for %s, expected %v", l.states[listed.ID], listed.ID, listed.State)
+		}
+	}
+}
+
+func TestWatchEndsInTheListedStatesAfterAnyRestores(t *testing.T) {
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random, n := rand.New(rand.NewPCG(seed, 1)), newWorld(t, 4).startNode()
+			prompt, slow := newLedger(t), newLedger(t)
+			backups, erasedDecisions := []backup{{}}, map[block.ID]block.ID{}
+			var proposals []*block.Disclosure
+			for range 60 {
+				for range 3 {
+					n.actRandomly(random, &proposals)
+					n.receive(n.chains...)
+				}
+				switch listed := n.list(false); random.IntN(10) {
+				case 0, 1:
+					backups = append(backups, n.own.takeBackup())
+				case 2:
+					n.restoreBackup(backups[max(len(backups)-1-random.IntN(4), 0)], random.IntN(2) == 0)
+				case 3:
+					for _, proposal := range proposals {
+						_ = n.Import(n.Context(), proposal) // refused unless its record is lost
+					}
+				case 4:
+					if seed%2 == 0 && len(listed) > 0 {
+						erased := listed[max(len(listed)-1-random.IntN(3), 0)]
+						erasedDecisions[erased.Record] = erased.ID
+						n.own.erase(erased.Record)
+					}
+				}
+				n.receive(n.chains...)
+				prompt.readAll(n)
+				slow.read(n, random.IntN(3))
+			}
+			slow.readAll(n)
+			for _, content := range n.own.records {
+				if content.State == sequencer.ContentErased && (!prompt.isSeen[content.ID] || !slow.isSeen[content.ID]) {
+					t.Errorf("a watch omits the erasure of %s", content.ID)
+				}
+			}
+			for _, l := range []*ledger{prompt, slow} {
+				for _, id := range l.unflaggedErasures {
+					if !l.isFinal[erasedDecisions[id]] {
+						t.Errorf("erasure of %s lacks its flag, although the decision's end was not delivered", id)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestCommitReachesTheWatchAfterItsRecordReturns(t *testing.T) {
+	for _, cause := range []string{"newer backup", "import after an erasure", "undone erasure"} {
+		n, reader := newWorld(t, 2).startNode(), newLedger(t)
+		proposal := n.proposeAs(1, n.newRule(1, 0))
+		approval := testnetwork.Must(n.decideOn(proposal, block.VerdictApprove))
+		newer := n.own.takeBackup()
+		n.receive(n.chains...)
+		reader.readAll(n)
+		if cause == "newer backup" {
+			n.restoreEmptyBackup()
+		} else {
+			n.own.erase(approval.ID)
+		}
+		answer(n.chains[1], proposal, block.VerdictCommit)
+		if n.receive(n.chains[1]); cause != "undone erasure" {
+			n.receive(n.chains[0])
+		}
+		reader.readAll(n)
+		switch cause {
+		case "import after an erasure":
+			n.restoreEmptyBackup()
+			must(t, n.Import(t.Context(), proposal).Err)
+			n.receive(n.chains...)
+		case "undone erasure":
+			n.stop()
+			n.own.records = newer.records // the erasure's block was never published
+			n.start()
+		default:
+			n.restoreBackup(newer, false)
+		}
+		changes := reader.read(n, 100)
+		if len(changes) == 0 || changes[len(changes)-1].Decision.State != decision.Committed {
+			t.Errorf("%s: changes are %+v, expected that they end with the commit", cause, changes)
+		} else if isExact := cause == "newer backup"; isExact && (len(changes) != 1 || changes[0].MayRepeat) {
+			t.Errorf("%s: changes are %+v, expected only the commit, without a flag", cause, changes)
+		}
+	}
+}
+
+func TestErasureIsFlaggedIfTheWatchMayHaveMissedAChange(t *testing.T) {
+	n := newWorld(t, 2).startNode()
+	proposals := []*block.Disclosure{n.propose(nil), n.propose(nil)}
+	n.receive(n.chains...)
+	prompt, slow, interrupted := newLedger(t), newLedger(t), newLedger(t)
+	slow.readAll(n)
+	interrupted.readAll(n)
+	for _, proposal := range proposals {
+		testnetwork.Must(n.decideOn(proposal, block.VerdictCommit))
+	}
+	n.receive(n.chains...)
+	prompt.readAll(n)
+	interrupted.read(n, 1)
+	n.own.erase(proposals[1].Block)
+	// These readers pass the deleted row before the erasure's block is published.
+	prompt.readAll(n)
+	interrupted.readAll(n)
+	n.receive(n.chains...)
+	for reader, expected := range map[*ledger]bool{prompt: false, slow: true, interrupted: true} {
+		changes := reader.read(n, 100)
+		if last := changes[len(changes)-1]; last.Kind != Erased || last.MayRepeat != expected {
+			t.Errorf("last change is %+v, expected an erasure whose flag is %t", last, expected)
+		}
+	}
+}
+
+func TestCursorOfFormat3Resumes(t *testing.T) {
+	n := newWorld(t, 2).startNode()
+	lost := n.propose(nil)
+	n.restoreEmptyBackup()
+	proposal := n.propose(n.newRule(1, 1))
+	approval := answer(n.chains[1], proposal, block.VerdictApprove)
+	n.receive(n.chains...)
+	// It has the head of self, no sanction and no fork, and then the count and the last sequence of the lost records.
+	data := append(proposal.Block.AppendEncoding([]byte{'E', 1}), 0, 0, 1, byte(lost.Block.Sequence), 0)
+	cursor := base64.RawURLEncoding.EncodeToString(data)
+	changes, _ := n.readChanges(cursor, 100)
+	if len(changes) != 1 || changes[0].Answer.Block != approval || changes[0].MayRepeat {
+		t.Errorf("changes are %+v, expected the approval", changes)
+	}
+	n.restoreEmptyBackup()
+	must(t, n.Import(t.Context(), proposal).Err)
+	n.receive(n.chains...)
+	if changes, _ = n.readChanges(cursor, 100); len(changes) != 2 || !changes[0].MayRepeat || !changes[1].MayRepeat {
+		t.Errorf("changes after another restore are %+v, expected the addition and the approval with flags", changes)
 	}
 }
 

@@ -49,7 +49,11 @@ func (s *Service) Watch(ctx context.Context, text string, isFromNow bool) (_ *St
 	if isFromNow && text == "" {
 		w.cursor.from = head.position
 	}
+	w.cursor.convertEarlierFormat(head.checkpoint)
 	w.cursor.passRestore(head.position.loss, s.self)
+	if err := s.passUndoneErasures(ctx, &w.cursor); err != nil {
+		return nil, err
+	}
 	return w, s.database.read(w.generation, func(stored tables) (err error) {
 		w.revision, err = stored.findRevision(s.view, w.cursor.from)
 		if w.targetRevision = w.revision; w.cursor.to != nil {
@@ -129,7 +133,7 @@ func (w *Stream) Wait(ctx context.Context) error {
 func (w *Stream) selectChanged(stored tables) {
 	self := w.service.self
 	w.remaining = selection{first: 1, last: w.cursor.to.heads[self].Sequence}
-	if known := w.cursor.from.heads[self].Sequence; known > 0 {
+	if known := w.cursor.from.heads[self].Sequence; known > 0 && !w.cursor.hasReturnedRecords() {
 		if changed, isComplete := stored.listChanged(w.revision, maxListedChanges); isComplete {
 			knownCount, _ := slices.BinarySearch(changed, known+1)
 			w.remaining.listed, w.remaining.first = changed[:knownCount], known+1
@@ -145,6 +149,7 @@ func (w *Stream) Read(ctx context.Context, deliver func(*Change) bool) (hasMore 
 	if isNewInterval {
 		head := s.tracker.result.Load()
 		w.targetRevision, w.advanced = head.revision, head.advanced
+		w.cursor.passRestore(head.position.loss, s.self)
 		if w.cursor.to, err = head.position.merge(s.view, w.cursor.from); err != nil {
 			return false, err
 		}
@@ -155,6 +160,7 @@ func (w *Stream) Read(ctx context.Context, deliver func(*Change) bool) (hasMore 
 		if isNewInterval {
 			w.selectChanged(stored)
 		}
+		w.cursor.recordErasures(stored.getErasures(), w.revision, s.self)
 		rest = w.remaining
 		rows, err = stored.getRows(rest.take(stored, MaxReadRecords))
 		return err

@@ -12,6 +12,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 // consumer checks that the changes of each decision form one sequence without a repetition.
@@ -260,5 +261,28 @@ func TestNodeWithoutCheckpointFindsTheOpenDecisionsOfALongChain(t *testing.T) {
 	n.waitForTracker()
 	if listed := n.list(true); len(listed) != 2 || listed[0].ID != open.Block || listed[1].ID != last.Block {
 		t.Errorf("open decisions are %+v, expected %s and %s", listed, open.Block, last.Block)
+	}
+}
+
+func TestWatchThatVisitsAllRowsRepeatsNoErasure(t *testing.T) {
+	n, reader := newWorld(t, 2).startNode(), newConsumer(t)
+	n.own.erase(n.propose(nil).Block)
+	n.receive(n.chains...)
+	reader.read(n, 100)
+	n.propose(nil)
+	n.receive(n.chains...)
+	n.waitForTracker()
+	stream := testnetwork.Must(n.Watch(t.Context(), reader.cursor, false))
+	defer stream.Close()
+	// This is the selection of a stream that is more than maxListedChanges behind.
+	stream.cursor.to = n.tracker.result.Load().position
+	stream.remaining = selection{first: 1, last: n.chains[0].Head().Sequence}
+	var kinds []ChangeKind
+	testnetwork.Must(stream.Read(t.Context(), func(change *Change) bool {
+		kinds = append(kinds, change.Kind)
+		return true
+	}))
+	if !slices.Equal(kinds, []ChangeKind{Added}) {
+		t.Errorf("kinds of the changes are %v, expected only the addition", kinds)
 	}
 }

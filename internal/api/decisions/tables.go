@@ -31,6 +31,8 @@ type tables struct {
 	// checkpoints has the latest checkpoint, and that of revision n under the number of n's trailing zero bits.
 	// Their ages then grow exponentially, so a cursor of any age finds one that is at most a few times as old.
 	checkpoints table
+	// erasures has one value, under the empty key.
+	erasures table
 }
 
 var (
@@ -65,7 +67,7 @@ func (t table) scanEntries(prefix, start []byte, isDescending bool) iter.Seq2[[]
 func openTables(tx *pagetree.Transaction) tables {
 	return tables{
 		rows: table{tx, 0}, listing: table{tx, 1}, proposals: table{tx, 2}, changes: table{tx, 3},
-		awaited: table{tx, 4}, checkpoints: table{tx, 5},
+		awaited: table{tx, 4}, checkpoints: table{tx, 5}, erasures: table{tx, 6},
 	}
 }
 
@@ -213,6 +215,8 @@ type checkpoint struct {
 	recorded block.ID
 	// keptSequence is the last of those blocks that has a tag and a record, which may be erased.
 	keptSequence uint64
+	// lostCount counts those that have a tag and a commitment, and whose records restores have lost.
+	lostCount uint64
 	// initialSequence is the end of the own chain when the file was created.
 	initialSequence uint64
 	// forkDigest identifies the blocks of the forked chains.
@@ -220,7 +224,7 @@ type checkpoint struct {
 }
 
 func (t tables) putCheckpoint(c checkpoint) {
-	data := encodeIntegers(c.forkDigest[:], c.keptSequence, c.initialSequence, c.revision)
+	data := encodeIntegers(c.forkDigest[:], c.lostCount, c.keptSequence, c.initialSequence, c.revision)
 	data = c.position.appendEncoding(c.recorded.AppendEncoding(data))
 	t.checkpoints.put(latestCheckpointKey, data)
 	t.checkpoints.put([]byte{byte(bits.TrailingZeros64(c.revision))}, data)
@@ -232,6 +236,7 @@ func decodeCheckpoint(value []byte) (saved checkpoint, _ error) {
 	}
 	reader := binenc.NewReader(value)
 	reader.ReadInto("fork digest", saved.forkDigest[:])
+	saved.lostCount = reader.ReadUint64("lost count")
 	saved.keptSequence, saved.initialSequence = reader.ReadUint64("kept sequence"), reader.ReadUint64("initial sequence")
 	saved.revision, saved.recorded, saved.position = reader.ReadUint64("revision"), readID(&reader), readPosition(&reader)
 	if err := reader.Finish(); err != nil {
