@@ -327,7 +327,7 @@ a wait fails on a refused decision, and only closed proposals are erased. The re
 |---|---|---|---|
 | A wiped node declared itself recovered on a stale sibling's report. For about 150 ms it denied blocks that it had exposed, and made that sibling current | 4127; 4128, 4129 | `a06cfe0`; `8f8f50d` | Fixed by `fcf78b2`. The last two runs failed within 18 such faults each; then 146 passed |
 | A wait on a forked party succeeded or failed by the order of its verdicts | 4111, 4120 | `e77b1ce`, `7912ce6` | Fixed by `0bfdaf7`. It was first taken for a false alarm; the corrected check then failed on another call of the same trace |
-| A node whose clock was a day behind refused its sibling's renewed certificate, although the manual assumed nothing about clocks | 4121 | `7912ce6` | **Not fixed.** The fault model now states the limit, and `wrong-clock` goes back by 50 minutes at most |
+| A node whose clock was a day behind refused its sibling's renewed certificate, although the manual assumed nothing about clocks | 4121 | `7912ce6` | First only documented, and [fixed later](bugs/18-clock-refuses-renewal.md) |
 | Honest blocks waited 10.1 s behind three imported branches of 147,000 references each, at a load average of 80 | 4109 | `5166cd7` | **Not fixed.** Three other runs at about half that load had 2.4 to 3.4 s |
 
 Two alarms were false. A backup's framing split one secret of a record, so `backups` now requires one of the two. And a commit

@@ -27,6 +27,10 @@ or verification in export order. Each of these variants broke one:
 | Revocations of version 1 cross epochs, or the new rules apply under every authority | Stored documents change their meaning |
 | A submission is checked only with the pin | It voids the previous one |
 
+The product was then compared on 1,500 random histories of each release, each as an export, in the order of signing and shuffled.
+The Go and the Python verifier agreed on all 4,500 new sequences. Every roster of the previous release, and every sequence that it
+accepted, kept its meaning. 24 that it refused became valid, among them 17 of its own exports.
+
 ## Details
 
 - **A version, not a kind.** Earlier releases ignore an update of an unknown version, but close the link on an unknown kind.

@@ -13,7 +13,9 @@ case, `submit` says that its success is provisional, and each node logs and coun
 
 **Test.** roster `TestRevocationOutlastsAChangeOfGovernorsThatOmitsIt`, `TestOutvotedPinIsReportedAndCastsNoVote`,
 `TestThirdConcurrentRevocationIsReportedAndStandsWithAnotherSigner`; membership
-`TestOutvotedConfigurationIsReportedUntilItIsRemoved`, `TestLostAmendmentIsCountedAlthoughTheVoidCountStays`.
+`TestOutvotedConfigurationIsReportedUntilItIsRemoved`, `TestLostAmendmentIsCountedAlthoughTheVoidCountStays`;
+simulator `TestThirdConcurrentRevocationIsReportedUntilAnotherGovernorSigns`,
+`TestNodeWithAnOutvotedPinIsNotCurrentUntilItsConfigurationIsCorrected`.
 
 **Failed attempts.** Making every revocation permanent lets one governor with two revoked keys revoke the rest: the documents
 equal those of the third case.

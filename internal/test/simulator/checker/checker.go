@@ -39,7 +39,7 @@ type Checker struct {
 }
 
 type organization struct {
-	rootKey  block.PublicKey
+	rootKeys []block.PublicKey
 	isHonest bool
 	nodes    []*Node
 	// chain has the hashes that an honest organization has signed or exposed.
@@ -67,7 +67,13 @@ func New(networkID block.Hash) *Checker {
 
 // AddMember registers a member and its root key.
 func (c *Checker) AddMember(member block.MemberID, rootKey block.PublicKey, isHonest bool) {
-	c.organizations[member] = &organization{rootKey: rootKey, isHonest: isHonest, chain: map[uint64]block.Hash{}}
+	c.organizations[member] = &organization{isHonest: isHonest, chain: map[uint64]block.Hash{}}
+	c.AddRootKey(member, rootKey)
+}
+
+// AddRootKey registers a further root key of a member.
+func (c *Checker) AddRootKey(member block.MemberID, rootKey block.PublicKey) {
+	c.organizations[member].rootKeys = append(c.organizations[member].rootKeys, rootKey)
 }
 
 // FindBlock returns a block that some node has exposed, or nil.

@@ -81,7 +81,8 @@ func parseRange(signed *block.Range) ([]*Block, error) {
 func (c *Checker) verifyCredential(credential *block.Credential, creator block.MemberID) error {
 	message := slices.Concat([]byte(credentialDomain), c.networkID[:], creator[:], credential.Key[:],
 		binary.BigEndian.AppendUint64(nil, credential.FirstSequence), credential.RootKey[:])
-	if rootKey := c.organizations[creator].rootKey; !ed25519.Verify(rootKey[:], message, credential.Signature[:]) {
+	if !slices.Contains(c.organizations[creator].rootKeys, credential.RootKey) ||
+		!ed25519.Verify(credential.RootKey[:], message, credential.Signature[:]) {
 		return errors.New("the creator's root key did not sign the credential")
 	}
 	return nil

@@ -166,6 +166,20 @@ var mutations = []mutation{
 		expected:    `quota: `,
 		test:        "TestImportedForksAreChargedToTheImporter",
 	},
+	{
+		name: "half of the governors revoke", directory: "../roster",
+		original:    "amendment.Revoke != nil && isLegacy",
+		replacement: "amendment.Revoke != nil",
+		expected:    `a minority has changed the roster`,
+		test:        "TestNoMinorityTakesOverAfterRandomAmendments",
+	},
+	{
+		name: "accepted root keys do not vote", directory: "../roster",
+		original:    "electorate.addAcceptedRootKeys(&r.updateSet)",
+		replacement: "",
+		expected:    `a minority has changed the roster`,
+		test:        "TestNoMinorityTakesOverAfterRandomAmendments",
+	},
 }
 
 func (m *mutation) writeOverlay(t *testing.T) (overlayPath string) {
