@@ -13,11 +13,7 @@ import (
 // because range boundaries, and so the bytes of a bundle, differ between nodes.
 func (c *Client) ExportBundle(ctx context.Context, request *lacev1.ExportRequest) ([]byte, error) {
 	for retry := c.newRetrier(); ; {
-		var file []byte
-		err := retry.node().callAfterWatches(ctx, true, func() (err error) {
-			file, err = receiveBundle(retry.getAttemptContext(ctx), retry.node().monitored, request)
-			return err
-		})
+		file, err := receiveBundle(ctx, retry.node().monitored, request)
 		if err == nil {
 			return file, nil
 		}

@@ -207,7 +207,6 @@ func (u *unaryCall) Receive(response any) error {
 		if err := retry.advance(u.ctx, err); err != nil {
 			return err
 		}
-		u.ctx = retry.getAttemptContext(u.ctx) //nolint:fatcontext // It wraps a context at most once.
 	}
 }
 
@@ -248,19 +247,10 @@ func (u *unaryCall) callNode(ctx context.Context, nodeIndex int, request, respon
 	return monitor.awaitResponse(func() error { return u.sendRequest(monitor.ctx, monitor.target, request, response) })
 }
 
-func (u *unaryCall) sendRequest(ctx context.Context, target *node, request, response proto.Message) (err error) {
-	call := func() error {
-		// An abandoned attempt can still touch its CallInfo, so each attempt has its own.
-		ctx, _ := connect.NewClientContext(ctx)
-		return target.rpc.CallUnary(ctx, u.spec, request, response)
-	}
-	// A call that waits for its block would wait twice after "not_found".
-	isExhaustive := exhaustiveProcedures[u.spec.Procedure]
-	if !isExhaustive && !u.deadline.IsZero() {
-		err = call()
-	} else {
-		err = target.callAfterWatches(ctx, isExhaustive, call)
-	}
+func (u *unaryCall) sendRequest(ctx context.Context, target *node, request, response proto.Message) error {
+	// An abandoned attempt can still touch its CallInfo, so each attempt has its own.
+	ctx, _ = connect.NewClientContext(ctx)
+	err := target.rpc.CallUnary(ctx, u.spec, request, response)
 	// Connect reports a request that it cannot encode like a failed connection.
 	if err != nil && connect.CodeOf(err) == connect.CodeInternal {
 		if _, err := proto.Marshal(request); err != nil {

@@ -46,9 +46,8 @@ type attempt struct {
 	err       error
 }
 
-// callHedged sends a read to the node at firstIndex, and to the others once that node is silent, makes
-// the call wait, or lacks a block. The first success wins. "not_found" needs every reachable node,
-// because a hedged watch may have delivered the block from any of them.
+// callHedged sends a read to the node at firstIndex, and to the others once that node is silent, fails or makes the
+// call wait. The first success or "not_found" wins.
 func (u *unaryCall) callHedged(firstIndex int, response proto.Message) error {
 	c := u.client
 	ctx, cancel := context.WithCancel(u.ctx)
@@ -105,9 +104,7 @@ func (u *unaryCall) callHedged(firstIndex int, response proto.Message) error {
 				if failure == nil {
 					failure = result.err
 				}
-			case connect.CodeOf(result.err) == connect.CodeNotFound:
-				failure = result.err
-			case result.nodeIndex == firstIndex:
+			case result.nodeIndex == firstIndex || connect.CodeOf(result.err) == connect.CodeNotFound:
 				return result.err
 			case failure == nil || isRetryable(failure):
 				failure = result.err

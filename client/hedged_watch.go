@@ -93,7 +93,6 @@ func (w *hedgedWatch) run(ctx context.Context, yield func(*lacev1.WatchBlocksRes
 		}
 		w.retry.recordResponse(!event.stream.hasResponded, event.response)
 		isNews := w.mergeResponse(event.stream, event.response)
-		w.recordLags(event.response)
 		// A backlog is read from one node only, because three copies of it would gain nothing.
 		hasBacklog := event.response.GetHasMore()
 		if !hasBacklog {
@@ -112,7 +111,7 @@ func (w *hedgedWatch) run(ctx context.Context, yield func(*lacev1.WatchBlocksRes
 func (w *hedgedWatch) openStream(ctx context.Context, nodeIndex int) {
 	request := proto.CloneOf(w.request)
 	request.Cursor = w.getCursor()
-	ctx, cancel := context.WithCancel(w.retry.getAttemptContext(ctx))
+	ctx, cancel := context.WithCancel(ctx)
 	stream := &watchStream{
 		nodeIndex: nodeIndex, cancel: cancel, lag: map[string]struct{}{},
 		isFromNow: request.GetFromNow() && request.GetCursor() == "",

@@ -26,6 +26,8 @@ type graphNode struct {
 	log   []*lacev1.Block
 	heads [creatorCount]uint64
 	// lastWait is the wait of the latest GetBlock.
+	// isBehind replaces "not_found" by "unavailable".
+	isBehind bool
 	lastWait time.Duration
 }
 
@@ -104,6 +106,9 @@ func (n *graphNode) GetBlock(ctx context.Context, request *lacev1.GetBlockReques
 			break
 		}
 	}
+	if n.isBehind {
+		return nil, connect.NewError(connect.CodeUnavailable, "a sibling holds more")
+	}
 	return nil, connect.NewError(connect.CodeNotFound, "absent")
 }
 
@@ -157,6 +162,7 @@ func TestReadsAndWatchesUseTheNodeThatHasTheBlock(t *testing.T) {
 				t.Cleanup(nodes[0].pause.Unlock)
 			}
 			nodes[2].exposeBlock(0)
+			nodes[0].isBehind, nodes[1].isBehind = true, true
 			options := Options{FailoverTimeout: time.Hour}
 			for _, wait := range []time.Duration{0, lacev1.MaxWait} {
 				request := &lacev1.GetBlockRequest{Id: "0:1", Wait: durationpb.New(wait)}

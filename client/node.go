@@ -29,7 +29,6 @@ type node struct {
 	monitored lacev1.LaceServiceClient
 	// avoidUntil is the Unix time in nanoseconds until which other nodes are tried first.
 	avoidUntil atomic.Int64
-	watchLags  watchLags
 
 	mutex   sync.Mutex
 	appends *appendStream
@@ -73,9 +72,6 @@ func addBearerToken(token string) connect.ClientInterceptor {
 		return func(ctx context.Context, spec connect.Spec) (connect.ClientStream, error) {
 			if info, ok := connect.CallInfoForClientContext(ctx); ok {
 				info.RequestHeader().Set("Authorization", authorization)
-				if acceptsIsolated(ctx) {
-					info.RequestHeader().Set(lacev1.AcceptIsolatedHeader, "true")
-				}
 			}
 			return next(ctx, spec)
 		}

@@ -94,7 +94,7 @@ func followStream[T any](
 	retry := c.newRetrier()
 	// receiveAll returns nil if yield asks to stop.
 	receiveAll := func() error {
-		stream, err := open(retry.getAttemptContext(ctx), retry.node().monitored)
+		stream, err := open(ctx, retry.node().monitored)
 		if err != nil {
 			return err
 		}

@@ -1,5 +1,7 @@
 # When a node may say that something is absent
 
+[read-barriers.md](read-barriers.md) replaces this rule for all but readiness and silent watches.
+
 ## Problem
 
 A node that was cut off from its siblings, or whose graph fsync blocked, answered `not_found` for acknowledged blocks, and a wiped node said

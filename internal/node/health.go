@@ -11,7 +11,6 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/internal/api/apiserver"
 	"github.com/salvora/blocklace/internal/base/eventloop"
-	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/node/metrics"
 )
 
@@ -90,15 +89,11 @@ func (n *node) checkReadiness() []check {
 	if ownChain.Alarm != "" {
 		signingErr = errors.New(ownChain.Alarm)
 	}
-	staleness := opened.Replica.CheckCurrent()
-	if errors.Is(staleness, replica.ErrIsolated) {
-		staleness = nil
-	}
 	states := opened.api.GetDecisions()
 	checks := []check{
 		{"storage", nil},
 		{"graph", describeWait(opened.Replica.Status().WaitingFor)},
-		{"current", staleness},
+		{"current", opened.Replica.CheckCurrent()},
 		{"own_chain", describeWait(ownChain.WaitingFor)},
 		{"signing", signingErr},
 		{fmt.Sprintf("decisions (lag %s)", states.GetLag().Round(time.Second)), describeWait(states.DescribeWait())},

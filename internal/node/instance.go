@@ -75,7 +75,7 @@ func (i *instance) openCore() (err error) {
 		RunArchiveLookup: new(archiveBudget).runLookup,
 		ReplicaLoop:      i.replicaLoop, SequencerLoop: i.sequencerLoop, FS: n.options.FS, Directory: n.directory.Path,
 		Roster: setup.Roster, Self: setup.Self, Keyring: (*currentKeyring)(n), Logger: n.logger,
-		UpdatePeers: i.updatePeers, OnFailure: i.reportFailure, Process: &n.process,
+		UpdatePeers: i.updatePeers, OnFailure: i.reportFailure, Process: &n.process, GraphMemory: &n.graphMemory,
 		ReplicaRandom: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		FlushInterval: n.config.Mesh.FlushInterval.Duration, RedundantEntry: n.config.Mesh.RedundantEntry,
 		PackJobLimit: coreCount * 3 / 4,

@@ -19,6 +19,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/link/transport"
 	"github.com/salvora/blocklace/internal/node/config"
@@ -58,7 +59,8 @@ type node struct {
 	// signingKeyError is the result of the last probe of the current signing key.
 	signingKeyError atomic.Pointer[error]
 
-	process cluster.Process
+	process     cluster.Process
+	graphMemory replica.Memory
 	// superseded receives a value when another process has taken the node index.
 	superseded chan struct{}
 

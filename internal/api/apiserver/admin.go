@@ -27,10 +27,14 @@ func (s *adminService) SubmitUpdate(
 	if err := s.logAccess(ctx, "submit_update", ""); err != nil {
 		return nil, err
 	}
-	return &lacev1.SubmitUpdateResponse{}, awaitError(
-		ctx,
-		func(done func(error)) { s.Replica.SubmitUpdate(request.GetUpdate(), done) },
-	)
+	if err := awaitError(ctx, func(done func(error)) { s.Replica.SubmitUpdate(request.GetUpdate(), done) }); err != nil {
+		return nil, err
+	}
+	if err := s.awaitDocumentHolder(ctx); err != nil {
+		return nil, connect.Errorf(connect.CodeUnavailable,
+			"update is in effect at node %d, but on no second disk yet: %s", s.Self.NodeIndex, s.translateError(err).Message())
+	}
+	return &lacev1.SubmitUpdateResponse{}, nil
 }
 
 // waitUntilSubmittable lets an amendment wait for the node's vote for the previous one.

@@ -11,14 +11,16 @@ import (
 	"github.com/salvora/blocklace/internal/api/healthv1"
 )
 
-// policy is what a procedure requires before its request is read.
+// policy is what a procedure requires before its handler runs, and before each response.
 type policy struct {
 	right auth.Right
 	// acceptsAnyToken replaces right. A call of the class admission.Anonymous needs no token at all.
 	acceptsAnyToken bool
 	// needs is the state without which the node refuses the call.
 	needs nodeState
-	class admission.Class
+	// showsDocuments is set if each response depends on the roster updates and proofs.
+	showsDocuments bool
+	class          admission.Class
 }
 
 // policies lists every procedure. One that is missing is refused for everyone.
@@ -29,36 +31,42 @@ var policies = map[string]policy{
 	lacev1.LaceServiceRecordProposalProcedure: {right: auth.Append, class: admission.Urgent},
 	lacev1.LaceServiceImportDecisionProcedure: {right: auth.Append, needs: stateRecovered, class: admission.Urgent},
 	lacev1.LaceServiceRecordVerdictProcedure:  {right: auth.Decide, needs: stateRecovered, class: admission.Urgent},
-	lacev1.LaceServiceGetDecisionProcedure:    {right: auth.ReadHeaders, needs: stateCurrent},
-	lacev1.LaceServiceListDecisionsProcedure:  {right: auth.ReadContent, needs: stateCurrent},
-	lacev1.LaceServiceWatchDecisionsProcedure: {right: auth.ReadContent, needs: stateCurrent, class: admission.ReadStream},
-	lacev1.LaceServiceGetContentProcedure:     {right: auth.ReadContent},
-	lacev1.LaceServiceDiscloseProcedure:       {right: auth.ReadContent},
-	lacev1.LaceServiceEraseProcedure:          {right: auth.Erase, class: admission.Urgent},
-	lacev1.LaceServiceGetBlockProcedure:       {right: auth.ReadHeaders},
-	lacev1.LaceServiceListBlocksProcedure:     {right: auth.ReadHeaders},
-	lacev1.LaceServiceWatchBlocksProcedure:    {right: auth.ReadHeaders, class: admission.ReadStream},
-	lacev1.LaceServiceGetFrontierProcedure:    {right: auth.ReadHeaders, needs: stateCurrent},
+	lacev1.LaceServiceGetDecisionProcedure:    {right: auth.ReadHeaders, needs: stateRecovered},
+	lacev1.LaceServiceListDecisionsProcedure:  {right: auth.ReadContent, needs: stateCurrent, showsDocuments: true},
+	lacev1.LaceServiceWatchDecisionsProcedure: {
+		right: auth.ReadContent, needs: stateCurrent, showsDocuments: true, class: admission.ReadStream,
+	},
+	lacev1.LaceServiceGetContentProcedure:  {right: auth.ReadContent},
+	lacev1.LaceServiceDiscloseProcedure:    {right: auth.ReadContent},
+	lacev1.LaceServiceEraseProcedure:       {right: auth.Erase, class: admission.Urgent},
+	lacev1.LaceServiceGetBlockProcedure:    {right: auth.ReadHeaders},
+	lacev1.LaceServiceListBlocksProcedure:  {right: auth.ReadHeaders},
+	lacev1.LaceServiceWatchBlocksProcedure: {right: auth.ReadHeaders, class: admission.ReadStream},
+	lacev1.LaceServiceGetFrontierProcedure: {right: auth.ReadHeaders, needs: stateCurrent},
 	lacev1.LaceServiceWatchFrontierProcedure: {
 		right: auth.ReadHeaders,
 		needs: stateCurrent,
 		class: admission.ReadStream,
 	},
 	lacev1.LaceServiceGetWitnessesProcedure: {
-		right: auth.ReadHeaders,
-		needs: stateCurrent,
-		class: admission.Traversal,
+		right: auth.ReadHeaders, needs: stateCurrent, showsDocuments: true, class: admission.Traversal,
 	},
 	lacev1.LaceServiceCheckDisclosureProcedure: {right: auth.ReadHeaders},
-	lacev1.LaceServiceListVerdictsProcedure:    {right: auth.ReadHeaders, needs: stateCurrent},
+	lacev1.LaceServiceListVerdictsProcedure:    {right: auth.ReadHeaders, needs: stateRecovered},
 	lacev1.LaceServiceExportProcedure: {
-		right: auth.ReadHeaders,
-		needs: stateCurrent,
-		class: admission.ReadStream,
+		right: auth.ReadHeaders, needs: stateDocumentsCurrent, showsDocuments: true, class: admission.ReadStream,
 	},
-	lacev1.LaceServiceGetStatusProcedure:        {right: auth.ReadHeaders, class: admission.Urgent},
-	lacev1.LaceServiceGetRosterProcedure:        {right: auth.ReadHeaders, needs: stateDocumentsCurrent},
-	lacev1.LaceServiceListEvidenceProcedure:     {right: auth.ReadHeaders, needs: stateDocumentsCurrent},
+	lacev1.LaceServiceGetStatusProcedure: {right: auth.ReadHeaders, class: admission.Urgent},
+	lacev1.LaceServiceGetRosterProcedure: {
+		right:          auth.ReadHeaders,
+		needs:          stateDocumentsCurrent,
+		showsDocuments: true,
+	},
+	lacev1.LaceServiceListEvidenceProcedure: {
+		right:          auth.ReadHeaders,
+		needs:          stateDocumentsCurrent,
+		showsDocuments: true,
+	},
 	lacev1.LaceServiceSubmitUpdateProcedure:     {right: auth.Administer, class: admission.Urgent},
 	lacev1.LaceServiceListAccessLogProcedure:    {right: auth.Administer},
 	lacev1.LaceServiceOverrideRecoveryProcedure: {right: auth.Administer, class: admission.Urgent},
@@ -93,10 +101,10 @@ func (s *backend) intercept(next connect.ServerFunc) connect.ServerFunc {
 		if required.class == admission.ReadStream {
 			admission.GetCall(ctx).InterruptOnError(authorize)
 		}
-		err := s.waitForState(ctx, required.needs)
-		if err == nil {
-			err = next(ctx, spec, stream)
+		if required.needs != stateAny || required.showsDocuments {
+			stream = &barrierStream{ServerStream: stream, ctx: ctx, backend: s, policy: required}
 		}
+		err := next(ctx, spec, stream)
 		if err == nil {
 			return nil
 		}

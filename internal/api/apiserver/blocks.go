@@ -30,6 +30,10 @@ func (s *blockService) GetBlock(
 	}
 	blocks := []feed.Block{stored}
 	response := &lacev1.GetBlockResponse{Block: s.getStanding().describeBlocks(blocks)[0]}
+	// The creator may have been barred since locateBlock.
+	if err := s.awaitSecondHolder(ctx, stored.Range.LastID()); err != nil {
+		return nil, err
+	}
 	if request.GetIncludeAttestation() {
 		attestations, err := s.describeAttestations(blocks)
 		if err != nil {
@@ -71,19 +75,15 @@ func (s *backend) waitForSequence(
 	isHeld, err := s.waitUntil(
 		ctx,
 		deadline,
+		newScope(creator),
 		func() (bool, error) { return s.view.Head(creator).Sequence >= sequence, nil },
 	)
 	if err != nil {
 		return feed.Block{}, err
 	}
 	if !isHeld {
-		return feed.Block{}, connect.Errorf(
-			connect.CodeNotFound,
-			"node exposes %d blocks of %s, so none at sequence %d",
-			s.view.Head(creator).Sequence,
-			creator,
-			sequence,
-		)
+		return feed.Block{}, connect.Errorf(connect.CodeNotFound,
+			"node exposes no block of %s at sequence %d", creator, sequence)
 	}
 	hash, err := s.view.HashAt(creator, sequence)
 	if err != nil {
@@ -126,7 +126,7 @@ func (s *blockService) GetWitnesses(
 	if err != nil {
 		return nil, err
 	}
-	_, err = s.waitUntil(ctx, deadline, func() (bool, error) {
+	_, err = s.waitUntil(ctx, deadline, selectAllCreators, func() (bool, error) {
 		// A tracker has large buffers while it reads the log.
 		err := admission.GetCall(ctx).RunInSlot(ctx, admission.Index, tracker.Advance)
 		return tracker.CountWitnesses() >= int(request.GetMinCount()), err
@@ -138,6 +138,7 @@ func (s *blockService) GetWitnesses(
 	if err != nil && !response.GetTruncated() {
 		return nil, err
 	}
+	var shown []block.ID
 	// A member can have forked during the wait, and then a sequence does not identify its block.
 	for _, member := range others {
 		if sequence, found := tracker.GetFirstSequence(member); found && !s.view.HasForks(member) {
@@ -145,11 +146,13 @@ func (s *blockService) GetWitnesses(
 			if err != nil {
 				return nil, err
 			}
+			id := block.ID{Creator: member, Sequence: sequence, Hash: hash}
+			shown = append(shown, id)
 			response.Witnesses = append(response.Witnesses, &lacev1.Witness{
 				Member: member.String(), MemberName: current.getName(member),
-				BlockId: block.ID{Creator: member, Sequence: sequence, Hash: hash}.String(),
+				BlockId: id.String(),
 			})
 		}
 	}
-	return response, nil
+	return response, s.awaitSecondHolder(ctx, shown...)
 }

@@ -1,7 +1,6 @@
 package apiserver
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -38,10 +37,15 @@ func parseIDs(field string, texts []string) (ids []block.ID, err error) {
 
 // resolveMember returns the member with the given ID or name.
 func (s *backend) resolveMember(field, text string) (block.MemberID, error) {
-	staleness := s.checkCurrent(context.Background()) // an isolated node never calls a member unknown
 	member, err := s.Replica.Roster().FindMember(text)
 	if err != nil {
-		return block.MemberID{}, cmp.Or(staleness, newInvalidArgument("%s: %v", field, err))
+		if err := s.awaitSiblingFrontier(context.Background(), documentScope); err != nil {
+			return block.MemberID{}, err
+		}
+		member, err = s.Replica.Roster().FindMember(text)
+	}
+	if err != nil {
+		return block.MemberID{}, newInvalidArgument("%s: %v", field, err)
 	}
 	return member.ID, nil
 }

@@ -41,7 +41,9 @@ func (s *backend) waitForCursor(ctx context.Context, text string) (union feed.Cu
 // waitForHeads returns nil once the node exposes the heads of a cursor, "failed_precondition" if
 // the organization has lost one, and otherwise "unavailable".
 func (s *backend) waitForHeads(ctx context.Context, missing block.Frontier) error {
-	isHeld, err := s.waitUntil(ctx, time.Now().Add(cursorWait), func() (bool, error) {
+	heads := missing
+	selectsHead := func(creator block.MemberID) bool { return len(heads.HeadsOf(creator)) > 0 }
+	isHeld, err := s.waitUntil(ctx, time.Now().Add(cursorWait), selectsHead, func() (bool, error) {
 		for ; len(missing) > 0; missing = missing[1:] {
 			if isHeld, err := s.view.Contains(missing[0]); !isHeld {
 				return false, err
@@ -64,8 +66,8 @@ func (s *backend) waitForHeads(ctx context.Context, missing block.Frontier) erro
 	}
 }
 
-// isBlockLost reports whether no node of the organization holds a block or is about to. Being current does not
-// prove that, since a sibling may have exposed the block a moment ago: the evidence must be newer than the call.
+// isBlockLost reports whether no node of the organization holds a block or is about to. One sibling's frontier
+// does not prove that, since the block can return from the peers after a restore.
 func (s *backend) isBlockLost(ctx context.Context, id block.ID) (isLost bool, err error) {
 	if id.Creator == s.Self.Member {
 		_, err := await(ctx, func(done func(sequencer.Content, error)) { s.Sequencer.ReadContent(id, done) })
@@ -78,7 +80,7 @@ func (s *backend) isBlockLost(ctx context.Context, id block.ID) (isLost bool, er
 		}
 	}
 	isSurveyComplete := s.Replica.StartSurvey()
-	_, err = s.waitUntil(ctx, time.Now().Add(replica.MaxStaleness), func() (bool, error) {
+	_, err = s.waitUntil(ctx, time.Now().Add(replica.MaxStaleness), newScope(id.Creator), func() (bool, error) {
 		isComplete := isSurveyComplete()
 		isHeld, err := s.view.Contains(id)
 		isLost = isComplete && !isHeld
@@ -94,7 +96,7 @@ func (s *backend) checkForeignCursor(ctx context.Context, text string, cause err
 	}
 	// Once this node holds all that its siblings do, a digest that fails here fails there.
 	isSurveyComplete := s.Replica.StartSurvey()
-	isComplete, err := s.waitUntil(ctx, time.Now().Add(replica.MaxStaleness), func() (bool, error) {
+	isComplete, err := s.waitUntil(ctx, time.Now().Add(replica.MaxStaleness), documentScope, func() (bool, error) {
 		return isSurveyComplete(), nil
 	})
 	if !isComplete {

@@ -133,6 +133,7 @@ func (s *decisionService) ListDecisions(
 		return nil, err
 	}
 	response, members := &lacev1.ListDecisionsResponse{}, s.getStanding()
+	var shown []block.ID
 	filter.StartSequence, filter.IsNewestFirst = next, request.GetNewestFirst()
 	err = admission.GetCall(ctx).FillPage(ctx, admission.Index, 0, func(capacityBytes int) (int, error) {
 		budget := pageBudget{capacityBytes: capacityBytes}
@@ -141,13 +142,16 @@ func (s *decisionService) ListDecisions(
 			if len(response.GetDecisions()) == limit || !budget.admit(described) {
 				return false
 			}
-			response.Decisions = append(response.Decisions, described)
+			response.Decisions, shown = append(response.Decisions, described), s.appendShown(shown, listed)
 			return true
 		})
 		return budget.usedBytes, err
 	})
+	if err != nil {
+		return nil, err
+	}
 	response.Cursor = strconv.FormatUint(next, 10)
-	return response, err
+	return response, s.awaitSecondHolder(ctx, shown...)
 }
 
 func (s *decisionService) WatchDecisions(
@@ -164,19 +168,27 @@ func (s *decisionService) WatchDecisions(
 		return err
 	}
 	defer changes.Close()
-	if err := stream.Send(&lacev1.WatchDecisionsResponse{Cursor: changes.Cursor()}); err != nil {
+	send := func(response *lacev1.WatchDecisionsResponse) error {
+		// A cursor has a position in every member's chain.
+		response.Cursor = changes.Cursor()
+		if err := s.awaitSecondHolder(ctx, s.view.Frontier()...); err != nil {
+			return err
+		}
+		return stream.Send(response)
+	}
+	if err := send(&lacev1.WatchDecisionsResponse{}); err != nil {
 		return err
 	}
 	for pulse := (heartbeat{sentAt: time.Now()}); ctx.Err() == nil; {
-		staleness := s.checkCurrent(ctx)
+		staleness := s.checkCurrent()
 		response, hasMore, err := s.readChanges(ctx, changes, filter)
 		isDue := len(response.GetChanges()) > 0
 		if err == nil && !isDue {
 			isDue, err = pulse.isDue(staleness)
 		}
 		if err == nil && isDue {
-			response.Cursor, pulse.sentAt = changes.Cursor(), time.Now()
-			err = stream.Send(response)
+			pulse.sentAt = time.Now()
+			err = send(response)
 		}
 		admission.GetCall(ctx).ReleaseResponses()
 		if err == nil && !hasMore {

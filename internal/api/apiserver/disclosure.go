@@ -65,11 +65,16 @@ func (s *decisionService) CheckDisclosure(
 			return nil, newInvalidArgument("disclosure: %v", err)
 		}
 		response.Metadata = describeMetadata(metadata)
-		if err := s.waitForState(ctx, stateCurrent); err != nil {
+		if err := s.awaitSiblingFrontier(ctx, newScope(disclosure.Block.Creator)); err != nil {
 			return nil, err
 		}
 		if response.Erased, err = s.decisions.IsErased(ctx, disclosure.Block, disclosure.Metadata.Salt); err != nil {
 			return nil, err
+		}
+		if response.GetErased() {
+			if err := s.awaitSecondHolder(ctx, s.view.Frontier().HeadsOf(disclosure.Block.Creator)...); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if disclosure.Terms != nil {
@@ -93,14 +98,14 @@ func (s *decisionService) CheckDisclosure(
 
 // findClosing returns the proposer's verdict, or nil. Only a current node reports that there is none.
 func (s *decisionService) findClosing(ctx context.Context, proposal *decision.Proposal) (*lacev1.MemberVerdict, error) {
-	staleness := s.waitForState(ctx, stateCurrent)
+	staleness := s.awaitSiblingFrontier(ctx, newScope(proposal.ID.Creator))
 	current, err := s.decisions.EvaluateMembers(ctx, proposal, nil)
 	if err != nil {
 		return nil, err
 	}
 	for i, answer := range current.Answers {
 		if current.Closing != nil && answer.Block == current.Closing.Block {
-			return s.getStanding().describeVerdict(&current.Answers[i]), nil
+			return s.getStanding().describeVerdict(&current.Answers[i]), s.awaitSecondHolder(ctx, answer.Block)
 		}
 	}
 	return nil, staleness

@@ -308,6 +308,9 @@ func (e *exporter) writeAttestation(ctx context.Context, signed *block.HashedRan
 	if err := e.waitForReplication(ctx, signed.LastID()); err != nil {
 		return err
 	}
+	if err := e.awaitSecondHolder(ctx, signed.LastID()); err != nil {
+		return err
+	}
 	attestation, err := feed.Attest(e.view, signed)
 	if err != nil {
 		return err

@@ -158,7 +158,7 @@ func (e *exporter) readDecisionRecord(ctx context.Context, id block.ID) (sequenc
 
 // addReferencingBlocks adds the tagged blocks that reference id.
 func (e *exporter) addReferencingBlocks(ctx context.Context, id block.ID, ranges *rangeSet) error {
-	if err := e.waitForState(ctx, stateCurrent); err != nil {
+	if err := e.awaitSiblingFrontier(ctx, selectAllCreators); err != nil {
 		return err
 	}
 	reader := feed.NewReader(e.view, e.references, feed.Cursor{}, feed.Filter{References: &id})

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"context"
 	"encoding/pem"
 	"io"
 	"log"
@@ -53,10 +54,15 @@ type fakeReplica struct {
 	roster           atomic.Pointer[roster.Roster]
 	isRecovering     atomic.Bool
 	isStale          atomic.Bool
-	isIsolated       atomic.Bool
 	isSurveyComplete atomic.Bool
 	isUnreplicated   atomic.Bool
 	proof            atomic.Pointer[block.EquivocationProof]
+
+	// unconfirmed, unless it is nil, is the first block of its creator that no sibling holds.
+	unconfirmed             atomic.Pointer[block.ID]
+	areDocumentsUnconfirmed atomic.Bool
+	// beforeFrontier runs before a sibling's frontier is reached.
+	beforeFrontier atomic.Pointer[func(selectsCreator func(block.MemberID) bool)]
 }
 
 func (r *fakeReplica) Roster() *roster.Roster { return r.roster.Load() }
@@ -70,8 +76,30 @@ func (r *fakeReplica) CheckCurrent() error {
 	if r.isStale.Load() {
 		return replica.ErrStale
 	}
-	if r.isIsolated.Load() {
-		return replica.ErrIsolated
+	return nil
+}
+
+func (r *fakeReplica) AwaitSiblingFrontier(_ context.Context, selectsCreator func(block.MemberID) bool) error {
+	if run := r.beforeFrontier.Load(); run != nil {
+		(*run)(selectsCreator)
+	}
+	return r.CheckCurrent()
+}
+
+func (r *fakeReplica) SubmitUpdate(_ []byte, done func(error)) { done(nil) }
+
+func (r *fakeReplica) AwaitSecondHolder(_ context.Context, ids []block.ID) error {
+	first := r.unconfirmed.Load()
+	isUnconfirmed := func(id block.ID) bool { return id.Creator == first.Creator && id.Sequence >= first.Sequence }
+	if first != nil && slices.ContainsFunc(ids, isUnconfirmed) {
+		return replica.ErrNoSecondHolder
+	}
+	return nil
+}
+
+func (r *fakeReplica) AwaitDocumentHolder(context.Context) error {
+	if r.areDocumentsUnconfirmed.Load() {
+		return replica.ErrNoSecondHolder
 	}
 	return nil
 }
@@ -229,5 +257,3 @@ func (f *fixture) exposeReference(member int, target block.ID, tags ...block.Tag
 	f.expose(f.chains[member].Publish())
 	return f.chains[member].Head()
 }
-
-func (r *fakeReplica) CheckDocumentsCurrent() error { return r.CheckCurrent() }

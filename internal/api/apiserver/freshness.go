@@ -2,20 +2,13 @@ package apiserver
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"connectrpc.com/connect/v2"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
-	"github.com/salvora/blocklace/internal/graph/replica"
 )
-
-// One rule covers every negative answer, such as "not_found", the end of a list or a silent stream: the
-// node gives it only if it was current before the lookup. Otherwise it answers "unavailable", so that the
-// client asks a sibling. Blocks that the node holds are served in any state. Own records and idempotency
-// keys need no such check, because the sequencer reads them through its quorum.
 
 // nodeState is how much a node knows about the blocks that it lacks.
 type nodeState int
@@ -25,7 +18,7 @@ const (
 	stateAny nodeState = iota
 	// stateRecovered means that the node holds everything that its siblings held at its last start.
 	stateRecovered
-	// stateCurrent means that it holds what its neighbors reported within replica.MaxStaleness.
+	// stateCurrent means that it has passed awaitSiblingFrontier for all creators.
 	// It is for calls whose every answer claims to be complete.
 	stateCurrent
 	// stateDocumentsCurrent is stateCurrent for the roster and the proofs.
@@ -40,35 +33,32 @@ const (
 	maxStaleSilence = time.Second
 )
 
-// checkCurrent returns "unavailable" unless a lookup that follows it may give a negative answer.
-func (s *backend) checkCurrent(ctx context.Context) error { return s.checkState(ctx, stateCurrent) }
-
-func (s *backend) checkState(ctx context.Context, state nodeState) error {
-	if state != stateAny && !s.Replica.IsRecovered() {
-		return connect.NewError(connect.CodeUnavailable, "node is recovering: "+s.Replica.Status().WaitingFor)
+// checkCurrent returns "unavailable" if the node lags too far to keep a wait or a stream silent.
+func (s *backend) checkCurrent() error {
+	if err := s.checkRecovered(); err != nil {
+		return err
 	}
-	var err error
-	if state == stateCurrent {
-		err = s.Replica.CheckCurrent()
-	}
-	if state == stateDocumentsCurrent {
-		err = s.Replica.CheckDocumentsCurrent()
-	}
-	if err != nil && (!errors.Is(err, replica.ErrIsolated) || !acceptsIsolated(ctx)) {
+	if err := s.Replica.CheckCurrent(); err != nil {
 		return connect.NewError(connect.CodeUnavailable, err.Error())
 	}
 	return nil
 }
 
-func acceptsIsolated(ctx context.Context) bool {
-	info, isCall := connect.CallInfoForServerContext(ctx)
-	return isCall && info.RequestHeader().Get(lacev1.AcceptIsolatedHeader) == "true"
+func (s *backend) checkRecovered() error {
+	if !s.Replica.IsRecovered() {
+		return connect.NewError(connect.CodeUnavailable, "node is recovering: "+s.Replica.Status().WaitingFor)
+	}
+	return nil
 }
 
-// waitForState is checkState with a wait of up to stateWait.
-func (s *backend) waitForState(ctx context.Context, state nodeState) error {
+func (s *backend) waitForRecovery(ctx context.Context) error {
+	return waitForState(ctx, s.checkRecovered)
+}
+
+// waitForState repeats checkState for up to stateWait, until it passes.
+func waitForState(ctx context.Context, checkState func() error) error {
 	for waited := time.Duration(0); ; waited += statePollInterval {
-		err := s.checkState(ctx, state)
+		err := checkState()
 		if err == nil || waited >= stateWait {
 			return err
 		}
@@ -78,7 +68,7 @@ func (s *backend) waitForState(ctx context.Context, state nodeState) error {
 	}
 }
 
-// heartbeat applies the rule to a stream.
+// heartbeat keeps a stream silent only while the node is current.
 type heartbeat struct {
 	// sentAt is the time of the last response. It is zero before the first.
 	sentAt time.Time

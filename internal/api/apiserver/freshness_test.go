@@ -15,7 +15,8 @@ func getError[T any](_ T, err error) error { return err }
 func TestStaleNodeServesItsBlocksAndGivesNoNegativeAnswer(t *testing.T) {
 	f := newFixture(t)
 	ctx := t.Context()
-	f.expose(f.chains[1].Extend(3))
+	proposal, _, _ := f.exposeProposal()
+	f.expose(f.chains[1].Extend(2))
 	held, absent := f.chains[1].Head().String(), f.chains[1].Extend(1).LastID().String()
 	blocks := testnetwork.Must(f.api.WatchBlocks(ctx, &lacev1.WatchBlocksRequest{FromNow: true}))
 	defer blocks.Close()
@@ -60,7 +61,7 @@ func TestStaleNodeServesItsBlocksAndGivesNoNegativeAnswer(t *testing.T) {
 		"end of a list":    getError(f.api.ListBlocks(ctx, &lacev1.ListBlocksRequest{Cursor: page.GetCursor()})),
 		"frontier":         getError(f.api.GetFrontier(ctx, &lacev1.GetFrontierRequest{})),
 		"witnesses":        getError(f.api.GetWitnesses(ctx, &lacev1.GetWitnessesRequest{Id: held})),
-		"verdicts":         getError(f.api.ListVerdicts(ctx, &lacev1.ListVerdictsRequest{})),
+		"verdicts":         getError(f.api.ListVerdicts(ctx, &lacev1.ListVerdictsRequest{Proposal: proposal})),
 		"evidence":         getError(f.api.ListEvidence(ctx, &lacev1.ListEvidenceRequest{})),
 		"roster":           getError(f.api.GetRoster(ctx, &lacev1.GetRosterRequest{})),
 		"export":           getError(receiveExport(ctx, f.api, &lacev1.ExportRequest{Offender: "member-1"})),

@@ -35,10 +35,17 @@ func limitHeads(heads block.Frontier) (_ block.Frontier, isTruncated bool) {
 	return block.NewFrontier(slices.Collect(maps.Values(highest))), true
 }
 
-func (s *blockService) GetFrontier(context.Context, *lacev1.GetFrontierRequest) (*lacev1.GetFrontierResponse, error) {
+func (s *blockService) GetFrontier(
+	ctx context.Context,
+	_ *lacev1.GetFrontierRequest,
+) (*lacev1.GetFrontierResponse, error) {
 	frontier, cursor, err := feed.GetEndCursor(s.view)
+	if err != nil {
+		return nil, err
+	}
 	heads, isTruncated := limitHeads(frontier)
-	return &lacev1.GetFrontierResponse{Heads: formatAll(heads), Truncated: isTruncated, Cursor: cursor.Encode()}, err
+	response := &lacev1.GetFrontierResponse{Heads: formatAll(heads), Truncated: isTruncated, Cursor: cursor.Encode()}
+	return response, s.awaitSecondHolder(ctx, frontier...)
 }
 
 func (s *blockService) WatchFrontier(
@@ -60,7 +67,7 @@ func (s *blockService) WatchFrontier(
 	poll := time.NewTicker(maxStaleSilence)
 	defer poll.Stop()
 	for {
-		changed, staleness := s.Store.Changed(), s.checkCurrent(ctx)
+		changed, staleness := s.Store.Changed(), s.checkCurrent()
 		delta, version = s.view.AppendChangedHeads(delta[:0], version)
 		now := time.Now()
 		isDue, err := beat.isDue(staleness)
@@ -68,14 +75,17 @@ func (s *blockService) WatchFrontier(
 			return err
 		}
 		if len(delta) > 0 || isDue {
-			beat.sentAt = now
 			delta, response.Truncated = limitHeads(delta)
+			if err := s.awaitSecondHolder(ctx, delta...); err != nil {
+				return err
+			}
+			beat.sentAt = time.Now()
 			if request.GetPacked() {
 				response.PackedHeads = delta.AppendEncoding(response.PackedHeads[:0])
 			} else {
 				response.Heads = formatAll(delta)
 			}
-			response.ObservedAt = timestamppb.New(now)
+			response.ObservedAt = timestamppb.New(beat.sentAt)
 			if err := stream.Send(&response); err != nil {
 				return err
 			}

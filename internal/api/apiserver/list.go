@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/graph/feed"
 )
@@ -51,6 +52,11 @@ func (s *blockService) ListBlocks(
 	if err != nil {
 		return nil, err
 	}
+	selected, err := s.parseScope(request.GetFilter())
+	if err != nil {
+		return nil, err
+	}
+	staleness := s.awaitSiblingFrontier(ctx, selected)
 	source, err := s.newPager(ctx, request.GetFilter(), cursor)
 	if err != nil {
 		return nil, err
@@ -59,9 +65,9 @@ func (s *blockService) ListBlocks(
 		return nil, err
 	}
 	response := &lacev1.ListBlocksResponse{}
+	var shown []block.ID
 	fill := func(capacityBytes int) (_ int, err error) {
 		next := s.newPage(limit, capacityBytes-len(request.GetCursor()), request.GetIncludeAttestations())
-		staleness := s.checkCurrent(ctx)
 		if response.HasMore, err = source.fillPage(ctx, next); err != nil {
 			return 0, err
 		}
@@ -71,11 +77,25 @@ func (s *blockService) ListBlocks(
 			}
 			response.HasMore = true
 		}
-		response.Cursor = source.Cursor().Encode()
+		end := source.Cursor()
+		response.Cursor, shown = end.Encode(), next.listShown(end)
 		response.Blocks, response.Attestations, err = s.describePage(ctx, next, response)
 		return next.usedBytes + len(response.GetCursor()), err
 	}
-	return response, admission.GetCall(ctx).FillPage(ctx, selectSource(request.GetFilter()), limit*blockBytes, fill)
+	err = admission.GetCall(ctx).FillPage(ctx, selectSource(request.GetFilter()), limit*blockBytes, fill)
+	if err != nil {
+		return nil, err
+	}
+	return response, s.awaitSecondHolder(ctx, shown...)
+}
+
+// parseScope returns the creators whose blocks filter can select.
+func (s *blockService) parseScope(filter *lacev1.Filter) (scope, error) {
+	if selectsRecords(filter) {
+		return newScope(s.Self.Member), nil
+	}
+	creators, err := s.resolveMembers("filter.creators", filter.GetCreators())
+	return newScope(creators...), err
 }
 
 func selectSource(filter *lacev1.Filter) admission.Source {

@@ -110,6 +110,9 @@ func (s *adminService) ListEvidence(
 	minBytes := 0
 	if request.GetIncludeOwnReferences() {
 		minBytes = admission.MaxPageBytes
+		if err := s.awaitSiblingFrontier(ctx, newScope(s.Self.Member)); err != nil {
+			return nil, err
+		}
 	}
 	proofs := slices.SortedFunc(slices.Values(s.Replica.Evidence()), func(a, b *block.EquivocationProof) int {
 		return strings.Compare(a.Offender().String(), b.Offender().String())
@@ -118,6 +121,7 @@ func (s *adminService) ListEvidence(
 		return proof.Offender().String() <= request.GetCursor()
 	})
 	response := &lacev1.ListEvidenceResponse{Cursor: request.GetCursor()}
+	var shown []block.ID
 	fill := func(capacityBytes int) (usedBytes int, _ error) {
 		for _, proof := range proofs {
 			evidence := s.describeEvidence(proof)
@@ -127,6 +131,7 @@ func (s *adminService) ListEvidence(
 					return 0, err
 				}
 				evidence.OwnReferences, evidence.OwnReferencesTruncated = formatAll(own), isTruncated
+				shown = append(shown, own...)
 			}
 			size := proto.Size(evidence)
 			if usedBytes > 0 && usedBytes+size > capacityBytes {
@@ -139,7 +144,10 @@ func (s *adminService) ListEvidence(
 		}
 		return usedBytes, nil
 	}
-	return response, admission.GetCall(ctx).FillPage(ctx, admission.Index, minBytes, fill)
+	if err := admission.GetCall(ctx).FillPage(ctx, admission.Index, minBytes, fill); err != nil {
+		return nil, err
+	}
+	return response, s.awaitSecondHolder(ctx, shown...)
 }
 
 func (s *backend) describeEvidence(proof *block.EquivocationProof) *lacev1.Evidence {

@@ -36,7 +36,9 @@ type page struct {
 
 	blocks []feed.Block
 	// metadata is empty, or has one element per block.
-	metadata  []*lacev1.Metadata
+	metadata []*lacev1.Metadata
+	// rangeEnds has the last block of each range in blocks.
+	rangeEnds []block.ID
 	usedBytes int
 	// nameBytes is the length of the name of the last block's creator.
 	nameBytes int
@@ -71,6 +73,7 @@ func (p *page) countFreeBlocks() int {
 
 func (p *page) addBlock(stored feed.Block, metadata *lacev1.Metadata) {
 	if len(p.blocks) == 0 || stored.Range != p.blocks[len(p.blocks)-1].Range {
+		p.rangeEnds = append(p.rangeEnds, stored.Range.LastID())
 		p.nameBytes = len(p.names.getName(stored.ID.Creator))
 		if p.includesAttestations {
 			p.usedBytes += attestationBytes + len(stored.Range.Bodies)
@@ -86,6 +89,14 @@ func (p *page) addBlock(stored feed.Block, metadata *lacev1.Metadata) {
 		p.metadata = append(p.metadata, metadata)
 	}
 	p.blocks = append(p.blocks, stored)
+}
+
+// listShown returns blocks whose past covers the page and the cursor that follows it. p may be nil.
+func (p *page) listShown(cursor feed.Cursor) []block.ID {
+	if p == nil {
+		return cursor.Heads
+	}
+	return slices.Concat(cursor.Heads, p.rangeEnds)
 }
 
 // describePage returns the fields of response. For a call in the binary format it returns no blocks,

@@ -80,7 +80,7 @@ func (p *recordPager) waitForPublication(ctx context.Context) error {
 		return err
 	}
 	last := unpublished.LastSequence
-	isExposed, err := s.waitUntil(ctx, time.Now().Add(publicationTimeout), func() (bool, error) {
+	isExposed, err := s.waitUntil(ctx, time.Now().Add(publicationTimeout), newScope(s.Self.Member), func() (bool, error) {
 		// A barred member's last blocks are never published.
 		return s.view.Head(s.Self.Member).Sequence >= last || s.Replica.IsBarred(s.Self.Member), nil
 	})

@@ -1,4 +1,4 @@
-// Package apiserver implements the client API of one node. It exposes only durable blocks.
+// Package apiserver implements the client API of one node. It shows only what two nodes hold durably.
 package apiserver
 
 import (
@@ -38,7 +38,9 @@ type Replica interface {
 	IsRecovered() bool
 	IsHeldByPeer(ownSequence uint64) bool
 	CheckCurrent() error
-	CheckDocumentsCurrent() error
+	AwaitSiblingFrontier(ctx context.Context, selectsCreator func(block.MemberID) bool) error
+	AwaitSecondHolder(ctx context.Context, ids []block.ID) error
+	AwaitDocumentHolder(ctx context.Context) error
 	StartSurvey() (isComplete func() bool)
 	AskSiblings(anchors []wire.Anchor, done func(isAbsent bool))
 	IsOverloaded() bool

@@ -47,7 +47,7 @@ func TestBadRequestsGetClearErrorsAndChangeNothing(t *testing.T) {
 		{"Append", `{"kind": "` + strings.Repeat("a", 256) + `"}`, 429, "limit of 255"},
 		{"Append", `{"payload": "` + strings.Repeat("A", lacev1.MaxRequestBytes) + `"}`, 429, "16777216"},
 		{"BatchAppend", `{"records": [` + strings.Repeat("{},", lacev1.MaxBatchRecords) + `{}]}`, 429, "limit of 4096"},
-		{"GetBlock", `{"id": "member-1:2"}`, 404, "exposes 1 blocks"},
+		{"GetBlock", `{"id": "member-1:2"}`, 404, "at sequence 2"},
 		{"GetBlock", `{"id": "nobody:1"}`, 400, "nobody"},
 		{"GetBlock", `{"id": "` + unknown.String() + `"}`, 404, "does not expose"},
 		{"GetBlock", `{"id": "` + foreign + `", "wait": "301s"}`, 400, "5m0s"},

@@ -55,7 +55,7 @@ func (s *decisionService) RecordVerdict(
 	if limit := time.Now().Add(approvalWait); limit.Before(deadline) {
 		deadline = limit
 	}
-	_, err = s.waitUntil(ctx, deadline, func() (bool, error) {
+	_, err = s.waitUntil(ctx, deadline, getProposalScope(proposal.Proposal), func() (bool, error) {
 		if refusal != nil {
 			current, err := s.decisions.Evaluate(ctx, proposal.Proposal)
 			if err != nil || current.State == decision.Pending {
@@ -67,6 +67,12 @@ func (s *decisionService) RecordVerdict(
 	})
 	if err != nil {
 		return nil, err
+	}
+	if connect.CodeOf(refusal) == connect.CodeFailedPrecondition {
+		// The refusal shows the decision's state.
+		if _, err := s.evaluateShown(ctx, proposal.Proposal); err != nil {
+			return nil, err
+		}
 	}
 	if err := s.logAppend(ctx, "verdict", result, refusal); err != nil {
 		return nil, err
@@ -85,7 +91,7 @@ func (s *decisionService) waitForAdoptedBlocks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	isHeld, err := s.waitUntil(ctx, time.Now().Add(adoptedBlockWait), func() (bool, error) {
+	isHeld, err := s.waitUntil(ctx, time.Now().Add(adoptedBlockWait), newScope(s.Self.Member), func() (bool, error) {
 		return s.view.Head(s.Self.Member).Sequence >= sequence, nil
 	})
 	if err == nil && !isHeld {
@@ -142,7 +148,7 @@ func (s *decisionService) ListVerdicts(
 		return nil, newInvalidArgument("members: %q is not a party of proposal %s", request.GetMembers()[index], proposal.ID)
 	}
 	proposal.Terms, proposal.disclosure = nil, nil // not needed while waiting
-	_, err = s.waitUntil(ctx, deadline, func() (bool, error) {
+	_, err = s.waitUntil(ctx, deadline, getProposalScope(proposal.Proposal), func() (bool, error) {
 		current, err := s.decisions.EvaluateMembers(ctx, proposal.Proposal, members)
 		if err != nil {
 			return false, err
@@ -170,10 +176,43 @@ func (s *decisionService) evaluateIfCurrent(
 	ctx context.Context,
 	proposal *decision.Proposal,
 ) (*decisions.Decision, error) {
-	if err := s.waitForState(ctx, stateCurrent); err != nil {
+	if err := s.awaitSiblingFrontier(ctx, getProposalScope(proposal)); err != nil {
 		return nil, err
 	}
-	return s.decisions.Evaluate(ctx, proposal)
+	return s.evaluateShown(ctx, proposal)
+}
+
+// evaluateShown returns the decision once a sibling holds all that its state depends on.
+func (s *decisionService) evaluateShown(ctx context.Context, proposal *decision.Proposal) (*decisions.Decision, error) {
+	current, err := s.decisions.Evaluate(ctx, proposal)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.awaitSecondHolder(ctx, s.appendShown(nil, current)...); err != nil {
+		return nil, err
+	}
+	return current, s.awaitDocumentHolder(ctx)
+}
+
+// appendShown appends the blocks that a decision's state depends on: its verdicts, and the last good block of each
+// revoked member that has given one.
+func (s *backend) appendShown(shown []block.ID, current *decisions.Decision) []block.ID {
+	for _, answer := range current.Answers {
+		shown = append(shown, answer.Block)
+		if member, isKnown := s.Replica.Roster().Member(answer.Block.Creator); isKnown && member.Revocation != nil {
+			if isHeld, _ := s.view.Contains(*member.Revocation); isHeld {
+				shown = append(shown, *member.Revocation)
+			}
+		}
+	}
+	return shown
+}
+
+// getProposalScope returns the members that can give a verdict on proposal.
+func getProposalScope(proposal *decision.Proposal) scope {
+	return func(creator block.MemberID) bool {
+		return creator == proposal.ID.Creator || proposal.MayAnswer(creator)
+	}
 }
 
 // classifyMembers names the members that have no verdict that counts, and those that are against the proposal.

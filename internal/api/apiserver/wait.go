@@ -21,12 +21,17 @@ func parseWait(wait *durationpb.Duration) (time.Time, error) {
 	return time.Now().Add(wait.AsDuration()), nil
 }
 
-// waitUntil calls condition now and after each change of the durable store, until it is met or deadline
-// passes. It reports whether the condition was met. Only a current node reports that it was not.
-func (s *backend) waitUntil(ctx context.Context, deadline time.Time, condition func() (bool, error)) (bool, error) {
+// waitUntil calls condition now and after each change of the durable store, until it is met or deadline passes. It
+// reports whether the condition was met. That it was not follows awaitSiblingFrontier for selected.
+func (s *backend) waitUntil(
+	ctx context.Context,
+	deadline time.Time,
+	selected scope,
+	condition func() (bool, error),
+) (bool, error) {
 	var timer *time.Timer
 	for currentAt := time.Now(); ; {
-		changed, staleness := s.Store.Changed(), s.checkCurrent(ctx)
+		changed, staleness := s.Store.Changed(), s.checkCurrent()
 		isMet, err := condition()
 		if isMet || err != nil {
 			return isMet, err
@@ -35,7 +40,13 @@ func (s *backend) waitUntil(ctx context.Context, deadline time.Time, condition f
 		if staleness == nil {
 			currentAt = now
 		}
-		if !now.Before(deadline) || now.Sub(currentAt) >= maxStaleSilence {
+		if !now.Before(deadline) {
+			if err := s.awaitSiblingFrontier(ctx, selected); err != nil {
+				return false, err
+			}
+			return condition()
+		}
+		if now.Sub(currentAt) >= maxStaleSilence {
 			return false, staleness
 		}
 		timeout := min(deadline.Sub(now), maxStaleSilence)
@@ -56,16 +67,21 @@ func (s *backend) waitUntil(ctx context.Context, deadline time.Time, condition f
 	}
 }
 
-// waitForBlock returns a block once the node exposes it, or "not_found" at deadline.
+// waitForBlock returns a block once the node and a sibling hold it, or "not_found" at deadline.
 func (s *backend) waitForBlock(ctx context.Context, id block.ID, deadline time.Time) (feed.Block, error) {
-	isHeld, err := s.waitUntil(ctx, deadline, func() (bool, error) { return s.view.Contains(id) })
+	isHeld, err := s.waitUntil(ctx, deadline, newScope(id.Creator), func() (bool, error) { return s.view.Contains(id) })
 	if err != nil {
 		return feed.Block{}, err
 	}
 	if !isHeld {
 		return feed.Block{}, connect.Errorf(connect.CodeNotFound, "node does not expose block %s", id)
 	}
-	return (&feed.Loader{View: s.view}).Load(id)
+	stored, err := (&feed.Loader{View: s.view}).Load(id)
+	if err != nil {
+		return feed.Block{}, err
+	}
+	// An attestation shows the whole range.
+	return stored, s.awaitSecondHolder(ctx, stored.Range.LastID())
 }
 
 // await starts an operation that calls done exactly once, and returns its result.

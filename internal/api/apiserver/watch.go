@@ -32,6 +32,8 @@ type watch struct {
 	hasMore    bool
 	// page backs the response that is being sent. It can be nil.
 	page *page
+	// shown is the result of listShown for that response.
+	shown []block.ID
 }
 
 func (s *blockService) WatchBlocks(
@@ -44,18 +46,12 @@ func (s *blockService) WatchBlocks(
 	if err != nil {
 		return err
 	}
-	staleness := s.waitForState(ctx, stateCurrent)
 	if request.GetCursor() == "" && request.GetFromNow() {
-		if staleness != nil {
-			return staleness
-		}
-		_, cursor, err = feed.GetEndCursor(s.view)
-		if err != nil {
+		if cursor, err = s.findCurrentCursor(ctx); err != nil {
 			return err
 		}
-	}
-	if staleness != nil && !s.hasBacklog(ctx, request.GetFilter(), cursor) {
-		return staleness
+	} else if err := waitForState(ctx, s.checkCurrent); err != nil && !s.hasBacklog(ctx, request.GetFilter(), cursor) {
+		return err
 	}
 	w := &watch{blockService: s, request: request, announced: map[block.MemberID]bool{}}
 	if w.source, err = s.newPager(ctx, request.GetFilter(), cursor); err != nil {
@@ -71,8 +67,7 @@ func (s *blockService) WatchBlocks(
 			return w.fillResponse(ctx, response, capacityBytes)
 		})
 		if err == nil && response.GetCursor() != "" {
-			w.sentCursor, w.sentAt = response.GetCursor(), time.Now()
-			err = stream.Send(response)
+			err = w.sendResponse(ctx, stream, response)
 		}
 		if err != nil {
 			return err
@@ -91,6 +86,34 @@ func (s *blockService) WatchBlocks(
 		}
 	}
 	return ctx.Err()
+}
+
+// findCurrentCursor returns the cursor that follows all blocks that the organization has shown.
+func (s *blockService) findCurrentCursor(ctx context.Context) (feed.Cursor, error) {
+	if err := s.awaitSiblingFrontier(ctx, selectAllCreators); err != nil {
+		return feed.Cursor{}, err
+	}
+	frontier, cursor, err := feed.GetEndCursor(s.view)
+	if err != nil {
+		return feed.Cursor{}, err
+	}
+	return cursor, s.awaitSecondHolder(ctx, frontier...)
+}
+
+func (w *watch) sendResponse(
+	ctx context.Context,
+	stream lacev1.LaceServiceWatchBlocksServerStream,
+	response *lacev1.WatchBlocksResponse,
+) error {
+	err := w.awaitSecondHolder(ctx, w.shown...)
+	if err == nil && len(response.GetEvidence()) > 0 {
+		err = w.awaitDocumentHolder(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	w.sentCursor, w.sentAt, w.shown = response.GetCursor(), time.Now(), nil
+	return stream.Send(response)
 }
 
 // hasBacklog reports whether filter may select a stored block after cursor.
@@ -119,7 +142,7 @@ func (w *watch) fillResponse(
 		capacityBytes -= backlogReaderBytes
 	}
 	capacityBytes -= len(w.sentCursor)
-	staleness := w.checkCurrent(ctx)
+	staleness := w.checkCurrent()
 	usedBytes = w.addNewEvidence(response, capacityBytes)
 	// The first response has no blocks: it fixes the starting cursor. Evidence also travels without blocks.
 	hasNews := w.sentAt.IsZero() || usedBytes > 0
@@ -147,7 +170,8 @@ func (w *watch) fillResponse(
 		}
 	}
 	if isDue {
-		response.Cursor, response.HasMore = w.source.Cursor().Encode(), w.hasMore
+		cursor := w.source.Cursor()
+		response.Cursor, response.HasMore, w.shown = cursor.Encode(), w.hasMore, w.page.listShown(cursor)
 	}
 	if w.hasMore && keepsBuffers && hasBlocks {
 		usedBytes += backlogReaderBytes

@@ -20,6 +20,8 @@ type Exchange struct {
 	// Its value is true while the neighbor may still request the document.
 	isSendable map[wire.DocumentKey]bool
 	requested  []wire.DocumentKey
+	// requestCount counts the DocumentRequests sent.
+	requestCount uint64
 	// branch is nil until the roster has had no room for one of the neighbor's amendments.
 	branch *roster.Branch
 	// isUnverified limits the exchange to the receipt of roster updates.
@@ -31,12 +33,16 @@ func (r *Registry) NewExchange(outbox wire.Outbox) *Exchange {
 	return &Exchange{registry: r, outbox: outbox, isSendable: map[wire.DocumentKey]bool{}}
 }
 
+// CountRequests returns how often the node has requested documents on this link.
+func (e *Exchange) CountRequests() uint64 { return e.requestCount }
+
 // Handle applies a DocumentOffer, DocumentRequest or Document. An error means
 // that the neighbor has sent an invalid document.
 func (e *Exchange) Handle(message wire.Message) error {
 	switch message := message.(type) {
 	case *wire.DocumentOffer:
 		if missing := slices.DeleteFunc(message.Keys, e.isUnneeded); len(missing) > 0 {
+			e.requestCount++
 			e.outbox.Send(&wire.DocumentRequest{Keys: missing})
 		}
 	case *wire.DocumentRequest:

@@ -40,11 +40,12 @@ type connection struct {
 
 	holderQueries    []*wire.HolderQuery // unanswered; the first is being looked up
 	isReadingAnchors bool
+	frontiers        frontierLink
+	secondHolder     secondHolderLink
 
 	tickNumber  uint64 // of the neighbor's last Tick
 	expectsTick bool   // the last Tick sent has announced another
 
-	hasSetTarget      bool // of recovery
 	hasReceivedState  bool
 	probe             probe
 	isProbed          bool // the neighbor awaits a Report

@@ -14,7 +14,7 @@ import (
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
-// MaxStaleness is the age up to which a reached frontier lets a node report an absence.
+// MaxStaleness is the age up to which a reached frontier keeps a node ready, and lets it keep a wait or a watch silent.
 const MaxStaleness = 3 * time.Second
 
 // probeInterval is the least time between two probes of a link. An idle node probes with each heartbeat.
@@ -27,13 +27,8 @@ const (
 	lagHoldDuration = time.Second
 )
 
-var (
-	// ErrStale is wrapped by the errors of CheckCurrent.
-	ErrStale = errors.New("the node may lack blocks that its organization holds")
-	// ErrIsolated is the error of CheckCurrent at two nodes that reach only each other. They cannot
-	// tell whether the third is down, or receives the blocks of other organizations.
-	ErrIsolated = fmt.Errorf("%w: it reaches only one sibling, and neither reaches another organization", ErrStale)
-)
+// ErrStale is wrapped by the errors of CheckCurrent and AwaitSiblingFrontier.
+var ErrStale = errors.New("the node may lack blocks that its organization holds")
 
 // probe is the state of one link's probes. One is open at a time: from when it is sent until the node has reached
 // the frontier that answers it.
@@ -48,19 +43,17 @@ type probe struct {
 	answeredAt time.Time
 	// reachedAt is the provenAt of the last frontier that the node has reached.
 	reachedAt time.Time
-	// contactAt is the latest time at which the link is known to have led to a majority of another organization.
-	contactAt        time.Time
+	// closedLateAt is when the last probe closed, if reaching its frontier took over MaxStaleness, and otherwise zero.
+	closedLateAt     time.Time
 	hasSeenDocuments bool // since the last report
 	hasPeers         bool
 }
 
 // freshnessState is immutable.
 type freshnessState struct {
-	// currentAt is the latest time at which the node is known to have held everything that its neighbors did.
+	// currentAt is the latest time at which the node is known to have held everything that its siblings did.
 	currentAt time.Time
 	reason    string
-	// contactAt is the latest time at which it was in contact with both siblings, or with another organization.
-	contactAt time.Time
 	// completeAt is the latest time at which it held everything that both siblings and half of its peers did.
 	completeAt time.Time
 }
@@ -74,12 +67,8 @@ type freshnessTracker struct {
 
 	state       atomic.Pointer[freshnessState]
 	peersLostAt time.Time
-	// siblingReachedAt outlives a link, so that the node stays current while it turns to its peers.
+	// siblingReachedAt outlives a link, so that the node stays current while that reopens.
 	siblingReachedAt time.Time
-	// siblingsAnsweredAt is the latest time after which both siblings have answered a probe.
-	siblingsAnsweredAt time.Time
-	// peerContactAt is the latest contactAt of any link to a peer.
-	peerContactAt time.Time
 	// surveyedAt is the time of the last StartSurvey.
 	surveyedAt time.Time
 	laggedAt   time.Time
@@ -96,34 +85,18 @@ func newFreshnessTracker(
 	now time.Time,
 ) *freshnessTracker {
 	tracker := &freshnessTracker{durable: durable, table: table, links: links, peersLostAt: now}
-	tracker.state.Store(&freshnessState{reason: "no neighbor has reported"})
+	tracker.state.Store(&freshnessState{reason: "no sibling has reported"})
 	return tracker
 }
 
-// CheckCurrent returns nil if the node may report that a block is absent. Call it before the lookup that finds
-// nothing. It does not depend on the loop, so it also fails when the loop is blocked.
+// CheckCurrent returns nil if the node holds what its siblings held MaxStaleness ago. That bounds the lag of a silent
+// watch, but permits no negative answer; see FrontierBarrier. It also fails when the loop is blocked.
 func (r *Replica) CheckCurrent() error {
-	if !r.rollbackGuard.isReleased.Load() {
-		return fmt.Errorf("%w: it is recovering", ErrStale)
+	if err := r.checkRecovered(true); err != nil || r.recovery.isAlone.Load() {
+		return err
 	}
-	return r.CheckDocumentsCurrent()
-}
-
-// CheckDocumentsCurrent is CheckCurrent for roster updates and proofs. The operator of an isolated organization needs
-// those while it cannot sign.
-func (r *Replica) CheckDocumentsCurrent() error {
-	if !r.IsRecovered() {
-		return fmt.Errorf("%w: it is recovering", ErrStale)
-	}
-	if err := r.registry.CheckPin(); err != nil {
-		return fmt.Errorf("%w: %w", ErrStale, err)
-	}
-	state, now := r.freshness.state.Load(), r.options.Loop.Now()
-	if now.Sub(state.currentAt).Abs() > MaxStaleness {
+	if state := r.freshness.state.Load(); r.options.Loop.Now().Sub(state.currentAt).Abs() > MaxStaleness {
 		return fmt.Errorf("%w: %s", ErrStale, state.reason)
-	}
-	if now.Sub(state.contactAt).Abs() > MaxStaleness {
-		return ErrIsolated
 	}
 	return nil
 }
@@ -136,53 +109,48 @@ func (r *Replica) StartSurvey() (isComplete func() bool) {
 	return func() bool { return !r.freshness.state.Load().completeAt.Before(startedAt) }
 }
 
-// sendProbe probes the neighbor if that is due. An idle link to a peer stays idle while both siblings report.
-func (t *freshnessTracker) sendProbe(recipient *connection, isLinkActive bool, now time.Time) {
+// sendProbe probes the neighbor if that is due. A peer is probed only for a survey.
+func (t *freshnessTracker) sendProbe(recipient *connection, now time.Time) {
 	state := &recipient.probe
 	isIncomplete := state.reachedAt.Before(state.sentAt) && recipient.source.State.IsRecovered
 	if state.isOpen || !isIncomplete && now.Sub(state.sentAt).Abs() < probeInterval {
 		return
 	}
-	needsPeers := now.Sub(selectEarlier(t.siblingReachedAt, t.siblingsAnsweredAt)) > MaxStaleness/2 ||
-		now.Sub(t.surveyedAt).Abs() < MaxStaleness || state.reachedAt.IsZero()
-	if recipient.neighbor.IsSibling() || isLinkActive || needsPeers {
+	if recipient.neighbor.IsSibling() || now.Sub(t.surveyedAt).Abs() < MaxStaleness {
 		state.isOpen, state.sentAt = true, now
 		recipient.Send(&wire.Probe{})
 	}
 }
 
 func (t *freshnessTracker) buildReport(recipient *connection, now time.Time) *wire.Report {
-	report, evidenceAt := &wire.Report{}, t.siblingReachedAt
 	if recipient.neighbor.IsSibling() {
-		report.HasPeers, evidenceAt = t.links.hasPeer(), t.peerContactAt
+		return &wire.Report{HasPeers: t.links.hasPeer()}
 	}
-	report.EvidenceAgeMilliseconds = min(uint64(now.Sub(evidenceAt).Abs().Milliseconds()), wire.MaxEvidenceAgeMilliseconds)
-	return report
+	age := uint64(now.Sub(t.siblingReachedAt).Abs().Milliseconds())
+	return &wire.Report{EvidenceAgeMilliseconds: min(age, wire.MaxEvidenceAgeMilliseconds)}
 }
 
-// handleReport returns the reported frontier, or nil if the report proves nothing.
-func (t *freshnessTracker) handleReport(sender *connection, report *wire.Report, now time.Time) routing.Frontier {
+func (t *freshnessTracker) handleReport(sender *connection, report *wire.Report, now time.Time) {
 	state, neighbor := &sender.probe, sender.neighbor
 	if !state.isOpen || state.frontier != nil {
-		return nil
+		return
 	}
 	state.hasPeers = report.HasPeers
 	// A disk that was wiped or rolled back can lack admissions too. A neighbor
 	// advertises those members' blocks only after this node has announced them.
 	if sender.source.State.MemberCount != uint64(t.table.CreatorCount()) || neighbor.HasUnknownMembers() {
 		state.isOpen = false
-		return nil
+		return
 	}
 	// An offered document is requested before the next probe, and so arrives before the next report.
 	state.provenAt = state.sentAt
 	if state.hasSeenDocuments {
 		state.provenAt = state.answeredAt
 	}
-	state.contactAt = state.sentAt.Add(-time.Duration(report.EvidenceAgeMilliseconds) * time.Millisecond)
 	// A peer that has lost its siblings may be as stale as this node.
 	if !neighbor.IsSibling() {
-		state.provenAt = selectEarlier(state.provenAt, state.contactAt)
-		t.peerContactAt = selectLater(t.peerContactAt, state.contactAt)
+		evidenceAge := time.Duration(report.EvidenceAgeMilliseconds) * time.Millisecond
+		state.provenAt = selectEarlier(state.provenAt, state.sentAt.Add(-evidenceAge))
 	}
 	// A neighbor that is recovering may have lost blocks. Its frontier can show this node to be behind, but not current.
 	if !sender.source.State.IsRecovered {
@@ -190,7 +158,6 @@ func (t *freshnessTracker) handleReport(sender *connection, report *wire.Report,
 	}
 	state.answeredAt, state.hasSeenDocuments = state.sentAt, false
 	state.frontier, state.reportedAt = neighbor.CopyFrontier(), now
-	return state.frontier
 }
 
 // countMissing returns how many blocks of frontier were not durable at the last update.
@@ -210,22 +177,24 @@ func (t *freshnessTracker) updateHeads() {
 	}
 }
 
-// update closes the probes whose frontier is reached, and publishes the result.
-func (t *freshnessTracker) update(areDocumentsDurable, expectsPeers bool, now time.Time) {
+// update closes the probes whose frontier is reached, and publishes the result. peerCount includes
+// the peers that are down.
+func (t *freshnessTracker) update(areDocumentsDurable bool, peerCount int, now time.Time) {
 	t.updateHeads()
 	for _, open := range t.links.open {
 		state := &open.probe
 		if state.frontier != nil && areDocumentsDurable && t.countMissing(state.frontier) == 0 {
-			state.isOpen, state.frontier, state.reachedAt = false, nil, state.provenAt
+			state.isOpen, state.frontier, state.reachedAt, state.closedLateAt = false, nil, state.provenAt, time.Time{}
+			if now.Sub(state.reportedAt) > MaxStaleness {
+				state.closedLateAt = now
+			}
 		}
 	}
 	siblings, peers := t.links.partition()
-	state := t.computeState(siblings, peers, now)
-	state.contactAt, state.completeAt = t.updateContact(siblings), findTimeReachedAtBoth(siblings)
-	if expectsPeers {
-		state.completeAt = selectEarlier(state.completeAt, findTimeReachedAtHalf(peers))
-	} else {
-		state.contactAt = now
+	state := t.computeState(siblings, now)
+	state.completeAt = findTimeReachedAtBoth(siblings)
+	if peerCount > 0 {
+		state.completeAt = selectEarlier(state.completeAt, findTimeReachedAtHalf(peers, peerCount))
 	}
 	t.state.Store(state)
 	if isBehindSiblings(siblings, now) {
@@ -240,37 +209,23 @@ func (t *freshnessTracker) update(areDocumentsDurable, expectsPeers bool, now ti
 	}
 }
 
-func (t *freshnessTracker) computeState(siblings, peers []*connection, now time.Time) *freshnessState {
+func (t *freshnessTracker) computeState(siblings []*connection, now time.Time) *freshnessState {
 	for _, sibling := range siblings {
 		t.siblingReachedAt = selectLater(t.siblingReachedAt, sibling.probe.reachedAt)
 	}
-	state := &freshnessState{
-		currentAt: t.siblingReachedAt,
-		reason:    "it has reached no recent frontier of a sibling, nor of peers that reach their siblings",
-	}
-	if now.Sub(t.siblingReachedAt) > MaxStaleness/2 {
-		state.currentAt = selectLater(state.currentAt, findTimeReachedAtHalf(peers))
-	}
-	// One sibling that is just as stale must not hide that the other is ahead.
+	state := &freshnessState{currentAt: t.siblingReachedAt, reason: "it has reached no recent frontier of a sibling"}
+	// One sibling that is just as stale must not hide that the other is ahead, nor between two of its probes.
 	for _, sibling := range siblings {
-		if open := &sibling.probe; open.frontier != nil && !open.sentAt.After(state.currentAt) {
+		open := &sibling.probe
+		switch {
+		case !open.closedLateAt.IsZero() && (open.frontier != nil || now.Sub(open.closedLateAt) < MaxStaleness):
+			state.currentAt = selectEarlier(state.currentAt, open.reachedAt)
+			state.reason = fmt.Sprintf("it lags node %d by over %v", sibling.link.Peer().NodeIndex, MaxStaleness)
+		case open.frontier != nil && !open.sentAt.After(state.currentAt):
 			state.currentAt, state.reason = open.sentAt, describeLag(sibling.link.Peer(), t.countMissing(open.frontier))
 		}
 	}
 	return state
-}
-
-// updateContact returns freshnessState.contactAt.
-func (t *freshnessTracker) updateContact(siblings []*connection) time.Time {
-	if len(siblings) == network.NodeCount-1 {
-		answeredAt := selectEarlier(siblings[0].probe.answeredAt, siblings[1].probe.answeredAt)
-		t.siblingsAnsweredAt = selectLater(t.siblingsAnsweredAt, answeredAt)
-	}
-	contactAt := selectLater(t.siblingsAnsweredAt, t.peerContactAt)
-	for _, sibling := range siblings {
-		contactAt = selectLater(contactAt, sibling.probe.contactAt)
-	}
-	return contactAt
 }
 
 // findTimeReachedAtBoth returns the latest time at which the node held all that both siblings did. A frontier
@@ -285,23 +240,17 @@ func findTimeReachedAtBoth(siblings []*connection) time.Time {
 	return selectEarlier(siblings[0].probe.reachedAt, siblings[1].probe.reachedAt)
 }
 
-// findTimeReachedAtHalf returns the median reachedAt. Half suffice, since a dishonest peer can report any frontier.
-func findTimeReachedAtHalf(peers []*connection) time.Time {
-	if len(peers) == 0 {
-		return time.Time{}
-	}
-	slices.SortFunc(peers, func(a, b *connection) int { return a.probe.reachedAt.Compare(b.probe.reachedAt) })
-	return peers[len(peers)/2].probe.reachedAt
-}
-
-// countReachedPeers counts the linked peers of which the node has ever held a frontier.
-func (t *freshnessTracker) countReachedPeers() (count int) {
-	for _, open := range t.links.open {
-		if !open.neighbor.IsSibling() && !open.probe.reachedAt.IsZero() {
-			count++
+// findTimeReachedAtHalf returns the latest reachedAt that half of peerCount peers have, of which only some are linked.
+// Half suffice, since a dishonest peer can report any frontier.
+func findTimeReachedAtHalf(linked []*connection, peerCount int) time.Time {
+	slices.SortFunc(linked, func(a, b *connection) int { return b.probe.reachedAt.Compare(a.probe.reachedAt) })
+	isCounted := map[block.MemberID]bool{}
+	for _, peer := range linked {
+		if isCounted[peer.link.Peer().Member] = true; 2*len(isCounted) >= peerCount {
+			return peer.probe.reachedAt
 		}
 	}
-	return count
+	return time.Time{}
 }
 
 func selectEarlier(first, second time.Time) time.Time {

@@ -50,13 +50,6 @@ func TestNodeWithABlockedFsyncIsStale(t *testing.T) {
 	m.expectAlwaysCurrent(5*time.Second, m.getNode(0, 0))
 }
 
-func TestNodeWithoutSiblingsStaysCurrentByItsPeers(t *testing.T) {
-	m := newMesh(t, 3, 1)
-	m.cutPower(m.getNode(0, 1))
-	m.cutPower(m.getNode(0, 2))
-	m.expectAlwaysCurrent(20*time.Second, m.getNode(0, 0))
-}
-
 func TestIsolatedOrganizationServesItsOwnViewAndSaysSinceWhen(t *testing.T) {
 	m := newMesh(t, 3, 1)
 	n := m.getNode(0, 0)
@@ -90,10 +83,42 @@ func TestWipedSiblingDoesNotMakeAStaleNodeCurrent(t *testing.T) {
 	}
 }
 
-// configurePeers makes the nodes of organization 0 expect links to the other two.
+// configurePeers makes the nodes of organization 0 expect links to all others.
 func (m *mesh) configurePeers() {
+	var peers []block.MemberID
+	for _, member := range m.members.Members[1:] {
+		peers = append(peers, member.ID)
+	}
 	for nodeIndex := range network.NodeCount {
-		m.getNode(0, nodeIndex).SetPeers([]block.MemberID{m.getNode(1, 0).peer.Member, m.getNode(2, 0).peer.Member})
+		m.getNode(0, nodeIndex).SetPeers(peers)
+	}
+}
+
+func TestTwoLaggingNodesDoNotMakeEachOtherCurrent(t *testing.T) {
+	m := newMesh(t, 3, 1)
+	pair := m.nodes[:2]
+	setPaused := func(isPaused bool) {
+		for _, n := range pair {
+			n.SetIngestPaused(isPaused)
+		}
+	}
+	// The pair stores only the first block, and so reaches the open probe's frontier long after its report.
+	setPaused(true)
+	old := m.chains[1].Extend(1)
+	m.getNode(1, 0).Publish(old.Range)
+	m.RunFor(2 * time.Second)
+	m.publish(2, 1)
+	m.RunFor(10 * time.Second)
+	for _, n := range pair {
+		n.post(func() { _ = n.ingester.stageRange(nil, old.Range) })
+	}
+	if m.RunUntil(10*time.Second, func() bool { return pair[0].CheckCurrent() == nil }) {
+		t.Fatal("the node is current although it lacks a block that its sibling has held for 10 s")
+	}
+	m.expectExposed(0, pair, old.LastID())
+	setPaused(false)
+	if !m.RunUntil(10*time.Second, func() bool { return pair[0].CheckCurrent() == nil }) {
+		t.Fatal(pair[0].CheckCurrent())
 	}
 }
 
@@ -108,30 +133,17 @@ func TestPeersWithoutSiblingsAreNoEvidence(t *testing.T) {
 	}
 }
 
-func TestTwoNodesThatReachOnlyEachOtherAreIsolated(t *testing.T) {
-	m := newMesh(t, 3, 1)
-	m.configurePeers()
-	pair, connected := []*node{m.getNode(0, 0), m.getNode(0, 1)}, m.getNode(0, 2)
-	isInside := func(peer network.Peer) bool { return peer == pair[0].peer || peer == pair[1].peer }
-	m.links.Partition(func(from, to network.Peer) bool { return isInside(from) != isInside(to) })
-	m.expectAlwaysCurrent(stalenessLimit, connected)
-	for range 100 {
-		for _, n := range pair {
-			if err := n.CheckCurrent(); !errors.Is(err, ErrIsolated) {
-				t.Fatalf("CheckCurrent of %s returned %v, expected ErrIsolated", n.peer, err)
-			}
-		}
-		m.expectAlwaysCurrent(100*time.Millisecond, connected)
-	}
-}
-
 func TestSurveyNeedsBothSiblingsAndThePeers(t *testing.T) {
 	for name, startFault := range map[string]func(*mesh){
 		"sibling down": func(m *mesh) { m.cutPower(m.getNode(0, 2)) },
 		"no peers":     func(m *mesh) { m.isolate(0) },
+		"one peer of four": func(m *mesh) {
+			m.isolate(2, 3, 4)
+			m.RunFor(10 * time.Second) // The links close.
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			m := newMesh(t, 3, 1)
+			m := newMesh(t, 5, 2)
 			m.configurePeers()
 			m.RunFor(5 * time.Second)
 			if !m.RunUntil(MaxStaleness, m.getNode(0, 0).StartSurvey()) {

@@ -23,9 +23,10 @@ type HolderAnswerHandler func(peer block.MemberID, areDurable []bool)
 // holderQueries asks peers by hash whether they hold blocks, and answers their queries. An advertised sequence cannot
 // tell that, since the peer may hold another branch.
 type holderQueries struct {
-	loop    eventloop.Loop
-	durable blockstore.View
-	links   *linkSet
+	loop          eventloop.Loop
+	durable       blockstore.View
+	links         *linkSet
+	secondHolders *secondHolders
 
 	open       map[uint64]*holderQuery
 	lastSerial uint64
@@ -70,7 +71,8 @@ func (q *holderQueries) handleAnswer(sender *connection, answer *wire.HolderAnsw
 }
 
 func (q *holderQueries) handleQuery(sender *connection, query *wire.HolderQuery) {
-	if len(sender.holderQueries) == maxQueuedHolderQueries || sender.IsFull() {
+	// A sibling repeats no query before its answer.
+	if len(sender.holderQueries) == maxQueuedHolderQueries || sender.IsFull() && !sender.neighbor.IsSibling() {
 		return
 	}
 	sender.holderQueries = append(sender.holderQueries, query)
@@ -81,9 +83,13 @@ func (q *holderQueries) handleQuery(sender *connection, query *wire.HolderQuery)
 
 // answerFirstQuery looks the blocks up off the loop, since old ones are read from the disk.
 func (q *holderQueries) answerFirstQuery(sender *connection) {
-	query := sender.holderQueries[0]
+	query, isSibling := sender.holderQueries[0], sender.neighbor.IsSibling()
 	q.loop.Offload(func() {
 		answer := &wire.HolderAnswer{Serial: query.Serial, AreDurable: q.durable.ContainsEach(query.Blocks)}
+		// This follows the lookup, so that a later partner finds each confirmed block in this node's frontier.
+		if isSibling && !q.secondHolders.isCounted(sender.link.Peer().NodeIndex) {
+			clear(answer.AreDurable)
+		}
 		sender.link.Send(wire.Append(nil, answer))
 	}, func() {
 		sender.holderQueries = slices.Delete(sender.holderQueries, 0, 1)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/salvora/blocklace/internal/graph/membership"
@@ -18,6 +19,8 @@ type linkSet struct {
 	closedAt map[network.Peer]time.Time
 	// violationCount counts the links that reject has closed.
 	violationCount uint64
+	// siblingMask has a bit for the node index of each linked sibling. It may be read off the loop.
+	siblingMask atomic.Uint32
 }
 
 func newLinkSet(logger *slog.Logger) *linkSet {
@@ -27,6 +30,9 @@ func newLinkSet(logger *slog.Logger) *linkSet {
 func (s *linkSet) add(opened *connection) {
 	s.open = append(s.open, opened)
 	delete(s.closedAt, opened.link.Peer())
+	if opened.neighbor.IsSibling() {
+		s.siblingMask.Or(1 << opened.link.Peer().NodeIndex)
+	}
 }
 
 func (s *linkSet) remove(link network.Link, now time.Time) *connection {
@@ -35,6 +41,9 @@ func (s *linkSet) remove(link network.Link, now time.Time) *connection {
 	closed.isClosed, closed.unread = true, nil
 	s.open = slices.Delete(s.open, index, index+1)
 	s.closedAt[link.Peer()] = now
+	if closed.neighbor.IsSibling() {
+		s.siblingMask.And(^uint32(1 << link.Peer().NodeIndex))
+	}
 	return closed
 }
 

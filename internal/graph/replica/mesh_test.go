@@ -29,10 +29,11 @@ type mesh struct {
 
 type node struct {
 	*Replica
-	peer  network.Peer
-	disk  *simdisk.Disk
-	loop  *scheduler.Loop
-	store *blockstore.Store
+	peer   network.Peer
+	disk   *simdisk.Disk
+	loop   *scheduler.Loop
+	store  *blockstore.Store
+	memory Memory
 	// editStore, unless it is nil, changes the options of the store.
 	editStore func(*blockstore.Options)
 }
@@ -94,6 +95,7 @@ func (m *mesh) start(n *node) {
 		Store:     n.store,
 		Roster:    m.members.Roster,
 		Self:      n.peer,
+		Memory:    n.memory,
 		Random:    m.NewRandom(),
 		OnFailure: func(err error) { m.Errorf("%s failed: %v", n.peer, err) },
 	}))

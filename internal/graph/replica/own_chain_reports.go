@@ -39,9 +39,12 @@ func (r *Replica) ListPeers() []block.MemberID {
 	return nil
 }
 
-// expectsPeers reports whether other organizations link to this one in a healthy network.
-func (r *Replica) expectsPeers() bool {
-	return len(r.ListPeers()) > 0 && !r.IsBarred(r.options.Self.Member)
+// countExpectedPeers returns how many organizations link to this one in a healthy network.
+func (r *Replica) countExpectedPeers() int {
+	if r.IsBarred(r.options.Self.Member) {
+		return 0
+	}
+	return r.countPeersExcept()
 }
 
 // ListPeerReports returns the report of each open link to a peer. The caller must not modify it.

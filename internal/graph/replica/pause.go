@@ -8,7 +8,7 @@ func (r *Replica) SetIngestPaused(isPaused bool) { r.isPauseRequested.Store(isPa
 
 // isIngestPaused is false during recovery, which reads of own content wait for after a restart.
 func (r *Replica) isIngestPaused() bool {
-	return r.isPauseRequested.Load() && r.rollbackGuard.hasAwaitedPeers
+	return r.isPauseRequested.Load() && r.IsRecovered()
 }
 
 // mayIngest reports whether a range is stored. One that is not is fetched after the pause like any other gap.

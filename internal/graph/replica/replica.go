@@ -53,6 +53,8 @@ type Options struct {
 	// delays nothing. It is off because it doubles the bytes received; turn it on where bandwidth is cheaper than
 	// the tail of the latency. See journal/organization-tick.md.
 	RedundantEntry bool
+	// Memory is the result of GetMemory of the process's previous replica.
+	Memory Memory
 	// OnFailure runs once, on the loop, after a storage error. The replica does nothing afterwards.
 	OnFailure func(error)
 	// OnMembershipChange runs on the loop when the roster or the evidence has changed.
@@ -94,6 +96,10 @@ type Replica struct {
 	barred    barredMembers
 	stall     stallState
 	counters  Counters
+
+	frontiers      *siblingFrontiers
+	secondHolders  *secondHolders
+	partnerTargets [network.NodeCount]*siblingTarget
 
 	targetRequests map[block.MemberID]targetRequests
 
@@ -166,7 +172,14 @@ func (r *Replica) createComponents() {
 		Loop: loop, Store: store, Verifier: r.options.Verifier, Host: packs, Table: r.table,
 		Quotas: r.quotas, FindExemptBlocks: r.findExemptBlocks, Self: self, JobLimit: r.options.PackJobLimit, Logger: logger,
 	})
-	r.holders = &holderQueries{loop: loop, durable: store.Durable(), links: r.links, open: map[uint64]*holderQuery{}}
+	r.secondHolders = newSecondHolders(loop, store.Durable(), r.links)
+	r.frontiers = &siblingFrontiers{
+		loop: loop, durable: store.Durable(), registry: r.registry, holders: r.secondHolders, isRecovered: r.IsRecovered,
+	}
+	r.holders = &holderQueries{
+		loop: loop, durable: store.Durable(), links: r.links, secondHolders: r.secondHolders,
+		open: map[uint64]*holderQuery{},
+	}
 	r.anchors = &anchorQueries{loop: loop, durable: store.Durable(), links: r.links, open: map[uint64]*anchorQuery{}}
 	r.syncer = &syncer{loop: loop, store: store, onSync: func() { r.hasChanged = true }, onFailure: r.fail}
 	r.ticker = ticker{
@@ -182,7 +195,7 @@ func (r *Replica) createComponents() {
 	}
 	r.hashes = &hashFetcher{loop: loop, store: store, links: r.links, drainGate: r.restorer.onRestored}
 	store.OnMissingHash(r.hashes.postFetch)
-	r.recovery = &recovery{self: self, store: store, logger: logger}
+	r.recovery = newRecovery(&r.options)
 	r.freshness = newFreshnessTracker(store.Durable(), r.table, r.links, r.startedAt)
 	r.ownChain = &ownChainReports{self: self.Member, table: r.table}
 }
@@ -225,6 +238,7 @@ func (r *Replica) HandleOpen(link network.Link) {
 		opened.exchange = r.registry.NewExchange(opened)
 		r.links.add(opened)
 		r.links.closeBarred(r.registry.State())
+		r.secondHolders.askSiblings()
 	})
 }
 

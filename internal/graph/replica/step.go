@@ -106,6 +106,8 @@ func (r *Replica) runHeartbeat() {
 	r.restorer.restoreDamage()
 	r.restorer.scrub()
 	r.hashes.retryOverdue()
+	// A node that loses both siblings can then still serve all but its newest blocks.
+	r.secondHolders.requestBlocks(r.options.Store.Durable().MainHeads())
 	if r.links.hasRecentlyClosedLink(r.options.Loop.Now()) {
 		r.options.Store.KeepCached()
 	}
@@ -120,9 +122,13 @@ func (r *Replica) runMaintenance(now time.Time) {
 	}
 	r.quotas.Advance(now, r.IsRecovered())
 	r.holdings.updateReplicatedOwnSequence(r.options.Store.Durable().Head(r.options.Self.Member))
-	r.freshness.update(r.registry.IsDurable(), r.expectsPeers(), now)
-	r.recovery.update(r.freshness)
-	r.updateRollbackGuard(now)
+	r.freshness.update(r.registry.IsDurable(), r.countExpectedPeers(), now)
+	r.updateRecovery()
+	r.updateOverride()
+	r.updateRollbackGuard()
+	for _, target := range r.partnerTargets {
+		r.updateTarget(target)
+	}
 	isLagging := r.freshness.isLagging(now)
 	r.table.SetBlockedCreators(r.ingester.listBlockedCreators())
 	fetches := r.fetcher.DescribeFetches()
@@ -185,7 +191,11 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 	case *wire.Probe:
 		sender.isProbed = true
 	case *wire.Report:
-		r.recovery.recordReport(sender, r.freshness.handleReport(sender, message, now))
+		r.freshness.handleReport(sender, message, now)
+	case *wire.FrontierQuery:
+		r.frontiers.handleQuery(sender, message)
+	case *wire.FrontierAnswer:
+		r.frontiers.handleAnswer(sender, message)
 	case *wire.Balances:
 		return r.handleBalances(sender, message)
 	case *wire.Heads:
@@ -216,6 +226,9 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 	case *wire.HolderQuery:
 		r.holders.handleQuery(sender, message)
 	case *wire.HolderAnswer:
+		if sender.neighbor.IsSibling() {
+			return r.secondHolders.handleAnswer(sender, message)
+		}
 		r.holders.handleAnswer(sender, message)
 	case *wire.RestoreRequest:
 		r.restorer.serveRestore(sender, message)
@@ -233,6 +246,9 @@ func (r *Replica) queueMessages(recipient *connection, now time.Time) (isBusy bo
 	neighbor := recipient.neighbor
 	hasUnsentDocuments := recipient.exchange.Flush()
 	r.sendBalances(recipient, now)
+	if neighbor.IsSibling() {
+		r.frontiers.queueMessages(recipient)
+	}
 	if neighbor.HasAnnounced() {
 		r.advertise(recipient, hasUnsentDocuments, now)
 	}
@@ -275,7 +291,7 @@ func (r *Replica) advertise(recipient *connection, hasUnsentDocuments bool, now 
 		recipient.isProbed = false
 		recipient.Send(r.freshness.buildReport(recipient, now))
 	}
-	r.freshness.sendProbe(recipient, hasSent, now)
+	r.freshness.sendProbe(recipient, now)
 }
 
 // routingStore adapts a view to routing.Store.

@@ -23,6 +23,8 @@ const (
 	MaxAncestorRequestCount = 256
 	// MaxHolderQueryCount limits HolderQuery.Blocks.
 	MaxHolderQueryCount = 256
+	// MaxFrontierHeadCount limits FrontierAnswer.Heads. It leaves as many for forks as a roster can have members.
+	MaxFrontierHeadCount = 1 << 13
 	// maxAnchorCount limits AnchorQuery.Anchors.
 	maxAnchorCount = 16
 	// MaxRestoredRangeCount limits the ranges of RestoreReply and AncestorReply.
@@ -60,6 +62,8 @@ const (
 	typeBalances
 	typeAnchorQuery
 	typeAnchorAnswer
+	typeFrontierQuery
+	typeFrontierAnswer
 )
 
 var constructors = [...]func() Message{
@@ -93,6 +97,8 @@ var constructors = [...]func() Message{
 	typeAnchorAnswer:    func() Message { return new(AnchorAnswer) },
 	typeHolderQuery:     func() Message { return new(HolderQuery) },
 	typeHolderAnswer:    func() Message { return new(HolderAnswer) },
+	typeFrontierQuery:   func() Message { return new(FrontierQuery) },
+	typeFrontierAnswer:  func() Message { return new(FrontierAnswer) },
 }
 
 func (*Members) messageType() byte         { return typeMembers }
@@ -125,6 +131,8 @@ func (*AnchorQuery) messageType() byte     { return typeAnchorQuery }
 func (*AnchorAnswer) messageType() byte    { return typeAnchorAnswer }
 func (*HolderQuery) messageType() byte     { return typeHolderQuery }
 func (*HolderAnswer) messageType() byte    { return typeHolderAnswer }
+func (*FrontierQuery) messageType() byte   { return typeFrontierQuery }
+func (*FrontierAnswer) messageType() byte  { return typeFrontierAnswer }
 
 func (m *Members) code(c *codec) { binenc.CodeList(&c.Codec, &m.IDs, MaxMemberCount, c.codeMemberID) }
 
@@ -260,6 +268,16 @@ func (m *HolderQuery) code(c *codec) {
 func (m *HolderAnswer) code(c *codec) {
 	c.CodeInteger(&m.Serial)
 	binenc.CodeList(&c.Codec, &m.AreDurable, MaxHolderQueryCount, c.CodeBool)
+}
+
+func (m *FrontierQuery) code(c *codec) { c.CodeArray(m.ForkDigest[:]) }
+
+func (m *FrontierAnswer) code(c *codec) {
+	c.CodeBool(&m.IsRecovered)
+	c.CodeBool(&m.HasDocuments)
+	binenc.CodeList(&c.Codec, &m.Forked, MaxMemberCount, c.codeMemberID)
+	binenc.CodeList(&c.Codec, &m.Heads, MaxFrontierHeadCount, c.codeID)
+	c.CodeBool(&m.IsTruncated)
 }
 
 func (m *FetchCredit) code(c *codec) {

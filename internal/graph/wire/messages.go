@@ -90,8 +90,8 @@ const MaxEvidenceAgeMilliseconds = 10_000
 type Report struct {
 	// HasPeers tells a sibling that the sender has a link to another organization.
 	HasPeers bool
-	// EvidenceAgeMilliseconds tells a peer how long ago the sender held all that a sibling did, and tells a
-	// sibling how long ago it was in contact with a majority of another organization. The limit stands for any more.
+	// EvidenceAgeMilliseconds tells a peer how long ago the sender held all that a sibling did. The limit stands
+	// for any more.
 	EvidenceAgeMilliseconds uint64
 }
 
@@ -221,6 +221,25 @@ type HolderQuery struct {
 type HolderAnswer struct {
 	Serial     uint64
 	AreDurable []bool
+}
+
+// FrontierQuery asks a sibling for a FrontierAnswer. Both follow the offers of all documents that their sender holds,
+// and the documents that were requested from it.
+type FrontierQuery struct {
+	// ForkDigest summarizes the sender's durable blocks of forked creators.
+	ForkDigest block.Hash
+}
+
+// FrontierAnswer tells a sibling what the sender holds durably.
+type FrontierAnswer struct {
+	IsRecovered bool
+	// HasDocuments confirms the documents that were offered before the query.
+	HasDocuments bool
+	// Forked lists the sender's forked creators, unless their blocks match the query's ForkDigest.
+	Forked []block.MemberID
+	// Heads is the frontier. It has only the main branches if Forked is empty or IsTruncated is set.
+	Heads       []block.ID
+	IsTruncated bool
 }
 
 // FetchCredit adds to a fetch's credit.

@@ -51,6 +51,13 @@ func listSampleMessages() []Message {
 		&AncestorReply{FetchID: 1, Ranges: []block.Range{signed}},
 		&AnchorQuery{Serial: 2, Anchors: []Anchor{{Position: 1 << 40, Checksum: 7}}},
 		&AnchorAnswer{Serial: 2, IsAbsent: true},
+		&FrontierQuery{ForkDigest: block.Hash{9}},
+		&FrontierAnswer{
+			IsRecovered: true,
+			Forked:      []block.MemberID{{1}},
+			Heads:       []block.ID{{Sequence: 3}},
+			IsTruncated: true,
+		},
 		&HolderQuery{Serial: 2, Blocks: []block.ID{id}},
 		&HolderAnswer{Serial: 2, AreDurable: []bool{true, false}},
 		&FetchCredit{FetchID: 1, Credit: 1 << 20},

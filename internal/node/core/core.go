@@ -57,6 +57,8 @@ type Options struct {
 	FlushInterval  time.Duration
 	PackJobLimit   int
 	RedundantEntry bool
+	// GraphMemory, like Process, is shared by the successive Cores of one process. It may be nil.
+	GraphMemory *replica.Memory
 
 	Process         *cluster.Process
 	SequencerRandom io.Reader
@@ -72,14 +74,16 @@ type Core struct {
 	Replica   *replica.Replica
 	Sequencer *sequencer.Sequencer
 
-	keyring sequencer.Keyring
+	keyring     sequencer.Keyring
+	graphMemory *replica.Memory
 }
 
 // Open recovers the data directory and starts the components on their loops.
 // After an error, the caller must still stop the loops and then close the
 // returned Core, which holds the components that did open.
 func Open(options Options) (*Core, error) {
-	c := &Core{keyring: options.Keyring}
+	options.GraphMemory = cmp.Or(options.GraphMemory, &replica.Memory{})
+	c := &Core{keyring: options.Keyring, graphMemory: options.GraphMemory}
 	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	var err error
 	c.Store, err = blockstore.Open(blockstore.Options{
@@ -101,7 +105,6 @@ func Open(options Options) (*Core, error) {
 		Keyring: options.Keyring, Random: options.SequencerRandom, Logger: logger.With("component", "sequencer"),
 		Bootstrap: options.Bootstrap, IsRestored: marks.IsRestored(), Marks: marks, PublishInterval: options.PublishInterval,
 		CheckpointBytes: options.CheckpointBytes, OnFailure: options.OnFailure, Process: options.Process,
-		OnOneSiblingSuffices: c.Replica.RecoverFromOneSibling,
 	})
 	if err != nil {
 		return c, fmt.Errorf("open own chain: %w", err)
@@ -124,7 +127,7 @@ func openReplica(options Options, store *blockstore.Store, logger *slog.Logger) 
 		Loop: options.ReplicaLoop, FS: options.FS, Directory: filepath.Join(options.Directory, datadir.Membership),
 		Store: store, Roster: options.Roster, Self: options.Self, Verifier: options.Verifier,
 		Random: options.ReplicaRandom, Logger: logger, FlushInterval: options.FlushInterval,
-		PackJobLimit: options.PackJobLimit, RedundantEntry: options.RedundantEntry,
+		PackJobLimit: options.PackJobLimit, RedundantEntry: options.RedundantEntry, Memory: *options.GraphMemory,
 		OnFailure: options.OnFailure, OnMembershipChange: updatePeers,
 	})
 	if err != nil {
@@ -140,6 +143,9 @@ func (c *Core) Close() error {
 	var err error
 	if c.Sequencer != nil {
 		err = c.Sequencer.Close()
+	}
+	if c.Replica != nil {
+		*c.graphMemory = c.Replica.GetMemory()
 	}
 	if c.Store != nil {
 		err = errors.Join(err, c.Store.Close())

@@ -50,7 +50,9 @@ type session struct {
 	// These are the sibling's requests that wait for this node's disk.
 	isAnswerDue    bool
 	pendingPromise *clusterwire.Promise
-	pendingRelease *clusterwire.ReleaseQuery
+	// holdsPromisedGraph reports whether this node's graph holds what the sibling's did after pendingPromise.
+	holdsPromisedGraph func() bool
+	pendingRelease     *clusterwire.ReleaseQuery
 }
 
 type siblings [network.NodeCount - 1]*sibling

@@ -97,9 +97,7 @@ type Options struct {
 	// Bootstrap lets the node become the leader of three empty logs.
 	Bootstrap bool
 	Process   *Process
-	// OnOneSiblingSuffices, unless it is nil, runs for the sibling on whose voucher the node starts, or for each
-	// sibling if the node has not restarted.
-	OnOneSiblingSuffices func(nodeIndex int)
+	Graph     Graph
 }
 
 // Counters are totals since New.
@@ -169,6 +167,7 @@ func Open(options Options) (*Node, error) {
 	n.consensus.onLeaderChange = n.handleLeaderChange
 	n.recovery.onStart = n.handleStart
 	n.record.onWritten = n.fence.announce
+	n.pairing.reportPartner()
 	return n, nil
 }
 
@@ -214,6 +213,7 @@ func (n *Node) Stop(reason error) {
 		supersededReason: n.supersededReason,
 		isRecovered:      n.recovery.isComplete && !n.isExcluded,
 		durable:          n.options.Log.Durable(),
+		isPaired:         n.pairing.isComplete(),
 		isConfirmed:      n.options.Application.GetChainState().IsConfirmed,
 	}
 	saved.term, saved.vote = n.options.Log.GetVote()
@@ -342,6 +342,7 @@ func (n *Node) Advance() error {
 			return err
 		}
 	}
+	n.pairing.reportPartner()
 	n.record.startWrite()
 	return n.recovery.answerQueries()
 }

@@ -14,12 +14,24 @@ import (
 // since the third cannot stand in for a partner that dies before the release.
 const pairingTicks = 14
 
+// Graph is the node's copy of the shared graph, which recovers from the same siblings as the log.
+type Graph interface {
+	// RecoverFromOneSibling reports the sibling on whose voucher the node starts.
+	RecoverFromOneSibling(nodeIndex int)
+	// ResumeRecovery reports that the node has reopened its storage without a restart.
+	ResumeRecovery()
+	// SetPartner reports the sibling that has this node's promise, or NoNode, before the promise is sent.
+	SetPartner(nodeIndex int)
+	// StartPartnerBarrier returns whether the graph holds, by then, what the sibling's holds after the call.
+	StartPartnerBarrier(nodeIndex int) (isPassed func() bool)
+}
+
 // pairing lets a node restart while a sibling is dead. A starting node needs
 // both siblings' answers only because it may have committed with either. So two
 // nodes that have lost the third exclude that in advance:
 //
 //  1. Each records a promise to work only with the other, and sends it with its log position.
-//  2. The other records a voucher once its own log has reached that position.
+//  2. The other records a voucher once its own log has reached that position, and its graph the sender's frontier.
 //  3. An answer with a voucher is enough for recovery; see recovery.findVoucher.
 //  4. When the third is back, each drops its voucher durably and then releases the other.
 //
@@ -54,6 +66,8 @@ func (r *record) excludes(peer *sibling) bool {
 
 // getPartner returns the sibling that has this node's promise, or nil.
 func (p *pairing) getPartner() *sibling { return p.siblings.get(getNodeIndex(p.record.Promise)) }
+
+func (p *pairing) reportPartner() { p.Graph.SetPartner(getNodeIndex(p.record.Promise)) }
 
 // isComplete reports that both promises and both vouchers are durable.
 func (p *pairing) isComplete() bool {
@@ -110,7 +124,7 @@ func (p *pairing) handlePromise(peer *sibling, promise *clusterwire.Promise) {
 	peer.hasVoucher = promise.HasVoucher
 	// Under load, a later position might never be reached.
 	if peer.pendingPromise == nil && p.record.Voucher != peer.getRaftID() {
-		peer.pendingPromise = promise
+		peer.pendingPromise, peer.holdsPromisedGraph = promise, p.Graph.StartPartnerBarrier(peer.nodeIndex)
 	}
 }
 
@@ -162,7 +176,7 @@ func (p *pairing) advance() {
 
 func (p *pairing) mayVouchFor(peer *sibling) bool {
 	return peer.pendingPromise != nil && peer.pendingRelease == nil && p.recovery.isComplete &&
-		!p.Log.Durable().IsBefore(peer.pendingPromise.Position)
+		!p.Log.Durable().IsBefore(peer.pendingPromise.Position) && peer.holdsPromisedGraph()
 }
 
 func (p *pairing) unpair(peer *sibling) {

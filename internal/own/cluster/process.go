@@ -48,6 +48,7 @@ type memory struct {
 	term, vote  uint64
 	durable     raftlog.Position
 	isConfirmed bool
+	isPaired    bool
 }
 
 // certifiedLink is a link of the cluster channel.

@@ -43,8 +43,9 @@ func (r *recovery) resume(memory *memory) (isResumed bool, err error) {
 	}
 	r.Log.SetVote(memory.term, memory.vote)
 	r.isComplete = true
-	for _, peer := range r.siblings {
-		r.reportOneSiblingSuffices(peer)
+	r.Graph.ResumeRecovery()
+	if memory.isPaired {
+		r.Graph.RecoverFromOneSibling(getNodeIndex(r.record.Promise))
 	}
 	return true, r.startConsensus(memory.isConfirmed)
 }
@@ -196,17 +197,11 @@ func (r *recovery) adoptPairing(partner *sibling) {
 	r.record.Promise = raft.None
 	if partner != nil {
 		r.record.Promise = partner.getRaftID()
-		r.reportOneSiblingSuffices(partner)
+		r.Graph.RecoverFromOneSibling(partner.nodeIndex)
 	}
 	vouched := r.siblings.get(getNodeIndex(r.record.Voucher))
 	if vouched == nil || vouched.answer == nil || !vouched.answer.HasPromise {
 		r.record.Voucher = raft.None
-	}
-}
-
-func (r *recovery) reportOneSiblingSuffices(peer *sibling) {
-	if r.OnOneSiblingSuffices != nil {
-		r.OnOneSiblingSuffices(peer.nodeIndex)
 	}
 }
 

@@ -222,6 +222,11 @@ func (n *node) GetReferenceLimit(block.MemberID) quota.ReferenceLimit {
 	return quota.NoReferenceLimit()
 }
 
+func (n *node) RecoverFromOneSibling(int)           {}
+func (n *node) ResumeRecovery()                     {}
+func (n *node) SetPartner(int)                      {}
+func (n *node) StartPartnerBarrier(int) func() bool { return func() bool { return true } }
+
 func (n *node) CheckQuota() error                 { return n.cluster.quotaErr }
 func (n *node) SetRecoveredOwnSequence(uint64)    {}
 func (n *node) FetchTargets([]block.Range)        {}

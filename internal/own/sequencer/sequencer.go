@@ -44,6 +44,7 @@ const (
 // Graph is the part of the node's replica that the own chain needs. Its methods
 // are safe for concurrent use.
 type Graph interface {
+	cluster.Graph
 	Roster() *roster.Roster
 	IsBarred(member block.MemberID) bool
 	IsRecovered() bool
@@ -99,8 +100,6 @@ type Options struct {
 	CheckpointBytes int64
 	// Process is shared by the successive Sequencers of one process. nil stands for a new process.
 	Process *cluster.Process
-	// OnOneSiblingSuffices, unless it is nil, reports a sibling from which the node may recover without the other.
-	OnOneSiblingSuffices func(nodeIndex int)
 	// OnFailure is called once, on the loop, when a storage error has stopped
 	// the Sequencer for good. A new one recovers the directory.
 	OnFailure func(error)
@@ -173,17 +172,17 @@ func New(options Options) (*Sequencer, error) {
 		OnFailure:     s.handleFailure,
 	})
 	s.node, err = cluster.Open(cluster.Options{
-		FS:                   options.FS,
-		Directory:            options.Directory,
-		OnOneSiblingSuffices: options.OnOneSiblingSuffices,
-		Process:              cmp.Or(options.Process, &cluster.Process{}),
-		Executor:             s.executor,
-		Application:          application{s},
-		Log:                  chain.Log(),
-		Self:                 options.Self,
-		Random:               random,
-		Logger:               options.Logger,
-		Bootstrap:            options.Bootstrap,
+		FS:          options.FS,
+		Directory:   options.Directory,
+		Graph:       options.Graph,
+		Process:     cmp.Or(options.Process, &cluster.Process{}),
+		Executor:    s.executor,
+		Application: application{s},
+		Log:         chain.Log(),
+		Self:        options.Self,
+		Random:      random,
+		Logger:      options.Logger,
+		Bootstrap:   options.Bootstrap,
 	})
 	if err != nil {
 		return nil, errors.Join(err, chain.Close())

@@ -8,6 +8,10 @@ import (
 	"regexp"
 	"strconv"
 	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
@@ -38,15 +42,16 @@ func TestWatchPrintsEachBlockOnceAcrossNodeFailuresAndItsOwnRestart(t *testing.T
 			return nil
 		})
 	}
-	for nodeIndex := range 2 {
+	for nodeIndex := range 3 {
 		watch := exec.CommandContext(newContext(t), executable, "--profile", observer.Profile, "watch", "--json",
 			"--creator", creator.Name, "--cursor-file", output.Name()+".cursor")
 		watch.Stdout, watch.Stderr = output, t.Output()
 		requireNoError(t, watch.Start())
 		appendAndWait()
-		// The watch is on the first node that runs.
 		observer.killNodes(nodeIndex)
 		appendAndWait()
+		observer.startNodes(nodeIndex)
+		observer.waitUntilReady()
 		requireNoError(t, watch.Process.Signal(os.Interrupt))
 		requireNoError(t, watch.Wait())
 	}
@@ -54,5 +59,30 @@ func TestWatchPrintsEachBlockOnceAcrossNodeFailuresAndItsOwnRestart(t *testing.T
 		if match[1] != strconv.Itoa(index+1) {
 			t.Fatalf("line %d has sequence %s", index+1, match[1])
 		}
+	}
+}
+
+func TestSiblingDeniesNoBlockThatAClientHasRead(t *testing.T) {
+	organizations := createOrganizations(t, 2)
+	startAll(organizations...)
+	creator, observer := organizations[0], organizations[1]
+	for round := range 90 {
+		receipt, err := creator.api.Append(newContext(t), &lacev1.AppendRequest{})
+		requireNoError(t, err)
+		first, second := observer.api.Node(round%3), observer.api.Node((round+1+round/3%2)%3)
+		waitUntil(t, func() error {
+			_, err := first.GetBlock(
+				newContext(t),
+				&lacev1.GetBlockRequest{Id: receipt.GetId(), Wait: durationpb.New(time.Second)},
+			)
+			return err
+		})
+		waitUntil(t, func() error {
+			_, err := second.GetBlock(newContext(t), &lacev1.GetBlockRequest{Id: receipt.GetId()})
+			if connect.CodeOf(err) == connect.CodeNotFound {
+				t.Fatalf("round %d: a sibling denies the block that the client has just read", round)
+			}
+			return err
+		})
 	}
 }

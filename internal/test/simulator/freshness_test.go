@@ -1,11 +1,11 @@
 package simulator
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/salvora/blocklace/internal/graph/replica"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 )
 
 // checkNegativeAnswers fails the run if the node would deny a new record that its siblings have exposed for long.
@@ -22,6 +22,7 @@ func (n *Node) checkNegativeAnswers(creator *Organization) {
 		}
 		s.Clock.RunFor(100 * time.Millisecond)
 	}
+	s.checkNoDenial(record.ID, n)
 }
 
 func TestStaleNodeGivesNoNegativeAnswer(t *testing.T) {
@@ -44,7 +45,7 @@ func TestStaleNodeGivesNoNegativeAnswer(t *testing.T) {
 	s.CheckFinalState()
 }
 
-func TestRolledBackNodeDeniesNoBlockThatOnlyItHadStored(t *testing.T) {
+func TestNodeShowsNoBlockThatARollbackCanTakeAway(t *testing.T) {
 	t.Parallel()
 	for creatorIndex, name := range []string{"own block", "block of a peer"} {
 		t.Run(name, func(t *testing.T) {
@@ -58,13 +59,11 @@ func TestRolledBackNodeDeniesNoBlockThatOnlyItHadStored(t *testing.T) {
 				sibling.process.loops[0].SetJobsHanging(true)
 			}
 			id := s.Organizations[creatorIndex].appendAndWait(1)[0].ID
-			if !s.Clock.RunUntil(time.Second, func() bool { return node.IsExposing(id) }) {
-				t.Fatalf("%v does not expose %s", node, id)
+			if node.tryShow(id, time.Second) || !node.IsExposing(id) {
+				t.Fatalf("expected %v to hold %s, and not to show it", node, id)
 			}
 			heal := s.Isolate(organization.Nodes...)
-			for _, stopped := range organization.Nodes {
-				stopped.PowerOff()
-			}
+			organization.PowerOff()
 			node.RollBack(snapshot)
 			for _, stopped := range organization.Nodes {
 				stopped.Start()
@@ -72,52 +71,33 @@ func TestRolledBackNodeDeniesNoBlockThatOnlyItHadStored(t *testing.T) {
 					t.Fatalf("%v has kept %s, so the fault had no effect", stopped, id)
 				}
 			}
-			isCurrent := func() bool { return node.Core().Replica.CheckCurrent() == nil }
-			if !s.Clock.RunUntil(replica.MaxStaleness*2/3, isCurrent) {
-				heal()
+			// An own block returns from the own chain's log.
+			if creatorIndex == 0 {
+				s.checkNoDenial(id, node)
 			}
-			if !s.Clock.RunUntil(10*time.Second, isCurrent) || !node.IsExposing(id) {
-				t.Fatalf("%v is current: %v; it exposes %s: %v", node, isCurrent(), id, node.IsExposing(id))
-			}
+			heal()
+			s.checkAnswers(id, organization.Nodes...)
 			s.CheckFinalState()
 		})
 	}
 }
 
-func TestRolledBackNodeAwaitsHalfOfItsPeersAlsoWhenLowOnSpace(t *testing.T) {
+func TestRolledBackNodeRegainsWhatItHasShownAlsoWhenLowOnSpace(t *testing.T) {
 	t.Parallel()
-	s := startScenario(t, Config{OrganizationCount: 4, Edges: [][2]int{{0, 1}, {0, 2}, {0, 3}, {1, 2}}})
-	organization, stale := s.Organizations[0], s.Organizations[3]
-	organization.appendAndWait(1)
-	s.Clock.RunFor(time.Second)
-	node := organization.FindLeader()
-	snapshot := node.Disk.TakeSnapshot()
-	healStale := s.Isolate(stale.Nodes...)
-	for _, sibling := range node.listSiblings() {
-		sibling.process.loops[0].SetJobsHanging(true)
-	}
-	id := s.Organizations[1].appendAndWait(1)[0].ID
-	if !s.Clock.RunUntil(time.Second, func() bool { return node.IsExposing(id) }) {
-		t.Fatalf("%v does not expose %s", node, id)
-	}
-	heal := s.Isolate(slices.Concat(organization.Nodes, stale.Nodes)...)
+	var snapshot *simdisk.Snapshot
+	s, id, healThird, _ := startTwoHolders(t, func(nodes []*Node) { snapshot = nodes[0].Disk.TakeSnapshot() })
+	organization := s.Organizations[0]
 	organization.PowerOff()
-	stale.PowerOff()
-	s.Clock.RunFor(5 * time.Second)
-	healStale()
-	stale.Start()
-	s.Clock.RunFor(5 * time.Second)
-	node.RollBack(snapshot)
+	organization.Nodes[0].RollBack(snapshot)
+	healThird()
 	for _, stopped := range organization.Nodes {
 		stopped.Start()
-		stopped.setLowOnSpace(true)
+		stopped.Core().Replica.SetIngestPaused(true)
 	}
-	isCurrent := func() bool { return node.Core().Replica.CheckCurrent() == nil }
-	if s.Clock.RunUntil(replica.MaxStaleness*2/3, isCurrent) {
-		t.Fatalf("%v is current although it reaches only one peer of three", node)
-	}
-	heal()
-	if !s.Clock.RunUntil(10*time.Second, isCurrent) || !node.IsExposing(id) {
-		t.Fatalf("%v is current: %v; it exposes %s: %v", node, isCurrent(), id, node.IsExposing(id))
+	s.checkNoDenial(id, organization.Nodes...)
+	for _, node := range organization.Nodes {
+		if !node.IsExposing(id) || !node.Core().Replica.IsRecovered() {
+			t.Errorf("%v has not recovered %s", node, id)
+		}
 	}
 }

@@ -37,6 +37,7 @@ type Node struct {
 
 	// clusterProcess outlives a reopening of the core, and is nil after a kill or a power loss.
 	clusterProcess *cluster.Process
+	graphMemory    replica.Memory
 	// generation is that of the machine's mesh certificate.
 	generation uint64
 	// wasReplaced is set once two machines have run as this node.
@@ -86,6 +87,7 @@ func (n *Node) Start() {
 	if n.clusterProcess == nil {
 		n.clusterProcess = &cluster.Process{OnSuperseded: n.checkSuperseded}
 		n.clusterProcess.Generation.Store(n.generation)
+		n.graphMemory = replica.Memory{}
 	}
 	started := &process{verifier: countingVerifier{inner: s.verifier}}
 	clockOffset := s.Clock.DrawDuration(-s.config.MaxClockOffset, s.config.MaxClockOffset)
@@ -110,6 +112,7 @@ func (n *Node) Start() {
 		ReplicaRandom:   s.Clock.NewRandom(),
 		SequencerRandom: s.newChaCha8(),
 		Process:         n.clusterProcess,
+		GraphMemory:     &n.graphMemory,
 		Bootstrap:       true,
 		SegmentBytes:    s.config.SegmentBytes,
 		CheckpointBytes: s.config.CheckpointBytes,

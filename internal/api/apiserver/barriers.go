@@ -1,0 +1,128 @@
+package apiserver
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/replica"
+)
+
+// Two barriers keep a node from denying what its organization has shown:
+//
+//  1. Before a response, awaitSecondHolder waits until a sibling holds the blocks and documents that it shows.
+//  2. Before a lookup whose result can be negative or claims to be complete, awaitSiblingFrontier waits until this
+//     node holds what one sibling held after the request.
+//
+// Any two of the three nodes then include a holder of all that was shown. If a barrier is not passed in time, the
+// answer is "unavailable", so that the client asks another node. Own records and idempotency keys need neither,
+// because the sequencer reads them through its quorum. See journal/read-barriers.md.
+
+const (
+	barrierTimeout = time.Second
+	// staleBarrierTimeout is that of awaitSiblingFrontier at a node that is known to lag.
+	staleBarrierTimeout = 250 * time.Millisecond
+)
+
+// scope selects the creators whose blocks an answer depends on. Every scope includes the roster updates and proofs.
+type scope func(creator block.MemberID) bool
+
+// documentScope selects no creator.
+var documentScope scope
+
+func selectAllCreators(block.MemberID) bool { return true }
+
+// newScope selects creators, or all if there are none.
+func newScope(creators ...block.MemberID) scope {
+	return func(creator block.MemberID) bool { return len(creators) == 0 || slices.Contains(creators, creator) }
+}
+
+// awaitSiblingFrontier returns "unavailable" unless a later lookup may give a negative answer within selected.
+func (s *backend) awaitSiblingFrontier(ctx context.Context, selected scope) error {
+	if err := s.waitForRecovery(ctx); err != nil {
+		return err
+	}
+	timeout := barrierTimeout
+	if s.Replica.CheckCurrent() != nil {
+		timeout = staleBarrierTimeout
+	}
+	return runBarrier(
+		ctx,
+		timeout,
+		func(ctx context.Context) error { return s.Replica.AwaitSiblingFrontier(ctx, selected) },
+	)
+}
+
+// awaitSecondHolder returns "unavailable" unless a sibling holds ids, which the node holds, and the documents by which
+// their creators are barred.
+func (s *backend) awaitSecondHolder(ctx context.Context, ids ...block.ID) error {
+	err := runBarrier(ctx, getHolderTimeout(ctx), func(ctx context.Context) error {
+		return s.Replica.AwaitSecondHolder(ctx, ids)
+	})
+	if err == nil && slices.ContainsFunc(ids, func(id block.ID) bool { return s.Replica.IsBarred(id.Creator) }) {
+		return s.awaitDocumentHolder(ctx)
+	}
+	return err
+}
+
+// awaitDocumentHolder is awaitSecondHolder for the roster updates and proofs.
+func (s *backend) awaitDocumentHolder(ctx context.Context) error {
+	return runBarrier(ctx, getHolderTimeout(ctx), s.Replica.AwaitDocumentHolder)
+}
+
+// getHolderTimeout gives a stream more time, since its client would have to open another.
+func getHolderTimeout(ctx context.Context) time.Duration {
+	if info, isCall := connect.CallInfoForServerContext(ctx); isCall && info.Spec.StreamType != connect.StreamTypeUnary {
+		return replica.MaxStaleness
+	}
+	return barrierTimeout
+}
+
+func runBarrier(ctx context.Context, timeout time.Duration, wait func(context.Context) error) error {
+	bounded, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	switch err := wait(bounded); {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		return ctx.Err()
+	default:
+		return connect.NewError(connect.CodeUnavailable, err.Error())
+	}
+}
+
+// barrierStream applies the barriers of a policy.
+type barrierStream struct {
+	connect.ServerStream
+	ctx     context.Context
+	backend *backend
+	policy  policy
+}
+
+// Receive waits after the request is read, because unread data would fill the receive window that appends share.
+func (b *barrierStream) Receive(message any) error {
+	switch err := b.ServerStream.Receive(message); {
+	case err != nil:
+		return err
+	case b.policy.needs == stateCurrent:
+		return b.backend.awaitSiblingFrontier(b.ctx, selectAllCreators)
+	case b.policy.needs == stateDocumentsCurrent:
+		return b.backend.awaitSiblingFrontier(b.ctx, documentScope)
+	case b.policy.needs == stateRecovered:
+		return b.backend.waitForRecovery(b.ctx)
+	default:
+		return nil
+	}
+}
+
+func (b *barrierStream) Send(message any) error {
+	if b.policy.showsDocuments {
+		if err := b.backend.awaitDocumentHolder(b.ctx); err != nil {
+			return err
+		}
+	}
+	return b.ServerStream.Send(message)
+}

@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+// FrontierBarrier precedes a lookup whose result can be negative or claims to be complete. It is passed once the node
+// holds what one recovered sibling held after the barrier's start. Two nodes hold whatever any node has shown, and
+// one of them is this node or that sibling. See journal/read-barriers.md.
+//
+// Its exported methods belong to one goroutine.
+type FrontierBarrier struct {
+	replica        *Replica
+	selectsCreator func(block.MemberID) bool
+	startedAt      time.Time
+	isAbandoned    atomic.Bool
+	// received takes one frontier per sibling.
+	received chan *siblingFrontier
+	// targets has the missing heads of each frontier that was taken from received.
+	targets [][]block.ID
+}
+
+// StartFrontierBarrier returns a barrier for the documents, and for the blocks of the creators that selectsCreator
+// accepts. With nil it covers no blocks. The siblings are asked for up to MaxStaleness.
+func (r *Replica) StartFrontierBarrier(selectsCreator func(block.MemberID) bool) *FrontierBarrier {
+	barrier := &FrontierBarrier{
+		replica: r, selectsCreator: selectsCreator, startedAt: r.options.Loop.Now(),
+		received: make(chan *siblingFrontier, network.NodeCount-1),
+	}
+	r.options.Loop.Post(func() {
+		siblings, _ := r.links.partition()
+		for _, sibling := range siblings {
+			r.frontiers.addRequest(sibling, barrier)
+		}
+	})
+	return barrier
+}
+
+// AwaitSiblingFrontier waits for a new FrontierBarrier. It returns ErrStale when ctx ends, and at once if the node
+// is recovering or has no link to a sibling.
+func (r *Replica) AwaitSiblingFrontier(ctx context.Context, selectsCreator func(block.MemberID) bool) error {
+	if err := r.checkRecovered(selectsCreator != nil); err != nil || r.recovery.isAlone.Load() {
+		return err
+	}
+	if r.links.siblingMask.Load() == 0 {
+		return fmt.Errorf("%w: it has no link to a sibling", ErrStale)
+	}
+	barrier := r.StartFrontierBarrier(selectsCreator)
+	defer barrier.isAbandoned.Store(true)
+	for changed := r.options.Store.Changed(); !barrier.IsPassed(); {
+		select {
+		case frontier := <-barrier.received:
+			barrier.addTarget(frontier)
+		case <-changed:
+			changed = r.options.Store.Changed()
+		case <-ctx.Done():
+			if len(barrier.targets) > 0 {
+				return fmt.Errorf("%w: a sibling holds blocks that it has yet to store", ErrStale)
+			}
+			return fmt.Errorf("%w: no recovered sibling has reported its frontier", ErrStale)
+		}
+	}
+	return nil
+}
+
+// IsPassed reports whether a lookup that follows covers all that the organization had shown at the barrier's start.
+func (b *FrontierBarrier) IsPassed() bool {
+	if b.replica.checkRecovered(b.selectsCreator != nil) != nil {
+		return false
+	}
+	for len(b.received) > 0 {
+		b.addTarget(<-b.received)
+	}
+	for index := range b.targets {
+		if b.targets[index] = skipReached(b.replica.options.Store.Durable(), b.targets[index]); len(b.targets[index]) == 0 {
+			return true
+		}
+	}
+	return b.replica.recovery.isAlone.Load()
+}
+
+func (b *FrontierBarrier) addTarget(frontier *siblingFrontier) {
+	// A frontier omits the forks that other creators' blocks point to.
+	needsAll := b.selectsFork(frontier)
+	b.targets = append(b.targets, slices.DeleteFunc(slices.Clone(frontier.missing), func(head block.ID) bool {
+		return b.selectsCreator == nil || !needsAll && !b.selectsCreator(head.Creator)
+	}))
+}
+
+func (b *FrontierBarrier) selectsFork(frontier *siblingFrontier) bool {
+	return b.selectsCreator != nil && slices.ContainsFunc(frontier.forked, b.selectsCreator)
+}
+
+func (b *FrontierBarrier) acceptFrontier(frontier *siblingFrontier) bool {
+	isUsable := frontier.isRecovered && (!frontier.isTruncated || !b.selectsFork(frontier))
+	if isUsable {
+		b.received <- frontier
+	}
+	return isUsable
+}
+
+func (b *FrontierBarrier) isFinished(now time.Time) bool {
+	return b.isAbandoned.Load() || now.Sub(b.startedAt).Abs() > MaxStaleness
+}

@@ -1,0 +1,196 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/eventloop"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/membership"
+	"github.com/salvora/blocklace/internal/graph/wire"
+)
+
+// The delay before a FrontierQuery is repeated doubles within these bounds.
+const (
+	minFrontierRetryDelay = 4 * time.Millisecond
+	maxFrontierRetryDelay = 250 * time.Millisecond
+)
+
+// siblingFrontier is what a sibling held durably at some time after a request. The node holds its documents. It is
+// immutable.
+type siblingFrontier struct {
+	isRecovered bool
+	// missing has the heads that the node lacked when the answer arrived.
+	missing []block.ID
+	// forked has the sibling's forked creators if the node may lack one of their blocks.
+	forked []block.MemberID
+	// isTruncated is set if missing omits the forks.
+	isTruncated bool
+}
+
+// frontierRequest waits for a siblingFrontier.
+type frontierRequest interface {
+	// acceptFrontier runs on the loop. If it returns false, the sibling is asked again.
+	acceptFrontier(frontier *siblingFrontier) bool
+	isFinished(now time.Time) bool
+}
+
+// frontierLink is the state of one link's frontier queries. One is open at a time, and serves all earlier requests.
+type frontierLink struct {
+	queued, asked []frontierRequest
+	// isOpen is set from a query until its answer is compared with the store.
+	isOpen, isAnswered bool
+	// documents is the node's state at the open query.
+	documents *membership.State
+	// The counts of Exchange.CountRequests when the node sent its last query and its last answer.
+	queryRequestCount, answerRequestCount uint64
+	// received is the sibling's unanswered query, or nil.
+	received *wire.FrontierQuery
+
+	retryAt    time.Time
+	retryDelay time.Duration
+}
+
+// siblingFrontiers asks the siblings what they hold durably, and answers their queries.
+//
+// Each query and answer follows its sender's offers and the documents that were requested from it. A node that has
+// requested no document during a round trip therefore holds all that its sibling has offered.
+type siblingFrontiers struct {
+	loop        eventloop.Loop
+	durable     blockstore.View
+	registry    *membership.Registry
+	holders     *secondHolders
+	isRecovered func() bool
+}
+
+// addRequest passes request a frontier that sibling reports from now on.
+func (f *siblingFrontiers) addRequest(sibling *connection, request frontierRequest) {
+	state, now := &sibling.frontiers, f.loop.Now()
+	for len(state.queued) > 0 && state.queued[0].isFinished(now) {
+		state.queued = state.queued[1:]
+	}
+	state.queued, state.retryAt, state.retryDelay = append(state.queued, request), time.Time{}, 0
+	f.sendMessages(sibling)
+}
+
+func (f *siblingFrontiers) sendMessages(sibling *connection) {
+	if f.queueMessages(sibling) {
+		sibling.flush()
+	}
+}
+
+// queueMessages adds the answer and the query that are due to the link's frame, and reports whether there was one.
+func (f *siblingFrontiers) queueMessages(sibling *connection) bool {
+	state := &sibling.frontiers
+	isQueryDue := !state.isOpen && f.needsQuery(sibling) && !f.loop.Now().Before(state.retryAt)
+	if sibling.isClosed || state.received == nil && !isQueryDue || sibling.exchange.Flush() {
+		return false
+	}
+	if state.received != nil {
+		sibling.Send(f.buildAnswer(sibling))
+		state.received, state.answerRequestCount = nil, sibling.exchange.CountRequests()
+	}
+	if isQueryDue {
+		state.isOpen, state.isAnswered, state.asked, state.queued = true, false, state.queued, nil
+		state.documents, state.queryRequestCount = f.registry.State(), sibling.exchange.CountRequests()
+		digest, _ := f.durable.GetDigest(f.durable.ListForked())
+		sibling.Send(&wire.FrontierQuery{ForkDigest: digest})
+	}
+	return true
+}
+
+func (f *siblingFrontiers) needsQuery(sibling *connection) bool {
+	return len(sibling.frontiers.queued) > 0 ||
+		f.holders.documents.Load() != f.registry.State() && f.holders.isCounted(sibling.link.Peer().NodeIndex)
+}
+
+func (f *siblingFrontiers) buildAnswer(sibling *connection) *wire.FrontierAnswer {
+	answer := &wire.FrontierAnswer{
+		IsRecovered: f.isRecovered(),
+		HasDocuments: sibling.frontiers.answerRequestCount == sibling.exchange.CountRequests() && f.registry.IsDurable() &&
+			f.holders.isCounted(sibling.link.Peer().NodeIndex),
+	}
+	forked := f.durable.ListForked()
+	if digest, _ := f.durable.GetDigest(forked); digest != sibling.frontiers.received.ForkDigest {
+		answer.Forked, answer.Heads = forked, f.durable.Frontier()
+		if answer.IsTruncated = len(answer.Heads) > wire.MaxFrontierHeadCount; !answer.IsTruncated {
+			return answer
+		}
+	}
+	answer.Heads = f.durable.MainHeads()
+	return answer
+}
+
+func (f *siblingFrontiers) handleQuery(sender *connection, query *wire.FrontierQuery) {
+	if sender.neighbor.IsSibling() {
+		sender.frontiers.received = query
+		f.sendMessages(sender)
+	}
+}
+
+// handleAnswer looks the heads up off the loop, since those of a sibling that lags are read from the disk.
+func (f *siblingFrontiers) handleAnswer(sender *connection, answer *wire.FrontierAnswer) {
+	state := &sender.frontiers
+	if !state.isOpen || state.isAnswered {
+		return
+	}
+	state.isAnswered = true
+	if answer.HasDocuments && state.documents == f.registry.State() && f.holders.isCounted(sender.link.Peer().NodeIndex) {
+		f.holders.recordDocuments(state.documents)
+	}
+	if len(state.asked) == 0 || state.queryRequestCount != sender.exchange.CountRequests() || !f.registry.IsDurable() {
+		f.finishQuery(sender)
+		return
+	}
+	frontier := &siblingFrontier{isRecovered: answer.IsRecovered, forked: answer.Forked, isTruncated: answer.IsTruncated}
+	f.loop.Offload(func() {
+		frontier.missing = slices.DeleteFunc(answer.Heads, func(head block.ID) bool { return isReached(f.durable, head) })
+	}, func() {
+		state.asked = slices.DeleteFunc(state.asked, func(request frontierRequest) bool {
+			return request.acceptFrontier(frontier)
+		})
+		f.finishQuery(sender)
+	})
+}
+
+// finishQuery starts the next query: at once for a new request, and otherwise after a delay.
+func (f *siblingFrontiers) finishQuery(sibling *connection) {
+	state, now := &sibling.frontiers, f.loop.Now()
+	hasNewRequest := len(state.queued) > 0
+	state.queued = slices.DeleteFunc(append(state.asked, state.queued...), func(request frontierRequest) bool {
+		return request.isFinished(now)
+	})
+	state.isOpen, state.asked = false, nil
+	switch {
+	case hasNewRequest:
+		f.sendMessages(sibling)
+	case f.needsQuery(sibling):
+		state.retryDelay = min(max(2*state.retryDelay, minFrontierRetryDelay), maxFrontierRetryDelay)
+		retryAt := now.Add(state.retryDelay)
+		state.retryAt = retryAt
+		f.loop.PostAfter(state.retryDelay, func() {
+			if state.retryAt.Equal(retryAt) {
+				state.retryAt = time.Time{}
+				f.sendMessages(sibling)
+			}
+		})
+	default:
+		state.retryDelay = 0
+	}
+}
+
+// isReached reports whether view holds a sibling's head. The sequence decides if the stored hash cannot be read, so
+// that a damaged segment or a missing archive fails only the reads of its own blocks.
+func isReached(view blockstore.View, head block.ID) bool {
+	isHeld, err := view.Contains(head)
+	return isHeld || err != nil && head.Sequence <= view.Head(head.Creator).Sequence
+}
+
+// skipReached returns heads from the first that view lacks.
+func skipReached(view blockstore.View, heads []block.ID) []block.ID {
+	for len(heads) > 0 && isReached(view, heads[0]) {
+		heads = heads[1:]
+	}
+	return heads
+}
