@@ -70,3 +70,10 @@ tests that fail without them.
 
 One run without several of these modes showed a trap: a brief suspension lasted for the whole transfer of one long chain, and other members' blocks waited
 for 40 s. A long chain now never prolongs a suspension.
+
+## A gap just below the live limit
+
+`TestSlowNodeDoesNotFetchTheSameBlocksFromSeveralNeighbors` failed for 4 of 30 seeds, with 1.10 to 1.14 copies, and the read barriers
+moved its own seed among them. When all creators' gaps but one had outgrown `MaxLiveGapPerCreator`, the node resumed that one's
+subscription beside the fetch, and received its 16,000 blocks twice. Beside a fetch of longer gaps, the limit is now half. The same
+30 seeds give at most 1.02 copies.

@@ -197,9 +197,13 @@ func (n *Neighbor) updateLead() {
 
 // canServeLive reports whether a subscription can close the gap to the neighbor.
 func (n *Neighbor) canServeLive(creator int) bool {
-	route := &n.routes[creator]
+	route, gapLimit := &n.routes[creator], uint64(MaxLiveGapPerCreator)
+	// The packs for the gaps beyond the limit also close one that is just below it, whose ranges would wait for them.
+	if n.table.load.fetches.IsFetching && n.totalLead > n.liveLead {
+		gapLimit /= 2
+	}
 	return route.remoteIndex >= 0 && !n.isFarAhead && !n.table.load.isLiveSuspended &&
-		route.held <= n.table.creators[creator].received+MaxLiveGapPerCreator
+		route.held <= n.table.creators[creator].received+gapLimit
 }
 
 func (n *Neighbor) updateCost() {
