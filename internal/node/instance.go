@@ -78,8 +78,9 @@ func (i *instance) openCore() (err error) {
 		UpdatePeers: i.updatePeers, OnFailure: i.reportFailure, Process: &n.process, GraphMemory: &n.graphMemory,
 		ReplicaRandom: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		FlushInterval: n.config.Mesh.FlushInterval.Duration, RedundantEntry: n.config.Mesh.RedundantEntry,
-		PackJobLimit: coreCount * 3 / 4,
-		Bootstrap:    n.directory.IsBootstrap(), PublishInterval: n.config.Signing.PublishInterval.Duration,
+		UnknownPeerWait: transport.PeerRedialPeriod,
+		PackJobLimit:    coreCount * 3 / 4,
+		Bootstrap:       n.directory.IsBootstrap(), PublishInterval: n.config.Signing.PublishInterval.Duration,
 	})
 	return err
 }
@@ -130,7 +131,8 @@ func (i *instance) startTransport() error {
 		},
 		MeshHandler: meshHandler, ClusterHandler: i.Sequencer, DocumentHandler: i.Replica.NewDocumentHandler(),
 		UnverifiedDocumentHandler: i.Replica.NewUnverifiedDocumentHandler(), Identify: pki.Identify,
-		Counters: &n.traffic, Logger: n.logger.With("component", "transport"),
+		MayAcceptUnverified: func() bool { return i.Sequencer.Status().IsRestored },
+		Counters:            &n.traffic, Logger: n.logger.With("component", "transport"),
 	})
 	i.setTargets(<-i.targets)
 	return nil

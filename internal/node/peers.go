@@ -83,7 +83,8 @@ func selectDocumentTargets(
 		address := cmp.Or(peer.Address, getEndpoint(member.Endpoints, self.NodeIndex))
 		if member != own && address != "" && (isPeer || isOutsider || isSubstitute) {
 			node := network.Peer{Member: member.ID, NodeIndex: self.NodeIndex}
-			targets = append(targets, transport.Target{Peer: node, Address: address})
+			isLinkExpected := isPeer && !isBarred(member.ID) && !isBarred(own.ID)
+			targets = append(targets, transport.Target{Peer: node, Address: address, IsPeer: isLinkExpected})
 		}
 	}
 	for nodeIndex := range network.NodeCount {

@@ -15,3 +15,28 @@ likewise equals a first start. If every such start waited for every peer, one de
 **Test.** endtoend `TestMarkedNodesWaitForTheOnlyPeerWithTheirLastBlock`.
 
 **Cost.** One more step in those two procedures. Without it, the nodes notice the restore only when a peer delivers a later own block.
+
+## A peer that was admitted after the backup
+
+**How it showed.** Only a member admitted after the backup held the last blocks, and it was running. The restored nodes refused it as
+unknown, heard from the founders, and forked.
+
+**Cause.** The nodes waited for the peers of their restored roster. Nothing let an unknown member deliver its admission, and a peer's
+report counted before that peer's amendments had arrived.
+
+**Fix.**
+
+- A peer's report counts once the documents that it offered are in effect. An empty offer ends the answer to each request, since a
+  replaced document is never sent.
+- An unconfirmed restored node accepts document links from unknown members, and takes only signed roster updates on them.
+- A peer without a mesh link dials for documents every 3 to 4.5 s, in place of up to 90 s. The chain stays unconfirmed for 6 s after
+  every known peer has reported.
+- The leader also waits for the peers that only a sibling's roster has so far.
+
+**Tests.** endtoend `TestRestoredNodesWaitForAPeerAdmittedAfterTheBackup`; replica `TestPeerReportCountsOnlyAfterItsAmendments`;
+sequencer `TestRestoreWaitsForAPeerThatOnlyAFollowerKnows`.
+
+**Cost.** A restore takes 6 s longer.
+
+**What remains.** If every member that knows the admission is down, the restored nodes see exactly what they would see without that
+admission. The operator must then supply the amendment.

@@ -22,6 +22,8 @@ type Exchange struct {
 	requested  []wire.DocumentKey
 	// requestCount counts the DocumentRequests sent.
 	requestCount uint64
+	// unansweredCount counts this node's requests that the neighbor has not completed, and dueAnswerCount the reverse.
+	unansweredCount, dueAnswerCount int
 	// branch is nil until the roster has had no room for one of the neighbor's amendments.
 	branch *roster.Branch
 	// isUnverified limits the exchange to the receipt of roster updates.
@@ -41,11 +43,16 @@ func (e *Exchange) CountRequests() uint64 { return e.requestCount }
 func (e *Exchange) Handle(message wire.Message) error {
 	switch message := message.(type) {
 	case *wire.DocumentOffer:
+		if len(message.Keys) == 0 {
+			e.unansweredCount = max(e.unansweredCount-1, 0)
+		}
 		if missing := slices.DeleteFunc(message.Keys, e.isUnneeded); len(missing) > 0 {
 			e.requestCount++
+			e.unansweredCount++
 			e.outbox.Send(&wire.DocumentRequest{Keys: missing})
 		}
 	case *wire.DocumentRequest:
+		e.dueAnswerCount++
 		for _, key := range message.Keys {
 			if e.isSendable[key] {
 				e.isSendable[key] = false
@@ -113,5 +120,11 @@ func (e *Exchange) Flush() (hasRemaining bool) {
 			e.outbox.Send(&wire.Document{Kind: key.Kind, Encoding: state.encodings[key]})
 		}
 	}
+	for ; e.dueAnswerCount > 0 && len(e.requested) == 0 && !e.isUnverified; e.dueAnswerCount-- {
+		e.outbox.Send(&wire.DocumentOffer{})
+	}
 	return len(e.requested) > 0
 }
+
+// IsSettled reports whether the documents that the neighbor has offered are in effect, as far as they are valid.
+func (e *Exchange) IsSettled() bool { return e.unansweredCount == 0 && e.registry.IsDurable() }

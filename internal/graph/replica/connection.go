@@ -46,7 +46,9 @@ type connection struct {
 	tickNumber  uint64 // of the neighbor's last Tick
 	expectsTick bool   // the last Tick sent has announced another
 
-	hasReceivedState  bool
+	hasReceivedState bool
+	// isReportValid is set once the documents that preceded the neighbor's recovered State are in effect.
+	isReportValid     bool
 	probe             probe
 	isProbed          bool // the neighbor awaits a Report
 	sentBalances      sentBalances

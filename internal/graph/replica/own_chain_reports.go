@@ -12,7 +12,7 @@ import (
 type PeerReport struct {
 	Member   block.MemberID
 	Sequence uint64
-	// IsRecovered is false while that node may hold less than it once did.
+	// IsRecovered is false while that node may hold less than it once did, or its amendments are not in effect here.
 	IsRecovered bool
 }
 
@@ -76,7 +76,9 @@ func (o *ownChainReports) collectReports(connections []*connection) (reports []P
 			continue
 		}
 		sequence := open.neighbor.Advertised(self)
-		reports = append(reports, PeerReport{open.link.Peer().Member, sequence, open.source.State.IsRecovered})
+		// The peer's amendments can name further peers, which a restored organization must ask too.
+		open.isReportValid = open.source.State.IsRecovered && (open.isReportValid || open.exchange.IsSettled())
+		reports = append(reports, PeerReport{open.link.Peer().Member, sequence, open.isReportValid})
 		// A report beyond this node's head proves nothing about blocks that the chain has yet to get.
 		o.replicatedSequence.Store(max(o.replicatedSequence.Load(), min(sequence, o.table.Committed(self))))
 	}

@@ -145,7 +145,8 @@ type DocumentKey struct {
 	Name block.Hash
 }
 
-// DocumentOffer lists documents that the sender holds durably, dependencies first.
+// DocumentOffer lists documents that the sender holds durably, dependencies first. An empty one ends the answer
+// to a DocumentRequest, which omits the documents that were replaced meanwhile.
 type DocumentOffer struct{ Keys []DocumentKey }
 
 // DocumentRequest asks for offered documents.

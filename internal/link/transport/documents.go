@@ -20,6 +20,11 @@ const (
 	minDocumentInterval = 2 * time.Second
 	// maxDocumentInterval keeps a barred member's 300 callers at a few handshakes a second.
 	maxDocumentInterval = time.Minute
+	// maxPeerDocumentInterval applies to a Target with IsPeer, which may be restored and await an amendment.
+	maxPeerDocumentInterval = 3 * time.Second
+	// PeerRedialPeriod is the time within which each peer that lacks a mesh link to this node offers its documents.
+	// It covers the jitter, the timer's tick and the exchange.
+	PeerRedialPeriod = 2 * maxPeerDocumentInterval
 )
 
 // documentSchedule decides when a node is dialed for documents, and when it may dial.
@@ -30,9 +35,10 @@ type documentSchedule struct {
 }
 
 type documentTarget struct {
-	address  string
-	interval time.Duration
-	dialAt   time.Time
+	address     string
+	maxInterval time.Duration
+	interval    time.Duration
+	dialAt      time.Time
 }
 
 func (d *documentTarget) postpone(interval time.Duration, now time.Time) {
@@ -52,6 +58,10 @@ func (t *Transport) SetDocumentTargets(targets []Target) {
 			state = &documentTarget{address: target.Address}
 			state.postpone(minDocumentInterval, time.Now())
 		}
+		state.maxInterval = maxDocumentInterval
+		if target.IsPeer {
+			state.maxInterval = maxPeerDocumentInterval
+		}
 		schedule.targets[target.Peer] = state
 	}
 }
@@ -68,7 +78,7 @@ func (t *Transport) dialDocumentTargets(now time.Time) {
 		if isLinked[peer] {
 			target.postpone(minDocumentInterval, now)
 		} else if now.After(target.dialAt) {
-			target.postpone(min(2*target.interval, maxDocumentInterval), now)
+			target.postpone(min(2*target.interval, target.maxInterval), now)
 			t.goroutines.Go(func() {
 				// The failure of the mesh link, if there should be one, is logged already.
 				if l, err := t.dial(t.ctx, endpoint{Documents, peer}, target.address); err == nil {
@@ -79,9 +89,10 @@ func (t *Transport) dialDocumentTargets(now time.Time) {
 	}
 }
 
-// serveDocumentLink runs an accepted link, unless its peer has just had one.
+// serveDocumentLink runs an accepted link, unless its peer has just had one. An unverified peer can claim
+// any name, so only the handler limits its links.
 func (t *Transport) serveDocumentLink(l *link) {
-	if t.documents.recordAcceptance(l.peer, time.Now()) {
+	if l.isUnverified || t.documents.recordAcceptance(l.peer, time.Now()) {
 		t.runDocumentLink(l)
 	} else {
 		l.Close(errors.New("the peer opens document links too often"))

@@ -112,8 +112,7 @@ func (h *handshake) verifyConnection(state tls.ConnectionState) error {
 		authenticate = h.transport.options.AuthenticateMember
 	}
 	peer, err := authenticate(state.PeerCertificates[0])
-	// The dialed node may have a new root key, whose amendment only this link can bring.
-	if err != nil && isForDocuments && h.dialed != nil && h.transport.options.UnverifiedDocumentHandler != nil {
+	if err != nil && isForDocuments && h.toleratesUnverified() {
 		h.isUnverified = true
 		peer, err = h.transport.options.Identify(state.PeerCertificates[0])
 	}
@@ -143,6 +142,14 @@ func (h *handshake) verifyConnection(state tls.ConnectionState) error {
 	}
 	h.target = target
 	return nil
+}
+
+// toleratesUnverified reports whether this link may be the only way to the amendment that would authenticate its peer:
+// a dialed node's new root key, or the admission of a member that a restored node has lost.
+func (h *handshake) toleratesUnverified() bool {
+	options := &h.transport.options
+	return options.UnverifiedDocumentHandler != nil &&
+		(h.dialed != nil || options.MayAcceptUnverified != nil && options.MayAcceptUnverified())
 }
 
 // checkListener keeps siblings and other organizations apart, if the node has a listener for each.

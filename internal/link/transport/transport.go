@@ -77,6 +77,8 @@ type Options struct {
 	// certificate AuthenticateMember refuses. Identify then returns the node that the certificate names.
 	UnverifiedDocumentHandler network.Handler
 	Identify                  func(*x509.Certificate) (network.Peer, error)
+	// MayAcceptUnverified, unless it is nil, reports whether UnverifiedDocumentHandler also serves accepted links.
+	MayAcceptUnverified func() bool
 	// Counters accumulates traffic. It may outlive the Transport.
 	Counters *Counters
 	Logger   *slog.Logger
@@ -92,6 +94,8 @@ type Target struct {
 	// Address is where to dial. It is empty if the peer dials.
 	Address   string
 	IsStandby bool
+	// IsPeer marks a target of SetDocumentTargets with which a mesh link is expected.
+	IsPeer bool
 }
 
 // endpoint identifies a link.

@@ -65,6 +65,7 @@ type Options struct {
 	Bootstrap       bool
 	PublishInterval time.Duration
 	CheckpointBytes int64
+	UnknownPeerWait time.Duration
 }
 
 // Core is the running components. Replica handles the mesh channel and
@@ -105,6 +106,7 @@ func Open(options Options) (*Core, error) {
 		Keyring: options.Keyring, Random: options.SequencerRandom, Logger: logger.With("component", "sequencer"),
 		Bootstrap: options.Bootstrap, IsRestored: marks.IsRestored(), Marks: marks, PublishInterval: options.PublishInterval,
 		CheckpointBytes: options.CheckpointBytes, OnFailure: options.OnFailure, Process: options.Process,
+		UnknownPeerWait: options.UnknownPeerWait,
 	})
 	if err != nil {
 		return c, fmt.Errorf("open own chain: %w", err)

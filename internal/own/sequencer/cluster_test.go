@@ -64,11 +64,13 @@ type node struct {
 	loop    *scheduler.Loop
 	store   *blockstore.Store
 	// fetchedCount of cluster.published are in store.
-	fetchedCount    int
-	isRunning       bool
-	isGateClosed    bool
-	tips            []block.ID
-	unlinkedPeers   []block.MemberID
+	fetchedCount  int
+	isRunning     bool
+	isGateClosed  bool
+	tips          []block.ID
+	unlinkedPeers []block.MemberID
+	// laterPeers are peers that the roster lacks.
+	laterPeers      []block.MemberID
 	failures        []error
 	processingDelay time.Duration
 }
@@ -241,7 +243,7 @@ func (n *node) ListPeers() (peers []block.MemberID) {
 	for _, member := range n.cluster.consortium.Members[1:] {
 		peers = append(peers, member.ID)
 	}
-	return peers
+	return append(peers, n.laterPeers...)
 }
 
 func (n *node) ListPeerReports() (reports []replica.PeerReport) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/own/cluster"
@@ -26,20 +27,21 @@ const (
 // disks may be older than blocks that were published, so nothing is signed or
 // read until the leader has heard from its peers that they hold no later block.
 type confirmer struct {
-	member       block.MemberID
-	executor     *cluster.Executor
-	node         clusterNode
-	chain        *ownchain.Chain
-	graph        Graph
-	operations   *operationTable
-	logger       *slog.Logger
-	getStoreHead func() block.ID
-	processID    uint64
-	adopter      *adopter
-	reports      *peerReports
-	marks        Marks
-	onConfirmed  func()
-	onAlarm      func()
+	member          block.MemberID
+	executor        *cluster.Executor
+	node            clusterNode
+	chain           *ownchain.Chain
+	graph           Graph
+	operations      *operationTable
+	logger          *slog.Logger
+	getStoreHead    func() block.ID
+	processID       uint64
+	unknownPeerWait time.Duration
+	adopter         *adopter
+	reports         *peerReports
+	marks           Marks
+	onConfirmed     func()
+	onAlarm         func()
 
 	isConfirmed bool
 	// restarts holds the IDs of processes that started while a sibling was
@@ -124,7 +126,7 @@ func (c *confirmer) query(nodeIndex int) {
 		Restarts:      c.restarts[max(len(c.restarts)-clusterwire.MaxRestartCount, 0):],
 		IsRestored:    c.isRestored,
 		ExcludedPeers: c.reports.excluded,
-		Reports:       c.reports.listOwn(),
+		Reports:       c.reports.listForSiblings(),
 	})
 }
 
@@ -260,6 +262,8 @@ func (c *confirmer) describeMissingReport(storeSequence uint64) string {
 		return "these peers to report no own block, for a few seconds at most: " + c.listNames(peers.missing)
 	case len(c.graph.ListPeers()) == 0 && c.mayHaveUnknownPeers():
 		return "peers to report no later own block; this node has none, so give it the missing amendments or peer settings"
+	case c.isRestored && c.reports.countTicksSinceComplete() < uint64(c.unknownPeerWait/cluster.TickInterval):
+		return "peers that were admitted after the backup, for a few seconds"
 	default:
 		return ""
 	}

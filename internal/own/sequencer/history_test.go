@@ -282,3 +282,22 @@ func TestRestoredBarredMemberNamesItsWaitAndNeedsOneOverride(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreWaitsForAPeerThatOnlyAFollowerKnows(t *testing.T) {
+	c := startCluster(t, 1)
+	c.nodes[0].appendRecords(1)
+	c.checkAcknowledged()
+	c.configure = func(options *sequencer.Options) { options.UnknownPeerWait = 6 * time.Second }
+	c.startRestored(c.nodes[0].takeBackup())
+	c.clock.RunFor(5 * time.Second)
+	leader, follower, _ := c.getRoles()
+	leader.checkWaiting("admitted after the backup")
+	later := []block.MemberID{{1}}
+	follower.laterPeers, follower.unlinkedPeers = later, later
+	c.clock.RunFor(20 * time.Second)
+	leader.checkWaiting(later[0].String())
+	for _, member := range c.nodes {
+		member.laterPeers, member.unlinkedPeers = later, nil
+	}
+	c.waitUntilReady()
+}

@@ -34,6 +34,9 @@ type peerReports struct {
 	// startTick is the tick of the first classification, if isStarted is set.
 	startTick uint64
 	isStarted bool
+	// completeTick is when every peer had first reported after a restore, if isComplete is set.
+	completeTick uint64
+	isComplete   bool
 }
 
 type siblingReports struct {
@@ -64,6 +67,35 @@ func (p *peerReports) listOwn() (reports []clusterwire.PeerReport) {
 		reports = append(reports, clusterwire.PeerReport(report))
 	}
 	return reports
+}
+
+// listForSiblings adds an empty report for each peer, which the leader's restored roster may still lack.
+func (p *peerReports) listForSiblings() []clusterwire.PeerReport {
+	reports := p.listOwn()
+	for _, peer := range p.graph.ListPeers() {
+		reports = append(reports, clusterwire.PeerReport{Member: peer})
+	}
+	return reports
+}
+
+// countTicksSinceComplete counts from its first call, which follows the report of every peer.
+func (p *peerReports) countTicksSinceComplete() uint64 {
+	if !p.isComplete {
+		p.isComplete, p.completeTick = true, p.executor.TickCount()
+	}
+	return p.executor.TickCount() - p.completeTick
+}
+
+// listAwaitedPeers returns this node's peers and, after a restore, the siblings' peers that its roster lacks.
+func (p *peerReports) listAwaitedPeers(reports []clusterwire.PeerReport, isRestored bool) []block.MemberID {
+	members := p.graph.Roster()
+	peers := slices.Clone(p.graph.ListPeers())
+	for _, report := range reports {
+		if _, isKnown := members.Member(report.Member); isRestored && !isKnown && !slices.Contains(peers, report.Member) {
+			peers = append(peers, report.Member)
+		}
+	}
+	return peers
 }
 
 func (p *peerReports) recordSibling(nodeIndex int, query *clusterwire.ConfirmationQuery) {
@@ -103,7 +135,7 @@ func (p *peerReports) classifyPeers(storeSequence uint64, isRestored bool) (clas
 	if isRestored {
 		requiredCount = restoreReportCount
 	}
-	for _, peer := range p.graph.ListPeers() {
+	for _, peer := range p.listAwaitedPeers(reports, isRestored) {
 		if isAhead[peer] && p.isFetchInTime(peer) {
 			classes.ahead = append(classes.ahead, peer)
 		}

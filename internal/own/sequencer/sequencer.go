@@ -91,6 +91,9 @@ type Options struct {
 	// confirmed since. Every peer must then report, and an empty peer set confirms nothing.
 	IsRestored bool
 	Marks      Marks
+	// UnknownPeerWait is how long a restored chain stays unconfirmed after every known peer has reported, so that
+	// a peer that was admitted after the backup can deliver its admission.
+	UnknownPeerWait time.Duration
 	// PublishInterval is the least time between publications. The default is Graph.GetPublishInterval.
 	PublishInterval time.Duration
 	// WitnessInterval is how long the chain stays idle before an empty block

@@ -41,6 +41,7 @@ func (s *Sequencer) updateStatus() {
 		WaitingFor:         s.describeWait(),
 		Alarm:              s.confirmer.describeAlarm(),
 		IsReadOnly:         s.confirmer.isBarred() && s.checkReadable() == nil,
+		IsRestored:         s.confirmer.isRestored,
 		PendingErasures:    chain.Log().PendingOverwriteCount(),
 		PendingRepairs:     s.repairer.countPending(),
 		Counters:           s.counters,

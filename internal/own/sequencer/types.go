@@ -140,6 +140,8 @@ type Status struct {
 	Alarm string
 	// IsReadOnly reports that the organization is barred, and that the node serves reads, erasures and backups.
 	IsReadOnly bool
+	// IsRestored reports that the chain was restored, and is not confirmed yet.
+	IsRestored bool
 	// PendingErasures counts regions of the log that are not yet overwritten.
 	PendingErasures int
 	// PendingRepairs counts corrupt regions that no sibling has supplied yet.

@@ -125,6 +125,7 @@ func restoreOrganization(s *site, l *load, observer *site) map[string]string {
 	maps.DeleteFunc(lost, func(id, _ string) bool { return backedUp[id] != "" && id != erasedID })
 
 	s.restoreBackup()
+	startAll(s.organization)
 	for id := range lost {
 		expected := lacev1.ContentState_CONTENT_STATE_LOST
 		if id == erasedID {

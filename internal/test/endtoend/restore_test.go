@@ -124,3 +124,23 @@ func TestRestoredDirectoryPassesTheCheck(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoredNodesWaitForAPeerAdmittedAfterTheBackup(t *testing.T) {
+	t.Parallel()
+	g := loadGuide(t)
+	restored, founder := createSite(g, "alder"), createSite(g, "birch")
+	createNetwork(g, restored, founder)
+	g.run("Back up", 0, restored.workstation)
+	founder.stopAll()
+	later := admitMember(g, "cedar", restored, []*site{restored, founder})
+	last := restored.appendRecord()
+	later.waitForBlock(t, last.String())
+
+	restored.restoreBackup()
+	restored.startNodes(0, 1, 2)
+	startAll(founder.organization)
+	restored.waitUntilReady()
+	if next := restored.appendRecord(); next.Sequence <= last.Sequence {
+		t.Fatalf("block %s follows block %s", next, last)
+	}
+}

@@ -212,5 +212,4 @@ func (s *site) restoreBackup() {
 		s.guide.run("Restore an organization", 0, node)
 		s.guide.run("Restore an organization", 1, node) // It changes nothing after lace restore.
 	}
-	startAll(s.organization)
 }
