@@ -24,7 +24,11 @@ for the more recent one.
 - A prototype drew the history at each start with a mark. That misses a restore which the nodes detect later, and spends
   history numbers in a crash loop. It also compared only last entries, so a crash after the leader's first write outvoted the leader.
 
-**Tests.** sequencer `TestDiskFromBeforeARestoreDestroysNoLaterRecord` (a restore, a second restore, a bootstrap, unmarked
+**A regression of the first version.** Followers learned of the confirmation at their next tick. If the ready leader failed
+before that, they waited for all three nodes again. The leader now answers their last queries as soon as it confirms.
+
+**Tests.** sequencer `TestTwoNodesContinueIfTheLeaderFailsRightAfterABootstrap`,
+`TestDiskFromBeforeARestoreDestroysNoLaterRecord` (a restore, a second restore, a bootstrap, unmarked
 snapshots), `TestRestoreSurvivesAPowerLossAtEachStep`, `TestRestoreNeedsAllThreeLogsUnlessOverridden`.
 
 **Cost.** A first start or a restore takes one more election, and needs all three nodes until it is confirmed. Terms are

@@ -76,6 +76,7 @@ func (a application) HandleLinkOpen(nodeIndex int) {
 }
 
 func (a application) HandleLinkClose(nodeIndex int) {
+	a.confirmer.resetSibling(nodeIndex)
 	a.pointers.resetSibling(nodeIndex)
 	a.agreement.resetSibling(nodeIndex)
 }

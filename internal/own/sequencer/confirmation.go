@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/internal/own/ownchain"
@@ -49,6 +50,8 @@ type confirmer struct {
 	restarts []uint64
 	// round counts the withdrawals, so that an earlier answer has no effect.
 	round uint64
+	// dueAnswers are those to the last query on each sibling's link, or nil.
+	dueAnswers [network.NodeCount]*clusterwire.ConfirmationAnswer
 	// isOverridden skips the peers' report until the next withdrawal, unless isRestored is set.
 	isOverridden bool
 	// areSiblingsOverridden lets a new history begin on two nodes.
@@ -131,6 +134,7 @@ func (c *confirmer) query(nodeIndex int) {
 }
 
 func (c *confirmer) handleQuery(nodeIndex int, query *clusterwire.ConfirmationQuery) error {
+	previousRound := c.round
 	for _, processID := range query.Restarts {
 		if !slices.Contains(c.restarts, processID) {
 			c.withdraw(processID)
@@ -142,6 +146,10 @@ func (c *confirmer) handleQuery(nodeIndex int, query *clusterwire.ConfirmationQu
 		}
 		c.reports.recordSibling(nodeIndex, query)
 	}
+	if c.round != previousRound {
+		c.querySiblings()
+	}
+	c.dueAnswers[nodeIndex] = &clusterwire.ConfirmationAnswer{Round: query.Round}
 	if !c.node.IsLeader() {
 		return nil
 	}
@@ -152,10 +160,24 @@ func (c *confirmer) handleQuery(nodeIndex int, query *clusterwire.ConfirmationQu
 		}
 	}
 	if c.isConfirmed {
-		c.node.Send(nodeIndex, &clusterwire.ConfirmationAnswer{Round: query.Round})
+		c.sendAnswers()
 	}
 	return nil
 }
+
+// sendAnswers precedes the leader's first block. Followers that missed the confirmation of a restore would need all
+// three nodes again after the leader's failure.
+func (c *confirmer) sendAnswers() {
+	for nodeIndex, answer := range c.dueAnswers {
+		if answer != nil {
+			c.node.Send(nodeIndex, answer)
+		}
+	}
+	clear(c.dueAnswers[:])
+}
+
+// resetSibling drops the query of a process that may have ended.
+func (c *confirmer) resetSibling(nodeIndex int) { c.dueAnswers[nodeIndex] = nil }
 
 // withdraw ends the confirmation because of the restart of processID.
 func (c *confirmer) withdraw(processID uint64) {
@@ -232,6 +254,7 @@ func (c *confirmer) confirmChain() error {
 	default:
 		c.confirm()
 		c.logger.Info("the end of the own chain is confirmed", "sequence", c.chain.Head().Sequence)
+		c.sendAnswers()
 		c.onConfirmed()
 	}
 	return nil

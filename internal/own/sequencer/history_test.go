@@ -301,3 +301,19 @@ func TestRestoreWaitsForAPeerThatOnlyAFollowerKnows(t *testing.T) {
 	}
 	c.waitUntilReady()
 }
+
+func TestTwoNodesContinueIfTheLeaderFailsRightAfterABootstrap(t *testing.T) {
+	for seed := range testtool.SelectCaseCount[uint64](20) {
+		c := newCluster(t, seed)
+		for _, member := range c.nodes { // Their ticks must not coincide.
+			member.start()
+			c.clock.RunFor(40 * time.Millisecond)
+		}
+		c.waitUntil("a ready leader", func() bool { return c.findLeader() != nil && c.findLeader().isReady() })
+		leader, follower, _ := c.getRoles()
+		c.clock.RunFor(2 * time.Millisecond)
+		leader.kill()
+		c.clock.RunFor(2 * time.Second)
+		follower.appendRecords(1)
+	}
+}
