@@ -32,6 +32,8 @@ const (
 	// lower limit made leadership circle among three equally slow disks.
 	hangingWriteTicks = 14
 	maxWriteTicks     = 20
+	// maxElectionBackoff bounds the doublings of an election's timeout, at more than two fsyncs of maxWriteTicks.
+	maxElectionBackoff = 4
 	// noticeTicks is how long a SilenceNotice holds. The leader repeats it at each tick.
 	noticeTicks = 2
 	// disconnectDelay gives the other follower time to see its link close too.
@@ -48,7 +50,9 @@ type election struct {
 	// silentTicks count from the last message of the leader or, at the leader, of a follower.
 	silentTicks        int
 	ticksUntilCampaign int
-	hasResigned        bool
+	// leaderlessTermCount counts the terms since the last that had a leader.
+	leaderlessTermCount int
+	hasResigned         bool
 	// unheardTicks is positive while the leader reports that it does not hear this node.
 	unheardTicks int
 }
@@ -182,10 +186,11 @@ func (e *election) handleLeaderLoss() {
 
 func (e *election) handleLeaderChange(isNewTerm bool) {
 	if e.consensus.leader != raft.None {
-		e.silentTicks = 0
+		e.silentTicks, e.leaderlessTermCount = 0, 0
 	} else if isNewTerm {
-		// Votes need an fsync, which may be slow.
-		e.ticksUntilCampaign = leaseTicks + e.Random.IntN(leaseTicks)
+		// Votes need an fsync. A campaign that starts before a slow one ends would discard its vote every time.
+		e.ticksUntilCampaign = leaseTicks<<min(e.leaderlessTermCount, maxElectionBackoff) + e.Random.IntN(leaseTicks)
+		e.leaderlessTermCount++
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 
 // Loop is an eventloop.Loop in simulated time. Callbacks take no time without SetCPUMeter.
 type Loop struct {
+	// MinJobDelay is added to each of the delays that MaxJobDelay bounds. It makes a disk uniformly slow.
+	MinJobDelay time.Duration
 	// MaxJobDelay bounds the random delay before an offloaded job runs, and
 	// again between the job and its completion callback.
 	MaxJobDelay time.Duration
@@ -100,7 +102,9 @@ func (l *Loop) Kill() {
 	l.queue, l.blockedJobs = nil, nil
 }
 
-func (l *Loop) drawJobDelay() time.Duration { return l.scheduler.DrawDuration(0, l.MaxJobDelay) }
+func (l *Loop) drawJobDelay() time.Duration {
+	return l.MinJobDelay + l.scheduler.DrawDuration(0, l.MaxJobDelay)
+}
 
 func (l *Loop) retryJobs() {
 	jobs := l.blockedJobs

@@ -138,6 +138,9 @@ func (n *Network) Disconnect(first, second network.Peer) {
 	n.ResetLink(removed.links[0])
 }
 
+// SetBandwidth replaces Options.BytesPerSecond for the frames that are not in transit yet.
+func (n *Network) SetBandwidth(bytesPerSecond int) { n.options.BytesPerSecond = bytesPerSecond }
+
 // GetConsumed counts the frames that a node has taken with Link.Receive.
 func (n *Network) GetConsumed(peer network.Peer) Traffic { return n.getHost(peer).consumed }
 
