@@ -107,6 +107,10 @@ func (r *recovery) createAnswer(peer *sibling) (answer *clusterwire.RecoveryAnsw
 }
 
 func (r *recovery) handleAnswer(peer *sibling, answer *clusterwire.RecoveryAnswer) error {
+	// Any answer covers what this node had acknowledged. Under load, the latest might never be reached.
+	if earlier := peer.answer; earlier != nil && earlier.Last.Term == answer.Last.Term {
+		answer.Last.Index = min(answer.Last.Index, earlier.Last.Index)
+	}
 	peer.answer = answer
 	return r.adoptTerm()
 }

@@ -24,3 +24,15 @@ func TestLeaderIsElectedWithASlowVoter(t *testing.T) {
 		fast.appendRecords(1)
 	}
 }
+
+func TestNodeWithASlowDiskRecoversUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	leader, slow, _ := c.getRoles()
+	c.clock.Repeat(20*time.Millisecond, func() { leader.startAppend(c.newRequest()) })
+	slow.kill()
+	c.clock.RunFor(time.Second)
+	slow.start()
+	slow.setSyncDuration(200 * time.Millisecond)
+	c.waitUntil("the recovery", slow.isReady)
+}
