@@ -13,6 +13,7 @@
 //	consensus.go   entries apply before the local fsync, and redundant appends are not sent
 //	progress.go    a follower commits what it and the leader have both synced
 //	barrier.go     linearizable reads do not use ReadIndex
+//	lag.go         a node is ready only while a barrier passes in time
 //	batching.go    the slower follower gets entries in batches, unless a commit is late
 //	balancing.go   a slow leader yields
 //	pacing.go      overlapping requests share an entry
@@ -117,6 +118,7 @@ type Node struct {
 	recovery  *recovery
 	election  *election
 	progress  *progressExchange
+	lag       *lagMonitor
 	barriers  *barriers
 	pacer     *pacer
 	batcher   *batcher
@@ -161,6 +163,7 @@ func Open(options Options) (*Node, error) {
 		progress:  n.progress,
 		batcher:   n.batcher,
 	}
+	n.lag = &lagMonitor{executor: options.Executor, barriers: n.barriers, election: n.election, isLagging: true}
 	n.pacer = &pacer{executor: options.Executor}
 	n.balancer = &balancer{Options: n.options, consensus: n.consensus, election: n.election}
 	n.consensus.deferEntries = n.batcher.deferEntries
@@ -284,7 +287,9 @@ func (n *Node) DescribeWait() string {
 		return "a leader with a quorum, which needs a link to one sibling"
 	case n.election.unheardTicks > 0:
 		return "a link on which the leader receives its messages"
-	case !n.consensus.isCaughtUp:
+	case n.lag.isLagging && n.consensus.isLeader() && n.consensus.commit < n.options.Log.Durable().Index:
+		return "a sibling to store the leader's entries"
+	case !n.consensus.isCaughtUp || n.lag.isLagging:
 		return "the application of the committed log"
 	default:
 		return ""
@@ -374,6 +379,7 @@ func (n *Node) advanceRound() error {
 	if err := n.consensus.applyCommitted(); err != nil {
 		return err
 	}
+	n.lag.advance()
 	if err := n.barriers.advance(); err != nil {
 		return err
 	}

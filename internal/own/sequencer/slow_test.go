@@ -36,3 +36,37 @@ func TestNodeWithASlowDiskRecoversUnderLoad(t *testing.T) {
 	slow.setSyncDuration(200 * time.Millisecond)
 	c.waitUntil("the recovery", slow.isReady)
 }
+
+func TestFollowerIsReadyOnlyOnceItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	leader, lagging, _ := c.getRoles()
+	c.isolate(lagging)
+	c.clock.RunFor(2 * time.Second)
+	for range 20 {
+		request := c.newRequest()
+		request.Payload = make([]byte, 1<<20)
+		c.checkError(leader.tryAppend(request).Err, nil)
+	}
+	c.links.SetBandwidth(2 << 20)
+	c.links.Heal()
+	c.waitUntil("the follower to be ready", lagging.isReady)
+	if head, expected := lagging.Status().Head, leader.Status().Head; head != expected {
+		t.Fatalf("the follower is ready at block %d of %d", head.Sequence, expected.Sequence)
+	}
+	lagging.appendRecords(1)
+}
+
+func TestLeaderIsUnreadyWhileBothFollowersDisksHang(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, first, second := c.getRoles()
+	first.loop.SetJobsHanging(true)
+	second.loop.SetJobsHanging(true)
+	leader.tryAppend(c.newRequest())
+	if leader.isReady() {
+		t.Fatal("the leader is ready, although it can commit nothing")
+	}
+	second.loop.SetJobsHanging(false)
+	c.waitUntil("the leader to be ready", leader.isReady)
+	leader.appendRecords(1)
+}
