@@ -111,6 +111,13 @@ func (c *consensus) raiseTerm(peer *sibling, term uint64) {
 	c.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(peer.getRaftID()), Term: &term})
 }
 
+// recordActivity counts a follower toward the library's quorum check. It ignores an outdated rejection otherwise.
+func (c *consensus) recordActivity(peer *sibling) {
+	c.step(&raftpb.Message{
+		Type: raftpb.MsgAppResp.Enum(), From: new(peer.getRaftID()), Term: new(c.term), Reject: new(true),
+	})
+}
+
 func (c *consensus) getProgress(peer *sibling) (found tracker.Progress) {
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, candidate tracker.Progress) {
 		if id == peer.getRaftID() {

@@ -242,6 +242,10 @@ func (n *Node) receiveFrames(peer *sibling) error {
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalidMessage, err)
 		}
+		if len(messages) == 0 {
+			peer.send(&clusterwire.FrameReceipt{})
+			n.recordTransfer(peer)
+		}
 		for _, message := range messages {
 			err := n.handleMessage(peer, message)
 			if err != nil || peer.link == nil {
@@ -250,4 +254,18 @@ func (n *Node) receiveFrames(peer *sibling) error {
 		}
 	}
 	return nil
+}
+
+// recordTransfer counts the progress of a large message, in either direction, as contact with the sibling.
+func (n *Node) recordTransfer(peer *sibling) {
+	if !peer.isAdmitted || !n.IsParticipating() || n.record.excludes(peer) {
+		return
+	}
+	peer.silentTicks = 0
+	if n.consensus.leader == peer.getRaftID() {
+		n.election.recordLeaderContact(peer)
+	} else if n.consensus.isLeader() {
+		n.election.recordFollowerContact()
+		n.consensus.recordActivity(peer)
+	}
 }

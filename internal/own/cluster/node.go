@@ -432,6 +432,8 @@ func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 		n.barriers.handleQuery(peer, message)
 	case *clusterwire.BarrierAnswer:
 		n.barriers.handleAnswer(message)
+	case *clusterwire.FrameReceipt:
+		n.recordTransfer(peer)
 	case *clusterwire.SilenceNotice:
 		n.election.handleSilenceNotice(peer)
 	case *clusterwire.PairingOffer:

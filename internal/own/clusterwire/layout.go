@@ -42,7 +42,7 @@ var prototypes = []Message{
 	&KeyQuery{}, &KeyAnswer{},
 	&HeadsQuery{}, &HeadsAnswer{},
 	&Hello{}, &PairingOffer{}, &Promise{}, &ReleaseQuery{}, &ReleaseAnswer{},
-	&SpaceReport{}, &AppliedState{}, &SilenceNotice{},
+	&SpaceReport{}, &AppliedState{}, &SilenceNotice{}, &FrameReceipt{},
 }
 
 var typeBytes = func() map[reflect.Type]byte {
@@ -108,6 +108,8 @@ func (all *Certificates) Code(c *binenc.Codec) {
 }
 
 func (*SilenceNotice) code(*binenc.Codec) {}
+
+func (*FrameReceipt) code(*binenc.Codec) {}
 
 func (*PairingOffer) code(*binenc.Codec) {}
 

@@ -78,6 +78,9 @@ func (i Incarnation) IsBefore(other Incarnation) bool {
 // SilenceNotice tells a follower that its leader has had no response from it for too long.
 type SilenceNotice struct{}
 
+// FrameReceipt answers a frame that ends no message, since the heartbeats behind a large message cannot be answered.
+type FrameReceipt struct{}
+
 // PairingOffer reports that the sender has lost the third node.
 type PairingOffer struct{}
 

@@ -3,6 +3,8 @@ package sequencer_test
 import (
 	"testing"
 	"time"
+
+	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
 func (n *node) setSyncDuration(duration time.Duration) { n.loop.MinJobDelay = duration / 2 }
@@ -69,4 +71,21 @@ func TestLeaderIsUnreadyWhileBothFollowersDisksHang(t *testing.T) {
 	second.loop.SetJobsHanging(false)
 	c.waitUntil("the leader to be ready", leader.isReady)
 	leader.appendRecords(1)
+}
+
+func TestLargeAppendOnSlowLinksKeepsTheLeader(t *testing.T) {
+	t.Parallel()
+	for index := range 3 {
+		c := startCluster(t, 1)
+		term := c.findLeader().Status().Term
+		c.links.SetBandwidth(50_000_000 / 8)
+		requests := []sequencer.AppendRequest{c.newRequest(), c.newRequest(), c.newRequest()}
+		for i := range requests {
+			requests[i].Payload = make([]byte, 11<<20/3)
+		}
+		c.checkError(c.waitForResults(c.nodes[index].startAppend(requests...))[0].Err, nil)
+		if actual := c.nodes[index].Status().Term; actual != term {
+			t.Fatalf("the term has changed from %d to %d", term, actual)
+		}
+	}
 }
