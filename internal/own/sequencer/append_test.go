@@ -324,22 +324,29 @@ func TestKeyRotationNeedsTheKeyOnAllNodes(t *testing.T) {
 }
 
 func TestForwardedAppendCostsOneSyncPerNodeAndFewFrames(t *testing.T) {
-	c := newCluster(t, 1)
-	c.configure = func(options *sequencer.Options) { options.CheckpointBytes = 0 }
-	c.startAll()
-	c.waitUntilReady()
-	_, follower, other := c.getRoles()
-	const appendCount = 100
-	frameCount, syncCount := c.frameCount, other.Status().Counters.SyncCount
-	for range appendCount {
-		follower.appendRecords(1)
-		c.clock.RunFor(5 * time.Millisecond)
+	// One run takes 7 to 10 frames per append, by which follower the leader happens to batch.
+	const appendCount, seedCount = 100, 64
+	frameCount := 0
+	for seed := range uint64(seedCount) {
+		c := newCluster(t, seed)
+		c.configure = func(options *sequencer.Options) { options.CheckpointBytes = 0 }
+		c.startAll()
+		c.waitUntilReady()
+		_, follower, other := c.getRoles()
+		earlierFrameCount, earlierSyncCount := c.frameCount, other.Status().Counters.SyncCount
+		for range appendCount {
+			follower.appendRecords(1)
+			c.clock.RunFor(5 * time.Millisecond)
+		}
+		frameCount += c.frameCount - earlierFrameCount
+		if syncCount := other.Status().Counters.SyncCount - earlierSyncCount; syncCount > appendCount {
+			t.Fatalf("seed %d: %d appends took %d syncs", seed, appendCount, syncCount)
+		}
 	}
 	// The proposal, two appends, two acknowledgements, at most two progress messages, heartbeats, and
 	// the exchange of applied states, which often shares their frames.
-	frameCount, syncCount = c.frameCount-frameCount, other.Status().Counters.SyncCount-syncCount
-	if frameCount > 9*appendCount || syncCount > appendCount {
-		t.Fatalf("%d appends took %d frames and %d syncs", appendCount, frameCount, syncCount)
+	if frameCount > 9*appendCount*seedCount {
+		t.Fatalf("%d appends took %d frames", appendCount*seedCount, frameCount)
 	}
 }
 
