@@ -19,7 +19,7 @@ func TestLeaderIsElectedWithASlowVoter(t *testing.T) {
 		}
 		leader.appendRecords(1)
 		c.clock.RunFor(time.Second)
-		slow.setSyncDuration([]time.Duration{1200, 1900, 2400}[seed/2] * time.Millisecond)
+		slow.setSyncDuration(time.Duration(1200+600*(seed/2)) * time.Millisecond)
 		leader.kill()
 		c.waitUntil("a leader", func() bool { return c.findLeader() != nil })
 		c.clock.RunFor(15 * time.Second)
