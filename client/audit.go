@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/salvora/blocklace/api/lacev1"
@@ -28,7 +29,8 @@ type auditSection struct {
 
 // ExportAudit passes the files of an audit directory to writeFile, the manifest last. They hold every own
 // record from the time from until before, with the given parts, wherever a wrong clock has put it in the chain.
-// Of the two adjacent records, and of others between them, they hold only the metadata.
+// Of the two adjacent records, and of others between them, they hold only the metadata. A verdict on a proposal
+// that was kept before the period is therefore unreadable.
 func (c *Client) ExportAudit(
 	ctx context.Context,
 	from, before time.Time,
@@ -52,11 +54,12 @@ func (c *Client) ExportAudit(
 		return err
 	}
 	for _, section := range sections {
-		opened := &lacev1.Parts{Metadata: true}
+		request := &lacev1.ExportRequest{Parts: &lacev1.Parts{Metadata: true}}
 		if section.isInPeriod {
-			opened = parts
+			request.Parts = parts
+			request.PeriodFrom, request.PeriodBefore = timestamppb.New(manifest.From), timestamppb.New(manifest.Before)
 		}
-		err := c.exportIntervals(ctx, section.first, section.last, opened, func(file []byte) error {
+		err := c.exportIntervals(ctx, section.first, section.last, request, func(file []byte) error {
 			manifest.BundleCount++
 			return writeFile(bundle.GetBundleName(manifest.BundleCount), file)
 		})
@@ -148,12 +151,14 @@ func (s *recordSearch) findLast(ctx context.Context, last uint64, before *timest
 func (c *Client) exportIntervals(
 	ctx context.Context,
 	first, last uint64,
-	parts *lacev1.Parts,
+	template *lacev1.ExportRequest,
 	write func(file []byte) error,
 ) error {
 	for blockCount := uint64(lacev1.MaxExportBlocks); first <= last; {
 		end := min(last, first+blockCount-1)
-		file, err := c.ExportBundle(ctx, &lacev1.ExportRequest{FirstSequence: first, LastSequence: end, Parts: parts})
+		request := proto.CloneOf(template)
+		request.FirstSequence, request.LastSequence = first, end
+		file, err := c.ExportBundle(ctx, request)
 		if err != nil && connect.CodeOf(err) == connect.CodeResourceExhausted && end > first {
 			blockCount = (end - first + 1) / 2
 			continue

@@ -1905,8 +1905,12 @@ type ExportRequest struct {
 	// Also export own blocks that no other organization is known to hold. If all three nodes are then restored from a
 	// backup, the bundle can convict the organization.
 	AllowUnreplicated bool `protobuf:"varint,7,opt,name=allow_unreplicated,json=allowUnreplicated,proto3" json:"allow_unreplicated,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For an interval that is a part of a period's export. With the terms, it also opens those of the proposals that its
+	// verdicts answer, if the own record that keeps them has a time in this period. Unset opens nothing outside the interval.
+	PeriodFrom    *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=period_from,json=periodFrom,proto3" json:"period_from,omitempty"`
+	PeriodBefore  *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=period_before,json=periodBefore,proto3" json:"period_before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
@@ -1986,6 +1990,20 @@ func (x *ExportRequest) GetAllowUnreplicated() bool {
 		return x.AllowUnreplicated
 	}
 	return false
+}
+
+func (x *ExportRequest) GetPeriodFrom() *timestamppb.Timestamp {
+	if x != nil {
+		return x.PeriodFrom
+	}
+	return nil
+}
+
+func (x *ExportRequest) GetPeriodBefore() *timestamppb.Timestamp {
+	if x != nil {
+		return x.PeriodBefore
+	}
+	return nil
 }
 
 type ExportResponse struct {
@@ -2173,7 +2191,7 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\averdict\x18\x03 \x01(\v2\x16.lace.v1.MemberVerdictR\averdict\x12=\n" +
 	"\x0eprevious_state\x18\x04 \x01(\x0e2\x16.lace.v1.DecisionStateR\rpreviousState\x12\x1d\n" +
 	"\n" +
-	"may_repeat\x18\x05 \x01(\bR\tmayRepeat\"\xa8\x02\n" +
+	"may_repeat\x18\x05 \x01(\bR\tmayRepeat\"\xa6\x03\n" +
 	"\rExportRequest\x12-\n" +
 	"\bproposal\x18\x01 \x01(\v2\x11.lace.v1.ProposalR\bproposal\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
@@ -2181,7 +2199,10 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\x05parts\x18\x04 \x01(\v2\x0e.lace.v1.PartsR\x05parts\x12\x1a\n" +
 	"\boffender\x18\x05 \x01(\tR\boffender\x12+\n" +
 	"\x11commit_disclosure\x18\x06 \x01(\fR\x10commitDisclosure\x12-\n" +
-	"\x12allow_unreplicated\x18\a \x01(\bR\x11allowUnreplicated\"&\n" +
+	"\x12allow_unreplicated\x18\a \x01(\bR\x11allowUnreplicated\x12;\n" +
+	"\vperiod_from\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"periodFrom\x12?\n" +
+	"\rperiod_before\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\fperiodBefore\"&\n" +
 	"\x0eExportResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk*\x8a\x01\n" +
 	"\aVerdict\x12\x17\n" +
@@ -2303,11 +2324,13 @@ var file_lacev1_decisions_proto_depIdxs = []int32{
 	1,  // 40: lace.v1.DecisionChange.previous_state:type_name -> lace.v1.DecisionState
 	11, // 41: lace.v1.ExportRequest.proposal:type_name -> lace.v1.Proposal
 	3,  // 42: lace.v1.ExportRequest.parts:type_name -> lace.v1.Parts
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	32, // 43: lace.v1.ExportRequest.period_from:type_name -> google.protobuf.Timestamp
+	32, // 44: lace.v1.ExportRequest.period_before:type_name -> google.protobuf.Timestamp
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_lacev1_decisions_proto_init() }

@@ -32,7 +32,7 @@ func newExportCommand(env *environment) *cobra.Command {
 		Long: `Write a bundle, or for a period a directory, that 'lace verify' checks with only the genesis file. It holds
 no private part unless --parts or --disclosure asks for one, except that a period opens the metadata of its
 two adjacent records, and of any between them with a time outside the period. Verdicts are
-readable only if the terms are opened.`,
+readable only if the terms are opened, so not those on proposals that were kept before the interval or period.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: env.withClient(func(command *cobra.Command, api *client.Client, arguments []string) error {
 			return f.export(command.Context(), env, api, strings.Join(arguments, ""))

@@ -38,6 +38,8 @@ type exporter struct {
 	// subjects has the ranges of the proposals that the verdicts of an interval answer.
 	subjects           *rangeSet
 	allowsUnreplicated bool
+	// period selects the records outside an interval whose terms may be opened. It is nil if there are none.
+	period *sequencer.RecordFilter
 
 	// detail describes the export in the access log.
 	detail   string
@@ -54,6 +56,12 @@ func (s *decisionService) Export(
 	admission.GetCall(ctx).Responses.MaxWait = exportMemoryWait
 	e := &exporter{decisionService: s, parts: parseParts(request.GetParts()), subjects: newRangeSet(s.view)}
 	e.allowsUnreplicated = request.GetAllowUnreplicated()
+	if from, before := request.GetPeriodFrom(), request.GetPeriodBefore(); from != nil || before != nil {
+		if !from.IsValid() || !before.IsValid() || !from.AsTime().Before(before.AsTime()) {
+			return newInvalidArgument("set both period_from and a later period_before, or neither")
+		}
+		e.period = &sequencer.RecordFilter{RecordedFrom: from.AsTime(), RecordedBefore: before.AsTime()}
+	}
 	e.output = chunkWriter{stream: stream, beforeSend: func() error { return e.logDisclosures(ctx) }}
 	e.detail = fmt.Sprintf("parts %v", e.parts)
 	isInterval := request.GetFirstSequence() != 0 || request.GetLastSequence() != 0

@@ -282,7 +282,7 @@ func hasErasureTag(content *sequencer.Content) bool {
 }
 
 // writeSubjects lets a verifier read the verdicts among records, which follow the interval's block at
-// firstSequence. It adds each proposal's range, and its terms unless the interval opens them.
+// firstSequence. It adds each proposal's range, and its terms if the period has them outside the interval.
 func (e *exporter) writeSubjects(ctx context.Context, records []sequencer.Content, firstSequence uint64) error {
 	for i := range records {
 		envelope, err := decision.DecodeEnvelope(e.Self.Member, records[i].Record.Terms.Content)
@@ -300,7 +300,7 @@ func (e *exporter) writeSubjects(ctx context.Context, records []sequencer.Conten
 			continue
 		}
 		isAdded, err := e.subjects.addBlock(subject)
-		if isAdded && err == nil && envelope.Copy == nil {
+		if isAdded && err == nil && envelope.Copy == nil && e.period != nil {
 			err = e.writeSubjectTerms(ctx, subject)
 		}
 		if err != nil {
@@ -310,18 +310,26 @@ func (e *exporter) writeSubjects(ctx context.Context, records []sequencer.Conten
 	return nil
 }
 
+// writeSubjectTerms opens the terms of a proposal if the own record that keeps them belongs to the period.
 func (e *exporter) writeSubjectTerms(ctx context.Context, subject block.ID) (err error) {
 	var disclosure *block.Disclosure
-	if subject.Creator == e.Self.Member {
-		disclosure, err = e.discloseOwnParts(ctx, subject, block.PartTerms)
-	} else {
-		var record block.ID
-		if disclosure, record, err = e.decisions.FindKept(ctx, subject); disclosure != nil {
-			e.unlogged = append(e.unlogged, record)
+	record := subject
+	if subject.Creator != e.Self.Member {
+		if disclosure, record, err = e.decisions.FindKept(ctx, subject); disclosure == nil {
+			return err
 		}
 	}
-	if disclosure == nil {
+	filter := *e.period
+	filter.FirstSequence, filter.LastSequence = record.Sequence, record.Sequence
+	filter.IncludesContent = disclosure == nil
+	page, err := e.listRecords(ctx, filter)
+	if err != nil || len(page.Records) == 0 {
 		return err
+	}
+	if disclosure != nil {
+		e.unlogged = append(e.unlogged, record)
+	} else if disclosure = e.discloseParts(&page.Records[0], []block.Part{block.PartTerms}); disclosure == nil {
+		return nil
 	}
 	return e.file.WriteDisclosure(disclosure)
 }

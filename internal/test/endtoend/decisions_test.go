@@ -2,14 +2,17 @@ package endtoend
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
@@ -70,11 +73,12 @@ func TestDecisionCommands(t *testing.T) {
 	organizations := createOrganizations(t, 2)
 	startAll(organizations...)
 	for name, check := range map[string]func(decisionTest){
-		"a disclosure opens the terms alone": decisionTest.checkDisclosure,
-		"a rejection ends a wait":            decisionTest.checkRejection,
-		"headers have one shape":             decisionTest.checkHeaders,
-		"a period verifies offline":          decisionTest.checkPeriod,
-		"tokens are separate":                decisionTest.checkTokens,
+		"a disclosure opens the terms alone":         decisionTest.checkDisclosure,
+		"a rejection ends a wait":                    decisionTest.checkRejection,
+		"headers have one shape":                     decisionTest.checkHeaders,
+		"a period verifies offline":                  decisionTest.checkPeriod,
+		"an interval opens only terms of its period": decisionTest.checkSubjects,
+		"tokens are separate":                        decisionTest.checkTokens,
 	} {
 		t.Run(name, func(t *testing.T) { check(decisionTest{t, organizations[0], organizations[1]}) })
 	}
@@ -149,8 +153,18 @@ func (d decisionTest) checkHeaders() {
 func (d decisionTest) checkPeriod() {
 	_, imported := d.propose()
 	_, answered := d.propose()
-	d.run(d.party, "decisions", "import", imported)
+	_, importedEarlier := d.propose()
+	d.run(d.party, "decisions", "import", importedEarlier)
+	earlierID := d.run(
+		d.party,
+		"propose",
+		writeTemporaryFile(d.T, "terms", "1"),
+		"--disclosure",
+		filepath.Join(d.TempDir(), "d"),
+	)
 	from := time.Now()
+	unreadableIDs := []string{d.run(d.party, "reject", importedEarlier), d.run(d.party, "cancel", earlierID)}
+	d.run(d.party, "decisions", "import", imported)
 	d.run(d.party, "reject", imported)
 	d.run(d.party, "approve", answered)
 	before := time.Now()
@@ -167,12 +181,57 @@ func (d decisionTest) checkPeriod() {
 	if !reflect.DeepEqual(report.Verdicts, expected) || report.PrecedingRecord.Terms != nil {
 		d.Errorf("report is %+v, expected the verdicts %v and no terms of the preceding record", report, expected)
 	}
+	index := slices.IndexFunc(report.Notes, func(note bundle.Note) bool { return note.Code == bundle.NoteUnreadableTag })
+	if index < 0 || fmt.Sprint(report.Notes[index].Blocks) != fmt.Sprint(unreadableIDs) {
+		d.Errorf(
+			"notes are %+v, expected that the verdicts %v on earlier proposals are unreadable",
+			report.Notes,
+			unreadableIDs,
+		)
+	}
 	var second bundle.AuditReport
 	python := testtool.FindProgram(d.T, "python3.11", "python3.12", "python3.13", "python3.14")
 	output := runProgram(d.T, nil, python, "-B", "verifier", "--genesis", genesis, directory)
 	requireNoError(d.T, json.Unmarshal([]byte(output), &second))
 	if !reflect.DeepEqual(second, report) {
 		d.Errorf("the Python verifier reports %+v, expected %+v", second, report)
+	}
+}
+
+// checkSubjects exports two verdicts, each on a proposal that was kept before the interval.
+func (d decisionTest) checkSubjects() {
+	_, imported := d.propose()
+	from := time.Now()
+	d.run(d.party, "decisions", "import", imported)
+	ownID := d.run(
+		d.party,
+		"propose",
+		writeTemporaryFile(d.T, "terms", "1"),
+		"--disclosure",
+		filepath.Join(d.TempDir(), "d"),
+	)
+	between := time.Now()
+	first, err := block.ParseID(d.run(d.party, "reject", imported))
+	requireNoError(d.T, err)
+	last, err := block.ParseID(d.run(d.party, "cancel", ownID))
+	requireNoError(d.T, err)
+	for periodFrom, expectedCount := range map[time.Time]int{{}: 0, between: 0, from: 2} {
+		request := &lacev1.ExportRequest{
+			FirstSequence: first.Sequence, LastSequence: last.Sequence, Parts: &lacev1.Parts{Terms: true},
+		}
+		if !periodFrom.IsZero() {
+			request.PeriodFrom, request.PeriodBefore = timestamppb.New(periodFrom), timestamppb.Now()
+		}
+		file, err := d.party.api.ExportBundle(newContext(d.T), request)
+		requireNoError(d.T, err)
+		exported, err := bundle.Parse(file)
+		requireNoError(d.T, err)
+		outside := slices.DeleteFunc(exported.Disclosures, func(disclosure *block.Disclosure) bool {
+			return disclosure.Block == first || disclosure.Block == last
+		})
+		if len(outside) != expectedCount {
+			d.Errorf("period from %v opens %d blocks outside the interval, expected %d", periodFrom, len(outside), expectedCount)
+		}
 	}
 }
 
