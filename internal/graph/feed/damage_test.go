@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testgraph"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/roster"
@@ -51,7 +52,7 @@ func TestReferencesArriveOnceAfterTheLogIsRefetchedInAnotherOrder(t *testing.T) 
 		node, truncated := openNode(t, network.ID), openNode(t, network.ID)
 		node.appendGroups(t, slices.Concat(prefix, forks))
 		testnetwork.Must(node.readReferencePages(t, Cursor{}, target.LastID(), maxHeads, 1))
-		node.reopenIndex(t) // saves the entries, so that cursors have a hint
+		node.reopenIndex(t)
 		before := testnetwork.Must(node.readReferencePages(t, Cursor{}, target.LastID(), maxHeads, forkCount-2))
 
 		truncated.appendGroups(t, slices.Concat(prefix, forks[:1]))
@@ -115,4 +116,37 @@ func TestReaderAndCursorContinueInOrderAfterARepair(t *testing.T) {
 			checkDelivery(t, slices.Concat(before, after), selectBlocks(graph, filter))
 		}
 	}
+}
+
+func TestReferenceCursorSkipsNothingAfterARollbackOfLogAndIndex(t *testing.T) {
+	network := testnetwork.New(1, 3)
+	target := network.Members[0].NewChain().Extend(1)
+	var groups [][]*block.HashedRange
+	var expected []block.ID
+	for _, member := range network.Members[1:] {
+		chain := member.NewChain()
+		chain.AppendHeader(block.Header{Pointers: []block.Pointer{{ID: target.LastID(), Kind: block.PointerReference}}})
+		groups, expected = append(groups, []*block.HashedRange{chain.Publish()}), append(expected, chain.Head())
+	}
+	node, rolledBack := openNode(t, network.ID), openNode(t, network.ID)
+	for _, each := range []*testNode{node, rolledBack} {
+		each.appendGroups(t, [][]*block.HashedRange{{target}})
+	}
+	testnetwork.Must(node.readReferencePages(t, Cursor{}, target.LastID(), maxCursorHeads, 1))
+	node.reopenIndex(t)
+	rolledBack.indexDisk = simdisk.New(0)
+	rolledBack.indexDisk.Restore(node.indexDisk.TakeSnapshot())
+	rolledBack.reopenIndex(t)
+
+	node.appendGroups(t, groups)
+	testnetwork.Must(node.readReferencePages(t, Cursor{}, target.LastID(), maxCursorHeads, 1))
+	node.reopenIndex(t)
+	before := testnetwork.Must(node.readReferencePages(t, Cursor{}, target.LastID(), maxCursorHeads, 1))
+	if before.cursor.Hint.Ordinal == 0 {
+		t.Fatal("the cursor has no hint")
+	}
+	slices.Reverse(groups)
+	rolledBack.appendGroups(t, groups)
+	after := testnetwork.Must(rolledBack.readReferencePages(t, before.cursor, target.LastID(), maxCursorHeads, 3))
+	checkDelivery(t, slices.Concat(before.blocks, after.blocks), expected)
 }

@@ -29,7 +29,7 @@ type referenceQuery struct {
 func newReferenceQuery(index *refindex.Index, start Cursor) *referenceQuery {
 	query := &referenceQuery{index: index, latest: map[block.MemberID]block.ID{}}
 	hint := start.Hint
-	query.page = refindex.Page{Generation: hint.Generation, NextOrdinal: hint.Ordinal, SavedOrdinal: hint.Ordinal}
+	query.page = refindex.Page{Generation: hint.Generation, NextOrdinal: hint.Ordinal}
 	for _, head := range start.Heads {
 		query.latest[head.Creator] = head
 	}
@@ -37,7 +37,7 @@ func newReferenceQuery(index *refindex.Index, start Cursor) *referenceQuery {
 }
 
 func (q *referenceQuery) getHint() IndexHint {
-	hint := IndexHint{q.page.Generation, min(q.page.NextOrdinal, q.page.SavedOrdinal)}
+	hint := IndexHint{q.page.Generation, q.page.NextOrdinal}
 	if len(q.page.Matches) > 0 {
 		hint.Ordinal = min(hint.Ordinal, q.page.Matches[0].Ordinal)
 	}

@@ -20,17 +20,16 @@ type Page struct {
 	// NextOrdinal continues the query. HasMore is false if the page reaches the end of the log.
 	NextOrdinal uint64
 	HasMore     bool
-	// Generation changes when the index is rebuilt, which invalidates all ordinals.
+	// Generation changes when the index is rebuilt or opened, which invalidates all ordinals. The files may have been
+	// rolled back or copied, and their log may since have received the same blocks in another order.
 	Generation uint64
-	// SavedOrdinal ends the ordinals that keep their meaning after a crash.
-	SavedOrdinal uint64
 }
 
 // Find returns, in causal order, up to limit blocks that have key and an ordinal of at least firstOrdinal. Its time and
 // memory follow limit, not the number of blocks with that key.
 func (x *Index) Find(ctx context.Context, key Key, firstOrdinal uint64, limit int) (page Page, err error) {
 	err = x.query(ctx, func() error {
-		page.Generation, page.SavedOrdinal = x.table.directory.generation, x.table.getSavedCount()
+		page.Generation = x.table.openingID
 		page.NextOrdinal = x.table.nextOrdinal
 		return x.table.visit(&entry{key: key, ordinal: firstOrdinal}, &key, func(e *entry) bool {
 			count := len(page.Matches)

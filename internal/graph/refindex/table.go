@@ -29,6 +29,8 @@ const (
 
 // table is a log-structured merge table of entries. Its owner serializes all calls.
 type table struct {
+	// openingID is random, and is not saved.
+	openingID uint64
 	directory directory
 	// files have consecutive intervals of ordinals, and cover the blocks up to savedHeads.
 	files      []*sortedFile
@@ -64,7 +66,7 @@ func (t *table) expand(dst *entry, pending *pendingEntry) {
 // openTable opens the table in directory, and deletes the files that its checkpoint omits.
 func openTable(fileSystem vfs.FS, path string) (*table, error) {
 	t := &table{directory: directory{fileSystem, path, rand.Uint64()}, mainSources: map[block.MemberID]block.ID{}}
-	t.forkHashes = map[uint64]block.Hash{}
+	t.forkHashes, t.openingID = map[uint64]block.Hash{}, rand.Uint64()
 	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}

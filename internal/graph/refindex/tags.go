@@ -52,7 +52,7 @@ func (x *Index) FindTags(
 ) (sources []block.ID, end Position, err error) {
 	slices.SortFunc(keys, func(a, b Key) int { return a.compare(&b) })
 	err = x.query(ctx, func() error {
-		end = Position{x.table.directory.generation, x.table.nextOrdinal}
+		end = Position{x.table.openingID, x.table.nextOrdinal}
 		if since.generation != end.generation {
 			since.ordinal = 0
 		}
