@@ -5,6 +5,7 @@ package witness
 import (
 	"errors"
 	"io"
+	"maps"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -28,6 +29,8 @@ type Tracker struct {
 	// position is that of the last group read. scanner continues after it, or is nil while no group needs reading.
 	position blockstore.GroupPosition
 	scanner  *blockstore.Scanner
+	// rewriteCount is the view's count before position was looked up.
+	rewriteCount uint64
 	// eligible holds the members whose chains count. One sequence cannot describe a forked chain.
 	eligible map[block.MemberID]bool
 	// firstSequences holds the first descendant of the target in each eligible chain.
@@ -38,6 +41,7 @@ type Tracker struct {
 // NewTracker returns a tracker for a block that view contains. Only the chains of the members in
 // eligible, which must have no fork, count as witnesses or as paths to the block.
 func NewTracker(view blockstore.View, target block.ID, eligible []block.MemberID) (*Tracker, error) {
+	rewriteCount := view.CountRewrites()
 	position, err := view.LocateGroup(target)
 	if err != nil {
 		return nil, err
@@ -46,6 +50,7 @@ func NewTracker(view blockstore.View, target block.ID, eligible []block.MemberID
 		view:           view,
 		target:         target,
 		position:       position,
+		rewriteCount:   rewriteCount,
 		eligible:       map[block.MemberID]bool{},
 		firstSequences: map[block.MemberID]uint64{},
 	}
@@ -60,6 +65,20 @@ func NewTracker(view blockstore.View, target block.ID, eligible []block.MemberID
 
 // Advance reads the log until every eligible member is a witness or has no further block. It may be called again.
 func (t *Tracker) Advance() error {
+	for {
+		position, found, scannedBytes := t.position, maps.Clone(t.firstSequences), t.scannedBytes
+		err := t.readGroups()
+		rewriteCount := t.view.CountRewrites()
+		if rewriteCount == t.rewriteCount {
+			return err
+		}
+		// A merge or a repair has moved the groups within a segment, so readGroups may have skipped some.
+		t.position, t.scanner, t.rewriteCount = position.GetSegmentStart(), nil, rewriteCount
+		t.firstSequences, t.scannedBytes, t.nextCheckBytes = found, scannedBytes, 0
+	}
+}
+
+func (t *Tracker) readGroups() error {
 	for len(t.firstSequences) < len(t.eligible) {
 		if t.scannedBytes >= t.nextCheckBytes {
 			if hasCandidate, err := t.hasUnreadCandidate(); !hasCandidate || err != nil {

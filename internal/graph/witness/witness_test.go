@@ -119,3 +119,35 @@ func TestTrackerReadsOnlyUpToTheLastPossibleWitness(t *testing.T) {
 		t.Errorf("block has %d witnesses with error %v after a member returned, expected 1", tracker.CountWitnesses(), err)
 	}
 }
+
+func TestTrackerFindsItsWitnessAfterTheSegmentIsMerged(t *testing.T) {
+	network := testnetwork.New(1, 2)
+	creator, other := network.Members[0].NewChain(), network.Members[1].NewChain()
+	store := testnetwork.Must(blockstore.Open(
+		blockstore.Options{FS: simdisk.New(0).FS(), Directory: "graph", NetworkID: network.ID, SegmentBytes: 64 << 10},
+	))
+	defer store.Close()
+	expose := func(signed *block.HashedRange) {
+		testnetwork.Must(0, testgraph.Store(store, [][]*block.HashedRange{{signed}}, time.Unix(1, 0)))
+	}
+	for range 300 {
+		expose(creator.Extend(1))
+	}
+	target := creator.Head()
+	expose(other.Extend(1, target))
+	for range 2000 {
+		expose(creator.Extend(1))
+	}
+	view := store.Durable()
+	tracker := testnetwork.Must(NewTracker(view, target, []block.MemberID{target.Creator, other.Head().Creator}))
+	before := testnetwork.Must(view.LocateGroup(target))
+	for testnetwork.Must(store.Compact(network.Roster.Settings(), time.Unix(2, 0))) {
+	}
+	if testnetwork.Must(view.LocateGroup(other.Head())) >= before {
+		t.Fatal("the merge has not moved the witness before the target's earlier position")
+	}
+	testnetwork.Must(0, tracker.Advance())
+	if sequence, _ := tracker.GetFirstSequence(other.Head().Creator); sequence != 1 {
+		t.Errorf("the member witnesses from sequence %d, expected 1", sequence)
+	}
+}
