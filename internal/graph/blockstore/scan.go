@@ -159,13 +159,17 @@ func (s *Scanner) decodeGroup() error {
 		if !decoded.decode(s.buffer[s.starts[i]:][:s.queue[i].length], at) {
 			return s.view.store.reportCorruptRecord(at)
 		}
-		held := s.held.getSequence(branchKey{decoded.signed.Creator, decoded.branch}, at)
-		s.peeked.Ranges = append(s.peeked.Ranges, decoded.signed)
-		s.peeked.HeldThrough = append(s.peeked.HeldThrough, max(held, decoded.signed.First-1))
-		s.peeked.Branches = append(s.peeked.Branches, decoded.branch)
-		s.peeked.Times = append(s.peeked.Times, decoded.getTimes())
+		s.addRecord(&s.peeked, &decoded, at)
 	}
 	return nil
+}
+
+func (s *Scanner) addRecord(group *Group, decoded *record, at position) {
+	held := s.held.getSequence(branchKey{decoded.signed.Creator, decoded.branch}, at)
+	group.Ranges = append(group.Ranges, decoded.signed)
+	group.HeldThrough = append(group.HeldThrough, max(held, decoded.signed.First-1))
+	group.Branches = append(group.Branches, decoded.branch)
+	group.Times = append(group.Times, decoded.getTimes())
 }
 
 // readAhead reads whole groups from the front of the queue into the buffer, with

@@ -24,6 +24,8 @@ const (
 	maxReadSteps = 50_000
 	// maxReadBytes bounds the ranges that one Read passes, and with them the size of its result.
 	maxReadBytes = 8 << 20
+	// maxUnselectedBytes bounds the other creators' ranges that one Read loads.
+	maxUnselectedBytes = 8 << 20
 )
 
 // Block is a stored block with the signed range that covers it.
@@ -98,6 +100,8 @@ type Reader struct {
 	queue      []blockorder.Run
 	scanner    *blockstore.Scanner
 	references *referenceQuery
+	// unselectedBytes counts the ranges that this Read has loaded only to order the selected ones.
+	unselectedBytes int
 }
 
 // NewReader returns a reader of the blocks that filter selects and that follow cursor. view must
@@ -153,8 +157,12 @@ func (r *Reader) readLog(limit int) (blocks []Block, hasMore bool, err error) {
 		return nil, false, err
 	}
 	var previous *blockorder.Range
+	r.unselectedBytes = 0
 	for stepCount, byteCount := 0, 0; ; stepCount++ {
 		if len(r.queue) == 0 {
+			if r.unselectedBytes > maxUnselectedBytes {
+				return blocks, true, nil
+			}
 			if err := load(); errors.Is(err, io.EOF) {
 				return blocks, false, nil
 			} else if err != nil {
@@ -213,7 +221,16 @@ func (r *Reader) loadGroup() error {
 		return err
 	}
 	r.progress.passGroupsBefore(r.scanner.GetPosition())
-	group, err := r.scanner.Next()
+	readNext := r.scanner.Next
+	if len(r.tracked.Creators) > 0 {
+		readNext = r.scanner.NextWhole
+	}
+	group, err := readNext()
+	for index := range group.Ranges {
+		if !r.tracked.selectsCreator(group.Ranges[index].Creator) {
+			r.unselectedBytes += len(group.Ranges[index].Bodies)
+		}
+	}
 	if err == nil {
 		r.queue, err = blockorder.OrderGroup(r.view, group, r.tracked.selectsCreator)
 	}

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/test/testgraph"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 // The siblings differ in log order, range boundaries and which fork is their main branch.
@@ -87,4 +89,36 @@ func readAll(t *testing.T, node *testNode, filter Filter) *Reader {
 		t.Fatalf("Read = %t, %v", hasMore, err)
 	}
 	return reader
+}
+
+func TestCreatorFilterKeepsTheOrderThroughAnUnselectedCreator(t *testing.T) {
+	network := testnetwork.New(1, 3)
+	var chains []*testnetwork.Chain
+	for _, member := range network.Members {
+		chains = append(chains, member.NewChain())
+	}
+	// Each block points to the one before it, so that they are totally ordered, and their three ranges form a cycle.
+	var ordered []block.ID
+	for step := range 12 {
+		ordered = append(ordered, chains[step%3].Append(ordered[max(step-1, 0):]...))
+	}
+	node := openNode(t, network.ID)
+	node.appendGroups(t, [][]*block.HashedRange{{chains[0].Publish(), chains[1].Publish(), chains[2].Publish()}})
+	for omitted, limit := range []int{1, 3, 100} {
+		filter := Filter{Creators: []block.MemberID{network.Members[(omitted+1)%3].ID, network.Members[(omitted+2)%3].ID}}
+		var actual []block.ID
+		for current := (page{hasMore: true}); current.hasMore; {
+			current = testnetwork.Must(node.readPage(t, current.cursor.Encode(), filter, maxCursorHeads, limit))
+			for _, listed := range current.blocks {
+				actual = append(actual, listed.ID)
+			}
+		}
+		expected := slices.DeleteFunc(
+			slices.Clone(ordered),
+			func(id block.ID) bool { return !filter.selectsCreator(id.Creator) },
+		)
+		if !slices.Equal(actual, expected) {
+			t.Errorf("without member %d the order is %v, expected %v", omitted, actual, expected)
+		}
+	}
 }
