@@ -81,13 +81,25 @@ func (p *recordPager) waitForPublication(ctx context.Context) error {
 	}
 	last := unpublished.LastSequence
 	isExposed, err := s.waitUntil(ctx, time.Now().Add(publicationTimeout), newScope(s.Self.Member), func() (bool, error) {
-		// A barred member's last blocks are never published.
-		return s.view.Head(s.Self.Member).Sequence >= last || s.Replica.IsBarred(s.Self.Member), nil
+		return s.view.Head(s.Self.Member).Sequence >= last, nil
 	})
-	if err == nil && !isExposed {
+	switch {
+	case err != nil || isExposed:
+		return err
+	case !s.Replica.IsBarred(s.Self.Member):
 		return connect.Errorf(connect.CodeUnavailable, "own blocks up to sequence %d are not yet published", last)
 	}
-	return err
+	filter.FirstSequence = max(filter.FirstSequence, s.view.Head(s.Self.Member).Sequence+1)
+	if unpublished, err = s.listRecords(ctx, filter); err != nil || len(unpublished.Records) == 0 && !unpublished.HasMore {
+		return err
+	}
+	subject := "may have acknowledged records"
+	if len(unpublished.Records) > 0 {
+		subject = fmt.Sprintf("has acknowledged records, from block %s on,", unpublished.Records[0].ID)
+	}
+	return connect.Errorf(connect.CodeFailedPrecondition,
+		"the period %s that a barred member cannot publish; set filter.last_sequence to %d to list the published ones",
+		subject, s.view.Head(s.Self.Member).Sequence)
 }
 
 func (p *recordPager) fillPage(ctx context.Context, target *page) (hasMore bool, err error) {

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -36,4 +37,31 @@ func TestListOfAPeriodNeverOmitsAnUnpublishedRecord(t *testing.T) {
 	})
 	f.waitUntil("the second list", func() bool { return listCount.Load() >= 2 })
 	f.expose(f.chains[0].Publish())
+}
+
+func TestListOfAPeriodFailsIfABarredMemberCannotPublishItsRecord(t *testing.T) {
+	f := newFixture(t)
+	f.exposeRecords(1, 1)
+	header := f.chains[0].AppendHeader(block.Header{})
+	f.sequencer.records = append(
+		f.sequencer.records,
+		sequencer.Content{ID: header.ID(), State: sequencer.ContentAvailable},
+	)
+	attestation := f.chains[0].Attest(1, 1)
+	f.replica.proof.Store(&block.EquivocationProof{First: attestation, Second: attestation})
+
+	filter := &lacev1.Filter{RecordedBefore: timestamppb.Now(), LastSequence: 2}
+	_, err := f.api.ListBlocks(t.Context(), &lacev1.ListBlocksRequest{Filter: filter})
+	if connect.CodeOf(err) != connect.CodeFailedPrecondition || !strings.Contains(err.Error(), header.ID().String()) {
+		t.Errorf("error is %v, expected failed_precondition with the unpublished block", err)
+	}
+	filter.LastSequence = 1
+	if response, err := f.api.ListBlocks(
+		t.Context(),
+		&lacev1.ListBlocksRequest{Filter: filter},
+	); len(
+		response.GetBlocks(),
+	) != 1 {
+		t.Errorf("the list up to the last published block has %d blocks (%v), expected 1", len(response.GetBlocks()), err)
+	}
 }
