@@ -28,8 +28,8 @@ const (
 	backoffDecayTicks = uint64(10 * time.Minute / TickInterval)
 )
 
-// balancer moves leadership away from a slow node: a block is visible only when the slowest node has it. Only timing
-// depends on this. See journal/append-rounds.md.
+// balancer moves leadership away from a slow node, since a block is visible only when the slowest node has it, and from
+// one that cannot publish or witness. See journal/append-rounds.md.
 type balancer struct {
 	*Options
 	consensus *consensus
@@ -95,9 +95,9 @@ func (b *balancer) tick() {
 		b.lastSlowTick = b.Executor.TickCount()
 		b.yieldCount = max(b.yieldCount-1, 0)
 	}
-	ownDelay, _ := b.Application.GetLoad()
+	ownDelay, isAvailable := b.Application.GetLoad()
 	successor := b.consensus.findFastestFollower()
-	if successor == nil || !isSlower(ownDelay, successor.follower.report.ProcessingDelay) {
+	if successor == nil || isAvailable && !isSlower(ownDelay, successor.follower.report.ProcessingDelay) {
 		b.slowTicks = max(b.slowTicks-1, 0)
 		return
 	}
@@ -108,5 +108,9 @@ func (b *balancer) tick() {
 	}
 	b.slowTicks = 0
 	b.yieldCount = min(b.yieldCount+1, maxYieldBackoff)
-	b.election.startTransfer(successor, "a sibling is faster")
+	reason := "a sibling is faster"
+	if !isAvailable {
+		reason = "it is not ready, or low on disk space"
+	}
+	b.election.startTransfer(successor, reason)
 }

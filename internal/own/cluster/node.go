@@ -59,7 +59,7 @@ type Application interface {
 	ProposeEntries() error
 	// MayLead reports whether the node may campaign.
 	MayLead() bool
-	// GetLoad returns the machine's processing delay, and whether it could take over as the leader at once.
+	// GetLoad returns the machine's processing delay, and whether it can do all of a leader's work at once.
 	GetLoad() (delay time.Duration, isAvailable bool)
 	// GetChainState returns the state that a recovering sibling is told.
 	GetChainState() clusterwire.ChainState

@@ -53,7 +53,9 @@ func (a application) ProposeEntries() error {
 func (a application) MayLead() bool { return !a.confirmer.isAlarmRefusingReads() }
 
 func (a application) GetLoad() (delay time.Duration, isAvailable bool) {
-	return a.graph.GetProcessingDelay(), a.describeWait() == "" && a.graph.IsRecovered()
+	_, signingErr := a.receipts.keys.getSigner(a.chain.Head().Sequence + 1)
+	isGraphAdvancing := a.graph.IsRecovered() && a.graph.CheckCurrent() == nil && !a.space.isLow[a.space.selfIndex]
+	return a.graph.GetProcessingDelay(), a.describeWait() == "" && signingErr == nil && isGraphAdvancing
 }
 
 func (a application) GetChainState() clusterwire.ChainState { return a.confirmer.getChainState() }

@@ -73,6 +73,7 @@ type node struct {
 	laterPeers      []block.MemberID
 	failures        []error
 	processingDelay time.Duration
+	staleness       error
 }
 
 func newCluster(t *testing.T, seed uint64, edits ...func(*roster.Genesis)) *cluster {
@@ -229,6 +230,7 @@ func (n *node) ResumeRecovery()                     {}
 func (n *node) SetPartner(int)                      {}
 func (n *node) StartPartnerBarrier(int) func() bool { return func() bool { return true } }
 
+func (n *node) CheckCurrent() error               { return n.staleness }
 func (n *node) CheckQuota() error                 { return n.cluster.quotaErr }
 func (n *node) SetRecoveredOwnSequence(uint64)    {}
 func (n *node) FetchTargets([]block.Range)        {}

@@ -49,6 +49,8 @@ type Graph interface {
 	IsBarred(member block.MemberID) bool
 	IsRecovered() bool
 	IsCatchingUp() bool
+	// CheckCurrent fails if the node's graph lags behind its siblings'.
+	CheckCurrent() error
 	// CheckQuota returns why other nodes might defer a further record, or nil.
 	CheckQuota() error
 	// GetReferenceLimit returns how far references to a member are free of pacing.
