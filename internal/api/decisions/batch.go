@@ -120,6 +120,9 @@ func (b *batch) commit(ctx context.Context, matches []match) error {
 		if err := b.insertAdded(ctx, stored); err != nil {
 			return err
 		}
+		for _, member := range b.reevaluated {
+			stored.reevaluated.delete(member[:])
+		}
 		stored.putCheckpoint(b.checkpoint)
 		return b.deleteErased(stored)
 	})
@@ -183,9 +186,11 @@ func (b *batch) reevaluateMember(ctx context.Context, member block.MemberID) err
 			if rows, err = stored.getRows(stored.listSequences(&request, maxStepRecords)); err != nil {
 				return err
 			}
+			stored.reevaluated.put(member[:], nil)
 			var lookups []lookup
 			for _, listed := range rows {
-				if listed.awaits(member, b.position.standing) {
+				// The member is barred now, or was before.
+				if listed.awaits(member, standing{member: {}}) {
 					lookups = append(lookups, newLookup(listed, member))
 				}
 			}

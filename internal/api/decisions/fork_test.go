@@ -38,6 +38,81 @@ func TestLastGoodBlockAfterItsRevocationMakesAChange(t *testing.T) {
 	reader.expectState(n, proposal, decision.Approved)
 }
 
+func TestSecondRevocationOfAllBlocksMakesAChange(t *testing.T) {
+	n, reader := newWorld(t, 2).startNode(), newConsumer(t)
+	proposal := n.propose(n.newRule(1, 1))
+	n.revoke(answer(n.chains[1], proposal, block.VerdictApprove))
+	n.receive(n.chains...)
+	reader.expectState(n, proposal, decision.Approved)
+	n.revoke(block.ID{Creator: n.Members[1].ID, Hash: n.ID})
+	reader.expectState(n, proposal, decision.Disputed)
+}
+
+func TestRevocationThatLosesItsEffectMakesAChange(t *testing.T) {
+	n, reader := newWorld(t, 2).startNode(), newConsumer(t)
+	proposal, lastGood := n.propose(n.newRule(1, 1)), n.chains[1].Append()
+	answer(n.chains[1], proposal, block.VerdictApprove)
+	n.receive(n.chains...)
+	n.revoke(lastGood)
+	reader.expectState(n, proposal, decision.Disputed)
+	n.roster.Store(n.Network.Roster)
+	reader.expectState(n, proposal, decision.Approved)
+	later := n.propose(n.newRule(1, 1))
+	answer(n.chains[1], later, block.VerdictApprove)
+	n.receive(n.chains...)
+	reader.expectState(n, later, decision.Approved)
+}
+
+func TestInterruptedReevaluationIsUndoneWithItsRevocation(t *testing.T) {
+	n := newWorld(t, 2).startNode()
+	proposal, lastGood := n.propose(n.newRule(1, 1)), n.chains[1].Append()
+	answer(n.chains[1], proposal, block.VerdictApprove)
+	n.receive(n.chains...)
+	n.waitForTracker()
+	n.tracker.Service.stop()
+	n.worker.Wait()
+	n.revoke(lastGood)
+	interrupted, _, err := n.tracker.startBatch()
+	must(t, err)
+	must(t, interrupted.reevaluateMember(t.Context(), lastGood.Creator))
+	n.stop()
+	n.roster.Store(n.Network.Roster)
+	n.start()
+	newConsumer(t).expectState(n, proposal, decision.Approved)
+}
+
+func TestStreamResumesInTheMiddleOfASanctionThatItsNodeLacks(t *testing.T) {
+	for _, isConviction := range []bool{false, true} {
+		w, reader := newWorld(t, 2), newConsumer(t)
+		first, second, lastGood := w.startNode(), w.startNode(), w.chains[1].Append()
+		proposals := []*block.Disclosure{first.propose(w.newRule(1, 1)), first.propose(w.newRule(1, 1))}
+		for _, proposal := range proposals {
+			answer(w.chains[1], proposal, block.VerdictApprove)
+		}
+		first.receive(w.chains...)
+		second.receive(w.chains...)
+		reader.read(second, 100)
+		second.stop()
+		sanction, expected := func() { w.revoke(lastGood) }, decision.Approved
+		if isConviction {
+			sanction, expected = func() { w.convict(1) }, decision.Disputed
+		}
+		sanction()
+		reader.read(first, 1)
+		w.roster.Store(w.Network.Roster)
+		w.proofs.Store(new([]*block.EquivocationProof))
+		second.start()
+		reader.read(second, 100)
+		if states := reader.states; states[proposals[0].Block] != expected || states[proposals[1].Block] != expected {
+			t.Errorf("conviction %t: stream is at %v, expected both decisions %v", isConviction, states, expected)
+		}
+		sanction()
+		for _, proposal := range proposals {
+			reader.expectState(second, proposal, decision.Disputed)
+		}
+	}
+}
+
 func TestClosingOnAForkDisputesACommit(t *testing.T) {
 	for _, isStopped := range []bool{false, true} {
 		n, reader := newWorld(t, 2).startNode(), newConsumer(t)

@@ -14,7 +14,8 @@ import (
 // maxEncodedCount bounds each list of a decoded position or row.
 const maxEncodedCount = 1 << 24
 
-// standing maps each convicted or revoked member to its last good block, which has sequence 0 if there is none.
+// standing maps each convicted or revoked member to its last good block, which has sequence 0 if there is none. That
+// of a member which is only convicted has no hash either. A conviction never ends, but a revocation can lose its effect.
 type standing map[block.MemberID]block.ID
 
 func readStanding(replica Replica) standing {
@@ -33,6 +34,21 @@ func readStanding(replica Replica) standing {
 func (s standing) isBarred(member block.MemberID) bool {
 	_, isBarred := s[member]
 	return isBarred
+}
+
+// listDifferences returns the members whose standing differs in other.
+func (s standing) listDifferences(other standing) (members []block.MemberID) {
+	for member, lastGood := range s {
+		if other[member] != lastGood {
+			members = append(members, member)
+		}
+	}
+	for member := range other {
+		if !s.isBarred(member) {
+			members = append(members, member)
+		}
+	}
+	return members
 }
 
 // Position is a set of blocks and sanctions that means the same on every node. It is immutable.
@@ -144,11 +160,12 @@ func (p *Position) addFork(view blockstore.View, id block.ID) error {
 	return err
 }
 
-// merge adds to p what other has beyond it, so that a stream never moves back when it changes nodes.
+// merge adds to p what other has beyond it, so that a stream never moves back when it changes nodes. The revocations
+// are those of p: a watch starts only once its node has the documents of a sibling, and so all that were shown.
 func (p *Position) merge(view blockstore.View, other *Position) (*Position, error) {
 	merged := p.clone()
 	for member, lastGood := range other.standing {
-		if merged.standing[member].Sequence == 0 {
+		if isConviction := (lastGood.Hash == block.Hash{}); isConviction && !merged.standing.isBarred(member) {
 			merged.standing[member] = lastGood
 		}
 	}

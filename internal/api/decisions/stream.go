@@ -134,7 +134,9 @@ func (w *Stream) selectChanged(stored tables) {
 	self := w.service.self
 	w.remaining = selection{first: 1, last: w.cursor.to.heads[self].Sequence}
 	if known := w.cursor.from.heads[self].Sequence; known > 0 && !w.cursor.hasReturnedRecords() {
-		if changed, isComplete := stored.listChanged(w.revision, maxListedChanges); isComplete {
+		// This node's rows need not have followed the standing of either position.
+		members := w.cursor.from.standing.listDifferences(w.cursor.to.standing)
+		if changed, isComplete := stored.listChanged(w.revision, members, maxListedChanges); isComplete {
 			knownCount, _ := slices.BinarySearch(changed, known+1)
 			w.remaining.listed, w.remaining.first = changed[:knownCount], known+1
 		}

@@ -33,6 +33,9 @@ type tables struct {
 	checkpoints table
 	// erasures has one value, under the empty key.
 	erasures table
+	// reevaluated has as keys the members whose rows a batch has changed before its checkpoint. If that batch fails,
+	// the next must repeat the work, even if the standing has meanwhile returned to that of the checkpoint.
+	reevaluated table
 }
 
 var (
@@ -67,7 +70,7 @@ func (t table) scanEntries(prefix, start []byte, isDescending bool) iter.Seq2[[]
 func openTables(tx *pagetree.Transaction) tables {
 	return tables{
 		rows: table{tx, 0}, listing: table{tx, 1}, proposals: table{tx, 2}, changes: table{tx, 3},
-		awaited: table{tx, 4}, checkpoints: table{tx, 5}, erasures: table{tx, 6},
+		awaited: table{tx, 4}, checkpoints: table{tx, 5}, erasures: table{tx, 6}, reevaluated: table{tx, 7},
 	}
 }
 
@@ -194,8 +197,18 @@ func decodeTagBits(dst []uint64, value []byte) []uint64 {
 	return dst
 }
 
-// listChanged returns the ascending sequences of the decisions that have changed after revision, unless they exceed limit.
-func (t tables) listChanged(revision uint64, limit int) (sequences []uint64, isComplete bool) {
+// listChanged returns the ascending sequences of the decisions that have changed after revision or involve one of
+// members, unless they exceed limit.
+func (t tables) listChanged(
+	revision uint64,
+	members []block.MemberID,
+	limit int,
+) (sequences []uint64, isComplete bool) {
+	for _, member := range members {
+		if sequences = append(sequences, t.listSequences(&ListRequest{Party: member}, limit)...); len(sequences) >= limit {
+			return nil, false
+		}
+	}
 	for key := range t.changes.scanEntries(nil, encodeIntegers(nil, revision+1), false) {
 		if len(sequences) == limit {
 			return nil, false
@@ -203,7 +216,7 @@ func (t tables) listChanged(revision uint64, limit int) (sequences []uint64, isC
 		sequences = append(sequences, getKeySequence(key))
 	}
 	slices.Sort(sequences)
-	return sequences, true
+	return slices.Compact(sequences), true
 }
 
 // checkpoint states that the rows of a revision hold every answer of position that makes a change.

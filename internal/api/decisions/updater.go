@@ -2,6 +2,7 @@ package decisions
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -129,11 +130,20 @@ func (u *updater) startBatch() (*batch, blockstore.Version, error) {
 		if err != nil {
 			return nil, version, err
 		}
-		if isNew || u.current.position.standing[member] != lastGood || hasMissedForks && u.view.HasForks(member) {
+		if isNew || hasMissedForks && u.view.HasForks(member) {
 			next.reevaluated = append(next.reevaluated, member)
 		}
 	}
-	return next, version, nil
+	next.reevaluated = append(next.reevaluated, next.position.standing.listDifferences(u.current.position.standing)...)
+	err := u.database.view(func(stored tables) error {
+		for member := range stored.reevaluated.scanEntries(nil, nil, false) {
+			next.reevaluated = append(next.reevaluated, block.MemberID(member))
+		}
+		return nil
+	})
+	slices.SortFunc(next.reevaluated, block.MemberID.Compare)
+	next.reevaluated = slices.Compact(next.reevaluated)
+	return next, version, err
 }
 
 // includeLastGood reports whether next is the first batch to include lastGood, which can arrive after its revocation.
