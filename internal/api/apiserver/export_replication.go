@@ -17,17 +17,17 @@ const (
 	replicationPollInterval = 20 * time.Millisecond
 )
 
-// waitForReplication returns once another organization holds last, if that is an own block. A restore of all three
-// nodes signs the sequences that no peer holds again, and the exported signature would then prove an equivocation.
+// waitForReplication returns once two nodes of another organization hold last, if that is an own block. A restore
+// can otherwise sign its sequence again, and the exported signature would then prove an equivocation.
 func (e *exporter) waitForReplication(ctx context.Context, last block.ID) error {
 	if last.Creator != e.Self.Member || e.allowsUnreplicated {
 		return nil
 	}
 	deadline := time.Now().Add(replicationWait)
-	for !e.Replica.IsHeldByPeer(last.Sequence) {
+	for !e.Replica.IsHeldByPeer(last) {
 		if time.Now().After(deadline) {
 			return connect.Errorf(connect.CodeUnavailable,
-				"no other organization has reported own block %s to this node, and its export could convict the "+
+				"no other organization has confirmed own block %s on two nodes, and its export could convict the "+
 					"organization after a restore; retry when a peer is linked, or set allow_unreplicated", last)
 		}
 		if !ctxtime.Sleep(ctx, replicationPollInterval) {

@@ -70,7 +70,7 @@ func (r *fakeReplica) IsRecovered() bool      { return !r.isRecovering.Load() }
 func (r *fakeReplica) IsOverloaded() bool     { return false }
 func (r *fakeReplica) Status() replica.Status { return replica.Status{WaitingFor: "node 1"} }
 
-func (r *fakeReplica) IsHeldByPeer(uint64) bool { return !r.isUnreplicated.Load() }
+func (r *fakeReplica) IsHeldByPeer(block.ID) bool { return !r.isUnreplicated.Load() }
 
 func (r *fakeReplica) CheckCurrent() error {
 	if r.isStale.Load() {

@@ -36,7 +36,7 @@ type Replica interface {
 	Evidence() []*block.EquivocationProof
 	IsBarred(member block.MemberID) bool
 	IsRecovered() bool
-	IsHeldByPeer(ownSequence uint64) bool
+	IsHeldByPeer(ownBlock block.ID) bool
 	CheckCurrent() error
 	AwaitSiblingFrontier(ctx context.Context, selectsCreator func(block.MemberID) bool) error
 	AwaitSecondHolder(ctx context.Context, ids []block.ID) error

@@ -46,13 +46,18 @@ func (r *Replica) AskPeers(ids []block.ID, handleAnswer HolderAnswerHandler) {
 
 // askPeers is Replica.AskPeers on the loop.
 func (q *holderQueries) askPeers(ids []block.ID, handleAnswer HolderAnswerHandler) {
+	q.sendQuery(wire.HolderQuery{Blocks: ids}, handleAnswer)
+}
+
+func (q *holderQueries) sendQuery(message wire.HolderQuery, handleAnswer HolderAnswerHandler) {
 	q.lastSerial++
-	serial, query := q.lastSerial, &holderQuery{blockCount: len(ids), handleAnswer: handleAnswer}
+	serial, query := q.lastSerial, &holderQuery{blockCount: len(message.Blocks), handleAnswer: handleAnswer}
+	message.Serial = serial
 	_, peers := q.links.partition()
 	for _, peer := range peers {
 		if member := peer.link.Peer().Member; !peer.isClosed && !peer.IsFull() && !slices.Contains(query.awaited, member) {
 			query.awaited = append(query.awaited, member)
-			peer.link.Send(wire.Append(nil, &wire.HolderQuery{Serial: serial, Blocks: ids}))
+			peer.link.Send(wire.Append(nil, &message))
 		}
 	}
 	q.open[serial] = query
@@ -90,6 +95,9 @@ func (q *holderQueries) answerFirstQuery(sender *connection) {
 		if isSibling && !q.secondHolders.isCounted(sender.link.Peer().NodeIndex) {
 			clear(answer.AreDurable)
 		}
+		if query.NeedsSecondHolder {
+			q.denyUnconfirmed(query.Blocks, answer.AreDurable)
+		}
 		sender.link.Send(wire.Append(nil, answer))
 	}, func() {
 		sender.holderQueries = slices.Delete(sender.holderQueries, 0, 1)
@@ -97,4 +105,18 @@ func (q *holderQueries) answerFirstQuery(sender *connection) {
 			q.answerFirstQuery(sender)
 		}
 	})
+}
+
+// denyUnconfirmed clears the flags of the blocks that no sibling is known to hold, and starts their confirmation.
+func (q *holderQueries) denyUnconfirmed(ids []block.ID, areDurable []bool) {
+	var held []block.ID
+	for index, id := range ids {
+		if areDurable[index] {
+			held = append(held, id)
+		}
+	}
+	unconfirmed := q.secondHolders.requestBlocks(held)
+	for index, id := range ids {
+		areDurable[index] = areDurable[index] && !slices.Contains(unconfirmed, id)
+	}
 }

@@ -72,14 +72,17 @@ func (h *holdings) HaveMostPeersReported() bool {
 }
 
 // updateReplicatedOwnSequence takes the organization's durable head at this node.
-func (h *holdings) updateReplicatedOwnSequence(head block.ID) {
+func (h *holdings) updateReplicatedOwnSequence(head block.ID, atPeers *ownHolders) {
 	atSiblings := h.getSequenceAt(network.NodeCount-1, head.Creator, true)
-	replicated := min(head.Sequence, atSiblings, h.GetSequenceAtAnyPeer(head.Creator))
+	replicated := min(head.Sequence, atSiblings)
+	if h.countPeersExcept() > 0 {
+		replicated = min(replicated, atPeers.sequence.Load())
+	}
 	h.replicatedOwnSequence.Store(max(h.replicatedOwnSequence.Load(), replicated))
 }
 
 // GetReplicatedOwnSequence returns the last own block that all three nodes
-// and, unless there is no peer, another organization have stored.
+// and, unless there is no peer, two nodes of another organization have stored.
 func (r *Replica) GetReplicatedOwnSequence() uint64 { return r.holdings.replicatedOwnSequence.Load() }
 
 // CheckQuota returns why other nodes might defer a further own record, or nil.

@@ -21,8 +21,6 @@ type ownChainReports struct {
 	self  block.MemberID
 	table *routing.Table
 	peers atomic.Pointer[[]block.MemberID]
-	// replicatedSequence is the last own block that any peer has reported.
-	replicatedSequence atomic.Uint64
 }
 
 // SetPeers sets the peer organizations that the node links to.
@@ -50,22 +48,6 @@ func (r *Replica) countExpectedPeers() int {
 // ListPeerReports returns the report of each open link to a peer. The caller must not modify it.
 func (r *Replica) ListPeerReports() []PeerReport { return r.status.Load().peerReports }
 
-// IsHeldByPeer reports whether another organization has reported the own block at sequence, so that the block
-// survives a restore of all three nodes. It is also true if no other organization can receive the block, because
-// all of them are barred or this one is.
-func (r *Replica) IsHeldByPeer(sequence uint64) bool {
-	self := r.ownChain.self
-	if sequence <= r.ownChain.replicatedSequence.Load() || r.IsBarred(self) {
-		return true
-	}
-	for _, member := range r.Roster().Members() {
-		if member.ID != self && !r.IsBarred(member.ID) {
-			return false
-		}
-	}
-	return true
-}
-
 func (o *ownChainReports) collectReports(connections []*connection) (reports []PeerReport) {
 	self, isMember := o.table.FindCreator(o.self)
 	if !isMember {
@@ -79,8 +61,6 @@ func (o *ownChainReports) collectReports(connections []*connection) (reports []P
 		// The peer's amendments can name further peers, which a restored organization must ask too.
 		open.isReportValid = open.source.State.IsRecovered && (open.isReportValid || open.exchange.IsSettled())
 		reports = append(reports, PeerReport{open.link.Peer().Member, sequence, open.isReportValid})
-		// A report beyond this node's head proves nothing about blocks that the chain has yet to get.
-		o.replicatedSequence.Store(max(o.replicatedSequence.Load(), min(sequence, o.table.Committed(self))))
 	}
 	return reports
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/roster"
 )
 
@@ -29,5 +30,36 @@ func TestPeerReportCountsOnlyAfterItsAmendments(t *testing.T) {
 	restarted.loop.SetJobsHanging(false)
 	if !m.RunUntil(5*time.Second, isCounted) || !restarted.IsBarred(revoked) {
 		t.Fatalf("the reports are %v, expected the peer's to count with its amendment", restarted.ListPeerReports())
+	}
+}
+
+func TestOwnBlockCountsAsHeldOnlyOnTwoNodesOfAPeer(t *testing.T) {
+	m := newMesh(t, 3, 1)
+	for _, each := range m.nodes[:network.NodeCount] {
+		each.SetPeers([]block.MemberID{m.members.Members[1].ID, m.members.Members[2].ID})
+	}
+	creator, holder := m.getNode(0, 0), m.getNode(1, 0)
+	m.publish(0, 1)
+	early := m.chains[0].Head()
+	m.RunFor(3 * time.Second)
+
+	// One node of each peer shares the creator's side of a partition.
+	isInside := func(peer network.Peer) bool { return peer.Member == creator.peer.Member || peer.NodeIndex == 0 }
+	m.links.Partition(func(from, to network.Peer) bool { return isInside(from) != isInside(to) })
+	m.RunFor(5 * time.Second)
+	m.publish(0, 1)
+	last := m.chains[0].Head()
+	m.expectExposed(5*time.Second, []*node{holder}, last)
+	isHeld := func() bool { return creator.IsHeldByPeer(last) }
+	for range 50 {
+		m.RunFor(100 * time.Millisecond)
+		if isHeld() || creator.GetReplicatedOwnSequence() != early.Sequence || !creator.IsHeldByPeer(early) {
+			t.Fatalf("block 2 is held: %t; replicated sequence: %d, expected 1", isHeld(), creator.GetReplicatedOwnSequence())
+		}
+	}
+	m.links.Heal()
+	m.RunFor(10 * time.Second)
+	if !isHeld() || creator.GetReplicatedOwnSequence() != last.Sequence {
+		t.Fatalf("block 2 is held: %t; replicated sequence: %d, expected 2", isHeld(), creator.GetReplicatedOwnSequence())
 	}
 }

@@ -75,27 +75,28 @@ type Replica struct {
 	rollbackGuard    rollbackGuard
 
 	// The components belong to the loop, except for the methods that say otherwise.
-	registry  *membership.Registry
-	quotas    *quota.Ledger
-	holdings  *holdings
-	holders   *holderQueries
-	anchors   *anchorQueries
-	hashes    *hashFetcher
-	table     *routing.Table
-	gate      *causal.Gate
-	links     *linkSet
-	ingester  *ingester
-	forks     *forkDetector
-	fetcher   *catchup.Fetcher
-	server    *catchup.Server
-	syncer    *syncer
-	restorer  *restorer
-	freshness *freshnessTracker
-	recovery  *recovery
-	ownChain  *ownChainReports
-	barred    barredMembers
-	stall     stallState
-	counters  Counters
+	registry   *membership.Registry
+	quotas     *quota.Ledger
+	holdings   *holdings
+	holders    *holderQueries
+	anchors    *anchorQueries
+	hashes     *hashFetcher
+	table      *routing.Table
+	gate       *causal.Gate
+	links      *linkSet
+	ingester   *ingester
+	forks      *forkDetector
+	fetcher    *catchup.Fetcher
+	server     *catchup.Server
+	syncer     *syncer
+	restorer   *restorer
+	freshness  *freshnessTracker
+	recovery   *recovery
+	ownChain   *ownChainReports
+	ownHolders *ownHolders
+	barred     barredMembers
+	stall      stallState
+	counters   Counters
 
 	frontiers      *siblingFrontiers
 	secondHolders  *secondHolders
@@ -180,6 +181,7 @@ func (r *Replica) createComponents() {
 		loop: loop, durable: store.Durable(), links: r.links, secondHolders: r.secondHolders,
 		open: map[uint64]*holderQuery{},
 	}
+	r.ownHolders = &ownHolders{self: r.options.Self.Member, queries: r.holders}
 	r.anchors = &anchorQueries{loop: loop, durable: store.Durable(), links: r.links, open: map[uint64]*anchorQuery{}}
 	r.syncer = &syncer{loop: loop, store: store, onSync: func() { r.hasChanged = true }, onFailure: r.fail}
 	r.ticker = ticker{

@@ -106,6 +106,7 @@ func (r *Replica) runHeartbeat() {
 	r.restorer.restoreDamage()
 	r.restorer.scrub()
 	r.hashes.retryOverdue()
+	r.ownHolders.askPeers()
 	// A node that loses both siblings can then still serve all but its newest blocks.
 	r.secondHolders.requestBlocks(r.options.Store.Durable().MainHeads())
 	if r.links.hasRecentlyClosedLink(r.options.Loop.Now()) {
@@ -121,7 +122,7 @@ func (r *Replica) runMaintenance(now time.Time) {
 		r.ingester.reviewPending(now)
 	}
 	r.quotas.Advance(now, r.IsRecovered())
-	r.holdings.updateReplicatedOwnSequence(r.options.Store.Durable().Head(r.options.Self.Member))
+	r.holdings.updateReplicatedOwnSequence(r.options.Store.Durable().Head(r.options.Self.Member), r.ownHolders)
 	r.freshness.update(r.registry.IsDurable(), r.countExpectedPeers(), now)
 	r.updateRecovery()
 	r.updateOverride()

@@ -263,6 +263,7 @@ func (m *AnchorAnswer) code(c *codec) {
 func (m *HolderQuery) code(c *codec) {
 	c.CodeInteger(&m.Serial)
 	binenc.CodeList(&c.Codec, &m.Blocks, MaxHolderQueryCount, c.codeID)
+	c.CodeBool(&m.NeedsSecondHolder)
 }
 
 func (m *HolderAnswer) code(c *codec) {

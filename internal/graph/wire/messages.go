@@ -216,6 +216,8 @@ type AnchorAnswer struct {
 type HolderQuery struct {
 	Serial uint64
 	Blocks []block.ID
+	// NeedsSecondHolder counts a block only if the receiver knows that a sibling holds it durably too.
+	NeedsSecondHolder bool
 }
 
 // HolderAnswer answers a HolderQuery, in the order of its blocks.

@@ -9,8 +9,8 @@ import (
 // RetiredKey is a signing key that the own chain has replaced.
 type RetiredKey struct {
 	Key block.PublicKey
-	// IsRemovable reports that all three nodes and another organization store the rotation. Until
-	// then, a lost disk can leave blocks that only this key can sign. The node must also have accepted a later root key.
+	// IsRemovable reports that all three nodes and two of another organization store the rotation.
+	// Until then, a lost disk can leave blocks that only this key can sign. The node must also have accepted a later root key.
 	IsRemovable bool
 }
 

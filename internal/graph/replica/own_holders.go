@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/wire"
+)
+
+// minOwnHolderInterval is the least time between two queries for waiting exports.
+const minOwnHolderInterval = 30 * time.Millisecond
+
+// ownHolders finds out how much of the own chain two nodes of one peer hold durably. A restore hears from two nodes of
+// every peer, so it cannot miss those blocks. A peer's advertisement speaks for one node, and precedes its fsync.
+type ownHolders struct {
+	self    block.MemberID
+	queries *holderQueries
+
+	// sequence is the last own block that a peer has confirmed.
+	sequence atomic.Uint64
+	// target is an earlier head, which stays until it is confirmed. Under load, no peer ever holds the current one.
+	target  block.ID
+	askedAt time.Time
+}
+
+// IsHeldByPeer reports whether two nodes of another organization hold id, a durable own block, so that it survives a
+// restore of all three nodes. Otherwise it asks the peers, and the caller should poll. It is also true if no other
+// organization can receive the block, because all of them are barred or this one is.
+func (r *Replica) IsHeldByPeer(id block.ID) bool {
+	holders := r.ownHolders
+	if id.Sequence <= holders.sequence.Load() || r.IsBarred(holders.self) {
+		return true
+	}
+	for _, member := range r.Roster().Members() {
+		if member.ID != holders.self && !r.IsBarred(member.ID) {
+			r.post(func() { holders.askPeers(id) })
+			return false
+		}
+	}
+	return true
+}
+
+// askPeers asks about the target and about requested. Each heartbeat calls it too, so that a node which is cut off
+// can still export all but its newest blocks.
+func (h *ownHolders) askPeers(requested ...block.ID) {
+	head, now := h.queries.durable.Head(h.self), h.queries.loop.Now()
+	if head.Sequence <= h.sequence.Load() || now.Sub(h.askedAt).Abs() < minOwnHolderInterval {
+		return
+	}
+	if h.target.Sequence <= h.sequence.Load() {
+		h.target = head
+	}
+	h.askedAt = now
+	ids := append(requested, h.target)
+	query := wire.HolderQuery{Blocks: ids, NeedsSecondHolder: true}
+	h.queries.sendQuery(query, func(_ block.MemberID, areDurable []bool) {
+		for index, id := range ids {
+			if areDurable[index] {
+				h.sequence.Store(max(h.sequence.Load(), id.Sequence))
+			}
+		}
+	})
+}
