@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/salvora/blocklace/internal/base/generation"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 )
 
@@ -54,8 +55,9 @@ func (f *fence) chooseIncarnation() (supersededReason string) {
 
 func (f *fence) describeReplacedCertificate() string {
 	const format = "a later mesh certificate has replaced that of node %d; " +
-		"retire this machine, or give it a new certificate and reload it"
-	return fmt.Sprintf(format, f.Self.NodeIndex)
+		"retire this machine, or give it a new certificate, issued with --later-than %s, and reload it"
+	latest := max(f.record.Incarnations[f.Self.NodeIndex].Generation, f.record.Generations[f.Self.NodeIndex])
+	return fmt.Sprintf(format, f.Self.NodeIndex, generation.Format(latest))
 }
 
 // checkSelf compares this process with what the siblings know of its index, and returns why it must stop, if so.

@@ -2,6 +2,7 @@ package endtoend
 
 import (
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -100,8 +101,13 @@ func TestCertificateFromAClockThatIsAheadIsUsedAndCanBeReplaced(t *testing.T) {
 	if hint == "" {
 		t.Fatalf("the reload of an earlier certificate printed %q, expected a value for --later-than", stderr)
 	}
+	// A restart takes the earlier certificate, and its alarm names the same remedy.
+	own.killNodes(0)
+	own.startNodes(0)
+	own.waitForMonitoring(0, "/readyz", http.StatusServiceUnavailable, hint)
 	runLace(t, append(issue, strings.Fields(hint)...)...)
 	runLace(t, "--profile", own.Profile, "reload")
+	own.waitUntilReady()
 	own.killNodes(0)
 	own.startNodes(0)
 	own.waitUntilReady()
