@@ -25,6 +25,35 @@ func (r *Roster) VerifyCredential(credential *block.Credential) error {
 	return nil
 }
 
+// VerifyCredentials is VerifyCredential for each of credentials. It verifies one signature if a root key is unknown,
+// and a repeated credential once.
+func (r *Roster) VerifyCredentials(credentials []block.Credential) error {
+	if err := r.checkRootKeys(credentials); err != nil {
+		return err
+	}
+	for i := range credentials {
+		if i > 0 && credentials[i] == credentials[i-1] {
+			continue
+		}
+		if err := r.VerifyCredential(&credentials[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkRootKeys returns the error of the first credential whose root key is unknown. Such an error is no fault of
+// the sender, who must therefore not cause much work before it.
+func (r *Roster) checkRootKeys(credentials []block.Credential) error {
+	for i := range credentials {
+		member, isKnown := r.Member(credentials[i].Member)
+		if !isKnown || !slices.Contains(member.RootKeys, credentials[i].RootKey) {
+			return r.VerifyCredential(&credentials[i])
+		}
+	}
+	return nil
+}
+
 // CheckRange checks the rules for a range that depend on the genesis: its
 // length, and that block 1 follows the network ID.
 func (r *Roster) CheckRange(signed *block.Range) error {
@@ -46,6 +75,17 @@ func (r *Roster) CheckRange(signed *block.Range) error {
 
 // VerifyAttestation checks the range, all its credentials and its signature.
 func (r *Roster) VerifyAttestation(attestation *block.Attestation) (*block.HashedRange, error) {
+	hashed, err := r.verifyRangeSignature(attestation)
+	if err == nil {
+		err = r.VerifyCredentials(listCredentials(attestation, hashed))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return hashed, nil
+}
+
+func (r *Roster) verifyRangeSignature(attestation *block.Attestation) (*block.HashedRange, error) {
 	if err := r.CheckRange(&attestation.Range); err != nil {
 		return nil, err
 	}
@@ -57,16 +97,14 @@ func (r *Roster) VerifyAttestation(attestation *block.Attestation) (*block.Hashe
 	if !r.verifier.Verify([]block.SignatureCheck{check})[0] {
 		return nil, fmt.Errorf("block %s: %w", check.ID, block.ErrInvalidSignature)
 	}
-	credentials := hashed.Credentials
-	if len(credentials) == 0 {
-		credentials = []block.Credential{attestation.Credential}
-	}
-	for i := range credentials {
-		if err := r.VerifyCredential(&credentials[i]); err != nil {
-			return nil, err
-		}
-	}
 	return hashed, nil
+}
+
+func listCredentials(attestation *block.Attestation, hashed *block.HashedRange) []block.Credential {
+	if len(hashed.Credentials) == 0 {
+		return []block.Credential{attestation.Credential}
+	}
+	return hashed.Credentials
 }
 
 // VerifyEquivocation checks that the proof convicts its offender.
@@ -79,8 +117,14 @@ func (r *Roster) VerifyEquivocation(proof *block.EquivocationProof) error {
 // sequence where they differ.
 func (r *Roster) FindEquivocation(proof *block.EquivocationProof) (conflict [2]block.ID, err error) {
 	var ranges [2]*block.HashedRange
+	var credentials [2][]block.Credential
+	// The credentials come last, since a range can have hundreds.
 	for i, attestation := range []*block.Attestation{&proof.First, &proof.Second} {
-		if ranges[i], err = r.VerifyAttestation(attestation); err != nil {
+		if ranges[i], err = r.verifyRangeSignature(attestation); err == nil {
+			credentials[i] = listCredentials(attestation, ranges[i])
+			err = r.checkRootKeys(credentials[i])
+		}
+		if err != nil {
 			return conflict, fmt.Errorf("attestation %d of the proof: %w", i+1, err)
 		}
 	}
@@ -89,6 +133,9 @@ func (r *Roster) FindEquivocation(proof *block.EquivocationProof) (conflict [2]b
 		return conflict, fmt.Errorf("%w: %s and %s", block.ErrNoConflict, ranges[0].LastID(), ranges[1].LastID())
 	}
 	for i, hashed := range ranges {
+		if err := r.VerifyCredentials(credentials[i]); err != nil {
+			return [2]block.ID{}, fmt.Errorf("attestation %d of the proof: %w", i+1, err)
+		}
 		hash, _ := hashed.HashAt(sequence)
 		conflict[i] = block.ID{Creator: hashed.Creator, Sequence: sequence, Hash: hash}
 	}

@@ -35,6 +35,9 @@ func (s *search) addCandidate(target need) {
 // recordRefusal takes a creator's refused blocks oldest first, and selects those at doubling distances and the last.
 // A chain that the peers hold then takes one round trip, and a part of it logarithmically many.
 func (s *search) recordRefusal(target need) {
+	if !s.plan.IsKnown(target.id.Creator) {
+		return // No exemption admits it.
+	}
 	index := slices.IndexFunc(s.refusals, func(other refusal) bool { return other.last.id.Creator == target.id.Creator })
 	if index < 0 {
 		index, s.refusals = len(s.refusals), append(s.refusals, refusal{})

@@ -6,11 +6,11 @@
 package ancestry
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/quota"
 )
 
@@ -21,6 +21,11 @@ const (
 	// maxBatchRangeCount keeps the verification of one batch, which runs on the loop, at about 10 ms.
 	// The last root of a batch may add as many ranges as one sponsor brings branches.
 	maxBatchRangeCount = 256
+	// maxBatchPointerCount ends a batch too, since a pointer to an old block or a fork costs a read.
+	// A credential counts as credentialWeight pointers.
+	maxBatchPointerCount, credentialWeight = 16 << 10, 16
+	// One step indexes about maxIndexedBlockCount blocks of the pack, or looks up about maxLookupCount in the store.
+	maxIndexedBlockCount, maxLookupCount = 128 << 10, 4096
 	// maxCheckpointCount bounds the memory of a walk, and its length to far more than any quota.
 	maxCheckpointCount = 4096
 )
@@ -28,10 +33,14 @@ const (
 // ErrNotDelivered reports a reply without any of the requested blocks.
 var ErrNotDelivered = errors.New("the neighbor lacks a block that its pack points to")
 
+// View is the store's committed view.
+type View interface {
+	Contains(id block.ID) (bool, error)
+}
+
 // Options configures a Resolver.
 type Options struct {
-	// View is the store's committed view.
-	View blockstore.View
+	View View
 	// Source is the member that has sent the pack.
 	Source        block.MemberID
 	MaxGroupBytes int
@@ -45,24 +54,14 @@ type need struct {
 	quota.Sponsorship
 }
 
-// entry is a range that waits.
-type entry struct {
-	*block.HashedRange
-	// isSigned means that the creator's signature is verified, so that it can be made to pay.
-	// isSignatureChecked is set once that is decided.
-	isSigned, isSignatureChecked bool
-	// exemptSequence is the last block that a quorum of peers is known to hold, or 0.
-	exemptSequence uint64
-	isStored       bool
-	search         searchState
-}
-
 // Resolver takes one pack apart. It is not safe for concurrent use.
 type Resolver struct {
 	options Options
 	packed  []*entry
-	byHash  map[block.Hash]*entry
-	// fetchedBytes counts the ranges in byHash that the pack did not bring.
+	// packedIndex has the first indexedCount of packed.
+	packedIndex, fetchedIndex entryIndex
+	indexedCount              int
+	// fetchedBytes counts the ranges in fetchedIndex.
 	fetchedBytes int
 	// checkpoints replace the fetched ranges whenever those outgrow their memory. The walk
 	// stores the past of the last one, and then fetches again from the one before.
@@ -81,7 +80,7 @@ type Resolver struct {
 // NewResolver returns the resolver of a pack's ranges. isSigned tells whether the
 // signature of the range at an index is verified.
 func NewResolver(options Options, ranges []*block.HashedRange, isSigned func(index int) bool) *Resolver {
-	r := &Resolver{options: options, depth: initialDepth, exemptions: map[block.ID]bool{}}
+	r := &Resolver{options: options, packedIndex: newEntryIndex(), depth: initialDepth, exemptions: map[block.ID]bool{}}
 	for index, signed := range ranges {
 		r.packed = append(r.packed, &entry{HashedRange: signed, isSigned: isSigned(index)})
 	}
@@ -89,32 +88,23 @@ func NewResolver(options Options, ranges []*block.HashedRange, isSigned func(ind
 	return r
 }
 
-func (r *Resolver) dropFetched() {
-	r.byHash, r.fetchedBytes = map[block.Hash]*entry{}, 0
-	for _, packed := range r.packed {
-		r.index(packed)
-	}
-}
+func (r *Resolver) dropFetched() { r.fetchedIndex, r.fetchedBytes = newEntryIndex(), 0 }
 
-func (r *Resolver) index(added *entry) {
-	for _, hash := range added.Hashes {
-		r.byHash[hash] = added
+// indexPacked continues the index of the pack, and reports whether that is complete.
+func (r *Resolver) indexPacked() (isComplete bool) {
+	for blockCount := 0; r.indexedCount < len(r.packed) && blockCount < maxIndexedBlockCount; r.indexedCount++ {
+		r.packedIndex.add(r.packed[r.indexedCount])
+		blockCount += r.packed[r.indexedCount].Count
 	}
+	return r.indexedCount >= len(r.packed)
 }
 
 // find returns the waiting range that holds a block, or nil.
 func (r *Resolver) find(id block.ID) *entry {
-	found := r.byHash[id.Hash]
-	if found == nil || found.Creator != id.Creator {
-		return nil
-	}
-	if hash, _ := found.HashAt(id.Sequence); hash != id.Hash {
-		return nil
-	}
-	return found
+	return cmp.Or(r.packedIndex.find(id), r.fetchedIndex.find(id))
 }
 
-// Step is what a resolver needs next. If all lists are empty, it has finished.
+// Step is what a resolver needs next. If it is empty, the resolver has finished.
 type Step struct {
 	// Batch is a causally closed group that the plan pays for. The caller verifies and stores it.
 	Batch []*block.HashedRange
@@ -123,13 +113,18 @@ type Step struct {
 	Depth   uint64
 	// Candidates lists blocks to ask the peers about. The caller passes the answer to AddExemptions.
 	Candidates []Candidate
+	// IsIncomplete means that the step has reached its limit of work. The caller calls Advance again.
+	IsIncomplete bool
 }
 
 // Advance returns the next step. plan must be empty.
 func (r *Resolver) Advance(plan *quota.Plan) (Step, error) {
+	if !r.indexPacked() {
+		return Step{IsIncomplete: true}, nil
+	}
 	for {
 		s := r.search(plan)
-		if len(s.batch) == 0 && (len(s.missing) == 0 || s.isCheckpointRefused) && !r.areExemptionsFinal {
+		if len(s.batch) == 0 && !s.isIncomplete && (len(s.missing) == 0 || s.isCheckpointRefused) && !r.areExemptionsFinal {
 			s.selectCandidates()
 		}
 		switch {
@@ -137,9 +132,11 @@ func (r *Resolver) Advance(plan *quota.Plan) (Step, error) {
 			return Step{}, s.err
 		case len(s.batch) > 0:
 			return Step{Batch: s.batch}, nil
+		case s.isIncomplete:
+			return Step{IsIncomplete: true}, nil
 		case len(s.oversized) > 0 && !r.isPackDropped:
 			// The source's own ranges form no cycle that large, unlike those that it merged into the pack.
-			r.packed, r.isPackDropped = nil, true
+			r.packed, r.packedIndex, r.isPackDropped = nil, newEntryIndex(), true
 			r.checkpoints = append(r.checkpoints, s.oversized)
 			r.dropFetched()
 		case len(s.candidates) > 0:
@@ -178,8 +175,8 @@ func (r *Resolver) AddReply(ranges []*block.HashedRange) error {
 		r.dropFetched()
 	}
 	for _, signed := range ranges {
-		if !slices.ContainsFunc(signed.Hashes, func(hash block.Hash) bool { return r.byHash[hash] != nil }) {
-			r.index(&entry{HashedRange: signed})
+		if !r.overlapsEntry(signed) {
+			r.fetchedIndex.add(&entry{HashedRange: signed})
 			r.fetchedBytes += signed.EncodedSize()
 		}
 	}
@@ -187,6 +184,15 @@ func (r *Resolver) AddReply(ranges []*block.HashedRange) error {
 		return ErrNotDelivered
 	}
 	return nil
+}
+
+func (r *Resolver) overlapsEntry(signed *block.HashedRange) bool {
+	for index, hash := range signed.Hashes {
+		if r.find(block.ID{Creator: signed.Creator, Sequence: signed.First + uint64(index), Hash: hash}) != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // IsComplete reports whether the whole pack is stored. Otherwise later packs may depend on the rest.

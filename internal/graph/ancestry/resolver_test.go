@@ -2,6 +2,7 @@ package ancestry_test
 
 import (
 	"errors"
+	"runtime"
 	"testing"
 
 	"github.com/salvora/blocklace/block"
@@ -25,16 +26,18 @@ type fixture struct {
 	sourceIndex int
 	offender    *testnetwork.Chain
 	// isHeldByPeers answers for a quorum of the peers.
-	isHeldByPeers               func(block.ID) bool
-	areSignaturesValid          bool
-	requestCount, questionCount int
+	isHeldByPeers                   func(block.ID) bool
+	areSignaturesValid              bool
+	requestCount, questionCount     int
+	maxGroupBytes, batchCount       int
+	lookupCount, maxStepLookupCount int
 }
 
 func newFixture(t *testing.T) *fixture {
 	t.Helper()
 	f := &fixture{Node: testquota.NewNode(t), t: t, source: testquota.NewNode(t), areSignaturesValid: true}
 	f.offender, f.isHeldByPeers = f.NewChain(testquota.Offender), func(block.ID) bool { return false }
-	f.sourceIndex = testquota.SecondOffender
+	f.sourceIndex, f.maxGroupBytes = testquota.SecondOffender, roster.MinGroupBytesLimit
 	common := f.offender.Extend(2)
 	f.StorePack(common)
 	f.source.StorePack(common)
@@ -65,13 +68,18 @@ func (f *fixture) forkAtSource(rangeCount int) block.ID {
 
 func (f *fixture) resolvePack(ranges ...*block.HashedRange) (isComplete bool, err error) {
 	resolver := ancestry.NewResolver(ancestry.Options{
-		View: f.Store.Committed(), Source: f.GetID(f.sourceIndex), MaxGroupBytes: roster.MinGroupBytesLimit,
+		View: countingView{f.Store.Committed(), &f.lookupCount}, Source: f.GetID(f.sourceIndex),
+		MaxGroupBytes:   f.maxGroupBytes,
 		VerifySignature: func(*block.HashedRange) bool { return f.areSignaturesValid },
 	}, ranges, func(int) bool { return true })
 	for err == nil {
-		plan := f.NewPlan()
-		switch step := testnetwork.Must(resolver.Advance(plan)); {
+		plan, startCount := f.NewPlan(), f.lookupCount
+		step := testnetwork.Must(resolver.Advance(plan))
+		f.maxStepLookupCount = max(f.maxStepLookupCount, f.lookupCount-startCount)
+		switch {
+		case step.IsIncomplete:
 		case len(step.Batch) > 0:
+			f.batchCount++
 			plan.Commit()
 			f.StorePack(step.Batch...)
 		case len(step.Missing) > 0:
@@ -193,5 +201,92 @@ func TestRangeFromItsOwnCreatorIsNeverSponsored(t *testing.T) {
 		if usage := f.GetUsage(testquota.Honest); usage.SponsoredBytes > 0 {
 			t.Errorf("the honest member has paid %d bytes for %d branches", usage.SponsoredBytes, usage.SponsoredBranchCount)
 		}
+	}
+}
+
+// countingView counts the lookups in the store.
+type countingView struct {
+	ancestry.View
+	lookupCount *int
+}
+
+func (v countingView) Contains(id block.ID) (bool, error) {
+	*v.lookupCount++
+	return v.View.Contains(id)
+}
+
+func TestEachPointerIsLookedUpOnceAndInBoundedSteps(t *testing.T) {
+	const rangeCount, blockCount, maxStepLookupCount = 40, 10, 5000
+	f := newFixture(t)
+	honest := f.NewChain(testquota.Honest)
+	stored := honest.Extend(block.MaxPointers)
+	f.StorePack(stored)
+	f.source.StorePack(stored)
+	var targets []block.ID
+	for sequence := range uint64(block.MaxPointers) {
+		targets = append(targets, honest.IDAt(sequence+1))
+	}
+	fork := testquota.StartFork(f.offender, 1, 0)
+	for range rangeCount {
+		for range blockCount {
+			fork.Append(targets...)
+		}
+		f.source.StorePack(fork.Publish())
+	}
+	f.maxGroupBytes = 4 << 20
+	f.expectResolution(true, f.pointAtSource(testquota.Importer, fork.Head()))
+	if pointerCount := rangeCount * blockCount * block.MaxPointers; f.lookupCount > pointerCount+10*rangeCount {
+		t.Errorf("%d pointers cause %d lookups, expected about one each", pointerCount, f.lookupCount)
+	}
+	if f.maxStepLookupCount > maxStepLookupCount || f.batchCount < 2 {
+		t.Errorf("a step makes %d lookups, and there are %d batches; expected at most %d, and several",
+			f.maxStepLookupCount, f.batchCount, maxStepLookupCount)
+	}
+}
+
+// Every range of the importer needs the same long fork, and a block that is missing.
+func TestWaitingRootsDoNotEachPlanTheirCommonPastAgain(t *testing.T) {
+	const forkRangeCount, rootCount = 500, 500
+	f := newFixture(t)
+	fork := testquota.StartFork(f.offender, 1, 0)
+	var ranges []*block.HashedRange
+	for range forkRangeCount {
+		ranges = append(ranges, fork.Extend(1))
+	}
+	f.ConvictMembers(testquota.Offender)
+	importer, missing := f.NewChain(testquota.Importer), f.NewChain(testquota.Honest).Extend(1).LastID()
+	for index := range rootCount {
+		root := testquota.StartFork(importer, 0, index)
+		root.Append(fork.Head())
+		ranges = append(ranges, root.Extend(1, missing))
+	}
+	f.maxGroupBytes = 4 << 20
+	if _, err := f.resolvePack(ranges...); !errors.Is(err, ancestry.ErrNotDelivered) {
+		t.Fatalf("error is %v, expected ErrNotDelivered", err)
+	}
+	if maxCount := 20 * len(ranges); f.lookupCount > maxCount {
+		t.Errorf("%d ranges cause %d lookups, expected at most %d", len(ranges), f.lookupCount, maxCount)
+	}
+}
+
+// The members are convicted, so that their ranges sponsor without a signature.
+func TestSponsorListsDoNotGrowWithTheDepthOfAPast(t *testing.T) {
+	const depth, maxBytesPerRange = 3000, 4 << 10
+	f := newFixture(t)
+	members := testnetwork.New(1, depth)
+	f.SetMembers(members.Roster, func(member block.MemberID) bool { return member != members.Members[depth-1].ID })
+	var ranges []*block.HashedRange
+	target := members.Members[0].NewChain().Extend(1).LastID()
+	for _, member := range members.Members[1:] {
+		ranges = append(ranges, member.NewChain().Extend(1, target))
+		target = ranges[len(ranges)-1].LastID()
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := f.resolvePack(ranges...)
+	runtime.ReadMemStats(&after)
+	if byteCount := (after.TotalAlloc - before.TotalAlloc) / depth; err == nil || byteCount > maxBytesPerRange {
+		t.Errorf("each range takes %d bytes, and the error is %v; expected at most %d, and an error",
+			byteCount, err, maxBytesPerRange)
 	}
 }

@@ -37,16 +37,22 @@ type search struct {
 	plan                          *quota.Plan
 	stack                         []*entry
 	visitCount, verificationCount int
+	// isIncomplete means that lookupCount has ended the search.
+	lookupCount  int
+	isIncomplete bool
+	// rolledBackCount counts the ranges that were planned for roots which then had to wait.
+	rolledBackCount int
 	// refusedEntries are those of the current root. The next root may have another sponsor for them.
 	refusedEntries []*entry
 	// rollBack is set once the batch holds a dependency of the current root, and removes those, which are rootEntries.
 	rollBack    func()
 	rootEntries []*entry
 
-	batch      []*block.HashedRange
-	batchBytes int
-	isFull     bool
-	missing    []need
+	batch                         []*block.HashedRange
+	batchBytes, batchPointerCount int
+	isFull                        bool
+	missing                       []need
+	isMissing                     map[block.ID]bool
 	// oversized holds a block of each component that exceeds a group.
 	oversized           []need
 	isCheckpointRefused bool
@@ -57,7 +63,7 @@ type search struct {
 
 func (r *Resolver) search(plan *quota.Plan) *search {
 	r.searchCount++
-	s := &search{Resolver: r, plan: plan}
+	s := &search{Resolver: r, plan: plan, isMissing: map[block.ID]bool{}}
 	if count := len(r.checkpoints); count > 0 {
 		for _, root := range r.checkpoints[count-1] {
 			s.isCheckpointRefused = s.visitRoot(root) == refused || s.isCheckpointRefused
@@ -68,12 +74,13 @@ func (r *Resolver) search(plan *quota.Plan) *search {
 	isRefused := map[block.MemberID]bool{}
 	for _, packed := range r.packed {
 		switch {
-		case s.isFull || s.err != nil:
-			return s
 		case packed.isStored:
+		// Each further root could plan the same dependencies again.
+		case s.isFull || s.err != nil || s.hasReachedLookupLimit() || s.rolledBackCount >= maxLookupCount:
+			return s
 		case isRefused[packed.Creator]:
 			s.recordRefusal(need{id: packed.LastID()})
-		case s.isHeld(packed.LastID()):
+		case s.isEntryHeld(packed, packed.LastID()):
 			packed.isStored = true
 		case packed.isSigned && plan.IsWithinStanding(packed.HashedRange):
 			isRefused[packed.Creator] = s.visitRoot(need{id: packed.LastID()}) == refused
@@ -82,17 +89,41 @@ func (r *Resolver) search(plan *quota.Plan) *search {
 	return s
 }
 
-func (s *search) isHeld(id block.ID) bool {
+func (s *search) lookUp(id block.ID) (isHeld bool) {
 	isHeld, err := s.options.View.Contains(id)
 	s.err = cmp.Or(s.err, err)
 	return isHeld
 }
 
+// hasReachedLookupLimit ends the search once it is true. Only lookups whose result is kept count, so the next one
+// gets further.
+func (s *search) hasReachedLookupLimit() bool {
+	s.isIncomplete = s.lookupCount >= maxLookupCount
+	return s.isIncomplete
+}
+
+// isEntryHeld reports whether the store holds a block of a waiting range. It does not repeat a lookup that has
+// failed; addToBatch notices a range that has arrived since.
+func (s *search) isEntryHeld(found *entry, id block.ID) bool {
+	if found.absentSequence > 0 && id.Sequence >= found.absentSequence {
+		return false
+	}
+	s.lookupCount++
+	isHeld := s.lookUp(id)
+	if !isHeld {
+		found.absentSequence = id.Sequence
+	}
+	return isHeld
+}
+
 func (s *search) visitRoot(root need) outcome {
-	result, _ := s.visitBlock(root)
+	result, _, _ := s.visitBlock(root)
 	// The own chain would have to sponsor a fork that is stored without the block that needs it.
 	if result != ready && !s.isFull && s.rollBack != nil {
 		s.rollBack()
+		if result == waiting {
+			s.rolledBackCount += len(s.rootEntries)
+		}
 	}
 	s.rollBack, s.rootEntries = nil, s.rootEntries[:0]
 	s.isFull = s.isFull || len(s.batch) >= maxBatchRangeCount
@@ -103,31 +134,100 @@ func (s *search) visitRoot(root need) outcome {
 	return result
 }
 
-// visitBlock also returns the block's entry if its component is not yet complete.
-func (s *search) visitBlock(target need) (result outcome, open *entry) {
+// visitBlock also returns the block's entry if its component is not yet complete, and whether the store holds the block.
+func (s *search) visitBlock(target need) (result outcome, open *entry, isHeld bool) {
 	found := s.find(target.id)
 	target.IsExempt = target.IsExempt || s.exemptions[target.id] ||
 		found != nil && target.id.Sequence <= found.exemptSequence
 	switch {
-	case found != nil && found.isStored || s.isHeld(target.id):
-		return ready, nil
-	case found != nil && found.search.number == s.searchCount:
-	case found != nil:
+	case found != nil && found.isStored:
+		return ready, nil, false
+	case s.hasReachedLookupLimit():
+		return waiting, nil, false
+	case found == nil:
+		result = s.visitMissing(target)
+		return result, nil, result == ready
+	case s.isEntryHeld(found, target.id):
+		return ready, nil, true
+	case !s.plan.IsKnown(found.Creator):
+		return refused, nil, false
+	case found.search.number != s.searchCount:
 		s.visitEntry(found, target)
-	case !s.plan.MayAdmit(target.id.Creator, target.Sponsorship):
-		s.recordRefusal(target)
-		return refused, nil
-	default:
-		isListed := slices.ContainsFunc(s.missing, func(other need) bool { return other.id == target.id })
-		if !isListed && len(s.missing) < wire.MaxAncestorRequestCount {
-			s.missing = append(s.missing, target)
-		}
-		return waiting, nil
 	}
 	if found.search.isOnStack {
 		open = found
 	}
-	return found.search.outcome, open
+	return found.search.outcome, open, false
+}
+
+// visitMissing visits a block that no waiting range holds.
+func (s *search) visitMissing(target need) outcome {
+	switch {
+	case len(s.missing) == wire.MaxAncestorRequestCount || s.isMissing[target.id]:
+		return waiting
+	case s.lookUp(target.id):
+		s.lookupCount++
+		return ready
+	case !s.plan.MayAdmit(target.id.Creator, target.Sponsorship):
+		s.recordRefusal(target)
+		return refused
+	}
+	s.missing, s.isMissing[target.id] = append(s.missing, target), true
+	return waiting
+}
+
+// listDependencies leaves out the stored blocks, so that no later search looks them up again.
+func (s *search) listDependencies(current *entry) {
+	add := func(sequence uint64, id block.ID) {
+		s.lookupCount++
+		if s.find(id) != nil || !s.lookUp(id) {
+			current.dependencies = append(current.dependencies, dependency{sequence, id})
+		}
+	}
+	if current.First > 1 {
+		add(current.First, current.ParentID())
+	}
+	for sequence, pointer := range current.Pointers() {
+		add(sequence, pointer.ID)
+		current.pointerCount++
+	}
+	current.areListed = true
+}
+
+// visitDependencies goes by the reason for which current is needed. A range may continue past the needed block, and
+// cannot be cut there. No sponsor has signed for that rest, so the member that has sent it pays for its dependencies.
+func (s *search) visitDependencies(current *entry) {
+	if !current.areListed {
+		s.listDependencies(current)
+	}
+	if len(current.dependencies) == 0 {
+		return
+	}
+	state := &current.search
+	sponsorship, isPastTarget := s.deriveSponsorship(current, state.target.Sponsorship), false
+	kept := current.dependencies[:0]
+	for index, next := range current.dependencies {
+		if state.outcome == refused || s.isIncomplete {
+			kept = append(kept, current.dependencies[index:]...)
+			state.outcome = max(state.outcome, waiting)
+			break
+		}
+		if next.sequence > state.target.id.Sequence && !isPastTarget {
+			sponsorship = s.deriveSponsorship(current, quota.Sponsorship{Sponsors: []block.MemberID{s.options.Source}})
+			isPastTarget = true
+		}
+		target := need{next.id, sponsorship}
+		target.IsExempt = target.IsExempt || next.sequence <= current.exemptSequence
+		result, open, isHeld := s.visitBlock(target)
+		state.outcome = max(state.outcome, result)
+		if open != nil {
+			state.lowLink = min(state.lowLink, open.search.lowLink)
+		}
+		if !isHeld {
+			kept = append(kept, next)
+		}
+	}
+	current.dependencies = kept
 }
 
 func (s *search) visitEntry(current *entry, target need) {
@@ -138,67 +238,11 @@ func (s *search) visitEntry(current *entry, target need) {
 	}
 	stackHeight := len(s.stack)
 	s.stack = append(s.stack, current)
-	visitDependency := func(sequence uint64, id block.ID) {
-		result, open := s.visitBlock(need{id, s.deriveSponsorship(current, sequence, target)})
-		state.outcome = max(state.outcome, result)
-		if open != nil {
-			state.lowLink = min(state.lowLink, open.search.lowLink)
-		}
-	}
-	if current.First > 1 {
-		visitDependency(current.First, current.ParentID())
-	}
-	for sequence, pointer := range current.Pointers() {
-		if state.outcome == refused {
-			break
-		}
-		visitDependency(sequence, pointer.ID)
-	}
+	s.visitDependencies(current)
 	if state.lowLink == state.index {
 		s.planComponent(s.stack[stackHeight:])
 		s.stack = s.stack[:stackHeight]
 	}
-}
-
-// deriveSponsorship returns the sponsorship of a dependency of the block at sequence. A range may continue past the
-// needed block, and cannot be cut there. No sponsor has signed for that rest, so the member that has sent it pays.
-func (s *search) deriveSponsorship(dependent *entry, sequence uint64, target need) quota.Sponsorship {
-	derived := target.Sponsorship
-	if sequence > target.id.Sequence {
-		derived = quota.Sponsorship{Sponsors: []block.MemberID{s.options.Source}}
-	}
-	derived.IsExempt = derived.IsExempt || sequence <= dependent.exemptSequence
-	creator := dependent.Creator
-	if len(derived.Sponsors) > 0 && derived.Sponsors[0] == creator {
-		return derived
-	}
-	if !s.isChargeable(dependent) {
-		if !slices.Contains(derived.Unverified, creator) {
-			derived.Unverified = append(slices.Clip(derived.Unverified), creator)
-		}
-		return derived
-	}
-	sponsors := append(make([]block.MemberID, 0, len(derived.Sponsors)+1), creator)
-	for _, sponsor := range derived.Sponsors {
-		if sponsor != creator {
-			sponsors = append(sponsors, sponsor)
-		}
-	}
-	derived.Sponsors = sponsors
-	return derived
-}
-
-// isChargeable reports whether the creator of a range may pay for its past. That past is stored before the range
-// passes the checks of a pack, so a forged range could otherwise spend the allowance of a member in good standing.
-func (s *search) isChargeable(current *entry) bool {
-	if current.isSigned || s.plan.IsBarred(current.Creator) {
-		return true
-	}
-	if !current.isSignatureChecked && s.verificationCount < maxBatchRangeCount {
-		s.verificationCount++
-		current.isSignatureChecked, current.isSigned = true, s.options.VerifySignature(current.HashedRange)
-	}
-	return current.isSigned
 }
 
 func (s *search) planComponent(component []*entry) {
@@ -222,16 +266,31 @@ func (s *search) planComponent(component []*entry) {
 }
 
 func (s *search) addToBatch(component []*entry) outcome {
+	isDependency := len(component) < len(s.stack)
 	first := need{component[0].LastID(), component[0].search.target.Sponsorship}
+	// Another fetch may have stored a range since it was looked up.
+	if !s.isFull {
+		component = slices.DeleteFunc(slices.Clone(component), func(member *entry) bool {
+			isHeld := s.lookUp(member.LastID())
+			if isHeld {
+				s.lookupCount, member.absentSequence = s.lookupCount+1, 0
+			}
+			return isHeld
+		})
+	}
+	if len(component) == 0 {
+		return ready
+	}
 	slices.SortStableFunc(component, func(a, b *entry) int { return cmp.Compare(a.First, b.First) })
 	ranges, sponsorships := make([]*block.HashedRange, len(component)), make([]quota.Sponsorship, len(component))
-	byteCount := 0
+	byteCount, pointerCount := 0, 0
 	for index, member := range component {
 		ranges[index], sponsorships[index] = member.HashedRange, member.search.target.Sponsorship
 		sponsorships[index].IsFromCreator = member.Creator == s.options.Source
 		byteCount += member.EncodedSize()
+		pointerCount += member.pointerCount + credentialWeight*len(member.Credentials)
 	}
-	if isDependency := len(component) < len(s.stack); isDependency && s.rollBack == nil {
+	if isDependency && s.rollBack == nil {
 		s.createSavepoint()
 	}
 	switch {
@@ -246,15 +305,17 @@ func (s *search) addToBatch(component []*entry) outcome {
 	}
 	s.batch, s.batchBytes = append(s.batch, ranges...), s.batchBytes+byteCount
 	s.rootEntries = append(s.rootEntries, component...)
-	s.isFull = len(s.batch) >= maxBatchRangeCount+quota.MaxSponsoredBranchCount
+	s.batchPointerCount += pointerCount
+	s.isFull = len(s.batch) >= maxBatchRangeCount+quota.MaxSponsoredBranchCount ||
+		s.batchPointerCount >= maxBatchPointerCount
 	return ready
 }
 
 func (s *search) createSavepoint() {
-	rollBackPlan, batch, batchBytes := s.plan.CreateSavepoint(), s.batch, s.batchBytes
+	rollBackPlan, batch, batchBytes, pointerCount := s.plan.CreateSavepoint(), s.batch, s.batchBytes, s.batchPointerCount
 	s.rollBack = func() {
 		rollBackPlan()
-		s.batch, s.batchBytes = batch, batchBytes
+		s.batch, s.batchBytes, s.batchPointerCount = batch, batchBytes, pointerCount
 		for _, removed := range s.rootEntries {
 			removed.isStored, removed.search = false, searchState{}
 		}

@@ -13,6 +13,10 @@ import (
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
+// maxUnknownRefusedCount is the length of Source.refusedCreators from which it takes only members of the roster.
+// A source with a later roster has a few others, and a dishonest one any number.
+const maxUnknownRefusedCount = 64
+
 // resolution is a fetch's work on a pack that cannot be stored as it is. The later packs wait.
 type resolution struct {
 	resolver *ancestry.Resolver
@@ -32,7 +36,7 @@ func (f *Fetcher) startResolution(source *Source, received *receivedPack) {
 // FetchPast requests by hash the missing past of ranges whose signatures are verified, and stores it with them. That
 // takes one round trip, and any number of sources can work at once. It reports false if source is busy or backing off.
 func (f *Fetcher) FetchPast(source *Source, ranges []*block.HashedRange, now time.Time) (isStarted bool) {
-	if source.fetch != nil || now.Before(source.retryAt) {
+	if source.fetch != nil || now.Before(source.retryAt) || f.isOverdrawn(source) {
 		return false
 	}
 	f.FetchCount++
@@ -83,6 +87,8 @@ func (f *Fetcher) advanceResolution(source *Source, now time.Time) bool {
 	case len(step.Batch) > 0:
 		current.isUseful, current.progressAt = true, now
 		return f.checkPackError(source, f.commitBatch(source, step.Batch, plan))
+	case step.IsIncomplete:
+		return true
 	case len(step.Candidates) > 0:
 		f.requestExemptions(source, step.Candidates)
 		return true
@@ -99,7 +105,8 @@ func (f *Fetcher) advanceResolution(source *Source, now time.Time) bool {
 		// The packs in flight build on what was refused, so the next request leaves it out.
 		refused := finished.resolver.ListRefused()
 		for _, signed := range refused {
-			if !slices.Contains(source.refusedCreators, signed.Creator) {
+			hasRoom := plan.IsKnown(signed.Creator) || len(source.refusedCreators) < maxUnknownRefusedCount
+			if hasRoom && !slices.Contains(source.refusedCreators, signed.Creator) {
 				source.refusedCreators, current.hasRefused = append(source.refusedCreators, signed.Creator), true
 			}
 		}
@@ -136,6 +143,7 @@ func (f *Fetcher) commitBatch(source *Source, batch []*block.HashedRange, plan *
 		return err
 	}
 	plan.Commit()
+	f.budget.Charge(source.link.Peer().Member, -time.Duration(len(data))*refundPerStoredByte)
 	return f.options.Host.CommitPack(source.link.Peer(), group, nil)
 }
 
@@ -145,6 +153,7 @@ func (f *Fetcher) HandleAncestorReply(source *Source, reply *wire.AncestorReply,
 	if current == nil || current.id != reply.FetchID || !current.isAwaitingReply() {
 		return nil
 	}
+	defer f.budget.ChargeSince(source.link.Peer().Member, f.options.Loop.Now())
 	ranges, err := ancestry.HashReply(reply.Ranges)
 	if err != nil && !errors.Is(err, block.ErrUnsupportedVersion) {
 		return err

@@ -55,6 +55,7 @@ type fetch struct {
 	unverified       verificationQueue
 	resolution       *resolution // nil unless a pack is being taken apart
 	hasRefused       bool        // a pack held ranges that nobody pays for
+	storedPackCount  int
 	isCommitPosted   bool
 	isUseful         bool
 	hasEnded         bool
@@ -153,7 +154,8 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 	current := source.fetch
 	isOutside := !source.neighbor.IsSibling()
 	current.isOutsideBacklog = current.isOutsideBacklog || isOutside && f.options.Table.IsLiveSuspended()
-	if len(current.packs) > 0 && current.resolution == nil {
+	isOverdrawn := f.isOverdrawn(source)
+	if len(current.packs) > 0 && current.resolution == nil && !isOverdrawn {
 		current.queuedAt = now
 	}
 	// Each job has one pack waiting. More would only pile up in decoded form.
@@ -161,7 +163,7 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 		f.startVerification(source, current.packs[current.startedCount])
 	}
 	// One commit per turn of the loop lets steps, and so credit and relayed packs, pass between them.
-	if !current.isCommitPosted && current.hasWork() && f.options.Store.UnsyncedBytes() < MaxUnsyncedBytes {
+	if !current.isCommitPosted && current.hasWork() && !isOverdrawn && f.options.Store.UnsyncedBytes() < MaxUnsyncedBytes {
 		current.isCommitPosted = true
 		f.options.Loop.Post(func() {
 			current.isCommitPosted = false
@@ -188,11 +190,16 @@ func (c *fetch) hasWork() bool {
 }
 
 func (f *Fetcher) commitNext(source *Source, now time.Time) {
-	commit := f.commitFirstPack
-	if source.fetch.resolution != nil {
+	current, commit := source.fetch, f.commitFirstPack
+	storedCount := current.storedPackCount
+	if current.resolution != nil {
 		commit = f.advanceResolution
 	}
-	if commit(source, now) {
+	mayContinue := commit(source, now)
+	if current.storedPackCount == storedCount {
+		f.budget.ChargeSince(source.link.Peer().Member, now)
+	}
+	if mayContinue {
 		f.advanceFetch(source, now)
 	} else {
 		f.endFetch(source, now)
@@ -209,10 +216,11 @@ func (f *Fetcher) commitFirstPack(source *Source, now time.Time) bool {
 		return f.checkPackError(source, received.err)
 	}
 	f.options.Host.RecordPack(received.verified.Ranges())
-	group, err := received.verified.Close(f.options.Store.Committed())
 	// A node stores whatever a sibling holds, because clients move between them with their cursors.
-	if !source.neighbor.IsSibling() &&
-		(errors.Is(err, pack.ErrNotClosed) || err == nil && !f.options.Quotas.NewPlan().Add(group, nil)) {
+	group, err := received.verified.CloseIfAdmitted(f.options.Store.Committed(), func(group []*block.HashedRange) bool {
+		return source.neighbor.IsSibling() || f.options.Quotas.NewPlan().Add(group, nil)
+	})
+	if !source.neighbor.IsSibling() && errors.Is(err, pack.ErrNotClosed) {
 		f.startResolution(source, received)
 		return true
 	}
@@ -236,6 +244,7 @@ func (f *Fetcher) commitFirstPack(source *Source, now time.Time) bool {
 	if len(group) > 0 {
 		credit += f.resizeWindow(source, credit, now)
 		current.isUseful, current.progressAt = true, now
+		current.storedPackCount++
 	} else if f.isOtherSourceDelivering(source) {
 		return false // a concurrent fetch is ahead of this one
 	}

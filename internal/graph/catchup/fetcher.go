@@ -12,6 +12,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/routing"
+	"github.com/salvora/blocklace/internal/graph/timebudget"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/roster"
@@ -37,7 +38,14 @@ const (
 
 	initialRetryDelay = 200 * time.Millisecond
 	maxRetryDelay     = 3200 * time.Millisecond
+
+	// refundPerStoredByte is several times what the resolution of an honest range takes.
+	refundPerStoredByte = 250 * time.Nanosecond
 )
+
+// fetchTimeLimits applies to the loop's work on a member's packs and ancestors, other than storing a closed pack.
+// Its burst is long, because an honest walk through ancestors stores nothing until it has reached their start.
+var fetchTimeLimits = timebudget.Limits{Burst: 4 * time.Second, Divisor: 5}
 
 // Host is what a Fetcher needs from the replica.
 type Host interface {
@@ -98,6 +106,7 @@ type Source struct {
 // Fetcher decides when to fetch and from whom. It is not safe for concurrent use.
 type Fetcher struct {
 	options     FetcherOptions
+	budget      *timebudget.Budget
 	sources     []*Source
 	lastStartAt time.Time
 	// deferredAt is since when the node has left a backlog to its siblings, or zero.
@@ -107,7 +116,14 @@ type Fetcher struct {
 }
 
 // NewFetcher returns a fetcher without sources.
-func NewFetcher(options FetcherOptions) *Fetcher { return &Fetcher{options: options} }
+func NewFetcher(options FetcherOptions) *Fetcher {
+	getTime := func() time.Time { return options.Loop.Now() }
+	return &Fetcher{options: options, budget: timebudget.New(fetchTimeLimits, options.Self.Member, getTime)}
+}
+
+func (f *Fetcher) isOverdrawn(source *Source) bool {
+	return f.budget.IsOverdrawn(source.link.Peer().Member)
+}
 
 // AddSource adds the neighbor behind a new link.
 func (f *Fetcher) AddSource(link network.Link, neighbor *routing.Neighbor) *Source {
@@ -179,7 +195,7 @@ func (f *Fetcher) Advance(now time.Time) (isBusy bool) {
 			continue
 		}
 		isBusy = true
-		if !now.Before(source.retryAt) && f.mayFetch(source, now) {
+		if !now.Before(source.retryAt) && !f.isOverdrawn(source) && f.mayFetch(source, now) {
 			ready = append(ready, source)
 		}
 	}

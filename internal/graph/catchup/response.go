@@ -25,8 +25,7 @@ type response struct {
 	credit      int64
 	targetBytes int // of a pack
 	// parts are not completely sent, and are in log order.
-	parts       []*part
-	isSelecting bool
+	parts []*part
 	// selectionError ends the selection. It is io.EOF at the end of the log.
 	selectionError error
 	selectedAt     time.Time // when the last selection started
@@ -133,12 +132,17 @@ func (s *Server) openScanner(current *response) (*blockstore.Scanner, error) {
 		limits[limit.Creator] = limit.Sequence
 	}
 	var held block.Frontier
-	hasSentConflict := false
+	hasSentConflict, isCompared := false, map[block.MemberID]bool{}
 	for _, id := range current.request.Held {
 		if isForked[id.Creator] && !current.request.IsMainOnly {
 			held = append(held, id)
 			continue
 		}
+		// A creator has one main branch, and each comparison can cost a read.
+		if current.request.IsMainOnly && (isCompared[id.Creator] || s.view.Head(id.Creator).Sequence == 0) {
+			continue
+		}
+		isCompared[id.Creator] = true
 		local := s.view.Head(id.Creator)
 		if id.Sequence < local.Sequence {
 			hash, err := s.view.HashAt(id.Creator, id.Sequence)

@@ -48,6 +48,8 @@ type Server struct {
 	logger             *slog.Logger
 	jobCount, jobLimit int
 	responses          []*response // the next to be served first
+	// isSelecting has the links with a selection job, which outlasts a request that is replaced.
+	isSelecting        map[network.Link]bool
 	relayed            relayCache
 	lastPackAt         time.Time         // of the last RetainPack
 	ancestorRequests   []ancestorRequest // the next to be served first
@@ -64,7 +66,10 @@ func NewServer(
 	jobLimit int,
 	logger *slog.Logger,
 ) *Server {
-	return &Server{loop: loop, view: view, settings: settings, jobLimit: jobLimit, logger: logger, startedAt: loop.Now()}
+	return &Server{
+		loop: loop, view: view, settings: settings, jobLimit: jobLimit, logger: logger, startedAt: loop.Now(),
+		isSelecting: map[network.Link]bool{},
+	}
 }
 
 // GetClock returns the node's current wire.Clock.Milliseconds.
@@ -169,7 +174,7 @@ func (s *Server) advanceResponse(current *response) (isWaiting bool) {
 			s.startBuild(current, next)
 		}
 	}
-	if current.isSelecting {
+	if s.isSelecting[current.link] {
 		return false
 	}
 	if errors.Is(current.selectionError, io.EOF) && !current.request.IsMainOnly &&
@@ -228,14 +233,15 @@ func (s *Server) endResponse(current *response, cause error) {
 }
 
 func (s *Server) startSelection(current *response, count int) {
-	current.isSelecting, current.selectedAt = true, s.loop.Now()
+	s.isSelecting[current.link], current.selectedAt = true, s.loop.Now()
 	targetBytes, endPosition, heldSequences := current.targetBytes, current.endPosition, current.listHeldSequences()
 	var parts []*part
 	var err error
 	s.startJob(current, func() {
 		parts, err = s.selectParts(current, heldSequences, endPosition, count, targetBytes)
 	}, func() {
-		current.isSelecting, current.selectionError, current.parts = false, err, append(current.parts, parts...)
+		delete(s.isSelecting, current.link)
+		current.selectionError, current.parts = err, append(current.parts, parts...)
 	})
 }
 

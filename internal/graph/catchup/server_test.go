@@ -242,3 +242,19 @@ func TestFetchSkipsWhatItsRequesterAdvertisesLaterUnlessTheCreatorHasForked(t *t
 		}
 	}
 }
+
+func TestReplacedRequestsOfOneLinkRunOneSelectionJob(t *testing.T) {
+	s := newTestServer(t, members.ID, members.Roster.Settings())
+	s.receiveBacklogPack(t, members.Members[0].NewChain().Extend(1))
+	link := &recordingLink{}
+	for id := range uint64(3) {
+		s.HandleRequest(link, &wire.FetchRequest{FetchID: id, Credit: 1, IsMainOnly: true}, maps.All(link.advertised))
+		s.Serve()
+	}
+	if s.jobCount != 1 {
+		t.Errorf("%d jobs run for one link, expected 1", s.jobCount)
+	}
+	if s.RunFor(time.Second); len(link.packs) != 1 {
+		t.Errorf("the last request gets %d packs, expected 1", len(link.packs))
+	}
+}

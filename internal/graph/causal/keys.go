@@ -1,6 +1,9 @@
 package causal
 
-import "github.com/salvora/blocklace/block"
+import (
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+)
 
 // CountPendingCredentials returns the number of credentials in a creator's pending ranges.
 func (g *Gate) CountPendingCredentials(creator block.MemberID) (count int) {
@@ -18,17 +21,12 @@ func (g *Gate) CheckKeys(signed *block.HashedRange) error {
 	if len(signed.Credentials) == 0 {
 		return nil
 	}
-	history, err := g.view.ReadKeyHistory(g.view.Head(signed.Creator))
-	if err != nil {
-		return err
-	}
+	var path []blockstore.RangePrefix
 	if pending := g.queues[signed.Creator]; pending != nil {
 		for _, entry := range pending.entries {
-			if history, err = history.AddRange(entry.Range, entry.Range.First, entry.Range.Last()); err != nil {
-				return err
-			}
+			path = append(path, blockstore.RangePrefix{HashedRange: entry.Range, End: entry.Range.Last()})
 		}
 	}
-	_, err = history.AddRange(signed, g.Tail(signed.Creator).Sequence+1, signed.Last())
-	return err
+	path = append(path, blockstore.RangePrefix{HashedRange: signed, End: signed.Last()})
+	return g.view.CheckKeys(g.view.Head(signed.Creator), path)
 }

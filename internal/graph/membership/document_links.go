@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/timebudget"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 )
@@ -26,6 +28,9 @@ const (
 	maxUnreadBytes = 4 << 20
 )
 
+// unverifiedPayer stands for all peers that are not authenticated, since each can claim any member.
+var unverifiedPayer = block.MemberID{1}
+
 var errExchangeEnded = errors.New("the exchange of documents has ended")
 
 // DocumentLinks is the network.Handler of short links that carry only documents. They join nodes
@@ -36,11 +41,15 @@ type DocumentLinks struct {
 	links        []*documentLink // oldest first
 	isPolling    bool
 	isUnverified bool
+	// budget pays for all messages. A link is not read while it is overdrawn.
+	budget *timebudget.Budget
 }
 
 // documentLink implements wire.Outbox.
 type documentLink struct {
 	network.Link
+	// payer is the peer's member, or unverifiedPayer.
+	payer             block.MemberID
 	exchange          *Exchange
 	unread            []byte // the rest of a received frame
 	openedAt, heardAt time.Time
@@ -54,23 +63,33 @@ func (l *documentLink) IsFull() bool {
 }
 
 // NewDocumentLinks returns a handler without links.
-func (r *Registry) NewDocumentLinks() *DocumentLinks { return &DocumentLinks{registry: r} }
+func (r *Registry) NewDocumentLinks() *DocumentLinks {
+	budget := timebudget.New(timebudget.MessageLimits, r.options.Self, r.options.Loop.Now)
+	return &DocumentLinks{registry: r, budget: budget}
+}
 
 // NewUnverifiedDocumentLinks returns a handler for links whose peer is not authenticated. It offers
 // nothing and takes only roster updates, which carry their own signatures.
 func (r *Registry) NewUnverifiedDocumentLinks() *DocumentLinks {
-	return &DocumentLinks{registry: r, isUnverified: true}
+	links := r.NewDocumentLinks()
+	links.isUnverified = true
+	return links
 }
 
 // HandleOpen implements network.Handler.
 func (d *DocumentLinks) HandleOpen(link network.Link) {
 	loop := d.registry.options.Loop
 	loop.Post(func() {
-		if len(d.links) == maxDocumentLinkCount {
-			d.links[0].Close(errors.New("too many document links are open"))
-			d.links = d.links[1:]
+		opened := &documentLink{Link: link, payer: link.Peer().Member, openedAt: loop.Now(), heardAt: loop.Now()}
+		if d.isUnverified {
+			opened.payer = unverifiedPayer
 		}
-		opened := &documentLink{Link: link, openedAt: loop.Now(), heardAt: loop.Now()}
+		if len(d.links) == maxDocumentLinkCount {
+			// A member that keeps dialing displaces its own links.
+			index := max(slices.IndexFunc(d.links, func(open *documentLink) bool { return open.payer == opened.payer }), 0)
+			d.links[index].Close(errors.New("too many document links are open"))
+			d.links = slices.Delete(d.links, index, index+1)
+		}
 		opened.exchange = d.registry.NewExchange(opened)
 		opened.exchange.isUnverified = d.isUnverified
 		d.links = append(d.links, opened)
@@ -97,7 +116,7 @@ func (d *DocumentLinks) schedulePoll() {
 	loop.PostAfter(documentPollInterval, func() {
 		d.isPolling = false
 		d.links = slices.DeleteFunc(d.links, func(open *documentLink) bool {
-			err := open.exchangeDocuments(loop.Now())
+			err := open.exchangeDocuments(d.budget, loop.Now)
 			if err != nil {
 				open.Close(err)
 			}
@@ -108,8 +127,13 @@ func (d *DocumentLinks) schedulePoll() {
 }
 
 // exchangeDocuments returns why the link must close, or nil.
-func (l *documentLink) exchangeDocuments(now time.Time) error {
+func (l *documentLink) exchangeDocuments(budget *timebudget.Budget, getTime func() time.Time) error {
 	for range maxMessagesPerPoll {
+		startedAt := getTime()
+		if budget.IsOverdrawn(l.payer) {
+			l.heardAt = startedAt // The link is not idle.
+			break
+		}
 		if len(l.unread) == 0 {
 			l.unread = l.Receive()
 		}
@@ -123,12 +147,14 @@ func (l *documentLink) exchangeDocuments(now time.Time) error {
 		if err != nil {
 			return err
 		}
-		l.unread, l.heardAt = rest, now
-		if err := l.exchange.Handle(message); err != nil {
+		l.unread, l.heardAt = rest, startedAt
+		err = l.exchange.Handle(message)
+		budget.ChargeSince(l.payer, startedAt)
+		if err != nil {
 			return err
 		}
 	}
-	hasRemaining := l.exchange.Flush()
+	hasRemaining, now := l.exchange.Flush(), getTime()
 	isIdle := !hasRemaining && now.Sub(l.heardAt) > documentIdleTimeout+l.RoundTrip()
 	if isIdle || now.Sub(l.openedAt) > maxDocumentLinkAge {
 		return errExchangeEnded

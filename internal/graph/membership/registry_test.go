@@ -211,7 +211,7 @@ func TestDocumentLinkClosesIfItsRequestsStayUnread(t *testing.T) {
 	peer := &unreadLink{frame: wire.Append(nil, &wire.DocumentOffer{Keys: keys})}
 	link := &documentLink{Link: peer}
 	link.exchange = registry.NewExchange(link)
-	for link.exchangeDocuments(time.Time{}) == nil {
+	for link.exchangeDocuments(registry.NewDocumentLinks().budget, time.Now) == nil {
 		if peer.queuedBytes > 2*maxUnreadBytes {
 			t.Fatalf("the link is open with %d unread bytes", peer.queuedBytes)
 		}

@@ -16,6 +16,15 @@ import (
 // packs that were uncommitted during Verify, not the number of blocks. Errors wrap
 // ErrNotClosed, ErrInvalid or a read error. After an error it may be called again.
 func (p *Pack) Close(view blockstore.View) ([]*block.HashedRange, error) {
+	return p.CloseIfAdmitted(view, func([]*block.HashedRange) bool { return true })
+}
+
+// CloseIfAdmitted is Close, but returns ErrNotClosed unless isAdmitted accepts the group. It asks before it checks
+// the keys, whose cost only the creators' quotas bound.
+func (p *Pack) CloseIfAdmitted(
+	view blockstore.View,
+	isAdmitted func(group []*block.HashedRange) bool,
+) ([]*block.HashedRange, error) {
 	for i := range p.ranges {
 		r := &p.ranges[i]
 		if err := p.resolveParentKey(r, view); errors.Is(err, blockstore.ErrNotFound) {
@@ -27,9 +36,6 @@ func (p *Pack) Close(view blockstore.View) ([]*block.HashedRange, error) {
 	if err := p.checkSignatures(); err != nil {
 		return nil, err
 	}
-	if err := p.checkKeys(view); err != nil {
-		return nil, err
-	}
 	p.unresolved = view.RemoveRecentBlocks(p.unresolved)
 	for _, id := range p.unresolved {
 		if isHeld, err := view.Contains(id); err != nil {
@@ -38,7 +44,17 @@ func (p *Pack) Close(view blockstore.View) ([]*block.HashedRange, error) {
 			return nil, fmt.Errorf("%w: pointer target %s", ErrNotClosed, id)
 		}
 	}
-	return p.trimHeldBlocks(view)
+	group, err := p.trimHeldBlocks(view)
+	if err != nil {
+		return nil, err
+	}
+	if !isAdmitted(group) {
+		return nil, fmt.Errorf("%w: no quota pays for it", ErrNotClosed)
+	}
+	if err := p.checkKeys(view); err != nil {
+		return nil, err
+	}
+	return group, nil
 }
 
 func (p *Pack) trimHeldBlocks(view blockstore.View) ([]*block.HashedRange, error) {
@@ -48,13 +64,15 @@ func (p *Pack) trimHeldBlocks(view blockstore.View) ([]*block.HashedRange, error
 		r := &p.ranges[i]
 		isParentNew := r.parentIndex != noRange && r.First > p.ranges[r.parentIndex].First+uint64(heldCounts[r.parentIndex])
 		// Neither a new block nor a head has a held successor.
-		if !isParentNew && view.Head(r.Creator) != r.ParentID() {
+		if r.isHeld {
+			heldCounts[i] = r.Count
+		} else if !isParentNew && view.Head(r.Creator) != r.ParentID() {
 			var err error
 			if heldCounts[i], err = countHeldBlocks(r.HashedRange, view); err != nil {
 				return nil, fmt.Errorf("find the held prefix of range %s: %w", r.LastID(), err)
 			}
 		}
-		if heldCounts[i] < r.Count {
+		if r.isHeld = heldCounts[i] == r.Count; !r.isHeld {
 			group = append(group, r.TrimBefore(r.First+uint64(heldCounts[i])))
 		}
 	}

@@ -76,9 +76,11 @@ func (d *decoder) reserveRanges(reader *binenc.Reader, remainingBytes int) {
 	for _, hashed := range d.ranges {
 		hashed.Bodies = slices.Clip(hashed.Bodies)
 	}
+	// Each added block takes at least one byte of the pack, and 32 of memory.
+	remainingCount := len(reader.Rest())
 	for range reader.ReadCount("size count", len(d.ranges), 3) {
 		hashed := d.readRange(reader)
-		addedCount := int(reader.ReadUvarint("added block count", 1, block.MaxRangeBlocks))
+		addedCount := int(reader.ReadUvarint("added block count", 1, uint64(min(block.MaxRangeBlocks, remainingCount))))
 		maxAddedBytes := uint64(min(block.MaxRangeBytes, remainingBytes))
 		addedBytes := int(reader.ReadUvarint("added body bytes", uint64(addedCount), maxAddedBytes))
 		if cap(hashed.Bodies) > len(hashed.Bodies) {
@@ -87,7 +89,7 @@ func (d *decoder) reserveRanges(reader *binenc.Reader, remainingBytes int) {
 		if reader.Err() != nil {
 			return
 		}
-		remainingBytes -= addedBytes
+		remainingBytes, remainingCount = remainingBytes-addedBytes, remainingCount-addedCount
 		hashed.Bodies = append(make([]byte, 0, len(hashed.Bodies)+addedBytes), hashed.Bodies...)
 		hashed.Hashes = slices.Grow(hashed.Hashes, addedCount)
 	}

@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,45 +10,25 @@ import (
 )
 
 // checkKeys refuses a credential for a key that its chain has replaced. Every
-// range's parent must be in the pack or in view.
+// range's parent must be in the pack or in view. It checks each branch of the pack once.
 func (p *Pack) checkKeys(view blockstore.View) error {
-	parentHistories := map[int]block.KeyHistory{}
-	for i := range p.ranges {
-		r := &p.ranges[i]
-		if len(r.Credentials) == 0 {
+	isChecked := make([]bool, len(p.ranges))
+	for last := len(p.ranges) - 1; last >= 0; last-- {
+		if r := &p.ranges[last]; isChecked[last] || r.isHeld || len(r.Credentials) == 0 {
 			continue
 		}
-		history, err := p.findParentHistory(i, view, parentHistories)
-		if err != nil {
-			return err
+		var path []blockstore.RangePrefix
+		for index, end := last, p.ranges[last].Last(); index != noRange; index = p.ranges[index].parentIndex {
+			r := &p.ranges[index]
+			isChecked[index] = isChecked[index] || end == r.Last()
+			path, end = append(path, blockstore.RangePrefix{HashedRange: r.HashedRange, End: end}), r.First-1
 		}
-		if _, err := history.AddRange(r.HashedRange, r.First, r.Last()); err != nil {
+		slices.Reverse(path)
+		if err := view.CheckKeys(path[0].ParentID(), path); errors.Is(err, block.ErrRetiredKey) {
 			return fmt.Errorf("%w: %w", ErrInvalid, err)
+		} else if err != nil {
+			return fmt.Errorf("read the keys before block %s: %w", path[0].LastID(), err)
 		}
 	}
 	return nil
-}
-
-// findParentHistory returns the keys up to the parent of a range, and adds them to known.
-// The result has no spare capacity, because branches share it.
-func (p *Pack) findParentHistory(
-	index int,
-	view blockstore.View,
-	known map[int]block.KeyHistory,
-) (history block.KeyHistory, err error) {
-	if history, isKnown := known[index]; isKnown {
-		return history, nil
-	}
-	r := &p.ranges[index]
-	if r.parentIndex == noRange {
-		history, err = view.ReadKeyHistory(r.ParentID())
-	} else if history, err = p.findParentHistory(r.parentIndex, view, known); err == nil {
-		parent := &p.ranges[r.parentIndex]
-		history, err = history.AddRange(parent.HashedRange, parent.First, r.First-1)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read the keys before block %s: %w", r.LastID(), err)
-	}
-	known[index] = slices.Clip(history)
-	return known[index], nil
 }

@@ -37,6 +37,8 @@ type packedRange struct {
 	// checkedKey is the key under which the signature was checked, if isChecked.
 	checkedKey         block.PublicKey
 	isChecked, isValid bool
+	// isHeld means that the store is known to hold the whole range.
+	isHeld bool
 }
 
 // signingKey is the key that a chain requires at some block.
@@ -92,6 +94,11 @@ func Verify(data []byte, members *roster.Roster, verifier block.Verifier, view b
 		return nil, err
 	}
 	// An open store never loses a block. Close meets read errors again.
+	for i := range p.ranges {
+		if r := &p.ranges[i]; r.Last() <= view.Head(r.Creator).Sequence {
+			r.isHeld, _ = view.Contains(r.LastID())
+		}
+	}
 	// Each target is looked up once: a silent creator's last block is the target
 	// of many pointers, and finding an old block reads and hashes its range.
 	isSeen := map[block.ID]bool{}
@@ -114,8 +121,8 @@ func (p *Pack) decode(d *decoder, data []byte, members *roster.Roster, index blo
 	p.ranges = make([]packedRange, len(d.ranges))
 	for i, hashed := range d.ranges {
 		err := members.CheckRange(&hashed.Range)
-		for j := 0; j < len(hashed.Credentials) && err == nil; j++ {
-			err = members.VerifyCredential(&hashed.Credentials[j])
+		if err == nil {
+			err = members.VerifyCredentials(hashed.Credentials)
 		}
 		if err == nil {
 			p.ranges[i].parentIndex, err = index.add(hashed, i)

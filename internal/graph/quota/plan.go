@@ -40,7 +40,7 @@ type Plan struct {
 // planEntry is the effect of the planned ranges on one member.
 type planEntry struct {
 	head block.ID
-	// forkHeads end the planned fork ranges. extendedHeads are the planned or stored fork heads that the plan continues.
+	// forkHeads end the planned fork branches. extendedHeads are the stored fork heads that the plan continues.
 	forkHeads, extendedHeads     []block.ID
 	accountBytes, allowanceBytes float64
 	branchCounts                 blockstore.BranchCounts
@@ -61,6 +61,9 @@ func (p *Plan) getEntry(member block.MemberID) planEntry {
 	}
 	return planEntry{head: p.ledger.options.View.Head(member)}
 }
+
+// IsKnown reports whether member is in the roster.
+func (p *Plan) IsKnown(member block.MemberID) bool { return p.ledger.members[member] != nil }
 
 // IsBarred reports whether a member is convicted, revoked or unknown.
 func (p *Plan) IsBarred(member block.MemberID) bool {
@@ -179,10 +182,13 @@ func (p *Plan) addRange(signed *block.HashedRange, sponsorship Sponsorship) bool
 
 // addFork records a range off the main branch in its creator's entry, and reports whether it starts a branch.
 func (p *Plan) addFork(entry *planEntry, signed *block.HashedRange) (isNewBranch bool) {
-	head, isExtension := p.ledger.options.View.FindExtendedForkHead(signed)
+	// A savepoint shares the lists, so a change copies them.
 	if index := slices.IndexFunc(entry.forkHeads, func(id block.ID) bool { return extends(signed, id) }); index >= 0 {
-		head, isExtension = entry.forkHeads[index], true
+		entry.forkHeads = slices.Clone(entry.forkHeads)
+		entry.forkHeads[index] = signed.LastID()
+		return false
 	}
+	head, isExtension := p.ledger.options.View.FindExtendedForkHead(signed)
 	isNewBranch = !isExtension || slices.Contains(entry.extendedHeads, head)
 	if !isNewBranch {
 		entry.extendedHeads = append(entry.extendedHeads, head)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -33,6 +34,7 @@ type connection struct {
 	exchange *membership.Exchange
 
 	unread            []byte // the rest of a received frame
+	frameBytes        int    // of that whole frame
 	unsent            []byte // the next frame
 	blockedFlushCount int
 	isClosed          bool
@@ -70,6 +72,8 @@ func (c *connection) IsFull() bool {
 	queued, _ := c.link.QueuedBytes()
 	return queued+len(c.unsent) >= fullQueueBytes || c.blockedFlushCount >= maxBlockedFlushCount && queued > 0
 }
+
+func (c *connection) mayReceive() bool { return !c.isClosed && !c.IsFull() }
 
 func (c *connection) flush() {
 	if len(c.unsent) == 0 {
@@ -117,6 +121,7 @@ func (c *connection) isNearbySibling() bool {
 func (c *connection) readMessage() (message wire.Message, size int, err error) {
 	if len(c.unread) == 0 && !c.isClosed {
 		c.unread = c.link.Receive()
+		c.frameBytes = len(c.unread)
 	}
 	size = len(c.unread)
 	if size == 0 {
@@ -124,6 +129,10 @@ func (c *connection) readMessage() (message wire.Message, size int, err error) {
 		return nil, 0, nil
 	}
 	message, c.unread, err = wire.Decode(c.unread)
+	// A pack waits in memory, and its credit covers only its own bytes.
+	if received, isPack := message.(*wire.Pack); isPack && 2*size < c.frameBytes {
+		received.Data = bytes.Clone(received.Data)
+	}
 	return message, size - len(c.unread), err
 }
 

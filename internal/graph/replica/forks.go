@@ -39,28 +39,36 @@ func (d *forkDetector) handleConflict(attestation *block.Attestation) error {
 	if d.registry.HasProof(attestation.Range.Creator) {
 		return nil
 	}
-	hashed, err := d.registry.State().Roster.VerifyAttestation(attestation)
+	hashed, err := attestation.HashRange()
+	if err == nil {
+		// Without a conflict the signatures are of no use, and the range can have hundreds.
+		if relation, sequence, _ := d.gate.Classify(hashed); relation == causal.Conflict {
+			if _, err = d.registry.State().Roster.VerifyAttestation(attestation); err == nil {
+				_ = d.convict(*attestation, sequence) // It fails only if the local range cannot be read.
+			}
+		}
+	}
 	if membership.IsUndecidable(err) {
 		return nil
-	} else if err != nil {
-		return err
 	}
-	if relation, sequence, _ := d.gate.Classify(hashed); relation == causal.Conflict {
-		_ = d.convict(*attestation, sequence) // It fails only if the local range cannot be read.
-	}
-	return nil
+	return err
 }
 
 // handleConflictingRange convicts the creator of a live range that contradicts
 // the local chain at sequence. The range's signature is not yet verified.
 func (d *forkDetector) handleConflictingRange(sender *connection, signed *block.HashedRange, sequence uint64) {
 	credential, err := d.gate.FindCredential(signed)
+	attestation := block.Attestation{Range: signed.Range, Credential: credential}
+	// A forged range must not cost a read and a verification of the local one.
 	if err == nil {
-		err = d.convict(block.Attestation{Range: signed.Range, Credential: credential}, sequence)
+		_, err = d.registry.State().Roster.VerifyAttestation(&attestation)
+	}
+	if err == nil {
+		err = d.convict(attestation, sequence)
 	}
 	// The other branch may have a key of its own, so a failure is not the
 	// sender's fault. Shown the local block, it answers with a full attestation.
-	if head := d.view.Head(signed.Creator); err != nil && sender != nil && head.Sequence > 0 {
+	if head := d.view.Head(signed.Creator); err != nil && sender != nil && !sender.IsFull() && head.Sequence > 0 {
 		sequence = min(sequence, head.Sequence)
 		if hash, err := d.view.HashAt(signed.Creator, sequence); err == nil {
 			sender.Send(&wire.Heads{IDs: []block.ID{{Creator: signed.Creator, Sequence: sequence, Hash: hash}}})

@@ -31,6 +31,9 @@ type stagedRange struct {
 	hashed  *block.HashedRange
 	// verifiedKey is the key under which the batch accepted the signature, if any.
 	verifiedKey *block.PublicKey
+	// The sender pays for the time since startedAt unless the range isAdmitted to the gate.
+	startedAt  time.Time
+	isAdmitted bool
 }
 
 // ingester takes live ranges and packs through verification and the gate into the store.
@@ -123,10 +126,20 @@ func (in *ingester) admitStaged(now time.Time) {
 	in.mergeStaged()
 	in.verifyStaged()
 	for index := range in.staged {
-		if staged := &in.staged[index]; staged.sender == nil || !staged.sender.isClosed {
-			if err := in.admit(staged, now); err != nil {
-				in.links.reject(staged.sender, err)
-			}
+		staged, member := &in.staged[index], in.self.Member
+		if staged.sender != nil {
+			member = staged.sender.link.Peer().Member
+		}
+		if staged.sender != nil && staged.sender.isClosed || in.links.budget.IsOverdrawn(member) {
+			continue
+		}
+		staged.startedAt = in.loop.Now()
+		if err := in.admit(staged, now); err != nil {
+			in.links.reject(staged.sender, err)
+		}
+		// The creator's quota bounds the ranges that enter the gate, and an honest neighbor relays those.
+		if !staged.isAdmitted {
+			in.links.budget.ChargeSince(member, staged.startedAt)
 		}
 	}
 	clear(in.staged)
@@ -186,18 +199,6 @@ func (in *ingester) admit(staged *stagedRange, now time.Time) error {
 		return nil
 	}
 
-	for index := range signed.Credentials {
-		if err := in.getRoster().VerifyCredential(&signed.Credentials[index]); membership.IsUndecidable(err) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-	}
-	if err := in.gate.CheckKeys(signed); errors.Is(err, block.ErrRetiredKey) {
-		return err
-	} else if err != nil {
-		return nil //nolint:nilerr // As above.
-	}
 	credential, err := in.gate.FindCredential(signed)
 	if err != nil {
 		return nil //nolint:nilerr // As above.
@@ -207,6 +208,16 @@ func (in *ingester) admit(staged *stagedRange, now time.Time) error {
 			return fmt.Errorf("invalid signature on %s", signed.LastID())
 		}
 	}
+	if err := in.getRoster().VerifyCredentials(signed.Credentials); membership.IsUndecidable(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := in.gate.CheckKeys(signed); errors.Is(err, block.ErrRetiredKey) {
+		return err
+	} else if err != nil {
+		return nil //nolint:nilerr // As above.
+	}
 	entry := &causal.Entry{Range: signed, Credential: credential, ArrivedAt: now}
 	if !in.gate.Add(entry) {
 		// The step's earlier ranges may be what fills the quota.
@@ -214,11 +225,14 @@ func (in *ingester) admit(staged *stagedRange, now time.Time) error {
 		if in.earlyDrainCount > maxEarlyDrainCount {
 			return nil
 		}
+		drainStartedAt := in.loop.Now()
 		in.drainGate(now)
+		staged.startedAt = staged.startedAt.Add(in.loop.Now().Sub(drainStartedAt))
 		if in.hasFailed || signed.First > in.table.Limit(staged.creator) || !in.gate.Add(entry) {
 			return nil
 		}
 	}
+	staged.isAdmitted = true
 	in.recordEvictions()
 	in.recordDelivery(staged, true, now)
 	if in.mayForwardEarly(staged) {

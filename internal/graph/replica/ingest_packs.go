@@ -33,15 +33,18 @@ func (h *packReceiver) IsPublishing() bool {
 
 func (h *packReceiver) RecordPack(ranges []*block.HashedRange) { h.ingester.countPack(ranges) }
 
-// DetectForks tries one range per creator, since each attempt verifies signatures.
+// DetectForks tries one range per creator that overlaps its chain, since each attempt reads and verifies a range.
 func (h *packReceiver) DetectForks(ranges []*block.HashedRange) {
 	isTried := map[block.MemberID]bool{}
 	for _, signed := range ranges {
 		if isTried[signed.Creator] || h.registry.HasProof(signed.Creator) {
 			continue
 		}
-		if relation, sequence, _ := h.gate.Classify(signed); relation == causal.Conflict {
+		relation, sequence, err := h.gate.Classify(signed)
+		if relation != causal.Gap || err != nil {
 			isTried[signed.Creator] = true
+		}
+		if relation == causal.Conflict {
 			h.forks.handleConflictingRange(nil, signed, sequence)
 		}
 	}

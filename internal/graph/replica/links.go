@@ -9,12 +9,15 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/internal/graph/membership"
+	"github.com/salvora/blocklace/internal/graph/timebudget"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
 // linkSet holds the open connections, and when the closed ones closed.
 type linkSet struct {
-	logger   *slog.Logger
+	logger *slog.Logger
+	// budget pays for the messages of other members that bring nothing new. A link is not read while it is overdrawn.
+	budget   *timebudget.Budget
 	open     []*connection
 	closedAt map[network.Peer]time.Time
 	// violationCount counts the links that reject has closed.
@@ -23,8 +26,8 @@ type linkSet struct {
 	siblingMask atomic.Uint32
 }
 
-func newLinkSet(logger *slog.Logger) *linkSet {
-	return &linkSet{logger: logger, closedAt: map[network.Peer]time.Time{}}
+func newLinkSet(logger *slog.Logger, budget *timebudget.Budget) *linkSet {
+	return &linkSet{logger: logger, budget: budget, closedAt: map[network.Peer]time.Time{}}
 }
 
 func (s *linkSet) add(opened *connection) {

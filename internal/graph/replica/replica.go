@@ -21,6 +21,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/membership"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/routing"
+	"github.com/salvora/blocklace/internal/graph/timebudget"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/roster"
 )
@@ -134,7 +135,7 @@ func New(options Options) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.links = newLinkSet(options.Logger)
+	r.links = newLinkSet(options.Logger, timebudget.New(timebudget.MessageLimits, options.Self.Member, options.Loop.Now))
 	if err := r.openQuotas(); err != nil {
 		return nil, err
 	}

@@ -310,21 +310,26 @@ func (r *restorer) mayBeOnlyCopy(lost block.ID, siblings []*connection) bool {
 func (r *restorer) serveRestore(requester *connection, request *wire.RestoreRequest) {
 	queuedCount := 0
 	for _, pending := range r.pendingRequests {
-		if pending.requester == requester {
+		if pending.requester.link.Peer() == requester.link.Peer() {
 			queuedCount++
 		}
 	}
 	if queuedCount >= maxRestoreRequestCount {
 		return
 	}
-	r.pendingRequests = append(r.pendingRequests, pendingRequest{requester, *request})
+	// The first request is being served. A sibling's follows it and those of the other sibling.
+	index := len(r.pendingRequests)
+	for requester.neighbor.IsSibling() && index > 1 && !r.pendingRequests[index-1].requester.neighbor.IsSibling() {
+		index--
+	}
+	r.pendingRequests = slices.Insert(r.pendingRequests, index, pendingRequest{requester, *request})
 	if len(r.pendingRequests) == 1 {
 		r.serveNextRequest()
 	}
 }
 
 func (r *restorer) serveNextRequest() {
-	for len(r.pendingRequests) > 0 && r.pendingRequests[0].requester.IsFull() {
+	for len(r.pendingRequests) > 0 && !r.pendingRequests[0].requester.mayReceive() {
 		r.pendingRequests = r.pendingRequests[1:]
 	}
 	if len(r.pendingRequests) == 0 {

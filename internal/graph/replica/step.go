@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -153,12 +154,15 @@ func (r *Replica) receiveMessages(sender *connection, now time.Time) (hasBacklog
 		budget *= siblingShare
 	}
 	for budget > 0 {
+		if r.links.budget.IsOverdrawn(sender.link.Peer().Member) {
+			return false // The heartbeat reads on.
+		}
 		message, size, err := sender.readMessage()
 		if message == nil && err == nil {
 			return false
 		}
 		if err == nil {
-			err = r.handleMessage(sender, message, now)
+			err = r.handleAndCharge(sender, message, now)
 		}
 		if err != nil {
 			r.links.reject(sender, err)
@@ -175,6 +179,20 @@ func (r *Replica) receiveMessages(sender *connection, now time.Time) (hasBacklog
 		}
 	}
 	return true
+}
+
+// handleAndCharge charges the time that a message takes to its sender, unless the message brings a new document.
+func (r *Replica) handleAndCharge(sender *connection, message wire.Message, now time.Time) error {
+	switch message.(type) {
+	case *wire.Range, *wire.AncestorReply, *wire.RestoreReply: // The first two are charged by their outcome.
+		return r.handleMessage(sender, message, now)
+	}
+	startedAt, documents := r.options.Loop.Now(), r.registry.GetLatest()
+	err := r.handleMessage(sender, message, now)
+	if r.registry.GetLatest() == documents {
+		r.links.budget.ChargeSince(sender.link.Peer().Member, startedAt)
+	}
+	return err
 }
 
 func (r *Replica) handleMessage(sender *connection, message wire.Message, now time.Time) error {
@@ -207,6 +225,9 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 		sender.probe.hasSeenDocuments = true
 		return sender.exchange.Handle(message)
 	case *wire.FetchRequest:
+		if !message.IsMainOnly && !sender.neighbor.IsSibling() {
+			return errors.New("a fetch request of another organization lacks IsMainOnly")
+		}
 		r.server.HandleRequest(sender.link, message, sender.neighbor.AdvertisedSequences())
 	case *wire.FetchCredit:
 		r.server.HandleCredit(sender.link, message)

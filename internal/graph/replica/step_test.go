@@ -27,9 +27,11 @@ type manualLoop struct {
 	timers map[int64][]func()
 	// jobDelay passes between an offloaded job and its callback.
 	jobDelay time.Duration
+	// workDuration advances the clock, but no timer.
+	workDuration time.Duration
 }
 
-func (l *manualLoop) Now() time.Time       { return l.now }
+func (l *manualLoop) Now() time.Time       { return l.now.Add(l.workDuration) }
 func (l *manualLoop) Post(callback func()) { l.queue = append(l.queue, callback) }
 
 func (l *manualLoop) Offload(job, done func()) {
