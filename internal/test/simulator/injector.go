@@ -25,6 +25,10 @@ var faultKinds = []faultKind{
 	{"crash before an fsync", (*injector).stopBeforeSync},
 	{"pause", toggleFault((*Node).SetPaused)},
 	{"hanging fsync", toggleFault((*Node).SetJobsHanging)},
+	{"slow disk", func(i *injector, target *Node) func() {
+		target.SetSyncDuration(selectOne(i.random, 200*time.Millisecond, 1200*time.Millisecond, 2500*time.Millisecond))
+		return func() { target.SetSyncDuration(0) }
+	}},
 	{"full disk", toggleFault((*Node).SetDiskFull)},
 	{"failed fsync", func(_ *injector, target *Node) func() {
 		target.FailNextSync()

@@ -45,6 +45,7 @@ type Node struct {
 
 	isPoweredOn    bool
 	areJobsHanging bool
+	minJobDelay    time.Duration
 	// mayFail means that a disk fault explains a storage error.
 	mayFail bool
 	// hasLostData is set from a loss of synced data until the node has recovered.
@@ -94,6 +95,7 @@ func (n *Node) Start() {
 	for index := range started.loops {
 		loop := s.Clock.NewLoop()
 		loop.MaxJobDelay, loop.ClockOffset = s.config.MaxJobDelay, clockOffset
+		loop.MinJobDelay = n.minJobDelay
 		loop.SetJobsHanging(n.areJobsHanging)
 		started.loops[index] = loop
 	}
@@ -182,6 +184,17 @@ func (n *Node) SetPaused(isPaused bool) {
 	n.simulation.cluster.SetPaused(n.peer, isPaused)
 	for _, loop := range n.process.loops {
 		loop.SetPaused(isPaused)
+	}
+}
+
+// SetSyncDuration adds duration to every fsync of the node that starts from now on.
+func (n *Node) SetSyncDuration(duration time.Duration) {
+	n.simulation.logf("%v has a slow disk: %v", n, duration)
+	n.minJobDelay = duration / 2
+	if n.process != nil {
+		for _, loop := range n.process.loops {
+			loop.MinJobDelay = n.minJobDelay
+		}
 	}
 }
 
