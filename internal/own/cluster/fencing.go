@@ -67,13 +67,21 @@ func (f *fence) checkSelf() (supersededReason string) {
 		return f.describeReplacedCertificate()
 	case f.record.Incarnations[f.Self.NodeIndex] == f.incarnation:
 		return ""
-	case !f.consensus.isStarted():
+	case !f.consensus.isStarted() && !f.hasLaterProcessStarted():
 		return f.chooseIncarnation()
 	default:
 		const format = "another process has started as node %d; " +
 			"stop this one, or give it a new mesh key and certificate and reload it"
 		return fmt.Sprintf(format, f.Self.NodeIndex)
 	}
+}
+
+// hasLaterProcessStarted reports whether the incarnation that exceeds this process's was drawn since that was. One
+// that is still in the future comes from a clock that is ahead, and says nothing about the order.
+func (f *fence) hasLaterProcessStarted() bool {
+	known := f.record.Incarnations[f.Self.NodeIndex]
+	return known.Generation == f.incarnation.Generation && known.Counter > f.incarnation.Counter &&
+		int64(known.Counter) <= f.Executor.Now().UnixMicro()
 }
 
 // mergeHello records what a sibling knows, unless its certificate has been replaced.

@@ -3,9 +3,11 @@ package cluster
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
+	"github.com/salvora/blocklace/internal/test/simulator/scheduler"
 )
 
 // fakeLink has a certificate of generation 1, and knows of a renewed one of generation 2.
@@ -51,5 +53,28 @@ func TestIncarnationIsAnnouncedOnlyOnceDurable(t *testing.T) {
 	f.record.durableIncarnation = f.incarnation
 	if f.announce(); !peer.hasSentHello {
 		t.Error("no hello follows the write")
+	}
+}
+
+func TestWaitingProcessOutbidsOnlyThoseThatStartedBeforeIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		otherStart   time.Duration
+		isSuperseded bool
+	}{
+		"started during the wait":   {30 * time.Second, true},
+		"has a clock that is ahead": {time.Hour, false},
+	} {
+		clock := scheduler.New(0)
+		f := fence{
+			Options: &Options{Process: new(Process), Executor: NewExecutor(clock.NewLoop(), Hooks{}), Random: clock.NewRandom()},
+			record:  new(recordFile), consensus: new(consensus),
+		}
+		f.chooseIncarnation()
+		other := clusterwire.Incarnation{Counter: uint64(clock.Now().Add(test.otherStart).UnixMicro())}
+		clock.RunFor(time.Minute)
+		f.record.Incarnations[0] = other
+		if reason := f.checkSelf(); (reason != "") != test.isSuperseded || f.incarnation.IsBefore(other) != test.isSuperseded {
+			t.Errorf("a process that %s gives reason %q and incarnation %+v", name, reason, f.incarnation)
+		}
 	}
 }
