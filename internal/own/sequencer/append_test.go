@@ -361,3 +361,26 @@ func TestIsolatedNodeFailsItsRequestsPromptly(t *testing.T) {
 		}
 	}
 }
+
+func TestChainWhoseRecordsHaveNoRoomForTipsStillWitnesses(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, _, _ := c.getRoles()
+	references := leader.appendRecords(block.MaxPointers)
+	foreign := c.consortium.Members[1].NewChain().Extend(1)
+	for _, member := range c.nodes {
+		member.storeRange(foreign)
+	}
+	leader.tips = []block.ID{foreign.LastID()}
+	for range 10 {
+		c.clock.RunFor(time.Second)
+		request := c.newRequest()
+		request.References = references
+		c.checkError(leader.tryAppend(request).Err, nil)
+	}
+	for sequence := range leader.Status().Head.Sequence {
+		if slices.Contains(c.getPublishedHeader(sequence+1).Pointers, block.Pointer{ID: foreign.LastID()}) {
+			return
+		}
+	}
+	t.Fatal("no block points to the other member's")
+}

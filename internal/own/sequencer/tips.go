@@ -56,7 +56,8 @@ func (t *tipSelector) completeFirstBlock(proposal *ownchain.Proposal) *ownchain.
 	if t.chain.Head().Sequence == 0 && item.Header.Credential == nil {
 		item.Header.Credential = t.keys.findFirstCredential()
 	}
-	if item.Kind == ownchain.ItemRecord {
+	// A header without room is no activity, so that an empty block witnesses in its place.
+	if item.Kind == ownchain.ItemRecord && len(item.Header.Pointers) < block.MaxPointers {
 		t.addTips(&item.Header)
 	}
 	completed := *proposal
