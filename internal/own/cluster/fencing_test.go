@@ -73,7 +73,8 @@ func TestWaitingProcessOutbidsOnlyThoseThatStartedBeforeIt(t *testing.T) {
 		other := clusterwire.Incarnation{Counter: uint64(clock.Now().Add(test.otherStart).UnixMicro())}
 		clock.RunFor(time.Minute)
 		f.record.Incarnations[0] = other
-		if reason := f.checkSelf(); (reason != "") != test.isSuperseded || f.incarnation.IsBefore(other) != test.isSuperseded {
+		if reason := f.checkSelf(); (reason != "") != test.isSuperseded ||
+			f.incarnation.IsBefore(other) != test.isSuperseded {
 			t.Errorf("a process that %s gives reason %q and incarnation %+v", name, reason, f.incarnation)
 		}
 	}

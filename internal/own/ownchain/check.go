@@ -110,7 +110,7 @@ func (r *CheckReport) openChainAt(options *Options, checkpoint state) (*Chain, e
 	return chain, nil
 }
 
-// checkVoidContent covers the checkpointed entries, whose overwrites were complete when the checkpoint was written.
+// checkVoidContent covers the checkpointed entries, since a replay repeats the overwrites of later ones.
 func (r *CheckReport) checkVoidContent(chain *Chain) error {
 	cursor := chain.newSlotCursor(1, chain.head.Sequence)
 	for index := uint64(1); index <= chain.appliedIndex; index++ {

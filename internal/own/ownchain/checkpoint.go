@@ -188,7 +188,8 @@ func (c *Chain) BeginCheckpoint() *Checkpoint {
 }
 
 // IsRunnable reports whether the log has made durable what the checkpoint
-// covers: its entries, and their erasures, which no replay will repeat.
+// covers: its entries, and their erasures, which no replay will repeat. Large erasures may be pending:
+// the erasure check of the next process finds them through state.erasedRegions.
 func (p *Checkpoint) IsRunnable() bool {
 	return p.chain.log.Durable().Index >= p.state.appliedIndex && p.chain.log.DurableOverwriteCount() >= p.overwriteCount
 }

@@ -43,7 +43,7 @@ func (l *Log) ListErasedRegions() []Extent {
 	if l.activeWrite != nil {
 		regions = appendErasedRegions(regions, l.activeWrite.overwrites)
 	}
-	return appendErasedRegions(regions, l.overwrites)
+	return appendErasedRegions(appendErasedRegions(regions, l.overwrites), l.large)
 }
 
 // AddErasedRegions continues the checks of an earlier process, given its ListErasedRegions.

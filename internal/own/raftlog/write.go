@@ -45,7 +45,8 @@ type writeQueue struct {
 	truncatedEnd int64
 	fileBytes    int64
 	overwrites   []overwrite
-	// queuedOverwriteCount and durableOverwriteCount are totals since Open.
+	large        largeErasures
+	// queuedOverwriteCount and durableOverwriteCount are totals since Open, without those of large.
 	queuedOverwriteCount  uint64
 	durableOverwriteCount uint64
 	dueOverwriteCount     uint64
@@ -57,10 +58,12 @@ type writeQueue struct {
 
 // Write is a batch of changes to the files.
 type Write struct {
-	log          *Log
-	state        *state
-	truncation   overwrite
-	overwrites   []overwrite
+	log        *Log
+	state      *state
+	truncation overwrite
+	overwrites []overwrite
+	// largeCount of overwrites come from writeQueue.large.
+	largeCount   int
 	frames       []byte
 	framesOffset int64
 	growth       overwrite
@@ -82,8 +85,10 @@ func (l *Log) discardFrames(last Position, offset int64) {
 
 // Erase queues the overwriting of a region of a committed entry with zeros.
 func (l *Log) Erase(offset int64, length uint32) {
-	l.overwrites = append(l.overwrites, overwrite{offset: offset, length: int64(length)})
-	l.queuedOverwriteCount++
+	if region := (overwrite{offset: offset, length: int64(length)}); !l.large.add(region) {
+		l.overwrites = append(l.overwrites, region)
+		l.queuedOverwriteCount++
+	}
 }
 
 // Restore queues the overwriting of a region of a committed entry with data.
@@ -93,7 +98,7 @@ func (l *Log) Restore(offset int64, data []byte) {
 }
 
 // ReleaseOverwrites lets the following writes perform the overwrites queued so
-// far. They are durable once DurableOverwriteCount reaches the result.
+// far. Except for largeErasures, they are durable once DurableOverwriteCount reaches the result.
 func (l *Log) ReleaseOverwrites() uint64 {
 	l.dueOverwriteCount = l.queuedOverwriteCount
 	return l.dueOverwriteCount
@@ -104,7 +109,11 @@ func (l *Log) DurableOverwriteCount() uint64 { return l.durableOverwriteCount }
 
 // PendingOverwriteCount returns the number of overwrites that are not durable.
 func (l *Log) PendingOverwriteCount() int {
-	return int(l.queuedOverwriteCount - l.durableOverwriteCount)
+	count := int(l.queuedOverwriteCount-l.durableOverwriteCount) + len(l.large)
+	if l.activeWrite != nil {
+		count += l.activeWrite.largeCount
+	}
+	return count
 }
 
 // Protect records with the next write that the log up to offset is committed,
@@ -126,12 +135,12 @@ func (l *Log) BeginWrite(committedOffset int64) *Write {
 	if l.activeWrite != nil {
 		return nil
 	}
-	overwrites := l.takeOverwrites(committedOffset)
+	overwrites, largeCount := l.takeOverwrites(committedOffset)
 	if !l.HasUnwrittenEntries() && len(overwrites) == 0 {
 		return nil
 	}
 	write := &Write{
-		log: l, overwrites: overwrites, last: l.last, endOffset: l.endOffset,
+		log: l, overwrites: overwrites, largeCount: largeCount, last: l.last, endOffset: l.endOffset,
 		frames: l.frames, framesOffset: l.endOffset - int64(len(l.frames)),
 	}
 	if l.isStateChanged {
@@ -150,24 +159,29 @@ func (l *Log) BeginWrite(committedOffset int64) *Write {
 }
 
 // takeOverwrites removes the due overwrites whose entries are already durable.
-func (l *Log) takeOverwrites(committedOffset int64) []overwrite {
+func (l *Log) takeOverwrites(committedOffset int64) (taken []overwrite, largeCount int) {
 	dueCount := int(l.dueOverwriteCount - l.durableOverwriteCount)
 	limit, count := min(dueCount, max(2*l.lastOverwriteCount, minOverwritesPerWrite), maxOverwritesPerWrite), 0
 	endOffset, byteCount := min(committedOffset, l.durableOffset), int64(0)
 	for ; count < limit && byteCount < maxOverwriteBytes && l.overwrites[count].offset < endOffset; count++ {
 		byteCount += l.overwrites[count].length
-		if l.overwrites[count].offset >= l.state.protectedOffset {
-			l.Protect(committedOffset)
-		}
 	}
 	l.lastOverwriteCount = count
 	if count == dueCount {
 		l.lastOverwriteCount = 0
 	}
-	taken := slices.Clone(l.overwrites[:count])
+	taken = slices.Clone(l.overwrites[:count])
 	clear(l.overwrites[:count])
 	l.overwrites = l.overwrites[count:]
-	return taken
+	// A repair that precedes a large erasure must not be written after it.
+	isRepair := func(region overwrite) bool { return region.data != nil }
+	if len(l.large) > 0 && !slices.ContainsFunc(l.overwrites, isRepair) {
+		taken = append(taken, l.large.take(endOffset, maxOverwriteBytes-byteCount)...)
+	}
+	if slices.ContainsFunc(taken, func(region overwrite) bool { return region.offset >= l.state.protectedOffset }) {
+		l.Protect(committedOffset)
+	}
+	return taken, len(taken) - count
 }
 
 // Run performs the write and syncs it. After an error the Log must be reopened.
@@ -237,7 +251,7 @@ func (l *Log) isZeroBlock(offset int64) bool {
 func (l *Log) EndWrite() {
 	write := l.activeWrite
 	l.durable, l.durableOffset, l.activeWrite = write.last, write.endOffset, nil
-	l.durableOverwriteCount += uint64(len(write.overwrites))
+	l.durableOverwriteCount += uint64(len(write.overwrites) - write.largeCount)
 	l.erased.regions = appendErasedRegions(l.erased.regions, write.overwrites)
 	var overwrittenEnd int64
 	for _, region := range write.overwrites {

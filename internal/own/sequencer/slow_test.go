@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
 func (n *node) setSyncDuration(duration time.Duration) { n.loop.MinJobDelay = duration / 2 }
@@ -88,4 +90,39 @@ func TestLargeAppendOnSlowLinksKeepsTheLeader(t *testing.T) {
 			t.Fatalf("the term has changed from %d to %d", term, actual)
 		}
 	}
+}
+
+func TestLargeErasureDelaysNeitherAppendsNorASmallErasure(t *testing.T) {
+	testtool.SkipIfShort(t)
+	t.Parallel()
+	c := startCluster(t, 1)
+	leader, restarted, _ := c.getRoles()
+	var largeIDs []block.ID
+	for range 24 {
+		request := c.newRequest()
+		request.Payload = append(make([]byte, 4<<20-100), "large payload"...)
+		largeIDs = append(largeIDs, leader.tryAppend(request).ID)
+	}
+	smallID := leader.appendRecords(1)[0]
+	smallPayload := c.acknowledged[smallID]
+	c.clock.RunFor(time.Second)
+	for _, member := range c.nodes {
+		member.setSyncDuration(time.Second) // The overwrites take 12 s.
+	}
+	leader.eraseRecords(largeIDs...)
+	leader.eraseRecords(smallID)
+	c.clock.RunFor(3 * time.Second)
+	c.checkAbsent(smallPayload)
+	for range 2 { // Each makes a checkpoint overdue.
+		request := c.newRequest()
+		request.Payload = make([]byte, 64<<10)
+		c.checkError(leader.tryAppend(request).Err, nil)
+	}
+	if restarted.Status().PendingErasures == 0 {
+		t.Fatal("the overwrites have ended, expected the appends to overlap them")
+	}
+	restarted.powerOff()
+	restarted.start()
+	c.clock.RunFor(45 * time.Second)
+	c.checkAbsent([]byte("large payload"))
 }
