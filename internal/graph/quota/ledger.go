@@ -79,6 +79,7 @@ type Ledger struct {
 // Open returns a ledger without members.
 func Open(options Options) (*Ledger, error) {
 	l := &Ledger{options: options, members: map[block.MemberID]*memberState{}, refilledAt: options.Loop.Now()}
+	l.own.refilledAt = l.refilledAt
 	l.tips.branchBytes = map[block.Hash]float64{}
 	l.isNew = len(options.View.MainHeads()) == 0
 	return l, l.loadBalances()
@@ -165,7 +166,7 @@ func (l *Ledger) Advance(now time.Time, isRecovered bool) {
 	for _, current := range l.order {
 		current.allowance.refill(seconds)
 		if current.id == l.options.Self {
-			current.account.refill(seconds * l.getOwnRefillShare(now))
+			l.refillOwnAccount(current, now)
 			l.tips.usedBytes = max(l.tips.usedBytes-seconds*ownRefillShare*current.allowance.bytesPerSecond, 0)
 			continue
 		}

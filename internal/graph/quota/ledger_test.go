@@ -395,3 +395,62 @@ func TestBranchCountsForTipsAlthoughAnotherMemberPointsIntoIt(t *testing.T) {
 		t.Errorf("%d heads are selected, expected %d", count, limit.Direct)
 	}
 }
+
+// publishRanges charges the leader's own account with about half of its base.
+func publishRanges(chain *testnetwork.Chain, leader *testquota.Node, followers ...*testquota.Node) {
+	for range 60 {
+		signed := chain.Extend(rangeBlockCount)
+		leader.RecordPublication(signed.Last())
+		for _, current := range append(followers, leader) {
+			current.StorePack(signed)
+		}
+	}
+}
+
+func expectOwnRefill(t *testing.T, n *testquota.Node, startBytes uint64, duration time.Duration) {
+	t.Helper()
+	share := float64(startBytes-n.GetUsage(self).UsedBytes) / duration.Seconds() / testquota.BytesPerSecond
+	if share < 0.7 || share > 0.77 {
+		t.Errorf("the own account has refilled at %.2f of the rate, expected 0.75", share)
+	}
+}
+
+// The nodes refill at different moments, and each sends its balance after that.
+func TestExchangeOfBalancesDoesNotSpeedUpTheOwnRefill(t *testing.T) {
+	const stepCount, step = 100, 100 * time.Millisecond
+	nodes := []*testquota.Node{testquota.NewNode(t), testquota.NewNode(t), testquota.NewNode(t)}
+	chain := nodes[0].NewChain(self)
+	publishRanges(chain, nodes[0], nodes[1], nodes[2])
+	startBytes := nodes[0].GetUsage(self).UsedBytes
+	for _, current := range nodes {
+		current.SharedOwnSequence = chain.Head().Sequence
+		current.MergeBalances(nodes[0].GetBalances())
+	}
+	for index := range stepCount {
+		for _, current := range nodes {
+			current.AdvanceClock(step)
+		}
+		sender := nodes[index%len(nodes)]
+		sender.AdvanceTime(0)
+		for _, current := range nodes {
+			current.MergeBalances(sender.GetBalances())
+		}
+	}
+	expectOwnRefill(t, nodes[0], startBytes, stepCount*step)
+}
+
+func TestLeaderWithoutAPeerLinkRefillsWhileASiblingsPeerTakesItsBlocks(t *testing.T) {
+	const stepCount = 20
+	leader, follower := testquota.NewNode(t), testquota.NewNode(t)
+	chain := leader.NewChain(self)
+	publishRanges(chain, leader, follower)
+	startBytes := leader.GetUsage(self).UsedBytes
+	for range stepCount {
+		follower.SharedOwnSequence++
+		leader.MergeBalances(follower.GetBalances())
+		leader.AdvanceTime(time.Second)
+	}
+	expectOwnRefill(t, leader, startBytes, stepCount*time.Second)
+	leader.AdvanceTime(10 * time.Second)
+	expectOwnRefill(t, leader, startBytes, stepCount*time.Second)
+}

@@ -37,6 +37,9 @@ type ownState struct {
 	// sharedSequence is the last own block at any peer. sharedAt is when it last rose, or was the head.
 	sharedSequence uint64
 	sharedAt       time.Time
+	// siblingSharedSequence is the last own block that a sibling has seen at a peer.
+	siblingSharedSequence uint64
+	refilledAt            time.Time
 }
 
 // CheckOwnQuota returns why the organization must not append now, or nil.
@@ -69,10 +72,22 @@ func (l *Ledger) chargeOwnRange(own *memberState, signed *block.HashedRange) {
 	}
 }
 
-func (l *Ledger) getOwnRefillShare(now time.Time) float64 {
+// getSharedOwnSequence returns the last own block that this node holds and has seen at a peer.
+func (l *Ledger) getSharedOwnSequence() uint64 {
 	self := l.options.Self
-	shared := l.options.Holdings.GetSequenceAtAnyPeer(self)
-	if shared > l.own.sharedSequence || shared >= l.options.View.Head(self).Sequence {
+	return min(l.options.Holdings.GetSequenceAtAnyPeer(self), l.options.View.Head(self).Sequence)
+}
+
+// refillOwnAccount precedes each comparison with a sibling's balance. An adopted balance would otherwise be refilled
+// again for time that the sibling has counted.
+func (l *Ledger) refillOwnAccount(own *memberState, now time.Time) {
+	own.account.refill(max(now.Sub(l.own.refilledAt).Seconds(), 0) * l.getOwnRefillShare(now))
+	l.own.refilledAt = now
+}
+
+func (l *Ledger) getOwnRefillShare(now time.Time) float64 {
+	shared := max(l.getSharedOwnSequence(), l.own.siblingSharedSequence)
+	if shared > l.own.sharedSequence || shared >= l.options.View.Head(l.options.Self).Sequence {
 		l.own.sharedSequence, l.own.sharedAt = shared, now
 	}
 	if now.Sub(l.own.sharedAt) > unsharedTimeout {

@@ -13,9 +13,10 @@ func (l *Ledger) GetChargedOwnSequence() uint64 { return l.own.chargedSequence }
 
 // GetBalances returns what the siblings pass to MergeBalances.
 func (l *Ledger) GetBalances() *wire.Balances {
-	balances := &wire.Balances{OwnSequence: l.own.chargedSequence}
+	balances := &wire.Balances{OwnSequence: l.own.chargedSequence, SharedOwnSequence: l.getSharedOwnSequence()}
 	for _, current := range l.order {
 		if current.id == l.options.Self {
+			l.refillOwnAccount(current, l.options.Loop.Now())
 			balances.OwnUsedBytes = uint64(current.account.usedBytes)
 		}
 		usedBytes, counts := uint64(current.allowance.usedBytes), current.branchCounts
@@ -32,12 +33,19 @@ func (l *Ledger) GetBalances() *wire.Balances {
 // IsNearOwnLimit reports that the own account's refill decides about appends, so that siblings should compare it.
 func (l *Ledger) IsNearOwnLimit() bool { return l.own.hasWarned }
 
+// IsOwnAccountInUse reports that the own account has enough to refill for the siblings to report their peers' progress.
+func (l *Ledger) IsOwnAccountInUse() bool {
+	own := l.members[l.options.Self]
+	return own != nil && own.account.usedBytes > maxUnsavedShare*own.account.capacity
+}
+
 // MergeBalances adopts a sibling's own account if that has paid for a later block, or for the same one and has
 // refilled further. So all three follow the leader's, also after a downtime or without links to peers.
 //
 // It also raises the use of each allowance to the sibling's. A node stores whatever a sibling holds without seeing
 // who sponsors it, so a sponsor could otherwise spend its allowance at each node in turn.
 func (l *Ledger) MergeBalances(balances *wire.Balances) {
+	l.own.siblingSharedSequence = max(l.own.siblingSharedSequence, balances.SharedOwnSequence)
 	l.mergeOwnAccount(balances.OwnSequence, float64(balances.OwnUsedBytes))
 	for _, entry := range balances.Allowances {
 		sponsor := l.members[entry.Sponsor]
@@ -56,6 +64,7 @@ func (l *Ledger) mergeOwnAccount(sequence uint64, usedBytes float64) {
 	if own == nil || sequence < l.own.chargedSequence || sequence == 0 {
 		return
 	}
+	l.refillOwnAccount(own, l.options.Loop.Now())
 	if sequence > l.own.chargedSequence || usedBytes < own.account.usedBytes {
 		l.own.chargedSequence, own.account.usedBytes = sequence, usedBytes
 		l.updateOwnUsage()

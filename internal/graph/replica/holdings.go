@@ -101,12 +101,16 @@ type sentBalances struct {
 
 // sendBalances tells a sibling of a debited allowance at once, so that it knows before it takes the blocks.
 func (r *Replica) sendBalances(recipient *connection, now time.Time) {
+	if !recipient.neighbor.IsSibling() {
+		return
+	}
 	sent := &recipient.sentBalances
 	current := sentBalances{r.quotas.GetAllowanceVersion(), r.quotas.GetChargedOwnSequence(), now}
+	elapsed := now.Sub(sent.sentAt).Abs()
 	isOwnChanged := current.ownSequence > sent.ownSequence || r.quotas.IsNearOwnLimit()
-	isDue := current.allowanceVersion != sent.allowanceVersion ||
-		isOwnChanged && now.Sub(sent.sentAt).Abs() >= advertiseInterval
-	if isDue && recipient.neighbor.IsSibling() {
+	// The leader may have no link to a peer, and refills only while it knows that one takes the own blocks.
+	if current.allowanceVersion != sent.allowanceVersion || isOwnChanged && elapsed >= advertiseInterval ||
+		elapsed >= heartbeatInterval && r.quotas.IsOwnAccountInUse() {
 		*sent = current
 		recipient.Send(r.quotas.GetBalances())
 	}

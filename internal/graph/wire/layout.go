@@ -161,6 +161,7 @@ func (m *Routes) code(c *codec) {
 func (m *Balances) code(c *codec) {
 	c.CodeInteger(&m.OwnSequence)
 	c.CodeInteger(&m.OwnUsedBytes)
+	c.CodeInteger(&m.SharedOwnSequence)
 	binenc.CodeList(&c.Codec, &m.Allowances, MaxMemberCount, func(entry *Allowance) {
 		c.codeMemberID(&entry.Sponsor)
 		c.CodeInteger(&entry.Sequence)

@@ -68,6 +68,8 @@ type State struct {
 type Balances struct {
 	// OwnUsedBytes is the use of the organization's own account, which has paid for its blocks up to OwnSequence.
 	OwnSequence, OwnUsedBytes uint64
+	// SharedOwnSequence is the last own block that the sender has seen at a peer.
+	SharedOwnSequence uint64
 	// Allowances omits those that are unused.
 	Allowances []Allowance
 }

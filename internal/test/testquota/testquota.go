@@ -106,6 +106,9 @@ func (n *Node) GetUsage(index int) quota.Usage {
 	return usages[slices.IndexFunc(usages, func(usage quota.Usage) bool { return usage.Member == n.GetID(index) })]
 }
 
+// AdvanceClock lets duration pass without a refill.
+func (n *Node) AdvanceClock(duration time.Duration) { n.clock.RunFor(duration) }
+
 // AdvanceTime refills the buckets for duration, and completes the save of the balances.
 func (n *Node) AdvanceTime(duration time.Duration) {
 	n.clock.RunFor(duration)
