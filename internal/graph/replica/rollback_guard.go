@@ -6,11 +6,12 @@ import (
 	"sync/atomic"
 )
 
-// UnknownOwnSequence is the argument of SetRecoveredOwnSequence until the own chain's log is recovered and applied.
+// UnknownOwnSequence is the argument of SetRecoveredOwnSequence until the own chain's log is recovered and applied,
+// and after a restore until the chain is confirmed.
 const UnknownOwnSequence = math.MaxUint64
 
 // rollbackGuard keeps a recovered node from denying own blocks that an earlier process has published. After a restore
-// of all three nodes without the graph, those return from the own chain's log.
+// of all three nodes without the graph, those return from the own chain's log or from the peers.
 type rollbackGuard struct {
 	ownSequence atomic.Uint64
 	isReleased  atomic.Bool
@@ -18,9 +19,14 @@ type rollbackGuard struct {
 }
 
 // SetRecoveredOwnSequence reports the last own block that an earlier process can have published.
+// UnknownOwnSequence renews the wait, since the own chain can detect a restore late.
 func (r *Replica) SetRecoveredOwnSequence(sequence uint64) {
 	r.rollbackGuard.ownSequence.Store(sequence)
-	r.post(func() {})
+	r.post(func() {
+		if sequence == UnknownOwnSequence {
+			r.rollbackGuard.isReleased.Store(false)
+		}
+	})
 }
 
 func (r *Replica) updateRollbackGuard() {
@@ -31,7 +37,7 @@ func (r *Replica) updateRollbackGuard() {
 	}
 	switch sequence := guard.ownSequence.Load(); {
 	case sequence == UnknownOwnSequence:
-		guard.waitingFor = "the own chain's log, which may hold blocks that this node had exposed"
+		guard.waitingFor = "the end of the own chain, which may have blocks that this node lacks"
 	case r.options.Store.Durable().Head(r.options.Self.Member).Sequence < sequence:
 		guard.waitingFor = fmt.Sprintf("the publication of the own blocks up to sequence %d", sequence)
 	default:

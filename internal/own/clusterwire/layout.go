@@ -180,7 +180,10 @@ func (m *ConfirmationQuery) code(c *binenc.Codec) {
 	})
 }
 
-func (m *ConfirmationAnswer) code(c *binenc.Codec) { c.CodeInteger(&m.Round) }
+func (m *ConfirmationAnswer) code(c *binenc.Codec) {
+	c.CodeInteger(&m.Round)
+	c.CodeInteger(&m.Sequence)
+}
 
 func (m *BarrierQuery) code(c *binenc.Codec) { c.CodeInteger(&m.Round) }
 

@@ -164,8 +164,8 @@ type PeerReport struct {
 	IsRecovered bool
 }
 
-// ConfirmationAnswer is the leader's positive answer to the ConfirmationQuery of Round.
-type ConfirmationAnswer struct{ Round uint64 }
+// ConfirmationAnswer is the leader's positive answer to the ConfirmationQuery of Round. Sequence is its head.
+type ConfirmationAnswer struct{ Round, Sequence uint64 }
 
 // BarrierQuery asks for the receiver's term on behalf of linearizable reads.
 type BarrierQuery struct{ Round uint64 }

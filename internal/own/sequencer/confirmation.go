@@ -45,6 +45,8 @@ type confirmer struct {
 	onAlarm         func()
 
 	isConfirmed bool
+	// confirmedSequence is the leader's head at the last confirmation. A follower may not have applied it yet.
+	confirmedSequence uint64
 	// restarts holds the IDs of processes that started while a sibling was
 	// unconfirmed. Hearing of a new one withdraws a node's confirmation.
 	restarts []uint64
@@ -170,6 +172,7 @@ func (c *confirmer) handleQuery(nodeIndex int, query *clusterwire.ConfirmationQu
 func (c *confirmer) sendAnswers() {
 	for nodeIndex, answer := range c.dueAnswers {
 		if answer != nil {
+			answer.Sequence = c.chain.Head().Sequence
 			c.node.Send(nodeIndex, answer)
 		}
 	}
@@ -189,12 +192,12 @@ func (c *confirmer) withdraw(processID uint64) {
 
 func (c *confirmer) handleAnswer(answer *clusterwire.ConfirmationAnswer) {
 	if answer.Round == c.round {
-		c.confirm()
+		c.confirm(answer.Sequence)
 	}
 }
 
-func (c *confirmer) confirm() {
-	c.isConfirmed = true
+func (c *confirmer) confirm(sequence uint64) {
+	c.isConfirmed, c.confirmedSequence = true, sequence
 	c.isOverridden, c.areSiblingsOverridden = false, false
 	c.previousHistory = c.node.History()
 	c.waitingFor = ""
@@ -252,7 +255,7 @@ func (c *confirmer) confirmChain() error {
 		c.waitingFor = "the repetition of the erasures that adopted blocks record"
 		return c.adopter.startErasureScan()
 	default:
-		c.confirm()
+		c.confirm(c.chain.Head().Sequence)
 		c.logger.Info("the end of the own chain is confirmed", "sequence", c.chain.Head().Sequence)
 		c.sendAnswers()
 		c.onConfirmed()

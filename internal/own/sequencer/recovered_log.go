@@ -1,33 +1,42 @@
 package sequencer
 
+import "github.com/salvora/blocklace/internal/graph/replica"
+
 // recoveredLog is the part of the log from which an earlier process can have published blocks.
 type recoveredLog struct {
 	isKnown   bool
 	lastIndex uint64
-	// reportedSequence is the argument of the last Graph.SetRecoveredOwnSequence, if isReported is set.
-	isReported       bool
+	// sequence is the chain's head once that part is applied, if isApplied is set.
+	isApplied bool
+	sequence  uint64
+	// reportedSequence is the argument of the last Graph.SetRecoveredOwnSequence.
 	reportedSequence uint64
 }
 
-// reportRecoveredSequence tells the graph which own blocks to await, once the recovered log is applied.
+// reportRecoveredSequence tells the graph which own blocks to await before it denies any.
 func (s *Sequencer) reportRecoveredSequence() {
-	recovered, chain := &s.recovered, s.chain
+	recovered, chain, confirmer := &s.recovered, s.chain, s.confirmer
 	if !recovered.isKnown && s.node.IsRecovered() {
 		recovered.isKnown, recovered.lastIndex = true, chain.Log().Last().Index
 	}
-	sequence := recovered.reportedSequence
-	switch {
-	case s.confirmer.describeAlarm() != "":
-		sequence = 0 // Nothing more is published.
-	case recovered.isReported:
 	// A new leader can truncate the uncommitted end.
-	case recovered.isKnown && chain.AppliedIndex() >= min(recovered.lastIndex, chain.Log().Last().Index):
-		sequence = chain.Head().Sequence
-	default:
-		return
+	if recovered.isKnown && !recovered.isApplied &&
+		chain.AppliedIndex() >= min(recovered.lastIndex, chain.Log().Last().Index) {
+		recovered.isApplied, recovered.sequence = true, chain.Head().Sequence
 	}
-	if !recovered.isReported || sequence != recovered.reportedSequence {
-		recovered.isReported, recovered.reportedSequence = true, sequence
+	sequence := uint64(replica.UnknownOwnSequence)
+	switch {
+	case confirmer.isBarred():
+		sequence = 0 // Nothing more is published or fetched.
+	case !confirmer.isConfirmed && (confirmer.isRestored || chain.Head().Sequence == 0):
+		// After a restore or a bootstrap, only the peers know the end of the chain.
+	case confirmer.alarm != "":
+		sequence = 0
+	case recovered.isApplied:
+		sequence = max(recovered.sequence, confirmer.confirmedSequence)
+	}
+	if sequence != recovered.reportedSequence {
+		recovered.reportedSequence = sequence
 		s.graph.SetRecoveredOwnSequence(sequence)
 	}
 }

@@ -194,6 +194,7 @@ func New(options Options) (*Sequencer, error) {
 	}
 	s.Handler = s.node
 	s.createComponents(&options, s.node, random.Uint64()|1)
+	s.recovered.reportedSequence = replica.UnknownOwnSequence
 	options.Graph.SetRecoveredOwnSequence(replica.UnknownOwnSequence)
 	s.updateStatus()
 	s.executor.Post(s.node.Start)

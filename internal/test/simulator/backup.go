@@ -21,8 +21,8 @@ type Backup struct {
 	Disks [network.NodeCount]*simdisk.Snapshot
 	// mayDiverge means that the disks can hold log entries that were never committed.
 	mayDiverge bool
-	// isArchive means that the restore is that of `lace restore`, which tells the nodes of it.
-	isArchive bool
+	// isMarked means that `lace restore` or `lace mark-restored` tells the nodes of the restore.
+	isMarked bool
 }
 
 // SnapshotDisks returns a backup made of volume snapshots.
@@ -60,7 +60,7 @@ func (n *Node) BackUpOwnChain(done func(Backup)) {
 		if !n.exposure.IsDiskCorrupt {
 			n.simulation.check(n, err)
 			backup := newBackup(disk)
-			backup.isArchive = true
+			backup.isMarked = true
 			done(backup)
 		}
 	})
@@ -86,7 +86,7 @@ func (o *Organization) isChainSafeAtPeers(backup Backup) bool {
 			holderCount++
 		}
 	}
-	return 2*holderCount > len(o.peers) || backup.isArchive && holderCount > 0
+	return 2*holderCount > len(o.peers) || backup.isMarked && holderCount > 0
 }
 
 // RestoreAll kills all three nodes and restores a backup. Afterwards the checks
@@ -97,7 +97,7 @@ func (o *Organization) RestoreAll(backup Backup) {
 	}
 	for index, node := range o.Nodes {
 		node.RollBack(backup.Disks[index])
-		if backup.isArchive {
+		if backup.isMarked {
 			o.simulation.check(node, datadir.Marks{FS: node.Disk.FS(), Path: dataDirectory}.MarkRestored())
 		}
 	}

@@ -3,6 +3,8 @@ package simulator
 import (
 	"testing"
 	"time"
+
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 )
 
 func TestRestoredOrganizationWaitsForTheOnlyPeerWithItsLastBlock(t *testing.T) {
@@ -48,5 +50,33 @@ func TestAllNodesRestartWhileOneNodeOfThePeerIsDown(t *testing.T) {
 		o.PowerOff()
 		o.Start()
 		o.appendAndWait(1)
+	}
+}
+
+func TestRestoredNodesDenyNoBlockUntilTheirChainIsBack(t *testing.T) {
+	for _, isBootstrap := range []bool{false, true} {
+		s := startScenario(t, Config{OrganizationCount: 2})
+		o := s.Organizations[0]
+		o.appendAndWait(1)
+		s.WaitForSync()
+		backup := o.SnapshotDisks()
+		if backup.isMarked = true; isBootstrap {
+			backup = newBackup(simdisk.New(0))
+		}
+		last := o.appendAndWait(1)[0].ID
+		s.WaitForSync()
+		heal := s.Isolate(o.Nodes...)
+		s.Clock.Repeat(time.Millisecond, func() {
+			for _, node := range o.listRunning() {
+				if node.Core().Replica.CheckCurrent() == nil && node.Core().Store.Durable().Head(o.ID).Sequence < last.Sequence {
+					s.failf("%v counts as current without its own block %v", node, last)
+				}
+			}
+		})
+		o.RestoreAll(backup)
+		o.Start()
+		s.Clock.RunFor(10 * time.Second)
+		heal()
+		s.WaitForSync()
 	}
 }
