@@ -16,6 +16,7 @@ import (
 	"github.com/salvora/blocklace/internal/node"
 	"github.com/salvora/blocklace/internal/node/backup"
 	"github.com/salvora/blocklace/internal/node/config"
+	"github.com/salvora/blocklace/internal/node/core"
 	"github.com/salvora/blocklace/internal/node/datadir"
 )
 
@@ -106,7 +107,10 @@ This is needed only when all three nodes have lost their data: one empty node re
 			return err
 		}
 		bar := env.newProgressBar("restoring", max(info.Size(), 1), progressbar.OptionShowBytes(true))
-		manifest, err := backup.Restore(io.TeeReader(file, bar), directory, setup.Roster.NetworkID(), setup.Self)
+		prepare := func(staging string) error {
+			return core.RemoveUnwitnessedBlocks(staging, setup.Roster, setup.Self.Member, setup.Keyring)
+		}
+		manifest, err := backup.Restore(io.TeeReader(file, bar), directory, setup.Roster.NetworkID(), setup.Self, prepare)
 		_ = bar.Finish()
 		if err != nil {
 			return err

@@ -23,12 +23,14 @@ var entryDirectories = []string{datadir.Own, datadir.Graph, datadir.Membership, 
 
 // Restore fills an empty data directory of node self from an archive of any
 // node of the same organization. Nothing is installed unless the whole archive
-// verifies. The access log is restored only to the node that wrote it.
+// verifies. The access log is restored only to the node that wrote it. prepare
+// can edit the unpacked files before they are installed.
 func Restore(
 	r io.Reader,
 	directory *datadir.Directory,
 	networkID block.Hash,
 	self network.Peer,
+	prepare func(staging string) error,
 ) (_ Manifest, err error) {
 	archive, err := newArchiveReader(r)
 	if err != nil {
@@ -57,7 +59,7 @@ func Restore(
 	if err := errors.Join(err, files.current.close()); err != nil {
 		return manifest, err
 	}
-	return manifest, install(staging, directory)
+	return manifest, install(staging, directory, prepare)
 }
 
 // extractor writes the entries of an archive to files under directory.
@@ -106,12 +108,15 @@ func (e *extractor) createFile(name string) error {
 
 // install moves the staged directories into place. If it is interrupted, the
 // node lacks whole directories, which it recovers from as from a wiped disk.
-func install(staging string, directory *datadir.Directory) error {
+func install(staging string, directory *datadir.Directory, prepare func(staging string) error) error {
 	// An archive has no entry for an empty directory, and a check takes a missing one for damage.
 	for _, name := range []string{datadir.Graph, datadir.Membership} {
 		if err := os.MkdirAll(filepath.Join(staging, name), 0o700); err != nil {
 			return err
 		}
+	}
+	if err := prepare(staging); err != nil {
+		return err
 	}
 	err := filepath.WalkDir(staging, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.IsDir() {

@@ -1,6 +1,7 @@
 package endtoend
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"net/http"
@@ -12,6 +13,8 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/vfs"
+	lacenode "github.com/salvora/blocklace/internal/node"
+	"github.com/salvora/blocklace/internal/node/backup"
 	"github.com/salvora/blocklace/internal/node/core"
 	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -21,6 +24,16 @@ func (o *organization) stopAll() {
 	for _, process := range o.processes {
 		process.Stop()
 	}
+}
+
+// unpackBackup is `lace restore` without its removal of unwitnessed own blocks.
+func (o *organization) unpackBackup(nodeIndex int, path string) {
+	setup := testnetwork.Must(lacenode.LoadSetup(o.loadConfig(nodeIndex)))
+	directory := testnetwork.Must(datadir.Lock(o.Nodes[nodeIndex].DataDirectory))
+	defer directory.Unlock()
+	archive, keepFiles := bytes.NewReader(testnetwork.Must(os.ReadFile(path))), func(string) error { return nil }
+	_, err := backup.Restore(archive, directory, setup.Roster.NetworkID(), setup.Self, keepFiles)
+	requireNoError(o.t, err)
 }
 
 func TestContentOfAnInterruptedRestoreIsReportedAndRemoved(t *testing.T) {
@@ -143,4 +156,34 @@ func TestRestoredNodesWaitForAPeerAdmittedAfterTheBackup(t *testing.T) {
 	if next := restored.appendRecord(); next.Sequence <= last.Sequence {
 		t.Fatalf("block %s follows block %s", next, last)
 	}
+}
+
+func TestBackupOfADiscardedHistoryRaisesTheAlarmAndConvictsNobody(t *testing.T) {
+	t.Parallel()
+	organizations := createOrganizations(t, 2)
+	o, peer := organizations[0], organizations[1]
+	startAll(organizations...)
+	peer.waitForBlock(t, o.appendRecord().String())
+	older, discarded := filepath.Join(t.TempDir(), "older.tar"), filepath.Join(t.TempDir(), "discarded.tar")
+	runLace(t, "--profile", o.Profile, "backup", older)
+	peer.stopAll()
+	o.waitForBlock(t, o.appendRecord().String())
+	runLace(t, "--profile", o.Profile, "backup", discarded)
+	restore := func(path string) {
+		o.stopAll()
+		for _, node := range o.Nodes {
+			requireNoError(t, os.RemoveAll(node.DataDirectory))
+			runLace(t, "restore", path, "--config", node.Config)
+		}
+	}
+	restore(older)
+	startAll(organizations...)
+	peer.waitForBlock(t, o.appendRecord().String())
+
+	restore(discarded)
+	o.startNodes(0, 1, 2)
+	o.waitForMonitoring(0, "/readyz", http.StatusServiceUnavailable, "the log has committed another")
+	restore(older)
+	startAll(o)
+	peer.waitForBlock(t, o.appendRecord().String())
 }
