@@ -435,3 +435,11 @@ The four statements listed under `0e522b3` remain unchecked. A search of the tes
 - A reference to a burst within its quota waits for the peers. `81151b9` changed that without a test, and no fault of the check is aimed at it.
 
 An author of the product repeated the 54 default fault kinds on `1a8064e`, with seeds 7601 to 7603: 58 faults, 231,342 records, no violation.
+
+## Negative answers without a tolerance
+
+`freshness` allowed a negative answer to be 3 s old, and accepted a peer's report. It now fails any answer that lacks a block, verdict,
+witness, proof or revocation which a process of the same organization had returned before the call, or that no sibling can have
+supported during it. Only a silent watch keeps the 3 s. The tests' two traces, from before the [read barriers](read-barriers.md), had
+81 such answers and a refused valid commit, so both were recorded again (seeds 6 and 5). No answer was removed from the new ones, apart
+from the kinds of call that the fork trace omits.

@@ -23,8 +23,8 @@ type decision struct {
 	imports map[spec.Member]spec.ID
 	// verdicts holds the blocks that give one. It is derived from the headers, once the trace is complete.
 	verdicts []verdict
-	// closedStates holds the first closed state that each node returned.
-	closedStates map[trace.Node]stateAt
+	// closedStates holds the first closed state that each organization returned.
+	closedStates map[int]stateAt
 	finalState   string
 }
 
@@ -86,7 +86,7 @@ func (c *checker) getDecision(proposal trace.Proposal) (*decision, error) {
 		parties:           envelope.Parties,
 		requiredApprovals: envelope.RequiredApprovals,
 		imports:           map[spec.Member]spec.ID{},
-		closedStates:      map[trace.Node]stateAt{},
+		closedStates:      map[int]stateAt{},
 	}
 	c.decisions[d.id] = d
 	return d, nil

@@ -55,7 +55,7 @@ func (c *checker) addEvidence(at call, evidence []trace.Evidence) {
 	if at.method == "ListEvidence" && c.setup.Dishonest != nil {
 		// The run waits for the proof at every node before its next fault, so no later fault excuses a delay.
 		isDue := c.forkedAt > 0 && at.start > c.forkedAt+visibilityBound
-		c.assert(Evidence, len(evidence) > 0 || !isDue && !c.hasShownProof(at),
+		c.assert(Evidence, len(evidence) > 0 || !isDue && !wasShownBefore(at, c.proofTimes),
 			"%s lists no proof of the fork that was visible at %.3f s; %s",
 			at, c.forkedAt.Seconds(), hostStalls{c, c.forkedAt, at.start})
 	}

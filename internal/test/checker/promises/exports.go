@@ -83,8 +83,8 @@ func (c *checker) checkExportedVerdicts(at call, proposal spec.ID, isReadable bo
 		if isReadable {
 			c.assert(
 				Exports,
-				isAttested || !c.isExposed(at, entry.id),
-				"%s omits the verdict %s, which that node had exposed",
+				isAttested || !c.isShown(at, entry.id),
+				"%s omits the verdict %s, which its organization had shown",
 				at,
 				entry.id,
 			)

@@ -19,12 +19,12 @@ func (f *fixture) isolate(node trace.Node, method string) {
 	}
 }
 
-// repeatInIsolation repeats the last call of method once its node has been isolated for longer than freshnessBound.
+// repeatInIsolation repeats the last call of method once its node is isolated.
 func repeatInIsolation(method, isolationMethod string) func(*fixture) {
 	return func(f *fixture) {
 		event := *f.findLast(method, "")
 		f.isolate(event.Node, isolationMethod)
-		f.insert(event, freshnessBound+time.Second)
+		f.insert(event, 2*cutDelay)
 	}
 }
 
@@ -53,8 +53,14 @@ func listLinks(from, to int) (links []trace.Link) {
 var faultMutations = []traceMutation{
 	{Freshness, "GetFrontier", repeatInIsolation("GetFrontier", trace.MethodCut)},
 	{Freshness, "GetFrontier", repeatInIsolation("GetFrontier", trace.MethodSuspend)},
-	{Freshness, "down, cut off or ahead", func(f *fixture) {
-		f.insert(f.createStaleFrontier(), freshnessBound+time.Second)
+	{Freshness, "down, cut off or ahead", func(f *fixture) { f.insert(f.createStaleFrontier(), 2*cutDelay) }},
+	{Freshness, "its organization had shown", func(f *fixture) { // A sibling has shown the block 1 ms earlier.
+		stale := *f.findLast("GetFrontier", "")
+		current := stale
+		current.Node.Index = (stale.Node.Index + 1) % trace.NodesPerOrganization
+		editResponse(f, &current, func(frontier *trace.Frontier) { frontier.Heads[0].Sequence += 1000 })
+		f.insert(current, 0)
+		f.insert(stale, time.Millisecond)
 	}},
 	{Freshness, "the silence of WatchFrontier", func(f *fixture) {
 		event := *f.findLast("GetFrontier", "")
@@ -63,7 +69,7 @@ var faultMutations = []traceMutation{
 		start := f.findLast("WatchFrontier", "").Start
 		f.isolate(event.Node, trace.MethodCut)
 		event.Code, event.Response = trace.CodeTransport, nil
-		f.insert(event, freshnessBound+deliveryDelay+time.Second)
+		f.insert(event, silenceBound+deliveryDelay+time.Second)
 		f.events[len(f.events)-2].Start = start
 	}},
 	{Visibility, "has exposed for", func(f *fixture) {

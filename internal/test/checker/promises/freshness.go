@@ -5,12 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/blocklace/internal/test/checker/spec"
 	"github.com/salvora/blocklace/internal/test/checker/trace"
 )
 
 const (
-	// freshnessBound is the age of the oldest report on which a negative answer may rest.
-	freshnessBound = 3 * time.Second
+	// silenceBound is the age of the oldest report on which the silence of a watch may rest.
+	silenceBound = 3 * time.Second
 	// cutDelay allows for the time between the event of a cut and its effect.
 	cutDelay = 200 * time.Millisecond
 	// deliveryDelay allows for the time between a message of a stream and its arrival at the client.
@@ -53,36 +54,55 @@ func (s spans) overlaps(start, end time.Duration) bool {
 	return false
 }
 
-// listNeighbors returns the nodes that may be linked to node, those of the dishonest member included.
-func (c *checker) listNeighbors(node trace.Node) (neighbors []trace.Node) {
-	for organization := range len(c.network.RootKeys) {
-		for _, other := range listNodes(organization) {
-			if (trace.Link{From: other, To: node}).Exists() {
-				neighbors = append(neighbors, other)
-			}
-		}
-	}
-	return neighbors
+// listProcesses returns the nodes of the organization of node, and its second process.
+func listProcesses(node trace.Node) []trace.Node {
+	nodes := listNodes(node.Organization)
+	return append(nodes[:], trace.Node{Organization: node.Organization, Index: trace.SecondProcessIndex})
 }
 
-// checkFreshness checks that a neighbor can have reported, within freshnessBound, a frontier without missing.
+// getShownSequence returns the highest sequence of creator that the organization of at had returned before that call.
+func (c *checker) getShownSequence(at call, creator spec.Member) (sequence uint64) {
+	for _, node := range listProcesses(at.node) {
+		sequence = max(sequence, c.getExposedSequence(node, creator, at.start))
+	}
+	return sequence
+}
+
+// isShown reports whether the organization of at had returned an honest member's block before that call.
+func (c *checker) isShown(at call, id spec.ID) bool {
+	return id.Sequence <= c.getShownSequence(at, id.Creator)
+}
+
+// wasShownBefore reports whether times has a process of the organization of at before that call.
+func wasShownBefore(at call, times map[trace.Node]time.Duration) bool {
+	return slices.ContainsFunc(listProcesses(at.node), func(node trace.Node) bool {
+		shownAt, isShown := times[node]
+		return isShown && shownAt < at.start
+	})
+}
+
+// checkFreshness checks a negative answer: no node of its organization has shown missing before the call, and a
+// sibling can have reported during it.
 func (c *checker) checkFreshness(at call, missing position) {
-	since := at.start - freshnessBound
-	mayHaveReported := func(neighbor trace.Node) bool {
-		if c.cloneSpans[neighbor].overlaps(since, at.end) {
-			return true
-		}
-		return c.getExposedSequence(neighbor, missing.creator, since) < missing.sequence ||
-			c.wasRestored(neighbor.Organization, since, at.end)
+	shown := c.getShownSequence(at, missing.creator)
+	c.assert(Freshness, shown < missing.sequence, "%s lacks %s:%d, but its organization had shown sequence %d",
+		at, missing.creator, missing.sequence, shown)
+	c.checkSiblingReport(at, missing, at.start-cutDelay)
+}
+
+// checkSiblingReport checks that a sibling can have reported, after since, a frontier without missing.
+func (c *checker) checkSiblingReport(at call, missing position, since time.Duration) {
+	mayHaveReported := func(sibling trace.Node) bool {
+		isSilent := c.suspendedSpans[sibling].covers(since, at.end) ||
+			c.cutSpans[trace.Link{From: sibling, To: at.node}].covers(since, at.end)
+		isAhead := c.getExposedSequence(sibling, missing.creator, since) >= missing.sequence &&
+			!c.wasRestored(sibling.Organization, since, at.end)
+		return sibling != at.node && (!isSilent && !isAhead || c.cloneSpans[sibling].overlaps(since, at.end))
 	}
-	isReporter := func(neighbor trace.Node) bool {
-		isSilent := c.suspendedSpans[neighbor].covers(since, at.end) ||
-			c.cutSpans[trace.Link{From: neighbor, To: at.node}].covers(since, at.end)
-		return mayHaveReported(neighbor) && (!isSilent || c.cloneSpans[neighbor].overlaps(since, at.end))
-	}
-	c.assert(Freshness, slices.ContainsFunc(c.listNeighbors(at.node), isReporter),
-		"%s lacks %s:%d, but for %s each neighbor has been down, cut off or ahead; %s",
-		at, missing.creator, missing.sequence, freshnessBound, hostStalls{c, since, at.end})
+	siblings := listNodes(at.node.Organization)
+	c.assert(Freshness, slices.ContainsFunc(siblings[:], mayHaveReported),
+		"%s lacks %s:%d, but since %.3f s each sibling has been down, cut off or ahead; %s",
+		at, missing.creator, missing.sequence, since.Seconds(), hostStalls{c, since, at.end})
 }
 
 // checkSilence treats a watch that has sent nothing since due as a negative answer just before this message or its end.
@@ -93,6 +113,6 @@ func (c *checker) checkSilence(at call, due time.Duration, heads sequences) {
 		return
 	}
 	for _, creator := range c.honestCreators {
-		c.checkFreshness(at, position{creator, heads[creator] + 1})
+		c.checkSiblingReport(at, position{creator, heads[creator] + 1}, at.start-silenceBound)
 	}
 }

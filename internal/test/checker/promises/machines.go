@@ -107,7 +107,7 @@ func (c *checker) addRestore(at call, _ trace.Event, request trace.Restore, _ st
 		}
 	}
 	c.restores = append(c.restores, added)
-	for _, node := range listNodes(organization) {
+	for _, node := range listProcesses(at.node) {
 		for _, creator := range c.honestCreators {
 			key := chainAtNode{node, creator}
 			c.exposures[key] = append(c.exposures[key], exposure{at.end, 0})

@@ -64,8 +64,14 @@ func (c *checker) addRoster(at call, event trace.Event, _ struct{}, roster trace
 	}
 	if lastGood == (spec.ID{}) {
 		isDue := c.revokedAt > 0 && at.start > c.revokedAt+visibilityBound
-		c.assert(Revocation, !isDue && !c.hasShownRevocation(at), "%s lacks the revocation that could spread at %.3f s; %s",
-			at, c.revokedAt.Seconds(), hostStalls{c, c.revokedAt, at.start})
+		c.assert(
+			Revocation,
+			!isDue && !wasShownBefore(at, c.revocationTimes),
+			"%s lacks the revocation that could spread at %.3f s; %s",
+			at,
+			c.revokedAt.Seconds(),
+			hostStalls{c, c.revokedAt, at.start},
+		)
 		return nil
 	}
 	isSubmitted := slices.ContainsFunc(c.revocations, func(entry revocation) bool { return entry.lastGood == lastGood })

@@ -68,7 +68,8 @@ func (c *checker) checkVerdictOutcome(at call, event trace.Event, d *decision, n
 			d.verdicts,
 			func(entry verdict) bool { return isClosing(entry.name) && isSent(entry) },
 		)
-		mayBeUnmet := name == trace.VerdictCommit && exposedState != trace.DecisionApproved
+		shownState := d.computeHonestState(func(entry verdict) bool { return c.isShown(at, entry.id) })
+		mayBeUnmet := name == trace.VerdictCommit && shownState != trace.DecisionApproved
 		c.assert(Decisions, mayBeClosed || mayBeUnmet, "%s refused %s on the open %s: %s", at, name, d.id, event.Message)
 	case receipt != nil && !receipt.Duplicate:
 		// An earlier attempt, before the proposal was closed, can have created the block.
@@ -101,7 +102,7 @@ func (c *checker) addVerdictList(at call, event trace.Event, sent trace.VerdictR
 		return err
 	}
 	c.checkListedState(at, d, response.State, response.Verdicts)
-	if closed, ok := d.closedStates[at.node]; ok && closed.time < at.start {
+	if closed, ok := d.closedStates[at.node.Organization]; ok && closed.time < at.start {
 		isForked := c.isDishonest(d.id.Creator) && response.State == trace.DecisionDisputed
 		c.assert(
 			Decisions,
@@ -113,7 +114,7 @@ func (c *checker) addVerdictList(at call, event trace.Event, sent trace.VerdictR
 			closed.state,
 		)
 	} else if !ok && isClosed(response.State) {
-		d.closedStates[at.node] = stateAt{response.State, at.end}
+		d.closedStates[at.node.Organization] = stateAt{response.State, at.end}
 	}
 	if event.Session == "audit" {
 		c.assert(Decisions, d.finalState == "" || d.finalState == response.State, "%s has %s for %s, and another node %s",
@@ -133,7 +134,7 @@ func (c *checker) addVerdictList(at call, event trace.Event, sent trace.VerdictR
 	return nil
 }
 
-// checkListedState checks that answers has only recorded verdicts, and all that its node had exposed,
+// checkListedState checks that answers has only recorded verdicts, and all that its organization had shown,
 // and that they yield state.
 func (c *checker) checkListedState(at call, d *decision, state string, answers []trace.MemberVerdict) {
 	hasCommit := slices.ContainsFunc(
@@ -143,6 +144,7 @@ func (c *checker) checkListedState(at call, d *decision, state string, answers [
 	for _, answer := range answers {
 		c.checkMarks(at, answer.BlockID, answer.MemberConvicted, answer.Revoked)
 		c.checkDisputedFlag(at, answer)
+		c.addExposure(at, answer.BlockID)
 		mayCount := !answer.Disputed || answer.Verdict == trace.VerdictApprove && hasCommit
 		c.assert(
 			Verdicts,
@@ -173,8 +175,14 @@ func (c *checker) checkListedState(at call, d *decision, state string, answers [
 			listed[answer.BlockID] = true
 		}
 		for _, entry := range d.verdicts {
-			isDue := c.isExposed(at, entry.id) || c.loadEnd > 0 && at.start > c.loadEnd && c.isAudited(at.node, entry.id)
-			c.assert(Verdicts, listed[entry.id] || !isDue, "%s omits the verdict %s, which that node had exposed", at, entry.id)
+			isDue := c.isShown(at, entry.id) || c.loadEnd > 0 && at.start > c.loadEnd && c.isAudited(at.node, entry.id)
+			c.assert(
+				Verdicts,
+				listed[entry.id] || !isDue,
+				"%s omits the verdict %s, which its organization had shown",
+				at,
+				entry.id,
+			)
 			if !listed[entry.id] && !c.isDishonest(entry.id.Creator) {
 				c.checkFreshness(at, getPosition(entry.id))
 			}

@@ -41,7 +41,7 @@ func (c *checker) getAncestors(key ancestry) sequences {
 }
 
 // addWitnesses checks that each witness is its member's first descendant of the requested block,
-// and that no member is omitted whose descendant the node had exposed.
+// and that no member is omitted whose descendant the organization had shown.
 func (c *checker) addWitnesses(at call, event trace.Event, request trace.Lookup, response trace.Witnesses) error {
 	target := request.ID
 	if event.Code == "not_found" {
@@ -76,11 +76,11 @@ func (c *checker) addWitnesses(at call, event trace.Event, request trace.Lookup,
 			handled[member] = true
 		}
 		for _, member := range c.honestCreators {
-			if exposed := c.getExposedSequence(at.node, member, at.start); !handled[member] && !response.Truncated {
+			if exposed := c.getShownSequence(at, member); !handled[member] && !response.Truncated {
 				c.assert(
 					Witnesses,
 					!containsTarget(c.getID(position{member, exposed}), false),
-					"%s omits the witness %s:%d of %s, which that node had exposed",
+					"%s omits the witness %s:%d of %s, which its organization had shown",
 					at,
 					member,
 					exposed,
