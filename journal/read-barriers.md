@@ -19,6 +19,7 @@ A node that loses its disk regains what it has shown or confirmed from both sibl
 
 - a node vouches only once it holds a frontier that its recovered partner reported after its promise;
 - a node with a promise and the third node do not count as holders for each other, in either direction;
+- a starting process counts for neither until both siblings, or a voucher, have let it start Raft;
 - a process that reopens its storage needs both siblings if the store has discarded blocks, or had not recovered.
 
 ## Options
@@ -41,9 +42,12 @@ while a node lags. Beyond 8,192 heads it omits the forks, and calls about forked
 - Blocks were first confirmed only when read. A node that lost both siblings then served almost nothing, so each heartbeat now
   confirms the main heads.
 - A block that was requested while no sibling counted stayed queued without a query. A release or a new link now starts one.
+- A clone that had reached one sibling confirmed that sibling's blocks, while the original and the other sibling denied them: four
+  processes make two disjoint pairs. `lacecheck` found it with the fault `clone`, as soon as its tolerance of 3 s was removed.
 
 ## Costs
 
-- A node without a sibling gives no negative answer, not even the roster, and after a restart serves no block until one links.
+- A node without a sibling gives no negative answer, not even the roster, and after a restart serves no block until both have
+  answered it, or its partner.
 - Each watch message waits for a sibling's fsync and a round trip. Each negative or complete answer takes a round trip.
 - A node with a full disk that lags cannot vouch for its partner.

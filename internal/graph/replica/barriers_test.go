@@ -241,7 +241,7 @@ func TestRecoveryRegainsTheSiblingsDocumentsAndForks(t *testing.T) {
 func TestNodeWithAPromiseAndTheThirdNodeAreNotTwoHolders(t *testing.T) {
 	m := newMesh(t, 4, 1)
 	bound, partner, third := m.getNode(0, 0), m.getNode(0, 1), m.getNode(0, 2)
-	bound.SetPartner(partner.peer.NodeIndex)
+	bound.SetExcludedSiblings(1 << third.peer.NodeIndex)
 	m.cutOff(partner)
 	m.publish(1, 3)
 	m.submitRevocation(bound, 2)
@@ -250,7 +250,7 @@ func TestNodeWithAPromiseAndTheThirdNodeAreNotTwoHolders(t *testing.T) {
 			t.Errorf("%s shows what the partner lacks", n.peer)
 		}
 	}
-	bound.SetPartner(noPartner)
+	bound.SetExcludedSiblings(0)
 	for _, n := range []*node{bound, third} {
 		if !m.tryShow(n, m.chains[1].Head()) || !m.RunUntil(2*heartbeatInterval, n.AreDocumentsConfirmed) {
 			t.Errorf("%s shows nothing after the release", n.peer)

@@ -14,7 +14,6 @@ import (
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/membership"
 	"github.com/salvora/blocklace/internal/graph/wire"
-	"github.com/salvora/blocklace/internal/link/network"
 )
 
 const (
@@ -27,8 +26,6 @@ const (
 	maxAskedBlockCount = 8 * wire.MaxHolderQueryCount
 	// maxConfirmedForkCount bounds the cached blocks of forked creators. It is twice the largest frontier of the API.
 	maxConfirmedForkCount = 1 << 16
-
-	noPartner = -1
 )
 
 // ErrNoSecondHolder is wrapped by the errors of AwaitSecondHolder and AwaitDocumentHolder.
@@ -43,7 +40,8 @@ type secondHolders struct {
 	links   *linkSet
 	trigger *eventloop.Trigger // runs askSiblings
 
-	partnerIndex atomic.Int32
+	// excludedMask has a bit for the node index of each sibling that does not count as a holder, nor counts this node.
+	excludedMask atomic.Uint32
 	// documents is the latest state that a sibling has confirmed, or nil.
 	documents atomic.Pointer[membership.State]
 
@@ -73,23 +71,21 @@ func newSecondHolders(loop eventloop.Loop, durable blockstore.View, links *linkS
 		loop: loop, durable: durable, links: links, changed: make(chan struct{}),
 		heads: map[block.MemberID]block.ID{}, forks: map[block.ID]bool{}, requestedAt: map[block.ID]time.Time{},
 	}
-	h.partnerIndex.Store(noPartner)
 	h.trigger = eventloop.NewTrigger(loop, 0, h.askSiblings)
 	return h
 }
 
-// SetPartner reports the sibling that has this node's promise, or a negative nodeIndex. The node may then recover from
-// that sibling alone, so it and the third node no longer count as holders for each other.
-func (r *Replica) SetPartner(nodeIndex int) {
-	if partnerIndex := int32(max(nodeIndex, noPartner)); r.secondHolders.partnerIndex.Swap(partnerIndex) != partnerIndex {
+// SetExcludedSiblings reports, with a bit per node index, the siblings with which this node is no quorum. A block
+// that only such a pair holds could be denied by the other two processes.
+func (r *Replica) SetExcludedSiblings(mask uint32) {
+	if r.secondHolders.excludedMask.Swap(mask) != mask {
 		r.post(r.secondHolders.askSiblings)
 	}
 }
 
 // isCounted reports whether this node and the sibling at nodeIndex count as two holders. It is safe off the loop.
 func (h *secondHolders) isCounted(nodeIndex int) bool {
-	partnerIndex := int(h.partnerIndex.Load())
-	return partnerIndex == noPartner || partnerIndex == nodeIndex
+	return h.excludedMask.Load()&(1<<nodeIndex) == 0
 }
 
 // SelectUnconfirmed returns those of ids that no sibling is known to hold durably, and asks the siblings for them. The
@@ -137,12 +133,7 @@ func (r *Replica) awaitConfirmation(ctx context.Context, subject string, isConfi
 }
 
 func (h *secondHolders) hasCountedLink() bool {
-	for nodeIndex := range network.NodeCount {
-		if h.links.siblingMask.Load()&(1<<nodeIndex) != 0 && h.isCounted(nodeIndex) {
-			return true
-		}
-	}
-	return false
+	return h.links.siblingMask.Load()&^h.excludedMask.Load() != 0
 }
 
 func (h *secondHolders) getChanged() <-chan struct{} {

@@ -170,7 +170,7 @@ func Open(options Options) (*Node, error) {
 	n.consensus.onLeaderChange = n.handleLeaderChange
 	n.recovery.onStart = n.handleStart
 	n.record.onWritten = n.fence.announce
-	n.pairing.reportPartner()
+	n.reportExcludedSiblings()
 	return n, nil
 }
 
@@ -347,9 +347,21 @@ func (n *Node) Advance() error {
 			return err
 		}
 	}
-	n.pairing.reportPartner()
+	n.reportExcludedSiblings()
 	n.record.startWrite()
 	return n.recovery.answerQueries()
+}
+
+// reportExcludedSiblings excludes both until the recovery has started Raft. An earlier process of this node index may
+// until then work with the sibling that has not heard of this one.
+func (n *Node) reportExcludedSiblings() {
+	var mask uint32
+	for _, peer := range n.siblings {
+		if !n.consensus.isStarted() || n.supersededReason != "" || n.record.excludes(peer) {
+			mask |= 1 << peer.nodeIndex
+		}
+	}
+	n.options.Graph.SetExcludedSiblings(mask)
 }
 
 func (n *Node) advanceConsensus() error {

@@ -20,8 +20,9 @@ type Graph interface {
 	RecoverFromOneSibling(nodeIndex int)
 	// ResumeRecovery reports that the node has reopened its storage without a restart.
 	ResumeRecovery()
-	// SetPartner reports the sibling that has this node's promise, or NoNode, before the promise is sent.
-	SetPartner(nodeIndex int)
+	// SetExcludedSiblings has a bit for the node index of each sibling with which the node is no quorum. It precedes a
+	// promise.
+	SetExcludedSiblings(mask uint32)
 	// StartPartnerBarrier returns whether the graph holds, by then, what the sibling's holds after the call.
 	StartPartnerBarrier(nodeIndex int) (isPassed func() bool)
 }
@@ -66,8 +67,6 @@ func (r *record) excludes(peer *sibling) bool {
 
 // getPartner returns the sibling that has this node's promise, or nil.
 func (p *pairing) getPartner() *sibling { return p.siblings.get(getNodeIndex(p.record.Promise)) }
-
-func (p *pairing) reportPartner() { p.Graph.SetPartner(getNodeIndex(p.record.Promise)) }
 
 // isComplete reports that both promises and both vouchers are durable.
 func (p *pairing) isComplete() bool {

@@ -227,7 +227,7 @@ func (n *node) GetReferenceLimit(block.MemberID) quota.ReferenceLimit {
 
 func (n *node) RecoverFromOneSibling(int)           {}
 func (n *node) ResumeRecovery()                     {}
-func (n *node) SetPartner(int)                      {}
+func (n *node) SetExcludedSiblings(uint32)          {}
 func (n *node) StartPartnerBarrier(int) func() bool { return func() bool { return true } }
 
 func (n *node) CheckCurrent() error               { return n.staleness }

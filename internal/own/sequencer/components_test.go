@@ -98,7 +98,7 @@ func (f *fixture) GetReferenceLimit(block.MemberID) quota.ReferenceLimit {
 func (f *fixture) IsCatchingUp() bool                  { return f.isCatchingUp }
 func (f *fixture) RecoverFromOneSibling(int)           {}
 func (f *fixture) ResumeRecovery()                     {}
-func (f *fixture) SetPartner(int)                      {}
+func (f *fixture) SetExcludedSiblings(uint32)          {}
 func (f *fixture) StartPartnerBarrier(int) func() bool { return nil }
 func (f *fixture) IsBarred(block.MemberID) bool        { return false }
 func (f *fixture) GetPublishInterval() time.Duration   { return 100 * time.Millisecond }

@@ -160,3 +160,21 @@ func TestNodeWithAPromiseShowsNothingThatOnlyTheThirdNodeConfirms(t *testing.T) 
 	s.checkAnswers(id, nodes...)
 	s.CheckFinalState()
 }
+
+// An earlier process of the same node index could still work with the third node, and deny the block.
+func TestProcessThatOneSiblingHasNotHeardOfIsNoHolder(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 2})
+	nodes := s.Organizations[0].Nodes
+	replacement, sibling := nodes[0], nodes[1]
+	replacement.Wipe()
+	heal := s.Isolate(nodes[2])
+	replacement.Start()
+	id := s.Organizations[1].appendAndWait(1)[0].ID
+	if sibling.tryShow(id, 10*time.Second) || replacement.tryShow(id, time.Second) || !replacement.IsExposing(id) {
+		t.Fatalf("expected %v to hold %s, and neither it nor %v to show it", replacement, id, sibling)
+	}
+	heal()
+	s.checkAnswers(id, nodes...)
+	s.CheckFinalState()
+}
