@@ -1,6 +1,10 @@
 package quota
 
-import "github.com/salvora/blocklace/block"
+import (
+	"encoding/binary"
+
+	"github.com/salvora/blocklace/block"
+)
 
 // What a range costs beyond its encoding. Each value is at least what the node writes for a main branch.
 const (
@@ -34,4 +38,12 @@ func (m *memberState) computeCost(signed *block.HashedRange) float64 {
 
 func (m *memberState) computeKeyCost(credentialCount int) float64 {
 	return float64(credentialCount) * min(maxKeyBytes, m.account.capacity/minKeyCount)
+}
+
+// EstimateBlockCost returns at least the price of a block without a credential, apart from its range's overhead.
+func EstimateBlockCost(referenceCount, tagCount int) int64 {
+	const referenceBytes = len(block.MemberID{}) + binary.MaxVarintLen64 + len(block.Hash{})
+	const tagBytes = len(block.Tag{})
+	return int64(minBlockBytes + min(referenceCount, 1) + referenceCount*(referenceBytes+indexEntryBytes) +
+		min(tagCount, 1) + tagCount*(tagBytes+indexEntryBytes))
 }

@@ -2,17 +2,22 @@ package quota
 
 import (
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/link/network"
 )
 
 // An organization keeps within a part of its quota, so that no other node ever defers its blocks.
 const (
 	// ownLimitShare of the base ends appends. The rest is the reserve for erasures and tips.
 	ownLimitShare = 1.0 / 2
+	// maxRecordShare and maxErasureShare of the base bound the account together with the blocks that the three nodes
+	// have accepted and it has not yet paid for.
+	maxRecordShare, maxErasureShare = 3.0 / 4, 7.0 / 8
 	// ownWarningShare of the base is logged.
 	ownWarningShare = 1.0 / 4
 	// ownRefillShare of the rate leaves room for clocks and range boundaries that differ at other nodes.
@@ -33,6 +38,7 @@ type ownState struct {
 	publishedSequence uint64
 	// refusal is nil while appends are allowed.
 	refusal   atomic.Pointer[error]
+	room      atomic.Pointer[Room]
 	hasWarned bool
 	// sharedSequence is the last own block at any peer. sharedAt is when it last rose, or was the head.
 	sharedSequence uint64
@@ -49,6 +55,17 @@ func (l *Ledger) CheckOwnQuota() error {
 		return *refusal
 	}
 	return nil
+}
+
+// Room is the price of the blocks that one node may accept before the own account has paid for them.
+type Room struct{ RecordBytes, ErasureBytes int64 }
+
+// GetOwnRoom returns the node's room. It is safe for concurrent use.
+func (l *Ledger) GetOwnRoom() Room {
+	if room := l.own.room.Load(); room != nil {
+		return *room
+	}
+	return Room{math.MaxInt64, math.MaxInt64}
 }
 
 // GetOwnBranchLimit returns how many fork branches the organization's tips may bring into its chain's past.
@@ -101,6 +118,10 @@ func (l *Ledger) updateOwnUsage() {
 	if own == nil {
 		return
 	}
+	getRoom := func(maxShare float64) int64 {
+		return int64(max(maxShare*own.account.capacity-own.account.usedBytes, 0) / network.NodeCount)
+	}
+	l.own.room.Store(&Room{getRoom(maxRecordShare), getRoom(maxErasureShare)})
 	share, limitBytes := own.account.usedBytes/own.account.capacity, int64(ownLimitShare*own.account.capacity)
 	if share >= ownWarningShare && !l.own.hasWarned {
 		l.options.Logger.Warn("the organization approaches its storage quota; appends are refused at the limit",

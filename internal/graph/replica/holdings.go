@@ -88,6 +88,9 @@ func (r *Replica) GetReplicatedOwnSequence() uint64 { return r.holdings.replicat
 // CheckQuota returns why other nodes might defer a further own record, or nil.
 func (r *Replica) CheckQuota() error { return r.quotas.CheckOwnQuota() }
 
+// GetQuotaRoom returns what this node may accept before the own account has paid for it.
+func (r *Replica) GetQuotaRoom() quota.Room { return r.quotas.GetOwnRoom() }
+
 // GetReferenceLimit returns how far references to a member are free of pacing.
 func (r *Replica) GetReferenceLimit(member block.MemberID) quota.ReferenceLimit {
 	return r.quotas.GetReferenceLimit(member)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 )
@@ -133,6 +134,7 @@ type appender struct {
 	keys         *keySelector
 	random       io.Reader
 	getStoreHead func() block.ID
+	reservations *quotaReservations
 	proposer     *proposer
 	pointers     *pointerChecker
 	repairer     *repairer
@@ -205,13 +207,20 @@ func (a *appender) start(batch *appendBatch) error {
 
 func (a *appender) checkRecords(batch *appendBatch) (err error) {
 	var references []block.ID
-	quotaErr := a.graph.CheckQuota()
+	quotaErr, roomBytes, costBytes := a.graph.CheckQuota(), a.graph.GetQuotaRoom().RecordBytes, int64(0)
 	for i := range batch.records {
 		// A retry that is recognized here leaves no copy of its content in the log.
 		record := &batch.records[i]
 		record.duplicateOf, err = a.chain.FindKey(record.item.Key)
 		if err != nil {
 			return err
+		}
+		if header := &record.item.Header; record.duplicateOf == 0 && quotaErr == nil && batch.isUndecided(i) {
+			if cost := quota.EstimateBlockCost(len(header.Pointers), len(header.Tags)); costBytes+cost <= roomBytes {
+				costBytes += cost
+			} else {
+				quotaErr = fmt.Errorf("one request may now take %d bytes of it", roomBytes)
+			}
 		}
 		if record.duplicateOf == 0 && quotaErr != nil && batch.isUndecided(i) {
 			batch.results[i].Err = fmt.Errorf("%w: %w", ErrQuotaExhausted, quotaErr)
@@ -221,6 +230,9 @@ func (a *appender) checkRecords(batch *appendBatch) (err error) {
 				references = append(references, pointer.ID)
 			}
 		}
+	}
+	if !a.reservations.reserve(batch.operation, costBytes, roomBytes) {
+		return nil
 	}
 	return a.checkReferences(batch.operation, references, func(errs map[block.ID]error) error {
 		a.proposeRecords(batch, errs)

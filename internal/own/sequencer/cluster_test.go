@@ -230,7 +230,10 @@ func (n *node) ResumeRecovery()                     {}
 func (n *node) SetExcludedSiblings(uint32)          {}
 func (n *node) StartPartnerBarrier(int) func() bool { return func() bool { return true } }
 
-func (n *node) CheckCurrent() error               { return n.staleness }
+func (n *node) CheckCurrent() error { return n.staleness }
+func (n *node) GetQuotaRoom() quota.Room {
+	return quota.Room{RecordBytes: 1 << 40, ErasureBytes: 1 << 40}
+}
 func (n *node) CheckQuota() error                 { return n.cluster.quotaErr }
 func (n *node) SetRecoveredOwnSequence(uint64)    {}
 func (n *node) FetchTargets([]block.Range)        {}

@@ -109,9 +109,13 @@ func (s *Sequencer) createProposalComponents(options *Options, node clusterNode,
 		keys:         keys,
 		random:       options.Random,
 		getStoreHead: s.getStoreHead,
-		proposer:     s.proposer,
-		pointers:     s.pointers,
-		repairer:     s.repairer,
+		reservations: &quotaReservations{
+			getTime:      s.executor.Now,
+			getSequences: func() (applied, stored uint64) { return s.chain.Head().Sequence, s.getStoreHead().Sequence },
+		},
+		proposer: s.proposer,
+		pointers: s.pointers,
+		repairer: s.repairer,
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 )
 
@@ -108,9 +109,18 @@ func (s *Sequencer) EraseRecords(ids []block.ID, done func(erasedCount int, err 
 }
 
 func (s *Sequencer) proposeErasure(request *operation, ids []block.ID, done func(int, error)) error {
-	items, err := s.createErasureItems(ids)
+	items, costBytes, err := s.createErasureItems(ids)
 	if err != nil {
 		return s.handleReadError(err, request, func() error { return s.proposeErasure(request, ids, done) })
+	}
+	roomBytes := s.graph.GetQuotaRoom().ErasureBytes
+	if costBytes > roomBytes {
+		request.fail(fmt.Errorf("%w: the erasure's blocks take %d bytes of it, and one request may now take %d; "+
+			"erase fewer records, or wait for its refill", ErrQuotaExhausted, costBytes, roomBytes))
+		return nil
+	}
+	if !s.appender.reservations.reserve(request, costBytes, roomBytes) {
+		return nil
 	}
 	finish := func(outcomes []ownchain.Outcome) error {
 		erasedCount := 0
@@ -132,16 +142,16 @@ func (s *Sequencer) proposeErasure(request *operation, ids []block.ID, done func
 	return nil
 }
 
-func (s *Sequencer) createErasureItems(ids []block.ID) (items [][]byte, _ error) {
+func (s *Sequencer) createErasureItems(ids []block.ID) (items [][]byte, costBytes int64, _ error) {
 	var tags []block.Tag
 	var sequences []uint64
 	for _, id := range ids {
 		if err := s.checkOwnBlock(id); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		item, state, err := s.chain.ReadItem(id.Sequence)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		if state == ContentAvailable {
 			tags = append(tags, block.ErasureTag(item.Metadata.Salt, id.Sequence))
@@ -154,10 +164,11 @@ func (s *Sequencer) createErasureItems(ids []block.ID) (items [][]byte, _ error)
 		if !s.confirmer.isBarred() {
 			item.Kind = ownchain.ItemEmpty
 			item.Header = block.Header{Empty: true, Tags: tags[start:end]}
+			costBytes += quota.EstimateBlockCost(0, end-start)
 		}
 		items = append(items, item.Encode())
 	}
-	return items, nil
+	return items, costBytes, nil
 }
 
 // isBlocklessErasure reports whether proposal is the erasure of a barred member.

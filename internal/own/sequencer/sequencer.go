@@ -53,6 +53,8 @@ type Graph interface {
 	CheckCurrent() error
 	// CheckQuota returns why other nodes might defer a further record, or nil.
 	CheckQuota() error
+	// GetQuotaRoom returns what this node may accept before the own account has paid for it.
+	GetQuotaRoom() quota.Room
 	// GetReferenceLimit returns how far references to a member are free of pacing.
 	GetReferenceLimit(member block.MemberID) quota.ReferenceLimit
 	GetProcessingDelay() time.Duration
@@ -326,6 +328,7 @@ func (s *Sequencer) handleTick() error {
 	}
 	s.agreement.tick()
 	s.proposer.tick()
+	s.appender.reservations.tick()
 	s.pointers.tick()
 	s.publisher.tick()
 	s.tips.witnessRecords()

@@ -12,6 +12,7 @@ import (
 	"github.com/salvora/blocklace/internal/graph/routing"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/adversary"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/roster"
 )
 
@@ -288,5 +289,81 @@ func TestRefusedForkStillConvicts(t *testing.T) {
 		if node.IsExposing(fork) {
 			t.Errorf("%v stores a fork that nobody points to", node)
 		}
+	}
+}
+
+// startOwnQuotaScenario has a quota that hardly refills.
+func startOwnQuotaScenario(t *testing.T) (s *Simulation, o *Organization) {
+	t.Helper()
+	limit := roster.Quota{BaseBytes: roster.MinQuotaBaseBytes, BytesPerSecond: 1 << 10}
+	s = startScenario(t, Config{OrganizationCount: 2, Settings: newSettings(limit)})
+	return s, s.Organizations[0]
+}
+
+func (s *Simulation) expectOwnBlocksUndeferred(t *testing.T, o *Organization) {
+	t.Helper()
+	s.Clock.RunFor(3 * time.Second)
+	head := o.FindLeader().Core().Store.Durable().Head(o.ID)
+	for _, node := range s.ListHonestNodes() {
+		if usage := node.getUsage(o); !node.IsExposing(head) || usage.UsedBytes > usage.Quota.BaseBytes*15/16 {
+			t.Errorf("%v exposes %v: %t, and has charged %d bytes", node, head, node.IsExposing(head), usage.UsedBytes)
+		}
+	}
+}
+
+func TestBatchesAtAllThreeNodesDoNotOverdrawTheQuota(t *testing.T) {
+	t.Parallel()
+	s, o := startOwnQuotaScenario(t)
+	requests := slices.Repeat([]sequencer.AppendRequest{{Tags: make([]block.Tag, block.MaxTags)}}, 150)
+	receiptCount := 0
+	for range 20 {
+		for _, node := range slices.Concat(o.Nodes[:], o.Nodes[:]) {
+			node.Core().Sequencer.Append(requests, func(results []sequencer.AppendResult) {
+				for _, result := range results {
+					if result.Err == nil {
+						receiptCount++
+					}
+				}
+			})
+		}
+		s.Clock.RunFor(50 * time.Millisecond)
+	}
+	s.expectOwnBlocksUndeferred(t, o)
+	if minCount := roster.MinQuotaBaseBytes / 2 / int(quota.EstimateBlockCost(0, block.MaxTags)); receiptCount < minCount {
+		t.Errorf("%d records are appended, expected at least %d", receiptCount, minCount)
+	}
+}
+
+func TestBulkErasureWaitsForTheQuotaAndThenContinues(t *testing.T) {
+	t.Parallel()
+	s, o := startOwnQuotaScenario(t)
+	var ids []block.ID
+	for range 12 {
+		o.FindLeader().Core().Sequencer.Append(make([]sequencer.AppendRequest, 1000), func(results []sequencer.AppendResult) {
+			for _, result := range results {
+				ids = append(ids, testnetwork.Must(result.ID, result.Err))
+			}
+		})
+		s.Clock.RunFor(500 * time.Millisecond)
+	}
+	var err error
+	eraseNext := func() {
+		o.FindLeader().Core().Sequencer.EraseRecords(ids[:500], func(_ int, erasureErr error) {
+			if err = erasureErr; err == nil {
+				ids = ids[500:]
+			}
+		})
+		s.Clock.RunFor(500 * time.Millisecond)
+	}
+	for err == nil && len(ids) > 0 {
+		eraseNext()
+	}
+	s.expectOwnBlocksUndeferred(t, o)
+	if !errors.Is(err, sequencer.ErrQuotaExhausted) {
+		t.Fatalf("error is %v, expected ErrQuotaExhausted", err)
+	}
+	s.Clock.RunFor(time.Minute)
+	if eraseNext(); err != nil {
+		t.Errorf("the erasure fails after a refill: %v", err)
 	}
 }
