@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -46,12 +47,23 @@ type Call struct {
 	// interruptOnce has run once the call is interrupted or has ended. interrupted is nil in the second case.
 	interruptOnce sync.Once
 	interrupted   chan struct{}
+	// closeConnection, unless it is nil, replaces the write deadline of an interrupted call. That deadline resets an
+	// HTTP/2 stream, which gRPC reports as "internal", although the call may have stored something.
+	closeConnection func()
+	isFlushed       atomic.Bool
 }
 
 // RequestMemory is the memory of one request message. Each field can be released by another goroutine.
 type RequestMemory struct{ Encoding, Elements Reservation }
 
 type callKey struct{}
+
+type connectionCloserKey struct{}
+
+// WithConnectionCloser returns the context of a connection that closeConnection closes.
+func WithConnectionCloser(ctx context.Context, closeConnection func()) context.Context {
+	return context.WithValue(ctx, connectionCloserKey{}, closeConnection)
+}
 
 // GetCall returns the call whose handler received ctx.
 func GetCall(ctx context.Context) *Call {
@@ -67,6 +79,9 @@ func newCall(controller *Controller, w http.ResponseWriter, request *http.Reques
 	c.Responses = Account{budget: controller.Responses, call: c, quotaBytes: unaryQuotaBytes}
 	c.pages = Account{budget: controller.Pages, call: c}
 	c.isRead = class == Unary || class == Traversal || class == ReadStream
+	if class == Urgent || class == AppendStream {
+		c.closeConnection, _ = request.Context().Value(connectionCloserKey{}).(func())
+	}
 	switch class {
 	case ReadStream:
 		c.Responses.quotaBytes = streamQuotaBytes
@@ -96,7 +111,15 @@ func (c *Call) interrupt(cause error) {
 			// A context does not interrupt a blocked read or write.
 			controller := http.NewResponseController(c.writer.ResponseWriter)
 			_ = controller.SetReadDeadline(time.Now())
-			_ = controller.SetWriteDeadline(time.Now().Add(errorWriteTimeout))
+			if c.closeConnection == nil {
+				_ = controller.SetWriteDeadline(time.Now().Add(errorWriteTimeout))
+				return
+			}
+			time.AfterFunc(errorWriteTimeout, func() {
+				if !c.isFlushed.Load() {
+					c.closeConnection()
+				}
+			})
 		}()
 	})
 }
@@ -137,6 +160,7 @@ func (c *Call) close() {
 	}
 	<-c.interrupted // the writer is invalid once the handler returns
 	_ = controller.Flush()
+	c.isFlushed.Store(true)
 }
 
 // BeginWait must precede a wait for an event that may never come. It moves a unary call and its memory

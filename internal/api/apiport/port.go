@@ -98,6 +98,7 @@ func (p *Port) newTier(server *http.Server, connectionCount, windowBytes int) *t
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		p.connections[secured] = accepted
+		ctx = admission.WithConnectionCloser(ctx, func() { _ = accepted.socket.Close() })
 		return context.WithValue(ctx, connectionKey{}, accepted)
 	}
 	server.ConnState = func(secured net.Conn, state http.ConnState) {

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
@@ -154,5 +155,29 @@ func TestUnreadUploadsTakeLittleMemoryPerConnection(t *testing.T) {
 	time.Sleep(200 * time.Millisecond) // lets the windows fill; the limit holds either way
 	if actual := (getLiveHeapBytes() - startBytes) / connectionCount; actual > maxBytesPerConnection {
 		t.Errorf("both ends keep %d bytes per connection, expected at most %d", actual, maxBytesPerConnection)
+	}
+}
+
+// gRPC reports a reset stream as "internal", which would state that the call has stored nothing.
+func TestInterruptedAppendWhoseResponseIsBlockedLosesItsConnection(t *testing.T) {
+	t.Parallel()
+	controller := admission.NewController(0)
+	url, newClient := startPort(t, DefaultLimits, func(w http.ResponseWriter, request *http.Request) {
+		controller.Serve(w, request, admission.AppendStream, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_, _ = io.Copy(w, zeroReader{})
+		}))
+	})
+	response, err := newClient(
+		true,
+	).Do(
+		testnetwork.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)),
+	)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	controller.Close()
+	if _, err := io.Copy(io.Discard, response.Body); err == nil || strings.Contains(err.Error(), "INTERNAL_ERROR") {
+		t.Errorf("the response ends with %v, expected a broken connection", err)
 	}
 }

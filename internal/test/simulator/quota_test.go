@@ -317,7 +317,7 @@ func TestBatchesAtAllThreeNodesDoNotOverdrawTheQuota(t *testing.T) {
 	requests := slices.Repeat([]sequencer.AppendRequest{{Tags: make([]block.Tag, block.MaxTags)}}, 150)
 	receiptCount := 0
 	for range 20 {
-		for _, node := range slices.Concat(o.Nodes[:], o.Nodes[:]) {
+		for _, node := range slices.Concat(o.Nodes, o.Nodes) {
 			node.Core().Sequencer.Append(requests, func(results []sequencer.AppendResult) {
 				for _, result := range results {
 					if result.Err == nil {
