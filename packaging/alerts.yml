@@ -175,6 +175,13 @@ groups:
           summary: "A write or fsync failed on {{ $labels.instance }}."
           action: Read the node's log, and free space or replace the disk. The node retries by itself.
 
+      - alert: LaceRevokedGovernor
+        expr: lace_revoked_governors > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A revoked member is still a governor at {{ $labels.instance }}."
+          action: Have the governors revoke that member again, which removes its key.
+
       - alert: LaceVoidAmendment
         expr: delta(lace_void_amendments[1d]) > 0 or increase(lace_lost_amendments_total[1d]) > 0
         labels: { severity: warning }

@@ -94,6 +94,16 @@ tests:
         eval_time: 4m
         exp_samples: [{ labels: "{}", value: 1 }]
 
+  - name: a revoked governor is critical until its key is removed
+    interval: 1m
+    input_series:
+      - { series: 'lace_revoked_governors{job="lace",instance="a"}', values: 1x5 0x5 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="LaceRevokedGovernor",alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{ labels: "{}", value: 1 }]
+      - { expr: 'count(ALERTS{alertname="LaceRevokedGovernor"})', eval_time: 10m, exp_samples: [] }
+
   - name: an amendment that loses its effect raises a warning for a day
     interval: 1h
     input_series:

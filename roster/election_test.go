@@ -295,3 +295,32 @@ func TestBranchDeliversALateRemovalWithItsVotes(t *testing.T) {
 	}
 	expectRevoked(t, current, 3, 4)
 }
+
+func TestNoSubmissionLeavesARevokedMemberAmongTheGovernors(t *testing.T) {
+	unseated := settle(consortium.Roster, signAs(consortium.Roster, newGovernorChange(0, 1, 2), 0, 1, 2))
+	revocation, change := signAs(unseated, newRevocation(3), 0, 1), signAs(unseated, newGovernorChange(0, 1, 3), 0, 1)
+	seated, revoked := settle(unseated, change), settle(unseated, revocation)
+	for name, err := range map[string]error{
+		"the revocation": seated.CheckSubmission(revocation),
+		"the change":     revoked.CheckSubmission(signAs(revoked, newGovernorChange(0, 1, 3), 0, 1)),
+	} {
+		if err == nil || !strings.Contains(err.Error(), "a revoked member's key") {
+			t.Errorf("%s has error %v, expected a refusal that names the key", name, err)
+		}
+	}
+	// Two nodes can accept them at the same time. A second revocation then removes the key.
+	raced := applyAll(seated, revocation)
+	if governors := raced.ListRevokedGovernors(); len(governors) != 1 || governors[0].Name != "member-3" {
+		t.Fatalf("the revoked governors are %v, expected member-3", governors)
+	}
+	repeated := signAs(raced, newRevocation(3), 0, 1)
+	if err, governors := raced.CheckSubmission(
+		repeated,
+	), settle(
+		raced,
+		repeated,
+	).ListRevokedGovernors(); err != nil ||
+		len(governors) > 0 {
+		t.Errorf("a second revocation has error %v and leaves %v", err, governors)
+	}
+}

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -82,7 +83,7 @@ func (r *Roster) CheckThreshold(amendment *Amendment) error {
 	if !amendment.IsAmendment() || r.isInEffect[amendment.Hash()] {
 		return r.CheckSignatures(amendment)
 	}
-	if err := r.checkGovernorChange(amendment); err != nil {
+	if err := cmp.Or(r.checkGovernorChange(amendment), r.checkNoRevokedGovernor(amendment)); err != nil {
 		return err
 	}
 	if err := r.CheckSignatures(amendment); err != nil {

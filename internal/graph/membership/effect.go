@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"slices"
+
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/roster"
 )
@@ -23,6 +25,10 @@ func (r *Registry) publishState(next *State) {
 	if next.Roster.HasLegacyAuthority() && (previous == nil || !previous.Roster.HasLegacyAuthority()) {
 		logger.Warn("a governor key that an earlier release has removed still has weight; " +
 			"the governors should pass change-governors")
+	}
+	if seated := next.Roster.ListRevokedGovernors(); len(seated) > 0 &&
+		(previous == nil || !slices.Equal(seated, previous.Roster.ListRevokedGovernors())) {
+		logger.Error("a revoked member is still a governor; the governors must revoke it again", "governor", seated[0].Name)
 	}
 	if previous != nil {
 		r.reportLostAmendments(previous.Roster, next.Roster)

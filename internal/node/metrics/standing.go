@@ -11,6 +11,8 @@ func (e emitter) collectStanding(s *Snapshot) {
 	voidCount := len(graph.Roster().ListVoidAmendments())
 	e.emitGauge("void_amendments", "Amendments that a change of governors has omitted or outvoted.", float64(voidCount))
 	e.emitCounter("lost_amendments", "Amendments that have lost their effect at this node.", graph.CountLostAmendments())
+	revokedCount := len(graph.Roster().ListRevokedGovernors())
+	e.emitGauge("revoked_governors", "Governors whose key is a revoked member's root key.", float64(revokedCount))
 	removableCount := 0
 	for _, key := range s.Core.ListRetiredKeys() {
 		if key.IsRemovable {
