@@ -324,3 +324,14 @@ func TestNoSubmissionLeavesARevokedMemberAmongTheGovernors(t *testing.T) {
 		t.Errorf("a second revocation has error %v and leaves %v", err, governors)
 	}
 }
+
+func TestRevocationThatBuildsOnAVoidAmendmentMustBeProposedAgain(t *testing.T) {
+	genesis := consortium.Roster
+	replacement := signAs(genesis, newReplacement(3), 0, 1, 2)
+	revocation := signAs(settle(genesis, replacement), newRevocation(4), 0, 1, 2)
+	members := applyAll(settle(genesis, signAs(genesis, newGovernorChange(0, 1, 2), 0, 1, 2)), replacement, revocation)
+	if err := members.CheckSubmission(revocation); !errors.Is(err, roster.ErrRetiredGovernors) {
+		t.Errorf("the submission has error %v, expected %v", err, roster.ErrRetiredGovernors)
+	}
+	expectRevoked(t, settle(members, signAs(members, newRevocation(4), 0, 1)), 4)
+}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/salvora/blocklace/block"
 )
 
 // These checks are for the governors who sign an amendment, and for the node at which an operator submits it.
@@ -68,6 +70,8 @@ func (r *Roster) checkFollows(amendment *Amendment) error {
 // a change that ends the epoch must be direct, and any other amendment must be of the current epoch or outlast its own.
 func (r *Roster) CheckAuthority(amendment *Amendment) error {
 	isCurrent := amendment.crossesEpochs() || r.getEpoch(amendment.Authority) == r.getEpoch(r.authority)
+	isVoid := func(hash block.Hash) bool { return r.findAmendment(hash) != nil && !r.isInEffect[hash] }
+	isCurrent = isCurrent && !isVoid(amendment.Authority) && !slices.ContainsFunc(amendment.Removals, isVoid)
 	if amendment.startsEpoch() {
 		isCurrent = r.isDirect(&r.updateSet, amendment)
 	}
