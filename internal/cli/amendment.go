@@ -276,11 +276,11 @@ func describeChange(w io.Writer, members *roster.Roster, change roster.Change) {
 		describeKey(change.UpdateEndpoints.RootKey, change.UpdateEndpoints.Endpoints)
 	}
 	if change.ChangeGovernors != nil {
-		describeGovernorChange(w, change.ChangeGovernors)
+		describeGovernorChange(w, members, change.ChangeGovernors)
 	}
 }
 
-func describeGovernorChange(w io.Writer, change *roster.GovernorChange) {
+func describeGovernorChange(w io.Writer, members *roster.Roster, change *roster.GovernorChange) {
 	governance := change.Governance
 	fmt.Fprintf(w, "change governors\t%d of %d must sign\n", governance.Threshold, len(governance.Governors))
 	for _, governor := range governance.Governors {
@@ -288,5 +288,21 @@ func describeGovernorChange(w io.Writer, change *roster.GovernorChange) {
 	}
 	for _, hash := range change.Ratified {
 		fmt.Fprintf(w, "ratifies\t%s\n", hash)
+		describeRatified(w, members, hash)
+	}
+}
+
+// describeRatified prints the first line of an amendment's description: its kind and its subject.
+func describeRatified(w io.Writer, members *roster.Roster, hash block.Hash) {
+	for _, update := range members.Amendments() {
+		if update.Hash != hash {
+			continue
+		}
+		if ratified, err := roster.DecodeUpdate(update.Encoding); err == nil {
+			var description strings.Builder
+			describeChange(&description, members, ratified.Change)
+			summary, _, _ := strings.Cut(description.String(), "\n")
+			fmt.Fprintf(w, "\t%s\n", strings.Replace(summary, "\t", " ", 1))
+		}
 	}
 }

@@ -217,3 +217,10 @@ func TestVerifyCommand(t *testing.T) {
 		t.Errorf("JSON report is %s (%v), expected the terms and no payload", output, err)
 	}
 }
+
+func TestShowNamesWhatAChangeOfGovernorsRatifies(t *testing.T) {
+	c := createNetwork(t)
+	c.createApplicant("d", "d")
+	c.passAmendment("1.json", "admit d.join", "a", "b")
+	c.expectSuccess("amendment propose change-governors --governor a -o 2.json"+rosterArguments, "admit d (")
+}

@@ -104,13 +104,20 @@ func (s *site) collectSignatures(governors []*site) {
 	holder := s.workstation
 	for _, governor := range governors {
 		s.guide.deliver(holder, governor.offline)
+		governor.deliverRoster()
 		holder = governor.offline
-		s.guide.run("Pass an amendment", 0, holder)
+		s.guide.run("Pass an amendment", 1, holder)
 	}
 	s.guide.deliver(holder, s.workstation, s.offline)
+	s.deliverRoster()
 }
 
-func (s *site) submitAmendment() { s.guide.run("Pass an amendment", 1, s.workstation) }
+func (s *site) deliverRoster() {
+	s.guide.run("Pass an amendment", 0, s.workstation)
+	s.guide.deliver(s.workstation, s.offline)
+}
+
+func (s *site) submitAmendment() { s.guide.run("Pass an amendment", 2, s.workstation) }
 
 func (s *site) renewCertificates() {
 	const title = "Renew a node's certificates"
