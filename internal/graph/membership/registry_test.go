@@ -46,7 +46,8 @@ func installGovernor(current *roster.Roster, name string) []byte {
 
 func TestUpdateTakesEffectOnceVerifiedAndDurable(t *testing.T) {
 	registry, completeWrites := openRegistry(t)
-	update, revoked := revokeMember(consortium.Roster, 4), consortium.Members[4].ID
+	revoked := consortium.Members[4].ID
+	update := consortium.Revoke(consortium.Roster, block.ID{Creator: revoked})
 	forged := slices.Clone(update)
 	forged[len(forged)-40] ^= 1
 	if err := registry.NewExchange(nil).Handle(makeDocument(forged)); !errors.Is(err, block.ErrInvalidSignature) {

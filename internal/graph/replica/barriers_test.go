@@ -9,7 +9,6 @@ import (
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
-	"github.com/salvora/blocklace/roster"
 )
 
 func selectAllCreators(block.MemberID) bool { return true }
@@ -42,7 +41,7 @@ func (m *mesh) cutOff(nodes ...*node) {
 
 func (m *mesh) submitRevocation(n *node, organization int) {
 	lastGood := m.chains[organization].Head()
-	update := m.members.Amend(m.members.Roster, roster.Change{Revoke: &roster.Revocation{LastGood: lastGood}})
+	update := m.members.Revoke(m.members.Roster, lastGood)
 	n.SubmitUpdate(update, func(err error) {
 		if err != nil {
 			m.Error(err)

@@ -112,7 +112,13 @@ func (s *site) collectSignatures(governors []*site) {
 	s.deliverRoster()
 }
 
+// deliverRoster leaves the previous export in place if the site's nodes are stopped.
 func (s *site) deliverRoster() {
+	select {
+	case <-s.processes[0].Exited():
+		return
+	default:
+	}
 	s.guide.run("Pass an amendment", 0, s.workstation)
 	s.guide.deliver(s.workstation, s.offline)
 }

@@ -180,11 +180,8 @@ func (c checkedSigner) Sign(random io.Reader, message []byte, options crypto.Sig
 
 // Revoke submits to node a revocation of the organization after its block lastGood.
 func (o *Organization) Revoke(node *Node, lastGood block.ID) {
-	graph := node.Core().Replica
-	change := roster.Change{Revoke: &roster.Revocation{LastGood: lastGood}}
-	graph.SubmitUpdate(o.simulation.keys.Amend(graph.Roster(), change), func(err error) {
-		o.simulation.logf("%v has revoked %v: error %v", node, o, err)
-	})
+	o.simulation.logf("%v revokes %v", node, o)
+	node.Amend(roster.Change{Revoke: &roster.Revocation{LastGood: lastGood}})
 }
 
 // GetIdentity returns the organization's first signing key for an adversary.

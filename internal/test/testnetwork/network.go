@@ -91,6 +91,11 @@ func (n *Network) Amend(current *roster.Roster, change roster.Change) []byte {
 	return n.SignAmendment(current, amendment)
 }
 
+// Revoke returns a revocation as Roster.Propose completes it, which a node accepts as a submission.
+func (n *Network) Revoke(current *roster.Roster, lastGood block.ID) []byte {
+	return n.SignAmendment(current, Must(current.Propose(roster.Change{Revoke: &roster.Revocation{LastGood: lastGood}})))
+}
+
 // SignAmendment returns the update, signed by just enough of the founders among the governors of current.
 func (n *Network) SignAmendment(current *roster.Roster, amendment *roster.Amendment) []byte {
 	governance := current.Governance()
