@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/salvora/blocklace/internal/api/apiserver"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/node"
 	"github.com/salvora/blocklace/internal/node/config"
@@ -22,7 +23,8 @@ func newCheckCommand(env *environment) *cobra.Command {
 		Use:   "check --config FILE",
 		Short: "Verify the whole data directory of a stopped node",
 		Long: `Verify the whole data directory of a stopped node: every checksum, hash, credential and
-signature of the graph, the presence of every predecessor, and each own record against its commitment.
+signature of the graph, the presence of every predecessor, each own record against its commitment,
+the lines of the access log, and the checksums of the indexes.
 It writes nothing, so the directory can be a read-only snapshot.`,
 		Args: cobra.NoArgs,
 	}
@@ -60,6 +62,11 @@ It writes nothing, so the directory can be a read-only snapshot.`,
 		if err != nil {
 			return err
 		}
+		apiProblems, err := apiserver.CheckDirectory(filepath.Join(directory, datadir.API))
+		if err != nil {
+			return err
+		}
+		report.Problems = append(report.Problems, apiProblems...)
 		err = env.printResult(report, func(w io.Writer) {
 			fmt.Fprintf(w, "roster\t%d updates, %d equivocation proofs\n", report.UpdateCount, report.ProofCount)
 			fmt.Fprintf(w, "graph\t%d blocks under %d signatures\n", report.BlockCount, report.SignatureCount)
@@ -70,7 +77,7 @@ It writes nothing, so the directory can be a read-only snapshot.`,
 		})
 		if err == nil && len(report.Problems) > 0 {
 			return withHint(fmt.Errorf("%s has %d problems", directory, len(report.Problems)),
-				"start the node, which repairs corruption from its siblings and peers")
+				"start the node, which repairs all but the access log from its siblings and peers")
 		}
 		return err
 	})

@@ -127,11 +127,7 @@ func New(options Options) (*Server, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	accessLog, err := accesslog.Open(accesslog.Options{
-		FS: vfs.Default, Logger: options.Logger,
-		Directory:      filepath.Join(options.Directory, "access"),
-		IndexDirectory: filepath.Join(options.Directory, "access-index"),
-	})
+	accessLog, err := accesslog.Open(locateAccessLog(options.Directory, options.Logger))
 	if err != nil {
 		return nil, err
 	}
@@ -149,7 +145,7 @@ func New(options Options) (*Server, error) {
 		decisions: decisions.Start(decisions.Options{
 			Self: options.Self.Member, Store: options.Store, Replica: options.Replica, Sequencer: options.Sequencer,
 			Index: references, Matcher: matcher, Logger: options.Logger,
-			FS: vfs.Default, Directory: filepath.Join(options.Directory, "decisions"),
+			FS: vfs.Default, Directory: filepath.Join(options.Directory, decisionDirectoryName),
 		}),
 	}
 	records := &recordService{shared}

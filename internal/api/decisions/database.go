@@ -1,6 +1,7 @@
 package decisions
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -97,4 +98,28 @@ func (d *database) view(access func(tables) error) error {
 
 func (d *database) write(access func(tables) error) error {
 	return d.recordCorruption(d.tree.Update(func(tx *pagetree.Transaction) error { return access(openTables(tx)) }))
+}
+
+// CheckDatabase verifies the stored states in the directory of a stopped node, and writes nothing. A file that is
+// missing, or from an earlier release, passes.
+func CheckDatabase(fileSystem vfs.FS, directory string) error {
+	path := filepath.Join(directory, databaseName)
+	err := pagetree.Check(fileSystem, path)
+	if errors.Is(err, fs.ErrNotExist) || err != nil && isBoltFile(fileSystem, path) {
+		return nil
+	}
+	return err
+}
+
+// isBoltFile recognizes the file of data format 3 by the magic number of bbolt's first page.
+func isBoltFile(fileSystem vfs.FS, path string) bool {
+	const magicOffset, boltMagic = 16, 0xED0CDAED
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close() //nolint:errcheck // The file is only read.
+	var magic [4]byte
+	_, err = file.ReadAt(magic[:], magicOffset)
+	return err == nil && binary.LittleEndian.Uint32(magic[:]) == boltMagic
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/internal/node/core"
 )
 
@@ -42,7 +43,10 @@ func TestCheckWritesNothingAndReportsAZeroedLog(t *testing.T) {
 		}
 	}
 	o.waitForBlock(t, id)
-	node := o.Nodes[o.findLeader()]
+	leaderIndex := o.findLeader()
+	node := o.Nodes[leaderIndex]
+	_, err := o.api.Node(leaderIndex).GetContent(newContext(t), &lacev1.GetContentRequest{Id: id}) // for its access log
+	requireNoError(t, err)
 	waitUntil(t, func() error {
 		if data, err := os.ReadFile(filepath.Join(node.DataDirectory, "own", "log")); bytes.Contains(data, []byte("secret")) {
 			return errors.Join(err, errors.New("the erased payload is not overwritten"))
@@ -64,7 +68,10 @@ func TestCheckWritesNothingAndReportsAZeroedLog(t *testing.T) {
 			t.Errorf("report is %+v, expected one erasure", report)
 		}
 	})
-	for _, name := range []string{"graph/00000001.log", "own/log"} {
+	for _, name := range []string{
+		"graph/00000001.log", "own/log",
+		"api/access/access-00000001.jsonl", "api/references/checkpoint", "api/decisions/states.db",
+	} {
 		t.Run(name, func(t *testing.T) {
 			path := filepath.Join(node.DataDirectory, name)
 			original, err := os.ReadFile(path)
