@@ -67,6 +67,16 @@ func Check(
 	return c.report, errors.Join(err, s.Close())
 }
 
+// Inspect passes a store that is not open to read, and writes nothing.
+func Inspect(options Options, read func(View) error) error {
+	options.FS = &overlayFS{FS: options.FS, files: map[string]*overlayFile{}}
+	s, err := Open(options)
+	if err != nil {
+		return err
+	}
+	return errors.Join(read(s.Durable()), s.Close())
+}
+
 func (c *checker) addProblem(problem string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

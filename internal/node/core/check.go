@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/vfs"
@@ -13,9 +16,12 @@ import (
 	"github.com/salvora/blocklace/internal/graph/membership"
 	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/own/cluster"
-	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/internal/own/ownchain"
 	"github.com/salvora/blocklace/roster"
 )
+
+// maxLogLag is how long a node may have stored own blocks whose entries its log lacks.
+const maxLogLag = 5 * time.Second
 
 // CheckOptions describes the data directory of a stopped node.
 type CheckOptions struct {
@@ -59,10 +65,11 @@ func Check(ctx context.Context, options CheckOptions) (CheckReport, error) {
 	members := state.Roster
 	report.UpdateCount, report.ProofCount = len(members.Updates()), len(state.Proofs)
 
-	graph, err := blockstore.Check(ctx, blockstore.Options{
+	storeOptions := blockstore.Options{
 		FS: options.FS, Directory: locate(datadir.Graph), NetworkID: members.NetworkID(),
 		ArchiveDirectory: options.ArchiveDirectory,
-	}, members, func(progress blockstore.CheckProgress) {
+	}
+	graph, err := blockstore.Check(ctx, storeOptions, members, func(progress blockstore.CheckProgress) {
 		options.OnProgress("blocks", int64(progress.BlockCount), int64(progress.TotalBlockCount))
 	})
 	if err != nil {
@@ -73,8 +80,22 @@ func Check(ctx context.Context, options CheckOptions) (CheckReport, error) {
 		report.Problems = append(report.Problems, "graph: "+problem)
 	}
 
-	own, err := sequencer.Check(options.FS, locate(datadir.Own), members.NetworkID(), options.Member,
-		func(done, total int64) { options.OnProgress("own blocks", done, total) })
+	var own ownchain.CheckReport
+	// A barred member's graph can hold a fork, or blocks of a stolen key.
+	if len(graph.Problems) > 0 || state.IsBarred(options.Member) {
+		own, err = checkOwnChain(&options, block.ID{})
+	} else {
+		err = blockstore.Inspect(storeOptions, func(view blockstore.View) (err error) {
+			if own, err = checkOwnChain(&options, view.Head(options.Member)); err != nil {
+				return err
+			}
+			problem, err := compareWithLaterBlocks(&options, view, own.Head)
+			if problem != "" {
+				own.Problems = append(own.Problems, problem)
+			}
+			return err
+		})
+	}
 	if err != nil {
 		return report, err
 	}
@@ -87,4 +108,47 @@ func Check(ctx context.Context, options CheckOptions) (CheckReport, error) {
 		report.Problems = append(report.Problems, "own chain: "+problem)
 	}
 	return report, err
+}
+
+func checkOwnChain(options *CheckOptions, published block.ID) (ownchain.CheckReport, error) {
+	directory := filepath.Join(options.Directory, datadir.Own)
+	report, err := ownchain.Check(ownchain.Options{
+		FS: options.FS, Directory: directory, NetworkID: options.Roster.NetworkID(), Member: options.Member,
+		Published: published,
+	}, func(done, total int64) { options.OnProgress("own blocks", done, total) })
+	logPath := filepath.Join(options.Directory, datadir.OwnLog)
+	if _, err := options.FS.Stat(logPath); errors.Is(err, fs.ErrNotExist) {
+		report.Problems = append(report.Problems, logPath+" is missing")
+	}
+	return report, err
+}
+
+// compareWithLaterBlocks describes a log that ends at logHead, although the graph has later own blocks.
+func compareWithLaterBlocks(options *CheckOptions, view blockstore.View, logHead block.ID) (problem string, _ error) {
+	graphHead := view.Head(options.Member)
+	if graphHead.Sequence <= logHead.Sequence {
+		return "", nil
+	}
+	first, err := view.ReadRangeAt(options.Member, logHead.Sequence+1)
+	if err != nil {
+		return "", err
+	}
+	last, err := view.ReadRangeAt(options.Member, graphHead.Sequence)
+	if err != nil {
+		return "", err
+	}
+	if logHead.Sequence > 0 {
+		if isHeld, err := view.Contains(logHead); err != nil || !isHeld {
+			return fmt.Sprintf("the graph has another block at the sequence of the log's block %s", logHead), err
+		}
+	}
+	// A follower's log can lag its graph a little, and a backup's graph is later than its log.
+	getTime := func(stored blockstore.StoredRange) time.Time {
+		return slices.MaxFunc(stored.Times.List(stored.Count), time.Time.Compare)
+	}
+	isLag := logHead.Sequence > 0 && getTime(last).Sub(getTime(first)) <= maxLogLag
+	if isLag || (datadir.Marks{FS: options.FS, Path: options.Directory}).IsRestored() {
+		return "", nil
+	}
+	return fmt.Sprintf("the log lacks the graph's own blocks %d to %d", logHead.Sequence+1, graphHead.Sequence), nil
 }

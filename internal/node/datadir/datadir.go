@@ -21,6 +21,8 @@ const (
 	Membership = "membership"
 	// Own holds the organization's own chain and content.
 	Own = "own"
+	// OwnLog is the file of the own chain's entries.
+	OwnLog = Own + "/log"
 	// API holds the access log and the API's indexes.
 	API = "api"
 	// Staging holds a backup while it is being restored.
@@ -115,13 +117,12 @@ func (d *Directory) RequireEmpty() error {
 // RequireNoOwnChain returns an error if the directory holds an own chain, unless its bootstrap is still in progress.
 // A node that waits for a bootstrap has created its directories, but its log is empty.
 func (d *Directory) RequireNoOwnChain() error {
-	logPath := filepath.Join(Own, "log")
-	info, err := os.Stat(filepath.Join(d.Path, logPath))
+	info, err := os.Stat(filepath.Join(d.Path, OwnLog))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
 	case err == nil && info.Size() > 0 && !d.IsBootstrap():
-		return fmt.Errorf("data directory %s is not empty: it contains %s", d.Path, logPath)
+		return fmt.Errorf("data directory %s is not empty: it contains %s", d.Path, OwnLog)
 	default:
 		return err
 	}

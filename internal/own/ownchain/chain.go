@@ -36,6 +36,8 @@ type Options struct {
 	Member    block.MemberID
 	// CheckpointBytes is the growth of the log at which a checkpoint is due. The default is 32 MiB.
 	CheckpointBytes int64
+	// Published, unless it is zero, is a block that Check compares with the log.
+	Published block.ID
 }
 
 func (o *Options) getIdentity() raftlog.Identity {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 	"github.com/salvora/blocklace/internal/own/slotfile"
 )
@@ -23,6 +24,8 @@ type CheckReport struct {
 	ErasedCount uint64 `json:"erased_count"`
 	// Problems describe corruption. A node repairs it from its siblings when it runs.
 	Problems []string `json:"problems"`
+	// Head is the last block of the log, committed or not.
+	Head block.ID `json:"-"`
 
 	omittedCount int
 }
@@ -48,6 +51,9 @@ func Check(options Options, progress func(doneCount, totalCount int64)) (CheckRe
 		}
 		if err == nil {
 			err = report.checkRecords(chain, progress)
+		}
+		if err == nil {
+			err = report.checkPublished(chain, options.Published)
 		}
 		err = errors.Join(err, chain.Close())
 	}
@@ -155,6 +161,17 @@ func (r *CheckReport) checkEntries(chain *Chain) error {
 		}
 	}
 	return nil
+}
+
+func (r *CheckReport) checkPublished(chain *Chain, published block.ID) error {
+	if r.Head = chain.head; published.Sequence == 0 || published.Sequence > r.Head.Sequence {
+		return nil
+	}
+	isHeld, err := chain.Contains(published)
+	if err == nil && !isHeld {
+		r.addProblem("the log has another block at the sequence of the graph's block %s", published)
+	}
+	return err
 }
 
 func (r *CheckReport) checkRecords(chain *Chain, progress func(doneCount, totalCount int64)) error {

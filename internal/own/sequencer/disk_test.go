@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/own/ownchain"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/internal/test/testtool"
@@ -21,8 +22,10 @@ func (n *node) flipBitAt(pattern []byte) {
 	n.cluster.checkError(durable.ReplaceFile(n.disk.FS(), logPath, data), nil)
 }
 
-func (n *node) checkOffline() sequencer.CheckReport {
-	report, err := sequencer.Check(n.disk.FS(), ownDirectory, n.cluster.consortium.ID, n.peer.Member, nil)
+func (n *node) checkOffline() ownchain.CheckReport {
+	report, err := ownchain.Check(ownchain.Options{
+		FS: n.disk.FS(), Directory: ownDirectory, NetworkID: n.cluster.consortium.ID, Member: n.peer.Member,
+	}, nil)
 	n.cluster.checkError(err, nil)
 	return report
 }

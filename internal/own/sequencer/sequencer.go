@@ -211,17 +211,6 @@ func (s *Sequencer) Close() error {
 	return s.chain.Close()
 }
 
-// Check verifies the own chain in the directory of a stopped node or of a backup.
-func Check(
-	fs vfs.FS,
-	directory string,
-	networkID block.Hash,
-	member block.MemberID,
-	progress func(doneCount, totalCount int64),
-) (CheckReport, error) {
-	return ownchain.Check(ownchain.Options{FS: fs, Directory: directory, NetworkID: networkID, Member: member}, progress)
-}
-
 // OverrideSiblings ends the wait for an unreachable sibling's answer or release. If this
 // node's disk was wiped or rolled back, acknowledged appends that only the
 // missing sibling still holds are lost, and their sequences can be signed again.

@@ -93,8 +93,6 @@ type (
 	RecordFilter = ownchain.RecordFilter
 	// RecordPage is one page of ListRecords.
 	RecordPage = ownchain.RecordPage
-	// CheckReport is the result of Check.
-	CheckReport = ownchain.CheckReport
 )
 
 // The values of ContentState.

@@ -82,3 +82,37 @@ func TestCheckWritesNothingAndReportsAZeroedLog(t *testing.T) {
 		})
 	}
 }
+
+func TestCheckComparesTheOwnChainWithTheGraph(t *testing.T) {
+	t.Parallel()
+	o := createOrganizations(t, 1)[0]
+	node := o.Nodes[0]
+	ownDirectory := filepath.Join(node.DataDirectory, "own")
+	saveOwnDirectory := func() string {
+		o.stopAll()
+		saved := filepath.Join(t.TempDir(), "own")
+		requireNoError(t, os.CopyFS(saved, os.DirFS(ownDirectory)))
+		return saved
+	}
+	startAll(o)
+	empty := saveOwnDirectory()
+	startAll(o)
+	o.waitForBlock(t, o.appendRecord().String())
+	otherHistory := saveOwnDirectory()
+	for _, each := range o.Nodes {
+		requireNoError(t, os.RemoveAll(each.DataDirectory))
+		runLace(t, "bootstrap", "--config", each.Config)
+	}
+	startAll(o)
+	o.waitForBlock(t, o.appendRecord().String())
+	o.stopAll()
+	runLace(t, "check", "--config", node.Config)
+	for source, expected := range map[string]string{
+		t.TempDir(): "log is missing", empty: "lacks the graph's own blocks 1 to 1", otherHistory: "has another block",
+	} {
+		requireNoError(t, errors.Join(os.RemoveAll(ownDirectory), os.CopyFS(ownDirectory, os.DirFS(source))))
+		if output, _, err := tryLace(t, "check", "--config", node.Config); err == nil || !strings.Contains(output, expected) {
+			t.Errorf("check prints %q with error %v, expected the problem %q", output, err, expected)
+		}
+	}
+}
