@@ -199,8 +199,10 @@ func (c *clusterStatus) checkReadiness() error {
 		needsRetiredKey := slices.ContainsFunc(response.GetRetiredKeys(), func(key *lacev1.RetiredKey) bool {
 			return !key.GetRemovable()
 		})
-		if !response.GetReady() || response.GetCatchUp().GetActive() || isPublishingKey(response.GetCluster()) ||
-			needsRetiredKey {
+		// A barred member publishes and fetches nothing more.
+		isBusy := response.GetBarredReason() == "" &&
+			(response.GetCatchUp().GetActive() || isPublishingKey(response.GetCluster()) || needsRetiredKey)
+		if !response.GetReady() || isBusy {
 			return fmt.Errorf("node %d: %s", node.NodeIndex, node.describeState())
 		}
 	}

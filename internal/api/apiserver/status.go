@@ -74,6 +74,8 @@ func (s *adminService) GetStatus(context.Context, *lacev1.GetStatusRequest) (*la
 		response.ReceivedBlocksByCreator[received.Creator.String()] = received.BlockCount
 	}
 	s.addHostStatus(response, &graph)
+	// As in /readyz, a barred member's node is ready once it serves what it still may.
+	response.Ready = response.GetReady() || own.IsReadOnly
 	return response, nil
 }
 

@@ -48,4 +48,5 @@ func TestMemberThatWasRevokedWhileOfflineLearnsWhy(t *testing.T) {
 	})
 	// A load balancer must keep sending it the reads and erasures that it may still make.
 	revoked.waitForMonitoring(0, "/readyz", http.StatusOK, "ok own_chain")
+	runLace(t, "--profile", revoked.Profile, "status", "--wait", "30s")
 }
