@@ -153,10 +153,13 @@ func TestVoteSurvivesAndForeignStateIsRefused(t *testing.T) {
 		t.Fatalf("error for another identity is %v", err)
 	}
 	slot := log.state.encode(log.identity)
+	if slot[0] <= 2 {
+		t.Fatalf("the state has version %d, which earlier releases accept", slot[0])
+	}
 	slot[0]++
 	requireNoError(t, log.stateFile.Write(1, slot))
 	_, err := Open(disk.FS(), "own", Identity{1}, 0)
-	if err == nil || errors.Is(err, slotfile.ErrCorrupt) || !strings.Contains(err.Error(), "version 3") {
+	if err == nil || errors.Is(err, slotfile.ErrCorrupt) || !strings.Contains(err.Error(), "version 4") {
 		t.Fatalf("error for a later format is %v", err)
 	}
 }

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// formatVersion covers every file of the own chain's directory. A log of version 1 is a valid log of version 2,
-	// and its indexes fail their checksums and are rebuilt.
-	formatVersion       = 2
+	// formatVersion covers every file of the own chain's directory. A log of an earlier version is valid as it is, and
+	// its indexes are rebuilt. Version 3 keeps out the releases that would misread its idempotency keys and histories.
+	formatVersion       = 3
 	oldestFormatVersion = 1
 	stateSlotBytes      = 512
 )
