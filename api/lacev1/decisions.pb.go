@@ -1633,9 +1633,12 @@ type ListDecisionsResponse struct {
 	Decisions []*Decision `protobuf:"bytes,1,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	Cursor    string      `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Whether the node stopped before the end. Such a page can be empty.
-	HasMore       bool `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasMore bool `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// How many proposals, verdicts and imports of this member a restore has lost. Lists and watches omit their
+	// decisions until those are imported. An import does not lower this count.
+	LostRecordCount uint64 `protobuf:"varint,4,opt,name=lost_record_count,json=lostRecordCount,proto3" json:"lost_record_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListDecisionsResponse) Reset() {
@@ -1687,6 +1690,13 @@ func (x *ListDecisionsResponse) GetHasMore() bool {
 		return x.HasMore
 	}
 	return false
+}
+
+func (x *ListDecisionsResponse) GetLostRecordCount() uint64 {
+	if x != nil {
+		return x.LostRecordCount
+	}
+	return 0
 }
 
 type WatchDecisionsRequest struct {
@@ -1757,9 +1767,11 @@ type WatchDecisionsResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes []*DecisionChange      `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Resumes after the last change of this response.
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// As in ListDecisionsResponse.
+	LostRecordCount uint64 `protobuf:"varint,3,opt,name=lost_record_count,json=lostRecordCount,proto3" json:"lost_record_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WatchDecisionsResponse) Reset() {
@@ -1804,6 +1816,13 @@ func (x *WatchDecisionsResponse) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *WatchDecisionsResponse) GetLostRecordCount() uint64 {
+	if x != nil {
+		return x.LostRecordCount
+	}
+	return 0
 }
 
 type DecisionChange struct {
@@ -2173,18 +2192,20 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\x06filter\x18\x01 \x01(\v2\x17.lace.v1.DecisionFilterR\x06filter\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12!\n" +
-	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\"{\n" +
+	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\"\xa7\x01\n" +
 	"\x15ListDecisionsResponse\x12/\n" +
 	"\tdecisions\x18\x01 \x03(\v2\x11.lace.v1.DecisionR\tdecisions\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
-	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"{\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12*\n" +
+	"\x11lost_record_count\x18\x04 \x01(\x04R\x0flostRecordCount\"{\n" +
 	"\x15WatchDecisionsRequest\x12/\n" +
 	"\x06filter\x18\x01 \x01(\v2\x17.lace.v1.DecisionFilterR\x06filter\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
-	"\bfrom_now\x18\x03 \x01(\bR\afromNow\"c\n" +
+	"\bfrom_now\x18\x03 \x01(\bR\afromNow\"\x8f\x01\n" +
 	"\x16WatchDecisionsResponse\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.lace.v1.DecisionChangeR\achanges\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\xf8\x01\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12*\n" +
+	"\x11lost_record_count\x18\x03 \x01(\x04R\x0flostRecordCount\"\xf8\x01\n" +
 	"\x0eDecisionChange\x12'\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x13.lace.v1.ChangeKindR\x04kind\x12-\n" +
 	"\bdecision\x18\x02 \x01(\v2\x11.lace.v1.DecisionR\bdecision\x120\n" +

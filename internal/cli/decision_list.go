@@ -69,9 +69,17 @@ func newDecisionListCommand(env *environment, use string) *cobra.Command {
 				return err
 			}
 		}
-		return nil
+		page, err := api.ListDecisions(command.Context(), &lacev1.ListDecisionsRequest{Limit: 1})
+		env.warnOfLostRecords(page.GetLostRecordCount())
+		return err
 	})
 	return command
+}
+
+func (e *environment) warnOfLostRecords(count uint64) {
+	if count > 0 {
+		e.printNote("warning: a restore has lost %d records of decisions; their decisions are omitted unless imported", count)
+	}
 }
 
 func newDecisionWatchCommand(env *environment) *cobra.Command {
@@ -89,7 +97,12 @@ func newDecisionWatchCommand(env *environment) *cobra.Command {
 		if request.Filter, err = readFilter(); err != nil {
 			return err
 		}
+		var lostCount uint64
 		for response, err := range api.FollowDecisions(command.Context(), &request) {
+			if response.GetLostRecordCount() > lostCount {
+				lostCount = response.GetLostRecordCount()
+				env.warnOfLostRecords(lostCount)
+			}
 			if err == nil && len(response.GetChanges()) > 0 {
 				err = env.printResult(response, func(w io.Writer) { writeChanges(w, response.GetChanges()) })
 			}

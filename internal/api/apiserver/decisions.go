@@ -150,7 +150,7 @@ func (s *decisionService) ListDecisions(
 	if err != nil {
 		return nil, err
 	}
-	response.Cursor = strconv.FormatUint(next, 10)
+	response.Cursor, response.LostRecordCount = strconv.FormatUint(next, 10), s.decisions.CountLostRecords()
 	return response, s.awaitSecondHolder(ctx, shown...)
 }
 
@@ -170,7 +170,7 @@ func (s *decisionService) WatchDecisions(
 	defer changes.Close()
 	send := func(response *lacev1.WatchDecisionsResponse) error {
 		// A cursor has a position in every member's chain.
-		response.Cursor = changes.Cursor()
+		response.Cursor, response.LostRecordCount = changes.Cursor(), s.decisions.CountLostRecords()
 		if err := s.awaitSecondHolder(ctx, s.view.Frontier()...); err != nil {
 			return err
 		}

@@ -78,6 +78,14 @@ func (s *Service) GetLag() time.Duration {
 	return 0
 }
 
+// CountLostRecords returns how many own records with a tag restores have lost, as of the last step.
+func (s *Service) CountLostRecords() uint64 {
+	if result := s.tracker.result.Load(); result != nil {
+		return result.lostCount
+	}
+	return 0
+}
+
 // DescribeWait returns what the node's readiness waits for, or "". A later lag does not count: its causes
 // affect all three nodes at once, and would then stop the appends too.
 func (s *Service) DescribeWait() string {

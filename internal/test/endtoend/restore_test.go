@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/salvora/blocklace/api/lacev1"
@@ -186,4 +187,43 @@ func TestBackupOfADiscardedHistoryRaisesTheAlarmAndConvictsNobody(t *testing.T) 
 	restore(older)
 	startAll(o)
 	peer.waitForBlock(t, o.appendRecord().String())
+}
+
+// restoreBeforeProposal returns a restored organization, and a proposal whose record it has lost.
+func restoreBeforeProposal(t *testing.T) (o *organization, proposalID string) {
+	organizations := createOrganizations(t, 2)
+	o, peer := organizations[0], organizations[1]
+	startAll(organizations...)
+	path := filepath.Join(t.TempDir(), "backup.tar")
+	runLace(t, "--profile", o.Profile, "backup", path)
+	proposal, err := o.api.RecordProposal(newContext(t), &lacev1.RecordProposalRequest{
+		Record: &lacev1.AppendRequest{Terms: []byte("terms")}, Rule: &lacev1.Rule{Parties: []string{peer.Name}},
+	})
+	requireNoError(t, err)
+	peer.waitForBlock(t, proposal.GetReceipt().GetId())
+	if _, stderr, err := tryLace(t, "--profile", o.Profile, "decisions", "list"); stderr != "" || err != nil {
+		t.Fatalf("before the restore, the list prints %q with error %v", stderr, err)
+	}
+	o.stopAll()
+	for _, node := range o.Nodes {
+		requireNoError(t, os.RemoveAll(node.DataDirectory))
+		runLace(t, "restore", path, "--config", node.Config)
+	}
+	startAll(o)
+	return o, proposal.GetReceipt().GetId()
+}
+
+func TestListsAndWatchesCountTheRecordsThatARestoreHasLost(t *testing.T) {
+	t.Parallel()
+	o, _ := restoreBeforeProposal(t)
+	_, stderr, err := tryLace(t, "--profile", o.Profile, "decisions", "list")
+	if err != nil || !strings.Contains(stderr, "has lost 1 records") {
+		t.Errorf("the list prints %q with error %v, expected a warning", stderr, err)
+	}
+	for response, err := range o.api.FollowDecisions(newContext(t), &lacev1.WatchDecisionsRequest{}) {
+		if err != nil || response.GetLostRecordCount() != 1 {
+			t.Errorf("the watch starts with {%v} and error %v, expected one lost record", response, err)
+		}
+		break
+	}
 }
