@@ -802,7 +802,10 @@ type EraseResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The records whose content this call destroyed. Repeated IDs, blocks without a record, and records that an earlier
 	// call or attempt erased do not count.
-	ErasedCount   uint32 `protobuf:"varint,1,opt,name=erased_count,json=erasedCount,proto3" json:"erased_count,omitempty"`
+	ErasedCount uint32 `protobuf:"varint,1,opt,name=erased_count,json=erasedCount,proto3" json:"erased_count,omitempty"`
+	// The records that a restore has lost. No node holds their content, and nothing records their erasure. Erase them
+	// again after restoring any backup that may hold them.
+	LostIds       []string `protobuf:"bytes,2,rep,name=lost_ids,json=lostIds,proto3" json:"lost_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -842,6 +845,13 @@ func (x *EraseResponse) GetErasedCount() uint32 {
 		return x.ErasedCount
 	}
 	return 0
+}
+
+func (x *EraseResponse) GetLostIds() []string {
+	if x != nil {
+		return x.LostIds
+	}
+	return nil
 }
 
 var File_lacev1_records_proto protoreflect.FileDescriptor
@@ -897,9 +907,10 @@ const file_lacev1_records_proto_rawDesc = "" +
 	"\x05terms\x18\x03 \x01(\fR\x05terms\x12\x18\n" +
 	"\apayload\x18\x04 \x01(\fR\apayload\" \n" +
 	"\fEraseRequest\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\tR\x03ids\"2\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\"M\n" +
 	"\rEraseResponse\x12!\n" +
-	"\ferased_count\x18\x01 \x01(\rR\verasedCount*\xb7\x01\n" +
+	"\ferased_count\x18\x01 \x01(\rR\verasedCount\x12\x19\n" +
+	"\blost_ids\x18\x02 \x03(\tR\alostIds*\xb7\x01\n" +
 	"\fContentState\x12\x1d\n" +
 	"\x19CONTENT_STATE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17CONTENT_STATE_AVAILABLE\x10\x01\x12\x18\n" +

@@ -151,6 +151,7 @@ func newEraseCommand(env *environment) *cobra.Command {
 			}
 			bar := env.newProgressBar("erasing", int64(len(ids)))
 			doneCount, erasedCount := 0, 0
+			var lostIDs []string
 			for chunk := range slices.Chunk(ids, lacev1.MaxEraseIDs) {
 				response, err := api.Erase(command.Context(), &lacev1.EraseRequest{Ids: chunk})
 				if err != nil {
@@ -158,12 +159,19 @@ func newEraseCommand(env *environment) *cobra.Command {
 				}
 				doneCount += len(chunk)
 				erasedCount += int(response.GetErasedCount())
+				lostIDs = append(lostIDs, response.GetLostIds()...)
 				_ = bar.Set(doneCount) // the bar is only a diagnostic
 			}
-			return env.printResult(
+			err = env.printResult(
 				map[string]int{"erased": erasedCount},
 				func(w io.Writer) { fmt.Fprintf(w, "records erased: %d\n", erasedCount) },
 			)
+			if err == nil && len(lostIDs) > 0 {
+				return withHint(
+					fmt.Errorf("a restore has lost these records, so their erasure is not recorded: %s", strings.Join(lostIDs, " ")),
+					"no node holds their content; delete the backups that may, or erase them again after restoring one")
+			}
+			return err
 		}),
 	}
 	command.Flags().StringVar(&listPath, "from-file", "", "`file` with one block ID per line (- for standard input)")

@@ -90,7 +90,17 @@ func (s *recordService) Erase(ctx context.Context, request *lacev1.EraseRequest)
 		_ = s.logOutcome(ctx, "erase_failed", s.translateError(err).Error(), ids...) // err is the more useful error
 		return nil, err
 	}
-	return &lacev1.EraseResponse{ErasedCount: uint32(erasedCount)}, syncError
+	response := &lacev1.EraseResponse{ErasedCount: uint32(erasedCount)}
+	if erasedCount < len(ids) {
+		lost, err := s.decisions.SelectLost(ctx, ids)
+		if err != nil {
+			return nil, err
+		}
+		for _, id := range lost {
+			response.LostIds = append(response.LostIds, id.String())
+		}
+	}
+	return response, syncError
 }
 
 func (s *recordService) checkOwnBlock(id block.ID) error {

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
 // CheckErasable refuses the erasure of own records if one keeps an own proposal that its parties await the
@@ -15,18 +16,33 @@ func (s *Service) CheckErasable(ctx context.Context, ids []block.ID) error {
 	if readStanding(s.replica).isBarred(s.self) {
 		return nil
 	}
-	sequences := make([]uint64, 0, len(ids))
-	for _, id := range ids {
-		sequences = append(sequences, id.Sequence)
-	}
-	slices.Sort(sequences)
-	records, err := s.chain.listRecords(ctx, sequences)
+	records, err := s.chain.listRecords(ctx, listSequences(ids))
 	for i := 0; i < len(records) && err == nil; i++ {
 		if len(records[i].Tags) > 0 && slices.Contains(ids, records[i].ID) {
 			err = s.checkClosed(ctx, records[i].ID)
 		}
 	}
 	return err
+}
+
+// SelectLost returns those of ids, which are own blocks, whose records are lost.
+func (s *Service) SelectLost(ctx context.Context, ids []block.ID) (lost []block.ID, _ error) {
+	records, err := s.chain.listRecords(ctx, listSequences(ids))
+	for _, listed := range records {
+		if listed.State == sequencer.ContentLost {
+			lost = append(lost, listed.ID)
+		}
+	}
+	return lost, err
+}
+
+func listSequences(ids []block.ID) []uint64 {
+	sequences := make([]uint64, 0, len(ids))
+	for _, id := range ids {
+		sequences = append(sequences, id.Sequence)
+	}
+	slices.Sort(sequences)
+	return sequences
 }
 
 func (s *Service) checkClosed(ctx context.Context, id block.ID) error {

@@ -227,3 +227,12 @@ func TestListsAndWatchesCountTheRecordsThatARestoreHasLost(t *testing.T) {
 		break
 	}
 }
+
+func TestErasureNamesTheRecordsThatARestoreHasLost(t *testing.T) {
+	t.Parallel()
+	o, lostID := restoreBeforeProposal(t)
+	availableID := o.appendRecord().String()
+	requireLaceFails(t, "is not recorded: "+lostID+"\n", "--profile", o.Profile, "erase", lostID, availableID)
+	requireLaceFails(t, "is erased", "--profile", o.Profile, "content", availableID)
+	runLace(t, "--profile", o.Profile, "erase", availableID)
+}
