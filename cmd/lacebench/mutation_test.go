@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/salvora/blocklace/internal/test/overlay"
@@ -71,6 +72,11 @@ var plantedBugs = []plantedBug{
 		organizationCount: 2, idleCount: 1,
 		faults:   `{"at_s": 0.1, "duration_s": 2.9, "action": "forge", "organizations": "1", "count": 60}`,
 		expected: `exposes the forged block|does not verify|expose different blocks|serves an invalid proof`,
+		// The siblings refuse the block when it is relayed, so without this edit no node would show it.
+		secondEdit: &plantedBug{
+			directory: "graph/replica",
+			original:  "state.isAlone.Store(", replacement: "state.isAlone.Store(isPlanted || ",
+		},
 	},
 	{
 		name: "proof forgotten at a restart", directory: "graph/membership",
@@ -107,13 +113,15 @@ var plantedBugs = []plantedBug{
 
 func writePlantedBugs(t *testing.T) (overlayPath string) {
 	var edits []overlay.Edit
-	for _, bug := range plantedBugs {
+	for index, bug := range plantedBugs {
+		// Two bugs can edit one package.
+		rename := strings.NewReplacer("isPlanted", fmt.Sprint("isPlanted", index)).Replace
 		for edit := &bug; edit != nil; edit = edit.secondEdit {
+			added := fmt.Sprintf("package %s\nimport (\"os\"; %s)\nvar isPlanted = os.Getenv(\"PLANTED_BUG\") == %q\n%s\n",
+				filepath.Base(edit.directory), edit.imports, bug.name, edit.declarations)
 			edits = append(edits, overlay.Edit{
 				Directory: filepath.Join("..", "..", "internal", edit.directory),
-				Original:  edit.original, Replacement: edit.replacement,
-				AddedFile: fmt.Sprintf("package %s\nimport (\"os\"; %s)\nvar isPlanted = os.Getenv(\"PLANTED_BUG\") == %q\n%s\n",
-					filepath.Base(edit.directory), edit.imports, bug.name, edit.declarations),
+				Original:  edit.original, Replacement: rename(edit.replacement), AddedFile: rename(added),
 			})
 		}
 	}
