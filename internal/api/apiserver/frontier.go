@@ -85,7 +85,7 @@ func (s *blockService) WatchFrontier(
 			} else {
 				response.Heads = formatAll(delta)
 			}
-			response.ObservedAt = timestamppb.New(beat.sentAt)
+			response.ObservedAt = timestamppb.New(now)
 			if err := stream.Send(&response); err != nil {
 				return err
 			}
