@@ -145,6 +145,21 @@ groups:
         labels: { severity: critical }
         annotations: *disk_annotations
 
+      - alert: LaceDiskFull
+        expr: lace_disk_full == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full, and the node stores no more blocks."
+          action: Enlarge the data directory's file system. Appends fail once a second node is full or down.
+
+      - alert: LaceNodeStalled
+        expr: max without (cause) (lace_stall_seconds) > 300
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has exposed no block of another member for five minutes, although it is behind."
+          action: Run lace status for the cause.
+
       - alert: LaceSigningStopped
         expr: lace_signing_alarm == 1
         labels: { severity: critical }

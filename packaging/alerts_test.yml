@@ -85,6 +85,20 @@ tests:
           - { labels: '{job="lace",instance="a"}', value: 10 }
           - { labels: '{job="lace",instance="b"}', value: 1 }
 
+  - name: a disk that has been full for hours raises its alerts
+    interval: 1m
+    input_series:
+      - { series: 'lace_disk_full{job="lace",instance="a"}', values: 1x420 }
+      - { series: 'lace_disk_full{job="lace",instance="b"}', values: 0x420 }
+      - { series: 'lace_stall_seconds{job="lace",instance="a",cause="ingest_paused"}', values: 0+60x420 }
+      - { series: 'lace_stall_seconds{job="lace",instance="b",cause="fetch"}', values: 10x420 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing",instance!=""})
+        eval_time: 7h
+        exp_samples:
+          - { labels: '{alertname="LaceDiskFull",instance="a"}', value: 1 }
+          - { labels: '{alertname="LaceNodeStalled",instance="a"}', value: 1 }
+
   - name: a failed archive raises a warning
     interval: 1m
     input_series:

@@ -111,6 +111,10 @@ func (i *instance) getHostStatus() apiserver.HostStatus {
 	if err := i.node.setup.Load().Check(i.Replica.Roster()); err != nil {
 		status.Problems = strings.Split(err.Error(), "\n")
 	}
+	if i.node.space.budget.IsLow() {
+		status.Problems = append(status.Problems,
+			"the disk is full: the node stores no blocks of other members, and appends need two nodes with space")
+	}
 	if err := i.Store.ArchiveErr(); err != nil {
 		status.Problems = append(status.Problems, "graph.archive_directory: "+err.Error())
 	}
@@ -132,6 +136,7 @@ func describeWait(waitingFor string) error {
 func (n *node) takeSnapshot() metrics.Snapshot {
 	setup := n.setup.Load()
 	snapshot := metrics.Snapshot{
+		IsDiskFull:    n.space.budget.IsLow(),
 		LongStepCount: n.watchdog.CountLongSteps(),
 		Self:          setup.Self, IsReady: !hasFailure(n.checkReadiness()), Directory: n.directory, Traffic: &n.traffic,
 		MeshCertificateExpiry: setup.MeshCertificate.Leaf.NotAfter, APICertificateExpiry: setup.APICertificate.Leaf.NotAfter,

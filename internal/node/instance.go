@@ -70,7 +70,9 @@ func (n *node) openInstance() (*instance, error) {
 
 func (i *instance) openCore() (err error) {
 	n, setup := i.node, i.node.setup.Load()
+	n.updateSpace(nil) // The opening may need the reserve.
 	i.Core, err = core.Open(core.Options{
+		Space:            &n.space.budget,
 		ArchiveDirectory: LocateArchive(&n.config.Graph, setup.Self), LocalBytes: int64(n.config.Graph.LocalGiB) << 30,
 		RunArchiveLookup: new(archiveBudget).runLookup,
 		ReplicaLoop:      i.replicaLoop, SequencerLoop: i.sequencerLoop, FS: n.options.FS, Directory: n.directory.Path,
@@ -82,6 +84,9 @@ func (i *instance) openCore() (err error) {
 		PackJobLimit:    coreCount * 3 / 4,
 		Bootstrap:       n.directory.IsBootstrap(), PublishInterval: n.config.Signing.PublishInterval.Duration,
 	})
+	if err == nil {
+		n.updateSpace(i.Core)
+	}
 	return err
 }
 
@@ -90,6 +95,7 @@ func (i *instance) startAPI() (err error) {
 	i.api, err = apiserver.New(apiserver.Options{
 		Store: i.Store, Replica: i.Replica, Sequencer: i.Sequencer, Self: n.setup.Load().Self, Tokens: &n.tokens,
 		Directory: filepath.Join(n.directory.Path, datadir.API), Logger: n.logger.With("component", "api"), Reload: n.reload,
+		Space:          &n.space.budget,
 		GetHostStatus:  i.getHostStatus,
 		MaxConnections: n.portLimits.CountConnections(),
 		IsReady:        func() bool { return !hasFailure(n.checkReadiness()) },

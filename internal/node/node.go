@@ -64,6 +64,7 @@ type node struct {
 	// superseded receives a value when another process has taken the node index.
 	superseded chan struct{}
 
+	space     spaceState
 	traffic   transport.Counters
 	watchdog  eventloop.Watchdog
 	metrics   *metrics.Registry
@@ -98,6 +99,7 @@ func Run(ctx context.Context, settings *config.Config, options Options) error {
 		return err
 	}
 	defer n.directory.Unlock()
+	n.space.reserve = datadir.NewReserve(n.directory.Path, n.directory.MeasureSpace)
 	n.metrics = metrics.NewRegistry(n.takeSnapshot)
 	n.options.FS = n.metrics.InstrumentFS(n.options.FS, n.directory.Path)
 	if archive := LocateArchive(&settings.Graph, setup.Self); archive != "" {

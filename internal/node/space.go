@@ -2,39 +2,61 @@ package node
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/salvora/blocklace/internal/base/ctxtime"
+	"github.com/salvora/blocklace/internal/base/diskspace"
+	"github.com/salvora/blocklace/internal/node/core"
 	"github.com/salvora/blocklace/internal/node/datadir"
 )
 
-// spacePollInterval is shorter than the time in which the peak load fills half of the reserve. A catch-up can be
-// faster; the failed write then makes the node reopen its data directory in the space of the reserve.
+// spacePollInterval is shorter than the time in which the peak load fills half of the reserve.
 const spacePollInterval = 250 * time.Millisecond
 
-// watchSpace keeps the reserve until ctx ends, and stops the core from growing while the reserve is released.
+// spaceState is what the node knows about its disk. It is safe for concurrent use.
+type spaceState struct {
+	budget diskspace.Budget
+
+	mutex    sync.Mutex
+	reserve  *datadir.Reserve
+	hadError bool
+	// notified is the core that knows whether the space is low.
+	notified *core.Core
+}
+
+// watchSpace keeps the reserve until ctx ends.
 func (n *node) watchSpace(ctx context.Context) {
-	reserve := datadir.NewReserve(n.directory.Path, n.directory.MeasureSpace)
-	wasLow, hadError := false, false
-	var notified *instance
-	for {
-		isLow, err := reserve.Update()
-		if err != nil && !hadError {
-			n.logger.Warn("the reserve of disk space cannot be updated", "error", err)
-		}
-		if isLow && !wasLow {
-			n.logger.Error("the disk is nearly full; the node stores no more blocks of other members")
-		} else if wasLow && !isLow {
-			n.logger.Info("the disk has space again")
-		}
-		if opened := n.instance.Load(); opened != nil && (opened != notified || isLow != wasLow) {
-			opened.Replica.SetIngestPaused(isLow)
-			opened.Sequencer.SetLowOnSpace(isLow)
-			notified = opened
-		}
-		wasLow, hadError = isLow, err != nil
-		if !ctxtime.Sleep(ctx, spacePollInterval) {
-			return
-		}
+	for ctxtime.Sleep(ctx, spacePollInterval) {
+		n.updateSpace(nil)
+	}
+}
+
+// updateSpace measures the disk, and stops the core from growing while the reserve is released. opened, unless it is
+// nil, replaces that core, and must have no link yet.
+func (n *node) updateSpace(opened *core.Core) {
+	s := &n.space
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	wasLow := s.budget.IsLow()
+	measured, err := s.reserve.Update()
+	if err != nil && !s.hadError {
+		n.logger.Warn("the reserve of disk space cannot be updated", "error", err)
+	}
+	if s.hadError = err != nil; measured != (diskspace.Measurement{}) {
+		s.budget.SetMeasurement(measured)
+	}
+	isLow := s.budget.IsLow()
+	if isLow && !wasLow {
+		n.logger.Error("the disk is nearly full; the node stores no more blocks of other members")
+	} else if wasLow && !isLow {
+		n.logger.Info("the disk has space again")
+	}
+	if opened != nil {
+		s.notified = opened
+	}
+	if s.notified != nil && (opened != nil || isLow != wasLow) {
+		s.notified.Replica.SetIngestPaused(isLow)
+		s.notified.Sequencer.SetLowOnSpace(isLow)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/api/accesslog"
+	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
@@ -38,7 +39,17 @@ func (r *callRecord) reportStored(failure *connect.Error) *connect.Error {
 }
 
 // logAccess records an access by the caller. The access must not happen if it fails.
+// It fails while the disk has space only for the entries of logEssentialAccess.
 func (s *backend) logAccess(ctx context.Context, action, detail string, ids ...block.ID) error {
+	const entryBytes, idBytes = 256, 128
+	if !s.Space.TrySpend(diskspace.Reads, int64(entryBytes+len(detail)+idBytes*len(ids))) {
+		return connect.Errorf(connect.CodeUnavailable, "the call needs an access log entry: %v", diskspace.ErrExhausted)
+	}
+	return s.logEssentialAccess(ctx, action, detail, ids...)
+}
+
+// logEssentialAccess is logAccess for erasures and administration, which may use all of a full disk's reserve.
+func (s *backend) logEssentialAccess(ctx context.Context, action, detail string, ids ...block.ID) error {
 	token, err := s.authenticate(ctx)
 	if err != nil {
 		return err

@@ -24,7 +24,7 @@ func (s *adminService) SubmitUpdate(
 	if err := s.waitUntilSubmittable(ctx, request.GetUpdate()); err != nil {
 		return nil, err
 	}
-	if err := s.logAccess(ctx, "submit_update", ""); err != nil {
+	if err := s.logEssentialAccess(ctx, "submit_update", ""); err != nil {
 		return nil, err
 	}
 	if err := awaitError(ctx, func(done func(error)) { s.Replica.SubmitUpdate(request.GetUpdate(), done) }); err != nil {
@@ -120,7 +120,7 @@ func (s *adminService) OverrideRecovery(
 		}
 		detail = fmt.Sprintf("%s excluding %v", scope, excluded)
 	}
-	if err := s.logAccess(ctx, "override_recovery", detail); err != nil {
+	if err := s.logEssentialAccess(ctx, "override_recovery", detail); err != nil {
 		return nil, err
 	}
 	switch {
@@ -139,7 +139,7 @@ func (s *adminService) Reload(ctx context.Context, _ *lacev1.ReloadRequest) (*la
 	if s.Options.Reload == nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, "node has no files to reload")
 	}
-	if err := s.logAccess(ctx, "reload", ""); err != nil {
+	if err := s.logEssentialAccess(ctx, "reload", ""); err != nil {
 		return nil, err
 	}
 	if err := s.Options.Reload(); err != nil {
@@ -159,7 +159,7 @@ func (s *adminService) RotateSigningKey(
 	if len(rest) > 0 {
 		return nil, newInvalidArgument("credential: %d bytes follow its end", len(rest))
 	}
-	if err := s.logAccess(ctx, "rotate_signing_key", credential.Key.String()); err != nil {
+	if err := s.logEssentialAccess(ctx, "rotate_signing_key", credential.Key.String()); err != nil {
 		return nil, err
 	}
 	return &lacev1.RotateSigningKeyResponse{}, awaitError(

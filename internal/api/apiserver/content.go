@@ -78,7 +78,7 @@ func (s *recordService) Erase(ctx context.Context, request *lacev1.EraseRequest)
 		return nil, err
 	}
 	// The entry comes first, because an erasure that times out can still take effect.
-	if err := s.logAccess(ctx, "erase", "", ids...); err != nil {
+	if err := s.logEssentialAccess(ctx, "erase", "", ids...); err != nil {
 		return nil, err
 	}
 	var syncError error

@@ -19,6 +19,7 @@ import (
 	"github.com/salvora/blocklace/internal/api/apiport"
 	"github.com/salvora/blocklace/internal/api/auth"
 	"github.com/salvora/blocklace/internal/api/decisions"
+	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/refindex"
@@ -74,6 +75,8 @@ type Options struct {
 	// Directory holds the access log in access/ and rebuildable indexes in references/ and decisions/.
 	Directory string
 	Logger    *slog.Logger
+	// Space bounds the access log on a full disk. It may be nil.
+	Space *diskspace.Budget
 	// MaxConnections is the limit of the port that the server is behind, or 0.
 	MaxConnections int
 	// IsReady answers gRPC health checks. It may be nil.

@@ -25,7 +25,7 @@ func (n *node) getDatabasePath() string { return filepath.Join(n.directory, "dec
 
 func TestErasedDecisionLeavesTheFile(t *testing.T) {
 	t.Parallel()
-	for _, condition := range []string{"listed", "barred", "overloaded", "recovering", "disk full"} {
+	for _, condition := range []string{"listed", "barred", "overloaded", "recovering", "disk full", "log suspended"} {
 		t.Run(condition, func(t *testing.T) {
 			t.Parallel()
 			checkErasedDecisionLeavesTheFile(t, condition)
@@ -79,6 +79,9 @@ func checkErasedDecisionLeavesTheFile(t *testing.T, condition string) {
 		n.own.records[erased.Record.Sequence-1].State = sequencer.ContentErased
 		n.own.mutex.Unlock()
 	} else {
+		if condition == "log suspended" {
+			n.own.heldSequence.Store(uint64(len(proposals)))
+		}
 		n.own.erase(erased.Record)
 	}
 	waitForRemoval := func() { n.waitUntil("the file has no trace of the decision", func() bool { return !hasTrace() }) }
@@ -87,6 +90,7 @@ func checkErasedDecisionLeavesTheFile(t *testing.T, condition string) {
 	}
 	n.isRecovering.Store(false)
 	isFull.Store(false)
+	n.own.heldSequence.Store(0)
 	n.waitForTracker()
 	if listedCount := len(n.list(false)); listedCount != len(proposals)-1 {
 		t.Errorf("%s: %d decisions are listed after the erasure, expected %d", condition, listedCount, len(proposals)-1)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
 const (
@@ -15,7 +16,7 @@ const (
 	// verifyInterval separates two steps of a pass over the file, and passInterval two passes.
 	verifyInterval = time.Second
 	passInterval   = 10 * time.Second
-	// maxSweepPages lets a barred member's nodes check a million rows in 40 s.
+	// maxSweepPages lets a sweep check a million rows in 40 s.
 	maxSweepPages = 256
 )
 
@@ -38,7 +39,8 @@ func (e *eraser) removeErased(ctx context.Context, current checkpoint) error {
 		return nil
 	}
 	e.checkedAt = time.Now()
-	candidates, err := e.listSwept()
+	var candidates []uint64
+	var err error
 	// The rows were read after the erasures up to initialSequence.
 	checkedSequence := max(current.recorded.Sequence, current.initialSequence, e.checkedSequence)
 	unread := selection{first: checkedSequence + 1, last: block.MaxSequence}
@@ -58,23 +60,31 @@ func (e *eraser) removeErased(ctx context.Context, current checkpoint) error {
 	if err == nil {
 		e.checkedSequence = unread.first - 1
 	}
+	// A barred member erases without a block, and a node with a full disk can read only the records that it holds.
+	if errors.Is(err, sequencer.ErrUnavailable) || err == nil && readStanding(e.replica).isBarred(e.self) {
+		return e.sweepRows(ctx)
+	}
 	return err
 }
 
-// listSwept returns the next rows of a barred member, which erases without a block.
-func (e *eraser) listSwept() (sequences []uint64, _ error) {
-	if !readStanding(e.replica).isBarred(e.self) {
-		return nil, nil
-	}
+// sweepRows deletes those of the next rows whose records are erased.
+func (e *eraser) sweepRows(ctx context.Context) error {
+	var sequences []uint64
 	remaining := selection{first: e.sweptSequence + 1, last: block.MaxSequence}
 	err := e.database.view(func(stored tables) error {
 		sequences = remaining.take(stored, maxSweepPages*MaxReadRecords)
 		return nil
 	})
+	if err == nil {
+		err = e.deleteRows(ctx, sequences)
+	}
+	if err != nil {
+		return err
+	}
 	if e.sweptSequence = remaining.first - 1; remaining.isEmpty() {
 		e.sweptSequence = 0
 	}
-	return sequences, err
+	return nil
 }
 
 // deleteRows deletes the rows of those candidates whose records are erased.

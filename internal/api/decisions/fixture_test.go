@@ -102,6 +102,8 @@ type fakeSequencer struct {
 	keys    map[string]uint64
 	// erasedByBlock has the record that the tag of each erasure names.
 	erasedByBlock map[uint64]uint64
+	// heldSequence, unless it is 0, ends the blocks that the node has had space for.
+	heldSequence atomic.Uint64
 }
 
 func (s *fakeSequencer) Append(requests []sequencer.AppendRequest, done func([]sequencer.AppendResult)) {
@@ -132,6 +134,10 @@ func (s *fakeSequencer) Append(requests []sequencer.AppendRequest, done func([]s
 func (s *fakeSequencer) ListRecords(filter sequencer.RecordFilter, done func(sequencer.RecordPage, error)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if held := s.heldSequence.Load(); held != 0 && (filter.LastSequence == 0 || filter.LastSequence > held) {
+		done(sequencer.RecordPage{}, sequencer.ErrUnavailable)
+		return
+	}
 	first, last := filter.FirstSequence, min(cmp.Or(filter.LastSequence, block.MaxSequence), uint64(len(s.records)))
 	if filter.IdempotencyKey != "" {
 		last = s.keys[filter.IdempotencyKey]

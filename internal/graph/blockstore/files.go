@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/checksum"
@@ -319,9 +320,31 @@ func (f *fileSet) replaceIn(directory string, id fileID, data []byte) error {
 		err = f.fs.Rename(path+temporarySuffix, path)
 	}
 	if err != nil {
+		_ = f.fs.Remove(path + temporarySuffix) // it may hold the last free bytes; otherwise the next Open removes it
 		return fmt.Errorf("write %s: %w", id, err)
 	}
 	f.dropHandle(id)
+	return nil
+}
+
+// rewrite is replace for data that is a prefix of the file, apart from damage. On a disk without space for a copy it
+// writes data in place, and zeros over the rest.
+func (f *fileSet) rewrite(id fileID, data []byte) error {
+	err := f.replace(id, data)
+	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		return err
+	}
+	info, statErr := f.fs.Stat(f.getPath(id))
+	if statErr != nil {
+		return err
+	}
+	file, err := f.openForWriting(id)
+	if err == nil {
+		err = writeAndClose(file, slices.Concat(data, make([]byte, max(int(info.Size())-len(data), 0))))
+	}
+	if err != nil {
+		return fmt.Errorf("write %s in place: %w", id, err)
+	}
 	return nil
 }
 

@@ -143,9 +143,9 @@ func (f *fileSet) listFiles(directory string) (ids []fileID, err error) {
 
 // recoverSegment replays one segment, and seals it or makes it the active one.
 //
-// It writes the kept records to a new file. Syncing the old file would not do:
+// It writes the kept records again. Syncing the file would not do:
 // after a failed fsync, Linux serves pages from its cache that it will never
-// write. The copy also removes a torn tail, whose intact pages could otherwise
+// write. That also removes a torn tail, whose intact pages could otherwise
 // reappear behind later appends.
 func (r *recovery) recoverSegment(number uint32) error {
 	replayed, err := r.store.files.replaySegment(number, r.store.graph, &r.store.hashes, true)
@@ -161,7 +161,7 @@ func (r *recovery) recoverSegment(number uint32) error {
 		}
 	}
 	logID, journalID := fileID{number, logFile}, fileID{number, journalFile}
-	if err := r.store.files.replace(logID, replayed.logData); err != nil {
+	if err := r.store.files.rewrite(logID, replayed.logData); err != nil {
 		return err
 	}
 	// A descriptor must not become durable before its record.
@@ -180,7 +180,7 @@ func (r *recovery) recoverSegment(number uint32) error {
 	if recovered.ending != nil {
 		return r.store.sealSegment(recovered)
 	}
-	if err := r.store.files.replace(journalID, replayed.journalData); err != nil {
+	if err := r.store.files.rewrite(journalID, replayed.journalData); err != nil {
 		return err
 	}
 	recovered.journalSize = int64(len(replayed.journalData))

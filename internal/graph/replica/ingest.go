@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/causal"
@@ -50,6 +51,7 @@ type ingester struct {
 	forks    *forkDetector
 	logger   *slog.Logger
 	counters *Counters
+	space    *diskspace.Budget
 	// onAppend runs after each group that enters the store.
 	onAppend  func(group []*block.HashedRange, isLive bool)
 	onFailure func(error)
@@ -64,7 +66,9 @@ type ingester struct {
 	hasExpired  map[int]bool
 	hasActivity bool // a range was staged since the last takeActivity
 	hasFailed   bool
-	publishedAt time.Time // of the last range without a sender
+	// refusedBytes is the size of the last group that had no space, or 0.
+	refusedBytes int64
+	publishedAt  time.Time // of the last range without a sender
 }
 
 func (in *ingester) getRoster() *roster.Roster { return in.registry.State().Roster }
@@ -321,6 +325,9 @@ func (in *ingester) drainGate(now time.Time) {
 
 // appendGroup is the only way into the store.
 func (in *ingester) appendGroup(group []*block.HashedRange, isLive bool, now time.Time) error {
+	if err := in.spendSpace(group); err != nil {
+		return err
+	}
 	if err := in.store.Append(group, now); errors.Is(err, blockstore.ErrCorrupt) && in.store.Err() == nil {
 		// The group points into a damaged segment. It waits for the repair, which a restart would interrupt.
 		return fmt.Errorf("%w: %w", causal.ErrDeferred, err)

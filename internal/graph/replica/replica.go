@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -39,6 +40,8 @@ type Options struct {
 	FS        vfs.FS
 	Directory string
 	Store     *blockstore.Store
+	// Space bounds what is added to Store. It may be nil.
+	Space *diskspace.Budget
 	// Roster is the genesis roster.
 	Roster *roster.Roster
 	Self   network.Peer
@@ -159,6 +162,7 @@ func (r *Replica) createComponents() {
 	r.ingester = &ingester{
 		loop: loop, self: self, store: store, verifier: r.options.Verifier, registry: r.registry, table: r.table,
 		quotas: r.quotas, gate: r.gate, links: r.links, forks: r.forks, logger: logger, counters: &r.counters,
+		space:    r.options.Space,
 		onAppend: r.handleAppend, onFailure: r.fail, stagedTails: map[int]uint64{}, hasExpired: map[int]bool{},
 	}
 	r.server = catchup.NewServer(loop, r.view, settings, r.options.PackJobLimit, logger)
@@ -195,6 +199,8 @@ func (r *Replica) createComponents() {
 		onRestored:   func() { r.post(func() { r.ingester.drainGate(loop.Now()) }) },
 		onFailure:    r.fail,
 		isOverloaded: r.IsOverloaded,
+		isLowOnSpace: r.isLowOnSpace,
+		space:        r.options.Space,
 	}
 	r.hashes = &hashFetcher{loop: loop, store: store, links: r.links, drainGate: r.restorer.onRestored}
 	store.OnMissingHash(r.hashes.postFetch)

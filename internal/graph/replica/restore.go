@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/membership"
@@ -49,6 +50,8 @@ type restorer struct {
 	logger       *slog.Logger
 	onRestored   func()
 	isOverloaded func() bool
+	isLowOnSpace func() bool
+	space        *diskspace.Budget
 	onFailure    func(error)
 
 	restoredCount uint64
@@ -94,19 +97,27 @@ func (r *restorer) compact() {
 		if err != nil {
 			r.logger.Error("compacting the block store failed", "error", err)
 		}
-		r.isCompacting = hasMore && err == nil && !r.isOverloaded()
+		r.isCompacting = hasMore && err == nil && !r.isOverloaded() && r.mayCopySegment()
 		if r.isCompacting {
 			r.loop.PostAfter(scrubJobPause, r.compact)
 		}
 	})
 }
 
+// mayCopySegment reports whether the disk has room for a merge or an unpacking, which can both wait.
+func (r *restorer) mayCopySegment() bool {
+	return !r.isLowOnSpace() && r.space.HasSurplus(2*blockstore.DefaultSegmentBytes)
+}
+
+// mustFreeSpace reports that moving segments to the archive precedes the work that it otherwise yields to.
+func (r *restorer) mustFreeSpace() bool { return !r.mayCopySegment() }
+
 func (r *restorer) scrub() {
-	if !r.isCompacting {
+	if !r.isCompacting && r.mayCopySegment() {
 		r.compact()
 	}
 	now := r.loop.Now()
-	if !r.isMoving && !now.Before(r.nextMove) {
+	if !r.isMoving && (!now.Before(r.nextMove) || r.mustFreeSpace() && r.store.ArchiveErr() == nil) {
 		r.moveSegments()
 	}
 	if r.isScrubbing || now.Before(r.nextScrub) {
@@ -122,15 +133,19 @@ func (r *restorer) moveSegments() {
 	var hasMoved bool
 	var err error
 	r.isMoving, r.nextMove = true, r.loop.Now().Add(scrubInterval)
+	mayUnpack := r.mayCopySegment()
 	r.loop.Offload(func() {
-		if hasMoved, err = r.store.Unpack(); !hasMoved && err == nil {
+		if mayUnpack {
+			hasMoved, err = r.store.Unpack()
+		}
+		if !hasMoved && err == nil {
 			hasMoved, err = r.store.Archive()
 		}
 	}, func() {
 		if err != nil {
 			r.logger.Error("unpacking or archiving a segment failed", "error", err)
 		}
-		r.isMoving = hasMoved && !r.isOverloaded()
+		r.isMoving = hasMoved && (!r.isOverloaded() || r.mustFreeSpace())
 		if r.isMoving {
 			r.loop.PostAfter(scrubJobPause, r.moveSegments)
 		}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -46,6 +47,8 @@ type Options struct {
 	// OnFailure runs after a storage error, at most once per component. The
 	// caller then closes the Core and may open it again.
 	OnFailure func(error)
+
+	Space *diskspace.Budget
 
 	SegmentBytes     int64
 	ArchiveDirectory string
@@ -106,7 +109,7 @@ func Open(options Options) (*Core, error) {
 		Keyring: options.Keyring, Random: options.SequencerRandom, Logger: logger.With("component", "sequencer"),
 		Bootstrap: options.Bootstrap, IsRestored: marks.IsRestored(), Marks: marks, PublishInterval: options.PublishInterval,
 		CheckpointBytes: options.CheckpointBytes, OnFailure: options.OnFailure, Process: options.Process,
-		UnknownPeerWait: options.UnknownPeerWait,
+		UnknownPeerWait: options.UnknownPeerWait, Space: options.Space,
 	})
 	if err != nil {
 		return c, fmt.Errorf("open own chain: %w", err)
@@ -130,7 +133,7 @@ func openReplica(options Options, store *blockstore.Store, logger *slog.Logger) 
 		Store: store, Roster: options.Roster, Self: options.Self, Verifier: options.Verifier,
 		Random: options.ReplicaRandom, Logger: logger, FlushInterval: options.FlushInterval,
 		PackJobLimit: options.PackJobLimit, RedundantEntry: options.RedundantEntry, Memory: *options.GraphMemory,
-		OnFailure: options.OnFailure, OnMembershipChange: updatePeers,
+		OnFailure: options.OnFailure, OnMembershipChange: updatePeers, Space: options.Space,
 	})
 	if err != nil {
 		return nil, err

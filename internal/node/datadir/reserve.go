@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/vfs"
 )
 
@@ -15,8 +16,8 @@ import (
 const ReserveName = "RESERVE"
 
 const (
-	// The reserve doubles within these bounds as the data grows. Reopening the data directory copies up to two
-	// segments of the graph, 64 MiB, and the rest is for erasures and the access log.
+	// The reserve doubles within these bounds as the data grows. A repair copies a segment of the graph, 32 MiB,
+	// and package diskspace divides the rest.
 	minReserveBytes = 8 << 20
 	maxReserveBytes = 128 << 20
 	// maxReserveShare limits the reserve to a sixteenth of a small volume.
@@ -37,32 +38,36 @@ func NewReserve(directory string, measureSpace func() (availableBytes, totalByte
 	return &Reserve{directory: directory, measureSpace: measureSpace, expectedBytes: minReserveBytes}
 }
 
-// Update creates, grows or deletes the file, and reports whether the space is low. It becomes low when less than half
-// of the reserve's size is available beside it, and stays low until the reserve fits twice.
-func (r *Reserve) Update() (isLow bool, _ error) {
+// Update creates, grows or deletes the file, and returns the space afterwards, or the zero value if that is unknown.
+// The space becomes low when less than half of the reserve's size is available beside it, and stays low until the
+// reserve fits twice.
+func (r *Reserve) Update() (diskspace.Measurement, error) {
 	availableBytes, totalBytes, err := r.measureSpace()
 	if err != nil {
-		return false, err
+		return diskspace.Measurement{}, err
 	}
 	path := filepath.Join(r.directory, ReserveName)
 	var heldBytes uint64
-	info, err := os.Stat(path)
-	isHeld := err == nil
+	info, statErr := os.Stat(path)
+	isHeld := statErr == nil
 	if isHeld {
 		heldBytes = uint64(info.Size())
 	}
 	r.growWithData()
 	expectedBytes := min(r.expectedBytes, totalBytes/maxReserveShare)
+	measured := diskspace.Measurement{AvailableBytes: int64(availableBytes), ReserveBytes: int64(expectedBytes)}
 	switch {
-	case isHeld && availableBytes < expectedBytes/2:
-		return true, os.Remove(path)
+	case isHeld && (availableBytes < expectedBytes/2 || availableBytes+heldBytes < expectedBytes):
+		// The next call measures what this frees, which is nothing on a file system without allocation.
+		measured.IsLow, err = true, os.Remove(path)
 	case heldBytes >= expectedBytes:
-		return false, nil
 	case availableBytes+heldBytes < 2*expectedBytes:
-		return !isHeld, nil
+		measured.IsLow = !isHeld
 	default:
-		return false, allocateFile(path, int64(expectedBytes))
+		measured.AvailableBytes -= int64(expectedBytes - heldBytes)
+		err = allocateFile(path, int64(expectedBytes))
 	}
+	return measured, err
 }
 
 func (r *Reserve) growWithData() {

@@ -36,7 +36,8 @@ func TestReserveIsReleasedOnAFullDiskAndReturnsWithTheSpace(t *testing.T) {
 			t.Fatal(err)
 		}
 		freeBytes = step.freeBytes
-		isLow, err := reserve.Update()
+		measured, err := reserve.Update()
+		isLow := measured.IsLow
 		if err != nil || isLow != (step.expectedBytes == 0) || getReserveBytes() != step.expectedBytes {
 			t.Fatalf("step %d: the reserve has %d bytes, isLow is %t, the error is %v", i, getReserveBytes(), isLow, err)
 		}

@@ -67,6 +67,7 @@ func (e emitter) collectNode(s *Snapshot) {
 	e.emitGauge(expiryName, expiryHelp, float64(s.APICertificateExpiry.Unix()), "certificate", "api")
 	e.emitFlag("archive_failed", "Whether the archive hangs, is full or is not mounted.",
 		s.Core != nil && s.Core.Store.ArchiveErr() != nil)
+	e.emitFlag("disk_full", "Whether the node has released its reserve, and stores no more blocks.", s.IsDiskFull)
 	if availableBytes, totalBytes, err := s.Directory.MeasureSpace(); err == nil {
 		e.emitGauge("disk_available_bytes", "Free space of the data directory's file system.", float64(availableBytes))
 		e.emitGauge("disk_total_bytes", "Size of the data directory's file system.", float64(totalBytes))

@@ -20,6 +20,8 @@ import (
 type Snapshot struct {
 	Self    network.Peer
 	IsReady bool
+	// IsDiskFull reports that the reserve is released.
+	IsDiskFull bool
 	// Core is nil while the data directory is closed.
 	Core                  *core.Core
 	Directory             *datadir.Directory

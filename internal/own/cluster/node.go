@@ -57,6 +57,8 @@ type Application interface {
 	Apply(entries []*raftpb.Entry) error
 	// ProposeEntries is the moment to call Node.Propose, so that one write covers a whole callback.
 	ProposeEntries() error
+	// AdmitStorage reports whether a follower has disk space for an entry that extends its log.
+	AdmitStorage(entry *raftpb.Entry, isCommitted bool) bool
 	// MayLead reports whether the node may campaign.
 	MayLead() bool
 	// GetLoad returns the machine's processing delay, and whether it can do all of a leader's work at once.
@@ -420,8 +422,8 @@ func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 		return nil
 	case *clusterwire.RecoveryAnswer:
 		return n.recovery.handleAnswer(peer, message)
-	case *clusterwire.ConfirmationQuery:
-		// It withdraws a confirmation, which a recovering node must not miss.
+	case *clusterwire.ConfirmationQuery, *clusterwire.SpaceReport:
+		// They withdraw a confirmation and stop appends, which a recovering node must not miss.
 		return n.options.Application.HandleMessage(peer.nodeIndex, message)
 	}
 	if !n.IsParticipating() {
@@ -501,6 +503,7 @@ func (n *Node) admitRaftMessage(peer *sibling, message *raftpb.Message) (bool, e
 			return false, nil
 		}
 		n.election.recordLeaderContact(peer)
+		return n.trimToStorable(message), nil
 	case raftpb.MsgHeartbeat:
 		if !isCurrent {
 			break
@@ -524,6 +527,24 @@ func (n *Node) admitRaftMessage(peer *sibling, message *raftpb.Message) (bool, e
 	default:
 	}
 	return true, nil
+}
+
+// trimToStorable cuts an append message before the first entry that the disk has no space for, so that the node
+// acknowledges nothing that it lacks. It reports false for a message that then adds and commits nothing: the leader
+// would repeat it at once after a response, and does so with its next heartbeat without one.
+func (n *Node) trimToStorable(message *raftpb.Message) bool {
+	lastIndex := n.options.Log.Last().Index
+	if message.GetIndex() > lastIndex {
+		return true // The library rejects it.
+	}
+	for i, entry := range message.GetEntries() {
+		index := entry.GetIndex()
+		if index > lastIndex && !n.options.Application.AdmitStorage(entry, index <= message.GetCommit()) {
+			message.Entries = message.GetEntries()[:i]
+			return i > 0 || min(message.GetIndex(), message.GetCommit()) > n.consensus.commit
+		}
+	}
+	return true
 }
 
 func (n *Node) exclude(reason string) {

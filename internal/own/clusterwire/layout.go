@@ -27,6 +27,8 @@ const (
 	MaxRestartCount = 3
 	// maxPointerCount exceeds the references of the largest append.
 	maxPointerCount = 1 << 20
+	// maxErasureCount exceeds the erasures of a page of entries.
+	maxErasureCount = 1 << 24
 	// maxPeerCount exceeds the members of the largest roster.
 	maxPeerCount = 1 << 20
 )
@@ -43,6 +45,7 @@ var prototypes = []Message{
 	&HeadsQuery{}, &HeadsAnswer{},
 	&Hello{}, &PairingOffer{}, &Promise{}, &ReleaseQuery{}, &ReleaseAnswer{},
 	&SpaceReport{}, &AppliedState{}, &SilenceNotice{}, &FrameReceipt{},
+	&ErasureQuery{}, &ErasureAnswer{},
 }
 
 var typeBytes = func() map[reflect.Type]byte {
@@ -219,6 +222,24 @@ func (m *RepairAnswer) code(c *binenc.Codec) {
 }
 
 func (m *SpaceReport) code(c *binenc.Codec) { c.CodeBool(&m.IsLow) }
+
+func (m *ErasureQuery) code(c *binenc.Codec) {
+	c.CodeInteger(&m.Round)
+	codeCounters(c, &m.AfterIndex)
+	c.CodeArray(m.Head.Creator[:])
+	c.CodeBounded(&m.Head.Sequence, block.MaxSequence, "sequence")
+	c.CodeArray(m.Head.Hash[:])
+}
+
+func (m *ErasureAnswer) code(c *binenc.Codec) {
+	c.CodeInteger(&m.Round)
+	codeCounters(c, &m.LastIndex)
+	binenc.CodeList(c, &m.Erasures, maxErasureCount, func(erasure *Erasure) {
+		c.CodeBounded(&erasure.Sequence, block.MaxSequence, "erased sequence")
+		c.CodeBounded(&erasure.TagSequence, block.MaxSequence, "tag sequence")
+	})
+	c.CodeBool(&m.IsComplete)
+}
 
 func (m *KeyQuery) code(c *binenc.Codec) { c.CodeArray(m.Key[:]) }
 

@@ -203,6 +203,23 @@ type RepairAnswer struct {
 // SpaceReport says whether the sender's disk has room only for erasures.
 type SpaceReport struct{ IsLow bool }
 
+// ErasureQuery asks which records up to Head, the sender's last block, the entries after AfterIndex have erased.
+type ErasureQuery struct {
+	Round, AfterIndex uint64
+	Head              block.ID
+}
+
+// ErasureAnswer answers the ErasureQuery of Round for the entries up to LastIndex.
+type ErasureAnswer struct {
+	Round, LastIndex uint64
+	Erasures         []Erasure
+	// IsComplete reports that LastIndex covers every erasure that was acknowledged before the query.
+	IsComplete bool
+}
+
+// Erasure is an erased record, and the block with its erasure tag or 0.
+type Erasure struct{ Sequence, TagSequence uint64 }
+
 // KeyQuery asks whether the receiver holds a signing key.
 type KeyQuery struct{ Key block.PublicKey }
 

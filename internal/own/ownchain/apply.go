@@ -186,6 +186,7 @@ func (c *Chain) eraseRecord(sequence, tagSequence uint64) (bool, error) {
 	if sequence > c.head.Sequence {
 		return false, nil
 	}
+	delete(c.erasedAhead, sequence)
 	slot, err := c.getContentSlot(sequence)
 	if err != nil || slot.contentBytes == 0 {
 		return false, err

@@ -72,6 +72,8 @@ type Chain struct {
 	recentBodies recentBodies
 	// erasedPages has the pages of blocks with an erasure that no checkpoint has taken yet.
 	erasedPages map[uint64]bool
+	// erasedAhead maps the records of EraseAhead to their Erasure.TagSequence, until their erasure is applied.
+	erasedAhead map[uint64]uint64
 }
 
 // Open opens or creates the chain at its last checkpoint. The caller applies
@@ -125,7 +127,7 @@ func openAt(options Options, checkpoint state) (*Chain, error) {
 func newChain(options Options, log *raftlog.Log, checkpoint state) *Chain {
 	return &Chain{
 		options: options, log: log, files: []io.Closer{log},
-		state: checkpoint, checkpointed: checkpoint, erasedPages: map[uint64]bool{},
+		state: checkpoint, checkpointed: checkpoint, erasedPages: map[uint64]bool{}, erasedAhead: map[uint64]uint64{},
 	}
 }
 

@@ -45,6 +45,9 @@ func (c *Chain) getSlot(sequence uint64) (blockSlot, error) {
 // getContentSlot is getSlot for a caller that relies on an available state, which can have reverted.
 func (c *Chain) getContentSlot(sequence uint64) (blockSlot, error) {
 	slot, err := c.getSlot(sequence)
+	if _, isErased := c.erasedAhead[sequence]; isErased {
+		slot.state = ContentErased
+	}
 	if err == nil && slot.state == ContentAvailable {
 		err = c.getErasureCensus().verify(sequence, sequence)
 	}
@@ -132,7 +135,7 @@ func (c *Chain) ReadContent(sequence uint64, includesContent bool) (Content, err
 		}
 	}
 	if slot.state == ContentErased {
-		content.ErasureSequence, err = c.FindKey(getErasureKey(sequence))
+		content.ErasureSequence, err = c.findErasureSequence(sequence)
 		if err != nil {
 			return Content{}, err
 		}

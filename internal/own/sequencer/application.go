@@ -50,6 +50,10 @@ func (a application) ProposeEntries() error {
 	return nil
 }
 
+func (a application) AdmitStorage(entry *raftpb.Entry, isCommitted bool) bool {
+	return a.space.admitEntry(entry, isCommitted)
+}
+
 func (a application) MayLead() bool { return !a.confirmer.isAlarmRefusingReads() }
 
 func (a application) GetLoad() (delay time.Duration, isAvailable bool) {
@@ -66,6 +70,7 @@ func (a application) HandleRecoveryAnswer(state clusterwire.ChainState) error {
 
 func (a application) HandleStart(areSiblingsConfirmed bool) {
 	a.Sequencer.isStarted = true
+	a.node.Broadcast(a.space.createReport())
 	a.confirmer.start(areSiblingsConfirmed)
 }
 
@@ -74,7 +79,7 @@ func (a application) HandleLinkOpen(nodeIndex int) {
 	a.agreement.resetSibling(nodeIndex)
 	a.confirmer.query(nodeIndex)
 	a.proposer.resend(nodeIndex)
-	a.space.handleLinkOpen(nodeIndex)
+	a.node.Send(nodeIndex, a.space.createReport())
 }
 
 func (a application) HandleLinkClose(nodeIndex int) {
@@ -107,6 +112,10 @@ func (a application) HandleMessage(nodeIndex int, message clusterwire.Message) e
 		return a.repairer.handleAnswer(nodeIndex, message)
 	case *clusterwire.SpaceReport:
 		a.space.isLow[nodeIndex] = message.IsLow
+	case *clusterwire.ErasureQuery:
+		a.erasures.handleQuery(nodeIndex, message)
+	case *clusterwire.ErasureAnswer:
+		return a.erasures.handleAnswer(message)
 	case *clusterwire.KeyQuery:
 		a.rotator.handleQuery(nodeIndex, message)
 	case *clusterwire.KeyAnswer:
@@ -119,6 +128,7 @@ func (a application) HandleLeaderChange() {
 	a.confirmer.adopter.abandon()
 	a.publisher.reset()
 	a.tips.reset()
+	a.space.refusedIndex = 0
 	a.proposer.handleLeaderChange()
 }
 

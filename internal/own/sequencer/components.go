@@ -41,12 +41,13 @@ func (s *Sequencer) createComponents(options *Options, node clusterNode, process
 	s.operations = &operationTable{getTime: options.Loop.Now}
 	s.getStoreHead = func() block.ID { return options.Store.Committed().Head(options.Self.Member) }
 	keys := &keySelector{member: options.Self.Member, chain: s.chain, keyring: options.Keyring}
-	s.createStorageComponents(options, node)
+	s.createStorageComponents(options, node, processID)
 	s.createProposalComponents(options, node, keys, processID)
 	s.createConfirmer(options, node, processID)
 	s.createSigningComponents(options, node, keys)
 
 	s.appender.onResolved = s.agreement.awaitBatch
+	s.proposer.admitProposal = s.space.admitProposal
 	s.proposer.maySign = s.confirmer.mayExtendChain
 	s.proposer.isRotationUnpublished = s.publisher.isRotationUnpublished
 	s.proposer.completeProposal = s.tips.completeFirstBlock
@@ -54,8 +55,8 @@ func (s *Sequencer) createComponents(options *Options, node clusterNode, process
 	s.confirmer.onConfirmed = s.publisher.schedule
 }
 
-func (s *Sequencer) createStorageComponents(options *Options, node clusterNode) {
-	s.space = &spaceTracker{selfIndex: options.Self.NodeIndex, node: node}
+func (s *Sequencer) createStorageComponents(options *Options, node clusterNode, processID uint64) {
+	s.space = &spaceTracker{selfIndex: options.Self.NodeIndex, node: node, log: s.chain.Log(), budget: options.Space}
 	s.repairer = &repairer{
 		executor:   s.executor,
 		node:       node,
@@ -64,6 +65,16 @@ func (s *Sequencer) createStorageComponents(options *Options, node clusterNode) 
 		counters:   &s.counters,
 		logger:     options.Logger,
 		byExtent:   map[raftlog.Extent]*repair{},
+	}
+	s.erasures = &erasureExchange{
+		executor:      s.executor,
+		node:          node,
+		chain:         s.chain,
+		operations:    s.operations,
+		repairer:      s.repairer,
+		space:         s.space,
+		checkReadable: s.checkReadable,
+		query:         clusterwire.ErasureQuery{Round: processID},
 	}
 	s.maintainer = &maintainer{
 		executor: s.executor,

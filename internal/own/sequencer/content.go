@@ -17,7 +17,7 @@ const maxPendingErasures = 1 << 14
 // ReadContent returns the record of an own block. It reflects every append and
 // erasure that was acknowledged before the call.
 func (s *Sequencer) ReadContent(id block.ID, done func(Content, error)) {
-	readLinearizably(s, done, func() (Content, error) {
+	readLinearizably(s, id.Sequence, done, func() (Content, error) {
 		if err := s.checkOwnBlock(id); err != nil {
 			return Content{}, err
 		}
@@ -27,29 +27,54 @@ func (s *Sequencer) ReadContent(id block.ID, done func(Content, error)) {
 
 // ListRecords returns one page of own blocks, with the guarantee of ReadContent.
 func (s *Sequencer) ListRecords(filter RecordFilter, done func(RecordPage, error)) {
-	readLinearizably(s, done, func() (RecordPage, error) { return s.chain.ListRecords(filter) })
+	readLinearizably(s, filter.LastSequence, done, func() (RecordPage, error) { return s.chain.ListRecords(filter) })
 }
 
-// readLinearizably calls read after a barrier, and again after each repair that it needs.
-func readLinearizably[Result any](s *Sequencer, done func(Result, error), read func() (Result, error)) {
+// readLinearizably calls read after a barrier, and again after each repair that it needs. lastSequence ends the
+// blocks on which the result depends, or is 0.
+func readLinearizably[Result any](
+	s *Sequencer,
+	lastSequence uint64,
+	done func(Result, error),
+	read func() (Result, error),
+) {
 	var zero Result
-	s.startOperation(0, func(err error) { done(zero, err) }, func(request *operation) error {
-		var attempt func() error
-		attempt = func() error {
-			if err := s.checkReadable(); err != nil {
-				request.fail(err)
-				return nil
-			}
-			result, err := read()
-			if err != nil {
-				return s.handleReadError(err, request, attempt)
-			}
-			if request.finish() {
-				done(result, nil)
-			}
+	request := s.operations.admit(0, func(err error) { done(zero, err) })
+	if request == nil {
+		return
+	}
+	isCovered := false
+	check := func() error {
+		// The leader checks its own state before it answers an erasureExchange.
+		if isCovered && !s.confirmer.isAlarmRefusingReads() {
 			return nil
 		}
-		s.node.AwaitBarrier(request, attempt)
+		return s.checkReadable()
+	}
+	var attempt func() error
+	attempt = func() error {
+		if err := check(); err != nil {
+			request.fail(err)
+			return nil
+		}
+		result, err := read()
+		if err != nil {
+			return s.handleReadError(err, request, attempt)
+		}
+		if request.finish() {
+			done(result, nil)
+		}
+		return nil
+	}
+	s.postOperation(request, func() error {
+		isCovered = s.erasures.covers(lastSequence)
+		return check()
+	}, func() error {
+		if isCovered {
+			s.erasures.await(request, attempt)
+		} else {
+			s.node.AwaitBarrier(request, attempt)
+		}
 		return nil
 	})
 }

@@ -22,6 +22,8 @@ type proposer struct {
 	// processID is the origin of this node's proposals.
 	processID uint64
 	maySign   func() bool
+	// admitProposal reports whether the disks have space for a proposal.
+	admitProposal func(*ownchain.Proposal) bool
 	// isRotationUnpublished reports that the last applied block is a rotation which the block store lacks.
 	isRotationUnpublished func() bool
 	// completeProposal returns the first proposal of an entry with what only the leader knows.
@@ -122,6 +124,9 @@ func (p *proposer) forward(pending *pendingProposal) {
 }
 
 func (p *proposer) enqueue(proposal *ownchain.Proposal, originIndex int, isAdoption bool) {
+	if !p.admitProposal(proposal) {
+		return
+	}
 	p.queue = append(p.queue, queuedProposal{
 		proposal, originIndex, proposal.Size(), p.executor.TickCount(), isAdoption, findRotation(proposal),
 	})

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/eventloop"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -84,6 +85,8 @@ type Options struct {
 	Store     *blockstore.Store
 	Graph     Graph
 	Keyring   Keyring
+	// Space bounds what is added to the log. It may be nil.
+	Space *diskspace.Budget
 	// Random supplies salts and jitter on the goroutines that call Append. The
 	// default is crypto/rand.
 	Random io.Reader
@@ -143,6 +146,7 @@ type Sequencer struct {
 	repairer   *repairer
 	maintainer *maintainer
 	space      *spaceTracker
+	erasures   *erasureExchange
 
 	statusMutex sync.Mutex
 	status      Status
@@ -315,6 +319,8 @@ func (s *Sequencer) handleTick() error {
 	if err := s.confirmer.tick(); err != nil {
 		return err
 	}
+	s.space.tick()
+	s.erasures.tick()
 	s.agreement.tick()
 	s.proposer.tick()
 	s.appender.reservations.tick()

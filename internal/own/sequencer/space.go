@@ -4,19 +4,33 @@ import (
 	"fmt"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
+	"github.com/salvora/blocklace/internal/own/ownchain"
+	"github.com/salvora/blocklace/internal/own/raftlog"
 )
+
+// entryOverheadBytes exceeds what a small entry takes in the log and its indexes beside its data.
+const entryOverheadBytes = 256
 
 // errLowSpace refuses an append that would use up the reserve of a node that the quorum needs.
 var errLowSpace = fmt.Errorf("%w: fewer than two nodes have disk space for new records", ErrUnavailable)
 
-// spaceTracker knows which of the three nodes are low on disk space.
+// spaceTracker knows which of the three nodes are low on disk space, and decides what this one adds to its log.
 type spaceTracker struct {
 	selfIndex int
 	node      clusterNode
+	log       *raftlog.Log
+	budget    *diskspace.Budget
 
 	isLow [network.NodeCount]bool
+	// refusedIndex is the last entry that this node had no space for, until it holds that index or the leader changes.
+	refusedIndex uint64
+	// mustYield is set when the leader has dropped a record that its siblings have space for.
+	mustYield bool
 }
 
 // SetLowOnSpace states whether this node's disk has room only for erasures.
@@ -30,19 +44,17 @@ func (s *Sequencer) SetLowOnSpace(isLow bool) {
 func (t *spaceTracker) setLow(isLow bool) {
 	if t.isLow[t.selfIndex] != isLow {
 		t.isLow[t.selfIndex] = isLow
-		t.node.Broadcast(&clusterwire.SpaceReport{IsLow: isLow})
+		t.node.Broadcast(t.createReport())
 	}
 }
 
-// handleLinkOpen starts both ends of a link from the assumption that the other has space.
-func (t *spaceTracker) handleLinkOpen(nodeIndex int) {
-	t.isLow[nodeIndex] = false
-	if t.isLow[t.selfIndex] {
-		t.node.Send(nodeIndex, &clusterwire.SpaceReport{IsLow: true})
-	}
+// createReport returns what a started node sends on each link. A sibling's last report holds until its next, also
+// across its restart.
+func (t *spaceTracker) createReport() *clusterwire.SpaceReport {
+	return &clusterwire.SpaceReport{IsLow: t.isLow[t.selfIndex]}
 }
 
-// mayAppend lets two nodes with space carry on, even though that fills the disk of the third.
+// mayAppend lets two nodes with space carry on. The third then stops storing their entries.
 func (t *spaceTracker) mayAppend() bool {
 	availableCount := 0
 	for nodeIndex, isLow := range t.isLow {
@@ -51,4 +63,50 @@ func (t *spaceTracker) mayAppend() bool {
 		}
 	}
 	return availableCount >= 2 || !slices.Contains(t.isLow[:], true)
+}
+
+// admitProposal reports whether the leader takes a proposal. One that it drops is sent again to the next leader.
+func (t *spaceTracker) admitProposal(proposal *ownchain.Proposal) bool {
+	if !slices.ContainsFunc(proposal.Contents, func(content []byte) bool { return len(content) > 0 }) {
+		return true
+	}
+	if !t.mayAppend() {
+		return false
+	}
+	if t.budget.TrySpend(diskspace.Records, int64(proposal.Size())+entryOverheadBytes) {
+		return true
+	}
+	t.mustYield = true
+	return false
+}
+
+// admitEntry reports whether a follower stores the entry that follows its log.
+func (t *spaceTracker) admitEntry(entry *raftpb.Entry, isCommitted bool) bool {
+	_, content, _ := raftlog.SplitData(entry.GetData())
+	class := diskspace.Headers
+	if len(content) > 0 {
+		class = diskspace.Records
+	}
+	// Once appends have stopped, the quorum needs this node, and a refused entry would block all later erasures.
+	isNeeded := !t.mayAppend() && (!isCommitted || len(content) == 0)
+	if t.budget.TrySpend(class, int64(len(entry.GetData()))+entryOverheadBytes) || isNeeded {
+		return true
+	}
+	t.refusedIndex = entry.GetIndex()
+	t.budget.SetOwnChainSuspended(true)
+	return false
+}
+
+// isSuspended reports that the node lacks the end of the log for want of space.
+func (t *spaceTracker) isSuspended() bool { return t.refusedIndex > t.log.Last().Index }
+
+func (t *spaceTracker) tick() {
+	if !t.isSuspended() {
+		t.refusedIndex = 0
+	}
+	t.budget.SetOwnChainSuspended(t.isSuspended())
+	if t.mustYield && t.node.IsLeader() {
+		t.node.YieldLeadership("its disk is full")
+	}
+	t.mustYield = false
 }

@@ -75,6 +75,9 @@ func (s *Sequencer) describeWait() string {
 		}
 		return "an operator, because signing has stopped: " + alarm
 	}
+	if s.space.isSuspended() {
+		return "disk space for the later entries of the own chain's log"
+	}
 	return cmp.Or(s.node.DescribeWait(), s.agreement.describeWait(), s.confirmer.describeWait())
 }
 

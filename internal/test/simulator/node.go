@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -38,6 +39,7 @@ type Node struct {
 	// clusterProcess outlives a reopening of the core, and is nil after a kill or a power loss.
 	clusterProcess *cluster.Process
 	graphMemory    replica.Memory
+	space          diskspace.Budget
 	// generation is that of the machine's mesh certificate.
 	generation uint64
 	// wasReplaced is set once two machines have run as this node.
@@ -115,6 +117,7 @@ func (n *Node) Start() {
 		SequencerRandom: s.newChaCha8(),
 		Process:         n.clusterProcess,
 		GraphMemory:     &n.graphMemory,
+		Space:           &n.space,
 		Bootstrap:       true,
 		SegmentBytes:    s.config.SegmentBytes,
 		CheckpointBytes: s.config.CheckpointBytes,

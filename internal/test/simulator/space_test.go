@@ -1,8 +1,14 @@
 package simulator
 
 import (
+	"errors"
+	"math"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/salvora/blocklace/internal/base/diskspace"
+	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
 func (n *Node) setLowOnSpace(isLow bool) {
@@ -35,4 +41,118 @@ func TestNodesThatAreLowOnSpaceStopGrowingAndStillErase(t *testing.T) {
 	o.Nodes[0].setLowOnSpace(false)
 	o.Nodes[1].setLowOnSpace(false)
 	s.CheckFinalState()
+}
+
+// fillDisk leaves availableBytes to all classes of writes together, and is a whole disk again with math.MaxInt64.
+func (n *Node) fillDisk(availableBytes int64) {
+	isLow := availableBytes < math.MaxInt64
+	n.space.SetMeasurement(diskspace.Measurement{AvailableBytes: availableBytes, IsLow: isLow})
+	n.setLowOnSpace(isLow)
+}
+
+func (n *Node) restartWithFullDisk() {
+	n.Kill()
+	n.Start()
+	n.setLowOnSpace(true)
+}
+
+// readOnce returns the state of record at n, or fails the test.
+func (n *Node) readOnce(t *testing.T, record *Record) (state sequencer.ContentState) {
+	t.Helper()
+	readErr := errors.New("the read has not returned")
+	n.Core().Sequencer.ReadContent(record.ID, func(content sequencer.Content, err error) {
+		state, readErr = content.State, err
+	})
+	n.simulation.Clock.RunFor(200 * time.Millisecond)
+	if readErr != nil {
+		t.Fatalf("reading %v at %v: %v", record.ID, n, readErr)
+	}
+	return state
+}
+
+func TestRestartedNodesStillRefuseAppendsOnFullDisks(t *testing.T) {
+	s := startScenario(t, Config{OrganizationCount: 2})
+	o := s.Organizations[0]
+	stored := o.appendAndWait(1)
+	o.Nodes[0].setLowOnSpace(true)
+	o.Nodes[1].setLowOnSpace(true)
+	for _, node := range o.Nodes[:2] {
+		node.restartWithFullDisk()
+		s.Clock.RunFor(5 * time.Second)
+	}
+	refused := o.AppendMany(1)[0]
+	o.Erase(stored[0])
+	s.Clock.RunFor(time.Minute)
+	if refused.IsAcknowledged() || !stored[0].isErased {
+		t.Fatalf("appended: %t, erased: %t, expected only the erasure", refused.IsAcknowledged(), stored[0].isErased)
+	}
+	o.Nodes[0].setLowOnSpace(false)
+	o.Nodes[1].setLowOnSpace(false)
+	s.CheckFinalState()
+}
+
+func TestRestartOnAFullDiskStoresNoMoreOfABacklogThanFits(t *testing.T) {
+	s := startScenario(t, Config{OrganizationCount: 2})
+	o, other := s.Organizations[0], s.Organizations[1]
+	full, stored := o.Nodes[2], o.appendAndWait(1)[0]
+	s.Clock.RunFor(time.Second)
+	full.fillDisk(20_000)
+	backlog := other.appendAndWait(1000)
+	s.Clock.RunFor(time.Second)
+	full.restartWithFullDisk()
+	s.Clock.RunFor(20 * time.Second)
+	fetchCount := full.countReceivedBlocks(other)
+	s.Clock.RunFor(20 * time.Second)
+	expectAtMost(t, "blocks received without space for them", full.countReceivedBlocks(other)-fetchCount, 0)
+	expectAtMost(t, "stored blocks of the backlog", full.Core().Store.Committed().Head(other.ID).Sequence, 20_000/33)
+	if full.Core().Replica.IsRecovered() || full.readOnce(t, stored) != sequencer.ContentAvailable {
+		t.Fatal("expected a node that serves its records, and gives no negative answer")
+	}
+	full.fillDisk(math.MaxInt64)
+	s.waitForExposure(backlog[len(backlog)-1].ID, o)
+	s.CheckFinalState()
+}
+
+func TestNodeWithoutSpaceForTheLogErasesAndServesTheRecordsThatItHolds(t *testing.T) {
+	for _, isLeader := range []bool{false, true} {
+		s := startScenario(t, Config{OrganizationCount: 2})
+		o := s.Organizations[0]
+		stored := o.appendAndWait(3)
+		s.Clock.RunFor(time.Second)
+		full := o.FindLeader()
+		if !isLeader {
+			full = o.Nodes[(full.peer.NodeIndex+1)%len(o.Nodes)]
+		}
+		full.fillDisk(0)
+		later := o.appendAndWait(20)
+		for index, restarts := range []bool{false, true} {
+			if restarts {
+				full.restartWithFullDisk()
+			}
+			s.Clock.RunFor(5 * time.Second)
+			erased := stored[index]
+			for o.Erase(erased); !erased.isErased; {
+				s.Clock.RunFor(time.Millisecond)
+			}
+			if full.readOnce(t, stored[0]) != sequencer.ContentErased || full.readOnce(t, erased) != sequencer.ContentErased ||
+				full.readOnce(t, stored[2]) != sequencer.ContentAvailable {
+				t.Fatal("expected the erased records to be erased, and the other to be available")
+			}
+		}
+		o.Erase(stored[2]) // No read follows.
+		s.Clock.RunFor(20 * time.Second)
+		for _, record := range slices.Concat(stored, later) {
+			if paths := full.Disk.FindBytes(record.Request.Payload); len(paths) > 0 {
+				t.Fatalf("%v holds the payload of %v, which is erased or had no space", paths, record.ID)
+			}
+		}
+		expectAtMost(t, "own blocks in the full node's graph", full.Core().Store.Committed().Head(o.ID).Sequence, 3)
+
+		full.fillDisk(math.MaxInt64)
+		s.Clock.RunFor(10 * time.Second)
+		if full.readOnce(t, later[0]) != sequencer.ContentAvailable {
+			t.Fatal("the node has not caught up")
+		}
+		s.CheckFinalState()
+	}
 }

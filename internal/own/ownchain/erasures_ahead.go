@@ -1,0 +1,77 @@
+package ownchain
+
+import (
+	"errors"
+
+	"github.com/salvora/blocklace/internal/own/raftlog"
+)
+
+// Erasure is a record that a committed entry has erased. TagSequence is its Content.ErasureSequence.
+type Erasure struct{ Sequence, TagSequence uint64 }
+
+// ListErasures returns the records up to lastSequence that the applied entries after afterIndex have erased, as far as
+// one page reaches, and the last entry that it has read. It can fail with a *DamageError.
+func (c *Chain) ListErasures(afterIndex, lastSequence uint64) (erasures []Erasure, lastIndex uint64, _ error) {
+	var candidates []uint64
+	lastIndex, endIndex := afterIndex, min(c.appliedIndex, afterIndex+maxPageSlots)
+	for byteCount := 0; lastIndex < endIndex && byteCount < maxPageBytes && len(candidates) < maxPageSlots; lastIndex++ {
+		entry, extent, err := c.log.ReadEntry(lastIndex + 1)
+		if errors.Is(err, raftlog.ErrChecksum) {
+			return nil, 0, &DamageError{Damage{Extent: extent}}
+		} else if err != nil {
+			return nil, 0, err
+		}
+		byteCount += len(entry.GetData())
+		command, content, _ := raftlog.SplitData(entry.GetData())
+		// The rest of a malformed entry is void.
+		_ = visitItems(command, content, func(item *storedItem) error {
+			for _, sequence := range item.ErasedSequences {
+				if sequence <= lastSequence {
+					candidates = append(candidates, sequence)
+				}
+			}
+			return nil
+		})
+	}
+	for _, sequence := range candidates {
+		slot, err := c.getContentSlot(sequence)
+		if err != nil {
+			return nil, 0, err
+		}
+		if slot.state != ContentErased {
+			continue // The item was invalid.
+		}
+		tagSequence, err := c.findErasureSequence(sequence)
+		if err != nil {
+			return nil, 0, err
+		}
+		erasures = append(erasures, Erasure{sequence, tagSequence})
+	}
+	return erasures, lastIndex, nil
+}
+
+// EraseAhead carries out an erasure whose entry this node has not applied. The indexes must remain a function of the
+// applied entries, so only memory records it, and the caller repeats it after a restart.
+func (c *Chain) EraseAhead(erasure Erasure) error {
+	if erasure.Sequence == 0 || erasure.Sequence > c.head.Sequence {
+		return nil
+	}
+	slot, err := c.getContentSlot(erasure.Sequence)
+	if err != nil || slot.state == ContentErased {
+		return err
+	}
+	c.erasedAhead[erasure.Sequence] = erasure.TagSequence
+	c.ClearMissing(erasure.Sequence)
+	if slot.contentBytes > 0 {
+		c.log.Erase(slot.contentOffset, slot.contentBytes)
+	}
+	return nil
+}
+
+// findErasureSequence returns Content.ErasureSequence of an erased record.
+func (c *Chain) findErasureSequence(sequence uint64) (uint64, error) {
+	if tagSequence, isAhead := c.erasedAhead[sequence]; isAhead {
+		return tagSequence, nil
+	}
+	return c.FindKey(getErasureKey(sequence))
+}

@@ -1,0 +1,10 @@
+# Three full disks raised no alert
+
+- **Found by** a model that acted as a tester, on real processes.
+- **How it showed.** Every append failed, yet all nodes were ready, and no rule was pending or firing.
+- **Cause.** The only rule on space needs a falling value, and none used the stall.
+- **Fix.** The gauge `lace_disk_full`, the alerts `LaceDiskFull` and `LaceNodeStalled`, and a problem in `lace status`. `/readyz`
+  and `lace status --wait` still pass: such nodes serve reads and erasures, and the remedy is a rolling restart.
+- **Test.** The case of a full disk in `packaging/alerts_test.yml`.
+- **Failed attempts.** None.
+- **Cost.** None.
