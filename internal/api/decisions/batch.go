@@ -231,7 +231,7 @@ func (b *batch) applyMatches(ctx context.Context, stored tables, matches []match
 	}
 	// Each range is then loaded once, and a block after its ancestors.
 	slices.SortFunc(candidates, func(a, b candidate) int { return a.source.Compare(b.source) })
-	for _, c := range candidates {
+	for _, c := range slices.Compact(candidates) {
 		if c.row.answers, err = b.finder.addSource(c.row.proposal, c.row.answers, c.source, &loader); err != nil {
 			return err
 		}

@@ -166,10 +166,15 @@ func (s *Service) isDisputed(id block.ID, position *Position) (bool, error) {
 func (s *Service) IsErased(ctx context.Context, id block.ID, metadataSalt block.Salt) (bool, error) {
 	tag := block.ErasureTag(metadataSalt, id.Sequence)
 	// A creator that matches only the key's 63 bits has still stated the erasure to nodes, if not provably.
-	sources, _, err := s.finder.index.FindTags(
-		ctx,
-		[]refindex.Key{refindex.GetTagKey(id.Creator, &tag)},
-		refindex.Position{},
-	)
-	return slices.ContainsFunc(sources, func(source block.ID) bool { return source.Sequence > id.Sequence }), err
+	keys := []refindex.Key{refindex.GetTagKey(id.Creator, &tag)}
+	for page := (refindex.TagPage{HasMore: true}); page.HasMore; {
+		var err error
+		if page, err = s.finder.index.FindTags(ctx, keys, page.End); err != nil {
+			return false, err
+		}
+		if slices.ContainsFunc(page.Sources, func(source block.ID) bool { return source.Sequence > id.Sequence }) {
+			return true, nil
+		}
+	}
+	return false, nil
 }

@@ -3,6 +3,7 @@ package decisions
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -118,27 +119,37 @@ func (f *finder) continueSearches(
 	searches map[block.MemberID]*search,
 	since refindex.Position,
 ) error {
-	var keys []refindex.Key
-	for member := range searches {
-		keys = appendTagKeys(keys, proposal, member)
+	loader, unfinished := sourceLoader{Loader: feed.Loader{View: f.view}}, maps.Clone(searches)
+	// Without a fork, a member's further blocks all follow its first verdict.
+	isAnswered := func(member block.MemberID, result *search) bool {
+		return len(result.answers) > 0 && !f.view.HasForks(member)
 	}
-	sources, end, err := f.index.FindTags(ctx, keys, since)
-	if err != nil {
-		return err
-	}
-	// A block is then visited after its ancestors.
-	slices.SortFunc(sources, block.ID.Compare)
-	loader := sourceLoader{Loader: feed.Loader{View: f.view}}
-	for _, source := range sources {
-		result := searches[source.Creator]
-		result.answers, err = f.addSource(proposal, result.answers, source, &loader)
-		if err := cmp.Or(ctx.Err(), err); err != nil {
+	for page := (refindex.TagPage{End: since, HasMore: true}); page.HasMore && len(unfinished) > 0; {
+		var keys []refindex.Key
+		for member := range unfinished {
+			keys = appendTagKeys(keys, proposal, member)
+		}
+		var err error
+		if page, err = f.index.FindTags(ctx, keys, page.End); err != nil {
 			return err
 		}
-	}
-	for member, result := range searches {
-		result.end = end
-		f.storeSearch(searchKey{proposal.ID.Hash, member}, *result)
+		for _, source := range page.Sources {
+			if result := unfinished[source.Creator]; !isAnswered(source.Creator, result) {
+				result.answers, err = f.addSource(proposal, result.answers, source, &loader)
+			}
+			if err := cmp.Or(ctx.Err(), err); err != nil {
+				return err
+			}
+		}
+		// A call that times out leaves its pages to the next.
+		for member, result := range unfinished {
+			covered := search{answers: slices.Clone(result.answers), end: page.End}
+			if !page.HasMore {
+				covered.headSequence = result.headSequence
+			}
+			f.storeSearch(searchKey{proposal.ID.Hash, member}, covered)
+		}
+		maps.DeleteFunc(unfinished, isAnswered)
 	}
 	return nil
 }

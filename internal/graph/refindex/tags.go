@@ -43,34 +43,60 @@ func AppendReferenceAndTagKeys(dst []BlockKey, stored *block.Range) []BlockKey {
 // Position ends the entries that a query has covered. The zero value precedes all entries.
 type Position struct{ generation, ordinal uint64 }
 
-// FindTags returns the blocks after since that have one of keys, in causal order for each key, and the position that
-// continues the query. The blocks need CompleteSource. It sorts keys.
-func (x *Index) FindTags(
-	ctx context.Context,
-	keys []Key,
-	since Position,
-) (sources []block.ID, end Position, err error) {
+// A page has up to maxPageMatchCount matches, or minKeyMatchCount for each key if that is more. A member can repeat
+// a tag millions of times.
+const maxPageMatchCount, minKeyMatchCount = 16 << 10, 64
+
+// TagPage is a part of the blocks that have one of a query's keys.
+type TagPage struct {
+	// Sources is sorted, so a block follows its ancestors. The blocks need CompleteSource.
+	Sources []block.ID
+	// End continues the query. HasMore means that the index has further matches.
+	End     Position
+	HasMore bool
+}
+
+// FindTags returns the first page of the blocks after since that have one of keys. It sorts keys.
+func (x *Index) FindTags(ctx context.Context, keys []Key, since Position) (page TagPage, err error) {
 	slices.SortFunc(keys, func(a, b Key) int { return a.compare(&b) })
+	maxKeyMatchCount := max(maxPageMatchCount/max(len(keys), 1), minKeyMatchCount)
+	var matches []entry
 	err = x.query(ctx, func() error {
-		end = Position{x.table.openingID, x.table.nextOrdinal}
-		if since.generation != end.generation {
+		page, matches = TagPage{End: Position{x.table.openingID, x.table.nextOrdinal}}, nil
+		if since.generation != page.End.generation {
 			since.ordinal = 0
 		}
+		matchCounts := map[Key]int{}
 		return x.table.visitKeys(keys, since.ordinal, func(e *entry) bool {
-			sources = append(sources, e.source)
+			if e.ordinal < page.End.ordinal && matchCounts[e.key] == maxKeyMatchCount {
+				page.End.ordinal, page.HasMore = e.ordinal, true
+			}
+			if e.ordinal >= page.End.ordinal {
+				return false
+			}
+			matchCounts[e.key]++
+			matches = append(matches, *e)
 			return true
 		})
 	})
-	return sources, end, err
+	for i := range matches {
+		if matches[i].ordinal < page.End.ordinal {
+			page.Sources = append(page.Sources, matches[i].source)
+		}
+	}
+	slices.SortFunc(page.Sources, block.ID.Compare)
+	page.Sources = slices.Compact(page.Sources)
+	return page, err
 }
 
 // IndexLog returns the end of the index once Options.AppendKeys has seen all blocks that were durable at the call.
 func (x *Index) IndexLog(ctx context.Context) (Position, error) {
-	_, end, err := x.FindTags(ctx, nil, Position{})
-	return end, err
+	page, err := x.FindTags(ctx, nil, Position{})
+	return page.End, err
 }
 
-// visitKeys visits the entries from firstOrdinal on that have one of keys, which are sorted.
+// visitKeys visits the entries from firstOrdinal on that have one of keys, which are sorted. It visits each key's
+// in order. A false result of visit skips the later ones of that key and file, or all later pending ones.
 func (t *table) visitKeys(keys []Key, firstOrdinal uint64, visit func(*entry) bool) error {
 	if len(keys) == 0 {
 		return nil
@@ -94,7 +120,9 @@ func (t *table) visitKeys(keys []Key, firstOrdinal uint64, visit func(*entry) bo
 			if _, isFound := slices.BinarySearchFunc(keys, e.key, func(a, b Key) int { return a.compare(&b) }); isFound {
 				var found entry
 				t.expand(&found, e)
-				visit(&found)
+				if !visit(&found) {
+					break
+				}
 			}
 		}
 	}
