@@ -335,3 +335,17 @@ func TestRevocationThatBuildsOnAVoidAmendmentMustBeProposedAgain(t *testing.T) {
 	}
 	expectRevoked(t, settle(members, signAs(members, newRevocation(4), 0, 1)), 4)
 }
+
+func TestRevocationOfAnEarlierEpochDropsNoGovernorByName(t *testing.T) {
+	genesis := consortium.Roster
+	change := newGovernorChange(0, 1, 2, 3, 4)
+	governors := change.ChangeGovernors.Governance.Governors
+	index := slices.IndexFunc(governors, func(governor roster.Governor) bool { return governor.Name == "member-4" })
+	governors[index].Key = consortium.NewApplicant(7).Description.RootKey
+	change.ChangeGovernors.Governance = roster.NewGovernance(governors)
+	members := applyAll(settle(genesis, signAs(genesis, change, 0, 1, 2)), signAs(genesis, newRevocation(4), 0, 1, 2))
+	expectRevoked(t, members, 4)
+	if names := listGovernorNames(members); len(names) != 5 {
+		t.Errorf("the governors are %v, expected all five", names)
+	}
+}

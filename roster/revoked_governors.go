@@ -29,8 +29,15 @@ func (r *Roster) checkNoRevokedGovernor(amendment *Amendment) error {
 		target = r.memberByID[amendment.Revoke.LastGood.Creator]
 	}
 	governance := r.governance
-	if amendment.ChangeGovernors != nil {
+	if amendment.startsEpoch() {
 		governance = amendment.ChangeGovernors.Governance
+	} else if amendment.isRemoval() {
+		signers, err := r.FindSigners(amendment)
+		if err != nil {
+			return err
+		}
+		removal := &heldUpdate{Amendment: amendment, epoch: r.getEpoch(amendment.Authority), signers: signers}
+		governance = governance.applyRemoval(removal, r.getEpoch(r.authority))
 	}
 	for _, governor := range governance.Governors {
 		if target.hasRootKey(block.PublicKey(governor.Key)) || amendment.startsEpoch() && r.isRevokedKey(governor.Key) {

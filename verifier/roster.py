@@ -347,7 +347,7 @@ class Roster:
                 and removal.has_enough_signers(signers, self.is_legacy(update.authority)),
                 "a listed removal is unknown, is of another epoch, or has too few signers",
             )
-            signers = self.apply_removal(signers, self.amendments[removal_hash]) or signers
+            signers = self.apply_removal(signers, self.amendments[removal_hash], update.authority) or signers
         return signers
 
     def check_signers(self, update: Update, signers: Governance) -> None:
@@ -383,7 +383,11 @@ class Roster:
             and (is_of_epoch or (update.crosses_epochs() and not is_legacy))
             and self.effective_hashes.issuperset([update.authority, *update.removals])
             and update.has_enough_signers(self.governance, is_legacy)
-            and (update.kind != REMOVE_IN_EPOCH or is_legacy or self.apply_removal(self.governance, update) is not None)
+            and (
+                update.kind != REMOVE_IN_EPOCH
+                or is_legacy
+                or self.apply_removal(self.governance, update, self.authority) is not None
+            )
         )
 
     def apply_governor_changes(self, is_last: bool) -> None:
@@ -401,7 +405,7 @@ class Roster:
             removal = max(late, key=lambda update: update.count_signers(self.governance))
             self.apply_amendments([removal])
             self.removals.append(removal.hash)
-            self.governance = self.apply_removal(self.governance, removal) or self.governance
+            self.governance = self.apply_removal(self.governance, removal, self.authority) or self.governance
 
     def finish_updates(self) -> None:
         """Apply the amendments that no change of governors has ratified, and require that all are in effect."""
@@ -429,10 +433,11 @@ class Roster:
                 case KeyChange(member_id, statement) if member_id in self.members:
                     self.members[member_id].statements.append(statement._replace(update_hash=update.hash))
 
-    def apply_removal(self, governance: Governance, removal: Update) -> Governance | None:
-        """Repeat on governance a removal that another set of governors has signed. Return None if no key remains."""
+    def apply_removal(self, governance: Governance, removal: Update, authority: bytes) -> Governance | None:
+        """Repeat on authority's governance a removal that another set has signed. Return None if no key remains."""
         before, after = self.signers_by_amendment[removal.hash].keys, self.get_governance(removal.hash).keys
-        names = {name for key, name in before.items() if key not in after}
+        is_of_epoch = self.get_epoch(removal.authority) == self.get_epoch(authority)
+        names = {name for key, name in before.items() if key not in after and is_of_epoch}
         removed = [
             key
             for key, name in sorted(governance.keys.items())

@@ -58,6 +58,9 @@ func buildOrderedVectors(network *testnetwork.Network) []updateVector {
 		UpdateEndpoints: &roster.EndpointUpdate{RootState: roster.RootState{Member: a.ID}},
 	}))
 	move.Version = 3
+	namesake := *c
+	namesake.Description.RootKey = applicant.Description.RootKey
+	seatNamesake := sign(genesis, install(a, b, &namesake), a.RootKey, b.RootKey)
 
 	return []updateVector{
 		newValid("version 3: revocation", genesis, only(c), revokeC),
@@ -73,6 +76,8 @@ func buildOrderedVectors(network *testnetwork.Network) []updateVector {
 		newValid("version 3: revocation ratified before the admission", after(admit), nil, revokeApplicant, earlyChange,
 			sign(after(revokeApplicant, earlyChange), admission, a.RootKey, b.RootKey)),
 		newValid("version 3: half suffices under a legacy authority", genesis, only(b, c), legacyRevokeC, revokeBByC),
+		newValid("version 3: removal of an earlier epoch drops no key by name", genesis, only(c), seatNamesake, revokeC,
+			sign(after(seatNamesake, revokeC), install(a), a.RootKey, applicant.RootKey)),
 		newInvalid("version 3: removal by half", revokeC, revokeBByC),
 		newInvalid("version 3: removal of version 1 by half", revokeC,
 			signUpdate(proposeVersion2(genesis, revoke(b)), a.RootKey, c.RootKey)),
