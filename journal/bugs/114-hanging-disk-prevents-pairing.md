@@ -5,7 +5,7 @@
   good.
 - **Cause.** The hung node counted as present because its link was open, so the other two did not pair. It could not answer a
   recovery, which needs an fsync.
-- **Fix.** A node whose write has hung for 3 s announces that it takes no part, until the write returns. The others pair as beside
+- **Fix.** A node whose write has hung for 15 s announces that it takes no part, until the write returns. The others pair as beside
   a dead node. A node pairs only with a sibling that is present, and only while its own disk works, so two hanging disks bind
   nobody.
 - **Test.** sequencer `TestNodeRestartsBesideASiblingWhoseDiskHangs`.

@@ -14,6 +14,10 @@ import (
 // since the third cannot stand in for a partner that dies before the release.
 const pairingTicks = 14
 
+// absentWriteTicks is how long a write must hang before its node announces that it is absent. Disks that share a
+// back end stall together, and the partner's stall would then stop the two that have resumed.
+const absentWriteTicks = 100
+
 // Graph is the node's copy of the shared graph, which recovers from the same siblings as the log.
 type Graph interface {
 	// RecoverFromOneSibling reports the sibling on whose voucher the node starts.
@@ -188,10 +192,10 @@ func (p *pairing) unpair(peer *sibling) {
 	}
 }
 
-// isBlocked reports whether only the promise to an unreachable partner keeps the node from a quorum.
+// isBlocked reports whether only the promise to an absent partner keeps the node from a quorum.
 func (p *pairing) isBlocked() bool {
 	partner := p.getPartner()
-	return partner != nil && !partner.isAdmitted && p.siblings.getOther(partner).isPresent()
+	return partner != nil && !partner.isPresent() && p.siblings.getOther(partner).isPresent()
 }
 
 // override leaves a stored promise alone until Raft has started, since recovery.adoptPairing replaces it.

@@ -61,7 +61,7 @@ func TestNodeRestartsBesideASiblingWhoseDiskHangs(t *testing.T) {
 				setHanging(hanging, true)
 				c.clock.RunFor(2 * time.Second)
 				other.appendRecords(1)
-				c.clock.RunFor(10 * time.Second)
+				c.clock.RunFor(20 * time.Second)
 				if hanging.isReady() {
 					t.Fatal("the hanging node is ready")
 				}
@@ -74,4 +74,32 @@ func TestNodeRestartsBesideASiblingWhoseDiskHangs(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestShortStallOfADiskBindsNoSibling(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, second, first := c.getRoles()
+	c.clock.Repeat(100*time.Millisecond, func() { leader.startAppend(c.newRequest()) })
+	first.loop.SetJobsHanging(true)
+	c.clock.RunFor(8 * time.Second)
+	second.loop.SetJobsHanging(true)
+	c.clock.RunFor(2 * time.Second)
+	first.loop.SetJobsHanging(false)
+	c.waitUntil("two ready nodes", func() bool { return leader.isReady() && first.isReady() })
+	first.appendRecords(1)
+}
+
+func TestWaitForAPartnerWhoseDiskHangsIsNamedAndCanBeOverridden(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, partner, third := c.getRoles()
+	c.isolate(third)
+	c.waitUntil("the pairing", func() bool { return leader.Status().IsPaired })
+	partner.loop.SetJobsHanging(true)
+	leader.tryAppend(c.newRequest())
+	c.links.Heal()
+	c.clock.RunFor(20 * time.Second)
+	leader.checkWaiting("a release from node")
+	leader.OverrideSiblings()
+	c.waitUntil("two ready nodes", func() bool { return leader.isReady() && third.isReady() })
+	third.appendRecords(1)
 }
