@@ -35,7 +35,9 @@ func TestRoutesToAnUnreachableMemberSettle(t *testing.T) {
 		}
 	})
 	s.Clock.RunFor(8 * time.Second)
-	messageCount -= countRepairs() - earlierRepairCount
+	repairCount := countRepairs() - earlierRepairCount
+	messageCount -= repairCount
+	expectAtMost(t, "repairs from 8 s after the cut", repairCount, len(s.ListHonestNodes())/2)
 	expectAtMost(t, "subscriptions, other than repairs, and route changes from 8 s after the cut", messageCount, 0)
 	expectAtMost(t, "subscriptions to an unreachable member from 8 s after the cut", lostCount, 0)
 	for _, node := range s.ListHonestNodes() {
