@@ -99,10 +99,15 @@ type monitoredStream struct {
 	connect.ClientStream
 	monitor               attemptMonitor
 	isWatch, hasResponded bool
+	// interval is the time between responses that the request asks for. The node sends no heartbeat within it.
+	interval time.Duration
 }
 
 // Send waits for the response's headers if the request is a single message.
 func (s *monitoredStream) Send(request any) error {
+	if frontier, isFrontier := request.(*lacev1.WatchFrontierRequest); isFrontier {
+		s.interval = frontier.GetInterval().AsDuration()
+	}
 	return s.monitor.awaitResponse(func() error { return s.ClientStream.Send(request) })
 }
 
@@ -110,7 +115,7 @@ func (s *monitoredStream) CloseSend() error { return s.monitor.awaitResponse(s.C
 
 func (s *monitoredStream) Receive(response any) error {
 	if s.isWatch && s.hasResponded {
-		timer := time.AfterFunc(maxWatchSilence+s.monitor.client.options.FailoverTimeout, func() {
+		timer := time.AfterFunc(s.interval+maxWatchSilence, func() {
 			const format = "%s has sent no heartbeat for %s"
 			s.monitor.cancel(connect.Errorf(connect.CodeUnavailable, format, s.monitor.target.baseURL, maxWatchSilence))
 		})

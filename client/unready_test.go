@@ -1,12 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"reflect"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -156,4 +159,37 @@ func TestWatchThatNoNodeServesBacksOffAndEnds(t *testing.T) {
 			}
 		})
 	}
+}
+
+// silentStream answers once, and then waits for the end of its context.
+type silentStream struct {
+	connect.ClientStream
+	ctx          context.Context
+	hasResponded bool
+}
+
+func (*silentStream) Send(any) error { return nil }
+
+func (s *silentStream) Receive(any) error {
+	if s.hasResponded {
+		<-s.ctx.Done()
+	}
+	s.hasResponded = true
+	return s.ctx.Err()
+}
+
+func TestSilentWatchEndsAfterItsIntervalAndThreeHeartbeats(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval = time.Minute
+		// The failover timeout is so long that no health check starts.
+		api := &Client{options: Options{FailoverTimeout: time.Hour}}
+		monitor := api.newAttemptMonitor(t.Context(), new(node))
+		stream := &monitoredStream{ClientStream: &silentStream{ctx: monitor.ctx}, monitor: monitor, isWatch: true}
+		start := time.Now()
+		err := errors.Join(stream.Send(&lacev1.WatchFrontierRequest{Interval: durationpb.New(interval)}), stream.Receive(nil))
+		if err = cmp.Or(err, stream.Receive(nil)); connect.CodeOf(err) != connect.CodeUnavailable ||
+			time.Since(start) != interval+maxWatchSilence {
+			t.Errorf("error is %v after %v, expected unavailable after %v", err, time.Since(start), interval+maxWatchSilence)
+		}
+	})
 }

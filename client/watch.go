@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -100,8 +101,12 @@ func followStream[T any](
 		}
 		defer stream.Close() //nolint:errcheck // The stream is abandoned or has already failed.
 		for isFirst := true; ; isFirst = false {
+			start := time.Now()
 			response, err := stream.Receive()
 			if err != nil {
+				if !isFirst && time.Since(start) > lacev1.HeartbeatInterval {
+					retry.failureCount = 0 // The node served a long interval, so this is a new outage.
+				}
 				return err
 			}
 			retry.recordResponse(isFirst, response)
