@@ -1834,7 +1834,7 @@ type DecisionChange struct {
 	Verdict *MemberVerdict `protobuf:"bytes,3,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// Differs from decision.state in the one change that enters that state.
 	PreviousState DecisionState `protobuf:"varint,4,opt,name=previous_state,json=previousState,proto3,enum=lace.v1.DecisionState" json:"previous_state,omitempty"`
-	// Set where the cursor does not prove what this stream has delivered. After a restore the node then sends all changes
+	// Set where the cursor does not prove what this stream has delivered, as after a restore. The node then sends all changes
 	// of the decision again: look up decision.id before acting on them. On an erasure it means that changes before it,
 	// even a commit, may never have been delivered: look up decision.record_id.
 	MayRepeat     bool `protobuf:"varint,5,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`

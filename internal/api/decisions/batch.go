@@ -74,7 +74,10 @@ func (b *batch) addRecord(ctx context.Context, source *record) error {
 	}
 	if proposal := source.getKeptProposal(); proposal != nil {
 		proposal.Terms = nil
-		b.added = append(b.added, &row{record: source.ID, proposal: proposal})
+		b.added = append(
+			b.added,
+			&row{record: source.ID, proposal: proposal, isKeptAgain: source.followsErasedImport(proposal)},
+		)
 	}
 	if source.State == sequencer.ContentErased {
 		b.erased = append(b.erased, source)

@@ -16,6 +16,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/refindex"
+	"github.com/salvora/blocklace/internal/own/ownchain"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/testgraph"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -125,7 +126,7 @@ func (s *fakeSequencer) Append(requests []sequencer.AppendRequest, done func([]s
 	s.chain.AppendHeader(block.Header{Commitment: digests.Commitment(s.chain.Head().Creator), Tags: request.Tags})
 	s.records = append(s.records, sequencer.Content{
 		ID: s.chain.Head(), State: sequencer.ContentAvailable, Record: *added, Digests: digests,
-		Tags: request.Tags, References: request.References,
+		Key: ownchain.HashKey(request.IdempotencyKey), Tags: request.Tags, References: request.References,
 	})
 	s.keys[request.IdempotencyKey] = s.chain.Head().Sequence
 	done([]sequencer.AppendResult{{ID: s.chain.Head()}})

@@ -10,7 +10,8 @@ import (
 
 const (
 	// keepingKeyPrefix starts the idempotency key of the record that keeps another member's proposal, so a
-	// member keeps it once, whether it first imports or answers it. Any other verdict has verdictKeyPrefix.
+	// member keeps it once, whether it first imports or answers it. Any other verdict has verdictKeyPrefix,
+	// and keeps the proposal only if it follows the erasure of its import.
 	keepingKeyPrefix = "decision/"
 	verdictKeyPrefix = "verdict/"
 )
@@ -23,7 +24,27 @@ func (c ownChain) selectKey(ctx context.Context, prefix string, id block.ID, ter
 	if len(page.Records) > 0 {
 		return unsalted, err
 	}
-	return unsalted + "/" + termsSalt.String(), err
+	return addSalt(unsalted, termsSalt), err
+}
+
+func addSalt(key string, termsSalt block.Salt) string { return key + "/" + termsSalt.String() }
+
+// findCopy returns the own block that keeps a copy of a proposal, or a zero ID. It needs no stored states.
+func (s *Service) findCopy(ctx context.Context, id block.ID, termsSalt block.Salt) (block.ID, error) {
+	for _, prefix := range []string{keepingKeyPrefix, verdictKeyPrefix} {
+		key, err := s.chain.selectKey(ctx, prefix, id, termsSalt)
+		if err != nil {
+			return block.ID{}, err
+		}
+		candidate, err := s.chain.readByKey(ctx, key)
+		if candidate == nil {
+			return block.ID{}, err
+		}
+		if candidate.envelope != nil && candidate.envelope.Copy != nil {
+			return candidate.ID, nil
+		}
+	}
+	return block.ID{}, nil
 }
 
 // FindKept returns the disclosure of a proposal and the own block that keeps a copy of it. The

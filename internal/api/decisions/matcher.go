@@ -107,7 +107,10 @@ func (m *Matcher) replaceExpected(recordSequence uint64, removed, added []uint64
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, bits := range removed {
-		delete(m.expected, bits)
+		// The verdict that follows an erased import awaits the same tags.
+		if m.expected[bits] == recordSequence {
+			delete(m.expected, bits)
+		}
 	}
 	for _, bits := range added {
 		m.expected[bits] = recordSequence

@@ -85,9 +85,9 @@ func (s *Service) Import(ctx context.Context, disclosure *block.Disclosure) sequ
 	if !errors.Is(result.Err, sequencer.ErrKeyConflict) {
 		return result
 	}
-	kept, err := s.chain.readByKey(ctx, key)
-	if err == nil && (kept == nil || kept.envelope == nil) {
+	kept, err := s.findCopy(ctx, id, disclosure.Terms.Salt)
+	if err == nil && kept.Sequence == 0 {
 		err = connect.Errorf(connect.CodeFailedPrecondition, "block %s kept proposal %s, and is erased", result.ID, id)
 	}
-	return sequencer.AppendResult{ID: result.ID, IsDuplicate: true, Err: err}
+	return sequencer.AppendResult{ID: kept, IsDuplicate: true, Err: err}
 }

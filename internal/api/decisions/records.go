@@ -6,6 +6,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/own/ownchain"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
@@ -61,6 +62,12 @@ func (r *record) getKeptProposal() *decision.Proposal {
 	}
 	proposal, _ := decision.OpenProposal(disclosure) // checked before it was stored
 	return proposal
+}
+
+// followsErasedImport reports whether the record keeps proposal in place of an import that was erased.
+func (r *record) followsErasedImport(proposal *decision.Proposal) bool {
+	key := verdictKeyPrefix + proposal.ID.String()
+	return r.Key == ownchain.HashKey(key) || r.Key == ownchain.HashKey(addSalt(key, proposal.TermsSalt))
 }
 
 // isLostByRestore reports whether the block was adopted from the peers, without its record.

@@ -98,8 +98,8 @@ func (s *Service) listKeepingSequences(added *row) ([]uint64, error) {
 // findDelivered returns the position up to which the stream has delivered the decision of a row that it begins to
 // follow. It is nil if the stream has delivered nothing or, with mayRepeat, if the cursor does not say how much.
 func (s *Service) findDelivered(added *row, earlier *restoredProgress) (delivered *Position, mayRepeat bool, _ error) {
-	if earlier == nil {
-		return nil, false, nil
+	if earlier == nil || added.isKeptAgain {
+		return nil, added.isKeptAgain, nil
 	}
 	keeping, err := s.listKeepingSequences(added)
 	id, end := added.proposal.ID, earlier.getEnd()

@@ -21,6 +21,8 @@ type row struct {
 
 	// proposal lacks its terms.
 	proposal *decision.Proposal
+	// isKeptAgain is set if an earlier record has kept the decision until its erasure.
+	isKeptAgain bool
 	// answers is sorted by block ID.
 	answers []foundAnswer
 	// state and isClosed are as of the store's position.
@@ -50,8 +52,11 @@ func (r *row) getDeadline() int64 {
 	return r.proposal.Rule.Deadline.UnixMicro()
 }
 
-// closedFlag is a bit of the state's byte.
-const closedFlag = 0x80
+// The bits of the state's byte.
+const (
+	closedFlag    = 0x80
+	keptAgainFlag = 0x40
+)
 
 func (r *row) encode() []byte {
 	data := appendIDs(r.record.AppendEncoding(nil), r.erased)
@@ -61,6 +66,9 @@ func (r *row) encode() []byte {
 	state := byte(r.state)
 	if r.isClosed {
 		state |= closedFlag
+	}
+	if r.isKeptAgain {
+		state |= keptAgainFlag
 	}
 	data = append(r.proposal.ID.AppendEncoding(append(data, state)), r.proposal.TermsSalt[:]...)
 	data = binenc.AppendPrefixed(
@@ -81,7 +89,8 @@ func decodeRow(data []byte) (*row, error) {
 	r := &row{record: readID(&reader), erased: readIDs(&reader)}
 	if len(r.erased) == 0 {
 		state := reader.ReadUint8("state")
-		r.state, r.isClosed = decision.State(state&^closedFlag), state&closedFlag != 0
+		r.state, r.isClosed = decision.State(state&^(closedFlag|keptAgainFlag)), state&closedFlag != 0
+		r.isKeptAgain = state&keptAgainFlag != 0
 		r.proposal = &decision.Proposal{ID: readID(&reader)}
 		reader.ReadInto("terms salt", r.proposal.TermsSalt[:])
 		envelope, err := decision.DecodeEnvelope(r.proposal.ID.Creator, reader.ReadPrefixed("envelope", math.MaxInt32))

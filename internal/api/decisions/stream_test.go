@@ -23,6 +23,8 @@ type consumer struct {
 	isSeen  map[block.ID]bool
 	erasure map[block.ID]bool
 	isFinal map[block.ID]bool
+	records map[block.ID]block.ID
+	answers map[block.ID][]block.ID
 }
 
 func (c *consumer) read(n *node, limit int) (changeCount int) {
@@ -37,6 +39,14 @@ func (c *consumer) read(n *node, limit int) (changeCount int) {
 			continue
 		}
 		id := change.Decision.ID
+		if change.Kind == Added && change.MayRepeat && c.erasure[c.records[id]] {
+			// A verdict keeps the decision in place of an erased import, so its changes begin again.
+			c.states[id], c.isFinal[id] = 0, false
+			for _, answer := range c.answers[id] {
+				c.isSeen[answer] = false
+			}
+		}
+		c.records[id] = change.Decision.Record
 		if change.PreviousState != c.states[id] || (change.Kind == Added) != (c.states[id] == 0) {
 			c.Errorf("change %+v follows the state %v", change, c.states[id])
 		}
@@ -48,7 +58,7 @@ func (c *consumer) read(n *node, limit int) (changeCount int) {
 			if c.isSeen[change.Answer.Block] {
 				c.Errorf("verdict %s is repeated", change.Answer.Block)
 			}
-			c.isSeen[change.Answer.Block] = true
+			c.isSeen[change.Answer.Block], c.answers[id] = true, append(c.answers[id], change.Answer.Block)
 		}
 	}
 	return len(changes)
@@ -56,7 +66,7 @@ func (c *consumer) read(n *node, limit int) (changeCount int) {
 
 func newConsumer(t *testing.T) *consumer {
 	return &consumer{
-		T: t, states: map[block.ID]decision.State{},
+		T: t, states: map[block.ID]decision.State{}, records: map[block.ID]block.ID{}, answers: map[block.ID][]block.ID{},
 		isSeen: map[block.ID]bool{}, erasure: map[block.ID]bool{}, isFinal: map[block.ID]bool{},
 	}
 }

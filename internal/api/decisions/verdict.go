@@ -40,6 +40,8 @@ type verdictCall struct {
 	tag      block.Tag
 	current  *Decision
 	keys     []string
+	// hasErasedImport is set if the record with the keeping key is no verdict, and no longer has the terms.
+	hasErasedImport bool
 }
 
 // RecordVerdict appends the member's verdict, or returns the receipt of the same earlier request.
@@ -95,9 +97,11 @@ func (s *Service) RecordVerdict(ctx context.Context, request VerdictRequest) (se
 // findOriginal returns the record of the member's verdict and its idempotency key, or nil.
 func (c *verdictCall) findOriginal(ctx context.Context) (*record, string, error) {
 	for _, key := range c.keys {
-		if original, err := c.chain.readByKey(ctx, key); err != nil || c.isVerdict(original) {
+		original, err := c.chain.readByKey(ctx, key)
+		if err != nil || c.isVerdict(original) {
 			return original, key, err
 		}
+		c.hasErasedImport = c.hasErasedImport || original != nil && original.envelope == nil
 	}
 	return nil, "", nil
 }
@@ -177,7 +181,7 @@ func (c *verdictCall) newEnvelope(key string) *decision.Envelope {
 	if c.Verdict == block.VerdictCommit {
 		envelope.Approvals = listApprovals(c.current)
 	}
-	if strings.HasPrefix(key, keepingKeyPrefix) {
+	if strings.HasPrefix(key, keepingKeyPrefix) || c.hasErasedImport {
 		envelope.Copy = c.Disclosure
 	}
 	return envelope
@@ -209,7 +213,8 @@ func (c *verdictCall) appendVerdict(ctx context.Context) (result sequencer.Appen
 		if c.isVerdict(original) {
 			return c.repeat(ctx, original, key)
 		}
-		// An import has the key, and keeps the terms already.
+		// An import has the key. It keeps the terms already, unless it is erased.
+		c.hasErasedImport = original != nil && original.envelope == nil
 	}
 	return result, result.Err
 }
@@ -223,9 +228,14 @@ func (c *verdictCall) repeat(ctx context.Context, original *record, key string) 
 	}
 	envelope := c.newEnvelope(key)
 	if original.envelope != nil {
-		envelope.Approvals = original.envelope.Approvals
+		envelope.Approvals, envelope.Copy = original.envelope.Approvals, original.envelope.Copy
 	}
 	result := c.submit(ctx, key, envelope)
+	if errors.Is(result.Err, sequencer.ErrKeyConflict) && c.hasErasedImport && original.envelope == nil {
+		// The erased original has no copy if it preceded the import's erasure.
+		envelope.Copy = nil
+		result = c.submit(ctx, key, envelope)
+	}
 	if errors.Is(result.Err, sequencer.ErrKeyConflict) && slices.Contains(original.References, c.proposal.ID) {
 		result = c.submit(ctx, key, nil)
 	}

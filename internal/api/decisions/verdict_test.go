@@ -8,6 +8,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 func (n *node) expectRefusal(proposal *block.Disclosure, verdict block.Verdict, expected connect.Code) {
@@ -152,6 +153,30 @@ func TestOneRecordKeepsTheTerms(t *testing.T) {
 	}
 	if keptCount != 2 || len(n.own.records) != 3 {
 		t.Errorf("%d of %d records keep terms, expected 2 of 3", keptCount, len(n.own.records))
+	}
+}
+
+func TestAnswerAfterAnErasedImportKeepsTheTerms(t *testing.T) {
+	n, reader := newWorld(t, 2).startNode(), newConsumer(t)
+	proposal := n.proposeAs(1, n.newRule(1, 0))
+	imported := n.Import(t.Context(), proposal)
+	n.receive(n.chains...)
+	reader.expectState(n, proposal, decision.Pending)
+	// One step then deletes the import's row and adds that of the approval, which await the same tags.
+	n.Service.stop()
+	n.worker.Wait()
+	n.own.erase(imported.ID)
+	approval := testnetwork.Must(n.decideOn(proposal, block.VerdictApprove))
+	n.receive(n.chains...)
+	n.stop()
+	n.start()
+	reader.expectState(n, proposal, decision.Approved)
+	answer(n.chains[1], proposal, block.VerdictCommit)
+	n.receive(n.chains...)
+	reader.expectState(n, proposal, decision.Committed)
+	retry, second := testnetwork.Must(n.decideOn(proposal, block.VerdictApprove)), n.Import(t.Context(), proposal)
+	if retry.ID != approval.ID || second.ID != approval.ID || second.Err != nil {
+		t.Errorf("a retry returns %+v and an import %+v, expected block %s", retry, second, approval.ID)
 	}
 }
 
