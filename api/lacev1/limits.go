@@ -40,6 +40,8 @@ const (
 	// HeartbeatInterval is how often a watch without news sends a response. It is well below the
 	// 60 s after which proxies commonly close a silent stream.
 	HeartbeatInterval = 5 * time.Second
+	// WriteTimeout is the time after which a node answers an unfinished append or erasure with "unavailable".
+	WriteTimeout = 5 * time.Second
 	// MaxWait limits the wait field of a request.
 	MaxWait = 5 * time.Minute
 )

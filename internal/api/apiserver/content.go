@@ -74,7 +74,7 @@ func (s *recordService) Erase(ctx context.Context, request *lacev1.EraseRequest)
 			return nil, err
 		}
 	}
-	if err := s.decisions.CheckErasable(ctx, ids); err != nil {
+	if err := s.checkErasable(ctx, ids); err != nil {
 		return nil, err
 	}
 	// The entry comes first, because an erasure that times out can still take effect.
@@ -101,6 +101,17 @@ func (s *recordService) Erase(ctx context.Context, request *lacev1.EraseRequest)
 		}
 	}
 	return response, syncError
+}
+
+func (s *recordService) checkErasable(ctx context.Context, ids []block.ID) error {
+	bounded, cancel := context.WithTimeout(ctx, lacev1.WriteTimeout)
+	defer cancel()
+	err := s.decisions.CheckErasable(bounded, ids)
+	if err != nil && bounded.Err() != nil && ctx.Err() == nil {
+		return connect.Errorf(connect.CodeUnavailable,
+			"the check of %d IDs for open proposals did not complete within %s", len(ids), lacev1.WriteTimeout)
+	}
+	return err
 }
 
 func (s *recordService) checkOwnBlock(id block.ID) error {

@@ -283,3 +283,23 @@ func TestOwnProposalIsErasableOnceClosed(t *testing.T) {
 		must(t, n.CheckErasable(t.Context(), ids))
 	}
 }
+
+func TestCheckOfScatteredErasuresReadsThemInPages(t *testing.T) {
+	n := newWorld(t, 2).startNode()
+	var ids []block.ID
+	for range 40 {
+		proposal := n.propose(n.newRule(1, 1))
+		ids = append(ids, proposal.Block, testnetwork.Must(n.decideOn(proposal, block.VerdictCancel)).ID)
+		for range 40 {
+			must(t, n.chain.append(t.Context(), sequencer.AppendRequest{}).Err)
+		}
+	}
+	n.receive(n.chains...)
+	n.Service.stop() // the tracker reads too
+	n.worker.Wait()
+	n.own.readCount = 0
+	must(t, n.CheckErasable(t.Context(), ids))
+	if n.own.readCount > 4 {
+		t.Errorf("the check of %d IDs takes %d reads of the own chain, expected at most 4", len(ids), n.own.readCount)
+	}
+}

@@ -16,23 +16,28 @@ func (s *Service) CheckErasable(ctx context.Context, ids []block.ID) error {
 	if readStanding(s.replica).isBarred(s.self) {
 		return nil
 	}
-	records, err := s.chain.listRecords(ctx, listSequences(ids))
-	for i := 0; i < len(records) && err == nil; i++ {
-		if len(records[i].Tags) > 0 && slices.Contains(ids, records[i].ID) {
-			err = s.checkClosed(ctx, records[i].ID)
+	// Only the records of decisions have tags, so no other content is read.
+	var tagged []uint64
+	err := s.chain.visitRecords(ctx, listSequences(ids), false, func(candidate *record) error {
+		if len(candidate.Tags) > 0 && slices.Contains(ids, candidate.ID) {
+			tagged = append(tagged, candidate.ID.Sequence)
 		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
-	return err
+	return s.chain.visitRecords(ctx, tagged, true, func(kept *record) error { return s.checkClosed(ctx, kept) })
 }
 
 // SelectLost returns those of ids, which are own blocks, whose records are lost.
 func (s *Service) SelectLost(ctx context.Context, ids []block.ID) (lost []block.ID, _ error) {
-	records, err := s.chain.listRecords(ctx, listSequences(ids))
-	for _, listed := range records {
+	err := s.chain.visitRecords(ctx, listSequences(ids), false, func(listed *record) error {
 		if listed.State == sequencer.ContentLost {
 			lost = append(lost, listed.ID)
 		}
-	}
+		return nil
+	})
 	return lost, err
 }
 
@@ -45,16 +50,16 @@ func listSequences(ids []block.ID) []uint64 {
 	return sequences
 }
 
-func (s *Service) checkClosed(ctx context.Context, id block.ID) error {
-	kept, err := s.chain.readRecord(ctx, id.Sequence)
-	if kept == nil {
-		return err
-	}
+func (s *Service) checkClosed(ctx context.Context, kept *record) error {
 	proposal := kept.getKeptProposal()
 	if proposal == nil || proposal.ID.Creator != s.self {
 		return nil
 	}
-	current, err := s.Evaluate(ctx, proposal)
+	// Most proposals that are erased are closed, which needs no search for every member's answer.
+	current, err := s.evaluateAt(ctx, proposal, &Position{standing: readStanding(s.replica)})
+	if err == nil && current.Closing == nil {
+		current, err = s.Evaluate(ctx, proposal)
+	}
 	if err != nil || current.Closing != nil || proposal.Rule == nil && len(current.Answers) == 0 {
 		return err
 	}
@@ -68,5 +73,5 @@ func (s *Service) checkClosed(ctx context.Context, id block.ID) error {
 	}
 	return connect.Errorf(connect.CodeFailedPrecondition,
 		"proposal %s is %s, and would stay so at the other parties; commit or cancel it before erasing block %s",
-		proposal.ID, current.State, id)
+		proposal.ID, current.State, kept.ID)
 }

@@ -97,10 +97,11 @@ func answer(chain *testnetwork.Chain, proposal *block.Disclosure, verdict block.
 
 // fakeSequencer is the own chain that the nodes share.
 type fakeSequencer struct {
-	mutex   sync.Mutex
-	chain   *testnetwork.Chain
-	records []sequencer.Content
-	keys    map[string]uint64
+	mutex     sync.Mutex
+	chain     *testnetwork.Chain
+	records   []sequencer.Content
+	keys      map[string]uint64
+	readCount int
 	// erasedByBlock has the record that the tag of each erasure names.
 	erasedByBlock map[uint64]uint64
 	// heldSequence, unless it is 0, ends the blocks that the node has had space for.
@@ -143,6 +144,16 @@ func (s *fakeSequencer) ListRecords(filter sequencer.RecordFilter, done func(seq
 	if filter.IdempotencyKey != "" {
 		last = s.keys[filter.IdempotencyKey]
 		first = max(last, 1)
+	}
+	s.readCount++
+	if listed := filter.Sequences; len(listed) > 0 {
+		// A short page exercises the continuation of a read.
+		page := sequencer.RecordPage{HasMore: len(listed) > 40, NextSequence: listed[min(40, len(listed)-1)]}
+		for _, sequence := range listed[:min(40, len(listed))] {
+			page.Records = append(page.Records, s.records[sequence-1])
+		}
+		done(page, nil)
+		return
 	}
 	// Short pages exercise the continuation of a read.
 	end := max(first, min(last+1, first+40))

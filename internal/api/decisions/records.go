@@ -10,12 +10,8 @@ import (
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
-const (
-	// maxReadGap is how many unneeded records a read may include, to save a round trip to the siblings.
-	maxReadGap = 32
-	// MaxReadRecords bounds the work between two chances to stop.
-	MaxReadRecords = 512
-)
+// MaxReadRecords bounds the work between two chances to stop.
+const MaxReadRecords = 512
 
 // Sequencer is what a Service needs from a *sequencer.Sequencer.
 type Sequencer interface {
@@ -140,22 +136,35 @@ func (c ownChain) readLastSequence(ctx context.Context) (uint64, error) {
 	return page.LastSequence, err
 }
 
-// listRecords returns the records at sequences, which ascend, without their content.
-func (c ownChain) listRecords(ctx context.Context, sequences []uint64) (listed []*record, _ error) {
+// visitRecords passes the records at sequences, which ascend, to visit. It holds one page of them at a time.
+func (c ownChain) visitRecords(
+	ctx context.Context,
+	sequences []uint64,
+	includesContent bool,
+	visit func(*record) error,
+) error {
 	for selected := (selection{listed: slices.Compact(sequences)}); !selected.isEmpty(); {
-		records, next, err := c.readNext(ctx, &selected, false)
-		if err != nil {
-			return nil, err
+		records, next, err := c.readNext(ctx, &selected, includesContent)
+		for i := 0; i < len(records) && err == nil; i++ {
+			err = visit(records[i])
 		}
-		listed = append(listed, records...)
+		if err != nil {
+			return err
+		}
 		selected.removeBefore(next)
 	}
-	return listed, nil
+	return nil
 }
 
-func (c ownChain) listErased(ctx context.Context, sequences []uint64) ([]*record, error) {
-	records, err := c.listRecords(ctx, sequences)
-	return slices.DeleteFunc(records, func(r *record) bool { return r.State != sequencer.ContentErased }), err
+// listErased returns the erased ones of the records at sequences, which ascend.
+func (c ownChain) listErased(ctx context.Context, sequences []uint64) (erased []*record, _ error) {
+	err := c.visitRecords(ctx, sequences, false, func(candidate *record) error {
+		if candidate.State == sequencer.ContentErased {
+			erased = append(erased, candidate)
+		}
+		return nil
+	})
+	return erased, err
 }
 
 // selection is a set of own sequences: those listed, in ascending order, and then those from first to last.
@@ -205,21 +214,18 @@ func (c ownChain) readNext(
 			return nil, selected.first, err
 		}
 	}
-	listed := selected.listed
-	filter := sequencer.RecordFilter{FirstSequence: listed[0], LastSequence: listed[0], IncludesContent: includesContent}
-	for i := 1; i < len(listed) && listed[i]-listed[i-1] <= maxReadGap && listed[i]-listed[0] < MaxReadRecords; i++ {
-		filter.LastSequence = listed[i]
+	listed := selected.listed[:min(len(selected.listed), MaxReadRecords)]
+	// The sequencer can read the filter after a cancelled call has returned.
+	filter := sequencer.RecordFilter{
+		FirstSequence: listed[0], LastSequence: listed[len(listed)-1], Sequences: slices.Clone(listed),
+		Limit: MaxReadRecords, IncludesContent: includesContent,
 	}
-	filter.Limit = MaxReadRecords
 	page, err := c.readPage(ctx, filter)
 	if err != nil {
 		return nil, 0, err
 	}
 	for _, content := range page.Records {
-		if content.ID.Sequence == listed[0] {
-			records = append(records, newRecord(content))
-			listed = listed[1:]
-		}
+		records = append(records, newRecord(content))
 	}
 	if page.HasMore {
 		return records, page.NextSequence, nil

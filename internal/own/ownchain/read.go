@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -152,6 +153,8 @@ func (c *Chain) ReadContent(sequence uint64, includesContent bool) (Content, err
 type RecordFilter struct {
 	// FirstSequence and LastSequence are inclusive bounds.
 	FirstSequence, LastSequence uint64
+	// Sequences, which ascend, are the only blocks that are read.
+	Sequences []uint64
 	// Kind, RecordedFrom (inclusive) and RecordedBefore (exclusive) match only
 	// available and erased records.
 	Kind                         string
@@ -228,6 +231,11 @@ func (c *Chain) ListRecords(filter RecordFilter) (RecordPage, error) {
 	page := RecordPage{LastSequence: last}
 	matchingSummary, pageBytes := uint64(math.MaxUint64), 0
 	for range maxPageSlots {
+		if index, _ := slices.BinarySearch(filter.Sequences, sequence); index < len(filter.Sequences) {
+			sequence = filter.Sequences[index]
+		} else if len(filter.Sequences) > 0 {
+			sequence = last + 1
+		}
 		if sequence > last || len(page.Records) >= filter.Limit || pageBytes >= maxPageBytes {
 			break
 		}

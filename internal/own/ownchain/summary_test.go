@@ -68,3 +68,21 @@ func TestTaggedBlocksAreListedWithoutVisitingTheOthers(t *testing.T) {
 		t.Errorf("%d pages list %v, expected at most 2 pages and %v", pageCount, listed, expected)
 	}
 }
+
+func TestScatteredSequencesFitOnePage(t *testing.T) {
+	chain := testnetwork.Must(Open(getOptions(simdisk.New(0).FS())))
+	appendKeyedRecords(t, chain, 1, 1)
+	for range 2 * maxPageSlots {
+		applyItems(t, chain, nil, Item{Kind: ItemEmpty, Header: block.Header{Empty: true}})
+	}
+	requireNoError(t, (&Loader{chain: chain}).writeLog())
+	expected := []uint64{2, 50, 2*maxPageSlots - 1}
+	page := testnetwork.Must(chain.ListRecords(RecordFilter{Sequences: append(expected, 3*maxPageSlots)}))
+	var listed []uint64
+	for _, content := range page.Records {
+		listed = append(listed, content.ID.Sequence)
+	}
+	if !slices.Equal(listed, expected) || page.HasMore {
+		t.Errorf("the page lists %v and HasMore is %t, expected %v and false", listed, page.HasMore, expected)
+	}
+}
