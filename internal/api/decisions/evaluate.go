@@ -2,6 +2,7 @@ package decisions
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -70,16 +71,24 @@ func (s *Service) EvaluateMembers(
 	if err != nil {
 		return nil, err
 	}
-	hasDisputedAnswer := slices.ContainsFunc(result.Answers, func(a Answer) bool { return a.IsDisputed })
-	if !hasDisputedAnswer || proposal.ID.Creator != s.self || result.Closing == nil {
-		return result, nil
+	return result, s.nameOwnApprovals(ctx, result)
+}
+
+// nameOwnApprovals marks the disputed approvals that the member's own commits name. Only the proposer can read those.
+func (s *Service) nameOwnApprovals(ctx context.Context, evaluated ...*Decision) error {
+	byClosing := map[uint64]*Decision{}
+	for _, d := range evaluated {
+		hasDisputedAnswer := slices.ContainsFunc(d.Answers, func(a Answer) bool { return a.IsDisputed })
+		if hasDisputedAnswer && d.ID.Creator == s.self && d.Closing != nil {
+			byClosing[d.Closing.Block.Sequence] = d
+		}
 	}
-	// Only the proposer can read which approvals its commit names.
-	commit, err := s.chain.readRecord(ctx, result.Closing.Block.Sequence)
-	if err == nil && commit != nil && commit.ID == result.Closing.Block && commit.envelope != nil {
-		result.nameApprovals(commit.envelope.Approvals)
-	}
-	return result, err
+	return s.chain.visitRecords(ctx, slices.Sorted(maps.Keys(byClosing)), true, func(commit *record) error {
+		if d := byClosing[commit.ID.Sequence]; commit.ID == d.Closing.Block && commit.envelope != nil {
+			d.nameApprovals(commit.envelope.Approvals)
+		}
+		return nil
+	})
 }
 
 // listMembers returns the members whose verdicts are followed.

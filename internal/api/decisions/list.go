@@ -62,13 +62,19 @@ func (s *Service) List(
 		return 0, false, err
 	}
 	all := &Position{standing: saved.position.standing}
-	for _, listed := range rows {
-		current, err := s.decide(listed.proposal, listed.answers, all)
-		if err != nil {
+	evaluated := make([]*Decision, len(rows))
+	for i, listed := range rows {
+		if evaluated[i], err = s.decide(listed.proposal, listed.answers, all); err != nil {
 			return 0, false, err
 		}
-		if current.Record = listed.record; request.Selects(current) && !deliver(current) {
-			return listed.record.Sequence, true, nil
+		evaluated[i].Record = listed.record
+	}
+	if err := s.nameOwnApprovals(ctx, evaluated...); err != nil {
+		return 0, false, err
+	}
+	for _, current := range evaluated {
+		if request.Selects(current) && !deliver(current) {
+			return current.Record.Sequence, true, nil
 		}
 	}
 	return next, hasMore, nil

@@ -156,6 +156,21 @@ func TestOneRecordKeepsTheTerms(t *testing.T) {
 	}
 }
 
+func TestListCountsAnApprovalThatTheOwnCommitNames(t *testing.T) {
+	n := newWorld(t, 2).startNode()
+	proposal, lastGood := n.propose(n.newRule(1, 1)), n.chains[1].Append()
+	answer(n.chains[1], proposal, block.VerdictApprove)
+	n.receive(n.chains...)
+	testnetwork.Must(n.decideOn(proposal, block.VerdictCommit))
+	n.receive(n.chains...)
+	n.revoke(lastGood)
+	for name, current := range map[string]*Decision{"Evaluate": n.evaluate(proposal), "List": n.list(false)[0]} {
+		if approval := current.FindAnswer(lastGood.Creator); approval == nil || !approval.IsDisputed {
+			t.Errorf("%s has the approval %+v, expected one that is disputed and counts", name, approval)
+		}
+	}
+}
+
 func TestAnswerAfterAnErasedImportKeepsTheTerms(t *testing.T) {
 	n, reader := newWorld(t, 2).startNode(), newConsumer(t)
 	proposal := n.proposeAs(1, n.newRule(1, 0))
