@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/blocklace/bundle"
 	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/internal/api/admission"
+	"github.com/salvora/blocklace/internal/api/decisions"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/feed"
 	"github.com/salvora/blocklace/internal/own/sequencer"
@@ -208,12 +209,15 @@ func (e *exporter) addVerdicts(
 	if err != nil {
 		return nil, err
 	}
-	// Of a forked member's verdicts, one that counts selects the branch.
+	// Of a forked member's verdicts, an approval that the commit names selects the branch, or else one that counts.
 	isInBundle := map[block.ID]bool{}
-	for _, counts := range []bool{true, false} {
+	for _, isSelected := range []func(*decisions.Answer) bool{
+		func(answer *decisions.Answer) bool { return answer.IsNamed },
+		func(answer *decisions.Answer) bool { return !answer.IsNamed && answer.Counts() },
+		func(answer *decisions.Answer) bool { return !answer.Counts() },
+	} {
 		for _, answer := range current.Answers {
-			answer.MarkIfNamed(named)
-			if answer.Counts() == counts {
+			if answer.MarkIfNamed(named); isSelected(&answer) {
 				if isInBundle[answer.Block], err = ranges.addBlock(answer.Block); err != nil {
 					return nil, err
 				}
