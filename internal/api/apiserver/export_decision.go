@@ -139,9 +139,7 @@ func (e *exporter) readDecisionRecord(ctx context.Context, id block.ID) (sequenc
 		return content, nil, nil
 	}
 	if id.Creator != e.Self.Member && slices.Equal(e.parts, []block.Part{block.PartTerms}) {
-		kept, record, err := e.decisions.FindKept(ctx, id)
-		if kept != nil || err != nil {
-			e.unlogged = append(e.unlogged, record)
+		if kept, err := e.discloseKept(ctx, id); kept != nil || err != nil {
 			return content, kept, err
 		}
 	}
@@ -149,12 +147,25 @@ func (e *exporter) readDecisionRecord(ctx context.Context, id block.ID) (sequenc
 	if err != nil {
 		return content, nil, err
 	}
+	if content.State == sequencer.ContentLost && slices.Contains(e.parts, block.PartTerms) {
+		kept, err := e.discloseKept(ctx, id)
+		return content, kept, err
+	}
 	disclosure := e.discloseParts(&content, e.parts)
 	content.Record.Terms, content.Record.Payload = block.Opening{}, block.Opening{}
 	if len(e.parts) == 0 {
 		admission.GetCall(ctx).ReleaseResponses()
 	}
 	return content, disclosure, nil
+}
+
+// discloseKept opens the terms of a proposal from the own record that keeps a copy. It returns nil if there is none.
+func (e *exporter) discloseKept(ctx context.Context, id block.ID) (*block.Disclosure, error) {
+	kept, record, err := e.decisions.FindKept(ctx, id)
+	if kept != nil {
+		e.unlogged = append(e.unlogged, record)
+	}
+	return kept, err
 }
 
 // addReferencingBlocks adds the tagged blocks that reference id.

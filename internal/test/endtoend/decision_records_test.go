@@ -1,0 +1,43 @@
+package endtoend
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/salvora/blocklace/bundle"
+	"github.com/salvora/blocklace/internal/cli/devnet"
+)
+
+// startDecisionTest returns an approved proposal, its disclosure's path and the approval. prepare runs before them.
+func startDecisionTest(t *testing.T, prepare func(decisionTest)) (d decisionTest, id, path, approvalID string) {
+	t.Parallel()
+	organizations := createOrganizations(t, 2)
+	startAll(organizations...)
+	if d = (decisionTest{t, organizations[0], organizations[1]}); prepare != nil {
+		prepare(d)
+	}
+	id, path = d.propose("--parties", d.party.Name)
+	approvalID = d.run(d.party, "approve", path)
+	d.run(d.proposer, "verdicts", id, "--wait-for", d.party.Name)
+	return d, id, path, approvalID
+}
+
+func TestOwnProposalThatIsImportedAfterARestoreExportsItsVerdicts(t *testing.T) {
+	backupPath := filepath.Join(t.TempDir(), "backup.tar")
+	d, id, path, _ := startDecisionTest(t, func(d decisionTest) { d.run(d.proposer, "backup", backupPath) })
+	d.proposer.stopAll()
+	for _, node := range d.proposer.Nodes {
+		requireNoError(t, os.RemoveAll(node.DataDirectory))
+		runLace(t, "restore", backupPath, "--config", node.Config)
+	}
+	startAll(d.proposer)
+	d.run(d.proposer, "decisions", "import", path)
+	d.party.waitForBlock(t, d.run(d.proposer, "commit", id))
+	bundlePath := writeTemporaryFile(t, "bundle.json", d.run(d.proposer, "export", id, "--parts", "terms"))
+	genesis := filepath.Join(filepath.Dir(filepath.Dir(d.proposer.Profile)), devnet.GenesisName)
+	report := runLaceJSON[bundle.Report](t, "verify", bundlePath, "--genesis", genesis).Decision
+	if report.State != "committed" || !*report.Commit.MeetsRule {
+		t.Errorf("report is %+v, expected a commit that meets the rule", report)
+	}
+}
