@@ -272,13 +272,21 @@ func (e *exporter) visitRecords(
 	return nil
 }
 
-// discloseParts opens those of parts that a record still has, and returns nil if there is none.
-func (e *exporter) discloseParts(content *sequencer.Content, parts []block.Part) *block.Disclosure {
+// openParts opens those of parts that a record still has, and returns nil if there is none.
+func openParts(content *sequencer.Content, parts []block.Part) *block.Disclosure {
 	disclosure := discloseContent(content, parts)
 	if !content.State.HasMetadata() || disclosure.Openings() == [block.PartCount]*block.Opening{} {
 		return nil
 	}
-	e.unlogged = append(e.unlogged, content.ID)
+	return disclosure
+}
+
+// discloseParts is openParts with an entry in the access log.
+func (e *exporter) discloseParts(content *sequencer.Content, parts []block.Part) *block.Disclosure {
+	disclosure := openParts(content, parts)
+	if disclosure != nil {
+		e.unlogged = append(e.unlogged, content.ID)
+	}
 	return disclosure
 }
 

@@ -244,7 +244,7 @@ func (e *exporter) addVerdicts(
 	}
 	// The commit's metadata shows whether it met the deadline.
 	parts := slices.DeleteFunc(slices.Clone(e.parts), func(part block.Part) bool { return part == block.PartPayload })
-	return e.discloseOwnParts(ctx, closing.Block, parts...)
+	return e.discloseCommit(ctx, closing.Block, parts...)
 }
 
 func listNamedApprovals(commit *block.Disclosure) ([]block.ID, error) {
@@ -258,14 +258,15 @@ func listNamedApprovals(commit *block.Disclosure) ([]block.ID, error) {
 	return envelope.Approvals, nil
 }
 
-// discloseOwnParts returns nil if all of parts are erased or lost.
-func (e *exporter) discloseOwnParts(ctx context.Context, id block.ID, parts ...block.Part) (*block.Disclosure, error) {
+// discloseCommit returns nil if all of parts are erased or lost. The access log covers it by the entry of its proposal,
+// because an entry with both IDs would outlive their erasure.
+func (e *exporter) discloseCommit(ctx context.Context, id block.ID, parts ...block.Part) (*block.Disclosure, error) {
 	page, err := e.listRecords(ctx,
 		sequencer.RecordFilter{FirstSequence: id.Sequence, LastSequence: id.Sequence, IncludesContent: true})
 	if err != nil || len(page.Records) == 0 || page.Records[0].ID != id {
 		return nil, err
 	}
-	return e.discloseParts(&page.Records[0], parts), nil
+	return openParts(&page.Records[0], parts), nil
 }
 
 // writeDecisionStatus shows that an own record is erased or lost.

@@ -3,6 +3,7 @@ package endtoend
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/salvora/blocklace/bundle"
@@ -39,5 +40,16 @@ func TestOwnProposalThatIsImportedAfterARestoreExportsItsVerdicts(t *testing.T) 
 	report := runLaceJSON[bundle.Report](t, "verify", bundlePath, "--genesis", genesis).Decision
 	if report.State != "committed" || !*report.Commit.MeetsRule {
 		t.Errorf("report is %+v, expected a commit that meets the rule", report)
+	}
+}
+
+func TestAccessLogLinksNoCommitToItsProposal(t *testing.T) {
+	d, id, _, _ := startDecisionTest(t, nil)
+	commitID := d.run(d.proposer, "commit", id)
+	d.run(d.proposer, "verdicts", id, "--wait-for", d.proposer.Name)
+	d.expectText(d.run(d.proposer, "export", id, "--parts", "terms"), commitID)
+	d.expectText(d.run(d.proposer, "access-log", "--id", id), "export")
+	if entries := d.run(d.proposer, "access-log", "--id", commitID); strings.Contains(entries, id) {
+		t.Errorf("the commit's entries name its proposal %s:\n%s", id, entries)
 	}
 }
