@@ -123,7 +123,12 @@ func (s *decisionService) openProposal(
 	if opened.Proposal, err = decision.OpenProposal(opened.disclosure); err != nil {
 		return nil, newInvalidArgument("proposal: %v", err)
 	}
-	return opened, nil
+	// Any disclosed record can be answered. But the ID of an own verdict or import is a mistake for that of its proposal.
+	envelope, err := decision.DecodeEnvelope(id.Creator, opened.disclosure.Terms.Content)
+	if err == nil && opened.record == id && envelope.Subject != nil && envelope.Verdict != block.VerdictSupersede {
+		return nil, newInvalidArgument("block %s is a verdict or an import, not a proposal; pass the ID of its proposal", id)
+	}
+	return opened, err
 }
 
 func (s *decisionService) readKeptTerms(ctx context.Context, id block.ID) (*block.Disclosure, block.ID, error) {

@@ -53,3 +53,9 @@ func TestAccessLogLinksNoCommitToItsProposal(t *testing.T) {
 		t.Errorf("the commit's entries name its proposal %s:\n%s", id, entries)
 	}
 }
+
+func TestVerdictIsNotTakenForAProposal(t *testing.T) {
+	d, _, _, approvalID := startDecisionTest(t, nil)
+	requireLaceFails(t, "not a proposal", "--profile", d.party.Profile, "cancel", approvalID)
+	requireLaceFails(t, "not a proposal", "--profile", d.party.Profile, "decisions", "show", approvalID)
+}
