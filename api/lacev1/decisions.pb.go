@@ -1186,7 +1186,8 @@ type Decision struct {
 	Overdue bool `protobuf:"varint,5,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// Without a rule, only GetDecision lists those of members other than the proposer and this one.
 	Verdicts []*MemberVerdict `protobuf:"bytes,6,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
-	// The own block that keeps the terms, if there is one. Erase it to erase them.
+	// The own block that keeps the terms, if there is one. Erase it to erase them. GetDecision sets it only for a token
+	// with read_content.
 	RecordId string `protobuf:"bytes,7,opt,name=record_id,json=recordId,proto3" json:"record_id,omitempty"`
 	// The proposer's earlier proposal that this one states to replace. Only that one's state shows that it is withdrawn.
 	Supersedes string `protobuf:"bytes,8,opt,name=supersedes,proto3" json:"supersedes,omitempty"`

@@ -68,8 +68,11 @@ func (s *decisionService) GetDecision(
 		return nil, err
 	}
 	current.Record = proposal.record
-	if proposal.record.Sequence != 0 {
-		err = s.logAccess(ctx, "read", "terms of a proposal", proposal.record)
+	if proposal.record.Sequence == 0 && s.authorize(ctx, auth.ReadContent) == nil {
+		err = admission.GetCall(ctx).RunInSlot(ctx, admission.Record, func() (err error) {
+			current.Record, err = s.decisions.FindRecord(ctx, proposal.Proposal)
+			return err
+		})
 	}
 	return &lacev1.GetDecisionResponse{Decision: s.getStanding().describeDecision(current), Terms: proposal.Terms}, err
 }

@@ -96,12 +96,17 @@ func (s *decisionService) readProposal(
 	request *lacev1.Proposal,
 	deadline time.Time,
 ) (*openedProposal, error) {
-	if len(request.GetDisclosure()) == 0 {
-		if err := s.authorize(ctx, auth.ReadContent); err != nil {
-			return nil, err
-		}
+	if len(request.GetDisclosure()) > 0 {
+		return s.openProposal(ctx, request, deadline)
 	}
-	return s.openProposal(ctx, request, deadline)
+	if err := s.authorize(ctx, auth.ReadContent); err != nil {
+		return nil, err
+	}
+	opened, err := s.openProposal(ctx, request, deadline)
+	if err != nil {
+		return nil, err
+	}
+	return opened, s.logAccess(ctx, "read", "terms of a proposal", opened.record)
 }
 
 // openProposal takes the terms from the request's disclosure, or else from the own record that keeps them.

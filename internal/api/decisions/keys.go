@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
@@ -28,6 +29,20 @@ func (c ownChain) selectKey(ctx context.Context, prefix string, id block.ID, ter
 }
 
 func addSalt(key string, termsSalt block.Salt) string { return key + "/" + termsSalt.String() }
+
+// FindRecord returns the own block that keeps the terms of proposal, or a zero ID.
+func (s *Service) FindRecord(ctx context.Context, proposal *decision.Proposal) (block.ID, error) {
+	if id := proposal.ID; id.Creator == s.self {
+		page, err := s.chain.readPage(ctx, sequencer.RecordFilter{FirstSequence: id.Sequence, LastSequence: id.Sequence})
+		if err != nil {
+			return block.ID{}, err
+		}
+		if len(page.Records) > 0 && page.Records[0].ID == id && page.Records[0].State == sequencer.ContentAvailable {
+			return id, nil
+		}
+	}
+	return s.findCopy(ctx, proposal.ID, proposal.TermsSalt)
+}
 
 // findCopy returns the own block that keeps a copy of a proposal, or a zero ID. It needs no stored states.
 func (s *Service) findCopy(ctx context.Context, id block.ID, termsSalt block.Salt) (block.ID, error) {

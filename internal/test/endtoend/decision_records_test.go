@@ -6,8 +6,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/bundle"
 	"github.com/salvora/blocklace/internal/cli/devnet"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 // startDecisionTest returns an approved proposal, its disclosure's path and the approval. prepare runs before them.
@@ -58,4 +60,25 @@ func TestVerdictIsNotTakenForAProposal(t *testing.T) {
 	d, _, _, approvalID := startDecisionTest(t, nil)
 	requireLaceFails(t, "not a proposal", "--profile", d.party.Profile, "cancel", approvalID)
 	requireLaceFails(t, "not a proposal", "--profile", d.party.Profile, "decisions", "show", approvalID)
+}
+
+func TestDecisionByDisclosureNamesItsRecord(t *testing.T) {
+	d, id, path, approvalID := startDecisionTest(t, nil)
+	request := &lacev1.GetDecisionRequest{Proposal: &lacev1.Proposal{Disclosure: testnetwork.Must(os.ReadFile(path))}}
+	checkRecord := func(member *organization, expected string) {
+		t.Helper()
+		response, err := member.api.GetDecision(newContext(t), request)
+		if recordID := response.GetDecision().GetRecordId(); err != nil || recordID != expected {
+			t.Errorf("record_id at %s is %q, expected %q: %v", member.Name, recordID, expected, err)
+		}
+	}
+	checkRecord(d.proposer, id)
+	checkRecord(d.party, approvalID)
+	d.run(d.party, "erase", approvalID)
+	checkRecord(d.party, "")
+}
+
+func TestListOfVerdictsByIDIsLogged(t *testing.T) {
+	d, id, _, _ := startDecisionTest(t, nil)
+	d.expectText(d.run(d.proposer, "access-log", "--id", id), "terms of a proposal")
 }
