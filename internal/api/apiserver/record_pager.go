@@ -58,7 +58,10 @@ func (s *blockService) newRecordPager(
 		p.filter.RecordedFrom = from.AsTime()
 	}
 	if before := request.GetRecordedBefore(); before != nil {
-		p.filter.RecordedBefore = before.AsTime()
+		// The zero time would be no bound. Records have whole microseconds, and none is that old.
+		if p.filter.RecordedBefore = before.AsTime(); p.filter.RecordedBefore.IsZero() {
+			p.filter.RecordedBefore = time.Time{}.Add(time.Nanosecond)
+		}
 	}
 	return p, s.logAccess(ctx, "list_metadata", fmt.Sprintf("from sequence %d", p.filter.FirstSequence))
 }

@@ -5,6 +5,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/bundle"
@@ -81,4 +84,19 @@ func TestDecisionByDisclosureNamesItsRecord(t *testing.T) {
 func TestListOfVerdictsByIDIsLogged(t *testing.T) {
 	d, id, _, _ := startDecisionTest(t, nil)
 	d.expectText(d.run(d.proposer, "access-log", "--id", id), "terms of a proposal")
+}
+
+func TestPeriodFromTheZeroTimeStartsWithTheChain(t *testing.T) {
+	d, _, _, _ := startDecisionTest(t, nil)
+	if ids := d.proposer.listIDs(t, &lacev1.Filter{RecordedBefore: timestamppb.New(time.Time{})}); len(ids) > 0 {
+		t.Fatalf("records before the zero time are %v, expected none", ids)
+	}
+	before, directory := time.Now().Format(time.RFC3339Nano), filepath.Join(t.TempDir(), "audit")
+	d.party.waitForBlock(t, d.proposer.appendRecord().String())
+	d.run(d.proposer, "export", "--from", "0001-01-01", "--before", before, "-o", directory)
+	genesis := filepath.Join(filepath.Dir(filepath.Dir(d.proposer.Profile)), devnet.GenesisName)
+	report := runLaceJSON[bundle.AuditReport](t, "verify", directory, "--genesis", genesis)
+	if report.PrecedingRecord != nil || report.Counts[bundle.StatusWithheld] != 1 {
+		t.Errorf("report is %+v, expected the proposal and no preceding record", report)
+	}
 }
