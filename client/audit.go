@@ -11,6 +11,7 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/bundle"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/base/jsonfile"
 )
 
@@ -19,6 +20,8 @@ const (
 	precedingWindow = 256
 	// maxClockSkew is how far ahead of the client's clock a record may be, and still prove that a period is over.
 	maxClockSkew = time.Minute
+	// settlingTime is how long after a period one of its appends can be acknowledged. A record has the time at which its call arrived.
+	settlingTime = lacev1.WriteTimeout + time.Second
 )
 
 // auditSection is a run of own blocks whose records are all inside a period, or all outside it.
@@ -30,7 +33,7 @@ type auditSection struct {
 // ExportAudit passes the files of an audit directory to writeFile, the manifest last. They hold every own
 // record from the time from until before, with the given parts, wherever a wrong clock has put it in the chain.
 // Of the two adjacent records, and of others between them, they hold only the metadata. A verdict on a proposal
-// that was kept before the period is therefore unreadable.
+// that was kept before the period is therefore unreadable. If the period has just ended, the call waits up to 6 s.
 func (c *Client) ExportAudit(
 	ctx context.Context,
 	from, before time.Time,
@@ -49,7 +52,7 @@ func (c *Client) ExportAudit(
 			manifest.Before,
 		)
 	}
-	sections, err := c.findSections(ctx, manifest.From, manifest.Before)
+	sections, err := c.findSettledSections(ctx, manifest.From, manifest.Before)
 	if err != nil {
 		return err
 	}
@@ -72,6 +75,20 @@ func (c *Client) ExportAudit(
 		return err
 	}
 	return writeFile(bundle.ManifestName, file)
+}
+
+// findSettledSections is findSections once no append of the period is in progress. It fails without that wait.
+func (c *Client) findSettledSections(ctx context.Context, from, before time.Time) ([]auditSection, error) {
+	settledAt := before.Add(settlingTime)
+	isSettled := time.Now().After(settledAt)
+	sections, err := c.findSections(ctx, from, before)
+	if err != nil || isSettled {
+		return sections, err
+	}
+	if !ctxtime.Sleep(ctx, time.Until(settledAt)) {
+		return nil, ctx.Err()
+	}
+	return c.findSections(ctx, from, before)
 }
 
 // recordSearch finds own records by their time. After its first error it finds none.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,6 +69,34 @@ func TestAuditCoversItsPeriodWhateverTheClocks(t *testing.T) {
 				t.Errorf("sections are %q (%v), expected %q", actual, err, c.expected)
 			}
 		})
+	}
+}
+
+// lateRecordNode adds a record of the period, and one after it, at acknowledgedAt.
+type lateRecordNode struct {
+	recordNode
+	acknowledgedAt time.Time
+}
+
+func (n lateRecordNode) ListBlocks(
+	ctx context.Context,
+	request *lacev1.ListBlocksRequest,
+) (*lacev1.ListBlocksResponse, error) {
+	if time.Now().After(n.acknowledgedAt) {
+		n.times = slices.Concat(n.times, n.times)
+	}
+	return n.recordNode.ListBlocks(ctx, request)
+}
+
+func TestAuditWaitsForTheAppendsInProgressAtTheEndOfItsPeriod(t *testing.T) {
+	before := time.Now().Add(time.Second - lacev1.WriteTimeout)
+	from, times := before.Add(-time.Hour), []time.Time{before.Add(-time.Millisecond), before}
+	cluster := startCluster(t, func(n *fakeNode) lacev1.LaceServiceHandler {
+		return lateRecordNode{recordNode{n, times}, times[0].Add(lacev1.WriteTimeout)}
+	})
+	sections, err := cluster.newClient(t, Options{}).findSettledSections(t.Context(), from, before)
+	if actual := formatSections(sections); actual != "PmPm" {
+		t.Errorf("sections are %q (%v), expected PmPm", actual, err)
 	}
 }
 
