@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
+	"strings"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -26,6 +28,33 @@ type Manifest struct {
 	Before time.Time                       `json:"before"`
 	// BundleCount is the number of bundles. GetBundleName gives their names.
 	BundleCount int `json:"bundle_count"`
+}
+
+// manifestTime has the syntax that docs/format.md states. time.Time accepts more, and only in upper case.
+type manifestTime time.Time
+
+var manifestTimePattern = regexp.MustCompile(
+	`^\d{4}-\d\d-\d\d[Tt]\d\d:\d\d:\d\d(\.\d{1,6})?([Zz]|[+-]([01]\d|2[0-3]):[0-5]\d)$`)
+
+func (t *manifestTime) UnmarshalText(text []byte) error {
+	parsed, err := time.Parse(time.RFC3339, strings.ToUpper(string(text)))
+	year := parsed.UTC().Year()
+	if err != nil || !manifestTimePattern.Match(text) || min(parsed.Year(), year) < 1 || year > 9999 {
+		return fmt.Errorf("%.60q is not an RFC 3339 time of the years 1 to 9999 with at most six decimals", text)
+	}
+	*t = manifestTime(parsed)
+	return nil
+}
+
+func parseManifest(data []byte) (Manifest, error) {
+	var fields struct {
+		Format      jsonfile.Format[manifestFormat] `json:"format"`
+		From        manifestTime                    `json:"from"`
+		Before      manifestTime                    `json:"before"`
+		BundleCount int                             `json:"bundle_count"`
+	}
+	err := jsonfile.Decode(data, &fields)
+	return Manifest{From: time.Time(fields.From), Before: time.Time(fields.Before), BundleCount: fields.BundleCount}, err
 }
 
 // GetBundleName returns the file name of an audit directory's bundle, counted from 1.
@@ -54,8 +83,8 @@ func VerifyAudit(directory fs.FS, trusted *roster.Roster) (*AuditReport, error) 
 	if err != nil {
 		return nil, err
 	}
-	var manifest Manifest
-	if err := jsonfile.Decode(data, &manifest); err != nil {
+	manifest, err := parseManifest(data)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", ManifestName, err)
 	}
 	if manifest.BundleCount < 1 || !manifest.From.Before(manifest.Before) {

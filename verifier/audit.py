@@ -13,11 +13,13 @@ EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 
 def parse_time(value: object) -> int:
     """Return microseconds since 1970."""
-    text = match_string(value, r"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d{1,6})?(Z|[+-]\d\d:\d\d)", "a time")[0]
+    pattern = r"\d{4}-\d\d-\d\dT([01]\d|2[0-3]):\d\d:\d\d(\.\d{1,6})?(Z|[+-]([01]\d|2[0-3]):[0-5]\d)"
+    text = match_string(value, pattern, "a time")[0]
     try:
-        return (datetime.datetime.fromisoformat(text) - EPOCH) // datetime.timedelta(microseconds=1)
-    except ValueError as error:
+        time = datetime.datetime.fromisoformat(text.upper()).astimezone(datetime.UTC)
+    except (ValueError, OverflowError) as error:
         raise InvalidError(f"{text!r} is not a time") from error
+    return (time - EPOCH) // datetime.timedelta(microseconds=1)
 
 
 def get_recorded_at(block: Report) -> int | None:
