@@ -3,8 +3,8 @@
 // interval of one member's chain, or an equivocation.
 //
 // A bundle holds evidence and no conclusions. Verify derives every verdict and
-// every record status from signed blocks. The exception is "lost", which the exporter
-// may state of a record that would otherwise be withheld.
+// every record status from signed blocks. The exceptions are "lost" and
+// "erased_unproved", which the exporter may state of a record that would otherwise be withheld.
 package bundle
 
 import (
@@ -40,6 +40,8 @@ type Bundle struct {
 	Erasures     []Erasure           `json:"erasures,omitempty"`
 	// Lost lists the blocks whose records the exporter has lost in a restore. Nothing can prove that.
 	Lost []block.ID `json:"lost,omitempty"`
+	// UnprovedErasures lists the blocks whose records the exporter has erased while it could sign no block.
+	UnprovedErasures []block.ID `json:"unproved_erasures,omitempty"`
 
 	// firstBySignature holds the lowest first sequence added under each signature.
 	firstBySignature map[block.Signature]uint64
@@ -140,12 +142,13 @@ func (b *Bundle) Validate() error {
 			claimCount++
 		}
 	}
+	recordEntryCount := len(b.Disclosures) + len(b.Erasures) + len(b.Lost) + len(b.UnprovedErasures)
 	switch {
 	case claimCount != 1:
 		return fmt.Errorf("bundle has %d of the fields decision, interval and equivocation, expected one", claimCount)
 	case b.Interval != nil && (b.Interval.FirstSequence < 1 || b.Interval.FirstSequence > b.Interval.LastBlock.Sequence):
 		return fmt.Errorf("first_sequence is %d, expected 1 to %d", b.Interval.FirstSequence, b.Interval.LastBlock.Sequence)
-	case b.Equivocation != nil && (len(b.Attestations) != 2 || len(b.Disclosures)+len(b.Erasures)+len(b.Lost) > 0):
+	case b.Equivocation != nil && (len(b.Attestations) != 2 || recordEntryCount > 0):
 		return errors.New("an equivocation bundle must hold two attestations and no disclosure, erasure or loss")
 	}
 	return nil

@@ -28,8 +28,8 @@ type attestedBlock struct {
 	// envelope is set if disclosure opens the terms.
 	envelope *decision.Envelope
 	// proposal is set if disclosure, or the copy in another block's envelope, opens the terms.
-	proposal         *decision.Proposal
-	isErased, isLost bool
+	proposal                            *decision.Proposal
+	isErased, isLost, isErasureUnproved bool
 }
 
 type position struct {
@@ -68,6 +68,11 @@ func (b *Bundle) verifyEvidence(members *roster.Roster, attestations []block.Att
 	for i, id := range b.Lost {
 		if err := e.addLoss(id); err != nil {
 			return nil, fmt.Errorf("lost[%d]: %w", i, err)
+		}
+	}
+	for i, id := range b.UnprovedErasures {
+		if err := e.addUnprovedErasure(id); err != nil {
+			return nil, fmt.Errorf("unproved_erasures[%d]: %w", i, err)
 		}
 	}
 	return e, nil
@@ -164,6 +169,19 @@ func (e *evidence) addLoss(id block.ID) error {
 		return fmt.Errorf("block %s has no record, or has a disclosure", id)
 	}
 	attested.isLost = true
+	return nil
+}
+
+func (e *evidence) addUnprovedErasure(id block.ID) error {
+	attested, err := e.findBlock(id)
+	if err != nil {
+		return err
+	}
+	opened := attested.disclosure
+	if attested.header.Empty || attested.isLost || opened != nil && (opened.Terms != nil || opened.Payload != nil) {
+		return fmt.Errorf("block %s has no record, is lost, or has opened terms or an opened payload", id)
+	}
+	attested.isErasureUnproved = true
 	return nil
 }
 

@@ -31,6 +31,7 @@ const (
 	NoteCreatorRevoked   NoteCode = "creator_revoked"
 	NoteDistantBoundary  NoteCode = "distant_boundary"
 	NoteErased           NoteCode = "erased"
+	NoteErasedUnproved   NoteCode = "erased_unproved"
 	NoteLate             NoteCode = "late"
 	NoteLost             NoteCode = "lost"
 	NoteMetadataUnopened NoteCode = "metadata_unopened"
@@ -52,6 +53,7 @@ var noteDescriptions = map[NoteCode]string{
 	NoteCreatorRevoked:   "signed by a revoked member, whose key may have leaked",
 	NoteDistantBoundary:  "adjacent record far from the period: if its time is wrong, records may be missing",
 	NoteErased:           "erased by its creator",
+	NoteErasedUnproved:   "that a record is erased is the exporter's statement",
 	NoteLate:             "LATE: recorded after the deadline",
 	NoteLost:             "that a record is lost is the exporter's statement",
 	NoteMetadataUnopened: "metadata not opened, so the time is unchecked",
@@ -92,9 +94,10 @@ func (s noteSet) listByCode() (notes []Note) {
 // checkRecord notes what entry does not show of its record.
 func (s noteSet) checkRecord(entry *Block) {
 	hasContent := entry.Status == StatusDisclosed || entry.Status == StatusWithheld
-	isErased := entry.Status == StatusErased
+	isErased := entry.Status == StatusErased || entry.Status == StatusErasedUnproved
 	s.addIf(entry.IsCreatorRevoked, NoteCreatorRevoked, entry.ID)
-	s.addIf(isErased, NoteErased, entry.ID)
+	s.addIf(entry.Status == StatusErased, NoteErased, entry.ID)
+	s.addIf(entry.Status == StatusErasedUnproved, NoteErasedUnproved, entry.ID)
 	s.addIf(entry.Status == StatusLost, NoteLost, entry.ID)
 	s.addIf((hasContent || isErased) && entry.Metadata == nil, NoteMetadataUnopened, entry.ID)
 	s.addIf(hasContent && entry.Terms == nil, NoteTermsUnopened, entry.ID)

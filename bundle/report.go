@@ -30,13 +30,15 @@ const (
 	// StatusErased means that the creator signed that it erased the record.
 	// Parts may be opened nevertheless.
 	StatusErased Status = "erased"
+	// StatusErasedUnproved means that the exporter states that it has erased the record. A barred member cannot sign that.
+	StatusErasedUnproved Status = "erased_unproved"
 	// StatusLost means that the exporter states that it has lost the record in a restore.
 	StatusLost Status = "lost"
 	// StatusEmpty means that the block never had a record.
 	StatusEmpty Status = "empty"
 )
 
-// Statuses lists every Status.
+// Statuses lists every Status that a report always counts. It counts StatusErasedUnproved only if a block has it.
 var Statuses = []Status{StatusDisclosed, StatusWithheld, StatusErased, StatusEmpty, StatusLost}
 
 func newCounts() map[Status]int {
@@ -107,7 +109,7 @@ type Answer struct {
 
 // IntervalReport accounts for every block of an interval.
 type IntervalReport struct {
-	// Counts has an entry for every Status.
+	// Counts has an entry for each of Statuses.
 	Counts map[Status]int  `json:"counts"`
 	Blocks []IntervalBlock `json:"blocks"`
 	// PreviousHash links the first block to the interval before it.

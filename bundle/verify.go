@@ -127,6 +127,8 @@ func (e *evidence) reportBlock(attested *attestedBlock) Block {
 		entry.Status = StatusEmpty
 	case attested.isErased:
 		entry.Status = StatusErased
+	case attested.isErasureUnproved:
+		entry.Status = StatusErasedUnproved
 	case entry.Metadata != nil || entry.Terms != nil || entry.Payload != nil:
 		entry.Status = StatusDisclosed
 	case attested.isLost:

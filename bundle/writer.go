@@ -18,15 +18,18 @@ const (
 	disclosureList
 	erasureList
 	lostList
+	unprovedErasureList
 	attestationList
 )
 
 var listNames = [...]string{
-	disclosureList: "disclosures", erasureList: "erasures", lostList: "lost", attestationList: "attestations",
+	disclosureList: "disclosures", erasureList: "erasures", lostList: "lost",
+	unprovedErasureList: "unproved_erasures", attestationList: "attestations",
 }
 
-// Writer writes a bundle file without holding its evidence in memory. Write the disclosures, then
-// the erasures, the losses and at least one attestation, and then call Close. After an error the file is unusable.
+// Writer writes a bundle file without holding its evidence in memory. Write the disclosures, then the erasures,
+// the losses, the unproved erasures and at least one attestation, and then call Close.
+// After an error the file is unusable.
 type Writer struct {
 	destination io.Writer
 	// header precedes the first list.
@@ -60,6 +63,11 @@ func (w *Writer) WriteErasure(id block.ID, metadataSalt block.Salt) error {
 
 // WriteLoss adds a block to [Bundle.Lost].
 func (w *Writer) WriteLoss(id block.ID) error { return w.writeElement(lostList, id) }
+
+// WriteUnprovedErasure adds a block to [Bundle.UnprovedErasures].
+func (w *Writer) WriteUnprovedErasure(id block.ID) error {
+	return w.writeElement(unprovedErasureList, id)
+}
 
 // WriteAttestation adds a signed range.
 func (w *Writer) WriteAttestation(attestation *block.Attestation) error {

@@ -72,6 +72,7 @@ class AttestedBlocks:
         self.erased_ids: set[BlockID] = set()
         self.erasure_tags: set[bytes] = set()
         self.lost_ids: set[BlockID] = set()
+        self.unproved_erasure_ids: set[BlockID] = set()
         self.ids_by_position: dict[tuple[bytes, int], BlockID] = {}
         for signed in ranges:
             for block_id in signed.list_attested_ids():
@@ -109,6 +110,13 @@ class AttestedBlocks:
         require(block_id not in self.opened_parts, f"lost block {block_id} has a disclosure")
         self.lost_ids.add(block_id)
 
+    def add_unproved_erasure(self, value: object) -> None:
+        block_id = parse_block_id(value)
+        require(self.get_block(block_id).commitment, f"block {block_id} has no record to erase")
+        require(block_id not in self.lost_ids, f"block {block_id} is both lost and erased")
+        require(self.opened_parts.get(block_id, {}).keys() <= {"metadata"}, f"erased block {block_id} opens content")
+        self.unproved_erasure_ids.add(block_id)
+
     def add_erasure(self, value: object) -> None:
         fields = parse_object(value, "block key")
         block_id, key = parse_block_id(fields["block"]), parse_hex(fields["key"])
@@ -126,6 +134,8 @@ class AttestedBlocks:
             return "empty"
         if block.id in self.erased_ids:
             return "erased"
+        if block.id in self.unproved_erasure_ids:
+            return "erased_unproved"
         if block.id in self.lost_ids:
             return "lost"
         return "disclosed" if self.opened_parts.get(block.id) else "withheld"
@@ -272,7 +282,7 @@ class AttestedBlocks:
             for tag, verdict in proposal.compute_tags(creator).items()
         }
         return {
-            "counts": {status: statuses.count(status) for status in STATUSES},
+            "counts": {status: statuses.count(status) for status in (*STATUSES, *set(statuses))},
             "blocks": [
                 self.describe_block(block) | next((verdicts[tag] for tag in block.tags if tag in verdicts), {})
                 for block in reversed(blocks)
@@ -305,7 +315,7 @@ def verify_claim(genesis_file: bytes, bundle_file: bytes, notes: Notes) -> tuple
     fields = parse_object(
         parse_json(bundle_file),
         "format network attestations",
-        "decision interval equivocation amendments disclosures erasures lost",
+        "decision interval equivocation amendments disclosures erasures lost unproved_erasures",
     )
     require(fields["format"] == "lace-bundle/1", f"bundle has the format {fields['format']!r}")
     claims = fields.keys() & {"decision", "interval", "equivocation"}
@@ -317,12 +327,13 @@ def verify_claim(genesis_file: bytes, bundle_file: bytes, notes: Notes) -> tuple
     roster.finish_updates()
     read_attestation = partial(read_verified_attestation, roster=roster)
     ranges = [decode_whole(encoding, read_attestation) for encoding in parse_list(fields["attestations"], parse_base64)]
-    disclosures, erasures, losses = (
-        check_type(fields.get(name, []), list) for name in ("disclosures", "erasures", "lost")
+    disclosures, erasures, losses, unproved_erasures = (
+        check_type(fields.get(name, []), list) for name in ("disclosures", "erasures", "lost", "unproved_erasures")
     )
 
     if claim == "equivocation":
-        require(not disclosures + erasures + losses, "equivocation claim has a disclosure, an erasure or a loss")
+        record_entries = disclosures + erasures + losses + unproved_erasures
+        require(not record_entries, "equivocation claim has a disclosure, an erasure or a loss")
         attested, result = AttestedBlocks(roster, []), describe_equivocation(roster, ranges, fields[claim])
     else:
         attested = AttestedBlocks(roster, ranges)
@@ -332,6 +343,8 @@ def verify_claim(genesis_file: bytes, bundle_file: bytes, notes: Notes) -> tuple
             attested.add_erasure(erasure)
         for loss in losses:
             attested.add_loss(loss)
+        for erasure in unproved_erasures:
+            attested.add_unproved_erasure(erasure)
         if claim == "decision":
             result = attested.describe_decision(fields[claim], notes)
         else:

@@ -30,8 +30,9 @@ class Notes:
             block["id"],
             creator_revoked="creator_revoked" in block,
             erased=status == "erased",
+            erased_unproved=status == "erased_unproved",
             lost=status == "lost",
-            metadata_unopened=(has_content or status == "erased") and "metadata" not in block,
+            metadata_unopened=(has_content or status in ("erased", "erased_unproved")) and "metadata" not in block,
             terms_unopened=has_content and "terms" not in block,
             payload_unopened=has_content and "payload" not in block,
         )

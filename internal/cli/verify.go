@@ -112,6 +112,9 @@ func describeCounts(w io.Writer, statusCounts map[bundle.Status]int, verdictCoun
 	for _, status := range bundle.Statuses {
 		fmt.Fprintf(w, "%s\t%d\n", status, statusCounts[status])
 	}
+	if count := statusCounts[bundle.StatusErasedUnproved]; count > 0 {
+		fmt.Fprintf(w, "%s\t%d\n", bundle.StatusErasedUnproved, count)
+	}
 	for verdict := block.VerdictApprove; verdict <= block.VerdictSupersede; verdict++ {
 		if count := verdictCounts[verdict]; count > 0 {
 			fmt.Fprintf(w, "verdict %s\t%d\n", verdict, count)

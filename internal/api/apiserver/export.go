@@ -211,7 +211,7 @@ func (e *exporter) writeRecords(ctx context.Context, first, last uint64) ([]uint
 		}
 	}
 	erasureSequences := map[uint64]struct{}{}
-	var lost []block.ID
+	var lost, unproved []block.ID
 	err := e.visitRecords(ctx, erased, func(records []sequencer.Content) error {
 		for i := range records {
 			record := &records[i]
@@ -226,12 +226,17 @@ func (e *exporter) writeRecords(ctx context.Context, first, last uint64) ([]uint
 				if err := e.file.WriteErasure(record.ID, record.Record.Metadata.Salt); err != nil {
 					return err
 				}
+			} else if record.State == sequencer.ContentErased {
+				unproved = append(unproved, record.ID)
 			}
 		}
 		return nil
 	})
 	for i := 0; i < len(lost) && err == nil; i++ {
 		err = e.file.WriteLoss(lost[i])
+	}
+	for i := 0; i < len(unproved) && err == nil; i++ {
+		err = e.file.WriteUnprovedErasure(unproved[i])
 	}
 	return slices.Sorted(maps.Keys(erasureSequences)), err
 }

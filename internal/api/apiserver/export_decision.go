@@ -122,7 +122,7 @@ func (e *exporter) writeDecision(ctx context.Context, request *lacev1.ExportRequ
 			}
 		}
 	}
-	if err := e.writeDecisionStatus(ctx, &content, disclosure != nil, ranges); err != nil {
+	if err := e.writeDecisionStatus(ctx, &content, disclosure, ranges); err != nil {
 		return err
 	}
 	if err := e.writeRanges(ctx, ranges); err != nil {
@@ -273,13 +273,18 @@ func (e *exporter) discloseCommit(ctx context.Context, id block.ID, parts ...blo
 func (e *exporter) writeDecisionStatus(
 	ctx context.Context,
 	content *sequencer.Content,
-	isDisclosed bool,
+	disclosure *block.Disclosure,
 	ranges *rangeSet,
 ) error {
-	if content.State == sequencer.ContentLost && !isDisclosed {
+	if content.State == sequencer.ContentLost && disclosure == nil {
 		return e.file.WriteLoss(content.ID)
 	}
 	if !hasErasureTag(content) {
+		// The request can bring content that the member has erased.
+		if content.State == sequencer.ContentErased &&
+			(disclosure == nil || disclosure.Terms == nil && disclosure.Payload == nil) {
+			return e.file.WriteUnprovedErasure(content.ID)
+		}
 		return nil
 	}
 	erasure, err := e.waitForErasure(ctx, content.ErasureSequence)

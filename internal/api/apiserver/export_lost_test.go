@@ -22,3 +22,18 @@ func TestIntervalShowsALostRecordAsLost(t *testing.T) {
 		}
 	}
 }
+
+func TestIntervalShowsAnErasureWithoutABlockAsUnproved(t *testing.T) {
+	f := newFixture(t)
+	request := f.exposeRecords(3, 10)
+	f.sequencer.records[1].State = sequencer.ContentErased
+	for _, parts := range []*lacev1.Parts{nil, {Metadata: true, Terms: true, Payload: true}} {
+		request.Parts = parts
+		file := testnetwork.Must(receiveExport(t.Context(), f.api, request))
+		report := testnetwork.Must(testnetwork.Must(bundle.Parse(file)).Verify(f.network.Roster))
+		if counts := report.Interval.Counts; counts["erased_unproved"] != 1 || report.Notes[0].Code != "erased_unproved" ||
+			report.Interval.Blocks[1].Status != "erased_unproved" {
+			t.Errorf("export with the parts {%v} has the counts %v and the notes %v", parts, counts, report.Notes)
+		}
+	}
+}
