@@ -37,6 +37,10 @@ const (
 	// before the node stops taking blocks.
 	MaxUnsyncedBytes = 128 << 20
 
+	// minBusyDuration is how long a pack must have waited for the node to count as busy.
+	// A source could otherwise keep the others waiting with a trickle of small packs.
+	minBusyDuration = 20 * time.Millisecond
+
 	// fetchTimeout ends a fetch that has delivered no new block for this long.
 	fetchTimeout = 8 * time.Second
 )
@@ -155,7 +159,11 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 	isOutside := !source.neighbor.IsSibling()
 	current.isOutsideBacklog = current.isOutsideBacklog || isOutside && f.options.Table.IsLiveSuspended()
 	isOverdrawn := f.isOverdrawn(source)
-	if len(current.packs) > 0 && current.resolution == nil && !isOverdrawn {
+	for index := len(current.packs) - 1; index >= 0 && current.packs[index].seenAt.IsZero(); index-- {
+		current.packs[index].seenAt = now
+	}
+	if len(current.packs) > 0 && now.Sub(current.packs[0].seenAt) >= minBusyDuration &&
+		current.resolution == nil && !isOverdrawn {
 		current.queuedAt = now
 	}
 	// Each job has one pack waiting. More would only pile up in decoded form.

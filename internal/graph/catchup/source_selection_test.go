@@ -70,3 +70,16 @@ func TestBacklogThatArrivesMoreSlowlyThanTheMeshGrowsStarvesOtherSources(t *test
 		}
 	}
 }
+
+func TestOnlyAPackThatWaitsForTheNodeDelaysAnotherFetch(t *testing.T) {
+	fetcher, now := newFetcherWithLeads(1000), time.Unix(1e9, 0)
+	source := fetcher.sources[0]
+	fetcher.lastStartAt, source.fetch = now.Add(-time.Second), &fetch{progressAt: now, packs: []*receivedPack{{}}}
+	if fetcher.advanceFetch(source, now); !fetcher.mayHedge(now) {
+		t.Error("a pack that has just arrived delays another fetch")
+	}
+	now = now.Add(50 * time.Millisecond)
+	if fetcher.advanceFetch(source, now); fetcher.mayHedge(now) {
+		t.Error("another fetch may start while a pack has waited for 50 ms")
+	}
+}

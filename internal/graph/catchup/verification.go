@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"sync"
+	"time"
 
 	"github.com/salvora/blocklace/internal/graph/pack"
 	"github.com/salvora/blocklace/roster"
@@ -11,7 +12,8 @@ import (
 type receivedPack struct {
 	data     []byte
 	members  *roster.Roster
-	isDone   bool // verified or err is set
+	seenAt   time.Time // when advanceFetch first found it
+	isDone   bool      // verified or err is set
 	verified *pack.Pack
 	err      error
 }

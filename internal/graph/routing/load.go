@@ -46,6 +46,8 @@ type load struct {
 	penaltyRoseAt   time.Time
 	// hasBacklog means that a sibling, or most peers, are ahead by over the live gap.
 	hasBacklog bool
+	// backlogSeenAt is when the node last had a backlog or was overloaded.
+	backlogSeenAt time.Time
 	// isLiveSuspended means that the backlog is spread over many creators. The node then takes packs only.
 	isLiveSuspended bool
 	fetches         Fetches
@@ -168,6 +170,10 @@ func (t *Table) updateActiveCreatorCount() {
 	t.load.activeCreatorCount = max(count, t.load.activeCreatorCount-1)
 }
 
+// maxSiblingFetchWait is how long after the last sign of a backlog a sibling's fetch keeps subscriptions suspended.
+// Its source can keep it open for ever.
+const maxSiblingFetchWait = 3 * time.Second
+
 // updateBacklog decides whether the node takes blocks live or in packs. A single peer cannot suspend subscriptions
 // by what it advertises.
 func (t *Table) updateBacklog(now time.Time) {
@@ -179,8 +185,11 @@ func (t *Table) updateBacklog(now time.Time) {
 	}
 	state := &t.load
 	isOverloaded := isFarBehind || t.IsCongested(now) || t.IsReceivingBacklog(now) || state.fetches.IsSiblingReceiving
-	expectsPacks := (state.fetches.IsFetching && state.hasBacklog || state.fetches.IsSiblingFetching) &&
-		!isChainInTransfer
+	if isOverloaded || state.hasBacklog {
+		state.backlogSeenAt = now
+	}
+	isSiblingFinishing := state.fetches.IsSiblingFetching && now.Sub(state.backlogSeenAt).Abs() < maxSiblingFetchWait
+	expectsPacks := (state.fetches.IsFetching && state.hasBacklog || isSiblingFinishing) && !isChainInTransfer
 	switch {
 	case !state.isLiveSuspended && isOverloaded:
 		state.isLiveSuspended, t.areAllRoutesOutdated = true, true
