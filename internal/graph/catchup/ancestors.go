@@ -29,7 +29,7 @@ type resolution struct {
 func (f *Fetcher) startResolution(source *Source, received *receivedPack) {
 	source.fetch.resolution = &resolution{
 		resolver: f.newResolver(source, received.verified.Ranges(), received.verified.IsSigned),
-		credit:   computePackCredit(len(received.data)),
+		credit:   received.credit,
 	}
 }
 

@@ -18,6 +18,9 @@ const (
 	// See journal/busy-sources.md.
 	minInitialWindowBytes = 1 << 20
 	maxInitialWindowBytes = 8 << 20
+	// Siblings can start on a backlog at once, and a source sends all that it has credit for, also after a
+	// cancellation. So the window beyond minInitialWindowBytes is withheld until all but one have yielded.
+	yieldPeriod = 100 * time.Millisecond
 	// expectedBlockBytes is the size in a pack of a block with a few references.
 	expectedBlockBytes = 64
 	minWindowBytes     = 64 << 10
@@ -41,7 +44,7 @@ const (
 	// A source could otherwise keep the others waiting with a trickle of small packs.
 	minBusyDuration = 20 * time.Millisecond
 
-	// fetchTimeout ends a fetch that has delivered no new block for this long.
+	// fetchTimeout ends a fetch that has been idle for this long.
 	fetchTimeout = 8 * time.Second
 )
 
@@ -54,15 +57,23 @@ type fetch struct {
 	progressAt       time.Time
 	queuedAt         time.Time // when a pack last waited for verification or commit
 	window, credit   int64
-	packs            []*receivedPack
-	startedCount     int // how many of packs have been given to unverified
-	unverified       verificationQueue
-	resolution       *resolution // nil unless a pack is being taken apart
-	hasRefused       bool        // a pack held ranges that nobody pays for
-	storedPackCount  int
-	isCommitPosted   bool
-	isUseful         bool
-	hasEnded         bool
+	// withheldCredit is the part of window that the source gets at releaseAt.
+	withheldCredit int64
+	releaseAt      time.Time
+	packs          []*receivedPack
+	startedCount   int // how many of packs have been given to unverified
+	unverified     verificationQueue
+	resolution     *resolution // nil unless a pack is being taken apart
+	hasRefused     bool        // a pack held ranges that nobody pays for
+	// fragments start the next pack, and fragmentCredit is their credit that the source has not got back.
+	fragments       [][]byte
+	fragmentCredit  int64
+	isRepeating     bool   // the last pack had no new block
+	trial           *trial // nil unless the fetch is on trial
+	storedPackCount int
+	isCommitPosted  bool
+	isUseful        bool
+	hasEnded        bool
 }
 
 func (f *Fetcher) startFetch(source *Source, now time.Time) {
@@ -71,7 +82,12 @@ func (f *Fetcher) startFetch(source *Source, now time.Time) {
 	lead := source.neighbor.Lead()
 	isHedge := f.isCoveredByOtherFetch(source, lead)
 	window := f.computeInitialWindow(source, isHedge, now)
+	var onTrial *trial
+	if isHedge && f.needsTrial(source, now) {
+		onTrial, window = f.startTrial(now), trialWindowBytes
+	}
 	source.fetch = &fetch{
+		trial:            onTrial,
 		id:               f.FetchCount,
 		isOutsideBacklog: !source.neighbor.IsSibling() && f.isBacklog(lead),
 		isHedge:          isHedge,
@@ -80,8 +96,13 @@ func (f *Fetcher) startFetch(source *Source, now time.Time) {
 		window:           window,
 		credit:           window,
 	}
+	current := source.fetch
+	if current.isOutsideBacklog {
+		current.credit = min(window, minInitialWindowBytes)
+		current.withheldCredit, current.releaseAt = window-current.credit, now.Add(yieldPeriod)
+	}
 	f.options.Logger.Debug("fetching packs", "peer", source.link.Peer(), "lead_blocks", lead)
-	request := &wire.FetchRequest{FetchID: f.FetchCount, Credit: uint64(window), Forked: f.options.Host.ListBarred()}
+	request := &wire.FetchRequest{FetchID: current.id, Credit: uint64(current.credit), Forked: f.options.Host.ListBarred()}
 	if source.neighbor.IsSibling() {
 		request.Held = f.listHeld(request.Forked)
 	} else {
@@ -142,7 +163,7 @@ func (s *Source) HandlePack(message *wire.Pack) error {
 		return fmt.Errorf("pack of %d bytes sent with a credit of %d", len(message.Data), current.credit)
 	}
 	current.credit -= computePackCredit(len(message.Data))
-	current.packs = append(current.packs, &receivedPack{data: message.Data})
+	current.packs = append(current.packs, current.completePack(message.Data))
 	return nil
 }
 
@@ -180,11 +201,17 @@ func (f *Fetcher) advanceFetch(source *Source, now time.Time) {
 			}
 		})
 	}
+	f.returnFragmentCredit(source)
+	if current.withheldCredit > 0 && !now.Before(current.releaseAt) && !f.mustYield(current) {
+		f.grantCredit(source, current.withheldCredit)
+		current.withheldCredit = 0
+	}
 	switch {
 	case current.hasEnded && len(current.packs) == 0 && current.resolution == nil:
 		source.fetchedDigest, source.refusedCreators = current.digest, nil
 		f.endFetch(source, now)
-	case now.Sub(current.progressAt) > fetchTimeout, f.mustYield(current), !current.isHedge && f.isAcrossChain(source):
+	case source.getIdleTime(now) > fetchTimeout, !f.advanceTrial(source, now), f.mustYield(current),
+		!current.isHedge && f.isAcrossChain(source):
 		f.endFetch(source, now)
 	}
 }
@@ -248,9 +275,10 @@ func (f *Fetcher) commitFirstPack(source *Source, now time.Time) bool {
 		return false
 	}
 
-	credit := computePackCredit(len(received.data))
-	if len(group) > 0 {
-		credit += f.resizeWindow(source, credit, now)
+	credit := received.credit
+	if current.isRepeating = len(group) == 0; !current.isRepeating {
+		credit += max(f.computeWindow(source, computePackCredit(len(received.data)), now)-current.window, -credit)
+		current.window += credit - received.credit
 		current.isUseful, current.progressAt = true, now
 		current.storedPackCount++
 	} else if f.isOtherSourceDelivering(source) {
@@ -287,23 +315,19 @@ func (f *Fetcher) grantCredit(source *Source, credit int64) {
 	}))
 }
 
-// resizeWindow returns the change of the window after a useful pack. It takes back no more than that pack's credit.
-func (f *Fetcher) resizeWindow(source *Source, credit int64, now time.Time) (change int64) {
+// computeWindow returns the window after a useful pack of packBytes.
+func (f *Fetcher) computeWindow(source *Source, packBytes int64, now time.Time) int64 {
 	current := source.fetch
 	limit := min(int64(f.options.JobLimit)*windowBytesPerJob, maxWindowBytes)
 	// A low rate without a queue is a busy source's, and smaller packs would lower it further.
 	if source.neighbor.GetBulkDelay() <= routing.MaxQueueDelay/2 {
-		change = min(credit, limit-current.window)
-		current.window += change
-		return change
+		return min(current.window+packBytes, limit)
 	}
 	period := windowPeriod + source.link.RoundTrip()
 	elapsed := max(now.Sub(current.progressAt), 0)
 	remaining := float64(current.window) * period.Seconds() / (period + elapsed).Seconds()
-	gain := float64(2*credit) * period.Seconds() / (period + elapsed).Seconds()
-	change = max(min(max(int64(remaining+gain), minWindowBytes), limit)-current.window, -credit)
-	current.window += change
-	return change
+	gain := float64(2*packBytes) * period.Seconds() / (period + elapsed).Seconds()
+	return min(max(int64(remaining+gain), minWindowBytes), limit)
 }
 
 func (f *Fetcher) isOtherSourceDelivering(source *Source) bool {
@@ -333,6 +357,7 @@ func (f *Fetcher) endFetch(source *Source, now time.Time) {
 	current := source.fetch
 	source.dropFetch()
 	if !current.hasEnded {
+		source.staleCredit = min(source.staleCredit+max(current.credit, 0), maxInitialWindowBytes)
 		source.link.Send(wire.Append(nil, &wire.FetchCancel{FetchID: current.id}))
 	}
 	if current.isUseful && (current.hasEnded || current.hasRefused) {

@@ -96,6 +96,11 @@ type Source struct {
 	refusedCreators []block.MemberID
 	failureCount    int
 	retryAt         time.Time
+	// fragmentCount counts the fragments that are progress, and fragmentAt is the time of the last.
+	fragmentCount uint64
+	fragmentAt    time.Time
+	// staleCredit is what the source may still send for fetches that have ended.
+	staleCredit int64
 	// While the source waits for another fetch, target is a frontier that it has advertised. missingCount
 	// blocks of that were missing at checkedAt, which is zero unless it is waiting.
 	target       routing.Frontier
@@ -105,10 +110,12 @@ type Source struct {
 
 // Fetcher decides when to fetch and from whom. It is not safe for concurrent use.
 type Fetcher struct {
-	options     FetcherOptions
-	budget      *timebudget.Budget
-	sources     []*Source
-	lastStartAt time.Time
+	options       FetcherOptions
+	budget        *timebudget.Budget
+	sources       []*Source
+	lastStartAt   time.Time
+	lastTrialAt   time.Time
+	trialInterval time.Duration
 	// deferredAt is since when the node has left a backlog to its siblings, or zero.
 	deferredAt time.Time
 	// FetchCount counts the fetches started; it is also the last fetch's ID.
@@ -142,7 +149,9 @@ func (f *Fetcher) RemoveSource(source *Source) {
 func (f *Fetcher) IsFetchingBacklog() bool {
 	return slices.ContainsFunc(
 		f.sources,
-		func(source *Source) bool { return source.fetch != nil && source.fetch.isOutsideBacklog },
+		func(source *Source) bool {
+			return source.fetch != nil && source.fetch.isOutsideBacklog && source.fetch.trial == nil
+		},
 	)
 }
 
@@ -254,7 +263,7 @@ func (f *Fetcher) mayFetch(source *Source, now time.Time) bool {
 	if !f.isCoveredByOtherFetch(source, lead) {
 		return true
 	}
-	return f.isStarved(source, lead, now) && f.mayHedge(now)
+	return f.isStarved(source, lead, now) && f.mayHedge(now) && (!f.needsTrial(source, now) || f.mayStartTrial(now))
 }
 
 // computeRank orders sources that have failed equally often: siblings, then primary links.
@@ -315,7 +324,7 @@ func (f *Fetcher) isCoveredByOtherFetch(source *Source, lead uint64) bool {
 			return !source.neighbor.IsSibling() || lead >= backlogBlockCount && other.fetch.resolution == nil
 		}
 	}
-	if slices.ContainsFunc(f.sources, isCovering) {
+	if slices.ContainsFunc(f.sources, isCovering) || f.needsTrial(source, f.options.Loop.Now()) {
 		return true
 	}
 	if !f.isBacklog(lead) {

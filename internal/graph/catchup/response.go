@@ -53,8 +53,9 @@ type part struct {
 }
 
 type packFrame struct {
-	data   []byte
-	credit int64
+	data     []byte
+	credit   int64
+	endsPack bool
 }
 
 // selectParts cuts up to count parts from the scan. It runs off the loop.
@@ -94,8 +95,7 @@ func (s *Server) selectParts(
 		}
 		selected := &part{scanner: scanner}
 		if relayed != nil {
-			frame := wire.Append(nil, &wire.Pack{FetchID: current.request.FetchID, Data: relayed})
-			selected = &part{isBuilt: true, frames: []packFrame{{frame, computePackCredit(len(relayed))}}}
+			selected = &part{isBuilt: true, frames: splitPack(current.request.FetchID, relayed)}
 		}
 		parts = append(parts, selected)
 	}
@@ -106,15 +106,15 @@ func (s *Server) selectParts(
 func (s *Server) buildFrames(scanner *blockstore.Scanner, fetchID uint64) (frames []packFrame, err error) {
 	builder := pack.NewBuilder(scanner, s.settings)
 	defer builder.Release()
+	var data []byte
 	for {
-		prefix := wire.Append(nil, &wire.Pack{FetchID: fetchID})
-		frame, err := builder.AppendNext(prefix, s.settings.MaxGroupBytes)
+		data, err = builder.AppendNext(data[:0], s.settings.MaxGroupBytes)
 		if errors.Is(err, io.EOF) {
 			return frames, nil
 		} else if err != nil {
 			return frames, err
 		}
-		frames = append(frames, packFrame{frame, computePackCredit(len(frame) - len(prefix))})
+		frames = append(frames, splitPack(fetchID, data)...)
 	}
 }
 

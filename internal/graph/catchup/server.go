@@ -210,7 +210,9 @@ func (r *response) sendFrames(clock uint64) error {
 		for len(first.frames) > 0 && r.credit > 0 {
 			r.credit -= first.frames[0].credit
 			r.link.SendBulk(first.frames[0].data)
-			r.link.SendBulk(wire.Append(nil, &wire.Clock{Milliseconds: clock, IsBulk: true}))
+			if first.frames[0].endsPack {
+				r.link.SendBulk(wire.Append(nil, &wire.Clock{Milliseconds: clock, IsBulk: true}))
+			}
 			first.frames[0], first.frames = packFrame{}, first.frames[1:]
 		}
 		if len(first.frames) > 0 {

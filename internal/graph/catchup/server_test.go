@@ -31,6 +31,7 @@ func must[T any](value T, err error) T { return testnetwork.Must(value, err) }
 type recordingLink struct {
 	network.Link
 	packs      [][]byte
+	fragments  []byte
 	hasEnded   bool
 	advertised map[block.MemberID]uint64
 }
@@ -41,7 +42,9 @@ func (l *recordingLink) SendBulk(frame []byte) {
 	message, _, _ := wire.Decode(frame)
 	switch message := message.(type) {
 	case *wire.Pack:
-		l.packs = append(l.packs, message.Data)
+		l.packs, l.fragments = append(l.packs, append(l.fragments, message.Data...)), nil
+	case *wire.PackFragment:
+		l.fragments = append(l.fragments, message.Data...)
 	case *wire.FetchEnd:
 		l.hasEnded = true
 	}

@@ -11,6 +11,7 @@ import (
 // receivedPack is a pack between its arrival and its commit.
 type receivedPack struct {
 	data     []byte
+	credit   int64 // which the source has yet to get back
 	members  *roster.Roster
 	seenAt   time.Time // when advanceFetch first found it
 	isDone   bool      // verified or err is set

@@ -130,8 +130,13 @@ func (c *connection) readMessage() (message wire.Message, size int, err error) {
 	}
 	message, c.unread, err = wire.Decode(c.unread)
 	// A pack waits in memory, and its credit covers only its own bytes.
-	if received, isPack := message.(*wire.Pack); isPack && 2*size < c.frameBytes {
-		received.Data = bytes.Clone(received.Data)
+	if 2*size < c.frameBytes {
+		switch received := message.(type) {
+		case *wire.Pack:
+			received.Data = bytes.Clone(received.Data)
+		case *wire.PackFragment:
+			received.Data = bytes.Clone(received.Data)
+		}
 	}
 	return message, size - len(c.unread), err
 }

@@ -27,6 +27,7 @@ const (
 	receiveBudget    = 1024
 	rangeCost        = 4
 	subscriptionCost = 1
+	fragmentCost     = 8
 	otherMessageCost = 32
 	bytesPerCostUnit = 512
 	// siblingShare is how many budgets a sibling gets: it carries the ranges of its seven peers.
@@ -172,6 +173,8 @@ func (r *Replica) receiveMessages(sender *connection, now time.Time) (hasBacklog
 		switch message.(type) {
 		case *wire.Range:
 			budget -= rangeCost + size/bytesPerCostUnit
+		case *wire.PackFragment:
+			budget -= fragmentCost
 		case *wire.Subscribe, *wire.Unsubscribe, *wire.Tick, *wire.Clock:
 			budget -= subscriptionCost
 		default:
@@ -235,6 +238,8 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 		r.server.HandleCancel(sender.link, message)
 	case *wire.Pack:
 		return sender.source.HandlePack(message)
+	case *wire.PackFragment:
+		return sender.source.HandleFragment(message, now)
 	case *wire.FetchEnd:
 		sender.source.HandleEnd(message)
 	case *wire.AncestorRequest:
@@ -285,6 +290,7 @@ func (r *Replica) advertise(recipient *connection, hasUnsentDocuments bool, now 
 	if neighbor.IsSibling() {
 		state.IsFetchingBacklog, state.BarredDigest = r.fetcher.IsFetchingBacklog(), r.barred.digest
 		state.IsReceivingBacklog = state.IsFetchingBacklog && r.table.IsReceivingBacklog(now)
+		state.IsTransferring = state.IsFetchingBacklog && r.fetcher.IsTransferring(now)
 	}
 	hasStateChanged := recipient.sentState == nil || state != *recipient.sentState
 	// A busy link's next advertisement is soon enough for a Report.

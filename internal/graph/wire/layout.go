@@ -64,6 +64,7 @@ const (
 	typeAnchorAnswer
 	typeFrontierQuery
 	typeFrontierAnswer
+	typePackFragment
 )
 
 var constructors = [...]func() Message{
@@ -88,6 +89,7 @@ var constructors = [...]func() Message{
 	typeFetchCredit:     func() Message { return new(FetchCredit) },
 	typeFetchCancel:     func() Message { return new(FetchCancel) },
 	typePack:            func() Message { return new(Pack) },
+	typePackFragment:    func() Message { return new(PackFragment) },
 	typeFetchEnd:        func() Message { return new(FetchEnd) },
 	typeRestoreRequest:  func() Message { return new(RestoreRequest) },
 	typeRestoreReply:    func() Message { return new(RestoreReply) },
@@ -121,6 +123,7 @@ func (*Document) messageType() byte        { return typeDocument }
 func (*FetchRequest) messageType() byte    { return typeFetchRequest }
 func (*FetchCredit) messageType() byte     { return typeFetchCredit }
 func (*FetchCancel) messageType() byte     { return typeFetchCancel }
+func (*PackFragment) messageType() byte    { return typePackFragment }
 func (*Pack) messageType() byte            { return typePack }
 func (*FetchEnd) messageType() byte        { return typeFetchEnd }
 func (*RestoreRequest) messageType() byte  { return typeRestoreRequest }
@@ -178,6 +181,7 @@ func (m *State) code(c *codec) {
 	c.CodeBool(&m.IsRecovered)
 	c.CodeBool(&m.IsFetchingBacklog)
 	c.CodeBool(&m.IsReceivingBacklog)
+	c.CodeBool(&m.IsTransferring)
 	c.CodeArray(m.BarredDigest[:])
 }
 
@@ -295,6 +299,8 @@ func (m *Pack) code(c *codec) {
 	c.CodeInteger(&m.FetchID)
 	c.CodeSlice(&m.Data, len(c.Input.Rest()))
 }
+
+func (m *PackFragment) code(c *codec) { (*Pack)(m).code(c) }
 
 func (m *FetchEnd) code(c *codec) { c.CodeInteger(&m.FetchID) }
 

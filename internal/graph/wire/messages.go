@@ -59,6 +59,8 @@ type State struct {
 	IsFetchingBacklog bool
 	// IsReceivingBacklog adds that its packs bring new blocks faster than the mesh produces them.
 	IsReceivingBacklog bool
+	// IsTransferring adds that the backlog's bytes arrive, at any rate.
+	IsTransferring bool
 	// BarredDigest tells a sibling which heads of barred creators the sender
 	// holds. It is zero on links to other organizations.
 	BarredDigest block.Hash
@@ -262,6 +264,13 @@ type FetchCancel struct{ FetchID uint64 }
 // Pack carries encoded ranges that are causally closed against the requester's frontier,
 // the fetch's earlier packs and what the request omits. It extends to the end of its frame.
 type Pack struct {
+	FetchID uint64
+	Data    []byte
+}
+
+// PackFragment carries a part of the Data of the fetch's next Pack, which has the rest. It extends to the end of its
+// frame.
+type PackFragment struct {
 	FetchID uint64
 	Data    []byte
 }

@@ -66,6 +66,7 @@ func listSampleMessages() []Message {
 		&RestoreRequest{First: 1, Last: id},
 		&RestoreReply{Request: RestoreRequest{1, id}, Ranges: []block.Range{signed}},
 		&Pack{FetchID: 1, Data: []byte{1, 2, 3}},
+		&PackFragment{FetchID: 1, Data: []byte{1, 2, 3}},
 	}
 }
 
@@ -74,26 +75,30 @@ func TestEveryMessageTypeRoundTripsInOneFrame(t *testing.T) {
 	if len(samples) != len(constructors)-1 {
 		t.Fatalf("%d samples for %d message types", len(samples), len(constructors)-1)
 	}
-	var frame []byte
-	for _, message := range samples {
-		frame = Append(frame, message)
-	}
-	for _, expected := range samples {
-		message, rest, err := Decode(frame)
-		if err != nil || !reflect.DeepEqual(message, expected) {
-			t.Fatalf("Decode = %+v, %v; expected %+v", message, err, expected)
+	// Only one message can extend to the end of a frame.
+	for _, messages := range [][]Message{samples[:len(samples)-1], samples[len(samples)-1:]} {
+		var frame []byte
+		for _, message := range messages {
+			frame = Append(frame, message)
 		}
-		frame = rest
-	}
-	if len(frame) != 0 {
-		t.Errorf("%d bytes remain", len(frame))
+		for _, expected := range messages {
+			message, rest, err := Decode(frame)
+			if err != nil || !reflect.DeepEqual(message, expected) {
+				t.Fatalf("Decode = %+v, %v; expected %+v", message, err, expected)
+			}
+			frame = rest
+		}
+		if len(frame) != 0 {
+			t.Errorf("%d bytes remain", len(frame))
+		}
 	}
 }
 
 func TestTruncatedMessagesAreMalformed(t *testing.T) {
 	for _, message := range listSampleMessages() {
-		if _, extendsToFrameEnd := message.(*Pack); extendsToFrameEnd {
-			continue
+		switch message.(type) {
+		case *Pack, *PackFragment:
+			continue // They extend to the end of the frame.
 		}
 		encoding := Append(nil, message)
 		for length := range encoding {

@@ -142,7 +142,7 @@ func (l *link) inspectSent(message wire.Message, send func([]byte)) bool {
 		if message.Range.Creator == l.adversary.options.Identity.Credential.Member {
 			return true
 		}
-	case *wire.Pack, *wire.FetchEnd, *wire.Conflict, *wire.RestoreReply, *wire.AncestorReply:
+	case *wire.Pack, *wire.PackFragment, *wire.FetchEnd, *wire.Conflict, *wire.RestoreReply, *wire.AncestorReply:
 	default:
 		return true
 	}

@@ -127,6 +127,9 @@ func (l *link) transmitFrame(laneIndex int, frame []byte) {
 	if laneIndex == liveLane {
 		l.incoming[bulkLane].busyUntil += duration
 	}
+	if line := l.network.lines[l.host.peer.Member]; line != nil && l.Peer().Member != l.host.peer.Member {
+		incoming.busyUntil = max(incoming.busyUntil, line.transmit(len(frame), sentAt))
+	}
 	arrivesAt := incoming.busyUntil + options.Delay(l.Peer(), l.host.peer) + clock.DrawDuration(0, options.MaxJitter)
 	incoming.lastArrival = max(incoming.lastArrival, arrivesAt)
 	incoming.inTransit = append(incoming.inTransit, packet{frame, laneIndex, incoming.lastArrival})

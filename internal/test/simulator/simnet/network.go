@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/simulator/scheduler"
 )
@@ -47,6 +48,7 @@ type Traffic struct {
 
 // Network connects simulated nodes. It is not safe for concurrent use.
 type Network struct {
+	lines     map[block.MemberID]*Line
 	scheduler *scheduler.Scheduler
 	options   Options
 	hosts     map[network.Peer]*host
