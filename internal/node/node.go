@@ -15,6 +15,7 @@ import (
 
 	"github.com/salvora/blocklace/internal/api/apiport"
 	"github.com/salvora/blocklace/internal/api/auth"
+	"github.com/salvora/blocklace/internal/base/badsector"
 	"github.com/salvora/blocklace/internal/base/buildinfo"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/base/eventloop"
@@ -88,8 +89,8 @@ func Run(ctx context.Context, settings *config.Config, options Options) error {
 		default:
 		}
 	}
-	n.options.FS = cmp.Or(options.FS, vfs.Default)
 	n.logger = cmp.Or(options.Logger, newLogger(settings.Log, os.Stderr)).With("node", setup.Self.String())
+	n.options.FS = badsector.Wrap(cmp.Or(options.FS, vfs.Default), n.logger)
 	n.portLimits = selectPortLimits(n.logger)
 	if err := n.applySetup(setup); err != nil {
 		return err

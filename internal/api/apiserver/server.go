@@ -2,6 +2,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -72,6 +73,8 @@ type Options struct {
 	Sequencer Sequencer
 	Self      network.Peer
 	Tokens    *auth.Authenticator
+	// FS holds Directory; the default is the operating system's.
+	FS vfs.FS
 	// Directory holds the access log in access/ and rebuildable indexes in references/ and decisions/.
 	Directory string
 	Logger    *slog.Logger
@@ -127,6 +130,7 @@ type services struct {
 
 // New opens the access log and the reference index, and returns the handler.
 func New(options Options) (*Server, error) {
+	options.FS = cmp.Or(options.FS, vfs.Default)
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -137,7 +141,7 @@ func New(options Options) (*Server, error) {
 	view := options.Store.Durable()
 	matcher := decisions.NewMatcher(options.Self.Member)
 	references := refindex.Open(refindex.Options{
-		FS: vfs.Default, Directory: filepath.Join(options.Directory, refindex.ReferenceDirectoryName), View: view,
+		FS: options.FS, Directory: filepath.Join(options.Directory, refindex.ReferenceDirectoryName), View: view,
 		AppendKeys: matcher.AppendKeys, IsOverloaded: options.Replica.IsOverloaded, Logger: options.Logger,
 	})
 	shared := &backend{
@@ -148,7 +152,7 @@ func New(options Options) (*Server, error) {
 		decisions: decisions.Start(decisions.Options{
 			Self: options.Self.Member, Store: options.Store, Replica: options.Replica, Sequencer: options.Sequencer,
 			Index: references, Matcher: matcher, Logger: options.Logger,
-			FS: vfs.Default, Directory: filepath.Join(options.Directory, decisionDirectoryName),
+			FS: options.FS, Directory: filepath.Join(options.Directory, decisionDirectoryName),
 		}),
 	}
 	records := &recordService{shared}

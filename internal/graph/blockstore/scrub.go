@@ -49,7 +49,9 @@ func (s *scrubber) advance(maxBytes int64) (bool, error) {
 			*at = position{segment: at.segment + 1}
 			return false, nil
 		} else if err != nil {
-			return false, fmt.Errorf("scrub segment %d: %w", at.segment, err)
+			failed := at.segment
+			*at = position{segment: failed + 1} // the error may recur for ever
+			return false, fmt.Errorf("scrub segment %d: %w", failed, err)
 		}
 		maxBytes -= checkedBytes
 	}

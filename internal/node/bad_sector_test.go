@@ -1,0 +1,96 @@
+package node
+
+import (
+	"bytes"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/internal/base/vfs"
+)
+
+// badSectorFS fails the reads of the first sector of some inodes, until a write replaces that sector.
+type badSectorFS struct {
+	vfs.FS
+	inodes []fs.FileInfo
+	areBad [2]atomic.Bool
+}
+
+type badSectorFile struct {
+	vfs.File
+	isBad *atomic.Bool
+}
+
+func (f *badSectorFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	opened, err := file.Stat()
+	if index := slices.IndexFunc(f.inodes, func(bad fs.FileInfo) bool { return os.SameFile(bad, opened) }); index >= 0 {
+		file = badSectorFile{file, &f.areBad[index]}
+	}
+	return file, err
+}
+
+func (f *badSectorFS) Open(name string) (vfs.File, error) { return f.wrapFile(f.FS.Open(name)) }
+
+func (f *badSectorFS) OpenReadWrite(name string) (vfs.File, error) {
+	return f.wrapFile(f.FS.OpenReadWrite(name))
+}
+
+func (f badSectorFile) ReadAt(dst []byte, offset int64) (int, error) {
+	if offset < 512 && f.isBad.Load() {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(dst, offset)
+}
+
+func (f badSectorFile) WriteAt(data []byte, offset int64) (int, error) {
+	if offset == 0 {
+		f.isBad.Store(false)
+	}
+	return f.File.WriteAt(data, offset)
+}
+
+func TestNodeOpensAndServesDespiteUnreadableSectors(t *testing.T) {
+	organization, configs := createOrganization(t)
+	stop := startNode(t, configs[0], nil)
+	startNode(t, configs[1], nil)
+	startNode(t, configs[2], nil)
+	for _, described := range organization.Nodes {
+		waitForAnswer(t, described.MonitoringURL+"/readyz", "200 ok")
+	}
+	api, payload := openClient(t, organization.Profile), []byte("stored before the sectors fail")
+	receipt, err := api.Append(t.Context(), &lacev1.AppendRequest{Payload: payload})
+	requireNoError(t, err)
+	blockRequest := &lacev1.GetBlockRequest{Id: receipt.GetId(), Wait: durationpb.New(testTimeout)}
+	_, err = api.Node(0).GetBlock(t.Context(), blockRequest)
+	requireNoError(t, err)
+	stop()
+
+	faulty := &badSectorFS{FS: vfs.Default}
+	for index, name := range []string{"graph/00000001.log", "own/log"} {
+		pinned, err := os.Open(filepath.Join(configs[0].DataDirectory, name)) // so that no new file reuses the inode
+		requireNoError(t, err)
+		t.Cleanup(func() { pinned.Close() })
+		info, err := pinned.Stat()
+		requireNoError(t, err)
+		faulty.inodes = append(faulty.inodes, info)
+		faulty.areBad[index].Store(true)
+	}
+	startNode(t, configs[0], faulty)
+	waitForAnswer(t, organization.Nodes[0].MonitoringURL+"/readyz", "200 ok")
+	_, err = api.Node(0).GetBlock(t.Context(), blockRequest)
+	requireNoError(t, err)
+	content, err := api.Node(0).GetContent(t.Context(), &lacev1.GetContentRequest{Id: receipt.GetId()})
+	if err != nil || !bytes.Equal(content.GetPayload(), payload) {
+		t.Errorf("GetContent gives %q and the error %v, expected %q", content.GetPayload(), err, payload)
+	}
+}
