@@ -148,15 +148,30 @@ func TestLookupFollowsTheSiblingsFrontier(t *testing.T) {
 				Tags: []block.Tag{getTag(2, block.VerdictApprove)},
 			})
 			approval := f.chains[2].Publish()
-			deliver := sync.OnceFunc(func() { f.expose(approval) })
-			f.replica.beforeFrontier.Store(new(func(selectsCreator func(block.MemberID) bool) {
-				if selectsCreator != nil && selectsCreator(approval.Creator) {
-					deliver()
-				}
-			}))
+			f.deliverAtFrontier(approval)
 			if !isFound(f, proposal, id, approval.LastID()) {
 				t.Error("the answer omits a block that the sibling held before the call")
 			}
 		})
 	}
+}
+
+// deliverAtFrontier exposes signed once the node reaches a sibling's frontier of its creator.
+func (f *fixture) deliverAtFrontier(signed *block.HashedRange) {
+	deliver := sync.OnceFunc(func() { f.expose(signed) })
+	f.replica.beforeFrontier.Store(new(func(selectsCreator func(block.MemberID) bool) {
+		if selectsCreator != nil && selectsCreator(signed.Creator) {
+			deliver()
+		}
+	}))
+}
+
+func TestVerdictFollowsTheSiblingsFrontier(t *testing.T) {
+	f := newFixture(t)
+	proposal, _, getTag := f.exposeProposal()
+	f.chains[1].AppendHeader(block.Header{Tags: []block.Tag{getTag(1, block.VerdictCancel)}})
+	f.deliverAtFrontier(f.chains[1].Publish())
+	request := &lacev1.RecordVerdictRequest{Proposal: proposal, Verdict: lacev1.Verdict_VERDICT_APPROVE}
+	_, err := f.api.RecordVerdict(t.Context(), request)
+	f.expectCode("approval of a proposal whose cancellation a sibling holds", err, connect.CodeFailedPrecondition)
 }

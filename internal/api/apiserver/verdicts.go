@@ -50,6 +50,10 @@ func (s *decisionService) RecordVerdict(
 	if err := s.waitForAdoptedBlocks(ctx); err != nil {
 		return nil, err
 	}
+	// Both a refusal and an acceptance can rest on the absence of a block or a document.
+	if err := s.awaitSiblingFrontier(ctx, getProposalScope(proposal.Proposal)); err != nil {
+		return nil, err
+	}
 	var result sequencer.AppendResult
 	var refusal error
 	if limit := time.Now().Add(approvalWait); limit.Before(deadline) {
