@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"crypto/rand"
 	"slices"
 	"sync"
 	"testing"
@@ -9,6 +10,9 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/bundle"
+	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/roster"
 )
@@ -174,4 +178,22 @@ func TestVerdictFollowsTheSiblingsFrontier(t *testing.T) {
 	request := &lacev1.RecordVerdictRequest{Proposal: proposal, Verdict: lacev1.Verdict_VERDICT_APPROVE}
 	_, err := f.api.RecordVerdict(t.Context(), request)
 	f.expectCode("approval of a proposal whose cancellation a sibling holds", err, connect.CodeFailedPrecondition)
+}
+
+func TestExportedVerdictHasTheProposalThatASiblingHolds(t *testing.T) {
+	f := newFixture(t)
+	proposal := f.chains[1].Extend(1)
+	envelope := decision.Envelope{Subject: new(proposal.LastID()), Verdict: block.VerdictApprove}
+	record := testnetwork.Must(block.NewRecord(rand.Reader, block.Metadata{}, envelope.Encode(), nil))
+	header := f.chains[0].AppendHeader(block.Header{Commitment: record.Commitment(f.network.Members[0].ID)})
+	f.expose(f.chains[0].Publish())
+	f.sequencer.records = []sequencer.Content{{
+		ID: header.ID(), State: sequencer.ContentAvailable, Record: *record, Digests: record.Disclose(header.ID()).Digests,
+	}}
+	f.deliverAtFrontier(proposal)
+	request := &lacev1.ExportRequest{FirstSequence: 1, LastSequence: 1, Parts: &lacev1.Parts{Terms: true}}
+	exported := testnetwork.Must(bundle.Parse(testnetwork.Must(receiveExport(t.Context(), f.api, request))))
+	if count := len(exported.Attestations); count != 2 {
+		t.Errorf("the bundle has %d attestations, expected those of the verdict and its proposal", count)
+	}
 }

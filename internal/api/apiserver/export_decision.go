@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/bundle"
@@ -315,12 +317,13 @@ func (e *exporter) writeSubjects(ctx context.Context, records []sequencer.Conten
 		if isOwn && subject.Sequence >= firstSequence {
 			continue
 		}
-		if isHeld, err := e.view.Contains(subject); err != nil {
-			return err
-		} else if !isHeld {
+		stored, err := e.waitForBlock(ctx, subject, time.Time{})
+		if connect.CodeOf(err) == connect.CodeNotFound {
 			continue
+		} else if err != nil {
+			return err
 		}
-		isAdded, err := e.subjects.addBlock(subject)
+		isAdded, err := e.subjects.add(stored)
 		if isAdded && err == nil && envelope.Copy == nil && e.period != nil {
 			err = e.writeSubjectTerms(ctx, subject)
 		}
