@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -106,7 +107,8 @@ func (s *recordService) Erase(ctx context.Context, request *lacev1.EraseRequest)
 func (s *recordService) checkErasable(ctx context.Context, ids []block.ID) error {
 	bounded, cancel := context.WithTimeout(ctx, lacev1.WriteTimeout)
 	defer cancel()
-	err := s.decisions.CheckErasable(bounded, ids)
+	awaitAnswers := sync.OnceValue(func() error { return s.awaitSiblingFrontier(bounded, selectAllCreators) })
+	err := s.decisions.CheckErasable(bounded, ids, awaitAnswers)
 	if err != nil && bounded.Err() != nil && ctx.Err() == nil {
 		return connect.Errorf(connect.CodeUnavailable,
 			"the check of %d IDs for open proposals did not complete within %s", len(ids), lacev1.WriteTimeout)

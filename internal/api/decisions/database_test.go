@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -272,15 +273,19 @@ func TestOwnProposalIsErasableOnceClosed(t *testing.T) {
 	n := newWorld(t, 2).startNode()
 	withRule, answered, unanswered := n.propose(n.newRule(1, 1)), n.propose(nil), n.propose(nil)
 	answer(n.chains[1], answered, block.VerdictApprove)
-	n.receive(n.chains...)
-	must(t, n.CheckErasable(t.Context(), []block.ID{unanswered.Block}))
+	// The answer arrives only with a sibling's frontier.
+	awaitAnswers := sync.OnceValue(func() error { n.receive(n.chains...); return nil })
+	if err := n.CheckErasable(t.Context(), []block.ID{answered.Block}, awaitAnswers); err == nil {
+		t.Error("a proposal whose answer a sibling holds is erasable")
+	}
+	must(t, n.CheckErasable(t.Context(), []block.ID{unanswered.Block}, awaitAnswers))
 	for _, proposal := range []*block.Disclosure{withRule, answered} {
 		ids := []block.ID{unanswered.Block, proposal.Block}
-		if err := n.CheckErasable(t.Context(), ids); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		if err := n.CheckErasable(t.Context(), ids, awaitAnswers); connect.CodeOf(err) != connect.CodeFailedPrecondition {
 			t.Errorf("error is %v, expected failed_precondition", err)
 		}
 		testnetwork.Must(n.decideOn(proposal, block.VerdictCancel))
-		must(t, n.CheckErasable(t.Context(), ids))
+		must(t, n.CheckErasable(t.Context(), ids, awaitAnswers))
 	}
 }
 
@@ -298,7 +303,7 @@ func TestCheckOfScatteredErasuresReadsThemInPages(t *testing.T) {
 	n.Service.stop() // the tracker reads too
 	n.worker.Wait()
 	n.own.readCount = 0
-	must(t, n.CheckErasable(t.Context(), ids))
+	must(t, n.CheckErasable(t.Context(), ids, nil))
 	if n.own.readCount > 4 {
 		t.Errorf("the check of %d IDs takes %d reads of the own chain, expected at most 4", len(ids), n.own.readCount)
 	}

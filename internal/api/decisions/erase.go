@@ -12,7 +12,8 @@ import (
 
 // CheckErasable refuses the erasure of own records if one keeps an own proposal that its parties await the
 // closing of, since nobody could close it afterwards. A barred member can close nothing, and may erase all.
-func (s *Service) CheckErasable(ctx context.Context, ids []block.ID) error {
+// awaitAnswers runs before a proposal counts as unanswered, and returns once the node holds the known answers.
+func (s *Service) CheckErasable(ctx context.Context, ids []block.ID, awaitAnswers func() error) error {
 	if readStanding(s.replica).isBarred(s.self) {
 		return nil
 	}
@@ -27,7 +28,7 @@ func (s *Service) CheckErasable(ctx context.Context, ids []block.ID) error {
 	if err != nil {
 		return err
 	}
-	return s.chain.visitRecords(ctx, tagged, true, func(kept *record) error { return s.checkClosed(ctx, kept) })
+	return s.chain.visitRecords(ctx, tagged, true, func(kept *record) error { return s.checkClosed(ctx, kept, awaitAnswers) })
 }
 
 // SelectLost returns those of ids, which are own blocks, whose records are lost.
@@ -50,7 +51,7 @@ func listSequences(ids []block.ID) []uint64 {
 	return sequences
 }
 
-func (s *Service) checkClosed(ctx context.Context, kept *record) error {
+func (s *Service) checkClosed(ctx context.Context, kept *record, awaitAnswers func() error) error {
 	proposal := kept.getKeptProposal()
 	if proposal == nil || proposal.ID.Creator != s.self {
 		return nil
@@ -58,6 +59,11 @@ func (s *Service) checkClosed(ctx context.Context, kept *record) error {
 	// Most proposals that are erased are closed, which needs no search for every member's answer.
 	current, err := s.evaluateAt(ctx, proposal, &Position{standing: readStanding(s.replica)})
 	if err == nil && current.Closing == nil {
+		if proposal.Rule == nil && len(current.Answers) == 0 {
+			if err := awaitAnswers(); err != nil {
+				return err
+			}
+		}
 		current, err = s.Evaluate(ctx, proposal)
 	}
 	if err != nil || current.Closing != nil || proposal.Rule == nil && len(current.Answers) == 0 {
