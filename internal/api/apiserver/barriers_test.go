@@ -85,7 +85,7 @@ func TestNothingIsShownWithoutASecondHolder(t *testing.T) {
 		},
 		"decision": blockCalls["decision"],
 		"update": func() error {
-			change := roster.Change{Revoke: &roster.Revocation{LastGood: f.chains[3].Head()}}
+			change := roster.Change{Admit: &roster.Admission{Member: f.network.NewApplicant(100).Description}}
 			return getError(
 				f.api.SubmitUpdate(ctx, &lacev1.SubmitUpdateRequest{Update: f.network.Amend(f.network.Roster, change)}),
 			)

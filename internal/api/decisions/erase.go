@@ -28,7 +28,12 @@ func (s *Service) CheckErasable(ctx context.Context, ids []block.ID, awaitAnswer
 	if err != nil {
 		return err
 	}
-	return s.chain.visitRecords(ctx, tagged, true, func(kept *record) error { return s.checkClosed(ctx, kept, awaitAnswers) })
+	return s.chain.visitRecords(
+		ctx,
+		tagged,
+		true,
+		func(kept *record) error { return s.checkClosed(ctx, kept, awaitAnswers) },
+	)
 }
 
 // SelectLost returns those of ids, which are own blocks, whose records are lost.
