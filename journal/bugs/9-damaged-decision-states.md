@@ -8,7 +8,10 @@
   transaction cover neither keys and pointers, nor a stack overflow, nor a panic that leaves bbolt's lock held.
 - **Fix.** `internal/base/pagetree` replaces bbolt. No byte is decoded before it matches a checksum that its parent holds.
 - **Cost.** About 600 lines of our own. The first start after the upgrade rebuilds the file, and the node is unready meanwhile.
-  An idle node reads up to 640 KiB/s of it. [performance.md](../../docs/performance.md#decisions) has the figures.
+  An idle node reads up to 640 KiB/s of it. [performance.md](../../docs/performance.md#decisions) has the figures at 390,000
+  decisions. With bbolt, at 1,040,000, a node listed 106,000 to 118,000 per second and watched 89,000 to 128,000, against 64,000 and 74,000
+  now. Those runs were not alternated, and the new one shared its machine at a load average of 70 to 93, so the difference is no
+  measure of the tree. The file has about the same size per decision. The rate of a rebuild was not measured again.
 
 ## Why the tree is our own
 
