@@ -47,7 +47,7 @@ while a node lags. Beyond 8,192 heads it omits the forks, and calls about forked
 
 ## Costs
 
-- A node without a sibling gives no negative answer, not even the roster, and after a restart serves no block until both have
+- A node without a sibling gives no negative answer, not even the roster or an unmarked block, and after a restart serves no block until both have
   answered it, or its partner.
-- Each watch message waits for a sibling's fsync and a round trip. Each negative or complete answer takes a round trip.
+- Each watch message waits for a sibling's fsync and a round trip. Each other read of the graph takes a round trip.
 - A node with a full disk that lags cannot vouch for its partner.

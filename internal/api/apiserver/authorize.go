@@ -36,12 +36,16 @@ var policies = map[string]policy{
 	lacev1.LaceServiceWatchDecisionsProcedure: {
 		right: auth.ReadContent, needs: stateCurrent, showsDocuments: true, class: admission.ReadStream,
 	},
-	lacev1.LaceServiceGetContentProcedure:  {right: auth.ReadContent},
-	lacev1.LaceServiceDiscloseProcedure:    {right: auth.ReadContent},
-	lacev1.LaceServiceEraseProcedure:       {right: auth.Erase, class: admission.Urgent},
-	lacev1.LaceServiceGetBlockProcedure:    {right: auth.ReadHeaders},
-	lacev1.LaceServiceListBlocksProcedure:  {right: auth.ReadHeaders},
-	lacev1.LaceServiceWatchBlocksProcedure: {right: auth.ReadHeaders, class: admission.ReadStream},
+	lacev1.LaceServiceGetContentProcedure: {right: auth.ReadContent},
+	lacev1.LaceServiceDiscloseProcedure:   {right: auth.ReadContent},
+	lacev1.LaceServiceEraseProcedure:      {right: auth.Erase, class: admission.Urgent},
+	lacev1.LaceServiceGetBlockProcedure:   {right: auth.ReadHeaders, needs: stateMarksCurrent},
+	lacev1.LaceServiceListBlocksProcedure: {right: auth.ReadHeaders},
+	lacev1.LaceServiceWatchBlocksProcedure: {
+		right: auth.ReadHeaders,
+		needs: stateMarksCurrent,
+		class: admission.ReadStream,
+	},
 	lacev1.LaceServiceGetFrontierProcedure: {right: auth.ReadHeaders, needs: stateCurrent},
 	lacev1.LaceServiceWatchFrontierProcedure: {
 		right: auth.ReadHeaders,
@@ -51,7 +55,7 @@ var policies = map[string]policy{
 	lacev1.LaceServiceGetWitnessesProcedure: {
 		right: auth.ReadHeaders, needs: stateCurrent, showsDocuments: true, class: admission.Traversal,
 	},
-	lacev1.LaceServiceCheckDisclosureProcedure: {right: auth.ReadHeaders},
+	lacev1.LaceServiceCheckDisclosureProcedure: {right: auth.ReadHeaders, needs: stateMarksCurrent},
 	lacev1.LaceServiceListVerdictsProcedure:    {right: auth.ReadHeaders, needs: stateRecovered},
 	lacev1.LaceServiceExportProcedure: {
 		right: auth.ReadHeaders, needs: stateDocumentsCurrent, showsDocuments: true, class: admission.ReadStream,

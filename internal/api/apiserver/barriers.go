@@ -56,6 +56,14 @@ func (s *backend) awaitSiblingFrontier(ctx context.Context, selected scope) erro
 	)
 }
 
+// awaitCurrentMarks precedes a response that shows blocks. An unset mark denies a conviction or a revocation, so the
+// node needs a sibling's documents, but may still be recovering its blocks.
+func (s *backend) awaitCurrentMarks(ctx context.Context) error {
+	return runBarrier(ctx, barrierTimeout, func(ctx context.Context) error {
+		return s.Replica.AwaitSiblingFrontier(ctx, documentScope)
+	})
+}
+
 // awaitSecondHolder returns "unavailable" unless a sibling holds ids, which the node holds, and the documents by which
 // their creators are barred.
 func (s *backend) awaitSecondHolder(ctx context.Context, ids ...block.ID) error {
@@ -111,6 +119,8 @@ func (b *barrierStream) Receive(message any) error {
 		return b.backend.awaitSiblingFrontier(b.ctx, selectAllCreators)
 	case b.policy.needs == stateDocumentsCurrent:
 		return b.backend.awaitSiblingFrontier(b.ctx, documentScope)
+	case b.policy.needs == stateMarksCurrent:
+		return b.backend.awaitCurrentMarks(b.ctx)
 	case b.policy.needs == stateRecovered:
 		return b.backend.waitForRecovery(b.ctx)
 	default:

@@ -96,19 +96,21 @@ func (s *decisionService) CheckDisclosure(
 	return response, nil
 }
 
-// findClosing returns the proposer's verdict, or nil. Only a current node reports that there is none.
+// findClosing returns the proposer's verdict, or nil. Its flags can depend on any later block of the proposer.
 func (s *decisionService) findClosing(ctx context.Context, proposal *decision.Proposal) (*lacev1.MemberVerdict, error) {
-	staleness := s.awaitSiblingFrontier(ctx, newScope(proposal.ID.Creator))
+	if err := s.awaitSiblingFrontier(ctx, newScope(proposal.ID.Creator)); err != nil {
+		return nil, err
+	}
 	current, err := s.decisions.EvaluateMembers(ctx, proposal, nil)
 	if err != nil {
 		return nil, err
 	}
 	for i, answer := range current.Answers {
 		if current.Closing != nil && answer.Block == current.Closing.Block {
-			return s.getStanding().describeVerdict(&current.Answers[i]), s.awaitSecondHolder(ctx, answer.Block)
+			return s.getStanding().describeVerdict(&current.Answers[i]), s.awaitSecondHolder(ctx, s.appendShown(nil, current)...)
 		}
 	}
-	return nil, staleness
+	return nil, nil //nolint:nilnil // The proposal is open.
 }
 
 // verifyDisclosure parses a disclosure, waits for its block and checks that it opens the commitment.

@@ -54,6 +54,7 @@ type fakeReplica struct {
 	roster           atomic.Pointer[roster.Roster]
 	isRecovering     atomic.Bool
 	isStale          atomic.Bool
+	isWithoutSibling atomic.Bool
 	isSurveyComplete atomic.Bool
 	isUnreplicated   atomic.Bool
 	proof            atomic.Pointer[block.EquivocationProof]
@@ -82,6 +83,12 @@ func (r *fakeReplica) CheckCurrent() error {
 func (r *fakeReplica) AwaitSiblingFrontier(_ context.Context, selectsCreator func(block.MemberID) bool) error {
 	if run := r.beforeFrontier.Load(); run != nil {
 		(*run)(selectsCreator)
+	}
+	if r.isWithoutSibling.Load() {
+		return replica.ErrStale
+	}
+	if selectsCreator == nil {
+		return nil
 	}
 	return r.CheckCurrent()
 }

@@ -23,6 +23,8 @@ const (
 	stateCurrent
 	// stateDocumentsCurrent is stateCurrent for the roster and the proofs.
 	stateDocumentsCurrent
+	// stateMarksCurrent means that it has passed awaitCurrentMarks.
+	stateMarksCurrent
 )
 
 const (

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
@@ -56,15 +57,11 @@ func TestStaleNodeServesItsBlocksAndGivesNoNegativeAnswer(t *testing.T) {
 	for description, err := range map[string]error{
 		"absent block":     getError(f.api.GetBlock(ctx, &lacev1.GetBlockRequest{Id: absent})),
 		"absent sequence":  getError(f.api.GetBlock(ctx, &lacev1.GetBlockRequest{Id: "member-1:4", Wait: longWait})),
-		"unknown member":   getError(f.api.GetBlock(ctx, &lacev1.GetBlockRequest{Id: "newcomer:1"})),
 		"foreign content":  getError(f.api.GetContent(ctx, &lacev1.GetContentRequest{Id: absent})),
 		"end of a list":    getError(f.api.ListBlocks(ctx, &lacev1.ListBlocksRequest{Cursor: page.GetCursor()})),
 		"frontier":         getError(f.api.GetFrontier(ctx, &lacev1.GetFrontierRequest{})),
 		"witnesses":        getError(f.api.GetWitnesses(ctx, &lacev1.GetWitnessesRequest{Id: held})),
 		"verdicts":         getError(f.api.ListVerdicts(ctx, &lacev1.ListVerdictsRequest{Proposal: proposal})),
-		"evidence":         getError(f.api.ListEvidence(ctx, &lacev1.ListEvidenceRequest{})),
-		"roster":           getError(f.api.GetRoster(ctx, &lacev1.GetRosterRequest{})),
-		"export":           getError(receiveExport(ctx, f.api, &lacev1.ExportRequest{Offender: "member-1"})),
 		"new watch":        getError(atEnd.Receive()),
 		"watch from now":   getError(fromNow.Receive()),
 		"first frontier":   getError(newFrontier.Receive()),
@@ -73,6 +70,34 @@ func TestStaleNodeServesItsBlocksAndGivesNoNegativeAnswer(t *testing.T) {
 		"frontier watch":   getError(frontier.Receive()),
 	} {
 		f.expectCode(description, err, connect.CodeUnavailable)
+	}
+}
+
+func TestNodeWithoutASiblingDeniesNoDocumentAndNoMark(t *testing.T) {
+	f := newFixture(t)
+	ctx := t.Context()
+	proposal, id, getTag := f.exposeProposal()
+	f.exposeReference(1, id, getTag(1, block.VerdictCommit))
+	f.replica.isWithoutSibling.Store(true)
+	watch := testnetwork.Must(f.api.WatchBlocks(ctx, &lacev1.WatchBlocksRequest{}))
+	defer watch.Close()
+	for description, err := range map[string]error{
+		"unknown member": getError(f.api.ListBlocks(ctx, &lacev1.ListBlocksRequest{Filter: &lacev1.Filter{Creators: []string{"newcomer"}}})),
+		"evidence":       getError(f.api.ListEvidence(ctx, &lacev1.ListEvidenceRequest{})),
+		"roster":         getError(f.api.GetRoster(ctx, &lacev1.GetRosterRequest{})),
+		"export":         getError(receiveExport(ctx, f.api, &lacev1.ExportRequest{Offender: "member-1"})),
+		"block":          getError(f.api.GetBlock(ctx, &lacev1.GetBlockRequest{Id: id.String()})),
+		"list":           getError(f.api.ListBlocks(ctx, &lacev1.ListBlocksRequest{})),
+		"watch":          getError(watch.Receive()),
+		"closing":        getError(f.api.CheckDisclosure(ctx, &lacev1.CheckDisclosureRequest{Disclosure: proposal.GetDisclosure()})),
+	} {
+		f.expectCode(description, err, connect.CodeUnavailable)
+	}
+	ctx, info := connect.NewClientContext(ctx)
+	info.RequestHeader().Set(lacev1.AcceptStaleMarksHeader, "true")
+	page := testnetwork.Must(f.api.ListBlocks(ctx, &lacev1.ListBlocksRequest{}))
+	if len(page.GetBlocks()) != 2 || !page.GetHasMore() {
+		t.Errorf("page has %d blocks and has_more %t, expected 2 and true", len(page.GetBlocks()), page.GetHasMore())
 	}
 }
 

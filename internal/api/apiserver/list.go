@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 
+	"connectrpc.com/connect/v2"
+
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/api/admission"
@@ -57,6 +59,12 @@ func (s *blockService) ListBlocks(
 		return nil, err
 	}
 	staleness := s.awaitSiblingFrontier(ctx, selected)
+	if info, _ := connect.CallInfoForServerContext(ctx); staleness != nil &&
+		info.RequestHeader().Get(lacev1.AcceptStaleMarksHeader) != "true" {
+		if err := s.awaitCurrentMarks(ctx); err != nil {
+			return nil, err
+		}
+	}
 	source, err := s.newPager(ctx, request.GetFilter(), cursor)
 	if err != nil {
 		return nil, err

@@ -287,3 +287,24 @@ func TestReopenedStoreThatHasLostBlocksNeedsBothSiblings(t *testing.T) {
 		})
 	}
 }
+
+func TestNodeThatLacksOnlyBlocksPassesTheBarrierOfDocuments(t *testing.T) {
+	m := newMesh(t, 3, 1)
+	wiped := m.getNode(0, 0)
+	m.publish(1, 3)
+	m.expectConvergence(time.Second)
+	m.cutPower(wiped)
+	wiped.disk.Wipe()
+	m.cutOff(m.getNode(0, 2))
+	m.start(wiped)
+	wiped.syncer.isSyncing = true
+	m.RunFor(5 * time.Second)
+	if m.tryFrontierBarrier(wiped, nil) || m.tryFrontierBarrier(m.getNode(0, 1), nil) {
+		t.Fatal("a node counts before it has the documents of both siblings")
+	}
+	m.links.Heal()
+	m.RunFor(5 * time.Second)
+	if wiped.IsRecovered() || !m.tryFrontierBarrier(wiped, nil) || m.tryFrontierBarrier(wiped, selectAllCreators) {
+		t.Fatal("expected a recovering node that answers for documents only")
+	}
+}

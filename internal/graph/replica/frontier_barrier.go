@@ -99,12 +99,17 @@ func (b *FrontierBarrier) selectsFork(frontier *siblingFrontier) bool {
 }
 
 func (b *FrontierBarrier) acceptFrontier(frontier *siblingFrontier) bool {
-	isUsable := frontier.isRecovered && (!frontier.isTruncated || !b.selectsFork(frontier))
+	isUsable := frontier.areDocumentsRecovered
+	if b.needsHeads() {
+		isUsable = frontier.isRecovered && (!frontier.isTruncated || !b.selectsFork(frontier))
+	}
 	if isUsable {
 		b.received <- frontier
 	}
 	return isUsable
 }
+
+func (b *FrontierBarrier) needsHeads() bool { return b.selectsCreator != nil }
 
 func (b *FrontierBarrier) isFinished(now time.Time) bool {
 	return b.isAbandoned.Load() || now.Sub(b.startedAt).Abs() > MaxStaleness

@@ -14,8 +14,10 @@ import (
 // cannot tell whether its disk was rolled back, so it goes by its siblings.
 type recovery struct {
 	isComplete atomic.Bool
-	targets    []*siblingTarget
-	waitingFor string
+	// hasDocuments is set once the node holds the siblings' documents, which precede their blocks.
+	hasDocuments atomic.Bool
+	targets      []*siblingTarget
+	waitingFor   string
 	// isSufficient has the siblings whose frontier is accepted in place of both.
 	isSufficient [network.NodeCount]bool
 	// resumable has the siblings that suffice after ResumeRecovery.
@@ -73,6 +75,7 @@ func (r *Replica) IsRecovered() bool { return r.recovery.isComplete.Load() }
 // It may then deny blocks that its organization has shown, and show blocks that only its own disk holds.
 func (r *Replica) OverrideRecovery() {
 	r.post(func() {
+		r.recovery.hasDocuments.Store(true)
 		r.recovery.isComplete.Store(true)
 		r.recovery.overriddenAt = r.options.Loop.Now()
 		r.rollbackGuard.isReleased.Store(true)
@@ -109,19 +112,24 @@ func (r *Replica) updateRecovery() {
 	for _, target := range state.targets {
 		r.updateTarget(target)
 	}
+	if state.hasSufficientFrontier() || state.targets[0].hasFrontier && state.targets[1].hasFrontier {
+		state.hasDocuments.Store(true)
+	}
 	if state.waitingFor = r.describeRecoveryWait(); state.waitingFor == "" {
 		state.isComplete.Store(true)
 		r.options.Logger.Info("the graph is recovered")
 	}
 }
 
-func (r *Replica) describeRecoveryWait() string {
-	state := r.recovery
-	hasSufficientFrontier := slices.ContainsFunc(state.targets, func(target *siblingTarget) bool {
-		return target.hasFrontier && state.isSufficient[target.nodeIndex]
+func (r *recovery) hasSufficientFrontier() bool {
+	return slices.ContainsFunc(r.targets, func(target *siblingTarget) bool {
+		return target.hasFrontier && r.isSufficient[target.nodeIndex]
 	})
-	for _, target := range state.targets {
-		if !target.isReached.Load() && (target.hasFrontier || !hasSufficientFrontier) {
+}
+
+func (r *Replica) describeRecoveryWait() string {
+	for _, target := range r.recovery.targets {
+		if !target.isReached.Load() && (target.hasFrontier || !r.recovery.hasSufficientFrontier()) {
 			return target.describeWait(r.options.Store.Durable())
 		}
 	}
@@ -134,7 +142,7 @@ func (r *Replica) describeRecoveryWait() string {
 // checkRecovered returns ErrStale until the node has recovered its documents and, with needsBlocks, its blocks. It
 // also does while the configuration keeps the node from the other members' roster.
 func (r *Replica) checkRecovered(needsBlocks bool) error {
-	if !r.IsRecovered() || needsBlocks && !r.rollbackGuard.isReleased.Load() {
+	if !r.recovery.hasDocuments.Load() || needsBlocks && (!r.IsRecovered() || !r.rollbackGuard.isReleased.Load()) {
 		return fmt.Errorf("%w: it is recovering", ErrStale)
 	}
 	if err := r.registry.CheckPin(); err != nil {

@@ -178,9 +178,10 @@ func (r *Replica) createComponents() {
 		Loop: loop, Store: store, Verifier: r.options.Verifier, Host: packs, Table: r.table,
 		Quotas: r.quotas, FindExemptBlocks: r.findExemptBlocks, Self: self, JobLimit: r.options.PackJobLimit, Logger: logger,
 	})
+	r.recovery = newRecovery(&r.options)
 	r.secondHolders = newSecondHolders(loop, store.Durable(), r.links)
 	r.frontiers = &siblingFrontiers{
-		loop: loop, durable: store.Durable(), registry: r.registry, holders: r.secondHolders, isRecovered: r.IsRecovered,
+		loop: loop, durable: store.Durable(), registry: r.registry, holders: r.secondHolders, recovery: r.recovery,
 	}
 	r.holders = &holderQueries{
 		loop: loop, durable: store.Durable(), links: r.links, secondHolders: r.secondHolders,
@@ -204,7 +205,6 @@ func (r *Replica) createComponents() {
 	}
 	r.hashes = &hashFetcher{loop: loop, store: store, links: r.links, drainGate: r.restorer.onRestored}
 	store.OnMissingHash(r.hashes.postFetch)
-	r.recovery = newRecovery(&r.options)
 	r.freshness = newFreshnessTracker(store.Durable(), r.table, r.links, r.startedAt)
 	r.ownChain = &ownChainReports{self: self.Member, table: r.table}
 }

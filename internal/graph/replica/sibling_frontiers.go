@@ -20,7 +20,7 @@ const (
 // siblingFrontier is what a sibling held durably at some time after a request. The node holds its documents. It is
 // immutable.
 type siblingFrontier struct {
-	isRecovered bool
+	isRecovered, areDocumentsRecovered bool
 	// missing has the heads that the node lacked when the answer arrived.
 	missing []block.ID
 	// forked has the sibling's forked creators if the node may lack one of their blocks.
@@ -33,6 +33,8 @@ type siblingFrontier struct {
 type frontierRequest interface {
 	// acceptFrontier runs on the loop. If it returns false, the sibling is asked again.
 	acceptFrontier(frontier *siblingFrontier) bool
+	// needsHeads is false for a request that concerns only documents.
+	needsHeads() bool
 	isFinished(now time.Time) bool
 }
 
@@ -57,11 +59,11 @@ type frontierLink struct {
 // Each query and answer follows its sender's offers and the documents that were requested from it. A node that has
 // requested no document during a round trip therefore holds all that its sibling has offered.
 type siblingFrontiers struct {
-	loop        eventloop.Loop
-	durable     blockstore.View
-	registry    *membership.Registry
-	holders     *secondHolders
-	isRecovered func() bool
+	loop     eventloop.Loop
+	durable  blockstore.View
+	registry *membership.Registry
+	holders  *secondHolders
+	recovery *recovery
 }
 
 // addRequest passes request a frontier that sibling reports from now on.
@@ -95,7 +97,9 @@ func (f *siblingFrontiers) queueMessages(sibling *connection) bool {
 		state.isOpen, state.isAnswered, state.asked, state.queued = true, false, state.queued, nil
 		state.documents, state.queryRequestCount = f.registry.State(), sibling.exchange.CountRequests()
 		digest, _ := f.durable.GetDigest(f.durable.ListForked())
-		sibling.Send(&wire.FrontierQuery{ForkDigest: digest})
+		sibling.Send(&wire.FrontierQuery{
+			NeedsHeads: slices.ContainsFunc(state.asked, frontierRequest.needsHeads), ForkDigest: digest,
+		})
 	}
 	return true
 }
@@ -107,9 +111,13 @@ func (f *siblingFrontiers) needsQuery(sibling *connection) bool {
 
 func (f *siblingFrontiers) buildAnswer(sibling *connection) *wire.FrontierAnswer {
 	answer := &wire.FrontierAnswer{
-		IsRecovered: f.isRecovered(),
+		IsRecovered:           f.recovery.isComplete.Load(),
+		AreDocumentsRecovered: f.recovery.hasDocuments.Load(),
 		HasDocuments: sibling.frontiers.answerRequestCount == sibling.exchange.CountRequests() && f.registry.IsDurable() &&
 			f.holders.isCounted(sibling.link.Peer().NodeIndex),
+	}
+	if !sibling.frontiers.received.NeedsHeads {
+		return answer
 	}
 	forked := f.durable.ListForked()
 	if digest, _ := f.durable.GetDigest(forked); digest != sibling.frontiers.received.ForkDigest {
@@ -143,15 +151,23 @@ func (f *siblingFrontiers) handleAnswer(sender *connection, answer *wire.Frontie
 		f.finishQuery(sender)
 		return
 	}
-	frontier := &siblingFrontier{isRecovered: answer.IsRecovered, forked: answer.Forked, isTruncated: answer.IsTruncated}
-	f.loop.Offload(func() {
-		frontier.missing = slices.DeleteFunc(answer.Heads, func(head block.ID) bool { return isReached(f.durable, head) })
-	}, func() {
+	frontier := &siblingFrontier{
+		isRecovered: answer.IsRecovered, areDocumentsRecovered: answer.AreDocumentsRecovered,
+		forked: answer.Forked, isTruncated: answer.IsTruncated,
+	}
+	deliver := func() {
 		state.asked = slices.DeleteFunc(state.asked, func(request frontierRequest) bool {
 			return request.acceptFrontier(frontier)
 		})
 		f.finishQuery(sender)
-	})
+	}
+	if len(answer.Heads) == 0 {
+		deliver()
+		return
+	}
+	f.loop.Offload(func() {
+		frontier.missing = slices.DeleteFunc(answer.Heads, func(head block.ID) bool { return isReached(f.durable, head) })
+	}, deliver)
 }
 
 // finishQuery starts the next query: at once for a new request, and otherwise after a delay.

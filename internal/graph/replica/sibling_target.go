@@ -35,6 +35,8 @@ func (t *siblingTarget) acceptFrontier(frontier *siblingFrontier) bool {
 	return isUsable
 }
 
+func (*siblingTarget) needsHeads() bool { return true }
+
 func (t *siblingTarget) isFinished(time.Time) bool { return t.isReached.Load() }
 
 func (r *Replica) updateTarget(target *siblingTarget) {

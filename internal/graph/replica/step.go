@@ -109,7 +109,7 @@ func (r *Replica) runHeartbeat() {
 	r.restorer.scrub()
 	r.hashes.retryOverdue()
 	r.ownHolders.askPeers()
-	// A node that loses both siblings can then still serve all but its newest blocks.
+	// A node that loses both siblings can then still list all but its newest blocks.
 	r.secondHolders.requestBlocks(r.options.Store.Durable().MainHeads())
 	if r.links.hasRecentlyClosedLink(r.options.Loop.Now()) {
 		r.options.Store.KeepCached()

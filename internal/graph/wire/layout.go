@@ -276,10 +276,14 @@ func (m *HolderAnswer) code(c *codec) {
 	binenc.CodeList(&c.Codec, &m.AreDurable, MaxHolderQueryCount, c.CodeBool)
 }
 
-func (m *FrontierQuery) code(c *codec) { c.CodeArray(m.ForkDigest[:]) }
+func (m *FrontierQuery) code(c *codec) {
+	c.CodeBool(&m.NeedsHeads)
+	c.CodeArray(m.ForkDigest[:])
+}
 
 func (m *FrontierAnswer) code(c *codec) {
 	c.CodeBool(&m.IsRecovered)
+	c.CodeBool(&m.AreDocumentsRecovered)
 	c.CodeBool(&m.HasDocuments)
 	binenc.CodeList(&c.Codec, &m.Forked, MaxMemberCount, c.codeMemberID)
 	binenc.CodeList(&c.Codec, &m.Heads, MaxFrontierHeadCount, c.codeID)

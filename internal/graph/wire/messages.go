@@ -233,13 +233,16 @@ type HolderAnswer struct {
 // FrontierQuery asks a sibling for a FrontierAnswer. Both follow the offers of all documents that their sender holds,
 // and the documents that were requested from it.
 type FrontierQuery struct {
+	// NeedsHeads is false if the query concerns only documents.
+	NeedsHeads bool
 	// ForkDigest summarizes the sender's durable blocks of forked creators.
 	ForkDigest block.Hash
 }
 
 // FrontierAnswer tells a sibling what the sender holds durably.
 type FrontierAnswer struct {
-	IsRecovered bool
+	// AreDocumentsRecovered precedes IsRecovered, which covers the blocks too.
+	IsRecovered, AreDocumentsRecovered bool
 	// HasDocuments confirms the documents that were offered before the query.
 	HasDocuments bool
 	// Forked lists the sender's forked creators, unless their blocks match the query's ForkDigest.

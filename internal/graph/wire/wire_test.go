@@ -51,7 +51,7 @@ func listSampleMessages() []Message {
 		&AncestorReply{FetchID: 1, Ranges: []block.Range{signed}},
 		&AnchorQuery{Serial: 2, Anchors: []Anchor{{Position: 1 << 40, Checksum: 7}}},
 		&AnchorAnswer{Serial: 2, IsAbsent: true},
-		&FrontierQuery{ForkDigest: block.Hash{9}},
+		&FrontierQuery{NeedsHeads: true, ForkDigest: block.Hash{9}},
 		&FrontierAnswer{
 			IsRecovered: true,
 			Forked:      []block.MemberID{{1}},

@@ -81,7 +81,12 @@ export class Client {
     const response = await fetch(`../lace.v1.LaceService/${method}`, {
       method: "POST",
       // Encoding keeps a token with characters that a header cannot hold from failing as a network error.
-      headers: { Authorization: `Bearer ${encodeURI(this.#token)}`, "Content-Type": "application/json" },
+      headers: {
+        Authorization: `Bearer ${encodeURI(this.#token)}`,
+        "Content-Type": "application/json",
+        // It applies only to ListBlocks, whose marks the page does not show.
+        "Lace-Accept-Stale-Marks": "true",
+      },
       body: JSON.stringify(request),
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
     }).catch(explainNetworkError);
