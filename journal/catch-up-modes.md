@@ -77,3 +77,9 @@ for 40 s. A long chain now never prolongs a suspension.
 moved its own seed among them. When all creators' gaps but one had outgrown `MaxLiveGapPerCreator`, the node resumed that one's
 subscription beside the fetch, and received its 16,000 blocks twice. Beside a fetch of longer gaps, the limit is now half. The same
 30 seeds give at most 1.02 copies.
+
+## Two siblings in one tick
+
+`TestBacklogEntersTheOrganizationOnceInFewRoundTrips` failed for 11 of 20 seeds. Siblings tick together, so two started the fetch of a
+backlog before either had heard of the other's. A node now waits 40 ms times its index, and 30 seeds pass. That timing exposed another
+delay: after subscriptions had resumed for one step and were suspended again, a sibling's block still waited 400 ms for their replay.

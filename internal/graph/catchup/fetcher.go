@@ -30,6 +30,9 @@ const (
 	minBlocksPerSecond   = 10_000
 	smallLeadCheckPeriod = 700 * time.Millisecond
 	backlogCheckPeriod   = 1500 * time.Millisecond
+	// backlogStagger, times the node index, precedes the fetch of a backlog. Siblings tick together, and would
+	// otherwise start in the same tick, before either has heard of the other's fetch.
+	backlogStagger = 40 * time.Millisecond
 	// hedgeInterval separates the starts of concurrent fetches.
 	hedgeInterval = 300 * time.Millisecond
 	// busyHedgeInterval applies while packs wait for this node's own CPU. It is
@@ -238,10 +241,10 @@ func removeShortLeads(sources []*Source) []*Source {
 	return sources
 }
 
-// deferToSiblings reports whether the leader waits for a sibling to take a backlog into the organization. The leader
-// has the least CPU time and bandwidth to spare for passing it on.
+// deferToSiblings reports whether the node waits for a sibling to take a backlog into the organization. The leader
+// waits longest, since it has the least CPU time and bandwidth to spare for passing it on.
 func (f *Fetcher) deferToSiblings(source *Source, now time.Time) bool {
-	if source.neighbor.IsSibling() || !f.options.Host.IsPublishing() || f.IsFetchingBacklog() {
+	if source.neighbor.IsSibling() || f.IsFetchingBacklog() {
 		return false
 	}
 	// A flood arrives as many short backlogs of one chain, and the wait would add up at each hop.
@@ -255,7 +258,10 @@ func (f *Fetcher) deferToSiblings(source *Source, now time.Time) bool {
 	if f.deferredAt.IsZero() {
 		f.deferredAt = now
 	}
-	return now.Sub(f.deferredAt).Abs() < hedgeInterval
+	if f.options.Host.IsPublishing() {
+		return now.Sub(f.deferredAt).Abs() < hedgeInterval
+	}
+	return now.Sub(f.deferredAt).Abs() < time.Duration(f.options.Self.NodeIndex)*backlogStagger
 }
 
 func (f *Fetcher) mayFetch(source *Source, now time.Time) bool {

@@ -69,7 +69,8 @@ func (t *Table) Repair(now time.Time) {
 		}
 		gap.checkAt = now.Add(gapCheckInterval)
 		t.gaps = append(t.gaps, gap)
-		if age := now.Sub(gap.openedAt) - extension; age >= 0 {
+		// The replayPeriod of subscriptions that are suspended again is void.
+		if age := now.Sub(gap.openedAt) - extension; age >= 0 || t.load.isLiveSuspended {
 			t.repairGap(&gap, age, now)
 		}
 	}
