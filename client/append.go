@@ -110,14 +110,19 @@ func (a *appendCall) wait(ctx context.Context) ([]*lacev1.AppendResult, error) {
 		return nil, a.refusal
 	}
 	defer a.endProbe()
+	var attempts writeAttempts
 	for {
 		results, err := a.awaitResults(ctx)
 		if err == nil {
+			attempts.qualifyResults(results)
 			return results, nil
 		}
 		if err := a.retry.advance(ctx, err); err != nil {
-			return nil, err
+			return nil, attempts.qualifyError(err)
 		}
+		attempts.recordFailure(err)
+		// A node can store some records of a call and fail the others.
+		attempts.isUncertain = attempts.isUncertain || slices.ContainsFunc(results, hasReceipt)
 		a.endProbe()
 		if a.awaitRetry(ctx); ctx.Err() != nil {
 			return nil, describeContextError(ctx, err)
@@ -127,7 +132,7 @@ func (a *appendCall) wait(ctx context.Context) ([]*lacev1.AppendResult, error) {
 	}
 }
 
-// awaitResults ends the current attempt.
+// awaitResults ends the current attempt. With a record's retryable error it returns the results too.
 func (a *appendCall) awaitResults(ctx context.Context) ([]*lacev1.AppendResult, error) {
 	results, err := a.part.wait(ctx)
 	if err != nil {
@@ -135,7 +140,7 @@ func (a *appendCall) awaitResults(ctx context.Context) ([]*lacev1.AppendResult, 
 	}
 	results = slices.Clip(results[a.offset:][:len(a.records)])
 	if err := findRetryableError(results); err != nil {
-		return nil, err
+		return results, err
 	}
 	a.retry.client.outage.recordSuccess()
 	return results, nil
@@ -179,6 +184,8 @@ func hasValidStrings(request *lacev1.AppendRequest) bool {
 	return utf8.ValidString(request.GetKind()) && utf8.ValidString(request.GetIdempotencyKey()) &&
 		!slices.ContainsFunc(request.GetReferences(), func(reference string) bool { return !utf8.ValidString(reference) })
 }
+
+func hasReceipt(result *lacev1.AppendResult) bool { return result.GetReceipt() != nil }
 
 func findRetryableError(results []*lacev1.AppendResult) error {
 	for _, result := range results {

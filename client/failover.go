@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -75,8 +74,8 @@ func (r *retrier) advance(ctx context.Context, failure error) error {
 		r.firstFailure = now
 	}
 	triedAll := r.failureCount >= len(c.nodes)
-	_, untrusted := errors.AsType[*tls.CertificateVerificationError](failure)
-	if triedAll && (untrusted || c.options.RetryTimeout > 0 && now.Sub(r.firstFailure) > c.options.RetryTimeout) {
+	if triedAll &&
+		(isUntrusted(failure) || c.options.RetryTimeout > 0 && now.Sub(r.firstFailure) > c.options.RetryTimeout) {
 		return connect.Errorf(connect.CodeUnavailable, "no node succeeded in %d attempts; %s: %v",
 			r.failureCount, r.node().baseURL, failure).WithCause(failure)
 	}
@@ -195,6 +194,7 @@ func (u *unaryCall) Receive(response any) error {
 		retry = u.client.newReadRetrier()
 		retry.triesAllAtOnce = true
 	}
+	var attempts writeAttempts
 	for {
 		start := time.Now()
 		err := u.runAttempt(&retry, isHedged, message)
@@ -205,7 +205,10 @@ func (u *unaryCall) Receive(response any) error {
 			retry.failureCount = 0 // a node served the wait for a long time, so this is a new outage
 		}
 		if err := retry.advance(u.ctx, err); err != nil {
-			return err
+			return attempts.qualifyError(err)
+		}
+		if lacev1.IsDecisionOrErasure(u.spec.Procedure) {
+			attempts.recordFailure(err)
 		}
 	}
 }

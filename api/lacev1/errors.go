@@ -25,3 +25,16 @@ func (e *ItemError) Err() error {
 	}
 	return err
 }
+
+// NotSubmittedSuffix ends the message of an "unavailable" that a node has given before it submitted a write.
+const NotSubmittedSuffix = "; the write was not submitted"
+
+// IsDecisionOrErasure reports whether procedure writes to the own chain and is no plain append.
+func IsDecisionOrErasure(procedure string) bool {
+	switch procedure {
+	case LaceServiceRecordProposalProcedure, LaceServiceImportDecisionProcedure, LaceServiceRecordVerdictProcedure,
+		LaceServiceEraseProcedure:
+		return true
+	}
+	return false
+}

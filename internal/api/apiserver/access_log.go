@@ -3,10 +3,12 @@ package apiserver
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
 
+	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/api/accesslog"
 	"github.com/salvora/blocklace/internal/base/diskspace"
@@ -19,6 +21,8 @@ type callRecord struct {
 	principal string
 	// storedID is the block that the call has created, or zero.
 	storedID block.ID
+	// isSubmitted is set once a proposal, an import, a verdict or an erasure may have reached the log.
+	isSubmitted bool
 }
 
 type callRecordKey struct{}
@@ -26,6 +30,17 @@ type callRecordKey struct{}
 func getCallRecord(ctx context.Context) *callRecord {
 	record, _ := ctx.Value(callRecordKey{}).(*callRecord)
 	return record
+}
+
+func markSubmitted(ctx context.Context) { getCallRecord(ctx).isSubmitted = true }
+
+// reportNotSubmitted tells a client that its next attempt has no predecessor that could still be stored.
+func (r *callRecord) reportNotSubmitted(failure *connect.Error) *connect.Error {
+	if r.isSubmitted || failure.Code() != connect.CodeUnavailable ||
+		strings.HasSuffix(failure.Message(), lacev1.NotSubmittedSuffix) {
+		return failure
+	}
+	return connect.NewError(connect.CodeUnavailable, failure.Message()+lacev1.NotSubmittedSuffix)
 }
 
 // reportStored returns the error of a call that has failed with failure. Any code but "unavailable" would

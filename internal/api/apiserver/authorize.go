@@ -115,7 +115,11 @@ func (s *backend) intercept(next connect.ServerFunc) connect.ServerFunc {
 		if refusal := admission.GetRefusal(ctx); refusal != nil {
 			return refusal
 		}
-		return record.reportStored(s.translateError(err))
+		failure := record.reportStored(s.translateError(err))
+		if lacev1.IsDecisionOrErasure(spec.Procedure) {
+			return record.reportNotSubmitted(failure)
+		}
+		return failure
 	}
 }
 

@@ -84,6 +84,7 @@ func (s *recordService) Erase(ctx context.Context, request *lacev1.EraseRequest)
 	}
 	var syncError error
 	erasedCount, err := await(ctx, func(done func(int, error)) {
+		markSubmitted(ctx)
 		s.Sequencer.EraseRecords(ids, done)
 		syncError = s.accessLog.Sync()
 	})

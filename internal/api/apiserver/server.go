@@ -151,7 +151,7 @@ func New(options Options) (*Server, error) {
 		references: references,
 		decisions: decisions.Start(decisions.Options{
 			Self: options.Self.Member, Store: options.Store, Replica: options.Replica, Sequencer: options.Sequencer,
-			Index: references, Matcher: matcher, Logger: options.Logger,
+			Index: references, Matcher: matcher, Logger: options.Logger, OnSubmit: markSubmitted,
 			FS: options.FS, Directory: filepath.Join(options.Directory, decisionDirectoryName),
 		}),
 	}

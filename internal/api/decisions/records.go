@@ -2,6 +2,7 @@ package decisions
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/salvora/blocklace/block"
@@ -76,17 +77,24 @@ func (r *record) isAdoptedErasure() bool {
 }
 
 // ownChain makes the sequencer's calls blocking. Every read reflects all acknowledged appends and erasures.
-type ownChain struct{ Sequencer }
+type ownChain struct {
+	Sequencer
+	onSubmit func(context.Context)
+}
 
 func (c ownChain) append(ctx context.Context, request sequencer.AppendRequest) sequencer.AppendResult {
 	outcome := make(chan sequencer.AppendResult, 1)
 	c.Append([]sequencer.AppendRequest{request}, func(results []sequencer.AppendResult) { outcome <- results[0] })
+	var result sequencer.AppendResult
 	select {
-	case result := <-outcome:
-		return result
+	case result = <-outcome:
 	case <-ctx.Done():
-		return sequencer.AppendResult{Err: ctx.Err()}
+		result.Err = ctx.Err()
 	}
+	if c.onSubmit != nil && !errors.Is(result.Err, sequencer.ErrNotSubmitted) {
+		c.onSubmit(ctx)
+	}
+	return result
 }
 
 func (c ownChain) readPage(ctx context.Context, filter sequencer.RecordFilter) (sequencer.RecordPage, error) {

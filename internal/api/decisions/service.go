@@ -39,6 +39,8 @@ type Options struct {
 	// Directory holds the stored states, which are rebuilt if they are lost or corrupt.
 	Directory string
 	Logger    *slog.Logger
+	// OnSubmit, unless it is nil, receives the context of each call that may have put a record into the log.
+	OnSubmit func(context.Context)
 }
 
 // Service is safe for concurrent use. Its errors for clients are *connect.Error values.
@@ -63,7 +65,7 @@ func Start(options Options) *Service {
 		view:     view,
 		replica:  options.Replica,
 		database: &database{fs: options.FS, directory: options.Directory},
-		chain:    ownChain{options.Sequencer},
+		chain:    ownChain{options.Sequencer, options.OnSubmit},
 		finder:   &finder{self: options.Self, view: view, index: options.Index},
 	}
 	s.tracker = newTracker(s, options)

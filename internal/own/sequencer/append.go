@@ -102,7 +102,7 @@ func (s *Sequencer) startBatches(batches []*appendBatch) error {
 	}
 	for _, batch := range batches {
 		if refusal != nil {
-			batch.operation.fail(refusal)
+			batch.operation.fail(fmt.Errorf("%w; %w", refusal, ErrNotSubmitted))
 		}
 		if batch.operation.IsFinished() {
 			continue

@@ -30,6 +30,8 @@ var (
 	ErrOverloaded = errors.New("too many requests are in progress")
 	// ErrQuotaExhausted means that the organization has used its share of its storage quota. Nothing was written.
 	ErrQuotaExhausted = errors.New("the storage quota is exhausted")
+	// ErrNotSubmitted accompanies an error that has ended an append before any of its records reached the log.
+	ErrNotSubmitted = errors.New("the write was not submitted")
 	// ErrInvalid means that a request is malformed or exceeds a limit.
 	ErrInvalid = errors.New("invalid request")
 	// ErrKeyConflict means that an idempotency key was used with other content.

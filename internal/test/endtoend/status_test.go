@@ -112,3 +112,27 @@ func TestCertificateFromAClockThatIsAheadIsUsedAndCanBeReplaced(t *testing.T) {
 	own.startNodes(0)
 	own.waitUntilReady()
 }
+
+func TestUnreadyNodeSaysThatAWriteWasNotSubmitted(t *testing.T) {
+	t.Parallel()
+	organizations := createOrganizations(t, 2)
+	own := organizations[0]
+	startAll(organizations...)
+	rule := &lacev1.Rule{Parties: []string{organizations[1].Name}}
+	proposal, err := own.api.ProposeWithRule(newContext(t), &lacev1.AppendRequest{Terms: []byte("terms")}, rule)
+	requireNoError(t, err)
+	own.killNodes(0, 1, 2)
+	own.startNodes(0)
+	own.waitForMonitoring(0, "/readyz", http.StatusServiceUnavailable, "an answer from node")
+	node := own.api.Node(0)
+	_, appendErr := node.Append(newContext(t), &lacev1.AppendRequest{})
+	_, verdictErr := node.RecordVerdict(newContext(t), &lacev1.RecordVerdictRequest{
+		Proposal: &lacev1.Proposal{Id: proposal.GetId()}, Verdict: lacev1.Verdict_VERDICT_COMMIT,
+	})
+	_, eraseErr := node.Erase(newContext(t), &lacev1.EraseRequest{Ids: []string{proposal.GetId()}})
+	for _, err := range []error{appendErr, verdictErr, eraseErr} {
+		if err == nil || !strings.HasSuffix(err.Error(), lacev1.NotSubmittedSuffix) {
+			t.Errorf("the error is %v, expected it to say that the write was not submitted", err)
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/api/lacev1"
+)
+
+// refusingNode fails every write: node 0 with "unavailable" and firstMessage, and the others with code.
+type refusingNode struct {
+	*fakeNode
+	firstMessage string
+	code         connect.Code
+}
+
+func (n refusingNode) createError() *connect.Error {
+	if n.index == 0 {
+		return connect.NewError(connect.CodeUnavailable, n.firstMessage)
+	}
+	return connect.NewError(n.code, "refused")
+}
+
+func (n refusingNode) RecordVerdict(
+	context.Context,
+	*lacev1.RecordVerdictRequest,
+) (*lacev1.RecordVerdictResponse, error) {
+	return nil, n.createError()
+}
+
+func (n refusingNode) StreamAppend(_ context.Context, stream lacev1.LaceServiceStreamAppendServerStream) error {
+	for {
+		request, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		failure := n.createError()
+		if failure.Code() == connect.CodeUnauthenticated {
+			return failure
+		}
+		results := []*lacev1.AppendResult{
+			{Error: &lacev1.ItemError{Code: failure.Code().String(), Message: failure.Message()}},
+		}
+		if err := stream.Send(&lacev1.StreamAppendResponse{BatchId: request.GetBatchId(), Results: results}); err != nil {
+			return err
+		}
+	}
+}
+
+func TestRefusalAfterAnUncertainAttemptIsUnavailable(t *testing.T) {
+	const timeout, notSubmitted, down = "timeout", "no leader" + lacev1.NotSubmittedSuffix, "node 0 is down"
+	for _, test := range []struct {
+		firstMessage   string
+		code, expected connect.Code
+	}{
+		{timeout, connect.CodeUnauthenticated, connect.CodeUnavailable},
+		{timeout, connect.CodeFailedPrecondition, connect.CodeUnavailable},
+		{timeout, connect.CodeResourceExhausted, connect.CodeUnavailable},
+		{timeout, connect.CodeAlreadyExists, connect.CodeAlreadyExists},
+		{notSubmitted, connect.CodeFailedPrecondition, connect.CodeFailedPrecondition},
+		{down, connect.CodeUnauthenticated, connect.CodeUnauthenticated},
+	} {
+		t.Run(fmt.Sprint(test.firstMessage, " ", test.code), func(t *testing.T) {
+			cluster := startCluster(t, func(n *fakeNode) lacev1.LaceServiceHandler {
+				return refusingNode{n, test.firstMessage, test.code}
+			})
+			if test.firstMessage == down {
+				cluster.nodes[0].kill()
+			}
+			options := Options{FailoverTimeout: time.Minute}
+			_, appendErr := cluster.newClient(t, options).Append(t.Context(), &lacev1.AppendRequest{})
+			_, commitErr := cluster.newClient(t, options).Commit(t.Context(), "id", nil)
+			if connect.CodeOf(appendErr) != test.expected || connect.CodeOf(commitErr) != test.expected {
+				t.Errorf("the errors are %v and %v, expected %v", appendErr, commitErr, test.expected)
+			}
+		})
+	}
+}

@@ -1,0 +1,60 @@
+package client
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"strings"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/api/lacev1"
+)
+
+// writeAttempts keeps a refusal from telling the caller that nothing is stored while an earlier attempt may be.
+type writeAttempts struct{ isUncertain bool }
+
+// recordFailure takes an attempt's retryable error.
+func (w *writeAttempts) recordFailure(failure error) {
+	socketErr, isSocketErr := errors.AsType[*net.OpError](failure)
+	_, isLookupErr := errors.AsType[*net.DNSError](failure)
+	isUnreached := isSocketErr && socketErr.Op == "dial" || isLookupErr || isUntrusted(failure)
+	if !isUnreached && !strings.HasSuffix(failure.Error(), lacev1.NotSubmittedSuffix) {
+		w.isUncertain = true
+	}
+}
+
+// qualifyError returns the call's error. Only a refusal of the request itself, or of its key, also held for the
+// earlier attempts.
+func (w *writeAttempts) qualifyError(refusal error) error {
+	if _, isKeyErased := errors.AsType[*lacev1.ErasedKeyError](refusal); !w.isUncertain || isKeyErased {
+		return refusal
+	}
+	switch connect.CodeOf(refusal) {
+	case connect.CodeUnauthenticated, connect.CodePermissionDenied, connect.CodeNotFound,
+		connect.CodeFailedPrecondition, connect.CodeResourceExhausted:
+		return connect.Errorf(
+			connect.CodeUnavailable,
+			"an earlier attempt may be stored, and the last was refused: %v",
+			refusal,
+		)
+	default:
+		return refusal
+	}
+}
+
+func (w *writeAttempts) qualifyResults(results []*lacev1.AppendResult) {
+	for _, result := range results {
+		if !w.isUncertain || result.GetError() == nil {
+			continue
+		}
+		if qualified, ok := errors.AsType[*connect.Error](w.qualifyError(result.GetError().Err())); ok {
+			result.Error.Code, result.Error.Message = qualified.Code().String(), qualified.Message()
+		}
+	}
+}
+
+func isUntrusted(failure error) bool {
+	_, isFound := errors.AsType[*tls.CertificateVerificationError](failure)
+	return isFound
+}
