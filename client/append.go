@@ -74,6 +74,7 @@ type appendCall struct {
 	refusal error
 	isProbe bool
 	// The current attempt is the records from offset in part.
+	stream *appendStream
 	part   *batchPart
 	offset int
 }
@@ -102,7 +103,8 @@ func (a *appendCall) start(requests []*lacev1.AppendRequest) {
 }
 
 func (a *appendCall) send() {
-	a.part, a.offset = a.retry.client.getAppendStream(a.retry.node()).enqueue(a.records, a.size)
+	a.stream = a.retry.client.getAppendStream(a.retry.node())
+	a.part, a.offset = a.stream.enqueue(a.records, a.size)
 }
 
 func (a *appendCall) wait(ctx context.Context) ([]*lacev1.AppendResult, error) {
@@ -136,6 +138,7 @@ func (a *appendCall) wait(ctx context.Context) ([]*lacev1.AppendResult, error) {
 func (a *appendCall) awaitResults(ctx context.Context) ([]*lacev1.AppendResult, error) {
 	results, err := a.part.wait(ctx)
 	if err != nil {
+		a.stream.copyUnsent(a.part, a.offset, len(a.records))
 		return nil, err
 	}
 	results = slices.Clip(results[a.offset:][:len(a.records)])

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/salvora/blocklace/api/lacev1"
 )
@@ -76,6 +79,17 @@ func (s *appendStream) enqueue(records []*lacev1.AppendRequest, size int) (*batc
 		s.wakeSender()
 	}
 	return part, offset
+}
+
+// copyUnsent replaces count records of part by copies if their batch still waits, which can outlast their call by far.
+func (s *appendStream) copyUnsent(part *batchPart, offset, count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if slices.ContainsFunc(s.unsent, func(b *batch) bool { return slices.Contains(b.parts, part) }) {
+		for index := offset; index < offset+count; index++ {
+			part.records[index] = proto.CloneOf(part.records[index])
+		}
+	}
 }
 
 func (s *appendStream) isOverlapping() bool { return s.overlappingCount > 0 }

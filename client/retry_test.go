@@ -80,3 +80,20 @@ func TestRefusalAfterAnUncertainAttemptIsUnavailable(t *testing.T) {
 		})
 	}
 }
+
+func TestAbandonedAppendNoLongerReadsItsRequest(t *testing.T) {
+	api := startFakeCluster(t).newClient(t, Options{})
+	stream := &appendStream{wake: make(chan struct{}, 1), unanswered: map[uint64]*batch{}} // Nothing sends its batches.
+	api.nodes[0].appends = stream
+	request := &lacev1.AppendRequest{Payload: []byte("original"), IdempotencyKey: "key"}
+	wait := api.StartBatchAppend(&lacev1.BatchAppendRequest{Records: []*lacev1.AppendRequest{request}})
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := wait(ctx); connect.CodeOf(err) != connect.CodeCanceled {
+		t.Fatalf("the error is %v, expected canceled", err)
+	}
+	copy(request.GetPayload(), "reused")
+	if payload := stream.unsent[0].createRequest().GetRecords()[0].GetPayload(); string(payload) != "original" {
+		t.Errorf("the queued payload is %q, expected the original", payload)
+	}
+}
