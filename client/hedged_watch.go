@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/salvora/blocklace/api/lacev1"
@@ -111,7 +112,7 @@ func (w *hedgedWatch) run(ctx context.Context, yield func(*lacev1.WatchBlocksRes
 func (w *hedgedWatch) openStream(ctx context.Context, nodeIndex int) {
 	request := proto.CloneOf(w.request)
 	request.Cursor = w.getCursor()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(copyCallInfo(ctx))
 	stream := &watchStream{
 		nodeIndex: nodeIndex, cancel: cancel, lag: map[string]struct{}{},
 		isFromNow: request.GetFromNow() && request.GetCursor() == "",
@@ -136,6 +137,18 @@ func (w *hedgedWatch) openStream(ctx context.Context, nodeIndex int) {
 			publish(watchEvent{stream, response, err})
 		}
 	})
+}
+
+// copyCallInfo gives a stream its own CallInfo, which Connect writes without a lock, with the caller's request headers.
+func copyCallInfo(ctx context.Context) context.Context {
+	original, hasOriginal := connect.CallInfoForClientContext(ctx)
+	ctx, info := connect.NewClientContext(ctx)
+	if hasOriginal {
+		for name, values := range original.RequestHeader().All() {
+			info.RequestHeader().SetValues(name, slices.Clone(values))
+		}
+	}
+	return ctx
 }
 
 func (w *hedgedWatch) openOtherStreams(ctx context.Context) {

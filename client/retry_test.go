@@ -97,3 +97,13 @@ func TestAbandonedAppendNoLongerReadsItsRequest(t *testing.T) {
 		t.Errorf("the queued payload is %q, expected the original", payload)
 	}
 }
+
+func TestWatchSharesNoCallInfoAmongItsStreams(t *testing.T) {
+	ctx, info := connect.NewClientContext(t.Context())
+	for _, err := range startFakeCluster(t).newClient(t, Options{}).Watch(ctx, nil) {
+		if err != nil || info.RequestHeader().Len()+info.ResponseHeader().Len() > 0 {
+			t.Errorf("error is %v, and a stream has written the caller's headers: %v", err, info.RequestHeader().Len())
+		}
+		break
+	}
+}
