@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -74,12 +75,12 @@ func (r *retrier) advance(ctx context.Context, failure error) error {
 		r.firstFailure = now
 	}
 	triedAll := r.failureCount >= len(c.nodes)
-	if triedAll &&
-		(isUntrusted(failure) || c.options.RetryTimeout > 0 && now.Sub(r.firstFailure) > c.options.RetryTimeout) {
+	r.node().recordFailure(ctx, failure)
+	trustsNone := !slices.ContainsFunc(c.nodes, func(n *node) bool { return !n.isUntrusted.Load() })
+	if triedAll && (trustsNone || c.options.RetryTimeout > 0 && now.Sub(r.firstFailure) > c.options.RetryTimeout) {
 		return connect.Errorf(connect.CodeUnavailable, "no node succeeded in %d attempts; %s: %v",
 			r.failureCount, r.node().baseURL, failure).WithCause(failure)
 	}
-	r.node().recordFailure(ctx, failure)
 	next := c.selectNodeAfter(r.index, now)
 	c.preferred.CompareAndSwap(int32(r.index), int32(next))
 	c.reader.CompareAndSwap(int32(r.index), int32(next))

@@ -29,6 +29,8 @@ type node struct {
 	monitored lacev1.LaceServiceClient
 	// avoidUntil is the Unix time in nanoseconds until which other nodes are tried first.
 	avoidUntil atomic.Int64
+	// isUntrusted is set if the node's latest failure was its certificate's.
+	isUntrusted atomic.Bool
 
 	mutex   sync.Mutex
 	appends *appendStream
@@ -80,6 +82,7 @@ func addBearerToken(token string) connect.ClientInterceptor {
 
 // recordFailure avoids the node if its connection failed, unless the end of ctx was the cause.
 func (n *node) recordFailure(ctx context.Context, failure error) {
+	n.isUntrusted.Store(isUntrusted(failure))
 	if ctx.Err() == nil && isConnectionError(failure) {
 		n.avoid()
 	}

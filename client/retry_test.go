@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -105,5 +107,19 @@ func TestWatchSharesNoCallInfoAmongItsStreams(t *testing.T) {
 			t.Errorf("error is %v, and a stream has written the caller's headers: %v", err, info.RequestHeader().Len())
 		}
 		break
+	}
+}
+
+func TestOneUntrustedNodeDoesNotEndTheRetries(t *testing.T) {
+	untrusted := connect.NewError(connect.CodeUnavailable, "TLS").WithCause(new(tls.CertificateVerificationError))
+	api := startFakeCluster(t).newClient(t, Options{})
+	retry := api.newRetrier()
+	for _, failure := range []error{io.EOF, io.EOF, untrusted} {
+		if err := retry.advance(t.Context(), failure); err != nil {
+			t.Fatalf("the call ends with %v while two nodes may return", err)
+		}
+	}
+	if retry.advance(t.Context(), untrusted) != nil || retry.advance(t.Context(), untrusted) == nil {
+		t.Error("the call does not end exactly when the third node is untrusted")
 	}
 }
