@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -108,7 +109,7 @@ func (p *prober) probeWhileCallsAreOpen() {
 		if !ctxtime.Sleep(p.lifetime, timeout/2) {
 			return
 		}
-		if !isSilent() || p.checkHealth(p.transport, timeout) || !isSilent() {
+		if !isSilent() || p.isResolving() || p.checkHealth(p.transport, timeout) || !isSilent() {
 			continue
 		}
 		// On a slow link the check queues behind an upload, so a second connection decides. Its timeout covers the handshakes.
@@ -119,6 +120,12 @@ func (p *prober) probeWhileCallsAreOpen() {
 		}
 		second.CloseIdleConnections()
 	}
+}
+
+// isResolving reports that the silence is a name server's, which the resolver's own timeout ends.
+func (p *prober) isResolving() bool {
+	endpoint, err := url.Parse(p.baseURL)
+	return err == nil && p.liveness.dialer.IsResolving(endpoint.Hostname())
 }
 
 func (p *prober) continueProbing() bool {

@@ -7,6 +7,8 @@ import (
 	"log"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -123,5 +125,20 @@ func TestOverloadIsQueuedInTheClientAndNotMultiplied(t *testing.T) {
 		}
 		cancel()
 		readers.Wait()
+	}
+}
+
+func TestCallWaitsForASlowNameServer(t *testing.T) {
+	cluster := startFakeCluster(t)
+	cluster.profile.ServerName = "example.com"
+	cluster.profile.Endpoints[0] = strings.Replace(cluster.profile.Endpoints[0], "127.0.0.1", "node.example", 1)
+	api := cluster.newClient(t, Options{FailoverTimeout: 500 * time.Millisecond})
+	var firstLookup sync.Once
+	api.nodes[0].liveness.dialer.Lookup = func(context.Context, string) ([]netip.Addr, error) {
+		firstLookup.Do(func() { time.Sleep(3 * time.Second) })
+		return []netip.Addr{netip.MustParseAddr("127.0.0.1")}, nil
+	}
+	if _, err := api.Node(0).GetStatus(t.Context(), &lacev1.GetStatusRequest{}); err != nil {
+		t.Error(err)
 	}
 }

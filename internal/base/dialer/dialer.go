@@ -39,6 +39,7 @@ type Dialer struct {
 
 	lookups       singleflight.Group
 	lastAddresses sync.Map // host name to []netip.Addr
+	activeLookups sync.Map // set of host names
 }
 
 // DialContext returns a *net.TCPConn. Its signature is that of http.Transport.DialContext.
@@ -92,7 +93,16 @@ func (d *Dialer) Resolve(ctx context.Context, host string) ([]netip.Addr, error)
 	}
 }
 
+// IsResolving reports whether a dial of host waits for a name server, because it has no previous addresses.
+func (d *Dialer) IsResolving(host string) bool {
+	_, isActive := d.activeLookups.Load(host)
+	_, hasPrevious := d.lastAddresses.Load(host)
+	return isActive && !hasPrevious
+}
+
 func (d *Dialer) lookUpHost(ctx context.Context, host string) (addresses []netip.Addr, err error) {
+	d.activeLookups.Store(host, nil)
+	defer d.activeLookups.Delete(host)
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	if d.Lookup != nil {
