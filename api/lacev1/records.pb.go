@@ -386,7 +386,7 @@ type ItemError struct {
 	// A Connect error code, such as "invalid_argument".
 	Code    string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	// With "failed_precondition": the block that has the record's idempotency key, if that block's
+	// The block that has the record's idempotency key, if that block's
 	// record is erased. The request may be a retry or have other content, and was not stored.
 	ErasedId      string `protobuf:"bytes,3,opt,name=erased_id,json=erasedId,proto3" json:"erased_id,omitempty"`
 	unknownFields protoimpl.UnknownFields

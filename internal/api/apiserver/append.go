@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connectproto"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/salvora/blocklace/api/lacev1"
@@ -36,6 +37,11 @@ func (s *recordService) Append(ctx context.Context, request *lacev1.AppendReques
 		return nil, err
 	}
 	result, err := s.appendRecord(ctx, record)
+	if result.IsKeyErased {
+		failure := s.translateError(result.Err)
+		detail, _ := connectproto.NewErrorDetail(describeItemError(failure, result.ID.String())) // A nil one is ignored.
+		return nil, failure.WithDetail(detail)
+	}
 	if err = cmp.Or(err, result.Err); err != nil {
 		return nil, err
 	}
@@ -246,21 +252,20 @@ func (s *recordService) describeResults(part *batchPart) []*lacev1.AppendResult 
 		if err == nil {
 			if err = outcomes[0].Err; err == nil {
 				results[i].Receipt = describeReceipt(&outcomes[0])
-			} else if errors.Is(err, sequencer.ErrKeyErased) {
+			} else if outcomes[0].IsKeyErased {
 				erasedID = outcomes[0].ID.String()
 			}
 			outcomes = outcomes[1:]
 		}
 		if err != nil {
-			translated := s.translateError(err)
-			results[i].Error = &lacev1.ItemError{
-				Code:     translated.Code().String(),
-				Message:  translated.Message(),
-				ErasedId: erasedID,
-			}
+			results[i].Error = describeItemError(s.translateError(err), erasedID)
 		}
 	}
 	return results
+}
+
+func describeItemError(failure *connect.Error, erasedID string) *lacev1.ItemError {
+	return &lacev1.ItemError{Code: failure.Code().String(), Message: failure.Message(), ErasedId: erasedID}
 }
 
 // getKeyPrefix returns the prefix of the caller's idempotency keys.

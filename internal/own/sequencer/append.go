@@ -347,7 +347,7 @@ func (a *appender) compareWithOriginal(record *appendRecord, result *AppendResul
 	if err != nil {
 		return err
 	}
-	result.ID = original.ID
+	result.ID, result.IsKeyErased = original.ID, original.State == ContentErased || original.State == ContentLost
 	switch {
 	case !record.mayBeRetryOf(&original, &item):
 		result.Err = fmt.Errorf("%w: it created block %s", ErrKeyConflict, original.ID)

@@ -78,6 +78,8 @@ type AppendResult struct {
 	// ID is the new block. With IsDuplicate, ErrKeyConflict or ErrKeyErased, it is
 	// the block that first used the idempotency key.
 	ID block.ID
+	// IsKeyErased reports, with ErrKeyConflict or ErrKeyErased, that the record of ID is erased or lost.
+	IsKeyErased bool
 	// Signature is the block's own signature. It is zero only for a duplicate
 	// whose signing key has been retired and destroyed.
 	Signature   block.Signature

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connectproto"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -174,6 +175,17 @@ func checkRecordLifecycle(t *testing.T, own, other *organization) {
 	requireCode(t, err, connect.CodeFailedPrecondition)
 	if erased, isErased := errors.AsType[*lacev1.ErasedKeyError](err); !isErased || erased.ID != selected[1] {
 		t.Errorf("append with an erased record's key failed with %v, expected an ErasedKeyError with %s", err, selected[1])
+	}
+	conflicting := &lacev1.AppendRequest{Kind: "other", IdempotencyKey: "import/records.jsonl/14"}
+	_, err = own.api.Append(newContext(t), conflicting)
+	requireCode(t, err, connect.CodeAlreadyExists)
+	if erased, isErased := errors.AsType[*lacev1.ErasedKeyError](err); !isErased || erased.ID != selected[1] {
+		t.Errorf("a conflicting append failed with %v, expected an ErasedKeyError with %s", err, selected[1])
+	}
+	_, err = own.api.Node(0).Append(newContext(t), conflicting)
+	if failure, ok := errors.AsType[*connect.Error](err); !ok || len(failure.Details()) != 1 ||
+		!strings.Contains(fmt.Sprint(connectproto.UnmarshalErrorDetail(failure.Details()[0])), `erased_id:"`+selected[1]) {
+		t.Errorf("the unary Append failed with %v, expected a detail with erased_id %s", err, selected[1])
 	}
 	receiptsPath := filepath.Join(t.TempDir(), "receipts")
 	extendedPath := writeTemporaryFile(t, "records.jsonl", lines.String()+`{"payload": "new"}`)
