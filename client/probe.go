@@ -85,6 +85,7 @@ func (c *probedCall) Read(buffer []byte) (int, error) {
 		return count, c.end(err)
 	}
 	c.prober.responseCount.Add(1)
+	recordRead(c.request.Context())
 	return count, nil
 }
 

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -55,11 +57,22 @@ type attemptMonitor struct {
 	// ctx is the attempt's context.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	readAt *atomic.Pointer[time.Time]
 }
 
 func (c *Client) newAttemptMonitor(ctx context.Context, target *node) attemptMonitor {
-	ctx, cancel := context.WithCancelCause(ctx)
-	return attemptMonitor{c, target, ctx, cancel}
+	readAt := new(atomic.Pointer[time.Time])
+	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, readTimeKey{}, readAt))
+	return attemptMonitor{c, target, ctx, cancel, readAt}
+}
+
+type readTimeKey struct{}
+
+// recordRead tells the attemptMonitor of ctx, if it has one, that bytes of the response have arrived.
+func recordRead(ctx context.Context) {
+	if readAt, isMonitored := ctx.Value(readTimeKey{}).(*atomic.Pointer[time.Time]); isMonitored {
+		readAt.Store(new(time.Now()))
+	}
 }
 
 // awaitResponse runs receive, which must end with m.ctx.
@@ -115,10 +128,9 @@ func (s *monitoredStream) CloseSend() error { return s.monitor.awaitResponse(s.C
 
 func (s *monitoredStream) Receive(response any) error {
 	if s.isWatch && s.hasResponded {
-		timer := time.AfterFunc(s.interval+maxWatchSilence, func() {
-			const format = "%s has sent no heartbeat for %s"
-			s.monitor.cancel(connect.Errorf(connect.CodeUnavailable, format, s.monitor.target.baseURL, maxWatchSilence))
-		})
+		ctx, cancel := context.WithCancel(s.monitor.ctx)
+		defer cancel()
+		timer := time.AfterFunc(s.interval+maxWatchSilence, func() { s.endOnSilence(ctx) })
 		defer timer.Stop()
 	}
 	s.hasResponded = true
@@ -132,4 +144,20 @@ func (s *monitoredStream) Receive(response any) error {
 func (s *monitoredStream) Close() error {
 	defer s.monitor.cancel(nil)
 	return s.ClientStream.Close()
+}
+
+// endOnSilence ends the stream once no byte has arrived for the time that it may be silent, unless ctx ends first.
+func (s *monitoredStream) endOnSilence(ctx context.Context) {
+	for {
+		readAt := cmp.Or(s.monitor.readAt.Load(), new(time.Time))
+		remaining := time.Until(readAt.Add(s.interval + maxWatchSilence))
+		if remaining <= 0 {
+			break
+		}
+		if !ctxtime.Sleep(ctx, remaining) {
+			return
+		}
+	}
+	const format = "%s has sent no heartbeat for %s"
+	s.monitor.cancel(connect.Errorf(connect.CodeUnavailable, format, s.monitor.target.baseURL, maxWatchSilence))
 }

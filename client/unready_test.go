@@ -178,14 +178,20 @@ func (s *silentStream) Receive(any) error {
 	return s.ctx.Err()
 }
 
-func TestSilentWatchEndsAfterItsIntervalAndThreeHeartbeats(t *testing.T) {
+func TestWatchEndsItsIntervalAndThreeHeartbeatsAfterItsLastByte(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const interval = time.Minute
+		const interval, transferTime = time.Minute, 100 * time.Second
 		// The failover timeout is so long that no health check starts.
 		api := &Client{options: Options{FailoverTimeout: time.Hour}}
 		monitor := api.newAttemptMonitor(t.Context(), new(node))
 		stream := &monitoredStream{ClientStream: &silentStream{ctx: monitor.ctx}, monitor: monitor, isWatch: true}
-		start := time.Now()
+		go func() { // A large response arrives slowly, and then stops.
+			for range transferTime / time.Second {
+				time.Sleep(time.Second)
+				recordRead(monitor.ctx)
+			}
+		}()
+		start := time.Now().Add(transferTime)
 		err := errors.Join(stream.Send(&lacev1.WatchFrontierRequest{Interval: durationpb.New(interval)}), stream.Receive(nil))
 		if err = cmp.Or(err, stream.Receive(nil)); connect.CodeOf(err) != connect.CodeUnavailable ||
 			time.Since(start) != interval+maxWatchSilence {

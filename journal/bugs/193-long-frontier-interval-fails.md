@@ -6,6 +6,6 @@
   so the failures added up.
 - **Fix.** The client adds the interval to the silence that it allows, and a stream that outlasts a heartbeat interval ends a
   series of failures.
-- **Test.** client `TestSilentWatchEndsAfterItsIntervalAndThreeHeartbeats`.
+- **Test.** client `TestWatchEndsItsIntervalAndThreeHeartbeatsAfterItsLastByte`.
 - **Failed attempts.** None.
 - **Cost.** None.
