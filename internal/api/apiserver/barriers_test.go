@@ -47,7 +47,10 @@ func TestNothingIsShownWithoutASecondHolder(t *testing.T) {
 		"block":    func() error { return getError(f.api.GetBlock(ctx, &lacev1.GetBlockRequest{Id: approval.String()})) },
 		"sequence": func() error { return getError(f.api.GetBlock(ctx, &lacev1.GetBlockRequest{Id: "member-2:1"})) },
 		"content":  func() error { return getError(f.api.GetContent(ctx, &lacev1.GetContentRequest{Id: approval.String()})) },
-		"list":     func() error { return getError(f.api.ListBlocks(ctx, &lacev1.ListBlocksRequest{})) },
+		"list": func() error {
+			first := testnetwork.Must(f.api.ListBlocks(ctx, &lacev1.ListBlocksRequest{Limit: 1}))
+			return getError(f.api.ListBlocks(ctx, &lacev1.ListBlocksRequest{Cursor: first.GetCursor()}))
+		},
 		"frontier": func() error { return getError(f.api.GetFrontier(ctx, &lacev1.GetFrontierRequest{})) },
 		"witnesses": func() error {
 			return getError(f.api.GetWitnesses(ctx, &lacev1.GetWitnessesRequest{Id: id.String()}))
@@ -195,5 +198,37 @@ func TestExportedVerdictHasTheProposalThatASiblingHolds(t *testing.T) {
 	exported := testnetwork.Must(bundle.Parse(testnetwork.Must(receiveExport(t.Context(), f.api, request))))
 	if count := len(exported.Attestations); count != 2 {
 		t.Errorf("the bundle has %d attestations, expected those of the verdict and its proposal", count)
+	}
+}
+
+func TestUnconfirmedBlockHoldsBackOnlyWhatFollowsIt(t *testing.T) {
+	f := newFixture(t)
+	ctx := t.Context()
+	f.expose(f.chains[1].Extend(2), f.chains[2].Extend(1), f.chains[1].Extend(1), f.chains[2].Extend(1))
+	f.replica.unconfirmed.Store(new(f.chains[1].Head()))
+
+	page := testnetwork.Must(f.api.ListBlocks(ctx, &lacev1.ListBlocksRequest{}))
+	if len(page.GetBlocks()) != 3 || !page.GetHasMore() {
+		t.Errorf("page has %d blocks and has_more %t, expected 3 and true", len(page.GetBlocks()), page.GetHasMore())
+	}
+	var watched []*lacev1.Block
+	err := receiveAll(testnetwork.Must(f.api.WatchBlocks(ctx, &lacev1.WatchBlocksRequest{})),
+		func(response *lacev1.WatchBlocksResponse) bool {
+			watched = append(watched, response.GetBlocks()...)
+			return len(watched) > 3
+		})
+	if len(watched) != 3 || connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("watch ended with %v after %d blocks, expected unavailable after 3", err, len(watched))
+	}
+	request := &lacev1.WatchBlocksRequest{FromNow: true, Filter: &lacev1.Filter{Creators: []string{"member-2"}}}
+	f.check(receiveAll(testnetwork.Must(f.api.WatchBlocks(ctx, request)),
+		func(*lacev1.WatchBlocksResponse) bool { return true }))
+	f.check(receiveAll(testnetwork.Must(f.api.WatchDecisions(ctx, &lacev1.WatchDecisionsRequest{})),
+		func(*lacev1.WatchDecisionsResponse) bool { return true }))
+
+	f.replica.unconfirmed.Store(nil)
+	rest := testnetwork.Must(f.api.ListBlocks(ctx, &lacev1.ListBlocksRequest{Cursor: page.GetCursor()}))
+	if len(rest.GetBlocks()) != 2 || rest.GetHasMore() {
+		t.Errorf("last page has %d blocks and has_more %t, expected 2 and false", len(rest.GetBlocks()), rest.GetHasMore())
 	}
 }

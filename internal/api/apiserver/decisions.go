@@ -171,27 +171,29 @@ func (s *decisionService) WatchDecisions(
 		return err
 	}
 	defer changes.Close()
-	send := func(response *lacev1.WatchDecisionsResponse) error {
-		// A cursor has a position in every member's chain.
+	send := func(response *lacev1.WatchDecisionsResponse, shown []block.ID) error {
 		response.Cursor, response.LostRecordCount = changes.Cursor(), s.decisions.CountLostRecords()
-		if err := s.awaitSecondHolder(ctx, s.view.Frontier()...); err != nil {
+		if err := s.awaitCursorHolder(ctx); err != nil {
+			return err
+		}
+		if err := s.awaitSecondHolder(ctx, shown...); err != nil {
 			return err
 		}
 		return stream.Send(response)
 	}
-	if err := send(&lacev1.WatchDecisionsResponse{}); err != nil {
+	if err := send(&lacev1.WatchDecisionsResponse{}, nil); err != nil {
 		return err
 	}
 	for pulse := (heartbeat{sentAt: time.Now()}); ctx.Err() == nil; {
 		staleness := s.checkCurrent()
-		response, hasMore, err := s.readChanges(ctx, changes, filter)
+		response, shown, hasMore, err := s.readChanges(ctx, changes, filter)
 		isDue := len(response.GetChanges()) > 0
 		if err == nil && !isDue {
 			isDue, err = pulse.isDue(staleness)
 		}
 		if err == nil && isDue {
 			pulse.sentAt = time.Now()
-			err = send(response)
+			err = send(response, shown)
 		}
 		admission.GetCall(ctx).ReleaseResponses()
 		if err == nil && !hasMore {
@@ -204,13 +206,26 @@ func (s *decisionService) WatchDecisions(
 	return ctx.Err()
 }
 
+// awaitCursorHolder waits for a second holder of the frontier, since a cursor has a position in every member's chain.
+// It gives up if the siblings answer but do not store, as with full disks: a block that is no verdict must not hold
+// back the decisions. If this node then loses its disk, the cursor is "unavailable" until the peers return the block.
+func (s *decisionService) awaitCursorHolder(ctx context.Context) error {
+	err := runBarrier(ctx, barrierTimeout, func(ctx context.Context) error {
+		return s.Replica.AwaitSecondHolder(ctx, s.view.Frontier())
+	})
+	if err != nil {
+		return s.awaitSiblingFrontier(ctx, documentScope)
+	}
+	return nil
+}
+
 func (s *decisionService) readChanges(
 	ctx context.Context,
 	changes *decisions.Stream,
 	filter *decisions.ListRequest,
-) (response *lacev1.WatchDecisionsResponse, hasMore bool, err error) {
+) (response *lacev1.WatchDecisionsResponse, shown []block.ID, hasMore bool, err error) {
 	if err := s.authorize(ctx, auth.ReadContent); err != nil {
-		return nil, false, err
+		return nil, nil, false, err
 	}
 	response = &lacev1.WatchDecisionsResponse{}
 	describer := changeDescriber{standing: s.getStanding(), now: time.Now()}
@@ -227,10 +242,10 @@ func (s *decisionService) readChanges(
 			if !budget.admit(described) {
 				return false
 			}
-			response.Changes = append(response.Changes, described)
+			response.Changes, shown = append(response.Changes, described), s.appendShown(shown, &change.Decision)
 			return true
 		})
 		return budget.usedBytes, err
 	})
-	return response, hasMore, err
+	return response, shown, hasMore, err
 }

@@ -95,10 +95,15 @@ func (r *fakeReplica) AwaitSiblingFrontier(_ context.Context, selectsCreator fun
 
 func (r *fakeReplica) SubmitUpdate(_ []byte, done func(error)) { done(nil) }
 
-func (r *fakeReplica) AwaitSecondHolder(_ context.Context, ids []block.ID) error {
+func (r *fakeReplica) SelectUnconfirmed(ids []block.ID) []block.ID {
 	first := r.unconfirmed.Load()
-	isUnconfirmed := func(id block.ID) bool { return id.Creator == first.Creator && id.Sequence >= first.Sequence }
-	if first != nil && slices.ContainsFunc(ids, isUnconfirmed) {
+	return slices.DeleteFunc(slices.Clone(ids), func(id block.ID) bool {
+		return first == nil || id.Creator != first.Creator || id.Sequence < first.Sequence
+	})
+}
+
+func (r *fakeReplica) AwaitSecondHolder(_ context.Context, ids []block.ID) error {
+	if len(r.SelectUnconfirmed(ids)) > 0 {
 		return replica.ErrNoSecondHolder
 	}
 	return nil

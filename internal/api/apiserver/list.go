@@ -65,17 +65,35 @@ func (s *blockService) ListBlocks(
 			return nil, err
 		}
 	}
+	response, confirmedCount, err := s.readPage(ctx, request, cursor, limit, staleness)
+	if confirmedCount > 0 {
+		admission.GetCall(ctx).ReleaseResponses()
+		response, _, err = s.readPage(ctx, request, cursor, confirmedCount, staleness)
+	}
+	return response, err
+}
+
+// readPage returns a page that does not end the list unless staleness is nil. If only its first blocks have a second
+// holder, it returns their count with the error.
+func (s *blockService) readPage(
+	ctx context.Context,
+	request *lacev1.ListBlocksRequest,
+	cursor feed.Cursor,
+	limit int,
+	staleness error,
+) (_ *lacev1.ListBlocksResponse, confirmedCount int, _ error) {
 	source, err := s.newPager(ctx, request.GetFilter(), cursor)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if err := source.waitForPublication(ctx); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	response := &lacev1.ListBlocksResponse{}
+	var next *page
 	var shown []block.ID
 	fill := func(capacityBytes int) (_ int, err error) {
-		next := s.newPage(limit, capacityBytes-len(request.GetCursor()), request.GetIncludeAttestations())
+		next = s.newPage(limit, capacityBytes-len(request.GetCursor()), request.GetIncludeAttestations())
 		if response.HasMore, err = source.fillPage(ctx, next); err != nil {
 			return 0, err
 		}
@@ -92,9 +110,12 @@ func (s *blockService) ListBlocks(
 	}
 	err = admission.GetCall(ctx).FillPage(ctx, selectSource(request.GetFilter()), limit*blockBytes, fill)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return response, s.awaitSecondHolder(ctx, shown...)
+	if err := s.awaitSecondHolder(ctx, shown...); err != nil {
+		return nil, s.countConfirmedBlocks(next), err
+	}
+	return response, 0, nil
 }
 
 // parseScope returns the creators whose blocks filter can select.

@@ -37,9 +37,10 @@ type page struct {
 	blocks []feed.Block
 	// metadata is empty, or has one element per block.
 	metadata []*lacev1.Metadata
-	// rangeEnds has the last block of each range in blocks.
-	rangeEnds []block.ID
-	usedBytes int
+	// rangeEnds has the last block of each range in blocks, and rangeStarts the index at which that range begins.
+	rangeEnds   []block.ID
+	rangeStarts []int
+	usedBytes   int
 	// nameBytes is the length of the name of the last block's creator.
 	nameBytes int
 	// encoding is that of the blocks in the binary format.
@@ -73,7 +74,7 @@ func (p *page) countFreeBlocks() int {
 
 func (p *page) addBlock(stored feed.Block, metadata *lacev1.Metadata) {
 	if len(p.blocks) == 0 || stored.Range != p.blocks[len(p.blocks)-1].Range {
-		p.rangeEnds = append(p.rangeEnds, stored.Range.LastID())
+		p.rangeEnds, p.rangeStarts = append(p.rangeEnds, stored.Range.LastID()), append(p.rangeStarts, len(p.blocks))
 		p.nameBytes = len(p.names.getName(stored.ID.Creator))
 		if p.includesAttestations {
 			p.usedBytes += attestationBytes + len(stored.Range.Bodies)
@@ -97,6 +98,18 @@ func (p *page) listShown(cursor feed.Cursor) []block.ID {
 		return cursor.Heads
 	}
 	return slices.Concat(cursor.Heads, p.rangeEnds)
+}
+
+// countConfirmedBlocks returns the limit of a shorter page that ends before the first block without a second holder,
+// or 0 if there is no such page. p may be nil.
+func (s *blockService) countConfirmedBlocks(p *page) int {
+	if p == nil {
+		return 0
+	}
+	if unconfirmed := s.Replica.SelectUnconfirmed(p.rangeEnds); len(unconfirmed) > 0 {
+		return p.rangeStarts[slices.Index(p.rangeEnds, unconfirmed[0])]
+	}
+	return 0
 }
 
 // describePage returns the fields of response. For a call in the binary format it returns no blocks,

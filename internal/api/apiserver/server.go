@@ -42,6 +42,7 @@ type Replica interface {
 	CheckCurrent() error
 	AwaitSiblingFrontier(ctx context.Context, selectsCreator func(block.MemberID) bool) error
 	AwaitSecondHolder(ctx context.Context, ids []block.ID) error
+	SelectUnconfirmed(ids []block.ID) []block.ID
 	AwaitDocumentHolder(ctx context.Context) error
 	StartSurvey() (isComplete func() bool)
 	AskSiblings(anchors []wire.Anchor, done func(isAbsent bool))

@@ -1,7 +1,9 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -32,8 +34,10 @@ type watch struct {
 	hasMore    bool
 	// page backs the response that is being sent. It can be nil.
 	page *page
-	// shown is the result of listShown for that response.
-	shown []block.ID
+	// start and end are the cursors before and after that response.
+	start, end feed.Cursor
+	// confirmedCount, unless it is 0, limits that response to the blocks that have a second holder.
+	confirmedCount int
 }
 
 func (s *blockService) WatchBlocks(
@@ -47,13 +51,13 @@ func (s *blockService) WatchBlocks(
 		return err
 	}
 	if request.GetCursor() == "" && request.GetFromNow() {
-		if cursor, err = s.findCurrentCursor(ctx); err != nil {
+		if cursor, err = s.findCurrentCursor(ctx, request.GetFilter()); err != nil {
 			return err
 		}
 	} else if err := waitForState(ctx, s.checkCurrent); err != nil && !s.hasBacklog(ctx, request.GetFilter(), cursor) {
 		return err
 	}
-	w := &watch{blockService: s, request: request, announced: map[block.MemberID]bool{}}
+	w := &watch{blockService: s, request: request, start: cursor, announced: map[block.MemberID]bool{}}
 	if w.source, err = s.newPager(ctx, request.GetFilter(), cursor); err != nil {
 		return err
 	}
@@ -88,31 +92,42 @@ func (s *blockService) WatchBlocks(
 	return ctx.Err()
 }
 
-// findCurrentCursor returns the cursor that follows all blocks that the organization has shown.
-func (s *blockService) findCurrentCursor(ctx context.Context) (feed.Cursor, error) {
-	if err := s.awaitSiblingFrontier(ctx, selectAllCreators); err != nil {
+// findCurrentCursor returns the cursor that follows all selected blocks that the organization has shown.
+func (s *blockService) findCurrentCursor(ctx context.Context, filter *lacev1.Filter) (feed.Cursor, error) {
+	selected, err := s.parseScope(filter)
+	if err == nil {
+		err = s.awaitSiblingFrontier(ctx, selected)
+	}
+	if err != nil {
 		return feed.Cursor{}, err
 	}
 	frontier, cursor, err := feed.GetEndCursor(s.view)
 	if err != nil {
 		return feed.Cursor{}, err
 	}
-	return cursor, s.awaitSecondHolder(ctx, frontier...)
+	skipped := slices.DeleteFunc(slices.Clone(frontier), func(head block.ID) bool { return !selected(head.Creator) })
+	return cursor, s.awaitSecondHolder(ctx, skipped...)
 }
 
+// sendResponse sends nothing if only the first blocks of response have a second holder. The next response has those.
 func (w *watch) sendResponse(
 	ctx context.Context,
 	stream lacev1.LaceServiceWatchBlocksServerStream,
 	response *lacev1.WatchBlocksResponse,
 ) error {
-	err := w.awaitSecondHolder(ctx, w.shown...)
-	if err == nil && len(response.GetEvidence()) > 0 {
-		err = w.awaitDocumentHolder(ctx)
-	}
-	if err != nil {
+	if err := w.awaitSecondHolder(ctx, w.page.listShown(w.end)...); err != nil {
+		if w.confirmedCount = w.countConfirmedBlocks(w.page); w.confirmedCount > 0 {
+			w.hasMore = true
+			w.source, err = w.newPager(ctx, w.request.GetFilter(), w.start)
+		}
 		return err
 	}
-	w.sentCursor, w.sentAt, w.shown = response.GetCursor(), time.Now(), nil
+	if len(response.GetEvidence()) > 0 {
+		if err := w.awaitDocumentHolder(ctx); err != nil {
+			return err
+		}
+	}
+	w.sentCursor, w.sentAt, w.start, w.confirmedCount = response.GetCursor(), time.Now(), w.end, 0
 	return stream.Send(response)
 }
 
@@ -149,7 +164,7 @@ func (w *watch) fillResponse(
 	hasBlocks := false
 	w.hasMore = true
 	if !hasNews {
-		next := w.newPage(lacev1.MaxPageSize, capacityBytes, w.request.GetIncludeAttestations())
+		next := w.newPage(cmp.Or(w.confirmedCount, lacev1.MaxPageSize), capacityBytes, w.request.GetIncludeAttestations())
 		w.page = next
 		if w.hasMore, err = w.source.fillPage(ctx, next); err != nil {
 			return 0, err
@@ -170,8 +185,8 @@ func (w *watch) fillResponse(
 		}
 	}
 	if isDue {
-		cursor := w.source.Cursor()
-		response.Cursor, response.HasMore, w.shown = cursor.Encode(), w.hasMore, w.page.listShown(cursor)
+		w.end = w.source.Cursor()
+		response.Cursor, response.HasMore = w.end.Encode(), w.hasMore
 	}
 	if w.hasMore && keepsBuffers && hasBlocks {
 		usedBytes += backlogReaderBytes
