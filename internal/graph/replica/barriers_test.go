@@ -308,3 +308,19 @@ func TestNodeThatLacksOnlyBlocksPassesTheBarrierOfDocuments(t *testing.T) {
 		t.Fatal("expected a recovering node that answers for documents only")
 	}
 }
+
+func TestRestartedNodeLearnsFromItsSiblingsWhatAPeerHolds(t *testing.T) {
+	m := newMesh(t, 3, 1)
+	m.publish(0, 2)
+	m.RunFor(4 * heartbeatInterval)
+	m.isolate(0)
+	m.publish(0, 1)
+	for _, n := range m.nodes[:network.NodeCount] {
+		m.cutPower(n)
+		m.start(n)
+		m.RunFor(5 * heartbeatInterval)
+		if !n.IsHeldByPeer(m.chains[0].IDAt(2)) || n.IsHeldByPeer(m.chains[0].Head()) {
+			t.Errorf("expected %s to know a peer's copy of block 2, and none of block 3", n.peer)
+		}
+	}
+}

@@ -19,6 +19,8 @@ type ownHolders struct {
 
 	// sequence is the last own block that a peer has confirmed.
 	sequence atomic.Uint64
+	// confirmed is that block. reported is the last that a sibling has reported, which counts once the node holds it.
+	confirmed, reported block.ID
 	// target is an earlier head, which stays until it is confirmed. Under load, no peer ever holds the current one.
 	target  block.ID
 	askedAt time.Time
@@ -44,6 +46,7 @@ func (r *Replica) IsHeldByPeer(id block.ID) bool {
 // askPeers asks about the target and about requested. Each heartbeat calls it too, so that a node which is cut off
 // can still export all but its newest blocks.
 func (h *ownHolders) askPeers(requested ...block.ID) {
+	h.adoptReported()
 	head, now := h.queries.durable.Head(h.self), h.queries.loop.Now()
 	if head.Sequence <= h.sequence.Load() || now.Sub(h.askedAt).Abs() < minOwnHolderInterval {
 		return
@@ -57,8 +60,30 @@ func (h *ownHolders) askPeers(requested ...block.ID) {
 	h.queries.sendQuery(query, func(_ block.MemberID, areDurable []bool) {
 		for index, id := range ids {
 			if areDurable[index] {
-				h.sequence.Store(max(h.sequence.Load(), id.Sequence))
+				h.recordConfirmed(id)
 			}
 		}
 	})
+}
+
+func (h *ownHolders) recordConfirmed(id block.ID) {
+	if id.Sequence > h.confirmed.Sequence {
+		h.confirmed = id
+		h.sequence.Store(id.Sequence)
+	}
+}
+
+// recordReported takes a sibling's confirmed block, so that a restart loses nothing while the peers are unreachable.
+func (h *ownHolders) recordReported(id block.ID) {
+	if id.Creator == h.self && id.Sequence > h.reported.Sequence {
+		h.reported = id
+	}
+}
+
+func (h *ownHolders) adoptReported() {
+	if h.reported.Sequence > h.confirmed.Sequence {
+		if isHeld, _ := h.queries.durable.WithArchiveBudget().Contains(h.reported); isHeld {
+			h.recordConfirmed(h.reported)
+		}
+	}
 }

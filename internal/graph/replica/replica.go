@@ -188,6 +188,7 @@ func (r *Replica) createComponents() {
 		open: map[uint64]*holderQuery{},
 	}
 	r.ownHolders = &ownHolders{self: r.options.Self.Member, queries: r.holders}
+	r.frontiers.ownHolders = r.ownHolders
 	r.anchors = &anchorQueries{loop: loop, durable: store.Durable(), links: r.links, open: map[uint64]*anchorQuery{}}
 	r.syncer = &syncer{loop: loop, store: store, onSync: func() { r.hasChanged = true }, onFailure: r.fail}
 	r.ticker = ticker{

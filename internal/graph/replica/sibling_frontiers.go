@@ -59,11 +59,12 @@ type frontierLink struct {
 // Each query and answer follows its sender's offers and the documents that were requested from it. A node that has
 // requested no document during a round trip therefore holds all that its sibling has offered.
 type siblingFrontiers struct {
-	loop     eventloop.Loop
-	durable  blockstore.View
-	registry *membership.Registry
-	holders  *secondHolders
-	recovery *recovery
+	loop       eventloop.Loop
+	durable    blockstore.View
+	registry   *membership.Registry
+	holders    *secondHolders
+	ownHolders *ownHolders
+	recovery   *recovery
 }
 
 // addRequest passes request a frontier that sibling reports from now on.
@@ -113,6 +114,7 @@ func (f *siblingFrontiers) buildAnswer(sibling *connection) *wire.FrontierAnswer
 	answer := &wire.FrontierAnswer{
 		IsRecovered:           f.recovery.isComplete.Load(),
 		AreDocumentsRecovered: f.recovery.hasDocuments.Load(),
+		ExportableHead:        f.ownHolders.confirmed,
 		HasDocuments: sibling.frontiers.answerRequestCount == sibling.exchange.CountRequests() && f.registry.IsDurable() &&
 			f.holders.isCounted(sibling.link.Peer().NodeIndex),
 	}
@@ -144,6 +146,7 @@ func (f *siblingFrontiers) handleAnswer(sender *connection, answer *wire.Frontie
 		return
 	}
 	state.isAnswered = true
+	f.ownHolders.recordReported(answer.ExportableHead)
 	if answer.HasDocuments && state.documents == f.registry.State() && f.holders.isCounted(sender.link.Peer().NodeIndex) {
 		f.holders.recordDocuments(state.documents)
 	}

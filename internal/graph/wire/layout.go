@@ -285,6 +285,7 @@ func (m *FrontierAnswer) code(c *codec) {
 	c.CodeBool(&m.IsRecovered)
 	c.CodeBool(&m.AreDocumentsRecovered)
 	c.CodeBool(&m.HasDocuments)
+	c.codeID(&m.ExportableHead)
 	binenc.CodeList(&c.Codec, &m.Forked, MaxMemberCount, c.codeMemberID)
 	binenc.CodeList(&c.Codec, &m.Heads, MaxFrontierHeadCount, c.codeID)
 	c.CodeBool(&m.IsTruncated)

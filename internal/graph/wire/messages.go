@@ -245,6 +245,8 @@ type FrontierAnswer struct {
 	IsRecovered, AreDocumentsRecovered bool
 	// HasDocuments confirms the documents that were offered before the query.
 	HasDocuments bool
+	// ExportableHead is the last own block that the sender knows two nodes of a peer to hold, or zero.
+	ExportableHead block.ID
 	// Forked lists the sender's forked creators, unless their blocks match the query's ForkDigest.
 	Forked []block.MemberID
 	// Heads is the frontier. It has only the main branches if Forked is empty or IsTruncated is set.
