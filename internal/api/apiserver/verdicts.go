@@ -37,7 +37,7 @@ func (s *decisionService) RecordVerdict(
 	if err != nil {
 		return nil, err
 	}
-	parsed.Disclosure = proposal.disclosure
+	parsed.Disclosure, parsed.IsFromOwnRecord = proposal.disclosure, proposal.record.Sequence != 0
 	contentBytes := len(parsed.Record.Terms) + len(parsed.Record.Payload) + len(proposal.Terms) + maxEnvelopeBytes
 	if err := checkReadable(ctx, contentBytes); err != nil {
 		return nil, err

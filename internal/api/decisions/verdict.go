@@ -25,7 +25,10 @@ const importHint = "import its disclosure to list and watch the decision"
 type VerdictRequest struct {
 	// Disclosure is verified and opens the proposal's terms.
 	Disclosure *block.Disclosure
-	Verdict    block.Verdict
+	// IsFromOwnRecord is set if the node has read Disclosure from an own record. The verdict then stores no
+	// copy, which would outlive a concurrent erasure of that record.
+	IsFromOwnRecord bool
+	Verdict         block.Verdict
 	// Record has no idempotency key. In a supersession it is the new proposal.
 	Record sequencer.AppendRequest
 	// Rule is that of the new proposal. If it is nil, the current one stays.
@@ -181,7 +184,7 @@ func (c *verdictCall) newEnvelope(key string) *decision.Envelope {
 	if c.Verdict == block.VerdictCommit {
 		envelope.Approvals = listApprovals(c.current)
 	}
-	if strings.HasPrefix(key, keepingKeyPrefix) || c.hasErasedImport {
+	if strings.HasPrefix(key, keepingKeyPrefix) || c.hasErasedImport && !c.IsFromOwnRecord {
 		envelope.Copy = c.Disclosure
 	}
 	return envelope

@@ -195,6 +195,25 @@ func TestAnswerAfterAnErasedImportKeepsTheTerms(t *testing.T) {
 	}
 }
 
+func TestVerdictByIDThatOverlapsTheErasureOfItsImportKeepsNoTerms(t *testing.T) {
+	n := newWorld(t, 2).startNode()
+	proposal := n.proposeAs(1, n.newRule(1, 0))
+	imported := n.Import(t.Context(), proposal)
+	n.receive(n.chains...)
+	kept, _, err := n.FindKept(t.Context(), proposal.Block)
+	must(t, err)
+	n.own.erase(imported.ID)
+	request := VerdictRequest{Disclosure: kept, IsFromOwnRecord: true, Verdict: block.VerdictApprove}
+	approval := testnetwork.Must(n.RecordVerdict(t.Context(), request))
+	n.receive(n.chains...)
+	if kept, record, err := n.FindKept(t.Context(), proposal.Block); kept != nil || err != nil {
+		t.Errorf("block %s keeps the erased terms, error %v", record, err)
+	}
+	if retry := testnetwork.Must(n.decideOn(proposal, block.VerdictApprove)); retry.ID != approval.ID {
+		t.Errorf("a retry with the disclosure returns block %s, expected %s", retry.ID, approval.ID)
+	}
+}
+
 func TestVerdictWithAReferenceAndNoEnvelopeCanBeRetried(t *testing.T) {
 	n := newWorld(t, 2).startNode()
 	proposal := n.proposeAs(1, nil)
