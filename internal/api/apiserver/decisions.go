@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/salvora/blocklace/api/lacev1"
@@ -34,6 +35,12 @@ func (s *decisionService) ImportDecision(
 		return nil, err
 	}
 	result := s.decisions.Import(ctx, proposal.disclosure)
+	if connect.CodeOf(result.Err) == connect.CodeFailedPrecondition {
+		// The refusal of an erased proposal rests on the absence of an own verdict from the graph.
+		if result.Err = s.waitForAdoptedBlocks(ctx); result.Err == nil {
+			result = s.decisions.Import(ctx, proposal.disclosure)
+		}
+	}
 	if result.Err == nil && result.IsDuplicate {
 		// The block that keeps the proposal can be a verdict, which no entry may link to it.
 		err = s.logOutcome(ctx, "import", "repeated", proposal.ID)

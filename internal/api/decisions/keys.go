@@ -12,7 +12,8 @@ import (
 const (
 	// keepingKeyPrefix starts the idempotency key of the record that keeps another member's proposal, so a
 	// member keeps it once, whether it first imports or answers it. Any other verdict has verdictKeyPrefix,
-	// and keeps the proposal only if it follows the erasure of its import.
+	// and keeps the proposal only if it follows the erasure of its import. So does an import that replaces
+	// such a verdict after a restore.
 	keepingKeyPrefix = "decision/"
 	verdictKeyPrefix = "verdict/"
 )

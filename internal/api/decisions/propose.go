@@ -72,22 +72,63 @@ func (s *Service) Import(ctx context.Context, disclosure *block.Disclosure) sequ
 	if err := s.checkImportable(ctx, id); err != nil {
 		return sequencer.AppendResult{Err: err}
 	}
-	key, err := s.chain.selectKey(ctx, keepingKeyPrefix, id, disclosure.Terms.Salt)
-	if err != nil {
-		return sequencer.AppendResult{Err: err}
+	result, isErased := s.importUnder(ctx, keepingKeyPrefix, disclosure)
+	if !isErased {
+		return result
 	}
-	result := s.chain.append(ctx, sequencer.AppendRequest{
+	// A verdict after the erasure kept the terms again. If a restore has lost it, the import takes its key.
+	switch isLost, err := s.hasLostVerdict(ctx, disclosure); {
+	case err != nil:
+		return sequencer.AppendResult{Err: err}
+	case isLost:
+		result, _ = s.importUnder(ctx, verdictKeyPrefix, disclosure)
+	}
+	return result
+}
+
+// importUnder appends an import with a key that starts with keyPrefix. isErased reports the refusal because that key is
+// used and no record keeps the proposal.
+func (s *Service) importUnder(
+	ctx context.Context,
+	keyPrefix string,
+	disclosure *block.Disclosure,
+) (result sequencer.AppendResult, isErased bool) {
+	id := disclosure.Block
+	key, err := s.chain.selectKey(ctx, keyPrefix, id, disclosure.Terms.Salt)
+	if err != nil {
+		return sequencer.AppendResult{Err: err}, false
+	}
+	result = s.chain.append(ctx, sequencer.AppendRequest{
 		Kind:           defaultKind,
 		Terms:          (&decision.Envelope{Subject: &id, Copy: disclosure}).Encode(),
 		Tags:           drawDecoyTag(),
 		IdempotencyKey: key,
 	})
 	if !errors.Is(result.Err, sequencer.ErrKeyConflict) {
-		return result
+		return result, false
 	}
 	kept, err := s.findCopy(ctx, id, disclosure.Terms.Salt)
-	if err == nil && kept.Sequence == 0 {
+	if isErased = err == nil && kept.Sequence == 0; isErased {
 		err = connect.Errorf(connect.CodeFailedPrecondition, "block %s kept proposal %s, and is erased", result.ID, id)
 	}
-	return sequencer.AppendResult{ID: kept, IsDuplicate: true, Err: err}
+	return sequencer.AppendResult{ID: kept, IsDuplicate: true, Err: err}, isErased
+}
+
+// hasLostVerdict reports whether the graph has an own answer to another member's proposal whose record a restore has lost.
+func (s *Service) hasLostVerdict(ctx context.Context, disclosure *block.Disclosure) (bool, error) {
+	proposal, err := decision.OpenProposal(disclosure)
+	if err != nil || proposal.ID.Creator == s.self {
+		return false, err
+	}
+	current, err := s.EvaluateMembers(ctx, proposal, nil)
+	if err != nil {
+		return false, err
+	}
+	for _, answer := range current.Answers {
+		if answer.Block.Creator == s.self {
+			verdict, err := s.chain.readRecord(ctx, answer.Block.Sequence)
+			return verdict != nil && verdict.isLostByRestore(), err
+		}
+	}
+	return false, nil
 }

@@ -150,6 +150,34 @@ func TestImportAfterARestoreContinuesTheDecisionsChanges(t *testing.T) {
 	}
 }
 
+func TestImportReplacesALostVerdictThatFollowedAnErasedImport(t *testing.T) {
+	n, reader := newWorld(t, 2).startNode(), newLedger(t)
+	proposal := n.proposeAs(1, n.newRule(1, 0))
+	imported := n.Import(t.Context(), proposal)
+	restored := n.own.takeBackup()
+	n.own.erase(imported.ID)
+	if err := n.Import(t.Context(), proposal).Err; connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Errorf("an import after the erasure returns %v, expected failed_precondition", err)
+	}
+	testnetwork.Must(n.decideOn(proposal, block.VerdictApprove))
+	n.receive(n.chains...)
+	reader.readAll(n)
+	n.restoreBackup(restored, false)
+	second, retry := n.Import(t.Context(), proposal), n.Import(t.Context(), proposal)
+	if second.Err != nil || retry.Err != nil || retry.ID != second.ID {
+		t.Fatalf("imports after the restore return %+v and %+v, expected one block", second, retry)
+	}
+	answer(n.chains[1], proposal, block.VerdictCommit)
+	n.receive(n.chains...)
+	if reader.readAll(n); reader.states[proposal.Block] != decision.Committed {
+		t.Errorf("watch ends at %v, expected committed", reader.states[proposal.Block])
+	}
+	n.own.erase(second.ID)
+	if err := n.Import(t.Context(), proposal).Err; connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Errorf("an import after the second erasure returns %v, expected failed_precondition", err)
+	}
+}
+
 func TestRepeatedImportOfALostImportIsFlagged(t *testing.T) {
 	n := newWorld(t, 2).startNode()
 	imported := n.proposeAs(1, nil)
