@@ -285,7 +285,10 @@ func (x *BatchAppendRequest) GetRecords() []*AppendRequest {
 type BatchAppendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One result per record, in request order.
-	Results       []*AppendResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	Results []*AppendResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// Set only for a request without records: the last own block that the node has applied, or one with sequence 0.
+	// The block of every record that is appended afterwards has a higher sequence.
+	HeadId        string `protobuf:"bytes,2,opt,name=head_id,json=headId,proto3" json:"head_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +328,13 @@ func (x *BatchAppendResponse) GetResults() []*AppendResult {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *BatchAppendResponse) GetHeadId() string {
+	if x != nil {
+		return x.HeadId
+	}
+	return ""
 }
 
 // AppendResult has either a receipt or an error.
@@ -873,9 +883,10 @@ const file_lacev1_records_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x1c\n" +
 	"\tduplicate\x18\x03 \x01(\bR\tduplicate\"F\n" +
 	"\x12BatchAppendRequest\x120\n" +
-	"\arecords\x18\x01 \x03(\v2\x16.lace.v1.AppendRequestR\arecords\"F\n" +
+	"\arecords\x18\x01 \x03(\v2\x16.lace.v1.AppendRequestR\arecords\"_\n" +
 	"\x13BatchAppendResponse\x12/\n" +
-	"\aresults\x18\x01 \x03(\v2\x15.lace.v1.AppendResultR\aresults\"k\n" +
+	"\aresults\x18\x01 \x03(\v2\x15.lace.v1.AppendResultR\aresults\x12\x17\n" +
+	"\ahead_id\x18\x02 \x01(\tR\x06headId\"k\n" +
 	"\fAppendResult\x121\n" +
 	"\areceipt\x18\x01 \x01(\v2\x17.lace.v1.AppendResponseR\areceipt\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.lace.v1.ItemErrorR\x05error\"V\n" +

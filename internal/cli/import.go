@@ -94,7 +94,7 @@ func (e *environment) importFile(
 				"pass --name",
 			)
 		}
-		settings.Origin = importOrigin{e, options.path, info}
+		settings.Origin = &importOrigin{env: e, api: api.LaceServiceClient, path: options.path, info: info}
 	}
 	if file, isFile := input.(io.ReaderAt); isFile && size >= 0 {
 		bar := e.newProgressBar("checking", size, progressbar.OptionShowBytes(true))

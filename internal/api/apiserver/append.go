@@ -64,6 +64,9 @@ func (s *recordService) BatchAppend(
 	ctx context.Context,
 	request *lacev1.BatchAppendRequest,
 ) (*lacev1.BatchAppendResponse, error) {
+	if len(request.GetRecords()) == 0 {
+		return s.describeHead()
+	}
 	batch, err := s.parseBatch(ctx, request.GetRecords(), 0)
 	if err != nil {
 		return nil, err
@@ -75,6 +78,17 @@ func (s *recordService) BatchAppend(
 		return nil, err
 	}
 	return &lacev1.BatchAppendResponse{Results: s.describeResults(part)}, nil
+}
+
+// describeHead answers an empty batch. A node that recovers or has no leader can be far behind its siblings. One with
+// an alarm answers, so that its caller's append gets the alarm's error.
+func (s *recordService) describeHead() (*lacev1.BatchAppendResponse, error) {
+	status := s.Sequencer.Status()
+	if status.WaitingFor != "" && status.Alarm == "" {
+		return nil, connect.Errorf(connect.CodeUnavailable, "node is waiting for %s", status.WaitingFor)
+	}
+	status.Head.Creator = s.Self.Member
+	return &lacev1.BatchAppendResponse{HeadId: status.Head.String()}, nil
 }
 
 func (s *recordService) StreamAppend(ctx context.Context, stream lacev1.LaceServiceStreamAppendServerStream) error {

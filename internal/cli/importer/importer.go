@@ -134,6 +134,9 @@ func lacksKey(record *lacev1.AppendRequest) bool { return record.GetIdempotencyK
 func (p *pipeline) sendBatch(ctx context.Context, lineNumbers []int, records []*lacev1.AppendRequest) error {
 	if p.Origin != nil && p.firstID.Sequence == 0 && slices.ContainsFunc(records, lacksKey) {
 		count := slices.IndexFunc(records, lacksKey) + 1
+		if err := p.Origin.RecordAttempt(ctx); err != nil {
+			return fmt.Errorf("append from line %d: %w", lineNumbers[0], err)
+		}
 		p.startAppend(lineNumbers[:count], records[:count])
 		lineNumbers, records = lineNumbers[count:], records[count:]
 		if err := p.completeBatches(ctx, 0); err != nil || len(p.summary.Failures) > 0 || len(records) == 0 {

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 
 	"connectrpc.com/connect/v2"
@@ -13,8 +14,11 @@ import (
 // Origin remembers which imports a file has begun. An import is known by the block of its first record with a default
 // key. Content cannot serve for that: two days' files can have equal lines.
 type Origin interface {
-	RecordBlock(firstID string)
-	HasBlock(firstID string) bool
+	// RecordAttempt precedes the append of the first record with a default key.
+	RecordAttempt(ctx context.Context) error
+	// ClaimBlock reports whether the import of firstID is this file's. A duplicate can be, since an attempt whose
+	// response is lost has stored the record all the same.
+	ClaimBlock(firstID block.ID, isDuplicate bool) bool
 }
 
 // originGuard keeps a line from passing for a retry of another file's line.
@@ -32,12 +36,8 @@ func (g *originGuard) checkResult(result *lacev1.AppendResult) *lacev1.AppendRes
 		return result
 	}
 	isFirst := g.firstID.Sequence == 0
-	switch {
-	case result.GetError() == nil && !result.GetReceipt().GetDuplicate():
-		if isFirst {
-			g.Origin.RecordBlock(text)
-		}
-	case isFirst && !g.Origin.HasBlock(text), id.Sequence < g.firstID.Sequence:
+	isDuplicate := result.GetError() != nil || result.GetReceipt().GetDuplicate()
+	if isFirst && !g.Origin.ClaimBlock(id, isDuplicate) || isDuplicate && id.Sequence < g.firstID.Sequence {
 		const format = "block %s comes from an import named %q, which is not known to have read this version of this file"
 		failure := &lacev1.ItemError{Code: connect.CodeAlreadyExists.String(), Message: fmt.Sprintf(format, text, g.Name)}
 		return &lacev1.AppendResult{Error: failure}

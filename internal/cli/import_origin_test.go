@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/cli/importer"
+)
+
+// lossyChain appends idempotently. It fails each call as its fields say.
+type lossyChain struct {
+	lacev1.LaceServiceClient
+
+	keys []string
+	// losesRequest stores nothing, losesResponse stores the records and fails, and repeatsRequest answers a retry.
+	losesRequest, losesResponse, repeatsRequest bool
+}
+
+func (c *lossyChain) BatchAppend(context.Context, *lacev1.BatchAppendRequest) (*lacev1.BatchAppendResponse, error) {
+	return &lacev1.BatchAppendResponse{HeadId: block.ID{Sequence: uint64(len(c.keys))}.String()}, nil
+}
+
+func (c *lossyChain) StartBatchAppend(
+	request *lacev1.BatchAppendRequest,
+) func(context.Context) (*lacev1.BatchAppendResponse, error) {
+	response := &lacev1.BatchAppendResponse{}
+	for _, record := range request.GetRecords() {
+		key := record.GetIdempotencyKey()
+		isDuplicate := slices.Contains(c.keys, key)
+		if !isDuplicate && !c.losesRequest {
+			c.keys = append(c.keys, key)
+		}
+		id := block.ID{Sequence: uint64(slices.Index(c.keys, key) + 1)}
+		receipt := &lacev1.AppendResponse{Id: id.String(), Duplicate: isDuplicate || c.repeatsRequest}
+		response.Results = append(response.Results, &lacev1.AppendResult{Receipt: receipt})
+	}
+	var err error
+	if c.losesRequest || c.losesResponse {
+		response, err = nil, errors.New("connection lost")
+	}
+	return func(context.Context) (*lacev1.BatchAppendResponse, error) { return response, err }
+}
+
+func TestImportOwnsOnlyTheFirstBlockThatItMayHaveStored(t *testing.T) {
+	const text = "{\"payload\":1}\n{\"payload\":2}\n"
+	// Each run imports one of two equal files with the same base name.
+	type run struct {
+		fileIndex                               int
+		fault                                   string
+		isOnAnotherMachine, isExpectedToSucceed bool
+	}
+	for name, runs := range map[string][]run{
+		"retry of the client": {{fault: "retry", isExpectedToSucceed: true}, {isExpectedToSucceed: true}, {fileIndex: 1}},
+		"lost response":       {{fault: "response"}, {fileIndex: 1}, {isExpectedToSucceed: true}, {fileIndex: 1}},
+		"lost request":        {{fault: "request"}, {fileIndex: 1, isExpectedToSucceed: true}, {}},
+		"earlier import elsewhere": {
+			{fileIndex: 1, isOnAnotherMachine: true, isExpectedToSucceed: true}, {fault: "response"}, {fault: "retry"}, {},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			chain := &lossyChain{}
+			homeDirectories := map[bool]string{false: t.TempDir(), true: t.TempDir()}
+			paths := []string{filepath.Join(t.TempDir(), "records"), filepath.Join(t.TempDir(), "records")}
+			for _, path := range paths {
+				if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+					t.Fatal(err)
+				}
+			}
+			for index, run := range runs {
+				t.Setenv("HOME", homeDirectories[run.isOnAnotherMachine])
+				t.Setenv("XDG_CACHE_HOME", "")
+				chain.losesRequest, chain.losesResponse = run.fault == "request", run.fault == "response"
+				chain.repeatsRequest = run.fault == "retry"
+				info, err := os.Stat(paths[run.fileIndex])
+				if err != nil {
+					t.Fatal(err)
+				}
+				origin := &importOrigin{env: &environment{stderr: io.Discard}, api: chain, path: paths[run.fileIndex], info: info}
+				options := importer.Options{Name: "records", Origin: origin}
+				summary, err := importer.Import(t.Context(), chain, strings.NewReader(text), options)
+				if hasSucceeded := err == nil && len(summary.Failures) == 0; hasSucceeded != run.isExpectedToSucceed {
+					t.Fatalf("run %d = %+v, %v, expected success %t", index, summary, err, run.isExpectedToSucceed)
+				}
+			}
+			if len(chain.keys) != 2 {
+				t.Errorf("the chain has the keys %q, expected 2", chain.keys)
+			}
+		})
+	}
+}
