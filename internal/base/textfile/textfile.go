@@ -24,9 +24,10 @@ const DefaultMaxBytes = 32 << 20
 
 const chunkBytes = 64 << 10
 
-// NewReader returns the text of source in UTF-8, without its leading byte order mark.
+// NewReader returns the text of source in UTF-8, without its leading byte order mark. It fails with
+// ErrMalformedUTF16 after the text that precedes the defect.
 func NewReader(source io.Reader) io.Reader {
-	return transform.NewReader(source, unicode.BOMOverride(transform.Nop))
+	return transform.NewReader(transform.NewReader(source, new(utf16Validator)), unicode.BOMOverride(transform.Nop))
 }
 
 // Read returns the text of source in UTF-8, with LF line endings and without byte order marks at the start of a

@@ -84,8 +84,9 @@ func readBatches(ctx context.Context, input io.Reader) iter.Seq2[*batch, error] 
 }
 
 // newLineSplitter returns a split function for lines that end in LF, CRLF or CR. It searches each byte once, whereas
-// bufio.ScanLines searches an incomplete line again after every read, which takes quadratic time.
-func newLineSplitter() bufio.SplitFunc {
+// bufio.ScanLines searches an incomplete line again after every read, which takes quadratic time. The rest of a line
+// that a read error of scanner has cut is dropped.
+func newLineSplitter(scanner *bufio.Scanner) bufio.SplitFunc {
 	searchedBytes := 0
 	return func(data []byte, isAtEnd bool) (advance int, line []byte, err error) {
 		end := len(data)
@@ -96,7 +97,8 @@ func newLineSplitter() bufio.SplitFunc {
 			}
 		}
 		rest := data[end:]
-		if len(data) == 0 || !isAtEnd && (len(rest) == 0 || string(rest) == "\r") {
+		isCut := len(rest) == 0 && scanner.Err() != nil
+		if len(data) == 0 || isCut || !isAtEnd && (len(rest) == 0 || string(rest) == "\r") {
 			searchedBytes = end
 			return 0, nil, nil
 		}
@@ -112,7 +114,7 @@ func newLineSplitter() bufio.SplitFunc {
 func splitBatches(input io.Reader, emit func(*batch) bool) {
 	scanner := bufio.NewScanner(textfile.NewReader(input))
 	scanner.Buffer(make([]byte, batchBytes), maxLineBytes)
-	scanner.Split(newLineSplitter())
+	scanner.Split(newLineSplitter(scanner))
 	current, byteCount, lineNumber := &batch{parsed: make(chan struct{})}, 0, 1
 	for ; scanner.Scan(); lineNumber++ {
 		text := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte(textfile.ByteOrderMark)))

@@ -1,18 +1,25 @@
 package importer
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
+	"unicode/utf16"
 
 	"golang.org/x/text/encoding/unicode"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/internal/base/textfile"
 )
 
 // fakeChain appends idempotently, and loses the response to the call with number failingCall.
@@ -88,12 +95,12 @@ func TestSavedFormsGiveTheSameRecords(t *testing.T) {
 		},
 		{Terms: []byte(`{"b": 1.0}`), Payload: []byte{0, 255}, IdempotencyKey: "import/name/2"},
 	}
-	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
+	inUTF16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
 	for name, text := range map[string]string{
 		"clean":            clean,
 		"byte order mark":  "\ufeff" + clean,
 		"concatenated":     "\ufeff" + strings.Replace(clean, "\n{", "\n\ufeff{", 1),
-		"UTF-16":           utf16,
+		"UTF-16":           inUTF16,
 		"CRLF":             strings.ReplaceAll(clean, "\n", "\r\n"),
 		"CR":               strings.ReplaceAll(clean, "\n", "\r"),
 		"empty lines":      "\n" + strings.ReplaceAll(clean, "\n", " \n\n"),
@@ -141,6 +148,38 @@ func TestCheckNamesLineAndCause(t *testing.T) {
 	_, err := Check(t.Context(), strings.NewReader("\n"+strings.Repeat("a", maxLineBytes+1)), "name")
 	if err == nil || !strings.Contains(err.Error(), "line 2 exceeds") {
 		t.Errorf("Check of a long line = %v", err)
+	}
+}
+
+func TestMalformedUTF16IsRefusedWithItsLine(t *testing.T) {
+	for _, order := range []binary.AppendByteOrder{binary.LittleEndian, binary.BigEndian} {
+		encode := func(text string, extraUnits ...uint16) (encoding []byte) {
+			for _, unit := range append(utf16.Encode([]rune(text)), extraUnits...) {
+				encoding = order.AppendUint16(encoding, unit)
+			}
+			return encoding
+		}
+		// The first payload spans several buffers of the decoder.
+		payload := strings.Repeat("a\U00020BB7\ufffd", 5000)
+		firstLine := encode("\ufeff" + `{"payload":"` + payload + "\"}\r\n")
+		for name, secondLine := range map[string][]byte{
+			"high surrogate": append(encode(`{"payload":"`, 0xd842), encode("\"}\n")...),
+			"low surrogate":  append(encode(`{"payload":"`, 0xdfb7), encode("\"}\n")...),
+			"cut pair":       encode(`{"payload":"a"}`, 0xd842),
+			"cut code unit":  append(encode(`{"payload":"a"}`), ' '),
+		} {
+			file := slices.Concat(firstLine, secondLine)
+			for _, input := range []io.Reader{bytes.NewReader(file), iotest.OneByteReader(bytes.NewReader(file))} {
+				chain := &fakeChain{}
+				_, err := Import(t.Context(), chain, input, Options{Name: "name"})
+				if !errors.Is(err, textfile.ErrMalformedUTF16) || !strings.Contains(err.Error(), "line 2") {
+					t.Errorf("%v, %s: error is %v, expected ErrMalformedUTF16 in line 2", order, name, err)
+				}
+				if len(chain.records) != 1 || string(chain.records[0].GetPayload()) != payload {
+					t.Errorf("%v, %s: %d records, expected only the unaltered first", order, name, len(chain.records))
+				}
+			}
+		}
 	}
 }
 
