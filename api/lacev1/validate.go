@@ -6,12 +6,19 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
 )
 
 // Validate checks the record against the limits that every node applies.
 func (r *AppendRequest) Validate() error {
 	if r.GetEffectiveAt() != nil && !r.GetEffectiveAt().IsValid() {
 		return connect.NewError(connect.CodeInvalidArgument, "effective_at is outside the years 1 to 9999")
+	}
+	if decision.HasEnvelope(r.GetTerms()) {
+		return connect.NewError(
+			connect.CodeInvalidArgument,
+			"terms start with the bytes of an envelope, which only a node may write",
+		)
 	}
 	return cmp.Or(
 		CheckLimit("kind size in bytes", len(r.GetKind()), block.MaxKindBytes),

@@ -15,7 +15,6 @@ import (
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
-	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
@@ -311,9 +310,6 @@ func parseRecord(
 	err := cmp.Or(request.Validate(), checkReadable(ctx, len(record.Terms)+len(record.Payload)))
 	if err != nil {
 		return record, err
-	}
-	if decision.HasEnvelope(record.Terms) {
-		return record, newInvalidArgument("terms start with the bytes of an envelope, which only a node may write")
 	}
 	if effectiveAt := request.GetEffectiveAt(); effectiveAt != nil {
 		record.EffectiveAt = effectiveAt.AsTime()

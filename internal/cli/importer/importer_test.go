@@ -135,6 +135,9 @@ func TestCheckNamesLineAndCause(t *testing.T) {
 		`{"payload":"a","payload_base64":""}`:      "both as text and as base64",
 		`{"payload":"a","references":["b"]}`:       "creator:sequence:hash",
 		`{"payload":1,"effective_at":"1/2/27"}`:    "effective_at",
+		`{"payload":"\\ufffd \ud800"}`:             "surrogate",
+		`{"payload":"a","references":[null]}`:      "element 1 is null",
+		`{"terms":"lace/1/envelope\u0000"}`:        "bytes of an envelope",
 		`{"payload":"\ud800"}`:                     "surrogate",
 		"{\"payload\":\"\xe9\"}":                   "not UTF-8",
 

@@ -91,8 +91,12 @@ func (t *text) UnmarshalJSON(data []byte) error {
 	// The decoder substitutes U+FFFD for half of a surrogate pair.
 	const replacement = string(utf8.RuneError)
 	count := strings.Count(string(*t), replacement)
-	if count > 0 &&
-		count > bytes.Count(data, []byte(replacement))+bytes.Count(bytes.ToLower(data), []byte(`\ufffd`)) {
+	if count == 0 {
+		return nil
+	}
+	// An escaped backslash starts no escape.
+	escapes := bytes.ToLower(bytes.ReplaceAll(data, []byte(`\\`), []byte(" ")))
+	if count > bytes.Count(data, []byte(replacement))+bytes.Count(escapes, []byte(`\ufffd`)) {
 		return errors.New("string has an unpaired surrogate escape")
 	}
 	return nil
@@ -152,7 +156,10 @@ func (l *line) toRequest() (*lacev1.AppendRequest, error) {
 		Kind: string(l.Kind), IdempotencyKey: string(l.IdempotencyKey),
 		Terms: append(l.Terms, l.TermsBase64...), Payload: append(l.Payload, l.PayloadBase64...),
 	}
-	for _, reference := range l.References {
+	for index, reference := range l.References {
+		if reference.Sequence == 0 {
+			return nil, fmt.Errorf("references: element %d is null or has sequence 0; the first block has 1", index+1)
+		}
 		request.References = append(request.References, reference.String())
 	}
 	if l.EffectiveAt != "" {
