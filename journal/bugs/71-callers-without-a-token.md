@@ -15,6 +15,9 @@ its connection count as busy.
 5 s each. A full budget closes the connection that holds the most of it, since a deadline does not end a stream whose socket is blocked. A full
 port closes connections by their last *authorized* call, and the oldest one that never had any once those are a quarter of the port.
 
+net/http answers invalid or oversized HTTP/2 headers itself, before any handler, so those streams escaped the budget. The port now completes the TLS handshake and reads
+the frame headers of a connection until its first authorized call. It closes one on which eight streams have not reached the handler.
+
 **Tests.** apiserver `TestRefusedCallHoldsNoSlotWhileItsErrorIsWritten`, node `TestUnreadResponsesWithoutATokenAreReset`, and apiport's `anonymous_test.go`.
 
 **Rejected.** Deadlines alone: a caller that reconnects, or repeats a request every few seconds, would keep the port as before.

@@ -15,6 +15,7 @@ const anonymousTimeout = 5 * time.Second
 // a port share admission.MaxAnonymousCalls, and each has anonymousTimeout.
 func ServeAnonymous(w http.ResponseWriter, request *http.Request, handler http.HandlerFunc) {
 	if current := getConnection(request.Context()); current != nil {
+		current.recordServedStream()
 		if !current.port.addAnonymousCall(current) {
 			panic(http.ErrAbortHandler) // The write of a refusal could block.
 		}
@@ -35,9 +36,9 @@ func (p *Port) addAnonymousCall(caller *connection) (isAdded bool) {
 	defer p.mutex.Unlock()
 	if p.anonymousCount >= admission.MaxAnonymousCalls {
 		var largest net.Conn
-		for secured, open := range p.connections {
+		for socket, open := range p.connections {
 			if largest == nil || open.anonymousCount > p.connections[largest].anonymousCount {
-				largest = secured
+				largest = socket
 			}
 		}
 		if p.connections[largest].authorizedCount.Load() > 0 {

@@ -1,15 +1,21 @@
 package apiport
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -75,5 +81,38 @@ func TestConnectionsWithoutAnAuthorizedCallYieldToANewOne(t *testing.T) {
 			status, _ := postBody(t.Context(), caller, url, nil)
 			return status == http.StatusOK
 		})
+	}
+}
+
+// net/http answers these requests itself, and no window lets it finish.
+func TestConnectionGetsFewAnswersToInvalidHeadersAndIsClosed(t *testing.T) {
+	t.Parallel()
+	url, newClient := startPort(t, DefaultLimits, func(http.ResponseWriter, *http.Request) {})
+	transport, _ := newClient(true).Transport.(*http.Transport)
+	transport.TLSClientConfig.NextProtos = []string{"h2"}
+	secured := testnetwork.Must(tls.Dial("tcp", strings.TrimPrefix(url, "https://"), transport.TLSClientConfig))
+	defer secured.Close()
+	testnetwork.Must(0, secured.SetDeadline(time.Now().Add(time.Minute)))
+	var fields, frames bytes.Buffer
+	for _, field := range [][2]string{{":method", "GET"}, {":scheme", "https"}, {":path", "/"}, {"connection", "close"}} {
+		testnetwork.Must(0, hpack.NewEncoder(&fields).WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
+	}
+	framer := http2.NewFramer(&frames, secured)
+	testnetwork.Must(0, framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}))
+	for index := range uint32(100) {
+		testnetwork.Must(0, framer.WriteHeaders(
+			http2.HeadersFrameParam{StreamID: 2*index + 1, BlockFragment: fields.Bytes(), EndStream: true, EndHeaders: true}))
+	}
+	testnetwork.Must(io.WriteString(secured, http2.ClientPreface+frames.String()))
+	answerCount := 0
+	frame, err := framer.ReadFrame()
+	for ; err == nil && answerCount <= maxUnservedStreams; frame, err = framer.ReadFrame() {
+		if frame.Header().Type == http2.FrameHeaders {
+			answerCount++
+		}
+	}
+	if answerCount == 0 || answerCount > maxUnservedStreams || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("%d streams are answered before %v, expected 1 to %d and a closed connection",
+			answerCount, err, maxUnservedStreams)
 	}
 }

@@ -2,6 +2,7 @@ package apiport
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -18,6 +19,8 @@ type connection struct {
 	hasAuthorized   atomic.Bool
 	// usedAt is the port's age when it accepted the connection, or when an authorized call on it last ended.
 	usedAt atomic.Int64
+	// unservedStreams has an element for each stream that has passed the streamGate and not reached the handler.
+	unservedStreams chan struct{}
 	// isRefused means that the connection is beyond the limit, so closing it frees no slot.
 	isRefused bool
 
@@ -40,6 +43,7 @@ func ServeAuthorized(w http.ResponseWriter, request *http.Request, handler http.
 	if current := getConnection(request.Context()); current != nil {
 		current.authorizedCount.Add(1)
 		current.hasAuthorized.Store(true)
+		current.recordServedStream()
 		defer func() {
 			current.usedAt.Store(int64(time.Since(current.port.startedAt)))
 			current.authorizedCount.Add(-1)
@@ -48,16 +52,37 @@ func ServeAuthorized(w http.ResponseWriter, request *http.Request, handler http.
 	handler(w, request)
 }
 
+// openConnection records an accepted socket.
+func (p *Port) openConnection(socket net.Conn, isRefused bool) *connection {
+	opened := &connection{
+		port: p, socket: socket, isRefused: isRefused, unservedStreams: make(chan struct{}, maxUnservedStreams),
+	}
+	opened.usedAt.Store(int64(time.Since(p.startedAt)))
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.connections[socket] = opened
+	return opened
+}
+
+// getSocket returns the socket below a connection that a tier serves.
+func getSocket(served net.Conn) net.Conn {
+	if gate, isGate := served.(*streamGate); isGate {
+		served = gate.Conn
+	}
+	secured, _ := served.(*tls.Conn)
+	return secured.NetConn()
+}
+
 // closeConnection requires p.mutex. The connection's slot is free once its server has noticed.
-func (p *Port) closeConnection(secured net.Conn) {
-	closed := p.connections[secured]
+func (p *Port) closeConnection(socket net.Conn) {
+	closed := p.connections[socket]
 	if closed == nil {
 		return
 	}
 	_ = closed.socket.Close()
 	p.anonymousCount -= closed.anonymousCount
 	closed.isClosed = true
-	delete(p.connections, secured)
+	delete(p.connections, socket)
 }
 
 // closeUnusedConnections makes room in a full port. It closes the connections without an authorized call for
@@ -68,16 +93,16 @@ func (p *Port) closeUnusedConnections() (hasClosed bool) {
 	defer p.mutex.Unlock()
 	var oldest net.Conn
 	unauthorizedCount, age := 0, time.Since(p.startedAt)
-	for secured, open := range p.connections {
+	for socket, open := range p.connections {
 		switch {
 		case open.isRefused || open.authorizedCount.Load() > 0:
 		case age-time.Duration(open.usedAt.Load()) >= p.limits.MinIdleTime:
-			p.closeConnection(secured)
+			p.closeConnection(socket)
 			hasClosed = true
 		case !open.hasAuthorized.Load():
 			unauthorizedCount++
 			if oldest == nil || open.usedAt.Load() < p.connections[oldest].usedAt.Load() {
-				oldest = secured
+				oldest = socket
 			}
 		}
 	}

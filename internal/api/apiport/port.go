@@ -28,7 +28,8 @@ const (
 	maxStreamsPerConnection = admission.MaxCalls
 	// maxFrameBytes is HTTP/2's minimum. The server acknowledges data only by whole frames, and a client
 	// on a slow link would take the silence during a large one for a failure.
-	maxFrameBytes = 16 << 10
+	maxFrameBytes    = 16 << 10
+	handshakeTimeout = 10 * time.Second
 	// refusalTimeout is the lifetime of a connection beyond the limit.
 	refusalTimeout = 2 * time.Second
 	// closeTimeout is how long a new connection waits for the slot of one that the port has closed for it.
@@ -63,7 +64,7 @@ type Port struct {
 	startedAt time.Time
 
 	mutex sync.Mutex
-	// connections has the open connections by their TLS layer.
+	// connections has the open connections by their sockets.
 	connections    map[net.Conn]*connection
 	anonymousCount int
 }
@@ -92,20 +93,23 @@ func (p *Port) newTier(server *http.Server, connectionCount, windowBytes int) *t
 		MaxReceiveBufferPerConnection: windowBytes, MaxReceiveBufferPerStream: windowBytes, MaxReadFrameSize: maxFrameBytes,
 	}
 	server.DisableGeneralOptionsHandler = true // It would answer "OPTIONS *" without any limit.
-	server.ConnContext = func(ctx context.Context, secured net.Conn) context.Context {
-		accepted := &connection{port: p, socket: secured.(*tls.Conn).NetConn(), isRefused: created == p.refused}
-		accepted.usedAt.Store(int64(time.Since(p.startedAt)))
+	server.Protocols = new(http.Protocols)
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true) // behind a streamGate
+	server.ConnContext = func(ctx context.Context, served net.Conn) context.Context {
+		socket := getSocket(served)
+		ctx = admission.WithConnectionCloser(ctx, func() { _ = socket.Close() })
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		p.connections[secured] = accepted
-		ctx = admission.WithConnectionCloser(ctx, func() { _ = accepted.socket.Close() })
-		return context.WithValue(ctx, connectionKey{}, accepted)
+		// The port may have closed it since its handshake.
+		current := cmp.Or(p.connections[socket], &connection{port: p, socket: socket, isClosed: true})
+		return context.WithValue(ctx, connectionKey{}, current)
 	}
-	server.ConnState = func(secured net.Conn, state http.ConnState) {
+	server.ConnState = func(served net.Conn, state http.ConnState) {
 		if state == http.StateClosed || state == http.StateHijacked {
 			p.mutex.Lock()
 			defer p.mutex.Unlock()
-			p.closeConnection(secured)
+			p.closeConnection(getSocket(served))
 			<-created.slots
 		}
 	}
@@ -124,6 +128,8 @@ func (p *Port) refuseCall(w http.ResponseWriter, request *http.Request) {
 func (p *Port) Serve(listener net.Listener) error {
 	var serving sync.WaitGroup
 	defer serving.Wait()
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
 	for _, each := range []*tier{p.largeWindow, p.smallWindow, p.refused} {
 		each.address = listener.Addr()
 		defer func() { _ = each.Close() }()
@@ -138,8 +144,21 @@ func (p *Port) Serve(listener net.Listener) error {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		p.selectTier(connection).serve(tls.Server(connection, p.tlsConfig))
+		selected := p.selectTier(connection)
+		opened := p.openConnection(connection, selected == p.refused)
+		serving.Go(func() { selected.serve(p.completeHandshake(ctx, opened)) })
 	}
+}
+
+// completeHandshake returns the connection that a tier serves. Its server reports a failed handshake.
+func (p *Port) completeHandshake(ctx context.Context, opened *connection) net.Conn {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	secured := tls.Server(opened.socket, p.tlsConfig)
+	if secured.HandshakeContext(ctx) != nil || secured.ConnectionState().NegotiatedProtocol != "h2" {
+		return secured
+	}
+	return &streamGate{Conn: secured, connection: opened, remainingBytes: prefaceBytes}
 }
 
 // selectTier takes a slot for connection.
