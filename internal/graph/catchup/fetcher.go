@@ -48,7 +48,7 @@ const (
 
 // fetchTimeLimits applies to the loop's work on a member's packs and ancestors, other than storing a closed pack.
 // Its burst is long, because an honest walk through ancestors stores nothing until it has reached their start.
-var fetchTimeLimits = timebudget.Limits{Burst: 4 * time.Second, Divisor: 5}
+var fetchTimeLimits = timebudget.Limits{Name: "fetches", Burst: 4 * time.Second, Divisor: 5}
 
 // Host is what a Fetcher needs from the replica.
 type Host interface {
@@ -128,7 +128,8 @@ type Fetcher struct {
 // NewFetcher returns a fetcher without sources.
 func NewFetcher(options FetcherOptions) *Fetcher {
 	getTime := func() time.Time { return options.Loop.Now() }
-	return &Fetcher{options: options, budget: timebudget.New(fetchTimeLimits, options.Self.Member, getTime)}
+	budget := timebudget.New(fetchTimeLimits, options.Self.Member, getTime, options.Logger)
+	return &Fetcher{options: options, budget: budget}
 }
 
 func (f *Fetcher) isOverdrawn(source *Source) bool {

@@ -64,7 +64,7 @@ func (l *documentLink) IsFull() bool {
 
 // NewDocumentLinks returns a handler without links.
 func (r *Registry) NewDocumentLinks() *DocumentLinks {
-	budget := timebudget.New(timebudget.MessageLimits, r.options.Self, r.options.Loop.Now)
+	budget := timebudget.New(timebudget.MessageLimits, r.options.Self, r.options.Loop.Now, r.options.Logger)
 	return &DocumentLinks{registry: r, budget: budget}
 }
 

@@ -138,7 +138,8 @@ func New(options Options) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.links = newLinkSet(options.Logger, timebudget.New(timebudget.MessageLimits, options.Self.Member, options.Loop.Now))
+	budget := timebudget.New(timebudget.MessageLimits, options.Self.Member, options.Loop.Now, options.Logger)
+	r.links = newLinkSet(options.Logger, budget)
 	if err := r.openQuotas(); err != nil {
 		return nil, err
 	}

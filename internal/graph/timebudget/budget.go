@@ -4,6 +4,7 @@
 package timebudget
 
 import (
+	"log/slog"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -15,6 +16,8 @@ const maxCharge = 400 * time.Millisecond
 
 // Limits describes each member's budget.
 type Limits struct {
+	// Name tells the log what the budget pays for.
+	Name string
 	// Burst is the work that a member may cause at once.
 	Burst time.Duration
 	// Divisor makes a budget refill at 1/Divisor of the time that passes.
@@ -22,7 +25,7 @@ type Limits struct {
 }
 
 // MessageLimits applies to messages that bring nothing new. An honest neighbor uses a small part of it.
-var MessageLimits = Limits{Burst: 500 * time.Millisecond, Divisor: 10}
+var MessageLimits = Limits{Name: "messages", Burst: 500 * time.Millisecond, Divisor: 10}
 
 // Budget has a token bucket of time for each member, so that reconnecting clears nothing.
 // It is not safe for concurrent use.
@@ -30,6 +33,7 @@ type Budget struct {
 	limits  Limits
 	self    block.MemberID
 	getTime func() time.Time
+	logger  *slog.Logger
 	debts   map[block.MemberID]debt
 }
 
@@ -37,11 +41,13 @@ type Budget struct {
 type debt struct {
 	work      time.Duration
 	chargedAt time.Time
+	// isLogged is set from an overdraft until half of the budget has refilled.
+	isLogged bool
 }
 
 // New returns full budgets. That of self, whose nodes are trusted, is unlimited.
-func New(limits Limits, self block.MemberID, getTime func() time.Time) *Budget {
-	return &Budget{limits: limits, self: self, getTime: getTime, debts: map[block.MemberID]debt{}}
+func New(limits Limits, self block.MemberID, getTime func() time.Time, logger *slog.Logger) *Budget {
+	return &Budget{limits: limits, self: self, getTime: getTime, logger: logger, debts: map[block.MemberID]debt{}}
 }
 
 func (b *Budget) getDebt(member block.MemberID, now time.Time) time.Duration {
@@ -51,10 +57,18 @@ func (b *Budget) getDebt(member block.MemberID, now time.Time) time.Duration {
 
 // Charge debits work that member has caused. A negative work is a refund.
 func (b *Budget) Charge(member block.MemberID, work time.Duration) {
-	if member != b.self && work != 0 {
-		now := b.getTime()
-		b.debts[member] = debt{max(b.getDebt(member, now)+min(work, maxCharge), 0), now}
+	if member == b.self || work == 0 {
+		return
 	}
+	now := b.getTime()
+	previous := b.getDebt(member, now)
+	next := debt{max(previous+min(work, maxCharge), 0), now, b.debts[member].isLogged && previous > b.limits.Burst/2}
+	if next.work > b.limits.Burst && !next.isLogged {
+		next.isLogged = true
+		b.logger.Warn("a member has overdrawn its budget of time, and is served more slowly",
+			"member", member, "budget", b.limits.Name)
+	}
+	b.debts[member] = next
 }
 
 // ChargeSince debits the time from startedAt until now.
