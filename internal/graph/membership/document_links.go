@@ -92,6 +92,7 @@ func (d *DocumentLinks) HandleOpen(link network.Link) {
 		}
 		opened.exchange = d.registry.NewExchange(opened)
 		opened.exchange.isUnverified = d.isUnverified
+		opened.exchange.IsSibling = opened.payer == d.registry.options.Self
 		d.links = append(d.links, opened)
 		d.schedulePoll()
 	})

@@ -13,6 +13,9 @@ import (
 // Exchange spreads documents over one link. Each is offered once, and sent at
 // most once and only on request, whatever the neighbor asks.
 type Exchange struct {
+	// IsSibling exempts the link from the rate of updates, since the sibling may have shown its documents to a client.
+	IsSibling bool
+
 	registry *Registry
 	outbox   wire.Outbox
 	offered  *State
@@ -77,6 +80,13 @@ func (e *Exchange) addDocument(document *wire.Document) error {
 	if e.isUnverified && document.Kind != wire.RosterUpdate {
 		return fmt.Errorf("an unauthenticated peer has sent a document of kind %d", document.Kind)
 	}
+	if e.IsSibling {
+		return e.mergeDocument(document)
+	}
+	return e.registry.addWithinRate(document, e.mergeDocument)
+}
+
+func (e *Exchange) mergeDocument(document *wire.Document) error {
 	err := e.registry.Add(document)
 	if e.branch == nil && errors.Is(err, roster.ErrRetiredGovernors) {
 		e.branch = e.registry.latest.Roster.StartBranch()

@@ -247,6 +247,7 @@ func (r *Replica) HandleOpen(link network.Link) {
 		opened.neighbor = r.table.AddNeighbor(link, opened)
 		opened.source = r.fetcher.AddSource(link, opened.neighbor)
 		opened.exchange = r.registry.NewExchange(opened)
+		opened.exchange.IsSibling = opened.neighbor.IsSibling()
 		r.links.add(opened)
 		r.links.closeBarred(r.registry.State())
 		r.secondHolders.askSiblings()
