@@ -285,6 +285,10 @@ func (x *Index) checkTable(loaded *table) error {
 		}
 	}
 	for _, source := range loaded.savedMainSources {
+		// The heads imply that source is held. Only a lookup that finds it on no fork branch needs the archive.
+		if _, err := x.options.View.Contains(source); errors.Is(err, blockstore.ErrArchiveUnavailable) {
+			continue
+		}
 		hash, err := x.options.View.HashAt(source.Creator, source.Sequence)
 		if err == nil && hash != source.Hash {
 			err = blockstore.ErrNotFound

@@ -7,12 +7,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/test/hookfs"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testgraph"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -169,6 +172,45 @@ func TestIndexAheadOfRestoredLogIsRebuilt(t *testing.T) {
 	restored.appendGroups(t, graph.DrawLog(rand.New(rand.NewPCG(3, 4)), 10))
 	node.reopenIndex(t, func(string) { node.store = restored.store })
 	checkAllTargets(t, graph, node)
+}
+
+func TestIndexOpensWithoutTheArchiveOfItsSources(t *testing.T) {
+	network, isArchiveAway := testnetwork.New(1, 2), false
+	options := blockstore.Options{
+		Directory: "graph", ArchiveDirectory: "archive", NetworkID: network.ID, SegmentBytes: 16 << 10,
+		FS: hookfs.Wrap(simdisk.New(0).FS(), func(_ hookfs.Operation, path string) error {
+			if isArchiveAway && strings.HasPrefix(path, "archive") {
+				return syscall.EIO
+			}
+			return nil
+		}),
+	}
+	node := &testNode{store: testnetwork.Must(blockstore.Open(options))}
+	node.openIndex(t.TempDir())
+	quiet, active := network.Members[0].NewChain(), network.Members[1].NewChain()
+	expectNewReferenceFound := func(chain *testnetwork.Chain) {
+		target := chain.Append()
+		chain.AppendHeader(block.Header{Pointers: []block.Pointer{{ID: target, Kind: block.PointerReference}}})
+		node.appendGroups(t, [][]*block.HashedRange{{chain.Publish()}})
+		if page, err := node.index.Find(t.Context(), GetReferenceKey(target), 0, 10); err != nil || len(page.Matches) != 1 {
+			t.Fatalf("Find = %v, %v, expected one match", page.Matches, err)
+		}
+	}
+	expectNewReferenceFound(quiet)
+	node.reopenIndex(t, func(string) {}) // saves the source
+	for range 20 {
+		node.appendGroups(t, [][]*block.HashedRange{{quiet.Extend(100)}})
+	}
+	expectNewReferenceFound(active)
+	for testnetwork.Must(node.store.Archive()) {
+	}
+	node.reopenIndex(t, func(string) {
+		node.store.Close()
+		isArchiveAway = true
+		node.store = testnetwork.Must(blockstore.Open(options))
+	})
+	expectNewReferenceFound(active)
+	node.index.Close()
 }
 
 func TestIndexOfALogWithOtherMainBranchesIsRebuilt(t *testing.T) {
