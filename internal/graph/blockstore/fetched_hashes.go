@@ -2,20 +2,28 @@ package blockstore
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/salvora/blocklace/block"
 )
 
-// maxFetchedHashCount bounds fetchedHashes to about 3 MiB.
-const maxFetchedHashCount = 16 << 10
+const (
+	// maxFetchedHashCount bounds fetchedHashes.cache to about 3 MiB.
+	maxFetchedHashCount = 16 << 10
+	// A walk leaves an anchor after each anchorSpacingBytes of ranges. maxAnchorCount of them cover 16 segments.
+	anchorSpacingBytes = 32 << 10
+	maxAnchorCount     = 16 << 10
+)
 
 // fetchedHashes keeps hashes of archived main-branch blocks, which the archive has returned or neighbors have proven.
 // The zero value is empty. It is safe for concurrent use.
 type fetchedHashes struct {
-	mu        sync.Mutex
-	cache     *lruCache[mainBlockKey, block.Hash]
+	mu    sync.Mutex
+	cache *lruCache[mainBlockKey, block.Hash]
+	// anchors are proven main-branch blocks, in order, from which later walks start.
+	anchors   []block.ID
 	onMissing atomic.Pointer[func(creator block.MemberID, sequence uint64)]
 }
 
@@ -50,6 +58,28 @@ func (f *fetchedHashes) add(hashed *block.HashedRange, last uint64) {
 	}
 }
 
+func (f *fetchedHashes) addAnchor(id block.ID) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.anchors) >= maxAnchorCount {
+		f.anchors = nil
+	}
+	if index, isKnown := slices.BinarySearchFunc(f.anchors, id, block.ID.Compare); !isKnown {
+		f.anchors = slices.Insert(f.anchors, index, id)
+	}
+}
+
+// findAnchor returns the first anchor from sequence up to last, or else last.
+func (f *fetchedHashes) findAnchor(sequence uint64, last block.ID) block.ID {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	index, _ := slices.BinarySearchFunc(f.anchors, block.ID{Creator: last.Creator, Sequence: sequence}, block.ID.Compare)
+	if index < len(f.anchors) && f.anchors[index].Compare(last) < 0 {
+		return f.anchors[index]
+	}
+	return last
+}
+
 // OnMissingHash sets the handler of main-branch hashes that the Committed view cannot read from the archive. It runs
 // on the reader's goroutine. The Durable view reports none, so that what applications read causes no mesh traffic.
 func (s *Store) OnMissingHash(handle func(creator block.MemberID, sequence uint64)) {
@@ -76,21 +106,22 @@ func (s *Store) findSpanEnd(segment uint32, creator block.MemberID, sequence uin
 	return block.ID{}, err
 }
 
-// FindHashGap returns the blocks whose hashes lead from a local manifest
-// back to a main-branch block of a sealed segment. It reads no record.
+// FindHashGap returns the blocks whose hashes lead from a local manifest, or from a block that an earlier gap has
+// proven, back to a main-branch block of a sealed segment. It reads no record.
 func (s *Store) FindHashGap(creator block.MemberID, sequence uint64) (Gap, error) {
 	found, err := s.Committed().locateMain(creator, sequence)
 	if err != nil {
 		return Gap{}, err
 	}
 	last, err := s.findSpanEnd(found.segment, creator, sequence)
-	return Gap{First: sequence, Last: last}, err
+	return Gap{First: sequence, Last: s.fetched.findAnchor(sequence, last)}, err
 }
 
 // FillHashGap follows untrusted ranges, as View.ReadChain returns them, back from the end of a gap that FindHashGap
 // or this method has returned. It returns what remains. Once isFilled, views know the hash at gap.First.
 func (s *Store) FillHashGap(gap Gap, ranges []block.Range) (remaining Gap, isFilled bool, _ error) {
-	for _, received := range ranges {
+	unanchoredBytes := 0
+	for index, received := range ranges {
 		hashed, err := block.HashRange(received)
 		if err != nil {
 			return gap, false, fmt.Errorf("%w: %w", ErrRepairMismatch, err)
@@ -104,6 +135,10 @@ func (s *Store) FillHashGap(gap Gap, ranges []block.Range) (remaining Gap, isFil
 			return gap, true, nil
 		}
 		gap.Last = hashed.ParentID()
+		if unanchoredBytes += received.EncodedSize(); unanchoredBytes >= anchorSpacingBytes || index == len(ranges)-1 {
+			s.fetched.addAnchor(gap.Last)
+			unanchoredBytes = 0
+		}
 	}
 	return gap, false, nil
 }

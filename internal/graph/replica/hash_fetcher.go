@@ -15,6 +15,9 @@ const (
 	maxQueuedHashCount = 1024
 )
 
+// maxHashAttemptCount neighbors are asked for one gap before its fetch makes room for the next.
+const maxHashAttemptCount = 4
+
 // hashFetcher gets the hashes of archived blocks from neighbors while the archive is unavailable, so that the
 // blocks that point to them need not wait. The store checks the replies against its manifests.
 type hashFetcher struct {
@@ -25,14 +28,16 @@ type hashFetcher struct {
 
 	fetches []*hashFetch
 	queue   []block.ID // without hashes
-	// sourceIndex selects the neighbor that is asked.
+	// sourceIndex selects the neighbor that a new fetch asks: the last one that has answered.
 	sourceIndex int
 }
 
 type hashFetch struct {
 	gap blockstore.Gap
-	// source is the neighbor whose reply is awaited, or nil.
-	source *connection
+	// sourceIndex selects the neighbor that is asked, and failureCount counts those that have not answered in a row.
+	sourceIndex, failureCount int
+	// asked has the neighbors whose reply for gap is awaited.
+	asked []*connection
 	// isBusy is set while a job runs.
 	isBusy bool
 	// isOverdue is set by the first heartbeat after the request.
@@ -51,71 +56,99 @@ func (f *hashFetcher) postFetch(creator block.MemberID, sequence uint64) {
 	})
 }
 
+// startQueuedFetches runs one fetch per creator at a time, so that each starts where an earlier one has passed.
 func (f *hashFetcher) startQueuedFetches() {
-	for ; len(f.queue) > 0 && len(f.fetches) < maxHashFetchCount; f.queue = f.queue[1:] {
-		f.startFetch(f.queue[0])
-	}
+	f.queue = slices.DeleteFunc(f.queue, func(target block.ID) bool {
+		hasSameCreator := func(open *hashFetch) bool { return open.gap.Last.Creator == target.Creator }
+		mayStart := len(f.fetches) < maxHashFetchCount && !slices.ContainsFunc(f.fetches, hasSameCreator)
+		if mayStart {
+			f.startFetch(target)
+		}
+		return mayStart
+	})
 }
 
 func (f *hashFetcher) startFetch(target block.ID) {
-	fetch := &hashFetch{gap: blockstore.Gap{First: target.Sequence, Last: target}, isBusy: true}
+	fetch := &hashFetch{gap: blockstore.Gap{First: target.Sequence, Last: target}, sourceIndex: f.sourceIndex, isBusy: true}
 	f.fetches = append(f.fetches, fetch)
 	var gap blockstore.Gap
 	var err error
 	f.loop.Offload(func() { gap, err = f.store.FindHashGap(target.Creator, target.Sequence) }, func() {
 		if fetch.isBusy = false; err == nil {
 			f.requestGap(fetch, gap)
+		} else {
+			f.endFetch(fetch)
 		}
 	})
 }
 
-// requestGap asks the peers first, because the siblings may share the archive.
-func (f *hashFetcher) requestGap(fetch *hashFetch, gap blockstore.Gap) {
-	siblings, peers := f.links.partition()
-	neighbors := slices.Concat(peers, siblings)
-	if len(neighbors) == 0 {
-		return
-	}
-	fetch.gap, fetch.source, fetch.isOverdue = gap, neighbors[f.sourceIndex%len(neighbors)], false
-	fetch.source.Send(&wire.RestoreRequest{First: gap.First, Last: gap.Last})
-	fetch.source.flush()
+func (f *hashFetcher) endFetch(fetch *hashFetch) {
+	f.fetches = slices.DeleteFunc(f.fetches, func(open *hashFetch) bool { return open == fetch })
+	f.startQueuedFetches()
 }
 
-// handleReply leaves a fetch to become overdue unless the reply has made progress.
+// listSources puts the peers first, because the siblings may share the archive.
+func (f *hashFetcher) listSources() []*connection {
+	siblings, peers := f.links.partition()
+	return slices.Concat(peers, siblings)
+}
+
+func (f *hashFetcher) requestGap(fetch *hashFetch, gap blockstore.Gap) {
+	fetch.gap, fetch.isOverdue = gap, false
+	if sources := f.listSources(); len(sources) > 0 {
+		source := sources[fetch.sourceIndex%len(sources)]
+		source.Send(&wire.RestoreRequest{First: gap.First, Last: gap.Last})
+		source.flush()
+		fetch.asked = append(fetch.asked, source)
+	}
+}
+
+// handleReply also takes a late reply. It leaves a fetch to become overdue unless the reply has made progress.
 func (f *hashFetcher) handleReply(sender *connection, reply *wire.RestoreReply) {
 	index := slices.IndexFunc(f.fetches, func(open *hashFetch) bool {
-		return open.source == sender && open.gap == blockstore.Gap(reply.Request)
+		return !open.isBusy && open.gap == blockstore.Gap(reply.Request) && slices.Contains(open.asked, sender)
 	})
 	if index < 0 {
 		return
 	}
 	fetch := f.fetches[index]
-	fetch.source, fetch.isBusy = nil, true
+	fetch.asked, fetch.isBusy = slices.DeleteFunc(fetch.asked, func(asked *connection) bool { return asked == sender }), true
 	var remaining blockstore.Gap
 	var isFilled bool
 	var err error
 	f.loop.Offload(func() { remaining, isFilled, err = f.store.FillHashGap(fetch.gap, reply.Ranges) }, func() {
-		if fetch.isBusy = false; isFilled {
-			f.fetches = slices.DeleteFunc(f.fetches, func(open *hashFetch) bool { return open == fetch })
-			f.startQueuedFetches()
+		if fetch.isBusy = false; err != nil || !isFilled && remaining == fetch.gap {
+			return
+		}
+		f.sourceIndex = max(slices.Index(f.listSources(), sender), 0)
+		if isFilled {
+			f.endFetch(fetch)
 			f.drainGate()
-		} else if err == nil && remaining != fetch.gap {
+		} else {
+			fetch.sourceIndex, fetch.failureCount, fetch.asked = f.sourceIndex, 0, nil
 			f.requestGap(fetch, remaining)
 		}
 	})
 }
 
-// retryOverdue runs at each heartbeat. It turns to the next neighbor, and lets the gate
+// retryOverdue runs at each heartbeat. It turns an overdue fetch to its next neighbor, and lets the gate
 // repeat the targets that it still needs, since the archive may have returned.
 func (f *hashFetcher) retryOverdue() {
-	openCount := len(f.fetches)
-	f.fetches = slices.DeleteFunc(f.fetches, func(open *hashFetch) bool { return open.isOverdue && !open.isBusy })
-	for _, open := range f.fetches {
-		open.isOverdue = true
+	hasOverdue := false
+	for _, open := range slices.Clone(f.fetches) {
+		if open.isBusy || !open.isOverdue {
+			open.isOverdue = true
+			continue
+		}
+		hasOverdue, open.sourceIndex, open.failureCount = true, open.sourceIndex+1, open.failureCount+1
+		if open.failureCount < maxHashAttemptCount {
+			f.requestGap(open, open.gap)
+		} else {
+			f.sourceIndex = open.sourceIndex
+			f.endFetch(open)
+		}
 	}
-	if len(f.fetches) < openCount {
-		f.sourceIndex++
-		f.startQueuedFetches()
+	if hasOverdue {
 		f.drainGate()
 	}
 }

@@ -119,3 +119,19 @@ func TestReferenceToAnArchivedBlockDoesNotWaitForTheArchive(t *testing.T) {
 		t.Errorf("a range of another branch gives %v, expected ErrRepairMismatch", err)
 	}
 }
+
+func TestReferencesIntoOneArchivedSpanCostAboutOneWalk(t *testing.T) {
+	m, archiving := newArchivingMesh(t, false, func() error { return syscall.EIO })
+	first, spanBytes := archiving[0], 256<<10
+	var targets []block.ID
+	for index := range uint64(16) {
+		targets = append(targets, m.chains[1].IDAt(300+400*index))
+	}
+	receivedBefore := m.links.GetReceived(first.peer).ByteCount
+	referring := m.chains[2].Extend(1, targets...)
+	m.getNode(2, 0).Publish(referring.Range)
+	m.expectExposed(5*time.Second, archiving, referring.LastID())
+	if received := int(m.links.GetReceived(first.peer).ByteCount - receivedBefore); received > 3*spanBytes {
+		t.Errorf("the node has received %d bytes for a span of %d, expected at most three times that", received, spanBytes)
+	}
+}

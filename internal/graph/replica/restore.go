@@ -33,6 +33,8 @@ const (
 	maxRestoreRequestCount = 256
 	maxRequestedBytes      = fullQueueBytes / 2
 	maxRestoreReplyBytes   = 128 << 10
+	// maxSoleReplyBytes applies on an idle link, as in the walk of a hashFetcher, each of whose replies is a round trip.
+	maxSoleReplyBytes = 512 << 10
 	// estimatedBlockBytes is the size of a block that was published alone.
 	estimatedBlockBytes = 256
 	// abandonAttemptCount is how many neighbors are asked for blocks that the
@@ -351,11 +353,14 @@ func (r *restorer) serveNextRequest() {
 		return
 	}
 	next := r.pendingRequests[0]
-	reply := &wire.RestoreReply{Request: next.request}
+	reply, maxBytes := &wire.RestoreReply{Request: next.request}, maxRestoreReplyBytes
+	if queued, _ := next.requester.link.QueuedBytes(); queued == 0 && len(r.pendingRequests) == 1 {
+		maxBytes = maxSoleReplyBytes
+	}
 	r.loop.Offload(func() {
 		// Without a reply the requester asks its next neighbor.
 		gap := blockstore.Gap(next.request)
-		reply.Ranges, _ = r.store.Committed().ReadChain(gap, wire.MaxRestoredRangeCount, maxRestoreReplyBytes)
+		reply.Ranges, _ = r.store.Committed().ReadChain(gap, wire.MaxRestoredRangeCount, maxBytes)
 	}, func() {
 		if len(reply.Ranges) > 0 && slices.Contains(r.links.open, next.requester) {
 			next.requester.Send(reply)
