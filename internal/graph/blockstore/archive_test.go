@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/test/hookfs"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 )
 
@@ -118,5 +119,31 @@ func TestUnmountedArchiveFailsOnlyReadsOfItsRecords(t *testing.T) {
 		if store.ArchiveErr() != nil || !store.files.isLocal(fileID{1, indexFile}) {
 			t.Errorf("ArchiveErr is %v, expected nil and a local copy of the first index", store.ArchiveErr())
 		}
+	}
+}
+
+// remountingFS fails the reads of the files that were opened before mountCount last changed.
+type remountingFS struct {
+	vfs.FS
+	mountCount int
+}
+
+func (f *remountingFS) Open(name string) (vfs.File, error) {
+	mountCount := f.mountCount
+	return hookfs.Wrap(f.FS, func(hookfs.Operation, string) error {
+		if mountCount != f.mountCount && strings.HasPrefix(name, "archive") {
+			return syscall.ENOTCONN
+		}
+		return nil
+	}).Open(name)
+}
+
+func TestArchiveIsReadableAtOnceAfterItIsMountedAgain(t *testing.T) {
+	m, fileSystem := newModel(20, 120), &remountingFS{FS: simdisk.New(0).FS()}
+	store, _ := openHalfFilledStore(t, m, fileSystem)
+	archiveAll(store)
+	for range 2 {
+		m.requireView(t, store.Durable(), len(m.groups)/2)
+		fileSystem.mountCount++
 	}
 }

@@ -236,26 +236,36 @@ func (f *fileSet) releaseHandle(handle *readHandle) {
 // readAt fills dst. Bytes past the end of the file, or of a missing file, read
 // as zeros and so fail their checksum like any other loss.
 func (f *fileSet) readAt(id fileID, dst []byte, offset int64, pattern accessPattern) error {
+	isStale, err := f.readThroughHandle(id, dst, offset, pattern)
+	if isStale {
+		_, err = f.readThroughHandle(id, dst, offset, pattern)
+	}
+	return err
+}
+
+// readThroughHandle drops a handle that fails, and reports that: it stays dead if its volume is mounted again.
+func (f *fileSet) readThroughHandle(
+	id fileID,
+	dst []byte,
+	offset int64,
+	pattern accessPattern,
+) (isStale bool, _ error) {
 	handle, err := f.acquireHandle(handleKey{id, pattern})
 	if errors.Is(err, fs.ErrNotExist) {
 		clear(dst)
-		return nil
+		return false, nil
 	} else if err != nil {
-		return fmt.Errorf("open %s: %w", id, err)
+		return false, fmt.Errorf("open %s: %w", id, err)
 	}
 	count, err := handle.file.ReadAt(dst, offset)
 	f.releaseHandle(handle)
 	if err != nil && !errors.Is(err, io.EOF) {
-		return fmt.Errorf(
-			"read %d bytes of %s at offset %d: %w",
-			len(dst),
-			id,
-			offset,
-			f.classifyError(handle.directory, err),
-		)
+		f.dropHandle(id)
+		err = f.classifyError(handle.directory, err)
+		return true, fmt.Errorf("read %d bytes of %s at offset %d: %w", len(dst), id, offset, err)
 	}
 	clear(dst[count:])
-	return nil
+	return false, nil
 }
 
 // readAll returns a file's content, which is empty if the file is missing. It bypasses the cached handles, which
