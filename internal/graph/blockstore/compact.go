@@ -67,7 +67,9 @@ type compactor struct {
 // startCompaction examines the next segment, and sets current if it needs work.
 func (x *compactor) startCompaction(mergeBefore int64) (hasMore bool, err error) {
 	number := x.mergedThrough + 1
-	if x.deferredStoredAt >= mergeBefore || !x.mayCompact(number) {
+	// A merged segment is local until the archive takes it back.
+	isStranded := x.store.ArchiveErr() != nil && !x.store.files.isLocal(fileID{number, logFile})
+	if x.deferredStoredAt >= mergeBefore || isStranded || !x.mayCompact(number) {
 		return false, nil
 	}
 	c := &compaction{offset: fileHeaderBytes, merged: newSegment(number)}
@@ -187,6 +189,9 @@ func (c *compaction) addGroup(group []record) error {
 		hashed, err := block.HashRange(group[i].signed)
 		if err != nil {
 			return fmt.Errorf("merge the ranges of segment %d: %w", c.merged.number, err)
+		}
+		if len(c.logData) == fileHeaderBytes {
+			group[i].flags |= flagEarlierTimes // also without any, as the mark of a merged segment
 		}
 		isGroupEnd := i == len(group)-1
 		c.logData = c.merged.appendRewrittenRecord(

@@ -105,6 +105,22 @@ func TestCompactedSegmentIsSmallAndKeepsBlocksAndTimes(t *testing.T) {
 	}
 }
 
+func TestSegmentWhoseFirstRecordJoinsNoOtherIsMergedOnlyOnce(t *testing.T) {
+	fileSystem := simdisk.New(0).FS()
+	store := openStore(t, fileSystem, 256<<10)
+	appendRanges(t, store, extendUnsigned(store.Committed().Head(block.MemberID{9, 9}), 1, 0))
+	appendTraffic(t, store, 1, 1)
+	sealSmallSegments(t, store)
+	for _, isFirstOpening := range []bool{true, false} {
+		compactAll(t, store)
+		if count := store.Durable().CountRewrites(); count > 0 != isFirstOpening {
+			t.Fatalf("%d segments are rewritten, expected some only at the first opening", count)
+		}
+		requireNoError(t, store.Close())
+		store = openStore(t, fileSystem, 256<<10)
+	}
+}
+
 func TestMergingWaitsUntilASegmentIsOldEnough(t *testing.T) {
 	store := openStore(t, simdisk.New(0).FS(), 1<<20)
 	appendTraffic(t, store, 1, 1)

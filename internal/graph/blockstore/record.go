@@ -38,7 +38,8 @@ const (
 	flagForkPointers
 	// flagListsForkPointers marks a record that would list them if it had any. Format 1 does not.
 	flagListsForkPointers
-	// flagEarlierTimes marks a merged record whose blocks have several stored times.
+	// flagEarlierTimes marks a merged record whose blocks have several stored times, and the first record of a
+	// merged segment.
 	flagEarlierTimes
 )
 
