@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 )
 
@@ -38,11 +39,32 @@ type backup struct {
 	startedAt uint64
 }
 
+// maxBackupAttemptCount covers a merge and a repair of one segment while it is read.
+const maxBackupAttemptCount = 3
+
+// backupFile is a file of a segment, as it was read.
+type backupFile struct {
+	kind fileKind
+	data []byte
+}
+
 func (b *backup) copySegment(number uint32, end position) error {
+	files, err := b.readSegment(number, end)
+	for count := 1; errors.Is(err, errRewritten) && count < maxBackupAttemptCount; count++ {
+		files, err = b.readSegment(number, end)
+	}
+	for i := 0; err == nil && i < len(files); i++ {
+		err = b.writeFile(fileID{number, files[i].kind}.String(), files[i].data)
+	}
+	return err
+}
+
+// readSegment returns files that belong together, or errRewritten.
+func (b *backup) readSegment(number uint32, end position) ([]backupFile, error) {
 	isSealed := b.store.isSealed(number)
 	if isSealed {
 		if _, err := b.store.scrubMetadata(number, true); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	loadedAt := b.store.rewrites.count.Load()
@@ -51,31 +73,27 @@ func (b *backup) copySegment(number uint32, end position) error {
 	}
 	logBytes, _, err := b.store.getDurableLength(number, end)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	logData := make([]byte, logBytes)
 	if err := b.store.readLog(logData, position{segment: number}, sequentialAccess); err != nil {
-		return err
+		return nil, err
 	}
 	b.store.files.appendHeader(logData[:0], logFile)
 	last, err := b.verifyLog(number, logData, loadedAt)
-	if err == nil {
-		err = b.writeFile(fileID{number, logFile}.String(), logData)
-	}
+	files := []backupFile{{logFile, logData}}
 	// Open derives the other files of an unsealed segment from its log.
 	if err != nil || !isSealed || last.flags&flagSegmentEnd == 0 {
-		return err
+		return files, err
 	}
 	for _, kind := range []fileKind{manifestFile, indexFile} {
 		data, err := b.store.files.readAll(fileID{number, kind})
-		if err == nil {
-			err = b.writeFile(fileID{number, kind}.String(), data)
-		}
 		if err != nil {
-			return err
+			return nil, err
 		}
+		files = append(files, backupFile{kind, data})
 	}
-	return nil
+	return files, b.store.rewrites.check(number, loadedAt)
 }
 
 // verifyLog checks all records of a log that was read after rewriteLog.count was loadedAt, and returns the last.

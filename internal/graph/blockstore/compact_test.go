@@ -7,11 +7,14 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/test/hookfs"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 )
 
@@ -118,6 +121,40 @@ func TestSegmentWhoseFirstRecordJoinsNoOtherIsMergedOnlyOnce(t *testing.T) {
 		}
 		requireNoError(t, store.Close())
 		store = openStore(t, fileSystem, 256<<10)
+	}
+}
+
+func TestBackupThatOverlapsAMergeHasMatchingFiles(t *testing.T) {
+	for _, mergesWhileReading := range []bool{false, true} {
+		var merge func()
+		runMerge := func() {
+			if due := merge; due != nil {
+				merge = nil
+				due()
+			}
+		}
+		store := openStore(t, hookfs.Wrap(simdisk.New(0).FS(), func(_ hookfs.Operation, path string) error {
+			// The backup holds a lock until it reads the whole log.
+			if merge != nil && mergesWhileReading && strings.HasSuffix(path, "00000001.log") {
+				if !strings.Contains(string(debug.Stack()), "scrubMetadata") {
+					runMerge()
+				}
+			}
+			return nil
+		}), 256<<10)
+		appendTraffic(t, store, 1, 1)
+		sealSmallSegments(t, store)
+		merge = func() { compactAll(t, store) }
+		copied := snapshot{}
+		requireNoError(t, store.Backup(t.Context(), func(name string, data []byte) error {
+			copied[name] = slices.Clone(data)
+			runMerge()
+			return nil
+		}))
+		options := newOptions(copied.restore(t), 0)
+		if _, err := newFileSet(&options).readMatchingDirectory(1); err != nil || store.Durable().CountRewrites() == 0 {
+			t.Errorf("after %d merges, the backup's first segment gives %v", store.Durable().CountRewrites(), err)
+		}
 	}
 }
 
