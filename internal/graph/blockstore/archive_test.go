@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -145,5 +146,57 @@ func TestArchiveIsReadableAtOnceAfterItIsMountedAgain(t *testing.T) {
 	for range 2 {
 		m.requireView(t, store.Durable(), len(m.groups)/2)
 		fileSystem.mountCount++
+	}
+}
+
+func requireIntactFiles(t *testing.T, options Options) {
+	t.Helper()
+	if report := must(Check(t.Context(), options, network.Roster, nil)); len(report.Problems) > 0 {
+		t.Errorf("Check reports %v", report.Problems)
+	}
+}
+
+func TestStoreRestoredBesideItsLaterArchiveEndsAtTheBackup(t *testing.T) {
+	m, fileSystem := newModel(20, 120), simdisk.New(0).FS()
+	store, options := openHalfFilledStore(t, m, fileSystem)
+	half, backup := len(m.groups)/2, snapshot{}
+	requireNoError(t, store.Backup(t.Context(), func(name string, data []byte) error {
+		backup[name] = slices.Clone(data)
+		return nil
+	}))
+	requireNoError(t, errors.Join(m.appendGroups(store, half, len(m.groups)), flushAndSync(store)))
+	archiveAll(store)
+	archivedCount := len(must(fileSystem.List("archive")))
+	requireNoError(t, errors.Join(store.Close(), fileSystem.RemoveAll(testDirectory), fileSystem.MkdirAll(testDirectory, 0o750)))
+	for name, data := range backup {
+		writeFile(t, fileSystem, name, data)
+	}
+
+	requireIntactFiles(t, options)
+	store = must(Open(options))
+	m.requireView(t, store.Durable(), half)
+	if count := len(must(fileSystem.List("archive"))); count != archivedCount || len(store.Damage()) > 0 {
+		t.Fatalf("the archive has %d of %d files, and the damage is %v", count, archivedCount, store.Damage())
+	}
+	requireNoError(t, errors.Join(m.appendGroups(store, half, len(m.groups)), flushAndSync(store)))
+	archiveAll(store)
+	m.requireAllBlocks(t, store.Durable())
+}
+
+func TestStoreWipedBesideItsArchiveRegainsItsManifests(t *testing.T) {
+	m, fileSystem := newModel(20, 120), simdisk.New(0).FS()
+	store, options := openHalfFilledStore(t, m, fileSystem)
+	archiveAll(store)
+	requireNoError(t, errors.Join(store.Close(), fileSystem.RemoveAll(testDirectory)))
+	store = must(Open(options))
+	groupCount := m.countGroups(t, store.Durable())
+	must(store.Archive()) // A restart follows the first manifest.
+	requireNoError(t, store.Close())
+	store = must(Open(options))
+	archiveAll(store)
+	m.requireView(t, store.Durable(), groupCount)
+	requireNoError(t, store.Close())
+	if requireIntactFiles(t, options); groupCount == 0 {
+		t.Error("the store has not taken the archived blocks")
 	}
 }

@@ -90,6 +90,9 @@ func (id fileID) isOfSealedSegment() bool { return id.kind == indexFile || id.ki
 
 // listFiles returns the store's files, newest first. It omits those of an unavailable archive, unless the local
 // directory is empty: a new log would then contradict them.
+//
+// The local files end the log. After a restore or a rollback the archive has later segments, of a history that need
+// not continue them. Those are left unread until Archive replaces them.
 func (r *recovery) listFiles() ([]fileID, error) {
 	f := r.store.files
 	if err := f.createDirectory(f.directory); err != nil {
@@ -108,10 +111,16 @@ func (r *recovery) listFiles() ([]fileID, error) {
 				last = max(last, id.segment)
 			}
 		}
+		isEmpty := len(ids) == 0
 		for _, id := range archived {
-			last, ids = max(last, id.segment), append(ids, id)
+			if isEmpty || id.segment <= last {
+				last, ids = max(last, id.segment), append(ids, id)
+			}
 		}
 		f.lastArchivable.Store(last)
+		if isEmpty && err == nil && slices.Contains(ids, fileID{last, indexFile}) {
+			err = f.copyFromArchive(fileID{last, indexFile}) // it marks the end for the next Open
+		}
 	}
 	slices.SortFunc(
 		ids,
