@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// archiveWaitBudget is how long the replica's loop may wait for the archive in each archiveBudgetPeriod.
+	// archiveWaitBudget is how long the event loops may wait for the archive in each archiveBudgetPeriod.
 	archiveWaitBudget   = 10 * time.Millisecond
 	archiveBudgetPeriod = 200 * time.Millisecond
 	// maxUnchargedArchiveWait exempts a lookup that is as fast as one on the local disk.

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// archiveReadTimeout is short, because an event loop reads the archive to check a pointer to an old block.
+	// archiveReadTimeout is short, because a block that points to an old one waits for the read.
 	archiveReadTimeout = 500 * time.Millisecond
 	// archiveBulkTimeout is for listings, for changes, and for transfers of over maxArchiveReadBytes.
 	archiveBulkTimeout  = 10 * time.Second

@@ -82,6 +82,7 @@ func (s *Store) archiveSegment(number uint32, loadedAt uint64) (hasCopied bool, 
 		return true, f.replace(indexID, archivedIndex)
 	}
 	f.lastArchivable.Store(max(number, f.lastArchivable.Load()))
+	f.lastArchived.Store(max(number, f.lastArchived.Load()))
 	if hasCopied {
 		defer f.dropHandle(logID) // an open handle would keep the space allocated
 		if err := f.fs.Remove(f.getPath(logID)); err != nil {

@@ -113,7 +113,9 @@ type fileSet struct {
 	networkID                   block.Hash
 	// lastArchivable is the last segment whose files may be in the archive.
 	lastArchivable atomic.Uint32
-	chunks         chunkCache
+	// lastArchived is the last segment whose log has left directory. Earlier ones can be back, after a rewrite.
+	lastArchived atomic.Uint32
+	chunks       chunkCache
 
 	mu      sync.Mutex
 	handles *lruCache[handleKey, *readHandle]

@@ -98,8 +98,7 @@ func (v View) computeHash(creator block.MemberID, sequence uint64) (block.Hash, 
 	if hash, isFetched := v.store.fetched.find(creator, sequence); isFetched {
 		return hash, nil
 	}
-	archived := v.store.loadLastArchivedDirectory()
-	if archived != nil && sequence <= archived.findRow(creator).headSequence {
+	if v.isArchived(block.ID{Creator: creator, Sequence: sequence}) {
 		return v.readArchivedHash(creator, sequence)
 	}
 	return v.readHash(creator, sequence)

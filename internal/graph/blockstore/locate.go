@@ -23,14 +23,22 @@ func newDirectoryCache() *directoryCache {
 	return &directoryCache{cache: newLRUCache[uint32, *directory](directoryCacheBytes, nil)}
 }
 
-func (s *Store) loadDirectory(segmentNumber uint32) (*directory, error) {
+// findCachedDirectory returns nil unless the segment's current directory is cached.
+func (s *Store) findCachedDirectory(segmentNumber uint32) *directory {
 	c := s.directories
 	c.mu.Lock()
-	loaded, ok := c.cache.get(segmentNumber)
-	c.mu.Unlock()
-	if ok && s.rewrites.check(segmentNumber, loaded.loadedAt) == nil {
-		return loaded, nil
+	defer c.mu.Unlock()
+	if loaded, ok := c.cache.get(segmentNumber); ok && s.rewrites.check(segmentNumber, loaded.loadedAt) == nil {
+		return loaded
 	}
+	return nil
+}
+
+func (s *Store) loadDirectory(segmentNumber uint32) (*directory, error) {
+	if cached := s.findCachedDirectory(segmentNumber); cached != nil {
+		return cached, nil
+	}
+	c := s.directories
 	loadedAt := s.rewrites.count.Load()
 	loaded, err := s.files.readDirectory(segmentNumber)
 	if err == nil {
@@ -94,14 +102,14 @@ func (s *Store) useIndex(segmentNumber uint32, use func(*directory) error) error
 // searchSegments returns the first sealed segment from low up to but excluding
 // high whose directory satisfies a monotonic predicate, or high. It gallops back
 // from high, so the cost depends on the result's age, not on the history's size.
-func (s *Store) searchSegments(low, high uint32, isAtOrAfter func(*directory) bool) (uint32, error) {
+func (v View) searchSegments(low, high uint32, isAtOrAfter func(*directory) bool) (uint32, error) {
 	for step := uint32(1); low < high; {
 		probe := low + (high-low)/2
 		if step != 0 {
 			probe = high - min(step, high-low)
 		}
 		var isSatisfied bool
-		if err := s.useIndex(probe, func(d *directory) error { isSatisfied = isAtOrAfter(d); return nil }); err != nil {
+		if err := v.useIndex(probe, func(d *directory) error { isSatisfied = isAtOrAfter(d); return nil }); err != nil {
 			return 0, err
 		}
 		if isSatisfied {
@@ -155,7 +163,7 @@ func (v View) locateMain(creator block.MemberID, sequence uint64) (location, err
 	if archived != nil && archived.segment < firstRecent && sequence > archived.findRow(creator).headSequence {
 		first = archived.segment + 1
 	}
-	number, err := s.searchSegments(
+	number, err := v.searchSegments(
 		first,
 		firstRecent,
 		func(d *directory) bool { return d.findRow(creator).headSequence >= sequence },
@@ -168,7 +176,7 @@ func (v View) locateMain(creator block.MemberID, sequence uint64) (location, err
 	}
 	var found entry
 	var loadedAt uint64
-	err = s.useIndex(number, func(d *directory) (err error) {
+	err = v.useIndex(number, func(d *directory) (err error) {
 		r := d.findRow(creator)
 		loadedAt = d.loadedAt
 		found, _, err = d.getEntryTable().search(s.files, r.start, r.end, func(e entry) bool { return e.last >= sequence })
@@ -209,7 +217,7 @@ func (v View) locateFork(id block.ID) (uint32, location, error) {
 	for _, number := range slices.Backward(sealed) {
 		var found forkEntry
 		var loadedAt uint64
-		err := s.useIndex(number, func(d *directory) (err error) {
+		err := v.useIndex(number, func(d *directory) (err error) {
 			loadedAt = d.loadedAt
 			found, _, err = d.getForkTable().search(
 				s.files,

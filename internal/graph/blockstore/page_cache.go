@@ -119,6 +119,9 @@ func (s *Store) recycleBulkPages(sealed *segment) {
 }
 
 func (f *fileSet) evictLog(start position, end uint32) {
+	if start.segment <= f.lastArchived.Load() {
+		return // an fsync must not wait for the archive
+	}
 	handle, err := f.acquireHandle(handleKey{fileID{start.segment, logFile}, randomAccess})
 	if err != nil {
 		return // the next read or scrub of the segment reports it

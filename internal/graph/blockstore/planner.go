@@ -64,7 +64,7 @@ func (p *planner) resolveForkPointers(s *Store, group []*block.HashedRange) (err
 				if owner := s.graph.chains[target.Creator]; owner == nil || len(owner.branches) == 1 {
 					continue
 				}
-				number, err = s.Committed().findForkBranch(target)
+				number, err = s.Committed().WithArchiveBudget().findForkBranch(target)
 			}
 			if err != nil {
 				return fmt.Errorf("locate pointer target %s: %w", target, err)
@@ -119,11 +119,11 @@ func (p *planner) findBranch(s *Store, id block.ID) (uint32, error) {
 	if number, ok := p.forkBlocks[id.Hash]; ok {
 		return number, nil
 	}
-	number, err := s.Committed().findForkBranch(id)
+	number, err := s.Committed().WithArchiveBudget().findForkBranch(id)
 	if err != nil || number != mainBranch {
 		return number, err
 	}
-	err = s.Committed().checkMainBlock(id)
+	err = s.Committed().WithArchiveBudget().checkMainBlock(id)
 	// The caller's guarantee decides for a main-branch block that cannot be read:
 	// one in an unreadable record, or one that this group adds.
 	isAddedToMain := id.Sequence > s.graph.getMainHead(id.Creator, committedLevel).sequence &&
@@ -135,7 +135,7 @@ func (p *planner) findBranch(s *Store, id block.ID) (uint32, error) {
 }
 
 func (p *planner) refuseHeldBlock(s *Store, id block.ID) error {
-	isHeld, err := s.Committed().Contains(id)
+	isHeld, err := s.Committed().WithArchiveBudget().Contains(id)
 	if err != nil && !isUnreadable(err) {
 		return err
 	}

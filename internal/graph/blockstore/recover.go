@@ -64,10 +64,7 @@ const verifiedSegmentCount = 8
 
 // findLostFiles reports the sealed segments whose log is missing or, among the newest, truncated or replaced.
 func (r *recovery) findLostFiles(lastSealed uint32) error {
-	hasLog := map[uint32]bool{}
-	for _, id := range r.existing {
-		hasLog[id.segment] = hasLog[id.segment] || id.kind == logFile || id.kind == packFile
-	}
+	hasLog := listSegmentsWithLog(r.existing)
 	for number := uint32(1); number <= lastSealed; number++ {
 		if !hasLog[number] {
 			if r.store.ArchiveErr() == nil {
@@ -111,13 +108,14 @@ func (r *recovery) listFiles() ([]fileID, error) {
 				last = max(last, id.segment)
 			}
 		}
-		isEmpty := len(ids) == 0
+		isEmpty, localCount := len(ids) == 0, len(ids)
 		for _, id := range archived {
 			if isEmpty || id.segment <= last {
 				last, ids = max(last, id.segment), append(ids, id)
 			}
 		}
 		f.lastArchivable.Store(last)
+		f.lastArchived.Store(findLastAbsentLog(ids[:localCount], last))
 		if isEmpty && err == nil && slices.Contains(ids, fileID{last, indexFile}) {
 			err = f.copyFromArchive(fileID{last, indexFile}) // it marks the end for the next Open
 		}
@@ -127,6 +125,23 @@ func (r *recovery) listFiles() ([]fileID, error) {
 		func(a, b fileID) int { return cmp.Or(cmp.Compare(b.segment, a.segment), cmp.Compare(b.kind, a.kind)) },
 	)
 	return ids, err
+}
+
+// findLastAbsentLog returns the last segment up to last whose log is not among ids, or 0.
+func findLastAbsentLog(ids []fileID, last uint32) uint32 {
+	hasLog := listSegmentsWithLog(ids)
+	for last > 0 && hasLog[last] {
+		last--
+	}
+	return last
+}
+
+func listSegmentsWithLog(ids []fileID) map[uint32]bool {
+	hasLog := map[uint32]bool{}
+	for _, id := range ids {
+		hasLog[id.segment] = hasLog[id.segment] || id.kind == logFile || id.kind == packFile
+	}
+	return hasLog
 }
 
 // listFiles returns the store's files in directory, and removes temporary ones.

@@ -193,7 +193,7 @@ func (s *Scanner) skipToSegment(low uint32) error {
 			return err
 		}
 	}
-	number, err := store.searchSegments(low, high, func(d *directory) bool {
+	number, err := s.view.searchSegments(low, high, func(d *directory) bool {
 		for i := range d.getRowCount() {
 			r := d.getRow(i)
 			last := min(r.headSequence, s.held.getLimit(r.creator))

@@ -80,6 +80,7 @@ type Store struct {
 	directories         *directoryCache
 	samples             sampleCache
 	fetched             fetchedHashes
+	archivedRecords     archivedRecords
 	evictions           evictionQueue
 	networkID           block.Hash
 	segmentBytes        int64
@@ -168,6 +169,7 @@ func Open(options Options) (*Store, error) {
 		runArchiveLookup: options.RunArchiveLookup,
 		changed:          make(chan struct{}),
 	}
+	s.archivedRecords.cache = newLRUCache[position, archivedRecord](maxArchivedRecordBytes, nil)
 	s.compactor.store, s.scrubber.store = s, s
 	if err := (&recovery{store: s}).recoverLog(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open block store %s: %w", options.Directory, err), s.closeFiles())

@@ -16,7 +16,8 @@ type View struct {
 	store *Store
 	level level
 	// hasArchiveBudget is set by WithArchiveBudget.
-	hasArchiveBudget bool
+	hasArchiveBudget    bool
+	keepsArchivedHashes bool
 }
 
 // Version counts the changes of one view since Open. It is never 0.
@@ -98,7 +99,11 @@ func (v View) LocateGroup(id block.ID) (GroupPosition, error) {
 }
 
 func (v View) readStoredRange(at location) (StoredRange, error) {
-	stored, err := v.store.readRecord(at)
+	read := v.store.readRecord
+	if v.mustSpareArchive(at.segment) {
+		read = v.store.readArchivedRecord
+	}
+	stored, err := read(at)
 	if err != nil {
 		return StoredRange{}, err
 	}

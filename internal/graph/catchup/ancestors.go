@@ -49,7 +49,7 @@ func (f *Fetcher) FetchPast(source *Source, ranges []*block.HashedRange, now tim
 
 func (f *Fetcher) newResolver(source *Source, ranges []*block.HashedRange, isSigned func(int) bool) *ancestry.Resolver {
 	return ancestry.NewResolver(ancestry.Options{
-		View:            f.options.Store.Committed(),
+		View:            f.getLoopView(),
 		Source:          source.link.Peer().Member,
 		MaxGroupBytes:   f.options.Host.Roster().Settings().MaxGroupBytes,
 		VerifySignature: f.verifyWithCurrentKey,
@@ -58,7 +58,7 @@ func (f *Fetcher) newResolver(source *Source, ranges []*block.HashedRange, isSig
 
 // verifyWithCurrentKey checks a range's signature under the key of its creator's last stored block.
 func (f *Fetcher) verifyWithCurrentKey(signed *block.HashedRange) bool {
-	view := f.options.Store.Committed()
+	view := f.getLoopView()
 	credential, err := view.CredentialAt(view.Head(signed.Creator))
 	check := block.SignatureCheck{Key: credential.Key, ID: signed.LastID(), Signature: signed.Signature}
 	return err == nil && f.options.Verifier.Verify([]block.SignatureCheck{check})[0]
@@ -133,7 +133,7 @@ func (f *Fetcher) commitBatch(source *Source, batch []*block.HashedRange, plan *
 	for _, signed := range batch {
 		data = signed.AppendEncoding(data)
 	}
-	view := f.options.Store.Committed()
+	view := f.getLoopView()
 	verified, err := pack.Verify(data, f.options.Host.Roster(), f.options.Verifier, view)
 	if err != nil {
 		return err

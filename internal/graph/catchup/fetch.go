@@ -132,7 +132,7 @@ func (f *Fetcher) computeInitialWindow(source *Source, isHedge bool, now time.Ti
 // doubling distances, so that a sibling on another branch resends little of the
 // common prefix. Main branches come first, in case the list must be cut.
 func (f *Fetcher) listHeld(forked []block.MemberID) []block.ID {
-	view := f.options.Store.Committed()
+	view := f.getLoopView()
 	var held, branches []block.ID
 	for _, id := range view.Frontier() {
 		if id == view.Head(id.Creator) {
@@ -252,7 +252,7 @@ func (f *Fetcher) commitFirstPack(source *Source, now time.Time) bool {
 	}
 	f.options.Host.RecordPack(received.verified.Ranges())
 	// A node stores whatever a sibling holds, because clients move between them with their cursors.
-	group, err := received.verified.CloseIfAdmitted(f.options.Store.Committed(), func(group []*block.HashedRange) bool {
+	group, err := received.verified.CloseIfAdmitted(f.getLoopView(), func(group []*block.HashedRange) bool {
 		return source.neighbor.IsSibling() || f.options.Quotas.NewPlan().Add(group, nil)
 	})
 	if !source.neighbor.IsSibling() && errors.Is(err, pack.ErrNotClosed) {

@@ -136,6 +136,11 @@ func (f *Fetcher) isOverdrawn(source *Source) bool {
 	return f.budget.IsOverdrawn(source.link.Peer().Member)
 }
 
+// getLoopView returns the committed view for work on the loop.
+func (f *Fetcher) getLoopView() blockstore.View {
+	return f.options.Store.Committed().WithArchiveBudget()
+}
+
 // AddSource adds the neighbor behind a new link.
 func (f *Fetcher) AddSource(link network.Link, neighbor *routing.Neighbor) *Source {
 	source := &Source{link: link, neighbor: neighbor}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"log/slog"
 
 	"github.com/salvora/blocklace/block"
@@ -18,6 +19,7 @@ type forkDetector struct {
 	registry *membership.Registry
 	logger   *slog.Logger
 
+	deferred []*deferredComparison
 	// areStoredForksProved means that every creator with a stored fork branch is convicted.
 	areStoredForksProved bool
 }
@@ -25,38 +27,63 @@ type forkDetector struct {
 // compareHeads answers each head that differs from the local block at its sequence.
 func (d *forkDetector) compareHeads(sender *connection, heads []block.ID) {
 	for _, head := range heads {
-		if d.registry.HasProof(head.Creator) || sender.IsFull() {
-			continue
+		compare := func() error {
+			if d.registry.HasProof(head.Creator) || sender.IsFull() {
+				return nil
+			}
+			conflict, err := equivocation.FindConflict(d.view, head)
+			if conflict != nil {
+				sender.Send(&wire.Conflict{Attestation: *conflict})
+			}
+			return err
 		}
-		if conflict, err := equivocation.FindConflict(d.view, head); err == nil && conflict != nil {
-			sender.Send(&wire.Conflict{Attestation: *conflict})
-		}
+		d.deferIfArchived(compare(), sender, func() func() error { return compare })
 	}
 }
 
-// handleConflict convicts the attestation's creator if it contradicts the local chain.
-func (d *forkDetector) handleConflict(attestation *block.Attestation) error {
-	if d.registry.HasProof(attestation.Range.Creator) {
-		return nil
-	}
-	hashed, err := attestation.HashRange()
-	if err == nil {
-		// Without a conflict the signatures are of no use, and the range can have hundreds.
-		if relation, sequence, _ := d.gate.Classify(hashed); relation == causal.Conflict {
-			if _, err = d.registry.State().Roster.VerifyAttestation(attestation); err == nil {
-				_ = d.convict(*attestation, sequence) // It fails only if the local range cannot be read.
-			}
+// handleConflict convicts the attestation's creator if it contradicts the local chain. An error is the sender's fault.
+func (d *forkDetector) handleConflict(sender *connection, attestation block.Attestation) error {
+	readErr, err := d.compareAttestation(&attestation)
+	d.deferIfArchived(readErr, sender, func() func() error {
+		attestation.Range.Bodies = bytes.Clone(attestation.Range.Bodies) // They alias a frame.
+		return func() error {
+			readErr, _ := d.compareAttestation(&attestation)
+			return readErr
 		}
-	}
+	})
 	if membership.IsUndecidable(err) {
 		return nil
 	}
 	return err
 }
 
+// compareAttestation returns why the local chain cannot be read, and why the attestation is invalid.
+func (d *forkDetector) compareAttestation(attestation *block.Attestation) (readErr, _ error) {
+	if d.registry.HasProof(attestation.Range.Creator) {
+		return nil, nil
+	}
+	hashed, err := attestation.HashRange()
+	if err != nil {
+		return nil, err
+	}
+	// Without a conflict the signatures are of no use, and the range can have hundreds.
+	relation, sequence, readErr := d.gate.Classify(hashed)
+	if relation != causal.Conflict {
+		return readErr, nil
+	}
+	if _, err := d.registry.State().Roster.VerifyAttestation(attestation); err != nil {
+		return nil, err
+	}
+	return d.convict(*attestation, sequence), nil
+}
+
 // handleConflictingRange convicts the creator of a live range that contradicts
 // the local chain at sequence. The range's signature is not yet verified.
 func (d *forkDetector) handleConflictingRange(sender *connection, signed *block.HashedRange, sequence uint64) {
+	d.deferRange(d.convictOfRange(sender, signed, sequence), sender, signed.Range)
+}
+
+func (d *forkDetector) convictOfRange(sender *connection, signed *block.HashedRange, sequence uint64) error {
 	credential, err := d.gate.FindCredential(signed)
 	attestation := block.Attestation{Range: signed.Range, Credential: credential}
 	// A forged range must not cost a read and a verification of the local one.
@@ -74,6 +101,7 @@ func (d *forkDetector) handleConflictingRange(sender *connection, signed *block.
 			sender.Send(&wire.Heads{IDs: []block.ID{{Creator: signed.Creator, Sequence: sequence, Hash: hash}}})
 		}
 	}
+	return err
 }
 
 // convict pairs other with the local range at sequence and records the proof, if it verifies.

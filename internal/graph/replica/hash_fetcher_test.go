@@ -10,8 +10,10 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/hookfs"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 // newArchivingMesh returns a mesh whose first organization has archived blocks of the second, and has none of their
@@ -77,10 +79,11 @@ func (m *mesh) expectArchivedReferencesExposed(archiving []*node) {
 	m.expectExposed(15*time.Second, archiving, m.chains[2].Head())
 }
 
-func TestReferencesToArchivedBlocksReadTheArchiveOffTheLoop(t *testing.T) {
+// newSlowArchiveMesh is newArchivingMesh for a test that fails if a loop uses the archive, or if no job does.
+func newSlowArchiveMesh(t *testing.T) (m *mesh, archiving []*node) {
 	var jobCount int
 	var loopStacks []string
-	m, archiving := newArchivingMesh(t, true, func() error {
+	m, archiving = newArchivingMesh(t, true, func() error {
 		if stack := string(debug.Stack()); strings.Contains(stack, "(*Loop).Offload") {
 			jobCount++
 		} else {
@@ -88,12 +91,58 @@ func TestReferencesToArchivedBlocksReadTheArchiveOffTheLoop(t *testing.T) {
 		}
 		return nil
 	})
+	t.Cleanup(func() {
+		if len(loopStacks) > 0 {
+			t.Errorf("%d archive operations ran on a loop, expected 0. The first:\n%s", len(loopStacks), loopStacks[0])
+		}
+		if jobCount == 0 {
+			t.Error("no job has used the archive")
+		}
+	})
+	return m, archiving
+}
+
+func TestReferencesToArchivedBlocksReadTheArchiveOffTheLoop(t *testing.T) {
+	m, archiving := newSlowArchiveMesh(t)
 	m.expectArchivedReferencesExposed(archiving)
-	if len(loopStacks) > 0 {
-		t.Errorf("%d archive operations ran on a loop, expected 0. The first:\n%s", len(loopStacks), loopStacks[0])
+}
+
+func TestNeighborThatLacksArchivedBlocksGetsThemWithoutAReadOnTheLoop(t *testing.T) {
+	m, _ := newSlowArchiveMesh(t)
+	wiped := m.nodes[2*network.NodeCount:]
+	m.links.Partition(func(from, to network.Peer) bool {
+		return (from.Member == m.chains[1].Head().Creator) != (to.Member == m.chains[1].Head().Creator)
+	})
+	for _, n := range wiped {
+		m.cutPower(n)
+		n.disk.Wipe()
 	}
-	if jobCount == 0 {
-		t.Error("no job has used the archive")
+	for _, n := range wiped {
+		m.start(n)
+	}
+	m.expectExposed(15*time.Second, wiped, m.chains[1].Head())
+}
+
+func TestForkOfArchivedBlocksIsProvedWithoutAReadOnTheLoop(t *testing.T) {
+	for name, createMessage := range map[string]func(fork *testnetwork.Chain) wire.Message{
+		"range": func(fork *testnetwork.Chain) wire.Message { return &wire.Range{Range: fork.SignRange(301, 310).Range} },
+		"attestation": func(fork *testnetwork.Chain) wire.Message {
+			return &wire.Conflict{Attestation: fork.Attest(301, 310)}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, archiving := newSlowArchiveMesh(t)
+			chain, sender := m.chains[1], m.getNode(2, 0)
+			m.inject(sender, 0, encodeRange(chain.SignRange(1001, 1200)))
+			m.inject(sender, 0, wire.Append(nil, &wire.Heads{IDs: []block.ID{chain.IDAt(2100)}}))
+			fork := chain.Fork(300)
+			fork.Extend(10, m.chains[2].Extend(1).LastID())
+			m.inject(sender, 0, wire.Append(nil, createMessage(fork)))
+			m.RunFor(10 * time.Second)
+			if !archiving[0].IsBarred(chain.Head().Creator) {
+				t.Error("the creator is not convicted")
+			}
+		})
 	}
 }
 

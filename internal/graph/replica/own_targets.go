@@ -60,7 +60,7 @@ func (r *Replica) fetchTargets(own []block.Range) {
 
 // selectMissing returns the first limit of ids that the store lacks.
 func (r *Replica) selectMissing(ids []block.ID, limit int) (missing []block.ID) {
-	view := r.options.Store.Committed().WithArchiveBudget()
+	view := r.view
 	for _, id := range ids {
 		if len(missing) == limit {
 			break

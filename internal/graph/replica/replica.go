@@ -68,7 +68,7 @@ type Options struct {
 // Replica is the mesh's network.Handler. Its exported methods are safe for concurrent use.
 type Replica struct {
 	options Options
-	view    blockstore.View    // committed
+	view    blockstore.View    // committed, for the loop
 	trigger *eventloop.Trigger // starts a tick
 	tips    *tipSelector
 
@@ -127,7 +127,7 @@ func New(options Options) (*Replica, error) {
 	r := &Replica{
 		options:   options,
 		startedAt: options.Loop.Now(),
-		view:      options.Store.Committed(),
+		view:      options.Store.Committed().WithArchiveBudget(),
 		table:     routing.NewTable(options.Self, options.RedundantEntry),
 	}
 	var err error
@@ -166,7 +166,7 @@ func (r *Replica) createComponents() {
 		space:    r.options.Space,
 		onAppend: r.handleAppend, onFailure: r.fail, stagedTails: map[int]uint64{}, hasExpired: map[int]bool{},
 	}
-	r.server = catchup.NewServer(loop, r.view, settings, r.options.PackJobLimit, logger)
+	r.server = catchup.NewServer(loop, store.Committed(), settings, r.options.PackJobLimit, logger)
 	packs := &packReceiver{
 		ingester: r.ingester, registry: r.registry, gate: r.gate, forks: r.forks, barred: &r.barred, server: r.server,
 		isStopped: r.isStopped,

@@ -105,6 +105,7 @@ func (r *Replica) runHeartbeat() {
 		return
 	}
 	r.forks.convictStoredForks()
+	r.forks.repeatDeferredComparisons()
 	r.restorer.restoreDamage()
 	r.restorer.scrub()
 	r.hashes.retryOverdue()
@@ -223,7 +224,7 @@ func (r *Replica) handleMessage(sender *connection, message wire.Message, now ti
 	case *wire.Heads:
 		r.forks.compareHeads(sender, message.IDs)
 	case *wire.Conflict:
-		return r.forks.handleConflict(&message.Attestation)
+		return r.forks.handleConflict(sender, message.Attestation)
 	case *wire.DocumentOffer, *wire.DocumentRequest, *wire.Document:
 		sender.probe.hasSeenDocuments = true
 		return sender.exchange.Handle(message)

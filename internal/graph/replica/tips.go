@@ -143,7 +143,7 @@ func (r *Replica) SelectTips(limit int, recordsOnly bool) []block.ID {
 	tips := r.tips.selectBarredHeads(limit, now)
 	for _, tip := range r.tips.selectSequences(limit-len(tips), recordsOnly, now) {
 		var err error
-		if tip.Hash, err = r.options.Store.Durable().HashAt(tip.Creator, tip.Sequence); err == nil {
+		if tip.Hash, err = r.options.Store.Durable().WithArchiveBudget().HashAt(tip.Creator, tip.Sequence); err == nil {
 			tips = append(tips, tip)
 		}
 	}

@@ -72,7 +72,7 @@ func (a *adopter) adoptBlocks(lastSequence uint64) {
 
 // isRetired reports whether the own chain has replaced key by the stored block last.
 func (a *adopter) isRetired(key block.PublicKey, last block.ID) bool {
-	history, err := a.store.Committed().ReadKeyHistory(last)
+	history, err := a.store.Committed().WithArchiveBudget().ReadKeyHistory(last)
 	if err == nil {
 		_, err = history.Add(key)
 	}
@@ -81,7 +81,7 @@ func (a *adopter) isRetired(key block.PublicKey, last block.ID) bool {
 
 // readStoredHeaders returns the own blocks from sequence to the end of its stored range.
 func (a *adopter) readStoredHeaders(sequence uint64) ([]block.Header, error) {
-	stored, err := a.store.Committed().ReadRangeAt(a.member, sequence)
+	stored, err := a.store.Committed().WithArchiveBudget().ReadRangeAt(a.member, sequence)
 	if err != nil {
 		return nil, err
 	}

@@ -2,11 +2,14 @@ package sequencer
 
 import (
 	"errors"
+	"runtime/debug"
+	"strings"
 	"testing"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
+	"github.com/salvora/blocklace/internal/test/hookfs"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
@@ -31,11 +34,50 @@ func TestReferenceToABlockInAnUnavailableArchiveIsNotUnknown(t *testing.T) {
 		results = errs
 		return nil
 	}))
+	f.clock.RunFor(minPointerDelay) // The lookup is a job.
 	// The siblings share the archive.
 	denial := &clusterwire.PointerAnswer{Serial: f.sent[0].(*clusterwire.PointerQuery).Serial, AreDurable: []bool{false}}
 	f.requireNoError(errors.Join(p.handleAnswer(1, denial), p.handleAnswer(2, denial)))
 	f.clock.RunFor(2 * maxPointerWait)
 	if len(results) != 1 || !errors.Is(results[0], ErrUnavailable) {
 		t.Errorf("results are %v, expected ErrUnavailable", results)
+	}
+}
+
+func TestReferencesToArchivedBlocksReadTheArchiveOffTheLoop(t *testing.T) {
+	f, isOpen, loopStacks := newFixture(t), false, []string(nil)
+	options := blockstore.Options{
+		Directory: "local", ArchiveDirectory: "archive", NetworkID: f.consortium.ID, SegmentBytes: 1000,
+		RunArchiveLookup: func(func()) bool { return false },
+		FS: hookfs.Wrap(f.options.FS, func(_ hookfs.Operation, path string) error {
+			stack := string(debug.Stack())
+			if isOpen && strings.HasPrefix(path, "archive") && !strings.Contains(stack, "(*Loop).Offload") {
+				loopStacks = append(loopStacks, stack)
+			}
+			return nil
+		}),
+	}
+	f.options.Store = testnetwork.Must(blockstore.Open(options))
+	chain, ids := f.consortium.Members[1].NewChain(), []block.ID(nil)
+	for range 64 {
+		stored := chain.Extend(3)
+		f.storeRange(stored)
+		ids = append(ids, chain.IDAt(stored.First))
+	}
+	for testnetwork.Must(f.options.Store.Archive()) {
+	}
+	f.requireNoError(f.options.Store.Close())
+	f.options.Store, isOpen = testnetwork.Must(blockstore.Open(options)), true
+
+	p := f.createComponents().pointers
+	p.handleHeadsAnswer(1, &clusterwire.HeadsAnswer{Frontier: block.Frontier{chain.Head()}})
+	var results []error
+	f.requireNoError(p.checkReferences(ids, func(errs []error) error {
+		results = errs
+		return nil
+	}))
+	f.clock.RunFor(maxPointerWait)
+	if len(results) != len(ids) || errors.Join(results...) != nil || len(loopStacks) > 0 {
+		t.Errorf("the results are %v, expected %d without an error; on the loop ran: %v", results, len(ids), loopStacks)
 	}
 }

@@ -40,6 +40,8 @@ type pointerChecker struct {
 
 	queries    map[uint64]*pointerQuery
 	lastSerial uint64
+	// archiveJobCount counts the running jobs of lookUpArchivedBlocks.
+	archiveJobCount int
 	// heads is indexed by node.
 	heads             [network.NodeCount]siblingHeads
 	headsQueryEndTick uint64
@@ -88,31 +90,22 @@ func (p *pointerChecker) start(message clusterwire.PointerQuery, delay time.Dura
 		delay:        delay,
 		done:         done,
 	}
-	return p.executor.ForEach(len(query.IDs), func(i int) error {
-		for _, nodeIndex := range p.node.SiblingIndexes() {
-			if p.isReportedDurable(nodeIndex, query.IDs[i]) {
-				query.holders[i].nodes = 1 << nodeIndex
-				break
+	// The lookup comes first, because it leaves the hashes of archived blocks in memory.
+	return p.lookUpBlocks(query.IDs, func(areDurable []bool) error {
+		return p.executor.ForEach(len(query.IDs), func(i int) error {
+			for _, nodeIndex := range p.node.SiblingIndexes() {
+				if p.isReportedDurable(nodeIndex, query.IDs[i]) {
+					query.holders[i].nodes = 1 << nodeIndex
+					break
+				}
 			}
-		}
-		return nil
-	}, func() error {
-		return p.lookUpBlocks(query.IDs, func(areDurable []bool) error {
+			return nil
+		}, func() error {
 			query.startedAt = p.executor.Now()
 			p.queries[query.Serial] = query
 			return p.askSiblings(query, areDurable)
 		})
 	})
-}
-
-// lookUpBlocks calls done with whether this node holds each of ids durably. A block that cannot be read counts as absent.
-func (p *pointerChecker) lookUpBlocks(ids []block.ID, done func(areDurable []bool) error) error {
-	areDurable := make([]bool, len(ids))
-	return p.executor.ForEach(len(ids), func(i int) error {
-		isHeld, err := p.store.Durable().Contains(ids[i])
-		areDurable[i] = isHeld && err == nil
-		return nil
-	}, func() error { return done(areDurable) })
 }
 
 func (p *pointerChecker) repeatQuery(query *pointerQuery) error {
@@ -257,8 +250,10 @@ func (p *pointerChecker) finish(query *pointerQuery) error {
 // explainAbsence returns the error for a block that no node has confirmed. A node denies a block that it cannot read,
 // and all three can share one archive.
 func (p *pointerChecker) explainAbsence(id block.ID) error {
-	if _, err := p.store.Durable().Contains(id); err != nil {
+	if isHeld, err := p.store.Durable().WithArchiveBudget().Contains(id); err != nil {
 		return fmt.Errorf("%w: referenced block %s cannot be read: %w", ErrUnavailable, id, err)
+	} else if isHeld {
+		return fmt.Errorf("%w: referenced block %s has only just become readable", ErrUnavailable, id)
 	}
 	return fmt.Errorf("%w: %s", ErrUnknownReference, id)
 }
@@ -302,6 +297,6 @@ func (p *pointerChecker) isReportedDurable(nodeIndex int, id block.ID) bool {
 	if index == len(frontier) || frontier[index].Creator != id.Creator {
 		return false
 	}
-	isAncestor, err := p.store.Committed().IsChainAncestor(id, frontier[index])
+	isAncestor, err := p.store.Committed().WithArchiveBudget().IsChainAncestor(id, frontier[index])
 	return isAncestor && err == nil
 }
