@@ -47,6 +47,7 @@ type Options struct {
 type Service struct {
 	self     block.MemberID
 	view     blockstore.View
+	hold     *blockstore.ArchiveHold
 	replica  Replica
 	chain    ownChain
 	finder   *finder
@@ -63,6 +64,7 @@ func Start(options Options) *Service {
 	s := &Service{
 		self:     options.Self,
 		view:     view,
+		hold:     view.NewArchiveHold(),
 		replica:  options.Replica,
 		database: &database{fs: options.FS, directory: options.Directory},
 		chain:    ownChain{options.Sequencer, options.OnSubmit},
@@ -79,5 +81,6 @@ func Start(options Options) *Service {
 func (s *Service) Close() {
 	s.stop()
 	s.worker.Wait()
+	s.hold.Release()
 	_ = s.database.close() // every transaction is already synced
 }

@@ -99,13 +99,17 @@ func (u *updater) step(ctx context.Context, isRequested, isFollowed bool) (hasBa
 			u.finder.floors.add(floor{next.readSequence, indexEnd})
 		}
 	}
-	if err == nil && (len(matches) > 0 || !next.isEmpty() || time.Since(u.savedAt) >= saveInterval) {
+	hasPassedSegment := !hasBacklog && u.hold.IsBefore(next.logEnd)
+	if err == nil && (len(matches) > 0 || !next.isEmpty() || time.Since(u.savedAt) >= saveInterval || hasPassedSegment) {
 		err = next.commit(ctx, matches)
 		u.savedAt, u.eraser.needsScrub = time.Now(), u.eraser.needsScrub || len(next.erased) > 0
 	}
 	if err != nil {
 		u.matcher.addMatches(matches...)
 		return false, err
+	}
+	if hasPassedSegment {
+		u.hold.Advance(next.logEnd)
 	}
 	if u.current = next.checkpoint; !hasBacklog {
 		u.version, u.isLoaded = version, true

@@ -21,7 +21,12 @@ var ErrArchiveUnavailable = errors.New("the archive is unavailable")
 // Archive moves the log of the oldest sealed segment beyond Options.LocalBytes to Options.ArchiveDirectory, and reports
 // whether it copied a file. The index is kept in both directories, and the manifest stays, so that only a read of an
 // archived record needs the archive. It holds no lock while it uses the archive. Calls must not overlap.
-func (s *Store) Archive() (hasCopied bool, err error) {
+func (s *Store) Archive() (hasCopied bool, err error) { return s.archiveNext(true) }
+
+// ArchiveDespiteHolds is Archive for a disk that is nearly full. It ignores each ArchiveHold.
+func (s *Store) ArchiveDespiteHolds() (hasCopied bool, err error) { return s.archiveNext(false) }
+
+func (s *Store) archiveNext(respectsHolds bool) (hasCopied bool, err error) {
 	if s.files.archiveDirectory == "" || len(s.packed) > 0 {
 		return false, nil
 	}
@@ -33,9 +38,10 @@ func (s *Store) Archive() (hasCopied bool, err error) {
 		number, loadedAt := s.archivedThrough+1, s.rewrites.count.Load()
 		s.rebuildMu.Unlock()
 		s.mu.RLock()
-		activeNumber := s.recent[len(s.recent)-1].number
+		activeNumber, isHeld := s.recent[len(s.recent)-1].number, respectsHolds && s.isHeld(number)
 		s.mu.RUnlock()
-		if int64(number) >= int64(activeNumber)-s.localBytes/s.segmentBytes || !s.isSealed(number) {
+		if int64(number) >= int64(activeNumber)-s.localBytes/s.segmentBytes || !s.isSealed(number) ||
+			isHeld && s.files.isLocal(fileID{number, logFile}) {
 			break
 		}
 		if hasCopied, err = s.archiveSegment(number, loadedAt); err != nil {

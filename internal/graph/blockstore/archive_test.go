@@ -167,7 +167,10 @@ func TestStoreRestoredBesideItsLaterArchiveEndsAtTheBackup(t *testing.T) {
 	requireNoError(t, errors.Join(m.appendGroups(store, half, len(m.groups)), flushAndSync(store)))
 	archiveAll(store)
 	archivedCount := len(must(fileSystem.List("archive")))
-	requireNoError(t, errors.Join(store.Close(), fileSystem.RemoveAll(testDirectory), fileSystem.MkdirAll(testDirectory, 0o750)))
+	requireNoError(
+		t,
+		errors.Join(store.Close(), fileSystem.RemoveAll(testDirectory), fileSystem.MkdirAll(testDirectory, 0o750)),
+	)
 	for name, data := range backup {
 		writeFile(t, fileSystem, name, data)
 	}
@@ -198,5 +201,24 @@ func TestStoreWipedBesideItsArchiveRegainsItsManifests(t *testing.T) {
 	requireNoError(t, store.Close())
 	if requireIntactFiles(t, options); groupCount == 0 {
 		t.Error("the store has not taken the archived blocks")
+	}
+}
+
+func TestHoldKeepsOnlyTheNewestSegmentsLocal(t *testing.T) {
+	m := newModel(20, 240)
+	store, _ := openHalfFilledStore(t, m, simdisk.New(0).FS())
+	store.Durable().NewArchiveHold()
+	archiveAll(store)
+	if count := store.active.number - 1 - store.archivedThrough; count != maxHeldSegmentCount ||
+		store.archivedThrough == 0 {
+		t.Errorf(
+			"%d sealed segments are local and %d archived, expected %d and some",
+			count,
+			store.archivedThrough,
+			maxHeldSegmentCount,
+		)
+	}
+	if !must(store.ArchiveDespiteHolds()) {
+		t.Error("the hold has kept a segment on a disk that is nearly full")
 	}
 }

@@ -111,6 +111,7 @@ type Store struct {
 	appendedBytes, syncedBytes int64
 	changed                    chan struct{}
 	damage                     []uint32 // sorted segment numbers
+	holds                      []*ArchiveHold
 	failure                    error
 
 	// Owned by the writer.

@@ -81,6 +81,7 @@ type Index struct {
 	// heads ends the indexed blocks, except for those in mainAdvances. Both are always at the end of a group.
 	heads            blockorder.HeadSet
 	mainAdvances     map[block.MemberID]*mainAdvance
+	hold             *blockstore.ArchiveHold
 	reducedHeadCount int
 	// forkReorderingCount is the view's count when the table was last compared with it.
 	forkReorderingCount uint64
@@ -102,6 +103,7 @@ func Open(options Options) *Index {
 	if err := x.load(); err != nil {
 		x.options.Logger.Warn("opening an index failed and will be retried", "error", err)
 	}
+	x.hold = options.View.NewArchiveHold()
 	x.worker.Go(func() { x.follow(ctx) })
 	return x
 }
@@ -119,6 +121,7 @@ func CreateEmpty(fileSystem vfs.FS, directory string, heads block.Frontier) erro
 func (x *Index) Close() error {
 	x.stop()
 	x.worker.Wait()
+	defer x.hold.Release()
 	if x.table == nil {
 		return nil
 	}
@@ -205,11 +208,15 @@ func (x *Index) step() (isComplete bool, err error) {
 	if !x.isAtEnd {
 		maxPendingEntries *= backlogFactor
 	}
-	if x.table.nextOrdinal-x.table.getSavedCount() >= maxPendingEntries || time.Since(x.lastSave) > saveInterval {
+	hasPassedSegment := x.scanner != nil && x.hold.IsBefore(x.scanner.GetPosition())
+	if x.table.nextOrdinal-x.table.getSavedCount() >= maxPendingEntries || time.Since(x.lastSave) > saveInterval ||
+		hasPassedSegment {
 		if err := x.save(); err != nil {
 			return false, fmt.Errorf("save index: %w", err)
 		}
-		x.lastSave = time.Now()
+		if x.lastSave = time.Now(); hasPassedSegment {
+			x.hold.Advance(x.scanner.GetPosition())
+		}
 	}
 	if x.scanner == nil {
 		if err := x.updateHeads(); err != nil {

@@ -198,11 +198,19 @@ func TestIndexOpensWithoutTheArchiveOfItsSources(t *testing.T) {
 	}
 	expectNewReferenceFound(quiet)
 	node.reopenIndex(t, func(string) {}) // saves the source
-	for range 20 {
+	for range 12 {
 		node.appendGroups(t, [][]*block.HashedRange{{quiet.Extend(100)}})
 	}
+	archiveAll := func() (segmentCount int) {
+		for ; testnetwork.Must(node.store.Archive()); segmentCount++ {
+		}
+		return segmentCount
+	}
+	heldCount := archiveAll()
 	expectNewReferenceFound(active)
-	for testnetwork.Must(node.store.Archive()) {
+	expectNewReferenceFound(active) // Its step saves what the last has indexed.
+	if count := archiveAll(); heldCount > 0 || count == 0 {
+		t.Fatalf("%d segments moved before the index had saved them and %d after, expected none and some", heldCount, count)
 	}
 	node.reopenIndex(t, func(string) {
 		node.store.Close()

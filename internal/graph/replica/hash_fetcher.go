@@ -69,7 +69,11 @@ func (f *hashFetcher) startQueuedFetches() {
 }
 
 func (f *hashFetcher) startFetch(target block.ID) {
-	fetch := &hashFetch{gap: blockstore.Gap{First: target.Sequence, Last: target}, sourceIndex: f.sourceIndex, isBusy: true}
+	fetch := &hashFetch{
+		gap:         blockstore.Gap{First: target.Sequence, Last: target},
+		sourceIndex: f.sourceIndex,
+		isBusy:      true,
+	}
 	f.fetches = append(f.fetches, fetch)
 	var gap blockstore.Gap
 	var err error
@@ -112,7 +116,10 @@ func (f *hashFetcher) handleReply(sender *connection, reply *wire.RestoreReply) 
 		return
 	}
 	fetch := f.fetches[index]
-	fetch.asked, fetch.isBusy = slices.DeleteFunc(fetch.asked, func(asked *connection) bool { return asked == sender }), true
+	fetch.asked, fetch.isBusy = slices.DeleteFunc(
+		fetch.asked,
+		func(asked *connection) bool { return asked == sender },
+	), true
 	var remaining blockstore.Gap
 	var isFilled bool
 	var err error

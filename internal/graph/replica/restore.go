@@ -135,13 +135,16 @@ func (r *restorer) moveSegments() {
 	var hasMoved bool
 	var err error
 	r.isMoving, r.nextMove = true, r.loop.Now().Add(scrubInterval)
-	mayUnpack := r.mayCopySegment()
+	mayUnpack, archive := r.mayCopySegment(), r.store.Archive
+	if r.mustFreeSpace() {
+		archive = r.store.ArchiveDespiteHolds
+	}
 	r.loop.Offload(func() {
 		if mayUnpack {
 			hasMoved, err = r.store.Unpack()
 		}
 		if !hasMoved && err == nil {
-			hasMoved, err = r.store.Archive()
+			hasMoved, err = archive()
 		}
 	}, func() {
 		if err != nil {
