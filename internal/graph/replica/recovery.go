@@ -16,6 +16,8 @@ type recovery struct {
 	isComplete atomic.Bool
 	// hasDocuments is set once the node holds the siblings' documents, which precede their blocks.
 	hasDocuments atomic.Bool
+	// hasOwnBlocks is set once a node that is low on space holds the own blocks that its siblings held.
+	hasOwnBlocks atomic.Bool
 	targets      []*siblingTarget
 	waitingFor   string
 	// isSufficient has the siblings whose frontier is accepted in place of both.
@@ -71,6 +73,12 @@ func addSufficient(destination *[network.NodeCount]bool, source [network.NodeCou
 // when it first reached them. Until then it gives no negative answer.
 func (r *Replica) IsRecovered() bool { return r.recovery.isComplete.Load() }
 
+// IsOwnChainRecovered is IsRecovered, except that a node without space for its siblings' other blocks needs only their
+// documents and own blocks.
+func (r *Replica) IsOwnChainRecovered() bool {
+	return r.IsRecovered() || r.recovery.hasOwnBlocks.Load()
+}
+
 // OverrideRecovery ends the wait for siblings, and lets the node answer without one until a recovered sibling links.
 // It may then deny blocks that its organization has shown, and show blocks that only its own disk holds.
 func (r *Replica) OverrideRecovery() {
@@ -115,10 +123,22 @@ func (r *Replica) updateRecovery() {
 	if state.hasSufficientFrontier() || state.targets[0].hasFrontier && state.targets[1].hasFrontier {
 		state.hasDocuments.Store(true)
 	}
+	if state.hasDocuments.Load() && r.isLowOnSpace() && r.holdsSiblingsOwnBlocks() {
+		state.hasOwnBlocks.Store(true)
+	}
 	if state.waitingFor = r.describeRecoveryWait(); state.waitingFor == "" {
 		state.isComplete.Store(true)
 		r.options.Logger.Info("the graph is recovered")
 	}
+}
+
+func (r *Replica) holdsSiblingsOwnBlocks() bool {
+	view := r.options.Store.Durable().WithArchiveBudget()
+	isMissingOwnBlock := func(head block.ID) bool { return head.Creator == r.options.Self.Member && !isReached(view, head) }
+	return len(r.options.Store.Damage()) == 0 &&
+		!slices.ContainsFunc(r.recovery.targets, func(target *siblingTarget) bool {
+			return slices.ContainsFunc(target.missing, isMissingOwnBlock)
+		})
 }
 
 func (r *recovery) hasSufficientFrontier() bool {

@@ -307,6 +307,14 @@ func (n *Node) YieldLeadership(reason string) {
 	n.election.transferLeadership(n.consensus.commit, reason)
 }
 
+// YieldLeadershipTo transfers leadership to one follower, if that is linked and holds the committed log.
+func (n *Node) YieldLeadershipTo(nodeIndex int, reason string) {
+	peer := n.siblings.get(nodeIndex)
+	if peer.isAdmitted && n.consensus.getProgress(peer).Match >= n.consensus.commit && n.consensus.getTransferee() == nil {
+		n.election.startTransfer(peer, reason)
+	}
+}
+
 // Resign prepares a planned stop: the node campaigns no more, and yields if it leads.
 func (n *Node) Resign() {
 	n.election.hasResigned = true

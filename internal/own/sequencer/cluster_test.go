@@ -218,6 +218,7 @@ func (n *node) IsBarred(member block.MemberID) bool {
 	return member == n.cluster.barredMember || n.cluster.areOthersBarred && member != n.peer.Member
 }
 
+func (n *node) IsOwnChainRecovered() bool                        { return true }
 func (n *node) IsRecovered() bool                                { return true }
 func (n *node) AskPeers([]block.ID, replica.HolderAnswerHandler) {}
 

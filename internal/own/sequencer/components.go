@@ -22,6 +22,7 @@ type clusterNode interface {
 	IsRecovered() bool
 	IsCaughtUp() bool
 	YieldLeadership(reason string)
+	YieldLeadershipTo(nodeIndex int, reason string)
 	AwaitBarrier(request cluster.Request, run func() error)
 
 	AdmitEntry(size cluster.EntrySize) bool

@@ -80,6 +80,7 @@ func (f *fixture) createComponents() *Sequencer {
 }
 
 func (f *fixture) IsLeader() bool                          { return f.isLeader }
+func (f *fixture) IsOwnChainRecovered() bool               { return true }
 func (f *fixture) IsRecovered() bool                       { return true }
 func (f *fixture) History() uint64                         { return 1 }
 func (f *fixture) IsCaughtUp() bool                        { return true }

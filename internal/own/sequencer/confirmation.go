@@ -277,7 +277,7 @@ func (c *confirmer) describeMissingReport(storeSequence uint64) string {
 		return "the own chain from these peers, which have reported blocks of it: " + c.listNames(peers.holders)
 	case c.isOverridden:
 		return ""
-	case !c.graph.IsRecovered():
+	case !c.graph.IsOwnChainRecovered():
 		return "the recovery of the graph, which may hold later own blocks"
 	case len(peers.ahead) > 0:
 		return "later own blocks from these peers: " + c.listNames(peers.ahead)
@@ -293,6 +293,12 @@ func (c *confirmer) describeMissingReport(storeSequence uint64) string {
 	default:
 		return ""
 	}
+}
+
+// lacksOwnBlocks reports that the confirmation waits for this node's graph to store own blocks, with their past.
+func (c *confirmer) lacksOwnBlocks() bool {
+	return !c.isConfirmed && (!c.graph.IsOwnChainRecovered() ||
+		len(c.reports.classifyPeers(c.getStoreHead().Sequence, false).ahead) > 0)
 }
 
 func (c *confirmer) listNames(ids []block.MemberID) string {

@@ -49,6 +49,7 @@ type Graph interface {
 	Roster() *roster.Roster
 	IsBarred(member block.MemberID) bool
 	IsRecovered() bool
+	IsOwnChainRecovered() bool
 	IsCatchingUp() bool
 	// CheckCurrent fails if the node's graph lags behind its siblings'.
 	CheckCurrent() error
@@ -319,7 +320,7 @@ func (s *Sequencer) handleTick() error {
 	if err := s.confirmer.tick(); err != nil {
 		return err
 	}
-	s.space.tick()
+	s.space.tick(s.confirmer.lacksOwnBlocks)
 	s.erasures.tick()
 	s.agreement.tick()
 	s.proposer.tick()

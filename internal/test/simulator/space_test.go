@@ -156,3 +156,29 @@ func TestNodeWithoutSpaceForTheLogErasesAndServesTheRecordsThatItHolds(t *testin
 		s.CheckFinalState()
 	}
 }
+
+func TestOrganizationErasesAfterAJointRestartWhicheverFullNodeIsElected(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		s := startScenario(t, Config{Seed: seed + 1, OrganizationCount: 2})
+		o, other := s.Organizations[0], s.Organizations[1]
+		stored, full := o.appendAndWait(1)[0], o.Nodes[:1+2*(seed%2)]
+		// The graphs end at different blocks, and the later own blocks witness what the first node lacks.
+		for _, node := range full {
+			s.Clock.RunFor(time.Second)
+			node.space.SetMeasurement(diskspace.Measurement{AvailableBytes: 1 << 19, ReserveBytes: 1 << 20, IsLow: true})
+			node.setLowOnSpace(true)
+			other.appendAndWait(5)
+			s.Clock.RunFor(7 * time.Second)
+		}
+		o.PowerOff()
+		o.Start()
+		for _, node := range full {
+			node.setLowOnSpace(true)
+		}
+		o.Erase(stored)
+		if s.Clock.RunFor(25 * time.Second); !stored.isErased {
+			t.Fatalf("seed %d: no erasure with %d full disks: %+v", seed+1, len(full), o.FindLeader().Core().Sequencer.Status())
+		}
+	}
+}
