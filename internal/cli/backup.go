@@ -108,7 +108,7 @@ This is needed only when all three nodes have lost their data: one empty node re
 		}
 		bar := env.newProgressBar("restoring", max(info.Size(), 1), progressbar.OptionShowBytes(true))
 		prepare := func(staging string) error {
-			return core.RemoveUnwitnessedBlocks(staging, setup.Roster, setup.Self.Member, setup.Keyring)
+			return core.RemoveUnwitnessedBlocks(staging, setup.Roster, setup.Self.Member)
 		}
 		manifest, err := backup.Restore(io.TeeReader(file, bar), directory, setup.Roster.NetworkID(), setup.Self, prepare)
 		_ = bar.Finish()

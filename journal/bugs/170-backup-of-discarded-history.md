@@ -7,7 +7,7 @@ When it later restored the newer backup, its peers convicted it within seconds.
 
 **Cause.** That backup's graph held signed own blocks that no peer had. A node serves its whole graph before its chain is confirmed.
 
-**Fix.** `lace restore` removes the own blocks after the last one that another member points to, or whose key is destroyed. All other
+**Fix.** `lace restore` removes the own blocks after the last one that another member points to. All other
 blocks stay, since the backup can be their only copy. A contradiction between the log and the peers then raises the signing alarm.
 The rule needs nothing but the graph, so it covers the backups of earlier releases. A barred or sole member keeps its blocks.
 

@@ -11,13 +11,12 @@ import (
 )
 
 // CopyWithoutUnwitnessed copies a store that is not open to targetDirectory, less the last ranges of creator: those
-// after its last block that another creator points to, or whose key isKeyRetired accepts. It returns how many
-// blocks it has omitted. If there are none, it copies nothing. Earlier segments become hard links.
+// after its last block that another creator points to. It returns how many blocks it has omitted. If there are
+// none, it copies nothing. Earlier segments become hard links.
 func CopyWithoutUnwitnessed(
 	options Options,
 	targetDirectory string,
 	creator block.MemberID,
-	isKeyRetired func(block.PublicKey) bool,
 ) (omittedCount uint64, err error) {
 	sourceOptions := options
 	sourceOptions.FS = &overlayFS{FS: options.FS, files: map[string]*overlayFile{}}
@@ -27,7 +26,7 @@ func CopyWithoutUnwitnessed(
 	}
 	defer func() { err = errors.Join(err, source.Close()) }()
 	view := source.Durable()
-	keptSequence, firstSegment, err := view.findWitnessed(creator, isKeyRetired)
+	keptSequence, firstSegment, err := view.findWitnessed(creator)
 	if err != nil || keptSequence == view.Head(creator).Sequence {
 		return 0, err
 	}
@@ -49,10 +48,7 @@ func CopyWithoutUnwitnessed(
 }
 
 // findWitnessed returns the last block of creator that must stay, and a segment before which it has no later block.
-func (v View) findWitnessed(
-	creator block.MemberID,
-	isKeyRetired func(block.PublicKey) bool,
-) (sequence uint64, segment uint32, _ error) {
+func (v View) findWitnessed(creator block.MemberID) (sequence uint64, segment uint32, _ error) {
 	// firstSequence is the lowest of creator in the segments from segment on.
 	firstSequence := v.Head(creator).Sequence + 1
 	visit := func(group Group) error {
@@ -67,17 +63,6 @@ func (v View) findWitnessed(
 				continue
 			}
 			firstSequence = min(firstSequence, signed.First)
-			hashed, err := block.HashRange(*signed)
-			if err != nil {
-				return err
-			}
-			credential, err := v.CredentialAt(hashed.LastID())
-			if err != nil {
-				return err
-			}
-			if isKeyRetired(credential.Key) {
-				sequence = max(sequence, signed.Last())
-			}
 		}
 		return nil
 	}

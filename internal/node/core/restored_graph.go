@@ -12,19 +12,13 @@ import (
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/membership"
 	"github.com/salvora/blocklace/internal/node/datadir"
-	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/roster"
 )
 
 // RemoveUnwitnessedBlocks removes from the graph of a backup, unpacked in directory, the own blocks that may never
 // have left the organization. An earlier restore can have signed their sequences again, and a node would show them to
 // its peers at once. They return from the peers, or from the own chain's log once its end is confirmed.
-func RemoveUnwitnessedBlocks(
-	directory string,
-	genesis *roster.Roster,
-	self block.MemberID,
-	keyring sequencer.Keyring,
-) error {
+func RemoveUnwitnessedBlocks(directory string, genesis *roster.Roster, self block.MemberID) error {
 	fileSystem, logger := vfs.Default, slog.New(slog.DiscardHandler)
 	state, _ := membership.Check(membership.Options{
 		FS: fileSystem, Directory: filepath.Join(directory, datadir.Membership), Genesis: genesis, Logger: logger,
@@ -33,15 +27,10 @@ func RemoveUnwitnessedBlocks(
 	if state.IsBarred(self) || !slices.ContainsFunc(state.Roster.Members(), mayBePeer) {
 		return nil // The blocks could return from no peer.
 	}
-	// A key is destroyed only after a peer has stored its blocks.
-	isKeyDestroyed := func(key block.PublicKey) bool {
-		_, isHeld := keyring.Signer(key)
-		return !isHeld
-	}
 	source := filepath.Join(directory, datadir.Graph)
 	target := source + ".new"
 	options := blockstore.Options{FS: fileSystem, Directory: source, NetworkID: genesis.NetworkID(), Logger: logger}
-	omittedCount, err := blockstore.CopyWithoutUnwitnessed(options, target, self, isKeyDestroyed)
+	omittedCount, err := blockstore.CopyWithoutUnwitnessed(options, target, self)
 	if err == nil && omittedCount > 0 {
 		err = errors.Join(fileSystem.RemoveAll(source), fileSystem.Rename(target, source))
 	}

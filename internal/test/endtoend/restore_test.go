@@ -3,6 +3,7 @@ package endtoend
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"os"
@@ -180,10 +181,20 @@ func TestBackupOfADiscardedHistoryRaisesTheAlarmAndConvictsNobody(t *testing.T) 
 	restore(older)
 	startAll(organizations...)
 	peer.waitForBlock(t, o.appendRecord().String())
+	peer.stopAll()
+	o.switchSigningKey()
+	startAll(peer)
+	peer.waitForBlock(t, o.appendRecord().String())
 
 	restore(discarded)
 	o.startNodes(0, 1, 2)
-	o.waitForMonitoring(0, "/readyz", http.StatusServiceUnavailable, "the log has committed another")
+	waitUntil(t, func() error {
+		status, _, err := tryLace(t, "--profile", o.Profile, "status")
+		if !strings.Contains(status, "ALARM") || !strings.Contains(status, ", 0 convicted") {
+			return fmt.Errorf("the status is %q with error %w, expected the alarm and no conviction", status, err)
+		}
+		return nil
+	})
 	restore(older)
 	startAll(o)
 	peer.waitForBlock(t, o.appendRecord().String())
