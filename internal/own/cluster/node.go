@@ -357,6 +357,7 @@ func (n *Node) Advance() error {
 			return err
 		}
 	}
+	n.pairing.answerReleaseQueries()
 	n.reportExcludedSiblings()
 	n.record.startWrite()
 	return n.recovery.answerQueries()
@@ -434,15 +435,14 @@ func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 		// They withdraw a confirmation and stop appends, which a recovering node must not miss.
 		return n.options.Application.HandleMessage(peer.nodeIndex, message)
 	}
-	if !n.IsParticipating() {
-		return nil
-	}
-	// A release is granted to either sibling, whatever this node has promised.
+	// A release is granted to either sibling, whatever this node has promised, and also while it waits for an operator.
 	if query, isRelease := message.(*clusterwire.ReleaseQuery); isRelease {
-		n.pairing.handleReleaseQuery(peer, query)
+		if n.consensus.isStarted() || n.recovery.findSilentSibling() == nil {
+			n.pairing.handleReleaseQuery(peer, query)
+		}
 		return nil
 	}
-	if n.record.excludes(peer) {
+	if !n.IsParticipating() || n.record.excludes(peer) {
 		return nil
 	}
 	switch message := message.(type) {

@@ -169,6 +169,11 @@ func (p *pairing) advance() {
 			p.record.Voucher = peer.getRaftID()
 			peer.pendingPromise = nil
 		}
+	}
+}
+
+func (p *pairing) answerReleaseQueries() {
+	for _, peer := range p.siblings {
 		// The partner has no quorum if this node dies before it answers, so an unrelated write must not delay that.
 		if peer.pendingRelease != nil && (p.record.isDurable() || p.record.isDurablyWithoutVoucher()) {
 			peer.send(&clusterwire.ReleaseAnswer{Serial: peer.pendingRelease.Serial})
@@ -187,7 +192,8 @@ func (p *pairing) unpair(peer *sibling) {
 	if p.record.Voucher == peer.getRaftID() {
 		p.record.Voucher = raft.None
 	}
-	if peer == p.getPartner() {
+	// Until Raft has started, the promise is only what the disk says.
+	if peer == p.getPartner() && p.consensus.isStarted() {
 		p.requestRelease()
 	}
 }

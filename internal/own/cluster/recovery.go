@@ -142,7 +142,7 @@ func (r *recovery) findVoucher() *sibling {
 			continue
 		}
 		other := r.siblings.getOther(peer).answer
-		if other == nil && r.isHistoryDisputed(peer) {
+		if !r.hasValidAnswer(peer) || other == nil && r.isHistoryDisputed(peer) {
 			continue
 		}
 		if r.record.Promise == peer.getRaftID() || other != nil && !other.HasVoucher {

@@ -317,3 +317,33 @@ func TestTwoNodesContinueIfTheLeaderFailsRightAfterABootstrap(t *testing.T) {
 		follower.appendRecords(1)
 	}
 }
+
+func TestVoucherOnADiskFromBeforeARestoreDoesNotStopItsSiblings(t *testing.T) {
+	t.Parallel()
+	// The old disk's history is the higher one in about half of the seeds.
+	for seed := range testtool.SelectCaseCount[uint64](16) {
+		c := startCluster(t, seed)
+		stale, partner, third := c.nodes[0], c.nodes[1], c.nodes[2]
+		stale.appendRecords(300)
+		c.checkAcknowledged()
+		pairWithoutThird := func() {
+			third.kill()
+			c.waitUntil("the pairing", func() bool { return stale.Status().IsPaired && partner.Status().IsPaired })
+		}
+		pairWithoutThird()
+		snapshot := stale.disk.TakeSnapshot()
+		c.startRestored(nil)
+		c.waitUntilReady()
+		partner.appendRecords(1)
+		if isPairedAgain := seed%2 == 0; isPairedAgain {
+			pairWithoutThird()
+			stale.kill()
+		} else {
+			c.killAll()
+		}
+		stale.disk.Restore(snapshot)
+		c.startAll()
+		c.waitUntil("two ready nodes", func() bool { return partner.isReady() && third.isReady() })
+		third.appendRecords(1)
+	}
+}
