@@ -18,5 +18,5 @@ at the last block that a peer has confirmed: a node that restarts in a partition
 
 **Cost.** A restore reads the graph backwards to the last witnessed own block, and rewrites it from there if later ones exist.
 
-**What remains.** A volume snapshot or a disk of the discarded history is used as it is, and still convicts. So can a merged range
+**What remains.** Three volume snapshots of the discarded history are used as they are, and still convict. So can a merged range
 that holds both witnessed and discarded blocks.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -243,20 +244,44 @@ func (r *Replica) SubmitUpdate(update []byte, done func(error)) {
 // HandleOpen implements network.Handler.
 func (r *Replica) HandleOpen(link network.Link) {
 	r.post(func() {
-		opened := &connection{link: link}
-		opened.neighbor = r.table.AddNeighbor(link, opened)
-		opened.source = r.fetcher.AddSource(link, opened.neighbor)
-		opened.exchange = r.registry.NewExchange(opened)
-		opened.exchange.IsSibling = opened.neighbor.IsSibling()
-		r.links.add(opened)
-		r.links.closeBarred(r.registry.State())
-		r.secondHolders.askSiblings()
+		if r.links.isHolding {
+			r.links.held = append(r.links.held, link)
+		} else {
+			r.openLink(link)
+		}
 	})
+}
+
+// SetLinksHeld keeps the replica from reading and writing the links that open from now on, or ends that for all.
+func (r *Replica) SetLinksHeld(isHeld bool) {
+	r.post(func() {
+		if r.links.isHolding = isHeld; !isHeld {
+			for _, link := range r.links.held {
+				r.openLink(link)
+			}
+			r.links.held = nil
+		}
+	})
+}
+
+func (r *Replica) openLink(link network.Link) {
+	opened := &connection{link: link}
+	opened.neighbor = r.table.AddNeighbor(link, opened)
+	opened.source = r.fetcher.AddSource(link, opened.neighbor)
+	opened.exchange = r.registry.NewExchange(opened)
+	opened.exchange.IsSibling = opened.neighbor.IsSibling()
+	r.links.add(opened)
+	r.links.closeBarred(r.registry.State())
+	r.secondHolders.askSiblings()
 }
 
 // HandleClose implements network.Handler.
 func (r *Replica) HandleClose(link network.Link) {
 	r.post(func() {
+		if index := slices.Index(r.links.held, link); index >= 0 {
+			r.links.held = slices.Delete(r.links.held, index, index+1)
+			return
+		}
 		closed := r.links.remove(link, r.options.Loop.Now())
 		r.server.RemoveLink(link)
 		r.fetcher.RemoveSource(closed.source)

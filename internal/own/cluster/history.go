@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
+	"github.com/salvora/blocklace/internal/own/raftlog"
 )
 
 // A restore or a bootstrap discards the end of the log, which a rolled-back disk can bring back. So the upper bits of
@@ -53,6 +55,52 @@ func (r *recovery) hasValidAnswer(peer *sibling) bool {
 func (r *recovery) isHistoryDisputed(peer *sibling) bool {
 	own := r.getOwnPosition()
 	return isAheadInHistory(own, peer.answer) || isAheadInHistory(peer.answer, own)
+}
+
+// holdGraph keeps the graph to itself. A disk from before a restore can have signed blocks whose sequences were signed
+// again, and any neighbor that saw one would convict the organization. Raft does not start meanwhile, so that the log
+// still tells the disk's history after another restart.
+func (r *recovery) holdGraph() {
+	if r.OwnHead.Sequence > 0 {
+		r.unverifiedHead = r.OwnHead
+		r.Graph.SetLinksHeld(true)
+	}
+}
+
+func (r *recovery) isGraphHeld() bool { return r.unverifiedHead.Sequence > 0 }
+
+func (r *recovery) releaseGraph() {
+	if r.isGraphHeld() {
+		r.unverifiedHead = block.ID{}
+		r.Graph.SetLinksHeld(false)
+	}
+}
+
+// compareHistories follows each answer of peer, and tells the graph what the three disks' histories imply.
+func (r *recovery) compareHistories(peer *sibling) {
+	own, answer, other := r.Log.Last(), peer.answer, r.siblings.getOther(peer).answer
+	isSameHistory := func(first, second raftlog.Position) bool { return getHistory(first.Term) == getHistory(second.Term) }
+	// Beside an empty sibling, this disk can be the only intact one.
+	hasEmptySibling := other != nil && (answer.Last.Index == 0 || other.Last.Index == 0)
+	// Siblings whose restore or bootstrap is in progress have signed nothing again, and wait for this node.
+	isRestoring := func(chain clusterwire.ChainState) bool {
+		return chain.IsRestored || chain.IsEmpty && !chain.IsConfirmed
+	}
+	areBothRestoring := other != nil && isRestoring(answer.Chain) && isRestoring(other.Chain)
+	isHistoryShared := answer.Last.Index > 0 && isSameHistory(own, answer.Last)
+	if answer.HasOwnHead || isHistoryShared || hasEmptySibling || areBothRestoring {
+		r.releaseGraph()
+	}
+	if other == nil || own.Index == 0 {
+		return
+	}
+	// A sibling from another history may hold its links for good. It has the one bad disk, so the other one suffices.
+	for _, current := range r.siblings {
+		stale := r.siblings.getOther(current).answer
+		if isSameHistory(own, current.answer.Last) && current.answer.Last.Index > 0 && !isSameHistory(own, stale.Last) {
+			r.Graph.RecoverFromOneSibling(current.nodeIndex)
+		}
+	}
 }
 
 // History returns the number of the current term's history. It is 0 in a log that has never begun one.

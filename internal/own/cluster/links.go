@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 )
@@ -48,6 +49,7 @@ type session struct {
 	// hasVoucher is from the sibling's last promise.
 	hasVoucher bool
 	// These are the sibling's requests that wait for this node's disk.
+	queriedHead    block.ID
 	isAnswerDue    bool
 	pendingPromise *clusterwire.Promise
 	// holdsPromisedGraph reports whether this node's graph holds what the sibling's did after pendingPromise.

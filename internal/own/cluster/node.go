@@ -32,6 +32,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
@@ -65,6 +66,9 @@ type Application interface {
 	GetLoad() (delay time.Duration, isAvailable bool)
 	// GetChainState returns the state that a recovering sibling is told.
 	GetChainState() clusterwire.ChainState
+
+	// HasBlock reports whether the applied entries hold an own block.
+	HasBlock(id block.ID) (bool, error)
 
 	// HandleRecoveryAnswer receives the GetChainState of each sibling on whose answer the node starts.
 	HandleRecoveryAnswer(state clusterwire.ChainState) error
@@ -101,6 +105,8 @@ type Options struct {
 	Bootstrap bool
 	Process   *Process
 	Graph     Graph
+	// OwnHead, unless it is zero, is the last own block in Graph, which holds its links until that block is verified.
+	OwnHead block.ID
 }
 
 // Counters are totals since New.
@@ -171,6 +177,7 @@ func Open(options Options) (*Node, error) {
 	n.consensus.deferEntries = n.batcher.deferEntries
 	n.consensus.onLeaderChange = n.handleLeaderChange
 	n.recovery.onStart = n.handleStart
+	n.recovery.holdGraph()
 	n.record.onWritten = n.fence.announce
 	n.reportExcludedSiblings()
 	return n, nil
@@ -427,7 +434,7 @@ func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 	peer.silentTicks = 0
 	switch message := message.(type) {
 	case *clusterwire.RecoveryQuery:
-		peer.isAnswerDue = true
+		peer.isAnswerDue, peer.queriedHead = true, message.OwnHead
 		return nil
 	case *clusterwire.RecoveryAnswer:
 		return n.recovery.handleAnswer(peer, message)

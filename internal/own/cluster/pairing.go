@@ -20,8 +20,10 @@ const absentWriteTicks = 100
 
 // Graph is the node's copy of the shared graph, which recovers from the same siblings as the log.
 type Graph interface {
-	// RecoverFromOneSibling reports the sibling on whose voucher the node starts.
+	// RecoverFromOneSibling reports a sibling that vouches for the node, or the only one with a current disk.
 	RecoverFromOneSibling(nodeIndex int)
+	// SetLinksHeld keeps the graph from using any link, or ends that.
+	SetLinksHeld(isHeld bool)
 	// ResumeRecovery reports that the node has reopened its storage without a restart.
 	ResumeRecovery()
 	// SetExcludedSiblings has a bit for the node index of each sibling with which the node is no quorum. It precedes a

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 )
@@ -33,6 +34,8 @@ type recovery struct {
 	// isOverridden accepts the answers of fewer than both siblings.
 	isOverridden bool
 	startTick    uint64
+	// unverifiedHead is Options.OwnHead while the graph holds its links, and otherwise zero.
+	unverifiedHead block.ID
 }
 
 // resume starts Raft at once if the log still holds what this process has acknowledged.
@@ -43,6 +46,7 @@ func (r *recovery) resume(memory *memory) (isResumed bool, err error) {
 	}
 	r.Log.SetVote(memory.term, memory.vote)
 	r.isComplete = true
+	r.releaseGraph()
 	r.Graph.ResumeRecovery()
 	if memory.isPaired {
 		r.Graph.RecoverFromOneSibling(getNodeIndex(r.record.Promise))
@@ -56,6 +60,7 @@ func (r *recovery) override() error {
 	}
 	r.Logger.Warn("the operator has overridden the wait for a sibling")
 	r.isOverridden = true
+	r.releaseGraph()
 	r.record.Voucher = raft.None // The log may never reach that sibling's.
 	return r.adoptTerm()
 }
@@ -69,7 +74,7 @@ func (r *recovery) tick() {
 // query is repeated, because a sibling can lose the uncommitted end of the log that it reported.
 func (r *recovery) query(peer *sibling) {
 	if !r.isComplete {
-		peer.send(&clusterwire.RecoveryQuery{})
+		peer.send(&clusterwire.RecoveryQuery{OwnHead: r.unverifiedHead})
 	}
 }
 
@@ -99,6 +104,9 @@ func (r *recovery) createAnswer(peer *sibling) (answer *clusterwire.RecoveryAnsw
 	}
 	answer.Term, _ = r.Log.GetVote()
 	answer.Chain.IsConfirmed = answer.Chain.IsConfirmed && r.isComplete
+	if answer.HasOwnHead, err = r.Application.HasBlock(peer.queriedHead); err != nil {
+		return nil, err
+	}
 	if r.consensus.isLeader() {
 		answer.Match.Index = r.consensus.getProgress(peer).Match
 		answer.Match.Term, err = r.Log.GetTerm(answer.Match.Index)
@@ -112,6 +120,7 @@ func (r *recovery) handleAnswer(peer *sibling, answer *clusterwire.RecoveryAnswe
 		answer.Last.Index = min(answer.Last.Index, earlier.Last.Index)
 	}
 	peer.answer = answer
+	r.compareHistories(peer)
 	return r.adoptTerm()
 }
 
@@ -156,7 +165,7 @@ func (r *recovery) findVoucher() *sibling {
 func (r *recovery) adoptTerm() error {
 	partner := r.findVoucher()
 	isAnswerMissing := r.findSilentSibling() != nil && partner == nil
-	if r.consensus.isStarted() || isAnswerMissing && !r.isOverridden || r.isSelfOutvoted() {
+	if r.consensus.isStarted() || isAnswerMissing && !r.isOverridden || r.isSelfOutvoted() || r.isGraphHeld() {
 		return nil
 	}
 	storedTerm, vote := r.Log.GetVote()
@@ -263,6 +272,10 @@ func (r *recovery) describeWait() string {
 	case !r.consensus.isStarted() && r.isSelfOutvoted():
 		return "an operator, because its log belongs to a history that a restore of its siblings has discarded; " +
 			"keep a copy of its own chain, and empty its data directory"
+	case !r.consensus.isStarted() && r.findSilentSibling() == nil:
+		const format = "a sibling's chain to hold own block %s; if this disk is from before a restore that has lost " +
+			"that block, keep a copy of its own chain, and empty its data directory"
+		return fmt.Sprintf(format, r.unverifiedHead)
 	case !r.consensus.isStarted():
 		const format = "an answer from node %d, because this node cannot tell whether its disk was rolled back"
 		return fmt.Sprintf(format, r.findSilentSibling().nodeIndex)

@@ -159,7 +159,11 @@ func (m *DelayReport) code(c *binenc.Codec) {
 	binenc.CodeNumber(c, &m.SyncDuration, MaxDuration, "sync duration")
 }
 
-func (*RecoveryQuery) code(*binenc.Codec) {}
+func (m *RecoveryQuery) code(c *binenc.Codec) {
+	c.CodeArray(m.OwnHead.Creator[:])
+	c.CodeInteger(&m.OwnHead.Sequence)
+	c.CodeArray(m.OwnHead.Hash[:])
+}
 
 func (m *RecoveryAnswer) code(c *binenc.Codec) {
 	codeCounters(c, &m.Term, &m.Last.Term, &m.Last.Index, &m.Match.Term, &m.Match.Index)
@@ -168,6 +172,8 @@ func (m *RecoveryAnswer) code(c *binenc.Codec) {
 	c.CodeBool(&m.HasVoucher)
 	c.CodeBool(&m.Chain.IsConfirmed)
 	c.CodeBool(&m.Chain.IsRestored)
+	c.CodeBool(&m.Chain.IsEmpty)
+	c.CodeBool(&m.HasOwnHead)
 }
 
 func (m *ConfirmationQuery) code(c *binenc.Codec) {

@@ -119,7 +119,10 @@ type AppliedState struct {
 }
 
 // RecoveryQuery asks what the sender, which has restarted, may have acknowledged.
-type RecoveryQuery struct{}
+type RecoveryQuery struct {
+	// OwnHead is the last own block in the sender's graph, while it must be verified.
+	OwnHead block.ID
+}
 
 // RecoveryAnswer answers RecoveryQuery.
 type RecoveryAnswer struct {
@@ -132,6 +135,8 @@ type RecoveryAnswer struct {
 	HasPromise, IsExcluded bool
 	// HasVoucher reports that Last covers all that the receiver has acknowledged.
 	HasVoucher bool
+	// HasOwnHead reports that the sender's chain holds the OwnHead of the query.
+	HasOwnHead bool
 }
 
 // ChainState is what a node knows about the end of the own chain.
@@ -140,6 +145,8 @@ type ChainState struct {
 	IsConfirmed bool
 	// IsRestored reports that a node has started from a backup since the last confirmation.
 	IsRestored bool
+	// IsEmpty reports that the node has applied the committed log, and that it has no block.
+	IsEmpty bool
 }
 
 // ConfirmationQuery asks the leader whether the end of the own chain is confirmed.

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/internal/own/ownchain"
 	"github.com/salvora/blocklace/internal/own/raftlog"
@@ -63,6 +64,8 @@ func (a application) GetLoad() (delay time.Duration, isAvailable bool) {
 }
 
 func (a application) GetChainState() clusterwire.ChainState { return a.confirmer.getChainState() }
+
+func (a application) HasBlock(id block.ID) (bool, error) { return a.chain.Contains(id) }
 
 func (a application) HandleRecoveryAnswer(state clusterwire.ChainState) error {
 	return a.confirmer.recordSiblingState(state)

@@ -238,6 +238,7 @@ func (n *node) GetQuotaRoom() quota.Room {
 func (n *node) CheckQuota() error                 { return n.cluster.quotaErr }
 func (n *node) SetRecoveredOwnSequence(uint64)    {}
 func (n *node) FetchTargets([]block.Range)        {}
+func (n *node) SetLinksHeld(bool)                 {}
 func (n *node) IsCatchingUp() bool                { return false }
 func (n *node) GetPublishInterval() time.Duration { return 100 * time.Millisecond }
 func (n *node) GetProcessingDelay() time.Duration { return n.processingDelay }

@@ -94,7 +94,10 @@ func (c *confirmer) getChainState() clusterwire.ChainState {
 	// The alarm lives in memory, so a sibling that restarts must establish the end of the chain again. An exclusion
 	// concerns only this node.
 	isEndKnown := c.isConfirmed && (c.alarm == "" || c.isExcluded)
-	return clusterwire.ChainState{IsConfirmed: isEndKnown, IsRestored: c.isRestored && !c.isConfirmed}
+	return clusterwire.ChainState{
+		IsConfirmed: isEndKnown, IsRestored: c.isRestored && !c.isConfirmed,
+		IsEmpty: c.node.IsCaughtUp() && c.chain.Head().Sequence == 0,
+	}
 }
 
 // recordSiblingState inherits a restore, because an empty node can copy a restored sibling's log and then lead.

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"fmt"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/own/cluster"
 )
 
@@ -10,6 +11,15 @@ import (
 type Marks interface {
 	MarkRestored() error
 	ClearMarks() error
+}
+
+// getUnverifiedHead returns the graph's last own block, if the disk could be from a history that its siblings have
+// discarded. A restored disk is the operator's choice, and a barred member's graph can hold blocks of a stolen key.
+func (o *Options) getUnverifiedHead() block.ID {
+	if o.IsRestored || o.Graph.IsBarred(o.Self.Member) {
+		return block.ID{}
+	}
+	return o.Store.Committed().Head(o.Self.Member)
 }
 
 // recordRestore makes a restore durable before the node acts on it. After the adoption, the log equals the graph, so

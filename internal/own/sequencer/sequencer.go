@@ -195,6 +195,7 @@ func New(options Options) (*Sequencer, error) {
 		Random:      random,
 		Logger:      options.Logger,
 		Bootstrap:   options.Bootstrap,
+		OwnHead:     options.getUnverifiedHead(),
 	})
 	if err != nil {
 		return nil, errors.Join(err, chain.Close())

@@ -66,50 +66,85 @@ func (n *Node) BackUpOwnChain(done func(Backup)) {
 	})
 }
 
-// isChainSafeAtPeers reports whether the peers of a stopped organization hold all that it has published: any one
-// of them if the nodes learn of the restore and so wait for every peer, and otherwise most of them.
-func (o *Organization) isChainSafeAtPeers(backup Backup) bool {
-	holderCount, publishedSequence := 0, o.publishedSequence
-	if o.formerMachine != nil { // The restore destroys its blocks too.
-		publishedSequence = max(publishedSequence, o.formerMachine.process.core.Store.Committed().Head(o.ID).Sequence)
+// findSpreadSequence returns the last block of the organization that another one holds.
+func (o *Organization) findSpreadSequence() (sequence uint64) {
+	for _, other := range o.simulation.Organizations {
+		for _, node := range other.Nodes {
+			if other != o {
+				sequence = max(sequence, node.storedSequences[o.ID])
+			}
+			if other != o && node.process != nil {
+				sequence = max(sequence, node.Core().Store.Committed().Head(o.ID).Sequence)
+			}
+		}
 	}
+	return sequence
+}
+
+// listChainHolders returns the honest peers of which two nodes, running or not, hold every block that has left the
+// stopped organization. A restore that waits for all peers needs one of them, and any other restore most peers.
+func (o *Organization) listChainHolders() (holders []*Organization) {
+	spreadSequence := o.findSpreadSequence()
 	for _, peer := range o.peers {
 		nodeCount := 0
-		for _, node := range peer.organization.listRunning() {
-			if !node.hasFaultyDisk() && node.Core().Store.Durable().Head(o.ID).Sequence >= publishedSequence {
+		for _, node := range peer.organization.Nodes {
+			heads := node.exposure.Frontier().HeadsOf(o.ID)
+			if !node.hasFaultyDisk() && (spreadSequence == 0 || len(heads) > 0 && heads[0].Sequence == spreadSequence) {
 				nodeCount++
 			}
 		}
 		// A restored roster may lack the applicant, which the nodes then cannot ask.
 		_, isFounder := o.simulation.keys.Roster.Member(peer.organization.ID)
 		if nodeCount >= 2 && peer.organization.isHonest && isFounder {
-			holderCount++
+			holders = append(holders, peer.organization)
 		}
 	}
-	return 2*holderCount > len(o.peers) || backup.isMarked && holderCount > 0
+	return holders
+}
+
+// markSnapshot returns snapshot with the mark of a restore. It uses a disk of its own, since a node's can be full.
+func (n *Node) markSnapshot(snapshot *simdisk.Snapshot) *simdisk.Snapshot {
+	disk := simdisk.New(0)
+	disk.Restore(snapshot)
+	n.simulation.check(n, datadir.Marks{FS: disk.FS(), Path: dataDirectory}.MarkRestored())
+	return disk.TakeSnapshot()
 }
 
 // RestoreAll kills all three nodes and restores a backup. Afterwards the checks
-// expect only what the organization had published: its blocks and erasure tags.
+// expect only what had reached other organizations: its blocks and erasure tags.
 func (o *Organization) RestoreAll(backup Backup) {
 	if o.formerMachine != nil {
 		o.formerMachine.Stop()
 	}
 	for index, node := range o.Nodes {
-		node.RollBack(backup.Disks[index])
+		snapshot := backup.Disks[index]
 		if backup.isMarked {
-			o.simulation.check(node, datadir.Marks{FS: node.Disk.FS(), Path: dataDirectory}.MarkRestored())
+			snapshot = node.markSnapshot(snapshot)
 		}
+		node.RollBack(snapshot)
 	}
 	o.isRestoring = true
-	o.restoreCount, o.restoredSequence, o.pendingOperationCount = o.restoreCount+1, o.publishedSequence, 0
+	o.restoreCount, o.restoredSequence, o.pendingOperationCount = o.restoreCount+1, o.findSpreadSequence(), 0
 	o.mayDiverge, o.isRotating = backup.mayDiverge, false
 	o.simulation.checker.ForgetChainAfter(o.ID, o.restoredSequence)
 	for _, record := range o.records {
 		record.mayBeLost = true
 		record.isAbandoned = record.isAbandoned || !record.IsAcknowledged() || record.ID.Sequence > o.restoredSequence
-		record.isErased = record.isErased && record.Content != nil &&
-			o.simulation.checker.HasTag(block.ErasureTag(record.Content.Metadata.Salt, record.ID.Sequence))
+		record.isErased = record.isErased && record.Content != nil && o.simulation.checker.HasTag(
+			block.ErasureTag(record.Content.Metadata.Salt, record.ID.Sequence), o.restoredSequence)
+	}
+}
+
+// emptyDiscardedDisks plays the operator, who empties a disk from before a restore if its node asks for that.
+func (o *Organization) emptyDiscardedDisks() {
+	for _, node := range o.listRunning() {
+		waitingFor := node.Core().Sequencer.Status().WaitingFor
+		isAsking := strings.Contains(waitingFor, "empty its data directory") ||
+			strings.Contains(waitingFor, "wipe this node's own chain")
+		if isAsking && node.isFromBeforeRestore && !o.keepsDiscardedDisks {
+			node.Wipe()
+			node.Start()
+		}
 	}
 }
 
@@ -150,7 +185,9 @@ func (o *Organization) overrideAbsentPeers() {
 // the published chain. The nodes must then raise the alarm instead of signing,
 // and the operator wipes them so that they adopt the chain from their peers.
 func (o *Organization) handleDivergence() {
-	running := o.listRunning()
+	running := slices.DeleteFunc(o.listRunning(), func(node *Node) bool {
+		return node.isFromBeforeRestore || node.isFencedByOldDisk
+	})
 	if !o.mayDiverge ||
 		!slices.ContainsFunc(running, func(node *Node) bool { return node.Core().Sequencer.Status().Alarm != "" }) {
 		return

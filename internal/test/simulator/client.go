@@ -150,7 +150,8 @@ func (n *Node) checkRetryable(err error) {
 	n.simulation.logf("%v refuses a request: %v", n, err)
 	isRetryable := errors.Is(err, sequencer.ErrUnavailable) || errors.Is(err, sequencer.ErrOverloaded) ||
 		errors.Is(err, sequencer.ErrQuotaExhausted) && n.simulation.config.Settings.Quota == smallQuota ||
-		errors.Is(err, sequencer.ErrSigningStopped) && (n.organization.mayDiverge || n.organization.formerMachine != nil)
+		errors.Is(err, sequencer.ErrSigningStopped) &&
+			(n.organization.mayDiverge || n.organization.formerMachine != nil || n.isFromBeforeRestore || n.isFencedByOldDisk)
 	if !isRetryable && n.organization.isHonest {
 		n.simulation.failf("%v has refused a valid request for good: %v", n, err)
 	}

@@ -85,6 +85,7 @@ func (n *Node) Corrupt(bitCount int, isEligible func(path string) bool) {
 func (n *Node) loseData(cause string) {
 	n.Kill()
 	n.simulation.logf("%v %s", n, cause)
+	n.isFromBeforeRestore = false
 	n.dataLossCount++
 	n.hasLostData, n.promisedFrontier, n.promisedProofs = true, nil, nil
 }
@@ -98,10 +99,12 @@ func (n *Node) IsReady() bool {
 func (s *Simulation) noteRecoveries() {
 	for _, organization := range s.Organizations {
 		organization.handleDivergence()
+		organization.emptyDiscardedDisks()
 		organization.excludeDishonestPeers()
 		organization.overrideAbsentPeers()
 		for _, node := range organization.Nodes {
 			node.hasLostData = node.hasLostData && !node.IsReady()
+			node.isFromBeforeRestore = node.isFromBeforeRestore && node.hasLostData
 		}
 	}
 }

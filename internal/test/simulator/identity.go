@@ -74,15 +74,23 @@ func (f *FormerMachine) Stop() {
 		return
 	}
 	o.simulation.logf("the former machine of %v stops", f.node)
-	o.publishedSequence = max(o.publishedSequence, f.process.core.Store.Committed().Head(o.ID).Sequence)
 	o.formerMachine = nil
 	f.process.killLoops()
 	f.detach()
 }
 
 // checkSuperseded fails the run if a process gives up its node index although no other machine has run with it.
+// A disk from before a restore can also name a process whose clock was ahead. The operator then restarts the node.
 func (n *Node) checkSuperseded() {
-	if !n.wasReplaced {
+	if n.organization.hasSeenOldDisk && n.simulation.config.MaxClockOffset > 0 && !n.wasReplaced {
+		n.isFencedByOldDisk = true
+		n.simulation.Clock.Schedule(0, func() {
+			if n.isFencedByOldDisk = false; n.process != nil {
+				n.Kill()
+				n.Start()
+			}
+		})
+	} else if !n.wasReplaced {
 		n.simulation.failf("%v has stopped as superseded, but was never replaced", n)
 	}
 }

@@ -36,7 +36,11 @@ var faultKinds = []faultKind{
 	}},
 	{"wipe", damageDisk(func(_ *injector, target *Node) { target.Wipe() })},
 	{"rollback", damageDisk(func(i *injector, target *Node) {
-		target.RollBack(selectOne(i.random, i.backups[target.organization]...).Disks[target.peer.NodeIndex])
+		if target.organization.restoreCount > 0 && i.random.IntN(2) == 0 {
+			i.rollBackAcrossRestore(target)
+		} else {
+			target.RollBack(selectOne(i.random, i.backups[target.organization]...).Disks[target.peer.NodeIndex])
+		}
 	})},
 	{"corruption", damageDisk((*injector).corruptDisk)},
 	{"file damage", damageDisk((*injector).damageFiles)},
@@ -69,9 +73,10 @@ type injector struct {
 	kinds   []faultKind
 	meanGap time.Duration
 	// victim gets most faults, since faults in one organization interact most.
-	victim      *Organization
-	backups     map[*Organization][]Backup
-	hasRestored bool
+	victim  *Organization
+	backups map[*Organization][]Backup
+	// discarded has the backups, and the last disks, from before the run's restore. It is empty until then.
+	discarded   []Backup
 	pendingEnds []func()
 	counts      map[string]int
 }
@@ -237,19 +242,62 @@ func (i *injector) leaveStaleMajority(target *Node) func() {
 // relies on the others for its chain.
 func (i *injector) restoreOrganization(target *Node) func() {
 	o := target.organization
-	if i.hasRestored || !o.isHonest {
+	if len(i.discarded) > 0 || !o.isHonest {
 		return nil
 	}
 	o.PowerOff()
 	i.Clock.RunFor(i.config.RoundTrip + 100*time.Millisecond)
 	backup := selectOne(i.random, i.backups[o]...)
-	if len(o.listRunning()) > 0 || !o.isChainSafeAtPeers(backup) {
+	holders := o.listChainHolders()
+	if len(o.listRunning()) > 0 || len(holders) == 0 {
 		o.Start()
 		return nil
 	}
-	i.hasRestored, i.backups[o] = true, []Backup{newBackup(simdisk.New(0))}
+	// Without the mark, the nodes take snapshots for a restart.
+	backup.isMarked = backup.isMarked || 2*len(holders) <= len(o.peers) || i.random.IntN(2) == 0
+	if backup.isMarked {
+		i.discarded = append(i.backups[o], o.SnapshotDisks())
+	} else {
+		i.discarded = []Backup{newBackup(simdisk.New(0))}
+	}
+	i.backups[o] = []Backup{newBackup(simdisk.New(0))}
 	o.RestoreAll(backup)
+	if i.random.IntN(2) == 0 {
+		return o.Start
+	}
+	return i.interruptRestore(o, holders)
+}
+
+// interruptRestore restarts the restored nodes while the peers with their chain are down. Afterwards it tries to bring
+// back one of their old disks, which independent faults rarely do within a run.
+func (i *injector) interruptRestore(o *Organization, holders []*Organization) func() {
+	for _, holder := range holders {
+		holder.PowerOff()
+	}
+	for range 1 + i.random.IntN(3) {
+		o.PowerOff()
+		o.Start()
+		i.Clock.RunFor(i.Clock.DrawDuration(0, 3*time.Second))
+	}
+	for _, holder := range holders {
+		holder.Start()
+	}
+	target := selectOne(i.random, o.Nodes...)
+	if !i.Clock.RunUntil(3*time.Second, target.mayLoseDisk) {
+		return o.Start
+	}
+	i.Clock.RunFor(i.Clock.DrawDuration(0, time.Second))
+	if target.mayLoseDisk() {
+		selectOne(i.random, o.PowerOff, target.Kill)()
+		i.rollBackAcrossRestore(target)
+	}
 	return o.Start
+}
+
+func (i *injector) rollBackAcrossRestore(target *Node) {
+	i.counts["rollback to before a restore"]++
+	target.RollBack(selectOne(i.random, i.discarded...).Disks[target.peer.NodeIndex])
+	target.isFromBeforeRestore, target.organization.hasSeenOldDisk = true, true
 }
 
 // blockSomePairs blocks random directed pairs, so most partitions are one-way and not transitive.

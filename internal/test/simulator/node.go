@@ -53,6 +53,13 @@ type Node struct {
 	// hasLostData is set from a loss of synced data until the node has recovered.
 	hasLostData   bool
 	dataLossCount int
+	// isFromBeforeRestore is set while the disk is one that a restore of all three nodes has discarded, and its node
+	// has not been ready. It can hold blocks that the restore has lost, which no other node may ever expose.
+	isFromBeforeRestore bool
+	// isFencedByOldDisk is set until the operator has restarted a process that such a disk has superseded.
+	isFencedByOldDisk bool
+	// storedSequences has the highest block of each creator that a stopped process had in its store.
+	storedSequences map[block.MemberID]uint64
 	// promisedFrontier and promisedProofs are what the node has exposed, and so must keep.
 	promisedFrontier block.Frontier
 	promisedProofs   []block.MemberID
@@ -219,9 +226,11 @@ func (p *process) killLoops() {
 }
 
 func (n *Node) stop(detach func(*simnet.Network, network.Peer), stopDisk func()) {
-	if stopped, o := n.process, n.organization; stopped != nil {
+	if stopped := n.process; stopped != nil {
 		n.process, n.promisedFrontier = nil, n.exposure.Frontier()
-		o.publishedSequence = max(o.publishedSequence, stopped.core.Store.Committed().Head(o.ID).Sequence)
+		for _, head := range stopped.core.Store.Committed().MainHeads() {
+			n.storedSequences[head.Creator] = max(n.storedSequences[head.Creator], head.Sequence)
+		}
 		stopped.killLoops()
 		detach(n.simulation.mesh, n.peer)
 		detach(n.simulation.documents, n.peer)
@@ -290,7 +299,7 @@ func isInGoodStanding(graph *replica.Replica, peer *Organization) bool {
 
 // inspectBlocks checks what the node exposes. Only a job can change that.
 func (n *Node) inspectBlocks() {
-	if n.process == nil {
+	if n.process == nil || n.isFromBeforeRestore {
 		return
 	}
 	_, err := n.exposure.Inspect(exposedView{n.Core().Store.Durable()})

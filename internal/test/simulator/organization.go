@@ -36,8 +36,10 @@ type Organization struct {
 	destroyedKeyCount int
 	keyring           *signer.Keyring
 	records           []*Record
-	// publishedSequence is the highest own sequence that a stopped node had in its store.
-	publishedSequence uint64
+	// hasSeenOldDisk is set once a disk from before the restore has returned.
+	hasSeenOldDisk bool
+	// keepsDiscardedDisks keeps the operator from emptying a disk from before a restore.
+	keepsDiscardedDisks bool
 	// restoredSequence is the last own block that survived a restore of all three nodes.
 	restoredSequence uint64
 	// isRestoring is set from a restore until all three nodes have been ready.
@@ -72,6 +74,7 @@ func (s *Simulation) newOrganization(index int, member *testnetwork.Member) *Org
 		node := &Node{
 			Disk: simdisk.New(s.random.Uint64()), simulation: s, organization: o,
 			peer: network.Peer{Member: o.ID, NodeIndex: nodeIndex}, exposure: s.checker.AddNode(o.ID),
+			storedSequences: map[block.MemberID]uint64{},
 		}
 		for _, sibling := range o.Nodes {
 			s.mesh.Connect(node.peer, sibling.peer, false)

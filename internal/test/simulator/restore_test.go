@@ -80,3 +80,49 @@ func TestRestoredNodesDenyNoBlockUntilTheirChainIsBack(t *testing.T) {
 		s.WaitForSync()
 	}
 }
+
+func TestDiskFromBeforeARestoreShowsNoDiscardedBlock(t *testing.T) {
+	t.Parallel()
+	for variant := range 8 {
+		isBootstrap, isIdle, isJointRestart := variant&1 != 0, variant&2 != 0, variant&4 != 0
+		s := startScenario(t, Config{OrganizationCount: 2})
+		o := s.Organizations[0]
+		o.appendAndWait(1)
+		s.WaitForSync()
+		backup := o.SnapshotDisks()
+		if backup.isMarked = true; isBootstrap {
+			backup = newBackup(simdisk.New(0))
+		}
+		heal := s.Isolate(s.Organizations[1].Nodes...)
+		o.appendAndWait(3)
+		s.Clock.RunFor(5 * time.Second)
+		stale := o.Nodes[variant%3]
+		snapshot := stale.Disk.TakeSnapshot()
+		o.PowerOff()
+		s.Clock.RunFor(5 * time.Second)
+		heal()
+		o.RestoreAll(backup)
+		o.Start()
+		s.WaitUntilReady()
+		if !isIdle {
+			o.appendAndWait(5)
+		}
+		s.WaitForSync()
+
+		if isJointRestart {
+			o.PowerOff()
+		}
+		stale.RollBack(snapshot)
+		stale.isFromBeforeRestore, o.keepsDiscardedDisks = true, true
+		// A second start must not take the disk for a current one.
+		for range 2 {
+			stale.Kill()
+			o.Start()
+			s.Clock.RunFor(10 * time.Second)
+		}
+		o.appendAndWait(1)
+		stale.Wipe()
+		stale.Start()
+		s.CheckFinalState()
+	}
+}

@@ -79,9 +79,11 @@ func (c *Checker) AddRootKey(member block.MemberID, rootKey block.PublicKey) {
 // FindBlock returns a block that some node has exposed, or nil.
 func (c *Checker) FindBlock(id block.ID) *Block { return c.blocksByID[id] }
 
-// HasTag reports whether some node has exposed a block with tag.
-func (c *Checker) HasTag(tag block.Tag) bool {
-	return slices.ContainsFunc(c.blocks, func(exposed *Block) bool { return slices.Contains(exposed.Tags, tag) })
+// HasTag reports whether some node has exposed a block with tag, up to lastSequence.
+func (c *Checker) HasTag(tag block.Tag, lastSequence uint64) bool {
+	return slices.ContainsFunc(c.blocks, func(exposed *Block) bool {
+		return exposed.ID.Sequence <= lastSequence && slices.Contains(exposed.Tags, tag)
+	})
 }
 
 // IsOneChain reports whether exposed blocks of one creator and their ancestors
