@@ -96,6 +96,8 @@ func newRestoreCommand(env *environment) *cobra.Command {
 This is needed only when all three nodes have lost their data: one empty node recovers from its siblings.`,
 		Args: cobra.ExactArgs(1),
 	}
+	isBarred := command.Flags().Bool("barred", false,
+		"keep every own block, because the member was convicted or revoked after the backup")
 	return runOffline(command, func(directory *datadir.Directory, setup *node.Setup, arguments []string) error {
 		file, err := os.Open(arguments[0])
 		if err != nil {
@@ -108,6 +110,9 @@ This is needed only when all three nodes have lost their data: one empty node re
 		}
 		bar := env.newProgressBar("restoring", max(info.Size(), 1), progressbar.OptionShowBytes(true))
 		prepare := func(staging string) error {
+			if *isBarred {
+				return nil
+			}
 			return core.RemoveUnwitnessedBlocks(staging, setup.Roster, setup.Self.Member)
 		}
 		manifest, err := backup.Restore(io.TeeReader(file, bar), directory, setup.Roster.NetworkID(), setup.Self, prepare)

@@ -271,6 +271,8 @@ func (c *confirmer) describeMissingReport(storeSequence uint64) string {
 	peers := c.reports.classifyPeers(storeSequence, c.isRestored)
 	isEmpty := storeSequence == 0 && c.chain.Head().Sequence == 0
 	switch {
+	case c.isOverridden && c.isBarred():
+		return "" // No peer reports, and nothing is signed.
 	case c.isRestored && len(peers.missing) > 0:
 		// No general override applies: one silent peer with a later block is enough for a conviction.
 		return "these peers to report no later own block, because the own chain was restored: " +

@@ -262,7 +262,10 @@ func TestRestoredBarredMemberNamesItsWaitAndNeedsOneOverride(t *testing.T) {
 	c := startCluster(t, 1)
 	id := c.nodes[0].appendRecords(1)[0]
 	backup := c.nodes[0].takeBackup()
-	c.barredMember, c.hasNoPeers = c.member.ID, true
+	c.barredMember = c.member.ID
+	for _, member := range c.nodes {
+		member.unlinkedPeers = member.ListPeers()
+	}
 	c.startRestored(backup)
 	c.clock.RunFor(20 * time.Second)
 	if status := c.nodes[0].Status(); status.IsReadOnly || !strings.Contains(status.WaitingFor, "lace override peers") {

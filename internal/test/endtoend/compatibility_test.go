@@ -160,14 +160,14 @@ func checkFixtureData(t *testing.T, fixture string, expected fixtureContents) {
 			expectedReport = expected.Data
 			requireNoError(t, os.CopyFS(node.DataDirectory, os.DirFS(filepath.Join(fixture, "data"))))
 		} else {
-			o.unpackBackup(nodeIndex, filepath.Join(fixture, "backup.tar"))
+			runLace(t, "restore", filepath.Join(fixture, "backup.tar"), "--config", node.Config, "--barred")
 		}
 		// The offline check comes first, since a running node would take unreadable data from its siblings.
 		report := runLaceJSON[core.CheckReport](t, "check", "--config", node.Config)
 		if !reflect.DeepEqual(report, expectedReport) {
 			t.Errorf("node %d holds %+v, expected %+v", nodeIndex, report, expectedReport)
 		}
-		if nodeIndex > 0 { // The command leaves out the unwitnessed own blocks, which must be back after the start.
+		if nodeIndex > 0 { // Without --barred, the unwitnessed own blocks are left out, and must be back after the start.
 			requireNoError(t, os.RemoveAll(node.DataDirectory))
 			runLace(t, "restore", filepath.Join(fixture, "backup.tar"), "--config", node.Config)
 			runLace(t, "check", "--config", node.Config)

@@ -1,7 +1,6 @@
 package endtoend
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,8 +14,6 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/vfs"
-	lacenode "github.com/salvora/blocklace/internal/node"
-	"github.com/salvora/blocklace/internal/node/backup"
 	"github.com/salvora/blocklace/internal/node/core"
 	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -26,16 +23,6 @@ func (o *organization) stopAll() {
 	for _, process := range o.processes {
 		process.Stop()
 	}
-}
-
-// unpackBackup is `lace restore` without its removal of unwitnessed own blocks.
-func (o *organization) unpackBackup(nodeIndex int, path string) {
-	setup := testnetwork.Must(lacenode.LoadSetup(o.loadConfig(nodeIndex)))
-	directory := testnetwork.Must(datadir.Lock(o.Nodes[nodeIndex].DataDirectory))
-	defer directory.Unlock()
-	archive, keepFiles := bytes.NewReader(testnetwork.Must(os.ReadFile(path))), func(string) error { return nil }
-	_, err := backup.Restore(archive, directory, setup.Roster.NetworkID(), setup.Self, keepFiles)
-	requireNoError(o.t, err)
 }
 
 func TestContentOfAnInterruptedRestoreIsReportedAndRemoved(t *testing.T) {
