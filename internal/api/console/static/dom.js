@@ -57,7 +57,7 @@ function updateElement(current, expected) {
 
 /**
  * Makes the children of parent equal to children. Elements are changed in place, so focus, scroll offsets and a
- * click in progress survive a refresh.
+ * click in progress survive a refresh. The page gets copies, so a caller can keep children and pass them again.
  * @param {Node} parent
  * @param {Node[]} children
  */
@@ -66,9 +66,9 @@ export function updateChildren(parent, children) {
   children.forEach((child, index) => {
     const current = existing[index];
     if (!current) {
-      parent.appendChild(child);
+      parent.appendChild(child.cloneNode(true));
     } else if (current.nodeName !== child.nodeName) {
-      current.replaceWith(child);
+      current.replaceWith(child.cloneNode(true));
     } else if (current instanceof Element && child instanceof Element) {
       updateElement(current, child);
     } else if (current.nodeValue !== child.nodeValue) {

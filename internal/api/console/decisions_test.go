@@ -1,0 +1,38 @@
+package console_test
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/internal/test/testdevnet"
+)
+
+func TestOpenProposalKeepsItsAnswers(t *testing.T) {
+	network := testdevnet.Start(t, organizations[:3])
+	own := network.Organizations[0]
+	disclosure := filepath.Join(t.TempDir(), "disclosure.json")
+	id := runLace(t, own, "propose", "-", "--parties", "birch-bank,cedar-insurance", "--approvals", "1",
+		"--disclosure", disclosure)
+	page := openConsole(t, own)
+	page.waitForText("#decisions tr", "birch-bank: no answer")
+	page.submitInput("#lookup-id", id)
+	page.waitForText("#block", "birch-bank: no answer")
+
+	runLace(t, network.Organizations[1], "approve", disclosure)
+	runLace(t, network.Organizations[2], "reject", disclosure)
+	answers := []string{"birch-bank: approve", "cedar-insurance: reject"}
+	for _, answer := range answers {
+		page.waitForText("#block", answer)
+	}
+	// This spans several redraws of the panel, and a new read of the decision.
+	for start := time.Now(); time.Since(start) < 12*time.Second; time.Sleep(100 * time.Millisecond) {
+		text := evaluateScript[string](page, `document.querySelector("#block").textContent`)
+		for _, answer := range answers {
+			if !strings.Contains(text, answer) {
+				t.Fatalf("after %v the panel has the text %q, expected %q", time.Since(start), text, answer)
+			}
+		}
+	}
+}
