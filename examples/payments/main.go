@@ -15,6 +15,8 @@ import (
 	"flag"
 	"log"
 	"os"
+	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,7 +37,10 @@ type order struct {
 type application struct {
 	api *client.Client
 	// mailbox is a directory that stands for the members' own channel, which carries the disclosures.
+	// Each payee takes only its own from it.
 	mailbox string
+	// member is the ID of the program's organization.
+	member  string
 	isPayer bool
 }
 
@@ -55,11 +60,16 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	a := &application{api: api, mailbox: *mailbox, isPayer: os.Args[1] == "pay"}
+	status, err := api.GetStatus(context.Background(), &lacev1.GetStatusRequest{})
+	if err != nil {
+		log.Fatal(err)
+	}
+	a := &application{api: api, mailbox: *mailbox, member: status.GetMember(), isPayer: os.Args[1] == "pay"}
 	group, ctx := errgroup.WithContext(context.Background())
 	group.Go(func() error { return a.followDecisions(ctx, *ledgerPath) })
 	if a.isPayer {
 		group.Go(func() error { return a.proposeOrders(ctx, *ordersPath) })
+		group.Go(func() error { return a.closeOpenDecisions(ctx) })
 	} else {
 		group.Go(func() error { return a.answerProposals(ctx, *limit) })
 	}
@@ -92,10 +102,10 @@ func (a *application) followDecisions(ctx context.Context, ledgerPath string) er
 
 // handleChanges returns the orders that have become committed.
 func (a *application) handleChanges(ctx context.Context, changes []*lacev1.DecisionChange) ([]*order, error) {
-	var booked []*order
+	booked := make([]*order, len(changes))
 	var group errgroup.Group
 	group.SetLimit(concurrency)
-	for _, change := range changes {
+	for index, change := range changes {
 		current := change.GetDecision()
 		switch state := current.GetState(); {
 		case change.GetKind() == lacev1.ChangeKind_CHANGE_KIND_ERASED && change.GetMayRepeat():
@@ -104,22 +114,44 @@ func (a *application) handleChanges(ctx context.Context, changes []*lacev1.Decis
 		case state == lacev1.DecisionState_DECISION_STATE_COMMITTED && change.GetMayRepeat():
 			log.Printf("decision %s needs a review: it may have been booked before the restore", current.GetId())
 		case state == lacev1.DecisionState_DECISION_STATE_COMMITTED:
-			payment := new(order)
-			booked = append(booked, payment)
-			group.Go(func() error { return a.readOrder(ctx, current.GetId(), payment) })
+			group.Go(func() (err error) {
+				booked[index], err = a.readOrder(ctx, current)
+				return err
+			})
 		case state == lacev1.DecisionState_DECISION_STATE_DISPUTED:
 			log.Printf("decision %s needs a review: it is disputed", current.GetId())
 		case a.isPayer:
 			group.Go(func() error { return a.closeDecision(ctx, current) })
 		}
 	}
-	return booked, group.Wait()
+	err := group.Wait()
+	return slices.DeleteFunc(booked, func(payment *order) bool { return payment == nil }), err
 }
 
-func (a *application) readOrder(ctx context.Context, id string, payment *order) error {
-	response, err := a.api.GetDecision(ctx, &lacev1.GetDecisionRequest{Proposal: &lacev1.Proposal{Id: id}})
-	if err != nil {
-		return err
+// readOrder returns nil for a decision of the member's other applications, or of the other side of this one.
+func (a *application) readOrder(ctx context.Context, current *lacev1.Decision) (*order, error) {
+	isProposer := strings.HasPrefix(current.GetId(), a.member+":")
+	if a.isPayer && !isProposer || !a.isPayer && !a.isPayee(current.GetRule()) {
+		return nil, nil
 	}
-	return json.Unmarshal(response.GetTerms(), payment)
+	response, err := a.api.GetDecision(ctx, &lacev1.GetDecisionRequest{Proposal: &lacev1.Proposal{Id: current.GetId()}})
+	if err != nil {
+		return nil, err
+	}
+	return parseOrder(response.GetTerms()), nil
+}
+
+// isPayee reports whether rule has this member as its sole party. Under any other rule, the payer could commit
+// without this member's approval.
+func (a *application) isPayee(rule *lacev1.Rule) bool {
+	return slices.Equal(rule.GetParties(), []string{a.member})
+}
+
+// parseOrder returns nil unless terms are those of an order.
+func parseOrder(terms []byte) *order {
+	var payment order
+	if json.Unmarshal(terms, &payment) != nil || payment.Payee == "" {
+		return nil
+	}
+	return &payment
 }

@@ -2,7 +2,8 @@ package main
 
 import (
 	"context"
-	"encoding/json"
+	"errors"
+	"io/fs"
 	"log"
 	"os"
 	"path/filepath"
@@ -17,8 +18,12 @@ import (
 
 const mailboxPollInterval = 50 * time.Millisecond
 
+var errOtherPayee = errors.New("disclosure is for another payee")
+
 // answerProposals answers each disclosure in the mailbox. It then deletes the file, since the nodes keep the terms.
 func (a *application) answerProposals(ctx context.Context, limit int64) error {
+	// otherPaths has the files that the last pass has left for other payees.
+	var otherPaths map[string]bool
 	for ; ctx.Err() == nil; time.Sleep(mailboxPollInterval) {
 		paths, err := filepath.Glob(filepath.Join(a.mailbox, "*.json"))
 		if err != nil {
@@ -26,32 +31,50 @@ func (a *application) answerProposals(ctx context.Context, limit int64) error {
 		}
 		var group errgroup.Group
 		group.SetLimit(concurrency)
-		for _, path := range paths {
-			group.Go(func() error { return a.answerFile(ctx, path, limit) })
+		isForOther := make([]bool, len(paths))
+		for index, path := range paths {
+			if isForOther[index] = otherPaths[path]; isForOther[index] {
+				continue
+			}
+			group.Go(func() (err error) {
+				isForOther[index], err = a.answerFile(ctx, path, limit)
+				return err
+			})
 		}
 		if err := group.Wait(); err != nil {
 			return err
+		}
+		otherPaths = make(map[string]bool, len(paths))
+		for index, path := range paths {
+			otherPaths[path] = isForOther[index]
 		}
 	}
 	return ctx.Err()
 }
 
-func (a *application) answerFile(ctx context.Context, path string, limit int64) error {
+func (a *application) answerFile(ctx context.Context, path string, limit int64) (isForOther bool, _ error) {
 	disclosure, err := os.ReadFile(path)
-	if err != nil {
-		return err
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil // Its payee has answered it.
+	} else if err != nil {
+		return false, err
 	}
 	err = a.answerProposal(ctx, disclosure, limit)
 	switch code := connect.CodeOf(err); {
 	case err == nil:
+	case errors.Is(err, errOtherPayee):
+		return true, nil
 	case code == connect.CodeNotFound:
-		return nil // The disclosure has overtaken its block, so the next pass tries again.
+		return false, nil // The disclosure has overtaken its block, so the next pass tries again.
 	case code == connect.CodeInvalidArgument, code == connect.CodeFailedPrecondition, code == connect.CodeAlreadyExists:
 		log.Printf("%s is not answered: %v", path, err)
 	default:
-		return err
+		return false, err
 	}
-	return os.Remove(path)
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	return false, nil
 }
 
 func (a *application) answerProposal(ctx context.Context, disclosure []byte, limit int64) error {
@@ -60,12 +83,12 @@ func (a *application) answerProposal(ctx context.Context, disclosure []byte, lim
 	if err != nil {
 		return err
 	}
-	var payment order
-	// Under any other rule, the payer could commit without this approval.
-	isSoleParty := len(opened.GetRule().GetParties()) == 1
-	if json.Unmarshal(opened.GetTerms(), &payment) == nil && isSoleParty && payment.Cents > 0 && payment.Cents <= limit {
+	if !a.isPayee(opened.GetRule()) {
+		return errOtherPayee
+	}
+	if payment := parseOrder(opened.GetTerms()); payment != nil && payment.Cents > 0 && payment.Cents <= limit {
 		_, err = a.api.Approve(ctx, disclosure, nil)
-	} else if isSoleParty {
+	} else {
 		_, err = a.api.Reject(ctx, disclosure, nil)
 	}
 	return err

@@ -3,16 +3,20 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log"
 	"os"
 	"path/filepath"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/salvora/blocklace/api/lacev1"
 )
+
+const retryInterval = time.Second
 
 func (a *application) proposeOrders(ctx context.Context, ordersPath string) error {
 	data, err := os.ReadFile(ordersPath)
@@ -49,17 +53,51 @@ func (a *application) proposeOrder(ctx context.Context, payment order) error {
 	return os.Rename(path+".tmp", path+".json")
 }
 
-// closeDecision commits an approved order, and cancels a rejected one.
-func (a *application) closeDecision(ctx context.Context, current *lacev1.Decision) (err error) {
-	if current.GetState() == lacev1.DecisionState_DECISION_STATE_APPROVED {
-		_, err = a.api.Commit(ctx, current.GetId(), nil)
-	} else if current.GetState() == lacev1.DecisionState_DECISION_STATE_REJECTED {
-		_, err = a.api.Cancel(ctx, current.GetId(), nil)
+// closeOpenDecisions closes the answered orders whose changes the ledger's cursor has passed.
+func (a *application) closeOpenDecisions(ctx context.Context) error {
+	filter := &lacev1.DecisionFilter{States: []lacev1.DecisionState{
+		lacev1.DecisionState_DECISION_STATE_APPROVED, lacev1.DecisionState_DECISION_STATE_REJECTED,
+	}}
+	var group errgroup.Group
+	group.SetLimit(concurrency)
+	for current, err := range a.api.Decisions(ctx, filter) {
+		if err != nil {
+			return errors.Join(err, group.Wait())
+		}
+		group.Go(func() error { return a.closeDecision(ctx, current) })
 	}
-	if err != nil && connect.CodeOf(err) == connect.CodeFailedPrecondition {
-		// The payee was convicted or revoked meanwhile, which the stream reports next.
-		log.Printf("decision %s stays open: %v", current.GetId(), err)
+	return group.Wait()
+}
+
+// closeDecision commits an approved order, and cancels a rejected one. It outlasts an outage of the nodes.
+func (a *application) closeDecision(ctx context.Context, current *lacev1.Decision) error {
+	for ; ctx.Err() == nil; time.Sleep(retryInterval) {
+		switch err := a.recordClosing(ctx, current); {
+		case err == nil:
+			return nil
+		case connect.CodeOf(err) == connect.CodeUnavailable:
+			log.Printf("closing decision %s is repeated: %v", current.GetId(), err)
+		case connect.CodeOf(err) == connect.CodeAlreadyExists, connect.CodeOf(err) == connect.CodeFailedPrecondition:
+			// An operator has closed it, or the payee was convicted or revoked meanwhile. The stream reports either next.
+			log.Printf("decision %s has changed: %v", current.GetId(), err)
+			return nil
+		default:
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (a *application) recordClosing(ctx context.Context, current *lacev1.Decision) error {
+	recordVerdict := a.api.Commit
+	if current.GetState() == lacev1.DecisionState_DECISION_STATE_REJECTED {
+		recordVerdict = a.api.Cancel
+	} else if current.GetState() != lacev1.DecisionState_DECISION_STATE_APPROVED {
 		return nil
+	}
+	payment, err := a.readOrder(ctx, current)
+	if payment != nil {
+		_, err = recordVerdict(ctx, current.GetId(), nil)
 	}
 	return err
 }
