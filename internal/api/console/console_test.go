@@ -74,7 +74,7 @@ func TestPeakLoadHasBoundedRequestsAndElements(t *testing.T) {
 	page := openPage(t, node.url+"#token="+validToken)
 	page.waitForText("#summary", "300 creating blocks now")
 	page.waitForText("#summary", "Blocks behind1,500")
-	page.waitForText("#peers tbody tr", "bank-20primary40 ms")
+	page.waitForText("#peers tbody tr", "bank-201primary40 ms")
 	page.waitForText("#evidence", "bank-7")
 	page.waitForText("#members tr:has(.badge)", "bank-7convicted")
 	page.waitForText("#graph .edge.reference", "")

@@ -90,6 +90,6 @@ func TestRealNodeShowsEvidenceAmong300Members(t *testing.T) {
 	page.waitForText("#evidence", "member-7")
 	page.waitForText("#summary", "Blocks behindunknown297 members unreachable")
 	page.waitForText("#notices", "and 294 more")
-	page.waitForText("#peers tr", "birch-bankprimary")
+	page.waitForText("#peers tr", "birch-bank0primary")
 	page.waitForText("#members tr", "member-7convicted")
 }

@@ -36,3 +36,31 @@ func TestOpenProposalKeepsItsAnswers(t *testing.T) {
 		}
 	}
 }
+
+// The fake node has no GetDecision, so the list also fails if it reads the terms of its proposals.
+func TestFilterChangedDuringAnOutageStartsAtTheNewestDecision(t *testing.T) {
+	node := startFakeNode(t, "bank-")
+	page := openPage(t, node.url+"#token="+validToken)
+	page.waitForText("#decisions tr", "party: approve (disputed, but counts")
+	page.waitForText("#decisions-caption", "as of")
+	page.clickElement("#decisions-next")
+	page.waitForText("#decisions tr", "proposer #2")
+
+	node.isDegraded.Store(true)
+	evaluateScript[bool](page, `document.querySelector("#decisions-state").dispatchEvent(new Event("change"))`)
+	page.waitForText("#decisions", "unavailable")
+	node.isDegraded.Store(false)
+	page.waitForText("#decisions tr", "proposer #1")
+}
+
+func TestFailedLookupIsRepeated(t *testing.T) {
+	own := testdevnet.Start(t, organizations[:2]).Organizations[0]
+	page := openConsole(t, own)
+	page.waitForText("#identity", "Ready")
+	page.submitInput("#lookup-id", "alder-bank #1")
+	page.waitForText("#block .error", "")
+
+	id := runLace(t, own, "propose", "-", "--disclosure", filepath.Join(t.TempDir(), "disclosure.json"))
+	page.waitForText("#block", id)
+	page.waitForText("#block", "Decisionpendingnoneas of")
+}

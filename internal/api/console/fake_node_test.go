@@ -217,3 +217,23 @@ func (n *fakeNode) GetBlock(_ context.Context, request *lacev1.GetBlockRequest) 
 func (n *fakeNode) GetWitnesses(context.Context, *lacev1.GetWitnessesRequest) (*lacev1.GetWitnessesResponse, error) {
 	return &lacev1.GetWitnessesResponse{Witnesses: []*lacev1.Witness{{}, {}}, EligibleCount: memberCount - 2}, nil
 }
+
+// ListDecisions returns pages of one decision, whose sequence is the number of its page.
+func (n *fakeNode) ListDecisions(
+	_ context.Context,
+	request *lacev1.ListDecisionsRequest,
+) (*lacev1.ListDecisionsResponse, error) {
+	if n.isDegraded.Load() {
+		return nil, connect.Errorf(connect.CodeUnavailable, "node is recovering")
+	}
+	cursor := request.GetCursor() + "+"
+	listed := &lacev1.Decision{
+		Id:           formatBlockID(0, uint64(len(cursor))),
+		ProposerName: "proposer",
+		State:        lacev1.DecisionState_DECISION_STATE_COMMITTED,
+		Verdicts: []*lacev1.MemberVerdict{
+			{MemberName: "party", Verdict: lacev1.Verdict_VERDICT_APPROVE, Disputed: true, Counts: true},
+		},
+	}
+	return &lacev1.ListDecisionsResponse{Decisions: []*lacev1.Decision{listed}, Cursor: cursor, HasMore: true}, nil
+}

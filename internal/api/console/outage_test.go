@@ -66,8 +66,8 @@ func TestOutagesOfMembersPeersAndTheOwnNodeAreShown(t *testing.T) {
 	page.waitForText("#summary", "0 members unreachable")
 
 	killOrganization(1)
-	page.waitForText("#peers tr", "birch-bankdown since")
-	page.waitForText("#members tr", "birch-bankdown since")
+	page.waitForText("#peers tr", "birch-bank0seen down\nsince")
+	page.waitForText("#members tr", "birch-bankseen down\nsince")
 	page.waitForText("#notices", "Unreachable: birch-bank since")
 
 	killOrganization(2)
@@ -93,9 +93,10 @@ func TestDecisionsAppearOnlyWithTheRight(t *testing.T) {
 	runLace(t, own, "commit", id)
 	page := openConsole(t, own)
 	page.waitForText("#decisions tr", "committed")
-	page.waitForText("#decisions tr", "birch-bank: approve")
+	page.waitForText("#decisions tr", "open the proposal for all answers")
 	page.clickElement("#decisions [data-block]")
 	page.waitForText("#block", id)
+	page.waitForText("#block", "birch-bank: approve")
 	if *screenshotDirectory != "" {
 		page.saveScreenshot(*screenshotDirectory + "/decisions.png")
 	}

@@ -40,9 +40,11 @@ func TestStalledNodeShowsItsReasonsAndNoExactLag(t *testing.T) {
 	page := openPage(t, node.url+"#token="+validToken)
 	page.waitForText("#notices", "an fsync has not returned")
 	page.waitForText("#notices", "revoked after block 7")
-	page.waitForText("#peers tr", "bank-20primary40 msunknown")
-	page.waitForText("#peers tr", "bank-21primary40 ms≥ 100")
+	page.waitForText("#peers tr", "bank-201primary40 msunknown")
+	page.waitForText("#peers tr", "bank-211primary40 ms≥ 100")
 	page.waitForText("#cluster tr", "node 0leader–unknown")
+	page.waitForText("#cluster thead", "Ahead")
+	page.waitForText("#summary", "Members300activity unknown")
 }
 
 func TestFailedRequestKeepsTheUserSignedIn(t *testing.T) {

@@ -15,7 +15,8 @@
  * @typedef {{id: string, name: string, head_sequence: string, lag_blocks: string, lag_known: boolean,
  *   unreachable_since?: string, barred: boolean,
  *   quota?: {base_bytes: string, used_bytes: string, exhausted: boolean}}} MemberStatus
- * @typedef {{member_name: string, verdict: string, block_id: string, disputed: boolean}} MemberVerdict
+ * @typedef {{member_name: string, verdict: string, block_id: string, disputed: boolean,
+ *   counts: boolean}} MemberVerdict
  * @typedef {{id: string, proposer_name: string, state: string, overdue: boolean, verdicts: MemberVerdict[],
  *   awaited_names: string[], rule?: object}} Decision
  * @typedef {{active: boolean, source: string, remaining_blocks: string, blocks_per_second: number}} CatchUp

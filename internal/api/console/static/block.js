@@ -3,7 +3,7 @@
 import { AuthorizationError, parseBlockId, RequestError } from "./api.js";
 import { DECISION_REFRESH_INTERVAL_MS, describeDecision } from "./decisions.js";
 import { createBadge, createBlockLink, createElement, getElement, updateChildren } from "./dom.js";
-import { formatError, formatNumber, formatTimestamp } from "./format.js";
+import { formatError, formatNumber, formatReadTime, formatTimestamp } from "./format.js";
 
 /** @import { Block, Client, Member, Responses } from "./api.js" */
 /** @import { Child } from "./dom.js" */
@@ -39,6 +39,8 @@ export class BlockPanel {
   #getMembers;
   /** @type {string | undefined} the ID of the block that is shown */
   selectedId;
+  /** @type {string | undefined} the text of the last lookup, if that has failed */
+  #failedText;
   /** @type {{Witnesses: Child[], "Referenced by": Child[]}} */
   #relations = { Witnesses: [], "Referenced by": [] };
   /** @type {Child[]} */
@@ -62,6 +64,7 @@ export class BlockPanel {
    */
   async openBlock(text) {
     const lookupNumber = ++this.#lookupCount;
+    this.#failedText = undefined;
     this.#nextRefreshTime = Number.POSITIVE_INFINITY;
     try {
       const { block } = await this.#client.callMethod("GetBlock", { id: normalizePosition(text) });
@@ -78,12 +81,19 @@ export class BlockPanel {
     } catch (error) {
       if (lookupNumber === this.#lookupCount) {
         this.selectedId = undefined;
+        this.#failedText = text;
+        this.#nextRefreshTime = performance.now() + REFRESH_INTERVAL_MS;
         updateChildren(getElement("block"), [
           createElement("p", { class: "error", role: "alert" }, formatError(error)),
         ]);
       }
       return false;
     }
+  }
+
+  /** @returns {string | undefined} the text of a failed lookup, if it is time to repeat that */
+  getDueLookup() {
+    return performance.now() < this.#nextRefreshTime ? undefined : this.#failedText;
   }
 
   /** Reads the shown block again if that is due. Two refreshes never overlap. */
@@ -135,8 +145,7 @@ export class BlockPanel {
     this.#nextDecisionTime = performance.now() + DECISION_REFRESH_INTERVAL_MS;
     try {
       const { decision } = await this.#client.callMethod("GetDecision", { proposal: { id } });
-      // The API treats any record with terms as a proposal without a rule, also a verdict's.
-      return decision.rule || decision.verdicts.length > 0 ? describeDecision(decision) : [];
+      return [...describeDecision(decision), createElement("div", { class: "muted" }, formatReadTime())];
     } catch (error) {
       if (error instanceof AuthorizationError || error instanceof RequestError) {
         return [];

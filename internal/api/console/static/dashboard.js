@@ -70,7 +70,8 @@ export class Dashboard {
     await this.#refreshRoster().catch(() => this.#takeMembersFromStatus());
     panels.renderSummary(this.#status, this.#members, this.#activity);
     this.renderMembers();
-    void this.#blockPanel.refreshBlock();
+    const dueLookup = this.#blockPanel.getDueLookup();
+    void (dueLookup === undefined ? this.#blockPanel.refreshBlock() : this.#openBlock(dueLookup));
     if (!this.isGraphPaused) {
       const failure = await this.#refreshGraph().then(() => "", formatError);
       getElement("graph").classList.toggle("outdated", failure !== "" || this.#status.stale_reason !== "");
@@ -95,11 +96,17 @@ export class Dashboard {
     this.renderMembers();
   }
 
+  /** @param {string} text a block ID or a position */
+  async lookUpBlock(text) {
+    await this.#openBlock(text);
+    getElement("lookup-panel").scrollIntoView({ block: "nearest" });
+  }
+
   /**
    * Shows a block and gives the page its address.
    * @param {string} text a block ID or a position
    */
-  async lookUpBlock(text) {
+  async #openBlock(text) {
     const isShown = await this.#blockPanel.openBlock(text);
     const address = formatBlockAddress(this.#blockPanel.selectedId ?? "");
     if (isShown && location.hash !== address) {
@@ -108,7 +115,6 @@ export class Dashboard {
       history[isAddressed ? "replaceState" : "pushState"](null, "", address);
     }
     this.renderGraph();
-    getElement("lookup-panel").scrollIntoView({ block: "nearest" });
   }
 
   async #listEvidence() {

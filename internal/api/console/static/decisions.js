@@ -11,7 +11,7 @@ import {
   getInput,
   updateChildren,
 } from "./dom.js";
-import { formatError, formatNumber } from "./format.js";
+import { formatError, formatNumber, formatReadTime } from "./format.js";
 
 /** @import { Client, Decision, MemberVerdict } from "./api.js" */
 
@@ -28,19 +28,22 @@ function formatEnum(value) {
 }
 
 /** @param {MemberVerdict} verdict */
-function createAnswer({ block_id, member_name, verdict, disputed }) {
-  return createBlockLink(block_id, `${member_name}: ${formatEnum(verdict)}${disputed ? " (disputed)" : ""}`);
+function createAnswer({ block_id, member_name, verdict, disputed, counts }) {
+  const dispute = counts ? " (disputed, but counts: the commit names it)" : " (disputed)";
+  return createBlockLink(block_id, `${member_name}: ${formatEnum(verdict)}${disputed ? dispute : ""}`);
 }
 
 /**
  * @param {Decision} decision
+ * @param {boolean} omitsAnswers whether decision may lack the answers of other members
  * @returns the state, and the answers with the parties that have given none
  */
-export function describeDecision({ state, overdue, verdicts, awaited_names }) {
+export function describeDecision({ state, overdue, verdicts, awaited_names }, omitsAnswers = false) {
   const stateName = formatEnum(state);
   const answers = [
     ...verdicts.map(createAnswer),
     ...awaited_names.map((name) => createElement("span", { class: "muted" }, `${name}: no answer`)),
+    ...(omitsAnswers ? [createElement("span", { class: "muted" }, "open the proposal for all answers")] : []),
   ];
   return [
     createElement(
@@ -57,7 +60,8 @@ function createCells(decision) {
   const { id, proposer_name } = decision;
   return [
     createBlockLink(id, `${proposer_name} #${formatNumber(parseBlockId(id).sequence)}`),
-    ...describeDecision(decision),
+    // Any member may answer a proposal without a rule. Finding those answers reads its terms, so a list omits them.
+    ...describeDecision(decision, !decision.rule),
   ];
 }
 
@@ -84,42 +88,39 @@ export class DecisionPanel {
     }
   }
 
-  /**
-   * Any member may answer a proposal without a rule, and a list omits those answers.
-   * @param {Decision} decision
-   */
-  async #completeAnswers(decision) {
-    if (decision.rule) {
-      return decision;
-    }
-    return (await this.#client.callMethod("GetDecision", { proposal: { id: decision.id } })).decision;
-  }
-
   /** @param {string[]} cursors */
   async #showPage(cursors) {
     const requestNumber = ++this.#requestCount;
     this.#nextRefreshTime = performance.now() + DECISION_REFRESH_INTERVAL_MS;
+    // The next refresh must not pair a new filter with the old cursors, even if this request fails.
+    if (cursors !== this.#cursors) {
+      this.#cursors = cursors;
+      getElement("decisions-next").toggleAttribute("disabled", true);
+      getElement("decisions-previous").toggleAttribute("disabled", cursors.length <= 1);
+    }
     const state = getInput("decisions-state").value;
     const filter = state === "overdue" ? { overdue: true } : { states: state ? [state] : [] };
     const request = { filter, newest_first: true, cursor: cursors.at(-1), limit: PAGE_SIZE };
     /** @type {Element} */
     let content;
     try {
-      const { decisions: listed, cursor, has_more } = await this.#client.callMethod("ListDecisions", request);
-      const decisions = await Promise.all(listed.map((decision) => this.#completeAnswers(decision)));
+      const { decisions, cursor, has_more } = await this.#client.callMethod("ListDecisions", request);
       if (requestNumber !== this.#requestCount) {
         return;
       }
-      this.#cursors = cursors;
       this.#nextCursor = cursor;
       getElement("decisions-next").toggleAttribute("disabled", !has_more);
-      getElement("decisions-previous").toggleAttribute("disabled", cursors.length <= 1);
+      getElement("decisions-caption").textContent = formatReadTime();
       content =
         decisions.length > 0
           ? createTable({ Proposal: "", State: "", Answers: "answers" }, decisions.map(createCells))
           : createEmptyMessage(has_more ? "No decision on this page matches." : "No decision matches.");
       getElement("decisions-panel").hidden = false;
     } catch (error) {
+      if (requestNumber !== this.#requestCount) {
+        return;
+      }
+      getElement("decisions-caption").textContent = "";
       if (error instanceof AuthorizationError) {
         this.#nextRefreshTime = Number.POSITIVE_INFINITY;
       }

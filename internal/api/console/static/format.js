@@ -32,6 +32,11 @@ export function formatSince(timestamp = "") {
   return `${timestamp.slice(isToday ? 11 : 0, 19).replace("T", " ")} UTC`;
 }
 
+/** Dates data that has just arrived, and that is not read again each second. */
+export function formatReadTime() {
+  return `as of ${formatSince(new Date().toISOString())}`;
+}
+
 /** @param {unknown} error */
 export function formatError(error) {
   return error instanceof Error ? error.message : String(error);

@@ -32,9 +32,9 @@ function getDownPeerLinks(status) {
   return status.down_links.filter((link) => link.member !== status.member);
 }
 
-/** @param {string | undefined} since */
+/** @param {string | undefined} since at the earliest this node's start, so the outage can be older */
 function createDownBadge(since) {
-  return createBadge(`down since\n${formatSince(since)}`, "bad");
+  return createBadge(`seen down\nsince ${formatSince(since)}`, "bad");
 }
 
 /** @param {string} name which a narrow column may truncate */
@@ -109,6 +109,8 @@ function createTile(title, value, detail, ...decorations) {
  */
 export function renderSummary(status, members, activity) {
   const activeCount = members.filter(({ id }) => activity.getRate(id) > 0).length;
+  const isReceiving = !status.stale_reason && !status.stall_reason && !status.peers_lost_at;
+  const activityDetail = isReceiving ? `${formatNumber(activeCount)} creating blocks now` : "activity unknown";
   const links = getPeerLinks(status);
   const downCount = getDownPeerLinks(status).length;
   const peerTile = createTile("Connected peers", formatNumber(links.length), `${formatNumber(downCount)} down`);
@@ -133,7 +135,7 @@ export function renderSummary(status, members, activity) {
       formatNumber(status.block_count),
       `${formatNumber(activity.getHeadSequence(status.member))} own`,
     ),
-    createTile("Members", formatNumber(status.member_count), `${formatNumber(activeCount)} creating blocks now`),
+    createTile("Members", formatNumber(status.member_count), activityDetail),
     lagTile,
     peerTile,
     evidenceTile,
@@ -190,6 +192,7 @@ export function renderMembers(status, members, activity, pinnedIds) {
 export function renderPeers(status) {
   const downRows = getDownPeerLinks(status).map((link) => [
     createName(link.member_name),
+    formatNumber(link.node_index),
     createDownBadge(link.since),
     "–",
     "–",
@@ -199,13 +202,21 @@ export function renderPeers(status) {
     .toSorted((a, b) => Number(a.standby) - Number(b.standby) || a.member_name.localeCompare(b.member_name))
     .map((link) => [
       createName(link.member_name),
+      formatNumber(link.node_index),
       link.standby ? "standby" : "primary",
       formatRoundTrip(link.round_trip),
       formatLinkLag(status, link),
       formatNumber(link.subscription_count),
     ]);
   const rows = [...downRows, ...openRows];
-  const columns = { Peer: "name", Link: "muted", RTT: "number", Lag: "number", Creators: "number minor" };
+  const columns = {
+    Peer: "name",
+    Node: "number",
+    Link: "muted",
+    RTT: "number",
+    Ahead: "number",
+    Creators: "number minor",
+  };
   const content = rows.length > 0 ? createTable(columns, rows) : createEmptyMessage("This node has no peers.");
   updateChildren(getElement("peers"), [content]);
 }
@@ -227,7 +238,7 @@ export function renderCluster(status) {
   });
   const caption = `term ${formatNumber(term)}, sequence ${formatNumber(committed_sequence)}${status.cluster?.paired ? ", paired" : ""}`;
   getElement("cluster-caption").textContent = leader_index === undefined ? `no leader, ${caption}` : caption;
-  updateChildren(getElement("cluster"), [createTable({ Node: "", State: "", RTT: "number", Lag: "number" }, rows)]);
+  updateChildren(getElement("cluster"), [createTable({ Node: "", State: "", RTT: "number", Ahead: "number" }, rows)]);
 }
 
 /** @param {Evidence[] | undefined} evidence undefined if the node cannot list it */
