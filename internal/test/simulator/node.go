@@ -289,6 +289,7 @@ func (n *Node) updatePeers(graph *replica.Replica) (peers []block.MemberID) {
 			s.mesh.Connect(n.peer, remote.peer, peer.primaryNodeIndex != n.peer.NodeIndex)
 		}
 	}
+	s.checker.AddPeerSet(o.ID, peers)
 	return peers
 }
 

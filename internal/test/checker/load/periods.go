@@ -11,6 +11,9 @@ import (
 	"github.com/salvora/blocklace/internal/test/checker/trace"
 )
 
+// periodEndDelay is how long after the end of a period "lace export" starts.
+const periodEndDelay = 6 * time.Second
+
 // exportPeriod exports the metadata of a short period around the time of a record, which a wrong clock may have set.
 func (a *actor) exportPeriod(ctx context.Context) {
 	id, ok := a.selectID(a.acknowledged, a.organization)
@@ -24,7 +27,7 @@ func (a *actor) exportPeriod(ctx context.Context) {
 		From:   recordedAt.Add(-selectMargin()),
 		Before: recordedAt.Add(selectMargin() + time.Microsecond),
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, periodEndDelay+callTimeout)
 	defer cancel()
 	event := a.newEvent("ExportPeriod")
 	event.GRPC, event.Request, event.Start = false, trace.Encode(period), a.Client.Trace.Now()

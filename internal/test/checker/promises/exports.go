@@ -162,7 +162,7 @@ func (c *checker) checkExportedRecords(
 	}
 }
 
-// isAnsweredBy reports whether one of claimed is a verdict on proposal, and the exporter still kept its terms.
+// isAnsweredBy reports whether claimed has a verdict on proposal and the record in which the exporter still kept its terms.
 func (c *checker) isAnsweredBy(at call, proposal spec.ID, claimed []spec.ID) bool {
 	d := c.decisions[proposal]
 	if d == nil {
@@ -171,7 +171,8 @@ func (c *checker) isAnsweredBy(at call, proposal spec.ID, claimed []spec.ID) boo
 	record, _ := d.getKeepingRecord(c.getMember(at.node))
 	erased, isErased := c.erasedBy[record]
 	isClaimed := func(entry verdict) bool { return slices.Contains(claimed, entry.id) }
-	return slices.ContainsFunc(d.verdicts, isClaimed) && (!isErased || erased > at.start)
+	return slices.ContainsFunc(d.verdicts, isClaimed) && slices.Contains(claimed, record) &&
+		(!isErased || erased > at.start)
 }
 
 func (c *checker) checkFinalExports() {

@@ -86,9 +86,8 @@ func (c *checker) addBackup(at call, _ trace.Event, _ struct{}, scan trace.DiskS
 			erasureSent, isErasureSent := c.erasureSent[id]
 			mayBeGone := isErasureSent && erasureSent < at.end || c.mayBeLost(id, at.end)
 			if id.Creator == c.getMember(at.node) && r.acknowledged < at.start && !mayBeGone {
-				// The framing of the archive can split one secret of a record.
-				isHeld := slices.ContainsFunc(r.secrets, func(secret spec.Hash) bool { return isFound[secret] })
-				c.assert(Backups, isHeld, "%s lacks content of %s, acknowledged at %.3f s", at, id, r.acknowledged.Seconds())
+				isMissing := slices.ContainsFunc(r.secrets, func(secret spec.Hash) bool { return !isFound[secret] })
+				c.assert(Backups, !isMissing, "%s lacks content of %s, acknowledged at %.3f s", at, id, r.acknowledged.Seconds())
 			}
 		}
 	})

@@ -42,6 +42,8 @@ type organization struct {
 	rootKeys []block.PublicKey
 	isHonest bool
 	nodes    []*Node
+	// peerSets has each set of peers that one of the nodes has had.
+	peerSets [][]block.MemberID
 	// chain has the hashes that an honest organization has signed or exposed.
 	chain map[uint64]block.Hash
 }

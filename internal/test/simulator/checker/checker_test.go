@@ -2,6 +2,7 @@ package checker
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -68,6 +69,26 @@ func TestInspectAcceptsOnlyVerifiedAndClosedGraphs(t *testing.T) {
 	for name, test := range cases {
 		_, err := newChecker(keys).AddNode(keys.Members[1].ID).Inspect(test.view)
 		expectError(t, name, err, test.expected)
+	}
+}
+
+func TestReferenceAtOneNodeNeedsMostPeers(t *testing.T) {
+	keys := testnetwork.New(1, 7)
+	target, referrer := keys.Members[0].NewChain().Extend(1), keys.Members[1].NewChain()
+	referrer.AppendHeader(block.Header{
+		Commitment: block.Hash{1}, Pointers: []block.Pointer{{ID: target.LastID(), Kind: block.PointerReference}},
+	})
+	referencing := referrer.Publish()
+	for holderCount, expected := range map[int]string{2: "durable on 1", 3: "durable on 1", 4: ""} {
+		checker, peers := newChecker(keys), []block.MemberID{keys.Members[0].ID}
+		for index, peer := range keys.Members[2:] {
+			if peers = append(peers, peer.ID); index < holderCount {
+				testnetwork.Must(checker.AddNode(peer.ID).Inspect(rangeView{target}))
+			}
+		}
+		checker.AddPeerSet(keys.Members[1].ID, peers)
+		_, err := checker.AddNode(keys.Members[1].ID).Inspect(rangeView{target, referencing})
+		expectError(t, fmt.Sprint(holderCount, " of 6 peers"), err, expected)
 	}
 }
 

@@ -144,7 +144,7 @@ func (n *Node) checkPredecessors(exposed *Block) error {
 		}
 		// Peers stand in for the second node of a reference, but never of a tip.
 		if slices.Contains(exposed.references, predecessor) && holderCount == 1 &&
-			n.checker.countOtherHolders(predecessor, exposed.ID.Creator) >= 2 {
+			n.checker.isAtMostPeers(predecessor, creator) {
 			continue
 		}
 		if holderCount < 2 {
@@ -159,13 +159,27 @@ func (n *Node) checkPredecessors(exposed *Block) error {
 	return nil
 }
 
-// countOtherHolders counts the organizations besides referrer and the creator of target that have exposed target.
-func (c *Checker) countOtherHolders(target block.ID, referrer block.MemberID) (count int) {
-	hasExposed := func(holder *Node) bool { return c.isInSet(holder.everExposed, target) }
-	for id, other := range c.organizations {
-		if id != referrer && id != target.Creator && slices.ContainsFunc(other.nodes, hasExposed) {
-			count++
-		}
+// AddPeerSet registers the peers in good standing that a node of member has.
+func (c *Checker) AddPeerSet(member block.MemberID, peers []block.MemberID) {
+	own := c.organizations[member]
+	if !slices.ContainsFunc(own.peerSets, func(known []block.MemberID) bool { return slices.Equal(known, peers) }) {
+		own.peerSets = append(own.peerSets, slices.Clone(peers))
 	}
-	return count
+}
+
+// isAtMostPeers reports whether, in a peer set of referrer, most peers and two besides its creator have exposed target.
+func (c *Checker) isAtMostPeers(target block.ID, referrer *organization) bool {
+	hasExposed := func(holder *Node) bool { return c.isInSet(holder.everExposed, target) }
+	return slices.ContainsFunc(referrer.peerSets, func(peers []block.MemberID) bool {
+		var holderCount, otherHolderCount int
+		for _, peer := range peers {
+			if slices.ContainsFunc(c.organizations[peer].nodes, hasExposed) {
+				holderCount++
+				if peer != target.Creator {
+					otherHolderCount++
+				}
+			}
+		}
+		return 2*holderCount > len(peers) && otherHolderCount >= 2
+	})
 }
