@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -15,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
 )
 
@@ -70,6 +72,16 @@ func (p *prober) RoundTrip(request *http.Request) (*http.Response, error) {
 		p.responseCount.Add(1)
 	}
 	call.ReadCloser, response.Body = response.Body, call
+	if response.StatusCode == http.StatusOK {
+		return response, nil
+	}
+	// Connect derives a code from the status if it cannot read an error's body, and would hide the failed connection.
+	body, err := io.ReadAll(io.LimitReader(call, lacev1.MaxResponseBytes))
+	_ = call.Close()
+	if err != nil {
+		return nil, err
+	}
+	response.Body = io.NopCloser(bytes.NewReader(body))
 	return response, nil
 }
 

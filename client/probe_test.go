@@ -142,3 +142,20 @@ func TestCallWaitsForASlowNameServer(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestErrorWhoseBodyIsCutOffIsRetried(t *testing.T) {
+	for _, status := range []int{http.StatusBadRequest, http.StatusNotFound, http.StatusConflict} {
+		cluster := startFakeCluster(t)
+		cluster.replaceEndpoint(t, 0, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", "application/json")
+			w.WriteHeader(status)
+			_ = http.NewResponseController(w).Flush()
+			panic(http.ErrAbortHandler)
+		})
+		cluster.replaceEndpoint(t, 1, refuseCall)
+		_, err := cluster.newClient(t, Options{}).GetContent(t.Context(), &lacev1.GetContentRequest{})
+		if err == nil || !strings.Contains(err.Error(), readyNodeMessage) {
+			t.Errorf("status %d: error is %v, expected %q", status, err, readyNodeMessage)
+		}
+	}
+}
