@@ -47,6 +47,11 @@ func TestCheckWritesNothingAndReportsAZeroedLog(t *testing.T) {
 	node := o.Nodes[leaderIndex]
 	_, err := o.api.Node(leaderIndex).GetContent(newContext(t), &lacev1.GetContentRequest{Id: id}) // for its access log
 	requireNoError(t, err)
+	waitUntil(t, func() error { // An index has no checkpoint until it covers a block.
+		request := &lacev1.ListBlocksRequest{Filter: &lacev1.Filter{References: id}}
+		_, err := o.api.Node(leaderIndex).ListBlocks(newContext(t), request)
+		return err
+	})
 	waitUntil(t, func() error {
 		if data, err := os.ReadFile(filepath.Join(node.DataDirectory, "own", "log")); bytes.Contains(data, []byte("secret")) {
 			return errors.Join(err, errors.New("the erased payload is not overwritten"))
