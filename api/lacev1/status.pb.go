@@ -66,7 +66,7 @@ type GetStatusResponse struct {
 	MemberName string                 `protobuf:"bytes,3,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
 	NodeIndex  uint32                 `protobuf:"varint,4,opt,name=node_index,json=nodeIndex,proto3" json:"node_index,omitempty"`
 	Version    string                 `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
-	// Whether the node has recovered, is current, and serves both block reads and appends.
+	// Whether the node has recovered, is current, and serves block reads and, unless its member is barred, appends.
 	Ready bool `protobuf:"varint,6,opt,name=ready,proto3" json:"ready,omitempty"`
 	// What the node's recovery waits for. stale_reason, problems and cluster.alarm give the other causes of unreadiness.
 	WaitingFor []string       `protobuf:"bytes,7,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
@@ -102,7 +102,7 @@ type GetStatusResponse struct {
 	RetiredKeys []*RetiredKey `protobuf:"bytes,25,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
 	// Since when, and why, the node has exposed none of the new blocks that its neighbors hold. Empty while it advances.
 	StallReason string `protobuf:"bytes,26,opt,name=stall_reason,json=stallReason,proto3" json:"stall_reason,omitempty"`
-	// For how long the stored decision states have been behind the node's blocks. Beyond 2 s the node is not ready.
+	// For how long the stored decision states have been behind the node's blocks. It delays readiness only after a start.
 	DecisionLag   *durationpb.Duration `protobuf:"bytes,30,opt,name=decision_lag,json=decisionLag,proto3" json:"decision_lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
