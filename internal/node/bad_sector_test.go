@@ -20,7 +20,7 @@ import (
 type badSectorFS struct {
 	vfs.FS
 	inodes []fs.FileInfo
-	areBad [2]atomic.Bool
+	areBad [3]atomic.Bool
 }
 
 type badSectorFile struct {
@@ -73,10 +73,14 @@ func TestNodeOpensAndServesDespiteUnreadableSectors(t *testing.T) {
 	blockRequest := &lacev1.GetBlockRequest{Id: receipt.GetId(), Wait: durationpb.New(testTimeout)}
 	_, err = api.Node(0).GetBlock(t.Context(), blockRequest)
 	requireNoError(t, err)
+	for range 100 { // so that the access log has a second page
+		_, err = api.Node(0).GetContent(t.Context(), &lacev1.GetContentRequest{Id: receipt.GetId()})
+		requireNoError(t, err)
+	}
 	stop()
 
 	faulty := &badSectorFS{FS: vfs.Default}
-	for index, name := range []string{"graph/00000001.log", "own/log"} {
+	for index, name := range []string{"graph/00000001.log", "own/log", "api/access/access-00000001.jsonl"} {
 		pinned, err := os.Open(filepath.Join(configs[0].DataDirectory, name)) // so that no new file reuses the inode
 		requireNoError(t, err)
 		t.Cleanup(func() { pinned.Close() })
@@ -92,5 +96,9 @@ func TestNodeOpensAndServesDespiteUnreadableSectors(t *testing.T) {
 	content, err := api.Node(0).GetContent(t.Context(), &lacev1.GetContentRequest{Id: receipt.GetId()})
 	if err != nil || !bytes.Equal(content.GetPayload(), payload) {
 		t.Errorf("GetContent gives %q and the error %v, expected %q", content.GetPayload(), err, payload)
+	}
+	logged, err := api.Node(0).ListAccessLog(t.Context(), &lacev1.ListAccessLogRequest{Limit: 1000})
+	if count := len(logged.GetEntries()); err != nil || count < 50 || count > 100 {
+		t.Errorf("ListAccessLog gives %d entries and the error %v, expected those after the first page", count, err)
 	}
 }

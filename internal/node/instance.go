@@ -15,10 +15,8 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/api/apiserver"
-	"github.com/salvora/blocklace/internal/base/badsector"
 	"github.com/salvora/blocklace/internal/base/dialer"
 	"github.com/salvora/blocklace/internal/base/eventloop"
-	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/link/transport"
@@ -98,7 +96,7 @@ func (i *instance) startAPI() (err error) {
 		Store: i.Store, Replica: i.Replica, Sequencer: i.Sequencer, Self: n.setup.Load().Self, Tokens: &n.tokens,
 		Directory: filepath.Join(n.directory.Path, datadir.API), Logger: n.logger.With("component", "api"), Reload: n.reload,
 		Space:          &n.space.budget,
-		FS:             badsector.Wrap(vfs.Default, n.logger),
+		FS:             n.options.FS,
 		GetHostStatus:  i.getHostStatus,
 		MaxConnections: n.portLimits.CountConnections(),
 		IsReady:        func() bool { return !hasFailure(n.checkReadiness()) },

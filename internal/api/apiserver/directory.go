@@ -13,16 +13,16 @@ import (
 
 const decisionDirectoryName = "decisions"
 
-func locateAccessLog(directory string, logger *slog.Logger) accesslog.Options {
+func locateAccessLog(fileSystem vfs.FS, directory string, logger *slog.Logger) accesslog.Options {
 	return accesslog.Options{
-		FS: vfs.Default, Logger: logger,
+		FS: fileSystem, Logger: logger,
 		Directory: filepath.Join(directory, "access"), IndexDirectory: filepath.Join(directory, "access-index"),
 	}
 }
 
 // CheckDirectory verifies Options.Directory of a stopped node, and writes nothing.
 func CheckDirectory(directory string) (problems []string, _ error) {
-	problems, err := accesslog.Check(locateAccessLog(directory, nil))
+	problems, err := accesslog.Check(locateAccessLog(vfs.Default, directory, nil))
 	if err != nil {
 		return nil, fmt.Errorf("check the access log: %w", err)
 	}

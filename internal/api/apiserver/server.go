@@ -135,7 +135,7 @@ func New(options Options) (*Server, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	accessLog, err := accesslog.Open(locateAccessLog(options.Directory, options.Logger))
+	accessLog, err := accesslog.Open(locateAccessLog(options.FS, options.Directory, options.Logger))
 	if err != nil {
 		return nil, err
 	}
