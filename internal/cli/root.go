@@ -43,6 +43,7 @@ type environment struct {
 func Main() int {
 	if command, _, err := newRootCommand(&environment{}).Find(os.Args[1:]); err == nil && command.Name() == "node" {
 		timerslack.Apply()
+		signal.Ignore(syscall.SIGPIPE) // The node outlives the reader of its log.
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
