@@ -66,8 +66,8 @@ func TestOutagesOfMembersPeersAndTheOwnNodeAreShown(t *testing.T) {
 	page.waitForText("#summary", "0 members unreachable")
 
 	killOrganization(1)
-	page.waitForText("#peers tr", "birch-bank0seen down\nsince")
-	page.waitForText("#members tr", "birch-bankseen down\nsince")
+	page.waitForText("#peers tr", "birch-bank0seen down since")
+	page.waitForText("#members tr", "birch-bankseen down since")
 	page.waitForText("#notices", "Unreachable: birch-bank since")
 
 	killOrganization(2)

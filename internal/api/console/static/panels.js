@@ -34,7 +34,7 @@ function getDownPeerLinks(status) {
 
 /** @param {string | undefined} since at the earliest this node's start, so the outage can be older */
 function createDownBadge(since) {
-  return createBadge(`seen down\nsince ${formatSince(since)}`, "bad");
+  return createBadge(`seen down since\n${formatSince(since)}`, "bad");
 }
 
 /** @param {string} name which a narrow column may truncate */
