@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,6 +22,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/bundle"
 	"github.com/salvora/blocklace/internal/api/accesslog"
+	"github.com/salvora/blocklace/internal/api/admission"
 	"github.com/salvora/blocklace/internal/api/decisions"
 	"github.com/salvora/blocklace/internal/base/jsonfile"
 	"github.com/salvora/blocklace/internal/own/sequencer"
@@ -190,6 +193,32 @@ func TestDecisionExportDoesNotWaitBehindACallThatNeedsItsMemory(t *testing.T) {
 }
 
 // A client takes io.EOF for the end of a complete stream.
+func TestExportsThatWaitForMemoryDoNotDelayALookupOfTerms(t *testing.T) {
+	f := newFixture(t)
+	// Each of these calls keeps its slot as an export does while it waits for its page's memory.
+	const slotCount = 4
+	var holders, started sync.WaitGroup
+	t.Cleanup(holders.Wait)
+	started.Add(slotCount)
+	holdSlot := http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		_ = admission.GetCall(request.Context()).RunInSlot(request.Context(), admission.RecordBatch, func() error {
+			started.Done()
+			<-t.Context().Done()
+			return nil
+		})
+	})
+	for range slotCount {
+		request := httptest.NewRequest(http.MethodPost, lacev1.LaceServiceExportProcedure, nil)
+		holders.Go(func() { f.server.admission.Serve(httptest.NewRecorder(), request, admission.ReadStream, holdSlot) })
+	}
+	started.Wait()
+	proposal := &lacev1.Proposal{Id: f.chains[1].Extend(1).LastID().String()}
+	_, err := f.api.GetDecision(t.Context(), &lacev1.GetDecisionRequest{Proposal: proposal})
+	if err == nil || !strings.Contains(err.Error(), "does not keep the terms") {
+		t.Errorf("error is %v, expected the result of the lookup", err)
+	}
+}
+
 func TestExportThatFailsWithEOFEndsWithAnError(t *testing.T) {
 	f := newFixture(t)
 	f.sequencer.listError = fmt.Errorf("read entry: %w", io.EOF)

@@ -145,18 +145,39 @@ func (s *decisionService) readKeptTerms(ctx context.Context, id block.ID) (*bloc
 		}
 		absence = err // unless an import has replaced a lost record
 	}
-	var disclosure *block.Disclosure
-	var record block.ID
+	disclosure, record, err := s.findKeptTerms(ctx, id)
+	if err == nil && disclosure == nil {
+		err = absence
+	}
+	return disclosure, record, err
+}
+
+// findKeptTerms returns the terms of a proposal, or nil, and holds their size in the response budget. As in readContent,
+// a call that must wait for that memory holds neither the terms nor a slot meanwhile, and reads again afterwards.
+func (s *decisionService) findKeptTerms(
+	ctx context.Context,
+	id block.ID,
+) (disclosure *block.Disclosure, record block.ID, err error) {
 	call := admission.GetCall(ctx)
-	// The slot bounds the terms that wait for their reservation.
-	err := call.RunInSlot(ctx, admission.RecordBatch, func() (err error) {
-		if disclosure, record, err = s.decisions.FindKept(ctx, id); err != nil {
+	var refusedBytes int64
+	err = call.RunInSlot(ctx, admission.Record, func() (err error) {
+		if disclosure, record, err = s.decisions.FindKept(ctx, id); err != nil || disclosure == nil {
 			return err
 		}
-		if disclosure == nil {
-			return absence
+		size := int64(len(disclosure.Terms.Content))
+		if _, refusal := call.Responses.TryReserve(size); refusal != nil {
+			disclosure, refusedBytes = nil, size
 		}
-		_, err = call.Responses.Reserve(ctx, int64(len(disclosure.Terms.Content)))
+		return nil
+	})
+	if err != nil || refusedBytes == 0 {
+		return disclosure, record, err
+	}
+	if _, err := call.Responses.Reserve(ctx, refusedBytes); err != nil {
+		return nil, record, err
+	}
+	err = call.RunInSlot(ctx, admission.Record, func() (err error) {
+		disclosure, record, err = s.decisions.FindKept(ctx, id)
 		return err
 	})
 	return disclosure, record, err
