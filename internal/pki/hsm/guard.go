@@ -35,6 +35,8 @@ type session interface {
 	// connect replaces the previous connection, and returns the public key.
 	connect() (ed25519.PublicKey, error)
 	sign(message []byte) ([]byte, error)
+	// getPublicKey returns the public key that now has the label.
+	getPublicKey() (ed25519.PublicKey, error)
 }
 
 // Key is a crypto.Signer whose private key stays in a token. It is safe for concurrent use, and every call returns
@@ -89,6 +91,22 @@ func (k *Key) Sign(_ io.Reader, message []byte, options crypto.SignerOpts) ([]by
 func (k *Key) Probe() error {
 	_, err := k.Sign(nil, []byte(probeMessage), crypto.Hash(0))
 	return err
+}
+
+// isReplaced reports whether the token has another key under the label. A token that does not answer keeps its key.
+func (k *Key) isReplaced() bool {
+	public, err := k.getCurrentPublicKey()
+	if err != nil {
+		_ = k.Probe() // connects again if the session was dropped
+		public, err = k.getCurrentPublicKey()
+	}
+	return err == nil && !bytes.Equal(public, k.public)
+}
+
+func (k *Key) getCurrentPublicKey() ([]byte, error) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.callSession(signTimeout, func() ([]byte, error) { return k.session.getPublicKey() })
 }
 
 // signAndVerify connects again once if the token dropped the session. It verifies each signature, so that a faulty

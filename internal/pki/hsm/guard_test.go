@@ -1,6 +1,7 @@
 package hsm
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"os"
@@ -38,6 +39,14 @@ func (s *fakeSession) sign(message []byte) ([]byte, error) {
 		return nil, errors.New("session is closed")
 	}
 	return ed25519.Sign(s.private, message), nil
+}
+
+func (s *fakeSession) getPublicKey() (ed25519.PublicKey, error) {
+	<-s.unblocked
+	if !s.isConnected {
+		return nil, errors.New("session is closed")
+	}
+	return s.private.Public().(ed25519.PublicKey), nil
 }
 
 func (s *fakeSession) writePIN(t *testing.T, text string) {
@@ -102,6 +111,22 @@ func TestBlockedTokenDelaysOnlyTheFirstCall(t *testing.T) {
 		synctest.Wait()
 		if err := key.Probe(); err != nil {
 			t.Errorf("after the token has returned: %v", err)
+		}
+	})
+}
+
+func TestOnlyAnAnsweringTokenReplacesItsKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		key, token := openFakeKey(t)
+		token.private = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
+		if key.isReplaced() {
+			t.Error("the key of a blocked token is replaced")
+		}
+		close(token.unblocked)
+		time.Sleep(reconnectInterval)
+		token.isConnected = false
+		if !key.isReplaced() {
+			t.Error("the new key is not found after the session was dropped")
 		}
 	})
 }

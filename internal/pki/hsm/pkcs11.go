@@ -20,7 +20,7 @@ const mechanismEdDSA = 0x1057
 // invalidHandle is CK_INVALID_HANDLE.
 const invalidHandle = 0
 
-// Reloading a key directory must not open a session each time, so keys are kept until the process exits.
+// Reloading a key directory must not open a session each time, so a key is kept until its label names another.
 var (
 	openMutex sync.Mutex
 	openKeys  = map[keyLocation]*Key{}
@@ -35,7 +35,7 @@ func OpenKey(uri string) (crypto.Signer, error) {
 	}
 	openMutex.Lock()
 	defer openMutex.Unlock()
-	if key := openKeys[location]; key != nil {
+	if key := openKeys[location]; key != nil && !key.isReplaced() {
 		return key, nil
 	}
 	module, err := loadModule(location.modulePath)
@@ -71,6 +71,15 @@ func (s *tokenSession) sign(message []byte) ([]byte, error) {
 		return nil, err
 	}
 	return s.module.Sign(s.session, message)
+}
+
+func (s *tokenSession) getPublicKey() (ed25519.PublicKey, error) {
+	s.module.mutex.RLock()
+	defer s.module.mutex.RUnlock()
+	if !s.isOpen() {
+		return nil, pkcs11.Error(pkcs11.CKR_SESSION_CLOSED)
+	}
+	return s.readPublicKey()
 }
 
 func (s *tokenSession) isOpen() bool {

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/miekg/pkcs11"
+
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/internal/test/testtoken"
@@ -77,4 +79,27 @@ func TestTokenSignsLikeTheSoftwareKey(t *testing.T) {
 	key := signer.(*Key).session.(*tokenSession)
 	testnetwork.Must(0, key.module.CloseSession(key.session))
 	checkSignature()
+}
+
+func TestOpenKeyFindsAKeyThatHasTakenTheLabel(t *testing.T) {
+	members := testnetwork.New(1, 2).Members
+	uri, _ := testtoken.Create(t, members[0].SigningKey)
+	t.Cleanup(closeKeys)
+	first := testnetwork.Must(OpenKey(uri)).(*Key)
+	if testnetwork.Must(OpenKey(uri)) != first {
+		t.Fatal("an unchanged key is opened again")
+	}
+	token := first.session.(*tokenSession)
+	slot, _, err := token.findSlot()
+	testnetwork.Must(0, err)
+	writer := testnetwork.Must(token.module.OpenSession(slot, pkcs11.CKF_SERIAL_SESSION|pkcs11.CKF_RW_SESSION))
+	for _, class := range []uint{pkcs11.CKO_PRIVATE_KEY, pkcs11.CKO_PUBLIC_KEY} {
+		testnetwork.Must(0, token.module.DestroyObject(writer, testnetwork.Must(token.findObject(class))))
+	}
+	testtoken.ImportKey(t, members[1].SigningKey)
+
+	second := testnetwork.Must(OpenKey(uri)).(*Key)
+	if err := second.Probe(); err != nil || !second.public.Equal(members[1].SigningKey.Public()) {
+		t.Errorf("the key is %x with error %v, expected the imported one", second.public, err)
+	}
 }

@@ -23,23 +23,30 @@ const PIN = "1234"
 // Create imports key into a new token in a temporary directory. It returns the key's URI, and the PIN file that the
 // URI ends with. SoftHSM reads its configuration only when a process initializes it.
 func Create(t *testing.T, key crypto.PrivateKey) (uri, pinPath string) {
-	utility, directory := testtool.FindProgram(t, "softhsm2-util"), t.TempDir()
-	writeFile := func(name string, data []byte) string {
-		path := filepath.Join(directory, name)
-		testnetwork.Must(0, os.WriteFile(path, data, 0o600))
-		return path
-	}
-	t.Setenv("SOFTHSM2_CONF", writeFile("softhsm2.conf", []byte("directories.tokendir = "+directory+"\n")))
-	encoding := testnetwork.Must(x509.MarshalPKCS8PrivateKey(key))
-	keyPath := writeFile("key.pem", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoding}))
-	for _, arguments := range [][]string{
-		{"--init-token", "--free", "--label", "lace", "--pin", PIN, "--so-pin", "5678"},
-		{"--import", keyPath, "--token", "lace", "--label", "signing", "--id", "01", "--pin", PIN},
-	} {
-		if output, err := exec.CommandContext(t.Context(), utility, arguments...).CombinedOutput(); err != nil {
-			t.Fatalf("softhsm2-util %v: %v\n%s", arguments, err, output)
-		}
-	}
-	pinPath = writeFile("pin", []byte(PIN+"\r\n"))
+	directory := t.TempDir()
+	t.Setenv("SOFTHSM2_CONF", writeFile(directory, "softhsm2.conf", []byte("directories.tokendir = "+directory+"\n")))
+	runUtility(t, "--init-token", "--free", "--label", "lace", "--pin", PIN, "--so-pin", "5678")
+	ImportKey(t, key)
+	pinPath = writeFile(directory, "pin", []byte(PIN+"\r\n"))
 	return "pkcs11:token=lace;object=signing?module-path=" + ModulePath + "&pin-source=" + pinPath, pinPath
+}
+
+// ImportKey stores key under the label of Create's URI, which must be unused.
+func ImportKey(t *testing.T, key crypto.PrivateKey) {
+	encoding := testnetwork.Must(x509.MarshalPKCS8PrivateKey(key))
+	keyPath := writeFile(t.TempDir(), "key.pem", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoding}))
+	runUtility(t, "--import", keyPath, "--token", "lace", "--label", "signing", "--id", "01", "--pin", PIN)
+}
+
+func writeFile(directory, name string, data []byte) (path string) {
+	path = filepath.Join(directory, name)
+	testnetwork.Must(0, os.WriteFile(path, data, 0o600))
+	return path
+}
+
+func runUtility(t *testing.T, arguments ...string) {
+	command := exec.CommandContext(t.Context(), testtool.FindProgram(t, "softhsm2-util"), arguments...)
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("softhsm2-util %v: %v\n%s", arguments, err, output)
+	}
 }
