@@ -8,16 +8,13 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/salvora/blocklace/api/lacev1"
 )
 
-const (
-	// maxFailures limits the failed lines that are reported.
-	maxFailures = 100
-	// maxBatchesInProgress lets a node hash, replicate and sign different batches at the same time.
-	maxBatchesInProgress = 8
-)
+// maxFailures limits the failed lines that are reported.
+const maxFailures = 100
 
 // Appender is the part of a client that an import needs.
 type Appender interface {
@@ -100,7 +97,7 @@ func Import(ctx context.Context, api Appender, input io.Reader, options Options)
 		if len(malformed) > 0 {
 			break
 		}
-		if err := p.sendBatch(ctx, next.lineNumbers, next.records); err != nil {
+		if err := p.sendRecords(ctx, next.lineNumbers, next.records); err != nil {
 			return &p.summary, err
 		}
 		if len(p.summary.Failures) > 0 {
@@ -119,40 +116,48 @@ type pipeline struct {
 	api         Appender
 	recordCount int
 	inProgress  []sentBatch
+	window      window
 	summary     Summary
 }
 
 type sentBatch struct {
 	lineNumbers   []int
 	hasDefaultKey []bool
+	sentAt        time.Time
 	wait          func(context.Context) (*lacev1.BatchAppendResponse, error)
 }
 
 func lacksKey(record *lacev1.AppendRequest) bool { return record.GetIdempotencyKey() == "" }
 
-// sendBatch sends nothing after the first record with a default key until the guard has accepted that record.
-func (p *pipeline) sendBatch(ctx context.Context, lineNumbers []int, records []*lacev1.AppendRequest) error {
-	if p.Origin != nil && p.firstID.Sequence == 0 && slices.ContainsFunc(records, lacksKey) {
-		count := slices.IndexFunc(records, lacksKey) + 1
-		if err := p.Origin.RecordAttempt(ctx); err != nil {
-			return fmt.Errorf("append from line %d: %w", lineNumbers[0], err)
+// sendRecords sends records in batches that fit the window, until a line fails.
+func (p *pipeline) sendRecords(ctx context.Context, lineNumbers []int, records []*lacev1.AppendRequest) error {
+	for len(records) > 0 && len(p.summary.Failures) == 0 {
+		count := min(len(records), p.window.getSize())
+		// Nothing follows the first record with a default key until the guard has accepted that record.
+		isGuarded := p.Origin != nil && p.firstID.Sequence == 0 && slices.ContainsFunc(records[:count], lacksKey)
+		if isGuarded {
+			count = slices.IndexFunc(records, lacksKey) + 1
+			if err := p.Origin.RecordAttempt(ctx); err != nil {
+				return fmt.Errorf("append from line %d: %w", lineNumbers[0], err)
+			}
 		}
+		// The first response moves the client to the leader, and references are confirmed before
+		// they are ordered. In both cases a later batch could overtake this one.
+		mustComplete := isGuarded || p.recordCount == 0 || slices.ContainsFunc(records[:count], hasReferences)
 		p.startAppend(lineNumbers[:count], records[:count])
 		lineNumbers, records = lineNumbers[count:], records[count:]
-		if err := p.completeBatches(ctx, 0); err != nil || len(p.summary.Failures) > 0 || len(records) == 0 {
+		remainingCount := min(p.window.getSize()/batchLines, maxBatchesInProgress) - 1
+		if mustComplete || remainingCount < 0 {
+			remainingCount = 0
+		}
+		if err := p.completeBatches(ctx, remainingCount); err != nil {
 			return err
 		}
 	}
-	// The first response moves the client to the leader, and references are confirmed before
-	// they are ordered. In both cases a later batch could overtake this one.
-	remainingCount := maxBatchesInProgress - 1
-	hasReferences := func(record *lacev1.AppendRequest) bool { return len(record.GetReferences()) > 0 }
-	if p.recordCount == 0 || slices.ContainsFunc(records, hasReferences) {
-		remainingCount = 0
-	}
-	p.startAppend(lineNumbers, records)
-	return p.completeBatches(ctx, remainingCount)
+	return nil
 }
+
+func hasReferences(record *lacev1.AppendRequest) bool { return len(record.GetReferences()) > 0 }
 
 func (p *pipeline) startAppend(lineNumbers []int, records []*lacev1.AppendRequest) {
 	hasDefaultKey := make([]bool, len(records))
@@ -163,7 +168,7 @@ func (p *pipeline) startAppend(lineNumbers []int, records []*lacev1.AppendReques
 		}
 	}
 	wait := p.api.StartBatchAppend(&lacev1.BatchAppendRequest{Records: records})
-	p.inProgress = append(p.inProgress, sentBatch{lineNumbers, hasDefaultKey, wait})
+	p.inProgress = append(p.inProgress, sentBatch{lineNumbers, hasDefaultKey, time.Now(), wait})
 }
 
 // completeBatches waits for the oldest batches until remainingCount are in progress.
@@ -174,6 +179,7 @@ func (p *pipeline) completeBatches(ctx context.Context, remainingCount int) erro
 		if err != nil {
 			return fmt.Errorf("append from line %d: %w", oldest.lineNumbers[0], err)
 		}
+		p.window.recordBatch(len(oldest.lineNumbers), time.Since(oldest.sentAt))
 		for i, result := range response.GetResults() {
 			if oldest.hasDefaultKey[i] {
 				result = p.checkResult(result)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 	"time"
 	"unicode/utf16"
 
@@ -56,19 +57,24 @@ func (c *fakeChain) StartBatchAppend(
 	return func(context.Context) (*lacev1.BatchAppendResponse, error) { return response, err }
 }
 
-func TestInterruptedImportResumesInOrder(t *testing.T) {
-	const recordCount = (maxBatchesInProgress+2)*batchLines + 7
+// The window depends on latencies, which are 0 on synctest's clock.
+func TestInterruptedImportResumesInOrder(t *testing.T) { synctest.Test(t, testInterruptedImport) }
+
+func testInterruptedImport(t *testing.T) {
+	const recordCount = 4*maxWindowRecords + 7
 	var file strings.Builder
 	for i := range recordCount {
 		fmt.Fprintf(&file, "{\"payload\":%d}\n", i)
 	}
-	chain := &fakeChain{failingCall: 2}
-	if _, err := Import(t.Context(), chain, strings.NewReader(file.String()), Options{Name: "name"}); err == nil {
-		t.Fatal("the first import did not fail")
+	chain := &fakeChain{failingCall: 24} // The window is full by then.
+	first, err := Import(t.Context(), chain, strings.NewReader(file.String()), Options{Name: "name"})
+	storedCount := len(chain.records)
+	if err == nil || storedCount != first.AppendedCount+maxWindowRecords {
+		t.Fatalf("Import = %+v, %v with %d records, expected a failure with one window in progress", first, err, storedCount)
 	}
 	summary, err := Import(t.Context(), chain, strings.NewReader(file.String()), Options{Name: "name"})
-	if err != nil || summary.DuplicateCount != (maxBatchesInProgress+1)*batchLines ||
-		summary.AppendedCount != batchLines+7 ||
+	if err != nil || summary.DuplicateCount != storedCount ||
+		summary.AppendedCount != recordCount-storedCount ||
 		len(chain.records) != recordCount {
 		t.Fatalf("Import = %+v, %v with %d records", summary, err, len(chain.records))
 	}
@@ -80,6 +86,41 @@ func TestInterruptedImportResumesInOrder(t *testing.T) {
 	summary, err = Import(t.Context(), chain, strings.NewReader("\n{\"payload\":\"other\"}"), Options{Name: "name"})
 	if err != nil || len(summary.Failures) != 1 || summary.Failures[0].Line != 2 {
 		t.Errorf("Import of other content = %+v, %v, expected a failure of line 2", summary, err)
+	}
+}
+
+// slowChain signs one receipt at a time, and fails a batch that takes over 5 s, as a node does.
+type slowChain struct {
+	fakeChain
+	signatureTime time.Duration
+	idleAt        time.Time
+}
+
+func (c *slowChain) StartBatchAppend(
+	request *lacev1.BatchAppendRequest,
+) func(context.Context) (*lacev1.BatchAppendResponse, error) {
+	wait := c.fakeChain.StartBatchAppend(request)
+	latency := max(time.Until(c.idleAt), 0) + time.Duration(len(request.GetRecords()))*c.signatureTime
+	c.idleAt = time.Now().Add(latency)
+	signed := time.After(latency)
+	return func(ctx context.Context) (*lacev1.BatchAppendResponse, error) {
+		if <-signed; latency > 5*time.Second {
+			return nil, fmt.Errorf("batch takes %v", latency)
+		}
+		return wait(ctx)
+	}
+}
+
+func TestImportKeepsPaceWithASlowSigner(t *testing.T) {
+	const recordCount = 3 * maxWindowRecords
+	for signatureTime := time.Millisecond / 4; signatureTime < 300*time.Millisecond; signatureTime += signatureTime / 2 {
+		synctest.Test(t, func(t *testing.T) {
+			file := strings.NewReader(strings.Repeat(`{"payload":1}`+"\n", recordCount))
+			summary, err := Import(t.Context(), &slowChain{signatureTime: signatureTime}, file, Options{Name: "name"})
+			if err != nil || summary.AppendedCount != recordCount {
+				t.Errorf("with %v per signature: Import = %+v, %v", signatureTime, summary, err)
+			}
+		})
 	}
 }
 

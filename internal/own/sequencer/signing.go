@@ -127,10 +127,11 @@ func (r *receiptSigner) offloadBatches(batches []*appendBatch, receiptCount int)
 	}
 }
 
-// signShare signs the receipts of each batch whose index is job modulo jobCount.
+// signShare signs the receipts of each batch whose index is job modulo jobCount. It skips a batch that has timed out,
+// whose signatures would only delay its retry.
 func (r *receiptSigner) signShare(batches []*appendBatch, job, jobCount int) {
 	for _, batch := range batches {
-		for i := job; i < len(batch.results); i += jobCount {
+		for i := job; i < len(batch.results) && !batch.operation.IsFinished(); i += jobCount {
 			if batch.signers[i] != nil {
 				r.signReceipt(batch.signers[i], &batch.results[i])
 			}

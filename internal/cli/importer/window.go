@@ -1,0 +1,28 @@
+package importer
+
+import "time"
+
+const (
+	minWindowRecords = 16
+	// maxBatchesInProgress lets a node hash, replicate and sign different batches at the same time.
+	maxBatchesInProgress = 8
+	maxWindowRecords     = maxBatchesInProgress * batchLines
+	// A window can double after its last batch within targetLatency. Twice that is well below the 5 s after which a
+	// node fails a request.
+	targetLatency = time.Second
+)
+
+// window limits the records in progress to those that the nodes answer in about targetLatency. With a slow signing
+// token a larger number would time out, at every attempt. The zero value is the smallest window.
+type window struct{ extraRecords int }
+
+func (w *window) getSize() int { return minWindowRecords + w.extraRecords }
+
+// recordBatch doubles or halves the size in the course of one window of batches.
+func (w *window) recordBatch(recordCount int, latency time.Duration) {
+	if latency < targetLatency {
+		w.extraRecords = min(w.extraRecords+recordCount, maxWindowRecords-minWindowRecords)
+	} else if latency > 2*targetLatency {
+		w.extraRecords = max(w.extraRecords-(recordCount+1)/2, 0)
+	}
+}
