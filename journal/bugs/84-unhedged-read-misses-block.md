@@ -9,6 +9,6 @@
 **Fix.** The nodes now give that guarantee to every client, so the client's record of lags is deleted. The first `not_found`
 ends a hedged read.
 
-**Tests.** endtoend `TestSiblingDeniesNoBlockThatAClientHasRead`.
+**Tests.** endtoend `TestReadAtASiblingIncludesTheBlocksOfAWatch`.
 
 **Cost.** See [read-barriers.md](../read-barriers.md), also for the rejected options.

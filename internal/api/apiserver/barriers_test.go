@@ -124,6 +124,9 @@ func TestLookupFollowsTheSiblingsFrontier(t *testing.T) {
 		"sequence": func(f *fixture, _ *lacev1.Proposal, _, _ block.ID) bool {
 			return getError(f.api.GetBlock(f.Context(), &lacev1.GetBlockRequest{Id: "member-2:1"})) == nil
 		},
+		"content": func(f *fixture, _ *lacev1.Proposal, _, approval block.ID) bool {
+			return getError(f.api.GetContent(f.Context(), &lacev1.GetContentRequest{Id: approval.String()})) == nil
+		},
 		"list": func(f *fixture, _ *lacev1.Proposal, _, _ block.ID) bool {
 			request := &lacev1.ListBlocksRequest{Filter: &lacev1.Filter{Creators: []string{"member-2"}}}
 			return len(testnetwork.Must(f.api.ListBlocks(f.Context(), request)).GetBlocks()) == 1

@@ -92,7 +92,7 @@ func TestRolledBackNodeRegainsWhatItHasShownAlsoWhenLowOnSpace(t *testing.T) {
 	healThird()
 	for _, stopped := range organization.Nodes {
 		stopped.Start()
-		stopped.Core().Replica.SetIngestPaused(true)
+		stopped.setLowOnSpace(true)
 	}
 	s.checkNoDenial(id, organization.Nodes...)
 	for _, node := range organization.Nodes {
