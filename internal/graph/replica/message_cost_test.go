@@ -17,6 +17,7 @@ import (
 	"github.com/salvora/blocklace/internal/test/hookfs"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
+	"github.com/salvora/blocklace/internal/test/testtool"
 )
 
 // recordingLink delivers frames, and keeps the messages that the node sends.
@@ -340,7 +341,8 @@ func TestEachMessageTypeCostsBoundedWorkAndMemory(t *testing.T) {
 			if len(link.frames) > 0 {
 				t.Fatal("the message is not read")
 			}
-			if f.readCount > maxReadCount || allocationCount > maxAllocationCount || byteCount > maxBytes {
+			isMemoryExceeded := allocationCount > maxAllocationCount || byteCount > maxBytes
+			if f.readCount > maxReadCount || isMemoryExceeded && !testtool.IsRaceDetectorOn() {
 				t.Errorf("%d bytes cause %d reads and %d allocations of %d bytes, expected at most %d, %d and %d",
 					messageBytes, f.readCount, allocationCount, byteCount, maxReadCount, maxAllocationCount, maxBytes)
 			}
