@@ -99,6 +99,10 @@ func TestConnectionGetsFewAnswersToInvalidHeadersAndIsClosed(t *testing.T) {
 	}
 	framer := http2.NewFramer(&frames, secured)
 	testnetwork.Must(0, framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}))
+	// An upper-case field name is malformed, so the server takes the lower IDs for new streams.
+	testnetwork.Must(0, framer.WriteHeaders(http2.HeadersFrameParam{
+		StreamID: 1<<31 - 1, BlockFragment: []byte{0, 1, 'A', 0}, EndStream: true, EndHeaders: true,
+	}))
 	for index := range uint32(100) {
 		testnetwork.Must(0, framer.WriteHeaders(
 			http2.HeadersFrameParam{StreamID: 2*index + 1, BlockFragment: fields.Bytes(), EndStream: true, EndHeaders: true}))

@@ -29,7 +29,6 @@ type streamGate struct {
 	headerLength int
 	// remainingBytes precede the next frame's header.
 	remainingBytes int
-	lastStreamID   uint32
 }
 
 func (g *streamGate) Read(buffer []byte) (count int, err error) {
@@ -46,11 +45,10 @@ func (g *streamGate) Read(buffer []byte) (count int, err error) {
 		return count, err
 	}
 	g.headerLength, g.remainingBytes = 0, int(binary.BigEndian.Uint32(g.header[:])>>8)
-	streamID := binary.BigEndian.Uint32(g.header[5:]) &^ (1 << 31)
-	if g.header[3] != headersFrameType || streamID <= g.lastStreamID {
+	// Trailers count too. Only the server knows which stream IDs are new, since it skips those of malformed frames.
+	if g.header[3] != headersFrameType {
 		return count, err
 	}
-	g.lastStreamID = streamID
 	select {
 	case g.connection.unservedStreams <- struct{}{}:
 		return count, err
