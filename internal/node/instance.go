@@ -128,6 +128,7 @@ func (i *instance) startTransport() error {
 	}
 	i.transport = transport.Start(transport.Options{
 		SiblingListener: siblingListener, GetSiblingGeneration: n.process.GetKnownGeneration,
+		FS: n.options.FS, GenerationsPath: filepath.Join(n.directory.Path, datadir.PeerGenerations),
 		Listener: listener, Self: setup.Self, NetworkID: setup.Roster.NetworkID(), Proxy: proxyURL,
 		Certificate: func() *tls.Certificate { return n.setup.Load().MeshCertificate },
 		Authenticate: func(certificate *x509.Certificate) (network.Peer, error) {

@@ -7,11 +7,14 @@ import (
 	"crypto/x509"
 	"errors"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/salvora/blocklace/internal/base/generation"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -76,6 +79,47 @@ func TestStoredGenerationFencesASiblingAfterARestart(t *testing.T) {
 		err := tryDial(t, makePeer(1, nodeIndex), endpoint{Cluster, acceptor.options.Self}, acceptor.getAddress())
 		if (err == nil) != isAccepted {
 			t.Errorf("node %d has dialed with error %v, expected acceptance: %t", nodeIndex, err, isAccepted)
+		}
+	}
+}
+
+func TestPeerRefusesAReplacedCertificateAfterItsRestart(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "generations")
+	renewed := makePeer(1, 0)
+	startAcceptor := func() *testNode {
+		acceptor := startNode(
+			t,
+			makePeer(2, 0),
+			func(options *Options) { options.FS, options.GenerationsPath = vfs.Default, path },
+		)
+		acceptor.SetTargets([]Target{{Peer: renewed}})
+		return acceptor
+	}
+	dialer := startNode(t, renewed, withoutTimer)
+	dialer.renewCertificate(t, time.Now().Add(time.Hour))
+	for range 2 {
+		acceptor := startAcceptor()
+		dialer.SetTargets([]Target{acceptor.getTarget()})
+		await(t, acceptor.mesh.opened)
+		acceptor.Close()
+	}
+	dialWithOldCertificate := func() error {
+		acceptor := startAcceptor()
+		defer acceptor.Close()
+		return tryDial(t, renewed, endpoint{Mesh, acceptor.options.Self}, acceptor.getAddress())
+	}
+	dialer.Close()
+	if dialWithOldCertificate() == nil {
+		t.Error("the holder of an earlier certificate has opened a link")
+	}
+
+	// Neither damage nor a wrong clock may keep a valid certificate out.
+	damaged := encodeGenerations(map[network.Peer]uint64{renewed: uint64(time.Now().UnixNano())})
+	damaged[len(damaged)-1] ^= 1
+	future := encodeGenerations(map[network.Peer]uint64{renewed: uint64(time.Now().Add(time.Hour).UnixNano())})
+	for name, data := range map[string][]byte{"damaged": damaged, "future": future, "empty": nil} {
+		if err := errors.Join(os.WriteFile(path, data, 0o600), dialWithOldCertificate()); err != nil {
+			t.Errorf("with the %s file: %v", name, err)
 		}
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/base/dialer"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -67,8 +68,11 @@ type Options struct {
 	// GetSiblingGeneration, unless it is nil, returns the latest certificate generation
 	// of a sibling that is known from before this Transport, or from the other sibling.
 	GetSiblingGeneration func(nodeIndex int) uint64
-	MeshHandler          network.Handler
-	ClusterHandler       network.Handler
+	// GenerationsPath, unless it is empty, is the file in FS that keeps the generations of other organizations' nodes.
+	GenerationsPath string
+	FS              vfs.FS
+	MeshHandler     network.Handler
+	ClusterHandler  network.Handler
 	// DocumentHandler, unless it is nil, serves the Documents channel, on which
 	// AuthenticateMember takes the place of Authenticate.
 	DocumentHandler    network.Handler
@@ -112,13 +116,14 @@ type route struct {
 
 // Transport maintains the links of one node.
 type Transport struct {
-	options    Options
-	ctx        context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
-	handshakes handshakeSet
-	renewal    renewal
-	documents  documentSchedule
+	options        Options
+	ctx            context.Context
+	cancel         context.CancelFunc
+	goroutines     sync.WaitGroup
+	handshakes     handshakeSet
+	renewal        renewal
+	documents      documentSchedule
+	generationFile generationFile
 
 	siblingDialer, peerDialer dialer.Dialer
 
@@ -136,6 +141,7 @@ func Start(options Options) *Transport {
 	}
 	t := &Transport{options: options, routes: map[endpoint]*route{}, links: map[endpoint]*link{}}
 	t.generations = map[network.Peer]uint64{}
+	t.loadGenerations()
 	t.renewal.certificate = options.Certificate()
 	// A link has keepalives of its own.
 	t.siblingDialer = dialer.Dialer{ConnectTimeout: connectTimeout, KeepAlive: -1}
@@ -243,6 +249,9 @@ func (t *Transport) serveLink(l *link) {
 		return
 	}
 	defer t.unregisterLink(l)
+	if l.peer.Member != t.options.Self.Member {
+		t.goroutines.Go(t.storeGenerations) // A slow disk must not delay the link.
+	}
 	if previous != nil {
 		previous.Close(errReplaced)
 		<-previous.finished

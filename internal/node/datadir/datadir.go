@@ -29,6 +29,9 @@ const (
 	Staging = "restoring"
 )
 
+// PeerGenerations is the file with the latest certificate generation of each peer's node.
+const PeerGenerations = "peer-generations"
+
 const lockName = "LOCK"
 
 // ErrLocked reports that another process has locked the data directory.
