@@ -159,10 +159,11 @@ func TestNodeWithoutSpaceForTheLogErasesAndServesTheRecordsThatItHolds(t *testin
 
 func TestOrganizationErasesAfterAJointRestartWhicheverFullNodeIsElected(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(12) {
+	for seed := range uint64(6) {
 		s := startScenario(t, Config{Seed: seed + 1, OrganizationCount: 2})
 		o, other := s.Organizations[0], s.Organizations[1]
-		stored, full := o.appendAndWait(1)[0], o.Nodes[:1+2*(seed%2)]
+		stored := o.appendAndWait(1)[0]
+		full := slices.Concat(o.Nodes, o.Nodes)[seed%3:][:1+2*(seed%2)]
 		// The graphs end at different blocks, and the later own blocks witness what the first node lacks.
 		for _, node := range full {
 			s.Clock.RunFor(time.Second)
