@@ -6,9 +6,7 @@
 - **Cause.** An opening took the last segment of either directory for the end of the log, and the backup's partial segment hid the
   archived one. Manifests exist only locally, and only the scrub rebuilt them, within two days.
 - **Fix.** The local files end the log. Later archived segments stay unread until the mover replaces them: they can be another
-  node's history, and can hold own blocks that the restore has removed. An empty directory takes the whole archive, and the mover
-  rebuilds each missing manifest.
-- **Test.** `TestStoreRestoredBesideItsLaterArchiveEndsAtTheBackup`, `TestStoreWipedBesideItsArchiveRegainsItsManifests`.
-- **Failed attempts.** None.
-- **Cost.** A restored node fetches the blocks after its backup, as one without an archive does. A wiped node reads its archive
-  once.
+  node's history, and can hold own blocks that the restore has removed. The mover also rebuilds each missing manifest.
+- **Test.** `TestStoreRestoredBesideItsLaterArchiveEndsAtTheBackup`, `TestMoverRebuildsTheManifestsOfArchivedSegments`.
+- **Failed attempts.** An empty directory at first still took the whole archive; see 208.
+- **Cost.** A restored or wiped node fetches the later blocks, as one without an archive does.

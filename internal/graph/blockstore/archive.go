@@ -63,7 +63,7 @@ func (s *Store) ArchiveErr() error {
 // archiveSegment keeps a log that was rewritten since rewriteLog.count was loadedAt, which Archive then copies again.
 func (s *Store) archiveSegment(number uint32, loadedAt uint64) (hasCopied bool, err error) {
 	f, logID, indexID := s.files, fileID{number, logFile}, fileID{number, indexFile}
-	// A directory that was emptied beside its archive lacks the manifests, without which no repair is possible.
+	// No repair is possible without the manifest, and the scrub can take days to reach a segment.
 	if !f.isLocal(logID) && !f.isLocal(fileID{number, manifestFile}) && !slices.Contains(s.Damage(), number) {
 		if _, err := s.scrubMetadata(number, true); err != nil && !errors.Is(err, ErrCorrupt) {
 			return false, err
@@ -97,14 +97,6 @@ func (s *Store) archiveSegment(number uint32, loadedAt uint64) (hasCopied bool, 
 	}
 	s.archivedThrough = number
 	return hasCopied, nil
-}
-
-func (f *fileSet) copyFromArchive(id fileID) error {
-	data, err := f.readAll(id)
-	if err == nil {
-		err = f.replace(id, data)
-	}
-	return cmp.Or(err, f.syncDirectory())
 }
 
 func (f *fileSet) isLocal(id fileID) bool {

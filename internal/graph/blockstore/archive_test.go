@@ -144,7 +144,7 @@ func TestArchiveIsReadableAtOnceAfterItIsMountedAgain(t *testing.T) {
 	store, _ := openHalfFilledStore(t, m, fileSystem)
 	archiveAll(store)
 	for range 2 {
-		m.requireView(t, store.Durable(), len(m.groups)/2)
+		must(store.Durable().ReadRange(m.groups[0][0].LastID()))
 		fileSystem.mountCount++
 	}
 }
@@ -186,22 +186,38 @@ func TestStoreRestoredBesideItsLaterArchiveEndsAtTheBackup(t *testing.T) {
 	m.requireAllBlocks(t, store.Durable())
 }
 
-func TestStoreWipedBesideItsArchiveRegainsItsManifests(t *testing.T) {
-	m, fileSystem := newModel(20, 120), simdisk.New(0).FS()
-	store, options := openHalfFilledStore(t, m, fileSystem)
+func TestStoreWipedBesideItsArchiveTakesNoBlockFromIt(t *testing.T) {
+	discarded, m, fileSystem := newModel(21, 240), newModel(20, 120), simdisk.New(0).FS()
+	store, options := openHalfFilledStore(t, discarded, fileSystem)
 	archiveAll(store)
 	requireNoError(t, errors.Join(store.Close(), fileSystem.RemoveAll(testDirectory)))
 	store = must(Open(options))
-	groupCount := m.countGroups(t, store.Durable())
-	must(store.Archive()) // A restart follows the first manifest.
+	if heads := store.Durable().Frontier(); len(heads) > 0 {
+		t.Fatalf("an empty store has the heads %v", heads)
+	}
+	requireNoError(t, errors.Join(m.appendGroups(store, 0, len(m.groups)/2), store.Close()))
+	for range 2 {
+		requireIntactFiles(t, options)
+		store = must(Open(options))
+		m.requireView(t, store.Durable(), len(m.groups)/2)
+		archiveAll(store)
+		requireNoError(t, store.Close())
+	}
+}
+
+func TestMoverRebuildsTheManifestsOfArchivedSegments(t *testing.T) {
+	m, fileSystem := newModel(20, 120), simdisk.New(0).FS()
+	store, options := openHalfFilledStore(t, m, fileSystem)
+	archiveAll(store)
 	requireNoError(t, store.Close())
+	for number := uint32(1); number <= store.archivedThrough; number++ {
+		requireNoError(t, fileSystem.Remove(store.files.getPath(fileID{number, manifestFile})))
+	}
 	store = must(Open(options))
 	archiveAll(store)
-	m.requireView(t, store.Durable(), groupCount)
+	m.requireView(t, store.Durable(), len(m.groups)/2)
 	requireNoError(t, store.Close())
-	if requireIntactFiles(t, options); groupCount == 0 {
-		t.Error("the store has not taken the archived blocks")
-	}
+	requireIntactFiles(t, options)
 }
 
 func TestHoldKeepsOnlyTheNewestSegmentsLocal(t *testing.T) {

@@ -85,11 +85,12 @@ func (r *recovery) findLostFiles(lastSealed uint32) error {
 
 func (id fileID) isOfSealedSegment() bool { return id.kind == indexFile || id.kind == manifestFile }
 
-// listFiles returns the store's files, newest first. It omits those of an unavailable archive, unless the local
-// directory is empty: a new log would then contradict them.
+// listFiles returns the store's files, newest first. It omits those of an unavailable archive, but a first start must
+// find that mounted.
 //
-// The local files end the log. After a restore or a rollback the archive has later segments, of a history that need
-// not continue them. Those are left unread until Archive replaces them.
+// The local files end the log, also if there are none. After a restore, a rollback or a wipe the archive has later
+// segments, which can hold own blocks whose sequences a restore has used again. Those segments are left unread until
+// Archive replaces them.
 func (r *recovery) listFiles() ([]fileID, error) {
 	f := r.store.files
 	if err := f.createDirectory(f.directory); err != nil {
@@ -108,17 +109,9 @@ func (r *recovery) listFiles() ([]fileID, error) {
 				last = max(last, id.segment)
 			}
 		}
-		isEmpty, localCount := len(ids) == 0, len(ids)
-		for _, id := range archived {
-			if isEmpty || id.segment <= last {
-				last, ids = max(last, id.segment), append(ids, id)
-			}
-		}
 		f.lastArchivable.Store(last)
-		f.lastArchived.Store(findLastAbsentLog(ids[:localCount], last))
-		if isEmpty && err == nil && slices.Contains(ids, fileID{last, indexFile}) {
-			err = f.copyFromArchive(fileID{last, indexFile}) // it marks the end for the next Open
-		}
+		f.lastArchived.Store(findLastAbsentLog(ids, last))
+		ids = append(ids, slices.DeleteFunc(archived, func(id fileID) bool { return id.segment > last })...)
 	}
 	slices.SortFunc(
 		ids,
