@@ -151,7 +151,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The disk of {{ $labels.instance }} is full, and the node stores no more blocks."
-          action: Enlarge the data directory's file system. Appends fail once a second node is full or down.
+          action: Enlarge the data directory's file system. Appends fail once a second node is full or down, and so can erasures and content reads.
 
       - alert: LaceNodeStalled
         expr: max without (cause) (lace_stall_seconds) > 300

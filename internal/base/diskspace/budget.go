@@ -20,6 +20,8 @@ const (
 	Graph Class = 6
 	// Records is the entries of the own chain's log that hold content.
 	Records Class = 5
+	// QuorumRecords is those that a node lacks when the quorum needs it.
+	QuorumRecords Class = 3
 	// Reads is the access log's entries for reads.
 	Reads Class = 2
 	// Headers is the entries of the own chain's log without content.

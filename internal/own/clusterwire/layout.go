@@ -227,7 +227,10 @@ func (m *RepairAnswer) code(c *binenc.Codec) {
 	c.CodePrefixed(&m.Data, raftlog.MaxDataBytes, "region length")
 }
 
-func (m *SpaceReport) code(c *binenc.Codec) { c.CodeBool(&m.IsLow) }
+func (m *SpaceReport) code(c *binenc.Codec) {
+	c.CodeBool(&m.IsLow)
+	binenc.CodeNumber(c, &m.LogBytes, MaxCounter, "log size")
+}
 
 func (m *ErasureQuery) code(c *binenc.Codec) {
 	c.CodeInteger(&m.Round)

@@ -208,7 +208,11 @@ type RepairAnswer struct {
 }
 
 // SpaceReport says whether the sender's disk has room only for erasures.
-type SpaceReport struct{ IsLow bool }
+type SpaceReport struct {
+	IsLow bool
+	// LogBytes is the size of the sender's log.
+	LogBytes int64
+}
 
 // ErasureQuery asks which records up to Head, the sender's last block, the entries after AfterIndex have erased.
 type ErasureQuery struct {

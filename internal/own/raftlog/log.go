@@ -88,6 +88,9 @@ func (l *Log) Last() Position { return l.last }
 // Durable returns the position of the last durable entry.
 func (l *Log) Durable() Position { return l.durable }
 
+// CountBytes returns the size of all entries, durable or not.
+func (l *Log) CountBytes() int64 { return l.endOffset }
+
 // UnsyncedBytes returns the size of the entries that are not durable.
 func (l *Log) UnsyncedBytes() int64 { return l.endOffset - l.durableOffset }
 

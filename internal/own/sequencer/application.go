@@ -114,7 +114,7 @@ func (a application) HandleMessage(nodeIndex int, message clusterwire.Message) e
 	case *clusterwire.RepairAnswer:
 		return a.repairer.handleAnswer(nodeIndex, message)
 	case *clusterwire.SpaceReport:
-		a.space.isLow[nodeIndex] = message.IsLow
+		a.space.isLow[nodeIndex], a.space.logBytes[nodeIndex] = message.IsLow, message.LogBytes
 	case *clusterwire.ErasureQuery:
 		a.erasures.handleQuery(nodeIndex, message)
 	case *clusterwire.ErasureAnswer:

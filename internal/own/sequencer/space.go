@@ -36,6 +36,8 @@ type spaceTracker struct {
 	budget    *diskspace.Budget
 
 	isLow [network.NodeCount]bool
+	// logBytes has the size of each sibling's log at its last report.
+	logBytes [network.NodeCount]int64
 	// refusedIndex is the last entry that this node had no space for, until it holds that index or the leader changes.
 	refusedIndex uint64
 	// mustYield is set when the leader has dropped a record that its siblings have space for.
@@ -62,7 +64,7 @@ func (t *spaceTracker) setLow(isLow bool) {
 // createReport returns what a started node sends on each link. A sibling's last report holds until its next, also
 // across its restart.
 func (t *spaceTracker) createReport() *clusterwire.SpaceReport {
-	return &clusterwire.SpaceReport{IsLow: t.isLow[t.selfIndex]}
+	return &clusterwire.SpaceReport{IsLow: t.isLow[t.selfIndex], LogBytes: t.log.CountBytes()}
 }
 
 // mayAppend lets two nodes with space carry on. The third then stops storing their entries.
@@ -97,6 +99,9 @@ func (t *spaceTracker) admitEntry(entry *raftpb.Entry, isCommitted bool) bool {
 	class := diskspace.Headers
 	if len(content) > 0 {
 		class = diskspace.Records
+		if t.mayRejoinQuorum() {
+			class = diskspace.QuorumRecords
+		}
 	}
 	// Once appends have stopped, the quorum needs this node, and a refused entry would block all later erasures.
 	isNeeded := !t.mayAppend() && (!isCommitted || len(content) == 0)
@@ -108,6 +113,16 @@ func (t *spaceTracker) admitEntry(entry *raftpb.Entry, isCommitted bool) bool {
 	return false
 }
 
+// mayRejoinQuorum reports that the leader has no other node to commit with, and that all the rest of its log
+// fits. A part would only take the space of the reads.
+func (t *spaceTracker) mayRejoinQuorum() bool {
+	leaderIndex := t.node.LeaderIndex()
+	if t.mayAppend() || leaderIndex == cluster.NoNode || t.logBytes[leaderIndex] <= t.log.CountBytes() {
+		return false
+	}
+	return t.budget.HasRoom(diskspace.QuorumRecords, t.logBytes[leaderIndex]-t.log.CountBytes())
+}
+
 // isSuspended reports that the node lacks the end of the log for want of space.
 func (t *spaceTracker) isSuspended() bool { return t.refusedIndex > t.log.Last().Index }
 
@@ -116,6 +131,10 @@ func (t *spaceTracker) tick(lacksOwnBlocks func() bool) {
 		t.refusedIndex = 0
 	}
 	t.budget.SetOwnChainSuspended(t.isSuspended())
+	// Any node can become the leader, whose log a full sibling must then know the size of.
+	if slices.Contains(t.isLow[:], true) {
+		t.node.Broadcast(t.createReport())
+	}
 	if t.mustYield && t.node.IsLeader() {
 		t.node.YieldLeadership("its disk is full")
 	}

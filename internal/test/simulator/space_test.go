@@ -183,3 +183,27 @@ func TestOrganizationErasesAfterAJointRestartWhicheverFullNodeIsElected(t *testi
 		}
 	}
 }
+
+func TestFullFollowerRejoinsTheQuorumIfTheRestOfTheLogFits(t *testing.T) {
+	for reserveBytes, isFitting := range map[int64]bool{1 << 20: true, 1 << 10: false} {
+		s := startScenario(t, Config{OrganizationCount: 2})
+		o := s.Organizations[0]
+		stored, leader := o.appendAndWait(1)[0], o.FindLeader()
+		s.Clock.RunFor(time.Second)
+		full := o.Nodes[(leader.peer.NodeIndex+1)%len(o.Nodes)]
+		full.space.SetMeasurement(
+			diskspace.Measurement{AvailableBytes: reserveBytes * 5 / 8, ReserveBytes: reserveBytes, IsLow: true},
+		)
+		full.setLowOnSpace(true)
+		later := o.appendAndWait(20)
+		s.Clock.RunFor(time.Second)
+		leader.Kill()
+		o.Read(later[0])
+		o.Erase(stored)
+		s.Clock.RunFor(20 * time.Second)
+		isStored := len(full.Disk.FindBytes(later[0].Request.Payload)) > 0
+		if isRead := later[0].Content != nil; isStored != isFitting || isRead != isFitting || stored.isErased != isFitting {
+			t.Errorf("stored: %t, read: %t, erased: %t, expected %t", isStored, isRead, stored.isErased, isFitting)
+		}
+	}
+}
