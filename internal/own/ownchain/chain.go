@@ -74,6 +74,8 @@ type Chain struct {
 	erasedPages map[uint64]bool
 	// erasedAhead maps the records of EraseAhead to their Erasure.TagSequence, until their erasure is applied.
 	erasedAhead map[uint64]uint64
+	// hasUnlistedErasure is set from an EraseAhead until PrepareErasureList.
+	hasUnlistedErasure bool
 }
 
 // Open opens or creates the chain at its last checkpoint. The caller applies

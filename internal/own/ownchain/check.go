@@ -20,7 +20,7 @@ type CheckReport struct {
 	EntryCount uint64 `json:"entry_count"`
 	// RecordCount counts the records whose content yields their commitment.
 	RecordCount uint64 `json:"record_count"`
-	// ErasedCount counts the records that an entry of the log erases.
+	// ErasedCount counts the records that an entry of the log, or of a sibling's longer one, erases.
 	ErasedCount uint64 `json:"erased_count"`
 	// Problems describe corruption. A node repairs it from its siblings when it runs.
 	Problems []string `json:"problems"`
@@ -175,8 +175,12 @@ func (r *CheckReport) checkPublished(chain *Chain, published block.ID) error {
 }
 
 func (r *CheckReport) checkRecords(chain *Chain, progress func(doneCount, totalCount int64)) error {
+	erasedAhead, err := readErasureList(&chain.options)
+	if err != nil {
+		return err
+	}
 	for sequence := uint64(1); sequence <= chain.head.Sequence; sequence++ {
-		err := r.checkRecord(chain, sequence)
+		err := r.checkRecord(chain, sequence, erasedAhead.contains(sequence))
 		if damage, isDamage := errors.AsType[*DamageError](err); isDamage {
 			r.addProblem("block %d: %v", sequence, damage)
 		} else if err != nil {
@@ -189,12 +193,12 @@ func (r *CheckReport) checkRecords(chain *Chain, progress func(doneCount, totalC
 	return nil
 }
 
-func (r *CheckReport) checkRecord(chain *Chain, sequence uint64) error {
+func (r *CheckReport) checkRecord(chain *Chain, sequence uint64, isErasedAhead bool) error {
 	slot, err := chain.getSlot(sequence)
 	if err != nil || !slot.state.HasMetadata() {
 		return err
 	}
-	if slot.state == ContentErased {
+	if slot.state == ContentErased || isErasedAhead {
 		r.ErasedCount++
 		data, err := chain.log.ReadStored(slot.contentOffset, slot.contentBytes)
 		if !slotfile.IsZero(data) {

@@ -1,10 +1,22 @@
 package ownchain
 
 import (
+	"encoding/binary"
 	"errors"
+	"io/fs"
+	"maps"
+	"slices"
 
+	"github.com/salvora/blocklace/internal/base/binenc"
+	"github.com/salvora/blocklace/internal/base/checksum"
+	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 )
+
+// erasedAheadFileName lists the records of EraseAhead, so that Check can tell their zeros from corruption:
+//
+//	sequenceSet | CRC-32C (4)
+const erasedAheadFileName = "erased-ahead"
 
 // Erasure is a record that a committed entry has erased. TagSequence is its Content.ErasureSequence.
 type Erasure struct{ Sequence, TagSequence uint64 }
@@ -51,7 +63,7 @@ func (c *Chain) ListErasures(afterIndex, lastSequence uint64) (erasures []Erasur
 }
 
 // EraseAhead carries out an erasure whose entry this node has not applied. The indexes must remain a function of the
-// applied entries, so only memory records it, and the caller repeats it after a restart.
+// applied entries, so they do not record it, and the caller repeats it after a restart.
 func (c *Chain) EraseAhead(erasure Erasure) error {
 	if erasure.Sequence == 0 || erasure.Sequence > c.head.Sequence {
 		return nil
@@ -61,6 +73,7 @@ func (c *Chain) EraseAhead(erasure Erasure) error {
 		return err
 	}
 	c.erasedAhead[erasure.Sequence] = erasure.TagSequence
+	c.hasUnlistedErasure = true
 	c.ClearMissing(erasure.Sequence)
 	if slot.contentBytes > 0 {
 		c.log.Erase(slot.contentOffset, slot.contentBytes)
@@ -74,4 +87,40 @@ func (c *Chain) findErasureSequence(sequence uint64) (uint64, error) {
 		return tagSequence, nil
 	}
 	return c.FindKey(getErasureKey(sequence))
+}
+
+// PrepareErasureList returns a job, for any goroutine, that adds the records of EraseAhead to their file, or nil if
+// there is no new one. Only one such job may run at a time.
+func (c *Chain) PrepareErasureList() func() error {
+	if !c.hasUnlistedErasure {
+		return nil
+	}
+	c.hasUnlistedErasure = false
+	sequences := slices.Collect(maps.Keys(c.erasedAhead))
+	return func() error {
+		listed, err := readErasureList(&c.options)
+		if err != nil {
+			return err
+		}
+		for _, sequence := range sequences {
+			listed.add(sequence)
+		}
+		data := listed.appendEncoding(nil)
+		data = binary.BigEndian.AppendUint32(data, checksum.ComputeSeeded(c.options.getSeed(erasedAheadFileName), data))
+		return durable.ReplaceFile(c.options.FS, c.options.getPath(erasedAheadFileName), data)
+	}
+}
+
+// readErasureList returns an empty set for a missing or corrupt file.
+func readErasureList(options *Options) (sequenceSet, error) {
+	data, err := durable.ReadFile(options.FS, options.getPath(erasedAheadFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return sequenceSet{}, err
+	}
+	end, seed := len(data)-checksum.Size, options.getSeed(erasedAheadFileName)
+	if end < 0 || binary.BigEndian.Uint32(data[end:]) != checksum.ComputeSeeded(seed, data[:end]) {
+		return sequenceSet{}, nil
+	}
+	reader := binenc.NewReader(data[:end])
+	return readSequenceSet(&reader), nil
 }

@@ -75,6 +75,7 @@ func (s *Sequencer) createStorageComponents(options *Options, node clusterNode, 
 		repairer:      s.repairer,
 		space:         s.space,
 		checkReadable: s.checkReadable,
+		logger:        options.Logger,
 		query:         clusterwire.ErasureQuery{Round: processID},
 	}
 	s.maintainer = &maintainer{

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"log/slog"
 	"slices"
 	"time"
 
@@ -24,6 +25,7 @@ type erasureExchange struct {
 	repairer      *repairer
 	space         *spaceTracker
 	checkReadable func() error
+	logger        *slog.Logger
 
 	// query is the latest one. Its Round starts from the process's ID, so that no answer reaches a later process.
 	query     clusterwire.ErasureQuery
@@ -31,6 +33,7 @@ type erasureExchange struct {
 	askedTick uint64
 	// scannedIndex ends the entries whose erasures of blocks up to query.Head are carried out.
 	scannedIndex uint64
+	isListing    bool
 	// queued wait for the next query, and asking for a complete answer.
 	queued, asking []repairWaiter
 }
@@ -48,7 +51,29 @@ func (e *erasureExchange) await(request *operation, run func() error) {
 	}
 }
 
+// listErasures records the new erasures for an offline check. The node works without that, also without a free byte.
+func (e *erasureExchange) listErasures() {
+	if e.isListing {
+		return
+	}
+	job := e.chain.PrepareErasureList()
+	if job == nil {
+		return
+	}
+	e.isListing = true
+	e.executor.Offload(func() error {
+		if err := job(); err != nil {
+			e.logger.Warn("lace check may take erased records for corrupt ones until the node has space", "error", err)
+		}
+		return nil
+	}, func() error {
+		e.isListing = false
+		return nil
+	})
+}
+
 func (e *erasureExchange) tick() {
+	e.listErasures()
 	isFinished := func(waiter repairWaiter) bool { return waiter.operation.IsFinished() }
 	e.queued, e.asking = slices.DeleteFunc(e.queued, isFinished), slices.DeleteFunc(e.asking, isFinished)
 	isNeeded := e.space.isSuspended() || len(e.queued)+len(e.asking) > 0

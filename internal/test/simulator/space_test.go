@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/internal/base/diskspace"
+	"github.com/salvora/blocklace/internal/node/datadir"
+	"github.com/salvora/blocklace/internal/own/ownchain"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
@@ -145,6 +147,13 @@ func TestNodeWithoutSpaceForTheLogErasesAndServesTheRecordsThatItHolds(t *testin
 			if paths := full.Disk.FindBytes(record.Request.Payload); len(paths) > 0 {
 				t.Fatalf("%v holds the payload of %v, which is erased or had no space", paths, record.ID)
 			}
+		}
+		report, err := ownchain.Check(
+			ownchain.Options{FS: full.Disk.FS(), Directory: dataDirectory + datadir.Own, NetworkID: s.keys.ID, Member: o.ID},
+			nil,
+		)
+		if err != nil || len(report.Problems) > 0 || report.ErasedCount != uint64(len(stored)) {
+			t.Errorf("Check gives %+v and the error %v, expected %d erased records", report, err, len(stored))
 		}
 		expectAtMost(t, "own blocks in the full node's graph", full.Core().Store.Committed().Head(o.ID).Sequence, 3)
 
