@@ -186,7 +186,7 @@ func (o *Organization) overrideAbsentPeers() {
 // and the operator wipes them so that they adopt the chain from their peers.
 func (o *Organization) handleDivergence() {
 	running := slices.DeleteFunc(o.listRunning(), func(node *Node) bool {
-		return node.isFromBeforeRestore || node.isFencedByOldDisk
+		return node.isFromBeforeRestore || node.isFencedByOldDisk(node.Core().Sequencer.Status().Alarm)
 	})
 	if !o.mayDiverge ||
 		!slices.ContainsFunc(running, func(node *Node) bool { return node.Core().Sequencer.Status().Alarm != "" }) {

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/salvora/blocklace/internal/link/network"
@@ -79,13 +80,20 @@ func (f *FormerMachine) Stop() {
 	f.detach()
 }
 
+const supersededAlarm = "another process has started as node"
+
+// isFencedByOldDisk reports whether a disk from before a restore explains alarm. It can name an earlier process
+// whose clock was ahead. The operator then restarts the node.
+func (n *Node) isFencedByOldDisk(alarm string) bool {
+	return n.organization.hasSeenOldDisk && n.simulation.config.MaxClockOffset > 0 &&
+		strings.Contains(alarm, supersededAlarm)
+}
+
 // checkSuperseded fails the run if a process gives up its node index although no other machine has run with it.
-// A disk from before a restore can also name a process whose clock was ahead. The operator then restarts the node.
 func (n *Node) checkSuperseded() {
-	if n.organization.hasSeenOldDisk && n.simulation.config.MaxClockOffset > 0 && !n.wasReplaced {
-		n.isFencedByOldDisk = true
+	if !n.wasReplaced && n.isFencedByOldDisk(supersededAlarm) {
 		n.simulation.Clock.Schedule(0, func() {
-			if n.isFencedByOldDisk = false; n.process != nil {
+			if n.process != nil {
 				n.Kill()
 				n.Start()
 			}

@@ -56,8 +56,6 @@ type Node struct {
 	// isFromBeforeRestore is set while the disk is one that a restore of all three nodes has discarded, and its node
 	// has not been ready. It can hold blocks that the restore has lost, which no other node may ever expose.
 	isFromBeforeRestore bool
-	// isFencedByOldDisk is set until the operator has restarted a process that such a disk has superseded.
-	isFencedByOldDisk bool
 	// storedSequences has the highest block of each creator that a stopped process had in its store.
 	storedSequences map[block.MemberID]uint64
 	// promisedFrontier and promisedProofs are what the node has exposed, and so must keep.
@@ -300,7 +298,7 @@ func isInGoodStanding(graph *replica.Replica, peer *Organization) bool {
 
 // inspectBlocks checks what the node exposes. Only a job can change that.
 func (n *Node) inspectBlocks() {
-	if n.process == nil || n.isFromBeforeRestore {
+	if n.process == nil || n.isWithholdingLostBlocks() {
 		return
 	}
 	_, err := n.exposure.Inspect(exposedView{n.Core().Store.Durable()})
@@ -308,6 +306,14 @@ func (n *Node) inspectBlocks() {
 		return
 	}
 	n.simulation.check(n, err)
+}
+
+// isWithholdingLostBlocks reports that the disk has own blocks that a restore has lost, and that its node has not
+// joined its siblings. Those blocks may contradict the chain.
+func (n *Node) isWithholdingLostBlocks() bool {
+	o := n.organization
+	return n.isFromBeforeRestore && n.Core().Store.Durable().Head(o.ID).Sequence > o.restoredSequence &&
+		n.Core().Sequencer.Status().Term == 0
 }
 
 // checkNothingRetracted compares a starting node with its previous process.
