@@ -77,18 +77,21 @@ func Open(options Options) (*Log, error) {
 	return l, nil
 }
 
-func (l *Log) openLastSegment() error {
+func (l *Log) createDirectories() error {
 	fileSystem, parent := l.options.FS, filepath.Dir(l.options.Directory)
-	err := errors.Join(
+	return errors.Join(
 		fileSystem.MkdirAll(l.options.Directory, 0o700),
 		fileSystem.MkdirAll(l.options.IndexDirectory, 0o700),
 		// The parent can be new too.
 		durable.SyncDirectory(fileSystem, parent),
 		durable.SyncDirectory(fileSystem, filepath.Dir(parent)))
-	if err != nil {
+}
+
+func (l *Log) openLastSegment() error {
+	if err := l.createDirectories(); err != nil {
 		return err
 	}
-	segments, err := listNumbers(fileSystem, l.options.Directory, segmentNameFormat)
+	segments, err := l.listSegments()
 	if err != nil {
 		return err
 	}
@@ -172,9 +175,17 @@ func (l *Log) syncLines() error {
 	if err == nil && len(unsynced) > 0 {
 		err = file.Sync()
 	}
+	pathError := vfs.CheckPath(l.options.FS, l.getSegmentPath(end.Segment), file)
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if err == nil && pathError != nil {
+		if err = l.moveToNextSegment(); err == nil {
+			l.options.Logger.Error("the last file of the access log is gone, and a new one is started", "error", pathError)
+			l.syncError = nil
+			return nil
+		}
+	}
 	l.syncError = err
 	if err != nil {
 		l.scheduleSync()
@@ -192,6 +203,28 @@ func (l *Log) syncLines() error {
 	l.file, l.end = next, nextEnd
 	l.index.requestUpdate()
 	return file.Close()
+}
+
+// moveToNextSegment makes the unsynced lines durable in a new segment. It requires both mutexes.
+func (l *Log) moveToNextSegment() error {
+	if err := l.createDirectories(); err != nil {
+		return err
+	}
+	next, end, err := l.openSegment(l.end.Segment + 1)
+	if err != nil {
+		return err
+	}
+	if _, err = next.WriteAt(l.unsynced, end.Offset); err == nil {
+		err = next.Sync()
+	}
+	if err != nil {
+		return errors.Join(err, next.Close())
+	}
+	_ = l.file.Close() // No path names it.
+	end.Offset += int64(len(l.unsynced))
+	l.file, l.end, l.unsynced = next, end, nil
+	l.index.requestUpdate()
+	return nil
 }
 
 // Close syncs and closes the log.

@@ -3,6 +3,7 @@ package accesslog
 import (
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"testing"
 
@@ -115,6 +116,24 @@ func TestEntriesSurviveAFailedSyncAndAPowerLoss(t *testing.T) {
 	disk.DropUnsynced()
 	if actions := readActions(t, openLog(t, disk), ""); !slices.Equal(actions, []string{"before", "after"}) {
 		t.Errorf("actions = %q, expected both accepted entries", actions)
+	}
+}
+
+func TestEntriesAfterTheDeletionOfTheLastSegmentAreKept(t *testing.T) {
+	t.Chdir(t.TempDir())
+	log, err := Open(newOptions(vfs.Default))
+	check(t, err)
+	defer log.Close()
+	for _, deleted := range []string{log.getSegmentPath(1), "data/api"} {
+		check(t, log.Append(Entry{Action: "deleted"}))
+		check(t, log.Sync())
+		check(t, os.RemoveAll(deleted))
+		check(t, log.Append(Entry{Action: "first"}))
+		check(t, log.Sync())
+		check(t, log.Append(Entry{Action: "second"}))
+		if actions := readActions(t, log, ""); !slices.Equal(actions, []string{"first", "second"}) {
+			t.Errorf("actions = %q, expected the entries after the deletion of %s", actions, deleted)
+		}
 	}
 }
 
