@@ -65,49 +65,53 @@ const (
 	typeFrontierQuery
 	typeFrontierAnswer
 	typePackFragment
+	// These two set one further flag, and otherwise have the layout of typeState and typeHolderQuery.
+	typeTransferringState
+	typeSecondHolderQuery
 )
 
 var constructors = [...]func() Message{
-	typeMembers:         func() Message { return new(Members) },
-	typeProgress:        func() Message { return new(Progress) },
-	typeRoutes:          func() Message { return new(Routes) },
-	typeHeads:           func() Message { return new(Heads) },
-	typeState:           func() Message { return new(State) },
-	typeBalances:        func() Message { return new(Balances) },
-	typeProbe:           func() Message { return new(Probe) },
-	typeReport:          func() Message { return new(Report) },
-	typeTick:            func() Message { return new(Tick) },
-	typeClock:           func() Message { return new(Clock) },
-	typeSubscribe:       func() Message { return new(Subscribe) },
-	typeUnsubscribe:     func() Message { return new(Unsubscribe) },
-	typeRange:           func() Message { return new(Range) },
-	typeConflict:        func() Message { return new(Conflict) },
-	typeDocumentOffer:   func() Message { return new(DocumentOffer) },
-	typeDocumentRequest: func() Message { return new(DocumentRequest) },
-	typeDocument:        func() Message { return new(Document) },
-	typeFetchRequest:    func() Message { return new(FetchRequest) },
-	typeFetchCredit:     func() Message { return new(FetchCredit) },
-	typeFetchCancel:     func() Message { return new(FetchCancel) },
-	typePack:            func() Message { return new(Pack) },
-	typePackFragment:    func() Message { return new(PackFragment) },
-	typeFetchEnd:        func() Message { return new(FetchEnd) },
-	typeRestoreRequest:  func() Message { return new(RestoreRequest) },
-	typeRestoreReply:    func() Message { return new(RestoreReply) },
-	typeAncestorRequest: func() Message { return new(AncestorRequest) },
-	typeAncestorReply:   func() Message { return new(AncestorReply) },
-	typeAnchorQuery:     func() Message { return new(AnchorQuery) },
-	typeAnchorAnswer:    func() Message { return new(AnchorAnswer) },
-	typeHolderQuery:     func() Message { return new(HolderQuery) },
-	typeHolderAnswer:    func() Message { return new(HolderAnswer) },
-	typeFrontierQuery:   func() Message { return new(FrontierQuery) },
-	typeFrontierAnswer:  func() Message { return new(FrontierAnswer) },
+	typeMembers:           func() Message { return new(Members) },
+	typeProgress:          func() Message { return new(Progress) },
+	typeRoutes:            func() Message { return new(Routes) },
+	typeHeads:             func() Message { return new(Heads) },
+	typeTransferringState: func() Message { return &State{IsTransferring: true} },
+	typeSecondHolderQuery: func() Message { return &HolderQuery{NeedsSecondHolder: true} },
+	typeState:             func() Message { return new(State) },
+	typeBalances:          func() Message { return new(Balances) },
+	typeProbe:             func() Message { return new(Probe) },
+	typeReport:            func() Message { return new(Report) },
+	typeTick:              func() Message { return new(Tick) },
+	typeClock:             func() Message { return new(Clock) },
+	typeSubscribe:         func() Message { return new(Subscribe) },
+	typeUnsubscribe:       func() Message { return new(Unsubscribe) },
+	typeRange:             func() Message { return new(Range) },
+	typeConflict:          func() Message { return new(Conflict) },
+	typeDocumentOffer:     func() Message { return new(DocumentOffer) },
+	typeDocumentRequest:   func() Message { return new(DocumentRequest) },
+	typeDocument:          func() Message { return new(Document) },
+	typeFetchRequest:      func() Message { return new(FetchRequest) },
+	typeFetchCredit:       func() Message { return new(FetchCredit) },
+	typeFetchCancel:       func() Message { return new(FetchCancel) },
+	typePack:              func() Message { return new(Pack) },
+	typePackFragment:      func() Message { return new(PackFragment) },
+	typeFetchEnd:          func() Message { return new(FetchEnd) },
+	typeRestoreRequest:    func() Message { return new(RestoreRequest) },
+	typeRestoreReply:      func() Message { return new(RestoreReply) },
+	typeAncestorRequest:   func() Message { return new(AncestorRequest) },
+	typeAncestorReply:     func() Message { return new(AncestorReply) },
+	typeAnchorQuery:       func() Message { return new(AnchorQuery) },
+	typeAnchorAnswer:      func() Message { return new(AnchorAnswer) },
+	typeHolderQuery:       func() Message { return new(HolderQuery) },
+	typeHolderAnswer:      func() Message { return new(HolderAnswer) },
+	typeFrontierQuery:     func() Message { return new(FrontierQuery) },
+	typeFrontierAnswer:    func() Message { return new(FrontierAnswer) },
 }
 
 func (*Members) messageType() byte         { return typeMembers }
 func (*Progress) messageType() byte        { return typeProgress }
 func (*Routes) messageType() byte          { return typeRoutes }
 func (*Heads) messageType() byte           { return typeHeads }
-func (*State) messageType() byte           { return typeState }
 func (*Balances) messageType() byte        { return typeBalances }
 func (*Probe) messageType() byte           { return typeProbe }
 func (*Report) messageType() byte          { return typeReport }
@@ -132,7 +136,6 @@ func (*AncestorRequest) messageType() byte { return typeAncestorRequest }
 func (*AncestorReply) messageType() byte   { return typeAncestorReply }
 func (*AnchorQuery) messageType() byte     { return typeAnchorQuery }
 func (*AnchorAnswer) messageType() byte    { return typeAnchorAnswer }
-func (*HolderQuery) messageType() byte     { return typeHolderQuery }
 func (*HolderAnswer) messageType() byte    { return typeHolderAnswer }
 func (*FrontierQuery) messageType() byte   { return typeFrontierQuery }
 func (*FrontierAnswer) messageType() byte  { return typeFrontierAnswer }
@@ -176,12 +179,18 @@ func (m *Balances) code(c *codec) {
 
 func (m *Heads) code(c *codec) { binenc.CodeList(&c.Codec, &m.IDs, MaxHeadCount, c.codeID) }
 
+func (m *State) messageType() byte {
+	if m.IsTransferring {
+		return typeTransferringState
+	}
+	return typeState
+}
+
 func (m *State) code(c *codec) {
 	c.CodeBounded(&m.MemberCount, MaxMemberCount, "member count")
 	c.CodeBool(&m.IsRecovered)
 	c.CodeBool(&m.IsFetchingBacklog)
 	c.CodeBool(&m.IsReceivingBacklog)
-	c.CodeBool(&m.IsTransferring)
 	c.CodeArray(m.BarredDigest[:])
 }
 
@@ -265,10 +274,16 @@ func (m *AnchorAnswer) code(c *codec) {
 	c.CodeBool(&m.IsAbsent)
 }
 
+func (m *HolderQuery) messageType() byte {
+	if m.NeedsSecondHolder {
+		return typeSecondHolderQuery
+	}
+	return typeHolderQuery
+}
+
 func (m *HolderQuery) code(c *codec) {
 	c.CodeInteger(&m.Serial)
 	binenc.CodeList(&c.Codec, &m.Blocks, MaxHolderQueryCount, c.codeID)
-	c.CodeBool(&m.NeedsSecondHolder)
 }
 
 func (m *HolderAnswer) code(c *codec) {

@@ -51,8 +51,11 @@ func TestPrivacyPageListsEveryFieldOfEveryMessage(t *testing.T) {
 			documented[message] = listQuotedNames(cells[2])
 		}
 	}
+	declaredTypes := map[reflect.Type]bool{}
 	for _, newMessage := range constructors[1:] {
-		declared := reflect.TypeOf(newMessage()).Elem()
+		declaredTypes[reflect.TypeOf(newMessage()).Elem()] = true
+	}
+	for declared := range declaredTypes {
 		actual, isListed := documented[declared.Name()]
 		if expected := listFieldNames(t, declared); !isListed || !slices.Equal(actual, expected) {
 			t.Errorf("docs/privacy.md gives %s the fields %v, expected %v", declared.Name(), actual, expected)
