@@ -1,12 +1,9 @@
 package faults
 
 import (
-	"archive/tar"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -104,29 +101,11 @@ func (s *scenario) takeBackup() error {
 		return err
 	}
 	joinedPath := path + ".joined"
-	if err := joinArchiveEntries(path, joinedPath); err != nil {
+	if err := writeArchiveData(path, joinedPath); err != nil {
 		return err
 	}
 	scan, _, err := newSecretFinder(s.workload.GetSecrets(event.Node.Organization))(joinedPath)
 	event.Response = trace.Encode(scan)
 	s.devnet.trace.Add(event)
 	return errors.Join(err, os.Remove(joinedPath))
-}
-
-// joinArchiveEntries writes the data of a tar file's entries without their headers, which can split a secret.
-func joinArchiveEntries(archivePath, outputPath string) error {
-	data, err := os.ReadFile(archivePath)
-	if err != nil {
-		return err
-	}
-	var joined bytes.Buffer
-	for archive := tar.NewReader(bytes.NewReader(data)); err == nil; {
-		if _, err = archive.Next(); err == nil {
-			_, err = joined.ReadFrom(archive)
-		}
-	}
-	if !errors.Is(err, io.EOF) {
-		return fmt.Errorf("reading %s: %w", archivePath, err)
-	}
-	return os.WriteFile(outputPath, joined.Bytes(), 0o600)
 }
