@@ -9,8 +9,8 @@ graph spread the lost blocks, and the member was convicted.
 
 **Fix.** A starting node holds its mesh links unread until a sibling's log is in its history, or a sibling's chain has its last own
 block. It does not start Raft before that: the new log would overwrite the only sign of the disk's history. Its siblings recover
-their graphs from each other. Exempt are a marked directory, a barred member, a node beside an empty sibling, and an override.
-So is a node whose siblings are still restoring: the simulator showed that they and it otherwise wait for each other.
+their graphs from each other. Exempt are a marked directory, a barred member, a node beside two empty siblings, and an override.
+So is a node without data whose siblings are still restoring: the simulator showed that they and it otherwise wait for each other.
 
 **Test.** simulator `TestDiskFromBeforeARestoreShowsNoDiscardedBlock`.
 

@@ -80,15 +80,16 @@ func (r *recovery) releaseGraph() {
 func (r *recovery) compareHistories(peer *sibling) {
 	own, answer, other := r.Log.Last(), peer.answer, r.siblings.getOther(peer).answer
 	isSameHistory := func(first, second raftlog.Position) bool { return getHistory(first.Term) == getHistory(second.Term) }
-	// Beside an empty sibling, this disk can be the only intact one.
-	hasEmptySibling := other != nil && (answer.Last.Index == 0 || other.Last.Index == 0)
-	// Siblings whose restore or bootstrap is in progress have signed nothing again, and wait for this node.
+	r.isHeadContradicted = r.isHeadContradicted || answer.ContradictsOwnHead
+	// Beside two empty siblings, this disk is the only one with data.
+	areBothEmpty := other != nil && answer.Last.Index == 0 && other.Last.Index == 0
+	// Siblings whose restore or bootstrap is in progress wait for this node, whose graph may have been faster than its log.
 	isRestoring := func(chain clusterwire.ChainState) bool {
 		return chain.IsRestored || chain.IsEmpty && !chain.IsConfirmed
 	}
-	areBothRestoring := other != nil && isRestoring(answer.Chain) && isRestoring(other.Chain)
+	isJoining := r.isGraphHeld() && other != nil && isRestoring(answer.Chain) && isRestoring(other.Chain) && !r.hasData()
 	isHistoryShared := answer.Last.Index > 0 && isSameHistory(own, answer.Last)
-	if answer.HasOwnHead || isHistoryShared || hasEmptySibling || areBothRestoring {
+	if answer.HasOwnHead || !r.isHeadContradicted && (isHistoryShared || areBothEmpty || isJoining) {
 		r.releaseGraph()
 	}
 	if other == nil || own.Index == 0 {
@@ -101,6 +102,16 @@ func (r *recovery) compareHistories(peer *sibling) {
 			r.Graph.RecoverFromOneSibling(current.nodeIndex)
 		}
 	}
+}
+
+// hasData reports whether the log has an entry besides the empty ones with which terms begin.
+func (r *recovery) hasData() bool {
+	for index := uint64(1); index <= r.Log.Last().Index; index++ {
+		if entry, _, err := r.Log.ReadEntry(index); err != nil || len(entry.GetData()) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // History returns the number of the current term's history. It is 0 in a log that has never begun one.

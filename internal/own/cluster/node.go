@@ -67,8 +67,8 @@ type Application interface {
 	// GetChainState returns the state that a recovering sibling is told.
 	GetChainState() clusterwire.ChainState
 
-	// HasBlock reports whether the applied entries hold an own block.
-	HasBlock(id block.ID) (bool, error)
+	// CompareBlock reports whether the applied entries hold an own block, or another at its sequence.
+	CompareBlock(id block.ID) (isHeld, isContradicted bool, _ error)
 
 	// HandleRecoveryAnswer receives the GetChainState of each sibling on whose answer the node starts.
 	HandleRecoveryAnswer(state clusterwire.ChainState) error

@@ -36,6 +36,8 @@ type recovery struct {
 	startTick    uint64
 	// unverifiedHead is Options.OwnHead while the graph holds its links, and otherwise zero.
 	unverifiedHead block.ID
+	// isHeadContradicted is set once a sibling has committed another block at that sequence.
+	isHeadContradicted bool
 }
 
 // resume starts Raft at once if the log still holds what this process has acknowledged.
@@ -104,7 +106,8 @@ func (r *recovery) createAnswer(peer *sibling) (answer *clusterwire.RecoveryAnsw
 	}
 	answer.Term, _ = r.Log.GetVote()
 	answer.Chain.IsConfirmed = answer.Chain.IsConfirmed && r.isComplete
-	if answer.HasOwnHead, err = r.Application.HasBlock(peer.queriedHead); err != nil {
+	answer.HasOwnHead, answer.ContradictsOwnHead, err = r.Application.CompareBlock(peer.queriedHead)
+	if err != nil {
 		return nil, err
 	}
 	if r.consensus.isLeader() {

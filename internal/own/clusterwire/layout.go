@@ -174,6 +174,7 @@ func (m *RecoveryAnswer) code(c *binenc.Codec) {
 	c.CodeBool(&m.Chain.IsRestored)
 	c.CodeBool(&m.Chain.IsEmpty)
 	c.CodeBool(&m.HasOwnHead)
+	c.CodeBool(&m.ContradictsOwnHead)
 }
 
 func (m *ConfirmationQuery) code(c *binenc.Codec) {

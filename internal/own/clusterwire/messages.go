@@ -135,8 +135,9 @@ type RecoveryAnswer struct {
 	HasPromise, IsExcluded bool
 	// HasVoucher reports that Last covers all that the receiver has acknowledged.
 	HasVoucher bool
-	// HasOwnHead reports that the sender's chain holds the OwnHead of the query.
-	HasOwnHead bool
+	// HasOwnHead reports that the sender's chain holds the OwnHead of the query, and ContradictsOwnHead another block
+	// at its sequence.
+	HasOwnHead, ContradictsOwnHead bool
 }
 
 // ChainState is what a node knows about the end of the own chain.

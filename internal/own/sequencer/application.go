@@ -65,7 +65,10 @@ func (a application) GetLoad() (delay time.Duration, isAvailable bool) {
 
 func (a application) GetChainState() clusterwire.ChainState { return a.confirmer.getChainState() }
 
-func (a application) HasBlock(id block.ID) (bool, error) { return a.chain.Contains(id) }
+func (a application) CompareBlock(id block.ID) (isHeld, isContradicted bool, _ error) {
+	isHeld, err := a.chain.Contains(id)
+	return isHeld, !isHeld && id.Sequence > 0 && id.Sequence <= a.chain.Head().Sequence, err
+}
 
 func (a application) HandleRecoveryAnswer(state clusterwire.ChainState) error {
 	return a.confirmer.recordSiblingState(state)

@@ -1,10 +1,14 @@
 package simulator
 
 import (
+	"path"
 	"testing"
 	"time"
 
+	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 func TestRestoredOrganizationWaitsForTheOnlyPeerWithItsLastBlock(t *testing.T) {
@@ -124,5 +128,53 @@ func TestDiskFromBeforeARestoreShowsNoDiscardedBlock(t *testing.T) {
 		stale.Wipe()
 		stale.Start()
 		s.CheckFinalState()
+	}
+}
+
+func TestDiscardedBlocksStayWithheldBesideASecondFault(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"empty sibling", "second restore", "old graph beside a current log"} {
+		s := startScenario(t, Config{OrganizationCount: 2})
+		o, stale := s.Organizations[0], s.Organizations[0].Nodes[0]
+		o.appendAndWait(1)
+		s.WaitForSync()
+		backup := o.SnapshotDisks()
+		backup.isMarked = true
+		heal := s.Isolate(s.Organizations[1].Nodes...)
+		o.appendAndWait(3)
+		s.Clock.RunFor(5 * time.Second)
+		snapshot := stale.Disk.TakeSnapshot()
+		o.PowerOff()
+		s.Clock.RunFor(5 * time.Second)
+		heal()
+		o.RestoreAll(backup)
+		o.Start()
+		o.appendAndWait(5)
+		s.WaitForSync()
+
+		current := o.SnapshotDisks()
+		stale.RollBack(snapshot)
+		stale.isFromBeforeRestore, o.keepsDiscardedDisks = true, true
+		switch fault {
+		case "empty sibling":
+			o.Nodes[1].Wipe()
+		case "second restore":
+			for index, node := range o.Nodes[1:] {
+				node.RollBack(node.markSnapshot(current.Disks[1+index]))
+			}
+		default:
+			source, directory := simdisk.New(0), path.Join(dataDirectory, datadir.Own)
+			source.Restore(current.Disks[0])
+			for _, name := range testnetwork.Must(source.FS().List(directory)) {
+				data := testnetwork.Must(durable.ReadFile(source.FS(), path.Join(directory, name)))
+				s.check(stale, durable.ReplaceFile(stale.Disk.FS(), path.Join(directory, name), data))
+			}
+		}
+		o.Start()
+		s.Clock.RunFor(20 * time.Second) // The checker fails the run at a proof against the organization.
+		stale.Wipe()
+		stale.Start()
+		o.appendAndWait(1)
+		s.WaitForSync()
 	}
 }
