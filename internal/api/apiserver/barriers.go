@@ -45,6 +45,9 @@ func (s *backend) awaitSiblingFrontier(ctx context.Context, selected scope) erro
 	if err := s.waitForRecovery(ctx); err != nil {
 		return err
 	}
+	if err := s.checkRestoredDocuments(); err != nil {
+		return err
+	}
 	timeout := barrierTimeout
 	if s.Replica.CheckCurrent() != nil {
 		timeout = staleBarrierTimeout
@@ -56,9 +59,21 @@ func (s *backend) awaitSiblingFrontier(ctx context.Context, selected scope) erro
 	)
 }
 
+// checkRestoredDocuments returns "unavailable" while the siblings, too, have only the documents of a backup.
+func (s *backend) checkRestoredDocuments() error {
+	if s.Sequencer.Status().MayLackDocuments {
+		return connect.NewError(connect.CodeUnavailable,
+			"the node was restored, and may lack roster updates and proofs until a peer reports")
+	}
+	return nil
+}
+
 // awaitCurrentMarks precedes a response that shows blocks. An unset mark denies a conviction or a revocation, so the
 // node needs a sibling's documents, but may still be recovering its blocks.
 func (s *backend) awaitCurrentMarks(ctx context.Context) error {
+	if err := s.checkRestoredDocuments(); err != nil {
+		return err
+	}
 	return runBarrier(ctx, barrierTimeout, func(ctx context.Context) error {
 		return s.Replica.AwaitSiblingFrontier(ctx, documentScope)
 	})

@@ -37,6 +37,8 @@ type peerReports struct {
 	// completeTick is when every peer had first reported after a restore, if isComplete is set.
 	completeTick uint64
 	isComplete   bool
+	// hasReport is set once a recovered peer has reported, and so has delivered its documents.
+	hasReport bool
 }
 
 type siblingReports struct {
@@ -125,6 +127,7 @@ func (p *peerReports) classifyPeers(storeSequence uint64, isRestored bool) (clas
 	}
 	recoveredCounts, isAhead := map[block.MemberID]int{}, map[block.MemberID]bool{}
 	for _, report := range reports {
+		p.hasReport = p.hasReport || report.IsRecovered
 		if report.Sequence > storeSequence {
 			isAhead[report.Member] = true
 		} else if report.IsRecovered {

@@ -42,9 +42,11 @@ func (s *Sequencer) updateStatus() {
 		Alarm:              s.confirmer.describeAlarm(),
 		IsReadOnly:         s.confirmer.isBarred() && s.checkReadable() == nil,
 		IsRestored:         s.confirmer.isRestored,
-		PendingErasures:    chain.Log().PendingOverwriteCount(),
-		PendingRepairs:     s.repairer.countPending(),
-		Counters:           s.counters,
+		MayLackDocuments: s.confirmer.isRestored && !s.confirmer.isConfirmed && !s.confirmer.reports.hasReport &&
+			!s.confirmer.isBarred(),
+		PendingErasures: chain.Log().PendingOverwriteCount(),
+		PendingRepairs:  s.repairer.countPending(),
+		Counters:        s.counters,
 	}
 	nodeCounters := s.node.Counters()
 	status.Counters.LeaderChanges = nodeCounters.LeaderChanges

@@ -144,6 +144,8 @@ type Status struct {
 	IsReadOnly bool
 	// IsRestored reports that the chain was restored, and is not confirmed yet.
 	IsRestored bool
+	// MayLackDocuments adds that no peer has reported, so that the roster and the proofs can be those of the backup.
+	MayLackDocuments bool
 	// PendingErasures counts regions of the log that are not yet overwritten.
 	PendingErasures int
 	// PendingRepairs counts corrupt regions that no sibling has supplied yet.

@@ -234,3 +234,30 @@ func TestErasureNamesTheRecordsThatARestoreHasLost(t *testing.T) {
 	requireLaceFails(t, "is erased", "--profile", o.Profile, "content", availableID)
 	runLace(t, "--profile", o.Profile, "erase", availableID)
 }
+
+func TestRestoredNodesShowNoStandingUntilAPeerReports(t *testing.T) {
+	t.Parallel()
+	organizations := createOrganizations(t, 3)
+	o := organizations[0]
+	startAll(o, organizations[1])
+	id := o.appendRecord().String()
+	o.waitForBlock(t, id)
+	o.stopAll()
+	organizations[1].stopAll()
+	for _, node := range o.Nodes {
+		runLace(t, "mark-restored", "--config", node.Config)
+	}
+	o.startNodes(0, 1, 2)
+	o.waitForMonitoring(0, "/readyz", http.StatusServiceUnavailable, "because the own chain was restored")
+	readStanding := func() (blockErr, evidenceErr error) {
+		_, blockErr = o.api.Node(0).GetBlock(newContext(t), &lacev1.GetBlockRequest{Id: id})
+		_, evidenceErr = o.api.Node(0).ListEvidence(newContext(t), &lacev1.ListEvidenceRequest{})
+		return blockErr, evidenceErr
+	}
+	blockErr, evidenceErr := readStanding()
+	if text := fmt.Sprint(blockErr, evidenceErr); strings.Count(text, "until a peer reports") != 2 {
+		t.Fatalf("the errors are %s, expected two that name the restore", text)
+	}
+	organizations[1].startNodes(0, 1, 2) // The third member stays down, so the chain stays unconfirmed.
+	waitUntil(t, func() error { return errors.Join(readStanding()) })
+}
