@@ -43,6 +43,8 @@ type consensus struct {
 	queuedResponses, writingResponses []*raftpb.Message
 	isWriting                         bool
 	writeStartTick                    uint64
+	// slowWriteTicks sums the latest writes that each took maxWriteTicks or more, since the last that took less.
+	slowWriteTicks uint64
 
 	syncCount uint64
 	// writeLatency is the smoothed time of a write, including the wait for a thread.
@@ -241,6 +243,9 @@ func (c *consensus) beginWrite() *raftlog.Write {
 		c.deliverResponses(c.queuedResponses)
 		c.queuedResponses = nil
 	}
+	if c.slowWriteTicks > 0 {
+		c.Log.RewriteState() // Only a write shows that the disk has recovered, and paired siblings send no entries.
+	}
 	_, appliedOffset := c.Application.GetApplied()
 	return c.Log.BeginWrite(appliedOffset)
 }
@@ -255,6 +260,10 @@ func (c *consensus) runWrite(write *raftlog.Write) {
 		c.syncCount++
 		c.writeLatency += (c.Executor.Now().Sub(offloadedAt) - c.writeLatency) / smoothing
 		c.Log.EndWrite()
+		c.slowWriteTicks = c.getStallTicks()
+		if !c.isDiskHanging() {
+			c.slowWriteTicks = 0
+		}
 		c.isWriting = false
 		c.deliverResponses(c.writingResponses)
 		return c.Application.HandleWrite()
@@ -268,6 +277,9 @@ func (c *consensus) getWriteTicks() uint64 {
 	}
 	return c.Executor.TickCount() - c.writeStartTick
 }
+
+// getStallTicks returns for how many ticks no write has finished within maxWriteTicks.
+func (c *consensus) getStallTicks() uint64 { return c.slowWriteTicks + c.getWriteTicks() }
 
 // isDiskHanging reports that the node can neither acknowledge entries nor answer a sibling's recovery.
 func (c *consensus) isDiskHanging() bool { return c.getWriteTicks() >= maxWriteTicks }

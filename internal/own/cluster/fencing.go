@@ -151,7 +151,7 @@ func (f *fence) announce() {
 	}
 	hello := clusterwire.Hello{
 		Identities: f.record.Identities, Certificates: f.record.Certificates,
-		IsStarted: f.consensus.isStarted() && f.consensus.getWriteTicks() < absentWriteTicks,
+		IsStarted: f.consensus.isStarted() && f.consensus.getStallTicks() < absentWriteTicks,
 	}
 	for _, peer := range f.siblings {
 		if peer.link != nil && (hello != f.announced || !peer.hasSentHello) {

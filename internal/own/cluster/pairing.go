@@ -14,7 +14,7 @@ import (
 // since the third cannot stand in for a partner that dies before the release.
 const pairingTicks = 14
 
-// absentWriteTicks is how long a write must hang before its node announces that it is absent. Disks that share a
+// absentWriteTicks is how long writes must stall before their node announces that it is absent. Disks that share a
 // back end stall together, and the partner's stall would then stop the two that have resumed.
 const absentWriteTicks = 100
 
@@ -82,7 +82,7 @@ func (p *pairing) isComplete() bool {
 }
 
 func (p *pairing) mayPairWith(peer *sibling) bool {
-	return p.recovery.isComplete && p.record.Promise == raft.None && !p.consensus.isDiskHanging() &&
+	return p.recovery.isComplete && p.record.Promise == raft.None && p.consensus.getStallTicks() < maxWriteTicks &&
 		peer.isPresent() && p.siblings.getOther(peer).absentTicks >= pairingTicks
 }
 

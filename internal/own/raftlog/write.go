@@ -125,6 +125,9 @@ func (l *Log) Protect(offset int64) {
 	}
 }
 
+// RewriteState makes the next write store the state, although it has not changed.
+func (l *Log) RewriteState() { l.isStateChanged = true }
+
 // HasUnwrittenEntries reports whether an entry or a vote awaits the next write.
 func (l *Log) HasUnwrittenEntries() bool { return len(l.frames) > 0 || l.isStateChanged }
 

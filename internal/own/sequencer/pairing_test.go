@@ -76,6 +76,27 @@ func TestNodeRestartsBesideASiblingWhoseDiskHangs(t *testing.T) {
 	}
 }
 
+func TestNodeRestartsBesideASiblingWhoseEveryWriteIsSlow(t *testing.T) {
+	for _, writeTime := range []time.Duration{4 * time.Second, 8 * time.Second, 20 * time.Second} {
+		t.Run(writeTime.String(), func(t *testing.T) {
+			c := startCluster(t, 1)
+			leader, restarted, slow := c.getRoles()
+			slow.setSyncDuration(writeTime)
+			c.clock.Repeat(time.Second, func() { leader.startAppend(c.newRequest()) })
+			c.clock.RunFor(25 * time.Second)
+			restarted.kill()
+			restarted.start()
+			if !c.clock.RunUntil(3*time.Second, func() bool { return restarted.isReady() && leader.isReady() }) {
+				t.Fatal("the two healthy nodes wait for the slow one")
+			}
+			restarted.appendRecords(1)
+			slow.setSyncDuration(0)
+			c.clock.RunFor(writeTime)
+			c.waitUntil("the end of the pairing", func() bool { return slow.isReady() && !leader.Status().IsPaired })
+		})
+	}
+}
+
 func TestShortStallOfADiskBindsNoSibling(t *testing.T) {
 	c := startCluster(t, 1)
 	leader, second, first := c.getRoles()
