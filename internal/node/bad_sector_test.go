@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -100,5 +101,12 @@ func TestNodeOpensAndServesDespiteUnreadableSectors(t *testing.T) {
 	logged, err := api.Node(0).ListAccessLog(t.Context(), &lacev1.ListAccessLogRequest{Limit: 1000})
 	if count := len(logged.GetEntries()); err != nil || count < 50 || count > 100 {
 		t.Errorf("ListAccessLog gives %d entries and the error %v, expected those after the first page", count, err)
+	}
+	backup, err := api.OpenBackup(t.Context(), 0, false)
+	requireNoError(t, err)
+	defer backup.Close()
+	archive, err := io.ReadAll(backup)
+	if count := bytes.Count(archive, []byte(`"action":`)); err != nil || count > 100 {
+		t.Errorf("the backup has %d entries of the access log and the error %v, expected the readable ones", count, err)
 	}
 }

@@ -100,7 +100,9 @@ func (i *instance) startAPI() (err error) {
 		GetHostStatus:  i.getHostStatus,
 		MaxConnections: n.portLimits.CountConnections(),
 		IsReady:        func() bool { return !hasFailure(n.checkReadiness()) },
-		WriteBackup:    backup.Source{Core: i.Core, Self: n.setup.Load().Self, DataDirectory: n.directory.Path}.Write,
+		WriteBackup: backup.Source{
+			Core: i.Core, Self: n.setup.Load().Self, FS: n.options.FS, DataDirectory: n.directory.Path,
+		}.Write,
 	})
 	return err
 }

@@ -8,9 +8,12 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"strings"
 	"time"
 
+	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/membership"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/node/core"
@@ -24,6 +27,7 @@ const accessLogDirectory = datadir.API + "/access"
 type Source struct {
 	Core          *core.Core
 	Self          network.Peer
+	FS            vfs.FS
 	DataDirectory string
 }
 
@@ -56,7 +60,7 @@ func (s Source) Write(ctx context.Context, w io.Writer, includesGraph bool) erro
 		}
 	}
 	for _, pattern := range []string{path.Join(datadir.Membership, membership.FileName), accessLogDirectory + "/*"} {
-		if err := copyFiles(archive, os.DirFS(s.DataDirectory), pattern); err != nil {
+		if err := s.copyFiles(archive, pattern); err != nil {
 			return err
 		}
 	}
@@ -79,8 +83,8 @@ func (s Source) startOwnChainBackup(ctx context.Context) (*sequencer.Backup, err
 }
 
 // copyFiles archives files that are only ever appended to or replaced as a whole.
-func copyFiles(archive *archiveWriter, directory fs.FS, pattern string) error {
-	names, err := fs.Glob(directory, pattern)
+func (s Source) copyFiles(archive *archiveWriter, pattern string) error {
+	names, err := fs.Glob(os.DirFS(s.DataDirectory), pattern)
 	if err != nil {
 		return err
 	}
@@ -88,7 +92,7 @@ func copyFiles(archive *archiveWriter, directory fs.FS, pattern string) error {
 		if strings.HasPrefix(path.Base(name), ".") {
 			continue // An operating system or a file server has put it there.
 		}
-		data, err := fs.ReadFile(directory, name)
+		data, err := durable.ReadFile(s.FS, filepath.Join(s.DataDirectory, name))
 		if errors.Is(err, fs.ErrNotExist) {
 			continue // An operator may move access log segments away.
 		}
