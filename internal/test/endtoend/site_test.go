@@ -116,6 +116,9 @@ func (s *site) collectSignatures(governors []*site) {
 func (s *site) deliverRoster() {
 	select {
 	case <-s.processes[0].Exited():
+		if state := s.processes[0].GetState(); !state.Success() {
+			s.guide.t.Fatalf("node 0 has ended with %v, expected a clean stop", state)
+		}
 		return
 	default:
 	}
