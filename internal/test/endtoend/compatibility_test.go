@@ -85,6 +85,9 @@ func installFixtureMember(
 	return newOrganization(t, manifest)
 }
 
+// unwitnessedCounts has the own blocks of each fixture's backup that no other member points to, one per range.
+var unwitnessedCounts = map[string]uint64{"format-1": 1, "format-2": 1}
+
 func TestFilesOfEveryReleaseOpen(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(fixturesPath, "*", "expected.json"))
 	if err != nil || len(paths) == 0 {
@@ -170,7 +173,13 @@ func checkFixtureData(t *testing.T, fixture string, expected fixtureContents) {
 		if nodeIndex > 0 { // Without --barred, the unwitnessed own blocks are left out, and must be back after the start.
 			requireNoError(t, os.RemoveAll(node.DataDirectory))
 			runLace(t, "restore", filepath.Join(fixture, "backup.tar"), "--config", node.Config)
-			runLace(t, "check", "--config", node.Config)
+			omittedCount := unwitnessedCounts[filepath.Base(fixture)]
+			expectedReport.BlockCount -= omittedCount
+			expectedReport.SignatureCount -= omittedCount
+			report := runLaceJSON[core.CheckReport](t, "check", "--config", node.Config)
+			if !reflect.DeepEqual(report, expectedReport) {
+				t.Errorf("node %d holds %+v after the restore, expected %+v", nodeIndex, report, expectedReport)
+			}
 		}
 	}
 
