@@ -24,6 +24,28 @@ import (
 
 func (n *node) getDatabasePath() string { return filepath.Join(n.directory, "decisions", databaseName) }
 
+func TestSuccessiveErasuresLeaveTheFileWhileTheLogIsSuspended(t *testing.T) {
+	t.Parallel()
+	n := newWorld(t, 2).startNode()
+	for range 2 {
+		n.propose(n.newRule(1, 1))
+	}
+	n.receive(n.chains...)
+	n.waitForTracker()
+	listed := n.list(false)
+	if len(listed) != 2 {
+		t.Fatalf("%d decisions are listed, expected 2", len(listed))
+	}
+	n.own.heldSequence.Store(2)
+	for _, erased := range listed {
+		n.own.erase(erased.Record)
+		n.waitUntil("the file lacks the salt", func() bool {
+			data, err := os.ReadFile(n.getDatabasePath())
+			return err == nil && !bytes.Contains(data, erased.TermsSalt[:])
+		})
+	}
+}
+
 func TestErasedDecisionLeavesTheFile(t *testing.T) {
 	t.Parallel()
 	for _, condition := range []string{"listed", "barred", "overloaded", "recovering", "disk full", "log suspended"} {

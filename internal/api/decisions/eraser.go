@@ -62,15 +62,16 @@ func (e *eraser) removeErased(ctx context.Context, current checkpoint) error {
 	}
 	// A barred member erases without a block, and a node with a full disk can read only the records that it holds.
 	if errors.Is(err, sequencer.ErrUnavailable) || err == nil && readStanding(e.replica).isBarred(e.self) {
-		return e.sweepRows(ctx)
+		return e.sweepRows(ctx, current.recorded.Sequence)
 	}
 	return err
 }
 
-// sweepRows deletes those of the next rows whose records are erased.
-func (e *eraser) sweepRows(ctx context.Context) error {
+// sweepRows deletes those of the next rows whose records are erased. The rows after lastSequence stand for
+// erasures, whose blocks a node with a full disk cannot read.
+func (e *eraser) sweepRows(ctx context.Context, lastSequence uint64) error {
 	var sequences []uint64
-	remaining := selection{first: e.sweptSequence + 1, last: block.MaxSequence}
+	remaining := selection{first: e.sweptSequence + 1, last: lastSequence}
 	err := e.database.view(func(stored tables) error {
 		sequences = remaining.take(stored, maxSweepPages*MaxReadRecords)
 		return nil
