@@ -11,6 +11,9 @@ import (
 // anonymousTimeout is how long a call without an accepted token may take to send its request and to read its response.
 const anonymousTimeout = 5 * time.Second
 
+// maxSparedCalls is how much of the budget a connection may hold while its authorized calls keep it from being closed.
+const maxSparedCalls = admission.MaxAnonymousCalls / 8
+
 // ServeAnonymous passes a request that needs no token, or whose token is refused, to handler. All such requests of
 // a port share admission.MaxAnonymousCalls, and each has anonymousTimeout.
 func ServeAnonymous(w http.ResponseWriter, request *http.Request, handler http.HandlerFunc) {
@@ -34,6 +37,9 @@ func ServeAnonymous(w http.ResponseWriter, request *http.Request, handler http.H
 func (p *Port) addAnonymousCall(caller *connection) (isAdded bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if caller.anonymousCount >= maxSparedCalls && caller.authorizedCount.Load() > 0 {
+		return false
+	}
 	if p.anonymousCount >= admission.MaxAnonymousCalls {
 		var largest net.Conn
 		for socket, open := range p.connections {

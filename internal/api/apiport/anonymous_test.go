@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -118,5 +119,17 @@ func TestConnectionGetsFewAnswersToInvalidHeadersAndIsClosed(t *testing.T) {
 	if answerCount == 0 || answerCount > maxUnservedStreams || errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("%d streams are answered before %v, expected 1 to %d and a closed connection",
 			answerCount, err, maxUnservedStreams)
+	}
+}
+
+func TestConnectionWithAnAuthorizedCallHoldsOnlyAPartOfTheAnonymousBudget(t *testing.T) {
+	port := New(DefaultLimits, nil, nil, func(http.Handler) *http.Server { return &http.Server{} })
+	shared, other := port.openConnection(&net.TCPConn{}, false), port.openConnection(&net.TCPConn{}, false)
+	shared.authorizedCount.Add(1)
+	for range admission.MaxAnonymousCalls {
+		port.addAnonymousCall(shared)
+	}
+	if !port.addAnonymousCall(other) || shared.isClosed {
+		t.Errorf("another connection is refused, or the first is closed, with %d calls", shared.anonymousCount)
 	}
 }

@@ -14,8 +14,9 @@ type entry struct {
 	isSigned, isSignatureChecked bool
 	// exemptSequence is the last block that a quorum of peers is known to hold, or 0.
 	exemptSequence uint64
-	// absentSequence is the first block that the store is known to have lacked, or 0.
-	absentSequence uint64
+	// absentSequence is the first block that the store is known to have lacked, or 0. Its creator's main branch
+	// then ended at checkedHeadSequence.
+	absentSequence, checkedHeadSequence uint64
 	// dependencies are the parent and the pointers' targets that are not known to be stored, once areListed is set.
 	dependencies []dependency
 	areListed    bool

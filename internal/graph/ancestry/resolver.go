@@ -36,6 +36,7 @@ var ErrNotDelivered = errors.New("the neighbor lacks a block that its pack point
 // View is the store's committed view.
 type View interface {
 	Contains(id block.ID) (bool, error)
+	Head(creator block.MemberID) block.ID
 }
 
 // Options configures a Resolver.
@@ -88,7 +89,22 @@ func NewResolver(options Options, ranges []*block.HashedRange, isSigned func(ind
 	return r
 }
 
-func (r *Resolver) dropFetched() { r.fetchedIndex, r.fetchedBytes = newEntryIndex(), 0 }
+func (r *Resolver) dropFetched() {
+	r.fetchedIndex, r.fetchedBytes = newEntryIndex(), 0
+	for _, packed := range r.packed {
+		packed.absentSequence = 0
+	}
+}
+
+// dropPack leaves the walk to the source's own ranges. Those form no cycle beyond a group, unlike the ones that it
+// has merged into the pack.
+func (r *Resolver) dropPack() { r.packed, r.packedIndex, r.isPackDropped = nil, newEntryIndex(), true }
+
+// isCheckpointRepeated reports whether the walk has returned to a block that an earlier checkpoint waits for.
+func (r *Resolver) isCheckpointRepeated() bool {
+	isRequested := func(earlier need) bool { return earlier.id == r.requested[0].id }
+	return slices.ContainsFunc(r.checkpoints, func(roots []need) bool { return slices.ContainsFunc(roots, isRequested) })
+}
 
 // indexPacked continues the index of the pack, and reports whether that is complete.
 func (r *Resolver) indexPacked() (isComplete bool) {
@@ -135,8 +151,7 @@ func (r *Resolver) Advance(plan *quota.Plan) (Step, error) {
 		case s.isIncomplete:
 			return Step{IsIncomplete: true}, nil
 		case len(s.oversized) > 0 && !r.isPackDropped:
-			// The source's own ranges form no cycle that large, unlike those that it merged into the pack.
-			r.packed, r.packedIndex, r.isPackDropped = nil, newEntryIndex(), true
+			r.dropPack()
 			r.checkpoints = append(r.checkpoints, s.oversized)
 			r.dropFetched()
 		case len(s.candidates) > 0:
@@ -170,6 +185,10 @@ func (r *Resolver) AddReply(ranges []*block.HashedRange) error {
 	if r.fetchedBytes > 2*r.options.MaxGroupBytes+maxReplyBytes {
 		if len(r.checkpoints) == maxCheckpointCount {
 			return errors.New("the past of a block is too long")
+		}
+		// A cycle of ranges that does not fit into memory is never found to be oversized.
+		if r.isCheckpointRepeated() {
+			r.dropPack()
 		}
 		r.checkpoints = append(r.checkpoints, r.requested)
 		r.dropFetched()

@@ -83,7 +83,9 @@ func (f *fixture) resolvePack(ranges ...*block.HashedRange) (isComplete bool, er
 			plan.Commit()
 			f.StorePack(step.Batch...)
 		case len(step.Missing) > 0:
-			f.requestCount++
+			if f.requestCount++; f.requestCount > 1000 {
+				return false, errors.New("the walk has made 1000 requests")
+			}
 			reply := ancestry.ReadChains(f.source.Store.Committed(), step.Missing, step.Depth, wire.MaxRestoredRangeCount)
 			err = resolver.AddReply(testnetwork.Must(ancestry.HashReply(reply)))
 		case len(step.Candidates) > 0:
@@ -288,5 +290,32 @@ func TestSponsorListsDoNotGrowWithTheDepthOfAPast(t *testing.T) {
 	if byteCount := (after.TotalAlloc - before.TotalAlloc) / depth; err == nil || byteCount > maxBytesPerRange {
 		t.Errorf("each range takes %d bytes, and the error is %v; expected at most %d, and an error",
 			byteCount, err, maxBytesPerRange)
+	}
+}
+
+// extendInTurns stores at the source a chain of the offender and one of the importer that point to each other. It
+// returns the importer's blocks as one merged range, and its ranges as the source holds them.
+func (f *fixture) extendInTurns(turnCount int) (merged *block.HashedRange, ranges []*block.HashedRange) {
+	importer := f.NewChain(testquota.Importer)
+	for range turnCount {
+		f.extendAtSource(f.offender, rangesPerBase/10)
+		ranges = append(ranges, importer.Extend(1, f.offender.Head()))
+		f.source.StorePack(ranges[len(ranges)-1])
+		f.source.StorePack(f.offender.Extend(1, importer.Head()))
+	}
+	return importer.SignRange(1, importer.Head().Sequence), ranges
+}
+
+func TestWalkEndsAlthoughAMergedRangeFormsACycleBeyondItsMemory(t *testing.T) {
+	f := newFixture(t)
+	merged, ranges := f.extendInTurns(35)
+	for attemptCount := 0; !testnetwork.Must(f.Store.Committed().Contains(merged.LastID())); attemptCount++ {
+		if attemptCount == 10 {
+			t.Fatalf("the range is not stored after %d packs", attemptCount)
+		}
+		held := f.Store.Committed().Head(merged.Creator).Sequence
+		if _, err := f.resolvePack(merged.TrimBefore(held + 1)); err != nil {
+			t.Fatalf("%v, with %d of %d ranges stored", err, held, len(ranges))
+		}
 	}
 }

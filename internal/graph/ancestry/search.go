@@ -102,16 +102,20 @@ func (s *search) hasReachedLookupLimit() bool {
 	return s.isIncomplete
 }
 
-// isEntryHeld reports whether the store holds a block of a waiting range. It does not repeat a lookup that has
-// failed; addToBatch notices a range that has arrived since.
+// isEntryHeld reports whether the store holds a block of a waiting range. It repeats a failed lookup only if the main
+// branch has grown to the block since; addToBatch and dropFetched cover a fork that has arrived.
 func (s *search) isEntryHeld(found *entry, id block.ID) bool {
+	headSequence := s.options.View.Head(id.Creator).Sequence
+	if headSequence != found.checkedHeadSequence && headSequence >= found.absentSequence {
+		found.absentSequence = 0
+	}
 	if found.absentSequence > 0 && id.Sequence >= found.absentSequence {
 		return false
 	}
 	s.lookupCount++
 	isHeld := s.lookUp(id)
 	if !isHeld {
-		found.absentSequence = id.Sequence
+		found.absentSequence, found.checkedHeadSequence = id.Sequence, headSequence
 	}
 	return isHeld
 }

@@ -143,7 +143,8 @@ func (f *Fetcher) commitBatch(source *Source, batch []*block.HashedRange, plan *
 		return err
 	}
 	plan.Commit()
-	f.budget.Charge(source.link.Peer().Member, -time.Duration(len(data))*refundPerStoredByte)
+	refund := time.Duration(len(data))*refundPerStoredByte + time.Duration(len(group))*refundPerStoredRange
+	f.budget.Charge(source.link.Peer().Member, -refund)
 	return f.options.Host.CommitPack(source.link.Peer(), group, nil)
 }
 

@@ -42,8 +42,8 @@ const (
 	initialRetryDelay = 200 * time.Millisecond
 	maxRetryDelay     = 3200 * time.Millisecond
 
-	// refundPerStoredByte is several times what the resolution of an honest range takes.
-	refundPerStoredByte = 250 * time.Nanosecond
+	// The refunds are several times what the resolution of an honest range takes.
+	refundPerStoredByte, refundPerStoredRange = 250 * time.Nanosecond, 200 * time.Microsecond
 )
 
 // fetchTimeLimits applies to the loop's work on a member's packs and ancestors, other than storing a closed pack.

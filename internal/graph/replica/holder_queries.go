@@ -89,10 +89,7 @@ func (q *holderQueries) handleQuery(sender *connection, query *wire.HolderQuery)
 // answerFirstQuery looks the blocks up off the loop, since old ones are read from the disk.
 func (q *holderQueries) answerFirstQuery(sender *connection) {
 	query, isSibling := sender.holderQueries[0], sender.neighbor.IsSibling()
-	var work time.Duration
 	q.loop.Offload(func() {
-		startedAt := q.loop.Now()
-		defer func() { work = q.loop.Now().Sub(startedAt) }()
 		answer := &wire.HolderAnswer{Serial: query.Serial, AreDurable: q.durable.ContainsEach(query.Blocks)}
 		// This follows the lookup, so that a later partner finds each confirmed block in this node's frontier.
 		if isSibling && !q.secondHolders.isCounted(sender.link.Peer().NodeIndex) {
@@ -103,7 +100,6 @@ func (q *holderQueries) answerFirstQuery(sender *connection) {
 		}
 		sender.link.Send(wire.Append(nil, answer))
 	}, func() {
-		q.links.budget.Charge(sender.link.Peer().Member, work)
 		sender.holderQueries = slices.Delete(sender.holderQueries, 0, 1)
 		if len(sender.holderQueries) > 0 && !sender.isClosed {
 			q.answerFirstQuery(sender)

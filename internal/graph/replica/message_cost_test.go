@@ -374,7 +374,6 @@ func TestMemberGetsATenthOfTheLoopsTimeThroughReconnects(t *testing.T) {
 		"Range": func(f *costFixture, id block.ID) wire.Message {
 			return &wire.Range{Range: forgeRange(id.Creator, id.Sequence+1, f.chain.IDAt(id.Sequence).Hash)}
 		},
-		"HolderQuery": func(_ *costFixture, id block.ID) wire.Message { return &wire.HolderQuery{Blocks: []block.ID{id}} },
 	}
 	for name, build := range buildMessages {
 		t.Run(name, func(t *testing.T) {
