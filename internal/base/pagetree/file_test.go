@@ -412,6 +412,29 @@ func TestScrubFindsDamageInEachNodeOfTheHostFile(t *testing.T) {
 	}
 }
 
+func TestScrubOverwritesAValueThatReturnsToAReusedPage(t *testing.T) {
+	disk, secret := simdisk.New(1), []byte("an erased salt")
+	f := openFile(t, disk.FS(), testPath)
+	putValue := func(value []byte) {
+		requireNoError(t, f.Update(func(tx *Transaction) error { tx.Put([]byte("key"), value); return nil }))
+	}
+	putValue(secret)
+	image := readImage(t, disk.FS(), testPath)
+	page := bytes.Index(image, secret) / pageBytes
+	putValue([]byte("second"))
+	requireNoError(t, f.ZeroFreePages())
+	putValue([]byte("third"))
+	putValue([]byte("fourth"))
+	if state := f.pages.states[page]; state != pageStale {
+		t.Fatalf("page %d has state %d, expected it to be reused and freed", page, state)
+	}
+	_, err := f.file.WriteAt(image[page*pageBytes:][:pageBytes], int64(page)*pageBytes)
+	requireNoError(t, errors.Join(err, completeScrubPass(f)))
+	if paths := disk.FindBytes(secret); len(paths) > 0 {
+		t.Errorf("%v has the deleted value after a pass of the scrub", paths)
+	}
+}
+
 func TestOverwriteLeavesNoValue(t *testing.T) {
 	m, disk := newModel(1), simdisk.New(1)
 	_, err := m.update(openFile(t, disk.FS(), testPath), 100, 0)

@@ -94,7 +94,7 @@ func (r *deviceReader) ReadAt(data []byte, offset int64) (int, error) {
 }
 
 // Scrub reads the next few pages from the device. It returns ErrCorrupt for a damaged header or node, and
-// overwrites a free page whose contents have returned. It reports whether it has completed a pass over all pages.
+// overwrites the free pages that do not hold zeros. It reports whether it has completed a pass over all pages.
 func (f *File) Scrub() (isPassComplete bool, _ error) {
 	file, err := f.fs.Open(f.path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -142,7 +142,8 @@ func (f *File) scrubFreePages(device *deviceReader) error {
 	if f.scrub.nextPage = page; page == len(f.pages.states) {
 		f.scrub.nextPage, f.scrub.hasPassedFreePages = 0, true
 	}
-	if hasReverted {
+	// A page that was freed again can have reverted too, and no checksum would show it. So each pass overwrites those.
+	if hasReverted || f.scrub.nextPage == 0 {
 		return f.ZeroFreePages()
 	}
 	return nil
