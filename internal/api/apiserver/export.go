@@ -40,6 +40,8 @@ type exporter struct {
 	allowsUnreplicated bool
 	// period selects the records outside an interval whose terms may be opened. It is nil if there are none.
 	period *sequencer.RecordFilter
+	// lastErasure is the block that hasErasureTag has loaded last.
+	lastErasure feed.Block
 
 	// detail describes the export in the access log.
 	detail   string
@@ -221,7 +223,11 @@ func (e *exporter) writeRecords(ctx context.Context, first, last uint64) ([]uint
 			if record.State == sequencer.ContentLost {
 				lost = append(lost, record.ID)
 			}
-			if hasErasureTag(record) {
+			hasTag, err := e.hasErasureTag(ctx, record)
+			if err != nil {
+				return err
+			}
+			if hasTag {
 				erasureSequences[record.ErasureSequence] = struct{}{}
 				if err := e.file.WriteErasure(record.ID, record.Record.Metadata.Salt); err != nil {
 					return err

@@ -281,7 +281,11 @@ func (e *exporter) writeDecisionStatus(
 	if content.State == sequencer.ContentLost && disclosure == nil {
 		return e.file.WriteLoss(content.ID)
 	}
-	if !hasErasureTag(content) {
+	hasTag, err := e.hasErasureTag(ctx, content)
+	if err != nil {
+		return err
+	}
+	if !hasTag {
 		// The request can bring content that the member has erased.
 		if content.State == sequencer.ContentErased &&
 			(disclosure == nil || disclosure.Terms == nil && disclosure.Payload == nil) {
@@ -299,9 +303,25 @@ func (e *exporter) writeDecisionStatus(
 	return e.file.WriteErasure(content.ID, content.Record.Metadata.Salt)
 }
 
-// hasErasureTag is false for the erasure by a barred member, which could sign no block for it.
-func hasErasureTag(content *sequencer.Content) bool {
-	return content.State == sequencer.ContentErased && content.ErasureSequence != 0
+// hasErasureTag reports whether a block proves that content is erased, or soon will. A barred member signs no block,
+// not even for an erasure that was acknowledged before, and a stolen key can have signed another at that sequence.
+func (e *exporter) hasErasureTag(ctx context.Context, content *sequencer.Content) (bool, error) {
+	switch {
+	case content.State != sequencer.ContentErased || content.ErasureSequence == 0:
+		return false, nil
+	case !e.Replica.IsBarred(e.Self.Member):
+		return true, nil
+	case e.view.Head(e.Self.Member).Sequence < content.ErasureSequence:
+		return false, nil
+	}
+	if e.lastErasure.ID.Sequence != content.ErasureSequence {
+		var err error
+		if e.lastErasure, err = e.waitForErasure(ctx, content.ErasureSequence); err != nil {
+			return false, err
+		}
+	}
+	tag := block.ErasureTag(content.Record.Metadata.Salt, content.ID.Sequence)
+	return slices.Contains(e.lastErasure.Header.Tags, tag), nil
 }
 
 // writeSubjects lets a verifier read the verdicts among records, which follow the interval's block at
