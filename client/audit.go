@@ -40,6 +40,22 @@ func (c *Client) ExportAudit(
 	parts *lacev1.Parts,
 	writeFile func(name string, content []byte) error,
 ) error {
+	return c.ExportAuditWithOptions(ctx, from, before, AuditOptions{Parts: parts}, writeFile)
+}
+
+// AuditOptions has the fields of lacev1.ExportRequest that apply to a period.
+type AuditOptions struct {
+	Parts             *lacev1.Parts
+	AllowUnreplicated bool
+}
+
+// ExportAuditWithOptions is ExportAudit with further options.
+func (c *Client) ExportAuditWithOptions(
+	ctx context.Context,
+	from, before time.Time,
+	options AuditOptions,
+	writeFile func(name string, content []byte) error,
+) error {
 	manifest := bundle.Manifest{
 		From:   from.UTC().Truncate(time.Microsecond),
 		Before: before.UTC().Truncate(time.Microsecond),
@@ -57,9 +73,9 @@ func (c *Client) ExportAudit(
 		return err
 	}
 	for _, section := range sections {
-		request := &lacev1.ExportRequest{Parts: &lacev1.Parts{Metadata: true}}
+		request := &lacev1.ExportRequest{Parts: &lacev1.Parts{Metadata: true}, AllowUnreplicated: options.AllowUnreplicated}
 		if section.isInPeriod {
-			request.Parts = parts
+			request.Parts = options.Parts
 			request.PeriodFrom, request.PeriodBefore = timestamppb.New(manifest.From), timestamppb.New(manifest.Before)
 		}
 		err := c.exportIntervals(ctx, section.first, section.last, request, func(file []byte) error {

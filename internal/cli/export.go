@@ -49,7 +49,6 @@ readable only if the terms are opened, so not those on proposals that were kept 
 	flags.StringVarP(&f.outputDirectory, "output", "o", "", "new `directory` for the period")
 	flags.BoolVar(&f.request.AllowUnreplicated, "allow-unreplicated", false,
 		"also export own blocks that no peer holds, which can convict the organization after a restore")
-	command.MarkFlagsMutuallyExclusive("allow-unreplicated", "from")
 	command.MarkFlagsRequiredTogether("first", "last")
 	command.MarkFlagsRequiredTogether("from", "before", "output")
 	return command
@@ -86,7 +85,8 @@ func (f *exportFlags) exportPeriod(ctx context.Context, env *environment, api *c
 		return err
 	}
 	fileCount := 0
-	err := api.ExportAudit(ctx, f.from.AsTime(), f.before.AsTime(), f.request.GetParts(),
+	options := client.AuditOptions{Parts: f.request.GetParts(), AllowUnreplicated: f.request.GetAllowUnreplicated()}
+	err := api.ExportAuditWithOptions(ctx, f.from.AsTime(), f.before.AsTime(), options,
 		func(name string, content []byte) error {
 			fileCount++
 			return durable.CreateFile(filepath.Join(f.outputDirectory, name), content, durable.PrivateMode)

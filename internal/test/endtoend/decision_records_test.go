@@ -100,3 +100,16 @@ func TestPeriodFromTheZeroTimeStartsWithTheChain(t *testing.T) {
 		t.Errorf("report is %+v, expected the proposal and no preceding record", report)
 	}
 }
+
+func TestPeriodOfUnreplicatedBlocksIsExportedOnRequest(t *testing.T) {
+	d, _, _, _ := startDecisionTest(t, nil)
+	d.party.stopAll()
+	before, directory := time.Now().Format(time.RFC3339Nano), filepath.Join(t.TempDir(), "audit")
+	d.proposer.waitForBlock(t, d.proposer.appendRecord().String())
+	d.run(d.proposer, "export", "--from", "0001-01-01", "--before", before, "-o", directory, "--allow-unreplicated")
+	genesis := filepath.Join(filepath.Dir(filepath.Dir(d.proposer.Profile)), devnet.GenesisName)
+	report := runLaceJSON[bundle.AuditReport](t, "verify", directory, "--genesis", genesis)
+	if report.Counts[bundle.StatusWithheld] != 1 {
+		t.Errorf("report is %+v, expected the proposal", report)
+	}
+}
