@@ -1,27 +1,42 @@
-"""Verify lace bundles and audit directories offline. Prints one JSON line each, and exits with 1 if any is invalid."""
+"""Verify lace bundles and audit directories offline, and print one line of JSON for each.
+
+The exit status is 1 if any is invalid, and otherwise 3 if any does not establish its claim.
+"""
 
 import argparse
 import json
 import sys
 from pathlib import Path
 
+from amendments import load_amendments
 from audit import verify_audit
+from blocking_notes import has_blocking_note
 from bundle import verify_bundle
 from codec import InvalidError
+
+EXIT_INVALID, EXIT_UNPROVED = 1, 3
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="verifier", description=__doc__)
     parser.add_argument("bundles", metavar="BUNDLE", type=Path, nargs="+")
     parser.add_argument("--genesis", type=Path, required=True, help="the network's genesis file")
+    parser.add_argument(
+        "--amendment", type=Path, action="append", default=[], help="a signed amendment file, or a directory of them"
+    )
     arguments = parser.parse_args()
     exit_status = 0
     for path in arguments.bundles:
         try:
-            genesis = arguments.genesis.read_bytes()
-            report = verify_audit(genesis, path) if path.is_dir() else verify_bundle(genesis, path.read_bytes())
+            genesis, supplied = arguments.genesis.read_bytes(), load_amendments(arguments.amendment)
+            if path.is_dir():
+                report = verify_audit(genesis, path, supplied)
+            else:
+                report = verify_bundle(genesis, path.read_bytes(), supplied)
+            if has_blocking_note(report):
+                exit_status = exit_status or EXIT_UNPROVED
         except InvalidError as error:
-            report, exit_status = {"file": str(path), "error": str(error)}, 1
+            report, exit_status = {"file": str(path), "error": str(error)}, EXIT_INVALID
         except OSError as error:
             parser.error(str(error))
         print(json.dumps(report))

@@ -2,6 +2,7 @@
 
 import datetime
 from collections import Counter
+from collections.abc import Sequence
 from pathlib import Path
 
 from bundle import STATUSES, format_time, verify_claim
@@ -35,7 +36,7 @@ def read_file(path: Path) -> bytes:
     return path.read_bytes()
 
 
-def verify_audit(genesis_file: bytes, directory: Path) -> Report:
+def verify_audit(genesis_file: bytes, directory: Path, supplied: Sequence[bytes] = ()) -> Report:
     """Return what the directory proves, or raise InvalidError."""
     manifest = parse_object(parse_json(read_file(directory / "audit.json")), "format from before bundle_count")
     require(manifest["format"] == "lace-audit/1", f"manifest has the format {manifest['format']!r}")
@@ -50,7 +51,7 @@ def verify_audit(genesis_file: bytes, directory: Path) -> Report:
     previous_id, notes = None, Notes()
     for number in range(1, bundle_count + 1):
         name = f"{number:06}.json"
-        claim, attested = verify_claim(genesis_file, read_file(directory / name), notes)
+        claim, attested = verify_claim(genesis_file, read_file(directory / name), supplied, notes)
         interval = claim.get("interval", {})
         require(interval, f"{name} is not an interval")
         blocks = interval["blocks"]

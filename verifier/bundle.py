@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import datetime
+from collections.abc import Sequence
 from functools import partial
 
 from blocks import Block, Range, check_signing_keys, find_conflict, read_verified_attestation
@@ -31,7 +32,7 @@ from records import (
     parse_disclosure,
     read_metadata,
 )
-from roster import Roster
+from roster import Roster, read_update
 
 STATUSES = ("disclosed", "empty", "erased", "lost", "withheld")
 
@@ -300,16 +301,18 @@ def describe_equivocation(roster: Roster, ranges: list[Range], value: object) ->
     return {"offender": offender.hex(), "offender_name": name, "blocks": [str(block_id) for block_id in block_ids]}
 
 
-def verify_bundle(genesis_file: bytes, bundle_file: bytes) -> Report:
-    """Return what the bundle proves, or raise InvalidError."""
+def verify_bundle(genesis_file: bytes, bundle_file: bytes, supplied: Sequence[bytes] = ()) -> Report:
+    """Return what the bundle proves, given the reader's amendments in supplied, or raise InvalidError."""
     notes = Notes()
-    report, attested = verify_claim(genesis_file, bundle_file, notes)
+    report, attested = verify_claim(genesis_file, bundle_file, supplied, notes)
     for entry in report.get("interval", {}).get("blocks", []):
         attested.check_interval_block(entry, notes)
     return report | notes.describe_notes()
 
 
-def verify_claim(genesis_file: bytes, bundle_file: bytes, notes: Notes) -> tuple[Report, AttestedBlocks]:
+def verify_claim(
+    genesis_file: bytes, bundle_file: bytes, supplied: Sequence[bytes], notes: Notes
+) -> tuple[Report, AttestedBlocks]:
     """Leave the notes of an interval to the caller, because an audit covers only some of the blocks."""
     roster = Roster(genesis_file)
     fields = parse_object(
@@ -322,8 +325,13 @@ def verify_claim(genesis_file: bytes, bundle_file: bytes, notes: Notes) -> tuple
     require(len(claims) == 1, f"bundle has {len(claims)} claims, expected 1")
     (claim,) = claims
     require(parse_hex(fields["network"]) == roster.network_id, "bundle belongs to another network")
-    for encoding in parse_list(fields.get("amendments", []), parse_base64):
-        require(roster.apply_update(encoding), "amendment is repeated, or is an endpoint update")
+    amendments = parse_list(fields.get("amendments", []), parse_base64)
+    for encoding in (*supplied, *amendments):
+        roster.apply_update(encoding)
+    hashes = {decode_whole(encoding, read_update).hash for encoding in amendments}
+    require(
+        len(hashes & roster.amendments.keys()) == len(amendments), "amendment is repeated, or is an endpoint update"
+    )
     roster.finish_updates()
     read_attestation = partial(read_verified_attestation, roster=roster)
     ranges = [decode_whole(encoding, read_attestation) for encoding in parse_list(fields["attestations"], parse_base64)]

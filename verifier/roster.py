@@ -234,21 +234,25 @@ def encode_json_governor(value: object) -> tuple[bytes, bytes]:
     return key, encode_json_text(fields["name"]) + key
 
 
+def encode_json_governance(value: object) -> bytes:
+    fields = parse_object(value, "threshold governors")
+    governors = [encoding for _, encoding in sorted(parse_list(fields["governors"], encode_json_governor))]
+    return encode_json_integer(fields["threshold"]) + encode_list(governors)
+
+
 def encode_genesis(data: bytes) -> bytes:
     """Translate a genesis file to the input of its hash. The binary reader then checks the limits."""
     genesis = parse_object(parse_json(data), "format name settings members governance", "network_id")
     require(genesis["format"] == "lace-genesis/1", f"genesis has the format {genesis['format']!r}")
     settings = parse_object(genesis["settings"], "max_blocks_per_signature max_group_bytes signature_rule", "quota")
     rule = match_string(settings["signature_rule"], "|".join(ed25519.RULES), "a signature rule")[0]
-    governance = parse_object(genesis["governance"], "threshold governors")
     encoding = (
         encode_json_text(genesis["name"])
         + encode_json_integer(settings["max_blocks_per_signature"])
         + encode_json_integer(settings["max_group_bytes"])
         + bytes([ed25519.RULES.index(rule.lower())])
         + encode_list([encoding for _, encoding in sorted(parse_list(genesis["members"], encode_json_member))])
-        + encode_json_integer(governance["threshold"])
-        + encode_list([encoding for _, encoding in sorted(parse_list(governance["governors"], encode_json_governor))])
+        + encode_json_governance(genesis["governance"])
     )
     if "quota" in settings:
         quota = parse_object(settings["quota"], "base_bytes bytes_per_second")
@@ -316,25 +320,24 @@ class Roster:
             raise InvalidError(f"update has the authority {authority.hex()}")
         return change.governance
 
-    def apply_update(self, encoding: bytes) -> bool:
-        """Take the next update and report whether it is a new amendment. Call finish_updates after the last."""
+    def apply_update(self, encoding: bytes) -> None:
+        """Take the next update, unless it is a known amendment. Call finish_updates after the last."""
         check_bounds("size of the update", len(encoding), 0, MAX_UPDATE_BYTES)
         update = decode_whole(encoding, read_update)
         if update.hash in self.amendments:
-            return False
+            return
         require(update.network_id == self.network_id, "update belongs to another network")
         if isinstance(move := update.changes[0], KeyChange) and update.kind == UPDATE_ENDPOINTS:
             require(update.authority == self.network_id, f"update has the authority {update.authority.hex()}")
             self.check_signers(update, Governance(1, {move.statement.root_key: ""}))
             self.endpoint_updates.append(move._replace(statement=move.statement._replace(update_hash=update.hash)))
-            return False
+            return
         signers = self.find_signers(update)
         self.check_signers(update, signers)
         self.check_ratified(update)
         self.amendments[update.hash], self.signers_by_amendment[update.hash] = update, signers
         if update.get_governor_change():
             self.apply_governor_changes(is_last=False)
-        return True
 
     def find_signers(self, update: Update) -> Governance:
         signers = self.get_governance(update.authority)

@@ -28,6 +28,9 @@ const profileVariable = "LACE_PROFILE"
 // exitCodeNoRestart is EX_CONFIG. It tells a service manager that another start would do harm.
 const exitCodeNoRestart = 78
 
+// exitCodeUnproved tells a valid proof that does not establish its claim from an invalid one.
+const exitCodeUnproved = 3
+
 // environment holds the global flags and standard streams of one invocation.
 type environment struct {
 	stdin       io.Reader
@@ -57,6 +60,13 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	root := newRootCommand(env)
 	root.SetArgs(append([]string{}, arguments...)) // cobra reads os.Args if this is nil
 	command, err := root.ExecuteContextC(ctx)
+	if errors.Is(err, errClaimUnproved) {
+		// In JSON, a command gives either a result or an error, and the report is a result.
+		if !env.isJSON {
+			env.printError(err)
+		}
+		return exitCodeUnproved
+	}
 	if err != nil {
 		env.isJSON = env.isJSON || hasJSONFlag(arguments)
 		env.printError(err)

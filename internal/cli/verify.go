@@ -1,10 +1,11 @@
 package cli
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -24,12 +25,16 @@ const notePreviewCount = 10
 
 const rosterScope = "a conviction, or a revocation that neither the proof nor --amendment supplies"
 
+var errClaimUnproved = errors.New("the proof is valid, but does not establish its claim")
+
 func newVerifyCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify FILE|DIRECTORY",
 		Short: "Check a proof bundle offline against the genesis file",
 		Long: "Check a proof bundle offline against the genesis file, and print what it proves.\n\n" +
-			"FILE comes from 'lace export' or 'lace evidence'; - is standard input. DIRECTORY comes from 'lace export --from'.",
+			"FILE comes from 'lace export' or 'lace evidence'; - is standard input. DIRECTORY comes from 'lace export --from'.\n\n" +
+			"The exit status is 1 for an invalid proof. It is 3, after the report, if a commit is not shown to meet its rule,\n" +
+			"the claim rests on a revoked member's key, or a record that bounds the period is days away from it.",
 		Args: cobra.ExactArgs(1),
 	}
 	source := addRosterFlags(command)
@@ -43,7 +48,8 @@ func newVerifyCommand(env *environment) *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("audit directory is not valid: %w", err)
 			}
-			return env.printResult(report, func(w io.Writer) { describeAudit(w, members, report) })
+			err = env.printResult(report, func(w io.Writer) { describeAudit(w, members, report) })
+			return cmp.Or(err, checkBlockingNotes(report.ListBlockingNotes()))
 		}
 		proof, err := readBundle(env, arguments[0])
 		if err != nil {
@@ -53,9 +59,17 @@ func newVerifyCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("bundle is not valid: %w", err)
 		}
-		return env.printResult(report, func(w io.Writer) { describeBundleReport(w, members, report) })
+		err = env.printResult(report, func(w io.Writer) { describeBundleReport(w, members, report) })
+		return cmp.Or(err, checkBlockingNotes(report.ListBlockingNotes()))
 	}
 	return command
+}
+
+func checkBlockingNotes(codes []bundle.NoteCode) error {
+	if len(codes) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w, because of the notes %v", errClaimUnproved, codes)
 }
 
 func readBundle(env *environment, path string) (*bundle.Bundle, error) {
@@ -176,11 +190,8 @@ func describeCommit(w io.Writer, report *bundle.DecisionReport) {
 	for _, approval := range commit.Approvals {
 		fmt.Fprintf(w, "commit rests on\t%s\n", approval)
 	}
-	hasRevokedSigner := slices.ContainsFunc(report.Answers, func(answer bundle.Answer) bool {
-		return answer.IsCreatorRevoked && (answer.ID == commit.ID || slices.Contains(commit.Approvals, answer.ID))
-	})
 	switch {
-	case commit.MeetsRule != nil && *commit.MeetsRule && hasRevokedSigner:
+	case commit.MeetsRule != nil && *commit.MeetsRule && report.HasRevokedCommitSigner():
 		fmt.Fprintln(w, "rule met\tONLY IF NOT FORGED: a revoked member's key signed the commit or one of its approvals")
 	case commit.MeetsRule != nil && *commit.MeetsRule:
 		fmt.Fprintln(w, "rule met\tyes, before the commit")
