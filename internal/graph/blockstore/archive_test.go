@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"syscall"
@@ -144,8 +145,15 @@ func TestArchiveIsReadableAtOnceAfterItIsMountedAgain(t *testing.T) {
 	store, _ := openHalfFilledStore(t, m, fileSystem)
 	archiveAll(store)
 	for range 2 {
-		must(store.Durable().ReadRange(m.groups[0][0].LastID()))
-		fileSystem.mountCount++
+		m.requireView(t, store.Durable(), len(m.groups)/2)
+		// This record's handle is certainly cached at the second read.
+		for range 2 {
+			expected := m.groups[0][0]
+			if stored := must(store.Durable().ReadRange(expected.LastID())); !reflect.DeepEqual(stored.Range, expected.Range) {
+				t.Fatalf("ReadRange gives %v, expected %v", stored.Range, expected.Range)
+			}
+			fileSystem.mountCount++
+		}
 	}
 }
 
