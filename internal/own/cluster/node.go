@@ -58,8 +58,9 @@ type Application interface {
 	Apply(entries []*raftpb.Entry) error
 	// ProposeEntries is the moment to call Node.Propose, so that one write covers a whole callback.
 	ProposeEntries() error
-	// AdmitStorage reports whether a follower has disk space for an entry that extends its log.
-	AdmitStorage(entry *raftpb.Entry, isCommitted bool) bool
+	// AdmitStorage reports whether a follower has disk space for an entry that extends its log. leaderTerm and
+	// leaderCommit are those of its message. A leader that has restarted knows no commit beyond what it has applied.
+	AdmitStorage(entry *raftpb.Entry, leaderTerm, leaderCommit uint64) bool
 	// MayLead reports whether the node may campaign.
 	MayLead() bool
 	// GetLoad returns the machine's processing delay, and whether it can do all of a leader's work at once.
@@ -553,8 +554,8 @@ func (n *Node) trimToStorable(message *raftpb.Message) bool {
 		return true // The library rejects it.
 	}
 	for i, entry := range message.GetEntries() {
-		index := entry.GetIndex()
-		if index > lastIndex && !n.options.Application.AdmitStorage(entry, index <= message.GetCommit()) {
+		if entry.GetIndex() > lastIndex &&
+			!n.options.Application.AdmitStorage(entry, message.GetTerm(), message.GetCommit()) {
 			message.Entries = message.GetEntries()[:i]
 			return i > 0 || min(message.GetIndex(), message.GetCommit()) > n.consensus.commit
 		}

@@ -51,8 +51,8 @@ func (a application) ProposeEntries() error {
 	return nil
 }
 
-func (a application) AdmitStorage(entry *raftpb.Entry, isCommitted bool) bool {
-	return a.space.admitEntry(entry, isCommitted)
+func (a application) AdmitStorage(entry *raftpb.Entry, leaderTerm, leaderCommit uint64) bool {
+	return a.space.admitEntry(entry, leaderTerm, leaderCommit)
 }
 
 func (a application) MayLead() bool { return !a.confirmer.isAlarmRefusingReads() }

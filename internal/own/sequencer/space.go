@@ -18,6 +18,9 @@ import (
 // entryOverheadBytes exceeds what a small entry takes in the log and its indexes beside its data.
 const entryOverheadBytes = 256
 
+// maxInFlightBytes of the log are few enough to take at any level of the reserve, if they would block all erasures.
+const maxInFlightBytes = 256 << 10
+
 // A leader without space for the blocks that the confirmation needs yields after stuckLeaderTicks. That doubles with
 // every second attempt, up to maxStuckBackoff times.
 const (
@@ -94,7 +97,7 @@ func (t *spaceTracker) admitProposal(proposal *ownchain.Proposal) bool {
 }
 
 // admitEntry reports whether a follower stores the entry that follows its log.
-func (t *spaceTracker) admitEntry(entry *raftpb.Entry, isCommitted bool) bool {
+func (t *spaceTracker) admitEntry(entry *raftpb.Entry, leaderTerm, leaderCommit uint64) bool {
 	_, content, _ := raftlog.SplitData(entry.GetData())
 	class := diskspace.Headers
 	if len(content) > 0 {
@@ -104,7 +107,7 @@ func (t *spaceTracker) admitEntry(entry *raftpb.Entry, isCommitted bool) bool {
 		}
 	}
 	// Once appends have stopped, the quorum needs this node, and a refused entry would block all later erasures.
-	isNeeded := !t.mayAppend() && (!isCommitted || len(content) == 0)
+	isNeeded := !t.mayAppend() && (len(content) == 0 || t.isInFlight(entry, leaderTerm, leaderCommit))
 	if t.budget.TrySpend(class, int64(len(entry.GetData()))+entryOverheadBytes) || isNeeded {
 		return true
 	}
@@ -113,14 +116,27 @@ func (t *spaceTracker) admitEntry(entry *raftpb.Entry, isCommitted bool) bool {
 	return false
 }
 
-// mayRejoinQuorum reports that the leader has no other node to commit with, and that all the rest of its log
+// isInFlight tells the few records that were under way when appends stopped from a backlog. An entry of an earlier term
+// can have been committed long ago, so the size of the rest of the log decides about it.
+func (t *spaceTracker) isInFlight(entry *raftpb.Entry, leaderTerm, leaderCommit uint64) bool {
+	missingBytes, isKnown := t.countMissingBytes()
+	isShort := isKnown && (missingBytes <= maxInFlightBytes || t.budget.HasRoom(diskspace.Reads, missingBytes))
+	return entry.GetIndex() > leaderCommit && (entry.GetTerm() == leaderTerm || isShort)
+}
+
+// mayRejoinQuorum reports that the leader may have no other node to commit with, and that all the rest of its log
 // fits. A part would only take the space of the reads.
 func (t *spaceTracker) mayRejoinQuorum() bool {
-	leaderIndex := t.node.LeaderIndex()
-	if t.mayAppend() || leaderIndex == cluster.NoNode || t.logBytes[leaderIndex] <= t.log.CountBytes() {
-		return false
+	missingBytes, isKnown := t.countMissingBytes()
+	return isKnown && !t.mayAppend() && t.budget.HasRoom(diskspace.QuorumRecords, missingBytes)
+}
+
+// countMissingBytes returns by how much the leader's log was longer at its last report, if it was.
+func (t *spaceTracker) countMissingBytes() (byteCount int64, isKnown bool) {
+	if leaderIndex := t.node.LeaderIndex(); leaderIndex != cluster.NoNode {
+		byteCount = t.logBytes[leaderIndex] - t.log.CountBytes()
 	}
-	return t.budget.HasRoom(diskspace.QuorumRecords, t.logBytes[leaderIndex]-t.log.CountBytes())
+	return byteCount, byteCount > 0
 }
 
 // isSuspended reports that the node lacks the end of the log for want of space.

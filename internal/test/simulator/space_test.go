@@ -216,3 +216,30 @@ func TestFullFollowerRejoinsTheQuorumIfTheRestOfTheLogFits(t *testing.T) {
 		}
 	}
 }
+
+func TestJointRestartGivesALaggingFullNodeNoBacklog(t *testing.T) {
+	s := startScenario(t, Config{OrganizationCount: 2})
+	o := s.Organizations[0]
+	stored := o.appendAndWait(1)[0]
+	s.Clock.RunFor(time.Second)
+	lagging := o.Nodes[0]
+	lagging.fillDisk(0)
+	first := o.appendAndWait(1)[0]
+	for range 8 {
+		o.Append(o.NewRecord(64 << 10))
+		s.Clock.RunFor(200 * time.Millisecond)
+	}
+	o.Nodes[1].fillDisk(0)
+	for range 4 {
+		o.PowerOff()
+		o.Start()
+		lagging.setLowOnSpace(true)
+		o.Nodes[1].setLowOnSpace(true)
+		s.Clock.RunFor(5 * time.Second)
+	}
+	o.Erase(stored)
+	s.Clock.RunFor(20 * time.Second)
+	if paths := lagging.Disk.FindBytes(first.Request.Payload); len(paths) > 0 || !stored.isErased {
+		t.Errorf("%v holds a record that had no space, or the erasure has failed: %t", paths, !stored.isErased)
+	}
+}
