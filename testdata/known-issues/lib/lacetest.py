@@ -104,6 +104,12 @@ class Node:
             self.process.wait()
             self.process = None
 
+    def pause_process(self):
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume_process(self):
+        self.process.send_signal(signal.SIGCONT)
+
     def wipe_data(self, subdirectory=""):
         for entry in (self.data_directory / subdirectory).iterdir():
             shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
@@ -362,3 +368,11 @@ class Network:
             wait_until(lambda: all(node.is_ready() for node in nodes), timeout_s) is not None,
             f"nodes are not ready after {timeout_s} s: {[(node.name, node.get_monitoring('/readyz')) for node in nodes if not node.is_ready()]}",
         )
+
+    def find_leader(self, organization_index):
+        for _ in range(200):
+            for node in self.organizations[organization_index]:
+                if node.process and node.get_status().get("cluster", {}).get("role") == "leader":
+                    return node
+            time.sleep(0.05)
+        return None

@@ -33,3 +33,28 @@ def call_checked(node, method, request=None, timeout_s=30):
 
 def has_block(node, block_id):
     return node.call_api("GetBlock", {"id": block_id})[0] == "ok"
+
+
+def record_proposal(node, parties, terms=b'{"amount": "100.00"}', **rule):
+    response = call_checked(
+        node,
+        "RecordProposal",
+        {
+            "record": {"terms": encode_base64(terms), "idempotency_key": os.urandom(8).hex()},
+            "rule": {"parties": parties, **rule},
+        },
+    )
+    return response["receipt"]["id"], response["disclosure"]
+
+
+def get_state(node, disclosure):
+    return (
+        call_checked(node, "GetDecision", {"proposal": {"disclosure": disclosure}, "wait": "10s"})["decision"]["state"]
+        .removeprefix("DECISION_STATE_")
+        .lower()
+    )
+
+
+def kill_nodes(nodes):
+    for node in nodes:
+        node.kill_process()
