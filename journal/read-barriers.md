@@ -47,6 +47,9 @@ while a node lags. Beyond 8,192 heads it omits the forks, and calls about forked
 
 ## Costs
 
+- On `peak-30.json`, three alternating runs of `ba34290` and `85f4e5a` on 32 otherwise idle cores: visibility p99 rose from 228, 221
+  and 222 ms to 243, 230 and 225 ms, and the median node's CPU from 0.158, 0.140 and 0.137 cores to 0.175, 0.174 and 0.173. No run
+  broke a promise. Two runs before and one after missed the acknowledgement's p99 of 20 ms. The later commit has the other fixes too.
 - A node without a sibling gives no negative answer, not even the roster or an unmarked block, and after a restart serves no block until both have
   answered it, or its partner.
 - Each watch message waits for a sibling's fsync and a round trip. Each other read of the graph takes a round trip.

@@ -8,8 +8,7 @@
 - **Fix.** The census of bug 108 covers the first. For the second, a checkpoint writes only the slots of committed entries. Each
   slot is then written with one value, and a reverted one is zeros, which rebuilds the indexes.
 - **Test.** ownchain `TestRevertedSlotAndContentOfAnErasedRecordAreNeverRead` and
-  `TestEntryIndexHoldsNoSlotThatALeaderCanReplace`. The second reproduction can no longer set itself up, since it waits for the
-  uncommitted slots to reach the disk.
+  `TestEntryIndexHoldsNoSlotThatALeaderCanReplace`.
 - **Failed attempts.** Rejected on paper: a rebuild once both siblings report other bytes. A region that is corrupt on all three
   would then end the log there on all three.
 - **Cost.** None.
