@@ -32,4 +32,5 @@ convergence of connected honest organizations within 10 s.
 | API and console | [api-calls](api-calls.md), [api-pages](api-pages.md), [append-transport](append-transport.md), [client-overload](client-overload.md), [read-priority](read-priority.md), [hedged-reads](hedged-reads.md), [negative-answers](negative-answers.md), [read-barriers](read-barriers.md), [web-console](web-console.md), [member-reachability](member-reachability.md) |
 | Testing and measurement | [design-deterministic-core](design-deterministic-core.md), [simulator](simulator.md), [simulated-cpu](simulated-cpu.md), [independent-check](independent-check.md), [library-review](library-review.md), [baseline](baseline.md), [second-release-figures](second-release-figures.md), [design-visibility-measurement](design-visibility-measurement.md), [benchmark-measurement](benchmark-measurement.md), [simulated-members](simulated-members.md), [shared-disk](shared-disk.md) |
 
-`bugs/` has one file per bug, or per shared cause, with its finder, cause, fix, test and cost. `experiments/` holds the programs and patches behind some of the figures. It is outside the product's build.
+`bugs/` has one file per bug, or per shared cause, with its finder, cause, fix, test and cost.
+`experiments/` holds the programs and patches behind some of the figures. It is outside the product's build.
