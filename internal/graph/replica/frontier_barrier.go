@@ -99,6 +99,9 @@ func (b *FrontierBarrier) selectsFork(frontier *siblingFrontier) bool {
 }
 
 func (b *FrontierBarrier) acceptFrontier(frontier *siblingFrontier) bool {
+	if !frontier.isQuorum {
+		return false // A replacement of one of the two may show blocks together with the third node.
+	}
 	isUsable := frontier.areDocumentsRecovered
 	if b.needsHeads() {
 		isUsable = frontier.isRecovered && (!frontier.isTruncated || !b.selectsFork(frontier))

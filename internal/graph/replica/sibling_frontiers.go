@@ -21,6 +21,8 @@ const (
 // immutable.
 type siblingFrontier struct {
 	isRecovered, areDocumentsRecovered bool
+	// isQuorum is set if the two nodes each count the other as a holder.
+	isQuorum bool
 	// missing has the heads that the node lacked when the answer arrived.
 	missing []block.ID
 	// forked has the sibling's forked creators if the node may lack one of their blocks.
@@ -111,12 +113,14 @@ func (f *siblingFrontiers) needsQuery(sibling *connection) bool {
 }
 
 func (f *siblingFrontiers) buildAnswer(sibling *connection) *wire.FrontierAnswer {
+	isCounted := f.holders.isCounted(sibling.link.Peer().NodeIndex)
 	answer := &wire.FrontierAnswer{
+		CountsReceiver:        isCounted,
 		IsRecovered:           f.recovery.isComplete.Load(),
 		AreDocumentsRecovered: f.recovery.hasDocuments.Load(),
 		ExportableHead:        f.ownHolders.confirmed,
 		HasDocuments: sibling.frontiers.answerRequestCount == sibling.exchange.CountRequests() && f.registry.IsDurable() &&
-			f.holders.isCounted(sibling.link.Peer().NodeIndex),
+			isCounted,
 	}
 	if !sibling.frontiers.received.NeedsHeads {
 		return answer
@@ -156,7 +160,8 @@ func (f *siblingFrontiers) handleAnswer(sender *connection, answer *wire.Frontie
 	}
 	frontier := &siblingFrontier{
 		isRecovered: answer.IsRecovered, areDocumentsRecovered: answer.AreDocumentsRecovered,
-		forked: answer.Forked, isTruncated: answer.IsTruncated,
+		isQuorum: answer.CountsReceiver && f.holders.isCounted(sender.link.Peer().NodeIndex),
+		forked:   answer.Forked, isTruncated: answer.IsTruncated,
 	}
 	deliver := func() {
 		state.asked = slices.DeleteFunc(state.asked, func(request frontierRequest) bool {

@@ -299,6 +299,7 @@ func (m *FrontierQuery) code(c *codec) {
 func (m *FrontierAnswer) code(c *codec) {
 	c.CodeBool(&m.IsRecovered)
 	c.CodeBool(&m.AreDocumentsRecovered)
+	c.CodeBool(&m.CountsReceiver)
 	c.CodeBool(&m.HasDocuments)
 	c.codeID(&m.ExportableHead)
 	binenc.CodeList(&c.Codec, &m.Forked, MaxMemberCount, c.codeMemberID)

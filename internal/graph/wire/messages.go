@@ -243,6 +243,8 @@ type FrontierQuery struct {
 type FrontierAnswer struct {
 	// AreDocumentsRecovered precedes IsRecovered, which covers the blocks too.
 	IsRecovered, AreDocumentsRecovered bool
+	// CountsReceiver is false if the sender forms no quorum with the receiver.
+	CountsReceiver bool
 	// HasDocuments confirms the documents that were offered before the query.
 	HasDocuments bool
 	// ExportableHead is the last own block that the sender knows two nodes of a peer to hold, or zero.

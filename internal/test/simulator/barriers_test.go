@@ -156,6 +156,10 @@ func TestNodeWithAPromiseShowsNothingThatOnlyTheThirdNodeConfirms(t *testing.T) 
 		!third.IsExposing(id) {
 		t.Fatalf("expected %v and %v to hold %s, and neither to show it without the partner", bound, third, id)
 	}
+	// The partner may meanwhile show blocks together with a replacement of the bound node.
+	if bound.tryFrontierBarrier() || third.tryFrontierBarrier() {
+		t.Fatalf("%v or %v gives a negative answer without the partner", bound, third)
+	}
 	healPartner()
 	s.checkAnswers(id, nodes...)
 	s.CheckFinalState()
