@@ -338,7 +338,10 @@ func TestForwardedAppendCostsOneSyncPerNodeAndFewFrames(t *testing.T) {
 			follower.appendRecords(1)
 			c.clock.RunFor(5 * time.Millisecond)
 		}
-		frameCount += c.frameCount - earlierFrameCount
+		runFrameCount := c.frameCount - earlierFrameCount
+		if frameCount += runFrameCount; runFrameCount > 10*appendCount {
+			t.Fatalf("seed %d: %d appends took %d frames", seed, appendCount, runFrameCount)
+		}
 		if syncCount := other.Status().Counters.SyncCount - earlierSyncCount; syncCount > appendCount {
 			t.Fatalf("seed %d: %d appends took %d syncs", seed, appendCount, syncCount)
 		}

@@ -124,6 +124,7 @@ func TestOnlyAnAnsweringTokenReplacesItsKey(t *testing.T) {
 		}
 		close(token.unblocked)
 		time.Sleep(reconnectInterval)
+		synctest.Wait()
 		token.isConnected = false
 		if !key.isReplaced() {
 			t.Error("the new key is not found after the session was dropped")
