@@ -16,6 +16,4 @@ So is a node without data whose siblings are still restoring: the simulator show
 
 **Cost.** A node that starts while both siblings are down exchanges no blocks until one answers. It answered no client before either.
 
-**What the simulator then found.** The old disk also records the siblings' earlier processes, ordered by their clocks. If a sibling's clock
-has since gone back before that start, the sibling takes itself for replaced and stops until it is restarted. No record is at risk,
-and the simulator's operator restarts it.
+**What the simulator then found.** [Bug 230](230-old-disk-fences-sibling.md).

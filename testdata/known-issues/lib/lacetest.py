@@ -161,6 +161,11 @@ class Node:
         code, body = self.call_api("GetStatus", timeout_s=2)
         return body if code == "ok" else {}
 
+    def find_files_containing(self, marker):
+        return subprocess.run(
+            ["grep", "-rlaF", marker, str(self.data_directory)], capture_output=True, text=True
+        ).stdout.split()
+
 
 def set_parent_death_signal():
     ctypes.CDLL(None).prctl(1, signal.SIGKILL)
@@ -343,6 +348,20 @@ class Network:
     def isolate_nodes(self, nodes, is_cut=True):
         self.set_cut(nodes, [node for node in self.nodes if node not in nodes], is_cut)
 
+    def mount_data(self, node, *mount_arguments, subdirectory=""):
+        """Moves the data directory of a stopped node, or its subdirectory, onto a new mount."""
+        mount_point = node.data_directory / subdirectory
+        saved = mount_point.rename(node.data_directory.with_name("saved"))
+        mount_point.mkdir()
+        require(
+            subprocess.run(["mount", *mount_arguments, str(mount_point)]).returncode == 0,
+            "mount failed; this check needs root",
+        )
+        self.mount_points.append(mount_point)
+        shutil.rmtree(mount_point / "lost+found", ignore_errors=True)
+        subprocess.run(["cp", "-a", f"{saved}/.", str(mount_point)], check=True)
+        shutil.rmtree(saved)
+
     def run_command(self, organization_index, *arguments, timeout_s=40, data=b""):
         """Runs a client command with the organization's profile, which lists all three nodes. Returns (exit code or
         None, output).
@@ -376,3 +395,30 @@ class Network:
                     return node
             time.sleep(0.05)
         return None
+
+
+class Appender:
+    """Appends batches in a thread, and retries each with the same idempotency keys on the next node."""
+
+    def __init__(self, nodes, batch_size=1, interval_s=0.01, payload_bytes=100, timeout_s=1.0):
+        self.nodes, self.ids, self.acknowledged_times, self.errors, self.is_stopped = nodes, [], [], {}, False
+        self.thread = start_thread(self.run_appends, batch_size, interval_s, payload_bytes, timeout_s)
+
+    def run_appends(self, batch_size, interval_s, payload_bytes, timeout_s):
+        position, payload = 0, encode_base64(os.urandom(payload_bytes))
+        while not self.is_stopped:
+            prefix = os.urandom(8).hex()
+            request = {
+                "records": [{"payload": payload, "idempotency_key": f"{prefix}-{index}"} for index in range(batch_size)]
+            }
+            while not self.is_stopped:
+                code, body = self.nodes[position % len(self.nodes)].call_api("BatchAppend", request, timeout_s)
+                if code == "ok":
+                    code = next((result["error"]["code"] for result in body["results"] if result.get("error")), "ok")
+                if code == "ok":
+                    self.ids += [result["receipt"]["id"] for result in body["results"]]
+                    self.acknowledged_times.append(get_time())
+                    break
+                self.errors[code], position = self.errors.get(code, 0) + 1, position + 1
+                time.sleep(0.02)
+            time.sleep(interval_s)
