@@ -64,7 +64,7 @@ func (s *recordService) BatchAppend(
 	request *lacev1.BatchAppendRequest,
 ) (*lacev1.BatchAppendResponse, error) {
 	if len(request.GetRecords()) == 0 {
-		return s.describeHead()
+		return s.describeHead(ctx)
 	}
 	batch, err := s.parseBatch(ctx, request.GetRecords(), 0)
 	if err != nil {
@@ -79,15 +79,15 @@ func (s *recordService) BatchAppend(
 	return &lacev1.BatchAppendResponse{Results: s.describeResults(part)}, nil
 }
 
-// describeHead answers an empty batch. A node that recovers or has no leader can be far behind its siblings. One with
-// an alarm answers, so that its caller's append gets the alarm's error.
-func (s *recordService) describeHead() (*lacev1.BatchAppendResponse, error) {
-	status := s.Sequencer.Status()
-	if status.WaitingFor != "" && status.Alarm == "" {
-		return nil, connect.Errorf(connect.CodeUnavailable, "node is waiting for %s", status.WaitingFor)
+// describeHead answers an empty batch. The head is read through the quorum, because a caller takes every block above
+// it for one that is newer than the call.
+func (s *recordService) describeHead(ctx context.Context) (*lacev1.BatchAppendResponse, error) {
+	head, err := await(ctx, s.Sequencer.ReadHead)
+	if err != nil {
+		return nil, err
 	}
-	status.Head.Creator = s.Self.Member
-	return &lacev1.BatchAppendResponse{HeadId: status.Head.String()}, nil
+	head.Creator = s.Self.Member
+	return &lacev1.BatchAppendResponse{HeadId: head.String()}, nil
 }
 
 func (s *recordService) StreamAppend(ctx context.Context, stream lacev1.LaceServiceStreamAppendServerStream) error {

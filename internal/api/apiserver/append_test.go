@@ -8,7 +8,9 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/client"
+	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
@@ -61,5 +63,20 @@ func TestStreamRefusesAnIndependentCountBeyondItsRecordsOrTheLimit(t *testing.T)
 		f.check(stream.Send(request))
 		f.expectCode("StreamAppend", getError(stream.Receive()), connect.CodeInvalidArgument)
 		f.check(stream.Close())
+	}
+}
+
+// The fake sequencer's Status has sequence 0, like that of a stale node.
+func TestEmptyBatchReturnsOnlyTheQuorumsHead(t *testing.T) {
+	f := newFixture(t)
+	f.sequencer.recordCount.Store(3)
+	response, err := f.api.BatchAppend(t.Context(), &lacev1.BatchAppendRequest{})
+	expected := block.ID{Creator: f.network.Members[0].ID, Sequence: 3}.String()
+	if err != nil || response.GetHeadId() != expected {
+		t.Errorf("BatchAppend = %v, %v, expected head_id %s", response, err, expected)
+	}
+	f.sequencer.readError = sequencer.ErrInvalid
+	if response, err := f.api.BatchAppend(t.Context(), &lacev1.BatchAppendRequest{}); err == nil {
+		t.Errorf("BatchAppend = %v after a failed read, expected an error", response)
 	}
 }

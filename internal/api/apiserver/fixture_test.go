@@ -143,7 +143,7 @@ type fakeSequencer struct {
 	onList  func(sequencer.RecordFilter)
 	// listError fails every page but the first.
 	listError error
-	// readError fails ReadContent.
+	// readError fails ReadContent and ReadHead.
 	readError error
 	// afterRead runs once ReadContent has delivered its record.
 	afterRead func()
@@ -151,6 +151,10 @@ type fakeSequencer struct {
 
 func (s *fakeSequencer) LeaderIndex() (int, bool) { return 0, true }
 func (s *fakeSequencer) Status() sequencer.Status { return sequencer.Status{} }
+
+func (s *fakeSequencer) ReadHead(done func(block.ID, error)) {
+	done(block.ID{Sequence: s.recordCount.Load()}, s.readError)
+}
 
 func (s *fakeSequencer) GetAdoptedSequence(done func(uint64, error)) {
 	done(s.adoptedSequence.Load(), nil)

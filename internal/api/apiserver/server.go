@@ -56,6 +56,7 @@ type Sequencer interface {
 	Append(requests []sequencer.AppendRequest, done func([]sequencer.AppendResult))
 	AppendBatches(batches []sequencer.Batch)
 	ReadContent(id block.ID, done func(sequencer.Content, error))
+	ReadHead(done func(block.ID, error))
 	ListRecords(filter sequencer.RecordFilter, done func(sequencer.RecordPage, error))
 	EraseRecords(ids []block.ID, done func(erasedCount int, err error))
 	GetAdoptedSequence(done func(sequence uint64, err error))

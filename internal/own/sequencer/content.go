@@ -30,6 +30,11 @@ func (s *Sequencer) ListRecords(filter RecordFilter, done func(RecordPage, error
 	readLinearizably(s, filter.LastSequence, done, func() (RecordPage, error) { return s.chain.ListRecords(filter) })
 }
 
+// ReadHead returns the last own block, with the guarantee of ReadContent. Its sequence is 0 if the chain is empty.
+func (s *Sequencer) ReadHead(done func(block.ID, error)) {
+	readLinearizably(s, 0, done, func() (block.ID, error) { return s.chain.Head(), nil })
+}
+
 // readLinearizably calls read after a barrier, and again after each repair that it needs. lastSequence ends the
 // blocks on which the result depends, or is 0.
 func readLinearizably[Result any](
