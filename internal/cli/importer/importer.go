@@ -179,7 +179,7 @@ func (p *pipeline) completeBatches(ctx context.Context, remainingCount int) erro
 		if err != nil {
 			return fmt.Errorf("append from line %d: %w", oldest.lineNumbers[0], err)
 		}
-		p.window.recordBatch(len(oldest.lineNumbers), time.Since(oldest.sentAt))
+		p.window.recordBatch(response.GetResults(), time.Since(oldest.sentAt))
 		for i, result := range response.GetResults() {
 			if oldest.hasDefaultKey[i] {
 				result = p.checkResult(result)

@@ -28,6 +28,8 @@ type fakeChain struct {
 	records                []*lacev1.AppendRequest
 	indexes                map[string]int
 	callCount, failingCall int
+	// isErased, unless it is nil, selects the records that are erased.
+	isErased func(index int) bool
 }
 
 func (c *fakeChain) StartBatchAppend(
@@ -44,6 +46,10 @@ func (c *fakeChain) StartBatchAppend(
 			c.indexes[record.GetIdempotencyKey()], c.records = index, append(c.records, record)
 		}
 		result := &lacev1.AppendResult{Receipt: &lacev1.AppendResponse{Id: fmt.Sprint(index), Duplicate: isDuplicate}}
+		result.Receipt.Signature = []byte("signature")
+		if c.isErased != nil && c.isErased(index) {
+			result = &lacev1.AppendResult{Error: &lacev1.ItemError{Code: "already_exists", ErasedId: fmt.Sprint(index)}}
+		}
 		if !proto.Equal(c.records[index], record) {
 			result = &lacev1.AppendResult{Error: &lacev1.ItemError{Code: "already_exists"}}
 		}
@@ -100,7 +106,12 @@ func (c *slowChain) StartBatchAppend(
 	request *lacev1.BatchAppendRequest,
 ) func(context.Context) (*lacev1.BatchAppendResponse, error) {
 	wait := c.fakeChain.StartBatchAppend(request)
-	latency := max(time.Until(c.idleAt), 0) + time.Duration(len(request.GetRecords()))*c.signatureTime
+	latency := max(time.Until(c.idleAt), 0)
+	for _, record := range request.GetRecords() {
+		if c.isErased == nil || !c.isErased(c.indexes[record.GetIdempotencyKey()]) {
+			latency += c.signatureTime
+		}
+	}
 	c.idleAt = time.Now().Add(latency)
 	signed := time.After(latency)
 	return func(ctx context.Context) (*lacev1.BatchAppendResponse, error) {
@@ -119,6 +130,24 @@ func TestImportKeepsPaceWithASlowSigner(t *testing.T) {
 			summary, err := Import(t.Context(), &slowChain{signatureTime: signatureTime}, file, Options{Name: "name"})
 			if err != nil || summary.AppendedCount != recordCount {
 				t.Errorf("with %v per signature: Import = %+v, %v", signatureTime, summary, err)
+			}
+		})
+	}
+}
+
+func TestImportWithASlowSignerPassesErasedLines(t *testing.T) {
+	const prefixCount, recordCount = 2 * maxWindowRecords, 3 * maxWindowRecords
+	for name, isErased := range map[string]func(int) bool{
+		"all":       func(index int) bool { return index < prefixCount },
+		"7 of 8":    func(index int) bool { return index < prefixCount && index%8 != 0 },
+		"alternate": func(index int) bool { return index < prefixCount && index%2 != 0 },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			chain := &slowChain{fakeChain: fakeChain{isErased: isErased}, signatureTime: 25 * time.Millisecond}
+			file := strings.NewReader(strings.Repeat(`{"payload":1}`+"\n", recordCount))
+			summary, err := Import(t.Context(), chain, file, Options{Name: "name"})
+			if err != nil || summary.ErasedCount == 0 || summary.AppendedCount+summary.ErasedCount != recordCount {
+				t.Errorf("with %s lines of the prefix erased: Import = %+v, %v", name, summary, err)
 			}
 		})
 	}

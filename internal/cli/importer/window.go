@@ -1,6 +1,10 @@
 package importer
 
-import "time"
+import (
+	"time"
+
+	"github.com/salvora/blocklace/api/lacev1"
+)
 
 const (
 	minWindowRecords = 16
@@ -18,10 +22,17 @@ type window struct{ extraRecords int }
 
 func (w *window) getSize() int { return minWindowRecords + w.extraRecords }
 
-// recordBatch doubles or halves the size in the course of one window of batches.
-func (w *window) recordBatch(recordCount int, latency time.Duration) {
-	if latency < targetLatency {
-		w.extraRecords = min(w.extraRecords+recordCount, maxWindowRecords-minWindowRecords)
+// recordBatch doubles or halves the size in the course of one window of batches. A result without a signature, such as
+// that of an erased line, says nothing about the token, so growth depends on the latency of a fully signed batch.
+func (w *window) recordBatch(results []*lacev1.AppendResult, latency time.Duration) {
+	recordCount, signedCount := len(results), 0
+	for _, result := range results {
+		if len(result.GetReceipt().GetSignature()) > 0 {
+			signedCount++
+		}
+	}
+	if latency*time.Duration(recordCount) < targetLatency*time.Duration(signedCount) {
+		w.extraRecords = min(w.extraRecords+signedCount, maxWindowRecords-minWindowRecords)
 	} else if latency > 2*targetLatency {
 		w.extraRecords = max(w.extraRecords-(recordCount+1)/2, 0)
 	}
