@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"maps"
 	"sync"
-	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/checksum"
@@ -43,10 +42,7 @@ func (t *Transport) loadGenerations() {
 			"path", t.options.GenerationsPath, "error", err)
 	}
 	for _, row := range rows {
-		// A certificate that only a wrong clock has let in must not replace the valid ones.
-		if row.Generation <= uint64(time.Now().UnixNano()) {
-			t.generations[network.Peer{Member: row.Member, NodeIndex: int(row.NodeIndex)}] = row.Generation
-		}
+		t.generations[network.Peer{Member: row.Member, NodeIndex: int(row.NodeIndex)}] = row.Generation
 	}
 	t.generationFile.stored = maps.Clone(t.generations)
 }

@@ -43,8 +43,8 @@ func (t *Transport) checkGeneration(peer network.Peer, certificate *x509.Certifi
 	if generation.Get(certificate) >= latest {
 		return nil
 	}
-	return fmt.Errorf("node %s presents its certificate of %s, which that of %s has replaced", peer,
-		generation.Format(generation.Get(certificate)), generation.Format(latest))
+	return fmt.Errorf("node %s presents its certificate of %s, which that of %s has replaced; "+
+		"a new one needs --later-than %[3]s", peer, generation.Format(generation.Get(certificate)), generation.Format(latest))
 }
 
 func isSameCertificate(first, second *tls.Certificate) bool {

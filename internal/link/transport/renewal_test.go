@@ -21,21 +21,29 @@ import (
 // renewCertificate gives the node a certificate of a later generation than those of issueCertificate.
 func (n *testNode) renewCertificate(t *testing.T, notAfter time.Time) (newGeneration uint64) {
 	t.Helper()
+	return n.installCertificate(t, time.Now(), notAfter)
+}
+
+func (n *testNode) installCertificate(t *testing.T, start, notAfter time.Time) (newGeneration uint64) {
+	t.Helper()
 	public, private, _ := ed25519.GenerateKey(nil)
-	self, now := n.options.Self, time.Now()
+	self := n.options.Self
 	template := &x509.Certificate{SubjectKeyId: []byte{self.Member[0], byte(self.NodeIndex)}, NotAfter: notAfter}
-	generation.Set(template, now)
+	generation.Set(template, start)
 	encoding, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
 	if err != nil {
 		t.Fatal(err)
 	}
 	n.certificate.Store(&tls.Certificate{Certificate: [][]byte{encoding}, PrivateKey: private})
-	return uint64(now.UnixNano())
+	return uint64(start.UnixNano())
 }
 
 // tryDial makes one attempt to open a link, from a new node that has no dialing goroutine.
 func tryDial(t *testing.T, self network.Peer, key endpoint, address string) error {
-	dialer := startNode(t, self)
+	return dialOnce(t, startNode(t, self), key, address)
+}
+
+func dialOnce(t *testing.T, dialer *testNode, key endpoint, address string) error {
 	dialer.mutex.Lock()
 	dialer.routes[key] = &route{}
 	dialer.mutex.Unlock()
@@ -113,14 +121,34 @@ func TestPeerRefusesAReplacedCertificateAfterItsRestart(t *testing.T) {
 		t.Error("the holder of an earlier certificate has opened a link")
 	}
 
-	// Neither damage nor a wrong clock may keep a valid certificate out.
+	// Damage must not keep a valid certificate out.
 	damaged := encodeGenerations(map[network.Peer]uint64{renewed: uint64(time.Now().UnixNano())})
 	damaged[len(damaged)-1] ^= 1
-	future := encodeGenerations(map[network.Peer]uint64{renewed: uint64(time.Now().Add(time.Hour).UnixNano())})
-	for name, data := range map[string][]byte{"damaged": damaged, "future": future, "empty": nil} {
+	for name, data := range map[string][]byte{"damaged": damaged, "empty": nil} {
 		if err := errors.Join(os.WriteFile(path, data, 0o600), dialWithOldCertificate()); err != nil {
 			t.Errorf("with the %s file: %v", name, err)
 		}
+	}
+}
+
+func TestRestartedPeerKeepsAGenerationInItsFuture(t *testing.T) {
+	path, renewed, start := filepath.Join(t.TempDir(), "generations"), makePeer(1, 0), time.Now().Add(48*time.Hour)
+	data := encodeGenerations(map[network.Peer]uint64{renewed: uint64(start.UnixNano())})
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	acceptor := startNode(t, makePeer(2, 0), func(options *Options) {
+		options.FS, options.GenerationsPath = vfs.Default, path
+	})
+	acceptor.SetTargets([]Target{{Peer: renewed}})
+	for _, offset := range []time.Duration{-49 * time.Hour, -time.Hour, 0, time.Second} {
+		dialer := startNode(t, renewed, withoutTimer)
+		dialer.installCertificate(t, start.Add(offset), start.Add(time.Hour))
+		err := dialOnce(t, dialer, endpoint{Mesh, acceptor.options.Self}, acceptor.getAddress())
+		if (err == nil) != (offset >= 0) {
+			t.Errorf("a certificate that starts %v after the stored one links with error %v", offset, err)
+		}
+		dialer.Close()
 	}
 }
 
