@@ -17,7 +17,9 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
+	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/salvora/blocklace/api/lacev1"
@@ -60,11 +62,11 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	status, err := api.GetStatus(context.Background(), &lacev1.GetStatusRequest{})
+	member, err := readMember(context.Background(), api)
 	if err != nil {
 		log.Fatal(err)
 	}
-	a := &application{api: api, mailbox: *mailbox, member: status.GetMember(), isPayer: os.Args[1] == "pay"}
+	a := &application{api: api, mailbox: *mailbox, member: member, isPayer: os.Args[1] == "pay"}
 	group, ctx := errgroup.WithContext(context.Background())
 	group.Go(func() error { return a.followDecisions(ctx, *ledgerPath) })
 	if a.isPayer {
@@ -74,6 +76,18 @@ func main() {
 		group.Go(func() error { return a.answerProposals(ctx, *limit) })
 	}
 	log.Fatal(group.Wait())
+}
+
+// readMember returns the ID of the program's organization. It outlasts an outage of the nodes.
+func readMember(ctx context.Context, api lacev1.LaceServiceClient) (string, error) {
+	for ; ctx.Err() == nil; time.Sleep(retryInterval) {
+		status, err := api.GetStatus(ctx, &lacev1.GetStatusRequest{})
+		if err == nil || connect.CodeOf(err) != connect.CodeUnavailable {
+			return status.GetMember(), err
+		}
+		log.Printf("GetStatus is repeated: %v", err)
+	}
+	return "", ctx.Err()
 }
 
 // followDecisions acts on each change before it stores the cursor that follows it.
