@@ -6,7 +6,8 @@
 - **Cause.** The restore forgets the earlier processes. The old disk names one whose clock was ahead, which therefore counts as
   the later one.
 - **Fix.** None found that keeps a real second process fenced.
-- **Test.** None fails: with clock offsets and after an old disk, the simulator's operator restarts such a node
-  (`isFencedByOldDisk`). That exemption is wider than the bug.
+- **Test.** `testdata/known-issues/simulator_seeds_fail.py`, expected to fail. With clock offsets and after an old disk, the
+  simulator's operator normally restarts such a node (`isFencedByOldDisk`), which is wider than the bug. Seeds 840206, 841669, 842474
+  and 845870 raise the same alarm and still fail; whether they have the same cause is not established.
 - **Failed attempts.** None.
 - **Cost.** None.

@@ -422,3 +422,8 @@ class Appender:
                 self.errors[code], position = self.errors.get(code, 0) + 1, position + 1
                 time.sleep(0.02)
             time.sleep(interval_s)
+
+    def stop_appends(self):
+        self.is_stopped = True
+        self.thread.join()
+        return self.ids
