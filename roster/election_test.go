@@ -163,6 +163,59 @@ func TestChangeThatRatifiesAVoidAmendmentIsNeitherSignedNorSubmitted(t *testing.
 	}
 }
 
+func TestSuppliedAmendmentsCannotMakeAGovernorRatifyAVoidOne(t *testing.T) {
+	genesis := consortium.Roster
+	first := signAs(genesis, newRevocation(4), 0, 1, 2)
+	second := signAs(applyAll(genesis, first), newRevocation(3), 0, 1, 2)
+	genuine := settle(genesis, first, second)
+
+	// Governor 2 and the revoked keys sign a revocation, and a removal that ratifies it and drops no key.
+	revocation := must(genesis.Propose(newRevocation(0)))
+	revocation.ChangeGovernors = nil
+	forged := [][]byte{signProposal(revocation, 2, 3, 4)}
+	removal := must(applyAll(genesis, forged...).Propose(newRevocation(4)))
+	removal.ChangeGovernors.Governance = consortium.Genesis.Governance
+	forged = append(forged, signProposal(removal, 2, 3, 4))
+
+	withRemovals := must(genesis.PinAll(append(slices.Clone(forged), first, second)))
+	for name, test := range map[string]struct{ proposer, signer *roster.Roster }{
+		"both name the governors in office": {genuine, withRemovals},
+		"only the files name them":          {genesis, withRemovals},
+	} {
+		expectRevoked(t, test.signer, 0, 3, 4)
+		proposal := must(test.proposer.Propose(newReplacement(2)))
+		if err := test.signer.CheckRatifiedSigners(proposal); err != nil {
+			t.Errorf("%s: the unchanged proposal is refused: %v", name, err)
+		}
+		proposal.ChangeGovernors.Ratified = []block.Hash{revocation.Hash()}
+		if test.signer.CheckRatifiedSigners(proposal) == nil {
+			t.Errorf("%s: a proposal that ratifies the void revocation is accepted", name)
+		}
+	}
+}
+
+func TestProposalStaysSignableAfterTheRemovalOfASignerOfWhatItRatifies(t *testing.T) {
+	members := applyAll(consortium.Roster, signAs(consortium.Roster, newAdmission(5), 2, 3, 4))
+	proposal := must(members.Propose(newRevocation(3)))
+	members = settle(members, signAs(members, newRevocation(4), 0, 1, 2))
+	if err := members.CheckRatifiedSigners(proposal); err != nil || len(proposal.ChangeGovernors.Ratified) != 1 {
+		t.Errorf("error is %v for ratified amendments %v, expected none for one", err, proposal.ChangeGovernors.Ratified)
+	}
+}
+
+func TestRevocationOfAnEarlierVersionIsNeitherSignedNorSubmitted(t *testing.T) {
+	members := settle(consortium.Roster, signAs(consortium.Roster, newGovernorChange(0, 1, 2), 0, 1, 2))
+	proposal := must(members.Propose(newRevocation(4)))
+	proposal.Version = 0
+	update := signProposal(proposal, 0, 1)
+	for _, err := range []error{members.CheckThreshold(proposal), members.CheckSubmission(update)} {
+		if err == nil || !strings.Contains(err.Error(), "propose it again") {
+			t.Errorf("error is %v, expected a request for a new proposal", err)
+		}
+	}
+	expectRevoked(t, applyAll(members, update), 4) // A stored one keeps its effect.
+}
+
 func TestMemberVotesUnderARootKeyThatItHasAccepted(t *testing.T) {
 	members, voters := network.Roster, slices.Clone(network.Members[:2])
 	for index, member := range voters {

@@ -179,6 +179,9 @@ func TestRemovalsMergeInAnyOrderAndExportInOrder(t *testing.T) {
 				!reflect.DeepEqual(actual.Governance(), expected.Governance()) {
 				t.Fatalf("the %s roster differs: governors %v, expected %v", name, actual.Governance(), expected.Governance())
 			}
+			if err := actual.CheckRatifiedSigners(must(expected.Propose(newGovernorChange(0, 1, 2)))); err != nil {
+				t.Fatalf("the %s roster refuses a current proposal: %v", name, err)
+			}
 		}
 	})
 }

@@ -97,18 +97,55 @@ func (r *Roster) CheckThreshold(amendment *Amendment) error {
 }
 
 func (r *Roster) checkGovernorChange(amendment *Amendment) error {
+	// A removal would become a legacy authority, and a revocation would not cross epochs.
+	if (amendment.isRemoval() || amendment.Revoke != nil) && amendment.Version != orderedVersion {
+		return errors.New("the amendment revokes a member or removes a governor's key by the rules of an earlier release; " +
+			"propose it again")
+	}
 	if amendment.ChangeGovernors == nil {
 		return nil
-	}
-	// It would become a legacy authority.
-	if amendment.isRemoval() && amendment.Version != orderedVersion {
-		return errors.New("the amendment removes a governor's key by the rules of an earlier release; propose it again")
 	}
 	// Whatever a change names takes effect with it, whoever has signed that.
 	for _, hash := range slices.Concat(amendment.Removals, amendment.ChangeGovernors.Ratified) {
 		if !r.isInEffect[hash] {
 			return fmt.Errorf("%w: the change of governors names amendment %s, which is not in effect",
 				ErrMissingDependency, hash)
+		}
+	}
+	return nil
+}
+
+// CheckRatifiedSigners is for a governor whose roster comes from files. Those carry no votes, so whoever supplies them
+// chooses what is in effect. It refuses a change of governors that ratifies an amendment unless the change builds on it
+// anyway, or the governors have passed it or an amendment that builds on it. Both the change's signers and the
+// governors of r must have, so it suffices that one of the two sets is really in office.
+func (r *Roster) CheckRatifiedSigners(change *Amendment) error {
+	if change.ChangeGovernors == nil {
+		return nil
+	}
+	signers, err := r.FindSigners(change)
+	if err != nil {
+		return err
+	}
+	pending := r.listDependencies(&Amendment{Authority: change.Authority, Removals: change.Removals})
+	for _, update := range r.held {
+		if r.isInEffect[update.encoded.Hash] &&
+			signers.checkSigners(update.Amendment, r.isLegacyAuthority(change.Authority)) == nil &&
+			r.governance.checkSigners(update.Amendment, r.isLegacyAuthority(r.authority)) == nil {
+			pending = append(pending, update)
+		}
+	}
+	isConfirmed := map[block.Hash]bool{}
+	for index := 0; index < len(pending); index++ {
+		if update := pending[index]; !isConfirmed[update.encoded.Hash] {
+			isConfirmed[update.encoded.Hash] = true
+			pending = append(pending, r.listDependencies(update.Amendment)...)
+		}
+	}
+	for _, hash := range change.ChangeGovernors.Ratified {
+		if r.isInEffect[hash] && !isConfirmed[hash] {
+			return fmt.Errorf("the change of governors ratifies amendment %s, which too few of the governors in office have "+
+				"signed; export the amendments from your own nodes, and propose it again from those", hash)
 		}
 	}
 	return nil

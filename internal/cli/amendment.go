@@ -70,6 +70,9 @@ func newAmendmentSignCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := members.CheckRatifiedSigners(amendment); err != nil {
+			return hintMissingAmendments(err)
+		}
 		if err := amendment.Sign(governor); err != nil {
 			return err
 		}
