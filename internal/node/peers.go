@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 
 	"github.com/salvora/blocklace/block"
@@ -22,8 +23,10 @@ func selectTargets(
 	own, _ := members.Member(self.Member)
 	for nodeIndex := range network.NodeCount {
 		target := transport.Target{Peer: network.Peer{Member: self.Member, NodeIndex: nodeIndex}}
-		if nodeIndex > self.NodeIndex {
-			target.Address = getSiblingAddress(mesh, own, nodeIndex)
+		if address := getSiblingAddress(mesh, own, nodeIndex); nodeIndex > self.NodeIndex {
+			target.Address = address
+		} else if needsCallback(mesh, address) {
+			target.CallbackAddress = address
 		}
 		if nodeIndex != self.NodeIndex {
 			siblings = append(siblings, target)
@@ -44,6 +47,16 @@ func selectTargets(
 		peers = append(peers, target)
 	}
 	return siblings, peers
+}
+
+// needsCallback reports whether the sibling at address dials a port that other machines than the siblings can reach.
+func needsCallback(mesh *config.Mesh, address string) bool {
+	return mesh.SiblingListen == "" && (!isLoopback(mesh.Listen) || !isLoopback(address))
+}
+
+func isLoopback(address string) bool {
+	parsed, err := netip.ParseAddrPort(address)
+	return err == nil && parsed.Addr().IsLoopback()
 }
 
 // selectPeers returns the derived and the configured peers, barred or not.

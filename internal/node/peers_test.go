@@ -77,3 +77,24 @@ func TestOverridesApplyExceptToBarredAndUnknownMembers(t *testing.T) {
 		t.Errorf("targets are %+v, expected %+v", actual, expected)
 	}
 }
+
+func TestSiblingThatDialsThePublicPortIsCalledBack(t *testing.T) {
+	n := createNetwork(t)
+	local, remote := []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}, []string{"a:1", "b:1", "c:1"}
+	for _, test := range []struct {
+		mesh     config.Mesh
+		expected string
+	}{
+		{config.Mesh{Listen: ":7400"}, "org-1.example:7400"},
+		{config.Mesh{Listen: ":7400", Siblings: local}, "127.0.0.1:1"},
+		{config.Mesh{Listen: "127.0.0.1:7400", Siblings: remote}, "a:1"},
+		{config.Mesh{Listen: "127.0.0.1:2", Siblings: local}, ""},
+		{config.Mesh{Listen: ":7400", SiblingListen: ":7403", Siblings: remote}, ""},
+	} {
+		self := network.Peer{Member: n.Organizations[1].ID, NodeIndex: 1}
+		siblings, _ := selectTargets(&test.mesh, self, n.Roster, isNeverBarred)
+		if actual := siblings[0].CallbackAddress; actual != test.expected {
+			t.Errorf("the callback address for %+v is %q, expected %q", test.mesh, actual, test.expected)
+		}
+	}
+}

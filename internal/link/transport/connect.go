@@ -51,15 +51,19 @@ func (t *Transport) keepDialing(ctx context.Context, key endpoint, address strin
 }
 
 func (t *Transport) dial(ctx context.Context, key endpoint, address string) (*link, error) {
+	return t.connect(ctx, &handshake{dialed: &key}, address)
+}
+
+func (t *Transport) connect(ctx context.Context, h *handshake, address string) (*link, error) {
 	selected := &t.peerDialer
-	if key.peer.Member == t.options.Self.Member {
+	if h.dialed.peer.Member == t.options.Self.Member {
 		selected = &t.siblingDialer
 	}
 	connection, err := selected.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return t.establishLink(ctx, connection, &handshake{dialed: &key})
+	return t.establishLink(ctx, connection, h)
 }
 
 func (t *Transport) acceptConnections(listener net.Listener) {

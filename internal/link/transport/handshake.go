@@ -29,6 +29,8 @@ type handshake struct {
 	tls                 *tls.Conn
 	// offeredProtocols are the ALPN names of an accepted connection.
 	offeredProtocols []string
+	// queriedBinding is the connection that a Callback asks about.
+	queriedBinding channelBinding
 
 	// Set by verifyConnection.
 	endpoint endpoint
@@ -69,8 +71,13 @@ func (t *Transport) establishLink(ctx context.Context, connection net.Conn, h *h
 	if err := h.tls.HandshakeContext(ctx); err != nil {
 		return nil, fmt.Errorf("TLS handshake: %w", h.explainVersionMismatch(err))
 	}
-	if err := h.exchangeHellos(); err != nil {
+	if err := h.exchangeHellos(ctx); err != nil {
 		return nil, fmt.Errorf("exchange hellos with %s: %w", h.endpoint.peer, err)
+	}
+	if h.endpoint.channel == Callback {
+		if err := h.exchangeCallback(); err != nil {
+			return nil, err
+		}
 	}
 	if !isSameCertificate(h.certificate, t.options.Certificate()) {
 		return nil, errRenewed
@@ -124,6 +131,9 @@ func (h *handshake) verifyConnection(state tls.ConnectionState) error {
 		return fmt.Errorf("reached node %s with protocol %q, expected node %s with %q",
 			peer, h.endpoint.channel, h.dialed.peer, h.dialed.channel)
 	}
+	if h.endpoint.channel == Callback && peer.Member == h.transport.options.Self.Member {
+		return nil
+	}
 	if err := h.checkListener(peer); err != nil || isForDocuments {
 		return err
 	}
@@ -166,11 +176,20 @@ func (h *handshake) checkListener(peer network.Peer) error {
 	}
 }
 
-func (h *handshake) exchangeHellos() error {
+func (h *handshake) exchangeHellos(ctx context.Context) error {
 	if h.dialed == nil {
 		if err := h.readHello(); err != nil {
 			return err
 		}
+		if err := h.verifyDialer(ctx); err != nil {
+			return err
+		}
+	} else if h.endpoint.peer.Member == h.transport.options.Self.Member {
+		unregister, err := h.registerDial()
+		if err != nil {
+			return err
+		}
+		defer unregister()
 	}
 	sentAt := time.Now()
 	if err := h.writeHello(); err != nil {

@@ -96,8 +96,10 @@ type Options struct {
 type Target struct {
 	Peer network.Peer
 	// Address is where to dial. It is empty if the peer dials.
-	Address   string
-	IsStandby bool
+	Address string
+	// CallbackAddress, unless it is empty, is where a peer that dials must confirm the connection; see Callback.
+	CallbackAddress string
+	IsStandby       bool
 	// IsPeer marks a target of SetDocumentTargets with which a mesh link is expected.
 	IsPeer bool
 }
@@ -126,6 +128,7 @@ type Transport struct {
 	generationFile generationFile
 
 	siblingDialer, peerDialer dialer.Dialer
+	pendingDials              sync.Map // set of pendingDial
 
 	mutex  sync.Mutex
 	routes map[endpoint]*route
@@ -239,6 +242,10 @@ func (t *Transport) listLinks() []*link {
 
 // serveLink makes l the link of its endpoint and returns once it has closed.
 func (t *Transport) serveLink(l *link) {
+	if l.channel == Callback {
+		l.Close(nil) // Its handshake has sent the answer.
+		return
+	}
 	if l.channel == Documents {
 		t.serveDocumentLink(l)
 		return
