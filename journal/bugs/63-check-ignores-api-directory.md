@@ -13,4 +13,6 @@ states. A missing index, or one of an earlier release, passes, since the node bu
 
 **Cost.** The check also reads those files.
 
-**What remains.** Lines of the access log have no checksum, so a flipped bit that leaves valid JSON passes.
+**Second fix.** A flipped bit that left valid JSON still passed. Each line now ends with a member `crc32c`, so it stays one JSON object. A line
+without it, from an earlier release, must have only known members, which catches damage to the member's name. `TestCheckReportsEveryFlippedBitAndNoTornLine`
+flips each bit of two lines. It costs 20 bytes per line. The removal of a whole line is not detected.

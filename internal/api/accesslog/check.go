@@ -1,15 +1,15 @@
 package accesslog
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 )
 
-// Check reads a log that is not open, and writes nothing. It describes the unreadable lines and the damaged index of
-// each segment. Lines have no checksum, so a change that leaves valid JSON passes.
+// Check reads a log that is not open, and writes nothing. It describes the corrupt lines and the damaged index of
+// each segment. A torn line passes, since any crash or full disk can leave one.
 func Check(options Options) (problems []string, _ error) {
 	l := &Log{options: options}
 	segments, err := l.listSegments()
@@ -34,7 +34,10 @@ func Check(options Options) (problems []string, _ error) {
 func checkLines(source *segmentFile) (problem string, _ error) {
 	var damagedCount int
 	var firstOffset, endOffset int64
-	addDamage := func(offset int64) {
+	checkLine := func(offset int64, text []byte) {
+		if _, err := decodeLine(text); !errors.Is(err, errCorruptLine) {
+			return
+		}
 		if damagedCount++; damagedCount == 1 {
 			firstOffset = offset
 		}
@@ -43,23 +46,28 @@ func checkLines(source *segmentFile) (problem string, _ error) {
 		if err != nil {
 			return "", err
 		}
-		if json.Unmarshal(next.text, &Entry{}) != nil {
-			addDamage(next.offset)
-		}
+		checkLine(next.offset, next.text)
 		endOffset = next.offset + int64(len(next.text))
 	}
 	if endOffset < source.size {
-		addDamage(endOffset)
+		rest, err := io.ReadAll(io.NewSectionReader(source, endOffset, source.size-endOffset))
+		if err != nil {
+			return "", err
+		}
+		checkLine(endOffset, rest)
 	}
 	if damagedCount == 0 {
 		return "", nil
 	}
-	const format = "has %d torn or corrupt lines, the first at offset %d; only a backup can have a copy"
+	const format = "has %d corrupt lines, the first at offset %d; only a backup can have a copy"
 	return fmt.Sprintf(format, damagedCount, firstOffset), nil
 }
 
 // checkFile verifies the index file of a segment, if there is one.
 func (x *index) checkFile(source *segmentFile) error {
+	if source.size == 0 {
+		return nil // Log rotation empties a segment, and leaves its index.
+	}
 	for bucket := range bucketCount {
 		if _, err := x.readBucket(source, bucket); errors.Is(err, fs.ErrNotExist) {
 			return nil

@@ -4,7 +4,7 @@
 package accesslog
 
 import (
-	"encoding/json"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -61,6 +61,8 @@ type Log struct {
 	end   Position
 	// unsynced has the lines before end that are not known to be durable.
 	unsynced []byte
+	// leftoverBytes is what failed writes have left after end.
+	leftoverBytes int
 	// syncError is set from a failed fsync until those lines are written and synced again.
 	syncError error
 	syncTimer *time.Timer // non-nil while a deferred fsync is due
@@ -102,17 +104,17 @@ func (l *Log) openLastSegment() error {
 // Append writes entry to the operating system and schedules an fsync. It fails while earlier
 // entries cannot be made durable. After ErrStalled the entry may still be written.
 func (l *Log) Append(entry Entry) error {
-	line, err := json.Marshal(entry)
+	line, err := encodeLine(entry)
 	if err != nil {
 		return fmt.Errorf("encode access log entry: %w", err)
 	}
-	return l.runUnlessStalled(func() error { return l.appendLine(append(line, '\n')) })
+	return l.runUnlessStalled(func() error { return l.appendLine(line) })
 }
 
 func (l *Log) appendLine(line []byte) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for !l.isClosed && (l.syncError != nil || l.end.Offset >= l.segmentBytes) {
+	for !l.isClosed && (l.syncError != nil || l.end.Offset >= l.segmentBytes || l.checkTruncation() != nil) {
 		l.mutex.Unlock()
 		err := l.syncLines()
 		l.mutex.Lock()
@@ -123,15 +125,21 @@ func (l *Log) appendLine(line []byte) error {
 	if l.isClosed {
 		return fmt.Errorf("write access log: %w", fs.ErrClosed)
 	}
-	// The next line overwrites what a failed write leaves.
-	if _, err := l.file.WriteAt(line, l.end.Offset); err != nil {
+	// The next line overwrites all that a failed write leaves.
+	line = padLine(line, l.leftoverBytes)
+	if count, err := l.file.WriteAt(line, l.end.Offset); err != nil {
+		l.leftoverBytes = max(l.leftoverBytes, count)
 		return fmt.Errorf("write access log: %w", err)
 	}
+	l.leftoverBytes = 0
 	l.end.Offset += int64(len(line))
 	l.unsynced = append(l.unsynced, line...)
 	l.scheduleSync()
 	return nil
 }
+
+// getSyncedOffset requires l.mutex.
+func (l *Log) getSyncedOffset() int64 { return l.end.Offset - int64(len(l.unsynced)) }
 
 // scheduleSync requires l.mutex.
 func (l *Log) scheduleSync() {
@@ -159,12 +167,13 @@ func (l *Log) syncLines() error {
 	defer l.syncMutex.Unlock()
 	l.mutex.Lock()
 	file, end, unsynced, hadFailed := l.file, l.end, l.unsynced, l.syncError != nil
+	isTruncated := file != nil && l.checkTruncation() != nil
 	l.mutex.Unlock()
 	if file == nil {
 		return fmt.Errorf("sync access log: %w", fs.ErrClosed)
 	}
 	isDurable := required.Segment < end.Segment || required.Offset <= end.Offset-int64(len(unsynced))
-	if isDurable && !hadFailed && end.Offset < l.segmentBytes {
+	if isDurable && !hadFailed && !isTruncated && end.Offset < l.segmentBytes {
 		return nil
 	}
 	var err error
@@ -179,7 +188,7 @@ func (l *Log) syncLines() error {
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if err == nil && pathError != nil {
+	if pathError = cmp.Or(pathError, l.checkTruncation()); err == nil && pathError != nil {
 		if err = l.moveToNextSegment(); err == nil {
 			l.options.Logger.Error("the last file of the access log is gone, and a new one is started", "error", pathError)
 			l.syncError = nil
@@ -220,9 +229,13 @@ func (l *Log) moveToNextSegment() error {
 	if err != nil {
 		return errors.Join(err, next.Close())
 	}
-	_ = l.file.Close() // No path names it.
+	// A write that has raced with a truncation leaves only zeros and the lines that the new segment has.
+	if l.checkTruncation() != nil && hasOnlyZeros(l.file, max(l.getSyncedOffset(), 1)) {
+		_ = l.options.FS.Remove(l.getSegmentPath(l.end.Segment)) // Check reports a file that stays.
+	}
+	_ = l.file.Close() // Its lines are durable.
 	end.Offset += int64(len(l.unsynced))
-	l.file, l.end, l.unsynced = next, end, nil
+	l.file, l.end, l.unsynced, l.leftoverBytes = next, end, nil, 0
 	l.index.requestUpdate()
 	return nil
 }

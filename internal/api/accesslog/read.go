@@ -3,13 +3,14 @@ package accesslog
 import (
 	"bufio"
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"iter"
 	"time"
+
+	"github.com/salvora/blocklace/internal/base/checksum"
 )
 
 // ActionDamaged is the action of the entry that Read returns in place of an unreadable line.
@@ -19,10 +20,17 @@ const ActionDamaged = "damaged"
 type Position struct {
 	Segment int
 	Offset  int64
+	// fingerprint, unless it is 0, identifies the contents of the segment, which a truncation or a wipe replaces.
+	fingerprint uint32
 }
 
 // String returns the position in the form that ParsePosition reads.
-func (p Position) String() string { return fmt.Sprintf("%d-%d", p.Segment, p.Offset) }
+func (p Position) String() string {
+	if p.fingerprint == 0 {
+		return fmt.Sprintf("%d-%d", p.Segment, p.Offset)
+	}
+	return fmt.Sprintf("%d-%d-%d", p.Segment, p.Offset, p.fingerprint)
+}
 
 // ParsePosition parses the result of Position.String. The empty string is the start of the log.
 func ParsePosition(text string) (Position, error) {
@@ -30,8 +38,9 @@ func ParsePosition(text string) (Position, error) {
 	if text == "" {
 		return p, nil
 	}
-	if _, err := fmt.Sscanf(text, "%d-%d", &p.Segment, &p.Offset); err != nil || p.Offset < 0 || p.String() != text {
-		return Position{}, fmt.Errorf("access log cursor %.64q is not of the form SEGMENT-OFFSET", text)
+	_, _ = fmt.Sscanf(text, "%d-%d-%d", &p.Segment, &p.Offset, &p.fingerprint) // The comparison finds all errors.
+	if p.Offset < 0 || p.String() != text {
+		return Position{}, fmt.Errorf("access log cursor %.64q is not one that ListAccessLog has returned", text)
 	}
 	return p, nil
 }
@@ -67,6 +76,9 @@ func (l *Log) Read(query Query) (*Page, error) {
 		return nil, fmt.Errorf("list access log: %w", err)
 	}
 	page := &Page{Next: query.Start}
+	if page.Next.Segment > end.Segment {
+		page.Next = Position{} // The node was wiped.
+	}
 	for _, segment := range segments {
 		if segment < page.Next.Segment || segment > end.Segment || page.HasMore {
 			continue
@@ -129,7 +141,22 @@ func (f *segmentFile) readLines(offset int64, bufferBytes int) iter.Seq2[line, e
 	}
 }
 
+// computeFingerprint returns a checksum, which is never 0, of the start of the first line, which has its time.
+func (f *segmentFile) computeFingerprint() (uint32, error) {
+	const fingerprintBytes = 64
+	start, err := io.ReadAll(io.NewSectionReader(f, 0, min(fingerprintBytes, f.size)))
+	return checksum.Compute(start) | 1, err
+}
+
 func (l *Log) readSegment(source *segmentFile, page *Page, query Query) error {
+	fingerprint, err := source.computeFingerprint()
+	if err != nil {
+		return err
+	}
+	if page.Next.fingerprint != 0 && page.Next.fingerprint != fingerprint {
+		page.Next.Offset = 0
+	}
+	page.Next.fingerprint = fingerprint
 	if query.ID == "" {
 		for next, err := range source.readLines(page.Next.Offset, 64<<10) {
 			if err != nil || !page.addLine(next, query) {
@@ -165,9 +192,10 @@ func (p *Page) addLine(next line, query Query) bool {
 		p.HasMore = true
 		return false
 	}
-	var entry Entry
-	if json.Unmarshal(next.text, &entry) != nil {
-		entry = Entry{Time: time.Unix(0, 0), Action: ActionDamaged, Detail: "unreadable line at " + p.Next.String()}
+	entry, err := decodeLine(next.text)
+	if err != nil {
+		detail := fmt.Sprintf("unreadable line at %d-%d", p.Next.Segment, p.Next.Offset)
+		entry = Entry{Time: time.Unix(0, 0), Action: ActionDamaged, Detail: detail}
 	}
 	p.Entries = append(p.Entries, entry)
 	p.ByteCount += len(next.text)
