@@ -9,7 +9,8 @@
 - **Fix.** `diskspace.Budget` holds the last measurement less the writes since, and is measured before each opening. `appendGroup`
   charges each group and defers one that would pass 3/4 of the reserve. Near the limit the node does not merge or unpack, and
   archives without pause. An opening without space for a copy rewrites the segment in place, and a failed copy is removed at once.
-- **Test.** `TestRestartOnAFullDiskStoresNoMoreOfABacklogThanFits`, `TestStoreOpensWithoutSpaceForACopyOfItsLog`.
+- **Test.** `TestRestartOnAFullDiskStoresNoMoreOfABacklogThanFits`, `TestStoreOpensWithoutSpaceForACopyOfItsLog`, and for
+  the mover `TestMoverKeepsUpWithTheLogOnlyWhileTheDiskIsNearlyFull`.
 - **Failed attempts.** None.
 - **Cost.** A mutex per group. A node whose backlog does not fit stays unrecovered, and so not ready. Merging needs 64 MiB beside
   the reserve.

@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/salvora/blocklace/internal/base/diskspace"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
+)
+
+func TestMoverKeepsUpWithTheLogOnlyWhileTheDiskIsNearlyFull(t *testing.T) {
+	m := newMesh(t, 3, 1)
+	short, roomy := m.getNode(0, 0), m.getNode(0, 1)
+	for n, availableBytes := range map[*node]int64{short: blockstore.DefaultSegmentBytes, roomy: 1 << 40} {
+		n.editStore = func(options *blockstore.Options) { options.ArchiveDirectory, options.SegmentBytes = "archive", 16<<10 }
+		m.cutPower(n)
+		m.start(n)
+		n.restorer.space = &diskspace.Budget{}
+		n.restorer.space.SetMeasurement(diskspace.Measurement{AvailableBytes: availableBytes})
+		// A catch-up overloads the node, and leaves its indexes behind.
+		n.restorer.isOverloaded = func() bool { return true }
+		n.store.Durable().NewArchiveHold()
+	}
+	m.RunFor(time.Second)
+	for range 40 {
+		m.publish(1, 200)
+		m.RunFor(50 * time.Millisecond)
+	}
+	m.expectExposed(time.Second, []*node{short, roomy}, m.chains[1].Head())
+	m.RunFor(2 * heartbeatInterval)
+	countLocalLogs := func(n *node) (count int) {
+		for _, path := range n.disk.ListFiles() {
+			if strings.HasSuffix(path, ".log") && !strings.Contains(path, "archive") {
+				count++
+			}
+		}
+		return count
+	}
+	if shortCount, roomyCount := countLocalLogs(short), countLocalLogs(roomy); shortCount > 1 || roomyCount < 10 {
+		t.Errorf("%d logs are on the nearly full disk and %d on the other, expected at most 1 and at least 10",
+			shortCount, roomyCount)
+	}
+}
