@@ -8,10 +8,13 @@
   search of an index and all of the sequencer read the archive on their loop.
 - **Fix.** Every view that a loop uses has the budget, which now also covers ranges and indexes; late results are kept. A
   comparison that is late is repeated at the next heartbeats, four per member, so a fork of archived blocks is still proved. A
-  late replay is left to packs. The sequencer looks archived references up in jobs.
+  late replay is left to packs. The sequencer looks archived references up in jobs. An index that is corrupt, missing or being
+  replaced is a late lookup too: a job rebuilds it, and a group that needs it waits. Without the index of the last archived
+  segment, every old block counts as archived.
 - **Test.** `newSlowArchiveMesh` fails a test for any access from the loop:
   `TestNeighborThatLacksArchivedBlocksGetsThemWithoutAReadOnTheLoop`, `TestForkOfArchivedBlocksIsProvedWithoutAReadOnTheLoop`, and
-  `TestReferencesToArchivedBlocksReadTheArchiveOffTheLoop` in `replica` and `sequencer`.
-- **Failed attempts.** None.
-- **Cost.** Up to 4 MiB of cache. Such a proof takes a few seconds. A loop that meets a corrupt index of an archived segment still
-  rebuilds it from the archive, once.
+  `TestReferencesToArchivedBlocksReadTheArchiveOffTheLoop` in `replica` and `sequencer`. For indexes,
+  `TestCorruptIndexesOfArchivedSegmentsAreRebuiltOffTheLoop`, `TestGroupWaitsForTheIndexThatListsItsTarget` and blockstore's
+  `loop_index_test.go`.
+- **Failed attempts.** The first fix left the rebuild of an index on the loop. That also made the loop wait for a merge's writes.
+- **Cost.** Up to 4 MiB of cache, and a `stat` for each lookup in an archived segment's index. Such a proof takes a few seconds.

@@ -15,7 +15,7 @@ import (
 const archiveMarkerName = "archive-created"
 
 // ErrArchiveUnavailable reports a failure of Options.ArchiveDirectory. Unlike damage it starts no repair, since the
-// files are likely to return.
+// files are likely to return. A view with a budget also reports a late lookup with it.
 var ErrArchiveUnavailable = errors.New("the archive is unavailable")
 
 // Archive moves the log of the oldest sealed segment beyond Options.LocalBytes to Options.ArchiveDirectory, and reports
@@ -72,20 +72,18 @@ func (s *Store) archiveSegment(number uint32, loadedAt uint64) (hasCopied bool, 
 			return true, nil
 		}
 	}
-	var archivedIndex []byte
 	if hasCopied = f.isLocal(logID); hasCopied {
 		err = f.copyToArchive(logID, indexID)
-	} else if !f.isLocal(indexID) {
-		archivedIndex, err = f.readAll(indexID) // format 2 kept no local copy
+	} else if !f.isLocal(indexID) { // format 2 kept no local copy
+		if err = s.copyArchivedIndex(number); err == nil && f.isLocal(indexID) {
+			return true, nil
+		}
 	}
 	s.rebuildMu.Lock()
 	defer s.rebuildMu.Unlock()
 	err = cmp.Or(err, s.Err())
 	if err != nil || s.rewrites.check(number, loadedAt) != nil || s.archivedThrough+1 != number {
 		return hasCopied, err
-	}
-	if archivedIndex != nil {
-		return true, f.replace(indexID, archivedIndex)
 	}
 	f.lastArchivable.Store(max(number, f.lastArchivable.Load()))
 	f.lastArchived.Store(max(number, f.lastArchived.Load()))

@@ -1,7 +1,6 @@
 package blockstore
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 
@@ -14,8 +13,8 @@ const maxArchivedRecordBytes = 4 << 20
 var errArchiveSlow = fmt.Errorf("%w: a lookup has exceeded the event loop's time budget", ErrArchiveUnavailable)
 
 // WithArchiveBudget returns v for use on an event loop. It reads the hash or the range of an archived block through
-// Options.RunArchiveLookup, and one that is late gives ErrArchiveUnavailable. The caller must repeat such a lookup,
-// whose result is kept. Scans ignore the budget.
+// Options.RunArchiveLookup, and waits in the same way for an index that must be rebuilt or is being replaced. A lookup
+// that is late gives ErrArchiveUnavailable. The caller must repeat it, and its result is kept. Scans ignore the budget.
 func (v View) WithArchiveBudget() View {
 	v.hasArchiveBudget, v.keepsArchivedHashes = v.store.runArchiveLookup != nil, true
 	return v
@@ -38,8 +37,10 @@ func (v View) NeedsArchive(id block.ID) bool {
 
 // isArchived reports whether the record of the main-branch block at id's sequence may be in the archive.
 func (v View) isArchived(id block.ID) bool {
-	archived := v.store.loadLastArchivedDirectory()
-	return archived != nil && id.Sequence <= archived.findRow(id.Creator).headSequence
+	if archived := v.store.loadLastArchivedDirectory(); archived != nil {
+		return id.Sequence <= archived.findRow(id.Creator).headSequence
+	}
+	return v.store.files.lastArchived.Load() > 0
 }
 
 // loadLastArchivedDirectory returns the directory of fileSet.lastArchived, or nil if there is no such segment or its
@@ -48,6 +49,9 @@ func (s *Store) loadLastArchivedDirectory() *directory {
 	cached, number := s.lastArchivedDirectory.Load(), s.files.lastArchived.Load()
 	if number == 0 || cached != nil && cached.segment == number {
 		return cached
+	}
+	if !s.files.isLocal(fileID{number, indexFile}) {
+		return nil
 	}
 	loaded, err := s.files.readDirectory(number)
 	if err != nil {
@@ -59,29 +63,6 @@ func (s *Store) loadLastArchivedDirectory() *directory {
 
 func (v View) mustSpareArchive(segment uint32) bool {
 	return v.hasArchiveBudget && segment <= v.store.files.lastArchived.Load()
-}
-
-// useIndex is Store.useIndex, except that a view with a budget compares an archived segment's index only with the
-// manifest. readArchivedRecord compares it with the log.
-func (v View) useIndex(segment uint32, use func(*directory) error) error {
-	s := v.store
-	if !v.mustSpareArchive(segment) {
-		return s.useIndex(segment, use)
-	}
-	loaded, err := s.findCachedDirectory(segment), error(nil)
-	if loaded == nil {
-		loadedAt := s.rewrites.count.Load()
-		if loaded, err = s.files.readDirectory(segment); err == nil {
-			loaded.loadedAt, err = loadedAt, s.files.checkSameLog(loaded, manifestFile)
-		}
-	}
-	if err == nil {
-		err = use(loaded)
-	}
-	if errors.Is(err, errIndexCorrupt) || err == nil && s.rewrites.check(segment, loaded.loadedAt) != nil {
-		return s.useIndex(segment, use) // Append cannot wait for the rebuild
-	}
-	return err
 }
 
 // readArchivedHash is readHash for an archived block. It caches the results that an event loop needs, also late ones.

@@ -151,8 +151,8 @@ func (f *fileSet) getPath(id fileID) string { return filepath.Join(f.directory, 
 // open returns a file for reading, and its directory.
 func (f *fileSet) open(id fileID) (file vfs.File, directory string, err error) {
 	file, err = f.openIn(f.directory, id)
-	// The list is read after that attempt, because Archive may just have moved the file.
-	if !errors.Is(err, fs.ErrNotExist) || len(f.listDirectories(id)) == 1 {
+	// lastArchived is read after that attempt, because Archive may just have moved the file.
+	if !errors.Is(err, fs.ErrNotExist) || id.segment > f.lastArchived.Load() || len(f.listDirectories(id)) == 1 {
 		return file, f.directory, err
 	}
 	file, err = f.openIn(f.archiveDirectory, id)

@@ -71,18 +71,23 @@ func (f *fileSet) readMatchingDirectory(segmentNumber uint32) (*directory, error
 	return loaded, err
 }
 
-// useIndex calls use with a sealed segment's directory. If the index turns out to
-// be corrupt, it rebuilds the index and calls use again.
-func (s *Store) useIndex(segmentNumber uint32, use func(*directory) error) error {
-	attempt := func() error {
-		loaded, err := s.loadDirectory(segmentNumber)
-		if err != nil {
-			return err
-		}
-		err = use(loaded)
-		return cmp.Or(s.rewrites.check(segmentNumber, loaded.loadedAt), err)
+// tryIndex calls use with a sealed segment's directory.
+func (s *Store) tryIndex(segmentNumber uint32, use func(*directory) error) error {
+	loaded, err := s.loadDirectory(segmentNumber)
+	if err != nil {
+		return err
 	}
-	needsRebuild := func(err error) bool { return errors.Is(err, errIndexCorrupt) || errors.Is(err, errRewritten) }
+	err = use(loaded)
+	return cmp.Or(s.rewrites.check(segmentNumber, loaded.loadedAt), err)
+}
+
+func needsRebuild(err error) bool {
+	return errors.Is(err, errIndexCorrupt) || errors.Is(err, errRewritten)
+}
+
+// useIndex is tryIndex, except that it rebuilds an index that turns out to be corrupt, and calls use again.
+func (s *Store) useIndex(segmentNumber uint32, use func(*directory) error) error {
+	attempt := func() error { return s.tryIndex(segmentNumber, use) }
 	if err := attempt(); !needsRebuild(err) {
 		return err
 	}

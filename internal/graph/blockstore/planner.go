@@ -128,7 +128,7 @@ func (p *planner) findBranch(s *Store, id block.ID) (uint32, error) {
 	// one in an unreadable record, or one that this group adds.
 	isAddedToMain := id.Sequence > s.graph.getMainHead(id.Creator, committedLevel).sequence &&
 		id.Sequence <= p.getHead(s, branchKey{id.Creator, mainBranch}).sequence
-	if isUnreadable(err) || (errors.Is(err, ErrNotFound) && isAddedToMain) {
+	if IsUnreadable(err) || (errors.Is(err, ErrNotFound) && isAddedToMain) {
 		return mainBranch, nil
 	}
 	return number, err
@@ -136,7 +136,7 @@ func (p *planner) findBranch(s *Store, id block.ID) (uint32, error) {
 
 func (p *planner) refuseHeldBlock(s *Store, id block.ID) error {
 	isHeld, err := s.Committed().WithArchiveBudget().Contains(id)
-	if err != nil && !isUnreadable(err) {
+	if err != nil && !IsUnreadable(err) {
 		return err
 	}
 	if _, isPlanned := p.forkBlocks[id.Hash]; isHeld || isPlanned {
@@ -145,7 +145,7 @@ func (p *planner) refuseHeldBlock(s *Store, id block.ID) error {
 	return nil
 }
 
-// isUnreadable reports whether err concerns only a stored record, which a repair or the archive's return restores.
-func isUnreadable(err error) bool {
+// IsUnreadable reports whether err concerns only stored data that a repair or the archive's return restores.
+func IsUnreadable(err error) bool {
 	return errors.Is(err, ErrCorrupt) || errors.Is(err, ErrArchiveUnavailable)
 }

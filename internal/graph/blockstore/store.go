@@ -130,6 +130,8 @@ type Store struct {
 	archiveFailure  atomic.Pointer[error]
 	// lastArchivedDirectory caches the result of loadLastArchivedDirectory.
 	lastArchivedDirectory atomic.Pointer[directory]
+	// isRestoringIndex is set during restoreIndex.
+	isRestoringIndex atomic.Bool
 
 	// packed lists the segments that Unpack has yet to convert, newest first.
 	packed []uint32

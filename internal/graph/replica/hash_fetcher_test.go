@@ -10,9 +10,11 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
+	"github.com/salvora/blocklace/internal/graph/causal"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/test/hookfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
@@ -105,6 +107,64 @@ func newSlowArchiveMesh(t *testing.T) (m *mesh, archiving []*node) {
 func TestReferencesToArchivedBlocksReadTheArchiveOffTheLoop(t *testing.T) {
 	m, archiving := newSlowArchiveMesh(t)
 	m.expectArchivedReferencesExposed(archiving)
+}
+
+func TestCorruptIndexesOfArchivedSegmentsAreRebuiltOffTheLoop(t *testing.T) {
+	for name, damage := range map[string]func(disk *simdisk.Disk, path string){
+		"zeroed":  func(disk *simdisk.Disk, path string) { disk.ZeroRange(path, 0, 4096) },
+		"deleted": (*simdisk.Disk).DeleteFile,
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, archiving := newSlowArchiveMesh(t)
+			isReadable := func(n *node) bool {
+				_, err := n.view.ReadRangeAt(m.chains[1].Head().Creator, 300)
+				return err == nil
+			}
+			for _, n := range archiving {
+				damage(n.disk, "graph/00000001.index")
+				if isReadable(n) { // The loop meets the damage before any job does.
+					t.Errorf("the loop of %s has waited for the rebuild", n.peer)
+				}
+			}
+			m.expectArchivedReferencesExposed(archiving)
+			for _, n := range archiving {
+				if !m.RunUntil(time.Second, func() bool { return isReadable(n) }) {
+					t.Errorf("the loop of %s cannot read the range after the rebuild", n.peer)
+				}
+			}
+		})
+	}
+}
+
+func TestGroupWaitsForTheIndexThatListsItsTarget(t *testing.T) {
+	m, archiving := newSlowArchiveMesh(t)
+	n, fork := archiving[0], m.chains[1].Fork(300)
+	forked := fork.Extend(2, m.chains[2].Extend(1).LastID())
+	m.getNode(2, 0).Publish(m.chains[2].SignRange(1, 1).Range)
+	m.expectExposed(5*time.Second, archiving, m.chains[2].Head())
+	m.cutOff(n)
+	n.loop.Post(func() {
+		// Its index leaves memory after two more segments.
+		for _, signed := range []*block.HashedRange{forked, m.chains[2].Extend(1), m.chains[2].Extend(1)} {
+			if err := errors.Join(n.store.AppendAndSeal([]*block.HashedRange{signed}, m.Now()), n.store.Sync()); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	m.RunFor(time.Millisecond)
+	for _, path := range n.disk.ListFiles() {
+		if strings.HasSuffix(path, ".index") && !strings.Contains(path, "archive") {
+			n.disk.ZeroRange(path, 0, 4096)
+		}
+	}
+	group := []*block.HashedRange{m.chains[2].Extend(1, fork.IDAt(301))}
+	if err := n.ingester.appendGroup(group, true, m.Now()); !errors.Is(err, causal.ErrDeferred) {
+		t.Fatalf("appendGroup gives %v, expected ErrDeferred", err)
+	}
+	m.RunFor(time.Second)
+	if err := n.ingester.appendGroup(group, true, m.Now()); err != nil {
+		t.Fatalf("appendGroup gives %v after the rebuild", err)
+	}
 }
 
 func TestNeighborThatLacksArchivedBlocksGetsThemWithoutAReadOnTheLoop(t *testing.T) {

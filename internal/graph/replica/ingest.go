@@ -329,8 +329,8 @@ func (in *ingester) appendGroup(group []*block.HashedRange, isLive bool, now tim
 	if err := in.spendSpace(group); err != nil {
 		return err
 	}
-	if err := in.store.Append(group, now); errors.Is(err, blockstore.ErrCorrupt) && in.store.Err() == nil {
-		// The group points into a damaged segment. It waits for the repair, which a restart would interrupt.
+	if err := in.store.Append(group, now); blockstore.IsUnreadable(err) && in.store.Err() == nil {
+		// The group points into a damaged segment or index. It waits for the repair, which a restart would interrupt.
 		return fmt.Errorf("%w: %w", causal.ErrDeferred, err)
 	} else if err != nil {
 		return err

@@ -1,0 +1,138 @@
+package blockstore
+
+import (
+	"errors"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/test/hookfs"
+	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
+)
+
+// loopStore is a store in which every lookup of Options.RunArchiveLookup is late.
+type loopStore struct {
+	*Store
+	t        *testing.T
+	isOnLoop bool
+	jobs     []func()
+}
+
+// openLoopStore fails the test if the loop uses the archive, syncs a file or writes an index.
+func openLoopStore(t *testing.T, options Options) *loopStore {
+	s := &loopStore{t: t}
+	options.RunArchiveLookup = func(lookup func()) bool {
+		s.jobs = append(s.jobs, lookup)
+		return false
+	}
+	options.FS = hookfs.Wrap(options.FS, func(operation hookfs.Operation, path string) error {
+		isIndexWrite := operation == hookfs.Write && strings.Contains(path, ".index")
+		if s.isOnLoop && (strings.HasPrefix(path, "archive") || operation == hookfs.Sync || isIndexWrite) {
+			t.Errorf("the loop has run operation %d on %s", operation, path)
+		}
+		return nil
+	})
+	s.Store = must(Open(options))
+	return s
+}
+
+// repeatOnLoop calls lookup, and the jobs that it starts, until it is no longer late.
+func (s *loopStore) repeatOnLoop(lookup func() error) {
+	s.t.Helper()
+	for range 100 {
+		s.isOnLoop = true
+		err := lookup()
+		s.isOnLoop = false
+		if !errors.Is(err, ErrArchiveUnavailable) {
+			requireNoError(s.t, err)
+			return
+		}
+		for _, job := range s.jobs {
+			job()
+		}
+		s.jobs = nil
+	}
+	s.t.Fatal("the lookup is still late after 100 attempts")
+}
+
+func TestLoopLeavesTheRebuildOfAnIndexToAJob(t *testing.T) {
+	damages := map[string]func(t *testing.T, fileSystem vfs.FS, store *Store, id fileID){
+		"header": func(t *testing.T, fileSystem vfs.FS, _ *Store, id fileID) { flipBit(t, fileSystem, id.String(), 0) },
+		"entries": func(t *testing.T, fileSystem vfs.FS, store *Store, id fileID) {
+			d := must(store.files.readDirectory(id.segment))
+			byteCount := d.entryCount*entryBytes + d.forkEntryCount*forkEntryBytes
+			editFile(t, fileSystem, id.String(), d.getEntryTable().offset, byteCount, fillWithZeros)
+		},
+		"deleted": func(t *testing.T, fileSystem vfs.FS, store *Store, id fileID) {
+			requireNoError(t, fileSystem.Remove(filepath.Join(testDirectory, id.String())))
+			store.files.dropHandle(id)
+		},
+	}
+	for name, damage := range damages {
+		for _, hasArchive := range []bool{true, false} {
+			t.Run(name+map[bool]string{true: " archived", false: " local"}[hasArchive], func(t *testing.T) {
+				m, fileSystem := newModel(20, 120), simdisk.New(0).FS()
+				written, options := openHalfFilledStore(t, m, fileSystem)
+				if hasArchive {
+					archiveAll(written)
+				}
+				requireNoError(t, written.Close())
+				s := openLoopStore(t, options)
+				for number := uint32(1); number < s.active.number; number++ {
+					damage(t, fileSystem, s.Store, fileID{number, indexFile})
+				}
+				for index := len(m.groups) / 2; index < len(m.groups); index++ {
+					s.repeatOnLoop(func() error { return s.Append(m.groups[index], getGroupTime(index)) })
+				}
+				view := s.Committed().WithArchiveBudget()
+				for id, expected := range m.blocks {
+					s.repeatOnLoop(func() error {
+						stored, err := view.ReadRange(id)
+						if err == nil && stored.Signature != expected.hashed.Signature {
+							t.Fatalf("ReadRange(%s) gave another range", id)
+						}
+						return err
+					})
+				}
+			})
+		}
+	}
+}
+
+func TestLoopDoesNotWaitForASegmentThatIsBeingRewritten(t *testing.T) {
+	m, fileSystem := newModel(20, 120), simdisk.New(0).FS()
+	written, options := openHalfFilledStore(t, m, fileSystem)
+	requireNoError(t, written.Close())
+	var s *loopStore
+	var lookupErrors []error
+	first := m.groups[0][0].LastID()
+	readFirst := func() error {
+		_, err := s.Committed().WithArchiveBudget().ReadRange(first)
+		return err
+	}
+	options.FS = hookfs.Wrap(fileSystem, func(operation hookfs.Operation, _ string) error {
+		if s != nil && operation == hookfs.Sync && len(lookupErrors) == 0 {
+			lookupErrors = append(lookupErrors, readFirst()) // It would never get rebuildMu.
+		}
+		return nil
+	})
+	s = openLoopStore(t, options)
+	flipBit(t, fileSystem, "00000001.index", 0)
+	must(s.scrubMetadata(1, true))
+	if len(lookupErrors) != 1 || !errors.Is(lookupErrors[0], ErrArchiveUnavailable) {
+		t.Fatalf("the lookups during the rewrite gave %v, expected one that is late", lookupErrors)
+	}
+	s.repeatOnLoop(readFirst)
+}
+
+func TestLoopSparesTheArchiveWithoutTheIndexOfItsLastSegment(t *testing.T) {
+	m, fileSystem := newModel(20, 120), simdisk.New(0).FS()
+	written, options := openHalfFilledStore(t, m, fileSystem)
+	archiveAll(written)
+	requireNoError(t, errors.Join(m.appendGroups(written, len(m.groups)/2, len(m.groups)), written.Close()))
+	s := openLoopStore(t, options)
+	requireNoError(t, fileSystem.Remove(s.files.getPath(fileID{s.files.lastArchived.Load(), indexFile})))
+	first := m.groups[0][0].LastID()
+	s.repeatOnLoop(func() error { return s.Committed().WithArchiveBudget().checkMainBlock(first) })
+}
