@@ -39,5 +39,4 @@ CPU limit, at 1.17 cores. Now streams have their own queue, and a lone read yiel
 | Two queues, and that client | 1,971 | 2,224 | 8,661 |
 | Two queues, and the current client | 54 | 109 | 254 |
 
-**A client without limits still misses the workload's limits.** Its appends share a connection with its reads, and the queue starts only after the
-HTTP/2 work of a request. That is the likely cause; I did not profile it.
+A client without limits needed a queue per connection too: see [bug 32](bugs/32-readers-delay-appends.md).

@@ -34,6 +34,7 @@ type Call struct {
 	class         Class
 	isRead        bool
 	remoteAddress string
+	input         *InputQueue
 	body          requestBody
 	writer        responseWriter
 	progress      progress
@@ -79,6 +80,7 @@ func newCall(controller *Controller, w http.ResponseWriter, request *http.Reques
 	c.Responses = Account{budget: controller.Responses, call: c, quotaBytes: unaryQuotaBytes}
 	c.pages = Account{budget: controller.Pages, call: c}
 	c.isRead = class == Unary || class == Traversal || class == ReadStream
+	c.input, _ = request.Context().Value(inputQueueKey{}).(*InputQueue)
 	if class == Urgent || class == AppendStream {
 		c.closeConnection, _ = request.Context().Value(connectionCloserKey{}).(func())
 	}
@@ -261,10 +263,8 @@ func (s *limitedStream) Send(message any) (err error) {
 		}
 		defer granted.Release()
 	}
-	if call.class == ReadStream || responseBytes > SmallCallBytes {
-		if err := call.yield(s.ctx); err != nil {
-			return err
-		}
+	if err := call.yieldBeforeResponse(s.ctx, responseBytes); err != nil {
+		return err
 	}
 	return s.ServerStream.Send(message)
 }

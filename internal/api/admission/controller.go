@@ -218,6 +218,7 @@ func (c Class) isLong() bool { return c == waiting || c == Traversal || c == Rea
 // countCall requires c.mutex.
 func (c *Controller) countCall(call *Call, change int) {
 	c.counts[call.class] += change
+	call.input.countCall(change)
 	if call.class.isLong() {
 		c.longCalls.add(call.remoteAddress, change)
 	}

@@ -35,9 +35,15 @@ func newReadQueue() *readQueue {
 	}
 }
 
-func (q *readQueue) wait(ctx context.Context, isOverloaded func() bool) error {
+func (q *readQueue) wait(ctx context.Context, input *InputQueue, isOverloaded func() bool) error {
 	q.queuedCount.Add(1)
 	defer q.queuedCount.Add(-1)
+	if input.isOverLimit() {
+		if err := input.acquireHead(ctx); err != nil {
+			return err
+		}
+		defer input.releaseHead()
+	}
 	select {
 	case q.head <- struct{}{}:
 	case <-ctx.Done():
@@ -67,9 +73,19 @@ func (c *Call) yield(ctx context.Context) error {
 	if !c.isRead {
 		return nil
 	}
-	queue := c.controller.reads
 	if c.class == ReadStream {
-		queue = c.controller.streams
+		return c.controller.streams.wait(ctx, nil, c.controller.IsOverloaded)
 	}
-	return queue.wait(ctx, c.controller.IsOverloaded)
+	return c.controller.reads.wait(ctx, c.input, c.controller.IsOverloaded)
+}
+
+// yieldBeforeResponse precedes the encoding of a response of responseBytes.
+func (c *Call) yieldBeforeResponse(ctx context.Context, responseBytes int64) error {
+	switch {
+	case c.class == ReadStream || responseBytes > SmallCallBytes:
+		return c.yield(ctx)
+	case c.isRead && c.input.isOverLimit() && responseBytes <= unaryQuotaBytes: // It holds no pool while it waits.
+		return c.controller.reads.wait(ctx, c.input, nil)
+	}
+	return nil
 }

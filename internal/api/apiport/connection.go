@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/salvora/blocklace/internal/api/admission"
 )
 
 // connection is the port's state of one accepted connection.
@@ -21,6 +23,7 @@ type connection struct {
 	usedAt atomic.Int64
 	// unservedStreams has an element for each stream that has passed the streamGate and not reached the handler.
 	unservedStreams chan struct{}
+	input           *admission.InputQueue
 	// isRefused means that the connection is beyond the limit, so closing it frees no slot.
 	isRefused bool
 
@@ -56,6 +59,7 @@ func ServeAuthorized(w http.ResponseWriter, request *http.Request, handler http.
 func (p *Port) openConnection(socket net.Conn, isRefused bool) *connection {
 	opened := &connection{
 		port: p, socket: socket, isRefused: isRefused, unservedStreams: make(chan struct{}, maxUnservedStreams),
+		input: admission.NewInputQueue(),
 	}
 	opened.usedAt.Store(int64(time.Since(p.startedAt)))
 	p.mutex.Lock()

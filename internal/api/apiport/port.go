@@ -103,7 +103,7 @@ func (p *Port) newTier(server *http.Server, connectionCount, windowBytes int) *t
 		defer p.mutex.Unlock()
 		// The port may have closed it since its handshake.
 		current := cmp.Or(p.connections[socket], &connection{port: p, socket: socket, isClosed: true})
-		return context.WithValue(ctx, connectionKey{}, current)
+		return context.WithValue(admission.WithInputQueue(ctx, current.input), connectionKey{}, current)
 	}
 	server.ConnState = func(served net.Conn, state http.ConnState) {
 		if state == http.StateClosed || state == http.StateHijacked {
