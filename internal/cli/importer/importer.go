@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	"github.com/salvora/blocklace/api/lacev1"
 )
 
@@ -194,11 +196,19 @@ func (p *pipeline) completeBatches(ctx context.Context, remainingCount int) erro
 	return nil
 }
 
+// getErasedID returns the block of the erased record that a line may repeat. It is empty if the line differs from it.
+func getErasedID(result *lacev1.AppendResult) string {
+	if result.GetError().GetCode() != connect.CodeFailedPrecondition.String() {
+		return ""
+	}
+	return result.GetError().GetErasedId()
+}
+
 func (s *Summary) addResult(lineNumber int, result *lacev1.AppendResult) (receipt Receipt, hasBlock bool) {
 	receipt = Receipt{Line: lineNumber, ID: result.GetReceipt().GetId()}
 	switch failure := result.GetError(); {
-	case failure.GetErasedId() != "":
-		receipt.ID, receipt.IsErased = failure.GetErasedId(), true
+	case getErasedID(result) != "":
+		receipt.ID, receipt.IsErased = getErasedID(result), true
 		s.ErasedCount++
 	case failure != nil:
 		s.Failures = append(s.Failures, LineError{Line: lineNumber, Code: failure.GetCode(), Message: failure.GetMessage()})

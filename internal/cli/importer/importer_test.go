@@ -47,11 +47,13 @@ func (c *fakeChain) StartBatchAppend(
 		}
 		result := &lacev1.AppendResult{Receipt: &lacev1.AppendResponse{Id: fmt.Sprint(index), Duplicate: isDuplicate}}
 		result.Receipt.Signature = []byte("signature")
+		var erasedID string
 		if c.isErased != nil && c.isErased(index) {
-			result = &lacev1.AppendResult{Error: &lacev1.ItemError{Code: "already_exists", ErasedId: fmt.Sprint(index)}}
+			erasedID = fmt.Sprint(index)
+			result = &lacev1.AppendResult{Error: &lacev1.ItemError{Code: "failed_precondition", ErasedId: erasedID}}
 		}
 		if !proto.Equal(c.records[index], record) {
-			result = &lacev1.AppendResult{Error: &lacev1.ItemError{Code: "already_exists"}}
+			result = &lacev1.AppendResult{Error: &lacev1.ItemError{Code: "already_exists", ErasedId: erasedID}}
 		}
 		response.Results = append(response.Results, result)
 	}
@@ -150,6 +152,18 @@ func TestImportWithASlowSignerPassesErasedLines(t *testing.T) {
 				t.Errorf("with %s lines of the prefix erased: Import = %+v, %v", name, summary, err)
 			}
 		})
+	}
+}
+
+func TestImportRefusesALineThatDiffersFromTheErasedRecordOfItsKey(t *testing.T) {
+	chain := &fakeChain{}
+	if _, err := Import(t.Context(), chain, strings.NewReader(`{"payload":1}`), Options{Name: "name"}); err != nil {
+		t.Fatal(err)
+	}
+	chain.isErased = func(int) bool { return true }
+	summary, _ := Import(t.Context(), chain, strings.NewReader(`{"payload":22}`), Options{Name: "name"})
+	if summary.ErasedCount != 0 || len(summary.Failures) != 1 || summary.Failures[0].Code != "already_exists" {
+		t.Errorf("the summary is %+v, expected one failure with already_exists", summary)
 	}
 }
 

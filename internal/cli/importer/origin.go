@@ -30,7 +30,7 @@ type originGuard struct {
 
 // checkResult returns the result of a record with a default key, or a conflict in its place.
 func (g *originGuard) checkResult(result *lacev1.AppendResult) *lacev1.AppendResult {
-	text := cmp.Or(result.GetReceipt().GetId(), result.GetError().GetErasedId())
+	text := cmp.Or(result.GetReceipt().GetId(), getErasedID(result))
 	id, err := block.ParseID(text)
 	if g.Origin == nil || err != nil { // A failure has no ID.
 		return result
