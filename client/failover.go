@@ -206,7 +206,7 @@ func (u *unaryCall) Receive(response any) error {
 			retry.failureCount = 0 // a node served the wait for a long time, so this is a new outage
 		}
 		if err := retry.advance(u.ctx, err); err != nil {
-			return attempts.qualifyError(err)
+			return attempts.qualifyError(addErasedKeyCause(err))
 		}
 		if lacev1.IsDecisionOrErasure(u.spec.Procedure) {
 			attempts.recordFailure(err)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connectproto"
 
 	"github.com/salvora/blocklace/api/lacev1"
 )
@@ -52,6 +53,21 @@ func (w *writeAttempts) qualifyResults(results []*lacev1.AppendResult) {
 			result.Error.Code, result.Error.Message = qualified.Code().String(), qualified.Message()
 		}
 	}
+}
+
+// addErasedKeyCause returns a unary call's error, with the *lacev1.ErasedKeyError that one of its details describes.
+func addErasedKeyCause(err error) error {
+	refusal, isRefusal := errors.AsType[*connect.Error](err)
+	if !isRefusal {
+		return err
+	}
+	for _, detail := range refusal.Details() {
+		message, _ := connectproto.UnmarshalErrorDetail(detail) // nil for an unknown type
+		if item, _ := message.(*lacev1.ItemError); item.GetErasedId() != "" {
+			return refusal.WithCause(&lacev1.ErasedKeyError{ID: item.GetErasedId()})
+		}
+	}
+	return err
 }
 
 func isUntrusted(failure error) bool {

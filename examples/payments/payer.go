@@ -43,7 +43,10 @@ func (a *application) proposeOrder(ctx context.Context, payment order) error {
 	// The key makes a repeated proposal return the first block.
 	record := &lacev1.AppendRequest{Kind: "payment", Terms: terms, IdempotencyKey: "payment/" + payment.Reference}
 	proposal, err := a.api.ProposeWithRule(ctx, record, &lacev1.Rule{Parties: []string{payment.Payee}})
-	if err != nil {
+	if _, isErased := errors.AsType[*lacev1.ErasedKeyError](err); isErased &&
+		connect.CodeOf(err) == connect.CodeFailedPrecondition {
+		return nil // An earlier run proposed it, and it has been erased since.
+	} else if err != nil {
 		return fmt.Errorf("order %q: %w", payment.Reference, err)
 	}
 	path := filepath.Join(a.mailbox, proposal.GetId())

@@ -36,15 +36,20 @@ func (s *recordService) Append(ctx context.Context, request *lacev1.AppendReques
 		return nil, err
 	}
 	result, err := s.appendRecord(ctx, record)
-	if result.IsKeyErased {
-		failure := s.translateError(result.Err)
-		detail, _ := connectproto.NewErrorDetail(describeItemError(failure, result.ID.String())) // A nil one is ignored.
-		return nil, failure.WithDetail(detail)
-	}
-	if err = cmp.Or(err, result.Err); err != nil {
+	if err = cmp.Or(err, s.describeAppendError(&result)); err != nil {
 		return nil, err
 	}
 	return describeReceipt(&result), nil
+}
+
+// describeAppendError returns the error of a unary call's record, with a detail if its key's record is erased.
+func (s *backend) describeAppendError(result *sequencer.AppendResult) error {
+	if !result.IsKeyErased {
+		return result.Err
+	}
+	failure := s.translateError(result.Err)
+	detail, _ := connectproto.NewErrorDetail(describeItemError(failure, result.ID.String())) // A nil one is ignored.
+	return failure.WithDetail(detail)
 }
 
 func (s *recordService) appendRecord(

@@ -44,7 +44,7 @@ func (s *decisionService) RecordProposal(
 		return nil, err
 	}
 	result := s.decisions.Propose(ctx, record, rule)
-	if err := s.logAppend(ctx, "propose", result, result.Err); err != nil {
+	if err := s.logAppend(ctx, "propose", result, s.describeAppendError(&result)); err != nil {
 		return nil, err
 	}
 	disclosure, err := s.discloseProposal(ctx, result.ID, request.GetParts())

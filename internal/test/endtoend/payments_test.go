@@ -86,6 +86,18 @@ func TestExampleContinuesAfterACancelledOrder(t *testing.T) {
 	}
 }
 
+func TestExampleContinuesAfterAnErasedOrder(t *testing.T) {
+	n := startPaymentsNetwork(t, 2, 1, 1)
+	payer, ids := n.approveWhilePayerIsDown(2)
+	_, err := n.organizations[0].api.Cancel(newContext(t), ids[0], nil)
+	requireNoError(t, err)
+	runLace(t, "--profile", n.organizations[0].Profile, "erase", ids[0])
+	payer.start()
+	if counts := payer.waitForBookings(1); len(counts) != 1 {
+		t.Errorf("the payer books %v, expected one payment", counts)
+	}
+}
+
 func TestExampleCommitsAnApprovalThatItsCursorHasPassed(t *testing.T) {
 	n := startPaymentsNetwork(t, 2, 1)
 	payer, _ := n.approveWhilePayerIsDown(1)
