@@ -54,6 +54,11 @@ func (c *Client) BatchAppend(
 func (c *Client) StartBatchAppend(
 	request *lacev1.BatchAppendRequest,
 ) (wait func(context.Context) (*lacev1.BatchAppendResponse, error)) {
+	if len(request.GetRecords()) == 0 { // It asks for the head, which no stream returns.
+		return func(ctx context.Context) (*lacev1.BatchAppendResponse, error) {
+			return c.LaceServiceClient.BatchAppend(ctx, &lacev1.BatchAppendRequest{})
+		}
+	}
 	call := &appendCall{retry: c.newRetrier()}
 	call.start(request.GetRecords())
 	return func(ctx context.Context) (*lacev1.BatchAppendResponse, error) {

@@ -27,7 +27,7 @@ type batch struct {
 	// parts are in the order of the request. The last independentCount have one record each.
 	parts            []*batchPart
 	independentCount int
-	// isClosed is set if the ordered part is one call that is empty or has references.
+	// isClosed is set if the ordered part is one call that has references.
 	isClosed    bool
 	sentAt      time.Time
 	hasResponse bool
@@ -66,7 +66,7 @@ func hasReferences(records []*lacev1.AppendRequest) bool {
 // accepts reports whether a further call may join the batch.
 func (b *batch) accepts(records []*lacev1.AppendRequest, size int) bool {
 	return !b.isClosed && b.size+size <= targetBatchBytes && b.recordCount+len(records) <= targetBatchRecords &&
-		(len(records) == 1 || len(records) > 1 && !hasReferences(records))
+		(len(records) == 1 || !hasReferences(records))
 }
 
 // add returns the part of a call's records, and the offset of the first in it.
@@ -81,7 +81,7 @@ func (b *batch) add(records []*lacev1.AppendRequest, size int) (part *batchPart,
 		if len(b.parts) == b.independentCount {
 			b.parts = slices.Insert(b.parts, 0, newBatchPart())
 		}
-		part, b.isClosed = b.parts[0], len(records) == 0 || hasReferences(records)
+		part, b.isClosed = b.parts[0], hasReferences(records)
 	}
 	offset = len(part.records)
 	part.records = append(part.records, records...)

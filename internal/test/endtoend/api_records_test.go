@@ -187,6 +187,9 @@ func checkRecordLifecycle(t *testing.T, own, other *organization) {
 		!strings.Contains(fmt.Sprint(connectproto.UnmarshalErrorDetail(failure.Details()[0])), `erased_id:"`+selected[1]) {
 		t.Errorf("the unary Append failed with %v, expected a detail with erased_id %s", err, selected[1])
 	}
+	if head, err := own.api.BatchAppend(newContext(t), nil); head.GetHeadId() == "" {
+		t.Errorf("a batch without records returns %v and %v, expected head_id", head, err)
+	}
 	receiptsPath := filepath.Join(t.TempDir(), "receipts")
 	extendedPath := writeTemporaryFile(t, "records.jsonl", lines.String()+`{"payload": "new"}`)
 	requireLaceFails(t, "--name", profile, "import", extendedPath)
