@@ -128,8 +128,7 @@ func (a *appendCall) wait(ctx context.Context) ([]*lacev1.AppendResult, error) {
 			return nil, attempts.qualifyError(err)
 		}
 		attempts.recordFailure(err)
-		// A node can store some records of a call and fail the others.
-		attempts.isUncertain = attempts.isUncertain || slices.ContainsFunc(results, hasReceipt)
+		attempts.recordResults(results)
 		a.endProbe()
 		if a.awaitRetry(ctx); ctx.Err() != nil {
 			return nil, describeContextError(ctx, err)
@@ -192,8 +191,6 @@ func hasValidStrings(request *lacev1.AppendRequest) bool {
 	return utf8.ValidString(request.GetKind()) && utf8.ValidString(request.GetIdempotencyKey()) &&
 		!slices.ContainsFunc(request.GetReferences(), func(reference string) bool { return !utf8.ValidString(reference) })
 }
-
-func hasReceipt(result *lacev1.AppendResult) bool { return result.GetReceipt() != nil }
 
 func findRetryableError(results []*lacev1.AppendResult) error {
 	for _, result := range results {

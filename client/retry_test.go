@@ -14,6 +14,7 @@ import (
 )
 
 // refusingNode fails every write: node 0 with "unavailable" and firstMessage, and the others with code.
+// A record's kind ends the message of its error.
 type refusingNode struct {
 	*fakeNode
 	firstMessage string
@@ -44,8 +45,13 @@ func (n refusingNode) StreamAppend(_ context.Context, stream lacev1.LaceServiceS
 		if failure.Code() == connect.CodeUnauthenticated {
 			return failure
 		}
-		results := []*lacev1.AppendResult{
-			{Error: &lacev1.ItemError{Code: failure.Code().String(), Message: failure.Message()}},
+		var results []*lacev1.AppendResult
+		for _, record := range request.GetRecords() {
+			message := failure.Message() + record.GetKind()
+			results = append(
+				results,
+				&lacev1.AppendResult{Error: &lacev1.ItemError{Code: failure.Code().String(), Message: message}},
+			)
 		}
 		if err := stream.Send(&lacev1.StreamAppendResponse{BatchId: request.GetBatchId(), Results: results}); err != nil {
 			return err
@@ -80,6 +86,17 @@ func TestRefusalAfterAnUncertainAttemptIsUnavailable(t *testing.T) {
 				t.Errorf("the errors are %v and %v, expected %v", appendErr, commitErr, test.expected)
 			}
 		})
+	}
+}
+
+func TestAttemptOfABatchIsUncertainIfThatOfAnyRecordIs(t *testing.T) {
+	cluster := startCluster(t, func(n *fakeNode) lacev1.LaceServiceHandler {
+		return refusingNode{n, "no leader", connect.CodeUnauthenticated}
+	})
+	request := &lacev1.BatchAppendRequest{Records: []*lacev1.AppendRequest{{Kind: lacev1.NotSubmittedSuffix}, {}}}
+	_, err := cluster.newClient(t, Options{FailoverTimeout: time.Minute}).BatchAppend(t.Context(), request)
+	if connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("the error is %v, expected unavailable", err)
 	}
 }
 

@@ -25,6 +25,17 @@ func (w *writeAttempts) recordFailure(failure error) {
 	}
 }
 
+// recordResults takes the results of a failed attempt. Each record has its own outcome.
+func (w *writeAttempts) recordResults(results []*lacev1.AppendResult) {
+	for _, result := range results {
+		if err := result.GetError().Err(); err == nil {
+			w.isUncertain = true
+		} else if connect.CodeOf(err) == connect.CodeUnavailable {
+			w.recordFailure(err)
+		}
+	}
+}
+
 // qualifyError returns the call's error. Only a refusal of the request itself, or of its key, also held for the
 // earlier attempts.
 func (w *writeAttempts) qualifyError(refusal error) error {
