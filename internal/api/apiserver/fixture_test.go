@@ -20,6 +20,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/client"
 	"github.com/salvora/blocklace/internal/api/auth"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -62,6 +63,8 @@ type fakeReplica struct {
 	// unconfirmed, unless it is nil, is the first block of its creator that no sibling holds.
 	unconfirmed             atomic.Pointer[block.ID]
 	areDocumentsUnconfirmed atomic.Bool
+	// sharedHeads, unless it is nil, is the result of ListSharedHeads, and makes AwaitSecondHolder wait.
+	sharedHeads atomic.Pointer[block.Frontier]
 	// beforeFrontier runs before a sibling's frontier is reached.
 	beforeFrontier atomic.Pointer[func(selectsCreator func(block.MemberID) bool)]
 }
@@ -102,9 +105,18 @@ func (r *fakeReplica) SelectUnconfirmed(ids []block.ID) []block.ID {
 	})
 }
 
-func (r *fakeReplica) AwaitSecondHolder(_ context.Context, ids []block.ID) error {
-	if len(r.SelectUnconfirmed(ids)) > 0 {
-		return replica.ErrNoSecondHolder
+func (r *fakeReplica) AwaitSecondHolder(ctx context.Context, ids []block.ID) error {
+	for len(r.SelectUnconfirmed(ids)) > 0 {
+		if r.sharedHeads.Load() == nil || !ctxtime.Sleep(ctx, time.Millisecond) {
+			return replica.ErrNoSecondHolder
+		}
+	}
+	return nil
+}
+
+func (r *fakeReplica) ListSharedHeads(context.Context) block.Frontier {
+	if heads := r.sharedHeads.Load(); heads != nil {
+		return slices.Clone(*heads)
 	}
 	return nil
 }

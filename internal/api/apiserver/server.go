@@ -43,6 +43,7 @@ type Replica interface {
 	AwaitSiblingFrontier(ctx context.Context, selectsCreator func(block.MemberID) bool) error
 	AwaitSecondHolder(ctx context.Context, ids []block.ID) error
 	SelectUnconfirmed(ids []block.ID) []block.ID
+	ListSharedHeads(ctx context.Context) block.Frontier
 	AwaitDocumentHolder(ctx context.Context) error
 	StartSurvey() (isComplete func() bool)
 	AskSiblings(anchors []wire.Anchor, done func(isAbsent bool))

@@ -67,6 +67,24 @@ func TestBlockIsShownOnlyAfterASiblingsFsync(t *testing.T) {
 	}
 }
 
+func TestSharedHeadsEndAtTheLastBlockThatASiblingHolds(t *testing.T) {
+	m := newMesh(t, 3, 1)
+	leading := m.getNode(0, 0)
+	m.publish(1, 3)
+	m.publish(2, 3)
+	m.expectConvergence(5 * time.Second)
+	m.RunFor(time.Second)
+	expected := block.NewFrontier([]block.ID{m.chains[1].Head(), m.chains[2].Head()})
+	for _, sibling := range m.nodes[1:3] {
+		sibling.SetIngestPaused(true)
+	}
+	m.publish(1, 3)
+	m.expectExposed(5*time.Second, []*node{leading}, m.chains[1].Head())
+	if heads := leading.limitMainHeads(leading.collectSiblingSequences()); !slices.Equal(heads, expected) {
+		t.Errorf("the shared heads are %v, expected %v", heads, expected)
+	}
+}
+
 func TestNodeWithoutSiblingsShowsOnlyItsConfirmedBlocks(t *testing.T) {
 	m := newMesh(t, 3, 1)
 	alone := m.getNode(0, 0)
