@@ -9,9 +9,10 @@ block. No other organization had the victim's next record after 60 s.
 branches into which another member points, but other nodes charged it for them.
 
 **Fix.** A range that its own creator sends has no sponsor. It extends the main branch on the account, or is deferred, and a node asks other neighbors for it.
+[Bug 232](232-backlog-from-creator-throttled.md) gave the main branch its sponsors back.
 Tips count every branch. They also stop at 7/8 of the allowance's bytes, and resume as those refill.
 
-**Tests.** ancestry `TestRangeFromItsOwnCreatorIsNeverSponsored`; quota `TestBranchCountsForTipsAlthoughAnotherMemberPointsIntoIt` and
+**Tests.** ancestry `TestForkFromItsOwnCreatorIsNeverSponsored`; quota `TestBranchCountsForTipsAlthoughAnotherMemberPointsIntoIt` and
 `TestTipsToForksStopBeforeTheAllowanceIsSpentAndResumeAsItRefills`.
 
 **Rejected by argument.**

@@ -187,7 +187,7 @@ func TestSourceThatLacksAPointersTargetEndsTheResolution(t *testing.T) {
 	}
 }
 
-func TestRangeFromItsOwnCreatorIsNeverSponsored(t *testing.T) {
+func TestForkFromItsOwnCreatorIsNeverSponsored(t *testing.T) {
 	for _, hasForkedEnds := range []bool{true, false} {
 		f := newFixture(t)
 		f.sourceIndex = testquota.Offender
@@ -203,6 +203,32 @@ func TestRangeFromItsOwnCreatorIsNeverSponsored(t *testing.T) {
 		if usage := f.GetUsage(testquota.Honest); usage.SponsoredBytes > 0 {
 			t.Errorf("the honest member has paid %d bytes for %d branches", usage.SponsoredBytes, usage.SponsoredBranchCount)
 		}
+	}
+}
+
+func TestBacklogFromItsOwnCreatorIsSponsoredUpToTheAllowance(t *testing.T) {
+	for baseCount, expected := range map[int]bool{4: true, 6: false} {
+		f := newFixture(t)
+		f.sourceIndex = testquota.Offender
+		f.extendAtSource(f.offender, baseCount*rangesPerBase)
+		f.expectResolution(expected, f.pointAtSource(testquota.Honest, f.offender.Head()))
+	}
+}
+
+// Ranges of one block make a chain that costs about one base cost nine.
+func TestCreatorThatSplitsItsRangesCostsAllSponsorsAboutHalfABase(t *testing.T) {
+	f := newFixture(t)
+	f.sourceIndex = testquota.Offender
+	for range rangesPerBase * 255 / 4 {
+		f.source.StorePack(f.offender.Extend(1))
+	}
+	var sponsoredBytes uint64
+	for _, sponsor := range []int{testquota.Honest, testquota.Importer} {
+		f.expectResolution(false, f.pointAtSource(sponsor, f.offender.Head()))
+		sponsoredBytes += f.GetUsage(sponsor).SponsoredBytes
+	}
+	if maxBytes := uint64(testquota.BaseBytes * 6 / 10); sponsoredBytes > maxBytes {
+		t.Errorf("the sponsors have paid %d bytes, expected at most %d", sponsoredBytes, maxBytes)
 	}
 }
 

@@ -22,6 +22,10 @@ const (
 	// MaxDirectBranchCount of them are direct. The rest exceeds what one importer brings to all of a member's nodes.
 	MaxDirectBranchCount = MaxSponsoredBranchCount / (network.NodeCount + 2)
 
+	// overheadShare of a base is the capacity of memberState.overhead. An organization's tips leave that much of its
+	// allowance unused.
+	overheadShare = (1 - ownBranchShare) * oneForkerMultiplier
+
 	// resumePeriod of refill ends an exhaustion, so that limits and fetches do not change with every range.
 	resumePeriod = 5 * time.Second
 )
@@ -39,6 +43,9 @@ type memberState struct {
 	// account pays for the member's main branch, and allowance for the blocks that it sponsors.
 	account, allowance            bucket
 	branchCounts, maxBranchCounts blockstore.BranchCounts
+	// overhead limits what all sponsors together pay for the signatures and keys of ranges that the member itself
+	// sends. It is kept in memory only.
+	overhead bucket
 	// siblingAllowance is a sibling's report that is ahead of this node's head of the member, or nil.
 	siblingAllowance *wire.Allowance
 	// sponsoredBytes is the sum of the allowance's debits since the node started.
@@ -60,6 +67,7 @@ func (m *memberState) setQuota(quota, genesisQuota roster.Quota, convictionCount
 	base, rate := float64(quota.BaseBytes), float64(quota.BytesPerSecond)
 	m.account.capacity, m.account.bytesPerSecond = base, rate
 	m.allowance.capacity, m.allowance.bytesPerSecond = multiplier*base, multiplier*rate
+	m.overhead.capacity, m.overhead.bytesPerSecond = overheadShare*base, rate
 	scale := base / float64(genesisQuota.BaseBytes)
 	m.maxBranchCounts.Direct = uint64(scale * MaxDirectBranchCount)
 	m.maxBranchCounts.Indirect = uint64(scale * (MaxSponsoredBranchCount - MaxDirectBranchCount))

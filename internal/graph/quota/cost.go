@@ -36,6 +36,12 @@ func (m *memberState) computeCost(signed *block.HashedRange) float64 {
 	return float64(cost) + m.computeKeyCost(len(signed.Credentials))
 }
 
+// computeOverheadCost returns the part of computeCost that the sender of a range can raise by choosing its ends:
+// all but the blocks, and their keys, which may follow the last block that a sponsor needs.
+func (m *memberState) computeOverheadCost(signed *block.HashedRange) float64 {
+	return float64(signed.EncodedSize()-len(signed.Bodies)+rangeOverheadBytes) + m.computeKeyCost(len(signed.Credentials))
+}
+
 func (m *memberState) computeKeyCost(credentialCount int) float64 {
 	return float64(credentialCount) * min(maxKeyBytes, m.account.capacity/minKeyCount)
 }

@@ -4,7 +4,7 @@
 // for the forks, and the blocks beyond their creator's account, that the member sponsors by having them in its past.
 //
 //   - A fork, or a barred member's block, is admitted only from a sibling, or with a sponsor in good standing.
-//   - A range that its own creator sends has no sponsor.
+//   - A range that its own creator sends has a sponsor only on the main branch, and with limited overhead.
 //   - A block that a sibling holds, or by hash a quorum of peers, needs no balance. It is still debited, down to zero.
 //
 // The package is a state machine on the replica's loop.
@@ -171,6 +171,7 @@ func (l *Ledger) Advance(now time.Time, isRecovered bool) {
 			continue
 		}
 		current.account.refill(seconds)
+		current.overhead.refill(seconds)
 		l.trackHistory(current, isRecovered)
 		if current.isExhausted {
 			l.updateLimit(current)

@@ -17,7 +17,8 @@ type Sponsorship struct {
 	// IsExempt means that a quorum of peers holds the range, by hash, so that no balance is needed.
 	IsExempt bool
 	// IsFromCreator means that the range's creator has sent it. The creator chooses where its ranges begin and end, and
-	// so could make a sponsor pay for any number of branches and signatures. Such a range has only the creator's account.
+	// so could make a sponsor pay for any number of branches and signatures. Such a range is sponsored only on the main
+	// branch of an unbarred creator, and within memberState.overhead.
 	IsFromCreator bool
 }
 
@@ -43,6 +44,7 @@ type planEntry struct {
 	// forkHeads end the planned fork branches. extendedHeads are the stored fork heads that the plan continues.
 	forkHeads, extendedHeads     []block.ID
 	accountBytes, allowanceBytes float64
+	overheadBytes                float64
 	branchCounts                 blockstore.BranchCounts
 }
 
@@ -147,8 +149,12 @@ func (p *Plan) addRange(signed *block.HashedRange, sponsorship Sponsorship) bool
 	}
 	entry := p.getEntry(creator.id)
 	isMain, isOwn := extends(signed, entry.head), creator.id == p.ledger.options.Self
+	var overheadCost float64
 	if sponsorship.IsFromCreator && !isOwn {
-		sponsorship.Sponsors = nil
+		overheadCost = creator.computeOverheadCost(signed)
+		if !isMain || creator.isBarred() || entry.overheadBytes+overheadCost > creator.overhead.getBalance() {
+			sponsorship.Sponsors = nil
+		}
 	}
 	if (!isMain || !p.IsWithinStanding(signed)) && !p.hasUnbarredSponsor(creator.id, sponsorship) {
 		return false
@@ -163,6 +169,9 @@ func (p *Plan) addRange(signed *block.HashedRange, sponsorship Sponsorship) bool
 
 	cost, isNewBranch := creator.computeCost(signed), false
 	entry.accountBytes += cost
+	if payer != nil {
+		entry.overheadBytes += overheadCost
+	}
 	if isMain {
 		entry.head = signed.LastID()
 	} else {
@@ -199,9 +208,11 @@ func (p *Plan) addFork(entry *planEntry, signed *block.HashedRange) (isNewBranch
 
 // Commit debits the allowances, as the planned ranges are stored. Ledger.Charge debits the accounts.
 func (p *Plan) Commit() {
-	for _, sponsor := range p.ledger.order {
-		if entry := p.entries[sponsor.id]; entry.allowanceBytes > 0 {
-			sponsor.debitAllowance(entry.allowanceBytes, entry.branchCounts, p.ledger.options.Loop.Now())
+	for _, member := range p.ledger.order {
+		entry := p.entries[member.id]
+		member.overhead.usedBytes += entry.overheadBytes
+		if entry.allowanceBytes > 0 {
+			member.debitAllowance(entry.allowanceBytes, entry.branchCounts, p.ledger.options.Loop.Now())
 			p.ledger.allowanceDebitCount++
 		}
 	}

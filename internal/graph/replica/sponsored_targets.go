@@ -43,7 +43,7 @@ func (r *Replica) requestSponsoredTargets(now time.Time) {
 	}
 }
 
-// fetchPastFromHolder skips the creator of missing, whose own ranges get no sponsor.
+// fetchPastFromHolder skips the creator of missing, whose own forks get no sponsor.
 func (r *Replica) fetchPastFromHolder(signed *block.HashedRange, missing block.ID, now time.Time) (isStarted bool) {
 	index, _ := r.table.FindCreator(signed.Creator)
 	siblings, peers := r.links.partition()

@@ -195,6 +195,41 @@ func TestNewNodeTakesAHistoryOfManyQuotasAtOnce(t *testing.T) {
 	}
 }
 
+func TestBacklogOfSeveralBasesArrivesAtOnceFromItsCreatorAlone(t *testing.T) {
+	t.Parallel()
+	limit := roster.Quota{BaseBytes: roster.MinQuotaBaseBytes, BytesPerSecond: 256 << 10}
+	s := startScenario(t, Config{OrganizationCount: 4, Settings: newSettings(limit)})
+	creator, returning := s.Organizations[0], s.Organizations[3]
+	creator.measureVisibility()
+	heal := s.Isolate(returning.Nodes...)
+	var last block.ID
+	for usedBytes := int64(0); usedBytes < 8*int64(limit.BaseBytes); s.Clock.RunFor(500 * time.Millisecond) {
+		requests := make([]sequencer.AppendRequest, 64)
+		for index := range requests {
+			requests[index].Tags = make([]block.Tag, block.MaxTags)
+		}
+		creator.FindLeader().Core().Sequencer.Append(requests, func(results []sequencer.AppendResult) {
+			for _, result := range results {
+				if result.Err == nil {
+					last, usedBytes = result.ID, usedBytes+quota.EstimateBlockCost(0, block.MaxTags)
+				}
+			}
+		})
+		for _, witness := range s.Organizations[1:3] {
+			witness.appendAndWait(1)
+		}
+	}
+	s.Clock.RunFor(10 * time.Second)
+	heal()
+	s.Partition(func(from, to *Node) bool {
+		return (from.organization == returning) != (to.organization == returning) &&
+			from.organization != creator && to.organization != creator
+	})
+	start := s.Clock.Elapsed()
+	s.Clock.RunUntil(time.Minute, func() bool { return returning.Nodes[0].IsExposing(last) })
+	expectAtMost(t, "time to take the backlog", s.Clock.Elapsed()-start, 10*time.Second)
+}
+
 func TestOrganizationRefusesAppendsThatOthersWouldDefer(t *testing.T) {
 	t.Parallel()
 	limit := roster.Quota{BaseBytes: roster.MinQuotaBaseBytes, BytesPerSecond: 4 << 10}
