@@ -152,6 +152,7 @@ func (g *Gate) commitGroup(closed *group, commit func(group []*Entry) error) err
 		for range pending.groupedCount {
 			g.drainedBytes += pending.entries[0].countBytes()
 			g.updateByteCounts(pending, -pending.entries[0].countBytes())
+			pending.cost -= pending.entries[0].Cost
 			pending.entries[0], pending.entries = nil, pending.entries[1:]
 		}
 		if len(pending.entries) == 0 {

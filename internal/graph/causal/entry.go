@@ -14,6 +14,8 @@ type Entry struct {
 	Range      *block.HashedRange
 	Credential block.Credential
 	ArrivedAt  time.Time
+	// Cost is what the creator's account pays when the range commits.
+	Cost int64
 
 	ownsBodies bool // Range.Bodies no longer aliases a received frame
 	// targets lists the pointers that are not known to be in the store, once areTargetsListed is set. The first

@@ -41,6 +41,7 @@ type queue struct {
 	creator block.MemberID
 	entries []*Entry
 	bytes   int
+	cost    int64
 	// group, unless nil, holds the first groupedCount entries.
 	group        *group
 	groupedCount int
@@ -169,6 +170,7 @@ func (g *Gate) Add(entry *Entry) bool {
 	}
 	pending.entries = append(pending.entries, entry)
 	g.updateByteCounts(pending, entry.countBytes())
+	pending.cost += entry.Cost
 	return true
 }
 
@@ -201,6 +203,14 @@ func (g *Gate) TakeEvicted() []block.MemberID {
 func (g *Gate) CountCreatorBytes(creator block.MemberID) int {
 	if pending := g.queues[creator]; pending != nil {
 		return pending.bytes
+	}
+	return 0
+}
+
+// GetPendingCost returns the sum of Entry.Cost over a creator's pending ranges.
+func (g *Gate) GetPendingCost(creator block.MemberID) int64 {
+	if pending := g.queues[creator]; pending != nil {
+		return pending.cost
 	}
 	return 0
 }

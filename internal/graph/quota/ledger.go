@@ -119,9 +119,17 @@ func (l *Ledger) SetMembers(members *roster.Roster, isConvicted func(block.Membe
 
 // MayAdmitLive reports whether a live range of creator that is within its limit may enter the gate. That limit goes
 // by sequence, so the account's overdraft is bounded. Beyond it, blocks arrive in packs, and are exempted by hash.
-func (l *Ledger) MayAdmitLive(creator block.MemberID) bool {
+func (l *Ledger) MayAdmitLive(creator block.MemberID) bool { return l.MayAdmitLiveAfter(creator, 0) }
+
+// MayAdmitLiveAfter is MayAdmitLive after the ranges that wait in the gate, whose pendingCost is not charged yet.
+func (l *Ledger) MayAdmitLiveAfter(creator block.MemberID, pendingCost int64) bool {
 	current := l.members[creator]
-	return !current.isExhausted || current.account.getBalance() > -2*current.getResumeBytes()
+	return creator == l.options.Self || current.account.getBalance()-float64(pendingCost) > -2*current.getResumeBytes()
+}
+
+// ComputeCost returns what Charge debits for a range of a member of the roster.
+func (l *Ledger) ComputeCost(signed *block.HashedRange) int64 {
+	return int64(l.members[signed.Creator].computeCost(signed))
 }
 
 // MayAdmitLiveKeys reports whether the account of creator covers credentialCount credentials. The count includes

@@ -223,7 +223,7 @@ func (in *ingester) admit(staged *stagedRange, now time.Time) error {
 	} else if err != nil {
 		return nil //nolint:nilerr // As above.
 	}
-	entry := &causal.Entry{Range: signed, Credential: credential, ArrivedAt: now}
+	entry := &causal.Entry{Range: signed, Credential: credential, ArrivedAt: now, Cost: in.quotas.ComputeCost(signed)}
 	if !in.gate.Add(entry) {
 		// The step's earlier ranges may be what fills the quota.
 		in.earlyDrainCount++
@@ -248,7 +248,7 @@ func (in *ingester) admit(staged *stagedRange, now time.Time) error {
 
 func (in *ingester) hasQuota(signed *block.HashedRange) bool {
 	creator, count := signed.Creator, len(signed.Credentials)
-	return in.quotas.MayAdmitLive(creator) &&
+	return in.quotas.MayAdmitLiveAfter(creator, in.gate.GetPendingCost(creator)) &&
 		(count == 0 || in.quotas.MayAdmitLiveKeys(creator, count+in.gate.CountPendingCredentials(creator)))
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/causal"
+	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/replica"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/link/network"
@@ -340,5 +341,28 @@ func TestKeysThatWaitInTheGateCountAgainstTheAccount(t *testing.T) {
 	loop.runFor(100)
 	if count := view.Head(chain.Head().Creator).Sequence; count < paidKeyCount/2 || count > paidKeyCount {
 		t.Errorf("%d keys are stored, expected %d to %d", count, paidKeyCount/2, paidKeyCount)
+	}
+}
+
+func TestRangesThatWaitInTheGateCountAgainstTheAccount(t *testing.T) {
+	consortium := testnetwork.New(1, 3, func(genesis *roster.Genesis) {
+		genesis.Settings.Quota = roster.Quota{BaseBytes: roster.MinQuotaBaseBytes, BytesPerSecond: 16 << 10}
+	})
+	node, loop, view := startManualReplica(t, consortium, 0)
+	_, send := openScriptedLink(node, network.Peer{Member: consortium.Members[1].ID})
+	chain, awaited := consortium.Members[1].NewChain(), consortium.Members[2].NewChain().Extend(1)
+	send(&wire.Range{Range: chain.Extend(1, awaited.LastID()).Range})
+	baseBlockCount := uint64(roster.MinQuotaBaseBytes / quota.EstimateBlockCost(0, block.MaxTags))
+	for chain.Head().Sequence < 4*baseBlockCount {
+		for range 8 {
+			chain.AppendHeader(block.Header{Commitment: block.Hash{1}, Tags: make([]block.Tag, block.MaxTags)})
+		}
+		send(&wire.Range{Range: chain.Publish().Range})
+	}
+	loop.runFor(100)
+	send(&wire.Range{Range: awaited.Range})
+	loop.runFor(100)
+	if count := view.Head(chain.Head().Creator).Sequence; count < baseBlockCount*3/4 || count > baseBlockCount*5/4 {
+		t.Errorf("%d blocks are stored, expected about the %d that the account pays for", count, baseBlockCount)
 	}
 }
