@@ -58,9 +58,8 @@ func (a application) AdmitStorage(entry *raftpb.Entry, leaderTerm, leaderCommit 
 func (a application) MayLead() bool { return !a.confirmer.isAlarmRefusingReads() }
 
 func (a application) GetLoad() (delay time.Duration, isAvailable bool) {
-	_, signingErr := a.receipts.keys.getSigner(a.chain.Head().Sequence + 1)
 	isGraphAdvancing := a.graph.IsRecovered() && a.graph.CheckCurrent() == nil && !a.space.isLow[a.space.selfIndex]
-	return a.graph.GetProcessingDelay(), a.describeWait() == "" && signingErr == nil && isGraphAdvancing
+	return a.graph.GetProcessingDelay(), a.describeWait() == "" && a.receipts.keys.hasNextSigner() && isGraphAdvancing
 }
 
 func (a application) GetChainState() clusterwire.ChainState { return a.confirmer.getChainState() }

@@ -51,6 +51,8 @@ func (s *Sequencer) createComponents(options *Options, node clusterNode, process
 	s.proposer.admitProposal = s.space.admitProposal
 	s.proposer.maySign = s.confirmer.mayExtendChain
 	s.proposer.isRotationUnpublished = s.publisher.isRotationUnpublished
+	s.proposer.hasSigningKey = keys.hasNextSigner
+	s.rotator.checkUnsignedBlocks = s.publisher.checkUnsignedBlocks
 	s.proposer.completeProposal = s.tips.completeFirstBlock
 	s.publisher.onPublished = s.tips.markDue
 	s.confirmer.onConfirmed = s.publisher.schedule

@@ -22,6 +22,8 @@ type proposer struct {
 	// processID is the origin of this node's proposals.
 	processID uint64
 	maySign   func() bool
+	// hasSigningKey reports whether this node can use the key of the next block.
+	hasSigningKey func() bool
 	// admitProposal reports whether the disks have space for a proposal.
 	admitProposal func(*ownchain.Proposal) bool
 	// isRotationUnpublished reports that the last applied block is a rotation which the block store lacks.
@@ -214,10 +216,10 @@ func (p *proposer) proposeEntry() {
 // selectProposals returns the part of the queue that forms the next entry.
 func (p *proposer) selectProposals() (selected []queuedProposal, size cluster.EntrySize) {
 	eligible := p.queue
-	// The key of a delayed rotation may be destroyed by now. Another rotation repairs that only if both fit one
-	// range, so no other block follows a rotation until it is published.
+	// A rotation rescues the blocks of a lost key only if they fit one range with it. So no other block is ordered
+	// without a usable key, nor behind an unpublished rotation, whose key may have been destroyed during a delay.
 	maySign, isRotationApplied := p.maySign(), p.chain.AppliedIndex() >= p.rotationIndex
-	if !maySign || !isRotationApplied || p.isRotationUnpublished() {
+	if !maySign || !isRotationApplied || p.isRotationUnpublished() || !p.hasSigningKey() {
 		currentKey := p.chain.GetSigningKey(p.chain.Head().Sequence).Key
 		i := slices.IndexFunc(p.queue, func(queued queuedProposal) bool {
 			return queued.isAdoption || isBlocklessErasure(queued.Proposal) ||

@@ -32,6 +32,7 @@ func TestRestartedLeaderCompletesNoProposalBeforeItHasAppliedItsLog(t *testing.T
 	p := &proposer{executor: f.executor, node: node, chain: f.chain, maySign: f.maySign}
 	p.admitProposal = func(*ownchain.Proposal) bool { return true }
 	p.isRotationUnpublished = func() bool { return false }
+	p.hasSigningKey = func() bool { return true }
 	p.completeProposal = func(proposal *ownchain.Proposal) *ownchain.Proposal {
 		completedHeads = append(completedHeads, f.chain.Head().Sequence)
 		return proposal

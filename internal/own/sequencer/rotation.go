@@ -34,7 +34,9 @@ type keyRotator struct {
 	graph     Graph
 	keyring   Keyring
 	proposer  *proposer
-	pending   []*rotation
+	// checkUnsignedBlocks returns an error if a rotation could not be published.
+	checkUnsignedBlocks func() error
+	pending             []*rotation
 }
 
 // rotation is a call of RotateKey.
@@ -54,6 +56,10 @@ func (k *keyRotator) start(request *rotation) {
 	}
 	if k.chain.GetSigningKey(k.chain.Head().Sequence).Key == key {
 		request.operation.succeed(request.done)
+		return
+	}
+	if err := k.checkUnsignedBlocks(); err != nil {
+		request.operation.fail(err)
 		return
 	}
 	for _, nodeIndex := range k.node.SiblingIndexes() {
@@ -129,6 +135,29 @@ func (p *publisher) isRotationUnpublished() bool {
 	// Block 1 always has a credential, also if it is an ordinary record.
 	_, state, err := p.chain.ReadItem(head)
 	return err != nil || state == ContentEmpty
+}
+
+// checkUnsignedBlocks returns an error if the unpublished blocks whose key this node cannot use leave no room for a
+// rotation in their range. Its key would then sign nothing.
+func (p *publisher) checkUnsignedBlocks() error {
+	const maxRotationBytes = 256
+	if p.keys.hasNextSigner() {
+		return nil
+	}
+	head := p.chain.Head().Sequence
+	ranges, err := p.readRanges(p.getStoreHead().Sequence+1, head)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	for _, unsigned := range ranges {
+		isFull := unsigned.Last() < head || unsigned.Count == p.graph.Roster().Settings().MaxBlocksPerSignature ||
+			len(unsigned.Bodies)+maxRotationBytes > block.MaxRangeBytes
+		if _, err := p.keys.getSigner(unsigned.Last()); err != nil && isFull {
+			return fmt.Errorf("%w; blocks %d to %d need it, since one signature of a new key cannot cover them all",
+				err, unsigned.First, head)
+		}
+	}
+	return nil
 }
 
 // isRotationToMissingKey reports whether this node can sign the block before sequence, but not that block.

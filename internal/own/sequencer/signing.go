@@ -49,6 +49,12 @@ func (k *keySelector) getSigner(sequence uint64) (crypto.Signer, error) {
 	return held, nil
 }
 
+// hasNextSigner reports whether this node can use the key of the next block.
+func (k *keySelector) hasNextSigner() bool {
+	_, err := k.getSigner(k.chain.Head().Sequence + 1)
+	return err == nil
+}
+
 // receiptSigner signs the receipts of committed blocks.
 type receiptSigner struct {
 	networkID block.Hash
