@@ -76,7 +76,8 @@ func (o recoveryOverride) newCommand(env *environment) *cobra.Command {
 	var excluded []string
 	if o.scope == lacev1.RecoveryScope_RECOVERY_SCOPE_PEERS {
 		command.Flags().StringArrayVar(&excluded, "exclude", nil,
-			"stop waiting for this `member` only; repeat it for each. After a restore, nothing else ends the wait")
+			"stop waiting for this `member` only; repeat it for each. After a restore, nothing else ends the wait "+
+				"for a member of which fewer than two nodes report")
 	}
 	requireFlags(command, "node")
 	command.RunE = env.withClient(func(command *cobra.Command, api *client.Client, _ []string) error {

@@ -48,6 +48,10 @@ type connection struct {
 	tickNumber  uint64 // of the neighbor's last Tick
 	expectsTick bool   // the last Tick sent has announced another
 
+	// pendingSequence ends the ranges of the neighbor's organization that the gate held when the link opened. It is 0
+	// once they have left the gate.
+	pendingSequence uint64
+
 	hasReceivedState bool
 	// isReportValid is set once the documents that preceded the neighbor's recovered State are in effect.
 	isReportValid     bool

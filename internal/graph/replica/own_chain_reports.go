@@ -12,7 +12,8 @@ import (
 type PeerReport struct {
 	Member   block.MemberID
 	Sequence uint64
-	// IsRecovered is false while that node may hold less than it once did, or its amendments are not in effect here.
+	// IsRecovered is false while that node may hold less than it once did or more than Sequence, or its amendments
+	// are not in effect here.
 	IsRecovered bool
 }
 
@@ -47,6 +48,20 @@ func (r *Replica) countExpectedPeers() int {
 
 // ListPeerReports returns the report of each open link to a peer. The caller must not modify it.
 func (r *Replica) ListPeerReports() []PeerReport { return r.status.Load().peerReports }
+
+// hasEarlierPendingRanges reports whether the gate still holds ranges of the recipient's organization from before the
+// link. Progress omits them, so after a restore that organization would sign their sequences again.
+func (r *Replica) hasEarlierPendingRanges(recipient *connection) bool {
+	if recipient.pendingSequence == 0 {
+		return false
+	}
+	creator := recipient.link.Peer().Member
+	committed := r.view.Head(creator).Sequence
+	if committed >= min(recipient.pendingSequence, r.gate.Tail(creator).Sequence) {
+		recipient.pendingSequence = 0
+	}
+	return recipient.pendingSequence > 0
+}
 
 func (o *ownChainReports) collectReports(connections []*connection) (reports []PeerReport) {
 	self, isMember := o.table.FindCreator(o.self)

@@ -63,3 +63,28 @@ func TestOwnBlockCountsAsHeldOnlyOnTwoNodesOfAPeer(t *testing.T) {
 		t.Fatalf("block 2 is held: %t; replicated sequence: %d, expected 2", isHeld(), creator.GetReplicatedOwnSequence())
 	}
 }
+
+func TestPeerReportCountsOnlyWithoutPendingOwnRanges(t *testing.T) {
+	for _, isPredecessorPublished := range []bool{false, true} {
+		m := newMesh(t, 3, 1)
+		creator, peer := m.getNode(0, 0), m.getNode(1, 0)
+		predecessor := m.chains[2].Extend(1)
+		m.inject(creator, 1, encodeRange(m.chains[0].Extend(1, predecessor.LastID())))
+		m.RunFor(100 * time.Millisecond)
+		m.cutPower(creator)
+		m.start(creator)
+		isCounted := func(report PeerReport) bool { return report.Member == peer.peer.Member && report.IsRecovered }
+		hasReport := func() bool { return slices.ContainsFunc(creator.ListPeerReports(), isCounted) }
+		if m.RunUntil(pendingTimeout-500*time.Millisecond, hasReport) {
+			t.Fatalf("the reports are %v while block 1 is pending at %s", creator.ListPeerReports(), peer.peer)
+		}
+		expected := PeerReport{Member: peer.peer.Member, IsRecovered: true}
+		if isPredecessorPublished {
+			m.getNode(2, 0).Publish(predecessor.Range)
+			expected.Sequence = 1
+		}
+		if !m.RunUntil(3*time.Second, hasReport) || !slices.Contains(creator.ListPeerReports(), expected) {
+			t.Fatalf("the reports are %v, expected %v", creator.ListPeerReports(), expected)
+		}
+	}
+}

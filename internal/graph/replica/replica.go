@@ -270,6 +270,9 @@ func (r *Replica) openLink(link network.Link) {
 	opened.source = r.fetcher.AddSource(link, opened.neighbor)
 	opened.exchange = r.registry.NewExchange(opened)
 	opened.exchange.IsSibling = opened.neighbor.IsSibling()
+	if !opened.neighbor.IsSibling() {
+		opened.pendingSequence = r.gate.Tail(link.Peer().Member).Sequence
+	}
 	r.links.add(opened)
 	r.links.closeBarred(r.registry.State())
 	r.secondHolders.askSiblings()

@@ -287,7 +287,8 @@ func (r *Replica) queueMessages(recipient *connection, now time.Time) (isBusy bo
 // one for this node's holdings could sign a used sequence again, or deny a block.
 func (r *Replica) advertise(recipient *connection, hasUnsentDocuments bool, now time.Time) {
 	neighbor := recipient.neighbor
-	state := wire.State{MemberCount: uint64(neighbor.MemberCount()), IsRecovered: r.IsRecovered()}
+	isProgressComplete := r.IsRecovered() && !r.hasEarlierPendingRanges(recipient)
+	state := wire.State{MemberCount: uint64(neighbor.MemberCount()), IsRecovered: isProgressComplete}
 	if neighbor.IsSibling() {
 		state.IsFetchingBacklog, state.BarredDigest = r.fetcher.IsFetchingBacklog(), r.barred.digest
 		state.IsReceivingBacklog = state.IsFetchingBacklog && r.table.IsReceivingBacklog(now)

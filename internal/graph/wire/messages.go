@@ -52,7 +52,8 @@ type State struct {
 	// MemberCount is how many of the receiver's members the sender has heard of,
 	// and so the part of that list which its Progress covers.
 	MemberCount uint64
-	// IsRecovered reports that the sender holds what its siblings held when it started.
+	// IsRecovered reports that the sender holds what its siblings held when it started. To a peer it adds that no
+	// range of that peer from before the link is still pending.
 	IsRecovered bool
 	// IsFetchingBacklog tells a sibling that the sender is fetching a large
 	// backlog from another organization.

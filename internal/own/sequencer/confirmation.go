@@ -54,7 +54,7 @@ type confirmer struct {
 	round uint64
 	// dueAnswers are those to the last query on each sibling's link, or nil.
 	dueAnswers [network.NodeCount]*clusterwire.ConfirmationAnswer
-	// isOverridden skips the peers' report until the next withdrawal, unless isRestored is set.
+	// isOverridden skips the peers' report until the next withdrawal. With isRestored, it skips only each peer's third node.
 	isOverridden bool
 	// areSiblingsOverridden lets a new history begin on two nodes.
 	areSiblingsOverridden bool
@@ -277,10 +277,13 @@ func (c *confirmer) describeMissingReport(storeSequence uint64) string {
 		// No general override applies: one silent peer with a later block is enough for a conviction.
 		return "these peers to report no later own block, because the own chain was restored: " +
 			c.listNames(peers.missing)
+	case c.isRestored && len(peers.incomplete) > 0 && !c.isOverridden && !c.areSiblingsOverridden:
+		return "the third node of these peers to report no later own block, because the own chain was restored " +
+			"(`lace override peers` accepts two nodes): " + c.listNames(peers.incomplete)
 	case isEmpty && len(peers.holders) > 0:
 		// The first block proves a restore, but can follow a long history of other members.
 		return "the own chain from these peers, which have reported blocks of it: " + c.listNames(peers.holders)
-	case c.isOverridden:
+	case c.isOverridden && (!c.isRestored || peers.count == 0):
 		return ""
 	case !c.graph.IsOwnChainRecovered():
 		return "the recovery of the graph, which may hold later own blocks"

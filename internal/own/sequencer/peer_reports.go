@@ -16,9 +16,8 @@ const (
 	// fetchTimeoutTicks is how long a peer's report of a later own block delays confirmation, so that the block can
 	// be fetched. It applies once per peer, which keeps a dishonest one from blocking appends.
 	fetchTimeoutTicks = uint64(5 * time.Second / cluster.TickInterval)
-	// restoreReportCount is how many nodes of a peer must report after a restore. One could be cut off from the
-	// siblings that hold a later own block.
-	restoreReportCount = 2
+	// peerQuorumCount is how many nodes of a peer include a holder of each block that the peer has exposed.
+	peerQuorumCount = 2
 )
 
 // peerReports collects, during one wait for confirmation, what the peers hold of the own chain. Each node links
@@ -52,6 +51,8 @@ type peerClasses struct {
 	count int
 	// missing are those of them that have not reported that they hold no later own block.
 	missing []block.MemberID
+	// incomplete are those of the others of which one node has not reported. It can hold a later own block alone.
+	incomplete []block.MemberID
 	// ahead are the peers whose later own block may still be fetched.
 	ahead []block.MemberID
 	// holders are the peers, not excluded, that have reported a later own block, however long ago.
@@ -136,7 +137,7 @@ func (p *peerReports) classifyPeers(storeSequence uint64, isRestored bool) (clas
 	}
 	requiredCount := 1
 	if isRestored {
-		requiredCount = restoreReportCount
+		requiredCount = peerQuorumCount
 	}
 	for _, peer := range p.listAwaitedPeers(reports, isRestored) {
 		if isAhead[peer] && p.isFetchInTime(peer) {
@@ -148,11 +149,13 @@ func (p *peerReports) classifyPeers(storeSequence uint64, isRestored bool) (clas
 		classes.count++
 		// A closed link does not take a report back.
 		_, wasAhead := p.firstAheadTicks[peer]
-		if isAhead[peer] || wasAhead && recoveredCounts[peer] < restoreReportCount {
+		if isAhead[peer] || wasAhead && recoveredCounts[peer] < peerQuorumCount {
 			classes.holders = append(classes.holders, peer)
 		}
 		if isAhead[peer] || recoveredCounts[peer] < requiredCount {
 			classes.missing = append(classes.missing, peer)
+		} else if recoveredCounts[peer] < network.NodeCount {
+			classes.incomplete = append(classes.incomplete, peer)
 		}
 	}
 	return classes

@@ -59,3 +59,28 @@ func TestRestoreWaitsForEveryPeerUntilItIsExcluded(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreWaitsForTheThirdNodeOfAPeerUntilItIsOverridden(t *testing.T) {
+	const unknownPeerWait = 6 * time.Second
+	c := startCluster(t, 1)
+	c.nodes[0].appendRecords(1)
+	backup := c.nodes[0].takeBackup()
+	c.checkAcknowledged()
+	c.restoreAll(backup)
+	c.configure = func(options *sequencer.Options) { options.IsRestored, options.UnknownPeerWait = true, unknownPeerWait }
+	c.nodes[0].unlinkedPeers = c.nodes[0].ListPeers()[1:]
+	c.startAll()
+	c.clock.RunFor(time.Minute)
+	leader := c.findLeader()
+	peer, _ := c.consortium.Roster.Member(c.nodes[0].unlinkedPeers[0])
+	if waitingFor := leader.Status().WaitingFor; !strings.HasPrefix(waitingFor, "the third node") ||
+		!strings.HasSuffix(waitingFor, ": "+strconv.Quote(peer.Name)) {
+		t.Fatalf("the leader waits for %q, expected the third node of %q", waitingFor, peer.Name)
+	}
+	leader.OverridePeers()
+	c.clock.RunFor(unknownPeerWait - time.Second)
+	if leader.Status().WaitingFor == "" {
+		t.Fatal("the override has also ended the wait for unknown peers")
+	}
+	c.waitUntilReady()
+}

@@ -100,7 +100,8 @@ type Options struct {
 	IsRestored bool
 	Marks      Marks
 	// UnknownPeerWait is how long a restored chain stays unconfirmed after every known peer has reported, so that
-	// a peer that was admitted after the backup can deliver its admission.
+	// a peer that was admitted after the backup can deliver its admission. It also outlasts the pending own ranges
+	// of members that are no peers.
 	UnknownPeerWait time.Duration
 	// PublishInterval is the least time between publications. The default is Graph.GetPublishInterval.
 	PublishInterval time.Duration

@@ -81,6 +81,21 @@ func (o *Organization) findSpreadSequence() (sequence uint64) {
 	return sequence
 }
 
+// dropFramesToDishonestPeers resets those peers' links to the stopped organization. A block that arrived there later
+// would escape findSpreadSequence, and a restore cannot rely on a dishonest report.
+func (o *Organization) dropFramesToDishonestPeers() {
+	mesh := o.simulation.mesh
+	for _, peer := range o.peers {
+		for _, node := range peer.organization.Nodes {
+			for _, link := range mesh.ListLinks(node.peer) {
+				if !peer.organization.isHonest && link.Peer().Member == o.ID {
+					mesh.ResetLink(link)
+				}
+			}
+		}
+	}
+}
+
 // listChainHolders returns the honest peers of which two nodes, running or not, hold every block that has left the
 // stopped organization. A restore that waits for all peers needs one of them, and any other restore most peers.
 func (o *Organization) listChainHolders() (holders []*Organization) {
@@ -93,9 +108,7 @@ func (o *Organization) listChainHolders() (holders []*Organization) {
 				nodeCount++
 			}
 		}
-		// A restored roster may lack the applicant, which the nodes then cannot ask.
-		_, isFounder := o.simulation.keys.Roster.Member(peer.organization.ID)
-		if nodeCount >= 2 && peer.organization.isHonest && isFounder {
+		if nodeCount >= 2 && peer.organization.isHonest {
 			holders = append(holders, peer.organization)
 		}
 	}

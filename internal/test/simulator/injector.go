@@ -247,6 +247,7 @@ func (i *injector) restoreOrganization(target *Node) func() {
 	}
 	o.PowerOff()
 	i.Clock.RunFor(i.config.RoundTrip + 100*time.Millisecond)
+	o.dropFramesToDishonestPeers()
 	backup := selectOne(i.random, i.backups[o]...)
 	holders := o.listChainHolders()
 	if len(o.listRunning()) > 0 || len(holders) == 0 {
@@ -283,7 +284,7 @@ func (i *injector) interruptRestore(o *Organization, holders []*Organization) fu
 		holder.Start()
 	}
 	target := selectOne(i.random, o.Nodes...)
-	if !i.Clock.RunUntil(3*time.Second, target.mayLoseDisk) {
+	if !i.Clock.RunUntil(3*time.Second+unknownPeerWait, target.mayLoseDisk) {
 		return o.Start
 	}
 	i.Clock.RunFor(i.Clock.DrawDuration(0, time.Second))

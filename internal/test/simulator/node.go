@@ -26,6 +26,9 @@ const dataDirectory = "/"
 // reopenDelay is how long a node waits after a storage error before it opens its core again.
 const reopenDelay = 500 * time.Millisecond
 
+// unknownPeerWait is twice the interval between dials, as in a real node.
+const unknownPeerWait = 2 * simnet.MaxReconnectDelay
+
 // Node is one machine across restarts.
 type Node struct {
 	Disk *simdisk.Disk
@@ -127,6 +130,7 @@ func (n *Node) Start() {
 		SegmentBytes:    s.config.SegmentBytes,
 		CheckpointBytes: s.config.CheckpointBytes,
 		RedundantEntry:  s.config.RedundantEntry,
+		UnknownPeerWait: unknownPeerWait,
 		OnFailure:       func(err error) { s.Clock.Schedule(0, func() { n.handleFailure(started, err) }) },
 		UpdatePeers:     n.updatePeers,
 		// Every run covers both sequential and concurrent pack jobs.

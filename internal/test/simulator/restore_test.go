@@ -178,3 +178,36 @@ func TestDiscardedBlocksStayWithheldBesideASecondFault(t *testing.T) {
 		s.WaitForSync()
 	}
 }
+
+// takeMarkedBackup appends a block, waits until the peers have it, and returns marked snapshots.
+func (o *Organization) takeMarkedBackup() Backup {
+	o.appendAndWait(1)
+	o.simulation.WaitForSync()
+	backup := o.SnapshotDisks()
+	backup.isMarked = true
+	return backup
+}
+
+func TestRestoreWaitsForTheOnlyNodeWithItsLastBlock(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 2})
+	o, holder := s.Organizations[0], s.Organizations[1].Nodes[0]
+	backup := o.takeMarkedBackup()
+	heal := s.Isolate(holder.listSiblings()...)
+	last := o.appendAndWait(1)[0].ID
+	s.Clock.RunFor(5 * time.Second)
+	o.PowerOff()
+	holder.Kill()
+	s.Clock.RunFor(5 * time.Second)
+	heal()
+	o.RestoreAll(backup)
+	o.Start()
+	record := o.AppendMany(1)[0]
+	s.Clock.RunFor(30 * time.Second)
+	holder.Start()
+	s.WaitForAcknowledgment(record)
+	if record.ID.Sequence != last.Sequence+1 {
+		t.Fatalf("the record is block %v, expected it to follow %v", record.ID, last)
+	}
+	s.WaitForSync()
+}
