@@ -148,6 +148,10 @@ func (n *node) superviseCore(ctx context.Context) error {
 				n.logger.Warn("the node takes its index back with its renewed mesh certificate", "close_error", closeErr)
 				continue
 			}
+			if errors.Is(err, cluster.ErrOutbid) {
+				n.logger.Warn("the node recovers again as a new process", "reason", err, "close_error", closeErr)
+				continue
+			}
 			if time.Since(openedAt) > maxReopenBackoff {
 				backoff = minReopenBackoff
 			}

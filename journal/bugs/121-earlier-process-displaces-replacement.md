@@ -7,5 +7,5 @@
 - **Fix.** It does not outbid an incarnation whose counter, a time, lies between its own and the present.
 - **Test.** cluster `TestWaitingProcessOutbidsOnlyThoseThatStartedBeforeIt`.
 - **Failed attempts.** None.
-- **Cost.** Safety does not depend on the clocks, but a start now can: an empty machine whose clock is behind by about the uptime
-  of its predecessor can take that for the later process. It raises the alarm, and a restart ends it.
+- **Cost.** An empty machine whose clock was behind by about the uptime of its predecessor took that for the later process, until
+  the fix of [230](230-old-disk-fences-sibling.md).

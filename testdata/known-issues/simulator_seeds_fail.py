@@ -3,8 +3,8 @@
 import subprocess
 import sys
 
-# 841669 stops a sibling of an old disk. 847179 repairs too slowly.
-SEEDS = 841669, 847179
+# 847179 repairs too slowly.
+SEEDS = (847179,)
 
 failed_seeds = []
 for seed in SEEDS:

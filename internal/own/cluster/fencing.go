@@ -3,8 +3,10 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/salvora/blocklace/internal/base/generation"
+	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 )
 
@@ -13,6 +15,10 @@ const refusalTicks = 3
 
 // ErrSuperseded is the reason for closing the link of a process that no longer counts.
 var ErrSuperseded = errors.New("a later process or mesh certificate has replaced it")
+
+// ErrOutbid stops a Node whose siblings know a higher incarnation of its index only from a disk. The Process's next
+// Node recovers as a new process.
+var ErrOutbid = fmt.Errorf("a sibling's disk says of this process: %w", ErrSuperseded)
 
 // fence lets only one process per node index count. Each process has an
 // incarnation, and incarnations are totally ordered. Nodes tell each other the
@@ -28,8 +34,11 @@ type fence struct {
 
 	// incarnation is this process's. It is fixed once Raft has started.
 	incarnation clusterwire.Incarnation
+	drawnAt     time.Time
 	// announced is the hello that the open links have been sent.
 	announced clusterwire.Hello
+	// draws has, by node index, the latest incarnation that a running process has announced as its own.
+	draws [network.NodeCount]incarnationDraw
 }
 
 // chooseIncarnation takes an incarnation above every known one, or returns why the process must stop.
@@ -50,6 +59,7 @@ func (f *fence) chooseIncarnation() (supersededReason string) {
 	}
 	f.incarnation = clusterwire.Incarnation{Generation: generation, Counter: counter, Nonce: f.Random.Uint64()}
 	f.record.Incarnations[f.Self.NodeIndex] = f.incarnation
+	f.recordDraw(f.Self.NodeIndex, 0)
 	return ""
 }
 
@@ -61,27 +71,22 @@ func (f *fence) describeReplacedCertificate() string {
 }
 
 // checkSelf compares this process with what the siblings know of its index, and returns why it must stop, if so.
-func (f *fence) checkSelf() (supersededReason string) {
+func (f *fence) checkSelf() (supersededReason string, _ error) {
+	known := f.record.Incarnations[f.Self.NodeIndex]
 	switch {
 	case f.record.Generations[f.Self.NodeIndex] > f.Process.Generation.Load():
-		return f.describeReplacedCertificate()
-	case f.record.Incarnations[f.Self.NodeIndex] == f.incarnation:
-		return ""
+		return f.describeReplacedCertificate(), nil
+	case known == f.incarnation:
+		return "", nil
 	case !f.consensus.isStarted() && !f.hasLaterProcessStarted():
-		return f.chooseIncarnation()
+		return f.chooseIncarnation(), nil
+	case f.mayBeSuccessor(known) && f.getAge(f.Self.NodeIndex) == 0:
+		return "", ErrOutbid
 	default:
 		const format = "another process has started as node %d; " +
 			"stop this one, or give it a new mesh key and certificate and reload it"
-		return fmt.Sprintf(format, f.Self.NodeIndex)
+		return fmt.Sprintf(format, f.Self.NodeIndex), nil
 	}
-}
-
-// hasLaterProcessStarted reports whether the incarnation that exceeds this process's was drawn since that was. One
-// that is still in the future comes from a clock that is ahead, and says nothing about the order.
-func (f *fence) hasLaterProcessStarted() bool {
-	known := f.record.Incarnations[f.Self.NodeIndex]
-	return known.Generation == f.incarnation.Generation && known.Counter > f.incarnation.Counter &&
-		int64(known.Counter) <= f.Executor.Now().UnixMicro()
 }
 
 // mergeHello records what a sibling knows, unless its certificate has been replaced.
@@ -104,8 +109,14 @@ func (f *fence) mergeHello(peer *sibling, hello *clusterwire.Hello) error {
 		if nodeIndex != peer.nodeIndex && incarnation.Generation > f.getProvenGeneration(nodeIndex) {
 			continue
 		}
+		if nodeIndex == f.Self.NodeIndex && f.deferSuccessor(peer) {
+			continue
+		}
 		if f.record.Incarnations[nodeIndex].IsBefore(incarnation) {
 			f.record.Incarnations[nodeIndex] = incarnation
+		}
+		if age := hello.Ages[nodeIndex]; age > 0 && incarnation == f.record.Incarnations[nodeIndex] {
+			f.recordDraw(nodeIndex, age)
 		}
 	}
 	// Only the current process may put a new certificate into use.
@@ -156,7 +167,7 @@ func (f *fence) announce() {
 	for _, peer := range f.siblings {
 		if peer.link != nil && (hello != f.announced || !peer.hasSentHello) {
 			peer.hasSentHello = true
-			peer.outgoing.Add(new(hello))
+			peer.outgoing.Add(f.addAges(hello))
 			peer.isFlushDue = true
 		}
 	}
@@ -171,7 +182,10 @@ func (n *Node) handleHello(peer *sibling, hello *clusterwire.Hello) error {
 	if err := n.fence.mergeHello(peer, hello); err != nil {
 		return err
 	}
-	if reason := n.fence.checkSelf(); reason != "" {
+	if reason, err := n.fence.checkSelf(); err != nil {
+		n.isExcluded = true // The next Node must not resume.
+		return err
+	} else if reason != "" {
 		n.supersede(reason)
 		return nil
 	}

@@ -57,24 +57,40 @@ func TestIncarnationIsAnnouncedOnlyOnceDurable(t *testing.T) {
 }
 
 func TestWaitingProcessOutbidsOnlyThoseThatStartedBeforeIt(t *testing.T) {
+	const wait = time.Minute
 	for name, test := range map[string]struct {
-		otherStart   time.Duration
-		isSuperseded bool
+		counterLead, age time.Duration
+		isSuperseded     bool
 	}{
-		"started during the wait":   {30 * time.Second, true},
-		"has a clock that is ahead": {time.Hour, false},
+		"started during the wait":            {wait / 2, wait / 2, true},
+		"has a clock that is ahead":          {time.Hour, wait / 2, false},
+		"started earlier, by a clock ahead":  {wait / 2, 2 * wait, false},
+		"both siblings know only from disks": {wait / 2, 0, false},
 	} {
 		clock := scheduler.New(0)
 		f := fence{
 			Options: &Options{Process: new(Process), Executor: NewExecutor(clock.NewLoop(), Hooks{}), Random: clock.NewRandom()},
-			record:  new(recordFile), consensus: new(consensus),
+			record:  new(recordFile), consensus: new(consensus), siblings: newSiblings(0),
 		}
 		f.chooseIncarnation()
-		other := clusterwire.Incarnation{Counter: uint64(clock.Now().Add(test.otherStart).UnixMicro())}
-		clock.RunFor(time.Minute)
-		f.record.Incarnations[0] = other
-		if reason := f.checkSelf(); (reason != "") != test.isSuperseded ||
-			f.incarnation.IsBefore(other) != test.isSuperseded {
+		own := f.incarnation
+		other := clusterwire.Incarnation{Counter: uint64(clock.Now().Add(test.counterLead).UnixMicro())}
+		clock.RunFor(wait)
+		hello := &clusterwire.Hello{}
+		hello.Incarnations[0], hello.Ages[0] = other, uint64(test.age.Microseconds())
+		var reason string
+		for index, peer := range f.siblings {
+			peer.link = fakeLink{}
+			mergeErr := f.mergeHello(peer, hello)
+			var err error
+			if reason, err = f.checkSelf(); errors.Join(mergeErr, err) != nil {
+				t.Fatalf("a process that %s gives errors %v and %v", name, mergeErr, err)
+			}
+			if index == 0 && test.age == 0 && f.incarnation != own {
+				t.Errorf("a process that %s is outbid after one hello", name)
+			}
+		}
+		if (reason != "") != test.isSuperseded || f.incarnation.IsBefore(other) != test.isSuperseded {
 			t.Errorf("a process that %s gives reason %q and incarnation %+v", name, reason, f.incarnation)
 		}
 	}

@@ -20,6 +20,8 @@ type sibling struct {
 	connection
 	// answer is its latest answer to this node's recovery.
 	answer *clusterwire.RecoveryAnswer
+	// unprovenSuccessor is what its last hello named for this node's index, if it knew that only from a disk.
+	unprovenSuccessor clusterwire.Incarnation
 	// absentTicks count from when it last took part in Raft.
 	absentTicks int
 }

@@ -7,6 +7,7 @@
 //	recovery.go    a starting node does not trust its own disk
 //	history.go     a restore moves to terms that no disk from before it has
 //	fencing.go     only the latest process of a node index counts
+//	successors.go  a process gives up its index only to one that a sibling has seen running
 //	pairing.go     two nodes that have lost the third work only with each other, so that either may restart
 //	election.go    the timers are ours, and a closed link starts an election at once
 //	validation.go  input is checked, because the library trusts it
@@ -197,6 +198,7 @@ func (n *Node) Start() error {
 	}
 	if reason == "" {
 		n.fence.incarnation = n.record.Incarnations[n.options.Self.NodeIndex]
+		n.fence.recordDraw(n.options.Self.NodeIndex, 0)
 		isResumed, err := n.recovery.resume(memory)
 		if isResumed || err != nil {
 			return err

@@ -95,6 +95,7 @@ func (m *Hello) code(c *binenc.Codec) {
 		c.CodeInteger(&incarnation.Generation)
 		c.CodeBounded(&incarnation.Counter, MaxCounter, "incarnation counter")
 		c.CodeInteger(&incarnation.Nonce)
+		c.CodeBounded(&m.Ages[nodeIndex], MaxCounter, "incarnation age")
 	}
 	m.Certificates.Code(c)
 	c.CodeBool(&m.IsStarted)

@@ -45,6 +45,9 @@ type Hello struct {
 	Certificates Certificates
 	// IsStarted reports that the sender takes part in Raft, and that its disk does not hang.
 	IsStarted bool
+	// Ages has the time, in microseconds, since each of Identities.Incarnations was drawn. It is 0 for one that the
+	// sender knows only from a disk.
+	Ages [network.NodeCount]uint64
 }
 
 // Certificates has one encoded mesh certificate, or "", by node index.

@@ -198,9 +198,7 @@ func (o *Organization) overrideAbsentPeers() {
 // the published chain. The nodes must then raise the alarm instead of signing,
 // and the operator wipes them so that they adopt the chain from their peers.
 func (o *Organization) handleDivergence() {
-	running := slices.DeleteFunc(o.listRunning(), func(node *Node) bool {
-		return node.isFromBeforeRestore || node.isFencedByOldDisk(node.Core().Sequencer.Status().Alarm)
-	})
+	running := slices.DeleteFunc(o.listRunning(), func(node *Node) bool { return node.isFromBeforeRestore })
 	if !o.mayDiverge ||
 		!slices.ContainsFunc(running, func(node *Node) bool { return node.Core().Sequencer.Status().Alarm != "" }) {
 		return

@@ -151,8 +151,7 @@ func (n *Node) checkRetryable(err error) {
 	isRetryable := errors.Is(err, sequencer.ErrUnavailable) || errors.Is(err, sequencer.ErrOverloaded) ||
 		errors.Is(err, sequencer.ErrQuotaExhausted) && n.simulation.config.Settings.Quota == smallQuota ||
 		errors.Is(err, sequencer.ErrSigningStopped) &&
-			(n.organization.mayDiverge || n.organization.formerMachine != nil || n.isFromBeforeRestore ||
-				n.isFencedByOldDisk(err.Error()))
+			(n.organization.mayDiverge || n.organization.formerMachine != nil || n.isFromBeforeRestore)
 	if !isRetryable && n.organization.isHonest {
 		n.simulation.failf("%v has refused a valid request for good: %v", n, err)
 	}

@@ -2,7 +2,6 @@ package simulator
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/salvora/blocklace/internal/link/network"
@@ -80,25 +79,9 @@ func (f *FormerMachine) Stop() {
 	f.detach()
 }
 
-const supersededAlarm = "another process has started as node"
-
-// isFencedByOldDisk reports whether a disk from before a restore explains alarm. It can name an earlier process
-// whose clock was ahead. The operator then restarts the node.
-func (n *Node) isFencedByOldDisk(alarm string) bool {
-	return n.organization.hasSeenOldDisk && n.simulation.config.MaxClockOffset > 0 &&
-		strings.Contains(alarm, supersededAlarm)
-}
-
 // checkSuperseded fails the run if a process gives up its node index although no other machine has run with it.
 func (n *Node) checkSuperseded() {
-	if !n.wasReplaced && n.isFencedByOldDisk(supersededAlarm) {
-		n.simulation.Clock.Schedule(0, func() {
-			if n.process != nil {
-				n.Kill()
-				n.Start()
-			}
-		})
-	} else if !n.wasReplaced {
+	if !n.wasReplaced {
 		n.simulation.failf("%v has stopped as superseded, but was never replaced", n)
 	}
 }

@@ -298,7 +298,7 @@ func (i *injector) interruptRestore(o *Organization, holders []*Organization) fu
 func (i *injector) rollBackAcrossRestore(target *Node) {
 	i.counts["rollback to before a restore"]++
 	target.RollBack(selectOne(i.random, i.discarded...).Disks[target.peer.NodeIndex])
-	target.isFromBeforeRestore, target.organization.hasSeenOldDisk = true, true
+	target.isFromBeforeRestore = true
 }
 
 // blockSomePairs blocks random directed pairs, so most partitions are one-way and not transitive.

@@ -254,7 +254,8 @@ func (n *Node) handleFailure(failed *process, err error) {
 
 func (n *Node) reopenLater(cause error) {
 	n.simulation.logf("%v has failed: %v", n, cause)
-	if !n.mayFail {
+	mayBeOutbid := n.organization.restoreCount > 0 || n.wasReplaced
+	if !n.mayFail && (!mayBeOutbid || !errors.Is(cause, cluster.ErrOutbid)) {
 		n.simulation.failf("%v has failed on a healthy disk: %v", n, cause)
 	}
 	n.simulation.Clock.Schedule(reopenDelay, func() {

@@ -36,8 +36,6 @@ type Organization struct {
 	destroyedKeyCount int
 	keyring           *signer.Keyring
 	records           []*Record
-	// hasSeenOldDisk is set once a disk from before the restore has returned.
-	hasSeenOldDisk bool
 	// keepsDiscardedDisks keeps the operator from emptying a disk from before a restore.
 	keepsDiscardedDisks bool
 	// restoredSequence is the last own block that survived a restore of all three nodes.

@@ -211,3 +211,30 @@ func TestRestoreWaitsForTheOnlyNodeWithItsLastBlock(t *testing.T) {
 	}
 	s.WaitForSync()
 }
+
+func TestDiskFromBeforeARestoreStopsNoSiblingWhoseClockWentBack(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 2})
+	o, stale := s.Organizations[0], s.Organizations[0].Nodes[0]
+	backup := o.takeMarkedBackup()
+	// Each node's incarnation keeps the highest of these clocks.
+	s.config.MaxClockOffset = time.Hour
+	for range 8 {
+		o.PowerOff()
+		o.Start()
+		s.WaitUntilReady()
+	}
+	s.config.MaxClockOffset = 0
+	snapshot := stale.Disk.TakeSnapshot()
+	o.RestoreAll(backup)
+	o.Start()
+	o.appendAndWait(1)
+	s.WaitForSync()
+
+	stale.RollBack(snapshot)
+	stale.isFromBeforeRestore = true
+	stale.Start()
+	s.Clock.RunFor(5 * time.Second) // The run fails if a node stops as superseded.
+	o.appendAndWait(1)
+	s.CheckFinalState()
+}
