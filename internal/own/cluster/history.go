@@ -58,11 +58,12 @@ func (r *recovery) isHistoryDisputed(peer *sibling) bool {
 }
 
 // holdGraph keeps the graph to itself. A disk from before a restore can have signed blocks whose sequences were signed
-// again, and any neighbor that saw one would convict the organization. Raft does not start meanwhile, so that the log
-// still tells the disk's history after another restart.
+// again, and any neighbor that saw one would convict the organization. Raft does not start until the log is known to
+// be of the siblings' history, so that it still tells the disk's history after another restart. The graph can be older
+// than the log, so it stays held until a committed chain has its last own block.
 func (r *recovery) holdGraph() {
 	if r.OwnHead.Sequence > 0 {
-		r.unverifiedHead = r.OwnHead
+		r.unverifiedHead, r.isHistoryUnverified = r.OwnHead, true
 		r.Graph.SetLinksHeld(true)
 	}
 }
@@ -71,9 +72,29 @@ func (r *recovery) isGraphHeld() bool { return r.unverifiedHead.Sequence > 0 }
 
 func (r *recovery) releaseGraph() {
 	if r.isGraphHeld() {
-		r.unverifiedHead = block.ID{}
+		r.unverifiedHead, r.isHistoryUnverified, r.isGraphDiscarded = block.ID{}, false, false
 		r.Graph.SetLinksHeld(false)
 	}
+}
+
+// IsGraphHeld reports whether the graph holds its links although the log is of the siblings' history. The Application
+// must then compare the graph with its chain, and call ReleaseGraph or DiscardGraph.
+func (n *Node) IsGraphHeld() bool { return n.recovery.isGraphHeld() && !n.recovery.isHistoryUnverified }
+
+// ReleaseGraph lets the graph use its links.
+func (n *Node) ReleaseGraph() { n.recovery.releaseGraph() }
+
+// DiscardGraph tells the siblings not to wait for the held graph.
+func (n *Node) DiscardGraph() { n.recovery.isGraphDiscarded = true }
+
+// compareQueriedHead fills in what this node's chain says of the last own block in peer's held graph.
+func (r *recovery) compareQueriedHead(peer *sibling, answer *clusterwire.RecoveryAnswer) (err error) {
+	answer.HasOwnHead, answer.ContradictsOwnHead, err = r.Application.CompareBlock(peer.query.OwnHead)
+	if (answer.ContradictsOwnHead || peer.query.IsGraphDiscarded) && err == nil {
+		// That graph stays held. It is on the one bad disk, so the other sibling's suffices.
+		r.Graph.RecoverFromOneSibling(r.siblings.getOther(peer).nodeIndex)
+	}
+	return err
 }
 
 // compareHistories follows each answer of peer, and tells the graph what the three disks' histories imply.
@@ -87,10 +108,13 @@ func (r *recovery) compareHistories(peer *sibling) {
 	isRestoring := func(chain clusterwire.ChainState) bool {
 		return chain.IsRestored || chain.IsEmpty && !chain.IsConfirmed
 	}
-	isJoining := r.isGraphHeld() && other != nil && isRestoring(answer.Chain) && isRestoring(other.Chain) && !r.hasData()
+	isJoining := r.isHistoryUnverified && other != nil && isRestoring(answer.Chain) && isRestoring(other.Chain) &&
+		!r.hasData()
 	isHistoryShared := answer.Last.Index > 0 && isSameHistory(own, answer.Last)
-	if answer.HasOwnHead || !r.isHeadContradicted && (isHistoryShared || areBothEmpty || isJoining) {
+	if answer.HasOwnHead || !r.isHeadContradicted && areBothEmpty {
 		r.releaseGraph()
+	} else if !r.isHeadContradicted && (isHistoryShared || isJoining) {
+		r.isHistoryUnverified = false
 	}
 	if other == nil || own.Index == 0 {
 		return

@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 )
@@ -51,7 +50,7 @@ type session struct {
 	// hasVoucher is from the sibling's last promise.
 	hasVoucher bool
 	// These are the sibling's requests that wait for this node's disk.
-	queriedHead    block.ID
+	query          clusterwire.RecoveryQuery
 	isAnswerDue    bool
 	pendingPromise *clusterwire.Promise
 	// holdsPromisedGraph reports whether this node's graph holds what the sibling's did after pendingPromise.

@@ -226,7 +226,7 @@ func (n *Node) Stop(reason error) {
 	saved := memory{
 		record:           new(n.record.record),
 		supersededReason: n.supersededReason,
-		isRecovered:      n.recovery.isComplete && !n.isExcluded,
+		isRecovered:      n.recovery.isComplete && !n.isExcluded && !n.recovery.isGraphHeld(),
 		durable:          n.options.Log.Durable(),
 		isPaired:         n.pairing.isComplete(),
 		isConfirmed:      n.options.Application.GetChainState().IsConfirmed,
@@ -437,7 +437,7 @@ func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 	peer.silentTicks = 0
 	switch message := message.(type) {
 	case *clusterwire.RecoveryQuery:
-		peer.isAnswerDue, peer.queriedHead = true, message.OwnHead
+		peer.isAnswerDue, peer.query = true, *message
 		return nil
 	case *clusterwire.RecoveryAnswer:
 		return n.recovery.handleAnswer(peer, message)

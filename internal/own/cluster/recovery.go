@@ -36,6 +36,9 @@ type recovery struct {
 	startTick    uint64
 	// unverifiedHead is Options.OwnHead while the graph holds its links, and otherwise zero.
 	unverifiedHead block.ID
+	// isHistoryUnverified keeps Raft from starting beside a held graph.
+	isHistoryUnverified bool
+	isGraphDiscarded    bool
 	// isHeadContradicted is set once a sibling has committed another block at that sequence.
 	isHeadContradicted bool
 }
@@ -57,12 +60,12 @@ func (r *recovery) resume(memory *memory) (isResumed bool, err error) {
 }
 
 func (r *recovery) override() error {
+	r.releaseGraph()
 	if r.isComplete {
 		return nil
 	}
 	r.Logger.Warn("the operator has overridden the wait for a sibling")
 	r.isOverridden = true
-	r.releaseGraph()
 	r.record.Voucher = raft.None // The log may never reach that sibling's.
 	return r.adoptTerm()
 }
@@ -75,8 +78,8 @@ func (r *recovery) tick() {
 
 // query is repeated, because a sibling can lose the uncommitted end of the log that it reported.
 func (r *recovery) query(peer *sibling) {
-	if !r.isComplete {
-		peer.send(&clusterwire.RecoveryQuery{OwnHead: r.unverifiedHead})
+	if !r.isComplete || r.isGraphHeld() {
+		peer.send(&clusterwire.RecoveryQuery{OwnHead: r.unverifiedHead, IsGraphDiscarded: r.isGraphDiscarded})
 	}
 }
 
@@ -106,8 +109,7 @@ func (r *recovery) createAnswer(peer *sibling) (answer *clusterwire.RecoveryAnsw
 	}
 	answer.Term, _ = r.Log.GetVote()
 	answer.Chain.IsConfirmed = answer.Chain.IsConfirmed && r.isComplete
-	answer.HasOwnHead, answer.ContradictsOwnHead, err = r.Application.CompareBlock(peer.queriedHead)
-	if err != nil {
+	if err := r.compareQueriedHead(peer, answer); err != nil {
 		return nil, err
 	}
 	if r.consensus.isLeader() {
@@ -118,6 +120,12 @@ func (r *recovery) createAnswer(peer *sibling) (answer *clusterwire.RecoveryAnsw
 }
 
 func (r *recovery) handleAnswer(peer *sibling, answer *clusterwire.RecoveryAnswer) error {
+	if r.isComplete {
+		if answer.HasOwnHead {
+			r.releaseGraph()
+		}
+		return nil
+	}
 	// Any answer covers what this node had acknowledged. Under load, the latest might never be reached.
 	if earlier := peer.answer; earlier != nil && earlier.Last.Term == answer.Last.Term {
 		answer.Last.Index = min(answer.Last.Index, earlier.Last.Index)
@@ -168,7 +176,7 @@ func (r *recovery) findVoucher() *sibling {
 func (r *recovery) adoptTerm() error {
 	partner := r.findVoucher()
 	isAnswerMissing := r.findSilentSibling() != nil && partner == nil
-	if r.consensus.isStarted() || isAnswerMissing && !r.isOverridden || r.isSelfOutvoted() || r.isGraphHeld() {
+	if r.consensus.isStarted() || isAnswerMissing && !r.isOverridden || r.isSelfOutvoted() || r.isHistoryUnverified {
 		return nil
 	}
 	storedTerm, vote := r.Log.GetVote()

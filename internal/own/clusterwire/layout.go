@@ -164,6 +164,7 @@ func (m *RecoveryQuery) code(c *binenc.Codec) {
 	c.CodeArray(m.OwnHead.Creator[:])
 	c.CodeInteger(&m.OwnHead.Sequence)
 	c.CodeArray(m.OwnHead.Hash[:])
+	c.CodeBool(&m.IsGraphDiscarded)
 }
 
 func (m *RecoveryAnswer) code(c *binenc.Codec) {

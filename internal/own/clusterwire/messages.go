@@ -125,6 +125,8 @@ type AppliedState struct {
 type RecoveryQuery struct {
 	// OwnHead is the last own block in the sender's graph, while it must be verified.
 	OwnHead block.ID
+	// IsGraphDiscarded reports that the sender will not show its graph, which disagrees with its own log.
+	IsGraphDiscarded bool
 }
 
 // RecoveryAnswer answers RecoveryQuery.

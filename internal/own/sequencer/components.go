@@ -19,6 +19,9 @@ type clusterNode interface {
 	History() uint64
 	BeginHistory() error
 	FindNodeWithoutTerm() int
+	IsGraphHeld() bool
+	ReleaseGraph()
+	DiscardGraph()
 	IsRecovered() bool
 	IsCaughtUp() bool
 	YieldLeadership(reason string)
@@ -143,6 +146,7 @@ func (s *Sequencer) createConfirmer(options *Options, node clusterNode, processI
 		graph:           s.graph,
 		operations:      s.operations,
 		logger:          options.Logger,
+		store:           options.Store,
 		getStoreHead:    s.getStoreHead,
 		processID:       processID,
 		reports:         newPeerReports(s.executor, s.graph),

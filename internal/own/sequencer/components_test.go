@@ -353,6 +353,7 @@ func (*deposedLeader) AppliedTerm() uint64 { return 1 }
 
 func (l *deposedLeader) AwaitBarrier(_ cluster.Request, run func() error) { l.passBarrier = run }
 
+func (f *fixture) IsGraphHeld() bool                     { return false }
 func (f *fixture) ListPeers() []block.MemberID           { return nil }
 func (f *fixture) ListPeerReports() []replica.PeerReport { return nil }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
@@ -21,6 +22,8 @@ const (
 	maxRememberedRestarts = 64
 	// maxStoreLeadTicks is how long the block store may be ahead of the applied chain without a check.
 	maxStoreLeadTicks = 4
+
+	conflictingBlockFormat = "the graph holds own block %s, and the log has committed another at that sequence"
 )
 
 // confirmer keeps the organization from signing a sequence twice. Raft
@@ -32,6 +35,7 @@ type confirmer struct {
 	executor        *cluster.Executor
 	node            clusterNode
 	chain           *ownchain.Chain
+	store           *blockstore.Store
 	graph           Graph
 	operations      *operationTable
 	logger          *slog.Logger
@@ -73,6 +77,8 @@ type confirmer struct {
 	// unappliedBlock is an own block in the store that the chain has lacked since unappliedTick.
 	unappliedBlock block.ID
 	unappliedTick  uint64
+	// heldTicks counts while a held graph continues an unconfirmed chain.
+	heldTicks int
 }
 
 func (c *confirmer) override() error {
@@ -213,6 +219,7 @@ func (c *confirmer) tick() error {
 		c.logger.Error("signing has stopped", "reason", c.describeAlarm())
 	}
 	c.wasBarred = isBarred
+	c.tickHeldGraph()
 	if _, err := c.checkOwnBlocks(); err != nil {
 		return err
 	}
@@ -391,9 +398,7 @@ func (c *confirmer) checkOwnBlocks() (block.ID, error) {
 		}
 		c.checkedHead = storeHead
 		if committed != storeHead {
-			c.raiseAlarm(
-				fmt.Sprintf("the graph holds own block %s, and the log has committed another at that sequence", storeHead),
-			)
+			c.raiseAlarm(fmt.Sprintf(conflictingBlockFormat, storeHead))
 		}
 	case !c.isConfirmed || !c.node.IsCaughtUp() || c.unappliedBlock.Sequence <= headSequence:
 		c.unappliedBlock, c.unappliedTick = storeHead, tickCount
@@ -424,6 +429,9 @@ func (c *confirmer) checkUnappliedBlock(id block.ID, onUncommitted func(headSequ
 // raiseAlarm stops signing until the node restarts.
 func (c *confirmer) raiseAlarm(reason string) {
 	if c.alarm == "" {
+		if c.node.IsGraphHeld() && !c.isExcluded {
+			reason += heldGraphHint
+		}
 		c.alarm = reason
 		c.logger.Error("signing has stopped", "reason", reason)
 		c.onAlarm()

@@ -296,6 +296,9 @@ func (s *Sequencer) advance() error {
 	if err := s.node.Advance(); err != nil {
 		return err
 	}
+	if err := s.confirmer.compareHeldGraph(); err != nil {
+		return err
+	}
 	if err := s.agreement.advance(); err != nil {
 		return err
 	}

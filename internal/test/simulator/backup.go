@@ -115,11 +115,46 @@ func (o *Organization) listChainHolders() (holders []*Organization) {
 	return holders
 }
 
+func (o *Organization) isApplicant() bool {
+	return o.index > 0 && o.index == o.simulation.config.Applicant
+}
+
+// configureUnspreadAdmission plays the operator, who gives the restored nodes the applicant's admission if they would
+// otherwise be content with the reports of peers that lack it. The applicant itself may be down while they wait.
+func (o *Organization) configureUnspreadAdmission(applicant *Organization) {
+	isAware := func(node *Node) bool {
+		_, isMember := node.Core().Replica.Roster().Member(applicant.ID)
+		return isMember
+	}
+	isAwarePeer := func(peer peering) bool {
+		running := peer.organization.listRunning()
+		return peer.organization != applicant && peer.organization.isHonest && len(running) == network.NodeCount &&
+			!slices.ContainsFunc(running, func(node *Node) bool { return !isAware(node) })
+	}
+	if len(o.peers) > 1 && !slices.ContainsFunc(o.peers, isAwarePeer) {
+		o.roster = applicant.roster
+	}
+}
+
 // markSnapshot returns snapshot with the mark of a restore. It uses a disk of its own, since a node's can be full.
 func (n *Node) markSnapshot(snapshot *simdisk.Snapshot) *simdisk.Snapshot {
 	disk := simdisk.New(0)
 	disk.Restore(snapshot)
 	n.simulation.check(n, datadir.Marks{FS: disk.FS(), Path: dataDirectory}.MarkRestored())
+	return disk.TakeSnapshot()
+}
+
+// replaceOwnChain returns snapshot with the own chain of source, as if that had a volume of its own.
+func (n *Node) replaceOwnChain(snapshot, source *simdisk.Snapshot) *simdisk.Snapshot {
+	disk, sourceDisk, directory := simdisk.New(0), simdisk.New(0), path.Join(dataDirectory, datadir.Own)
+	disk.Restore(snapshot)
+	sourceDisk.Restore(source)
+	n.simulation.check(n, errors.Join(disk.FS().RemoveAll(directory), disk.FS().MkdirAll(directory, 0o700)))
+	names, _ := sourceDisk.FS().List(directory) // An empty disk has no such directory.
+	for _, name := range names {
+		data, err := durable.ReadFile(sourceDisk.FS(), path.Join(directory, name))
+		n.simulation.check(n, errors.Join(err, durable.ReplaceFile(disk.FS(), path.Join(directory, name), data)))
+	}
 	return disk.TakeSnapshot()
 }
 

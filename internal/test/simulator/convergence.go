@@ -96,7 +96,8 @@ func (s *Simulation) listHonestHeads() (heads []block.ID) {
 			}
 		}
 		for _, node := range nodes {
-			if exposed := node.Core().Store.Durable().Head(creator.ID); exposed.Sequence > head.Sequence {
+			exposed := node.Core().Store.Durable().Head(creator.ID)
+			if exposed.Sequence > head.Sequence && (node.organization != creator || !node.isWithholdingLostBlocks()) {
 				head = exposed
 			}
 		}

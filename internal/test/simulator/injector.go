@@ -254,8 +254,12 @@ func (i *injector) restoreOrganization(target *Node) func() {
 		o.Start()
 		return nil
 	}
-	// Without the mark, the nodes take snapshots for a restart.
-	backup.isMarked = backup.isMarked || 2*len(holders) <= len(o.peers) || i.random.IntN(2) == 0
+	// Without the mark, the nodes take snapshots for a restart, and ask only the peers in their restored roster.
+	founders := slices.DeleteFunc(slices.Clone(holders), (*Organization).isApplicant)
+	backup.isMarked = backup.isMarked || 2*len(founders) <= len(o.peers) || i.random.IntN(2) == 0
+	if len(founders) == 0 {
+		o.configureUnspreadAdmission(holders[0])
+	}
 	if backup.isMarked {
 		i.discarded = append(i.backups[o], o.SnapshotDisks())
 	} else {
@@ -297,7 +301,12 @@ func (i *injector) interruptRestore(o *Organization, holders []*Organization) fu
 
 func (i *injector) rollBackAcrossRestore(target *Node) {
 	i.counts["rollback to before a restore"]++
-	target.RollBack(selectOne(i.random, i.discarded...).Disks[target.peer.NodeIndex])
+	snapshot := selectOne(i.random, i.discarded...).Disks[target.peer.NodeIndex]
+	if i.random.IntN(3) == 0 {
+		i.counts["old graph beside a current log"]++
+		snapshot = target.replaceOwnChain(snapshot, target.Disk.TakeSnapshot())
+	}
+	target.RollBack(snapshot)
 	target.isFromBeforeRestore = true
 }
 

@@ -313,12 +313,15 @@ func (n *Node) inspectBlocks() {
 	n.simulation.check(n, err)
 }
 
-// isWithholdingLostBlocks reports that the disk has own blocks that a restore has lost, and that its node has not
-// joined its siblings. Those blocks may contradict the chain.
+// isWithholdingLostBlocks reports that the disk has own blocks that a restore has lost, which may contradict the
+// chain, and that its node uses no link, gives no negative answer and would not show them to a client.
 func (n *Node) isWithholdingLostBlocks() bool {
-	o := n.organization
-	return n.isFromBeforeRestore && n.Core().Store.Durable().Head(o.ID).Sequence > o.restoredSequence &&
-		n.Core().Sequencer.Status().Term == 0
+	if !n.isFromBeforeRestore {
+		return false
+	}
+	graph, head := n.Core().Replica, n.Core().Store.Durable().Head(n.organization.ID)
+	return head.Sequence > n.organization.restoredSequence && len(graph.Status().Links) == 0 && !graph.IsRecovered() &&
+		len(graph.SelectUnconfirmed([]block.ID{head})) > 0
 }
 
 // checkNothingRetracted compares a starting node with its previous process.

@@ -64,7 +64,7 @@ func (s *Simulation) newOrganization(index int, member *testnetwork.Member) *Org
 	}
 	s.checker.AddMember(o.ID, testnetwork.PublicKey(member.RootKey), o.isHonest)
 	o.roster = s.keys.Roster
-	if index > 0 && index == s.config.Applicant {
+	if o.isApplicant() {
 		o.roster = testnetwork.Must(o.roster.Apply(s.admission))
 	}
 	o.addKey(member.SigningKey)

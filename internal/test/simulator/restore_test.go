@@ -1,14 +1,10 @@
 package simulator
 
 import (
-	"path"
 	"testing"
 	"time"
 
-	"github.com/salvora/blocklace/internal/base/durable"
-	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
-	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 func TestRestoredOrganizationWaitsForTheOnlyPeerWithItsLastBlock(t *testing.T) {
@@ -163,12 +159,7 @@ func TestDiscardedBlocksStayWithheldBesideASecondFault(t *testing.T) {
 				node.RollBack(node.markSnapshot(current.Disks[1+index]))
 			}
 		default:
-			source, directory := simdisk.New(0), path.Join(dataDirectory, datadir.Own)
-			source.Restore(current.Disks[0])
-			for _, name := range testnetwork.Must(source.FS().List(directory)) {
-				data := testnetwork.Must(durable.ReadFile(source.FS(), path.Join(directory, name)))
-				s.check(stale, durable.ReplaceFile(stale.Disk.FS(), path.Join(directory, name), data))
-			}
+			stale.Disk.Restore(stale.replaceOwnChain(snapshot, current.Disks[0]))
 		}
 		o.Start()
 		s.Clock.RunFor(20 * time.Second) // The checker fails the run at a proof against the organization.
@@ -237,4 +228,67 @@ func TestDiskFromBeforeARestoreStopsNoSiblingWhoseClockWentBack(t *testing.T) {
 	s.Clock.RunFor(5 * time.Second) // The run fails if a node stops as superseded.
 	o.appendAndWait(1)
 	s.CheckFinalState()
+}
+
+func TestOldGraphBesideACurrentLogShowsNoDiscardedBlock(t *testing.T) {
+	t.Parallel()
+	const discardedCount = 3
+	for variant := range 12 {
+		// The chain after the restore is shorter than the discarded one, or longer.
+		appendCount, isJointRestart := []int{discardedCount - 2, discardedCount + 2}[variant&1], variant&2 != 0
+		s := startScenario(t, Config{OrganizationCount: 2})
+		o, stale := s.Organizations[0], s.Organizations[0].Nodes[variant/4]
+		snapshot := o.restoreWithoutBlocks(stale, discardedCount)
+		o.appendAndWait(appendCount)
+		s.WaitForSync()
+
+		if isJointRestart {
+			o.PowerOff()
+		}
+		stale.RollBack(stale.replaceOwnChain(snapshot, stale.Disk.TakeSnapshot()))
+		stale.isFromBeforeRestore, o.keepsDiscardedDisks = true, true
+		for range 2 {
+			stale.Kill()
+			o.Start()
+			s.Clock.RunFor(5 * time.Second)
+			o.appendAndWait(1)
+		}
+		o.keepsDiscardedDisks = false
+		s.CheckFinalState()
+	}
+}
+
+func TestOldGraphThatContinuesAnIdleChainStopsNoRestartedSibling(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 2})
+	o, stale, restarted := s.Organizations[0], s.Organizations[0].Nodes[0], s.Organizations[0].Nodes[1]
+	snapshot := o.restoreWithoutBlocks(stale, 3)
+	stale.RollBack(stale.replaceOwnChain(snapshot, stale.Disk.TakeSnapshot()))
+	stale.isFromBeforeRestore, o.keepsDiscardedDisks = true, true
+	stale.Start()
+	s.Clock.RunFor(3 * time.Second)
+	restarted.Kill()
+	restarted.Start()
+	if !s.Clock.RunUntil(SyncTimeout, restarted.IsReady) {
+		t.Fatalf("%v is not ready\n%s", restarted, s.describeNodes())
+	}
+	o.appendAndWait(1)
+	o.keepsDiscardedDisks = false
+	s.CheckFinalState()
+}
+
+// restoreWithoutBlocks makes a restore lose blockCount blocks, and returns the earlier disk of stale, which has them.
+func (o *Organization) restoreWithoutBlocks(stale *Node, blockCount int) *simdisk.Snapshot {
+	s, backup := o.simulation, o.takeMarkedBackup()
+	heal := s.Isolate(o.Nodes...)
+	o.appendAndWait(blockCount)
+	s.Clock.RunFor(5 * time.Second)
+	snapshot := stale.Disk.TakeSnapshot()
+	o.PowerOff()
+	s.Clock.RunFor(5 * time.Second)
+	heal()
+	o.RestoreAll(backup)
+	o.Start()
+	s.WaitUntilReady()
+	return snapshot
 }
