@@ -72,6 +72,13 @@ def encode_base64(data):
     return base64.b64encode(data).decode()
 
 
+def encode_varint(value):
+    output = b""
+    while value > 127:
+        output, value = output + bytes([value & 127 | 128]), value >> 7
+    return output + bytes([value])
+
+
 def get_sequence(block_id):
     return int(block_id.split(":")[1])
 
@@ -422,8 +429,3 @@ class Appender:
                 self.errors[code], position = self.errors.get(code, 0) + 1, position + 1
                 time.sleep(0.02)
             time.sleep(interval_s)
-
-    def stop_appends(self):
-        self.is_stopped = True
-        self.thread.join()
-        return self.ids
