@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -75,7 +76,7 @@ func probeLoop(loop eventloop.Loop) error {
 func (n *node) checkReadiness() []check {
 	opened, err := n.getInstance()
 	if err == nil {
-		err = opened.api.CheckAccessLog()
+		err = cmp.Or(opened.api.CheckAccessLog(), n.reads.checkStall())
 	}
 	if err != nil {
 		return []check{{"storage", err}}
@@ -119,6 +120,9 @@ func (i *instance) getHostStatus() apiserver.HostStatus {
 		status.Problems = append(status.Problems, "graph.archive_directory: "+err.Error())
 	}
 	status.BarredReason = i.Replica.DescribeBar(i.node.setup.Load().Self.Member)
+	if i.node.reads.checkStall() != nil {
+		return status // ListRetiredKeys can read the log.
+	}
 	for _, retired := range i.ListRetiredKeys() {
 		status.RetiredKeys = append(status.RetiredKeys,
 			&lacev1.RetiredKey{Key: retired.Key.String(), Removable: retired.IsRemovable})

@@ -97,6 +97,7 @@ func (i *instance) startAPI() (err error) {
 		Directory: filepath.Join(n.directory.Path, datadir.API), Logger: n.logger.With("component", "api"), Reload: n.reload,
 		Space:          &n.space.budget,
 		FS:             n.options.FS,
+		GetReadStall:   n.reads.getStall,
 		GetHostStatus:  i.getHostStatus,
 		MaxConnections: n.portLimits.CountConnections(),
 		IsReady:        func() bool { return !hasFailure(n.checkReadiness()) },

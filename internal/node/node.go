@@ -66,6 +66,7 @@ type node struct {
 	superseded chan struct{}
 
 	space     spaceState
+	reads     *readMonitor
 	traffic   transport.Counters
 	watchdog  eventloop.Watchdog
 	metrics   *metrics.Registry
@@ -103,9 +104,13 @@ func Run(ctx context.Context, settings *config.Config, options Options) error {
 	n.space.reserve = datadir.NewReserve(n.directory.Path, n.directory.MeasureSpace)
 	n.metrics = metrics.NewRegistry(n.takeSnapshot)
 	n.options.FS = n.metrics.InstrumentFS(n.options.FS, n.directory.Path)
+	isArchivePath := func(string) bool { return false }
 	if archive := LocateArchive(&settings.Graph, setup.Self); archive != "" {
-		n.options.FS = newArchiveFS(n.options.FS, archive)
+		guarded := newArchiveFS(n.options.FS, archive)
+		n.options.FS, isArchivePath = guarded, guarded.isArchivePath
 	}
+	n.reads = newReadMonitor(n.options.FS, isArchivePath)
+	n.options.FS = n.reads
 
 	stopServers, err := n.startServers()
 	if err != nil {
@@ -120,6 +125,7 @@ func Run(ctx context.Context, settings *config.Config, options Options) error {
 	// The watcher writes to the data directory, so it ends before the lock does.
 	var watcher sync.WaitGroup
 	watcher.Go(func() { n.watchSpace(ctx) })
+	watcher.Go(func() { n.reads.sampleReads(ctx, n.logger) })
 	defer watcher.Wait()
 	defer stopProbes()
 	return n.superviseCore(ctx)

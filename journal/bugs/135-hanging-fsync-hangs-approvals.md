@@ -10,7 +10,5 @@
   `failover_timeout` without a response, it leaves a node that is not ready while another is.
 - **Test.** accesslog `TestCallsEndWhileTheDiskHangsAndResumeAfterwards`; client `TestEveryMethodLeavesANodeWhoseDiskHangs`, which
   finds the methods by reflection.
-- **Failed attempts.** Not done: a handler's own reads of blocks and decision states have no timeout. Abandoning one would let it
-  outlive the store, which waits for all calls before it closes. A caller relies on its own deadline there, or on the Go client's
-  monitor.
+- **Failed attempts.** None. A handler's own reads were left without a timeout; see bug 340.
 - **Cost.** One goroutine per entry of the access log. An idle watch asks for its node's health up to four times a second.

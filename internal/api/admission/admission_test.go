@@ -17,10 +17,7 @@ func openCall(t *testing.T, controller *Controller, class Class, remoteAddress s
 	if err := controller.addCall(call); err != nil {
 		return nil, err
 	}
-	t.Cleanup(func() {
-		call.close()
-		controller.removeCall(call)
-	})
+	t.Cleanup(func() { controller.endCall(call) })
 	return request.Context(), nil
 }
 

@@ -52,6 +52,10 @@ type Call struct {
 	// HTTP/2 stream, which gRPC reports as "internal", although the call may have stored something.
 	closeConnection func()
 	isFlushed       atomic.Bool
+
+	// detachedHandler is set, under connectionMutex, if the call ends before its handler. It is closed when that does.
+	connectionMutex sync.RWMutex
+	detachedHandler <-chan struct{}
 }
 
 // RequestMemory is the memory of one request message. Each field can be released by another goroutine.
@@ -146,7 +150,7 @@ func (c *Call) RenewWriteDeadline() {
 	_ = http.NewResponseController(c.writer.ResponseWriter).SetWriteDeadline(time.Now().Add(finalWriteTimeout))
 }
 
-func (c *Call) close() {
+func (c *Call) releaseMemory() {
 	c.body.endUpload()
 	for _, account := range []*Account{&c.requests, &c.elements, &c.Responses, &c.pages} {
 		account.close()
@@ -154,6 +158,9 @@ func (c *Call) close() {
 	if c.waitBytes > 0 {
 		c.controller.waitBytes.Release(c.waitBytes)
 	}
+}
+
+func (c *Call) endResponse() {
 	c.interruptOnce.Do(func() { c.cancel(nil) })
 	controller := http.NewResponseController(c.writer.ResponseWriter)
 	if c.interrupted == nil {
@@ -233,17 +240,23 @@ type limitedStream struct {
 }
 
 func (s *limitedStream) Receive(message any) error {
-	s.call.body.prepareMessage()
 	// The request is read first, because unread data would fill the receive window that appends share.
-	if err := s.ServerStream.Receive(message); err != nil {
+	err := s.call.UseConnection(func() error {
+		s.call.body.prepareMessage()
+		return s.ServerStream.Receive(message)
+	})
+	if err != nil {
 		return err
 	}
 	return s.call.yield(s.ctx)
 }
 
+func (s *limitedStream) SendHeaders() error { return s.call.UseConnection(s.ServerStream.SendHeaders) }
+
 func (s *limitedStream) Send(message any) (err error) {
+	send := func() error { return s.ServerStream.Send(message) }
 	if s.sendsReceipts {
-		return s.ServerStream.Send(message)
+		return s.call.UseConnection(send)
 	}
 	call := s.call
 	call.releaseRequest()
@@ -266,5 +279,5 @@ func (s *limitedStream) Send(message any) (err error) {
 	if err := call.yieldBeforeResponse(s.ctx, responseBytes); err != nil {
 		return err
 	}
-	return s.ServerStream.Send(message)
+	return call.UseConnection(send)
 }

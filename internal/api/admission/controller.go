@@ -134,9 +134,23 @@ func (c *Controller) Serve(w http.ResponseWriter, request *http.Request, class C
 		WriteRefusal(w, request, err)
 		return
 	}
-	defer c.removeCall(call)
-	defer call.close()
+	defer c.endCall(call)
 	handler.ServeHTTP(&call.writer, request)
+}
+
+func (c *Controller) endCall(call *Call) {
+	if call.detachedHandler == nil {
+		defer c.removeCall(call)
+		call.releaseMemory()
+		call.endResponse()
+		return
+	}
+	call.endResponse()
+	go func() {
+		<-call.detachedHandler
+		call.releaseMemory()
+		c.removeCall(call)
+	}()
 }
 
 // WriteRefusal answers a call with err, in the call's own protocol, without reading its request.

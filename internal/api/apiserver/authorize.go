@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"errors"
 
 	"connectrpc.com/connect/v2"
 
@@ -21,13 +22,15 @@ type policy struct {
 	// showsDocuments is set if each response depends on the roster updates and proofs.
 	showsDocuments bool
 	class          admission.Class
+	// readsNoFile is set if the handler needs only memory and the own chain, which has timeouts of its own.
+	readsNoFile bool
 }
 
 // policies lists every procedure. One that is missing is refused for everyone.
 var policies = map[string]policy{
-	lacev1.LaceServiceAppendProcedure:         {right: auth.Append, class: admission.Urgent},
-	lacev1.LaceServiceBatchAppendProcedure:    {right: auth.Append, class: admission.Urgent},
-	lacev1.LaceServiceStreamAppendProcedure:   {right: auth.Append, class: admission.AppendStream},
+	lacev1.LaceServiceAppendProcedure:         {right: auth.Append, class: admission.Urgent, readsNoFile: true},
+	lacev1.LaceServiceBatchAppendProcedure:    {right: auth.Append, class: admission.Urgent, readsNoFile: true},
+	lacev1.LaceServiceStreamAppendProcedure:   {right: auth.Append, class: admission.AppendStream, readsNoFile: true},
 	lacev1.LaceServiceRecordProposalProcedure: {right: auth.Append, class: admission.Urgent},
 	lacev1.LaceServiceImportDecisionProcedure: {right: auth.Append, needs: stateRecovered, class: admission.Urgent},
 	lacev1.LaceServiceRecordVerdictProcedure:  {right: auth.Decide, needs: stateRecovered, class: admission.Urgent},
@@ -60,7 +63,7 @@ var policies = map[string]policy{
 	lacev1.LaceServiceExportProcedure: {
 		right: auth.ReadHeaders, needs: stateDocumentsCurrent, showsDocuments: true, class: admission.ReadStream,
 	},
-	lacev1.LaceServiceGetStatusProcedure: {right: auth.ReadHeaders, class: admission.Urgent},
+	lacev1.LaceServiceGetStatusProcedure: {right: auth.ReadHeaders, class: admission.Urgent, readsNoFile: true},
 	lacev1.LaceServiceGetRosterProcedure: {
 		right:          auth.ReadHeaders,
 		needs:          stateDocumentsCurrent,
@@ -79,10 +82,10 @@ var policies = map[string]policy{
 
 	lacev1.BackupPath: {right: auth.Administer}, // and auth.ReadContent
 
-	healthv1.HealthCheckProcedure: {class: admission.Anonymous},
-	healthv1.HealthWatchProcedure: {class: admission.AnonymousStream},
-	reflectionProcedure:           {acceptsAnyToken: true, class: admission.ReadStream},
-	alphaReflectionProcedure:      {acceptsAnyToken: true, class: admission.ReadStream},
+	healthv1.HealthCheckProcedure: {class: admission.Anonymous, readsNoFile: true},
+	healthv1.HealthWatchProcedure: {class: admission.AnonymousStream, readsNoFile: true},
+	reflectionProcedure:           {acceptsAnyToken: true, class: admission.ReadStream, readsNoFile: true},
+	alphaReflectionProcedure:      {acceptsAnyToken: true, class: admission.ReadStream, readsNoFile: true},
 }
 
 type sessionKey struct{}
@@ -108,12 +111,20 @@ func (s *backend) intercept(next connect.ServerFunc) connect.ServerFunc {
 		if required.needs != stateAny || required.showsDocuments {
 			stream = &barrierStream{ServerStream: stream, ctx: ctx, backend: s, policy: required}
 		}
-		err := next(ctx, spec, stream)
+		var err error
+		if required.readsNoFile {
+			err = next(ctx, spec, stream)
+		} else {
+			err = s.runWithDisk(ctx, func() error { return next(ctx, spec, stream) })
+		}
 		if err == nil {
 			return nil
 		}
 		if refusal := admission.GetRefusal(ctx); refusal != nil {
 			return refusal
+		}
+		if errors.Is(err, admission.ErrDetached) {
+			return err // The handler still owns record.
 		}
 		failure := record.reportStored(s.translateError(err))
 		if lacev1.IsDecisionOrErasure(spec.Procedure) {
@@ -121,6 +132,15 @@ func (s *backend) intercept(next connect.ServerFunc) connect.ServerFunc {
 		}
 		return failure
 	}
+}
+
+// runWithDisk runs a handler that reads files. The call ends at its deadline, and when a read of any goroutine hangs.
+func (s *backend) runWithDisk(ctx context.Context, handler func() error) error {
+	stall := s.GetReadStall()
+	if err := context.Cause(stall); err != nil {
+		return connect.NewError(connect.CodeUnavailable, err.Error())
+	}
+	return admission.GetCall(ctx).RunDetachable(ctx, stall, handler)
 }
 
 func (s *backend) checkAccess(ctx context.Context, required policy) (err error) {

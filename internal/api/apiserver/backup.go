@@ -30,9 +30,10 @@ func (s *adminService) serveBackup(w http.ResponseWriter, request *http.Request)
 	}
 	w.Header().Set("Content-Type", "application/x-tar")
 	w.Header().Set("Trailer", lacev1.BackupErrorTrailer)
-	body := &trackingWriter{ResponseWriter: w, authorize: authorize}
-	if err := s.WriteBackup(ctx, body, request.URL.Query().Get("graph") != "false"); err != nil {
-		err = cmp.Or(authorize(), err)
+	body := &trackingWriter{ResponseWriter: w, call: admission.GetCall(ctx), authorize: authorize}
+	includesGraph := request.URL.Query().Get("graph") != "false"
+	if err := s.runWithDisk(ctx, func() error { return s.WriteBackup(ctx, body, includesGraph) }); err != nil {
+		err = cmp.Or(authorize(), admission.GetRefusal(ctx), err)
 		s.Logger.Error("backup failed", "error", err)
 		if body.hasWritten {
 			w.Header().Set(lacev1.BackupErrorTrailer, err.Error())
@@ -45,14 +46,19 @@ func (s *adminService) serveBackup(w http.ResponseWriter, request *http.Request)
 // trackingWriter writes nothing once authorize fails.
 type trackingWriter struct {
 	http.ResponseWriter
+	call       *admission.Call
 	authorize  func() error
 	hasWritten bool
 }
 
-func (t *trackingWriter) Write(data []byte) (int, error) {
+func (t *trackingWriter) Write(data []byte) (count int, _ error) {
 	if err := t.authorize(); err != nil {
 		return 0, err
 	}
-	t.hasWritten = true
-	return t.ResponseWriter.Write(data)
+	err := t.call.UseConnection(func() (err error) {
+		t.hasWritten = true
+		count, err = t.ResponseWriter.Write(data)
+		return err
+	})
+	return count, err
 }

@@ -83,6 +83,8 @@ type Options struct {
 	Logger    *slog.Logger
 	// Space bounds the access log on a full disk. It may be nil.
 	Space *diskspace.Budget
+	// GetReadStall returns a context that ends once a read of the node's files hangs. It may be nil.
+	GetReadStall func() context.Context
 	// MaxConnections is the limit of the port that the server is behind, or 0.
 	MaxConnections int
 	// IsReady answers gRPC health checks. It may be nil.
@@ -136,6 +138,9 @@ func New(options Options) (*Server, error) {
 	options.FS = cmp.Or(options.FS, vfs.Default)
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.GetReadStall == nil {
+		options.GetReadStall = context.Background
 	}
 	accessLog, err := accesslog.Open(locateAccessLog(options.FS, options.Directory, options.Logger))
 	if err != nil {

@@ -46,6 +46,9 @@ func (s *adminService) GetStatus(context.Context, *lacev1.GetStatusRequest) (*la
 	if own.WaitingFor != "" {
 		response.WaitingFor = append(response.WaitingFor, own.WaitingFor)
 	}
+	if err := context.Cause(s.GetReadStall()); err != nil {
+		response.WaitingFor = append(response.WaitingFor, "its disk: "+err.Error())
+	}
 	response.Ready = s.Replica.IsRecovered() && len(response.GetWaitingFor()) == 0 && own.Alarm == ""
 	response.DecisionLag = durationpb.New(s.decisions.GetLag())
 	if waitingFor := s.decisions.DescribeWait(); waitingFor != "" && response.GetReady() {
