@@ -25,6 +25,7 @@ var ErrOutbid = fmt.Errorf("a sibling's disk says of this process: %w", ErrSuper
 // highest incarnation and certificate generation that they know of every index,
 // and admit no lower one. A node records a process durably before it answers
 // its recovery, so whatever an earlier process has done is in the answers.
+// recovery.mayAnswer has the exception for a disk that stalls.
 // See journal/fencing-and-pairing.md.
 type fence struct {
 	*Options
@@ -162,7 +163,7 @@ func (f *fence) announce() {
 	}
 	hello := clusterwire.Hello{
 		Identities: f.record.Identities, Certificates: f.record.Certificates,
-		IsStarted: f.consensus.isStarted() && f.consensus.getStallTicks() < absentWriteTicks,
+		IsStarted: f.consensus.isStarted(), IsStalled: f.consensus.getStallTicks() >= stalledWriteTicks,
 	}
 	for _, peer := range f.siblings {
 		if peer.link != nil && (hello != f.announced || !peer.hasSentHello) {

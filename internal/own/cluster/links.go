@@ -21,7 +21,7 @@ type sibling struct {
 	answer *clusterwire.RecoveryAnswer
 	// unprovenSuccessor is what its last hello named for this node's index, if it knew that only from a disk.
 	unprovenSuccessor clusterwire.Incarnation
-	// absentTicks count from when it last took part in Raft.
+	// absentTicks count from when it could last serve a recovery.
 	absentTicks int
 }
 
@@ -49,6 +49,8 @@ type session struct {
 	silentTicks int
 	// hasVoucher is from the sibling's last promise.
 	hasVoucher bool
+	// isGraphProbed reports whether the probe of a stalled sibling's graph has passed. It is nil without a probe.
+	isGraphProbed func() bool
 	// These are the sibling's requests that wait for this node's disk.
 	query          clusterwire.RecoveryQuery
 	isAnswerDue    bool

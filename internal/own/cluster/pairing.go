@@ -14,9 +14,8 @@ import (
 // since the third cannot stand in for a partner that dies before the release.
 const pairingTicks = 14
 
-// absentWriteTicks is how long writes must stall before their node announces that it is absent. Disks that share a
-// back end stall together, and the partner's stall would then stop the two that have resumed.
-const absentWriteTicks = 100
+// stalledWriteTicks is how long writes must stall before their node announces that, and answers a recovery from memory.
+const stalledWriteTicks = 100
 
 // Graph is the node's copy of the shared graph, which recovers from the same siblings as the log.
 type Graph interface {
@@ -55,8 +54,10 @@ type pairing struct {
 	releaseSerial uint64
 }
 
-// isPresent reports whether the sibling takes part in Raft on an admitted link.
-func (peer *sibling) isPresent() bool { return peer.isAdmitted && peer.hello.IsStarted }
+// isPresent reports whether the sibling takes part in Raft on an admitted link, with a working disk.
+func (peer *sibling) isPresent() bool {
+	return peer.isAdmitted && peer.hello.IsStarted && !peer.hello.IsStalled
+}
 
 // getOther returns the sibling that is not peer.
 func (all siblings) getOther(peer *sibling) *sibling {
@@ -82,7 +83,8 @@ func (p *pairing) isComplete() bool {
 }
 
 func (p *pairing) mayPairWith(peer *sibling) bool {
-	return p.recovery.isComplete && p.record.Promise == raft.None && p.consensus.getStallTicks() < maxWriteTicks &&
+	hasWorkingDisk := p.record.isDurable() && p.consensus.getStallTicks() < maxWriteTicks
+	return p.recovery.isComplete && p.record.Promise == raft.None && hasWorkingDisk &&
 		peer.isPresent() && p.siblings.getOther(peer).absentTicks >= pairingTicks
 }
 
@@ -90,8 +92,12 @@ func (p *pairing) mayPairWith(peer *sibling) bool {
 func (p *pairing) tick() {
 	for _, peer := range p.siblings {
 		peer.absentTicks++
-		if peer.isPresent() {
+		if peer.isPresent() || p.probeStalledSibling(peer) {
 			peer.absentTicks = 0
+		}
+		// An idle node's disk can hang unnoticed, and its offer would bind the partner to it.
+		if peer.absentTicks == pairingTicks/2 {
+			p.record.isRewriteDue = true
 		}
 	}
 	for _, peer := range p.siblings {
@@ -105,6 +111,19 @@ func (p *pairing) tick() {
 			peer.send(&clusterwire.Promise{Position: p.getPosition(), HasVoucher: p.record.Voucher == peer.getRaftID()})
 		}
 	}
+}
+
+// probeStalledSibling reports whether a sibling whose disk stalls has just given its frontier, which is all that a
+// recovery needs of it besides an answer from memory. A pairing would exclude it beyond its stall if a partner died.
+func (p *pairing) probeStalledSibling(peer *sibling) (isPassed bool) {
+	if !peer.isAdmitted || !peer.hello.IsStalled || peer.pendingPromise != nil {
+		return false
+	}
+	isPassed = peer.isGraphProbed != nil && peer.isGraphProbed()
+	if isPassed || peer.isGraphProbed == nil {
+		peer.isGraphProbed = p.Graph.StartPartnerBarrier(peer.nodeIndex)
+	}
+	return isPassed
 }
 
 // getPosition returns a position that covers this node's log, and its votes too.
@@ -130,6 +149,7 @@ func (p *pairing) handlePromise(peer *sibling, promise *clusterwire.Promise) {
 	// Under load, a later position might never be reached.
 	if peer.pendingPromise == nil && p.record.Voucher != peer.getRaftID() {
 		peer.pendingPromise, peer.holdsPromisedGraph = promise, p.Graph.StartPartnerBarrier(peer.nodeIndex)
+		peer.isGraphProbed = nil // The new barrier has ended it.
 	}
 }
 

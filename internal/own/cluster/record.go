@@ -103,11 +103,15 @@ type recordFile struct {
 	options   *Options
 	written   record
 	isWriting bool
+	// isRewriteDue requests a write of the unchanged record.
+	isRewriteDue bool
+	// durableTick is the last tick at which the record was durable.
+	durableTick uint64
 	// durableIncarnation is this node's in the file.
 	durableIncarnation clusterwire.Incarnation
-	// isFileWithoutVoucher is set while this process's last completed write had no voucher.
-	isFileWithoutVoucher bool
-	onWritten            func()
+	// These are set while this process's last completed write had no voucher, or no promise.
+	isFileWithoutVoucher, isFileWithoutPromise bool
+	onWritten                                  func()
 }
 
 // openRecordFile treats a corrupt file as a rollback, which recovery expects of any disk.
@@ -122,25 +126,38 @@ func openRecordFile(options *Options) (*recordFile, error) {
 	return &recordFile{record: stored, options: options, written: stored, durableIncarnation: incarnation}, nil
 }
 
-func (f *recordFile) isDurable() bool { return !f.isWriting && f.record == f.written }
+func (f *recordFile) isDurable() bool {
+	return !f.isWriting && !f.isRewriteDue && f.record == f.written
+}
+
+// getPendingTicks returns for how long the record has not been durable.
+func (f *recordFile) getPendingTicks() uint64 { return f.options.Executor.TickCount() - f.durableTick }
 
 // isDurablyWithoutVoucher reports that no crash can bring back a voucher, whatever else is being written.
 func (f *recordFile) isDurablyWithoutVoucher() bool {
 	return f.isFileWithoutVoucher && f.written.Voucher == raft.None && f.Voucher == raft.None
 }
 
+// isDurablyUnpaired reports that no crash can bring back a voucher or a promise.
+func (f *recordFile) isDurablyUnpaired() bool {
+	return f.isDurablyWithoutVoucher() && f.isFileWithoutPromise && f.written.Promise == raft.None && f.Promise == raft.None
+}
+
 func (f *recordFile) startWrite() {
-	if f.isWriting || f.record == f.written {
+	if f.isDurable() {
+		f.durableTick = f.options.Executor.TickCount()
+	}
+	if f.isWriting || f.isDurable() {
 		return
 	}
-	f.isWriting = true
+	f.isWriting, f.isRewriteDue = true, false
 	f.written = f.record
 	data := f.encode()
 	f.options.Executor.Offload(func() error {
 		return durable.ReplaceFile(f.options.FS, filepath.Join(f.options.Directory, RecordFileName), data)
 	}, func() error {
 		f.isWriting, f.durableIncarnation = false, f.written.Incarnations[f.options.Self.NodeIndex]
-		f.isFileWithoutVoucher = f.written.Voucher == raft.None
+		f.isFileWithoutVoucher, f.isFileWithoutPromise = f.written.Voucher == raft.None, f.written.Promise == raft.None
 		f.onWritten()
 		return nil
 	})

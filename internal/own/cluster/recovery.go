@@ -78,15 +78,28 @@ func (r *recovery) tick() {
 
 // query is repeated, because a sibling can lose the uncommitted end of the log that it reported.
 func (r *recovery) query(peer *sibling) {
-	if !r.isComplete || r.isGraphHeld() {
-		peer.send(&clusterwire.RecoveryQuery{OwnHead: r.unverifiedHead, IsGraphDiscarded: r.isGraphDiscarded})
+	if r.isComplete && !r.isGraphHeld() {
+		return
 	}
+	// One sibling's disk must know every process, and both must know an empty replacement.
+	other := r.siblings.getOther(peer).answer
+	peer.send(&clusterwire.RecoveryQuery{
+		OwnHead: r.unverifiedHead, IsGraphDiscarded: r.isGraphDiscarded,
+		AcceptsVolatile: other != nil && !other.IsVolatile && r.Log.Last().Index > 0,
+	})
 }
 
-// answerQueries waits until the record, which names the process that asks, is durable.
+// mayAnswer waits until the record, which names the process that asks, is durable. If the disk stalls, the node answers
+// from memory, so that its siblings need not pair. A crash must then bring back no voucher, which would contradict
+// the answer, and no promise, with which the node could recover from the earlier process alone.
+func (r *recovery) mayAnswer(query *clusterwire.RecoveryQuery) bool {
+	isStalled := max(r.consensus.getStallTicks(), r.record.getPendingTicks()) >= stalledWriteTicks
+	return r.record.isDurable() || query.AcceptsVolatile && isStalled && r.isComplete && r.record.isDurablyUnpaired()
+}
+
 func (r *recovery) answerQueries() error {
 	for _, peer := range r.siblings {
-		if !peer.isAnswerDue || !r.record.isDurable() {
+		if !peer.isAnswerDue || !r.mayAnswer(&peer.query) {
 			continue
 		}
 		answer, err := r.createAnswer(peer)
@@ -106,6 +119,7 @@ func (r *recovery) createAnswer(peer *sibling) (answer *clusterwire.RecoveryAnsw
 		HasPromise: r.record.Promise == peer.getRaftID(),
 		HasVoucher: r.record.Voucher == peer.getRaftID(),
 		IsExcluded: r.record.excludes(peer),
+		IsVolatile: !r.record.isDurable(),
 	}
 	answer.Term, _ = r.Log.GetVote()
 	answer.Chain.IsConfirmed = answer.Chain.IsConfirmed && r.isComplete

@@ -99,6 +99,7 @@ func (m *Hello) code(c *binenc.Codec) {
 	}
 	m.Certificates.Code(c)
 	c.CodeBool(&m.IsStarted)
+	c.CodeBool(&m.IsStalled)
 }
 
 // Code reads or writes the certificates.
@@ -165,6 +166,7 @@ func (m *RecoveryQuery) code(c *binenc.Codec) {
 	c.CodeInteger(&m.OwnHead.Sequence)
 	c.CodeArray(m.OwnHead.Hash[:])
 	c.CodeBool(&m.IsGraphDiscarded)
+	c.CodeBool(&m.AcceptsVolatile)
 }
 
 func (m *RecoveryAnswer) code(c *binenc.Codec) {
@@ -177,6 +179,7 @@ func (m *RecoveryAnswer) code(c *binenc.Codec) {
 	c.CodeBool(&m.Chain.IsEmpty)
 	c.CodeBool(&m.HasOwnHead)
 	c.CodeBool(&m.ContradictsOwnHead)
+	c.CodeBool(&m.IsVolatile)
 }
 
 func (m *ConfirmationQuery) code(c *binenc.Codec) {

@@ -43,8 +43,8 @@ type Hello struct {
 	Identities
 	// Certificates prove Identities.Generations, which the holder of a leaked mesh key could otherwise invent.
 	Certificates Certificates
-	// IsStarted reports that the sender takes part in Raft, and that its disk does not hang.
-	IsStarted bool
+	// IsStarted reports that the sender takes part in Raft, and IsStalled that its disk hangs or is very slow.
+	IsStarted, IsStalled bool
 	// Ages has the time, in microseconds, since each of Identities.Incarnations was drawn. It is 0 for one that the
 	// sender knows only from a disk.
 	Ages [network.NodeCount]uint64
@@ -127,6 +127,8 @@ type RecoveryQuery struct {
 	OwnHead block.ID
 	// IsGraphDiscarded reports that the sender will not show its graph, which disagrees with its own log.
 	IsGraphDiscarded bool
+	// AcceptsVolatile lets a receiver whose disk stalls answer before its record of the sender is durable.
+	AcceptsVolatile bool
 }
 
 // RecoveryAnswer answers RecoveryQuery.
@@ -143,6 +145,8 @@ type RecoveryAnswer struct {
 	// HasOwnHead reports that the sender's chain holds the OwnHead of the query, and ContradictsOwnHead another block
 	// at its sequence.
 	HasOwnHead, ContradictsOwnHead bool
+	// IsVolatile reports that a crash can make the sender forget the receiver's process.
+	IsVolatile bool
 }
 
 // ChainState is what a node knows about the end of the own chain.

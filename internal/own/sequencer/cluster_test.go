@@ -64,11 +64,12 @@ type node struct {
 	loop    *scheduler.Loop
 	store   *blockstore.Store
 	// fetchedCount of cluster.published are in store.
-	fetchedCount  int
-	isRunning     bool
-	isGateClosed  bool
-	tips          []block.ID
-	unlinkedPeers []block.MemberID
+	fetchedCount   int
+	isRunning      bool
+	isGateClosed   bool
+	isGraphBlocked bool
+	tips           []block.ID
+	unlinkedPeers  []block.MemberID
 	// laterPeers are peers that the roster lacks.
 	laterPeers      []block.MemberID
 	failures        []error
@@ -226,10 +227,13 @@ func (n *node) GetReferenceLimit(block.MemberID) quota.ReferenceLimit {
 	return quota.NoReferenceLimit()
 }
 
-func (n *node) RecoverFromOneSibling(int)           {}
-func (n *node) ResumeRecovery()                     {}
-func (n *node) SetExcludedSiblings(uint32)          {}
-func (n *node) StartPartnerBarrier(int) func() bool { return func() bool { return true } }
+func (n *node) RecoverFromOneSibling(int)  {}
+func (n *node) ResumeRecovery()            {}
+func (n *node) SetExcludedSiblings(uint32) {}
+
+func (n *node) StartPartnerBarrier(nodeIndex int) func() bool {
+	return func() bool { return !n.cluster.nodes[nodeIndex].isGraphBlocked }
+}
 
 func (n *node) CheckCurrent() error { return n.staleness }
 func (n *node) GetQuotaRoom() quota.Room {

@@ -124,3 +124,95 @@ func TestWaitForAPartnerWhoseDiskHangsIsNamedAndCanBeOverridden(t *testing.T) {
 	c.waitUntil("two ready nodes", func() bool { return leader.isReady() && third.isReady() })
 	third.appendRecords(1)
 }
+
+func TestNodeWhoseDiskHasRecoveredReplacesASiblingThatDiedMeanwhile(t *testing.T) {
+	for name, setStalled := range map[string]func(*node, bool){
+		"hanging": func(n *node, isStalled bool) { n.loop.SetJobsHanging(isStalled) },
+		"slow": func(n *node, isStalled bool) {
+			if n.setSyncDuration(0); isStalled {
+				n.setSyncDuration(3300 * time.Millisecond)
+			}
+		},
+	} {
+		for _, isRestarted := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				c := startCluster(t, 1)
+				survivor, dead, stalled := c.getRoles()
+				setStalled(stalled, true)
+				c.clock.Repeat(time.Second, func() { survivor.startAppend(c.newRequest()) })
+				c.clock.RunFor(30 * time.Second)
+				if isRestarted {
+					survivor.kill()
+					survivor.start()
+					c.waitUntil("the restarted node", survivor.isReady)
+				}
+				survivor.appendRecords(3)
+				c.clock.RunFor(5 * time.Second)
+				dead.kill()
+				c.clock.RunFor(5 * time.Second)
+				setStalled(stalled, false)
+				c.waitUntil("two ready nodes", func() bool { return survivor.isReady() && stalled.isReady() })
+				stalled.appendRecords(1)
+				dead.start()
+				c.checkAcknowledged()
+			})
+		}
+	}
+}
+
+func TestSiblingsPairIfAStalledNodeCannotReportItsGraph(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, partner, stalled := c.getRoles()
+	stalled.loop.SetJobsHanging(true)
+	leader.appendRecords(1)
+	c.clock.RunFor(30 * time.Second)
+	if leader.Status().HasPairingState {
+		t.Fatal("the leader has paired although the stalled node reports its graph")
+	}
+	stalled.isGraphBlocked = true
+	c.waitUntil("the pairing", func() bool { return leader.Status().IsPaired && partner.Status().IsPaired })
+}
+
+func TestNodeRestartsBesideAnIdleSiblingWhoseDiskHangs(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, restarted, stalled := c.getRoles()
+	leader.appendRecords(1)
+	c.clock.RunFor(5 * time.Second)
+	stalled.loop.SetJobsHanging(true)
+	restarted.kill()
+	c.clock.RunFor(5 * time.Second)
+	restarted.start()
+	c.clock.RunFor(5 * time.Second)
+	restarted.checkWaiting("an answer from node")
+	c.waitUntil("the restarted node", restarted.isReady)
+	restarted.appendRecords(1)
+}
+
+func TestAnswerFromMemoryStartsNoNodeThatTooFewDisksKnow(t *testing.T) {
+	for name, restart := range map[string]func(restarted, other *node){
+		"empty replacement": func(restarted, _ *node) {
+			restarted.kill()
+			restarted.disk.Wipe()
+			restarted.start()
+		},
+		"two stalled disks": func(restarted, other *node) {
+			other.loop.SetJobsHanging(true)
+			restarted.kill()
+			restarted.start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1)
+			leader, restarted, stalled := c.getRoles()
+			stalled.loop.SetJobsHanging(true)
+			leader.appendRecords(1)
+			c.clock.RunFor(20 * time.Second)
+			restart(restarted, leader)
+			c.clock.RunFor(time.Minute)
+			restarted.checkWaiting("an answer from node")
+			leader.loop.SetJobsHanging(false)
+			stalled.loop.SetJobsHanging(false)
+			c.checkAcknowledged()
+		})
+	}
+}
