@@ -28,8 +28,8 @@ import (
 
 const (
 	rejoinPollInterval = 100 * time.Millisecond
-	// resignTimeout bounds the wait of a stopping leader for its successor.
-	resignTimeout = time.Second
+	// resignTimeout bounds the wait of a stopping node for its siblings. It exceeds the timeout of a silent link.
+	resignTimeout = 5 * time.Second
 )
 
 // instance is one opening of the data directory, with everything that depends on it.

@@ -49,6 +49,9 @@ type session struct {
 	silentTicks int
 	// hasVoucher is from the sibling's last promise.
 	hasVoucher bool
+	// isStopping is set by its StopQuery, and stopAnswer is its latest answer to this node's.
+	isStopping bool
+	stopAnswer *clusterwire.StopAnswer
 	// isGraphProbed reports whether the probe of a stalled sibling's graph has passed. It is nil without a probe.
 	isGraphProbed func() bool
 	// These are the sibling's requests that wait for this node's disk.

@@ -9,6 +9,7 @@
 //	fencing.go     only the latest process of a node index counts
 //	successors.go  a process gives up its index only to one that a sibling has seen running
 //	pairing.go     two nodes that have lost the third work only with each other, so that either may restart
+//	stopping.go    a planned stop waits until the node can start again
 //	election.go    the timers are ours, and a closed link starts an election at once
 //	validation.go  input is checked, because the library trusts it
 //	consensus.go   entries apply before the local fsync, and redundant appends are not sent
@@ -125,6 +126,7 @@ type Node struct {
 	record    *recordFile
 	fence     *fence
 	pairing   *pairing
+	stopping  *stopping
 	recovery  *recovery
 	election  *election
 	progress  *progressExchange
@@ -163,6 +165,7 @@ func Open(options Options) (*Node, error) {
 		recovery:  n.recovery,
 		record:    n.record,
 	}
+	n.stopping = &stopping{siblings: n.siblings, recovery: n.recovery, record: n.record}
 	n.election = &election{Options: n.options, siblings: n.siblings, consensus: n.consensus, recovery: n.recovery}
 	n.progress = &progressExchange{Options: n.options, siblings: n.siblings, consensus: n.consensus}
 	n.batcher = &batcher{Options: n.options, siblings: n.siblings, consensus: n.consensus}
@@ -327,7 +330,8 @@ func (n *Node) YieldLeadershipTo(nodeIndex int, reason string) {
 
 // Resign prepares a planned stop: the node campaigns no more, and yields if it leads.
 func (n *Node) Resign() {
-	n.election.hasResigned = true
+	n.election.hasResigned, n.stopping.isActive = true, true
+	n.stopping.tick()
 	if n.IsLeader() {
 		n.YieldLeadership("the node is stopping")
 	}
@@ -335,6 +339,9 @@ func (n *Node) Resign() {
 
 // IsElectionPending reports whether a transfer or an election is in progress that the siblings can complete.
 func (n *Node) IsElectionPending() bool { return n.election.isPending() }
+
+// IsPairingPending reports, after Resign, whether a stop now could keep this node or its siblings waiting.
+func (n *Node) IsPairingPending() bool { return n.IsParticipating() && n.stopping.isPending() }
 
 // OverrideSiblings ends the wait for an unreachable sibling's answer or release.
 func (n *Node) OverrideSiblings() error {
@@ -355,6 +362,7 @@ func (n *Node) Tick() {
 	n.fence.announce()
 	n.election.tick()
 	n.pairing.tick()
+	n.stopping.tick()
 	n.batcher.tick(n.consensus.listResponsiveFollowers())
 	n.balancer.tick()
 	n.barriers.tick()
@@ -441,6 +449,12 @@ func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 		return nil
 	case *clusterwire.RecoveryAnswer:
 		return n.recovery.handleAnswer(peer, message)
+	case *clusterwire.StopQuery:
+		n.stopping.handleQuery(peer)
+		return nil
+	case *clusterwire.StopAnswer:
+		peer.stopAnswer = message
+		return nil
 	case *clusterwire.ConfirmationQuery, *clusterwire.SpaceReport:
 		// They withdraw a confirmation and stop appends, which a recovering node must not miss.
 		return n.options.Application.HandleMessage(peer.nodeIndex, message)

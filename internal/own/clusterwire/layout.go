@@ -46,6 +46,7 @@ var prototypes = []Message{
 	&Hello{}, &PairingOffer{}, &Promise{}, &ReleaseQuery{}, &ReleaseAnswer{},
 	&SpaceReport{}, &AppliedState{}, &SilenceNotice{}, &FrameReceipt{},
 	&ErasureQuery{}, &ErasureAnswer{},
+	&StopQuery{}, &StopAnswer{},
 }
 
 var typeBytes = func() map[reflect.Type]byte {
@@ -126,6 +127,13 @@ func (m *Promise) code(c *binenc.Codec) {
 func (m *ReleaseQuery) code(c *binenc.Codec) { c.CodeInteger(&m.Serial) }
 
 func (m *ReleaseAnswer) code(c *binenc.Codec) { c.CodeInteger(&m.Serial) }
+
+func (*StopQuery) code(*binenc.Codec) {}
+
+func (m *StopAnswer) code(c *binenc.Codec) {
+	c.CodeBool(&m.HasPromise)
+	c.CodeBool(&m.HasVoucher)
+}
 
 func (m *Raft) code(c *binenc.Codec) {
 	if !c.IsDecoding {

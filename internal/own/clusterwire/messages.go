@@ -100,6 +100,12 @@ type ReleaseQuery struct{ Serial uint64 }
 // ReleaseAnswer reports that the voucher is durably dropped, which ends the receiver's promise.
 type ReleaseAnswer struct{ Serial uint64 }
 
+// StopQuery reports that the sender is about to stop.
+type StopQuery struct{}
+
+// StopAnswer answers StopQuery with the sender's promise to the receiver, and its durable voucher for it.
+type StopAnswer struct{ HasPromise, HasVoucher bool }
+
 // Raft is a message of the Raft library.
 type Raft struct{ Message *raftpb.Message }
 

@@ -216,3 +216,51 @@ func TestAnswerFromMemoryStartsNoNodeThatTooFewDisksKnow(t *testing.T) {
 		})
 	}
 }
+
+// stopGracefully stops the node as SIGTERM does.
+func (n *node) stopGracefully() {
+	n.Resign(func() { n.cluster.clock.Schedule(0, n.kill) })
+	n.cluster.waitUntil("the stop", func() bool { return !n.isRunning })
+}
+
+func TestPlannedRestartRightAfterASiblingsFailureNeedsNoAnswerFromIt(t *testing.T) {
+	for name, fail := range map[string]func(*node){"kill": (*node).kill, "power loss": (*node).powerOff} {
+		for index := range 6 {
+			t.Run(name, func(t *testing.T) {
+				c := startCluster(t, 1)
+				dead, restarted := c.nodes[index%3], c.nodes[(index+1+index/3)%3]
+				restarted.appendRecords(3)
+				fail(dead)
+				restarted.stopGracefully()
+				restarted.start()
+				c.waitUntil("the restarted node", restarted.isReady)
+				restarted.appendRecords(1)
+				dead.start()
+				c.checkAcknowledged()
+			})
+		}
+	}
+}
+
+func TestPlannedStopBindsNoSibling(t *testing.T) {
+	c := startCluster(t, 1)
+	stopped, survivor, third := c.getRoles()
+	c.isolate(third)
+	stopped.stopGracefully()
+	c.links.Heal()
+	c.waitUntil("two ready nodes", func() bool { return survivor.isReady() && third.isReady() })
+	third.appendRecords(1)
+}
+
+func TestPlannedStopCompletesTheReleaseOfItsPartner(t *testing.T) {
+	c := startCluster(t, 1)
+	survivor, stopped, third := c.getRoles()
+	c.isolate(third)
+	c.waitUntil("the pairing", func() bool { return survivor.Status().IsPaired && stopped.Status().IsPaired })
+	stopped.setSyncDuration(time.Second)
+	c.links.Heal()
+	c.waitUntil("the start of the release", func() bool { return !survivor.Status().IsPaired })
+	stopped.stopGracefully()
+	c.waitUntil("two ready nodes", func() bool { return survivor.isReady() && third.isReady() })
+	third.appendRecords(1)
+}

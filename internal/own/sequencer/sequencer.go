@@ -38,6 +38,8 @@ import (
 const (
 	// successorPollInterval is how often a resigning leader checks for its successor.
 	successorPollInterval = 2 * time.Millisecond
+	// maxSuccessorTicks bounds the wait of a stopping node for an election.
+	maxSuccessorTicks = 7
 
 	defaultWitnessInterval = 5 * time.Second
 )
@@ -244,17 +246,18 @@ func (s *Sequencer) ExcludePeers(members []block.MemberID) {
 
 // Resign prepares a planned stop. The node campaigns no more and, if it leads,
 // transfers leadership to a sibling. done runs once the node has a new leader
-// or no sibling can take over, and at the latest after requestTimeout.
+// or no sibling can take over, and the pairing has settled. It runs at the latest after requestTimeout.
 func (s *Sequencer) Resign(done func()) {
 	s.startOperation(0, func(error) { done() }, func(request *operation) error {
 		s.node.Resign()
-		return s.awaitSuccessor(request, done)
+		return s.awaitSuccessor(request, s.executor.TickCount(), done)
 	})
 }
 
-func (s *Sequencer) awaitSuccessor(request *operation, done func()) error {
-	if s.node.IsElectionPending() && !request.IsFinished() {
-		s.executor.Schedule(successorPollInterval, func() error { return s.awaitSuccessor(request, done) })
+func (s *Sequencer) awaitSuccessor(request *operation, startTick uint64, done func()) error {
+	isElecting := s.node.IsElectionPending() && s.executor.TickCount() < startTick+maxSuccessorTicks
+	if (isElecting || s.node.IsPairingPending()) && !request.IsFinished() {
+		s.executor.Schedule(successorPollInterval, func() error { return s.awaitSuccessor(request, startTick, done) })
 	} else if request.finish() {
 		done()
 	}

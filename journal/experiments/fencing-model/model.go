@@ -55,6 +55,8 @@ type state struct {
 	usedIncarnations uint8
 	startCount       int8
 	hasClone         bool
+	// storedKnown is what node 2 knew when it last had a promise or a voucher, which rule out an answer from memory.
+	storedKnown [3]int8
 }
 
 type search struct {
@@ -106,7 +108,8 @@ func (m *search) startProcess(s state, x int) {
 	}
 	// A replaced process that was paired counts as the damaged disk for as long as it runs.
 	original := s.processes[0]
-	isStale := s.hasClone && original.status != down && (original.promise != none || original.voucher != none)
+	isStale := s.hasClone && original.status != down &&
+		(original.promise != none || original.voucher != none || m.variant == "a stalled disk forgets processes")
 	mayDamage := !isStale || x == clone || m.variant == "a disk fails while a replaced partner runs"
 	for y, other := range s.processes {
 		mayDamage = mayDamage && (!other.isDamaged || getNode(y) == getNode(x))
@@ -131,6 +134,9 @@ func (m *search) startProcess(s state, x int) {
 			continue
 		}
 		p.isDamaged, p.hasLatest, p.known = true, false, [3]int8{}
+		if x == 2 {
+			next.storedKnown = p.known
+		}
 		for _, p.promise = range choices {
 			for _, p.voucher = range choices {
 				m.visit(next, true, "start with a damaged disk", x, x)
@@ -228,6 +234,10 @@ func (m *search) exchange(s state, x, y int) {
 }
 
 func (m *search) expand(s state) {
+	stalled := s.processes[2]
+	if strings.HasPrefix(m.variant, "a stalled disk") && (stalled.promise != none || stalled.voucher != none) {
+		s.storedKnown = stalled.known
+	}
 	for x, p := range s.processes {
 		if p.status == down {
 			m.startProcess(s, x)
@@ -236,6 +246,16 @@ func (m *search) expand(s state) {
 		next := s
 		next.processes[x].stop()
 		m.visit(next, true, "crash", x, x)
+		// This covers every answer from memory that node 2 may have given.
+		if x == 2 && strings.HasPrefix(m.variant, "a stalled disk forgets processes") {
+			next.processes[x].known = s.storedKnown
+			m.visit(next, true, "crash", x, x)
+		}
+		if p.status == ready && p.promise != none && m.variant == "a promise is dropped unasked" {
+			next = s
+			next.processes[x].promise = none
+			m.visit(next, true, "drop the promise", x, x)
+		}
 		if p.status == starting {
 			m.recoverProcess(s, x)
 		}
@@ -351,7 +371,9 @@ func main() {
 	for _, variant := range []string{
 		"no fencing", "the process answered last counts", "hellos omit the third node",
 		"one answer suffices", "the own disk is trusted", "a stale voucher is kept", "the own promise is ignored",
-		"a disk fails while a replaced partner runs", "design",
+		"a disk fails while a replaced partner runs", "a promise is dropped unasked",
+		"a stalled disk forgets processes, and a disk fails beside a replaced one", "a stalled disk forgets processes",
+		"design",
 	} {
 		if *onlyVariant != "" && variant != *onlyVariant {
 			continue
