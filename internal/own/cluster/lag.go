@@ -1,5 +1,7 @@
 package cluster
 
+import "time"
+
 const (
 	// maxLagTicks is how long a barrier may take at a ready node. It leaves a request 2 s for the rest.
 	maxLagTicks = 20
@@ -22,6 +24,7 @@ type lagMonitor struct {
 
 type lagProbe struct {
 	startTick  uint64
+	startedAt  time.Time
 	isFinished bool
 }
 
@@ -32,7 +35,9 @@ func (m *lagMonitor) advance() {
 	tickCount := m.executor.TickCount()
 	// An answer from before a silence says nothing about what the leader has appended since.
 	isSilent := m.election.silentTicks >= maxSilentTicks
-	if isSilent || m.probe != nil && !m.probe.isFinished && tickCount-m.probe.startTick >= maxLagTicks {
+	// A paused process counts no ticks, so the clock tells that its latest probe is outdated.
+	if isSilent || m.probe != nil && (!m.probe.isFinished && tickCount-m.probe.startTick >= maxLagTicks ||
+		m.executor.Now().Sub(m.probe.startedAt) >= maxLagTicks*TickInterval) {
 		m.isLagging = true
 		if m.probe != nil {
 			m.probe.isFinished = true
@@ -41,7 +46,7 @@ func (m *lagMonitor) advance() {
 	if isSilent || m.probe != nil && (!m.probe.isFinished || !m.isLagging && tickCount-m.probe.startTick < lagProbeTicks) {
 		return
 	}
-	probe := &lagProbe{startTick: tickCount}
+	probe := &lagProbe{startTick: tickCount, startedAt: m.executor.Now()}
 	m.probe = probe
 	m.barriers.await(probe, func() error {
 		probe.isFinished, m.isLagging = true, false

@@ -264,3 +264,19 @@ func TestPlannedStopCompletesTheReleaseOfItsPartner(t *testing.T) {
 	c.waitUntil("two ready nodes", func() bool { return survivor.isReady() && third.isReady() })
 	third.appendRecords(1)
 }
+
+// An operator takes a ready node as the signal that the next may be stopped.
+func TestResumedNodeIsNotReadyWhileItsSiblingsExcludeIt(t *testing.T) {
+	for seed := range uint64(8) {
+		c := startCluster(t, seed)
+		leader, partner, paused := c.getRoles()
+		paused.setPaused(true)
+		c.waitUntil("the pairing", func() bool { return leader.Status().IsPaired && partner.Status().IsPaired })
+		paused.setPaused(false)
+		c.waitUntil("the loss of the leader", func() bool { return !paused.isReady() })
+		c.waitUntil("the end of all waits", func() bool { return paused.Status().WaitingFor == "" })
+		leader.kill()
+		c.waitUntil("two ready nodes", func() bool { return partner.isReady() && paused.isReady() })
+		paused.appendRecords(1)
+	}
+}
