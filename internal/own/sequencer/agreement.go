@@ -14,6 +14,9 @@ import (
 // maxUncomparedStates bounds the reports that are kept from a sibling that has applied more than this node.
 const maxUncomparedStates = 8
 
+// maxApplyLagTicks is how long a leader may take to apply what a sibling has reported as applied.
+const maxApplyLagTicks = 20
+
 // agreement keeps a node from signing what it alone has derived from the log. Raft makes the entries equal, but each
 // node computes the blocks itself, and one signature on a wrong hash convicts the organization. So a block is signed
 // only once a sibling has reported the same hash for it or for a later block. See journal/applied-state.md.
@@ -35,6 +38,8 @@ type agreement struct {
 	isHedgeScheduled bool
 	// tickSequences are the heads at the last two ticks, the older first.
 	tickSequences [2]uint64
+	// lagTicks is the time for which this leader has not applied lagIndex, which a sibling has.
+	lagIndex, lagTicks uint64
 }
 
 // siblingAgreement lasts as long as the link to a sibling.
@@ -126,6 +131,27 @@ func (a *agreement) tick() {
 		} else if a.node.IsLeader() {
 			a.sendStateIfNew(nodeIndex, false)
 		}
+	}
+	a.yieldIfLagging()
+}
+
+// yieldIfLagging moves leadership to a sibling that has applied more, trying both in turn. Only a leader that has applied
+// the log confirms the chain, and until then no follower is ready, which the balancer would require of a successor.
+func (a *agreement) yieldIfLagging() {
+	indexes := a.node.SiblingIndexes()
+	if !a.node.IsLeader() || a.chain.AppliedIndex() >= a.lagIndex {
+		a.lagIndex, a.lagTicks = 0, 0
+		for _, nodeIndex := range indexes {
+			if reports := a.siblings[nodeIndex].uncompared; len(reports) > 0 {
+				a.lagIndex = max(a.lagIndex, reports[len(reports)-1].Index)
+			}
+		}
+		return
+	}
+	a.lagTicks++
+	successor := indexes[a.lagTicks/maxApplyLagTicks%uint64(len(indexes))]
+	if a.lagTicks%maxApplyLagTicks == 0 && len(a.siblings[successor].uncompared) > 0 {
+		a.node.YieldLeadershipTo(successor, "a sibling has applied more of the log")
 	}
 }
 

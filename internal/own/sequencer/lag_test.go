@@ -1,6 +1,7 @@
 package sequencer_test
 
 import (
+	"path"
 	"testing"
 	"time"
 
@@ -44,4 +45,27 @@ func TestLeadershipMovesToTheOnlyNodeThatCanPublishAndWitness(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLeaderThatRebuildsItsIndexesYieldsAfterAJointRestart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	for range 60 {
+		request := c.newRequest()
+		request.Payload = make([]byte, 300<<10)
+		c.checkError(c.nodes[0].tryAppend(request).Err, nil)
+	}
+	c.clock.RunFor(time.Second)
+	c.killAll()
+	for _, each := range c.nodes {
+		each.disk.DeleteFile(path.Join(ownDirectory, "checkpoint"))
+	}
+	c.startAll()
+	c.waitUntil("a leader", func() bool { return c.findLeader() != nil })
+	leader, first, second := c.getRoles()
+	leader.setSyncDuration(500 * time.Millisecond) // A rebuild waits for its checkpoints.
+	if !c.clock.RunUntil(10*time.Second, func() bool { return first.isReady() && second.isReady() }) {
+		t.Fatal("two nodes that have applied the log wait for their leader")
+	}
+	first.appendRecords(1)
 }
