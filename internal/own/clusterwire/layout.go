@@ -244,6 +244,7 @@ func (m *RepairAnswer) code(c *binenc.Codec) {
 func (m *SpaceReport) code(c *binenc.Codec) {
 	c.CodeBool(&m.IsLow)
 	binenc.CodeNumber(c, &m.LogBytes, MaxCounter, "log size")
+	c.CodeBool(&m.IsThirdAvailable)
 }
 
 func (m *ErasureQuery) code(c *binenc.Codec) {

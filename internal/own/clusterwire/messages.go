@@ -228,6 +228,8 @@ type SpaceReport struct {
 	IsLow bool
 	// LogBytes is the size of the sender's log.
 	LogBytes int64
+	// IsThirdAvailable reports that the sender has a link to the third node, and that this has space.
+	IsThirdAvailable bool
 }
 
 // ErasureQuery asks which records up to Head, the sender's last block, the entries after AfterIndex have erased.

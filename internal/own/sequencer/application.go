@@ -75,7 +75,7 @@ func (a application) HandleRecoveryAnswer(state clusterwire.ChainState) error {
 
 func (a application) HandleStart(areSiblingsConfirmed bool) {
 	a.Sequencer.isStarted = true
-	a.node.Broadcast(a.space.createReport())
+	a.space.sendReports()
 	a.confirmer.start(areSiblingsConfirmed)
 }
 
@@ -84,10 +84,13 @@ func (a application) HandleLinkOpen(nodeIndex int) {
 	a.agreement.resetSibling(nodeIndex)
 	a.confirmer.query(nodeIndex)
 	a.proposer.resend(nodeIndex)
-	a.node.Send(nodeIndex, a.space.createReport())
+	a.space.sendReports()
 }
 
 func (a application) HandleLinkClose(nodeIndex int) {
+	if a.Sequencer.isStarted {
+		a.space.sendReports()
+	}
 	a.confirmer.resetSibling(nodeIndex)
 	a.pointers.resetSibling(nodeIndex)
 	a.agreement.resetSibling(nodeIndex)
@@ -116,7 +119,7 @@ func (a application) HandleMessage(nodeIndex int, message clusterwire.Message) e
 	case *clusterwire.RepairAnswer:
 		return a.repairer.handleAnswer(nodeIndex, message)
 	case *clusterwire.SpaceReport:
-		a.space.isLow[nodeIndex], a.space.logBytes[nodeIndex] = message.IsLow, message.LogBytes
+		a.space.recordReport(nodeIndex, message)
 	case *clusterwire.ErasureQuery:
 		a.erasures.handleQuery(nodeIndex, message)
 	case *clusterwire.ErasureAnswer:

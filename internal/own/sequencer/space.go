@@ -41,6 +41,8 @@ type spaceTracker struct {
 	isLow [network.NodeCount]bool
 	// logBytes has the size of each sibling's log at its last report.
 	logBytes [network.NodeCount]int64
+	// isThirdAvailable has SpaceReport.IsThirdAvailable of each sibling's last report.
+	isThirdAvailable [network.NodeCount]bool
 	// refusedIndex is the last entry that this node had no space for, until it holds that index or the leader changes.
 	refusedIndex uint64
 	// mustYield is set when the leader has dropped a record that its siblings have space for.
@@ -60,21 +62,43 @@ func (s *Sequencer) SetLowOnSpace(isLow bool) {
 func (t *spaceTracker) setLow(isLow bool) {
 	if t.isLow[t.selfIndex] != isLow {
 		t.isLow[t.selfIndex] = isLow
-		t.node.Broadcast(t.createReport())
+		t.sendReports()
 	}
 }
 
-// createReport returns what a started node sends on each link. A sibling's last report holds until its next, also
+// sendReports follows the node's start and each change of a link. A sibling's last report holds until its next, also
 // across its restart.
-func (t *spaceTracker) createReport() *clusterwire.SpaceReport {
-	return &clusterwire.SpaceReport{IsLow: t.isLow[t.selfIndex], LogBytes: t.log.CountBytes()}
+func (t *spaceTracker) sendReports() {
+	indexes := t.node.SiblingIndexes()
+	for i, nodeIndex := range indexes {
+		third := indexes[1-i]
+		t.node.Send(nodeIndex, &clusterwire.SpaceReport{
+			IsLow: t.isLow[t.selfIndex], LogBytes: t.log.CountBytes(),
+			IsThirdAvailable: t.node.IsLinked(third) && !t.isLow[third],
+		})
+	}
+}
+
+func (t *spaceTracker) recordReport(nodeIndex int, report *clusterwire.SpaceReport) {
+	t.isLow[nodeIndex], t.logBytes[nodeIndex] = report.IsLow, report.LogBytes
+	t.isThirdAvailable[nodeIndex] = report.IsThirdAvailable
+}
+
+// isAvailable reports whether a node can store the leader's records. The leader speaks for one that only it reaches.
+func (t *spaceTracker) isAvailable(nodeIndex int) bool {
+	if nodeIndex == t.selfIndex || t.node.IsLinked(nodeIndex) {
+		return !t.isLow[nodeIndex]
+	}
+	leaderIndex := t.node.LeaderIndex()
+	return leaderIndex != cluster.NoNode && leaderIndex != t.selfIndex && t.node.IsLinked(leaderIndex) &&
+		t.isThirdAvailable[leaderIndex]
 }
 
 // mayAppend lets two nodes with space carry on. The third then stops storing their entries.
 func (t *spaceTracker) mayAppend() bool {
 	availableCount := 0
-	for nodeIndex, isLow := range t.isLow {
-		if !isLow && (nodeIndex == t.selfIndex || t.node.IsLinked(nodeIndex)) {
+	for nodeIndex := range t.isLow {
+		if t.isAvailable(nodeIndex) {
 			availableCount++
 		}
 	}
@@ -149,7 +173,7 @@ func (t *spaceTracker) tick(lacksOwnBlocks func() bool) {
 	t.budget.SetOwnChainSuspended(t.isSuspended())
 	// Any node can become the leader, whose log a full sibling must then know the size of.
 	if slices.Contains(t.isLow[:], true) {
-		t.node.Broadcast(t.createReport())
+		t.sendReports()
 	}
 	if t.mustYield && t.node.IsLeader() {
 		t.node.YieldLeadership("its disk is full")

@@ -243,3 +243,23 @@ func TestJointRestartGivesALaggingFullNodeNoBacklog(t *testing.T) {
 		t.Errorf("%v holds a record that had no space, or the erasure has failed: %t", paths, !stored.isErased)
 	}
 }
+
+func TestFullFollowerThatIsCutOffFromTheOtherStoresNoRecords(t *testing.T) {
+	s := startScenario(t, Config{OrganizationCount: 2})
+	o := s.Organizations[0]
+	stored, leader := o.appendAndWait(1)[0], o.FindLeader()
+	full, other := leader.listSiblings()[0], leader.listSiblings()[1]
+	s.Partition(func(from, to *Node) bool { return from == full && to == other || from == other && to == full })
+	s.Clock.RunFor(5 * time.Second)
+	full.fillDisk(0)
+	s.Clock.RunFor(time.Second)
+	for range 20 {
+		record := o.appendAndWait(1)[0]
+		if s.Clock.RunFor(200 * time.Millisecond); len(full.Disk.FindBytes(record.Request.Payload)) > 0 {
+			t.Fatalf("%v holds the payload of %v, which had no space", full, record.ID)
+		}
+	}
+	if full.readOnce(t, stored) != sequencer.ContentAvailable {
+		t.Fatal("the full node does not serve the record that it holds")
+	}
+}
