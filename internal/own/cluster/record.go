@@ -140,7 +140,8 @@ func (f *recordFile) isDurablyWithoutVoucher() bool {
 
 // isDurablyUnpaired reports that no crash can bring back a voucher or a promise.
 func (f *recordFile) isDurablyUnpaired() bool {
-	return f.isDurablyWithoutVoucher() && f.isFileWithoutPromise && f.written.Promise == raft.None && f.Promise == raft.None
+	return f.isDurablyWithoutVoucher() && f.isFileWithoutPromise &&
+		f.written.Promise == raft.None && f.Promise == raft.None
 }
 
 func (f *recordFile) startWrite() {

@@ -55,7 +55,8 @@ type state struct {
 	usedIncarnations uint8
 	startCount       int8
 	hasClone         bool
-	// storedKnown is what node 2 knew when it last had a promise or a voucher, which rule out an answer from memory.
+	cloneIncarnation int8
+	// storedKnown is what node 2 knew when it could last not answer from memory.
 	storedKnown [3]int8
 }
 
@@ -103,13 +104,16 @@ func (m *search) greet(s *state, x, y int) bool {
 }
 
 func (m *search) startProcess(s state, x int) {
-	if int(s.startCount) == *maxStarts || x == 0 && s.hasClone {
+	// The original can also replace the clone, if it has the higher incarnation. A replaced disk never starts again.
+	isCloneReplaced := s.hasClone && max(s.processes[1].known[0], s.processes[2].known[0]) > s.cloneIncarnation
+	if int(s.startCount) == *maxStarts || x == 0 && s.hasClone || x == clone && isCloneReplaced {
 		return
 	}
 	// A replaced process that was paired counts as the damaged disk for as long as it runs.
-	original := s.processes[0]
-	isStale := s.hasClone && original.status != down &&
-		(original.promise != none || original.voucher != none || m.variant == "a stalled disk forgets processes")
+	isBound := func(p process) bool {
+		return p.status != down && (p.promise != none || p.voucher != none || m.variant == "a stalled disk forgets processes")
+	}
+	isStale := s.hasClone && isBound(s.processes[0]) || isCloneReplaced && isBound(s.processes[clone])
 	mayDamage := !isStale || x == clone || m.variant == "a disk fails while a replaced partner runs"
 	for y, other := range s.processes {
 		mayDamage = mayDamage && (!other.isDamaged || getNode(y) == getNode(x))
@@ -127,6 +131,9 @@ func (m *search) startProcess(s state, x int) {
 		next.usedIncarnations |= 1 << incarnation
 		p := &next.processes[x]
 		p.status, p.incarnation = starting, incarnation
+		if x == clone {
+			next.cloneIncarnation = incarnation
+		}
 		if !isFirstClone {
 			m.visit(next, true, "start", x, x)
 		}
@@ -203,6 +210,10 @@ func (m *search) exchange(s state, x, y int) {
 			change(&next.processes[x], &next.processes[y])
 			m.visit(next, true, action, x, y)
 		}
+	}
+	if y == 2 && own.status == starting && !own.answers[3-ownNode-otherNode].isValid &&
+		strings.HasPrefix(m.variant, "a stalled disk") {
+		s.storedKnown = other.known // The first answer is durable.
 	}
 	try("take the answer", own.status == starting, func(own, other *process) {
 		own.answers[otherNode] = answer{true, other.hasLatest, other.promise == ownNode, other.voucher == ownNode}
