@@ -49,6 +49,9 @@ type instance struct {
 }
 
 func (n *node) openInstance() (*instance, error) {
+	if err := n.directory.Relock(); err != nil {
+		return nil, err
+	}
 	select {
 	case <-n.superseded: // the new sequencer repeats it if it still holds
 	default:

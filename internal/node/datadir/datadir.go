@@ -40,7 +40,8 @@ var ErrLocked = errors.New("in use by another process")
 // Directory is a data directory that this process has locked.
 type Directory struct {
 	Marks
-	lock *os.File
+	// Locks on both keep the directory locked after the deletion of lockName, and work where directories have none.
+	directory, lock *os.File
 }
 
 // Lock creates the directory if needed, restricts it to its owner if it may, and locks
@@ -54,20 +55,53 @@ func Lock(path string) (*Directory, error) {
 	if err := os.Chmod(path, 0o700); err != nil && !errors.Is(err, syscall.EPERM) {
 		return nil, fmt.Errorf("restrict data directory: %w", err)
 	}
-	lock, err := os.OpenFile(filepath.Join(path, lockName), os.O_CREATE|os.O_RDWR, 0o600)
-	if err != nil {
-		return nil, fmt.Errorf("lock data directory: %w", err)
-	}
-	if err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
-		err = ErrLocked
-	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("lock data directory %s: %w", path, err), lock.Close())
+	locked := &Directory{Marks: Marks{FS: vfs.Default, Path: path}}
+	if err := locked.takeLocks(); err != nil {
+		locked.Unlock()
+		return nil, fmt.Errorf("lock data directory %s: %w", path, err)
 	}
 	if err := removeStaging(path); err != nil {
-		return nil, errors.Join(fmt.Errorf("remove the files of an interrupted restore: %w", err), lock.Close())
+		locked.Unlock()
+		return nil, fmt.Errorf("remove the files of an interrupted restore: %w", err)
 	}
-	return &Directory{Marks: Marks{FS: vfs.Default, Path: path}, lock: lock}, nil
+	return locked, nil
+}
+
+func (d *Directory) takeLocks() (err error) {
+	if d.directory, err = os.Open(d.Path); err != nil {
+		return err
+	}
+	// NFS refuses an exclusive lock on a descriptor that is not writable.
+	if err := lockFile(d.directory); errors.Is(err, ErrLocked) {
+		return err
+	}
+	if d.lock, err = os.OpenFile(filepath.Join(d.Path, lockName), os.O_CREATE|os.O_RDWR, 0o600); err != nil {
+		return err
+	}
+	return lockFile(d.lock)
+}
+
+func lockFile(file *os.File) error {
+	err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return ErrLocked
+	}
+	return err
+}
+
+// Relock is Lock for a directory or a lock file that was deleted or replaced, and otherwise does nothing.
+func (d *Directory) Relock() error {
+	held, heldErr := d.lock.Stat()
+	named, namedErr := os.Stat(filepath.Join(d.Path, lockName))
+	if heldErr == nil && namedErr == nil && os.SameFile(held, named) {
+		return nil
+	}
+	d.Unlock()
+	locked, err := Lock(d.Path)
+	if err == nil {
+		d.directory, d.lock = locked.directory, locked.lock
+	}
+	return err
 }
 
 func removeStaging(path string) error {
@@ -103,7 +137,7 @@ func createDurably(path string) error {
 }
 
 // Unlock releases the lock.
-func (d *Directory) Unlock() { _ = d.lock.Close() }
+func (d *Directory) Unlock() { _, _ = d.lock.Close(), d.directory.Close() }
 
 // RequireEmpty returns an error if the directory holds a node's data.
 func (d *Directory) RequireEmpty() error {
