@@ -84,7 +84,12 @@ func (n *node) applySetup(setup *Setup) error {
 			setup.Self, setup.Roster.NetworkID(), current.Self, current.Roster.NetworkID())
 	}
 	certificateGeneration := generation.Get(setup.MeshCertificate.Leaf)
-	if inUse := n.process.Generation.Load(); certificateGeneration < inUse {
+	inUse := n.process.Generation.Load()
+	// An unchanged certificate passes at a superseded node, so that its tokens can be revoked.
+	if certificateGeneration != inUse {
+		inUse = max(inUse, n.process.GetSuccessorGeneration())
+	}
+	if certificateGeneration < inUse {
 		return fmt.Errorf("mesh.certificate was issued before the one in use, so other nodes would refuse it; "+
 			"issue it again with --later-than %s", generation.Format(inUse))
 	}

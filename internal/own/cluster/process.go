@@ -30,6 +30,15 @@ func (p *Process) MayRejoin() bool {
 	return successor != nil && p.Generation.Load() > *successor
 }
 
+// GetSuccessorGeneration returns the generation of the process that has taken the node index, or 0. It is safe for
+// concurrent use.
+func (p *Process) GetSuccessorGeneration() uint64 {
+	if successor := p.supersededBy.Load(); successor != nil {
+		return *successor
+	}
+	return 0
+}
+
 // GetKnownGeneration returns the latest certificate generation that the
 // siblings have seen of a node index. It is safe for concurrent use.
 func (p *Process) GetKnownGeneration(nodeIndex int) uint64 {

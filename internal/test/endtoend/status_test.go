@@ -105,6 +105,10 @@ func TestCertificateFromAClockThatIsAheadIsUsedAndCanBeReplaced(t *testing.T) {
 	own.killNodes(0)
 	own.startNodes(0)
 	own.waitForMonitoring(0, "/readyz", http.StatusServiceUnavailable, hint)
+	runLace(t, issue...)
+	if _, stderr, _ := tryLace(t, "--profile", own.Profile, "reload"); !strings.Contains(stderr, hint) {
+		t.Fatalf("the fenced node's reload of another earlier certificate printed %q, expected %q", stderr, hint)
+	}
 	runLace(t, append(issue, strings.Fields(hint)...)...)
 	runLace(t, "--profile", own.Profile, "reload")
 	own.waitUntilReady()
