@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"path"
 	"slices"
 	"testing"
@@ -60,4 +61,24 @@ func TestOneFailedReadHealsAWholeSegment(t *testing.T) {
 		t.Fatal("the log is not readable 1 s after the failed read")
 	}
 	s.CheckFinalState()
+}
+
+// The repair takes one segment at a time, so this test fails. testdata/known-issues runs it.
+func TestManyDamagedSegmentsAreRepairedInTimeOnASlowDisk(t *testing.T) {
+	if !*runsKnownIssues {
+		t.Skip("it is expected to fail; -known-issues runs it")
+	}
+	s := startScenario(t, Config{OrganizationCount: 2, SegmentBytes: 2 << 10, MaxJobDelay: 100 * time.Millisecond})
+	stopLoad := s.StartLoad(Load{BatchesPerSecond: 30, MaxPayloadBytes: 100})
+	s.Clock.RunFor(time.Minute)
+	stopLoad()
+	s.WaitForSync()
+	node := s.Organizations[0].Nodes[0]
+	node.Kill()
+	node.exposure.IsDiskCorrupt = true
+	for number := range 32 {
+		node.Disk.DeleteFile(path.Join(datadir.Graph, fmt.Sprintf("%08d.log", number+1)))
+	}
+	node.Start()
+	s.WaitUntilReady()
 }

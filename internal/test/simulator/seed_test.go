@@ -15,10 +15,11 @@ import (
 )
 
 var (
-	firstSeed  = flag.Uint64("seed", 1, "first seed of TestSeeds")
-	seedCount  = flag.Uint64("seeds", 40, "number of seeds of TestSeeds")
-	isLogging  = flag.Bool("log", false, "print every fault and every node's log")
-	isFullSize = flag.Bool("full-size", false, "run the scenarios at the sizes of the requirements")
+	firstSeed       = flag.Uint64("seed", 1, "first seed of TestSeeds")
+	seedCount       = flag.Uint64("seeds", 40, "number of seeds of TestSeeds")
+	isLogging       = flag.Bool("log", false, "print every fault and every node's log")
+	runsKnownIssues = flag.Bool("known-issues", false, "also run the scenarios that are expected to fail")
+	isFullSize      = flag.Bool("full-size", false, "run the scenarios at the sizes of the requirements")
 )
 
 func getLog() io.Writer {
