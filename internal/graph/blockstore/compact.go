@@ -23,6 +23,9 @@ const (
 	maxListedForkCount = roster.MaxMembers / 2
 )
 
+// MaxMergeDelay is the most that a caller of Compact sets mergeBefore back from the present.
+const MaxMergeDelay = 4 * time.Hour
+
 // compaction rewrites one sealed segment with each creator's ranges merged within windows of the log. Blocks keep their
 // stored times, and the groups before a window stay before it. See journal/sealed-history.md.
 type compaction struct {
@@ -37,7 +40,7 @@ type compaction struct {
 }
 
 // Compact does the next few milliseconds of work to shrink sealed segments of short ranges, and reports whether there
-// may be more. It merges only segments that were stored before mergeBefore. Calls must not overlap.
+// may be more. It defers segments that were stored within MaxMergeDelay after mergeBefore. Calls must not overlap.
 func (s *Store) Compact(settings roster.Settings, mergeBefore time.Time) (hasMore bool, err error) {
 	x := &s.compactor
 	if x.current == nil {
@@ -69,7 +72,7 @@ func (x *compactor) startCompaction(mergeBefore int64) (hasMore bool, err error)
 	number := x.mergedThrough + 1
 	// A merged segment is local until the archive takes it back.
 	isStranded := x.store.ArchiveErr() != nil && !x.store.files.isLocal(fileID{number, logFile})
-	if x.deferredStoredAt >= mergeBefore || isStranded || !x.mayCompact(number) {
+	if isTooYoung(x.deferredStoredAt, mergeBefore) || isStranded || !x.mayCompact(number) {
 		return false, nil
 	}
 	c := &compaction{offset: fileHeaderBytes, merged: newSegment(number)}
@@ -79,7 +82,7 @@ func (x *compactor) startCompaction(mergeBefore int64) (hasMore bool, err error)
 		storedAt, c.blockCount = max(storedAt, spans[i].storedAt), c.blockCount+int(spans[i].count)
 		hasForks = hasForks || x.store.Committed().HasForks(spans[i].creator)
 	}
-	if storedAt >= mergeBefore {
+	if isTooYoung(storedAt, mergeBefore) {
 		x.deferredStoredAt = storedAt
 		return false, nil
 	}
@@ -103,6 +106,11 @@ func (x *compactor) startCompaction(mergeBefore int64) (hasMore bool, err error)
 		c.logData, x.current = x.store.files.appendHeader(make([]byte, 0, c.source.logBytes), logFile), c
 	}
 	return true, err
+}
+
+// isTooYoung is false for a time in the future, which a wrong clock has stored and which would defer all later segments.
+func isTooYoung(storedAt, mergeBefore int64) bool {
+	return storedAt >= mergeBefore && storedAt <= mergeBefore+int64(MaxMergeDelay)
 }
 
 func (x *compactor) mayCompact(number uint32) bool {

@@ -173,6 +173,22 @@ func TestMergingWaitsUntilASegmentIsOldEnough(t *testing.T) {
 	}
 }
 
+func TestSegmentFromTheFutureIsMerged(t *testing.T) {
+	store := openStore(t, simdisk.New(0).FS(), 1<<20)
+	appendTraffic(t, store, 1, 1)
+	sealSmallSegments(t, store)
+	storedAt := time.Unix(0, must(store.files.readSpans(1))[0].storedAt)
+	// The segment is deferred while the clock is ahead, and the clock is then corrected.
+	for _, age := range []time.Duration{-time.Hour, -30 * 24 * time.Hour} {
+		for hasMore := true; hasMore; {
+			hasMore = must(store.Compact(network.Roster.Settings(), storedAt.Add(age)))
+		}
+	}
+	if store.Durable().CountRewrites() == 0 {
+		t.Error("no segment is merged 30 days before its stored time")
+	}
+}
+
 func TestCompactionSurvivesACrashAtEveryOperation(t *testing.T) {
 	m := newModelWithForks(32, 24, false)
 	fileSystem := &observedFS{FS: takeModelSnapshot(t, m).restore(t)}

@@ -23,10 +23,9 @@ const (
 	scrubJobCount = 16
 	scrubJobBytes = 256 << 10
 	scrubJobPause = 40 * time.Millisecond
-	// From busyBlocksPerSecond, half the peak, merging waits for a quieter hour, but at most for maxMergeDelay. At peak
-	// it would write the log twice and take 0.04 core, and waiting takes at most about 8 GB.
+	// From busyBlocksPerSecond, half the peak, merging waits for a quieter hour, up to blockstore.MaxMergeDelay. At
+	// peak it would write the log twice and take 0.04 core, and waiting takes at most about 8 GB.
 	busyBlocksPerSecond = 22_500
-	maxMergeDelay       = 4 * time.Hour
 
 	// A repair has up to maxRestoreRequestCount requests open, for about maxRequestedBytes of replies, which a link
 	// queues without counting as full.
@@ -92,7 +91,7 @@ func (r *restorer) compact() {
 	settings, now := r.registry.State().Roster.Settings(), r.loop.Now()
 	mergeBefore := now
 	if r.table.GetMeshRate() >= busyBlocksPerSecond || r.isOverloaded() {
-		mergeBefore = now.Add(-maxMergeDelay)
+		mergeBefore = now.Add(-blockstore.MaxMergeDelay)
 	}
 	r.isCompacting = true
 	r.loop.Offload(func() { hasMore, err = r.store.Compact(settings, mergeBefore) }, func() {
