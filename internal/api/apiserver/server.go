@@ -81,7 +81,7 @@ type Options struct {
 	// Directory holds the access log in access/ and rebuildable indexes in references/ and decisions/.
 	Directory string
 	Logger    *slog.Logger
-	// Space bounds the access log on a full disk. It may be nil.
+	// Space bounds the access log and the indexes on a full disk. It may be nil.
 	Space *diskspace.Budget
 	// GetReadStall returns a context that ends once a read of the node's files hangs. It may be nil.
 	GetReadStall func() context.Context
@@ -151,6 +151,7 @@ func New(options Options) (*Server, error) {
 	references := refindex.Open(refindex.Options{
 		FS: options.FS, Directory: filepath.Join(options.Directory, refindex.ReferenceDirectoryName), View: view,
 		AppendKeys: matcher.AppendKeys, IsOverloaded: options.Replica.IsOverloaded, Logger: options.Logger,
+		Space: options.Space,
 	})
 	shared := &backend{
 		Options:    options,
@@ -160,7 +161,7 @@ func New(options Options) (*Server, error) {
 		decisions: decisions.Start(decisions.Options{
 			Self: options.Self.Member, Store: options.Store, Replica: options.Replica, Sequencer: options.Sequencer,
 			Index: references, Matcher: matcher, Logger: options.Logger, OnSubmit: markSubmitted,
-			FS: options.FS, Directory: filepath.Join(options.Directory, decisionDirectoryName),
+			FS: options.FS, Directory: filepath.Join(options.Directory, decisionDirectoryName), Space: options.Space,
 		}),
 	}
 	records := &recordService{shared}

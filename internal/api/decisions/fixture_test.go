@@ -13,6 +13,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/refindex"
@@ -190,6 +191,7 @@ type node struct {
 	index     *refindex.Index
 	directory string
 	statesFS  vfs.FS
+	budget    diskspace.Budget
 }
 
 func (w *world) startNode() *node {
@@ -214,6 +216,7 @@ func (n *node) start() {
 	n.Service = Start(Options{
 		Self: n.Members[0].ID, Store: n.store, Replica: fakeReplica{n.world}, Sequencer: n.own,
 		Index: n.index, Matcher: matcher, FS: n.statesFS, Directory: n.directory + "/decisions", Logger: logger,
+		Space: &n.budget,
 	})
 }
 

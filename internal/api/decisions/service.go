@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/refindex"
@@ -38,7 +39,9 @@ type Options struct {
 	FS      vfs.FS
 	// Directory holds the stored states, which are rebuilt if they are lost or corrupt.
 	Directory string
-	Logger    *slog.Logger
+	// Space bounds that rebuild on a full disk. It may be nil.
+	Space  *diskspace.Budget
+	Logger *slog.Logger
 	// OnSubmit, unless it is nil, receives the context of each call that may have put a record into the log.
 	OnSubmit func(context.Context)
 }
@@ -53,6 +56,7 @@ type Service struct {
 	finder   *finder
 	tracker  *tracker
 	database *database
+	space    *diskspace.Budget
 
 	stop   context.CancelFunc
 	worker sync.WaitGroup
@@ -66,6 +70,7 @@ func Start(options Options) *Service {
 		view:     view,
 		hold:     view.NewArchiveHold(),
 		replica:  options.Replica,
+		space:    options.Space,
 		database: &database{fs: options.FS, directory: options.Directory},
 		chain:    ownChain{options.Sequencer, options.OnSubmit},
 		finder:   &finder{self: options.Self, view: view, index: options.Index},

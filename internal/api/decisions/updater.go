@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/refindex"
 )
@@ -17,6 +18,8 @@ const (
 	idleIndexingTime = 20 * time.Millisecond
 	// saveInterval bounds the part of the log that a start matches again.
 	saveInterval = 10 * time.Second
+	// rowBytes is about what a decision takes in the file.
+	rowBytes = 600
 )
 
 // updater applies new blocks and sanctions to the stored states. It belongs to the tracker's goroutine.
@@ -33,6 +36,8 @@ type updater struct {
 	isLoaded         bool
 	savedAt, floorAt time.Time
 	eraser           eraser
+	// refusedBytes is the size of the part of a backlog that had no space in the last step, or 0.
+	refusedBytes int64
 }
 
 // open opens the database unless it is open and intact. It discards one that describes another own chain.
@@ -82,6 +87,10 @@ func (u *updater) load() error {
 
 // step changes nothing if it fails. isRequested includes the own records that are not yet published.
 func (u *updater) step(ctx context.Context, isRequested, isFollowed bool) (hasBacklog bool, err error) {
+	if u.refusedBytes > 0 && !u.space.HasRoom(diskspace.Indexes, u.refusedBytes) {
+		return false, diskspace.ErrExhausted
+	}
+	u.refusedBytes = 0
 	next, version, err := u.startBatch()
 	if err != nil {
 		return false, err
@@ -98,6 +107,10 @@ func (u *updater) step(ctx context.Context, isRequested, isFollowed bool) (hasBa
 			u.floorAt = time.Now()
 			u.finder.floors.add(floor{next.readSequence, indexEnd})
 		}
+	}
+	if byteCount := int64(len(next.added)) * rowBytes; hasBacklog && byteCount > 0 &&
+		!u.space.TrySpend(diskspace.Indexes, byteCount) {
+		u.refusedBytes, err = byteCount, diskspace.ErrExhausted
 	}
 	hasPassedSegment := !hasBacklog && u.hold.IsBefore(next.logEnd)
 	if err == nil && (len(matches) > 0 || !next.isEmpty() || time.Since(u.savedAt) >= saveInterval || hasPassedSegment) {

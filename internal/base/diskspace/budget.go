@@ -13,13 +13,15 @@ var ErrExhausted = errors.New("the disk is full, and the rest of its reserve is 
 // Class is a kind of write that has no bound of its own. Its value is how many eighths of a released reserve it leaves.
 type Class int64
 
-// The classes, in the order in which they stop. Erasures, votes, documents and the indexes of what a node holds have
-// no class, and may use all of the reserve.
+// The classes, in the order in which they stop. Erasures, votes, documents and the index entries that accompany
+// another write have no class, and may use all of the reserve.
 const (
 	// Graph is received blocks.
 	Graph Class = 6
 	// Records is the entries of the own chain's log that hold content.
 	Records Class = 5
+	// Indexes is the building and merging of indexes of what the node already holds.
+	Indexes Class = 4
 	// QuorumRecords is those that a node lacks when the quorum needs it.
 	QuorumRecords Class = 3
 	// Reads is the access log's entries for reads.
@@ -117,7 +119,7 @@ func (b *Budget) hasRoom(class Class, byteCount int64) bool {
 	case current.IsLow:
 		return current.AvailableBytes-byteCount >= current.ReserveBytes*int64(class)/8
 	default:
-		// This stops a catch-up only after the point at which the next measurement releases the reserve.
-		return class != Graph || current.AvailableBytes >= current.ReserveBytes/4
+		// This stops a catch-up or a rebuild only after the point at which the next measurement releases the reserve.
+		return class != Graph && class != Indexes || current.AvailableBytes >= current.ReserveBytes/4
 	}
 }

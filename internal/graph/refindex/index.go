@@ -16,6 +16,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/ctxtime"
+	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockorder"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
@@ -42,6 +43,8 @@ const (
 	backlogFactor = 4
 	// maxQueryIndexing is how long a query indexes a backlog before it gives up.
 	maxQueryIndexing = 2 * time.Second
+	// maxEntryFileBytes exceeds what an entry takes in a file.
+	maxEntryFileBytes = 32
 )
 
 // ErrBehind reports that an index has too much of the log left to answer now.
@@ -63,7 +66,9 @@ type Options struct {
 	AppendKeys func(dst []BlockKey, stored *block.Range) []BlockKey
 	// IsOverloaded reports whether background indexing should leave the CPU to incoming blocks.
 	IsOverloaded func() bool
-	Logger       *slog.Logger
+	// Space bounds a backlog and the merges on a full disk. It may be nil.
+	Space  *diskspace.Budget
+	Logger *slog.Logger
 }
 
 // Index maps keys to blocks. It is safe for concurrent use.
@@ -204,19 +209,8 @@ func (x *Index) step() (isComplete bool, err error) {
 			return false, fmt.Errorf("open index: %w", err)
 		}
 	}
-	maxPendingEntries := x.maxPendingEntries
-	if !x.isAtEnd {
-		maxPendingEntries *= backlogFactor
-	}
-	hasPassedSegment := x.scanner != nil && x.hold.IsBefore(x.scanner.GetPosition())
-	if x.table.nextOrdinal-x.table.getSavedCount() >= maxPendingEntries || time.Since(x.lastSave) > saveInterval ||
-		hasPassedSegment {
-		if err := x.save(); err != nil {
-			return false, fmt.Errorf("save index: %w", err)
-		}
-		if x.lastSave = time.Now(); hasPassedSegment {
-			x.hold.Advance(x.scanner.GetPosition())
-		}
+	if err := x.saveIfDue(); err != nil {
+		return false, fmt.Errorf("save index: %w", err)
 	}
 	if x.scanner == nil {
 		if err := x.updateHeads(); err != nil {
@@ -232,6 +226,38 @@ func (x *Index) step() (isComplete bool, err error) {
 	}
 	x.isAtEnd = isComplete
 	return isComplete, err
+}
+
+// saveIfDue keeps a backlog without space in memory, as far as that goes.
+func (x *Index) saveIfDue() error {
+	pendingCount, maxPendingEntries := x.table.nextOrdinal-x.table.getSavedCount(), x.maxPendingEntries
+	if !x.isAtEnd {
+		maxPendingEntries *= backlogFactor
+	}
+	isFull := pendingCount >= maxPendingEntries
+	hasPassedSegment := x.scanner != nil && x.hold.IsBefore(x.scanner.GetPosition())
+	if !isFull && time.Since(x.lastSave) <= saveInterval && !hasPassedSegment {
+		return nil
+	}
+	if !x.isAtEnd && !x.options.Space.TrySpend(diskspace.Indexes, int64(pendingCount)*maxEntryFileBytes) {
+		if isFull {
+			return fmt.Errorf("%w: %w", ErrBehind, diskspace.ErrExhausted)
+		}
+		return nil
+	}
+	if err := x.save(); err != nil {
+		return err
+	}
+	if x.lastSave = time.Now(); hasPassedSegment {
+		x.hold.Advance(x.scanner.GetPosition())
+	}
+	return nil
+}
+
+// hasSpaceForMerge lets no merge release the reserve.
+func (x *Index) hasSpaceForMerge(entryCount uint64) bool {
+	space, byteCount := x.options.Space, int64(entryCount)*maxEntryFileBytes
+	return space.HasSurplus(2*byteCount) || space.IsLow() && space.TrySpend(diskspace.Indexes, byteCount)
 }
 
 func (x *Index) indexGroups() (isComplete bool, err error) {
@@ -334,7 +360,7 @@ func (x *Index) mergeFiles(ctx context.Context) error {
 	table := x.table
 	var sources []*sortedFile
 	if table != nil {
-		sources = table.selectMerge()
+		sources = table.selectMerge(x.hasSpaceForMerge)
 	}
 	x.mutex.Unlock()
 	if len(sources) == 0 {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/test/hookfs"
@@ -126,6 +127,47 @@ func TestIndexMergesFilesAndSurvivesReopening(t *testing.T) {
 	node.reopenIndex(t, func(string) {})
 	if err := node.index.load(); err != nil || node.index.table.getSavedCount() != entryCount {
 		t.Fatalf("load = %v, expected %d saved entries", err, entryCount)
+	}
+	checkAllTargets(t, graph, node)
+}
+
+func TestBacklogAndMergesWaitForSpace(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	graph := testgraph.Generate(random, 4, 1, 600)
+	node, space := openNode(t, graph.Network.ID), &diskspace.Budget{}
+	index, groups := node.index, graph.DrawLog(random, 10)
+	index.options.Space = space
+	setAvailable := func(byteCount int64) {
+		space.SetMeasurement(diskspace.Measurement{AvailableBytes: byteCount, ReserveBytes: 1 << 20, IsLow: true})
+	}
+	indexLog := func() error { return index.query(t.Context(), func() error { return nil }) }
+
+	// The entries of blocks that arrive are saved at any level, but not merged.
+	setAvailable(1 << 19)
+	for part := range slices.Chunk(groups[:len(groups)/2], 2) {
+		node.appendGroups(t, part)
+		if err := errors.Join(indexLog(), index.mergeFiles(t.Context())); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if index.table.selectMerge(func(uint64) bool { return true }) == nil || len(index.table.files) < 2*mergeFactor {
+		t.Errorf("the index has %d files, expected no merge without space", len(index.table.files))
+	}
+
+	node.appendGroups(t, groups[len(groups)/2:])
+	if err := indexLog(); err != nil {
+		t.Fatal(err)
+	}
+	index.isAtEnd = false // as after each step within a backlog
+	savedCount := index.table.getSavedCount()
+	if err := indexLog(); !errors.Is(err, ErrBehind) || index.table.getSavedCount() != savedCount {
+		t.Errorf("a backlog without space gave %v, expected ErrBehind and no new file", err)
+	}
+
+	setAvailable(1 << 20)
+	fileCount := len(index.table.files)
+	if err := errors.Join(indexLog(), index.mergeFiles(t.Context())); err != nil || len(index.table.files) >= fileCount {
+		t.Errorf("with space, %d files became %d, with the error %v", fileCount, len(index.table.files), err)
 	}
 	checkAllTargets(t, graph, node)
 }

@@ -223,9 +223,10 @@ func sortEntries(buffer, entries []pendingEntry) []pendingEntry {
 
 // selectMerge returns the newest files if they should be merged. Merging whenever a file is small
 // next to its successors keeps both the file count and the rewrites per entry logarithmic.
-func (t *table) selectMerge() []*sortedFile {
+func (t *table) selectMerge(hasSpace func(entryCount uint64) bool) []*sortedFile {
 	for i, file := range t.files {
-		if laterCount := t.getSavedCount() - file.end; laterCount >= (mergeFactor-1)*(file.end-file.first) {
+		laterCount := t.getSavedCount() - file.end
+		if laterCount >= (mergeFactor-1)*(file.end-file.first) && hasSpace(t.getSavedCount()-file.first) {
 			return slices.Clone(t.files[i:])
 		}
 	}
