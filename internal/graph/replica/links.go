@@ -20,9 +20,6 @@ type linkSet struct {
 	budget   *timebudget.Budget
 	open     []*connection
 	closedAt map[network.Peer]time.Time
-	// held are the links that wait, unread, for the end of isHolding.
-	held      []network.Link
-	isHolding bool
 	// violationCount counts the links that reject has closed.
 	violationCount uint64
 	// siblingMask has a bit for the node index of each linked sibling. It may be read off the loop.

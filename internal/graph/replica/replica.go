@@ -9,7 +9,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -78,6 +77,7 @@ type Replica struct {
 	ticker           ticker
 	pacing           pacing
 	rollbackGuard    rollbackGuard
+	heldLinks        heldLinks
 
 	// The components belong to the loop, except for the methods that say otherwise.
 	registry   *membership.Registry
@@ -241,29 +241,6 @@ func (r *Replica) SubmitUpdate(update []byte, done func(error)) {
 	})
 }
 
-// HandleOpen implements network.Handler.
-func (r *Replica) HandleOpen(link network.Link) {
-	r.post(func() {
-		if r.links.isHolding {
-			r.links.held = append(r.links.held, link)
-		} else {
-			r.openLink(link)
-		}
-	})
-}
-
-// SetLinksHeld keeps the replica from reading and writing the links that open from now on, or ends that for all.
-func (r *Replica) SetLinksHeld(isHeld bool) {
-	r.post(func() {
-		if r.links.isHolding = isHeld; !isHeld {
-			for _, link := range r.links.held {
-				r.openLink(link)
-			}
-			r.links.held = nil
-		}
-	})
-}
-
 func (r *Replica) openLink(link network.Link) {
 	opened := &connection{link: link}
 	opened.neighbor = r.table.AddNeighbor(link, opened)
@@ -281,8 +258,7 @@ func (r *Replica) openLink(link network.Link) {
 // HandleClose implements network.Handler.
 func (r *Replica) HandleClose(link network.Link) {
 	r.post(func() {
-		if index := slices.Index(r.links.held, link); index >= 0 {
-			r.links.held = slices.Delete(r.links.held, index, index+1)
+		if r.heldLinks.remove(link) {
 			return
 		}
 		closed := r.links.remove(link, r.options.Loop.Now())

@@ -129,6 +129,7 @@ func (r *Replica) runMaintenance(now time.Time) {
 	r.freshness.update(r.registry.IsDurable(), r.countExpectedPeers(), now)
 	r.updateRecovery()
 	r.updateOverride()
+	r.openUnblockedLinks()
 	r.updateRollbackGuard()
 	for _, target := range r.partnerTargets {
 		r.updateTarget(target)

@@ -187,6 +187,7 @@ func (n *Node) dropLink(peer *sibling) {
 func (n *Node) startSession(peer *sibling) {
 	peer.session = session{isAdmitted: true}
 	n.recovery.query(peer)
+	n.verifier.querySiblings()
 	if n.consensus.isStarted() {
 		n.consensus.raft.ReportUnreachable(peer.getRaftID())
 		n.options.Application.HandleLinkOpen(peer.nodeIndex)

@@ -135,6 +135,7 @@ type Node struct {
 	pacer     *pacer
 	batcher   *batcher
 	balancer  *balancer
+	verifier  *linkVerifier
 
 	leaderChangeCount uint64
 	// isExcluded is set once the node must no longer take part in Raft.
@@ -183,6 +184,8 @@ func Open(options Options) (*Node, error) {
 	n.consensus.onLeaderChange = n.handleLeaderChange
 	n.recovery.onStart = n.handleStart
 	n.recovery.holdGraph()
+	n.verifier = &linkVerifier{Options: n.options, siblings: n.siblings}
+	options.Graph.SetLinkVerifier(n.verifier.request)
 	n.record.onWritten = n.fence.announce
 	n.reportExcludedSiblings()
 	return n, nil
@@ -356,6 +359,7 @@ func (n *Node) OverrideSiblings() error {
 func (n *Node) Tick() {
 	n.closeRefusedLinks()
 	n.recovery.tick()
+	n.verifier.querySiblings()
 	if !n.IsParticipating() {
 		return
 	}
@@ -454,6 +458,12 @@ func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 		return nil
 	case *clusterwire.StopAnswer:
 		peer.stopAnswer = message
+		return nil
+	case *clusterwire.HistoryQuery:
+		n.verifier.handleQuery(peer, message)
+		return nil
+	case *clusterwire.HistoryAnswer:
+		n.verifier.handleAnswer(message)
 		return nil
 	case *clusterwire.ConfirmationQuery, *clusterwire.SpaceReport:
 		// They withdraw a confirmation and stop appends, which a recovering node must not miss.

@@ -23,6 +23,9 @@ type Graph interface {
 	RecoverFromOneSibling(nodeIndex int)
 	// SetLinksHeld keeps the graph from using any link, or ends that.
 	SetLinksHeld(isHeld bool)
+	// SetLinkVerifier and ConfirmLinks let the graph hold a new link until a sibling has answered a HistoryQuery.
+	SetLinkVerifier(verify func(round uint64))
+	ConfirmLinks(round uint64)
 	// ResumeRecovery reports that the node has reopened its storage without a restart.
 	ResumeRecovery()
 	// SetExcludedSiblings has a bit for the node index of each sibling with which the node is no quorum. It precedes a

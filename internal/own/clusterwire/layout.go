@@ -47,6 +47,7 @@ var prototypes = []Message{
 	&SpaceReport{}, &AppliedState{}, &SilenceNotice{}, &FrameReceipt{},
 	&ErasureQuery{}, &ErasureAnswer{},
 	&StopQuery{}, &StopAnswer{},
+	&HistoryQuery{}, &HistoryAnswer{},
 }
 
 var typeBytes = func() map[reflect.Type]byte {
@@ -206,6 +207,13 @@ func (m *ConfirmationQuery) code(c *binenc.Codec) {
 func (m *ConfirmationAnswer) code(c *binenc.Codec) {
 	c.CodeInteger(&m.Round)
 	c.CodeInteger(&m.Sequence)
+}
+
+func (m *HistoryQuery) code(c *binenc.Codec) { c.CodeInteger(&m.Round) }
+
+func (m *HistoryAnswer) code(c *binenc.Codec) {
+	c.CodeInteger(&m.Round)
+	codeCounters(c, &m.LastTerm)
 }
 
 func (m *BarrierQuery) code(c *binenc.Codec) { c.CodeInteger(&m.Round) }

@@ -242,6 +242,8 @@ func (n *node) GetQuotaRoom() quota.Room {
 func (n *node) CheckQuota() error                 { return n.cluster.quotaErr }
 func (n *node) SetRecoveredOwnSequence(uint64)    {}
 func (n *node) FetchTargets([]block.Range)        {}
+func (n *node) SetLinkVerifier(func(uint64))      {}
+func (n *node) ConfirmLinks(uint64)               {}
 func (n *node) SetLinksHeld(bool)                 {}
 func (n *node) IsCatchingUp() bool                { return false }
 func (n *node) GetPublishInterval() time.Duration { return 100 * time.Millisecond }

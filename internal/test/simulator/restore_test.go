@@ -292,3 +292,27 @@ func (o *Organization) restoreWithoutBlocks(stale *Node, blockCount int) *simdis
 	s.WaitUntilReady()
 	return snapshot
 }
+
+func TestProcessFromBeforeARestoreShowsNoDiscardedBlock(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 2})
+	o, suspended, peer := s.Organizations[0], s.Organizations[0].Nodes[2], s.Organizations[1].Nodes[2]
+	o.takeMarkedBackup()
+	heal := s.Isolate(o.Nodes...)
+	last := o.appendAndWait(3)[2].ID
+	s.Clock.RunFor(5 * time.Second)
+	// The process cannot tell its siblings' power loss from a restore on other machines, whose peers must not see last.
+	suspended.SetPaused(true)
+	for _, sibling := range suspended.listSiblings() {
+		sibling.PowerOff()
+	}
+	heal()
+	s.Clock.RunFor(time.Minute)
+	suspended.SetPaused(false)
+	s.Clock.RunFor(time.Minute)
+	if head := peer.Core().Store.Committed().Head(o.ID); head.Sequence > 1 {
+		t.Fatalf("%v has block %v from a process without a sibling", peer, head)
+	}
+	o.Nodes[0].Start()
+	s.waitForExposure(last, s.Organizations[1])
+}
