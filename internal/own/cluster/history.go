@@ -101,7 +101,9 @@ func (r *recovery) compareQueriedHead(peer *sibling, answer *clusterwire.Recover
 func (r *recovery) compareHistories(peer *sibling) {
 	own, answer, other := r.Log.Last(), peer.answer, r.siblings.getOther(peer).answer
 	isSameHistory := func(first, second raftlog.Position) bool { return getHistory(first.Term) == getHistory(second.Term) }
-	r.isHeadContradicted = r.isHeadContradicted || answer.ContradictsOwnHead
+	isHistoryShared := answer.Last.Index > 0 && isSameHistory(own, answer.Last)
+	// A sibling in another history may itself have the old disk.
+	r.isHeadContradicted = r.isHeadContradicted || answer.ContradictsOwnHead && (isHistoryShared || !r.hasData())
 	// Beside two empty siblings, this disk is the only one with data.
 	areBothEmpty := other != nil && answer.Last.Index == 0 && other.Last.Index == 0
 	// Siblings whose restore or bootstrap is in progress wait for this node, whose graph may have been faster than its log.
@@ -110,7 +112,6 @@ func (r *recovery) compareHistories(peer *sibling) {
 	}
 	isJoining := r.isHistoryUnverified && other != nil && isRestoring(answer.Chain) && isRestoring(other.Chain) &&
 		!r.hasData()
-	isHistoryShared := answer.Last.Index > 0 && isSameHistory(own, answer.Last)
 	if answer.HasOwnHead || !r.isHeadContradicted && areBothEmpty {
 		r.releaseGraph()
 	} else if !r.isHeadContradicted && (isHistoryShared || isJoining) {

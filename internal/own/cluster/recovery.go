@@ -39,7 +39,7 @@ type recovery struct {
 	// isHistoryUnverified keeps Raft from starting beside a held graph.
 	isHistoryUnverified bool
 	isGraphDiscarded    bool
-	// isHeadContradicted is set once a sibling has committed another block at that sequence.
+	// isHeadContradicted is set once a sibling of the same history has committed another block at that sequence.
 	isHeadContradicted bool
 }
 

@@ -316,3 +316,22 @@ func TestProcessFromBeforeARestoreShowsNoDiscardedBlock(t *testing.T) {
 	o.Nodes[0].Start()
 	s.waitForExposure(last, s.Organizations[1])
 }
+
+func TestOldDiskThatContradictsTheChainStopsNoSiblingOfAJointRestart(t *testing.T) {
+	t.Parallel()
+	for staleIndex := range 3 {
+		// Only the old disk has a checkpoint of the disputed sequences.
+		s := startScenario(t, Config{OrganizationCount: 2, CheckpointBytes: 1})
+		s.config.CheckpointBytes = 0
+		o, stale := s.Organizations[0], s.Organizations[0].Nodes[staleIndex]
+		snapshot := o.restoreWithoutBlocks(stale, 5)
+		o.appendAndWait(1)
+		s.WaitForSync()
+		o.PowerOff()
+		stale.RollBack(snapshot)
+		stale.isFromBeforeRestore = true
+		o.Start()
+		o.appendAndWait(1)
+		s.CheckFinalState()
+	}
+}
