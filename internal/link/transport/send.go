@@ -6,6 +6,10 @@ import (
 	"sync"
 )
 
+// maxDirectBulkBytes leaves the fragments of a pack to the writer goroutine. The caller's event loop would otherwise
+// encrypt and write a whole backlog.
+const maxDirectBulkBytes = 16 << 10
+
 // sender is the sending half of a link. The goroutine that sets isWriting is
 // the only one to touch the socket until it clears it or passes it on through
 // wakeup. A small frame on an idle link is written by the caller of Send, as
@@ -46,7 +50,7 @@ func (l *link) enqueue(frameLane lane, frame []byte) {
 	wasWriting := s.isWriting
 	s.isWriting = true
 	// The batch is a copy, so a frame that enters it before this call returns needs no other.
-	isDirect := !wasWriting && len(frame) <= maxChunkBytes
+	isDirect := !wasWriting && len(frame) <= maxChunkBytes && (frameLane != laneBulk || len(frame) <= maxDirectBulkBytes)
 	switch {
 	case isDirect:
 		s.addToBatch(frameLane, &frame)
