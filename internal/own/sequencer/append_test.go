@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/own/signer"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -323,9 +324,28 @@ func TestKeyRotationNeedsTheKeyOnAllNodes(t *testing.T) {
 	}
 }
 
+// classifyFrame returns "progress" or "applied state" for a frame of one such message, and otherwise "replication".
+func classifyFrame(frame []byte) string {
+	if messages := testnetwork.Must(new(clusterwire.FrameReader).Read(frame)); len(messages) == 1 {
+		switch messages[0].(type) {
+		case *clusterwire.Progress:
+			return "progress"
+		case *clusterwire.AppliedState:
+			return "applied state"
+		}
+	}
+	return "replication"
+}
+
 func TestForwardedAppendCostsOneSyncPerNodeAndFewFrames(t *testing.T) {
 	// One run takes 7 to 10 frames per append, by which follower the leader happens to batch.
 	const appendCount, seedCount = 100, 64
+	// Each kind may take half a frame per append more than its messages, for heartbeats and the leader's own entries.
+	maxFrameCounts := map[string]int{
+		"replication":   5*appendCount + appendCount/2, // the proposal, two appends and two acknowledgements
+		"progress":      2*appendCount + appendCount/2, // one to each follower
+		"applied state": 2*appendCount + appendCount/2, // the comparison that precedes the signature
+	}
 	frameCount := 0
 	for seed := range uint64(seedCount) {
 		c := newCluster(t, seed)
@@ -334,9 +354,17 @@ func TestForwardedAppendCostsOneSyncPerNodeAndFewFrames(t *testing.T) {
 		c.waitUntilReady()
 		_, follower, other := c.getRoles()
 		earlierFrameCount, earlierSyncCount := c.frameCount, other.Status().Counters.SyncCount
+		frameCounts := map[string]int{}
+		c.onFrame = func(frame []byte) { frameCounts[classifyFrame(frame)]++ }
 		for range appendCount {
 			follower.appendRecords(1)
 			c.clock.RunFor(5 * time.Millisecond)
+		}
+		for kind, count := range frameCounts {
+			if count > maxFrameCounts[kind] {
+				t.Fatalf("seed %d: %d appends took %d %s frames, expected at most %d",
+					seed, appendCount, count, kind, maxFrameCounts[kind])
+			}
 		}
 		runFrameCount := c.frameCount - earlierFrameCount
 		if frameCount += runFrameCount; runFrameCount > 10*appendCount {

@@ -52,6 +52,7 @@ type cluster struct {
 	// acknowledged has the payload of each acknowledged append, or nil after its erasure.
 	acknowledged map[block.ID][]byte
 	frameCount   int
+	onFrame      func(frame []byte)
 }
 
 // node is one machine. It is also the Graph of its sequencer.
@@ -83,7 +84,12 @@ func newCluster(t *testing.T, seed uint64, edits ...func(*roster.Genesis)) *clus
 		signedHashes: map[uint64]block.Hash{}, acknowledged: map[block.ID][]byte{}, arePeersReachable: true,
 	}
 	c.random, c.member = c.clock.NewRandom(), c.consortium.Members[0]
-	c.links = simnet.New(c.clock, simnet.Options{Tap: func(_, _ network.Peer, _ []byte) { c.frameCount++ }})
+	c.links = simnet.New(c.clock, simnet.Options{Tap: func(_, _ network.Peer, frame []byte) {
+		c.frameCount++
+		if c.onFrame != nil {
+			c.onFrame(frame)
+		}
+	}})
 	for index := range c.nodes {
 		c.nodes[index] = &node{
 			cluster: c, peer: network.Peer{Member: c.member.ID, NodeIndex: index}, disk: simdisk.New(c.random.Uint64()),
