@@ -195,15 +195,17 @@ func TestNewNodeTakesAHistoryOfManyQuotasAtOnce(t *testing.T) {
 	}
 }
 
+// The account and one witness's allowance cover the backlog.
 func TestBacklogOfSeveralBasesArrivesAtOnceFromItsCreatorAlone(t *testing.T) {
 	t.Parallel()
-	limit := roster.Quota{BaseBytes: roster.MinQuotaBaseBytes, BytesPerSecond: 256 << 10}
-	s := startScenario(t, Config{OrganizationCount: 4, Settings: newSettings(limit)})
-	creator, returning := s.Organizations[0], s.Organizations[3]
+	limit := roster.Quota{BaseBytes: roster.MinQuotaBaseBytes, BytesPerSecond: 128 << 10}
+	// With fewer members, the creator alone is a quorum of the holders of a witness's block.
+	s := startScenario(t, Config{OrganizationCount: 5, Settings: newSettings(limit)})
+	creator, returning := s.Organizations[0], s.Organizations[4]
 	creator.measureVisibility()
 	heal := s.Isolate(returning.Nodes...)
 	var last block.ID
-	for usedBytes := int64(0); usedBytes < 8*int64(limit.BaseBytes); s.Clock.RunFor(500 * time.Millisecond) {
+	for usedBytes := int64(0); usedBytes < 4*int64(limit.BaseBytes); s.Clock.RunFor(500 * time.Millisecond) {
 		requests := make([]sequencer.AppendRequest, 64)
 		for index := range requests {
 			requests[index].Tags = make([]block.Tag, block.MaxTags)
@@ -215,7 +217,7 @@ func TestBacklogOfSeveralBasesArrivesAtOnceFromItsCreatorAlone(t *testing.T) {
 				}
 			}
 		})
-		for _, witness := range s.Organizations[1:3] {
+		for _, witness := range s.Organizations[1:4] {
 			witness.appendAndWait(1)
 		}
 	}
