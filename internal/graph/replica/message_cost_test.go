@@ -405,6 +405,30 @@ func TestMemberGetsATenthOfTheLoopsTimeThroughReconnects(t *testing.T) {
 	}
 }
 
+// A holder lookup is not charged to the time budget: on a slow disk, that would delay an honest member's blocks.
+func TestHolderQueriesTakeNoTimeOfTheLoopAndOneJobPerLink(t *testing.T) {
+	const linkCount, queryCount, jobDuration = 5, 200, 50 * time.Millisecond
+	f := newCostFixture(t)
+	f.readDuration, f.loop.jobDelay = 5*time.Millisecond, jobDuration
+	startedAt, answerCount := f.loop.now, 0
+	for range linkCount {
+		link := f.openLink(f.node, 1)
+		for _, id := range f.listWrongIDs(queryCount) {
+			f.sendMessages(link, &wire.HolderQuery{Blocks: []block.ID{id}})
+			f.loop.runFor(5)
+		}
+		f.node.HandleClose(link)
+		f.loop.runFor(2 * int(jobDuration.Milliseconds()))
+		answerCount += countSent[*wire.HolderAnswer](link)
+	}
+	if maxCount := int(f.loop.now.Sub(startedAt) / jobDuration); answerCount < maxCount/2 || answerCount > maxCount {
+		t.Errorf("%d queries are answered, expected %d to %d", answerCount, maxCount/2, maxCount)
+	}
+	if f.loop.jobWorkDuration == 0 || f.loop.workDuration != f.loop.jobWorkDuration {
+		t.Errorf("jobs have made %v of %v of reads, expected all", f.loop.jobWorkDuration, f.loop.workDuration)
+	}
+}
+
 func TestSiblingHasNoTimeBudget(t *testing.T) {
 	f := newCostFixture(t)
 	f.readDuration = 50 * time.Millisecond

@@ -30,13 +30,17 @@ type manualLoop struct {
 	jobDelay time.Duration
 	// workDuration advances the clock, but no timer.
 	workDuration time.Duration
+	// jobWorkDuration is the part of workDuration that offloaded jobs have added.
+	jobWorkDuration time.Duration
 }
 
 func (l *manualLoop) Now() time.Time       { return l.now.Add(l.workDuration) }
 func (l *manualLoop) Post(callback func()) { l.queue = append(l.queue, callback) }
 
 func (l *manualLoop) Offload(job, done func()) {
+	earlierDuration := l.workDuration
 	job()
+	l.jobWorkDuration += l.workDuration - earlierDuration
 	if l.jobDelay > 0 {
 		l.PostAfter(l.jobDelay, done)
 	} else {
