@@ -32,6 +32,21 @@ func (s *search) addCandidate(target need) {
 	}
 }
 
+// hasUnneededEnd reports that a range continues past its needed block, and that the peers are not known to hold its end.
+func (s *search) hasUnneededEnd(current *entry) bool {
+	return max(current.search.target.id.Sequence, current.exemptSequence) < current.Last() &&
+		!s.exemptions[current.LastID()]
+}
+
+// selectRefusedBlock returns the block to ask the peers about for a refused range: its end, if they hold the needed one.
+func (s *search) selectRefusedBlock(current *entry) need {
+	target := current.search.target
+	if target.IsExempt && s.hasUnneededEnd(current) {
+		target.id, target.IsExempt = current.LastID(), false
+	}
+	return target
+}
+
 // recordRefusal takes a creator's refused blocks oldest first, and selects those at doubling distances and the last.
 // A chain that the peers hold then takes one round trip, and a part of it logarithmically many.
 func (s *search) recordRefusal(target need) {

@@ -232,6 +232,41 @@ func TestCreatorThatSplitsItsRangesCostsAllSponsorsAboutHalfABase(t *testing.T) 
 	}
 }
 
+// The peers hold the offender's chain, but none of the forks in which the accomplice's ranges end.
+func TestExemptionDoesNotCoverTheForkedEndsOfRanges(t *testing.T) {
+	f := newFixture(t)
+	for range 2 * quota.MaxDirectBranchCount {
+		last := f.offender.Append().Sequence
+		sent := f.offender.Fork(last)
+		f.source.StorePack(sent.SignRange(last, sent.Append().Sequence))
+	}
+	f.isHeldByPeers = func(id block.ID) bool {
+		return id.Creator != f.offender.Head().Creator ||
+			id.Sequence <= f.offender.Head().Sequence && f.offender.IDAt(id.Sequence) == id
+	}
+	testnetwork.Must(f.resolvePack(f.pointAtSource(testquota.Honest, f.offender.Head())))
+	heads := f.Store.Committed().ListAllHeads().HeadsOf(f.GetID(testquota.Offender))
+	if len(heads) > 1+quota.MaxDirectBranchCount {
+		t.Errorf("the node stores %d branches, expected at most %d", len(heads), 1+quota.MaxDirectBranchCount)
+	}
+}
+
+func TestForksThatEndAfterTheNeededBlocksAreExemptIfThePeersHoldTheirEnds(t *testing.T) {
+	f := newFixture(t)
+	exhausted := wire.Allowance{Sponsor: f.GetID(testquota.Honest), DirectCount: quota.MaxDirectBranchCount}
+	f.MergeBalances(&wire.Balances{Allowances: []wire.Allowance{exhausted}})
+	var targets []block.ID
+	for index := range 20 {
+		fork := testquota.StartFork(f.offender, 1, index)
+		targets = append(targets, fork.Head())
+		f.source.StorePack(fork.Extend(3))
+	}
+	signed := f.NewChain(testquota.Honest).Extend(1, targets...)
+	f.source.StorePack(signed)
+	f.isHeldByPeers = func(block.ID) bool { return true }
+	f.expectResolution(true, signed)
+}
+
 // countingView counts the lookups in the store.
 type countingView struct {
 	ancestry.View

@@ -264,7 +264,7 @@ func (s *search) planComponent(component []*entry) {
 	if result == refused {
 		s.refusedEntries = append(s.refusedEntries, component...)
 		for _, member := range slices.Backward(component) {
-			s.recordRefusal(member.search.target)
+			s.recordRefusal(s.selectRefusedBlock(member))
 		}
 	}
 }
@@ -290,6 +290,7 @@ func (s *search) addToBatch(component []*entry) outcome {
 	byteCount, pointerCount := 0, 0
 	for index, member := range component {
 		ranges[index], sponsorships[index] = member.HashedRange, member.search.target.Sponsorship
+		sponsorships[index].HasUnneededEnd = s.hasUnneededEnd(member)
 		sponsorships[index].IsFromCreator = member.Creator == s.options.Source
 		byteCount += member.EncodedSize()
 		pointerCount += member.pointerCount + credentialWeight*len(member.Credentials)

@@ -16,6 +16,9 @@ type Sponsorship struct {
 	Unverified []block.MemberID
 	// IsExempt means that a quorum of peers holds the range, by hash, so that no balance is needed.
 	IsExempt bool
+	// HasUnneededEnd means that the range continues past the needed block, to one that no quorum is known to hold.
+	// Off the main branch it is then not exempt: each block of an exempt chain could bring a fork for free.
+	HasUnneededEnd bool
 	// IsFromCreator means that the range's creator has sent it. The creator chooses where its ranges begin and end, and
 	// so could make a sponsor pay for any number of branches and signatures. Such a range is sponsored only on the main
 	// branch of an unbarred creator, and within memberState.overhead.
@@ -162,7 +165,7 @@ func (p *Plan) addRange(signed *block.HashedRange, sponsorship Sponsorship) bool
 	var payer *memberState
 	if !isMain || !isOwn && !creator.hasBalance(entry.accountBytes+creator.computeKeyCost(len(signed.Credentials))) {
 		payer = p.findPayer(creator.id, sponsorship)
-		if payer == nil && !sponsorship.IsExempt {
+		if payer == nil && (!sponsorship.IsExempt || sponsorship.HasUnneededEnd && !isMain) {
 			return false
 		}
 	}
