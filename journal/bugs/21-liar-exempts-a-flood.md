@@ -1,11 +1,19 @@
-# One lying peer of three exempts a flood
+# 21: one lying peer of three exempts a flood (open)
 
-**Found by** the models that develop the project. **Not fixed.**
+**Found by** the models that develop the project.
 
-**How it shows.** On a replica with three scripted peers, a flooder sent 16,384 keys for an account that pays for 8,191. With truthful peers the node stored 7,936. When one
-peer claimed to hold them, it stored all.
+**How it shows.** `testdata/known-issues/liar_exempts_flood.py`, on real processes. In a network of four, a node stores all 8,670 keys of a flooder whose account pays for
+8,192, when one peer claims to hold them. With a truthful peer it stores 8,160.
 
-**Why no rule helps.** The node sees a creator beyond its account, one peer that holds the blocks, and one that does not. It sees the same when it returns from a long absence,
-the creator is honest, and one dishonest peer denies the blocks. Requiring both peers would let that one member defer an honest chain for as long as the account takes to refill.
+**Why no rule fixes it.** A new node has the peers C, A and B. C offers a chain of k quotas, A says that it holds the chain, and B that it does not.
 
-**Change.** The threat model assumed that half of the peers are honest. It now states two thirds. With three or more peers besides the flooder, one liar exempts nothing.
+1. C and A are honest, the history is old, and B lies or lags. P3 requires the node to store the chain, for every k.
+2. C floods, A lies, and B is honest. The storage bound requires it to refuse, for a large k.
+
+The node receives the same messages in both cases, and neither blocks nor the genesis carry a time that it can trust. So one promise must yield. P3 is kept: case 1
+takes one faulty member, and case 2 takes half of the network.
+
+**Attempts,** on paper. Two holders instead of one give up case 1. A node that has run all along could cap an exemption at the rate times its own absence, but not a new,
+wiped or restarted one, so the bound would still not hold.
+
+**Change.** The threat model assumes that two thirds of the peers are honest. With three or more peers besides the flooder, one liar exempts nothing.

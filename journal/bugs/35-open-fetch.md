@@ -15,6 +15,8 @@ resume, and the worst delay is 5.6 s.
 
 **Tests.** replica `TestPeerThatKeepsAFetchOpenStopsNeitherACatchUpNorSubscriptions`; catchup `TestOnlyAPackThatWaitsForTheNodeDelaysAnotherFetch`.
 
-**Not fixed.** A neighbor can still make a stopped member look reachable in the status. Only the member's own signature could prove otherwise, and an idle member signs nothing.
+**Not fixed.** A neighbor can still make a stopped member look reachable in the status. `testdata/known-issues/neighbor_hides_stopped_member.py` shows it
+on real processes. An idle member signs nothing, so an honest neighbor with a link to it sends the same messages as a liar beside a stopped one, and no rule tells them apart.
+It would take heartbeats that each member signs and the mesh relays, which is a new feature. No block and no answer about blocks depends on that status.
 
 **Cost.** The end of a backlog can arrive twice if it takes over 3 s on links that are not congested.
