@@ -56,10 +56,3 @@ def append_records(node, records):
 
 def append_payloads(node, payloads):
     return append_records(node, [{"payload": encode_base64(payload)} for payload in payloads])
-
-
-def describe_readiness(node):
-    if node.process is None or node.process.poll() is not None:
-        return f"exited: {node.log.read_text().splitlines()[-1][:400]}"
-    status, text = node.get_monitoring("/readyz")
-    return "ready" if status == 200 else "; ".join(line for line in text.splitlines() if not line.startswith("ok"))
