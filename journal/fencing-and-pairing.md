@@ -42,7 +42,7 @@ that come back with any promise and voucher. It searches all runs with two proce
 | **The design** | Safe in 57.5 million states | Safe in 23 million steps |
 
 Later variants: a promise that is dropped unasked loses a commit ([bug 10](bugs/10-dead-partner.md)). A stalled disk that forgets
-processes, as after [answers from memory](bugs/229-slow-disk-stays-excluded.md), is safe in 20 million random steps, if no disk fails
+processes, as after [answers from memory](bugs/229-slow-disk-stays-excluded.md), is safe in 70.6 million states and 20 million random steps, if no disk fails
 while a replaced machine runs. New random runs also showed that the original can replace its clone, which the model now counts as a
 replaced machine too; the figures in the table are from before that.
 

@@ -99,6 +99,13 @@ func (c *cluster) injectFault(snapshots []*simdisk.Snapshot) (undo func()) {
 }
 
 func runRandomFaults(t *testing.T, seed uint64, preparations ...func(*cluster)) *cluster {
+	return runFaults(t, seed, (*cluster).injectFault, preparations...)
+}
+
+// faultInjector applies a fault, and returns its undo function. snapshots has an earlier disk of each node.
+type faultInjector func(c *cluster, snapshots []*simdisk.Snapshot) (undo func())
+
+func runFaults(t *testing.T, seed uint64, inject faultInjector, preparations ...func(*cluster)) *cluster {
 	c := &client{cluster: startCluster(t, seed)}
 	for _, prepare := range preparations {
 		prepare(c.cluster)
@@ -121,7 +128,7 @@ func runRandomFaults(t *testing.T, seed uint64, preparations ...func(*cluster)) 
 				c.nodes[2].disk.TakeSnapshot(),
 			}
 		}
-		undo := c.injectFault(snapshots)
+		undo := inject(c.cluster, snapshots)
 		c.clock.RunFor(c.clock.DrawDuration(0, 2*time.Second))
 		undo()
 	}
@@ -143,6 +150,54 @@ func TestRandomFaults(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runRandomFaults(t, seed)
+		})
+	}
+}
+
+// restartBesideFaultySibling restarts one node, perhaps rolled back, while a second is stalled or away. The third may
+// then fail as the second returns.
+func (c *cluster) restartBesideFaultySibling(snapshots []*simdisk.Snapshot) (undo func()) {
+	c.waitUntilReady()
+	order := c.random.Perm(3)
+	restarted, faulty, third := c.nodes[order[0]], c.nodes[order[1]], c.nodes[order[2]]
+	runAny := func(actions ...func()) { actions[c.random.IntN(len(actions))]() }
+	runBriefly := func() { c.clock.RunFor(c.clock.DrawDuration(0, 3*time.Second)) }
+	stall := func() {
+		runAny(func() { faulty.loop.SetJobsHanging(true) }, func() { faulty.setSyncDuration(4 * time.Second) })
+		c.clock.RunFor(c.clock.DrawDuration(13*time.Second, 20*time.Second))
+	}
+	runAny(stall, faulty.kill, faulty.powerOff, func() { c.isolate(faulty) })
+	snapshot := snapshots[restarted.peer.NodeIndex]
+	for range 1 + c.random.IntN(2) {
+		runAny(restarted.stopGracefully, restarted.kill)
+		stopped := restarted.disk.TakeSnapshot()
+		if c.random.IntN(2) == 0 {
+			restarted.disk.Restore(snapshot)
+		}
+		snapshot = stopped
+		restarted.start()
+		runBriefly()
+	}
+	runAny(func() {}, faulty.powerOff)
+	faulty.loop.SetJobsHanging(false)
+	faulty.setSyncDuration(0)
+	c.links.Heal()
+	c.startAll()
+	runAny(func() {}, runBriefly)
+	runAny(third.stopGracefully, third.kill, func() { c.isolate(third) })
+	runBriefly()
+	return func() {
+		c.links.Heal()
+		c.startAll()
+	}
+}
+
+func TestRandomRestartsBesideAFaultySibling(t *testing.T) {
+	t.Parallel()
+	for seed := range testtool.SelectCaseCount(*seedCount / 4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runFaults(t, seed, (*cluster).restartBesideFaultySibling)
 		})
 	}
 }
