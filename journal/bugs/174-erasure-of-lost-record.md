@@ -6,14 +6,19 @@
 
 **Cause.** An erasure's tag derives from the record's metadata salt, which is lost with the record. The erasure skipped it silently.
 
-**Fix.** The response lists such records in `lost_ids`, and `lace erase` fails with them after it has erased the others. The call itself
-succeeds, since no node holds the content, and a refusal would keep an application from ever completing its batch.
+**First fix.** The response listed such records in `lost_ids`, and `lace erase` failed with them. The answer was truthful, but the
+erasure was still undone.
 
-**Not built.** A tag from another record's salt would make the erasure survive. But a bootstrap leaves no such record, whoever was shown
-that salt could recognize these erasures, and bundles could not prove them.
+**Fix.** The erasure of a lost record publishes a tag that derives from the metadata salt of the chain's first record, which every
+backup has. The scan after a restore tries that tag too. A bundle lists such an erasure as unproved.
 
-**Test.** endtoend `TestErasureNamesTheRecordsThatARestoreHasLost`.
+**Rejected.** A tag from the block's hash would also survive a bootstrap, but would tell every member which record was erased. A
+signing key as the secret does not outlive a rotation.
 
-**Cost.** An erasure that skips a record makes one more read.
+**Tests.** sequencer `TestErasureOfALostRecordSurvivesTheRestoreOfANewerBackup`; endtoend `TestErasureNamesTheRecordsThatARestoreHasLost`.
 
-**What remains.** Such an erasure must be repeated after restoring a backup that holds the record.
+**Cost.** Each erasure of a lost record appends a block, also when it is repeated. Whoever was shown the first record's metadata can
+recognize these erasures.
+
+**What remains.** After a bootstrap the organization has no secret in common with its earlier backups, so `lost_ids` still names
+those records. So it does for a barred member, which signs nothing.

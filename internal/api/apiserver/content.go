@@ -94,15 +94,26 @@ func (s *recordService) Erase(ctx context.Context, request *lacev1.EraseRequest)
 	}
 	response := &lacev1.EraseResponse{ErasedCount: uint32(erasedCount)}
 	if erasedCount < len(ids) {
-		lost, err := s.decisions.SelectLost(ctx, ids)
-		if err != nil {
+		if response.LostIds, err = s.listUnrecordedErasures(ctx, ids); err != nil {
 			return nil, err
-		}
-		for _, id := range lost {
-			response.LostIds = append(response.LostIds, id.String())
 		}
 	}
 	return response, syncError
+}
+
+// listUnrecordedErasures returns those of ids that a restore has lost, unless the chain records their erasure.
+func (s *recordService) listUnrecordedErasures(ctx context.Context, ids []block.ID) (unrecorded []string, _ error) {
+	lost, err := s.decisions.SelectLost(ctx, ids)
+	if err != nil || len(lost) == 0 {
+		return nil, err
+	}
+	if areRecorded, err := await(ctx, s.Sequencer.CheckLostErasures); areRecorded || err != nil {
+		return nil, err
+	}
+	for _, id := range lost {
+		unrecorded = append(unrecorded, id.String())
+	}
+	return unrecorded, nil
 }
 
 func (s *recordService) checkErasable(ctx context.Context, ids []block.ID) error {

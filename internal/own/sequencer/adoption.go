@@ -121,6 +121,24 @@ type erasureScan struct {
 	tagSequences map[block.Tag]uint64
 	// The scan first collects tags from tagCursor and then tries records from recordCursor.
 	tagCursor, recordCursor, lastSequence uint64
+	// firstSalt is the result of findFirstSalt, if hasFirstSalt is set.
+	firstSalt    *block.Salt
+	hasFirstSalt bool
+}
+
+// takeErasure returns the item that repeats the erasure of an available record, or nil if no tag names it.
+func (s *erasureScan) takeErasure(record *ownchain.Item, sequence uint64) *ownchain.Item {
+	erasure := &ownchain.Item{Kind: ownchain.ItemErasure, ErasedSequences: []uint64{sequence}}
+	tag := block.ErasureTag(record.Metadata.Salt, sequence)
+	// The other tag proves nothing to a verifier, so it leaves TagSequence 0.
+	if erasure.TagSequence = s.tagSequences[tag]; erasure.TagSequence == 0 && s.firstSalt != nil {
+		tag = computeLostErasureTag(s.firstSalt, sequence)
+	}
+	if s.tagSequences[tag] == 0 {
+		return nil
+	}
+	delete(s.tagSequences, tag)
+	return erasure
 }
 
 func (s *erasureScan) isComplete() bool {
@@ -169,7 +187,13 @@ func (a *adopter) continueErasureScan(scan *erasureScan) error {
 	return nil
 }
 
-func (a *adopter) stepErasureScan(scan *erasureScan) (items [][]byte, _ error) {
+func (a *adopter) stepErasureScan(scan *erasureScan) (items [][]byte, err error) {
+	if !scan.hasFirstSalt {
+		if scan.firstSalt, err = findFirstSalt(a.chain); err != nil {
+			return nil, err
+		}
+		scan.hasFirstSalt = true
+	}
 	for range adoptionStepBlocks {
 		cursor := &scan.tagCursor
 		if scan.tagCursor > scan.lastSequence {
@@ -187,10 +211,7 @@ func (a *adopter) stepErasureScan(scan *erasureScan) (items [][]byte, _ error) {
 				scan.tagSequences[tag] = *cursor
 			}
 		} else if cursor == &scan.recordCursor && state == ContentAvailable {
-			tag := block.ErasureTag(item.Metadata.Salt, *cursor)
-			if tagSequence, isErased := scan.tagSequences[tag]; isErased {
-				delete(scan.tagSequences, tag)
-				erasure := ownchain.Item{Kind: ownchain.ItemErasure, ErasedSequences: []uint64{*cursor}, TagSequence: tagSequence}
+			if erasure := scan.takeErasure(&item, *cursor); erasure != nil {
 				items = append(items, erasure.Encode())
 			}
 		}

@@ -121,7 +121,7 @@ func awaitOwnBlocks(
 // records that in empty blocks of the chain, or only in the log if the member is
 // barred. Once it succeeds, no read or backup returns them, and each running node
 // overwrites them within seconds. An unknown ID fails the whole call; a block
-// without available content is skipped, and does not count in erasedCount.
+// without available content does not count in erasedCount, and is skipped unless CheckLostErasures says otherwise.
 func (s *Sequencer) EraseRecords(ids []block.ID, done func(erasedCount int, err error)) {
 	onError := func(err error) { done(0, err) }
 	if len(ids) > MaxBatchRecords {
@@ -174,7 +174,7 @@ func (s *Sequencer) proposeErasure(request *operation, ids []block.ID, done func
 
 func (s *Sequencer) createErasureItems(ids []block.ID) (items [][]byte, costBytes int64, _ error) {
 	var tags []block.Tag
-	var sequences []uint64
+	var sequences, lostSequences []uint64
 	for _, id := range ids {
 		if err := s.checkOwnBlock(id); err != nil {
 			return nil, 0, err
@@ -186,11 +186,19 @@ func (s *Sequencer) createErasureItems(ids []block.ID) (items [][]byte, costByte
 		if state == ContentAvailable {
 			tags = append(tags, block.ErasureTag(item.Metadata.Salt, id.Sequence))
 			sequences = append(sequences, id.Sequence)
+		} else if state == ContentLost {
+			lostSequences = append(lostSequences, id.Sequence)
 		}
 	}
+	lostTags, err := s.listLostErasureTags(lostSequences)
+	if err != nil {
+		return nil, 0, err
+	}
+	tags = append(tags, lostTags...)
 	for start := 0; start < len(tags); start += block.MaxTags {
 		end := min(start+block.MaxTags, len(tags))
-		item := ownchain.Item{Kind: ownchain.ItemErasure, ErasedSequences: sequences[start:end]}
+		erased := sequences[min(start, len(sequences)):min(end, len(sequences))]
+		item := ownchain.Item{Kind: ownchain.ItemErasure, ErasedSequences: erased}
 		if !s.confirmer.isBarred() {
 			item.Kind = ownchain.ItemEmpty
 			item.Header = block.Header{Empty: true, Tags: tags[start:end]}

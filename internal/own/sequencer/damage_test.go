@@ -110,6 +110,34 @@ func TestContentErasedDuringABackupIsLostAfterItsRestore(t *testing.T) {
 	}
 }
 
+func TestErasureOfALostRecordSurvivesTheRestoreOfANewerBackup(t *testing.T) {
+	c := startCluster(t, 1)
+	c.nodes[0].appendRecords(1)
+	older := c.nodes[0].takeBackup()
+	ids := c.nodes[0].appendRecords(2)
+	c.checkAcknowledged()
+	newer := c.nodes[0].takeBackup()
+	restore := func(backup map[string]*bytes.Buffer) {
+		c.restoreAll(backup)
+		c.startAll()
+		c.waitUntilReady()
+	}
+	restore(older)
+	if count := c.nodes[1].countErasures(ids[0]); count != 0 {
+		t.Errorf("the erasure of a lost record counts %d records", count)
+	}
+	if !testnetwork.Must(waitForValue(c, c.nodes[1].CheckLostErasures)) {
+		t.Error("the erasure of a lost record is reported as unrecorded")
+	}
+	c.clock.RunFor(time.Second)
+	restore(newer)
+	records := testnetwork.Must(c.nodes[2].listRecords(sequencer.RecordFilter{IncludesContent: true}))
+	if len(records) != 4 || records[1].State != sequencer.ContentErased || records[1].ErasureSequence != 0 ||
+		records[0].State != sequencer.ContentAvailable || records[2].State != sequencer.ContentAvailable {
+		t.Fatalf("the records are %+v, expected only the second to be erased, without a proof", records)
+	}
+}
+
 func (n *node) countErasures(ids ...block.ID) int {
 	count, err := waitForValue(n.cluster, func(done func(int, error)) { n.EraseRecords(ids, done) })
 	n.cluster.checkError(err, nil)
