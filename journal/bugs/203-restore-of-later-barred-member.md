@@ -8,8 +8,13 @@
 **Cause.** The removed blocks return from peers or from the log, and a barred member neither links nor signs. The backup predates the
 bar, so `lace restore` cannot know of it.
 
-**Fix.** `lace restore --barred` keeps the whole graph. The plain override ends a barred member's wait, whatever its peers.
+**First fix.** `lace restore --barred` keeps the whole graph. The plain override ends a barred member's wait, whatever its peers.
+Without the flag, the blocks were still missing.
 
-**Tests.** endtoend `TestFilesOfEveryReleaseOpen`; sequencer `TestRestoredBarredMemberNamesItsWaitAndNeedsOneOverride`.
+**Fix.** `lace restore` keeps the removed ranges in the file `unwitnessed` until the chain is confirmed. A node that learns that its
+member is barred verifies and stores them. It has no mesh link to another member then, so they cannot convict.
 
-**What remains.** Without the flag, or the revocation among the configured amendments, those blocks are missing until the restore is repeated.
+**Tests.** endtoend `TestRestoreKeepsTheBlocksOfAMemberThatWasRevokedAfterItsBackup` and `TestFilesOfEveryReleaseOpen`; sequencer
+`TestRestoredBarredMemberNamesItsWaitAndNeedsOneOverride`.
+
+**Cost.** The restore and that node hold the ranges in memory, about 35 bytes a block.

@@ -11,12 +11,13 @@ import (
 )
 
 // CopyWithoutUnwitnessed copies a store that is not open to targetDirectory, less the last ranges of creator: those
-// after its last block that another creator points to. It returns how many blocks it has omitted. If there are
-// none, it copies nothing. Earlier segments become hard links.
+// after its last block that another creator points to. It passes those to onOmitted, which must not retain
+// them, and returns how many blocks they have. If there are none, it copies nothing. Earlier segments become hard links.
 func CopyWithoutUnwitnessed(
 	options Options,
 	targetDirectory string,
 	creator block.MemberID,
+	onOmitted func(*block.Range),
 ) (omittedCount uint64, err error) {
 	sourceOptions := options
 	sourceOptions.FS = &overlayFS{FS: options.FS, files: map[string]*overlayFile{}}
@@ -39,7 +40,13 @@ func CopyWithoutUnwitnessed(
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, target.Close()) }()
-	isOmitted := func(signed *block.Range) bool { return signed.Creator == creator && signed.First > keptSequence }
+	isOmitted := func(signed *block.Range) bool {
+		if signed.Creator != creator || signed.First <= keptSequence {
+			return false
+		}
+		onOmitted(signed)
+		return true
+	}
 	for number := firstSegment; number <= source.active.number && err == nil; number++ {
 		err = view.visitGroups(number, func(group Group) error { return target.appendCopy(group, isOmitted) })
 		err = errors.Join(err, target.Flush(), target.Sync())

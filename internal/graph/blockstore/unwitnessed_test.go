@@ -29,7 +29,7 @@ func TestCopyOmitsOnlyTheUnwitnessedEndOfAChain(t *testing.T) {
 			}
 		}
 		creator := own.Head().Creator
-		omittedCount, err := CopyWithoutUnwitnessed(options, "target", creator)
+		omittedCount, err := CopyWithoutUnwitnessed(options, "target", creator, func(*block.Range) {})
 		if expected := 2 * (rangeCount - witnessedCount); err != nil || omittedCount != expected {
 			t.Fatalf("%d blocks are omitted with error %v, expected %d", omittedCount, err, expected)
 		}

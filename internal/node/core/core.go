@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -123,9 +124,15 @@ func Open(options Options) (*Core, error) {
 // saw no peers would not wait for them to confirm its chain.
 func openReplica(options Options, store *blockstore.Store, logger *slog.Logger) (*replica.Replica, error) {
 	var opened atomic.Pointer[replica.Replica]
+	var barredOnce sync.Once
 	updatePeers := func() {
-		if r := opened.Load(); r != nil {
-			r.SetPeers(options.UpdatePeers(r))
+		r := opened.Load()
+		if r == nil {
+			return
+		}
+		r.SetPeers(options.UpdatePeers(r))
+		if r.IsBarred(options.Self.Member) {
+			barredOnce.Do(func() { returnUnwitnessedBlocks(&options, r, logger) })
 		}
 	}
 	r, err := replica.New(replica.Options{

@@ -15,6 +15,9 @@ const (
 	restoredName  = "RESTORED"
 )
 
+// Unwitnessed is the file with the own ranges that a restore has left out of the graph. It goes with the marks.
+const Unwitnessed = "unwitnessed"
+
 // Marks are the empty files that tell a node how the data directory at Path was filled.
 // They last until the end of the own chain is confirmed.
 type Marks struct {
@@ -54,7 +57,7 @@ func (m Marks) ClearMarks() error {
 	if !m.IsBootstrap() && !m.IsRestored() {
 		return nil
 	}
-	for _, name := range []string{bootstrapName, restoredName} {
+	for _, name := range []string{Unwitnessed, bootstrapName, restoredName} {
 		if err := m.FS.RemoveAll(filepath.Join(m.Path, name)); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package endtoend
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -49,4 +50,52 @@ func TestMemberThatWasRevokedWhileOfflineLearnsWhy(t *testing.T) {
 	// A load balancer must keep sending it the reads and erasures that it may still make.
 	revoked.waitForMonitoring(0, "/readyz", http.StatusOK, "ok own_chain")
 	runLace(t, "--profile", revoked.Profile, "status", "--wait", "30s")
+}
+
+func TestRestoreKeepsTheBlocksOfAMemberThatWasRevokedAfterItsBackup(t *testing.T) {
+	t.Parallel()
+	organizations := createOrganizations(t, 3)
+	submitter, revoked := organizations[0], organizations[2]
+	startAll(organizations...)
+	// No block in the backup points to the own one.
+	for _, governor := range organizations[:2] {
+		governor.stopAll()
+	}
+	id, path := revoked.appendRecord().String(), filepath.Join(t.TempDir(), "backup.tar")
+	revoked.waitForBlock(t, id)
+	runLace(t, "--profile", revoked.Profile, "backup", path)
+	startAll(organizations[:2]...)
+	submitter.waitForBlock(t, id)
+	revoked.stopAll()
+
+	directory := filepath.Dir(filepath.Dir(submitter.Profile))
+	genesis, amendment := "--genesis="+filepath.Join(
+		directory,
+		devnet.GenesisName,
+	), filepath.Join(
+		directory,
+		"revoke.json",
+	)
+	runLace(t, "--profile", submitter.Profile, "amendment", "propose", "revoke", revoked.Name, "--last-good-block", id,
+		genesis, "-o", amendment)
+	for _, governor := range organizations[:2] {
+		runLace(t, "amendment", "sign", amendment, genesis, "--key", governor.getRootKeyPath())
+	}
+	runLace(t, "--profile", submitter.Profile, "amendment", "submit", amendment)
+	for _, governor := range organizations[:2] {
+		for nodeIndex := range governor.Nodes {
+			waitUntil(t, func() error { return governor.checkUnlinked(nodeIndex, revoked.ID, id) })
+		}
+	}
+
+	for _, node := range revoked.Nodes {
+		requireNoError(t, os.RemoveAll(node.DataDirectory))
+		runLace(t, "restore", path, "--config", node.Config)
+	}
+	revoked.startNodes(0, 1, 2)
+	for nodeIndex := range revoked.Nodes {
+		revoked.waitForMonitoring(nodeIndex, "/readyz", http.StatusServiceUnavailable, "convicted of equivocation or revoked")
+	}
+	runLace(t, "--profile", revoked.Profile, "override", "peers", "--node", "0", "--accept-risk")
+	revoked.waitForBlock(t, id)
 }
