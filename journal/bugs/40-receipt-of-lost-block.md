@@ -13,5 +13,5 @@ admission under a new ID, which exists.
 The restored chain cannot skip the sequences either: each block names the hash of the one before it, and nothing bounds how many were
 lost. A receipt that waited for a peer would stop appends in a partition, against P3.
 
-**What holds.** An export waits until two nodes of a peer hold its blocks ([55](55-restore-forks-exported-block.md)), so it cannot convict
+**What holds.** A receipt is safe once any node of an honest peer has stored its block ([233](233-simulated-restore-forks.md)). An export waits until two nodes of a peer hold its blocks ([55](55-restore-forks-exported-block.md)), so it cannot convict
 while that peer is honest and reports. Applications should pass on exports, not receipts.

@@ -24,3 +24,8 @@ duplicate in the first and a new record in the second, so no rule answers both r
 Refusing every unknown key after a loss would refuse every new append. A keyed hash of the key in each header would work, but as a tag
 it adds 55 bytes to a block of 58, for all members and for ever, and it would not cover existing blocks. Applications must reconcile
 the records that read as `lost` before they retry. The same argument holds for an erasure that reached no peer.
+
+**Considered again, and not built.** Salts that derive from the idempotency key would let a retry recompute a commitment, but the
+metadata has the lost time of the append, and an erasure must destroy the salts for good. A proposal's random tag could be a keyed hash
+of its key at no cost in bytes. That covers no plain append, and the only secret that every backup has is the salt of the first record
+([174](174-erasure-of-lost-record.md)), whose holders could then test guesses of every proposal's key.

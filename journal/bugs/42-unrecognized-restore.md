@@ -16,6 +16,10 @@ likewise equals a first start. If every such start waited for every peer, one de
 
 **Cost.** One more step in those two procedures. Without it, the nodes notice the restore only when a peer delivers a later own block.
 
+**Considered again, and not built.** Inode numbers and birth times would reveal copied files, but a volume snapshot keeps both. A long
+downtime suggests a snapshot, but takes the clock for evidence, misses a fresh snapshot, and lets one dead peer block every long outage.
+A bounded wait for all peers fails in the same way, only later.
+
 ## A peer that was admitted after the backup
 
 **How it showed.** Only a member admitted after the backup held the last blocks, and it was running. The restored nodes refused it as
