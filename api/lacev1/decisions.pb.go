@@ -164,6 +164,9 @@ const (
 	ChangeKind_CHANGE_KIND_REEVALUATED ChangeKind = 3
 	// An own record of a decision is erased. Only decision.record_id is set.
 	ChangeKind_CHANGE_KIND_ERASED ChangeKind = 4
+	// A restore has lost an own record of a decision, and no node can tell whether a later erasure, which this stream has
+	// not delivered, had named it. Only decision.record_id is set.
+	ChangeKind_CHANGE_KIND_LOST ChangeKind = 5
 )
 
 // Enum value maps for ChangeKind.
@@ -174,6 +177,7 @@ var (
 		2: "CHANGE_KIND_VERDICT",
 		3: "CHANGE_KIND_REEVALUATED",
 		4: "CHANGE_KIND_ERASED",
+		5: "CHANGE_KIND_LOST",
 	}
 	ChangeKind_value = map[string]int32{
 		"CHANGE_KIND_UNSPECIFIED": 0,
@@ -181,6 +185,7 @@ var (
 		"CHANGE_KIND_VERDICT":     2,
 		"CHANGE_KIND_REEVALUATED": 3,
 		"CHANGE_KIND_ERASED":      4,
+		"CHANGE_KIND_LOST":        5,
 	}
 )
 
@@ -1702,7 +1707,7 @@ func (x *ListDecisionsResponse) GetLostRecordCount() uint64 {
 
 type WatchDecisionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Applies to the state after each change. Erasures always pass.
+	// Applies to the state after each change. Erasures and lost records always pass.
 	Filter *DecisionFilter `protobuf:"bytes,1,opt,name=filter,proto3" json:"filter,omitempty"`
 	// The cursor of an earlier response, from any node. Empty starts at the beginning.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -1837,7 +1842,8 @@ type DecisionChange struct {
 	PreviousState DecisionState `protobuf:"varint,4,opt,name=previous_state,json=previousState,proto3,enum=lace.v1.DecisionState" json:"previous_state,omitempty"`
 	// Set where the cursor does not prove what this stream has delivered, as after a restore. The node then sends all changes
 	// of the decision again: look up decision.id before acting on them. On an erasure it means that changes before it,
-	// even a commit, may never have been delivered: look up decision.record_id.
+	// even a commit, may never have been delivered: look up decision.record_id. The erasures of a barred member, and
+	// lost records, always have it, and can themselves repeat.
 	MayRepeat     bool `protobuf:"varint,5,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2242,14 +2248,15 @@ const file_lacev1_decisions_proto_rawDesc = "" +
 	"\x18DECISION_STATE_COMMITTED\x10\x04\x12\x1c\n" +
 	"\x18DECISION_STATE_CANCELLED\x10\x05\x12\x1d\n" +
 	"\x19DECISION_STATE_SUPERSEDED\x10\x06\x12\x1b\n" +
-	"\x17DECISION_STATE_DISPUTED\x10\a*\x8e\x01\n" +
+	"\x17DECISION_STATE_DISPUTED\x10\a*\xa4\x01\n" +
 	"\n" +
 	"ChangeKind\x12\x1b\n" +
 	"\x17CHANGE_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CHANGE_KIND_ADDED\x10\x01\x12\x17\n" +
 	"\x13CHANGE_KIND_VERDICT\x10\x02\x12\x1b\n" +
 	"\x17CHANGE_KIND_REEVALUATED\x10\x03\x12\x16\n" +
-	"\x12CHANGE_KIND_ERASED\x10\x04B)Z'github.com/salvora/blocklace/api/lacev1b\x06proto3"
+	"\x12CHANGE_KIND_ERASED\x10\x04\x12\x14\n" +
+	"\x10CHANGE_KIND_LOST\x10\x05B)Z'github.com/salvora/blocklace/api/lacev1b\x06proto3"
 
 var (
 	file_lacev1_decisions_proto_rawDescOnce sync.Once

@@ -124,6 +124,8 @@ func (a *application) handleChanges(ctx context.Context, changes []*lacev1.Decis
 		switch state := current.GetState(); {
 		case change.GetKind() == lacev1.ChangeKind_CHANGE_KIND_ERASED && change.GetMayRepeat():
 			log.Printf("record %s needs a review: it was erased, and its commit may be unread", current.GetRecordId())
+		case change.GetKind() == lacev1.ChangeKind_CHANGE_KIND_LOST:
+			log.Printf("record %s needs a review: a restore has lost it, and it may have been erased", current.GetRecordId())
 		case state == change.GetPreviousState():
 		case state == lacev1.DecisionState_DECISION_STATE_COMMITTED && change.GetMayRepeat():
 			log.Printf("decision %s needs a review: it may have been booked before the restore", current.GetId())

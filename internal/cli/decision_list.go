@@ -121,12 +121,15 @@ func writeChanges(w io.Writer, changes []*lacev1.DecisionChange) {
 		if verdict := change.GetVerdict(); verdict != nil {
 			event = formatVerdict(verdict) + " by " + verdict.GetMemberName()
 		}
-		if change.GetMayRepeat() && change.GetKind() == lacev1.ChangeKind_CHANGE_KIND_ERASED {
+		switch {
+		case change.GetKind() == lacev1.ChangeKind_CHANGE_KIND_LOST:
+			event += " (may have been erased before the restore)"
+		case change.GetMayRepeat() && change.GetKind() == lacev1.ChangeKind_CHANGE_KIND_ERASED:
 			event += " (earlier changes may have been missed)"
-		} else if change.GetMayRepeat() {
+		case change.GetMayRepeat():
 			event += " (may repeat a change from before a restore)"
 		}
-		if change.GetKind() == lacev1.ChangeKind_CHANGE_KIND_ERASED {
+		if change.GetDecision().GetId() == "" {
 			fmt.Fprintf(w, "%s  %s\n", change.GetDecision().GetRecordId(), event)
 		} else {
 			fmt.Fprintf(w, "%s  %s\n", formatDecision(change.GetDecision()), event)

@@ -19,4 +19,4 @@
 - **Rejected.** A tombstone per erased decision would be exact, but keeps a trace of its verdicts.
 - **Cost.** Cursors have a new format, and earlier ones are converted. A flag can be needless: it covers all unread erasures if one
   is in doubt, and all of them after a rebuild. A cursor of an earlier release that meets a restore gets flags instead of an exact continuation.
-- **Limits.** A barred member's erasure has no block, and no change. The erasure of a record that a restore has lost cannot be named.
+- **The rest of 30** has [its own fix](30-erasures-without-a-name.md).

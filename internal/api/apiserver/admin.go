@@ -60,7 +60,12 @@ func (s *adminService) ListAccessLog(
 	if err != nil {
 		return nil, err
 	}
-	start, err := accesslog.ParsePosition(request.GetCursor())
+	node := fmt.Sprintf("%s-%d", s.Self.Member, s.Self.NodeIndex)
+	position, err := removeCursorOwner(request.GetCursor(), node)
+	if err != nil {
+		return nil, err
+	}
+	start, err := accesslog.ParsePosition(position)
 	if err != nil {
 		return nil, newInvalidArgument("cursor: %v", err)
 	}
@@ -84,7 +89,7 @@ func (s *adminService) ListAccessLog(
 		return nil, err
 	}
 	response := &lacev1.ListAccessLogResponse{
-		Cursor:    next.Next.String(),
+		Cursor:    addCursorOwner(next.Next.String(), node),
 		HasMore:   next.HasMore,
 		NodeIndex: uint32(s.Self.NodeIndex),
 	}

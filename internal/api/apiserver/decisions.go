@@ -134,7 +134,11 @@ func (s *decisionService) ListDecisions(
 		next = block.MaxSequence
 	}
 	if request.GetCursor() != "" {
-		if next, err = strconv.ParseUint(request.GetCursor(), 10, 64); err != nil {
+		position, err := removeCursorOwner(request.GetCursor(), s.Self.Member.String())
+		if err != nil {
+			return nil, err
+		}
+		if next, err = strconv.ParseUint(position, 10, 64); err != nil {
 			return nil, newInvalidArgument("cursor is not one that ListDecisions has returned")
 		}
 	}
@@ -160,7 +164,8 @@ func (s *decisionService) ListDecisions(
 	if err != nil {
 		return nil, err
 	}
-	response.Cursor, response.LostRecordCount = strconv.FormatUint(next, 10), s.decisions.CountLostRecords()
+	response.Cursor = addCursorOwner(strconv.FormatUint(next, 10), s.Self.Member.String())
+	response.LostRecordCount = s.decisions.CountLostRecords()
 	return response, s.awaitSecondHolder(ctx, shown...)
 }
 
@@ -242,7 +247,7 @@ func (s *decisionService) readChanges(
 	err = admission.GetCall(ctx).FillPage(ctx, admission.Index, 0, func(capacityBytes int) (int, error) {
 		budget := pageBudget{capacityBytes: capacityBytes}
 		hasMore, err = changes.Read(ctx, func(change *decisions.Change) bool {
-			if change.Kind != decisions.Erased && !filter.Selects(&change.Decision) {
+			if change.Decision.Proposal != nil && !filter.Selects(&change.Decision) {
 				return true
 			}
 			described := describer.describeChange(change)

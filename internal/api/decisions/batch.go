@@ -29,6 +29,9 @@ type batch struct {
 	erased []*record
 	// unreadErasure is the last block that has erased a record before the batch read it.
 	unreadErasure uint64
+	// lost has the records with tags that restores have lost, and adoptedErasure is the last erasure that one has adopted.
+	lost           []block.ID
+	adoptedErasure uint64
 	// reevaluated has the members whose standing has changed, or whose last good block has arrived.
 	reevaluated []block.MemberID
 	// tagChanges are applied to the matcher once the transaction has succeeded.
@@ -40,7 +43,9 @@ type tagChange struct {
 	removed, added []uint64
 }
 
-func (b *batch) isEmpty() bool { return len(b.added)+len(b.erased)+len(b.reevaluated) == 0 }
+func (b *batch) isEmpty() bool {
+	return len(b.added)+len(b.erased)+len(b.lost)+len(b.reevaluated) == 0 && b.adoptedErasure == 0
+}
 
 // readRecords reads own blocks from firstSequence on. If it leaves a backlog, the position ends before that.
 func (b *batch) readRecords(ctx context.Context, firstSequence uint64) (hasBacklog bool, _ error) {
@@ -68,6 +73,10 @@ func (b *batch) addRecord(ctx context.Context, source *record) error {
 	if source.isLostByRestore() {
 		b.position.loss = b.position.loss.extend(source.ID.Sequence, b.keptSequence)
 		b.lostCount++
+		b.lost = append(b.lost, source.ID)
+	}
+	if source.isAdoptedErasure() {
+		b.adoptedErasure = source.ID.Sequence
 	}
 	if len(source.Tags) > 0 {
 		b.keptSequence = source.ID.Sequence
@@ -127,6 +136,7 @@ func (b *batch) commit(ctx context.Context, matches []match) error {
 			stored.reevaluated.delete(member[:])
 		}
 		stored.putCheckpoint(b.checkpoint)
+		stored.addLost(b.lost, b.adoptedErasure)
 		return b.deleteErased(stored)
 	})
 }
@@ -156,7 +166,9 @@ func (b *batch) deleteErased(stored tables) error {
 			bounds.lastOpenBlock = max(bounds.lastOpenBlock, erasureSequence)
 		}
 		bounds.lastRevision = max(bounds.lastRevision, revision)
-		if err == nil && erasureSequence != 0 {
+		if erasureSequence == 0 {
+			stored.addNotice(Erased, erased.ID)
+		} else if err == nil {
 			err = stored.addErasure(erasureSequence, erased.ID, b.revision)
 		}
 		if err != nil {

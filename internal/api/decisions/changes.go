@@ -20,14 +20,16 @@ const (
 	Reevaluated
 	// Erased means that an own record of a decision is erased.
 	Erased
+	// Lost means that a restore has lost an own record of a decision, which may have been erased before.
+	Lost
 )
 
 // Change is one event in the life of a decision.
 type Change struct {
 	Kind ChangeKind
-	// Decision is as of the change. In an erasure only its Record is set.
+	// Decision is as of the change. If Kind is Erased or Lost, only its Record is set.
 	Decision Decision
-	// PreviousState is 0 if Kind is Added or Erased.
+	// PreviousState is 0 if Kind is Added, Erased or Lost.
 	PreviousState decision.State
 	// Answer is set if Kind is Answered.
 	Answer *Answer

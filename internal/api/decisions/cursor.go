@@ -16,7 +16,9 @@ import (
 const (
 	format2CursorVersion = 'D'
 	format3CursorVersion = 'E'
-	cursorVersion        = 'F'
+	// anonymousCursorVersion lacks the member and the notices.
+	anonymousCursorVersion = 'F'
+	cursorVersion          = 'G'
 )
 
 // progress stands for all changes up to from, and for some of those between from and to. Those have
@@ -39,6 +41,8 @@ type cursor struct {
 	lastErasedRecord uint64
 	// unprovenErasure is the last own block whose erasures may have hidden changes from the stream.
 	unprovenErasure uint64
+	// notices are those that the stream has passed.
+	notices noticeSet
 	// earlierLoss is set in a cursor of an earlier format, until it is converted.
 	earlierLoss *lossSummary
 }
@@ -76,8 +80,9 @@ func readProgress(reader *binenc.Reader, readPosition func(*binenc.Reader) *Posi
 	return decoded
 }
 
-func (c *cursor) encode() string {
-	data := c.appendEncoding([]byte{cursorVersion})
+func (c *cursor) encode(self block.MemberID) string {
+	data := binary.AppendUvarint(append([]byte{cursorVersion}, self[:]...), c.notices.count)
+	data = c.appendEncoding(encodeIntegers(data, c.notices.digest))
 	data = binary.AppendUvarint(binary.AppendUvarint(data, c.lastErasedRecord), c.unprovenErasure)
 	if earlier := c.beforeRestore; earlier != nil {
 		if data = append(earlier.appendEncoding(data), 0); earlier.hasErasure {
@@ -93,8 +98,14 @@ func decodeCursor(text string, self block.MemberID) (decoded cursor, _ error) {
 	}
 	data, err := base64.RawURLEncoding.DecodeString(text)
 	reader := binenc.NewReader(data)
+	owner := self
 	switch reader.ReadUvarint("version", format2CursorVersion, cursorVersion) {
 	case cursorVersion:
+		reader.ReadInto("member", owner[:])
+		notices := noticeSet{readSequence(&reader), reader.ReadUint64("digest of the notices")}
+		decoded = readCursor(&reader)
+		decoded.notices = notices
+	case anonymousCursorVersion:
 		decoded = readCursor(&reader)
 	case format3CursorVersion:
 		decoded = readFormat3Cursor(&reader)
@@ -106,6 +117,10 @@ func decodeCursor(text string, self block.MemberID) (decoded cursor, _ error) {
 	}
 	if err != nil || reader.Finish() != nil {
 		return cursor{}, connect.NewError(connect.CodeInvalidArgument, "cursor is not one that WatchDecisions has returned")
+	}
+	if owner != self {
+		return cursor{}, connect.Errorf(connect.CodeFailedPrecondition,
+			"cursor belongs to member %s, but this is %s; start without a cursor", owner, self)
 	}
 	return decoded, nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -12,7 +13,10 @@ import (
 
 const (
 	erasureCheckInterval = 5 * time.Second
-	scrubInterval        = 2 * time.Second
+	// A barred member's watches learn of erasures from the check, so it is repeated after sweepPauseFactor times its
+	// duration, if that is less.
+	minSweepInterval, sweepPauseFactor = 200 * time.Millisecond, 10
+	scrubInterval                      = 2 * time.Second
 	// verifyInterval separates two steps of a pass over the file, and passInterval two passes.
 	verifyInterval = time.Second
 	passInterval   = 10 * time.Second
@@ -29,16 +33,34 @@ type eraser struct {
 	needsScrub bool
 	// checkedSequence is the last own block whose erasures are applied, and sweptSequence the last row that is swept.
 	checkedSequence, sweptSequence uint64
-	checkedAt, scrubbedAt          time.Time
-	nextVerification               time.Time
+	scrubbedAt                     time.Time
+	nextCheck, nextVerification    time.Time
+
+	// isSweepDue is set until a pass over the tagged records, which has reached sweptTaggedSequence, has followed the last
+	// change of barring.
+	isSweepDue          bool
+	barring             barring
+	sweptTaggedSequence uint64
+}
+
+// barring is what shows that the member may have erased records without a block. Its revocation can have become void
+// before this node has learned of it.
+type barring struct {
+	isBarred           bool
+	voidAmendmentCount int
 }
 
 // removeErased deletes the rows that own blocks after those of current, which no step has read, have erased.
 func (e *eraser) removeErased(ctx context.Context, current checkpoint) error {
-	if current.recorded.Sequence == 0 || time.Since(e.checkedAt) < erasureCheckInterval {
+	latest := barring{readStanding(e.replica).isBarred(e.self), len(e.replica.Roster().ListVoidAmendments())}
+	if latest != e.barring {
+		e.barring, e.isSweepDue, e.sweptTaggedSequence, e.nextCheck = latest, true, 0, time.Time{}
+	}
+	if current.recorded.Sequence == 0 || time.Now().Before(e.nextCheck) {
 		return nil
 	}
-	e.checkedAt = time.Now()
+	start := time.Now()
+	e.nextCheck = start.Add(erasureCheckInterval)
 	var candidates []uint64
 	var err error
 	// The rows were read after the erasures up to initialSequence.
@@ -60,11 +82,64 @@ func (e *eraser) removeErased(ctx context.Context, current checkpoint) error {
 	if err == nil {
 		e.checkedSequence = unread.first - 1
 	}
-	// A barred member erases without a block, and a node with a full disk can read only the records that it holds.
-	if errors.Is(err, sequencer.ErrUnavailable) || err == nil && readStanding(e.replica).isBarred(e.self) {
+	// A node with a full disk can read only the records that it holds.
+	if errors.Is(err, sequencer.ErrUnavailable) {
 		return e.sweepRows(ctx, current.recorded.Sequence)
 	}
+	if err == nil {
+		err = e.removeBlocklessErasures(ctx, current.recorded.Sequence)
+	}
+	if err == nil && e.barring.isBarred {
+		e.nextCheck = start.Add(min(minSweepInterval+sweepPauseFactor*time.Since(start), erasureCheckInterval))
+	}
 	return err
+}
+
+// removeBlocklessErasures continues the search for the records up to lastSequence that the member has erased while barred.
+func (e *eraser) removeBlocklessErasures(ctx context.Context, lastSequence uint64) error {
+	if !e.isSweepDue {
+		return nil
+	}
+	// The rows hold salts, and a pass over them does not slow down with the blocks in between.
+	if err := e.sweepRows(ctx, lastSequence); err != nil {
+		return err
+	}
+	isPassComplete, err := e.sweepTagged(ctx, lastSequence)
+	e.isSweepDue = e.barring.isBarred || !isPassComplete
+	return err
+}
+
+// sweepTagged adds the missing notices of the next records with tags, among which verdicts have no rows.
+func (e *eraser) sweepTagged(ctx context.Context, lastSequence uint64) (isPassComplete bool, err error) {
+	var candidates []uint64
+	page := sequencer.RecordPage{NextSequence: e.sweptTaggedSequence + 1, HasMore: true}
+	for pageCount := 0; page.HasMore && pageCount < maxSweepPages; pageCount++ {
+		page, err = e.chain.readPage(ctx, sequencer.RecordFilter{
+			FirstSequence: page.NextSequence, LastSequence: lastSequence, IsTagged: true, Limit: MaxReadRecords,
+		})
+		if err != nil {
+			return false, err
+		}
+		for i := range page.Records {
+			if swept := &page.Records[i]; swept.State == sequencer.ContentErased && swept.ErasureSequence == 0 {
+				candidates = append(candidates, swept.ID.Sequence)
+			}
+		}
+	}
+	err = e.database.view(func(stored tables) error {
+		candidates = slices.DeleteFunc(candidates, stored.hasNotice)
+		return nil
+	})
+	if err == nil {
+		err = e.deleteRows(ctx, candidates)
+	}
+	if err != nil {
+		return false, err
+	}
+	if e.sweptTaggedSequence = 0; page.HasMore {
+		e.sweptTaggedSequence = page.NextSequence - 1
+	}
+	return !page.HasMore, nil
 }
 
 // sweepRows deletes those of the next rows whose records are erased. The rows after lastSequence stand for

@@ -200,6 +200,7 @@ type ledger struct {
 	states map[block.ID]decision.State
 	// isSeen has the verdicts and the erased records, and isFinal the decisions that were seen to end.
 	isSeen, isFinal map[block.ID]bool
+	isLost          map[block.ID]bool
 	// unflaggedErasures has the records whose erasure came with the claim that nothing was missed.
 	unflaggedErasures []block.ID
 }
@@ -207,6 +208,7 @@ type ledger struct {
 func newLedger(t *testing.T) *ledger {
 	return &ledger{
 		T: t, states: map[block.ID]decision.State{}, isSeen: map[block.ID]bool{}, isFinal: map[block.ID]bool{},
+		isLost: map[block.ID]bool{},
 	}
 }
 
@@ -214,6 +216,10 @@ func (l *ledger) read(n *node, limit int) (changes []Change) {
 	changes, l.cursor = n.readChanges(l.cursor, limit)
 	for _, change := range changes {
 		subject := change.Decision.Record
+		if change.Kind == Lost {
+			l.isLost[subject] = true
+			continue
+		}
 		if change.Kind == Erased && !change.MayRepeat {
 			l.unflaggedErasures = append(l.unflaggedErasures, subject)
 		} else if change.Kind != Erased {
@@ -286,6 +292,11 @@ func TestWatchEndsInTheListedStatesAfterAnyRestores(t *testing.T) {
 				}
 			}
 			for _, l := range []*ledger{prompt, slow} {
+				for id := range erasedDecisions {
+					if !l.isSeen[id] && !l.isLost[id] {
+						t.Errorf("a watch reports %s neither as erased nor as lost", id)
+					}
+				}
 				for _, id := range l.unflaggedErasures {
 					if !l.isFinal[erasedDecisions[id]] {
 						t.Errorf("erasure of %s lacks its flag, although the decision's end was not delivered", id)

@@ -54,7 +54,13 @@ func (s *Service) Watch(ctx context.Context, text string, isFromNow bool) (_ *St
 	if err := s.passUndoneErasures(ctx, &w.cursor); err != nil {
 		return nil, err
 	}
+	if err := w.waitForNotices(ctx); err != nil {
+		return nil, err
+	}
 	return w, s.database.read(w.generation, func(stored tables) (err error) {
+		if isFromNow && text == "" {
+			w.cursor.notices = stored.getNoticeSet(block.MaxSequence)
+		}
 		w.revision, err = stored.findRevision(s.view, w.cursor.from)
 		if w.targetRevision = w.revision; w.cursor.to != nil {
 			w.selectChanged(stored)
@@ -114,7 +120,7 @@ func (s *Service) waitForBlocks(ctx context.Context, position *Position) error {
 }
 
 // Cursor resumes after the changes that Read has delivered.
-func (w *Stream) Cursor() string { return w.cursor.encode() }
+func (w *Stream) Cursor() string { return w.cursor.encode(w.service.self) }
 
 // Wait returns when Read may have more changes, after it has reported that it has none. That takes
 // about a second at most. It fails if the node cannot follow the decisions, since silence would then mislead.
@@ -158,15 +164,24 @@ func (w *Stream) Read(ctx context.Context, deliver func(*Change) bool) (hasMore 
 	}
 	var rows []*row
 	var rest selection
+	var notices []notice
 	err = s.database.read(w.generation, func(stored tables) (err error) {
 		if isNewInterval {
 			w.selectChanged(stored)
 		}
 		w.cursor.recordErasures(stored.getErasures(), w.revision, s.self)
+		// The notices come first, since one of a lost record is omitted once the stream has passed the erasure's block.
+		if notices = w.listNotices(stored); len(notices) > 0 {
+			return nil
+		}
 		rest = w.remaining
 		rows, err = stored.getRows(rest.take(stored, MaxReadRecords))
 		return err
 	})
+	if err == nil && len(notices) > 0 {
+		w.deliverNotices(notices, deliver)
+		return true, nil
+	}
 	if err == nil {
 		rows, err = s.refreshRows(ctx, rows, s.tracker.result.Load().position)
 	}

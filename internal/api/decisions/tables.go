@@ -31,11 +31,16 @@ type tables struct {
 	// checkpoints has the latest checkpoint, and that of revision n under the number of n's trailing zero bits.
 	// Their ages then grow exponentially, so a cursor of any age finds one that is at most a few times as old.
 	checkpoints table
-	// erasures has one value, under the empty key.
+	// erasures has the bounds of the erasures under the empty key, and a sequence under lastAdoptedErasureKey.
 	erasures table
 	// reevaluated has as keys the members whose rows a batch has changed before its checkpoint. If that batch fails,
 	// the next must repeat the work, even if the standing has meanwhile returned to that of the checkpoint.
 	reevaluated table
+	// notices maps a number, from 1 on, to the digest of its noticeSet | kind | record.
+	// noticed maps the sequences of those records to the kind.
+	notices, noticed table
+	// lost maps sequence to the ID of a record that a restore has lost, until it has a notice.
+	lost table
 }
 
 var (
@@ -71,6 +76,7 @@ func openTables(tx *pagetree.Transaction) tables {
 	return tables{
 		rows: table{tx, 0}, listing: table{tx, 1}, proposals: table{tx, 2}, changes: table{tx, 3},
 		awaited: table{tx, 4}, checkpoints: table{tx, 5}, erasures: table{tx, 6}, reevaluated: table{tx, 7},
+		notices: table{tx, 8}, noticed: table{tx, 9}, lost: table{tx, 10},
 	}
 }
 

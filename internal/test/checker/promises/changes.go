@@ -51,6 +51,10 @@ func (c *checker) addChanges(at call, event trace.Event, _ trace.DecisionQuery, 
 			watch.erasedRecords[record] = true
 			continue
 		}
+		if record := change.Decision.RecordID; change.Kind == trace.ChangeLost {
+			c.assert(Changes, c.mayBeLost(record, at.end), "%s reports %s as lost without a restore", at, record)
+			continue
+		}
 		c.addChange(at, watch, change)
 	}
 	return nil

@@ -33,6 +33,7 @@ const (
 	ChangeVerdict     = "CHANGE_KIND_VERDICT"
 	ChangeReevaluated = "CHANGE_KIND_REEVALUATED"
 	ChangeErased      = "CHANGE_KIND_ERASED"
+	ChangeLost        = "CHANGE_KIND_LOST"
 )
 
 // Rule says whose approvals a proposal needs.

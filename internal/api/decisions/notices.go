@@ -1,0 +1,138 @@
+package decisions
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/base/binenc"
+	"github.com/salvora/blocklace/internal/base/ctxtime"
+)
+
+// A notice is a change that no own block names, so that no Position orders it:
+//
+//   - Erased: a barred member has erased the record, without a block.
+//   - Lost: a restore has lost the record, and has adopted a later erasure. Only the record's salt could tell whether
+//     that erasure has named it.
+//
+// Each node numbers the notices as it finds them. A cursor identifies the set that it has passed, and a node whose
+// first notices are another set sends all of its own again.
+
+// noticeSet identifies a set of notices, in any order.
+type noticeSet struct{ count, digest uint64 }
+
+// notice is an entry of tables.notices.
+type notice struct {
+	// passed has this notice and the earlier ones.
+	passed noticeSet
+	kind   ChangeKind
+	record block.ID
+}
+
+var lastAdoptedErasureKey = []byte("adopted")
+
+func decodeNotice(number uint64, value []byte) notice {
+	reader := binenc.NewReader(value)
+	return notice{noticeSet{number, reader.ReadUint64("digest")}, ChangeKind(reader.ReadUint8("kind")), readID(&reader)}
+}
+
+// getNoticeSet returns the set of the first maxCount notices, or of all if there are fewer.
+func (t tables) getNoticeSet(maxCount uint64) noticeSet {
+	for number, value := range scanSequences(t.notices, nil, maxCount, true) {
+		return decodeNotice(number, value).passed
+	}
+	return noticeSet{}
+}
+
+func (t tables) hasNotice(sequence uint64) bool {
+	return t.noticed.get(encodeIntegers(nil, sequence)) != nil
+}
+
+// addNotice does nothing if the record has a notice.
+func (t tables) addNotice(kind ChangeKind, record block.ID) {
+	if t.hasNotice(record.Sequence) {
+		return
+	}
+	earlier, fields := t.getNoticeSet(block.MaxSequence), record.AppendEncoding([]byte{byte(kind)})
+	hash := sha256.Sum256(fields)
+	digest := earlier.digest + binary.BigEndian.Uint64(hash[:])
+	t.notices.put(encodeIntegers(nil, earlier.count+1), append(encodeIntegers(nil, digest), fields...))
+	t.noticed.put(encodeIntegers(nil, record.Sequence), []byte{byte(kind)})
+}
+
+// addLost stores lost records, and adds notices for all that precede adoptedErasure, which may be 0.
+func (t tables) addLost(records []block.ID, adoptedErasure uint64) {
+	for _, record := range records {
+		t.lost.put(encodeIntegers(nil, record.Sequence), record.AppendEncoding(nil))
+	}
+	if adoptedErasure == 0 {
+		return
+	}
+	t.erasures.put(lastAdoptedErasureKey, encodeIntegers(nil, adoptedErasure))
+	var preceding []block.ID
+	for sequence, value := range scanSequences(t.lost, nil, 0, false) {
+		if sequence > adoptedErasure {
+			break
+		}
+		preceding = append(preceding, readID(new(binenc.NewReader(value))))
+	}
+	for _, record := range preceding {
+		t.lost.delete(encodeIntegers(nil, record.Sequence))
+		t.addNotice(Lost, record)
+	}
+}
+
+// listNotices returns the next notices that the stream has not passed.
+func (w *Stream) listNotices(stored tables) (listed []notice) {
+	if stored.getNoticeSet(w.cursor.notices.count) != w.cursor.notices {
+		w.cursor.notices = noticeSet{}
+	}
+	reader := binenc.NewReader(stored.erasures.get(lastAdoptedErasureKey)) // reads 0 if there is no value
+	hasPassedErasures := w.cursor.from.heads[w.service.self].Sequence >= reader.ReadUint64("adopted erasure")
+	for number, value := range scanSequences(stored.notices, nil, w.cursor.notices.count+1, false) {
+		next := decodeNotice(number, value)
+		if next.kind != Lost || !hasPassedErasures {
+			listed = append(listed, next)
+		} else if len(listed) == 0 {
+			w.cursor.notices = next.passed
+		} else {
+			break
+		}
+		if len(listed) == MaxReadRecords {
+			break
+		}
+	}
+	return listed
+}
+
+func (w *Stream) deliverNotices(listed []notice, deliver func(*Change) bool) {
+	for _, next := range listed {
+		if !deliver(&Change{Kind: next.kind, Decision: Decision{Record: next.record}, MayRepeat: true}) {
+			return
+		}
+		w.cursor.notices = next.passed
+	}
+}
+
+// waitForNotices gives a barred member's node maxLag to find as many erasures as the cursor has passed at a sibling.
+// If it does not, a restore may have undone some, so the stream sends their decisions again.
+func (w *Stream) waitForNotices(ctx context.Context) error {
+	s, expected := w.service, w.cursor.notices.count
+	if expected == 0 || !readStanding(s.replica).isBarred(s.self) {
+		return nil
+	}
+	for deadline := time.Now().Add(maxLag); time.Now().Before(deadline); ctxtime.Sleep(ctx, retryInterval) {
+		var found noticeSet
+		err := s.database.read(w.generation, func(stored tables) error {
+			found = stored.getNoticeSet(expected)
+			return ctx.Err()
+		})
+		if err != nil || found.count == expected {
+			return err
+		}
+	}
+	w.cursor.passRestore(newLossUpTo(w.cursor.lastErasedRecord), s.self)
+	return nil
+}
