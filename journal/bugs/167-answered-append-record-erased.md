@@ -1,11 +1,18 @@
-# 167: an answered record that was made with `Append` can be erased while open (not fixed)
+# 167: an answered record that was made with `Append` could be erased while open
 
-- **Found by** a model acting as tester.
-- **Symptom.** `Append`, `Disclose`, an approval by another member, `Erase`: the erasure succeeds, and the decision stays `pending` at that member.
-- **Cause.** The check for open proposals covers only records with a tag. Nothing in the chain marks another record as disclosed.
-- **Failed attempt.** A prototype read each record's terms salt and looked up the verdict tags of all members, 64 records to a query. With 300 members
-  and 299,000 tagged blocks, one record took 5 ms, and 4,096 took 23 s (20 s of CPU time), against a limit of 5 s. So a valid `Erase` would be
-  `unavailable` at each retry. That excludes reading the content: the salt shares one checksum with a payload of up to 4 MiB.
-- **Rejected.** Checking only small calls makes the rule depend on the batch's size. It also makes each ordinary erasure depend on readable content and
-  on a current graph, which is worse than this bug.
-- **Way around.** Propose with `RecordProposal`, or cancel before the erasure.
+- **Found by** a model that acted as a tester, on real processes.
+- **How it showed.** `Append`, `Disclose`, an approval by another member, `Erase`: the erasure succeeded, and the decision stayed
+  `pending` at that member.
+- **Cause.** The check for open proposals covered only records with a tag. Nothing in the chain marks another record as disclosed.
+- **Fix.** `CheckUnanswered` looks up the verdict tags of all members for each untagged record that has terms. A query now decodes
+  each page of the index once for all its keys. A call that times out saves its progress for its retry, so no batch is too large.
+  Records without terms, which most erasures have, cost nothing more.
+- **Test.** `TestAnsweredRecordWithoutATagIsErasableOnceClosed`, `TestRetriesOfAnErasureContinueItsSearch`, refindex
+  `TestVisitOfManyKeysEqualsAScanAndReadsEachPageOnce`, and the tester's script on real processes.
+- **Failed attempts.** The first prototype decoded a page per key and started again at each retry: 23 s for that batch, against a
+  limit of 5 s. A replicated mark for disclosed records was rejected: each disclosure and export would become a write, a restore
+  would lose marks, and an application that discloses all its records would still need this search.
+- **Cost.** Erasing a record with terms reads its content, and needs a sibling's frontier and a current index. With 300 members
+  and 299,000 tagged blocks, 4,096 records take 5 s of CPU time (`BenchmarkErasureCheck`, on an overloaded machine), two thirds of
+  it for the tags. A node that is low on space erases if the search fails or takes 2 s, since its graph can stand still. A record
+  without terms can still be answered and erased.

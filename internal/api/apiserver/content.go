@@ -121,11 +121,31 @@ func (s *recordService) checkErasable(ctx context.Context, ids []block.ID) error
 	defer cancel()
 	awaitAnswers := sync.OnceValue(func() error { return s.awaitSiblingFrontier(bounded, selectAllCreators) })
 	err := s.decisions.CheckErasable(bounded, ids, awaitAnswers)
+	if err == nil {
+		err = s.checkUnanswered(bounded, ids, awaitAnswers)
+	}
 	if err != nil && bounded.Err() != nil && ctx.Err() == nil {
 		return connect.Errorf(connect.CodeUnavailable,
 			"the check of %d IDs for open proposals did not complete within %s", len(ids), lacev1.WriteTimeout)
 	}
 	return err
+}
+
+// checkUnanswered gives way to the erasure on a full disk, where the graph and its index can stand still.
+func (s *recordService) checkUnanswered(ctx context.Context, ids []block.ID, awaitAnswers func() error) error {
+	if !s.Space.IsLow() {
+		return s.decisions.CheckUnanswered(ctx, ids, awaitAnswers)
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*barrierTimeout)
+	defer cancel()
+	err := s.decisions.CheckUnanswered(ctx, ids, func() error {
+		_ = awaitAnswers() // The answers that the node holds still count.
+		return nil
+	})
+	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+		return err
+	}
+	return nil
 }
 
 func (s *recordService) checkOwnBlock(id block.ID) error {

@@ -1,10 +1,12 @@
 package decisions
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/pprof"
 	"slices"
 	"syscall"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/internal/graph/refindex"
+	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
@@ -157,4 +160,51 @@ func (n *node) measureLookup(id block.ID, rule *decision.Rule) float64 {
 		testnetwork.Must(n.Evaluate(n.Context(), &decision.Proposal{ID: id, Rule: rule}))
 	}
 	return float64((readCPUTime() - start).Microseconds()) / lookupCount
+}
+
+// BenchmarkErasureCheck reports the CPU time of the search for answers to 4,096 records, beside 299,000 tagged blocks.
+func BenchmarkErasureCheck(b *testing.B) {
+	n := newWorld(b, peakMemberCount).startNode()
+	for _, group := range n.generatePeak(true)[:665] {
+		must(b, n.store.Append(group, time.Now()))
+		must(b, n.store.Flush())
+	}
+	must(b, n.store.Sync())
+	n.waitForTracker()
+	ids, _ := n.appendUntagged(4096)
+	start := readCPUTime()
+	must(b, n.CheckUnanswered(b.Context(), ids, func() error { return nil }))
+	b.ReportMetric((readCPUTime() - start).Seconds(), "cpu-s")
+}
+
+// BenchmarkUnavailability reports the CPU time until lists resume, with 10,000 open and 100,000 closed decisions of one
+// proposer.
+func BenchmarkUnavailability(b *testing.B) {
+	n := newWorld(b, 2).startNode()
+	for i := range 110_000 {
+		proposal := n.proposeAs(1, n.newRule(1, 0))
+		n.chain.append(b.Context(), sequencer.AppendRequest{
+			Terms: (&decision.Envelope{Subject: &proposal.Block, Verdict: block.VerdictApprove, Copy: proposal}).Encode(),
+			Tags:  []block.Tag{block.VerdictTag(proposal.Terms.Salt, proposal.Block, n.self, block.VerdictApprove)},
+		})
+		if i%11 != 0 {
+			answer(n.chains[1], proposal, block.VerdictCommit)
+		}
+	}
+	n.receive(n.chains...)
+	n.waitForTracker()
+	measure := func(unit string, cause func()) {
+		runtime.GC()
+		start := readCPUTime()
+		pprof.Do(b.Context(), pprof.Labels("cause", unit), func(context.Context) { cause() })
+		n.waitForTracker()
+		b.ReportMetric((readCPUTime() - start).Seconds(), unit)
+	}
+	measure("rebuild-s", func() { n.stop(); must(b, os.RemoveAll(n.directory+"/decisions")); n.start() })
+	measure("revocation-s", func() { n.stop(); n.revoke(n.chains[1].Head()); n.start() })
+	n.roster.Store(n.Network.Roster)
+	n.waitForTracker()
+	fork := n.chains[1].Fork(1)
+	fork.Append()
+	measure("conviction-s", func() { n.stop(); n.receive(fork); n.convict(1); n.start() })
 }

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
@@ -28,12 +29,12 @@ func (s *Service) CheckErasable(ctx context.Context, ids []block.ID, awaitAnswer
 	if err != nil {
 		return err
 	}
-	return s.chain.visitRecords(
-		ctx,
-		tagged,
-		true,
-		func(kept *record) error { return s.checkClosed(ctx, kept, awaitAnswers) },
-	)
+	return s.chain.visitRecords(ctx, tagged, true, func(kept *record) error {
+		if proposal := kept.getKeptProposal(); proposal != nil && proposal.ID.Creator == s.self {
+			return s.checkClosed(ctx, proposal, kept.ID, awaitAnswers)
+		}
+		return nil
+	})
 }
 
 // SelectLost returns those of ids, which are own blocks, whose records are lost.
@@ -56,11 +57,12 @@ func listSequences(ids []block.ID) []uint64 {
 	return sequences
 }
 
-func (s *Service) checkClosed(ctx context.Context, kept *record, awaitAnswers func() error) error {
-	proposal := kept.getKeptProposal()
-	if proposal == nil || proposal.ID.Creator != s.self {
-		return nil
-	}
+func (s *Service) checkClosed(
+	ctx context.Context,
+	proposal *decision.Proposal,
+	keptIn block.ID,
+	awaitAnswers func() error,
+) error {
 	// Most proposals that are erased are closed, which needs no search for every member's answer.
 	current, err := s.evaluateAt(ctx, proposal, &Position{standing: readStanding(s.replica)})
 	if err == nil && current.Closing == nil {
@@ -84,5 +86,5 @@ func (s *Service) checkClosed(ctx context.Context, kept *record, awaitAnswers fu
 	}
 	return connect.Errorf(connect.CodeFailedPrecondition,
 		"proposal %s is %s, and would stay so at the other parties; commit or cancel it before erasing block %s",
-		proposal.ID, current.State, kept.ID)
+		proposal.ID, current.State, keptIn)
 }

@@ -129,6 +129,7 @@ func (s *fakeSequencer) Append(requests []sequencer.AppendRequest, done func([]s
 	s.records = append(s.records, sequencer.Content{
 		ID: s.chain.Head(), State: sequencer.ContentAvailable, Record: *added, Digests: digests,
 		Key: ownchain.HashKey(request.IdempotencyKey), Tags: request.Tags, References: request.References,
+		TermsBytes: len(request.Terms),
 	})
 	s.keys[request.IdempotencyKey] = s.chain.Head().Sequence
 	done([]sequencer.AppendResult{{ID: s.chain.Head()}})

@@ -57,6 +57,7 @@ type Service struct {
 	tracker  *tracker
 	database *database
 	space    *diskspace.Budget
+	searches interruptedSearches
 
 	stop   context.CancelFunc
 	worker sync.WaitGroup

@@ -178,7 +178,7 @@ func (r *entryReader) advance() bool {
 
 // visit visits the entries from low on whose key is at most high, until visit returns false.
 func (f *sortedFile) visit(low *entry, high *Key, visit func(*entry) bool) error {
-	pageIndex, err := f.findPage(low)
+	pageIndex, _, err := f.findPage(low)
 	for isDone := false; err == nil && !isDone; pageIndex++ {
 		var isLast bool
 		isLast, err = f.visitPage(pageIndex, func(e *entry) bool {
@@ -190,12 +190,43 @@ func (f *sortedFile) visit(low *entry, high *Key, visit func(*entry) bool) error
 	return err
 }
 
-// findPage returns the last page that starts before low, or else the first page.
-func (f *sortedFile) findPage(low *entry) (int, error) {
+// visitKeys visits the entries from firstOrdinal on that have one of keys, which are sorted. A false result of visit
+// skips the later entries of that key. It decodes no page twice.
+func (f *sortedFile) visitKeys(keys []Key, firstOrdinal uint64, visit func(*entry) bool) error {
+	for nextPage := 0; len(keys) > 0; {
+		pageIndex, limit, err := f.findPage(&entry{key: keys[0], ordinal: firstOrdinal})
+		if err != nil {
+			return err
+		}
+		if pageIndex < nextPage {
+			pageIndex, limit = nextPage, maxKey
+		}
+		isLast, err := f.visitPage(pageIndex, func(e *entry) bool {
+			for len(keys) > 0 && keys[0].compare(&e.key) < 0 {
+				keys = keys[1:]
+			}
+			if len(keys) > 0 && keys[0] == e.key && e.ordinal >= firstOrdinal && !visit(e) {
+				for len(keys) > 0 && keys[0] == e.key {
+					keys = keys[1:]
+				}
+			}
+			return len(keys) > 0 && keys[0].compare(&limit) <= 0
+		})
+		if isLast || err != nil {
+			return err
+		}
+		nextPage = pageIndex + 1
+	}
+	return nil
+}
+
+// findPage returns the last page that starts before low, or else the first page. No key of that page exceeds limit.
+func (f *sortedFile) findPage(low *entry) (pageIndex int, limit Key, _ error) {
+	limit = maxKey
 	if f.fences == nil {
 		info, err := f.file.Stat()
 		if err != nil {
-			return 0, err
+			return 0, limit, err
 		}
 		f.pageCount, f.fences = int(info.Size()/pageBytes), map[int]fence{}
 	}
@@ -209,7 +240,7 @@ func (f *sortedFile) findPage(low *entry) (int, error) {
 				return false
 			})
 			if err != nil {
-				return 0, err
+				return 0, limit, err
 			}
 			if depth < cachedSearchDepth {
 				f.fences[middle] = start
@@ -218,10 +249,10 @@ func (f *sortedFile) findPage(low *entry) (int, error) {
 		if (&entry{key: start.key, ordinal: start.ordinal}).precedes(low) {
 			first = middle
 		} else {
-			end = middle
+			end, limit = middle, start.key
 		}
 	}
-	return first, nil
+	return first, limit, nil
 }
 
 func (f *sortedFile) visitPage(pageIndex int, visit func(*entry) bool) (isLast bool, err error) {

@@ -1,6 +1,7 @@
 package refindex
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math/bits"
@@ -8,6 +9,8 @@ import (
 
 // Key is what blocks are looked up by. Shared prefixes and trailing zeros take no space.
 type Key [16]byte
+
+var maxKey = Key(bytes.Repeat([]byte{0xff}, len(Key{})))
 
 // compare works on words, because a call of bytes.Compare takes several times as long for a key.
 func (k *Key) compare(other *Key) int {

@@ -102,8 +102,8 @@ func (t *table) visitKeys(keys []Key, firstOrdinal uint64, visit func(*entry) bo
 		return nil
 	}
 	for _, file := range t.files {
-		for i := 0; i < len(keys) && file.end > firstOrdinal; i++ {
-			if err := file.visit(&entry{key: keys[i], ordinal: firstOrdinal}, &keys[i], visit); err != nil {
+		if file.end > firstOrdinal {
+			if err := file.visitKeys(keys, firstOrdinal, visit); err != nil {
 				return err
 			}
 		}

@@ -25,8 +25,9 @@ type Content struct {
 	// ErasureSequence is the block that has the erasure tag of an erased record.
 	// It is 0 if a barred member has erased the record, or a Loader has stored it as erased.
 	ErasureSequence uint64
-	// Key is that of an available or erased record.
-	Key KeyDigest
+	// Key and TermsBytes are those of an available or erased record.
+	Key        KeyDigest
+	TermsBytes int
 	// Tags and References are those of the header of an available or erased record.
 	Tags       []block.Tag
 	References []block.ID
@@ -122,7 +123,7 @@ func (c *Chain) ReadContent(sequence uint64, includesContent bool) (Content, err
 		content.ErasedSequences = item.ErasedSequences
 		return content, nil
 	}
-	content.Key, content.Tags = item.Key, item.Header.Tags
+	content.Key, content.Tags, content.TermsBytes = item.Key, item.Header.Tags, int(item.TermsBytes)
 	for _, pointer := range item.Header.Pointers {
 		if pointer.Kind == block.PointerReference {
 			content.References = append(content.References, pointer.ID)

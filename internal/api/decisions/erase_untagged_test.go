@@ -1,0 +1,74 @@
+package decisions
+
+import (
+	"context"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/sequencer"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
+)
+
+// appendUntagged appends count records with terms, and returns their IDs and the disclosure of the last.
+func (n *node) appendUntagged(count int) (ids []block.ID, last *block.Disclosure) {
+	for range count {
+		ids = append(ids, n.chain.append(n.Context(), sequencer.AppendRequest{Terms: []byte("terms")}).ID)
+	}
+	appended := testnetwork.Must(n.chain.readRecord(n.Context(), ids[count-1].Sequence))
+	return ids, appended.Record.Disclose(appended.ID, block.PartTerms)
+}
+
+func TestAnsweredRecordWithoutATagIsErasableOnceClosed(t *testing.T) {
+	n := newWorld(t, 3).startNode()
+	ids, answered := n.appendUntagged(100)
+	answer(n.chains[2], answered, block.VerdictApprove)
+	// The answer arrives only with a sibling's frontier.
+	awaitAnswers := sync.OnceValue(func() error { n.receive(n.chains...); return nil })
+	for range 2 {
+		if err := n.CheckUnanswered(t.Context(), ids, awaitAnswers); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+			t.Errorf("error is %v, expected failed_precondition", err)
+		}
+	}
+	must(t, n.CheckUnanswered(t.Context(), ids[:99], awaitAnswers))
+	testnetwork.Must(n.decideOn(answered, block.VerdictCancel))
+	must(t, n.CheckUnanswered(t.Context(), ids, awaitAnswers))
+	// A record without terms needs neither the graph nor its content.
+	must(t, n.CheckUnanswered(t.Context(), []block.ID{n.chain.append(t.Context(), sequencer.AppendRequest{}).ID}, nil))
+}
+
+// interruptingSequencer calls cancel at the second read of content, which it leaves unanswered.
+type interruptingSequencer struct {
+	Sequencer
+	readCount int
+	cancel    context.CancelFunc
+}
+
+func (s *interruptingSequencer) ListRecords(filter sequencer.RecordFilter, done func(sequencer.RecordPage, error)) {
+	if filter.IncludesContent && len(filter.Sequences) > 1 {
+		if s.readCount++; s.readCount == 2 {
+			s.cancel()
+			return
+		}
+	}
+	s.Sequencer.ListRecords(filter, done)
+}
+
+func TestRetriesOfAnErasureContinueItsSearch(t *testing.T) {
+	n := newWorld(t, 2).startNode()
+	ids, answered := n.appendUntagged(120) // three pages
+	answer(n.chains[1], answered, block.VerdictApprove)
+	n.receive(n.chains...)
+	n.Service.stop() // the tracker reads too
+	n.worker.Wait()
+	for _, expected := range []bool{false, false, true} {
+		ctx, cancel := context.WithCancel(t.Context())
+		n.chain.Sequencer = &interruptingSequencer{Sequencer: n.own, cancel: cancel}
+		err := n.CheckUnanswered(ctx, ids, func() error { return nil })
+		if cancel(); err == nil || (connect.CodeOf(err) == connect.CodeFailedPrecondition) != expected {
+			t.Errorf("error is %v, expected a cancellation until the third attempt finds the answer", err)
+		}
+	}
+}
