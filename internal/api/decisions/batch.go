@@ -9,7 +9,6 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/feed"
-	"github.com/salvora/blocklace/internal/graph/refindex"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
@@ -34,6 +33,8 @@ type batch struct {
 	adoptedErasure uint64
 	// reevaluated has the members whose standing has changed, or whose last good block has arrived.
 	reevaluated []block.MemberID
+	// isReevaluating is set while rows of such a member are left, also from earlier batches.
+	isReevaluating bool
 	// tagChanges are applied to the matcher once the transaction has succeeded.
 	tagChanges []tagChange
 }
@@ -44,7 +45,7 @@ type tagChange struct {
 }
 
 func (b *batch) isEmpty() bool {
-	return len(b.added)+len(b.erased)+len(b.lost)+len(b.reevaluated) == 0 && b.adoptedErasure == 0
+	return len(b.added)+len(b.erased)+len(b.lost)+len(b.reevaluated) == 0 && b.adoptedErasure == 0 && !b.isReevaluating
 }
 
 // readRecords reads own blocks from firstSequence on. If it leaves a backlog, the position ends before that.
@@ -120,20 +121,15 @@ func (b *batch) includeBlock(id block.ID) (bool, error) {
 
 func (b *batch) commit(ctx context.Context, matches []match) error {
 	b.revision++
-	for _, member := range b.reevaluated {
-		if err := b.reevaluateMember(ctx, member); err != nil {
+	return b.write(func(stored tables) error {
+		if err := b.continueReevaluation(ctx, stored); err != nil {
 			return err
 		}
-	}
-	return b.write(func(stored tables) error {
 		if err := b.applyMatches(ctx, stored, matches); err != nil {
 			return err
 		}
 		if err := b.insertAdded(ctx, stored); err != nil {
 			return err
-		}
-		for _, member := range b.reevaluated {
-			stored.reevaluated.delete(member[:])
 		}
 		stored.putCheckpoint(b.checkpoint)
 		stored.addLost(b.lost, b.adoptedErasure)
@@ -155,14 +151,14 @@ func (b *batch) deleteErased(stored tables) error {
 	if len(b.erased) == 0 {
 		return nil
 	}
-	bounds := stored.getErasures()
+	bounds, isReevaluating := stored.getErasures(), len(stored.getReevaluations()) > 0
 	bounds.lastOpenBlock = max(bounds.lastOpenBlock, b.unreadErasure)
 	for _, erased := range b.erased {
 		// Overlapping calls can name a record in two blocks. ErasureSequence is the first, or 0 without a block.
 		sequence, erasureSequence := erased.ID.Sequence, erased.ErasureSequence
 		bounds.lastRecord, bounds.lastBlock = max(bounds.lastRecord, sequence), max(bounds.lastBlock, erasureSequence)
 		deleted, revision, err := stored.getRow(sequence)
-		if deleted != nil && !deleted.isFinal() {
+		if deleted != nil && (!deleted.isFinal() || isReevaluating) {
 			bounds.lastOpenBlock = max(bounds.lastOpenBlock, erasureSequence)
 		}
 		bounds.lastRevision = max(bounds.lastRevision, revision)
@@ -190,35 +186,6 @@ func (b *batch) insertAdded(ctx context.Context, stored tables) error {
 		lookups = append(lookups, newLookup(added, b.listMembers(added.proposal)...))
 	}
 	return b.updateRows(ctx, stored, lookups)
-}
-
-// reevaluateMember updates the decisions that the standing of member, or a block on one of its forks, can change.
-// Each page is a transaction of its own. The checkpoint follows the last, so a batch that fails is repeated.
-func (b *batch) reevaluateMember(ctx context.Context, member block.MemberID) error {
-	for request := (ListRequest{Party: member}); ; {
-		var rows []*row
-		err := b.write(func(stored tables) (err error) {
-			if rows, err = stored.getRows(stored.listSequences(&request, maxStepRecords)); err != nil {
-				return err
-			}
-			stored.reevaluated.put(member[:], nil)
-			var lookups []lookup
-			for _, listed := range rows {
-				// The member is barred now, or was before.
-				if listed.awaits(member, standing{member: {}}) {
-					lookups = append(lookups, newLookup(listed, member))
-				}
-			}
-			return b.updateRows(ctx, stored, lookups)
-		})
-		switch {
-		case errors.Is(err, refindex.ErrBehind) && ctx.Err() == nil:
-			continue // the lookup has advanced the index, and the earlier pages are kept
-		case err != nil || len(rows) < maxStepRecords:
-			return err
-		}
-		request.StartSequence = rows[len(rows)-1].record.Sequence + 1
-	}
 }
 
 func (b *batch) applyMatches(ctx context.Context, stored tables, matches []match) error {

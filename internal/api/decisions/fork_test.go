@@ -63,24 +63,6 @@ func TestRevocationThatLosesItsEffectMakesAChange(t *testing.T) {
 	reader.expectState(n, later, decision.Approved)
 }
 
-func TestInterruptedReevaluationIsUndoneWithItsRevocation(t *testing.T) {
-	n := newWorld(t, 2).startNode()
-	proposal, lastGood := n.propose(n.newRule(1, 1)), n.chains[1].Append()
-	answer(n.chains[1], proposal, block.VerdictApprove)
-	n.receive(n.chains...)
-	n.waitForTracker()
-	n.tracker.Service.stop()
-	n.worker.Wait()
-	n.revoke(lastGood)
-	interrupted, _, err := n.tracker.startBatch()
-	must(t, err)
-	must(t, interrupted.reevaluateMember(t.Context(), lastGood.Creator))
-	n.stop()
-	n.roster.Store(n.Network.Roster)
-	n.start()
-	newConsumer(t).expectState(n, proposal, decision.Approved)
-}
-
 func TestStreamResumesInTheMiddleOfASanctionThatItsNodeLacks(t *testing.T) {
 	for _, isConviction := range []bool{false, true} {
 		w, reader := newWorld(t, 2), newConsumer(t)
@@ -202,11 +184,5 @@ func TestConvictionReevaluatesMoreDecisionsThanOneTransactionHolds(t *testing.T)
 	if len(changes) != decisionCount || slices.ContainsFunc(changes, isOther) {
 		t.Errorf("the conviction makes %d changes, expected %d that dispute a decision", len(changes), decisionCount)
 	}
-	must(t, n.database.read(n.tracker.result.Load().generation, func(stored tables) error {
-		disputed := stored.listSequences(&ListRequest{States: []decision.State{decision.Disputed}}, 2*decisionCount)
-		if len(disputed) != decisionCount {
-			t.Errorf("%d decisions are stored as disputed, expected %d", len(disputed), decisionCount)
-		}
-		return nil
-	}))
+	n.waitUntil("all rows are disputed", func() bool { return n.countStored(decision.Disputed) == decisionCount })
 }

@@ -25,6 +25,15 @@ func (r *ListRequest) selectsState(state decision.State) bool {
 	return len(r.States) == 0 || slices.Contains(r.States, state)
 }
 
+// selectFirst returns up to limit distinct sequences, in the order of the request.
+func (r *ListRequest) selectFirst(sequences []uint64, limit int) []uint64 {
+	slices.Sort(sequences)
+	if sequences = slices.Compact(sequences); r.IsNewestFirst {
+		slices.Reverse(sequences)
+	}
+	return sequences[:min(limit, len(sequences))]
+}
+
 // Selects reports whether a decision meets the conditions of the request.
 func (r *ListRequest) Selects(d *Decision) bool {
 	return r.selectsState(d.State) && (r.OverdueAt.IsZero() || d.IsOverdue(r.OverdueAt)) &&
@@ -45,9 +54,11 @@ func (s *Service) List(
 	}
 	var rows []*row
 	var saved checkpoint
+	var pending reevaluations
 	err = s.database.read(head.generation, func(stored tables) (err error) {
 		if saved, err = stored.getLatestCheckpoint(); err == nil {
-			rows, err = stored.getRows(stored.listSequences(&request, limit+1))
+			pending = stored.getReevaluations()
+			rows, err = stored.getRows(s.listCandidates(stored, &request, limit+1))
 		}
 		return err
 	})
@@ -58,7 +69,7 @@ func (s *Service) List(
 	if next = rows[len(rows)-1].record.Sequence + 1; request.IsNewestFirst {
 		next = rows[len(rows)-1].record.Sequence - 1
 	}
-	if rows, err = s.refreshRows(ctx, rows, saved.position); err != nil {
+	if rows, err = s.refreshRows(ctx, rows, saved.position, pending); err != nil {
 		return 0, false, err
 	}
 	all := &Position{standing: saved.position.standing}
@@ -81,14 +92,20 @@ func (s *Service) List(
 }
 
 // refreshRows adds the verdicts that rows no longer await. Nodes receive verdicts in different orders, and so
-// differ in which of them came after a decision was final.
-func (s *Service) refreshRows(ctx context.Context, rows []*row, position *Position) ([]*row, error) {
+// differ in which of them came after a decision was final. It also adds those that pending has yet to find.
+func (s *Service) refreshRows(
+	ctx context.Context,
+	rows []*row,
+	position *Position,
+	pending reevaluations,
+) ([]*row, error) {
 	barred := position.standing
 	var lookups []lookup
 	for _, listed := range rows {
-		if listed.isFinal() {
+		if listed.isFinal() || len(pending) > 0 && listed.proposal != nil {
 			members := slices.DeleteFunc(s.listMembers(listed.proposal), func(member block.MemberID) bool {
-				return listed.awaits(member, barred) || listed.hasAnswer(member) && !barred.isBarred(member)
+				return !pending.isOutdated(member, listed.record.Sequence) &&
+					(listed.awaits(member, barred) || listed.hasAnswer(member) && !barred.isBarred(member))
 			})
 			lookups = append(lookups, newLookup(listed, members...))
 		}

@@ -125,6 +125,13 @@ func (p *Position) listHeads() []block.ID {
 	return slices.AppendSeq(slices.Clone(p.forks), maps.Values(p.heads))
 }
 
+// listBranches returns the heads of member, sorted.
+func (p *Position) listBranches(member block.MemberID) []block.ID {
+	heads := slices.DeleteFunc(p.listHeads(), func(head block.ID) bool { return head.Creator != member })
+	slices.SortFunc(heads, block.ID.Compare)
+	return heads
+}
+
 // covers reports whether everything that other stands for is part of p. view holds the blocks of other.
 func (p *Position) covers(view blockstore.View, other *Position) (bool, error) {
 	for member, lastGood := range other.standing {

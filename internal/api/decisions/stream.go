@@ -140,9 +140,8 @@ func (w *Stream) selectChanged(stored tables) {
 	self := w.service.self
 	w.remaining = selection{first: 1, last: w.cursor.to.heads[self].Sequence}
 	if known := w.cursor.from.heads[self].Sequence; known > 0 && !w.cursor.hasReturnedRecords() {
-		// This node's rows need not have followed the standing of either position.
-		members := w.cursor.from.standing.listDifferences(w.cursor.to.standing)
-		if changed, isComplete := stored.listChanged(w.revision, members, maxListedChanges); isComplete {
+		sanctioned := w.service.listSanctioned(stored, w.cursor.from, w.cursor.to)
+		if changed, isComplete := stored.listChanged(w.revision, sanctioned, maxListedChanges); isComplete {
 			knownCount, _ := slices.BinarySearch(changed, known+1)
 			w.remaining.listed, w.remaining.first = changed[:knownCount], known+1
 		}
@@ -165,6 +164,7 @@ func (w *Stream) Read(ctx context.Context, deliver func(*Change) bool) (hasMore 
 	var rows []*row
 	var rest selection
 	var notices []notice
+	var pending reevaluations
 	err = s.database.read(w.generation, func(stored tables) (err error) {
 		if isNewInterval {
 			w.selectChanged(stored)
@@ -174,7 +174,7 @@ func (w *Stream) Read(ctx context.Context, deliver func(*Change) bool) (hasMore 
 		if notices = w.listNotices(stored); len(notices) > 0 {
 			return nil
 		}
-		rest = w.remaining
+		rest, pending = w.remaining, stored.getReevaluations()
 		rows, err = stored.getRows(rest.take(stored, MaxReadRecords))
 		return err
 	})
@@ -183,7 +183,7 @@ func (w *Stream) Read(ctx context.Context, deliver func(*Change) bool) (hasMore 
 		return true, nil
 	}
 	if err == nil {
-		rows, err = s.refreshRows(ctx, rows, s.tracker.result.Load().position)
+		rows, err = s.refreshRows(ctx, rows, s.tracker.result.Load().position, pending)
 	}
 	if err != nil {
 		return false, err

@@ -33,8 +33,7 @@ type tables struct {
 	checkpoints table
 	// erasures has the bounds of the erasures under the empty key, and a sequence under lastAdoptedErasureKey.
 	erasures table
-	// reevaluated has as keys the members whose rows a batch has changed before its checkpoint. If that batch fails,
-	// the next must repeat the work, even if the standing has meanwhile returned to that of the checkpoint.
+	// reevaluated has the reevaluations. An empty value stands for sequence 0.
 	reevaluated table
 	// notices maps a number, from 1 on, to the digest of its noticeSet | kind | record.
 	// noticed maps the sequences of those records to the kind.
@@ -203,15 +202,15 @@ func decodeTagBits(dst []uint64, value []byte) []uint64 {
 	return dst
 }
 
-// listChanged returns the ascending sequences of the decisions that have changed after revision or involve one of
-// members, unless they exceed limit.
+// listChanged returns the ascending sequences of the decisions that have changed after revision or that one of
+// requests selects, unless they exceed limit.
 func (t tables) listChanged(
 	revision uint64,
-	members []block.MemberID,
+	requests []ListRequest,
 	limit int,
 ) (sequences []uint64, isComplete bool) {
-	for _, member := range members {
-		if sequences = append(sequences, t.listSequences(&ListRequest{Party: member}, limit)...); len(sequences) >= limit {
+	for i := range requests {
+		if sequences = append(sequences, t.listSequences(&requests[i], limit)...); len(sequences) >= limit {
 			return nil, false
 		}
 	}
@@ -225,7 +224,8 @@ func (t tables) listChanged(
 	return slices.Compact(sequences), true
 }
 
-// checkpoint states that the rows of a revision hold every answer of position that makes a change.
+// checkpoint states that the rows of a revision hold every answer of position that makes a change, apart from
+// those that its reevaluations have left.
 type checkpoint struct {
 	// revision counts the transactions of the file.
 	revision uint64
@@ -307,9 +307,5 @@ func (t tables) listSequences(request *ListRequest, limit int) (sequences []uint
 			}
 		}
 	}
-	slices.Sort(sequences)
-	if request.IsNewestFirst {
-		slices.Reverse(sequences)
-	}
-	return sequences[:min(limit, len(sequences))]
+	return request.selectFirst(sequences, limit)
 }

@@ -146,7 +146,8 @@ func (t *tracker) run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 		isFollowed := t.followerCount.Load() > 0
-		if hasBacklog || t.database.isCorrupt.Load() || err != nil && (isFollowed || !t.isMatching) {
+		hasRowsLeft := t.isReevaluating && err == nil && !t.replica.IsOverloaded()
+		if hasBacklog || hasRowsLeft || t.database.isCorrupt.Load() || err != nil && (isFollowed || !t.isMatching) {
 			continue
 		}
 		if !isFollowed {

@@ -2,7 +2,6 @@ package decisions
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -33,7 +32,9 @@ type updater struct {
 	current checkpoint
 	version blockstore.Version
 	// isLoaded is set once a step has applied what the matcher has missed before the database was open.
-	isLoaded         bool
+	isLoaded bool
+	// isReevaluating is set if the last step has left rows of a sanctioned member to the next.
+	isReevaluating   bool
 	savedAt, floorAt time.Time
 	eraser           eraser
 	// refusedBytes is the size of the part of a backlog that had no space in the last step, or 0.
@@ -124,7 +125,7 @@ func (u *updater) step(ctx context.Context, isRequested, isFollowed bool) (hasBa
 	if hasPassedSegment {
 		u.hold.Advance(next.logEnd)
 	}
-	if u.current = next.checkpoint; !hasBacklog {
+	if u.current, u.isReevaluating = next.checkpoint, next.isReevaluating; !hasBacklog {
 		u.version, u.isLoaded = version, true
 	}
 	return hasBacklog, nil
@@ -153,13 +154,9 @@ func (u *updater) startBatch() (*batch, blockstore.Version, error) {
 	}
 	next.reevaluated = append(next.reevaluated, next.position.standing.listDifferences(u.current.position.standing)...)
 	err := u.database.view(func(stored tables) error {
-		for member := range stored.reevaluated.scanEntries(nil, nil, false) {
-			next.reevaluated = append(next.reevaluated, block.MemberID(member))
-		}
+		next.isReevaluating = len(stored.getReevaluations()) > 0
 		return nil
 	})
-	slices.SortFunc(next.reevaluated, block.MemberID.Compare)
-	next.reevaluated = slices.Compact(next.reevaluated)
 	return next, version, err
 }
 
