@@ -14,14 +14,15 @@ import (
 const (
 	erasureCheckInterval = 5 * time.Second
 	// A barred member's watches learn of erasures from the check, so it is repeated after sweepPauseFactor times its
-	// duration, if that is less.
+	// duration, and at least each idleInterval.
 	minSweepInterval, sweepPauseFactor = 200 * time.Millisecond, 10
 	scrubInterval                      = 2 * time.Second
 	// verifyInterval separates two steps of a pass over the file, and passInterval two passes.
 	verifyInterval = time.Second
 	passInterval   = 10 * time.Second
-	// maxSweepPages lets a sweep check a million rows in 40 s.
-	maxSweepPages = 256
+	// maxSweepPages lets a sweep check a million rows in 40 s. A barred member's node still serves its decisions, so
+	// it checks more often, and delays a step by fewer pages.
+	maxSweepPages, barredSweepPages, taggedSweepPages = 256, 64, 16
 )
 
 // eraser removes erased decisions from the file. It reads only the own chain, so it keeps working while steps
@@ -84,13 +85,13 @@ func (e *eraser) removeErased(ctx context.Context, current checkpoint) error {
 	}
 	// A node with a full disk can read only the records that it holds.
 	if errors.Is(err, sequencer.ErrUnavailable) {
-		return e.sweepRows(ctx, current.recorded.Sequence)
+		return e.sweepRows(ctx, current.recorded.Sequence, maxSweepPages)
 	}
 	if err == nil {
 		err = e.removeBlocklessErasures(ctx, current.recorded.Sequence)
 	}
-	if err == nil && e.barring.isBarred {
-		e.nextCheck = start.Add(min(minSweepInterval+sweepPauseFactor*time.Since(start), erasureCheckInterval))
+	if err == nil && e.isSweepDue {
+		e.nextCheck = start.Add(min(minSweepInterval+sweepPauseFactor*time.Since(start), idleInterval))
 	}
 	return err
 }
@@ -101,7 +102,7 @@ func (e *eraser) removeBlocklessErasures(ctx context.Context, lastSequence uint6
 		return nil
 	}
 	// The rows hold salts, and a pass over them does not slow down with the blocks in between.
-	if err := e.sweepRows(ctx, lastSequence); err != nil {
+	if err := e.sweepRows(ctx, lastSequence, barredSweepPages); err != nil {
 		return err
 	}
 	isPassComplete, err := e.sweepTagged(ctx, lastSequence)
@@ -113,7 +114,7 @@ func (e *eraser) removeBlocklessErasures(ctx context.Context, lastSequence uint6
 func (e *eraser) sweepTagged(ctx context.Context, lastSequence uint64) (isPassComplete bool, err error) {
 	var candidates []uint64
 	page := sequencer.RecordPage{NextSequence: e.sweptTaggedSequence + 1, HasMore: true}
-	for pageCount := 0; page.HasMore && pageCount < maxSweepPages; pageCount++ {
+	for pageCount := 0; page.HasMore && pageCount < taggedSweepPages; pageCount++ {
 		page, err = e.chain.readPage(ctx, sequencer.RecordFilter{
 			FirstSequence: page.NextSequence, LastSequence: lastSequence, IsTagged: true, Limit: MaxReadRecords,
 		})
@@ -144,11 +145,11 @@ func (e *eraser) sweepTagged(ctx context.Context, lastSequence uint64) (isPassCo
 
 // sweepRows deletes those of the next rows whose records are erased. The rows after lastSequence stand for
 // erasures, whose blocks a node with a full disk cannot read.
-func (e *eraser) sweepRows(ctx context.Context, lastSequence uint64) error {
+func (e *eraser) sweepRows(ctx context.Context, lastSequence uint64, pageCount int) error {
 	var sequences []uint64
 	remaining := selection{first: e.sweptSequence + 1, last: lastSequence}
 	err := e.database.view(func(stored tables) error {
-		sequences = remaining.take(stored, maxSweepPages*MaxReadRecords)
+		sequences = remaining.take(stored, pageCount*MaxReadRecords)
 		return nil
 	})
 	if err == nil {
