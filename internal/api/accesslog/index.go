@@ -61,7 +61,7 @@ func startIndex(log *Log) *index {
 	x.updater.Go(func() {
 		for ctx.Err() == nil {
 			if err := x.updateFiles(ctx); err != nil {
-				log.options.Logger.Warn("searches of the access log are slow until its index is written", "error", err)
+				log.options.Logger.Warn("a segment of the access log is not yet indexed or compressed", "error", err)
 			}
 			select {
 			case <-x.wake:
@@ -85,7 +85,11 @@ func (x *index) stop() {
 }
 
 // updateFiles indexes the sealed segments that have no index, and removes the indexes of archived ones.
+// While the disk is short of space, it compresses segments instead.
 func (x *index) updateFiles(ctx context.Context) error {
+	if x.log.isShortOfSpace() {
+		return x.log.compressSegments(ctx)
+	}
 	options, end := &x.log.options, x.log.getEnd()
 	indexed, err := listNumbers(options.FS, options.IndexDirectory, indexNameFormat)
 	if err != nil {
@@ -180,8 +184,8 @@ func (x *index) buildFile(source *segmentFile) ([]posting, error) {
 	x.buildMutex.Lock()
 	defer x.buildMutex.Unlock()
 	postings, err := readPostings(source, 0)
-	if err != nil {
-		return nil, err
+	if err != nil || x.log.isShortOfSpace() {
+		return postings, err
 	}
 	slices.Sort(postings)
 	data := make([]byte, tableBytes, tableBytes+len(postings)*postingBytes)

@@ -41,7 +41,9 @@ type Options struct {
 	FS vfs.FS
 	// Directory holds the segments. IndexDirectory holds their rebuildable indexes.
 	Directory, IndexDirectory string
-	Logger                    *slog.Logger
+	// IsShortOfSpace reports that the log must take as little space as it can. It may be nil.
+	IsShortOfSpace func() bool
+	Logger         *slog.Logger
 }
 
 // Log is an append-only access log. It is safe for concurrent use.
@@ -52,6 +54,9 @@ type Log struct {
 	// stalledCount counts the operations that continue after their timeout.
 	stalledCount atomic.Int64
 
+	// listMutex keeps a listing from missing both names of a segment that is being compressed.
+	listMutex sync.Mutex
+
 	// syncMutex is held during an fsync and a change of segment. It is locked before mutex,
 	// which appends need only briefly.
 	syncMutex sync.Mutex
@@ -59,6 +64,8 @@ type Log struct {
 	mutex sync.Mutex
 	file  vfs.File
 	end   Position
+	// isEndedEarly is set if the last segment takes no more lines, although it is below segmentBytes.
+	isEndedEarly bool
 	// unsynced has the lines before end that are not known to be durable.
 	unsynced []byte
 	// leftoverBytes is what failed writes have left after end.
@@ -97,7 +104,11 @@ func (l *Log) openLastSegment() error {
 	if err != nil {
 		return err
 	}
-	l.file, l.end, err = l.openSegment(slices.Max(append(segments, 1)))
+	last := slices.Max(append(segments, 1))
+	if _, err := l.options.FS.Stat(l.getSegmentPath(last) + CompressedSuffix); err == nil {
+		last++ // Its successor was moved away.
+	}
+	l.file, l.end, err = l.openSegment(last)
 	return err
 }
 
@@ -114,7 +125,7 @@ func (l *Log) Append(entry Entry) error {
 func (l *Log) appendLine(line []byte) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for !l.isClosed && (l.syncError != nil || l.end.Offset >= l.segmentBytes || l.checkTruncation() != nil) {
+	for !l.isClosed && (l.syncError != nil || l.isSegmentFull() || l.checkTruncation() != nil) {
 		l.mutex.Unlock()
 		err := l.syncLines()
 		l.mutex.Lock()
@@ -133,10 +144,14 @@ func (l *Log) appendLine(line []byte) error {
 	}
 	l.leftoverBytes = 0
 	l.end.Offset += int64(len(line))
+	l.isEndedEarly = l.end.Offset >= shortSegmentBytes && l.isShortOfSpace()
 	l.unsynced = append(l.unsynced, line...)
 	l.scheduleSync()
 	return nil
 }
+
+// isSegmentFull requires l.mutex.
+func (l *Log) isSegmentFull() bool { return l.end.Offset >= l.segmentBytes || l.isEndedEarly }
 
 // getSyncedOffset requires l.mutex.
 func (l *Log) getSyncedOffset() int64 { return l.end.Offset - int64(len(l.unsynced)) }
@@ -167,13 +182,13 @@ func (l *Log) syncLines() error {
 	defer l.syncMutex.Unlock()
 	l.mutex.Lock()
 	file, end, unsynced, hadFailed := l.file, l.end, l.unsynced, l.syncError != nil
-	isTruncated := file != nil && l.checkTruncation() != nil
+	isFull, isTruncated := l.isSegmentFull(), file != nil && l.checkTruncation() != nil
 	l.mutex.Unlock()
 	if file == nil {
 		return fmt.Errorf("sync access log: %w", fs.ErrClosed)
 	}
 	isDurable := required.Segment < end.Segment || required.Offset <= end.Offset-int64(len(unsynced))
-	if isDurable && !hadFailed && !isTruncated && end.Offset < l.segmentBytes {
+	if isDurable && !hadFailed && !isTruncated && !isFull {
 		return nil
 	}
 	var err error
@@ -201,7 +216,7 @@ func (l *Log) syncLines() error {
 		return fmt.Errorf("sync access log: %w", err)
 	}
 	l.unsynced = slices.Clone(l.unsynced[len(unsynced):])
-	if end.Offset < l.segmentBytes {
+	if !isFull {
 		return nil
 	}
 	// Append adds nothing to a full segment, so all of it is durable.
@@ -209,7 +224,7 @@ func (l *Log) syncLines() error {
 	if err != nil {
 		return fmt.Errorf("start access log segment: %w", err)
 	}
-	l.file, l.end = next, nextEnd
+	l.file, l.end, l.isEndedEarly = next, nextEnd, false
 	l.index.requestUpdate()
 	return file.Close()
 }
@@ -235,7 +250,7 @@ func (l *Log) moveToNextSegment() error {
 	}
 	_ = l.file.Close() // Its lines are durable.
 	end.Offset += int64(len(l.unsynced))
-	l.file, l.end, l.unsynced, l.leftoverBytes = next, end, nil, 0
+	l.file, l.end, l.unsynced, l.leftoverBytes, l.isEndedEarly = next, end, nil, 0, false
 	l.index.requestUpdate()
 	return nil
 }
@@ -310,20 +325,24 @@ func (l *Log) getSegmentPath(segment int) string {
 }
 
 func (l *Log) listSegments() ([]int, error) {
-	return listNumbers(l.options.FS, l.options.Directory, segmentNameFormat)
+	l.listMutex.Lock()
+	defer l.listMutex.Unlock()
+	return listNumbers(l.options.FS, l.options.Directory, segmentNameFormat, segmentNameFormat+CompressedSuffix)
 }
 
-// listNumbers returns, in ascending order, the numbers of the files whose names have nameFormat.
-func listNumbers(fileSystem vfs.FS, directory, nameFormat string) ([]int, error) {
+// listNumbers returns, in ascending order, the numbers of the files whose names have one of nameFormats.
+func listNumbers(fileSystem vfs.FS, directory string, nameFormats ...string) ([]int, error) {
 	names, err := fileSystem.List(directory)
 	var numbers []int
 	for _, name := range names {
-		var number int
-		_, scanError := fmt.Sscanf(name, nameFormat, &number)
-		if scanError == nil && name == fmt.Sprintf(nameFormat, number) {
-			numbers = append(numbers, number)
+		for _, nameFormat := range nameFormats {
+			var number int
+			_, scanError := fmt.Sscanf(name, nameFormat, &number)
+			if scanError == nil && name == fmt.Sprintf(nameFormat, number) {
+				numbers = append(numbers, number)
+			}
 		}
 	}
 	slices.Sort(numbers)
-	return numbers, err
+	return slices.Compact(numbers), err
 }

@@ -106,7 +106,7 @@ type segmentFile struct {
 func (l *Log) useSegment(number int, end Position, use func(*segmentFile) error) error {
 	file, err := l.options.FS.Open(l.getSegmentPath(number))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return l.useCompressedSegment(number, use)
 	} else if err != nil {
 		return err
 	}

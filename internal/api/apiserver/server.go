@@ -143,7 +143,9 @@ func New(options Options) (*Server, error) {
 	if options.GetReadStall == nil {
 		options.GetReadStall = context.Background
 	}
-	accessLog, err := accesslog.Open(locateAccessLog(options.FS, options.Directory, options.Logger))
+	logOptions := locateAccessLog(options.FS, options.Directory, options.Logger)
+	logOptions.IsShortOfSpace = func() bool { return options.Space.IsLow() && !options.Space.HasRoom(diskspace.Graph, 0) }
+	accessLog, err := accesslog.Open(logOptions)
 	if err != nil {
 		return nil, err
 	}

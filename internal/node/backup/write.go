@@ -9,9 +9,11 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/salvora/blocklace/internal/api/accesslog"
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/membership"
@@ -93,6 +95,10 @@ func (s Source) copyFiles(archive *archiveWriter, pattern string) error {
 			continue // An operating system or a file server has put it there.
 		}
 		data, err := durable.ReadFile(s.FS, filepath.Join(s.DataDirectory, name))
+		if errors.Is(err, fs.ErrNotExist) && !slices.Contains(names, name+accesslog.CompressedSuffix) {
+			name += accesslog.CompressedSuffix
+			data, err = durable.ReadFile(s.FS, filepath.Join(s.DataDirectory, name))
+		}
 		if errors.Is(err, fs.ErrNotExist) {
 			continue // An operator may move access log segments away.
 		}
