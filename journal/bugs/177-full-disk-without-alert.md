@@ -6,5 +6,6 @@
 - **Fix.** The gauge `lace_disk_full`, the alerts `LaceDiskFull` and `LaceNodeStalled`, and a problem in `lace status`. `/readyz`
   and `lace status --wait` still pass: such nodes serve reads and erasures, and the remedy is a rolling restart.
 - **Test.** The case of a full disk in `packaging/alerts_test.yml`.
-- **Failed attempts.** None.
+- **Failed attempts.** None. Failing `/readyz` was rejected: a load balancer would drop all three nodes, and with them reads and
+  erasures. A failing `--wait` would stop the restarts that add space after the first node.
 - **Cost.** None.

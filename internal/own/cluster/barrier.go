@@ -37,6 +37,8 @@ type barrier struct {
 	request Request
 	index   uint64
 	run     func() error
+	// skipsApplication makes the barrier pass with the answer.
+	skipsApplication bool
 }
 
 func (b *barriers) await(request Request, run func() error) {
@@ -130,9 +132,14 @@ func (b *barriers) handleAnswer(answer *clusterwire.BarrierAnswer) {
 	} else if index == 0 {
 		return
 	}
+	var passed []barrier
 	for _, waiting := range b.asking {
-		waiting.index = index
-		b.applying = append(b.applying, waiting)
+		if waiting.skipsApplication {
+			passed = append(passed, waiting)
+		} else {
+			waiting.index = index
+			b.applying = append(b.applying, waiting)
+		}
 	}
-	b.asking = nil
+	b.applying, b.asking = slices.Insert(b.applying, 0, passed...), nil
 }

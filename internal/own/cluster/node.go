@@ -306,7 +306,7 @@ func (n *Node) DescribeWait() string {
 	case n.election.unheardTicks > 0:
 		return "a link on which the leader receives its messages"
 	case n.lag.isLagging && n.consensus.isLeader() && n.consensus.commit < n.options.Log.Durable().Index:
-		return "a sibling to store the leader's entries"
+		return copyWait
 	case !n.consensus.isCaughtUp || n.lag.isLagging:
 		return "the application of the committed log"
 	default:
@@ -317,6 +317,17 @@ func (n *Node) DescribeWait() string {
 // AwaitBarrier calls run once this node has applied every write that was
 // acknowledged before the call, unless request finishes first.
 func (n *Node) AwaitBarrier(request Request, run func() error) { n.barriers.await(request, run) }
+
+const copyWait = "a sibling to store the leader's entries"
+
+// IsWaitingForCopy reports that this node leads, and that only its uncommitted entries keep it from being ready.
+func (n *Node) IsWaitingForCopy() bool { return n.DescribeWait() == copyWait }
+
+// AwaitLeadership calls run once it is known that no leader after the current one existed at the call. That leader's
+// log then holds every write that was acknowledged before, but need not have applied it.
+func (n *Node) AwaitLeadership(request Request, run func() error) {
+	n.barriers.queued = append(n.barriers.queued, barrier{request: request, run: run, skipsApplication: true})
+}
 
 // YieldLeadership transfers leadership to a follower that is fit or holds the committed log, if there is one.
 func (n *Node) YieldLeadership(reason string) {

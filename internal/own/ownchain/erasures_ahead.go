@@ -24,8 +24,33 @@ type Erasure struct{ Sequence, TagSequence uint64 }
 // ListErasures returns the records up to lastSequence that the applied entries after afterIndex have erased, as far as
 // one page reaches, and the last entry that it has read. It can fail with a *DamageError.
 func (c *Chain) ListErasures(afterIndex, lastSequence uint64) (erasures []Erasure, lastIndex uint64, _ error) {
-	var candidates []uint64
-	lastIndex, endIndex := afterIndex, min(c.appliedIndex, afterIndex+maxPageSlots)
+	candidates, lastIndex, err := c.listErasedSequences(afterIndex, c.appliedIndex, lastSequence)
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, sequence := range candidates {
+		slot, err := c.getContentSlot(sequence)
+		if err != nil {
+			return nil, 0, err
+		}
+		if slot.state != ContentErased {
+			continue // The item was invalid.
+		}
+		tagSequence, err := c.findErasureSequence(sequence)
+		if err != nil {
+			return nil, 0, err
+		}
+		erasures = append(erasures, Erasure{sequence, tagSequence})
+	}
+	return erasures, lastIndex, nil
+}
+
+// listErasedSequences returns the sequences up to lastSequence that the entries after afterIndex and up to endIndex
+// name as erased, as far as one page reaches, and the last entry that it has read.
+func (c *Chain) listErasedSequences(
+	afterIndex, endIndex, lastSequence uint64,
+) (candidates []uint64, lastIndex uint64, _ error) {
+	lastIndex, endIndex = afterIndex, min(endIndex, afterIndex+maxPageSlots)
 	for byteCount := 0; lastIndex < endIndex && byteCount < maxPageBytes && len(candidates) < maxPageSlots; lastIndex++ {
 		entry, extent, err := c.log.ReadEntry(lastIndex + 1)
 		if errors.Is(err, raftlog.ErrChecksum) {
@@ -45,21 +70,15 @@ func (c *Chain) ListErasures(afterIndex, lastSequence uint64) (erasures []Erasur
 			return nil
 		})
 	}
-	for _, sequence := range candidates {
-		slot, err := c.getContentSlot(sequence)
-		if err != nil {
-			return nil, 0, err
-		}
-		if slot.state != ContentErased {
-			continue // The item was invalid.
-		}
-		tagSequence, err := c.findErasureSequence(sequence)
-		if err != nil {
-			return nil, 0, err
-		}
-		erasures = append(erasures, Erasure{sequence, tagSequence})
-	}
-	return erasures, lastIndex, nil
+	return candidates, lastIndex, nil
+}
+
+// MayEraseLater reports whether an unapplied entry erases the record at sequence, or may do so because more than a page
+// of entries is unapplied. It can fail with a *DamageError.
+func (c *Chain) MayEraseLater(sequence uint64) (bool, error) {
+	endIndex := c.log.Last().Index
+	candidates, lastIndex, err := c.listErasedSequences(c.appliedIndex, endIndex, sequence)
+	return lastIndex < endIndex || slices.Contains(candidates, sequence), err
 }
 
 // EraseAhead carries out an erasure whose entry this node has not applied. The indexes must remain a function of the

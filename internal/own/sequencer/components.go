@@ -27,6 +27,8 @@ type clusterNode interface {
 	YieldLeadership(reason string)
 	YieldLeadershipTo(nodeIndex int, reason string)
 	AwaitBarrier(request cluster.Request, run func() error)
+	IsWaitingForCopy() bool
+	AwaitLeadership(request cluster.Request, run func() error)
 
 	AdmitEntry(size cluster.EntrySize) bool
 	Propose(data []byte) bool

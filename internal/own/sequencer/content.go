@@ -17,12 +17,20 @@ const maxPendingErasures = 1 << 14
 // ReadContent returns the record of an own block. It reflects every append and
 // erasure that was acknowledged before the call.
 func (s *Sequencer) ReadContent(id block.ID, done func(Content, error)) {
-	readLinearizably(s, id.Sequence, done, func() (Content, error) {
-		if err := s.checkOwnBlock(id); err != nil {
-			return Content{}, err
+	postRead(s, done, func(request *operation) {
+		if s.mustReadWithoutCommit(id) {
+			s.readWithoutCommit(request, id, done)
+		} else {
+			startRead(s, request, id.Sequence, done, func() (Content, error) { return s.readContent(id) })
 		}
-		return s.chain.ReadContent(id.Sequence, true)
 	})
+}
+
+func (s *Sequencer) readContent(id block.ID) (Content, error) {
+	if err := s.checkOwnBlock(id); err != nil {
+		return Content{}, err
+	}
+	return s.chain.ReadContent(id.Sequence, true)
 }
 
 // ListRecords returns one page of own blocks, with the guarantee of ReadContent.
@@ -43,12 +51,29 @@ func readLinearizably[Result any](
 	done func(Result, error),
 	read func() (Result, error),
 ) {
+	postRead(s, done, func(request *operation) { startRead(s, request, lastSequence, done, read) })
+}
+
+// postRead admits a read, and calls start on the loop.
+func postRead[Result any](s *Sequencer, done func(Result, error), start func(*operation)) {
 	var zero Result
-	request := s.operations.admit(0, func(err error) { done(zero, err) })
-	if request == nil {
-		return
+	if request := s.operations.admit(0, func(err error) { done(zero, err) }); request != nil {
+		s.postOperation(request, func() error { return nil }, func() error {
+			start(request)
+			return nil
+		})
 	}
-	isCovered := false
+}
+
+// startRead is readLinearizably on the loop.
+func startRead[Result any](
+	s *Sequencer,
+	request *operation,
+	lastSequence uint64,
+	done func(Result, error),
+	read func() (Result, error),
+) {
+	isCovered := s.erasures.covers(lastSequence)
 	check := func() error {
 		// The leader checks its own state before it answers an erasureExchange.
 		if isCovered && !s.confirmer.isAlarmRefusingReads() {
@@ -71,17 +96,14 @@ func readLinearizably[Result any](
 		}
 		return nil
 	}
-	s.postOperation(request, func() error {
-		isCovered = s.erasures.covers(lastSequence)
-		return check()
-	}, func() error {
-		if isCovered {
-			s.erasures.await(request, attempt)
-		} else {
-			s.node.AwaitBarrier(request, attempt)
-		}
-		return nil
-	})
+	switch err := check(); {
+	case err != nil:
+		request.fail(err)
+	case isCovered:
+		s.erasures.await(request, attempt)
+	default:
+		s.node.AwaitBarrier(request, attempt)
+	}
 }
 
 // handleReadError fails the request or retries it after a repair. It returns a storage error.

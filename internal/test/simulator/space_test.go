@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/diskspace"
 	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/own/ownchain"
@@ -211,9 +212,56 @@ func TestFullFollowerRejoinsTheQuorumIfTheRestOfTheLogFits(t *testing.T) {
 		o.Erase(stored)
 		s.Clock.RunFor(20 * time.Second)
 		isStored := len(full.Disk.FindBytes(later[0].Request.Payload)) > 0
-		if isRead := later[0].Content != nil; isStored != isFitting || isRead != isFitting || stored.isErased != isFitting {
-			t.Errorf("stored: %t, read: %t, erased: %t, expected %t", isStored, isRead, stored.isErased, isFitting)
+		if isRead := later[0].Content != nil; isStored != isFitting || !isRead || stored.isErased != isFitting {
+			t.Errorf("read: %t, expected true; stored: %t, erased: %t, expected %t",
+				isRead, isStored, stored.isErased, isFitting)
 		}
+	}
+}
+
+func TestLeaderThatCannotCommitServesOnlyRecordsThatNoEntryErases(t *testing.T) {
+	// The leader dies at each moment of an erasure. The survivor can hold that entry without knowing of its commit.
+	unknownCount := 0
+	for delay := time.Duration(0); delay < 6*time.Millisecond; delay += 500 * time.Microsecond {
+		s := startScenario(t, Config{OrganizationCount: 2})
+		o := s.Organizations[0]
+		stored, leader := o.appendAndWait(2), o.FindLeader()
+		s.Clock.RunFor(time.Second)
+		full, survivor := o.Nodes[(leader.peer.NodeIndex+1)%3], o.Nodes[(leader.peer.NodeIndex+2)%3]
+		full.fillDisk(0)
+		later := o.appendAndWait(20)[0]
+		s.Clock.RunFor(time.Second)
+		isAcknowledged := false
+		leader.Core().Sequencer.EraseRecords([]block.ID{stored[0].ID}, func(_ int, err error) { isAcknowledged = err == nil })
+		s.Clock.RunFor(delay)
+		leader.Kill()
+		s.Clock.RunFor(20 * time.Second)
+		for _, record := range []*Record{stored[1], later} {
+			if state := survivor.readOnce(t, record); state != sequencer.ContentAvailable {
+				t.Errorf("after %v, record %v has the state %v, expected it to be available", delay, record.ID, state)
+			}
+		}
+		readErased := func() (state sequencer.ContentState, isAnswered bool) {
+			survivor.Core().Sequencer.ReadContent(stored[0].ID, func(content sequencer.Content, err error) {
+				state, isAnswered = content.State, err == nil
+			})
+			s.Clock.RunFor(time.Second)
+			return state, isAnswered
+		}
+		state, isAnswered := readErased()
+		if !isAnswered {
+			unknownCount++
+		} else if isAcknowledged && state != sequencer.ContentErased {
+			t.Errorf("after %v, the survivor serves a record whose erasure was acknowledged", delay)
+		}
+		full.fillDisk(math.MaxInt64)
+		s.Clock.RunFor(20 * time.Second)
+		if final, isFinal := readErased(); !isFinal || isAnswered && final != state {
+			t.Errorf("after %v, the state %v has become %v with space (answered: %t)", delay, state, final, isFinal)
+		}
+	}
+	if unknownCount == 0 {
+		t.Error("no survivor has held the erasure unapplied")
 	}
 }
 
