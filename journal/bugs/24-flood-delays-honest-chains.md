@@ -1,12 +1,30 @@
-# A flooder delays honest chains, and `coalition.json` misses its p99
+# 24: a flooder delays honest chains, and `coalition.json` misses its p99 (open in part)
 
-**Found by** the models that develop the project, in the workload. **Not fixed.**
+**Found by** the models that develop the project, in the workload.
 
-**How it shows.** Honest visibility must have a p99 of 500 ms beside a flood. Three runs after the time budgets, with unchanged limits, had 2,127, 1,919 and 1,545 ms.
-Every other limit held, and no node logged an overdrawn budget. The host had 32 cores and a load average of 160 to 205, so the runs say nothing about a quiet machine, where
-half of the earlier runs failed.
+**How it showed.** Honest visibility must have a p99 of 500 ms beside a flood. The third release missed that in about half of its runs. After the read barriers, three runs of three
+missed it, with 856 to 986 ms.
 
-**Cause.** As in [allowances](../allowances.md#honest-latency-beside-a-flood): the flood's first seconds cross the mesh in packs, and references to it wait for them.
+**Cause of the regression.** `WatchFrontier` sent the changed heads together, once a sibling held all of them. The flood reaches a sibling 0.2 to 0.5 s after the first node, and that
+node held back every honest head meanwhile, although `GetBlock` served those blocks.
 
-**Attempts.** The time budgets do not apply, since the flood's blocks are valid and within its quota. A live gap per creator that follows its rate is still untried: the host's
-load would have hidden its effect.
+**Fix.** While an update waits, the watch sends what the node shares with a sibling: for each creator the lower of its own head and the highest that a sibling has advertised. That is
+causally closed, and is confirmed by hash like any other response. Three alternating runs on a dedicated machine, with the day's other fixes:
+
+| | p99, ms | Slowest block from 75 s on, ms | Slowest append, ms |
+|---|---|---|---|
+| Third release | 408, **870**, 488 | 205, 1,045, 760 | 1,106, 1,125, 830 |
+| `6a84a40` | **529**, 467, 493 | 1,838, 380, 876 | 628, 734, 734 |
+
+**Tests.** apiserver `TestCreatorWithoutASecondHolderDelaysNoOtherInAFrontierWatch` and `TestFrontierWatchSendsNoSharedHeadWithoutASecondHolder`; replica
+`TestSharedHeadsEndAtTheLastBlockThatASiblingHolds`. CI times no speed, so only the workload shows the rest.
+
+**Rejected.** Sending only the confirmed heads: a listed block could then point past another creator's listed head.
+
+**Cost.** One goroutine per update. `WatchBlocks` still waits for a selected flooder's blocks, since it follows the log's order.
+
+**Not fixed.** One run in three misses the limit, as in the third release: [references to the flood's first seconds](../allowances.md#honest-latency-beside-a-flood) wait for it. A live gap per
+creator that follows its rate is still untried.
+
+**`forks.json` on an overloaded host** had seemed worse than in the third release, with unacknowledged appends. Run side by side, with 0.05 cores per node, both fail alike: the third
+release acknowledged 152,648 of 174,079 appends and this one 146,715. The earlier runs had been at different loads.
