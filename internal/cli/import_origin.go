@@ -14,10 +14,11 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/cli/importer"
 )
 
-// importOrigin is the importer.Origin of a file. It keeps two marker files per import in the user's cache directory:
-// the chain's head before the file's first attempt, and the file that owns the first block. A lost marker only makes
+// importOrigin is the importer.Origin of a file. It keeps three marker files per import in the user's cache directory:
+// the chain's head before the file's first attempt, and the file that owns the first block and the name. A lost marker only makes
 // the user confirm the next run with --name.
 type importOrigin struct {
 	env  *environment
@@ -43,6 +44,9 @@ func (o *importOrigin) RecordAttempt(ctx context.Context) error {
 		return err
 	}
 	if head, err := block.ParseID(response.GetHeadId()); err == nil {
+		if owner, err := readMarker(o.formatNameKey(head.Creator)); err == nil && owner != o.fileVersion {
+			return importer.ErrNameInUse
+		}
 		marker := o.createMarker(head.Creator.String()+" "+o.fileVersion, head.String())
 		if initialHead, err := block.ParseID(marker); err == nil {
 			o.initialHead = &initialHead
@@ -54,10 +58,15 @@ func (o *importOrigin) RecordAttempt(ctx context.Context) error {
 // ClaimBlock gives the block to one file only, even if two with equal first records are imported at the same time.
 func (o *importOrigin) ClaimBlock(firstID block.ID, isDuplicate bool) bool {
 	if !isDuplicate || o.initialHead != nil && firstID.Sequence > o.initialHead.Sequence {
-		return o.createMarker(firstID.String(), o.fileVersion) == o.fileVersion
+		return o.createMarker(firstID.String(), o.fileVersion) == o.fileVersion &&
+			o.createMarker(o.formatNameKey(firstID.Creator), o.fileVersion) == o.fileVersion
 	}
 	owner, err := readMarker(firstID.String())
 	return err == nil && owner == o.fileVersion
+}
+
+func (o *importOrigin) formatNameKey(member block.MemberID) string {
+	return fmt.Sprintf("%s name %q", member, filepath.Base(o.path))
 }
 
 // createMarker stores value under key unless the key has one, and returns the value that then holds.

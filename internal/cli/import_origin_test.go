@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/cli/importer"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
 // lossyChain appends idempotently. It fails each call as its fields say.
@@ -94,5 +95,31 @@ func TestImportOwnsOnlyTheFirstBlockThatItMayHaveStored(t *testing.T) {
 				t.Errorf("the chain has the keys %q, expected 2", chain.keys)
 			}
 		})
+	}
+}
+
+func TestFileWithAUsedNameStoresNoRecordAtAnyPosition(t *testing.T) {
+	t.Setenv("HOME", t.TempDir())
+	t.Setenv("XDG_CACHE_HOME", "")
+	chain, path := &lossyChain{}, filepath.Join(t.TempDir(), "records")
+	for index, text := range []string{`{"payload":1,"idempotency_key":"k"}` + "\n" + `{"payload":2}`, `{"payload":3}`} {
+		testnetwork.Must(0, os.WriteFile(path, []byte(text), 0o600))
+		origin := &importOrigin{
+			env:  &environment{stderr: io.Discard},
+			api:  chain,
+			path: path,
+			info: testnetwork.Must(os.Stat(path)),
+		}
+		options := importer.Options{Name: "records", Origin: origin}
+		summary, err := importer.Import(t.Context(), chain, strings.NewReader(text), options)
+		if err != nil || len(summary.Failures) != index || len(chain.keys) != 2 {
+			t.Errorf(
+				"import %d = %+v, %v, with the keys %q; expected %[1]d failures and 2 keys",
+				index,
+				summary,
+				err,
+				chain.keys,
+			)
+		}
 	}
 }

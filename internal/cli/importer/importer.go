@@ -5,6 +5,7 @@ package importer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -139,7 +140,11 @@ func (p *pipeline) sendRecords(ctx context.Context, lineNumbers []int, records [
 		isGuarded := p.Origin != nil && p.firstID.Sequence == 0 && slices.ContainsFunc(records[:count], lacksKey)
 		if isGuarded {
 			count = slices.IndexFunc(records, lacksKey) + 1
-			if err := p.Origin.RecordAttempt(ctx); err != nil {
+			if err := p.Origin.RecordAttempt(ctx); errors.Is(err, ErrNameInUse) {
+				failure := LineError{Line: lineNumbers[count-1], Code: connect.CodeAlreadyExists.String(), Message: err.Error()}
+				p.summary.Failures = append(p.summary.Failures, failure)
+				return nil
+			} else if err != nil {
 				return fmt.Errorf("append from line %d: %w", lineNumbers[0], err)
 			}
 		}

@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"connectrpc.com/connect/v2"
@@ -11,10 +12,14 @@ import (
 	"github.com/salvora/blocklace/block"
 )
 
+// ErrNameInUse is an error of Origin.RecordAttempt.
+var ErrNameInUse = errors.New("another file, or another version of this one, has begun an import of the same name")
+
 // Origin remembers which imports a file has begun. An import is known by the block of its first record with a default
 // key. Content cannot serve for that: two days' files can have equal lines.
 type Origin interface {
-	// RecordAttempt precedes the append of the first record with a default key.
+	// RecordAttempt precedes the append of the first record with a default key. It returns ErrNameInUse if it knows
+	// that another file has begun an import of this name, whose default keys can be at other positions.
 	RecordAttempt(ctx context.Context) error
 	// ClaimBlock reports whether the import of firstID is this file's. A duplicate can be, since an attempt whose
 	// response is lost has stored the record all the same.
