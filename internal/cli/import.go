@@ -16,6 +16,8 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/client"
 	"github.com/salvora/blocklace/internal/base/jsonfile"
 	"github.com/salvora/blocklace/internal/cli/importer"
@@ -94,7 +96,7 @@ func (e *environment) importFile(
 				"pass --name",
 			)
 		}
-		settings.Origin = &importOrigin{env: e, api: api.LaceServiceClient, path: options.path, info: info}
+		settings.Origin = &importOrigin{env: e, api: api, path: options.path, info: info}
 	}
 	if file, isFile := input.(io.ReaderAt); isFile && size >= 0 {
 		bar := e.newProgressBar("checking", size, progressbar.OptionShowBytes(true))
@@ -102,6 +104,13 @@ func (e *environment) importFile(
 		if err != nil || len(failures) > 0 {
 			return &importer.Summary{Failures: failures}, err
 		}
+	}
+	response, err := api.BatchAppend(ctx, &lacev1.BatchAppendRequest{})
+	if err != nil {
+		return nil, err
+	}
+	if head, err := block.ParseID(response.GetHeadId()); err == nil {
+		settings.InitialHead = &head
 	}
 	if options.receiptsPath != "" {
 		file, createError := os.Create(options.receiptsPath)

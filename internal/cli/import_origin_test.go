@@ -123,3 +123,18 @@ func TestFileWithAUsedNameStoresNoRecordAtAnyPosition(t *testing.T) {
 		}
 	}
 }
+
+func TestRetriesOfTheClientCountAsAppended(t *testing.T) {
+	const keyed = `{"payload":1,"idempotency_key":"k"}` + "\n"
+	chain := &lossyChain{keys: []string{"import/records/1"}, repeatsRequest: true}
+	options := importer.Options{Name: "records", InitialHead: &block.ID{Sequence: 1}}
+	summary, err := importer.Import(
+		t.Context(),
+		chain,
+		strings.NewReader(strings.Repeat(`{"payload":1}`+"\n"+keyed, 2)),
+		options,
+	)
+	if err != nil || summary.AppendedCount != 2 || summary.DuplicateCount != 2 {
+		t.Errorf("Import = %+v, %v, expected 2 appended records, an earlier one and a repeated one", summary, err)
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
 )
 
 // maxFailures limits the failed lines that are reported.
@@ -82,6 +83,9 @@ type Options struct {
 	Name string
 	// Origin is nil if the user has chosen Name. Otherwise only the file that began an import can resume it.
 	Origin Origin
+	// InitialHead, unless it is nil, is the chain's head before this run. It tells the client's own retries, whose
+	// receipts say "duplicate" too, from the records of an earlier run.
+	InitialHead *block.ID
 	// OnReceipt may be nil.
 	OnReceipt func(Receipt) error
 }
@@ -121,6 +125,8 @@ type pipeline struct {
 	inProgress  []sentBatch
 	window      window
 	summary     Summary
+	// highestSequence is that of the blocks which this run has stored.
+	highestSequence uint64
 }
 
 type sentBatch struct {
@@ -191,6 +197,7 @@ func (p *pipeline) completeBatches(ctx context.Context, remainingCount int) erro
 			if oldest.hasDefaultKey[i] {
 				result = p.checkResult(result)
 			}
+			p.clearRetryFlag(result.GetReceipt(), oldest.hasDefaultKey[i])
 			if receipt, hasBlock := p.summary.addResult(oldest.lineNumbers[i], result); hasBlock && p.OnReceipt != nil {
 				if err := p.OnReceipt(receipt); err != nil {
 					return err
@@ -199,6 +206,19 @@ func (p *pipeline) completeBatches(ctx context.Context, remainingCount int) erro
 		}
 	}
 	return nil
+}
+
+// clearRetryFlag makes the receipt of a record that this run has stored count as appended.
+func (p *pipeline) clearRetryFlag(receipt *lacev1.AppendResponse, hasDefaultKey bool) {
+	id, err := block.ParseID(receipt.GetId())
+	if err != nil || p.InitialHead == nil || id.Sequence <= p.InitialHead.Sequence {
+		return
+	}
+	// A file can repeat a record that has a key of its own.
+	if hasDefaultKey || id.Sequence > p.highestSequence {
+		receipt.Duplicate = false
+	}
+	p.highestSequence = max(p.highestSequence, id.Sequence)
 }
 
 // getErasedID returns the block of the erased record that a line may repeat. It is empty if the line differs from it.
