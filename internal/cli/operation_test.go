@@ -3,9 +3,11 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -77,6 +79,28 @@ func TestKeyIsNotGeneratedBesideAnotherPublicKey(t *testing.T) {
 	_, stderr, exitCode := runCommandLine(t, "key", "generate", path)
 	if _, err := os.Stat(path); exitCode != 1 || err == nil {
 		t.Errorf("exit code %d, diagnostics %q, private key created: %t; expected a refusal", exitCode, stderr, err == nil)
+	}
+}
+
+func TestConcurrentTokenCommandsAllTakeEffect(t *testing.T) {
+	const count = 16
+	directory := t.TempDir()
+	path := filepath.Join(directory, "tokens.toml")
+	var commands sync.WaitGroup
+	for index := range count {
+		runCommandLine(t, "token", "create", fmt.Sprint("old-", index), "--rights", "all", "--file", path)
+	}
+	for index := range count {
+		commands.Go(func() { runCommandLine(t, "token", "revoke", fmt.Sprint("old-", index), "--file", path) })
+		commands.Go(func() { runCommandLine(t, "token", "create", "new", "--rights", "all", "--file", path) })
+	}
+	commands.Wait()
+	listing, _, _ := runCommandLine(t, "token", "list", "--file", path)
+	if entries, _ := os.ReadDir(
+		directory,
+	); strings.Count(listing, "new") != count || strings.Contains(listing, "old") ||
+		len(entries) != 1 {
+		t.Errorf("the files are %v, expected one with %d new tokens:\n%s", entries, count, listing)
 	}
 }
 

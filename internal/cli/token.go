@@ -42,6 +42,11 @@ func newTokenCreateCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		unlock, err := auth.LockFile(*path)
+		if err != nil {
+			return err
+		}
+		defer unlock()
 		tokens, err := auth.LoadFile(*path)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -110,6 +115,11 @@ func newTokenRevokeCommand(env *environment) *cobra.Command {
 	}
 	path := addTokenFileFlag(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		unlock, err := auth.LockFile(*path)
+		if err != nil {
+			return err
+		}
+		defer unlock()
 		tokens, err := auth.LoadFile(*path)
 		if err != nil {
 			return err
