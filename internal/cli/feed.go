@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"strings"
 
 	"connectrpc.com/connect/v2"
@@ -47,6 +48,10 @@ func addFeedFlags(command *cobra.Command) *feedFlags {
 func (f *feedFlags) loadCursor() (string, error) {
 	if f.cursorPath == "" {
 		return "", nil
+	}
+	// The node judges the content.
+	if err := checkReplaceable(f.cursorPath, os.Stat); err != nil {
+		return "", err
 	}
 	data, err := textfile.ReadFile(f.cursorPath, textfile.DefaultMaxBytes)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -104,6 +104,12 @@ func TestConcurrentTokenCommandsAllTakeEffect(t *testing.T) {
 	}
 }
 
+func TestCursorFileMustBeRegular(t *testing.T) {
+	if _, err := (&feedFlags{cursorPath: os.DevNull}).loadCursor(); err == nil {
+		t.Errorf("%s is accepted as a cursor file", os.DevNull)
+	}
+}
+
 func TestTokensOfOneNameAreRevokedByID(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "tokens.toml")
 	var created [2]struct{ ID, Secret string }
