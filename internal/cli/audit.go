@@ -62,29 +62,54 @@ func writeEvidence(w io.Writer, evidence *lacev1.Evidence) {
 }
 
 func newAccessLogCommand(env *environment) *cobra.Command {
-	var id string
+	var id, listPath string
 	command := &cobra.Command{
 		Use:   "access-log",
 		Short: "Show who read, disclosed or erased what, node by node",
 		Args:  cobra.NoArgs,
 		RunE: env.withClient(func(command *cobra.Command, api *client.Client, _ []string) error {
-			isPrinted := make([]bool, network.NodeCount)
-			endpointErrors := make([]error, max(api.NodeCount(), network.NodeCount))
-			for index := range api.NodeCount() {
-				endpointErrors[index] = env.printAccessLog(command.Context(), api.Node(index), id, isPrinted)
+			ids, err := env.readIDList(command.Context(), api, listPath)
+			if err != nil {
+				return err
+			} else if listPath == "" {
+				ids = []string{id}
+			} else if len(ids) == 0 {
+				return fmt.Errorf("%s has no block ID", listPath)
 			}
-			var failures []error
-			for index := range isPrinted {
-				if !isPrinted[index] {
-					err := cmp.Or(endpointErrors[index], errNodeNotReached)
-					failures = append(failures, fmt.Errorf("the log of node %d is missing or incomplete: %w", index, err))
+			for _, listed := range ids {
+				if err := env.printAccessLogs(command.Context(), api, listed); err != nil {
+					return err
 				}
 			}
-			return errors.Join(failures...)
+			return nil
 		}),
 	}
 	command.Flags().StringVar(&id, "id", "", "only the entries that name this block `ID`")
+	command.Flags().StringVar(
+		&listPath,
+		"from-file",
+		"",
+		"like --id for each line of this `file`, as 'lace erase' reads it",
+	)
+	command.MarkFlagsMutuallyExclusive("id", "from-file")
 	return command
+}
+
+// printAccessLogs prints the entries of all three nodes that name id, or all if it is empty.
+func (e *environment) printAccessLogs(ctx context.Context, api *client.Client, id string) error {
+	isPrinted := make([]bool, network.NodeCount)
+	endpointErrors := make([]error, max(api.NodeCount(), network.NodeCount))
+	for index := range api.NodeCount() {
+		endpointErrors[index] = e.printAccessLog(ctx, api.Node(index), id, isPrinted)
+	}
+	var failures []error
+	for index := range isPrinted {
+		if !isPrinted[index] {
+			err := cmp.Or(endpointErrors[index], errNodeNotReached)
+			failures = append(failures, fmt.Errorf("the log of node %d is missing or incomplete: %w", index, err))
+		}
+	}
+	return errors.Join(failures...)
 }
 
 // printAccessLog prints the log of the node behind an endpoint, unless isPrinted has that node, and then adds it.

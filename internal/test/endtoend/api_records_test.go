@@ -159,7 +159,22 @@ func checkRecordLifecycle(t *testing.T, own, other *organization) {
 		t.Errorf("two lists with a cursor file printed %d lines, expected %d", strings.Count(listed, "\n"), len(selected))
 	}
 
-	runLace(t, profile, "erase", "--from-file", writeTemporaryFile(t, "ids", "\ufeff"+strings.Join(selected, "\r\n\r\n")))
+	listPath := writeTemporaryFile(t, "ids", "\ufeff"+strings.Join(selected, "\r\n\r\n"))
+	runLace(t, profile, "erase", "--from-file", listPath)
+	if entries := runLace(
+		t,
+		profile,
+		"access-log",
+		"--from-file",
+		listPath,
+	); strings.Count(
+		entries,
+		" erase ",
+	) != len(
+		selected,
+	) {
+		t.Errorf("the access log lacks the erasure of one of %d records:\n%.1000s", len(selected), entries)
+	}
 	requireLaceFails(t, "is erased", profile, "content", selected[1])
 	requireLaceFails(t, "are erased", profile, "disclose", selected[1])
 	requireLaceFails(t, "held by another organization", "--profile", other.Profile, "content", selected[1])
