@@ -45,6 +45,7 @@ type environment struct {
 // code. SIGINT and SIGTERM cancel the command; a second signal ends the process.
 func Main() int {
 	if command, _, err := newRootCommand(&environment{}).Find(os.Args[1:]); err == nil && command.Name() == "node" {
+		signal.Ignore(syscall.SIGHUP) // The node has yet to load what it would reload.
 		timerslack.Apply()
 		signal.Ignore(syscall.SIGPIPE) // The node outlives the reader of its log.
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -78,6 +79,10 @@ type node struct {
 // also applies the process-wide settings of tuneProcess.
 func Run(ctx context.Context, settings *config.Config, options Options) error {
 	defer tuneProcess()()
+	// A signal during the first load may follow a change of a file that is already read.
+	reloadSignals := make(chan os.Signal, 1)
+	signal.Notify(reloadSignals, syscall.SIGHUP)
+	defer signal.Stop(reloadSignals)
 	setup, err := LoadSetup(settings)
 	if err != nil {
 		return err
@@ -96,7 +101,7 @@ func Run(ctx context.Context, settings *config.Config, options Options) error {
 	if err := n.applySetup(setup); err != nil {
 		return err
 	}
-	defer n.reloadOnSignal()()
+	defer n.reloadOnSignal(reloadSignals)()
 	if n.directory, err = datadir.Lock(settings.DataDirectory); err != nil {
 		return err
 	}

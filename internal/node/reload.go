@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/signal"
 	"slices"
-	"syscall"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/generation"
@@ -107,9 +106,8 @@ func (i *instance) logSetupProblems() {
 	}
 }
 
-func (n *node) reloadOnSignal() (stop func()) {
-	signals, done := make(chan os.Signal, 1), make(chan struct{})
-	signal.Notify(signals, syscall.SIGHUP)
+func (n *node) reloadOnSignal(signals chan os.Signal) (stop func()) {
+	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		for range signals {
