@@ -91,7 +91,7 @@ func (s *Setup) checkCredentials() error {
 // working under members: invalid certificates and unknown peers.
 func (s *Setup) Check(members *roster.Roster) error {
 	var problems []error
-	if _, err := pki.Verify(members, s.MeshCertificate.Leaf, time.Now()); err != nil {
+	if _, err := verifyCertificate(members, s.MeshCertificate.Leaf); err != nil {
 		problems = append(problems, fmt.Errorf("mesh.certificate: %w", err))
 	}
 	if err := checkValidity(s.APICertificate); err != nil {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/salvora/blocklace/internal/cli/devnet"
+	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/roster"
 )
 
@@ -50,6 +51,12 @@ func TestMemberThatWasRevokedWhileOfflineLearnsWhy(t *testing.T) {
 	// A load balancer must keep sending it the reads and erasures that it may still make.
 	revoked.waitForMonitoring(0, "/readyz", http.StatusOK, "ok own_chain")
 	runLace(t, "--profile", revoked.Profile, "status", "--wait", "30s")
+
+	// The renewal of its certificates configures the revocation, and must pass the check.
+	configPath := revoked.Nodes[0].Config
+	settings := fmt.Appendf(nil, "amendments = [%q]\n%s", amendment, testnetwork.Must(os.ReadFile(configPath)))
+	requireNoError(t, os.WriteFile(configPath, settings, 0o600))
+	runLace(t, "config", "check", "--config", configPath)
 }
 
 func TestRestoreKeepsTheBlocksOfAMemberThatWasRevokedAfterItsBackup(t *testing.T) {
