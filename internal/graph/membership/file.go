@@ -40,6 +40,11 @@ func (r *Registry) load() error {
 	if err != nil {
 		return err
 	}
+	if _, err := filesystem.Stat(r.getPath()); errors.Is(err, fs.ErrNotExist) {
+		// An empty file lets a check tell a deletion from a network without documents. The next start repeats a failure.
+		_ = r.writeFile(r.latest)
+		return nil
+	}
 	err = r.readFile()
 	if errors.Is(err, errFileCorrupt) {
 		r.options.Logger.Error("the membership documents are corrupted; neighbors will send them again", "path", r.getPath())

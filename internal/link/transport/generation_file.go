@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/checksum"
 	"github.com/salvora/blocklace/internal/base/durable"
+	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -32,11 +33,7 @@ func (t *Transport) loadGenerations() {
 	if t.options.GenerationsPath == "" {
 		return
 	}
-	data, err := durable.ReadFile(t.options.FS, t.options.GenerationsPath)
-	var rows []generationRow
-	if err == nil {
-		rows, err = decodeGenerations(data)
-	}
+	rows, err := readGenerations(t.options.FS, t.options.GenerationsPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		t.options.Logger.Warn("the peers' replaced certificates are accepted until their nodes link again",
 			"path", t.options.GenerationsPath, "error", err)
@@ -77,12 +74,22 @@ func encodeGenerations(generations map[network.Peer]uint64) (data []byte) {
 	return binary.BigEndian.AppendUint32(data, checksum.Compute(data))
 }
 
-func decodeGenerations(data []byte) ([]generationRow, error) {
+// CheckGenerations verifies the file of Options.GenerationsPath. The error for a missing one wraps fs.ErrNotExist.
+func CheckGenerations(filesystem vfs.FS, path string) error {
+	_, err := readGenerations(filesystem, path)
+	return err
+}
+
+func readGenerations(filesystem vfs.FS, path string) ([]generationRow, error) {
+	data, err := durable.ReadFile(filesystem, path)
+	if err != nil {
+		return nil, err
+	}
 	size := len(data) - checksum.Size
 	if size <= 0 || binary.BigEndian.Uint32(data[size:]) != checksum.Compute(data[:size]) {
 		return nil, errors.New("checksum mismatch")
 	}
 	rows := make([]generationRow, size/binary.Size(generationRow{}))
-	_, err := binary.Decode(data[:size], binary.BigEndian, rows)
+	_, err = binary.Decode(data[:size], binary.BigEndian, rows)
 	return rows, err
 }

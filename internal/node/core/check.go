@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/blocklace/internal/base/vfs"
 	"github.com/salvora/blocklace/internal/graph/blockstore"
 	"github.com/salvora/blocklace/internal/graph/membership"
+	"github.com/salvora/blocklace/internal/link/transport"
 	"github.com/salvora/blocklace/internal/node/datadir"
 	"github.com/salvora/blocklace/internal/own/cluster"
 	"github.com/salvora/blocklace/internal/own/ownchain"
@@ -62,6 +63,7 @@ func Check(ctx context.Context, options CheckOptions) (CheckReport, error) {
 	if problem != "" {
 		report.Problems = append(report.Problems, "membership: "+problem)
 	}
+	report.Problems = append(report.Problems, checkPeerFiles(&options)...)
 	members := state.Roster
 	report.UpdateCount, report.ProofCount = len(members.Updates()), len(state.Proofs)
 
@@ -108,6 +110,22 @@ func Check(ctx context.Context, options CheckOptions) (CheckReport, error) {
 		report.Problems = append(report.Problems, "own chain: "+problem)
 	}
 	return report, err
+}
+
+// checkPeerFiles returns the problems of a node that has stored its peers' certificate generations. Only such a node is
+// known to have written its documents: earlier releases and restores leave out an empty file.
+func checkPeerFiles(options *CheckOptions) (problems []string) {
+	path := filepath.Join(options.Directory, datadir.PeerGenerations)
+	if err := transport.CheckGenerations(options.FS, path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		problems = append(problems, path+": "+err.Error())
+	}
+	path = filepath.Join(options.Directory, datadir.Membership, membership.FileName)
+	if _, err := options.FS.Stat(path); err != nil {
+		problems = append(problems, "membership: "+err.Error())
+	}
+	return problems
 }
 
 func checkOwnChain(options *CheckOptions, published block.ID) (ownchain.CheckReport, error) {

@@ -121,3 +121,23 @@ func TestCheckComparesTheOwnChainWithTheGraph(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckFindsCorruptGenerationsAndDeletedDocuments(t *testing.T) {
+	t.Parallel()
+	organizations := createOrganizations(t, 2)
+	startAll(organizations...)
+	node := organizations[0].Nodes[0]
+	generationsPath := filepath.Join(node.DataDirectory, "peer-generations")
+	waitUntil(t, func() error {
+		_, err := os.Stat(generationsPath)
+		return err
+	})
+	organizations[0].stopAll()
+	runLace(t, "check", "--config", node.Config)
+	requireNoError(t, os.WriteFile(generationsPath, []byte("damaged"), 0o600))
+	requireNoError(t, os.Remove(filepath.Join(node.DataDirectory, "membership", "documents")))
+	output, _, err := tryLace(t, "check", "--config", node.Config)
+	if err == nil || !strings.Contains(output, "peer-generations") || !strings.Contains(output, "documents") {
+		t.Errorf("check prints %q with error %v, expected a problem for each file", output, err)
+	}
+}
