@@ -124,6 +124,18 @@ func TestFileWithAUsedNameStoresNoRecordAtAnyPosition(t *testing.T) {
 	}
 }
 
+func TestFileOnAnotherMachineIsRefusedAtItsFirstUsedKey(t *testing.T) {
+	t.Setenv("HOME", t.TempDir())
+	t.Setenv("XDG_CACHE_HOME", "")
+	chain := &lossyChain{keys: []string{"import/records/2"}}
+	origin := &importOrigin{api: chain, path: "records", info: testnetwork.Must(os.Stat("."))}
+	options := importer.Options{Name: "records", Origin: origin}
+	summary, err := importer.Import(t.Context(), chain, strings.NewReader("{\"payload\":1}\n{\"payload\":2}\n"), options)
+	if err != nil || len(summary.Failures) != 1 || summary.Failures[0].Line != 2 {
+		t.Errorf("Import = %+v, %v, expected a failure of line 2", summary, err)
+	}
+}
+
 func TestRetriesOfTheClientCountAsAppended(t *testing.T) {
 	const keyed = `{"payload":1,"idempotency_key":"k"}` + "\n"
 	chain := &lossyChain{keys: []string{"import/records/1"}, repeatsRequest: true}

@@ -38,5 +38,7 @@ func TestSecondFileWithTheSameNameIsNotTakenForARetry(t *testing.T) {
 
 	// The first default key of a file can be unused although a later one is not.
 	checkImport(2, 0, writeTemporaryFile(t, "mixed.jsonl", `{"payload": "x", "idempotency_key": "x"}`+"\n"+fee))
-	requireLaceFails(t, "mixed.jsonl:2: ", profile, "import", writeTemporaryFile(t, "mixed.jsonl", rent+fee))
+	mixed := writeTemporaryFile(t, "mixed.jsonl", rent+fee)
+	requireLaceFails(t, "mixed.jsonl:1: ", profile, "import", mixed)
+	checkImport(1, 1, mixed, "--name", "mixed.jsonl")
 }
