@@ -90,7 +90,11 @@ func (n *node) recordFailure(ctx context.Context, failure error) {
 
 func (n *node) avoid() { n.avoidUntil.Store(time.Now().Add(avoidDuration).UnixNano()) }
 
-func (n *node) isAvoided(now time.Time) bool { return now.UnixNano() < n.avoidUntil.Load() }
+// isAvoided disregards an end that a step back of the wall clock has put far ahead.
+func (n *node) isAvoided(now time.Time) bool {
+	remaining := time.Duration(n.avoidUntil.Load() - now.UnixNano())
+	return remaining > 0 && remaining < 2*avoidDuration
+}
 
 func (n *node) close() {
 	n.mutex.Lock()

@@ -140,3 +140,15 @@ func TestOneUntrustedNodeDoesNotEndTheRetries(t *testing.T) {
 		t.Error("the call does not end exactly when the third node is untrusted")
 	}
 }
+
+func TestNodeIsTriedAgainAfterTheClockHasGoneBack(t *testing.T) {
+	var failed node
+	failed.avoid()
+	if end := time.Unix(
+		0,
+		failed.avoidUntil.Load(),
+	); !failed.isAvoided(end.Add(-time.Second)) ||
+		failed.isAvoided(end.Add(-time.Hour)) {
+		t.Error("the node is not avoided for exactly the last seconds before the end")
+	}
+}
