@@ -109,13 +109,14 @@ This is needed only when all three nodes have lost their data: one empty node re
 			return err
 		}
 		bar := env.newProgressBar("restoring", max(info.Size(), 1), progressbar.OptionShowBytes(true))
-		prepare := func(staging string) error {
+		prepare := func(staging, secondStaging string) error {
 			if *isBarred {
 				return nil
 			}
-			return core.RemoveUnwitnessedBlocks(staging, setup.Roster, setup.Self.Member)
+			return core.RemoveUnwitnessedBlocks(staging, secondStaging, setup.Roster, setup.Self.Member)
 		}
-		manifest, err := backup.Restore(io.TeeReader(file, bar), directory, setup.Roster.NetworkID(), setup.Self, prepare)
+		source, second := io.TeeReader(file, bar), setup.GetSecondDirectory()
+		manifest, err := backup.Restore(source, directory, second, setup.Roster.NetworkID(), setup.Self, prepare)
 		_ = bar.Finish()
 		if err != nil {
 			return err

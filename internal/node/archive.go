@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 
 	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/node/backup"
 	"github.com/salvora/blocklace/internal/node/config"
 )
 
@@ -14,4 +15,9 @@ func LocateArchive(settings *config.Graph, self network.Peer) string {
 		return ""
 	}
 	return filepath.Join(settings.ArchiveDirectory, fmt.Sprintf("%s-%d", self.Member, self.NodeIndex))
+}
+
+// GetSecondDirectory returns where the node keeps its older segments, and how much stays local.
+func (s *Setup) GetSecondDirectory() backup.SecondDirectory {
+	return backup.SecondDirectory{Path: LocateArchive(s.graph, s.Self), LocalBytes: int64(s.graph.LocalGiB) << 30}
 }

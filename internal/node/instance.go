@@ -73,10 +73,11 @@ func (n *node) openInstance() (*instance, error) {
 
 func (i *instance) openCore() (err error) {
 	n, setup := i.node, i.node.setup.Load()
+	second := setup.GetSecondDirectory()
 	n.updateSpace(nil) // The opening may need the reserve.
 	i.Core, err = core.Open(core.Options{
 		Space:            &n.space.budget,
-		ArchiveDirectory: LocateArchive(&n.config.Graph, setup.Self), LocalBytes: int64(n.config.Graph.LocalGiB) << 30,
+		ArchiveDirectory: second.Path, LocalBytes: second.LocalBytes,
 		RunArchiveLookup: new(archiveBudget).runLookup,
 		ReplicaLoop:      i.replicaLoop, SequencerLoop: i.sequencerLoop, FS: n.options.FS, Directory: n.directory.Path,
 		Roster: setup.Roster, Self: setup.Self, Keyring: (*currentKeyring)(n), Logger: n.logger,

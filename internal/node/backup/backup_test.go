@@ -36,7 +36,7 @@ func buildArchive(t *testing.T, names ...string) []byte {
 	return buffer.Bytes()
 }
 
-func keepFiles(string) error { return nil }
+func keepFiles(_, _ string) error { return nil }
 
 func lockDirectory(t *testing.T) *datadir.Directory {
 	directory, err := datadir.Lock(filepath.Join(t.TempDir(), "data"))
@@ -54,7 +54,7 @@ func TestRestoreInstallsFilesOnlyIntoAnEmptyDirectory(t *testing.T) {
 		if err := datadir.MarkBootstrap(directory.Path); err != nil {
 			t.Fatal(err)
 		}
-		_, err := Restore(bytes.NewReader(archive), directory, testNetwork, self, keepFiles)
+		_, err := Restore(bytes.NewReader(archive), directory, SecondDirectory{}, testNetwork, self, keepFiles)
 		if err != nil || directory.IsBootstrap() || !directory.IsRestored() {
 			t.Fatalf(
 				"Restore returned %v; bootstrap mark: %t, restored mark: %t",
@@ -69,7 +69,7 @@ func TestRestoreInstallsFilesOnlyIntoAnEmptyDirectory(t *testing.T) {
 				t.Errorf("node %d: %s holds %q; expected to be restored: %t", nodeIndex, name, data, expected)
 			}
 		}
-		_, err = Restore(bytes.NewReader(archive), directory, testNetwork, self, keepFiles)
+		_, err = Restore(bytes.NewReader(archive), directory, SecondDirectory{}, testNetwork, self, keepFiles)
 		if err == nil || !strings.Contains(err.Error(), "not empty") {
 			t.Errorf("second Restore returned %v", err)
 		}
@@ -102,7 +102,7 @@ func TestRestoreRefusesBadArchivesAndChangesNothing(t *testing.T) {
 		"repeated entry":   {buildArchive(t, "own/log", "own/log"), "exists"},
 	} {
 		directory := lockDirectory(t)
-		_, err := Restore(bytes.NewReader(testCase.archive), directory, testNetwork, testNode, keepFiles)
+		_, err := Restore(bytes.NewReader(testCase.archive), directory, SecondDirectory{}, testNetwork, testNode, keepFiles)
 		if err == nil || !strings.Contains(err.Error(), testCase.expected) {
 			t.Errorf("%s: error is %v, expected %q", name, err, testCase.expected)
 		}

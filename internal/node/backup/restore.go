@@ -24,13 +24,14 @@ var entryDirectories = []string{datadir.Own, datadir.Graph, datadir.Membership, 
 // Restore fills an empty data directory of node self from an archive of any
 // node of the same organization. Nothing is installed unless the whole archive
 // verifies. The access log is restored only to the node that wrote it. prepare
-// can edit the unpacked files before they are installed.
+// can edit the unpacked files before they are installed. secondStaging has those for second, or is empty.
 func Restore(
 	r io.Reader,
 	directory *datadir.Directory,
+	second SecondDirectory,
 	networkID block.Hash,
 	self network.Peer,
-	prepare func(staging string) error,
+	prepare func(staging, secondStaging string) error,
 ) (_ Manifest, err error) {
 	archive, err := newArchiveReader(r)
 	if err != nil {
@@ -45,8 +46,8 @@ func Restore(
 	if err := directory.RequireEmpty(); err != nil {
 		return manifest, err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(staging)) }()
-	files := &extractor{directory: staging}
+	files, mover := &extractor{directory: staging}, &segmentMover{SecondDirectory: second, localStaging: staging}
+	defer func() { err = errors.Join(err, os.RemoveAll(staging), os.RemoveAll(mover.staging)) }()
 	err = archive.readFiles(func(name string, data io.Reader) error {
 		if !fs.ValidPath(name) || !slices.Contains(entryDirectories, path.Dir(name)) {
 			return fmt.Errorf("path is outside %v", entryDirectories)
@@ -54,12 +55,20 @@ func Restore(
 		if path.Dir(name) == accessLogDirectory && manifest.NodeIndex != self.NodeIndex {
 			return nil
 		}
-		return files.extractEntry(name, data)
+		if err := files.extractEntry(name, data); err != nil {
+			return err
+		}
+		return mover.recordEntry(name)
 	})
 	if err := errors.Join(err, files.current.close()); err != nil {
 		return manifest, err
 	}
-	return manifest, install(staging, directory, prepare)
+	return manifest, install(staging, directory, func(staging string) error {
+		if err := prepare(staging, mover.staging); err != nil {
+			return err
+		}
+		return mover.install()
+	})
 }
 
 // extractor writes the entries of an archive to files under directory.
@@ -127,14 +136,19 @@ func install(staging string, directory *datadir.Directory, prepare func(staging 
 	if err := errors.Join(err, directory.ClearMarks(), directory.MarkRestored()); err != nil {
 		return err
 	}
+	return moveEntries(staging, directory.Path)
+}
+
+// moveEntries durably moves all that staging holds to target.
+func moveEntries(staging, target string) error {
 	entries, err := os.ReadDir(staging)
 	if err != nil {
 		return err
 	}
 	for _, entry := range entries {
-		if err := os.Rename(filepath.Join(staging, entry.Name()), filepath.Join(directory.Path, entry.Name())); err != nil {
+		if err := os.Rename(filepath.Join(staging, entry.Name()), filepath.Join(target, entry.Name())); err != nil {
 			return err
 		}
 	}
-	return durable.SyncDirectory(vfs.Default, directory.Path)
+	return durable.SyncDirectory(vfs.Default, target)
 }

@@ -36,7 +36,7 @@ func TestZerosTakeNoSpaceInTheArchiveOrAfterARestore(t *testing.T) {
 			t.Fatalf("the archive has %d bytes and error %v, expected at most %d bytes", buffer.Len(), err, allowedBytes)
 		}
 		directory := lockDirectory(t)
-		testnetwork.Must(Restore(&buffer, directory, testNetwork, testNode, keepFiles))
+		testnetwork.Must(Restore(&buffer, directory, SecondDirectory{}, testNetwork, testNode, keepFiles))
 		path := filepath.Join(directory.Path, "own/log")
 		if !bytes.Equal(testnetwork.Must(os.ReadFile(path)), log) {
 			t.Fatalf("usesParts=%t: the restored log differs", usesParts)

@@ -22,7 +22,8 @@ import (
 // have left the organization. An earlier restore can have signed their sequences again, and a node would show them to
 // its peers at once. They return from the peers, or from the own chain's log once its end is confirmed. If the
 // member has been barred since, they return from the file datadir.Unwitnessed.
-func RemoveUnwitnessedBlocks(directory string, genesis *roster.Roster, self block.MemberID) error {
+// archiveDirectory, unless it is empty, has the logs of older segments.
+func RemoveUnwitnessedBlocks(directory, archiveDirectory string, genesis *roster.Roster, self block.MemberID) error {
 	fileSystem, logger := vfs.Default, slog.New(slog.DiscardHandler)
 	state, _ := membership.Check(membership.Options{
 		FS: fileSystem, Directory: filepath.Join(directory, datadir.Membership), Genesis: genesis, Logger: logger,
@@ -33,7 +34,9 @@ func RemoveUnwitnessedBlocks(directory string, genesis *roster.Roster, self bloc
 	}
 	source := filepath.Join(directory, datadir.Graph)
 	target := source + ".new"
-	options := blockstore.Options{FS: fileSystem, Directory: source, NetworkID: genesis.NetworkID(), Logger: logger}
+	options := blockstore.Options{
+		FS: fileSystem, Directory: source, ArchiveDirectory: archiveDirectory, NetworkID: genesis.NetworkID(), Logger: logger,
+	}
 	var omitted []byte
 	omittedCount, err := blockstore.CopyWithoutUnwitnessed(options, target, self, func(signed *block.Range) {
 		omitted = signed.AppendEncoding(omitted)
