@@ -37,7 +37,7 @@ func (c *Client) List(ctx context.Context, request *lacev1.ListBlocksRequest) it
 
 // Watch yields the responses of WatchBlocks. Once it has no backlog it follows all nodes, and yields each
 // block from the first that exposes it. Each block and proof arrives exactly once and in causal order, also
-// when nodes fail, and each cursor resumes on any node. It stops after the first error.
+// when nodes fail, and each cursor resumes on any node. Only a block with MayRepeat can arrive again. It stops after the first error.
 func (c *Client) Watch(
 	ctx context.Context,
 	request *lacev1.WatchBlocksRequest,

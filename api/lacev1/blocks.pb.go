@@ -95,7 +95,10 @@ type Block struct {
 	// Set for own records if the filter has a kind or a time, or sets own_records.
 	Metadata *Metadata `protobuf:"bytes,13,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// Whether the creator is revoked and this block lies past its last good block.
-	Revoked       bool `protobuf:"varint,14,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked bool `protobuf:"varint,14,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// Set in a list or a watch if the cursor no longer proves which blocks of this forked creator were delivered. Skip the
+	// block if its ID is known.
+	MayRepeat     bool `protobuf:"varint,15,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +227,13 @@ func (x *Block) GetMetadata() *Metadata {
 func (x *Block) GetRevoked() bool {
 	if x != nil {
 		return x.Revoked
+	}
+	return false
+}
+
+func (x *Block) GetMayRepeat() bool {
+	if x != nil {
+		return x.MayRepeat
 	}
 	return false
 }
@@ -1277,7 +1287,7 @@ var File_lacev1_blocks_proto protoreflect.FileDescriptor
 
 const file_lacev1_blocks_proto_rawDesc = "" +
 	"\n" +
-	"\x13lacev1/blocks.proto\x12\alace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14lacev1/records.proto\x1a\x13lacev1/status.proto\"\xde\x03\n" +
+	"\x13lacev1/blocks.proto\x12\alace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14lacev1/records.proto\x1a\x13lacev1/status.proto\"\xfd\x03\n" +
 	"\x05Block\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acreator\x18\x02 \x01(\tR\acreator\x12!\n" +
@@ -1298,7 +1308,9 @@ const file_lacev1_blocks_proto_rawDesc = "" +
 	"exposed_at\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\texposedAt\x12+\n" +
 	"\x11creator_convicted\x18\f \x01(\bR\x10creatorConvicted\x12-\n" +
 	"\bmetadata\x18\r \x01(\v2\x11.lace.v1.MetadataR\bmetadata\x12\x18\n" +
-	"\arevoked\x18\x0e \x01(\bR\arevoked\"C\n" +
+	"\arevoked\x18\x0e \x01(\bR\arevoked\x12\x1d\n" +
+	"\n" +
+	"may_repeat\x18\x0f \x01(\bR\tmayRepeat\"C\n" +
 	"\aPointer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.lace.v1.PointerKindR\x04kind\"\x8f\x01\n" +

@@ -80,6 +80,9 @@ func (f *feedFlags) printPage(env *environment, blocks []*lacev1.Block, cursor s
 		if metadata := header.GetMetadata(); metadata != nil {
 			fmt.Fprintf(output, "  %q", metadata.GetKind())
 		}
+		if header.GetMayRepeat() {
+			fmt.Fprint(output, "  (may repeat)")
+		}
 		fmt.Fprintln(output)
 	}
 	if err := output.Flush(); err != nil || f.cursorPath == "" {

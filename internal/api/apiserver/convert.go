@@ -3,6 +3,7 @@ package apiserver
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -82,6 +83,8 @@ func formatAll[T fmt.Stringer](values []T) []string {
 type standing struct {
 	roster    *roster.Roster
 	convicted map[block.MemberID]bool
+	// repeated has the creators whose blocks the reader of a page may have had.
+	repeated []block.MemberID
 }
 
 func (s *backend) getStanding() standing {
@@ -116,6 +119,7 @@ func (s standing) describeBlocks(blocks []feed.Block) []*lacev1.Block {
 		}
 		message.Id, message.Sequence, message.PreviousHash = stored.ID.String(), header.Sequence, header.PreviousHash.String()
 		message.Tags, message.Empty, message.Revoked = formatAll(header.Tags), header.Empty, s.roster.IsRevoked(stored.ID)
+		message.MayRepeat = slices.Contains(s.repeated, header.Creator)
 		if !header.Empty {
 			message.Commitment = header.Commitment.String()
 		}

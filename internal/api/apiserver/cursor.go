@@ -89,10 +89,11 @@ func (s *backend) isBlockLost(ctx context.Context, id block.ID) (isLost bool, er
 	return isLost, err
 }
 
-// checkForeignCursor returns cause, but "failed_precondition" for a feed.ErrForeignCursor that no sibling can resolve.
-func (s *backend) checkForeignCursor(ctx context.Context, text string, cause error) error {
+// dropLostSummaries returns cause, unless that is a feed.ErrForeignCursor which no sibling can resolve either, as after
+// a wipe or a repair. It then returns a cursor that repeats the blocks of the forked creators.
+func (s *backend) dropLostSummaries(ctx context.Context, text string, cause error) (string, error) {
 	if !errors.Is(cause, feed.ErrForeignCursor) {
-		return cause
+		return "", cause
 	}
 	// Once this node holds all that its siblings do, a digest that fails here fails there.
 	isSurveyComplete := s.Replica.StartSurvey()
@@ -100,11 +101,11 @@ func (s *backend) checkForeignCursor(ctx context.Context, text string, cause err
 		return isSurveyComplete(), nil
 	})
 	if !isComplete {
-		return cmp.Or(err, cause)
+		return "", cmp.Or(err, cause)
 	}
-	anchors, hasAll, err := s.listRequiredAnchors(text)
-	if err != nil || hasAll {
-		return cmp.Or(err, cause)
+	anchors, resolvable, err := s.listRequiredAnchors(text)
+	if err != nil || resolvable == text {
+		return "", cmp.Or(err, cause)
 	}
 	ctx, cancel := context.WithTimeout(ctx, replica.MaxStaleness)
 	defer cancel()
@@ -112,19 +113,19 @@ func (s *backend) checkForeignCursor(ctx context.Context, text string, cause err
 		s.Replica.AskSiblings(anchors, func(isAbsent bool) { done(isAbsent, nil) })
 	})
 	if !isAbsent {
-		return cause
+		return "", cause
 	}
-	return connect.NewError(connect.CodeFailedPrecondition, "cursor holds a position in a block log that no node of "+
-		"this organization has any more, as after a wipe or a repair; start from an earlier cursor")
+	return resolvable, nil
 }
 
-// listRequiredAnchors returns the anchors that a node needs to resolve a cursor, and whether this one has them all.
-func (s *backend) listRequiredAnchors(text string) (anchors []wire.Anchor, hasAll bool, err error) {
-	hasAll = true
-	for _, part := range strings.SplitN(text, lacev1.CursorSeparator, lacev1.MaxJoinedCursors) {
+// listRequiredAnchors returns the anchors that a node needs to resolve a cursor, and that cursor without the summaries
+// whose anchors this node lacks.
+func (s *backend) listRequiredAnchors(text string) (anchors []wire.Anchor, resolvable string, _ error) {
+	parts := strings.SplitN(text, lacev1.CursorSeparator, lacev1.MaxJoinedCursors)
+	for i, part := range parts {
 		cursor, err := feed.DecodeCursor(part)
 		if err != nil {
-			return nil, false, err
+			return nil, "", err
 		}
 		forks := &cursor.Forks
 		if _, isMatch := forks.MatchDigest(s.view); isMatch || len(forks.Creators) == 0 {
@@ -132,10 +133,13 @@ func (s *backend) listRequiredAnchors(text string) (anchors []wire.Anchor, hasAl
 		}
 		hasAnchor, err := forks.HasAnchorIn(s.view)
 		if err != nil {
-			return nil, false, err
+			return nil, "", err
 		}
-		hasAll = hasAll && hasAnchor
 		anchors = append(anchors, wire.Anchor{Position: uint64(forks.Position), Checksum: uint64(forks.Anchor)})
+		if !hasAnchor {
+			cursor.DropSummary()
+			parts[i] = cursor.Encode()
+		}
 	}
-	return anchors, hasAll, nil
+	return anchors, strings.Join(parts, lacev1.CursorSeparator), nil
 }

@@ -23,12 +23,22 @@ type pager interface {
 	ReleaseBuffers()
 }
 
-type headerPager struct{ *feed.Reader }
+type headerPager struct {
+	*feed.Reader
+	repeatedCreators []block.MemberID
+}
+
+func (p headerPager) Cursor() feed.Cursor {
+	cursor := p.Reader.Cursor()
+	cursor.RepeatedCreators = p.repeatedCreators
+	return cursor
+}
 
 func (headerPager) waitForPublication(context.Context) error { return nil }
 
 // fillPage reads only as many blocks at a time as are sure to fit, because a reader takes none back.
 func (p headerPager) fillPage(ctx context.Context, target *page) (bool, error) {
+	target.names.repeated = p.repeatedCreators
 	for limit := target.countFreeBlocks(); limit > 0; limit = target.countFreeBlocks() {
 		blocks, hasMore, err := p.Read(ctx, limit)
 		for _, stored := range blocks {
@@ -44,8 +54,21 @@ func (p headerPager) fillPage(ctx context.Context, target *page) (bool, error) {
 func (s *blockService) ListBlocks(
 	ctx context.Context,
 	request *lacev1.ListBlocksRequest,
-) (_ *lacev1.ListBlocksResponse, err error) {
-	defer func() { err = s.checkForeignCursor(ctx, request.GetCursor(), err) }()
+) (*lacev1.ListBlocksResponse, error) {
+	response, err := s.listBlocks(ctx, request)
+	if err == nil {
+		return response, nil
+	}
+	if request.Cursor, err = s.dropLostSummaries(ctx, request.GetCursor(), err); err != nil {
+		return nil, err
+	}
+	return s.listBlocks(ctx, request)
+}
+
+func (s *blockService) listBlocks(
+	ctx context.Context,
+	request *lacev1.ListBlocksRequest,
+) (*lacev1.ListBlocksResponse, error) {
 	limit, err := parsePageSize(request.GetLimit())
 	if err != nil {
 		return nil, err
@@ -176,5 +199,5 @@ func (s *blockService) newPager(ctx context.Context, request *lacev1.Filter, cur
 	if len(creators) != 1 && (filter.FirstSequence != 0 || filter.LastSequence != 0) {
 		return nil, newInvalidArgument("a sequence interval needs exactly one of filter.creators, not %d", len(creators))
 	}
-	return headerPager{feed.NewReader(s.view, s.references, cursor, filter)}, nil
+	return headerPager{feed.NewReader(s.view, s.references, cursor, filter), cursor.RepeatedCreators}, nil
 }

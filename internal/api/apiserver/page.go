@@ -123,14 +123,16 @@ func (s *blockService) describePage(
 		return nil, nil, nil
 	}
 	info, _ := connect.CallInfoForServerContext(ctx)
+	current := s.getStanding()
+	current.repeated = p.names.repeated
 	if info.Codec == connect.CodecNameProto {
 		if cap(p.encoding) > 2*p.usedBytes+admission.SmallCallBytes {
 			p.encoding = nil // a slow client would hold much more than the call has reserved
 		}
-		p.encoding = s.getStanding().appendBinaryBlocks(slices.Grow(p.encoding, p.usedBytes), p.blocks, p.metadata)
+		p.encoding = current.appendBinaryBlocks(slices.Grow(p.encoding, p.usedBytes), p.blocks, p.metadata)
 		response.ProtoReflect().SetUnknown(p.encoding)
 	} else {
-		blocks = s.getStanding().describeBlocks(p.blocks)
+		blocks = current.describeBlocks(p.blocks)
 		for i, metadata := range p.metadata {
 			blocks[i].Metadata = metadata
 		}

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"encoding/hex"
+	"slices"
 	"strconv"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -23,6 +24,7 @@ const (
 	fieldID, fieldCreator, fieldCreatorName, fieldSequence, fieldPreviousHash = 1, 2, 3, 4, 5
 	fieldCommitment, fieldPointers, fieldTags, fieldCredential, fieldEmpty    = 6, 7, 8, 9, 10
 	fieldExposedAt, fieldCreatorConvicted, fieldMetadata, fieldRevoked        = 11, 12, 13, 14
+	fieldMayRepeat                                                            = 15
 
 	fieldPointerID, fieldPointerKind = 1, 2
 )
@@ -53,6 +55,7 @@ func (s standing) appendRangeFields(data []byte, stored feed.Block) []byte {
 	data = appendHex(data, fieldCreator, creator[:])
 	data = protowire.AppendString(protowire.AppendTag(data, fieldCreatorName, protowire.BytesType), s.getName(creator))
 	data = appendMessage(data, fieldExposedAt, timestamppb.New(stored.ExposedAt))
+	data = appendFlag(data, fieldMayRepeat, slices.Contains(s.repeated, creator))
 	return appendFlag(data, fieldCreatorConvicted, s.convicted[creator])
 }
 

@@ -37,6 +37,7 @@ func TestBinaryPageEqualsTheDescribedBlocks(t *testing.T) {
 		metadata = append(metadata, describeMetadata(block.Metadata{Kind: strings.Repeat("k", block.MaxKindBytes)}))
 	}
 	current := standing{roster: network.Roster, convicted: map[block.MemberID]bool{creator: true}}
+	current.repeated = []block.MemberID{creator}
 	expected, actual := &lacev1.ListBlocksResponse{Blocks: current.describeBlocks(blocks)}, &lacev1.WatchBlocksResponse{}
 	for index, described := range expected.GetBlocks() {
 		described.Metadata = metadata[index]
@@ -49,7 +50,7 @@ func TestBinaryPageEqualsTheDescribedBlocks(t *testing.T) {
 		t.Errorf("the largest block has %d bytes, and the bound is %d", size, maxBlockBytes)
 	}
 	// A field that is added to Block must be added to both encodings.
-	if count := expected.GetBlocks()[0].ProtoReflect().Descriptor().Fields().Len(); count != fieldRevoked {
-		t.Errorf("Block has %d fields, and appendBinaryBlocks writes %d", count, fieldRevoked)
+	if count := expected.GetBlocks()[0].ProtoReflect().Descriptor().Fields().Len(); count != fieldMayRepeat {
+		t.Errorf("Block has %d fields, and appendBinaryBlocks writes %d", count, fieldMayRepeat)
 	}
 }

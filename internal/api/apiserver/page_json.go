@@ -59,6 +59,7 @@ type jsonBlock struct {
 	CreatorConvicted bool            `json:"creator_convicted"`
 	Metadata         json.RawMessage `json:"metadata,omitempty"`
 	Revoked          bool            `json:"revoked"`
+	MayRepeat        bool            `json:"may_repeat"`
 }
 
 type jsonPointer struct {
@@ -128,6 +129,7 @@ func (c *blockConverter) convertBlock(source *lacev1.Block) (err error) {
 		ExposedAt:        previous.ExposedAt,
 		CreatorConvicted: source.GetCreatorConvicted(),
 		Revoked:          source.GetRevoked(),
+		MayRepeat:        source.GetMayRepeat(),
 	}
 	for _, pointer := range source.GetPointers() {
 		c.converted.Pointers = append(

@@ -45,19 +45,30 @@ func (s *blockService) WatchBlocks(
 	request *lacev1.WatchBlocksRequest,
 	stream lacev1.LaceServiceWatchBlocksServerStream,
 ) (err error) {
-	defer func() { err = s.checkForeignCursor(ctx, request.GetCursor(), err) }()
-	cursor, err := s.waitForCursor(ctx, request.GetCursor())
+	w := &watch{blockService: s, request: request, announced: map[block.MemberID]bool{}}
+	for text := request.GetCursor(); err == nil; {
+		w.sentCursor = ""
+		err = w.sendBlocks(ctx, text, stream)
+		text, err = s.dropLostSummaries(ctx, cmp.Or(w.sentCursor, text), err)
+	}
+	return err
+}
+
+// sendBlocks follows the blocks after the cursor in text. It returns only with an error.
+func (w *watch) sendBlocks(ctx context.Context, text string, stream lacev1.LaceServiceWatchBlocksServerStream) error {
+	s, request := w.blockService, w.request
+	cursor, err := s.waitForCursor(ctx, text)
 	if err != nil {
 		return err
 	}
-	if request.GetCursor() == "" && request.GetFromNow() {
+	if text == "" && request.GetFromNow() {
 		if cursor, err = s.findCurrentCursor(ctx, request.GetFilter()); err != nil {
 			return err
 		}
 	} else if err := waitForState(ctx, s.checkCurrent); err != nil && !s.hasBacklog(ctx, request.GetFilter(), cursor) {
 		return err
 	}
-	w := &watch{blockService: s, request: request, start: cursor, announced: map[block.MemberID]bool{}}
+	w.start, w.confirmedCount = cursor, 0
 	if w.source, err = s.newPager(ctx, request.GetFilter(), cursor); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/base/binenc"
@@ -14,13 +15,14 @@ import (
 
 // The text of a cursor is the base64url form of:
 //
-//	version | frontier | [flags | [fork summary] | [index hint]]
+//	version | frontier | [flags | [fork summary] | [index hint] | [repeated creators]]
 const (
 	cursorVersion = 1
 
 	flagReduced = 1 << iota
 	flagForkSummary
 	flagIndexHint
+	flagRepeatedCreators
 )
 
 var (
@@ -38,6 +40,19 @@ type Cursor struct {
 	IsReduced bool
 	Forks     ForkSummary
 	Hint      IndexHint
+	// RepeatedCreators are those of a summary that was dropped, in ascending order. A Reader ignores them.
+	RepeatedCreators []block.MemberID
+}
+
+// DropSummary makes the cursor valid on every node. Any later block of the summarized creators can then be a repetition,
+// also after the end of the log, since a node can receive such a block again at any time.
+func (c *Cursor) DropSummary() {
+	c.RepeatedCreators, c.Forks = uniteCreators(c.RepeatedCreators, c.Forks.Creators), ForkSummary{}
+	c.Hint = IndexHint{}
+}
+
+func uniteCreators(a, b []block.MemberID) []block.MemberID {
+	return slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(a, b)), block.MemberID.Compare))
 }
 
 // ForkSummary stands for passed blocks whose heads are too many to list, because no passed block points to them. A node
@@ -110,16 +125,17 @@ func (c Cursor) Encode() string {
 	}
 	if forks := &c.Forks; len(forks.Creators) > 0 {
 		flags |= flagForkSummary
-		fields = binary.AppendUvarint(fields, uint64(len(forks.Creators)))
-		for _, creator := range forks.Creators {
-			fields = append(fields, creator[:]...)
-		}
+		fields = appendCreators(fields, forks.Creators)
 		fields = binary.BigEndian.AppendUint64(fields, uint64(forks.Position))
 		fields = append(binary.AppendUvarint(fields, uint64(forks.Anchor)), forks.Digest[:]...)
 	}
 	if c.Hint.Ordinal > 0 {
 		flags |= flagIndexHint
 		fields = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(fields, c.Hint.Generation), c.Hint.Ordinal)
+	}
+	if len(c.RepeatedCreators) > 0 {
+		flags |= flagRepeatedCreators
+		fields = appendCreators(fields, c.RepeatedCreators)
 	}
 	data := c.Heads.AppendEncoding([]byte{cursorVersion})
 	if flags != 0 {
@@ -149,13 +165,10 @@ func DecodeCursor(text string) (cursor Cursor, err error) {
 
 func (c *Cursor) decodeOptionalFields(data []byte) error {
 	fields := binenc.NewReader(data)
-	flags := fields.ReadUvarint("flags", flagReduced, flagReduced|flagForkSummary|flagIndexHint)
+	flags := fields.ReadUvarint("flags", flagReduced, flagReduced|flagForkSummary|flagIndexHint|flagRepeatedCreators)
 	c.IsReduced = flags&flagReduced != 0
 	if forks := &c.Forks; flags&flagForkSummary != 0 {
-		forks.Creators = make([]block.MemberID, fields.ReadUvarint("forked creator count", 1, roster.MaxMembers))
-		for i := range forks.Creators {
-			fields.ReadInto("forked creator", forks.Creators[i][:])
-		}
+		forks.Creators = readCreators(&fields)
 		forks.Position = blockstore.GroupPosition(fields.ReadUint64("position"))
 		forks.Anchor = uint32(fields.ReadUvarint("anchor", 0, 1<<32-1))
 		fields.ReadInto("digest", forks.Digest[:])
@@ -163,5 +176,24 @@ func (c *Cursor) decodeOptionalFields(data []byte) error {
 	if flags&flagIndexHint != 0 {
 		c.Hint = IndexHint{fields.ReadUint64("index generation"), fields.ReadUint64("index ordinal")}
 	}
+	if flags&flagRepeatedCreators != 0 {
+		c.RepeatedCreators = readCreators(&fields)
+	}
 	return fields.Finish()
+}
+
+func appendCreators(fields []byte, creators []block.MemberID) []byte {
+	fields = binary.AppendUvarint(fields, uint64(len(creators)))
+	for _, creator := range creators {
+		fields = append(fields, creator[:]...)
+	}
+	return fields
+}
+
+func readCreators(fields *binenc.Reader) []block.MemberID {
+	creators := make([]block.MemberID, fields.ReadUvarint("forked creator count", 1, roster.MaxMembers))
+	for i := range creators {
+		fields.ReadInto("forked creator", creators[i][:])
+	}
+	return creators
 }

@@ -21,6 +21,7 @@ func JoinCursors(view blockstore.View, a, b Cursor) (Cursor, error) {
 		return Cursor{}, ErrForeignCursor
 	}
 	union := Cursor{IsReduced: a.IsReduced || b.IsReduced, Forks: a.Forks, Hint: cmp.Or(a.Hint, b.Hint)}
+	union.RepeatedCreators = uniteCreators(a.RepeatedCreators, b.RepeatedCreators)
 	for index, head := range heads {
 		// Comparing neighbors only keeps the cost linear. On a forked chain that can keep a redundant head.
 		if index+1 < len(heads) && heads[index+1].Creator == head.Creator {
