@@ -35,7 +35,7 @@ type Envelope struct {
 	Verdict block.Verdict
 	// Copy opens the terms of Subject. It is set in the record that keeps another member's proposal.
 	Copy *block.Disclosure
-	// Approvals are the blocks on which a commit rests.
+	// Approvals are the blocks on which a commit rests. In a cancellation they are padding, and name no blocks.
 	Approvals []block.ID
 	// Terms are the application's bytes.
 	Terms []byte

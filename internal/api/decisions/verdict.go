@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -66,7 +67,7 @@ func (s *Service) RecordVerdict(ctx context.Context, request VerdictRequest) (se
 		return sequencer.AppendResult{}, err
 	}
 	var current *Decision
-	if request.Verdict == block.VerdictCommit {
+	if request.Verdict == block.VerdictCommit || request.Verdict == block.VerdictCancel {
 		current, err = s.Evaluate(ctx, proposal)
 	} else {
 		current, err = s.EvaluateMembers(ctx, proposal, nil)
@@ -157,6 +158,26 @@ func listApprovals(current *Decision) []block.ID {
 	return approvals
 }
 
+// listPlaceholders returns IDs of no blocks, with the size of the approvals that a commit would name. A record's size
+// outlives its erasure, and would otherwise tell a cancellation from a commit.
+func (c *verdictCall) listPlaceholders() []block.ID {
+	named := listApprovals(c.current)
+	if rule := c.proposal.Rule; rule != nil {
+		for _, party := range rule.Parties {
+			if len(named) < rule.RequiredApprovals &&
+				!slices.ContainsFunc(named, func(id block.ID) bool { return id.Creator == party }) {
+				named = append(named, block.ID{Sequence: c.view.Head(party).Sequence + 1})
+			}
+		}
+	}
+	const varintBits = 7
+	for i, id := range named {
+		// This is the least sequence whose encoding has as many bytes.
+		named[i] = block.ID{Sequence: 1 << ((bits.Len64(id.Sequence) - 1) / varintBits * varintBits)}
+	}
+	return named
+}
+
 // selectKeys sets the idempotency keys that the verdict's record can have, in the order in which they are tried.
 func (c *verdictCall) selectKeys(ctx context.Context) (err error) {
 	c.keys = []string{keepingKeyPrefix, verdictKeyPrefix}
@@ -183,6 +204,9 @@ func (c *verdictCall) newEnvelope(key string) *decision.Envelope {
 	envelope := &decision.Envelope{Rule: c.Rule, Subject: &c.proposal.ID, Verdict: c.Verdict, Terms: c.Record.Terms}
 	if c.Verdict == block.VerdictCommit {
 		envelope.Approvals = listApprovals(c.current)
+	}
+	if c.Verdict == block.VerdictCancel {
+		envelope.Approvals = c.listPlaceholders()
 	}
 	if strings.HasPrefix(key, keepingKeyPrefix) || c.hasErasedImport && !c.IsFromOwnRecord {
 		envelope.Copy = c.Disclosure
@@ -244,7 +268,7 @@ func (c *verdictCall) repeat(ctx context.Context, original *record, key string) 
 	}
 	isConflict := errors.Is(result.Err, sequencer.ErrKeyConflict)
 	switch {
-	case errors.Is(result.Err, sequencer.ErrKeyErased), isConflict && c.mayRepeatErasedCommit(original):
+	case errors.Is(result.Err, sequencer.ErrKeyErased), isConflict && c.mayRepeatErasedClosing(original):
 		return result, newUncomparedError(original.ID, "erased")
 	case isConflict:
 		return result, c.newFinalityError(original.ID)
@@ -252,13 +276,14 @@ func (c *verdictCall) repeat(ctx context.Context, original *record, key string) 
 	return result, result.Err
 }
 
-// mayRepeatErasedCommit leaves the sizes out, since they depend on which approvals the commit has named.
-func (c *verdictCall) mayRepeatErasedCommit(original *record) bool {
+// mayRepeatErasedClosing leaves the sizes out, since they depend on which approvals the node held at the time.
+func (c *verdictCall) mayRepeatErasedClosing(original *record) bool {
 	hasApprovals := slices.ContainsFunc(
 		c.current.Answers,
 		func(a Answer) bool { return a.Verdict == block.VerdictApprove },
 	)
-	return c.Verdict == block.VerdictCommit && hasApprovals && original.envelope == nil &&
+	isPadded := c.Verdict == block.VerdictCancel && (hasApprovals || c.proposal.Rule != nil)
+	return (c.Verdict == block.VerdictCommit && hasApprovals || isPadded) && original.envelope == nil &&
 		slices.Contains(original.Tags, c.tag) && original.Metadata.Kind == cmp.Or(c.Record.Kind, defaultKind) &&
 		original.Metadata.EffectiveAt.UnixMicro() == c.Record.EffectiveAt.UnixMicro()
 }

@@ -241,3 +241,35 @@ func TestVerdictThatOvertakesAnOwnProposalIsFound(t *testing.T) {
 	lagging.receive(w.chains[0])
 	lagging.expectState(proposal, decision.Rejected)
 }
+
+func TestCancellationHasTheSizeOfACommit(t *testing.T) {
+	n := newWorld(t, 4).startNode()
+	n.chains[2].Extend(200) // its sequences take two bytes
+	n.receive(n.chains...)
+	measureClosing := func(rule *decision.Rule, verdict block.Verdict, approvers ...int) int {
+		proposal := n.propose(rule)
+		for _, approver := range approvers {
+			answer(n.chains[approver], proposal, block.VerdictApprove)
+		}
+		n.receive(n.chains...)
+		closing := testnetwork.Must(n.decideOn(proposal, verdict))
+		if retry := testnetwork.Must(n.decideOn(proposal, verdict)); retry.ID != closing.ID {
+			t.Errorf("the retry returns block %s, expected %s", retry.ID, closing.ID)
+		}
+		return testnetwork.Must(n.chain.readRecord(t.Context(), closing.ID.Sequence)).TermsBytes
+	}
+	for name, c := range map[string]struct {
+		rule                 *decision.Rule
+		commit, cancellation []int
+	}{
+		"no approval":         {n.newRule(3, 1, 2, 3), []int{1, 2, 3}, nil},
+		"one approval":        {n.newRule(3, 1, 2, 3), []int{1, 2, 3}, []int{2}},
+		"more than required":  {n.newRule(1, 1, 2, 3), []int{1, 2}, []int{1, 2}},
+		"approvals of anyone": {nil, []int{2, 3}, []int{2, 3}},
+	} {
+		expected := measureClosing(c.rule, block.VerdictCommit, c.commit...)
+		if size := measureClosing(c.rule, block.VerdictCancel, c.cancellation...); size != expected {
+			t.Errorf("%s: the cancellation has %d bytes, expected %d", name, size, expected)
+		}
+	}
+}
