@@ -35,6 +35,13 @@ The file is derived data, so a defect of the tree loses nothing that a rebuild d
 - A sector can revert long after it was zeroed, so a pass reads all nodes and free pages from the device again and again.
 - The eraser waited for the graph's recovery, which a full disk can prevent. It now needs only the own chain.
 
+## Second reading
+
+A model that had not written the tree read all of it and its crash tests. It followed separator keys after deletions, the reuse of pages after a
+failed write or header, the overwriting of pages that a crash has left, a reverted header, and truncation, and found no defect. The crash test
+interrupts each write and sync of four workloads, by a kill and by a power loss. Two properties are worth knowing: the header has no second
+copy, so damage to it means a rebuild, and any read error counts as corruption, even a transient one.
+
 ## Tests
 
 | Test | Shows |
