@@ -134,11 +134,11 @@ func (w *Workload) auditNode(ctx context.Context, node trace.Node, timeout time.
 	}
 	for index, id := range slices.Concat(w.acknowledged[node.Organization], w.decisionRecords[node.Organization]) {
 		group.Go(func() error {
-			if w.erased[id] || index%trace.NodesPerOrganization == node.Index {
+			if w.erased[id] > 0 || index%trace.NodesPerOrganization == node.Index {
 				call("GetContent", "", trace.Lookup{ID: id}, nil)
 			}
 			parts := allParts
-			if w.erased[id] {
+			if w.erased[id] > 0 {
 				parts = &trace.Parts{Metadata: true}
 			}
 			var response trace.Disclosed
@@ -168,7 +168,7 @@ func (w *Workload) GetSecrets(organization int) map[spec.Hash]bool {
 	defer w.mutex.Unlock()
 	secrets := make(map[spec.Hash]bool, len(w.secrets))
 	for secret, id := range w.secrets {
-		secrets[secret] = w.erased[id] && id.Creator == w.setup.Members[organization]
+		secrets[secret] = w.erased[id] > 0 && id.Creator == w.setup.Members[organization]
 	}
 	// The organization keeps the terms that it has answered, and a verdict's terms can hold a copy of its own.
 	for _, proposal := range w.answered[organization] {

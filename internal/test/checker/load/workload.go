@@ -38,7 +38,7 @@ type Workload struct {
 	decisions       []decision             // Proposals with a rule.
 	decisionRecords [][]spec.ID            // By organization: their acknowledged records.
 	replays         [][]trace.Record       // By organization: acknowledged requests that the audit repeats.
-	erased          map[spec.ID]bool       // Records for which a valid erasure was sent.
+	erased          map[spec.ID]int        // Counts the valid erasures that were sent for a record.
 	secrets         map[spec.Hash]spec.ID  // Salts and content prefixes, with their record.
 	finalHeads      map[spec.Member]uint64 // Nil until the network has converged.
 }
@@ -49,7 +49,7 @@ func Start(ctx context.Context, client *Client, setup trace.Setup, seed uint64, 
 		Client: client, seed: seed, setup: setup, operations: semaphore.NewWeighted(math.MaxInt64),
 		answered: make([][]trace.Proposal, len(setup.Members)), decisionRecords: make([][]spec.ID, len(setup.Members)),
 		acknowledged: make([][]spec.ID, len(setup.Members)), observed: make([][]spec.ID, len(setup.Members)),
-		replays: make([][]trace.Record, len(setup.Members)), erased: map[spec.ID]bool{}, secrets: map[spec.Hash]spec.ID{},
+		replays: make([][]trace.Record, len(setup.Members)), erased: map[spec.ID]int{}, secrets: map[spec.Hash]spec.ID{},
 	}
 	// Operations in progress outlive writeContext, so that each write has a known outcome.
 	readContext, stopReading := context.WithCancel(ctx)

@@ -256,12 +256,17 @@ func (a *actor) eraseRecords(ctx context.Context) {
 }
 
 func (a *actor) sendErasure(ctx context.Context, erasure trace.Erasure) {
-	a.mutex.Lock()
-	for _, id := range erasure.IDs {
-		a.erased[id] = true
+	countErasure := func(change int) {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		for _, id := range erasure.IDs {
+			a.erased[id] += change
+		}
 	}
-	a.mutex.Unlock()
-	a.callWithFailover(ctx, "Erase", erasure, nil)
+	countErasure(1)
+	if a.callWithFailover(ctx, "Erase", erasure, nil) == "failed_precondition" {
+		countErasure(-1) // A record is answered and open.
+	}
 }
 
 // recordVerdicts obtains a disclosure from a block's creator, and sends both verdicts on it in random order.

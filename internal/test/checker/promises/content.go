@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/salvora/blocklace/internal/test/checker/spec"
@@ -54,6 +55,14 @@ func (c *checker) addErasure(at call, event trace.Event, erasure trace.Erasure, 
 		c.assert(Erasure, event.Code != "", "%s succeeded for %v, which includes another member's block", at, erasure.IDs)
 		return nil
 	}
+	if event.Code == "failed_precondition" {
+		c.deferred = append(c.deferred, func() {
+			isAnswered := func(id spec.ID) bool { return strings.Contains(event.Message, id.String()) && c.mayBeOpen(at, id) }
+			c.assert(ErrorCodes, slices.ContainsFunc(erasure.IDs, isAnswered),
+				"%s refused to erase the own records %v, and names no answered one: %s", at, erasure.IDs, event.Message)
+		})
+		return nil
+	}
 	if !c.assert(
 		ErrorCodes,
 		event.Code == "" || trace.IsRetryable(event.Code),
@@ -71,6 +80,15 @@ func (c *checker) addErasure(at call, event trace.Event, erasure trace.Erasure, 
 		}
 	}
 	return nil
+}
+
+// mayBeOpen reports whether id is a record that was made with Append, had been answered by the end of at, and has
+// no closing.
+func (c *checker) mayBeOpen(at call, id spec.ID) bool {
+	d := c.decisions[id]
+	return d != nil && !d.isProposed &&
+		slices.ContainsFunc(d.verdicts, func(entry verdict) bool { return c.wasSent(d, entry, at.end) }) &&
+		!slices.ContainsFunc(d.verdicts, func(entry verdict) bool { return isClosing(entry.name) })
 }
 
 // addErasedAnswer checks an answer which says that id is erased.
