@@ -1,6 +1,7 @@
 package durable
 
 import (
+	"crypto/rand"
 	"errors"
 	"io"
 	"os"
@@ -36,21 +37,38 @@ func CreateFile(path string, data []byte, mode os.FileMode) error {
 }
 
 // StreamFile is WriteFile for contents that write produces. If write fails, the
-// file at path is unchanged.
+// file at path is unchanged. Where the file system allows it, a process that is killed meanwhile leaves no file.
 func StreamFile(path string, mode os.FileMode, write func(io.Writer) error) error {
 	directory := filepath.Dir(path)
-	temporary, err := os.CreateTemp(directory, filepath.Base(path)+".*.partial")
+	temporaryPath := path + "." + rand.Text()[:10] + ".partial"
+	temporary, addName, err := createTemporaryFile(temporaryPath)
 	if err != nil {
 		return err
 	}
 	if err = write(temporary); err == nil && mode != PrivateMode {
 		err = temporary.Chmod(mode)
 	}
+	if err = errors.Join(err, temporary.Sync()); err == nil {
+		err = addName()
+	}
+	// The second sync covers the link count.
 	if err = errors.Join(err, temporary.Sync(), temporary.Close()); err == nil {
-		err = os.Rename(temporary.Name(), path)
+		err = os.Rename(temporaryPath, path)
 	}
 	if err != nil {
-		return errors.Join(err, os.Remove(temporary.Name()))
+		if removalErr := os.Remove(temporaryPath); !errors.Is(removalErr, os.ErrNotExist) {
+			err = errors.Join(err, removalErr)
+		}
+		return err
 	}
 	return SyncDirectory(vfs.Default, directory)
+}
+
+// createTemporaryFile returns a private file, which is at path once addName has succeeded.
+func createTemporaryFile(path string) (file *os.File, addName func() error, err error) {
+	if file, addName = createUnnamedFile(path); file != nil {
+		return file, addName, nil
+	}
+	file, err = os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, PrivateMode)
+	return file, func() error { return nil }, err
 }
