@@ -17,10 +17,10 @@ import (
 
 func (e *environment) printBundle(ctx context.Context, api *client.Client, request *lacev1.ExportRequest) error {
 	file, err := api.ExportBundle(ctx, request)
-	if err == nil {
-		_, err = e.stdout.Write(file)
+	if err != nil {
+		return err
 	}
-	return err
+	return e.printDocument(file)
 }
 
 func newEvidenceCommand(env *environment) *cobra.Command {

@@ -165,10 +165,10 @@ func newDiscloseCommand(env *environment) *cobra.Command {
 				return err
 			}
 			response, err := api.Disclose(command.Context(), &lacev1.DiscloseRequest{Id: arguments[0], Parts: parts})
-			if err == nil {
-				_, err = env.stdout.Write(response.GetDisclosure())
+			if err != nil {
+				return err
 			}
-			return err
+			return env.printDocument(response.GetDisclosure())
 		}),
 	}
 	command.Flags().StringSliceVar(&partNames, "parts", []string{"terms"}, "`parts` to open: metadata, terms, payload")

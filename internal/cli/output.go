@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -95,3 +96,16 @@ func (e *hintedError) Unwrap() error { return e.error }
 
 // withHint attaches a corrective action to err, to be printed after it.
 func withHint(err error, hint string) error { return &hintedError{error: err, hint: hint} }
+
+// printDocument prints a JSON file, on one line if results are JSON.
+func (e *environment) printDocument(file []byte) error {
+	if e.isJSON {
+		var line bytes.Buffer
+		if err := json.Compact(&line, file); err != nil {
+			return err
+		}
+		file = append(line.Bytes(), '\n')
+	}
+	_, err := e.stdout.Write(file)
+	return err
+}

@@ -159,6 +159,11 @@ func checkRecordLifecycle(t *testing.T, own, other *organization) {
 		t.Errorf("two lists with a cursor file printed %d lines, expected %d", strings.Count(listed, "\n"), len(selected))
 	}
 
+	for _, command := range []string{"disclose", "export"} {
+		if output := runLace(t, profile, "--json", command, selected[1]); strings.Count(output, "\n") != 1 {
+			t.Errorf("--json %s prints %q, expected one line", command, output)
+		}
+	}
 	listPath := writeTemporaryFile(t, "ids", "\ufeff"+strings.Join(selected, "\r\n\r\n"))
 	runLace(t, profile, "erase", "--from-file", listPath)
 	if entries := runLace(
