@@ -88,7 +88,7 @@ func newConfigCheckCommand(env *environment) *cobra.Command {
 			SigningKeyCount:       len(setup.Keyring.Credentials()),
 			TokenCount:            len(setup.Tokens),
 			MeshCertificateExpiry: setup.MeshCertificate.Leaf.NotAfter,
-			APICertificateExpiry:  setup.APICertificate.Leaf.NotAfter,
+			APICertificateExpiry:  setup.GetAPICertificateExpiry(),
 		}
 		return env.printResult(report, report.writeText)
 	})

@@ -143,7 +143,7 @@ func (n *node) takeSnapshot() metrics.Snapshot {
 		IsDiskFull:    n.space.budget.IsLow(),
 		LongStepCount: n.watchdog.CountLongSteps(),
 		Self:          setup.Self, IsReady: !hasFailure(n.checkReadiness()), Directory: n.directory, Traffic: &n.traffic,
-		MeshCertificateExpiry: setup.MeshCertificate.Leaf.NotAfter, APICertificateExpiry: setup.APICertificate.Leaf.NotAfter,
+		MeshCertificateExpiry: setup.MeshCertificate.Leaf.NotAfter, APICertificateExpiry: setup.GetAPICertificateExpiry(),
 	}
 	if opened := n.instance.Load(); opened != nil {
 		snapshot.Core = opened.Core

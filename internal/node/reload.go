@@ -36,7 +36,7 @@ func (n *node) reload() error {
 		return err
 	}
 	n.logger.Info("reloaded credentials", "mesh_certificate_expiry", setup.MeshCertificate.Leaf.NotAfter,
-		"api_certificate_expiry", setup.APICertificate.Leaf.NotAfter,
+		"api_certificate_expiry", setup.GetAPICertificateExpiry(),
 		"signing_key_count", len(setup.Keyring.Credentials()), "token_count", len(setup.Tokens))
 	if opened := n.instance.Load(); opened != nil {
 		opened.logSetupProblems()

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
+	"math/big"
 	"testing"
 	"time"
 
@@ -52,5 +54,17 @@ func TestReloadRequiresTheStartOfOnlyTheAPICertificate(t *testing.T) {
 	requireNoError(t, checkNewCertificates(current, &Setup{MeshCertificate: future, APICertificate: started}))
 	if checkNewCertificates(current, &Setup{MeshCertificate: started, APICertificate: future}) == nil {
 		t.Error("an API certificate that clients would refuse is accepted")
+	}
+}
+
+func TestAPICertificateExpiresWithItsIntermediate(t *testing.T) {
+	public, private, err := ed25519.GenerateKey(nil)
+	requireNoError(t, err)
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: time.Now().AddDate(0, 0, 1).Truncate(time.Second)}
+	intermediate := testnetwork.Must(x509.CreateCertificate(nil, template, template, public, private))
+	leaf := &x509.Certificate{NotAfter: time.Now().AddDate(1, 0, 0)}
+	setup := &Setup{APICertificate: &tls.Certificate{Leaf: leaf, Certificate: [][]byte{nil, intermediate}}}
+	if expiry := setup.GetAPICertificateExpiry(); !expiry.Equal(template.NotAfter) {
+		t.Errorf("the expiry is %v, expected %v", expiry, template.NotAfter)
 	}
 }

@@ -116,6 +116,17 @@ func checkValidity(certificate *tls.Certificate) error {
 	return checkExpiry(certificate)
 }
 
+// GetAPICertificateExpiry returns when the API certificate or one of the intermediates in its file expires.
+func (s *Setup) GetAPICertificateExpiry() time.Time {
+	expiry := s.APICertificate.Leaf.NotAfter
+	for _, encoding := range s.APICertificate.Certificate {
+		if parsed, err := x509.ParseCertificate(encoding); err == nil && parsed.NotAfter.Before(expiry) {
+			expiry = parsed.NotAfter
+		}
+	}
+	return expiry
+}
+
 // checkExpiry is checkValidity for the end of the period alone.
 func checkExpiry(certificate *tls.Certificate) error {
 	if notAfter := certificate.Leaf.NotAfter; time.Now().After(notAfter) {
