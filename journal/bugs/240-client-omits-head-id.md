@@ -4,6 +4,6 @@
 - **How it showed.** The call succeeded with an empty ID.
 - **Cause.** The client sent every batch through `StreamAppend`, which has no such field.
 - **Fix.** A batch without records uses the unary call.
-- **Test.** endtoend's test of import and erasure.
+- **Test.** endtoend `TestRecordsAndDecisions`.
 - **Failed attempts.** None.
 - **Cost.** None.

@@ -4,6 +4,6 @@
 - **How it showed.** The manual promises one line per result.
 - **Cause.** Both wrote the file as the node had indented it.
 - **Fix.** With `--json` they compact it.
-- **Test.** endtoend's test of import and erasure.
+- **Test.** endtoend `TestRecordsAndDecisions`.
 - **Failed attempts.** None.
 - **Cost.** None.
