@@ -166,6 +166,12 @@ func (c *cluster) restartBesideFaultySibling(snapshots []*simdisk.Snapshot) (und
 		runAny(func() { faulty.loop.SetJobsHanging(true) }, func() { faulty.setSyncDuration(4 * time.Second) })
 		c.clock.RunFor(c.clock.DrawDuration(13*time.Second, 20*time.Second))
 	}
+	// The third node misses commits, and returns as the faulty one fails.
+	runAny(func() {}, func() {
+		c.isolate(third)
+		c.clock.RunFor(2500 * time.Millisecond)
+		c.clock.Schedule(c.clock.DrawDuration(time.Millisecond, time.Second), c.links.Heal)
+	})
 	runAny(stall, faulty.kill, faulty.powerOff, func() { c.isolate(faulty) })
 	snapshot := snapshots[restarted.peer.NodeIndex]
 	for range 1 + c.random.IntN(2) {
