@@ -243,10 +243,12 @@ func (c *consensus) beginWrite() *raftlog.Write {
 		c.deliverResponses(c.queuedResponses)
 		c.queuedResponses = nil
 	}
-	if c.slowWriteTicks > 0 {
-		c.Log.RewriteState() // Only a write shows that the disk has recovered, and paired siblings send no entries.
-	}
 	_, appliedOffset := c.Application.GetApplied()
+	if write := c.Log.BeginWrite(appliedOffset); write != nil || c.slowWriteTicks == 0 {
+		return write
+	}
+	// Only a write shows that the disk has recovered. The state has an fsync of its own, so it joins no other write.
+	c.Log.RewriteState()
 	return c.Log.BeginWrite(appliedOffset)
 }
 

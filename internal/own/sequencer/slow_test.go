@@ -126,3 +126,20 @@ func TestLargeErasureDelaysNeitherAppendsNorASmallErasure(t *testing.T) {
 	c.clock.RunFor(45 * time.Second)
 	c.checkAbsent([]byte("large payload"))
 }
+
+func TestSlowWriteAddsNoFsyncToLaterOnes(t *testing.T) {
+	c := newCluster(t, 1)
+	c.configure = func(options *sequencer.Options) { options.CheckpointBytes = 1 << 30 }
+	c.startAll()
+	c.waitUntilReady()
+	leader, slow, _ := c.getRoles()
+	c.clock.Repeat(200*time.Millisecond, func() { leader.startAppend(c.newRequest()) })
+	slow.setSyncDuration(3200 * time.Millisecond)
+	c.clock.RunFor(10 * time.Second)
+	fsyncCount, earlierWriteCount := uint64(0), slow.Status().Counters.SyncCount
+	slow.disk.SetBeforeSync(func() { fsyncCount++ })
+	c.clock.RunFor(40 * time.Second)
+	if writeCount := slow.Status().Counters.SyncCount - earlierWriteCount; writeCount == 0 || fsyncCount > writeCount+1 {
+		t.Errorf("%d writes took %d fsyncs, expected one each", writeCount, fsyncCount)
+	}
+}
