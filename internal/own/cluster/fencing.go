@@ -161,9 +161,10 @@ func (f *fence) announce() {
 	if f.record.durableIncarnation != f.incarnation {
 		return
 	}
+	isStalled := f.consensus.getStallTicks() >= stalledWriteTicks
 	hello := clusterwire.Hello{
 		Identities: f.record.Identities, Certificates: f.record.Certificates,
-		IsStarted: f.consensus.isStarted(), IsStalled: f.consensus.getStallTicks() >= stalledWriteTicks,
+		IsStarted: f.consensus.isStarted() && (!isStalled || f.record.isDurablyUnpaired()), IsStalled: isStalled,
 	}
 	for _, peer := range f.siblings {
 		if peer.link != nil && (hello != f.announced || !peer.hasSentHello) {

@@ -62,6 +62,11 @@ func (peer *sibling) isPresent() bool {
 	return peer.isAdmitted && peer.hello.IsStarted && !peer.hello.IsStalled
 }
 
+// isStalled reports whether the sibling would be present but for its disk, and can answer a recovery from memory.
+func (peer *sibling) isStalled() bool {
+	return peer.isAdmitted && peer.hello.IsStarted && peer.hello.IsStalled
+}
+
 // getOther returns the sibling that is not peer.
 func (all siblings) getOther(peer *sibling) *sibling {
 	if peer == all[0] {
@@ -117,9 +122,10 @@ func (p *pairing) tick() {
 }
 
 // probeStalledSibling reports whether a sibling whose disk stalls has just given its frontier, which is all that a
-// recovery needs of it besides an answer from memory. A pairing would exclude it beyond its stall if a partner died.
+// recovery needs of it besides an answer from memory. A pairing would keep erasures from it, and would
+// exclude it beyond its stall if a partner died.
 func (p *pairing) probeStalledSibling(peer *sibling) (isPassed bool) {
-	if !peer.isAdmitted || !peer.hello.IsStalled || peer.pendingPromise != nil {
+	if !peer.isStalled() || peer.pendingPromise != nil {
 		return false
 	}
 	isPassed = peer.isGraphProbed != nil && peer.isGraphProbed()
@@ -188,7 +194,7 @@ func (p *pairing) dropPromise() {
 
 func (p *pairing) advance() {
 	for _, peer := range p.siblings {
-		if p.siblings.getOther(peer).isPresent() {
+		if other := p.siblings.getOther(peer); other.isPresent() || other.isStalled() && other.absentTicks < pairingTicks {
 			p.unpair(peer)
 		} else if p.mayVouchFor(peer) {
 			p.record.Voucher = peer.getRaftID()

@@ -94,7 +94,7 @@ func (r *recovery) query(peer *sibling) {
 // the answer, and no promise, with which the node could recover from the earlier process alone.
 func (r *recovery) mayAnswer(query *clusterwire.RecoveryQuery) bool {
 	isStalled := max(r.consensus.getStallTicks(), r.record.getPendingTicks()) >= stalledWriteTicks
-	return r.record.isDurable() || query.AcceptsVolatile && isStalled && r.isComplete && r.record.isDurablyUnpaired()
+	return r.record.isDurable() || query.AcceptsVolatile && isStalled && r.record.isDurablyUnpaired()
 }
 
 func (r *recovery) answerQueries() error {

@@ -43,7 +43,8 @@ type Hello struct {
 	Identities
 	// Certificates prove Identities.Generations, which the holder of a leaked mesh key could otherwise invent.
 	Certificates Certificates
-	// IsStarted reports that the sender takes part in Raft, and IsStalled that its disk hangs or is very slow.
+	// IsStarted reports that the sender takes part in Raft and can answer a recovery, and IsStalled that its disk hangs
+	// or is very slow.
 	IsStarted, IsStalled bool
 	// Ages has the time, in microseconds, since each of Identities.Incarnations was drawn. It is 0 for one that the
 	// sender knows only from a disk.

@@ -280,3 +280,24 @@ func TestResumedNodeIsNotReadyWhileItsSiblingsExcludeIt(t *testing.T) {
 		paused.appendRecords(1)
 	}
 }
+
+func TestErasureReachesALinkedNodeWhoseEveryWriteIsSlow(t *testing.T) {
+	for _, wasCutOff := range []bool{false, true} {
+		c := startCluster(t, 1)
+		leader, _, slow := c.getRoles()
+		request := c.newRequest()
+		id := leader.tryAppend(request).ID
+		c.clock.RunFor(time.Second)
+		slow.setSyncDuration(3500 * time.Millisecond)
+		c.clock.Repeat(time.Second, func() { leader.startAppend(c.newRequest()) })
+		c.clock.RunFor(25 * time.Second)
+		if wasCutOff {
+			c.isolate(slow)
+			c.waitUntil("the pairing", func() bool { return leader.Status().IsPaired })
+			c.links.Heal()
+		}
+		leader.eraseRecords(id)
+		c.clock.RunFor(time.Minute)
+		c.checkAbsent(request.Payload)
+	}
+}
