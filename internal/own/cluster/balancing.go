@@ -22,6 +22,9 @@ const (
 	minSlowLeaderDelay = 5 * time.Millisecond
 	// It yields after slowLeaderTicks.
 	slowLeaderTicks = 10
+	// A leader yields to a follower that has reached the third node for unreachedTicks while it has not. That exceeds
+	// the time by which two links to one node differ in their timeouts, and in their reconnections.
+	unreachedTicks = 20
 	// Each yield doubles the node's wait, up to maxYieldBackoff times, so that leadership does not circle among nodes
 	// that leading makes slow. After backoffDecayTicks without being slow it forgets one doubling.
 	maxYieldBackoff   = 8
@@ -29,15 +32,16 @@ const (
 )
 
 // balancer moves leadership away from a slow node, since a block is visible only when the slowest node has it, and from
-// one that cannot publish or witness. See journal/append-rounds.md.
+// one that cannot publish or witness, or reach a follower. See journal/append-rounds.md.
 type balancer struct {
 	*Options
 	consensus *consensus
 	election  *election
 
-	slowTicks    int
-	yieldCount   int
-	lastSlowTick uint64
+	slowTicks      int
+	unreachedTicks int
+	yieldCount     int
+	lastSlowTick   uint64
 }
 
 func (b *balancer) handleReport(peer *sibling, report *clusterwire.DelayReport) {
@@ -52,6 +56,7 @@ func (b *balancer) sendReport(leader *sibling) {
 		leader.send(&clusterwire.DelayReport{
 			ProcessingDelay: min(max(delay, 0), clusterwire.MaxDuration),
 			SyncDuration:    min(max(b.consensus.writeLatency, 0), clusterwire.MaxDuration),
+			ReachesThird:    b.consensus.siblings.getOther(leader).isAdmitted,
 		})
 	}
 }
@@ -90,6 +95,28 @@ func isSlower(leaderDelay, followerDelay time.Duration) bool {
 	return followerDelay < SaturatedDelay && leaderDelay >= max(minSlowLeaderDelay, slowLeaderFactor*followerDelay)
 }
 
+// compareReach is positive if only follower has a link to the third node, and negative if only the leader has.
+func (b *balancer) compareReach(follower *sibling) int {
+	switch isReached := b.consensus.siblings.getOther(follower).isAdmitted; {
+	case isReached == follower.follower.report.ReachesThird:
+		return 0
+	case isReached:
+		return -1
+	default:
+		return 1
+	}
+}
+
+// yieldToReachThird keeps one cut link from leaving a follower without entries, and so without erasures.
+func (b *balancer) yieldToReachThird(successor *sibling) {
+	if successor == nil || b.compareReach(successor) <= 0 {
+		b.unreachedTicks = 0
+	} else if b.unreachedTicks++; b.unreachedTicks >= unreachedTicks && b.consensus.getTransferee() == nil {
+		b.unreachedTicks = 0
+		b.election.startTransfer(successor, "a sibling reaches the third node")
+	}
+}
+
 func (b *balancer) tick() {
 	if b.Executor.TickCount() >= b.lastSlowTick+backoffDecayTicks {
 		b.lastSlowTick = b.Executor.TickCount()
@@ -97,7 +124,9 @@ func (b *balancer) tick() {
 	}
 	ownDelay, isAvailable := b.Application.GetLoad()
 	successor := b.consensus.findFastestFollower()
-	if successor == nil || isAvailable && !isSlower(ownDelay, successor.follower.report.ProcessingDelay) {
+	b.yieldToReachThird(successor)
+	if successor == nil ||
+		isAvailable && (!isSlower(ownDelay, successor.follower.report.ProcessingDelay) || b.compareReach(successor) < 0) {
 		b.slowTicks = max(b.slowTicks-1, 0)
 		return
 	}

@@ -168,6 +168,7 @@ func (m *AppliedState) code(c *binenc.Codec) {
 func (m *DelayReport) code(c *binenc.Codec) {
 	binenc.CodeNumber(c, &m.ProcessingDelay, MaxDuration, "processing delay")
 	binenc.CodeNumber(c, &m.SyncDuration, MaxDuration, "sync duration")
+	c.CodeBool(&m.ReachesThird)
 }
 
 func (m *RecoveryQuery) code(c *binenc.Codec) {

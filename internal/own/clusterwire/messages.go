@@ -272,4 +272,8 @@ type HeadsQuery struct{}
 type HeadsAnswer struct{ Frontier block.Frontier }
 
 // DelayReport tells the leader how fast a follower that could lead is.
-type DelayReport struct{ ProcessingDelay, SyncDuration time.Duration }
+type DelayReport struct {
+	ProcessingDelay, SyncDuration time.Duration
+	// ReachesThird reports that the sender has a link to the third node.
+	ReachesThird bool
+}

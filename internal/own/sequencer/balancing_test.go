@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 	"github.com/salvora/blocklace/internal/test/testtool"
@@ -190,5 +191,23 @@ func TestFollowerWithASlowDiskIsNotTheOneThatCompletesTheQuorum(t *testing.T) {
 				counts[slow],
 			)
 		}
+	}
+}
+
+func TestLeadershipMovesToTheNodeThatReachesBothSiblings(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, middle, far := c.getRoles()
+	request := c.newRequest()
+	id := leader.tryAppend(request).ID
+	c.clock.RunFor(time.Second)
+	c.links.Partition(func(from, to network.Peer) bool { return from != middle.peer && to != middle.peer })
+	middle.processingDelay = 10 * time.Millisecond // Its siblings are faster.
+	middle.eraseRecords(id)
+	c.clock.RunFor(15 * time.Second)
+	c.checkAbsent(request.Payload)
+	far.appendRecords(1)
+	term := middle.Status().Term
+	if c.clock.RunFor(time.Minute); middle.Status().Term != term {
+		t.Errorf("the term has changed from %d to %d", term, middle.Status().Term)
 	}
 }
