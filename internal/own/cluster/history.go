@@ -31,15 +31,17 @@ func isAheadInHistory(candidate, other *clusterwire.RecoveryAnswer) bool {
 
 // isOutvoted reports whether candidate's log belongs to a history that the other two nodes have discarded. A silent
 // node is nil. A confirmed node has not restarted since its quorum confirmed it, so its disk was not rolled back.
+// Among three logs without data any may win, since the voter of a bootstrap's history can have been rolled back.
 func isOutvoted(candidate, first, second *clusterwire.RecoveryAnswer) bool {
 	return candidate != nil && first != nil && second != nil && !candidate.Chain.IsConfirmed &&
-		isAheadInHistory(candidate, first) && isAheadInHistory(candidate, second)
+		isAheadInHistory(candidate, first) && isAheadInHistory(candidate, second) &&
+		(!candidate.HasNoData || !first.HasNoData || !second.HasNoData)
 }
 
 // getOwnPosition returns the term and the last entry of this node.
 func (r *recovery) getOwnPosition() *clusterwire.RecoveryAnswer {
 	term, _ := r.Log.GetVote()
-	return &clusterwire.RecoveryAnswer{Term: term, Last: r.Log.Last()}
+	return &clusterwire.RecoveryAnswer{Term: term, Last: r.Log.Last(), HasNoData: !r.hasData()}
 }
 
 func (r *recovery) isSelfOutvoted() bool {
@@ -104,8 +106,11 @@ func (r *recovery) compareHistories(peer *sibling) {
 	isHistoryShared := answer.Last.Index > 0 && isSameHistory(own, answer.Last)
 	// A sibling in another history may itself have the old disk.
 	r.isHeadContradicted = r.isHeadContradicted || answer.ContradictsOwnHead && (isHistoryShared || !r.hasData())
-	// Beside two empty siblings, this disk is the only one with data.
-	areBothEmpty := other != nil && answer.Last.Index == 0 && other.Last.Index == 0
+	// Beside two empty siblings, this disk is the only one with data. An override lets one miss the bootstrap.
+	isBesideEmpty := func(empty, lagging *clusterwire.RecoveryAnswer) bool {
+		return empty.Last.Index == 0 && (lagging.Last.Index == 0 || lagging.HasNoData && getHistory(lagging.Last.Term) == 0)
+	}
+	areBothEmpty := other != nil && (isBesideEmpty(answer, other) || isBesideEmpty(other, answer))
 	// Siblings whose restore or bootstrap is in progress wait for this node, whose graph may have been faster than its log.
 	isRestoring := func(chain clusterwire.ChainState) bool {
 		return chain.IsRestored || chain.IsEmpty && !chain.IsConfirmed
@@ -131,8 +136,12 @@ func (r *recovery) compareHistories(peer *sibling) {
 
 // hasData reports whether the log has an entry besides the empty ones with which terms begin.
 func (r *recovery) hasData() bool {
+	if isHeld, _ := r.holdsEntry(r.dataPosition); isHeld && r.dataPosition.Index > 0 {
+		return true
+	}
 	for index := uint64(1); index <= r.Log.Last().Index; index++ {
 		if entry, _, err := r.Log.ReadEntry(index); err != nil || len(entry.GetData()) > 0 {
+			r.dataPosition = raftlog.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
 			return true
 		}
 	}

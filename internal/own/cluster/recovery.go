@@ -41,6 +41,8 @@ type recovery struct {
 	isGraphDiscarded    bool
 	// isHeadContradicted is set once a sibling of the same history has committed another block at that sequence.
 	isHeadContradicted bool
+	// dataPosition is an entry with data that hasData has found.
+	dataPosition raftlog.Position
 }
 
 // resume starts Raft at once if the log still holds what this process has acknowledged.
@@ -123,6 +125,7 @@ func (r *recovery) createAnswer(peer *sibling) (answer *clusterwire.RecoveryAnsw
 	}
 	answer.Term, _ = r.Log.GetVote()
 	answer.Chain.IsConfirmed = answer.Chain.IsConfirmed && r.isComplete
+	answer.HasNoData = !answer.Chain.IsConfirmed && !r.hasData()
 	if err := r.compareQueriedHead(peer, answer); err != nil {
 		return nil, err
 	}

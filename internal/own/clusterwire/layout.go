@@ -189,6 +189,7 @@ func (m *RecoveryAnswer) code(c *binenc.Codec) {
 	c.CodeBool(&m.Chain.IsEmpty)
 	c.CodeBool(&m.HasOwnHead)
 	c.CodeBool(&m.ContradictsOwnHead)
+	c.CodeBool(&m.HasNoData)
 	c.CodeBool(&m.IsVolatile)
 }
 

@@ -152,6 +152,9 @@ type RecoveryAnswer struct {
 	// HasOwnHead reports that the sender's chain holds the OwnHead of the query, and ContradictsOwnHead another block
 	// at its sequence.
 	HasOwnHead, ContradictsOwnHead bool
+	// HasNoData reports that the sender's log has only the empty entries with which terms begin, and that its chain
+	// is unconfirmed.
+	HasNoData bool
 	// IsVolatile reports that a crash can make the sender forget the receiver's process.
 	IsVolatile bool
 }

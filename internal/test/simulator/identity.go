@@ -134,10 +134,11 @@ func (i *injector) restartBesideDeadNode(target *Node) func() {
 	i.Clock.RunFor(i.Clock.DrawDuration(2*time.Second, pairingDuration))
 	restarted := selectOne(i.random, target.listSiblings()...)
 	i.takeBackup(restarted)
-	snapshot := restarted.Disk.TakeSnapshot()
+	snapshot, isFromBeforeRestore := restarted.Disk.TakeSnapshot(), restarted.isFromBeforeRestore
 	i.Clock.RunFor(i.Clock.DrawDuration(0, time.Second))
 	if restarted.mayLoseDisk() && i.random.IntN(2) == 0 {
 		restarted.RollBack(snapshot)
+		restarted.isFromBeforeRestore = isFromBeforeRestore
 	} else {
 		selectOne(i.random, restarted.Kill, restarted.PowerOff)()
 	}

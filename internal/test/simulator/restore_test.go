@@ -335,3 +335,42 @@ func TestOldDiskThatContradictsTheChainStopsNoSiblingOfAJointRestart(t *testing.
 		s.CheckFinalState()
 	}
 }
+
+// startBootstrap returns a sole organization whose three logs have the first leader's entry, and no history yet.
+func startBootstrap(t *testing.T) (*Simulation, *Organization) {
+	t.Helper()
+	s := New(t, Config{Seed: *firstSeed, Log: getLog(), OrganizationCount: 1})
+	o := s.Organizations[0]
+	s.Clock.RunUntil(SyncTimeout, func() bool { return o.FindLeader() != nil })
+	s.Clock.RunFor(20 * time.Millisecond)
+	return s, o
+}
+
+func TestBootstrapContinuesIfOnlyItsLeaderHasTheHistory(t *testing.T) {
+	t.Parallel()
+	s, o := startBootstrap(t)
+	early, leader := o.SnapshotDisks(), o.FindLeader()
+	s.WaitUntilReady()
+	o.PowerOff()
+	for _, sibling := range leader.listSiblings() {
+		sibling.RollBack(early.Disks[sibling.peer.NodeIndex])
+	}
+	o.Start()
+	o.appendAndWait(1)
+	s.CheckFinalState()
+}
+
+func TestOnlyDiskWithDataSurvivesAWipeAfterAnOverriddenBootstrap(t *testing.T) {
+	t.Parallel()
+	s, o := startBootstrap(t)
+	leader := o.FindLeader()
+	lagging, wiped := leader.listSiblings()[0], leader.listSiblings()[1]
+	lagging.Kill()
+	leader.Core().Sequencer.OverrideSiblings()
+	o.appendAndWait(1)
+	s.Clock.RunFor(time.Second)
+	o.PowerOff()
+	wiped.Wipe()
+	o.Start()
+	s.CheckFinalState()
+}
