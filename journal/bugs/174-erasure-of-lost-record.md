@@ -22,3 +22,4 @@ recognize these erasures.
 
 **What remains.** After a bootstrap the organization has no secret in common with its earlier backups, so `lost_ids` still names
 those records. So it does for a barred member, which signs nothing.
+`testdata/known-issues/erasure_after_bootstrap_is_undone.py` shows the first case.

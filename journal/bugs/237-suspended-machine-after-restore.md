@@ -11,5 +11,4 @@
   open for longer than a dial takes.
 - **Cost.** Under load, a new link waits for one round trip to a sibling. A node without siblings relays nothing on new links
   until a peer has its last own block, or `lace override siblings`. Two surviving machines confirm each other, so only new mesh
-  certificates keep those out. An old node 2 with a current certificate still displaces its successor's peer links, since it dials
-  no sibling and so never learns of that successor.
+  certificates keep those out. See also [303](303-old-node-displaces-peer-links.md).

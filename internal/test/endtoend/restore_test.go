@@ -261,3 +261,19 @@ func TestRestoredNodesShowNoStandingUntilAPeerReports(t *testing.T) {
 	organizations[1].startNodes(0, 1, 2) // The third member stays down, so the chain stays unconfirmed.
 	waitUntil(t, func() error { return errors.Join(readStanding()) })
 }
+
+func TestBackupOfASoleMemberAlwaysHasItsGraph(t *testing.T) {
+	t.Parallel()
+	o := createOrganizations(t, 1)[0]
+	startAll(o)
+	o.waitForBlock(t, o.appendRecord().String())
+	path := filepath.Join(t.TempDir(), "backup.tar")
+	runLace(t, "--profile", o.Profile, "backup", path, "--without-graph")
+	o.stopAll()
+	node := o.Nodes[0]
+	requireNoError(t, os.RemoveAll(node.DataDirectory))
+	runLace(t, "restore", path, "--config", node.Config)
+	if report := runLace(t, "check", "--config", node.Config); !strings.Contains(report, "1 blocks under 1 signatures") {
+		t.Errorf("the restored directory has the report %q, expected one signed block", report)
+	}
+}
