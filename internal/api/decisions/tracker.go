@@ -56,7 +56,8 @@ type tracker struct {
 	wakeup        chan struct{}
 	// behindSince is the start of the oldest step whose work is not finished, or nil.
 	behindSince atomic.Pointer[time.Time]
-	// isRebuilding is set while the steps work off a backlog of own records, and none has finished since the start.
+	// isRebuilding is set from the start until a step has finished, or has failed although the node has recovered
+	// and the file is usable. It is set again while the first steps work off a backlog of own records.
 	isRebuilding atomic.Bool
 	warnedAt     time.Time
 }
@@ -67,6 +68,7 @@ func newTracker(service *Service, options Options) *tracker {
 		store:   options.Store, logger: options.Logger, wakeup: make(chan struct{}, 1),
 	}
 	t.result.Store(&stepResult{advanced: make(chan struct{})})
+	t.isRebuilding.Store(true)
 	return t
 }
 
@@ -89,8 +91,8 @@ func (s *Service) CountLostRecords() uint64 {
 // DescribeWait returns what the node's readiness waits for, or "". A later lag does not count: its causes
 // affect all three nodes at once, and would then stop the appends too.
 func (s *Service) DescribeWait() string {
-	if lag := s.GetLag(); lag > maxLag && s.tracker.isRebuilding.Load() {
-		return "the decision states, which lag by " + lag.Round(time.Second).String()
+	if s.tracker.isRebuilding.Load() {
+		return "the decision states, which lag by " + s.GetLag().Round(time.Second).String()
 	}
 	return ""
 }
@@ -126,9 +128,12 @@ func (t *tracker) catchUp(ctx context.Context) (*stepResult, error) {
 
 func (t *tracker) run(ctx context.Context) {
 	for ctx.Err() == nil {
-		storeChanged := t.store.Changed()
+		storeChanged, wasCorrupt := t.store.Changed(), t.database.isCorrupt.Load()
 		hasBacklog, err := t.runStep(ctx)
-		t.isRebuilding.Store(hasBacklog && t.result.Load().position == nil)
+		isDiscarded := !wasCorrupt && t.database.isCorrupt.Load()
+		if !isDiscarded && !errors.Is(err, errRecovering) && !errors.Is(err, sequencer.ErrUnavailable) {
+			t.isRebuilding.Store(hasBacklog && t.result.Load().position == nil)
+		}
 		t.logFailure(err)
 		if t.isOpen {
 			t.logFailure(t.eraser.removeErased(ctx, t.current))
@@ -179,7 +184,10 @@ func (t *tracker) runStep(ctx context.Context) (hasBacklog bool, err error) {
 	if err := t.load(); err != nil || !isFollowed && t.replica.IsOverloaded() {
 		return false, err
 	}
-	hasBacklog, err = t.step(ctx, requestCount > previous.requestCount, isFollowed)
+	// A rebuild that waited for the index would let the node turn ready and unready again.
+	isIncomplete := t.current.position.heads[t.self].Sequence < t.current.initialSequence
+	isUrgent := isFollowed || isIncomplete && t.isRebuilding.Load()
+	hasBacklog, err = t.step(ctx, requestCount > previous.requestCount, isUrgent)
 	if err == nil && !hasBacklog {
 		t.behindSince.Store(nil)
 		t.result.Store(&stepResult{t.current, requestCount, t.database.generation, make(chan struct{})})

@@ -87,7 +87,7 @@ func (u *updater) load() error {
 }
 
 // step changes nothing if it fails. isRequested includes the own records that are not yet published.
-func (u *updater) step(ctx context.Context, isRequested, isFollowed bool) (hasBacklog bool, err error) {
+func (u *updater) step(ctx context.Context, isRequested, isUrgent bool) (hasBacklog bool, err error) {
 	if u.refusedBytes > 0 && !u.space.HasRoom(diskspace.Indexes, u.refusedBytes) {
 		return false, diskspace.ErrExhausted
 	}
@@ -96,7 +96,7 @@ func (u *updater) step(ctx context.Context, isRequested, isFollowed bool) (hasBa
 	if err != nil {
 		return false, err
 	}
-	indexEnd, err := u.indexLog(ctx, isFollowed)
+	indexEnd, err := u.indexLog(ctx, isUrgent)
 	if err != nil {
 		return false, err
 	}

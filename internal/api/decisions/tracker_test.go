@@ -1,0 +1,48 @@
+package decisions
+
+import (
+	"os"
+	"testing"
+
+	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/test/hookfs"
+)
+
+func TestNodeIsUnreadyFromItsStartUntilTheRebuildEnds(t *testing.T) {
+	n := newWorld(t, 2).startNode()
+	for range 5 * maxStepRecords / 2 {
+		n.propose(nil)
+	}
+	n.receive(n.chains...)
+	n.stop()
+	must(t, os.WriteFile(n.getDatabasePath(), []byte("another format"), 0o600))
+	// The tracker stops at each fsync of the file, until the test has looked at it.
+	synced, ended := make(chan struct{}), make(chan struct{})
+	defer close(ended)
+	n.statesFS = hookfs.Wrap(vfs.Default, func(operation hookfs.Operation, _ string) error {
+		for i := 0; i < 2 && operation == hookfs.Sync; i++ {
+			select {
+			case synced <- struct{}{}:
+			case <-ended:
+			}
+		}
+		return nil
+	})
+	n.start()
+	for syncCount := 1; syncCount <= 7; syncCount++ { // two at the opening, and at least two for each step
+		if <-synced; n.DescribeWait() == "" {
+			t.Fatalf("the node is ready at fsync %d of the rebuild", syncCount)
+		}
+		<-synced
+	}
+	go func() {
+		for {
+			select {
+			case <-synced:
+			case <-ended:
+				return
+			}
+		}
+	}()
+	n.waitUntil("the node is ready", func() bool { return n.DescribeWait() == "" })
+}
