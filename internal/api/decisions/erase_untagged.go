@@ -2,51 +2,37 @@ package decisions
 
 import (
 	"context"
-	"crypto/sha256"
-	"maps"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
-const (
-	// maxSearchedAnswers bounds the pairs of a record and a member in one query, which holds the index's mutex.
-	maxSearchedAnswers = 32 << 10
-	// searchLifetime is how long an interrupted search waits for the retry of its request.
-	searchLifetime = time.Minute
-)
+// maxSearchedAnswers bounds the pairs of a record and a member in one query, which holds the index's mutex.
+const maxSearchedAnswers = 32 << 10
 
 // CheckUnanswered is CheckErasable for the records with terms that were made with Append. Nothing marks one as
-// disclosed, so it searches for the answers of all members. If it fails, a call with the same ids continues the search.
+// disclosed, so it searches for the answers of all members.
 func (s *Service) CheckUnanswered(ctx context.Context, ids []block.ID, awaitAnswers func() error) error {
 	if readStanding(s.replica).isBarred(s.self) {
 		return nil
 	}
-	var remaining selection
+	var untagged []uint64
 	err := s.chain.visitRecords(ctx, listSequences(ids), false, func(candidate *record) error {
 		if len(candidate.Tags) == 0 && candidate.TermsBytes > 0 && candidate.State == sequencer.ContentAvailable &&
 			slices.Contains(ids, candidate.ID) {
-			remaining.listed = append(remaining.listed, candidate.ID.Sequence)
+			untagged = append(untagged, candidate.ID.Sequence)
 		}
 		return nil
 	})
-	if err != nil || remaining.isEmpty() {
+	if err != nil || len(untagged) == 0 {
 		return err
 	}
 	if err := awaitAnswers(); err != nil {
 		return err
 	}
-	request := sha256.Sum256(encodeIntegers(nil, remaining.listed...))
-	remaining.removeBefore(s.searches.take(request))
-	err = s.searchAnswers(ctx, &remaining)
-	if !remaining.isEmpty() && (ctx.Err() != nil || isTransient(err)) {
-		s.searches.save(request, remaining.listed[0])
-	}
-	return err
+	return s.searches.resume(ctx, untagged, func(remaining *selection) error { return s.searchAnswers(ctx, remaining) })
 }
 
 // searchAnswers removes the records that may be erased from remaining, and fails at any other.
@@ -83,36 +69,4 @@ func (s *Service) searchAnswers(ctx context.Context, remaining *selection) error
 		remaining.removeBefore(next)
 	}
 	return nil
-}
-
-// interruptedSearches has the progress of the calls of CheckUnanswered that have timed out. An answer that arrives
-// after a first attempt is concurrent with the request. It is safe for concurrent use.
-type interruptedSearches struct {
-	mutex     sync.Mutex
-	byRequest map[block.Hash]interruptedSearch
-}
-
-type interruptedSearch struct {
-	nextSequence uint64
-	savedAt      time.Time
-}
-
-func (s *interruptedSearches) save(request block.Hash, nextSequence uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.byRequest == nil {
-		s.byRequest = map[block.Hash]interruptedSearch{}
-	}
-	s.byRequest[request] = interruptedSearch{nextSequence, time.Now()}
-}
-
-// take removes the progress of request, and returns its next sequence or 0.
-func (s *interruptedSearches) take(request block.Hash) uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	maps.DeleteFunc(s.byRequest, func(_ block.Hash, saved interruptedSearch) bool {
-		return time.Since(saved.savedAt) > searchLifetime
-	})
-	defer delete(s.byRequest, request)
-	return s.byRequest[request].nextSequence
 }

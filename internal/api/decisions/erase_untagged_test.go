@@ -2,6 +2,7 @@ package decisions
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
 
@@ -58,17 +59,30 @@ func (s *interruptingSequencer) ListRecords(filter sequencer.RecordFilter, done 
 
 func TestRetriesOfAnErasureContinueItsSearch(t *testing.T) {
 	n := newWorld(t, 2).startNode()
-	ids, answered := n.appendUntagged(120) // three pages
+	untagged, answered := n.appendUntagged(120) // three pages
 	answer(n.chains[1], answered, block.VerdictApprove)
+	var tagged []block.ID
+	for range 119 {
+		tagged = append(tagged, n.propose(nil).Block)
+	}
+	tagged = append(tagged, n.propose(n.newRule(1, 1)).Block)
 	n.receive(n.chains...)
 	n.Service.stop() // the tracker reads too
 	n.worker.Wait()
-	for _, expected := range []bool{false, false, true} {
-		ctx, cancel := context.WithCancel(t.Context())
-		n.chain.Sequencer = &interruptingSequencer{Sequencer: n.own, cancel: cancel}
-		err := n.CheckUnanswered(ctx, ids, func() error { return nil })
-		if cancel(); err == nil || (connect.CodeOf(err) == connect.CodeFailedPrecondition) != expected {
-			t.Errorf("error is %v, expected a cancellation until the third attempt finds the answer", err)
+	awaitAnswers := func() error { return nil }
+	for name, check := range map[string]func(context.Context) error{
+		"untagged": func(ctx context.Context) error { return n.CheckUnanswered(ctx, untagged, awaitAnswers) },
+		"tagged":   func(ctx context.Context) error { return n.CheckErasable(ctx, tagged, awaitAnswers) },
+	} {
+		attemptCount, err := 0, context.Canceled
+		for ; errors.Is(err, context.Canceled) && attemptCount < 5; attemptCount++ {
+			ctx, cancel := context.WithCancel(t.Context())
+			n.chain.Sequencer = &interruptingSequencer{Sequencer: n.own, cancel: cancel}
+			err = check(ctx)
+			cancel()
+		}
+		if attemptCount < 3 || connect.CodeOf(err) != connect.CodeFailedPrecondition {
+			t.Errorf("%s: attempt %d returns %v, expected failed_precondition from the last page", name, attemptCount, err)
 		}
 	}
 }

@@ -211,7 +211,7 @@ func (s *selection) take(stored tables, limit int) []uint64 {
 }
 
 // readNext returns some first records of a selection that is not empty, and the sequence that follows them.
-// It may omit records without a tag.
+// It may omit records without a tag, and reads no payloads.
 func (c ownChain) readNext(
 	ctx context.Context,
 	selected *selection,
@@ -226,7 +226,7 @@ func (c ownChain) readNext(
 	// The sequencer can read the filter after a cancelled call has returned.
 	filter := sequencer.RecordFilter{
 		FirstSequence: listed[0], LastSequence: listed[len(listed)-1], Sequences: slices.Clone(listed),
-		Limit: MaxReadRecords, IncludesContent: includesContent,
+		Limit: MaxReadRecords, IncludesContent: includesContent, OmitsPayload: true,
 	}
 	page, err := c.readPage(ctx, filter)
 	if err != nil {

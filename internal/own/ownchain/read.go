@@ -107,6 +107,22 @@ func (c *Chain) ReadItem(sequence uint64) (Item, ContentState, error) {
 // ReadContent returns a copy of a block's record, with the terms and the payload
 // if includesContent is set. It can fail with a *DamageError.
 func (c *Chain) ReadContent(sequence uint64, includesContent bool) (Content, error) {
+	return c.readContent(sequence, &RecordFilter{IncludesContent: includesContent})
+}
+
+// readUntilPayload returns the start of an available record's content, or nil unless the terms match their digest.
+func (c *Chain) readUntilPayload(slot *blockSlot, item *Item) []byte {
+	data, err := c.log.ReadStored(slot.contentOffset, uint32(2*saltBytes)+item.TermsBytes)
+	if err != nil {
+		return nil
+	}
+	if terms := item.GetRecord(data).Terms; terms.Digest(c.head.Creator, block.PartTerms) != item.TermsDigest {
+		return nil
+	}
+	return data
+}
+
+func (c *Chain) readContent(sequence uint64, filter *RecordFilter) (Content, error) {
 	slot, err := c.getContentSlot(sequence)
 	if err != nil {
 		return Content{}, err
@@ -130,7 +146,11 @@ func (c *Chain) ReadContent(sequence uint64, includesContent bool) (Content, err
 		}
 	}
 	var data []byte
-	if includesContent && slot.state == ContentAvailable {
+	readsContent := filter.IncludesContent && slot.state == ContentAvailable
+	if readsContent && filter.OmitsPayload && !c.lostContent.contains(sequence) {
+		data = c.readUntilPayload(&slot, &item)
+	}
+	if readsContent && data == nil {
 		data, err = c.readExtent(Damage{slot.getContentExtent(&item), sequence})
 		if _, isDamage := errors.AsType[*DamageError](err); isDamage && c.lostContent.contains(sequence) {
 			content.State = ContentLost
@@ -146,6 +166,9 @@ func (c *Chain) ReadContent(sequence uint64, includesContent bool) (Content, err
 	}
 	item.Metadata.Content = bytes.Clone(item.Metadata.Content)
 	content.Record, content.Digests = item.GetRecord(bytes.Clone(data)), item.GetDigests(content.ID.Creator)
+	if filter.OmitsPayload {
+		content.Record.Payload = block.Opening{}
+	}
 	content.Metadata, err = block.DecodeMetadata(item.Metadata.Content)
 	return content, err
 }
@@ -166,8 +189,8 @@ type RecordFilter struct {
 	IdempotencyKey string
 	// Limit bounds the blocks of one page. The default is 1,000.
 	Limit int
-	// IncludesContent also reads terms and payloads.
-	IncludesContent bool
+	// IncludesContent also reads terms and, unless OmitsPayload is set, payloads.
+	IncludesContent, OmitsPayload bool
 }
 
 // RecordPage is one page of a listing.
@@ -272,6 +295,6 @@ func (c *Chain) selectRecord(sequence uint64, filter *RecordFilter) (_ Content, 
 	if err != nil || filter.IsTagged && !slot.hasTags || filter.selectsMetadata() && !filter.mayMatchSlot(&slot) {
 		return Content{}, false, err
 	}
-	content, err := c.ReadContent(sequence, filter.IncludesContent)
+	content, err := c.readContent(sequence, filter)
 	return content, !filter.selectsMetadata() || filter.matchesMetadata(&content.Metadata), err
 }
