@@ -1,6 +1,7 @@
 package decisions
 
 import (
+	"flag"
 	"os"
 	"testing"
 
@@ -45,4 +46,28 @@ func TestNodeIsUnreadyFromItsStartUntilTheRebuildEnds(t *testing.T) {
 		}
 	}()
 	n.waitUntil("the node is ready", func() bool { return n.DescribeWait() == "" })
+}
+
+var runsKnownIssues = flag.Bool("known-issues", false, "also run the tests that are expected to fail")
+
+func TestListIsServedDuringARebuild(t *testing.T) {
+	if !*runsKnownIssues {
+		t.Skip("it is expected to fail; -known-issues runs it")
+	}
+	n := newWorld(t, 2).startNode()
+	n.propose(nil)
+	n.receive(n.chains...)
+	n.stop()
+	must(t, os.RemoveAll(n.directory+"/decisions"))
+	// The rebuild lasts as long as the test.
+	n.statesFS = hookfs.Wrap(vfs.Default, func(operation hookfs.Operation, _ string) error {
+		if operation == hookfs.Sync {
+			<-t.Context().Done()
+		}
+		return nil
+	})
+	n.start()
+	if listed := n.list(false); len(listed) != 1 {
+		t.Errorf("%d decisions are listed, expected 1", len(listed))
+	}
 }
