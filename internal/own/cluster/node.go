@@ -397,11 +397,12 @@ func (n *Node) Advance() error {
 }
 
 // reportExcludedSiblings excludes both until the recovery has started Raft. An earlier process of this node index may
-// until then work with the sibling that has not heard of this one.
+// until then work with the sibling that has not heard of this one. It also excludes a sibling that is not admitted,
+// since only the hellos show whether either process has been replaced.
 func (n *Node) reportExcludedSiblings() {
 	var mask uint32
 	for _, peer := range n.siblings {
-		if !n.consensus.isStarted() || n.supersededReason != "" || n.record.excludes(peer) {
+		if !n.consensus.isStarted() || n.supersededReason != "" || !peer.isAdmitted || n.record.excludes(peer) {
 			mask |= 1 << peer.nodeIndex
 		}
 	}

@@ -29,7 +29,7 @@ type Graph interface {
 	// ResumeRecovery reports that the node has reopened its storage without a restart.
 	ResumeRecovery()
 	// SetExcludedSiblings has a bit for the node index of each sibling with which the node is no quorum. It precedes a
-	// promise.
+	// promise, and is safe for concurrent use.
 	SetExcludedSiblings(mask uint32)
 	// StartPartnerBarrier returns whether the graph holds, by then, what the sibling's holds after the call.
 	StartPartnerBarrier(nodeIndex int) (isPassed func() bool)

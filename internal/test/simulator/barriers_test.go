@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/link/network"
 	"github.com/salvora/blocklace/internal/node/datadir"
 )
 
@@ -178,6 +179,27 @@ func TestProcessThatOneSiblingHasNotHeardOfIsNoHolder(t *testing.T) {
 	if sibling.tryShow(id, 10*time.Second) || replacement.tryShow(id, time.Second) || !replacement.IsExposing(id) {
 		t.Fatalf("expected %v to hold %s, and neither it nor %v to show it", replacement, id, sibling)
 	}
+	heal()
+	s.checkAnswers(id, nodes...)
+	s.CheckFinalState()
+}
+
+// Only the cluster channel tells a replaced process from the current one.
+func TestSiblingWithOnlyAMeshLinkIsNoHolder(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, Config{OrganizationCount: 2})
+	nodes := s.Organizations[0].Nodes
+	s.cluster.Partition(func(from, _ network.Peer) bool { return from.Member == nodes[0].peer.Member })
+	heal := s.Isolate(nodes[1])
+	s.Clock.RunFor(pairingDuration)
+	id := s.Organizations[1].appendAndWait(1)[0].ID
+	if nodes[0].tryShow(id, 10*time.Second) || nodes[2].tryShow(id, time.Second) || !nodes[0].IsExposing(id) {
+		t.Fatalf("expected %v to hold %s, and neither it nor %v to show it", nodes[0], id, nodes[2])
+	}
+	if nodes[0].tryFrontierBarrier() || nodes[2].tryFrontierBarrier() {
+		t.Fatalf("%v or %v gives a negative answer", nodes[0], nodes[2])
+	}
+	s.cluster.Partition(s.isBlocked)
 	heal()
 	s.checkAnswers(id, nodes...)
 	s.CheckFinalState()

@@ -1,0 +1,13 @@
+# 335: a replaced process and a lagging sibling denied a shown block
+
+- **Found by** a model that acted as a tester, as a lead. It was reproduced on real processes.
+- **How it showed.** A machine was cut off and replaced, with the same certificate. Its mesh link to a sibling that lagged opened
+  before its cluster link, and both answered `not_found` for a block that the other two had shown.
+- **Cause.** Processes are fenced by the hellos of the cluster channel, but reads counted any sibling with a mesh link.
+- **Fix.** A sibling counts for reads only while it is admitted on the cluster channel. Both ends check that, so the old process
+  does not count the sibling even if that has admitted the replacement. A blocked loop counts nobody.
+- **Test.** simulator `TestSiblingWithOnlyAMeshLinkIsNoHolder`.
+- **Failed attempts.** None.
+- **Cost.** A node whose own chain's loop is blocked serves no reads of the graph. One window remains by argument, and only for
+  two processes with one certificate: the old one has not yet noticed that its cluster link is dead, at most 3 s of its running
+  time, and opens a new mesh link to a lagging sibling that has admitted the new one.
