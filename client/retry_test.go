@@ -68,6 +68,7 @@ func TestRefusalAfterAnUncertainAttemptIsUnavailable(t *testing.T) {
 		{timeout, connect.CodeUnauthenticated, connect.CodeUnavailable},
 		{timeout, connect.CodeFailedPrecondition, connect.CodeUnavailable},
 		{timeout, connect.CodeResourceExhausted, connect.CodeUnavailable},
+		{timeout, connect.CodeInvalidArgument, connect.CodeUnavailable},
 		{timeout, connect.CodeAlreadyExists, connect.CodeAlreadyExists},
 		{notSubmitted, connect.CodeFailedPrecondition, connect.CodeFailedPrecondition},
 		{down, connect.CodeUnauthenticated, connect.CodeUnauthenticated},

@@ -36,15 +36,15 @@ func (w *writeAttempts) recordResults(results []*lacev1.AppendResult) {
 	}
 }
 
-// qualifyError returns the call's error. Only a refusal of the request itself, or of its key, also held for the
-// earlier attempts.
+// qualifyError returns the call's error. Only a refusal of the request's key also held for the earlier attempts:
+// even its validity can depend on the state, as that of a verdict by ID does.
 func (w *writeAttempts) qualifyError(refusal error) error {
 	if _, isKeyErased := errors.AsType[*lacev1.ErasedKeyError](refusal); !w.isUncertain || isKeyErased {
 		return refusal
 	}
 	switch connect.CodeOf(refusal) {
 	case connect.CodeUnauthenticated, connect.CodePermissionDenied, connect.CodeNotFound,
-		connect.CodeFailedPrecondition, connect.CodeResourceExhausted:
+		connect.CodeFailedPrecondition, connect.CodeResourceExhausted, connect.CodeInvalidArgument:
 		return connect.Errorf(
 			connect.CodeUnavailable,
 			"an earlier attempt may be stored, and the last was refused: %v",
