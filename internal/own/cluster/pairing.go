@@ -93,7 +93,7 @@ func (p *pairing) isComplete() bool {
 func (p *pairing) mayPairWith(peer *sibling) bool {
 	hasWorkingDisk := p.record.isDurable() && p.consensus.getStallTicks() < maxWriteTicks
 	return p.recovery.isComplete && p.record.Promise == raft.None && hasWorkingDisk &&
-		peer.isPresent() && p.siblings.getOther(peer).absentTicks >= pairingTicks
+		peer.isPresent() && !peer.isStopping && p.siblings.getOther(peer).absentTicks >= pairingTicks
 }
 
 // tick repeats the current step, since a link may have lost it.

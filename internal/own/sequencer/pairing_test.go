@@ -301,3 +301,37 @@ func TestErasureReachesALinkedNodeWhoseEveryWriteIsSlow(t *testing.T) {
 		c.checkAbsent(request.Payload)
 	}
 }
+
+func TestNodeDoesNotPairWithASiblingThatStops(t *testing.T) {
+	for _, writeTime := range []time.Duration{400 * time.Millisecond, 700 * time.Millisecond, time.Second} {
+		c := startCluster(t, 1)
+		survivor, stopped, third := c.getRoles()
+		for _, each := range c.nodes {
+			each.setSyncDuration(writeTime)
+		}
+		c.isolate(third)
+		c.clock.RunFor(time.Second)
+		stopped.stopGracefully()
+		c.links.Heal()
+		c.clock.RunFor(5 * time.Second)
+		c.waitUntil("two ready nodes", func() bool { return survivor.isReady() && third.isReady() })
+	}
+}
+
+func TestNodeRestartsBesideASiblingWhoseDiskHangsDuringItsRecovery(t *testing.T) {
+	c := startCluster(t, 1)
+	leader, restarted, stalled := c.getRoles()
+	stalled.kill()
+	leader.appendRecords(3)
+	stalled.start()
+	c.waitUntil("the start of Raft", func() bool { return stalled.Status().Term > 0 })
+	stalled.loop.SetJobsHanging(true)
+	c.clock.RunFor(25 * time.Second)
+	if role := stalled.Status().Role; role != sequencer.RoleRecovering {
+		t.Fatalf("the stalled node's role is %s, expected %s", role, sequencer.RoleRecovering)
+	}
+	restarted.kill()
+	restarted.start()
+	c.waitUntil("the restarted node", restarted.isReady)
+	restarted.appendRecords(1)
+}
