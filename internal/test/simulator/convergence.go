@@ -120,7 +120,8 @@ func (s *Simulation) listAccusations() (accusations []accusation) {
 		next := accusation{member: s.Organizations[index].ID}
 		for _, node := range s.ListHonestNodes() {
 			next.heads = append(next.heads, node.exposure.Frontier().HeadsOf(next.member)...)
-			next.isConvicted = next.isConvicted || slices.Contains(node.promisedProofs, next.member)
+			// A disk from before a restore shows nothing before its node is ready, and its operator may empty it.
+			next.isConvicted = next.isConvicted || !node.isFromBeforeRestore && slices.Contains(node.promisedProofs, next.member)
 		}
 		accusations = append(accusations, next)
 	}
