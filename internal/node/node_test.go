@@ -260,3 +260,23 @@ func TestRestoredOrganizationWithoutPeersWaitsForAnOverride(t *testing.T) {
 	stopAll(stops)
 	startAll("200 ok")
 }
+
+func TestProcessThatFailsTheCallbackLearnsOfItsSuccessor(t *testing.T) {
+	organization, configs := createOrganization(t)
+	for _, settings := range configs {
+		settings.Mesh.Listen = strings.TrimPrefix(settings.Mesh.Listen, "127.0.0.1")
+	}
+	addresses, err := devnet.FindFreeAddresses(3)
+	requireNoError(t, err)
+	earlier := *configs[0]
+	earlier.DataDirectory = t.TempDir()
+	earlier.Mesh.Listen, earlier.API.Listen, earlier.Monitoring.Listen = addresses[0], addresses[1], addresses[2]
+	startNode(t, &earlier, nil)
+	earlierURL := "http://" + earlier.Monitoring.Listen + "/readyz"
+	waitForAnswer(t, earlierURL, "an answer from node")
+	for _, settings := range configs {
+		startNode(t, settings, nil)
+	}
+	waitForAnswer(t, earlierURL, "another process has started as node 0")
+	waitForAnswer(t, organization.Nodes[0].MonitoringURL+"/readyz", "200 ok")
+}

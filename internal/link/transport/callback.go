@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/salvora/blocklace/internal/link/network"
 )
@@ -15,6 +16,9 @@ import (
 // After the hellos, the dialer sends that connection's channelBinding. The answer is one byte, which is 1 if the
 // acceptor has dialed it.
 const Callback Channel = "lace-callback/1"
+
+// refusedLinkDuration lets the dialer read what Options.RefusalHandler sends.
+const refusedLinkDuration = 500 * time.Millisecond
 
 var errNotDialed = errors.New("the node there has not dialed this connection; " +
 	"if another machine has its mesh key, stop that machine or renew the key")
@@ -66,6 +70,15 @@ func (h *handshake) verifyDialer(ctx context.Context) error {
 	}
 	l.Close(nil)
 	return nil
+}
+
+// runRefusedLink returns refusal once the link has closed. The link displaces no other.
+func (t *Transport) runRefusedLink(l *link, refusal error) error {
+	ctx, cancel := context.WithTimeout(t.ctx, refusedLinkDuration)
+	defer cancel()
+	context.AfterFunc(ctx, func() { l.Close(refusal) })
+	_ = l.run(t.options.RefusalHandler)
+	return refusal
 }
 
 func (h *handshake) exchangeCallback() error {

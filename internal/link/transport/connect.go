@@ -85,7 +85,11 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 				_ = connection.Close()
 				return
 			}
-			l, err := t.establishLink(t.ctx, connection, &handshake{isAtSiblingListener: listener != t.options.Listener})
+			h := &handshake{isAtSiblingListener: listener != t.options.Listener}
+			l, err := t.establishLink(t.ctx, connection, h)
+			if err == nil && h.refusal != nil {
+				err = t.runRefusedLink(l, h.refusal)
+			}
 			t.handshakes.remove(connection)
 			if err == nil {
 				t.serveLink(l)

@@ -37,7 +37,8 @@ type handshake struct {
 	target   Target
 	// isUnverified is set if only the certificate's name was checked.
 	isUnverified bool
-	// Set by exchangeHellos.
+	// Set by exchangeHellos. A link with a refusal is only for Options.RefusalHandler.
+	refusal       error
 	isPeerStandby bool
 	roundTrip     time.Duration
 }
@@ -181,7 +182,10 @@ func (h *handshake) exchangeHellos(ctx context.Context) error {
 		if err := h.readHello(); err != nil {
 			return err
 		}
-		if err := h.verifyDialer(ctx); err != nil {
+		err := h.verifyDialer(ctx)
+		if errors.Is(err, errNotDialed) && h.endpoint.channel == Cluster && h.transport.options.RefusalHandler != nil {
+			h.refusal = err
+		} else if err != nil {
 			return err
 		}
 	} else if h.endpoint.peer.Member == h.transport.options.Self.Member {

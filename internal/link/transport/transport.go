@@ -73,6 +73,8 @@ type Options struct {
 	FS              vfs.FS
 	MeshHandler     network.Handler
 	ClusterHandler  network.Handler
+	// RefusalHandler, unless it is nil, briefly gets a link of the Cluster channel that a Callback has disowned.
+	RefusalHandler network.Handler
 	// DocumentHandler, unless it is nil, serves the Documents channel, on which
 	// AuthenticateMember takes the place of Authenticate.
 	DocumentHandler    network.Handler

@@ -374,3 +374,6 @@ func (s *Sequencer) stop(cause error) {
 	s.operations.failAll(fmt.Errorf("%w: %w", ErrUnavailable, cause))
 	s.node.Stop(cause)
 }
+
+// GetRefusalHandler is cluster.Node.GetRefusalHandler.
+func (s *Sequencer) GetRefusalHandler() network.Handler { return s.node.GetRefusalHandler() }

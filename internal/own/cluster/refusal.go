@@ -1,0 +1,28 @@
+package cluster
+
+import (
+	"github.com/salvora/blocklace/internal/link/network"
+	"github.com/salvora/blocklace/internal/own/clusterwire"
+)
+
+// refusalHandler sends a hello and nothing else, and reads nothing.
+type refusalHandler struct{ fence *fence }
+
+// GetRefusalHandler returns the handler for the links of a process that has a sibling's key but not its address. From
+// the hello, a replaced process learns of its successor, and then stops displacing that one's links.
+func (n *Node) GetRefusalHandler() network.Handler { return refusalHandler{n.fence} }
+
+func (h refusalHandler) HandleOpen(link network.Link) {
+	h.fence.Executor.Post(func() error {
+		if h.fence.announced != (clusterwire.Hello{}) {
+			var writer clusterwire.FrameWriter
+			writer.Add(h.fence.addAges(h.fence.announced))
+			writer.Flush(link.Send)
+		}
+		return nil
+	})
+}
+
+func (refusalHandler) HandleReadable(network.Link) {}
+
+func (refusalHandler) HandleClose(network.Link) {}
