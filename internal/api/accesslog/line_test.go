@@ -118,8 +118,8 @@ func TestShortLineOverwritesAllOfAFailedWrite(t *testing.T) {
 	t.Chdir(t.TempDir())
 	log := openHostLog(t, "first")
 	hookNextWrite(log, func(file vfs.File, data []byte, offset int64) (int, error) {
-		count, _ := file.WriteAt(data[:1000], offset)
-		return count, syscall.ENOSPC
+		_, _ = file.WriteAt(data[:1000], offset)
+		return 0, syscall.ENOSPC // as os.File does
 	})
 	if log.Append(Entry{Action: "refused", IDs: slices.Repeat([]string{"id"}, 1000)}) == nil {
 		t.Error("the failed write was not reported")

@@ -138,8 +138,12 @@ func (l *Log) appendLine(line []byte) error {
 	}
 	// The next line overwrites all that a failed write leaves.
 	line = padLine(line, l.leftoverBytes)
-	if count, err := l.file.WriteAt(line, l.end.Offset); err != nil {
-		l.leftoverBytes = max(l.leftoverBytes, count)
+	if _, err := l.file.WriteAt(line, l.end.Offset); err != nil {
+		// The count of an os.File omits a partial write.
+		l.leftoverBytes = len(line)
+		if info, err := l.file.Stat(); err == nil {
+			l.leftoverBytes = int(info.Size() - l.end.Offset)
+		}
 		return fmt.Errorf("write access log: %w", err)
 	}
 	l.leftoverBytes = 0
