@@ -6,7 +6,7 @@
 - **Cause.** Lines are written at a remembered offset, and a cursor was only that offset.
 - **Fix.** Before each write and after each fsync the node reads the last synced byte. If that is gone or zero, it starts a new
   file with the unsynced lines, and removes a file of zeros that a racing write has left. A cursor has a checksum of its file's
-  first bytes, and starts that file again if they differ.
+  contents (see bug 266).
 - **Test.** `TestEntriesAfterATruncationAreKept`, `TestCursorSkipsNothingOfAReplacedLog`.
 - **Failed attempts.** None.
 - **Cost.** One cached read for each entry. The copy and the new file can share the entries of one second.

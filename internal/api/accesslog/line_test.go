@@ -3,6 +3,7 @@ package accesslog
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"os"
 	"slices"
 	"syscall"
@@ -166,6 +167,35 @@ func TestCursorSkipsNothingOfAReplacedLog(t *testing.T) {
 		check(t, err)
 		if len(page.Entries) != 3 || page.Entries[0].Action != "new" {
 			t.Errorf("entries after cursor %v are %+v, expected the 3 new ones", start, page.Entries)
+		}
+	}
+}
+
+func TestCursorSkipsNothingAfterARollback(t *testing.T) {
+	// The log regrows to less than, as much as and more than it has lost, within one segment and across several.
+	for _, segmentBytes := range []int64{defaultSegmentBytes, 300, 1} {
+		for newCount := 1; newCount <= 9; newCount++ {
+			t.Chdir(t.TempDir())
+			check(t, openHostLog(t, "old").Close())
+			check(t, os.CopyFS("snapshot", os.DirFS("data/api/access")))
+			continueLog := func(action string, count int, start Position) *Page {
+				log := openHostLog(t)
+				log.segmentBytes = segmentBytes
+				appendActions(t, log, slices.Repeat([]string{action}, count)...)
+				check(t, log.Sync())
+				page, err := log.Read(Query{Start: start, Limit: 100, MaxBytes: 1 << 20})
+				check(t, errors.Join(err, log.Close()))
+				return page
+			}
+			cursor := continueLog("bad", 6, Position{}).Next
+			check(t, errors.Join(os.RemoveAll("data/api/access"), os.Rename("snapshot", "data/api/access")))
+			page := continueLog("new", newCount, cursor)
+			if len(page.Entries) != 1+newCount || page.Entries[newCount].Action != "new" {
+				t.Errorf("the entries after cursor %v are %+v, expected the old and %d new ones", cursor, page.Entries, newCount)
+			}
+			if page = continueLog("end", 1, page.Next); len(page.Entries) != 1 {
+				t.Errorf("the next page has the entries %+v, expected only the last", page.Entries)
+			}
 		}
 	}
 }

@@ -20,7 +20,7 @@ const ActionDamaged = "damaged"
 type Position struct {
 	Segment int
 	Offset  int64
-	// fingerprint, unless it is 0, identifies the contents of the segment, which a truncation or a wipe replaces.
+	// fingerprint, unless it is 0, identifies the lines before Offset, which a truncation, a wipe or a rollback replaces.
 	fingerprint uint32
 }
 
@@ -75,20 +75,47 @@ func (l *Log) Read(query Query) (*Page, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list access log: %w", err)
 	}
-	page := &Page{Next: query.Start}
-	if page.Next.Segment > end.Segment {
-		page.Next = Position{} // The node was wiped.
+	page, err := l.readPage(segments, end, query)
+	if errors.Is(err, errReplaced) {
+		query.Start = Position{}
+		page, err = l.readPage(segments, end, query)
 	}
+	if err != nil {
+		return nil, fmt.Errorf("read access log: %w", err)
+	}
+	return page, nil
+}
+
+// errReplaced reports a position in lines that the log has lost. Any earlier segment may have new lines too.
+var errReplaced = errors.New("the position is not in this log")
+
+func (l *Log) readPage(segments []int, end Position, query Query) (*Page, error) {
+	if query.Start.Segment > end.Segment {
+		return nil, errReplaced
+	}
+	page := &Page{Next: query.Start}
 	for _, segment := range segments {
-		if segment < page.Next.Segment || segment > end.Segment || page.HasMore {
+		if segment < query.Start.Segment || segment > end.Segment || page.HasMore {
 			continue
 		}
-		if segment > page.Next.Segment {
-			page.Next = Position{Segment: segment}
-		}
-		err := l.useSegment(segment, end, func(source *segmentFile) error { return l.readSegment(source, page, query) })
+		previous := page.Next
+		err := l.useSegment(segment, end, func(source *segmentFile) (err error) {
+			if segment > query.Start.Segment {
+				page.Next = Position{Segment: segment}
+			} else if err := source.checkPosition(&page.Next); err != nil {
+				return err
+			}
+			if err := l.readSegment(source, page, query); err != nil {
+				return err
+			}
+			page.Next.fingerprint, err = source.computeFingerprint(page.Next.Offset)
+			return err
+		})
 		if err != nil {
-			return nil, fmt.Errorf("read access log: %w", err)
+			return nil, err
+		}
+		if page.Next.Offset == 0 && segment > query.Start.Segment {
+			page.Next = previous // The start of a segment has no fingerprint.
 		}
 	}
 	return page, nil
@@ -141,22 +168,29 @@ func (f *segmentFile) readLines(offset int64, bufferBytes int) iter.Seq2[line, e
 	}
 }
 
-// computeFingerprint returns a checksum, which is never 0, of the start of the first line, which has its time.
-func (f *segmentFile) computeFingerprint() (uint32, error) {
-	const fingerprintBytes = 64
-	start, err := io.ReadAll(io.NewSectionReader(f, 0, min(fingerprintBytes, f.size)))
-	return checksum.Compute(start) | 1, err
+// computeFingerprint returns a checksum, which is never 0, of the bytes before offset, which end in a line's checksum.
+func (f *segmentFile) computeFingerprint(offset int64) (uint32, error) {
+	const fingerprintBytes = 256
+	byteCount := min(fingerprintBytes, offset)
+	lines, err := io.ReadAll(io.NewSectionReader(f, offset-byteCount, byteCount))
+	return checksum.Compute(lines) | 1, err
+}
+
+// checkPosition returns errReplaced unless the segment still has the lines before position. It moves a position in a
+// segment that log rotation has emptied to its start.
+func (f *segmentFile) checkPosition(position *Position) error {
+	if f.size == 0 && !f.isLast {
+		position.Offset = 0
+		return nil
+	}
+	fingerprint, err := f.computeFingerprint(position.Offset)
+	if err == nil && (position.Offset > f.size || position.fingerprint != 0 && position.fingerprint != fingerprint) {
+		return errReplaced
+	}
+	return err
 }
 
 func (l *Log) readSegment(source *segmentFile, page *Page, query Query) error {
-	fingerprint, err := source.computeFingerprint()
-	if err != nil {
-		return err
-	}
-	if page.Next.fingerprint != 0 && page.Next.fingerprint != fingerprint {
-		page.Next.Offset = 0
-	}
-	page.Next.fingerprint = fingerprint
 	if query.ID == "" {
 		for next, err := range source.readLines(page.Next.Offset, 64<<10) {
 			if err != nil || !page.addLine(next, query) {
