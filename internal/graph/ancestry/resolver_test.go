@@ -232,22 +232,98 @@ func TestCreatorThatSplitsItsRangesCostsAllSponsorsAboutHalfABase(t *testing.T) 
 	}
 }
 
-// The peers hold the offender's chain, but none of the forks in which the accomplice's ranges end.
-func TestExemptionDoesNotCoverTheForkedEndsOfRanges(t *testing.T) {
-	f := newFixture(t)
-	for range 2 * quota.MaxDirectBranchCount {
-		last := f.offender.Append().Sequence
+// extendWithForkedEnds stores at the source count blocks of the offender, each in a range that ends in a fork.
+func (f *fixture) extendWithForkedEnds(count int) (blocks []block.ID) {
+	for range count {
+		blocks = append(blocks, f.offender.Append())
+		last := f.offender.Head().Sequence
 		sent := f.offender.Fork(last)
 		f.source.StorePack(sent.SignRange(last, sent.Append().Sequence))
 	}
+	return blocks
+}
+
+func (f *fixture) countOffenderBranches() int {
+	return len(f.Store.Committed().ListAllHeads().HeadsOf(f.GetID(testquota.Offender)))
+}
+
+func TestRelayCannotSpendASponsorsBranchesOnForkedEnds(t *testing.T) {
+	const maxBranchCount = 11
+	for _, isOneReference := range []bool{true, false} {
+		f := newFixture(t)
+		honest, targets := f.NewChain(testquota.Honest), f.extendWithForkedEnds(quota.MaxDirectBranchCount)
+		if isOneReference {
+			targets = targets[len(targets)-1:]
+		}
+		for _, target := range targets {
+			signed := honest.Extend(1, target)
+			f.source.StorePack(signed)
+			testnetwork.Must(f.resolvePack(signed))
+		}
+		paidCount := f.GetUsage(testquota.Honest).SponsoredBranchCount
+		if count := f.countOffenderBranches(); count > maxBranchCount || paidCount > 1 {
+			t.Errorf("the node stores %d branches and the sponsor has paid for %d, expected at most %d and 1",
+				count, paidCount, maxBranchCount)
+		}
+	}
+}
+
+// The relay's own blocks bring the ranges with the forked ends, and the honest blocks each need the range after one.
+func TestRelayPaysForTheForkedEndsThatItsOwnBlocksBring(t *testing.T) {
+	f := newFixture(t)
+	honest, relay := f.NewChain(testquota.Honest), f.NewChain(f.sourceIndex)
+	for range 30 {
+		first := relay.Extend(1, f.extendWithForkedEnds(1)[0])
+		f.source.StorePack(first)
+		last := f.offender.Append().Sequence
+		f.source.StorePack(f.offender.SignRange(last, last))
+		second := honest.Extend(1, f.offender.Head())
+		f.source.StorePack(second)
+		f.expectResolution(true, first)
+		f.expectResolution(true, second)
+	}
+	if count := f.GetUsage(testquota.Honest).SponsoredBranchCount; count > 1 {
+		t.Errorf("the honest member has paid for %d branches, expected at most 1", count)
+	}
+}
+
+// An honest relay can hold no other ranges.
+func TestRelayThatSponsorsForkedEndsDeliversThemAtItsOwnCost(t *testing.T) {
+	const count = 2 * quota.MaxDirectBranchCount
+	f := newFixture(t)
+	f.extendWithForkedEnds(count)
+	reference := f.pointAtSource(testquota.Honest, f.offender.Head())
+	f.expectResolution(true, f.pointAtSource(f.sourceIndex, reference.LastID()))
+	honest, relay := f.GetUsage(testquota.Honest), f.GetUsage(f.sourceIndex)
+	if honest.SponsoredBranchCount > 1 || honest.SponsoredBytes > relay.SponsoredBytes/10 {
+		t.Errorf("the sponsor has used %+v and the relay %+v, expected the relay to pay", honest, relay)
+	}
+}
+
+func TestReferencesIntoTheRangesOfOneForkCostItsRelayNothing(t *testing.T) {
+	f := newFixture(t)
+	honest, fork := f.NewChain(testquota.Honest), testquota.StartFork(f.offender, 1, 0)
+	for range 50 {
+		f.source.StorePack(fork.Extend(3))
+		signed := honest.Extend(1, fork.IDAt(fork.Head().Sequence-1))
+		f.source.StorePack(signed)
+		f.expectResolution(true, signed)
+	}
+}
+
+// The peers hold the offender's chain, but none of the forks in which the accomplice's ranges end.
+func TestExemptionDoesNotCoverTheForkedEndsOfRanges(t *testing.T) {
+	f := newFixture(t)
+	f.extendWithForkedEnds(2 * quota.MaxDirectBranchCount)
+	exhausted := wire.Allowance{Sponsor: f.GetID(testquota.Honest), DirectCount: quota.MaxDirectBranchCount - 1}
+	f.MergeBalances(&wire.Balances{Allowances: []wire.Allowance{exhausted}})
 	f.isHeldByPeers = func(id block.ID) bool {
 		return id.Creator != f.offender.Head().Creator ||
 			id.Sequence <= f.offender.Head().Sequence && f.offender.IDAt(id.Sequence) == id
 	}
 	testnetwork.Must(f.resolvePack(f.pointAtSource(testquota.Honest, f.offender.Head())))
-	heads := f.Store.Committed().ListAllHeads().HeadsOf(f.GetID(testquota.Offender))
-	if len(heads) > 1+quota.MaxDirectBranchCount {
-		t.Errorf("the node stores %d branches, expected at most %d", len(heads), 1+quota.MaxDirectBranchCount)
+	if count := f.countOffenderBranches(); count > 2 {
+		t.Errorf("the node stores %d branches, expected at most 2", count)
 	}
 }
 

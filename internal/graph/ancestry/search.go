@@ -291,6 +291,7 @@ func (s *search) addToBatch(component []*entry) outcome {
 	for index, member := range component {
 		ranges[index], sponsorships[index] = member.HashedRange, member.search.target.Sponsorship
 		sponsorships[index].HasUnneededEnd = s.hasUnneededEnd(member)
+		sponsorships[index].Source = s.options.Source
 		sponsorships[index].IsFromCreator = member.Creator == s.options.Source
 		byteCount += member.EncodedSize()
 		pointerCount += member.pointerCount + credentialWeight*len(member.Credentials)

@@ -46,6 +46,10 @@ type memberState struct {
 	// overhead limits what all sponsors together pay for the signatures and keys of ranges that the member itself
 	// sends. It is kept in memory only.
 	overhead bucket
+	// relayedEnds are ranges of the member's forks, and relayedBranchCount counts the branches that the ranges which it
+	// has relayed have caused. Both are kept in memory only.
+	relayedEnds        []*relayedEnd
+	relayedBranchCount int
 	// siblingAllowance is a sibling's report that is ahead of this node's head of the member, or nil.
 	siblingAllowance *wire.Allowance
 	// sponsoredBytes is the sum of the allowance's debits since the node started.

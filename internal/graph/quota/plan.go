@@ -19,6 +19,8 @@ type Sponsorship struct {
 	// HasUnneededEnd means that the range continues past the needed block, to one that no quorum is known to hold.
 	// Off the main branch it is then not exempt: each block of an exempt chain could bring a fork for free.
 	HasUnneededEnd bool
+	// Source is the member that has sent the range.
+	Source block.MemberID
 	// IsFromCreator means that the range's creator has sent it. The creator chooses where its ranges begin and end, and
 	// so could make a sponsor pay for any number of branches and signatures. Such a range is sponsored only on the main
 	// branch of an unbarred creator, and within memberState.overhead.
@@ -47,6 +49,8 @@ type planEntry struct {
 	// forkHeads end the planned fork branches. extendedHeads are the stored fork heads that the plan continues.
 	forkHeads, extendedHeads     []block.ID
 	accountBytes, allowanceBytes float64
+	relayedEnds                  []*relayedEnd
+	relayedBranchCount           int
 	overheadBytes                float64
 	branchCounts                 blockstore.BranchCounts
 }
@@ -64,7 +68,7 @@ func (p *Plan) getEntry(member block.MemberID) planEntry {
 	if entry, isPlanned := p.entries[member]; isPlanned {
 		return entry
 	}
-	return planEntry{head: p.ledger.options.View.Head(member)}
+	return planEntry{head: p.ledger.options.View.Head(member), relayedEnds: p.ledger.members[member].relayedEnds}
 }
 
 // IsKnown reports whether member is in the roster.
@@ -170,7 +174,15 @@ func (p *Plan) addRange(signed *block.HashedRange, sponsorship Sponsorship) bool
 		}
 	}
 
+	branchPayer, end := payer, p.describeRelayedEnd(signed, isMain, sponsorship, payer)
+	if end != nil && !end.isSponsoredByRelay {
+		if payer = p.findRelayPayer(creator.id, sponsorship, payer); payer == nil {
+			return false
+		}
+	}
+
 	cost, isNewBranch := creator.computeCost(signed), false
+	var leftEnd *relayedEnd
 	entry.accountBytes += cost
 	if payer != nil {
 		entry.overheadBytes += overheadCost
@@ -178,18 +190,26 @@ func (p *Plan) addRange(signed *block.HashedRange, sponsorship Sponsorship) bool
 	if isMain {
 		entry.head = signed.LastID()
 	} else {
-		isNewBranch = p.addFork(&entry, signed)
+		isNewBranch, leftEnd = p.addFork(&entry, signed), entry.replaceRelayedEnd(signed, end)
 	}
 	p.entries[creator.id] = entry
 	if payer != nil {
-		payment := p.getEntry(payer.id)
-		payment.allowanceBytes += cost
-		if isNewBranch {
-			payment.branchCounts = payment.branchCounts.Add(sponsorship.countBranch(creator.id, payer.id))
-		}
-		p.entries[payer.id] = payment
+		p.updateEntry(payer.id, func(payment *planEntry) { payment.allowanceBytes += cost })
+	}
+	if isNewBranch && leftEnd != nil {
+		p.updateEntry(leftEnd.relay, leftEnd.chargeBranch)
+	} else if isNewBranch && branchPayer != nil {
+		p.updateEntry(branchPayer.id, func(payment *planEntry) {
+			payment.branchCounts = payment.branchCounts.Add(sponsorship.countBranch(creator.id, branchPayer.id))
+		})
 	}
 	return true
+}
+
+func (p *Plan) updateEntry(member block.MemberID, update func(*planEntry)) {
+	entry := p.getEntry(member)
+	update(&entry)
+	p.entries[member] = entry
 }
 
 // addFork records a range off the main branch in its creator's entry, and reports whether it starts a branch.
@@ -212,9 +232,14 @@ func (p *Plan) addFork(entry *planEntry, signed *block.HashedRange) (isNewBranch
 // Commit debits the allowances, as the planned ranges are stored. Ledger.Charge debits the accounts.
 func (p *Plan) Commit() {
 	for _, member := range p.ledger.order {
-		entry := p.entries[member.id]
+		entry, isPlanned := p.entries[member.id]
+		if !isPlanned {
+			continue
+		}
 		member.overhead.usedBytes += entry.overheadBytes
-		if entry.allowanceBytes > 0 {
+		member.relayedEnds = entry.relayedEnds
+		member.relayedBranchCount += entry.relayedBranchCount
+		if entry.allowanceBytes > 0 || entry.branchCounts != (blockstore.BranchCounts{}) {
 			member.debitAllowance(entry.allowanceBytes, entry.branchCounts, p.ledger.options.Loop.Now())
 			p.ledger.allowanceDebitCount++
 		}

@@ -1,0 +1,94 @@
+package quota
+
+import (
+	"slices"
+
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/link/network"
+)
+
+// A fork's range can continue past the block that a sponsor needs, and cannot be cut there. If the sponsor's past then
+// leaves that range, the node has one more branch, for which no sponsor has signed. So that branch counts against the
+// neighbor that has relayed the range.
+
+// maxUnsignedEndCount is how many such branches a neighbor may cause without being a sponsor itself. Those at an
+// organization's three nodes fit into the branches that its tips leave unused.
+const maxUnsignedEndCount = int((1-ownBranchShare)*MaxDirectBranchCount) / network.NodeCount
+
+// relayedEnd is the last range of a fork branch, whose end no sponsor has needed.
+type relayedEnd struct {
+	relay block.MemberID
+	// isSponsoredByRelay means that the relay has paid for the range as its direct sponsor.
+	isSponsoredByRelay bool
+	first              uint64
+	hashes             []block.Hash
+}
+
+// compare reports whether signed continues after a block of the range, and whether that is its last.
+func (e *relayedEnd) compare(signed *block.HashedRange) (isContinued, isExtended bool) {
+	isShared := func(sequence uint64) bool {
+		hash, isAttested := signed.HashAt(sequence)
+		return isAttested && sequence-e.first < uint64(len(e.hashes)) && hash == e.hashes[sequence-e.first]
+	}
+	return isShared(max(e.first, signed.First-1)), isShared(e.first + uint64(len(e.hashes)) - 1)
+}
+
+// chargeBranch debits the branch that has left the range to the relay's entry.
+func (e *relayedEnd) chargeBranch(payment *planEntry) {
+	if e.isSponsoredByRelay {
+		payment.branchCounts.Direct++
+	} else {
+		payment.relayedBranchCount++
+	}
+}
+
+// describeRelayedEnd returns nil unless another organization has sent a fork's range with an unneeded end.
+// The own chain's past is stored at any cost.
+func (p *Plan) describeRelayedEnd(
+	signed *block.HashedRange,
+	isMain bool,
+	sponsorship Sponsorship,
+	payer *memberState,
+) *relayedEnd {
+	self, relay := p.ledger.options.Self, sponsorship.Source
+	if isMain || !sponsorship.HasUnneededEnd || relay == self || !p.IsKnown(relay) ||
+		slices.Contains(sponsorship.Sponsors, self) {
+		return nil
+	}
+	isNearest := payer.id == relay && sponsorship.countBranch(signed.Creator, relay).Direct > 0
+	return &relayedEnd{relay: relay, isSponsoredByRelay: isNearest, first: signed.First, hashes: signed.Hashes}
+}
+
+// findRelayPayer returns payer while the relay has caused few branches. After that the relay pays for the range, if a
+// block of its own has the range in its past, as an honest relay's soon does. Otherwise the result is nil.
+func (p *Plan) findRelayPayer(creator block.MemberID, sponsorship Sponsorship, payer *memberState) *memberState {
+	relay := p.ledger.members[sponsorship.Source]
+	planned := p.entries[relay.id]
+	switch count := relay.relayedBranchCount + planned.relayedBranchCount; {
+	case count < maxUnsignedEndCount:
+		return payer
+	case relay.id != creator && slices.Contains(sponsorship.Sponsors, relay.id) &&
+		uint64(count) < relay.maxBranchCounts.Indirect && relay.allowance.getBalance() > planned.allowanceBytes:
+		return relay
+	default:
+		return nil
+	}
+}
+
+// replaceRelayedEnd removes the relayed end that signed continues, and adds next unless that is nil.
+// It returns the removed one if signed leaves it before its last block.
+func (e *planEntry) replaceRelayedEnd(signed *block.HashedRange, next *relayedEnd) (left *relayedEnd) {
+	// A savepoint shares the list, so a change copies it.
+	for index, end := range e.relayedEnds {
+		if isContinued, isExtended := end.compare(signed); isContinued {
+			if e.relayedEnds = slices.Delete(slices.Clone(e.relayedEnds), index, index+1); !isExtended {
+				left = end
+			}
+			break
+		}
+	}
+	if next != nil {
+		e.relayedEnds = append(slices.Clip(e.relayedEnds), next)
+	}
+	return left
+}

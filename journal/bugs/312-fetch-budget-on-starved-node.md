@@ -1,0 +1,12 @@
+# 312: a starved node overdraws an honest member's fetch budget (open)
+
+- **Found by** the models that develop the project, in a reproduction that normally passes.
+- **How it showed.** At load averages of 220 to 340 on 32 cores, an honest block behind a fork of 5 million blocks took 53 and 80
+  s, and over 60 s in three more runs. The nodes logged an overdrawn budget for fetches. At a load of about 100 it stayed below 60
+  s.
+- **Cause.** The budget measures elapsed time, which includes the time in which the process does not run. A long walk stores
+  nothing, and so earns no refund, until it reaches the fork's start. It then gets a fifth of the loop's time.
+- **Fix.** Not attempted. It would take a price per unit of work in place of the clock.
+- **Test.** None; it needs a machine that is overloaded several times.
+- **Failed attempts.** None.
+- **Cost.** None.
