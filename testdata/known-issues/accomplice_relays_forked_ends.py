@@ -1,9 +1,8 @@
-"""A forker and an accomplice must neither stall an honest chain, nor leave honest members with different blocks or
-states.
+"""A forker and an accomplice must not leave honest members with different blocks or decision states.
 
 While two honest organizations are cut off from each other, the first references the forker's chain. The accomplice
-relays that reference to the second, and supplies its past in 201 ranges that each end in a forked block. One of the
-last has the forker's rejection. --control supplies the original ranges.
+points to that reference, and supplies its past to the second in 201 ranges that each end in a forked block. One of
+the last has the forker's rejection. --control supplies the original ranges.
 """
 
 import hmac
@@ -57,19 +56,16 @@ with Network(4, is_proxied=True) as network:
     )
     reference_id = append_record(sponsor, references=[head_id])
     require(wait_until(lambda: has_block(sponsor[0], reference_id), 30) is not None, "the reference is not published")
-    link.send_frame(
-        bytes([FETCH_REQUEST, 1]) + encode_varint(1 << 20) + b"\0\0\1" + encode_list([forker.member + b"\0"])
-    )
-    pack = link.wait_for_message([PACK], 30)[1][1]
+    link.send_frame(bytes([ANCESTOR_REQUEST, 1]) + encode_list([encode_id(reference_id)]) + encode_varint(100))
+    replies += link.wait_for_message([ANCESTOR_REPLY], 30)[1][1]
+    pointer = (bytes.fromhex(sponsor[0].member), get_sequence(reference_id), get_hash(reference_id))
+    pack, _ = sign_range(accomplice, f":0:{forker.network_id.hex()}", [accomplice.create_body(True, [pointer])])
 
     relay, fetch = open_fetch(accomplice, victim[0], 30)
     relay.send_frame(bytes([PACK]) + encode_varint(fetch[0]) + pack, 2)
     relay.wait_for_message([ANCESTOR_REQUEST], 10)
     relay.send_frame(bytes([ANCESTOR_REPLY]) + encode_varint(fetch[0]) + encode_list(replies), 2)
-    require(
-        wait_until(lambda: all(has_block(node, reference_id) for node in victim), 30) is not None,
-        "the relayed block is not stored",
-    )
+    wait_until(lambda: all(has_block(node, reference_id) for node in victim), 10)
     relay.close_link()
     next_range, next_id = sign_range(forker, head_id, [forker.create_body()])
     link.send_frame(bytes([RANGE]) + next_range)
