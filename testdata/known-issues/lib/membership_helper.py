@@ -96,6 +96,11 @@ def has_block(node, block_id):
     return node.call_api("GetBlock", {"id": block_id}, 3)[0] == "ok"
 
 
+def encode_id(block_id):
+    creator, sequence, digest = block_id.split(":")
+    return bytes.fromhex(creator) + encode_varint(int(sequence)) + bytes.fromhex(digest)
+
+
 def encode_list(items):
     return encode_varint(len(items)) + b"".join(items)
 
