@@ -5,7 +5,7 @@
   `pending` at that member.
 - **Cause.** The check for open proposals covered only records with a tag. Nothing in the chain marks another record as disclosed.
 - **Fix.** `CheckUnanswered` looks up the verdict tags of all members for each untagged record that has terms. A query now decodes
-  each page of the index once for all its keys. A call that times out saves its progress for its retry, so no batch is too large.
+  each page of the index once for all its keys. A call that times out saves its progress for a retry at that node, so no batch is too large.
   Records without terms, which most erasures have, cost nothing more.
 - **Test.** `TestAnsweredRecordWithoutATagIsErasableOnceClosed`, `TestRetriesOfAnErasureContinueItsSearch`, refindex
   `TestVisitOfManyKeysEqualsAScanAndReadsEachPageOnce`, and the tester's script on real processes.

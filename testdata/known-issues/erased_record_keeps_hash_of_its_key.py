@@ -13,6 +13,7 @@ with Network(1) as network:
     call_until_available(node, "Erase", {"ids": [record_id]})
     call_until_available(node, "GetContent", {"id": record_id})
     time.sleep(5)
-    digest = hashlib.sha256(b"\0customer-18" if "--control" in sys.argv else b"\0customer-17").digest()[:20]
+    guess = b"customer-18" if "--control" in sys.argv else b"customer-17"
+    digest = hashlib.sha256(b"\0client/" + guess).digest()[:20]
     is_found = digest in (node.data_directory / "own" / "log").read_bytes()
     finish_check(["the guess is confirmed"] * is_found, f"own/log holds the hash of the guessed key: {is_found}")

@@ -126,7 +126,8 @@ func (s *recordService) checkErasable(ctx context.Context, ids []block.ID) error
 	}
 	if err != nil && bounded.Err() != nil && ctx.Err() == nil {
 		return connect.Errorf(connect.CodeUnavailable,
-			"the check of %d IDs for open proposals did not complete within %s", len(ids), lacev1.WriteTimeout)
+			"the check of %d IDs for open proposals did not complete within %s; "+
+				"the same call continues it at this node, and fewer IDs take less time", len(ids), lacev1.WriteTimeout)
 	}
 	return err
 }

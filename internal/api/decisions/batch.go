@@ -31,6 +31,8 @@ type batch struct {
 	// lost has the records with tags that restores have lost, and adoptedErasure is the last erasure that one has adopted.
 	lost           []block.ID
 	adoptedErasure uint64
+	// erasedLost has the lost records, with or without tags, that erasures have named.
+	erasedLost []block.ID
 	// reevaluated has the members whose standing has changed, or whose last good block has arrived.
 	reevaluated []block.MemberID
 	// isReevaluating is set while rows of such a member are left, also from earlier batches.
@@ -45,7 +47,8 @@ type tagChange struct {
 }
 
 func (b *batch) isEmpty() bool {
-	return len(b.added)+len(b.erased)+len(b.lost)+len(b.reevaluated) == 0 && b.adoptedErasure == 0 && !b.isReevaluating
+	return len(b.added)+len(b.erased)+len(b.lost)+len(b.erasedLost)+len(b.reevaluated) == 0 &&
+		b.adoptedErasure == 0 && !b.isReevaluating
 }
 
 // readRecords reads own blocks from firstSequence on. If it leaves a backlog, the position ends before that.
@@ -101,10 +104,15 @@ func (b *batch) addRecord(ctx context.Context, source *record) error {
 
 // addErased adds those of the own records at sequences that belong to decisions, and are erased.
 func (b *batch) addErased(ctx context.Context, sequences []uint64) error {
-	erased, err := b.chain.listErased(ctx, slices.Sorted(slices.Values(sequences)))
-	// Only the records of decisions have tags.
-	b.erased = append(b.erased, slices.DeleteFunc(erased, func(r *record) bool { return len(r.Tags) == 0 })...)
-	return err
+	return b.chain.visitRecords(ctx, slices.Sorted(slices.Values(sequences)), false, func(named *record) error {
+		// Only the records of decisions have tags.
+		if named.State == sequencer.ContentErased && len(named.Tags) > 0 {
+			b.erased = append(b.erased, named)
+		} else if named.isLostByRestore() {
+			b.erasedLost = append(b.erasedLost, named.ID)
+		}
+		return nil
+	})
 }
 
 // includeBlock reports whether the position includes id, after extending it by a barred member's branch.
@@ -133,6 +141,7 @@ func (b *batch) commit(ctx context.Context, matches []match) error {
 		}
 		stored.putCheckpoint(b.checkpoint)
 		stored.addLost(b.lost, b.adoptedErasure)
+		stored.addLostErasures(b.erasedLost)
 		return b.deleteErased(stored)
 	})
 }

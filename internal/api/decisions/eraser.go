@@ -128,7 +128,7 @@ func (e *eraser) sweepTagged(ctx context.Context, lastSequence uint64) (isPassCo
 		}
 	}
 	err = e.database.view(func(stored tables) error {
-		candidates = slices.DeleteFunc(candidates, stored.hasNotice)
+		candidates = slices.DeleteFunc(candidates, func(sequence uint64) bool { return stored.hasNotice(Erased, sequence) })
 		return nil
 	})
 	if err == nil {

@@ -13,7 +13,7 @@ import (
 
 // A notice is a change that no own block names, so that no Position orders it:
 //
-//   - Erased: a barred member has erased the record, without a block.
+//   - Erased: a barred member has erased the record without a block, or the record was erased while it was lost.
 //   - Lost: a restore has lost the record, and has adopted a later erasure. Only the record's salt could tell whether
 //     that erasure has named it.
 //
@@ -46,20 +46,24 @@ func (t tables) getNoticeSet(maxCount uint64) noticeSet {
 	return noticeSet{}
 }
 
-func (t tables) hasNotice(sequence uint64) bool {
-	return t.noticed.get(encodeIntegers(nil, sequence)) != nil
+func getNoticedKey(kind ChangeKind, sequence uint64) []byte {
+	return encodeIntegers([]byte{byte(kind)}, sequence)
 }
 
-// addNotice does nothing if the record has a notice.
+func (t tables) hasNotice(kind ChangeKind, sequence uint64) bool {
+	return t.noticed.get(getNoticedKey(kind, sequence)) != nil
+}
+
+// addNotice does nothing if the record has a notice of kind.
 func (t tables) addNotice(kind ChangeKind, record block.ID) {
-	if t.hasNotice(record.Sequence) {
+	if t.hasNotice(kind, record.Sequence) {
 		return
 	}
 	earlier, fields := t.getNoticeSet(block.MaxSequence), record.AppendEncoding([]byte{byte(kind)})
 	hash := sha256.Sum256(fields)
 	digest := earlier.digest + binary.BigEndian.Uint64(hash[:])
 	t.notices.put(encodeIntegers(nil, earlier.count+1), append(encodeIntegers(nil, digest), fields...))
-	t.noticed.put(encodeIntegers(nil, record.Sequence), []byte{byte(kind)})
+	t.noticed.put(getNoticedKey(kind, record.Sequence), []byte{1})
 }
 
 // addLost stores lost records, and adds notices for all that precede adoptedErasure, which may be 0.
@@ -81,6 +85,15 @@ func (t tables) addLost(records []block.ID, adoptedErasure uint64) {
 	for _, record := range preceding {
 		t.lost.delete(encodeIntegers(nil, record.Sequence))
 		t.addNotice(Lost, record)
+	}
+}
+
+// addLostErasures adds notices for those of the erased lost records that belong to decisions.
+func (t tables) addLostErasures(records []block.ID) {
+	for _, record := range records {
+		if t.lost.get(encodeIntegers(nil, record.Sequence)) != nil || t.hasNotice(Lost, record.Sequence) {
+			t.addNotice(Erased, record)
+		}
 	}
 }
 
@@ -113,6 +126,10 @@ func (w *Stream) deliverNotices(listed []notice, deliver func(*Change) bool) {
 			return
 		}
 		w.cursor.notices = next.passed
+		// The reader may drop the decision, so it is sent again if an import or a newer backup returns it.
+		if earlier := w.cursor.beforeRestore; earlier != nil {
+			earlier.hasErasure = true
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
+	"github.com/salvora/blocklace/internal/own/sequencer"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
 )
 
@@ -26,7 +27,7 @@ func (n *node) waitForNotice(id block.ID) {
 	n.waitUntil("the node has found the erasure", func() (hasNotice bool) {
 		n.waitForTracker()
 		must(n, n.database.read(n.tracker.result.Load().generation, func(stored tables) error {
-			hasNotice = stored.hasNotice(id.Sequence)
+			hasNotice = stored.hasNotice(Erased, id.Sequence)
 			return nil
 		}))
 		return hasNotice
@@ -125,6 +126,44 @@ func TestWatchNamesTheLostRecordsThatAnUnreadErasureMayHaveNamed(t *testing.T) {
 		t.Errorf("changes are %+v, expected the lost proposal", changes)
 	}
 	n.expectNotices(n.expectNotices(cursor, Lost, cancellation), Lost)
+}
+
+func TestErasureOfALostRecordIsReportedAndKeepsTheStates(t *testing.T) {
+	n := newWorld(t, 2).startNode()
+	proposals := []*block.Disclosure{n.propose(nil), n.propose(nil)}
+	n.receive(n.chains...)
+	_, cursor := n.readChanges("", 100)
+	n.restoreEmptyBackup()
+	cursor = n.expectNotices(cursor, Erased)
+	generation := n.tracker.result.Load().generation
+	n.own.mutex.Lock()
+	n.chains[0].AppendHeader(block.Header{Empty: true, Tags: drawDecoyTag()})
+	n.own.records = append(n.own.records, sequencer.Content{
+		ID: n.chains[0].Head(), State: sequencer.ContentEmpty, ErasedSequences: []uint64{proposals[0].Block.Sequence},
+	})
+	n.own.mutex.Unlock()
+	n.receive(n.chains...)
+	n.expectNotices(n.expectNotices(cursor, Erased, proposals[0].Block), Erased)
+	if n.tracker.result.Load().generation != generation {
+		t.Error("the erasure has made the node rebuild its states")
+	}
+}
+
+func TestDecisionThatWasReportedAsLostIsSentAgainWhenItReturns(t *testing.T) {
+	n := newWorld(t, 2).startNode()
+	kept, erased := n.propose(nil), n.propose(nil)
+	n.receive(n.chains...)
+	_, cursor := n.readChanges("", 100)
+	n.own.erase(erased.Block)
+	newer := n.own.takeBackup()
+	n.receive(n.chains...)
+	n.restoreEmptyBackup()
+	cursor = n.expectNotices(cursor, Lost, kept.Block, erased.Block)
+	n.restoreBackup(newer, false)
+	changes, _ := n.readChanges(cursor, 100)
+	if len(changes) != 2 || changes[0].Kind != Added || !changes[0].MayRepeat || changes[1].Kind != Erased {
+		t.Errorf("changes are %+v, expected the first decision again, and the erasure of the second", changes)
+	}
 }
 
 func TestWatchCursorOfAnotherMemberIsRefused(t *testing.T) {

@@ -36,7 +36,7 @@ type tables struct {
 	// reevaluated has the reevaluations. An empty value stands for sequence 0.
 	reevaluated table
 	// notices maps a number, from 1 on, to the digest of its noticeSet | kind | record.
-	// noticed maps the sequences of those records to the kind.
+	// noticed has the keys kind | sequence of those records.
 	notices, noticed table
 	// lost maps sequence to the ID of a record that a restore has lost, until it has a notice.
 	lost table

@@ -216,11 +216,11 @@ func (s *Sequencer) createErasureItems(ids []block.ID) (items [][]byte, costByte
 	if err != nil {
 		return nil, 0, err
 	}
-	tags = append(tags, lostTags...)
+	// An erasure's block that names no sequence would look adopted.
+	tags, sequences = append(tags, lostTags...), append(sequences, lostSequences[:len(lostTags)]...)
 	for start := 0; start < len(tags); start += block.MaxTags {
 		end := min(start+block.MaxTags, len(tags))
-		erased := sequences[min(start, len(sequences)):min(end, len(sequences))]
-		item := ownchain.Item{Kind: ownchain.ItemErasure, ErasedSequences: erased}
+		item := ownchain.Item{Kind: ownchain.ItemErasure, ErasedSequences: sequences[start:end]}
 		if !s.confirmer.isBarred() {
 			item.Kind = ownchain.ItemEmpty
 			item.Header = block.Header{Empty: true, Tags: tags[start:end]}

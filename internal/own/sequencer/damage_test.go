@@ -129,9 +129,13 @@ func TestErasureOfALostRecordSurvivesTheRestoreOfANewerBackup(t *testing.T) {
 	if !testnetwork.Must(waitForValue(c, c.nodes[1].CheckLostErasures)) {
 		t.Error("the erasure of a lost record is reported as unrecorded")
 	}
+	records := testnetwork.Must(c.nodes[2].listRecords(sequencer.RecordFilter{}))
+	if named := records[len(records)-1].ErasedSequences; len(named) != 1 || named[0] != ids[0].Sequence {
+		t.Errorf("the erasure's block names the sequences %v, expected %d", named, ids[0].Sequence)
+	}
 	c.clock.RunFor(time.Second)
 	restore(newer)
-	records := testnetwork.Must(c.nodes[2].listRecords(sequencer.RecordFilter{IncludesContent: true}))
+	records = testnetwork.Must(c.nodes[2].listRecords(sequencer.RecordFilter{IncludesContent: true}))
 	if len(records) != 4 || records[1].State != sequencer.ContentErased || records[1].ErasureSequence != 0 ||
 		records[0].State != sequencer.ContentAvailable || records[2].State != sequencer.ContentAvailable {
 		t.Fatalf("the records are %+v, expected only the second to be erased, without a proof", records)
