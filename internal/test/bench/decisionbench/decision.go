@@ -106,10 +106,12 @@ func (d *decisionRun) decide(ctx context.Context) (time.Time, error) {
 		return time.Time{}, err
 	}
 	if d.answeredState != approved {
-		_, err := proposer.api.RecordVerdict(
-			ctx,
-			&lacev1.RecordVerdictRequest{Proposal: own, Verdict: lacev1.Verdict_VERDICT_COMMIT},
-		)
+		request := &lacev1.RecordVerdictRequest{Proposal: own, Verdict: lacev1.Verdict_VERDICT_COMMIT}
+		_, err := proposer.api.RecordVerdict(ctx, request)
+		// After an attempt at a node that has just failed, the client reports no refusal as final.
+		for repeatCount := 0; err != nil && connect.CodeOf(err) == connect.CodeUnavailable && repeatCount < 2; repeatCount++ {
+			_, err = proposer.api.RecordVerdict(ctx, request)
+		}
 		if err == nil || connect.CodeOf(err) != connect.CodeFailedPrecondition {
 			return time.Time{}, fmt.Errorf("commit in state %v has the error %w, expected a refusal", d.answeredState, err)
 		}
