@@ -40,17 +40,15 @@ func (r *Registry) load() error {
 	if err != nil {
 		return err
 	}
-	if _, err := filesystem.Stat(r.getPath()); errors.Is(err, fs.ErrNotExist) {
-		// An empty file lets a check tell a deletion from a network without documents. The next start repeats a failure.
-		_ = r.writeFile(r.latest)
-		return nil
-	}
-	err = r.readFile()
-	if errors.Is(err, errFileCorrupt) {
+	if _, err := filesystem.Stat(r.getPath()); !errors.Is(err, fs.ErrNotExist) {
+		if err := r.readFile(); !errors.Is(err, errFileCorrupt) {
+			return err
+		}
 		r.options.Logger.Error("the membership documents are corrupted; neighbors will send them again", "path", r.getPath())
-		return nil
 	}
-	return err
+	// An empty file lets a check tell damage from a network without documents. The next start repeats a failure.
+	_ = r.writeFile(r.latest)
+	return nil
 }
 
 var errFileCorrupt = errors.New("the file is corrupt")

@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/internal/base/vfs"
+	"github.com/salvora/blocklace/internal/link/transport"
 	"github.com/salvora/blocklace/internal/node/core"
 )
 
@@ -140,4 +142,10 @@ func TestCheckFindsCorruptGenerationsAndDeletedDocuments(t *testing.T) {
 	if err == nil || !strings.Contains(output, "peer-generations") || !strings.Contains(output, "documents") {
 		t.Errorf("check prints %q with error %v, expected a problem for each file", output, err)
 	}
+	// A start repairs both, also in a network without documents.
+	requireNoError(t, os.WriteFile(filepath.Join(node.DataDirectory, "membership", "documents"), nil, 0o600))
+	startAll(organizations[0])
+	waitUntil(t, func() error { return transport.CheckGenerations(vfs.Default, generationsPath) })
+	organizations[0].stopAll()
+	runLace(t, "check", "--config", node.Config)
 }
