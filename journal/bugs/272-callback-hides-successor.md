@@ -1,4 +1,4 @@
-# 336: the callback kept a replaced machine from learning of its successor
+# 272: the callback kept a replaced machine from learning of its successor
 
 - **Found by** a model that acted as a tester, on real processes. The fix of bug 47 had caused it.
 - **How it showed.** Without `mesh.sibling_listen`, a replaced node 1 with its successor's certificate raised no alarm, and took
