@@ -25,6 +25,8 @@ const (
 	barrierTimeout = time.Second
 	// staleBarrierTimeout is that of awaitSiblingFrontier at a node that is known to lag.
 	staleBarrierTimeout = 250 * time.Millisecond
+	// streamHolderPeriod is how often a stream that waits for a second holder checks that the node is current.
+	streamHolderPeriod = maxStaleSilence / 2
 )
 
 // scope selects the creators whose blocks an answer depends on. Every scope includes the roster updates and proofs.
@@ -82,7 +84,7 @@ func (s *backend) awaitCurrentMarks(ctx context.Context) error {
 // awaitSecondHolder returns "unavailable" unless a sibling holds ids, which the node holds, and the documents by which
 // their creators are barred.
 func (s *backend) awaitSecondHolder(ctx context.Context, ids ...block.ID) error {
-	err := runBarrier(ctx, getHolderTimeout(ctx), func(ctx context.Context) error {
+	err := s.runHolderBarrier(ctx, func(ctx context.Context) error {
 		return s.Replica.AwaitSecondHolder(ctx, ids)
 	})
 	if err == nil && slices.ContainsFunc(ids, func(id block.ID) bool { return s.Replica.IsBarred(id.Creator) }) {
@@ -93,15 +95,23 @@ func (s *backend) awaitSecondHolder(ctx context.Context, ids ...block.ID) error 
 
 // awaitDocumentHolder is awaitSecondHolder for the roster updates and proofs.
 func (s *backend) awaitDocumentHolder(ctx context.Context) error {
-	return runBarrier(ctx, getHolderTimeout(ctx), s.Replica.AwaitDocumentHolder)
+	return s.runHolderBarrier(ctx, s.Replica.AwaitDocumentHolder)
 }
 
-// getHolderTimeout gives a stream more time, since its client would have to open another.
-func getHolderTimeout(ctx context.Context) time.Duration {
-	if info, isCall := connect.CallInfoForServerContext(ctx); isCall && info.Spec.StreamType != connect.StreamTypeUnary {
-		return replica.MaxStaleness
+// runHolderBarrier gives a stream more time, since its client would have to open another. A stream is silent
+// meanwhile, so that time ends once the node is not current.
+func (s *backend) runHolderBarrier(ctx context.Context, wait func(context.Context) error) error {
+	if info, isCall := connect.CallInfoForServerContext(ctx); !isCall || info.Spec.StreamType == connect.StreamTypeUnary {
+		return runBarrier(ctx, barrierTimeout, wait)
 	}
-	return barrierTimeout
+	for deadline := time.Now().Add(replica.MaxStaleness); ; {
+		startedAt := time.Now()
+		err := runBarrier(ctx, streamHolderPeriod, wait)
+		hasTimedOut := err != nil && ctx.Err() == nil && time.Since(startedAt) >= streamHolderPeriod
+		if !hasTimedOut || s.Replica.CheckCurrent() != nil || !time.Now().Before(deadline) {
+			return err
+		}
+	}
 }
 
 func runBarrier(ctx context.Context, timeout time.Duration, wait func(context.Context) error) error {

@@ -65,6 +65,8 @@ type fakeReplica struct {
 	areDocumentsUnconfirmed atomic.Bool
 	// sharedHeads, unless it is nil, is the result of ListSharedHeads, and makes AwaitSecondHolder wait.
 	sharedHeads atomic.Pointer[block.Frontier]
+	// grantedHolderWait sums the timeouts of the calls of AwaitSecondHolder for unconfirmed blocks.
+	grantedHolderWait atomic.Int64
 	// beforeFrontier runs before a sibling's frontier is reached.
 	beforeFrontier atomic.Pointer[func(selectsCreator func(block.MemberID) bool)]
 }
@@ -106,6 +108,9 @@ func (r *fakeReplica) SelectUnconfirmed(ids []block.ID) []block.ID {
 }
 
 func (r *fakeReplica) AwaitSecondHolder(ctx context.Context, ids []block.ID) error {
+	if deadline, isSet := ctx.Deadline(); isSet && len(r.SelectUnconfirmed(ids)) > 0 {
+		r.grantedHolderWait.Add(int64(time.Until(deadline)))
+	}
 	for len(r.SelectUnconfirmed(ids)) > 0 {
 		if r.sharedHeads.Load() == nil || !ctxtime.Sleep(ctx, time.Millisecond) {
 			return replica.ErrNoSecondHolder

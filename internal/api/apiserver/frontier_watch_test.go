@@ -3,6 +3,9 @@ package apiserver
 import (
 	"slices"
 	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
 
 	"github.com/salvora/blocklace/api/lacev1"
 	"github.com/salvora/blocklace/block"
@@ -62,5 +65,22 @@ func TestFrontierWatchSendsNoSharedHeadWithoutASecondHolder(t *testing.T) {
 	hasHeads := func(response *lacev1.WatchFrontierResponse) bool { return len(response.GetHeads()) > 0 }
 	if err := receiveAll(stream, hasHeads); err == nil {
 		t.Error("the watch has sent a head that a sibling has advertised, but not confirmed")
+	}
+}
+
+func TestWatchAtAStaleNodeWaitsForASecondHolderNoLongerThanItMayBeSilent(t *testing.T) {
+	f := newFixture(t)
+	f.expose(f.chains[1].Extend(1))
+	stream := testnetwork.Must(f.api.WatchFrontier(t.Context(), &lacev1.WatchFrontierRequest{}))
+	testnetwork.Must(stream.Receive())
+	next := f.chains[1].Extend(1)
+	f.replica.unconfirmed.Store(new(next.LastID()))
+	f.replica.sharedHeads.Store(&block.Frontier{})
+	f.replica.isStale.Store(true)
+	f.expose(next)
+	err := receiveAll(stream, func(response *lacev1.WatchFrontierResponse) bool { return len(response.GetHeads()) > 0 })
+	f.expectCode("frontier watch", err, connect.CodeUnavailable)
+	if wait := time.Duration(f.replica.grantedHolderWait.Load()); wait > maxStaleSilence {
+		t.Errorf("the watch has waited for up to %v, expected at most %v", wait, maxStaleSilence)
 	}
 }

@@ -105,6 +105,7 @@ type Replica struct {
 
 	frontiers      *siblingFrontiers
 	secondHolders  *secondHolders
+	sharedHeads    sharedHeadsCache
 	partnerTargets [network.NodeCount]*siblingTarget
 
 	targetRequests map[block.MemberID]targetRequests

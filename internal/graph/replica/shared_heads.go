@@ -3,21 +3,48 @@ package replica
 import (
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/salvora/blocklace/block"
 )
 
+// sharedHeadsLifetime lets any number of watches share one call on the loop.
+const sharedHeadsLifetime = 20 * time.Millisecond
+
+type sharedHeadsCache struct {
+	// mutex is held by the caller that updates heads, and guards listedAt.
+	mutex    sync.Mutex
+	listedAt time.Time
+	heads    atomic.Pointer[block.Frontier]
+}
+
 // ListSharedHeads returns, for each creator without forks, the last durable block that a sibling has advertised too.
 // Each node's blocks are causally closed, and so are these. The caller must still wait for their second holder: an
-// advertisement precedes the fsync, and may name another branch. The result is empty after a read error or if ctx ends.
+// advertisement precedes the fsync, and may name another branch. The result can be outdated or empty.
 func (r *Replica) ListSharedHeads(ctx context.Context) block.Frontier {
+	if r.sharedHeads.mutex.TryLock() {
+		r.updateSharedHeads(ctx)
+		r.sharedHeads.mutex.Unlock()
+	}
+	if heads := r.sharedHeads.heads.Load(); heads != nil {
+		return slices.Clone(*heads)
+	}
+	return nil
+}
+
+func (r *Replica) updateSharedHeads(ctx context.Context) {
+	if r.options.Loop.Now().Sub(r.sharedHeads.listedAt).Abs() < sharedHeadsLifetime {
+		return
+	}
 	result := make(chan map[block.MemberID]uint64, 1)
 	r.options.Loop.Post(func() { result <- r.collectSiblingSequences() })
 	select {
 	case sequences := <-result:
-		return r.limitMainHeads(sequences)
+		r.sharedHeads.heads.Store(new(r.limitMainHeads(sequences)))
+		r.sharedHeads.listedAt = r.options.Loop.Now()
 	case <-ctx.Done():
-		return nil
 	}
 }
 
