@@ -15,4 +15,4 @@
   empty an honest allowance; and only a fixed part of each allowance, which throttles a small network.
 - **Cost.** A creator can make its witnesses pay half a base, plus its rate, more than its blocks cost them. A backlog whose
   signatures exceed that still waits for the refill. So does, as in the third release, one whose witnesses' merged ranges each need
-  more than an allowance within one group: the test showed that with 8 bases of 1 MiB, and now has 4. An allowance of the default size holds thousands of groups.
+  more than an allowance within one group: the test showed that with 8 bases of 1 MiB, and now has 8 of 3 MiB. An allowance of the default size holds thousands of groups.

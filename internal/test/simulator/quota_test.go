@@ -195,17 +195,17 @@ func TestNewNodeTakesAHistoryOfManyQuotasAtOnce(t *testing.T) {
 	}
 }
 
-// The account and one witness's allowance cover the backlog.
+// The backlog needs the allowances of several witnesses. Each of those pays for more than one group.
 func TestBacklogOfSeveralBasesArrivesAtOnceFromItsCreatorAlone(t *testing.T) {
 	t.Parallel()
-	limit := roster.Quota{BaseBytes: roster.MinQuotaBaseBytes, BytesPerSecond: 128 << 10}
+	limit := roster.Quota{BaseBytes: 3 << 20, BytesPerSecond: 256 << 10}
 	// With fewer members, the creator alone is a quorum of the holders of a witness's block.
 	s := startScenario(t, Config{OrganizationCount: 5, Settings: newSettings(limit)})
 	creator, returning := s.Organizations[0], s.Organizations[4]
 	creator.measureVisibility()
 	heal := s.Isolate(returning.Nodes...)
 	var last block.ID
-	for usedBytes := int64(0); usedBytes < 4*int64(limit.BaseBytes); s.Clock.RunFor(500 * time.Millisecond) {
+	for usedBytes := int64(0); usedBytes < 8*int64(limit.BaseBytes); s.Clock.RunFor(500 * time.Millisecond) {
 		requests := make([]sequencer.AppendRequest, 64)
 		for index := range requests {
 			requests[index].Tags = make([]block.Tag, block.MaxTags)
@@ -230,6 +230,16 @@ func TestBacklogOfSeveralBasesArrivesAtOnceFromItsCreatorAlone(t *testing.T) {
 	start := s.Clock.Elapsed()
 	s.Clock.RunUntil(time.Minute, func() bool { return returning.Nodes[0].IsExposing(last) })
 	expectAtMost(t, "time to take the backlog", s.Clock.Elapsed()-start, 10*time.Second)
+	s.Clock.RunFor(time.Second) // a status snapshot lags
+	payerCount := 0
+	for _, witness := range s.Organizations[1:4] {
+		if returning.Nodes[0].getUsage(witness).SponsoredBytes > limit.BaseBytes/2 {
+			payerCount++
+		}
+	}
+	if payerCount < 2 {
+		t.Errorf("%d witnesses have paid for over half a base, expected at least 2", payerCount)
+	}
 }
 
 func TestOrganizationRefusesAppendsThatOthersWouldDefer(t *testing.T) {
