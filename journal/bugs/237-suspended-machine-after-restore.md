@@ -12,3 +12,6 @@
 - **Cost.** Under load, a new link waits for one round trip to a sibling. A node without siblings relays nothing on new links
   until a peer has its last own block, or `lace override siblings`. Two surviving machines confirm each other, so only new mesh
   certificates keep those out. See also [303](303-old-node-displaces-peer-links.md).
+- **A gap in the first fix** (275), found by a model that acted as a tester. A suspended node whose log lagged followed the restored siblings
+  into the new history, and then showed its old graph. The query now names the graph's last own block, which a sibling with a confirmed
+  chain must hold. simulator `TestLaggingProcessFromBeforeARestoreShowsNoDiscardedBlock` shows it.

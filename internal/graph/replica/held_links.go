@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/link/network"
 )
 
@@ -14,7 +15,7 @@ type heldLinks struct {
 	// isHoldingAll is the argument of SetLinksHeld.
 	isHoldingAll bool
 	// verify is the argument of SetLinkVerifier. round is its last argument, and verifiedRound that of ConfirmLinks.
-	verify               func(round uint64)
+	verify               func(round uint64, ownHead block.ID)
 	round, verifiedRound uint64
 }
 
@@ -37,7 +38,7 @@ func (r *Replica) HandleOpen(link network.Link) {
 		if !state.isHoldingAll && state.verify != nil && r.hasUnspreadOwnBlocks() {
 			state.round++
 			held.round = state.round
-			state.verify(held.round)
+			state.verify(held.round, r.view.Head(r.options.Self.Member))
 		}
 		state.links = append(state.links, held)
 		r.openUnblockedLinks()
@@ -54,11 +55,11 @@ func (r *Replica) SetLinksHeld(isHeld bool) {
 
 // SetLinkVerifier makes a node with own blocks that no peer is known to hold call verify for each new link, and hold
 // the link until ConfirmLinks has that round. verify must not block.
-func (r *Replica) SetLinkVerifier(verify func(round uint64)) {
+func (r *Replica) SetLinkVerifier(verify func(round uint64, ownHead block.ID)) {
 	r.post(func() { r.heldLinks.verify = verify })
 }
 
-// ConfirmLinks reports that a sibling has worked in this node's history since the verifier's call with round.
+// ConfirmLinks reports that a sibling has accepted the ownHead of the verifier's call with round.
 func (r *Replica) ConfirmLinks(round uint64) {
 	r.post(func() {
 		r.heldLinks.verifiedRound = max(r.heldLinks.verifiedRound, round)
@@ -67,10 +68,11 @@ func (r *Replica) ConfirmLinks(round uint64) {
 }
 
 // hasUnspreadOwnBlocks reports whether a restore could have lost the last own block without the operator's override.
+// A barred member's can be that of a stolen key.
 func (r *Replica) hasUnspreadOwnBlocks() bool {
 	self := r.options.Self.Member
 	spreadSequence := max(r.ownHolders.sequence.Load(), r.holdings.GetSequenceAtAnyPeer(self))
-	return r.view.Head(self).Sequence > spreadSequence && r.recovery.overriddenAt.IsZero()
+	return r.view.Head(self).Sequence > spreadSequence && r.recovery.overriddenAt.IsZero() && !r.IsBarred(self)
 }
 
 func (r *Replica) openUnblockedLinks() {

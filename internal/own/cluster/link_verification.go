@@ -1,21 +1,25 @@
 package cluster
 
-import "github.com/salvora/blocklace/internal/own/clusterwire"
+import (
+	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/own/clusterwire"
+)
 
 // linkVerifier keeps a process that has outlived a restore from showing the blocks that the restore has lost. Such a
-// process has new links only, and for each the graph asks whether a sibling still shares its history. A link that
+// process has new links only, and for each the graph asks whether a sibling accepts its last own block. A link that
 // looks open proves nothing after a suspension, so it takes a round trip.
 type linkVerifier struct {
 	*Options
 	siblings siblings
-	// round is the graph's last request, and answeredRound the last that a sibling has confirmed.
+	// round and ownHead are the graph's last request, and answeredRound the last that a sibling has confirmed.
 	round, answeredRound uint64
+	ownHead              block.ID
 }
 
 // request runs off the loop.
-func (v *linkVerifier) request(round uint64) {
+func (v *linkVerifier) request(round uint64, ownHead block.ID) {
 	v.Executor.Post(func() error {
-		v.round = round
+		v.round, v.ownHead = round, ownHead
 		v.querySiblings()
 		return nil
 	})
@@ -24,17 +28,25 @@ func (v *linkVerifier) request(round uint64) {
 func (v *linkVerifier) querySiblings() {
 	for _, peer := range v.siblings {
 		if v.answeredRound < v.round {
-			peer.send(&clusterwire.HistoryQuery{Round: v.round})
+			peer.send(&clusterwire.HistoryQuery{Round: v.round, OwnHead: v.ownHead, LastTerm: v.Log.Last().Term})
 		}
 	}
 }
 
-func (v *linkVerifier) handleQuery(peer *sibling, query *clusterwire.HistoryQuery) {
-	peer.send(&clusterwire.HistoryAnswer{Round: query.Round, LastTerm: v.Log.Last().Term})
+// handleQuery does not go by the logs alone, since Raft extends a short one into the new history. Only an unconfirmed
+// chain may lack the block: it has yet to apply or adopt it, and signs nothing meanwhile.
+func (v *linkVerifier) handleQuery(peer *sibling, query *clusterwire.HistoryQuery) error {
+	isHeld, isContradicted, err := v.Application.CompareBlock(query.OwnHead)
+	mayFollow := !isContradicted && !v.Application.GetChainState().IsConfirmed &&
+		getHistory(query.LastTerm) == getHistory(v.Log.Last().Term)
+	if err == nil && (isHeld || mayFollow) {
+		peer.send(&clusterwire.HistoryAnswer{Round: query.Round})
+	}
+	return err
 }
 
 func (v *linkVerifier) handleAnswer(answer *clusterwire.HistoryAnswer) {
-	if answer.Round <= v.round && getHistory(answer.LastTerm) == getHistory(v.Log.Last().Term) {
+	if answer.Round <= v.round {
 		v.answeredRound = max(v.answeredRound, answer.Round)
 		v.Graph.ConfirmLinks(answer.Round)
 	}

@@ -472,8 +472,7 @@ func (n *Node) handleMessage(peer *sibling, message clusterwire.Message) error {
 		peer.stopAnswer = message
 		return nil
 	case *clusterwire.HistoryQuery:
-		n.verifier.handleQuery(peer, message)
-		return nil
+		return n.verifier.handleQuery(peer, message)
 	case *clusterwire.HistoryAnswer:
 		n.verifier.handleAnswer(message)
 		return nil

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/own/clusterwire"
 	"github.com/salvora/blocklace/internal/own/raftlog"
 )
@@ -24,7 +25,7 @@ type Graph interface {
 	// SetLinksHeld keeps the graph from using any link, or ends that.
 	SetLinksHeld(isHeld bool)
 	// SetLinkVerifier and ConfirmLinks let the graph hold a new link until a sibling has answered a HistoryQuery.
-	SetLinkVerifier(verify func(round uint64))
+	SetLinkVerifier(verify func(round uint64, ownHead block.ID))
 	ConfirmLinks(round uint64)
 	// ResumeRecovery reports that the node has reopened its storage without a restart.
 	ResumeRecovery()

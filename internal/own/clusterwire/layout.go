@@ -172,9 +172,7 @@ func (m *DelayReport) code(c *binenc.Codec) {
 }
 
 func (m *RecoveryQuery) code(c *binenc.Codec) {
-	c.CodeArray(m.OwnHead.Creator[:])
-	c.CodeInteger(&m.OwnHead.Sequence)
-	c.CodeArray(m.OwnHead.Hash[:])
+	codeOwnHead(c, &m.OwnHead)
 	c.CodeBool(&m.IsGraphDiscarded)
 	c.CodeBool(&m.AcceptsVolatile)
 }
@@ -211,11 +209,18 @@ func (m *ConfirmationAnswer) code(c *binenc.Codec) {
 	c.CodeInteger(&m.Sequence)
 }
 
-func (m *HistoryQuery) code(c *binenc.Codec) { c.CodeInteger(&m.Round) }
-
-func (m *HistoryAnswer) code(c *binenc.Codec) {
+func (m *HistoryQuery) code(c *binenc.Codec) {
 	c.CodeInteger(&m.Round)
+	codeOwnHead(c, &m.OwnHead)
 	codeCounters(c, &m.LastTerm)
+}
+
+func (m *HistoryAnswer) code(c *binenc.Codec) { c.CodeInteger(&m.Round) }
+
+func codeOwnHead(c *binenc.Codec, id *block.ID) {
+	c.CodeArray(id.Creator[:])
+	c.CodeInteger(&id.Sequence)
+	c.CodeArray(id.Hash[:])
 }
 
 func (m *BarrierQuery) code(c *binenc.Codec) { c.CodeInteger(&m.Round) }

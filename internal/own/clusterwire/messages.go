@@ -194,11 +194,16 @@ type PeerReport struct {
 // ConfirmationAnswer is the leader's positive answer to the ConfirmationQuery of Round. Sequence is its head.
 type ConfirmationAnswer struct{ Round, Sequence uint64 }
 
-// HistoryQuery asks whether the receiver still admits the sender's process, and in which history.
-type HistoryQuery struct{ Round uint64 }
+// HistoryQuery asks whether the sender's graph, whose last own block is OwnHead, belongs to the receiver's history.
+type HistoryQuery struct {
+	Round   uint64
+	OwnHead block.ID
+	// LastTerm is that of the last entry in the sender's log.
+	LastTerm uint64
+}
 
-// HistoryAnswer answers HistoryQuery. LastTerm is that of the last entry in the sender's log.
-type HistoryAnswer struct{ Round, LastTerm uint64 }
+// HistoryAnswer is the positive answer to the HistoryQuery of Round.
+type HistoryAnswer struct{ Round uint64 }
 
 // BarrierQuery asks for the receiver's term on behalf of linearizable reads.
 type BarrierQuery struct{ Round uint64 }

@@ -245,15 +245,15 @@ func (n *node) CheckCurrent() error { return n.staleness }
 func (n *node) GetQuotaRoom() quota.Room {
 	return quota.Room{RecordBytes: 1 << 40, ErasureBytes: 1 << 40}
 }
-func (n *node) CheckQuota() error                 { return n.cluster.quotaErr }
-func (n *node) SetRecoveredOwnSequence(uint64)    {}
-func (n *node) FetchTargets([]block.Range)        {}
-func (n *node) SetLinkVerifier(func(uint64))      {}
-func (n *node) ConfirmLinks(uint64)               {}
-func (n *node) SetLinksHeld(bool)                 {}
-func (n *node) IsCatchingUp() bool                { return false }
-func (n *node) GetPublishInterval() time.Duration { return 100 * time.Millisecond }
-func (n *node) GetProcessingDelay() time.Duration { return n.processingDelay }
+func (n *node) CheckQuota() error                      { return n.cluster.quotaErr }
+func (n *node) SetRecoveredOwnSequence(uint64)         {}
+func (n *node) FetchTargets([]block.Range)             {}
+func (n *node) SetLinkVerifier(func(uint64, block.ID)) {}
+func (n *node) ConfirmLinks(uint64)                    {}
+func (n *node) SetLinksHeld(bool)                      {}
+func (n *node) IsCatchingUp() bool                     { return false }
+func (n *node) GetPublishInterval() time.Duration      { return 100 * time.Millisecond }
+func (n *node) GetProcessingDelay() time.Duration      { return n.processingDelay }
 
 func (n *node) ListPeers() (peers []block.MemberID) {
 	if n.cluster.hasNoPeers {

@@ -374,3 +374,52 @@ func TestOnlyDiskWithDataSurvivesAWipeAfterAnOverriddenBootstrap(t *testing.T) {
 	o.Start()
 	s.CheckFinalState()
 }
+
+func TestLaggingProcessFromBeforeARestoreShowsNoDiscardedBlock(t *testing.T) {
+	t.Parallel()
+	// The chain after the restore is shorter than the discarded one, or longer.
+	for _, appendCount := range []int{1, 5} {
+		s := startScenario(t, Config{OrganizationCount: 2})
+		o, lagging := s.Organizations[0], s.Organizations[0].Nodes[2]
+		backup := o.takeMarkedBackup()
+		heal := s.Isolate(o.Nodes...)
+		for _, sibling := range lagging.listSiblings() {
+			s.cluster.Disconnect(lagging.peer, sibling.peer)
+		}
+		o.appendAndWait(3)
+		s.Clock.RunFor(5 * time.Second)
+		lagging.SetPaused(true)
+		restored := lagging.listSiblings()
+		for _, node := range restored {
+			node.PowerOff()
+		}
+		s.Clock.RunFor(5 * time.Second)
+		// Only the other two are restored.
+		o.Nodes = restored
+		o.RestoreAll(backup)
+		o.Nodes = []*Node{restored[0], restored[1], lagging}
+		o.mayDiverge = false // The snapshots are of an idle log, so only the lagging node raises an alarm.
+		heal()
+		for _, node := range restored {
+			node.Start()
+		}
+		s.Clock.RunFor(2 * time.Second)
+		for _, node := range restored {
+			node.Core().Sequencer.OverrideSiblings()
+			node.Core().Replica.OverrideRecovery()
+		}
+		o.appendAndWait(appendCount)
+
+		for _, node := range restored {
+			s.cluster.Connect(lagging.peer, node.peer, false)
+		}
+		lagging.SetPaused(false)
+		s.Clock.RunFor(20 * time.Second)
+		if links := lagging.Core().Replica.Status().Links; len(links) > 0 || lagging.Core().Sequencer.Status().Alarm == "" {
+			t.Fatalf("%v has the links %v, expected none and an alarm\n%s", lagging, links, s.describeNodes())
+		}
+		lagging.Wipe()
+		lagging.Start()
+		s.WaitForSync()
+	}
+}
