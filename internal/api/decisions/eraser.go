@@ -110,6 +110,15 @@ func (e *eraser) removeBlocklessErasures(ctx context.Context, lastSequence uint6
 	return err
 }
 
+// sweepIfRequested continues the pass that a watch waits for, and reports whether it should go on without a pause.
+func (e *eraser) sweepIfRequested(ctx context.Context, lastSequence uint64) (hasMore bool, err error) {
+	if !e.sweeps.isRequested() {
+		return false, nil
+	}
+	_, err = e.sweepTagged(ctx, lastSequence)
+	return err == nil, err
+}
+
 // sweepTagged adds the missing notices of the next records with tags, among which verdicts have no rows.
 func (e *eraser) sweepTagged(ctx context.Context, lastSequence uint64) (isPassComplete bool, err error) {
 	var candidates []uint64
@@ -139,6 +148,8 @@ func (e *eraser) sweepTagged(ctx context.Context, lastSequence uint64) (isPassCo
 	}
 	if e.sweptTaggedSequence = 0; page.HasMore {
 		e.sweptTaggedSequence = page.NextSequence - 1
+	} else {
+		e.sweeps.completePass()
 	}
 	return !page.HasMore, nil
 }

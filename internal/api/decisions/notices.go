@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"sync"
 	"time"
 
 	"github.com/salvora/blocklace/block"
@@ -133,23 +134,69 @@ func (w *Stream) deliverNotices(listed []notice, deliver func(*Change) bool) {
 	}
 }
 
-// waitForNotices gives a barred member's node maxLag to find as many erasures as the cursor has passed at a sibling.
-// If it does not, a restore may have undone some, so the stream sends their decisions again.
+// waitForNotices waits until a barred member's node has found as many erasures as the cursor has passed at a sibling.
+// If a whole pass of its search does not, a restore has undone some, so the stream sends their decisions again.
 func (w *Stream) waitForNotices(ctx context.Context) error {
-	s, expected := w.service, w.cursor.notices.count
-	if expected == 0 || !readStanding(s.replica).isBarred(s.self) {
+	s, expected := w.service, w.cursor.notices
+	if expected.count == 0 || !readStanding(s.replica).isBarred(s.self) {
 		return nil
 	}
-	for deadline := time.Now().Add(maxLag); time.Now().Before(deadline); ctxtime.Sleep(ctx, retryInterval) {
+	for deadline := time.Now().Add(maxLag); time.Now().Before(deadline); ctxtime.Sleep(ctx, stepInterval) {
 		var found noticeSet
+		completedCount := s.sweeps.getCompletedCount()
 		err := s.database.read(w.generation, func(stored tables) error {
-			found = stored.getNoticeSet(expected)
+			found = stored.getNoticeSet(expected.count)
 			return ctx.Err()
 		})
-		if err != nil || found.count == expected {
+		if err != nil || found.count == expected.count {
 			return err
 		}
+		if completedCount >= s.sweeps.request(expected) {
+			w.cursor.passRestore(newLossUpTo(w.cursor.lastErasedRecord), s.self)
+			return nil
+		}
+		s.tracker.wake()
 	}
-	w.cursor.passRestore(newLossUpTo(w.cursor.lastErasedRecord), s.self)
-	return nil
+	return errNotCaughtUp
+}
+
+// sweepPasses counts the passes of the search for erasures without a block. It is safe for concurrent use.
+type sweepPasses struct {
+	mutex                         sync.Mutex
+	completedCount, requiredCount uint64
+	// requiredCounts lets the retry of a watch wait for the same pass.
+	requiredCounts map[noticeSet]uint64
+}
+
+// request returns the count at which a pass has begun and ended since the first request for set.
+func (p *sweepPasses) request(set noticeSet) uint64 {
+	const maxRequestCount = 4096
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.requiredCounts[set] == 0 {
+		if p.requiredCounts == nil || len(p.requiredCounts) >= maxRequestCount {
+			p.requiredCounts = map[noticeSet]uint64{}
+		}
+		p.requiredCount = p.completedCount + 2
+		p.requiredCounts[set] = p.requiredCount
+	}
+	return p.requiredCounts[set]
+}
+
+func (p *sweepPasses) getCompletedCount() uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.completedCount
+}
+
+func (p *sweepPasses) completePass() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.completedCount++
+}
+
+func (p *sweepPasses) isRequested() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.completedCount < p.requiredCount
 }

@@ -80,6 +80,28 @@ func TestWatchReportsABarredMembersErasuresOnAnyNode(t *testing.T) {
 	}
 }
 
+func TestSiblingThatHasYetToFindAnErasureRepeatsNoDecision(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	first, second := w.startNode(), w.startNode()
+	first.propose(nil)
+	erased := first.propose(nil).Block
+	first.receive(w.chains...)
+	second.receive(w.chains...)
+	w.convict(0)
+	second.stopTracker()
+	second.runOneStep()
+	_, cursor := first.readChanges("", 100)
+	w.eraseWithoutBlock(erased, first)
+	cursor = first.expectNotices(cursor, Erased, erased)
+	if changes, _, err := second.tryReadChanges(cursor, 100); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("a node without a pass of its search returns %+v and %v, expected unavailable", changes, err)
+	}
+	second.stop()
+	second.start()
+	second.expectNotices(cursor, Erased)
+}
+
 func TestErasureWithoutABlockIsFoundAfterItsRevocationHasLostItsEffect(t *testing.T) {
 	t.Parallel()
 	n := newWorld(t, 2).startNode()

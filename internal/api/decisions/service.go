@@ -58,6 +58,7 @@ type Service struct {
 	database *database
 	space    *diskspace.Budget
 	searches interruptedSearches
+	sweeps   sweepPasses
 
 	stop   context.CancelFunc
 	worker sync.WaitGroup

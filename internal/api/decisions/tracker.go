@@ -103,14 +103,18 @@ func (t *tracker) follow() (stop func()) {
 	return func() { t.followerCount.Add(-1) }
 }
 
-// catchUp waits until the stored states reflect the node's blocks, and every acknowledged append and erasure.
-func (t *tracker) catchUp(ctx context.Context) (*stepResult, error) {
-	defer t.follow()()
-	requestCount, timeout := t.requestCount.Add(1), time.After(maxLag)
+func (t *tracker) wake() {
 	select {
 	case t.wakeup <- struct{}{}:
 	default:
 	}
+}
+
+// catchUp waits until the stored states reflect the node's blocks, and every acknowledged append and erasure.
+func (t *tracker) catchUp(ctx context.Context) (*stepResult, error) {
+	defer t.follow()()
+	requestCount, timeout := t.requestCount.Add(1), time.After(maxLag)
+	t.wake()
 	for {
 		result := t.result.Load()
 		if result.requestCount >= requestCount {
@@ -135,7 +139,11 @@ func (t *tracker) run(ctx context.Context) {
 			t.isRebuilding.Store(hasBacklog && t.result.Load().position == nil)
 		}
 		t.logFailure(err)
+		isSweeping := false
 		if t.isOpen {
+			var sweepError error
+			isSweeping, sweepError = t.eraser.sweepIfRequested(ctx, t.current.recorded.Sequence)
+			t.logFailure(sweepError)
 			t.logFailure(t.eraser.removeErased(ctx, t.current))
 			t.logFailure(t.eraser.scrubIfDue())
 			t.logFailure(t.eraser.verifyIfDue())
@@ -151,7 +159,7 @@ func (t *tracker) run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 		isFollowed := t.followerCount.Load() > 0
-		hasRowsLeft := t.isReevaluating && err == nil && !t.replica.IsOverloaded()
+		hasRowsLeft := isSweeping || t.isReevaluating && err == nil && !t.replica.IsOverloaded()
 		if hasBacklog || hasRowsLeft || t.database.isCorrupt.Load() || err != nil && (isFollowed || !t.isMatching) {
 			continue
 		}
