@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -68,6 +69,9 @@ func (r *retrier) advance(ctx context.Context, failure error) error {
 	}
 	if !isRetryable(failure) {
 		return failure
+	}
+	if strings.Contains(failure.Error(), lacev1.CheckContinuesHint) {
+		return nil // The node has made progress, which the next one lacks.
 	}
 	now := time.Now()
 	r.failureCount++

@@ -29,6 +29,10 @@ func (e *ItemError) Err() error {
 // NotSubmittedSuffix ends the message of an "unavailable" that a node has given before it submitted a write.
 const NotSubmittedSuffix = "; the write was not submitted"
 
+// CheckContinuesHint is part of the message of an "unavailable" from a node that has checked only some of an erasure's
+// records in time. The same call at that node continues the check.
+const CheckContinuesHint = "the same call continues it at this node"
+
 // IsDecisionOrErasure reports whether procedure writes to the own chain and is no plain append.
 func IsDecisionOrErasure(procedure string) bool {
 	switch procedure {

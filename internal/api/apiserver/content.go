@@ -2,6 +2,8 @@ package apiserver
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/decision"
 	"github.com/salvora/blocklace/internal/api/admission"
+	"github.com/salvora/blocklace/internal/api/decisions"
 	"github.com/salvora/blocklace/internal/own/sequencer"
 )
 
@@ -125,9 +128,12 @@ func (s *recordService) checkErasable(ctx context.Context, ids []block.ID) error
 		err = s.checkUnanswered(bounded, ids, awaitAnswers)
 	}
 	if err != nil && bounded.Err() != nil && ctx.Err() == nil {
-		return connect.Errorf(connect.CodeUnavailable,
-			"the check of %d IDs for open proposals did not complete within %s; "+
-				"the same call continues it at this node, and fewer IDs take less time", len(ids), lacev1.WriteTimeout)
+		message := fmt.Sprintf(
+			"the check of %d IDs for open proposals did not complete within %s", len(ids), lacev1.WriteTimeout)
+		if errors.Is(err, decisions.ErrCheckAdvanced) {
+			message += "; " + lacev1.CheckContinuesHint
+		}
+		return connect.NewError(connect.CodeUnavailable, message)
 	}
 	return err
 }

@@ -3,6 +3,8 @@ package decisions
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
+	"fmt"
 	"maps"
 	"sync"
 	"time"
@@ -12,6 +14,9 @@ import (
 
 // searchLifetime is how long an interrupted search waits for the retry of its request.
 const searchLifetime = time.Minute
+
+// ErrCheckAdvanced is wrapped by the error of an interrupted check that has cleared further records for its retry.
+var ErrCheckAdvanced = errors.New("check of the erasure is incomplete")
 
 // interruptedSearches has the progress of the checks of erasures that have timed out. An answer that arrives
 // after a first attempt is concurrent with the request. It is safe for concurrent use.
@@ -30,9 +35,16 @@ type interruptedSearch struct {
 func (s *interruptedSearches) resume(ctx context.Context, sequences []uint64, search func(*selection) error) error {
 	request, remaining := sha256.Sum256(encodeIntegers(nil, sequences...)), selection{listed: sequences}
 	remaining.removeBefore(s.take(request))
+	initialCount := len(remaining.listed)
 	err := search(&remaining)
+	if err == nil && initialCount < len(sequences) {
+		s.save(request, block.MaxSequence) // The request's other check may need further retries.
+	}
 	if err != nil && !remaining.isEmpty() && (ctx.Err() != nil || isTransient(err)) {
 		s.save(request, remaining.listed[0])
+		if len(remaining.listed) < initialCount {
+			return fmt.Errorf("%w: %w", ErrCheckAdvanced, err)
+		}
 	}
 	return err
 }

@@ -74,8 +74,8 @@ func TestRetriesOfAnErasureContinueItsSearch(t *testing.T) {
 		"untagged": func(ctx context.Context) error { return n.CheckUnanswered(ctx, untagged, awaitAnswers) },
 		"tagged":   func(ctx context.Context) error { return n.CheckErasable(ctx, tagged, awaitAnswers) },
 	} {
-		attemptCount, err := 0, context.Canceled
-		for ; errors.Is(err, context.Canceled) && attemptCount < 5; attemptCount++ {
+		attemptCount, err := 0, ErrCheckAdvanced
+		for ; errors.Is(err, ErrCheckAdvanced) && attemptCount < 5; attemptCount++ {
 			ctx, cancel := context.WithCancel(t.Context())
 			n.chain.Sequencer = &interruptingSequencer{Sequencer: n.own, cancel: cancel}
 			err = check(ctx)
