@@ -111,6 +111,9 @@ func (e *environment) importFile(
 	}
 	if head, err := block.ParseID(response.GetHeadId()); err == nil {
 		settings.InitialHead = &head
+		if options.name != "" {
+			reserveImportName(head.Creator, options.name)
+		}
 	}
 	if options.receiptsPath != "" {
 		file, createError := os.Create(options.receiptsPath)

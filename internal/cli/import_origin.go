@@ -44,7 +44,10 @@ func (o *importOrigin) RecordAttempt(ctx context.Context) error {
 		return err
 	}
 	if head, err := block.ParseID(response.GetHeadId()); err == nil {
-		if owner, err := readMarker(o.formatNameKey(head.Creator)); err == nil && owner != o.fileVersion {
+		if owner, err := readMarker(
+			formatNameKey(head.Creator, filepath.Base(o.path)),
+		); err == nil &&
+			owner != o.fileVersion {
 			return importer.ErrNameInUse
 		}
 		marker := o.createMarker(head.Creator.String()+" "+o.fileVersion, head.String())
@@ -59,14 +62,21 @@ func (o *importOrigin) RecordAttempt(ctx context.Context) error {
 func (o *importOrigin) ClaimBlock(firstID block.ID, isDuplicate bool) bool {
 	if !isDuplicate || o.initialHead != nil && firstID.Sequence > o.initialHead.Sequence {
 		return o.createMarker(firstID.String(), o.fileVersion) == o.fileVersion &&
-			o.createMarker(o.formatNameKey(firstID.Creator), o.fileVersion) == o.fileVersion
+			o.createMarker(formatNameKey(firstID.Creator, filepath.Base(o.path)), o.fileVersion) == o.fileVersion
 	}
 	owner, err := readMarker(firstID.String())
 	return err == nil && owner == o.fileVersion
 }
 
-func (o *importOrigin) formatNameKey(member block.MemberID) string {
-	return fmt.Sprintf("%s name %q", member, filepath.Base(o.path))
+func formatNameKey(member block.MemberID, name string) string {
+	return fmt.Sprintf("%s name %q", member, name)
+}
+
+// reserveImportName keeps a later file from taking a name that the user has chosen, unless a file owns it already.
+func reserveImportName(member block.MemberID, name string) {
+	if path, err := getMarkerPath(formatNameKey(member, name)); err == nil {
+		_ = linkNewFile(path, nil) // Without the marker, that file is refused at its first used key.
+	}
 }
 
 // createMarker stores value under key unless the key has one, and returns the value that then holds.

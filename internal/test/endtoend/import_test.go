@@ -41,4 +41,13 @@ func TestSecondFileWithTheSameNameIsNotTakenForARetry(t *testing.T) {
 	mixed := writeTemporaryFile(t, "mixed.jsonl", rent+fee)
 	requireLaceFails(t, "mixed.jsonl:1: ", profile, "import", mixed)
 	checkImport(1, 1, mixed, "--name", "mixed.jsonl")
+	// So it is if the user has chosen the name.
+	checkImport(
+		1,
+		1,
+		writeTemporaryFile(t, "other", `{"payload": "x", "idempotency_key": "x"}`+"\n"+fee),
+		"--name",
+		"named",
+	)
+	requireLaceFails(t, "named:1: ", profile, "import", writeTemporaryFile(t, "named", rent+fee))
 }
