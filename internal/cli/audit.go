@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -76,10 +77,16 @@ func newAccessLogCommand(env *environment) *cobra.Command {
 			} else if len(ids) == 0 {
 				return fmt.Errorf("%s has no block ID", listPath)
 			}
+			// An entry can name thousands of the IDs, and is printed with the first.
+			isSearched := map[string]bool{}
+			isRepeated := func(entry *lacev1.AccessLogEntry) bool {
+				return slices.ContainsFunc(entry.GetIds(), func(named string) bool { return isSearched[named] })
+			}
 			for _, listed := range ids {
-				if err := env.printAccessLogs(command.Context(), api, listed); err != nil {
+				if err := env.printAccessLogs(command.Context(), api, listed, isRepeated); err != nil {
 					return err
 				}
+				isSearched[strings.ToLower(listed)] = true
 			}
 			return nil
 		}),
@@ -96,11 +103,16 @@ func newAccessLogCommand(env *environment) *cobra.Command {
 }
 
 // printAccessLogs prints the entries of all three nodes that name id, or all if it is empty.
-func (e *environment) printAccessLogs(ctx context.Context, api *client.Client, id string) error {
+func (e *environment) printAccessLogs(
+	ctx context.Context,
+	api *client.Client,
+	id string,
+	isRepeated func(*lacev1.AccessLogEntry) bool,
+) error {
 	isPrinted := make([]bool, network.NodeCount)
 	endpointErrors := make([]error, max(api.NodeCount(), network.NodeCount))
 	for index := range api.NodeCount() {
-		endpointErrors[index] = e.printAccessLog(ctx, api.Node(index), id, isPrinted)
+		endpointErrors[index] = e.printAccessLog(ctx, api.Node(index), id, isRepeated, isPrinted)
 	}
 	var failures []error
 	for index := range isPrinted {
@@ -117,6 +129,7 @@ func (e *environment) printAccessLog(
 	ctx context.Context,
 	node lacev1.LaceServiceClient,
 	id string,
+	isRepeated func(*lacev1.AccessLogEntry) bool,
 	isPrinted []bool,
 ) error {
 	var nodeIndex uint32
@@ -132,7 +145,7 @@ func (e *environment) printAccessLog(
 		if nodeIndex >= network.NodeCount || isPrinted[nodeIndex] {
 			return nil
 		}
-		for _, entry := range page.GetEntries() {
+		for _, entry := range slices.DeleteFunc(page.GetEntries(), isRepeated) {
 			err := e.printResult(entry, func(w io.Writer) {
 				fmt.Fprintf(
 					w,

@@ -166,19 +166,9 @@ func checkRecordLifecycle(t *testing.T, own, other *organization) {
 	}
 	listPath := writeTemporaryFile(t, "ids", "\ufeff"+strings.Join(selected, "\r\n\r\n"))
 	runLace(t, profile, "erase", "--from-file", listPath)
-	if entries := runLace(
-		t,
-		profile,
-		"access-log",
-		"--from-file",
-		listPath,
-	); strings.Count(
-		entries,
-		" erase ",
-	) != len(
-		selected,
-	) {
-		t.Errorf("the access log lacks the erasure of one of %d records:\n%.1000s", len(selected), entries)
+	entries := runLace(t, profile, "access-log", "--from-file", listPath)
+	if strings.Count(entries, " erase ") != 1 || !strings.Contains(entries, " disclose ") {
+		t.Errorf("the access log is %.1000q, expected one erasure and a disclosure", entries)
 	}
 	requireLaceFails(t, "is erased", profile, "content", selected[1])
 	requireLaceFails(t, "are erased", profile, "disclose", selected[1])
