@@ -12,6 +12,8 @@ erasure was still undone.
 **Fix.** The erasure of a lost record publishes a tag that derives from the metadata salt of the chain's first record, which every
 backup has. The scan after a restore tries that tag too. A bundle lists such an erasure as unproved.
 
+The search for that record first stopped at block 4,096, which a member that only witnesses reaches in hours. It now continues across steps.
+
 **Rejected.** A tag from the block's hash would also survive a bootstrap, but would tell every member which record was erased. A
 signing key as the secret does not outlive a rotation.
 

@@ -76,6 +76,8 @@ type Chain struct {
 	erasedAhead map[uint64]uint64
 	// hasUnlistedErasure is set from an EraseAhead until PrepareErasureList.
 	hasUnlistedErasure bool
+	// emptyPrefixCount is the number of first blocks that FindFirstRecord has found to be empty.
+	emptyPrefixCount uint64
 }
 
 // Open opens or creates the chain at its last checkpoint. The caller applies

@@ -189,7 +189,9 @@ func (a *adopter) continueErasureScan(scan *erasureScan) error {
 
 func (a *adopter) stepErasureScan(scan *erasureScan) (items [][]byte, err error) {
 	if !scan.hasFirstSalt {
-		if scan.firstSalt, err = findFirstSalt(a.chain); err != nil {
+		if scan.firstSalt, err = findFirstSalt(a.chain); errors.Is(err, ownchain.ErrSearchIncomplete) {
+			return nil, nil
+		} else if err != nil {
 			return nil, err
 		}
 		scan.hasFirstSalt = true

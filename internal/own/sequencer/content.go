@@ -106,10 +106,19 @@ func startRead[Result any](
 	}
 }
 
-// handleReadError fails the request or retries it after a repair. It returns a storage error.
+// handleReadError fails the request or retries it after a repair or in the next step. It returns a storage error.
 func (s *Sequencer) handleReadError(err error, request *operation, retry func() error) error {
 	if errors.Is(err, ErrNotFound) {
 		request.fail(err)
+		return nil
+	}
+	if errors.Is(err, ownchain.ErrSearchIncomplete) {
+		s.executor.Post(func() error {
+			if request.IsFinished() {
+				return nil
+			}
+			return retry()
+		})
 		return nil
 	}
 	return s.repairer.retryAfterRepair(err, request, retry)

@@ -111,8 +111,27 @@ func TestContentErasedDuringABackupIsLostAfterItsRestore(t *testing.T) {
 }
 
 func TestErasureOfALostRecordSurvivesTheRestoreOfANewerBackup(t *testing.T) {
+	checkErasureOfLostRecord(t, startCluster(t, 1))
+}
+
+func TestErasureOfALostRecordSurvivesAfterManyWitnessBlocks(t *testing.T) {
+	const witnessCount = 4100 // more than one step of the search for the first record
 	c := startCluster(t, 1)
-	c.nodes[0].appendRecords(1)
+	foreign := c.consortium.Members[1].NewChain().Extend(1)
+	for _, member := range c.nodes {
+		member.storeRange(foreign)
+	}
+	for leader := c.findLeader(); leader.Status().Head.Sequence < witnessCount; {
+		leader.tips = []block.ID{foreign.LastID()}
+		c.clock.RunFor(time.Second)
+	}
+	c.findLeader().tips = nil
+	checkErasureOfLostRecord(t, c)
+}
+
+func checkErasureOfLostRecord(t *testing.T, c *cluster) {
+	t.Helper()
+	firstID := c.nodes[0].appendRecords(1)[0]
 	older := c.nodes[0].takeBackup()
 	ids := c.nodes[0].appendRecords(2)
 	c.checkAcknowledged()
@@ -136,6 +155,7 @@ func TestErasureOfALostRecordSurvivesTheRestoreOfANewerBackup(t *testing.T) {
 	c.clock.RunFor(time.Second)
 	restore(newer)
 	records = testnetwork.Must(c.nodes[2].listRecords(sequencer.RecordFilter{IncludesContent: true}))
+	records = records[firstID.Sequence-1:]
 	if len(records) != 4 || records[1].State != sequencer.ContentErased || records[1].ErasureSequence != 0 ||
 		records[0].State != sequencer.ContentAvailable || records[2].State != sequencer.ContentAvailable {
 		t.Fatalf("the records are %+v, expected only the second to be erased, without a proof", records)

@@ -12,9 +12,6 @@ import (
 // A record that a restore has lost has no metadata salt for block.ErasureTag, but a newer backup can return it. So the
 // tag of its erasure derives from the salt of the chain's first record, which that backup has too.
 
-// maxFirstRecordSequence bounds the search for the first record.
-const maxFirstRecordSequence = 4096
-
 func computeLostErasureTag(firstSalt *block.Salt, sequence uint64) block.Tag {
 	mac := hmac.New(sha256.New, firstSalt[:])
 	mac.Write(binary.BigEndian.AppendUint64([]byte("lace/1/lost-erasure\x00"), sequence))
@@ -22,18 +19,17 @@ func computeLostErasureTag(firstSalt *block.Salt, sequence uint64) block.Tag {
 }
 
 // findFirstSalt returns the metadata salt of the chain's first record, or nil if that is lost. It can fail with a
-// *ownchain.DamageError.
+// *ownchain.DamageError or ownchain.ErrSearchIncomplete.
 func findFirstSalt(chain *ownchain.Chain) (*block.Salt, error) {
-	for sequence := uint64(1); sequence <= min(chain.Head().Sequence, maxFirstRecordSequence); sequence++ {
-		item, state, err := chain.ReadItem(sequence)
-		if err != nil || state == ContentLost {
-			return nil, err
-		}
-		if item.Kind == ownchain.ItemRecord {
-			return &item.Metadata.Salt, nil
-		}
+	sequence, err := chain.FindFirstRecord()
+	if sequence == 0 {
+		return nil, err
 	}
-	return nil, nil //nolint:nilnil // No salt is a result.
+	item, _, err := chain.ReadItem(sequence)
+	if err != nil || item.Kind != ownchain.ItemRecord {
+		return nil, err
+	}
+	return &item.Metadata.Salt, nil
 }
 
 // listLostErasureTags returns a tag for each of sequences, or none if the erasure of lost records cannot be recorded.
