@@ -86,6 +86,18 @@ func (n *Node) checkSuperseded() {
 	}
 }
 
+// checkOutbid allows cluster.ErrOutbid after a restore or a replacement, and only once per disk that has changed since.
+func (n *Node) checkOutbid() {
+	lossCount := 0
+	for _, node := range n.organization.Nodes {
+		lossCount += node.dataLossCount
+	}
+	if n.organization.restoreCount == 0 && !n.wasReplaced || lossCount == n.outbidLossCount {
+		n.simulation.failf("%v is outbid, although no disk can name a process that it has not outbid", n)
+	}
+	n.outbidLossCount = lossCount
+}
+
 func (n *Node) listSiblings() []*Node {
 	return slices.DeleteFunc(slices.Clone(n.organization.Nodes), func(node *Node) bool { return node == n })
 }

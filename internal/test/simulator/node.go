@@ -56,6 +56,8 @@ type Node struct {
 	// hasLostData is set from a loss of synced data until the node has recovered.
 	hasLostData   bool
 	dataLossCount int
+	// outbidLossCount is the organization's sum of dataLossCount at the node's last cluster.ErrOutbid.
+	outbidLossCount int
 	// isFromBeforeRestore is set while the disk is one that a restore of all three nodes has discarded, and its node
 	// has not been ready. It can hold blocks that the restore has lost, which no other node may ever expose.
 	isFromBeforeRestore bool
@@ -254,8 +256,9 @@ func (n *Node) handleFailure(failed *process, err error) {
 
 func (n *Node) reopenLater(cause error) {
 	n.simulation.logf("%v has failed: %v", n, cause)
-	mayBeOutbid := n.organization.restoreCount > 0 || n.wasReplaced
-	if !n.mayFail && (!mayBeOutbid || !errors.Is(cause, cluster.ErrOutbid)) {
+	if errors.Is(cause, cluster.ErrOutbid) {
+		n.checkOutbid()
+	} else if !n.mayFail {
 		n.simulation.failf("%v has failed on a healthy disk: %v", n, cause)
 	}
 	n.simulation.Clock.Schedule(reopenDelay, func() {
