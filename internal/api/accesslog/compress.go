@@ -65,11 +65,16 @@ func (l *Log) compressSegment(path string) error {
 }
 
 // useCompressedSegment is useSegment for a segment without its original file. Damage ends it in a corrupt line.
+// A segment above maxCompressibleBytes is one that an operator has compressed, and counts as moved away.
 func (l *Log) useCompressedSegment(number int, use func(*segmentFile) error) error {
-	compressed, err := durable.ReadFile(l.options.FS, l.getSegmentPath(number)+CompressedSuffix)
+	file, err := l.options.FS.Open(l.getSegmentPath(number) + CompressedSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
+		return err
+	}
+	compressed, err := io.ReadAll(io.LimitReader(file, 2*maxCompressibleBytes))
+	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
 	var lines []byte
@@ -77,7 +82,10 @@ func (l *Log) useCompressedSegment(number int, use func(*segmentFile) error) err
 	if err == nil {
 		lines, err = io.ReadAll(io.LimitReader(reader, maxCompressibleBytes+1))
 	}
-	if err != nil || len(lines) > maxCompressibleBytes {
+	if len(lines) > maxCompressibleBytes {
+		return nil
+	}
+	if err != nil {
 		lines = append(lines[:bytes.LastIndexByte(lines, '\n')+1], "corrupt\n"...)
 	}
 	return use(&segmentFile{ReaderAt: bytes.NewReader(lines), number: number, size: int64(len(lines))})

@@ -1,7 +1,10 @@
 package accesslog
 
 import (
+	"bytes"
+	"compress/gzip"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -9,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/test/simulator/simdisk"
 )
 
@@ -89,6 +93,25 @@ func TestCompressedSegmentIsNotHiddenByANewOne(t *testing.T) {
 	check(t, log.Append(Entry{Action: "last"}))
 	if actions := readAllActions(t, log); len(actions) < 3*shortSegmentBytes/256 || actions[len(actions)-1] != "last" {
 		t.Errorf("the log has %d entries, expected those of all compressed segments and the new one", len(actions))
+	}
+}
+
+func TestLargeSegmentThatAnOperatorHasCompressedCountsAsMovedAway(t *testing.T) {
+	disk := simdisk.New(0)
+	log := openLog(t, disk)
+	line, err := encodeLine(Entry{Action: "old"})
+	check(t, errors.Join(err, log.Close()))
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, err = writer.Write(bytes.Repeat(line, 2*maxCompressibleBytes/len(line)))
+	check(t, errors.Join(err, writer.Close()))
+	check(t, durable.ReplaceFile(disk.FS(), log.getSegmentPath(1)+CompressedSuffix, compressed.Bytes()))
+	disk.DeleteFile(log.getSegmentPath(1))
+	log = openLog(t, disk)
+	check(t, log.Append(Entry{Action: "new"}))
+	problems, err := Check(newOptions(disk.FS()))
+	if actions := readAllActions(t, log); err != nil || len(problems) > 0 || !slices.Equal(actions, []string{"new"}) {
+		t.Errorf("Check reports %v and %v, and the log has %d entries; expected only the new one", problems, err, len(actions))
 	}
 }
 
