@@ -199,3 +199,17 @@ func TestCursorSkipsNothingAfterARollback(t *testing.T) {
 		}
 	}
 }
+
+func TestNumberingContinuesAfterAllSegmentsAreMovedAway(t *testing.T) {
+	t.Chdir(t.TempDir())
+	log := openHostLog(t)
+	log.index.stop()
+	log.segmentBytes = 1
+	appendActions(t, log, "shipped", "shipped")
+	check(t, errors.Join(log.index.updateFiles(t.Context()), log.Close(), os.RemoveAll("data/api/access")))
+	log = openHostLog(t, "new")
+	if segment := log.getEnd().Segment; segment < 2 {
+		t.Errorf("the new entry is in segment %d, expected a number after the sealed one", segment)
+	}
+	expectActions(t, log, "new")
+}

@@ -108,6 +108,11 @@ func (l *Log) openLastSegment() error {
 	if _, err := l.options.FS.Stat(l.getSegmentPath(last) + CompressedSuffix); err == nil {
 		last++ // Its successor was moved away.
 	}
+	// Only a sealed segment has an index, which outlives it. An unreadable directory has none that is used.
+	indexed, _ := listNumbers(l.options.FS, l.options.IndexDirectory, indexNameFormat)
+	if len(indexed) > 0 {
+		last = max(last, slices.Max(indexed)+1)
+	}
 	l.file, l.end, err = l.openSegment(last)
 	return err
 }
