@@ -5,8 +5,11 @@
   left on device`.
 - **Cause.** A backup includes the archived segments, and the restore unpacked all of them into the data directory.
 - **Fix.** The restore moves each sealed log beyond `graph.local_gib` to a staging directory in the archive, as it unpacks. Those
-  files replace the archive's once the backup is verified, and before the local files that make a node read them.
+  files enter the archive once the backup is verified, and before the local files that make a node read them. A segment stays
+  local if the archive has another of its number.
 - **Test.** backup `TestRestoreUnpacksOlderSegmentsIntoTheSecondDirectory`, `TestRestoreRefusesASecondDirectoryThatIsNotMounted`.
-- **Failed attempts.** None.
-- **Cost.** Those logs are written twice, and the archive must be mounted. The segments from the first unwitnessed own block on
-  are still rewritten locally, so they must fit there, unless the backup has no graph.
+- **Failed attempts.** Replacing the archive's files. A trial restore with a running node's archive setting would have damaged
+  that node.
+- **Cost.** Those logs are written twice. The archive must be mounted, and an empty mount point passes for an empty volume. With
+  another node's backup, a large history needs the subdirectory emptied. The segments from the first unwitnessed own block on are
+  rewritten locally, so they must fit there.

@@ -111,7 +111,12 @@ func TestLargeSegmentThatAnOperatorHasCompressedCountsAsMovedAway(t *testing.T) 
 	check(t, log.Append(Entry{Action: "new"}))
 	problems, err := Check(newOptions(disk.FS()))
 	if actions := readAllActions(t, log); err != nil || len(problems) > 0 || !slices.Equal(actions, []string{"new"}) {
-		t.Errorf("Check reports %v and %v, and the log has %d entries; expected only the new one", problems, err, len(actions))
+		t.Errorf(
+			"Check reports %v and %v, and the log has %d entries; expected only the new one",
+			problems,
+			err,
+			len(actions),
+		)
 	}
 }
 

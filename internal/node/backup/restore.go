@@ -47,7 +47,7 @@ func Restore(
 		return manifest, err
 	}
 	files, mover := &extractor{directory: staging}, &segmentMover{SecondDirectory: second, localStaging: staging}
-	defer func() { err = errors.Join(err, os.RemoveAll(staging), os.RemoveAll(mover.staging)) }()
+	defer func() { err = errors.Join(mover.explainError(err), os.RemoveAll(staging), os.RemoveAll(mover.staging)) }()
 	err = archive.readFiles(func(name string, data io.Reader) error {
 		if !fs.ValidPath(name) || !slices.Contains(entryDirectories, path.Dir(name)) {
 			return fmt.Errorf("path is outside %v", entryDirectories)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -8,6 +9,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/salvora/blocklace/internal/base/durable"
 	"github.com/salvora/blocklace/internal/base/vfs"
@@ -30,6 +32,8 @@ type segmentMover struct {
 	// sealed has the local sealed segments, oldest first, whose logs have sealedBytes.
 	sealed      []sealedSegment
 	sealedBytes int64
+	// keptCount counts the segments that stay local because Path has others of their numbers.
+	keptCount int
 }
 
 type sealedSegment struct {
@@ -49,17 +53,41 @@ func (m *segmentMover) recordEntry(name string) error {
 	}
 	for ; len(m.sealed) > 0 && m.sealedBytes > m.LocalBytes; m.sealed = m.sealed[1:] {
 		if err := m.moveSegment(m.sealed[0].stem); err != nil {
-			const format = "move a segment to %s, which must be mounted, and whose files you may delete for space: %w"
-			return fmt.Errorf(format, m.Path, err)
+			return fmt.Errorf("move a segment to %s: %w", m.Path, err)
 		}
 		m.sealedBytes -= m.sealed[0].logBytes
 	}
 	return nil
 }
 
+// holdsOtherSegment reports whether moving a segment would change one in Path, which a running node may be using.
+func (m *segmentMover) holdsOtherSegment(stem string) (bool, error) {
+	target := filepath.Join(m.Path, filepath.Base(stem))
+	existing, err := os.ReadFile(target + ".log")
+	if errors.Is(err, fs.ErrNotExist) {
+		_, err := os.Stat(target + ".pack")
+		return err == nil, nil
+	}
+	unpacked, readErr := os.ReadFile(stem + ".log")
+	return !bytes.Equal(existing, unpacked), errors.Join(err, readErr)
+}
+
+// explainError adds the remedy to a lack of local space that the kept segments may have caused.
+func (m *segmentMover) explainError(err error) error {
+	if m.keptCount == 0 || !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		return err
+	}
+	const format = "%w; %d segments stayed local because %s has others: if no node uses that directory, empty it"
+	return fmt.Errorf(format, err, m.keptCount, m.Path)
+}
+
 func (m *segmentMover) moveSegment(stem string) error {
+	if isOther, err := m.holdsOtherSegment(stem); isOther || err != nil {
+		m.keptCount++
+		return err
+	}
 	if m.staging == "" {
-		// Nothing may be written below the mount point of an absent volume.
+		// Its parent must exist, as for a node.
 		if err := os.Mkdir(m.Path, 0o750); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
@@ -80,7 +108,7 @@ func (m *segmentMover) moveSegment(stem string) error {
 	return os.Remove(stem + ".log")
 }
 
-// install replaces the segments of the same numbers. A node ignores all of them until its local files are installed.
+// install adds the moved segments to Path. A node ignores them until its local files are installed.
 func (m *segmentMover) install() error {
 	if m.staging == "" {
 		return nil

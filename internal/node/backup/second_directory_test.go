@@ -50,7 +50,7 @@ func TestRestoreUnpacksOlderSegmentsIntoTheSecondDirectory(t *testing.T) {
 	for _, scenario := range []struct {
 		witnessedCount, localLogCount int
 		localBytes                    int64
-	}{{segmentCount, 0, 0}, {segmentCount, 2, 1200}, {segmentCount, segmentCount, 1 << 30}, {5, 1, 0}} {
+	}{{segmentCount, 1, 0}, {segmentCount, 3, 1200}, {segmentCount, segmentCount, 1 << 30}, {5, 2, 0}} {
 		directory, saved := lockDirectory(t), backUpSegments(t, members, scenario.witnessedCount)
 		second := SecondDirectory{Path: t.TempDir(), LocalBytes: scenario.localBytes}
 		earlierPath := filepath.Join(second.Path, "00000001.log")
@@ -78,6 +78,10 @@ func TestRestoreUnpacksOlderSegmentsIntoTheSecondDirectory(t *testing.T) {
 
 		if err := restore(saved); err != nil {
 			t.Fatal(err)
+		}
+		// The first segment stays local, since another node may be using the file of its number.
+		if earlier, _ := os.ReadFile(earlierPath); string(earlier) != "earlier" {
+			t.Errorf("%+v: the restore has replaced %s", scenario, earlierPath)
 		}
 		graph := filepath.Join(directory.Path, datadir.Graph)
 		if logs, _ := filepath.Glob(filepath.Join(graph, "*.log")); len(logs) != scenario.localLogCount {
