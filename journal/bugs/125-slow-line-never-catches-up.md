@@ -16,3 +16,7 @@
 - **Cost.** One message type and one flag. The server copies each pack once more. A first window is 1 MiB for 100 ms. Each further
   dishonest peer that sends fragments slowly can delay a backlog by one trial interval, of 2 to 32 s; gaps below 4,096 blocks
   hedge as before.
+- **Bytes on the line**, in one run each on a busy machine, from the end of the partition until the last block, with TCP and TLS.
+  At 4 Mbit/s with 3 peers, gaps of 3.4, 6.8, 14 and 27 MB took 12, 12, 27 and 35 MB: the gap, and 5 to 13 MB that do not grow with
+  it. The gap of 14 MB took 18 MB at 8 Mbit/s with 6 peers, and 42 MB at 16 Mbit/s with 10. Where the slow member itself was cut
+  off, which worked before too, it took 19 MB against the third release's 25 MB. So the fix's own bytes are below the runs' spread.

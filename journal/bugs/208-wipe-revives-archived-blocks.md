@@ -9,4 +9,6 @@
   was down then, and an archive that was not mounted.
 - **Test.** `TestStoreWipedBesideItsArchiveTakesNoBlockFromIt`.
 - **Failed attempts.** None.
-- **Cost.** A node with a new disk fetches the whole history from its neighbors, and writes its archive again.
+- **Cost.** A node with a new disk fetches the whole history from its neighbors, and writes its archive again. With a log of
+  100 MB, of which 67 MB were archived, it received 135 MB, 111 MB of them from other organizations. The third release received 47
+  and 34 MB. That is one run each.
