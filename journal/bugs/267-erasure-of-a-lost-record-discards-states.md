@@ -10,4 +10,5 @@
 - **Test.** `TestErasureOfALostRecordIsReportedAndKeepsTheStates`, `TestDecisionThatWasReportedAsLostIsSentAgainWhenItReturns`,
   sequencer `TestErasureOfALostRecordSurvivesTheRestoreOfANewerBackup`, and the tester's script.
 - **Failed attempts.** None.
+- **What remains.** A lost proposal is erased without the check that it is closed, since its verdicts cannot be read without its salt.
 - **Cost.** After such a change, imported decisions arrive with `may_repeat` instead of continuing exactly.

@@ -217,6 +217,11 @@ func (l *ledger) read(n *node, limit int) (changes []Change) {
 	for _, change := range changes {
 		subject := change.Decision.Record
 		if change.Kind == Lost {
+			isAdoptedErasure := func(later sequencer.Content) bool { return newRecord(later).isAdoptedErasure() }
+			if n.own.records[subject.Sequence-1].State != sequencer.ContentLost || !change.MayRepeat ||
+				!slices.ContainsFunc(n.own.records[subject.Sequence:], isAdoptedErasure) {
+				l.Errorf("change %+v lacks its flag, or names no lost record before an adopted erasure", change)
+			}
 			l.isLost[subject] = true
 			continue
 		}
