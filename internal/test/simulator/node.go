@@ -275,10 +275,14 @@ func (n *Node) updatePeers(graph *replica.Replica) (peers []block.MemberID) {
 	if !n.isPoweredOn {
 		return nil
 	}
+	// What a replaced machine stores is on another disk than the node's.
+	isFormer := o.formerMachine != nil && o.formerMachine.process.core.Replica == graph
 	for _, proof := range graph.Evidence() {
 		if !slices.Contains(n.promisedProofs, proof.Offender()) {
 			s.check(n, s.checker.CheckProof(proof))
-			n.promisedProofs = append(n.promisedProofs, proof.Offender())
+			if !isFormer {
+				n.promisedProofs = append(n.promisedProofs, proof.Offender())
+			}
 		}
 	}
 	for _, peer := range o.peers {
