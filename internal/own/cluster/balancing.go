@@ -42,6 +42,9 @@ type balancer struct {
 	unreachedTicks int
 	yieldCount     int
 	lastSlowTick   uint64
+	// reachBackoff doubles unreachedTicks, until the node has links to both siblings or to neither.
+	reachBackoff       int
+	isYieldingForReach bool
 }
 
 func (b *balancer) handleReport(peer *sibling, report *clusterwire.DelayReport) {
@@ -109,10 +112,23 @@ func (b *balancer) compareReach(follower *sibling) int {
 
 // yieldToReachThird keeps one cut link from leaving a follower without entries, and so without erasures.
 func (b *balancer) yieldToReachThird(successor *sibling) {
-	if successor == nil || b.compareReach(successor) <= 0 {
+	if b.isYieldingForReach && b.consensus.getTransferee() == nil {
+		b.isYieldingForReach = false
+		if b.reachBackoff++; !b.consensus.isLeader() {
+			b.reachBackoff = maxYieldBackoff // If leadership returns during this cut, that node cannot keep it.
+		}
+	}
+	if b.consensus.siblings[0].isAdmitted == b.consensus.siblings[1].isAdmitted {
+		b.unreachedTicks, b.reachBackoff = 0, 0
+	}
+	switch {
+	case !b.consensus.isLeader() || successor != nil && b.compareReach(successor) <= 0:
 		b.unreachedTicks = 0
-	} else if b.unreachedTicks++; b.unreachedTicks >= unreachedTicks && b.consensus.getTransferee() == nil {
-		b.unreachedTicks = 0
+	case successor == nil: // A follower with a busy disk reports only at the start of each write.
+	case b.unreachedTicks < unreachedTicks<<min(b.reachBackoff, maxYieldBackoff):
+		b.unreachedTicks++
+	case b.consensus.getTransferee() == nil:
+		b.unreachedTicks, b.isYieldingForReach = 0, true
 		b.election.startTransfer(successor, "a sibling reaches the third node")
 	}
 }

@@ -211,3 +211,28 @@ func TestLeadershipMovesToTheNodeThatReachesBothSiblings(t *testing.T) {
 		t.Errorf("the term has changed from %d to %d", term, middle.Status().Term)
 	}
 }
+
+// startCutBesideSlowMiddle cuts the link between the leader and far, and makes the third node's disk slow.
+func startCutBesideSlowMiddle(t *testing.T, writeTime, appendInterval time.Duration) (c *cluster, middle, far *node) {
+	c = startCluster(t, 1)
+	leader, middle, far := c.getRoles()
+	middle.setSyncDuration(writeTime)
+	c.clock.Repeat(appendInterval, func() { leader.startAppend(c.newRequest()) })
+	c.clock.RunFor(2 * time.Second)
+	c.links.Partition(func(from, to network.Peer) bool { return from != middle.peer && to != middle.peer })
+	return c, middle, far
+}
+
+func TestLeadershipDoesNotCircleThroughAMiddleNodeWithASlowDisk(t *testing.T) {
+	c, middle, _ := startCutBesideSlowMiddle(t, 2300*time.Millisecond, 8*time.Second)
+	earlierCount := middle.Status().Counters.LeaderChanges
+	c.clock.RunFor(3 * time.Minute)
+	if count := middle.Status().Counters.LeaderChanges - earlierCount; count > 2 {
+		t.Errorf("the leader changed %d times in 3 minutes, expected at most 2", count)
+	}
+}
+
+func TestLeadershipMovesToAMiddleNodeWhoseDiskIsAlwaysBusy(t *testing.T) {
+	c, middle, far := startCutBesideSlowMiddle(t, 600*time.Millisecond, 50*time.Millisecond)
+	c.waitUntil("the middle node to lead", func() bool { return c.findLeader() == middle && far.isReady() })
+}
