@@ -127,6 +127,9 @@ func (s *recordService) checkErasable(ctx context.Context, ids []block.ID) error
 	if err == nil {
 		err = s.checkUnanswered(bounded, ids, awaitAnswers)
 	}
+	if err == nil || bounded.Err() == nil && s.translateError(err).Code() != connect.CodeUnavailable {
+		s.decisions.EndCheck(ids)
+	}
 	if err != nil && bounded.Err() != nil && ctx.Err() == nil {
 		message := fmt.Sprintf(
 			"the check of %d IDs for open proposals did not complete within %s", len(ids), lacev1.WriteTimeout)

@@ -12,7 +12,7 @@ import (
 	"github.com/salvora/blocklace/block"
 )
 
-// searchLifetime is how long an interrupted search waits for the retry of its request.
+// searchLifetime is how long an interrupted search waits for a retry that advances it.
 const searchLifetime = time.Minute
 
 // ErrCheckAdvanced is wrapped by the error of an interrupted check that has cleared further records for its retry.
@@ -25,46 +25,73 @@ type interruptedSearches struct {
 	byRequest map[block.Hash]interruptedSearch
 }
 
+// searchStage is one of the two checks of an erasure.
+type searchStage int
+
+const (
+	taggedStage searchStage = iota
+	untaggedStage
+	stageCount
+)
+
 type interruptedSearch struct {
-	nextSequence uint64
-	savedAt      time.Time
+	nextSequences [stageCount]uint64
+	advancedAt    time.Time
 }
 
-// resume passes those of sequences to search that no interrupted call has cleared. search removes
-// the ones that it clears.
-func (s *interruptedSearches) resume(ctx context.Context, sequences []uint64, search func(*selection) error) error {
-	request, remaining := sha256.Sum256(encodeIntegers(nil, sequences...)), selection{listed: sequences}
-	remaining.removeBefore(s.take(request))
+func hashRequest(ids []block.ID) block.Hash {
+	return sha256.Sum256(encodeIntegers(nil, listSequences(ids)...))
+}
+
+// EndCheck follows the final result of CheckErasable and CheckUnanswered for ids. A later request starts again, since
+// a record that they have cleared can be answered afterwards.
+func (s *Service) EndCheck(ids []block.ID) {
+	s.searches.mutex.Lock()
+	defer s.searches.mutex.Unlock()
+	delete(s.searches.byRequest, hashRequest(ids))
+}
+
+// resume passes those of sequences to search that no earlier attempt of the request for ids has cleared. search
+// removes the ones that it clears.
+func (s *interruptedSearches) resume(
+	ctx context.Context,
+	ids []block.ID,
+	stage searchStage,
+	sequences []uint64,
+	search func(*selection) error,
+) error {
+	request, remaining := hashRequest(ids), selection{listed: sequences}
+	remaining.removeBefore(s.getNextSequence(request, stage))
 	initialCount := len(remaining.listed)
 	err := search(&remaining)
-	if err == nil && initialCount < len(sequences) {
-		s.save(request, block.MaxSequence) // The request's other check may need further retries.
+	if err == nil && 0 < initialCount && initialCount < len(sequences) {
+		s.save(request, stage, block.MaxSequence) // The request's other stage may need further retries.
 	}
-	if err != nil && !remaining.isEmpty() && (ctx.Err() != nil || isTransient(err)) {
-		s.save(request, remaining.listed[0])
-		if len(remaining.listed) < initialCount {
-			return fmt.Errorf("%w: %w", ErrCheckAdvanced, err)
-		}
+	isInterrupted := err != nil && (ctx.Err() != nil || isTransient(err))
+	if isInterrupted && !remaining.isEmpty() && len(remaining.listed) < initialCount {
+		s.save(request, stage, remaining.listed[0])
+		return fmt.Errorf("%w: %w", ErrCheckAdvanced, err)
 	}
 	return err
 }
 
-func (s *interruptedSearches) save(request block.Hash, nextSequence uint64) {
+func (s *interruptedSearches) save(request block.Hash, stage searchStage, nextSequence uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.byRequest == nil {
 		s.byRequest = map[block.Hash]interruptedSearch{}
 	}
-	s.byRequest[request] = interruptedSearch{nextSequence, time.Now()}
+	saved := s.byRequest[request]
+	saved.nextSequences[stage], saved.advancedAt = nextSequence, time.Now()
+	s.byRequest[request] = saved
 }
 
-// take removes the progress of request, and returns its next sequence or 0.
-func (s *interruptedSearches) take(request block.Hash) uint64 {
+// getNextSequence returns 0 for a request without progress.
+func (s *interruptedSearches) getNextSequence(request block.Hash, stage searchStage) uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	maps.DeleteFunc(s.byRequest, func(_ block.Hash, saved interruptedSearch) bool {
-		return time.Since(saved.savedAt) > searchLifetime
+		return time.Since(saved.advancedAt) > searchLifetime
 	})
-	defer delete(s.byRequest, request)
-	return s.byRequest[request].nextSequence
+	return s.byRequest[request].nextSequences[stage]
 }

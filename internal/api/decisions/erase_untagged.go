@@ -32,7 +32,13 @@ func (s *Service) CheckUnanswered(ctx context.Context, ids []block.ID, awaitAnsw
 	if err := awaitAnswers(); err != nil {
 		return err
 	}
-	return s.searches.resume(ctx, untagged, func(remaining *selection) error { return s.searchAnswers(ctx, remaining) })
+	return s.searches.resume(
+		ctx,
+		ids,
+		untaggedStage,
+		untagged,
+		func(remaining *selection) error { return s.searchAnswers(ctx, remaining) },
+	)
 }
 
 // searchAnswers removes the records that may be erased from remaining, and fails at any other.

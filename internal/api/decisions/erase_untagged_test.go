@@ -86,3 +86,32 @@ func TestRetriesOfAnErasureContinueItsSearch(t *testing.T) {
 		}
 	}
 }
+
+func TestProgressOfACheckServesOnlyItsOwnRequest(t *testing.T) {
+	n := newWorld(t, 2).startNode()
+	first := n.propose(nil)
+	ids := []block.ID{first.Block}
+	for range 119 {
+		ids = append(ids, n.propose(nil).Block)
+	}
+	untagged, _ := n.appendUntagged(1)
+	n.receive(n.chains...)
+	n.stopTracker()
+	awaitAnswers := func() error { return nil }
+	ctx, cancel := context.WithCancel(t.Context())
+	n.chain.Sequencer = &interruptingSequencer{Sequencer: n.own, cancel: cancel}
+	if err := n.CheckErasable(ctx, ids, awaitAnswers); !errors.Is(err, ErrCheckAdvanced) {
+		t.Fatalf("the first attempt returns %v, expected ErrCheckAdvanced", err)
+	}
+	n.chain.Sequencer = n.own
+	testnetwork.Must(0, n.CheckErasable(t.Context(), ids, awaitAnswers))
+	answer(n.chains[1], first, block.VerdictApprove)
+	n.receive(n.chains...)
+	otherErr := n.CheckErasable(t.Context(), append(untagged, ids...), awaitAnswers)
+	n.EndCheck(ids)
+	for _, err := range []error{otherErr, n.CheckErasable(t.Context(), ids, awaitAnswers)} {
+		if connect.CodeOf(err) != connect.CodeFailedPrecondition {
+			t.Errorf("a later request returns %v, expected failed_precondition", err)
+		}
+	}
+}
