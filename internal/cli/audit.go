@@ -82,13 +82,14 @@ func newAccessLogCommand(env *environment) *cobra.Command {
 			isRepeated := func(entry *lacev1.AccessLogEntry) bool {
 				return slices.ContainsFunc(entry.GetIds(), func(named string) bool { return isSearched[named] })
 			}
+			// After a node has failed, the others are still searched for the remaining IDs.
+			endpointErrors := make([]error, max(api.NodeCount(), network.NodeCount))
+			var firstErr error
 			for _, listed := range ids {
-				if err := env.printAccessLogs(command.Context(), api, listed, isRepeated); err != nil {
-					return err
-				}
+				firstErr = cmp.Or(firstErr, env.printAccessLogs(command.Context(), api, listed, isRepeated, endpointErrors))
 				isSearched[strings.ToLower(listed)] = true
 			}
-			return nil
+			return firstErr
 		}),
 	}
 	command.Flags().StringVar(&id, "id", "", "only the entries that name this block `ID`")
@@ -103,16 +104,19 @@ func newAccessLogCommand(env *environment) *cobra.Command {
 }
 
 // printAccessLogs prints the entries of all three nodes that name id, or all if it is empty.
+// It skips the endpoints that have an error in endpointErrors, and adds theirs.
 func (e *environment) printAccessLogs(
 	ctx context.Context,
 	api *client.Client,
 	id string,
 	isRepeated func(*lacev1.AccessLogEntry) bool,
+	endpointErrors []error,
 ) error {
 	isPrinted := make([]bool, network.NodeCount)
-	endpointErrors := make([]error, max(api.NodeCount(), network.NodeCount))
 	for index := range api.NodeCount() {
-		endpointErrors[index] = e.printAccessLog(ctx, api.Node(index), id, isRepeated, isPrinted)
+		if endpointErrors[index] == nil {
+			endpointErrors[index] = e.printAccessLog(ctx, api.Node(index), id, isRepeated, isPrinted)
+		}
 	}
 	var failures []error
 	for index := range isPrinted {

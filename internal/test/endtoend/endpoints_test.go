@@ -23,6 +23,15 @@ func TestCommandsForAllNodesFailIfTheProfileMissesOne(t *testing.T) {
 	for _, arguments := range [][]string{{"reload"}, {"status", "--wait", "1ms"}, {"access-log"}} {
 		requireLaceFails(t, "node 2", append(arguments, "--profile", path)...)
 	}
+	// The other nodes are searched for every ID.
+	ids := []string{o.appendRecord().String(), o.appendRecord().String()}
+	_, err = o.api.Node(0).GetContent(newContext(t), &lacev1.GetContentRequest{Id: ids[1]})
+	requireNoError(t, err)
+	listPath := writeTemporaryFile(t, "ids", strings.Join(ids, "\n"))
+	output, _, err := tryLace(t, "access-log", "--from-file", listPath, "--profile", path)
+	if err == nil || !strings.Contains(output, ids[1]) {
+		t.Errorf("access-log prints %q with error %v, expected the read of %s and an error", output, err, ids[1])
+	}
 	requireLaceFails(t, "the call for node 2 reached node 1",
 		"override", "siblings", "--node", "2", "--accept-risk", "--profile", path)
 }
