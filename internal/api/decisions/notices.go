@@ -136,6 +136,7 @@ func (w *Stream) deliverNotices(listed []notice, deliver func(*Change) bool) {
 
 // waitForNotices waits until a barred member's node has found as many erasures as the cursor has passed at a sibling.
 // If a whole pass of its search does not, a restore has undone some, so the stream sends their decisions again.
+// So it does if the node has found as many but others, since it cannot prove that those of the cursor still hold.
 func (w *Stream) waitForNotices(ctx context.Context) error {
 	s, expected := w.service, w.cursor.notices
 	if expected.count == 0 || !readStanding(s.replica).isBarred(s.self) {
@@ -148,10 +149,10 @@ func (w *Stream) waitForNotices(ctx context.Context) error {
 			found = stored.getNoticeSet(expected.count)
 			return ctx.Err()
 		})
-		if err != nil || found.count == expected.count {
+		if err != nil || found == expected {
 			return err
 		}
-		if completedCount >= s.sweeps.request(expected) {
+		if found.count == expected.count || completedCount >= s.sweeps.request(expected) {
 			w.cursor.passRestore(newLossUpTo(w.cursor.lastErasedRecord), s.self)
 			return nil
 		}

@@ -131,6 +131,28 @@ func TestDecisionIsSentAgainIfARestoreUndoesItsErasureWithoutABlock(t *testing.T
 	n.expectNotices(n.expectNotices(cursor, Added, proposal.Block), Added)
 }
 
+func TestDecisionIsSentAgainIfAnotherErasureFollowsTheRestoreThatUndidItsOwn(t *testing.T) {
+	t.Parallel()
+	n := newWorld(t, 2).startNode()
+	undone, other := n.propose(nil).Block, n.propose(nil).Block
+	restored := n.own.takeBackup()
+	n.receive(n.chains...)
+	n.convict(0)
+	_, cursor := n.readChanges("", 100)
+	n.eraseWithoutBlock(undone, n)
+	cursor = n.expectNotices(cursor, Erased, undone)
+	n.restoreBackup(restored, false)
+	n.eraseWithoutBlock(other, n)
+	n.waitForNotice(other)
+	changes, _ := n.readChanges(cursor, 100)
+	if !slices.ContainsFunc(
+		changes,
+		func(change Change) bool { return change.Kind == Added && change.Decision.Record == undone },
+	) {
+		t.Errorf("the changes are %+v, expected the decision of %s again", changes, undone)
+	}
+}
+
 func TestWatchNamesTheLostRecordsThatAnUnreadErasureMayHaveNamed(t *testing.T) {
 	n, reader := newWorld(t, 2).startNode(), newConsumer(t)
 	proposal := n.propose(nil)
