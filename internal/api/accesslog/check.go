@@ -50,7 +50,11 @@ func checkLines(source *segmentFile) (problem string, _ error) {
 		endOffset = next.offset + int64(len(next.text))
 	}
 	if endOffset < source.size {
-		rest, err := io.ReadAll(io.NewSectionReader(source, endOffset, source.size-endOffset))
+		unwrittenCount, err := countUnwrittenBytes(source, source.size)
+		if err != nil {
+			return "", err
+		}
+		rest, err := io.ReadAll(io.NewSectionReader(source, endOffset, source.size-int64(unwrittenCount)-endOffset))
 		if err != nil {
 			return "", err
 		}

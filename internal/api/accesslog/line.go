@@ -40,6 +40,23 @@ var (
 	errCorruptLine = errors.New("line differs from what was written")
 )
 
+// maxUnwrittenBytes is the block size of ext4. After a power loss, a file's size can cover bytes of its last block that
+// were not written, and that read as zeros.
+const maxUnwrittenBytes = 4096
+
+// countUnwrittenBytes returns the length of such a tail of file. It is 0 for more zeros, and for a file of nothing else.
+func countUnwrittenBytes(file io.ReaderAt, size int64) (int, error) {
+	tail := make([]byte, min(size, maxUnwrittenBytes+1))
+	if count, err := file.ReadAt(tail, size-int64(len(tail))); count < len(tail) {
+		return 0, err
+	}
+	written := bytes.TrimRight(tail, "\x00")
+	if len(written) == 0 {
+		return 0, nil
+	}
+	return len(tail) - len(written), nil
+}
+
 // decodeLine fails with errTornLine or errCorruptLine. The newline of text is optional.
 func decodeLine(text []byte) (entry Entry, _ error) {
 	text = bytes.TrimRight(bytes.TrimSuffix(text, []byte{'\n'}), " ")
@@ -58,7 +75,7 @@ func decodeLine(text []byte) (entry Entry, _ error) {
 	switch err := decoder.Decode(&entry); {
 	case err == nil && decoder.InputOffset() == int64(len(text)):
 		return entry, nil
-	case errors.Is(err, io.ErrUnexpectedEOF):
+	case errors.Is(err, io.ErrUnexpectedEOF), len(text) == 0:
 		return Entry{}, errTornLine
 	}
 	return Entry{}, errCorruptLine

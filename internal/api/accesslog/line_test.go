@@ -79,6 +79,28 @@ func TestCheckReportsEveryFlippedBitAndNoTornLine(t *testing.T) {
 	}
 }
 
+func TestCheckPassesOnlyTheZerosThatAPowerLossLeaves(t *testing.T) {
+	for tail, problemCount := range map[string]int{
+		"\x00\x00": 0, `{"time":"20` + "\x00": 0, string(make([]byte, maxUnwrittenBytes+1)): 1, "\x00\x00}": 1,
+	} {
+		t.Chdir(t.TempDir())
+		log := openHostLog(t, "first")
+		check(t, log.Close())
+		intact, err := os.ReadFile(log.getSegmentPath(1))
+		check(t, err)
+		check(t, os.WriteFile(log.getSegmentPath(1), append(intact, tail...), 0o600))
+		beforeStart := listProblems(t)
+		reopened := openHostLog(t, "later")
+		if problemCount == 0 {
+			expectActions(t, reopened, "first", ActionDamaged, "later")
+		}
+		check(t, reopened.Close())
+		if problems := listProblems(t); len(beforeStart) != problemCount || len(problems) != problemCount {
+			t.Errorf("Check reports %q and then %q for the tail %.20q, expected %d", beforeStart, problems, tail, problemCount)
+		}
+	}
+}
+
 func TestLinesAreJSONWithOrWithoutAChecksum(t *testing.T) {
 	t.Chdir(t.TempDir())
 	log := openHostLog(t)

@@ -321,7 +321,11 @@ func terminateLastLine(file vfs.File) (int64, error) {
 		return 0, err
 	}
 	if last[0] != '\n' {
-		if _, err := file.WriteAt([]byte{'\n'}, size); err != nil {
+		unwrittenCount, err := countUnwrittenBytes(file, size)
+		if err != nil {
+			return 0, err
+		}
+		if _, err := file.WriteAt(padLine([]byte{'\n'}, unwrittenCount+1), size-int64(unwrittenCount)); err != nil {
 			return 0, err
 		}
 		size++
