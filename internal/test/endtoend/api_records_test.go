@@ -164,11 +164,12 @@ func checkRecordLifecycle(t *testing.T, own, other *organization) {
 			t.Errorf("--json %s prints %q, expected one line", command, output)
 		}
 	}
+	runLace(t, profile, "content", selected[len(selected)-1])
 	listPath := writeTemporaryFile(t, "ids", "\ufeff"+strings.Join(selected, "\r\n\r\n"))
 	runLace(t, profile, "erase", "--from-file", listPath)
 	entries := runLace(t, profile, "access-log", "--from-file", listPath)
-	if strings.Count(entries, " erase ") != 1 || !strings.Contains(entries, " disclose ") {
-		t.Errorf("the access log is %.1000q, expected one erasure and a disclosure", entries)
+	if strings.Count(entries, " erase ") != 1 || !strings.Contains(entries, " read "+selected[len(selected)-1]) {
+		t.Errorf("the access log is %.1000q, expected one erasure and the read of the last ID", entries)
 	}
 	requireLaceFails(t, "is erased", profile, "content", selected[1])
 	requireLaceFails(t, "are erased", profile, "disclose", selected[1])
