@@ -54,6 +54,8 @@ type session struct {
 	stopAnswer *clusterwire.StopAnswer
 	// isGraphProbed reports whether the probe of a stalled sibling's graph has passed. It is nil without a probe.
 	isGraphProbed func() bool
+	// hasReportedGraph is set once such a probe has passed.
+	hasReportedGraph bool
 	// These are the sibling's requests that wait for this node's disk.
 	query          clusterwire.RecoveryQuery
 	isAnswerDue    bool

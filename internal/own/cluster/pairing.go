@@ -68,6 +68,12 @@ func (peer *sibling) isStalled() bool {
 	return peer.isAdmitted && peer.hello.IsStarted && peer.hello.IsStalled
 }
 
+// canServeRecovery reports whether the sibling can give a starting node both an answer and its frontier. In a new
+// process absentTicks starts at 0, so a stalled sibling also needs a probe that has passed.
+func (peer *sibling) canServeRecovery() bool {
+	return peer.isPresent() || peer.isStalled() && peer.hasReportedGraph && peer.absentTicks < pairingTicks
+}
+
 // getOther returns the sibling that is not peer.
 func (all siblings) getOther(peer *sibling) *sibling {
 	if peer == all[0] {
@@ -130,6 +136,7 @@ func (p *pairing) probeStalledSibling(peer *sibling) (isPassed bool) {
 		return false
 	}
 	isPassed = peer.isGraphProbed != nil && peer.isGraphProbed()
+	peer.hasReportedGraph = peer.hasReportedGraph || isPassed
 	if isPassed || peer.isGraphProbed == nil {
 		peer.isGraphProbed = p.Graph.StartPartnerBarrier(peer.nodeIndex)
 	}
@@ -195,7 +202,7 @@ func (p *pairing) dropPromise() {
 
 func (p *pairing) advance() {
 	for _, peer := range p.siblings {
-		if other := p.siblings.getOther(peer); other.isPresent() || other.isStalled() && other.absentTicks < pairingTicks {
+		if p.siblings.getOther(peer).canServeRecovery() {
 			p.unpair(peer)
 		} else if p.mayVouchFor(peer) {
 			p.record.Voucher = peer.getRaftID()

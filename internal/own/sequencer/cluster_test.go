@@ -69,8 +69,10 @@ type node struct {
 	isRunning      bool
 	isGateClosed   bool
 	isGraphBlocked bool
-	tips           []block.ID
-	unlinkedPeers  []block.MemberID
+	// oneSiblingRecoveryCount counts the calls of RecoverFromOneSibling, over all of its processes.
+	oneSiblingRecoveryCount int
+	tips                    []block.ID
+	unlinkedPeers           []block.MemberID
 	// laterPeers are peers that the roster lacks.
 	laterPeers      []block.MemberID
 	failures        []error
@@ -233,7 +235,7 @@ func (n *node) GetReferenceLimit(block.MemberID) quota.ReferenceLimit {
 	return quota.NoReferenceLimit()
 }
 
-func (n *node) RecoverFromOneSibling(int)  {}
+func (n *node) RecoverFromOneSibling(int)  { n.oneSiblingRecoveryCount++ }
 func (n *node) ResumeRecovery()            {}
 func (n *node) SetExcludedSiblings(uint32) {}
 

@@ -1,6 +1,7 @@
 package sequencer_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -171,6 +172,39 @@ func TestSiblingsPairIfAStalledNodeCannotReportItsGraph(t *testing.T) {
 	}
 	stalled.isGraphBlocked = true
 	c.waitUntil("the pairing", func() bool { return leader.Status().IsPaired && partner.Status().IsPaired })
+}
+
+func TestPairingSurvivesRestartsUntilAStalledNodeReportsItsGraph(t *testing.T) {
+	for name, restartCount := range map[string]int{"rolling": 1, "joint": 2} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1)
+			leader, partner, stalled := c.getRoles()
+			stalled.loop.SetJobsHanging(true)
+			stalled.isGraphBlocked = true
+			leader.appendRecords(1)
+			c.waitUntil("the pairing", func() bool { return leader.Status().IsPaired && partner.Status().IsPaired })
+			leader.oneSiblingRecoveryCount, partner.oneSiblingRecoveryCount = 0, 0
+			for restarted := range slices.Chunk([]*node{leader, partner, leader, partner}, restartCount) {
+				for _, each := range restarted {
+					each.kill()
+				}
+				for _, each := range restarted {
+					each.start()
+				}
+				c.waitUntil("two ready nodes", func() bool { return leader.isReady() && partner.isReady() })
+			}
+			if leader.oneSiblingRecoveryCount != 2 || partner.oneSiblingRecoveryCount != 2 {
+				t.Fatalf("the partners recovered their graphs with a voucher %d and %d times, expected 2 each",
+					leader.oneSiblingRecoveryCount, partner.oneSiblingRecoveryCount)
+			}
+			stalled.isGraphBlocked = false
+			c.waitUntil(
+				"the release",
+				func() bool { return !leader.Status().HasPairingState && !partner.Status().HasPairingState },
+			)
+			leader.appendRecords(1)
+		})
+	}
 }
 
 func TestNodeRestartsBesideAnIdleSiblingWhoseDiskHangs(t *testing.T) {
