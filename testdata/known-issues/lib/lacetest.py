@@ -407,3 +407,30 @@ class Network:
                     return node
             time.sleep(0.05)
         return None
+
+
+class Appender:
+    """Appends batches in a thread, and retries each with the same idempotency keys on the next node."""
+
+    def __init__(self, nodes, batch_size=1, interval_s=0.01, payload_bytes=100, timeout_s=1.0):
+        self.nodes, self.ids, self.acknowledged_times, self.errors, self.is_stopped = nodes, [], [], {}, False
+        self.thread = start_thread(self.run_appends, batch_size, interval_s, payload_bytes, timeout_s)
+
+    def run_appends(self, batch_size, interval_s, payload_bytes, timeout_s):
+        position, payload = 0, encode_base64(os.urandom(payload_bytes))
+        while not self.is_stopped:
+            prefix = os.urandom(8).hex()
+            request = {
+                "records": [{"payload": payload, "idempotency_key": f"{prefix}-{index}"} for index in range(batch_size)]
+            }
+            while not self.is_stopped:
+                code, body = self.nodes[position % len(self.nodes)].call_api("BatchAppend", request, timeout_s)
+                if code == "ok":
+                    code = next((result["error"]["code"] for result in body["results"] if result.get("error")), "ok")
+                if code == "ok":
+                    self.ids += [result["receipt"]["id"] for result in body["results"]]
+                    self.acknowledged_times.append(get_time())
+                    break
+                self.errors[code], position = self.errors.get(code, 0) + 1, position + 1
+                time.sleep(0.02)
+            time.sleep(interval_s)
