@@ -7,6 +7,7 @@ import (
 
 	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/graph/ancestry"
+	"github.com/salvora/blocklace/internal/graph/pack"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/wire"
 	"github.com/salvora/blocklace/internal/test/testnetwork"
@@ -81,6 +82,10 @@ func (f *fixture) resolvePack(ranges ...*block.HashedRange) (isComplete bool, er
 		case len(step.Batch) > 0:
 			f.batchCount++
 			plan.Commit()
+			for index, signed := range step.Batch {
+				heldCount := testnetwork.Must(pack.CountHeldBlocks(signed, f.Store.Committed().Contains))
+				step.Batch[index] = signed.TrimBefore(signed.First + uint64(heldCount))
+			}
 			f.StorePack(step.Batch...)
 		case len(step.Missing) > 0:
 			if f.requestCount++; f.requestCount > 1000 {
@@ -454,5 +459,54 @@ func TestWalkEndsAlthoughAMergedRangeFormsACycleBeyondItsMemory(t *testing.T) {
 		if _, err := f.resolvePack(merged.TrimBefore(held + 1)); err != nil {
 			t.Fatalf("%v, with %d of %d ranges stored", err, held, len(ranges))
 		}
+	}
+}
+
+// measureOverlapCost returns what a sponsor pays for 5 blocks of the offender, each in a range of its own that also
+// repeats overlapCount stored blocks. Those include a credential.
+func measureOverlapCost(t *testing.T, sourceIndex int, isFork bool, overlapCount uint64) uint64 {
+	t.Helper()
+	f := newFixture(t)
+	f.sourceIndex = sourceIndex
+	chain := f.offender
+	if isFork {
+		chain = testquota.StartFork(f.offender, 1, 0)
+	} else {
+		for range rangesPerBase + 10 {
+			f.StorePack(chain.Extend(255))
+		}
+	}
+	f.StorePack(chain.Extend(100))
+	chain.RotateKey()
+	f.StorePack(chain.Extend(10))
+	honest := f.NewChain(testquota.Honest)
+	for range 5 {
+		target := chain.Append()
+		f.expectResolution(true, chain.SignRange(target.Sequence-overlapCount, target.Sequence), honest.Extend(1, target))
+	}
+	return f.GetUsage(testquota.Honest).SponsoredBytes
+}
+
+func TestSponsorPaysNothingForTheStoredPrefixOfARange(t *testing.T) {
+	for name, test := range map[string]struct {
+		sourceIndex int
+		isFork      bool
+	}{
+		"main branch from its creator": {testquota.Offender, false},
+		"main branch from a relay":     {testquota.SecondOffender, false},
+		"fork from a relay":            {testquota.SecondOffender, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			expected := measureOverlapCost(t, test.sourceIndex, test.isFork, 0)
+			if expected == 0 {
+				t.Fatal("the sponsor has paid nothing for the new blocks")
+			}
+			for _, overlapCount := range []uint64{1, 100} {
+				if actual := measureOverlapCost(t, test.sourceIndex, test.isFork, overlapCount); actual != expected {
+					t.Errorf("with an overlap of %d blocks the sponsor has paid %d bytes, expected %d",
+						overlapCount, actual, expected)
+				}
+			}
+		})
 	}
 }

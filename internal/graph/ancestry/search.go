@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/salvora/blocklace/block"
+	"github.com/salvora/blocklace/internal/graph/pack"
 	"github.com/salvora/blocklace/internal/graph/quota"
 	"github.com/salvora/blocklace/internal/graph/wire"
 )
@@ -306,7 +307,7 @@ func (s *search) addToBatch(component []*entry) outcome {
 	case s.isFull || s.batchBytes+byteCount > s.options.MaxGroupBytes:
 		s.isFull = true
 		return waiting
-	case !s.plan.Add(ranges, sponsorships):
+	case !s.plan.Add(s.trimHeldBlocks(ranges), sponsorships):
 		return refused
 	}
 	s.batch, s.batchBytes = append(s.batch, ranges...), s.batchBytes+byteCount
@@ -315,6 +316,22 @@ func (s *search) addToBatch(component []*entry) outcome {
 	s.isFull = len(s.batch) >= maxBatchRangeCount+quota.MaxSponsoredBranchCount ||
 		s.batchPointerCount >= maxBatchPointerCount
 	return ready
+}
+
+// trimHeldBlocks returns the parts of ranges that the store will append, which are all that a sponsor pays for.
+// The store must lack each range's last block. Ranges of one batch cannot overlap each other: pack.Verify rejects that.
+func (s *search) trimHeldBlocks(ranges []*block.HashedRange) []*block.HashedRange {
+	trimmed := slices.Clone(ranges)
+	for index, signed := range ranges {
+		if signed.Count == 1 || !s.lookUp(block.ID{Creator: signed.Creator, Sequence: signed.First, Hash: signed.Hashes[0]}) {
+			continue
+		}
+		heldCount, err := pack.CountHeldBlocks(signed, s.options.View.Contains)
+		s.err = cmp.Or(s.err, err)
+		// After a failed lookup the whole range can be held. Advance then returns s.err.
+		trimmed[index] = signed.TrimBefore(min(signed.First+uint64(heldCount), signed.Last()))
+	}
+	return trimmed
 }
 
 func (s *search) createSavepoint() {

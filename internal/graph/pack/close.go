@@ -68,7 +68,7 @@ func (p *Pack) trimHeldBlocks(view blockstore.View) ([]*block.HashedRange, error
 			heldCounts[i] = r.Count
 		} else if !isParentNew && view.Head(r.Creator) != r.ParentID() {
 			var err error
-			if heldCounts[i], err = countHeldBlocks(r.HashedRange, view); err != nil {
+			if heldCounts[i], err = CountHeldBlocks(r.HashedRange, view.Contains); err != nil {
 				return nil, fmt.Errorf("find the held prefix of range %s: %w", r.LastID(), err)
 			}
 		}
@@ -79,12 +79,12 @@ func (p *Pack) trimHeldBlocks(view blockstore.View) ([]*block.HashedRange, error
 	return group, nil
 }
 
-// countHeldBlocks searches for the end of the range's held prefix. It probes the
+// CountHeldBlocks searches for the end of the range's held prefix. It probes the
 // last block first, since overlapping fetches mostly repeat whole ranges.
-func countHeldBlocks(hashed *block.HashedRange, view blockstore.View) (int, error) {
+func CountHeldBlocks(hashed *block.HashedRange, contains func(block.ID) (bool, error)) (int, error) {
 	low, high := 0, hashed.Count
 	for probe := high - 1; low < high; probe = (low + high) / 2 {
-		isHeld, err := view.Contains(
+		isHeld, err := contains(
 			block.ID{Creator: hashed.Creator, Sequence: hashed.First + uint64(probe), Hash: hashed.Hashes[probe]},
 		)
 		if err != nil {
