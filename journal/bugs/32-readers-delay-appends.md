@@ -1,4 +1,4 @@
-# 32: readers on one connection delayed its appends
+# 32: readers on one connection delay its appends (fixed in part)
 
 - **Found by** a model that acted as a tester, on real processes.
 - **How it showed.** With 4,000 concurrent reads on one HTTP/2 connection to a node on one core, appends on that connection took
@@ -14,3 +14,6 @@
   Yielding while new calls arrive changed nothing. A threshold of 512 calls took a second to be reached, and 1,024 yields cost a
   third of the read rate.
 - **Cost.** None was visible in the script's read rate.
+- **What remains.** The script's p99 is the decoding of its first 4,000 requests, which is near its limit of 500 ms. Beside other
+  work it was 430 to 1,450 ms, and most runs failed. Its read rate fell from about 50,000 to 32,000 per run after the fix of 340
+  had landed; the cause is not established.

@@ -22,6 +22,10 @@ def control_disk(node, request):
         os.close(descriptor)
 
 
+if not shutil.which("mkfs.ext4") or not os.access("/dev/loop-control", os.R_OK | os.W_OK):
+    print("this machine lacks mkfs.ext4 or loop devices")
+    sys.exit(77)
+
 with Network(2, is_started=False) as network:
     first, second, frozen = network.organizations[0]
     image = str(network.root / "disk.img")
