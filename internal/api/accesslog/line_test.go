@@ -199,7 +199,7 @@ func TestCursorSkipsNothingAfterARollback(t *testing.T) {
 		for newCount := 1; newCount <= 9; newCount++ {
 			t.Chdir(t.TempDir())
 			check(t, openHostLog(t, "old").Close())
-			check(t, os.CopyFS("snapshot", os.DirFS("data/api/access")))
+			check(t, os.CopyFS("snapshot", os.DirFS("data")))
 			continueLog := func(action string, count int, start Position) *Page {
 				log := openHostLog(t)
 				log.segmentBytes = segmentBytes
@@ -210,7 +210,7 @@ func TestCursorSkipsNothingAfterARollback(t *testing.T) {
 				return page
 			}
 			cursor := continueLog("bad", 6, Position{}).Next
-			check(t, errors.Join(os.RemoveAll("data/api/access"), os.Rename("snapshot", "data/api/access")))
+			check(t, errors.Join(os.RemoveAll("data"), os.Rename("snapshot", "data")))
 			page := continueLog("new", newCount, cursor)
 			if len(page.Entries) != 1+newCount || page.Entries[newCount].Action != "new" {
 				t.Errorf("the entries after cursor %v are %+v, expected the old and %d new ones", cursor, page.Entries, newCount)
