@@ -17,7 +17,7 @@ const (
 	MaxGRPCContentBytes = 3<<20 - 4<<10
 	// MaxReferences limits the references of one record.
 	MaxReferences = block.MaxPointers
-	// MaxIdempotencyKeyBytes limits an idempotency key.
+	// MaxIdempotencyKeyBytes limits an idempotency key, and its owner.
 	MaxIdempotencyKeyBytes = 256
 	// MaxRequestBytes limits one encoded request message.
 	MaxRequestBytes = 16 << 20

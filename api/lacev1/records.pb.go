@@ -99,8 +99,11 @@ type AppendRequest struct {
 	// A retry with the same key and content returns the first receipt and creates no block.
 	// Once the record is erased, a retry fails instead; see ItemError.erased_id.
 	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Tells the caller's own retry from another caller's equal request. If it is set, the request fails with
+	// "already_exists" unless the key is unused, or was first used with the same value. Private.
+	KeyOwner      []byte `protobuf:"bytes,7,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendRequest) Reset() {
@@ -173,6 +176,13 @@ func (x *AppendRequest) GetIdempotencyKey() string {
 		return x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *AppendRequest) GetKeyOwner() []byte {
+	if x != nil {
+		return x.KeyOwner
+	}
+	return nil
 }
 
 // AppendResponse is the receipt of an append.
@@ -868,7 +878,7 @@ var File_lacev1_records_proto protoreflect.FileDescriptor
 
 const file_lacev1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x14lacev1/records.proto\x12\alace.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdb\x01\n" +
+	"\x14lacev1/records.proto\x12\alace.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf8\x01\n" +
 	"\rAppendRequest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12=\n" +
 	"\feffective_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\veffectiveAt\x12\x14\n" +
@@ -877,7 +887,8 @@ const file_lacev1_records_proto_rawDesc = "" +
 	"\n" +
 	"references\x18\x05 \x03(\tR\n" +
 	"references\x12'\n" +
-	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\"\\\n" +
+	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
+	"\tkey_owner\x18\a \x01(\fR\bkeyOwner\"\\\n" +
 	"\x0eAppendResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x1c\n" +

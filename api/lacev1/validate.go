@@ -20,11 +20,15 @@ func (r *AppendRequest) Validate() error {
 			"terms start with the bytes of an envelope, which only a node may write",
 		)
 	}
+	if len(r.GetKeyOwner()) > 0 && r.GetIdempotencyKey() == "" {
+		return connect.NewError(connect.CodeInvalidArgument, "key_owner is set, but idempotency_key is empty")
+	}
 	return cmp.Or(
 		CheckLimit("kind size in bytes", len(r.GetKind()), block.MaxKindBytes),
 		CheckLimit("payload size in bytes", len(r.GetPayload()), MaxPayloadBytes),
 		CheckLimit("terms size in bytes", len(r.GetTerms()), MaxTermsBytes),
 		CheckLimit("idempotency_key size in bytes", len(r.GetIdempotencyKey()), MaxIdempotencyKeyBytes),
+		CheckLimit("key_owner size in bytes", len(r.GetKeyOwner()), MaxIdempotencyKeyBytes),
 		CheckLimit("number of references", len(r.GetReferences()), MaxReferences),
 	)
 }

@@ -89,14 +89,11 @@ func (e *environment) importFile(
 		}
 	}
 	settings := importer.Options{Name: options.getName()}
-	if options.name == "" {
-		if size < 0 {
-			return nil, withHint(
-				fmt.Errorf("%s is not a regular file, so its name cannot identify the import", options.path),
-				"pass --name",
-			)
-		}
-		settings.Origin = &importOrigin{env: e, api: api, path: options.path, info: info}
+	if options.name == "" && size < 0 {
+		return nil, withHint(
+			fmt.Errorf("%s is not a regular file, so its name cannot identify the import", options.path),
+			"pass --name",
+		)
 	}
 	if file, isFile := input.(io.ReaderAt); isFile && size >= 0 {
 		bar := e.newProgressBar("checking", size, progressbar.OptionShowBytes(true))
@@ -111,8 +108,10 @@ func (e *environment) importFile(
 	}
 	if head, err := block.ParseID(response.GetHeadId()); err == nil {
 		settings.InitialHead = &head
-		if options.name != "" {
-			reserveImportName(head.Creator, options.name)
+	}
+	if options.name == "" {
+		if settings.KeyOwner, err = loadKeyOwner(options.path, info); err != nil {
+			e.printNote("resuming this import will need --name %q: %v", settings.Name, err)
 		}
 	}
 	if options.receiptsPath != "" {

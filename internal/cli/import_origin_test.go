@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,26 +17,36 @@ import (
 
 // lossyChain appends idempotently. It fails each call as its fields say.
 type lossyChain struct {
-	lacev1.LaceServiceClient
-
-	keys []string
+	keys   []string
+	owners map[string]string
 	// losesRequest stores nothing, losesResponse stores the records and fails, and repeatsRequest answers a retry.
 	losesRequest, losesResponse, repeatsRequest bool
 }
 
-func (c *lossyChain) BatchAppend(context.Context, *lacev1.BatchAppendRequest) (*lacev1.BatchAppendResponse, error) {
-	return &lacev1.BatchAppendResponse{HeadId: block.ID{Sequence: uint64(len(c.keys))}.String()}, nil
+// newFileOptions returns the options with which the command imports path without --name.
+func (c *lossyChain) newFileOptions(path string) importer.Options {
+	keyOwner := testnetwork.Must(loadKeyOwner(path, testnetwork.Must(os.Stat(path))))
+	return importer.Options{Name: "records", KeyOwner: keyOwner, InitialHead: &block.ID{Sequence: uint64(len(c.keys))}}
 }
 
 func (c *lossyChain) StartBatchAppend(
 	request *lacev1.BatchAppendRequest,
 ) func(context.Context) (*lacev1.BatchAppendResponse, error) {
 	response := &lacev1.BatchAppendResponse{}
+	if c.owners == nil {
+		c.owners = map[string]string{}
+	}
 	for _, record := range request.GetRecords() {
 		key := record.GetIdempotencyKey()
 		isDuplicate := slices.Contains(c.keys, key)
+		owner, isProbe := string(record.GetKeyOwner()), len(record.GetReferences()) > 0
+		if isProbe || isDuplicate && owner != "" && owner != c.owners[key] {
+			code := map[bool]string{true: "already_exists", false: "not_found"}[isDuplicate]
+			response.Results = append(response.Results, &lacev1.AppendResult{Error: &lacev1.ItemError{Code: code}})
+			continue
+		}
 		if !isDuplicate && !c.losesRequest {
-			c.keys = append(c.keys, key)
+			c.keys, c.owners[key] = append(c.keys, key), owner
 		}
 		id := block.ID{Sequence: uint64(slices.Index(c.keys, key) + 1)}
 		receipt := &lacev1.AppendResponse{Id: id.String(), Duplicate: isDuplicate || c.repeatsRequest}
@@ -62,6 +71,9 @@ func TestImportOwnsOnlyTheFirstBlockThatItMayHaveStored(t *testing.T) {
 		"retry of the client": {{fault: "retry", isExpectedToSucceed: true}, {isExpectedToSucceed: true}, {fileIndex: 1}},
 		"lost response":       {{fault: "response"}, {fileIndex: 1}, {isExpectedToSucceed: true}, {fileIndex: 1}},
 		"lost request":        {{fault: "request"}, {fileIndex: 1, isExpectedToSucceed: true}, {}},
+		"import elsewhere after a lost request": {
+			{fault: "request"}, {fileIndex: 1, isOnAnotherMachine: true, isExpectedToSucceed: true}, {},
+		},
 		"earlier import elsewhere": {
 			{fileIndex: 1, isOnAnotherMachine: true, isExpectedToSucceed: true}, {fault: "response"}, {fault: "retry"}, {},
 		},
@@ -80,12 +92,7 @@ func TestImportOwnsOnlyTheFirstBlockThatItMayHaveStored(t *testing.T) {
 				t.Setenv("XDG_CACHE_HOME", "")
 				chain.losesRequest, chain.losesResponse = run.fault == "request", run.fault == "response"
 				chain.repeatsRequest = run.fault == "retry"
-				info, err := os.Stat(paths[run.fileIndex])
-				if err != nil {
-					t.Fatal(err)
-				}
-				origin := &importOrigin{env: &environment{stderr: io.Discard}, api: chain, path: paths[run.fileIndex], info: info}
-				options := importer.Options{Name: "records", Origin: origin}
+				options := chain.newFileOptions(paths[run.fileIndex])
 				summary, err := importer.Import(t.Context(), chain, strings.NewReader(text), options)
 				if hasSucceeded := err == nil && len(summary.Failures) == 0; hasSucceeded != run.isExpectedToSucceed {
 					t.Fatalf("run %d = %+v, %v, expected success %t", index, summary, err, run.isExpectedToSucceed)
@@ -104,13 +111,7 @@ func TestFileWithAUsedNameStoresNoRecordAtAnyPosition(t *testing.T) {
 	chain, path := &lossyChain{}, filepath.Join(t.TempDir(), "records")
 	for index, text := range []string{`{"payload":1,"idempotency_key":"k"}` + "\n" + `{"payload":2}`, `{"payload":3}`} {
 		testnetwork.Must(0, os.WriteFile(path, []byte(text), 0o600))
-		origin := &importOrigin{
-			env:  &environment{stderr: io.Discard},
-			api:  chain,
-			path: path,
-			info: testnetwork.Must(os.Stat(path)),
-		}
-		options := importer.Options{Name: "records", Origin: origin}
+		options := chain.newFileOptions(path)
 		summary, err := importer.Import(t.Context(), chain, strings.NewReader(text), options)
 		if err != nil || len(summary.Failures) != index || len(chain.keys) != 2 {
 			t.Errorf(
@@ -124,12 +125,11 @@ func TestFileWithAUsedNameStoresNoRecordAtAnyPosition(t *testing.T) {
 	}
 }
 
-func TestFileOnAnotherMachineIsRefusedAtItsFirstUsedKey(t *testing.T) {
+func TestFileIsRefusedAtTheFirstKeyThatAnEarlierReleaseHasUsed(t *testing.T) {
 	t.Setenv("HOME", t.TempDir())
 	t.Setenv("XDG_CACHE_HOME", "")
 	chain := &lossyChain{keys: []string{"import/records/2"}}
-	origin := &importOrigin{api: chain, path: "records", info: testnetwork.Must(os.Stat("."))}
-	options := importer.Options{Name: "records", Origin: origin}
+	options := chain.newFileOptions(".")
 	summary, err := importer.Import(t.Context(), chain, strings.NewReader("{\"payload\":1}\n{\"payload\":2}\n"), options)
 	if err != nil || len(summary.Failures) != 1 || summary.Failures[0].Line != 2 {
 		t.Errorf("Import = %+v, %v, expected a failure of line 2", summary, err)
@@ -148,5 +148,14 @@ func TestRetriesOfTheClientCountAsAppended(t *testing.T) {
 	)
 	if err != nil || summary.AppendedCount != 2 || summary.DuplicateCount != 2 {
 		t.Errorf("Import = %+v, %v, expected 2 appended records, an earlier one and a repeated one", summary, err)
+	}
+}
+
+func TestFileOwnsNoDuplicateAtANodeThatIgnoresKeyOwners(t *testing.T) {
+	chain := &lossyChain{keys: []string{"import/records/1"}, owners: map[string]string{"import/records/1": "any"}}
+	options := importer.Options{Name: "records", KeyOwner: []byte("any")}
+	summary, err := importer.Import(t.Context(), chain, strings.NewReader(`{"payload":1}`), options)
+	if err != nil || len(summary.Failures) != 1 {
+		t.Errorf("Import = %+v, %v, expected a failure", summary, err)
 	}
 }

@@ -1,16 +1,20 @@
-# 137: `lace import` refused its own first record
+# 137: `lace import` refused its own first record, or took another file's
 
 - **Found by** a model that acted as a tester, on real processes.
 - **How it showed.** Both followers paused for 3 s during the first record. The import failed with line 1 stored, every later run
-  failed alike, and the hint's new `--name` stored line 1 twice.
-- **Cause.** A file owned its first block only after a receipt without `duplicate`. The client's own retry has that flag, and so
-  has a second run after a lost response.
-- **Fix.** Before its first attempt a file stores the chain's head in a marker, and it accepts a duplicate above that head unless
-  another file has claimed the block. The claim is an exclusive marker, so of two files with equal first lines only one continues.
-  An empty `BatchAppend` returns the head.
-- **Test.** cli `TestImportOwnsOnlyTheFirstBlockThatItMayHaveStored`.
-- **Failed attempts.** Two designs were dropped. `GetStatus` also has the head, but needs a right that an importing token may
-  lack. Accepting every duplicate after an uncertain attempt would take another day's file for this one.
-- **Cost.** One more call per import, and a new response field. The markers have new names, so an import that an earlier release
-  began resumes only with `--name`. Two machines that import equal first lines under one name at the same time can both continue,
-  up to the first line that differs.
+  failed alike, and the hint's new `--name` stored line 1 twice. After a first fix, two machines could still import files with one
+  base name: the second counted equal leading lines as its own, or stored lines before its refusal.
+- **Cause.** A receipt's flag `duplicate` does not say whose request created the block, and the first default key depended on its
+  position, so two files need not meet at it.
+- **Fix.** The nodes decide. The first record without a key has the key of position 1, and a `key_owner`: a random value that a
+  marker keeps for the unchanged file. A node binds that value into the metadata's salt, so it commits with the key and needs no
+  new storage format, and refuses the key to any other owner. The marker is written before the first request, so a kill at any
+  moment loses nothing. Where an earlier release would have used another key, the import first asks for that key, with a record
+  that a node must refuse.
+- **Test.** endtoend `TestImportsOfSeveralMachinesExcludeEachOther`; cli `TestImportOwnsOnlyTheFirstBlockThatItMayHaveStored`.
+- **Failed attempts.** The first fix stored the chain's head in a marker, accepted a duplicate above it, and claimed the block and
+  the name in two more markers. Those were local, and the name's was written only after the first response. A record of its own
+  for the claim would add a block per import. Accepting every duplicate after an uncertain attempt would take another day's file
+  for this one.
+- **Cost.** A new request field, and 192 random bits in place of 256 in the metadata salt of one record per import. Two more round
+  trips if the first line has a key and a later one has none. An import that an earlier release began resumes only with `--name`.

@@ -9,4 +9,4 @@
 - **Test.** cli `TestFileWithAUsedNameStoresNoRecordAtAnyPosition`.
 - **Failed attempts.** A fixed key for the first such record would work across machines, but a resumed import of an earlier
   release would store that line twice.
-- **Cost.** None. Markers are local, so imports on several machines still need distinct names (bug 137).
+- **Cost.** None. The marker was local, and the fix of bug 137 has since replaced it with that fixed key and a lookup of the earlier one.

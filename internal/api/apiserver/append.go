@@ -320,7 +320,7 @@ func parseRecord(
 		record.EffectiveAt = effectiveAt.AsTime()
 	}
 	if key := request.GetIdempotencyKey(); key != "" {
-		record.IdempotencyKey = keyPrefix + key
+		record.IdempotencyKey, record.KeyOwner = keyPrefix+key, string(request.GetKeyOwner())
 	}
 	record.References, err = parseIDs("references", request.GetReferences())
 	return record, err

@@ -28,6 +28,7 @@ var errorCodes = []struct {
 	{sequencer.ErrQuotaExhausted, connect.CodeResourceExhausted},
 	{sequencer.ErrInvalid, connect.CodeInvalidArgument},
 	{sequencer.ErrKeyConflict, connect.CodeAlreadyExists},
+	{sequencer.ErrKeyOwnerConflict, connect.CodeAlreadyExists},
 	{sequencer.ErrKeyErased, connect.CodeFailedPrecondition},
 	{sequencer.ErrUnknownReference, connect.CodeNotFound},
 	{sequencer.ErrNotFound, connect.CodeNotFound},

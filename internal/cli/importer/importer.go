@@ -5,7 +5,6 @@ package importer
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -81,8 +80,9 @@ type Options struct {
 	// Name and its position among the records give a record without an idempotency key its default key. That key
 	// does not depend on content, because a key's digest outlives erasure.
 	Name string
-	// Origin is nil if the user has chosen Name. Otherwise only the file that began an import can resume it.
-	Origin Origin
+	// KeyOwner identifies the file, and is nil if the user has chosen Name. With it, only the file that began an import
+	// can resume it.
+	KeyOwner []byte
 	// InitialHead, unless it is nil, is the chain's head before this run. It tells the client's own retries, whose
 	// receipts say "duplicate" too, from the records of an earlier run.
 	InitialHead *block.ID
@@ -125,6 +125,9 @@ type pipeline struct {
 	inProgress  []sentBatch
 	window      window
 	summary     Summary
+	// hasSentDefaultKey is set from the first record without a key. isFirstKeyExplicit means that the first record
+	// spells out its own default key.
+	hasSentDefaultKey, isFirstKeyExplicit bool
 	// highestSequence is that of the blocks which this run has stored.
 	highestSequence uint64
 }
@@ -142,22 +145,27 @@ func lacksKey(record *lacev1.AppendRequest) bool { return record.GetIdempotencyK
 func (p *pipeline) sendRecords(ctx context.Context, lineNumbers []int, records []*lacev1.AppendRequest) error {
 	for len(records) > 0 && len(p.summary.Failures) == 0 {
 		count := min(len(records), p.window.getSize())
-		// Nothing follows the first record with a default key until the guard has accepted that record.
-		isGuarded := p.Origin != nil && p.firstID.Sequence == 0 && slices.ContainsFunc(records[:count], lacksKey)
-		if isGuarded {
-			count = slices.IndexFunc(records, lacksKey) + 1
-			if err := p.Origin.RecordAttempt(ctx); errors.Is(err, ErrNameInUse) {
-				failure := LineError{Line: lineNumbers[count-1], Code: connect.CodeAlreadyExists.String(), Message: err.Error()}
-				p.summary.Failures = append(p.summary.Failures, failure)
-				return nil
-			} else if err != nil {
+		// The first record with a default key waits for all before it, and nothing follows until it is accepted.
+		isGuarded := !p.hasSentDefaultKey && slices.ContainsFunc(records[:count], lacksKey)
+		var firstKey string
+		if isGuarded && !lacksKey(records[0]) {
+			count = slices.IndexFunc(records, lacksKey)
+		} else if isGuarded {
+			if err := p.completeBatches(ctx, 0); err != nil || len(p.summary.Failures) > 0 {
+				return err
+			}
+			var err error
+			if firstKey, err = p.selectFirstKey(ctx); err != nil {
 				return fmt.Errorf("append from line %d: %w", lineNumbers[0], err)
+			}
+			if p.KeyOwner != nil || p.recordCount > 0 {
+				count = 1
 			}
 		}
 		// The first response moves the client to the leader, and references are confirmed before
 		// they are ordered. In both cases a later batch could overtake this one.
 		mustComplete := isGuarded || p.recordCount == 0 || slices.ContainsFunc(records[:count], hasReferences)
-		p.startAppend(lineNumbers[:count], records[:count])
+		p.startAppend(lineNumbers[:count], records[:count], firstKey)
 		lineNumbers, records = lineNumbers[count:], records[count:]
 		remainingCount := min(p.window.getSize()/batchLines, maxBatchesInProgress) - 1
 		if mustComplete || remainingCount < 0 {
@@ -172,13 +180,19 @@ func (p *pipeline) sendRecords(ctx context.Context, lineNumbers []int, records [
 
 func hasReferences(record *lacev1.AppendRequest) bool { return len(record.GetReferences()) > 0 }
 
-func (p *pipeline) startAppend(lineNumbers []int, records []*lacev1.AppendRequest) {
+// startAppend sends a batch. firstKey is empty unless the batch starts with the first record without a key.
+func (p *pipeline) startAppend(lineNumbers []int, records []*lacev1.AppendRequest, firstKey string) {
 	hasDefaultKey := make([]bool, len(records))
 	for i, record := range records {
 		p.recordCount++
 		if hasDefaultKey[i] = lacksKey(record); hasDefaultKey[i] {
 			record.IdempotencyKey = formatDefaultKey(p.Name, p.recordCount)
+		} else if p.recordCount == 1 {
+			p.isFirstKeyExplicit = record.GetIdempotencyKey() == formatDefaultKey(p.Name, 1)
 		}
+	}
+	if firstKey != "" {
+		p.hasSentDefaultKey, records[0].IdempotencyKey, records[0].KeyOwner = true, firstKey, p.KeyOwner
 	}
 	wait := p.api.StartBatchAppend(&lacev1.BatchAppendRequest{Records: records})
 	p.inProgress = append(p.inProgress, sentBatch{lineNumbers, hasDefaultKey, time.Now(), wait})

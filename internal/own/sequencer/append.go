@@ -31,6 +31,7 @@ type appendRecord struct {
 	item     ownchain.Item
 	metadata block.Metadata
 	content  []byte
+	keyOwner string
 	// duplicateOf is the block that has used the idempotency key.
 	duplicateOf uint64
 }
@@ -152,6 +153,7 @@ func (a *appender) prepareRecord(request *AppendRequest, now time.Time) (appendR
 	if err != nil {
 		return appendRecord{}, err
 	}
+	record.Metadata.Salt = bindKeyOwner(record.Metadata.Salt, request.KeyOwner)
 	item, content := ownchain.NewRecordItem(a.member, record)
 	item.Key = ownchain.HashKey(request.IdempotencyKey)
 	item.Header.Tags = slices.Clone(request.Tags)
@@ -161,7 +163,7 @@ func (a *appender) prepareRecord(request *AppendRequest, now time.Time) (appendR
 			item.Header.Pointers = append(item.Header.Pointers, pointer)
 		}
 	}
-	return appendRecord{item: item, metadata: metadata, content: content}, nil
+	return appendRecord{item: item, metadata: metadata, content: content, keyOwner: request.KeyOwner}, nil
 }
 
 func validateRequest(request *AppendRequest, metadata *block.Metadata) error {
@@ -351,6 +353,8 @@ func (a *appender) compareWithOriginal(record *appendRecord, result *AppendResul
 	switch {
 	case !record.mayBeRetryOf(&original, &item):
 		result.Err = fmt.Errorf("%w: it created block %s", ErrKeyConflict, original.ID)
+	case bindKeyOwner(item.Metadata.Salt, record.keyOwner) != item.Metadata.Salt:
+		result.Err = fmt.Errorf("%w: it created block %s", ErrKeyOwnerConflict, original.ID)
 	case original.State == ContentErased:
 		const format = "%w: it created block %s; this request's content is neither compared nor stored"
 		result.Err = fmt.Errorf(format, ErrKeyErased, original.ID)

@@ -36,6 +36,8 @@ var (
 	ErrInvalid = errors.New("invalid request")
 	// ErrKeyConflict means that an idempotency key was used with other content.
 	ErrKeyConflict = errors.New("idempotency key was used with other content")
+	// ErrKeyOwnerConflict means that an idempotency key was first used without the request's KeyOwner.
+	ErrKeyOwnerConflict = errors.New("idempotency key has another owner")
 	// ErrKeyErased means that an idempotency key belongs to a block whose record is
 	// erased. The request may be a retry or have other content; it is not stored.
 	ErrKeyErased = errors.New("idempotency key belongs to an erased record")
@@ -65,6 +67,8 @@ type AppendRequest struct {
 	// expires. Its SHA-256 digest outlives erasure, so it must not derive from
 	// the terms or the payload.
 	IdempotencyKey string
+	// KeyOwner, if not empty, makes the request a retry only of one that had the same value.
+	KeyOwner string
 }
 
 // Batch is the arguments of one Append.

@@ -2,9 +2,12 @@ package endtoend
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/salvora/blocklace/api/lacev1"
+	"github.com/salvora/blocklace/block"
 	"github.com/salvora/blocklace/internal/cli/importer"
 )
 
@@ -36,11 +39,12 @@ func TestSecondFileWithTheSameNameIsNotTakenForARetry(t *testing.T) {
 	// The refusals have appended nothing, and the name confirms that a file continues the import.
 	checkImport(1, 1, tuesday, "--name", "payments.jsonl")
 
-	// The first default key of a file can be unused although a later one is not.
+	// The first record without a key claims the name at any position.
 	checkImport(2, 0, writeTemporaryFile(t, "mixed.jsonl", `{"payload": "x", "idempotency_key": "x"}`+"\n"+fee))
 	mixed := writeTemporaryFile(t, "mixed.jsonl", rent+fee)
 	requireLaceFails(t, "mixed.jsonl:1: ", profile, "import", mixed)
-	checkImport(1, 1, mixed, "--name", "mixed.jsonl")
+	requireLaceFails(t, "mixed.jsonl:1: ", profile, "import", mixed, "--name", "mixed.jsonl")
+	checkImport(2, 0, mixed, "--name", "mixed-2")
 	// So it is if the user has chosen the name.
 	checkImport(
 		1,
@@ -50,4 +54,54 @@ func TestSecondFileWithTheSameNameIsNotTakenForARetry(t *testing.T) {
 		"named",
 	)
 	requireLaceFails(t, "named:1: ", profile, "import", writeTemporaryFile(t, "named", rent+fee))
+}
+
+func TestImportsOfSeveralMachinesExcludeEachOther(t *testing.T) {
+	t.Parallel()
+	own := createOrganizations(t, 1)[0]
+	startAll(own)
+	const keyed, rent, fee = `{"payload": "x", "idempotency_key": "x"}` + "\n", `{"payload": "rent"}` + "\n", `{"payload": "fee"}` + "\n"
+	getHead := func() block.ID {
+		response, err := own.api.BatchAppend(newContext(t), &lacev1.BatchAppendRequest{})
+		requireNoError(t, err)
+		head, err := block.ParseID(response.GetHeadId())
+		requireNoError(t, err)
+		return head
+	}
+	// Every machine has begun before the first append.
+	initialHead := getHead()
+	checkImport := func(name, machine, text string, storedCount uint64, failureCount int) *importer.Summary {
+		t.Helper()
+		options, head := importer.Options{Name: name, InitialHead: &initialHead}, getHead()
+		if machine != "" {
+			options.KeyOwner = []byte(machine)
+		}
+		summary, err := importer.Import(newContext(t), own.api, strings.NewReader(text), options)
+		requireNoError(t, err)
+		if count := getHead().Sequence - head.Sequence; count != storedCount || len(summary.Failures) != failureCount {
+			t.Fatalf("import of %s = %+v with %d blocks, expected %d blocks and %d failures",
+				name, summary, count, storedCount, failureCount)
+		}
+		return summary
+	}
+	first := checkImport("equal", "a", rent, 1, 0)
+	checkImport("equal", "b", rent+fee, 0, 1)
+	_, err := own.api.Erase(newContext(t), &lacev1.EraseRequest{Ids: []string{first.FirstID}})
+	requireNoError(t, err)
+	checkImport("equal", "a", rent, 0, 0)
+	checkImport("equal", "b", rent+fee, 0, 1)
+
+	checkImport("shifted", "a", keyed+fee+fee, 3, 0)
+	checkImport("shifted", "b", strings.Repeat(rent, 5), 0, 1)
+	checkImport("shifted", "a", keyed+fee+fee, 0, 0)
+	checkImport("shifted", "", keyed+fee+fee+rent, 1, 0)
+
+	// An earlier release gave the first record without a key that of its position.
+	_, err = own.api.Append(
+		newContext(t),
+		&lacev1.AppendRequest{Payload: []byte("fee"), IdempotencyKey: "import/earlier/2"},
+	)
+	requireNoError(t, err)
+	checkImport("earlier", "a", keyed+fee+rent, 0, 1)
+	checkImport("earlier", "", keyed+fee+rent, 1, 0)
 }
