@@ -76,7 +76,7 @@ func (s *recordService) BatchAppend(
 		return nil, err
 	}
 	part, err := await(ctx, func(done func(*batchPart, error)) {
-		s.submitBatch(batch, func(part *batchPart) { done(part, nil) })
+		s.submitBatch(ctx, batch, func(part *batchPart) { done(part, nil) })
 	})
 	if err != nil {
 		return nil, err
@@ -126,7 +126,7 @@ func (s *recordService) StreamAppend(ctx context.Context, stream lacev1.LaceServ
 		if err := window.Acquire(sendContext, batch.getWeight()); err != nil {
 			return err
 		}
-		s.submitBatch(batch, func(part *batchPart) {
+		s.submitBatch(ctx, batch, func(part *batchPart) {
 			if batch.incompleteCount.Add(-1) == 0 {
 				batch.memory.Encoding.Release() // a client that reads no results holds only their elements
 			}
@@ -243,7 +243,7 @@ func (b *appendBatch) addPart(ctx context.Context, requests []*lacev1.AppendRequ
 }
 
 // submitBatch calls done once for each part.
-func (s *recordService) submitBatch(batch *appendBatch, done func(*batchPart)) {
+func (s *recordService) submitBatch(ctx context.Context, batch *appendBatch, done func(*batchPart)) {
 	submitted := make([]sequencer.Batch, 0, len(batch.parts))
 	for i := range batch.parts {
 		part := &batch.parts[i]
@@ -251,10 +251,11 @@ func (s *recordService) submitBatch(batch *appendBatch, done func(*batchPart)) {
 			done(part)
 			continue
 		}
-		submitted = append(submitted, sequencer.Batch{Requests: part.records, Done: func(outcomes []sequencer.AppendResult) {
+		complete := func(outcomes []sequencer.AppendResult) {
 			part.outcomes = outcomes
 			done(part)
-		}})
+		}
+		submitted = append(submitted, sequencer.Batch{Requests: part.records, Done: complete, Abandoned: ctx.Done()})
 		part.records = nil
 	}
 	s.Sequencer.AppendBatches(submitted)

@@ -44,7 +44,7 @@ func (b *appendBatch) isUndecided(i int) bool {
 // the block and its record are durable on two nodes. A request that fails does
 // not affect the others. Append does not retain the requests' memory.
 func (s *Sequencer) Append(requests []AppendRequest, done func([]AppendResult)) {
-	s.AppendBatches([]Batch{{requests, done}})
+	s.AppendBatches([]Batch{{Requests: requests, Done: done}})
 }
 
 // AppendBatches is Append for each batch. Those that need not wait for a referenced block share a log entry.
@@ -52,6 +52,7 @@ func (s *Sequencer) AppendBatches(batches []Batch) {
 	admitted := make([]*appendBatch, 0, len(batches))
 	for _, batch := range batches {
 		if prepared := s.prepareBatch(batch.Requests, batch.Done); prepared != nil {
+			prepared.operation.abandoned = batch.Abandoned
 			admitted = append(admitted, prepared)
 		}
 	}

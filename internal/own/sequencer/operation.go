@@ -16,6 +16,9 @@ const (
 	maxQueuedBytes = 48 << 20
 	// requestOverheadBytes is charged for the bookkeeping of each request or record.
 	requestOverheadBytes = 1 << 10
+	// minRenewingReceipts are the receipts that a batch must get per requestTimeout to continue. Batches share a slow
+	// key evenly, so this also bounds how many do.
+	minRenewingReceipts = 16
 )
 
 // operation is a request in progress. Whoever wins finish calls its done function.
@@ -26,10 +29,24 @@ type operation struct {
 	size       int64
 	isFinished atomic.Bool
 	onError    func(error)
+	// receiptCount counts the signatures since the deadline was set.
+	receiptCount atomic.Int32
+	// abandoned, unless it is nil, is closed once the caller has left.
+	abandoned <-chan struct{}
 }
 
 // IsFinished implements cluster.Request.
 func (o *operation) IsFinished() bool { return o.isFinished.Load() }
+
+// isAwaited reports whether the operation has neither ended nor lost its caller.
+func (o *operation) isAwaited() bool {
+	select {
+	case <-o.abandoned:
+		return false
+	default:
+		return !o.IsFinished()
+	}
+}
 
 // finish reports whether the caller is the first to end the operation.
 func (o *operation) finish() bool { return o.takeErrorHandler() != nil }
@@ -107,13 +124,29 @@ func (t *operationTable) dropFinished() {
 	}
 }
 
-// expire fails the operations whose deadline precedes the next tick.
-func (t *operationTable) expire() {
+// expire fails the operations whose deadline precedes the next tick, except the batches that it renews if maySign is set.
+func (t *operationTable) expire(maySign bool) {
 	nextTick := t.getTime().Add(cluster.TickInterval)
-	t.failFirst(
-		func(pending *operation) bool { return !nextTick.Before(pending.deadline) },
-		errRequestTimeout,
-	)
+	isDue := func(pending *operation) bool { return !nextTick.Before(pending.deadline) }
+	if maySign {
+		t.renewBatches(isDue)
+	}
+	t.failFirst(isDue, errRequestTimeout)
+}
+
+// renewBatches gives a new deadline to each due batch whose receipts are being signed. It is committed, and its retry
+// would need the same signatures again.
+func (t *operationTable) renewBatches(isDue func(*operation) bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index := 0; index < len(t.pending) && isDue(t.pending[index]); {
+		if due := t.pending[index]; due.receiptCount.Swap(0) >= minRenewingReceipts && due.isAwaited() {
+			due.deadline = t.getTime().Add(requestTimeout)
+			t.pending = append(slices.Delete(t.pending, index, index+1), due)
+		} else {
+			index++
+		}
+	}
 }
 
 func (t *operationTable) failAll(err error) { t.failFirst(func(*operation) bool { return true }, err) }

@@ -35,3 +35,43 @@ func TestSigningStopsAtTheTimeoutOfItsBatch(t *testing.T) {
 		t.Errorf("the key has made %d signatures, expected 1", signatureCount)
 	}
 }
+
+func TestBatchOutlivesItsTimeoutWhileItsReceiptsAreSigned(t *testing.T) {
+	const receiptCount = 700
+	left := make(chan struct{})
+	close(left)
+	for name, test := range map[string]struct {
+		signatureTime                 time.Duration
+		abandoned                     <-chan struct{}
+		hasAlarm, isExpectedToSucceed bool
+	}{
+		"slow token":       {signatureTime: 20 * time.Millisecond, isExpectedToSucceed: true},
+		"overloaded token": {signatureTime: time.Second},
+		"caller has left":  {signatureTime: 20 * time.Millisecond, abandoned: left},
+		"signing alarm":    {signatureTime: 20 * time.Millisecond, hasAlarm: true},
+	} {
+		var now time.Time
+		var failure error
+		operations := operationTable{getTime: func() time.Time { return now }}
+		request := operations.add(0, func(err error) { failure = err })
+		request.abandoned = test.abandoned
+		key := observedSigner{ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), func() {
+			now = now.Add(test.signatureTime)
+			operations.expire(!test.hasAlarm)
+		}}
+		batch := &appendBatch{operation: request, results: make([]AppendResult, receiptCount)}
+		batch.signers = slices.Repeat([]crypto.Signer{key}, receiptCount)
+		new(receiptSigner).signShare([]*appendBatch{batch}, 0, 1)
+		if (failure == nil) != test.isExpectedToSucceed {
+			t.Errorf("%s: the batch's error is %v, expected success %t", name, failure, test.isExpectedToSucceed)
+		}
+		// A key that stops signing ends the batch.
+		for range 2 {
+			now = now.Add(requestTimeout)
+			operations.expire(true)
+		}
+		if failure == nil {
+			t.Errorf("%s: the batch has outlived two timeouts without a signature", name)
+		}
+	}
+}

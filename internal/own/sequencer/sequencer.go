@@ -5,8 +5,9 @@
 //
 // A Sequencer is deterministic: all its state belongs to one event loop. Its
 // exported methods are safe for concurrent use and do not block. Each calls its
-// done function exactly once, within requestTimeout, on any goroutine and
-// possibly before it returns; done must not block.
+// done function exactly once, on any goroutine and possibly before it returns;
+// done must not block. That is within requestTimeout, unless a token is still
+// signing the receipts of a batch.
 package sequencer
 
 import (
@@ -320,7 +321,7 @@ func (s *Sequencer) advance() error {
 }
 
 func (s *Sequencer) handleTick() error {
-	s.operations.expire()
+	s.operations.expire(s.confirmer.maySign())
 	s.node.Tick()
 	if !s.isStarted {
 		return nil

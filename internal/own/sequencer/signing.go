@@ -108,20 +108,27 @@ func (r *receiptSigner) startJobs() {
 // isCheap reports whether signing batches on the loop delays it less than a hand-off to another thread delays them.
 func isCheap(batches []*appendBatch) bool {
 	receiptCount := 0
-	mayBlock := func(key crypto.Signer) bool { return key != nil && !signer.IsInMemory(key) }
 	for _, batch := range batches {
 		receiptCount += len(batch.results)
-		if receiptCount > receiptsPerJob || slices.ContainsFunc(batch.signers, mayBlock) {
+		if receiptCount > receiptsPerJob || batch.mayBlock() {
 			return false
 		}
 	}
 	return true
 }
 
+// mayBlock reports whether a receipt needs a key in a token.
+func (b *appendBatch) mayBlock() bool {
+	return slices.ContainsFunc(b.signers, func(key crypto.Signer) bool { return key != nil && !signer.IsInMemory(key) })
+}
+
 // offloadBatches signs and completes batches, which are either one or fit one job.
 func (r *receiptSigner) offloadBatches(batches []*appendBatch, receiptCount int) {
 	var remainingJobs atomic.Int64
 	jobCount := max((receiptCount+receiptsPerJob-1)/receiptsPerJob, 1)
+	if batches[0].mayBlock() {
+		jobCount = 1 // A token signs in order of arrival, so more jobs would only delay other batches and publication.
+	}
 	remainingJobs.Store(int64(jobCount))
 	for job := range jobCount {
 		r.loop.Offload(func() {
@@ -140,6 +147,7 @@ func (r *receiptSigner) signShare(batches []*appendBatch, job, jobCount int) {
 		for i := job; i < len(batch.results) && !batch.operation.IsFinished(); i += jobCount {
 			if batch.signers[i] != nil {
 				r.signReceipt(batch.signers[i], &batch.results[i])
+				batch.operation.receiptCount.Add(1)
 			}
 		}
 	}

@@ -75,6 +75,8 @@ type AppendRequest struct {
 type Batch struct {
 	Requests []AppendRequest
 	Done     func([]AppendResult)
+	// Abandoned may be nil. Once it is closed, the signing of receipts ends at the next timeout.
+	Abandoned <-chan struct{}
 }
 
 // AppendResult is the receipt or the error of one AppendRequest.
