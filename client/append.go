@@ -124,14 +124,14 @@ func (a *appendCall) wait(ctx context.Context) ([]*lacev1.AppendResult, error) {
 			attempts.qualifyResults(results)
 			return results, nil
 		}
+		attempts.recordResults(results)
 		if err := a.retry.advance(ctx, err); err != nil {
 			return nil, attempts.qualifyError(err)
 		}
 		attempts.recordFailure(err)
-		attempts.recordResults(results)
 		a.endProbe()
 		if a.awaitRetry(ctx); ctx.Err() != nil {
-			return nil, describeContextError(ctx, err)
+			return nil, attempts.qualifyError(describeContextError(ctx, err))
 		}
 		// Repeating all records is safe: those that succeeded return their receipts again.
 		a.send()

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,6 +25,9 @@ type refusingNode struct {
 func (n refusingNode) createError() *connect.Error {
 	if n.index == 0 {
 		return connect.NewError(connect.CodeUnavailable, n.firstMessage)
+	}
+	if n.code == connect.CodeUnavailable {
+		return connect.NewError(n.code, "no leader"+lacev1.NotSubmittedSuffix)
 	}
 	return connect.NewError(n.code, "refused")
 }
@@ -87,6 +91,24 @@ func TestRefusalAfterAnUncertainAttemptIsUnavailable(t *testing.T) {
 				t.Errorf("the errors are %v and %v, expected %v", appendErr, commitErr, test.expected)
 			}
 		})
+	}
+}
+
+func TestLastErrorDoesNotDenyAnUncertainAttempt(t *testing.T) {
+	for firstMessage, isExpectedToDeny := range map[string]bool{"timeout": false, "no leader" + lacev1.NotSubmittedSuffix: true} {
+		cluster := startCluster(t, func(n *fakeNode) lacev1.LaceServiceHandler {
+			return refusingNode{n, firstMessage, connect.CodeUnavailable}
+		})
+		// Each call ends with the third node's answer.
+		options := Options{FailoverTimeout: time.Minute, RetryTimeout: time.Nanosecond}
+		_, appendErr := cluster.newClient(t, options).Append(t.Context(), &lacev1.AppendRequest{})
+		_, commitErr := cluster.newClient(t, options).Commit(t.Context(), "id", nil)
+		for _, err := range []error{appendErr, commitErr} {
+			isDenied := strings.HasSuffix(fmt.Sprint(err), lacev1.NotSubmittedSuffix)
+			if connect.CodeOf(err) != connect.CodeUnavailable || isDenied != isExpectedToDeny {
+				t.Errorf("after %q the error is %v, expected unavailable and a denial %t", firstMessage, err, isExpectedToDeny)
+			}
+		}
 	}
 }
 

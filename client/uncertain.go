@@ -42,6 +42,13 @@ func (w *writeAttempts) qualifyError(refusal error) error {
 	if _, isKeyErased := errors.AsType[*lacev1.ErasedKeyError](refusal); !w.isUncertain || isKeyErased {
 		return refusal
 	}
+	if strings.HasSuffix(refusal.Error(), lacev1.NotSubmittedSuffix) {
+		qualified := connect.NewError(
+			connect.CodeOf(refusal),
+			getMessage(refusal)+", but an attempt or a record may be stored",
+		)
+		return qualified.WithCause(errors.Unwrap(refusal))
+	}
 	switch connect.CodeOf(refusal) {
 	case connect.CodeUnauthenticated, connect.CodePermissionDenied, connect.CodeNotFound,
 		connect.CodeFailedPrecondition, connect.CodeResourceExhausted, connect.CodeInvalidArgument:
@@ -53,6 +60,10 @@ func (w *writeAttempts) qualifyError(refusal error) error {
 	default:
 		return refusal
 	}
+}
+
+func getMessage(err error) string {
+	return strings.TrimPrefix(err.Error(), connect.CodeOf(err).String()+": ")
 }
 
 func (w *writeAttempts) qualifyResults(results []*lacev1.AppendResult) {
