@@ -101,7 +101,8 @@ func (u *unaryCall) callHedged(firstIndex int, response proto.Message) error {
 				return nil
 			case isRetryable(result.err):
 				c.nodes[result.nodeIndex].recordFailure(ctx, result.err)
-				if failure == nil {
+				// The caller attributes a retryable error to the first node.
+				if result.nodeIndex == firstIndex && failure == nil {
 					failure = result.err
 				}
 			case result.nodeIndex == firstIndex || connect.CodeOf(result.err) == connect.CodeNotFound:

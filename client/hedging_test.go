@@ -195,3 +195,18 @@ func TestWaitContinuesOnAnotherNodeWithItsRemainder(t *testing.T) {
 		t.Errorf("error is %v after a second wait of %v, expected not_found and less than %v", err, nodes[1].lastWait, wait)
 	}
 }
+
+func TestHedgedReadBlamesNoNodeForAnothersFailure(t *testing.T) {
+	cluster, nodes := startGraphCluster(t)
+	nodes[0].isBehind = true
+	nodes[1].kill()
+	nodes[2].kill()
+	// The hedges fail during the wait at node 0.
+	api := cluster.newClient(t, Options{FailoverTimeout: time.Minute})
+	call := &unaryCall{client: api, ctx: t.Context()}
+	call.spec.Procedure, call.spec.StreamType = lacev1.LaceServiceGetBlockProcedure, connect.StreamTypeUnary
+	_ = call.Send(&lacev1.GetBlockRequest{Id: "0:1", Wait: durationpb.New(time.Second)})
+	if err := call.callHedged(0, &lacev1.GetBlockResponse{}); !strings.Contains(fmt.Sprint(err), "a sibling holds more") {
+		t.Errorf("the error is %v, expected that of node 0", err)
+	}
+}
