@@ -35,6 +35,9 @@ func (s *fakeSequencer) ListRecords(filter sequencer.RecordFilter, done func(seq
 	// The chain keeps no decision, so their lookups and their tracker see an empty one.
 	if filter.IdempotencyKey != "" || filter.Limit == decisions.MaxReadRecords ||
 		filter.FirstSequence == block.MaxSequence {
+		if run := s.beforeDecisionRead.Load(); run != nil {
+			(*run)()
+		}
 		done(sequencer.RecordPage{}, nil)
 		return
 	}
@@ -193,30 +196,55 @@ func TestDecisionExportDoesNotWaitBehindACallThatNeedsItsMemory(t *testing.T) {
 }
 
 // A client takes io.EOF for the end of a complete stream.
-func TestExportsThatWaitForMemoryDoNotDelayALookupOfTerms(t *testing.T) {
-	f := newFixture(t)
-	// Each of these calls keeps its slot as an export does while it waits for its page's memory.
-	const slotCount = 4
-	var holders, started sync.WaitGroup
-	t.Cleanup(holders.Wait)
-	started.Add(slotCount)
-	holdSlot := http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		_ = admission.GetCall(request.Context()).RunInSlot(request.Context(), admission.RecordBatch, func() error {
-			started.Done()
-			<-t.Context().Done()
+// runInSlot serves a call that only calls run in a slot of source.
+func (f *fixture) runInSlot(source admission.Source, run func()) {
+	handler := http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		_ = admission.GetCall(request.Context()).RunInSlot(request.Context(), source, func() error {
+			run()
 			return nil
 		})
 	})
+	request := httptest.NewRequest(http.MethodPost, lacev1.LaceServiceExportProcedure, nil)
+	f.server.admission.Serve(httptest.NewRecorder(), request, admission.ReadStream, handler)
+}
+
+// holdSlots keeps slotCount slots of source until the test ends.
+func (f *fixture) holdSlots(source admission.Source, slotCount int) {
+	var holders, started sync.WaitGroup
+	f.Cleanup(holders.Wait)
+	started.Add(slotCount)
 	for range slotCount {
-		request := httptest.NewRequest(http.MethodPost, lacev1.LaceServiceExportProcedure, nil)
-		holders.Go(func() { f.server.admission.Serve(httptest.NewRecorder(), request, admission.ReadStream, holdSlot) })
+		holders.Go(func() {
+			f.runInSlot(source, func() {
+				started.Done()
+				<-f.Context().Done()
+			})
+		})
 	}
 	started.Wait()
+}
+
+func (f *fixture) expectLookupOfTermsToComplete() {
+	f.Helper()
 	proposal := &lacev1.Proposal{Id: f.chains[1].Extend(1).LastID().String()}
-	_, err := f.api.GetDecision(t.Context(), &lacev1.GetDecisionRequest{Proposal: proposal})
+	_, err := f.api.GetDecision(f.Context(), &lacev1.GetDecisionRequest{Proposal: proposal})
 	if err == nil || !strings.Contains(err.Error(), "does not keep the terms") {
-		t.Errorf("error is %v, expected the result of the lookup", err)
+		f.Errorf("error is %v, expected the result of the lookup", err)
 	}
+}
+
+func TestExportsThatWaitForMemoryDoNotDelayALookupOfTerms(t *testing.T) {
+	f := newFixture(t)
+	f.holdSlots(admission.RecordBatch, 4) // as exports do while they wait for their pages' memory
+	f.expectLookupOfTermsToComplete()
+}
+
+func TestLookupOfTermsWaitsForTheDecisionStatesWithoutASlot(t *testing.T) {
+	f := newFixture(t)
+	f.holdSlots(admission.Record, 31)
+	// The states advance only while the last slot is free for a read of content.
+	f.sequencer.beforeDecisionRead.Store(new(func() { f.runInSlot(admission.Record, func() {}) }))
+	f.expectLookupOfTermsToComplete()
 }
 
 func TestExportThatFailsWithEOFEndsWithAnError(t *testing.T) {

@@ -158,6 +158,8 @@ type fakeSequencer struct {
 	// records is the own chain. onList runs before each page of it is returned.
 	records []sequencer.Content
 	onList  func(sequencer.RecordFilter)
+	// beforeDecisionRead runs before the decisions or their tracker read the chain.
+	beforeDecisionRead atomic.Pointer[func()]
 	// listError fails every page but the first.
 	listError error
 	// readError fails ReadContent and ReadHead.

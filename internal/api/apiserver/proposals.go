@@ -154,14 +154,15 @@ func (s *decisionService) readKeptTerms(ctx context.Context, id block.ID) (*bloc
 
 // findKeptTerms returns the terms of a proposal, or nil, and holds their size in the response budget. As in readContent,
 // a call that must wait for that memory holds neither the terms nor a slot meanwhile, and reads again afterwards.
+// Nor does it hold a slot while it waits for the decision states.
 func (s *decisionService) findKeptTerms(
 	ctx context.Context,
 	id block.ID,
 ) (disclosure *block.Disclosure, record block.ID, err error) {
 	call := admission.GetCall(ctx)
 	var refusedBytes int64
-	err = call.RunInSlot(ctx, admission.Record, func() (err error) {
-		if disclosure, record, err = s.decisions.FindKept(ctx, id); err != nil || disclosure == nil {
+	read := func() (err error) {
+		if disclosure, record, err = s.decisions.ReadKept(ctx, id); err != nil || disclosure == nil {
 			return err
 		}
 		size := int64(len(disclosure.Terms.Content))
@@ -169,7 +170,16 @@ func (s *decisionService) findKeptTerms(
 			disclosure, refusedBytes = nil, size
 		}
 		return nil
+	}
+	err = call.RunInSlot(ctx, admission.Record, func() error {
+		_ = read() // Only what it finds holds before the states have caught up.
+		return nil
 	})
+	if err == nil && disclosure == nil && refusedBytes == 0 {
+		if err = s.decisions.CatchUp(ctx); err == nil {
+			err = call.RunInSlot(ctx, admission.Record, read)
+		}
+	}
 	if err != nil || refusedBytes == 0 {
 		return disclosure, record, err
 	}
@@ -177,7 +187,7 @@ func (s *decisionService) findKeptTerms(
 		return nil, record, err
 	}
 	err = call.RunInSlot(ctx, admission.Record, func() (err error) {
-		disclosure, record, err = s.decisions.FindKept(ctx, id)
+		disclosure, record, err = s.decisions.ReadKept(ctx, id)
 		return err
 	})
 	return disclosure, record, err

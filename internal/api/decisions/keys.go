@@ -67,17 +67,24 @@ func (s *Service) findCopy(ctx context.Context, id block.ID, termsSalt block.Sal
 // disclosure is nil if the member has never kept it, or has erased it.
 func (s *Service) FindKept(ctx context.Context, id block.ID) (*block.Disclosure, block.ID, error) {
 	// The own chain confirms what is found, so only an absence needs current states.
-	if disclosure, record, err := s.readKept(ctx, s.tracker.result.Load().generation, id); disclosure != nil {
+	if disclosure, record, err := s.ReadKept(ctx, id); disclosure != nil {
 		return disclosure, record, err
 	}
-	head, err := s.tracker.catchUp(ctx)
-	if err != nil {
+	if err := s.CatchUp(ctx); err != nil {
 		return nil, block.ID{}, err
 	}
-	return s.readKept(ctx, head.generation, id)
+	return s.ReadKept(ctx, id)
 }
 
-func (s *Service) readKept(ctx context.Context, generation uint64, id block.ID) (*block.Disclosure, block.ID, error) {
+// CatchUp waits until the stored states reflect every acknowledged append and erasure.
+func (s *Service) CatchUp(ctx context.Context) error {
+	_, err := s.tracker.catchUp(ctx)
+	return err
+}
+
+// ReadKept is FindKept without its wait. Its absences and errors hold only after CatchUp.
+func (s *Service) ReadKept(ctx context.Context, id block.ID) (*block.Disclosure, block.ID, error) {
+	generation := s.tracker.result.Load().generation
 	var sequences []uint64
 	err := s.database.read(generation, func(stored tables) error {
 		for sequence := range scanSequences(stored.proposals, encodeIntegers(id.Creator[:], id.Sequence), 0, false) {
