@@ -162,10 +162,14 @@ func newEraseCommand(env *environment) *cobra.Command {
 				lostIDs = append(lostIDs, response.GetLostIds()...)
 				_ = bar.Set(doneCount) // the bar is only a diagnostic
 			}
-			err = env.printResult(
-				map[string]int{"erased": erasedCount},
-				func(w io.Writer) { fmt.Fprintf(w, "records erased: %d\n", erasedCount) },
-			)
+			otherCount := len(slices.Compact(slices.Sorted(slices.Values(ids)))) - erasedCount
+			err = env.printResult(map[string]int{"erased": erasedCount, "without_content": otherCount}, func(w io.Writer) {
+				fmt.Fprintf(w, "records erased: %d\n", erasedCount)
+				if otherCount > len(lostIDs) {
+					env.printNote("%d further blocks hold no content either: they have no record, or it was erased earlier, "+
+						"perhaps by an attempt of this command whose response was lost", otherCount-len(lostIDs))
+				}
+			})
 			if err == nil && len(lostIDs) > 0 {
 				return withHint(
 					fmt.Errorf("a restore has lost these records, so their erasure is not recorded: %s", strings.Join(lostIDs, " ")),

@@ -38,10 +38,11 @@ func TestCheckWritesNothingAndReportsAZeroedLog(t *testing.T) {
 	id := strings.TrimSpace(runLace(t, "--profile", o.Profile, "append", writeTemporaryFile(t, "payload", "secret")))
 	for _, expectedCount := range []int{1, 0} {
 		erased := runLaceJSON[struct {
-			Count int `json:"erased"`
+			Count      int `json:"erased"`
+			OtherCount int `json:"without_content"`
 		}](t, "--profile", o.Profile, "erase", id, id)
-		if erased.Count != expectedCount {
-			t.Errorf("erase counts %d records, expected %d", erased.Count, expectedCount)
+		if erased.Count != expectedCount || erased.OtherCount != 1-expectedCount {
+			t.Errorf("erase counts %+v, expected %d of 1 record as erased", erased, expectedCount)
 		}
 	}
 	o.waitForBlock(t, id)
