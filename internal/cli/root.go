@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	_ "github.com/salvora/blocklace/internal/base/earlysignal" // covers the time before Main
 	"github.com/salvora/blocklace/internal/base/timerslack"
 	"github.com/salvora/blocklace/internal/pki/hsm"
 )

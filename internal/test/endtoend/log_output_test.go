@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -45,5 +46,15 @@ func TestNodeOutlivesAReloadSignalDuringItsStart(t *testing.T) {
 	requireNoError(t, command.Process.Signal(syscall.SIGTERM))
 	if err := command.Wait(); err != nil {
 		t.Errorf("node logs %q and ends with %v, expected a clean stop", line, err)
+	}
+}
+
+func TestReloadSignalIsIgnoredBeforeTheLibrariesInitialize(t *testing.T) {
+	t.Parallel()
+	command := exec.CommandContext(newContext(t), executable, "version")
+	command.Env = append(os.Environ(), "GODEBUG=inittrace=1")
+	earlier, later, isFound := strings.Cut(string(testnetwork.Must(command.CombinedOutput())), "/earlysignal @")
+	if !isFound || strings.Contains(earlier, "/protobuf/") || !strings.Contains(later, "/protobuf/") {
+		t.Errorf("these packages initialize before earlysignal, expected none of protobuf:\n%s", earlier)
 	}
 }
